@@ -92,9 +92,6 @@ func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, err
 
 // ReadPeer returns the server that a request for a link introduces.
 func ReadPeer(r *http.Request) (Peer, error) {
-	if r.Header.Get("Upgrade") != Protocol {
-		return Peer{}, errors.New("this path speaks " + Protocol)
-	}
 	query := r.URL.Query()
 	p := Peer{
 		Identity: query.Get("identity"), Name: query.Get("server"), Address: query.Get("address"),

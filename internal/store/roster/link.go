@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/holdings"
 	"github.com/tidemark/tidemark/internal/httpx"
+	"github.com/tidemark/tidemark/internal/upgrade"
 )
 
 // link is a server's connection to this member. A server keeps one to every
@@ -31,6 +32,9 @@ func (r *Roster) Handler() http.Handler {
 }
 
 func (r *Roster) serveLink(w http.ResponseWriter, req *http.Request) {
+	if !upgrade.Asked(w, req, holdings.Protocol) {
+		return
+	}
 	peer, err := holdings.ReadPeer(req)
 	if err != nil {
 		httpx.Error(w, http.StatusBadRequest, err)
