@@ -12,10 +12,14 @@ import (
 
 // Serve answers on l until ctx ends, then gives requests in flight up to drain
 // to finish before it closes their connections.
+//
+// A request must arrive within a minute, body and all. A handler that takes
+// longer uploads sets its own read deadline. Replies may take any time.
 func Serve(ctx context.Context, l net.Listener, h http.Handler, drain time.Duration) error {
 	srv := &http.Server{
 		Handler:           h,
 		ReadHeaderTimeout: 30 * time.Second,
+		ReadTimeout:       time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn), // Handlers' panics arrive here.

@@ -93,6 +93,7 @@ func (m *meeting) forShard(do func(shard int, req *http.Request) (history.Micros
 			httpx.Error(w, http.StatusBadRequest, fmt.Errorf("shard 0 expects shards 1 to %d of %d", m.Shards-1, m.Shards))
 			return
 		}
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // A history may take minutes to send.
 		req.Body = http.MaxBytesReader(w, req.Body, maxHistory)
 		if at, err := do(shard, req); err != nil {
 			httpx.Error(w, http.StatusInternalServerError, err)

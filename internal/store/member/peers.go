@@ -44,6 +44,7 @@ func (m *Member) handleRaft(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	conn := http.NewResponseController(w)
+	_ = conn.SetReadDeadline(time.Time{}) // A whole database may take minutes to arrive.
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(e.ctx, func() {
 		_ = errors.Join(conn.SetReadDeadline(time.Now()), conn.SetWriteDeadline(time.Now()))
