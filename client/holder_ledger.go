@@ -18,6 +18,8 @@ type ledger struct {
 	held    map[uint64]struct{}
 	kept    holdings.Digest // Of those held that are neither released nor orphans.
 	loading map[uint64]bool // True while the current session wants it.
+	// spoiled loads were reported lost while under way, so their success says nothing.
+	spoiled map[uint64]bool
 	// Nothing here is durable but the orphans. A restart makes everything else
 	// kept, and the store releases again what it does not list.
 	released map[uint64]release
@@ -30,7 +32,10 @@ type release struct {
 }
 
 func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
-	l := &ledger{held: map[uint64]struct{}{}, loading: map[uint64]bool{}, released: map[uint64]release{}, orphans: map[uint64]struct{}{}}
+	l := &ledger{
+		held: map[uint64]struct{}{}, loading: map[uint64]bool{}, spoiled: map[uint64]bool{},
+		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
+	}
 	for id := range held {
 		l.keep(id)
 	}
@@ -143,6 +148,9 @@ func (l *ledger) forget(ids []uint64) {
 	for _, id := range ids {
 		if l.state(id) == Kept {
 			l.kept.Remove(id)
+		}
+		if _, started := l.loading[id]; started {
+			l.spoiled[id] = true
 		}
 		delete(l.held, id)
 		delete(l.released, id)

@@ -72,6 +72,7 @@ func (h *Holder) startLoaders(ctx context.Context) {
 // gives up its turn while it waits, so that it does not hold up others.
 func (h *Holder) startLoader(ctx context.Context, batch []SegmentInfo, pause time.Duration) {
 	batch = slices.DeleteFunc(batch, func(r SegmentInfo) bool {
+		delete(h.ledger.spoiled, r.ID)
 		abandoned := !h.ledger.loading[r.ID]
 		if abandoned {
 			delete(h.ledger.loading, r.ID)
@@ -118,7 +119,9 @@ func (h *Holder) finishLoad(ctx context.Context, batch []SegmentInfo, err error)
 		var confirmed []uint64
 		due := h.graceEnd()
 		for _, r := range batch {
-			if h.ledger.loaded(r.ID, due) {
+			if h.ledger.spoiled[r.ID] {
+				h.queue = append(h.queue, r)
+			} else if h.ledger.loaded(r.ID, due) {
 				confirmed = append(confirmed, r.ID)
 			}
 		}
