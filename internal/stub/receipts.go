@@ -90,7 +90,7 @@ func (r *recorder) stream(stopped context.Context, w http.ResponseWriter, req *h
 	}
 }
 
-// namer names each id once in a stream.
+// namer names each id when a stream first has it.
 type namer struct {
 	shelf *shelf
 	named map[uint64]struct{}
@@ -98,6 +98,7 @@ type namer struct {
 }
 
 func (n *namer) unnamed(list []byte) (names []holdings.Segment) {
+	n.prune()
 	for c := varint.NewCursor(list); c.Len() > 0; {
 		c.Uint() // The version.
 		n.ids = c.IDs(n.ids[:0])
@@ -112,4 +113,20 @@ func (n *namer) unnamed(list []byte) (names []holdings.Segment) {
 		}
 	}
 	return names
+}
+
+// prune forgets the ids that are no longer held, once they are sure to be many.
+// A stream outlives any number of replicas, and naming one again does no harm.
+func (n *namer) prune() {
+	x := n.shelf.index.Load()
+	if len(n.named) <= len(x.slots) { // An index is at most three quarters full.
+		return
+	}
+	held := map[uint64]struct{}{}
+	for id := range n.named {
+		if x.held(id) != nil {
+			held[id] = struct{}{}
+		}
+	}
+	n.named = held
 }

@@ -4,7 +4,7 @@
 //
 //	stream = "tidemark-receipts/1\n" batch...
 //	batch  = length:u32 dropped:uvarint names receipt...
-//	names  = count:uvarint (id:uvarint table name)...    (each id once in a stream)
+//	names  = count:uvarint (id:uvarint table name)...    (an id before its first use; seldom again)
 //	receipt = version:uvarint ids
 package receipt
 
