@@ -33,12 +33,13 @@ type Batch struct {
 	reader  cursor
 	arena   arena
 
+	twigs       [touchAhead / 2]visit
 	queue       [touchAhead]visit
 	touched     byte // keeps the compiler from dropping loads whose point is the cache
 	touchedRuns int
 
 	unpacked   []SegmentID // the ids under unpackedOf, by kid and row
-	unpackedOf *node
+	unpackedOf *fragment
 	partitions []int32
 	wanted     idSet
 }
@@ -67,10 +68,10 @@ func (r replicaRange) at() int      { return int(r >> 32) }
 func (r replicaRange) online() int  { return int(uint16(r >> 16)) }
 func (r replicaRange) offline() int { return int(uint16(r)) }
 
-// run says that IDs[from:] start at a row of a leaf, or else are a branch's
-// rows in the order of a fragment.
+// run says that IDs[from:] start at a row of a leaf, or else are the rows of a
+// fragment, in its order.
 type run struct {
-	node      *node
+	leaf      *leaf
 	fragment  *fragment
 	from, row int32
 }
@@ -146,9 +147,9 @@ func (b *Batch) CopyIDs(dst []SegmentID, from int) {
 		}
 		n, row := min(len(dst), end-from), int(r.row)+from-int(r.from)
 		if r.fragment == nil {
-			r.node.column(colID).unpack(dst[:n], row)
+			r.leaf.column(colID).unpack(dst[:n], row)
 		} else {
-			b.copyFragment(dst[:n], r.node, r.fragment.order[row:])
+			b.copyFragment(dst[:n], r.fragment, row)
 		}
 		dst, from = dst[n:], from+n
 	}
@@ -180,10 +181,10 @@ func (b *Batch) endOf(run int) int {
 // seek points b.reader at the leaf of IDs[i], and returns the row.
 func (b *Batch) seek(i int) int {
 	r, _ := b.runOf(i)
-	l, row := &r.node.leaf, int(r.row)+i-int(r.from)
+	l, row := r.leaf, int(r.row)+i-int(r.from)
 	if r.fragment != nil {
 		at := int(r.fragment.order[row])
-		l, row = &r.node.kids[at/fragmentRadix].leaf, at%fragmentRadix
+		l, row = r.fragment.leaves[at/fragmentRadix], at%fragmentRadix
 	}
 	if b.reader.leaf != l {
 		b.reader = l.cursor()
@@ -192,10 +193,10 @@ func (b *Batch) seek(i int) int {
 }
 
 // addRun counts n more matches, and returns the place of the first.
-func (b *Batch) addRun(at *node, f *fragment, row, n int) int32 {
-	from := b.count
-	b.runs, b.count = append(b.runs, run{at, f, int32(from), int32(row)}), from+n
-	return int32(from)
+func (b *Batch) addRun(r run, n int) int32 {
+	r.from = int32(b.count)
+	b.runs, b.count = append(b.runs, r), b.count+n
+	return r.from
 }
 
 // fill unpacks the ids of the latest matches, and returns b.

@@ -103,7 +103,7 @@ func TestATableThatShrinksGivesItsLeavesBack(t *testing.T) {
 		s = must.Get(s.Seal(removing(names...)))
 	}
 	table := s.Table("t")
-	if leaves := len(nodesOf(table.root, (*node).isLeaf)); leaves > table.Len()/(maxLeafRows/4) {
+	if leaves := len(nodesOf(table.root, func(n node) bool { return n.leaf != nil })); leaves > table.Len()/(maxLeafRows/4) {
 		t.Errorf("%d segments are in %d leaves", table.Len(), leaves)
 	}
 }

@@ -38,7 +38,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 		cw.buf = appendAttrs(appendBool(le.AppendUint64(appendString(cw.buf, t.name), t.digest), t.skipped), t.settings)
 		cw.end()
 		open := false
-		t.root.leaves(func(l *leaf) bool {
+		t.root.eachLeaf(func(l *leaf) bool {
 			if !open {
 				cw.begin(chunkLeaves)
 			}
@@ -75,7 +75,7 @@ func (l *leaf) appendBinary(b []byte) []byte {
 	b = appendCount(appendCount(b, int(l.n)), int(l.schema.capacity))
 	b = appendBool(appendCount(b, int(l.stride)), l.slotWidth == 4)
 	for c := range columns {
-		b = le.AppendUint64(appendCount(b, l.schema.width(c)), l.schema.base[c])
+		b = le.AppendUint64(appendCount(b, l.offset.width(c)), l.schema.base[c])
 	}
 	b = appendBytes(b, l.schema.templates)
 	return appendBytes(appendBytes(b, l.data[:len(l.data)-padding]), l.replicas[:len(l.replicas)-padding])

@@ -49,7 +49,7 @@ func (c *cursor) read(i int, r *row, a *arena) (ok bool) {
 	var v rowValues
 	s, data, n, offset := l.schema, l.data, int(l.n), 0
 	for col := range columns {
-		width := int(s.offset[col+1]) - offset
+		width := int(l.offset[col+1]) - offset
 		v[col] = load(data, n*offset+i*width)&maskOf(width) + s.base[col]
 		offset += width
 	}

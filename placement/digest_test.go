@@ -65,10 +65,10 @@ func TestEveryFieldIsDigested(t *testing.T) {
 
 // flipBit flips one bit of what a leaf does not share with old, and reports
 // whether it has that many.
-func flipBit(l *leaf, old *node, bit int) bool {
+func flipBit(l *leaf, old *branch, bit int) bool {
 	parts := [][]byte{l.replicas[:len(l.replicas)-padding]}
 	sharesData, sharesSchema := false, false
-	old.leaves(func(o *leaf) bool {
+	old.eachLeaf(func(o *leaf) bool {
 		sharesData, sharesSchema = sharesData || &o.data[0] == &l.data[0], sharesSchema || o.schema == l.schema
 		return true
 	})
@@ -139,12 +139,12 @@ func TestABitFlippedInALeafAsItIsBuiltIsCaught(t *testing.T) {
 }
 
 func TestVerifyFindsDamageDoneLater(t *testing.T) {
-	for what, damage := range map[string]func(*Snapshot, *node){
-		"a column":         func(_ *Snapshot, root *node) { root.kids[1].data[200] ^= 4 },
-		"a replica":        func(_ *Snapshot, root *node) { root.kids[2].replicas[0] ^= 4 },
-		"a branch's key":   func(_ *Snapshot, root *node) { root.keys[2].partition++ },
-		"a span":           func(_ *Snapshot, root *node) { root.spans()[0].end-- },
-		"a server's state": func(s *Snapshot, _ *node) { s.servers.states[7] = Down },
+	for what, damage := range map[string]func(*Snapshot, *branch){
+		"a column":         func(_ *Snapshot, root *branch) { root.leaves[1].data[200] ^= 4 },
+		"a replica":        func(_ *Snapshot, root *branch) { root.leaves[2].replicas[0] ^= 4 },
+		"a branch's key":   func(_ *Snapshot, root *branch) { root.keys.partitions[2]++ },
+		"a span":           func(_ *Snapshot, root *branch) { root.outline().spans[0].end-- },
+		"a server's state": func(s *Snapshot, _ *branch) { s.servers.states[7] = Down },
 	} {
 		s := must.Get(Read(bytes.NewReader(checkpointOf(tableOf(1000, pinotSegment))), nil))
 		if damage(s, s.Table("t").root); !errors.Is(s.Verify(), ErrDigest) {

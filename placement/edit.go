@@ -2,31 +2,37 @@ package placement
 
 import "slices"
 
+// child is a node with its key in the parent.
+type child struct {
+	key key
+	node
+}
+
 // edit returns t with edits applied. They must ascend, with no key twice.
-func (e *editor) edit(t tree, edits []edit) tree {
+func (e *editor) edit(t *tree, edits []edit) tree {
 	if len(edits) == 0 {
-		return t
+		return *t
 	}
-	e.count, e.sum = t.count, t.sum
+	e.count, e.loose, e.sum = t.count, t.loose, t.sum
 	if t.root == nil {
 		e.repack(edits)
-	} else {
-		e.editNode(t.root, edits)
+	} else if root := e.editBranch(t.root, edits); root != nil {
+		return tree{root, e.count, e.loose, e.sum}
 	}
-	return tree{e.takeRoot(), e.count, e.sum}
+	return tree{e.takeRoot(), e.count, e.loose, e.sum}
 }
 
 // takeRoot builds branches over e.built until there is a single root.
-func (e *editor) takeRoot() *node {
-	for len(e.built) > 1 {
-		e.group(0)
-	}
+func (e *editor) takeRoot() *branch {
 	if len(e.built) == 0 {
 		return nil
 	}
-	root := e.built[0].node
-	for len(root.kids) == 1 {
-		root = root.kids[0]
+	for len(e.built) > 1 || e.built[0].leaf != nil {
+		e.group(0)
+	}
+	root := e.built[0].branch
+	for len(root.branches) == 1 {
+		root = root.branches[0]
 	}
 	e.pop(0)
 	return root
@@ -37,82 +43,97 @@ func (e *editor) pop(from int) {
 	e.built = e.built[:from]
 }
 
-// editNode pushes onto e.built the nodes, of n's height, that replace n. The
+// editNode returns the one node that replaces n in the usual case. Otherwise it
+// returns none, and has pushed onto e.built the nodes of n's height that do. The
 // key of the first is for the caller to set.
-func (e *editor) editNode(n *node, edits []edit) {
-	if n.isLeaf() {
-		if !e.splice(n, edits) && !e.spliceRefitted(n, edits) {
-			e.repack(edits, n)
-		}
-		return
+func (e *editor) editNode(n node, edits []edit) node {
+	if n.leaf == nil {
+		return node{branch: e.editBranch(n.branch, edits)}
 	}
-	// Usually each kid edited gives one kid back, and copying the pointers is
-	// all there is to do. The kids go on the stack only once that fails.
+	l := e.splice(n.leaf, edits)
+	if l == nil {
+		l = e.spliceRefitted(n.leaf, edits)
+	}
+	if l == nil {
+		e.repack(edits, n.leaf)
+	}
+	return node{leaf: l}
+}
+
+// editBranch is editNode for a branch. Usually each kid edited gives one kid
+// back, and copying the pointers is all there is to do. The kids go on the stack
+// only once that fails.
+func (e *editor) editBranch(b *branch, edits []edit) *branch {
 	base, reshaped := len(e.built), e.reshaped
-	kids, stacked := slices.Clone(n.kids), 0
+	next, stacked := b.clone(), 0
 	for len(edits) > 0 {
-		i, count := n.route(edits[0].key), len(edits)
-		if count > 1 && i+1 < len(n.keys) {
-			count, _ = slices.BinarySearchFunc(edits, n.keys[i+1], func(ed edit, k key) int { return ed.compare(k) })
+		i, count := b.route(edits[0].key), len(edits)
+		if count > 1 && i+1 < b.size() {
+			count, _ = slices.BinarySearchFunc(edits, b.keys.at(i+1), func(ed edit, k key) int { return ed.compare(k) })
 		}
 		mark := len(e.built)
-		e.editNode(n.kids[i], edits[:count])
-		edits = edits[count:]
-		if len(e.built) == mark+1 && !e.built[mark].node.isSparse() {
-			kids[i] = e.built[mark].node
+		kid := e.editNode(b.kid(i), edits[:count])
+		if edits = edits[count:]; len(e.built) == mark+1 {
+			kid = e.built[mark].node
 			e.pop(mark)
-			continue
+		}
+		if kid != (node{}) {
+			if b.size() == 1 || !kid.isSparse() {
+				next.setKid(i, kid)
+				continue
+			}
+			e.built = append(e.built, child{node: kid})
 		}
 		if len(e.built) > mark {
-			e.built[mark].key = n.keys[i]
+			e.built[mark].key = b.keys.at(i)
 		}
-		e.insertKids(mark, n.keys[stacked:i], kids[stacked:i])
+		e.insertKids(mark, next, stacked, i)
 		stacked = i + 1
 	}
 	if stacked == 0 {
-		next := &node{kids: kids, keys: n.keys}
 		if e.reshaped == reshaped {
-			next.inheritSpans(n)
+			next.knownOutline.Store(b.knownOutline.Load())
 		}
-		e.built = append(e.built, child{n.keys[0], next})
-		return
+		return next
 	}
-	e.insertKids(len(e.built), n.keys[stacked:], kids[stacked:])
+	e.insertKids(len(e.built), next, stacked, next.size())
 	e.mergeSparse(base)
 	e.group(base)
+	return nil
 }
 
-func (e *editor) insertKids(at int, keys []key, kids []*node) {
+// insertKids puts b's kids [from, to) into e.built.
+func (e *editor) insertKids(at int, b *branch, from, to int) {
 	end := len(e.built)
-	e.built = slices.Grow(e.built, len(kids))[:end+len(kids)]
-	copy(e.built[at+len(kids):], e.built[at:end])
-	for i, kid := range kids {
-		e.built[at+i] = child{keys[i], kid}
+	e.built = slices.Grow(e.built, to-from)[:end+to-from]
+	copy(e.built[at+to-from:], e.built[at:end])
+	for i := from; i < to; i++ {
+		e.built[at+i-from] = child{b.keys.at(i), b.kid(i)}
 	}
 }
 
-func (n *node) isSparse() bool {
-	if n.isLeaf() {
-		return n.n < n.schema.capacity/4
+func (n node) isSparse() bool {
+	if n.leaf != nil {
+		return n.leaf.n < n.leaf.schema.capacity/4
 	}
-	return len(n.kids) <= maxKids/4
+	return n.branch.size() <= maxKids/4
 }
 
 // mergeSparse joins each sparse node in e.built[base:] with a neighbour. Without
 // it, a table that shrinks or churns would keep all the leaves that it ever had.
 func (e *editor) mergeSparse(base int) {
 	for i := base; i < len(e.built) && len(e.built)-base > 1; i++ {
-		if !e.built[i].node.isSparse() {
+		if !e.built[i].isSparse() {
 			continue
 		}
 		i = min(i, len(e.built)-2)
 		left, right, mark := e.built[i], e.built[i+1], len(e.built)
-		if left.node.isLeaf() {
-			e.repack(nil, left.node, right.node)
+		if left.leaf != nil {
+			e.repack(nil, left.leaf, right.leaf)
 		} else {
-			e.insertKids(mark, left.node.keys, left.node.kids)
-			e.insertKids(len(e.built), right.node.keys, right.node.kids)
-			e.built[mark+len(left.node.kids)].key = right.key
+			e.insertKids(mark, left.branch, 0, left.branch.size())
+			e.insertKids(len(e.built), right.branch, 0, right.branch.size())
+			e.built[mark+left.branch.size()].key = right.key
 			e.group(mark)
 		}
 		merged := append(make([]child, 0, 4), e.built[mark:]...)
@@ -137,11 +158,11 @@ func (e *editor) group(base int) {
 	}
 	for p := range parts {
 		members := level[p*len(level)/parts : (p+1)*len(level)/parts]
-		n := &node{kids: make([]*node, len(members)), keys: make([]key, len(members))}
+		b := newBranch(members[0].node, len(members), newSeparators(members))
 		for i, m := range members {
-			n.keys[i], n.kids[i] = m.key, m.node
+			b.setKid(i, m.node)
 		}
-		level[p] = child{n.keys[0], n}
+		level[p] = child{members[0].key, node{branch: b}}
 	}
 	e.pop(base + parts)
 	e.reshaped++

@@ -38,13 +38,13 @@ type editor struct {
 	arena    arena
 	check    arena // for reading a leaf back
 	checked  row
-	refitted node
-	lastHash uint64 // of the row that account last added
+	refitted leaf
 }
 
 // outcome is what one run of an editor found and did.
 type outcome struct {
 	count    int
+	loose    int
 	sum      uint64
 	builtSum uint64 // of every leaf that pack has built
 	reshaped int    // leaves in which more than replicas changed
@@ -82,7 +82,8 @@ func (e *editor) release() {
 	}
 	clear(e.edits)
 	clear(e.copies)
-	e.refitted.leaf = leaf{data: e.refitted.data}
+	e.copies = e.copies[:0]
+	e.refitted.schema, e.refitted.replicas = nil, nil
 	e.outcome, e.edits = outcome{}, e.edits[:0]
 	select {
 	case editors <- e:
@@ -106,29 +107,28 @@ func (e *editor) order(a, b key) int {
 	return a.compare(b)
 }
 
-// account records an edit of the row was, which is nil if there is none. It
-// fills in now unless the edit removes, and returns the change in the sum.
+// account records an edit that turns the row was into now. Either is nil if
+// there is none. It returns the change in the sum.
 func (e *editor) account(ed *edit, was, now *row) (change uint64) {
+	rows := 0
 	if was != nil {
-		change -= e.arena.hashRow(was)
-		e.count--
+		change, rows = -e.arena.hashRow(was), -1
 	} else if ed.remove || ed.evicts {
 		e.absent = true
 	}
-	if ed.remove {
-		now = nil
-	} else {
-		ed.toRow(now, &e.arena)
-		e.lastHash = e.arena.hashRow(now)
-		change += e.lastHash
-		e.count++
+	if now != nil {
+		change, rows = change+e.arena.hashRow(now), rows+1
 		if was != nil && !ed.evicts && !bytes.Equal(was.name, now.name) {
 			e.conflict = fmt.Errorf("segments %q and %q have the same id", was.name, now.name)
 		}
 	}
-	for kind := range e.journals {
-		e.journals[kind].note(indexKind(kind), was, now)
+	for kind := range indexKinds {
+		if j := &e.journals[kind]; j.on {
+			j.note(kind, was, now)
+		}
 	}
-	e.sum += change
+	if e.sum, e.count = e.sum+change, e.count+rows; ed.partition == NoPartition {
+		e.loose += rows
+	}
 	return change
 }

@@ -155,18 +155,20 @@ func FuzzRead(f *testing.F) {
 func FuzzLeaf(f *testing.F) {
 	for seed := range uint64(3) {
 		s, _ := sample(seed)
-		f.Add(s.Table("t").root.appendBinary(nil))
+		f.Add(s.Table("t").root.leaves[0].appendBinary(nil))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		d := decoder{rest: encoded}
-		n, checks := d.leaf(), leafChecker{servers: fleet().servers}
+		l, checks := d.leaf(), leafChecker{servers: fleet().servers}
 		if d.err != nil {
 			return
 		}
 		var err error
-		if n.sum, err = checks.check(&n.leaf); err == nil {
+		if l.sum, err = checks.check(l); err == nil {
 			s := *fleet()
-			s.tables = newTableList([]*Table{newTable(newHeading("t", nil), tree{n, int(n.n), n.sum})})
+			_, loose := l.partition(NoPartition)
+			e := editor{built: []child{{node: node{leaf: l}}}}
+			s.tables = newTableList([]*Table{newTable(newHeading("t", nil), tree{e.takeRoot(), int(l.n), loose, l.sum})})
 			exercise(t, &s)
 		}
 	})

@@ -98,28 +98,33 @@ func heldBy(build func() *Snapshot) float64 {
 }
 
 // nodesOf lists the nodes of a tree for which keep is true.
-func nodesOf(n *node, keep func(*node) bool) (found []*node) {
-	if keep(n) {
-		found = append(found, n)
+func nodesOf(b *branch, keep func(node) bool) (found []node) {
+	if keep(node{branch: b}) {
+		found = append(found, node{branch: b})
 	}
-	for _, kid := range n.kids {
+	for _, l := range b.leaves {
+		if keep(node{leaf: l}) {
+			found = append(found, node{leaf: l})
+		}
+	}
+	for _, kid := range b.branches {
 		found = append(found, nodesOf(kid, keep)...)
 	}
 	return found
 }
 
-func anyNode(*node) bool { return true }
+func anyNode(node) bool { return true }
 
 // newNodes counts the nodes of after that before does not have.
-func newNodes(before, after *node) int {
-	old := map[*node]bool{}
+func newNodes(before, after *branch) int {
+	old := map[node]bool{}
 	for _, n := range nodesOf(before, anyNode) {
 		old[n] = true
 	}
-	return len(nodesOf(after, func(n *node) bool { return !old[n] }))
+	return len(nodesOf(after, func(n node) bool { return !old[n] }))
 }
 
-func levels(n *node) int {
-	_, _, height := n.bounds()
+func levels(b *branch) int {
+	_, _, height := node{branch: b}.bounds()
 	return height + 1
 }

@@ -10,6 +10,7 @@ import (
 // for each is most of the cost of a large plan. A fragment holds only an order
 // of the rows, two bytes each, so it needs no budget beyond the table's size.
 type fragment struct {
+	leaves  []*leaf
 	servers []ServerID // none if the rows are better left in their own groups
 	ends    []int32    // servers[i] has the rows order[ends[i-1]:ends[i]]
 	order   []uint16   // kid<<8 | row
@@ -19,7 +20,7 @@ type fragment struct {
 }
 
 const (
-	fragmentRadix = 1 << 8 // bounds kids, and the rows of each
+	fragmentRadix = 1 << 8 // bounds the rows of a leaf
 	// leastFragment rows are where a search for few servers has stopped paying.
 	leastFragment = 1024
 	// fragmentShare is how many rows a server gets before others are brought in.
@@ -28,7 +29,7 @@ const (
 
 // fragmentOf returns a fragment of n, a branch over leaves, if the caller allows
 // one and it is worth having.
-func (s *scan) fragmentOf(n *node) *fragment {
+func (s *scan) fragmentOf(n *branch) *fragment {
 	if s.Willing == nil || s.byID {
 		return nil
 	}
@@ -45,27 +46,27 @@ func (s *scan) fragmentOf(n *node) *fragment {
 
 // newFragment gives each row to a willing replica: the least loaded of those
 // already in use, or else, or if that has its share, a new one at random.
-func newFragment(n *node, willing func(ServerID) bool) *fragment {
+func newFragment(n *branch, willing func(ServerID) bool) *fragment {
 	counters.fragments.Add(1)
-	if !slices.ContainsFunc(n.kids, func(kid *node) bool { return kid.layout().variety() >= varietyMixed }) {
+	if !slices.ContainsFunc(n.leaves, func(kid *leaf) bool { return kid.layout().variety() >= varietyMixed }) {
 		return &fragment{}
 	}
 	rows := 0
-	for _, kid := range n.kids {
+	for _, kid := range n.leaves {
 		rows += int(kid.n)
 	}
-	b := Batch{Groups: make([]Group, 0, rows), servers: make([]ServerID, 0, 4*rows), runs: make([]run, 0, len(n.kids))}
-	for _, kid := range n.kids {
-		if kid.n > fragmentRadix || len(n.kids) > fragmentRadix {
+	b := Batch{Groups: make([]Group, 0, rows), servers: make([]ServerID, 0, 4*rows), runs: make([]run, 0, len(n.leaves))}
+	for _, kid := range n.leaves {
+		if kid.n > fragmentRadix {
 			return &fragment{}
 		}
-		from := b.addRun(kid, nil, 0, int(kid.n))
+		from := b.addRun(run{leaf: kid}, int(kid.n))
 		b.addRuns(Group{From: from, To: from + kid.n}, kid, 0)
 	}
 	if b.count < leastFragment || len(b.Groups) < b.count/4 {
 		return &fragment{}
 	}
-	f, chosen := &fragment{}, make([]ServerID, b.count)
+	f, chosen := &fragment{leaves: n.leaves}, make([]ServerID, b.count)
 	var loads []int32 // by server; -1 if it is not willing
 	for _, g := range b.Groups {
 		for _, id := range b.Online(g) {
@@ -92,7 +93,7 @@ func newFragment(n *node, willing func(ServerID) bool) *fragment {
 		f.ends[i] = next
 	}
 	for kid, r := range b.runs {
-		for row, id := range chosen[r.from:][:r.node.n] {
+		for row, id := range chosen[r.from:][:r.leaf.n] {
 			f.order[loads[id]] = uint16(kid*fragmentRadix + row)
 			loads[id]++
 		}
@@ -118,8 +119,8 @@ func (f *fragment) pick(replicas []ServerID, loads []int32) (best ServerID, ok b
 	return best, ok
 }
 
-func (b *Batch) addFragment(n *node, f *fragment) {
-	from := b.addRun(n, f, 0, len(f.order))
+func (b *Batch) addFragment(f *fragment) {
+	from := b.addRun(run{fragment: f}, len(f.order))
 	start := from
 	for i, end := range f.ends {
 		b.Groups = append(b.Groups, Group{start, from + end, NoPartition, rangeOf(len(b.servers)+i, 1, 0)})
@@ -128,19 +129,19 @@ func (b *Batch) addFragment(n *node, f *fragment) {
 	b.servers, b.last = append(b.servers, f.servers...), nil
 }
 
-// copyFragment fills dst with the ids under n in the given order.
-func (b *Batch) copyFragment(dst []SegmentID, n *node, order []uint16) {
-	if b.unpackedOf != n {
-		b.unpacked, b.unpackedOf = resize(b.unpacked, len(n.kids)*fragmentRadix), n
-		for _, kid := range n.kids {
-			b.touched += kid.touchIDs(0, int(kid.n))
+// copyFragment fills dst with the ids of f, from the given place in its order.
+func (b *Batch) copyFragment(dst []SegmentID, f *fragment, from int) {
+	if b.unpackedOf != f {
+		b.unpacked, b.unpackedOf = resize(b.unpacked, len(f.leaves)*fragmentRadix), f
+		for _, l := range f.leaves {
+			b.touched += l.touchIDs(0, int(l.n))
 		}
-		for i, kid := range n.kids {
-			kid.column(colID).unpack(b.unpacked[i*fragmentRadix:][:kid.n], 0)
+		for i, l := range f.leaves {
+			l.column(colID).unpack(b.unpacked[i*fragmentRadix:][:l.n], 0)
 		}
 	}
 	unpacked := b.unpacked
-	for i, at := range order[:len(dst)] {
+	for i, at := range f.order[from:][:len(dst)] {
 		dst[i] = unpacked[at]
 	}
 }

@@ -21,26 +21,25 @@ func (l *leaf) alikeUntil(lo, hi int) int {
 	return lo + 1 + at/size
 }
 
-// add appends rows [lo, hi) of the leaf n, which are of one partition.
-func (b *Batch) add(n *node, partition int32, lo, hi int) {
-	from := b.addRun(n, nil, lo, hi-lo)
+// add appends rows [lo, hi) of a leaf, which are of one partition.
+func (b *Batch) add(l *leaf, partition int32, lo, hi int) {
+	from := b.addRun(run{leaf: l, row: int32(lo)}, hi-lo)
 	g := Group{From: from, To: int32(b.count), Partition: partition}
-	known := n.layout()
+	known := l.layout()
 	switch variety := known.variety(); {
 	case variety == varietyNone:
 		// any row will do, and this is the one that was touched
-		b.addGroup(g, &n.leaf, max(lo, known.split()-1))
+		b.addGroup(g, l, max(lo, known.split()-1))
 	case variety >= varietyMixed && b.Mixed:
-		b.addMixed(g, &n.leaf, lo, variety)
+		b.addMixed(g, l, lo, variety)
 	default:
-		b.addRuns(g, n, lo)
+		b.addRuns(g, l, lo)
 	}
 }
 
 // addRuns cuts all, whose rows start at lo, wherever the replicas change.
-func (b *Batch) addRuns(all Group, n *node, lo int) {
-	l := &n.leaf
-	if size := l.replicaBytes(); size <= 8 && l.slotWidth == 2 && n.layout().variety() >= varietyMixed {
+func (b *Batch) addRuns(all Group, l *leaf, lo int) {
+	if size := l.replicaBytes(); size <= 8 && l.slotWidth == 2 && l.layout().variety() >= varietyMixed {
 		b.addNarrow(all, l.replicas[lo*size:], size)
 		return
 	}

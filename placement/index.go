@@ -40,9 +40,9 @@ type indexRow struct {
 func (r *indexRow) key() key { return key{r.start, r.id, r.order} }
 
 // index builds an index of rows from nothing.
-func (e *editor) index(kind indexKind, rows tree) (index tree) {
+func (e *editor) index(kind indexKind, rows *tree) (index tree) {
 	each := func(visit func(edit)) {
-		rows.root.leaves(func(l *leaf) bool {
+		rows.root.eachLeaf(func(l *leaf) bool {
 			c := l.cursor()
 			for i := range int(l.n) {
 				e.check.reset()
@@ -81,26 +81,25 @@ func (e *editor) index(kind indexKind, rows tree) (index tree) {
 		for _, r := range piece {
 			e.edits = append(e.edits, edit{key: r.key(), end: r.end, rows: int64(r.location)})
 		}
-		index = e.edit(index, e.edits)
+		index = e.edit(&index, e.edits)
 	}
 	return index
 }
 
 // named calls visit with the table key of each row whose name has the given
 // hash, until it returns false.
-func (n *node) named(hash int32, visit func(key) bool) bool {
-	if n.isLeaf() {
-		for i, end := n.partition(hash); i < end; i++ {
-			k := n.key(i)
-			if k.partition = int32(n.value(colRows, i)); !visit(k) {
+func (n node) named(hash int32, visit func(key) bool) bool {
+	if l := n.leaf; l != nil {
+		for i, end := l.partition(hash); i < end; i++ {
+			k := l.key(i)
+			if k.partition = int32(l.value(colRows, i)); !visit(k) {
 				return false
 			}
 		}
 		return true
 	}
-	first := n.route(key{start: math.MinInt64, partition: hash})
-	for i := first; i == first || i < len(n.kids) && n.keys[i].partition <= hash; i++ {
-		if !n.kids[i].named(hash, visit) {
+	for i, end := n.branch.holding(hash); i < end; i++ {
+		if !n.branch.kid(i).named(hash, visit) {
 			return false
 		}
 	}

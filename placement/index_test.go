@@ -9,7 +9,9 @@ import (
 	"github.com/tidemark/tidemark/internal/must"
 )
 
-func hasSpan(n *node) bool { return n.end.Load() != 0 || n.kidSpans.Load() != nil }
+func hasSpan(n node) bool {
+	return n.leaf != nil && n.leaf.end.Load() != 0 || n.branch != nil && n.branch.knownOutline.Load() != nil
+}
 
 var recently = Filter{Start: epoch + 100*hour, End: epoch + 101*hour}
 
@@ -21,7 +23,7 @@ func TestNoIndexIsBuiltUntilItIsRead(t *testing.T) {
 	table := follower.Table("t")
 	expect := func(after string, spans, names bool) {
 		t.Helper()
-		got := [...]bool{len(nodesOf(table.root, hasSpan)) > 0, table.indexes[byName].inUse(), table.indexes[byTime].inUse()}
+		got := [...]bool{len(nodesOf(table.root, hasSpan)) > 0, table.lazy(byName).inUse(), table.lazy(byTime).inUse()}
 		if want := [...]bool{spans, names, false}; got != want {
 			t.Errorf("after %s: spans, name index and time index are %v, want %v", after, got, want)
 		}
@@ -38,12 +40,12 @@ func TestNoIndexIsBuiltUntilItIsRead(t *testing.T) {
 
 func TestTheFirstReadAfterAChangeRebuildsOnePath(t *testing.T) {
 	before := tableOf(100_000, pinotSegment)
-	read := func(s *Snapshot) (names *node) {
+	read := func(s *Snapshot) (names *branch) {
 		table := s.Table("t")
 		count(table, recently)
 		table.Lookup("s")
-		table.root.span()
-		return table.indexes[byName].built.Load().root
+		table.root.outline()
+		return table.lazy(byName).built.Load().root
 	}
 	names, root := read(before), before.Table("t").root
 	for _, c := range []struct {
@@ -60,7 +62,7 @@ func TestTheFirstReadAfterAChangeRebuildsOnePath(t *testing.T) {
 		if got := newNodes(root, next); got != levels(root) {
 			t.Errorf("%s copied %d nodes of a tree of %d levels", c.what, got, levels(root))
 		}
-		if got := len(nodesOf(next, func(n *node) bool { return !hasSpan(n) })); got != c.paths*levels(root) {
+		if got := len(nodesOf(next, func(n node) bool { return !hasSpan(n) })); got != c.paths*levels(root) {
 			t.Errorf("%s left %d nodes without a span, want %d", c.what, got, c.paths*levels(root))
 		}
 		want := ReadStats()
@@ -97,7 +99,7 @@ func TestAnIndexThatIsNoLongerReadIsForgotten(t *testing.T) {
 		d := putting(pinotSegment(100 + i))
 		sequencer, follower = must.Get(sequencer.Seal(d)), must.Get(follower.Apply(d))
 	}
-	if follower.Table("t").indexes[byName].inUse() {
+	if follower.Table("t").lazy(byName).inUse() {
 		t.Error("the follower still keeps a backlog")
 	}
 	if _, found := follower.Table("t").Lookup(pinotSegment(2099).Name); !found {
@@ -107,7 +109,7 @@ func TestAnIndexThatIsNoLongerReadIsForgotten(t *testing.T) {
 
 // leavesVisited counts what a scan of every partition looks at.
 func leavesVisited(table *Table, f Filter) (visited int) {
-	table.root.during(span{f.Start, f.End}, func(*node) bool {
+	table.root.leavesDuring(span{f.Start, f.End}, func(*leaf) bool {
 		visited++
 		return true
 	})
@@ -142,7 +144,7 @@ func TestManySparsePartitionsGetATimeIndexOnceWalksHaveWastedEnough(t *testing.T
 		}
 		s := tableOf(20_000, segment)
 		want := count(s.Table("t"), recently)
-		if s.Table("t").indexes[byTime].inUse() {
+		if s.Table("t").lazy(byTime).inUse() {
 			t.Fatal("one query built the index")
 		}
 		for range 100 {

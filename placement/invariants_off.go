@@ -2,4 +2,4 @@
 
 package placement
 
-func checkChange(_, _ *node) {}
+func checkChange(_, _ *branch) {}

@@ -4,11 +4,11 @@ package placement
 
 // checkChange panics if a change has built a malformed branch. It looks only
 // at the branches that the change made, so that tests on large tables stay fast.
-func checkChange(before, after *node) {
-	err := after.verify(func(n *node) bool {
-		first, _, _ := n.bounds()
-		for old := before; old != nil && !old.isLeaf(); old = old.kids[old.route(first)] {
-			if old == n {
+func checkChange(before, after *branch) {
+	err := after.verify(func(b *branch) bool {
+		first, _, _ := node{branch: b}.bounds()
+		for old := before; old != nil; old = old.kid(old.route(first)).branch {
+			if old == b {
 				return true
 			}
 		}

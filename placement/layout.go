@@ -20,23 +20,23 @@ const (
 func (l layout) variety() layout { return l & (manyPartitions - 1) }
 func (l layout) split() int      { return int(l >> splitShift) }
 
-func (n *node) layout() layout {
-	if known := n.knownLayout.Load(); known != 0 {
+func (l *leaf) layout() layout {
+	if known := l.knownLayout.Load(); known != 0 {
 		return layout(known)
 	}
-	return n.survey()
+	return l.survey()
 }
 
-func (n *node) survey() layout {
+func (l *leaf) survey() layout {
 	var found layout
-	partitions, count, runs := n.column(colPartition), 0, 0
-	for lo := 0; lo < int(n.n); count++ {
-		hi := partitions.search(lo, int(n.n), int64(partitions.at(lo))+1)
+	partitions, count, runs := l.column(colPartition), 0, 0
+	for lo := 0; lo < int(l.n); count++ {
+		hi := partitions.search(lo, int(l.n), int64(partitions.at(lo))+1)
 		if lo == 0 {
 			found = layout(hi) << splitShift
 		}
 		for ; lo < hi; runs++ {
-			lo = n.alikeUntil(lo, hi)
+			lo = l.alikeUntil(lo, hi)
 		}
 	}
 	if count > 2 {
@@ -45,12 +45,12 @@ func (n *node) survey() layout {
 	switch {
 	case runs == count:
 		found |= varietyNone
-	case runs <= int(n.n)/4:
+	case runs <= int(l.n)/4:
 		found |= varietyRuns
 	default:
-		found |= n.mixedVariety()
+		found |= l.mixedVariety()
 	}
-	n.knownLayout.Store(uint32(found))
+	l.knownLayout.Store(uint32(found))
 	return found
 }
 

@@ -13,9 +13,6 @@ type journal struct {
 }
 
 func (j *journal) note(kind indexKind, was, now *row) {
-	if !j.on {
-		return
-	}
 	var before, after edit
 	if was != nil {
 		before = kind.entry(was)
@@ -52,28 +49,36 @@ type backlog struct {
 }
 
 // inUse reports whether a delta must keep a journal for x.
-func (x *lazyIndex) inUse() bool { return x.backlog.Load() != nil || x.wanted.Load() }
+func (x *lazyIndex) inUse() bool { return x != nil && (x.backlog.Load() != nil || x.wanted.Load()) }
 
 // after returns the index that follows x, for a table that now has count rows.
-func (x *lazyIndex) after(j journal, reshaped bool, count int) *lazyIndex {
-	if !reshaped || j.on && len(j.edits) == 0 {
+func (x *lazyIndex) after(edits []edit, count int) *lazyIndex {
+	if len(edits) == 0 {
 		return x
 	}
-	next, total := new(lazyIndex), len(j.edits)
+	next, total := new(lazyIndex), len(edits)
 	if b := x.backlog.Load(); b != nil {
 		total += b.total
 	}
 	// Past this, holding the backlog costs more than building afresh would.
-	if j.on && (total == len(j.edits) || total <= 1024+count/8) {
-		next.backlog.Store(&backlog{x, j.edits, total})
+	if total == len(edits) || total <= 1024+count/8 {
+		next.backlog.Store(&backlog{x, edits, total})
 	}
 	return next
+}
+
+// lazy returns the state of an index of t.
+func (t *Table) lazy(kind indexKind) *lazyIndex {
+	if t.indexes[kind].Load() == nil {
+		t.indexes[kind].CompareAndSwap(nil, new(lazyIndex))
+	}
+	return t.indexes[kind].Load()
 }
 
 // index returns an index of t, building what is missing. It reports false in
 // the one case where the index is incomplete: when segments share an id.
 func (t *Table) index(kind indexKind, yield func()) (tree, bool) {
-	x, rows := t.indexes[kind], t.tree
+	x, rows := t.lazy(kind), &t.tree
 	index := x.built.Load()
 	if index == nil {
 		x.mu.Lock()
@@ -89,7 +94,7 @@ func (t *Table) index(kind indexKind, yield func()) (tree, bool) {
 	return *index, index.count == rows.count
 }
 
-func (x *lazyIndex) build(kind indexKind, rows tree, yield func()) *tree {
+func (x *lazyIndex) build(kind indexKind, rows *tree, yield func()) *tree {
 	e := newEditor(yield)
 	defer e.release()
 	if index, ok := x.catchUp(e); ok && !e.damaged {
@@ -138,12 +143,12 @@ func (x *lazyIndex) catchUp(e *editor) (tree, bool) {
 		}
 		return int(a.age - b.age)
 	})
-	return e.edit(*base, slices.CompactFunc(e.edits, func(a, b edit) bool { return a.key == b.key })), true
+	return e.edit(base, slices.CompactFunc(e.edits, func(a, b edit) bool { return a.key == b.key })), true
 }
 
 // isNearlyBuilt reports whether get would return within a fraction of a millisecond.
 func (x *lazyIndex) isNearlyBuilt() bool {
-	for edits := 0; edits <= 64; {
+	for edits := 0; x != nil && edits <= 64; {
 		b := x.backlog.Load()
 		if x.built.Load() != nil {
 			return true

@@ -1,5 +1,7 @@
 package placement
 
+import "sync/atomic"
+
 // The columns of a leaf, in the order that they are laid out.
 const (
 	colPartition = iota
@@ -18,15 +20,16 @@ const padding = 8
 
 // schema says how a leaf is packed. A change that fits shares it.
 type schema struct {
-	base [columns]uint64
-	// offset[c] is the bytes a row takes in the columns before c.
-	offset    [columns + 1]uint8
+	base      [columns]uint64
 	templates []byte
 	// capacity is how many such rows a leaf should hold at most.
 	capacity int32
 }
 
-func (s *schema) width(c int) int { return int(s.offset[c+1] - s.offset[c]) }
+// offsets has, for each column, the bytes that a row takes in those before it.
+type offsets [columns + 1]uint8
+
+func (o *offsets) width(c int) int { return int(o[c+1] - o[c]) }
 
 // leaf holds a run of rows as pointer-free columns.
 //
@@ -36,18 +39,31 @@ func (s *schema) width(c int) int { return int(s.offset[c+1] - s.offset[c]) }
 // A value is stored as its distance from the column's base, in the 0 to 8 bytes
 // that the column needs. Replicas are apart so that a move copies only them.
 type leaf struct {
-	schema    *schema // nil in a branch
-	data      []byte
-	replicas  []byte
+	shape
+	data     []byte
+	replicas []byte
+	sum      uint64 // of the rows' hashes
+
+	// Derived data, as in a branch.
+	start       atomic.Int64
+	end         atomic.Int64  // with the sign bit flipped, so that zero means unknown
+	reach       atomic.Uint64 // known once end is
+	knownLayout atomic.Uint32
+}
+
+// shape says where a leaf's values are. Offsets are here and not in the schema,
+// so that a column can be fetched without waiting for that.
+type shape struct {
+	schema    *schema
+	offset    offsets
 	n         int32
 	stride    uint16 // slots in a row
 	slotWidth uint8  // 2 or 4 bytes
-	sum       uint64 // of the rows' hashes
 }
 
 func (l *leaf) value(c, i int) uint64 {
-	width := l.schema.width(c)
-	return load(l.data, int(l.n)*int(l.schema.offset[c])+i*width)&maskOf(width) + l.schema.base[c]
+	width := l.offset.width(c)
+	return load(l.data, int(l.n)*int(l.offset[c])+i*width)&maskOf(width) + l.schema.base[c]
 }
 
 func (l *leaf) key(i int) key {
@@ -94,7 +110,7 @@ func endOf(start int64, length uint64) int64 {
 	return start + int64(length)
 }
 
-func (l *leaf) namesAt() int      { return int(l.n) * int(l.schema.offset[columns]) }
+func (l *leaf) namesAt() int      { return int(l.n) * int(l.offset[columns]) }
 func (l *leaf) replicaBytes() int { return int(l.stride) * int(l.slotWidth) }
 
 func (l *leaf) appendSlots(dst []slot, i int) []slot {

@@ -253,8 +253,8 @@ func (w *world) agree(t *testing.T, s *Snapshot, m model) {
 				t.Fatalf("version %d: Lookup(%q) = %+v, want %+v", s.Version(), segment, got, want)
 			}
 		}
-		for kind, index := range table.indexes {
-			if built := index.built.Load(); built != nil && built.count != table.Len() {
+		for kind := range indexKinds {
+			if built := table.lazy(kind).built.Load(); built != nil && built.count != table.Len() {
 				t.Fatalf("version %d: index %d has %d rows, want %d", s.Version(), kind, built.count, table.Len())
 			}
 		}

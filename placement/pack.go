@@ -9,7 +9,7 @@ import (
 // few segments, and so that benchmarks can race other sizes.
 var (
 	maxLeafRows = 128
-	maxKids     = 32
+	maxKids     = mostKids
 )
 
 // A leaf of long names or many replicas holds fewer rows, which keeps the cost
@@ -51,17 +51,17 @@ func (e *editor) pack(rows []row) {
 		e.pack(rows[len(rows)/2:])
 		return
 	}
-	n := &node{leaf: leaf{schema: &schema{capacity: int32(capacity)}, n: int32(len(rows))}}
-	e.packData(&n.leaf, rows)
-	packReplicas(&n.leaf, rows)
+	l := &leaf{shape: shape{schema: &schema{capacity: int32(capacity)}, n: int32(len(rows))}}
+	e.packData(l, rows)
+	packReplicas(l, rows)
 	if afterBuild != nil {
-		afterBuild(&n.leaf)
+		afterBuild(l)
 	}
 	// The sum comes from the bytes as built, never from rows.
-	sum, ok := n.rehash(&e.check, &e.checked, nil)
-	n.sum, e.damaged = sum, e.damaged || !ok
+	sum, ok := l.rehash(&e.check, &e.checked, nil)
+	l.sum, e.damaged = sum, e.damaged || !ok
 	e.builtSum += sum
-	e.built = append(e.built, child{rows[0].key, n})
+	e.built = append(e.built, child{rows[0].key, node{leaf: l}})
 	e.worked(len(rows))
 }
 
@@ -81,12 +81,12 @@ func (e *editor) packData(l *leaf, rows []row) {
 	for c := range columns {
 		var width int
 		s.base[c], width = frame(rangeOfColumn(e.values, c))
-		s.offset[c+1] = s.offset[c] + uint8(width)
+		l.offset[c+1] = l.offset[c] + uint8(width)
 	}
 	l.data = make([]byte, l.namesAt()+len(e.records)+padding)
 	at := 0
 	for c := range columns {
-		if width := s.width(c); width > 0 {
+		if width := l.offset.width(c); width > 0 {
 			for i := range e.values {
 				le.PutUint64(l.data[at:], e.values[i][c]-s.base[c]) // the next value overwrites the zeros
 				at += width

@@ -149,16 +149,17 @@ func (ld *loader) table(s *Snapshot) (*Table, error) {
 			break
 		}
 		for len(d.rest) > 0 && s.Follows(name) {
-			n := d.leaf()
+			l := d.leaf()
 			if d.err != nil {
 				return nil, d.err
 			}
 			var err error
-			if n.sum, err = ld.checks.check(&n.leaf); err != nil {
+			if l.sum, err = ld.checks.check(l); err != nil {
 				return nil, fmt.Errorf("%w: table %q: %w", ErrEncoding, name, err)
 			}
-			rows.sum, rows.count = rows.sum+n.sum, rows.count+int(n.n)
-			ld.built = append(ld.built, child{n.key(0), n})
+			_, loose := l.partition(NoPartition)
+			rows.sum, rows.count, rows.loose = rows.sum+l.sum, rows.count+int(l.n), rows.loose+loose
+			ld.built = append(ld.built, child{l.key(0), node{leaf: l}})
 		}
 	}
 	if !s.Follows(name) {
@@ -173,26 +174,26 @@ func (ld *loader) table(s *Snapshot) (*Table, error) {
 }
 
 // leaf reads a leaf whose columns are in bounds. Its rows are yet to be checked.
-func (d *decoder) leaf() *node {
-	n := &node{leaf: leaf{n: int32(d.uint(mostRows)), schema: &schema{capacity: int32(d.uint(mostRows))}, slotWidth: 2}}
-	if n.stride = uint16(d.uint(MaxReplicas)); d.bool() {
-		n.slotWidth = 4
+func (d *decoder) leaf() *leaf {
+	l := &leaf{shape: shape{n: int32(d.uint(mostRows)), schema: &schema{capacity: int32(d.uint(mostRows))}, slotWidth: 2}}
+	if l.stride = uint16(d.uint(MaxReplicas)); d.bool() {
+		l.slotWidth = 4
 	}
-	s := n.schema
+	s := l.schema
 	for c := range columns {
-		s.offset[c+1], s.base[c] = s.offset[c]+uint8(d.uint(8)), d.fixed64()
+		l.offset[c+1], s.base[c] = l.offset[c]+uint8(d.uint(8)), d.fixed64()
 	}
 	templates, data, replicas := d.bytes(), d.bytes(), d.bytes()
-	if n.n == 0 || n.n > s.capacity || len(data) < n.namesAt() || len(replicas) != int(n.n)*n.replicaBytes() || !validTemplates(templates) {
+	if l.n == 0 || l.n > s.capacity || len(data) < l.namesAt() || len(replicas) != int(l.n)*l.replicaBytes() || !validTemplates(templates) {
 		d.fail("a leaf's sizes do not add up")
 		return nil
 	}
-	s.templates, n.data = bytes.Clone(templates), make([]byte, len(data)+padding)
-	copy(n.data, data)
-	n.allocateReplicas()
-	copy(n.replicas, replicas)
+	s.templates, l.data = bytes.Clone(templates), make([]byte, len(data)+padding)
+	copy(l.data, data)
+	l.allocateReplicas()
+	copy(l.replicas, replicas)
 	if afterBuild != nil {
-		afterBuild(&n.leaf)
+		afterBuild(l)
 	}
-	return n
+	return l
 }

@@ -9,25 +9,23 @@ import (
 // spliceRefitted is splice for edits that overflow a column or need a template.
 // It encodes again only those columns, and never a name, so it is far cheaper
 // than a repack.
-func (e *editor) spliceRefitted(old *node, edits []edit) bool {
-	s := e.schemaFor(old, edits)
+func (e *editor) spliceRefitted(old *leaf, edits []edit) *leaf {
+	s, offset := e.schemaFor(old, edits)
 	if s == nil {
-		return false
+		return nil
 	}
-	e.refitted.recode(&old.leaf, s)
-	if !e.splice(&e.refitted, edits) {
-		return false
-	}
+	e.refitted.recode(old, s, offset)
+	l := e.splice(&e.refitted, edits)
 	// The splice has checked the new leaf against the scratch one, whose schema it shares.
-	e.damaged = e.damaged || !e.refitted.sameRows(&old.leaf)
-	return true
+	e.damaged = e.damaged || l != nil && !e.refitted.sameRows(old)
+	return l
 }
 
 // schemaFor returns a schema for both old and the edits, or nil if there is none
 // or if a schema is not what the edits lack.
-func (e *editor) schemaFor(old *node, edits []edit) *schema {
+func (e *editor) schemaFor(old *leaf, edits []edit) (_ *schema, offset offsets) {
 	if len(edits) > mostSpliced() {
-		return nil
+		return nil, offset
 	}
 	s, usual := *old.schema, old.usualRecord()
 	e.values = e.values[:0]
@@ -46,7 +44,7 @@ func (e *editor) schemaFor(old *node, edits []edit) *schema {
 			}
 		}
 		if !ok {
-			return nil
+			return nil, offset
 		}
 		v.setNumbers(&r)
 		v[colTemplate], v[colNameSize] = at, uint64(t.recordSize(r.name))
@@ -62,21 +60,21 @@ func (e *editor) schemaFor(old *node, edits []edit) *schema {
 			}
 			s.base[c], width = frame(lo, hi)
 		}
-		s.offset[c+1] = s.offset[c] + uint8(width)
+		offset[c+1] = offset[c] + uint8(width)
 	}
-	if s.base == old.schema.base && s.offset == old.schema.offset && len(s.templates) == len(old.schema.templates) {
-		return nil
+	if s.base == old.schema.base && offset == old.offset && len(s.templates) == len(old.schema.templates) {
+		return nil, offset
 	}
 	s.templates = bytes.Clone(s.templates) // so that the read-back compares two copies
-	return new(s)
+	return new(s), offset
 }
 
 // recode makes l, whose data it reuses, a copy of old under the schema s.
-func (l *leaf) recode(old *leaf, s *schema) {
-	names, data := old.data[old.namesAt():], l.data
-	*l = *old
-	l.schema = s
-	l.data = resize(data, l.namesAt()+len(names))
+func (l *leaf) recode(old *leaf, s *schema, offset offsets) {
+	names := old.data[old.namesAt():]
+	l.shape, l.replicas, l.sum = old.shape, old.replicas, old.sum
+	l.schema, l.offset = s, offset
+	l.data = resize(l.data, l.namesAt()+len(names))
 	for c := range columns {
 		if was, now := old.column(c), l.column(c); was.isPackedLike(now) {
 			copy(l.data[now.from:], was.bytes())

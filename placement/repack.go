@@ -2,7 +2,7 @@ package placement
 
 // repack merges edits into the rows of old, and builds leaves afresh. It holds
 // only a couple of leaves' rows at a time, however many edits there are.
-func (e *editor) repack(edits []edit, old ...*node) {
+func (e *editor) repack(edits []edit, old ...*leaf) {
 	want := e.builtSum
 	e.rows = e.rows[:0]
 	e.arena.reset()
@@ -15,11 +15,13 @@ func (e *editor) repack(edits []edit, old ...*node) {
 		}
 	}
 	apply := func(was *row) {
-		var now row
-		want += e.account(&edits[0], was, &now)
+		var now *row
 		if !edits[0].remove {
-			e.rows = append(e.rows, now)
+			e.rows = append(e.rows, row{})
+			now = &e.rows[len(e.rows)-1]
+			edits[0].toRow(now, &e.arena)
 		}
+		want += e.account(&edits[0], was, now)
 		edits = edits[1:]
 	}
 	for _, n := range old {

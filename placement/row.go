@@ -61,6 +61,10 @@ type row struct {
 	slots     []slot
 }
 
+func (r *row) equal(o *row) bool {
+	return r.key == o.key && sameButReplicas(r, o) && slices.Equal(r.slots, o.slots)
+}
+
 // arena holds the variable parts of rows.
 type arena struct {
 	text  []byte

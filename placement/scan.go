@@ -2,7 +2,6 @@ package placement
 
 import (
 	"iter"
-	"math"
 	"slices"
 )
 
@@ -53,34 +52,29 @@ func (t *Table) Scan(f Filter, b *Batch, each func(*Batch) bool) {
 	if s.byID {
 		b.wanted.set(f.IDs)
 	}
-	first, height := t.root, 0
-	for ; !first.isLeaf(); height++ {
-		first = first.kids[0]
-	}
-	search := func(least, most int32) bool {
-		s.least, s.most = least, most
-		return s.walk(t.root, height, &belowAll, &aboveAll, each) && s.flush(each)
-	}
 	partitions, listed := b.partitions[:0], len(f.Partitions) > 0
 	if listed {
-		if int32(first.value(colPartition, 0)) == NoPartition {
+		if t.loose > 0 {
 			partitions = append(partitions, NoPartition)
 		}
 		partitions = append(partitions, f.Partitions...)
 	} else if s.when != allTime {
 		partitions, listed = t.partitionsDuring(s.when, partitions)
 	}
+	root, more := visit{node{branch: t.root}, anyPartition, s.when == allTime, !listed, !listed}, true
 	if b.partitions = partitions; listed {
 		slices.Sort(partitions)
-		for _, p := range slices.Compact(partitions) {
-			if !search(p, p) {
-				return
-			}
+		for _, root.wanted = range slices.Compact(partitions) {
+			more = more && (root.wanted < NoPartition || s.walk(root, each))
 		}
 	} else {
-		if !search(math.MinInt32, math.MaxInt32) {
-			return
-		}
+		more = s.walk(root, each)
+	}
+	if !more || !s.flushTwigs(each) || !s.flushLeaves(each) {
+		clear(b.queue[:s.queued]) // or they would keep this version alive
+		return
+	}
+	if !listed {
 		t.noteDetour(s.visited, s.taken)
 	}
 	if len(b.Groups) > 0 {

@@ -10,62 +10,24 @@ type span struct{ start, end int64 }
 
 var allTime = span{NoStart, NoEnd}
 
-func (s span) overlaps(o span) bool { return s.start < o.end && o.start < s.end }
-
-// firstOverlapping returns the place of the first of spans that overlaps s, or else their number.
-func (s span) firstOverlapping(spans []span) int {
-	for i := range spans {
-		if spans[i].end > s.start && spans[i].start < s.end {
-			return i
-		}
+// span returns the least range that covers every row.
+func (l *leaf) span() span {
+	if end := l.end.Load(); end != 0 {
+		return span{l.start.Load(), end ^ math.MinInt64}
 	}
-	return len(spans)
-}
-
-// span returns the least range that covers every row under n.
-func (n *node) span() span {
-	if end := n.end.Load(); end != 0 {
-		return span{n.start.Load(), end ^ math.MinInt64}
-	}
-	s := span{NoEnd, NoStart}
-	if n.isLeaf() {
-		var r reach
-		s, r = n.measure()
-		n.reach.Store(uint64(r))
-	} else {
-		for _, kid := range n.spans() {
-			s = span{min(s.start, kid.start), max(s.end, kid.end)}
-		}
-	}
-	n.start.Store(s.start)
-	n.end.Store(s.end ^ math.MinInt64)
+	s, r := l.measure()
+	l.reach.Store(uint64(r))
+	l.start.Store(s.start)
+	l.end.Store(s.end ^ math.MinInt64)
 	return s
 }
 
-// spans returns the span of each kid, side by side so that pruning a branch
-// touches no kid that it skips.
-func (n *node) spans() []span {
-	if known := n.kidSpans.Load(); known != nil {
-		return *known
-	}
-	spans := make([]span, len(n.kids))
-	for i, kid := range n.kids {
-		spans[i] = kid.span()
-	}
-	n.kidSpans.Store(&spans)
-	counters.spans.Add(1)
-	return spans
-}
-
-// inheritSpans is for a copy in which only replicas changed.
-func (n *node) inheritSpans(old *node) {
-	if spans := old.kidSpans.Load(); spans != nil {
-		n.kidSpans.Store(spans)
-	}
+// inheritSpan is for a copy in which only replicas changed.
+func (l *leaf) inheritSpan(old *leaf) {
 	if end := old.end.Load(); end != 0 {
-		n.start.Store(old.start.Load())
-		n.reach.Store(old.reach.Load())
-		n.end.Store(end)
+		l.start.Store(old.start.Load())
+		l.reach.Store(old.reach.Load())
+		l.end.Store(end)
 	}
 }
 
@@ -104,13 +66,13 @@ func (l *leaf) measure() (span, reach) {
 
 // reaching narrows down which rows of [lo, hi), all of one partition and starting
 // before t, may end after t: those from near on, and before them [openFrom, openTo).
-func (n *node) reaching(lo, hi int, t int64) (openFrom, openTo, near int) {
-	if n.end.Load() == 0 {
-		n.span()
+func (l *leaf) reaching(lo, hi int, t int64) (openFrom, openTo, near int) {
+	if l.end.Load() == 0 {
+		l.span()
 	}
-	r := n.reach.Load()
+	r := l.reach.Load()
 	longest, firstOpen, pastOpen := r>>(2*rowBits), int(r>>rowBits&mostRows), int(r&mostRows)
-	starts := n.column(colStart)
+	starts := l.column(colStart)
 	// With ranges end to end only a row or two are near, so those come first.
 	for near = hi; near > lo && uint64(t)-starts.at(near-1) < longest; near-- {
 		if hi-near == 2 {

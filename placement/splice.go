@@ -17,14 +17,14 @@ type cut struct {
 // copied is a stretch of a new leaf that must equal a stretch of the old one.
 type copied struct{ dst, src []byte }
 
-// splice applies edits by copying the bytes around them, and appends the new
-// leaf to e.built. It is several times cheaper than repack, but reports false,
-// having done nothing, if a row or the number of rows does not fit the schema.
-func (e *editor) splice(old *node, edits []edit) bool {
+// splice applies edits by copying the bytes around them. It is several times
+// cheaper than repack, but returns nil, having done nothing, if a row or the
+// number of rows does not fit the schema.
+func (e *editor) splice(old *leaf, edits []edit) *leaf {
 	if len(edits) > mostSpliced() {
-		return false
+		return nil
 	}
-	next := leaf{schema: old.schema, n: old.n, stride: old.stride, slotWidth: old.slotWidth}
+	next := old.shape
 	e.arena.reset()
 	e.records, e.cuts = e.records[:0], resize(e.cuts, len(edits))
 	nameBytes, onlyReplicas := len(old.data)-padding-old.namesAt(), old != &e.refitted // whose data is scratch
@@ -33,7 +33,7 @@ func (e *editor) splice(old *node, edits []edit) bool {
 	for i := range edits {
 		c := &e.cuts[i]
 		if !e.place(c, &edits[i], &reader, usual) {
-			return false
+			return nil
 		}
 		if c.found {
 			next.n--
@@ -45,31 +45,28 @@ func (e *editor) splice(old *node, edits []edit) bool {
 		onlyReplicas = onlyReplicas && c.found && !c.remove && sameButReplicas(&c.was, &c.now)
 	}
 	if next.n == 0 || next.n > old.schema.capacity || nameBytes > maxLeafNameBytes {
-		return false
+		return nil
 	}
 
-	n := &node{leaf: next}
-	e.copies = e.copies[:0]
-	if onlyReplicas {
-		n.data = old.data
-		n.inheritSpans(old)
+	l := &leaf{shape: next}
+	clear(e.copies)
+	if e.copies = e.copies[:0]; onlyReplicas {
+		l.data = old.data
+		l.inheritSpan(old)
 	} else {
-		n.data = make([]byte, n.namesAt()+nameBytes+padding)
-		e.spliceData(&n.leaf, &old.leaf)
+		l.data = make([]byte, l.namesAt()+nameBytes+padding)
+		e.spliceData(l, old)
 		e.reshaped++
 	}
-	if n.allocateReplicas(); n.stride > 0 {
-		e.spliceColumn(n.replicas, old.replicas, int(old.n), n.replicaBytes(), func(dst []byte, c *cut) {
-			putSlots(dst, c.now.slots, n.slotWidth)
-		})
+	if l.allocateReplicas(); l.stride > 0 {
+		e.spliceReplicas(l, old)
 	}
 	if afterBuild != nil {
-		afterBuild(&n.leaf)
+		afterBuild(l)
 	}
-	e.checkSplice(&n.leaf, old.sum, edits)
-	e.built = append(e.built, child{n.key(0), n})
+	e.checkSplice(l, old.sum, edits)
 	e.worked(8 + len(edits))
-	return true
+	return l
 }
 
 // mostSpliced is the number of edits to a leaf past which a repack is cheaper.
@@ -120,52 +117,73 @@ func (e *editor) place(c *cut, ed *edit, reader *cursor, usual int) bool {
 	}
 	c.values[colNameSize] = uint64(len(c.record))
 	for col := range columns {
-		if c.values[col] -= l.schema.base[col]; c.values[col] > maskOf(l.schema.width(col)) {
+		if c.values[col] -= l.schema.base[col]; c.values[col] > maskOf(l.offset.width(col)) {
 			return false
 		}
 	}
 	return true
 }
 
-func (e *editor) copy(dst, src []byte) []byte {
-	if len(src) > 0 {
-		e.copies = append(e.copies, copied{dst[:copy(dst, src)], src})
-	}
-	return dst[len(src):]
+// splicer writes dst as src with some stretches replaced, and lists what it copied.
+type splicer struct {
+	dst, src []byte
+	from     int // in src
+	copies   *[]copied
 }
 
-// spliceColumn copies a column of n values, calling put for each new one.
-func (e *editor) spliceColumn(dst, src []byte, n, width int, put func([]byte, *cut)) {
-	from := 0
-	for i := range e.cuts {
-		c := &e.cuts[i]
-		dst = e.copy(dst, src[from*width:c.at*width])
-		if from = c.at; c.found {
-			from++
-		}
-		if !c.remove {
-			put(dst, c)
-			dst = dst[width:]
-		}
-	}
-	e.copy(dst, src[from*width:n*width])
+// replace copies src up to at and passes over skip bytes of it. It returns the
+// rest of dst, whose first n bytes are for the caller to write.
+func (s *splicer) replace(at, skip, n int) []byte {
+	src := s.src[s.from:at]
+	*s.copies = append(*s.copies, copied{s.dst[:copy(s.dst, src)], src})
+	rest := s.dst[len(src):]
+	s.dst, s.from = rest[n:], at+skip
+	return rest
 }
 
+func (s *splicer) finish() { s.replace(len(s.src)-padding, 0, 0) }
+
+// rows returns how many rows the cut takes out and puts in.
+func (c *cut) rows() (out, in int) {
+	if c.found {
+		out = 1
+	}
+	if !c.remove {
+		in = 1
+	}
+	return out, in
+}
+
+// spliceData copies the end of one column and the start of the next as one stretch.
 func (e *editor) spliceData(l, old *leaf) {
+	s := splicer{dst: l.data, src: old.data, copies: &e.copies}
 	for col := range columns {
-		if width, offset := l.schema.width(col), int(l.schema.offset[col]); width > 0 {
-			e.spliceColumn(l.data[int(l.n)*offset:], old.data[int(old.n)*offset:], int(old.n), width, func(dst []byte, c *cut) {
+		width, from := old.offset.width(col), int(old.n)*int(old.offset[col])
+		for i := 0; i < len(e.cuts) && width > 0; i++ {
+			c := &e.cuts[i]
+			out, in := c.rows()
+			if dst := s.replace(from+c.at*width, out*width, in*width); in > 0 {
 				le.PutUint64(dst, c.values[col]) // what follows overwrites the zeros
-			})
+			}
 		}
 	}
-	dst, from := l.data[l.namesAt():], old.namesAt()
 	for i := range e.cuts {
 		c := &e.cuts[i]
-		dst = e.copy(dst, old.data[from:c.nameFrom])
-		dst, from = dst[copy(dst, c.record):], c.nameTo
+		copy(s.replace(c.nameFrom, c.nameTo-c.nameFrom, len(c.record)), c.record)
 	}
-	e.copy(dst, old.data[from:len(old.data)-padding])
+	s.finish()
+}
+
+func (e *editor) spliceReplicas(l, old *leaf) {
+	s, size := splicer{dst: l.replicas, src: old.replicas, copies: &e.copies}, l.replicaBytes()
+	for i := range e.cuts {
+		c := &e.cuts[i]
+		out, in := c.rows()
+		if dst := s.replace(c.at*size, out*size, in*size); in > 0 {
+			putSlots(dst, c.now.slots, l.slotWidth)
+		}
+	}
+	s.finish()
 }
 
 // checkSplice works out the new leaf's sum as built. Rows whose bytes equal the
@@ -177,21 +195,17 @@ func (e *editor) checkSplice(l *leaf, sum uint64, edits []edit) {
 	reader, shift := l.cursor(), 0
 	for i := range e.cuts {
 		c := &e.cuts[i]
-		var was *row
+		var was, now *row
 		if c.found {
 			was = &c.was
 		}
-		change := e.account(&edits[i], was, &c.now)
-		sum += change
 		if !c.remove {
 			e.check.reset()
-			ok := reader.read(c.at+shift, &e.checked, &e.check)
-			e.damaged = e.damaged || !ok || e.check.hashRow(&e.checked) != e.lastHash
-			shift++
+			now = &e.checked
+			e.damaged = !reader.read(c.at+shift, now, &e.check) || e.damaged || !now.equal(&c.now)
 		}
-		if c.found {
-			shift--
-		}
+		out, in := c.rows()
+		sum, shift = sum+e.account(&edits[i], was, now), shift+in-out
 	}
 	l.sum = sum
 }

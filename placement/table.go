@@ -12,7 +12,7 @@ type Table struct {
 	*heading
 	tree
 	digest  uint64
-	indexes [indexKinds]*lazyIndex
+	indexes [indexKinds]atomic.Pointer[lazyIndex] // nil until someone may want one
 }
 
 // heading is the part of a table that changes of segments leave alone.
@@ -33,7 +33,7 @@ func newHeading(name string, settings Attrs) *heading {
 }
 
 func newTable(h *heading, rows tree) *Table {
-	return &Table{h, rows, hashTable(h.hash, rows), [indexKinds]*lazyIndex{{}, {}}}
+	return &Table{heading: h, tree: rows, digest: hashTable(h.hash, rows)}
 }
 
 func skippedTable(name string, digest uint64) *Table {
@@ -100,14 +100,14 @@ func (t *Table) lookup(name string) (l *leaf, i int, found bool) {
 		return found
 	}
 	if index, ok := t.index(byName, nil); ok {
-		index.root.named(hashName(want), func(k key) bool {
+		node{branch: index.root}.named(hashName(want), func(k key) bool {
 			l, at, ok := t.find(k)
 			c := l.cursor()
 			return !ok || !isIt(&c, at)
 		})
 		return l, i, found
 	}
-	t.root.leaves(func(l *leaf) bool {
+	t.root.eachLeaf(func(l *leaf) bool {
 		c := l.cursor()
 		for at := 0; at < int(l.n) && !isIt(&c, at); {
 			at++

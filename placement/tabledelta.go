@@ -72,10 +72,10 @@ func (t *Table) apply(td *TableDelta, servers *serverList, yield func()) (*Table
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	for kind, index := range t.indexes {
-		e.journals[kind].on = index.inUse() || t.indexed[kind].Load()
+	for kind := range indexKinds {
+		e.journals[kind].on = t.indexes[kind].Load().inUse() || t.indexed[kind].Load()
 	}
-	next := &Table{heading: t.heading, tree: e.edit(t.tree, edits)}
+	next := &Table{heading: t.heading, tree: e.edit(&t.tree, edits)}
 	switch {
 	case e.damaged:
 		return nil, fmt.Errorf("%w: a leaf is not what was put in it", ErrDigest)
@@ -88,9 +88,13 @@ func (t *Table) apply(td *TableDelta, servers *serverList, yield func()) (*Table
 		next.heading = newHeading(td.Name, td.Settings)
 	}
 	next.digest = hashTable(next.hash, next.tree)
-	for kind, index := range t.indexes {
-		next.indexes[kind] = index.after(e.journals[kind], e.reshaped > 0, next.count)
-		if now := next.indexes[kind]; e.journals[kind].on && now != index && !now.inUse() {
+	for kind := range indexKinds {
+		if !e.journals[kind].on {
+			continue
+		}
+		index := t.lazy(kind)
+		now := index.after(e.journals[kind].edits, next.count)
+		if next.indexes[kind].Store(now); now != index && !now.inUse() {
 			t.indexed[kind].Store(false)
 		}
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
 )
@@ -22,7 +23,7 @@ func (t *Table) noteDetour(visited, taken int) {
 		return
 	}
 	d := &t.detours
-	if d.wasted.Add(int64(visited)) < int64(4*t.count) && !t.indexes[byTime].inUse() || !d.building.CompareAndSwap(false, true) {
+	if d.wasted.Add(int64(visited)) < int64(4*t.count) && !t.indexes[byTime].Load().inUse() || !d.building.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
@@ -36,33 +37,31 @@ func (t *Table) noteDetour(visited, taken int) {
 // partitionsDuring appends the partitions that have a segment overlapping when,
 // with repeats. It reports false if walking the table is the better way.
 func (t *Table) partitionsDuring(when span, dst []int32) ([]int32, bool) {
-	if !t.indexes[byTime].isNearlyBuilt() {
+	if !t.indexes[byTime].Load().isNearlyBuilt() {
 		return dst, false
 	}
 	index, ok := t.index(byTime, nil)
 	if !ok {
 		return dst, false
 	}
-	ok = index.root.during(when, func(n *node) bool {
+	ok = index.root.leavesDuring(when, func(l *leaf) bool {
 		collect := func(lo, hi int) {
 			for i := lo; i < hi; i++ {
-				dst = append(dst, int32(n.value(colRows, i)))
+				dst = append(dst, int32(l.value(colRows, i)))
 			}
 		}
-		collect(n.overlapping(0, int(n.n), when, collect), int(n.n))
+		collect(l.overlapping(0, int(l.n), when, collect), int(l.n))
 		// With this many matches, the walk costs little for each.
 		return len(dst) <= t.count/32
 	})
 	return dst, ok
 }
 
-// during calls visit for each leaf whose span overlaps when.
-func (n *node) during(when span, visit func(*node) bool) bool {
-	if n.isLeaf() {
-		return visit(n)
-	}
-	for i, s := range n.spans() {
-		if s.overlaps(when) && !n.kids[i].during(when, visit) {
+// leavesDuring calls visit for each leaf whose span overlaps when.
+func (b *branch) leavesDuring(when span, visit func(*leaf) bool) bool {
+	for kids, _ := b.during(when); kids != 0; kids &= kids - 1 {
+		kid := b.kid(bits.TrailingZeros32(kids))
+		if kid.leaf != nil && !visit(kid.leaf) || kid.leaf == nil && !kid.branch.leavesDuring(when, visit) {
 			return false
 		}
 	}

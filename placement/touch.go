@@ -1,33 +1,43 @@
 package placement
 
-// A scan's time is mostly cache misses: a leaf is a node, then its schema, then
-// several columns, each found through the last. Taken a leaf at a time they
-// come one after another. So leaves are queued, and each step is loaded for the
+// A scan's time is mostly cache misses: a branch, its outline, a leaf and its
+// columns are each found through the last. Taken a node at a time they come one
+// after another. So the two lowest levels are queued, and each step is loaded for the
 // whole queue in a loop short enough for the processor to have all of them in
 // flight. Go has no prefetch instruction, so these are plain loads.
 const touchAhead = 32
 
 // likelyRow is the last row of a leaf's first partition, if that is known. Most
 // queries are for recent times, and a partition's latest row is such a one.
-func (n *node) likelyRow() int { return max(layout(n.knownLayout.Load()).split(), 1) - 1 }
+func (l *leaf) likelyRow() int { return max(layout(l.knownLayout.Load()).split(), 1) - 1 }
 
-// touchLeaves loads what the visits are likely to read.
+// touchTwigs loads what visits to branches over leaves are likely to read.
+func touchTwigs(visits []visit) (sum byte) {
+	for i := range visits {
+		b := visits[i].branch
+		if sum += byte(len(b.leaves)); visits[i].wanted != anyPartition {
+			sum += byte(b.keys.partitions[0] + b.keys.partitions[mostKids/2])
+		}
+		if o := b.knownOutline.Load(); o != nil {
+			sum += o.kids[0]
+		}
+	}
+	return sum
+}
+
+// touchLeaves loads what visits to leaves are likely to read.
 func touchLeaves(visits []visit) (sum byte) {
 	for i := range visits {
-		n := visits[i].node
-		sum += byte(len(n.data)) + byte(n.n) + byte(n.knownLayout.Load())
+		l := visits[i].leaf
+		sum += byte(l.n) + byte(len(l.replicas)) + byte(l.knownLayout.Load())
 	}
 	for i := range visits {
-		n := visits[i].node
-		sum += byte(n.schema.base[0]) + n.schema.offset[columns] + n.replicas[n.likelyRow()*n.replicaBytes()]
-	}
-	for i := range visits {
-		if v := &visits[i]; !v.inside {
-			n := v.node
-			s, rows, last := n.schema, int(n.n), n.likelyRow()
-			starts, ids, lengths, rest := int(s.offset[colStart]), int(s.offset[colID]), int(s.offset[colLength]), int(s.offset[colRows])
-			sum += n.data[0] + n.data[last*starts] + n.data[rows*starts] + n.data[rows*starts+last*(ids-starts)] +
-				n.data[rows*ids+last*(lengths-ids)] + n.data[rows*lengths+last*(rest-lengths)]
+		l := visits[i].leaf
+		rows, last := int(l.n), l.likelyRow()
+		if sum += byte(l.schema.base[colPartition]+l.schema.base[colLength]) + l.replicas[last*l.replicaBytes()]; !visits[i].inside {
+			starts, ids, lengths, rest := int(l.offset[colStart]), int(l.offset[colID]), int(l.offset[colLength]), int(l.offset[colRows])
+			sum += l.data[0] + l.data[last*starts] + l.data[rows*starts] + l.data[rows*starts+last*(ids-starts)] +
+				l.data[rows*ids+last*(lengths-ids)] + l.data[rows*lengths+last*(rest-lengths)]
 		}
 	}
 	return sum
@@ -42,7 +52,7 @@ func (b *Batch) touchRuns() {
 	var sum byte
 	for at := b.lastRun; at < b.touchedRuns; at++ {
 		if r := &b.runs[at]; r.fragment == nil {
-			sum += r.node.touchIDs(int(r.row), b.endOf(at)-int(r.from))
+			sum += r.leaf.touchIDs(int(r.row), b.endOf(at)-int(r.from))
 		}
 	}
 	b.touched += sum

@@ -34,12 +34,13 @@ func (t *Table) verify(servers *serverList, yield func()) (err error) {
 	defer e.release()
 	checks := leafChecker{servers: servers}
 	var found tree
-	t.root.leaves(func(l *leaf) bool {
+	t.root.eachLeaf(func(l *leaf) bool {
 		var sum uint64
 		if sum, err = checks.check(l); err == nil && sum != l.sum {
 			err = errors.New("a leaf has changed since it was built")
 		}
-		found.sum, found.count = found.sum+sum, found.count+int(l.n)
+		_, loose := l.partition(NoPartition)
+		found.sum, found.count, found.loose = found.sum+sum, found.count+int(l.n), found.loose+loose
 		e.worked(int(l.n))
 		return err == nil
 	})
@@ -49,45 +50,48 @@ func (t *Table) verify(servers *serverList, yield func()) (err error) {
 	if hashTable(hashHeading(t.name, t.settings), found) != t.digest {
 		return errors.New("its leaves do not add up to its digest")
 	}
-	return t.root.verify(func(*node) bool { return false })
+	if found.loose != t.loose {
+		return errors.New("it miscounts its segments with no partition")
+	}
+	return t.root.verify(func(*branch) bool { return false })
 }
 
-// verify checks the branches under n, but for those that skip accepts.
-func (n *node) verify(skip func(*node) bool) error {
-	if n == nil || n.isLeaf() || skip(n) {
+// verify checks b and the branches under it, but for those that skip accepts.
+func (b *branch) verify(skip func(*branch) bool) error {
+	if b == nil || skip(b) {
 		return nil
 	}
-	if len(n.kids) == 0 || len(n.kids) != len(n.keys) {
-		return fmt.Errorf("a branch has %d kids and %d keys", len(n.kids), len(n.keys))
+	if b.size() == 0 || b.branches != nil && b.leaves != nil {
+		return fmt.Errorf("a branch has %d branches and %d leaves", len(b.branches), len(b.leaves))
 	}
-	spans := n.kidSpans.Load()
-	for i, kid := range n.kids {
-		if err := kid.verify(skip); err != nil {
+	known := b.knownOutline.Load()
+	for i := range b.size() {
+		if err := b.kid(i).branch.verify(skip); err != nil {
 			return err
 		}
-		first, last, height := kid.bounds()
-		if i > 0 && first.less(n.keys[i]) || i+1 < len(n.keys) && !last.less(n.keys[i+1]) {
+		first, last, height := b.kid(i).bounds()
+		if i > 0 && first.less(b.keys.at(i)) || i+1 < b.size() && !last.less(b.keys.at(i+1)) {
 			return errors.New("a branch's keys do not separate its kids")
 		}
-		if _, _, want := n.kids[0].bounds(); height != want {
+		if _, _, want := b.kid(0).bounds(); height != want {
 			return errors.New("leaves are at different depths")
 		}
-		if spans != nil && (*spans)[i] != kid.span() {
-			return errors.New("a branch has the wrong span for a kid")
-		}
+	}
+	if known != nil && *known != *b.drawOutline() {
+		return errors.New("a branch has the wrong span for a kid")
 	}
 	return nil
 }
 
-func (n *node) bounds() (first, last key, height int) {
+func (n node) bounds() (first, last key, height int) {
 	left, right := n, n
-	for ; !left.isLeaf(); height++ {
-		left = left.kids[0]
+	for ; left.leaf == nil; height++ {
+		left = left.branch.kid(0)
 	}
-	for !right.isLeaf() {
-		right = right.kids[len(right.kids)-1]
+	for right.leaf == nil {
+		right = right.branch.kid(right.branch.size() - 1)
 	}
-	return left.key(0), right.key(int(right.n) - 1), height
+	return left.leaf.key(0), right.leaf.key(int(right.leaf.n) - 1), height
 }
 
 // leafChecker checks the rows of a table's leaves, given in order.

@@ -12,101 +12,106 @@ const scanStep = 4096
 // The caller's function is passed along, since as a field it would escape to the heap.
 type scan struct {
 	*Batch
-	when        span
-	least, most int32 // the partitions sought
-	byID        bool
-	queued      int // leaves in Batch.queue
-	looked      int // rows, since the last batch
-	visited     int // partitions, once for each leaf
-	taken       int // runs of rows in range
+	when    span
+	byID    bool
+	twigged int // branches in Batch.twigs
+	queued  int // leaves in Batch.queue
+	looked  int // rows, since the last batch
+	visited int // partitions, once for each leaf
+	taken   int // runs of rows in range
 }
 
-// These bound a root. They are of different partitions, so they prove nothing.
-var belowAll, aboveAll = key{partition: math.MinInt32}, key{start: NoEnd, partition: math.MaxInt32}
+const anyPartition = math.MinInt32
 
-// visit is a leaf to look at, with the bounds on its partitions.
+// visit is a node to look at.
 type visit struct {
-	node        *node
-	least, most int32
-	inside      bool // every row matches
+	node
+	wanted int32 // a partition, or anyPartition
+	inside bool  // every row is in the range
+	// These say that the node has no row of a lower partition than is wanted, and of a higher.
+	noLower, noHigher bool
 }
 
-// walk takes the matches under n, which is height levels above the leaves and
-// has keys between lo and hi. It visits the leaves whose spans overlap the
-// range. Within a partition such a leaf has a match, so a long range costs one
-// leaf, not those between. It may leave some in the queue.
-func (s *scan) walk(n *node, height int, lo, hi *key, each func(*Batch) bool) bool {
-	// The bounds often show that every row matches, without a look at any.
-	inside := lo.partition == hi.partition && lo.start >= s.when.start && hi.start < s.when.end
-	if height == 0 {
-		s.queue[s.queued] = visit{n, lo.partition, hi.partition, inside}
-		s.queued++
-		return s.queued < len(s.queue) || s.flush(each)
+// walk takes the matches under a branch. It visits the leaves whose spans overlap
+// the range. Within a partition such a leaf has a match, so a long range costs
+// one leaf, not those between. It may leave some in the queues.
+func (s *scan) walk(v visit, each func(*Batch) bool) bool {
+	b := v.branch
+	if b.leaves != nil {
+		s.twigs[s.twigged] = v
+		s.twigged++
+		return s.twigged < len(s.twigs) || s.flushTwigs(each)
 	}
-	if height == 1 && (inside || s.when == allTime && s.least != s.most) {
-		if f := s.fragmentOf(n); f != nil {
-			if !s.flush(each) {
-				return false
-			}
-			s.addFragment(n, f)
-			s.taken += len(n.kids)
-			return s.step(len(f.order), each)
-		}
-	}
-	var spans []span
-	if s.when != allTime && !inside {
-		spans = n.spans()
-	}
-	keys, first, end := n.keys, 0, len(n.keys)
-	if lo.partition < s.least {
-		for first+1 < end && keys[first+1].partition < s.least {
-			first++
-		}
-	}
-	if hi.partition > s.most {
-		for end = first + 1; end < len(keys) && keys[end].partition <= s.most; {
-			end++
-		}
-	}
-	for i := first; i < end; i++ {
-		if spans != nil {
-			if i += s.when.firstOverlapping(spans[i:end]); i == end {
-				break
-			}
-		}
-		below, above := lo, hi
-		if i > 0 {
-			below = &keys[i]
-		}
-		if i+1 < len(keys) {
-			above = &keys[i+1]
-		}
-		if below.partition == s.most && below.start >= s.when.end {
-			break
-		}
-		if !s.walk(n.kids[i], height-1, below, above, each) {
+	kids, inside, first, last := s.prune(&v)
+	for ; kids != 0; kids &= kids - 1 {
+		i := bits.TrailingZeros32(kids)
+		if !s.walk(visit{node{branch: b.branches[i]}, v.wanted, inside>>i&1 != 0, v.noLower || i > first, v.noHigher || i < last}, each) {
 			return false
 		}
 	}
 	return true
 }
 
-// flush takes the matches in the queued leaves.
-func (s *scan) flush(each func(*Batch) bool) bool {
-	visits := s.queue[:s.queued]
-	if s.queued = 0; len(visits) > 2 {
-		s.touched += touchLeaves(visits)
+// prune returns the kids of a branch to visit, those that lie inside the range,
+// and the first and last that may have the partition wanted.
+func (s *scan) prune(v *visit) (kids, inside kidSet, first, last int) {
+	end := v.branch.size()
+	if !v.noLower || !v.noHigher {
+		first, end = v.branch.holding(v.wanted)
 	}
+	kids = kidSet(uint64(1)<<end - uint64(1)<<first)
+	switch {
+	case v.inside:
+		inside = kids
+	case end-first > 1: // or else the kid can tell as cheaply
+		var overlapping kidSet
+		overlapping, inside = v.branch.during(s.when)
+		kids &= overlapping
+	}
+	return kids, inside, first, end - 1
+}
+
+// flushTwigs queues the leaves to visit under the queued branches.
+func (s *scan) flushTwigs(each func(*Batch) bool) bool {
+	twigs := s.twigs[:s.twigged]
+	s.twigged, s.touched = 0, s.touched+touchTwigs(twigs)
+	more := true
+	for i := range twigs {
+		more = more && s.inTwig(&twigs[i], each)
+		twigs[i].branch = nil
+	}
+	return more
+}
+
+func (s *scan) inTwig(v *visit, each func(*Batch) bool) bool {
+	if v.inside && v.noLower && v.noHigher {
+		if f := s.fragmentOf(v.branch); f != nil {
+			if !s.flushLeaves(each) {
+				return false
+			}
+			s.addFragment(f)
+			s.taken += len(f.leaves)
+			return s.step(len(f.order), each)
+		}
+	}
+	for kids, inside, _, _ := s.prune(v); kids != 0; kids &= kids - 1 {
+		i, next := bits.TrailingZeros32(kids), &s.queue[s.queued]
+		next.leaf, next.wanted, next.inside = v.branch.leaves[i], v.wanted, inside>>i&1 != 0
+		if s.queued++; s.queued == len(s.queue) && !s.flushLeaves(each) {
+			return false
+		}
+	}
+	return true
+}
+
+// flushLeaves takes the matches in the queued leaves.
+func (s *scan) flushLeaves(each func(*Batch) bool) bool {
+	visits := s.queue[:s.queued]
+	s.queued, s.touched = 0, s.touched+touchLeaves(visits)
 	more := true
 	for i := range visits {
-		v := &visits[i]
-		if more && v.inside {
-			s.take(v.node, v.least, 0, int(v.node.n))
-			more = s.step(int(v.node.n), each)
-		} else if more {
-			more = s.step(s.inLeaf(v), each)
-		}
-		v.node = nil
+		more = more && s.step(s.inLeaf(&visits[i]), each)
+		visits[i].leaf = nil
 	}
 	return more
 }
@@ -114,23 +119,19 @@ func (s *scan) flush(each func(*Batch) bool) bool {
 // inLeaf takes the matches in a leaf, and returns its work in rows.
 func (s *scan) inLeaf(v *visit) (work int) {
 	const search = 16
-	n := v.node
-	if v.least == v.most {
-		s.visited++
-		return search + s.inRows(n, v.least, 0, int(n.n))
+	l := v.leaf
+	known, partitions := l.layout(), l.column(colPartition)
+	if known&manyPartitions != 0 && v.wanted != anyPartition {
+		lo, hi := l.partition(v.wanted)
+		return search + s.inRows(v, v.wanted, lo, hi)
 	}
-	known, partitions := n.layout(), n.column(colPartition)
-	if known&manyPartitions != 0 && s.least == s.most {
-		lo, hi := n.partition(s.least)
-		return search + s.inRows(n, s.least, lo, hi)
-	}
-	for lo, hi := 0, known.split(); lo < int(n.n); lo, hi = hi, int(n.n) {
+	for lo, hi := 0, known.split(); lo < int(l.n); lo, hi = hi, int(l.n) {
 		p := int32(partitions.at(lo))
 		if lo > 0 && known&manyPartitions != 0 {
 			hi = partitions.search(lo, hi, int64(p)+1)
 		}
-		if p >= s.least && p <= s.most {
-			work += s.inRows(n, p, lo, hi)
+		if v.wanted == anyPartition || p == v.wanted {
+			work += s.inRows(v, p, lo, hi)
 		}
 		work, s.visited = work+search, s.visited+1
 	}
@@ -139,34 +140,35 @@ func (s *scan) inLeaf(v *visit) (work int) {
 
 // inRows takes the matches among rows [lo, hi) of a leaf, which are partition
 // p's. It returns how many rows it looked at.
-func (s *scan) inRows(n *node, p int32, lo, hi int) (looked int) {
-	if lo < hi && s.when != allTime {
+func (s *scan) inRows(v *visit, p int32, lo, hi int) (looked int) {
+	l := v.leaf
+	if lo < hi && !v.inside {
 		// Rows that start inside the range match. Earlier ones may reach into it.
-		starts := n.column(colStart)
+		starts := l.column(colStart)
 		hi = starts.search(lo, hi, s.when.end)
 		inside := starts.search(lo, hi, s.when.start)
 		if lo < inside {
-			openFrom, openTo, near := n.reaching(lo, inside, s.when.start)
+			openFrom, openTo, near := l.reaching(lo, inside, s.when.start)
 			if openFrom < openTo {
-				s.take(n, p, s.takeReaching(n, p, openFrom, openTo), openTo)
+				s.take(l, p, s.takeReaching(l, p, openFrom, openTo), openTo)
 				looked = openTo - openFrom
 			}
-			lo = s.takeReaching(n, p, near, inside)
+			lo = s.takeReaching(l, p, near, inside)
 			looked += lo - near
 		}
 	}
-	s.take(n, p, lo, hi)
+	s.take(l, p, lo, hi)
 	return looked + hi - lo
 }
 
 // takeReaching takes the rows of [lo, hi), which start before the range, that
 // reach into it, but for a run that ends at hi. It returns the start of that, or else hi.
-func (s *scan) takeReaching(n *node, p int32, lo, hi int) int {
+func (s *scan) takeReaching(l *leaf, p int32, lo, hi int) int {
 	for base := lo; base < hi; base += 64 {
 		rows := min(64, hi-base)
-		for short := ^n.endingAfter(base, rows, s.when.start) & (1<<rows - 1); short != 0; {
+		for short := ^l.endingAfter(base, rows, s.when.start) & (1<<rows - 1); short != 0; {
 			first := bits.TrailingZeros64(short)
-			s.take(n, p, lo, base+first)
+			s.take(l, p, lo, base+first)
 			past := short + 1<<first // the carry clears this stretch of short rows
 			lo, short = base+bits.TrailingZeros64(past), short&past
 		}
@@ -174,23 +176,23 @@ func (s *scan) takeReaching(n *node, p int32, lo, hi int) int {
 	return lo
 }
 
-func (s *scan) take(n *node, p int32, lo, hi int) {
+func (s *scan) take(l *leaf, p int32, lo, hi int) {
 	if lo == hi {
 		return
 	}
 	if s.taken++; s.byID {
-		ids := n.column(colID)
+		ids := l.column(colID)
 		for i := lo; i < hi; i++ {
 			if !s.wanted.has(ids.at(i)) {
 				if lo < i {
-					s.add(n, p, lo, i)
+					s.add(l, p, lo, i)
 				}
 				lo = i + 1
 			}
 		}
 	}
 	if lo < hi {
-		s.add(n, p, lo, hi)
+		s.add(l, p, lo, hi)
 	}
 }
 

@@ -33,3 +33,42 @@ func BenchmarkPlan(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkCold profiles plans over a whole fleet that is not in any cache.
+func BenchmarkCold(b *testing.B) {
+	for _, shape := range gen.Shapes {
+		b.Run(string(shape), func(b *testing.B) {
+			w := (&bench{shape: shape, seed: 11}).workload(gen.Reference(1))
+			round, best := coldPlans(w.start, w.queries(50_000)), math.Inf(1)
+			for b.Loop() {
+				best = min(best, meterAsIs(round).micros)
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(best, "best-µs/plan")
+		})
+	}
+}
+
+// BenchmarkChange profiles the product on the change measure.
+func BenchmarkChange(b *testing.B) {
+	for _, shape := range gen.Shapes {
+		b.Run(string(shape), func(b *testing.B) {
+			w := (&bench{shape: shape, seed: 11}).oneTable(400_000)
+			changes := w.changes(100_000)
+			for i, role := range []string{"follow", "sequence"} {
+				b.Run(role, func(b *testing.B) {
+					start, best := newProduct(w, i == 1), cost{micros: math.Inf(1)}
+					for b.Loop() {
+						if c := meter(func() int { applyAll(start, changes); return len(changes) }); c.micros < best.micros {
+							best = c
+						}
+					}
+					b.ReportMetric(0, "ns/op")
+					b.ReportMetric(best.micros, "best-µs/change")
+					b.ReportMetric(best.bytes, "B/change")
+					b.ReportMetric(best.allocs, "allocs/change")
+				})
+			}
+		})
+	}
+}

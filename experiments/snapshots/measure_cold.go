@@ -1,0 +1,26 @@
+package main
+
+import (
+	"bytes"
+
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// coldPlans returns a round of plans that find little in any cache, as in a
+// router, whose other work comes between them. They take turns on many copies of
+// s, since emptying the caches before each would cost a hundred times the plan.
+func coldPlans(s *placement.Snapshot, queries []plan.Query) func() int {
+	encoded, copies := checkpoint(s), make([]product, 12)
+	for i := range copies {
+		copies[i].Snapshot = must(placement.Read(bytes.NewReader(encoded), nil))
+	}
+	round := func() int {
+		for i, q := range queries {
+			copies[i%len(copies)].plan(q)
+		}
+		return len(queries)
+	}
+	round()
+	return round
+}
