@@ -1,0 +1,122 @@
+package stored
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/feedwire"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/clustertest"
+)
+
+var recorder = flag.String("record", "", "a released program, named for its commit, whose stored data to add to testdata")
+
+// repeated is the last change that a recording commits.
+var repeated = client.Change{ID: "once", Ops: []client.Op{add("events", "last", "server-001")}}
+
+func add(table, name string, replicas ...string) client.Op {
+	return client.Op{Op: client.OpAdd, Segment: client.Segment{Table: table, Name: name, Rows: 7, Replicas: replicas}}
+}
+
+// variety is changes that between them store every kind of fact.
+func variety(tag string) [][]client.Op {
+	var orders []client.Op
+	for i := range 300 { // Several leaves.
+		op := add("orders", fmt.Sprintf("orders__%d__%s__%d", i%4, tag, i), "server-000", "server-001")
+		op.Start, op.End, op.Partition, op.Rows = new(int64(i)*1000), new(int64(i)*1000+1500), new(int32(i%4)), int64(i*i)
+		orders = append(orders, op)
+	}
+	growing, outside := add("events", "growing é "+tag, "server-000"), "outside-"+tag
+	growing.Op, growing.Start = client.OpPut, new(int64(-5))
+	at := func(op client.Op) client.Segment { return client.Segment{Table: op.Table, Name: op.Name} }
+	return [][]client.Op{
+		orders,
+		{growing, add("gone", tag, "server-000"), add("emptied", tag, "server-001")},
+		{{Op: client.OpServer, Server: "retired-" + tag, State: client.Down}},
+		{{Op: client.OpServer, Server: outside, State: client.Draining, Address: outside + ".invalid:1", Zone: new("east"), Tier: new("cold")}},
+		{add("far", tag, outside), add("far", "offline-"+tag, outside)},
+		{{Op: client.OpReplica, Segment: client.Segment{Table: "far", Name: "offline-" + tag}, Server: outside, State: client.Offline}},
+		{{Op: client.OpRetireServer, Server: "retired-" + tag}},
+		{{Op: client.OpTable, Segment: client.Segment{Table: "orders"}, Settings: map[string]string{"x_" + tag: "kept"}}},
+		{{Op: client.OpMove, Segment: at(growing), From: "server-000", To: "server-001"}},
+		{{Op: client.OpReplace, Segment: client.Segment{Table: "orders"}, Drop: []string{orders[1].Name, orders[2].Name}, Add: []client.Segment{add("", "merged-"+tag, "server-000").Segment}}},
+		{{Op: client.OpDrop, Segment: client.Segment{Table: "emptied", Name: tag}}},
+		{{Op: client.OpDropTable, Segment: client.Segment{Table: "gone"}}},
+	}
+}
+
+// TestRecord has every kind of fact written twice: into the store's checkpoint,
+// behind a trimmed log, and into the log after it.
+func TestRecord(t *testing.T) {
+	if *recorder == "" {
+		t.Skip("needs -record")
+	}
+	opts := shape(clustertest.Dir(t))
+	opts.Binary, opts.StoreFlags, opts.RouterFlags = *recorder, []string{"--log-keep=5", "--grace=1s"}, []string{"--checkpoint-every=100ms"}
+	c := clustertest.Start(t, opts)
+	member, router := c.Node("store:0"), c.Node("router:0")
+	for _, ops := range variety("first") {
+		clustertest.Apply(t, c, ops...)
+	}
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		f := observe(t, c)
+		if f.Oldest == 0 || clustertest.Metric(t, c, member, "tidemark_store_checkpoints_total") == 0 {
+			return errors.New("the log is not trimmed")
+		}
+		if slices.ContainsFunc(slices.Concat(f.Holdings...), func(h client.Holding) bool { return h.State == client.Released }) {
+			return errors.New("the servers have not unloaded what was dropped")
+		}
+		return nil
+	})
+	member.Configure(func(o *cluster.NodeOptions) { o.Flags = append(o.Flags, "--log-keep=100000", "--grace=1h") })
+	must(t, member.Terminate(t.Context()))
+	must(t, member.Start())
+	clustertest.Settle(t, c)
+	var staged []client.Op // Too large for one write to etcd.
+	for i := range 160 {
+		staged = append(staged, add("far", fmt.Sprint(i, strings.Repeat(string(rune('a'+i%26)), 1000)), "outside-first"))
+	}
+	for _, ops := range append(variety("second"), staged) {
+		clustertest.Apply(t, c, ops...)
+	}
+	head, err := c.Store().Apply(t.Context(), repeated)
+	must(t, err)
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		data, _ := os.ReadFile(filepath.Join(router.Dir, "checkpoint"))
+		saved, _, _ := feedwire.ReadCheckpoint(bytes.NewReader(data), c.Identity(), nil)
+		if saved.Version != head || floorOf(router.Dir, c.Identity()) != head {
+			return errors.New("the router has not saved the head")
+		}
+		return nil
+	})
+	want, err := json.Marshal(observe(t, c))
+	must(t, err)
+	if out, err := exec.CommandContext(t.Context(), c.Binary(), "backup", filepath.Join(c.Dir(), backupFile), "--stores", member.URL).CombinedOutput(); err != nil {
+		t.Fatalf("backup: %v\n%s", err, out)
+	}
+	c.Kill()
+
+	must(t, os.WriteFile(filepath.Join(c.Dir(), wantFile), want, 0o600))
+	spare, _ := filepath.Glob(filepath.Join(member.Dir, "etcd/member/wal/*.tmp")) // 64 MB of zeros.
+	for _, name := range []string{"logs", "cuts", "saved", "lock", "control.json", cluster.ManifestFile} {
+		spare = append(spare, filepath.Join(c.Dir(), name))
+	}
+	for _, path := range spare {
+		must(t, os.RemoveAll(path))
+	}
+	out, err := os.Create(filepath.Join("testdata", filepath.Base(*recorder)+".zip"))
+	must(t, err)
+	archive := zip.NewWriter(out)
+	must(t, errors.Join(archive.AddFS(os.DirFS(c.Dir())), archive.Close(), out.Close()))
+}

@@ -1,0 +1,106 @@
+package stored
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/clustertest"
+	"github.com/tidemark/tidemark/internal/store/backup"
+	"github.com/tidemark/tidemark/internal/store/member"
+)
+
+func TestDataOfEachReleaseOpensWhole(t *testing.T) {
+	archives, _ := filepath.Glob("testdata/*.zip")
+	if len(archives) == 0 {
+		t.Fatal("testdata has no archive")
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) { opensWhole(t, archive) })
+	}
+}
+
+func opensWhole(t *testing.T, archive string) {
+	dir, identity := unpack(t, archive)
+	var want facts
+	read(t, filepath.Join(dir, wantFile), &want)
+	if floor := floorOf(filepath.Join(dir, "data", "router-0"), identity); floor != want.Version {
+		t.Errorf("the router's floor reads as %d, want %d", floor, want.Version)
+	}
+	opts := shape(dir)
+	opts.ServerFlags = []string{"--load-delay=1h"} // What a stub fails to read, it cannot load again.
+	opts.StoreFlags = []string{"--grace=1h"}
+	c := clustertest.Start(t, opts)
+	store, router := c.Node("store:0"), c.Node("router:0")
+
+	// The servers' new addresses are later versions.
+	got := observe(t, c)
+	got.Log = got.Log[:min(len(got.Log), len(want.Log))]
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(facts{}, "Version")); diff != "" {
+		t.Errorf("from the nodes' folders (-want +got):\n%.5000s", diff)
+	}
+	if version, err := c.Store().Apply(t.Context(), repeated); err != nil || version != want.Version {
+		t.Errorf("a repeated change got version %d, %v; want %d", version, err, want.Version)
+	}
+	const loaded = "tidemark_feed_checkpoints_loaded_total"
+	if disk, all := clustertest.Metric(t, c, router, loaded+`{from="disk"}`), clustertest.Metric(t, c, router, loaded); disk != 1 || all != 1 {
+		t.Errorf("the router loaded %v checkpoints, %v from its disk; want only that one", all, disk)
+	}
+
+	store.Kill()
+	must(t, store.Wipe())
+	restore(t, store, filepath.Join(dir, backupFile))
+	must(t, store.Start())
+	clustertest.Settle(t, c)
+	if diff := cmp.Diff(want, observe(t, c), cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log", "Holdings")); diff != "" {
+		t.Errorf("from the backup (-want +got):\n%.5000s", diff)
+	}
+}
+
+// restore is the restore command without its comparison with the fleet, which
+// would dial the ports of long ago.
+func restore(t *testing.T, store *cluster.Node, path string) {
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	b, err := backup.Read(file)
+	must(t, err)
+	folder, err := member.OpenOffline(store.Dir, store.Name, b.Identity)
+	must(t, err)
+	defer folder.Close()
+	const epoch = 1 << 40
+	must(t, folder.Seed(epoch, b.NextID, b.Snapshot.WithVersion(epoch)))
+}
+
+// unpack returns a folder with the archive's cluster in it, moved to free ports.
+func unpack(t *testing.T, archive string) (dir, identity string) {
+	files, err := zip.OpenReader(archive)
+	must(t, err)
+	defer files.Close()
+	dir = clustertest.Dir(t)
+	must(t, os.CopyFS(dir, files))
+
+	lender := clustertest.Start(t, shape(""))
+	lender.Kill()
+	var layout, lent map[string]any
+	read(t, filepath.Join(dir, "layout.json"), &layout)
+	read(t, filepath.Join(lender.Dir(), "layout.json"), &lent)
+	layout["nodes"] = lent["nodes"]
+	data, err := json.Marshal(layout)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "layout.json"), data, 0o600))
+	return dir, layout["identity"].(string)
+}
+
+func read(t *testing.T, path string, into any) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	must(t, err)
+	must(t, json.Unmarshal(data, into))
+}
