@@ -66,8 +66,16 @@ func (x *Exchange) resume() {
 	if x.in = x.read(x.in); len(x.in) == 0 {
 		x.in = nil
 	}
+	x.expectRest()
 	if x.hungUp && !x.busy && !x.leaving {
 		x.close()
+	}
+}
+
+// expectRest shortens the time that a reply gave, if the next request has begun to arrive.
+func (x *Exchange) expectRest() {
+	if len(x.in) > 0 && !x.busy && !x.reading {
+		x.expires = loop.Sooner(x.expires, x.worker.Loop.Now().Add(readTimeout))
 	}
 }
 
@@ -127,6 +135,7 @@ func (x *Exchange) Reply(code int, body ...[]byte) {
 		x.conn.WhenSent(func() {
 			if release(holds); !x.busy && !x.hungUp {
 				x.expires = w.Loop.Now().Add(idleTimeout)
+				x.expectRest()
 			}
 		})
 	}
