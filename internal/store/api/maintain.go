@@ -52,7 +52,7 @@ func (a *API) importPlacement(c call) error {
 	}
 	began, control := time.Now(), http.NewResponseController(c.ResponseWriter)
 	_, head := a.History.Head()
-	im, err := bulk.Check(patientReader{c.Body, control}, head, options, a.Dir)
+	im, err := bulk.Check(&patientReader{body: c.Body, control: control}, head, options, a.Dir)
 	if err != nil {
 		return err
 	}
@@ -75,11 +75,15 @@ func (a *API) importPlacement(c call) error {
 type patientReader struct {
 	body    io.Reader
 	control *http.ResponseController
+	err     error // Kept, since a caller that only peeked reads again, and would wait again.
 }
 
-func (r patientReader) Read(p []byte) (int, error) {
-	_ = r.control.SetReadDeadline(time.Now().Add(stallPatience))
-	return r.body.Read(p)
+func (r *patientReader) Read(p []byte) (n int, _ error) {
+	if r.err == nil {
+		_ = r.control.SetReadDeadline(time.Now().Add(stallPatience))
+		n, r.err = r.body.Read(p)
+	}
+	return n, r.err
 }
 
 func (a *API) drain(c call) error {
