@@ -79,7 +79,8 @@ A running member stops and joins the comparison when too many are waiting for a 
 - One run of the whole suite in two crashed in raft, with `error scanning unapplied entries`. A member that replays its
   log compacts it just before raft hears that it was applied, and the early campaign fell between the two. With
   campaigns every 50 µs it crashed within 4 s. A member now campaigns early only once all is applied, and the same
-  test passes.
+  test passes. Racing for that moment makes a poor test, so the permanent one plays etcd's part against the real raft:
+  it takes the replay, compacts the log and holds back `Advance`. Without the guard it panics with the same words.
 - A barrier that was a put would have kept members out of a store over its quota. It is a delete.
 
 ## Cost
@@ -87,6 +88,11 @@ A running member stops and joins the comparison when too many are waiting for a 
 With three members, one dead and one restarted stop the store until the dead one returns or an
 operator runs `recover`. The survivor cannot know that the other two committed nothing without it.
 Five members do not have this problem.
+
+A restored store starts with a quorum, not with all three, since a recovery is often for want of a member. So a copy
+of the restored folder from before its first start, together with a member that never joined, would found the epoch a
+second time while the third is away. No disk in reach differs from a true first start. The member that has not joined
+therefore counts as the one old disk that is tolerated.
 
 From starting the processes to an acknowledged change, on an empty store, ten runs each, load average
 about 60 (`go test ./test/member -run '^$' -bench Outage -benchtime 10x`):
