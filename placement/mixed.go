@@ -18,8 +18,19 @@ func (b *Batch) addMixed(g Group, l *leaf, lo int, variety layout) {
 	if variety == varietyFull {
 		// Four slots at a time. The last word may run into padding on both sides.
 		for i, servers := 0, b.servers[at:at+count+4]; i < count; i += 4 {
-			word, ids := load(slots, 2*i)>>2-lanes, servers[i:i+4:i+4]
-			ids[0], ids[1], ids[2], ids[3] = ServerID(word&0x3fff), ServerID(word>>16&0x3fff), ServerID(word>>32&0x3fff), ServerID(word>>48)
+			decodeOnline(servers[i:i+4:i+4], load(slots, 2*i))
+		}
+		return
+	}
+	if width == 2 {
+		for row, servers := 0, b.servers[at:at+count+4]; row < count; row += stride {
+			first := load(slots, 2*row) & 0xffff * lanes
+			for i := row; i < row+stride; i += 4 { // the next row overwrites any excess
+				word := load(slots, 2*i)
+				// Adding carries into bit 14 of each lane that is not padding.
+				online := ((word>>2&(0x3fff*lanes) + 0x3fff*lanes) >> 14 &^ word & lanes) * 0xffff
+				decodeOnline(servers[i:i+4:i+4], word&online|first&^online)
+			}
 		}
 		return
 	}
@@ -34,6 +45,12 @@ func (b *Batch) addMixed(g Group, l *leaf, lo int, variety layout) {
 			servers[j], from = v.server(), from+width
 		}
 	}
+}
+
+// decodeOnline turns a word of two-byte slots, all online, into four ids.
+func decodeOnline(ids []ServerID, word uint64) {
+	word = word>>2 - lanes
+	ids[3], ids[2], ids[1], ids[0] = ServerID(word>>48), ServerID(word>>32&0x3fff), ServerID(word>>16&0x3fff), ServerID(word&0x3fff)
 }
 
 // addNarrow cuts all into groups when a row's slots fit in one word. It is for leaves

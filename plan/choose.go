@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/cover"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -12,7 +13,7 @@ func (w *workspace) choose(b *placement.Batch) {
 		w.chooseStrictly(b)
 		return
 	}
-	if !w.balanced && len(w.pieces) == 0 && (len(b.Groups) > 1 || len(b.Groups) == 1 && b.Groups[0].Mixed()) {
+	if !w.balanced && len(w.pieces) == 0 {
 		w.openFewest(b)
 	}
 	for _, g := range b.Groups {
@@ -25,54 +26,64 @@ func (w *workspace) choose(b *placement.Batch) {
 			w.pieces = append(w.pieces, piece{g.To, w.send(w.cheapest(b.Online(g)), g.To-g.From)})
 		}
 	}
+	w.placeStrays()
 }
 
 // chooseEach picks an owner for each segment of a mixed group.
 //
 // Charging a server for each segment would make every choice wait for the last
 // one's result. So a hand of segments is chosen at fixed prices and then charged.
-// Only a server's first segment, which changes its price most, counts at once.
 func (w *workspace) chooseEach(b *placement.Batch, g placement.Group) {
 	replicas, width := b.EachOnline(g)
-	from, rows, size := len(w.owners), int(g.To-g.From), 32
-	if w.balanced {
-		size = 1
-	}
-	w.pieces, w.owners = append(w.pieces, piece{g.To, toEach}), slices.Grow(w.owners, rows)[:from+rows]
-	servers := w.servers
-	for owners := w.owners[from:]; len(owners) > 0; {
-		hand := owners[:min(size, len(owners))]
-		for i := 0; i < len(hand); i++ {
-			if i += chooseOpen(hand[i:], replicas[i*width:], width, servers); i < len(hand) {
-				hand[i] = w.send(w.cheapest(replicas[i*width:][:width]), 0)
-			}
-		}
-		for _, to := range hand {
-			if to >= 0 {
+	at, end := len(w.owners), len(w.owners)+int(g.To-g.From)
+	w.pieces, w.owners = append(w.pieces, piece{g.To, toEach}), slices.Grow(w.owners, end-at)[:end]
+	for servers := w.servers; at < end; {
+		if !w.balanced {
+			hand := w.owners[at:min(at+32, end)]
+			n := chooseOpen(hand, replicas, width, servers)
+			for _, to := range hand[:n] {
 				servers[to].charge(1)
 			}
+			if at, replicas = at+n, replicas[n*width:]; n == len(hand) {
+				continue
+			}
 		}
-		owners, replicas = owners[len(hand):], replicas[len(hand)*width:]
+		if p := w.cheapest(replicas[:width]); p&inUse != 0 || p >= unusable || w.balanced {
+			w.owners[at] = w.send(p, 1)
+		} else if w.strays = append(w.strays, stray{at, replicas[:width]}); len(w.strays) == cover.MostNeeds {
+			w.placeStrays()
+		}
+		at, replicas = at+1, replicas[width:]
 	}
 }
 
 // chooseOpen sets owners until a segment's cheapest replica is not yet in use,
 // and returns how many it set. It calls nothing, so all stays in registers.
 func chooseOpen(owners []int32, replicas []placement.ServerID, width int, servers []server) int {
-	for i := range owners {
-		best := noReplica
-		if width == 3 {
+	if width == 3 {
+		for i := range owners {
 			ids := replicas[3*i : 3*i+3 : 3*i+3]
-			best = servers[ids[0]].price.orLower(servers[ids[1]].price).orLower(servers[ids[2]].price)
-		} else {
-			for _, id := range replicas[i*width:][:width] {
-				best = best.orLower(servers[id].price)
+			best := min(servers[ids[0]].price, servers[ids[1]].price, servers[ids[2]].price)
+			if owners[i] = int32(best.server()); best&inUse == 0 {
+				return i
 			}
 		}
-		if best&inUse == 0 {
+		return len(owners)
+	}
+	for i := range owners {
+		best, ids := noReplica, replicas[i*width:(i+1)*width]
+		if width < 4 {
+			best = min(servers[ids[0]].price, servers[ids[width-1]].price)
+		}
+		for at := width - 4; width >= 4; at = max(0, at-4) { // the last four may overlap the others
+			four := ids[at : at+4 : at+4]
+			if best = min(best, servers[four[0]].price, servers[four[1]].price, servers[four[2]].price, servers[four[3]].price); at == 0 {
+				break
+			}
+		}
+		if owners[i] = int32(best.server()); best&inUse == 0 {
 			return i
 		}
-		owners[i] = int32(best.server())
 	}
 	return len(owners)
 }

@@ -59,9 +59,7 @@ type server struct {
 	price price
 	cost  float32
 	load  int32 // segments assigned
-
-	next  int32  // where its next id goes
-	holds uint64 // for cover: which of the latest 64 needs it can meet
+	next  int32 // where its next id goes
 }
 
 // priceOf looks at a server the first time that the plan meets it.

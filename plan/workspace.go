@@ -3,6 +3,7 @@ package plan
 import (
 	"math/rand/v2"
 
+	"github.com/tidemark/tidemark/internal/cover"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -20,7 +21,9 @@ type workspace struct {
 	ids     []placement.SegmentID // every assigned id, by server
 	loose   []placement.SegmentID // of one piece, on their way
 	origins []int32               // for each of ids, its place in batch; made on demand
-	cover   cover
+	search  cover.Search
+	terms   []cover.Terms
+	strays  []stray
 	seed    uint64
 	self    *workspace // differs if the Plan has been moved
 	willing func(placement.ServerID) bool
@@ -93,9 +96,4 @@ func (p *Plan) reset() {
 	p.Assignments, p.Missing, p.Matched, p.Strict = p.Assignments[:0], p.Missing[:0], 0, false
 }
 
-// random is a linear congruential generator, whose top bits are good enough
-// for breaking ties.
-func (w *workspace) random() uint32 {
-	w.seed = w.seed*6364136223846793005 + 1442695040888963407
-	return uint32(w.seed >> 32)
-}
+func (w *workspace) random() uint32 { return cover.Random(&w.seed) }

@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/cover"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// To open a server is to make it cheap, so that choose then spreads the segments
+// over just the servers opened.
+
+// openFewest opens few servers that between them have the batch's first groups.
+func (w *workspace) openFewest(b *placement.Batch) {
+	needs, mixed := 0, true
+	for _, g := range b.Groups {
+		if needs++; g.Mixed() {
+			needs += int(g.To-g.From) - 1
+		} else {
+			mixed = false
+		}
+	}
+	if needs < 2 || mixed && needs >= enoughSole && w.openSole(b) >= enoughSole {
+		return
+	}
+	w.search.Begin(needs, w.snapshot.NextServerID())
+	var previous []placement.ServerID
+	for _, g := range b.Groups {
+		replicas := b.Online(g)
+		width := len(replicas)
+		if g.Mixed() {
+			replicas, width = b.EachOnline(g)
+		} else if slices.Equal(replicas, previous) {
+			continue
+		}
+		if previous = replicas; !w.search.Add(replicas, width) {
+			break
+		}
+	}
+	w.openPicked()
+}
+
+// enoughSole servers that must be asked have most other segments between them.
+// It is then less work to search among only the rest.
+const enoughSole = 20
+
+// openSole opens each server that has a segment's only replica, and counts them.
+func (w *workspace) openSole(b *placement.Batch) (opened int) {
+	for _, g := range b.Groups {
+		replicas, width := b.EachOnline(g)
+		for at, second := 0, min(1, width-1); at < len(replicas); at += width {
+			if id := replicas[at]; id == replicas[at+second] {
+				if p := w.priceOf(id); p&inUse == 0 && w.send(p, 0) >= 0 {
+					opened++
+				}
+			}
+		}
+	}
+	return opened
+}
+
+func (w *workspace) openPicked() {
+	if !w.search.Overlaps() {
+		return
+	}
+	listed := w.search.Servers()
+	w.terms = slices.Grow(w.terms[:0], len(listed))[:len(listed)]
+	for i, id := range listed {
+		s := &w.servers[id]
+		if s.price == 0 {
+			w.meet(id)
+		}
+		if w.terms[i] = (cover.Terms{Rank: uint32(s.price.rank() - rankUp), Cost: s.cost}); s.price >= unusable {
+			w.terms[i].Rank = cover.Unusable
+		}
+	}
+	for _, id := range w.search.Pick(w.terms, uint64(w.random())) {
+		w.servers[id].charge(0)
+	}
+}
+
+// A stray is a segment of a mixed group whose best replicas are not yet open.
+type stray struct {
+	owner    int // its place in workspace.owners
+	replicas []placement.ServerID
+}
+
+// placeStrays opens few more servers for the strays, and gives each its owner.
+func (w *workspace) placeStrays() {
+	if len(w.strays) > 1 {
+		w.search.Begin(len(w.strays), w.snapshot.NextServerID())
+		for _, s := range w.strays {
+			w.search.Add(s.replicas, len(s.replicas))
+		}
+		w.openPicked()
+	}
+	for _, s := range w.strays {
+		w.owners[s.owner] = w.send(w.cheapest(s.replicas), 1)
+	}
+	w.strays = w.strays[:0]
+}
