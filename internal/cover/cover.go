@@ -16,7 +16,6 @@ type Search struct {
 	met    room // by the servers opened
 	opened []int32
 	queued []candidate
-	due    []int32
 	later  []uint64 // a set for each of opened: what those after it meet
 	picked []placement.ServerID
 }
@@ -36,27 +35,30 @@ const Unusable = math.MaxUint32
 // ties, which shares out popular queries. The result lasts until the next call.
 func (c *Search) Pick(terms []Terms, seed uint64) []placement.ServerID {
 	c.met, c.opened = room{}, slices.Grow(c.opened[:0], c.listed)
-	ranked := c.shuffle(terms, seed)
+	cheapest, ranked := c.shuffle(terms, seed)
 	if ranked {
 		c.keepBestRanks(terms)
 	}
 	c.openForced()
-	c.openByWorth()
+	c.openByWorth(cheapest)
 	return c.dropNeedless()
 }
 
 // shuffle queues the servers. It returns their least logCost, and whether any
 // has a rank but zero.
-func (c *Search) shuffle(terms []Terms, seed uint64) (ranked bool) {
+func (c *Search) shuffle(terms []Terms, seed uint64) (cheapest int32, ranked bool) {
 	queued, ranks := slices.Grow(c.queued[:0], len(terms))[:len(terms)], uint32(0)
+	cheapest = math.MaxInt32
 	for i, t := range terms {
 		other := uint64(Random(&seed)) * uint64(i+1) >> 32
 		queued[i] = queued[other]
-		queued[other] = candidate{server: int32(i), set: uint32((i + 1) * c.words), weight: 1 / min(max(t.Cost, 1e-30), 1e30)}
-		ranks |= t.Rank
+		queued[other] = candidate{server: int32(i), logCost: logOf(t.Cost)}
+		if ranks |= t.Rank; t.Rank != Unusable {
+			cheapest = min(cheapest, logOf(t.Cost))
+		}
 	}
 	c.queued = queued
-	return ranks != 0
+	return cheapest, ranks != 0
 }
 
 // Random steps a linear congruential generator, whose top bits are good enough

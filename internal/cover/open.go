@@ -8,11 +8,7 @@ import (
 )
 
 // A candidate waits in the list of its grade. Links count from 1.
-type candidate struct {
-	server     int32
-	set, worth uint32
-	weight     float32
-}
+type candidate struct{ server, logCost, next int32 }
 
 // fewNeeds is up to where it is as good to open every server and drop the least
 // worthy first, which is less work than opening the worthiest one by one.
@@ -42,55 +38,48 @@ func (c *Search) open(server int32) {
 	set(c.met[:c.words]).add(c.holds(server))
 }
 
+// logOf is about the logarithm of x, at 2^23 for a doubling.
+func logOf(x float32) int32 { return int32(math.Float32bits(x)) }
+
 // openByWorth opens the server that meets the most new needs for its cost, over
-// and over. Worth only falls, so it is counted again only in a round where the
-// last count is near the best. The loops that see most servers take no branch.
-func (c *Search) openByWorth() {
-	queued, met := c.queued, set(c.met[:c.words])
-	c.due = slices.Grow(c.due[:0], len(queued))[:len(queued)]
-	best, forced, few := uint32(0), len(c.opened), c.needs <= fewNeeds
-	for i := range queued {
-		best = max(best, queued[i].recount(met, c.sets))
+// and over. Worth only falls, so it is counted again only when a server's turn
+// comes. Grades, eight to a halving, stand in for a heap.
+func (c *Search) openByWorth(cheapest int32) {
+	const grades, gradeShift = 128, 20
+	var heads [grades]int32
+	queued, top, best, worst := c.queued, int(logOf(float32(c.needs))), grades, 0
+	// file queues a candidate at a grade below the given one, or else opens it.
+	file := func(at int32, turn int) {
+		q := &queued[at]
+		gain := c.holds(q.server).countBeyond(c.met[:])
+		if gain == 0 {
+			return
+		}
+		grade := min(grades-1, (top-int(logOf(float32(gain)))+int(q.logCost-cheapest))>>gradeShift)
+		if grade <= turn {
+			c.open(q.server)
+			return
+		}
+		q.next, heads[grade], best, worst = heads[grade], at+1, min(best, grade), max(worst, grade)
 	}
-	for best > 0 {
-		bar, n, due := max(best, near+1)-near, 0, c.due
-		best = 0
-		for i := range queued {
-			worth := queued[i].worth
-			below := uint32(int32(worth-bar) >> 31)
-			due[n], n, best = int32(i), n+1+int(int32(below)), max(best, worth&below)
-		}
-		if due = due[:n]; few {
-			for _, i := range due {
-				c.opened, queued[i].worth = append(c.opened, queued[i].server), 0
-			}
-			continue
-		}
-		n = 0
-		for _, i := range due {
-			worth := queued[i].recount(met, c.sets)
-			below := uint32(int32(worth-bar) >> 31)
-			due[n], n, best = i, n+1+int(int32(below)), max(best, worth&below)
-		}
-		for k, i := range due[:n] {
-			if q := &queued[i]; k == 0 || q.recount(met, c.sets) >= bar {
-				c.open(q.server)
-				q.worth = 0
-			} else {
-				best = max(best, q.worth)
+	for at := range queued {
+		file(int32(at), -1)
+	}
+	if c.needs <= fewNeeds {
+		for grade := worst; grade >= best; grade-- {
+			for link := heads[grade]; link != 0; link = queued[link-1].next {
+				c.opened = append(c.opened, queued[link-1].server)
 			}
 		}
+		return
 	}
-	if few {
-		slices.Reverse(c.opened[forced:])
+	for turn := best; turn <= worst; turn++ {
+		for link := heads[turn]; link != 0; {
+			at := link - 1
+			link = queued[at].next
+			file(at, turn)
+		}
 	}
-}
-
-const near = 1 << 20
-
-func (q *candidate) recount(met set, sets []uint64) uint32 {
-	q.worth = math.Float32bits(float32(met.countLacking(sets[q.set:])) * q.weight)
-	return q.worth
 }
 
 // dropNeedless goes through the opened servers in order, and returns those that

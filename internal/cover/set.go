@@ -20,14 +20,6 @@ func (s set) remove(other set) {
 	}
 }
 
-// countLacking counts the needs that are in other and not in s.
-func (s set) countLacking(other set) (n int) {
-	for i, word := range other[:len(s)] {
-		n += bits.OnesCount64(word &^ s[i])
-	}
-	return n
-}
-
 // countBeyond counts the needs that are in s and not in other.
 func (s set) countBeyond(other set) (n int) {
 	for i, word := range other[:len(s)] {
