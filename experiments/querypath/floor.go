@@ -10,9 +10,12 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"time"
+	"unique"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/feed"
@@ -20,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/httpx"
 	"github.com/tidemark/tidemark/internal/link"
 	"github.com/tidemark/tidemark/internal/loop"
+	"github.com/tidemark/tidemark/internal/router"
 	"github.com/tidemark/tidemark/internal/wire"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -29,12 +33,19 @@ import (
 // among plans made before the run, sends their requests and adds up the replies.
 // It has no parsing, planning, timers, retries, hedges or metrics.
 type floorRouter struct {
-	plans   map[string][]plan.Assignment
+	plans   map[string]ready
 	peers   []wire.Peer
 	version uint64
 	pool    *wire.Pool
+	worker  *front.Worker
 	idle    []*gather
 	body    []byte
+}
+
+// ready is a plan made beforehand.
+type ready struct {
+	table       string
+	assignments []plan.Assignment
 }
 
 type replier interface {
@@ -72,14 +83,14 @@ func (n *node) serveFloor(ctx context.Context, f *feed.Feed, design, queries str
 		return r.serveBehind(ctx, design, n.listener, mux, connect)
 	}
 	return front.New(front.Config{
-		Network: &n.network, Endpoints: []front.Endpoint{{Path: "/v1/query", Limit: 1 << 20}}, Loops: 1, Wait: time.Minute,
+		Network: &n.network, Endpoints: []front.Endpoint{{Path: "/v1/query", Limit: 1 << 20}}, Loops: 1, Wait: router.DefaultOverloadWait,
 		Overloaded: func() any { return nil },
-		Service:    func(_ context.Context, w *front.Worker) front.Service { connect(w.Loop); return r },
+		Service:    func(_ context.Context, w *front.Worker) front.Service { r.worker = w; connect(w.Loop); return r },
 	}).Serve(ctx, n.listener, mux, time.Second)
 }
 
 func newFloorRouter(snapshot *placement.Snapshot, queries string) (*floorRouter, error) {
-	r := &floorRouter{plans: map[string][]plan.Assignment{}, version: snapshot.Version()}
+	r := &floorRouter{plans: map[string]ready{}, version: snapshot.Version()}
 	for s := range snapshot.Servers() {
 		r.peers = append(r.peers, wire.Peer{Slot: int(s.ID), Name: s.Name, Address: s.Address})
 	}
@@ -88,38 +99,65 @@ func newFloorRouter(snapshot *placement.Snapshot, queries string) (*floorRouter,
 		return nil, err
 	}
 	var p plan.Plan
+	recent := &recentServers{last: make([]int, snapshot.NextServerID())}
 	for body := range bytes.Lines(bodies) {
-		if body = bytes.TrimSpace(body); r.plans[string(body)] != nil {
+		if body = bytes.TrimSpace(body); r.plans[string(body)].table != "" {
 			continue
 		}
 		q := client.Query{Start: new(int64(placement.NoStart)), End: new(int64(placement.NoEnd))}
 		if err := json.Unmarshal(body, &q); err != nil {
 			return nil, err
 		}
-		if err := new(plan.Planner).Plan(snapshot, plan.Query{Table: q.Table, Start: *q.Start, End: *q.End, Partitions: q.Partitions}, &p); err != nil {
+		if err := (&plan.Planner{Health: recent}).Plan(snapshot, plan.Query{Table: q.Table, Start: *q.Start, End: *q.End, Partitions: q.Partitions}, &p); err != nil {
 			return nil, err
 		}
 		kept := slices.Clone(p.Assignments)
 		for i := range kept {
-			kept[i].IDs = slices.Clone(kept[i].IDs)
+			kept[i].IDs, recent.last[kept[i].Server] = slices.Clone(kept[i].IDs), recent.now
 		}
-		r.plans[string(body)] = kept
+		r.plans[string(body)], recent.now = ready{unique.Make(q.Table).Value(), kept}, recent.now+1
 	}
+	// The plans are far more to collect than the product has, and little garbage follows.
+	runtime.GC()
+	debug.SetGCPercent(-1)
 	return r, nil
 }
 
-func (r *floorRouter) Serve(x *front.Exchange, _ int, body []byte) { r.scatter(x, body) }
+// recentServers gives plans made beforehand the product's liking for a server
+// that already has a write queued: one that a query just before has used.
+type recentServers struct {
+	now  int
+	last []int // by server
+}
+
+func (*recentServers) Usable(placement.ServerID) bool { return true }
+
+func (r *recentServers) Cost(id placement.ServerID) float32 {
+	const queued = 64 // about as many queries as wait at once near the peak
+	if r.now-r.last[id] < queued {
+		return router.SharedCost
+	}
+	return 1
+}
+
+func (r *floorRouter) Serve(x *front.Exchange, _ int, body []byte) {
+	if p := r.plans[string(body)]; r.worker.Admit(p.table) {
+		r.scatter(x, p.assignments)
+		return
+	}
+	r.body = fmt.Appendf(r.body[:0], `{"status":"refused","reason":"overloaded","stale":false,"age_ms":0,"version":%d,"missing":{"count":0,"segments":[]}}`, r.version)
+	x.Reply(http.StatusTooManyRequests, r.body)
+}
 
 func (*floorRouter) Turn() time.Time { return time.Time{} }
 
-func (r *floorRouter) scatter(to replier, body []byte) {
+func (r *floorRouter) scatter(to replier, assignments []plan.Assignment) {
 	var g *gather
 	if last := len(r.idle) - 1; last >= 0 {
 		g, r.idle = r.idle[last], r.idle[:last]
 	} else {
 		g = new(gather)
 	}
-	assignments := r.plans[string(body)]
 	*g = gather{router: r, client: to, servers: len(assignments), owing: len(assignments) + 1}
 	for _, a := range assignments {
 		r.pool.Send(r.peers[a.Server], wire.Request{Version: r.version, IDs: a.IDs}, g, 0)

@@ -99,3 +99,6 @@ func (t *grpcTransport) Send(peer wire.Peer, request wire.Request, to wire.Recei
 		}()
 	}
 }
+
+// Shares is never so: each call is written by itself.
+func (*grpcTransport) Shares(int) bool { return false }

@@ -26,10 +26,10 @@ var defaultSteps string
 // fleet is a running cluster with one pinned router.
 type fleet struct {
 	*bench.Bench
-	self, scratch string
-	seed          uint64  // of the last run's traffic
-	running       string  // how the router was last started
-	peak          float64 // the product's capacity, once a step has found it
+	self, scratch, core string
+	seed                uint64  // of the last run's traffic
+	running             string  // how the router was last started
+	peak                float64 // the product's capacity, once a step has found it
 }
 
 func measure(ctx context.Context, args []string) (err error) {
@@ -42,7 +42,7 @@ func measure(ctx context.Context, args []string) (err error) {
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
-	f := &fleet{seed: *seed}
+	f := &fleet{seed: *seed, core: fmt.Sprint(*core)}
 	if f.self, err = os.Executable(); err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func measure(ctx context.Context, args []string) (err error) {
 		if nodes.Nodes == nil {
 			nodes.Nodes = map[string]cluster.NodeOptions{}
 		}
-		nodes.Nodes["router:0"], f.running, f.peak = cluster.NodeOptions{CPUs: fmt.Sprint(*core)}, "", 0
+		nodes.Nodes["router:0"], f.running, f.peak = cluster.NodeOptions{CPUs: f.core}, "", 0
 		if err := errors.Join(f.follow(ctx, script(flags.Args())), f.Close()); err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func (f *fleet) follow(ctx context.Context, steps io.Reader) (failures error) {
 			err = f.do(ctx, s)
 		}
 		if err != nil {
-			fmt.Printf("%-8s %-44s FAILED: %v\n", f.Fleet.Spec.Shape, text, err)
+			f.say(s, "FAILED: %v", err)
 			failures = errors.Join(failures, err)
 		}
 	}

@@ -5,22 +5,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/tidemark/tidemark/internal/lab/gen"
 )
 
 // step is one line of a script: at, capacity, overload, fault or beside.
 type step struct {
 	text, verb string
 
-	design, binary, kind, profile string
-	flags, env                    []string
-	rate, changes, unwatched      float64
-	duration                      time.Duration
-	route                         bool
-	burst                         int
+	design, binary, kind, profile, cpus string
+	flags, env                          []string
+	rates                               []float64
+	changes, unwatched, growth          float64
+	duration                            time.Duration
+	route                               bool
+	burst, rungs                        int
 }
 
 func parseStep(text string) (s step, err error) {
@@ -33,40 +38,48 @@ func parseStep(text string) (s step, err error) {
 	set.StringVar(&s.profile, "profile", "", "file for the router's CPU profile")
 	set.StringArrayVar(&s.flags, "flag", nil, "for the router")
 	set.StringArrayVar(&s.env, "env", nil, "for the router")
-	set.Float64Var(&s.rate, "rate", 0, "queries a second; where a search starts")
+	set.StringVar(&s.cpus, "cpus", "", "the router's cores, in place of --core")
+	set.Float64SliceVar(&s.rates, "rate", nil, "queries a second, one rate after another; where a search starts")
+	set.IntVar(&s.rungs, "rungs", 7, "rates in each run of a search")
+	set.Float64Var(&s.growth, "growth", 1.13, "ratio of each such rate to the last")
 	set.Float64Var(&s.changes, "changes", 60, "changes a second")
 	// Streaming every receipt costs the stubs more than answering does.
 	set.Float64Var(&s.unwatched, "unwatched", 0.9, "share of servers whose receipts are not checked")
-	set.DurationVar(&s.duration, "for", 5*time.Second, "length of each run")
+	set.DurationVar(&s.duration, "for", 4*time.Second, "how long each rate is measured")
 	set.BoolVar(&s.route, "route", false, "ask for plans")
 	for _, word := range words[1:] {
 		if err := set.Parse([]string{"--" + word}); err != nil {
 			return s, fmt.Errorf("step %q: %w", text, err)
 		}
 	}
+	if s.rungs < 2 || s.growth <= 1 || s.duration <= 0 || slices.ContainsFunc(s.rates, func(r float64) bool { return !(r >= 1) }) {
+		return s, fmt.Errorf("step %q: rungs must be 2 or more, growth over 1, rates 1 or more, and for over 0", text)
+	}
 	return s, nil
 }
 
-// limitMS is the p99 at which capacity is measured.
-const limitMS = 10
-
 func (f *fleet) do(ctx context.Context, s step) (err error) {
-	if (s.verb == "overload" || s.verb == "fault") && s.rate+f.peak == 0 {
+	ofPeak := map[string]float64{"overload": 2, "fault": 0.9, "capacity": 0.8}
+	switch {
+	case len(s.rates) > 0:
+		if s.verb == "capacity" && !s.route {
+			s.rates[0] *= cmp.Or(nearAnswer[f.Fleet.Spec.Shape], 1)
+		}
+	case s.verb == "beside":
+		s.rates = []float64{750}
+	case f.peak*ofPeak[s.verb] > 0:
+		s.rates = []float64{f.peak * ofPeak[s.verb]}
+	default:
 		return errors.New("give a rate, or find the product's capacity first")
 	}
 	switch s.verb {
-	case "at":
+	case "at", "overload":
 		_, err = f.run(ctx, s, nil)
 	case "capacity":
 		err = f.capacity(ctx, s)
-	case "overload":
-		s.rate = cmp.Or(s.rate, 2*f.peak)
-		_, err = f.run(ctx, s, nil)
 	case "fault":
-		s.rate = cmp.Or(s.rate, 0.9*f.peak)
 		err = f.fault(ctx, s)
 	case "beside":
-		s.rate = cmp.Or(s.rate, 750)
 		err = f.beside(ctx, s)
 	default:
 		err = fmt.Errorf("unknown step %q", s.verb)
@@ -74,33 +87,39 @@ func (f *fleet) do(ctx context.Context, s step) (err error) {
 	return err
 }
 
-// capacity finds, to within an eighth, the highest rate at which every query is
-// complete and p99 is within the limit.
+// nearAnswer scales where a search starts, for shapes whose queries ask more servers.
+var nearAnswer = map[gen.Shape]float64{gen.Spread: 0.5, gen.Random: 0.5, gen.Flat: 0.5, gen.Uneven: 0.5}
+
+// capacity climbs a ladder of rates. It finds the highest that held and whose
+// rung below did too, so that one lucky rung does not count. If the answer is
+// off the ladder, it tries once more, higher or lower.
 func (f *fleet) capacity(ctx context.Context, s step) error {
-	const mostRuns = 6 // A design whose pauses break the limit at any rate gets zero.
-	var passed, failed float64
-	for runs := 0; runs < mostRuns && (failed == 0 || failed > 1.13*passed); runs++ {
-		result, err := f.run(ctx, s, nil)
+	found, first, bound := 0.0, s.rates[0], ""
+	for range 2 {
+		s.rates = nil
+		for i := range s.rungs {
+			s.rates = append(s.rates, math.Round(first*math.Pow(s.growth, float64(i))))
+		}
+		all, err := f.run(ctx, s, nil)
 		if err != nil {
 			return err
 		}
-		if result.P99MS <= limitMS && result.Complete == result.Queries {
-			passed = s.rate
-		} else {
-			failed = s.rate
+		for i := range all[1:] {
+			if all[i].held() && all[i+1].held() {
+				found = max(found, all[i+1].rate)
+			}
 		}
-		switch {
-		case failed == 0:
-			s.rate *= 1.25
-		case passed == 0:
-			s.rate /= 1.25
-		default:
-			s.rate = (passed + failed) / 2
+		if bound = ""; found == 0 {
+			first /= math.Pow(s.growth, float64(s.rungs-2))
+		} else if found == s.rates[s.rungs-1] {
+			first, bound, s.rungs = found, " or more", min(s.rungs, 4)
+		} else {
+			break
 		}
 	}
 	if s.design == product && s.binary == "" && !s.route {
-		f.peak = passed
+		f.peak = found
 	}
-	fmt.Printf("%-8s %-44s CAPACITY %.0f a second\n", f.Fleet.Spec.Shape, s.text, passed)
+	f.say(s, "CAPACITY %.0f a second%s", found, bound)
 	return nil
 }

@@ -1,17 +1,19 @@
 package front
 
 import (
+	"hash/maphash"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/link"
+	"github.com/tidemark/tidemark/internal/loop"
 )
 
-// A loop has no queue to measure: waiting requests sit in their sockets. But each
-// turn takes in all that arrived during the last one, so the length of a turn is
-// the queue's delay, and a query's wait is two or three turns. Overload is shed by
-// capping the requests that one turn admits.
+// A query waits in two places. Before it is read it sits in its socket, for as
+// long as a turn takes, since each turn takes in all that arrived during the last.
+// Then its requests wait in the loop's queue. Overload is shed by capping both the
+// requests that a turn admits and the queue that they may join.
 const (
 	loadWindow = 50 * time.Millisecond
 	// patientWindows of overload must pass in a row before anything is refused,
@@ -20,52 +22,64 @@ const (
 	// leastAdmitted keeps a few costly requests from shutting out the rest.
 	leastAdmitted = 16
 
-	// Shares of time spent working, in percent.
+	// Shares of time spent working, in percent, and so also values of load.busy.
 	saturated = 85
 	crowded   = 60 // from here, connections move to another loop
 	roomy     = 40 // up to here, a loop takes more
 )
 
+var share, stopAt = time.Duration(loop.Knob("SHARE", 65)), loop.Knob("STOP", 10)
+
 type load struct {
-	busy atomic.Int32 // in the last window; read by other loops
+	// busy is the last window's share of time spent working, plus twice its mean
+	// wait as a share of the target. A loop is never idle from a third of its
+	// capacity up, so from there only the wait tells loops apart. Other loops read it.
+	busy atomic.Int32
 
 	began, lastTurn       time.Time
 	idleBefore, cpuBefore time.Duration
-	turns, served         int // in this window
+	writtenBefore         loop.Place
+	behind                time.Duration // the queue's age, summed over this window's turns
+	turns, served         int           // in this window
 	refused               int
 	strained              int // windows in a row
 
-	limit    int // on requests in a turn; zero for none
-	admitted int // in this turn
-	movable  int // connections that may still leave in this window
+	limit    int          // on requests in a turn; zero for none
+	longest  int          // the queue, while there is a limit
+	lots     maphash.Seed // orders the kinds of request in this window
+	admitted int          // in this turn
+	movable  int          // connections that may still leave in this window
 }
 
-func (l *load) turned(now time.Time, idle, wait time.Duration, readCPU func() time.Duration) {
+func (l *load) turned(now time.Time, idle, wait time.Duration, queue loop.Queue, readCPU func() time.Duration) {
 	if now.Equal(l.lastTurn) {
 		return
 	}
 	l.lastTurn, l.turns, l.served, l.admitted = now, l.turns+1, l.served+l.admitted, 0
+	l.behind += now.Sub(queue.Since)
 	span := now.Sub(l.began)
 	if span < loadWindow {
 		return
 	}
 	cpu := readCPU()
 	working := max(span-(idle-l.idleBefore), 1)
-	l.busy.Store(int32(working / (span / 100)))
+	l.busy.Store(int32(working/(span/100) + min(200*(working+l.behind)/(time.Duration(l.turns)*wait), 1000)))
 	// Turns are also long when something else has the core, and refusing would
 	// not shorten those. So only time on the CPU counts as strain.
 	working = max(min(working, cpu-l.cpuBefore), 1)
-	// Long turns batch better than capped ones, and carry about a quarter more.
-	// So shedding starts only well past the target, and stops once that would do.
-	long := working > time.Duration(l.turns)*wait
-	shedding := l.refused > l.served/4
+	// Shedding starts only once the mean wait is past the target, and stops
+	// as soon as a slightly longer queue would carry the whole load.
+	long := working+l.behind > time.Duration(l.turns)*wait
+	shedding := l.refused > l.served/stopAt
 	if l.strained++; working/(span/100) < saturated || !long && !shedding {
 		l.strained = 0
 	}
 	if l.limit = 0; l.strained >= patientWindows {
 		l.limit = max(leastAdmitted, int(time.Duration(l.served)*(wait/3)/working))
+		l.lots = maphash.MakeSeed()
+		l.longest = max(leastAdmitted, int(time.Duration(queue.Written-l.writtenBefore)*(wait*share/100)/working))
 	}
-	l.cpuBefore = cpu
+	l.cpuBefore, l.writtenBefore, l.behind = cpu, queue.Written, 0
 	l.began, l.idleBefore, l.turns, l.served, l.refused, l.movable = now, idle, 0, 0, 0, -1
 }
 
@@ -75,13 +89,27 @@ func processCPU() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// Admit reports whether the loop has room for one more request.
-func (w *Worker) Admit() bool {
-	return w.load.admit(w.load.limit > 0 && w.front.pick().load.busy.Load() <= roomy)
+// Admit reports whether the loop has room for one more request. Requests of one
+// kind go to the same servers, and so share writes. Refusing some of every kind
+// would save few of those, so whole kinds are refused, others in each window.
+func (w *Worker) Admit(kind string) bool {
+	l := &w.load
+	if l.limit == 0 || w.front.pick().load.busy.Load() <= roomy {
+		l.admitted++
+		return true
+	}
+	return l.admit(w.Loop.Queue().Waiting, kind)
 }
 
-func (l *load) admit(roomElsewhere bool) bool {
-	if l.limit > 0 && l.admitted >= l.limit && !roomElsewhere {
+var spread = loop.Knob("SPREAD", 0)
+
+func (l *load) admit(queued int, kind string) bool {
+	if l.limit == 0 {
+		l.admitted++
+		return true
+	}
+	handicap := l.longest * spread / 100 * (int(maphash.String(l.lots, kind)%256) - 128) / 256
+	if l.limit > 0 && (l.admitted >= l.limit || queued+handicap >= l.longest) {
 		l.refused++
 		return false
 	}

@@ -1,51 +1,99 @@
 package front
 
 import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/loop"
 )
 
-// simulate feeds a loop requests at a steady rate for a while, and returns the
-// share refused and the last turn's length. A request costs 100 µs to answer and
-// 10 µs to refuse, of which the loop gets this share of a core.
-func simulate(l *load, now *time.Time, rate, core float64, d time.Duration) (refused float64, turn time.Duration) {
+// model is a loop on which a request costs 10 µs to refuse and cost to admit. It
+// then asks some of 600 servers, at 15 µs for each write.
+type model struct {
+	load
+	cost    time.Duration
+	servers int
+
+	now       time.Time
+	cpu, idle time.Duration
+	queue     []int
+	since     [600]time.Time // zero unless queued
+	written   loop.Place
+	random    *rand.Rand
+}
+
+func newModel(cost time.Duration, servers int) *model {
+	now := time.Unix(1, 0)
+	return &model{load: load{began: now}, now: now, cost: cost, servers: servers, random: rand.New(rand.NewPCG(1, 2))}
+}
+
+// offer sends requests at a steady rate to a loop that gets this share of a
+// core. It returns the share refused, and the last turn plus the queue's age.
+func (m *model) offer(rate, core float64, d time.Duration) (refused float64, wait time.Duration) {
 	var offered, turnedAway, owed float64
-	cpu, idle := l.cpuBefore, l.idleBefore
-	for end, gap := now.Add(d), time.Millisecond; now.Before(end); {
+	for end, gap := m.now.Add(d), time.Millisecond; m.now.Before(end); {
 		var work time.Duration
 		for owed += rate * gap.Seconds(); owed >= 1; owed-- {
-			if offered++; l.admit(false) {
-				work += 100 * time.Microsecond
-			} else {
+			if offered++; !m.admit(len(m.queue), strconv.Itoa(m.random.IntN(100))) {
 				work, turnedAway = work+10*time.Microsecond, turnedAway+1
+				continue
+			}
+			work += m.cost
+			for range m.servers {
+				if s := m.random.IntN(len(m.since)); m.since[s].IsZero() {
+					m.since[s], m.queue = m.now, append(m.queue, s)
+				}
 			}
 		}
-		turn = time.Duration(float64(work) / core)
-		gap = max(turn, 200*time.Microsecond)
-		cpu, idle, *now = cpu+work, idle+gap-turn, now.Add(gap)
-		l.turned(*now, idle, 10*time.Millisecond, func() time.Duration { return cpu })
+		for range min(8, len(m.queue)) {
+			m.since[m.queue[0]], m.queue = time.Time{}, slices.Delete(m.queue, 0, 1)
+			work, m.written = work+15*time.Microsecond, m.written+1
+		}
+		turn := time.Duration(float64(work) / core)
+		gap = max(turn, 100*time.Microsecond)
+		m.cpu, m.idle, m.now = m.cpu+work, m.idle+gap-turn, m.now.Add(gap)
+		queue := loop.Queue{Waiting: len(m.queue), Written: m.written, Since: m.now}
+		if len(m.queue) > 0 {
+			queue.Since = m.since[m.queue[0]]
+		}
+		m.turned(m.now, m.idle, 10*time.Millisecond, queue, func() time.Duration { return m.cpu })
+		wait = turn + m.now.Sub(queue.Since)
 	}
-	return turnedAway / offered, turn
+	return turnedAway / offered, wait
 }
 
 func TestOnlyLastingOverloadIsShed(t *testing.T) {
-	now := time.Unix(1, 0)
-	l := &load{began: now}
-	if refused, _ := simulate(l, &now, 9000, 1, time.Second); refused > 0 {
-		t.Errorf("refused %.2f of a load that fits", refused)
-	}
-	if refused, _ := simulate(l, &now, 20_000, 1, 80*time.Millisecond); refused > 0 {
-		t.Errorf("refused %.2f of a short burst", refused)
-	}
-	simulate(l, &now, 20_000, 1, 2*time.Second)
-	if refused, turn := simulate(l, &now, 20_000, 1, time.Second); refused > 0.6 || turn > 4*time.Millisecond {
-		t.Errorf("at twice the load: refused %.2f, in turns of %v", refused, turn)
-	}
-	simulate(l, &now, 9000, 1, 200*time.Millisecond)
-	if refused, _ := simulate(l, &now, 9000, 1, time.Second); refused > 0 {
-		t.Errorf("still refusing %.2f after the overload", refused)
-	}
-	if refused, _ := simulate(l, &now, 5100, 0.5, 2*time.Second); refused > 0 {
-		t.Errorf("refused %.2f because of another process", refused)
+	for name, c := range map[string]struct {
+		model *model
+		fits  float64
+		wait  time.Duration
+	}{
+		"work in the turn": {newModel(100*time.Microsecond, 0), 9000, 4 * time.Millisecond},
+		// This rate keeps the core full, and fits only because the queue is long.
+		"work in the queue": {newModel(25*time.Microsecond, 6), 15_000, 9 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, over := c.model, c.fits*2.2
+			if refused, _ := m.offer(c.fits, 1, time.Second); refused > 0 {
+				t.Errorf("refused %.2f of a load that fits", refused)
+			}
+			if refused, _ := m.offer(over, 1, 80*time.Millisecond); refused > 0 {
+				t.Errorf("refused %.2f of a short burst", refused)
+			}
+			m.offer(over, 1, 2*time.Second)
+			if refused, wait := m.offer(over, 1, time.Second); refused > 0.6 || wait > c.wait {
+				t.Errorf("at over twice the load: refused %.2f, with a wait of %v", refused, wait)
+			}
+			m.offer(c.fits, 1, 200*time.Millisecond)
+			if refused, _ := m.offer(c.fits, 1, time.Second); refused > 0 {
+				t.Errorf("still refusing %.2f after the overload", refused)
+			}
+			if refused, _ := m.offer(c.fits*0.57, 0.5, 2*time.Second); refused > 0 {
+				t.Errorf("refused %.2f because of another process", refused)
+			}
+		})
 	}
 }

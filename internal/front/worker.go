@@ -59,7 +59,7 @@ func (w *Worker) turn() time.Time {
 		wake = w.service.Turn()
 	}
 	now := w.Loop.Now()
-	w.load.turned(now, w.Loop.Idle(), w.front.cfg.Wait, processCPU)
+	w.load.turned(now, w.Loop.Idle(), w.front.cfg.Wait, w.Loop.Queue(), processCPU)
 	if w.load.busy.Load() > roomy {
 		wake = loop.Sooner(wake, now.Add(loadWindow)) // Other loops must learn that this one has gone quiet.
 	}

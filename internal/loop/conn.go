@@ -12,7 +12,7 @@ import (
 // CPU's cache. These bound their size and number.
 const (
 	keptBuffer  = 128 << 10
-	keptBuffers = 256
+	keptBuffers = 1024
 	// keptCipher is the most that a TLS connection encrypts into a buffer that it keeps.
 	keptCipher = 8 << 10
 )
@@ -37,7 +37,8 @@ type Conn struct {
 	handler Handler       // nil once ended
 	deliver func([]byte)
 
-	out      []byte // this turn's
+	out      []byte // not yet offered to the socket
+	place    Place
 	unsent   []byte // encrypted, and refused by the socket so far
 	watched  interest
 	dirty    bool
@@ -60,6 +61,9 @@ func (l *Loop) Add(socket *link.Detached, h Handler) *Conn {
 		l.conns = append(l.conns, make([]*Conn, grow)...)
 	}
 	l.conns[socket.FD] = c
+	if reno > 0 {
+		_ = syscall.SetsockoptString(socket.FD, syscall.IPPROTO_TCP, 13, "reno")
+	}
 	return c
 }
 
@@ -75,7 +79,7 @@ func (c *Conn) Start() {
 	c.touch()
 }
 
-// Output returns this turn's output so far. Append to it, and pass it to Send.
+// Output returns the output that awaits a write. Append to it, and pass it to Send.
 func (c *Conn) Output() []byte {
 	if spare := c.loop.spare; c.out == nil && len(spare) > 0 {
 		c.out, c.loop.spare = spare[len(spare)-1], spare[:len(spare)-1]
@@ -83,21 +87,34 @@ func (c *Conn) Output() []byte {
 	return c.out
 }
 
-// Send has output, which began as Output, written at the end of this turn.
+// Send has output, which began as Output, written: at the end of this turn, or
+// if the connection asks, when it reaches the head of the queue.
 func (c *Conn) Send(output []byte) {
 	c.out = output
 	c.touch()
 }
 
+// Place returns where a connection that asks last joined the queue.
+func (c *Conn) Place() Place { return c.place }
+
 func (c *Conn) touch() {
-	if c.dirty {
-		return
+	switch l := c.loop; {
+	case c.dirty:
+	case c.Asks:
+		c.place = l.asking.push(c, l.now)
+	default:
+		l.answering = append(l.answering, c)
 	}
-	list := &c.loop.dirty[0]
-	if c.Asks {
-		list = &c.loop.dirty[1]
+	c.dirty = true
+}
+
+// leaveQueue flushes the connection, and reports whether that ended it.
+func (c *Conn) leaveQueue() (ended bool) {
+	if c.dirty = false; c.handler == nil {
+		return false
 	}
-	c.dirty, *list = true, append(*list, c)
+	c.flush()
+	return c.handler == nil
 }
 
 // WhenSent has f called once the socket has taken all the output, or the connection has ended.

@@ -1,9 +1,10 @@
 // Package loop runs many connections on one goroutine.
 //
-//	wait for sockets ─▶ read each ─▶ posted calls ─▶ the owner's turn ─▶ write each
+//	wait for sockets ─▶ read each ─▶ posted calls ─▶ the owner's turn ─▶ write answers,
+//	                                                                     and a few requests
 //
-// Output is written once a turn, so the busier the loop, the more messages share
-// a system call. Nothing is locked, and no message wakes a goroutine. Except for
+// Requests wait in a queue, so the busier the loop, the more of them share a
+// system call. Nothing is locked, and no message wakes a goroutine. Except for
 // Post, everything here is for the loop's own goroutine.
 package loop
 
@@ -18,23 +19,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// cutPoll is how often a cut connection looks at the gate again.
-	cutPoll = 10 * time.Millisecond
-	// longRound is a number of events that takes longer than a round trip on one machine.
-	longRound = 24
-)
+// cutPoll is how often a cut connection looks at the gate again.
+const cutPoll = 10 * time.Millisecond
 
 // Loop is one event loop.
 type Loop struct {
 	poller *poller
 	conns  []*Conn // by descriptor
-	// dirty connections have output, or are ending. Those that answer are in the
-	// first list, and go first: their callers have waited longest.
-	dirty [2][]*Conn
-	cut   []*Conn
-	now   time.Time
-	idle  time.Duration
+	// Connections that have output, or are ending, are in one of these.
+	answering []*Conn
+	asking    queue
+	cut       []*Conn
+	now       time.Time
+	idle      time.Duration
 
 	received, plain []byte   // shared by every connection
 	spare           [][]byte // for output
@@ -76,22 +73,19 @@ func (l *Loop) Run(ctx context.Context, turn func() time.Time) error {
 		if len(l.cut) > 0 {
 			wake = Sooner(wake, l.now.Add(cutPoll))
 		}
-		events, err := l.wait(wake)
-		// Replies to the last turn's last writes came just too late for that
-		// wait. After a long round they are worth a second look, or they would
-		// be a whole turn late.
-		if l.dispatch(events); len(events) >= longRound && err == nil {
-			events, err = l.poller.wait(l.now, l.now)
-			l.dispatch(events)
+		if l.asking.len() > 0 {
+			wake = Sooner(wake, l.Queue().Since.Add(time.Duration(hold)*time.Microsecond))
 		}
+		events, err := l.wait(wake)
 		if err != nil {
 			return err
 		}
+		l.dispatch(events)
 		l.heal()
 		// A write can fail, and the owner's answer to that can be more output.
 		for again := true; again; {
 			wake = turn()
-			again = l.flush()
+			again = l.flush(max(writesATurn, l.asking.len()/part))
 		}
 	}
 	return nil
@@ -159,18 +153,19 @@ func (l *Loop) runPosted() {
 	}
 }
 
-// flush writes the turn's output, and reports whether a connection ended.
-func (l *Loop) flush() (ended bool) {
-	for k := range l.dirty {
-		for i := 0; i < len(l.dirty[k]); i++ {
-			c := l.dirty[k][i]
-			l.dirty[k][i], c.dirty = nil, false
-			if c.handler != nil {
-				c.flush()
-				ended = ended || c.handler == nil
-			}
+// flush writes every answer, then the requests of so many connections. It
+// reports whether a connection ended.
+func (l *Loop) flush(asking int) (ended bool) {
+	for i := 0; i < len(l.answering); i++ {
+		ended = l.answering[i].leaveQueue() || ended
+	}
+	clear(l.answering)
+	l.answering = l.answering[:0]
+	for ; asking > 0 && l.asking.len() > 0; asking-- {
+		if hold > 0 && l.now.Sub(l.Queue().Since) < time.Duration(hold)*time.Microsecond {
+			break
 		}
-		l.dirty[k] = l.dirty[k][:0]
+		ended = l.asking.pop().leaveQueue() || ended
 	}
 	return ended
 }
@@ -199,7 +194,7 @@ func (l *Loop) stop() {
 	l.stopped = true
 	l.mu.Unlock()
 	l.runPosted()
-	l.flush()
+	l.flush(l.asking.len())
 	for _, c := range l.conns {
 		if c != nil {
 			c.end(net.ErrClosed)

@@ -50,6 +50,10 @@ func (r *Router) read(j *job, body []byte, route bool) bool {
 	if j.invalid != nil {
 		return false
 	}
+	if j.worker != nil && !j.worker.Admit(j.query.Table) {
+		j.refusal = overloaded
+		return false
+	}
 	var table *placement.Table
 	if snapshot := r.cfg.Feed.View().Snapshot; snapshot != nil {
 		table = snapshot.Table(j.query.Table)

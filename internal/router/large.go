@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"github.com/tidemark/tidemark/internal/loop"
 	"github.com/tidemark/tidemark/internal/pace"
 	"github.com/tidemark/tidemark/internal/wire"
 	"github.com/tidemark/tidemark/placement"
@@ -125,8 +126,12 @@ type queuedCall struct {
 	call    *call
 }
 
-// sendQueued sends a few large requests each turn, so that small queries get in between.
+// sendQueued sends a few large requests once the last few have left, so that
+// small queries get in between.
 func (w *worker) sendQueued() (more bool) {
+	if len(w.queued) == 0 || w.Loop.Waits(w.lastLarge) {
+		return len(w.queued) > 0
+	}
 	const perRequest = 1024 // what its system calls cost, in segments
 	for budget := 16 * perRequest; budget > 0 && len(w.queued) > 0; w.queued = w.queued[1:] {
 		if q := w.queued[0]; q.call.Wants(0) {
@@ -135,6 +140,8 @@ func (w *worker) sendQueued() (more bool) {
 		}
 		w.queued[0] = queuedCall{}
 	}
+	queue := w.Loop.Queue()
+	w.lastLarge = queue.Written + loop.Place(queue.Waiting)
 	return len(w.queued) > 0
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/front"
 	"github.com/tidemark/tidemark/internal/loop"
 	"github.com/tidemark/tidemark/internal/wire"
+	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -18,7 +19,13 @@ import (
 type Transport interface {
 	Send(peer wire.Peer, request wire.Request, to wire.Receiver, token uint64)
 	Open(peer wire.Peer) bool
+	Shares(slot int) bool
 }
+
+// SharedCost is the price of a request that shares a write, where others cost 1.
+// It shares the system calls and the wake-up, which are most of a request's cost.
+// Once the write has left, the choice between replicas is again by chance.
+const SharedCost = 0.25
 
 // keptJobs bounds the idle jobs of a loop. Each keeps room for the most ids that it has had.
 const keptJobs = 512
@@ -27,14 +34,14 @@ const keptJobs = 512
 // touched; Turn then moves the job on, so nothing is sent from inside a callback.
 type worker struct {
 	*front.Worker
-	router   *Router
-	servers  Transport
-	warmer   warmer
-	bookings bookings
+	router  *Router
+	servers Transport
+	warmer  warmer
 
-	touched []*job
-	timers  timers
-	queued  []queuedCall // of large jobs
+	touched   []*job
+	timers    timers
+	queued    []queuedCall // of large jobs
+	lastLarge loop.Place   // where the last of their requests joined the queue
 	// A reply can come after its job has gone on to another query, so a job stays
 	// with one loop for life. Its run's tickets tell old replies from new.
 	idle []*job
@@ -58,7 +65,9 @@ func (w *worker) Serve(x *front.Exchange, endpoint int, body []byte) {
 	r, j, route := w.router, w.take(), endpoint == routeEndpoint
 	j.exchange, j.began, x.Work = x, w.Loop.Now(), j
 	switch {
-	case r.inFlight.Add(1) > int64(r.cfg.MaxInFlight) || !w.Admit():
+	case r.inFlight.Add(1) > int64(r.cfg.MaxInFlight):
+		j.request.route, j.refusal = route, overloaded
+	case len(body) > front.SmallBody && !w.Admit(""):
 		j.request.route, j.refusal = route, overloaded
 	case len(body) > front.SmallBody:
 		j.request.route = route
@@ -73,8 +82,9 @@ func (w *worker) Serve(x *front.Exchange, endpoint int, body []byte) {
 
 // Turn implements front.Service.
 func (w *worker) Turn() time.Time {
-	// Timers go by when the turn began: every reply from before then has been read.
-	for began := w.Loop.Now(); len(w.timers) > 0 && !w.timers[0].wake.After(began); {
+	// Timers go by the oldest request not yet written, so that this loop's own
+	// delay is not taken for a server's. Every reply from before then has been read.
+	for began := w.Loop.Queue().Since; len(w.timers) > 0 && !w.timers[0].wake.After(began); {
 		j := heap.Pop(&w.timers).(*job)
 		j.run.Tick(began)
 		w.advance(j)
@@ -88,7 +98,6 @@ func (w *worker) Turn() time.Time {
 	}
 	clear(w.touched)
 	w.touched = w.touched[:0]
-	w.bookings.clear()
 	if backlog {
 		return w.Loop.Now()
 	}
@@ -97,6 +106,13 @@ func (w *worker) Turn() time.Time {
 		wake = loop.Sooner(wake, w.timers[0].wake)
 	}
 	return wake
+}
+
+func (w *worker) cost(id placement.ServerID) float32 {
+	if w.servers.Shares(int(id)) {
+		return SharedCost
+	}
+	return 1
 }
 
 func (w *worker) touch(j *job) {
@@ -127,7 +143,6 @@ func (w *worker) advance(j *job) {
 
 func (w *worker) send(request scatter.Request, to wire.Receiver, token uint64) {
 	server, _ := request.Snapshot.Server(request.Server)
-	w.bookings.add(server.ID)
 	w.servers.Send(peerOf(server), wire.Request{Version: request.Snapshot.Version(), IDs: request.IDs}, to, token)
 }
 
@@ -145,7 +160,7 @@ func (w *worker) take() *job {
 	last := len(w.idle) - 1
 	if last < 0 {
 		j := w.router.newJob(func() {})
-		j.worker, j.cost, j.run.Scratch = w, w.bookings.cost, &w.scratch
+		j.worker, j.cost, j.run.Scratch = w, w.cost, &w.scratch
 		return j
 	}
 	j := w.idle[last]

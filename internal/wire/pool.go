@@ -48,7 +48,8 @@ type Pool struct {
 	dialer *Dialer
 
 	paths  map[Peer]*path
-	recent []*path // by slot: the last one used
+	recent []*path      // by slot: the last one used
+	places []loop.Place // by slot: where its last request joined the queue
 	reply  Reply
 }
 
@@ -57,7 +58,7 @@ func NewPool(ctx context.Context, l *loop.Loop, dialer *Dialer) *Pool {
 	return &Pool{ctx: ctx, loop: l, dialer: dialer, paths: map[Peer]*path{}}
 }
 
-// Send queues a request for the end of this turn. Exactly one of Replied and
+// Send queues a request. Exactly one of Replied and
 // Failed follows, unless the server stays silent for ever.
 func (p *Pool) Send(peer Peer, request Request, to Receiver, token uint64) {
 	c := p.path(peer)
@@ -66,7 +67,14 @@ func (p *Pool) Send(peer Peer, request Request, to Receiver, token uint64) {
 		c = p.path(peer)
 	}
 	c.send(request, waiter{to, token, uint64(len(request.IDs))})
+	if c.conn != nil {
+		p.places[peer.Slot] = c.conn.Place()
+	}
 }
+
+// Shares reports whether a request to the server in this slot would leave in a
+// write that is already queued.
+func (p *Pool) Shares(slot int) bool { return slot < len(p.places) && p.loop.Waits(p.places[slot]) }
 
 // Open starts to connect ahead of need, and reports whether it had to.
 func (p *Pool) Open(peer Peer) bool {
@@ -78,6 +86,7 @@ func (p *Pool) Open(peer Peer) bool {
 func (p *Pool) path(peer Peer) *path {
 	if grow := peer.Slot + 1 - len(p.recent); grow > 0 {
 		p.recent = append(p.recent, make([]*path, grow)...)
+		p.places = append(p.places, make([]loop.Place, grow)...)
 	}
 	if c := p.recent[peer.Slot]; c != nil && c.peer == peer {
 		return c
