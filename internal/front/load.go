@@ -28,8 +28,6 @@ const (
 	roomy     = 40 // up to here, a loop takes more
 )
 
-var share, stopAt = time.Duration(loop.Knob("SHARE", 65)), loop.Knob("STOP", 10)
-
 type load struct {
 	// busy is the last window's share of time spent working, plus twice its mean
 	// wait as a share of the target. A loop is never idle from a third of its
@@ -70,14 +68,14 @@ func (l *load) turned(now time.Time, idle, wait time.Duration, queue loop.Queue,
 	// Shedding starts only once the mean wait is past the target, and stops
 	// as soon as a slightly longer queue would carry the whole load.
 	long := working+l.behind > time.Duration(l.turns)*wait
-	shedding := l.refused > l.served/stopAt
+	shedding := l.refused > l.served/10
 	if l.strained++; working/(span/100) < saturated || !long && !shedding {
 		l.strained = 0
 	}
 	if l.limit = 0; l.strained >= patientWindows {
 		l.limit = max(leastAdmitted, int(time.Duration(l.served)*(wait/3)/working))
 		l.lots = maphash.MakeSeed()
-		l.longest = max(leastAdmitted, int(time.Duration(queue.Written-l.writtenBefore)*(wait*share/100)/working))
+		l.longest = max(leastAdmitted, int(time.Duration(queue.Written-l.writtenBefore)*(wait*2/3)/working))
 	}
 	l.cpuBefore, l.writtenBefore, l.behind = cpu, queue.Written, 0
 	l.began, l.idleBefore, l.turns, l.served, l.refused, l.movable = now, idle, 0, 0, 0, -1
@@ -93,23 +91,18 @@ func processCPU() time.Duration {
 // kind go to the same servers, and so share writes. Refusing some of every kind
 // would save few of those, so whole kinds are refused, others in each window.
 func (w *Worker) Admit(kind string) bool {
-	l := &w.load
-	if l.limit == 0 || w.front.pick().load.busy.Load() <= roomy {
-		l.admitted++
-		return true
+	if l := &w.load; l.limit > 0 && w.front.pick().load.busy.Load() > roomy {
+		return l.admit(w.Loop.Queue().Waiting, kind)
 	}
-	return l.admit(w.Loop.Queue().Waiting, kind)
+	w.load.admitted++
+	return true
 }
 
-var spread = loop.Knob("SPREAD", 0)
-
+// admit is for a loop with a limit. Each kind may join a queue of up to three
+// to five quarters of longest.
 func (l *load) admit(queued int, kind string) bool {
-	if l.limit == 0 {
-		l.admitted++
-		return true
-	}
-	handicap := l.longest * spread / 100 * (int(maphash.String(l.lots, kind)%256) - 128) / 256
-	if l.limit > 0 && (l.admitted >= l.limit || queued+handicap >= l.longest) {
+	lot := int(maphash.String(l.lots, kind) % 512)
+	if l.admitted >= l.limit || queued >= l.longest*(768+lot)/1024 {
 		l.refused++
 		return false
 	}

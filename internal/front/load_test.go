@@ -37,7 +37,9 @@ func (m *model) offer(rate, core float64, d time.Duration) (refused float64, wai
 	for end, gap := m.now.Add(d), time.Millisecond; m.now.Before(end); {
 		var work time.Duration
 		for owed += rate * gap.Seconds(); owed >= 1; owed-- {
-			if offered++; !m.admit(len(m.queue), strconv.Itoa(m.random.IntN(100))) {
+			if offered++; m.limit == 0 {
+				m.admitted++
+			} else if !m.admit(len(m.queue), strconv.Itoa(m.random.IntN(100))) {
 				work, turnedAway = work+10*time.Microsecond, turnedAway+1
 				continue
 			}
@@ -95,5 +97,27 @@ func TestOnlyLastingOverloadIsShed(t *testing.T) {
 				t.Errorf("refused %.2f because of another process", refused)
 			}
 		})
+	}
+}
+
+func TestSheddingRefusesWholeKindsAndStarvesNone(t *testing.T) {
+	m := newModel(25*time.Microsecond, 6)
+	m.offer(40_000, 1, time.Second)
+	const windows = 200
+	admitted := 0
+	for range windows {
+		m.offer(40_000, 1, loadWindow)
+		trial := m.load
+		trial.admitted = 0
+		first := trial.admit(trial.longest, "orders")
+		if trial.admit(trial.longest, "orders") != first {
+			t.Fatal("one kind was both admitted and refused, at one length of the queue")
+		}
+		if first {
+			admitted++
+		}
+	}
+	if admitted < windows/5 || admitted > 4*windows/5 {
+		t.Errorf("a kind was admitted in %d of %d windows, want about half", admitted, windows)
 	}
 }

@@ -61,9 +61,6 @@ func (l *Loop) Add(socket *link.Detached, h Handler) *Conn {
 		l.conns = append(l.conns, make([]*Conn, grow)...)
 	}
 	l.conns[socket.FD] = c
-	if reno > 0 {
-		_ = syscall.SetsockoptString(socket.FD, syscall.IPPROTO_TCP, 13, "reno")
-	}
 	return c
 }
 

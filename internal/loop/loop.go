@@ -74,7 +74,7 @@ func (l *Loop) Run(ctx context.Context, turn func() time.Time) error {
 			wake = Sooner(wake, l.now.Add(cutPoll))
 		}
 		if l.asking.len() > 0 {
-			wake = Sooner(wake, l.Queue().Since.Add(time.Duration(hold)*time.Microsecond))
+			wake = l.now
 		}
 		events, err := l.wait(wake)
 		if err != nil {
@@ -85,7 +85,7 @@ func (l *Loop) Run(ctx context.Context, turn func() time.Time) error {
 		// A write can fail, and the owner's answer to that can be more output.
 		for again := true; again; {
 			wake = turn()
-			again = l.flush(max(writesATurn, l.asking.len()/part))
+			again = l.flush(writesATurn)
 		}
 	}
 	return nil
@@ -162,9 +162,6 @@ func (l *Loop) flush(asking int) (ended bool) {
 	clear(l.answering)
 	l.answering = l.answering[:0]
 	for ; asking > 0 && l.asking.len() > 0; asking-- {
-		if hold > 0 && l.now.Sub(l.Queue().Since) < time.Duration(hold)*time.Microsecond {
-			break
-		}
 		ended = l.asking.pop().leaveQueue() || ended
 	}
 	return ended

@@ -4,7 +4,7 @@ import "time"
 
 // writesATurn is how many connections that ask are written between two looks at
 // the sockets. A look costs about a tenth of one write.
-var writesATurn = Knob("K", 8)
+const writesATurn = 8
 
 // queue holds the connections that ask and have output, in the order in which
 // they got it. A write wakes a server, which costs more than all else in a

@@ -76,10 +76,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		slog.Warn("a router's connection was dropped", "error", err)
 		return
 	}
-	if loop.Knob("DIRECT", 0) > 0 {
-		go s.direct(socket)
-		return
-	}
 	session := &session{Server: s, loop: l}
 	if !l.Post(func() { session.conn = l.Add(socket, session); session.conn.Start() }) {
 		socket.Close()
