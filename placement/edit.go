@@ -91,8 +91,8 @@ func (e *editor) editBranch(b *branch, edits []edit) *branch {
 		stacked = i + 1
 	}
 	if stacked == 0 {
-		if e.reshaped == reshaped {
-			next.knownOutline.Store(b.knownOutline.Load())
+		if known := b.knownOutline.Load(); known != nil && e.reshaped == reshaped {
+			next.knownOutline.Store(known)
 		}
 		return next
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
+	"sync/atomic"
 )
 
 // edit puts or removes the row with a key.
@@ -60,13 +61,14 @@ type outcome struct {
 
 // editors is a free list. A sync.Pool would drop its contents at each
 // collection, and make the next change pay for new scratch.
-var editors = make(chan *editor, 8)
+var editors [8]atomic.Pointer[editor]
 
 func newEditor(yield func()) *editor {
 	var e *editor
-	select {
-	case e = <-editors:
-	default:
+	for i := 0; i < len(editors) && e == nil; i++ {
+		e = editors[i].Swap(nil)
+	}
+	if e == nil {
 		e = new(editor)
 	}
 	if e.yield = yield; yield == nil {
@@ -85,9 +87,10 @@ func (e *editor) release() {
 	e.copies = e.copies[:0]
 	e.refitted.schema, e.refitted.replicas = nil, nil
 	e.outcome, e.edits = outcome{}, e.edits[:0]
-	select {
-	case editors <- e:
-	default:
+	for i := range editors {
+		if editors[i].CompareAndSwap(nil, e) {
+			return
+		}
 	}
 }
 

@@ -74,23 +74,29 @@ func (l *leaf) key(i int) key {
 func (l *leaf) partition(p int32) (lo, hi int) {
 	c := l.column(colPartition)
 	lo = c.search(0, int(l.n), int64(p))
-	return lo, c.search(lo, int(l.n), int64(p)+1)
+	if lo == int(l.n) || int32(c.at(lo)) != p {
+		return lo, lo
+	}
+	if lo+1 == int(l.n) || int32(c.at(lo+1)) != p { // as in the name index
+		return lo, lo + 1
+	}
+	return lo, c.search(lo+1, int(l.n), int64(p)+1)
 }
 
 // find returns the row that has k, or that k would be inserted before.
 func (l *leaf) find(k key) (int, bool) {
 	lo, hi := l.partition(k.partition)
 	starts, ids := l.column(colStart), l.column(colID)
-	for lo < hi {
-		mid := int(uint(lo+hi) >> 1)
-		start, id := int64(starts.at(mid)), ids.at(mid)
-		switch {
-		case start == k.start && id == k.id:
-			return mid, true
-		case start < k.start || start == k.start && id < k.id:
+	lo = starts.search(lo, hi, k.start)
+	// Few rows share a start as a rule, so the first comes before any halving.
+	for mid := lo; lo < hi; mid = int(uint(lo+hi) >> 1) {
+		switch id := ids.at(mid); {
+		case int64(starts.at(mid)) != k.start || id > k.id:
+			hi = mid
+		case id < k.id:
 			lo = mid + 1
 		default:
-			hi = mid
+			return mid, true
 		}
 	}
 	return lo, false

@@ -108,7 +108,7 @@ func (l *leaf) sameRows(old *leaf) bool {
 // withTemplateFor adds a template for the family of name. It reports false where
 // templates save little, or have piled up so that a repack should weed them.
 func withTemplateFor(templates, name []byte, usual int) ([]byte, bool) {
-	if len(name) > maxTemplateBytes || 2*usual >= len(name) || len(templates) > math.MaxUint8/2 {
+	if len(name) > maxTemplateBytes || 2*usual >= len(name) || len(templates) > math.MaxUint8 {
 		return nil, false
 	}
 	// The name's first number that differs from its neighbours' starts the holes.

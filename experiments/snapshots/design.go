@@ -24,7 +24,7 @@ type design struct {
 	// the keys that a change removes. A sequencer looks them up by name.
 	build func(w *workload, named bool) snapshot
 	// linear is set if a change, or the first read after it, costs in proportion
-	// to the table. Such designs get fewer changes and no larger tables.
+	// to the table. Such designs get fewer changes.
 	linear bool
 }
 
@@ -37,8 +37,9 @@ var designs = []design{
 	{"blob", newBlob, true},
 }
 
-// variants are choices within the product's design, measured on planning alone.
+// variants are other ways to choose or order, measured on planning alone.
 var variants = []design{
+	{"array+cover", newCoverArray, true},
 	{"time-order", newTimeOrder, true},
 	{"memo", newMemo, true},
 }

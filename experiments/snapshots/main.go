@@ -33,7 +33,7 @@ var measures = []measure{
 	{"choice", "choice\tservers a query\tbusiest server / mean, segments\trequests", (*bench).choice},
 	{"load", "checkpoint MB\tload ms\tallocated / final", (*bench).load},
 	{"garbage", "design\tchanges/s\tMB/s\tcollections\tpauses ms\tCPU %", (*bench).garbage},
-	{"fleet", "segments\tB/segment\tdecode+apply µs\tseal µs\tload s\treplace 20,000: seal ms\tapply ms", (*bench).fleet},
+	{"fleet", "segments\tB/segment\tcold plan µs\tdecode+apply µs\tseal µs\tload s\treplace 20,000: seal ms\tapply ms", (*bench).fleet},
 }
 
 // bench is one measure of one shape.
@@ -73,7 +73,13 @@ func main() {
 	wantedShapes := choices("shapes")
 	flag.IntVar(&b.growth, "growth", 10, "how many times larger and smaller the other sizes are")
 	profile := flag.String("cpuprofile", "", "write a CPU profile to this file")
+	jobs := flag.Int("jobs", min(4, runtime.NumCPU()), "shapes to measure at once, a process and a core each")
 	flag.Parse()
+	shapes := slices.DeleteFunc(slices.Clone(gen.Shapes), func(s gen.Shape) bool { return !wantedShapes(string(s)) })
+	if len(shapes) > 1 && *jobs > 1 && *profile == "" {
+		together(shapes, *jobs, b.seed, b.out)
+		return
+	}
 	if *profile != "" {
 		check(pprof.StartCPUProfile(must(os.Create(*profile))))
 		defer pprof.StopCPUProfile()
@@ -88,10 +94,8 @@ func main() {
 			continue
 		}
 		fmt.Fprintf(b.out, "\n%s\t%s\n", strings.ToUpper(m.name), m.heading)
-		for _, b.shape = range gen.Shapes {
-			if wantedShapes(string(b.shape)) {
-				m.run(b)
-			}
+		for _, b.shape = range shapes {
+			m.run(b)
 		}
 		b.out.Flush()
 	}

@@ -32,22 +32,28 @@ func (b *bench) change() {
 		w := b.oneTable(size)
 		all := w.changes(100_000)
 		for _, d := range b.designs {
-			if d.linear && size != b.size {
+			if size != b.size && d.name != "tidemark" && d.name != "btree-4" {
 				continue
 			}
 			changes := all
 			if d.name != "trie" { // whose linear cost falls on the next plan
 				changes = d.share(w, all, 8)
 			}
-			cells := []any{d.name, size}
+			cells, want := []any{d.name, size}, (*placement.Table)(nil)
+			if size <= b.size {
+				want = applyAll(product{Snapshot: w.start}, changes).(product).Table(w.table)
+			}
 			for _, named := range []bool{false, true} {
-				s := d.build(w, named)
-				c := meter(func() int {
-					s = applyAll(s, changes)
-					return len(changes)
+				start, s := d.build(w, named), snapshot(nil)
+				c := meter(func() (n int) {
+					// Long enough for several collections, which are part of the cost.
+					for pass := 0; pass == 0 || pass < 4 && !d.linear; pass++ {
+						s, n = applyAll(start, changes), n+len(changes)
+					}
+					return n
 				})
 				if cells = append(cells, c.micros, c.bytes); size <= b.size {
-					check(agree(s, applyAll(newProduct(w, false), changes).(product).Table(w.table), w.queries(20)))
+					check(agree(s, want, w.queries(20)))
 				}
 			}
 			b.row(cells...)
@@ -88,7 +94,7 @@ func (b *bench) fleet() {
 	spec := gen.Reference(b.scale)
 	w := b.workload(spec)
 	load, _ := timeLoad(checkpoint(w.start))
-	changes := w.changes(200_000)
+	changes := w.changes(100_000)
 	encoded := make([][]byte, len(changes))
 	for i, c := range changes {
 		encoded[i] = must(c.delta.AppendBinary(nil))
@@ -117,5 +123,6 @@ func (b *bench) fleet() {
 	bulk := w.replacement(old[:min(len(old), 20_000)])
 	bulkSeal := meter(func() int { must(sequencer.Seal(bulk)); return 1000 })
 	bulkApply := meter(func() int { must(w.start.Apply(bulk)); return 1000 })
-	b.row(spec.Segments, size/float64(spec.Segments), apply.micros, seal.micros, load.micros/1e6, bulkSeal.micros, bulkApply.micros)
+	cold := meter(coldPlans(w.start, w.queries(100_000)))
+	b.row(spec.Segments, size/float64(spec.Segments), cold.micros, apply.micros, seal.micros, load.micros/1e6, bulkSeal.micros, bulkApply.micros)
 }

@@ -11,7 +11,8 @@ import (
 // router, whose other work comes between them. They take turns on many copies of
 // s, since emptying the caches before each would cost a hundred times the plan.
 func coldPlans(s *placement.Snapshot, queries []plan.Query) func() int {
-	encoded, copies := checkpoint(s), make([]product, 12)
+	encoded := checkpoint(s)
+	copies := make([]product, max(1, min(12, 1<<30/len(encoded))))
 	for i := range copies {
 		copies[i].Snapshot = must(placement.Read(bytes.NewReader(encoded), nil))
 	}

@@ -45,7 +45,7 @@ func (b *bench) plan() {
 	for _, size := range slices.Compact([]int{b.size, b.size * b.growth}) {
 		w := b.oneTable(size)
 		entrants := slices.DeleteFunc(slices.Concat(b.designs, b.variants), func(d design) bool {
-			return d.name == "trie" || d.name == "blob" || d.linear && size != b.size // the first two plan with an array
+			return d.name == "trie" || d.name == "blob" || size != b.size && d.name != "tidemark" && d.name != "btree-32" // the first two plan with an array
 		})
 		built, rows, allocs := make([]snapshot, len(entrants)), make([][]any, len(entrants)), make([]float64, len(entrants))
 		for i, d := range entrants {
@@ -136,7 +136,7 @@ func (b *bench) choice() {
 		settings := placement.TableDelta{Name: w.table, Settings: placement.Attrs{plan.SettingPolicy: policy}}
 		return product{Snapshot: must(w.start.Seal(&placement.Delta{Tables: []placement.TableDelta{settings}}))}
 	}
-	ways := map[string]snapshot{plan.FewestServers: withPolicy(plan.FewestServers), plan.Balanced: withPolicy(plan.Balanced), "first_fit": newArray(w, false)}
+	ways := map[string]snapshot{plan.FewestServers: withPolicy(plan.FewestServers), plan.Balanced: withPolicy(plan.Balanced), "first_fit": newArray(w, false), "array+cover": newCoverArray(w, false)}
 	if b.shape == gen.Groups {
 		ways[plan.StrictGroups] = withPolicy(plan.StrictGroups)
 	}

@@ -5,14 +5,14 @@
 set -eu
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
-sizes=${SIZES:-32,32 64,16 64,32 128,16 128,32 128,64 256,32}
+sizes=${SIZES:-32,32 64,16 64,32 128,16 128,32 256,32}
 for size in $sizes; do
 	sed -e "s/^\(.maxLeafRows *= \).*/\1${size%,*}/" -e "s/^\(.maxKids *= \).*/\1${size#*,}/" placement/pack.go >"$work/$size.go"
 	echo "{\"Replace\": {\"$PWD/placement/pack.go\": \"$work/$size.go\"}}" >"$work/overlay.json"
 	go build -overlay "$work/overlay.json" -o "$work/$size" ./experiments/snapshots
 done
 for size in $sizes; do
-	"$work/$size" -designs tidemark -growth 1 -seed $$ -shapes groups,random -measures memory,change,plan "$@" >"$work/$size.txt" &
+	"$work/$size" -jobs 1 -designs tidemark -growth 1 -seed $$ -shapes groups,random -measures memory,change,plan "$@" >"$work/$size.txt" &
 done
 wait
 for size in $sizes; do

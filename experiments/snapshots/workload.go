@@ -1,6 +1,9 @@
 package main
 
 import (
+	"io"
+	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -27,13 +30,32 @@ type change struct {
 
 func (b *bench) oneTable(size int) *workload { return b.workload(gen.OneTable(size)) }
 
-// workload imports a fleet a piece at a time, in its shape's order of arrival.
+// imported remembers the checkpoint of each fleet, since importing takes longer
+// than most measures. They are in files, as the heap's size sets how often the
+// collector runs.
+var imported = map[gen.Spec]*os.File{}
+
 func (b *bench) workload(spec gen.Spec) *workload {
 	spec.Shape, spec.Seed = b.shape, b.seed
 	w := &workload{fleet: must(gen.New(spec))}
 	for w.table = range w.fleet.Tables() {
 		break
 	}
+	file := imported[spec]
+	if file == nil {
+		file = must(os.CreateTemp("", "snapshots"))
+		check(os.Remove(file.Name()))
+		w.importAll()
+		must(w.start.WriteTo(file))
+		imported[spec] = file
+	}
+	// As a router gets it: with no index built.
+	w.start, w.nextID = must(placement.Read(io.NewSectionReader(file, 0, math.MaxInt64), nil)), placement.SegmentID(spec.Segments)
+	return w
+}
+
+// importAll imports the fleet a piece at a time, in its shape's order of arrival.
+func (w *workload) importAll() {
 	servers := &placement.Delta{}
 	for i, name := range w.fleet.Servers() {
 		servers.Servers = append(servers.Servers, placement.Server{ID: placement.ServerID(i), Name: name, Alive: true})
@@ -54,8 +76,6 @@ func (b *bench) workload(spec gen.Spec) *workload {
 		}
 	}
 	flush()
-	w.start = reloaded(w.start) // as a router gets it: with no index built
-	return w
 }
 
 func valueOr[T any](p *T, otherwise T) T {
