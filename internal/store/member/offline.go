@@ -97,7 +97,13 @@ func (o *Offline) CheckBest(ctx context.Context, network *link.Network) error {
 // entries not known to be committed, as the leader may have acknowledged them.
 // It works on a copy, since this may be the last disk.
 func (o *Offline) Salvage(ctx context.Context, read func(*changelog.Log) error) error {
-	if !o.folder.has(etcdDir) {
+	switch {
+	case o.folder.has(etcdDir):
+	case o.folder.read().Seed != nil:
+		return fmt.Errorf("%s has been restored or recovered already: start the member", o.folder.dir)
+	case o.folder.has(asideDir) && o.folder.has(seedFile): // Seed was cut short, and this may be the last disk.
+		return fmt.Errorf("an earlier recovery did not finish: rename %s to %s, and run it again", o.folder.path(asideDir), etcdDir)
+	default:
 		return fmt.Errorf("%s holds no log: use another member's folder, or `tidemark restore`", o.folder.dir)
 	}
 	dir := o.folder.path(salvageDir)

@@ -166,3 +166,30 @@ func TestRestoreGrowsAStoreFromThreeMembersToFive(t *testing.T) {
 		t.Errorf("the store is in epoch %d", epoch)
 	}
 }
+
+func TestRecoveryRunAgainSaysWhereTheLastDisksDataIs(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1)
+	s.stop(0)
+	dir := s.configs[0].Dir
+	salvage := func() error {
+		folder := must.Get(member.OpenOffline(dir, "", ""))
+		defer folder.Close()
+		return folder.Salvage(t.Context(), func(log *changelog.Log) error {
+			_, err := log.Epoch(t.Context())
+			return err
+		})
+	}
+	before := must.Get(os.ReadFile(dir + "/member.json"))
+	folder := must.Get(member.OpenOffline(dir, "", ""))
+	must.Do(errors.Join(folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
+	if err := salvage(); err == nil || !strings.Contains(err.Error(), "start the member") {
+		t.Errorf("after a whole recovery: %v", err)
+	}
+	must.Do(os.WriteFile(dir+"/member.json", before, 0o600)) // As if killed before its last write.
+	if err := salvage(); err == nil || !strings.Contains(err.Error(), "etcd.set-aside to etcd") {
+		t.Errorf("after an interrupted one: %v", err)
+	}
+	must.Do(os.Rename(dir+"/etcd.set-aside", dir+"/etcd"))
+	must.Do(salvage())
+}
