@@ -14,12 +14,18 @@ const gatherStep = 1 << 15
 func (w *workspace) gather(out *Plan, yield func()) {
 	out.Matched, out.Strict = w.batch.Len(), w.strict
 	w.ids = slices.Grow(w.ids[:0], out.Matched)[:out.Matched]
-	next := int32(0)
+	// Which servers were chosen is a coin toss, so they are sifted with no branch.
+	asked, n, servers := slices.Grow(out.Assignments, len(w.met))[:len(w.met)], 0, w.servers
 	for _, id := range w.met {
-		if s := &w.servers[id]; s.load > 0 {
-			s.next, next = next, next+s.load
-			out.Assignments = append(out.Assignments, Assignment{id, w.ids[s.next:next:next]})
-		}
+		asked[n].Server = id
+		n += int(uint32(-servers[id].load) >> 31)
+	}
+	out.Assignments = asked[:n]
+	next := int32(0)
+	for i := range out.Assignments {
+		s := &servers[asked[i].Server]
+		s.next, next = next, next+s.load
+		asked[i].IDs = w.ids[s.next:next:next]
 	}
 	from, due, owners := int32(0), int32(gatherStep), w.owners
 	for _, p := range w.pieces {

@@ -48,11 +48,14 @@ func TestSegmentsWithReplicasOfTheirOwnObeyEveryRule(t *testing.T) {
 
 // Each server that is asked must be the only one asked that has some segment.
 func TestFewestServersAsksNoServerThatItCouldDoWithout(t *testing.T) {
-	r := rand.New(rand.NewPCG(4, 4))
-	all := segments(500, spreadOver(90, r))
+	checkNoneNeedless(t, segments(500, spreadOver(90, rand.New(rand.NewPCG(4, 4)))), 2, 20, 63, 64, 65, 128, 300, 500)
+}
+
+func checkNoneNeedless(t *testing.T, all []placement.Segment, sizes ...int) {
+	t.Helper()
 	s := build(t, upServers(90), nil, all)
 	var out plan.Plan
-	for _, n := range []int{2, 20, 63, 64, 65, 128, 300, 500} {
+	for _, n := range sizes {
 		if err := new(plan.Planner).Plan(s, plan.Query{Table: "t", End: int64(n)}, &out); err != nil {
 			t.Fatal(err)
 		}
@@ -70,4 +73,17 @@ func TestFewestServersAsksNoServerThatItCouldDoWithout(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Many sole replicas change the order of the search, which must not change that promise.
+func TestSoleReplicasLeaveNoOtherServerNeedless(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 5))
+	all := segments(500, func(int) (replicas []serverID) {
+		for _, id := range r.Perm(90)[:1+r.IntN(7)] {
+			replicas = append(replicas, serverID(id))
+		}
+		slices.Sort(replicas)
+		return replicas
+	})
+	checkNoneNeedless(t, all, 20, 150, 300, 500)
 }

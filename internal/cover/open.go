@@ -12,7 +12,7 @@ type candidate struct{ server, logCost, next int32 }
 
 // fewNeeds is up to where it is as good to open every server and drop the least
 // worthy first, which is less work than opening the worthiest one by one.
-const fewNeeds = 32
+const fewNeeds = 20
 
 // openForced opens each server that alone can meet some need.
 func (c *Search) openForced() {
