@@ -52,51 +52,54 @@ func newFragment(n *branch, willing func(ServerID) bool) *fragment {
 		return &fragment{}
 	}
 	rows := 0
-	for _, kid := range n.leaves {
-		rows += int(kid.n)
-	}
-	b := Batch{Groups: make([]Group, 0, rows), servers: make([]ServerID, 0, 4*rows), runs: make([]run, 0, len(n.leaves))}
-	for _, kid := range n.leaves {
-		if kid.n > fragmentRadix {
+	for _, l := range n.leaves {
+		if rows += int(l.n); l.n > fragmentRadix {
 			return &fragment{}
 		}
-		from := b.addRun(run{leaf: kid}, int(kid.n))
-		b.addRuns(Group{From: from, To: from + kid.n}, kid, 0)
 	}
-	if b.count < leastFragment || len(b.Groups) < b.count/4 {
+	if rows < leastFragment {
 		return &fragment{}
 	}
-	f, chosen := &fragment{leaves: n.leaves}, make([]ServerID, b.count)
+	f, chosen, groups := &fragment{leaves: n.leaves}, make([]ServerID, 0, rows), 0
+	var b Batch
 	var loads []int32 // by server; -1 if it is not willing
-	for _, g := range b.Groups {
-		for _, id := range b.Online(g) {
-			if int(id) >= len(loads) {
-				loads = append(loads, make([]int32, int(id)+1-len(loads))...)
+	for _, l := range n.leaves {
+		b.advance()
+		b.addRuns(Group{To: l.n}, l, 0)
+		for _, g := range b.Groups {
+			for _, id := range b.Online(g) {
+				if int(id) >= len(loads) {
+					loads = append(loads, make([]int32, int(id)+1-len(loads))...)
+				}
+				if loads[id] == 0 && !willing(id) {
+					loads[id], f.shunned = -1, append(f.shunned, id)
+				}
 			}
-			if loads[id] == 0 && !willing(id) {
-				loads[id], f.shunned = -1, append(f.shunned, id)
+			id, ok := f.pick(b.Online(g), loads)
+			if !ok {
+				return &fragment{shunned: slices.Clone(b.Online(g))}
+			}
+			for loads[id] += g.To - g.From; g.From < g.To; g.From++ {
+				chosen = append(chosen, id)
 			}
 		}
-		id, ok := f.pick(b.Online(g), loads)
-		if !ok {
-			return &fragment{shunned: slices.Clone(b.Online(g))}
-		}
-		for i := g.From; i < g.To; i++ {
-			chosen[i] = id
-			loads[id]++
-		}
+		groups += len(b.Groups)
 	}
-	f.ends, f.order = make([]int32, len(f.servers)), make([]uint16, len(chosen))
+	if groups < rows/4 {
+		return &fragment{}
+	}
+	f.ends, f.order = make([]int32, len(f.servers)), make([]uint16, rows)
 	next := int32(0)
 	for i, id := range f.servers {
 		loads[id], next = next, next+loads[id]
 		f.ends[i] = next
 	}
-	for kid, r := range b.runs {
-		for row, id := range chosen[r.from:][:r.leaf.n] {
+	for kid, l := range n.leaves {
+		for row, id := range chosen[:l.n] {
 			f.order[loads[id]] = uint16(kid*fragmentRadix + row)
 			loads[id]++
 		}
+		chosen = chosen[l.n:]
 	}
 	return f
 }

@@ -1,21 +1,26 @@
 package main
 
 import (
+	"flag"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/lab/gen"
+	"github.com/tidemark/tidemark/plan"
 )
+
+var segments = flag.Int("segments", 400_000, "segments in the table that BenchmarkPlan plans on")
 
 // BenchmarkPlan profiles the product on one column of the plan measure, as in
 // -bench Plan/spread/time400. Its best round is little moved by a busy machine.
 func BenchmarkPlan(b *testing.B) {
 	for _, shape := range gen.Shapes {
 		b.Run(string(shape), func(b *testing.B) {
-			w := (&bench{shape: shape, seed: 11}).oneTable(400_000)
-			s := newProduct(w, false)
-			for i, queries := range w.kinds() {
+			run := &bench{shape: shape, seed: 11}
+			s := newProduct(run.oneTable(*segments), false)
+			for i, queries := range run.oneTable(400_000).kinds() {
 				if len(queries) == 0 {
 					continue
 				}
@@ -69,6 +74,27 @@ func BenchmarkChange(b *testing.B) {
 					b.ReportMetric(best.allocs, "allocs/change")
 				})
 			}
+		})
+	}
+}
+
+// BenchmarkWhole profiles a plan of the whole table just after a change.
+func BenchmarkWhole(b *testing.B) {
+	for _, shape := range gen.Shapes {
+		b.Run(string(shape), func(b *testing.B) {
+			w := (&bench{shape: shape, seed: 11}).oneTable(400_000)
+			changes, whole := w.changes(6000), plan.Query{Table: w.table}
+			start := warm(applyAll(newProduct(w, false), changes[:5000]), []plan.Query{whole})
+			var times []float64
+			for b.Loop() {
+				for i, s := 5000, start; i < 5200; i++ {
+					s = s.apply(&changes[i])
+					times = append(times, timePlan(s, whole))
+				}
+			}
+			slices.Sort(times)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(times[len(times)/2], "median-µs/plan")
 		})
 	}
 }

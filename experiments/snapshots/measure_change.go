@@ -47,7 +47,7 @@ func (b *bench) change() {
 				start, s := d.build(w, named), snapshot(nil)
 				c := meter(func() (n int) {
 					// Long enough for several collections, which are part of the cost.
-					for pass := 0; pass == 0 || pass < 4 && !d.linear; pass++ {
+					for pass := 0; pass == 0 || pass < 3 && !d.linear; pass++ {
 						s, n = applyAll(start, changes), n+len(changes)
 					}
 					return n

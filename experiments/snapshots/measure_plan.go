@@ -39,7 +39,7 @@ func (w *workload) kinds() [6][]plan.Query {
 
 // plan times the same queries on a table and on one ten times as large. The
 // designs take turns, so that a busy machine slows them alike, and each figure
-// is the best of seven rounds.
+// is the best of up to seven rounds.
 func (b *bench) plan() {
 	kinds := b.oneTable(b.size).kinds()
 	for _, size := range slices.Compact([]int{b.size, b.size * b.growth}) {
@@ -74,12 +74,18 @@ func (b *bench) plan() {
 	}
 }
 
-// race returns the least that one of the queries cost on each snapshot.
+// race returns the least that one of the queries cost on each snapshot. One that
+// takes over a tenth of a second for them all is far behind, and stops early.
 func race(snapshots []snapshot, queries []plan.Query) []cost {
-	best := make([]cost, len(snapshots))
+	best, slow := make([]cost, len(snapshots)), make([]int, len(snapshots))
 	for round := 0; round < 7 && len(queries) > 0; round++ {
 		for i, s := range snapshots {
-			warm(s, queries)
+			if slow[i] == 2 {
+				continue
+			}
+			if slow[i] == 0 {
+				warm(s, queries)
+			}
 			c := meterAsIs(func() (n int) {
 				for began := time.Now(); time.Since(began) < 30*time.Millisecond; n += len(queries) {
 					warm(s, queries)
@@ -88,6 +94,9 @@ func race(snapshots []snapshot, queries []plan.Query) []cost {
 			})
 			if round == 0 || c.micros < best[i].micros {
 				best[i] = c
+			}
+			if best[i].micros*float64(len(queries)) > 100_000 {
+				slow[i]++
 			}
 		}
 	}
@@ -116,6 +125,7 @@ func (b *bench) firstPlan() {
 			mean += extra[i] / float64(small)
 		}
 		productPlan = plan.Plan{}
+		runtime.GC() // or a plan that yields would wait while the garbage of setting up is swept
 		cold := timePlan(s, plan.Query{Table: w.table})
 		for i := small; i < len(changes); i++ {
 			s = s.apply(&changes[i])
