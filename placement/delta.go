@@ -45,6 +45,10 @@ type TableDelta struct {
 	// segments or replaces those of the same name.
 	Remove []string
 	Put    []Segment
+	// Prior is optional, and is not encoded. It spares Seal its look-ups by name:
+	// for each name in Remove and Put, it must return the segment that the
+	// snapshot being sealed on has under that name, or nil if it has none.
+	Prior func(name string) *Segment
 
 	// gone locates the segments that are removed, or put under another key.
 	// The sequencer looks them up once, so followers need no name index.

@@ -2,4 +2,6 @@
 
 package placement
 
+const invariants = false
+
 func checkChange(_, _ *branch) {}

@@ -2,6 +2,8 @@
 
 package placement
 
+const invariants = true
+
 // checkChange panics if a change has built a malformed branch. It looks only
 // at the branches that the change made, so that tests on large tables stay fast.
 func checkChange(before, after *branch) {

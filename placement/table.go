@@ -80,12 +80,7 @@ func (t *Table) Lookup(name string) (s Segment, found bool) {
 	if !found {
 		return s, false
 	}
-	var slots [8]slot
-	r := row{key: l.key(i), rows: int64(l.value(colRows, i)), slots: l.appendSlots(slots[:0], i)}
-	r.end = endOf(r.start, l.value(colLength, i))
-	r.view(&s, nil)
-	s.Name = name
-	return s, true
+	return l.segment(i, name), true
 }
 
 func (t *Table) lookup(name string) (l *leaf, i int, found bool) {

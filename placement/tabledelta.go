@@ -17,11 +17,11 @@ func (td *TableDelta) locate(t *Table) error {
 	const removed, put = 1, 2
 	seen := make(map[string]uint8, len(td.Remove)+len(td.Put))
 	for _, name := range td.Remove {
-		l, i, found := t.lookup(name)
+		k, found := td.keyOf(t, name)
 		if !found || seen[name] == removed {
 			return fmt.Errorf("there is no segment %q to remove", name)
 		}
-		seen[name], td.gone = removed, append(td.gone, l.key(i))
+		seen[name], td.gone = removed, append(td.gone, k)
 	}
 	for j := range td.Put {
 		s := &td.Put[j]
@@ -30,11 +30,11 @@ func (td *TableDelta) locate(t *Table) error {
 			return fmt.Errorf("segment %q is put twice", s.Name)
 		case removed:
 		default:
-			if t.holds(s) {
+			if td.Prior == nil && t.holds(s) {
 				break
 			}
-			if l, i, found := t.lookup(s.Name); found {
-				td.gone = append(td.gone, l.key(i))
+			if k, found := td.keyOf(t, s.Name); found && k != s.key() {
+				td.gone = append(td.gone, k)
 			}
 		}
 		seen[s.Name] = put

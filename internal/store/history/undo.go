@@ -10,7 +10,8 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// Undo encodes what d overwrites in before, as a delta that is never applied:
+// Undo encodes what d, once sealed, overwrites in before, as a delta that is
+// never applied:
 //
 //	Servers   each changed or retired server, as it was
 //	Retire    each server that is new
@@ -54,38 +55,17 @@ func undoTable(old *placement.Table, d *placement.TableDelta) placement.TableDel
 			undo.Settings = placement.Attrs{}
 		}
 	}
-	if d.Drop {
-		undo.Put = make([]placement.Segment, 0, old.Len())
-		for s := range old.All() {
-			undo.Put = append(undo.Put, s)
-		}
-		return undo
+	most := old.Len()
+	if !d.Drop {
+		most = min(most, len(d.Remove)+len(d.Put))
 	}
-	for name := range names(d) {
-		if s, ok := old.Lookup(name); ok {
-			if undo.Put == nil {
-				undo.Put = make([]placement.Segment, 0, min(len(d.Remove)+len(d.Put), old.Len()))
-			}
-			undo.Put = append(undo.Put, s)
+	for s := range d.Overwritten(old) {
+		if undo.Put == nil {
+			undo.Put = make([]placement.Segment, 0, most)
 		}
+		undo.Put = append(undo.Put, s)
 	}
 	return undo
-}
-
-// names yields the name of each segment that d removes or puts.
-func names(d *placement.TableDelta) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for _, name := range d.Remove {
-			if !yield(name) {
-				return
-			}
-		}
-		for i := range d.Put {
-			if !yield(d.Put[i].Name) {
-				return
-			}
-		}
-	}
 }
 
 // Step is an entry, decoded.

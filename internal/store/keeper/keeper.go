@@ -51,14 +51,15 @@ type Keeper struct {
 	reads   readRounds
 	growth  growth
 
-	mu       sync.Mutex // Held while the history moves.
-	expected []Version
-	restart  context.CancelCauseFunc // Ends the current run of following.
+	mu        sync.Mutex // Held while the history moves.
+	expected  []Version
+	unindexed unindexed
+	restart   context.CancelCauseFunc // Ends the current run of following.
 }
 
 // New returns a keeper that does nothing until [Keeper.Run].
 func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, metrics: newMetrics(cfg.Registerer, cfg.History), restart: func(error) {}}
+	k := &Keeper{cfg: cfg, metrics: newMetrics(cfg.Registerer, cfg.History), restart: func(error) {}, unindexed: unindexed{}}
 	k.fault.Store(new(errors.New("loading the log")))
 	return k
 }
@@ -96,7 +97,7 @@ func (k *Keeper) follow(ctx context.Context) error {
 	k.restart = cancel
 	k.fault.Store(nil)
 	k.mu.Unlock()
-	go k.warm(ctx)
+	go k.keepNamesIndexed(ctx)
 	head, _ := k.cfg.History.Head()
 	cancel(k.cfg.Log.Follow(ctx, head, k.Apply))
 	return context.Cause(ctx)
@@ -159,6 +160,7 @@ func (k *Keeper) Apply(entries []logentry.Entry) error {
 		}
 		k.cfg.Applied(snapshot, v)
 		k.growth.add(e)
+		k.unindexed.note(v, began)
 		head, snapshot = e.Position(), v.Snapshot
 	}
 	k.metrics.apply.Observe(time.Since(began).Seconds())
@@ -176,9 +178,6 @@ func (k *Keeper) next(head logentry.Position, snapshot *placement.Snapshot, e lo
 	v.Entry = e
 	if v.Delta, err = placement.DecodeDelta(e.Delta); err != nil {
 		return v, err
-	}
-	for _, t := range v.Delta.Tables {
-		wantNames(snapshot.Table(t.Name))
 	}
 	v.Snapshot, err = snapshot.Apply(v.Delta)
 	return v, err

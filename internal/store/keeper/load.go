@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/logentry"
 	"github.com/tidemark/tidemark/internal/store/changelog"
@@ -90,25 +87,4 @@ type byteCount int64
 func (c *byteCount) Write(p []byte) (int, error) {
 	*c += byteCount(len(p))
 	return len(p), nil
-}
-
-// wantNames builds a table's name index, or brings it up to date. A delta
-// carries an index forward only if it was read first, so reading it only after
-// each delta, as the roster does, would build it afresh every time.
-func wantNames(t *placement.Table) { t.Lookup("") }
-
-// warm builds every name index, so that no table's first change waits for one.
-func (k *Keeper) warm(ctx context.Context) {
-	var building errgroup.Group
-	building.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
-	_, loaded := k.cfg.History.Head()
-	for t := range loaded.Tables() {
-		building.Go(func() error {
-			if _, head := k.cfg.History.Head(); ctx.Err() == nil {
-				wantNames(head.Table(t.Name()))
-			}
-			return nil
-		})
-	}
-	_ = building.Wait()
 }

@@ -42,6 +42,14 @@ type table struct {
 	op       int // The last to touch it.
 }
 
+// prior is a [placement.TableDelta.Prior].
+func (t *table) prior(name string) *placement.Segment {
+	if s := t.slots[name]; s != nil && s.existed {
+		return &s.before
+	}
+	return nil
+}
+
 // slot is one segment name, in the snapshot and as the ops so far leave it.
 type slot struct {
 	table           *table

@@ -44,7 +44,7 @@ func (d *Draft) Delta(confirmed func(placement.ServerID, placement.SegmentID) bo
 	tables := make([]placement.TableDelta, len(d.tables))
 	for i, t := range d.tables {
 		td := &tables[i]
-		td.Name, td.Drop = t.name, t.dropped && t.base != nil
+		td.Name, td.Drop, td.Prior = t.name, t.dropped && t.base != nil, t.prior
 		// Settings, even empty ones, are also what makes an empty table exist.
 		if t.exists && (t.dropped || t.base == nil || !maps.Equal(t.settings, t.base.Settings())) {
 			td.Settings = merged(t.settings, nil)

@@ -98,7 +98,6 @@ func BenchmarkApplied(b *testing.B) {
 			if seg.ID%101 == 0 {
 				seg.Online = []placement.ServerID{(seg.Online[0] + 1) % (benchServers / 3), seg.Online[1], seg.Online[2]}
 				moves = append(moves, &placement.Delta{Tables: []placement.TableDelta{{Name: t.Name(), Put: []placement.Segment{seg}}}})
-				r.Applied(before, before, moves[len(moves)-1]) // Builds the name index, which the sequencer needs anyway.
 			}
 		}
 	}

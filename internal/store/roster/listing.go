@@ -114,7 +114,7 @@ func (r *Roster) Applied(before, after *placement.Snapshot, d *placement.Delta) 
 	}
 	for i := range d.Tables {
 		t := &d.Tables[i]
-		r.tableChanged(before.Table(t.Name), after.Table(t.Name), t)
+		r.tableChanged(before.Table(t.Name), t)
 	}
 	r.sendOrders()
 }
@@ -126,34 +126,26 @@ func (r *Roster) bind(record placement.Server) {
 	r.reconsider(s)
 }
 
-func (r *Roster) tableChanged(before, after *placement.Table, t *placement.TableDelta) {
+// tableChanged looks nothing up by name, so applying never waits for an index.
+func (r *Roster) tableChanged(before *placement.Table, t *placement.TableDelta) {
 	var none placement.Segment
-	removed := func(old *placement.Segment) {
-		if len(t.Put) > 0 {
-			if _, again := after.Lookup(old.Name); again {
-				return // The put accounts for it.
-			}
+	puts, unindexed := map[string]int{}, t.Put // An import overwrites nothing, and fills no map.
+	paired := make([]bool, len(t.Put))
+	for old := range t.Overwritten(before) {
+		for i := range unindexed {
+			puts[unindexed[i].Name] = i
 		}
-		r.segmentChanged(t.Name, old, &none)
-	}
-	if t.Drop {
-		for old := range before.All() {
-			removed(&old)
+		unindexed = nil
+		now := &none
+		if i, ok := puts[old.Name]; ok && t.Put[i].ID == old.ID {
+			now, paired[i] = &t.Put[i], true
 		}
-	}
-	for _, name := range t.Remove {
-		if old, ok := before.Lookup(name); ok && !t.Drop {
-			removed(&old)
-		}
+		r.segmentChanged(t.Name, &old, now)
 	}
 	for i := range t.Put {
-		put := &t.Put[i]
-		old, ok := before.Lookup(put.Name)
-		if ok && old.ID != put.ID {
-			r.segmentChanged(t.Name, &old, &none)
-			old = none
+		if !paired[i] {
+			r.segmentChanged(t.Name, &none, &t.Put[i])
 		}
-		r.segmentChanged(t.Name, &old, put)
 	}
 }
 
