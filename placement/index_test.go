@@ -92,6 +92,25 @@ func TestAReaderThatIsAlwaysAVersionBehindAlsoRebuildsOnePath(t *testing.T) {
 	}
 }
 
+func TestAReaderThatTrailsForLongNeverHasToBuildAfresh(t *testing.T) {
+	sequencer, before := tableOf(100, pinotSegment), tableOf(100, pinotSegment)
+	before.Table("t").Lookup("s")
+	var deltas []*Delta
+	for i := range 3000 {
+		deltas = append(deltas, putting(pinotSegment(100+i)))
+		sequencer = must.Get(sequencer.Seal(deltas[i]))
+	}
+	builds := ReadStats().NameIndex.Builds
+	for _, d := range deltas {
+		after := must.Get(before.Apply(d))
+		before.Table("t").Lookup("s")
+		before = after
+	}
+	if got := ReadStats().NameIndex.Builds - builds; got != 0 {
+		t.Errorf("the index was built afresh %d times", got)
+	}
+}
+
 func TestAnIndexThatIsNoLongerReadIsForgotten(t *testing.T) {
 	sequencer, follower := tableOf(100, pinotSegment), tableOf(100, pinotSegment)
 	follower.Table("t").Lookup("s")

@@ -61,7 +61,11 @@ func (x *lazyIndex) after(edits []edit, count int) *lazyIndex {
 		total += b.total
 	}
 	// Past this, holding the backlog costs more than building afresh would.
-	if total == len(edits) || total <= 1024+count/8 {
+	limit := 1024 + count/8 + 4*len(edits)
+	if total > limit {
+		total = len(edits) + x.owed() // A reader that trails the newest version clears no backlog of x's.
+	}
+	if total <= limit {
 		next.backlog.Store(&backlog{x, edits, total})
 	}
 	return next
@@ -73,6 +77,14 @@ func (t *Table) lazy(kind indexKind) *lazyIndex {
 		t.indexes[kind].CompareAndSwap(nil, new(lazyIndex))
 	}
 	return t.indexes[kind].Load()
+}
+
+// owed counts the edits between x and the last index built.
+func (x *lazyIndex) owed() (edits int) {
+	for b := x.backlog.Load(); b != nil; b = b.earlier.backlog.Load() {
+		edits += len(b.edits)
+	}
+	return edits
 }
 
 // index returns an index of t, building what is missing. It reports false in
