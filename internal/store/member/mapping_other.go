@@ -1,0 +1,6 @@
+//go:build !linux
+
+package member
+
+// shedMapping does nothing here: etcd's database stays mapped.
+func (*engine) shedMapping() {}
