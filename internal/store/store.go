@@ -124,7 +124,8 @@ func start(ctx context.Context, cfg Config) (_ *node, err error) {
 	n.log = changelog.Open(n.member.Client(), identity)
 	n.history = history.New(logentry.Position{}, nil)
 	n.keeper = keeper.New(keeper.Config{
-		Log: n.log, History: n.history, KeepVersions: cfg.LogKeep, KeepBytes: cfg.LogKeepBytes, Registerer: n.registry, Logger: n.logger,
+		Log: n.log, History: n.history, Dir: cfg.Member.Dir, KeepVersions: cfg.LogKeep, KeepBytes: cfg.LogKeepBytes,
+		Registerer: n.registry, Logger: n.logger,
 		Applied: func(before *placement.Snapshot, v keeper.Version) {
 			n.roster.Applied(before, v.Snapshot, v.Delta)
 			n.intake.Applied(v.Entry)

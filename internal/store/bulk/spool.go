@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"github.com/klauspost/compress/s2"
+
+	"github.com/tidemark/tidemark/internal/durable"
 )
 
 // spool keeps lines on disk until a whole file is known to be good.
@@ -14,14 +16,9 @@ type spool struct {
 	w    *s2.Writer
 }
 
-// newSpool makes a file with no name, so that even a crash leaves nothing.
 func newSpool(dir string) (*spool, error) {
-	file, err := os.CreateTemp(dir, "import-")
+	file, err := durable.Scratch(dir)
 	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		_ = file.Close()
 		return nil, err
 	}
 	return &spool{file, s2.NewWriter(file, s2.WriterConcurrency(1))}, nil

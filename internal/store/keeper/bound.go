@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/logentry"
 	"github.com/tidemark/tidemark/internal/sleep"
 	"github.com/tidemark/tidemark/internal/store/changelog"
-	"github.com/tidemark/tidemark/placement"
 )
 
 const (
@@ -116,33 +116,40 @@ func (t *tender) due(versions uint64) bool {
 	return versions > 0 && (versions >= t.cfg.KeepVersions/2 || grown >= checkpointBytes) && grown >= t.growth.checkpoint.Load()/2
 }
 
+// checkpoint goes by way of a file. Feeding etcd gently can take minutes, and a
+// snapshot held that long under changes comes to share little with the head.
 func (t *tender) checkpoint(ctx context.Context) error {
 	began, grown := time.Now(), t.growth.since.Load()
+	file, err := durable.Scratch(t.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	head, size, err := t.encodeHead(file)
+	if err != nil {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	if err := t.cfg.Log.SaveCheckpoint(ctx, head, file); err != nil {
+		return err
+	}
+	t.growth.checkpoint.Store(size)
+	t.growth.since.Add(-grown)
+	t.saved, t.trimmed = time.Now(), time.Time{}
+	t.metrics.checkpoints.Inc()
+	t.cfg.Logger.Info("wrote a checkpoint", "version", head.Version, "bytes", size, "took", time.Since(began))
+	return nil
+}
+
+func (t *tender) encodeHead(w io.Writer) (head logentry.Position, size int64, err error) {
 	head, snapshot := t.cfg.History.Head()
 	// A checkpoint outlives the log behind it, so a bad copy must never become one.
 	if err := snapshot.Verify(); err != nil {
 		t.Repair(err)
-		return err
+		return head, 0, err
 	}
-	content := &measured{snapshot: snapshot}
-	if err := t.cfg.Log.SaveCheckpoint(ctx, head, content); err != nil {
-		return err
-	}
-	t.growth.checkpoint.Store(content.size)
-	t.growth.since.Add(-grown)
-	t.saved, t.trimmed = time.Now(), time.Time{}
-	t.metrics.checkpoints.Inc()
-	t.cfg.Logger.Info("wrote a checkpoint", "version", head.Version, "bytes", content.size, "took", time.Since(began))
-	return nil
-}
-
-// measured notes the size of a snapshot as it is written.
-type measured struct {
-	snapshot *placement.Snapshot
-	size     int64
-}
-
-func (m *measured) WriteTo(w io.Writer) (n int64, err error) {
-	m.size, err = m.snapshot.WriteTo(w)
-	return m.size, err
+	size, err = snapshot.WriteTo(w)
+	return head, size, err
 }

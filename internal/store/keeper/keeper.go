@@ -25,6 +25,7 @@ import (
 type Config struct {
 	Log     *changelog.Log
 	History *history.History
+	Dir     string // For scratch files.
 	// KeepVersions and KeepBytes bound the log; whichever is met first applies.
 	KeepVersions uint64
 	KeepBytes    int64
