@@ -20,7 +20,7 @@ import (
 
 const (
 	// inFlight changes overlap one's loading with another's commit.
-	inFlight = 4
+	inFlight = 6
 	// outagePatience is how long one change is sent again while the store says 503.
 	outagePatience = time.Minute
 	maxUnconfirmed = 3

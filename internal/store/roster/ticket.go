@@ -27,6 +27,7 @@ type pin struct {
 type Ticket struct {
 	roster  *Roster
 	waiters []*waiter
+	servers int // That the loads name; a waiter is kept only for one that is known.
 	pending int // Waiters that are not settled.
 	done    chan struct{}
 }
@@ -63,6 +64,7 @@ func (r *Roster) Load(loads []Load) *Ticket {
 		}
 		w.loads = append(w.loads, &loads[i])
 	}
+	t.servers = len(waiters)
 	// One server at a time, so that small changes can pass a large one.
 	for _, w := range waiters {
 		r.enlist(w, w.order())
@@ -154,6 +156,20 @@ func (t *Ticket) Confirmed(server placement.ServerID, id placement.SegmentID) bo
 		return s != nil
 	}
 	return s.serving() && r.lead.ctx.Err() == nil && s.pins[id].confirmed
+}
+
+// AllConfirmed reports whether [Ticket.Confirmed] holds for every load, at a
+// cost for each server and not for each replica. It may err toward false.
+func (t *Ticket) AllConfirmed() bool {
+	r := t.roster
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, w := range t.waiters {
+		if w.next < len(w.loads) || r.numbered(w.id) != w.server || !w.server.serving() || r.lead.ctx.Err() != nil {
+			return false
+		}
+	}
+	return len(t.waiters) == t.servers
 }
 
 // Release ends the ticket. Loads that no committed version lists are abandoned,

@@ -14,11 +14,21 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// A group takes whatever queued while the last one was being written, and never
-// waits for more. It closes at either of these sizes.
+// A group takes whatever queues until the writer is ready for it. It closes at
+// so many jobs, and to a lane at so many bytes.
 const (
-	maxGroupJobs  = 1024
-	maxGroupBytes = 256 << 10
+	maxGroupJobs = 1024
+	maxLaneBytes = 256 << 10
+)
+
+// A lane is a queue. Small changes have their own, so that each waits for at
+// most the large one ahead of it, and not for all of an import's that are ready.
+type lane int
+
+const (
+	smallLane lane = iota
+	largeLane
+	lanes
 )
 
 // builder makes a delta on tip, which the history reaches with the recent
@@ -27,6 +37,7 @@ type builder func(tip *placement.Snapshot, recent []logentry.Entry) (*placement.
 
 // job is one turn in the queue.
 type job struct {
+	lane  lane
 	meta  history.Meta
 	since *uint64 // See [Request.Since].
 	build builder
@@ -38,13 +49,13 @@ type job struct {
 
 // commit queues a job. Once taken it is always waited for, since the caller
 // must not release its loads while they may yet be listed.
-func (t *term) commit(ctx context.Context, meta history.Meta, since *uint64, build builder) (uint64, error) {
-	j := &job{meta: meta, since: since, build: build, done: make(chan struct{})}
+func (t *term) commit(ctx context.Context, j *job) (uint64, error) {
+	j.done = make(chan struct{})
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
 	select {
-	case t.queue <- j:
+	case t.queues[j.lane] <- j:
 	case <-t.ctx.Done():
 		return 0, errNoTerm
 	case <-ctx.Done():
@@ -60,7 +71,7 @@ type group struct {
 	snapshot   *placement.Snapshot // At tip.
 	jobs       []*job
 	versions   []keeper.Version
-	bytes      int
+	bytes      [lanes]int
 
 	// The group before may not be in the history yet, so recent has its entries
 	// and then this one's, and likewise there are two sets of keys.
@@ -93,22 +104,28 @@ func (g *group) finish(failed bool) {
 // here can commit on top of another member's.
 func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full chan<- *group) {
 	for g := (&group{tip: start, snapshot: snapshot}).next(); ; {
-		queue, ready := t.queue, full
+		queues, ready := t.queues, full
 		if len(g.jobs) == 0 {
 			ready = nil
-		} else if len(g.jobs) >= maxGroupJobs || g.bytes >= maxGroupBytes {
-			queue = nil
 		}
+		for l, bytes := range g.bytes {
+			if len(g.jobs) >= maxGroupJobs || bytes >= maxLaneBytes {
+				queues[l] = nil
+			}
+		}
+		var j *job
 		select {
 		case <-t.ctx.Done():
 			g.finish(true)
 			return
 		case ready <- g:
 			g = g.next()
-		case j := <-queue:
-			g.jobs = append(g.jobs, j)
-			j.version, j.err = t.add(g, j)
+			continue
+		case j = <-queues[smallLane]:
+		case j = <-queues[largeLane]:
 		}
+		g.jobs = append(g.jobs, j)
+		j.version, j.err = t.add(g, j)
 	}
 }
 
@@ -133,7 +150,8 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 	}
 	t.touched.Note(delta)
 	g.recent, g.versions, g.keys[key] = append(g.recent, v.Entry), append(g.versions, v), v.Entry
-	g.tip, g.snapshot, g.bytes = v.Entry.Position(), v.Snapshot, g.bytes+v.Entry.Size()
+	g.tip, g.snapshot = v.Entry.Position(), v.Snapshot
+	g.bytes[j.lane] += v.Entry.Size()
 	return g.tip.Version, nil
 }
 

@@ -72,8 +72,9 @@ func (p *pending) build(tip *placement.Snapshot, recent []logentry.Entry) (*plac
 	if len(p.toLoad) > 0 {
 		return nil, errMustLoad
 	}
+	all := !slices.ContainsFunc(p.tickets, func(t *roster.Ticket) bool { return !t.AllConfirmed() })
 	return p.draft.Delta(func(server placement.ServerID, id placement.SegmentID) bool {
-		return slices.ContainsFunc(p.tickets, func(t *roster.Ticket) bool { return t.Confirmed(server, id) })
+		return all || slices.ContainsFunc(p.tickets, func(t *roster.Ticket) bool { return t.Confirmed(server, id) })
 	})
 }
 

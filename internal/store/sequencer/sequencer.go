@@ -81,8 +81,8 @@ func (s *Sequencer) Lead(ctx context.Context) {
 // outcome of every append. Servers' confirmations count only within one.
 type term struct {
 	*Sequencer
-	ctx   context.Context
-	queue chan *job // Unbuffered, so no job is left in it when the term ends.
+	ctx    context.Context
+	queues [lanes]chan *job // Unbuffered, so no job is left in one when the term ends.
 
 	ids          idBlock
 	reservations reservations
@@ -93,7 +93,7 @@ func (s *Sequencer) runTerm(ctx context.Context) error {
 	s.metrics.terms.Inc()
 	ctx, end := context.WithCancel(ctx)
 	start, snapshot := s.cfg.History.Head()
-	t := &term{Sequencer: s, ctx: ctx, touched: ops.NewRecent(start.Version), ids: idBlock{turn: make(chan struct{}, 1)}, queue: make(chan *job)}
+	t := &term{Sequencer: s, ctx: ctx, touched: ops.NewRecent(start.Version), ids: idBlock{turn: make(chan struct{}, 1)}, queues: [lanes]chan *job{make(chan *job), make(chan *job)}}
 	var helpers sync.WaitGroup
 	helpers.Go(func() { s.cfg.Roster.Lead(ctx, t.commitForRoster) })
 	full := make(chan *group)
@@ -108,9 +108,9 @@ func (s *Sequencer) runTerm(ctx context.Context) error {
 // commitForRoster is the roster's way into the queue. Its first commit fences
 // off earlier sequencers, and only then are writers let in.
 func (t *term) commitForRoster(ctx context.Context, writer string, build func(*placement.Snapshot) (*placement.Delta, error)) (uint64, error) {
-	version, err := t.commit(ctx, history.Meta{Writer: writer}, nil, func(tip *placement.Snapshot, _ []logentry.Entry) (*placement.Delta, error) {
+	version, err := t.commit(ctx, &job{meta: history.Meta{Writer: writer}, build: func(tip *placement.Snapshot, _ []logentry.Entry) (*placement.Delta, error) {
 		return build(tip)
-	})
+	}})
 	if err == nil && t.open.Swap(t) != t {
 		t.cfg.Logger.Info("sequencing changes", "from", version)
 	}

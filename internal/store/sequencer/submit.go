@@ -14,6 +14,8 @@ const (
 	// maxRounds bounds how often one change sends servers off to load. Another
 	// round is needed only when a rival change alters the same segment.
 	maxRounds = 8
+	// maxSmall is the most ops, or segments spelt out, in a change of the small lane.
+	maxSmall = 256
 	// timePerLoad is added to the confirm timeout for each replica.
 	timePerLoad = 200 * time.Microsecond
 )
@@ -59,7 +61,7 @@ func (s *Sequencer) Submit(ctx context.Context, c *ops.Change, r Request) (uint6
 		if len(p.toLoad) > 0 {
 			t.load(ctx, p)
 		}
-		version, err := t.commit(ctx, meta, r.Since, p.build)
+		version, err := t.commit(ctx, &job{lane: laneOf(c), meta: meta, since: r.Since, build: p.build})
 		if err == nil {
 			t.spend(c, ids)
 		}
@@ -68,6 +70,13 @@ func (s *Sequencer) Submit(ctx context.Context, c *ops.Change, r Request) (uint6
 		}
 	}
 	return 0, refusal.New(refusal.Unconfirmed, "other changes kept altering the same segments, so nothing was changed")
+}
+
+func laneOf(c *ops.Change) lane {
+	if max(c.Len(), c.Lines) > maxSmall {
+		return largeLane
+	}
+	return smallLane
 }
 
 func (t *term) load(ctx context.Context, p *pending) {

@@ -9,6 +9,15 @@ import (
 	"github.com/tidemark/tidemark/internal/logentry"
 )
 
+// An append costs every member a sync and several wake-ups, whatever it holds.
+// So appends are spaced by the size of the last, which makes groups grow once
+// changes come faster than one for each spacingPerJob. Below that rate the
+// spacing is shorter than an append takes, and nothing waits.
+const (
+	spacingPerJob = 250 * time.Microsecond
+	maxSpacing    = 3 * time.Millisecond
+)
+
 var errOvertaken = errors.New("another member wrote to the log")
 
 // writeGroups commits each group in turn, until anything is in doubt.
@@ -23,11 +32,13 @@ func (t *term) writeGroups(last logentry.Position, full <-chan *group) error {
 			return t.ctx.Err()
 		case <-changed:
 		case g := <-full:
+			began := time.Now()
 			err := t.write(g)
 			if g.finish(err != nil); err != nil {
 				return err
 			}
 			last = g.tip
+			time.Sleep(min(maxSpacing, time.Duration(len(g.jobs))*spacingPerJob) - time.Since(began))
 		}
 	}
 }
@@ -36,7 +47,7 @@ func (t *term) writeGroups(last logentry.Position, full <-chan *group) error {
 // group was built on the true head, which its refusals and repeats rely on.
 func (t *term) write(g *group) error {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(t.ctx, 3*time.Second+time.Duration(g.bytes>>20)*time.Second/2)
+	ctx, cancel := context.WithTimeout(t.ctx, 3*time.Second+time.Duration((g.bytes[smallLane]+g.bytes[largeLane])>>20)*time.Second/2)
 	defer cancel()
 	if len(g.entries()) == 0 {
 		head, err := t.cfg.Keeper.Head(ctx)
