@@ -23,6 +23,7 @@ var (
 	crowdSize = flag.Int("routers", 40, "routers that start together")
 	fleetSize = flag.Int("segments", 2_200_000, "segments in the store")
 	shape     = flag.String("shape", string(gen.Groups), "shape of the segments")
+	uplink    = flag.Float64("uplink", 0, "megabits a second that each router can send to others; 0 for no limit")
 	binary    = flag.String("binary", "", "the program to run, if not this source's")
 )
 
@@ -53,6 +54,11 @@ func BenchmarkColdStart(b *testing.B) {
 		return n.WaitReady(b.Context())
 	}
 	each((*cluster.Node).Wipe)
+	if *uplink > 0 {
+		for _, router := range routers {
+			r.capUplink(router, *uplink)
+		}
+	}
 	server := r.importFleet()
 	var ready, write, restart time.Duration // the worst of each
 	var sent, elections float64
