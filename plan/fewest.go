@@ -45,8 +45,12 @@ func (w *workspace) openFewest(b *placement.Batch) {
 const enoughSole = 20
 
 // openSole opens each server that has a segment's only replica, and counts them.
+// It gives up if the first few dozen segments show none.
 func (w *workspace) openSole(b *placement.Batch) (opened int) {
 	for _, g := range b.Groups {
+		if opened == 0 && g.From >= 32 {
+			break
+		}
 		replicas, width := b.EachOnline(g)
 		for at, second := 0, min(1, width-1); at < len(replicas); at += width {
 			if id := replicas[at]; id == replicas[at+second] {

@@ -32,7 +32,7 @@ func (b *bench) change() {
 		w := b.oneTable(size)
 		all := w.changes(100_000)
 		for _, d := range b.designs {
-			if size != b.size && d.name != "tidemark" && d.name != "btree-4" {
+			if d.name != "tidemark" && (size > b.size || size < b.size && d.linear) {
 				continue
 			}
 			changes := all

@@ -37,40 +37,41 @@ func (w *workload) kinds() [6][]plan.Query {
 	return kinds
 }
 
-// plan times the same queries on a table and on one ten times as large. The
-// designs take turns, so that a busy machine slows them alike, and each figure
-// is the best of up to seven rounds.
+// plan times the same queries on each design, and on the product with a table ten
+// times as large. They take turns, so that a busy machine slows them alike, and
+// each figure is the best of up to seven rounds.
 func (b *bench) plan() {
-	kinds := b.oneTable(b.size).kinds()
-	for _, size := range slices.Compact([]int{b.size, b.size * b.growth}) {
-		w := b.oneTable(size)
-		entrants := slices.DeleteFunc(slices.Concat(b.designs, b.variants), func(d design) bool {
-			return d.name == "trie" || d.name == "blob" || size != b.size && d.name != "tidemark" && d.name != "btree-32" // the first two plan with an array
-		})
-		built, rows, allocs := make([]snapshot, len(entrants)), make([][]any, len(entrants)), make([]float64, len(entrants))
-		for i, d := range entrants {
-			built[i], rows[i] = d.build(w, false), []any{d.name, size}
-			if size == b.size {
-				var sample []plan.Query
-				for _, queries := range kinds {
-					sample = append(sample, queries[:min(len(queries), 10)]...)
-				}
-				check(agree(built[i], w.start.Table(w.table), sample))
+	w := b.oneTable(b.size)
+	kinds := w.kinds()
+	var sample []plan.Query
+	for _, queries := range kinds {
+		sample = append(sample, queries[:min(len(queries), 10)]...)
+	}
+	var built []snapshot
+	var rows [][]any
+	for _, d := range slices.Concat(b.designs, b.variants) {
+		if d.name == "trie" || d.name == "blob" { // they plan with an array
+			continue
+		}
+		built, rows = append(built, d.build(w, false)), append(rows, []any{d.name, b.size})
+		check(agree(built[len(built)-1], w.start.Table(w.table), sample))
+		if large := b.size * b.growth; d.name == "tidemark" && large != b.size {
+			built, rows = append(built, d.build(b.oneTable(large), false)), append(rows, []any{d.name, large})
+		}
+	}
+	runtime.GC()
+	allocs := make([]float64, len(built))
+	for _, queries := range kinds {
+		for i, c := range race(built, queries) {
+			var cell any = ""
+			if len(queries) > 0 {
+				cell = c.micros
 			}
+			rows[i], allocs[i] = append(rows[i], cell), max(allocs[i], c.allocs)
 		}
-		runtime.GC()
-		for _, queries := range kinds {
-			for i, c := range race(built, queries) {
-				var cell any = ""
-				if len(queries) > 0 {
-					cell = c.micros
-				}
-				rows[i], allocs[i] = append(rows[i], cell), max(allocs[i], c.allocs)
-			}
-		}
-		for i := range rows {
-			b.row(append(rows[i], allocs[i])...)
-		}
+	}
+	for i := range rows {
+		b.row(append(rows[i], allocs[i])...)
 	}
 }
 

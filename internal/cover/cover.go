@@ -52,7 +52,7 @@ func (c *Search) shuffle(terms []Terms, seed uint64) (cheapest int32, ranked boo
 	for i, t := range terms {
 		other := uint64(Random(&seed)) * uint64(i+1) >> 32
 		queued[i] = queued[other]
-		queued[other] = candidate{server: int32(i), logCost: logOf(t.Cost)}
+		queued[other] = candidate{server: int32(i), logCost: logOf(t.Cost), set: uint32((i + 1) * c.words)}
 		if ranks |= t.Rank; t.Rank != Unusable {
 			cheapest = min(cheapest, logOf(t.Cost))
 		}

@@ -8,7 +8,10 @@ import (
 )
 
 // A candidate waits in the list of its grade. Links count from 1.
-type candidate struct{ server, logCost, next int32 }
+type candidate struct {
+	server, logCost, next int32
+	set                   uint32 // where its set starts
+}
 
 // fewNeeds is up to where it is as good to open every server and drop the least
 // worthy first, which is less work than opening the worthiest one by one.
@@ -27,15 +30,11 @@ func (c *Search) openForced() {
 		shared[word], lone = twice, lone|once&^twice
 	}
 	for i := int32(0); lone != 0 && int(i) < c.listed; i++ {
-		if c.holds(i).countBeyond(shared[:]) > 0 {
-			c.open(i)
+		if holds := c.holds(i); set(shared[:c.words]).countLacking(holds) > 0 {
+			c.opened = append(c.opened, i)
+			set(c.met[:c.words]).add(holds)
 		}
 	}
-}
-
-func (c *Search) open(server int32) {
-	c.opened = append(c.opened, server)
-	set(c.met[:c.words]).add(c.holds(server))
 }
 
 // logOf is about the logarithm of x, at 2^23 for a doubling.
@@ -46,38 +45,33 @@ func logOf(x float32) int32 { return int32(math.Float32bits(x)) }
 // comes. Grades, eight to a halving, stand in for a heap.
 func (c *Search) openByWorth(cheapest int32) {
 	const grades, gradeShift = 128, 20
-	var heads [grades]int32
-	queued, top, best, worst := c.queued, int(logOf(float32(c.needs))), grades, 0
-	// file queues a candidate at a grade below the given one, or else opens it.
-	file := func(at int32, turn int) {
-		q := &queued[at]
-		gain := c.holds(q.server).countBeyond(c.met[:])
-		if gain == 0 {
-			return
-		}
-		grade := min(grades-1, (top-int(logOf(float32(gain)))+int(q.logCost-cheapest))>>gradeShift)
-		if grade <= turn {
-			c.open(q.server)
-			return
-		}
-		q.next, heads[grade], best, worst = heads[grade], at+1, min(best, grade), max(worst, grade)
+	var heads [grades]int32 // at grade zero, all wait for their first count
+	queued, sets, met := c.queued, c.sets, set(c.met[:c.words])
+	for i := range queued {
+		queued[i].next = int32(i)
 	}
-	for at := range queued {
-		file(int32(at), -1)
-	}
-	if c.needs <= fewNeeds {
-		for grade := worst; grade >= best; grade-- {
-			for link := heads[grade]; link != 0; link = queued[link-1].next {
-				c.opened = append(c.opened, queued[link-1].server)
+	heads[0] = int32(len(queued))
+	top, worst := int(logOf(float32(c.needs)))-int(cheapest)+1<<gradeShift, 0
+	for turn := 0; turn <= worst && (turn == 0 || c.needs > fewNeeds); turn++ {
+		for link := heads[turn%grades]; link != 0; {
+			at, q := link, &queued[link-1]
+			link = q.next
+			gain := met.countLacking(sets[q.set:])
+			if gain == 0 {
+				continue
 			}
+			grade := min(grades-1, uint(top-int(logOf(float32(gain)))+int(q.logCost))>>gradeShift)
+			if int(grade) <= turn {
+				met.add(sets[q.set:])
+				c.opened = append(c.opened, q.server)
+				continue
+			}
+			q.next, heads[grade], worst = heads[grade], at, max(worst, int(grade))
 		}
-		return
 	}
-	for turn := best; turn <= worst; turn++ {
-		for link := heads[turn]; link != 0; {
-			at := link - 1
-			link = queued[at].next
-			file(at, turn)
+	for grade := worst; grade > 0 && c.needs <= fewNeeds; grade-- {
+		for link := heads[grade]; link != 0; link = queued[link-1].next {
+			c.opened = append(c.opened, queued[link-1].server)
 		}
 	}
 }

@@ -20,10 +20,10 @@ func (s set) remove(other set) {
 	}
 }
 
-// countBeyond counts the needs that are in s and not in other.
-func (s set) countBeyond(other set) (n int) {
+// countLacking counts the needs that are in other and not in s.
+func (s set) countLacking(other set) (n int) {
 	for i, word := range other[:len(s)] {
-		n += bits.OnesCount64(s[i] &^ word)
+		n += bits.OnesCount64(word &^ s[i])
 	}
 	return n
 }
