@@ -107,10 +107,9 @@ func TestSheddingRefusesWholeKindsAndStarvesNone(t *testing.T) {
 	admitted := 0
 	for range windows {
 		m.offer(40_000, 1, loadWindow)
-		trial := m.load
-		trial.admitted = 0
-		first := trial.admit(trial.longest, "orders")
-		if trial.admit(trial.longest, "orders") != first {
+		m.admitted = 0
+		first := m.admit(m.longest, "orders")
+		if m.admit(m.longest, "orders") != first {
 			t.Fatal("one kind was both admitted and refused, at one length of the queue")
 		}
 		if first {
