@@ -27,9 +27,6 @@ type Transport interface {
 // Once the write has left, the choice between replicas is again by chance.
 const SharedCost = 0.25
 
-// keptJobs bounds the idle jobs of a loop. Each keeps room for the most ids that it has had.
-const keptJobs = 512
-
 // worker runs the queries of one loop. A server's reply only marks its job as
 // touched; Turn then moves the job on, so nothing is sent from inside a callback.
 type worker struct {
@@ -44,7 +41,7 @@ type worker struct {
 	lastLarge loop.Place   // where the last of their requests joined the queue
 	// A reply can come after its job has gone on to another query, so a job stays
 	// with one loop for life. Its run's tickets tell old replies from new.
-	idle []*job
+	idle spares
 
 	scratch       plan.Plan
 	verdict, plan jx.Writer
@@ -157,14 +154,11 @@ func (w *worker) answer(x *front.Exchange, j *job, plan []byte) {
 var closing = []byte("}\n")
 
 func (w *worker) take() *job {
-	last := len(w.idle) - 1
-	if last < 0 {
-		j := w.router.newJob(func() {})
+	j := w.idle.take()
+	if j == nil {
+		j = w.router.newJob(func() {})
 		j.worker, j.cost, j.run.Scratch = w, w.cost, &w.scratch
-		return j
 	}
-	j := w.idle[last]
-	w.idle[last], w.idle = nil, w.idle[:last]
 	return j
 }
 
@@ -174,7 +168,6 @@ func (w *worker) release(j *job) {
 	if j.timer >= 0 {
 		heap.Remove(&w.timers, j.timer)
 	}
-	if j.reset(); len(w.idle) < keptJobs {
-		w.idle = append(w.idle, j)
-	}
+	j.reset()
+	w.idle.put(w.Loop.Now(), j)
 }
