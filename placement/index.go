@@ -90,6 +90,7 @@ func (e *editor) index(kind indexKind, rows *tree) (index tree) {
 // hash, until it returns false.
 func (n node) named(hash int32, visit func(key) bool) bool {
 	if l := n.leaf; l != nil {
+		l.touchKeys()
 		for i, end := l.partition(hash); i < end; i++ {
 			k := l.key(i)
 			if k.partition = int32(l.value(colRows, i)); !visit(k) {

@@ -85,6 +85,7 @@ func (l *leaf) partition(p int32) (lo, hi int) {
 
 // find returns the row that has k, or that k would be inserted before.
 func (l *leaf) find(k key) (int, bool) {
+	l.touchKeys()
 	lo, hi := l.partition(k.partition)
 	starts, ids := l.column(colStart), l.column(colID)
 	lo = starts.search(lo, hi, k.start)
@@ -96,6 +97,7 @@ func (l *leaf) find(k key) (int, bool) {
 		case id < k.id:
 			lo = mid + 1
 		default:
+			l.touchRow(mid)
 			return mid, true
 		}
 	}

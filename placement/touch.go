@@ -1,11 +1,15 @@
 package placement
 
+import "runtime"
+
 // A scan's time is mostly cache misses: a branch, its outline, a leaf and its
 // columns are each found through the last. Taken a node at a time they come one
 // after another. So the two lowest levels are queued, and each step is loaded for the
 // whole queue in a loop short enough for the processor to have all of them in
 // flight. Go has no prefetch instruction, so these are plain loads.
 const touchAhead = 32
+
+const line = 64 // bytes that a cache fetches at once
 
 // likelyRow is the last row of a leaf's first partition, if that is known. Most
 // queries are for recent times, and a partition's latest row is such a one.
@@ -59,11 +63,32 @@ func (b *Batch) touchRuns() {
 }
 
 func (l *leaf) touchIDs(row, rows int) (sum byte) {
-	const line = 64
 	ids := l.column(colID)
 	data := l.data[ids.from+row*ids.width:][:rows*ids.width+1]
 	for at := 0; at < len(data); at += line {
 		sum += data[at]
 	}
 	return sum + data[len(data)-1]
+}
+
+// touchKeys loads the columns that a search by key halves, which would otherwise
+// wait for a line at each step.
+func (l *leaf) touchKeys() {
+	sum, keys := byte(l.schema.base[colPartition]+uint64(len(l.schema.templates))), l.data[:int(l.n)*int(l.offset[colLength])+1]
+	for at := 0; at < len(keys); at += line {
+		sum += keys[at]
+	}
+	runtime.KeepAlive(sum)
+}
+
+// touchRow loads what reading a row will, guessing where its name is.
+func (l *leaf) touchRow(i int) {
+	sum := l.replicas[i*l.replicaBytes()] + l.data[l.namesAt()+i*l.usualRecord()]
+	for c := colLength; c < columns; c++ {
+		sum += l.data[int(l.n)*int(l.offset[c])+i*l.offset.width(c)]
+	}
+	if templates := l.schema.templates; len(templates) > 0 {
+		sum += templates[0] + templates[len(templates)-1]
+	}
+	runtime.KeepAlive(sum)
 }
