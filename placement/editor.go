@@ -35,7 +35,7 @@ type editor struct {
 	values   []rowValues
 	records  []byte
 	cuts     []cut
-	copies   []copied
+	copies   [2][]copied // of data, and of replicas
 	arena    arena
 	check    arena // for reading a leaf back
 	checked  row
@@ -83,8 +83,6 @@ func (e *editor) release() {
 		e.edits, e.built = nil, nil
 	}
 	clear(e.edits)
-	clear(e.copies)
-	e.copies = e.copies[:0]
 	e.refitted.schema, e.refitted.replicas = nil, nil
 	e.outcome, e.edits = outcome{}, e.edits[:0]
 	for i := range editors {

@@ -14,8 +14,16 @@ type cut struct {
 	nameFrom, nameTo int
 }
 
-// copied is a stretch of a new leaf that must equal a stretch of the old one.
-type copied struct{ dst, src []byte }
+// rows returns how many rows the cut takes out and puts in.
+func (c *cut) rows() (out, in int) {
+	if c.found {
+		out = 1
+	}
+	if !c.remove {
+		in = 1
+	}
+	return out, in
+}
 
 // splice applies edits by copying the bytes around them. It is several times
 // cheaper than repack, but returns nil, having done nothing, if a row or the
@@ -49,21 +57,25 @@ func (e *editor) splice(old *leaf, edits []edit) *leaf {
 	}
 
 	l := &leaf{shape: next}
-	clear(e.copies)
-	if e.copies = e.copies[:0]; onlyReplicas {
+	data := splicer{src: old.data, copies: e.copies[0][:0]}
+	if onlyReplicas {
 		l.data = old.data
 		l.inheritSpan(old)
 	} else {
 		l.data = make([]byte, l.namesAt()+nameBytes+padding)
-		e.spliceData(l, old)
+		data.dst = l.data
+		data.spliceData(old, e.cuts)
 		e.reshaped++
 	}
-	if l.allocateReplicas(); l.stride > 0 {
-		e.spliceReplicas(l, old)
+	l.allocateReplicas()
+	replicas := splicer{dst: l.replicas, src: old.replicas, copies: e.copies[1][:0]}
+	if l.stride > 0 {
+		replicas.spliceReplicas(l, e.cuts)
 	}
 	if afterBuild != nil {
 		afterBuild(l)
 	}
+	e.copies, e.damaged = [2][]copied{data.copies, replicas.copies}, e.damaged || !data.faithful() || !replicas.faithful()
 	e.checkSplice(l, old.sum, edits)
 	e.worked(8 + len(edits))
 	return l
@@ -124,74 +136,9 @@ func (e *editor) place(c *cut, ed *edit, reader *cursor, usual int) bool {
 	return true
 }
 
-// splicer writes dst as src with some stretches replaced, and lists what it copied.
-type splicer struct {
-	dst, src []byte
-	from     int // in src
-	copies   *[]copied
-}
-
-// replace copies src up to at and passes over skip bytes of it. It returns the
-// rest of dst, whose first n bytes are for the caller to write.
-func (s *splicer) replace(at, skip, n int) []byte {
-	src := s.src[s.from:at]
-	*s.copies = append(*s.copies, copied{s.dst[:copy(s.dst, src)], src})
-	rest := s.dst[len(src):]
-	s.dst, s.from = rest[n:], at+skip
-	return rest
-}
-
-func (s *splicer) finish() { s.replace(len(s.src)-padding, 0, 0) }
-
-// rows returns how many rows the cut takes out and puts in.
-func (c *cut) rows() (out, in int) {
-	if c.found {
-		out = 1
-	}
-	if !c.remove {
-		in = 1
-	}
-	return out, in
-}
-
-// spliceData copies the end of one column and the start of the next as one stretch.
-func (e *editor) spliceData(l, old *leaf) {
-	s := splicer{dst: l.data, src: old.data, copies: &e.copies}
-	for col := range columns {
-		width, from := old.offset.width(col), int(old.n)*int(old.offset[col])
-		for i := 0; i < len(e.cuts) && width > 0; i++ {
-			c := &e.cuts[i]
-			out, in := c.rows()
-			if dst := s.replace(from+c.at*width, out*width, in*width); in > 0 {
-				le.PutUint64(dst, c.values[col]) // what follows overwrites the zeros
-			}
-		}
-	}
-	for i := range e.cuts {
-		c := &e.cuts[i]
-		copy(s.replace(c.nameFrom, c.nameTo-c.nameFrom, len(c.record)), c.record)
-	}
-	s.finish()
-}
-
-func (e *editor) spliceReplicas(l, old *leaf) {
-	s, size := splicer{dst: l.replicas, src: old.replicas, copies: &e.copies}, l.replicaBytes()
-	for i := range e.cuts {
-		c := &e.cuts[i]
-		out, in := c.rows()
-		if dst := s.replace(c.at*size, out*size, in*size); in > 0 {
-			putSlots(dst, c.now.slots, l.slotWidth)
-		}
-	}
-	s.finish()
-}
-
 // checkSplice works out the new leaf's sum as built. Rows whose bytes equal the
 // old leaf's keep their hashes, so only the new rows are read back.
 func (e *editor) checkSplice(l *leaf, sum uint64, edits []edit) {
-	for _, c := range e.copies {
-		e.damaged = e.damaged || !bytes.Equal(c.dst, c.src)
-	}
 	reader, shift := l.cursor(), 0
 	for i := range e.cuts {
 		c := &e.cuts[i]
