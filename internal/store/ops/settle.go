@@ -98,13 +98,20 @@ func (d *Draft) settle(s *slot, confirmed func(placement.ServerID, placement.Seg
 	if stranded && len(late) > 0 {
 		return next, fmt.Errorf("none of the servers %q confirmed segment %q in time, so nothing was changed", late, next.Name)
 	}
-	// A server that is declared down may still run, and confirm.
-	placed := slices.ContainsFunc(next.Online, func(id placement.ServerID) bool { return !s.sameContent() || !lists(&s.before, id) })
-	narrowed := len(next.Online) > 0 && slices.ContainsFunc(s.before.Online, func(id placement.ServerID) bool { return !lists(&next, id) })
-	if (placed || narrowed) && s.existed && d.available(s.before.Online) && !d.available(next.Online) && !d.change.Force {
+	// A server that is declared down may still run, and confirm. Only turning
+	// replicas offline says in so many words that they are not to be used.
+	if s.existed && len(next.Online) > 0 && !d.available(next.Online) && d.available(s.before.Online) && s.placedAnew(&next) && !d.change.Force {
 		return next, refusal.New(refusal.NeedsForce, "segment %q would be online only on servers that are down; set force if that is meant", next.Name)
 	}
 	return next, nil
+}
+
+// placedAnew reports whether next has other content or other servers than before.
+func (s *slot) placedAnew(next *placement.Segment) bool {
+	servers := func(s *placement.Segment) []placement.ServerID {
+		return slices.Sorted(slices.Values(slices.Concat(s.Online, s.Offline)))
+	}
+	return !s.sameContent() || !slices.Equal(servers(&s.before), servers(next))
 }
 
 // Same reports whether two segments are alike in every field.
