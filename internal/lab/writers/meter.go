@@ -29,7 +29,8 @@ type Stretch struct {
 	MemberCores      float64 `json:"member_cores"`
 	MemberResidentMB float64 `json:"member_resident_mb"`
 	MemberDatabaseMB float64 `json:"member_database_mb"`
-	RouterCores      float64 `json:"router_cores,omitempty"`
+	RouterCores      float64 `json:"router_cores,omitempty"` // With the probes for lag.
+	BystanderCores   float64 `json:"bystander_cores,omitempty"`
 }
 
 // Spread is a distribution of times, in milliseconds.
@@ -157,7 +158,7 @@ func (m *meter) gauge(s *Stretch, t *tally) map[string]float64 {
 	read := func(url string, cores *float64) map[string]float64 {
 		metrics := m.scrape(url)
 		cpu[url] = metrics["process_cpu_seconds_total"]
-		*cores = max(*cores, math.Round((cpu[url]-t.cpu[url])/time.Since(t.began).Seconds()*100)/100)
+		*cores = max(*cores, math.Round((cpu[url]-t.cpu[url])/time.Since(t.began).Seconds()*1000)/1000)
 		return metrics
 	}
 	for _, url := range m.Stores {
@@ -167,6 +168,9 @@ func (m *meter) gauge(s *Stretch, t *tally) map[string]float64 {
 	}
 	for _, url := range m.Routers {
 		read(url, &s.RouterCores)
+	}
+	for _, url := range m.Bystanders {
+		read(url, &s.BystanderCores)
 	}
 	return cpu
 }

@@ -23,11 +23,13 @@ const patience = 30 * time.Second
 // Options describes a run.
 type Options struct {
 	Stores, Routers []string // URLs. Routers are optional, and give the lag.
-	HTTP            *http.Client
-	Rate            float64 // Changes a second, as Poisson arrivals.
-	Duration        time.Duration
-	Writers         int // Each is one request at a time, on segments of its own.
-	Seed            uint64
+	// Bystanders are routers that are asked nothing, and so show what following costs.
+	Bystanders []string
+	HTTP       *http.Client
+	Rate       float64 // Changes a second, as Poisson arrivals.
+	Duration   time.Duration
+	Writers    int // Each is one request at a time, on segments of its own.
+	Seed       uint64
 	// Report, if set, is given each stretch of Every as it ends.
 	Report func(Stretch)
 	Every  time.Duration
