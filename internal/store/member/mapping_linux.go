@@ -10,7 +10,8 @@ import (
 	"github.com/tidemark/tidemark/internal/sleep"
 )
 
-const shedEvery = 200 * time.Millisecond
+// shedEvery is short because a trim maps over a gigabyte a second.
+const shedEvery = 40 * time.Millisecond
 
 // shedMapping keeps etcd's database out of the member's resident size. etcd maps
 // the whole file, and a page stays mapped once it has been read, though nearly
