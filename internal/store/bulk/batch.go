@@ -48,11 +48,11 @@ type batcher struct {
 	version   uint64
 }
 
-// run commits the ops that feed adds, and waits for them all.
-func (b *batcher) run(ctx context.Context, feed func(*batcher) error) error {
+// run commits the ops that feed adds, and waits for them all. add keeps its op.
+func (b *batcher) run(ctx context.Context, feed func(add func(op []byte) error) error) error {
 	b.group, b.ctx = errgroup.WithContext(ctx)
 	b.group.SetLimit(inFlight)
-	err := feed(b)
+	err := feed(b.add)
 	if err == nil {
 		b.flush()
 	}
@@ -62,7 +62,6 @@ func (b *batcher) run(ctx context.Context, feed func(*batcher) error) error {
 	return err
 }
 
-// add keeps op.
 func (b *batcher) add(op []byte) error {
 	if b.bytes+len(op) > b.maxBytes {
 		b.flush()

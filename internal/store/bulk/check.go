@@ -31,12 +31,18 @@ type checker struct {
 // Check reads a placement in JSON Lines, plain or gzipped, checks all of it
 // against head, and sets aside what differs in dir. It changes nothing.
 func Check(file io.Reader, head *placement.Snapshot, options client.ImportOptions, dir string) (_ *Import, err error) {
-	im := &Import{counts: client.ImportProgress{Version: head.Version(), DryRun: options.DryRun}, puts: spool{dir: dir}, drops: spool{dir: dir}}
+	im := &Import{counts: client.ImportProgress{Version: head.Version(), DryRun: options.DryRun}}
 	defer func() {
 		if err != nil {
 			im.Close()
 		}
 	}()
+	if im.puts, err = newSpool(dir); err != nil {
+		return nil, err
+	}
+	if im.drops, err = newSpool(dir); err != nil {
+		return nil, err
+	}
 	c := &checker{Import: im, head: head, options: options, sizes: map[string]int{}, unknown: map[string]bool{}}
 	if err := judgeLines(file, head, c.line); err != nil {
 		return nil, err
@@ -72,7 +78,7 @@ func (c *checker) line(line *judged) error {
 	if c.options.DryRun {
 		return nil
 	}
-	if err := c.puts.add(line.Table, []byte(`{"op":"put",`), line.text[1:]); err != nil {
+	if err := c.puts.add([]byte(`{"op":"put",`), line.text[1:]); err != nil {
 		return refusal.From(err, refusal.Unavailable)
 	}
 	return nil
@@ -112,7 +118,7 @@ func (c *checker) prune() error {
 				continue
 			}
 			c.counts.Removed++
-			if err := c.drops.add(name, encode(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: name, Name: s.Name}})); err != nil {
+			if err := c.drops.add(encode(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: name, Name: s.Name}})); err != nil {
 				return err
 			}
 		}

@@ -21,13 +21,16 @@ const (
 type Import struct {
 	counts      client.ImportProgress
 	servers     []string
-	puts, drops spool
+	puts, drops *spool
 }
 
 // Close frees the disk that im uses.
 func (im *Import) Close() {
-	im.puts.close()
-	im.drops.close()
+	for _, s := range [...]*spool{im.puts, im.drops} {
+		if s != nil {
+			s.close()
+		}
+	}
 }
 
 // Commit makes the difference, as many changes. It calls report at the start,
@@ -65,16 +68,17 @@ func (im *Import) commit(ctx context.Context, declarations, segments *batcher) e
 	if im.counts.DryRun {
 		return nil
 	}
-	err := declarations.run(ctx, func(b *batcher) (err error) {
+	err := declarations.run(ctx, func(add func([]byte) error) (err error) {
 		for i := 0; i < len(im.servers) && err == nil; i++ {
-			err = b.add(encode(client.Op{Op: client.OpServer, Server: im.servers[i], State: client.Up}))
+			err = add(encode(client.Op{Op: client.OpServer, Server: im.servers[i], State: client.Up}))
 		}
 		return err
 	})
-	for _, s := range [...]*spool{&im.puts, &im.drops} {
-		if err == nil {
-			err = segments.run(ctx, s.replay)
-		}
+	if err == nil {
+		err = segments.run(ctx, im.puts.replay)
+	}
+	if err == nil {
+		err = segments.run(ctx, im.drops.replay)
 	}
 	return err
 }

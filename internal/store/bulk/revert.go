@@ -80,9 +80,9 @@ func (u *undoer) commit(ctx context.Context, write Write) error {
 		if i == 3 {
 			b.fields = `,"force":true` // The drops have changed the tables to be dropped.
 		}
-		err := b.run(ctx, func(b *batcher) (err error) {
+		err := b.run(ctx, func(add func([]byte) error) (err error) {
 			for i := 0; i < len(phase) && err == nil; i++ {
-				err = b.add(phase[i])
+				err = add(phase[i])
 			}
 			return err
 		})
