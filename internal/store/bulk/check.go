@@ -23,7 +23,8 @@ type checker struct {
 	*Import
 	head    *placement.Snapshot
 	options client.ImportOptions
-	names   nameSet
+	names   nameList
+	named   idSet          // The store's segments that the file names, if the rest are to be pruned.
 	sizes   map[string]int // Lines for each table.
 	unknown map[string]bool
 }
@@ -43,11 +44,14 @@ func Check(file io.Reader, head *placement.Snapshot, options client.ImportOption
 	if im.drops, err = newSpool(dir); err != nil {
 		return nil, err
 	}
-	c := &checker{Import: im, head: head, options: options, sizes: map[string]int{}, unknown: map[string]bool{}}
+	c := &checker{Import: im, head: head, options: options, names: nameList{dir: dir}, named: idSet{}, sizes: map[string]int{}, unknown: map[string]bool{}}
+	defer c.names.close()
 	if err := judgeLines(file, head, c.line); err != nil {
 		return nil, err
 	}
-	if repeat, original := c.names.seal(); repeat != 0 {
+	if repeat, original, err := c.names.firstRepeat(); err != nil {
+		return nil, refusal.From(err, refusal.Unavailable)
+	} else if repeat != 0 {
 		return nil, refusal.AtLine(fmt.Errorf("duplicate segment: line %d has the same table and name", original), refusal.Malformed, int(repeat))
 	}
 	im.servers = slices.Sorted(maps.Keys(c.unknown))
@@ -59,7 +63,12 @@ func Check(file io.Reader, head *placement.Snapshot, options client.ImportOption
 
 func (c *checker) line(line *judged) error {
 	c.counts.Lines++
-	c.names.add(line.Table, line.Name, line.number)
+	if err := c.names.add(line.Table, line.Name, line.number); err != nil {
+		return refusal.From(err, refusal.Unavailable)
+	}
+	if line.exists && c.options.Prune {
+		c.named.add(line.id)
+	}
 	if c.sizes[line.Table]++; len(c.sizes) > maxNewNames {
 		return errTooManyNames
 	}
@@ -114,7 +123,7 @@ func (c *checker) prune() error {
 			return err
 		}
 		for s := range table.All() {
-			if c.names.has(name, s.Name) {
+			if c.named.has(s.ID) {
 				continue
 			}
 			c.counts.Removed++

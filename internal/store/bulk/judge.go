@@ -24,7 +24,8 @@ type judged struct {
 	err    error
 
 	exists, unchanged bool
-	loaded            bool // It exists with the same content.
+	id                placement.SegmentID // Of the one that exists.
+	loaded            bool                // It exists with the same content.
 }
 
 type chunk struct {
@@ -92,7 +93,7 @@ func (c *chunk) judge(head *placement.Snapshot) {
 			return
 		}
 		if old, exists := head.Table(line.Table).Lookup(line.Name); exists {
-			line.exists, line.unchanged, line.loaded = true, line.Holds(head, &old), old.Rows == line.Rows
+			line.exists, line.id, line.unchanged, line.loaded = true, old.ID, line.Holds(head, &old), old.Rows == line.Rows
 		}
 	}
 }
