@@ -136,6 +136,7 @@ func (x *lazyIndex) catchUp(e *editor) (tree, bool) {
 			at.mu.Unlock()
 			break
 		}
+		e.edits = slices.Grow(e.edits, len(b.edits))
 		for _, ed := range b.edits {
 			// Within a delta, a put outranks a removal of the same key.
 			if ed.age = int32(2 * age); ed.remove {

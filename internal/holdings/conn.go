@@ -59,7 +59,7 @@ func (c *Conn) Send(m Message) {
 		m.IDs, m.Segments = ids[:min(len(ids), frameIDs)], segments[:min(len(segments), frameSegments)]
 		ids, segments = ids[len(m.IDs):], segments[len(m.Segments):]
 		start := len(c.out)
-		c.out = m.append(append(c.out, 0, 0, 0, 0))
+		c.out = m.append(append(slices.Grow(c.out, m.roughSize()), 0, 0, 0, 0))
 		binary.LittleEndian.PutUint32(c.out[start:], uint32(len(c.out)-start-4))
 	}
 	if m.Kind != Release {

@@ -83,6 +83,16 @@ func ReadSegment(c *varint.Cursor) Segment {
 	}
 }
 
+// roughSize is about the length of m's frame. A buffer left to grow by itself
+// makes five times its size in garbage.
+func (m *Message) roughSize() int {
+	size := 32 + len(m.Text) + 3*len(m.IDs)
+	for i := range m.Segments {
+		size += 28 + len(m.Segments[i].Table) + len(m.Segments[i].Name)
+	}
+	return size
+}
+
 func (m *Message) append(dst []byte) []byte {
 	for _, n := range [...]uint64{uint64(m.Kind), m.Term, m.Epoch, uint64(m.Grace), m.Digest.Count, m.Digest.Sum, m.Orphans} {
 		dst = binary.AppendUvarint(dst, n)

@@ -4,7 +4,6 @@
 package bulk
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -81,7 +80,7 @@ func (b *batcher) commit(ops [][]byte) error {
 	opening := fmt.Appendf(nil, `{"id":"bulk-%s"%s,"ops":[`, rand.Text(), b.fields)
 	giveUp := time.Now().Add(outagePatience)
 	for skips, unconfirmed := 0, 0; len(ops) > 0; {
-		version, err := b.write(b.ctx, slices.Concat(opening, bytes.Join(ops, []byte(",")), []byte("]}")))
+		version, err := b.write(b.ctx, bodyOf(opening, ops))
 		no, refused := errors.AsType[*refusal.Error](err)
 		switch {
 		case err == nil:
@@ -103,6 +102,18 @@ func (b *batcher) commit(ops [][]byte) error {
 		}
 	}
 	return nil
+}
+
+func bodyOf(opening []byte, ops [][]byte) []byte {
+	size := len(opening) + 1
+	for _, op := range ops {
+		size += len(op) + 1
+	}
+	body := append(make([]byte, 0, size), opening...)
+	for _, op := range ops {
+		body = append(append(body, op...), ',')
+	}
+	return append(body[:len(body)-1], "]}"...)
 }
 
 func (b *batcher) skipped(no *refusal.Error, op []byte) bool {

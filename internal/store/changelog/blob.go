@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -106,12 +107,10 @@ func (l *Log) stage(ctx context.Context, m marker, p pace, content io.WriterTo) 
 		}
 		return len(data), ctx.Err()
 	}), pieceSize)
-	z, err := zstd.NewWriter(pieces, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
-	if err != nil {
-		return b, err
-	}
-	_, err = content.WriteTo(writerFunc(func(data []byte) (int, error) {
+	z := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(z)
+	z.Reset(pieces)
+	_, err := content.WriteTo(writerFunc(func(data []byte) (int, error) {
 		b.Size += int64(len(data))
 		return z.Write(data)
 	}))
@@ -121,6 +120,13 @@ func (l *Log) stage(ctx context.Context, m marker, p pace, content io.WriterTo) 
 	}
 	return b, err
 }
+
+// A new encoder is more garbage than the group that it compresses.
+var encoders = sync.Pool{New: func() any {
+	// It fails only for an option that is out of range.
+	z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+	return z
+}}
 
 type writerFunc func([]byte) (int, error)
 

@@ -103,6 +103,9 @@ func (d *Draft) table(name string) *table {
 	if t == nil {
 		base := d.head.Table(name)
 		t = &table{name: name, index: len(d.tables), base: base, exists: base != nil, size: base.Len(), settings: base.Settings(), slots: map[string]*slot{}}
+		if len(d.tables) == 0 { // Most large changes are to one table.
+			t.slots, d.slots = make(map[string]*slot, d.change.Lines), make([]*slot, 0, d.change.Lines)
+		}
 		d.byName[name], d.tables = t, append(d.tables, t)
 	}
 	return t

@@ -55,6 +55,7 @@ type Parser struct {
 	shared map[string]string
 	list   []string
 	canon  []byte
+	op     fields // The one being read; ops copy what they keep.
 }
 
 // NewParser returns a parser for much input, which shares repeated names.
@@ -138,9 +139,9 @@ func (p *Parser) changeField(c *Change, key string) (err error) {
 }
 
 func (p *Parser) readOp(c *Change) error {
-	var f fields
 	var o op
-	err := p.readFields(&f, true)
+	f := &p.op
+	err := p.readFields(f, true)
 	if err == nil {
 		o, err = f.toOp()
 	}

@@ -232,7 +232,7 @@ func (g *rig) begin(name string, servers ...placement.ServerID) *change {
 	c.segment = placement.Segment{ID: old.ID, Name: name, Start: 0, End: 1, Rows: 1, Online: slices.Sorted(slices.Values(servers))}
 	var loads []Load
 	for _, id := range servers {
-		loads = append(loads, Load{id, table, c.segment})
+		loads = append(loads, Load{id, table, new(c.segment)})
 	}
 	c.Ticket = c.member.Load(loads)
 	return c

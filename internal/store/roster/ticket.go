@@ -13,7 +13,7 @@ import (
 type Load struct {
 	Server  placement.ServerID
 	Table   string
-	Segment placement.Segment
+	Segment *placement.Segment
 }
 
 // pin keeps a replica from being released or unloaded while tickets want it.
@@ -45,7 +45,7 @@ type waiter struct {
 func (w *waiter) order() holdings.Message {
 	m := holdings.Message{Kind: holdings.Load, Segments: make([]holdings.Segment, len(w.loads))}
 	for i, l := range w.loads {
-		m.Segments[i] = describe(l.Table, &l.Segment)
+		m.Segments[i] = describe(l.Table, l.Segment)
 	}
 	return m
 }

@@ -21,6 +21,9 @@ const (
 	maxLaneBytes = 256 << 10
 )
 
+// maxScratch is room to encode one of an import's changes.
+const maxScratch = 1 << 20
+
 // A lane is a queue. Small changes have their own, so that each waits for at
 // most the large one ahead of it, and not for all of an import's that are ready.
 type lane int
@@ -141,7 +144,7 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 	if err != nil || delta == nil {
 		return g.tip.Version, err
 	}
-	v, err := seal(g.tip, g.snapshot, delta, j.meta)
+	v, err := t.seal(g.tip, g.snapshot, delta, j.meta)
 	if errors.Is(err, placement.ErrDigest) {
 		t.cfg.Keeper.Repair(err)
 		return 0, errNoTerm
@@ -179,7 +182,7 @@ func (t *term) repeat(g *group, j *job, key history.Key) (uint64, error) {
 	return e.Version, err
 }
 
-func seal(after logentry.Position, before *placement.Snapshot, delta *placement.Delta, meta history.Meta) (v keeper.Version, err error) {
+func (t *term) seal(after logentry.Position, before *placement.Snapshot, delta *placement.Delta, meta history.Meta) (v keeper.Version, err error) {
 	delta.Version, v.Delta = after.Version+1, delta
 	if v.Snapshot, err = before.Seal(delta); err != nil {
 		return v, err
@@ -187,7 +190,10 @@ func seal(after logentry.Position, before *placement.Snapshot, delta *placement.
 	if meta.Undo, err = history.Undo(before, delta); err != nil {
 		return v, err
 	}
-	encoded, err := delta.AppendBinary(make([]byte, 0, 256))
+	encoded, err := delta.AppendBinary(t.scratch[:0])
+	if cap(encoded) <= maxScratch {
+		t.scratch = encoded
+	}
 	meta.Time = time.Now().UnixMilli()
 	v.Entry = logentry.New(after, meta.Encode(), bytes.Clone(encoded)) // Kept for an hour, so without spare room.
 	return v, err

@@ -43,15 +43,15 @@ func (p *pending) evaluate(tip *placement.Snapshot) (err error) {
 			ordered[replica{loads[i].Server, loads[i].Segment.ID}] = true
 		}
 	}
-	var fresh []ops.Load // A fifth of the size, so it is the one that grows.
+	n := 0
+	for range p.draft.Loads() {
+		n++
+	}
+	p.toLoad = make([]roster.Load, 0, n)
 	for l := range p.draft.Loads() {
 		if !ordered[replica{l.Server, l.Segment.ID}] {
-			fresh = append(fresh, l)
+			p.toLoad = append(p.toLoad, roster.Load(l))
 		}
-	}
-	p.toLoad = make([]roster.Load, len(fresh))
-	for i, l := range fresh {
-		p.toLoad[i] = roster.Load{Server: l.Server, Table: l.Table, Segment: *l.Segment}
 	}
 	return nil
 }

@@ -87,6 +87,7 @@ type term struct {
 	ids          idBlock
 	reservations reservations
 	touched      *ops.Recent
+	scratch      []byte // The builder's.
 }
 
 func (s *Sequencer) runTerm(ctx context.Context) error {
