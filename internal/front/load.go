@@ -21,6 +21,7 @@ const (
 	patientWindows = 3
 	// leastAdmitted keeps a few costly requests from shutting out the rest.
 	leastAdmitted = 16
+	lots          = 1024
 
 	// Shares of time spent working, in percent, and so also values of load.busy.
 	saturated = 85
@@ -41,10 +42,12 @@ type load struct {
 	turns, served         int           // in this window
 	refused               int
 	strained              int // windows in a row
+	term, spent           int // windows between trials, and since the last
 
 	limit    int          // on requests in a turn; zero for none
 	longest  int          // the queue, while there is a limit
-	lots     maphash.Seed // orders the kinds of request in this window
+	draw     maphash.Seed // orders the kinds of request in this window
+	edge     int          // the lot below which kinds were refused in the last window
 	admitted int          // in this turn
 	movable  int          // connections that may still leave in this window
 }
@@ -70,15 +73,31 @@ func (l *load) turned(now time.Time, idle, wait time.Duration, queue loop.Queue,
 	long := working+l.behind > time.Duration(l.turns)*wait
 	shedding := l.refused > l.served/10
 	if l.strained++; working/(span/100) < saturated || !long && !shedding {
-		l.strained = 0
+		l.strained, l.term, l.spent = 0, max(l.term-1, 0), 0
 	}
-	if l.limit = 0; l.strained >= patientWindows {
+	if l.limit = 0; l.strained >= patientWindows && !l.trial() {
 		l.limit = max(leastAdmitted, int(time.Duration(l.served)*(wait/3)/working))
-		l.lots = maphash.MakeSeed()
-		l.longest = max(leastAdmitted, int(time.Duration(queue.Written-l.writtenBefore)*(wait*2/3)/working))
+		l.draw, l.edge = maphash.MakeSeed(), lots*l.refused/max(l.refused+l.served, 1)
+		l.longest = max(leastAdmitted, int(time.Duration(queue.Written-l.writtenBefore)*(wait*7/10)/working))
 	}
 	l.cpuBefore, l.writtenBefore, l.behind = cpu, queue.Written, 0
 	l.began, l.idleBefore, l.turns, l.served, l.refused, l.movable = now, idle, 0, 0, 0, -1
+}
+
+// trial reports whether to go without a limit for one window. Fewer queries share
+// fewer writes, so a loop that sheds can go on refusing a third of a load that it
+// could carry whole. Trials that fail come at growing intervals.
+func (l *load) trial() bool {
+	const shortestTerm, longestTerm = 2, 64
+	if 5*l.refused > 4*l.served { // This load cannot fit.
+		l.term, l.spent = 0, 0
+		return false
+	}
+	if l.spent++; l.spent <= max(l.term, shortestTerm) {
+		return false
+	}
+	l.term, l.spent = min(2*l.spent, longestTerm), 0
+	return true
 }
 
 func processCPU() time.Duration {
@@ -98,11 +117,11 @@ func (w *Worker) Admit(kind string) bool {
 	return true
 }
 
-// admit is for a loop with a limit. Each kind may join a queue of up to three
-// to five quarters of longest.
+// admit is for a loop with a limit. A kind's lot sets the longest queue that it may
+// join. The lot at the edge of being refused gets l.longest, however many are refused.
 func (l *load) admit(queued int, kind string) bool {
-	lot := int(maphash.String(l.lots, kind) % 512)
-	if l.admitted >= l.limit || queued >= l.longest*(768+lot)/1024 {
+	lot := int(maphash.String(l.draw, kind) % lots)
+	if l.admitted >= l.limit || queued >= l.longest+l.longest*(lot-l.edge)/lots {
 		l.refused++
 		return false
 	}
