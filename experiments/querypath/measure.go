@@ -103,7 +103,7 @@ func (f *fleet) follow(ctx context.Context, steps io.Reader) (failures error) {
 			err = f.do(ctx, s)
 		}
 		if err != nil {
-			f.say(s, "FAILED: %v", err)
+			f.say(s, "%s FAILED: %v", text, err)
 			failures = errors.Join(failures, err)
 		}
 	}

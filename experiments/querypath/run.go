@@ -28,41 +28,28 @@ import (
 	"github.com/tidemark/tidemark/internal/sleep"
 )
 
-// run sends one step's traffic, with a fresh seed, and prints a line for each rate.
-// meanwhile, if set, runs from the end of the warm-up until the traffic ends.
-func (f *fleet) run(ctx context.Context, s step, meanwhile func(context.Context) error, faults ...trace.Fault) (stages, error) {
+// run sends one step's traffic, with a fresh seed, and prints a line for each stage.
+func (f *fleet) run(ctx context.Context, s step, all stages) error {
 	f.seed++
-	all, began := newStages(s.rates, s.duration), time.Now()
-	traffic := gen.Traffic{Churn: gen.Churn{Seed: f.seed, Rate: s.changes, Duration: all[len(all)-1].to}}
-	if s.burst > 0 {
-		traffic.Burst, traffic.BurstEvery = s.burst, traffic.Duration/3
-		traffic.Kinds = []client.OpKind{client.OpAdd, client.OpDrop, client.OpReplace}
-	}
-	options := run.Options{Cluster: f.Cluster, Network: f.Network(), Route: s.route, Warmup: warmup, History: filepath.Join(f.scratch, "history")}
-	options = bench.Generated(options, f.Fleet, traffic)
-	options.Trace.Queries = all.queries(f.Fleet.Queries(f.seed, 1))
-	options.Trace.Faults, options.Check.Overload, options.Unwatched = faults, true, s.unwatched
-	if all := options.Changes; s.burst > 0 {
-		// Every other burst is of moves, which are not what is being measured.
-		options.Changes = func(placement iter.Seq[client.Segment]) []trace.Change {
-			return slices.DeleteFunc(all(placement), func(c trace.Change) bool { return c.Ops[0].Op == client.OpMove })
-		}
-	}
+	fmt.Println("#", s.text)
+	began, options := time.Now(), f.options(s, all)
 	defer os.RemoveAll(options.History)
 	if err := f.startRouter(ctx, s, options.Trace); err != nil {
-		return nil, err
+		return err
 	}
 
 	var aside errgroup.Group
 	options.Progress = func(line string) {
 		if strings.HasPrefix(line, "running") {
-			aside.Go(func() error { all.watchCPU(ctx, f.Node("router:0").PID()); return nil })
-			aside.Go(func() error { sleep.For(ctx, warmup); return f.during(ctx, s, meanwhile) })
+			for i := range all {
+				aside.Go(func() error { return all[i].accompany(ctx, f.Node("router:0").PID()) })
+			}
+			aside.Go(func() error { return f.profile(ctx, s) })
 		}
 	}
 	result, err := run.Run(ctx, options)
 	if err = errors.Join(err, aside.Wait()); err != nil {
-		return nil, err
+		return err
 	}
 	err = all.read(history.Dir(options.History))
 	for i := range all {
@@ -75,11 +62,36 @@ func (f *fleet) run(ctx context.Context, s step, meanwhile func(context.Context)
 	if result.Violations > 0 {
 		err = errors.Join(err, fmt.Errorf("%d violations, such as %+v", result.Violations, result.Examples[0]))
 	}
-	return all, err
+	return err
+}
+
+func (f *fleet) options(s step, all stages) run.Options {
+	traffic := gen.Traffic{Churn: gen.Churn{Seed: f.seed, Rate: s.changes, Duration: all[len(all)-1].to}}
+	var faults []trace.Fault
+	for _, stage := range all {
+		if stage.fault != nil {
+			faults = append(faults, *stage.fault)
+		}
+		if stage.replace > 0 { // The second burst is the replace.
+			traffic.Burst, traffic.BurstEvery = stage.replace, (stage.from+s.duration/4)/2
+			traffic.Kinds = []client.OpKind{client.OpAdd, client.OpDrop, client.OpReplace}
+		}
+	}
+	options := run.Options{Cluster: f.Cluster, Network: f.Network(), Route: s.route, Warmup: warmup, History: filepath.Join(f.scratch, "history")}
+	options = bench.Generated(options, f.Fleet, traffic)
+	options.Trace.Queries = all.queries(f.Fleet.Queries(f.seed, 1))
+	options.Trace.Faults, options.Check.Overload, options.Unwatched = faults, true, s.unwatched
+	if changes := options.Changes; traffic.Burst > 0 {
+		// Every other burst is of moves, which are not what is being measured.
+		options.Changes = func(placement iter.Seq[client.Segment]) []trace.Change {
+			return slices.DeleteFunc(changes(placement), func(c trace.Change) bool { return c.Ops[0].Op == client.OpMove })
+		}
+	}
+	return options
 }
 
 func (f *fleet) say(s step, format string, args ...any) {
-	fmt.Printf("%-8s %-40s %s\n", f.Fleet.Spec.Shape, s.text, fmt.Sprintf(format, args...))
+	fmt.Printf("%-8s %-9s %-8s %s\n", f.Fleet.Spec.Shape, s.verb, s.design, fmt.Sprintf(format, args...))
 }
 
 func loadAverage() float64 {
@@ -125,20 +137,13 @@ func (f *fleet) startRouter(ctx context.Context, s step, traffic trace.Trace) (e
 	return nil
 }
 
-func (f *fleet) during(ctx context.Context, s step, meanwhile func(context.Context) error) (err error) {
-	if s.profile != "" {
-		profile, err := f.get(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", f.Node("router:0").URL, s.duration.Seconds()-1))
-		return errors.Join(err, os.WriteFile(s.profile, profile, 0o644))
-	}
-	if meanwhile == nil {
+// profile saves the router's CPU profile of the first stage, if the step asks for it.
+func (f *fleet) profile(ctx context.Context, s step) error {
+	if s.profile == "" || !sleep.For(ctx, warmup) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.duration)
-	defer cancel()
-	if err := meanwhile(ctx); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	profile, err := f.get(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", f.Node("router:0").URL, s.duration.Seconds()))
+	return errors.Join(err, os.WriteFile(s.profile, profile, 0o644))
 }
 
 func (f *fleet) get(ctx context.Context, url string) ([]byte, error) {

@@ -32,6 +32,12 @@ type stage struct {
 	rate     float64
 	from, to time.Duration // what is measured
 
+	// The trouble in it, if any. meanwhile runs for as long as the stage does.
+	kind      string
+	meanwhile func(context.Context) error
+	fault     *trace.Fault
+	replace   int // segments in one change
+
 	waits, late       []history.Micros // sorted, once read
 	seconds           map[time.Duration][]history.Micros
 	servers, segments int
@@ -40,11 +46,17 @@ type stage struct {
 
 type stages []stage
 
-func newStages(rates []float64, each time.Duration) (all stages) {
-	from := warmup
-	for _, rate := range rates {
-		all = append(all, stage{rate: rate, from: from, to: from + each, seconds: map[time.Duration][]history.Micros{}})
-		from += each + settle
+// newStages makes a stage for each of a step's rates, and for each of its kinds.
+func newStages(s step) (all stages) {
+	from, kinds := warmup, s.kinds
+	if len(kinds) == 0 {
+		kinds = []string{""}
+	}
+	for _, rate := range s.rates {
+		for _, kind := range kinds {
+			all = append(all, stage{rate: rate, kind: kind, from: from, to: from + s.duration, seconds: map[time.Duration][]history.Micros{}})
+			from += s.duration + settle
+		}
 	}
 	return all
 }
@@ -66,19 +78,24 @@ func (all stages) queries(stream iter.Seq[trace.Query]) iter.Seq2[trace.Query, e
 	}
 }
 
-// watchCPU follows a process from the start of the run.
-func (all stages) watchCPU(ctx context.Context, pid int) {
-	zero := time.Now()
-	at := func(d time.Duration) float64 {
-		sleep.For(ctx, time.Until(zero.Add(d)))
+// accompany is called as the run starts. It measures a process over the stage,
+// and does the stage's own work.
+func (s *stage) accompany(ctx context.Context, pid int) (err error) {
+	cpu := func() float64 {
 		process, _ := procfs.NewProc(pid) // A router that has gone fails the run.
 		stat, _ := process.Stat()
 		return stat.CPUTime()
 	}
-	for i := range all {
-		before := at(all[i].from)
-		all[i].routerCPU = at(all[i].to) - before
+	ctx, cancel := context.WithTimeout(ctx, s.to)
+	defer cancel()
+	sleep.For(ctx, s.from)
+	before := cpu()
+	if s.meanwhile != nil {
+		err = s.meanwhile(ctx)
 	}
+	<-ctx.Done()
+	s.routerCPU = cpu() - before
+	return err
 }
 
 // read shares out a history's answers.
@@ -137,9 +154,9 @@ func (s *stage) String() string {
 		worst = max(worst, quantile(slices.Sorted(slices.Values(waits)), 0.99))
 	}
 	length, complete := (s.to - s.from).Seconds(), s.below(missed)
-	return fmt.Sprintf("%6.0f/s p50 %5.2f p99 %6.2f p99.9 %6.2f worst second %6.2f (sender %4.2f) ms; in time %6.0f/s, missed %d; "+
+	return fmt.Sprintf("%-10s %6.0f/s p50 %5.2f p99 %6.2f p99.9 %6.2f worst second %6.2f (sender %4.2f) ms; in time %6.0f/s, missed %d; "+
 		"%4.1f servers, %3.0f segments; router %3.0f%% %5.1f us",
-		s.rate, quantile(s.waits, 0.5), quantile(s.waits, 0.99), quantile(s.waits, 0.999), worst, quantile(s.late, 0.99),
+		s.kind, s.rate, quantile(s.waits, 0.5), quantile(s.waits, 0.99), quantile(s.waits, 0.999), worst, quantile(s.late, 0.99),
 		float64(s.below(history.ToMicros(limit)+1))/length, len(s.waits)-complete,
 		float64(s.servers)/float64(max(complete, 1)), float64(s.segments)/float64(max(complete, 1)),
 		100*s.routerCPU/length, 1e6*s.routerCPU/length/s.rate)

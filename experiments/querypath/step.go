@@ -19,13 +19,13 @@ import (
 type step struct {
 	text, verb string
 
-	design, binary, kind, profile, cpus string
-	flags, env                          []string
-	rates                               []float64
-	changes, unwatched, growth          float64
-	duration                            time.Duration
-	route                               bool
-	burst, rungs                        int
+	design, binary, profile, cpus string
+	kinds, flags, env             []string
+	rates                         []float64
+	changes, unwatched, growth    float64
+	duration                      time.Duration
+	route                         bool
+	rungs                         int
 }
 
 func parseStep(text string) (s step, err error) {
@@ -34,7 +34,7 @@ func parseStep(text string) (s step, err error) {
 	set := pflag.NewFlagSet(s.verb, pflag.ContinueOnError)
 	set.StringVar(&s.design, "design", product, "one of those in designs.go")
 	set.StringVar(&s.binary, "binary", "", "another build of tidemark for the router")
-	set.StringVar(&s.kind, "kind", "", "of fault, or of work beside the queries")
+	set.StringSliceVar(&s.kinds, "kind", nil, "of fault, or of work beside the queries, one after another")
 	set.StringVar(&s.profile, "profile", "", "file for the router's CPU profile")
 	set.StringArrayVar(&s.flags, "flag", nil, "for the router")
 	set.StringArrayVar(&s.env, "env", nil, "for the router")
@@ -74,7 +74,7 @@ func (f *fleet) do(ctx context.Context, s step) (err error) {
 	}
 	switch s.verb {
 	case "at", "overload":
-		_, err = f.run(ctx, s, nil)
+		err = f.run(ctx, s, newStages(s))
 	case "capacity":
 		err = f.capacity(ctx, s)
 	case "fault":
@@ -90,9 +90,8 @@ func (f *fleet) do(ctx context.Context, s step) (err error) {
 // nearAnswer scales where a search starts, for shapes whose queries ask more servers.
 var nearAnswer = map[gen.Shape]float64{gen.Spread: 0.5, gen.Random: 0.5, gen.Flat: 0.5, gen.Uneven: 0.5}
 
-// capacity climbs a ladder of rates. It finds the highest that held and whose
-// rung below did too, so that one lucky rung does not count. If the answer is
-// off the ladder, it tries once more, higher or lower.
+// capacity climbs a ladder of rates, and finds the highest that held before two
+// in a row failed. If that is off the ladder, it tries once more, higher or lower.
 func (f *fleet) capacity(ctx context.Context, s step) error {
 	found, first, bound := 0.0, s.rates[0], ""
 	for range 2 {
@@ -100,19 +99,22 @@ func (f *fleet) capacity(ctx context.Context, s step) error {
 		for i := range s.rungs {
 			s.rates = append(s.rates, math.Round(first*math.Pow(s.growth, float64(i))))
 		}
-		all, err := f.run(ctx, s, nil)
+		all := newStages(s)
+		err := f.run(ctx, s, all)
 		if err != nil {
 			return err
 		}
-		for i := range all[1:] {
-			if all[i].held() && all[i+1].held() {
-				found = max(found, all[i+1].rate)
+		for i := range all {
+			if all[i].held() {
+				found = all[i].rate
+			} else if i > 0 && !all[i-1].held() {
+				break
 			}
 		}
 		if bound = ""; found == 0 {
-			first /= math.Pow(s.growth, float64(s.rungs-2))
+			first /= math.Pow(s.growth, float64(s.rungs))
 		} else if found == s.rates[s.rungs-1] {
-			first, bound, s.rungs = found, " or more", min(s.rungs, 4)
+			first, bound, s.rungs = found*s.growth, " or more", min(s.rungs, 3)
 		} else {
 			break
 		}

@@ -11,28 +11,39 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/trace"
+	"github.com/tidemark/tidemark/internal/sleep"
 	"github.com/tidemark/tidemark/internal/stub"
 )
 
-// fault kills, pauses or slows the busiest server for the middle of a run.
+// fault kills, pauses or slows the busiest server: a stage for each kind.
 func (f *fleet) fault(ctx context.Context, s step) error {
 	busiest, err := f.busiest(ctx)
 	if err != nil {
 		return err
 	}
-	if s.kind != "slow" {
-		_, err := f.run(ctx, s, nil, trace.Fault{
-			At: trace.ToMillis(warmup + s.duration/5), For: trace.ToMillis(s.duration / 2),
-			Kind: trace.FaultKind(s.kind), Target: trace.Target(fmt.Sprint("server:", busiest)),
-		})
-		return errors.Join(err, f.WaitReady(ctx))
-	}
-	delay := func(ctx context.Context, ms int) error {
+	delay := func(ms int) error {
 		_, err := f.call(ctx, http.MethodPost, f.Nodes(cluster.Server)[busiest].URL+stub.DelaysPath, fmt.Sprintf(`{"reply_ms":%d}`, ms))
 		return err
 	}
-	_, err = f.run(ctx, s, func(ctx context.Context) error { return delay(ctx, 100) })
-	return errors.Join(err, delay(ctx, 0))
+	all := newStages(s)
+	for i := range all {
+		switch stage := &all[i]; stage.kind {
+		case "slow":
+			stage.meanwhile = func(during context.Context) error {
+				err := delay(100)
+				sleep.For(during, s.duration/2)
+				return errors.Join(err, delay(0))
+			}
+		case "kill", "pause":
+			stage.fault = &trace.Fault{
+				At: trace.ToMillis(stage.from + s.duration/5), For: trace.ToMillis(s.duration / 2),
+				Kind: trace.FaultKind(stage.kind), Target: trace.Target(fmt.Sprint("server:", busiest)),
+			}
+		default:
+			return fmt.Errorf("%q is not kill, pause or slow", stage.kind)
+		}
+	}
+	return errors.Join(f.run(ctx, s, all), f.WaitReady(ctx))
 }
 
 // busiest returns the index of the server that has had the most requests.
@@ -51,21 +62,22 @@ func (f *fleet) busiest(ctx context.Context) (index int, err error) {
 	return index, nil
 }
 
-// beside runs small queries while the router has one kind of large work.
-func (f *fleet) beside(ctx context.Context, s step) (err error) {
-	var meanwhile func(context.Context) error
-	switch s.kind {
-	case "table":
-		meanwhile = f.queryWholeTable
-	case "replace":
-		s.burst = 20_000
-	case "checkpoint":
-		s.flags = append(s.flags, "--checkpoint-every=1s")
-	default:
-		return fmt.Errorf("%q is not table, replace or checkpoint", s.kind)
+// beside runs small queries while the router has large work: a stage for each kind.
+func (f *fleet) beside(ctx context.Context, s step) error {
+	all := newStages(s)
+	for i := range all {
+		switch stage := &all[i]; stage.kind {
+		case "table":
+			stage.meanwhile = f.queryWholeTable
+		case "replace":
+			stage.replace = 20_000
+		case "checkpoint": // A flag, so this lasts through every stage.
+			s.flags = append(s.flags, "--checkpoint-every=1s")
+		default:
+			return fmt.Errorf("%q is not table, replace or checkpoint", stage.kind)
+		}
 	}
-	_, err = f.run(ctx, s, meanwhile)
-	return err
+	return f.run(ctx, s, all)
 }
 
 // queryWholeTable asks for all of the largest table, one query after another.
@@ -76,8 +88,11 @@ func (f *fleet) queryWholeTable(ctx context.Context) error {
 	}
 	for n, began := 0, time.Now(); ; n++ {
 		if _, err := f.Router(0).Query(ctx, q); err != nil {
-			fmt.Printf("%-8s beside the next line: %d whole-table queries, %.1f ms each\n", f.Fleet.Spec.Shape, n, time.Since(began).Seconds()*1000/float64(max(n, 1)))
-			return err
+			if ctx.Err() == nil {
+				return err
+			}
+			fmt.Printf("%-8s %d whole-table queries, %.1f ms each\n", f.Fleet.Spec.Shape, n, time.Since(began).Seconds()*1000/float64(max(n, 1)))
+			return nil
 		}
 	}
 }
