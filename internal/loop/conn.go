@@ -9,10 +9,10 @@ import (
 )
 
 // Output buffers belong to the loop between turns, so the few in use stay in the
-// CPU's cache. These bound their size and number.
+// CPU's cache. These bound the size of one, and of all.
 const (
 	keptBuffer  = 128 << 10
-	keptBuffers = 1024
+	keptBuffers = 16 << 20
 	// keptCipher is the most that a TLS connection encrypts into a buffer that it keeps.
 	keptCipher = 8 << 10
 )
@@ -80,6 +80,7 @@ func (c *Conn) Start() {
 func (c *Conn) Output() []byte {
 	if spare := c.loop.spare; c.out == nil && len(spare) > 0 {
 		c.out, c.loop.spare = spare[len(spare)-1], spare[:len(spare)-1]
+		c.loop.spareBytes -= cap(c.out)
 	}
 	return c.out
 }
@@ -241,8 +242,8 @@ func (c *Conn) write() error {
 	default:
 		c.unsent = append(c.unsent, data[n:]...)
 	}
-	if c.out != nil && cap(c.out) <= keptBuffer && len(c.loop.spare) < keptBuffers {
-		c.loop.spare = append(c.loop.spare, c.out[:0])
+	if l, size := c.loop, cap(c.out); size > 0 && size <= keptBuffer && l.spareBytes+size <= keptBuffers {
+		l.spare, l.spareBytes = append(l.spare, c.out[:0]), l.spareBytes+size
 	}
 	c.out = nil
 	return nil

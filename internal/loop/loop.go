@@ -35,6 +35,7 @@ type Loop struct {
 
 	received, plain []byte   // shared by every connection
 	spare           [][]byte // for output
+	spareBytes      int
 
 	bell [2]int // a socket pair that ends a wait
 	mu   sync.Mutex
