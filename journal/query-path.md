@@ -11,6 +11,8 @@ pinned to a core of a 32-core AMD EPYC virtual machine, open-loop load, every an
 else ran on the machine. *Shared* means a load average of 20 to 120, where only large differences mean anything. Runs are
 single, of 2 to 5 s.
 
+Requests have since moved from the end of each turn to [a queue](write-queue.md), which raised every capacity below.
+
 ## Transports (quiet, replica groups)
 
 | Design | CPU a query | Highest rate with p99 within 10 ms |
@@ -81,5 +83,5 @@ back to back, while 750 small ones a second kept a p99 of 6.7 ms (shared, load 2
 `/v1/route` has one write and no servers, but names about 160 segments a reply. It cost 100 µs a plan, a third of that
 in writing names. With the shared workspace and buffers, and names written in place and checked for escapes eight bytes
 at a time, it costs 46 to 57 µs. That is room for 15,000 a second, but there the p99 was 29 ms and 2% were refused (shared).
-At 12,000 the median was 0.6 ms and the p99 67 ms, so something stalls the loop. It was not traced; a collection, or a
-lazy index built on the loop, are the suspects.
+At 12,000 the median was 0.6 ms and the p99 67 ms. [A later trace](write-queue.md#the-stall-under-v1route), on a core of
+its own, found no such stall.

@@ -59,7 +59,7 @@ func parseStep(text string) (s step, err error) {
 }
 
 func (f *fleet) do(ctx context.Context, s step) (err error) {
-	ofPeak := map[string]float64{"overload": 2, "fault": 0.9, "capacity": 0.8}
+	ofPeak := map[string][]float64{"overload": {2}, "fault": {0.5, 0.9}, "capacity": {0.8}}
 	switch {
 	case len(s.rates) > 0:
 		if s.verb == "capacity" && !s.route {
@@ -67,8 +67,10 @@ func (f *fleet) do(ctx context.Context, s step) (err error) {
 		}
 	case s.verb == "beside":
 		s.rates = []float64{750}
-	case f.peak*ofPeak[s.verb] > 0:
-		s.rates = []float64{f.peak * ofPeak[s.verb]}
+	case f.peak > 0 && ofPeak[s.verb] != nil:
+		for _, share := range ofPeak[s.verb] {
+			s.rates = append(s.rates, share*f.peak)
+		}
 	default:
 		return errors.New("give a rate, or find the product's capacity first")
 	}
