@@ -35,7 +35,6 @@ type Batch struct {
 
 	twigs       [touchAhead / 2]visit
 	queue       [touchAhead]visit
-	touched     byte // keeps the compiler from dropping loads whose point is the cache
 	touchedRuns int
 
 	unpacked   []SegmentID // the ids under unpackedOf, by kid and row

@@ -137,7 +137,7 @@ func (b *Batch) copyFragment(dst []SegmentID, f *fragment, from int) {
 	if b.unpackedOf != f {
 		b.unpacked, b.unpackedOf = resize(b.unpacked, len(f.leaves)*fragmentRadix), f
 		for _, l := range f.leaves {
-			b.touched += l.touchIDs(0, int(l.n))
+			l.touchIDs(0, int(l.n))
 		}
 		for i, l := range f.leaves {
 			l.column(colID).unpack(b.unpacked[i*fragmentRadix:][:l.n], 0)

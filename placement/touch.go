@@ -4,9 +4,10 @@ import "runtime"
 
 // A scan's time is mostly cache misses: a branch, its outline, a leaf and its
 // columns are each found through the last. Taken a node at a time they come one
-// after another. So the two lowest levels are queued, and each step is loaded for the
-// whole queue in a loop short enough for the processor to have all of them in
-// flight. Go has no prefetch instruction, so these are plain loads.
+// after another. So the two lowest levels are queued, and each step is loaded for
+// the whole queue in a loop short enough for the processor to have all of them in
+// flight. Go has no prefetch instruction, so these are plain loads, and KeepAlive
+// stops the compiler from dropping them.
 const touchAhead = 32
 
 const line = 64 // bytes that a cache fetches at once
@@ -16,7 +17,8 @@ const line = 64 // bytes that a cache fetches at once
 func (l *leaf) likelyRow() int { return max(layout(l.knownLayout.Load()).split(), 1) - 1 }
 
 // touchTwigs loads what visits to branches over leaves are likely to read.
-func touchTwigs(visits []visit) (sum byte) {
+func touchTwigs(visits []visit) {
+	var sum byte
 	for i := range visits {
 		b := visits[i].branch
 		if sum += byte(len(b.leaves)); visits[i].wanted != anyPartition {
@@ -26,11 +28,12 @@ func touchTwigs(visits []visit) (sum byte) {
 			sum += o.kids[0]
 		}
 	}
-	return sum
+	runtime.KeepAlive(sum)
 }
 
 // touchLeaves loads what visits to leaves are likely to read.
-func touchLeaves(visits []visit) (sum byte) {
+func touchLeaves(visits []visit) {
+	var sum byte
 	for i := range visits {
 		l := visits[i].leaf
 		sum += byte(l.n) + byte(len(l.replicas)) + byte(l.knownLayout.Load())
@@ -44,7 +47,7 @@ func touchLeaves(visits []visit) (sum byte) {
 				l.data[rows*ids+last*(lengths-ids)] + l.data[rows*lengths+last*(rest-lengths)]
 		}
 	}
-	return sum
+	runtime.KeepAlive(sum)
 }
 
 // touchRuns loads the ids of the runs from lastRun on.
@@ -53,22 +56,21 @@ func (b *Batch) touchRuns() {
 	if len(b.runs) < 3 {
 		return
 	}
-	var sum byte
 	for at := b.lastRun; at < b.touchedRuns; at++ {
 		if r := &b.runs[at]; r.fragment == nil {
-			sum += r.leaf.touchIDs(int(r.row), b.endOf(at)-int(r.from))
+			r.leaf.touchIDs(int(r.row), b.endOf(at)-int(r.from))
 		}
 	}
-	b.touched += sum
 }
 
-func (l *leaf) touchIDs(row, rows int) (sum byte) {
+func (l *leaf) touchIDs(row, rows int) {
 	ids := l.column(colID)
 	data := l.data[ids.from+row*ids.width:][:rows*ids.width+1]
+	sum := data[len(data)-1]
 	for at := 0; at < len(data); at += line {
 		sum += data[at]
 	}
-	return sum + data[len(data)-1]
+	runtime.KeepAlive(sum)
 }
 
 // touchKeys loads the columns that a search by key halves, which would otherwise

@@ -14,7 +14,7 @@ type scan struct {
 	*Batch
 	when    span
 	byID    bool
-	twigged int // branches in Batch.twigs
+	twigged int // branches over leaves, in Batch.twigs
 	queued  int // leaves in Batch.queue
 	looked  int // rows, since the last batch
 	visited int // partitions, once for each leaf
@@ -74,7 +74,8 @@ func (s *scan) prune(v *visit) (kids, inside kidSet, first, last int) {
 // flushTwigs queues the leaves to visit under the queued branches.
 func (s *scan) flushTwigs(each func(*Batch) bool) bool {
 	twigs := s.twigs[:s.twigged]
-	s.twigged, s.touched = 0, s.touched+touchTwigs(twigs)
+	s.twigged = 0
+	touchTwigs(twigs)
 	more := true
 	for i := range twigs {
 		more = more && s.inTwig(&twigs[i], each)
@@ -107,7 +108,8 @@ func (s *scan) inTwig(v *visit, each func(*Batch) bool) bool {
 // flushLeaves takes the matches in the queued leaves.
 func (s *scan) flushLeaves(each func(*Batch) bool) bool {
 	visits := s.queue[:s.queued]
-	s.queued, s.touched = 0, s.touched+touchLeaves(visits)
+	s.queued = 0
+	touchLeaves(visits)
 	more := true
 	for i := range visits {
 		more = more && s.step(s.inLeaf(&visits[i]), each)
