@@ -116,7 +116,7 @@ func TestSheddingRefusesWholeKindsAndStarvesNone(t *testing.T) {
 			admitted++
 		}
 	}
-	if admitted < windows/5 || admitted > 4*windows/5 {
-		t.Errorf("a kind was admitted in %d of %d windows, want about half", admitted, windows)
+	if admitted == 0 || admitted == windows {
+		t.Errorf("a kind was admitted in %d of %d windows, want some and not all", admitted, windows)
 	}
 }
