@@ -39,7 +39,7 @@ func parseStep(text string) (s step, err error) {
 	set.StringArrayVar(&s.flags, "flag", nil, "for the router")
 	set.StringArrayVar(&s.env, "env", nil, "for the router")
 	set.StringVar(&s.cpus, "cpus", "", "the router's cores, in place of --core")
-	set.Float64SliceVar(&s.rates, "rate", nil, "queries a second, one rate after another; where a search starts")
+	set.Float64SliceVar(&s.rates, "rate", nil, "queries a second, one rate after another")
 	set.IntVar(&s.rungs, "rungs", 7, "rates in each run of a search")
 	set.Float64Var(&s.growth, "growth", 1.13, "ratio of each such rate to the last")
 	set.Float64Var(&s.changes, "changes", 60, "changes a second")
@@ -63,7 +63,7 @@ func (f *fleet) do(ctx context.Context, s step) (err error) {
 	switch {
 	case len(s.rates) > 0:
 		if s.verb == "capacity" && !s.route {
-			s.rates[0] *= cmp.Or(nearAnswer[f.Fleet.Spec.Shape], 1)
+			s.rates[len(s.rates)-1] *= cmp.Or(nearAnswer[f.Fleet.Spec.Shape], 1)
 		}
 	case s.verb == "beside":
 		s.rates = []float64{750}
@@ -94,10 +94,12 @@ var nearAnswer = map[gen.Shape]float64{gen.Spread: 0.5, gen.Random: 0.5, gen.Fla
 
 // capacity climbs a ladder of rates, and finds the highest that held before two
 // in a row failed. If that is off the ladder, it tries once more, higher or lower.
+// The ladder starts at the step's last rate, and any others are run before it.
 func (f *fleet) capacity(ctx context.Context, s step) error {
-	found, first, bound := 0.0, s.rates[0], ""
+	lead := s.rates[:len(s.rates)-1]
+	found, first, bound := 0.0, s.rates[len(lead)], ""
 	for range 2 {
-		s.rates = nil
+		s.rates = slices.Clone(lead)
 		for i := range s.rungs {
 			s.rates = append(s.rates, math.Round(first*math.Pow(s.growth, float64(i))))
 		}
@@ -106,6 +108,7 @@ func (f *fleet) capacity(ctx context.Context, s step) error {
 		if err != nil {
 			return err
 		}
+		all, lead = all[len(lead):], nil
 		for i := range all {
 			if all[i].held() {
 				found = all[i].rate
@@ -115,7 +118,7 @@ func (f *fleet) capacity(ctx context.Context, s step) error {
 		}
 		if bound = ""; found == 0 {
 			first /= math.Pow(s.growth, float64(s.rungs))
-		} else if found == s.rates[s.rungs-1] {
+		} else if found == all[s.rungs-1].rate {
 			first, bound, s.rungs = found*s.growth, " or more", min(s.rungs, 3)
 		} else {
 			break
