@@ -78,3 +78,25 @@ longest were collections, 2 to 5 ms each, followed by `net/http` taking the conn
 At 15,000 the p99 was 1.1 to 2.3 ms. The 67 ms once seen at 12,000 did not come back; it was measured with other
 processes on the router's core. The trace did show the pool of output buffers growing with its largest replies, so that
 is now bounded in bytes.
+
+## A full core starves everything else
+
+With one processor, a loop that never sleeps lets other goroutines run only when the runtime preempts it, and bulk work
+then gives the core back after half a millisecond. That used to happen only in overload; now it is ordinary load. So a
+saturated loop gives way by itself. Checked runs at 13,000 queries a second, one each (load average 25 to 32):
+
+| The loop gives way | A whole-table query | p99 beside it | p99 beside a 20,000-segment replace | Longest lag of a change |
+| --- | --- | --- | --- | --- |
+| Never | none finished in 3 s | 9.6 ms | 7.1 ms | 72 ms |
+| Every 2 ms | 4 in 3 s | 24% refused | 15 ms | 17 ms |
+| **Every 6 ms** | 2 in 4 s | 16 ms | 10 ms | 17 ms |
+
+Small queries pay for it, but a router that cannot finish a large query or keep up with the store is worse. A second core
+removes the choice.
+
+## More cores, and TLS
+
+Checked runs, one each, at a load average of 43 to 67. Two cores held 34,560 a second, where one held 22,000 to 25,000
+earlier that hour, and answered 54,543 of 59,720 in time. Four held 28,333, and past that the load generator ran late: it
+shared seven cores with the stubs, so **four cores are not really measured**. Under TLS a query cost 119 µs at 7,500 a
+second against 114 to 116, and one core held 17,315.

@@ -56,9 +56,9 @@ func (f *fleet) run(ctx context.Context, s step, all stages) error {
 		f.say(s, "%v", &all[i])
 	}
 	router := result.Usage["router"]
-	f.say(s, "       %d checked in a run of %.0f s; router %.0f MB; stubs %.2f cores; hedges %.2f%%; load average %.0f",
+	f.say(s, "       %d checked in a run of %.0f s; router %.0f MB; stubs %.2f cores; hedges %.2f%%; lag %.0f ms; load average %.0f",
 		result.Queries, time.Since(began).Seconds(), router.PeakMB, result.Usage["server"].Cores,
-		100*router.Counts["hedges"]/max(1, router.Counts["first_requests"]), loadAverage())
+		100*router.Counts["hedges"]/max(1, router.Counts["first_requests"]), result.MaxLagMS, loadAverage())
 	if result.Violations > 0 {
 		err = errors.Join(err, fmt.Errorf("%d violations, such as %+v", result.Violations, result.Examples[0]))
 	}

@@ -4,13 +4,21 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/link"
 	"github.com/tidemark/tidemark/internal/loop"
+	"github.com/tidemark/tidemark/internal/pace"
 )
 
-const sweepEvery = time.Second
+const (
+	sweepEvery = time.Second
+	// A saturated loop never sleeps. With one processor, the feed and large queries
+	// would get only a slice of pace.Yield each time that the runtime preempted it.
+	// Giving way this often leaves them about a twelfth of the core.
+	giveWayEvery = 6 * time.Millisecond
+)
 
 // Worker is one loop and the clients' connections on it.
 type Worker struct {
@@ -21,6 +29,7 @@ type Worker struct {
 	exchanges map[*Exchange]struct{}
 	resumed   []*Exchange // answered, with more input waiting
 	sweepAt   time.Time
+	giveWayAt time.Time
 	emptied   chan struct{} // closed, during finish, once no connection is left
 	load      load
 
@@ -49,6 +58,7 @@ func (w *Worker) forget(x *Exchange) {
 }
 
 func (w *Worker) turn() time.Time {
+	w.giveWay()
 	wake := w.service.Turn()
 	for len(w.resumed) > 0 {
 		resumed := w.resumed
@@ -75,6 +85,15 @@ func (w *Worker) turn() time.Time {
 		}
 	}
 	return loop.Sooner(wake, w.sweepAt)
+}
+
+func (w *Worker) giveWay() {
+	if w.load.busy.Load() >= saturated && w.Loop.Now().After(w.giveWayAt) {
+		if runtime.GOMAXPROCS(0) == 1 {
+			pace.Yield()
+		}
+		w.giveWayAt = time.Now().Add(giveWayEvery)
+	}
 }
 
 // finish closes the idle connections, and waits until the others have been
