@@ -40,7 +40,6 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 	})
 	helpers.Go(e.hurry)
 	helpers.Go(e.unstick)
-	helpers.Go(e.shedMapping)
 	helpers.Go(func() { m.yieldIfStuck(e, &ready) })
 	err = m.tend(e)
 
