@@ -16,10 +16,6 @@ const (
 	// Silence is how long either end keeps a link on which it hears nothing.
 	Silence = 6 * time.Second
 
-	// linger is how long a Release may wait to share a write with what follows.
-	// Nobody waits for one: it only starts the grace period.
-	linger = 100 * time.Millisecond
-
 	// A message is split to keep frames small. With names of the longest
 	// allowed length, one frame still stays well under maxFrame.
 	frameIDs      = 1 << 15
@@ -32,11 +28,10 @@ type Conn struct {
 	rw io.ReadWriteCloser
 	in *bufio.Reader
 
-	mu        sync.Mutex
-	out       []byte
-	writing   bool // A goroutine is emptying out.
-	lingering bool // A timer will see to out.
-	closed    bool
+	mu      sync.Mutex
+	out     []byte
+	writing bool // A goroutine is emptying out.
+	closed  bool
 }
 
 // NewConn speaks the protocol on an upgraded connection.
@@ -62,21 +57,7 @@ func (c *Conn) Send(m Message) {
 		c.out = m.append(append(slices.Grow(c.out, m.roughSize()), 0, 0, 0, 0))
 		binary.LittleEndian.PutUint32(c.out[start:], uint32(len(c.out)-start-4))
 	}
-	if m.Kind != Release {
-		c.startWriting()
-	} else if !c.lingering {
-		c.lingering = true
-		time.AfterFunc(linger, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			c.lingering = false
-			c.startWriting()
-		})
-	}
-}
-
-func (c *Conn) startWriting() {
-	if !c.writing && len(c.out) > 0 {
+	if !c.writing {
 		c.writing = true
 		go c.write()
 	}
