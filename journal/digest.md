@@ -19,7 +19,7 @@ leaf is read back.
 
 - A repacked leaf is rehashed whole, and must equal the old sum plus the edits.
 - Doing that for every change is part of why repacking costs 47 to 64 µs against a splice's 12 to 15. So
-  a spliced leaf's copied bytes are compared with their source, and only new rows are rehashed. That check
+  a spliced leaf's copied bytes are compared with their source, and only new rows are read back and hashed. That check
   was 6% of applying a change in the profile.
 - The sequencer makes the same checks. Otherwise a flip there would be sealed into the log, and
   every healthy follower would refuse it.

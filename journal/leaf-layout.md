@@ -77,6 +77,8 @@ The guess was that small leaves would change faster. Up to 128 rows, time hardly
 decides. Random names sit near their limit of 64, and swing by a few bytes with how a leaf's size
 falls among the allocator's size classes.
 
+[A later race](branches.md#half-the-b-tree-is-still-missed), with smaller nodes, adds what each size costs a plan.
+
 ## Reading
 
 The first scan was slow for a dull reason. Go keeps a struct in registers only up to four fields and

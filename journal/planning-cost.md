@@ -31,8 +31,15 @@ A later run (seed 1799163050, load average 71 to 96, 5,000 changes) took 0.5 to 
 on five shapes, 2.3 ms on spread and 3.5 ms on random. So the 2 ms is met only in part on a busy machine:
 
 ```
-experiments/snapshots/together.sh -growth 1 -measures change,plan,first -designs tidemark,btree-4,array
+go run ./experiments/snapshots -growth 1 -measures change,plan,first -designs tidemark,btree-4,array
 ```
+
+That miss turned out not to be the planner's. The same code (1e509ad), measured alone on a pinned core, took 0.9 to 1.05 ms
+on spread, random and uneven, against 1.8 ms on spread after the other measures in one process. A large plan yields, and the
+likely cause is that the runtime used those yields to clear up after setting up. The measure now collects first, and a whole run
+gives 0.5 to 1.3 ms on all seven shapes. Rebuilding the one changed fragment was 13% of that.
+
+Later work is in [branches](branches.md) and [few servers](few-servers.md).
 
 **Five times the array is missed** at 400 segments on every shape. It is met only by large plans
 without groups.
@@ -80,8 +87,10 @@ to memory. Without groups, the cover alone costs more than a fifth of the array'
 because it saves four requests a query, at microseconds each.
 
 With 4,096 partitions, a table ten times as large plans 1.5 to 2.6 times slower, where other shapes
-are within 1.2. The likely cause, not profiled: at 400,000 segments a partition is one leaf, and at 4 million ten. So a query by time
-checks ten times the spans, and the latest leaves hang under ten times the branches.
+are within 1.2. At 400,000 segments a partition is one leaf, and at 4 million ten. So a query by time
+checked ten times the spans, and the latest leaves hang under ten times the branches. With
+[spans ordered by end](branches.md), and both sizes timed in turn, it is about 1.3 times. Checking spans is now 3% of
+the larger table's profile. Waiting for leaves and their ids is 30%: they are as many, but spread over ten times the pages.
 
 ## Not built
 

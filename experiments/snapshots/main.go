@@ -48,6 +48,10 @@ type bench struct {
 	out      *tabwriter.Writer
 }
 
+func (b *bench) begin(m measure) {
+	fmt.Fprintf(b.out, "\n%s\t%s\n", strings.ToUpper(m.name), m.heading)
+}
+
 func (b *bench) row(cells ...any) {
 	fmt.Fprint(b.out, b.shape)
 	for _, cell := range cells {
@@ -76,8 +80,9 @@ func main() {
 	jobs := flag.Int("jobs", min(4, runtime.NumCPU()), "shapes to measure at once, a process and a core each")
 	flag.Parse()
 	shapes := slices.DeleteFunc(slices.Clone(gen.Shapes), func(s gen.Shape) bool { return !wantedShapes(string(s)) })
+	fmt.Printf("seed %d, %s, one core for each figure\n", b.seed, runtime.Version())
 	if len(shapes) > 1 && *jobs > 1 && *profile == "" {
-		together(shapes, *jobs, b.seed, b.out)
+		b.together(shapes, wantedMeasures, *jobs)
 		return
 	}
 	if *profile != "" {
@@ -88,12 +93,11 @@ func main() {
 	runtime.GOMAXPROCS(1) // so that the collector's work is in the timings
 	unwanted := func(d design) bool { return !wantedDesigns(d.name) }
 	b.designs, b.variants = slices.DeleteFunc(designs, unwanted), slices.DeleteFunc(variants, unwanted)
-	fmt.Printf("seed %d, %s, one core\n", b.seed, runtime.Version())
 	for _, m := range measures {
 		if !wantedMeasures(m.name) {
 			continue
 		}
-		fmt.Fprintf(b.out, "\n%s\t%s\n", strings.ToUpper(m.name), m.heading)
+		b.begin(m)
 		for _, b.shape = range shapes {
 			m.run(b)
 		}
