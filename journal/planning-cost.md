@@ -34,10 +34,11 @@ on five shapes, 2.3 ms on spread and 3.5 ms on random. So the 2 ms is met only i
 go run ./experiments/snapshots -growth 1 -measures change,plan,first -designs tidemark,btree-4,array
 ```
 
-That miss turned out not to be the planner's. The same code (1e509ad), measured alone on a pinned core, took 0.9 to 1.05 ms
-on spread, random and uneven, against 1.8 ms on spread after the other measures in one process. A large plan yields, and the
-likely cause is that the runtime used those yields to clear up after setting up. The measure now collects first, and a whole run
-gives 0.5 to 1.3 ms on all seven shapes. Rebuilding the one changed fragment was 13% of that.
+That miss was probably not the planner's. The same code (1e509ad), measured alone on a pinned core, took 0.9 to 1.05 ms
+on spread, random and uneven, against 1.8 ms on spread during a whole run. Rebuilding the one changed fragment is only 13% of such a
+plan, and most of the rest moves ids. We first blamed the runtime, for clearing up after the set-up whenever the plan yields, and the
+measure now collects first. But three whole runs since gave at most 1.0, 1.3 and 1.9 ms over the seven shapes, the last on a machine
+whose load average reached 78. So the target is met, and the margin depends on what else is using the cache.
 
 Later work is in [branches](branches.md) and [few servers](few-servers.md).
 

@@ -69,7 +69,8 @@ Half the bytes is out of this layout's reach. A move, which copies no column but
 already 2.0 KB, or half of the B-tree's mean. An add copies 2.2 KB of columns on top. A small list of
 edits hung on each leaf would avoid that, but every scan would have to merge it; it was not built.
 
-A [third attempt](branches.md) made the path smaller.
+A [third attempt](branches.md) made the path smaller: 0.57 to 0.70 of the B-tree's time, and 0.70 to 0.87 of its bytes
+(1.14 with random names), on seed 794554.
 
 ## Tree order
 
