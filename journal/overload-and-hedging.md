@@ -55,6 +55,10 @@ So a loop that refuses under 45% now tries one window with no limit, after 100 m
 without. **That is too few runs to show that it works**, and it nearly doubled the p99 of the answers at 40,000 when trials
 ran up to 50%, which is why they stop at 45.
 
+**Twice the peak misses the target of 90%.** In a checked run, 13,913 of 44,218 a second were answered in time, which is 63%
+of the peak of 22,109. The refusals alone take a quarter of the core. The model in `internal/front/load_test.go` shows the
+same: it serves 9,900 a second under overload where 15,000 fit.
+
 Refusing the widest queries first would free the most writes. It was not built: it needs a plan for every query, and
 would starve those queries for as long as the overload lasted.
 

@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/trace"
-	"github.com/tidemark/tidemark/internal/sleep"
 	"github.com/tidemark/tidemark/internal/stub"
 )
 
@@ -31,7 +30,7 @@ func (f *fleet) fault(ctx context.Context, s step) error {
 		case "slow":
 			stage.meanwhile = func(during context.Context) error {
 				err := delay(100)
-				sleep.For(during, s.duration/2)
+				<-during.Done()
 				return errors.Join(err, delay(0))
 			}
 		case "kill", "pause":
