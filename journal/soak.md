@@ -58,3 +58,30 @@ in which the journals were rewritten, and then fell back. A rewrite holds the ol
 - A member's disk steps by 64 MB as etcd opens a second log file. At ten times the changes it stayed at that level.
 - A stub's disk is a sawtooth, since its journal is rewritten once half of it is dead.
 - A member's goroutines and descriptors follow the writers' connections, which pile up during an outage and close a minute later.
+
+## The soak again
+
+`tidemark lab bench --scale 0.02 --seed 101 --rate 400 --faults 250 --fault-kinds cut,pause --duration 30m --store-flags
+"--log-keep 2000"` on three cores, load average 24 to 36: no violation, and one query of 721,680 failed. Each figure is the
+median of its stretch for the largest node. Live heap was read after a forced collection every 100 s.
+
+| Minutes | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Router: resident MB | 44.6 | 45.7 | 46.1 | 46.1 | 46.9 | 46.8 |
+| Router: live heap MB | 8.5 | 8.9 | 8.8 | 9.2 | 9.3 | 9.3 |
+| Router: disk MB; goroutines; descriptors | 1.3; 23; 49 | 1.3; 23; 49 | 1.3; 24; 49 | 1.3; 23; 50 | 1.3; 23; 49 | 1.3; 23; 50 |
+| Stub: resident MB | 35.0 | 34.8 | 35.7 | 36.3 | 37.3 | 36.2 |
+| Stub: live heap MB | 3.2 | 3.3 | 3.6 | 3.6 | 3.6 | 3.6 |
+| Stub: disk MB; goroutines; descriptors | 0.9; 16; 22 | 1.1; 16; 22 | 1.3; 16; 22 | 1.5; 16; 22 | 1.0; 18; 22 | 1.1; 16; 22 |
+| Member: resident MB | 96 | 92 | 104 | 99 | 96 | 96 |
+| Member: live heap MB | 17 | 17 | 19 | 18 | 17 | 18 |
+| Member: disk MB; goroutines; descriptors | 145; 277; 144 | 145; 280; 147 | 145; 406; 256 | 209; 246; 144 | 209; 199; 110 | 209; 200; 106 |
+
+The peaks were 48 MB for a router, 43 for a stub and 183 for a member. One last reading of a router's heap, at the very end,
+was 10.0 MB.
+
+**At this load the two fixes make no visible difference.** Before them, the same run took a router from 44.4 to 46.8 MB, and
+its live heap from 8.7 to 9.3. So they are shown by the magnified runs, and the router's first 2 MB here are something else,
+which I did not pin down. It does not follow the changes: through 506,000 of them, which this soak would take 140 minutes to
+make, a router's live heap stayed between 14.0 and 14.2 MB from the fourth minute on. The first soak's 51 to 56 MB did not
+recur even before the fixes, perhaps because these runs had only three cores and forced collections.
