@@ -20,11 +20,15 @@ average near 50. The router's figure includes the checker's probes. The loser is
 Four earlier runs at a load average of 80 showed no clear difference, because the store fell seconds
 behind the offered rate and its commits were batches already.
 
-**The tenth of a core is missed.** At 2.2 million segments a router used 16.7% of its core at 6,000 changes
+On shared cores the tenth of a core was missed. At 2.2 million segments a router used 16.7% of its core at 6,000 changes
 a second and 4.8% at one, so the feed costs about 12%; lag was 60 ms at p99. An earlier profile put 7.3 points
 in `placement`'s `Apply`, mostly rebuilding one leaf for each change, 1 in decoding, and 1.4 in saving
 checkpoints, which we then spaced twice as far apart. `Apply` takes a batch one delta at a time; letting the
 deltas share copied branches is untried.
+
+That was partly the probes and partly the sharing. `BenchmarkManyWriters` now has a third router that is asked nothing. Over
+10 minutes, with 12 cores for the cluster, it used **8.0% of a core**, checkpoints included, and the probed ones at most 9.2%. Its
+worst 10 s were 11%. The feed did not change; `Apply` had become cheaper.
 
 With many followers in one process (`BenchmarkCrowd`, load average 10 to 18; they hold no table, and
 check every delta):

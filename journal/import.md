@@ -14,7 +14,7 @@ has no commit path of its own. It gets confirmation, ids, the wait for routers a
 leader that any change gets, and so do revert and drain. The price is parsing each new line twice.
 
 Duplicates and pruning need the set of names in the file. It is 104 bits of hash and a line number each,
-16 bytes, sorted: 320 MB for 20 million, and freed before the first commit.
+16 bytes, sorted: 320 MB for 20 million, and freed before the first commit. They have since [moved to disk](member-memory.md).
 
 The one refusal that could stop an import halfway is a new segment with no running server, so the check
 looks for that too.
@@ -74,3 +74,5 @@ garbage or a tenth of the heap, whichever is more (8ea9083), and the collector i
 changes a second. With that, 20 million took 1,631 to 1,681 MiB of anonymous memory under those changes.
 Another 820 MiB of etcd's database was mapped. The kernel can drop those pages, but they count as resident,
 so by that measure **2.4 GiB misses the 2 GiB target**.
+
+Later work on [speed](names-off-the-path.md) and on [memory](member-memory.md) has entries of its own.

@@ -17,7 +17,7 @@ outcome. Safety is the compare-and-swap on the head. Leadership only says who sh
 
 ## Groups
 
-A group is whatever was checked while the last one was being written. There is no timer. The figures are
+A group is whatever was checked while the last one was being written. At first there was no timer. The figures are
 from `tidemark lab write` with 400 writers over three members, 220,000 segments and 48 stubs, on 32 shared
 cores at a load average of 35 to 50. One run each.
 
@@ -37,23 +37,45 @@ unless a map of recent touches says otherwise (1ebbc5e). For small changes that 
 measured: sealing needs the same look-up, and now takes the cache misses itself. It does keep the second
 pass of a large change out of the queue.
 
-The next step would be to seal different tables on different cores. It was not built.
+## The builder was not the limit
+
+Those figures came from shared cores. With 12 cores for the cluster alone, the builder took 25 µs a change and was 15%
+busy, and the same code reached 13,600 changes a second. So sealing tables in parallel was not built. A third of the
+leader's time was system calls, and the worst wait was a [cold name index](names-off-the-path.md).
+
+Each append costs three members a sync and several wake-ups, and there were 650 to 850 a second. One 12 s run each at 6,000
+a second, at a load average of 30 to 60 from work on the other cores:
+
+| Design | p50, p99 | Leader's cores | CPU-seconds on the 12 cores |
+| --- | --- | --- | --- |
+| No spacing | 6.0, 34 ms | 2.28 | 104 |
+| Releases wait up to 100 ms to share a write | 5.0, 22 ms | 2.24 | 111 |
+| That, and appends at least 3 ms apart | 5.3, 16 ms | 1.89 | 81 |
+| That, at 5 ms | 7.6, 496 ms | 1.81 | 81 |
+
+None moved the highest rate, 11,000 to 12,600 in those runs. Appends are now spaced by 250 µs for each change in the last, up
+to 3 ms, so light traffic and a few writers wait for nothing. Small changes also got a queue of their own, beside an import's.
+
+The waiting releases (1ff361d) were a mistake. They saved nothing that could be measured, and one that is still waiting
+when the store dies is lost, so a restore reported a dropped segment as an orphan. A fault test caught it, and they went (03c9252).
 
 ## Where it stands
 
-| Run at 6,000 a second | Load average | p50 | p99 | p99 of each stretch |
-| --- | --- | --- | --- | --- |
-| 220,000 segments, 20 s | 27 | 6.5 ms | 59 ms | 79, 50, 20, 16 |
-| 2.2 million, 100 s | 37 to 60 | 10.8 ms | 258 ms | 69 to 327 |
+`tidemark lab write` at 6,000 a second on 2.2 million segments, straight after their import. Alternating runs of 25 s, at
+a load average of about 20:
 
-Every change was acknowledged, and the placement was checked afterwards. Routers had a change within 82 ms
-at p99 and 198 ms at worst. The database levelled off at 209 MB from 50 s on, with a checkpoint every 21 s.
+| | p50 | p99 | CPU-seconds |
+| --- | --- | --- | --- |
+| Before (1e509ad) | 5.0, 4.0 ms | 114, 100 ms | 204, 194 |
+| Now (03c9252) | 6.1, 5.0 ms | 28, 18 ms | 195, 156 |
 
-**The p99 is a miss.** In the long run no append took over 128 ms and nearly all took under 32. The tail is
-backlog: with room for only half as much again, a stall takes twice its length to clear. A trace showed the
-builder and the writer each runnable but not running for 14% of the time, and the collector marking for 15%.
-Stubs, members and other work shared one disk and the cores. How much of that a quiet machine removes was
-not measured.
+So the saving in CPU is 4 to 20%, not the quarter that the first race suggested, and it costs 1 ms at the median.
+
+**Over 10 minutes the p99 is still a miss: 128 ms.** That run, `BenchmarkManyWriters`, had a load average of 26 to 59 from
+work on the other cores and the same disk. All 3.6 million changes were acknowledged and checked, at a p50 of 6.5 ms. Of its sixty
+10 s stretches, 44 had a p99 under 50 ms, and the median was 31. Three in a row had 150 to 360, while the leader's use of CPU
+fell, which suggests that it was waiting for the disk or for cores. Four others, of 75 to 124 ms, came 20 s apart, as checkpoints
+and trims do. Neither cause was traced. Routers had a change within 63 ms at p99, and the database was level at 209 MB from 50 s on.
 
 ## Checkpoints
 

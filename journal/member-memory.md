@@ -1,0 +1,52 @@
+# A member in 2 GiB
+
+**Problem.** With 20 million segments a member must fit a 4 GiB machine with half to spare. Its live heap is 1.1 to
+1.3 GiB. After an import and 40 s of 6,000 changes a second, the leader's peak resident size was 2,718 MiB.
+
+Each figure is the kernel's `VmHWM` over one run: an import with 48 stubs confirming, then `tidemark lab write` for
+40 to 100 s. The cluster had 12 cores, at a load average of 20 to 50.
+
+| MiB | Leader: own + etcd's mapped file | Followers |
+| --- | --- | --- |
+| Before | 1,921 + 796 = 2,718 | 2,397, 2,427 |
+| **Now** (03c9252), and the same file imported a second time | 1,711 + 827 = 2,539 | 2,416, 2,428 |
+
+A member's own memory is under 2 GiB. **Its resident size is 2.5 GiB, which is a miss.** The database holds two
+checkpoints and the log, and only a smaller one would close the gap. Keeping checkpoints in files beside etcd was not built.
+
+## Unmapping etcd's file: tried and rejected
+
+etcd maps its whole database. Writing touches little of it, so the mapped part stayed under 100 MiB for the first 80 s
+of an import. It jumped at trims, and then stayed mapped.
+
+We had the member tell the kernel to unmap those pages, every 200 ms (5cfd59f) and then every 40 ms (7f492ed), as a trim mapped 300 MiB
+between two turns. The leader's peak fell to 1,912 and then 1,790 to 1,846 MiB, under the target. But the same pages stayed
+in the kernel's cache, where they could be reclaimed before too, so the machine had no more memory free. It also read a
+private field of etcd's without its lock. It was taken out (e64d87f).
+
+## The checkpoint's snapshot: 0.3 GiB
+
+The leader's own memory grew by 320 MiB more than its followers', while it wrote a checkpoint. That takes over 30 s, so as not
+to delay changes, and all that time it held one snapshot with its name indexes. Adds and drops land all over an index, so
+much of it came to exist twice. The leader now encodes the snapshot to a scratch file at full speed, lets it go, and feeds
+etcd from the file. Dropping only the indexes would have left the tables' own leaves to double under scattered changes.
+
+## An import's names: 0.3 GiB
+
+Finding duplicates kept 16 bytes for each line. That was free on an empty store, which is how it had been measured. On a full
+one it took the leader to 2,138 MiB, even with the file unmapped. They now go to a scratch file in 256 shards, and are sorted one shard at a time. Pruning used the same set, and now uses a bitmap
+of the ids that the file names (bba1989). The check took 34 s, against 37.
+
+## Starting collections early did not help
+
+At this size 6,000 changes a second have a p99 of 90 to 160 ms (469 before), in the minutes when the import's checkpoint and trim
+are still running. A trace showed marking for 300 ms of every 800, with thousands of assists. Go starts a collection
+late in the allowance, so we had the member start each itself and leave the runtime's goal as a backstop
+(`experiments/collector/early.patch`). Switching every 10 s within one run:
+
+| | p99 of each 10 s |
+| --- | --- |
+| The runtime starts them | 88, 134, 101, 117, 163, 169 ms |
+| The member does, early | 69, 224, 156, 46, 186, 108 ms |
+
+No gain could be seen, so the simpler one stays. The cause of that tail is not known.
