@@ -1,6 +1,10 @@
 package placement
 
-import "iter"
+import (
+	"fmt"
+	"iter"
+	"slices"
+)
 
 // Overwritten yields, once each, the segments of before that td removes or
 // replaces. td must be part of a sealed delta, and before the table that it
@@ -53,21 +57,29 @@ func (l *leaf) segment(i int, name string) Segment {
 
 // keyOf returns the key of the segment of t that has the name.
 func (td *TableDelta) keyOf(t *Table, name string) (k key, found bool) {
-	if td.Prior == nil || invariants {
+	if td.Prior == nil || t == nil {
 		if l, i, ok := t.lookup(name); ok {
-			k, found = l.key(i), true
+			return l.key(i), true
+		}
+	} else if s := td.Prior(name); s != nil {
+		return s.key(), true
+	}
+	return k, false
+}
+
+// checkPrior compares Prior with the name index. A mismatch is an error and not
+// a panic: a deposed sequencer may seal a draft made on its successor's head,
+// and learns of that only when it appends.
+func (td *TableDelta) checkPrior(t *Table) error {
+	names := slices.Clone(td.Remove)
+	for i := range td.Put {
+		names = append(names, td.Put[i].Name)
+	}
+	for _, name := range names {
+		told, exists := td.keyOf(t, name)
+		if k, found := new(TableDelta).keyOf(t, name); k != told || found != exists {
+			return fmt.Errorf("the Prior given is wrong about segment %q", name)
 		}
 	}
-	if td.Prior == nil || t == nil {
-		return k, found
-	}
-	var told key
-	s := td.Prior(name)
-	if s != nil {
-		told = s.key()
-	}
-	if invariants && (told != k || (s != nil) != found) {
-		panic("placement: Prior is wrong about segment " + name)
-	}
-	return told, s != nil
+	return nil
 }

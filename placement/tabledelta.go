@@ -14,6 +14,11 @@ func (td *TableDelta) locate(t *Table) error {
 		}
 		t = nil
 	}
+	if invariants && td.Prior != nil {
+		if err := td.checkPrior(t); err != nil {
+			return err
+		}
+	}
 	const removed, put = 1, 2
 	seen := make(map[string]uint8, len(td.Remove)+len(td.Put))
 	for _, name := range td.Remove {
