@@ -24,7 +24,8 @@ index level with each version. Its rows are in hash order, so in a large table 5
 - Every member catches its indexes up in the background each 100 ms, to be ready to lead. A table that is being
   imported is left until it has been quiet for a second, and is then built once.
 
-The cost is that a member elected in the middle of an import must build that table's index first.
+The cost is that a member elected in the middle of an import must build that table's index first. The roster may be the
+first to ask, under its lock, and then every change waits for the build. That was found by reading, and has not been timed.
 
 ## What went wrong
 

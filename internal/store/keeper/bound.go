@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/logentry"
 	"github.com/tidemark/tidemark/internal/sleep"
@@ -125,14 +127,15 @@ func (t *tender) checkpoint(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
-	head, size, err := t.encodeHead(file)
+	written := xxh3.New()
+	head, size, err := t.encodeHead(io.MultiWriter(file, written))
 	if err != nil {
 		return err
 	}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	if err := t.cfg.Log.SaveCheckpoint(ctx, head, file); err != nil {
+	if err := t.cfg.Log.SaveCheckpoint(ctx, head, readBack{file, written.Sum64()}); err != nil {
 		return err
 	}
 	t.growth.checkpoint.Store(size)
@@ -152,4 +155,20 @@ func (t *tender) encodeHead(w io.Writer) (head logentry.Position, size int64, er
 	}
 	size, err = snapshot.WriteTo(w)
 	return head, size, err
+}
+
+// readBack fails at its end unless it has read what was written, so that a
+// damaged scratch file never replaces the one checkpoint.
+type readBack struct {
+	from io.Reader
+	sum  uint64
+}
+
+func (r readBack) WriteTo(w io.Writer) (int64, error) {
+	read := xxh3.New()
+	n, err := io.Copy(io.MultiWriter(w, read), r.from)
+	if err == nil && read.Sum64() != r.sum {
+		err = errors.New("the checkpoint's scratch file is not what was written to it")
+	}
+	return n, err
 }

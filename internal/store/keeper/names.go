@@ -44,8 +44,8 @@ func (u unindexed) takeDue(now time.Time) (names []string) {
 }
 
 // keepNamesIndexed builds every table's name index and keeps it close behind
-// the head, so that no change waits for one, here or after an election. Applying
-// a version reads no index, so one that lags holds up no acknowledgement.
+// the head, so that a new leader has none to build but that of a table being
+// imported. Applying a version reads no index, so a follower's may lag freely.
 func (k *Keeper) keepNamesIndexed(ctx context.Context) {
 	var due []string
 	_, loaded := k.cfg.History.Head()
