@@ -97,6 +97,21 @@ removes the choice.
 ## More cores, and TLS
 
 Checked runs, one each, at a load average of 43 to 67. Two cores held 34,560 a second, where one held 22,000 to 25,000
-earlier that hour, and answered 54,543 of 59,720 in time. Four held 28,333, and past that the load generator ran late: it
+in the runs just before, and answered 54,543 of 59,720 in time. Four held 28,333, and past that the load generator ran late: it
 shared seven cores with the stubs, so **four cores are not really measured**. Under TLS a query cost 119 µs at 7,500 a
 second against 114 to 116, and one core held 17,315.
+
+## Checked, side by side
+
+With 60 changes a second, 8 s a rate, builds alternating, at a load average of about 11:
+
+| p99 in ms, two runs | 7,500/s | 15,000/s |
+| --- | --- | --- |
+| Turns | 7.32, 7.32 | 16.70, refusals |
+| The queue, giving way | 3.18, 3.22 | 8.32, 8.91 |
+| The queue, never giving way | 3.10, 4.20 | 7.11, refusals |
+
+Ladders of 2.5 s a rate found 22,109 and 24,983 a second on `groups`, and later only 10,619 in a run of all four shapes
+(4,699 on `random`, 12,000 on `overlap` and `wide`). The later build gave way, and the machine was busy in both. The table
+above does not blame giving way, but two runs cannot clear it. In that run `/v1/route` on `overlap` had a p99 of 84 ms,
+which was not traced.
