@@ -28,7 +28,7 @@ func (r *runner) follow(ctx context.Context, script *load.Script) (err error) {
 	defer func() { _ = endLoad() }() // Only on the way out with another error.
 	epoch, who := time.Now(), fmt.Sprintf("%d/%d", r.Shard, r.Shards)
 	r.say("waiting for shard 0 at %s", r.Meet)
-	before, err := r.boundClock(ctx, epoch)
+	before, err := r.boundClock(ctx, openPath, epoch)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (r *runner) follow(ctx context.Context, script *load.Script) (err error) {
 		return err
 	}
 	// Clocks drift steadily, so the offset lay between these two readings throughout.
-	after, err := r.boundClock(ctx, epoch)
+	after, err := r.boundClock(ctx, clockPath, epoch)
 	if err != nil {
 		return err
 	}
@@ -67,12 +67,12 @@ func (r *runner) follow(ctx context.Context, script *load.Script) (err error) {
 // boundClock finds how far shard 0's clock is ahead of ours. It read its clock
 // after we asked and before we heard, which bounds the offset with no
 // assumption about the network.
-func (r *runner) boundClock(ctx context.Context, epoch time.Time) (bounds [2]history.Micros, err error) {
+func (r *runner) boundClock(ctx context.Context, path string, epoch time.Time) (bounds [2]history.Micros, err error) {
 	bounds = [2]history.Micros{math.MinInt64, math.MaxInt64}
 	for range 20 {
 		err := keepTrying(ctx, "read shard 0's clock", func(ctx context.Context) error {
 			asked := history.ToMicros(time.Since(epoch))
-			theirs, err := r.ask(ctx, http.MethodGet, clockPath, nil, nil)
+			theirs, err := r.ask(ctx, http.MethodGet, path, nil, nil)
 			if err == nil {
 				bounds = [2]history.Micros{max(bounds[0], theirs-history.ToMicros(time.Since(epoch))-1), min(bounds[1], theirs-asked+1)}
 			}

@@ -40,6 +40,7 @@ func (s Sharding) checkShards() error {
 
 const (
 	clockPath   = "/lab/v1/clock"
+	openPath    = "/lab/v1/open" // The clock, for as long as shards may join.
 	joinPath    = "/lab/v1/join/"
 	historyPath = "/lab/v1/history/"
 	// headerField carries a shard's header along with its answers.
@@ -74,16 +75,32 @@ func (r *runner) convene() (*meeting, error) {
 		return nil, err
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+clockPath, func(w http.ResponseWriter, _ *http.Request) {
-		httpx.JSON(w, http.StatusOK, history.ToMicros(time.Since(m.epoch)))
-	})
-	mux.HandleFunc("POST "+joinPath+"{shard}/{shards}", m.forShard(m.join))
+	mux.HandleFunc("GET "+clockPath, m.tellTime)
+	mux.HandleFunc("GET "+openPath, m.untilStart(m.tellTime))
+	mux.HandleFunc("POST "+joinPath+"{shard}/{shards}", m.untilStart(m.forShard(m.join)))
 	mux.HandleFunc("POST "+historyPath+"{shard}/{shards}", m.forShard(m.receive))
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = httpx.Serve(ctx, l, r.Network.Guard(link.Write, mux), time.Second) })
 	m.close = func() { cancel(); serving.Wait() }
 	return m, nil
+}
+
+func (m *meeting) tellTime(w http.ResponseWriter, _ *http.Request) {
+	httpx.JSON(w, http.StatusOK, history.ToMicros(time.Since(m.epoch)))
+}
+
+// untilStart turns latecomers away. The other shards finish before shard 0, so
+// in a series of runs they come back while it is still ending the last one.
+func (m *meeting) untilStart(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		select {
+		case <-m.started:
+			httpx.Error(w, http.StatusConflict, errors.New("shard 0's run has already begun"))
+		default:
+			next(w, req)
+		}
+	}
 }
 
 func (m *meeting) forShard(do func(shard int, req *http.Request) (history.Micros, error)) http.HandlerFunc {

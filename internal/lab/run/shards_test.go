@@ -1,0 +1,38 @@
+package run
+
+import (
+	"errors"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/clustertest"
+	"github.com/tidemark/tidemark/internal/link"
+)
+
+func TestAShardOfTheNextRunCannotJoinOneThatHasBegun(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	clustertest.Must(t, err)
+	clustertest.Must(t, l.Close())
+	r := &runner{Options: Options{Network: new(link.Network), Sharding: Sharding{Shards: 2, Meet: l.Addr().String()}}, http: new(http.Client)}
+	m, err := r.convene()
+	clustertest.Must(t, err)
+	defer m.close()
+	ask := func(method, path string) error {
+		_, err := r.ask(t.Context(), method, path, nil, nil)
+		return err
+	}
+	clustertest.Must(t, ask(http.MethodGet, openPath))
+	joined := make(chan error)
+	go func() { joined <- ask(http.MethodPost, joinPath+"1/2") }()
+	_, err = m.start(t.Context())
+	clustertest.Must(t, errors.Join(err, <-joined))
+
+	for path, method := range map[string]string{openPath: http.MethodGet, joinPath + "1/2": http.MethodPost} {
+		if reply, ok := errors.AsType[*client.Error](ask(method, path)); !ok || reply.StatusCode != http.StatusConflict {
+			t.Errorf("%s after the start gave %v", path, reply)
+		}
+	}
+	clustertest.Must(t, ask(http.MethodGet, clockPath))
+}
