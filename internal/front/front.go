@@ -109,7 +109,7 @@ func (f *Front) Serve(ctx context.Context, l net.Listener, mux *http.ServeMux, d
 		var servers errgroup.Group
 		servers.Go(func() error { return httpx.Serve(ctx, f.returned, mux, drain) })
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(drain, stop) })()
-		if err := httpx.Serve(ctx, l, mux, drain); err != nil {
+		if err := httpx.Serve(ctx, link.HoldQuiet(l, readTimeout, idleTimeout), mux, drain); err != nil {
 			return err
 		}
 		f.Drain()
