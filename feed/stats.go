@@ -95,11 +95,12 @@ func (f *Feed) trouble() string {
 type condition struct {
 	ready, stale bool
 	source       string
+	staleSaidAt  time.Time
 }
 
 func (l *loop) logCondition() {
 	v, status, was := l.View(), l.status.Load(), l.logged
-	is := condition{ready: v.Snapshot != nil, stale: v.Snapshot != nil && v.Stale(), source: was.source}
+	is := condition{ready: v.Snapshot != nil, stale: v.Snapshot != nil && v.Stale(), source: was.source, staleSaidAt: was.staleSaidAt}
 	for _, m := range status.Members {
 		if m.Source {
 			is.source = m.Name
@@ -112,7 +113,9 @@ func (l *loop) logCondition() {
 		log.Info("feed: caught up", "version", version, "member", is.source)
 	case was.ready && !is.ready:
 		log.Error("feed: refusing queries", "version", version, "why", v.Err())
-	case is.stale && !was.stale:
+	case is.stale && (!was.stale || time.Since(was.staleSaidAt) >= StaleAfter):
+		// It is said again because the reason changes, as when a cut heals and the store is down.
+		l.logged.staleSaidAt = time.Now()
 		log.Warn("feed: stale", "version", version, "why", l.trouble())
 	case was.stale && !is.stale:
 		log.Info("feed: fresh again", "version", version, "member", is.source)

@@ -72,17 +72,18 @@ func TestOnlyLastingOverloadIsShed(t *testing.T) {
 	for name, c := range map[string]struct {
 		model   *model
 		fits    float64
+		over    float64
 		wait    time.Duration
 		refused float64
 	}{
-		"work in the turn": {newModel(100*time.Microsecond, 0), 9000, 4 * time.Millisecond, 0.6},
+		"work in the turn": {newModel(100*time.Microsecond, 0), 9000, 20_000, 4 * time.Millisecond, 0.6},
 		// This rate keeps the core full, and fits only because the queue is long.
 		// Refusing saves few writes, so under overload only two thirds of it is served:
 		// a known shortfall, where 0.6 refused would meet the target.
-		"work in the queue": {newModel(25*time.Microsecond, 6), 15_000, 9 * time.Millisecond, 0.72},
+		"work in the queue": {newModel(25*time.Microsecond, 6), 15_000, 33_000, 9 * time.Millisecond, 0.72},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m, over := c.model, c.fits*2.2
+			m, over := c.model, c.over
 			if refused, _ := m.offer(c.fits, 1, time.Second); refused > 0 {
 				t.Errorf("refused %.2f of a load that fits", refused)
 			}
