@@ -1,4 +1,4 @@
-# Faults on separate machines
+# Separate machines
 
 ## The problem
 
@@ -33,8 +33,49 @@ The checker could have excused a refusal so near a fault. We left it strict and 
 query restarts only if the newer version could help, and planning again allocates nothing (1f90ba4, a241270).
 `TestLosingEveryServerDoesNotOverloadTheRouter` holds that.
 
-## What is still owed
+The same schedule and seed, run again at 8e513ef, had no violation. Without its list of faults, that history has 49,280,
+so the check can fail.
 
-Machines could not be had again, so the run has not been repeated with the fix. The scaling series, the bare-echo
-floor and the reference fleet with a machine for each node have not been run; `lab run --shards` and `lab echo` are
-tested over loopback only.
+## The tunnels are the floor
+
+We meant to find each size's capacity at a p99 of 10 ms. But four routers at 2,000 queries a second each had a p99 of
+327 ms while their processes used 0.3 cores each, and our first guess was a stall in the router. The bare echo had 126 ms
+there. Under it, a router's machine spent 0.4 cores on its tunnel and lost up to 0.3 more to its host. So the series
+holds the load on each router fixed, and reports the echo beside it. At the larger sizes the router beats the echo,
+probably because its queries [share writes](write-queue.md) and the echo's do not, and the tunnels charge by the packet.
+
+Scripted runs also found a fault in the lab. A shard that had finished came back for the next run while shard 0 was
+still collecting, joined the old run and overwrote its own history there. Shard 0 now turns latecomers away.
+
+## A machine for each node
+
+The first fault run of the whole fleet had 2 violations in 3.4 million queries: two requests met a closed connection.
+They came a second after the leader lost power, which was a coincidence. They also came 30 s after the load had opened
+its connections. `net/http` starts its clock for the first request when it accepts, so a connection opened ahead of need
+was closed after 30 s, though the manual promised 5 minutes. Runs on one machine had never had a burst reach for a spare
+connection in just that instant.
+
+| Option | |
+| --- | --- |
+| Let the load retry on a closed connection | It would hide the loss from us and from no real client. |
+| Allow 5 minutes for the first request's header | It breaks the stated 30 s for a request that has begun. |
+| **Give `net/http` a connection only once it has spoken** (b66ecbf) | Both limits hold, under TLS too. |
+
+### One router that came back late
+
+The same run with that fix failed no query, but had 22,515 violations, all on one of the four routers that had been cut
+off. The cut was healed just as the whole store lost power. When the store was back, 39 routers were fresh within a
+second of each other, and this one 23 s later, after the load had ended. Its answers were right for their version and marked stale.
+
+**The cause is not known.** Either its network healed late, or the router failed to use it.
+
+- For the network: at this size a heal takes up to half a minute to reach every machine. None of the four had
+  reconnected when the heal was reported done, and this router's machine had no CPU to spare.
+- For the router: nothing recorded whether its machine could reach the members. Its log gave the reason for going stale
+  once, and nothing after.
+- Its three sessions dial apart from each other, every 2.4 s at most, and we found no state that they share which could block all three.
+
+We then cut off 16 routers under the same load and took the store's power again, this time with a probe of each member
+from each router's machine. All 16 were fresh within about a second of their probes succeeding, both times, and there
+was no violation. That does not clear the earlier run, so it stands as a failure. The feed now logs its reason every
+10 s while it is stale, and the next such run should carry the probes from the start.

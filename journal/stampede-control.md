@@ -38,6 +38,22 @@ The real 300 shared 24 cores, and each load takes about 0.45 s of one, so at lea
 queueing for a core; writes slowed to a median of 132 ms for the same reason. The simulation gives each
 router its own machine, and shows the logarithm. A test holds it there.
 
+To see it on real processes, bandwidth has to be the limit in place of the cores. `-uplink 10 -segments 50000` puts each
+router behind a link of its own that carries one checkpoint in about 1.2 s. Then 5, 20, 80 and 300 routers were ready in
+5.0, 10.9, 14.3 and 18.0 s: from 20 up, each fourfold step adds about one round of three transfers that share a link.
+
+That raised the question of how many a router should send at once. One run each:
+
+| At once | 10 routers, 5 Mbit/s links | 40 routers, 5 Mbit/s links | 40 routers, 2.2 million segments, no cap (two runs) |
+| --- | --- | --- | --- |
+| 1 | 9.7 s | 15.3 s | 2.5, 2.9 s |
+| 2 | 12.0 s | 19.9 s | |
+| **3** | 14.3 s | 22.3 s | 2.1, 2.1 s |
+
+When the link is the limit, one at a time wins by a third, since its receiver becomes a sender sooner. When loading is the
+limit, three wins. A link of 1 Gbit/s carries a checkpoint in about the time that it takes to load, and anything faster
+should favour three, so it stays.
+
 ## Choices inside the tree
 
 - **One tracker.** If each member arranged its own followers, five members would send five checkpoints.
