@@ -27,6 +27,8 @@ const (
 	outboxSize = 64
 	// busyAfter is how long the loop may be occupied before members are told so.
 	busyAfter = time.Second
+	// heardEvery is well within the silence after which a member is passed over.
+	heardEvery = 200 * time.Millisecond
 )
 
 var (
@@ -94,7 +96,14 @@ func (l *loop) converse(i int) error {
 		l.sessions[i] = s
 		l.machine.Connected(now, i, name)
 	})
-	in := bufio.NewReader(conn)
+	heard := time.Now()
+	in := bufio.NewReader(watchedReader{conn, func() error { // A read begins once the last has brought something.
+		if time.Since(heard) >= heardEvery {
+			heard = time.Now()
+			l.post(func(now bootclock.Instant) { l.machine.Heard(now, i) })
+		}
+		return nil
+	}})
 	progress := func() { l.post(func(now bootclock.Instant) { l.machine.Progress(now, i) }) }
 	for {
 		msg, err := feedwire.Read(in, feedwire.MaxFromMember, progress)

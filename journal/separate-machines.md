@@ -67,15 +67,30 @@ The same run with that fix failed no query, but had 22,515 violations, all on on
 off. The cut was healed just as the whole store lost power. When the store was back, 39 routers were fresh within a
 second of each other, and this one 23 s later, after the load had ended. Its answers were right for their version and marked stale.
 
-**The cause is not known.** Either its network healed late, or the router failed to use it.
+**The cause is not proven.** Either its network healed late, or the router failed to use it.
 
 - For the network: at this size a heal takes up to half a minute to reach every machine. None of the four had
   reconnected when the heal was reported done, and this router's machine had no CPU to spare.
 - For the router: nothing recorded whether its machine could reach the members. Its log gave the reason for going stale
   once, and nothing after.
-- Its three sessions dial apart from each other, every 2.4 s at most, and we found no state that they share which could block all three.
 
 We then cut off 16 routers under the same load and took the store's power again, this time with a probe of each member
 from each router's machine. All 16 were fresh within about a second of their probes succeeding, both times, and there
 was no violation. That does not clear the earlier run, so it stands as a failure. The feed now logs its reason every
 10 s while it is stale, and the next such run should carry the probes from the start.
+
+We had thought that nothing could block all three sessions at once. But they share a link, and a second reading found
+a livelock there that fits. A backlog travels as one frame, and only each 128 KiB of it counted as a sign of life. On a
+slow link the follower left each member after 300 ms, until all three were sending the backlog. Then it hung up on each
+as silent after 2 s, threw away what had come, and began again. A small probe would not show that.
+
+| Catching up 3,600 versions (296 kB) at | Before | Every 4 KiB counts as progress | **Any bytes count as life, 128 KiB as progress** |
+| --- | --- | --- | --- |
+| 200 kB/s | 3.3 s | 1.5 s | 2.7 s |
+| 160 kB/s | 22.7 s, and over 30 s | 1.9 s | 3.5 s |
+| 50 to 130 kB/s | no version in 30 s | 2.3 to 6.1 s | 4.3 to 11.7 s |
+
+The middle design is faster here, but it would keep a follower on one member that trickles while another could deliver at
+once, and that breaks the 2 s. So we took the last. `TestABacklogCrossesALinkTooSlowToCarryItInOneGo` holds it. The
+link's speed in the failed run was not recorded, so this is a likely cause and not a proven one, and the fleet has not been
+run since.

@@ -142,7 +142,14 @@ func (m *Machine) Receive(now bootclock.Instant, i int, msg feedwire.Message) {
 	m.settle()
 }
 
-// Progress reports that a long frame from a member is still arriving.
+// Heard reports that bytes are arriving from a member, however slowly. To hang up
+// on it would throw away the part of a frame that has come, and gain nothing.
+func (m *Machine) Heard(now bootclock.Instant, i int) {
+	m.advance(now)
+	m.members[i].heardAt = now
+}
+
+// Progress reports that a long frame from a member is arriving at a good rate.
 func (m *Machine) Progress(now bootclock.Instant, i int) {
 	m.advance(now)
 	m.members[i].heardAt, m.members[i].flowAt = now, now

@@ -1,0 +1,64 @@
+package feed_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tidemark/tidemark/feed"
+)
+
+const packetSize = 1400
+
+// narrowLink is one link that all of a follower's sessions share.
+type narrowLink struct {
+	*rate.Limiter
+	cut atomic.Bool
+}
+
+type narrowConn struct {
+	net.Conn
+	link *narrowLink
+}
+
+var errCut = errors.New("the link is cut")
+
+func (l *narrowLink) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return narrowConn{conn, l}, err
+}
+
+func (c narrowConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), packetSize)])
+	if c.link.cut.Load() {
+		return 0, errCut
+	}
+	time.Sleep(c.link.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
+
+func TestABacklogCrossesALinkTooSlowToCarryItInOneGo(t *testing.T) {
+	t.Parallel()
+	store, link := newStore(t), &narrowLink{Limiter: rate.NewLimiter(100_000, packetSize)}
+	store.Put("orders", "first")
+	f := follow(t, store, feed.Config{HTTPClient: &http.Client{Transport: &http.Transport{DialContext: link.dial}}})
+	f.reach(store)
+
+	link.cut.Store(true)
+	for i := range 3600 {
+		store.Put("orders", fmt.Sprint("segment_", i))
+	}
+	link.cut.Store(false)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := f.WaitVersion(ctx, store.Head().Position.Version); err != nil {
+		t.Fatalf("%v: %+v", err, f.Stats())
+	}
+}
