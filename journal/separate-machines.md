@@ -91,6 +91,8 @@ as silent after 2 s, threw away what had come, and began again. A small probe wo
 | 50 to 130 kB/s | no version in 30 s | 2.3 to 6.1 s | 4.3 to 11.7 s |
 
 The middle design is faster here, but it would keep a follower on one member that trickles while another could deliver at
-once, and that breaks the 2 s. So we took the last. `TestABacklogCrossesALinkTooSlowToCarryItInOneGo` holds it. The
+once, and that breaks the 2 s. So we took the last. `TestABacklogCrossesALinkTooSlowToCarryItInOneGo` holds it.
+It exposed one more fault: slow members now stayed in the running, and a follower that always looked from its own member
+first went back and forth between two of them for 15 s. It now tries them in turn, and took at most 0.9 s. The
 link's speed in the failed run was not recorded, so this is a likely cause and not a proven one, and the fleet has not been
 run since.

@@ -115,7 +115,7 @@ func (m *Machine) repair(version uint64, cause error) {
 		return
 	}
 	m.copy.failedAt, m.copy.admitted = version, false
-	other := m.pick(m.copy.position.Version) // the damage may be in the source's memory
+	other := m.pick(m.source.home, m.copy.position.Version) // the damage may be in the source's memory
 	m.unsubscribe()
 	m.subscribe(other)
 }

@@ -54,9 +54,9 @@ func (m *Machine) steer() {
 	}
 	switch {
 	case s.member == none || !m.live(s.member):
-		m.subscribe(m.pick(s.owed))
+		m.subscribe(m.pick(s.home, s.owed))
 	case s.owed > have && m.now.Sub(s.owedSince) >= patience && m.now.Sub(m.members[s.member].flowAt) >= patience:
-		m.subscribe(m.pick(s.owed))
+		m.subscribe(m.pick(s.member, s.owed)) // in turn, or two slow members would hide a third
 	case s.member != s.home && m.now.Sub(s.since) >= homeAfter && m.sound(s.home) && m.usable(s.home):
 		m.subscribe(s.home)
 	}
@@ -64,10 +64,10 @@ func (m *Machine) steer() {
 
 func (m *Machine) usable(i int) bool { return m.live(i) && !m.refuses(i) }
 
-// pick returns a member, other than the source, that can send a version.
-func (m *Machine) pick(version uint64) int {
+// pick returns the first member from a given one on, other than the source, that can send a version.
+func (m *Machine) pick(from int, version uint64) int {
 	for n := range m.members {
-		i := (m.source.home + n) % len(m.members)
+		i := (from + n) % len(m.members)
 		if i != m.source.member && m.usable(i) && m.members[i].served >= version {
 			return i
 		}

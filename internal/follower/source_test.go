@@ -78,6 +78,18 @@ func TestALongFrameIsWaitedForOnlyWhileItMoves(t *testing.T) {
 	}
 }
 
+func TestEveryMemberIsTriedWhileNoneDelivers(t *testing.T) {
+	s, tried := newScript(t), map[int]bool{}
+	s.write()
+	for range 3 * patience / TickEvery {
+		s.pass(TickEvery, nil)
+		tried[s.source.member] = true
+	}
+	if !tried[1] || !tried[2] {
+		t.Fatalf("it tried only %v", tried)
+	}
+}
+
 func TestAFollowerGoesBackToItsOwnMember(t *testing.T) {
 	s := newScript(t)
 	s.Disconnected(s.now, 0, errSilent)
