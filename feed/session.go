@@ -27,7 +27,7 @@ const (
 	outboxSize = 64
 	// busyAfter is how long the loop may be occupied before members are told so.
 	busyAfter = time.Second
-	// heardEvery is well within the silence after which a member is passed over.
+	// heardEvery is well within the silence after which a session is opened afresh.
 	heardEvery = 200 * time.Millisecond
 )
 

@@ -84,15 +84,15 @@ a livelock there that fits. A backlog travels as one frame, and only each 128 Ki
 slow link the follower left each member after 300 ms, until all three were sending the backlog. Then it hung up on each
 as silent after 2 s, threw away what had come, and began again. A small probe would not show that.
 
-| Catching up 3,600 versions (296 kB) at | Before | Every 4 KiB counts as progress | **Any bytes count as life, 128 KiB as progress** |
+| Catching up 3,600 versions (296 kB) at | Before | Every 4 KiB counts as progress | **Any bytes keep the session, 128 KiB count as progress** |
 | --- | --- | --- | --- |
-| 200 kB/s | 3.3 s | 1.5 s | 2.7 s |
-| 160 kB/s | 22.7 s, and over 30 s | 1.9 s | 3.5 s |
-| 50 to 130 kB/s | no version in 30 s | 2.3 to 6.1 s | 4.3 to 11.7 s |
+| 200 kB/s | 3.3 s | 1.5 s | 3.6 s |
+| 160 kB/s | 22.7 s, and over 30 s | 1.9 s | 4.7 s |
+| 50 to 130 kB/s | no version in 30 s | 2.3 to 6.1 s | 6.2 to 17 s |
 
 The middle design is faster here, but it would keep a follower on one member that trickles while another could deliver at
 once, and that breaks the 2 s. So we took the last. `TestABacklogCrossesALinkTooSlowToCarryItInOneGo` holds it.
-It exposed one more fault: slow members now stayed in the running, and a follower that always looked from its own member
-first went back and forth between two of them for 15 s. It now tries them in turn, and took at most 0.9 s. The
-link's speed in the failed run was not recorded, so this is a likely cause and not a proven one, and the fleet has not been
+Our first try (b536dae) also counted a trickling member as live. A follower then went back and forth between two slow
+members for 15 s, and one slow member could keep it from fetching a checkpoint. So bytes only put off the hang-up, and
+members are tried in turn. The link's speed in the failed run was not recorded, so this is a likely cause and not a proven one, and the fleet has not been
 run since.

@@ -144,9 +144,10 @@ func (m *Machine) Receive(now bootclock.Instant, i int, msg feedwire.Message) {
 
 // Heard reports that bytes are arriving from a member, however slowly. To hang up
 // on it would throw away the part of a frame that has come, and gain nothing.
+// It is still passed over, so that it cannot hold up a follower that has another way.
 func (m *Machine) Heard(now bootclock.Instant, i int) {
 	m.advance(now)
-	m.members[i].heardAt = now
+	m.members[i].bytesAt = now
 }
 
 // Progress reports that a long frame from a member is arriving at a good rate.
@@ -161,7 +162,7 @@ var errSilent = errors.New("silent")
 func (m *Machine) Tick(now bootclock.Instant) {
 	m.advance(now)
 	for i := range m.members {
-		if mem := &m.members[i]; mem.up && now.Sub(mem.heardAt) > hangupAfter {
+		if mem := &m.members[i]; mem.up && now.Sub(max(mem.heardAt, mem.bytesAt)) > hangupAfter {
 			m.env.Hangup(i)
 			m.drop(i, errSilent)
 		}

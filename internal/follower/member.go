@@ -22,6 +22,7 @@ type member struct {
 	up      bool
 	heardAt bootclock.Instant
 	flowAt  bootclock.Instant // when part of a long frame last arrived
+	bytesAt bootclock.Instant // when anything last arrived, at any rate
 	fault   error             // why it is down, or why its proofs do not count
 
 	answered bool   // it has sent a Head in this session

@@ -90,6 +90,13 @@ func TestEveryMemberIsTriedWhileNoneDelivers(t *testing.T) {
 	}
 }
 
+func TestATricklingMemberIsPassedOverButKeepsItsSession(t *testing.T) {
+	s := newScript(t)
+	if s.pass(2*hangupAfter, func(now bootclock.Instant) { s.Heard(now, 0) }); s.hangups != 0 || s.usable(0) {
+		t.Fatalf("%d hangups: %+v", s.hangups, s.Status())
+	}
+}
+
 func TestAFollowerGoesBackToItsOwnMember(t *testing.T) {
 	s := newScript(t)
 	s.Disconnected(s.now, 0, errSilent)
