@@ -3,8 +3,10 @@ package stored
 import (
 	"archive/zip"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -57,10 +59,25 @@ func opensWhole(t *testing.T, archive string) {
 	must(t, store.Wipe())
 	restore(t, store, filepath.Join(dir, backupFile))
 	must(t, store.Start())
+	awaitAddresses(t, c)
 	clustertest.Settle(t, c)
 	if diff := cmp.Diff(want, observe(t, c), cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log", "Holdings")); diff != "" {
 		t.Errorf("from the backup (-want +got):\n%.5000s", diff)
 	}
+}
+
+// awaitAddresses waits for the stubs to report to a restored store. Until each
+// does, it is listed at the port that it had when the backup was taken.
+func awaitAddresses(t *testing.T, c *cluster.Cluster) {
+	clustertest.Settle(t, c)
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		for _, s := range all[client.Server](t)(c.Store().Servers(t.Context(), nil)) {
+			if !s.External && !strings.HasSuffix(c.Node(s.Name).URL, "//"+s.Address) {
+				return fmt.Errorf("%s is listed at %s", s.Name, s.Address)
+			}
+		}
+		return nil
+	})
 }
 
 // restore is the restore command without its comparison with the fleet, which
