@@ -82,10 +82,10 @@ func (d *Detached) Attach(unread []byte) (net.Conn, error) {
 	}
 	conn = d.gate.Wrap(conn, d.labels...)
 	if d.secure == nil {
-		return &resumed{conn, unread}, nil
+		return resume(conn, unread), nil
 	}
 	*d.under = underTLS{Conn: conn}
-	return resumedTLS{&resumed{d.secure, unread}, d.secure}, nil
+	return resume(d.secure, unread), nil
 }
 
 // Close closes the socket.
@@ -175,6 +175,14 @@ func (l detachableListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return &underTLS{Conn: conn}, nil
+}
+
+// resume returns conn with bytes already taken from it put back in front.
+func resume(conn net.Conn, unread []byte) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return resumedTLS{&resumed{conn, unread}, secure}
+	}
+	return &resumed{conn, unread}
 }
 
 type resumed struct {

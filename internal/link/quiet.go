@@ -52,8 +52,7 @@ func (q *quietListener) hold(conn net.Conn) {
 
 func (q *quietListener) firstBytes(conn net.Conn) (net.Conn, error) {
 	// A deadline can fail to be set only on a closed connection, which the read reports.
-	secure, isTLS := conn.(*tls.Conn)
-	if isTLS {
+	if secure, ok := conn.(*tls.Conn); ok {
 		_ = conn.SetDeadline(time.Now().Add(q.handshake))
 		if shaken := secure.HandshakeContext(q.open) == nil; !shaken {
 			return conn, nil // It gives the same error again, for the server to log or answer.
@@ -66,11 +65,7 @@ func (q *quietListener) firstBytes(conn net.Conn) (net.Conn, error) {
 		return conn, err
 	}
 	_ = conn.SetDeadline(time.Time{})
-	ready := &resumed{conn, first[:n]}
-	if isTLS {
-		return resumedTLS{ready, secure}, nil
-	}
-	return ready, nil
+	return resume(conn, first[:n]), nil
 }
 
 func (q *quietListener) pass(conn net.Conn, err error) bool {
