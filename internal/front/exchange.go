@@ -6,12 +6,13 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/httpx"
 	"github.com/tidemark/tidemark/internal/link"
 	"github.com/tidemark/tidemark/internal/loop"
 )
 
 const (
-	idleTimeout = 5 * time.Minute
+	idleTimeout = httpx.IdleTimeout
 	readTimeout = 30 * time.Second // for a request from its first byte, and for a large reply
 	// lingerTimeout is left for the answer once a client has stopped sending.
 	// Most such clients have gone, and their queries should not run on.
@@ -90,7 +91,7 @@ func (x *Exchange) read(in []byte) []byte {
 		// A client that sends faster than it reads is slowed by the same detour,
 		// which waits for the output to drain.
 		if verdict == unusual || x.conn.Backlog() > mostAhead {
-			x.leave(func(socket *link.Detached) { go x.worker.front.returned.give(socket, x.in) })
+			x.leave(func(socket *link.Detached) { go x.worker.front.giveBack(socket, x.in) })
 			break
 		}
 		in = in[request.size:]

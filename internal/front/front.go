@@ -13,6 +13,7 @@ package front
 
 import (
 	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -62,7 +63,7 @@ type Front struct {
 	cfg      Config
 	lines    []string // each endpoint's request line
 	workers  []*Worker
-	returned *returned
+	listener *httpx.Listener
 	bodies   *semaphore.Weighted // bytes of large bodies in hand
 	draining atomic.Bool
 }
@@ -88,7 +89,6 @@ func (f *Front) Serve(ctx context.Context, l net.Listener, mux *http.ServeMux, d
 	for i, e := range f.cfg.Endpoints {
 		mux.Handle("POST "+e.Path, f.cfg.Network.Guard(link.Read, f.adopter(i)))
 	}
-	f.returned = newReturned(l.Addr())
 	group, ctx := errgroup.WithContext(ctx)
 	looping, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -101,23 +101,31 @@ func (f *Front) Serve(ctx context.Context, l net.Listener, mux *http.ServeMux, d
 		w.service = f.cfg.Service(looping, w)
 		f.workers = append(f.workers, w)
 	}
+	f.listener = httpx.Hold(l)
 	for _, w := range f.workers {
 		group.Go(func() error { return w.Loop.Run(looping, w.turn) })
 	}
 	group.Go(func() error {
 		defer stop()
-		var servers errgroup.Group
-		servers.Go(func() error { return httpx.Serve(ctx, f.returned, mux, drain) })
 		defer context.AfterFunc(ctx, func() { time.AfterFunc(drain, stop) })()
-		if err := httpx.Serve(ctx, link.HoldQuiet(l, readTimeout, idleTimeout), mux, drain); err != nil {
+		if err := httpx.Serve(ctx, f.listener, mux, drain); err != nil {
 			return err
 		}
 		f.Drain()
-		err := servers.Wait()
 		for _, w := range f.workers {
 			w.finish(looping)
 		}
-		return err
+		return nil
 	})
 	return group.Wait()
+}
+
+// giveBack moves a connection from a loop to net/http.
+func (f *Front) giveBack(socket *link.Detached, unread []byte) {
+	conn, err := socket.Attach(unread)
+	if err != nil {
+		slog.Warn("a client's connection was dropped", "error", err)
+		return
+	}
+	f.listener.Return(conn)
 }

@@ -10,6 +10,14 @@ import (
 	"time"
 )
 
+// The limits on a client that sends nothing.
+const (
+	// headerTimeout is for a TLS handshake, and for a request's header from its first byte.
+	headerTimeout = 30 * time.Second
+	// IdleTimeout is for a connection with no request under way, used yet or not.
+	IdleTimeout = 5 * time.Minute
+)
+
 // Serve answers on l until ctx ends, then gives requests in flight up to drain
 // to finish before it closes their connections.
 //
@@ -18,14 +26,14 @@ import (
 func Serve(ctx context.Context, l net.Listener, h http.Handler, drain time.Duration) error {
 	srv := &http.Server{
 		Handler:           h,
-		ReadHeaderTimeout: 30 * time.Second,
+		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       time.Minute,
-		IdleTimeout:       5 * time.Minute,
+		IdleTimeout:       IdleTimeout,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn), // Handlers' panics arrive here.
 	}
 	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(l) }()
+	go func() { failed <- srv.Serve(Hold(l)) }()
 	select {
 	case err := <-failed:
 		return err

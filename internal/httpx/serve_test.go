@@ -51,7 +51,7 @@ func TestSilentClientIsDroppedOnTimeButALongReplyIsNot(t *testing.T) {
 		sent, reply string
 		lasts       time.Duration
 	}{
-		"nothing":              {"", "", 30 * time.Second},
+		"nothing":              {"", "", 5 * time.Minute},
 		"half the headers":     {"GET /ignore" + start, "", 30 * time.Second},
 		"half a body":          {"POST /decode" + start + "Content-Length: 2\r\n\r\n{", "400 Bad Request", time.Minute},
 		"half an unread body":  {"POST /ignore" + start + "Content-Length: 2\r\n\r\n{", "", time.Minute},
@@ -71,7 +71,9 @@ func TestSilentClientIsDroppedOnTimeButALongReplyIsNot(t *testing.T) {
 				listener <- far
 				began := time.Now()
 				must.Do(near.SetDeadline(began.Add(24 * time.Hour)))
-				must.Get(io.WriteString(near, test.sent))
+				if test.sent != "" {
+					must.Get(io.WriteString(near, test.sent))
+				}
 				reply, _ := io.ReadAll(near)
 				if lasted := time.Since(began).Truncate(time.Second); lasted != test.lasts || !strings.Contains(string(reply), test.reply) {
 					t.Errorf("got %q and an end after %v, want %q and %v", reply, lasted, test.reply, test.lasts)
@@ -79,4 +81,19 @@ func TestSilentClientIsDroppedOnTimeButALongReplyIsNot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAConnectionOpenedAheadOfNeedIsAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := make(pipes)
+		go func() { _ = httpx.Serve(t.Context(), listener, http.NotFoundHandler(), 0) }()
+		near, far := net.Pipe()
+		defer near.Close()
+		listener <- far
+		time.Sleep(5*time.Minute - time.Second)
+		_, err := io.WriteString(near, "GET / HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
+		if reply, _ := io.ReadAll(near); !strings.Contains(string(reply), "404 Not Found") {
+			t.Errorf("got %q, after sending with error %v", reply, err)
+		}
+	})
 }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/httpx"
 )
 
 // Detached is a connection taken out of the runtime's hands, for an event loop
@@ -30,12 +32,9 @@ type Detached struct {
 // its TLS handshake and with no call on it under way. It closes conn if it fails.
 func Detach(conn net.Conn) (*Detached, error) {
 	d := new(Detached)
+	conn, d.Unread = httpx.Suspend(conn)
 	for layer := conn; ; {
 		switch c := layer.(type) {
-		case resumedTLS:
-			layer = c.resumed
-		case *resumed:
-			d.Unread, layer = c.unread, c.Conn
 		case *tls.Conn:
 			d.secure, layer = c, c.NetConn()
 		case *underTLS:
@@ -82,10 +81,10 @@ func (d *Detached) Attach(unread []byte) (net.Conn, error) {
 	}
 	conn = d.gate.Wrap(conn, d.labels...)
 	if d.secure == nil {
-		return resume(conn, unread), nil
+		return httpx.Resume(conn, unread), nil
 	}
 	*d.under = underTLS{Conn: conn}
-	return resume(d.secure, unread), nil
+	return httpx.Resume(d.secure, unread), nil
 }
 
 // Close closes the socket.
@@ -176,35 +175,3 @@ func (l detachableListener) Accept() (net.Conn, error) {
 	}
 	return &underTLS{Conn: conn}, nil
 }
-
-// resume returns conn with bytes already taken from it put back in front.
-func resume(conn net.Conn, unread []byte) net.Conn {
-	if secure, ok := conn.(*tls.Conn); ok {
-		return resumedTLS{&resumed{conn, unread}, secure}
-	}
-	return &resumed{conn, unread}
-}
-
-type resumed struct {
-	net.Conn
-	unread []byte
-}
-
-func (c *resumed) Read(p []byte) (int, error) {
-	if len(c.unread) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
-}
-
-func (c *resumed) CloseWrite() error { return closeWrite(c.Conn) }
-
-// resumedTLS has the method by which net/http fills in Request.TLS.
-type resumedTLS struct {
-	*resumed
-	secure *tls.Conn
-}
-
-func (c resumedTLS) ConnectionState() tls.ConnectionState { return c.secure.ConnectionState() }

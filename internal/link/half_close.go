@@ -1,19 +1,11 @@
 package link
 
-import "net"
+import "github.com/tidemark/tidemark/internal/httpx"
 
-// CloseWrite lets net/http get a refusal through to a client that is still
-// sending, which a full close would answer with a reset.
+// CloseWrite passes on [httpx.CloseWrite], once any cut has ended.
 func (c *gatedConn) CloseWrite() error {
 	if err := c.stall(&c.writeBy); err != nil {
 		return err
 	}
-	return closeWrite(c.Conn)
-}
-
-func closeWrite(conn net.Conn) error {
-	if half, ok := conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
-	}
-	return nil
+	return httpx.CloseWrite(c.Conn)
 }

@@ -1,0 +1,60 @@
+package httpx
+
+import (
+	"crypto/tls"
+	"net"
+)
+
+// Resume returns conn with bytes already taken from it put back in front.
+func Resume(conn net.Conn, unread []byte) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return resumedTLS{&resumed{conn, unread}, secure}
+	}
+	return &resumed{conn, unread}
+}
+
+// Suspend undoes [Resume], and returns the bytes that are still unread. Any
+// other connection is returned as it is.
+func Suspend(conn net.Conn) (_ net.Conn, unread []byte) {
+	switch c := conn.(type) {
+	case resumedTLS:
+		return c.Conn, c.unread
+	case *resumed:
+		return c.Conn, c.unread
+	}
+	return conn, nil
+}
+
+// CloseWrite ends conn's sending half, if it has one. A connection that wraps
+// another must pass this on, or net/http cannot get a refusal through to a
+// client that is still sending: a full close would answer with a reset.
+func CloseWrite(conn net.Conn) error {
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+type resumed struct {
+	net.Conn
+	unread []byte
+}
+
+func (c *resumed) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+func (c *resumed) CloseWrite() error { return CloseWrite(c.Conn) }
+
+// resumedTLS has the method by which net/http fills in Request.TLS.
+type resumedTLS struct {
+	*resumed
+	secure *tls.Conn
+}
+
+func (c resumedTLS) ConnectionState() tls.ConnectionState { return c.secure.ConnectionState() }
