@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 
 const (
 	// dialTimeout ends an attempt before the kernel's retries of a lost SYN grow long.
+	// The request then has as long again, so that any link which can keep a session can open one.
 	dialTimeout = 2 * time.Second
 	// redialWithin bounds the random wait between attempts. It does not back off:
 	// an attempt is cheap, and freshness is due within 2 s of the store's return.
@@ -120,8 +122,13 @@ func (l *loop) converse(i int) error {
 
 // dial opens a session and returns the member's name.
 func (l *loop) dial(base string) (io.ReadWriteCloser, string, error) {
-	ctx, cancel := context.WithTimeoutCause(l.ctx, dialTimeout, errSilent)
-	defer cancel() // an upgraded connection outlives its request
+	ctx, cancel := context.WithCancelCause(l.ctx)
+	defer cancel(nil) // an upgraded connection outlives its request
+	silent := time.AfterFunc(dialTimeout, func() { cancel(errSilent) })
+	defer silent.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { silent.Reset(dialTimeout) },
+	})
 	resp, err := l.get(ctx, l.cfg.HTTPClient, base+feedwire.SessionPath, upgrade.Header(feedwire.Protocol), http.StatusSwitchingProtocols)
 	if err != nil {
 		return nil, "", err

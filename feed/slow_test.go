@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,4 +62,32 @@ func TestABacklogCrossesALinkTooSlowToCarryItInOneGo(t *testing.T) {
 	if _, err := f.WaitVersion(ctx, store.Head().Position.Version); err != nil {
 		t.Fatalf("%v: %+v", err, f.Stats())
 	}
+}
+
+// roundTrip is within the 2 s that a session may be silent, and two are not.
+const roundTrip = 1200 * time.Millisecond
+
+// farConn takes a round trip to bring its first reply.
+type farConn struct {
+	net.Conn
+	first sync.Once
+}
+
+func dialFar(ctx context.Context, network, address string) (net.Conn, error) {
+	time.Sleep(roundTrip)
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return &farConn{Conn: conn}, err
+}
+
+func (c *farConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.first.Do(func() { time.Sleep(roundTrip) })
+	return n, err
+}
+
+func TestASessionOpensOverALinkWithALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	store := newStore(t)
+	store.Put("orders", "first")
+	follow(t, store, feed.Config{HTTPClient: &http.Client{Transport: &http.Transport{DialContext: dialFar}}}).reach(store)
 }
