@@ -126,7 +126,7 @@ func (m *Machine) Receive(now bootclock.Instant, i int, msg feedwire.Message) {
 	if !m.members[i].up {
 		return
 	}
-	m.members[i].heardAt = now
+	m.members[i].heardAt, m.members[i].midFrame = now, false
 	switch msg := msg.(type) {
 	case *feedwire.Head:
 		m.onHead(i, msg)
@@ -153,7 +153,8 @@ func (m *Machine) Heard(now bootclock.Instant, i int) {
 // Progress reports that a long frame from a member is arriving at a good rate.
 func (m *Machine) Progress(now bootclock.Instant, i int) {
 	m.advance(now)
-	m.members[i].heardAt, m.members[i].flowAt = now, now
+	mem := &m.members[i]
+	mem.heardAt, mem.flowAt, mem.midFrame = now, now, true
 }
 
 var errSilent = errors.New("silent")
@@ -178,7 +179,8 @@ func (m *Machine) Tick(now bootclock.Instant) {
 func (m *Machine) advance(now bootclock.Instant) {
 	if away := now.Sub(m.now) - 2*TickEvery; away > 0 {
 		for i := range m.members {
-			m.members[i].heardAt = m.members[i].heardAt.Add(away)
+			mem := &m.members[i]
+			mem.heardAt, mem.bytesAt = mem.heardAt.Add(away), mem.bytesAt.Add(away)
 		}
 		m.source.owedSince = m.source.owedSince.Add(away)
 	}

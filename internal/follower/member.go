@@ -25,6 +25,7 @@ type member struct {
 	bytesAt bootclock.Instant // when anything last arrived, at any rate
 	fault   error             // why it is down, or why its proofs do not count
 
+	midFrame bool   // it is part of the way through a long frame
 	answered bool   // it has sent a Head in this session
 	served   uint64 // the newest version that it can send
 	provedAt bootclock.Instant

@@ -65,10 +65,12 @@ func (m *Machine) steer() {
 func (m *Machine) usable(i int) bool { return m.live(i) && !m.refuses(i) }
 
 // pick returns the first member from a given one on, other than the source, that can send a version.
+// One in the middle of a long frame would queue the same entries again behind it,
+// and its proofs behind those.
 func (m *Machine) pick(from int, version uint64) int {
 	for n := range m.members {
 		i := (from + n) % len(m.members)
-		if i != m.source.member && m.usable(i) && m.members[i].served >= version {
+		if i != m.source.member && m.usable(i) && !m.members[i].midFrame && m.members[i].served >= version {
 			return i
 		}
 	}

@@ -97,6 +97,25 @@ func TestATricklingMemberIsPassedOverButKeepsItsSession(t *testing.T) {
 	}
 }
 
+func TestAMemberIsNotAskedAgainForWhatItIsStillSending(t *testing.T) {
+	s := newScript(t)
+	s.write()
+	s.pass(patience+2*TickEvery, nil)
+	isSource := func(first func(bootclock.Instant)) (ever bool) {
+		for range hangupAfter / TickEvery {
+			s.pass(TickEvery, first)
+			ever = ever || s.source.member == 0
+		}
+		return ever
+	}
+	if isSource(func(now bootclock.Instant) { s.Progress(now, 0) }) {
+		t.Fatal("subscribed again in the middle of the frame")
+	}
+	if !isSource(nil) {
+		t.Fatal("the member was never tried after its frame")
+	}
+}
+
 func TestAFollowerGoesBackToItsOwnMember(t *testing.T) {
 	s := newScript(t)
 	s.Disconnected(s.now, 0, errSilent)
@@ -135,6 +154,14 @@ func TestAPauseAgesTheViewButIsNotHeldAgainstMembers(t *testing.T) {
 	s := newScript(t)
 	s.Tick(s.now.Add(12 * time.Second))
 	if s.hangups != 0 || s.source.member != 0 || !s.view.StaleAt(s.now) {
+		t.Fatalf("%d hangups: %+v", s.hangups, s.Status())
+	}
+}
+
+func TestAPauseIsNotHeldAgainstATricklingMember(t *testing.T) {
+	s := newScript(t)
+	s.pass(2*hangupAfter, func(now bootclock.Instant) { s.Heard(now, 0) })
+	if s.Tick(s.now.Add(2 * hangupAfter)); s.hangups != 0 {
 		t.Fatalf("%d hangups: %+v", s.hangups, s.Status())
 	}
 }
