@@ -26,7 +26,6 @@ type member struct {
 	fault   error             // why it is down, or why its proofs do not count
 
 	midFrame bool   // it is part of the way through a long frame
-	left     uint64 // the last question before it was left, until it proves a later one
 	answered bool   // it has sent a Head in this session
 	served   uint64 // the newest version that it can send
 	provedAt bootclock.Instant
@@ -78,9 +77,6 @@ func (m *Machine) onHead(i int, h *feedwire.Head) {
 	mem.answered, mem.served = true, h.Served.Version
 	if m.copy.snapshot != nil && h.Served == m.copy.position {
 		m.compareDigest(h.Digest)
-	}
-	if h.Proves == 0 || h.Proves > mem.left {
-		mem.left = 0
 	}
 	if h.Proves != 0 {
 		mem.lagging = mem.served < mem.quorum

@@ -70,7 +70,7 @@ func (m *Machine) usable(i int) bool { return m.live(i) && !m.refuses(i) }
 func (m *Machine) pick(from int, version uint64) int {
 	for n := range m.members {
 		i := (from + n) % len(m.members)
-		if i != m.source.member && m.usable(i) && !m.members[i].midFrame && m.members[i].left == 0 && m.members[i].served >= version {
+		if i != m.source.member && m.usable(i) && !m.members[i].midFrame && m.members[i].served >= version {
 			return i
 		}
 	}
@@ -101,7 +101,6 @@ func (m *Machine) subscribe(i int) {
 	}
 	if m.source.member != none {
 		m.counters.Switches++
-		m.members[m.source.member].left = m.proofs.lastID
 	}
 	m.unsubscribe()
 	m.source.member, m.source.since, m.source.owedSince = i, m.now, m.now
