@@ -96,3 +96,27 @@ Our first try (b536dae) also counted a trickling member as live. A follower then
 members for 15 s, and one slow member could keep it from fetching a checkpoint. So bytes only put off the hang-up, and
 members are tried in turn. The link's speed in the failed run was not recorded, so this is a likely cause and not a proven one, and the fleet has not been
 run since.
+
+### Two more ways to stay stale
+
+That test waited for the versions, not for freshness, on a link with no delay. We added delay and 60 changes a second,
+and timed from the heal to an age under 2 s. It found two more faults, each of which fits the late router.
+
+- **A round trip over 1 s opened no session.** Connecting and the reply shared one limit of 2 s, and each attempt closed
+  the connection that it had just made. A session that was already open survived such a link, so it took a restart of the
+  store to show. The reply now has 2 s of its own.
+- **Copies of the backlog starved the proofs.** Each 128 KiB made a member look live, so the follower subscribed to it
+  again, and it queued the whole backlog once more. A member is now passed over until its frame has ended.
+
+| Link, round trip | Versions behind | Before, three runs | After |
+| --- | --- | --- | --- |
+| 10 MB/s, 0.9 s | 1,800 | 3.7 to 3.9 s | 3.7 to 3.8 s |
+| 10 MB/s, 1.1 s | 1,800 | no session in 28 s | 4.5 to 4.7 s |
+| 400 kB/s, 0.1 s | 9,000 | not in 28 s | 5.4 to 5.8 s |
+| 200 kB/s, 0.1 s | 3,600 | 9.2 to 15.6 s | 4.3 s |
+| 100 kB/s, 0.1 s | 3,600 | not in 28 s | 9.3 to 9.4 s |
+| 50 kB/s, 0.1 s | 1,800 | 17 s to over 28 s | 9.8 to 10.1 s |
+
+The link was imitated in one process, with socket buffers that take a whole backlog. We also tried passing over a member
+until it proves a later question (b6c345f). In one run that saved up to a third of the bytes and no time, so it went.
+Catching up still takes four round trips, and on a narrow link three copies of the backlog.
