@@ -20,11 +20,12 @@ func init() { register("lab", newBenchCommand) }
 
 // benchLine is what lab bench prints for each run.
 type benchLine struct {
-	Fleet   gen.Spec `json:"fleet"`
-	Routers int      `json:"routers"`
-	ReadyS  float64  `json:"ready_s"`
-	Rate    float64  `json:"rate"`
-	Drill   string   `json:"drill,omitempty"`
+	Fleet      gen.Spec `json:"fleet"`
+	Routers    int      `json:"routers"`
+	ReadyS     float64  `json:"ready_s"`
+	Rate       float64  `json:"rate"`
+	ChangeRate float64  `json:"change_rate"`
+	Drill      string   `json:"drill,omitempty"`
 	run.Result
 	Recoveries []check.Recovery `json:"recoveries,omitempty"`
 }
@@ -39,7 +40,8 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Generate a fleet, start it, run and check traffic, stop it, and print one JSON line",
 		Long: "Generate a fleet, start it, run and check traffic, stop it, and print one JSON line.\n\n" +
-			"Several rates run one after another on the same cluster, with a line for each.",
+			"Several rates run one after another on the same cluster, with a line for each.\n" +
+			"Several rates of changes each get the same queries, and take turns to go first.",
 		Example: "  tidemark lab bench --scale 1\n  tidemark lab bench --scale 1 --pin 1 --rate 2500,5000,7500\n  tidemark lab bench --faults 40 --duration 2m",
 		Args:    cobra.NoArgs,
 	}
@@ -78,7 +80,7 @@ func newBenchCommand() *cobra.Command {
 		var lines []benchLine
 		var verdict error
 		for _, round := range bench.Rounds(traffics, drills, opts.Warmup) {
-			line := benchLine{Fleet: setup.Fleet, Routers: c.Routers, ReadyS: b.Ready.Round(100 * time.Millisecond).Seconds(), Rate: round.QueryRate, Drill: round.Name}
+			line := benchLine{Fleet: setup.Fleet, Routers: c.Routers, ReadyS: b.Ready.Round(100 * time.Millisecond).Seconds(), Rate: round.QueryRate, ChangeRate: round.Rate, Drill: round.Name}
 			if line.Result, err = b.Run(cmd.Context(), opts, round.Traffic, round.Faults...); line.Queries > 0 || err == nil {
 				if round.Name != "" {
 					line.Recoveries = line.Result.Recoveries

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,7 @@ type workloadFlags struct {
 	sizes      gen.Spec
 	traffic    gen.Traffic
 	rates      []float64
+	changes    []float64
 	ops, kinds []string
 }
 
@@ -38,7 +40,7 @@ func addWorkloadFlags(cmd *cobra.Command) *workloadFlags {
 	f.Uint64Var(&w.traffic.Seed, "traffic-seed", 0, "gives other queries, changes and faults for the same fleet")
 	f.DurationVar(&w.traffic.Duration, "duration", 20*time.Second, "length of the traffic")
 	f.Float64SliceVar(&w.rates, "rate", nil, "queries a second (default 30,000 times the scale, from 300 to 30,000)")
-	f.Float64Var(&w.traffic.Rate, "changes", 60, "changes a second")
+	f.Float64SliceVar(&w.changes, "changes", []float64{60}, "changes a second")
 	f.StringSliceVar(&w.ops, "ops", nil, "kinds of op to use (default all)")
 	f.IntVar(&w.traffic.Burst, "burst", 0, "size of bursts: by turns, that many moves in a second, and one replace of that many segments")
 	f.DurationVar(&w.traffic.BurstEvery, "burst-every", 10*time.Second, "time between bursts")
@@ -58,7 +60,8 @@ func (w *workloadFlags) spec() (gen.Spec, error) {
 	return s, s.Validate()
 }
 
-// traffics returns the traffic at each rate given.
+// traffics returns the traffic at each rate of queries, with each rate of changes.
+// Those share their queries, and take turns to go first.
 func (w *workloadFlags) traffics() (all []gen.Traffic, err error) {
 	t := w.traffic
 	for _, op := range w.ops {
@@ -71,9 +74,13 @@ func (w *workloadFlags) traffics() (all []gen.Traffic, err error) {
 	if len(rates) == 0 {
 		rates = []float64{min(30_000, max(300, 30_000*w.scale))}
 	}
+	changes := slices.Clone(w.changes)
 	for i, rate := range rates {
 		t.QueryRate, t.Seed = rate, w.sizes.Seed+w.traffic.Seed<<16+uint64(i)<<8
-		all, err = append(all, t), cmp.Or(err, t.Validate())
+		for _, t.Rate = range changes {
+			all, err = append(all, t), cmp.Or(err, t.Validate())
+		}
+		slices.Reverse(changes)
 	}
 	return all, err
 }
@@ -83,7 +90,7 @@ func (w *workloadFlags) workload() (*gen.Fleet, gen.Traffic, error) {
 	spec, badFleet := w.spec()
 	all, err := w.traffics()
 	if len(all) > 1 {
-		err = errors.New("--rate takes one value here")
+		err = errors.New("--rate and --changes take one value each here")
 	}
 	if err = errors.Join(badFleet, err); err != nil {
 		return nil, gen.Traffic{}, err
