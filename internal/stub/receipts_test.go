@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/must"
 	"github.com/tidemark/tidemark/internal/stub/receipt"
 	"github.com/tidemark/tidemark/internal/wire"
 )
@@ -23,12 +24,12 @@ func recorded(t *testing.T, s *stub, ask func()) []byte {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.receipts.stream(running, w, r) }))
 	defer server.Close()
 	resp, err := server.Client().Get(server.URL)
-	must(t, err)
+	must.Do(err)
 	defer resp.Body.Close()
 	ask()
 	stop()
 	stream, err := io.ReadAll(resp.Body)
-	must(t, err)
+	must.Do(err)
 	return stream
 }
 
@@ -39,17 +40,17 @@ func readAll(t *testing.T, stream []byte) (*receipt.Reader, []string) {
 		if errors.Is(err, io.EOF) {
 			return r, all
 		}
-		must(t, err)
+		must.Do(err)
 		all = append(all, fmt.Sprintf("%.40s", fmt.Sprint(next)))
 	}
 }
 
 func TestReceiptsTellEveryRequestEvenForSegmentsNotHeld(t *testing.T) {
-	s := open(t, t.TempDir())
+	s := open(t.TempDir())
 	defer s.shelf.close()
 	all, _ := segments(1, 3)
-	must(t, s.shelf.Load(t.Context(), all))
-	must(t, s.shelf.Unload([]uint64{3}))
+	must.Do(s.shelf.Load(t.Context(), all))
+	must.Do(s.shelf.Unload([]uint64{3}))
 	s.answer(6, []uint64{1}, new(wire.Reply)) // Nobody is listening yet.
 	stream := recorded(t, s, func() {
 		s.answer(7, []uint64{2, 1}, new(wire.Reply))
@@ -72,7 +73,7 @@ func TestReceiptsTellEveryRequestEvenForSegmentsNotHeld(t *testing.T) {
 }
 
 func TestSlowReaderIsToldHowManyReceiptsItMissed(t *testing.T) {
-	s := open(t, t.TempDir())
+	s := open(t.TempDir())
 	defer s.shelf.close()
 	slow := &tape{list: make([]byte, maxBacklog)}
 	defer s.receipts.attach(slow)()
@@ -84,10 +85,10 @@ func TestSlowReaderIsToldHowManyReceiptsItMissed(t *testing.T) {
 }
 
 func TestAnswerAllocatesNothingWithReceiptsOn(t *testing.T) {
-	s := open(t, t.TempDir())
+	s := open(t.TempDir())
 	defer s.shelf.close()
 	all, ids := segments(1, 150)
-	must(t, s.shelf.Load(t.Context(), all))
+	must.Do(s.shelf.Load(t.Context(), all))
 	reader := new(tape)
 	defer s.receipts.attach(reader)()
 	var reply wire.Reply

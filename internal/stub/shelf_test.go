@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/must"
 	"github.com/tidemark/tidemark/internal/wire"
 )
 
@@ -25,17 +26,9 @@ type fataler interface {
 	Fatalf(string, ...any)
 }
 
-func must(t fataler, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("%v", err)
-	}
-}
-
-func open(t fataler, dir string) *stub {
-	t.Helper()
+func open(dir string) *stub {
 	shelf, err := openShelf(dir, slog.New(slog.DiscardHandler))
-	must(t, err)
+	must.Do(err)
 	return &stub{shelf: shelf, receipts: recorder{shelf: shelf}}
 }
 
@@ -76,24 +69,24 @@ func TestStubAnswersForExactlyWhatItHoldsAcrossRestartsAndCompactions(t *testing
 	root := t.TempDir()
 	rapid.Check(t, func(r *rapid.T) {
 		dir, err := os.MkdirTemp(root, "")
-		must(r, err)
-		s, model := open(r, dir), map[uint64]bool{}
-		defer func() { must(r, s.shelf.close()) }()
+		must.Do(err)
+		s, model := open(dir), map[uint64]bool{}
+		defer func() { must.Do(s.shelf.close()) }()
 		_, every := segments(0, 3000)
 		for range 8 {
 			all, ids := segments(rapid.Uint64Range(0, 1500).Draw(r, "first"), 1500>>rapid.IntRange(0, 10).Draw(r, "shift"))
 			switch rapid.SampledFrom([]string{"load", "unload", "restart"}).Draw(r, "step") {
 			case "load":
-				must(r, s.shelf.Load(t.Context(), all))
+				must.Do(s.shelf.Load(t.Context(), all))
 				for _, id := range ids {
 					model[id] = true
 				}
 			case "unload":
-				must(r, s.shelf.Unload(ids))
+				must.Do(s.shelf.Unload(ids))
 				maps.DeleteFunc(model, func(id uint64, _ bool) bool { return id >= ids[0] && id <= ids[len(ids)-1] })
 			case "restart":
-				must(r, s.shelf.close())
-				s = open(r, dir)
+				must.Do(s.shelf.close())
+				s = open(dir)
 			}
 			wantAnswer(r, s, every, func(id uint64) bool { return model[id] })
 		}
@@ -110,28 +103,28 @@ func TestStubAnswersForExactlyWhatItHoldsAcrossRestartsAndCompactions(t *testing
 
 func TestDamagedJournalLosesOnlyItsTailAndInventsNothing(t *testing.T) {
 	dir := t.TempDir()
-	s, path := open(t, dir), filepath.Join(dir, journalFile)
+	s, path := open(dir), filepath.Join(dir, journalFile)
 	all, ids := segments(1, 3)
 	var ends []int
 	for i := range all {
-		must(t, s.shelf.Load(t.Context(), all[i:i+1]))
+		must.Do(s.shelf.Load(t.Context(), all[i:i+1]))
 		ends = append(ends, int(s.shelf.journal.end))
 	}
-	must(t, s.shelf.close())
+	must.Do(s.shelf.close())
 	sound, err := os.ReadFile(path)
-	must(t, err)
+	must.Do(err)
 	for at := len(journalMagic); at < ends[2]; at++ {
 		flipped := slices.Clone(sound)
 		flipped[at] ^= 0x10
 		for _, damaged := range [][]byte{sound[:at], flipped} {
-			must(t, os.WriteFile(path, damaged, 0o600))
-			s = open(t, dir)
+			must.Do(os.WriteFile(path, damaged, 0o600))
+			s = open(dir)
 			// A record of the same size must not bring those after the damage back.
-			must(t, s.shelf.Load(t.Context(), []client.SegmentInfo{segment(4)}))
-			must(t, s.shelf.close())
-			s = open(t, dir)
+			must.Do(s.shelf.Load(t.Context(), []client.SegmentInfo{segment(4)}))
+			must.Do(s.shelf.close())
+			s = open(dir)
 			wantAnswer(t, s, append(ids, 4), func(id uint64) bool { return id == 4 || ends[id-1] <= at })
-			must(t, s.shelf.close())
+			must.Do(s.shelf.close())
 		}
 	}
 }
@@ -139,7 +132,7 @@ func TestDamagedJournalLosesOnlyItsTailAndInventsNothing(t *testing.T) {
 func TestJournalOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	dir := t.TempDir()
 	path, content := filepath.Join(dir, journalFile), "tidemark-stub/2\nsomething new"
-	must(t, os.WriteFile(path, []byte(content), 0o600))
+	must.Do(os.WriteFile(path, []byte(content), 0o600))
 	_, err := openShelf(dir, slog.Default())
 	if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "another build") || string(after) != content {
 		t.Fatalf("got %v, and the file holds %q", err, after)
@@ -148,10 +141,10 @@ func TestJournalOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 
 func TestChurnLeavesDiskAndMemoryLevelAndNeverDisturbsQueries(t *testing.T) {
 	dir := t.TempDir()
-	s := open(t, dir)
+	s := open(dir)
 	defer s.shelf.close()
 	steady, steadyIDs := segments(0, 500)
-	must(t, s.shelf.Load(t.Context(), steady))
+	must.Do(s.shelf.Load(t.Context(), steady))
 	var queries sync.WaitGroup
 	done := make(chan struct{})
 	queries.Go(func() {
@@ -170,13 +163,13 @@ func TestChurnLeavesDiskAndMemoryLevelAndNeverDisturbsQueries(t *testing.T) {
 	})
 	for round := range uint64(100) {
 		all, ids := segments(1000+round*500, 500)
-		must(t, s.shelf.Load(t.Context(), all))
-		must(t, s.shelf.Unload(ids))
+		must.Do(s.shelf.Load(t.Context(), all))
+		must.Do(s.shelf.Unload(ids))
 	}
 	close(done)
 	queries.Wait()
 	info, err := os.Stat(filepath.Join(dir, journalFile))
-	must(t, err)
+	must.Do(err)
 	if slots := len(s.shelf.index.Load().slots); info.Size() > 256<<10 || slots > 4096 {
 		t.Errorf("500 replicas take %d bytes of disk and %d slots", info.Size(), slots)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/jsonl"
 	"github.com/tidemark/tidemark/internal/lab/model"
 	"github.com/tidemark/tidemark/internal/lab/trace"
+	"github.com/tidemark/tidemark/internal/must"
 	"github.com/tidemark/tidemark/internal/stub/receipt"
 )
 
@@ -105,40 +106,32 @@ func (s *story) fault(kind trace.FaultKind, from, to float64, nodes ...string) {
 	s.faults = append(s.faults, history.Fault{Kind: kind, Nodes: nodes, Began: at(from), InForce: at(from), Undoing: at(to), Ended: at(to)})
 }
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func save[T any](t testing.TB, dir history.Dir, stream history.Stream, lines []T) {
-	t.Helper()
-	must(t, jsonl.WriteFile(filepath.Join(string(dir), string(stream)+".jsonl"), slices.Values(lines)))
+func save[T any](dir history.Dir, stream history.Stream, lines []T) {
+	must.Do(jsonl.WriteFile(filepath.Join(string(dir), string(stream)+".jsonl"), slices.Values(lines)))
 }
 
 func (s *story) write(t testing.TB) history.Dir {
 	dir := history.Dir(t.TempDir())
-	must(t, dir.WriteHeader(history.Header{Version: 10, FinalVersion: 12, Stores: []string{"m0", "m1", "m2"}, Routers: []string{"r"}, Servers: []string{"x", "y", "z"}, Shards: 2}))
-	save(t, dir, history.Servers, []client.Server{{Name: "x", State: client.Up}, {Name: "y", State: client.Up}, {Name: "z", State: client.Up}})
-	save(t, dir, history.Placement, s.placement)
-	save(t, dir, history.Final, s.final)
-	save(t, dir, history.Log, s.log)
-	save(t, dir, history.Writes, s.writes)
-	save(t, dir, history.Answers, s.answers)
-	save(t, dir, history.Receipts, s.receipts)
-	save(t, dir, history.Faults, s.faults)
+	must.Do(dir.WriteHeader(history.Header{Version: 10, FinalVersion: 12, Stores: []string{"m0", "m1", "m2"}, Routers: []string{"r"}, Servers: []string{"x", "y", "z"}, Shards: 2}))
+	save(dir, history.Servers, []client.Server{{Name: "x", State: client.Up}, {Name: "y", State: client.Up}, {Name: "z", State: client.Up}})
+	save(dir, history.Placement, s.placement)
+	save(dir, history.Final, s.final)
+	save(dir, history.Log, s.log)
+	save(dir, history.Writes, s.writes)
+	save(dir, history.Answers, s.answers)
+	save(dir, history.Receipts, s.receipts)
+	save(dir, history.Faults, s.faults)
 	stubs, shard := dir.Sub(history.StubReceipts), dir.Sub("shard-1")
-	must(t, os.Mkdir(string(stubs), 0o755))
-	must(t, os.WriteFile(string(stubs.Sub("x#0")), s.stub, 0o600))
-	must(t, os.Mkdir(string(shard), 0o755))
-	must(t, shard.WriteHeader(history.Header{Shard: 1, Shards: 2, Offset: [2]history.Micros{at(remoteBehind - 0.005), at(remoteBehind + 0.005)}}))
-	save(t, shard, history.Answers, s.remote)
+	must.Do(os.Mkdir(string(stubs), 0o755))
+	must.Do(os.WriteFile(string(stubs.Sub("x#0")), s.stub, 0o600))
+	must.Do(os.Mkdir(string(shard), 0o755))
+	must.Do(shard.WriteHeader(history.Header{Shard: 1, Shards: 2, Offset: [2]history.Micros{at(remoteBehind - 0.005), at(remoteBehind + 0.005)}}))
+	save(shard, history.Answers, s.remote)
 	return dir
 }
 
 func (s *story) check(t testing.TB) check.Report {
 	report, err := check.Check(s.options, string(s.write(t)))
-	must(t, err)
+	must.Do(err)
 	return report
 }
