@@ -15,11 +15,15 @@ import (
 // spool gathers the history's lines in memory, and writes them from its own
 // goroutine, so that neither compression nor the disk ever delays a reader.
 type spool struct {
-	mu    sync.Mutex
-	lines []byte
-	stop  chan struct{}
-	done  chan error
+	mu sync.Mutex
+	// Lines are kept in blocks, since growing one buffer would copy it under the lock.
+	lines       []byte
+	full, spare [][]byte
+	stop        chan struct{}
+	done        chan error
 }
+
+const blockSize = 1 << 20
 
 func newSpool(out io.Writer) *spool {
 	s := &spool{stop: make(chan struct{}), done: make(chan error)}
@@ -30,7 +34,6 @@ func newSpool(out io.Writer) *spool {
 func (s *spool) drain(out io.Writer) (err error) {
 	tick := time.NewTicker(50 * time.Millisecond)
 	defer tick.Stop()
-	var spare []byte
 	for more := true; more; {
 		select {
 		case <-tick.C:
@@ -38,13 +41,36 @@ func (s *spool) drain(out io.Writer) (err error) {
 			more = false
 		}
 		s.mu.Lock()
-		spare, s.lines = s.lines, spare[:0]
+		blocks := append(s.full, s.lines)
+		s.full, s.lines = nil, nil
 		s.mu.Unlock()
-		if err == nil {
-			_, err = out.Write(spare)
+		for _, block := range blocks {
+			if err == nil {
+				_, err = out.Write(block)
+			}
+			if cap(block) > 0 {
+				s.mu.Lock()
+				s.spare = append(s.spare, block[:0])
+				s.mu.Unlock()
+			}
 		}
 	}
 	return err
+}
+
+// room returns the latest block, or begins another if n bytes would not fit. The lock is held.
+func (s *spool) room(n int) []byte {
+	if len(s.lines)+n <= cap(s.lines) {
+		return s.lines
+	}
+	s.full = append(s.full, s.lines)
+	last := len(s.spare) - 1
+	if last < 0 {
+		return make([]byte, 0, blockSize)
+	}
+	block := s.spare[last]
+	s.spare = s.spare[:last]
+	return block
 }
 
 func (s *spool) close() error {
@@ -76,7 +102,7 @@ func (s *spool) add(start []byte, j job, done history.Micros, status int, reply 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b := append(s.lines, start...)
+	b := append(s.room(len(j.body)+len(reply)+512), start...)
 	b = strconv.AppendInt(append(b, `,"due_us":`...), int64(j.due), 10)
 	b = strconv.AppendInt(append(b, `,"sent_us":`...), int64(j.sent), 10)
 	b = strconv.AppendInt(append(b, `,"done_us":`...), int64(done+1), 10) // The clock rounds down.
