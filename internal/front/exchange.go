@@ -2,7 +2,6 @@ package front
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -116,7 +115,7 @@ func (x *Exchange) Reply(code int, body ...[]byte) {
 		size += len(piece)
 	}
 	x.last = x.last || w.front.Draining()
-	out := strconv.AppendInt(append(slices.Grow(x.conn.Output(), size+256), "HTTP/1.1 "...), int64(code), 10)
+	out := strconv.AppendInt(append(x.conn.Output(size+256), "HTTP/1.1 "...), int64(code), 10)
 	out = append(append(out, ' '), http.StatusText(code)...)
 	out = append(append(out, "\r\nDate: "...), w.date()...)
 	out = append(out, "\r\nContent-Type: application/json\r\nX-Content-Type-Options: nosniff\r\nContent-Length: "...)

@@ -8,14 +8,8 @@ import (
 	"github.com/tidemark/tidemark/internal/link"
 )
 
-// Output buffers belong to the loop between turns, so the few in use stay in the
-// CPU's cache. These bound the size of one, and of all.
-const (
-	keptBuffer  = 128 << 10
-	keptBuffers = 16 << 20
-	// keptCipher is the most that a TLS connection encrypts into a buffer that it keeps.
-	keptCipher = 8 << 10
-)
+// keptCipher is the most that a TLS connection encrypts into a buffer that it keeps.
+const keptCipher = 8 << 10
 
 // Handler is the protocol on one connection.
 type Handler interface {
@@ -76,12 +70,10 @@ func (c *Conn) Start() {
 	c.touch()
 }
 
-// Output returns the output that awaits a write. Append to it, and pass it to Send.
-func (c *Conn) Output() []byte {
-	if spare := c.loop.spare; c.out == nil && len(spare) > 0 {
-		c.out, c.loop.spare = spare[len(spare)-1], spare[:len(spare)-1]
-		c.loop.spareBytes -= cap(c.out)
-	}
+// Output returns the output that awaits a write, with room for n more bytes.
+// Append to it, and pass it to Send.
+func (c *Conn) Output(n int) []byte {
+	c.out = c.loop.spare.grow(c.out, n)
 	return c.out
 }
 
@@ -242,9 +234,7 @@ func (c *Conn) write() error {
 	default:
 		c.unsent = append(c.unsent, data[n:]...)
 	}
-	if l, size := c.loop, cap(c.out); size > 0 && size <= keptBuffer && l.spareBytes+size <= keptBuffers {
-		l.spare, l.spareBytes = append(l.spare, c.out[:0]), l.spareBytes+size
-	}
+	c.loop.spare.put(c.out)
 	c.out = nil
 	return nil
 }

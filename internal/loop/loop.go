@@ -33,9 +33,8 @@ type Loop struct {
 	now       time.Time
 	idle      time.Duration
 
-	received, plain []byte   // shared by every connection
-	spare           [][]byte // for output
-	spareBytes      int
+	received, plain []byte  // shared by every connection
+	spare           buffers // for output
 
 	bell [2]int // a socket pair that ends a wait
 	mu   sync.Mutex

@@ -15,16 +15,10 @@ import (
 
 	"github.com/tidemark/tidemark/internal/link"
 	"github.com/tidemark/tidemark/internal/loop"
+	"github.com/tidemark/tidemark/internal/must"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // echo is the near end of a connection, on a loop. far is the other end.
 type echo struct {
@@ -35,7 +29,7 @@ type echo struct {
 	ended chan error
 }
 
-func (e *echo) Received(data []byte) { e.conn.Send(append(e.conn.Output(), data...)) }
+func (e *echo) Received(data []byte) { e.conn.Send(append(e.conn.Output(len(data)), data...)) }
 
 func (e *echo) Ended(err error) { e.ended <- err }
 
@@ -60,7 +54,7 @@ func overBothLinks(t *testing.T, test func(*testing.T, *echo)) {
 			var cfg link.Config
 			if name == "tls" {
 				certs := t.TempDir()
-				must(t, link.WriteTrialCerts(certs, nil, time.Hour))
+				must.Do(link.WriteTrialCerts(certs, nil, time.Hour))
 				cfg.TLSDir = filepath.Join(certs, "node")
 			}
 			test(t, start(t, cfg))
@@ -70,12 +64,12 @@ func overBothLinks(t *testing.T, test func(*testing.T, *echo)) {
 
 func start(t *testing.T, cfg link.Config) *echo {
 	outside, err := link.New(t.Context(), cfg)
-	must(t, err)
+	must.Do(err)
 	cfg.CutFile = filepath.Join(t.TempDir(), "absent")
 	network, err := link.New(t.Context(), cfg)
-	must(t, err)
+	must.Do(err)
 	listener, err := network.Listen("127.0.0.1:0")
-	must(t, err)
+	must.Do(err)
 	defer listener.Close()
 
 	e := &echo{gate: network.Gate(), ended: make(chan error, 1)}
@@ -88,18 +82,18 @@ func start(t *testing.T, cfg link.Config) *echo {
 		dialled <- err
 	}()
 	near, err := listener.Accept()
-	must(t, err)
+	must.Do(err)
 	_, err = near.Read(make([]byte, 1)) // Under TLS, the rest is now buffered above the socket.
-	must(t, errors.Join(err, <-dialled))
+	must.Do(errors.Join(err, <-dialled))
 	t.Cleanup(func() { e.far.Close() })
 	socket, err := link.Detach(near)
-	must(t, err)
+	must.Do(err)
 
 	e.loop, err = loop.New()
-	must(t, err)
+	must.Do(err)
 	stopped := make(chan error)
 	go func() { stopped <- e.loop.Run(t.Context(), func() time.Time { return time.Time{} }) }()
-	t.Cleanup(func() { must(t, <-stopped) })
+	t.Cleanup(func() { must.Do(<-stopped) })
 	e.do(func() { e.conn = e.loop.Add(socket, e); e.conn.Start() })
 	e.expect(t, "ello")
 	return e
@@ -115,10 +109,10 @@ func TestBytesSurviveFullSocketsInOrder(t *testing.T) {
 		time.Sleep(100 * time.Millisecond) // Both directions fill up.
 		got := make([]byte, len(sent))
 		_, err := io.ReadFull(e.far, got)
-		if must(t, errors.Join(err, <-written)); !bytes.Equal(got, sent) {
+		if must.Do(errors.Join(err, <-written)); !bytes.Equal(got, sent) {
 			t.Fatal("the bytes came back changed")
 		}
-		must(t, e.far.Close())
+		must.Do(e.far.Close())
 		if err := <-e.ended; !errors.Is(err, io.EOF) {
 			t.Fatalf("ended with %v", err)
 		}
@@ -129,16 +123,16 @@ func TestACutConnectionIsSilentAndLosesNothing(t *testing.T) {
 	overBothLinks(t, func(t *testing.T, e *echo) {
 		silent := func() {
 			t.Helper()
-			must(t, e.far.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+			must.Do(e.far.SetReadDeadline(time.Now().Add(100 * time.Millisecond)))
 			if n, err := e.far.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 				t.Fatalf("read %d bytes through the cut, %v", n, err)
 			}
-			must(t, e.far.SetReadDeadline(time.Time{}))
+			must.Do(e.far.SetReadDeadline(time.Time{}))
 			e.gate.Set()
 		}
 		e.gate.Set(link.Everything)
 		_, err := io.WriteString(e.far, "in")
-		must(t, err)
+		must.Do(err)
 		e.do(func() { e.Received([]byte("out")) })
 		silent()
 		e.expect(t, "outin")
@@ -160,19 +154,19 @@ func TestAReleasedConnectionCarriesOnOutsideTheLoop(t *testing.T) {
 			e.conn.Release(func(socket *link.Detached) { released <- socket })
 		})
 		near, err := (<-released).Attach([]byte("unread "))
-		must(t, err)
+		must.Do(err)
 		defer near.Close()
 		_, err = io.WriteString(e.far, "new")
-		must(t, err)
+		must.Do(err)
 		_, err = io.CopyN(near, near, int64(len("unread new")))
-		must(t, err)
+		must.Do(err)
 		e.expect(t, "last unread new")
 	})
 }
 
 func TestALoopWakesWhenItsOwnerAsks(t *testing.T) {
 	l, err := loop.New()
-	must(t, err)
+	must.Do(err)
 	due, woke := time.Now().Add(30*time.Millisecond), make(chan struct{})
 	go l.Run(t.Context(), func() time.Time { //nolint:errcheck // A failure leaves the test waiting.
 		if !due.IsZero() && !l.Now().Before(due) {

@@ -27,7 +27,7 @@ func TestQueuedRequestsLeaveInOrderAFewATurnAndShareWrites(t *testing.T) {
 		defer syscall.Close(pair[1])
 		conns[i], far[i] = l.Add(&link.Detached{FD: pair[0]}, deaf{}), pair[1]
 		conns[i].Asks = true
-		conns[i].Send(append(conns[i].Output(), 'a'))
+		conns[i].Send(append(conns[i].Output(1), 'a'))
 	}
 	arrived := func(i int) string {
 		b := make([]byte, 8)
@@ -44,7 +44,7 @@ func TestQueuedRequestsLeaveInOrderAFewATurnAndShareWrites(t *testing.T) {
 			if l.Waits(conns[0].Place()) || !l.Waits(last.Place()) || l.Queue().Waiting != 2*writesATurn {
 				t.Errorf("the queue is %+v", l.Queue())
 			}
-			last.Send(append(last.Output(), 'b'))
+			last.Send(append(last.Output(1), 'b'))
 		case 3: // Only the queue keeps the loop turning.
 			l.Post(func() {
 				if got := arrived(len(far) - 1); got != "ab" || l.Queue().Written != Place(len(conns)) {

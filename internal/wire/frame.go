@@ -49,6 +49,9 @@ type Reply struct {
 	Delay time.Duration
 }
 
+// usualSize is room enough for most frames that carry these ids.
+func usualSize(ids []uint64) int { return 40 + 4*len(ids) }
+
 // AppendRequest appends one request frame to dst. It takes at most MaxIDs ids.
 func AppendRequest(dst []byte, tag uint32, version uint64, ids []uint64) []byte {
 	start := len(dst)

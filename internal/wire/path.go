@@ -42,7 +42,7 @@ func (c *path) send(request Request, w waiter) {
 		c.early = AppendRequest(c.early, tag, request.Version, request.IDs)
 		return
 	}
-	c.conn.Send(AppendRequest(c.conn.Output(), tag, request.Version, request.IDs))
+	c.conn.Send(AppendRequest(c.conn.Output(usualSize(request.IDs)), tag, request.Version, request.IDs))
 }
 
 func (c *path) abandoned(now time.Time) bool {

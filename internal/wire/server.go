@@ -105,12 +105,12 @@ func (s *session) serve(tag uint32, body []byte) error {
 	s.reply = Reply{Missing: s.reply.Missing[:0]}
 	s.answer(s.request.Version, s.request.IDs, &s.reply)
 	if s.reply.Delay <= 0 {
-		s.conn.Send(AppendReply(s.conn.Output(), tag, &s.reply))
+		s.conn.Send(AppendReply(s.conn.Output(usualSize(s.reply.Missing)), tag, &s.reply))
 		return nil
 	}
 	late := AppendReply(nil, tag, &s.reply)
 	time.AfterFunc(s.reply.Delay, func() {
-		s.loop.Post(func() { s.conn.Send(append(s.conn.Output(), late...)) })
+		s.loop.Post(func() { s.conn.Send(append(s.conn.Output(len(late)), late...)) })
 	})
 	return nil
 }
