@@ -19,6 +19,18 @@ func (p *Plan) AppendName(dst []byte, a, i int) []byte {
 	return w.batch.AppendName(dst, int(w.origins[s.next-s.load : s.next][i]))
 }
 
+// AppendNames appends the names of all of Assignments[a].IDs, with the separator
+// between them. It is much quicker than [Plan.AppendName] for each.
+func (p *Plan) AppendNames(dst []byte, a int, separator string) []byte {
+	w := &p.work
+	if len(w.origins) == 0 {
+		w.batch.PrefetchNames()
+		w.trace()
+	}
+	s := &w.servers[p.Assignments[a].Server]
+	return w.batch.AppendNames(dst, w.origins[s.next-s.load:s.next], separator)
+}
+
 // AppendMissingName is like [Plan.AppendName] for the segment Missing[i].
 func (p *Plan) AppendMissingName(dst []byte, i int) []byte {
 	w := &p.work

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/placement"
@@ -99,10 +100,15 @@ func (sc *scene) check(t *testing.T, out *plan.Plan, matches []placement.Segment
 	asked, listed := map[serverID]bool{}, len(out.Missing)
 	for a, assignment := range out.Assignments {
 		asked[assignment.Server], listed = len(assignment.IDs) > 0, listed+len(assignment.IDs)
+		var names []string
 		for i, id := range assignment.IDs {
+			names = append(names, sc.segments[id].Name)
 			if sent[id] = assignment.Server; string(out.AppendName(nil, a, i)) != sc.segments[id].Name || !asked[assignment.Server] {
 				t.Fatalf("segment %d is named %q", id, out.AppendName(nil, a, i))
 			}
+		}
+		if got := string(out.AppendNames(nil, a, " ")); got != strings.Join(names, " ") {
+			t.Fatalf("segments %q are together named %q", names, got)
 		}
 	}
 	for i, m := range out.Missing {

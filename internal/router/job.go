@@ -22,7 +22,6 @@ type job struct {
 	query   scatter.Query
 	run     *scatter.Run[sums]
 	began   time.Time
-	name    []byte // scratch
 
 	// At most one of these is set, for a job that was turned away before its run.
 	invalid error

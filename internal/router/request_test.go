@@ -41,18 +41,3 @@ func FuzzWhatIsAcceptedMeansTheSameToEncodingJSON(f *testing.F) {
 		}
 	})
 }
-
-func TestNoNameThatNeedsEscapingIsWrittenAsItIs(t *testing.T) {
-	for size := 1; size <= 25; size++ {
-		for at := range size {
-			for b := range 256 {
-				name := bytes.Repeat([]byte{'a'}, size)
-				name[at] = byte(b)
-				must := b < ' ' || b == '"' || b == '\\'
-				if got := needsEscape(name); must && !got || !must && got && size >= 8 && b < 0x7f {
-					t.Fatalf("%q: got %v", name, got)
-				}
-			}
-		}
-	}
-}

@@ -1,0 +1,68 @@
+package router
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/go-faster/jx"
+
+	"github.com/tidemark/tidemark/plan"
+)
+
+// writeRoute writes a route's plan and addresses.
+func (j *job) writeRoute(w *jx.Writer) {
+	p, snapshot := j.run.Plan(), j.run.Snapshot()
+	w.RawStr(`,"plan":{`)
+	for a, assignment := range p.Assignments {
+		server, _ := snapshot.Server(assignment.Server)
+		comma(w, a)
+		w.FieldStart(server.Name)
+		writeNames(w, p, a)
+		j.run.Yield()
+	}
+	w.RawStr(`},"addresses":{`)
+	for a, assignment := range p.Assignments {
+		server, _ := snapshot.Server(assignment.Server)
+		comma(w, a)
+		w.FieldStart(server.Name)
+		w.Str(server.Address)
+	}
+	w.ObjEnd()
+}
+
+// writeNames writes an assignment's names as they are, and again only if one
+// turns out to need escaping.
+func writeNames(w *jx.Writer, p *plan.Plan, a int) {
+	start, names := len(w.Buf), len(p.Assignments[a].IDs)
+	w.Buf = append(p.AppendNames(append(w.Buf, `["`...), a, `","`), `"]`...)
+	if plain(w.Buf[start:], 2*names) {
+		return
+	}
+	w.Buf = append(w.Buf[:start], '[')
+	var name []byte
+	for i := range names {
+		comma(w, i)
+		name = p.AppendName(name[:0], a, i)
+		w.ByteStr(name)
+	}
+	w.ArrEnd()
+}
+
+// plain reports whether s has just so many quotes, and nothing else that a JSON string must escape.
+func plain(s []byte, quotes int) bool {
+	const spaces, highs = 0x2020202020202020, 0x8080808080808080
+	if bytes.Count(s, []byte{'"'}) != quotes || bytes.IndexByte(s, '\\') >= 0 {
+		return false
+	}
+	var below uint64 // A byte's top bit is set if it, or one before it, is below a space.
+	for ; len(s) >= 32; s = s[32:] {
+		a, b, c, d := le.Uint64(s), le.Uint64(s[8:]), le.Uint64(s[16:]), le.Uint64(s[24:])
+		below |= (a-spaces)&^a | (b-spaces)&^b | (c-spaces)&^c | (d-spaces)&^d
+	}
+	for _, b := range s {
+		below |= uint64((b - ' ') &^ b)
+	}
+	return below&highs == 0
+}
+
+var le = binary.LittleEndian
