@@ -11,8 +11,8 @@ import (
 
 // A server that fails, or that a hedge outruns, sits out for a while, and for
 // twice as long each time that it does so again without a reply in between. It
-// comes back through ordinary queries, which hedges protect, so there is no
-// separate probe to disagree with them.
+// comes back through one ordinary query, which a hedge protects, so there is no
+// separate probe to disagree with queries.
 const (
 	firstRest   = 50 * time.Millisecond
 	longestRest = 2 * time.Second
@@ -77,6 +77,14 @@ func (h *health) failed(now time.Time, id placement.ServerID) {
 			s.resting, s.until = true, now.Add(s.rest)
 		}
 	})
+}
+
+// asked sends a doubted server back to rest until it replies. Otherwise every
+// query would use it for as long as one takes to be hedged, after each rest.
+func (h *health) asked(now time.Time, id placement.ServerID) {
+	if h.doubted(id) {
+		h.failed(now, id)
+	}
 }
 
 func (h *health) replied(id placement.ServerID) {

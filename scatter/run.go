@@ -149,6 +149,7 @@ func (r *Run[R]) Next(now time.Time) (Request, bool) {
 		c.state, c.sentAt, c.lateAt = sent, now, now.Add(min(r.c.hedger.delay(len(c.ids)), r.patience()))
 		r.wakeBy(c.lateAt)
 		r.effort.count(c.kind)
+		r.c.health.asked(now, c.server)
 		return Request{Ticket: r.base + Ticket(i), Kind: c.kind, Server: c.server, Snapshot: r.snapshot, IDs: c.ids}, true
 	}
 	return Request{}, false

@@ -214,6 +214,33 @@ func TestAServerThatWasOutrunSitsOutThenReturns(t *testing.T) {
 	}
 }
 
+func TestOneQueryAtATimeTriesAServerAfterItsRest(t *testing.T) {
+	c, now := scatter.New(source(segment(1, 0, 1)), scatter.Config{}), time.Unix(1, 0)
+	begin := func() (*driver, scatter.Request) {
+		d := (&driver{Run: scatter.NewRun[ids](c), t: t, now: now}).ask(all)
+		return d, d.one()
+	}
+	d, broken := begin()
+	d.Fail(now, broken.Ticket)
+	var answer func()
+	tries := func() (n int) {
+		for range 200 {
+			if d, request := begin(); request.Server == broken.Server {
+				n, answer = n+1, func() { d.reply(request) }
+			}
+		}
+		return n
+	}
+	for range 3 {
+		if now = now.Add(time.Second); tries() != 1 {
+			t.Fatal("a server that has not replied since its rest was not asked exactly once")
+		}
+	}
+	if answer(); tries() < 50 {
+		t.Fatal("the server replied, but did not get its share back")
+	}
+}
+
 // One request in 25 is late, and each takes two to hedge: 8%, without a budget.
 func TestHedgesStayWithinTheirShare(t *testing.T) {
 	d := newDriver(t, source(segment(1, 0, 1), segment(2, 0, 2)), scatter.Config{})
