@@ -45,6 +45,7 @@ type floorRouter struct {
 // ready is a plan made beforehand.
 type ready struct {
 	table       string
+	narrow      bool
 	assignments []plan.Assignment
 }
 
@@ -115,7 +116,7 @@ func newFloorRouter(snapshot *placement.Snapshot, queries string) (*floorRouter,
 		for i := range kept {
 			kept[i].IDs, recent.last[kept[i].Server] = slices.Clone(kept[i].IDs), recent.now
 		}
-		r.plans[string(body)], recent.now = ready{unique.Make(q.Table).Value(), kept}, recent.now+1
+		r.plans[string(body)], recent.now = ready{unique.Make(q.Table).Value(), router.Narrow(q.Partitions), kept}, recent.now+1
 	}
 	// The plans are far more to collect than the product has, and little garbage follows.
 	runtime.GC()
@@ -141,7 +142,7 @@ func (r *recentServers) Cost(id placement.ServerID) float32 {
 }
 
 func (r *floorRouter) Serve(x *front.Exchange, _ int, body []byte) {
-	if p := r.plans[string(body)]; r.worker.Admit(p.table) {
+	if p := r.plans[string(body)]; r.worker.Admit(p.table, p.narrow) {
 		r.scatter(x, p.assignments)
 		return
 	}

@@ -17,7 +17,7 @@ func TestOverloadRefusesEveryKindAboutAsOften(t *testing.T) {
 		m.offer(40_000, 1, loadWindow)
 		refused := m.refused
 		for kind := range admitted {
-			if m.admitted = 0; m.admit(m.longest, "table"+strconv.Itoa(kind)) {
+			if m.admitted = 0; m.admit(m.longest, "table"+strconv.Itoa(kind), false) {
 				admitted[kind]++
 				all++
 			}
@@ -30,6 +30,25 @@ func TestOverloadRefusesEveryKindAboutAsOften(t *testing.T) {
 	for kind, n := range admitted {
 		if mean := all / kinds; n < mean*2/3 || n > mean*4/3 {
 			t.Errorf("kind %d was admitted in %d windows, and the mean is %d", kind, n, mean)
+		}
+	}
+}
+
+func TestWideRequestsAreRefusedFirstButDoNotStarve(t *testing.T) {
+	const kinds = 100_000
+	for _, edge := range []float64{0.2, 0.5, 0.9} {
+		s := shedder{longest: 100, edge: edge}
+		s.shed(2 * kinds)
+		admitted := map[bool]int{}
+		for kind := range kinds {
+			for _, narrow := range []bool{false, true} {
+				if s.admit(s.longest, strconv.Itoa(kind), narrow) {
+					admitted[narrow]++
+				}
+			}
+		}
+		if wide, narrow := admitted[false], admitted[true]; wide >= narrow || 3*wide < narrow {
+			t.Errorf("at an edge of %v, %d wide requests were admitted and %d narrow ones", edge, wide, narrow)
 		}
 	}
 }

@@ -22,7 +22,7 @@ type burner struct {
 }
 
 func (b *burner) Serve(x *front.Exchange, _ int, body []byte) {
-	if !b.worker.Admit("") {
+	if !b.worker.Admit("", false) {
 		x.Reply(http.StatusTooManyRequests, body)
 		return
 	}

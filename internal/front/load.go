@@ -1,7 +1,6 @@
 package front
 
 import (
-	"hash/maphash"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -10,18 +9,14 @@ import (
 	"github.com/tidemark/tidemark/internal/loop"
 )
 
-// A query waits in two places. Before it is read it sits in its socket, for as
-// long as a turn takes, since each turn takes in all that arrived during the last.
-// Then its requests wait in the loop's queue. Overload is shed by capping both the
-// requests that a turn admits and the queue that they may join.
 const (
 	loadWindow = 50 * time.Millisecond
-	// patientWindows of overload must pass in a row before anything is refused,
-	// so that a burst or a stall is served late instead.
-	patientWindows = 3
-	// leastAdmitted keeps a few costly requests from shutting out the rest.
-	leastAdmitted = 16
-	lots          = 1024
+
+	// Nothing is refused until strain has built up to patience, so that a burst or a
+	// stall is served late instead. A window adds to it if its mean wait is over the
+	// target: 600 ms of that are borne, or 150 ms of over twice the target.
+	patience              = 12
+	mild, severe, relaxed = 1, 4, -2
 
 	// Shares of time spent working, in percent, and so also values of load.busy.
 	saturated = 85
@@ -29,6 +24,7 @@ const (
 	roomy     = 40 // up to here, a loop takes more
 )
 
+// load measures a loop over windows of time, and says when it must shed.
 type load struct {
 	// busy is the last window's share of time spent working, plus twice its mean
 	// wait as a share of the target. A loop is never idle from a third of its
@@ -37,67 +33,46 @@ type load struct {
 
 	began, lastTurn       time.Time
 	idleBefore, cpuBefore time.Duration
-	writtenBefore         loop.Place
 	behind                time.Duration // the queue's age, summed over this window's turns
 	turns, served         int           // in this window
-	refused               int
-	strained              int // windows in a row
-	term, spent           int // windows between trials, and since the last
+	strain                int
+	movable               int // connections that may still leave in this window
 
-	limit    int          // on requests in a turn; zero for none
-	longest  int          // the queue, while there is a limit
-	draw     maphash.Seed // orders the kinds of request in this window
-	edge     int          // the lot below which kinds were refused in the last window
-	admitted int          // in this turn
-	movable  int          // connections that may still leave in this window
+	shedder
 }
 
 func (l *load) turned(now time.Time, idle, wait time.Duration, queue loop.Queue, readCPU func() time.Duration) {
 	if now.Equal(l.lastTurn) {
 		return
 	}
+	l.follow(now.Sub(l.lastTurn), wait, queue)
 	l.lastTurn, l.turns, l.served, l.admitted = now, l.turns+1, l.served+l.admitted, 0
 	l.behind += now.Sub(queue.Since)
 	span := now.Sub(l.began)
 	if span < loadWindow {
 		return
 	}
-	cpu := readCPU()
+	cpu, target := readCPU(), time.Duration(l.turns)*wait
 	working := max(span-(idle-l.idleBefore), 1)
-	l.busy.Store(int32(working/(span/100) + min(200*(working+l.behind)/(time.Duration(l.turns)*wait), 1000)))
+	l.busy.Store(int32(working/(span/100) + min(200*(working+l.behind)/target, 1000)))
 	// Turns are also long when something else has the core, and refusing would
 	// not shorten those. So only time on the CPU counts as strain.
 	working = max(min(working, cpu-l.cpuBefore), 1)
-	// Shedding starts only once the mean wait is past the target, and stops
-	// as soon as a slightly longer queue would carry the whole load.
-	long := working+l.behind > time.Duration(l.turns)*wait
-	shedding := l.refused > l.served/10
-	if l.strained++; working/(span/100) < saturated || !long && !shedding {
-		l.strained, l.term, l.spent = 0, max(l.term-1, 0), 0
+	switch waited := working + l.behind; {
+	case working/(span/100) < saturated:
+		l.strain += relaxed
+	case waited > 2*target:
+		l.strain += severe
+	case waited > target:
+		l.strain += mild
+	case l.refused <= l.served/10: // A slightly longer queue would carry the whole load.
+		l.strain += relaxed
 	}
-	if l.limit = 0; l.strained >= patientWindows && !l.trial() {
-		l.limit = max(leastAdmitted, int(time.Duration(l.served)*(wait/3)/working))
-		l.draw, l.edge = maphash.MakeSeed(), lots*l.refused/max(l.refused+l.served, 1)
-		l.longest = max(leastAdmitted, int(time.Duration(queue.Written-l.writtenBefore)*(wait*7/10)/working))
+	if l.strain, l.limit = min(max(l.strain, 0), patience), 0; l.strain == patience {
+		l.shed(int(time.Duration(l.served) * (wait / 3) / working))
 	}
-	l.cpuBefore, l.writtenBefore, l.behind = cpu, queue.Written, 0
+	l.cpuBefore, l.behind = cpu, 0
 	l.began, l.idleBefore, l.turns, l.served, l.refused, l.movable = now, idle, 0, 0, 0, -1
-}
-
-// trial reports whether to go without a limit for one window. Fewer queries share
-// fewer writes, so a loop that sheds can go on refusing a third of a load that it
-// could carry whole. Trials that fail come at growing intervals.
-func (l *load) trial() bool {
-	const shortestTerm, longestTerm = 2, 64
-	if 5*l.refused > 4*l.served { // This load cannot fit.
-		l.term, l.spent = 0, 0
-		return false
-	}
-	if l.spent++; l.spent <= max(l.term, shortestTerm) {
-		return false
-	}
-	l.term, l.spent = min(2*l.spent, longestTerm), 0
-	return true
 }
 
 func processCPU() time.Duration {
@@ -107,25 +82,12 @@ func processCPU() time.Duration {
 }
 
 // Admit reports whether the loop has room for one more request. Requests of one
-// kind go to the same servers, and so share writes. Refusing some of every kind
-// would save few of those, so whole kinds are refused, others in each window.
-func (w *Worker) Admit(kind string) bool {
+// kind go to the same servers, and a narrow one to few of them.
+func (w *Worker) Admit(kind string, narrow bool) bool {
 	if l := &w.load; l.limit > 0 && w.front.pick().load.busy.Load() > roomy {
-		return l.admit(w.Loop.Queue().Waiting, kind)
+		return l.admit(w.Loop.Queue().Waiting, kind, narrow)
 	}
 	w.load.admitted++
-	return true
-}
-
-// admit is for a loop with a limit. A kind's lot sets the longest queue that it may
-// join. The lot at the edge of being refused gets l.longest, however many are refused.
-func (l *load) admit(queued int, kind string) bool {
-	lot := int(maphash.String(l.draw, kind) % lots)
-	if l.admitted >= l.limit || queued >= l.longest+l.longest*(lot-l.edge)/lots {
-		l.refused++
-		return false
-	}
-	l.admitted++
 	return true
 }
 

@@ -16,6 +16,7 @@ type model struct {
 	load
 	cost    time.Duration
 	servers int
+	narrow  float64 // the share of requests that ask only one
 
 	now       time.Time
 	cpu, idle time.Duration
@@ -30,6 +31,13 @@ func newModel(cost time.Duration, servers int) *model {
 	return &model{load: load{began: now}, now: now, cost: cost, servers: servers, random: rand.New(rand.NewPCG(1, 2))}
 }
 
+// mixedModel asks six servers on average, as the reference mix does.
+func mixedModel() *model {
+	m := newModel(25*time.Microsecond, 21)
+	m.narrow = 0.75
+	return m
+}
+
 // offer sends requests at a steady rate to a loop that gets this share of a
 // core. It returns the share refused, and the last turn plus the queue's age.
 func (m *model) offer(rate, core float64, d time.Duration) (refused float64, wait time.Duration) {
@@ -37,14 +45,18 @@ func (m *model) offer(rate, core float64, d time.Duration) (refused float64, wai
 	for end, gap := m.now.Add(d), time.Millisecond; m.now.Before(end); {
 		var work time.Duration
 		for owed += rate * gap.Seconds(); owed >= 1; owed-- {
+			servers, narrow := m.servers, m.random.Float64() < m.narrow
+			if narrow {
+				servers = 1
+			}
 			if offered++; m.limit == 0 {
 				m.admitted++
-			} else if !m.admit(len(m.queue), strconv.Itoa(m.random.IntN(100))) {
+			} else if !m.admit(len(m.queue), strconv.Itoa(m.random.IntN(100)), narrow) {
 				work, turnedAway = work+10*time.Microsecond, turnedAway+1
 				continue
 			}
 			work += m.cost
-			for range m.servers {
+			for range servers {
 				if s := m.random.IntN(len(m.since)); m.since[s].IsZero() {
 					m.since[s], m.queue = m.now, append(m.queue, s)
 				}
@@ -78,8 +90,10 @@ func TestOnlyLastingOverloadIsShed(t *testing.T) {
 	}{
 		"work in the turn": {newModel(100*time.Microsecond, 0), 9000, 20_000, 4 * time.Millisecond, 0.6},
 		// This rate keeps the core full, and fits only because the queue is long.
-		// Refusing saves few writes, so under overload only two thirds of it is served:
-		// a known shortfall, where 0.6 refused would meet the target.
+		// With 0.6 refused, about nine tenths of it is still served.
+		"work in the queue, narrow and wide": {mixedModel(), 15_000, 33_000, 9 * time.Millisecond, 0.6},
+		// Where requests look alike and kinds do not share servers, there is nothing to
+		// choose by, and even a queue held at exactly this wait would refuse 0.66.
 		"work in the queue": {newModel(25*time.Microsecond, 6), 15_000, 33_000, 9 * time.Millisecond, 0.72},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -113,8 +127,8 @@ func TestSheddingRefusesWholeKindsAndStarvesNone(t *testing.T) {
 	for range windows {
 		m.offer(40_000, 1, loadWindow)
 		m.admitted = 0
-		first := m.admit(m.longest, "orders")
-		if m.admit(m.longest, "orders") != first {
+		first := m.admit(m.longest, "orders", false)
+		if m.admit(m.longest, "orders", false) != first {
 			t.Fatal("one kind was both admitted and refused, at one length of the queue")
 		}
 		if first {
@@ -123,5 +137,17 @@ func TestSheddingRefusesWholeKindsAndStarvesNone(t *testing.T) {
 	}
 	if admitted == 0 || admitted == windows {
 		t.Errorf("a kind was admitted in %d of %d windows, want some and not all", admitted, windows)
+	}
+}
+
+func TestMildOverloadIsBorneLongerThanSevere(t *testing.T) {
+	for rate, borne := range map[float64]bool{20_000: true, 39_000: false} {
+		m := newModel(25*time.Microsecond, 6)
+		if refused, _ := m.offer(rate, 1, 500*time.Millisecond); (refused == 0) != borne {
+			t.Errorf("refused %.2f of half a second at %v", refused, rate)
+		}
+		if refused, _ := m.offer(rate, 1, 500*time.Millisecond); refused == 0 {
+			t.Errorf("refused nothing of a second at %v", rate)
+		}
 	}
 }

@@ -49,7 +49,7 @@ func (r *Router) read(j *job, body []byte, route bool) bool {
 	if j.invalid != nil {
 		return false
 	}
-	if j.worker != nil && !j.worker.Admit(j.query.Table) {
+	if j.worker != nil && !j.worker.Admit(j.query.Table, Narrow(j.query.Partitions)) {
 		j.refusal = overloaded
 		return false
 	}
@@ -65,6 +65,9 @@ func (r *Router) read(j *job, body []byte, route bool) bool {
 	}
 	return j.refusal == ""
 }
+
+// Narrow reports, without a plan, whether a query of these partitions asks few servers.
+func Narrow(partitions []int32) bool { return len(partitions) == 1 || len(partitions) == 2 }
 
 func (j *job) reset() {
 	j.run.Reset()

@@ -64,7 +64,7 @@ func (w *worker) Serve(x *front.Exchange, endpoint int, body []byte) {
 	switch {
 	case r.inFlight.Add(1) > int64(r.cfg.MaxInFlight):
 		j.request.route, j.refusal = route, overloaded
-	case len(body) > front.SmallBody && !w.Admit(""):
+	case len(body) > front.SmallBody && !w.Admit("", false):
 		j.request.route, j.refusal = route, overloaded
 	case len(body) > front.SmallBody:
 		j.request.route = route
