@@ -103,11 +103,10 @@ func (r *Run[R]) scratch() *plan.Plan {
 
 // assign queues a plan's requests under parent, and counts them.
 func (r *Run[R]) assign(parent int, kind Kind, p *plan.Plan) int {
-	before := len(r.tree.calls)
-	r.ids = slices.Grow(r.ids, p.Matched)
+	before, kept := len(r.tree.calls), r.ids.take(p.Matched)
 	for _, a := range p.Assignments {
-		r.ids = append(r.ids, a.IDs...)
-		ids := slices.Clip(r.ids[len(r.ids)-len(a.IDs):])
+		kept = append(kept, a.IDs...)
+		ids := slices.Clip(kept[len(kept)-len(a.IDs):])
 		for most := r.c.cfg.MaxSegments; len(ids) > most && !p.Strict; ids = ids[most:] {
 			r.tree.add(parent, kind, a.Server, ids[:most])
 		}

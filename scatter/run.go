@@ -39,7 +39,7 @@ type Run[R any] struct {
 	effort   Effort
 
 	// What is kept of the plans. The calls' ids point into ids.
-	ids      []placement.SegmentID
+	ids      blocks
 	unplaced []plan.Missing
 	strict   bool
 	// lent counts the Sends under way in Drive, and spoilt is set if Drive left
@@ -127,7 +127,8 @@ func (r *Run[R]) forget() {
 		r.ids, r.spoilt = nil, false
 	}
 	r.view, r.snapshot, r.refusal, r.unsent = nil, nil, "", 0
-	r.ids, r.unplaced = r.ids[:0], nil
+	r.unplaced = nil
+	r.ids.release()
 }
 
 // Done reports whether the query is over.

@@ -9,7 +9,7 @@ const (
 	renewEvery = time.Minute
 )
 
-// spares is a loop's idle jobs. Each keeps room for the most ids that it has had,
+// spares is a loop's idle jobs. Each keeps room for the most requests that it has had,
 // so if they were kept for ever, every burst would grow a few more to the largest
 // size. Renewing them makes their memory depend on the last minute alone.
 type spares struct {
