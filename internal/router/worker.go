@@ -25,7 +25,7 @@ type Transport interface {
 // SharedCost is the price of a request that shares a write, where others cost 1.
 // It shares the system calls and the wake-up, which are most of a request's cost.
 // Once the write has left, the choice between replicas is again by chance.
-const SharedCost = 0.25
+const SharedCost = 0.1
 
 // worker runs the queries of one loop. A server's reply only marks its job as
 // touched; Turn then moves the job on, so nothing is sent from inside a callback.
