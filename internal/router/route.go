@@ -3,15 +3,18 @@ package router
 import (
 	"bytes"
 	"encoding/binary"
+	"runtime"
 
 	"github.com/go-faster/jx"
 
+	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
 // writeRoute writes a route's plan and addresses.
 func (j *job) writeRoute(w *jx.Writer) {
 	p, snapshot := j.run.Plan(), j.run.Snapshot()
+	prefetchServers(p, snapshot)
 	w.RawStr(`,"plan":{`)
 	for a, assignment := range p.Assignments {
 		server, _ := snapshot.Server(assignment.Server)
@@ -28,6 +31,17 @@ func (j *job) writeRoute(w *jx.Writer) {
 		w.Str(server.Address)
 	}
 	w.ObjEnd()
+}
+
+// prefetchServers has the cache misses for the servers' names and addresses overlap.
+func prefetchServers(p *plan.Plan, snapshot *placement.Snapshot) {
+	var sum byte
+	for _, assignment := range p.Assignments {
+		if server, _ := snapshot.Server(assignment.Server); server.Address != "" {
+			sum += server.Name[0] + server.Address[0]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // writeNames writes an assignment's names as they are, and again only if one
