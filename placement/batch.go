@@ -37,7 +37,7 @@ type Batch struct {
 	queue       [touchAhead]visit
 	touchedRuns int
 
-	unpacked   []SegmentID // the ids under unpackedOf, by kid and row
+	unpacked   []SegmentID // the ids under unpackedOf, in the order of its leaves
 	unpackedOf *fragment
 	partitions []int32
 	wanted     idSet
@@ -181,9 +181,12 @@ func (b *Batch) endOf(run int) int {
 func (b *Batch) seek(i int) int {
 	r, _ := b.runOf(i)
 	l, row := r.leaf, int(r.row)+i-int(r.from)
-	if r.fragment != nil {
-		at := int(r.fragment.order[row])
-		l, row = r.fragment.leaves[at/fragmentRadix], at%fragmentRadix
+	if f := r.fragment; f != nil {
+		if f.order != nil {
+			row = int(f.order[row])
+		}
+		kid, within := f.locate(row)
+		l, row = f.leaves[kid], within
 	}
 	if b.reader.leaf != l {
 		b.reader = l.cursor()

@@ -27,11 +27,16 @@ func (c column) at(i int) uint64 { return load(c.leaf.data, c.from+i*c.width)&ma
 // load is le.Uint64(b[at:]) in a form that compiles to fewer instructions.
 func load(b []byte, at int) uint64 { return binary.LittleEndian.Uint64(b[at : at+8 : at+8]) }
 
-// unpack fills dst with the values from row lo on. Ids are most of what a large
-// plan writes, so their usual widths go four to a bounds check.
+// unpack fills dst with the values from row lo on.
 func (c column) unpack(dst []uint64, lo int) {
-	data, base, i := c.leaf.data[c.from+lo*c.width:], c.base, 0
-	switch c.width {
+	unpack(dst, c.leaf.data[c.from+lo*c.width:], c.base, c.width)
+}
+
+// unpack fills dst with the values that data starts with. Ids are most of what a
+// large plan writes, so their usual widths go four to a bounds check.
+func unpack(dst []uint64, data []byte, base uint64, width int) {
+	i := 0
+	switch width {
 	case 2:
 		for ; i+4 <= len(dst); i += 4 {
 			d, w := dst[i:i+4:i+4], load(data, 2*i)
@@ -44,7 +49,7 @@ func (c column) unpack(dst []uint64, lo int) {
 			d[0], d[1], d[2], d[3] = base+v&0xffffff, base+v>>24&0xffffff, base+w&0xffffff, base+w>>24&0xffffff
 		}
 	}
-	for mask, at := maskOf(c.width), i*c.width; i < len(dst); i, at = i+1, at+c.width {
+	for mask, at := maskOf(width), i*width; i < len(dst); i, at = i+1, at+width {
 		dst[i] = load(data, at)&mask + base
 	}
 }

@@ -1,66 +1,125 @@
 package placement
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 )
 
-// A fragment is a memo, on a branch over leaves, of one replica for each of its
-// rows. Without replica groups every row is a group of its own, and choosing
-// for each is most of the cost of a large plan. A fragment holds only an order
-// of the rows, two bytes each, so it needs no budget beyond the table's size.
+// A fragment is a memo, on a branch over leaves, of what a plan needs when it
+// takes every row: their groups, and where their ids are. Such a plan then reads
+// the ids and nothing else of the leaves, which would each be several cache misses.
+//
+// Without replica groups every row is a group of its own, and choosing for each
+// is most of the cost of a large plan. So there the fragment picks one replica for
+// each row, and orders the rows by it. Either kind takes about two bytes a row at
+// most, and needs no budget beyond the table's size.
 type fragment struct {
 	leaves  []*leaf
-	servers []ServerID // none if the rows are better left in their own groups
-	ends    []int32    // servers[i] has the rows order[ends[i-1]:ends[i]]
-	order   []uint16   // kid<<8 | row
+	ids     []leafIDs
+	groups  []Group    // as in a batch that has nothing else; none if the rows are better scanned
+	servers []ServerID // that the groups refer to
+	// order is nil unless replicas were picked. It counts rows from the branch's first.
+	order []uint16
 	// shunned were passed over as not willing. If one comes back, the fragment
 	// is made again, or that server would never get its share.
 	shunned []ServerID
 }
 
+// leafIDs are the ids of the rows [from, to) of a branch.
+type leafIDs struct {
+	data     []byte
+	base     uint64
+	from, to uint16
+	width    uint8
+}
+
 const (
-	fragmentRadix = 1 << 8 // bounds the rows of a leaf
 	// leastFragment rows are where a search for few servers has stopped paying.
 	leastFragment = 1024
 	// fragmentShare is how many rows a server gets before others are brought in.
 	fragmentShare = 64
+	// leastGroup is the mean rows of a group, below which keeping the groups costs too much memory.
+	leastGroup = 16
 )
 
 // fragmentOf returns a fragment of n, a branch over leaves, if the caller allows
 // one and it is worth having.
 func (s *scan) fragmentOf(n *branch) *fragment {
-	if s.Willing == nil || s.byID {
+	if s.byID || s.Willing == nil && !s.Deferred {
 		return nil
 	}
 	f := n.fragment.Load()
-	if f == nil || slices.ContainsFunc(f.shunned, s.Willing) || slices.ContainsFunc(f.servers, func(id ServerID) bool { return !s.Willing(id) }) {
+	if s.Willing == nil && (f == nil && n.hasMixedLeaf() || f != nil && f.order != nil) {
+		return nil
+	}
+	if f == nil || s.Willing != nil && !f.suits(s.Willing) {
 		f = newFragment(n, s.Willing)
 		n.fragment.Store(f)
 	}
-	if len(f.servers) == 0 {
+	if len(f.groups) == 0 {
 		return nil
 	}
 	return f
 }
 
-// newFragment gives each row to a willing replica: the least loaded of those
-// already in use, or else, or if that has its share, a new one at random.
+func (f *fragment) suits(willing func(ServerID) bool) bool {
+	return !slices.ContainsFunc(f.shunned, willing) &&
+		(f.order == nil || !slices.ContainsFunc(f.servers, func(id ServerID) bool { return !willing(id) }))
+}
+
+func (b *branch) hasMixedLeaf() bool {
+	return slices.ContainsFunc(b.leaves, func(l *leaf) bool { return l.layout().variety() >= varietyMixed })
+}
+
 func newFragment(n *branch, willing func(ServerID) bool) *fragment {
 	counters.fragments.Add(1)
-	if !slices.ContainsFunc(n.leaves, func(kid *leaf) bool { return kid.layout().variety() >= varietyMixed }) {
-		return &fragment{}
-	}
 	rows := 0
 	for _, l := range n.leaves {
-		if rows += int(l.n); l.n > fragmentRadix {
+		rows += int(l.n)
+	}
+	if rows < leastFragment || rows > math.MaxUint16 {
+		return &fragment{}
+	}
+	var f *fragment
+	if n.hasMixedLeaf() {
+		f = pickReplicas(n, rows, willing)
+	} else {
+		f = keepGroups(n, rows)
+	}
+	if len(f.groups) > 0 {
+		f.leaves, f.ids = n.leaves, make([]leafIDs, len(n.leaves))
+		from := uint16(0)
+		for i, l := range n.leaves {
+			c := l.column(colID)
+			f.ids[i] = leafIDs{l.data[c.from:], c.base, from, from + uint16(l.n), uint8(c.width)}
+			from += uint16(l.n)
+		}
+	}
+	return f
+}
+
+// keepGroups notes the groups that a scan of n would give.
+func keepGroups(n *branch, rows int) *fragment {
+	var b Batch
+	for _, l := range n.leaves {
+		partitions := l.column(colPartition)
+		for lo, hi := 0, 0; lo < int(l.n); lo = hi {
+			p := int32(partitions.at(lo))
+			hi = partitions.search(lo, int(l.n), int64(p)+1)
+			b.add(l, p, lo, hi)
+		}
+		if len(b.Groups) > rows/leastGroup {
 			return &fragment{}
 		}
 	}
-	if rows < leastFragment {
-		return &fragment{}
-	}
-	f, chosen, groups := &fragment{leaves: n.leaves}, make([]ServerID, 0, rows), 0
+	return &fragment{groups: slices.Clone(b.Groups), servers: slices.Clone(b.servers)}
+}
+
+// pickReplicas gives each row to a willing replica: the least loaded of those
+// already in use, or else, or if that has its share, a new one at random.
+func pickReplicas(n *branch, rows int, willing func(ServerID) bool) *fragment {
+	f, chosen, groups := new(fragment), make([]ServerID, 0, rows), 0
 	var b Batch
 	var loads []int32 // by server; -1 if it is not willing
 	for _, l := range n.leaves {
@@ -88,18 +147,15 @@ func newFragment(n *branch, willing func(ServerID) bool) *fragment {
 	if groups < rows/4 {
 		return &fragment{}
 	}
-	f.ends, f.order = make([]int32, len(f.servers)), make([]uint16, rows)
+	f.groups, f.order = make([]Group, len(f.servers)), make([]uint16, rows)
 	next := int32(0)
 	for i, id := range f.servers {
+		f.groups[i] = Group{next, next + loads[id], NoPartition, rangeOf(i, 1, 0)}
 		loads[id], next = next, next+loads[id]
-		f.ends[i] = next
 	}
-	for kid, l := range n.leaves {
-		for row, id := range chosen[:l.n] {
-			f.order[loads[id]] = uint16(kid*fragmentRadix + row)
-			loads[id]++
-		}
-		chosen = chosen[l.n:]
+	for row, id := range chosen {
+		f.order[loads[id]] = uint16(row)
+		loads[id]++
 	}
 	return f
 }
@@ -122,12 +178,24 @@ func (f *fragment) pick(replicas []ServerID, loads []int32) (best ServerID, ok b
 	return best, ok
 }
 
+func (f *fragment) rows() int { return int(f.ids[len(f.ids)-1].to) }
+
+// locate returns which leaf has the given row of the branch, and its row there.
+func (f *fragment) locate(row int) (kid, within int) {
+	kid = int(uint32(row*len(f.ids)) / uint32(f.rows())) // leaves are of much the same size
+	for row < int(f.ids[kid].from) {
+		kid--
+	}
+	for row >= int(f.ids[kid].to) {
+		kid++
+	}
+	return kid, row - int(f.ids[kid].from)
+}
+
 func (b *Batch) addFragment(f *fragment) {
-	from := b.addRun(run{fragment: f}, len(f.order))
-	start := from
-	for i, end := range f.ends {
-		b.Groups = append(b.Groups, Group{start, from + end, NoPartition, rangeOf(len(b.servers)+i, 1, 0)})
-		start = from + end
+	from, servers := b.addRun(run{fragment: f}, f.rows()), rangeOf(len(b.servers), 0, 0)
+	for _, g := range f.groups {
+		b.Groups = append(b.Groups, Group{from + g.From, from + g.To, g.Partition, servers + g.replicas})
 	}
 	b.servers, b.last = append(b.servers, f.servers...), nil
 }
@@ -135,15 +203,18 @@ func (b *Batch) addFragment(f *fragment) {
 // copyFragment fills dst with the ids of f, from the given place in its order.
 func (b *Batch) copyFragment(dst []SegmentID, f *fragment, from int) {
 	if b.unpackedOf != f {
-		b.unpacked, b.unpackedOf = resize(b.unpacked, len(f.leaves)*fragmentRadix), f
-		for _, l := range f.leaves {
-			l.touchIDs(0, int(l.n))
-		}
-		for i, l := range f.leaves {
-			l.column(colID).unpack(b.unpacked[i*fragmentRadix:][:l.n], 0)
+		b.unpacked, b.unpackedOf = resize(b.unpacked, f.rows()), f
+		f.touchIDs()
+		for i := range f.ids {
+			ids := &f.ids[i]
+			unpack(b.unpacked[ids.from:ids.to], ids.data, ids.base, int(ids.width))
 		}
 	}
 	unpacked := b.unpacked
+	if f.order == nil {
+		copy(dst, unpacked[from:])
+		return
+	}
 	for i, at := range f.order[from:][:len(dst)] {
 		dst[i] = unpacked[at]
 	}

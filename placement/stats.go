@@ -6,7 +6,8 @@ import "sync/atomic"
 type Stats struct {
 	// Spans counts branches whose time spans were worked out.
 	Spans uint64
-	// Fragments counts branches for which replicas were chosen. See Batch.Willing.
+	// Fragments counts branches whose groups were noted, or whose replicas were
+	// chosen, for large plans. See Batch.Willing.
 	Fragments uint64
 	// NameIndex and TimeIndex count builds of those indexes.
 	NameIndex, TimeIndex IndexStats

@@ -41,9 +41,9 @@ func touchLeaves(visits []visit) {
 	for i := range visits {
 		l := visits[i].leaf
 		rows, last := int(l.n), l.likelyRow()
-		if sum += byte(l.schema.base[colPartition]+l.schema.base[colLength]) + l.replicas[last*l.replicaBytes()]; !visits[i].inside {
+		if sum += byte(l.schema.base[colPartition]+l.schema.base[colLength]) + l.replicas[last*l.replicaBytes()] + l.data[0]; !visits[i].inside {
 			starts, ids, lengths, rest := int(l.offset[colStart]), int(l.offset[colID]), int(l.offset[colLength]), int(l.offset[colRows])
-			sum += l.data[0] + l.data[last*starts] + l.data[rows*starts] + l.data[rows*starts+last*(ids-starts)] +
+			sum += l.data[last*starts] + l.data[rows*starts] + l.data[rows*starts+last*(ids-starts)] +
 				l.data[rows*ids+last*(lengths-ids)] + l.data[rows*lengths+last*(rest-lengths)]
 		}
 	}
@@ -69,6 +69,21 @@ func (l *leaf) touchIDs(row, rows int) {
 	sum := data[len(data)-1]
 	for at := 0; at < len(data); at += line {
 		sum += data[at]
+	}
+	runtime.KeepAlive(sum)
+}
+
+// touchIDs loads the ids of all of a fragment's leaves, and its order.
+func (f *fragment) touchIDs() {
+	var sum byte
+	for i := range f.ids {
+		// A fixed number of loads, so that no guess at a branch holds up the next leaf's.
+		data := f.ids[i].data
+		last := int(f.ids[i].to-f.ids[i].from) * int(f.ids[i].width)
+		sum += data[0] + data[last/5] + data[last*2/5] + data[last*3/5] + data[last*4/5] + data[last]
+	}
+	for at := 0; at < len(f.order); at += line / 2 {
+		sum += byte(f.order[at])
 	}
 	runtime.KeepAlive(sum)
 }

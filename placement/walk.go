@@ -92,7 +92,7 @@ func (s *scan) inTwig(v *visit, each func(*Batch) bool) bool {
 			}
 			s.addFragment(f)
 			s.taken += len(f.leaves)
-			return s.step(len(f.order), each)
+			return s.step(f.rows(), each)
 		}
 	}
 	for kids, inside, _, _ := s.prune(v); kids != 0; kids &= kids - 1 {

@@ -72,3 +72,38 @@ func TestALargePlanRedoesOnlyWhatChangedAndTakesBackAServerThatReturns(t *testin
 		t.Errorf("a move redid %d fragments", placement.ReadStats().Fragments-before)
 	}
 }
+
+// With replica groups a large plan reuses the groups that an earlier one found.
+func TestRememberedGroupsFollowChangesUnderEveryPolicy(t *testing.T) {
+	for _, policy := range []string{plan.FewestServers, plan.Balanced, plan.StrictGroups} {
+		sc := &scene{Rand: rand.New(rand.NewPCG(9, 9)), servers: upServers(30), settings: placement.Attrs{plan.SettingPolicy: policy}}
+		sc.segments = segments(12_000, on(), func(i int, s *placement.Segment) {
+			group := serverID(i % 100 % 10)
+			s.Partition, s.Online = int32(i%100), []serverID{group, 10 + group, 20 + group}
+		})
+		s, before := build(t, sc.servers, sc.settings, sc.segments), placement.ReadStats().Fragments
+		var out plan.Plan
+		for round := range 12 {
+			moved := &sc.segments[sc.IntN(len(sc.segments))]
+			moved.Online, moved.Offline = moved.Online[:round%3], moved.Online[round%3:]
+			var err error
+			if s, err = s.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{*moved}}}}); err != nil {
+				t.Fatal(err)
+			}
+			sc.health.unusable = sc.some(60)
+			if err := (&plan.Planner{Health: sc.health}).Plan(s, wholeTable, &out); err != nil {
+				t.Fatal(err)
+			}
+			sc.check(t, &out, sc.segments)
+			if round == 0 {
+				if placement.ReadStats().Fragments == before {
+					t.Errorf("%s: no groups were remembered", policy)
+				}
+				before = placement.ReadStats().Fragments
+			}
+		}
+		if redone := placement.ReadStats().Fragments - before; redone != 11 {
+			t.Errorf("%s: 11 changes redid %d fragments", policy, redone)
+		}
+	}
+}

@@ -78,23 +78,29 @@ func BenchmarkChange(b *testing.B) {
 	}
 }
 
-// BenchmarkWhole profiles a plan of the whole table just after a change.
+// BenchmarkWhole profiles a plan of the whole table just after a change, with
+// the caches as the last plan left them, and emptied.
 func BenchmarkWhole(b *testing.B) {
 	for _, shape := range gen.Shapes {
 		b.Run(string(shape), func(b *testing.B) {
 			w := (&bench{shape: shape, seed: 11}).oneTable(400_000)
 			changes, whole := w.changes(6000), plan.Query{Table: w.table}
 			start := warm(applyAll(newProduct(w, false), changes[:5000]), []plan.Query{whole})
-			var times []float64
-			for b.Loop() {
-				for i, s := 5000, start; i < 5200; i++ {
-					s = s.apply(&changes[i])
-					times = append(times, timePlan(s, whole))
-				}
+			for i, prepare := range []func(){func() {}, newEvictor()} {
+				b.Run([]string{"warm", "cold"}[i], func(b *testing.B) {
+					var times []float64
+					for b.Loop() {
+						for i, s := 5000, start; i < 5100; i++ {
+							s = s.apply(&changes[i])
+							prepare()
+							times = append(times, timePlan(s, whole))
+						}
+					}
+					slices.Sort(times)
+					b.ReportMetric(0, "ns/op")
+					b.ReportMetric(times[len(times)/2], "median-µs/plan")
+				})
 			}
-			slices.Sort(times)
-			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(times[len(times)/2], "median-µs/plan")
 		})
 	}
 }

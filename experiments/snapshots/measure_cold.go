@@ -25,3 +25,15 @@ func coldPlans(s *placement.Snapshot, queries []plan.Query) func() int {
 	round()
 	return round
 }
+
+// newEvictor returns a function that empties the processor's caches, as other
+// work on a busy machine does.
+func newEvictor() func() {
+	const line = 64
+	filler := make([]byte, 96<<20)
+	return func() {
+		for at := 0; at < len(filler); at += line {
+			filler[at]++
+		}
+	}
+}
