@@ -27,7 +27,7 @@ type Batch struct {
 
 	count   int
 	servers []ServerID
-	last    []byte // the slots of the last group, if more rows may join it
+	last    uint64 // the slots of the last group, if more rows may join it
 	runs    []run
 	lastRun int
 	reader  cursor
@@ -217,12 +217,12 @@ func (b *Batch) fill() *Batch {
 func (b *Batch) reset() {
 	clear(b.runs) // or they would keep old versions alive
 	b.IDs, b.runs, b.Groups, b.servers, b.reader = b.IDs[:0], b.runs[:0], b.Groups[:0], b.servers[:0], cursor{}
-	b.count, b.lastRun, b.touchedRuns, b.last, b.unpackedOf = 0, 0, 0, nil, nil
+	b.count, b.lastRun, b.touchedRuns, b.last, b.unpackedOf = 0, 0, 0, 0, nil
 }
 
 // advance makes room for the next matches.
 func (b *Batch) advance() {
-	if b.Groups, b.servers, b.last = b.Groups[:0], b.servers[:0], nil; !b.Keep {
+	if b.Groups, b.servers, b.last = b.Groups[:0], b.servers[:0], 0; !b.Keep {
 		b.reset()
 	}
 }

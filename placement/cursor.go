@@ -47,7 +47,7 @@ func (c *cursor) expand(dst []byte, i int, template, size uint64) ([]byte, bool)
 func (c *cursor) read(i int, r *row, a *arena) (ok bool) {
 	l := c.leaf
 	var v rowValues
-	s, data, n, offset := l.schema, l.data, int(l.n), 0
+	s, data, n, offset := &l.schema, l.data, int(l.n), 0
 	for col := range columns {
 		width := int(l.offset[col+1]) - offset
 		v[col] = load(data, n*offset+i*width)&maskOf(width) + s.base[col]

@@ -67,21 +67,22 @@ func TestEveryFieldIsDigested(t *testing.T) {
 // whether it has that many.
 func flipBit(l *leaf, old *branch, bit int) bool {
 	parts := [][]byte{l.replicas[:len(l.replicas)-padding]}
-	sharesData, sharesSchema := false, false
+	sharesData, sharesTemplates := false, false
 	old.eachLeaf(func(o *leaf) bool {
-		sharesData, sharesSchema = sharesData || &o.data[0] == &l.data[0], sharesSchema || o.schema == l.schema
+		sharesData, sharesTemplates = sharesData || &o.data[0] == &l.data[0], sharesTemplates || &o.schema.templates[0] == &l.schema.templates[0]
 		return true
 	})
 	if !sharesData {
 		parts = append(parts, l.data[:len(l.data)-padding])
 	}
-	if !sharesSchema {
-		if bit < 64*columns {
-			l.schema.base[bit/64] ^= 1 << (bit % 64)
-			return true
-		}
-		bit, parts = bit-64*columns, append(parts, l.schema.templates)
+	if !sharesTemplates {
+		parts = append(parts, l.schema.templates)
 	}
+	if bit < 64*columns {
+		l.schema.base[bit/64] ^= 1 << (bit % 64)
+		return true
+	}
+	bit -= 64 * columns
 	for _, part := range parts {
 		if bit < 8*len(part) {
 			part[bit/8] ^= 1 << (bit % 8)

@@ -83,7 +83,7 @@ func (e *editor) release() {
 		e.edits, e.built = nil, nil
 	}
 	clear(e.edits)
-	e.refitted.schema, e.refitted.replicas = nil, nil
+	e.refitted.schema.templates, e.refitted.replicas = nil, nil
 	e.outcome, e.edits = outcome{}, e.edits[:0]
 	for i := range editors {
 		if editors[i].CompareAndSwap(nil, e) {

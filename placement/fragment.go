@@ -197,7 +197,7 @@ func (b *Batch) addFragment(f *fragment) {
 	for _, g := range f.groups {
 		b.Groups = append(b.Groups, Group{from + g.From, from + g.To, g.Partition, servers + g.replicas})
 	}
-	b.servers, b.last = append(b.servers, f.servers...), nil
+	b.servers, b.last = append(b.servers, f.servers...), 0
 }
 
 // copyFragment fills dst with the ids of f, from the given place in its order.

@@ -3,8 +3,10 @@ package placement
 // layout is what the first scan of a leaf learns of it, so that later ones need
 // not read the partition and replicas of every row. It packs
 //
-//	rows of the first partition | whether there are over two partitions | variety
-type layout uint32
+//	the first partition's slots | its rows | whether there are over two partitions | variety
+//
+// The slots are there only if its rows share them, and they are three at most.
+type layout uint64
 
 // How replicas vary from row to row. Zero means not yet known.
 const (
@@ -15,10 +17,12 @@ const (
 
 	manyPartitions layout = 1 << 3
 	splitShift            = 4
+	slotsShift            = splitShift + rowBits
 )
 
 func (l layout) variety() layout { return l & (manyPartitions - 1) }
-func (l layout) split() int      { return int(l >> splitShift) }
+func (l layout) split() int      { return int(l >> splitShift & mostRows) }
+func (l layout) slots() uint64   { return uint64(l >> slotsShift) }
 
 func (l *leaf) layout() layout {
 	if known := l.knownLayout.Load(); known != 0 {
@@ -44,13 +48,15 @@ func (l *leaf) survey() layout {
 	}
 	switch {
 	case runs == count:
-		found |= varietyNone
+		if found |= varietyNone; l.isNarrow() && l.replicaBytes() <= (64-slotsShift)/8 {
+			found |= layout(l.narrowSlots(0)) << slotsShift
+		}
 	case runs <= int(l.n)/4:
 		found |= varietyRuns
 	default:
 		found |= l.mixedVariety()
 	}
-	l.knownLayout.Store(uint32(found))
+	l.knownLayout.Store(uint64(found))
 	return found
 }
 

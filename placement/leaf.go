@@ -1,6 +1,9 @@
 package placement
 
-import "sync/atomic"
+import (
+	"bytes"
+	"sync/atomic"
+)
 
 // The columns of a leaf, in the order that they are laid out.
 const (
@@ -18,12 +21,16 @@ const (
 // 8-byte load.
 const padding = 8
 
-// schema says how a leaf is packed. A change that fits shares it.
+// schema says how a leaf is packed. A change that fits keeps it.
 type schema struct {
 	base      [columns]uint64
 	templates []byte
 	// capacity is how many such rows a leaf should hold at most.
 	capacity int32
+}
+
+func (s *schema) equal(o *schema) bool {
+	return s.base == o.base && s.capacity == o.capacity && bytes.Equal(s.templates, o.templates)
 }
 
 // offsets has, for each column, the bytes that a row takes in those before it.
@@ -48,13 +55,13 @@ type leaf struct {
 	start       atomic.Int64
 	end         atomic.Int64  // with the sign bit flipped, so that zero means unknown
 	reach       atomic.Uint64 // known once end is
-	knownLayout atomic.Uint32
+	knownLayout atomic.Uint64
 }
 
-// shape says where a leaf's values are. Offsets are here and not in the schema,
-// so that a column can be fetched without waiting for that.
+// shape says where a leaf's values are. It holds the schema by value, which makes
+// a leaf three whole cache lines and spares each visit another page.
 type shape struct {
-	schema    *schema
+	schema    schema
 	offset    offsets
 	n         int32
 	stride    uint16 // slots in a row

@@ -1,9 +1,6 @@
 package placement
 
-import (
-	"math/bits"
-	"slices"
-)
+import "slices"
 
 // lanes has the low bit of each two-byte slot in a word.
 const lanes = 0x0001_0001_0001_0001
@@ -12,7 +9,7 @@ const lanes = 0x0001_0001_0001_0001
 func (b *Batch) addMixed(g Group, l *leaf, lo int, variety layout) {
 	at, stride, width := len(b.servers), int(l.stride), int(l.slotWidth)
 	count, slots := int(g.To-g.From)*stride, l.replicas[lo*l.replicaBytes():]
-	b.servers, b.last = slices.Grow(b.servers, count+4)[:at+count], nil
+	b.servers, b.last = slices.Grow(b.servers, count+4)[:at+count], 0
 	g.replicas = rangeOf(at, uint64(stride), mixedRows)
 	b.Groups = append(b.Groups, g)
 	if variety == varietyFull {
@@ -66,13 +63,9 @@ func (b *Batch) addNarrow(all Group, replicas []byte, size int) {
 			groups[next-1].To++
 			continue
 		}
-		ids := servers[at : at+4 : at+4]
-		ids[0], ids[1] = slot(uint16(word)).server(), slot(uint16(word>>16)).server()
-		ids[2], ids[3] = slot(uint16(word>>32)).server(), slot(word>>48).server()
-		// Padding is at the top of the word, and each offline slot has its low bit set.
-		listed, offline := uint64(bits.Len64(word)+15)/16, (word&lanes)*lanes>>48
-		groups[next] = Group{from, from + 1, all.Partition, rangeOf(at, listed-offline, offline)}
+		decodeNarrow(servers[at:at+4:at+4], word)
+		groups[next] = Group{from, from + 1, all.Partition, narrowRange(at, word)}
 		next, at, previous = next+1, at+4, word
 	}
-	b.Groups, b.servers, b.last = groups[:next], servers[:at], nil
+	b.Groups, b.servers, b.last = groups[:next], servers[:at], 0
 }

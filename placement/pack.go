@@ -51,7 +51,7 @@ func (e *editor) pack(rows []row) {
 		e.pack(rows[len(rows)/2:])
 		return
 	}
-	l := &leaf{shape: shape{schema: &schema{capacity: int32(capacity)}, n: int32(len(rows))}}
+	l := &leaf{shape: shape{schema: schema{capacity: int32(capacity)}, n: int32(len(rows))}}
 	e.packData(l, rows)
 	packReplicas(l, rows)
 	if afterBuild != nil {
@@ -68,7 +68,7 @@ func (e *editor) pack(rows []row) {
 func (e *editor) packData(l *leaf, rows []row) {
 	e.values = resize(e.values, len(rows))
 	e.records = chooseTemplates(e.records[:0], rows, e.values)
-	s := l.schema
+	s := &l.schema
 	s.templates = bytes.Clone(e.records)
 	e.records = e.records[:0]
 	for i := range rows {

@@ -175,11 +175,11 @@ func (ld *loader) table(s *Snapshot) (*Table, error) {
 
 // leaf reads a leaf whose columns are in bounds. Its rows are yet to be checked.
 func (d *decoder) leaf() *leaf {
-	l := &leaf{shape: shape{n: int32(d.uint(mostRows)), schema: &schema{capacity: int32(d.uint(mostRows))}, slotWidth: 2}}
+	l := &leaf{shape: shape{n: int32(d.uint(mostRows)), schema: schema{capacity: int32(d.uint(mostRows))}, slotWidth: 2}}
 	if l.stride = uint16(d.uint(MaxReplicas)); d.bool() {
 		l.slotWidth = 4
 	}
-	s := l.schema
+	s := &l.schema
 	for c := range columns {
 		l.offset[c+1], s.base[c] = l.offset[c]+uint8(d.uint(8)), d.fixed64()
 	}

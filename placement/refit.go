@@ -10,24 +10,25 @@ import (
 // It encodes again only those columns, and never a name, so it is far cheaper
 // than a repack.
 func (e *editor) spliceRefitted(old *leaf, edits []edit) *leaf {
-	s, offset := e.schemaFor(old, edits)
-	if s == nil {
+	s, offset, ok := e.schemaFor(old, edits)
+	if !ok {
 		return nil
 	}
-	e.refitted.recode(old, s, offset)
+	e.refitted.recode(old, &s, offset)
 	l := e.splice(&e.refitted, edits)
-	// The splice has checked the new leaf against the scratch one, whose schema it shares.
+	// The splice has checked the new leaf against the scratch one, whose templates it shares.
 	e.damaged = e.damaged || l != nil && !e.refitted.sameRows(old)
 	return l
 }
 
-// schemaFor returns a schema for both old and the edits, or nil if there is none
+// schemaFor returns a schema for both old and the edits, or false if there is none
 // or if a schema is not what the edits lack.
-func (e *editor) schemaFor(old *leaf, edits []edit) (_ *schema, offset offsets) {
+func (e *editor) schemaFor(old *leaf, edits []edit) (s schema, offset offsets, _ bool) {
 	if len(edits) > mostSpliced() {
-		return nil, offset
+		return s, offset, false
 	}
-	s, usual := *old.schema, old.usualRecord()
+	s = old.schema
+	usual := old.usualRecord()
 	e.values = e.values[:0]
 	for i := range edits {
 		if edits[i].remove {
@@ -44,7 +45,7 @@ func (e *editor) schemaFor(old *leaf, edits []edit) (_ *schema, offset offsets) 
 			}
 		}
 		if !ok {
-			return nil, offset
+			return s, offset, false
 		}
 		v.setNumbers(&r)
 		v[colTemplate], v[colNameSize] = at, uint64(t.recordSize(r.name))
@@ -63,17 +64,17 @@ func (e *editor) schemaFor(old *leaf, edits []edit) (_ *schema, offset offsets) 
 		offset[c+1] = offset[c] + uint8(width)
 	}
 	if s.base == old.schema.base && offset == old.offset && len(s.templates) == len(old.schema.templates) {
-		return nil, offset
+		return s, offset, false
 	}
 	s.templates = bytes.Clone(s.templates) // so that the read-back compares two copies
-	return new(s), offset
+	return s, offset, true
 }
 
 // recode makes l, whose data it reuses, a copy of old under the schema s.
 func (l *leaf) recode(old *leaf, s *schema, offset offsets) {
 	names := old.data[old.namesAt():]
 	l.shape, l.replicas, l.sum = old.shape, old.replicas, old.sum
-	l.schema, l.offset = s, offset
+	l.schema, l.offset = *s, offset
 	l.data = resize(l.data, l.namesAt()+len(names))
 	for c := range columns {
 		if was, now := old.column(c), l.column(c); was.isPackedLike(now) {

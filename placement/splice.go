@@ -32,7 +32,7 @@ func (e *editor) splice(old *leaf, edits []edit) *leaf {
 	if len(edits) > mostSpliced() {
 		return nil
 	}
-	next := old.shape
+	rows := old.n
 	e.arena.reset()
 	e.records, e.cuts = e.records[:0], resize(e.cuts, len(edits))
 	nameBytes, onlyReplicas := len(old.data)-padding-old.namesAt(), old != &e.refitted // whose data is scratch
@@ -44,19 +44,20 @@ func (e *editor) splice(old *leaf, edits []edit) *leaf {
 			return nil
 		}
 		if c.found {
-			next.n--
+			rows--
 		}
 		if !c.remove {
-			next.n++
+			rows++
 		}
 		nameBytes += len(c.record) - (c.nameTo - c.nameFrom)
 		onlyReplicas = onlyReplicas && c.found && !c.remove && sameButReplicas(&c.was, &c.now)
 	}
-	if next.n == 0 || next.n > old.schema.capacity || nameBytes > maxLeafNameBytes {
+	if rows == 0 || rows > old.schema.capacity || nameBytes > maxLeafNameBytes {
 		return nil
 	}
 
-	l := &leaf{shape: next}
+	l := &leaf{shape: old.shape}
+	l.n = rows
 	data := splicer{src: old.data, copies: e.copies[0][:0]}
 	if onlyReplicas {
 		l.data = old.data
@@ -75,7 +76,7 @@ func (e *editor) splice(old *leaf, edits []edit) *leaf {
 	if afterBuild != nil {
 		afterBuild(l)
 	}
-	e.copies, e.damaged = [2][]copied{data.copies, replicas.copies}, e.damaged || !data.faithful() || !replicas.faithful()
+	e.copies, e.damaged = [2][]copied{data.copies, replicas.copies}, e.damaged || !data.faithful() || !replicas.faithful() || !l.schema.equal(&old.schema)
 	e.checkSplice(l, old.sum, edits)
 	e.worked(8 + len(edits))
 	return l

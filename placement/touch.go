@@ -12,20 +12,21 @@ const touchAhead = 32
 
 const line = 64 // bytes that a cache fetches at once
 
-// likelyRow is the last row of a leaf's first partition, if that is known. Most
-// queries are for recent times, and a partition's latest row is such a one.
-func (l *leaf) likelyRow() int { return max(layout(l.knownLayout.Load()).split(), 1) - 1 }
-
 // touchTwigs loads what visits to branches over leaves are likely to read.
 func touchTwigs(visits []visit) {
 	var sum byte
+	var kid *leaf
 	for i := range visits {
 		b := visits[i].branch
 		if sum += byte(len(b.leaves)); visits[i].wanted != anyPartition {
 			sum += byte(b.keys.partitions[0] + b.keys.partitions[mostKids/2])
 		}
 		if o := b.knownOutline.Load(); o != nil {
-			sum += o.kids[0]
+			sum += o.kids[0] + byte(o.spans[2].end+o.spans[6].end)
+		}
+		last := len(b.leaves) - 1
+		for _, kid = range [...]*leaf{b.leaves[last/3], b.leaves[last*2/3], b.leaves[last]} {
+			runtime.KeepAlive(kid)
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -36,12 +37,17 @@ func touchLeaves(visits []visit) {
 	var sum byte
 	for i := range visits {
 		l := visits[i].leaf
-		sum += byte(l.n) + byte(len(l.replicas)) + byte(l.knownLayout.Load())
+		sum += byte(l.schema.base[colPartition]) + byte(l.n) + byte(l.knownLayout.Load())
 	}
 	for i := range visits {
 		l := visits[i].leaf
-		rows, last := int(l.n), l.likelyRow()
-		if sum += byte(l.schema.base[colPartition]+l.schema.base[colLength]) + l.replicas[last*l.replicaBytes()] + l.data[0]; !visits[i].inside {
+		known := layout(l.knownLayout.Load())
+		// Most queries are for recent times, and a partition's last row is such a one.
+		rows, last := int(l.n), max(known.split(), 1)-1
+		if known.slots() == 0 || known&manyPartitions != 0 {
+			sum += l.replicas[last*l.replicaBytes()]
+		}
+		if sum += l.data[0]; !visits[i].inside {
 			starts, ids, lengths, rest := int(l.offset[colStart]), int(l.offset[colID]), int(l.offset[colLength]), int(l.offset[colRows])
 			sum += l.data[last*starts] + l.data[rows*starts] + l.data[rows*starts+last*(ids-starts)] +
 				l.data[rows*ids+last*(lengths-ids)] + l.data[rows*lengths+last*(rest-lengths)]
