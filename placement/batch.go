@@ -13,7 +13,8 @@ type Batch struct {
 	// whole scan instead of holding only the latest matches.
 	Keep bool
 	// Deferred leaves IDs empty. A caller that is going to reorder the ids can
-	// then have [Batch.CopyIDs] put each straight in its place.
+	// then have [Batch.CopyIDs] put each straight in its place. Such a scan also
+	// keeps the groups of any block that it takes whole, for the next.
 	Deferred bool
 	// Mixed allows a group whose segments have different replicas, where there
 	// would otherwise be a group for nearly every segment. See [Group.Mixed].
@@ -37,7 +38,7 @@ type Batch struct {
 	queue       [touchAhead]visit
 	touchedRuns int
 
-	unpacked   []SegmentID // the ids under unpackedOf, in the order of its leaves
+	unpacked   *[mostFragment]SegmentID // the ids under unpackedOf, in the order of its leaves
 	unpackedOf *fragment
 	partitions []int32
 	wanted     idSet

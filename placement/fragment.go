@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"math"
-	"math/rand/v2"
-	"slices"
-)
+import "slices"
 
 // A fragment is a memo, on a branch over leaves, of what a plan needs when it
 // takes every row: their groups, and where their ids are. Such a plan then reads
@@ -12,8 +8,8 @@ import (
 //
 // Without replica groups every row is a group of its own, and choosing for each
 // is most of the cost of a large plan. So there the fragment picks one replica for
-// each row, and orders the rows by it. Either kind takes about two bytes a row at
-// most, and needs no budget beyond the table's size.
+// each row, and orders the rows by it. Either kind takes under three bytes a row,
+// and needs no budget beyond the table's size.
 type fragment struct {
 	leaves  []*leaf
 	ids     []leafIDs
@@ -37,8 +33,8 @@ type leafIDs struct {
 const (
 	// leastFragment rows are where a search for few servers has stopped paying.
 	leastFragment = 1024
-	// fragmentShare is how many rows a server gets before others are brought in.
-	fragmentShare = 64
+	// mostFragment rows are all that a branch of this build can have.
+	mostFragment = 4096
 	// leastGroup is the mean rows of a group, below which keeping the groups costs too much memory.
 	leastGroup = 16
 )
@@ -78,7 +74,7 @@ func newFragment(n *branch, willing func(ServerID) bool) *fragment {
 	for _, l := range n.leaves {
 		rows += int(l.n)
 	}
-	if rows < leastFragment || rows > math.MaxUint16 {
+	if rows < leastFragment || rows > mostFragment {
 		return &fragment{}
 	}
 	var f *fragment
@@ -116,68 +112,6 @@ func keepGroups(n *branch, rows int) *fragment {
 	return &fragment{groups: slices.Clone(b.Groups), servers: slices.Clone(b.servers)}
 }
 
-// pickReplicas gives each row to a willing replica: the least loaded of those
-// already in use, or else, or if that has its share, a new one at random.
-func pickReplicas(n *branch, rows int, willing func(ServerID) bool) *fragment {
-	f, chosen, groups := new(fragment), make([]ServerID, 0, rows), 0
-	var b Batch
-	var loads []int32 // by server; -1 if it is not willing
-	for _, l := range n.leaves {
-		b.advance()
-		b.addRuns(Group{To: l.n}, l, 0)
-		for _, g := range b.Groups {
-			for _, id := range b.Online(g) {
-				if int(id) >= len(loads) {
-					loads = append(loads, make([]int32, int(id)+1-len(loads))...)
-				}
-				if loads[id] == 0 && !willing(id) {
-					loads[id], f.shunned = -1, append(f.shunned, id)
-				}
-			}
-			id, ok := f.pick(b.Online(g), loads)
-			if !ok {
-				return &fragment{shunned: slices.Clone(b.Online(g))}
-			}
-			for loads[id] += g.To - g.From; g.From < g.To; g.From++ {
-				chosen = append(chosen, id)
-			}
-		}
-		groups += len(b.Groups)
-	}
-	if groups < rows/4 {
-		return &fragment{}
-	}
-	f.groups, f.order = make([]Group, len(f.servers)), make([]uint16, rows)
-	next := int32(0)
-	for i, id := range f.servers {
-		f.groups[i] = Group{next, next + loads[id], NoPartition, rangeOf(i, 1, 0)}
-		loads[id], next = next, next+loads[id]
-	}
-	for row, id := range chosen {
-		f.order[loads[id]] = uint16(row)
-		loads[id]++
-	}
-	return f
-}
-
-func (f *fragment) pick(replicas []ServerID, loads []int32) (best ServerID, ok bool) {
-	for _, id := range replicas {
-		if loads[id] > 0 && (!ok || loads[id] < loads[best]) {
-			best, ok = id, true
-		}
-	}
-	if ok && loads[best] < fragmentShare || len(replicas) == 0 {
-		return best, ok
-	}
-	for i, first := 0, rand.IntN(len(replicas)); i < len(replicas); i++ {
-		if id := replicas[(first+i)%len(replicas)]; loads[id] == 0 {
-			f.servers = append(f.servers, id)
-			return id, true
-		}
-	}
-	return best, ok
-}
-
 func (f *fragment) rows() int { return int(f.ids[len(f.ids)-1].to) }
 
 // locate returns which leaf has the given row of the branch, and its row there.
@@ -203,19 +137,34 @@ func (b *Batch) addFragment(f *fragment) {
 // copyFragment fills dst with the ids of f, from the given place in its order.
 func (b *Batch) copyFragment(dst []SegmentID, f *fragment, from int) {
 	if b.unpackedOf != f {
-		b.unpacked, b.unpackedOf = resize(b.unpacked, f.rows()), f
-		f.touchIDs()
-		for i := range f.ids {
-			ids := &f.ids[i]
-			unpack(b.unpacked[ids.from:ids.to], ids.data, ids.base, int(ids.width))
+		b.unpackedOf = f
+		if f.touchIDs(); f.order != nil {
+			if b.unpacked == nil {
+				b.unpacked = new([mostFragment]SegmentID)
+			}
+			f.unpack(b.unpacked[:f.rows()], 0)
 		}
 	}
-	unpacked := b.unpacked
 	if f.order == nil {
-		copy(dst, unpacked[from:])
+		f.unpack(dst, from)
 		return
 	}
-	for i, at := range f.order[from:][:len(dst)] {
-		dst[i] = unpacked[at]
+	ids, order, i := b.unpacked, f.order[from:][:len(dst)], 0
+	for ; i+4 <= len(dst); i += 4 {
+		d, at := dst[i:i+4:i+4], order[i:i+4:i+4]
+		d[0], d[1], d[2], d[3] = ids[at[0]%mostFragment], ids[at[1]%mostFragment], ids[at[2]%mostFragment], ids[at[3]%mostFragment]
+	}
+	for ; i < len(dst); i++ {
+		dst[i] = ids[order[i]]
+	}
+}
+
+// unpack fills dst with the ids of the branch from the given row on.
+func (f *fragment) unpack(dst []SegmentID, from int) {
+	for kid, row := f.locate(from); len(dst) > 0; kid, row = kid+1, 0 {
+		ids := &f.ids[kid]
+		n, width := min(len(dst), int(ids.to-ids.from)-row), int(ids.width)
+		unpack(dst[:n], ids.data[row*width:], ids.base, width)
+		dst = dst[n:]
 	}
 }

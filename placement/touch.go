@@ -15,18 +15,16 @@ const line = 64 // bytes that a cache fetches at once
 // touchTwigs loads what visits to branches over leaves are likely to read.
 func touchTwigs(visits []visit) {
 	var sum byte
-	var kid *leaf
 	for i := range visits {
 		b := visits[i].branch
 		if sum += byte(len(b.leaves)); visits[i].wanted != anyPartition {
 			sum += byte(b.keys.partitions[0] + b.keys.partitions[mostKids/2])
 		}
 		if o := b.knownOutline.Load(); o != nil {
-			sum += o.kids[0] + byte(o.spans[2].end+o.spans[6].end)
+			sum += o.kids[0]
 		}
-		last := len(b.leaves) - 1
-		for _, kid = range [...]*leaf{b.leaves[last/3], b.leaves[last*2/3], b.leaves[last]} {
-			runtime.KeepAlive(kid)
+		if f := b.fragment.Load(); visits[i].inside && f != nil && len(f.groups) > 0 {
+			sum += byte(f.groups[0].To+f.groups[len(f.groups)/2].To) + byte(f.servers[0]+f.servers[len(f.servers)-1]) + byte(f.rows()+len(f.shunned))
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -14,6 +14,7 @@ const gatherStep = 1 << 15
 func (w *workspace) gather(out *Plan, yield func()) {
 	out.Matched, out.Strict = w.batch.Len(), w.strict
 	w.ids = slices.Grow(w.ids[:0], out.Matched)[:out.Matched]
+	warm(w.ids, yield)
 	// Which servers were chosen is a coin toss, so they are sifted with no branch.
 	asked, n, servers := slices.Grow(out.Assignments, len(w.met))[:len(w.met)], 0, w.servers
 	for _, id := range w.met {
@@ -48,6 +49,18 @@ func (w *workspace) gather(out *Plan, yield func()) {
 			due += gatherStep
 			yield()
 		}
+	}
+}
+
+// warm brings the ids of a large plan into the cache, if they fit. Writes that hop
+// between servers would each wait for their line's old content; clearing reads none.
+func warm(ids []placement.SegmentID, yield func()) {
+	if len(ids) < gatherStep || len(ids) > 32*gatherStep {
+		return
+	}
+	for part := range slices.Chunk(ids, 4*gatherStep) {
+		clear(part)
+		yield()
 	}
 }
 
