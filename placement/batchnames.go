@@ -16,6 +16,9 @@ func (b *Batch) AppendNames(dst []byte, places []int32, separator string) []byte
 		r, end := &runs[0], int32(b.endOf(len(b.runs)-len(runs)))
 		if r.leaf != nil && places[0] < end {
 			dst, places = r.leaf.appendNames(dst, places, end, r.row-r.from, separator)
+		} else if f := r.fragment; f != nil && f.order == nil && places[0] < end {
+			kid, row := f.locate(int(places[0] - r.from))
+			dst, places = f.leaves[kid].appendNames(dst, places, r.from+int32(f.ids[kid].to), int32(row)-places[0], separator)
 		} else {
 			dst, places = append(b.AppendName(dst, int(places[0])), separator...), places[1:]
 		}

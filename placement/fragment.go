@@ -100,10 +100,11 @@ func keepGroups(n *branch, rows int) *fragment {
 	var b Batch
 	for _, l := range n.leaves {
 		partitions := l.column(colPartition)
-		for lo, hi := 0, 0; lo < int(l.n); lo = hi {
+		for lo := 0; lo < int(l.n); {
 			p := int32(partitions.at(lo))
-			hi = partitions.search(lo, int(l.n), int64(p)+1)
+			hi := partitions.search(lo, int(l.n), int64(p)+1)
 			b.add(l, p, lo, hi)
+			lo = hi
 		}
 		if len(b.Groups) > rows/leastGroup {
 			return &fragment{}

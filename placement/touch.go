@@ -23,7 +23,7 @@ func touchTwigs(visits []visit) {
 		if o := b.knownOutline.Load(); o != nil {
 			sum += o.kids[0]
 		}
-		if f := b.fragment.Load(); visits[i].inside && f != nil && len(f.groups) > 0 {
+		if f := b.fragment.Load(); visits[i].inside && f != nil && len(f.servers) > 0 {
 			sum += byte(f.groups[0].To+f.groups[len(f.groups)/2].To) + byte(f.servers[0]+f.servers[len(f.servers)-1]) + byte(f.rows()+len(f.shunned))
 		}
 	}

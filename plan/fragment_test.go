@@ -107,3 +107,22 @@ func TestRememberedGroupsFollowChangesUnderEveryPolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestALargePlanReportsSegmentsThatHaveAllLostTheirReplicas(t *testing.T) {
+	sc := &scene{servers: upServers(6), segments: segments(1500, on(0, 1, 2, 3, 4, 5))}
+	s := build(t, sc.servers, nil, sc.segments)
+	for i := range sc.segments { // one at a time, so that the leaves keep their room for six
+		sc.segments[i].Online = nil
+		var err error
+		if s, err = s.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: sc.segments[i : i+1]}}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var out plan.Plan
+	for range 2 {
+		if err := new(plan.Planner).Plan(s, wholeTable, &out); err != nil {
+			t.Fatal(err)
+		}
+		sc.check(t, &out, sc.segments)
+	}
+}
