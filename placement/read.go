@@ -165,7 +165,6 @@ func (ld *loader) table(s *Snapshot) (*Table, error) {
 	if !s.Follows(name) {
 		return skippedTable(name, digest), nil
 	}
-	gatherLatest(ld.built)
 	rows.root = ld.takeRoot()
 	t := newTable(newHeading(name, settings), rows)
 	if t.digest != digest {
@@ -197,22 +196,4 @@ func (d *decoder) leaf() *leaf {
 		afterBuild(l)
 	}
 	return l
-}
-
-// gatherLatest copies the two leaves with each partition's latest rows, which
-// most queries read, so that they lie together on few pages.
-func gatherLatest(leaves []child) {
-	var latest []int
-	for i := range leaves {
-		if leaves[i].key.partition != leaves[min(i+2, len(leaves)-1)].key.partition {
-			latest = append(latest, i)
-		}
-	}
-	if len(latest) > len(leaves)/4 {
-		return
-	}
-	for _, i := range latest {
-		old := leaves[i].leaf
-		leaves[i].leaf = &leaf{shape: old.shape, data: bytes.Clone(old.data), replicas: bytes.Clone(old.replicas), sum: old.sum}
-	}
 }
