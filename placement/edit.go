@@ -13,9 +13,6 @@ func (e *editor) edit(t *tree, edits []edit) tree {
 	if len(edits) == 0 {
 		return *t
 	}
-	if e.mostRows = maxLeafRows; len(edits) <= mostSpliced() {
-		e.mostRows = hotLeafRows
-	}
 	e.count, e.loose, e.sum = t.count, t.loose, t.sum
 	if t.root == nil {
 		e.repack(edits)

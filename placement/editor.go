@@ -40,7 +40,6 @@ type editor struct {
 	check    arena // for reading a leaf back
 	checked  row
 	refitted leaf
-	mostRows int // in a leaf that pack builds
 }
 
 // outcome is what one run of an editor found and did.

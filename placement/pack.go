@@ -19,9 +19,6 @@ const (
 	maxLeafSlots     = 768
 )
 
-// hotLeafRows bounds a leaf that a small change has added to or dropped from.
-const hotLeafRows = 32
-
 // afterBuild lets a test damage a leaf between its building and its check.
 var afterBuild func(*leaf)
 
@@ -48,7 +45,7 @@ func (e *editor) pack(rows []row) {
 	if len(rows) == 0 {
 		return
 	}
-	capacity := min(capacityFor(rows), e.mostRows)
+	capacity := capacityFor(rows)
 	if len(rows) > capacity {
 		e.pack(rows[:len(rows)/2])
 		e.pack(rows[len(rows)/2:])

@@ -52,9 +52,6 @@ func (e *editor) splice(old *leaf, edits []edit) *leaf {
 		nameBytes += len(c.record) - (c.nameTo - c.nameFrom)
 		onlyReplicas = onlyReplicas && c.found && !c.remove && sameButReplicas(&c.was, &c.now)
 	}
-	if !onlyReplicas && old.n > hotLeafRows {
-		return nil
-	}
 	if rows == 0 || rows > old.schema.capacity || nameBytes > maxLeafNameBytes {
 		return nil
 	}
