@@ -97,39 +97,3 @@ func (l *leaf) endingAfter(lo, rows int, t int64) (set uint64) {
 	}
 	return set
 }
-
-// latest finds the rows of [lo, hi) that overlap when by reading back from the last,
-// if they are one run among the last few.
-func (l *leaf) latest(lo, hi int, when span) (from, to int, ok bool) {
-	const few = 16
-	starts, lengths := l.column(colStart), l.column(colLength)
-	data, mask, width := l.data[starts.from:], maskOf(starts.width), starts.width
-	at := func(i int) int64 { return int64(load(data, i*width)&mask + starts.base) }
-	r := l.reach.Load()
-	floor := max(lo, hi-few)
-	if l.end.Load() == 0 || at(floor) >= when.start {
-		return 0, 0, false
-	}
-	for to = hi; to > floor && at(to-1) >= when.end; {
-		to--
-	}
-	if to == floor {
-		return 0, 0, false
-	}
-	for from = to; at(from-1) >= when.start; {
-		from--
-	}
-	longest, firstOpen := r>>(2*rowBits), int(r>>rowBits&mostRows)
-	if r&mostRows != 0 && firstOpen < from-1 {
-		return 0, 0, false
-	}
-	if endOf(at(from-1), lengths.at(from-1)) > when.start {
-		from--
-	}
-	for i := from - 1; i >= lo && uint64(when.start-at(i)) < longest; i-- {
-		if endOf(at(i), lengths.at(i)) > when.start {
-			return 0, 0, false
-		}
-	}
-	return from, to, true
-}

@@ -145,10 +145,6 @@ func (s *scan) inLeaf(v *visit) (work int) {
 func (s *scan) inRows(v *visit, p int32, lo, hi int) (looked int) {
 	l := v.leaf
 	if lo < hi && !v.inside {
-		if from, to, ok := l.latest(lo, hi, s.when); ok {
-			s.take(l, p, from, to)
-			return to - from
-		}
 		// Rows that start inside the range match. Earlier ones may reach into it.
 		starts := l.column(colStart)
 		hi = starts.search(lo, hi, s.when.end)

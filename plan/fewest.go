@@ -23,9 +23,6 @@ func (w *workspace) openFewest(b *placement.Batch) {
 	if needs < 2 || mixed && needs >= enoughSole && w.openSole(b) >= enoughSole {
 		return
 	}
-	if needs == len(b.Groups) && w.areApart(b) {
-		return
-	}
 	w.search.Begin(needs, w.snapshot.NextServerID())
 	var previous []placement.ServerID
 	for _, g := range b.Groups {
@@ -41,29 +38,6 @@ func (w *workspace) openFewest(b *placement.Batch) {
 		}
 	}
 	w.openPicked()
-}
-
-// areApart reports whether no server has two of the groups, but for neighbours
-// with the same replicas. That is usual with replica groups, and needs no search.
-func (w *workspace) areApart(b *placement.Batch) bool {
-	var previous []placement.ServerID
-	for _, g := range b.Groups {
-		if g.Mixed() {
-			return false
-		}
-		replicas := b.Online(g)
-		for _, id := range replicas {
-			if w.servers[id].price == 0 {
-				w.meet(id)
-			} else if slices.Equal(replicas, previous) {
-				break
-			} else {
-				return false
-			}
-		}
-		previous = replicas
-	}
-	return true
 }
 
 // enoughSole servers that must be asked have most other segments between them.
