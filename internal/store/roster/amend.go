@@ -74,7 +74,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 	}
 	*a = amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit}
 	for s := range l.unsure {
-		if a.review(s) {
+		if a.review(s, l.cold) {
 			delete(l.unsure, s)
 		} else {
 			signal(l.wakeAmend)
@@ -95,7 +95,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 }
 
 // review amends the listing of one server, and reports whether it all fitted.
-func (a *amendment) review(s *server) bool {
+func (a *amendment) review(s *server, cold map[string]bool) bool {
 	was, listed := a.head.ServerByName(s.name)
 	ses, is := s.session, was
 	c := reviewed{server: s, session: ses}
@@ -103,6 +103,9 @@ func (a *amendment) review(s *server) bool {
 		for ; len(ses.suspects) > 0 && a.room > 0; ses.suspects = ses.suspects[1:] {
 			id := ses.suspects[0]
 			if rep := ses.repairs[id]; rep != nil && listed {
+				if cold[rep.table] {
+					break
+				}
 				c.suspects, a.room = append(c.suspects, id), a.room-1
 				a.reviewReplica(rep, was.ID, id)
 			}

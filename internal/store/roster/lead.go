@@ -25,6 +25,7 @@ type lead struct {
 
 	steady time.Duration // Of unbroken running with a quorum.
 	deaf   bool
+	cold   map[string]bool // Tables that must not be searched by name yet; see chill.
 
 	ordered  map[*session]struct{} // Have orders to send.
 	unsure   map[*server]struct{}  // May be listed wrongly.
@@ -73,6 +74,8 @@ func (r *Roster) Lead(ctx context.Context, commit Commit) {
 		ctx: ctx, offer: offer, ordered: map[*session]struct{}{}, unsure: map[*server]struct{}{},
 		wakeAmend: make(chan struct{}, 1), wakeAudit: make(chan struct{}, 1),
 	}
+	// A build cannot be interrupted, so the next term must not wait for this.
+	go r.warm(ctx, l, r.chill(l))
 	r.replaceLead(func(*lead) bool { return ctx.Err() == nil }, l)
 	defer r.replaceLead(func(current *lead) bool { return current == l }, nil)
 	var tasks sync.WaitGroup

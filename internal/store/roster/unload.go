@@ -29,7 +29,7 @@ func (r *Roster) answerAsk(ses *session, asked []holdings.Segment) {
 }
 
 func (r *Roster) mayUnload(s *server, asked holdings.Segment) bool {
-	if _, pinned := s.pins[asked.ID]; pinned {
+	if _, pinned := s.pins[asked.ID]; pinned || r.lead.cold[asked.Table] {
 		return false
 	}
 	seg := find(r.snapshot, asked.Table, asked.Name, asked.ID)
