@@ -123,18 +123,15 @@ func (d *Detached) Decrypt(received, scratch []byte, deliver func([]byte)) error
 	}
 }
 
-// Encrypt returns the bytes to send for plain. Unless plain is over
-// reuse bytes, they are valid only until the next call of Encrypt or Decrypt.
-func (d *Detached) Encrypt(plain []byte, reuse int) ([]byte, error) {
-	if d.secure == nil {
-		return plain, nil
-	}
+// Secure reports whether output must go through Encrypt.
+func (d *Detached) Secure() bool { return d.secure != nil }
+
+// Encrypt appends to dst the bytes to send for plain on a Secure connection.
+func (d *Detached) Encrypt(dst, plain []byte) ([]byte, error) {
+	d.under.out = append(dst, d.under.out...) // Reading can have left an answer to a key update.
 	_, err := d.secure.Write(plain)
-	out := d.under.out
-	if d.under.out = out[:0]; len(plain) > reuse {
-		d.under.out = nil
-	}
-	return out, err
+	dst, d.under.out = d.under.out, nil
+	return dst, err
 }
 
 // underTLS lies between TLS and the socket. Once detached it is only memory,

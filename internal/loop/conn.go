@@ -8,9 +8,6 @@ import (
 	"github.com/tidemark/tidemark/internal/link"
 )
 
-// keptCipher is the most that a TLS connection encrypts into a buffer that it keeps.
-const keptCipher = 8 << 10
-
 // Handler is the protocol on one connection.
 type Handler interface {
 	// Received gets the next bytes, which are valid only during the call.
@@ -210,15 +207,17 @@ func (c *Conn) flush() {
 }
 
 func (c *Conn) write() error {
-	data := c.unsent
-	if len(c.out) > 0 {
-		fresh, err := c.socket.Encrypt(c.out, keptCipher)
+	if n := len(c.out); n > 0 && c.socket.Secure() {
+		cipher, err := c.socket.Encrypt(c.loop.spare.take(n+n/32+64), c.out) // with room for the records' headers
 		if err != nil {
 			return err
 		}
-		if data = fresh; len(c.unsent) > 0 {
-			data = append(c.unsent, fresh...)
-		}
+		c.loop.spare.put(c.out)
+		c.out = cipher
+	}
+	data := c.out
+	if len(c.unsent) > 0 {
+		data = append(c.unsent, c.out...)
 	}
 	if len(data) == 0 {
 		return nil
