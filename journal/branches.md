@@ -72,3 +72,26 @@ A move is 1,750 bytes, of which 1,100 are the path and the snapshot. An add or a
 Leaves of 32 meet the target for bytes, and break those for memory and for whole tables. Part of that last
 loss is that such branches are too small for fragments. They also slow every plan, and a router makes a dozen
 plans or more for each change at the reference rates. We kept 128.
+
+### Small leaves only where changes land
+
+Most adds and drops are recent, so a later design (26f6150) left leaves at 128 rows until a small change added to or
+dropped from one, and then split it. Builds in turn in one process, seed 11, load average 20; plans are after 100,000 changes.
+
+| Rows after a split | Bytes a change over the B-tree's: groups; wide; random | µs a change, groups | 4,000 segments, random, µs | Whole table, ms: groups; random |
+| --- | --- | --- | --- | --- |
+| **No split** | 0.73; 0.80; 1.21 | 5.8 | 52 | 0.6; 1.9 |
+| 64 | 0.55; 0.61; 0.78 | 7.8 | 51 | 1.1; **4.3** |
+| 32 | 0.47; 0.54; 0.58 | 7.4 | 75 | **3.9; 14** |
+
+The guess was that time would follow bytes. It rose, presumably since small leaves split and merge more often. And every leaf
+was recent once, so in time the whole table would be made of them: 49 bytes a segment after replacing all, against 39.
+
+Sharing the replicas when a put leaves them alone saved no bytes here, since each such put has a new id.
+
+With 192-byte leaves, a change on `overlap` is: the collector's marking 23%, allocating 24% and write barriers about 7%; finding and encoding the
+row 13%; copying columns 5%; reading back 4%. So over half is the runtime's work for the bytes that a change allocates.
+
+**Not built: a few pending rows beside each leaf**, merged in every eighth edit. By our estimate that is 1,700 bytes a change.
+But each pending row cuts a plan's run of rows in two, in just the leaves that most queries read, and it needs about 3 bytes a
+segment, which random names do not have.

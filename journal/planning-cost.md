@@ -38,9 +38,9 @@ That miss was probably not the planner's. The same code (1e509ad), measured alon
 on spread, random and uneven, against 1.8 ms on spread during a whole run. Rebuilding the one changed fragment is only 13% of such a
 plan, and most of the rest moves ids. We first blamed the runtime, for clearing up after the set-up whenever the plan yields, and the
 measure now collects first. But three whole runs since gave at most 1.0, 1.3 and 1.9 ms over the seven shapes, the last on a machine
-whose load average reached 78. So the target is met, and the margin depends on what else is using the cache.
+whose load average reached 78. That was too kind: [with emptied caches the miss was there every time](whole-tables.md), and is now fixed.
 
-Later work is in [branches](branches.md) and [few servers](few-servers.md).
+Later work is also in [branches](branches.md), [few servers](few-servers.md) and [table size](table-size.md).
 
 **Five times the array is missed** at 400 segments on every shape. It is met only by large plans
 without groups.
@@ -92,6 +92,29 @@ are within 1.2. At 400,000 segments a partition is one leaf, and at 4 million te
 checked ten times the spans, and the latest leaves hang under ten times the branches. With
 [spans ordered by end](branches.md), and both sizes timed in turn, it is about 1.3 times. Checking spans is now 3% of
 the larger table's profile. Waiting for leaves and their ids is 30%: they are as many, but spread over ten times the pages.
+
+## A second attempt at five times
+
+Builds in turn in one process, least microseconds of 21 rounds, seed 11:
+
+| Design | groups, 400 by time | overlap, 400 by time | groups, cold | Kept |
+| --- | --- | --- | --- | --- |
+| [The schema and first replicas in the leaf](table-size.md); a group's replicas decoded and compared as one word (1b10b0c) | 5.9 to 5.6 | 19.8 to 18.4 | 5.6 to 4.9 | yes |
+| No search for few servers when no server has two groups (2a8fe7c) | 6.0 to 5.7 | 18.9 to 19.6 | 3.9 to 3.9 | no |
+| And: read back from a partition's last row, in place of two searches (2a8fe7c) | 5.7 to 5.5 | 19.6 to 22.4 | 3.9 to 3.9 | no |
+
+[Fragments for tables with groups](whole-tables.md) took a whole partition from 15.8 to 10.4 µs. What remains, at fad1fec:
+
+| Plan | Five times the array | Profile |
+| --- | --- | --- |
+| groups, 400 by time, 5.3 µs | 1.5 µs | Searching leaves 41%, choosing among 96 servers 22%, writing ids 17%, branches and waiting for leaves 14% |
+| groups, 4,000, 5.8 µs | 2.8 µs | Writing ids 43%, searching leaves 23%, branches and waiting for leaves 16%, choosing most of the rest |
+| groups, whole table, 291 µs | 230 µs | Fetching and writing ids 88% |
+| flat, 400, 10 µs | 1.7 µs | The search for few servers 55%, choosing for each segment 16%, writing ids 12% |
+
+At 400 segments, choosing and writing alone take longer than the target allows, so no index can meet it. Large plans are
+bound by unpacking ids into eight bytes each, at about 0.35 ns an id. Vector instructions would do that faster, but Go offers them
+only in assembly or as an experiment.
 
 ## Not built
 
