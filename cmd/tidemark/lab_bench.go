@@ -50,6 +50,8 @@ func newBenchCommand() *cobra.Command {
 	f.IntVar(&c.Stores, "stores", 3, "number of store members")
 	f.IntVar(&c.Routers, "routers", 0, "number of routers (default 40 times the scale, from 3 to 40; 1 with --pin)")
 	f.IntVar(&core, "pin", 0, "give router 0 this core to itself")
+	f.StringToIntVar((*map[string]int)(&setup.Split), "split", nil, "cores for each role alone, such as server=14,router=12,load=4,store=2")
+	cmd.MarkFlagsMutuallyExclusive("pin", "split")
 	f.BoolVar(&c.TLS, "tls", false, "run every node under TLS")
 	f.StringVar(&c.Binary, "binary", "", "another build of tidemark to run the nodes with")
 	f.StringVar(&storeFlags, "store-flags", "", "more flags for each store member, parted by spaces")

@@ -28,6 +28,8 @@ type Options struct {
 	Cluster cluster.Options
 	// Pin, unless nil, gives router 0 this core to itself.
 	Pin *int
+	// Split, unless empty, holds once the cluster is loaded. It does not go with Pin.
+	Split Split
 }
 
 // Bench is a running cluster with a generated fleet loaded.
@@ -40,6 +42,8 @@ type Bench struct {
 	progress func(string)
 	runs     int
 	keep     bool
+	cores    []string
+	split    map[string][]string
 }
 
 // Start generates the fleet and starts a cluster on it. Call [Bench.Close] when done.
@@ -51,6 +55,14 @@ func Start(ctx context.Context, opts Options) (b *Bench, err error) {
 	c := opts.Cluster
 	if opts.Pin != nil {
 		if err := pin(&c, *opts.Pin); err != nil {
+			return nil, err
+		}
+	}
+	if len(opts.Split) > 0 {
+		if b.cores, err = ownCores(); err == nil {
+			b.split, err = opts.Split.deal(b.cores)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -77,6 +89,11 @@ func Start(ctx context.Context, opts Options) (b *Bench, err error) {
 		return nil, err
 	}
 	b.Ready = time.Since(began)
+	if b.split != nil {
+		if err := b.separate(); err != nil {
+			return nil, errors.Join(err, b.Close())
+		}
+	}
 	return b, nil
 }
 
@@ -103,6 +120,9 @@ func (b *Bench) Run(ctx context.Context, opts run.Options, traffic gen.Traffic, 
 	b.runs++
 	opts.Cluster, opts.Network, opts.Progress = b.Cluster, b.Network(), b.progress
 	opts.History = filepath.Join(b.Dir(), fmt.Sprint("history-", b.runs))
+	if b.split != nil {
+		opts.Confine = b.withdraw
+	}
 	opts = Generated(opts, b.Fleet, traffic)
 	opts.Trace.Faults = append(opts.Trace.Faults, faults...)
 	result, err := run.Run(ctx, opts)

@@ -18,33 +18,29 @@ import (
 // pin gives router 0 one core, and keeps every other node, and this process,
 // off that core and its hardware siblings.
 func pin(c *cluster.Options, core int) error {
-	self, err := procfs.Self()
-	if err != nil {
-		return fmt.Errorf("pinning needs Linux: %w", err)
-	}
-	status, err := self.NewStatus()
+	cores, err := ownCores()
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(status.CpusAllowedList, uint64(core)) {
-		return fmt.Errorf("core %d is not one of this process's: %v", core, status.CpusAllowedList)
+	pinned := strconv.Itoa(core)
+	if !slices.Contains(cores, pinned) {
+		return fmt.Errorf("core %d is not one of this process's: %v", core, cores)
 	}
 	var rest []string
-	for _, other := range status.CpusAllowedList {
-		if int(other) != core && (siblings(int(other)) != siblings(core) || len(status.CpusAllowedList) == 2) {
-			rest = append(rest, fmt.Sprint(other))
+	for _, other := range cores {
+		if other != pinned && (siblings(other) != siblings(pinned) || len(cores) == 2) {
+			rest = append(rest, other)
 		}
 	}
 	if len(rest) == 0 {
 		return errors.New("pinning needs at least two cores")
 	}
-	others := strings.Join(rest, ",")
-	if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", others, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
-		return fmt.Errorf("taskset: %w: %s", err, out)
+	if err := confine(os.Getpid(), rest); err != nil {
+		return err
 	}
 	// The other nodes inherit this process's cores.
 	router := c.Nodes["router:0"]
-	router.CPUs = strconv.Itoa(core)
+	router.CPUs = pinned
 	nodes := map[string]cluster.NodeOptions{}
 	maps.Copy(nodes, c.Nodes)
 	c.Nodes, nodes["router:0"] = nodes, router
@@ -52,10 +48,31 @@ func pin(c *cluster.Options, core int) error {
 }
 
 // siblings names the physical core behind a logical one.
-func siblings(core int) string {
-	list, err := os.ReadFile(fmt.Sprintf("/sys/devices/system/cpu/cpu%d/topology/thread_siblings_list", core))
+func siblings(core string) string {
+	list, err := os.ReadFile(fmt.Sprintf("/sys/devices/system/cpu/cpu%s/topology/thread_siblings_list", core))
 	if err != nil {
-		return strconv.Itoa(core)
+		return core
 	}
 	return string(list)
+}
+
+// ownCores lists the cores that this process may use.
+func ownCores() (cores []string, err error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, fmt.Errorf("choosing cores needs Linux: %w", err)
+	}
+	status, err := self.NewStatus()
+	for _, core := range status.CpusAllowedList {
+		cores = append(cores, fmt.Sprint(core))
+	}
+	return cores, err
+}
+
+// confine keeps every thread of a process to some cores.
+func confine(pid int, cores []string) error {
+	if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", strings.Join(cores, ","), strconv.Itoa(pid)).CombinedOutput(); err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, out)
+	}
+	return nil
 }

@@ -101,4 +101,14 @@ func (g *gauge) scrape(ctx context.Context, hc *http.Client) {
 	}
 }
 
+// stolenSeconds is how long this machine's cores have waited for their host, or zero if it does not say.
+func stolenSeconds() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	return stat.CPUTotal.Steal
+}
+
 func megabytes(bytes float64) float64 { return math.Round(bytes/1e5) / 10 }

@@ -28,7 +28,12 @@ func (r *runner) connect(ctx context.Context, script *load.Script) (end func() e
 		return nil, errors.Join(err, out.Close())
 	}
 	runtime.GC() // The set-up's garbage is not to be collected during the run.
-	threads := runtime.GOMAXPROCS(0)
+	threads, unconfine := runtime.GOMAXPROCS(0), func() error { return nil }
+	if r.Confine != nil {
+		if unconfine, err = r.Confine(); err != nil {
+			return nil, errors.Join(err, r.driver.Close(), out.Close())
+		}
+	}
 	if r.Dedicated {
 		// Plans are some kilobytes each to compress, and changes go through net/http.
 		others := len(r.Trace.Changes) / max(1, int(script.End()/history.Second)) / 2000
@@ -41,19 +46,19 @@ func (r *runner) connect(ctx context.Context, script *load.Script) (end func() e
 		if r.Dedicated {
 			runtime.GOMAXPROCS(threads)
 		}
-		return errors.Join(r.driver.Close(), out.Close())
+		return errors.Join(r.driver.Close(), out.Close(), unconfine())
 	}), nil
 }
 
-// lead is the whole run, or shard 0 of it.
-func (r *runner) lead(ctx context.Context, script *load.Script) (usage map[string]Usage, err error) {
+// lead is the whole run, or shard 0 of it. Its result is yet to be checked.
+func (r *runner) lead(ctx context.Context, script *load.Script) (result Result, err error) {
 	meeting, err := r.convene()
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	defer meeting.close()
 	if err := r.recordBase(ctx); err != nil {
-		return nil, err
+		return result, err
 	}
 
 	// The watchers outlast the load, and a failure of theirs ends it.
@@ -69,37 +74,39 @@ func (r *runner) lead(ctx context.Context, script *load.Script) (usage map[strin
 	tailed := make(chan struct{})
 	watchers.Go(func() error { defer close(tailed); return r.tailLog(watching, loadOver) })
 	if err := r.watchReceipts(watching, watchers); err != nil {
-		return nil, err
+		return result, err
 	}
 	endLoad, err := r.connect(ctx, script)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	defer func() { _ = endLoad() }() // Only on the way out with another error.
 	if r.zero, err = meeting.start(ctx); err != nil {
-		return nil, err
+		return result, err
 	}
 	r.header.StartUnixMS = r.zero.UnixMilli()
 	r.say("running %d queries over %.0f s, %d changes and %d faults; time zero is %d", script.Len(), script.End().Duration().Seconds(), len(r.Trace.Changes), len(r.Trace.Faults), r.header.StartUnixMS)
 
+	stolen := stolenSeconds()
 	work, working := errgroup.WithContext(ctx)
 	work.Go(r.driver.Start(working, r.zero))
 	work.Go(func() error { return r.write(working) })
 	work.Go(func() error { return r.inject(working) })
-	work.Go(func() (err error) { usage, err = r.sampleUsage(working, script.End()); return err })
+	work.Go(func() (err error) { result.Usage, err = r.sampleUsage(working, script.End()); return err })
 	if err := work.Wait(); err != nil {
-		return nil, err
+		return result, err
 	}
+	result.Stolen = round((stolenSeconds() - stolen) / time.Since(r.zero).Seconds())
 	r.linger(ctx)
 	if err := errors.Join(endLoad(), meeting.collect(ctx)); err != nil {
-		return nil, err
+		return result, err
 	}
 	sleep.For(ctx, receiptDelay)
 	close(loadOver)
 	if <-tailed; ctx.Err() != nil {
-		return nil, ctx.Err()
+		return result, ctx.Err()
 	}
-	return usage, errors.Join(r.recordFinal(ctx), r.dir.WriteHeader(r.header))
+	return result, errors.Join(r.recordFinal(ctx), r.dir.WriteHeader(r.header))
 }
 
 // linger keeps the probes going until the last change is overdue, so that a

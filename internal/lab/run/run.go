@@ -50,6 +50,8 @@ type Options struct {
 	// Dedicated says that the process does nothing else, so GOMAXPROCS may be
 	// lowered to suit the load while it runs.
 	Dedicated bool
+	// Confine, if set, is called just before the load, and its undo just after.
+	Confine func() (undo func() error, err error)
 
 	// History is a new or empty folder to keep the history in. Without it, the
 	// history is kept, in a temporary folder, only if it shows a violation.
@@ -63,9 +65,11 @@ type Options struct {
 // Result is the checker's report, and what the run cost.
 type Result struct {
 	check.Report
-	Usage   map[string]Usage `json:"usage,omitempty"`
-	CheckS  float64          `json:"check_s"`
-	History string           `json:"history,omitempty"`
+	Usage map[string]Usage `json:"usage,omitempty"`
+	// Stolen is the cores that a hypervisor kept from this machine during the load, on average.
+	Stolen  float64 `json:"stolen_cores,omitempty"`
+	CheckS  float64 `json:"check_s"`
+	History string  `json:"history,omitempty"`
 }
 
 // Print writes the result for people to read.
@@ -113,7 +117,7 @@ func Run(ctx context.Context, opts Options) (result Result, err error) {
 	if r.Echo {
 		return r.echo(ctx, script)
 	}
-	if result.Usage, err = r.lead(ctx, script); err != nil {
+	if result, err = r.lead(ctx, script); err != nil {
 		return result, err
 	}
 	r.say("checking the history")
