@@ -55,12 +55,53 @@ So a loop that refuses under 45% now tries one window with no limit, after 100 m
 without. **That is too few runs to show that it works**, and it nearly doubled the p99 of the answers at 40,000 when trials
 ran up to 50%, which is why they stop at 45.
 
-**Twice the peak misses the target of 90%.** In a checked run, 13,913 of 44,218 a second were answered in time, which is 63%
-of the peak of 22,109. The refusals alone take a quarter of the core. The model in `internal/front/load_test.go` shows the
-same: it serves 9,900 a second under overload where 15,000 fit.
+Twice the peak missed the target of 90%. In a checked run, 13,913 of 44,218 a second were answered in time, which is 63%
+of the peak of 22,109. The refusals alone take a quarter of the core.
 
-Refusing the widest queries first would free the most writes. It was not built: it needs a plan for every query, and
-would starve those queries for as long as the overload lasted.
+### Choosing what to refuse
+
+Runs on a shared machine differ by more than these rules do. So they were raced in a simulator
+(`experiments/querypath/shedding.patch`): real plans of the reference fleet and the real shedder, in virtual time, at 16 µs for a write and its
+reply and 11 for a refusal. Under the rule above it gave 70 to 76% with replica groups and 94% without, as the real runs had.
+
+| Rule, each on top of the last | In time at twice the peak: `groups` | `random` |
+| --- | --- | --- |
+| The rule above | 72% | 94% |
+| No trials; the queue's speed followed turn by turn | 79% | 102% |
+| No table may join a queue over 1.12 of its usual length | 79 to 81% | 104% |
+| The edge between admitted and refused tables follows the queue's length | 81% | 103% |
+| **Queries of one or two partitions get the best of three lots** | 106% | 109% |
+
+| In place of the last row | `groups` |
+| --- | --- |
+| A queue of 8 ms, or 8.8, in place of 7 | 75%, 68%: more are admitted, and more of them are late |
+| Lots that matter less, down to a seventh | 73 to 79% |
+| Lots kept for 150 ms | 79% |
+| A refusal 3 µs cheaper, which I could not make it | 89% |
+
+I expected timing to be the whole problem, since a sixth of the admitted queries were late. With none late it is still 84%: refusals take
+a fifth of the core. What closes the gap is that refusing a query of one partition saves about 20 µs, and an average one 48. The number of partitions
+is known without a plan, and the best of three lots bounds the favour, so wide queries do not starve. **It is more answers, not more
+work:** those admitted ask about 4 servers where those offered ask 6, and a table with no partitions is among the first to be refused.
+
+Favouring popular tables would free more writes still. It was not built, because a client that floods one table would then push out everyone else.
+
+The trials went because nothing needed them. Refusing a whole table always shortens the queue, so the edge falls to zero by itself under a
+load that fits. A load whose own wait is 9 to 10 ms can still go on being shed after a spell of worse.
+
+| In time, real runs with the builds alternating | Before | After |
+| --- | --- | --- |
+| `groups`, 20,000 offered, peak 10,000 | 7,123; 10,392; 8,452 | 11,343; 9,146; 10,663 |
+| `random`, 7,048 offered, peak 3,524 | 3,360 | 3,956 |
+
+The model in `internal/front/load_test.go` now has a mix of narrow and wide requests, and holds it to 0.6 refused. Its older case, in which
+all requests are alike and tables share no servers, cannot get under 0.66 by any such rule, and is at 0.70.
+
+### When to start
+
+At 0.9 of capacity, runs with a slow or paused server sometimes had refusals. So did runs with no fault: a core that slows by a third for
+150 ms looks like overload. A longer queue shares more writes, so a mild overload is a steady 11 to 15 ms and not a growing backlog. A loop now
+bears that for 600 ms, and a wait of over 20 ms for 150 as before.
 
 ## Hedging
 
@@ -82,3 +123,15 @@ Only this design was built. With the busiest server at fault, at 4,800 queries a
 
 The last two were first run at a load average of 120. They failed no query there either, but their worst seconds were
 50 and 78 ms, in runs whose whole p99 was 41 and 70 ms.
+
+### One query tries a server
+
+Under load a hedge comes after about 30 ms, since reply times include the router's own queue. When a rest ended, every query used the server until
+the first was outrun. Rests of 50, 100, 200 and 400 ms made five such spells in the first second, which is enough to reach its p99. Now the first request
+sends the server back to rest, and its reply ends that.
+
+| At 0.9 of capacity, one run each, with the change above too | Before | After |
+| --- | --- | --- |
+| `groups`, paused; slowed: worst second's p99 | 267 refused; 1,776 refused | 17; 9 ms |
+| `random` | 11; 33 ms | 15; 12 ms |
+| Hedges, `groups`; `random` | 0.06%; 0.16% | 0.01%; 0.04% |

@@ -56,7 +56,7 @@ So the cost of a query depends on how many share a turn: 265 µs at 2,000/s, 195
 | Change | Result | Kept |
 | --- | --- | --- |
 | A second look at the sockets after a long round, and answers written before requests (7d3fc4d against 5783e09) | The floor at 15,000/s, past saturation: p50 47 to 61 ms against 243 to 798 (quiet, three runs each) | yes |
-| Plans prefer servers that this turn already writes to (switch in 7d3fc4d) | Writes a query at 7,500/s: 4.7, then 3.3 at price 0.6 and 2.5 at 0.25 (shared). Under shedding on the quiet machine it made no clear difference to writes, and answered 5,483 to 6,828/s in time against 4,101 to 5,661 | yes, 0.25 |
+| Plans prefer servers that this turn already writes to (switch in 7d3fc4d) | Writes a query at 7,500/s: 4.7, then 3.3 at price 0.6 and 2.5 at 0.25 (shared). Under shedding on the quiet machine it made no clear difference to writes, and answered 5,483 to 6,828/s in time against 4,101 to 5,661 | yes; [now 0.1](write-queue.md#the-share-of-the-floor-and-tables-without-replica-groups) |
 | One planning workspace and one pool of output buffers for a loop (1f90ba4) | Planning fell from 29% of the core to 19%, allocation from 6% to 1% (shared) | yes |
 | `io_uring` batches (`BenchmarkSend`) | In batches of 96: 4.0 to 4.3 µs a frame, against 4.7 to 4.9 for `sendto` and 5.3 to 5.6 for `write`, with no wake-ups. That is 0.7 µs of about 15 | no; `sendto` is |
 | Huge pages for the heap (not committed) | 195 and 215 µs against 198 and 193 (shared) | no |
@@ -84,4 +84,4 @@ back to back, while 750 small ones a second kept a p99 of 6.7 ms (shared, load 2
 in writing names. With the shared workspace and buffers, and names written in place and checked for escapes eight bytes
 at a time, it costs 46 to 57 µs. That is room for 15,000 a second, but there the p99 was 29 ms and 2% were refused (shared).
 At 12,000 the median was 0.6 ms and the p99 67 ms. [A later trace](write-queue.md#the-stall-under-v1route), on a core of
-its own, found no such stall.
+its own, found no such stall. Routes have since been [made cheaper](route-cost.md).

@@ -37,6 +37,7 @@ Side by side on two cores, load average 20 to 45, `tidemark lab bench --scale 0.
 
 Kept jobs' ids rose at every profile, to between 9.9 and 12.3 MB. Renewed, they moved between 0.9 and 4.3 MB with no trend.
 Part of the rise that is left is a loop's spare output buffers, which fill in the same way but are capped in size and number.
+Ids and buffers have since moved to [pools by size](router-memory.md).
 
 ## The stub
 

@@ -46,6 +46,40 @@ is, so loops compare their waits as well when they move connections.
 The floor has the same loop, so it has the queue. Its plans are made beforehand, and it is given the preference too: each
 favours the servers of the 64 queries before it.
 
+## The share of the floor, and tables without replica groups
+
+Both are missed. `perf` on the router's core at saturation, one run each on a busy machine:
+
+| Share of the core | `groups` | `random` |
+| --- | --- | --- |
+| `sendto`, and the part of it that wakes the receiver | 57%, 28% | 60%, 33% |
+| `recvfrom` and `epoll_wait` | 10% | 8% |
+| Planning | 9% | 8% |
+| Decoding and judging | 5% | 3% |
+| Frames, accounting, timers and HTTP, mostly cache misses | the rest; no function over 2% | the same |
+
+The floor saves under a fifth of the core, so I expected a share over 80%. But time saved goes to writes, a shorter queue then takes more
+queries, and more queries share each write. [The simulator](overload-and-hedging.md#choosing-what-to-refuse) shows how steep that is:
+
+| Work that the floor does not do | Capacity, `groups` | Share | `random` | Share |
+| --- | --- | --- | --- | --- |
+| 12 µs a query on `groups` and 15 on `random`, and the feed | 16,700 | 59% | 7,900 | 67% |
+| Half of that | 21,500 | 76% | 9,600 | 81% |
+| Three tenths | 23,700 | 84% | 10,600 | 90% |
+| None | 28,400 | | 11,800 | |
+
+So 80% leaves about 5 µs for decoding, planning, timers and metrics together, and a plan from a cold cache takes that alone.
+
+Without groups a query needs 15 servers and, at the peak, five writes of its own: half the queries are for tables that no one else has asked for
+within a queue's length. 7,500 a second therefore needs a write and its reply to cost 17 µs or less, and here they cost up to 28 on a busy machine.
+
+| Tried in the simulator, on `random` | Capacity |
+| --- | --- |
+| A shared write priced at 0.25 | 7,780 to 7,850 |
+| **At 0.1**, which is about its cost | 7,930 to 8,070 |
+| At 0.03 | 8,070 |
+| Also preferring servers written in the last 5 ms | 7,780 to 8,000 |
+
 ## At low rates, nothing helped
 
 A router with 750 queries a second has no queue. Twelve of them on 600 stubs, on eleven cores, four runs each:
