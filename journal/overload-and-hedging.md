@@ -80,7 +80,7 @@ reply and 11 for a refusal. Under the rule above it gave 70 to 76% with replica 
 | A refusal 3 µs cheaper, which I could not make it | 89% |
 
 I expected timing to be the whole problem, since a sixth of the admitted queries were late. With none late it is still 84%: refusals take
-a fifth of the core. What closes the gap is that refusing a query of one partition saves about 20 µs, and an average one 48. The number of partitions
+a fifth of the core. What closes the gap is that, at those costs, refusing a query of one partition saves about 20 µs, and an average one 48. The number of partitions
 is known without a plan, and the best of three lots bounds the favour, so wide queries do not starve. **It is more answers, not more
 work:** those admitted ask about 4 servers where those offered ask 6, and a table with no partitions is among the first to be refused.
 
@@ -99,7 +99,7 @@ all requests are alike and tables share no servers, cannot get under 0.66 by any
 
 ### When to start
 
-At 0.9 of capacity, runs with a slow or paused server sometimes had refusals. So did runs with no fault: a core that slows by a third for
+At 0.9 of capacity, runs with a slow or paused server sometimes had refusals. That needs no fault: a core that slows by a third for
 150 ms looks like overload. A longer queue shares more writes, so a mild overload is a steady 11 to 15 ms and not a growing backlog. A loop now
 bears that for 600 ms, and a wait of over 20 ms for 150 as before.
 

@@ -12,9 +12,9 @@ rest on ten, and other work on the machine's other cores. A core's speed changed
 
 | µs a route | `random`, before | After | `wide`, before | After |
 | --- | --- | --- | --- | --- |
-| Writing the plan | 22 | 13 | 24 | 14 |
-| Planning | 13 | 16 | 15 | 10 |
-| `sendto` | 22 | 12 | 17 | 13 |
+| Writing the plan | 22 | 13 | 23 | 14 |
+| Planning | 13 | 16 | 14 | 10 |
+| `sendto` | 22 | 12 | 16 | 13 |
 | The whole process | 63 | 52 to 55 | 62 to 64 | 47 to 48 |
 
 Planning did not change, so that row shows the noise. Each column is one profile. The runs from before were saturated, and refused some.
@@ -25,7 +25,7 @@ four seconds, and on this virtual machine a fresh page costs a fault in the host
 
 ## Designs
 
-The middle column is planning's 50,000 queries of the mix over a cold fleet, with no sockets: `groups`, `wide`, `random`, `overlap`.
+These were raced with no sockets, on 50,000 queries of the mix over a whole fleet. The figures are for `groups`, `wide`, `random` and `overlap`.
 
 | Design | µs for a plan's names | Kept |
 | --- | --- | --- |

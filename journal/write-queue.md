@@ -70,8 +70,8 @@ queries, and more queries share each write. [The simulator](overload-and-hedging
 
 So 80% leaves about 5 µs for decoding, planning, timers and metrics together, and a plan from a cold cache takes that alone.
 
-Without groups a query needs 15 servers and, at the peak, five writes of its own: half the queries are for tables that no one else has asked for
-within a queue's length. 7,500 a second therefore needs a write and its reply to cost 17 µs or less, and here they cost up to 28 on a busy machine.
+Without groups a query needs 15 servers and, at the peak, five writes of its own. At the simulator's 16 µs for a write and its reply, that
+just gives 7,500 a second. On a busy machine the wake-up is slower, and real ladders found 3,500 to 6,800.
 
 | Tried in the simulator, on `random` | Capacity |
 | --- | --- |
