@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/sleep"
 	"github.com/tidemark/tidemark/internal/store/history"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/peers"
@@ -29,8 +30,10 @@ const (
 const (
 	// patience is how long a change is tried again after it first finds no
 	// leader: long enough for an election, short enough to try another member.
-	patience   = 3 * time.Second
-	retryPause = 10 * time.Millisecond
+	patience = 3 * time.Second
+	// The pause between tries doubles. Hundreds of changes may be waiting, and
+	// their tries take the cores of a leader that is still loading the log.
+	firstPause, longestPause = 10 * time.Millisecond, 500 * time.Millisecond
 	// A change up to this size is checked before it is forwarded, so that a
 	// malformed one is told so even when there is no leader.
 	checkFirstBytes = 64 << 10
@@ -71,7 +74,7 @@ func (in *Intake) Write(ctx context.Context, body []byte, from Origin) (uint64, 
 	since := in.cfg.History.Extent().Head
 	var change *ops.Change
 	var giveUp time.Time
-	for unanswered := false; ; {
+	for unanswered, pause := false, firstPause; ; {
 		var version uint64
 		var err error
 		reign := in.cfg.Peers.Reign()
@@ -99,7 +102,12 @@ func (in *Intake) Write(ctx context.Context, body []byte, from Origin) (uint64, 
 		if final || ctx.Err() != nil || time.Now().After(giveUp) {
 			return 0, refusal.New(refusal.Unavailable, "the change may or may not have been made; send it again with the same id: %v", err)
 		}
-		time.Sleep(retryPause)
+		time.Sleep(firstPause)
+		if sleep.For(reign.Context, min(pause-firstPause, time.Until(giveUp))) {
+			pause = min(2*pause, longestPause)
+		} else {
+			pause = firstPause // A new leader is usually about to sequence.
+		}
 	}
 }
 
