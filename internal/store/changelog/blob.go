@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -131,53 +130,3 @@ var encoders = sync.Pool{New: func() any {
 type writerFunc func([]byte) (int, error)
 
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
-
-// openBlob streams a blob. Reading gives ErrTrimmed if it is deleted meanwhile.
-func (l *Log) openBlob(ctx context.Context, b blob) (io.ReadCloser, error) {
-	z, err := zstd.NewReader(&pieceReader{ctx: ctx, log: l, blob: b}, zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return nil, err
-	}
-	return z.IOReadCloser(), nil
-}
-
-type pieceReader struct {
-	ctx     context.Context
-	log     *Log
-	blob    blob
-	next    int
-	fetched []*mvccpb.KeyValue
-	unread  []byte
-}
-
-func (r *pieceReader) Read(p []byte) (int, error) {
-	if len(r.unread) == 0 {
-		if err := r.fetch(); err != nil {
-			return 0, err
-		}
-		r.unread, r.fetched = r.fetched[0].Value, r.fetched[1:]
-	}
-	n := copy(p, r.unread)
-	r.unread = r.unread[n:]
-	return n, nil
-}
-
-func (r *pieceReader) fetch() error {
-	if len(r.fetched) > 0 {
-		return nil
-	}
-	end := min(r.next+piecesPerRead, r.blob.Pieces)
-	if end == r.next {
-		return io.EOF
-	}
-	results, err := r.log.read(r.ctx,
-		clientv3.OpGet(r.log.pieceKey(r.blob.Name, r.next), clientv3.WithRange(r.log.pieceKey(r.blob.Name, end))))
-	if err != nil {
-		return err
-	}
-	if len(results[0].Kvs) != end-r.next {
-		return ErrTrimmed
-	}
-	r.fetched, r.next = results[0].Kvs, end
-	return nil
-}

@@ -52,8 +52,8 @@ const (
 	retryPause  = 20 * time.Millisecond
 )
 
-// Log is one store's log. Reads are linearizable, and wait for a quorum until
-// their context ends. Writes are tried once.
+// Log is one store's log. Reads of anything that can change are linearizable,
+// and wait for a quorum until their context ends. Writes are tried once.
 type Log struct {
 	etcd     *clientv3.Client
 	identity string
