@@ -27,9 +27,9 @@ func (n *node) handler(serving context.Context) http.Handler {
 	})
 	guarded := func(role link.Role, pattern string, h http.Handler) { mux.Handle(pattern, network.Guard(role, h)) }
 	guarded(link.Node, "GET "+peers.Prefix+peers.ProgressPath, n.peers.Guard(n.peers.ServeProgress(serving)))
-	guarded(link.Read, "/feed/", n.whenLoaded(n.feed.Handler()))
-	guarded(link.Node, feedwire.SessionPath, n.whenLoaded(n.feed.Handler())) // A follower can hold up writers.
-	guarded(link.Node, "/holdings/", n.whenLoaded(n.roster.Handler()))
+	guarded(link.Read, "/feed/", whenLoaded(serving, n.keeper, n.feed.Handler()))
+	guarded(link.Node, feedwire.SessionPath, whenLoaded(serving, n.keeper, n.feed.Handler())) // A follower can hold up writers.
+	guarded(link.Node, "/holdings/", whenLoaded(serving, n.keeper, n.roster.Handler()))
 	guarded(link.Read, "GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
 	guarded(link.Write, "/debug/pprof/", httpx.Profiles())
 	guarded(link.Read, "GET /v1/status", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
@@ -71,16 +71,6 @@ func (n *node) backupSource() backup.Source {
 			return urls
 		},
 	}
-}
-
-func (n *node) whenLoaded(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := n.keeper.Err(); err != nil {
-			httpx.Error(w, http.StatusServiceUnavailable, err)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 // notReady says why clients should use another member, or is empty.

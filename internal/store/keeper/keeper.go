@@ -49,6 +49,8 @@ type Keeper struct {
 	cfg     Config
 	metrics metrics
 	fault   atomic.Pointer[error] // Why the history must not be served, if so.
+	started chan struct{}
+	start   sync.Once
 	reads   readRounds
 	growth  growth
 
@@ -60,7 +62,7 @@ type Keeper struct {
 
 // New returns a keeper that does nothing until [Keeper.Run].
 func New(cfg Config) *Keeper {
-	k := &Keeper{cfg: cfg, metrics: newMetrics(cfg.Registerer, cfg.History), restart: func(error) {}, unindexed: unindexed{}}
+	k := &Keeper{cfg: cfg, metrics: newMetrics(cfg.Registerer, cfg.History), started: make(chan struct{}), restart: func(error) {}, unindexed: unindexed{}}
 	k.fault.Store(new(errors.New("loading the log")))
 	return k
 }
@@ -72,6 +74,9 @@ func (k *Keeper) Err() error {
 	}
 	return nil
 }
+
+// Started is closed once the history has first been fit to serve.
+func (k *Keeper) Started() <-chan struct{} { return k.started }
 
 // Run follows the log until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
@@ -98,6 +103,7 @@ func (k *Keeper) follow(ctx context.Context) error {
 	k.restart = cancel
 	k.fault.Store(nil)
 	k.mu.Unlock()
+	k.start.Do(func() { close(k.started) })
 	go k.keepNamesIndexed(ctx)
 	head, _ := k.cfg.History.Head()
 	cancel(k.cfg.Log.Follow(ctx, head, k.Apply))
