@@ -76,8 +76,7 @@ second of each other, and this one 23 s later, after the load had ended. Its ans
 
 We then cut off 16 routers under the same load and took the store's power again, this time with a probe of each member
 from each router's machine. All 16 were fresh within about a second of their probes succeeding, both times, and there
-was no violation. That does not clear the earlier run, so it stands as a failure. The feed now logs its reason every
-10 s while it is stale, and the next such run should carry the probes from the start.
+was no violation. That did not clear the earlier run. The feed now logs its reason every 10 s while it is stale.
 
 We had thought that nothing could block all three sessions at once. But they share a link, and a second reading found
 a livelock there that fits. A backlog travels as one frame, and only each 128 KiB of it counted as a sign of life. On a
@@ -94,8 +93,7 @@ The middle design is faster here, but it would keep a follower on one member tha
 once, and that breaks the 2 s. So we took the last. `TestABacklogCrossesALinkTooSlowToCarryItInOneGo` holds it.
 Our first try (b536dae) also counted a trickling member as live. A follower then went back and forth between two slow
 members for 15 s, and one slow member could keep it from fetching a checkpoint. So bytes only put off the hang-up, and
-members are tried in turn. The link's speed in the failed run was not recorded, so this is a likely cause and not a proven one, and the fleet has not been
-run since.
+members are tried in turn. The link's speed in the failed run was not recorded, so this is a likely cause and not a proven one.
 
 ### Two more ways to stay stale
 
@@ -120,3 +118,23 @@ and timed from the heal to an age under 2 s. It found two more faults, each of w
 The link was imitated in one process, with socket buffers that take a whole backlog. We also tried passing over a member
 until it proves a later question (b6c345f). In one run that saved up to a third of the bytes and no time, so it went.
 Catching up still takes four round trips, and on a narrow link three copies of the backlog.
+
+### The run again
+
+With those fixes (d5f0e89) we repeated the failed run with its seeds and schedule, and probed every member from every
+router's machine. Faults land up to 24 s late at this size, and this time the heal came 4 s before the store lost power.
+So we added a harder run: 12 routers cut off for 35 s and healed while the store was down, to return 1,700 versions behind.
+
+| | Queries, all complete | The last router was fresh, after its probe first found a member serving | Violations |
+| --- | --- | --- | --- |
+| The repeat | 3.4 million | 0.8 s | 0 |
+| The harder run | 3.0 million | 1.2 s | 0 |
+
+No router lagged its peers. The links were never slow this time (probes: 5 ms at the median, 454 at most), so the runs
+do not show which fix mattered, or that any did.
+
+**Those zeros lean on doubt.** The checker was told of each fault by the times of the calls that caused it, and those calls
+took up to 24 s. The probes gave the true times. Checked again with those, the two histories had 79,796 and 101,800
+stale answers that nothing excused: the members took 12.5 s from starting to serving, and the lab allows 10. Counting
+the store as down until it served, both had none. So the routers had kept their promises, and
+[the store was slow to return](store-restart.md). Earlier runs had shown 9 s, which we had put down to small machines.
