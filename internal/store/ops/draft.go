@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -19,9 +20,9 @@ type Draft struct {
 	sweeping bool
 
 	nextID placement.SegmentID
-	tables []*table // In the order first touched, like slots.
+	tables []*table // In the order first touched.
 	byName map[string]*table
-	slots  []*slot
+	slots  []*slot // Likewise, unless there are over sortOver.
 
 	nextServer placement.ServerID
 	servers    map[placement.ServerID]placement.Server // Changed or new.
@@ -72,7 +73,19 @@ func (c *Change) Evaluate(head *placement.Snapshot, firstID placement.SegmentID)
 	if err := d.CheckShrinks(head); err != nil {
 		return nil, err
 	}
+	if len(d.slots) > sortOver {
+		slices.SortFunc(d.slots, inTableOrder)
+	}
 	return d, nil
+}
+
+// Every node sorts a delta's segments as it applies them, while later changes
+// wait. So a draft with more than this many is sorted once, outside the queue.
+const sortOver = 256
+
+// inTableOrder is the order in which a [placement.Table] keeps its segments.
+func inTableOrder(a, b *slot) int {
+	return cmp.Or(cmp.Compare(a.now.Partition, b.now.Partition), cmp.Compare(a.now.Start, b.now.Start), cmp.Compare(a.now.ID, b.now.ID))
 }
 
 // CheckShrinks is [CheckShrink] for each table, at its size in head.

@@ -19,11 +19,12 @@ type Recent struct {
 	servers  uint64            // The last version to change one.
 	segments uint64            // Likewise, in any table.
 	tables   map[string]uint64 // The last to make, drop or set each.
+	edited   map[string]uint64 // The last to touch each at all.
 }
 
 // NewRecent starts at a version. It must be told of every later one.
 func NewRecent(version uint64) *Recent {
-	return &Recent{newer: map[uint64]uint64{}, tables: map[string]uint64{}, newerFrom: version, covers: version}
+	return &Recent{newer: map[uint64]uint64{}, tables: map[string]uint64{}, edited: map[string]uint64{}, newerFrom: version, covers: version}
 }
 
 func segmentHash(table, name string) uint64 { return xxh3.HashStringSeed(name, xxh3.HashString(table)) }
@@ -38,7 +39,7 @@ func (r *Recent) Note(d *placement.Delta) {
 		r.servers = d.Version
 	}
 	for _, t := range d.Tables {
-		if r.segments = d.Version; t.Drop || t.Settings != nil {
+		if r.segments, r.edited[t.Name] = d.Version, d.Version; t.Drop || t.Settings != nil {
 			r.tables[t.Name] = d.Version
 		}
 		for _, name := range t.Remove {
@@ -61,6 +62,9 @@ func (r *Recent) Spares(d *Draft) bool {
 	for _, t := range d.tables {
 		if r.tables[t.name] > since {
 			return false
+		}
+		if r.edited[t.name] <= since {
+			continue
 		}
 		for name := range t.slots {
 			if h := segmentHash(t.name, name); r.newer[h] > since || r.older[h] > since {
