@@ -113,7 +113,7 @@ Builds in turn in one process, least microseconds of 21 rounds, seed 11:
 | flat, 400, 10 µs | 1.7 µs | The search for few servers 55%, choosing for each segment 16%, writing ids 12% |
 
 At 400 segments, choosing and writing alone take longer than the target allows, so no index can meet it. Large plans are
-bound by unpacking ids into eight bytes each, at about 0.35 ns an id. Vector instructions would do that faster, but Go offers them
+bound by unpacking ids into eight bytes each, at 0.3 to 0.4 ns an id. Vector instructions would do that faster, but Go offers them
 only in assembly or as an experiment.
 
 ## Not built

@@ -1,7 +1,7 @@
 # Planning as the table grows
 
 **Problem.** The same queries should cost the same on 4 million segments as on 400,000. Six shapes are within about 1.2x. With
-4,096 partitions (`wide`), runs give 1.3 to 1.9x.
+4,096 partitions (`wide`), runs give 1.3 to 2.0x, the more the busier the machine.
 
 **How we knew.** Both tables in one process, in turn, seed 11. The queries match the same segments, within 0.2%. Thirty
 of them, repeated so that what they read stays in the core's cache, take 1.19x as long on the larger table: that is the tree's
@@ -32,7 +32,7 @@ Least microseconds of 21 rounds, on the mix. Each row is its own race.
 | At load, copy each partition's latest leaves so that they lie together (0577d38) | no change | 3.3 to 2.7 and 3.0 | no |
 | Huge pages for the whole heap, by `madvise` | ratio 1.47, against 1.49 | | no |
 
-The first also took 6 to 14% off cold plans of a whole fleet with groups, and 3 to 5% without, for 80 more bytes a change.
+The first also took 6 to 14% off cold plans of a whole fleet with groups, and 3 to 4% without, for 80 more bytes a change.
 
 Gathering leaves flatters a measure that starts from a checkpoint. In a router, changes replace just those leaves, and
 their copies go wherever there is room. The wrong guess was that it gained by sparing the address translation: huge pages
@@ -40,5 +40,5 @@ would then have done more.
 
 ## Not built
 
-**A directory from each partition to its latest leaves** would skip the lowest branches. If it cost nothing, the
-table above would still give 1.45x, and every change would rebuild a few kilobytes of it.
+**A directory from each partition to its latest leaves** would skip the lowest branches. If that made finding leaves as cheap
+as in the smaller table, the profile above would still give 1.45x, and every change would rebuild a few kilobytes of it.

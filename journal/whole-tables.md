@@ -4,7 +4,7 @@
 of the same code took 0.8 to 1.9 ms, and [the slow ones had been put down to a busy machine](planning-cost.md).
 
 **How we knew.** What a busy machine does to such a plan is empty its caches. `BenchmarkWhole/SHAPE/cold` does that on
-purpose, by writing 96 MB before each plan. It gave 3.0 to 3.4 ms on `wide` every time, and about 2 ms or more on five other shapes.
+purpose, by writing 96 MB before each plan. It gave 2.7 ms or more on `wide` in every run, and about 2 ms or more on five other shapes.
 
 | `wide`, caches emptied, 3.4 ms | Share |
 | --- | --- |
