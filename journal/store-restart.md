@@ -24,7 +24,7 @@ The log grew from 1,000 to 48,000 versions along the way. The last three rows, a
 
 **Our first guess was a stampede,** and there were two. Each waiting change asked the leader again every 10 ms, and hundreds
 were waiting. Each server, refused by a loading member, asked again nearly three times a second. We fixed both, expected
-the unloaded time, and gained a quarter.
+the unloaded time, and gained a third.
 
 **A profile then showed the followers half idle,** with the loader waiting in etcd's `LinearizableReadNotify`. The import
 had left some 500 large groups in the log, and each was fetched by a quorum read of its own. A quorum read is nearly free
@@ -34,7 +34,7 @@ on loopback. Over a network it is a round trip to a leader that is busy with the
 
 - A piece never changes once written, so a member reads its own copy. Only if some are missing does it ask a quorum,
   which alone can say that they are gone. The list of groups and the head still come from a quorum read.
-- A waiting change doubles its pause from 10 to 500 ms, and starts again at once under a new leader: 11 tries in 3 s, not 302.
+- A waiting change doubles its pause from 10 to 500 ms, and starts again at once under a new leader: 13 tries in 3 s, not 302.
 - A member that is starting holds a new link for up to 1.5 s. That is under the time that routers and servers give one,
   and the link opens the moment that the log is loaded.
 
