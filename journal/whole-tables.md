@@ -50,6 +50,7 @@ Both builds in one process, in turn, 101 plans each, seed 11, load average 16 to
 | `spread` | 1.4 to **1.1** | 1.9 to **1.8** |
 
 At the machine's busiest, with emptied caches, `wide` took 2.0 ms, `spread` 2.1 and `uneven` 2.4 (5.1, 2.5 and 3.0 before).
+Two whole runs of the measures, at load averages of 25 to 46, gave 0.69 and 0.59 ms on `wide`, and at most 1.7 on any shape.
 Fetching ids from the leaves is now 33 to 40% of such a plan, and writing them about as much.
 
 ## Not built
