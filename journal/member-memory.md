@@ -11,8 +11,47 @@ Each figure is the kernel's `VmHWM` over one run: an import with 48 stubs confir
 | Before | 1,921 + 796 = 2,718 | 2,397, 2,427 |
 | **Now** (03c9252), and the same file imported a second time | 1,711 + 827 = 2,539 | 2,416, 2,428 |
 
-A member's own memory is under 2 GiB. **Its resident size is 2.5 GiB, which is a miss.** The database holds two
+A member's own memory is under 2 GiB. **Its resident size is 2.5 GiB, and 2.9 in a longer run, which is a miss.** The database holds two
 checkpoints and the log, and only a smaller one would close the gap. Keeping checkpoints in files beside etcd was not built.
+
+## Short runs understated it: 2.9 GiB
+
+Those runs ended before a full-sized checkpoint had been replaced by another. With 4,000 changes a second for 7 minutes after
+the import (48ecf90, on 6 cores), the three members peaked at 2,960, 2,937 and 2,904 MiB. Their own memory was level at about 1,700,
+and the database reached 1,190. Heap profiles and the runtime's figures divide it so:
+
+| MiB | |
+| --- | --- |
+| Tables | 620 |
+| Name indexes | 300 |
+| The log in memory, for 250,000 versions after an import; less once its entries have gone | 250 |
+| Raft's last entries and etcd's write buffers | 50 to 100 |
+| Garbage between collections | 160 |
+| Holes in the heap's spans: 35 after the import, then growing with scattered adds | 200 to 310 |
+| The runtime's own | 55 |
+| etcd's file: two checkpoints of over 300, and the log between them | 820 to 1,200 |
+
+The roster does not show. The holes were a surprise. An import makes leaves of one size, and an add widens a leaf into
+the next size class, so the span that it leaves is neither freed nor filled. Go does not compact its heap.
+
+## Tuning does not reach 2 GiB
+
+One run each of an import and 240,000 changes, on 6 cores that the changes saturated, so their latency says nothing. The patches
+are in `experiments/memory`.
+
+| | Highest member, MiB | Cost |
+| --- | --- | --- |
+| As it is | 2,529, of which 820 is the file | |
+| Pieces of 32 KiB, so that raft keeps half the bytes (`small-pieces.patch`) | 1,692 of its own, and a file of 827 | A checkpoint takes 28 to 45% longer |
+| A fifth of the log, 96 MiB of garbage, and checkpoints compressed harder (`tuned.patch`) | 2,215, of which 714 is the file | An import over 500,000 segments could not be reverted; two thirds more collections; 8 times the CPU to compress |
+
+Small pieces took 60 MiB from followers at the end of an import, and nothing from the peak. Their run showed 2,282 MiB resident, but only
+because no trim had yet mapped the new checkpoint. Checkpoints compress to 59% at zstd's fastest level, 50% at its third
+with an 8 MiB window, and 44% at its best, which takes 27 times as long. None of this was kept: it would give up a documented
+limit and leader's time under load, and still miss.
+
+By the table, 2 GiB needs checkpoints to leave etcd, and a smaller name index or log as well. That changes how a wiped member
+returns and what a restore writes, and was not built.
 
 ## Unmapping etcd's file: tried and rejected
 

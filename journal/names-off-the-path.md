@@ -24,8 +24,24 @@ index level with each version. Its rows are in hash order, so in a large table 5
 - Every member catches its indexes up in the background each 100 ms, to be ready to lead. A table that is being
   imported is left until it has been quiet for a second, and is then built once.
 
-The cost is that a member elected in the middle of an import must build that table's index first. The roster may be the
-first to ask, under its lock, and then every change waits for the build. That was found by reading, and has not been timed.
+The cost is that a member elected in the middle of an import must build that table's index first.
+
+## The roster must not be the one to build it
+
+Reading showed that the roster could be the first to ask for that index, under its lock and in the sequencer's queue.
+To time it, we killed the leader 3.5 million segments into the import of one table, while a writer made small changes to
+another. That alone cost only the election, 1.4 s: the roster looks a name up only to amend or unload a replica. So we also
+wiped one of the 24 stubs at that moment. The cluster had 6 cores.
+
+| Longest small change after the election | Three runs |
+| --- | --- |
+| Before | 3.3, 4.0, 4.1 s |
+| **A term leaves a table's replicas alone until it has seen its index built** (106c1bd) | 0.58, 0.54, 0.29 s |
+
+No server was at risk of being marked down, since silence is not counted while the lock is held. Building the index in the link's
+reader, before it takes the lock, would have created that risk: that goroutine also hears the heartbeats. Looking up by key
+needs no index, but a `put` can change a segment's key and keep its id, so a listed replica could have been unloaded.
+Changes to the large table itself still wait for the build.
 
 ## What went wrong
 

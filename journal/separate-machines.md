@@ -61,6 +61,8 @@ connection in just that instant.
 | Allow 5 minutes for the first request's header | It breaks the stated 30 s for a request that has begun. |
 | **Give `net/http` a connection only once it has spoken** (b66ecbf) | Both limits hold, under TLS too. |
 
+That fixed routers only. Members and stubs have it since c5c7c92.
+
 ### One router that came back late
 
 The same run with that fix failed no query, but had 22,515 violations, all on one of the four routers that had been cut

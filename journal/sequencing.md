@@ -77,6 +77,27 @@ work on the other cores and the same disk. All 3.6 million changes were acknowle
 fell, which suggests that it was waiting for the disk or for cores. Four others, of 75 to 124 ms, came 20 s apart, as checkpoints
 and trims do. Neither cause was traced. Routers had a change within 63 ms at p99, and the database was level at 209 MB from 50 s on.
 
+## Small changes behind a large one
+
+Versions have one order, so a small change waits while a large one is sealed, written and applied by members and
+routers. For 200,000 new segments on 6 cores, timers around each step gave:
+
+| ms | Before | Now (48ecf90) |
+| --- | --- | --- |
+| The builder: check the draft again, seal, encode | 531 | 248 |
+| Append | 112 | 108 |
+| A follower decodes and applies | 227 | 76 to 105 |
+| Meanwhile, the leader's roster | 217 | 163 |
+| Then the router | 276 | 71 |
+
+Each of the three kinds of node sorted the same segments in turn, and then read them in an order that missed the cache. A draft is
+now sorted before it joins the queue. It is also not checked name by name if nothing has touched its table.
+
+In `BenchmarkPaths` at `-scale 1`, alternating, the longest small change went from 0.95, 0.86 and 0.80 s to 0.68, 0.62 and
+0.72. The import went from 21.7, 18.8 and 18.1 s to 19.2, 15.8 and 16.8, and the large change itself from 2.3, 2.1 and 2.1 s to 2.1, 2.2 and
+2.5. The roster's part is a cache miss for each of 600,000 pins. Sealing outside the queue would save more,
+but needs a second way to make a version, and was not built.
+
 ## Checkpoints
 
 One is due after half the kept versions or 16 MiB of log, but never before the log has grown by half the
