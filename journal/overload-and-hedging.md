@@ -86,8 +86,10 @@ work:** those admitted ask about 4 servers where those offered ask 6, and a tabl
 
 Favouring popular tables would free more writes still. It was not built, because a client that floods one table would then push out everyone else.
 
-The trials went because nothing needed them. Refusing a whole table always shortens the queue, so the edge falls to zero by itself under a
-load that fits. A load whose own wait is 9 to 10 ms can still go on being shed after a spell of worse.
+I dropped the trials (03f99b0), reasoning that refusing a whole table always shortens the queue, so the edge would fall to zero under a load
+that fits. That holds only if the load fits in 7 ms. In the model, 16,000 to 17,000 a second fit in 10, and after an overload 13 to 20% of them were refused for
+good. Now the less is refused, the longer the queue is held, up to the whole wait at which shedding starts. That needs no window without a limit. It
+costs 1 to 3 points at twice the peak. At 1.3 times the peak, 63 to 86% of it is in time where 75 to 108% was: more are answered, but late.
 
 | In time, real runs with the builds alternating | Before | After |
 | --- | --- | --- |

@@ -151,3 +151,18 @@ func TestMildOverloadIsBorneLongerThanSevere(t *testing.T) {
 		}
 	}
 }
+
+// These rates need a longer queue than a loop keeps under heavy overload.
+func TestALoadThatOnlyJustFitsIsCarriedWholeAgainAfterAnOverload(t *testing.T) {
+	for rate := 15_500.0; rate <= 17_000; rate += 500 {
+		m := newModel(25*time.Microsecond, 6)
+		if refused, _ := m.offer(rate, 1, 3*time.Second); refused > 0 {
+			t.Fatalf("%v a second does not fit: refused %.2f", rate, refused)
+		}
+		m.offer(33_000, 1, time.Second)
+		m.offer(rate, 1, 3*time.Second)
+		if refused, _ := m.offer(rate, 1, 3*time.Second); refused > 0 {
+			t.Errorf("%v a second: still refusing %.2f, 3 s after the overload", rate, refused)
+		}
+	}
+}

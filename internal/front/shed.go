@@ -14,6 +14,9 @@ const (
 	// The queue is held at usualQueue of the target wait, and never takes more than
 	// mostQueue times that. The rest of the wait is for the servers and for stalls.
 	usualQueue, mostQueue = 0.7, 1.12
+	// Below this edge the queue is held longer, up to the whole wait. Otherwise a load
+	// that fits in that wait, once shed, would go on being shed to keep the queue short.
+	lightEdge = 0.4
 	// edgeGain is how far the edge moves in one target wait, if the queue is twice too long.
 	edgeGain = 0.3
 )
@@ -48,7 +51,8 @@ func (s *shedder) shed(limit int) { s.limit, s.draw = max(leastAdmitted, limit),
 func (s *shedder) follow(turn, wait time.Duration, queue loop.Queue) {
 	step := min(float64(turn)/float64(wait), 1)
 	s.elapsed, s.writes = s.elapsed*(1-step)+step, s.writes*(1-step)+float64(queue.Written-s.written)
-	s.written, s.longest = queue.Written, max(leastAdmitted, int(usualQueue*s.writes/s.elapsed))
+	share := max(usualQueue, 1-(1-usualQueue)*s.edge/lightEdge)
+	s.written, s.longest = queue.Written, max(leastAdmitted, int(share*s.writes/s.elapsed))
 	if s.limit > 0 {
 		s.edge = min(max(s.edge+edgeGain*step*(float64(queue.Waiting)/float64(s.longest)-1), 0), 1)
 	}
