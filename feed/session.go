@@ -20,7 +20,8 @@ import (
 
 const (
 	// dialTimeout ends an attempt before the kernel's retries of a lost SYN grow long.
-	// The request then has as long again, so that any link which can keep a session can open one.
+	// A TLS handshake and the request then each have as long again, so that any link
+	// which can keep a session can open one.
 	dialTimeout = 2 * time.Second
 	// redialWithin bounds the random wait between attempts. It does not back off:
 	// an attempt is cheap, and freshness is due within 2 s of the store's return.
@@ -127,7 +128,8 @@ func (l *loop) dial(base string) (io.ReadWriteCloser, string, error) {
 	silent := time.AfterFunc(dialTimeout, func() { cancel(errSilent) })
 	defer silent.Stop()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(httptrace.GotConnInfo) { silent.Reset(dialTimeout) },
+		TLSHandshakeStart: func() { silent.Reset(dialTimeout) },
+		GotConn:           func(httptrace.GotConnInfo) { silent.Reset(dialTimeout) },
 	})
 	resp, err := l.get(ctx, l.cfg.HTTPClient, base+feedwire.SessionPath, upgrade.Header(feedwire.Protocol), http.StatusSwitchingProtocols)
 	if err != nil {

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/internal/must"
 )
 
 const packetSize = 1400
@@ -90,4 +94,16 @@ func TestASessionOpensOverALinkWithALongRoundTrip(t *testing.T) {
 	store := newStore(t)
 	store.Put("orders", "first")
 	follow(t, store, feed.Config{HTTPClient: &http.Client{Transport: &http.Transport{DialContext: dialFar}}}).reach(store)
+}
+
+// Without keep-alives, no attempt can inherit a connection that an earlier one gave up on.
+func TestASessionOpensOverTLSWithALongRoundTrip(t *testing.T) {
+	t.Parallel()
+	store := newStore(t)
+	store.Put("orders", "first")
+	member := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(must.Get(url.Parse(store.URLs()[0]))))
+	t.Cleanup(member.Close)
+	transport := member.Client().Transport.(*http.Transport)
+	transport.DialContext, transport.DisableKeepAlives = dialFar, true
+	follow(t, store, feed.Config{Stores: []string{member.URL}, HTTPClient: member.Client()}).reach(store)
 }
