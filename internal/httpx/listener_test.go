@@ -1,12 +1,15 @@
 package httpx_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/httpx"
@@ -41,6 +44,39 @@ func TestAQuietConnectionIsHeldUntilItSpeaksOrItsListenerCloses(t *testing.T) {
 			if failure, ok := errors.AsType[net.Error](err); err == nil || ok && failure.Timeout() {
 				t.Errorf("a quiet connection was open after its listener closed: %v", err)
 			}
+		})
+	}
+}
+
+func TestASilentTLSClientIsDroppedOnTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		shakes bool
+		lasts  time.Duration
+	}{
+		"before its handshake": {false, 30 * time.Second},
+		"after its handshake":  {true, 5 * time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				certs := t.TempDir()
+				must.Do(link.WriteTrialCerts(certs, nil, time.Hour))
+				cfg := must.Get(link.New(t.Context(), link.Config{TLSDir: filepath.Join(certs, "node")})).TLS()
+				cfg.ServerName = "127.0.0.1"
+				listener := make(pipes)
+				go func() { _ = httpx.Serve(t.Context(), tls.NewListener(listener, cfg), http.NotFoundHandler(), 0) }()
+				near, far := net.Pipe()
+				defer near.Close()
+				listener <- far
+				began := time.Now()
+				must.Do(near.SetDeadline(began.Add(24 * time.Hour)))
+				if test.shakes {
+					must.Do(tls.Client(near, cfg).Handshake())
+				}
+				_, _ = io.Copy(io.Discard, near)
+				if lasted := time.Since(began).Truncate(time.Second); lasted != test.lasts {
+					t.Errorf("it ended after %v, want %v", lasted, test.lasts)
+				}
+			})
 		})
 	}
 }
