@@ -45,7 +45,7 @@ func (m *model) offer(rate, core float64, d time.Duration) (refused float64, wai
 	for end, gap := m.now.Add(d), time.Millisecond; m.now.Before(end); {
 		var work time.Duration
 		for owed += rate * gap.Seconds(); owed >= 1; owed-- {
-			servers, narrow := m.servers, m.random.Float64() < m.narrow
+			servers, narrow := m.servers, m.narrow > 0 && m.random.Float64() < m.narrow
 			if narrow {
 				servers = 1
 			}
