@@ -39,6 +39,31 @@ func TestASendThatWasOutrunKeepsItsIDsThroughTheNextQuery(t *testing.T) {
 	})
 }
 
+func TestASendThatWasOutrunKeepsItsIDsThroughARestart(t *testing.T) {
+	for range 20 { // A pool does not always hand back what it was given.
+		synctest.Test(t, func(t *testing.T) {
+			versions := source(segment(1, 0, 1), segment(2, 2))
+			var outrun atomic.Bool
+			o, err := scatter.Do(t.Context(), scatter.New(versions, scatter.Config{}), all, func(_ context.Context, request scatter.Request) (int, ids, error) {
+				switch {
+				case request.Server == 2:
+					versions.commit(placement.TableDelta{Remove: []string{"seg-1", "seg-2"}, Put: []placement.Segment{segment(3, 3), segment(4, 3)}})
+					return 0, request.IDs, nil
+				case !outrun.Swap(true):
+					if time.Sleep(time.Minute); !slices.Equal(request.IDs, ids{1}) {
+						t.Errorf("the ids changed to %v", request.IDs)
+					}
+				}
+				return len(request.IDs), nil, nil
+			}, func(int) {})
+			if err != nil || o.Status != scatter.Complete || o.Effort.Restarts != 1 {
+				t.Errorf("got %+v, %v", o, err)
+			}
+			time.Sleep(time.Hour)
+		})
+	}
+}
+
 func TestACancelledQueryBlamesNoServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := scatter.New(source(segment(1, 0, 1)), scatter.Config{})
