@@ -119,6 +119,24 @@ func TestBytesSurviveFullSocketsInOrder(t *testing.T) {
 	})
 }
 
+// Each message takes the buffer that the last one gave back.
+func TestOutputThatASocketRefusedIsNotOverwritten(t *testing.T) {
+	overBothLinks(t, func(t *testing.T, e *echo) {
+		var sent []byte
+		for i := range byte(40) {
+			message := bytes.Repeat([]byte{i}, 600_000)
+			sent = append(sent, message...)
+			written := make(chan struct{})
+			e.do(func() { e.Received(message); e.loop.Post(func() { close(written) }) })
+			<-written
+		}
+		got := make([]byte, len(sent))
+		if must.Get(io.ReadFull(e.far, got)); !bytes.Equal(got, sent) {
+			t.Fatal("the bytes arrived changed")
+		}
+	})
+}
+
 func TestACutConnectionIsSilentAndLosesNothing(t *testing.T) {
 	overBothLinks(t, func(t *testing.T, e *echo) {
 		silent := func() {
