@@ -103,17 +103,17 @@ func (d *disk) keepCheckpoint(ctx context.Context, f *Feed, version uint64, exis
 		if err != nil {
 			return
 		}
-		status, segments := f.status.Load(), countSegments(v.Snapshot)
+		status, segments := v.status.Load(), countSegments(v.Snapshot)
 		due := !exists || status.FromStore+status.FromPeers > fetched ||
 			status.DeltaBytes-deltaBytes > min(max(minReplayBytes, replayBytesPerSegment*segments), maxReplayBytes) ||
 			v.state.Position.Version != version && time.Since(savedAt) >= d.cfg.CheckpointEvery
 		if !due || !sleep.For(ctx, rand.N(1+min(time.Duration(segments)*spreadPerSegment, maxSpread, d.cfg.CheckpointEvery))) {
 			continue
 		}
-		if v, status = f.View(), f.status.Load(); v.Snapshot == nil || v.state.Overdue {
+		if v = f.View(); v.Snapshot == nil || v.state.Overdue {
 			continue
 		}
-		began := time.Now()
+		status, began := v.status.Load(), time.Now()
 		if err = d.save(ctx, v); ctx.Err() == nil {
 			d.record(err)
 		}

@@ -26,7 +26,6 @@ import (
 type Feed struct {
 	cfg         Config
 	view        atomic.Pointer[View]
-	status      atomic.Pointer[follower.Status]
 	applyTime   atomic.Int64
 	started     atomic.Bool
 	recent      recent
@@ -44,8 +43,7 @@ func New(cfg Config) (*Feed, error) {
 		return nil, fmt.Errorf("feed: %w", err)
 	}
 	f := &Feed{cfg: cfg, disk: d, recent: recent{budget: uint64(max(cfg.RecentBytes, 0))}}
-	f.status.Store(&follower.Status{Waiting: "not started"})
-	f.view.Store(&View{feed: f, state: follower.View{Refusal: ErrCatchingUp}, replaced: make(chan struct{})})
+	f.view.Store(f.newView(follower.View{Refusal: ErrCatchingUp}, follower.Status{Waiting: "not started"}))
 	f.checkpoints = &feedwire.Sender{
 		Identity: cfg.Identity, Tables: cfg.Tables,
 		Limit: feedwire.Fanout + 1, // a slot frees a moment after its receiver is done

@@ -126,8 +126,8 @@ func TestABusyFollowerStaysConnected(t *testing.T) {
 	}
 }
 
-func TestDamageToMemoryAtRestIsFoundAndRepaired(t *testing.T) {
-	t.Parallel()
+// damaged returns a follower whose memory has changed at rest, and which has yet to notice.
+func damaged(t *testing.T) (follower, *feedtest.Store) {
 	store, busy := newStore(t), make(stall)
 	store.Commit(func(*feedtest.Log) *placement.Delta {
 		return &placement.Delta{Tables: []placement.TableDelta{{Name: "clicks", Settings: placement.Attrs{"policy": "balanced"}}}}
@@ -135,9 +135,31 @@ func TestDamageToMemoryAtRestIsFoundAndRepaired(t *testing.T) {
 	f := follow(t, store, feed.Config{CheckpointEvery: 10 * time.Millisecond, Logger: slog.New(slog.NewTextHandler(busy, nil))})
 	f.reach(store).Snapshot.Table("clicks").Settings()["policy"] = "damaged"
 	close(busy)
+	return f, store
+}
+
+func TestDamageToMemoryAtRestIsFoundAndRepaired(t *testing.T) {
+	t.Parallel()
+	f, store := damaged(t)
 	f.until("repaired", func(s feed.Stats) bool { return s.Repairs == 1 && s.Ready })
 	if got := f.reach(store).Snapshot.Table("clicks").Settings()["policy"]; got != "balanced" {
 		t.Errorf("the setting is %q", got)
+	}
+}
+
+// It polls without a pause, to meet the moment at which the view is replaced.
+func TestStatsNeverCountARepairBesideTheViewBeforeIt(t *testing.T) {
+	for range 5 {
+		f, _ := damaged(t)
+		stats := f.Stats()
+		for deadline := time.Now().Add(patience); stats.Repairs == 0 || !stats.Ready; stats = f.Stats() {
+			if time.Now().After(deadline) {
+				t.Fatalf("never repaired: %+v", stats)
+			}
+		}
+		if now := f.View().Snapshot; now == nil || now.Verify() != nil {
+			t.Fatalf("the repair is not done, but: %+v", stats)
+		}
 	}
 }
 

@@ -45,7 +45,7 @@ func (f *Feed) Run(ctx context.Context) error {
 	l.machine = follower.New(bootclock.Exact(), follower.Config{
 		Members: len(f.cfg.Stores), Floor: f.disk.readFloor(), Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}, l)
-	l.status.Store(new(l.machine.Status()))
+	l.View().status.Store(new(l.machine.Status()))
 	for i := range f.cfg.Stores {
 		l.running.Go(func() { l.keepSession(i) })
 	}
@@ -70,7 +70,7 @@ func (f *Feed) Run(ctx context.Context) error {
 			in(bootclock.Exact())
 		case <-tick.C:
 			l.machine.Tick(bootclock.Exact())
-			l.status.Store(new(l.machine.Status()))
+			l.View().status.Store(new(l.machine.Status()))
 			l.logCondition()
 			l.scrub()
 		}
@@ -102,8 +102,7 @@ func (l *loop) Hangup(i int) { l.sessions[i].close(errSilent) }
 
 // Publish implements follower.Env.
 func (l *loop) Publish(v follower.View) {
-	l.status.Store(new(l.machine.Status())) // first, so that the figures never trail the view
-	l.publish(v)
+	l.publish(v, l.machine.Status())
 	l.logCondition()
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/follower"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -48,9 +49,10 @@ type MemberStats struct {
 
 // Stats returns the current figures. It never waits for the feed.
 func (f *Feed) Stats() Stats {
-	v, status := f.View(), f.status.Load()
+	v := f.View()
+	status := v.status.Load()
 	s := Stats{
-		Ready: v.Snapshot != nil, Stale: v.Stale(), Trouble: f.trouble(),
+		Ready: v.Snapshot != nil, Stale: v.Stale(), Trouble: f.trouble(status),
 		Deltas: status.Deltas, DeltaBytes: status.DeltaBytes, ApplyTime: time.Duration(f.applyTime.Load()),
 		Switches: status.Switches, Repairs: status.Repairs, Rejected: status.Rejected + f.disk.damaged.Load(),
 		FromDisk: f.disk.loaded.Load(), FromPeers: status.FromPeers, FromStore: status.FromStore,
@@ -76,8 +78,7 @@ func (f *Feed) Stats() Stats {
 
 // trouble names the members' faults only if every member has one: one sound
 // member is enough.
-func (f *Feed) trouble() string {
-	status := f.status.Load()
+func (f *Feed) trouble(status *follower.Status) string {
 	var reasons []string
 	for i, m := range status.Members {
 		if m.Fault == nil {
@@ -99,7 +100,8 @@ type condition struct {
 }
 
 func (l *loop) logCondition() {
-	v, status, was := l.View(), l.status.Load(), l.logged
+	v, was := l.View(), l.logged
+	status := v.status.Load()
 	is := condition{ready: v.Snapshot != nil, stale: v.Snapshot != nil && v.Stale(), source: was.source, staleSaidAt: was.staleSaidAt}
 	for _, m := range status.Members {
 		if m.Source {
@@ -116,7 +118,7 @@ func (l *loop) logCondition() {
 	case is.stale && (!was.stale || time.Since(was.staleSaidAt) >= StaleAfter):
 		// It is said again because the reason changes, as when a cut heals and the store is down.
 		l.logged.staleSaidAt = time.Now()
-		log.Warn("feed: stale", "version", version, "why", l.trouble())
+		log.Warn("feed: stale", "version", version, "why", l.trouble(status))
 	case was.stale && !is.stale:
 		log.Info("feed: fresh again", "version", version, "member", is.source)
 	case is.ready && is.source != was.source:

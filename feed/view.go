@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/bootclock"
@@ -34,6 +35,14 @@ type View struct {
 	state    follower.View
 	feed     *Feed
 	replaced chan struct{}
+	// status is the latest of this view's time, so that figures and view always agree.
+	status atomic.Pointer[follower.Status]
+}
+
+func (f *Feed) newView(state follower.View, status follower.Status) *View {
+	v := &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: make(chan struct{})}
+	v.status.Store(&status)
+	return v
 }
 
 // View returns the current view, with one atomic load. It is never nil.
@@ -45,7 +54,7 @@ func (v *View) Err() error {
 	if v.state.Refusal == nil {
 		return nil
 	}
-	if why := v.feed.trouble(); why != "" {
+	if why := v.feed.trouble(v.feed.View().status.Load()); why != "" {
 		return fmt.Errorf("%w: %s", v.state.Refusal, why)
 	}
 	return v.state.Refusal
@@ -93,8 +102,8 @@ func (f *Feed) WaitVersion(ctx context.Context, version placement.Version) (*Vie
 }
 
 // publish is called by the loop alone.
-func (f *Feed) publish(state follower.View) {
-	next := &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: make(chan struct{})}
+func (f *Feed) publish(state follower.View, status follower.Status) {
+	next := f.newView(state, status)
 	f.recent.add(next)
 	close(f.view.Swap(next).replaced)
 }
