@@ -117,16 +117,7 @@ const (
 	restPerSubscriber = 100 * time.Microsecond // several times a write's cost
 	restPerRate       = 8 * time.Microsecond   // for each version a second
 	maxRest           = 50 * time.Millisecond
-
-	// A subscriber pays far more than the member, and its queries wait meanwhile.
-	// So a few of them earn a longer rest, up to half of maxRest.
-	restPerWakeUp = 2 * time.Millisecond
 )
-
-func rest(subscribers int, rate float64) time.Duration {
-	n := time.Duration(subscribers)
-	return min(maxRest, max(n*restPerSubscriber, min(n*restPerWakeUp, maxRest/2), time.Duration(rate)*restPerRate))
-}
 
 func (s *Server) pump(ctx context.Context) {
 	var rate float64 // versions a second, smoothed over about that long
@@ -140,7 +131,7 @@ func (s *Server) pump(ctx context.Context) {
 		rate = rate*max(0, 1-now.Sub(last).Seconds()) + float64(min(versions, 1000))
 		last = now
 		if subscribers > 0 {
-			time.Sleep(rest(subscribers, rate))
+			time.Sleep(min(maxRest, max(time.Duration(subscribers)*restPerSubscriber, time.Duration(rate)*restPerRate)))
 		}
 		select {
 		case <-ctx.Done():
