@@ -132,7 +132,6 @@ func (d *disk) keepCheckpoint(ctx context.Context, f *Feed, version uint64, exis
 func (d *disk) save(ctx context.Context, v *View) error {
 	label := feedwire.Label{Identity: d.cfg.Identity, Position: v.state.Position, Tables: d.cfg.Tables}
 	return durable.Replace(d.path(checkpointFile), 0o600, func(file io.Writer) error {
-		defer pace.BeforeBlocking() // the sync
 		return feedwire.WriteCheckpoint(pace.Writer(stoppableWriter{ctx, file}), label, v.Snapshot)
 	})
 }

@@ -19,8 +19,6 @@ const (
 	slice = 500 * time.Microsecond // of work between polls
 	// spareCores is the number of cores from which bulk work can have one to itself.
 	spareCores = 4
-	// monitorRest gives the runtime's monitor several chances to find nothing running.
-	monitorRest = 50 * time.Millisecond
 )
 
 var (
@@ -63,16 +61,6 @@ func poll() {
 	default:
 		p.r.Close()
 		p.w.Close()
-	}
-}
-
-// BeforeBlocking goes between bulk work and a long system call. Such a call keeps
-// its processor until the runtime's monitor has looked twice, and during bulk work
-// the monitor slows to a look every 10 ms. Once it has found the processor idle it
-// sleeps, and a system call wakes it at its quickest.
-func BeforeBlocking() {
-	if runtime.GOMAXPROCS(0) == 1 {
-		time.Sleep(monitorRest)
 	}
 }
 
