@@ -21,9 +21,10 @@ func Replace(path string, mode fs.FileMode, fill func(io.Writer) error) error {
 		return err
 	}
 	defer file.Cleanup() //nolint:errcheck // Only a temporary file is at stake.
-	if err := fill(file); err != nil {
+	if err := fill(&eagerWriter{file: file.File}); err != nil {
 		return err
 	}
+	release(path)
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}

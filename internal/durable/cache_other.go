@@ -1,0 +1,9 @@
+//go:build !linux
+
+package durable
+
+import "os"
+
+func startWriting(*os.File, int64, int64) {}
+
+func uncache(*os.File, int64, int64) {}
