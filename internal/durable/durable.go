@@ -24,7 +24,6 @@ func Replace(path string, mode fs.FileMode, fill func(io.Writer) error) error {
 	if err := fill(&eagerWriter{file: file.File}); err != nil {
 		return err
 	}
-	release(path)
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}

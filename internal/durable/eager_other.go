@@ -5,5 +5,3 @@ package durable
 import "os"
 
 func startWriting(*os.File, int64, int64) {}
-
-func uncache(*os.File, int64, int64) {}

@@ -10,7 +10,3 @@ import (
 func startWriting(file *os.File, offset, n int64) {
 	_ = unix.SyncFileRange(int(file.Fd()), offset, n, unix.SYNC_FILE_RANGE_WRITE)
 }
-
-func uncache(file *os.File, offset, n int64) {
-	_ = unix.Fadvise(int(file.Fd()), offset, n, unix.FADV_DONTNEED)
-}
