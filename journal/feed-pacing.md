@@ -83,3 +83,28 @@ than the noise of that machine, so we kept the simplest.
 Whole queries at 750 a second on that core had a p99 of 8.5 ms with a save every second or so, and 11.0 ms
 with the default interval (load average 10 to 15). On a busier machine they had 17 to 21 ms against 10 ms.
 So the 10 ms goal is met in one run of three, and the saves' share cannot be told from the noise.
+
+## Long system calls
+
+A larger checkpoint makes that share plain. With random names, 114 MB saved every two seconds took the p99 of those queries to 21 ms.
+An execution trace (`/debug/pprof/trace`) showed two stalls in each save: the sync took 30 to 60 ms, and the rename over the old file 17 to 40. A goroutine in
+a system call keeps its processor until the runtime's monitor has looked twice, and the monitor slows to a look every 10 ms. So a lone
+core served nothing for up to 20 ms at a time.
+
+Runs of 10 s on `random`, in turns (`experiments/querypath/saving.patch`, for 113a8dd):
+
+| | p99 in ms, three runs; one more, traced | The sync keeps the processor | The rename does |
+| --- | --- | --- | --- |
+| As it was | 9.0, 8.9, 15; 6.2 | 10 to 17 ms | up to 7 ms, and 16 in another trace |
+| Rest 50 ms first, so that the monitor wakes at its quickest (3872674) | 4.8, 5.2, 6.8; 7.8 | 3 to 20 | up to 20 |
+| **Start writing each 512 KiB to the disk at once** | 4.5, 4.5, 6.4; 8.7 | 1 to 2 | 10 to 18 |
+| Both | 3.8, 4.7, 6.3; 3.8 | about 1 | 3 to 11 |
+| Writing at once, and freeing the old file's cache in steps (a4e67a0) | traced: 6.5, 6.2, 16, in turn with 13, 12, 12 as it was | 1 to 4 | 9 to 18 |
+
+I chose the rest first, on its three good runs and because it is portable. The trace then showed the sync keeping the processor
+as long as before, so that was not why they were good. With writing at once it may help, but I could not show how, and left it out. Unlike the
+sync every 2 MiB above, writing at once waits for nothing. It needs Linux, and was not tried on a slow disk.
+
+**The rename's stall remains.** Freeing the cache halved the call, but what is left is still over 10 ms; it is probably the release of the
+file's blocks. Truncating the old file in steps would spread that, and would also destroy it under anyone who was copying it. A router with
+a second core keeps a processor for each loop, so it should have no such stall; that was not traced.
