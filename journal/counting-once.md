@@ -32,6 +32,11 @@ versions change.
   twice; then the query began again up to twice, because at 60 changes a second there is always a newer version. Now
   dials back off, all plans on a loop share one workspace, only a sole replica gets a second try, and a query restarts
   only if a server lacked segments or is listed differently in the newer version.
+- **A late restart made an answer worse.** The audit (seed 335561) caught a partial answer that lacked 47 segments, 18 of them with a
+  sound replica. Its query had waited on one segment's only server, which failed under 10 ms before the deadline. By the record's times it then began
+  again, gave up its replies, and met a server that had just been cut off. A restart now needs a third of the timeout, and
+  shares what is left among the replicas. Keeping the first attempt to fall back on would also save the few queries that a later restart
+  could complete, but holds two versions' plans and results, and was not built.
 - The first test of the hedge budget made one request in ten late by waiting for the hedge each time. The delay follows
   the 95th percentile, so it chased the test upwards until the requests became unbudgeted retries. That is the intended
   behaviour for servers that really are that slow; the test now makes one in 25 late.

@@ -55,7 +55,7 @@ func (r *Run[R]) begin(now time.Time) error {
 	}
 	r.c.hedger.sent(r.assign(none, First, first))
 	if r.tree.open > 0 {
-		r.phase, r.wake = scattering, r.deadline
+		r.phase, r.planned, r.wake = scattering, now, r.deadline
 	}
 	return nil
 }

@@ -126,12 +126,18 @@ func (r *Run[R]) settle(now time.Time, i int) {
 		return
 	}
 	r.phase = done
-	if r.tree.short > 0 && r.query.Retry == nil && r.effort.Restarts < mostRestarts && now.Before(r.deadline) {
+	if r.tree.short > 0 && r.query.Retry == nil && r.effort.Restarts < mostRestarts && r.roomToRestart(now) {
 		if newer := r.c.source.Current().Snapshot(); newer != nil && newer.Version() > r.snapshot.Version() && r.mayHelp(newer) {
 			r.effort.Restarts++
 			r.again(now)
 		}
 	}
+}
+
+// roomToRestart reports whether a third of the timeout is left. A restart gives up
+// every reply so far, so it must have time to get them again past a silent server.
+func (r *Run[R]) roomToRestart(now time.Time) bool {
+	return r.deadline.Sub(now) > r.deadline.Sub(r.began)/3
 }
 
 // mayHelp reports whether a newer version could place what is missing. Replicas

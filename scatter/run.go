@@ -31,7 +31,7 @@ type Run[R any] struct {
 	query Query
 	phase phase
 
-	began, deadline, wake time.Time
+	began, planned, deadline, wake time.Time
 
 	view     View
 	snapshot *placement.Snapshot // nil until the query is planned
@@ -169,7 +169,7 @@ func (r *Run[R]) awaited(t Ticket) (int, bool) {
 
 // patience is the longest that one server may keep the query waiting. It leaves
 // time for two more to be tried.
-func (r *Run[R]) patience() time.Duration { return r.deadline.Sub(r.began) / 3 }
+func (r *Run[R]) patience() time.Duration { return r.deadline.Sub(r.planned) / 3 }
 
 func (r *Run[R]) planner() *plan.Planner {
 	r.prices = prices{r.c.health.suspects.Load(), r.Cost}
