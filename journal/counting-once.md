@@ -35,7 +35,7 @@ versions change.
 - **A late restart made an answer worse.** The audit (seed 335561) caught a partial answer that lacked 47 segments, 18 of them with a
   sound replica. Its query had waited on one segment's only server, which failed under 10 ms before the deadline. By the record's times it then began
   again, gave up its replies, and met a server that had just been cut off. A restart now needs a third of the timeout, and
-  shares what is left among the replicas. Keeping the first attempt to fall back on would also save the few queries that a later restart
+  shares what is left among the replicas. That binds queries that allow no partial answer too, whose refusal would otherwise name sound segments. Keeping the first attempt to fall back on would also save the few queries that a later restart
   could complete, but holds two versions' plans and results, and was not built.
 - The first test of the hedge budget made one request in ten late by waiting for the hedge each time. The delay follows
   the 95th percentile, so it chased the test upwards until the requests became unbudgeted retries. That is the intended

@@ -10,11 +10,11 @@ import (
 )
 
 // Segment 1 is only on s1, which is silent, and is down by the time that it fails.
-// Segment 2 is answered at once, but the next server that is asked for it is silent.
+// Segment 2 is answered at once, but the next two servers that are asked for it are silent.
 func TestARestartNeverLosesASegmentThatHasASoundReplica(t *testing.T) {
 	const timeout = 300 * time.Millisecond
 	for left := time.Millisecond; left < timeout; left += time.Millisecond {
-		m, q := source(segment(1, 1), segment(2, 2, 3)), all
+		m, q := source(segment(1, 1), segment(2, 2, 3, 4)), all
 		q.AllowPartial, q.Timeout = true, timeout
 		// With hedges this slow, only the timeout limits the wait for a server.
 		d := newDriver(t, m, scatter.Config{HedgeAfter: time.Second}).ask(q)
@@ -33,10 +33,14 @@ func TestARestartNeverLosesASegmentThatHasASoundReplica(t *testing.T) {
 		d.Fail(d.now, silent.Ticket)
 		d.Fail(d.now, d.one().Ticket) // an only replica's second try
 
-		for d.requests(); !d.Done(); {
-			d.sleep()
+		for asked := 0; !d.Done(); {
 			for _, r := range d.requests() {
-				d.reply(r)
+				if asked++; asked == 3 {
+					d.reply(r)
+				}
+			}
+			if !d.Done() {
+				d.sleep()
 			}
 		}
 		if o := d.Outcome(); o.Missing.Count != 1 || (o.Effort.Restarts == 1) != (left > timeout/3) {
