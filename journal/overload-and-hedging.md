@@ -105,6 +105,16 @@ At 0.9 of capacity, runs with a slow or paused server sometimes had refusals. Th
 150 ms looks like overload. A longer queue shares more writes, so a mild overload is a steady 11 to 15 ms and not a growing backlog. A loop now
 bears that for 600 ms, and a wait of over 20 ms for 150 as before.
 
+That made refusals rarer, and did not end them. Twelve stages of 3 s each way, in turns, at 12,200 a second on `groups`, which was about the core's capacity:
+
+| | p99 over 10 ms | Worst second | Stages with refusals | Profile: system calls; planning |
+| --- | --- | --- | --- | --- |
+| No fault | 7 | 8 to 14 ms | none | 73%; 9% |
+| A server slowed, paused or killed | 9 | 7 to 19 ms, apart from one | two: 28 and 2,218 refused | 73%; 11%, with a slowed server |
+
+Hedges were at most 0.01% of requests, and the profiles hardly differ. So the core has nothing to spare with or without a fault. Whether the fault
+is what tips it over cannot be told from two cases. A longer `--overload-wait` answers late in place of refusing.
+
 ## Hedging
 
 No fixed delay suits both stubs that answer in 0.2 ms and an engine that takes seconds. A request is late at three times
