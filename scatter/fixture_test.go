@@ -55,7 +55,11 @@ func (m *memory) commit(table placement.TableDelta) *memory {
 			delta.Servers = append(delta.Servers, placement.Server{ID: id, Name: fmt.Sprint("s", id), Alive: true})
 		}
 	}
-	next, err := base.Seal(&delta)
+	return m.publish(base, &delta)
+}
+
+func (m *memory) publish(base *placement.Snapshot, delta *placement.Delta) *memory {
+	next, err := base.Seal(delta)
 	if err != nil {
 		panic(err)
 	}

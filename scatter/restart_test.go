@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/must"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -27,7 +26,7 @@ func TestARestartNeverLosesASegmentThatHasASoundReplica(t *testing.T) {
 			}
 		}
 		down := &placement.Delta{Servers: []placement.Server{{ID: 1, Name: "s1"}}}
-		m.views = append(m.views, &view{snapshot: must.Get(m.head().snapshot.Seal(down))})
+		m.publish(m.head().snapshot, down)
 		d.now = d.now.Add(timeout - left)
 		d.Tick(d.now)
 		d.Fail(d.now, silent.Ticket)
