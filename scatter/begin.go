@@ -19,14 +19,14 @@ const retryWait = 2 * time.Second
 func (r *Run[R]) begin(now time.Time) error {
 	r.phase, r.view = done, r.c.source.Current()
 	switch q := &r.query; {
-	case r.view.Snapshot() == nil:
-		r.refusal = NotReady
-		return nil
 	case isHeld(r.view):
 		r.await(now)
 		if r.refusal != "" {
 			r.refusal, r.message = NotReady, "catching up with the store, which may have acknowledged changes that this router lacks"
 		}
+		return nil
+	case r.view.Snapshot() == nil:
+		r.refusal = NotReady
 		return nil
 	case r.view.Snapshot().Version() < q.MinVersion:
 		r.await(now)
