@@ -152,6 +152,7 @@ func start(ctx context.Context, cfg Config) (_ *node, err error) {
 	})
 	n.feed = feedserver.New(feedserver.Config{
 		Identity: identity, Member: cfg.Member.Name, Source: n.history, QuorumHead: n.log.Head, Registerer: n.registry, Logger: n.logger,
+		Members: func() int { return 1 + len(n.peers.Others()) },
 	})
 	n.roster = roster.New(roster.Config{
 		Identity: identity, Grace: cfg.Grace, ProvenAt: n.feed.ProvenAt, Epoch: n.log.Epoch, Registerer: n.registry, Logger: n.logger,

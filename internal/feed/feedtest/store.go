@@ -42,6 +42,7 @@ func Start(identity string, members int) *Store {
 		m := &Member{History: history.New(s.log.Position, s.log.Snapshot), Metrics: prometheus.NewRegistry()}
 		m.Feed = feedserver.New(feedserver.Config{
 			Identity: identity, Member: fmt.Sprint("store-", i), Source: m.History, Registerer: m.Metrics,
+			Members:    func() int { return 0 }, // Every question gets a proof.
 			QuorumHead: func(context.Context) (logentry.Position, error) { return s.Head().Position, nil },
 		})
 		server := httptest.NewServer(m.Feed.Handler())

@@ -22,8 +22,10 @@ const (
 
 // contact is when the follower was in touch with a working store.
 type contact struct {
-	since, last bootclock.Instant
-	until       bootclock.Instant // From then on it counts as cut off.
+	since bootclock.Instant
+	until bootclock.Instant // From then on it counts as cut off.
+	// awaitedAt is the last sign that writers wait for it.
+	awaitedAt bootclock.Instant
 	// unawaitedAt is the last time at which writers may not have waited for it.
 	unawaitedAt bootclock.Instant
 }
@@ -31,16 +33,38 @@ type contact struct {
 // noteContact records a proof, or a part of the log arriving.
 func (m *Machine) noteContact() {
 	c := &m.contact
-	lapsed := m.now.Sub(c.last) >= lapseAfter
 	if !m.inContact() {
 		c.since = m.now
 	}
-	c.last = m.now
 	c.until = m.now.Add(hangupAfter)
-	if lapsed {
-		c.unawaitedAt = m.now
-		m.show(m.view) // Now, since what has arrived may take long to apply.
+	m.noteAwaited(m.now)
+	m.show(m.view) // Now, since what has arrived may take long to apply.
+}
+
+// noteUnproved records the answer of a member that has no quorum, as in an election.
+// Every leader asks a majority for its routers, so while a majority hears the follower
+// no writer passes it by. That is no contact, since the store may stay down.
+func (m *Machine) noteUnproved(mem *member, members uint64) {
+	mem.unprovedAt = m.now
+	hearing, oldest := map[string]bool{}, m.now // By name, as two addresses may lead to one member.
+	for i := range m.members {
+		if other := &m.members[i]; other.unprovedAt != 0 && m.now.Sub(other.unprovedAt) < lapseAfter {
+			hearing[other.name] = true
+			oldest = min(oldest, other.unprovedAt)
+		}
 	}
+	if uint64(len(hearing)) > members/2 {
+		m.noteAwaited(oldest)
+	}
+}
+
+// noteAwaited records a sign, from the given time, that writers wait for the follower.
+func (m *Machine) noteAwaited(at bootclock.Instant) {
+	c := &m.contact
+	if m.now.Sub(c.awaitedAt) >= lapseAfter {
+		c.unawaitedAt = m.now
+	}
+	c.awaitedAt = max(c.awaitedAt, at)
 }
 
 func (m *Machine) inContact() bool { return m.now < m.contact.until }

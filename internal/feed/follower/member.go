@@ -27,13 +27,14 @@ type member struct {
 	bytesAt bootclock.Instant // when anything last arrived, at any rate
 	fault   error             // why it is down, or why its proofs do not count
 
-	midFrame bool   // it is part of the way through a long frame
-	answered bool   // it has sent a Head in this session
-	served   uint64 // the newest version that it can send
-	provedAt bootclock.Instant
-	echoOf   bootclock.Instant // when the question behind its last proof was asked
-	quorum   uint64            // the head in its last proof
-	lagging  bool              // it could not yet send the head of the proof before that
+	midFrame   bool   // it is part of the way through a long frame
+	answered   bool   // it has sent a Head in this session
+	served     uint64 // the newest version that it can send
+	provedAt   bootclock.Instant
+	echoOf     bootclock.Instant // when the question behind its last proof was asked
+	quorum     uint64            // the head in its last proof
+	unprovedAt bootclock.Instant // when it last answered with no proof
+	lagging    bool              // it could not yet send the head of the proof before that
 
 	// Where the member's last frame that joined on ended, and
 	// its proofs that it has yet to vouch for, oldest first.
@@ -127,6 +128,8 @@ func (m *Machine) onHead(i int, h *feedwire.Head) {
 		if mem.fault == nil {
 			m.noteContact()
 		}
+	} else if h.Members != 0 {
+		m.noteUnproved(mem, h.Members)
 	}
 	m.onKnown(mem, h.Knows)
 }

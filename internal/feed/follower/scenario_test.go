@@ -26,6 +26,7 @@ import (
 //	> disk V|none [forged]  its own checkpoint; a forged one has the last version's content
 //	> write TABLES        the store commits a version for each
 //	> head M [V]          they answer the last question; with V, from a store at that version
+//	> unproved M [N]      they answer it with no quorum, from a store of 3 or N members
 //	> entries M V V [damaged]  the entries after one version, through another
 //	> excerpt M V V [backlog] [short] [large]  the same as an excerpt; a short one lacks a delta
 //	> gone M              they no longer have the log after the copy's version
@@ -34,6 +35,7 @@ import (
 //	> close M             the sessions end
 //	> wait TIME [M]       ticks pass, and M answer at each
 //	> busy TIME M         the same, while the follower is applying deltas all the time
+//	> election TIME M [N] ticks pass, and M answer at each with no quorum
 //	> view                what queries see
 type stage struct {
 	*Machine
@@ -81,6 +83,11 @@ func (s *stage) run(verb string, args []string) {
 		s.Fetched(s.now, log.Position, log.Snapshot, nil)
 	case "wait", "busy":
 		s.wait(testkit.Must(time.ParseDuration(args[0])), strings.Join(args[1:], ""), verb == "busy")
+	case "election":
+		for range testkit.Must(time.ParseDuration(args[0])) / TickEvery {
+			s.Tick(s.now.Add(TickEvery))
+			s.run("unproved", args[1:])
+		}
 	case "view":
 		s.say("%s", s.describe())
 	default:
@@ -118,6 +125,10 @@ func (s *stage) speak(i int, verb string, args []string) {
 		s.Disconnected(s.now, i, errors.New("closed"))
 	case "head":
 		s.Receive(s.now, i, s.answer(args))
+	case "unproved":
+		head := s.answer(nil)
+		head.Proves, head.Quorum, head.Members = 0, logentry.Position{}, uint64(number(append(args, "3")[0]))
+		s.Receive(s.now, i, head)
 	case "entries":
 		list := slices.Clone(s.entries[number(args[0])+1 : number(args[1])+1])
 		if slices.Contains(args, "damaged") {

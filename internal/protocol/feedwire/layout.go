@@ -93,9 +93,12 @@ func (m *Head) fields(c *codec) {
 	c.position(&m.Quorum)
 	c.position(&m.Served)
 	c.number(&m.Digest)
-	if c.optional(m.Part.Given || m.Knows != logentry.Position{}) {
+	if c.optional(m.Part.Given || m.Knows != logentry.Position{} || m.Members != 0) {
 		m.Part.fields(c)
 		c.position(&m.Knows)
+	}
+	if c.optional(m.Members != 0) {
+		c.number(&m.Members)
 	}
 }
 

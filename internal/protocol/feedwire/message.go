@@ -67,10 +67,13 @@ type Head struct {
 	// Served and Digest describe the newest version that this member can send.
 	Served logentry.Position
 	Digest uint64
-	// The rest is for a follower that takes excerpts. Part is as of Served. Knows is
+	// These are for a follower that takes excerpts. Part is as of Served. Knows is
 	// the Held of its last Ask, if that position is in this member's log.
 	Part  Part
 	Knows logentry.Position
+	// Members is the size of the store. It comes in place of a proof, so that the
+	// follower can tell whether a majority hears it.
+	Members uint64
 }
 
 // Part is the digest of the servers and of one follower's tables.

@@ -34,6 +34,7 @@ type Config struct {
 	// QuorumHead reads the head linearizably. It must begin a new read, never
 	// join one in progress. It is called on a fixed tick, and calls may overlap.
 	QuorumHead func(ctx context.Context) (logentry.Position, error)
+	Members    func() int            // how many the store has now
 	Registerer prometheus.Registerer // optional
 	Logger     *slog.Logger          // optional
 }
@@ -88,7 +89,9 @@ func (s *Server) Run(ctx context.Context) error {
 	tick := time.NewTicker(hub.TickEvery)
 	defer tick.Stop()
 	for {
+		members := s.cfg.Members()
 		s.mu.Lock()
+		s.hub.Members = members
 		read := s.hub.Tick(bootclock.Now())
 		s.mu.Unlock()
 		if read != 0 {

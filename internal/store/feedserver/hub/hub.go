@@ -38,6 +38,9 @@ type Source interface {
 
 // Hub serves every follower of one member.
 type Hub struct {
+	// Members is how many the store has now, or zero if that is not known.
+	Members int
+
 	source   Source
 	now      bootclock.Instant
 	sessions []*Session
@@ -167,6 +170,9 @@ func (h *Hub) takeHead(s *Session) *feedwire.Head {
 	if h.loaded {
 		head.Served = h.served
 		head.Digest = h.snapshot.Digest()
+	}
+	if h.loaded && head.Proves == 0 && h.holdsWriters(s) {
+		head.Members = uint64(h.Members)
 	}
 	if s.hello.Excerpts {
 		h.vouch(s, head)

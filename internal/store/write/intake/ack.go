@@ -37,6 +37,11 @@ func (in *Intake) awaitServed(ctx context.Context, version uint64) error {
 	for {
 		rear, changed := in.rears.all()
 		router, waits := in.awaited(rear, version)
+		// A router that a majority hears takes it that writers wait for it, even if this
+		// member does not hear it. Any two majorities share a member.
+		if !waits && in.rears.recentWords() <= (1+len(in.cfg.Peers.Others()))/2 {
+			router, waits = "(any that only other members hear)", true
+		}
 		if !waits {
 			return nil
 		}

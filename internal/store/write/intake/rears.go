@@ -21,20 +21,23 @@ const (
 	// often while one of them lacks a version that a writer waits for.
 	lookEvery  = 50 * time.Millisecond
 	hurryEvery = 2 * time.Millisecond
+	// wordLasts is how long a member's word counts as recent.
+	wordLasts = 500 * time.Millisecond
 )
 
 // rears is the last that each member, this one too, said of its routers.
 type rears struct {
 	mu      sync.Mutex
 	of      map[string]hub.Rear
+	heardAt map[string]time.Time
 	merged  hub.Rear
-	changed chan struct{} // Closed when merged changes.
+	changed chan struct{} // Closed when merged changes, or there is one more recent word.
 	wanted  uint64        // The highest version that a writer has had to wait for.
 	raised  chan struct{} // Closed when wanted changes.
 }
 
 func newRears() *rears {
-	return &rears{of: map[string]hub.Rear{}, changed: make(chan struct{}), raised: make(chan struct{})}
+	return &rears{of: map[string]hub.Rear{}, heardAt: map[string]time.Time{}, changed: make(chan struct{}), raised: make(chan struct{})}
 }
 
 func (r *rears) all() (hub.Rear, <-chan struct{}) {
@@ -43,10 +46,28 @@ func (r *rears) all() (hub.Rear, <-chan struct{}) {
 	return r.merged, r.changed
 }
 
-func (r *rears) set(member string, rear hub.Rear) {
+// recentWords counts the members that have lately said who their routers are.
+func (r *rears) recentWords() (members int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.of[member] == rear {
+	for _, at := range r.heardAt {
+		if time.Since(at) < wordLasts {
+			members++
+		}
+	}
+	return members
+}
+
+func (r *rears) set(member string, rear hub.Rear, answered bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	returned := answered && time.Since(r.heardAt[member]) >= wordLasts
+	if answered {
+		r.heardAt[member] = time.Now()
+	} else {
+		delete(r.heardAt, member)
+	}
+	if r.of[member] == rear && !returned {
 		return
 	}
 	r.of[member] = rear
@@ -80,7 +101,7 @@ func (in *Intake) Run(ctx context.Context) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() {
-		in.watch(ctx, in.cfg.Self, func(wanted uint64) hub.Rear { return in.cfg.Rear("", wanted) })
+		in.watch(ctx, in.cfg.Self, func(wanted uint64) (hub.Rear, bool) { return in.cfg.Rear("", wanted), true })
 	})
 	watching.Go(func() { in.timeHoldups(ctx) })
 	// A member that has been removed is out of contact, so asking it costs nothing.
@@ -90,7 +111,7 @@ func (in *Intake) Run(ctx context.Context) {
 			if !watched[name] {
 				watched[name] = true
 				watching.Go(func() {
-					in.watch(ctx, name, func(wanted uint64) hub.Rear { return in.rearOf(ctx, name, wanted) })
+					in.watch(ctx, name, func(wanted uint64) (hub.Rear, bool) { return in.rearOf(ctx, name, wanted) })
 				})
 			}
 		}
@@ -98,23 +119,23 @@ func (in *Intake) Run(ctx context.Context) {
 }
 
 // rearOf has nobody for a member that is out of contact, since that is in no quorum with this one.
-func (in *Intake) rearOf(ctx context.Context, member string, wanted uint64) (rear hub.Rear) {
+func (in *Intake) rearOf(ctx context.Context, member string, wanted uint64) (rear hub.Rear, answered bool) {
 	query := url.Values{"except": {in.cfg.Self}, "wanted": {strconv.FormatUint(wanted, 10)}}
 	switch err := in.cfg.Peers.Call(ctx, member, http.MethodGet, RearPath+"?"+query.Encode(), nil, &rear); {
 	case errors.Is(err, peers.ErrUnknownCall):
-		return hub.Rear{Oldest: hub.Reader{Node: fmt.Sprintf("member %q", member), Edition: edition.Second}}
+		return hub.Rear{Oldest: hub.Reader{Node: fmt.Sprintf("member %q", member), Edition: edition.Second}}, true
 	case err != nil:
-		return hub.Rear{}
+		return hub.Rear{}, false
 	}
-	return rear
+	return rear, true
 }
 
 // watch keeps one member's word up to date.
-func (in *Intake) watch(ctx context.Context, member string, look func(wanted uint64) hub.Rear) {
+func (in *Intake) watch(ctx context.Context, member string, look func(wanted uint64) (rear hub.Rear, answered bool)) {
 	for ctx.Err() == nil {
 		wanted, raised := in.rears.wants()
-		rear := look(wanted)
-		in.rears.set(member, rear)
+		rear, answered := look(wanted)
+		in.rears.set(member, rear, answered)
 		_, waits := in.awaited(rear, wanted)
 		time.Sleep(hurryEvery)
 		if waits {
