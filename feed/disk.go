@@ -117,7 +117,7 @@ func (d *disk) keepCheckpoint(ctx context.Context, f *Feed, version uint64, exis
 		if !backoff.Sleep(ctx, rand.N(1+spread)) {
 			return
 		}
-		v = f.View()
+		v = f.published()
 		if v.Snapshot == nil || v.state.Overdue {
 			continue // It is about to be replaced by a fetched one.
 		}

@@ -6,7 +6,7 @@
 //	                     └─ a checkpoint, from disk, another follower or a member
 //
 // For each query, call [Feed.View] once and plan on its snapshot. Refuse if
-// [View.Err] is not nil, and wait for the next view while [View.Held] is not zero.
+// [View.Err] is not nil; or, while [View.Held] is not zero, wait for the next view.
 // As the answer is sent, ask that same view whether it is
 // [View.Stale]. Used so, versions only move forward, also across a restart, and an
 // answer that is not marked stale reflects every change acknowledged over 10 s ago.
@@ -50,7 +50,7 @@ func New(cfg Config) (*Feed, error) {
 		Identity: cfg.Identity, Tables: cfg.Tables,
 		Limit: feedwire.Fanout + 1, // a slot frees a moment after its receiver is done
 		Current: func() (logentry.Position, *placement.Snapshot) {
-			v := f.View()
+			v := f.published() // The receiver proves its own freshness.
 			return v.state.Position, v.Snapshot
 		},
 	}

@@ -48,7 +48,7 @@ func (f *Feed) download(ctx context.Context, client *http.Client, from string) (
 	defer resp.Body.Close()
 	return feedwire.ReadCheckpoint(watchedReader{resp.Body, func() error {
 		stall.Reset(feedwire.StallTimeout)
-		if f.View().Snapshot != nil { // otherwise there are no queries to yield to
+		if f.published().Snapshot != nil { // otherwise there are no queries to yield to
 			pace.Yield()
 		}
 		return nil

@@ -48,7 +48,7 @@ func (d *disk) keepFloor(stopped <-chan struct{}, f *Feed) {
 		case <-stopped:
 			last = true
 		}
-		version, _ := f.View().Version()
+		version, _ := f.published().Version()
 		sync := version != synced && (last || time.Since(syncedAt) >= syncFloorEach)
 		if version == written && !sync {
 			continue

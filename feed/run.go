@@ -52,7 +52,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		machine.Applied = f.recent.noteDelta
 	}
 	l.machine = follower.New(bootclock.Exact(), machine, l)
-	l.View().status.Store(new(l.machine.Status()))
+	l.published().status.Store(new(l.machine.Status()))
 	for i := range f.cfg.Stores {
 		l.running.Go(func() { l.keepSession(i) })
 	}
@@ -78,7 +78,7 @@ func (f *Feed) Run(ctx context.Context) error {
 			in(bootclock.Exact())
 		case <-tick.C:
 			l.machine.Tick(bootclock.Exact())
-			l.View().status.Store(new(l.machine.Status()))
+			l.published().status.Store(new(l.machine.Status()))
 			l.logCondition()
 			l.scrub()
 		}

@@ -11,7 +11,7 @@ import (
 // leaves. Deltas check only what they touch, so damage to memory at rest would
 // otherwise be served until the next restart.
 func (l *loop) scrub() {
-	snapshot := l.View().Snapshot
+	snapshot := l.published().Snapshot
 	if snapshot == nil || l.scrubbing || time.Now().Before(l.scrubAt) {
 		return
 	}

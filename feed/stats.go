@@ -49,10 +49,10 @@ type MemberStats struct {
 
 // Stats returns the current figures. It never waits for the feed.
 func (f *Feed) Stats() Stats {
-	v := f.View()
+	v := f.published()
 	status := v.status.Load()
 	s := Stats{
-		Ready: v.Snapshot != nil, Stale: v.Stale(), Trouble: f.trouble(status),
+		Ready: v.Snapshot != nil && v.Held() == 0, Stale: v.Stale(), Trouble: f.trouble(status),
 		Deltas: status.Deltas, DeltaBytes: status.DeltaBytes, ApplyTime: time.Duration(f.applyTime.Load()),
 		Switches: status.Switches, Repairs: status.Repairs, Rejected: status.Rejected + f.disk.damaged.Load(),
 		FromDisk: f.disk.loaded.Load(), FromPeers: status.FromPeers, FromStore: status.FromStore,
@@ -94,15 +94,15 @@ func (f *Feed) trouble(status *follower.Status) string {
 
 // condition is what is worth a line in the log when it changes.
 type condition struct {
-	ready, stale bool
-	source       string
-	staleSaidAt  time.Time
+	ready, stale, held bool
+	source             string
+	staleSaidAt        time.Time
 }
 
 func (l *loop) logCondition() {
-	v, was := l.View(), l.logged
+	v, was := l.published(), l.logged
 	status := v.status.Load()
-	is := condition{ready: v.Snapshot != nil, stale: v.Snapshot != nil && v.Stale(), source: was.source, staleSaidAt: was.staleSaidAt}
+	is := condition{ready: v.Snapshot != nil, stale: v.Snapshot != nil && v.Stale(), held: v.Held() > 0, source: was.source, staleSaidAt: was.staleSaidAt}
 	for _, m := range status.Members {
 		if m.Source {
 			is.source = m.Name
@@ -115,6 +115,8 @@ func (l *loop) logCondition() {
 		log.Info("feed: caught up", "version", version, "member", is.source)
 	case was.ready && !is.ready:
 		log.Error("feed: refusing queries", "version", version, "why", v.Err())
+	case is.held && !was.held:
+		log.Warn("feed: holding queries after a break in contact", "version", version, "age", v.Age())
 	case is.stale && (!was.stale || time.Since(was.staleSaidAt) >= StaleAfter):
 		// It is said again because the reason changes, as when a cut heals and the store is down.
 		l.logged.staleSaidAt = time.Now()

@@ -17,7 +17,7 @@ import (
 const StaleAfter = follower.StaleAfter
 
 var (
-	// ErrCatchingUp is the refusal from the start until the first proof.
+	// ErrCatchingUp is the refusal from the start until the first proof, and while [View.Held].
 	ErrCatchingUp = follower.ErrCatchingUp
 	// ErrRepairing is the refusal from a wrong digest until the feed is back at
 	// the highest version that it served.
@@ -39,6 +39,8 @@ type View struct {
 	state    follower.View
 	feed     *Feed
 	replaced chan struct{}
+	// withheld stands in for this view from state.HoldFrom on, if there is such a time.
+	withheld *View
 	// status is the latest of this view's time, so that figures and view always agree.
 	status atomic.Pointer[follower.Status]
 }
@@ -46,11 +48,26 @@ type View struct {
 func (f *Feed) newView(state follower.View, status follower.Status) *View {
 	v := &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: make(chan struct{})}
 	v.status.Store(&status)
+	if state.HoldFrom != 0 {
+		state.Snapshot, state.Refusal = nil, errHeld
+		v.withheld = &View{state: state, feed: f, replaced: v.replaced}
+	}
 	return v
 }
 
+var errHeld = fmt.Errorf("%w, which may have acknowledged changes that this follower lacks", ErrCatchingUp)
+
 // View returns the current view, with one atomic load. It is never nil.
-func (f *Feed) View() *View { return f.view.Load() }
+func (f *Feed) View() *View {
+	v := f.published()
+	if v.Held() > 0 {
+		return v.withheld
+	}
+	return v
+}
+
+// published is the current view with its snapshot, even if queries may not use that.
+func (f *Feed) published() *View { return f.view.Load() }
 
 // Err is nil if queries may use the view. Otherwise it wraps [ErrCatchingUp] or
 // [ErrRepairing], and says what the feed is waiting for.
@@ -58,13 +75,13 @@ func (v *View) Err() error {
 	if v.state.Refusal == nil {
 		return nil
 	}
-	if why := v.feed.trouble(v.feed.View().status.Load()); why != "" {
+	if why := v.feed.trouble(v.feed.published().status.Load()); why != "" {
 		return fmt.Errorf("%w: %s", v.state.Refusal, why)
 	}
 	return v.state.Refusal
 }
 
-// Version returns the snapshot's version, or during a repair the last one served.
+// Version returns the snapshot's version, or during a refusal the last one served.
 // ok is false until the feed has first caught up.
 func (v *View) Version() (version placement.Version, ok bool) {
 	return v.state.Position.Version, v.state.ProvenAt != 0
@@ -85,9 +102,9 @@ func (v *View) Age() time.Duration {
 // its age has reached [StaleAfter], or the store's log has moved past it.
 func (v *View) Stale() bool { return v.state.StaleAt(bootclock.Now()) }
 
-// Held returns for how long queries have had to wait for a later view, or zero.
-// They must when the follower can reach the store, and yet may lack a change that was
-// acknowledged over 2 s ago: as it catches up after a cut.
+// Held returns for how long the feed has withheld its snapshot, or zero. It does so when
+// it can reach the store, and yet may lack a change that was acknowledged over 2 s ago:
+// as it catches up after a cut. That is often brief, so a query should wait for the next view.
 func (v *View) Held() time.Duration {
 	if v.state.HoldFrom == 0 {
 		return 0
@@ -117,6 +134,9 @@ func (f *Feed) WaitVersion(ctx context.Context, version placement.Version) (*Vie
 
 // publish is called by the loop alone.
 func (f *Feed) publish(state follower.View, status follower.Status) {
+	if f.cfg.NoQueries {
+		state.HoldFrom = 0 // No change is ever due at it.
+	}
 	next := f.newView(state, status)
 	f.recent.add(bootclock.Now(), next)
 	close(f.view.Swap(next).replaced)

@@ -84,6 +84,28 @@ behind its backlog. No rule for writers helps, since the cut may heal a moment b
 The price is that a router which needs a checkpoint after a long cut no longer answers stale while it fetches one. Without the hold,
 `TestAFollowerThatIsBackFromACutAnswersOnNoVersionThatLacksADueChange` gets a complete answer on the old version.
 
+**The hold was first only advice.** `View.Held` told a program to wait, but the view still had its snapshot and no error, `WaitVersion` returned it, and
+a router's status called it ready for 2 s. A broker written for abcc96d therefore planned on it. The feed now withholds the snapshot itself.
+`/readyz` names no version and keeps its 2 s, or every router would leave the load balancer as the store returns.
+
+**An election looked like a cut.** An audit run had the router on the slow link refuse 6 queries with no fault of its own. Its record was lost, and two more runs
+of its seed did not repeat that. But a log of that router's breaks in contact showed five in 80 s, of which four were gaps of 0.7 to 1.0 s in proofs
+while members went on answering. A large change just after one held every query until it had crossed the link.
+
+| Option | Verdict |
+| --- | --- |
+| A longer gap before it counts as a break | Unsafe. Writers stop waiting 0.5 s after a session closes. |
+| Count any member's answer | Unsafe. A member that is cut off from the leader answers too. |
+| A majority of the follower's own list of members | Unsafe if the list is short, as after the store has grown. |
+| **A majority by the members' own count, and the leader needs a recent word from a majority** | The two majorities share a member, which reports the router. |
+
+`TestAnElectionHoldsNoQueryOfASlowFollower` failed three times of three before this.
+
+**What cannot be closed.** Until its first proof after a cut, a router cannot tell that it is connected, and it answers as one that is cut off. That takes up to
+1 s for a lost SYN, 0.2 s for its turn to dial, and four round trips under TLS (computed). Past a round trip of 200 ms, that is over the 2 s. Only refusing
+whenever the proof is 2 s old would cover any link, and then no router would answer while the store is down.
+A follower that takes over half a second to apply one delta also counts that as a break, which costs only time.
+
 **Giving up on a stuck router lost.** Commit 107b401 used the same hold to free writers: after a minute in contact with no new proof, a router
 reported that it did not answer. No answer was wrong, but a connected router then lacked an acknowledged change for as long as it stayed slow, and
 that is an exception to the promise, made by choice. So writers wait, and the store names the router for an operator to stop.

@@ -15,7 +15,8 @@ type status struct {
 	Feed feed.Stats `json:"feed"`
 }
 
-// heldWhileReady outlasts the moment for which every router holds queries as the store returns.
+// heldWhileReady outlasts the moment for which every router may hold queries as the store
+// returns. Those wait and are then answered, so a load balancer should go on sending them.
 const heldWhileReady = 2 * time.Second
 
 func (r *Router) serveStatus(w http.ResponseWriter, _ *http.Request) {
@@ -28,8 +29,6 @@ func (r *Router) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	switch {
 	case view.Snapshot == nil:
 		s.Reason = view.Err().Error()
-	case view.Held() > heldWhileReady:
-		s.Reason = "catching up"
 	case r.front.Draining():
 		s.Reason = "draining"
 	case !r.warm():
@@ -49,7 +48,7 @@ func (r *Router) warm() bool { return r.indexed.Load() && r.front.Warm() }
 // not empty the load balancer.
 func (r *Router) notReady() (reason string) {
 	switch view := r.feed.View(); {
-	case view.Snapshot == nil || view.Held() > heldWhileReady:
+	case view.Snapshot == nil && (view.Held() == 0 || view.Held() > heldWhileReady):
 		return "catching up"
 	case r.front.Draining():
 		return "stopping"

@@ -33,6 +33,15 @@ type narrowLink struct {
 	cut atomic.Bool
 }
 
+func newNarrowLink(bytesPerSecond int) *narrowLink {
+	return &narrowLink{Limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), max(packetBytes, bytesPerSecond/50))}
+}
+
+func (l *narrowLink) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return narrowConn{conn, l}, err
+}
+
 type narrowConn struct {
 	net.Conn
 	link *narrowLink
@@ -88,13 +97,9 @@ func (r *rig) followSlowlyAs(cfg feed.Config, bytesPerSecond int, members ...*cl
 	if len(members) == 0 {
 		members = r.Nodes(cluster.Store)
 	}
-	s := &slowFollower{rig: r, link: &narrowLink{Limiter: rate.NewLimiter(rate.Limit(bytesPerSecond), max(packetBytes, bytesPerSecond/50))}}
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		return narrowConn{conn, s.link}, err
-	}
+	s := &slowFollower{rig: r, link: newNarrowLink(bytesPerSecond)}
 	cfg.Name, cfg.Identity = "slow", r.Identity()
-	cfg.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: dial}}
+	cfg.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: s.link.dial}}
 	for _, member := range members {
 		cfg.Stores = append(cfg.Stores, member.URL)
 	}
@@ -227,22 +232,37 @@ func TestASlowFollowerHasEveryChangeWithinTwoSecondsOfItsAcknowledgement(t *test
 	}
 }
 
-// The store cannot know that the cut has healed, so it does not wait for the follower.
-func TestAFollowerThatIsBackFromACutAnswersOnNoVersionThatLacksADueChange(t *testing.T) {
-	t.Parallel()
-	r := start(t, clustertest.Options{Binary: *binary})
-	s := r.followSlowly(100_000, r.leading())
+// missAChange returns, once it is due, a version that is behind a backlog. It was acknowledged as
+// a cut healed, which the store cannot know, and so it did not wait for the follower.
+func (s *slowFollower) missAChange() (due uint64) {
 	s.link.cut.Store(true)
-	clustertest.Apply(t, r.Cluster, s.segments(2800)...)
+	clustertest.Apply(s.t, s.Cluster, s.segments(2800)...)
 	// As when the last attempt to connect was lost, a moment before the cut healed.
-	due := clustertest.Apply(t, r.Cluster, s.segments(1)...)
+	due = clustertest.Apply(s.t, s.Cluster, s.segments(1)...)
 	acknowledged := time.Now()
 	s.link.cut.Store(false)
 
 	time.Sleep(promise - time.Since(acknowledged))
-	if s.View().Snapshot.Version() >= due {
-		t.Fatal("the backlog is too short to show anything")
+	if s.Stats().Version >= due {
+		s.t.Fatal("the backlog is too short to show anything")
 	}
+	return due
+}
+
+func TestAFollowerThatIsBackFromACutAnswersOnNoVersionThatLacksADueChange(t *testing.T) {
+	t.Parallel()
+	r := start(t, clustertest.Options{Binary: *binary})
+	s := r.followSlowly(100_000, r.leading())
+	due := s.missAChange()
+	if view := s.View(); view.Snapshot != nil || !errors.Is(view.Err(), feed.ErrCatchingUp) || s.Stats().Ready {
+		t.Errorf("version %d is due, and an older one is offered: %v, %+v", due, view.Err(), s.Stats())
+	}
+	s.timing.Go(func() {
+		if view, err := s.WaitVersion(t.Context(), 0); err != nil || view.Snapshot.Version() < due {
+			t.Errorf("version %d is due, and a wait for any view gave an older one, or %v", due, err)
+		}
+	})
+	defer s.timing.Wait()
 	coordinator := scatter.New(scatter.Feed(s.Feed), scatter.Config{})
 	send := func(context.Context, scatter.Request) (int, []placement.SegmentID, error) { return 0, nil, nil }
 	for _, c := range []struct {

@@ -1,0 +1,76 @@
+package feed
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/router"
+)
+
+// routeSlowly runs a router in this process, which reaches the leader over a link of so many bytes a second.
+func (r *rig) routeSlowly(bytesPerSecond int) (*slowFollower, string) {
+	link := newNarrowLink(bytesPerSecond)
+	relay := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(r.leading().URL)))
+	relay.Transport = &http.Transport{DialContext: link.dial}
+	relay.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	member := httptest.NewServer(relay)
+	r.t.Cleanup(member.Close)
+	embedded := testkit.Must(router.New(router.Config{
+		Name: "slow", Identity: r.Identity(), Stores: []string{member.URL}, Dir: r.t.TempDir(), Listen: "127.0.0.1:0",
+		Loops: 1, DrainDelay: -1, Logger: slog.New(slog.DiscardHandler),
+	}))
+	var running sync.WaitGroup
+	running.Go(func() { _ = embedded.Run(r.t.Context()) })
+	r.t.Cleanup(running.Wait)
+	return &slowFollower{rig: r, Feed: embedded.Feed(), link: link}, embedded.URL()
+}
+
+func TestARouterThatIsBackFromACutIsReadyOnNoVersionThatLacksADueChange(t *testing.T) {
+	t.Parallel()
+	r := start(t, clustertest.Options{Binary: *binary})
+	s, address := r.routeSlowly(100_000)
+	awaitReady := func() (status client.Status) {
+		clustertest.Eventually(t, patience, func() (err error) {
+			if status, err = client.NodeStatus(t.Context(), nil, address); err == nil && !status.Ready {
+				err = fmt.Errorf("not ready: %s", status.Reason)
+			}
+			return err
+		})
+		return status
+	}
+	awaitReady()
+	due := s.missAChange()
+	if status := awaitReady(); status.Version < due {
+		t.Errorf("version %d is due, and the status is %+v", due, status)
+	}
+}
+
+// Writers wait for it throughout, so it has no reason to hold queries behind its backlog.
+func TestAnElectionHoldsNoQueryOfASlowFollower(t *testing.T) {
+	t.Parallel()
+	r := start(t, clustertest.Options{Binary: *binary})
+	s := r.followSlowly(100_000)
+	before := s.Stats().Version
+	r.leading().Kill()
+	s.write(client.Change{Ops: s.segments(2800)})
+	defer s.timing.Wait()
+	clustertest.Eventually(t, patience, func() error {
+		switch view := s.View(); {
+		case view.Err() != nil:
+			t.Errorf("at an age of %v: %v", view.Age().Round(time.Millisecond), view.Err())
+		case view.Snapshot.Table("wide") == nil:
+			return fmt.Errorf("the change after version %d has not come", before)
+		}
+		return nil
+	})
+}
