@@ -84,9 +84,9 @@ func (c *clients) push(rng *rand.Rand, next *int64) {
 	switch n := rng.IntN(6); {
 	case *next+3*day > c.record.Date:
 	case n == 0:
-		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next+day, day, rng)}}, dubious: true})
+		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next+day, day, rng)}}})
 	case n == 1:
-		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next, 365*day, rng)}}, dubious: true})
+		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next, 365*day, rng)}}})
 	case c.do(rng, op{Op: "put", line: dayOf(past, *next, day, rng)}):
 		*next += day
 	}

@@ -61,7 +61,7 @@ func (c *clients) commit(rng *rand.Rand, ch change) bool { return c.version(rng,
 // version commits a change, and returns its version, or 0 if it was not made.
 func (c *clients) version(rng *rand.Rand, ch change) int64 {
 	ch.ID = fmt.Sprint("change-", c.ids.Add(1))
-	w := &write{Change: ch, Dubious: ch.dubious}
+	w := &write{Change: ch}
 	keep(c.record, &c.record.Writes, w)
 	patience := pick(rng, []time.Duration{time.Millisecond, time.Second, time.Second, time.Second, time.Second})
 	if len(named(ch.Ops)) > 100 {

@@ -117,7 +117,7 @@ func (c *checker) parts(q query, version int64) (parts []query) {
 		add(q.Table, q.Start, q.End)
 		return parts
 	}
-	boundary, found := c.boundary(values, version)
+	boundary, found := c.hybridAfter(q.Table, nil, version).boundary()
 	if !found {
 		add(values["live_table"], q.Start, q.End)
 		return parts
@@ -135,31 +135,24 @@ func (c *checker) parts(q query, version int64) (parts []query) {
 }
 
 // boundary finds none if the history is empty.
-func (c *checker) boundary(values map[string]string, version int64) (at int64, found bool) {
-	if fixed, err := strconv.ParseInt(values["boundary"], 10, 64); err == nil {
+func (h hybrid) boundary() (at int64, found bool) {
+	if fixed, err := strconv.ParseInt(h.values["boundary"], 10, 64); err == nil {
 		return fixed, true
 	}
-	var ends []int64
-	for _, s := range c.matching(&query{Table: values["history_table"]}, version) {
-		if s.End != nil {
-			ends = append(ends, *s.End)
-		}
-	}
-	if len(ends) == 0 {
+	end := latestEnd(h.history)
+	if end == math.MinInt64 {
 		return 0, false
 	}
-	lag, err := time.ParseDuration(values["boundary_lag"])
+	lag, err := time.ParseDuration(h.values["boundary_lag"])
 	if err != nil {
 		lag = 24 * time.Hour
 	}
-	slack, _ := time.ParseDuration(c.settings[values["history_table"]].at(version).values["end_slack"])
-	end := slices.Max(ends)
-	return max(end-(slack+lag).Milliseconds(), min(end, c.startOf(values["live_table"], version))), true
+	slack, _ := time.ParseDuration(h.endSlack)
+	return max(end-(slack+lag).Milliseconds(), min(end, startOf(h.live))), true
 }
 
 // startOf returns the least start in a live table. A segment with no range counts only if all are such.
-func (c *checker) startOf(live string, version int64) int64 {
-	segments := c.matching(&query{Table: live}, version)
+func startOf(segments []*segment) int64 {
 	if len(segments) == 0 {
 		return math.MaxInt64
 	}

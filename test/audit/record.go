@@ -81,14 +81,11 @@ type change struct {
 	Ops       []op   `json:"ops"`
 	IfVersion int64  `json:"if_version,omitempty"`
 	Force     bool   `json:"force,omitempty"`
-
-	dubious bool // as in write
 }
 
 type write struct {
 	Change   change
 	Impostor bool // other ops under an id that had been acknowledged
-	Dubious  bool // would hide rows of a hybrid table, so needs_force is right
 	Attempts []attempt
 }
 

@@ -69,19 +69,62 @@ func picked(r *record, name string, servers ...string) {
 	changed(r, logLine{Put: []line{held(name, 2, servers...)}}, op{Op: "put", line: held(name, 2)})
 }
 
+func days(table string, first, end int64) line {
+	return line{key: key{table, fmt.Sprint(table, first)}, Start: new(first * day), End: new(end * day), Replicas: []string{"x"}}
+}
+
 // stitch gives the history day 0, and the live table days 0 and 1, on day 4. Retention drops its day 0, and an
 // answer is split at the start of day 1.
 func stitch(r *record) *exchange {
-	days := func(table string, n int64) line {
-		return line{key: key{table, fmt.Sprint(table, n)}, Start: new(n * day), End: new(n*day + day), Replicas: []string{"x"}}
-	}
 	r.Date = 4 * day
-	putLine(r, days(past, 0))
-	putLine(r, days(present, 0))
-	putLine(r, days(present, 1))
+	putLine(r, days(past, 0, 1))
+	putLine(r, days(present, 0, 1))
+	putLine(r, days(present, 1, 2))
 	balanced(r, logLine{Remove: []key{{present, present + "0"}}})
 	return answerAt(r, query{Table: stitched, Explain: true}, answer{Segments: 2, Plan: map[string][]string{"x": {past + "0", present + "1"}},
 		Halves: []half{{Table: past, End: new(day)}, {Table: present, Start: new(day)}}})
+}
+
+// join makes a hybrid table of a history of day 0 and a live table of days 0 to 2, on day 400, and then asks for one more change.
+func join(r *record, o op, refused bool) {
+	r.Date = 400 * day
+	putLine(r, days(past, 0, 1))
+	for n := range int64(3) {
+		putLine(r, days(present, n, n+1))
+	}
+	changed(r, logLine{}, setting(stitched, "history_table", past, "live_table", present, "boundary_lag", "0"))
+	switch {
+	case refused:
+		r.Writes = append(r.Writes, &write{Change: change{Ops: []op{o}}, Attempts: []attempt{{span: seconds(69, 69.1), HTTP: 409, Code: "needs_force"}}})
+	case o.Op == "put":
+		putLine(r, o.line)
+	default:
+		changed(r, logLine{}, o)
+	}
+}
+
+func TestABoundaryNeedsForceExactlyWhenItHidesLiveRows(t *testing.T) {
+	for name, c := range map[string]struct {
+		op    op
+		hides bool
+	}{
+		"the next day":              {op{Op: "put", line: days(past, 1, 2)}, false},
+		"the rest of the month":     {op{Op: "put", line: days(past, 1, 31)}, false},
+		"fixed within the history":  {setting(stitched, "boundary", fmt.Sprint(day/2)), false},
+		"a day is skipped":          {op{Op: "put", line: days(past, 2, 3)}, true},
+		"fixed into a live segment": {setting(stitched, "boundary", fmt.Sprint(day+1)), true},
+		"over a month ahead":        {op{Op: "put", line: days(past, 1, 40)}, true},
+		"ahead of the clock":        {op{Op: "put", line: days(past, 1, 402)}, true},
+	} {
+		for refused, rule := range map[bool]string{true: "refusal", false: "guards"} {
+			r := sound()
+			join(r, c.op, refused)
+			got, wrong := check(r).violations, refused != c.hides
+			if wrong != (len(got) > 0) || wrong && got[0].rule != rule {
+				t.Errorf("%s, refused %v: %v", name, refused, got)
+			}
+		}
+	}
 }
 
 // revertMoved reverts the replace of a by c, after c has moved.
