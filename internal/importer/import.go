@@ -67,6 +67,9 @@ func (s Source) Import(ctx context.Context, store *client.Store, o client.Import
 		if t.OptionsLost {
 			progress(t.Name + ": queries by key will be refused, since the metadata may lack the partition function's options: give --table-config (/tables/TABLE)")
 		}
+		if t.MayUpsert {
+			progress(t.Name + ": a view cannot show upserts or dedup; if it has either, replaced rows may count twice until it is imported with --table-config (/tables/TABLE)")
+		}
 		if t.Absent > 0 {
 			progress(fmt.Sprintf("%s: segments that the view lacks, which queries will report missing: %d", t.Name, t.Absent))
 		}

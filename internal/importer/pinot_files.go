@@ -68,9 +68,6 @@ func (s Source) sayWhatIsAssumed(say func(string)) {
 	if len(s.IdealState) == 0 {
 		say("without --ideal-state (/tables/TABLE/idealstate), a segment whose servers are all down may be left out")
 	}
-	if len(s.TableConfig) == 0 && len(s.Metadata) > 0 {
-		say("without --table-config (/tables/TABLE), no table is taken to have upserts")
-	}
 	if len(s.Lineage) == 0 {
 		say("without --lineage (/segments/TABLE/lineage?type=TYPE), no segment is taken to be replaced")
 	}

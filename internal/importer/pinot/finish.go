@@ -37,6 +37,9 @@ func (b *broker) finish() ([]Table, error) {
 		if err := errors.Join(t.checkMoment(), t.dropAbandoned()); err != nil {
 			return nil, err
 		}
+		if t.MayUpsert && t.listed != nil {
+			return nil, fmt.Errorf("no file says whether table %q has upserts, whose replaced rows would count twice if its replicas were mixed: fetch %s", t.Name, configRequest(t.Name))
+		}
 		t.Settings, t.OptionsLost = b.settings(t), t.scheme.optionsLost
 		// Pinot keeps the lag of a day if times are in days, as they may be if they surely end at midnight.
 		t.hourly = t.config.pushedHourly() && t.sureEnd%(24*time.Hour).Milliseconds() != 0

@@ -21,6 +21,24 @@ func TestUpsertsThatTheMetadataShowsNeedTheConfig(t *testing.T) {
 	files{view: onA("s"), metadata: `{"s":{"custom.map":"{\"UpsertCompactionTask.time\":\"1\"}"}}`}.isRefused(t, "fetch /tables/t")
 }
 
+func TestAReplicatedRealTimeTableNeedsItsConfigSinceNoOtherFileShowsUpserts(t *testing.T) {
+	const view = `{"REALTIME":{"t__0__0__20270105T1200Z":{"a":"ONLINE","b":"ONLINE"}}}`
+	for _, f := range []files{
+		{view: view, table: "t", metadata: `{"t__0__0__20270105T1200Z":{}}`},
+		{view: view, table: "t", ideal: view, lineage: noLineage},
+	} {
+		f.isRefused(t, "upserts")
+		f.config = `{"tableName":"t","tableType":"REALTIME"}`
+		if _, _, err := f.read(); err != nil {
+			t.Error(err)
+		}
+	}
+	tables, err := pinot.ReadView(strings.NewReader(view), pinot.Options{Table: "t"}, func(client.Segment, int) error { return nil })
+	if err != nil || !tables[0].MayUpsert {
+		t.Errorf("a view alone must import, with the doubt named: %+v, %v", tables, err)
+	}
+}
+
 func TestEverySegmentOfAnUpsertTableHasAPartition(t *testing.T) {
 	f := files{table: "t", config: `{"tableName":"t","tableType":"REALTIME","upsertConfig":{"mode":"FULL"}}`}
 	for _, name := range []string{"t__7__12__20270105T1200Z", "uploaded__t__7__20270105T1200Z__3"} {

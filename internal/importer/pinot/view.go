@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/client"
 )
@@ -44,6 +45,8 @@ type Table struct {
 	BlankLineage bool
 	// OptionsLost says that no file gives the options of its partition function, so none is set.
 	OptionsLost bool
+	// MayUpsert says that it is a real-time table with a choice of replicas, and no config was given.
+	MayUpsert bool
 	// Segments counts those emitted.
 	Segments int
 	// Ignored counts the segments left out because brokers do not query them,
@@ -182,6 +185,8 @@ func (b *broker) viewed(a assignment) error {
 	if err := t.keepWithItsKeys(&s); err != nil {
 		return err
 	}
+	// With one replica of each segment, there is only one way to read the table.
+	t.MayUpsert = t.MayUpsert || b.Configs == nil && len(wanted) > 1 && strings.HasSuffix(t.Name, "_REALTIME")
 	t.noteLevel(s.Name)
 	if a.line == 0 {
 		t.Absent++
