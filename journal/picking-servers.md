@@ -16,6 +16,7 @@ So the sequencer picks, before the loads are ordered. It may not read the whole 
 | --- | --- | --- |
 | Whose extra copies it inherits | The partition's newest segment's, always. A backfill would then get copies that nobody reads. | Those of the segment that it follows or replaces |
 | How many inherit | All. An import of 100,000 would spend the budget many times over. | Eight for each partition in a change |
+| For how long they are handed on | For ever. Only a balancer gives copies back, so once it was stopped, every later segment of a partition got them. Nor is this left to the balancer alone, which acts after the commit, or gated on its budget, which is better met by giving back the oldest copies than by refusing the newest. | Until 256 in a row have as many. A running balancer adds what that leaves out. |
 | Which servers have the table | A count by server, kept with each change on every member | Those of 256 segments drawn at random |
 | Which is lightest | The lightest of all. A new server would get every new segment, which are the hottest. | The lightest of three drawn at random |
 

@@ -20,6 +20,9 @@ const (
 	// heirs is how many new segments of one partition inherit extra copies in one
 	// change. More are a bulk load, which would spend the balancer's whole budget.
 	heirs = 8
+	// longestLine is how many segments in a row may have as many copies and still hand them on.
+	// Only a balancer gives copies back, so with none running every later segment would get them.
+	longestLine = 256
 	// lookBack is how many of a shard's turns are searched for a segment of it.
 	lookBack = 16
 )
@@ -132,7 +135,7 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 	// A segment that replaces another gives back as many copies as it takes.
 	if extra && model != replaced {
 		p.heirs[s.Partition]++
-		extra = p.heirs[s.Partition] <= heirs
+		extra = p.heirs[s.Partition] <= heirs && !p.endsLongLine(model)
 	}
 	if shard == copies.NoShard {
 		if extra || model != nil && model.Name == s.Name {
@@ -154,6 +157,17 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 		add(model.Online, placement.MaxReplicas)
 	}
 	return ids
+}
+
+// endsLongLine reports whether s is the last of longestLine segments that have at least its copies.
+func (p *Picker) endsLongLine(s *placement.Segment) bool {
+	left := longestLine
+	for older := range p.Segments.Backward(s.Partition, s.Start) {
+		if left--; left == 0 || len(older.Online) < len(s.Online) {
+			break
+		}
+	}
+	return left == 0
 }
 
 // before returns the shard's segment that a new one follows in its partition, or nil. For

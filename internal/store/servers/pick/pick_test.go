@@ -68,3 +68,19 @@ func BenchmarkOneSegment(b *testing.B) {
 		})
 	}
 }
+
+func TestWithNoBalancerExtraCopiesAreNotHandedOnForEver(t *testing.T) {
+	table := tableOf(0, 9, placement.Attrs{"replicas": "3"})
+	head := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Servers: table.Servers}))
+	ids, withExtra := []placement.ServerID{0, 1, 2, 3, 4, 5}, 0
+	for n := range 3 * longestLine {
+		s := placement.Segment{ID: uint64(n), Name: fmt.Sprint("s", n), Start: int64(n), End: int64(n + 1), Online: ids}
+		head = testkit.Must(head.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{s}}}}))
+		withExtra += oneIf(len(ids) > 3)
+		table.Segments = head.Table("t")
+		ids = New(table).For(next(n), nil, nil)
+	}
+	if withExtra != longestLine {
+		t.Errorf("%d segments have the first one's extra copies, want %d", withExtra, longestLine)
+	}
+}
