@@ -2,8 +2,6 @@ package balance
 
 import (
 	"cmp"
-	"iter"
-	"maps"
 	"slices"
 )
 
@@ -19,9 +17,8 @@ const (
 	basePrice = 0.0002
 	// busyPrice weighs how busy a server is against how full, for data that is hot.
 	busyPrice = 10
-	// mostAtOnce bounds the segments of one copy, and shortQueue the loads that it may wait
-	// behind, beyond those that its server finishes in two seconds.
-	mostAtOnce, shortQueue = 320, 2 * optionalLoads
+	// mostAtOnce bounds the segments of one copy.
+	mostAtOnce = 320
 	// mostOwnShares bounds one server's extra replicas, as a multiple of its share of the budget.
 	mostOwnShares = 5
 )
@@ -37,20 +34,6 @@ type copying struct {
 	relieves  serverID // The one that does most of the work now.
 	size      amount
 	worth     float64 // Its gain, for its share of the budget.
-}
-
-// warm yields the warm partitions, in an order that is the same for every balancer.
-func (p *Planner) warm() iter.Seq[*partition] {
-	return func(yield func(*partition) bool) {
-		for now := range p.snapshot.Tables() {
-			t := p.tables[now.Name()]
-			for _, number := range slices.Sorted(maps.Keys(t.warm)) {
-				if !yield(t.warm[number]) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // budget is how many extra replicas there may be.
@@ -88,48 +71,47 @@ func (p *Planner) followLoad(mostSegments int) {
 	p.planDue = false
 	clear(p.orders)
 	p.shareOut()
-	all := slices.Collect(p.warm())
 	// A plan takes half of the room that is left, since another balancer may take as much at once.
 	p.ceiling = min(1, (1+p.shareOf(p.extra))/2)
-	p.giveBack(all, mostSegments)
-	for _, pt := range all {
+	p.giveBack(mostSegments)
+	for _, pt := range p.warm {
 		for i := range pt.stretches {
 			p.keepWhole(pt, i)
 		}
 	}
 	p.copying = slices.DeleteFunc(p.copying, func(c copying) bool { return c.partition.loading == 0 })
 	if !p.fleet.Once {
-		p.addCopies(all, mostSegments)
+		p.addCopies(mostSegments)
 	}
 }
 
 // addCopies makes the worthiest copy, over and over.
-func (p *Planner) addCopies(all []*partition, mostSegments int) {
+func (p *Planner) addCopies(mostSegments int) {
 	var takers []serverID
 	for i := range p.fleet.servers {
 		// A copy helps only once it is loaded, so it goes where it can start soon.
 		s := &p.fleet.servers[i]
-		if s.role == open && !s.suspect && s.reported > 0 && s.loading <= shortQueue+int(2*s.pace) && s.fullness(0) < 1.1+mostOwnShares*p.fleet.Extra {
+		if s.role == open && !s.suspect && s.reported > 0 && p.fleet.room(serverID(i), optional) > 0 && s.fullness(0) < 1.1+mostOwnShares*p.fleet.Extra {
 			takers = append(takers, serverID(i))
 		}
 	}
-	var offers []copying
-	for _, pt := range all {
-		if c := p.bestCopy(pt, takers); p.affords(c) {
-			offers = append(offers, c)
+	var offers []copying // The worthiest last.
+	offer := func(c copying) {
+		if p.affords(c) {
+			at, _ := slices.BinarySearchFunc(offers, c, func(a, b copying) int { return cmp.Compare(a.worth, b.worth) })
+			offers = slices.Insert(offers, at, c)
 		}
 	}
+	for _, pt := range p.warm {
+		offer(p.bestCopy(pt, takers))
+	}
 	for len(offers) > 0 && len(p.orders) < mostSegments {
-		slices.SortFunc(offers, func(a, b copying) int { return cmp.Compare(b.worth, a.worth) })
+		pt := offers[len(offers)-1].partition
+		offers = offers[:len(offers)-1]
 		// Copies made since have changed the servers, so the offer is worked out again.
-		pt := offers[0].partition
 		p.fleet.shareOutPartition(pt)
 		c := p.bestCopy(pt, takers)
-		offers[0] = c
-		switch {
-		case !p.affords(c):
-			offers = offers[1:]
-		case len(offers) == 1 || c.worth >= offers[1].worth*0.8:
+		if p.affords(c) && (len(offers) == 0 || c.worth >= 0.8*offers[len(offers)-1].worth) {
 			c.relieves = slices.MaxFunc(pt.stretches[c.to-1].holds, func(a, b hold) int { return cmp.Compare(a.flow, b.flow) }).server
 			for i := c.from; i < c.to; i++ {
 				p.copyStretch(pt, i, c.server)
@@ -139,6 +121,7 @@ func (p *Planner) addCopies(all []*partition, mostSegments int) {
 			takers = slices.DeleteFunc(takers, func(id serverID) bool { return id == c.server })
 			p.fleet.shareOutPartition(pt)
 		}
+		offer(c)
 	}
 }
 
@@ -160,10 +143,10 @@ func (p *Planner) bestCopy(pt *partition, takers []serverID) (best copying) {
 		return best
 	}
 	var cheapest pick
-	sites := pt.sites(f)
+	sites, holders := pt.sites(f), pt.holders()
 	for _, id := range takers {
 		if s := &f.servers[id]; slices.Contains(sites, s.site) {
-			if pt.stretches[0].isMostlyOn(id) {
+			if slices.Contains(holders, id) {
 				best = p.bestCopyOn(pt, id, best)
 			} else {
 				cheapest.consider(id, faults{}, f.price(t, id, 0)+busyPrice*s.busy())
@@ -174,6 +157,19 @@ func (p *Planner) bestCopy(pt *partition, takers []serverID) (best copying) {
 		best = p.bestCopyOn(pt, cheapest.id, best)
 	}
 	return best
+}
+
+// holders returns the servers that have most of some stretch. It need not be the newest, which
+// may be little read, or be replaced faster than it is copied.
+func (pt *partition) holders() (ids []serverID) {
+	for i := range pt.stretches {
+		for _, h := range pt.stretches[i].holds {
+			if 2*int(h.planned) > pt.stretches[i].count && !slices.Contains(ids, h.server) {
+				ids = append(ids, h.server)
+			}
+		}
+	}
+	return ids
 }
 
 // sites returns where a partition's copies may go: to its tiers, where its queries go, and
@@ -196,8 +192,7 @@ func (pt *partition) sites(f *fleet) (sites []site) {
 // bestCopyOn returns the worthiest copy to one server, if that beats the best so far.
 func (p *Planner) bestCopyOn(pt *partition, id serverID, best copying) copying {
 	for from := range pt.stretches {
-		// Queries read a stretch together with a newer one that is as hot, so that comes first.
-		if from > 0 && 2*pt.stretches[from-1].density() > pt.stretches[from].density() && !pt.stretches[from-1].isMostlyOn(id) {
+		if pt.readWithNewer(from) && !pt.stretches[from-1].isMostlyOn(id) {
 			continue
 		}
 		c, server, gain := copying{partition: pt, from: from, server: id}, p.fleet.servers[id], 0.0
@@ -222,6 +217,12 @@ func (p *Planner) bestCopyOn(pt *partition, id serverID, best copying) copying {
 	return best
 }
 
+// readWithNewer reports whether queries read a stretch together with the next newer one, as they
+// do if that is about as hot. A copy of it alone is then of little use.
+func (pt *partition) readWithNewer(at int) bool {
+	return at > 0 && 2*pt.stretches[at-1].density() > pt.stretches[at].density()
+}
+
 // copyStretch orders what a server lacks of a stretch.
 func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 	s := &pt.stretches[at]
@@ -236,14 +237,19 @@ func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 }
 
 // keepWhole gives a stretch's useful servers the segments that they lack. So one that
-// arrives, or replaces another, inherits the copies of its place.
+// arrives, or replaces another, inherits the copies of its place. They also get the newer stretch
+// that is read with it, whose work is credited to this one and would not pay for a copy.
 func (p *Planner) keepWhole(pt *partition, at int) {
-	s := &pt.stretches[at]
-	for i := range s.holds {
-		h, server := &s.holds[i], &p.fleet.servers[s.holds[i].server]
-		lacking := s.count - int(h.listed)
-		if h.useful && lacking > 0 && 2*lacking <= s.count && server.role == open && !server.suspect && !p.fleet.Once && p.fits(s.part(lacking)) {
-			p.copyStretch(pt, at, h.server)
+	for _, h := range pt.stretches[at].holds {
+		server := &p.fleet.servers[h.server]
+		if !h.useful || 2*int(h.listed) < pt.stretches[at].count || server.role != open || server.suspect || p.fleet.Once {
+			continue
+		}
+		for i := at - ifSo(pt.readWithNewer(at)); i <= at; i++ {
+			s := &pt.stretches[i]
+			if lacking := s.count - int(s.holdOf(h.server).listed); lacking > 0 && p.fits(s.part(lacking)) {
+				p.copyStretch(pt, i, h.server)
+			}
 		}
 	}
 }

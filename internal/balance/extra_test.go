@@ -164,6 +164,21 @@ func TestANewSegmentInheritsTheCopiesOfItsPlaceAtOnce(t *testing.T) {
 	}
 }
 
+func TestCopiesThatLackTheNewestSegmentsAreMadeWholeAndGoFurtherBack(t *testing.T) {
+	w := grouped(t, "", plain(12)...)
+	older := w.newest(32)[:24]
+	for i := range older {
+		older[i].Online = append(older[i].Online, 8, 9)
+	}
+	w.put("t", older...)
+	w.endure(demand{workers: 12, newest: 64}, 30, newPlanner())
+	for _, s := range w.newest(64) {
+		if !slices.Contains(s.Online, 8) || !slices.Contains(s.Online, 9) {
+			t.Fatalf("each query reads %s, which is on %v", s.Name, s.Online)
+		}
+	}
+}
+
 func TestCopiesMadeByHandStayOnlyWhileTheyAreUseful(t *testing.T) {
 	w := grouped(t, "", plain(12)...)
 	newest := w.newest(16)

@@ -38,7 +38,7 @@ func (p *Planner) Feel(second heat.Second) {
 	slot := p.felt % heat.Kept
 	p.felt++
 	p.planDue = true
-	for pt := range p.warm() {
+	for _, pt := range p.warm {
 		for i := range pt.stretches {
 			pt.stretches[i].seconds[slot] = 0
 		}
@@ -65,10 +65,11 @@ func (p *Planner) Feel(second heat.Second) {
 		s := &p.fleet.servers[i]
 		s.other += (other[i] - s.other) / float64(min(p.felt, heat.Kept))
 	}
-	for pt := range p.warm() {
+	for _, pt := range p.warm {
 		pt.estimate(min(p.felt, heat.Kept))
 		p.coolDown(pt)
 	}
+	p.pruneWarm()
 }
 
 // eachOf returns the workers that each sample of a report stands for.
@@ -92,19 +93,27 @@ func (p *Planner) warmUp(second heat.Second) {
 		}
 	}
 	maps.DeleteFunc(found, func(_ partitionRef, s seen) bool { return s.samples < warmSamples || s.heat < warmHeat })
-	room, cut := mostWarm, 0
-	for range p.warm() {
-		room--
-	}
+	cut := 0
 	for _, at := range slices.SortedFunc(maps.Keys(found), func(a, b partitionRef) int { return cmp.Compare(found[b].heat, found[a].heat) }) {
-		if room--; room < 0 || cut > mostCut {
+		if len(p.warm) >= mostWarm || cut > mostCut {
 			break
 		}
 		pt := &partition{table: at.table, number: at.number}
 		pt.cut()
 		cut += pt.cutLength
 		at.table.warm[at.number] = pt
+		i, _ := slices.BinarySearchFunc(p.warm, pt, comparePartitions)
+		p.warm = slices.Insert(p.warm, i, pt)
 	}
+}
+
+func comparePartitions(a, b *partition) int {
+	return cmp.Or(cmp.Compare(a.table.now.Name(), b.table.now.Name()), cmp.Compare(a.number, b.number))
+}
+
+// pruneWarm drops the partitions that have cooled, or whose table is gone.
+func (p *Planner) pruneWarm() {
+	p.warm = slices.DeleteFunc(p.warm, func(pt *partition) bool { return pt.table.warm[pt.number] != pt })
 }
 
 // coolDown forgets a partition that has been cold for long. Any extra replicas go with it.

@@ -56,7 +56,7 @@ func (p *Planner) shareOut() {
 	}
 
 	p.extra = amount{}
-	for pt := range p.warm() {
+	for _, pt := range p.warm {
 		if pt.outgrown() {
 			pt.cut()
 		}
@@ -74,7 +74,7 @@ func (p *Planner) shareOut() {
 		}
 	}
 	for range sweeps {
-		for pt := range p.warm() {
+		for _, pt := range p.warm {
 			f.shareOutPartition(pt)
 		}
 	}

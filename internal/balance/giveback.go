@@ -21,7 +21,7 @@ const (
 
 // giveBack orders copies removed: those that have long been needless, those that stand in
 // the way of a far better one, and any that are over the budget.
-func (p *Planner) giveBack(all []*partition, mostSegments int) {
+func (p *Planner) giveBack(mostSegments int) {
 	// A removal may have to wait, so the room that it makes counts only from the next plan.
 	listed := p.extra
 	defer func() { p.extra = listed }()
@@ -30,7 +30,7 @@ func (p *Planner) giveBack(all []*partition, mostSegments int) {
 
 	needless := keepShare * p.leastPrice()
 	var settled []*partition
-	for _, pt := range all {
+	for _, pt := range p.warm {
 		p.markUseful(pt, 2*needless)
 		pt.idle += time.Second
 		if !p.hasNeedless(pt, needless) {
@@ -56,7 +56,7 @@ func (p *Planner) giveBack(all []*partition, mostSegments int) {
 	p.turnedDown = copying{}
 	within := func() bool { return busy() || p.shareOf(p.extra) <= 1 }
 	for worth := needless; !within() && worth < 1e12*needless; worth *= 10 {
-		p.releaseBelow(all, worth, within)
+		p.releaseBelow(p.warm, worth, within)
 	}
 }
 
@@ -91,10 +91,13 @@ func (p *Planner) worthOf(s *stretch, h *hold) float64 {
 	return p.fleet.loss(s, h) / p.shareOf(s.part(int(h.spare)))
 }
 
-// goesOn reports whether a server also has the stretch before this one in time. Where shards
-// go by name that says nothing, since each server of a group has a part of every stretch.
-func (pt *partition) goesOn(at int, id serverID) bool {
-	return !pt.table.shardsByName(pt.number) && at+1 < len(pt.stretches) && pt.stretches[at+1].isMostlyOn(id)
+// needs reports whether a server keeps a stretch whatever it is worth: its shard belongs there, or the
+// server also has the stretch before it in time. Where shards go by name neither can be told of a
+// whole stretch, since each server of a group has a part of it.
+func (pt *partition) needs(at int, id serverID) bool {
+	t := pt.table
+	goesOn := at+1 < len(pt.stretches) && pt.stretches[at+1].isMostlyOn(id)
+	return !t.shardsByName(pt.number) && (goesOn || t.isTarget(t.shardNumber(pt.number, ""), id))
 }
 
 func (p *Planner) markUseful(pt *partition, worth float64) {
@@ -102,7 +105,7 @@ func (p *Planner) markUseful(pt *partition, worth float64) {
 		s := &pt.stretches[i]
 		for j := range s.holds {
 			h := &s.holds[j]
-			h.useful = 2*s.extra.count > s.count && h.spare > 0 && s.isMostlyOn(h.server) && (pt.goesOn(i, h.server) || p.worthOf(s, h) > worth)
+			h.useful = 2*s.extra.count > s.count && h.spare > 0 && s.isMostlyOn(h.server) && (pt.needs(i, h.server) || p.worthOf(s, h) > worth)
 		}
 	}
 }
@@ -120,29 +123,22 @@ func (p *Planner) worthLess(pt *partition, at int, worth float64) (id serverID, 
 		// The largest goes first, since it is the likeliest to have been added. Chance keeps
 		// one that cannot go, as for its zone, from standing in the way of the others.
 		size := float64(h.spare) * (1 + rand.Float64())
-		if size > most && !h.released && p.worthOf(s, h) < worth && !pt.goesOn(at, h.server) && !pt.isTarget(h.server) {
+		if size > most && !h.released && p.worthOf(s, h) < worth && !pt.needs(at, h.server) {
 			id, found, most = h.server, true, size
 		}
 	}
 	return id, found
 }
 
-// isTarget reports whether the partition's shard belongs on a server.
-func (pt *partition) isTarget(id serverID) bool {
-	if pt.table.shardsByName(pt.number) {
-		return false
-	}
-	sh := pt.table.shards[pt.table.shardNumber(pt.number, "")]
-	return sh != nil && slices.Contains(sh.target, id)
+// isTarget reports whether a shard belongs on a server.
+func (t *table) isTarget(shard int32, id serverID) bool {
+	return t.shards[shard] != nil && slices.Contains(t.shards[shard].target, id)
 }
 
 // release orders a server's spare segments of a stretch removed.
 func (p *Planner) release(pt *partition, at int, id serverID) {
 	t, s := pt.table, &pt.stretches[at]
-	refs := pt.segmentsOf(at, func(r run) bool {
-		sh := t.shards[r.shard]
-		return r.has(id) && len(r.all()) > t.Replicas && (sh == nil || !slices.Contains(sh.target, id))
-	})
+	refs := pt.segmentsOf(at, func(r run) bool { return r.has(id) && len(r.all()) > t.Replicas && !t.isTarget(r.shard, id) })
 	h := s.holdOf(id)
 	h.planned -= int32(len(refs))
 	h.useful, h.released = false, true

@@ -66,6 +66,8 @@ type Planner struct {
 	// felt counts the seconds of heat taken in, and planDue says that the last is not planned on.
 	felt    int
 	planDue bool
+	// warm has every table's warm partitions, in an order that is the same for every balancer.
+	warm []*partition
 	// extra is the replicas beyond the target in warm partitions, with those that are planned.
 	extra   amount
 	orders  map[ref]order

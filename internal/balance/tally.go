@@ -53,6 +53,10 @@ func (p *Planner) countChanges() (edits []edit, fresh []*table) {
 			edits = p.countEdits(t, now, edits)
 		}
 	}
+	for _, was := range recounted {
+		was.warm = nil
+		p.pruneWarm()
+	}
 	return edits, fresh
 }
 
