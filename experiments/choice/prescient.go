@@ -13,7 +13,7 @@ import (
 )
 
 // prescient is the product's planner, told of the heat that is coming. To the servers' true
-// reports it adds, for each partition, the work by which its coming peak exceeds the present.
+// reports it adds, for each partition, the work by which a multiple of its coming peak exceeds the present.
 type prescient struct {
 	*balance.Planner
 	trial *trial
@@ -71,7 +71,7 @@ func (p *prescient) Feel(second heat.Second) {
 		if s := p.sights[0][key]; s != nil {
 			now = s.work
 		}
-		for left := p.margin*peak.work - now; peak.surely() > now && left > 0; left -= each.Seconds() {
+		for left := p.margin*peak.surely() - now; left > 0; left -= each.Seconds() {
 			at, _ := slices.BinarySearch(peak.upTo, t.random.Float64()*peak.work)
 			samples = append(samples, heat.Sample{Table: key.table, Place: peak.places[at]})
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,8 +22,44 @@ type simStore struct {
 	loaders  []loader // by server
 	// assign, if set, chooses the servers of writers' segments in place of the writer.
 	assign func(table string, segment *placement.Segment) []placement.ServerID
-	// copied counts the replicas that the balancer has had loaded.
-	copied int
+	copied copies
+	// unlisted has the replicas that have gone, and what it would be to load each again.
+	unlisted map[replica]occasion
+}
+
+type replica struct {
+	segment placement.SegmentID
+	server  placement.ServerID
+}
+
+// occasion is why the balancer had a replica loaded.
+type occasion int
+
+const (
+	relief   occasion = iota // An old segment goes to a server that never had it.
+	moved                    // It takes the place of another replica.
+	newData                  // The segment is one that a writer added during the run.
+	restored                 // A writer had unlisted the replica.
+	churned                  // The balancer itself had.
+	occasions
+)
+
+// copies counts loads.
+type copies [occasions]int
+
+func (c copies) total() int { return c[relief] + c[moved] + c[newData] + c[restored] + c[churned] }
+
+func (c copies) String() string {
+	return fmt.Sprintf("%d (relief %d moved %d new %d restored %d churned %d)", c.total(), c[relief], c[moved], c[newData], c[restored], c[churned])
+}
+
+// note remembers the replicas that a writer's change to a segment has unlisted.
+func (s *simStore) note(before, after *placement.Segment) {
+	for _, id := range slices.Concat(before.Online, before.Offline) {
+		if !slices.Contains(after.Online, id) && !slices.Contains(after.Offline, id) {
+			s.unlisted[replica{before.ID, id}] = restored
+		}
+	}
 }
 
 type loader struct {
@@ -137,7 +174,18 @@ func (s *simStore) carryOut(steps []balance.Step) {
 			server, _ := s.fleet.snapshot.ServerByName(name)
 			segment.Offline = append(segment.Offline, server.ID)
 			s.loaders[server.ID].queue = append(s.loaders[server.ID].queue, ref)
-			s.copied++
+			why, again := s.unlisted[replica{segment.ID, server.ID}]
+			if !again && len(step.Remove) > 0 {
+				why = moved
+			} else if !again && segment.ID > placement.SegmentID(s.fleet.Spec.Segments) {
+				why = newData
+			}
+			s.copied[why]++
+		}
+		for _, name := range step.Remove {
+			if server, _ := s.fleet.snapshot.ServerByName(name); !slices.Contains(step.Replicas, name) {
+				s.unlisted[replica{segment.ID, server.ID}] = churned
+			}
 		}
 		unlisted := func(id placement.ServerID) bool { return !slices.Contains(step.Replicas, s.fleet.Servers()[id]) }
 		for _, ids := range []*[]placement.ServerID{&segment.Online, &segment.Offline, &segment.Disabled} {

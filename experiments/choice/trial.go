@@ -59,7 +59,7 @@ func newTrial(s *placing, own fleet, modelName, heatName string, rate float64, r
 	if t.world, err = newWorld(&s.scene, &own, &model, s.choice, repeat); err != nil {
 		return nil, err
 	}
-	t.store = simStore{fleet: &own, nextID: placement.SegmentID(own.Spec.Segments + 1), loadTime: s.loadTime, loaders: make([]loader, len(t.servers))}
+	t.store = simStore{fleet: &own, nextID: placement.SegmentID(own.Spec.Segments + 1), loadTime: s.loadTime, loaders: make([]loader, len(t.servers)), unlisted: map[replica]occasion{}}
 	t.starts, t.busy = make([]heat.Place, t.store.nextID), make([]time.Duration, len(t.servers))
 	var settings placement.Delta
 	for table := range own.snapshot.Tables() {
@@ -184,9 +184,12 @@ func (t *trial) tick() {
 	for ; len(t.changes) > 0 && t.changes[0].At.Duration() <= t.elapsed; t.changes = t.changes[1:] {
 		before, table := t.fleet.snapshot, t.changes[0].Ops[0].Table
 		t.store.write(t.changes[0].Change)
-		for _, s := range t.fleet.snapshot.Table(table).ChangesSince(before.Table(table)) {
+		for was, s := range t.fleet.snapshot.Table(table).ChangesSince(before.Table(table)) {
 			if s != nil {
 				t.places[s.ID] = heat.Place{Partition: s.Partition, Start: s.Start, ID: s.ID}
+			}
+			if s != nil && was != nil {
+				t.store.note(was, s)
 			}
 		}
 	}
@@ -202,7 +205,7 @@ func (t *trial) tick() {
 	t.thought += time.Since(began)
 	t.store.carryOut(steps)
 	if t.elapsed == t.settle+t.warmup {
-		t.copiedBefore = t.store.copied
+		t.copiedBefore = t.store.copied.total()
 	}
 	if t.every > 0 && t.elapsed%t.every == 0 {
 		t.note()
@@ -243,7 +246,7 @@ func (t *trial) state() string {
 	busy := slices.Sorted(slices.Values(t.busy))
 	percent := func(at int) float64 { return 100 * busy[at].Seconds() / float64(t.model.Workers) }
 	first := (&simStore{fleet: &fleet{snapshot: t.first}}).replicas()
-	return fmt.Sprintf("busy %.0f/%.0f/%.0f/%.0f%% extra %.2f%% copied %d",
+	return fmt.Sprintf("busy %.0f/%.0f/%.0f/%.0f%% extra %.2f%% copied %v",
 		percent(len(busy)/10), percent(len(busy)/2), percent(len(busy)*9/10), percent(len(busy)-1), 100*(float64(t.store.replicas())/float64(first)-1), t.store.copied)
 }
 
@@ -257,5 +260,5 @@ func (t *trial) summary() string {
 	complete, _ := slices.BinarySearch(all, missed)
 	return fmt.Sprintf("p50 %.2f p99 %.1f worst second %.1f missed %d of %d work %.3f servers %.2f requests %.2f %s, %d while measured; thought %.2f cores; roofline %.0f",
 		quantile(all, 0.5), p99, worst, len(all)-complete, len(all), t.tally.work/t.tally.needed, float64(t.tally.servers)/queries, float64(t.tally.requests)/queries,
-		t.state(), t.store.copied-t.copiedBefore, t.thought.Seconds()/t.elapsed.Seconds(), t.roofline())
+		t.state(), t.store.copied.total()-t.copiedBefore, t.thought.Seconds()/t.elapsed.Seconds(), t.roofline())
 }
