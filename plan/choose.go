@@ -17,7 +17,7 @@ func (w *workspace) choose(b *placement.Batch) {
 		w.chooseStably(b)
 		return
 	}
-	if !w.balanced && len(w.pieces) == 0 {
+	if !w.balanced && len(w.spans) == 0 {
 		w.openFewest(b)
 	}
 	for _, g := range b.Groups {
@@ -29,7 +29,7 @@ func (w *workspace) choose(b *placement.Batch) {
 		case w.balanced:
 			w.spread(b.Online(g), g)
 		default:
-			w.pieces = append(w.pieces, piece{g.To, w.send(w.cheapest(b.Online(g)), g.To-g.From)})
+			w.spans = append(w.spans, span{g.To, w.send(w.cheapest(b.Online(g)), g.To-g.From)})
 		}
 	}
 	w.placeStrays()
@@ -42,7 +42,7 @@ func (w *workspace) choose(b *placement.Batch) {
 func (w *workspace) chooseEach(b *placement.Batch, g placement.Group) {
 	replicas, width := b.EachOnline(g)
 	at, end := len(w.owners), len(w.owners)+int(g.To-g.From)
-	w.pieces, w.owners = append(w.pieces, piece{g.To, toEach}), slices.Grow(w.owners, end-at)[:end]
+	w.spans, w.owners = append(w.spans, span{g.To, toEach}), slices.Grow(w.owners, end-at)[:end]
 	for servers := w.servers; at < end; {
 		if !w.balanced {
 			hand := w.owners[at:min(at+32, end)]
@@ -99,7 +99,7 @@ func (w *workspace) spread(replicas []placement.ServerID, g placement.Group) {
 	hand := 1 + (g.To-g.From)/int32(4*len(replicas)+1)
 	for from := g.From; from < g.To; from += hand {
 		n := min(hand, g.To-from)
-		w.pieces = append(w.pieces, piece{from + n, w.send(w.cheapest(replicas), n)})
+		w.spans = append(w.spans, span{from + n, w.send(w.cheapest(replicas), n)})
 	}
 }
 

@@ -9,14 +9,14 @@ import (
 // gatherStep is how many ids gather writes between yields.
 const gatherStep = 1 << 15
 
-// gather turns pieces into assignments. Loads are known by now, so ids go from
+// gather turns spans into assignments. Loads are known by now, so ids go from
 // the snapshot straight to their places.
 func (w *workspace) gather(out *Plan, yield func()) {
 	out.Matched, out.Strict = w.batch.Len(), w.strict
 	w.ids = slices.Grow(w.ids[:0], out.Matched)[:out.Matched]
 	packs := w.packs && out.Matched >= leastPacked
-	// A plan of few, large pieces leaves nearly all of them packed, and writes little.
-	if !packs || len(w.pieces)+len(w.shares) > out.Matched/64 {
+	// A plan of few, large spans leaves nearly all of them packed, and writes little.
+	if !packs || len(w.spans)+len(w.subsets) > out.Matched/64 {
 		warm(w.ids, yield)
 	}
 	// Which servers were chosen is a coin toss, so they are sifted with no branch.
@@ -33,8 +33,8 @@ func (w *workspace) gather(out *Plan, yield func()) {
 		asked[i].IDs = w.ids[s.next:next:next]
 	}
 	w.assigned = int(next)
-	from, due, owners, shares := int32(0), int32(gatherStep), w.owners, w.shares
-	for _, p := range w.pieces {
+	from, due, owners, subsets := int32(0), int32(gatherStep), w.owners, w.subsets
+	for _, p := range w.spans {
 		n := p.end - from
 		switch {
 		case p.to >= 0:
@@ -43,11 +43,11 @@ func (w *workspace) gather(out *Plan, yield func()) {
 				w.batch.CopyIDs(w.ids[s.next:][:n], int(from))
 			}
 			s.next += n
-		case p.to == toShares:
-			own := shares[:1+shares[0].more]
-			shares = shares[len(own):]
+		case p.to == toSubsets:
+			own := subsets[:1+subsets[0].more]
+			subsets = subsets[len(own):]
 			w.batch.CopyIDs(w.rows[own[0].first:][:n], int(from))
-			w.loose = dealShares(w.ids, w.servers, &w.rows, own, w.loose[:0])
+			w.loose = dealSubsets(w.ids, w.servers, &w.rows, own, w.loose[:0])
 			w.deal(out, w.loose, owners[:len(w.loose)])
 			owners = owners[len(w.loose):]
 		default:

@@ -13,11 +13,11 @@ import (
 // that it has, the next what it has of the rest, and so on. Only rows that are then
 // left need their own replicas read.
 
-// A share is the rows of a homed group that go to one server, or each to its own owner.
-type share struct {
+// A subset is the rows of a homed group that go to one server, or each to its own owner.
+type subset struct {
 	rows rowset.Set
 	to   int32
-	// A group's first share has how many more follow it, and the group's first row.
+	// A group's first subset has how many more follow it, and the group's first row.
 	more, first uint8
 }
 
@@ -32,7 +32,7 @@ const (
 
 func (w *workspace) chooseHomes(b *placement.Batch, g placement.Group) {
 	servers, holds, first := b.Homes(g)
-	left, before := rowset.Range(first, first+int(g.To-g.From)), len(w.shares)
+	left, before := rowset.Range(first, first+int(g.To-g.From)), len(w.subsets)
 	// An offer is a home's price, with its place in servers instead of its id. Only a home
 	// of the first rank makes one, since a row's other replicas could outrank any other.
 	offers := [len(holds)]price{noReplica, noReplica, noReplica, noReplica}
@@ -52,23 +52,23 @@ func (w *workspace) chooseHomes(b *placement.Batch, g placement.Group) {
 		i := best % price(len(holds))
 		s, rows := &w.servers[servers[i]], left.And(holds[i])
 		offers[i] = noReplica
-		if rows.Empty() || best&inUse == 0 && !w.worthOpening(s, servers, rows, len(w.shares) > before) {
+		if rows.Empty() || best&inUse == 0 && !w.worthOpening(s, servers, rows, len(w.subsets) > before) {
 			continue
 		}
 		s.charge(int32(rows.Len()))
 		left = left.Without(rows)
-		if left.Empty() && len(w.shares) == before {
-			w.pieces = append(w.pieces, piece{g.To, int32(servers[i])})
+		if left.Empty() && len(w.subsets) == before {
+			w.spans = append(w.spans, span{g.To, int32(servers[i])})
 			return
 		}
-		w.shares = append(w.shares, share{rows: rows, to: int32(servers[i])})
+		w.subsets = append(w.subsets, subset{rows: rows, to: int32(servers[i])})
 	}
 	if !left.Empty() {
-		w.shares = append(w.shares, share{rows: left, to: toEach})
+		w.subsets = append(w.subsets, subset{rows: left, to: toEach})
 		w.chooseStrays(b, g, left)
 	}
-	w.shares[before].more, w.shares[before].first = uint8(len(w.shares)-before-1), uint8(first)
-	w.pieces = append(w.pieces, piece{g.To, toShares})
+	w.subsets[before].more, w.subsets[before].first = uint8(len(w.subsets)-before-1), uint8(first)
+	w.spans = append(w.spans, span{g.To, toSubsets})
 }
 
 // bestOffer weighs the homes that are not yet in use by how many of the rows left they have.
@@ -134,30 +134,30 @@ func (w *workspace) homesNeeded(b *placement.Batch, g placement.Group) []placeme
 	return w.common
 }
 
-// dealShares moves a homed group's values, which are in rows by their row, to their servers'
+// dealSubsets moves a homed group's values, which are in rows by their row, to their servers'
 // places. It returns those that go each to its own owner, in order, in the memory of strays, which is empty.
-func dealShares[T any](placed []T, servers []server, rows *[rowset.Size]T, shares []share, strays []T) []T {
-	// The first share has nearly every row. So as many rows as it has are copied as a
-	// block, and its later rows fill the holes that the other shares leave in that.
-	first, end := int(shares[0].first), int(shares[0].first)
+func dealSubsets[T any](placed []T, servers []server, rows *[rowset.Size]T, subsets []subset, strays []T) []T {
+	// The first subset has nearly every row. So as many rows as it has are copied as a
+	// block, and its later rows fill the holes that the other subsets leave in that.
+	first, end := int(subsets[0].first), int(subsets[0].first)
 	var block []T
 	var later rowset.Set
-	if main := &shares[0]; main.to != toEach {
+	if main := &subsets[0]; main.to != toEach {
 		s, n := &servers[main.to], main.rows.Len()
 		block, end = placed[s.next:][:n], first+n
 		s.next += int32(n)
 		copy(block, rows[first:])
-		later, shares = main.rows.Without(rowset.Below(end)), shares[1:]
+		later, subsets = main.rows.Without(rowset.Below(end)), subsets[1:]
 	}
 	var row, filler int
-	for i := range shares {
-		left := shares[i].rows
+	for i := range subsets {
+		left := subsets[i].rows
 		var dst []T
-		if n := left.Len(); shares[i].to == toEach {
+		if n := left.Len(); subsets[i].to == toEach {
 			strays = slices.Grow(strays, n)[:n]
 			dst = strays
 		} else {
-			s := &servers[shares[i].to]
+			s := &servers[subsets[i].to]
 			dst = placed[s.next:][:n]
 			s.next += int32(n)
 		}

@@ -183,17 +183,13 @@ func (kept *keptPlan) places(at, n int, servers []server) []int32 {
 	return kept.origins[at : at+n]
 }
 
-// routerKept has the methods that only the stock router can use. Declared on an alias, they
-// are Kept's own, but documentation tools leave them out.
-type routerKept = Kept
-
 // Allow lets a Planner with this Kept, until Reset, leave most ids of a very large plan as
 // the snapshot has packed them. Such a plan must go to Add. Its ids can be cut up, counted
 // and planned again, but their values must be sent with Packed, or read after Unpack.
-func (k *routerKept) Allow() { k.packs = true }
+func (k *Kept) Allow() { k.packs = true }
 
 // Packed says which of ids have not been written out.
-func (k *routerKept) Packed(ids []placement.SegmentID) idlist.Packed {
+func (k *Kept) Packed(ids []placement.SegmentID) idlist.Packed {
 	if !k.packs {
 		return idlist.Packed{}
 	}
@@ -205,7 +201,7 @@ func (k *routerKept) Packed(ids []placement.SegmentID) idlist.Packed {
 }
 
 // Unpack writes ids out, and returns them.
-func (k *routerKept) Unpack(ids []placement.SegmentID) []placement.SegmentID {
+func (k *Kept) Unpack(ids []placement.SegmentID) []placement.SegmentID {
 	k.Packed(ids).Unpack(ids)
 	return ids
 }

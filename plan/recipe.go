@@ -7,14 +7,14 @@ import (
 // recipe is a plan's choices: where each match goes, in the order of the matches. It is
 // far smaller than the ids that gather makes of it.
 type recipe struct {
-	pieces []piece
-	shares []share // of the toShares pieces
-	owners []int32 // where each segment of the toEach pieces and shares goes
+	spans   []span
+	subsets []subset // of the toSubsets spans
+	owners  []int32  // where each segment of the toEach spans and subsets goes
 }
 
-// A piece sends the matches from the previous piece's end up to its own to a
+// A span sends the matches from the previous span's end up to its own to a
 // server, or else says why they are missing.
-type piece struct{ end, to int32 }
+type span struct{ end, to int32 }
 
 const (
 	toNoReplica = -1 - iota
@@ -22,7 +22,7 @@ const (
 	toUnreachable
 	toSplitPartition
 	toEach // segment's own owner
-	toShares
+	toSubsets
 )
 
 var reasons = [...]Reason{
@@ -32,8 +32,8 @@ var reasons = [...]Reason{
 
 // set makes r a copy of other.
 func (r *recipe) set(other *recipe) {
-	r.pieces = append(r.pieces[:0], other.pieces...)
-	r.shares = append(r.shares[:0], other.shares...)
+	r.spans = append(r.spans[:0], other.spans...)
+	r.subsets = append(r.subsets[:0], other.subsets...)
 	r.owners = append(r.owners[:0], other.owners...)
 }
 
@@ -49,8 +49,8 @@ func (r *recipe) follow(origins []int32, servers []server, missing int32) {
 		*next++
 	}
 	var rows, strays [rowset.Size]int32
-	from, owners, shares := int32(0), r.owners, r.shares
-	for _, p := range r.pieces {
+	from, owners, subsets := int32(0), r.owners, r.subsets
+	for _, p := range r.spans {
 		n := p.end - from
 		switch {
 		case p.to >= 0:
@@ -62,11 +62,11 @@ func (r *recipe) follow(origins []int32, servers []server, missing int32) {
 				place(from+int32(i), to)
 			}
 			owners = owners[n:]
-		case p.to == toShares:
-			own := shares[:1+shares[0].more]
-			shares = shares[len(own):]
+		case p.to == toSubsets:
+			own := subsets[:1+subsets[0].more]
+			subsets = subsets[len(own):]
 			count(rows[own[0].first:][:n], from)
-			for _, at := range dealShares(origins, servers, &rows, own, strays[:0]) {
+			for _, at := range dealSubsets(origins, servers, &rows, own, strays[:0]) {
 				place(at, owners[0])
 				owners = owners[1:]
 			}

@@ -27,7 +27,7 @@ func stableAmount(key uint64, id placement.ServerID) float32 {
 // chooseStably gives each group to its cheapest replica, at prices that never change.
 func (w *workspace) chooseStably(b *placement.Batch) {
 	for _, g := range b.Groups {
-		w.pieces = append(w.pieces, piece{g.To, w.sendWhole(w.cheapest(b.Online(g)), g.To-g.From)})
+		w.spans = append(w.spans, span{g.To, w.sendWhole(w.cheapest(b.Online(g)), g.To-g.From)})
 	}
 }
 

@@ -16,14 +16,14 @@ func (w *workspace) chooseStrictly(b *placement.Batch) {
 		}
 		// A segment that has no usable replica is missing for that reason.
 		if best := w.cheapest(b.Online(g)); best >= unusable || g.Partition == placement.NoPartition {
-			w.pieces = append(w.pieces, piece{g.To, w.sendWhole(best, g.To-g.From)})
+			w.spans = append(w.spans, span{g.To, w.sendWhole(best, g.To-g.From)})
 			continue
 		}
 		if w.pending == 0 {
-			w.firstPiece = len(w.pieces)
+			w.firstSpan = len(w.spans)
 		}
 		w.pending += g.To - g.From
-		w.pieces = append(w.pieces, piece{g.To, toSplitPartition})
+		w.spans = append(w.spans, span{g.To, toSplitPartition})
 	}
 }
 
@@ -38,9 +38,9 @@ func (w *workspace) closePartition() {
 	w.common = w.table.Holders(w.partition, w.common)
 	if best := w.cheapest(w.common); best < unusable {
 		to := w.sendWhole(best, w.pending)
-		for i := w.firstPiece; i < len(w.pieces); i++ {
-			if w.pieces[i].to == toSplitPartition {
-				w.pieces[i].to = to
+		for i := w.firstSpan; i < len(w.spans); i++ {
+			if w.spans[i].to == toSplitPartition {
+				w.spans[i].to = to
 			}
 		}
 	}

@@ -36,7 +36,7 @@ type workspace struct {
 	assigned  int                   // how many of ids
 	stretches []idlist.Stretch      // of ids that have not been written out
 	unsorted  []ownStretch
-	loose     []placement.SegmentID            // of one piece, on their way
+	loose     []placement.SegmentID            // of one span, on their way
 	rows      [rowset.Size]placement.SegmentID // of one homed group, by row
 	origins   []int32                          // for each of ids, its place in batch; made on demand
 	search    cover.Search
@@ -50,10 +50,10 @@ type workspace struct {
 	modest        int // plans in a row that needed little of this memory
 
 	// The partition being read under StrictGroups.
-	partition  int32
-	firstPiece int
-	pending    int32 // segments
-	common     []placement.ServerID
+	partition int32
+	firstSpan int
+	pending   int32 // segments
+	common    []placement.ServerID
 }
 
 func (w *workspace) begin(p *Planner, s *placement.Snapshot, q *Query, table *placement.Table, exclude []placement.ServerID) {
@@ -83,8 +83,8 @@ func (w *workspace) begin(p *Planner, s *placement.Snapshot, q *Query, table *pl
 	for _, id := range w.met {
 		w.servers[id] = server{}
 	}
-	w.met, w.pieces, w.owners, w.origins, w.pending = w.met[:0], w.pieces[:0], w.owners[:0], w.origins[:0], 0
-	w.shares = w.shares[:0]
+	w.met, w.spans, w.owners, w.origins, w.pending = w.met[:0], w.spans[:0], w.owners[:0], w.origins[:0], 0
+	w.subsets = w.subsets[:0]
 	if n := int(s.NextServerID()); n > len(w.servers) {
 		w.servers = make([]server, n+n/8)
 	}
