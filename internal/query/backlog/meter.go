@@ -61,16 +61,19 @@ func (q *Queue[T]) Load(now time.Time) choice.Load {
 
 // waitBehind estimates when a worker will be free, after so much more work has been started.
 func (q *Queue[T]) waitBehind(now time.Time, ahead time.Duration) time.Duration {
-	wait := q.paced(ahead) / time.Duration(q.cfg.Workers)
-	if len(q.running) < q.cfg.Workers {
-		return wait
-	}
-	soonest := choice.Longest
+	soonest, serving := choice.Longest, q.cfg.Workers
 	for _, it := range q.running {
 		expect, elapsed := q.paced(it.work), now.Sub(it.started)
 		// A request that has overrun is likely to be one of the slow kind, so the
 		// longer it has taken, the longer it will.
-		soonest = min(soonest, max(expect-elapsed, expect/8, (elapsed-expect)/2))
+		left := max(expect-elapsed, expect/8, (elapsed-expect)/2)
+		soonest = min(soonest, left)
+		if left > expect {
+			serving-- // The queue cannot count on that worker.
+		}
 	}
-	return wait + soonest
+	if len(q.running) < q.cfg.Workers {
+		soonest = 0
+	}
+	return soonest + q.paced(ahead)/time.Duration(max(serving, 1))
 }
