@@ -28,10 +28,8 @@ func (r *Run[R]) begin(now time.Time) error {
 	case r.view.Snapshot() == nil:
 		r.refusal = NotReady
 		return nil
-	case r.view.Snapshot().Version() < q.MinVersion:
-		r.await(now)
-		return nil
-	case q.Retry != nil && q.Retry.Version > r.view.Snapshot().Version() && now.Sub(r.began) < retryWait:
+	case r.view.Snapshot().Version() < q.MinVersion,
+		q.Retry != nil && q.Retry.Version > r.view.Snapshot().Version() && now.Sub(r.began) < retryWait:
 		r.await(now)
 		return nil
 	case q.Retry != nil && q.Retry.Version != r.view.Snapshot().Version():
@@ -63,28 +61,32 @@ func (r *Run[R]) begin(now time.Time) error {
 	case err != nil:
 		return err
 	}
-	r.snapshot, r.unplaced = snapshot, append(r.unplaced, first.Missing...)
-	r.keepParts(first)
-	// A query that is bound to be refused is not worth the servers' time.
-	if r.query.PlanOnly || len(first.Missing) > 0 && !r.query.AllowPartial {
-		return nil
-	}
-	r.weigh(first)
-	r.table.Earn(r.assignParts(first), r.c.hedgeShare)
+	r.snapshot = snapshot
+	r.keep(first)
 	if r.tree.open > 0 {
+		r.table.Earn(len(r.tree.calls), r.c.hedgeShare)
 		r.phase, r.planned, r.wake = scattering, now, r.deadline
 		r.release(now)
 	}
 	return nil
 }
 
-// weigh notes the size of a query's first plan.
-func (r *Run[R]) weigh(p *plan.Plan) {
+// keep takes in a query's first plan.
+func (r *Run[R]) keep(p *plan.Plan) {
 	most := 0
 	for _, a := range p.Assignments {
 		most = max(most, len(a.IDs))
 	}
-	r.matched, r.assignments, r.longest = p.Matched, len(p.Assignments), float32(most)*r.prices.cost.Segment
+	r.matched, r.unplaced, r.assignments = p.Matched, len(p.Missing), len(p.Assignments)
+	r.longest = float32(most) * r.prices.cost.Segment
+	// A query that is bound to be refused is not worth the servers' time.
+	send := !r.query.PlanOnly && (r.unplaced == 0 || r.query.AllowPartial)
+	if len(p.Halves) == 0 {
+		r.addPart(Half{r.query.Table, r.query.Start, r.query.End}, "", p, send)
+	}
+	for _, half := range p.Halves {
+		r.addPart(Half{half.Table, half.Start, half.End}, half.Table, half.Plan, send)
+	}
 }
 
 // await polls for a version, less often as the wait grows. A version

@@ -27,7 +27,7 @@ func (r *Run[R]) Results() iter.Seq[R] {
 // Answerable reports whether a Run that is Done has results to merge, even if they
 // are none. Its Outcome is then refused only if the view has grown too old.
 func (r *Run[R]) Answerable() bool {
-	return r.snapshot != nil && r.refusal == "" && (r.query.AllowPartial || len(r.unplaced)+r.tree.open+r.tree.short == 0)
+	return r.snapshot != nil && r.refusal == "" && (r.query.AllowPartial || r.unplaced+r.tree.open+r.tree.short == 0)
 }
 
 // Outcome judges a Run that is Done. Staleness is as of this call, so make it
@@ -83,22 +83,25 @@ func (r *Run[R]) servers() int {
 }
 
 func (r *Run[R]) missing() (m Missing) {
-	if len(r.unplaced)+r.tree.open+r.tree.short == 0 {
+	if r.unplaced+r.tree.open+r.tree.short == 0 {
 		return m
 	}
 	var named []placement.SegmentID
-	m.Count = len(r.unplaced)
-	for i, gone := range r.unplaced[:min(m.Count, MaxNamed)] {
-		named = append(named, gone.ID)
-		m.Segments = append(m.Segments, MissingSegment{Reason: Reason(gone.Reason), Table: r.halfName(r.partOfUnplaced(i))})
+	add := func(id placement.SegmentID, segment MissingSegment) {
+		named, m.Segments = append(named, id), append(m.Segments, segment)
+	}
+	m.Count = r.unplaced
+	for _, part := range r.parts {
+		for _, gone := range part.unplaced[:min(len(part.unplaced), MaxNamed-len(named))] {
+			add(gone.ID, MissingSegment{Reason: Reason(gone.Reason), Table: part.name})
+		}
 	}
 	for i := range r.tree.calls {
 		ids, why := r.tree.calls[i].uncovered()
 		m.Count += len(ids)
 		for _, id := range r.kept.Unpack(ids[:min(len(ids), MaxNamed-len(named))]) {
 			server, _ := r.snapshot.Server(r.tree.calls[i].server)
-			named = append(named, id)
-			m.Segments = append(m.Segments, MissingSegment{Reason: why, Server: server.Name, Table: r.halfName(r.tree.calls[i].part)})
+			add(id, MissingSegment{Reason: why, Server: server.Name, Table: r.parts[r.tree.calls[i].part].name})
 		}
 	}
 	for i, name := range r.names(named) {

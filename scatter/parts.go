@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -19,59 +20,33 @@ type Half struct {
 // is hybrid. A call belongs to one part, and so do the retries and hedges under it.
 type part struct {
 	Half
+	name     string // in a MissingSegment: its table, or empty unless the query's is hybrid
 	strict   bool
-	unplaced int // how many of Run.unplaced are its own
+	unplaced []plan.Missing
 }
 
-func (r *Run[R]) keepParts(first *plan.Plan) {
-	r.hybrid = len(first.Halves) > 0
-	if !r.hybrid {
-		q := &r.query
-		r.parts = append(r.parts, part{Half{q.Table, q.Start, q.End}, first.Strict, len(first.Missing)})
+// addPart keeps the first plan of one part, and queues its requests if send is set.
+func (r *Run[R]) addPart(half Half, name string, p *plan.Plan, send bool) {
+	r.parts = append(r.parts, part{half, name, p.Strict, slices.Clone(p.Missing)})
+	if !send {
+		return
 	}
-	for _, half := range first.Halves {
-		r.parts = append(r.parts, part{Half{half.Table, half.Start, half.End}, half.Plan.Strict, len(half.Plan.Missing)})
+	added := r.assign(none, First, p)
+	for i := len(r.tree.calls) - added; i < len(r.tree.calls); i++ {
+		r.tree.calls[i].part = uint8(len(r.parts) - 1)
 	}
-}
-
-// assignParts queues the requests of a first plan, and counts them.
-func (r *Run[R]) assignParts(first *plan.Plan) int {
-	if !r.hybrid {
-		return r.assign(none, First, first)
-	}
-	for i, half := range first.Halves {
-		added := r.assign(none, First, half.Plan)
-		for j := len(r.tree.calls) - added; j < len(r.tree.calls); j++ {
-			r.tree.calls[j].part = uint8(i)
-		}
-	}
-	return len(r.tree.calls)
 }
 
 // Halves yields the tables and ranges that a query on a hybrid table was planned as,
 // history first. It yields nothing for any other table.
 func (r *Run[R]) Halves() iter.Seq[Half] {
 	return func(yield func(Half) bool) {
-		for i := 0; r.hybrid && i < len(r.parts); i++ {
-			if !yield(r.parts[i].Half) {
+		for _, part := range r.parts {
+			if part.name == "" || !yield(part.Half) {
 				return
 			}
 		}
 	}
-}
-
-func (r *Run[R]) halfName(part uint8) string {
-	if !r.hybrid {
-		return ""
-	}
-	return r.parts[part].Table
-}
-
-func (r *Run[R]) partOfUnplaced(i int) uint8 {
-	if i < r.parts[0].unplaced {
-		return 0
-	}
-	return 1
 }
 
 // refuseTable refuses a query whose table, or a half of it, the snapshot does not hold.

@@ -2,6 +2,7 @@ package scatter
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/idlist"
@@ -52,10 +53,9 @@ type Run[R any] struct {
 
 	// What is kept of the plans. The calls' ids point into kept, and must go through Unpack to be read.
 	kept     plan.Kept
-	unplaced []plan.Missing
+	unplaced int    // segments that the first plan found no replica for
 	parts    []part // the query's table, or the halves of a hybrid one
-	hybrid   bool
-	driven   bool // by Drive, whose Sends may outlast the query and read its ids, so kept is not reused
+	driven   bool   // by Drive, whose Sends may outlast the query and read its ids, so kept is not reused
 
 	tree   tree[R]
 	unsent int    // calls before this one have been through Next
@@ -179,7 +179,7 @@ func (r *Run[R]) forget() {
 		r.kept = plan.Kept{}
 	}
 	r.view, r.snapshot, r.refusal, r.message, r.unsent = nil, nil, "", "", 0
-	r.unplaced, r.parts, r.hybrid = nil, r.parts[:0], false
+	r.unplaced, r.parts = 0, slices.Delete(r.parts, 0, len(r.parts))
 	r.kept.Reset()
 }
 
@@ -212,7 +212,6 @@ func (r *Run[R]) send(now time.Time, i int) Request {
 	p.now = r.c.instant(now)
 	work, server := p.cost.Of(float32(len(c.ids))), r.c.servers.Of(c.server)
 	c.state, c.sentAt, c.expected = sent, now, work*p.outlook(c.server).Pace
-	c.wait = tuning.Patience / 2 // Any longer wait will be reported.
 	c.trial = server.Asked(p.now)
 	if doubt := r.table.Doubt(c.server); doubt != nil {
 		c.trial = doubt.Asked(p.now) || c.trial

@@ -39,7 +39,7 @@ type call[R any] struct {
 	moves     uint8 // how often its ids have been taken out of a server's queue
 
 	sentAt   time.Time
-	wait     time.Duration // for a worker: a guess, until its server says
+	wait     time.Duration // for a worker, if its server has said that there is one
 	expected float32       // nanoseconds with a worker
 	result   R
 }
