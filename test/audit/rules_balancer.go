@@ -91,21 +91,22 @@ func (c *checker) statesLately(server string, version int64, t *times) (states [
 }
 
 // checkExtra looks at each stretch with no fault. Replicas beyond the target that lasted through it must be within
-// the budget, by count and by size, which is rows here. It returns the most that it saw.
+// the budget, by count and by size. It returns the most that it saw.
 func (c *checker) checkExtra(t *times) (most int) {
 	for from := time.Duration(0); from+settled <= c.Healed; from += time.Second {
 		if t.anyTrouble(span{from, from + settled}) {
 			continue
 		}
 		first, last := max(c.Base, t.seen.before(from)), max(c.Base, t.seen.before(from+settled))
+		sizeOf := c.sizesAt(last)
 		var count, size, allCount, allSize float64
 		for k, h := range c.logged {
 			l := h.at(last)
 			if l == nil {
 				continue
 			}
-			least := len(l.listed())
-			allCount, allSize = allCount+float64(least), allSize+float64(least)*float64(l.Rows)
+			least, bytes := len(l.listed()), sizeOf(l)
+			allCount, allSize = allCount+float64(least), allSize+float64(least)*bytes
 			if c.target(k.Table, last) == 0 {
 				continue
 			}
@@ -116,15 +117,29 @@ func (c *checker) checkExtra(t *times) (most int) {
 			}
 			if surplus := least - c.target(k.Table, last); surplus > 0 && h.at(first) != nil {
 				surplus = max(0, surplus-c.replaced(h, first, t))
-				count, size = count+float64(surplus), size+float64(surplus)*float64(l.Rows)
+				count, size = count+float64(surplus), size+float64(surplus)*bytes
 			}
 		}
 		most = max(most, int(count))
 		if count > c.Extra*allCount || size > c.Extra*allSize {
-			c.fail("extra", "versions %d to %d have %.0f extra copies among %.0f replicas, with %.0f of %.0f rows", first, last, count, allCount, size, allSize)
+			c.fail("extra", "versions %d to %d have %.0f extra copies among %.0f replicas, with %.0f of %.0f bytes", first, last, count, allCount, size, allSize)
 		}
 	}
 	return most
+}
+
+// sizesAt weighs segments, none of which states its bytes: 100 for a row, and at most 1 TiB. One with no rows counts as its table's mean.
+func (c *checker) sizesAt(version int64) func(*line) float64 {
+	rows, counted := map[string]float64{}, map[string]float64{}
+	for k, h := range c.logged {
+		if l := h.at(version); l != nil && l.Rows > 0 {
+			rows[k.Table] += float64(l.Rows)
+			counted[k.Table]++
+		}
+	}
+	return func(l *line) float64 {
+		return min(100*cmp.Or(float64(l.Rows), rows[l.Table]/max(1, counted[l.Table])), 1<<40)
+	}
 }
 
 // replaced counts a segment's replicas whose servers were down or draining when it last gained one, and that it

@@ -230,6 +230,21 @@ func TestOnlyABreakExcusesAHeldQuery(t *testing.T) {
 	}
 }
 
+func TestASlowRouterMayLackOnlyAVersionThatIsNotDue(t *testing.T) {
+	for name, c := range map[string]struct {
+		acknowledged, refused float64
+		excused               bool
+	}{"on its way": {9, 7, true}, "due": {4, 7, false}, "with no wait": {9, 6, false}} {
+		r := &record{Routers: []string{slowRouter}, Tasks: []*task{{span: seconds(1, c.acknowledged), File: make([]line, 1001), Reply: taskReply{Version: 5}}, {span: seconds(1, 9), File: make([]line, 1001)}}}
+		judge := &checker{record: r}
+		judge.checkRetry(&exchange{span: seconds(5, c.refused), Current: 5 * time.Second, Router: slowRouter, Query: query{Version: 5}, HTTP: 410,
+			Answer: answer{Status: "refused", Reason: "version_gone", Version: new(int64(4))}}, newTimes(r))
+		if (len(judge.violations) == 0) != c.excused {
+			t.Errorf("%s: %v", name, judge.violations)
+		}
+	}
+}
+
 // strained runs a light audit, which must have tried each of these.
 func strained(t *testing.T, cfg config, kinds ...string) {
 	cfg.duration, cfg.stores, cfg.routers, cfg.faults, cfg.bulk, cfg.gap = 2*wave, 3, 2, 3, 100, 200*time.Millisecond
