@@ -219,6 +219,7 @@ func TestTheQueueOfWritesHoldsFourWaitsAndIsShorterTheMoreIsRefused(t *testing.T
 		refused, want int
 	}{{10, 0, 2000}, {5, 0, 1000}, {10, 1, 1937}, {10, 4, 1875}} {
 		g, now, queue := NewGate[int](wait), time.Unix(1, 0), loop.Queue{Waiting: 1}
+		g.core.readCPU = func() time.Duration { return time.Duration(now.UnixNano()) }
 		client := g.Account(flowOf("a", "", choice.Normal))
 		for range 5000 {
 			for range 4 {

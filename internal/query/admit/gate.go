@@ -42,6 +42,7 @@ type Gate[T any] struct {
 	writing, writes float64
 	started         float64 // a fading count of queries
 
+	core  core
 	flood flood[T]
 }
 
@@ -51,6 +52,7 @@ func NewGate[T any](wait time.Duration) *Gate[T] {
 	return &Gate[T]{
 		Queue:   NewQueue[T](Rules{Wait: wait, Burst: burst, LongestStep: longestTurn}),
 		writing: longestTurn.Seconds(), writes: float64(longestTurn / usualWrite),
+		core: core{share: 1, readCPU: processCPU},
 	}
 }
 
@@ -63,7 +65,9 @@ func (g *Gate[T]) Turn(now time.Time, queue loop.Queue) {
 	keep := 1 - took.Seconds()/window.Seconds()
 	// If the queue ran dry, the loop may have slept, which says nothing of its speed.
 	if queue.Waiting > 0 {
-		g.writing = g.writing*keep + took.Seconds()
+		// Time that another process took is left out. Refusing would not win it back, and a shorter queue would make each query dearer.
+		g.core.worked(took)
+		g.writing = g.writing*keep + took.Seconds()*g.core.share
 		g.writes = g.writes*keep + float64(queue.Written-g.written)
 	}
 	g.turnAt, g.written, g.spent = now, queue.Written, 0
@@ -102,7 +106,8 @@ func (g *Gate[T]) Started(client *fair.Account[T, Use], took time.Duration) {
 	// The more queries a turn starts, the more of them share a system call, so those are not held against it.
 	g.spent += computing
 	g.started++
-	cost := computing + time.Duration(use.calls)
+	// On a busy loop most are shared, so they are charged at half. In full, they would starve wide queries.
+	cost := computing + time.Duration(use.calls)/2
 	client.Charge(cost)
 	g.flood.charge(client, cost)
 }

@@ -31,6 +31,7 @@ type writer struct {
 
 	now     time.Time
 	work    time.Duration // of this turn
+	cpu     time.Duration // of all before
 	queue   []int
 	since   [600]time.Time // zero unless queued
 	written loop.Place
@@ -45,7 +46,9 @@ type query struct {
 }
 
 func newWriter(wait, cost time.Duration, servers int) *writer {
-	return &writer{Gate: NewGate[query](wait), now: time.Unix(1, 0), cost: cost, servers: servers, random: rand.New(rand.NewPCG(1, 2))}
+	m := &writer{Gate: NewGate[query](wait), now: time.Unix(1, 0), cost: cost, servers: servers, random: rand.New(rand.NewPCG(1, 2))}
+	m.core.readCPU = func() time.Duration { return m.cpu }
+	return m
 }
 
 // uniform asks six servers for each query.
@@ -77,9 +80,11 @@ func (m *writer) start(q query, client *fair.Account[query, Use], core float64) 
 }
 
 // offer sends queries at a steady rate to a loop that gets this share of a core. It returns the
-// share refused, and the mean wait of the others: for their turn, for that to end, and to be written.
+// share refused, and the wait of the others. That is their mean wait (for their turn, for that
+// to end, and to be written), or the last turn plus the queue's age, whichever is longer.
 func (m *writer) offer(rate, core float64, d time.Duration) (refused float64, wait time.Duration) {
 	var offered, started, turnedAway, owed float64
+	var last time.Duration
 	m.offered, m.started = [tables]int{}, [tables]int{}
 	for end, gap := m.now.Add(d), time.Millisecond; m.now.Before(end); {
 		m.work = 0
@@ -115,14 +120,15 @@ func (m *writer) offer(rate, core float64, d time.Duration) (refused float64, wa
 		}
 		turn := time.Duration(float64(m.work) / core)
 		gap = max(turn, 100*time.Microsecond)
-		m.now = m.now.Add(gap)
+		m.cpu, m.now = m.cpu+m.work, m.now.Add(gap)
 		if len(m.queue) > 0 {
 			turn += m.now.Sub(m.since[m.queue[0]])
 		}
 		wait += time.Duration(inTurn) * turn
 		started += float64(inTurn)
+		last = turn
 	}
-	return turnedAway / offered, wait / time.Duration(started)
+	return turnedAway / offered, max(wait/time.Duration(started), last)
 }
 
 func TestOnlyLastingOverloadIsShed(t *testing.T) {
@@ -162,8 +168,7 @@ func TestOnlyLastingOverloadIsShed(t *testing.T) {
 				if refused, _ := m.offer(c.fits, 1, time.Second); refused > 0 {
 					t.Errorf("still refusing %.2f after the overload", refused)
 				}
-				// On half a core, this load fits only in a queue of 20 ms.
-				if refused, _ := m.offer(c.fits*0.57, 0.5, 2*time.Second); refused > 0 && setting == wait {
+				if refused, _ := m.offer(c.fits*0.57, 0.5, 2*time.Second); refused > 0 {
 					t.Errorf("refused %.2f because of another process", refused)
 				}
 			})
@@ -265,7 +270,7 @@ func TestOverloadRefusesEveryTableAboutAsOften(t *testing.T) {
 }
 
 func TestWideQueriesAreRefusedFirstButDoNotStarve(t *testing.T) {
-	for rate, setting := range map[float64]time.Duration{22_000: shortWait, 33_000: shortWait, 50_000: shortWait, 36_000: wait, 45_000: wait, 60_000: wait} {
+	for rate, setting := range map[float64]time.Duration{22_000: shortWait, 33_000: shortWait, 50_000: shortWait, 75_000: shortWait, 36_000: wait, 45_000: wait, 60_000: wait} {
 		m := mixed(setting)
 		m.offer(rate, 1, 2*time.Second)
 		m.offer(rate, 1, 2*time.Second)
@@ -277,8 +282,7 @@ func TestWideQueriesAreRefusedFirstButDoNotStarve(t *testing.T) {
 				wide += n * m.narrow
 			}
 		}
-		// A wide one costs 3.5 times as much, and each table has as much time.
-		if wide >= narrow || 3.6*float64(wide) < float64(narrow) {
+		if wide >= narrow || 3*wide < narrow {
 			t.Errorf("at %v a second, a table of wide queries had %.2f as many started as one of narrow ones", rate, float64(wide)/float64(narrow))
 		}
 	}
