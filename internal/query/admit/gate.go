@@ -120,3 +120,6 @@ func (g *Gate[T]) WritesFirst(client *fair.Account[T, Use]) bool {
 	}
 	return g.flood.table != nil && client.Table() != g.flood.table
 }
+
+// Flooded reports whether one table takes most of a busy loop.
+func (g *Gate[T]) Flooded() bool { return g.flood.table != nil }
