@@ -22,8 +22,6 @@ const (
 	mostMovable = 12_000
 	// fewPieces is also what a request is cut into while it runs, unless its timeout needs more.
 	fewPieces = 8
-	// mostFragments bounds the requests that a held piece may become on other replicas.
-	mostFragments = 3
 	// farSlower is how many times their estimate pieces must take to call a split into doubt.
 	farSlower = 8
 	// A piece is at least its server's wait over queueRatio, up to queueRatio times its usual size.
@@ -143,10 +141,9 @@ func (r *Run[R]) placeElsewhere(now time.Time, i int) bool {
 	}
 	// The replica that takes most of it must have room. A few strays need not.
 	most := slices.MaxFunc(elsewhere.Assignments, func(a, b plan.Assignment) int { return len(a.IDs) - len(b.IDs) }).Server
-	shatters := len(elsewhere.Assignments) > mostFragments || r.multipliesResults(elsewhere)
 	// Even a few of its segments are worth saving from a server that may never answer.
 	saves := fleeing && slices.ContainsFunc(elsewhere.Assignments, func(a plan.Assignment) bool { return !p.resting(a.Server) })
-	if !saves && (shatters && !fleeing || !p.hasRoom(most)) {
+	if !saves && (!fleeing && r.multipliesResults(elsewhere) || !p.hasRoom(most)) {
 		return false
 	}
 	for _, a := range elsewhere.Assignments {
