@@ -72,6 +72,16 @@ func (s *story) restore() *recording.Restored {
 	return &s.restores[0]
 }
 
+// missAfterRestore has a restore list segment a on these servers. Server z then fails, and an answer lacks a.
+func (s *story) missAfterRestore(online []string, offline string) {
+	s.set("replicas", "2")
+	r := s.restore()
+	r.Settings = map[string]map[string]string{"t": {"replicas": "2"}}
+	r.Placement[0].Replicas, r.Placement[0].Offline = online, []string{offline}
+	s.fault(trace.Kill, 39, 41, "z")
+	s.ask(lacking(answer(40, 1000, "b", "c"), "a"))
+}
+
 var brokenByFeaturesTogether = []edit{
 	{"a router on a slow link gets a change late", check.Lag, func(s *story) {
 		s.fault(trace.Slow, 19, 30, "r")
@@ -105,6 +115,7 @@ var brokenByFeaturesTogether = []edit{
 		s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
 		s.restore().Placement[1].URI = ""
 	}},
+	{"a restore takes a sound replica offline", check.Unexplained, func(s *story) { s.missAfterRestore([]string{"z"}, "y") }},
 	{"a restore issues a version again", check.Restore, func(s *story) { s.restore().Version = 12 }},
 	{"an answer after a restore skips a segment", check.Covers, func(s *story) { s.restore(); s.ask(answer(40, 1000, "a", "b")) }},
 }
@@ -126,6 +137,10 @@ var excusedByFeaturesTogether = []edit{
 		s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
 		r := s.restore()
 		r.Placement[1].URI, r.Sourceless = "", []string{"t/b"}
+	}},
+	{name: "the balancer's new replica, which no log shows, is still loading after a restore", do: func(s *story) {
+		s.fault(trace.Kill, 39, 41, "y")
+		s.missAfterRestore([]string{"y", "z"}, "x")
 	}},
 	{name: "a restore loses nothing", do: func(s *story) { s.restore(); s.ask(answer(40, 1000, "a", "b", "c")) }},
 }

@@ -57,8 +57,25 @@ func (c *checker) applyRestore(r recording.Restored) {
 		}
 	}
 	c.model.Apply(line)
+	for _, s := range r.Placement {
+		c.noteUnloggedAdds(s, before)
+	}
 	c.unlogged = append(c.unlogged, unlogged{before, r.Version})
 	c.report.Restores++
+}
+
+// noteUnloggedAdds takes the replicas that s has gained since a version as the balancer's, which lists
+// them offline until they have loaded. One that s already had gets no excuse for being offline.
+func (c *checker) noteUnloggedAdds(s client.Segment, version uint64) {
+	was := c.stateAt(client.SegmentRef{Table: s.Table, Name: s.Name}, version)
+	if was == nil {
+		return
+	}
+	for _, server := range s.Offline {
+		if _, listed := was.online[server]; !listed {
+			c.askOffline(s.Table, s.Name, server)
+		}
+	}
 }
 
 // sameFor is [sameListing], except that a table's replicas may differ if a balancer may move them.
