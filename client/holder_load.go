@@ -96,6 +96,10 @@ func (h *Holder) startLoaders(ctx context.Context) {
 	if s, ok := h.cfg.Storage.(interface{ LoadsOneByOne() bool }); ok && s.LoadsOneByOne() {
 		most, parallel = 1, 1
 	}
+	// The sidecar's engine is given several at once, if it is quick and each loader can have as many.
+	if s, ok := h.cfg.Storage.(interface{ BacklogBatch() int }); ok {
+		most = max(most, min(s.BacklogBatch(), len(h.queue.waiting)/parallel))
+	}
 	for h.loaders < parallel && !h.queue.empty() && ctx.Err() == nil {
 		batch, urgency := h.queue.take(most)
 		h.startLoader(ctx, batch, urgency, 0)

@@ -50,6 +50,7 @@ type storage struct {
 	identity string
 	// stopping ends with the sidecar, which must not wait for an unload.
 	stopping context.Context
+	pace     loadPace
 
 	mu    sync.RWMutex
 	held  map[uint64]replica
@@ -85,16 +86,16 @@ func (s *storage) Lookup(id uint64) (client.SegmentInfo, bool) {
 }
 
 // Load implements [client.Storage].
-func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) error {
-	for _, r := range replicas {
-		err := s.clearStray(ctx, r)
-		if err != nil {
-			return err
-		}
+func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) (err error) {
+	began := time.Now()
+	defer func() { s.pace.note(len(replicas), time.Since(began), err) }()
+	err = s.clearStrays(ctx, replicas)
+	if err != nil {
+		return err
 	}
 	// The record comes first, so that a crash cannot leave the engine with an id that nobody knows.
 	// A stray is such an id already, and stays one until [storage.Record].
-	err := s.catalog.put(slices.DeleteFunc(slices.Clone(replicas), s.isUnrecordedStray))
+	err = s.catalog.put(slices.DeleteFunc(slices.Clone(replicas), s.isUnrecordedStray))
 	if err != nil {
 		return err
 	}
@@ -114,6 +115,9 @@ func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) error
 	}
 	return nil
 }
+
+// BacklogBatch tells the holder how many replicas to load in one call, while many wait.
+func (s *storage) BacklogBatch() int { return s.pace.batch() }
 
 // Record is called by the holder between a load and its confirmation.
 func (s *storage) Record(loaded []client.SegmentInfo) error {

@@ -48,24 +48,39 @@ func (s *storage) isUnrecordedStray(r client.SegmentInfo) bool {
 	return !recorded && s.isListed(r.ID)
 }
 
-// clearStray puts a spare copy of r in the place of a stray with its id, if there is one.
-func (s *storage) clearStray(ctx context.Context, r client.SegmentInfo) error {
+func (s *storage) isStray(r client.SegmentInfo) bool {
 	if !s.isListed(r.ID) {
+		return false
+	}
+	known, ok := s.catalog.lookup(r.ID)
+	return !ok || known.Table != r.Table || known.Name != r.Name || known.Content != r.Content
+}
+
+// clearStrays puts a spare copy of each replica in the place of a stray with its id, if there is one.
+func (s *storage) clearStrays(ctx context.Context, replicas []client.SegmentInfo) error {
+	var strays []uint64
+	var spares []client.SegmentInfo
+	for _, r := range replicas {
+		if s.isStray(r) {
+			strays = append(strays, r.ID)
+			r.ID = s.spareID(r)
+			spares = append(spares, r)
+		}
+	}
+	if len(strays) == 0 {
 		return nil
 	}
-	if known, ok := s.catalog.lookup(r.ID); ok && known.Table == r.Table && known.Name == r.Name && known.Content == r.Content {
-		return nil
+	// They are noted first, since a load that fails may leave some of them behind.
+	s.mu.Lock()
+	for _, spare := range spares {
+		s.spares.add(spare.ID)
 	}
-	spare := r
-	spare.ID = s.spareID(r)
-	err := s.engine.load(ctx, []client.SegmentInfo{spare})
+	s.mu.Unlock()
+	err := s.engine.load(ctx, spares)
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	s.spares.add(spare.ID)
-	s.mu.Unlock()
-	return s.engine.unload(ctx, []uint64{r.ID})
+	return s.engine.unload(ctx, strays)
 }
 
 // dropSpares unloads any spare copies of replicas that are now loaded under their own ids.

@@ -1,0 +1,54 @@
+package sidecar
+
+import (
+	"maps"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
+)
+
+func TestStraysThatAreLoadedTogetherShareTheirCallsToTheEngine(t *testing.T) {
+	e, want := enginetest.Start(t), map[string]string{}
+	first := start(t, e, t.TempDir())
+	var replicas []client.SegmentInfo
+	for id := range uint64(10) {
+		must(t, first.load(t.Context(), id, "old"))
+		replicas, want[strconv.FormatUint(id, 10)] = append(replicas, segment(id, "new")), "new"
+	}
+	r := start(t, e, t.TempDir()) // The first folder is lost.
+	r.expect(t, "resume")
+	calls := make(chan string, 100)
+	e.BeforeReply(func(path string) { calls <- path })
+	must(t, r.Load(t.Context(), replicas))
+	if len(calls) != 4 || !maps.Equal(e.Held(), want) {
+		t.Errorf("after %d calls, where 4 would do, the engine has %v", len(calls), e.Held())
+	}
+}
+
+func TestOnlyAnEngineThatLoadsQuicklyIsGivenSeveralSegmentsAtOnce(t *testing.T) {
+	var p loadPace
+	expect := func(when string, want int) {
+		t.Helper()
+		if got := p.batch(); got != want {
+			t.Errorf("%s a call has %d segments, want %d", when, got, want)
+		}
+	}
+	expect("at first", 1)
+	p.note(1, time.Second, nil)
+	expect("after a slow load", 1)
+	p.note(1, time.Millisecond, nil)
+	expect("after one quick load", 2)
+	for range 10 {
+		p.note(p.batch(), time.Millisecond, nil)
+	}
+	expect("after many", mostPerLoad)
+	p.note(1, 2*time.Millisecond, nil)
+	expect("after a writer's single segment", mostPerLoad)
+	p.note(mostPerLoad, mostPerLoad*loadTime/2, nil)
+	expect("once loads are slower", 2)
+	p.note(2, time.Millisecond, errReplyTooLarge)
+	expect("after a failure", 1)
+}
