@@ -13,9 +13,11 @@ import (
 const (
 	// StoreSlots is how many checkpoints a member sends at once.
 	StoreSlots = 2
-	// seedPatience is how long a crowd waits on one transfer from the member
-	// before a second is admitted, in case the first receiver is slow.
-	seedPatience = 5 * time.Second
+	// A crowd waits on one transfer from the member before a second is admitted, in case
+	// the first receiver is slow. Routers hold queries meanwhile, so it waits only about as
+	// long as a sound receiver would take: leastSeedWait and seedWaitPerSegment, up to mostSeedWait.
+	leastSeedWait, mostSeedWait = 500 * time.Millisecond, 5 * time.Second
+	seedWaitPerSegment          = 5 * time.Microsecond
 	// landingLimit is how long the log is held for a follower that has its
 	// checkpoint and yet does not get ready.
 	landingLimit = 5 * time.Minute
@@ -86,7 +88,7 @@ func (h *Hub) endTransfer(s *Session) {
 // schedule grants what transfers it can.
 func (h *Hub) schedule() {
 	var sources, coming []*Session
-	slots := StoreSlots
+	slots, seedWait := StoreSlots, h.seedWait()
 	for _, s := range h.sessions {
 		t := &s.transfer
 		if t.stage == landing && h.now.Sub(t.since) > landingLimit {
@@ -97,7 +99,7 @@ func (h *Hub) schedule() {
 		}
 		switch {
 		case len(h.wanting) == 0 || s.hello.URL == "" || !h.connected(s):
-		case t.stage >= fetching && h.now.Sub(t.since) < seedPatience:
+		case t.stage >= fetching && h.now.Sub(t.since) < seedWait:
 			coming = append(coming, s)
 		case s.report.Source && !s.report.Stale && h.reaches(s):
 			sources = append(sources, s)
@@ -124,6 +126,17 @@ func (h *Hub) schedule() {
 		}
 		return true
 	})
+}
+
+func (h *Hub) seedWait() time.Duration {
+	wait := leastSeedWait
+	if len(h.wanting) == 0 || h.snapshot == nil {
+		return wait
+	}
+	for table := range h.snapshot.Tables() {
+		wait += time.Duration(table.Len()) * seedWaitPerSegment
+	}
+	return min(wait, mostSeedWait)
 }
 
 // reaches reports whether the log can continue from a follower's snapshot.
