@@ -27,6 +27,14 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e
 
 // send makes one request, with in as its JSON body unless in is nil.
 func send(ctx context.Context, hc *http.Client, method, base, path string, in any) (*http.Response, error) {
+	req, err := newRequest(ctx, method, base, path, in)
+	if err != nil {
+		return nil, err
+	}
+	return do(hc, req)
+}
+
+func newRequest(ctx context.Context, method, base, path string, in any) (*http.Request, error) {
 	var body io.Reader
 	if in != nil {
 		data, err := json.Marshal(in)
@@ -42,7 +50,7 @@ func send(ctx context.Context, hc *http.Client, method, base, path string, in an
 	if in != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	return do(hc, req)
+	return req, nil
 }
 
 // do runs req. Any status but 200 is an [*Error]; otherwise the caller closes the body.

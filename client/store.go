@@ -30,13 +30,27 @@ type Store struct {
 	outage  backoff.Queue
 }
 
+// AttemptMark comes before the number of an attempt, from 1, in a change's X-Request-Id. Once
+// the store has refused one attempt, it refuses all those that have the same text before the mark.
+const AttemptMark = ";attempt="
+
 // Apply commits c and returns its version. A change with no ID gets a random
-// one, so that it is applied once however often it is sent.
+// one, so that it is applied once however often it is sent. If it is refused,
+// no attempt that was given up can still commit it.
 func (s *Store) Apply(ctx context.Context, c Change) (uint64, error) {
 	if c.ID == "" {
 		c.ID = rand.Text()
 	}
-	reply, err := decodeReply[struct{ Version uint64 }](s.send(ctx, http.MethodPost, "/v1/changes", c))
+	request, attempts := rand.Text()[:16], 0
+	reply, err := decodeReply[struct{ Version uint64 }](s.retry(ctx, func(ctx context.Context, base string) (*http.Response, error) {
+		req, err := newRequest(ctx, http.MethodPost, base, "/v1/changes", c)
+		if err != nil {
+			return nil, err
+		}
+		attempts++
+		req.Header.Set("X-Request-Id", fmt.Sprint(request, AttemptMark, attempts))
+		return do(s.client(), req)
+	}))
 	return reply.Version, err
 }
 

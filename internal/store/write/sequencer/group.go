@@ -149,15 +149,9 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 			return version, err
 		}
 	}
-	delta, err := j.build(g.snapshot, g.recent)
+	delta, err := t.judge(g, j)
 	if err != nil || delta == nil {
 		return g.tip.Version, err
-	}
-	// The roster's own changes are not a writer's, and cannot be left unmade.
-	if j.ids != nil && t.cfg.CheckReadable != nil {
-		if err := t.cfg.CheckReadable(delta); err != nil {
-			return g.tip.Version, err
-		}
 	}
 	delta = stage.Mirror(g.snapshot, delta)
 	v, err := t.seal(g.tip, g.snapshot, delta, j.meta)
@@ -189,8 +183,8 @@ func (g *group) append(v keeper.Version, key history.Key, l lane) {
 
 var errForgotten = refusal.New(refusal.Unavailable, "the change may have been made, in a part of the log that is now trimmed")
 
-// repeat returns the version that j's change already has, or 0.
-func (t *term) repeat(g *group, j *job, key history.Key) (uint64, error) {
+// find returns the entry with a key, which may not be in the history yet.
+func (t *term) find(g *group, key history.Key) (logentry.Entry, bool) {
 	e, found := g.keys[key]
 	if !found {
 		e, found = g.earlierKeys[key]
@@ -198,6 +192,12 @@ func (t *term) repeat(g *group, j *job, key history.Key) (uint64, error) {
 	if !found {
 		e, found = t.cfg.History.Find(key)
 	}
+	return e, found
+}
+
+// repeat returns the version that j's change already has, or 0.
+func (t *term) repeat(g *group, j *job, key history.Key) (uint64, error) {
+	e, found := t.find(g, key)
 	if !found {
 		// An earlier attempt may have committed, and been trimmed since.
 		if j.since != nil && t.cfg.History.Extent().Oldest > *j.since {

@@ -28,6 +28,7 @@ import (
 //	> fill W           or a change to table "full" that fills a group's large lane
 //	> again W          W's last request arrives again, as a member would repeat it
 //	> retry W          W itself sends the same body again
+//	> attempt W R JSON W sends a whole body, with R as its request id
 //	> crowd N OPS      N writers send OPS, with their number for each %d
 //	> hangup W
 //	> slow a 7s        loads on a server take so long from now on
@@ -131,6 +132,10 @@ func (s *scenario) run(command string) string {
 		s.submit(first)
 	case "retry":
 		s.send(first, s.writers[first].body, "")
+	case "attempt":
+		id, body, _ := strings.Cut(second, " ")
+		s.writers[first] = &writer{body: body, request: Request{Writer: first, RequestID: id}}
+		s.submit(first)
 	case "crowd":
 		s.crowd(number, second)
 	case "hangup":
