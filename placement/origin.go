@@ -92,7 +92,10 @@ func cited(text, part string) int {
 // appendPlain is appendPattern for text that cites nothing.
 func appendPlain(dst, digits []byte, text string) (_, _ []byte) {
 	for text != "" {
-		mark, n := digitRun(text)
+		mark, n := byte(0), 0
+		if mayStartRun(text) {
+			mark, n = digitRun(text)
+		}
 		if n == 0 {
 			if text[0] >= markLiteral {
 				dst = append(dst, markLiteral)
@@ -107,6 +110,34 @@ func appendPlain(dst, digits []byte, text string) (_, _ []byte) {
 		text = text[n:]
 	}
 	return dst, digits
+}
+
+// The kinds of digit that a byte can be, as bits.
+const (
+	lowerDigit = 1 << iota
+	upperDigit
+	decimalDigit
+)
+
+var digitKinds = func() (kinds [256]uint8) {
+	for i := range len(lowerDigits) {
+		kinds[lowerDigits[i]] |= lowerDigit
+		kinds[upperDigits[i]] |= upperDigit
+		if i < 10 {
+			kinds[lowerDigits[i]] |= decimalDigit
+		}
+	}
+	return kinds
+}()
+
+// mayStartRun is false for nearly all text in which [digitRun] would find nothing. It has no
+// branch on the bytes, since in a signed URL or a key those cannot be predicted.
+func mayStartRun(text string) bool {
+	if len(text) < 4 {
+		return true
+	}
+	two := digitKinds[text[0]] & digitKinds[text[1]]
+	return two&decimalDigit|two&digitKinds[text[2]]&digitKinds[text[3]] != 0
 }
 
 // digitRun measures the digits that text starts with. A few hex letters are
