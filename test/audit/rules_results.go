@@ -201,7 +201,7 @@ func (c *checker) checkMistake(m mistake) {
 func (c *checker) checkRetry(x *exchange, t *times) {
 	a, since := &x.Answer, span{x.Current, x.To}
 	// Other routers use a version before it is acknowledged. One on a full link waits 2 s for it, and owes it no sooner than any change.
-	onItsWay := x.Router == slowRouter && slices.ContainsFunc(t.backlogs, x.span.overlaps) && x.To-x.From >= lagLimit &&
+	onItsWay := x.Router == slowRouter && slices.ContainsFunc(t.backlogs, x.overlaps) && x.To-x.From >= lagLimit &&
 		a.Version != nil && *a.Version < x.Query.Version && t.owed[x.Router].before(x.From+lagLimit) < x.Query.Version
 	if a.Reason == "version_gone" && x.To-x.Current < heldFor && !onItsWay && !t.troubled(x.Router, since) && !t.troubled("store", since) {
 		c.blame("retry", x, "the version was the head %v before, and the router had no fault", x.To-x.Current)
