@@ -89,7 +89,7 @@ a router's status called it ready for 2 s. A broker written for abcc96d therefor
 `/readyz` names no version and keeps its 2 s, or every router would leave the load balancer as the store returns.
 
 **An election looked like a cut.** An audit run had the router on the slow link refuse 6 queries with no fault of its own. Its record was lost, and two more runs
-of its seed did not repeat that. But a log of that router's breaks in contact showed five in 80 s, of which four were gaps of 0.7 to 1.0 s in proofs
+of its seed did not repeat that. But a log of that router's breaks in contact showed six in 110 s, of which four were gaps of 0.7 to 1.0 s in proofs
 while members went on answering. A large change just after one held every query until it had crossed the link.
 
 | Option | Verdict |

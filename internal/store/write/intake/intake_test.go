@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/consensus/peers"
+	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 )
@@ -114,6 +115,36 @@ func TestAMemberWithNoLogYetDatesARetryByTheOthers(t *testing.T) {
 		time.AfterFunc(2*time.Second, func() { close(o.elected) })
 		if _, _, err := writeThroughAFollower(t, o); err != nil || o.since.Load() != fmt.Sprint(othersHead) {
 			t.Errorf("got %v with since=%v, want since=%d", err, o.since.Load(), othersHead)
+		}
+	})
+}
+
+// lateWord is others that serve the head, but name their routers only from some time on.
+type lateWord struct {
+	others
+	from time.Time
+}
+
+func (o *lateWord) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(r.URL.Path, RearPath) && time.Now().Before(o.from) {
+		return nil, errors.New("connection reset")
+	}
+	return o.others.RoundTrip(r)
+}
+
+func TestNoChangeIsAcknowledgedUntilAMajorityHasNamedItsRouters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &lateWord{from: time.Now().Add(3 * time.Second)}
+		p := peers.New(peers.Config{Self: "self", Members: []string{"self", "loading", "ready"}, Seats: o, HTTP: &http.Client{Transport: o}})
+		in := New(Config{Self: "self", Peers: p, Rear: func(string, uint64) hub.Rear { return hub.Rear{} }})
+		ctx, stop := context.WithCancel(t.Context())
+		defer func() { stop(); time.Sleep(time.Second) }()
+		go p.Run(ctx)
+		go in.Run(ctx)
+		time.Sleep(time.Second)
+		err := in.awaitServed(ctx, othersHead)
+		if after := time.Since(o.from); err != nil || after < 0 || after > 2*lookEvery {
+			t.Errorf("got %v, %v after a second member first answered", err, after)
 		}
 	})
 }
