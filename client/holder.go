@@ -63,6 +63,7 @@ type Holder struct {
 	term    uint64        // The highest ever obeyed.
 	grace   time.Duration // As that term gave it.
 	hint    string        // Who a member says sequences.
+	hinted  chan struct{} // Has room for one signal, that a hint came while there was no session.
 	problem error         // The last failure to reach a member.
 	queue   loadQueue
 	loaders int
@@ -84,7 +85,7 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 	h := &Holder{
 		cfg:   cfg,
 		peer:  holdings.Peer{Identity: cfg.Identity, Name: cfg.Name, Address: cfg.Address, Incarnation: rand.Text(), Attrs: cfg.Attrs},
-		links: map[*holderLink]struct{}{}, ready: make(chan struct{}), left: make(chan struct{}),
+		links: map[*holderLink]struct{}{}, hinted: make(chan struct{}, 1), ready: make(chan struct{}), left: make(chan struct{}),
 	}
 	err := cmp.Or(h.peer.Validate(), cfg.validate())
 	if err == nil {

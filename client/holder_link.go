@@ -15,6 +15,9 @@ const (
 	// A store that returns must hear from every server before it would call one
 	// dead, so every member is tried within this time.
 	redialAllWithin = 3 * time.Second
+	// A member may be configured under another URL than the one that hints give. Its
+	// offer has this long to arrive, since a second link to it would end the first.
+	offerWait = 250 * time.Millisecond
 )
 
 // quickRedial is for the first attempts after a link has ended, which a member
@@ -40,7 +43,7 @@ func (h *Holder) keepLink(ctx context.Context, store func() string) {
 	for ctx.Err() == nil {
 		url := store()
 		if url == "" {
-			backoff.Sleep(ctx, 3*holdings.BeatEvery)
+			h.awaitHint(ctx)
 			continue
 		}
 		began := time.Now()
@@ -69,6 +72,29 @@ func (h *Holder) hintedStore() string {
 		return ""
 	}
 	return h.hint
+}
+
+// takeHint notes that the member on l says that another one sequences.
+func (h *Holder) takeHint(l *holderLink, url string) {
+	h.hint = url
+	if h.session != nil {
+		return
+	}
+	if !slices.Contains(h.cfg.Stores, l.url) {
+		h.drop(l) // There is one link for hints, and the new sequencer may need it.
+	}
+	select {
+	case h.hinted <- struct{}{}:
+	default:
+	}
+}
+
+func (h *Holder) awaitHint(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-h.hinted:
+		backoff.Sleep(ctx, offerWait)
+	}
 }
 
 func (h *Holder) useLink(ctx context.Context, url string) error {
@@ -137,7 +163,7 @@ func (h *Holder) receive(ctx context.Context, l *holderLink, m holdings.Message)
 	switch m.Kind {
 	case holdings.Echo:
 		if m.Text != "" {
-			h.hint = m.Text
+			h.takeHint(l, m.Text)
 		}
 		if h.session == l {
 			h.noteVersion(m.Version)

@@ -28,4 +28,5 @@ func (h *Holder) Resume() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.suspended = nil
+	h.dials.Release()
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -96,6 +97,41 @@ func TestServerFindsASequencerThatItWasNotToldOf(t *testing.T) {
 		s.restartWith(nil)
 		<-s.holder.Ready()
 		g.put("a", 0)
+	})
+}
+
+// As when members have been added since the server's flags were written.
+func TestServerFollowsSequencersThatItWasNotToldOfBeforeItIsMarkedDown(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		s := g.servers[0]
+		wantObeys := func(member int) {
+			t.Helper()
+			time.Sleep(deadAfter / 2)
+			if got := s.holder.Stats().Store; got != g.members[member].url {
+				t.Errorf("the server obeys %q, want member %d", got, member)
+			}
+		}
+		s.stores = []string{g.members[2].url}
+		s.restartWith(nil)
+		wantObeys(0)
+		time.Sleep(time.Minute)
+		g.elect(1)
+		wantObeys(1)
+	})
+}
+
+func TestResumedServerReturnsAtOnce(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		holder := g.servers[0].holder
+		for range 10 {
+			holder.Suspend(errors.New("the engine is down"))
+			time.Sleep(10 * time.Second)
+			holder.Resume()
+			time.Sleep(100 * time.Millisecond)
+			if !g.alive(0) {
+				t.Fatal("it is still down 100 ms after its engine returned")
+			}
+		}
 	})
 }
 
