@@ -154,8 +154,41 @@ Each on a quiet machine of 8 cores, once. None had a wrong answer or a lost chan
 | --- | --- | --- |
 | 9b15ab5, lab | 501 to 507, 509 | 508: a server was probably still reloading 8 s after a wipe. 510: a server was listed up 5.2 to 5.8 s after a cut, while writers waited for a slow router |
 | 9b15ab5, audit | 7 of 9 | A held piece that nobody took, and a 400 with the wrong words, both since fixed. The audit does not know the 409 for a hybrid boundary |
-| 1d1c672, lab | 603 to 606, 608 | 601: `no_online_replica`, 10 times. 602: `server_failed`, once. 607, 609 and 610, under moving heat: 18 refusals for overload. None was examined |
-| 1d1c672, audit | 8 of 9 | 42114: the router on the slow link refused 6 queries as `not_ready`, with no fault of its own |
+| 1d1c672, lab | 603 to 606, 608 | 601: `no_online_replica`, 10 times. 602: `server_failed`, once. 607, 609 and 610, under moving heat: 18 refusals for overload |
+| 1d1c672, audit | 8 of 9 | 42114: the router on the slow link refused 6 queries as `not_ready`, with no fault of its own. See [Acknowledging](acknowledging.md) |
 
 The short combined run in `test/lab` failed once in the whole suite, at 9b15ab5. All members had been killed, and one was paused as it started. That one then had a leader but was
 still catching up two minutes later. Its logs were lost, and the cause is not known.
+
+## Why those runs failed
+
+Their recordings were gone, and 601, 602 and 510 passed when run again. So causes were sought in passing runs too, by
+reading from the log how long after each fault's end a server was up, and had its replicas online. The limit is 5 s.
+
+| Found | Evidence | Mended by |
+| --- | --- | --- |
+| A sidecar reloaded about 500 replicas a second | 3.9 s for 1,931 and for 2,295, in runs that passed, and servers hold up to 5,000. Each replica took up to four requests or a sync. A starved run whose sidecar was late for 2,283 gave 602's very words, `server_failed` | Up to 16 segments a call, while many wait and a call takes under 200 ms |
+| A server looked only every 3 s for a sequencer that its flags leave out | In 709 the stand-in of a swap led, and a restarted server was marked down. It would never have left one such member for another | It dials when it is told of one |
+| A sidecar waited up to 1 s for its turn to dial after its engine returned | 1.2 s from engine to comparison, in 709 | It dials at once |
+| An amendment of 2,500 long lines took 0.4 s to build, and news of other servers waits behind it | Two fifths of that looked for digits, a byte at a time | A table look-up, with the same bytes: 0.3 s |
+| After a restore, every router waited 5 s for the one on the slow link | 508, run again: 109 `not_ready`. That router was the first to be given the checkpoint, which took others 4 ms | The wait is 0.5 s, and 5 µs a segment |
+| A change was refused, and then committed | Heat seed 610, below | A refusal stops earlier attempts |
+| The checker could not see replicas that the balancer added around a restore | Read from the code. It excuses those while they load, but learns of them from the log | It compares the two sides of the restore |
+
+"A server that had no fault" is also what the checker says of one that is over 5 s late. So the slow reload is the likeliest cause of 508, 601 and 602,
+and the checker's blind spot is another for 601. For 510 it may be the late dial or the amendments. None of that is proved.
+
+A fixed batch would have been simpler. But a real engine may take seconds for a segment, a batch is confirmed as a whole, and a writer's load waits behind it.
+
+**Refused, and then committed.** A writer gave up on a paused member, and another member refused its second attempt. The first member woke
+20 ms later and passed on the first attempt. Meanwhile another writer had made the head suit it.
+
+| Option | Verdict |
+| --- | --- |
+| The client reports "unknown" for any refusal after a lost attempt | After an outage, writers would never learn that a change is wrong. |
+| The sequencer refuses the attempts that it has in hand | The first guess. But this one was still in a socket. |
+| A refusal uses up the `id` | The manual says that it does not. |
+| The sequencer remembers refused requests | An election forgets them, and pauses cause elections. |
+| **The client numbers its attempts, and refusing a later one commits an empty version that names the request** | Any leader finds it, as it finds an `id`. The number is in `X-Request-Id`, which older members already pass on. |
+
+A writer that uses plain HTTP has this protection only if it numbers its attempts too.
