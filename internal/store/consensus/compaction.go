@@ -113,6 +113,7 @@ func (e *engine) watchCompactions() {
 		}
 		select {
 		case <-drained:
+		case <-time.After(shortestRest): // A snapshot from the leader empties the queue, and gives no signal.
 		case <-e.StoppingNotify():
 			return
 		}

@@ -51,6 +51,7 @@ type engine struct {
 	peers     http.Handler
 	backend   backend
 	hears     atomic.Pointer[[]uint64] // Nil for everybody.
+	heartbeat atomic.Bool              // One has reached raft since [engine.forgetSilentLeader] last looked.
 
 	compactingSince atomic.Pointer[time.Time] // Nil while no compaction is queued.
 
@@ -85,7 +86,10 @@ func (m *Member) newEngine(ctx context.Context, found bool) (_ *engine, err erro
 			return nil, err
 		}
 	}
-	cfg.PeerURLs = cfg.InitialPeerURLsMap[m.cfg.Name]
+	// Any other member gives its address only in [engine.screen]. A founder has forgotten nothing.
+	if found {
+		cfg.PeerURLs = cfg.InitialPeerURLsMap[m.cfg.Name]
+	}
 	// Published only so that the members learn each other's URLs.
 	if cfg.ClientURLs, err = types.NewURLs([]string{addresses[m.cfg.Name].URL}); err != nil {
 		return nil, err
@@ -97,7 +101,7 @@ func (m *Member) newEngine(ctx context.Context, found bool) (_ *engine, err erro
 	return newEngine(ctx, cfg, epoch)
 }
 
-// newEngine loads etcd's data. Raft sends nothing until start.
+// newEngine loads etcd's data. Raft sends nothing until start, but its peers are dialled at once.
 func newEngine(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*engine, error) {
 	srv, err := etcdserver.NewServer(cfg)
 	if err != nil {

@@ -1,6 +1,16 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+)
 
 // FreezeDisk holds the lock that etcd holds while it writes its database, as a
 // write that never returns would.
@@ -22,4 +32,39 @@ func (m *Member) Receive(msg *raftpb.Message) (stopping bool) {
 	}
 	_ = e.transport.Raft.Process(e.ctx, msg) // A message may be lost.
 	return e.ctx.Err() != nil
+}
+
+// LeaveOnlyATerm writes the log of a wiped member that heard one heartbeat, and
+// was killed before any entry arrived.
+func LeaveOnlyATerm(dir string, id, cluster, term uint64) {
+	dir = filepath.Join(dir, etcdDir)
+	testkit.Check(errors.Join(os.RemoveAll(dir), createRaftLog(dir, id, cluster)))
+	log := testkit.Must(openRaftLog(dir))
+	testkit.Check(errors.Join(log.advance(term, 0), log.close()))
+}
+
+// TermGap is how far a comparison moves the term.
+const TermGap = termGap
+
+// KnowsALeader is true even while the member has no name for that leader.
+func (m *Member) KnowsALeader() bool {
+	e := m.running()
+	return e != nil && e.Lead() != 0
+}
+
+// LeaderHeardUnscreened loads a closed member's etcd, holds it up for a while before
+// it is screened, and returns the leader that raft has by then heard of.
+func (m *Member) LeaderHeardUnscreened(ctx context.Context, delay time.Duration) uint64 {
+	e := testkit.Must(m.newEngine(ctx, false))
+	time.Sleep(delay)
+	lead := e.raft.Status().Lead
+	e.start()
+	e.close()
+	return lead
+}
+
+// ReloadDatabase does to etcd's keys what a snapshot from the leader does.
+func (m *Member) ReloadDatabase() error {
+	e := m.running()
+	return e.KV().Restore(e.Backend())
 }

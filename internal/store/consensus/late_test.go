@@ -8,23 +8,27 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/store/consensus"
 )
+
+// header writes through a member, for the ids and the term in its reply.
+func (s *store) header(i int) (h *etcdserverpb.ResponseHeader) {
+	eventually(s.t, "a write", func(ctx context.Context) error {
+		reply, err := s.members[i].Client().Put(ctx, "other", "value")
+		if err == nil {
+			h = reply.Header
+		}
+		return err
+	})
+	return h
+}
 
 // heartbeatTo returns a follower, and a maker of heartbeats to it from the present leader.
 func (s *store) heartbeatTo() (follower int, beat func(commit uint64) *raftpb.Message) {
-	header := func(i int) (h *etcdserverpb.ResponseHeader) {
-		eventually(s.t, "a write", func(ctx context.Context) error {
-			reply, err := s.members[i].Client().Put(ctx, "other", "value")
-			if err == nil {
-				h = reply.Header
-			}
-			return err
-		})
-		return h
-	}
 	leader := s.leader(s.all()...)
 	follower = (leader + 1) % len(s.members)
-	from, to := header(leader), header(follower)
+	from, to := s.header(leader), s.header(follower)
 	return follower, func(commit uint64) *raftpb.Message {
 		return &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from.MemberId, To: &to.MemberId, Term: &to.RaftTerm, Commit: &commit}
 	}
@@ -60,4 +64,38 @@ func TestMemberToldToCommitWhatItLacksAsksToBeLetInAgain(t *testing.T) {
 	})
 	s.write(i)
 	s.hasEverything(i)
+}
+
+// A member that has no entries yet cannot campaign, which is how raft gives up on a leader.
+func TestMemberWithNoEntriesCatchesUpAfterTheOneThatItHearsStopsLeading(t *testing.T) {
+	t.Parallel()
+	const best, other, empty = 0, 1, 2
+	s := newStore(t, 3)
+	s.stop(other)
+	s.write(best)
+	from, to := s.header(best), s.header(empty)
+	s.stop(best, empty)
+	consensus.LeaveOnlyATerm(s.configs[empty].Dir, to.MemberId, to.ClusterId, to.RaftTerm)
+
+	// One heartbeat of the best log's member gets through, and then another leads.
+	s.configs[best].Network.Gate().Set(s.configs[empty].Name)
+	s.start(s.all()...)
+	term := to.RaftTerm + consensus.TermGap + 1
+	eventually(t, "a heartbeat to arrive", func(context.Context) error {
+		s.members[empty].Receive(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from.MemberId, To: &to.MemberId, Term: &term})
+		if !s.members[empty].KnowsALeader() {
+			return consensus.ErrNoQuorum
+		}
+		return nil
+	})
+	s.ready(best, other)
+	eventually(t, "another leader", func(ctx context.Context) error {
+		if _, leads := s.members[other].Leader(); !leads {
+			return errors.Join(consensus.ErrNoQuorum, s.members[best].HandOver(ctx))
+		}
+		return nil
+	})
+	s.configs[best].Network.Gate().Set()
+	s.ready(empty)
+	s.hasEverything(empty)
 }

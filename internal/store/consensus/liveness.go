@@ -44,6 +44,17 @@ func (e *engine) hurry() {
 	}
 }
 
+// forgetSilentLeader makes Lead mean a leader that is heard. Raft gives up on one
+// only by campaigning, which a member cannot do until its log lists it as a voter.
+// Any other follower has campaigned before this acts, and a leader ignores it.
+func (e *engine) forgetSilentLeader() {
+	for backoff.Sleep(e.ctx, 2*electionTimeout) {
+		if !e.heartbeat.Swap(false) {
+			_ = e.raft.ForgetLeader(e.ctx) // Fails only on stopping.
+		}
+	}
+}
+
 // unstick ends a state in which etcd refuses writes for good. Whatever fails
 // here is tried again on the next round.
 func (e *engine) unstick() {

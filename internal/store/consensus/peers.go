@@ -41,6 +41,11 @@ func (m *Member) handleRaft(w http.ResponseWriter, r *http.Request) {
 		httpx.Error(w, http.StatusServiceUnavailable, errors.New("this member is not taking part yet"))
 		return
 	}
+	isStream := strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix)
+	if isStream && r.Header.Get("X-PeerURLs") == "" {
+		httpx.Error(w, http.StatusServiceUnavailable, errors.New("the caller does not screen its messages yet"))
+		return
+	}
 	from, _ := types.IDFromString(r.Header.Get("X-Server-From")) // Absent from probes.
 	if seat := e.Cluster().Member(from); seat != nil && m.cfg.Network.Gate().Wait(r.Context(), seat.Name) != nil {
 		return
@@ -57,7 +62,7 @@ func (m *Member) handleRaft(w http.ResponseWriter, r *http.Request) {
 			<-interrupted // conn must not be used after this handler returns.
 		}
 	}()
-	if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
+	if isStream {
 		w = streamWriter{w, conn, e.ctx}
 	}
 	defer m.hangUpQuietly()
@@ -96,11 +101,15 @@ func (m *Member) applyCuts(e *engine) {
 
 // screen keeps from raft the messages that are unsafe for a member that may have
 // forgotten something. It must come before start.
+//
+// etcd has been dialling its peers since it was loaded. They send nothing to a
+// caller that gives no address of its own, so that is set only here.
 func (e *engine) screen(p pass, log *slog.Logger) {
 	if p.hears != nil {
 		e.hears.Store(&p.hears)
 	}
 	e.transport.RemoveAllPeers() // Each holds the receiver that it was made with.
+	e.transport.URLs = e.Cfg.InitialPeerURLsMap[e.Cfg.Name]
 	e.transport.Raft = selective{e, p.term, log}
 	for _, seat := range e.Cluster().Members() {
 		if seat.ID != e.MemberID() {
@@ -135,6 +144,7 @@ func (s selective) Process(ctx context.Context, m *raftpb.Message) error {
 		s.cancel()
 		return nil
 	}
+	s.heartbeat.Store(true)
 	return s.engine.Process(ctx, m)
 }
 

@@ -16,7 +16,7 @@ const tendEvery = 20 * time.Millisecond
 
 // serve runs etcd until ctx ends or the member has to wait again.
 func (m *Member) serve(ctx context.Context, p pass) error {
-	m.explain("catching up with the other members")
+	m.explain("starting etcd")
 	if err := m.markServed(bootclock.Now(), os.O_SYNC); err != nil {
 		return err
 	}
@@ -29,6 +29,7 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 	m.applyCuts(e)
 	e.start()
 	m.setEngine(e)
+	m.explain("catching up with the other members")
 
 	var helpers sync.WaitGroup
 	var ready atomic.Bool
@@ -46,12 +47,14 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 	})
 	helpers.Go(func() { m.keepMarkingServed(e) })
 	helpers.Go(e.hurry)
+	helpers.Go(e.forgetSilentLeader)
 	helpers.Go(e.unstick)
 	helpers.Go(func() { m.followSeats(e) })
 	helpers.Go(func() { m.watchSpace(e) })
 	helpers.Go(func() { m.yieldIfStuck(e, &ready) })
 	err = m.tend(e)
 
+	m.explain("stopping etcd")
 	// Callers are turned away first, since etcd must not close under a call.
 	m.setEngine(nil)
 	m.setLeader("")
