@@ -2,7 +2,6 @@ package lab_test
 
 import (
 	"encoding/json"
-	"path/filepath"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/check"
@@ -15,7 +14,7 @@ import (
 func TestEveryFeatureUnderEveryKindOfFaultBreaksNoPromise(t *testing.T) {
 	t.Parallel()
 	out, err := lab(t, "bench", "--segments", "600", "--tables", "3", "--servers", "6", "--routers", "2", "--rate", "30", "--changes", "10",
-		"--faults", "12", "--duration", "40s", "--recovery", "15s", "--dir", filepath.Join(t.TempDir(), "cluster"))
+		"--faults", "12", "--duration", "40s", "--recovery", "15s", "--dir", clustertest.Dir(t))
 	clustertest.Must(t, err)
 	var r run.Result
 	clustertest.Must(t, json.Unmarshal(out, &r))
