@@ -132,7 +132,7 @@ func (s *story) lie() {
 	s.tamper(func(kind datawire.Kind, r choice.Report) (datawire.Kind, choice.Report) {
 		span := time.Duration(odd)
 		[]func(){
-			func() { r.Wait = span }, func() { r.UsualWait = span }, func() { r.Queued = span }, func() { r.Ran = span },
+			func() { r.Wait = span }, func() { r.Requests = int(odd) }, func() { r.Queued = span }, func() { r.Ran = span },
 			func() { r.Pace = float32(odd) }, func() { r.Busy = float32(odd) }, func() { r.Workers = int(odd) },
 		}[field]()
 		return kind, r
@@ -204,7 +204,7 @@ func TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd(t *testing.T) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
-	troubled, slowTail := 0, 0
+	troubled, worst := 0, 0.0
 	for seed := range stories {
 		group.Go(func() error {
 			s, tr := begin(seed), &all[seed%traffics]
@@ -216,15 +216,12 @@ func TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd(t *testing.T) {
 				s.at(s.zero.Add(from), func() { troubles[i].begin(s) })
 			}
 			after := judge(s.run(tr.queries, tr.asked))
-			// The p99 is two queries, and a table's first after the trouble has yet to learn that it is over.
-			if after.missed > 0 || after.p50 > 1.5*tr.calm.p50 || after.p95 > 2*tr.calm.p95 {
+			if after.missed > 0 || after.p50 > 1.5*tr.calm.p50 || after.p95 > 2*tr.calm.p95 || after.p99 > 2*tr.calm.p99 {
 				t.Errorf("seed %d, %s: %v; with no trouble: %v", seed, strings.Join(names, ", "), after, tr.calm)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if after.p99 > 2*tr.calm.p99 {
-				slowTail++
-			}
+			worst = max(worst, after.p99/tr.calm.p99)
 			if after.missedEarlier > 0 {
 				troubled++
 			}
@@ -232,7 +229,7 @@ func TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd(t *testing.T) {
 		})
 	}
 	_ = group.Wait() // None returns an error.
-	t.Logf("of %d stories, %d lost queries during their trouble, and %d then had twice the usual p99", stories, troubled, slowTail)
+	t.Logf("of %d stories, %d lost queries during their trouble, and the worst then had %.2f times the usual p99", stories, troubled, worst)
 	if troubled < stories/4 {
 		t.Error("the troubles are too mild to show anything")
 	}

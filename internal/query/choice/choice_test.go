@@ -33,6 +33,22 @@ func TestBothTermsOfACostAreLearntFromNoisyTimes(t *testing.T) {
 	near(t, "a segment", cost.Segment, 50*time.Microsecond, 0.2)
 }
 
+func TestACostThatWasAllFixedIsRightAgainAfterAFewRequests(t *testing.T) {
+	table, now := new(choice.Tables).Of("t"), time.Hour
+	ask := func(requests int, request, segment time.Duration) {
+		for i := range requests {
+			n := []int{4, 200, 30}[i%3]
+			now += 200 * ms
+			table.Learn(now, 0, n, request+time.Duration(n)*segment)
+		}
+	}
+	ask(300, 3*ms, 0)
+	ask(18, ms/2, 50*time.Microsecond)
+	cost := table.Cost(0)
+	near(t, "a request", cost.Request, ms/2+choice.Handling, 0.5)
+	near(t, "a segment", cost.Segment, 50*time.Microsecond, 0.25)
+}
+
 func TestOneFreakHardlyMovesACostAndThreeInARowReplaceIt(t *testing.T) {
 	table := new(choice.Tables).Of("t")
 	estimate := func() float32 { return new(table.Cost(0)).Of(5) }
@@ -81,7 +97,7 @@ func TestEstimatesStayFiniteAndPositiveWhateverIsReported(t *testing.T) {
 		for range 50 {
 			table.Learn(1, 0, rapid.IntRange(1, 1<<20).Draw(t, "segments"), anyTime.Draw(t, "ran"))
 			server.Heard(1, &choice.Load{
-				Wait: anyTime.Draw(t, "wait"), UsualWait: anyTime.Draw(t, "usual"),
+				Wait: anyTime.Draw(t, "wait"),
 				Pace: anyFloat.Draw(t, "pace"), Busy: anyFloat.Draw(t, "busy"), Workers: rapid.Int().Draw(t, "workers"),
 			})
 			cost, o := table.Cost(0), server.Outlook(ms)

@@ -8,7 +8,7 @@ import "time"
 const Handling = 100 * time.Microsecond
 
 const (
-	// leastWeight is the weight of one request in a settled Cost.
+	// leastWeight is the weight of one request in a settled Cost's means.
 	leastWeight = 0.03
 	// A Cost counts for no more requests than would come in this time. So what is old is only a first guess.
 	fresh = time.Second
@@ -52,7 +52,7 @@ type Cost struct {
 	at                Instant // of the last request
 	seen              int32
 	farRun            int32 // requests in a row that were far above the estimate, or if negative, below
-	slowRun           int32 // large requests in a row that took twice their estimate
+	variance          variance
 }
 
 // Known reports whether anything has been seen, by this Cost or one that it inherited from.
@@ -110,7 +110,7 @@ func (c *Cost) probed(took float32) {
 	c.Segment = max(usual-c.Request, c.Request/leastFixed) / c.Usual
 }
 
-// learn shares the error of one estimate between the two terms, by their parts in it.
+// learn takes in the time of one request.
 func (c *Cost) learn(now Instant, segments int, took float32) {
 	n := float32(segments)
 	first := c.seen == 0
@@ -145,27 +145,9 @@ func (c *Cost) learn(now Instant, segments int, took float32) {
 		return
 	}
 
-	if n > c.Usual {
-		c.slowRun++
-		if took < 2*estimate {
-			c.slowRun = 0
-		}
-	}
-	// Only large requests can show that segments matter after all, and small ones come between them.
-	if c.slowRun == farOffRun {
-		c.Segment, c.slowRun = 2*estimate/n, 0
-		return
-	}
-
 	c.seen = min(c.seen+1, 1<<20)
+	c.correct(n, surprise)
 	weight := max(1/float32(c.seen+4), leastWeight)
-	fixed := c.Request / estimate
-	step := weight * surprise / (fixed*fixed + (1-fixed)*(1-fixed))
-	c.Request *= 1 + step*fixed
-	c.Segment *= 1 + step*(1-fixed)
-	// Neither term may reach zero, from which it could not grow again.
-	c.Request = max(c.Request, float32(Handling)/2)
-	c.Segment = max(c.Segment, c.Request/(1<<16))
 	c.Usual += weight * (n - c.Usual)
 }
 
