@@ -95,8 +95,7 @@ Its median is lower than ours, 1.0 against 1.6, because the model spreads a requ
 ## What 2,000 seeded troubles found
 
 `experiments/choice/recovery_test.go` draws up to three of hangs, slowness, pauses, kills, floods, odd costs, false reports and errors. From 2 s
-after their end, no query may miss, the median must be within 1.5x of calm, and the p95 within 2x. At first 42 failed. Now none does, though
-18 still have twice the p99, which is two queries.
+after their end, no query may miss, the median must be within 1.5x of calm, and the p95 and p99 within 2x. At first 42 failed, without the bar on the p99.
 
 - Routers divided a request's time by its server's pace, which is measured against their estimate. After false reports the two stayed ten times off
   together. We had thought that keeping a quarter of the raw time anchored them. Routers no longer divide.
@@ -108,15 +107,53 @@ after their end, no query may miss, the median must be within 1.5x of calm, and 
   Before the deletions it needed 1.8 s, and still did without the usual wait, the memory of full servers, the begun query's wait and the two kinds of rest.
   We suspect that pieces are now held while every replica rests, but did not isolate that. Not racing a request on a resting server made it worse: over 4 s.
 
+### The bar on the p99
+
+The p99 of a story is about two queries, so we took its 18 misses for chance. They were not: of 982 runs with no trouble, none misses.
+In the 18, too much of a learnt cost had stayed in its fixed term, 1 to 2.6 ms where the truth is 0.6, so large queries went uncut or in few pieces.
+Each request moved the terms by a fixed weight, and a kind has only a few requests in 2 s. A two-term Kalman filter (`choice/correct.go`) replaces
+those steps and the rule for three slow requests.
+
+| Tried | Result |
+| --- | --- |
+| A filter on the terms themselves, which forgets with time | 0 to 11 of 982 miss, but only because the calm p99 rose from 6.4 ms to 7.4–9.3 |
+| On their logarithms, forgetting with time | 1 to 6 of 163 miss, where 15 did |
+| Forgetting on a surprise, and not with time | The mean p99 after a trouble falls from 8.2 ms to 7.6. With no trouble it is 7.0 |
+| And a slow large request is put down to its segments | 7.0. Of all 2,000, 4 miss, and one freak moves a settled cost by half |
+| And a surprise counts by the inverse square of the requests lately seen | 2 miss. In both a probe was due, but the query did not seem worth cutting, so none was sent |
+| And a probe goes by a request's whole time (kept) | None misses, and the worst is 1.81x |
+
+The constants were chosen on these seeds. **Of the next 2,000 seeds one misses, at 2.02x.** A kind that has had no large request since the trouble has nothing to learn from.
+The price is more work, and 30 more lines. These are `choice simulate --scale 0.25 --routers 10 --rate 3750`, one run each, as p99 in ms and (work over the least):
+
+| | Before | After |
+| --- | --- | --- |
+| `reference`: `groups`; `spread` | 10.2 (1.11); 6.7 (1.04) | 10.0 (1.13); 6.1 (1.06) |
+| `heavy-tail`: `groups`; `spread` | 21.6 (0.95); 25.0 (1.15) | 19.6 (1.02); 24.6 (1.20) |
+| `shared`, `groups` | 10.1 (1.12) | 10.2 (1.14) |
+| `flat-cost`, `spread` | 11.2 (1.15) | 11.4 (1.16) |
+| `mixed`, `spread` | 5.6 (1.07) | 5.6 (1.08) |
+
 ## The tests of shedding
 
-`internal/query/admit/shed_test.go` has the six that 9148dca deleted, with their rates and bounds, on a loop whose queue of writes is held to 10 ms as it was then (`--overload-wait 2.5ms`).
-To pass them, a table counts as overloaded by its lateness summed over time, so severe overload is shed sooner than mild.
-Three things differ, since tables now have fair shares and do not draw lots. A table is no longer refused whole for a window. Narrow queries are
-favoured by their cost, 3.5 to 1, where a lot gave 3 to 1 at most. And the load on half a core is carried only at the default, whose queue is 40 ms.
+`internal/query/admit/shed_test.go` has the six that 9148dca deleted, with their rates, times and bounds, on a loop whose queue of writes is held to 10 ms as it was then (`--overload-wait 2.5ms`).
+Three changes made them pass:
+
+- A table counts as overloaded by its lateness summed over time, so severe overload is shed sooner than mild.
+- The queue of writes is measured in the loop's CPU time. By the wall clock, a loop with half a core refused a load that it could carry.
+- System calls are charged at half, so a table of narrow queries gets 2.5 times the starts of a wide one, where it got 3.5 and the bound is 3.
+  Capping them at twice the computing gave 1.9, but then over 0.6 of the mixed load was refused.
+
+A table is no longer refused whole for a window, since tables have fair shares and draw no lots. That test now asks that each of 100 tables is partly refused and partly served in each second.
 The test that 5e8041b changed again wants a shorter queue the more is refused, but by 2.5 ms at most: a cut to 6 ms is what halved goodput.
 
-In that model a 9 ms wait and nine tenths of the peak cannot both hold: at twice the peak, refusals and writes leave time for 0.7 of it.
+**The default does not meet the 9 ms bound, and cannot without giving up nearly half of the peak.** One write to each of the model's 600 servers takes 9 ms, so only a longer
+queue leaves time for queries. The tests run at the default too, with bounds of their own.
+
+| Queue of writes | Carries | Offered | Answers | The admitted wait |
+| --- | --- | --- | --- | --- |
+| 10 ms | 17,000 a second | 33,000 | 10,000, or 14,500 of the mixed load | 8.8 to 9.0 ms |
+| 40 ms, the default | 30,000 | 45,000 | 22,200, or 23,100 | 39 ms |
 
 ## Size
 

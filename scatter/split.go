@@ -64,11 +64,12 @@ func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pi
 	tuning, cost, n := r.c.tuning, &r.prices.cost, len(ids)
 	work := float32(n) * cost.Segment
 	piece := max(tuning.Piece*cost.Request, float32(tuning.LeastPiece))
+	// A probe goes by the whole time. Too high a fixed cost would otherwise hide the probe that corrects it.
+	if cost.Request+work >= 1.5*float32(tuning.LeastPiece) && cost.WantsProbe() && r.mayProbe(n) {
+		r.sendProbe(server, ids, 0)
+	}
 	if work < 1.5*piece && cost.Request+work < float32(silence) {
 		return 1
-	}
-	if cost.WantsProbe() && r.mayProbe(n) {
-		r.sendProbe(server, ids, 0)
 	}
 	// If each piece took as long as the whole, a cut on a guess would multiply both the work and the wait.
 	if !cost.Proven {
