@@ -102,13 +102,12 @@ func (r *Run[R]) await(now time.Time) {
 
 func (r *Run[R]) plan(now time.Time, snapshot *placement.Snapshot) (err error) {
 	r.excluded = r.excluded[:0]
-	query, retry := r.query.Query, r.query.Retry
-	query.Limit = r.limit
+	retry := r.query.Retry
 	if r.SendsPacked && !r.query.PlanOnly {
 		r.kept.Allow()
 	}
 	if retry == nil {
-		return r.replan(now, snapshot, query, nil, nil)
+		return r.replan(now, nil, nil)
 	}
 	for _, name := range retry.Exclude {
 		server, ok := snapshot.ServerByName(name)
@@ -119,7 +118,7 @@ func (r *Run[R]) plan(now time.Time, snapshot *placement.Snapshot) (err error) {
 	}
 	var ids []placement.SegmentID
 	if retry.IDs != nil {
-		ids = append([]placement.SegmentID{}, retry.IDs...)
+		ids = slices.Clone(retry.IDs)
 		slices.Sort(ids)
 		ids = slices.Compact(ids)
 	} else if retry.Segments != nil {
@@ -129,5 +128,5 @@ func (r *Run[R]) plan(now time.Time, snapshot *placement.Snapshot) (err error) {
 			return err
 		}
 	}
-	return r.replan(now, snapshot, query, ids, r.excluded)
+	return r.replan(now, ids, r.excluded)
 }

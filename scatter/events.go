@@ -89,7 +89,7 @@ func (r *Run[R]) spread(now time.Time, i int, kind Kind, ids []placement.Segment
 	c.spread = true
 	// Full servers do not pass a request back and forth: only a fault sends it back to one.
 	r.lineage = r.tree.lineage(append(r.lineage[:0], r.excluded...), i, kind == Again && !c.full)
-	if err := r.replan(now, r.snapshot, r.query.Query, ids, r.lineage); err != nil {
+	if err := r.replan(now, ids, r.lineage); err != nil {
 		c.stranded = ids
 		return 0
 	}

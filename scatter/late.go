@@ -78,7 +78,7 @@ func (r *Run[R]) watch(now time.Time, i int) {
 		r.table.Spend(r.spread(now, i, Again, c.ids))
 	case c.kind != Again && waited >= max(allowance, silence) && r.callOffRace(now, i):
 	case waited >= allowance && r.mayHedge(i):
-		r.blind++
+		r.hedged++
 		r.table.Spend(r.spread(now, i, Hedge, c.ids))
 	default:
 		// Look again when it could be silent, late or overdue. If it is already late,
@@ -121,20 +121,15 @@ func (r *Run[R]) mayHedge(i int) bool {
 	case r.c.servers.Of(c.server).Doubted(): // This is the request that tries it after a rest.
 		return true
 	}
-	return r.table.Left() > 0 && (r.expected > 0 || r.blind < blindHedges)
+	return r.table.Left() > 0 && (r.expected > 0 || r.hedged < blindHedges)
 }
 
 // callOffRace withdraws a hedge that is itself very late, if the request that it races
-// is on a server that is alive and well. It is then the query that is slow, and the
+// is on a server that is heard from. It is then the query that is slow, and the
 // first request has a start on the hedge.
 func (r *Run[R]) callOffRace(now time.Time, hedge int) bool {
 	i, kind := r.tree.raced(hedge)
-	if kind != Hedge {
-		return false
-	}
-	instant := r.c.instant(now)
-	first, second := r.c.servers.Of(r.tree.calls[i].server), r.c.servers.Of(r.tree.calls[hedge].server)
-	if r.quiet(now, r.tree.calls[i].server) >= silence || first.Outlook(instant).Pace > 2*second.Outlook(instant).Pace {
+	if kind != Hedge || r.quiet(now, r.tree.calls[i].server) >= silence {
 		return false
 	}
 	r.callOff(now, i)

@@ -18,9 +18,8 @@ func (r *Run[R]) Queued(now time.Time, t Ticket, wait time.Duration) {
 	}
 	c := &r.tree.calls[i]
 	c.wait = min(max(wait, 0), choice.Longest)
-	if !c.spread && c.moves < r.c.tuning.Moves && r.matched <= mostMovable && r.soonerElsewhere(now, i) {
+	if !c.spread && c.kind != Moved && r.matched <= mostMovable && r.soonerElsewhere(now, i) {
 		r.tree.withdrew = true
-		c.moves++
 		r.move(i, Moved)
 	}
 }
@@ -32,10 +31,7 @@ func (r *Run[R]) soonerElsewhere(now time.Time, i int) bool {
 	p.running[c.server] = r.c.tuning.Window
 	defer clear(p.running)
 	r.lineage = r.tree.lineage(append(r.lineage[:0], r.excluded...), c.parent, false)
-	if r.replan(now, r.snapshot, r.query.Query, c.ids, r.lineage) != nil || len(r.scratch().Missing) > 0 {
-		return false
-	}
-	if r.multipliesResults(r.scratch()) {
+	if !r.placeAll(now, c.ids, r.lineage) || r.multipliesResults(r.scratch()) {
 		return false
 	}
 	var finish float32
@@ -45,9 +41,8 @@ func (r *Run[R]) soonerElsewhere(now time.Time, i int) bool {
 		}
 		finish = max(finish, p.finish(a.Server, len(a.IDs)))
 	}
-	// A move gives up a place in a queue for an estimate, and each further request is
-	// more work for someone. So it must promise clearly more than it costs.
-	price := float32(len(r.scratch().Assignments)-1)*p.cost.Request + 2*float32(choice.Handling) + float32(c.wait)/8
+	// A move takes a cancellation and a new request, and each further request is more work for someone.
+	price := 2*float32(choice.Handling) + float32(len(r.scratch().Assignments)-1)*p.cost.Request
 	return finish+price < float32(c.wait)+c.expected
 }
 

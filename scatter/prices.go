@@ -63,16 +63,24 @@ func (p *prices) finish(id placement.ServerID, n int) float32 {
 }
 
 // replan plans ids, or every match if they are nil, into the scratch.
-func (r *Run[R]) replan(now time.Time, s *placement.Snapshot, q plan.Query, ids []placement.SegmentID, exclude []placement.ServerID) error {
-	p := &r.prices
+func (r *Run[R]) replan(now time.Time, ids []placement.SegmentID, exclude []placement.ServerID) error {
+	p, q := &r.prices, r.query.Query
+	if r.snapshot == nil { // This is the first plan.
+		q.Limit = r.limit
+	}
 	p.now, p.sendCost, p.work = r.c.instant(now), r.Cost, p.cost.Of(p.cost.Usual)
 	if ids != nil {
 		p.work = p.cost.Of(float32(len(ids)))
 	}
 	return r.c.tuning.Plan(choice.Question{
-		Now: p.now, Servers: &r.c.servers, Snapshot: s, Query: q, IDs: ids, Exclude: exclude,
+		Now: p.now, Servers: &r.c.servers, Snapshot: r.view.Snapshot(), Query: q, IDs: ids, Exclude: exclude,
 		Planner: plan.Planner{Health: p, Zone: r.c.cfg.Zone, Yield: r.Yield, Kept: &r.kept, Share: r.worthAReplica()},
 	}, r.scratch())
+}
+
+// placeAll is replan, and reports whether every one of ids found a replica.
+func (r *Run[R]) placeAll(now time.Time, ids []placement.SegmentID, exclude []placement.ServerID) bool {
+	return r.replan(now, ids, exclude) == nil && len(r.scratch().Missing) == 0
 }
 
 // worthAReplica is how many segments are worth a request to one more replica: those that are

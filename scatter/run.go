@@ -73,7 +73,7 @@ type Run[R any] struct {
 	retries     *choice.Budget // for engines' errors, once there has been one
 	// took and expected add up the answered requests' times with a worker, and their estimates.
 	took, expected float32
-	blind          int // hedges so far
+	hedged         int // calls so far
 
 	prices   prices
 	excluded []placement.ServerID // by Query.Retry
@@ -171,7 +171,7 @@ func (r *Run[R]) Reset() {
 
 // forget drops everything that belongs to the pinned version.
 func (r *Run[R]) forget() {
-	r.held, r.longest, r.took, r.expected, r.blind = r.held[:0], 0, 0, 0, 0
+	r.held, r.longest, r.took, r.expected, r.hedged = r.held[:0], 0, 0, 0, 0
 	r.probe, r.retries = probe{}, nil
 	r.base += Ticket(len(r.tree.calls))
 	r.tree.reset()

@@ -137,7 +137,7 @@ func (r *Run[R]) countRunning(server placement.ServerID) {
 func (r *Run[R]) placeElsewhere(now time.Time, i int) bool {
 	c, p, elsewhere := &r.tree.calls[i], &r.prices, r.scratch()
 	fleeing := p.resting(c.server)
-	if r.matched > mostMovable && !fleeing || r.replan(now, r.snapshot, r.query.Query, c.ids, r.excluded) != nil || len(elsewhere.Missing) > 0 {
+	if r.matched > mostMovable && !fleeing || !r.placeAll(now, c.ids, r.excluded) {
 		return false
 	}
 	// The replica that takes most of it must have room. A few strays need not.

@@ -31,12 +31,11 @@ type call[R any] struct {
 	spread   bool
 	stranded []placement.SegmentID
 
-	erred     bool  // its server tried it and failed
-	full      bool  // its server had no room for it
-	outlasted bool  // hedging it has been found to be of no use
-	trial     bool  // it is the first to its server after a rest
-	probe     bool  // it is only to be timed, and is outside the forest
-	moves     uint8 // how often its ids have been taken out of a server's queue
+	erred     bool // its server tried it and failed
+	full      bool // its server had no room for it
+	outlasted bool // hedging it has been found to be of no use
+	trial     bool // it is the first to its server after a rest
+	probe     bool // it is only to be timed, and is outside the forest
 
 	sentAt   time.Time
 	wait     time.Duration // for a worker, if its server has said that there is one
@@ -91,9 +90,6 @@ func (t *tree[R]) add(parent int, kind Kind, server placement.ServerID, ids []pl
 		return i
 	}
 	t.calls[i].part = t.calls[parent].part
-	if t.calls[parent].state == moved {
-		t.calls[i].moves = t.calls[parent].moves
-	}
 	t.calls[i].sibling, t.calls[parent].child = t.calls[parent].child, i
 	return i
 }

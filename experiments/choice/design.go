@@ -69,7 +69,6 @@ func configure(text string, routers int, world truth) (design, error) {
 	f.IntVar(&tuning.Pieces, "pieces", tuning.Pieces, "")
 	f.IntVar(&tuning.Window, "window", tuning.Window, "")
 	f.DurationVar(&tuning.Patience, "patience", tuning.Patience, "")
-	f.Uint8Var(&tuning.Moves, "moves", tuning.Moves, "")
 	f.Float32Var(&tuning.Yield, "yield", tuning.Yield, "")
 	f.IntVar(&d.threads, "threads", 1, "")
 	f.Float64Var(&d.HedgeShare, "hedges", d.HedgeShare, "")

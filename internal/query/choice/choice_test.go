@@ -110,13 +110,11 @@ func TestEstimatesStayFiniteAndPositiveWhateverIsReported(t *testing.T) {
 	})
 }
 
-func TestAReportedQueueDrainsAndAPaceFades(t *testing.T) {
+func TestAReportedWaitAndPaceFade(t *testing.T) {
 	server := new(choice.Servers).Of(1000)
 	server.Heard(time.Hour, &choice.Load{Wait: 30 * ms, Pace: 3, Workers: 4})
-	near(t, "the wait after 10 ms", server.Outlook(time.Hour+10*ms).Wait, 20*ms, 0.01)
-	if wait := server.Outlook(time.Hour + 100*ms).Wait; wait != 0 {
-		t.Errorf("the wait after 100 ms is %v", wait)
-	}
+	near(t, "the wait after 100 ms", server.Outlook(time.Hour+100*ms).Wait, 30*ms, 0.01)
+	near(t, "the wait after 1 s", server.Outlook(time.Hour+time.Second).Wait, 22500*time.Microsecond, 0.01)
 	if pace := server.Outlook(time.Hour + time.Second).Pace; pace < 2.49 || pace > 2.51 {
 		t.Errorf("the pace after 1 s is %v", pace)
 	}

@@ -106,7 +106,7 @@ func (s *Server) Outlook(now Instant) Outlook {
 	fading := float32(age) / float32(forgotten)
 	trust := 1 - fading*fading
 	o.Pace += trust * (math.Float32frombits(s.pace.Load()) - 1)
-	// The queue that was reported has been draining. If others have made a new one, the server will say so.
-	o.Wait = trust * float32(max(time.Duration(s.wait.Load())-age, 0))
+	// The queue that was reported may have drained, but whatever made it has probably made another.
+	o.Wait = trust * float32(s.wait.Load())
 	return o
 }

@@ -19,8 +19,6 @@ type Tuning struct {
 	Pieces, Window int
 	// Patience is the least wait that a server is asked to report at once.
 	Patience time.Duration
-	// Moves is how often a request that would wait may be taken elsewhere.
-	Moves uint8
 	// Late is how many times its expected time a request may take before it is hedged.
 	Late float32
 	// Yield is how long a query lets later ones go first, in multiples of its largest part's work.
@@ -32,7 +30,7 @@ type Tuning struct {
 // Default is the product's Tuning.
 var Default = Tuning{
 	Piece: 3.5, LeastPiece: 2 * time.Millisecond, Pieces: 48, Window: 4,
-	Patience: time.Millisecond, Moves: 2, Late: 2, Yield: 10, Plan: Question.Plan,
+	Patience: time.Millisecond, Late: 2, Yield: 10, Plan: Question.Plan,
 }
 
 // Question is the arguments of one call of plan.Planner.Replan, with what its Health goes by.
