@@ -158,7 +158,7 @@ Each on a quiet machine of 8 cores, once. None had a wrong answer or a lost chan
 | 1d1c672, audit | 8 of 9 | 42114: the router on the slow link refused 6 queries as `not_ready`, with no fault of its own. See [Acknowledging](acknowledging.md) |
 
 The short combined run in `test/lab` failed once in the whole suite, at 9b15ab5. All members had been killed, and one was paused as it started. That one then had a leader but was
-still catching up two minutes later. Its logs were lost, and the cause is not known.
+still catching up two minutes later. Its logs were lost. See [the search for it](safe-return.md#a-member-that-stayed-catching-up).
 
 ## Why those runs failed
 
