@@ -237,15 +237,17 @@ func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 }
 
 // keepWhole gives a stretch's useful servers the segments that they lack. So one that
-// arrives, or replaces another, inherits the copies of its place. They also get the newer stretch
-// that is read with it, whose work is credited to this one and would not pay for a copy.
+// arrives, or replaces another, inherits the copies of its place.
 func (p *Planner) keepWhole(pt *partition, at int) {
+	// They also get a short newer stretch that is read with it. Its work is credited to this one,
+	// so it earns no copy by itself. A long one does, and must wait its turn.
+	from := at - ifSo(pt.readWithNewer(at) && pt.stretches[at-1].count < longestRequest)
 	for _, h := range pt.stretches[at].holds {
 		server := &p.fleet.servers[h.server]
 		if !h.useful || 2*int(h.listed) < pt.stretches[at].count || server.role != open || server.suspect || p.fleet.Once {
 			continue
 		}
-		for i := at - ifSo(pt.readWithNewer(at)); i <= at; i++ {
+		for i := from; i <= at; i++ {
 			s := &pt.stretches[i]
 			if lacking := s.count - int(s.holdOf(h.server).listed); lacking > 0 && p.fits(s.part(lacking)) {
 				p.copyStretch(pt, i, h.server)
