@@ -78,14 +78,60 @@ because a stretch was credited as if its work could move alone. With binding the
 | Forming groups under load left a quarter more replicas | | Where shards go by name, the plan took a group's own servers for copies, and gave back nothing | A release counts only segments that can really go |
 | On separate machines, 98% busy where 45% was due | Hedges on a slow network | Each of 20 load machines probes every quiet router with a real query, which nearly doubled the load | Count the probes |
 
-Steady traffic still copies about 110 replicas a second at 30,000, and 220 at 150,000. Most of that is for the 60 writers' changes a second, each of which
-lists three replicas of a hot segment that had many.
+## What steady traffic copies
+
+We had put 110 to 220 copies a second down to writers undoing the balancer's work. The simulator now says why each replica is loaded, and that guess was wrong.
+These are loads a second on `groups`, from 300 s to 420 s after the start, at 735f76d (`experiments/reproduce FOLDER heat`):
+
+| The replica is | At 30,000 | At 150,000 |
+| --- | --- | --- |
+| Of a segment that a writer has just added to a hot stretch | 44 | 187 |
+| One that a writer's `put` or `move` had unlisted | 4 | 6 |
+| A further copy of old data | 2 | 2 |
+| One that the balancer had given back, or a levelling move | 0 | 0 |
+
+So there is no churn to end. A new segment that lacks its neighbours' copies sends every query of the newest data back to three servers, so the first row is
+the price of relief by copying. It grows with the copies: in the hottest table of `flat` the newest segments have 186 each, and the fleet loads 1,300 a second.
+Before that, the generated placement is levelled once, which takes 98,000 moves and 100 s at 30,000. A short run counts those too.
+
+## A table with no partitions
+
+`flat` had a p99 of 503 ms at 100,000 a second, and refused 0.2%, with nearly half of the budget unspent. A dump of the model showed the hottest table's newest
+261 segments with up to 178 copies, and the next 256 with none, though their servers were predicted 116% busy.
+
+One copy is at most 320 segments, so going further back takes a server that already has the newer ones. Such servers were known by having the *newest* stretch.
+But all of that stretch's work is credited to the older ones that are read with it, so it earned no copy, and only 15 servers had it. Partitioned tables hid this, since a hot
+partition there seldom needs more than the first copy's length.
+
+| Change, each on top of the last | p99 at 100,000, ms |
+| --- | --- |
+| A server that has most of any stretch may go further back | 79, none refused |
+| A useful copy also gets the newer stretch that is read with it | 42 to 55 in three runs; 31 on another fleet |
+| Then: a tenth of the price, which spends 4.2% in place of 3.1% | 37 |
+| Or: a server with a scattered part of a stretch counts as 0.2 or 0.5 busier ([patch](../experiments/choice/following-load.patch)) | 54; 52. On `spread` at 135,000: 21.2; 28.7, from 20.7 |
+
+The first two are kept. The second at first took newer stretches of any length, unpriced. In half of the starts at 150,000 the balancer then had only 1.5 to 1.7% more replicas after
+30 s, in place of 2.1 to 2.3%. Our guess is that those orders used up each plan's allowance. It now takes only stretches under 64 segments, and seven starts had 2.0 to 2.4%.
+
+**It still misses 25 ms** above 60,000 (18 ms; 31 at 80,000). Servers with a long whole copy are 99% busy where the model predicts 60%, and the median server is 47% busy.
+The model lets the 48 servers with scattered replicas take their part. Routers seem to avoid them, since that means some twenty requests in place of one.
+
+## The floor of a sudden step
+
+When a cold partition takes a third of 30,000 queries a second, 35,400 are refused: 28,800 in the 5 s before the first copy is ordered, and 6,600 while copies load, at 25 segments
+a second on each of some 75 servers. The p99 is back within twice calm after 16 s.
+
+A spike of 3 s must copy nothing, and until then it looks the same. So no balancer refuses under 3 × 5,750 = **17,000**, even if copies took no time, and with our loading that is **24,000**.
+The other 11,000 are the fourth and fifth seconds. We tried believing the fourth report, if it and the first add up to more than a spike could leave
+([patch](../experiments/choice/following-load.patch)). That refused 28,600 in place of 34,900, with the step at the start of a report.
+
+It is not kept, since the reports cannot tell 3 s from 4. Under one steady overload a server reports from 7 to 23 times its capacity, and goes on reporting it for a second
+after the spike ends. The rule made `TestASpikeOfThreeSecondsCopiesNothing` fail. Even the median was fooled by one of three simulated spikes of 2.5 s, and copied 3,700 replicas.
 
 ## Not solved
 
-- **One partition for a whole table** (`flat`) holds 60,000 a second, where fixed placement refuses 3%, but has a p99 of 219 to 367 ms at 100,000 with budget to spare. We did not find why.
 - **Workers that share cores** look idle until they are overloaded. With 64 workers on 4 cores and 50,000 a second, 1,083 queries were refused in the first 10 s and none later.
-- **A spike under 3 s** is refused as before, by design. A step to a third of all queries loses about 23,000 in its first 15 s: 5 s to be believed, and then 25 segments a second for each server.
+- **A spike under 3 s** is refused as before, by design.
 - **One machine** cannot show the higher rates. The routers and stubs take about 2.3 ms of CPU for each query there, so 32 cores are full at about 12,000 real queries a second.
   Stubs that wait for a core then look hot, the balancer copies more, and that takes more CPU. At 15,000 real queries a second abcc96d refused 3%, and this build 3 to 9% with the load two seconds late.
 

@@ -97,7 +97,23 @@ A cell is the p99 in ms, or the share refused.
 | `spikes,period=20s` | 13.6 | 4.4% | 4.3% |
 
 It beats both on every kind, though by little more than noise on the first three. The balancer of 5561e68 was run on `surge` only:
-11.2 ms when prescient, and 0.4% refused when not. Pinot's, Druid's and PD's rules were not run on moving heat.
+11.2 ms when prescient, and 0.4% refused when not.
+
+**On `newest` it did not beat the other systems' rules.** It prepared only for partitions whose heat was rising, and there none is, so it was just our balancer. It now prepares
+for twice every peak. These are p99s in ms on `groups`, each from one run of 2 to 5 s, with the work against today's and the servers a query at 30,000:
+
+| Rule | At 150,000 | At 30,000 | Work | Servers |
+| --- | --- | --- | --- | --- |
+| `prescient` | **8.2** | 7.3 | 1.0 to 1.1 | 5.4 |
+| `tidemark` | 9.1 | 7.3 | 1.0 to 1.1 | 5.5 |
+| `moves` | 56 | 7.4 | 1.05 | 6.0 |
+| `pd,split=1.1` | 9.0 | 6.9 | 1.18 | 7.7 |
+| `druid,tenants=1` | 371 | 6.3 | 1.32 | 9.5 |
+| `pinot,tenants=3` | 519, and 0.8% refused | **5.6** | 1.83 | 16.0 |
+
+So it wins under load, and still loses at 30,000. There the median server is 8% busy, so there is little queueing for foresight to save, and the p99 falls as a layout cuts each query
+over more servers. Preparing for 4 and 8 times the peak gave 7.2 both times. We do not follow the wide layouts, since a query is to take at most 1.1 times today's servers and work.
+Those three rules were not run on the other kinds of moving heat.
 
 ## The simulator's speed
 
