@@ -143,12 +143,14 @@ func (q *Queue[T]) overloads(now time.Time, it *Item[T], ahead int) bool {
 	oldest := table.Oldest()
 	// If the queue does not move at all, neither does its clock. The tables that hold workers are then at fault.
 	stalled := table.State.running > 0 && now.Sub(q.changed) > q.cfg.MaxWait
-	if q.waiting.Waited(oldest) <= q.cfg.MaxWait/2 && !stalled {
+	// The clock's step may include idle time from before the oldest came.
+	age := now.Sub(oldest.Value.arrived)
+	if min(q.waiting.Waited(oldest), age) <= q.cfg.MaxWait/2 && !stalled {
 		return false
 	}
 	// The largest queries are refused first, at a fifth of MaxWait, since one frees as much as hundreds of small ones.
 	longest := q.cfg.MaxWait - time.Duration(0.8*float64(q.cfg.MaxWait)*float64(it.Yield)/float64(choice.MostYield))
-	perPlace := now.Sub(oldest.Value.arrived) / time.Duration(oldest.Departures()+max(table.State.running, 1))
+	perPlace := age / time.Duration(oldest.Departures()+max(table.State.running, 1))
 	return perPlace > longest/time.Duration(ahead+1)
 }
 

@@ -325,3 +325,18 @@ func TestAFewRequestsBehindStalledOnesAreNotRefusedAndManyAre(t *testing.T) {
 		t.Errorf("it has %d requests, want 4 running and 8 waiting", q.Len())
 	}
 }
+
+func TestTheIdleTimeBeforeABurstIsNoPartOfItsWait(t *testing.T) {
+	q, running := backlog.New[string](backlog.Config{Workers: 1, MaxWait: 500 * ms}), request("", 0, ms)
+	q.Add(t0, running)
+	for range 100 {
+		q.Add(t0, request("", 0, ms))
+	}
+	for waited := 10 * ms; waited <= 300*ms; waited += 10 * ms {
+		q.Remove(t0.Add(waited), running, true)
+		running = q.Next(t0.Add(waited))
+		if _, accepted := q.Add(t0.Add(waited), request("", 0, ms)); accepted != (waited <= 250*ms) {
+			t.Fatalf("when the oldest had waited %v, accepted: %v", waited, accepted)
+		}
+	}
+}
