@@ -25,8 +25,10 @@ type fleet struct {
 	// takes is how long a server runs a request of n segments for, after it has waited.
 	takes func(server placement.ServerID, n int) time.Duration
 	load  scatter.Load
-	mute  bool              // servers neither report nor beat, as under scatter.Do
-	asked []scatter.Request // by the last query
+	// loadAfter, if set, gives the load that comes with a reply, in place of load.
+	loadAfter func(request scatter.Request, ran time.Duration) scatter.Load
+	mute      bool              // servers neither report nor beat, as under scatter.Do
+	asked     []scatter.Request // by the last query
 }
 
 func linear(_ placement.ServerID, n int) time.Duration {
@@ -71,8 +73,12 @@ func (f *fleet) answer(request scatter.Request, ran time.Duration) {
 		f.reply(request)
 		return
 	}
-	f.c.Heard(f.now, request.Server, &f.load, true)
-	f.Reported(f.now, request.Ticket, request.IDs, nil, &scatter.Report{Load: f.load, Queued: f.load.Wait, Ran: ran})
+	load := f.load
+	if f.loadAfter != nil {
+		load = f.loadAfter(request, ran)
+	}
+	f.c.Heard(f.now, request.Server, &load, true)
+	f.Reported(f.now, request.Ticket, request.IDs, nil, &scatter.Report{Load: load, Queued: load.Wait, Ran: ran})
 }
 
 // run takes a query to its end, and returns how long that took.

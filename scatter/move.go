@@ -72,7 +72,8 @@ func (r *Run[R]) Full(now time.Time, t Ticket) {
 		i, _ = r.tree.raced(i)
 		r.callOff(now, i)
 	default:
-		r.Refuse(Overloaded, "the servers that this query needs are full")
+		server, _ := r.snapshot.Server(c.server)
+		r.Refuse(Overloaded, "server "+server.Name+" is full, and no other replica could take its part of the query")
 		return
 	}
 	r.settle(now, i)

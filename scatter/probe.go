@@ -19,6 +19,7 @@ const probeGain = 4
 // probe is the state of a query's probe.
 type probe struct {
 	sent     bool
+	server   placement.ServerID
 	answered time.Time // zero until it is
 	took     time.Duration
 	cut      bool // it has had a request cut
@@ -29,7 +30,7 @@ func (r *Run[R]) mayProbe(n int) bool { return !r.probe.sent && n >= fewPieces &
 
 // sendProbe adds a call that nothing waits for. As it counts as spread, it is never retried.
 func (r *Run[R]) sendProbe(server placement.ServerID, ids []placement.SegmentID, part uint8) {
-	r.probe.sent = true
+	r.probe.sent, r.probe.server = true, server
 	r.tree.calls = append(r.tree.calls, call[R]{
 		server: server, ids: ids[:1:1], part: part, state: queued, probe: true, spread: true, parent: none, child: none, sibling: none,
 	})
@@ -51,6 +52,11 @@ func (r *Run[R]) cutIfSlow(now time.Time, i int) bool {
 	if !c.sentAt.Before(r.probe.answered) || max(ran, time.Duration(c.expected)) < max(probeGain*r.probe.took, silence) {
 		return false
 	}
+	// A request that was held up by a queue or a pause got its worker just before the probe did, and is about to end.
+	if outlasts := r.probe.answered.Add(max(r.probe.took, silence/3)); now.Before(outlasts) {
+		r.wakeBy(outlasts)
+		return false
+	}
 	// No segment takes longer than the probe, which had a request's fixed cost too.
 	work := float32(len(c.ids)) * float32(r.probe.took)
 	needed := int(min(probeGain*work/float32(max(r.deadline.Sub(now), 1)), float32(len(c.ids))))
@@ -59,7 +65,11 @@ func (r *Run[R]) cutIfSlow(now time.Time, i int) bool {
 		return false
 	}
 	r.probe.cut, r.longest = true, max(r.longest, work)
-	r.prices.cost = r.table.AssumeLinear(r.query.Kind, len(c.ids), r.probe.took)
+	r.prices.cost.Segment = float32(r.probe.took)
+	// On any other server, the request may only be waiting. That must not have later queries cut.
+	if c.server == r.probe.server {
+		r.table.AssumeLinear(r.query.Kind, len(c.ids), r.probe.took)
+	}
 	r.tree.dropChildren(i)
 	c.state, c.spread, r.tree.withdrew = moved, true, true
 	r.cut(i, First, c.server, c.ids, pieces, true)

@@ -62,8 +62,9 @@ func (r *Run[R]) cut(parent int, kind Kind, server placement.ServerID, ids []pla
 // worth says into how many pieces to cut a server's assignment, and queues a probe if one is due.
 func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pieces int) {
 	tuning, cost, n := r.c.tuning, &r.prices.cost, len(ids)
-	work := float32(n) * cost.Segment
-	piece := max(tuning.Piece*cost.Request, float32(tuning.LeastPiece))
+	request, segment := cost.ForCutting()
+	work := float32(n) * segment
+	piece := max(tuning.Piece*request, float32(tuning.LeastPiece))
 	// A probe goes by the whole time. Too high a fixed cost would otherwise hide the probe that corrects it.
 	if cost.Request+work >= 1.5*float32(tuning.LeastPiece) && cost.WantsProbe() && r.mayProbe(n) {
 		r.sendProbe(server, ids, 0)

@@ -48,6 +48,8 @@ type Cost struct {
 	// a mere guess that a request of fewer segments takes less time.
 	Proven bool
 
+	witness witness
+
 	small, sinceSmall uint8   // small requests seen, and others since the last; both stop counting
 	at                Instant // of the last request
 	seen              int32
@@ -66,7 +68,7 @@ func (c *Cost) Of(n float32) float32 { return max(c.Request+n*c.Segment, float32
 
 // inherited returns a first guess for a narrower kind of request.
 func (c *Cost) inherited() Cost {
-	return Cost{Request: c.Request, Segment: c.Segment, Usual: c.Usual, Proven: c.Proven}
+	return Cost{Request: c.Request, Segment: c.Segment, Usual: c.Usual, Proven: c.Proven, witness: witness{few: c.witness.few}}
 }
 
 // WantsProbe reports whether the kind has lately had no small request.
@@ -81,7 +83,7 @@ func (c *Cost) sawSmall() {
 // guess starts afresh from one request.
 func (c *Cost) guess(n, took float32) {
 	segment := took / (n + guessedRatio)
-	*c = Cost{Request: guessedRatio * segment, Segment: segment, Usual: n, Result: c.Result, at: c.at}
+	*c = Cost{Request: guessedRatio * segment, Segment: segment, Usual: n, Result: c.Result, witness: c.witness, at: c.at}
 }
 
 // jump replaces an estimate that was far off.
@@ -113,6 +115,7 @@ func (c *Cost) probed(took float32) {
 // learn takes in the time of one request.
 func (c *Cost) learn(now Instant, segments int, took float32) {
 	n := float32(segments)
+	c.witness.learn(n, took)
 	first := c.seen == 0
 	c.seen = int32(min(Instant(c.seen), fresh/max(now-c.at, 1)))
 	c.at = now

@@ -94,20 +94,20 @@ func (t *Table) Learn(now Instant, kind uint64, segments int, ran time.Duration)
 	t.mean.learn(now, segments, took)
 	if overall := &t.all.overall; overall.TryLock() { // It can spare a sample.
 		overall.learn(now, segments, took)
+		own.witness.deferTo(&overall.witness)
 		overall.Unlock()
 	}
 }
 
 // AssumeLinear is for a request of so many segments that has taken far longer than one of
-// them alone, and is to be cut before its time is known. It returns the kind's new Cost.
-func (t *Table) AssumeLinear(kind uint64, segments int, one time.Duration) Cost {
+// them alone, and is to be cut before its time is known.
+func (t *Table) AssumeLinear(kind uint64, segments int, one time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	own := t.use(kind)
 	fixed := float32(one) / leastFixed
-	*own = Cost{Request: fixed, Segment: float32(one) - fixed, Usual: float32(segments), Result: own.Result}
+	*own = Cost{Request: fixed, Segment: float32(one) - fixed, Usual: float32(segments), Result: own.Result, witness: own.witness}
 	own.sawSmall()
-	return *own
 }
 
 // SawResult records the size of a result. The estimate rises at once and falls slowly,
