@@ -3,7 +3,7 @@
 // cost-of-refusing.md and ready-means-warm.md.
 //
 //	go build -o tidemark ./cmd/tidemark
-//	go run -C experiments ./admission --binary "$PWD/tidemark" --core 3 flood retry slow unread routes merge checkpoints overload connections servers warm
+//	go run -C experiments ./admission --binary "$PWD/tidemark" --core 3 flood retry slow unread routes merge checkpoints overload connections pool servers warm
 package main
 
 import (
@@ -38,7 +38,7 @@ var (
 
 var scenarios = map[string]func(){
 	"flood": flood, "retry": retry, "slow": slow, "unread": unread, "routes": routes, "merge": merge,
-	"checkpoints": checkpoints, "overload": overload, "connections": connections, "servers": overloadServers, "warm": warm,
+	"checkpoints": checkpoints, "overload": overload, "connections": connections, "pool": pool, "servers": overloadServers, "warm": warm,
 }
 
 func main() {
