@@ -75,30 +75,39 @@ func (r *reference) overload(quietRate int, ladder ...int) {
 	defer quiet.close()
 	quiet.run(time.Second)
 	fmt.Printf("calm: quiet p99 %.1f\n", quiet.run(*span).wait(.99))
-	stage := func(lead time.Duration, t traffic) (heavy, beside *tally, core float64) {
-		load := connect(r.Cluster, t)
-		defer load.close()
+	stage := func(load *clients, lead, span time.Duration) (heavy, beside *tally, core float64) {
 		done, busy := make(chan *tally), make(chan float64)
-		go func() { done <- quiet.runAfter(lead, *span) }()
-		time.AfterFunc(lead, func() { busy <- r.busy(*span) })
-		return load.runAfter(lead, *span), <-done, <-busy
+		go func() { done <- quiet.runAfter(lead, span) }()
+		time.AfterFunc(lead, func() { busy <- r.busy(span) })
+		return load.runAfter(lead, span), <-done, <-busy
 	}
-	many := 8 * ladder[len(ladder)-1]
 	for i, bodies := range []string{r.one, r.all} {
-		var peak, quietAtPeak, coreAtPeak float64
-		for _, clients := range ladder {
-			if heavy, beside, core := stage(time.Second/4, traffic{queryPath, bodies, clients, 0}); heavy.rate(heavy.inSpan) > peak {
-				peak, quietAtPeak, coreAtPeak = heavy.rate(heavy.inSpan), beside.wait(.99), core
+		var best *clients
+		var before float64
+		for _, n := range ladder {
+			few := connect(r.Cluster, traffic{queryPath, bodies, n, 0})
+			defer few.close()
+			if heavy, _, _ := stage(few, time.Second/4, *span/2); heavy.rate(heavy.inSpan) > before {
+				best, before = few, heavy.rate(heavy.inSpan)
 			}
 		}
-		fmt.Printf("%s: peak %.0f/s, core %.0f%%, quiet p99 %.1f\n", [...]string{"one table", "all tables"}[i], peak, 100*coreAtPeak, quietAtPeak)
+		fmt.Printf("%s: peak with %d clients\n", [...]string{"one table", "all tables"}[i], best.conns)
+		quietAtPeak := &tally{}
 		for _, times := range []int{2, 4, 0} {
-			heavy, beside, core := stage(time.Second, traffic{queryPath, bodies, many, times * int(peak)})
+			many := connect(r.Cluster, traffic{queryPath, bodies, 8 * slices.Max(ladder), times * int(before)})
+			heavy, beside, core := stage(many, time.Second, *span)
 			after := quiet.runAfter(time.Second, time.Second/2)
-			fmt.Printf(" %s: %.0f%% answered, %.0f%% refused, core %.0f%%; %d failed; quiet p50 %.1f, p99 %.1f, 1 s after %.1f; %d missed\n",
-				[...]string{0: "retry", 2: "2x", 4: "4x"}[times], 100*heavy.rate(heavy.inSpan)/peak, 100*heavy.rate(heavy.refusedInSpan)/peak, 100*core, heavy.failed,
+			many.close()
+
+			// A core's speed drifts by a fifth within seconds, so the peak is the mean of one just before and one just after.
+			again, besideAgain, _ := stage(best, time.Second/4, *span/2)
+			peak := (before + again.rate(again.inSpan)) / 2
+			before, quietAtPeak.answered = again.rate(again.inSpan), append(quietAtPeak.answered, besideAgain.answered...)
+			fmt.Printf(" %s: %.0f%% of %.0f/s answered, %.0f%% refused, core %.0f%%; %d failed; quiet p50 %.1f, p99 %.1f, 1 s after %.1f; %d missed\n",
+				[...]string{0: "retry", 2: "2x", 4: "4x"}[times], 100*heavy.rate(heavy.inSpan)/peak, peak, 100*heavy.rate(heavy.refusedInSpan)/peak, 100*core, heavy.failed,
 				beside.wait(.5), beside.wait(.99), after.wait(.99), beside.missed()+after.missed())
 		}
+		fmt.Printf(" quiet p99 at the peak %.1f\n", quietAtPeak.wait(.99))
 	}
 }
 
