@@ -89,8 +89,34 @@ The build before this change already had that wait at 25,000, since so few conne
 a backlog about 1.6 times as fast as one that answers. So for such a client, 90% of the peak and a quick end exclude each other, and I chose the answers. A client that limits
 its queue has both. One that opens connections without limit is not slowed, and has not been measured.
 
-After those runs the hold on shared connections was cut from 2 s to 50 ms, since a pool's backlog delays every table. **That has not been measured**, and the rows for all tables,
-whose connections are shared, probably fall towards those of the build with no hold. Nor can it be the whole cure: at 25,000 a second the tool was 0.3 to 0.9 s behind in runs with no refusal at all.
+### How long to hold a pool's refusals
+
+The hold on shared connections was then cut from 2 s to 50 ms, unmeasured, since a pool's backlog delays every table. That cost the rows for all tables their target.
+
+My first race of the two showed nothing. One peak, the better of two stages, stood for three loads, and a core's speed drifts by a fifth within seconds. `overload` now measures
+the peak just before and just after each stage. Four builds ran at once on an otherwise idle machine, on eight cores each, four times, changing cores. Each cell is the mean and range of twelve stages.
+
+| Answered, % of the peak | All tables | Refused | One table |
+| --- | --- | --- | --- |
+| Held 50 ms | 80 (64 to 98) | 24 to 32 | 93 (68 to 126) |
+| **Held 2 s** | 95 (76 to 112) | 1 to 4 | 90 (76 to 100), by the same rule as above |
+| 2 s, and they leave while under three turns' queries wait | 103 (77 to 129) | 2 to 5 | 91 (69 to 125) |
+| 2 s, and they leave while under 3 ms of queries wait | 100 (84 to 121) | 1 to 5 | 90 (68 to 115) |
+
+The last two rows keep a short queue standing, so that turns are full and share more writes. They gain under a tenth, and are not kept. They also refute my guess about one table, which they did not help.
+
+The short hold did not even spare the pool. Only eight refusals leave in a turn, or 6,200 a second, so the router took queries from the pool at 108% of its peak, against 97%: any real overload
+backed it up either way. It does help when one table's queries are costly, so that the peak is low and all the rest can be refused. That is reasoned, and not measured.
+So it now applies only while one table takes most of the loop.
+
+One table answers least at twice the peak (68 to 97%), more at four times, and most with retries. That is the order of how many connections must take part: about 2,000, 1,000 and a few hundred, since a
+connection of the open loop asks only so often. It agrees with `connections`, and I take the miss for cold sockets.
+
+### A fixed pool cannot be caught up
+
+`experiments/admission pool` sends through 1,024 connections from one queue, for 2 s, and then at a quarter of the peak. In 48 such surges the router **refused under 1% of its peak**, whatever its rule for holding:
+so few connections keep the queue in the client, where a router cannot see it. After twice the peak, 2 s of work is left, and drains at three quarters of the peak, in 2.7 s. It took 1.3 to 4.0 s.
+To refuse everything would be 1.6 times as fast, and answer nothing. A client that drops what has waited 500 ms for a connection was normal 0.6 to 0.8 s after four times the peak.
 
 ## Overloaded servers
 

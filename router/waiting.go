@@ -66,7 +66,7 @@ func (w *worker) serveWaiting() {
 		w.endWait(next.Value)
 		w.start(next.Value, next.Account)
 	}
-	w.Backlogged = w.gate.Len() > 0
+	w.Backlogged, w.Flooded = w.gate.Len() > 0, w.gate.Flooded()
 
 	overdue := w.large.Overdue(nil)
 	// Clients move to a loop that has room as they are answered.

@@ -25,7 +25,7 @@ func TestHeldRefusalsLeaveOnlyWhenNoQueryWaitsOrAfterTwoSeconds(t *testing.T) {
 		{1999 * time.Millisecond, true, 23},
 		{2 * time.Second, true, 15},
 	} {
-		wake := h.send(began.Add(turn.after), time.Time{}, turn.backlogged)
+		wake := h.send(began.Add(turn.after), time.Time{}, turn.backlogged, true)
 		if len(h.own.held) != turn.left || wake.IsZero() {
 			t.Fatalf("%+v: %d are left, and the loop wakes at %v", turn, len(h.own.held), wake)
 		}
@@ -58,7 +58,7 @@ func TestARefusalThatABacklogHeldLeavesAsSoonAsTheLoopHasTime(t *testing.T) {
 	}
 	now := w.Loop.Now().Add(time.Millisecond)
 	for held := len(w.refusals.own.held); held > 0; held-- {
-		if wake := w.refusals.send(now, time.Time{}, false); len(w.refusals.own.held) != held-1 || wake.After(now) {
+		if wake := w.refusals.send(now, time.Time{}, false, false); len(w.refusals.own.held) != held-1 || wake.After(now) {
 			t.Fatalf("of %d, a turn left %d, and asked for the next in %v", held, len(w.refusals.own.held), wake.Sub(now))
 		}
 	}
@@ -67,12 +67,16 @@ func TestARefusalThatABacklogHeldLeavesAsSoonAsTheLoopHasTime(t *testing.T) {
 	}
 }
 
-func TestAPoolsRefusalIsHeldOnlyBrieflyEvenInABacklog(t *testing.T) {
+func TestAPoolsRefusalIsHeldOnlyBrieflyWhileOneTableFloods(t *testing.T) {
 	var h refusals
 	h.init()
 	began := time.Unix(1, 0)
 	h.shared.held = []heldRefusal{{to: &Exchange{gone: true}, since: began}}
-	if h.send(began.Add(50*time.Millisecond), time.Time{}, true); len(h.shared.held) > 0 {
-		t.Error("it is still held after 50 ms")
+	if h.send(began.Add(time.Second), time.Time{}, true, false); len(h.shared.held) == 0 {
+		t.Error("with all tables too busy, it left before the loop had time")
+	}
+	h.shared.held = []heldRefusal{{to: &Exchange{gone: true}, since: began}}
+	if h.send(began.Add(50*time.Millisecond), time.Time{}, true, true); len(h.shared.held) > 0 {
+		t.Error("in a flood, it is still held after 50 ms")
 	}
 }

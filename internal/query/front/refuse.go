@@ -25,7 +25,8 @@ const (
 	pooledRefusals = 6000
 	// On a loop with time to spare, a retry's refusal is held for one of the first two.
 	// On one without, any refusal is held until it has time, and for longestHold at most.
-	// A pool's is never held over sharedHold, or its other users' queries would back up behind it.
+	// While one table floods the loop, a pool's is not held over sharedHold, or the other tables'
+	// queries would back up behind it. With no such table, they are the overload themselves.
 	ownHold, sharedHold, longestHold = 500 * time.Millisecond, 50 * time.Millisecond, 2 * time.Second
 	// refusalsATurn keeps those that fall due together from stalling the loop.
 	refusalsATurn = 8
@@ -62,8 +63,9 @@ type refusals struct {
 
 // line is held refusals, oldest first.
 type line struct {
-	least, most time.Duration
-	held        []heldRefusal
+	// least is for a retry on a loop with time to spare, and inFlood the most while one table floods it.
+	least, inFlood time.Duration
+	held           []heldRefusal
 }
 
 type heldRefusal struct {
@@ -75,7 +77,7 @@ type heldRefusal struct {
 
 func (h *refusals) init() {
 	h.prompt, h.pooled = rate.NewLimiter(promptRefusals, promptRefusals/10), rate.NewLimiter(pooledRefusals, pooledRefusals/4)
-	h.own, h.shared = line{least: ownHold, most: longestHold}, line{least: sharedHold, most: sharedHold}
+	h.own, h.shared = line{least: ownHold, inFlood: longestHold}, line{least: sharedHold, inFlood: sharedHold}
 }
 
 // Refuse answers the request with a 429 and a JSON body, given in pieces, which it copies.
@@ -122,11 +124,14 @@ func (h *refusals) lineFor(conn *lately, now time.Time, backlogged bool) *line {
 }
 
 // send sends those that are due, and returns the earlier of wake and when the next is.
-func (h *refusals) send(now, wake time.Time, backlogged bool) time.Time {
+func (h *refusals) send(now, wake time.Time, backlogged, flooded bool) time.Time {
 	for _, l := range [...]*line{&h.own, &h.shared} {
 		for sent := 0; len(l.held) > 0; sent++ {
 			first := l.held[0]
-			hold := l.most
+			hold := longestHold
+			if flooded {
+				hold = l.inFlood
+			}
 			// One leaves early in a turn. A busy loop has few turns, so clients come back
 			// no faster than it finds room for them, and an idle one has many.
 			if !backlogged && sent == 0 {

@@ -30,6 +30,8 @@ type Worker struct {
 	// Backlogged is for the Service to set while requests wait for its time. Clients then move
 	// to other loops, and refusals may be held.
 	Backlogged bool
+	// Flooded is for it to set while one table takes most of that time.
+	Flooded bool
 
 	front        *Front
 	service      Service
@@ -100,7 +102,7 @@ func (w *Worker) turn() time.Time {
 // serve gives the Service its turn, and then sends the refusals that there is time for.
 func (w *Worker) serve() time.Time {
 	wake := w.service.Turn()
-	return w.refusals.send(w.Loop.Now(), wake, w.Backlogged)
+	return w.refusals.send(w.Loop.Now(), wake, w.Backlogged, w.Flooded)
 }
 
 // sweep drops the clients that have run out of time. One pass a second costs less
