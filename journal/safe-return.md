@@ -101,7 +101,45 @@ A running member stops and joins the comparison when too many are waiting for a 
   - `member add` was rightly refused, but for a member that had missed that deadline, and not for the reason that the test expects.
 
   The last two come only from stores starving each other, so the bound is back, and late messages have tests that need no load.
+  Two more passes of the package without the bound, under the race detector at a load average of 25 to 60, failed in those two ways and no other.
 - A barrier that was a put would have kept members out of a store over its quota. It is a delete.
+
+## A member that stayed catching up
+
+Once, in the lab's combined run, all members were killed, and one was paused as it started again. Two minutes after
+it resumed, it was still "catching up". The logs were lost. **That failure has not been reproduced.** These runs, all
+before the fixes below but the last, found no stall. Each round kills and starts three members, and pauses one early.
+
+| Run | Rounds | What it lacked |
+| --- | --- | --- |
+| Three writers; paused for up to 8 s | 701 | A forced change of leader |
+| Race detector, 20 stores on 6 cores; paused for 3 to 13.5 s | 792 | Writes: ours were invalid, so the logs were nearly always equal |
+| Unequal logs, and the leader paused as well | 1,016 | Only a few rounds went back to waiting |
+| In one process: etcd stopped and let in again at random early moments, under writes and a watch | 7,413 | A pause |
+
+`go test ./test/member -run PausedAsTheStoreRestarts -pauses 100` is the part that was kept.
+
+Reading etcd and raft found three faults. Each has a test that failed before its fix.
+
+- **A member with no entries never gives up on its leader.** Raft clears its leader only by campaigning, and a member whose
+  log does not yet list it as a voter cannot campaign. A wiped member that is killed after its first heartbeat has such a log, and
+  enters a comparison with it. If it then hears the best member once, and another takes over, rule 1 drops all that the new leader sends.
+  The 3 s limit never began, as the member seemed to have a leader. It says "catching up" for good, which is the symptom. But the
+  lab's member had not been wiped, so this is probably not that failure. A member now forgets a leader whose heartbeats have stopped.
+- **Rule 1 had a gap.** etcd dials its peers as it loads, and the filter went on just after. A message that came between the two reached raft
+  unchecked, be it a request for a vote or a late heartbeat. etcd has no hook there. It does send its own address with each dial, so the member
+  now withholds that until the filter is on, and its peers refuse a stream without it. A peer of an older build does not refuse.
+- **A snapshot drops etcd's queue of compactions without a signal.** The member reported a backlog for good, and each later compaction
+  of the store would wait 20 minutes for it. It now asks again.
+
+Wrong guesses: that the filter drops a present leader's heartbeats (a leader's term is never below that of an admission in its epoch); that
+`becomeReady` hides an error (it reports each one); and that asking etcd about compactions, from outside its apply loop, deadlocks with a watch. That
+deadlock is in the source, but needs a request for a watch's progress, which the store never makes.
+
+We did not add a timer that restarts any member that is slow to catch up. With one member of three dead, that restart would stop the
+store until it returned.
+
+"Catching up" also covered a hang while etcd loads or stops. Each now has its own words, and the combined run keeps its logs when it fails.
 
 ## Cost
 
