@@ -134,6 +134,10 @@ The price is more work, and 30 more lines. These are `choice simulate --scale 0.
 | `flat-cost`, `spread` | 11.2 (1.15) | 11.4 (1.16) |
 | `mixed`, `spread` | 5.6 (1.07) | 5.6 (1.08) |
 
+**Unlike servers pay far more.** A slow server's large request looks like a cost of its segments, so queries are cut in vain. With 30% of servers at a tenth of the speed
+(`--scale 0.05 --routers 2 --rate 600 --duration 10s --work MODEL,slow-speed=0.1`), the filter took the work from 1.19 to 1.32 on `reference`, and from 1.12 to 1.47 on `flat-cost`.
+The p99 went from 55 to 53 ms, and from 38 to 41.
+
 ## The tests of shedding
 
 `internal/query/admit/shed_test.go` has the six that 9148dca deleted, with their rates, times and bounds, on a loop whose queue of writes is held to 10 ms as it was then (`--overload-wait 2.5ms`).
