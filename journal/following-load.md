@@ -81,13 +81,13 @@ because a stretch was credited as if its work could move alone. With binding the
 ## What steady traffic copies
 
 We had put 110 to 220 copies a second down to writers undoing the balancer's work. The simulator now says why each replica is loaded, and that guess was wrong.
-These are loads a second on `groups`, from 300 s to 420 s after the start, at 735f76d (`experiments/reproduce FOLDER heat`):
+These are loads a second on `groups`, from 300 s to 420 s after the start, at 735f76d for 30,000 and e9b4b1c for 150,000 (`experiments/reproduce FOLDER heat`):
 
 | The replica is | At 30,000 | At 150,000 |
 | --- | --- | --- |
-| Of a segment that a writer has just added to a hot stretch | 44 | 187 |
+| Of a segment that a writer has just added to a hot stretch | 44 | 199 |
 | One that a writer's `put` or `move` had unlisted | 4 | 6 |
-| A further copy of old data | 2 | 2 |
+| A further copy of old data | 2 | 5 |
 | One that the balancer had given back, or a levelling move | 0 | 0 |
 
 So there is no churn to end. A new segment that lacks its neighbours' copies sends every query of the newest data back to three servers, so the first row is
@@ -113,7 +113,7 @@ partition there seldom needs more than the first copy's length.
 The first two are kept. The second at first took newer stretches of any length, unpriced. In half of the starts at 150,000 the balancer then had only 1.5 to 1.7% more replicas after
 30 s, in place of 2.1 to 2.3%. Our guess is that those orders used up each plan's allowance. It now takes only stretches under 64 segments, and seven starts had 2.0 to 2.4%.
 
-**It still misses 25 ms** above 60,000 (18 ms; 31 at 80,000). Servers with a long whole copy are 99% busy where the model predicts 60%, and the median server is 47% busy.
+**It still misses 25 ms** above 60,000: 17 ms there, 31 at 80,000 and 48 at 100,000. Servers with a long whole copy are 99% busy where the model predicts 60%, and the median server is 47% busy.
 The model lets the 48 servers with scattered replicas take their part. Routers seem to avoid them, since that means some twenty requests in place of one.
 
 ## The floor of a sudden step
