@@ -50,7 +50,7 @@ probes, beginning again uncut, stuck engines and budgets for errors.
 
 ## `flat-cost` is still worse than at abcc96d
 
-It has 13.1 against 11.5 without groups, and the servers do about 15% more work. One slow query is slow on all its servers, and each
+At befc5d9 it has 13.0 against 11.5 without groups, and the servers do about 7% more work. One slow query is slow on all its servers, and each
 of its requests is learnt from. Segments then seem to cost something, so later queries are probed and cut in vain.
 What helps there slows the recovery from odd costs, and fails the seeded troubles' bound of twice the calm p99. None is kept.
 
@@ -66,3 +66,8 @@ What helps there slows the recovery from odd costs, and fails the seeded trouble
 
 The oracle never asks a paused server. By the model's rates, 2% of queries meet one with groups, and more without. So on `mixed` the p99 is the time to notice and hedge.
 Hedging at 1.5 times the estimate gained 8% there, and doubled the hedges on `flat-cost`. On `heavy-tail` the budget is the limit: five times as much in hand gave 19.9 against 24.7, with 80% more hedges.
+
+## A long query that times out
+
+`mixed` without groups lost one query of 120,000 in three runs of eight, and abcc96d none in its one. The one that we traced needed a second on each of 33 servers,
+made 81 requests, and did not begin again. We suspect that it was cut into pieces that each took the whole second, but did not confirm that.
