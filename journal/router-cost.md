@@ -159,3 +159,18 @@ Timed on a machine of their own, with four fleets at once, in three alternating 
 | 250 a second | 592, 512, 480 | 456, 440, 432 | 162, 175, 199 | 297, 318, 222 |
 
 So the timer gains 5 to 14% in the two clean pairs. At 750 a second a router is now **1.6 to 1.8** times the floor, and 1.2 to 1.4 times the slow floor. At 250 it is **2.2 to 2.8** and 1.4 to **1.9** times.
+
+A later build, with 300,000 segments and three overloaded fleets on the machine's other cores, took 373, 393 and 360 µs at 750 a second, and 480, 550 and 470 at 250. That is 1.6 to 2.0 and 2.1 to 2.6 times
+the floor, and 1.3 to 1.4 and 1.4 to 1.7 times the slow floor. The slow floor itself is 1.2 to 1.8 times the floor, so a router that wakes for each reply has little or none of the target's 1.5 left for routing.
+
+## The DuckDB example's p99
+
+It seemed to have risen since abcc96d, but the two builds were not sent the same queries: `flights` now draws its arrivals from another random stream, so one seed gives other bursts. These runs used a made-up
+file of 3 million flights, 90 queries a second for 25 s, and seeds 1 to 3 at once on eight cores each. The builds took turns.
+
+| p99, ms: median and range | abcc96d | Now |
+| --- | --- | --- |
+| Each build's own `flights`; nine runs | 30 (26 to 36) | 34 (30 to 54) |
+| abcc96d's `flights` for both, beside a fleet that was loading; six runs | 48 (37 to 67) | 52 (41 to 59) |
+
+The median waits are the same. Both rows lean against the newer build by about a tenth, which is far less than one build differs from itself. So a small loss is neither shown nor ruled out.
