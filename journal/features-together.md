@@ -192,3 +192,24 @@ A fixed batch would have been simpler. But a real engine may take seconds for a 
 | **The client numbers its attempts, and refusing a later one commits an empty version that names the request** | Any leader finds it, as it finds an `id`. The number is in `X-Request-Id`, which older members already pass on. |
 
 A writer that uses plain HTTP has this protection only if it numbers its attempts too.
+
+### New seeds, and what is left
+
+Each ran once, without heat, on a machine of 8 cores that had no other work but the reading of earlier logs.
+
+| Build | Passed | Failed |
+| --- | --- | --- |
+| Before these mends | 510, 601, 602, 701 to 708 | 508, as above |
+| With the first of them | 709, 712 to 716 | 711, below. 710 filled the disk with earlier runs' folders, and was run again |
+| With all | 717 to 720, 722 | |
+| 8259897 | 710, 721, 723 to 727 | |
+
+With no member out, a sidecar had its replicas back 1.1 to 3.9 s after its fault in six runs before, for up to 2,295 of them. In thirteen runs after it took 0.6 to 2.7 s, for up to 3,876.
+
+**Not mended: a pause of every member looks like a cut.** In 711 all three were paused for 2 s. A router on a slow link then held its queries until it had
+caught up, 7 s later, and refused 289. Writers had waited for it throughout, so the hold was needless, but the router cannot know that.
+Members could say for how long they have counted it. A majority's word would not be enough as things are: a member leaves out a router that last said it hears
+the leader, and after a pause that report is old. Every member's word would be, but the source's is stuck behind the backlog.
+
+**The thinnest margin is now the size of amendments.** In 719 a wiped stub with 4,295 replicas was up after 3.5 s. Two amendments of 7 MB
+came first, one to list them offline and one online. A change of replicas that left out `content` and `uri` would end that, and needs a new format.
