@@ -58,3 +58,13 @@ seeded troubles, and its second form failed 7 of 8 real runs. It is a line in `R
 The bound on a request must fade quickly. With a weight of 0.1, one or two of the seeded troubles had over twice the usual p99 after they ended. With 0.15 the worst has 1.75 times.
 
 It is one more mechanism, and a few queries are still cut far too finely. One cost for all servers is the flaw that remains: a cost for each class of server might replace the bounds.
+
+## The runs after it
+
+| Build | Passed | Failed |
+| --- | --- | --- |
+| Before, two runs at once | 607 twice, 609, 753 | 610 twice, 751, 752, each with refusals |
+| With a weight of 0.1, two at once | 607, 609, 751, 763, 765, 768 | 764: 8 violations, after a noisy probe had one query cut and its pieces were retried as 256 fragments. 610: one refusal, not explained |
+| ee2879c, one at a time | 607, 609, 610, 772, 773 | 774: one `restore` violation, and no refusal |
+
+Two at once is harsher than the command asks. The last build was not run that way.
