@@ -43,6 +43,8 @@ The figures of [the first release](first-release.md) and [the second](second-rel
 - [Overload and hedging](overload-and-hedging.md): the first rules for refusing and hedging, since replaced.
 - [Fair admission at a router](fair-admission.md): refusing only the table or client that overloads a router.
 - [A few rules for overload](few-rules.md): one fair queue at both ends, and what each mechanism gains.
+- [A smaller query path](smaller-query-path.md): what each remaining mechanism gains, and what was deleted.
+- [Servers of unlike speeds](unlike-servers.md): refusals that routers brought on themselves.
 - [The cost of refusing](cost-of-refusing.md): why a router past its peak must slow its clients.
 - [What a route costs](route-cost.md): making `/v1/route` cheap.
 - [The router's own cost, with payloads](router-cost.md): where a router's time goes once queries have payloads.
