@@ -89,3 +89,29 @@ on a guess.
 With an external etcd, the test that a restore gives way failed once in 15 runs. A member that restarted found its own old claim, and served on it for up to
 200 ms before it renewed the claim and left a stamp. A restore that started then saw no later stamp, and undid an acknowledged change. We found that by reading,
 and did not catch it in the act. A member now serves only on a claim that it has just written. The test then passed 18 times of 18.
+
+## A source that came back
+
+One fault run under moving heat broke the `restore` rule: a segment had no `content` or `uri` before a restore, and had both after it.
+
+```sh
+tidemark lab bench --faults 40 --duration 100s --segments 4000 --rate 100 --changes 20 --seed 774 --dir DIR \
+  --heat drift,period=20s --server-flags "--work reference,request=7ms,segment=5us --load-delay 40ms"
+```
+
+We feared a lost change, as if the restore had undone a write that cleared them. The record shows no such write.
+
+| When | The segment |
+| --- | --- |
+| Version 53, after the backup | Is added on two servers, with `content-85` and `s3://lab/s84` |
+| First restore, at 61 s | One server is killed and the other wiped. Routers keep neither field, so it is left without them and named `sourceless` |
+| Second restore, at 76 s, from the same backup | The killed server is back with its disk. It gets `content-85` and `s3://lab/s84` again |
+
+So the second restore gave back what the writer had been acknowledged, and the checker was wrong: it compared only with the version before.
+The rule now lets a restore give back exactly what an earlier restore took, if no change has touched the segment's data in between. Another source,
+other rows, or a source that a writer cleared still break it. The old rule also had a hole, now closed: a segment named `sourceless` could have any source at all.
+The same recording, checked again, has no violations. The run was not repeated.
+
+The first restore's loss is real, and is the limit that [the manual](../docs/segments.md#restoring) states: once the members' disks are given up, those two fields of a
+segment newer than the backup are only on its servers. Nothing refills them when a server returns, short of another restore or an import.
+The report named three more segments, which never had a source. It cannot tell those apart, since routers keep one checksum for a table.

@@ -72,6 +72,21 @@ func (s *story) restore() *recording.Restored {
 	return &s.restores[0]
 }
 
+// forgetSource has a restore lose segment b's URI, s3://b, and say so.
+func (s *story) forgetSource() *recording.Restored {
+	s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
+	r := s.restore()
+	r.Placement[1].URI, r.Sourceless = "", []string{"t/b"}
+	return r
+}
+
+// findSource has a last restore give segment b a URI.
+func (s *story) findSource(uri string) {
+	r := recording.Restored{Version: 2000, Placement: slices.Clone(s.final)}
+	r.Placement[1].URI = uri
+	s.restores = append(s.restores, r)
+}
+
 // missAfterRestore has a restore list segment a on these servers. Server z then fails, and an answer lacks a.
 func (s *story) missAfterRestore(online []string, offline string) {
 	s.set("replicas", "2")
@@ -115,6 +130,19 @@ var brokenByFeaturesTogether = []edit{
 		s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
 		s.restore().Placement[1].URI = ""
 	}},
+	{"a restore makes up a source that it says it lacks", check.Restore, func(s *story) { s.forgetSource().Placement[1].URI = "s3://c" }},
+	{"a second restore finds the wrong source", check.Restore, func(s *story) { s.forgetSource(); s.findSource("s3://c") }},
+	{"a second restore finds the source, and changes the rows", check.Restore, func(s *story) {
+		s.forgetSource()
+		s.findSource("s3://b")
+		s.restores[1].Placement[1].Rows++
+	}},
+	{"a restore brings back a source that a writer took away", check.Restore, func(s *story) {
+		bare := s.placement[1]
+		s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
+		s.writeAs("maker", puts(bare))
+		s.findSource("s3://b")
+	}},
 	{"a restore takes a sound replica offline", check.Unexplained, func(s *story) { s.missAfterRestore([]string{"z"}, "y") }},
 	{"a restore issues a version again", check.Restore, func(s *story) { s.restore().Version = 12 }},
 	{"an answer after a restore skips a segment", check.Covers, func(s *story) { s.restore(); s.ask(answer(40, 1000, "a", "b")) }},
@@ -133,11 +161,8 @@ var excusedByFeaturesTogether = []edit{
 		s.put(segment("d", 10, 20, "x", "y"))
 		s.revert(13, swap("d", b))
 	}},
-	{name: "a restore says that it forgot where data is", do: func(s *story) {
-		s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
-		r := s.restore()
-		r.Placement[1].URI, r.Sourceless = "", []string{"t/b"}
-	}},
+	{name: "a restore says that it forgot where data is", do: func(s *story) { s.forgetSource() }},
+	{name: "a second restore finds the source that the first forgot", do: func(s *story) { s.forgetSource(); s.findSource("s3://b") }},
 	{name: "the balancer's new replica, which no log shows, is still loading after a restore", do: func(s *story) {
 		s.fault(trace.Kill, 39, 41, "y")
 		s.missAfterRestore([]string{"y", "z"}, "x")

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/check/model"
 	"github.com/tidemark/tidemark/internal/lab/check/recording"
 )
 
@@ -34,7 +35,11 @@ func (c *checker) applyRestore(r recording.Restored) {
 		kept[ref] = true
 		was := c.stateAt(ref, before)
 		if was != nil && sourceless[s.Table+"/"+s.Name] {
-			s.Content, s.URI = was.Origin().Content, was.Origin().URI
+			if s.Content == "" && s.URI == "" {
+				s.Content, s.URI = was.Origin().Content, was.Origin().URI
+			}
+		} else if was != nil && c.regains(s, before) {
+			s.Content, s.URI = "", ""
 		}
 		if now := listingOf(s); !c.sameFor(s.Table, before, was, now) {
 			c.flag(Restore, "%s of %s was %v at version %d, and is %v after the restore", s.Name, s.Table, was, before, now)
@@ -62,6 +67,28 @@ func (c *checker) applyRestore(r recording.Restored) {
 	}
 	c.unlogged = append(c.unlogged, unlogged{before, r.Version})
 	c.report.Restores++
+}
+
+// regains reports whether s has the very content and URI that an earlier restore left it without,
+// and no change up to the version has touched its data since. Servers that were away then still have them.
+func (c *checker) regains(s client.Segment, version uint64) bool {
+	segment := c.model.Segment(s.Table, s.Name)
+	bare := segment.At(version)
+	if bare.Origin() != (model.Origin{}) {
+		return false
+	}
+	for state := bare; state.Since > 0; {
+		earlier := segment.At(state.Since - 1)
+		if earlier == nil {
+			break
+		}
+		if earlier.Content != bare.Content {
+			byRestore := slices.ContainsFunc(c.unlogged, func(u unlogged) bool { return u.before == state.Since })
+			return byRestore && earlier.Content == model.ContentOf(s)
+		}
+		state = earlier
+	}
+	return false
 }
 
 // noteUnloggedAdds takes the replicas that s has gained since a version as the balancer's, which lists
