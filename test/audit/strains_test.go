@@ -85,9 +85,8 @@ func stitch(r *record) *exchange {
 		Halves: []half{{Table: past, End: new(day)}, {Table: present, Start: new(day)}}})
 }
 
-// join makes a hybrid table of a history of day 0 and a live table of days 0 to 2, on day 400, and then asks for one more change.
+// join makes a hybrid table of a history of day 0 and a live table of days 0 to 2, and then asks for one more change.
 func join(r *record, o op, refused bool) {
-	r.Date = 400 * day
 	putLine(r, days(past, 0, 1))
 	for n := range int64(3) {
 		putLine(r, days(present, n, n+1))
@@ -106,18 +105,21 @@ func join(r *record, o op, refused bool) {
 func TestABoundaryNeedsForceExactlyWhenItHidesLiveRows(t *testing.T) {
 	for name, c := range map[string]struct {
 		op    op
+		today int64
 		hides bool
 	}{
-		"the next day":              {op{Op: "put", line: days(past, 1, 2)}, false},
-		"the rest of the month":     {op{Op: "put", line: days(past, 1, 31)}, false},
-		"fixed within the history":  {setting(stitched, "boundary", fmt.Sprint(day/2)), false},
-		"a day is skipped":          {op{Op: "put", line: days(past, 2, 3)}, true},
-		"fixed into a live segment": {setting(stitched, "boundary", fmt.Sprint(day+1)), true},
-		"over a month ahead":        {op{Op: "put", line: days(past, 1, 40)}, true},
-		"ahead of the clock":        {op{Op: "put", line: days(past, 1, 402)}, true},
+		"the next day":              {op{Op: "put", line: days(past, 1, 2)}, 400, false},
+		"a month past the live end": {op{Op: "put", line: days(past, 1, 34)}, 400, false},
+		"a day past the clock":      {op{Op: "put", line: days(past, 1, 5)}, 4, false},
+		"fixed within the history":  {setting(stitched, "boundary", fmt.Sprint(day/2)), 400, false},
+		"a day is skipped":          {op{Op: "put", line: days(past, 2, 3)}, 400, true},
+		"fixed into a live segment": {setting(stitched, "boundary", fmt.Sprint(day+1)), 400, true},
+		"over a month ahead":        {op{Op: "put", line: days(past, 1, 35)}, 400, true},
+		"ahead of the clock":        {op{Op: "put", line: days(past, 1, 6)}, 4, true},
 	} {
 		for refused, rule := range map[bool]string{true: "refusal", false: "guards"} {
 			r := sound()
+			r.Date = c.today * day
 			join(r, c.op, refused)
 			got, wrong := check(r).violations, refused != c.hides
 			if wrong != (len(got) > 0) || wrong && got[0].rule != rule {
@@ -231,15 +233,22 @@ func TestOnlyABreakExcusesAHeldQuery(t *testing.T) {
 }
 
 func TestASlowRouterMayLackOnlyAVersionThatIsNotDue(t *testing.T) {
-	for name, c := range map[string]struct {
-		acknowledged, refused float64
-		excused               bool
-	}{"on its way": {9, 7, true}, "due": {4, 7, false}, "with no wait": {9, 6, false}} {
-		r := &record{Routers: []string{slowRouter}, Tasks: []*task{{span: seconds(1, c.acknowledged), File: make([]line, 1001), Reply: taskReply{Version: 5}}, {span: seconds(1, 9), File: make([]line, 1001)}}}
+	const excused = "on its way"
+	for name, edit := range map[string]func(r *record, x *exchange){
+		excused:             func(*record, *exchange) {},
+		"due":               func(r *record, _ *exchange) { r.Tasks[0].span = seconds(1, 4.9) },
+		"with no wait":      func(_ *record, x *exchange) { x.span = seconds(5, 6.9) },
+		"on an idle link":   func(r *record, _ *exchange) { r.Tasks[1].File = nil },
+		"on a fast link":    func(r *record, x *exchange) { r.Routers[0], x.Router = "r", "r" },
+		"past that version": func(_ *record, x *exchange) { *x.Answer.Version = 6 },
+	} {
+		r := &record{Routers: []string{slowRouter}, Tasks: []*task{{span: seconds(1, 9), Reply: taskReply{Version: 5}}, {span: seconds(1, 9), File: make([]line, 1001)}}}
+		x := &exchange{span: seconds(5, 7), Current: 5 * time.Second, Router: slowRouter, Query: query{Version: 5}, HTTP: 410,
+			Answer: answer{Status: "refused", Reason: "version_gone", Version: new(int64(4))}}
+		edit(r, x)
 		judge := &checker{record: r}
-		judge.checkRetry(&exchange{span: seconds(5, c.refused), Current: 5 * time.Second, Router: slowRouter, Query: query{Version: 5}, HTTP: 410,
-			Answer: answer{Status: "refused", Reason: "version_gone", Version: new(int64(4))}}, newTimes(r))
-		if (len(judge.violations) == 0) != c.excused {
+		judge.checkRetry(x, newTimes(r))
+		if (len(judge.violations) == 0) != (name == excused) {
 			t.Errorf("%s: %v", name, judge.violations)
 		}
 	}
