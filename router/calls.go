@@ -120,7 +120,7 @@ func (j *job) Replied(token uint64, reply *datawire.Reply) {
 		}
 	case datawire.Rejected:
 		words := strings.ToValidUTF8(string(reply.Body), "\uFFFD") // JSON must be.
-		j.run.Reject(c.ticket, words)
+		j.run.Refuse(scatter.Rejected, words)
 		if reply.Total > 0 { // The fault is that the result passed so many bytes.
 			j.run.Refuse(tooLarge, words)
 		}

@@ -62,12 +62,11 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 			segments += table.Len()
 		}
 	}
-	s := g.coordinator.Stats()
 	gauge("router_segments", "Segments in the snapshot.", float64(segments))
 	gauge("router_queries_in_flight", "Queries under way.", float64(g.inFlight.Used()))
 	gauge("router_query_memory_bytes", "Memory reserved for large queries.", float64(g.memory.Used()))
-	gauge("router_resting_servers", "Servers that plans avoid because they lately failed or were late.", float64(s.Resting))
-	gauge("router_hedge_delay_seconds", "How long a small request waits before it is hedged.", s.HedgeDelay.Seconds())
+	gauge("router_resting_servers", "Servers that plans avoid because they lately failed or were late.", float64(g.coordinator.Resting()))
+	gauge("router_hedge_delay_seconds", "How long a small request waits before it is hedged.", g.coordinator.HedgeDelay().Seconds())
 }
 
 func number(b bool) float64 {

@@ -19,11 +19,12 @@ func (q *quotas) allowHalves(now time.Time, snapshot *placement.Snapshot, table 
 // writeHalves writes how a query on a hybrid table was split, and for a route each
 // half's plan. It reports whether the table is hybrid.
 func (j *job) writeHalves(w *jx.Writer) bool {
-	n := 0
-	for half := range j.run.Halves() {
-		if n == 0 {
-			w.RawStr(`,"halves":[`)
-		}
+	halves := j.run.Halves()
+	if len(halves) == 0 {
+		return false
+	}
+	w.RawStr(`,"halves":[`)
+	for n, half := range halves {
 		comma(w, n)
 		w.RawStr(`{"table":`)
 		w.Str(half.Table)
@@ -36,13 +37,10 @@ func (j *job) writeHalves(w *jx.Writer) bool {
 			w.Int64(half.End)
 		}
 		if j.request.route {
-			j.writeAssignments(w, j.run.Plan().Halves[n].Plan)
+			j.writeAssignments(w, half.Plan)
 		}
 		w.ObjEnd()
-		n++
 	}
-	if n > 0 {
-		w.ArrEnd()
-	}
-	return n > 0
+	w.ArrEnd()
+	return true
 }

@@ -15,7 +15,7 @@ import (
 
 // writeRoute writes a route's plan and addresses.
 func (j *job) writeRoute(w *jx.Writer) {
-	p, snapshot := j.run.Plan(), j.run.Snapshot()
+	p, snapshot := j.run.Scratch, j.run.Snapshot()
 	prefetchServers(p, snapshot)
 	if !j.writeHalves(w) {
 		j.writeAssignments(w, p)

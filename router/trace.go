@@ -93,9 +93,9 @@ func (t *queryTrace) sent(request *scatter.Request) {
 	if t == nil || len(t.calls) == mostCallSpans {
 		return
 	}
-	server, _ := request.Peer()
+	server, _ := request.Snapshot.Server(request.Server)
 	_, span := t.tracer.Start(t.ctx, "server request", trace.WithSpanKind(trace.SpanKindClient), trace.WithAttributes(
-		attribute.String("tidemark.server", server),
+		attribute.String("tidemark.server", server.Name),
 		attribute.String("tidemark.kind", kindNames[request.Kind]),
 		attribute.Int("tidemark.segments", len(request.IDs)),
 	))

@@ -19,7 +19,7 @@ const retryWait = 2 * time.Second
 func (r *Run[R]) begin(now time.Time) error {
 	r.phase, r.view = done, r.c.source.Current()
 	switch q := &r.query; {
-	case isHeld(r.view):
+	case r.view.Held() > 0:
 		r.await(now)
 		if r.refusal != "" {
 			r.refusal, r.message = NotReady, "catching up with the store, which may have acknowledged changes that this router lacks"
@@ -33,19 +33,16 @@ func (r *Run[R]) begin(now time.Time) error {
 		r.await(now)
 		return nil
 	case q.Retry != nil && q.Retry.Version != r.view.Snapshot().Version():
-		view, refusal := r.retryView()
-		if refusal != "" {
-			r.refusal = refusal
+		if r.refusal = r.pinRetry(); r.refusal != "" {
 			return nil
 		}
-		r.view = view
 	}
 	if r.query.MaxAge > 0 && r.view.Age() > r.query.MaxAge {
 		r.refusal = TooOld
 		return nil
 	}
 
-	snapshot, first := r.view.Snapshot(), r.scratch()
+	snapshot := r.view.Snapshot()
 	r.prices.table, r.prices.cost = nil, choice.Cost{}
 	if snapshot.Table(r.query.Table) != nil { // Names that clients make up take no memory.
 		r.table = r.c.tables.Of(r.query.Table)
@@ -62,7 +59,7 @@ func (r *Run[R]) begin(now time.Time) error {
 		return err
 	}
 	r.snapshot = snapshot
-	r.keep(first)
+	r.keep(r.Scratch)
 	if r.tree.open > 0 {
 		r.table.Earn(len(r.tree.calls), r.c.hedgeShare)
 		r.phase, r.planned, r.wake = scattering, now, r.deadline
@@ -82,10 +79,10 @@ func (r *Run[R]) keep(p *plan.Plan) {
 	// A query that is bound to be refused is not worth the servers' time.
 	send := !r.query.PlanOnly && (r.unplaced == 0 || r.query.AllowPartial)
 	if len(p.Halves) == 0 {
-		r.addPart(Half{r.query.Table, r.query.Start, r.query.End}, "", p, send)
+		r.addPart(plan.Half{Table: r.query.Table, Start: r.query.Start, End: r.query.End, Plan: p}, send)
 	}
 	for _, half := range p.Halves {
-		r.addPart(Half{half.Table, half.Start, half.End}, half.Table, half.Plan, send)
+		r.addPart(half, send)
 	}
 }
 

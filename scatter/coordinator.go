@@ -15,6 +15,7 @@ package scatter
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +72,7 @@ type Query struct {
 	MaxAge time.Duration
 	// Timeout bounds the whole query. Zero means Config.Timeout.
 	Timeout time.Duration
-	// PlanOnly stops after planning, for a caller that hands the plan on. The
+	// PlanOnly stops after planning, for a caller that hands on the plan in Run.Scratch. The
 	// Outcome then says whether the plan covers the query.
 	PlanOnly bool
 	// Retry narrows the query to part of an earlier one.
@@ -105,7 +106,8 @@ type Coordinator struct {
 	tuning     *choice.Tuning
 	hedgeShare float64 // that first requests earn; with hedges off, retries still have one
 
-	epoch    atomic.Pointer[time.Time]
+	epoch    time.Time
+	setEpoch sync.Once
 	reported atomic.Bool // some server has said how busy it is
 	servers  choice.Servers
 	tables   choice.Tables
@@ -125,12 +127,8 @@ func New(source Source, cfg Config) *Coordinator {
 // instant counts from an hour before the first time that it was given, since time is
 // the caller's to supply and goroutines' readings of it arrive out of order.
 func (c *Coordinator) instant(now time.Time) choice.Instant {
-	epoch := c.epoch.Load()
-	if epoch == nil {
-		c.epoch.CompareAndSwap(nil, new(now.Add(-time.Hour)))
-		epoch = c.epoch.Load()
-	}
-	return now.Sub(*epoch)
+	c.setEpoch.Do(func() { c.epoch = now.Add(-time.Hour) })
+	return now.Sub(c.epoch)
 }
 
 // Heard records the load that came with any message from a server. Ended says that the
@@ -146,18 +144,10 @@ func (c *Coordinator) Heard(now time.Time, id placement.ServerID, load *Load, en
 	}
 }
 
-// Stats describes a Coordinator at one moment.
-type Stats struct {
-	// Resting counts the servers that plans avoid because they lately failed or were silent.
-	Resting int
-	// HedgeDelay is how long a request that should take no time now waits before it is hedged.
-	HedgeDelay time.Duration
-}
+// Resting counts the servers that plans now avoid because they lately failed or were silent.
+func (c *Coordinator) Resting() int { return c.servers.Resting(c.instant(time.Now())) }
 
-// Stats returns the current Stats.
-func (c *Coordinator) Stats() Stats {
-	return Stats{
-		Resting:    c.servers.Resting(c.instant(time.Now())),
-		HedgeDelay: max(c.cfg.HedgeAfter, c.tables.Transit()*3/2),
-	}
+// HedgeDelay is how long a request that should take no time now waits before it is hedged.
+func (c *Coordinator) HedgeDelay() time.Duration {
+	return max(c.cfg.HedgeAfter, c.tables.Transit()*3/2)
 }

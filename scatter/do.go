@@ -3,6 +3,7 @@ package scatter
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/placement"
@@ -21,10 +22,11 @@ type Send[R any] func(ctx context.Context, request Request) (result R, lacks []p
 // merged. The error is ctx's, or says what is wrong with the query.
 func Do[R any](ctx context.Context, c *Coordinator, q Query, send Send[R], merge func(R)) (Outcome, error) {
 	run := NewRun[R](c)
+	defer run.Reset()
 	if err := run.Start(time.Now(), q); err != nil {
 		return Outcome{}, err
 	}
-	if err := run.Drive(ctx, send); err != nil {
+	if err := run.drive(ctx, send); err != nil {
 		return Outcome{}, err
 	}
 	for result := range run.Results() {
@@ -33,58 +35,47 @@ func Do[R any](ctx context.Context, c *Coordinator, q Query, send Send[R], merge
 	return run.Outcome(), nil
 }
 
-// returned is what one Send gave.
-type returned[R any] struct {
-	ticket Ticket
-	result R
-	lacks  []placement.SegmentID
-	err    error
-}
-
-// Drive takes a started Run to its end, with a goroutine for each request. It
+// drive takes a started Run to its end, with a goroutine for each request. It
 // returns early only with ctx's error.
-func (r *Run[R]) Drive(ctx context.Context, send Send[R]) error {
-	if r.Done() {
-		return nil
-	}
+func (r *Run[R]) drive(ctx context.Context, send Send[R]) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replies := make(chan returned[R], 16)
+	events := make(chan func(), 16) // from the requests' goroutines, to be run on this one
 	underWay := map[Ticket]context.CancelFunc{}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
-	r.driven = true
 	for !r.Done() {
 		now := time.Now()
 		if r.Withdrew() {
 			for ticket, stop := range underWay {
 				if !r.Awaits(ticket) {
 					stop()
+					delete(underWay, ticket)
 				}
 			}
 		}
 		for request, ok := r.Next(now); ok; request, ok = r.Next(now) {
 			sending, stop := context.WithCancel(ctx)
 			underWay[request.Ticket] = stop
+			request.IDs = slices.Clone(request.IDs) // A Send may outlast the query.
 			go func() {
 				defer stop()
 				result, lacks, err := send(sending, request)
 				select {
-				case replies <- returned[R]{request.Ticket, result, lacks, err}:
+				case events <- func() { r.take(&request, result, lacks, err) }:
 				case <-ctx.Done():
 				}
 			}()
 		}
 		timer.Reset(r.Wake().Sub(now))
 		select {
-		case got := <-replies:
-			delete(underWay, got.ticket)
+		case event := <-events:
 			if ctx.Err() != nil {
 				return ctx.Err() // The caller's doing, which must not count against the server.
 			}
-			r.take(time.Now(), got)
+			event()
 		case <-timer.C:
-			if len(replies) == 0 {
+			if len(events) == 0 {
 				r.Tick(time.Now())
 			}
 		case <-ctx.Done():
@@ -94,14 +85,16 @@ func (r *Run[R]) Drive(ctx context.Context, send Send[R]) error {
 	return nil
 }
 
-func (r *Run[R]) take(now time.Time, got returned[R]) {
-	rejection, rejected := errors.AsType[*Rejection](got.err)
+// take reports what a Send returned.
+func (r *Run[R]) take(request *Request, result R, lacks []placement.SegmentID, err error) {
+	rejection, rejected := errors.AsType[*Rejection](err)
 	switch {
-	case rejected:
-		r.Reject(got.ticket, rejection.Message)
-	case got.err != nil:
-		r.Fail(now, got.ticket)
+	case rejected && r.Awaits(request.Ticket):
+		r.c.servers.Of(request.Server).Replied()
+		r.Refuse(Rejected, rejection.Message)
+	case err != nil:
+		r.Fail(time.Now(), request.Ticket)
 	default:
-		r.Reply(now, got.ticket, got.result, got.lacks)
+		r.Reply(time.Now(), request.Ticket, result, lacks)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 func TestASendThatWasOutrunKeepsItsIDsThroughTheNextQuery(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		run := scatter.NewRun[int](scatter.New(source(segment(1, 0, 1), segment(2, 0, 1)), scatter.Config{}))
+		c := scatter.New(source(segment(1, 0, 1), segment(2, 0, 1)), scatter.Config{})
 		var sends atomic.Int32
 		send := func(_ context.Context, request scatter.Request) (int, ids, error) {
 			if sends.Add(1) == 1 {
@@ -28,11 +28,10 @@ func TestASendThatWasOutrunKeepsItsIDsThroughTheNextQuery(t *testing.T) {
 		for _, start := range []int64{1, 2} {
 			q := all
 			q.Start, q.End = start, start+1
-			if err := errors.Join(run.Start(time.Now(), q), run.Drive(t.Context(), send)); err != nil {
-				t.Fatal(err)
-			}
-			if o := run.Outcome(); o.Status != scatter.Complete || !slices.Equal(slices.Collect(run.Results()), []int{1}) {
-				t.Fatalf("got %+v", o)
+			var results []int
+			o, err := scatter.Do(t.Context(), c, q, send, func(n int) { results = append(results, n) })
+			if err != nil || o.Status != scatter.Complete || !slices.Equal(results, []int{1}) {
+				t.Fatalf("got %+v, %v", o, err)
 			}
 		}
 		time.Sleep(time.Hour)
@@ -72,8 +71,8 @@ func TestACancelledQueryBlamesNoServer(t *testing.T) {
 			cancel()
 			return 0, nil, context.Canceled
 		}, func(int) { t.Error("merged a result") })
-		if !errors.Is(err, context.Canceled) || c.Stats().Resting != 0 {
-			t.Fatalf("got %v and %+v", err, c.Stats())
+		if !errors.Is(err, context.Canceled) || c.Resting() != 0 {
+			t.Fatalf("got %v and %d resting", err, c.Resting())
 		}
 	})
 }

@@ -93,7 +93,7 @@ func (r *Run[R]) spread(now time.Time, i int, kind Kind, ids []placement.Segment
 		c.stranded = ids
 		return 0
 	}
-	p := r.scratch()
+	p := r.Scratch
 	for _, m := range p.Missing {
 		c.stranded = append(c.stranded, m.ID)
 	}

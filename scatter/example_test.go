@@ -19,7 +19,7 @@ func ExampleDo() {
 	coordinator := scatter.New(views, scatter.Config{})
 
 	send := func(_ context.Context, request scatter.Request) (rows int, lacks []placement.SegmentID, err error) {
-		if name, _ := request.Peer(); name == "s0" {
+		if server, _ := request.Snapshot.Server(request.Server); server.Name == "s0" {
 			return 0, nil, errors.New("connection refused")
 		}
 		return 100 * len(request.IDs), nil, nil

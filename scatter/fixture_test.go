@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -18,6 +19,7 @@ type view struct {
 
 func (v *view) Snapshot() *placement.Snapshot { return v.snapshot }
 func (v *view) Age() time.Duration            { return v.age }
+func (*view) Held() time.Duration             { return 0 }
 func (v *view) Stale() bool                   { return v.age > 10*time.Second }
 
 func (v *view) Version() (uint64, bool) {
@@ -36,13 +38,13 @@ func (m *memory) head() *view {
 	return m.views[len(m.views)-1]
 }
 
-func (m *memory) At(version uint64) (scatter.View, bool) {
+func (m *memory) AtWithin(_ int, version uint64, _ ...string) (scatter.View, error) {
 	for _, v := range m.views {
 		if v.snapshot.Version() == version {
-			return v, true
+			return v, nil
 		}
 	}
-	return nil, false
+	return nil, feed.ErrGone
 }
 
 // commit publishes the next version. The first one declares servers s0 to s7.

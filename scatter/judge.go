@@ -40,7 +40,11 @@ func (r *Run[R]) Outcome() Outcome {
 	if r.snapshot != nil && r.refusal == "" {
 		o.Missing, o.Servers = r.missing(), r.servers()
 	}
-	o.stamp(r.view)
+	o.Version, o.Versioned = r.view.Version()
+	if o.Versioned {
+		o.Age = r.view.Age()
+	}
+	o.Stale = !o.Versioned || r.view.Stale()
 	switch {
 	case o.Reason != "":
 	case r.query.MaxAge > 0 && o.Age > r.query.MaxAge:
@@ -53,22 +57,6 @@ func (r *Run[R]) Outcome() Outcome {
 		o.Reason = Incomplete
 	}
 	return o
-}
-
-// Refuse returns the Outcome for a query that the engine turns away for a
-// reason of its own, such as load.
-func (c *Coordinator) Refuse(reason Reason) Outcome {
-	o := Outcome{Status: Refused, Reason: reason}
-	o.stamp(c.source.Current())
-	return o
-}
-
-func (o *Outcome) stamp(view View) {
-	o.Version, o.Versioned = view.Version()
-	if o.Versioned {
-		o.Age = view.Age()
-	}
-	o.Stale = !o.Versioned || view.Stale()
 }
 
 func (r *Run[R]) servers() int {
@@ -88,12 +76,15 @@ func (r *Run[R]) missing() (m Missing) {
 	}
 	var named []placement.SegmentID
 	add := func(id placement.SegmentID, segment MissingSegment) {
+		if segment.Table == r.query.Table { // Only a half is named.
+			segment.Table = ""
+		}
 		named, m.Segments = append(named, id), append(m.Segments, segment)
 	}
 	m.Count = r.unplaced
 	for _, part := range r.parts {
 		for _, gone := range part.unplaced[:min(len(part.unplaced), MaxNamed-len(named))] {
-			add(gone.ID, MissingSegment{Reason: Reason(gone.Reason), Table: part.name})
+			add(gone.ID, MissingSegment{Reason: Reason(gone.Reason), Table: part.Table})
 		}
 	}
 	for i := range r.tree.calls {
@@ -101,7 +92,7 @@ func (r *Run[R]) missing() (m Missing) {
 		m.Count += len(ids)
 		for _, id := range r.kept.Unpack(ids[:min(len(ids), MaxNamed-len(named))]) {
 			server, _ := r.snapshot.Server(r.tree.calls[i].server)
-			add(id, MissingSegment{Reason: why, Server: server.Name, Table: r.parts[r.tree.calls[i].part].name})
+			add(id, MissingSegment{Reason: why, Server: server.Name, Table: r.parts[r.tree.calls[i].part].Table})
 		}
 	}
 	for i, name := range r.names(named) {
@@ -113,44 +104,26 @@ func (r *Run[R]) missing() (m Missing) {
 // Snapshot returns the version that the query was planned on, or nil if it was not.
 func (r *Run[R]) Snapshot() *placement.Snapshot { return r.snapshot }
 
-// Plan returns the plan of a query with PlanOnly, or nil if there is none. It is
-// the Run's Scratch, so it lasts only until that is planned in again.
-func (r *Run[R]) Plan() *plan.Plan {
-	if r.snapshot == nil || !r.query.PlanOnly {
-		return nil
-	}
-	return r.Scratch
-}
-
 // Refusal returns the reason for which the query ended without being planned, if it did.
 func (r *Run[R]) Refusal() Reason { return r.refusal }
 
 // Explain returns the segments asked of each server on the answer's version, by
-// name, retries and hedges included. Under Query.PlanOnly it is the plan.
+// name, retries and hedges included.
 func (r *Run[R]) Explain() map[string][]string {
 	asked := map[string][]string{}
-	if r.snapshot == nil {
-		return asked
-	}
-	var requests []plan.Assignment
-	if r.query.PlanOnly {
-		requests = r.Scratch.Assignments
-	}
+	var requests []*call[R]
+	var ids []placement.SegmentID
 	for i := range r.tree.calls {
 		if c := &r.tree.calls[i]; !c.sentAt.IsZero() && !c.probe {
-			requests = append(requests, plan.Assignment{Server: c.server, IDs: r.kept.Unpack(c.ids)})
+			requests, ids = append(requests, c), append(ids, r.kept.Unpack(c.ids)...)
 		}
-	}
-	var ids []placement.SegmentID
-	for _, request := range requests {
-		ids = append(ids, request.IDs...)
 	}
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 	names := r.names(ids)
 	for _, request := range requests {
-		server, _ := r.snapshot.Server(request.Server)
-		for _, id := range request.IDs {
+		server, _ := r.snapshot.Server(request.server)
+		for _, id := range request.ids {
 			i, _ := slices.BinarySearch(ids, id)
 			asked[server.Name] = append(asked[server.Name], names[i])
 		}

@@ -115,8 +115,8 @@ func (r *Run[R]) stuck(c *call[R]) bool {
 
 func (r *Run[R]) mayHedge(i int) bool {
 	c := &r.tree.calls[i]
-	switch {
-	case r.c.cfg.HedgeShare < 0 || c.outlasted || r.tree.racing(i):
+	switch raced, _ := r.tree.raced(i); {
+	case r.c.cfg.HedgeShare < 0 || c.outlasted || raced != none:
 		return false
 	case r.c.servers.Of(c.server).Doubted(): // This is the request that tries it after a rest.
 		return true

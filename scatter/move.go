@@ -31,18 +31,18 @@ func (r *Run[R]) soonerElsewhere(now time.Time, i int) bool {
 	p.running[c.server] = r.c.tuning.Window
 	defer clear(p.running)
 	r.lineage = r.tree.lineage(append(r.lineage[:0], r.excluded...), c.parent, false)
-	if !r.placeAll(now, c.ids, r.lineage) || r.multipliesResults(r.scratch()) {
+	if !r.placeAll(now, c.ids, r.lineage) || r.multipliesResults(r.Scratch) {
 		return false
 	}
 	var finish float32
-	for _, a := range r.scratch().Assignments {
+	for _, a := range r.Scratch.Assignments {
 		if a.Server == c.server {
 			return false
 		}
 		finish = max(finish, p.finish(a.Server, len(a.IDs)))
 	}
 	// A move takes a cancellation and a new request, and each further request is more work for someone.
-	price := 2*float32(choice.Handling) + float32(len(r.scratch().Assignments)-1)*p.cost.Request
+	price := 2*float32(choice.Handling) + float32(len(r.Scratch.Assignments)-1)*p.cost.Request
 	return finish+price < float32(c.wait)+c.expected
 }
 
@@ -50,7 +50,7 @@ func (r *Run[R]) soonerElsewhere(now time.Time, i int) bool {
 func (r *Run[R]) move(i int, kind Kind) {
 	c := &r.tree.calls[i]
 	c.state, c.spread = moved, true
-	r.assign(i, kind, r.scratch())
+	r.assign(i, kind, r.Scratch)
 }
 
 // Full reports that a server refused a request because it would have waited too long. Other
@@ -64,12 +64,12 @@ func (r *Run[R]) Full(now time.Time, t Ticket) {
 	c.state, c.full = failed, true
 	r.spread(now, i, Again, c.ids)
 	c = &r.tree.calls[i]
-	switch {
+	switch raced, _ := r.tree.raced(i); {
 	case len(c.stranded) == 0:
-	case r.tree.racing(i):
+	case raced != none:
 		// A hedge that finds no room has lost nothing: the request that it raced goes
 		// on. If that one fails or falls silent, there may be room by then.
-		i, _ = r.tree.raced(i)
+		i = raced
 		r.callOff(now, i)
 	default:
 		server, _ := r.snapshot.Server(c.server)

@@ -3,50 +3,41 @@ package scatter
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
-// Half is the part of a query on a hybrid table that one of its two tables answers.
-type Half struct {
-	Table      string
-	Start, End int64
-}
-
 // part is what some of a query's requests have in common: all of them, unless the table
 // is hybrid. A call belongs to one part, and so do the retries and hedges under it.
 type part struct {
-	Half
-	name     string // in a MissingSegment: its table, or empty unless the query's is hybrid
+	plan.Half
 	strict   bool
 	unplaced []plan.Missing
 }
 
 // addPart keeps the first plan of one part, and queues its requests if send is set.
-func (r *Run[R]) addPart(half Half, name string, p *plan.Plan, send bool) {
-	r.parts = append(r.parts, part{half, name, p.Strict, slices.Clone(p.Missing)})
+func (r *Run[R]) addPart(half plan.Half, send bool) {
+	r.parts = append(r.parts, part{half, half.Plan.Strict, slices.Clone(half.Plan.Missing)})
 	if !send {
 		return
 	}
-	added := r.assign(none, First, p)
+	added := r.assign(none, First, half.Plan)
 	for i := len(r.tree.calls) - added; i < len(r.tree.calls); i++ {
 		r.tree.calls[i].part = uint8(len(r.parts) - 1)
 	}
 }
 
-// Halves yields the tables and ranges that a query on a hybrid table was planned as,
-// history first. It yields nothing for any other table.
-func (r *Run[R]) Halves() iter.Seq[Half] {
-	return func(yield func(Half) bool) {
-		for _, part := range r.parts {
-			if part.name == "" || !yield(part.Half) {
-				return
-			}
+// Halves returns what a query on a hybrid table was planned as, history first, and nil
+// for any other table. Their Plans are part of the Scratch.
+func (r *Run[R]) Halves() (halves []plan.Half) {
+	for _, part := range r.parts {
+		if part.Table != r.query.Table {
+			halves = append(halves, part.Half)
 		}
 	}
+	return halves
 }
 
 // refuseTable refuses a query whose table, or a half of it, the snapshot does not hold.
@@ -63,18 +54,4 @@ func (r *Run[R]) refuseTable(snapshot *placement.Snapshot, err error) {
 	default:
 		r.refusal = NotFollowed
 	}
-}
-
-// retryView returns the version of a Retry, with every table that the query reads.
-func (r *Run[R]) retryView() (View, Reason) {
-	q := &r.query
-	view, refusal := earlier(r.c.source, q.Retry.Version, r.limit > 0, q.Table)
-	if refusal != "" {
-		return nil, refusal
-	}
-	// Only that version can say which tables the name covered then.
-	if history, live, hybrid := plan.HalvesOf(view.Snapshot().Table(q.Table).Settings()); hybrid {
-		return earlier(r.c.source, q.Retry.Version, r.limit > 0, q.Table, history, live)
-	}
-	return view, ""
 }

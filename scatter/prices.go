@@ -75,12 +75,12 @@ func (r *Run[R]) replan(now time.Time, ids []placement.SegmentID, exclude []plac
 	return r.c.tuning.Plan(choice.Question{
 		Now: p.now, Servers: &r.c.servers, Snapshot: r.view.Snapshot(), Query: q, IDs: ids, Exclude: exclude,
 		Planner: plan.Planner{Health: p, Zone: r.c.cfg.Zone, Yield: r.Yield, Kept: &r.kept, Share: r.worthAReplica()},
-	}, r.scratch())
+	}, r.Scratch)
 }
 
 // placeAll is replan, and reports whether every one of ids found a replica.
 func (r *Run[R]) placeAll(now time.Time, ids []placement.SegmentID, exclude []placement.ServerID) bool {
-	return r.replan(now, ids, exclude) == nil && len(r.scratch().Missing) == 0
+	return r.replan(now, ids, exclude) == nil && len(r.Scratch.Missing) == 0
 }
 
 // worthAReplica is how many segments are worth a request to one more replica: those that are
@@ -92,11 +92,4 @@ func (r *Run[R]) worthAReplica() int {
 		return 0
 	}
 	return int(min(float32(r.c.tuning.LeastPiece)/max(cost.Segment, 1), most))
-}
-
-func (r *Run[R]) scratch() *plan.Plan {
-	if r.Scratch == nil {
-		r.Scratch = new(plan.Plan)
-	}
-	return r.Scratch
 }

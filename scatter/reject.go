@@ -9,16 +9,8 @@ func (r *Rejection) Error() string { return r.Message }
 // Reject returns a *Rejection, for a [Send] to return.
 func Reject(message string) error { return &Rejection{message} }
 
-// Reject reports that a server found fault with the query, which ends it.
-func (r *Run[R]) Reject(t Ticket, message string) {
-	if i, ok := r.awaited(t); ok {
-		r.c.servers.Of(r.tree.calls[i].server).Replied()
-		r.Refuse(Rejected, message)
-	}
-}
-
-// Refuse ends the query, under way or Done, for a reason of the caller's own. The
-// Outcome names its version, and no segment as missing.
+// Refuse ends the query, under way or Done, for a reason of the caller's own or as Rejected
+// by a server. The Outcome names its version, and no segment as missing.
 func (r *Run[R]) Refuse(reason Reason, message string) {
 	r.phase, r.refusal, r.message = done, reason, message
 }

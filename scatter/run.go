@@ -19,7 +19,7 @@ import (
 //	                                   └──────┘ again on a newer version
 //
 // A transport needs Start, Next, Reply, Fail, Tick, Wake and Done. After Start and each event, send
-// what Next returns, and call Tick at Wake unless the Run is Done. Queued, Full, Erred, Reject and
+// what Next returns, and call Tick at Wake unless the Run is Done. Queued, Full, Erred and
 // Reported are events for servers that say more. Withdrew and Awaits tell what to cancel.
 //
 // A Run is for one goroutine at a time. Starting it again reuses its memory.
@@ -27,7 +27,8 @@ type Run[R any] struct {
 	// Yield, if set, replaces the default of plan.Planner.Yield.
 	Yield func()
 	// Scratch, if set, is the memory to plan in. Runs on one goroutine can share
-	// one, which keeps it in the CPU's cache and keeps each Run small.
+	// one, which keeps it in the CPU's cache and keeps each Run small. It has the plan of a
+	// query with PlanOnly, until it is planned in again.
 	Scratch *plan.Plan
 	// Cost, if set, prices the sending of a request to a server, where the usual price is 1.
 	// It decides between servers that answer at once, and hardly matters for others.
@@ -55,7 +56,6 @@ type Run[R any] struct {
 	kept     plan.Kept
 	unplaced int    // segments that the first plan found no replica for
 	parts    []part // the query's table, or the halves of a hybrid one
-	driven   bool   // by Drive, whose Sends may outlast the query and read its ids, so kept is not reused
 
 	tree   tree[R]
 	unsent int    // calls before this one have been through Next
@@ -119,7 +119,7 @@ type Request struct {
 	// Snapshot is the version planned on.
 	Snapshot *placement.Snapshot
 	// IDs must not be changed. They are valid until the Run's next event, or
-	// under Drive until Send returns.
+	// under Do until Send returns.
 	IDs []placement.SegmentID
 	// Deadline is when the query's timeout ends.
 	Deadline time.Time
@@ -127,12 +127,6 @@ type Request struct {
 	Terms Terms
 	// Packed, under Run.SendsPacked, says which of the IDs are still as the snapshot has packed them.
 	Packed idlist.Packed
-}
-
-// Peer returns the name and address of the request's server.
-func (q *Request) Peer() (name, address string) {
-	server, _ := q.Snapshot.Server(q.Server)
-	return server.Name, server.Address
 }
 
 // NewRun returns an idle Run.
@@ -145,7 +139,10 @@ func NewRun[R any](c *Coordinator) *Run[R] {
 // that the query is invalid, and wraps plan.ErrBadQuery or plan.ErrUnknownSegment.
 func (r *Run[R]) Start(now time.Time, q Query) error {
 	r.Reset()
-	r.query, r.phase = q, waiting
+	if r.Scratch == nil {
+		r.Scratch = new(plan.Plan)
+	}
+	r.query = q
 	r.limit, r.query.Limit = q.Limit, 0
 	r.began, r.deadline = now, now.Add(cmp.Or(q.Timeout, r.c.cfg.Timeout))
 	return r.begin(now)
@@ -175,9 +172,6 @@ func (r *Run[R]) forget() {
 	r.probe, r.retries = probe{}, nil
 	r.base += Ticket(len(r.tree.calls))
 	r.tree.reset()
-	if r.driven {
-		r.kept = plan.Kept{}
-	}
 	r.view, r.snapshot, r.refusal, r.message, r.unsent = nil, nil, "", "", 0
 	r.unplaced, r.parts = 0, slices.Delete(r.parts, 0, len(r.parts))
 	r.kept.Reset()
@@ -198,11 +192,9 @@ func (r *Run[R]) Next(now time.Time) (Request, bool) {
 	for r.Unsent() {
 		i := r.unsent
 		r.unsent++
-		c := &r.tree.calls[i]
-		if c.state != queued {
-			continue
+		if r.tree.calls[i].state == queued {
+			return r.send(now, i), true
 		}
-		return r.send(now, i), true
 	}
 	return Request{}, false
 }

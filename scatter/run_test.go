@@ -375,8 +375,8 @@ func TestARetryIsPlannedOnItsOwnVersion(t *testing.T) {
 	q.PlanOnly, q.Retry = true, &scatter.Retry{Version: 1, Segments: []string{"seg-1"}, Exclude: []string{"s0"}}
 	d := start(t, m, q)
 	d.want(scatter.Complete, "", 1)
-	if diff := cmp.Diff(map[string][]string{"s1": {"seg-1"}}, d.Explain()); diff != "" {
-		t.Fatal(diff)
+	if got := d.Scratch.Assignments; len(got) != 1 || got[0].Server != 1 || !slices.Equal(got[0].IDs, ids{1}) {
+		t.Fatalf("planned %+v, want segment 1 on server 1", got)
 	}
 	q.Retry = &scatter.Retry{Version: 7}
 	for d.ask(q); !d.Done(); {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // Source gives a Coordinator its views. [Feed] makes the one that keeps the
@@ -14,8 +15,8 @@ import (
 type Source interface {
 	// Current returns the latest view. Its version never goes back.
 	Current() View
-	// At returns the view of a recent version, if it is still held.
-	At(version uint64) (View, bool)
+	// AtWithin returns a recent version of some tables, as [feed.Feed.AtWithin] does.
+	AtWithin(work int, version uint64, tables ...string) (View, error)
 }
 
 // View is a snapshot together with the proof of its freshness.
@@ -28,6 +29,8 @@ type View interface {
 	Age() time.Duration
 	// Stale reports whether Age is over the limit.
 	Stale() bool
+	// Held is not zero if queries must wait for a later view. See [feed.View.Held].
+	Held() time.Duration
 }
 
 // Feed returns the Source that follows a store.
@@ -37,42 +40,36 @@ type feedSource struct{ feed *feed.Feed }
 
 func (s feedSource) Current() View { return feedView{s.feed.View()} }
 
-func (s feedSource) At(version uint64) (View, bool) {
-	view, err := s.feed.At(version)
-	return feedView{view}, err == nil
+func (s feedSource) AtWithin(work int, version uint64, tables ...string) (View, error) {
+	view, err := s.feed.AtWithin(work, version, tables...)
+	return feedView{view}, err
 }
 
 // loopWork is the work, in about microseconds, that a query with a Limit may spend on
 // rebuilding a version that this process never published.
 const loopWork = 1000
 
-// earlier returns a recent version of some tables, or else why not.
-func earlier(source Source, version uint64, limited bool, tables ...string) (View, Reason) {
-	s, follows := source.(feedSource)
-	if !follows {
-		if view, held := source.At(version); held {
-			return view, ""
-		}
-		return nil, VersionGone
-	}
-	work := math.MaxInt
-	if limited {
+// pinRetry pins the version of a Retry, with every table that the query reads, or else says why not.
+func (r *Run[R]) pinRetry() Reason {
+	q, work := &r.query, math.MaxInt
+	if r.limit > 0 {
 		work = loopWork
 	}
-	switch view, err := s.feed.AtWithin(work, version, tables...); {
-	case errors.Is(err, feed.ErrCostly):
-		return nil, TooLarge
-	case err != nil:
-		return nil, VersionGone
-	default:
-		return feedView{view}, ""
+	view, err := r.c.source.AtWithin(work, q.Retry.Version, q.Table)
+	if err == nil {
+		// Only that version can say which tables the name covered then.
+		if history, live, hybrid := plan.HalvesOf(view.Snapshot().Table(q.Table).Settings()); hybrid {
+			view, err = r.c.source.AtWithin(work, q.Retry.Version, q.Table, history, live)
+		}
 	}
-}
-
-// isHeld reports whether queries must wait for a later view. See [feed.View.Held].
-func isHeld(view View) bool {
-	v, follows := view.(feedView)
-	return follows && v.Held() > 0
+	switch {
+	case errors.Is(err, feed.ErrCostly):
+		return TooLarge
+	case err != nil:
+		return VersionGone
+	}
+	r.view = view
+	return ""
 }
 
 type feedView struct{ *feed.View }

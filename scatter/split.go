@@ -136,7 +136,7 @@ func (r *Run[R]) countRunning(server placement.ServerID) {
 // placeElsewhere gives held piece i to other replicas, if those have room for it. A server that
 // rests may never make room, so any sound replica takes its pieces at once.
 func (r *Run[R]) placeElsewhere(now time.Time, i int) bool {
-	c, p, elsewhere := &r.tree.calls[i], &r.prices, r.scratch()
+	c, p, elsewhere := &r.tree.calls[i], &r.prices, r.Scratch
 	fleeing := p.resting(c.server)
 	if r.matched > mostMovable && !fleeing || !r.placeAll(now, c.ids, r.excluded) {
 		return false

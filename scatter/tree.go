@@ -151,12 +151,7 @@ func (t *tree[R]) lineage(servers []placement.ServerID, i int, askFull bool) []p
 // isFirstTry reports whether call i is the first to have been asked for its ids, though
 // it may have been moved.
 func (t *tree[R]) isFirstTry(i int) bool {
-	for i = t.calls[i].parent; i != none; i = t.calls[i].parent {
-		if t.calls[i].state != moved {
-			return false
-		}
-	}
-	return true
+	return len(t.lineage(nil, t.calls[i].parent, false)) == 0
 }
 
 // raced returns the nearest ancestor of call i that is still awaited, or none, and the
@@ -168,11 +163,6 @@ func (t *tree[R]) raced(i int) (int, Kind) {
 		}
 	}
 	return none, First
-}
-
-func (t *tree[R]) racing(i int) bool {
-	ancestor, _ := t.raced(i)
-	return ancestor != none
 }
 
 // uncovered returns the ids that end at this call with no reply, and why.

@@ -78,9 +78,10 @@ func (f *fleet) hottest() string {
 	return ""
 }
 
-func (f *fleet) Current() scatter.View          { return f }
-func (f *fleet) At(uint64) (scatter.View, bool) { return f, true }
-func (f *fleet) Snapshot() *placement.Snapshot  { return f.snapshot }
-func (f *fleet) Version() (uint64, bool)        { return f.snapshot.Version(), true }
-func (*fleet) Age() time.Duration               { return 0 }
-func (*fleet) Stale() bool                      { return false }
+func (f *fleet) Current() scatter.View                                 { return f }
+func (f *fleet) AtWithin(int, uint64, ...string) (scatter.View, error) { return f, nil }
+func (*fleet) Held() time.Duration                                     { return 0 }
+func (f *fleet) Snapshot() *placement.Snapshot                         { return f.snapshot }
+func (f *fleet) Version() (uint64, bool)                               { return f.snapshot.Version(), true }
+func (*fleet) Age() time.Duration                                      { return 0 }
+func (*fleet) Stale() bool                                             { return false }

@@ -85,8 +85,8 @@ func (c *grpcClients) to(address string) (*grpc.ClientConn, error) {
 // sender returns the scatter.Send of a query with this payload.
 func (c *grpcClients) sender(payload []byte) scatter.Send[*datawire.Reply] {
 	return func(ctx context.Context, r scatter.Request) (*datawire.Reply, []uint64, error) {
-		_, address := r.Peer()
-		conn, err := c.to(address)
+		server, _ := r.Snapshot.Server(r.Server)
+		conn, err := c.to(server.Address)
 		if err != nil {
 			return nil, nil, err
 		}
