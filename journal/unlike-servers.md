@@ -68,3 +68,32 @@ It is one more mechanism, and a few queries are still cut far too finely. One co
 | ee2879c, one at a time | 607, 609, 610, 772, 773 | 774: one `restore` violation, and no refusal |
 
 Two at once is harsher than the command asks. The last build was not run that way.
+
+## Rules that the filter made needless
+
+The filter and the bounds were added on top of older rules for the same job. We took those out, with one estimate of the server's. That came to 38 lines and one constant; 100 were wanted.
+
+| Taken out | Effect | |
+| --- | --- | --- |
+| A jump of a cost downwards, in two forms, and a jump on a new kind's first request | A cost that is 500 times too high now takes 10 requests to mend at 10 a second, and 124 at 1,000 a second | Deleted |
+| A mean of probes | A probe that is far off is believed whole. No test shows a change | Deleted |
+| A third cost, for the table | A new kind inherits from the table's commonest. The simulation has one kind, so this is not measured | Deleted |
+| Other flows' fair shares in a new request's wait | All waiting work counts, less what it overtakes. Twice the moves on overloaded, unlike servers, and no worse a p99 | Deleted |
+| The bounds yield to all tables' | With most of the above, 91 of the 2,000 seeded troubles fail | Kept |
+| A probe turns the line, apart from the filter | Queries that gain nothing from pieces are cut, and two tests fail | Kept |
+| A router's lateness counts for no more than its queue takes to drain | 2% refused because of another process | Kept |
+
+Each cell is the p99 in ms before and after, one run each, from `choice simulate --scale 0.1 --routers 8 --rate 3000 --duration 6s --shapes groups,spread --work MODEL tidemark`.
+
+| | `groups` | `spread` |
+| --- | --- | --- |
+| `reference` | 10.4, 10.5 | 6.5, 6.5 |
+| `heavy-tail` | 21.4, 21.5 | 24.3, 24.2 |
+| `flat-cost` | 7.1, 7.1 | 10.2, 10.2 |
+| `mixed` | 2.9, 2.9 | 5.4, 5.5 |
+| `shared` | 10.7, 11.2 | 6.4, 6.5 |
+
+The p99.9 of `mixed` on `spread` was 10 to 14 in three runs before, and 13, 13 and 47 after. At capacity (`place --scale 0.25 --routers 20 --settle 30s --rate 37500 --warmup 1s --duration 2s`) the p99 went from 18.2 to 17.3.
+
+**The seeded troubles pass with little to spare.** The worst has 1.98 times the usual p99, where it had 1.75 and the bound is 2. We guessed that the jump downwards
+was missed, but letting one quick request replace an old cost failed three stories, the worst at 2.38. We did not build one estimator in place of the filter and the bounds.

@@ -58,11 +58,10 @@ type Item[T any] struct {
 // Running reports whether the request has a worker.
 func (it *Item[T]) Running() bool { return it.running }
 
-// use is what is kept of each table and client.
+// use is what is kept of each table.
 type use struct {
-	queued      time.Duration // the work of a client's waiting requests
-	running     int           // a table's requests that have a worker
-	usualRun    time.Duration // of a table's requests
+	running     int           // its requests that have a worker
+	usualRun    time.Duration // of its requests
 	oldestsTurn bool
 }
 
@@ -111,24 +110,15 @@ func (q *Queue[T]) Add(now time.Time, it *Item[T]) (wait time.Duration, accepted
 		overtaken++
 		overtakenWork += w.Value.work
 	}
-	wait = q.waitBehind(now, q.workAhead(it, overtakenWork))
+	wait = q.waitBehind(now, q.queued-overtakenWork)
 	// Its table's other clients take turns with its own, so not all of their requests are ahead of it.
 	ahead := min(table.Len()-overtaken, it.client.Rank()+(it.client.Len()-overtaken)*table.Clients())
 	if table.Len()+q.waiting.Len() >= 2*mostWaiting || q.overloads(now, it, ahead) {
 		return wait, false
 	}
 	it.waiter = q.waiting.Push(it.client, it, turn)
-	it.client.State.queued += it.work
 	q.queued += it.work
 	return wait, true
-}
-
-// workAhead estimates the waiting work that would start before a new request. Each other
-// flow that waits is served about as much as the request's own meanwhile.
-func (q *Queue[T]) workAhead(it *Item[T], overtaken time.Duration) time.Duration {
-	own := it.client.State.queued - overtaken
-	flows := float64(len(q.waiting.Tables()) + it.client.Table().Clients())
-	return own + time.Duration(min(flows*float64(own+it.work), float64(q.queued-it.client.State.queued)))
 }
 
 // overloads reports whether a new request, behind so many of its table's, should be refused.
@@ -204,7 +194,6 @@ func (q *Queue[T]) charge(it *Item[T], took time.Duration) {
 func (q *Queue[T]) unqueue(it *Item[T]) {
 	q.waiting.Remove(it.waiter)
 	it.waiter = nil
-	it.client.State.queued -= it.work
 	q.queued -= it.work
 }
 

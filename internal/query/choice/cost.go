@@ -12,9 +12,9 @@ const (
 	leastWeight = 0.03
 	// A Cost counts for no more requests than would come in this time. So what is old is only a first guess.
 	fresh = time.Second
-	// A request is far off if it takes over four times its estimate, or under a quarter.
-	// After farOffRun such in a row, the estimate jumps and does not creep.
-	farOff, farOffRun = 1.2, 3
+	// A request is far off if it takes over four times its estimate.
+	// After farOffRun such in a row, the estimate starts afresh and does not creep.
+	farOff, farOffRun = 4, 3
 	// guessedRatio is how many segments cost as much as a request, until that has been
 	// seen. It is low on purpose: only a query that seems worth splitting is probed.
 	guessedRatio = 10
@@ -24,8 +24,6 @@ const (
 	leastFixed = 8
 	// A kind that has gone so many requests without a small one is due a probe.
 	probeEvery = 16
-	// leastProbeWeight is the weight of one probe in a settled Cost.
-	leastProbeWeight = 0.25
 )
 
 // Surprise is about the logarithm of a ratio near 1, and never beyond -2 or 2. So
@@ -50,11 +48,11 @@ type Cost struct {
 
 	witness witness
 
-	small, sinceSmall uint8   // small requests seen, and others since the last; both stop counting
-	at                Instant // of the last request
-	seen              int32
-	farRun            int32 // requests in a row that were far above the estimate, or if negative, below
-	variance          variance
+	untilProbe uint8   // requests that may still pass without a small one
+	at         Instant // of the last request
+	seen       int32
+	farRun     int32 // requests in a row that were far off
+	variance   variance
 }
 
 // Known reports whether anything has been seen, by this Cost or one that it inherited from.
@@ -72,12 +70,11 @@ func (c *Cost) inherited() Cost {
 }
 
 // WantsProbe reports whether the kind has lately had no small request.
-func (c *Cost) WantsProbe() bool { return c.small == 0 || c.sinceSmall >= probeEvery }
+func (c *Cost) WantsProbe() bool { return c.untilProbe == 0 }
 
 func (c *Cost) sawSmall() {
 	c.Proven = true
-	c.small = min(c.small+1, 1/leastProbeWeight)
-	c.sinceSmall = 0
+	c.untilProbe = probeEvery
 }
 
 // guess starts afresh from one request.
@@ -86,27 +83,13 @@ func (c *Cost) guess(n, took float32) {
 	*c = Cost{Request: guessedRatio * segment, Segment: segment, Usual: n, Result: c.Result, witness: c.witness, at: c.at}
 }
 
-// jump replaces an estimate that was far off.
-func (c *Cost) jump(n, took float32) {
-	switch proven := c.Proven; {
-	case took > c.Of(n): // This is some other query, and to cut it on a guess could cost much.
-		c.guess(n, took)
-	case 2*took < c.Request:
-		c.guess(n, took)
-		c.Proven = proven
-	default: // The fixed part may still be right.
-		c.Segment = max(took-c.Request, c.Request/leastFixed) / n
-	}
-	c.seen, c.farRun = 1, 0
-}
-
 // probed takes in a request of one segment that corrects a guess. It turns the line about the usual size, for
 // which the estimate has been right.
 func (c *Cost) probed(took float32) {
 	c.sawSmall()
-	usual, one := c.Of(c.Usual), c.Of(1)
+	usual := c.Of(c.Usual)
 	// No request should take longer than a usual one for having fewer segments.
-	one = min(one+(took-one)/float32(max(c.small-1, 1)), usual)
+	one := min(took, usual)
 	// Each term keeps enough of a part to grow again, in case this probe was a freak.
 	c.Request = max(one-(usual-one)/(c.Usual-1), one/leastFixed, float32(Handling)/2)
 	c.Segment = max(usual-c.Request, c.Request/leastFixed) / c.Usual
@@ -116,7 +99,6 @@ func (c *Cost) probed(took float32) {
 func (c *Cost) learn(now Instant, segments int, took float32) {
 	n := float32(segments)
 	c.witness.learn(n, took)
-	first := c.seen == 0
 	c.seen = int32(min(Instant(c.seen), fresh/max(now-c.at, 1)))
 	c.at = now
 	if !c.Known() {
@@ -129,27 +111,23 @@ func (c *Cost) learn(now Instant, segments int, took float32) {
 		return
 	case isSmall && 2*c.Request >= estimate || segments == 1:
 		c.sawSmall()
-	default:
-		c.sinceSmall = min(c.sinceSmall+1, probeEvery)
+	case c.untilProbe > 0:
+		c.untilProbe--
 	}
 
-	surprise := Surprise(took / estimate)
-	switch {
-	case surprise > farOff:
-		c.farRun = max(c.farRun, 0) + 1
-	case surprise < -farOff:
-		c.farRun = min(c.farRun, 0) - 1
-	default:
+	c.farRun++
+	if took <= farOff*estimate {
 		c.farRun = 0
 	}
-	// One slow request may have met a pause, but none is quick by chance.
-	if c.farRun*c.farRun >= farOffRun*farOffRun || c.farRun > 0 && first || c.farRun < 0 && c.seen == 0 {
-		c.jump(n, took)
+	// One slow request may have met a pause. Several are of some other query, and to cut that on this Cost could waste much.
+	if c.farRun == farOffRun {
+		c.guess(n, took)
+		c.seen = 1
 		return
 	}
 
 	c.seen = min(c.seen+1, 1<<20)
-	c.correct(n, surprise)
+	c.correct(n, Surprise(took/estimate))
 	weight := max(1/float32(c.seen+4), leastWeight)
 	c.Usual += weight * (n - c.Usual)
 }

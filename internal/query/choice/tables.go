@@ -10,7 +10,7 @@ const (
 	// mostTables bounds the tables that are remembered, since dropped ones are never noticed.
 	mostTables = 1 << 14
 	// keptKinds is how many kinds of query a table remembers. One that comes back after
-	// it was pushed out starts again from the table's mean.
+	// it was pushed out starts again from the table's commonest.
 	keptKinds = 32
 )
 
@@ -36,7 +36,6 @@ type Table struct {
 	answered atomic.Int64 // an Instant
 
 	mu    sync.Mutex
-	mean  Cost
 	kinds []kindCost // most lately used first, roughly
 }
 
@@ -58,8 +57,8 @@ func (t *Tables) Of(name string) *Table {
 	return t.byName[name]
 }
 
-// Cost returns the best estimate for a kind of query: its own, or else its table's, or
-// else that of all tables.
+// Cost returns the best estimate for a kind of query: its own, or else that of its table's
+// commonest kind, or else that of all tables.
 func (t *Table) Cost(kind uint64) Cost {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -72,8 +71,8 @@ func (t *Table) cost(kind uint64) Cost {
 			return t.kinds[i].Cost
 		}
 	}
-	if t.mean.Known() {
-		return t.mean.inherited()
+	if len(t.kinds) > 0 {
+		return t.kinds[0].inherited()
 	}
 	t.all.overall.Lock()
 	defer t.all.overall.Unlock()
@@ -87,11 +86,7 @@ func (t *Table) Learn(now Instant, kind uint64, segments int, ran time.Duration)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	own := t.use(kind)
-	if !t.mean.Known() {
-		t.mean = own.inherited()
-	}
 	own.learn(now, segments, took)
-	t.mean.learn(now, segments, took)
 	if overall := &t.all.overall; overall.TryLock() { // It can spare a sample.
 		overall.learn(now, segments, took)
 		own.witness.deferTo(&overall.witness)
