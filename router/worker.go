@@ -121,9 +121,7 @@ func (w *worker) touch(j *job) {
 // advance sends what a job has ready, or finishes it. A route's plan is in the
 // bench, so this must follow its Start or Tick at once.
 func (w *worker) advance(j *job) {
-	if j.run.Withdrew() {
-		j.cancelCalls()
-	}
+	j.cancelCalls()
 	switch {
 	case !j.heavy:
 		j.sendUpTo(unlimited)

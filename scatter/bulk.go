@@ -34,7 +34,6 @@ func (r *Run[R]) Unsplit(now time.Time) bool {
 	r.unsplit = true
 	r.effort.Restarts++
 	r.again(now)
-	r.tree.withdrew = true
 	return true
 }
 

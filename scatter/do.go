@@ -46,12 +46,10 @@ func (r *Run[R]) drive(ctx context.Context, send Send[R]) error {
 	defer timer.Stop()
 	for !r.Done() {
 		now := time.Now()
-		if r.Withdrew() {
-			for ticket, stop := range underWay {
-				if !r.Awaits(ticket) {
-					stop()
-					delete(underWay, ticket)
-				}
+		for ticket, stop := range underWay {
+			if !r.Awaits(ticket) {
+				stop()
+				delete(underWay, ticket)
 			}
 		}
 		for request, ok := r.Next(now); ok; request, ok = r.Next(now) {
@@ -59,7 +57,6 @@ func (r *Run[R]) drive(ctx context.Context, send Send[R]) error {
 			underWay[request.Ticket] = stop
 			request.IDs = slices.Clone(request.IDs) // A Send may outlast the query.
 			go func() {
-				defer stop()
 				result, lacks, err := send(sending, request)
 				select {
 				case events <- func() { r.take(&request, result, lacks, err) }:
@@ -98,3 +95,12 @@ func (r *Run[R]) take(request *Request, result R, lacks []placement.SegmentID, e
 		r.Reply(time.Now(), request.Ticket, result, lacks)
 	}
 }
+
+// Rejection is an error that blames the query and not the server. Other replicas
+// would say the same, so none is asked, and the server's standing is untouched.
+type Rejection struct{ Message string }
+
+func (r *Rejection) Error() string { return r.Message }
+
+// Reject returns a *Rejection, for a [Send] to return.
+func Reject(message string) error { return &Rejection{message} }

@@ -78,3 +78,9 @@ func (r *Run[R]) blameAncestors(now time.Time, i int) {
 	}
 	r.table.Forgive(answering)
 }
+
+// Refuse ends the query, under way or Done, for a reason of the caller's own or as Rejected
+// by a server. The Outcome names its version, and no segment as missing.
+func (r *Run[R]) Refuse(reason Reason, message string) {
+	r.phase, r.refusal, r.message = done, reason, message
+}

@@ -19,7 +19,6 @@ func (r *Run[R]) Queued(now time.Time, t Ticket, wait time.Duration) {
 	c := &r.tree.calls[i]
 	c.wait = min(max(wait, 0), choice.Longest)
 	if !c.spread && c.kind != Moved && r.matched <= mostMovable && r.soonerElsewhere(now, i) {
-		r.tree.withdrew = true
 		r.move(i, Moved)
 	}
 }

@@ -71,7 +71,7 @@ func (r *Run[R]) cutIfSlow(now time.Time, i int) bool {
 		r.table.AssumeLinear(r.query.Kind, len(c.ids), r.probe.took)
 	}
 	r.tree.dropChildren(i)
-	c.state, c.spread, r.tree.withdrew = moved, true, true
+	c.state, c.spread = moved, true
 	r.cut(i, First, c.server, c.ids, pieces, true)
 	return true
 }

@@ -20,7 +20,7 @@ import (
 //
 // A transport needs Start, Next, Reply, Fail, Tick, Wake and Done. After Start and each event, send
 // what Next returns, and call Tick at Wake unless the Run is Done. Queued, Full, Erred and
-// Reported are events for servers that say more. Withdrew and Awaits tell what to cancel.
+// Reported are events for servers that say more. Awaits tells what to cancel.
 //
 // A Run is for one goroutine at a time. Starting it again reuses its memory.
 type Run[R any] struct {
@@ -226,15 +226,8 @@ func (r *Run[R]) send(now time.Time, i int) Request {
 // Unsent reports whether Next may have a request.
 func (r *Run[R]) Unsent() bool { return r.phase == scattering && r.unsent < len(r.tree.calls) }
 
-// Withdrew reports whether the Run has stopped awaiting some request since the last
-// call, as when a hedge wins. Cancel each for which Awaits is false, and all once Done.
-func (r *Run[R]) Withdrew() bool {
-	withdrew := r.tree.withdrew
-	r.tree.withdrew = false
-	return withdrew
-}
-
-// Awaits reports whether a request's reply is still wanted.
+// Awaits reports whether a request's reply is still wanted. After an event, cancel
+// each request for which it is false, as when a hedge has won.
 func (r *Run[R]) Awaits(t Ticket) bool {
 	_, ok := r.awaited(t)
 	return ok

@@ -73,8 +73,6 @@ type tree[R any] struct {
 	calls []call[R]
 	// open and short count the roots with that coverage.
 	open, short int
-	// withdrew is set when a call is dropped.
-	withdrew bool
 }
 
 func (t *tree[R]) reset() {
@@ -98,7 +96,7 @@ func (t *tree[R]) add(parent int, kind Kind, server placement.ServerID, ids []pl
 func (t *tree[R]) dropChildren(i int) {
 	c := &t.calls[i]
 	for j := c.child; j != none; j = t.calls[j].sibling {
-		t.calls[j].state, t.withdrew = dropped, true
+		t.calls[j].state = dropped
 		t.dropChildren(j)
 	}
 	c.child, c.stranded, c.spread = none, nil, false
@@ -125,7 +123,7 @@ func (t *tree[R]) settle(i int, outrun func(*call[R])) {
 			if !c.spread || below != whole {
 				return
 			}
-			c.state, t.withdrew = dropped, true
+			c.state = dropped
 			outrun(c)
 		}
 		c.covered = below
