@@ -71,3 +71,21 @@ Hedging at 1.5 times the estimate gained 8% there, and doubled the hedges on `fl
 
 `mixed` without groups lost one query of 120,000 in three runs of eight, and abcc96d none in its one. The one that we traced needed a second on each of 33 servers,
 made 81 requests, and did not begin again. We suspect that it was cut into pieces that each took the whole second, but did not confirm that.
+
+## Cutting `scatter`'s surface
+
+With few mechanisms left to delete, we looked for methods that the manual does not show, and for state that repeats other state.
+That took `scatter` from 2,280 lines to 2,141, and changed no rule of replica choice. The six cases are within 5%, and the seeded troubles pass, the worst at 1.75x.
+
+| Deleted | In its place |
+| --- | --- |
+| `Run.Withdrew`, a flag that was set in five places | Callers ask `Awaits` of each open request after an event. That is a pass over a query's requests, which we did not time |
+| `Run.Drive`, and the flag that kept a driven run's ids from being reused | `Do` gives each `Send` a copy of its ids. Not timed either |
+| A second path to a retry's version, for sources that are not a feed | `Source` and `View` have the feed's own `AtWithin` and `Held` |
+| `Run.Plan`, and `Explain` of a query that is only planned | The plan is in `Run.Scratch` |
+| `Run.Reject`, `Coordinator.Refuse`, `Request.Peer`, `Half`, `Stats` | `Run.Refuse`, `Snapshot.Server`, `plan.Half`, and a method for each of two gauges |
+
+Two more were tried, and stay:
+
+- Calling off a slow hedge. Without it `mixed` on `spread` has work of 1.23 against 1.11, and a p99.9 of 17.4 against 8.5.
+- The flag that some server has reported its load. Asking the request's own server instead was within 3% in the six cases, but 2 of the 2,000 seeded troubles failed, at 2.3x.
