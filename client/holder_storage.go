@@ -21,6 +21,8 @@ type SegmentInfo struct {
 	// DataDigest is the store's hash of what other replicas loaded, or 0. See
 	// [SegmentInfo.CheckDigest]. A storage need not remember it.
 	DataDigest uint64
+	// Growing says that each replica goes on appending rows by itself. See [Grower].
+	Growing bool
 }
 
 // Segment returns the replica's segment as a placement line, without servers.
@@ -40,7 +42,7 @@ func (r SegmentInfo) Segment() Segment {
 
 // Storage is the part of a data server that keeps replicas. Its methods may be
 // called concurrently, but a load and an unload of one id never overlap. They
-// may take their time, and may call [Holder.Lost]. See also [Digester].
+// may take their time, and may call [Holder.Lost]. See also [Digester] and [Grower].
 type Storage interface {
 	// IDs yields every replica that can be queried now.
 	IDs() iter.Seq[uint64]

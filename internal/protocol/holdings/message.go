@@ -4,7 +4,7 @@
 //
 //	frame   = length:u32 message                 (little-endian)
 //	message = kind term epoch grace count sum orphans text ids segments
-//	          [version digests origins [usage | urgency]]
+//	          [version digests origins [usage | [urgency] growing]]
 //
 // Every message carries every field, as varints; a field that its kind does
 // not use costs one byte. The protocol's version is part of the upgrade. Either
@@ -101,6 +101,7 @@ type Segment struct {
 	Rows         int64
 	Content, URI string
 	DataDigest   uint64
+	Growing      bool
 }
 
 // Append appends the segment's encoding to dst, less what [Segment.AppendOrigin] has.
@@ -157,8 +158,17 @@ func (m *Message) append(dst []byte) []byte {
 	if m.Usage != (Usage{}) {
 		dst = m.Usage.append(dst)
 	}
-	if m.Urgency != 0 {
+	var growing []uint64 // Places in Segments.
+	for i := range m.Segments {
+		if m.Segments[i].Growing {
+			growing = append(growing, uint64(i))
+		}
+	}
+	if m.Kind == Load && (m.Urgency != 0 || len(growing) > 0) {
 		dst = binary.AppendUvarint(dst, uint64(m.Urgency))
+	}
+	if len(growing) > 0 {
+		dst = varint.AppendIDs(dst, growing)
 	}
 	return dst
 }
@@ -183,6 +193,14 @@ func decode(body []byte) (Message, error) {
 	}
 	if m.Kind == Load && c.Len() > 0 {
 		m.Urgency = Urgency(min(c.Uint(), uint64(MostUrgent)))
+	}
+	if len(m.Segments) > 0 && c.Len() > 0 {
+		for _, i := range c.IDs(nil) {
+			if i >= uint64(len(m.Segments)) {
+				return m, varint.ErrMalformed
+			}
+			m.Segments[i].Growing = true
+		}
 	}
 	if len(m.DataDigests) > 0 && len(m.DataDigests) != len(m.IDs) {
 		return m, varint.ErrMalformed
