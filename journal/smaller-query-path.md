@@ -76,6 +76,7 @@ made 81 requests, and did not begin again. We suspect that it was cut into piece
 
 With few mechanisms left to delete, we looked for methods that the manual does not show, and for state that repeats other state.
 That took `scatter` from 2,280 lines to 2,141, and changed no rule of replica choice. The six cases are within 5%, and the seeded troubles pass, the worst at 1.75x.
+With the deletions in `choice`, the query path has 3,949 lines at ebff827, against 4,001 at abcc96d.
 
 | Deleted | In its place |
 | --- | --- |
