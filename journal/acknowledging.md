@@ -101,6 +101,31 @@ while members went on answering. A large change just after one held every query 
 
 `TestAnElectionHoldsNoQueryOfASlowFollower` failed three times of three before this.
 
+**A pause of every member looked like a cut.** In seed 711 of the combined run, all three were paused for 2 s. A router on a slow link then held its queries for 7 s
+and refused 289, though its whole backlog was changes whose writers were still waiting for it. A proof names the *committed* head, and the hold needs only the *acknowledged* one.
+
+| Option | Verdict |
+| --- | --- |
+| Members say for how long they have counted the router | Unsafe from a majority, and the source's word is stuck behind the backlog. See [the runs](features-together.md#new-seeds-and-what-is-left). |
+| The leader says what it has acknowledged | Unsafe. A new leader does not know what the old one did, and the old one may still be answering writers. |
+| Tell a majority before each acknowledgement | Not built. It would work with a member down, but costs every change a round trip, for a rare case. |
+| **On request, any member asks all for the highest version that each has acknowledged** | It costs writers a lock. The answer comes over any session, so it passes the backlog. |
+
+The answer, called a survey, says what a proof says: a view at that version has all that was acknowledged before the question. So the rule for the hold
+is unchanged, and takes the later of the two. It does not count toward the age. These keep it true:
+
+- A member decides and records an acknowledgement under a lock that its account takes too. Otherwise one paused between the two would leave it out.
+- A member that starts, or sees the members change, counts the head of a new quorum read as acknowledged. That covers its earlier runs, and members that have left.
+  All accounts must name the same members.
+- A member gives its account only after fresh word of every member's routers. My first version took any word of the last 0.5 s. But a leader that
+  woke from a short pause could then give its account, and acknowledge on words from before the router was back. That was found by reading.
+- Only a follower whose position is in the member's log is answered, since the answer has no hash.
+
+`TestAPauseOfEveryMemberHoldsNoQueryForAChangeWhoseWriterStillWaits` failed twice of twice before this. The simulation checks each answer for which a hold was put off,
+and catches a survey that forgets. It models the survey's result only; the members' side has its own test.
+
+The hold is still longer than it need be while a member is down, and after one restarts during the backlog.
+
 **What cannot be closed.** Until its first proof after a cut, a router cannot tell that it is connected, and it answers as one that is cut off. That takes up to
 1 s for a lost SYN, 0.2 s for its turn to dial, and four round trips under TLS (computed). Past a round trip of 200 ms, that is over the 2 s. Only refusing
 whenever the proof is 2 s old would cover any link, and then no router would answer while the store is down.

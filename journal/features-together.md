@@ -206,10 +206,11 @@ Each ran once, without heat, on a machine of 8 cores that had no other work but 
 
 With no member out, a sidecar had its replicas back 1.1 to 3.9 s after its fault in six runs before, for up to 2,295 of them. In thirteen runs after it took 0.6 to 2.7 s, for up to 3,876.
 
-**Not mended: a pause of every member looks like a cut.** In 711 all three were paused for 2 s. A router on a slow link then held its queries until it had
+**A pause of every member looked like a cut.** In 711 all three were paused for 2 s. A router on a slow link then held its queries until it had
 caught up, 7 s later, and refused 289. Writers had waited for it throughout, so the hold was needless, but the router cannot know that.
 Members could say for how long they have counted it. A majority's word would not be enough as things are: a member leaves out a router that last said it hears
 the leader, and after a pause that report is old. Every member's word would be, but the source's is stuck behind the backlog.
+So one member now [gathers all their words](acknowledging.md#a-cut-heals-or-a-router-is-stuck), on what each has acknowledged.
 
 **The thinnest margin is now the size of amendments.** In 719 a wiped stub with 4,295 replicas was up after 3.5 s. Two amendments of 7 MB
 came first, one to list them offline and one online. A change of replicas that left out `content` and `uri` would end that, and needs a new format.

@@ -153,6 +153,7 @@ func start(ctx context.Context, cfg Config) (_ *node, err error) {
 	n.feed = feedserver.New(feedserver.Config{
 		Identity: identity, Member: cfg.Member.Name, Source: n.history, QuorumHead: n.log.Head, Registerer: n.registry, Logger: n.logger,
 		Members: func() int { return 1 + len(n.peers.Others()) },
+		Survey:  func(ctx context.Context) (uint64, error) { return n.intake.Survey(ctx) },
 	})
 	n.roster = roster.New(roster.Config{
 		Identity: identity, Grace: cfg.Grace, ProvenAt: n.feed.ProvenAt, Epoch: n.log.Epoch, Registerer: n.registry, Logger: n.logger,
@@ -169,7 +170,7 @@ func start(ctx context.Context, cfg Config) (_ *node, err error) {
 	})
 	n.intake = intake.New(intake.Config{
 		History: n.history, Peers: n.peers, Sequencer: n.sequencer,
-		Self: cfg.Member.Name, Logger: n.logger, WaitFollowers: n.feed.WaitFollowers, Rear: n.feed.Rear,
+		Self: cfg.Member.Name, Logger: n.logger, WaitFollowers: n.feed.WaitFollowers, Rear: n.feed.Rear, QuorumHead: n.log.Head,
 	})
 	n.registry.MustRegister(n.intake)
 	return n, nil

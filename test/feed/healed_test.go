@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/router"
@@ -73,4 +74,30 @@ func TestAnElectionHoldsNoQueryOfASlowFollower(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The follower cannot tell the pause from a cut, but the members know that its backlog is not acknowledged.
+func TestAPauseOfEveryMemberHoldsNoQueryForAChangeWhoseWriterStillWaits(t *testing.T) {
+	t.Parallel()
+	r := start(t, clustertest.Options{Binary: *binary})
+	s := r.followSlowly(100_000)
+	s.writeLarge(5600)
+	defer s.timing.Wait()
+	defer s.link.SetLimit(100 << 20)
+	for _, member := range r.Nodes(cluster.Store) {
+		member.Pause()
+	}
+	// The sockets hold the whole change, so only a cut keeps it from the follower meanwhile.
+	s.link.cut.Store(true)
+	time.Sleep(promise)
+	s.link.cut.Store(false)
+	time.Sleep(promise / 4) // Its new connections wait in the members' queues.
+	for _, member := range r.Nodes(cluster.Store) {
+		member.Resume()
+	}
+	time.Sleep(promise)
+	view, err := s.WaitVersion(t.Context(), 0)
+	if err != nil || view.Snapshot.Table("wide") != nil {
+		t.Errorf("queries were held until the backlog had come, or %v", err)
+	}
 }

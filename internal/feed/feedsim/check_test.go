@@ -56,6 +56,14 @@ func (w *world) query(n *node) {
 	if want := w.ackedBefore(w.now.Add(-age)); version < want {
 		w.fail("age: %v says that version %d is %v old, and version %d is older", n, version, age, want)
 	}
+	if v.HoldFrom > n.clock() {
+		if age > 2*second {
+			w.seen["hold put off"]++
+		}
+		if want := w.ackedBefore(w.now.Add(-2 * second)); version < want {
+			w.fail("hold: %v is back from a break and answers on version %d, and version %d is due", n, version, want)
+		}
+	}
 	if v.StaleAt(n.clock()) {
 		w.seen["stale answer"]++
 	} else if want := w.ackedBefore(w.now.Add(-10 * second)); version < want {

@@ -47,7 +47,7 @@ func TestPromisesHoldInEverySchedule(t *testing.T) {
 	}
 	running.Wait()
 	t.Log(seen)
-	for _, what := range []string{"2 s check", "stale answer", "repair", "overdue", "forged checkpoint", "checkpoint from a peer", "restore", "excerpt", "packed batch"} {
+	for _, what := range []string{"2 s check", "stale answer", "repair", "overdue", "forged checkpoint", "checkpoint from a peer", "restore", "excerpt", "packed batch", "hold put off"} {
 		if seen[what] < *schedules/20 {
 			t.Errorf("only %d cases of %q in %d schedules", seen[what], what, *schedules)
 		}
@@ -87,12 +87,13 @@ const (
 	neverLeaves      bug = "a follower stays with its member while that lives"
 	trustsCheckpoint bug = "a checkpoint is not checked against the store's digest"
 	ignoresHold      bug = "the log is not held during a transfer"
+	forgetsAcks      bug = "a survey misses what was acknowledged"
 )
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for planted, check := range map[bug]string{
 		freshOnReceipt: "age", readsLocally: "barrier", reusesRead: "age", clockStops: "stale|age",
-		neverLeaves: "lag", trustsCheckpoint: "content", ignoresHold: "recovery",
+		neverLeaves: "lag", trustsCheckpoint: "content", ignoresHold: "recovery", forgetsAcks: "hold",
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()

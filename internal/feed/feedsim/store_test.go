@@ -111,7 +111,24 @@ func (w *world) startMember(m *member) {
 		if read := m.hub.Tick(w.now); read != 0 {
 			w.quorumRead(m, life, read)
 		}
+		if m.hub.StartSurvey() {
+			w.survey(m, life)
+		}
 	})
+}
+
+// survey returns the highest version acknowledged as of its start, the weakest that it may.
+func (w *world) survey(m *member, life int) {
+	highest, err := w.ackedBefore(w.now+1), error(nil)
+	if w.bug == forgetsAcks {
+		highest = 0
+	}
+	for _, other := range w.members {
+		if !other.voting() {
+			err = errNoQuorum
+		}
+	}
+	w.after(w.upTo(5*ms), func() { m.do(life, func() { m.hub.SurveyDone(highest, err) }) })
 }
 
 var errNoQuorum = errors.New("no quorum")

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
 // Writers wait for a follower only while the store hears from it, and the store cannot know
 // that a cut has healed. So a change may be acknowledged when the follower is connected, but
 // not yet back, and then be stuck behind a backlog. Only the follower can keep that from
-// showing: it holds its queries until it has caught up. See journal/acknowledging.md.
+// showing: it holds its queries until it has all that was acknowledged meanwhile.
+// See journal/acknowledging.md.
 const (
 	// DueWithin is how soon a connected follower reflects an acknowledged change.
 	// A view whose proof is younger than this lacks none that is due.
@@ -28,6 +30,39 @@ type contact struct {
 	awaitedAt bootclock.Instant
 	// unawaitedAt is the last time at which writers may not have waited for it.
 	unawaitedAt bootclock.Instant
+
+	// clearedAt is a time before which every acknowledged change is in the view, by the
+	// members' word. A proof shows that too, but only once the view has the whole backlog.
+	clearedAt bootclock.Instant
+	// clearing takes effect when the view reaches its version.
+	clearing clearance
+}
+
+// clearance says that nothing above a version had been acknowledged at some time. The zero value is none.
+type clearance struct {
+	version uint64
+	at      bootclock.Instant
+}
+
+// unsure reports whether the follower holds queries, or may have to once it is back in touch.
+func (m *Machine) unsure() bool {
+	return m.view.Snapshot != nil && (m.view.HoldFrom != 0 || m.now.Sub(m.contact.awaitedAt) >= lapseAfter)
+}
+
+// onAcknowledged keeps the clearance that is soonest reached, or it might chase the writers for ever.
+func (m *Machine) onAcknowledged(msg *feedwire.Acknowledged) {
+	c, q := &m.contact, m.proofs.find(msg.Ask)
+	if q != nil && (c.clearing.at == 0 || msg.Highest <= c.clearing.version) {
+		c.clearing = clearance{version: msg.Highest, at: q.at}
+	}
+}
+
+// reach records the version that queries see.
+func (c *contact) reach(version uint64) {
+	if version >= c.clearing.version {
+		c.clearedAt = max(c.clearedAt, c.clearing.at)
+		c.clearing = clearance{}
+	}
 }
 
 // noteContact records a proof, or a part of the log arriving.
@@ -69,14 +104,14 @@ func (m *Machine) noteAwaited(at bootclock.Instant) {
 
 func (m *Machine) inContact() bool { return m.now < m.contact.until }
 
-// holdFrom returns [View.HoldFrom] for a view with the given proof.
-func (m *Machine) holdFrom(provenAt bootclock.Instant) bootclock.Instant {
+// holdFrom returns [View.HoldFrom] for a view that has every change acknowledged before a time.
+func (m *Machine) holdFrom(completeAt bootclock.Instant) bootclock.Instant {
 	c := &m.contact
 	switch {
 	case !m.inContact():
 		return 0 // It is cut off, so it answers, and marks its answers stale.
-	case provenAt >= c.unawaitedAt.Add(noticedWithin):
-		return 0 // Writers have waited for it ever since that proof.
+	case completeAt >= c.unawaitedAt.Add(noticedWithin):
+		return 0 // Writers have waited for it ever since then.
 	}
-	return max(provenAt.Add(DueWithin), c.since)
+	return max(completeAt.Add(DueWithin), c.since)
 }

@@ -156,6 +156,8 @@ func (m *Machine) Receive(now bootclock.Instant, i int, msg feedwire.Message) {
 	case *feedwire.Excerpt:
 		m.noteContact()
 		m.onExcerpt(i, msg)
+	case *feedwire.Acknowledged:
+		m.onAcknowledged(msg)
 	case *feedwire.Gone:
 		m.onGone(i, msg)
 	case *feedwire.Notify:

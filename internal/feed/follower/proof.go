@@ -51,6 +51,15 @@ type question struct {
 	head     logentry.Position
 }
 
+// find returns a question, or nil if it is so old that no answer could make a view fresh.
+func (p *proofs) find(id uint64) *question {
+	at := slices.IndexFunc(p.asks, func(q question) bool { return q.id == id })
+	if at < 0 {
+		return nil
+	}
+	return &p.asks[at]
+}
+
 // ask puts a new question to one member, or with none to all.
 func (m *Machine) ask(to int) {
 	p := &m.proofs
@@ -64,6 +73,7 @@ func (m *Machine) ask(to int) {
 		ID: p.lastID, Position: m.view.Position, Floor: m.floor, Held: m.copy.position,
 		Ready: m.view.Refusal == nil, Stale: m.view.StaleAt(m.now), Source: m.copy.admitted,
 		Delayed: m.delayed(), Joining: m.copy.joinedAt != 0 && !m.copy.admitted, Hears: m.promptMembers(),
+		Unsure: m.unsure(),
 	}
 	if msg.Ready {
 		msg.Digest = m.view.Snapshot.Digest()
@@ -80,11 +90,10 @@ func (m *Machine) ask(to int) {
 
 // onProof records an answer, or says why it proves nothing.
 func (m *Machine) onProof(mem *member, id uint64, head logentry.Position) error {
-	at := slices.IndexFunc(m.proofs.asks, func(q question) bool { return q.id == id })
-	if at < 0 {
-		return nil // so old that it could not make a view fresh
+	q := m.proofs.find(id)
+	if q == nil {
+		return nil
 	}
-	q := &m.proofs.asks[at]
 	mem.echoOf = q.at
 	// A checkpoint that is ahead of the store came from somewhere else.
 	if head.Version < q.held && q.held == m.copy.position.Version && m.copy.snapshot != nil && !m.copy.checked {

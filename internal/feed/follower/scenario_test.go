@@ -27,6 +27,7 @@ import (
 //	> write TABLES        the store commits a version for each
 //	> head M [V]          they answer the last question; with V, from a store at that version
 //	> unproved M [N]      they answer it with no quorum, from a store of 3 or N members
+//	> acknowledged M V    they answer it with the highest version acknowledged, if it asked for that
 //	> entries M V V [damaged]  the entries after one version, through another
 //	> excerpt M V V [backlog] [short] [large]  the same as an excerpt; a short one lacks a delta
 //	> gone M              they no longer have the log after the copy's version
@@ -129,6 +130,10 @@ func (s *stage) speak(i int, verb string, args []string) {
 		head := s.answer(nil)
 		head.Proves, head.Quorum, head.Members = 0, logentry.Position{}, uint64(number(append(args, "3")[0]))
 		s.Receive(s.now, i, head)
+	case "acknowledged":
+		if s.lastAsk.Unsure {
+			s.Receive(s.now, i, &feedwire.Acknowledged{Ask: s.lastAsk.ID, Highest: uint64(number(args[0]))})
+		}
 	case "entries":
 		list := slices.Clone(s.entries[number(args[0])+1 : number(args[1])+1])
 		if slices.Contains(args, "damaged") {

@@ -72,7 +72,8 @@ func (m *Machine) publish() {
 
 func (m *Machine) show(next View) {
 	if next.Snapshot != nil {
-		next.HoldFrom = m.holdFrom(next.ProvenAt)
+		m.contact.reach(next.Position.Version)
+		next.HoldFrom = m.holdFrom(max(next.ProvenAt, m.contact.clearedAt))
 	}
 	if next != m.view {
 		m.view = next

@@ -20,38 +20,41 @@ const (
 	kindBusy
 	kindExcerpt
 	kindPacked // not a message, but another frame's body, compressed
+	kindAcknowledged
 )
 
 // blank makes an empty message of each kind.
 var blank = map[kind]func() Message{
-	kindHello:       func() Message { return new(Hello) },
-	kindAsk:         func() Message { return new(Ask) },
-	kindHead:        func() Message { return new(Head) },
-	kindSubscribe:   func() Message { return new(Subscribe) },
-	kindUnsubscribe: func() Message { return new(Unsubscribe) },
-	kindEntries:     func() Message { return new(Entries) },
-	kindGone:        func() Message { return new(Gone) },
-	kindNotify:      func() Message { return new(Notify) },
-	kindWant:        func() Message { return new(Want) },
-	kindGrant:       func() Message { return new(Grant) },
-	kindDone:        func() Message { return new(Done) },
-	kindBusy:        func() Message { return new(Busy) },
-	kindExcerpt:     func() Message { return new(Excerpt) },
+	kindHello:        func() Message { return new(Hello) },
+	kindAsk:          func() Message { return new(Ask) },
+	kindHead:         func() Message { return new(Head) },
+	kindSubscribe:    func() Message { return new(Subscribe) },
+	kindUnsubscribe:  func() Message { return new(Unsubscribe) },
+	kindEntries:      func() Message { return new(Entries) },
+	kindGone:         func() Message { return new(Gone) },
+	kindNotify:       func() Message { return new(Notify) },
+	kindWant:         func() Message { return new(Want) },
+	kindGrant:        func() Message { return new(Grant) },
+	kindDone:         func() Message { return new(Done) },
+	kindBusy:         func() Message { return new(Busy) },
+	kindExcerpt:      func() Message { return new(Excerpt) },
+	kindAcknowledged: func() Message { return new(Acknowledged) },
 }
 
-func (*Hello) kind() kind       { return kindHello }
-func (*Ask) kind() kind         { return kindAsk }
-func (*Head) kind() kind        { return kindHead }
-func (*Subscribe) kind() kind   { return kindSubscribe }
-func (*Unsubscribe) kind() kind { return kindUnsubscribe }
-func (*Entries) kind() kind     { return kindEntries }
-func (*Gone) kind() kind        { return kindGone }
-func (*Notify) kind() kind      { return kindNotify }
-func (*Want) kind() kind        { return kindWant }
-func (*Grant) kind() kind       { return kindGrant }
-func (*Done) kind() kind        { return kindDone }
-func (*Busy) kind() kind        { return kindBusy }
-func (*Excerpt) kind() kind     { return kindExcerpt }
+func (*Hello) kind() kind        { return kindHello }
+func (*Ask) kind() kind          { return kindAsk }
+func (*Head) kind() kind         { return kindHead }
+func (*Subscribe) kind() kind    { return kindSubscribe }
+func (*Unsubscribe) kind() kind  { return kindUnsubscribe }
+func (*Entries) kind() kind      { return kindEntries }
+func (*Gone) kind() kind         { return kindGone }
+func (*Notify) kind() kind       { return kindNotify }
+func (*Want) kind() kind         { return kindWant }
+func (*Grant) kind() kind        { return kindGrant }
+func (*Done) kind() kind         { return kindDone }
+func (*Busy) kind() kind         { return kindBusy }
+func (*Excerpt) kind() kind      { return kindExcerpt }
+func (*Acknowledged) kind() kind { return kindAcknowledged }
 
 func (m *Hello) fields(c *codec) {
 	c.text(&m.Name)
@@ -77,7 +80,7 @@ func (m *Ask) fields(c *codec) {
 	c.flag(&m.Ready)
 	c.flag(&m.Stale)
 	c.flag(&m.Source)
-	more := m.Delayed || m.Joining || len(m.Hears) > 0
+	more := m.Delayed || m.Joining || len(m.Hears) > 0 || m.Unsure
 	if c.optional(more || m.Held != logentry.Position{}) {
 		c.position(&m.Held)
 	}
@@ -86,6 +89,14 @@ func (m *Ask) fields(c *codec) {
 		c.flag(&m.Joining)
 		c.texts(&m.Hears)
 	}
+	if c.optional(m.Unsure) {
+		c.flag(&m.Unsure)
+	}
+}
+
+func (m *Acknowledged) fields(c *codec) {
+	c.number(&m.Ask)
+	c.number(&m.Highest)
 }
 
 func (m *Head) fields(c *codec) {

@@ -56,6 +56,15 @@ type Ask struct {
 	Joining bool
 	// Hears names the members that have lately answered it.
 	Hears []string
+	// Unsure means that writers may have gone on without it, so it wants an [Acknowledged] too.
+	Unsure bool
+}
+
+// Acknowledged is a second answer to an Ask that is unsure. No version above Highest
+// had been acknowledged when that Ask arrived. It is sent only if every member vouches for that.
+type Acknowledged struct {
+	Ask     uint64
+	Highest uint64
 }
 
 // Head answers an Ask.

@@ -23,6 +23,7 @@ func samples() []Message {
 		&Excerpt{Pack: true, After: position, Deltas: [][]byte{bytes.Repeat([]byte("packed"), minPacked)}},
 		&Hello{Name: "router-0", Tables: []string{"a"}, Excerpts: true},
 		&Ask{ID: 1, Held: position},
+		&Ask{ID: 2, Unsure: true}, &Acknowledged{Ask: 2, Highest: 299},
 		&Head{Served: position, Part: part, Knows: position},
 	)
 }

@@ -107,6 +107,7 @@ func Mount(mux *http.ServeMux, cfg Config) {
 	private(http.MethodPost, intake.ChangesPath, a.forwardedChange)
 	private(http.MethodGet, intake.RoutersPath, a.waitRouters)
 	private(http.MethodGet, intake.RearPath, a.rear)
+	private(http.MethodGet, intake.AccountPath, a.account)
 	private(http.MethodGet, reportPath, a.report)
 	private(http.MethodGet, problemsPath, a.serveProblems)
 	private(http.MethodGet, topPath, a.topHere)

@@ -8,3 +8,12 @@ func (a *API) rear(c call) error {
 	}
 	return c.reply(a.Feed.Rear(c.query.Get("except"), wanted))
 }
+
+// account tells another member the highest version that this one may have acknowledged.
+func (a *API) account(c call) error {
+	account, err := a.Intake.Account(c.Context())
+	if err != nil {
+		return err
+	}
+	return c.reply(account)
+}

@@ -34,6 +34,8 @@ type Config struct {
 	// QuorumHead reads the head linearizably. It must begin a new read, never
 	// join one in progress. It is called on a fixed tick, and calls may overlap.
 	QuorumHead func(ctx context.Context) (logentry.Position, error)
+	// Survey, if set, returns a version above which no member had acknowledged any when it was called.
+	Survey     func(ctx context.Context) (uint64, error)
 	Members    func() int            // how many the store has now
 	Registerer prometheus.Registerer // optional
 	Logger     *slog.Logger          // optional
@@ -93,7 +95,11 @@ func (s *Server) Run(ctx context.Context) error {
 		s.mu.Lock()
 		s.hub.Members = members
 		read := s.hub.Tick(bootclock.Now())
+		survey := s.cfg.Survey != nil && s.hub.StartSurvey()
 		s.mu.Unlock()
+		if survey {
+			running.Go(func() { s.survey(ctx) })
+		}
 		if read != 0 {
 			running.Go(func() { s.read(ctx, read) })
 		}
@@ -117,6 +123,18 @@ func (s *Server) read(ctx context.Context, read uint64) {
 	if err == nil && began.After(s.provenAt) {
 		s.provenAt = began
 	}
+}
+
+// surveyTimeout is short, since the next survey waits for this one and queries wait for both.
+const surveyTimeout = time.Second
+
+func (s *Server) survey(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	highest, err := s.cfg.Survey(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hub.SurveyDone(highest, err)
 }
 
 // A release of new versions costs the member a write for each subscriber, and

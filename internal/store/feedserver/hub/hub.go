@@ -49,10 +49,11 @@ type Hub struct {
 	snapshot *placement.Snapshot // at served
 	loaded   bool
 
-	reads   reads
-	batches batches
-	wanting []*Session // waiting for a checkpoint, first come first
-	gone    map[string]Follower
+	reads     reads
+	surveying bool
+	batches   batches
+	wanting   []*Session // waiting for a checkpoint, first come first
+	gone      map[string]Follower
 
 	lingering []*Session        // closed within rejoinWithin, oldest first
 	loadedAt  bootclock.Instant // the first tick with a log to serve
@@ -72,6 +73,10 @@ type Session struct {
 	head     *feedwire.Head // the answer owed, less what Next fills in
 	notify   uint64         // the version last asked about
 	notified bool
+
+	unsure       uint64                 // the question that the next survey is for, or zero
+	surveyed     uint64                 // and the one that the running survey is for
+	acknowledged *feedwire.Acknowledged // the answer owed
 
 	subscribed bool
 	cursor     logentry.Position
@@ -125,6 +130,9 @@ func (h *Hub) Receive(now bootclock.Instant, s *Session, msg feedwire.Message) {
 		s.report = *msg
 		s.foreign = h.diverges(msg.Position)
 		h.onAsk(s, msg.ID)
+		if msg.Unsure {
+			s.unsure = msg.ID
+		}
 		if msg.Source && s.transfer.stage == landing {
 			h.endTransfer(s)
 		}
@@ -150,6 +158,10 @@ func (h *Hub) Next(s *Session) feedwire.Message {
 		return nil
 	case s.head != nil:
 		return h.takeHead(s)
+	case s.acknowledged != nil:
+		answer := s.acknowledged
+		s.acknowledged = nil
+		return answer
 	case s.transfer.grant != nil:
 		grant := s.transfer.grant
 		s.transfer.grant = nil

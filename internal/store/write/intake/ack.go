@@ -35,14 +35,8 @@ func (in *Intake) awaitServed(ctx context.Context, version uint64) error {
 		return fmt.Errorf("no quorum has it: %w", err)
 	}
 	for {
-		rear, changed := in.rears.all()
-		router, waits := in.awaited(rear, version)
-		// A router that a majority hears takes it that writers wait for it, even if this
-		// member does not hear it. Any two majorities share a member.
-		if !waits && in.rears.recentWords() <= (1+len(in.cfg.Peers.Others()))/2 {
-			router, waits = "(any that only other members hear)", true
-		}
-		if !waits {
+		router, changed, acknowledged := in.decide(version)
+		if acknowledged {
 			return nil
 		}
 		in.rears.want(version)
@@ -52,6 +46,23 @@ func (in *Intake) awaitServed(ctx context.Context, version uint64) error {
 			return fmt.Errorf("router %q lacks it: %w", router, context.Cause(ctx))
 		}
 	}
+}
+
+// decide enters a version in the ledger, or else names a router to wait for until changed is closed.
+func (in *Intake) decide(version uint64) (router string, changed <-chan struct{}, acknowledged bool) {
+	in.ledger.deciding.RLock()
+	defer in.ledger.deciding.RUnlock()
+	rear, changed := in.rears.all()
+	if router, waits := in.awaited(rear, version); waits {
+		return router, changed, false
+	}
+	// A router that a majority hears takes it that writers wait for it, even if this
+	// member does not hear it. Any two majorities share a member.
+	if in.rears.recentWords() <= (1+len(in.cfg.Peers.Others()))/2 {
+		return "(any that only other members hear)", changed, false
+	}
+	in.ledger.enter(version)
+	return "", nil, true
 }
 
 // awaited returns a router that could get the version late, if it were acknowledged now.

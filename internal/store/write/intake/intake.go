@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/consensus/peers"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 	"github.com/tidemark/tidemark/internal/store/log/history"
@@ -25,6 +26,7 @@ const (
 	ChangesPath = "/changes" // Leads to [Intake.WriteForwarded].
 	RoutersPath = "/routers" // Leads to Config.WaitFollowers.
 	RearPath    = "/rear"    // Leads to Config.Rear.
+	AccountPath = "/account" // Leads to [Intake.Account].
 )
 
 const (
@@ -52,12 +54,15 @@ type Config struct {
 	WaitFollowers func(context.Context, uint64) error
 	// Rear is [hub.Hub.Rear] for the routers connected here.
 	Rear func(except string, wanted uint64) hub.Rear
+	// QuorumHead reads the head linearizably, in a new read.
+	QuorumHead func(context.Context) (logentry.Position, error)
 }
 
 // Intake is safe for concurrent use.
 type Intake struct {
-	cfg   Config
-	rears *rears
+	cfg    Config
+	rears  *rears
+	ledger ledger
 	// holdup is nil unless writers have waited long for a router.
 	holdup atomic.Pointer[holdup]
 }

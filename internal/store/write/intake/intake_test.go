@@ -136,7 +136,7 @@ func TestNoChangeIsAcknowledgedUntilAMajorityHasNamedItsRouters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := &lateWord{from: time.Now().Add(3 * time.Second)}
 		p := peers.New(peers.Config{Self: "self", Members: []string{"self", "loading", "ready"}, Seats: o, HTTP: &http.Client{Transport: o}})
-		in := New(Config{Self: "self", Peers: p, Rear: func(string, uint64) hub.Rear { return hub.Rear{} }})
+		in := New(Config{Self: "self", Peers: p, QuorumHead: noQuorum, Rear: func(string, uint64) hub.Rear { return hub.Rear{} }})
 		ctx, stop := context.WithCancel(t.Context())
 		defer func() { stop(); time.Sleep(time.Second) }()
 		go p.Run(ctx)

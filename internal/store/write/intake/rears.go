@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -30,6 +31,7 @@ type rears struct {
 	mu      sync.Mutex
 	of      map[string]hub.Rear
 	heardAt map[string]time.Time
+	askedAt map[string]time.Time // When the last look began, if it was answered.
 	merged  hub.Rear
 	changed chan struct{} // Closed when merged changes, or there is one more recent word.
 	wanted  uint64        // The highest version that a writer has had to wait for.
@@ -37,7 +39,10 @@ type rears struct {
 }
 
 func newRears() *rears {
-	return &rears{of: map[string]hub.Rear{}, heardAt: map[string]time.Time{}, changed: make(chan struct{}), raised: make(chan struct{})}
+	return &rears{
+		of: map[string]hub.Rear{}, heardAt: map[string]time.Time{}, askedAt: map[string]time.Time{},
+		changed: make(chan struct{}), raised: make(chan struct{}),
+	}
 }
 
 func (r *rears) all() (hub.Rear, <-chan struct{}) {
@@ -58,13 +63,22 @@ func (r *rears) recentWords() (members int) {
 	return members
 }
 
-func (r *rears) set(member string, rear hub.Rear, answered bool) {
+// allSince reports whether the word of each of these members was asked for after a time.
+func (r *rears) allSince(members []string, t time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !slices.ContainsFunc(members, func(name string) bool { return !r.askedAt[name].After(t) })
+}
+
+func (r *rears) set(member string, rear hub.Rear, askedAt time.Time, answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	returned := answered && time.Since(r.heardAt[member]) >= wordLasts
 	if answered {
 		r.heardAt[member] = time.Now()
+		r.askedAt[member] = askedAt
 	} else {
+		delete(r.askedAt, member)
 		delete(r.heardAt, member)
 	}
 	if r.of[member] == rear && !returned {
@@ -104,6 +118,7 @@ func (in *Intake) Run(ctx context.Context) {
 		in.watch(ctx, in.cfg.Self, func(wanted uint64) (hub.Rear, bool) { return in.cfg.Rear("", wanted), true })
 	})
 	watching.Go(func() { in.timeHoldups(ctx) })
+	watching.Go(func() { in.keepLedger(ctx) })
 	// A member that has been removed is out of contact, so asking it costs nothing.
 	watched := map[string]bool{}
 	for running := true; running; running = backoff.Sleep(ctx, lookEvery) {
@@ -134,8 +149,9 @@ func (in *Intake) rearOf(ctx context.Context, member string, wanted uint64) (rea
 func (in *Intake) watch(ctx context.Context, member string, look func(wanted uint64) (rear hub.Rear, answered bool)) {
 	for ctx.Err() == nil {
 		wanted, raised := in.rears.wants()
+		askedAt := time.Now()
 		rear, answered := look(wanted)
-		in.rears.set(member, rear, answered)
+		in.rears.set(member, rear, askedAt, answered)
 		_, waits := in.awaited(rear, wanted)
 		time.Sleep(hurryEvery)
 		if waits {

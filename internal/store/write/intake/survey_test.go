@@ -1,0 +1,103 @@
+package intake
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
+	"github.com/tidemark/tidemark/internal/store/consensus/peers"
+	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
+)
+
+func noQuorum(context.Context) (logentry.Position, error) {
+	return logentry.Position{}, errors.New("no quorum")
+}
+
+// accounts is others that give the accounts set for them, and have no such call otherwise.
+type accounts struct {
+	others
+	of    sync.Map    // By member.
+	hangs atomic.Bool // Calls about routers get no answer.
+}
+
+func (o *accounts) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(r.URL.Path, peers.ProgressPath) {
+		return o.others.RoundTrip(r)
+	}
+	for strings.HasSuffix(r.URL.Path, RearPath) && o.hangs.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	w := httptest.NewRecorder()
+	account, known := o.of.Load(r.URL.Host)
+	if strings.HasSuffix(r.URL.Path, AccountPath) && !known {
+		w.WriteHeader(http.StatusNotFound)
+	}
+	err := json.NewEncoder(w).Encode(account)
+	return w.Result(), err
+}
+
+func TestASurveyCoversAllThatAnyMemberMayHaveAcknowledged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, three, heads := new(accounts), []string{"a", "b", "self"}, make(chan uint64)
+		p := peers.New(peers.Config{Self: "self", Members: three, Seats: o, HTTP: &http.Client{Transport: o}})
+		in := New(Config{
+			Self: "self", Peers: p, Rear: func(string, uint64) hub.Rear { return hub.Rear{} },
+			QuorumHead: func(ctx context.Context) (logentry.Position, error) {
+				select {
+				case version := <-heads:
+					return logentry.Position{Version: version}, nil
+				case <-ctx.Done():
+					return noQuorum(ctx)
+				}
+			},
+		})
+		ctx, stop := context.WithCancel(t.Context())
+		defer func() { stop(); time.Sleep(time.Second) }()
+		go p.Run(ctx)
+		go in.Run(ctx)
+		const fails = 0
+		expect := func(when string, want uint64) {
+			t.Helper()
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			if got, err := in.Survey(ctx); got != want || (err != nil) != (want == fails) {
+				t.Errorf("%s: got %d, %v; want %d", when, got, err, want)
+			}
+		}
+		o.of.Store("a", Acknowledged{1, three})
+		o.of.Store("b", Acknowledged{2, three})
+		expect("before it has read the head", fails)
+		heads <- 3
+		expect("an earlier run may have acknowledged the head", 3)
+		if err := in.awaitServed(ctx, othersHead); err != nil {
+			t.Fatal(err)
+		}
+		expect("after its own acknowledgement", othersHead)
+		o.of.Store("b", Acknowledged{8, three})
+		expect("after another leader's", 8)
+		o.hangs.Store(true)
+		expect("with no fresh word of the others' routers", fails)
+		o.hangs.Store(false)
+		o.of.Delete("b")
+		expect("with one account missing", fails)
+
+		two := []string{"a", "self"}
+		p.SetMembers(two)
+		o.of.Store("a", Acknowledged{1, two})
+		expect("once a member has left", fails)
+		heads <- 9
+		expect("that member may have acknowledged the head", 9)
+		o.of.Store("a", Acknowledged{1, []string{"a", "new", "self"}})
+		expect("with a member that it does not know", fails)
+	})
+}
