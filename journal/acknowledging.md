@@ -124,7 +124,11 @@ is unchanged, and takes the later of the two. It does not count toward the age. 
 `TestAPauseOfEveryMemberHoldsNoQueryForAChangeWhoseWriterStillWaits` failed twice of twice before this. The simulation checks each answer for which a hold was put off,
 and catches a survey that forgets. It models the survey's result only; the members' side has its own test.
 
+Seeds 711 and 757, which had both failed so, then passed, once each on a quiet machine. In 711, 28 queries were refused in all, against 286, and 641 answers
+were marked stale, against 151. A seed fixes the faults but not their timing, so one pass is weak evidence.
+
 The hold is still longer than it need be while a member is down, and after one restarts during the backlog.
+That makes 711 a close case: one member is paused again 0.7 s after the others wake, and a survey has to fit in between.
 
 **What cannot be closed.** Until its first proof after a cut, a router cannot tell that it is connected, and it answers as one that is cut off. That takes up to
 1 s for a lost SYN, 0.2 s for its turn to dial, and four round trips under TLS (computed). Past a round trip of 200 ms, that is over the 2 s. Only refusing
