@@ -8,7 +8,10 @@ type Segment struct {
 	Start     *int64 `json:"start,omitempty"`
 	End       *int64 `json:"end,omitempty"`
 	Partition *int32 `json:"partition,omitempty"`
-	Rows      int64  `json:"rows,omitempty"`
+	// Growing says that the replicas are still appending rows, each by itself.
+	// The segment matches every range, so Start and End are not kept.
+	Growing bool  `json:"growing,omitempty"`
+	Rows    int64 `json:"rows,omitempty"`
 	// Bytes is the size of one replica, for the balancer. A new size alone is not other data.
 	Bytes int64 `json:"bytes,omitempty"`
 	// Content names the data: a checksum, a version, anything. Other content is

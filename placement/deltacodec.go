@@ -57,7 +57,7 @@ func (td *TableDelta) appendBinary(b []byte) []byte {
 	for i := range td.Put {
 		s := &td.Put[i]
 		b = appendString(appendKey(b, s.key()), s.Name)
-		b = binary.AppendUvarint(binary.AppendUvarint(b, lengthOf(s.Start, s.End)), uint64(s.Rows))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, lengthOf(s.Start, s.End)), uint64(s.packedRows()))
 		b = appendServerIDs(appendServerIDs(appendServerIDs(b, s.Online), s.Offline), s.Disabled)
 	}
 	return b
@@ -117,10 +117,9 @@ func (d *decoder) tableDelta(td *TableDelta) {
 	td.Put = list[Segment](d, 10)
 	for i := range td.Put {
 		k := d.key()
-		td.Put[i] = Segment{
-			ID: k.id, Start: k.start, Partition: k.partition,
-			Name: d.Text(), End: endOf(k.start, d.Uint()), Rows: int64(d.uint(math.MaxInt64)),
-			Online: d.serverIDs(), Offline: d.serverIDs(), Disabled: d.serverIDs(),
-		}
+		s := &td.Put[i]
+		*s = Segment{ID: k.id, Start: k.start, Partition: k.partition, Name: d.Text(), End: endOf(k.start, d.Uint())}
+		s.Rows, s.Growing = unpackRows(int64(d.Uint()))
+		s.Online, s.Offline, s.Disabled = d.serverIDs(), d.serverIDs(), d.serverIDs()
 	}
 }

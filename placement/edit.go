@@ -13,13 +13,13 @@ func (e *editor) edit(t *tree, edits []edit) tree {
 	if len(edits) == 0 {
 		return *t
 	}
-	e.count, e.loose, e.sum = t.count, t.loose, t.sum
+	e.count, e.loose, e.growing, e.sum = t.count, t.loose, t.growing, t.sum
 	if t.root == nil {
 		e.repack(edits)
 	} else if root := e.editBranch(t.root, edits); root != nil {
-		return tree{root, e.count, e.loose, e.sum}
+		return tree{root, e.count, e.loose, e.growing, e.sum}
 	}
-	return tree{e.takeRoot(), e.count, e.loose, e.sum}
+	return tree{e.takeRoot(), e.count, e.loose, e.growing, e.sum}
 }
 
 // takeRoot builds branches over e.built until there is a single root.

@@ -46,6 +46,7 @@ type editor struct {
 type outcome struct {
 	count    int
 	loose    int
+	growing  int
 	sum      uint64
 	builtSum uint64 // of every leaf that pack has built
 	reshaped int    // leaves in which more than replicas changed
@@ -128,6 +129,7 @@ func (e *editor) account(ed *edit, was, now *row) (change uint64) {
 			j.note(kind, was, now)
 		}
 	}
+	e.growing += now.growing() - was.growing()
 	if e.sum, e.count = e.sum+change, e.count+rows; ed.partition == NoPartition {
 		e.loose += rows
 	}

@@ -10,8 +10,8 @@ const (
 	colPartition = iota
 	colStart
 	colID
-	colLength // end minus start, or 0 for NoEnd, which would widen the column
-	colRows
+	colLength   // end minus start, or 0 for NoEnd, which would widen the column
+	colRows     // negative if growing
 	colTemplate // where the name's template starts in schema.templates
 	colNameSize // bytes of the name's own record
 	colBytes    // last, as it has no base and only formatSizes stores it

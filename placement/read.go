@@ -178,7 +178,7 @@ func (ld *loader) table(s *Snapshot) (*Table, error) {
 	if found != originsSum && !s.bare {
 		return nil, fmt.Errorf("%w: the content and URIs of table %q", ErrDigest, name)
 	}
-	rows.root = ld.takeRoot()
+	rows.root, rows.growing = ld.takeRoot(), ld.checks.growing
 	t := newTable(newHeading(name, settings), rows)
 	t.origins = origins{rootOver(pages), originsSum}
 	if t.digest != digest {

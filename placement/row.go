@@ -95,7 +95,8 @@ func (a *arena) fill(r *row, s *Segment) {
 // view points s at the row's content, all but the name, using ids as storage
 // for the replicas. It returns the storage for use with another row.
 func (r *row) view(s *Segment, ids []ServerID) []ServerID {
-	s.ID, s.Start, s.End, s.Partition, s.Rows, s.Bytes = r.id, r.start, r.end, r.partition, r.rows, r.bytes
+	s.ID, s.Start, s.End, s.Partition, s.Bytes = r.id, r.start, r.end, r.partition, r.bytes
+	s.Rows, s.Growing = unpackRows(r.rows)
 	ids = slices.Grow(ids[:0], len(r.slots))
 	online := 0
 	for _, v := range r.slots {

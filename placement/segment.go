@@ -41,7 +41,10 @@ type Segment struct {
 	Start, End int64
 	// Partition is zero or more, or NoPartition.
 	Partition int32
-	Rows      int64
+	// Growing says that the replicas are still appending rows, each by itself. The
+	// segment then matches every range: Start is NoStart and End is NoEnd.
+	Growing bool
+	Rows    int64
 	// Bytes is the size of one replica, or 0 if the writer gave none. It is no part of the data's identity.
 	Bytes int64
 	// Content names the data, and URI says where servers get it. DataDigest is a
@@ -73,6 +76,8 @@ func (s *Segment) check(servers *serverList) error {
 	switch replicas := len(s.Online) + len(s.Offline); {
 	case s.Start >= s.End:
 		return fmt.Errorf("start %d is not before end %d", s.Start, s.End)
+	case s.Growing && (s.Start != NoStart || s.End != NoEnd):
+		return errors.New("it is growing, so it can have no start or end")
 	case s.Partition < NoPartition:
 		return fmt.Errorf("partition %d is negative", s.Partition)
 	case s.Rows < 0:

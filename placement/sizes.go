@@ -9,7 +9,8 @@ import (
 // name and allocates nothing, so it suits a pass over a whole table.
 func (b *Batch) Size(i int) (rows, bytes int64) {
 	l, row, _ := b.locate(i)
-	return int64(l.value(colRows, row)), int64(l.column(colBytes).at(row))
+	rows, _ = unpackRows(int64(l.value(colRows, row)))
+	return rows, int64(l.column(colBytes).at(row))
 }
 
 // Span returns the Start and End of the segment behind IDs[i], as cheaply as [Batch.Size].
@@ -21,13 +22,13 @@ func (b *Batch) Span(i int) (start, end int64) {
 
 // hasSizes reports whether a checkpoint of t needs [formatSizes].
 func (t *Table) hasSizes() bool {
-	return !t.root.eachLeaf(func(l *leaf) bool { return l.offset.width(colBytes) == 0 })
+	return t.HasGrowing() || !t.root.eachLeaf(func(l *leaf) bool { return l.offset.width(colBytes) == 0 })
 }
 
 // hasSizes reports whether td needs [formatSizes].
 func (td *TableDelta) hasSizes() bool {
 	for i := range td.Put {
-		if td.Put[i].Bytes != 0 {
+		if td.Put[i].Bytes != 0 || td.Put[i].Growing {
 			return true
 		}
 	}

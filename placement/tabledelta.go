@@ -126,7 +126,7 @@ func (e *editor) editsOf(td *TableDelta, servers *serverList) ([]edit, error) {
 		if err := s.check(servers); err != nil {
 			return nil, fmt.Errorf("segment %.100q: %w", s.Name, err)
 		}
-		e.edits = append(e.edits, edit{key: s.key(), end: s.End, rows: s.Rows, bytes: s.Bytes, segment: s})
+		e.edits = append(e.edits, edit{key: s.key(), end: s.End, rows: s.packedRows(), bytes: s.Bytes, segment: s})
 		e.worked(1)
 	}
 	if len(e.edits) < 2 {

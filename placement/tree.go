@@ -5,10 +5,11 @@ import "sync/atomic"
 // tree is an immutable B+ tree of rows. The zero value is empty. All leaves are
 // at one depth, under at least one branch, and no node is empty.
 type tree struct {
-	root  *branch
-	count int
-	loose int    // rows with no partition
-	sum   uint64 // of the rows' hashes
+	root    *branch
+	count   int
+	loose   int // rows with no partition
+	growing int
+	sum     uint64 // of the rows' hashes
 }
 
 // mostKids bounds a branch, so that a set of its kids is one kidSet.

@@ -59,8 +59,8 @@ func (t *Table) verify(servers *serverList, yield func()) (err error) {
 	if !sound || t.origins.root != nil && pages.sum != t.origins.sum {
 		return errPage
 	}
-	if found.loose != t.loose {
-		return errors.New("it miscounts its segments with no partition")
+	if found.loose != t.loose || checks.growing != t.growing {
+		return errors.New("it miscounts its segments that grow or have no partition")
 	}
 	return t.root.verify(func(*branch) bool { return false })
 }
@@ -113,6 +113,7 @@ type leafChecker struct {
 	servers *serverList
 	last    key
 	started bool
+	growing int // rows so far
 	arena   arena
 	row     row
 }
@@ -122,7 +123,8 @@ func (c *leafChecker) check(l *leaf) (uint64, error) {
 	sum, ok := l.rehash(&c.arena, &c.row, func(r *row) bool {
 		ordered := !c.started || c.last.less(r.key)
 		c.last, c.started = r.key, true
-		return ordered && r.start < r.end && r.rows >= 0 && r.bytes >= 0 && r.partition >= NoPartition &&
+		c.growing += r.growing()
+		return ordered && r.start < r.end && (r.rows >= 0 || r.start == NoStart && r.end == NoEnd) && r.bytes >= 0 && r.partition >= NoPartition &&
 			len(r.name) > 0 && len(r.name) <= MaxNameBytes && c.validSlots(r.slots)
 	})
 	if !ok {

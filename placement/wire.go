@@ -18,7 +18,7 @@ const (
 	// formatOrigins adds segments' origins. It is written only where there are
 	// some, so builds that lack it can share a cluster until a writer gives one.
 	formatOrigins = 2
-	// formatSizes adds segments' sizes, and staged tables, to formatOrigins, on the same terms.
+	// formatSizes adds segments' sizes, growing segments and staged tables to formatOrigins, on the same terms.
 	formatSizes = 3
 )
 

@@ -67,6 +67,9 @@ func CheckSettings(settings placement.Attrs) error {
 	if _, err := ReadTargets(settings); err != nil {
 		return err
 	}
+	if _, err := MaxLag(settings); err != nil {
+		return err
+	}
 	_, err := partition.ParseLayout(settings)
 	return err
 }

@@ -53,6 +53,9 @@ func OfDelta(d *placement.Delta) (need Need) {
 		if slices.ContainsFunc(td.Put, hasSize) {
 			need.raise(Current, "a segment's bytes in table %q", td.Name)
 		}
+		if slices.ContainsFunc(td.Put, isGrowing) {
+			need.raise(Current, "a growing segment in table %q", td.Name)
+		}
 		if slices.ContainsFunc(td.Put, hasOrigin) {
 			need.raise(Second, "a segment's content, uri or digest in table %q", td.Name)
 		}
@@ -61,6 +64,8 @@ func OfDelta(d *placement.Delta) (need Need) {
 }
 
 func hasSize(s placement.Segment) bool { return s.Bytes != 0 }
+
+func isGrowing(s placement.Segment) bool { return s.Growing }
 
 func hasOrigin(s placement.Segment) bool { return s.Content != "" || s.URI != "" || s.DataDigest != 0 }
 

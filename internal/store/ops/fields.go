@@ -41,13 +41,14 @@ const (
 	fContent
 	fURI
 	fBytes
+	fGrowing
 
-	lineOptional = fStart | fEnd | fPartition | fRows | fReplicas | fOffline | fContent | fURI | fBytes
+	lineOptional = fStart | fEnd | fPartition | fRows | fReplicas | fOffline | fContent | fURI | fBytes | fGrowing
 )
 
 var fieldNames = [...]string{
 	"op", "table", "segment", "start", "end", "partition", "rows", "replicas", "offline",
-	"from", "to", "drop", "add", "server", "state", "address", "zone", "tier", "settings", "content", "uri", "bytes",
+	"from", "to", "drop", "add", "server", "state", "address", "zone", "tier", "settings", "content", "uri", "bytes", "growing",
 }
 
 func fieldNamed(key []byte) fieldSet {
@@ -90,7 +91,7 @@ func (p *Parser) readFields(f *fields, isOp bool) error {
 		return err
 	}
 	var seen fieldSet
-	return p.dec.ObjBytes(func(d *jx.Decoder, key []byte) error {
+	err := p.dec.ObjBytes(func(d *jx.Decoder, key []byte) error {
 		field := fieldNamed(key)
 		switch {
 		case field == 0, field == fAdd && !isOp:
@@ -108,6 +109,10 @@ func (p *Parser) readFields(f *fields, isOp bool) error {
 		}
 		return nil
 	})
+	if f.Growing { // A late row may have any time.
+		f.Start, f.End = placement.NoStart, placement.NoEnd
+	}
+	return err
 }
 
 func (p *Parser) readField(f *fields, field fieldSet) (err error) {
@@ -130,6 +135,8 @@ func (p *Parser) readField(f *fields, field fieldSet) (err error) {
 		f.Rows, err = p.integer(0, math.MaxInt64)
 	case fBytes:
 		f.Bytes, err = p.integer(0, math.MaxInt64)
+	case fGrowing:
+		f.Growing, err = strictjson.Bool(&p.dec)
 	case fContent:
 		f.Content, err = p.text()
 	case fURI:

@@ -21,7 +21,7 @@ func IdentityOf(s *placement.Segment) *Identity { return &Identity{s.ID, s.DataD
 func LineOf(table string, s *placement.Segment, replicas, offline []string) Line {
 	return Line{
 		Table: table, Name: s.Name, Start: s.Start, End: s.End, Partition: s.Partition, Rows: s.Rows, Bytes: s.Bytes,
-		Content: s.Content, URI: s.URI, Replicas: replicas, Offline: offline, Was: IdentityOf(s),
+		Growing: s.Growing, Content: s.Content, URI: s.URI, Replicas: replicas, Offline: offline, Was: IdentityOf(s),
 	}
 }
 
@@ -32,13 +32,13 @@ func (l *Line) SameData(old *placement.Segment) bool {
 	switch {
 	case l.Was != nil:
 		return l.Was.ID == old.ID
-	case l.Content != old.Content || l.Rows != old.Rows:
+	case l.Growing != old.Growing || l.Content != old.Content || l.Rows != old.Rows:
 		return false
 	case l.Content != "":
 		return true
 	}
 	// Nothing names the data, so any other fact about it is a sign of other
-	// data. Filling in what was open, as when a stream's segment is sealed, is not.
+	// data. Filling in what was open is not.
 	return keeps(old.Start, l.Start, placement.NoStart) && keeps(old.End, l.End, placement.NoEnd) &&
 		keeps(old.Partition, l.Partition, placement.NoPartition) && keeps(old.URI, l.URI, "")
 }

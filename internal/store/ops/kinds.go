@@ -108,32 +108,35 @@ func buildServer(f *fields) (op, error) {
 }
 
 const (
-	settingQuota = "quota_qps"
+	settingQuota       = "quota_qps"
+	settingClientQuota = "client_quota_qps"
 	// customPrefix sets an engine's own settings apart from misspelt ones.
 	customPrefix = "x_"
 )
+
+// knownSettings lists those that Tidemark reads.
+var knownSettings = []string{
+	plan.SettingPolicy, plan.SettingPreferZone, plan.SettingPreferTier, settingQuota, settingClientQuota,
+	plan.SettingReplicas, plan.SettingGroupSize, plan.SettingRetention, plan.SettingMaxLag,
+	plan.SettingPartitionFunction, plan.SettingPartitionCount, plan.SettingPartitionFormer, plan.SettingRequireZone, plan.SettingRequireTier,
+	plan.SettingHistoryTable, plan.SettingLiveTable, plan.SettingBoundary, plan.SettingBoundaryLag, plan.SettingEndSlack,
+}
 
 // checkSetting says what is wrong with one setting. Any may be removed.
 func checkSetting(key, value string) error {
 	if err := checkText([]byte(key)); err != nil || value == "" {
 		return err
 	}
-	switch key {
-	case plan.SettingPolicy, plan.SettingPreferZone, plan.SettingPreferTier, plan.SettingReplicas, plan.SettingGroupSize, plan.SettingRetention,
-		plan.SettingPartitionFunction, plan.SettingPartitionCount, plan.SettingPartitionFormer,
-		plan.SettingRequireZone, plan.SettingRequireTier, plan.SettingHistoryTable, plan.SettingLiveTable, plan.SettingBoundary, plan.SettingBoundaryLag, plan.SettingEndSlack:
-		return plan.CheckSettings(placement.Attrs{key: value})
-	case settingQuota:
+	switch {
+	case key == settingQuota || key == settingClientQuota:
 		if qps, err := strconv.ParseFloat(value, 64); err != nil || !(qps > 0) || math.IsInf(qps, 0) {
 			return fmt.Errorf("%q is not a number above 0", value)
 		}
 		return nil
-	}
-	if strings.HasPrefix(key, customPrefix) {
+	case slices.Contains(knownSettings, key):
+		return plan.CheckSettings(placement.Attrs{key: value})
+	case strings.HasPrefix(key, customPrefix):
 		return nil
 	}
-	return fmt.Errorf("unknown; the settings are %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, %s, and your own that start with %s",
-		plan.SettingPolicy, plan.SettingPreferZone, plan.SettingPreferTier, settingQuota, plan.SettingReplicas, plan.SettingGroupSize, plan.SettingRetention,
-		plan.SettingPartitionFunction, plan.SettingPartitionCount, plan.SettingPartitionFormer,
-		plan.SettingRequireZone, plan.SettingRequireTier, plan.SettingHistoryTable, plan.SettingLiveTable, plan.SettingBoundary, plan.SettingBoundaryLag, plan.SettingEndSlack, customPrefix)
+	return fmt.Errorf("unknown; the settings are %s, and your own that start with %s", strings.Join(knownSettings, ", "), customPrefix)
 }

@@ -32,6 +32,7 @@ type Line struct {
 	Table, Name       string
 	Start, End        int64
 	Partition         int32
+	Growing           bool
 	Rows, Bytes       int64
 	Content, URI      string
 	Replicas, Offline []string
@@ -207,6 +208,9 @@ func (l *Line) appendLine(out []byte) []byte {
 	}
 	if l.Bytes != 0 {
 		out = binary.AppendVarint(append(out, 1), l.Bytes) // No list below starts with a count of 1.
+	}
+	if l.Growing {
+		out = append(out, 3) // Nor with one of 3.
 	}
 	// The count that leads each list keeps the longer form apart from the shorter.
 	if l.Content == "" && l.URI == "" {

@@ -61,7 +61,7 @@ func (d *Draft) set(s *slot, l *Line) error {
 
 // segment returns what l asks for in place of old, which may be nil. It has no id.
 func (l *Line) segment(serverID func(string) (placement.ServerID, error), old *placement.Segment) (placement.Segment, error) {
-	s := placement.Segment{Name: l.Name, Start: l.Start, End: l.End, Partition: l.Partition, Rows: l.Rows, Bytes: l.Bytes, Content: l.Content, URI: l.URI}
+	s := placement.Segment{Name: l.Name, Start: l.Start, End: l.End, Partition: l.Partition, Growing: l.Growing, Rows: l.Rows, Bytes: l.Bytes, Content: l.Content, URI: l.URI}
 	if l.LeavesServers() && old != nil {
 		s.Online, s.Offline, s.Disabled = old.Online, old.Offline, old.Disabled
 		return s, nil

@@ -41,7 +41,7 @@ func (d Directory) Name(id placement.ServerID) string {
 // Segment returns s as a placement line.
 func Segment(table string, s *placement.Segment, name Names) client.Segment {
 	line := client.Segment{
-		Table: table, Name: s.Name, Rows: s.Rows, Bytes: s.Bytes, Content: s.Content, URI: s.URI,
+		Table: table, Name: s.Name, Growing: s.Growing, Rows: s.Rows, Bytes: s.Bytes, Content: s.Content, URI: s.URI,
 		Replicas: sortedNames([]string{}, s.Online, name), Offline: sortedNames(nil, s.Offline, name),
 	}
 	if s.Start != placement.NoStart {
@@ -80,6 +80,9 @@ func WriteSegment(w *jx.Writer, table string, s *placement.Segment, name Names) 
 	number(`,"start":`, s.Start, placement.NoStart)
 	number(`,"end":`, s.End, placement.NoEnd)
 	number(`,"partition":`, int64(s.Partition), placement.NoPartition)
+	if s.Growing {
+		w.RawStr(`,"growing":true`)
+	}
 	number(`,"rows":`, s.Rows, -1)
 	number(`,"bytes":`, s.Bytes, 0)
 	text := func(key, value string) {

@@ -83,7 +83,7 @@ func mirror(table, staged *placement.Table, td *placement.TableDelta) placement.
 
 // SameDescription reports whether two forms of a segment say the same of its data.
 func SameDescription(a, b *placement.Segment) bool {
-	return a.Start == b.Start && a.End == b.End && a.Partition == b.Partition && a.Rows == b.Rows && a.Bytes == b.Bytes &&
+	return a.Start == b.Start && a.End == b.End && a.Partition == b.Partition && a.Growing == b.Growing && a.Rows == b.Rows && a.Bytes == b.Bytes &&
 		a.Content == b.Content && a.URI == b.URI
 }
 
