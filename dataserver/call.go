@@ -55,6 +55,7 @@ func (c *Call) Finish(result Result, err error) {
 	}
 	// A quick failure must not make the server look fast.
 	reply.Report = h.queue.Remove(now, &c.item, reply.Kind == datawire.Result)
+	reply.Progress = result.Progress
 	s.end(c, &reply)
 }
 

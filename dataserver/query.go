@@ -53,6 +53,9 @@ type Result struct {
 	Missing []uint64
 	// Sums, if nil, are worked out from the Storage. An [Engine] must set them.
 	Sums *Sums
+	// Progress must be set if Body covers a growing segment: it has every row that entered their
+	// streams up to this time, in epoch milliseconds. Read it before the rows.
+	Progress int64
 }
 
 // Sums are the Segments, Rows and Checksum of an answer, over the segments that a Result covers.

@@ -58,6 +58,10 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 		writeHex(w, total.Checksum)
 		w.RawStr(`,"servers":`)
 		w.Int(o.Servers)
+		if o.Progress > 0 {
+			w.RawStr(`,"progress":`)
+			w.Int64(o.Progress)
+		}
 	}
 	w.RawStr(`,"age_ms":`)
 	w.Int64(o.Age.Milliseconds())

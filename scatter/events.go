@@ -34,6 +34,8 @@ func (r *Run[R]) Reported(now time.Time, t Ticket, result R, lacks []placement.S
 	server := r.c.servers.Of(c.server)
 	if report == nil {
 		server.Heard(r.c.instant(now), nil)
+	} else if report.Progress > 0 {
+		c.progress = min(report.Progress, now.UnixMilli())
 	}
 	server.Replied()
 	server.Answered(r.c.instant(now))

@@ -38,7 +38,8 @@ func (r *Run[R]) Outcome() Outcome {
 		r.view = r.c.source.Current()
 	}
 	if r.snapshot != nil && r.refusal == "" {
-		o.Missing, o.Servers = r.missing(), r.servers()
+		o.Missing = r.missing()
+		o.Servers, o.Progress = r.repliers()
 	}
 	o.Version, o.Versioned = r.view.Version()
 	if o.Versioned {
@@ -59,15 +60,19 @@ func (r *Run[R]) Outcome() Outcome {
 	return o
 }
 
-func (r *Run[R]) servers() int {
+// repliers counts the servers whose replies count, and finds the least progress of those replies.
+func (r *Run[R]) repliers() (servers int, progress int64) {
 	r.lineage = r.lineage[:0]
 	for i := range r.tree.calls {
 		if c := &r.tree.calls[i]; c.state == replied {
 			r.lineage = append(r.lineage, c.server)
+			if c.progress > 0 && (progress == 0 || c.progress < progress) {
+				progress = c.progress
+			}
 		}
 	}
 	slices.Sort(r.lineage)
-	return len(slices.Compact(r.lineage))
+	return len(slices.Compact(r.lineage)), progress
 }
 
 func (r *Run[R]) missing() (m Missing) {

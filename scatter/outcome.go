@@ -89,8 +89,10 @@ type Outcome struct {
 	Stale bool
 	// Servers counts the servers whose replies make up the answer.
 	Servers int
-	Missing Missing
-	Effort  Effort
+	// Progress is the least in those replies' Reports, and never in the future. It is 0 if none had any.
+	Progress int64
+	Missing  Missing
+	Effort   Effort
 }
 
 // Missing counts the matching segments that an answer lacks, and names up to MaxNamed.

@@ -41,6 +41,7 @@ type call[R any] struct {
 	wait     time.Duration // for a worker, if its server has said that there is one
 	expected float32       // nanoseconds with a worker
 	result   R
+	progress int64 // see Report
 }
 
 const none = -1

@@ -34,6 +34,9 @@ func readResult(reply []byte, r *dataserver.Request) (result dataserver.Result, 
 		case field == "result":
 			result.Body, err = strictjson.Raw(d)
 			return true, err
+		case field == "progress" && d.Next() == jx.Number:
+			result.Progress, err = readProgress(d)
+			return true, err
 		case field == "missing":
 			hasMissing = true
 			return true, readIDs(d, func(id uint64) {
@@ -72,6 +75,12 @@ func readResult(reply []byte, r *dataserver.Request) (result dataserver.Result, 
 		result.Body = []byte("null")
 	}
 	return result, nil
+}
+
+// readProgress allows a fraction, which some languages' clocks give.
+func readProgress(d *jx.Decoder) (int64, error) {
+	ms, err := d.Float64()
+	return int64(min(max(ms, 0), 1<<53)), err
 }
 
 // countAsked returns how many of the ids asked are in a list, as strings or as numbers. It is 0 if

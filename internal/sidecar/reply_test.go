@@ -57,3 +57,12 @@ func TestAnErrorWithStatus200IsNoSuccess(t *testing.T) {
 		}
 	}
 }
+
+func TestProgressIsPassedOnOnlyIfItIsATime(t *testing.T) {
+	for progress, want := range map[string]int64{`1799236801234`: 1799236801234, `1799236801234.9`: 1799236801234, `-1`: 0, `null`: 0, `{"1":5}`: 0} {
+		result, err := readResult([]byte(`{"result":[],"progress":`+progress+`}`), request(1))
+		if err != nil || result.Progress != want {
+			t.Errorf("%s: got %d and %v, want %d", progress, result.Progress, err, want)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package datawire
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/tidemark/tidemark/internal/protocol/idlist"
 	"github.com/tidemark/tidemark/internal/protocol/varint"
@@ -15,6 +16,8 @@ type Reply struct {
 	// Sums and Missing, the ids asked that the server does not hold, are of a Result.
 	Sums
 	Missing []uint64
+	// Early marks a Result that ends before its progress: the server knows nothing of growing segments.
+	Early bool
 	// Total is the size of the whole result, in a Part or a Result.
 	Total int
 	// Body is the next bytes of the result, or the message of a Rejected or a Failed.
@@ -25,7 +28,7 @@ type Reply struct {
 const unit = 100
 
 // Size is room enough for the frame of most replies.
-func (r *Reply) Size() int { return 72 + 4*len(r.Missing) + len(r.Body) }
+func (r *Reply) Size() int { return 80 + 4*len(r.Missing) + len(r.Body) }
 
 // Append appends the reply as a frame.
 func (r *Reply) Append(dst []byte, tag uint32) []byte {
@@ -42,6 +45,7 @@ func (r *Reply) Append(dst []byte, tag uint32) []byte {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Segments), r.Rows)
 		dst = binary.LittleEndian.AppendUint64(dst, r.Checksum)
 		dst = idlist.Append(binary.AppendUvarint(dst, uint64(len(r.Missing))), r.Missing)
+		dst = binary.AppendUvarint(dst, uint64(max(r.Progress, 0)))
 	}
 	return seal(dst, start)
 }
@@ -56,7 +60,7 @@ func (r *Reply) Decode(kind Kind, body []byte) error {
 	r.Workers, r.Requests = small(), small()
 	r.Queued, r.Ran = micros(&c), micros(&c)
 	r.Total, r.Body = small(), c.Bytes()
-	r.Sums, r.Missing = Sums{}, r.Missing[:0]
+	r.Sums, r.Missing, r.Progress, r.Early = Sums{}, r.Missing[:0], 0, false
 	if kind == Result {
 		r.Segments, r.Rows = c.Uint(), c.Uint()
 		if checksum := c.Take(8); checksum != nil {
@@ -66,6 +70,9 @@ func (r *Reply) Decode(kind Kind, body []byte) error {
 		r.Missing, err = readIDs(r.Missing, &c)
 		if err != nil {
 			return err
+		}
+		if r.Early = c.Len() == 0; !r.Early {
+			r.Progress = int64(min(c.Uint(), math.MaxInt64))
 		}
 	}
 	if c.Err() != nil || kind < Beat || kind > Cancelled || r.Total > MaxResult {

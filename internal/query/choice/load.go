@@ -49,6 +49,8 @@ type Report struct {
 	// Queued is how long the request waited for a worker, or is expected to.
 	// Ran is how long it had one.
 	Queued, Ran time.Duration
+	// Progress is the least among the growing replicas that it read, in epoch milliseconds, or 0 for none.
+	Progress int64
 }
 
 // MostYield bounds Terms.Yield.
