@@ -27,7 +27,7 @@ func request(i uint64, ids []uint64) *Request {
 func reply(i uint64, ids []uint64) *Reply {
 	load := choice.Load{Wait: time.Second, UsualWait: time.Millisecond, Pace: 2.5, Busy: 0.25, Workers: 4, Requests: 300}
 	return &Reply{
-		Kind: Result, Report: choice.Report{Load: load, Queued: time.Microsecond, Ran: time.Minute},
+		Kind: Result, Report: choice.Report{Load: load, Queued: time.Microsecond, Ran: time.Minute, Progress: int64(i) << 40},
 		Sums: Sums{Segments: 1, Rows: 1 << 63, Checksum: ^i}, Missing: ids, Total: 70_000, Body: []byte("[]"),
 	}
 }
