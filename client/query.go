@@ -28,12 +28,16 @@ type Query struct {
 	Prefer map[string]string `json:"prefer,omitempty"`
 }
 
-// Merge makes one row of the rows that agree in the By columns.
+// Merge makes one row of the rows that agree in the By columns. With only Order and Limit, it keeps rows whole.
 type Merge struct {
 	By  []string `json:"by,omitempty"`
 	Sum []string `json:"sum,omitempty"`
 	Min []string `json:"min,omitempty"`
 	Max []string `json:"max,omitempty"`
+	// Order has the columns to sort by. A leading "-" sorts that one downward.
+	Order []string `json:"order,omitempty"`
+	// Limit is the most rows to return, or 0 for all. It needs Order or By.
+	Limit int `json:"limit,omitempty"`
 }
 
 // Priority ranks a query against others that wait for the same server.

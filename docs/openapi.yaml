@@ -376,6 +376,8 @@ components:
         sum: {$ref: "#/components/schemas/Names"}
         min: {$ref: "#/components/schemas/Names"}
         max: {$ref: "#/components/schemas/Names"}
+        order: {type: array, description: "Columns to sort by, downward after a `-`. With none of `by`, `sum`, `min` or `max`, rows are kept whole.", items: {type: string}}
+        limit: {type: integer, format: int64, minimum: 1, description: "The most rows to return. It needs `order` or `by`."}
     RouteQuery:
       type: object
       description: With `version`, plans a retry of `segments` on that version, avoiding `exclude_servers`.

@@ -4,7 +4,7 @@
 // result depends only on the rows' values, never on their order or their spelling:
 //
 //   - It has one row for each distinct combination of the by columns, in their order: null, false,
-//     true, numbers, then strings by code point. With no by, all rows become one. No rows give none.
+//     true, numbers, then strings by code point. With no by, there is always one row, all null if there was no input.
 //   - Values agree when they are equal: 1, 1.0 and 1e0 do, as do "é" and "\u00e9". 1 and "1" do not.
 //   - A column that a row leaves out is null. Null is a key like any other. A sum, min or max skips
 //     it, and is null if there was nothing else.
@@ -14,6 +14,9 @@
 //     that is neither an int64 nor a uint64 is an error.
 //   - A min or max takes numbers, strings or booleans, but only one of these kinds in a group.
 //   - An array or object in a named column is an error, as is a named column twice in one row.
+//   - An order sorts the merged rows, and a limit keeps the first. Ties go by the by columns.
+//   - With an order alone, rows are not combined, and each is returned as its server wrote it. Ties
+//     go by their other columns, in the order of those columns' names.
 package merge
 
 import (
@@ -45,12 +48,15 @@ type Budget interface {
 
 // A Merger merges one query's results at a time, and reuses its buffers. The zero value is ready.
 //
-//	results ──read──▶ row ──fold──▶ groups ──write──▶ JSON
+//	results ──read──▶ row ──fold──▶ groups ─────────────────write──▶ JSON
+//	                   │               ╰──rank──▶ ranking ───╯
+//	                   ╰──────────────────rank──────▲
 type Merger struct {
 	spec    *Spec
 	pacer   pacer
 	decoder jx.Decoder
 	groups  groups
+	ranking ranking
 
 	row     [][]byte // the JSON of each of the Spec's columns in the current row, or nil
 	present []bool   // for each of the Spec's columns, whether any row had it
@@ -79,6 +85,10 @@ func (m *Merger) Append(dst []byte, spec *Spec, results [][]byte, yield func(), 
 	m.spec = spec
 	m.pacer = pacer{yield: yield, budget: budget, granted: keptMemory}
 	m.groups.reset()
+	m.ranking.limit, m.ranking.pacer = spec.limit, &m.pacer
+	if spec.keys == 0 && !spec.whole() {
+		m.groups.find(nil, spec, &m.pacer) // The one group exists even if no row comes.
+	}
 	m.row = extend(m.row[:0], len(spec.columns), &m.pacer)
 	m.present = extend(m.present[:0], len(spec.columns), &m.pacer)
 
@@ -108,11 +118,15 @@ func (m *Merger) release() {
 	m.unnamed = nil
 	m.decoder.ResetBytes(nil)
 	clear(m.row)
-	if m.groups.size()+cap(m.sortable) > keptMemory {
+	m.ranking.release()
+	if m.size()+cap(m.sortable) > keptMemory {
 		m.groups = groups{}
+		m.ranking = ranking{}
 		m.sortable = nil
 	}
 }
+
+func (m *Merger) size() int { return m.groups.size() + m.ranking.size() }
 
 // fold adds the current row to its group.
 func (m *Merger) fold() error {

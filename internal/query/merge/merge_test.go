@@ -50,7 +50,11 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
-const flightsSpec = `{"by":["origin"],"sum":["flights","delay"],"max":["longest"]}`
+const (
+	flightsSpec = `{"by":["origin"],"sum":["flights","delay"],"max":["longest"]}`
+	topGroups   = `{"by":["origin"],"sum":["flights","delay"],"max":["longest"],"order":["-delay"],"limit":100}`
+	topRows     = `{"order":["-delay"],"limit":100}`
+)
 
 // flights makes each server's result, with the given number of rows and of distinct keys in all.
 func flights(servers, rows, keys int) [][]byte {
@@ -70,15 +74,62 @@ func flights(servers, rows, keys int) [][]byte {
 func TestManyGroupsAgreeWithTheSlowMerge(t *testing.T) {
 	spec := slowSpec{By: []string{"origin"}, Sum: []string{"flights", "delay"}, Max: []string{"longest"}}
 	agree(t, new(Merger), spec, flights(3, 400, 700))
+	spec.Order, spec.Limit = []string{"-delay"}, 100
+	agree(t, new(Merger), spec, flights(3, 400, 700))
+	agree(t, new(Merger), slowSpec{Order: spec.Order, Limit: 100}, flights(3, 400, 700))
 }
 
 func TestAWarmMergerDoesNotAllocate(t *testing.T) {
-	spec, results := parse(t, flightsSpec), flights(6, 100, 300)
-	var m Merger
-	var out []byte
-	allocations := testing.AllocsPerRun(10, func() { out, _ = m.Append(out[:0], spec, results, func() {}, nil) })
-	if allocations != 0 || len(out) == 0 {
-		t.Errorf("%v allocations for %d bytes", allocations, len(out))
+	for _, text := range []string{flightsSpec, topGroups, topRows} {
+		spec, results := parse(t, text), flights(6, 100, 300)
+		var m Merger
+		var out []byte
+		merge := func() { out, _ = m.Append(out[:0], spec, results, func() {}, nil) }
+		for range 50 { // Ranked rows trade their keys' buffers, so each takes some merges to meet a long key.
+			merge()
+		}
+		if allocations := testing.AllocsPerRun(10, merge); allocations != 0 || len(out) == 0 {
+			t.Errorf("%s: %v allocations for %d bytes", text, allocations, len(out))
+		}
+	}
+}
+
+// allocated returns the bytes that do allocates, with those that it lets go again.
+func allocated(do func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	do()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// rising makes one result whose rows each come before all earlier ones, by "-t". All tie in "same".
+func rising(rows int) [][]byte {
+	result := []byte{'['}
+	for i := range rows {
+		result = fmt.Appendf(result, `{"t":%d,"same":0},`, i)
+	}
+	result[len(result)-1] = ']'
+	return [][]byte{result}
+}
+
+func TestATopHundredOfAMillionRowsHoldsAHundred(t *testing.T) {
+	results := rising(1_000_000)
+	for order, first := range map[string]int{"-t": 999_999, "same": 0} {
+		spec := parse(t, `{"order":["`+order+`"],"limit":100}`)
+		var out []byte
+		var err error
+		made := allocated(func() { out, err = new(Merger).Append(nil, spec, results, nil, new(allowance(0))) })
+		if err != nil || made > 64<<10 || bytes.Count(out, []byte("{")) != 100 || !bytes.HasPrefix(out, fmt.Appendf(nil, `[{"t":%d,`, first)) {
+			t.Errorf("by %s: %.60s, %v, after allocating %d bytes", order, out, err, made)
+		}
+	}
+}
+
+func TestAWholeRowMustBeUTF8(t *testing.T) {
+	_, err := new(Merger).Append(nil, parse(t, topRows), [][]byte{[]byte("[{\"delay\":1,\"s\":\"\xff\"}]")}, nil, nil)
+	if !errors.Is(err, errRowUnicode) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -130,18 +181,17 @@ func TestAMergeStopsBeforeItOutgrowsItsBudget(t *testing.T) {
 		"many sums":   {`{"by":["k"],"sum":[` + strings.Join(sums, ",") + `]}`, `,{"k":%d}`},
 		"a long name": {`{"by":["k"],"min":["` + strings.Repeat("x", 1<<16) + `"]}`, `,{"k":%d}`},
 		"wide sums":   {`{"by":["k"],"sum":["s"]}`, `,{"k":%d,"s":1e300}`},
+		"long ties":   {`{"order":["s"]}`, `,{"k":%d,"s":0,"x":"` + strings.Repeat("x", 300) + `"}`},
 	} {
 		spec, result := parse(t, c.spec), []byte(`[{}`)
 		for i := range 30_000 {
 			result = fmt.Appendf(result, c.row, i)
 		}
 		result = append(result, ']')
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		out, err := m.Append([]byte("kept"), spec, [][]byte{result}, nil, new(allowance(budget)))
-		runtime.ReadMemStats(&after)
-		// This counts the arrays that were outgrown too.
-		if made := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, ErrNoRoom) || string(out) != "kept" || made > 3*budget {
+		var out []byte
+		var err error
+		made := allocated(func() { out, err = m.Append([]byte("kept"), spec, [][]byte{result}, nil, new(allowance(budget))) })
+		if !errors.Is(err, ErrNoRoom) || string(out) != "kept" || made > 3*budget {
 			t.Errorf("%s: %v, after allocating %d bytes", name, err, made)
 		}
 	}
@@ -158,11 +208,20 @@ func BenchmarkParse(b *testing.B) {
 
 func BenchmarkMerge(b *testing.B) {
 	for _, c := range []struct {
-		name       string
-		rows, keys int
-	}{{"6x10/agree", 10, 10}, {"6x10/distinct", 10, 60}, {"64MiB/agree", 175_000, 1000}, {"64MiB/distinct", 175_000, 1_050_000}} {
+		name, spec string
+		rows, keys int // With no keys, the rows are rising.
+	}{
+		{"6x10/agree", flightsSpec, 10, 10}, {"6x10/distinct", flightsSpec, 10, 60},
+		{"64MiB/agree", flightsSpec, 175_000, 1000}, {"64MiB/distinct", flightsSpec, 175_000, 1_050_000},
+		{"64MiB/top-groups", topGroups, 175_000, 1_050_000}, {"64MiB/top-rows", topRows, 175_000, 1_050_000},
+		{"64MiB/all-rows", `{"order":["-delay"]}`, 175_000, 1_050_000},
+		{"million/top-rising", `{"order":["-t"],"limit":100}`, 1_000_000, 0}, {"million/top-tied", `{"order":["same"],"limit":100}`, 1_000_000, 0},
+	} {
 		b.Run(c.name, func(b *testing.B) {
-			spec, results := parse(b, flightsSpec), flights(6, c.rows, c.keys)
+			spec, results := parse(b, c.spec), rising(c.rows)
+			if c.keys > 0 {
+				results = flights(6, c.rows, c.keys)
+			}
 			b.SetBytes(int64(len(bytes.Join(results, nil))))
 			b.ReportAllocs()
 			var m Merger

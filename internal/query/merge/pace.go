@@ -11,6 +11,9 @@ const (
 	lookupCost = 16 // a likely cache miss
 )
 
+// leastGrant keeps a sort of many rows from asking the budget for each one's key.
+const leastGrant = 16 << 10
+
 // A pacer calls yield after each yieldEvery of work, and asks the budget for memory.
 type pacer struct {
 	yield func()
@@ -28,6 +31,7 @@ type noRoom struct{}
 // replace accounts for an array that takes another's place. Both exist while it is copied.
 func (p *pacer) replace(oldBytes, newBytes int) {
 	if short := p.held + newBytes - p.granted; short > 0 && p.budget != nil {
+		short = max(short, leastGrant)
 		if !p.budget.Reserve(short) {
 			panic(noRoom{})
 		}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+
+	"github.com/go-faster/jx"
 )
 
 // Rows are read by hand, and values other than plain strings are left to jx. Reading everything with jx made a
@@ -14,7 +16,7 @@ var (
 	errSyntax = errors.New("not a JSON array of row objects")
 )
 
-// read folds every row of one server's result.
+// read folds or ranks every row of one server's result.
 func (m *Merger) read(result []byte) error {
 	if len(result) == 0 {
 		return nil
@@ -42,11 +44,16 @@ func (m *Merger) readRows(text []byte) (rest []byte, err error) {
 	}
 	for more := true; more; text, more = take(text, ',') {
 		room := cap(m.sortable)
-		text, err = m.readRow(text)
+		row := skipSpace(text)
+		text, err = m.readRow(row)
 		if err != nil {
 			return nil, err
 		}
-		err = m.fold()
+		if m.spec.whole() {
+			err = m.rankRow(row[:len(row)-len(text)])
+		} else {
+			err = m.fold()
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -84,7 +91,7 @@ func (m *Merger) readRow(text []byte) (rest []byte, err error) {
 		}
 
 		text = skipSpace(text)
-		length := m.valueLength(text)
+		length := valueLength(text, &m.decoder)
 		if length == 0 {
 			return nil, errSyntax
 		}
@@ -105,7 +112,7 @@ func (m *Merger) readRow(text []byte) (rest []byte, err error) {
 // readName reads a name and its colon. It returns the Spec's column of that name, or -1.
 func (m *Merger) readName(text []byte) (column int, rest []byte, err error) {
 	text = skipSpace(text)
-	length := m.valueLength(text)
+	length := valueLength(text, &m.decoder)
 	if length == 0 || text[0] != '"' {
 		return 0, nil, errSyntax
 	}
@@ -124,7 +131,7 @@ func (m *Merger) readName(text []byte) (column int, rest []byte, err error) {
 
 // valueLength returns the length of the valid JSON value at the start of text, or 0 if there is none.
 // The caller checks that a comma, a colon or a bracket follows.
-func (m *Merger) valueLength(text []byte) int {
+func valueLength(text []byte, d *jx.Decoder) int {
 	if len(text) == 0 {
 		return 0
 	}
@@ -135,8 +142,8 @@ func (m *Merger) valueLength(text []byte) int {
 			}
 		}
 	}
-	m.decoder.ResetBytes(text)
-	value, err := m.decoder.Raw()
+	d.ResetBytes(text)
+	value, err := d.Raw()
 	if err != nil {
 		return 0
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/big"
 	"regexp"
@@ -19,7 +20,14 @@ import (
 
 // The slow merge is written to be plainly right: encoding/json, fractions and a linear search.
 
-type slowSpec struct{ By, Sum, Min, Max []string }
+type slowSpec struct {
+	By    []string `json:"by"`
+	Sum   []string `json:"sum"`
+	Min   []string `json:"min"`
+	Max   []string `json:"max"`
+	Order []string `json:"order"`
+	Limit int      `json:"limit,omitempty"`
+}
 
 type slowRow = map[string]any
 
@@ -68,7 +76,12 @@ func compare(a, b any) int {
 func compareBy(columns []string) func(a, b slowRow) int {
 	return func(a, b slowRow) int {
 		for _, c := range columns {
-			if order := compare(a[c], b[c]); order != 0 {
+			name, downward := strings.CutPrefix(c, "-")
+			order := compare(a[name], b[name])
+			if downward {
+				order = -order
+			}
+			if order != 0 {
 				return order
 			}
 		}
@@ -78,13 +91,24 @@ func compareBy(columns []string) func(a, b slowRow) int {
 
 func slowMerge(spec slowSpec, results [][]byte) ([]slowRow, error) {
 	named := slices.Concat(spec.By, spec.Sum, spec.Min, spec.Max)
+	whole := len(named) == 0
+	if whole {
+		for _, c := range spec.Order {
+			named = append(named, strings.TrimPrefix(c, "-"))
+		}
+	}
+	var all []slowRow
 	var groups [][]slowRow
+	if len(spec.By) == 0 {
+		groups = [][]slowRow{{{}}} // A row of nulls changes no total.
+	}
 	present, unnamed := map[string]bool{}, false
 	for _, result := range results {
 		rows, err := decodeRows(result)
 		if err != nil {
 			return nil, err
 		}
+		all = append(all, rows...)
 		for _, row := range rows {
 			for name, v := range row {
 				if !slices.Contains(named, name) {
@@ -107,7 +131,25 @@ func slowMerge(spec slowSpec, results [][]byte) ([]slowRow, error) {
 	if unnamed && len(present) < len(named) {
 		return nil, errSlow
 	}
+	if whole {
+		var names []string
+		for _, row := range all {
+			names = slices.AppendSeq(names, maps.Keys(row))
+		}
+		slices.Sort(names)
+		return slowTop(spec, all, slices.Compact(names)), nil
+	}
+	return slowCombine(spec, groups)
+}
 
+// slowTop sorts all the rows, and then applies the limit.
+func slowTop(spec slowSpec, rows []slowRow, remaining []string) []slowRow {
+	slices.SortFunc(rows, compareBy(slices.Concat(spec.Order, remaining)))
+	return rows[:min(len(rows), cmp.Or(spec.Limit, len(rows)))]
+}
+
+func slowCombine(spec slowSpec, groups [][]slowRow) ([]slowRow, error) {
+	named := slices.Concat(spec.By, spec.Sum, spec.Min, spec.Max)
 	var merged []slowRow
 	for _, group := range groups {
 		row := slowRow{}
@@ -128,8 +170,13 @@ func slowMerge(spec slowSpec, results [][]byte) ([]slowRow, error) {
 				row[c] = slices.MinFunc(values, compare)
 			case slices.Contains(spec.Max, c):
 				row[c] = slices.MaxFunc(values, compare)
+			case kind(values[0]) != 2:
+				err = errSlow
 			default:
-				row[c], err = slowSum(values)
+				var fits bool
+				if row[c], fits = slowSum(values); !fits {
+					row[overflowed] = true
+				}
 			}
 			if err != nil {
 				return nil, err
@@ -137,37 +184,40 @@ func slowMerge(spec slowSpec, results [][]byte) ([]slowRow, error) {
 		}
 		merged = append(merged, row)
 	}
-	slices.SortFunc(merged, compareBy(spec.By))
+	merged = slowTop(spec, merged, named)
+	if slices.ContainsFunc(merged, func(r slowRow) bool { return r[overflowed] != nil }) {
+		return nil, errSlow
+	}
 	return merged, nil
 }
 
-func slowSum(values []any) (*big.Rat, error) {
-	if kind(values[0]) != 2 {
-		return nil, errSlow
-	}
-	sum := new(big.Rat)
+// overflowed marks a row with a total past 64 bits, which is an error only if the row is returned.
+const overflowed = "overflowed"
+
+func slowSum(values []any) (sum *big.Rat, fits bool) {
+	sum = new(big.Rat)
 	for _, v := range values {
 		sum.Add(sum, fraction(v))
 	}
 	integers := !strings.ContainsAny(fmt.Sprint(values...), ".eE")
-	if integers && !sum.Num().IsInt64() && !sum.Num().IsUint64() {
-		return nil, errSlow
-	}
-	return sum, nil
+	return sum, !integers || sum.Num().IsInt64() || sum.Num().IsUint64()
 }
 
 // agree checks the fast merge against the slow one, and against itself in the opposite order.
 func agree(t rapid.TB, m *Merger, slow slowSpec, results [][]byte) {
-	text, _ := json.Marshal(map[string][]string{"by": slow.By, "sum": slow.Sum, "min": slow.Min, "max": slow.Max})
-	spec := parse(t, string(text))
+	text := marshal(slow)
+	spec := parse(t, text)
 	got, err := m.Append(nil, spec, results, nil, nil)
 	want, wantErr := slowMerge(slow, results)
 	if (err == nil) != (wantErr == nil) {
 		t.Fatalf("%s of %q: got %s, %v; want %v, %v", text, results, got, err, want, wantErr)
 	}
 	rows, err := decodeRows(got)
-	all := slices.Concat(slow.By, slow.Sum, slow.Min, slow.Max)
-	same := func(a, b slowRow) bool { return len(a) == len(b) && compareBy(all)(a, b) == 0 }
+	same := func(a, b slowRow) bool {
+		// Whole rows tie if one has a null where the other has nothing.
+		all := slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b))
+		return (spec.whole() || len(a) == len(b)) && compareBy(all)(a, b) == 0
+	}
 	if err != nil || !slices.EqualFunc(rows, want, same) {
 		t.Fatalf("%s of %q: got %s, want %v", text, results, got, want)
 	}
@@ -206,8 +256,15 @@ func TestAgreesWithTheSlowMerge(t *testing.T) {
 			Min: rapid.SampledFrom([][]string{nil, {"e"}, {"f"}}).Draw(t, "min"),
 			Max: rapid.SampledFrom([][]string{nil, nil, {"g"}}).Draw(t, "max"),
 		}
-		if len(spec.By)+len(spec.Sum)+len(spec.Min)+len(spec.Max) == 0 {
-			t.Skip("a merge must name a column")
+		sortable, least := slices.Concat(spec.By, spec.Sum, spec.Min, spec.Max), 0
+		if len(sortable) == 0 || rapid.IntRange(0, 2).Draw(t, "whole") == 2 {
+			spec, sortable, least = slowSpec{}, []string{"b", "a", "c", "f"}, 1
+		}
+		for _, c := range rapid.SliceOfNDistinct(rapid.SampledFrom(sortable), least, min(3, len(sortable)), rapid.ID).Draw(t, "sort by") {
+			spec.Order = append(spec.Order, rapid.SampledFrom([]string{"", "-"}).Draw(t, "direction")+c)
+		}
+		if len(spec.By)+len(spec.Order) > 0 {
+			spec.Limit = rapid.IntRange(0, 12).Draw(t, "limit")
 		}
 		if rapid.Bool().Draw(t, "swap") {
 			spec.Min, spec.Max = spec.Max, spec.Min

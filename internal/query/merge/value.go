@@ -26,6 +26,9 @@ const (
 	tagString
 )
 
+// pointBias makes any point positive. That of a sum may be lower than that of any number in it.
+const pointBias = wideLimbs / 2 * limbDigits
+
 var tagKinds = [...]string{"null", "a boolean", "a boolean", "a number", "a number", "a number", "a string"}
 
 var (
@@ -55,19 +58,37 @@ func appendSortable(dst, text []byte, scratch *[maxDigits]byte) ([]byte, error) 
 	if err != nil {
 		return dst, err
 	}
+	return n.appendSortable(dst), nil
+}
+
+func (n number) appendSortable(dst []byte) []byte {
 	if len(n.digits) == 0 {
-		return append(dst, tagZero), nil
+		return append(dst, tagZero)
 	}
 	start := len(dst)
 	dst = append(dst, tagPositive)
-	dst = binary.BigEndian.AppendUint16(dst, uint16(n.point+maxPoint))
+	dst = binary.BigEndian.AppendUint16(dst, uint16(n.point+pointBias))
 	dst = append(dst, n.digits...)
 	dst = append(dst, 0)
 	if n.negative {
 		dst[start] = tagNegative
 		flip(dst[start+1:])
 	}
-	return dst, nil
+	return dst
+}
+
+// sortableLength returns the length of the first sortable value of src.
+func sortableLength(src []byte) int {
+	const beforeDigits = 3
+	switch src[0] {
+	case tagString:
+		return bytes.IndexByte(src, 0) + 1
+	case tagPositive:
+		return beforeDigits + bytes.IndexByte(src[beforeDigits:], 0) + 1
+	case tagNegative:
+		return beforeDigits + bytes.IndexByte(src[beforeDigits:], 0xff) + 1
+	}
+	return 1
 }
 
 func appendSortableString(dst, escaped []byte) ([]byte, error) {
@@ -124,29 +145,29 @@ func hexRune(text []byte) rune {
 // appendJSON writes the first sortable value of src as JSON, and returns the rest of src.
 // It decodes in place, which spoils that value.
 func appendJSON(dst, src []byte) (out, rest []byte) {
-	tag, src := src[0], src[1:]
+	end := sortableLength(src)
+	tag, src, rest := src[0], src[1:end], src[end:]
 	switch tag {
 	case tagNull:
-		return append(dst, "null"...), src
+		return append(dst, "null"...), rest
 	case tagFalse:
-		return append(dst, "false"...), src
+		return append(dst, "false"...), rest
 	case tagTrue:
-		return append(dst, "true"...), src
+		return append(dst, "true"...), rest
 	case tagZero:
-		return append(dst, '0'), src
+		return append(dst, '0'), rest
 	case tagString:
-		end := bytes.IndexByte(src, 0)
-		for i := range end {
-			src[i]--
+		text := src[:len(src)-1]
+		for i := range text {
+			text[i]--
 		}
-		return appendQuoted(dst, src[:end]), src[end+1:]
+		return appendQuoted(dst, text), rest
 	}
 	if tag == tagNegative {
-		flip(src[:2+bytes.IndexByte(src[2:], 0xff)+1])
+		flip(src)
 	}
-	end := 2 + bytes.IndexByte(src[2:], 0)
-	n := number{negative: tag == tagNegative, digits: src[2:end], point: int(binary.BigEndian.Uint16(src)) - maxPoint}
-	return n.appendJSON(dst), src[end+1:]
+	n := number{negative: tag == tagNegative, digits: src[2 : len(src)-1], point: int(binary.BigEndian.Uint16(src)) - pointBias}
+	return n.appendJSON(dst), rest
 }
 
 // appendQuoted writes UTF-8 as a JSON string. jx's writer allocates on each call.

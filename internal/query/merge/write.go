@@ -2,11 +2,28 @@ package merge
 
 import "errors"
 
-// write appends the groups as JSON. It spoils them.
+// write appends the result as JSON. It spoils the groups.
 func (m *Merger) write(dst []byte) ([]byte, error) {
-	limit := len(dst) + MaxMemory - m.groups.size()
+	if len(m.spec.order) == 0 && m.spec.limit >= len(m.groups.keys) {
+		order := m.groups.sorted(&m.pacer)
+		return m.writeRows(dst, len(order), func(dst []byte, i int) ([]byte, error) { return m.writeGroup(dst, int(order[i])) })
+	}
+	if err := m.rankGroups(); err != nil {
+		return nil, err
+	}
+	first := m.ranking.sorted()
+	return m.writeRows(dst, len(first), func(dst []byte, i int) ([]byte, error) {
+		if m.spec.whole() {
+			return append(dst, first[i].text...), nil
+		}
+		return m.writeGroup(dst, int(first[i].group))
+	})
+}
+
+func (m *Merger) writeRows(dst []byte, count int, writeRow func(dst []byte, i int) ([]byte, error)) ([]byte, error) {
+	limit := len(dst) + MaxMemory - m.size()
 	dst = append(dst, '[')
-	for i, group := range m.groups.sorted(&m.pacer) {
+	for i := range count {
 		start := len(dst)
 		if start > yieldEvery {
 			// Grow ahead of need, with pauses, so that append seldom has to.
@@ -17,7 +34,7 @@ func (m *Merger) write(dst []byte) ([]byte, error) {
 			dst = append(dst, ',')
 		}
 		var err error
-		dst, err = m.writeRow(dst, int(group))
+		dst, err = writeRow(dst, i)
 		if err != nil {
 			return nil, err
 		}
@@ -32,7 +49,7 @@ func (m *Merger) write(dst []byte) ([]byte, error) {
 
 var errOverflow = errors.New("the total does not fit in 64 bits")
 
-func (m *Merger) writeRow(dst []byte, group int) ([]byte, error) {
+func (m *Merger) writeGroup(dst []byte, group int) ([]byte, error) {
 	spec, g := m.spec, &m.groups
 	key := g.value(g.keys[group])
 	dst = append(dst, '{')
