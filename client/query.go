@@ -88,6 +88,9 @@ type Answer struct {
 	Missing   *Missing            `json:"missing,omitempty"`
 	Plan      map[string][]string `json:"plan,omitempty"`
 	Addresses map[string]string   `json:"addresses,omitempty"`
+	// Progress is 0 unless a growing segment was read. The answer has every row that entered
+	// the stream up to this time, in epoch milliseconds, and perhaps later ones.
+	Progress int64 `json:"progress,omitempty"`
 	// Halves is set for a hybrid table. A route's plans are then in it, and not in Plan.
 	Halves []Half `json:"halves,omitempty"`
 	// Results has each server's reply that counts. With a merge there is Result instead.

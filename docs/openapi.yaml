@@ -408,6 +408,7 @@ components:
         router: {type: string}
         request_id: {type: string}
         results: {type: array, description: One for each server's reply that counts., items: {nullable: true}}
+        progress: {type: integer, format: int64, description: "If a growing segment was read: the answer has every row that entered the stream up to this time, in epoch milliseconds."}
         result: {nullable: true, description: "With `merge`, the rows, in place of `results`."}
         halves: {type: array, description: How a query of a hybrid table was split., items: {$ref: "#/components/schemas/Half"}}
         missing: {$ref: "#/components/schemas/Missing"}
