@@ -158,7 +158,7 @@ func (n *Network) HTTPClient(class string) *http.Client {
 			return n.dialTCP(ctx, class, addr)
 		},
 		TLSHandshakeTimeout: 10 * time.Second,
-		MaxIdleConnsPerHost: 512,
+		MaxIdleConnsPerHost: 4096,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}

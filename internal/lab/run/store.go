@@ -19,10 +19,13 @@ import (
 // patience bounds a wait for the cluster, outside the run itself.
 const patience = 2 * time.Minute
 
+// longestTry bounds one attempt, which may read 20 million segments.
+const longestTry = 10 * time.Minute
+
 // keepTrying repeats try until it works or patience runs out.
 func keepTrying(ctx context.Context, what string, try func(context.Context) error) error {
 	for deadline := time.Now().Add(patience); ; {
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		attempt, cancel := context.WithTimeout(ctx, longestTry)
 		err := try(attempt)
 		cancel()
 		if err == nil {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// maxWriters bounds the changes that are at the store at once.
-	maxWriters = 512
+	// maxWriters bounds the changes that are at the store at once. It allows
+	// 6,000 a second that each wait over half a second.
+	maxWriters = 4096
 	// writePatience is how long a change is retried. It outlasts any outage
 	// that a schedule is likely to hold.
 	writePatience = 3 * time.Minute
