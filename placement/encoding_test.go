@@ -173,7 +173,7 @@ func FuzzLeaf(f *testing.F) {
 			s := *fleet()
 			_, loose := l.partition(NoPartition)
 			e := editor{built: []child{{node: node{leaf: l}}}}
-			s.tables = newTableList([]*Table{newTable(newHeading("t", nil), tree{e.takeRoot(), int(l.n), loose, 0, l.sum})})
+			s.tables = newTableList([]*Table{newTable(newHeading("t", nil), tree{e.takeRoot(), int(l.n), loose, checks.growing, l.sum})})
 			exercise(t, &s)
 		}
 	})

@@ -30,6 +30,9 @@ func (r *row) growing() int {
 // HasGrowing reports whether any segment of the table is growing, in constant time.
 func (t *Table) HasGrowing() bool { return t != nil && t.growing > 0 }
 
+// AllGrowing reports whether the table has no segment that is not growing.
+func (t *Table) AllGrowing() bool { return t == nil || t.growing == t.count }
+
 // Growing reports whether the segment behind IDs[i] is growing, as cheaply as [Batch.Size].
 func (b *Batch) Growing(i int) bool {
 	l, row, _ := b.locate(i)

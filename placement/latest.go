@@ -50,9 +50,12 @@ func (l *leaf) latestEnd() int64 {
 }
 
 // Overlaps reports whether any segment's range meets the half-open range given.
+// A growing segment does not count, since it may have no row of that time.
 func (t *Table) Overlaps(start, end int64) (found bool) {
 	t.Scan(Filter{Start: start, End: end}, new(Batch), func(b *Batch) bool {
-		found = len(b.IDs) > 0
+		for i := 0; i < len(b.IDs) && !found; i++ {
+			found = !b.Growing(i)
+		}
 		return !found
 	})
 	return found

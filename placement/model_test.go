@@ -141,6 +141,9 @@ func (w *world) segment(name string) Segment {
 	if s.Start, s.End = w.span(); w.IntN(20) == 0 {
 		s.Partition = NoPartition
 	}
+	if s.ID%16 == 0 {
+		s.Growing, s.Start, s.End = true, NoStart, NoEnd
+	}
 	return w.place(s)
 }
 
@@ -191,6 +194,7 @@ func (w *world) fill(td *TableDelta, held []Segment) {
 			add(w.place(s))
 		case 3:
 			s.Start, s.End = w.span()
+			s.Growing = false
 			add(s)
 		case 4:
 			s.Partition = int32(w.IntN(w.partitions))

@@ -49,3 +49,21 @@ func TestSegmentsWithNoSizeTakeNoRoomForOneAndKeepTheFirstFormat(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrowingSegmentNeedsTheThirdFormatAndIsCounted(t *testing.T) {
+	live := pinotSegment(1)
+	live.Growing, live.Start, live.End = true, NoStart, NoEnd
+	d := putting(live, pinotSegment(2))
+	s := testkit.Must(fleet().Seal(d))
+	checkpoint := checkpointOf(s)
+	if delta, header := testkit.Must(d.AppendBinary(nil))[0], checkpoint[len(checkpointMagic)+lengthBytes+1]; delta != formatSizes || header != formatSizes {
+		t.Errorf("a delta of format %d and a checkpoint of %d", delta, header)
+	}
+	s = testkit.Must(Read(bytes.NewReader(checkpoint), nil))
+	if !s.Table("t").HasGrowing() || s.Table("t").AllGrowing() {
+		t.Error("the checkpoint's table miscounts")
+	}
+	if s = testkit.Must(s.Seal(putting(pinotSegment(1)))); s.Table("t").HasGrowing() {
+		t.Error("it is still counted once sealed")
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/partition"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -96,8 +96,9 @@ func Boundary(settings placement.Attrs, history, live *placement.Table) (int64, 
 
 // startOf returns the time before which a live table has no rows. A segment that is
 // being filled may have no range yet, and is taken to follow those that have one.
+// Growing segments alone are a stream that has just begun, and may lack any earlier row.
 func startOf(live *placement.Table) int64 {
-	if live.Len() == 0 {
+	if live.AllGrowing() {
 		return placement.NoEnd
 	}
 	if start, found := live.EarliestStart(); found {

@@ -239,3 +239,13 @@ func TestTheHistoryIsReadUntilTheLiveTableStarts(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamThatHasJustBegunHidesNoneOfTheHistory(t *testing.T) {
+	live := segments(2, on(0), func(_ int, s *placement.Segment) {
+		s.Growing, s.Start, s.End = true, placement.NoStart, placement.NoEnd
+	})
+	s := hybrid(t, nil, nil, nil, segments(1000, on(0)), live)
+	if got, err := plan.Boundary(nil, s.Table("old"), s.Table("new")); err != nil || got != 1000 {
+		t.Errorf("got %d, %v; want the history's end", got, err)
+	}
+}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/partition"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 )
 

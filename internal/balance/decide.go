@@ -139,7 +139,7 @@ func (p *Planner) surplus(t *table, s *placement.Segment, target []serverID, o o
 	return slices.DeleteFunc(without(l.all(), target), func(id serverID) bool {
 		server := &p.fleet.servers[id]
 		useless := server.role.leaving() || server.suspect && l.awaits(id) || !t.home.allows(server.site)
-		return t.warm[s.Partition] != nil && !useless && !slices.Contains(o.remove, id)
+		return t.warmOf(s.Partition, s.Growing) != nil && !useless && !slices.Contains(o.remove, id)
 	})
 }
 

@@ -18,7 +18,7 @@ func (p *Planner) survey(tables []*table) {
 			continue
 		}
 		for r := range t.runs(placement.Filter{}) {
-			if p.settled(t, r.shard, r.partition, r.listing) {
+			if p.settled(t, r.shard, t.warmOf(r.partition, r.growing), r.listing) {
 				continue
 			}
 			u := p.urgencyOf(t, r.listing)
@@ -36,7 +36,7 @@ func (p *Planner) examine(t *table, s *placement.Segment) {
 	switch {
 	case t.expiry.covers(s):
 		p.backlog.push(r, freeing)
-	case shifting || t.Replicas > 0 && !p.settled(t, t.shardNumber(s.Partition, s.Name), s.Partition, l):
+	case shifting || t.Replicas > 0 && !p.settled(t, t.shardNumber(s.Partition, s.Name), t.warmOf(s.Partition, s.Growing), l):
 		p.backlog.push(r, p.urgencyOf(t, l))
 	}
 	if ordered {
@@ -44,8 +44,8 @@ func (p *Planner) examine(t *table, s *placement.Segment) {
 	}
 }
 
-func (p *Planner) settled(t *table, number, partition int32, l listing) bool {
-	if len(l.online) < t.Replicas || len(l.online) > t.Replicas && t.warm[partition] == nil || len(l.offline) > 0 {
+func (p *Planner) settled(t *table, number int32, warm *partition, l listing) bool {
+	if len(l.online) < t.Replicas || len(l.online) > t.Replicas && warm == nil || len(l.offline) > 0 {
 		return false
 	}
 	if sh := t.shards[number]; sh != nil && (len(sh.target) < t.Replicas || slices.ContainsFunc(sh.target, func(id serverID) bool { return !l.has(id) })) {

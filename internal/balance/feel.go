@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/heat"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // This file turns servers' samples into the heat of each stretch.
@@ -53,7 +54,7 @@ func (p *Planner) Feel(second heat.Second) {
 		p.fleet.servers[listing.ID].reported = report.Workers
 		each := eachOf(report)
 		for _, sample := range report.Samples {
-			if t := p.tables[sample.Table]; t != nil && t.warm[sample.Partition] != nil {
+			if t := p.tables[sample.Table]; t != nil && t.canRelieve(sample) && t.warm[sample.Partition] != nil {
 				pt := t.warm[sample.Partition]
 				pt.stretches[pt.index(sample.Place)].seconds[slot] += float32(each)
 			} else {
@@ -72,6 +73,12 @@ func (p *Planner) Feel(second heat.Second) {
 	p.pruneWarm()
 }
 
+// canRelieve reports whether a copy could take some of a sample's work. A growing segment has
+// no start, so its work would otherwise be put down to its partition's oldest data.
+func (t *table) canRelieve(s heat.Sample) bool {
+	return t.followsHeat(s.Start == placement.NoStart && t.now.HasGrowing())
+}
+
 // eachOf returns the workers that each sample of a report stands for.
 func eachOf(r heat.Report) float64 {
 	return max(0, min(r.Each.Seconds(), mostWanted*float64(r.Workers)/float64(max(1, len(r.Samples)))))
@@ -86,7 +93,7 @@ func (p *Planner) warmUp(second heat.Second) {
 	found := map[partitionRef]seen{}
 	for _, report := range second.Reports {
 		for _, sample := range report.Samples {
-			if t := p.tables[sample.Table]; t != nil && t.Replicas > 0 && t.warm[sample.Partition] == nil {
+			if t := p.tables[sample.Table]; t != nil && t.Replicas > 0 && t.canRelieve(sample) && t.warm[sample.Partition] == nil {
 				at := partitionRef{t, sample.Partition}
 				found[at] = seen{found[at].samples + 1, found[at].heat + eachOf(report)}
 			}

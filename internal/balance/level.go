@@ -218,7 +218,8 @@ func (p *Planner) levelTable(t *table, pool *pool, rates []float64, credits []cr
 		if pool.outliers == 0 || len(p.shifts) >= mostShifts {
 			return
 		}
-		if r.shard != alone || len(r.offline) > 0 || len(r.online) != t.Replicas || slices.ContainsFunc(r.online, notOpen) {
+		// A growing segment is left to finish: the store gives its successor to light servers.
+		if r.growing || r.shard != alone || len(r.offline) > 0 || len(r.online) != t.Replicas || slices.ContainsFunc(r.online, notOpen) {
 			continue
 		}
 		// Taking every so many from a partition that is whole on its servers would make

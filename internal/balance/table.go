@@ -64,23 +64,36 @@ func (r rules) shardsByName(partition int32) bool {
 	return r.GroupSize > 0 && partition == placement.NoPartition
 }
 
-// run is some neighbouring segments that have the same replicas and the same shard.
+// followsHeat reports whether a segment may get extra replicas. A growing one may not, as each
+// would read the stream again for a short life, unless a copy is of no use without it.
+func (r rules) followsHeat(growing bool) bool { return !growing || r.strict }
+
+// warmOf returns the warm partition in which a segment is tallied, or nil.
+func (t *table) warmOf(partition int32, growing bool) *partition {
+	if !t.followsHeat(growing) {
+		return nil
+	}
+	return t.warm[partition]
+}
+
+// run is some neighbouring segments that have the same replicas and the same shard, or one that is growing.
 // It lasts only until the next is yielded.
 type run struct {
 	listing
 	shard, partition int32
+	growing          bool
 	bytes            int64
 	batch            *placement.Batch
 	from, to         int
 }
 
-// runsOf yields the segments of one partition that are in a range of time.
+// runsOf yields the segments of one partition that are in a range of time, and follow the heat.
 func (t *table) runsOf(partition int32, within placement.Filter) iter.Seq[run] {
 	// Segments with no partition match any filter, so for those any number will do.
 	within.Partitions = []int32{max(0, partition)}
 	return func(yield func(run) bool) {
 		for r := range t.runs(within) {
-			if r.partition == partition && !yield(r) {
+			if r.partition == partition && t.followsHeat(r.growing) && !yield(r) {
 				return
 			}
 		}
@@ -102,6 +115,9 @@ func (t *table) runs(f placement.Filter) iter.Seq[run] {
 						name = b.Name(r.from)
 						r.to = r.from + 1
 					}
+					if t.now.HasGrowing() {
+						r.cutAtGrowing()
+					}
 					r.shard = t.shardNumber(g.Partition, name)
 					r.bytes = 0
 					for i := r.from; i < r.to; i++ {
@@ -115,4 +131,14 @@ func (t *table) runs(f placement.Filter) iter.Seq[run] {
 			return true
 		})
 	}
+}
+
+// cutAtGrowing ends a run after its first segment if that is growing, or else before the first that is.
+func (r *run) cutAtGrowing() {
+	r.growing = r.batch.Growing(r.from)
+	end := r.from + 1
+	for !r.growing && end < r.to && !r.batch.Growing(end) {
+		end++
+	}
+	r.to = end
 }

@@ -71,7 +71,7 @@ func (t *table) keepWarm(was *table) {
 
 // countWarm adds a segment to its stretch, if it has one, or takes it off.
 func (p *Planner) countWarm(t *table, s *placement.Segment, sign int) {
-	if pt := t.warm[s.Partition]; pt != nil {
+	if pt := t.warmOf(s.Partition, s.Growing); pt != nil {
 		at := pt.index(placeOf(s))
 		pt.count(&pt.stretches[at], listingOf(s), amount{1, t.sizeOf(s)}.times(sign))
 		p.edited[stretchRef{pt, at}] = struct{}{}

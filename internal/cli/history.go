@@ -90,6 +90,8 @@ func pair[T any](p *client.Pair[T], describe func(T) (title string, facts []stri
 func segmentFacts(s client.Segment) []string {
 	when, partition := "any time", "any partition"
 	switch {
+	case s.Growing:
+		when = "growing"
 	case s.Start != nil && s.End != nil:
 		when = instant(*s.Start) + " to " + instant(*s.End)
 	case s.Start != nil:

@@ -220,7 +220,7 @@ func TestACollectorThatNeverAnswersHoldsUpNoQuery(t *testing.T) {
 }
 
 func TestNoPublicPackageDependsOnTheExporter(t *testing.T) {
-	list := exec.Command("go", "list", "-deps", "./client", "./dataserver", "./feed", "./placement", "./plan", "./router", "./scatter")
+	list := exec.Command("go", "list", "-deps", "./client", "./dataserver", "./feed", "./partition", "./placement", "./plan", "./router", "./scatter")
 	list.Dir = "../.."
 	out, err := list.Output()
 	clustertest.Must(t, err)

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/partition"
+	"github.com/tidemark/tidemark/partition"
 )
 
 // configured has two segments of 8 partitions, and the table's config if function is not empty.

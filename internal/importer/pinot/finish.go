@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/partition"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/plan"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/partition"
+	"github.com/tidemark/tidemark/partition"
 )
 
 // scheme says how the values of a column map to partitions.

@@ -42,9 +42,11 @@ func checkBoundary(before, after *placement.Snapshot, hybrid string) error {
 	if !ended {
 		historyEnd = placement.NoStart
 	}
+	liveStart, started := live.EarliestStart()
 	for s := range live.Select(placement.Filter{Start: from, End: to}) {
 		switch {
-		case s.End > to && s.Start == placement.NoStart: // It is being filled, and shows nothing of its times.
+		case s.Growing && started && liveStart >= to: // It follows the sealed ones.
+		case !s.Growing && s.End > to && s.Start == placement.NoStart: // It is being filled, and shows nothing of its times.
 		case s.End > to && historyEnd < to && !history.Overlaps(historyEnd, to): // Only a fixed boundary gets so far.
 			return refuse("past the end of %q, and hide rows in segment %q of %q", historyName, s.Name, liveName)
 		case s.End > to:
@@ -127,7 +129,7 @@ func (d *Draft) sketch(head *placement.Snapshot, hybrid string) (*placement.Snap
 		for _, s := range t.slots {
 			switch {
 			case s.exists:
-				td.Put = append(td.Put, placement.Segment{ID: s.now.ID, Name: s.now.Name, Start: s.now.Start, End: s.now.End, Partition: s.now.Partition})
+				td.Put = append(td.Put, placement.Segment{ID: s.now.ID, Name: s.now.Name, Start: s.now.Start, End: s.now.End, Partition: s.now.Partition, Growing: s.now.Growing})
 			case s.existed && !t.dropped:
 				td.Remove = append(td.Remove, s.before.Name)
 			}

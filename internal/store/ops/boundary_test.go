@@ -59,3 +59,27 @@ func TestNoChangeHidesLiveRowsBehindTheBoundary(t *testing.T) {
 		}
 	}
 }
+
+func TestAFixedBoundaryHidesNoRowsOfAGrowingSegment(t *testing.T) {
+	const (
+		tables = `{"op":"add","table":"old","segment":"s","start":0,"end":100,"replicas":["a"]},` +
+			`{"op":"add","table":"new","segment":"g","growing":true,"replicas":["a"]},` +
+			`{"op":"table","table":"h","settings":{"history_table":"old","live_table":"new"}}`
+		sealed = `,{"op":"add","table":"new","segment":"s","start":200,"end":300,"replicas":["a"]}`
+		// It matches every time, which says nothing of the rows that it has.
+		growingHistory = `,{"op":"add","table":"old","segment":"g","growing":true,"replicas":["a"]}`
+	)
+	for _, c := range []struct {
+		more, boundary string
+		refused        bool
+	}{{"", "100", false}, {"", "200", true}, {sealed, "200", false}, {growingHistory, "200", true}} {
+		s := newScenario()
+		if _, err := s.commit([]byte(`{"ops":[` + tables + c.more + `]}`)); err != nil {
+			t.Fatal(err)
+		}
+		got := s.run(`{"op":"table","table":"h","settings":{"boundary":"` + c.boundary + `"}}`)
+		if strings.HasPrefix(got, "needs_force") != c.refused {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}

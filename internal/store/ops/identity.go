@@ -32,7 +32,9 @@ func (l *Line) SameData(old *placement.Segment) bool {
 	switch {
 	case l.Was != nil:
 		return l.Was.ID == old.ID
-	case l.Growing != old.Growing || l.Content != old.Content || l.Rows != old.Rows:
+	case l.Growing != old.Growing || l.Content != old.Content:
+		return false
+	case l.Rows != old.Rows && !l.Growing: // A growing segment's are only an estimate.
 		return false
 	case l.Content != "":
 		return true
@@ -77,8 +79,9 @@ func (d *Draft) report(server placement.ServerID, id placement.SegmentID) holdin
 
 // agreedDigest returns what the replicas of s must have loaded. Until that is
 // on record it is what most of the new ones report, or in a tie the first.
+// A growing segment has none: its replicas differ whenever one is further along.
 func (d *Draft) agreedDigest(s *slot, confirmed func(placement.ServerID, placement.SegmentID) bool) uint64 {
-	if s.now.DataDigest != 0 {
+	if s.now.DataDigest != 0 || s.now.Growing {
 		return s.now.DataDigest
 	}
 	var agreed uint64
@@ -110,7 +113,7 @@ func (d *Draft) verdict(server placement.ServerID, next *placement.Segment, conf
 	switch report := d.report(server, next.ID); {
 	case !done:
 		return false, report.Problem
-	case report.DataDigest != 0 && report.DataDigest != next.DataDigest:
+	case !next.Growing && report.DataDigest != 0 && report.DataDigest != next.DataDigest:
 		return false, holdings.OtherData
 	}
 	return true, ""

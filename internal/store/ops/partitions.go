@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"maps"
 
-	"github.com/tidemark/tidemark/internal/partition"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 )
 

@@ -128,10 +128,11 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 		ids = slices.DeleteFunc(p.Segments.Holders(s.Partition, nil), func(id placement.ServerID) bool { return p.byID[id] == nil })
 	}
 	model := replaced
-	if model == nil || p.shard(model) != shard {
+	// A growing segment is no guide to a commit: it has no extra copies, and may be offline for its lag.
+	if model == nil || p.shard(model) != shard || model.Growing && model.Name != s.Name {
 		model = p.before(s.Partition, s.Start, shard)
 	}
-	extra := model != nil && len(model.Online)+len(model.Offline)-len(model.Disabled) > p.targets.Replicas
+	extra := model != nil && !s.Growing && len(model.Online)+len(model.Offline)-len(model.Disabled) > p.targets.Replicas
 	// A segment that replaces another gives back as many copies as it takes.
 	if extra && model != replaced {
 		p.heirs[s.Partition]++
@@ -152,6 +153,9 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 			add(p.Segments.Holders(model.Partition, nil), p.targets.Replicas)
 		}
 		add(model.Online, p.targets.Replicas)
+		if model.Growing {
+			add(model.Offline, p.targets.Replicas)
+		}
 	}
 	if extra {
 		add(model.Online, placement.MaxReplicas)

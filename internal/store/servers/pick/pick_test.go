@@ -84,3 +84,25 @@ func TestWithNoBalancerExtraCopiesAreNotHandedOnForEver(t *testing.T) {
 		t.Errorf("%d segments have the first one's extra copies, want %d", withExtra, longestLine)
 	}
 }
+
+func TestACommitHandsExtraCopiesToTheSealedSegmentAndKeepsAShardsLaggingServer(t *testing.T) {
+	live := placement.Segment{
+		ID: 1, Name: "live", Growing: true, Start: placement.NoStart, End: placement.NoEnd,
+		Online: []placement.ServerID{0}, Offline: []placement.ServerID{1},
+	}
+	hot := placement.Segment{ID: 2, Name: "hot", End: 1, Online: []placement.ServerID{0, 1, 2, 3}}
+	commit := func(settings placement.Attrs, has ...placement.Segment) (sealed, successor []placement.ServerID) {
+		table := tableOf(0, 60, settings)
+		delta := &placement.Delta{Servers: table.Servers, Tables: []placement.TableDelta{{Name: "t", Put: has}}}
+		table.Segments = testkit.Must(placement.Empty(0).Seal(delta)).Table("t")
+		p, following := New(table), live
+		following.Name = "next"
+		return p.For(next(0), &live, nil), p.For(&following, &live, nil)
+	}
+	if sealed, successor := commit(placement.Attrs{"replicas": "2"}, live, hot); len(sealed) != 4 || len(successor) != 2 {
+		t.Errorf("after a hot segment they go to %v and %v", sealed, successor)
+	}
+	if got := fmt.Sprint(commit(placement.Attrs{"replicas": "2", "group_size": "1"}, live)); got != "[0 1] [0 1]" {
+		t.Errorf("in a shard they go to %s", got)
+	}
+}

@@ -22,7 +22,7 @@ export function urls(view) {
 
 const servers = (names) => joined(names.map(serverLink), ", ");
 const listed = (s) => [...s.replicas, ...(s.offline ?? [])];
-const range = (s) => (s.start === undefined && s.end === undefined ? "" : `${s.start === undefined ? "any" : moment(s.start)} to ${s.end === undefined ? "any" : moment(s.end)}`);
+const range = (s) => (s.growing ? "growing" : s.start === undefined && s.end === undefined ? "" : `${s.start === undefined ? "any" : moment(s.start)} to ${s.end === undefined ? "any" : moment(s.end)}`);
 
 function segmentColumns(view) {
   const down = new Set(view.servers.filter((s) => s.state === "down").map((s) => s.server));

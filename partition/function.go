@@ -1,5 +1,7 @@
 // Package partition turns keys into partition numbers as the partitioners of Kafka,
 // librdkafka and Pinot do, and keeps track of a table whose partitioning has changed.
+//
+// A writer gives [Parse] its table's partition_function, and [Function.Of] each key.
 package partition
 
 import (
@@ -163,6 +165,9 @@ func (f Function) String() string {
 // Of returns which of count partitions holds key. It fails for a key that the
 // function cannot take, such as a word for modulo.
 func (f Function) Of(key string, count int32) (int32, error) {
+	if count < 1 {
+		return 0, fmt.Errorf("%d is not a count of partitions", count)
+	}
 	value, bits, err := f.value(key)
 	if err != nil {
 		return 0, err
