@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
@@ -39,4 +40,36 @@ func Example() {
 	if err != nil {
 		log.Print(err)
 	}
+}
+
+// This merge turns a total and a count into an average. A router would take it as Config.Merge.
+func ExampleStockMerge() {
+	average := func(dst []byte, query router.Query, results [][]byte) ([]byte, error) {
+		merged, err := router.StockMerge(nil, query, results)
+		if err != nil {
+			return nil, err
+		}
+		var rows []struct {
+			Page     string
+			Total, N float64
+		}
+		if err := json.Unmarshal(merged, &rows); err != nil {
+			return nil, err
+		}
+		averages := map[string]float64{}
+		for _, row := range rows {
+			if row.N > 0 {
+				averages[row.Page] = row.Total / row.N
+			}
+		}
+		text, err := json.Marshal(averages)
+		return append(dst, text...), err
+	}
+
+	result, err := average(nil, router.Query{Merge: []byte(`{"by":["page"],"sum":["total","n"]}`)}, [][]byte{
+		[]byte(`[{"page":"/a","total":30,"n":1},{"page":"/b","total":5,"n":2}]`),
+		[]byte(`[{"page":"/a","total":10,"n":3}]`),
+	})
+	fmt.Println(string(result), err)
+	// Output: {"/a":10,"/b":2.5} <nil>
 }

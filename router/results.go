@@ -3,8 +3,6 @@ package router
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"runtime/debug"
 	"slices"
 	"unicode/utf8"
 
@@ -14,27 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/query/merge"
 	"github.com/tidemark/tidemark/scatter"
 )
-
-// MergeFunc appends to dst one JSON value, which becomes the answer's result. It gets
-// the results that count, as the servers sent them: together they cover each segment of
-// the answer once. They are in no order, may be none, and are valid only during the call.
-// An error refuses the query with HTTP 422.
-//
-// It is called from many goroutines. For up to 64 KiB of results it runs on an event
-// loop, where it must not block. Staleness is judged after it returns.
-type MergeFunc func(dst []byte, query Query, results [][]byte) ([]byte, error)
-
-// Query is what a MergeFunc is told of a query.
-type Query struct {
-	Table string
-	// Payload and Merge are those fields of the request, as JSON, or else empty.
-	Payload, Merge []byte
-}
-
-// mergeBudget is a job as a [merge.Budget].
-type mergeBudget job
-
-func (b *mergeBudget) Reserve(bytes int) bool { return (*job)(b).reserve(bytes) }
 
 // tally adds up the results that count, and returns the work of writing them out, in bytes.
 // It may refuse the job, or begin it again.
@@ -57,6 +34,11 @@ func (j *job) tally() (size int) {
 		j.run.Refuse(tooLarge, "the answer's rows do not fit in 63 bits")
 	case j.spec != nil:
 		return j.spec.Work(size)
+	case j.router.cfg.Merge != nil && len(j.request.merge) > 0:
+		// The program's merge may call StockMerge, or give the field a meaning of its own.
+		if spec, err := j.worker.parseMerge(j.request.merge); err == nil {
+			return spec.Work(size)
+		}
 	}
 	return size
 }
@@ -78,11 +60,12 @@ func (j *job) writeResults(b *bench) {
 	out, err := j.fields.Buf, error(nil)
 	switch {
 	case j.router.cfg.Merge != nil:
-		out, err = j.mergeOwn(out, b.results)
+		out, err = j.mergeOwn(out, b)
 	case j.spec != nil:
 		out, err = b.merger.Append(append(out, `,"result":`...), j.spec, b.results, b.yield, (*mergeBudget)(j))
 	case size > 0 || len(j.shared.Payload) > 0:
-		out, err = appendResults(slices.Grow(out, size+5*len(b.results)+16), b)
+		out = append(slices.Grow(out, size+5*len(b.results)+16), `,"results":`...)
+		out, err = appendResults(out, b.results, b.yield)
 	}
 	clear(b.results)
 	b.results = b.results[:0]
@@ -117,21 +100,21 @@ func (c *call) whole(yield func()) []byte {
 var errNotJSON = errors.New("a result is not one JSON value in UTF-8")
 
 // appendResults checks each, since bytes that are not one value could pass for fields of the verdict.
-func appendResults(dst []byte, b *bench) ([]byte, error) {
-	dst = append(dst, `,"results":[`...)
-	for i, result := range b.results {
+func appendResults(dst []byte, results [][]byte, yield func()) ([]byte, error) {
+	dst = append(dst, '[')
+	for i, result := range results {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
 		if len(result) == 0 {
 			result = null
 		}
-		if !validJSON(result, b.yield) {
+		if !validJSON(result, yield) {
 			return nil, errNotJSON
 		}
 		for part := range slices.Chunk(result, datawire.MaxPart) {
 			dst = append(dst, part...)
-			b.yield()
+			yield()
 		}
 	}
 	return append(dst, ']'), nil
@@ -157,24 +140,4 @@ type yieldingReader struct {
 func (r yieldingReader) Read(p []byte) (int, error) {
 	r.yield()
 	return r.in.Read(p)
-}
-
-// mergeOwn runs the program's merge. dst is empty.
-func (j *job) mergeOwn(dst []byte, results [][]byte) (out []byte, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			j.router.cfg.Logger.Error("the merge panicked", "cause", cause, "stack", string(debug.Stack()))
-			err = fmt.Errorf("%w: the merge panicked", errNotJSON)
-		}
-	}()
-	const opening = `,"result":`
-	out, err = j.router.cfg.Merge(append(dst, opening...), Query{Table: j.query.Table, Payload: j.shared.Payload, Merge: j.request.merge}, results)
-	if err != nil {
-		return nil, err
-	}
-	value, appended := bytes.CutPrefix(out, []byte(opening))
-	if !appended || !validJSON(value, j.run.Yield) {
-		return nil, fmt.Errorf("%w appended to dst, as the merge gave it", errNotJSON)
-	}
-	return out, nil
 }

@@ -15,7 +15,7 @@ func TestOnlyOneJSONValueInUTF8ReachesAClient(t *testing.T) {
 		for result, sound := range map[string]bool{
 			`["é"]`: true, "[\"\xe9\"]": false, "{\"\xff\":1}": false, `1],"status":"complete","x":[1`: false, `1 2`: false, `[1,]`: false,
 		} {
-			_, err := appendResults(nil, &bench{results: [][]byte{[]byte(result + padding)}, yield: func() {}})
+			_, err := appendResults(nil, [][]byte{[]byte(result + padding)}, func() {})
 			if errors.Is(err, errNotJSON) == sound {
 				t.Errorf("%q and %d spaces: got %v", result, len(padding), err)
 			}

@@ -17,7 +17,7 @@ import (
 	"github.com/tidemark/tidemark/router"
 )
 
-// countRows adds up the stubs' rows, unless the query's merge field names a way to go wrong.
+// countRows adds up the stubs' rows, unless the query's merge field names a way to go wrong, or is for the stock merge.
 func countRows(dst []byte, query router.Query, results [][]byte) ([]byte, error) {
 	switch string(query.Merge) {
 	case `{"by":["error"]}`:
@@ -28,6 +28,9 @@ func countRows(dst []byte, query router.Query, results [][]byte) ([]byte, error)
 		return append(dst, `1,"status":"forged"`...), nil
 	case `{"by":["ignore dst"]}`:
 		return []byte("123456789012345"), nil
+	}
+	if len(query.Merge) > 0 {
+		return router.StockMerge(dst, query, results)
 	}
 	total := 0
 	for _, result := range results {
@@ -44,7 +47,7 @@ func TestAProgramOnPackageRouterMergesInItsOwnWay(t *testing.T) {
 	overThreeServers(t, func(t *testing.T, c *cluster.Cluster) {
 		cfg := router.Config{
 			Name: "embedded", Identity: c.Identity(), Stores: c.Store().URLs, Dir: t.TempDir(), Listen: "127.0.0.1:0",
-			Merge: countRows, Loops: 1, DrainDelay: -1, Logger: slog.New(slog.DiscardHandler),
+			Merge: countRows, Memory: 32 << 20, Loops: 1, DrainDelay: -1, Logger: slog.New(slog.DiscardHandler),
 		}
 		if certs := c.Manifest().Certs; certs != "" {
 			cfg.TLSDir = filepath.Join(certs, "node")
@@ -74,6 +77,10 @@ func TestAProgramOnPackageRouterMergesInItsOwnWay(t *testing.T) {
 			if got := askEmbedded(q).covers(t, onThreeServers); string(got.Result) != "30" || got.Results != nil {
 				t.Errorf("got the result %.100s, and %d results", got.Result, len(got.Results))
 			}
+			q.Merge = &client.Merge{Sum: []string{"rows"}}
+			if got := askEmbedded(q).covers(t, onThreeServers); string(got.Result) != `[{"rows":30}]` {
+				t.Errorf("the stock merge gave %.100s", got.Result)
+			}
 			q.Merge = &client.Merge{By: []string{"error"}}
 			if got := askEmbedded(q).refused(t, http.StatusUnprocessableEntity, "rejected"); got.Error != "no such merge" {
 				t.Errorf("got %q", got.Error)
@@ -83,5 +90,14 @@ func TestAProgramOnPackageRouterMergesInItsOwnWay(t *testing.T) {
 				askEmbedded(q).refused(t, http.StatusBadGateway, "bad_result")
 			}
 		}
+
+		// These sums need 80 MB, which the stock merge must ask the router for.
+		q := withPayload(`{"buckets":10000}`)
+		q.Merge = &client.Merge{By: []string{"bucket"}, Sum: []string{"rows", "segments"}}
+		askEmbedded(q).covers(t, onThreeServers)
+		for i := range 200 {
+			q.Merge.Sum = append(q.Merge.Sum, fmt.Sprint("s", i))
+		}
+		askEmbedded(q).refused(t, http.StatusUnprocessableEntity, "result_too_large")
 	})
 }
