@@ -74,6 +74,46 @@ at 40 bytes a sum, whether or not a row had it. 2.7 MiB of rows with only a key,
 The first MiB is free, so that a small query never fails for a large one's sake. Few merges run at once, which bounds that. A merge
 with many columns counts as a larger one when the router decides whether to run it on the loop.
 
+## Order and limit
+
+A top ten used to mean fetching every group, and raw rows could not be merged at all. Both now pass through one ranking: a heap of at
+most `limit` candidates, each with a key in the sortable form, its bits flipped for a downward column. A whole row is not copied; the
+candidate points into the reply. `BenchmarkMerge`, two runs on a shared machine, so trust the bytes more than the times:
+
+| A million rows | Time | Allocated |
+| --- | --- | --- |
+| Whole rows, 64 MiB, all sorted and written: about what a sort and then a cut would cost | 3.1, 3.4 s | 620 MiB |
+| **The same, top 100** | **0.30, 0.48 s** | **65 KiB** |
+| Top 100 of short rows, each displacing the last | 0.28, 0.30 s | 25 KiB |
+| Top 100 of short rows that all tie | 0.26, 0.34 s | 26 KiB |
+| Groups, no two rows agree, all written | 3.2, 4.2 s | 697 MiB |
+| The same, top 100 | 1.3, 1.7 s | 454 MiB |
+
+A top of whole rows costs about what reading them does. Groups must all be held, since the last row may lift any of them.
+
+| Ties between whole rows | Why not, or why |
+| --- | --- |
+| By arrival | The rows at the limit would change with which server replied first. Not built. |
+| By the rows' text | Cheap, but 10 comes before 9, and spelling decides. It remains as the last resort, between equal rows. |
+| By the other columns as they stand | Two engines need not write columns in one order. Not built. |
+| **By the other columns in name order, encoded at a row's first tie** | Depends only on values, and rows that never tie never pay. |
+
+Servers' rows are not assumed to be sorted, though that would allow stopping early: their collation and their place for nulls may differ from ours.
+
+Sorting by a sum showed that a total can be smaller than any number that may be read (1.000001e-399 less 1e-399), which the sortable
+form's exponent could not hold. Its bias now covers the widest sum.
+
+With no `by`, abcc96d answered `[]` when no row came. An engine's `count(*)` always gives a row, so that happened just when every segment was pruned, and a
+client that read `result[0]` failed only on an empty time range. There is now one row. It has null, not 0, since the merge cannot tell a count from a sum.
+
+## No merge for sketches
+
+A distinct count and a percentile seem to need sketches, and so a binary format that every engine must write. But HyperLogLog's registers are
+a `min` by register, and logarithmic buckets are a `sum` by bucket. Taking the least hash, not the most leading zeros, leaves the servers' SQL with only `&` and `>>`.
+On the test's 46,000 rows the recipes gave 23,071 for 23,119 visitors, and 2,108 for a 99th percentile of 2,119. The price is JSON: up to 4,096 rows from each server.
+
+For anything else, `router.StockMerge` is a `MergeFunc` to wrap. The router's memory budget and its yield travel inside `router.Query`, so that a wrapper cannot forget them.
+
 ## A merge that says nothing, or one thing twice
 
 `encoding/json` keeps the last of two equal keys, so `{"sum":["a"],"sum":["b"]}` dropped `a`. And `{}` answered `[{}]`. Both are now

@@ -41,3 +41,23 @@ func TestAMergeIsRefusedForTheMemoryThatItReallyNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestATopHundredNeedsNoMemoryBeyondTheReplies(t *testing.T) {
+	// A million rows are 13 MB, which the router reserves twice.
+	c, version := startAnswering(t, sparse, "--query-memory", fmt.Sprint(28<<20))
+	router := client.Router{URL: c.Node("router:0").URL, HTTP: c.HTTP()}
+	q := client.Query{
+		Table: "t", MinVersion: version, TimeoutMS: 60_000,
+		Payload: json.RawMessage("1000000"), Merge: &client.Merge{Order: []string{"-k"}, Limit: 100},
+	}
+	answer, err := router.Query(t.Context(), q)
+	clustertest.Must(t, err)
+	if top := string(answer.Result); !strings.HasPrefix(top, `[{"k":999999},`) || !strings.HasSuffix(top, `,{"k":999900}]`) {
+		t.Errorf("got %.2000s", top)
+	}
+
+	q.Merge.Limit = 0
+	if _, err := router.Query(t.Context(), q); err == nil || !strings.Contains(err.Error(), "bytes of memory for queries") {
+		t.Errorf("with no limit: got %v", err)
+	}
+}
