@@ -72,6 +72,8 @@ type Holder struct {
 	savedAt time.Time
 	rewound bool // See [holderState.Rewound].
 	tasks   sync.WaitGroup
+	// progressDue has room for one signal, that a session has begun or a growing replica is confirmed.
+	progressDue chan struct{}
 
 	suspended   error // Why, while [Holder.Suspend] is in force.
 	leaving     bool
@@ -86,6 +88,7 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		cfg:   cfg,
 		peer:  holdings.Peer{Identity: cfg.Identity, Name: cfg.Name, Address: cfg.Address, Incarnation: rand.Text(), Attrs: cfg.Attrs},
 		links: map[*holderLink]struct{}{}, hinted: make(chan struct{}, 1), ready: make(chan struct{}), left: make(chan struct{}),
+		progressDue: make(chan struct{}, 1),
 	}
 	err := cmp.Or(h.peer.Validate(), cfg.validate())
 	if err == nil {
@@ -126,6 +129,9 @@ func (h *Holder) Run(ctx context.Context) {
 	h.tasks.Go(func() { h.keepLink(ctx, h.hintedStore) })
 	if h.cfg.Heat != nil {
 		h.tasks.Go(func() { h.reportHeat(ctx) })
+	}
+	if storage, ok := h.cfg.Storage.(Grower); ok {
+		h.tasks.Go(func() { h.reportProgress(ctx, storage) })
 	}
 	ticker := time.NewTicker(holdings.BeatEvery)
 	defer ticker.Stop()

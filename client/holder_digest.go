@@ -45,9 +45,10 @@ func (e LoadErrors) Error() string {
 	return fmt.Sprintf("%d replicas failed, among them %d: %v", len(e), id, e[id])
 }
 
-func (h *Holder) digestOf(id uint64) string {
-	if d, ok := h.cfg.Storage.(Digester); ok {
-		return d.Digest(id)
+// digestOf gives a growing replica none, since its data differs from moment to moment.
+func (h *Holder) digestOf(r SegmentInfo) string {
+	if d, ok := h.cfg.Storage.(Digester); ok && !r.Growing {
+		return d.Digest(r.ID)
 	}
 	return ""
 }

@@ -202,6 +202,7 @@ func (h *Holder) choose() {
 	h.ledger.extend(h.graceEnd())
 	h.settleEpoch()
 	best.Send(holdings.Message{Kind: holdings.Accept, Term: h.term, Digest: h.ledger.kept})
+	h.hurryProgress()
 	if h.leaving {
 		best.Send(holdings.Message{Kind: holdings.Leave})
 	}

@@ -94,7 +94,7 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 		state := h.ledger.state(id)
 		h.mu.Unlock()
 		r, ok := h.cfg.Storage.Lookup(id)
-		if ok && state != "" && lines.Encode(Holding{id, r.Segment(), state, h.digestOf(id)}) != nil {
+		if ok && state != "" && lines.Encode(Holding{id, r.Segment(), state, h.digestOf(r)}) != nil {
 			return
 		}
 	}

@@ -45,7 +45,7 @@ func (h *Holder) confirmHeld(ctx context.Context, session *holderLink, orders []
 	for i, r := range orders {
 		a := &accounts[i]
 		a.SegmentInfo, a.found = h.cfg.Storage.Lookup(r.ID)
-		a.digest = h.digestOf(r.ID)
+		a.digest = h.digestOf(r)
 	}
 
 	h.mu.Lock()
@@ -155,7 +155,7 @@ func (h *Holder) loadBatch(ctx context.Context, batch []SegmentInfo) []loadResul
 		if result.err != nil {
 			continue
 		}
-		result.digest = h.digestOf(r.ID)
+		result.digest = h.digestOf(r)
 		result.err = r.CheckDigest(result.digest)
 		if result.err != nil {
 			wrong = append(wrong, r.ID)
@@ -242,6 +242,9 @@ func (h *Holder) finishLoad(ctx context.Context, batch []SegmentInfo, urgency ho
 			}
 			if wanted && !h.refuseClash(r, ordered) {
 				confirm.AddConfirmed(r.ID, result.digest)
+			}
+			if r.Growing {
+				h.hurryProgress()
 			}
 		}
 	}

@@ -1,5 +1,12 @@
 package client
 
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
+)
+
 // Grower is a [Storage] that can hold growing segments. The store keeps a growing
 // replica online only while its progress is near that of the segment's other replicas.
 type Grower interface {
@@ -8,4 +15,50 @@ type Grower interface {
 	// An id that is left out counts as not yet started. It is called a few times a second,
 	// and the holder only reads the map.
 	Progress() map[uint64]int64
+}
+
+// idleReports is how many times an empty storage is asked before it is asked less often.
+const idleReports = 8
+
+// reportProgress has a goroutine of its own, so that a slow storage never delays a heartbeat.
+// A server with no growing replica says so once in each session.
+func (h *Holder) reportProgress(ctx context.Context, storage Grower) {
+	// idle counts the empty reports in a row. After a load, a storage may need a moment to have any.
+	for idle := 0; ; {
+		pause := holdings.ProgressEvery
+		if idle > idleReports {
+			pause = holdings.BeatEvery
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.progressDue:
+			idle = 0
+		case <-time.After(pause):
+		}
+		// Lost ends the session, so no later one hears the progress of data that has gone.
+		h.mu.Lock()
+		session := h.session
+		h.mu.Unlock()
+		times := storage.Progress()
+		if len(times) > 0 {
+			idle = 0
+		} else {
+			idle++
+		}
+		report := holdings.ProgressOf(times)
+		h.mu.Lock()
+		if session != nil && session == h.session && idle <= 1 {
+			session.Send(report)
+		}
+		h.mu.Unlock()
+	}
+}
+
+// hurryProgress has the next report sent now, even if it is empty.
+func (h *Holder) hurryProgress() {
+	select {
+	case h.progressDue <- struct{}{}:
+	default:
+	}
 }

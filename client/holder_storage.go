@@ -27,7 +27,7 @@ type SegmentInfo struct {
 
 // Segment returns the replica's segment as a placement line, without servers.
 func (r SegmentInfo) Segment() Segment {
-	s := Segment{Table: r.Table, Name: r.Name, Rows: r.Rows, Content: r.Content, URI: r.URI}
+	s := Segment{Table: r.Table, Name: r.Name, Growing: r.Growing, Rows: r.Rows, Content: r.Content, URI: r.URI}
 	if r.Start != math.MinInt64 {
 		s.Start = &r.Start
 	}

@@ -24,8 +24,27 @@ import (
 
 const catalogFile = "sidecar.db"
 
-// The bucket's name is the format's. Its keys are big-endian ids, and its values lines in JSON.
-var catalogBucket = []byte("tidemark-sidecar/1")
+// A bucket's name is its format's. Its keys are big-endian ids, and its values lines in JSON.
+// Format 2 adds "growing", and has only the lines that need it, so a build
+// that knows only format 1 never takes a growing segment for a sealed one.
+var (
+	catalogBucket = []byte("tidemark-sidecar/1")
+	growingBucket = []byte("tidemark-sidecar/2")
+	buckets       = [][]byte{catalogBucket, growingBucket}
+)
+
+func createBuckets(tx *bbolt.Tx) error {
+	_, err := tx.CreateBucketIfNotExists(catalogBucket)
+	if err == nil {
+		_, err = tx.CreateBucketIfNotExists(growingBucket)
+	}
+	return err
+}
+
+// erase deletes an id's record, in whichever format it is.
+func erase(tx *bbolt.Tx, id uint64) error {
+	return cmp.Or(tx.Bucket(catalogBucket).Delete(key(id)), tx.Bucket(growingBucket).Delete(key(id)))
+}
 
 // A line describes a segment, to the engine and in the catalog.
 type line struct {
@@ -37,7 +56,7 @@ func lineOf(r client.SegmentInfo) line { return line{r.ID, r.Segment()} }
 
 func (l line) info() client.SegmentInfo {
 	return client.SegmentInfo{
-		ID: l.ID, Table: l.Table, Name: l.Name, Rows: l.Rows, Content: l.Content, URI: l.URI,
+		ID: l.ID, Table: l.Table, Name: l.Name, Growing: l.Growing, Rows: l.Rows, Content: l.Content, URI: l.URI,
 		Start:     *cmp.Or(l.Start, new(int64(placement.NoStart))),
 		End:       *cmp.Or(l.End, new(int64(placement.NoEnd))),
 		Partition: *cmp.Or(l.Partition, new(int32(-1))),
@@ -72,10 +91,9 @@ func openCatalog(dir string) (*catalog, error) {
 
 	err = db.Update(func(tx *bbolt.Tx) error {
 		if name, _ := tx.Cursor().First(); name != nil && tx.Bucket(catalogBucket) == nil {
-			return fmt.Errorf("%s has format %q, and this build reads %q", path, name, catalogBucket)
+			return fmt.Errorf("%s has format %q, and this build reads %q", path, name, buckets)
 		}
-		_, err := tx.CreateBucketIfNotExists(catalogBucket)
-		return err
+		return createBuckets(tx)
 	})
 	err = cmp.Or(err, durable.SyncDir(dir))
 	if err != nil {
@@ -117,20 +135,28 @@ func key(id uint64) []byte { return binary.BigEndian.AppendUint64(nil, id) }
 
 // each skips a record that cannot be read, which costs at most a reload.
 func (c *catalog) each(visit func(client.SegmentInfo)) error {
+	read := func(_, text []byte) error {
+		var l line
+		if json.Unmarshal(text, &l) == nil {
+			visit(l.info())
+		}
+		return nil
+	}
+	// An earlier build may have loaded a growing id afresh, as sealed. That record is the later.
 	return c.db.View(func(tx *bbolt.Tx) error {
-		return tx.Bucket(catalogBucket).ForEach(func(_, text []byte) error {
-			var l line
-			if json.Unmarshal(text, &l) == nil {
-				visit(l.info())
-			}
-			return nil
-		})
+		return cmp.Or(tx.Bucket(growingBucket).ForEach(read), tx.Bucket(catalogBucket).ForEach(read))
 	})
 }
 
 func (c *catalog) lookup(id uint64) (client.SegmentInfo, bool) {
 	var l line
-	err := c.db.View(func(tx *bbolt.Tx) error { return json.Unmarshal(tx.Bucket(catalogBucket).Get(key(id)), &l) })
+	err := c.db.View(func(tx *bbolt.Tx) error {
+		text := tx.Bucket(catalogBucket).Get(key(id))
+		if text == nil {
+			text = tx.Bucket(growingBucket).Get(key(id))
+		}
+		return json.Unmarshal(text, &l)
+	})
 	return l.info(), err == nil
 }
 
@@ -188,7 +214,11 @@ func (c *catalog) put(replicas []client.SegmentInfo) error {
 			if err != nil {
 				return err
 			}
-			err = tx.Bucket(catalogBucket).Put(key(r.ID), text)
+			bucket := catalogBucket
+			if r.Growing {
+				bucket = growingBucket
+			}
+			err = cmp.Or(erase(tx, r.ID), tx.Bucket(bucket).Put(key(r.ID), text))
 			if err != nil {
 				return err
 			}
@@ -200,7 +230,7 @@ func (c *catalog) put(replicas []client.SegmentInfo) error {
 func (c *catalog) remove(ids []uint64) error {
 	return c.update(func(tx *bbolt.Tx) error {
 		for _, id := range ids {
-			err := tx.Bucket(catalogBucket).Delete(key(id))
+			err := erase(tx, id)
 			if err != nil {
 				return err
 			}
@@ -211,10 +241,6 @@ func (c *catalog) remove(ids []uint64) error {
 
 func (c *catalog) clear() error {
 	return c.db.Update(func(tx *bbolt.Tx) error {
-		err := tx.DeleteBucket(catalogBucket)
-		if err == nil {
-			_, err = tx.CreateBucket(catalogBucket)
-		}
-		return err
+		return cmp.Or(tx.DeleteBucket(catalogBucket), tx.DeleteBucket(growingBucket), createBuckets(tx))
 	})
 }

@@ -58,25 +58,6 @@ func (e *engine) call(ctx context.Context, path string, body []byte, headers ...
 	return reply, nil
 }
 
-// segments returns the ids that the engine can query now.
-func (e *engine) segments(ctx context.Context) (idSet, error) {
-	reply, err := e.call(ctx, "/segments", nil)
-	if err != nil {
-		return nil, err
-	}
-	ids := idSet{}
-	err = readObject(reply, "ids", func(d *jx.Decoder, field string) (known bool, err error) {
-		if field != "ids" {
-			return false, nil
-		}
-		return true, readIDs(d, ids.add)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the engine's /segments: %w", err)
-	}
-	return ids, nil
-}
-
 func (e *engine) load(ctx context.Context, replicas []client.SegmentInfo) error {
 	body := struct {
 		Segments []line `json:"segments"`

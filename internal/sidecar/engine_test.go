@@ -85,7 +85,7 @@ func TestRequestsHaveTheDocumentedShape(t *testing.T) {
 	}
 	const large = 1<<53 + 1
 
-	_, err := e.segments(t.Context())
+	_, _, err := e.segments(t.Context())
 	expect(err, `GET /under/segments `)
 	expect(e.load(t.Context(), []client.SegmentInfo{
 		{ID: large, Table: "t", Name: "a", Start: 0, End: 5, Partition: 0, Rows: 7, Content: "c", URI: "u"},

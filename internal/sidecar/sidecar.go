@@ -42,6 +42,7 @@ func Run(ctx context.Context, engineURL string, cfg dataserver.Config) (err erro
 
 	logger := cmp.Or(cfg.Logger, slog.Default()).With("server", cfg.Name, "engine", engineURL)
 	w := &watcher{storage: s, logger: logger, doubts: make(chan struct{}, 1)}
+	s.relist = w.doubts
 	cfg.Workers = cmp.Or(cfg.Workers, max(runtime.NumCPU(), FewestWorkers))
 	cfg.Storage = s
 	cfg.Query = func(ctx context.Context, r *dataserver.Request) (dataserver.Result, error) {

@@ -51,6 +51,8 @@ type storage struct {
 	// stopping ends with the sidecar, which must not wait for an unload.
 	stopping context.Context
 	pace     loadPace
+	// relist asks for a listing soon. It may be nil.
+	relist chan<- struct{}
 
 	mu    sync.RWMutex
 	held  map[uint64]replica
@@ -61,6 +63,11 @@ type storage struct {
 	listed idSet
 	// spares are the spare copies made since the start, which that listing may be too old to show.
 	spares idSet
+	// growing is true if a growing replica was held at the latest listing. progress has what
+	// that listing said of them, and is replaced whole.
+	growing     bool
+	progress    map[uint64]int64
+	badProgress error
 }
 
 // newStorage takes the whole catalog as held, until the first listing says otherwise.
@@ -112,6 +119,9 @@ func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) (err 
 	s.clock++
 	for _, r := range replicas {
 		s.held[r.ID] = replica{r, s.clock}
+		if r.Growing {
+			signal(s.relist) // Its change waits for its progress.
+		}
 	}
 	return nil
 }
@@ -162,7 +172,7 @@ func (s *storage) compare(ctx context.Context) (lost []uint64, unheld int, err e
 	s.mu.RLock()
 	asked := s.clock
 	s.mu.RUnlock()
-	listed, err := s.engine.segments(ctx)
+	listed, progress, err := s.engine.segments(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -170,7 +180,11 @@ func (s *storage) compare(ctx context.Context) (lost []uint64, unheld int, err e
 	// Queries only read, so the long part leaves them free to run.
 	s.mu.RLock()
 	unheld = len(listed)
-	for id := range s.held {
+	growing := idSet{}
+	for id, r := range s.held {
+		if r.info.Growing && r.loaded <= asked && listed.has(id) {
+			growing.add(id)
+		}
 		if listed.has(id) {
 			unheld--
 		} else {
@@ -178,6 +192,7 @@ func (s *storage) compare(ctx context.Context) (lost []uint64, unheld int, err e
 		}
 	}
 	s.mu.RUnlock()
+	times, badProgress := progressByID(progress, growing)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -193,8 +208,10 @@ func (s *storage) compare(ctx context.Context) (lost []uint64, unheld int, err e
 			return nil, 0, err
 		}
 		lost, unheld = slices.Collect(maps.Keys(s.held)), len(listed)
+		times = nil
 	}
 	s.listed = listed
+	s.growing, s.progress, s.badProgress = len(growing) > 0, times, badProgress
 	for _, id := range lost {
 		delete(s.held, id)
 	}

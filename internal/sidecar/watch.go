@@ -11,7 +11,8 @@ import (
 
 const (
 	// The engine is asked for its listing every listEvery, or less often if that would take over a
-	// tenth of its time. After a failure, or when a query finds something missing, it is asked sooner.
+	// tenth of its time. After a failure, or when a query finds something missing, it is asked sooner,
+	// and so it is while it has growing replicas, whose progress is in the listing.
 	listEvery     = time.Second
 	listAtLeast   = 5 * time.Second
 	listAtMost    = 200 * time.Millisecond
@@ -42,12 +43,15 @@ type watcher struct {
 	started  bool   // The engine has given a listing.
 	failures int    // In a row.
 	logged   string // Why the engine is down, as last logged.
+	warned   bool   // Of progress that cannot be read, since it last could be.
 }
 
 // doubt has the engine asked for its listing soon.
-func (w *watcher) doubt() {
+func (w *watcher) doubt() { signal(w.doubts) }
+
+func signal(wake chan<- struct{}) {
 	select {
-	case w.doubts <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }
@@ -60,7 +64,7 @@ func (w *watcher) run(ctx context.Context) {
 		if !backoff.Sleep(ctx, rest) {
 			return
 		}
-		if w.failures > 0 {
+		if growing, _ := w.storage.growth(); growing || w.failures > 0 {
 			continue
 		}
 		select {
@@ -86,6 +90,11 @@ func (w *watcher) check(ctx context.Context) {
 		return
 	}
 	w.failures = 0
+	_, badProgress := w.storage.growth()
+	if badProgress != nil && !w.warned {
+		w.logger.Warn("growing replicas count as not yet started", "error", badProgress)
+	}
+	w.warned = badProgress != nil
 
 	if len(lost) > 0 {
 		w.logger.Warn("the engine lacks replicas, which will be loaded again", "replicas", len(lost))

@@ -38,18 +38,19 @@ const (
 
 // What a server sends. Only Beat is allowed outside a session.
 const (
-	Beat    Kind = iota + 64 // The server runs. Digest, Orphans and Usage are for operators to see.
-	Accept                   // Starts the session of Term. Digest covers what is held and not released.
-	Confirm                  // IDs are durable and answer queries. DataDigests, if any, go with them.
-	Ask                      // The grace period of Segments is over.
-	Kept                     // Part of a listing: IDs are held and not released.
-	Spare                    // Part of a listing: IDs are held, but released or orphaned.
-	Listed                   // The listing is complete.
-	Leave                    // The server is about to stop.
-	Failed                   // IDs are not loaded yet, for the reason in Text.
-	Refuse                   // Likewise, but waiting will not help.
-	Orphans                  // Segments are held from before a restore, and may be listed again.
-	Heat                     // Text is an encoded heat.Report, on the last second.
+	Beat     Kind = iota + 64 // The server runs. Digest, Orphans and Usage are for operators to see.
+	Accept                    // Starts the session of Term. Digest covers what is held and not released.
+	Confirm                   // IDs are durable and answer queries. DataDigests, if any, go with them.
+	Ask                       // The grace period of Segments is over.
+	Kept                      // Part of a listing: IDs are held and not released.
+	Spare                     // Part of a listing: IDs are held, but released or orphaned.
+	Listed                    // The listing is complete.
+	Leave                     // The server is about to stop.
+	Failed                    // IDs are not loaded yet, for the reason in Text.
+	Refuse                    // Likewise, but waiting will not help.
+	Orphans                   // Segments are held from before a restore, and may be listed again.
+	Heat                      // Text is an encoded heat.Report, on the last second.
+	Progress                  // Text has the progress of every growing replica; see [ProgressOf].
 )
 
 // Message is one frame, in either direction.

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
@@ -17,15 +18,19 @@ type Load struct {
 	Server  placement.ServerID
 	Table   string
 	Segment *placement.Segment
+	// StandsFor names the growing segments that a growing replica must be as far along as.
+	StandsFor []placement.SegmentID
 }
 
 // Loads yields each replica that the draft turns online, except on external
-// servers, for which the writer's word stands.
+// servers, for which the writer's word stands. See also [Draft.mustKeepUp].
 func (d *Draft) Loads() iter.Seq[Load] {
 	return func(yield func(Load) bool) {
+		replaced := sync.OnceValue(d.replacedGrowing)
 		for _, s := range d.slots {
+			standsFor := d.standsFor(s, replaced)
 			for _, id := range s.now.Online {
-				if d.needsLoad(s, id) && !yield(Load{id, s.table.name, &s.now}) {
+				if d.needsLoad(s, id) && !yield(Load{id, s.table.name, &s.now, standsFor}) {
 					return
 				}
 			}
@@ -34,7 +39,7 @@ func (d *Draft) Loads() iter.Seq[Load] {
 }
 
 func (d *Draft) needsLoad(s *slot, id placement.ServerID) bool {
-	return s.exists && (!s.sameContent() || !slices.Contains(s.before.Online, id)) && !d.serverByID(id).External
+	return s.exists && (!s.sameContent() || !slices.Contains(s.before.Online, id) || d.mustKeepUp(s, id)) && !d.serverByID(id).External
 }
 
 func (s *slot) sameContent() bool { return s.existed && s.before.ID == s.now.ID }

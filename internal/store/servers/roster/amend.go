@@ -75,8 +75,11 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 		return nil
 	}
 	*a = amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit}
+	even := r.amendGrowing(l, a)
 	for s := range l.unsure {
-		if a.review(s, l.cold) {
+		// A server that returns must not be marked up with replicas that are online and behind.
+		unweighed := s.session != nil && !s.record.Alive && r.listingOf(s).growing > 0 && (!s.session.weighed || !even)
+		if a.review(s, l.cold, unweighed) {
 			delete(l.unsure, s)
 		} else {
 			signal(l.wakeAmend) // The rest goes in the next one.
@@ -97,7 +100,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 }
 
 // review amends the listing of one server, and reports whether it all fitted.
-func (a *amendment) review(s *server, cold map[string]bool) bool {
+func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool {
 	was, listed := a.head.ServerByName(s.name)
 	is := was
 	ses := s.session
@@ -114,6 +117,8 @@ func (a *amendment) review(s *server, cold map[string]bool) bool {
 	case ses.leaving:
 		is.Alive = false
 		c.gone = true
+	case unweighed:
+		// It is reviewed again once its progress has been weighed.
 	case ses.audit == nil && fitted:
 		// Only now is nothing that it lacks listed online.
 		peer := ses.link.peer
@@ -159,12 +164,7 @@ func (a *amendment) reviewSuspects(ses *session, server placement.ServerID, list
 
 func (a *amendment) reviewReplica(ses *session, server placement.ServerID, id placement.SegmentID) {
 	rep := ses.repairs[id]
-	found, table := locate(a.head, rep.table, rep.name, id)
-	// Another server's replica of this segment may be in the amendment already.
-	seg := a.segments[table][rep.name]
-	if seg == nil || seg.ID != id {
-		seg = &found
-	}
+	seg, table := a.segment(rep.table, rep.name, id)
 	if rep.confirmed && !holdings.Agree(rep.digest, seg.DataDigest) {
 		// Another replica set the digest after this one was ordered.
 		rep.confirmed = false
@@ -172,10 +172,10 @@ func (a *amendment) reviewReplica(ses *session, server placement.ServerID, id pl
 		ses.noteProblem(id, holdings.OtherData)
 	}
 	switch standing := standingOf(seg, server); {
-	case standing == online && rep.confirmed && seg.DataDigest == 0 && rep.digest != 0:
+	case standing == online && rep.confirmed && seg.DataDigest == 0 && rep.digest != 0 && !seg.Growing:
 		// The first digest of a segment becomes the one that all must have.
 		seg.DataDigest = rep.digest
-	case standing == awaited && rep.confirmed:
+	case standing == awaited && rep.confirmed && !seg.Growing: // See amendGrowing for the others.
 		seg.DataDigest = cmp.Or(seg.DataDigest, rep.digest)
 		seg.Offline, seg.Online = transfer(server, seg.Offline, seg.Online)
 	case standing == online && rep.lacking && !rep.confirmed:
@@ -185,10 +185,23 @@ func (a *amendment) reviewReplica(ses *session, server placement.ServerID, id pl
 	default:
 		return
 	}
+	a.put(table, seg)
+}
+
+// segment is [locate], with what the amendment has done to the segment so far.
+func (a *amendment) segment(table, name string, id placement.SegmentID) (_ *placement.Segment, in string) {
+	found, in := locate(a.head, table, name, id)
+	if seg := a.segments[in][name]; seg != nil && seg.ID == id {
+		return seg, in
+	}
+	return &found, in
+}
+
+func (a *amendment) put(table string, seg *placement.Segment) {
 	if a.segments[table] == nil {
 		a.segments[table] = map[string]*placement.Segment{}
 	}
-	a.segments[table][rep.name] = seg
+	a.segments[table][seg.Name] = seg
 }
 
 // transfer moves id between two sorted lists, which may be shared with a snapshot.

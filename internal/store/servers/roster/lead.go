@@ -32,6 +32,7 @@ type lead struct {
 
 	ordered  map[*session]struct{} // Have orders to send.
 	unsure   map[*server]struct{}  // May be listed wrongly.
+	uneven   map[*growth]struct{}  // Have a replica to take offline, or to bring back.
 	waiting  []*session            // Have an audit, and wait to be asked for a listing.
 	reports  []*session            // Have sent a listing.
 	lastTurn time.Time             // When a server that lacks much was last admitted.
@@ -76,6 +77,7 @@ func (r *Roster) Lead(ctx context.Context, commit Commit) {
 	}
 	l := &lead{
 		ctx: ctx, offer: offer, ordered: map[*session]struct{}{}, unsure: map[*server]struct{}{},
+		uneven:    map[*growth]struct{}{},
 		wakeAmend: make(chan struct{}, 1), wakeAudit: make(chan struct{}, 1),
 	}
 	// A build cannot be interrupted, so the next term must not wait for this.
@@ -105,6 +107,7 @@ func (r *Roster) replaceLead(condition func(current *lead) bool, next *lead) {
 	for _, s := range r.servers {
 		s.session = nil
 		s.liveness = liveness{}
+		s.progress = nil
 		// Another member may have had it unload meanwhile.
 		s.forgetConfirmations()
 		if s.link != nil {

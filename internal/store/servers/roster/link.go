@@ -121,9 +121,16 @@ func (r *Roster) listen(s *server, l *link, silence *time.Timer) error {
 			continue
 		}
 		silence.Stop() // Waiting for the lock is not the server's silence.
-		if m.Kind == holdings.Ask {
+		switch {
+		case m.Kind == holdings.Ask:
 			r.answerAsk(s, l, m.Segments)
-		} else if !r.receive(s, l, m) {
+		case m.Kind == holdings.Progress:
+			times, err := holdings.ReadProgress(m, time.Now())
+			if err != nil {
+				return err
+			}
+			r.takeProgress(s, l, times)
+		case !r.receive(s, l, m):
 			return errors.New("the link was replaced")
 		}
 	}

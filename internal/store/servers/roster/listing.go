@@ -11,6 +11,7 @@ import (
 type listing struct {
 	digest  holdings.Digest // Of every one, whatever its state.
 	awaited int
+	growing int
 }
 
 // standing is how a snapshot lists one replica.
@@ -69,16 +70,23 @@ func (r *Roster) listingOf(s *server) listing {
 // [Roster.Applied]. It reads every replica once.
 func (r *Roster) Reset(snapshot *placement.Snapshot) {
 	var listings []listing
+	growing := map[placement.SegmentID]*growth{}
 	scan(snapshot, func(run *replicaRun) {
 		l := slot(&listings, run.server)
 		for _, id := range run.ids {
 			l.move(id, unlisted, run.standing)
+		}
+		for i := 0; i < len(run.ids) && run.table.HasGrowing(); i++ {
+			if run.batch.Growing(run.first + i) {
+				l.moveGrowing(growing, run.server, placement.TableOf(run.table.Name()), new(run.segment(i)), run.standing)
+			}
 		}
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.snapshot = snapshot
 	r.listings = listings
+	r.growing = growing
 	clear(r.sweeps)
 	r.byID = nil
 	// A session has missed the versions in between, so each server starts another.
@@ -176,6 +184,9 @@ func (r *Roster) segmentChanged(table string, old, now *placement.Segment) {
 
 func (r *Roster) replicaChanged(id placement.ServerID, table string, seg *placement.Segment, from, to standing) {
 	slot(&r.listings, id).move(seg.ID, from, to)
+	if seg.Growing {
+		r.listings[id].moveGrowing(r.growing, id, table, seg, to)
+	}
 	if from == unlisted {
 		r.noteListed(id, seg.ID)
 	}

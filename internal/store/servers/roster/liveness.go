@@ -63,6 +63,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 		if r.lead == l {
 			r.count(l, r.proven() && time.Since(last) < proofLife)
 			r.admit(l)
+			r.weighGrowing(l)
 		}
 		last = time.Now()
 		r.mu.Unlock()

@@ -47,6 +47,12 @@ func newMetrics(r *Roster) *metrics {
 		}
 		return len(s.session.problems)
 	})
+	gauge("replicas_lagging", "Growing replicas that are offline for being behind.", func(s *server) int {
+		if s.session == nil {
+			return 0
+		}
+		return s.session.lagging
+	})
 	gauge("replicas_pinned", "Loads for changes that are not yet committed.", func(s *server) int { return len(s.pins) })
 	gauge("orphans", "Replicas that servers keep from before a restore, and that are not listed.", func(s *server) int {
 		if s.link == nil {

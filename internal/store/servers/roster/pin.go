@@ -14,6 +14,7 @@ type pin struct {
 	listed    bool // Known to be; false may also mean not known.
 	refused   bool // The server has said that waiting for it will not help.
 	holdings.Report
+	chase *chase // Nil unless the segment is growing.
 }
 
 // pinSet is one server's pins.

@@ -24,7 +24,11 @@ func (r *Roster) Report(server placement.ServerID, id placement.SegmentID) holdi
 	defer r.mu.Unlock()
 	if s := r.numbered(server); s != nil {
 		if p := s.pinOf(id); p != nil {
-			return p.Report
+			report := p.Report
+			if p.confirmed && p.chase != nil {
+				report.Problem = r.shortfall(s, p)
+			}
+			return report
 		}
 	}
 	return holdings.Report{}
@@ -81,13 +85,13 @@ func (ses *session) someProblems() (some []Problem) {
 	return some
 }
 
-// Problem says why a listed replica is not loaded, if its server has said. Only
+// Problem says why a listed replica is not loaded, if its server has said, or is behind. Only
 // the sequencing member knows.
 func (r *Roster) Problem(server placement.ServerID, id placement.SegmentID) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s := r.numbered(server); s != nil && s.session != nil {
-		return s.session.problems[id]
+		return cmp.Or(s.session.problems[id], r.lagProblem(s, id))
 	}
 	return ""
 }

@@ -24,6 +24,7 @@ func (r *Roster) follow(ses *session, table string, seg *placement.Segment, to s
 	if ses.audit != nil {
 		ses.audit.changed[seg.ID] = struct{}{}
 	}
+	delete(ses.bars, seg.ID)
 	// The server may have confirmed the replica for a ticket, or for a repair.
 	var confirmed bool
 	var digest uint64

@@ -28,8 +28,10 @@ type dataServer struct {
 	stores    []string // Nil means every member.
 	gate      gate
 	delay     atomic.Int64
-	broken    atomic.Bool            // Loads fail.
-	digest    atomic.Pointer[string] // Of every replica.
+	broken    atomic.Bool              // Loads fail.
+	digest    atomic.Pointer[string]   // Of every replica.
+	consumer  atomic.Pointer[consumer] // Of every growing replica. Nil keeps up.
+	earlier   bool                     // It is of a build that reports no progress.
 	holder    *client.Holder
 	stop      func()
 	stopped   bool
@@ -50,8 +52,12 @@ func (s *dataServer) config() client.HolderConfig {
 		m := s.rig.members[slices.IndexFunc(s.rig.members, func(m *member) bool { return strings.HasSuffix(m.url+":80", addr) })]
 		return m.listener.dial(&s.gate, &m.gate)
 	}
+	var storage client.Storage = s
+	if s.earlier {
+		storage = struct{ client.Storage }{s}
+	}
 	return client.HolderConfig{
-		Name: s.name, Address: s.name + ":1", Identity: "store", Stores: stores, Storage: s, Dir: s.dir, Batch: 8, Logger: quiet,
+		Name: s.name, Address: s.name + ":1", Identity: "store", Stores: stores, Storage: storage, Dir: s.dir, Batch: 8, Logger: quiet,
 		HTTP: &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}},
 	}
 }
@@ -132,6 +138,25 @@ func (s *dataServer) Lookup(id uint64) (client.SegmentInfo, bool) {
 }
 
 func (s *dataServer) Digest(uint64) string { return *cmp.Or(s.digest.Load(), new("")) }
+
+// consumer gives a replica's progress at some time. Both are in epoch milliseconds.
+type consumer func(now int64) int64
+
+func (s *dataServer) Progress() map[uint64]int64 {
+	at := time.Now().UnixMilli()
+	if c := s.consumer.Load(); c != nil {
+		at = (*c)(at)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	times := map[uint64]int64{}
+	for id, seg := range s.disk {
+		if seg.Growing {
+			times[id] = at
+		}
+	}
+	return times
+}
 
 func (s *dataServer) Load(ctx context.Context, segments []client.SegmentInfo) error {
 	// A timer that is already due can crash the race detector inside a bubble (Go 1.26).

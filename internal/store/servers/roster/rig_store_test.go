@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -216,6 +217,7 @@ type change struct {
 }
 
 // begin orders the loads that put a segment, new or not, on exactly these servers.
+// It is growing if its name starts with that word.
 func (g *rig) begin(name string, servers ...placement.ServerID) *change {
 	g.mu.Lock()
 	c := &change{rig: g, member: g.leader.Load(), term: g.leader.Load().term}
@@ -225,9 +227,16 @@ func (g *rig) begin(name string, servers ...placement.ServerID) *change {
 		old.ID = g.nextID.Add(1)
 	}
 	c.segment = placement.Segment{ID: old.ID, Name: name, Start: 0, End: 1, Rows: 1, Online: slices.Sorted(slices.Values(servers))}
+	var standsFor []placement.SegmentID
+	if strings.HasPrefix(name, "growing") {
+		c.segment.Growing, c.segment.Start, c.segment.End = true, placement.NoStart, placement.NoEnd
+		if slices.ContainsFunc(old.Online, func(id placement.ServerID) bool { return !slices.Contains(servers, id) }) {
+			standsFor = []placement.SegmentID{old.ID}
+		}
+	}
 	var loads []Load
 	for _, id := range servers {
-		loads = append(loads, Load{id, table, new(c.segment)})
+		loads = append(loads, Load{Server: id, Table: table, Segment: new(c.segment), StandsFor: standsFor})
 	}
 	c.Ticket = c.member.Load(loads, false)
 	return c

@@ -49,7 +49,7 @@ type Config struct {
 //	              ├ repairs   listed replicas that are not yet confirmed
 //	              └ audit     a full comparison, when the digests differ
 //
-// Of a settled replica it remembers nothing but a share in its server's digest.
+// Of a settled replica, unless it is growing, it remembers nothing but a share in its server's digest.
 // Even grace periods are timed by the servers, which ask before they unload, so
 // a new sequencer has nothing to take over.
 type Roster struct {
@@ -63,6 +63,7 @@ type Roster struct {
 	snapshot *placement.Snapshot // The last one applied.
 	listings []listing           // By server id, for that snapshot.
 	sweeps   map[*sweep]struct{} // Have yet to take some replicas out of listings.
+	growing  map[placement.SegmentID]*growth
 	servers  map[string]*server
 	byID     []*server
 	lead     *lead // Nil unless this member sequences.
@@ -79,6 +80,8 @@ type server struct {
 	session *session // Only on link, and only while leading.
 	liveness
 	currentAt placement.Version // See Status.Version.
+	// progress is its last report of this term, in epoch milliseconds. It outlives a session.
+	progress map[placement.SegmentID]int64
 
 	// pins and waiters belong to tickets, and outlive sessions.
 	pinSet
@@ -96,6 +99,7 @@ func New(cfg Config) *Roster {
 		cfg.Logger.Warn("the grace period is too short: a router that lags without being stale may find replicas unloaded", "grace", cfg.Grace, "stale_after", follower.StaleAfter)
 	}
 	r := &Roster{cfg: cfg, snapshot: placement.Empty(0), sweeps: map[*sweep]struct{}{}, servers: map[string]*server{}}
+	r.growing = map[placement.SegmentID]*growth{}
 	r.metrics = newMetrics(r)
 	return r
 }
@@ -145,6 +149,8 @@ type Status struct {
 	// have other data than their segment. Problems has the reasons for a few.
 	Failing  int       `json:"failing,omitempty"`
 	Problems []Problem `json:"problems,omitempty"`
+	// Lagging counts the growing replicas that it has loaded, and that are offline for being behind.
+	Lagging int `json:"lagging,omitempty"`
 	// Version is the latest for which it was known to hold all that is listed.
 	Version placement.Version `json:"version"`
 }
@@ -170,6 +176,7 @@ func (r *Roster) Servers() []Status {
 		if s.session != nil {
 			row.InSession, row.Verified, row.Loading = true, s.session.verified, len(s.pins)+len(s.session.repairs)
 			row.Failing, row.Problems = len(s.session.problems), s.session.someProblems()
+			row.Lagging = s.session.lagging
 		}
 		if r.lead != nil {
 			r.noteCurrent(s)

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"time"
+
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -23,13 +25,17 @@ type session struct {
 	// suspects may be listed wrongly, and wait for the next commit.
 	suspects []placement.SegmentID
 
+	hearing
+	// bars has, for each growing replica that was refused an unload, its progress at that time.
+	bars map[placement.SegmentID]int64
+
 	// Orders gather here until the lock is released; see sendOrders.
 	loads    []holdings.Segment
 	releases []placement.SegmentID
 	adopted  []placement.SegmentID
 }
 
-// receive handles any message but a beat, heat or a question. It reports whether l is still in use.
+// receive handles any message but a beat, heat, progress or a question. It reports whether l is still in use.
 func (r *Roster) receive(s *server, l *link, m holdings.Message) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -93,6 +99,9 @@ func (r *Roster) confirm(ses *session, m holdings.Message) {
 			p.confirmed = true
 			p.refused = false
 			p.Report = holdings.Report{DataDigest: digest}
+			if p.chase != nil {
+				p.chase.confirmedAt = time.Now()
+			}
 		}
 		switch rep := ses.repairs[id]; {
 		case rep == nil || rep.confirmed:
@@ -145,6 +154,6 @@ func describe(table string, seg *placement.Segment) holdings.Segment {
 	return holdings.Segment{
 		ID: seg.ID, Table: table, Name: seg.Name,
 		Start: seg.Start, End: seg.End, Partition: seg.Partition, Rows: seg.Rows,
-		Content: seg.Content, URI: seg.URI, DataDigest: seg.DataDigest,
+		Content: seg.Content, URI: seg.URI, DataDigest: seg.DataDigest, Growing: seg.Growing,
 	}
 }

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"strconv"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
@@ -28,7 +30,7 @@ func keyOf(s holdings.Segment) dataKey {
 		s.URI = ""
 	}
 	var room [256]byte
-	return dataKey(xxh3.Hash128(s.AppendOrigin(s.Append(room[:0]))))
+	return dataKey(xxh3.Hash128(strconv.AppendBool(s.AppendOrigin(s.Append(room[:0])), s.Growing)))
 }
 
 // released remembers the ids of data lately given up. An entry that outlives

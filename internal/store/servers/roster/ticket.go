@@ -10,11 +10,14 @@ import (
 )
 
 // Load is one replica that a change wants online. The segment's lists of
-// servers are ignored.
+// servers are ignored, except that a growing replica is compared with those in Online.
 type Load struct {
 	Server  placement.ServerID
 	Table   string
 	Segment *placement.Segment
+	// StandsFor names the growing segments of which the change gives up a replica. This one
+	// must first be as far along as any of theirs was when it was ordered.
+	StandsFor []placement.SegmentID
 }
 
 // Ticket is the loads for one change.
@@ -23,6 +26,9 @@ type Ticket struct {
 	waiters []*waiter
 	servers int // That the loads name; a waiter is kept only for one that is known.
 	bulk    bool
+	growing bool // Some load is.
+	// goals are by the first element of a StandsFor, which many loads may share.
+	goals   map[*placement.SegmentID]*goal
 	pending int // Waiters that are not settled.
 	done    chan struct{}
 }
@@ -87,6 +93,7 @@ func (r *Roster) enlist(w *waiter, order holdings.Message) {
 		return
 	}
 	w.pins = s.pinAll(w.loads)
+	r.beginChases(w)
 	w.server = s
 	s.waiters = append(s.waiters, w)
 	w.ticket.waiters = append(w.ticket.waiters, w)
@@ -117,7 +124,7 @@ func (w *waiter) check() {
 	s := w.server
 	for ; w.next < len(w.loads); w.next++ {
 		p := w.pins[w.next]
-		if !p.confirmed && !p.refused {
+		if !p.refused && !w.ticket.roster.counts(s, p) {
 			break
 		}
 		w.refused = w.refused || p.refused
@@ -153,8 +160,8 @@ func (t *Ticket) Wait(ctx context.Context) error {
 }
 
 // Confirmed reports whether the replica may be listed online: its server is
-// external, or is alive and has confirmed it in its current incarnation. The
-// answer can go back to false, so ask again when building the commit.
+// external, or is alive and has confirmed it in its current incarnation, and a growing
+// one has caught up. The answer can go back to false, so ask again when building the commit.
 func (t *Ticket) Confirmed(server placement.ServerID, id placement.SegmentID) bool {
 	r := t.roster
 	r.mu.Lock()
@@ -164,7 +171,7 @@ func (t *Ticket) Confirmed(server placement.ServerID, id placement.SegmentID) bo
 		return s != nil
 	}
 	p := s.pinOf(id)
-	return s.serving() && r.lead.ctx.Err() == nil && p != nil && p.confirmed
+	return s.serving() && r.lead.ctx.Err() == nil && p != nil && r.counts(s, p)
 }
 
 // AllConfirmed reports whether [Ticket.Confirmed] holds for every load, at a
@@ -178,7 +185,7 @@ func (t *Ticket) AllConfirmed() bool {
 			return false
 		}
 	}
-	return len(t.waiters) == t.servers
+	return len(t.waiters) == t.servers && !t.growing
 }
 
 // Release ends the ticket. Loads that no committed version lists are abandoned,

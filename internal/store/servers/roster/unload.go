@@ -56,6 +56,7 @@ func (r *Roster) answerAsk(s *server, l *link, asked []holdings.Segment) {
 	for i := range questions {
 		if q := &questions[i]; r.mayUnload(s, q) {
 			allowed = append(allowed, q.ID)
+			delete(ses.bars, q.ID)
 		}
 	}
 	r.metrics.unloads.Add(float64(len(allowed)))
@@ -84,10 +85,34 @@ func (r *Roster) mayUnload(s *server, q *question) bool {
 	}
 	// Under another id the name has newer content, and this copy is the last of
 	// the segment until some server has that.
+	var bar int64
+	if q.shown.Growing {
+		if s.unheard() {
+			return false
+		}
+		bar = s.raiseBar(q.ID)
+	}
 	fleet := copies.FleetOf(r.snapshot)
 	fleet.Holds = func(id placement.ServerID) bool {
 		other := r.numbered(id)
-		return other != nil && other.serving() && other.session.verified && other.session.repairs[q.shown.ID] == nil
+		return other != nil && other.serving() && other.session.verified && other.session.repairs[q.shown.ID] == nil &&
+			(bar == 0 || other.heard() && other.progress[q.shown.ID] >= bar)
 	}
 	return fleet.Cover(q.shown.Online, q.shown.Disabled).AllowsUnload()
+}
+
+// raiseBar returns how far along another replica must be to stand in for this growing one.
+// It goes on growing, and the two report at different moments, so a replica that keeps
+// pace might never be seen level with it. It is enough to reach where it was at its last asking.
+func (s *server) raiseBar(id placement.SegmentID) int64 {
+	now := s.progress[id]
+	last, asked := s.session.bars[id]
+	if s.session.bars == nil {
+		s.session.bars = map[placement.SegmentID]int64{}
+	}
+	s.session.bars[id] = now
+	if asked {
+		return min(last, now)
+	}
+	return now
 }

@@ -82,7 +82,7 @@ func TestServerIgnoresOrdersOfAnEarlierTerm(t *testing.T) {
 		g.lag(0, true)
 		g.elect(1)
 		time.Sleep(time.Second)
-		stray := g.members[0].Load([]Load{{0, table, &placement.Segment{ID: 99, Name: "stray"}}}, false)
+		stray := g.members[0].Load([]Load{{Server: 0, Table: table, Segment: &placement.Segment{ID: 99, Name: "stray"}}}, false)
 		defer stray.Release()
 		time.Sleep(time.Second)
 		g.servers[0].wantHolds("a")

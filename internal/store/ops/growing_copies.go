@@ -1,0 +1,53 @@
+package ops
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// A growing replica stands in for another only once it is as far along. Progress is not in
+// the placement, so the draft only says whom each load stands in for, and the load counts as
+// confirmed once it has caught up. A forced change asks for none of this.
+
+// givesUpGrowing reports whether a growing segment that stays would lose an online replica.
+func (d *Draft) givesUpGrowing(s *slot) bool {
+	return s.now.Growing && s.exists && s.sameContent() && !d.change.Force &&
+		slices.ContainsFunc(s.before.Online, func(id placement.ServerID) bool { return !lists(&s.now, id) })
+}
+
+// mustKeepUp reports whether a replica that is online already must be confirmed
+// again, since one that may be further along is given up.
+func (d *Draft) mustKeepUp(s *slot, id placement.ServerID) bool {
+	return d.givesUpGrowing(s) && d.serverByID(id).Alive
+}
+
+// stream is the growing segments of one partition, of which each is taken to succeed the last.
+type stream struct {
+	table     *table
+	partition int32
+}
+
+// replacedGrowing returns the growing segments that a replace drops, or a put gives new content.
+func (d *Draft) replacedGrowing() map[stream][]placement.SegmentID {
+	replaced := map[stream][]placement.SegmentID{}
+	for _, s := range d.slots {
+		_, byReplace := d.change.ops[s.op].(*replaceOp)
+		if s.existed && s.before.Growing && (s.exists && !s.sameContent() || !s.exists && byReplace) {
+			key := stream{s.table, s.before.Partition}
+			replaced[key] = append(replaced[key], s.before.ID)
+		}
+	}
+	return replaced
+}
+
+// standsFor returns the [Load.StandsFor] of a slot's loads.
+func (d *Draft) standsFor(s *slot, replaced func() map[stream][]placement.SegmentID) []placement.SegmentID {
+	switch {
+	case d.givesUpGrowing(s):
+		return []placement.SegmentID{s.now.ID}
+	case s.now.Growing && s.exists && !s.sameContent() && !d.change.Force:
+		return replaced()[stream{s.table, s.now.Partition}]
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package roster
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// chase is what a growing replica must do, beyond confirming its load, to count for a change.
+type chase struct {
+	table       string
+	rivals      []growingReplica // Those that the change wants online.
+	goal        *goal            // Nil if it stands in for none.
+	confirmedAt time.Time
+}
+
+// goal is how far along the replicas of some segments were when a change set out to give one up.
+// It stays fixed. Servers report at different moments, so one that keeps pace might never be seen level.
+type goal struct {
+	segments []placement.SegmentID
+	progress int64
+	known    bool
+}
+
+// beginChases gives a chase to each of a waiter's growing loads.
+func (r *Roster) beginChases(w *waiter) {
+	t := w.ticket
+	for i, l := range w.loads {
+		if !l.Segment.Growing {
+			continue
+		}
+		if !t.growing {
+			t.growing = true
+			t.goals = map[*placement.SegmentID]*goal{}
+		}
+		p := w.pins[i]
+		if p.chase == nil {
+			p.chase = &chase{table: l.Table}
+		}
+		p.chase.rivals = nil
+		for _, id := range l.Segment.Online {
+			p.chase.rivals = append(p.chase.rivals, growingReplica{server: id})
+		}
+		if len(l.StandsFor) > 0 {
+			key := &l.StandsFor[0]
+			if t.goals[key] == nil {
+				t.goals[key] = &goal{segments: l.StandsFor}
+				r.fix(t.goals[key])
+			}
+			p.chase.goal = t.goals[key]
+		}
+	}
+}
+
+// fix sets a goal as soon as its replicas have been heard, and reports whether it is set.
+// An online replica on a server that has died counts with the last progress that it gave.
+func (r *Roster) fix(g *goal) bool {
+	if g.known {
+		return true
+	}
+	g.progress = 0
+	for _, id := range g.segments {
+		listed := r.growing[id]
+		if listed == nil {
+			continue
+		}
+		if _, known := r.front(id, listed.replicas); !known {
+			return false
+		}
+		for _, replica := range listed.replicas {
+			if s := r.numbered(replica.server); s != nil && replica.standing == online {
+				g.progress = max(g.progress, s.progress[id])
+			}
+		}
+	}
+	g.known = true
+	return true
+}
+
+// counts reports whether a pinned replica is confirmed and, if it is growing, has caught up.
+func (r *Roster) counts(s *server, p *pin) bool {
+	return p.confirmed && (p.chase == nil || r.shortfall(s, p) == "")
+}
+
+// shortfall says why a growing replica that is confirmed does not count yet, or returns "".
+func (r *Roster) shortfall(s *server, p *pin) string {
+	const unheard = "not every replica has reported its progress yet"
+	c := p.chase
+	progress, reported := s.progress[p.id]
+	if !s.heard() || !reported && time.Since(c.confirmedAt) < progressWait {
+		return noProgress
+	}
+	furthest, _ := r.front(p.id, c.rivals)
+	if listed := r.growing[p.id]; listed != nil {
+		others, known := r.front(p.id, listed.replicas)
+		if !known {
+			return unheard
+		}
+		furthest = max(furthest, others)
+	}
+	switch why := lagOf(progress, furthest, r.maxLag(c.table)); {
+	case why != "" || c.goal == nil:
+		return why
+	case !r.fix(c.goal):
+		return unheard
+	case progress >= c.goal.progress:
+		return ""
+	case progress == 0:
+		return noProgress
+	}
+	return fmt.Sprintf("it is %v behind the replica that it would stand in for", millis(c.goal.progress-progress))
+}

@@ -1,0 +1,200 @@
+package roster
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// A growing replica goes offline, as awaited, when it is more than max_lag behind its segment's
+// furthest running replica. Its repair then stays open, confirmed, until it has caught up.
+// So the placement holds all that a new sequencer needs, and progress is never in the log.
+
+// maxLag returns a table's max_lag in milliseconds.
+func (r *Roster) maxLag(table string) int64 {
+	lag, _ := plan.MaxLag(r.snapshot.Table(table).Settings()) // It was checked as it was set.
+	return lag.Milliseconds()
+}
+
+// caughtUp asks for half of max_lag, so that a replica near the limit does not come and go.
+func caughtUp(behind, maxLag int64) bool { return behind <= maxLag/2 }
+
+// weighStep is how many growing segments are weighed in one hold of the lock, which every change needs.
+const weighStep = 256
+
+// weighGrowing takes one tick, under the lock. It finds the growing segments that are listed wrongly.
+func (r *Roster) weighGrowing(l *lead) {
+	heard := r.listenForProgress()
+	lags, lagging, weighed := map[string]int64{}, map[*server]int{}, 0
+	for _, g := range r.growing {
+		lag, ok := lags[g.table]
+		if !ok {
+			lag = r.maxLag(g.table)
+			lags[g.table] = lag
+		}
+		r.weigh(g, lag, func(s *server, from, to standing) {
+			if from != to {
+				l.uneven[g] = struct{}{}
+			} else {
+				lagging[s]++
+			}
+		})
+		if weighed++; weighed%weighStep == 0 {
+			r.mu.Unlock()
+			runtime.Gosched()
+			r.mu.Lock()
+		}
+	}
+	for _, ses := range heard {
+		ses.weighed = true
+		ses.lagging = lagging[ses.server]
+		if s := ses.server; !s.record.Alive && r.listingOf(s).growing > 0 {
+			l.review(s) // It has waited for this to be marked up.
+		}
+	}
+	if len(l.uneven) > 0 {
+		signal(l.wakeAmend)
+	}
+}
+
+// weigh calls verdict for each replica that must go offline or online, and for each that stays awaited for its lag.
+func (r *Roster) weigh(g *growth, maxLag int64, verdict func(s *server, from, to standing)) {
+	furthest, known := r.front(g.id, g.replicas)
+	// The anchor is the replica that answers if no other does. Lag never takes it offline.
+	var anchor *server
+	var room [8]contender
+	contenders, best := room[:0], int64(-1)
+	for _, replica := range g.replicas {
+		s := r.numbered(replica.server)
+		if s == nil || s.record.External || !s.heard() && replica.standing != online {
+			continue
+		}
+		progress := s.progress[g.id]
+		c := contender{s, replica.standing, replica.standing, furthest - progress}
+		switch {
+		case c.from == online && s.heard() && c.behind > maxLag:
+			c.to = awaited
+		case c.from == online:
+		case c.from == disabled || !s.session.loaded(g.id):
+			continue
+		case known && caughtUp(c.behind, maxLag):
+			c.to = online
+		}
+		contenders = append(contenders, c)
+		if rank := c.rank(progress); rank > best && c.usable(g.id) && (known || c.from == online) {
+			anchor, best = s, rank
+		}
+	}
+	for _, c := range contenders {
+		if c.server == anchor || anchor == nil && c.from == online {
+			c.to = online
+		}
+		if c.from != online || c.to != online {
+			verdict(c.server, c.from, c.to)
+		}
+	}
+}
+
+// contender is a growing replica that is online, or is loaded and could be.
+type contender struct {
+	*server
+	from, to standing
+	behind   int64
+}
+
+// usable reports whether routers would ask it, if it were online.
+func (c contender) usable(id placement.SegmentID) bool {
+	if c.session != nil {
+		if rep := c.session.repairs[id]; rep != nil && rep.lacking && !rep.confirmed {
+			return false
+		}
+	}
+	return c.expected() && c.record.Declared != placement.Down
+}
+
+// rank prefers one that is online by right, then one that is online already, and then the furthest.
+func (c contender) rank(progress int64) int64 {
+	switch {
+	case c.to == online:
+		return 2<<60 + progress
+	case c.from == online:
+		return 1<<60 + progress
+	}
+	return progress
+}
+
+// loaded reports whether the server has confirmed a replica that is listed as awaited.
+func (ses *session) loaded(id placement.SegmentID) bool {
+	rep := ses.repairs[id]
+	return rep != nil && rep.confirmed
+}
+
+// amendGrowing weighs the uneven segments again, and reports whether they all fitted.
+// If the amendment fails, the next tick finds them again.
+func (r *Roster) amendGrowing(l *lead, a *amendment) bool {
+	for g := range l.uneven {
+		if a.room <= 0 {
+			signal(l.wakeAmend)
+			break
+		}
+		if l.cold[g.table] {
+			continue
+		}
+		delete(l.uneven, g)
+		seg, table := a.segment(g.table, g.name, g.id)
+		if !g.matches(seg) {
+			continue // A change to it is on its way to being applied.
+		}
+		r.weigh(g, r.maxLag(g.table), func(s *server, from, to standing) {
+			switch {
+			case from == to:
+				return
+			case to == online:
+				seg.Offline, seg.Online = transfer(s.record.ID, seg.Offline, seg.Online)
+			default:
+				seg.Online, seg.Offline = transfer(s.record.ID, seg.Online, seg.Offline)
+			}
+			a.room = max(0, a.room-1)
+			a.put(table, seg)
+		})
+	}
+	return len(l.uneven) == 0
+}
+
+func (g *growth) matches(seg *placement.Segment) bool {
+	for _, replica := range g.replicas {
+		if standingOf(seg, replica.server) != replica.standing {
+			return false
+		}
+	}
+	return len(g.replicas) == len(seg.Online)+len(seg.Offline)
+}
+
+// lagProblem says how far behind a replica is, if that is what keeps it offline.
+func (r *Roster) lagProblem(s *server, id placement.SegmentID) string {
+	g := r.growing[id]
+	if g == nil || !s.heard() || !s.session.loaded(id) {
+		return ""
+	}
+	furthest, _ := r.front(id, g.replicas)
+	return lagOf(s.progress[id], furthest, r.maxLag(g.table))
+}
+
+const noProgress = "its server reports no progress for this growing segment"
+
+// lagOf says why a replica has not caught up, or returns "" if it has.
+func lagOf(progress, furthest, maxLag int64) string {
+	switch {
+	case caughtUp(furthest-progress, maxLag):
+		return ""
+	case progress == 0:
+		return noProgress
+	}
+	return fmt.Sprintf("it is %v behind the furthest replica, and goes online within %v, which is half of %s",
+		millis(furthest-progress), millis(maxLag/2), plan.SettingMaxLag)
+}
+
+func millis(n int64) time.Duration { return time.Duration(n) * time.Millisecond }

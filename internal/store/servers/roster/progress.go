@@ -1,0 +1,109 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// progressWait is how long a server has to report progress, once its session has begun or it has
+// confirmed a load. Until then nothing is concluded from its silence. After that its progress is 0.
+const progressWait = 2 * time.Second
+
+// hearing is what a session has shown of its server's progress.
+type hearing struct {
+	waited  time.Duration // In ticks.
+	heard   bool          // The server's progress is from this session.
+	weighed bool          // Every growing segment has been weighed since.
+	lagging int           // See Status.Lagging.
+}
+
+// growth is a growing segment as the snapshot lists it.
+type growth struct {
+	id          placement.SegmentID
+	table, name string
+	replicas    []growingReplica
+}
+
+type growingReplica struct {
+	server   placement.ServerID
+	standing standing
+}
+
+// moveGrowing follows a change in the standing of a growing replica, on the server that l is of.
+func (l *listing) moveGrowing(all map[placement.SegmentID]*growth, server placement.ServerID, table string, seg *placement.Segment, to standing) {
+	g := all[seg.ID]
+	if g == nil {
+		g = &growth{id: seg.ID}
+		all[seg.ID] = g
+	}
+	l.growing -= len(g.replicas)
+	g.replicas = slices.DeleteFunc(g.replicas, func(r growingReplica) bool { return r.server == server })
+	if to != unlisted {
+		g.table, g.name = table, seg.Name
+		g.replicas = append(g.replicas, growingReplica{server, to})
+	}
+	l.growing += len(g.replicas)
+	if len(g.replicas) == 0 {
+		delete(all, seg.ID)
+	}
+}
+
+// takeProgress only keeps a report, which was decoded without the lock. The next tick weighs it.
+func (r *Roster) takeProgress(s *server, l *link, times map[placement.SegmentID]int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s.session == nil || s.session.link != l {
+		return
+	}
+	s.progress = times
+	s.session.heard = true
+	r.wakeWaiters(s)
+}
+
+// listenForProgress takes one tick, and returns the sessions whose progress is known.
+func (r *Roster) listenForProgress() (heard []*session) {
+	for _, s := range r.servers {
+		ses := s.session
+		if ses == nil {
+			continue
+		}
+		ses.waited += tick
+		if !ses.heard && ses.waited > progressWait {
+			// It is of an earlier build, or its storage has no progress to give.
+			s.progress = map[placement.SegmentID]int64{}
+			ses.heard = true
+		}
+		if ses.heard {
+			heard = append(heard, ses)
+		}
+		r.wakeWaiters(s) // A change may be waiting for time to pass, or for another server's report.
+	}
+	return heard
+}
+
+// running reports whether the server's progress counts toward a segment's furthest. One that
+// is only between sessions does, or each broken link would bring its laggards back.
+func (s *server) running() bool {
+	return s.expected() || s.session != nil && !s.session.leaving
+}
+
+// heard reports whether the server's progress is that of the process now in session.
+func (s *server) heard() bool { return s.session != nil && s.session.heard }
+
+// unheard reports whether the server runs and has yet to give its progress, as after an election.
+func (s *server) unheard() bool { return s.running() && !s.heard() }
+
+// front returns the furthest progress of a segment on these servers, among those that run.
+// It is not known while one of them has given none in this term.
+func (r *Roster) front(id placement.SegmentID, replicas []growingReplica) (furthest int64, known bool) {
+	known = true
+	for _, replica := range replicas {
+		if s := r.numbered(replica.server); s != nil && s.running() {
+			furthest = max(furthest, s.progress[id])
+			known = known && (s.heard() || s.progress != nil)
+		}
+	}
+	return furthest, known
+}
