@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"time"
 
@@ -106,13 +107,13 @@ func newQueryCommand() *cobra.Command {
 	cmd.Flags().StringVar(&q.Affinity, "affinity", "", "any text; queries that share it go to the same replicas")
 	cmd.Flags().StringToStringVar(&q.Prefer, "prefer", nil, "use servers with these labels where possible, such as tier=canary")
 	payload := cmd.Flags().String("payload", "", "JSON that each server is given, or @FILE")
-	merge := cmd.Flags().String("merge", "", `how to join the servers' rows, such as {"by":["city"],"sum":["n"]}, or @FILE`)
+	merge := cmd.Flags().String("merge", "", `how to join the servers' rows, such as {"by":["city"],"sum":["n"],"order":["-n"],"limit":10}, or @FILE`)
 	planOnly := cmd.Flags().Bool("plan", false, "show the plan without running it")
 	return clientCommand(cmd, netx.Read, 30*time.Second, func(ctx context.Context, s *session, args []string) error {
 		if err := q.parse(args); err != nil {
 			return err
 		}
-		if err := errors.Join(readJSONFlag("payload", *payload, &q.Payload), readJSONFlag("merge", *merge, &q.Merge)); err != nil {
+		if err := errors.Join(readJSONFlag("payload", *payload, &q.Payload), readMergeFlag(*merge, &q.Query)); err != nil {
 			return err
 		}
 		q.MaxAgeMS = (*maxAge + time.Millisecond - 1).Milliseconds()
@@ -122,4 +123,23 @@ func newQueryCommand() *cobra.Command {
 		}
 		return errors.Join(s.print(answer, cli.Answer(answer, *planOnly)), err)
 	})
+}
+
+// readMergeFlag refuses a limit of 0 itself, since a client.Merge would send that as no limit.
+func readMergeFlag(text string, q *client.Query) error {
+	if text == "" {
+		return nil
+	}
+	const unset = math.MinInt
+	q.Merge = &client.Merge{Limit: unset}
+	if err := readJSONFlag("merge", text, &q.Merge); err != nil || q.Merge == nil {
+		return err
+	}
+	switch q.Merge.Limit {
+	case 0:
+		return errors.New("--merge: limit must be at least 1")
+	case unset:
+		q.Merge.Limit = 0
+	}
+	return nil
 }

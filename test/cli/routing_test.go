@@ -46,5 +46,7 @@ func TestAQueryTakesKeysAndAPayloadAndPrintsItsRows(t *testing.T) {
 	contains(t, sh.run("query", "t_OFFLINE", "--payload", `{"echo":true}`), `{"echo":true}`)
 	sh.fails("--payload must be JSON", "query", "t_OFFLINE", "--payload", "SELECT 1")
 	sh.fails(`unknown field "avg"`, "query", "t_OFFLINE", "--merge", `{"avg":["rows"]}`)
+	sh.fails("limit must be at least 1", "query", "t_OFFLINE", "--merge", `{"order":["rows"],"limit":0}`)
+	sh.fails("limit needs order or by", "query", "t_OFFLINE", "--merge", `{"sum":["rows"],"limit":1}`)
 	sh.fails("is not low, normal or high", "query", "t_OFFLINE", "--priority", "urgent")
 }
