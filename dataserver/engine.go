@@ -1,7 +1,6 @@
 package dataserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -67,33 +66,28 @@ func (b *blocking) answer(ctx context.Context, request Request) (result Result, 
 		}
 	}
 	lacked := slices.Compact(slices.Sorted(slices.Values(result.Missing)))
-	var sums Sums
-	for _, replica := range held {
-		if _, lacks := slices.BinarySearch(lacked, replica.id); lacks {
-			continue
+	if result.Sums == nil {
+		result.Sums = new(Sums)
+		for _, replica := range held {
+			if _, lacks := slices.BinarySearch(lacked, replica.id); !lacks {
+				result.Sums.Add(replica.sums)
+			}
 		}
-		// Other replies' progress would otherwise speak for rows that this one may lack.
-		if replica.growing && result.Progress <= 0 {
-			return Result{}, fmt.Errorf("the engine read growing segment %d, and gave no progress", replica.id)
-		}
-		sums.Add(replica.sums)
 	}
-	result.Sums = cmp.Or(result.Sums, &sums)
 	result.Missing = append(lacked, unknown...)
 	return result, nil
 }
 
 type heldReplica struct {
-	id      uint64
-	sums    Sums
-	growing bool
+	id   uint64
+	sums Sums
 }
 
 func (b *blocking) look(ids []uint64) (held []heldReplica, unknown []uint64) {
 	held = make([]heldReplica, 0, len(ids))
 	for _, id := range ids {
 		if info, ok := b.storage.Lookup(id); ok {
-			held = append(held, heldReplica{id, datawire.SumsOf(info.Name, info.Rows), info.Growing})
+			held = append(held, heldReplica{id, datawire.SumsOf(info.Name, info.Rows)})
 		} else {
 			unknown = append(unknown, id)
 		}

@@ -54,7 +54,8 @@ type Result struct {
 	// Sums, if nil, are worked out from the Storage. An [Engine] must set them.
 	Sums *Sums
 	// Progress must be set if Body covers a growing segment: it has every row that entered their
-	// streams up to this time, in epoch milliseconds. Read it before the rows.
+	// streams up to this time, in epoch milliseconds. Read it before the rows. Routers fail a
+	// result that lacks it.
 	Progress int64
 }
 

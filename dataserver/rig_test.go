@@ -28,7 +28,7 @@ const (
 	patience = 30 * time.Second
 )
 
-// storage has ids 1 to 9, each with as many rows as its id. 8 is growing.
+// storage has ids 1 to 9, each with as many rows as its id.
 type storage struct{}
 
 func (storage) IDs() iter.Seq[uint64]                            { return slices.Values([]uint64{1, 2, 3, 4, 5, 6, 7, 8, 9}) }
@@ -36,7 +36,7 @@ func (storage) Load(context.Context, []client.SegmentInfo) error { return nil }
 func (storage) Unload([]uint64) error                            { return nil }
 
 func (storage) Lookup(id uint64) (client.SegmentInfo, bool) {
-	return client.SegmentInfo{ID: id, Table: "t", Name: fmt.Sprint("s", id), Rows: int64(id), Growing: id == 8}, id >= 1 && id <= 9
+	return client.SegmentInfo{ID: id, Table: "t", Name: fmt.Sprint("s", id), Rows: int64(id)}, id >= 1 && id <= 9
 }
 
 // rig is a running server. Its store never answers, which the data path does not need.

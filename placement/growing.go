@@ -1,5 +1,7 @@
 package placement
 
+import "slices"
+
 // A growing segment's row holds the complement of its Rows, which is negative. So
 // the flag takes no column, and the digests and both encodings cover it as they are.
 // Its range is all time, so scans need not know of it. See journal/growing-segments.md.
@@ -32,6 +34,29 @@ func (t *Table) HasGrowing() bool { return t != nil && t.growing > 0 }
 
 // AllGrowing reports whether the table has no segment that is not growing.
 func (t *Table) AllGrowing() bool { return t == nil || t.growing == t.count }
+
+// IsGrowing reports whether id is a growing segment of the table. The first call on a version finds them all.
+func (t *Table) IsGrowing(id SegmentID) bool {
+	if !t.HasGrowing() {
+		return false
+	}
+	ids := t.growingIDs.Load()
+	if ids == nil {
+		ids = new([]SegmentID)
+		t.Scan(Filter{Start: NoEnd - 1, End: NoEnd}, new(Batch), func(b *Batch) bool {
+			for i, id := range b.IDs {
+				if b.Growing(i) {
+					*ids = append(*ids, id)
+				}
+			}
+			return true
+		})
+		slices.Sort(*ids)
+		t.growingIDs.Store(ids)
+	}
+	_, found := slices.BinarySearch(*ids, id)
+	return found
+}
 
 // Growing reports whether the segment behind IDs[i] is growing, as cheaply as [Batch.Size].
 func (b *Batch) Growing(i int) bool {

@@ -11,9 +11,10 @@ import (
 type Table struct {
 	*heading
 	tree
-	origins origins
-	digest  uint64
-	indexes [indexKinds]atomic.Pointer[lazyIndex] // nil until someone may want one
+	origins    origins
+	digest     uint64
+	indexes    [indexKinds]atomic.Pointer[lazyIndex] // nil until someone may want one
+	growingIDs atomic.Pointer[[]SegmentID]           // in order; nil until someone asks
 }
 
 // heading is the part of a table that changes of segments leave alone.

@@ -15,7 +15,6 @@ import (
 type call struct {
 	ticket scatter.Ticket
 	server placement.ServerID
-	table  string
 	first  bool
 	open   bool
 	counts bool // its result is part of the answer
@@ -49,7 +48,7 @@ func (j *job) send(request *scatter.Request) {
 		Version: request.Snapshot.Version(), Timeout: request.Deadline.Sub(w.Loop.Now()),
 	}
 	token := len(j.calls)
-	j.calls = append(j.calls, call{ticket: request.Ticket, server: request.Server, table: request.Table, first: request.Kind == scatter.First, open: true})
+	j.calls = append(j.calls, call{ticket: request.Ticket, server: request.Server, first: request.Kind == scatter.First, open: true})
 	j.open++
 	j.trace.sent(request)
 	j.calls[token].sent = w.servers.Send(peerOf(server), &asked, j, uint64(token))
@@ -91,8 +90,7 @@ func (j *job) cancelCalls() {
 	}
 }
 
-// errNoProgress keeps other replies' progress from speaking for rows that this one may lack.
-var errNoProgress = errors.New("the table has growing segments, and this server cannot report progress: upgrade it")
+var errNoProgress = errors.New("the reply covers a growing segment, and gives no progress")
 
 // heldFor is the memory for so many bytes of results: as they arrive, and in the answer.
 func heldFor(size int) int { return 2 * size }
@@ -118,7 +116,7 @@ func (j *job) Replied(token uint64, reply *datawire.Reply) {
 		case !j.makeRoom(c, reply):
 		case c.size != reply.Total:
 			j.fail(c, fmt.Errorf("a result of %d bytes was said to have %d", c.size, reply.Total))
-		case reply.Early && j.run.Snapshot().Table(c.table).HasGrowing():
+		case reply.Progress == 0 && j.run.NeedsProgress(c.ticket, reply.Missing):
 			j.fail(c, errNoProgress)
 		default:
 			c.sums, c.body = reply.Sums, j.keep(reply.Body)

@@ -61,6 +61,19 @@ func (r *Run[R]) Reported(now time.Time, t Ticket, result R, lacks []placement.S
 	r.settle(now, i)
 }
 
+// NeedsProgress reports whether a reply that lacks some ids covers a growing segment. If it gives
+// no progress, fail it: that of other replies would speak for rows that it may not have.
+func (r *Run[R]) NeedsProgress(t Ticket, lacks []placement.SegmentID) bool {
+	i, ok := r.awaited(t)
+	if !ok || !r.parts[r.tree.calls[i].part].table.HasGrowing() {
+		return false
+	}
+	c := &r.tree.calls[i]
+	return slices.ContainsFunc(r.kept.Unpack(c.ids), func(id placement.SegmentID) bool {
+		return r.parts[c.part].table.IsGrowing(id) && !slices.Contains(lacks, id)
+	})
+}
+
 // Tick reports the passing of time. Deliver the replies that have arrived
 // first, or a delay in this process will be taken for a slow server.
 func (r *Run[R]) Tick(now time.Time) {

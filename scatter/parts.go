@@ -13,13 +13,14 @@ import (
 // is hybrid. A call belongs to one part, and so do the retries and hedges under it.
 type part struct {
 	plan.Half
+	table    *placement.Table
 	strict   bool
 	unplaced []plan.Missing
 }
 
 // addPart keeps the first plan of one part, and queues its requests if send is set.
 func (r *Run[R]) addPart(half plan.Half, send bool) {
-	r.parts = append(r.parts, part{half, half.Plan.Strict, slices.Clone(half.Plan.Missing)})
+	r.parts = append(r.parts, part{half, r.snapshot.Table(half.Table), half.Plan.Strict, slices.Clone(half.Plan.Missing)})
 	if !send {
 		return
 	}

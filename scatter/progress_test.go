@@ -3,6 +3,7 @@ package scatter_test
 import (
 	"testing"
 
+	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
 
@@ -38,5 +39,15 @@ func TestAHedgeThatLostAddsNothingToProgress(t *testing.T) {
 	f.progressed(first[0], 900)
 	if o := f.Outcome(); len(hedges) != 2 || o.Status != scatter.Complete || o.Progress != 900 {
 		t.Errorf("after %d hedges got %+v, want a progress of 900", len(hedges), o)
+	}
+}
+
+func TestOnlyAReplyThatCoversAGrowingSegmentNeedsProgress(t *testing.T) {
+	growing := placement.Segment{ID: 3, Name: "g", Start: placement.NoStart, End: placement.NoEnd, Growing: true, Online: []placement.ServerID{1}}
+	f := newFleet(t, source(segment(1, 0), segment(2, 1), growing), noHedges)
+	for _, request := range f.ask(all).requests() {
+		if got := f.NeedsProgress(request.Ticket, nil); got != (request.Server == 1) || f.NeedsProgress(request.Ticket, ids{3}) {
+			t.Errorf("got %v for the segments %v", got, request.IDs)
+		}
 	}
 }

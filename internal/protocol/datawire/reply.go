@@ -16,8 +16,6 @@ type Reply struct {
 	// Sums and Missing, the ids asked that the server does not hold, are of a Result.
 	Sums
 	Missing []uint64
-	// Early marks a Result that ends before its progress: the server knows nothing of growing segments.
-	Early bool
 	// Total is the size of the whole result, in a Part or a Result.
 	Total int
 	// Body is the next bytes of the result, or the message of a Rejected or a Failed.
@@ -45,7 +43,9 @@ func (r *Reply) Append(dst []byte, tag uint32) []byte {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.Segments), r.Rows)
 		dst = binary.LittleEndian.AppendUint64(dst, r.Checksum)
 		dst = idlist.Append(binary.AppendUvarint(dst, uint64(len(r.Missing))), r.Missing)
-		dst = binary.AppendUvarint(dst, uint64(max(r.Progress, 0)))
+		if r.Progress > 0 {
+			dst = binary.AppendUvarint(dst, uint64(r.Progress))
+		}
 	}
 	return seal(dst, start)
 }
@@ -60,7 +60,7 @@ func (r *Reply) Decode(kind Kind, body []byte) error {
 	r.Workers, r.Requests = small(), small()
 	r.Queued, r.Ran = micros(&c), micros(&c)
 	r.Total, r.Body = small(), c.Bytes()
-	r.Sums, r.Missing, r.Progress, r.Early = Sums{}, r.Missing[:0], 0, false
+	r.Sums, r.Missing, r.Progress = Sums{}, r.Missing[:0], 0
 	if kind == Result {
 		r.Segments, r.Rows = c.Uint(), c.Uint()
 		if checksum := c.Take(8); checksum != nil {
@@ -71,7 +71,7 @@ func (r *Reply) Decode(kind Kind, body []byte) error {
 		if err != nil {
 			return err
 		}
-		if r.Early = c.Len() == 0; !r.Early {
+		if c.Len() > 0 {
 			r.Progress = int64(min(c.Uint(), math.MaxInt64))
 		}
 	}
