@@ -91,6 +91,8 @@ type Answer struct {
 	// Progress is 0 unless a growing segment was read. The answer has every row that entered
 	// the stream up to this time, in epoch milliseconds, and perhaps later ones.
 	Progress int64 `json:"progress,omitempty"`
+	// Shared is set if the answer came from the run of an identical query.
+	Shared bool `json:"shared,omitempty"`
 	// Halves is set for a hybrid table. A route's plans are then in it, and not in Plan.
 	Halves []Half `json:"halves,omitempty"`
 	// Results has each server's reply that counts. With a merge there is Result instead.

@@ -398,6 +398,7 @@ components:
         version: {type: integer, format: int64, nullable: true, description: Null only before the router has caught up.}
         stale: {type: boolean, description: The view was last proved fresh over 10 s ago.}
         age_ms: {type: integer, format: int64, description: Time since the view was proved fresh.}
+        shared: {type: boolean, description: Present if the answer came from the run of an identical query.}
         segments: {$ref: "#/components/schemas/Count"}
         rows: {$ref: "#/components/schemas/Count"}
         servers: {$ref: "#/components/schemas/Count"}

@@ -36,6 +36,9 @@ func (j *job) read(body []byte) {
 	if j.invalid == nil {
 		j.query, j.invalid = j.request.check()
 	}
+	if len(j.request.Payload) > 0 {
+		j.key = j.crowdKey()
+	}
 }
 
 // admit takes a job that has been read, and refuses it, starts it or makes it wait.
@@ -69,8 +72,8 @@ func (j *job) enter() bool {
 		return false
 	}
 
-	if !r.quotas.allow(j.began, table) || !r.quotas.allowHalves(j.began, snapshot, table) {
-		j.run.Refuse(overQuota, "")
+	if over := r.quotas.refusal(j.began, snapshot, table, j.request.Client); over != "" {
+		j.run.Refuse(overQuota, over)
 		return false
 	}
 	j.balanced = table.Settings()[plan.SettingPolicy] == plan.Balanced
@@ -82,30 +85,40 @@ func (j *job) enter() bool {
 	return j.reserve(j.bodySize)
 }
 
-// start plans a job, sends its first requests, and charges its flow for the loop's time.
+// start launches a job or has it share another's run, and charges its flow for the loop's time.
 func (w *worker) start(j *job, client *account) {
 	began := time.Now()
 	j.account, j.hurried = client, w.gate.WritesFirst(client)
 	j.workAt(&w.bench)
-
-	// The run's clock starts now, so the time spent waiting comes off its timeout.
-	q, now := j.query, w.Loop.Now()
-	q.Timeout = max(j.timeout()-now.Sub(j.began), 1)
 	j.shared.Payload = j.request.Payload
 	j.shared.Client = append(j.shared.Client[:0], j.request.Client...)
 	j.shared.RequestID = j.exchange.RequestID()
-	j.startTrace()
+	if !j.rejoined {
+		j.startTrace()
+	}
 	j.heavy = len(j.shared.Payload) > front.SmallBody
+	if !w.share(j) {
+		j.starting = true
+		w.launch(j) // This may end the job.
+		j.starting = false
+	}
+	w.gate.Started(client, time.Since(began))
+}
 
+// launch plans a job and sends its first requests.
+func (w *worker) launch(j *job) {
+	// The run's clock starts now, so the time spent waiting comes off its timeout.
+	q, now := j.query, w.Loop.Now()
+	left := max(j.timeout(), j.lead.timeout) - now.Sub(j.began)
+	q.Timeout = max(left, 1)
 	q.Limit, q.Kind = largeQuery, scatter.KindOf(j.shared.Payload)
 	// A server that is too full for one priority may have room for a higher one.
 	q.Flow = j.shared.Flow + uint32(j.shared.Priority)
-	j.starting = true
 	j.invalid = j.run.Start(now, q)
-	w.advance(j) // This may end the job.
-	j.starting = false
-
-	w.gate.Started(client, time.Since(began))
+	if left <= 0 {
+		j.run.Tick(now.Add(q.Timeout))
+	}
+	w.advance(j)
 }
 
 func (w *worker) parseMerge(text []byte) (*merge.Spec, error) {

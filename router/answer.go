@@ -29,7 +29,7 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 		}
 		return http.StatusBadRequest
 	}
-	o, total := j.run.Outcome(), j.total
+	o, total := j.outcome(), j.total
 	// Merging takes time, in which the view may have grown too old for the results.
 	if o.Reason == scatter.TooOld && !j.request.route {
 		j.dropFields()
@@ -62,6 +62,9 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 			w.RawStr(`,"progress":`)
 			w.Int64(o.Progress)
 		}
+	}
+	if j.taken != nil {
+		w.RawStr(`,"shared":true`)
 	}
 	w.RawStr(`,"age_ms":`)
 	w.Int64(o.Age.Milliseconds())

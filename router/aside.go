@@ -30,7 +30,10 @@ func (w *worker) aside(j *job, step func(*job, *bench), next func(*worker, *job)
 	w.timers.remove(j)
 	j.cancelCalls()
 	j.away = true
-	ctx, lane := j.exchange.Context(), &w.router.lane
+	ctx, lane := context.Background(), &w.router.lane
+	if j.lead.shard == nil && j.exchange != nil { // A leader's step may be wanted after its client has gone.
+		ctx = j.exchange.Context()
+	}
 	go func() {
 		var took time.Duration
 		entered := lane.enter(ctx, j)
@@ -50,8 +53,11 @@ func (w *worker) aside(j *job, step func(*job, *bench), next func(*worker, *job)
 			j.away = false
 			w.chargeAside(j, took)
 			j.workAt(&w.bench)
+			if j.exchange != nil && j.exchange.Gone() {
+				j.detach()
+			}
 			switch {
-			case j.exchange.Gone():
+			case j.exchange == nil && !j.followed():
 				w.release(j)
 			case entered:
 				next(w, j)

@@ -2,7 +2,9 @@ package router
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
@@ -23,4 +25,24 @@ func BenchmarkDecode(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkLeadAlone is what sharing costs a query that has a payload of 256 bytes, and no twin.
+func BenchmarkLeadAlone(b *testing.B) {
+	var all leaders
+	b.ReportAllocs()
+	b.RunParallel(func(pb *testing.PB) {
+		j := new(job)
+		j.request.Table, j.request.Payload = "table-003", make([]byte, 256)
+		for j.query.Start = rand.Int64(); pb.Next(); j.query.Start++ {
+			j.key = j.crowdKey()
+			shard := &all[j.key%uint64(len(all))]
+			shard.mu.Lock()
+			if shard.byKey[j.key] == nil {
+				j.takeLead(shard, time.Second, time.Time{})
+			}
+			shard.mu.Unlock()
+			j.resign()
+		}
+	})
 }

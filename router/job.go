@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/protocol/datawire"
 	"github.com/tidemark/tidemark/internal/query/admit"
 	"github.com/tidemark/tidemark/internal/query/fair"
@@ -21,9 +22,14 @@ const keptBuffer = 32 << 10
 
 // job is one request, from its body to its answer. Jobs are reused.
 type job struct {
-	router   *Router
-	worker   *worker
-	exchange *front.Exchange // nil once answered
+	router *Router
+	worker *worker // never changes, so other loops may read it
+	state
+}
+
+// state is the part of a job that each request begins anew.
+type state struct {
+	exchange *front.Exchange // nil once answered, or if the run goes on for joiners alone
 	began    time.Time
 	madeID   [16]byte // room for a request id of the router's own
 
@@ -42,6 +48,16 @@ type job struct {
 	spec     *merge.Spec
 	run      *scatter.Run[int] // a result is an index into calls
 	trace    *queryTrace
+
+	key       uint64 // of its query, if that has a payload
+	lead      lead
+	noted     *placement.Snapshot // the last that lead was told of
+	seat      *seat               // nil unless it waits for another job's run
+	taken     *sharedAnswer       // from that run
+	takenView *feed.View
+	rejoined  bool // a run that it joined gave it no answer
+	alone     bool // it shares no run
+	accounted bool // its query has been answered, and its run goes on
 
 	calls    []call
 	asked    int    // segments, in all of them
@@ -79,7 +95,7 @@ type bench struct {
 }
 
 func (r *Router) newJob() *job {
-	j := &job{router: r, run: scatter.NewRun[int](r.coordinator), timer: -1}
+	j := &job{router: r, state: state{run: scatter.NewRun[int](r.coordinator), timer: -1}}
 	j.run.SendsPacked = true
 	return j
 }
@@ -93,9 +109,11 @@ func (j *job) workAt(b *bench) {
 
 // running reports whether the loop may move the job on. A list can still hold a job that
 // has ended since it joined, and has even begun another query.
-func (j *job) running() bool { return j.account != nil && !j.away && j.waiter == nil }
+func (j *job) running() bool { return j.account != nil && !j.away && j.waiter == nil && j.seat == nil }
 
 func (j *job) timeout() time.Duration { return cmp.Or(j.query.Timeout, j.router.cfg.Scatter.Timeout) }
+
+func (j *job) deadline() time.Time { return j.began.Add(j.timeout()) }
 
 func (j *job) reset() {
 	j.run.Reset()
@@ -103,8 +121,8 @@ func (j *job) reset() {
 	j.trace.end()
 	j.request.reset()
 	clear(j.calls)
-	*j = job{
-		router: j.router, worker: j.worker, run: j.run, request: j.request, timer: -1, touched: j.touched,
+	j.state = state{
+		run: j.run, request: j.request, timer: -1, touched: j.touched,
 		shared: datawire.Query{Table: j.shared.Table[:0], Client: j.shared.Client[:0]},
 		calls:  j.calls[:0], bodies: emptied(j.bodies), fields: jx.Writer{Buf: emptied(j.fields.Buf)},
 	}
@@ -118,9 +136,13 @@ func emptied(b []byte) []byte {
 	return b[:0]
 }
 
-// Abandon ends a job whose client has gone, and its servers' work.
+// Abandon ends a job whose client has gone, and its servers' work, unless other queries wait for that.
 func (j *job) Abandon() {
-	if !j.away {
+	switch {
+	case j.away:
+	case j.followed():
+		j.detach()
+	default:
 		j.worker.release(j)
 	}
 }

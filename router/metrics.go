@@ -16,6 +16,7 @@ type metrics struct {
 	invalid, stale, missing       prometheus.Counter
 	first, retries, hedges, moves prometheus.Counter
 	restarts, failures, dials     prometheus.Counter
+	shared                        prometheus.Counter
 	fanOut                        prometheus.Histogram
 	shortages                     map[string]prometheus.Counter
 }
@@ -70,6 +71,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		missing:  counter("missing_segments_total", "Segments missing from answers."),
 		restarts: counter("query_restarts_total", "Times that a query began again on a newer version."),
 		failures: counter("server_failures_total", "Requests to servers that ended in an error."),
+		shared:   counter("shared_queries_total", "Queries answered from the run of an identical one."),
 		dials:    counter("dials_total", "Attempts to connect to a server."),
 		fanOut: add.NewHistogram(prometheus.HistogramOpts{
 			Name: "fan_out_servers", Help: "Servers whose replies made up an answer.",
@@ -95,10 +97,15 @@ func (m *metrics) answered(route bool, o *scatter.Outcome, took time.Duration) {
 	if o.Stale && o.Status != scatter.Refused {
 		m.stale.Inc()
 	}
+	count(m.missing, o.Missing.Count)
+	m.ran(o)
+}
+
+// ran counts a run's requests.
+func (m *metrics) ran(o *scatter.Outcome) {
 	if o.Effort.Requests > 0 {
 		m.fanOut.Observe(float64(o.Servers))
 	}
-	count(m.missing, o.Missing.Count)
 	count(m.first, o.Effort.Requests-o.Effort.Retries-o.Effort.Hedges-o.Effort.Moves)
 	count(m.moves, o.Effort.Moves)
 	count(m.retries, o.Effort.Retries)

@@ -50,6 +50,7 @@ type Router struct {
 	front       *front.Front
 	dialer      *datawire.Dialer
 	lane        lane
+	leaders     leaders
 
 	quotas           quotas
 	memory, inFlight *admit.Pool

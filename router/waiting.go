@@ -34,7 +34,7 @@ func (w *worker) startOrWait(j *job) {
 
 func (w *worker) wait(j *job, in *admit.Queue[*job]) {
 	j.waitsIn, j.waiter = in, in.Push(in.Account(j.flow), j, w.Loop.Now())
-	w.timers.set(j, j.began.Add(j.timeout()))
+	w.timers.set(j, j.deadline())
 }
 
 func (w *worker) endWait(j *job) {

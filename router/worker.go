@@ -57,12 +57,15 @@ func (w *worker) Turn() time.Time {
 	// delay is not taken for a server's. Every reply from before then has been read.
 	for began := w.Loop.Queue().Since; len(w.timers) > 0 && !w.timers[0].wake.After(began); {
 		j := heap.Pop(&w.timers).(*job)
-		if j.waiter != nil {
+		switch {
+		case j.waiter != nil:
 			w.giveUp(j)
-			continue
+		case j.seat != nil:
+			w.waitedOut(j)
+		default:
+			w.tick(j, began)
+			w.advance(j)
 		}
-		j.run.Tick(began)
-		w.advance(j)
 	}
 	w.serveWaiting()
 	w.sendHeavy()
@@ -121,6 +124,7 @@ func (w *worker) touch(j *job) {
 // advance sends what a job has ready, or finishes it. A route's plan is in the
 // bench, so this must follow its Start or Tick at once.
 func (w *worker) advance(j *job) {
+	j.notePlan()
 	j.cancelCalls()
 	switch {
 	case !j.heavy:
@@ -130,7 +134,7 @@ func (w *worker) advance(j *job) {
 	}
 	switch {
 	case !j.run.Done():
-		w.timers.set(j, j.run.Wake())
+		w.timers.set(j, j.wakeAt())
 	case j.run.Refusal() == scatter.TooLarge:
 		w.wait(j, w.large)
 	default:
@@ -163,6 +167,15 @@ func (w *worker) finish(j *job) {
 
 // answer judges a finished job, replies, and lets it go.
 func (w *worker) answer(j *job) {
+	w.handOut(j, true)
+	if j.exchange == nil {
+		if !j.accounted {
+			o := j.run.Outcome()
+			w.router.metrics.ran(&o)
+		}
+		w.release(j)
+		return
+	}
 	// Only the reply outlasts this call, for as long as the client takes to read it.
 	if j.run.Refusal() != "" || !j.reserveOnly(j.replySize()) {
 		j.dropFields()
@@ -201,6 +214,8 @@ func (w *worker) take() *job {
 
 // release ends a job, its servers' work, and its count among those in flight.
 func (w *worker) release(j *job) {
+	w.handOut(j, false)
+	j.stand()
 	if j.counted {
 		w.router.inFlight.Give(j.flow, 1)
 	}

@@ -15,7 +15,7 @@ const (
 	// Moves can spread a hot partition, but only copies relieve a hot segment. This partition has just one,
 	// and ten clients keep the 8 workers of its two servers busy.
 	lone    = 9
-	hotWork = `{"delay_ms":150}`
+	hotWork = `{"delay_ms":150,"n":%d}`
 	hotGap  = 10 * time.Millisecond
 
 	stitched = "stitched" // a hybrid table, whose live half has a retention

@@ -183,7 +183,11 @@ func run(cfg config) (*record, error) {
 		whole(10*cfg.gap, query{Table: stitched, Explain: true})
 		for range 5 {
 			whole(cfg.gap, query{Table: tended, Partitions: []int64{0}, AllowPartial: true})
-			whole(hotGap, query{Table: tended, Partitions: []int64{lone}, AllowPartial: true, Payload: []byte(hotWork)})
+			for _, router := range c.Routers {
+				client(hotGap, func(*rand.Rand) { // Identical queries would share runs, and so make less heat.
+					c.ask(router, false, query{Table: tended, Partitions: []int64{lone}, AllowPartial: true, Payload: fmt.Appendf(nil, hotWork, c.ids.Add(1))})
+				})
+			}
 		}
 	}
 	if cfg.tls {

@@ -44,11 +44,21 @@ func taking(table string, ms int) client.Query {
 	return client.Query{Table: table, Payload: fmt.Appendf(nil, `{"delay_ms":%d}`, ms)}
 }
 
+var serial atomic.Int64
+
+// unshared keeps a query from sharing a run, which would spare the servers. Digits do not change its kind.
+func unshared(q client.Query) client.Query {
+	if len(q.Payload) > 0 {
+		q.Payload = fmt.Appendf(nil, `{"serial":%d,%s`, serial.Add(1), q.Payload[1:])
+	}
+	return q
+}
+
 // complete may be called from any goroutine. The answer's Plan has every server that was asked.
 func (s *scene) complete(q client.Query) client.Answer {
 	s.t.Helper()
 	q.Explain = true
-	answer, err := s.Router(0).Query(s.t.Context(), q)
+	answer, err := s.Router(0).Query(s.t.Context(), unshared(q))
 	if err != nil || answer.Status != client.Complete {
 		s.t.Errorf("a query of %s got %s %s %s, %v", q.Table, answer.Status, answer.Reason, answer.Error, err)
 	}
@@ -71,7 +81,7 @@ func (s *scene) repeatEach(clients int, next func() client.Query) (answered, ref
 	for range clients {
 		running.Go(func() {
 			for ctx.Err() == nil {
-				switch answer, _ := s.Router(0).Query(ctx, next()); {
+				switch answer, _ := s.Router(0).Query(ctx, unshared(next())); {
 				case answer.Status == client.Complete:
 					answered.Add(1)
 				case answer.Reason == "overloaded":

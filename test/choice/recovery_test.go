@@ -32,7 +32,7 @@ func TestNoQueryIsRefusedOnceHungEnginesHaveRecovered(t *testing.T) {
 	q.TimeoutMS = 5000
 	for range 12 {
 		hung := q
-		running.Go(func() { _, _ = s.Router(0).Query(t.Context(), hung) }) // It can only time out.
+		running.Go(func() { _, _ = s.Router(0).Query(t.Context(), unshared(hung)) }) // It can only time out.
 		time.Sleep(time.Second)
 	}
 	for server := range 2 {
