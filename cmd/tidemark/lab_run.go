@@ -108,6 +108,7 @@ func addPayloadFlags(cmd *cobra.Command, p *bench.Payload) {
 	f.IntVar(&p.Rows, "rows", 0, "rows that each server returns")
 	f.IntVar(&p.ResultBytes, "result", 0, "pad each server's result to about this many bytes")
 	f.BoolVar(&p.Merge, "merge", false, "have routers merge the servers' rows")
+	f.IntVar(&p.Crowd, "crowd", 0, "twice a second, add so many copies of one slow query, which routers may share (12 under lab bench --operator all)")
 }
 
 func addShardFlags(cmd *cobra.Command, s *run.Sharding) {

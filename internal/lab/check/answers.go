@@ -38,12 +38,13 @@ type sighting struct {
 // judge checks exchanges one at a time, on one goroutine.
 type judge struct {
 	*checker
-	sightings map[string][]sighting
-	matches   []*model.Match
-	judged    map[Rule]int // See [Report.Judged].
-	skipped   int          // See [Report.UncheckedAnswers].
-	x         *recording.Exchange
-	s         sighting
+	sightings  map[string][]sighting
+	matches    []*model.Match
+	judged     map[Rule]int // See [Report.Judged].
+	requestIDs *requestIDs
+	skipped    int // See [Report.UncheckedAnswers].
+	x          *recording.Exchange
+	s          sighting
 }
 
 // checkAnswers streams the exchanges, since a soak's do not fit in memory.
@@ -55,8 +56,9 @@ func (c *checker) checkAnswers() (err error) {
 	batches := make(chan batch)
 	judges := make([]judge, runtime.GOMAXPROCS(0))
 	var wg sync.WaitGroup
+	ids := new(requestIDs)
 	for i := range judges {
-		judges[i] = judge{checker: c, sightings: map[string][]sighting{}, judged: map[Rule]int{}}
+		judges[i] = judge{checker: c, requestIDs: ids, sightings: map[string][]sighting{}, judged: map[Rule]int{}}
 		wg.Go(func() {
 			for b := range batches {
 				for k := range b.exchanges {
@@ -122,6 +124,7 @@ func (j *judge) judge(x *recording.Exchange, shard int) {
 		j.checkGap()
 		j.checkStrict()
 		j.checkRepeatable()
+		j.checkShared()
 		j.explain()
 	}
 	j.sightings[x.Router] = append(j.sightings[x.Router], j.s)

@@ -22,6 +22,7 @@ const (
 	Unexplained Rule = "unexplained" // Only a fault may cost an answer, a change or a replica.
 	LastCopy    Rule = "last_copy"   // A listed segment never loses its last real copy.
 	Repeatable  Rule = "repeatable"  // One version never gives two results for one query.
+	Shared      Rule = "shared"      // A query that shares a run keeps its own request id and limits.
 	Strict      Rule = "strict"      // Under strict_groups, only a server with the whole partition is asked.
 	Revert      Rule = "revert"      // A revert undoes its run, all of it, and nothing that came later.
 	Drain       Rule = "drain"       // A drain strands nothing, and waits for or names every router.

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,14 +36,15 @@ type Options struct {
 	Payload Payload
 }
 
-// Combine adds what lets every kind of fault meet every feature: a balancer, links
+// Combine adds what lets every kind of fault meet every feature: a balancer, crowds, links
 // that can be slowed, and engines behind a third of the servers.
 func (o *Options) Combine() {
 	c := &o.Cluster
 	c.Faults, c.Links, c.Balancer = true, true, true
+	o.Payload.Crowd = cmp.Or(o.Payload.Crowd, combinedCrowd)
 	// Servers are down for seconds here, and several at once.
 	c.BalancerFlags = []string{"--lost-after=3s", fmt.Sprint("--max-down=", o.Fleet.Servers)}
-	if o.Payload == (Payload{}) { // Only stubs make rows.
+	if !o.Payload.wantsRows() { // Only stubs make rows.
 		c.Engines = o.Fleet.Servers / 3
 	}
 }

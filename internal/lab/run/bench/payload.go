@@ -20,7 +20,11 @@ type Payload struct {
 	ResultBytes int
 	// Merge has the router add up the servers' rows.
 	Merge bool
+	// Crowd, unless zero, adds two crowds a second, each of so many identical queries.
+	Crowd int
 }
+
+func (p Payload) wantsRows() bool { return p != Payload{Crowd: p.Crowd} }
 
 const (
 	// rowBytes is the size of a stub's row with small numbers.
@@ -34,16 +38,20 @@ func (p Payload) Validate() error {
 	if min(p.Bytes, p.Rows, p.ResultBytes) < 0 || max(p.Bytes, p.ResultBytes) > mostBytes || p.Rows > mostBytes/rowBytes {
 		return errors.New("a payload and a result can each have up to 1 MiB")
 	}
+	if p.Crowd < 0 || p.Crowd > mostCrowd {
+		return fmt.Errorf("a crowd can have up to %d queries", mostCrowd)
+	}
 	return nil
 }
 
-// Attach gives q the payload. The serial number makes each query's text differ, as real ones do.
+// Attach gives q the payload. The serial number makes each query's text differ, as real ones do,
+// so that no figure gains from shared runs.
 func (p Payload) Attach(q *client.Query, serial int) {
-	if p == (Payload{}) {
+	if !p.wantsRows() {
 		return
 	}
 	rows := max(p.Rows, 1)
-	text := fmt.Appendf(nil, `{"buckets":%d`, rows)
+	text := fmt.Appendf(nil, `{"buckets":%d,"serial":%d`, rows, serial)
 	if pad := p.ResultBytes - rows*rowBytes; pad > 0 {
 		text = fmt.Appendf(text, `,"pad":%d`, pad)
 	}
@@ -61,16 +69,16 @@ func (p Payload) Attach(q *client.Query, serial int) {
 	}
 }
 
-// On attaches the payload to each of queries.
+// On attaches the payload to each of queries, and adds the crowds.
 func (p Payload) On(queries iter.Seq2[trace.Query, error]) iter.Seq2[trace.Query, error] {
-	return func(yield func(trace.Query, error) bool) {
+	return withCrowds(p.Crowd, func(yield func(trace.Query, error) bool) {
 		serial := 0
 		for q, err := range queries {
-			serial++
+			serial = max(serial+1, int(q.At.Duration().Microseconds())) // A count would repeat in other shards.
 			p.Attach(&q.Query, serial)
 			if !yield(q, err) {
 				return
 			}
 		}
-	}
+	})
 }
