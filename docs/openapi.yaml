@@ -461,6 +461,7 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         partition: {type: integer, format: int32, minimum: 0}
         rows: {$ref: "#/components/schemas/Count"}
+        growing: {type: boolean, description: "Its replicas are still appending rows. It matches every range, so start and end are not kept."}
         bytes: {type: integer, format: int64, minimum: 0, description: "The size of one replica, for the balancer. A new size alone is not other data."}
         content: {type: string, maxLength: 1024, description: "Names the data. Other content is other data, which every replica loads afresh."}
         uri: {type: string, maxLength: 1024, description: Where a server gets the data. Tidemark never opens it.}

@@ -24,11 +24,11 @@ starts take 8 bytes each.
 
 The guess was that a growing segment could be treated as any other with no range. These places disagreed.
 
-| Place | What would have happened | Now |
+| Place | What happened | Now |
 | --- | --- | --- |
 | A hybrid table's boundary | The first growing segment moved it back by `boundary_lag`, and hid the history's last day behind a stream that had just begun. | With only growing segments the history is read to its end. If the stream is older, a last day that is half pushed is read as it is. |
 | The guard on a fixed boundary | It passed over segments with no start, and took a growing one in the history to cover every period. | It refuses both. |
-| Heat | With no start it sorts as its partition's oldest segment, so the work on it would copy the coldest data. | Its work counts as a server's other work. Under `strict_groups` it is copied with the partition. |
-| Levelling | It would be moved first, and read its stream again, shortly before a commit. | It stays. The store gives its successor to light servers, which costs nothing. |
+| Heat | With no start it sorts as its partition's oldest segment, so the work on it copied the coldest data: 273 replicas in a simulated minute. | Its work counts as a server's other work. Under `strict_groups` it is copied with the partition. |
+| Levelling | A fifth server set 80 of 400 growing replicas moving, each to read its stream again. | It stays. The store gives its successor to light servers, which costs nothing. |
 | The store's pick | A commit followed the growing segment, so the sealed one lost its place's extra copies, and a shard lost a server that lagged. | A commit follows the newest segment of the partition. |
 | Data digests | The first replica to load set the record, and any that was further along stayed offline for good. | It has none. |
