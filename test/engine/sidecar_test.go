@@ -35,7 +35,7 @@ func addSidecar(t testing.TB, c *cluster.Cluster) (address string) {
 
 func server(i int) string { return fmt.Sprintf("server-%03d", i) }
 
-func startSidecars(t *testing.T, routers, servers int, grace string) (c *cluster.Cluster, engines []*enginetest.Engine) {
+func startSidecars(t testing.TB, routers, servers int, grace string) (c *cluster.Cluster, engines []*enginetest.Engine) {
 	c = clustertest.Start(t, clustertest.Options{Routers: routers, StoreFlags: []string{"--grace=" + grace}})
 	for range servers {
 		engines = append(engines, enginetest.StartAt(t, addSidecar(t, c)))

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // Engine serves the four endpoints. Like many a real one, it skips the load of an id that it has.
@@ -20,6 +21,8 @@ type Engine struct {
 	mu          sync.Mutex
 	server      *http.Server
 	held        map[string]string // From id to segment name.
+	growing     map[string]bool   // By id.
+	progress    func() time.Time
 	failLoads   bool
 	beforeReply func(path string)
 	queries     []Query
@@ -39,7 +42,7 @@ func Start(t testing.TB) *Engine { return StartAt(t, "127.0.0.1:0") }
 
 // StartAt is [Start] on a port that nothing else will take while the Engine is stopped.
 func StartAt(t testing.TB, address string) *Engine {
-	e := &Engine{URL: "http://" + address, held: map[string]string{}}
+	e := &Engine{URL: "http://" + address, held: map[string]string{}, growing: map[string]bool{}, progress: time.Now}
 	e.URL = e.listen(t)
 	t.Cleanup(e.Stop)
 	return e
@@ -87,6 +90,9 @@ func (e *Engine) Lose(ids ...string) {
 // Wipe forgets every id.
 func (e *Engine) Wipe() { e.with(func() { clear(e.held) }) }
 
+// SetProgress gives the progress of every growing segment, which at first is [time.Now].
+func (e *Engine) SetProgress(progress func() time.Time) { e.with(func() { e.progress = progress }) }
+
 // FailLoads makes loads fail, or work again.
 func (e *Engine) FailLoads(fail bool) { e.with(func() { e.failLoads = fail }) }
 
@@ -109,8 +115,11 @@ type request struct {
 	Table    string
 	Version  uint64
 	IDs      []string
-	Segments []struct{ ID, Segment string }
-	header   http.Header
+	Segments []struct {
+		ID, Segment string
+		Growing     bool
+	}
+	header http.Header
 }
 
 func (e *Engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -133,7 +142,13 @@ func (e *Engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (e *Engine) handle(path string, r request) (status int, reply map[string]any) {
 	switch path {
 	case "/segments":
-		return http.StatusOK, map[string]any{"ids": slices.Collect(maps.Keys(e.held))}
+		progress, at := map[string]int64{}, e.progress().UnixMilli()
+		for id := range e.held {
+			if e.growing[id] {
+				progress[id] = at
+			}
+		}
+		return http.StatusOK, map[string]any{"ids": slices.Collect(maps.Keys(e.held)), "progress": progress}
 	case "/load":
 		if e.failLoads {
 			return http.StatusInternalServerError, map[string]any{"error": "the archive is gone"}
@@ -141,6 +156,7 @@ func (e *Engine) handle(path string, r request) (status int, reply map[string]an
 		for _, s := range r.Segments {
 			if e.held[s.ID] == "" {
 				e.held[s.ID] = s.Segment
+				e.growing[s.ID] = s.Growing
 			}
 		}
 	case "/unload":
@@ -159,7 +175,11 @@ func (e *Engine) handle(path string, r request) (status int, reply map[string]an
 			}
 		}
 		e.queries = append(e.queries, q)
-		return http.StatusOK, map[string]any{"result": rows, "missing": missing}
+		reply = map[string]any{"result": rows, "missing": missing}
+		if slices.ContainsFunc(r.IDs, func(id string) bool { return e.growing[id] }) {
+			reply["progress"] = e.progress().UnixMilli()
+		}
+		return http.StatusOK, reply
 	}
 	return http.StatusOK, map[string]any{}
 }

@@ -65,6 +65,7 @@ type slot struct {
 	before, now     placement.Segment
 	existed, exists bool
 	targets         []placement.ServerID // Of moves, which must confirm.
+	drained         bool                 // It is growing, and online on the server that the change drains.
 	op              int                  // The last to touch it.
 }
 

@@ -76,6 +76,7 @@ func (o *drainOp) apply(d *Draft) error {
 		if err := d.checkDrain(server); err != nil {
 			return refusal.New(refusal.NeedsForce, "%v, or set force", err)
 		}
+		d.drainGrowing(server.ID)
 	}
 	if server.Declared == placement.Up {
 		server.Declared = placement.Draining

@@ -3,6 +3,7 @@ package ops
 import (
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -12,14 +13,33 @@ import (
 
 // givesUpGrowing reports whether a growing segment that stays would lose an online replica.
 func (d *Draft) givesUpGrowing(s *slot) bool {
-	return s.now.Growing && s.exists && s.sameContent() && !d.change.Force &&
+	return s.drained || s.now.Growing && s.exists && s.sameContent() && !d.change.Force &&
 		slices.ContainsFunc(s.before.Online, func(id placement.ServerID) bool { return !lists(&s.now, id) })
 }
 
 // mustKeepUp reports whether a replica that is online already must be confirmed
 // again, since one that may be further along is given up.
 func (d *Draft) mustKeepUp(s *slot, id placement.ServerID) bool {
-	return d.givesUpGrowing(s) && d.serverByID(id).Alive
+	return d.givesUpGrowing(s) && d.mayStandIn(s, id)
+}
+
+func (d *Draft) mayStandIn(s *slot, id placement.ServerID) bool {
+	server := d.serverByID(id)
+	return server.Alive && (!s.drained || server.Declared == placement.Up)
+}
+
+// drainGrowing has a drain wait for the replicas that will stand in for the server's growing ones.
+func (d *Draft) drainGrowing(server placement.ServerID) {
+	for t := range d.head.Tables() {
+		if !t.HasGrowing() {
+			continue
+		}
+		for s := range Where(t, func(online, _ []placement.ServerID) bool { return slices.Contains(online, server) }) {
+			if s.Growing {
+				d.slot(history.Ref{Table: t.Name(), Name: s.Name}).drained = true
+			}
+		}
+	}
 }
 
 // stream is the growing segments of one partition, of which each is taken to succeed the last.

@@ -117,6 +117,9 @@ func (d *Draft) settle(s *slot, confirmed func(placement.ServerID, placement.Seg
 	if s.sameContent() {
 		stranded = len(late) > 0 && !d.available(next.Online) && d.available(s.before.Online)
 	}
+	if s.drained {
+		stranded = !slices.ContainsFunc(next.Online, func(id placement.ServerID) bool { return d.mayStandIn(s, id) })
+	}
 	if stranded && len(late) > 0 {
 		return next, fmt.Errorf("none of the servers %q confirmed segment %q in time, so nothing was changed%s", late, next.Name, why)
 	}
