@@ -18,8 +18,9 @@ import (
 const (
 	// segments bounds the run's table: later changes overwrite earlier ones.
 	segments = 10_000
-	// maxInFlight bounds the changes sent and not yet acknowledged.
-	maxInFlight = 500
+	// maxInFlight bounds the changes sent and not yet acknowledged. It must not bound their
+	// rate: at 6,000 a second it allows each 0.7 s, and it is half of what a member takes.
+	maxInFlight = 4000
 )
 
 // writer changes a table of its own, on an external server of the same name, so

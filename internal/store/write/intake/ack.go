@@ -34,35 +34,33 @@ func (in *Intake) awaitServed(ctx context.Context, version uint64) error {
 	if err := in.cfg.Peers.WaitQuorum(quorum, version); err != nil {
 		return fmt.Errorf("no quorum has it: %w", err)
 	}
-	for {
-		router, changed, acknowledged := in.decide(version)
-		if acknowledged {
-			return nil
-		}
-		in.rears.want(version)
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return fmt.Errorf("router %q lacks it: %w", router, context.Cause(ctx))
-		}
+	w := in.waiting.join(version, in.decide)
+	if w == nil {
+		return nil
+	}
+	in.rears.want(version)
+	select {
+	case <-w.acknowledged:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("router %q lacks it: %w", in.waiting.leave(w), context.Cause(ctx))
 	}
 }
 
-// decide enters a version in the ledger, or else names a router to wait for until changed is closed.
-func (in *Intake) decide(version uint64) (router string, changed <-chan struct{}, acknowledged bool) {
+// decide enters a version in the ledger, or else names a router to wait for.
+func (in *Intake) decide(version uint64) (router string, acknowledged bool) {
 	in.ledger.deciding.RLock()
 	defer in.ledger.deciding.RUnlock()
-	rear, changed := in.rears.all()
-	if router, waits := in.awaited(rear, version); waits {
-		return router, changed, false
+	if router, waits := in.awaited(in.rears.all(), version); waits {
+		return router, false
 	}
 	// A router that a majority hears takes it that writers wait for it, even if this
 	// member does not hear it. Any two majorities share a member.
 	if in.rears.recentWords() <= (1+len(in.cfg.Peers.Others()))/2 {
-		return "(any that only other members hear)", changed, false
+		return "(any that only other members hear)", false
 	}
 	in.ledger.enter(version)
-	return "", nil, true
+	return "", true
 }
 
 // awaited returns a router that could get the version late, if it were acknowledged now.

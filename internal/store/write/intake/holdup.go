@@ -30,8 +30,7 @@ func (in *Intake) timeHoldups(ctx context.Context) {
 	since := time.Now()
 	warn := rate.Sometimes{Interval: warnAfter}
 	for backoff.Sleep(ctx, lookEvery) {
-		rear, _ := in.rears.all()
-		switch router, waits := in.awaited(rear, version); {
+		switch router, waits := in.awaited(in.rears.all(), version); {
 		case !waits:
 			version, _ = in.rears.wants()
 			since = time.Now()

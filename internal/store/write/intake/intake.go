@@ -60,9 +60,10 @@ type Config struct {
 
 // Intake is safe for concurrent use.
 type Intake struct {
-	cfg    Config
-	rears  *rears
-	ledger ledger
+	cfg     Config
+	rears   *rears
+	waiting waiting
+	ledger  ledger
 	// holdup is nil unless writers have waited long for a router.
 	holdup atomic.Pointer[holdup]
 }

@@ -8,7 +8,7 @@ import (
 
 // CheckReadable refuses a delta that a connected router or member is too old to read rightly.
 func (in *Intake) CheckReadable(d *placement.Delta) error {
-	rear, _ := in.rears.all()
+	rear := in.rears.all()
 	oldest := rear.Oldest
 	if oldest.Edition == 0 {
 		return nil

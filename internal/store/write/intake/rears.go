@@ -33,7 +33,6 @@ type rears struct {
 	heardAt map[string]time.Time
 	askedAt map[string]time.Time // When the last look began, if it was answered.
 	merged  hub.Rear
-	changed chan struct{} // Closed when merged changes, or there is one more recent word.
 	wanted  uint64        // The highest version that a writer has had to wait for.
 	raised  chan struct{} // Closed when wanted changes.
 }
@@ -41,14 +40,14 @@ type rears struct {
 func newRears() *rears {
 	return &rears{
 		of: map[string]hub.Rear{}, heardAt: map[string]time.Time{}, askedAt: map[string]time.Time{},
-		changed: make(chan struct{}), raised: make(chan struct{}),
+		raised: make(chan struct{}),
 	}
 }
 
-func (r *rears) all() (hub.Rear, <-chan struct{}) {
+func (r *rears) all() hub.Rear {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.merged, r.changed
+	return r.merged
 }
 
 // recentWords counts the members that have lately said who their routers are.
@@ -73,7 +72,6 @@ func (r *rears) allSince(members []string, t time.Time) bool {
 func (r *rears) set(member string, rear hub.Rear, askedAt time.Time, answered bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	returned := answered && time.Since(r.heardAt[member]) >= wordLasts
 	if answered {
 		r.heardAt[member] = time.Now()
 		r.askedAt[member] = askedAt
@@ -81,16 +79,11 @@ func (r *rears) set(member string, rear hub.Rear, askedAt time.Time, answered bo
 		delete(r.askedAt, member)
 		delete(r.heardAt, member)
 	}
-	if r.of[member] == rear && !returned {
-		return
-	}
 	r.of[member] = rear
 	r.merged = hub.Rear{}
 	for _, each := range r.of {
 		r.merged.Include(each)
 	}
-	close(r.changed)
-	r.changed = make(chan struct{})
 }
 
 func (r *rears) want(version uint64) {
@@ -152,6 +145,7 @@ func (in *Intake) watch(ctx context.Context, member string, look func(wanted uin
 		askedAt := time.Now()
 		rear, answered := look(wanted)
 		in.rears.set(member, rear, askedAt, answered)
+		in.waiting.release(in.decide)
 		_, waits := in.awaited(rear, wanted)
 		time.Sleep(hurryEvery)
 		if waits {
