@@ -161,7 +161,7 @@ func (m *Machine) Receive(now bootclock.Instant, i int, msg feedwire.Message) {
 	case *feedwire.Gone:
 		m.onGone(i, msg)
 	case *feedwire.Notify:
-		m.members[i].notifyAt = msg.Version
+		m.members[i].reports.request(now, msg.Version)
 	case *feedwire.Grant:
 		m.onGrant(i, msg)
 	}
@@ -228,11 +228,5 @@ func (m *Machine) settle() {
 	m.steer()
 	m.publish()
 	m.seekCheckpoint()
-	// A member that asked to be notified is holding back a writer's acknowledgement.
-	for i := range m.members {
-		if mem := &m.members[i]; mem.notifyAt != 0 && m.view.Position.Version >= mem.notifyAt {
-			mem.notifyAt = 0
-			m.ask(i)
-		}
-	}
+	m.report()
 }

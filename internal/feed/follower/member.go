@@ -41,9 +41,9 @@ type member struct {
 	chainEnd logentry.Position
 	answers  []answer
 
-	flow     flow
-	refusal  refusal
-	notifyAt uint64
+	flow    flow
+	refusal refusal
+	reports reports
 }
 
 // refusal is a member's word that its log cannot continue from a position.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
-	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 )
 
@@ -69,21 +68,13 @@ func (m *Machine) ask(to int) {
 	}
 	p.lastID++
 	p.asks = append(p.asks, question{id: p.lastID, at: m.now, floor: m.floor, held: m.copy.position.Version})
-	msg := &feedwire.Ask{
-		ID: p.lastID, Position: m.view.Position, Floor: m.floor, Held: m.copy.position,
-		Ready: m.view.Refusal == nil, Stale: m.view.StaleAt(m.now), Source: m.copy.admitted,
-		Delayed: m.delayed(), Joining: m.copy.joinedAt != 0 && !m.copy.admitted, Hears: m.promptMembers(),
-		Unsure: m.unsure(),
-	}
-	if msg.Ready {
-		msg.Digest = m.view.Snapshot.Digest()
-	}
+	msg := m.describe(p.lastID)
 	if to == none {
 		p.askedAllAt = m.now
 	}
 	for i := range m.members {
 		if m.members[i].up && (to == none || to == i) {
-			m.env.Send(i, msg)
+			m.tell(i, msg)
 		}
 	}
 }

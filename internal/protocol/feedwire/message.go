@@ -3,6 +3,8 @@
 package feedwire
 
 import (
+	"time"
+
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/protocol/edition"
@@ -38,7 +40,8 @@ func (m *Hello) Reads() edition.Edition {
 	return edition.First
 }
 
-// Ask asks for the head, and reports the follower's state.
+// Ask asks for the head, and reports the follower's state. One that repeats the
+// session's last ID only reports, and gets no answer.
 type Ask struct {
 	ID       uint64
 	Position logentry.Position // of the snapshot that it serves; zero if none
@@ -150,6 +153,10 @@ type Gone struct {
 
 // Notify asks the follower to send an Ask as soon as it has a version.
 type Notify struct{ Version uint64 }
+
+// ReportFor is how long after a [Notify] a follower reports every version that it reaches.
+// One of an earlier release does not, and never repeats the ID of an [Ask].
+const ReportFor = 500 * time.Millisecond
 
 // Want asks the member where to fetch a checkpoint.
 type Want struct {

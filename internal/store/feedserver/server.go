@@ -139,12 +139,13 @@ func (s *Server) survey(ctx context.Context) {
 
 // A release of new versions costs the member a write for each subscriber, and
 // each subscriber a wake-up. So after one the pump rests, and the next carries
-// everything since. A lone change still leaves at once.
+// everything since. A lone change still leaves at once. On a busy store each
+// acknowledgement waits for the next release, so the rest is added to a writer's wait.
 const (
-	restPerSubscriber = 200 * time.Microsecond // several times a write's cost
-	restPerRate       = 8 * time.Microsecond   // for each version a second
+	restPerSubscriber = 75 * time.Microsecond // several times a write's cost
+	restPerRate       = 8 * time.Microsecond  // for each version a second
 	maxRestForRate    = 15 * time.Millisecond
-	maxRest           = 200 * time.Millisecond // reached at a thousand subscribers
+	maxRest           = 200 * time.Millisecond
 )
 
 func (s *Server) pump(ctx context.Context) {

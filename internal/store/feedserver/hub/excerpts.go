@@ -11,7 +11,7 @@ import (
 )
 
 // idleExcerptEvery spaces the excerpts that have no delta and only move a follower's
-// version on. It is what other tables' changes cost that follower, however many they are.
+// version on. It is what other tables' changes cost that follower, until writers have to wait for it.
 const idleExcerptEvery = 100 * time.Millisecond
 
 // excerpts is the state of a session that takes only its own tables' deltas.
@@ -28,7 +28,12 @@ func (s *Session) sifted() bool { return s.hello.Excerpts && len(s.hello.Tables)
 
 // owesExcerpt reports whether the follower is due to hear how far the log has gone without it.
 func (h *Hub) owesExcerpt(s *Session) bool {
-	return s.subscribed && s.sifted() && s.excerpts.told != s.cursor && h.now.Sub(s.excerpts.toldAt) >= idleExcerptEvery
+	if !s.subscribed || !s.sifted() || s.excerpts.told == s.cursor {
+		return false
+	}
+	// Writers wait for its version as for any other's, so the spacing would be added to their wait.
+	awaited := h.wanted != 0 && h.now.Sub(h.wantedAt) <= idleExcerptEvery
+	return awaited || h.now.Sub(s.excerpts.toldAt) >= idleExcerptEvery
 }
 
 // nextExcerpt looks through one batch. It only peeks at each delta, as it runs

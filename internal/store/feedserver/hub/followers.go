@@ -56,13 +56,16 @@ func (h *Hub) Lacking(version uint64) (n int) {
 			continue
 		}
 		n++
-		s.askToReport(version)
+		h.askToReport(s, version)
 	}
 	return n
 }
 
 // askToReport has the follower report as soon as it serves a version, or an earlier one that is awaited too.
-func (s *Session) askToReport(version uint64) {
+func (h *Hub) askToReport(s *Session, version uint64) {
+	if s.keepsReporting && h.now.Sub(s.notifiedAt) < feedwire.ReportFor/2 {
+		return
+	}
 	if s.notify <= s.report.Position.Version || version < s.notify {
 		s.notify = version
 		s.notified = false

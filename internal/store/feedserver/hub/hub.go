@@ -57,6 +57,10 @@ type Hub struct {
 
 	lingering []*Session        // closed within rejoinWithin, oldest first
 	loadedAt  bootclock.Instant // the first tick with a log to serve
+
+	// wanted is the highest version that a writer has had to wait for, and wantedAt when it rose.
+	wanted   uint64
+	wantedAt bootclock.Instant
 }
 
 // Session is one follower's connection.
@@ -69,10 +73,13 @@ type Session struct {
 	leftAt  bootclock.Instant
 	foreign bool // it serves another history, and takes nothing of this one
 
-	asks     []pendingAsk
-	head     *feedwire.Head // the answer owed, less what Next fills in
-	notify   uint64         // the version last asked about
-	notified bool
+	asks       []pendingAsk
+	head       *feedwire.Head // the answer owed, less what Next fills in
+	notify     uint64         // the version last asked about
+	notified   bool
+	notifiedAt bootclock.Instant
+	// keepsReporting means that it is known to heed [feedwire.ReportFor].
+	keepsReporting bool
 
 	unsure       uint64                 // the question that the next survey is for, or zero
 	surveyed     uint64                 // and the one that the running survey is for
@@ -127,9 +134,13 @@ func (h *Hub) Receive(now bootclock.Instant, s *Session, msg feedwire.Message) {
 	s.heardAt = now
 	switch msg := msg.(type) {
 	case *feedwire.Ask:
+		if msg.ID == s.report.ID {
+			s.keepsReporting = true
+		} else {
+			h.onAsk(s, msg.ID)
+		}
 		s.report = *msg
 		s.foreign = h.diverges(msg.Position)
-		h.onAsk(s, msg.ID)
 		if msg.Unsure {
 			s.unsure = msg.ID
 		}
@@ -168,6 +179,7 @@ func (h *Hub) Next(s *Session) feedwire.Message {
 		return grant
 	case s.notify != 0 && !s.notified:
 		s.notified = true
+		s.notifiedAt = h.now
 		return &feedwire.Notify{Version: s.notify}
 	case s.sifted():
 		return h.nextExcerpt(s)

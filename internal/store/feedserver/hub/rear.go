@@ -59,6 +59,10 @@ func (r Rear) Lacks(version uint64) bool { return r.Prompt.Lacks(version) || r.D
 // It leaves out those that are in touch with the member named except, who is asking and
 // sees them itself. Otherwise a paused member's last word on them would hold up writers.
 func (h *Hub) Rear(except string, wanted uint64) (rear Rear) {
+	if wanted > h.wanted {
+		h.wanted = wanted
+		h.wantedAt = h.now
+	}
 	rear.Oldest = h.oldest()
 	if except == "" && (h.loadedAt == 0 || h.now.Sub(h.loadedAt) < rejoinWithin) {
 		rear.Prompt = Straggler{Present: true, Name: "(any that has yet to reconnect)"}
@@ -73,7 +77,7 @@ func (h *Hub) Rear(except string, wanted uint64) (rear Rear) {
 				at.Version = s.report.Held.Version
 			}
 			if at.Lacks(wanted) && !s.closed {
-				s.askToReport(wanted)
+				h.askToReport(s, wanted)
 			}
 			if s.report.Delayed {
 				rear.Delayed.include(at)

@@ -1,0 +1,57 @@
+package follower
+
+import (
+	"github.com/tidemark/tidemark/internal/feed/bootclock"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+)
+
+// reports is what one member wants to hear, because it is holding back acknowledgements.
+// On a busy store it wants to hear of every batch. So one request covers many, and a
+// report has no answer: a batch then costs the store two messages a follower, not four.
+type reports struct {
+	awaited uint64            // A version to report, however long that takes; or zero.
+	until   bootclock.Instant // Until then, every version is reported.
+
+	lastID, lastVersion uint64 // Of the last Ask in this session.
+}
+
+func (r *reports) request(now bootclock.Instant, version uint64) {
+	r.awaited = version
+	r.until = now.Add(feedwire.ReportFor)
+}
+
+// report tells the members that want to know how far the view has come.
+func (m *Machine) report() {
+	version := m.view.Position.Version
+	for i := range m.members {
+		r := &m.members[i].reports
+		reached := r.awaited != 0 && version >= r.awaited
+		if reached {
+			r.awaited = 0
+		}
+		if reached || m.now < r.until && version > r.lastVersion {
+			m.tell(i, m.describe(r.lastID))
+		}
+	}
+}
+
+func (m *Machine) tell(i int, msg *feedwire.Ask) {
+	r := &m.members[i].reports
+	r.lastID = msg.ID
+	r.lastVersion = msg.Position.Version
+	m.env.Send(i, msg)
+}
+
+// describe returns the follower's state, in an Ask with the given ID.
+func (m *Machine) describe(id uint64) *feedwire.Ask {
+	msg := &feedwire.Ask{
+		ID: id, Position: m.view.Position, Floor: m.floor, Held: m.copy.position,
+		Ready: m.view.Refusal == nil, Stale: m.view.StaleAt(m.now), Source: m.copy.admitted,
+		Delayed: m.delayed(), Joining: m.copy.joinedAt != 0 && !m.copy.admitted, Hears: m.promptMembers(),
+		Unsure: m.unsure(),
+	}
+	if msg.Ready {
+		msg.Digest = m.view.Snapshot.Digest()
+	}
+	return msg
+}
