@@ -53,6 +53,7 @@ func BenchmarkCrowd(b *testing.B) {
 			r := &rig{Cluster: c, t: b}
 			members := float64(len(c.Nodes(cluster.Store)))
 			for b.Loop() {
+				time.Sleep(time.Second) // Writers wait a while for the last crowd to come back.
 				metrics := map[string]string{
 					"process_cpu_seconds_total": "cores/member", quorumReads: "reads/s/member", "tidemark_feedserver_session_bytes_total": "B/s/member",
 				}
@@ -65,6 +66,7 @@ func BenchmarkCrowd(b *testing.B) {
 					b.ReportMetric((r.storeCounter(name)-before[name])/members/time.Since(began).Seconds(), unit)
 				}
 				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(report.AckP50MS, "ms-ack-p50")
 				b.ReportMetric(report.AckP99MS, "ms-ack-p99")
 				b.ReportMetric(report.LagP99MS, "ms-lag-p99")
 				b.ReportMetric(report.LagMaxMS, "ms-lag-max")

@@ -36,9 +36,12 @@ type Report struct {
 	FromStore uint64  `json:"checkpoints_from_store"`
 	FromPeers uint64  `json:"checkpoints_from_peers"`
 
-	Changes  int     `json:"changes"`  // the run's own
-	Versions uint64  `json:"versions"` // from all writers
+	Changes  int    `json:"changes"`  // the run's own
+	Versions uint64 `json:"versions"` // from all writers
+	// A change waits for its acknowledgement from when it was due.
+	AckP50MS float64 `json:"ack_p50_ms"`
 	AckP99MS float64 `json:"ack_p99_ms"`
+	AckMaxMS float64 `json:"ack_max_ms"`
 	// Lag runs from a change's acknowledgement to the last follower having it.
 	LagP50MS float64 `json:"lag_p50_ms"`
 	LagP99MS float64 `json:"lag_p99_ms"`
@@ -117,6 +120,7 @@ func (c *crowd) summarise(r *Report, acks []ack, took time.Duration) {
 		}
 	}
 	r.AckP99MS, r.LagMaxMS = float64(waits.ValueAtQuantile(99))/1e3, float64(lags.Max())/1e3
+	r.AckP50MS, r.AckMaxMS = float64(waits.ValueAtQuantile(50))/1e3, float64(waits.Max())/1e3
 	r.LagP50MS, r.LagP99MS = float64(lags.ValueAtQuantile(50))/1e3, float64(lags.ValueAtQuantile(99))/1e3
 	r.MaxAgeMS, r.Violations = milliseconds(c.maxAge), r.Violations+c.violations
 	for _, f := range c.feeds {
@@ -129,11 +133,11 @@ func (c *crowd) summarise(r *Report, acks []ack, took time.Duration) {
 
 func (r Report) String() string {
 	return fmt.Sprintf(`%d followers ready in %.0f ms; checkpoints: %d from the store, %d from followers
-%d changes among %d versions; acknowledged in %.1f ms at p99
+%d changes among %d versions; acknowledged: p50 %.1f ms, p99 %.1f ms, max %.1f ms
 acknowledgement to the last follower: p50 %.1f ms, p99 %.1f ms, max %.1f ms
 oldest view %.0f ms; %.1f%% of a follower's time applying; %d changes of member
 %d violations
-`, r.Followers, r.ReadyMS, r.FromStore, r.FromPeers, r.Changes, r.Versions, r.AckP99MS,
+`, r.Followers, r.ReadyMS, r.FromStore, r.FromPeers, r.Changes, r.Versions, r.AckP50MS, r.AckP99MS, r.AckMaxMS,
 		r.LagP50MS, r.LagP99MS, r.LagMaxMS, r.MaxAgeMS, 100*r.ApplyShare, r.Switches, r.Violations)
 }
 
