@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/cli"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
 // session is what a client command works with: the cluster that its flags
@@ -107,7 +108,7 @@ func (s *session) connect(ctx context.Context, need netx.Role) error {
 			}
 		}
 	}
-	s.http = network.HTTPClient(netx.Stores)
+	s.http = httpx.DialInTurn(network.HTTPClient(netx.Stores))
 	s.store.HTTP = s.http
 	if me, err := user.Current(); err == nil { // Otherwise the log has only the address.
 		host, _ := os.Hostname()

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/run/writers"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
 func init() { register("lab", newWriteCommand) }
@@ -54,7 +55,7 @@ func newWriteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		o.HTTP = network.HTTPClient(netx.Stores)
+		o.HTTP = httpx.DialInTurn(network.HTTPClient(netx.Stores))
 		o.Report = func(s writers.Stretch) { _ = json.NewEncoder(cmd.ErrOrStderr()).Encode(s) }
 		total, err := writers.Run(cmd.Context(), o)
 		if total.Changes == 0 {

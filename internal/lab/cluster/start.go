@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
 // bringUp starts the store, then the servers, loads the placement, and starts
@@ -93,7 +94,7 @@ func (c *Cluster) prepare(ctx context.Context) (err error) {
 	if c.network, err = netx.New(ctx, cfg); err != nil {
 		return err
 	}
-	c.http = c.network.HTTPClient(netx.Stores)
+	c.http = httpx.DialInTurn(c.network.HTTPClient(netx.Stores))
 	c.group, err = newGroup(filepath.Join(c.opts.Dir, ManifestFile))
 	return err
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/run/operator"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
 // DefaultTimeout is how long a query may take, and what a miss counts as.
@@ -163,7 +164,7 @@ func (r *runner) prepare() error {
 	if err := errors.Join(r.checkFaults(), r.Validate()); err != nil {
 		return err
 	}
-	r.http = r.Network.HTTPClient(netx.Stores)
+	r.http = httpx.DialInTurn(r.Network.HTTPClient(netx.Stores))
 	r.store = &client.Store{URLs: r.Stores, HTTP: r.http, Patience: time.Second}
 	r.header = recording.Header{Warmup: recording.ToMicros(r.Warmup), Timeout: recording.ToMicros(r.Timeout), Shard: r.Shard, Shards: r.Shards}
 	if r.History == "" {

@@ -15,11 +15,22 @@ var errNoRoomToDial = errors.New("this node is short of file descriptors")
 // A fixed limit on connections would do that too. But requests queue at such a
 // limit, so slow ones would hold up all others while descriptors are plentiful.
 func DialWithinReserve(t *http.Transport) {
-	dial := t.DialContext
-	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if hasNoRoom(Reserve() * 3 / 4) {
-			return nil, errNoRoomToDial
+	wrapDialers(t, func(dial dialer) dialer {
+		return func(ctx context.Context, network, address string) (net.Conn, error) {
+			if hasNoRoom(Reserve() * 3 / 4) {
+				return nil, errNoRoomToDial
+			}
+			return dial(ctx, network, address)
 		}
-		return dial(ctx, network, address)
+	})
+}
+
+type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// wrapDialers covers both of t's dialers, since the one for TLS does not call the other.
+func wrapDialers(t *http.Transport, wrap func(dialer) dialer) {
+	t.DialContext = wrap(t.DialContext)
+	if t.DialTLSContext != nil {
+		t.DialTLSContext = wrap(t.DialTLSContext)
 	}
 }
