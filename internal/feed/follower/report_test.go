@@ -47,3 +47,24 @@ func TestAFollowerIsDelayedUntilANewSourceHasAnswered(t *testing.T) {
 		t.Fatal("not delayed in the middle of a long frame")
 	}
 }
+
+func TestOneRequestCoversTheReportsOfManyBatches(t *testing.T) {
+	s := newScript(t)
+	reported := func() bool {
+		s.Receive(s.now, 0, s.write())
+		return s.members[1].reports.lastVersion == s.log.Position.Version
+	}
+	if reported() {
+		t.Fatal("it reported to a member that had not asked")
+	}
+	asked := s.lastAsk
+	s.Receive(s.now, 1, &feedwire.Notify{Version: s.log.Position.Version + 1})
+	for batch := range 3 {
+		if !reported() || s.lastAsk != asked {
+			t.Fatalf("batch %d was not reported, or was with a new question", batch)
+		}
+	}
+	if s.pass(feedwire.ReportFor, nil); reported() {
+		t.Error("it goes on reporting after the request has lapsed")
+	}
+}

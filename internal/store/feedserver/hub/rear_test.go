@@ -72,3 +72,59 @@ func TestAnOldFollowerIsNeverSentTheVersionThatItWouldMisread(t *testing.T) {
 		t.Error("the hybrid table must go to the second edition, and not to the first")
 	}
 }
+
+func TestWritersDoNotWaitOutTheSpacingOfExcerpts(t *testing.T) {
+	log := feedtest.NewLog("test")
+	source := history.New(log.Position, log.Snapshot)
+	h := hub.New(source)
+	h.Tick(1)
+	s := h.Join(1, feedwire.Hello{Excerpts: true, Tables: []string{"other"}}, hub.Conn{Wake: func() {}, Close: func() {}})
+	h.Receive(1, s, &feedwire.Subscribe{After: log.Position})
+	told := func() bool {
+		entry := log.Append(&placement.Delta{Tables: []placement.TableDelta{{Name: "busy", Settings: placement.Attrs{"replicas": "2"}}}})
+		testkit.Check(source.Publish([]logentry.Entry{entry}, log.Snapshot))
+		h.Advance()
+		return h.Next(s) != nil
+	}
+	if told() {
+		t.Fatal("it was told of another table's version at once, though no writer waits")
+	}
+	if h.Rear("", log.Position.Version); h.Next(s) == nil {
+		t.Fatal("it was not asked to report")
+	}
+	if !told() {
+		t.Error("it was not told of another table's version, though a writer waits")
+	}
+}
+
+func TestAReportIsNotAnsweredNorAskedForAgainWhileTheRequestLasts(t *testing.T) {
+	log := feedtest.NewLog("test")
+	h, now := hub.New(history.New(log.Position, log.Snapshot)), bootclock.Instant(time.Hour)
+	h.Tick(now)
+	s := h.Join(now, feedwire.Hello{Edition: edition.Current}, hub.Conn{Wake: func() {}, Close: func() {}})
+	pass := func(d time.Duration, wanted uint64) feedwire.Message {
+		now = now.Add(d)
+		h.ReadDone(1, log.Position, nil)
+		h.Tick(now)
+		h.Rear("", wanted)
+		return h.Next(s)
+	}
+	report := func(version uint64) {
+		h.Receive(now, s, &feedwire.Ask{ID: 1, Ready: true, Position: logentry.Position{Version: version}})
+	}
+	at := log.Position.Version + 10
+	report(at)
+	h.ReadDone(2, log.Position, nil)
+	h.Next(s)
+	if _, asked := pass(0, at+1).(*feedwire.Notify); !asked {
+		t.Fatal("it was not asked to report")
+	}
+	report(at + 1)
+	h.ReadDone(99, log.Position, nil)
+	if msg := pass(hub.TickEvery, at+2); msg != nil {
+		t.Fatalf("it was sent %T after a report", msg)
+	}
+	if _, asked := pass(feedwire.ReportFor/2, at+2).(*feedwire.Notify); !asked {
+		t.Error("the request was not renewed")
+	}
+}
