@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// dialsAtOnce, to one address, keeps handshakes to a core or two at each end.
-	dialsAtOnce = 8
-	// turnPatience is the longest that a dial waits for its turn. Requests that keep their
-	// connections for long, or an address that is silent, then delay no other by more.
-	turnPatience = 500 * time.Millisecond
+	// So many dials to one address begin in each turn. That is 1,200 a second, whose handshakes
+	// take about a core at each end. A turn ends by the clock, so a distant or silent address
+	// is dialed no more slowly than a near one.
+	dialsPerTurn = 12
+	turnLasts    = 10 * time.Millisecond
 	// keptIdle is large because a batch of acknowledgements frees hundreds of connections
 	// at once, and all are needed again before the next.
 	keptIdle = 4096
@@ -31,7 +31,9 @@ var errServed = errors.New("the request no longer needs a connection")
 func DialInTurn(client *http.Client) *http.Client {
 	t := &turns{Transport: client.Transport.(*http.Transport), of: map[string]chan struct{}{}}
 	t.MaxIdleConnsPerHost = keptIdle
-	wrapDialers(t.Transport, t.inTurn)
+	if t.DialTLSContext != nil { // A plain connection costs too little to matter.
+		t.DialTLSContext = t.inTurn(t.DialTLSContext)
+	}
 	client.Transport = t
 	return client
 }
@@ -59,8 +61,7 @@ func (t *turns) inTurn(dial dialer) dialer {
 		dialing := t.to(addr)
 		select {
 		case dialing <- struct{}{}:
-			defer func() { <-dialing }()
-		case <-time.After(turnPatience):
+			time.AfterFunc(turnLasts, func() { <-dialing })
 		case <-served:
 			return nil, errServed
 		}
@@ -72,7 +73,7 @@ func (t *turns) to(addr string) chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.of[addr] == nil {
-		t.of[addr] = make(chan struct{}, dialsAtOnce)
+		t.of[addr] = make(chan struct{}, dialsPerTurn)
 	}
 	return t.of[addr]
 }

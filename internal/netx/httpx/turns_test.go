@@ -40,13 +40,13 @@ func burst(t *testing.T, requests int, each time.Duration) (dials int64, took ti
 	p := &pipes{accepted: make(chan net.Conn)}
 	defer close(p.accepted)
 	go http.Serve(p, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(each) })) //nolint:errcheck // ends when closed
-	client := DialInTurn(&http.Client{Transport: &http.Transport{DialContext: p.dial}})
+	client := DialInTurn(&http.Client{Transport: &http.Transport{DialTLSContext: p.dial}})
 	defer client.CloseIdleConnections()
 	began := time.Now()
 	var sending sync.WaitGroup
 	for range requests {
 		sending.Go(func() {
-			resp, err := client.Get("http://member/")
+			resp, err := client.Get("https://member/")
 			if err != nil {
 				t.Error(err)
 				return
@@ -56,13 +56,13 @@ func burst(t *testing.T, requests int, each time.Duration) (dials int64, took ti
 	}
 	sending.Wait()
 	took = time.Since(began)
-	time.Sleep(2 * turnPatience)
+	time.Sleep(time.Second)
 	return p.dials.Load(), took
 }
 
 func TestABurstOfShortRequestsSharesAFewConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if dials, _ := burst(t, 1000, time.Millisecond); dials > 100 {
+		if dials, _ := burst(t, 1000, time.Millisecond); dials > 150 {
 			t.Errorf("1,000 requests opened %d connections", dials)
 		}
 	})
@@ -70,7 +70,7 @@ func TestABurstOfShortRequestsSharesAFewConnections(t *testing.T) {
 
 func TestLongRequestsDoNotKeepOthersFromAConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, took := burst(t, 1000, time.Minute); took > time.Minute+turnPatience+10*time.Millisecond {
+		if _, took := burst(t, 1000, time.Minute); took > time.Minute+time.Second {
 			t.Errorf("requests of a minute each took %v together", took)
 		}
 	})

@@ -19,8 +19,8 @@ const (
 	// segments bounds the run's table: later changes overwrite earlier ones.
 	segments = 10_000
 	// maxInFlight bounds the changes sent and not yet acknowledged. It must not bound their
-	// rate: at 6,000 a second it allows each 0.7 s, and it is half of what a member takes.
-	maxInFlight = 4000
+	// rate: at 6,000 a second it allows each 250 ms. Each takes a connection.
+	maxInFlight = 1500
 )
 
 // writer changes a table of its own, on an external server of the same name, so
