@@ -33,6 +33,7 @@ KIND    kill    SIGKILL, then a restart
         slow    a router gets 1 MB a second from the store (lab bench only)
         restore stops every member, and restores the store into the target
         swap    removes a member and adds it again, while another stands in
+        stall   a stub's growing replicas take no rows
 TARGET  router:N, server:N or store:N from 0; store:leader; store:all,
         router:all or server:all; balancer:0; or a node's name`,
 		Example: "  tidemark lab fault --dir trial kill store:leader --for 10s",

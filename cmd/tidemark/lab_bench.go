@@ -84,6 +84,9 @@ func newBenchCommand() *cobra.Command {
 		}
 		if opts.Operator == operator.All {
 			setup.Combine()
+			if !f.Changed("growing") && c.Binary == "" { // Another build may not have them.
+				setup.Fleet.Growing = 4 * setup.Fleet.Servers
+			}
 		}
 		b, err := bench.Start(cmd.Context(), setup)
 		if err != nil {

@@ -38,6 +38,7 @@ func addWorkloadFlags(cmd *cobra.Command) *workloadFlags {
 	f.IntVar(&w.sizes.Segments, "segments", 0, "number of segments (default by scale)")
 	f.IntVar(&w.sizes.Largest, "largest", 0, "segments in the largest table (default by scale)")
 	f.IntVar(&w.sizes.Servers, "servers", 0, "number of servers (default by scale)")
+	f.IntVar(&w.sizes.Growing, "growing", 0, "growing segments to add, with commits, and under random faults with stalled consumers")
 	f.Uint64Var(&w.traffic.Seed, "traffic-seed", 0, "gives other queries, changes and faults for the same fleet")
 	f.DurationVar(&w.traffic.Duration, "duration", 20*time.Second, "length of the traffic")
 	f.Float64SliceVar(&w.rates, "rate", nil, "queries a second (default 30,000 times the scale, from 300 to 30,000)")
@@ -59,7 +60,7 @@ func (w *workloadFlags) spec() (gen.Spec, error) {
 	s := gen.Reference(w.scale)
 	s.Shape, s.Seed, s.Tables, s.Servers = gen.Shape(w.shape), w.sizes.Seed, cmp.Or(w.sizes.Tables, s.Tables), cmp.Or(w.sizes.Servers, s.Servers)
 	s = s.WithSegments(cmp.Or(w.sizes.Segments, s.Segments))
-	s.Largest = cmp.Or(w.sizes.Largest, s.Largest)
+	s.Largest, s.Growing = cmp.Or(w.sizes.Largest, s.Largest), w.sizes.Growing
 	return s, s.Validate()
 }
 

@@ -67,3 +67,21 @@ func TestTheClientLearnsWhatWasWrongWithAnEnginesReply(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerOverAGrowingSegmentHasItsEnginesProgressOrIsRefused(t *testing.T) {
+	c, _ := startAnswering(t, func(w http.ResponseWriter, r *http.Request) {
+		var query struct{ Payload json.RawMessage }
+		_ = json.NewDecoder(r.Body).Decode(&query) // The test sends only numbers.
+		fmt.Fprintf(w, `{"result":1,"progress":%s}`, query.Payload)
+	})
+	version := clustertest.Apply(t, c, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "t", Name: "g", Growing: true, Replicas: []string{server(0)}}})
+	for _, want := range [][2]string{{"1234", `"progress":1234,`}, {"0", "gives no progress"}} {
+		clustertest.Eventually(t, clustertest.Patience, func() error {
+			_, reply, err := post(t.Context(), c.Node("router:0").URL+"/v1/query", fmt.Sprintf(`{"table":"t","min_version":%d,"payload":%s}`, version, want[0]))
+			if err == nil && !strings.Contains(reply, want[1]) {
+				err = fmt.Errorf("got %s, want %s", reply, want[1])
+			}
+			return err
+		})
+	}
+}

@@ -18,7 +18,7 @@ func TestEveryFeatureUnderEveryKindOfFaultBreaksNoPromise(t *testing.T) {
 	clustertest.Must(t, err)
 	var r run.Result
 	clustertest.Must(t, json.Unmarshal(out, &r))
-	if r.Judged[check.Generation] == 0 || r.Judged[check.Gap] == 0 || r.Judged[check.Shared] == 0 || r.Balanced == 0 || r.Restores == 0 {
+	if r.Judged[check.Generation] == 0 || r.Judged[check.Gap] == 0 || r.Judged[check.Streams] == 0 || r.Judged[check.Shared] == 0 || r.Balanced == 0 || r.Restores == 0 {
 		t.Errorf("some feature left nothing to check: %s", out)
 	}
 	injected := map[trace.FaultKind]bool{}

@@ -27,11 +27,13 @@ type sighting struct {
 	wait, late      micros // Reply and request after due, on the shard's own clock.
 	version         uint64
 	age             micros
+	behind          micros // The age of its progress on arrival, if progressed.
 	segments        int32
 	servers         int16
 	shard           int16
 	outcome         outcome
 	versioned       bool
+	progressed      bool
 	stale, probe    bool
 }
 
@@ -120,6 +122,7 @@ func (j *judge) judge(x *recording.Exchange, shard int) {
 	}
 	if j.model != nil && j.checkForm() {
 		j.checkContent()
+		j.checkProgress()
 		j.checkGeneration()
 		j.checkGap()
 		j.checkStrict()

@@ -46,6 +46,7 @@ type checker struct {
 	acks      timeline // When each version was acknowledged.
 	faults    []recording.Fault
 	schedule  *schedule
+	stalls    map[string]spans // By server.
 	asked     requests
 	unlogged  []unlogged
 	balancing []touches             // The balancer's versions.
@@ -132,6 +133,6 @@ func (c *checker) readFaults() error {
 		faults = append(faults, outside...)
 	}
 	c.faults, c.report.Faults = faults, len(faults)
-	c.schedule = newSchedule(faults, first.Stores, c.writes, recording.ToMicros(c.Recovery))
+	c.schedule = newSchedule(c.takeStalls(faults), first.Stores, c.writes, recording.ToMicros(c.Recovery))
 	return err
 }

@@ -84,6 +84,7 @@ func (j *judge) couldServe(s *model.Segment) *model.Server {
 		case server.External: // The lab runs nothing at its address.
 		case j.splitsPartition(s.Table, state, server):
 		case j.wasTroubled(server):
+		case i >= len(state.Replicas) && state.Growing && j.lagged(server.Name, s.Table, j.s.version, span{j.s.due - j.s.age, j.s.done}):
 		case said.State == client.Down && j.asked.written[said.Since]:
 		case i >= len(state.Replicas) && j.asked.offline[replicaRef{s, server}]:
 		default:

@@ -20,7 +20,7 @@ func quantile(sorted []micros, q float64) micros {
 func (c *checker) measure() {
 	r, header := &c.report, c.shards[0].Header
 	counts := [...]*int{failed: &r.Failed, refused: &r.Refused, partial: &r.Partial, complete: &r.Complete}
-	var waits, late []micros
+	var waits, late, behind []micros
 	bySecond, seconds := map[int][]micros{}, map[int]Second{}
 	var last micros
 	var good, segments, servers float64
@@ -49,6 +49,9 @@ func (c *checker) measure() {
 				continue
 			}
 			waits, late, last = append(waits, s.wait), append(late, s.late), max(last, s.due)
+			if s.progressed {
+				behind = append(behind, s.behind)
+			}
 			if s.outcome == complete {
 				good, segments, servers = good+1, segments+float64(s.segments), servers+float64(s.servers)
 			}
@@ -56,6 +59,8 @@ func (c *checker) measure() {
 	}
 	slices.Sort(waits)
 	slices.Sort(late)
+	slices.Sort(behind)
+	r.ProgressP50MS, r.ProgressP99MS, r.ProgressMaxMS = quantile(behind, 0.5).Millis(), quantile(behind, 0.99).Millis(), quantile(behind, 1).Millis()
 	r.P50MS, r.P99MS, r.P999MS, r.MaxMS = quantile(waits, 0.5).Millis(), quantile(waits, 0.99).Millis(), quantile(waits, 0.999).Millis(), quantile(waits, 1).Millis()
 	r.SendP99MS = quantile(late, 0.99).Millis()
 	if good > 0 && last > header.Warmup {

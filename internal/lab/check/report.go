@@ -33,6 +33,12 @@ type Report struct {
 	SendP99MS    float64 `json:"send_p99_ms"`
 	MeanSegments float64 `json:"mean_segments"`
 	MeanServers  float64 `json:"mean_servers"`
+	// These are the age of an answer's progress as it arrives: no older row can be absent.
+	ProgressP50MS float64 `json:"progress_p50_ms,omitempty"`
+	ProgressP99MS float64 `json:"progress_p99_ms,omitempty"`
+	ProgressMaxMS float64 `json:"progress_max_ms,omitempty"`
+	// Laggards counts the growing replicas that went offline under a stall.
+	Laggards int `json:"laggards,omitempty"`
 
 	Changes         int     `json:"changes"` // Acknowledged.
 	ChangesRejected int     `json:"changes_rejected"`
@@ -112,6 +118,9 @@ func (r Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "queries     %d: %d complete, %d partial, %d refused, %d failed; %d stale\n", r.Queries, r.Complete, r.Partial, r.Refused, r.Failed, r.Stale)
 	fmt.Fprintf(w, "            %.0f a second, each on %.1f segments and %.1f servers\n", r.Rate, r.MeanSegments, r.MeanServers)
 	fmt.Fprintf(w, "wait        p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms; worst second's p99 %.2f ms\n", r.P50MS, r.P99MS, r.P999MS, r.WorstSecondP99MS)
+	if r.ProgressMaxMS != 0 {
+		fmt.Fprintf(w, "progress    age p50 %.0f ms, p99 %.0f ms, most %.0f ms; %d laggards went offline\n", r.ProgressP50MS, r.ProgressP99MS, r.ProgressMaxMS, r.Laggards)
+	}
 	fmt.Fprintf(w, "changes     %d acknowledged (p99 %.1f ms), %d rejected, %d unknown\n", r.Changes, r.ChangeP99MS, r.ChangesRejected, r.ChangesUnknown)
 	if r.FirstRejection != "" {
 		fmt.Fprintf(w, "            for example: %s\n", r.FirstRejection)

@@ -178,7 +178,7 @@ func (c *checker) checkObservation(line client.LogLine) {
 			continue
 		}
 		for _, server := range s.Offline {
-			if before.online[server] {
+			if before.online[server] && !c.fellBehind(s, server, line.Version) {
 				lost[server] = "its replica of " + s.Name + " offline"
 			}
 		}

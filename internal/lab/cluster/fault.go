@@ -25,10 +25,12 @@ const (
 	Restore = "restore"
 	// Swap removes a member from the store and adds it again, while another stands in.
 	Swap = "swap"
+	// Stall has a stub's growing replicas take no rows.
+	Stall = "stall"
 )
 
 // Kinds lists every kind of fault.
-var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap}
+var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall}
 
 // rewindGap is how long a node runs on from a copy that had to be made for the rewind itself.
 const rewindGap = time.Second
@@ -77,6 +79,8 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 	switch {
 	case kind == Slow && slices.ContainsFunc(nodes, func(n *Node) bool { return n.link == nil }):
 		return Injected{}, errors.New("only a router's link can be slowed, in a cluster started by lab bench --faults")
+	case kind == Stall && nodes[0].Role != Server:
+		return Injected{}, errors.New("the target of a stall is a server")
 	case kind != Restore && kind != Swap:
 	case len(nodes) != 1 || nodes[0].Role != Store:
 		return Injected{}, fmt.Errorf("the target of a %s is one member, such as store:0", kind)
@@ -86,7 +90,12 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 		return c.upkeep(ctx, kind, nodes[0], d)
 	}
 	record := Injected{Nodes: namesOf(nodes), Began: time.Now()}
-	err = each(nodes, func(n *Node) error { return n.hold(kind, 1) })
+	err = each(nodes, func(n *Node) error {
+		if kind == Stall {
+			return n.stall(ctx, d)
+		}
+		return n.hold(kind, 1)
+	})
 	if err == nil {
 		record.InForce = time.Now()
 		select {
@@ -105,8 +114,11 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 
 // hold begins (by = 1) or ends (by = -1) one fault on the node.
 func (n *Node) hold(kind string, by int) (err error) {
-	if kind == Cut {
+	switch kind {
+	case Cut:
 		return n.holdCut(by)
+	case Stall: // It ends by itself.
+		return nil
 	}
 	if kind == Rewind && by > 0 && !n.hasSavedDisk() {
 		err = n.SaveDisk()

@@ -10,20 +10,32 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
+	"github.com/google/renameio/v2"
+
+	"github.com/tidemark/tidemark/internal/lab/stub/stream"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
 const maxRequest = 64 << 20
 
-// disk is a folder with an empty file for each id.
+// consumer is never stalled.
+var consumer stream.Consumer
+
+// disk is a folder with a file for each id.
 type disk string
 
 type request struct {
-	IDs      []string `json:"ids"`
-	Segments []struct {
-		ID string `json:"id"`
-	} `json:"segments"`
+	IDs      []string        `json:"ids"`
+	Segments []segment       `json:"segments"`
+	Payload  json.RawMessage `json:"payload"`
+}
+
+type segment struct {
+	ID      string `json:"id"`
+	Name    string `json:"segment"`
+	Growing bool   `json:"growing"`
 }
 
 type reply map[string]any
@@ -31,14 +43,14 @@ type reply map[string]any
 // Handler serves the sidecar's four endpoints from the folder dir.
 func Handler(dir string) http.Handler {
 	d, mux := disk(dir), http.NewServeMux()
-	for pattern, serve := range map[string]func(ids []string) (reply, error){
+	for pattern, serve := range map[string]func(*request) (reply, error){
 		"GET /segments": d.list, "POST /load": d.load, "POST /unload": d.unload, "POST /query": d.query,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			ids, err := readIDs(w, r)
+			asked, err := read(w, r)
 			if err != nil {
 				httpx.Error(w, http.StatusBadRequest, err)
-			} else if body, err := serve(ids); err != nil {
+			} else if body, err := serve(asked); err != nil {
 				httpx.Error(w, http.StatusInternalServerError, err)
 			} else {
 				httpx.JSON(w, http.StatusOK, body)
@@ -48,8 +60,8 @@ func Handler(dir string) http.Handler {
 	return mux
 }
 
-// readIDs insists on decimal ids, since they become the names of files.
-func readIDs(w http.ResponseWriter, r *http.Request) ([]string, error) {
+// read insists on decimal ids, since they become the names of files.
+func read(w http.ResponseWriter, r *http.Request) (*request, error) {
 	var body request
 	if r.Method == http.MethodPost {
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&body); err != nil {
@@ -64,44 +76,86 @@ func readIDs(w http.ResponseWriter, r *http.Request) ([]string, error) {
 			return nil, err
 		}
 	}
-	return body.IDs, nil
+	return &body, nil
 }
 
 func (d disk) path(id string) string { return filepath.Join(string(d), id) }
 
-func (d disk) list([]string) (reply, error) {
+// held returns the segment of an id, which is the zero one unless it is growing or of a stream.
+func (d disk) held(id string) (s segment, err error) {
+	text, err := os.ReadFile(d.path(id))
+	if err == nil && len(text) > 0 {
+		err = json.Unmarshal(text, &s)
+	}
+	return s, err
+}
+
+// Growing ids have a second file, so that listing reads no others.
+const growingSuffix = ".growing"
+
+func (d disk) list(*request) (reply, error) {
 	files, err := os.ReadDir(string(d))
-	ids := make([]string, len(files))
-	for i, file := range files {
-		ids[i] = file.Name()
+	ids, progress := make([]string, 0, len(files)), map[string]int64{}
+	for _, file := range files {
+		if id, growing := strings.CutSuffix(file.Name(), growingSuffix); growing {
+			progress[id] = consumer.Progress()
+		} else if !strings.HasPrefix(id, ".") {
+			ids = append(ids, id)
+		}
 	}
-	return reply{"ids": ids}, err
+	return reply{"ids": ids, "progress": progress}, err
 }
 
-func (d disk) load(ids []string) (reply, error) {
-	for _, id := range ids {
-		if err := os.WriteFile(d.path(id), nil, 0o600); err != nil {
+func (d disk) load(r *request) (_ reply, err error) {
+	for _, s := range r.Segments {
+		if s.Growing {
+			err = os.WriteFile(d.path(s.ID)+growingSuffix, nil, 0o600)
+		}
+		if _, ofStream := stream.Parse(s.Name); ofStream || s.Growing {
+			text, _ := json.Marshal(s) // It always encodes.
+			err = errors.Join(err, renameio.WriteFile(d.path(s.ID), text, 0o600, renameio.WithTempDir(string(d))))
+		} else {
+			err = os.WriteFile(d.path(s.ID), nil, 0o600)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return reply{}, nil
 }
 
-func (d disk) unload(ids []string) (reply, error) {
-	for _, id := range ids {
-		if err := os.Remove(d.path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+func (d disk) unload(r *request) (reply, error) {
+	for _, id := range r.IDs {
+		for _, path := range []string{d.path(id), d.path(id) + growingSuffix} {
+			if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
 		}
 	}
 	return reply{}, nil
 }
 
-func (d disk) query(ids []string) (reply, error) {
+func (d disk) query(r *request) (reply, error) {
 	missing := []string{}
-	for _, id := range ids {
-		if _, err := os.Stat(d.path(id)); err != nil {
+	var reading stream.Reading
+	progress := consumer.Progress()
+	for _, id := range r.IDs {
+		s, err := d.held(id)
+		if err != nil {
 			missing = append(missing, id)
+			continue
 		}
+		if s.Growing {
+			reading.Progress = progress
+		}
+		reading.Add(s.Name)
 	}
-	return reply{"result": []any{}, "missing": missing}, nil
+	body := reply{"result": []any{}, "missing": missing}
+	if reading.Progress != 0 {
+		body["progress"] = progress
+	}
+	if string(r.Payload) == stream.Payload {
+		body["result"] = reading
+	}
+	return body, nil
 }

@@ -47,7 +47,7 @@ func nodesOf(m cluster.Manifest, role trace.Role) []cluster.NodeInfo {
 func Aim(h *gen.Havoc, m cluster.Manifest) {
 	h.Stores, h.Routers, h.Servers, h.Engines, h.Balancers = len(m.Stores), len(m.Routers), len(m.Servers), len(m.Engines), len(m.Balancers)
 	if len(h.Kinds) == 0 && m.Links {
-		h.Kinds = trace.FaultKinds
+		h.Kinds = trace.CombinedFaults
 	}
 }
 

@@ -2,12 +2,15 @@ package stub
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/go-faster/jx"
 
 	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/lab/stub/stream"
 	"github.com/tidemark/tidemark/internal/protocol/datawire"
 )
 
@@ -16,11 +19,11 @@ const mostBuckets = 1 << 20
 
 // payload is what a stub understands of a query's payload. It ignores all else.
 type payload struct {
-	text         []byte
-	buckets, pad int
-	delay        time.Duration
-	echo         bool
-	reject       string
+	text          []byte
+	buckets, pad  int
+	delay         time.Duration
+	echo, streams bool
+	reject        string
 }
 
 func readPayload(text []byte) payload {
@@ -48,6 +51,8 @@ func readPayload(text []byte) payload {
 			p.delay = time.Duration(ms) * time.Millisecond
 		case "echo":
 			p.echo, err = d.Bool()
+		case "streams":
+			p.streams, err = d.Bool()
 		case "reject":
 			p.reject, err = d.Str()
 		default:
@@ -77,13 +82,15 @@ func (s *stub) answer(room *scratch, ids []uint64, asked payload) (dataserver.Re
 	clear(room.buckets)
 	x := s.shelf.index.Load()
 	x.prefetch(ids)
+	var marks uint64
 	for _, id := range ids {
 		slot := x.held(id)
 		if slot == nil {
 			room.missing = append(room.missing, id)
 			continue
 		}
-		one := dataserver.Sums{Segments: 1, Rows: slot.rows, Checksum: slot.checksum}
+		marks |= slot.rows
+		one := dataserver.Sums{Segments: 1, Rows: slot.rows &^ growingBit, Checksum: slot.checksum}
 		room.sums.Add(one)
 		if asked.buckets > 1 {
 			room.buckets[slot.checksum%uint64(asked.buckets)].Add(one)
@@ -93,6 +100,12 @@ func (s *stub) answer(room *scratch, ids []uint64, asked payload) (dataserver.Re
 		room.buckets[0] = room.sums
 	}
 	result := dataserver.Result{Missing: room.missing, Sums: &room.sums}
+	if marks&growingBit != 0 {
+		result.Progress = s.shelf.consumer.Progress()
+	}
+	if asked.streams {
+		return s.readStreams(ids, result)
+	}
 	if len(asked.text) > 0 {
 		result.Body = appendRows(room.body[:0], room.buckets, asked)
 		// The server keeps a long body until it has been sent.
@@ -101,6 +114,23 @@ func (s *stub) answer(room *scratch, ids []uint64, asked payload) (dataserver.Re
 		}
 	}
 	return result, nil
+}
+
+// readStreams gives a result its [stream.Reading].
+func (s *stub) readStreams(ids []uint64, result dataserver.Result) (_ dataserver.Result, err error) {
+	reading := stream.Reading{Progress: result.Progress}
+	for _, id := range ids {
+		if slices.Contains(result.Missing, id) {
+			continue
+		}
+		segment, ok := s.shelf.recall(id)
+		if !ok {
+			return result, fmt.Errorf("segment %d was unloaded while it was read", id)
+		}
+		reading.Add(segment.Name)
+	}
+	result.Body, err = json.Marshal(reading)
+	return result, err
 }
 
 // appendRows writes a row for each bucket. The first also has the echo and the padding.

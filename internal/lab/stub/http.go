@@ -27,6 +27,8 @@ type Delays struct {
 	// LoadEachMs is what each replica takes to load, one at a time, as over one link.
 	LoadEachMs *int64 `json:"load_each_ms,omitempty"`
 	ReplyMs    *int64 `json:"reply_ms,omitempty"`
+	// StallMs has the consumer of growing segments stand still for so long, from now. It is not reported.
+	StallMs *int64 `json:"stall_ms,omitempty"`
 	// Slowdown makes a stub with a model of work take so many times as long, at once.
 	Slowdown *float64 `json:"slowdown,omitempty"`
 }
@@ -59,7 +61,7 @@ func (s *stub) serveDelays(w http.ResponseWriter, r *http.Request) {
 	if !httpx.Decode(w, r, 1<<10, &d) {
 		return
 	}
-	for name, ms := range map[string]*int64{"load_ms": d.LoadMs, "load_each_ms": d.LoadEachMs, "reply_ms": d.ReplyMs} {
+	for name, ms := range map[string]*int64{"load_ms": d.LoadMs, "load_each_ms": d.LoadEachMs, "reply_ms": d.ReplyMs, "stall_ms": d.StallMs} {
 		if ms != nil && (*ms < 0 || *ms > MaxDelay.Milliseconds()) {
 			httpx.Error(w, http.StatusBadRequest, fmt.Errorf("%s must be from 0 to %d", name, MaxDelay.Milliseconds()))
 			return
@@ -77,6 +79,9 @@ func (s *stub) serveDelays(w http.ResponseWriter, r *http.Request) {
 	}
 	if d.LoadEachMs != nil {
 		s.shelf.delayEach.Store(*d.LoadEachMs * int64(time.Millisecond))
+	}
+	if d.StallMs != nil {
+		s.shelf.consumer.Stall(time.Duration(*d.StallMs) * time.Millisecond)
 	}
 	if d.ReplyMs != nil {
 		s.replyDelay.Store(*d.ReplyMs * int64(time.Millisecond))

@@ -28,6 +28,9 @@ type slot struct {
 	place atomic.Int64
 }
 
+// growingBit marks, in a slot's rows, a growing replica.
+const growingBit = 1 << 63
+
 func newIndex(replicas int) *index { return &index{slots: make([]slot, 2*replicas+64)} }
 
 // fits reports whether n more ids keep the table at most three quarters full.

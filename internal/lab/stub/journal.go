@@ -19,19 +19,20 @@ import (
 
 // The journal is a stub's only record of its replicas:
 //
-//	file   = "tidemark-stub/2\n" record...
+//	file   = "tidemark-stub/3\n" record...
 //	record = length:u32 crc32c:u32 body          (little-endian; both cover the body)
-//	body   = 1 segment [origin checksum] | 2 ids (a load or an unload)
+//	body   = 1 segment [origin checksum] | 2 ids (a load or an unload) | 3 as 1, of a growing segment
 //
-// Format 1 lacked the part in brackets, so only its first line needs changing.
+// Format 2 lacked kind 3, and format 1 the part in brackets too, so only their first lines need changing.
 const (
 	journalFile  = "replicas.log"
 	journalName  = "tidemark-stub/"
-	journalMagic = journalName + "2\n"
+	journalMagic = journalName + "3\n"
+	secondMagic  = journalName + "2\n"
 	firstMagic   = journalName + "1\n"
 	recordHeader = 8
 
-	recordLoad, recordUnload = 1, 2
+	recordLoad, recordUnload, recordGrowing = 1, 2, 3
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -82,7 +83,7 @@ func openJournal(dir string, replay func(place int64, kind byte, body varint.Cur
 	}
 	line := string(data[:min(len(data), len(journalMagic))])
 	switch {
-	case line == journalMagic || line == firstMagic:
+	case line == journalMagic || line == secondMagic || line == firstMagic:
 	case bytes.HasPrefix(data, []byte(journalName)):
 		return nil, false, fmt.Errorf("%s is from another build, so run that one: it starts with %q, and this build reads up to %q", path, line, journalMagic)
 	default:
@@ -96,7 +97,7 @@ func openJournal(dir string, replay func(place int64, kind byte, body varint.Cur
 	if err != nil {
 		return nil, false, err
 	}
-	if line == firstMagic {
+	if line != journalMagic {
 		_, err = file.WriteAt([]byte(journalMagic), 0)
 	}
 	// The sync also covers records that a killed process wrote and never synced,
@@ -151,6 +152,7 @@ func (j *journal) replica(place int64) (replica, error) {
 		if body := recordAt(data[:n]); body != nil {
 			c := varint.NewCursor(body[1:])
 			r := readReplica(&c)
+			r.Growing = body[0] == recordGrowing
 			return r, c.Err()
 		}
 	}

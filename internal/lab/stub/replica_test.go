@@ -73,3 +73,23 @@ func FuzzJournal(f *testing.F) {
 		}
 	})
 }
+
+func TestAGrowingReplicaIsStillGrowingAfterARestart(t *testing.T) {
+	dir, growing := t.TempDir(), segment(2)
+	growing.Growing = true
+	first := open(dir)
+	testkit.Check(first.shelf.Load(t.Context(), []client.SegmentInfo{segment(1), growing}))
+	testkit.Check(first.shelf.close())
+
+	s := open(dir)
+	defer s.shelf.close()
+	if info, _ := s.shelf.Lookup(2); info != growing || len(s.shelf.Progress()) != 1 {
+		t.Errorf("got %+v, with progress for %v", info, s.shelf.Progress())
+	}
+	for id := range uint64(3) {
+		result := testkit.Must(s.answer(new(scratch), []uint64{id}, readPayload(nil)))
+		if (result.Progress > 0) != (id == 2) || result.Sums.Rows != id {
+			t.Errorf("replica %d gave %+v and %+v", id, result, result.Sums)
+		}
+	}
+}

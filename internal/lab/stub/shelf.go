@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/lab/stub/stream"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/protocol/varint"
 )
@@ -29,8 +30,9 @@ type shelf struct {
 	// delayEach is what each replica adds to that.
 	delayEach atomic.Int64
 
-	index   atomic.Pointer[index]
-	anyFile atomic.Bool // Some replica has come from a file, and so has a digest.
+	index    atomic.Pointer[index]
+	consumer stream.Consumer
+	anyFile  atomic.Bool // Some replica has come from a file, and so has a digest.
 
 	// files is held to use the journal's file, and exclusively to replace it,
 	// so that loads sync side by side. It is taken before mu.
@@ -38,15 +40,17 @@ type shelf struct {
 	mu      sync.Mutex // Orders writes to the journal and the index.
 	journal *journal
 	records int // Loads in the journal, live or not.
+	growing map[uint64]struct{}
 }
 
 func openShelf(dir string, logger *slog.Logger) (*shelf, error) {
-	s := &shelf{dir: dir, logger: logger}
+	s := &shelf{dir: dir, logger: logger, growing: map[uint64]struct{}{}}
 	s.index.Store(newIndex(0))
 	j, torn, err := openJournal(dir, func(place int64, kind byte, body varint.Cursor) bool {
 		switch kind {
-		case recordLoad:
+		case recordLoad, recordGrowing:
 			r := readReplica(&body)
+			r.Growing = kind == recordGrowing
 			if body.Err() == nil && r.ID != math.MaxUint64 { // The index has no key for that.
 				s.put(&r, place)
 				return true
@@ -72,13 +76,18 @@ func openShelf(dir string, logger *slog.Logger) (*shelf, error) {
 func (s *shelf) close() error { return s.journal.file.Close() }
 
 func (s *shelf) put(r *replica, place int64) {
-	x := s.index.Load().withRoom(1)
+	x, rows := s.index.Load().withRoom(1), uint64(r.Rows)
+	delete(s.growing, r.ID)
+	if r.Growing {
+		rows |= growingBit
+		s.growing[r.ID] = struct{}{}
+	}
 	// Queries may be reading the id's old slot, so other data needs a new index.
-	if old, found := x.probe(r.ID); found && (old.rows != uint64(r.Rows) || old.checksum != r.checksum) {
+	if old, found := x.probe(r.ID); found && (old.rows != rows || old.checksum != r.checksum) {
 		x.remove(r.ID)
 		x = x.rebuilt(1)
 	}
-	x.put(r.ID, uint64(r.Rows), r.checksum, place)
+	x.put(r.ID, rows, r.checksum, place)
 	if hasFile(&r.Segment) {
 		s.anyFile.Store(true)
 	}
@@ -90,6 +99,7 @@ func (s *shelf) remove(ids []uint64) {
 	x := s.index.Load()
 	for _, id := range ids {
 		x.remove(id)
+		delete(s.growing, id)
 	}
 }
 
@@ -107,6 +117,17 @@ func (s *shelf) Lookup(id uint64) (client.SegmentInfo, bool) {
 	}
 	seg, ok := s.recall(id)
 	return client.SegmentInfo(seg), ok
+}
+
+// Progress implements [client.Grower].
+func (s *shelf) Progress() map[uint64]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all, progress := make(map[uint64]int64, len(s.growing)), s.consumer.Progress()
+	for id := range s.growing {
+		all[id] = progress
+	}
+	return all
 }
 
 // Digest implements [client.Digester].
@@ -173,7 +194,11 @@ func (s *shelf) store(replicas []replica) error {
 	offsets := make([]int64, len(replicas))
 	for i := range replicas {
 		offsets[i] = int64(len(records))
-		records = appendRecord(records, recordLoad, replicas[i].append)
+		kind := byte(recordLoad)
+		if replicas[i].Growing {
+			kind = recordGrowing
+		}
+		records = appendRecord(records, kind, replicas[i].append)
 	}
 	s.files.RLock()
 	defer s.files.RUnlock()

@@ -131,7 +131,7 @@ func TestDamagedJournalLosesOnlyItsTailAndInventsNothing(t *testing.T) {
 
 func TestJournalOfAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	dir := t.TempDir()
-	path, content := filepath.Join(dir, journalFile), "tidemark-stub/3\nsomething new"
+	path, content := filepath.Join(dir, journalFile), "tidemark-stub/4\nsomething new"
 	testkit.Check(os.WriteFile(path, []byte(content), 0o600))
 	_, err := openShelf(dir, slog.Default())
 	if after, _ := os.ReadFile(path); err == nil || !strings.Contains(err.Error(), "another build") || string(after) != content {

@@ -23,6 +23,7 @@ type Content struct {
 	Start, End int64 // Absent bounds are the least and greatest int64.
 	Partition  int64
 	Rows       int64
+	Growing    bool
 	// A handle keeps the two strings out of the millions of states that have neither.
 	origin unique.Handle[Origin]
 }
@@ -44,7 +45,10 @@ func (c Content) String() string {
 
 // ContentOf reads the content of a placement line.
 func ContentOf(s client.Segment) Content {
-	c := Content{Rows: s.Rows, Partition: NoPartition}
+	c := Content{Rows: s.Rows, Partition: NoPartition, Growing: s.Growing}
+	if s.Growing { // It matches every range.
+		s.Start, s.End = nil, nil
+	}
 	c.Start, c.End = bounds(s.Start, s.End)
 	if s.Partition != nil {
 		c.Partition = int64(*s.Partition)

@@ -67,10 +67,13 @@ type undo struct {
 }
 
 // Changes yields changes that are valid in order on placement, which is
-// f.Segments() or whatever earlier changes have made of it. It is read once,
+// f.Segments() or whatever earlier changes have made of it. It is read
 // before the first change. The caller must not alter what it is given.
 func (f *Fleet) Changes(placement iter.Seq[client.Segment], churn Churn) iter.Seq[trace.Change] {
 	changes := f.segmentChanges(placement, churn)
+	if f.Spec.Growing > 0 {
+		changes = f.withCommits(changes, placement, churn)
+	}
 	if churn.Routing {
 		return f.withRouting(changes, churn)
 	}

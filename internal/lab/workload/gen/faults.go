@@ -46,9 +46,10 @@ func Faults(h Havoc) []trace.Fault {
 		}
 		f.For = min(f.For, room)
 		f.At = 1000 + trace.Millis(r.IntN(int(room-f.For)+1))
-		switch {
+		switch _, index := f.Target.Split(); {
 		case f.Target == "" || !f.Kind.Suits(f.Target) || f.Target == "store:all" && f.Kind.LosesDisk():
 		case f.Kind.IsUpkeep() && count[f.Kind] >= max(1, int(h.Duration/upkeepEvery)):
+		case f.Kind == trace.Stall && index < h.Engines:
 		case f.Kind == trace.Swap && h.Stores < 3, f.Kind == trace.Restore && h.Routers == 0:
 		case slices.ContainsFunc(faults, func(other trace.Fault) bool { return conflict(f, other) }):
 		default:

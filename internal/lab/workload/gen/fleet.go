@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/stub/stream"
 )
 
 // Now is when every fleet's newest data ends: 2027-01-05T12:00Z.
@@ -124,6 +125,11 @@ func (f *Fleet) Segments() iter.Seq[client.Segment] {
 			}
 			t := &f.tables[sort.Search(len(f.tables), func(k int) bool { return f.tables[k].first > i })-1]
 			if !yield(t.segment(i - t.first)) {
+				return
+			}
+		}
+		for id := range int64(f.Spec.Growing) {
+			if !yield(f.streamSegment(stream.Span{Stream: id})) {
 				return
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/stub/stream"
 )
 
 // recentSlots is how far back data counts as recent, and so as much queried.
@@ -55,7 +56,7 @@ func (f *Fleet) samplePools(placement iter.Seq[client.Segment], seed uint64, wan
 	share := float64(want) / float64(f.Spec.Segments)
 	for s := range placement {
 		p := byName[s.Table]
-		if p == nil {
+		if _, ofStream := stream.Parse(s.Name); p == nil || ofStream {
 			continue
 		}
 		h := xxh3.HashString(s.Name)

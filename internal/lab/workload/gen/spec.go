@@ -44,6 +44,8 @@ type Spec struct {
 	Segments int    `json:"segments"` // In all tables.
 	Largest  int    `json:"largest"`  // In the largest table.
 	Servers  int    `json:"servers"`
+	// Growing is how many growing segments there are besides.
+	Growing int `json:"growing,omitempty"`
 }
 
 // Reference returns the reference fleet at a scale: at 1 it has 2.2 million
@@ -85,6 +87,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("%d tables is not between 1 and 100,000", s.Tables)
 	case s.Servers < 1 || s.Servers > 100_000:
 		return fmt.Errorf("%d servers is not between 1 and 100,000", s.Servers)
+	case s.Growing < 0 || s.Growing > 1_000_000:
+		return fmt.Errorf("%d growing segments is not between 0 and a million", s.Growing)
 	case s.Segments < s.Tables || s.Segments > 1_000_000_000:
 		return fmt.Errorf("%d segments is not between one a table and a billion", s.Segments)
 	case s.Largest > s.Segments-s.Tables+1 || s.Largest*s.Tables < s.Segments:

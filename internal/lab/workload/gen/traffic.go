@@ -51,9 +51,19 @@ func (f *Fleet) Trace(t Traffic) trace.Trace {
 	if t.Routing {
 		setup, queries = f.routingSetup(), f.routed(t.Seed, queries)
 	}
+	faults := Faults(t.Havoc)
+	if f.Spec.Growing > 0 {
+		queries = f.withReadings(t.Seed, queries)
+	}
+	if f.Spec.Growing > 0 && t.Havoc.Count > 0 {
+		faults = f.withStalls(faults, t.Havoc)
+		for table := range f.Tables() {
+			setup = append(setup, settingsOp(table, map[string]string{"max_lag": faultLag}))
+		}
+	}
 	return trace.Trace{
 		Setup:   setup,
-		Faults:  Faults(t.Havoc),
+		Faults:  faults,
 		Queries: queries,
 		Recipe:  trace.Recipe{Seed: t.Seed, Segments: f.Spec.Segments, RandomFaults: t.Havoc.Count},
 	}

@@ -24,13 +24,17 @@ const (
 	Restore FaultKind = "restore"
 	// Swap removes a member from the store and adds it again, while another stands in.
 	Swap FaultKind = "swap"
+	// Stall has a stub's growing replicas take no rows.
+	Stall FaultKind = "stall"
 )
 
 var (
 	// NodeFaults lists the kinds that any member, router or server takes.
 	NodeFaults = []FaultKind{Kill, Wipe, Rewind, Pause, Cut}
+	// CombinedFaults lists the kinds that need no growing segments.
+	CombinedFaults = append(slices.Clip(NodeFaults), Slow, Restore, Swap)
 	// FaultKinds lists every kind.
-	FaultKinds = append(slices.Clip(NodeFaults), Slow, Restore, Swap)
+	FaultKinds = append(slices.Clip(CombinedFaults), Stall)
 )
 
 // IsUpkeep reports whether the kind is an operator's work on the store's members.
@@ -41,6 +45,8 @@ func (k FaultKind) Suits(t Target) bool {
 	switch role, index := t.Split(); {
 	case k == Slow:
 		return role == Router
+	case k == Stall:
+		return role == Server
 	case k.IsUpkeep():
 		return role == Store && index >= 0
 	case role == Balancer:
