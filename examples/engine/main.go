@@ -1,4 +1,4 @@
-// Engine is a Tidemark data server that runs SQL in DuckDB over Parquet segments.
+// Engine is a Tidemark data server that runs SQL in DuckDB over Parquet segments and streams.
 // Tidemark's own store and routers do the rest. See README.md.
 package main
 
@@ -27,9 +27,14 @@ func main() {
 	flag.StringVar(&cfg.Listen, "listen", "127.0.0.1:0", "host:port to listen on")
 	flag.StringVar(&cfg.TLSDir, "tls-dir", "", "folder with ca.pem, cert.pem and key.pem; turns TLS on")
 	flag.IntVar(&cfg.Workers, "workers", 4, "queries to run at once, each on one thread")
+	zone := flag.String("zone", "", "the server's zone, for tables that prefer or require one")
+	streamDir := flag.String("streams", "", "folder of the files that growing segments follow")
 	stores := flag.String("stores", "", "the store members' URLs, separated by commas")
 	_ = flag.CommandLine.Parse(os.Args[2:]) // It exits on an error.
 	cfg.Stores = strings.Split(*stores, ",")
+	if *zone != "" {
+		cfg.Attrs = map[string]string{"zone": *zone}
+	}
 
 	files, err := openStorage(filepath.Join(cfg.Dir, "segments"))
 	if err != nil {
@@ -39,7 +44,8 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	cfg.Storage = files
+	e.files.root = *streamDir
+	cfg.Storage = e.files
 	cfg.Query = e.query
 	server, err := dataserver.New(cfg)
 	if err != nil {

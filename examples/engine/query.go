@@ -17,7 +17,7 @@ import (
 
 type engine struct {
 	db    *sql.DB
-	files *storage
+	files *streams
 	lost  func(ids ...uint64)
 }
 
@@ -32,7 +32,7 @@ func openEngine(files *storage, workers int) (*engine, error) {
 		SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
 		SET allowed_directories = [` + quote(files.dir, `'`) + `];
 		SET enable_external_access = false; SET lock_configuration = true`)
-	return &engine{db: db, files: files}, err
+	return &engine{db: db, files: &streams{storage: files, db: db}}, err
 }
 
 func quote(text, mark string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
@@ -50,22 +50,20 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 	if err != nil {
 		return dataserver.Result{}, err
 	}
-	var files []string
-	for _, id := range r.IDs {
-		files = append(files, quote(e.files.path(id, ".parquet"), `'`))
-	}
+	source, progress := e.source(r.IDs)
 	var rows string
 	err = e.db.QueryRowContext(ctx, fmt.Sprintf(
-		`WITH this_table AS (FROM read_parquet([%s], hive_partitioning = false) WHERE time >= %d AND time < %d),
+		`WITH this_table AS (FROM (%s) WHERE time >= %d AND time < %d),
 		%s AS (FROM this_table)
 		SELECT coalesce(to_json(list(tidemark_row)), '[]')::VARCHAR FROM (%s`+"\n"+`) tidemark_row`,
-		strings.Join(files, ","), r.Start, r.End, quote(r.Table, `"`), statement)).Scan(&rows)
+		source, r.Start, r.End, quote(r.Table, `"`), statement)).Scan(&rows)
 	if err == nil || ctx.Err() != nil {
-		return dataserver.Result{Body: []byte(rows)}, err
+		return dataserver.Result{Body: []byte(rows), Progress: progress}, err
 	}
 
 	// A file that is gone or damaged is this server's fault, however DuckDB words it.
-	if missing := slices.DeleteFunc(slices.Clone(r.IDs), e.files.verify); len(missing) > 0 {
+	sound := func(id uint64) bool { return e.files.tail(id) != nil || e.files.verify(id) }
+	if missing := slices.DeleteFunc(slices.Clone(r.IDs), sound); len(missing) > 0 {
 		e.lost(missing...)
 		return dataserver.Result{Missing: r.IDs}, nil
 	}
@@ -74,6 +72,27 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 		err = dataserver.Reject(fault.Msg)
 	}
 	return dataserver.Result{}, err
+}
+
+// source returns SQL for the rows of some replicas, and the least progress of those that are growing.
+// Progress is read before the rows are, so that they include all that it promises.
+func (e *engine) source(ids []uint64) (statement string, progress int64) {
+	var parts, files []string
+	for _, id := range ids {
+		t := e.files.tail(id)
+		if t == nil {
+			files = append(files, quote(e.files.path(id, ".parquet"), `'`))
+			continue
+		}
+		parts = append(parts, "FROM "+t.table)
+		if p := t.progress.Load(); progress == 0 || p < progress {
+			progress = p
+		}
+	}
+	if len(files) > 0 {
+		parts = append(parts, "FROM read_parquet(["+strings.Join(files, ",")+"], hive_partitioning = false)")
+	}
+	return strings.Join(parts, " UNION ALL BY NAME "), progress
 }
 
 // These match DuckDB's syntax tree, in JSON. A WITH clause may hold a COPY or an INSERT, and DuckDB

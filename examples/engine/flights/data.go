@@ -97,17 +97,24 @@ func (d *data) cut(s state, first, days int) (client.Segment, error) {
 	start := d.start + int64(first)*day
 	end := start + int64(days)*day
 	name := fmt.Sprintf("%s+%d", time.UnixMilli(start).UTC().Format(time.DateOnly), days)
+	segment, err := d.write(name, d.rows(s, start, end))
+	segment.Start, segment.End = &start, &end
+	return segment, err
+}
+
+// write saves a query's rows as a Parquet file, and describes it as a segment with no range.
+func (d *data) write(name, statement string) (client.Segment, error) {
 	// A file is never overwritten, because a replica of the older data may still have to be loaded.
 	path := filepath.Join(d.archive, name+"-"+rand.Text()[:8]+".parquet")
 
 	var rows int64
-	err := d.db.QueryRow(`COPY (` + d.rows(s, start, end) + `) TO '` + strings.ReplaceAll(path, "'", "''") + `'`).Scan(&rows)
+	err := d.db.QueryRow(`COPY (` + statement + `) TO '` + strings.ReplaceAll(path, "'", "''") + `'`).Scan(&rows)
 	if err != nil {
 		return client.Segment{}, err
 	}
 	file, err := os.ReadFile(path)
 	return client.Segment{
-		Table: table, Name: name, Start: &start, End: &end, Rows: rows, Bytes: int64(len(file)),
+		Table: table, Name: name, Rows: rows, Bytes: int64(len(file)),
 		URI: path, Content: fmt.Sprintf("%x", sha256.Sum256(file)),
 	}, err
 }

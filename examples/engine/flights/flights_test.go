@@ -21,8 +21,8 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// startFlights gives the flights, and an empty cluster that lasts as long as the test.
-func startFlights(ctx context.Context, t *testing.T, flags ...string) (*data, *cluster) {
+// openFlights gives the flights, and a folder for the test.
+func openFlights(ctx context.Context, t *testing.T) (*data, string) {
 	if _, err := exec.LookPath("npm"); err != nil {
 		t.Skip("npm is needed to get the flights")
 	}
@@ -32,6 +32,12 @@ func startFlights(ctx context.Context, t *testing.T, flags ...string) (*data, *c
 	d, err := openData(file, filepath.Join(dir, "archive"))
 	must(t, err)
 	t.Cleanup(func() { _ = d.db.Close() })
+	return d, dir
+}
+
+// startFlights gives the flights, and an empty cluster that lasts as long as the test.
+func startFlights(ctx context.Context, t *testing.T, flags ...string) (*data, *cluster) {
+	d, dir := openFlights(ctx, t)
 	c, err := startCluster(ctx, dir, append([]string{"--routers=2", "--servers=4", "--node-flag=store=--grace=11s"}, flags...)...)
 	must(t, err)
 	t.Cleanup(c.stop)

@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/signal"
@@ -22,6 +23,7 @@ type options struct {
 	file                       string
 	routers, servers, replicas int
 	groups, stay, hotTenant    bool
+	stream                     time.Duration
 	upFlags                    []string
 	load                       load
 }
@@ -34,6 +36,7 @@ func main() {
 	flag.IntVar(&o.replicas, "replicas", 2, "copies of each segment")
 	flag.BoolVar(&o.groups, "groups", false, "place in replica groups, so that servers mirror each other, and not at random")
 	flag.BoolVar(&o.hotTenant, "hot-tenant", false, "overload one of six tenants' two servers, without and then with the balancer; --rate is then optional")
+	flag.DurationVar(&o.stream, "stream", 0, "stream the flights over this long, such as 1m, under a checked dashboard and through faults")
 	flag.BoolVar(&o.stay, "stay", false, "keep the cluster running afterwards, until Ctrl-C")
 	flag.Float64Var(&o.load.rate, "rate", 0, "send this many queries a second, in an open loop, and print their waits")
 	flag.DurationVar(&o.load.length, "for", 20*time.Second, "with --rate: how long to measure")
@@ -86,6 +89,9 @@ func run(ctx context.Context, o options) (err error) {
 	}
 	defer d.db.Close()
 
+	if o.stream > 0 {
+		return runLive(ctx, dir, d, math.MaxInt, o.stream, o.upFlags...)
+	}
 	if o.hotTenant {
 		o.servers, o.upFlags = 2*tenants, slices.Concat(tenantFlags, o.upFlags)
 	}
