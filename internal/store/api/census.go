@@ -1,15 +1,13 @@
 package api
 
 import (
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/store/api/standing"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
-	"github.com/tidemark/tidemark/plan"
 )
 
 const (
@@ -61,28 +59,23 @@ func (c *census) of(head *placement.Snapshot) *count {
 // counter is a count being made.
 type counter struct {
 	count
-	head     *placement.Snapshot
-	name     lines.Names
-	disabled []placement.ServerID // Scratch.
-	// Of the table in hand.
-	required plan.Requirement
-	askable  copies.Askable
+	name  lines.Names
+	table standing.Table // The one in hand.
 }
 
 func countReplicas(head *placement.Snapshot) *count {
 	n := head.NextServerID()
-	c := counter{head: head, name: lines.NamesIn(head), count: count{
+	c := counter{name: lines.NamesIn(head), count: count{
 		version: head.Version(), tables: []client.Table{}, online: make([]int, n), offline: make([]int, n),
 		unavailable: client.Unavailable{Segments: []client.Segment{}}, short: client.Short{Segments: []client.Segment{}},
 	}}
 	var batch placement.Batch
 	for t := range head.Tables() {
 		row := client.Table{Name: t.Name(), Segments: t.Len(), Settings: t.Settings()}
-		target, _ := strconv.Atoi(t.Settings()[plan.SettingReplicas]) // Zero if it is not set.
-		c.required, c.askable = plan.RequirementOf(t.Settings()), copies.FleetOf(head).Askable(t.Settings(), n)
+		c.table = standing.Of(head, t.Settings())
 		t.Scan(placement.Filter{}, &batch, func(b *placement.Batch) bool {
 			for _, g := range b.Groups {
-				c.addGroup(&row, target, b, g)
+				c.addGroup(&row, b, g)
 			}
 			return true
 		})
@@ -94,42 +87,25 @@ func countReplicas(head *placement.Snapshot) *count {
 	return &counted
 }
 
-func (c *counter) addGroup(row *client.Table, target int, b *placement.Batch, g placement.Group) {
-	size, usable := int(g.To-g.From), c.askable.Count(b.Online(g))
+func (c *counter) addGroup(row *client.Table, b *placement.Batch, g placement.Group) {
+	size, usable := int(g.To-g.From), c.table.Usable(b, g)
 	for _, id := range b.Online(g) {
 		c.online[id] += size
 	}
 	for _, id := range b.Offline(g) {
 		c.offline[id] += size
 	}
-	if target == 0 {
-		c.disabled = b.Disabled(c.disabled[:0], g)
-		target = max(1, c.allowed(b.Online(g))+c.allowed(b.Offline(g))-c.allowed(c.disabled))
-	}
 	if usable == 0 {
 		row.Unavailable += size
 		c.list(&c.unavailable.Segments, row.Name, b, g)
 	}
-	if usable < target {
+	if usable < c.table.Wanted(b, g) {
 		row.Short += size
 		c.list(&c.short.Segments, row.Name, b, g)
 	}
 	if usable == 1 {
 		c.single += size
 	}
-}
-
-// allowed counts the servers that the table's requirement lets routers ask, up or not.
-func (c *counter) allowed(ids []placement.ServerID) (n int) {
-	if c.required == (plan.Requirement{}) {
-		return len(ids)
-	}
-	for _, id := range ids {
-		if server, _ := c.head.Server(id); c.required.AllowsSome(server.Attrs) {
-			n++
-		}
-	}
-	return n
 }
 
 func (c *counter) list(to *[]client.Segment, table string, b *placement.Batch, g placement.Group) {

@@ -152,5 +152,5 @@ func (s *search) wantsEdit(table string, segment *placement.Segment, name lines.
 		return false
 	}
 	named := func(name string) bool { return s.names([]byte(name)) }
-	return named(segment.Name) || named(table) || listedOn(named)
+	return s.namesSegment(table, []byte(segment.Name)) || named(table) || listedOn(named)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,14 +38,18 @@ type searcher struct {
 type search struct {
 	table, server string
 	text          []byte // part of a segment's name, in lower case
-	unavailable   bool
-	rows          int
+	// unavailable asks for segments with no usable replica, and short for those with too few.
+	unavailable, short bool
+	rows               int
 	// from is where the page starts: a count of segments to skip, or the newest version to show.
 	from uint64
 
 	entries []logentry.Entry
 	head    *placement.Snapshot
 	lowered []byte // scratch
+	// texts is what [search.textsIn] last gave, which was for the table textsFor.
+	texts    [][]byte
+	textsFor string
 }
 
 func (s *searcher) serve(find func(context.Context, *search) (any, error)) http.Handler {
@@ -87,25 +92,50 @@ func parseSearch(query url.Values) (*search, error) {
 		return nil, errors.New("from must be a whole number")
 	}
 	return &search{
-		table: query.Get("table"), server: query.Get("server"), text: []byte(strings.ToLower(query.Get("q"))),
-		unavailable: query.Has("unavailable"), rows: rows, from: from,
+		table: query.Get("table"), server: query.Get("server"), text: []byte(strings.ToLower(strings.TrimSpace(query.Get("q")))),
+		unavailable: query.Has("unavailable"), short: query.Has("short"), rows: rows, from: from,
 	}, nil
 }
 
 func (s *search) wantsTable(name string) bool { return s.table == "" || s.table == name }
 
 // names reports whether a name has the text in it, in any case.
-func (s *search) names(name []byte) bool {
-	// bytes.ToLower would allocate for each of millions of names.
+func (s *search) names(name []byte) bool { return bytes.Contains(s.lower(name), s.text) }
+
+// namesSegment is like names, and also takes the text as "table/segment".
+func (s *search) namesSegment(table string, name []byte) bool {
+	lowered := s.lower(name)
+	return slices.ContainsFunc(s.textsIn(table), func(text []byte) bool { return bytes.Contains(lowered, text) })
+}
+
+// textsIn returns the text, and what follows each slash in it that ends the table's name.
+// Every slash is tried, because both names may have some.
+func (s *search) textsIn(table string) [][]byte {
+	if s.texts != nil && s.textsFor == table {
+		return s.texts
+	}
+	s.textsFor = table
+	s.texts = append(s.texts[:0], s.text)
+	lowered := bytes.ToLower([]byte(table))
+	for i, c := range s.text {
+		if c == '/' && i > 0 && bytes.HasSuffix(lowered, bytes.TrimSpace(s.text[:i])) {
+			s.texts = append(s.texts, bytes.TrimSpace(s.text[i+1:]))
+		}
+	}
+	return s.texts
+}
+
+// lower returns a name in lower case, good until the next call. bytes.ToLower would allocate for each of millions.
+func (s *search) lower(name []byte) []byte {
 	s.lowered = s.lowered[:0]
 	for _, c := range name {
 		switch {
 		case c >= utf8.RuneSelf:
-			return bytes.Contains(bytes.ToLower(name), s.text)
+			return bytes.ToLower(name)
 		case 'A' <= c && c <= 'Z':
 			c += 'a' - 'A'
 		}
 		s.lowered = append(s.lowered, c)
 	}
-	return bytes.Contains(s.lowered, s.text)
+	return s.lowered
 }

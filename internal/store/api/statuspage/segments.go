@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/store/api/standing"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // segmentPage is some of the segments that match a search, in the placement's order.
 type segmentPage struct {
 	Version  uint64           `json:"version"`
+	From     uint64           `json:"from"`
 	Total    uint64           `json:"total"`
 	Segments []client.Segment `json:"segments"`
 }
@@ -25,16 +26,16 @@ type segmentScan struct {
 	serverID placement.ServerID
 	// onServer says, by id, whether a server's name has the text in it.
 	onServer []bool
-	askable  copies.Askable // For the table in hand.
+	standing standing.Table // Of the table in hand.
 	scratch  []byte
 }
 
 // findSegments lists the segments that have the text in their name. When it is looking for
-// unavailable ones, the name of their table or of a server that lists them will also do.
+// unavailable or short ones, the name of their table or of a server that lists them will also do.
 func findSegments(ctx context.Context, s *search) (any, error) {
 	scan := segmentScan{
 		search: s, name: lines.NamesIn(s.head), onServer: make([]bool, s.head.NextServerID()),
-		page: segmentPage{Version: s.head.Version(), Segments: []client.Segment{}},
+		page: segmentPage{Version: s.head.Version(), From: s.from, Segments: []client.Segment{}},
 	}
 	if s.server != "" {
 		server, found := s.head.ServerByName(s.server)
@@ -43,8 +44,9 @@ func findSegments(ctx context.Context, s *search) (any, error) {
 		}
 		scan.serverID = server.ID
 	}
+	troubled := s.unavailable || s.short
 	for server := range s.head.Servers() {
-		scan.onServer[server.ID] = s.unavailable && s.names([]byte(server.Name))
+		scan.onServer[server.ID] = troubled && s.names([]byte(server.Name))
 	}
 
 	var batch placement.Batch
@@ -52,9 +54,9 @@ func findSegments(ctx context.Context, s *search) (any, error) {
 		if !s.wantsTable(t.Name()) {
 			continue
 		}
-		anyName := len(s.text) == 0 || s.unavailable && s.names([]byte(t.Name()))
-		if s.unavailable {
-			scan.askable = copies.FleetOf(s.head).Askable(t.Settings(), s.head.NextServerID())
+		anyName := len(s.text) == 0 || troubled && s.names([]byte(t.Name()))
+		if troubled {
+			scan.standing = standing.Of(s.head, t.Settings())
 		}
 		t.Scan(placement.Filter{}, &batch, func(b *placement.Batch) bool {
 			for _, g := range b.Groups {
@@ -75,8 +77,12 @@ func (s *segmentScan) addGroup(table string, b *placement.Batch, g placement.Gro
 	if s.server != "" && !slices.Contains(online, s.serverID) && !slices.Contains(offline, s.serverID) {
 		return
 	}
-	if s.unavailable {
-		if s.askable.Count(online) > 0 {
+	if s.unavailable || s.short {
+		enough := 1
+		if s.short {
+			enough = s.standing.Wanted(b, g)
+		}
+		if s.standing.Usable(b, g) >= enough {
 			return
 		}
 		named := func(id placement.ServerID) bool { return s.onServer[id] }
@@ -85,7 +91,7 @@ func (s *segmentScan) addGroup(table string, b *placement.Batch, g placement.Gro
 	for i := int(g.From); i < int(g.To); i++ {
 		if !anyName {
 			s.scratch = b.AppendName(s.scratch[:0], i)
-			if !s.names(s.scratch) {
+			if !s.namesSegment(table, s.scratch) {
 				continue
 			}
 		}

@@ -13,9 +13,29 @@ export function shape(tag, attributes, ...children) {
   return e;
 }
 
-// show makes parent's content that of children. It alters only the nodes that differ, so that
-// a selection or the focus lasts as long as what it is on, and never holds back an update.
+// show makes parent's content that of children. The focus follows its link if the rows move. If what
+// it was on has gone, it goes to the section's heading, so that Enter never opens something else.
 export function show(parent, ...children) {
+  const focused = document.activeElement;
+  if (focused === parent || !parent.contains(focused)) {
+    patch(parent, children);
+    return;
+  }
+  const [href, row] = [focused.getAttribute("href"), rowName(focused)];
+  patch(parent, children);
+  if (focused.isConnected && focused.getAttribute("href") === href && rowName(focused) === row) return;
+  const same = linksIn(parent, href);
+  const heading = parent.closest("details")?.querySelector("summary") ?? $("main");
+  (same.find((a) => rowName(a) === row) ?? same[0] ?? heading).focus({ preventScroll: true });
+}
+
+const rowName = (e) => e.closest("tr")?.querySelector(".first")?.textContent;
+
+export const linksIn = (parent, href) => [...parent.querySelectorAll("a")].filter((a) => a.getAttribute("href") === href);
+
+// patch alters only the nodes that differ, so that a selection lasts as long as
+// what it is on, and never holds back an update.
+function patch(parent, children) {
   const wanted = [...element("div", "", ...children).childNodes];
   const present = [...parent.childNodes];
   present.slice(wanted.length).forEach((node) => node.remove());
@@ -34,7 +54,7 @@ function alter(node, next) {
   }
   for (const name of node.getAttributeNames()) if (!next.hasAttribute(name)) node.removeAttribute(name);
   for (const name of next.getAttributeNames()) node.setAttribute(name, next.getAttribute(name));
-  show(node, ...next.childNodes);
+  patch(node, [...next.childNodes]);
 }
 
 export function withAttributes(e, attributes) {

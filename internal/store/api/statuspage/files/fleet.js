@@ -35,10 +35,12 @@ const lagColumn = {
   title: "Lag", number: true, style: (n) => (n.lag_ms > PROMISE_MS ? "bad" : ""),
   cell: (n) => (!known(n) ? "" : n.lag ? `${count(n.lag)} (${span(n.lag_ms)})` : "0"),
 };
+const buildColumn = { title: "Build", cell: (n) => visible(n.build ?? ""), style: "name detail" };
 const progressColumns = [
   { title: "Version", number: true, cell: (n) => (known(n) ? String(n.version) : "") },
   lagColumn,
   { title: "Digest", cell: (n) => n.digest || "", style: "digest" },
+  buildColumn,
 ];
 const loadColumns = [
   { title: "Wait", number: true, cell: ({ load }) => (load ? span(load.wait_ms) : ""), style: (s) => (s.load?.wait_ms >= SLOW_WAIT_MS ? "warn" : "") },
@@ -59,9 +61,11 @@ function list(id, title, rows, columns, badness, old) {
 
 // showLists also takes the lines of /v1/top for the busiest servers.
 export function showLists(view, busiest, old) {
-  const { table: onlyTable, server: onlyServer, segment } = place();
+  const { q, table: onlyTable, server: onlyServer, segment } = place();
+  // The table or server chosen narrows segments and changes. A name that is typed is found among all nodes and tables.
+  const wanted = (name, chosen) => name === chosen || (q.trim() ? matches(name) : !onlyTable && !onlyServer);
   const live = old === undefined;
-  const node = (n) => !onlyTable && !onlyServer && matches(n.name);
+  const node = (n) => wanted(n.name);
   list("members", "Store members", view.members.filter(node), [
     nameColumn((m) => visible(m.name)), stateColumn("State", memberState, live), ...progressColumns, noteColumn("Note", (m) => m.reason || m.url),
   ], (m) => trouble(memberState(m)), old);
@@ -69,7 +73,7 @@ export function showLists(view, busiest, old) {
     nameColumn((r) => visible(r.name)), stateColumn("State", routerState, live), ...progressColumns,
     noteColumn("Note", (r) => (r.connected ? (r.url ?? "") : `last seen ${span(view.time - r.last_seen)} ago`)),
   ], (r) => 2 * trouble(routerState(r)) + (r.lag_ms > PROMISE_MS), old);
-  list("tables", "Tables", view.tables.filter((t) => !onlyServer && !segment && (onlyTable ? t.table === onlyTable : matches(t.table))), [
+  list("tables", "Tables", view.tables.filter((t) => !segment && wanted(t.table, onlyTable)), [
     nameColumn((t) => tableLink(t.table)),
     { title: "Segments", number: true, cell: (t) => count(t.segments) },
     problemColumn("Unavailable", (t) => t.unavailable),
@@ -80,10 +84,10 @@ export function showLists(view, busiest, old) {
   const badness = (s) => 4 * trouble(serverState(s)) + (isSlow(s) ? 2 - 1 / slowness(s) : 0) + Math.sign(s.offline) / 2;
   const work = new Map(busiest.map((line) => [line.server, line]));
   const servers = view.servers.map((s) => ({ ...s, work: work.get(s.server) }));
-  list("servers", "Servers", servers.filter((s) => (onlyServer ? s.server === onlyServer : !onlyTable && matches(s.server))), [
+  list("servers", "Servers", servers.filter((s) => wanted(s.server, onlyServer)), [
     nameColumn((s) => serverLink(s.server)), stateColumn("State", serverState, live), ...loadColumns, lagColumn,
     { title: "Replicas", number: true, cell: (s) => count(s.replicas) },
-    problemColumn("Offline", (s) => s.offline),
+    problemColumn("Offline", (s) => s.offline), buildColumn,
     noteColumn("Note", (s) => [s.failing && `${count(s.failing)} cannot be loaded`, s.loading && `loading ${count(s.loading)}`,
       s.address, s.zone, s.tier, s.external && "external"].filter(Boolean).join(" · ")),
   ], badness, old);
@@ -110,6 +114,6 @@ export function showTiles(view, old) {
       : tile("servers", "Slow servers", "unknown", "quiet"),
     tile("tables", "Segments", count(view.tables.reduce((sum, t) => sum + t.segments, 0))),
     problem("unavailable", `Unavailable${counted}`, view.unavailable.count, "bad"),
-    problem("tables", "Short of replicas", view.short.count, "warn"),
+    problem("short", "Short of replicas", view.short.count, "warn"),
     tile("routers", "Worst lag", span(lag), lag > PROMISE_MS ? "bad" : ""));
 }

@@ -1,10 +1,10 @@
 // Joins the sources to the sections, and says at the top whether the page is live.
 
-import { $, show } from "./dom.js";
+import { $, linksIn, show } from "./dom.js";
 import { showLists, showTiles } from "./fleet.js";
-import { address, link, place, serverLink, tableLink } from "./place.js";
+import { address, link, place, recall, remember, serverLink, tableLink } from "./place.js";
 import * as plot from "./plot.js";
-import { showSearch, urls } from "./searches.js";
+import { keepsFocus, showSearch, urls } from "./searches.js";
 import { isHeld, phone, rewind, turn } from "./section.js";
 import { Source } from "./source.js";
 import { span } from "./text.js";
@@ -16,7 +16,7 @@ const TYPING_MS = 200;
 
 const cluster = new Source(heard, { rests: false });
 const work = new Source(render, { rests: false });
-const searches = Object.fromEntries(Object.keys(urls()).map((id) => [id, new Source(render, { rests: true })]));
+const searches = Object.fromEntries(Object.keys(urls()).map((id) => [id, new Source(render, { rests: true, accepts: id === "changes" ? keepsFocus : undefined })]));
 
 function heard() {
   const view = cluster.data;
@@ -25,7 +25,7 @@ function heard() {
     if (view.quorum) {
       plot.record(view);
       // A segment's own reply also has what its servers say, which changes without a version.
-      for (const id of ["unavailable", "segments", "changes"]) searches[id].confirm(view.version, cluster.at);
+      for (const id of ["unavailable", "short", "segments", "changes"]) searches[id].confirm(view.version, cluster.at);
     }
   }
   render();
@@ -76,6 +76,16 @@ function render() {
   showWork(work, old);
   $("#lag").classList.toggle("old", Boolean(text));
   plot.draw($("#lag"), !text);
+  returnToLink();
+}
+
+// returning is the link by which the reader left this place, until the sections have been filled again.
+let returning;
+
+function returnToLink() {
+  if (!returning || Object.values(searches).some((source) => source.url && source.awaited && !source.error)) return;
+  if (document.activeElement === $("main")) linksIn($(`#${returning.section}`), returning.href)[0]?.focus();
+  returning = undefined;
 }
 
 function tick() {
@@ -84,7 +94,7 @@ function tick() {
   if (!document.hidden) work.poll();
   // The view is cheap and feeds the plot. Searches wait until somebody looks.
   for (const [id, source] of Object.entries(searches)) {
-    if (!document.hidden && !isHeld(id)) source.poll();
+    if (!document.hidden && (source.awaited || !isHeld(id))) source.poll();
   }
 }
 
@@ -97,24 +107,32 @@ let typing;
 $("#search").addEventListener("input", () => {
   clearTimeout(typing);
   typing = setTimeout(() => {
-    history.replaceState(null, "", address({ ...place(), segment: "", q: $("#search").value }));
+    // A segment's table is in the address only to name the segment, so a search leaves both.
+    history.replaceState(null, "", address({ ...(place().segment ? {} : place()), q: $("#search").value }));
     moved();
   }, TYPING_MS);
 });
 addEventListener("hashchange", () => {
   $("#search").value = place().q;
   scrollTo(0, 0);
-  moved();
+  $("main").focus({ preventScroll: true });
+  returning = recall().left;
+  tick();
 });
 $("main").addEventListener("click", ({ target }) => {
   const asked = target.closest("button")?.dataset;
-  if (asked?.jump) {
+  const [href, section] = [target.closest("a")?.getAttribute("href"), target.closest("details")?.id];
+  if (href && section) {
+    remember({ left: { section, href } });
+  } else if (asked?.jump) {
     // A tile counts the whole cluster, so it leads to the whole list.
     history.pushState(null, "", address({}));
     $("#search").value = "";
     moved();
-    $(`#${asked.jump}`).open = true;
-    $(`#${asked.jump}`).scrollIntoView();
+    const list = $(`#${asked.jump}`);
+    list.open = true;
+    list.scrollIntoView();
+    list.querySelector("summary").focus({ preventScroll: true });
   } else if (asked?.section) {
     turn(asked);
     tick();

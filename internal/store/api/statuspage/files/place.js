@@ -9,6 +9,10 @@ export function place() {
   return Object.fromEntries(["q", "table", "server", "segment"].map((key) => [key, given.get(key) ?? ""]));
 }
 
+// What is remembered stays with this entry of the browser's history, so that Back restores it.
+export const recall = () => history.state ?? {};
+export const remember = (more) => history.replaceState({ ...recall(), ...more }, "");
+
 export const address = (to) => `#${new URLSearchParams(Object.entries(to).filter(([, value]) => value))}`;
 
 export const link = (text, to) => withAttributes(element("a", "", text), { href: address(to) });
@@ -17,4 +21,4 @@ export const serverLink = (server) => link(visible(server), { server });
 export const segmentLink = ({ table, segment }) => link(visible(segment), { table, segment });
 
 // matches reports whether a name has the text searched for.
-export const matches = (name) => name.toLowerCase().includes(place().q.toLowerCase());
+export const matches = (name) => name.toLowerCase().includes(place().q.trim().toLowerCase());

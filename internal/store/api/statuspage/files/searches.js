@@ -3,7 +3,7 @@
 import { element, joined, table } from "./dom.js";
 import { stateColumn } from "./fleet.js";
 import { place, segmentLink, serverLink, tableLink } from "./place.js";
-import { countedPager, fill, from, isHeld, note, pager, pageSize } from "./section.js";
+import { countedPager, fill, focusedVersion, from, isHeld, note, pager, pageSize } from "./section.js";
 import { count, moment, visible } from "./text.js";
 
 // urls gives the address of each section's content, or nothing for one that is not wanted.
@@ -11,11 +11,12 @@ export function urls(view) {
   const { q, table, server, segment } = place();
   const search = (what, id, more) => `page/search/${what}?${new URLSearchParams({ q, table, server, rows: pageSize(), from: from(id), ...more })}`;
   // The view's count can trail its version. Unless it is current and zero, look.
-  const noneUnavailable = !view || (view.unavailable.count === 0 && view.counted === view.version);
+  const troubled = (id) => (segment || !view || (view[id].count === 0 && view.counted === view.version) ? "" : search("segments", id, { [id]: "" }));
   return {
     segment: segment ? `v1/segment?${new URLSearchParams({ table, segment })}` : "",
-    unavailable: segment || noneUnavailable ? "" : search("segments", "unavailable", { unavailable: "" }),
-    segments: !segment && (q || table || server) ? search("segments", "segments") : "",
+    unavailable: troubled("unavailable"),
+    short: troubled("short"),
+    segments: !segment && (q.trim() || table || server) ? search("segments", "segments") : "",
     changes: segment ? "" : search("changes", "changes"),
   };
 }
@@ -40,8 +41,8 @@ function segmentColumns(view) {
 }
 
 function showSegments(id, title, { data }, old, view) {
-  const buttons = countedPager(id, data.total);
-  fill(id, { title: `${title} (${count(data.total)})`, old, hidden: id === "unavailable" && !data.total },
+  const buttons = countedPager(id, data.total, data.from);
+  fill(id, { title: `${title} (${count(data.total)})`, old, hidden: id !== "segments" && !data.total },
     data.total ? table(segmentColumns(view), data.segments) : note("No segment matches."), buttons);
 }
 
@@ -84,9 +85,13 @@ const changeColumns = (describe) => [
   { title: "What", wide: true, cell: describe, style: "name" },
 ];
 
+// keepsFocus turns down newer changes that would push the one with the focus off the page.
+export const keepsFocus = ({ changes }) => !focusedVersion() || changes.some((c) => c.version === focusedVersion());
+
 function showChanges(id, title, { data }, old) {
   const none = data.older ? `None after version ${data.older} matches.` : "None that the log keeps.";
-  fill(id, { title: isHeld(id) ? `${title}, held under the mouse` : title, old }, data.changes.length ? table(changeColumns(describeChange), data.changes) : note(none),
+  const held = isHeld(id) ? ", held under the mouse" : old !== undefined && focusedVersion() ? ", held at the focus" : "";
+  fill(id, { title: title + held, old }, data.changes.length ? table(changeColumns(describeChange), data.changes) : note(none),
     pager(id, "", data.older, ["Newer", "Older"]));
 }
 
@@ -112,6 +117,7 @@ function showSegment(id, title, { data }, old) {
 const SECTIONS = {
   segment: [() => `Segment ${visible(place().segment)}`, showSegment],
   unavailable: [() => "Unavailable segments", showSegments],
+  short: [() => "Short of replicas", showSegments],
   segments: [() => "Segments", showSegments],
   changes: [() => "Recent changes", showChanges],
 };
@@ -120,7 +126,7 @@ const SECTIONS = {
 export function showSearch(id, source, view, viewAge) {
   const [title, showData] = SECTIONS[id];
   if (!source.data || !view) {
-    const quiet = id === "unavailable" && !view?.unavailable.count;
+    const quiet = (id === "unavailable" || id === "short") && !view?.[id].count;
     fill(id, { title: title(), hidden: !source.url || quiet }, note(source.error ? `Cannot show this: ${source.error}.` : "Searching…"));
     return;
   }

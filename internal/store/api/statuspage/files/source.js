@@ -16,30 +16,37 @@ export class Source {
   error = "";
   #due = 0;
   #current = false;
+  #turning = false; // data is of another page
   #request;
 
-  constructor(changed, { rests }) {
+  // accepts may turn a reply down, which leaves the last one to grow old.
+  constructor(changed, { rests, accepts = () => true }) {
+    this.accepts = accepts;
     this.changed = changed;
     this.rests = rests;
   }
 
   get age() { return Date.now() - this.at; }
 
+  get awaited() { return !this.data || this.#turning; }
+
   get live() { return Boolean(this.data) && !this.error && this.age >= 0 && this.age < LIVE_MS; }
 
-  // aim changes the address. What another address gave is dropped at once. An empty one fetches nothing.
+  // aim changes the address. An empty one fetches nothing. What another address gave is dropped at once,
+  // but another page of the same search stays until this one comes, so that the paging buttons do.
   aim(url) {
     if (url === this.url) return;
     this.#request?.abort();
     this.#request = undefined;
-    Object.assign(this, { url, data: undefined, error: "" });
+    this.#turning = Boolean(this.data) && unpaged(url) === unpaged(this.url);
+    Object.assign(this, { url, data: this.#turning ? this.data : undefined, error: "" });
     this.#due = 0;
     this.#current = false;
   }
 
   // confirm says that the store was at this version at that time. A search of that version need not be repeated.
   confirm(version, at) {
-    this.#current = !this.error && this.data?.version === version;
+    this.#current = !this.error && !this.#turning && this.data?.version === version;
     if (this.#current) this.at = Math.max(this.at, at);
   }
 
@@ -51,12 +58,16 @@ export class Source {
     if (request.signal.aborted) return;
     this.#request = undefined;
     this.error = outcome.error ?? "";
-    if (!this.error) Object.assign(this, { data: outcome.data, at });
+    if (!this.error && (this.awaited || this.accepts(outcome.data))) Object.assign(this, { data: outcome.data, at });
+    else if (this.#turning) this.data = undefined;
+    this.#turning = false;
     const took = performance.now() - began;
     this.#due = performance.now() + Math.max(POLL_MS, this.rests && !this.error ? REST * took : 0);
     this.changed();
   }
 }
+
+const unpaged = (url) => url.replace(/&from=\d+/, "");
 
 async function get(url, signal) {
   try {
