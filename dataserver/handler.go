@@ -65,7 +65,8 @@ type Handler struct {
 	queue    *backlog.Queue[*Call]
 	sessions map[*session]struct{}
 	beatAt   time.Time
-	unsent   int // bytes of long results that wait for their routers
+	askedAt  time.Time // when it last had a request in hand
+	unsent   int       // bytes of long results that wait for their routers
 	idle     []*Call
 	names    map[string]string
 	asked    datawire.Request
@@ -155,10 +156,13 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (h *Handler) turn() time.Time {
 	now := h.loop.Now()
+	if h.queue.Len() > 0 {
+		h.askedAt = now
+	}
 	if !now.Before(h.beatAt) {
 		h.beatAt = now.Add(beatEvery)
 		h.beat(now)
-		h.usage.sample(now, h.queue.Load(now))
+		h.usage.sample(now, h.askedAt, h.queue.Load(now))
 	}
 	// The Engine's turn may free workers, and a start may change when it is next due.
 	wake := h.cfg.Engine.Turn(now)

@@ -75,6 +75,7 @@ func (s *session) serve(kind datawire.Kind, tag uint32, body []byte) error {
 func (s *session) admit(call *Call) {
 	h, now := s.handler, s.handler.loop.Now()
 	h.counters.requests.Add(1)
+	h.askedAt = now
 	wait, accepted := h.queue.Add(now, &call.item)
 	h.requestBytes += call.size
 	if accepted && !call.item.Running() && call.size > 0 && h.requestBytes > mostRequestBytes {

@@ -16,15 +16,18 @@ const busyStands, paceStands = time.Second, 30 * time.Second
 
 // usage hands the loop's view of its load to other goroutines.
 type usage struct {
-	mu   sync.Mutex
-	at   time.Time
-	load scatter.Load
+	mu sync.Mutex
+	at time.Time
+	// askedAt dates the pace. The loop also wakes for a router that connects, which says nothing new of it.
+	askedAt time.Time
+	load    scatter.Load
 }
 
-func (u *usage) sample(now time.Time, load scatter.Load) {
+func (u *usage) sample(now, askedAt time.Time, load scatter.Load) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.at = now
+	u.askedAt = askedAt
 	u.load = load
 }
 
@@ -34,7 +37,7 @@ func (h *Handler) Usage() client.ServerLoad {
 	defer h.usage.mu.Unlock()
 	load, age := h.usage.load, time.Since(h.usage.at)
 	out := client.ServerLoad{Workers: cmp.Or(h.cfg.Workers, runtime.GOMAXPROCS(0)), Requests: int(h.counters.inHand.Load())}
-	if age < paceStands && h.counters.requests.Load() > 0 {
+	if time.Since(h.usage.askedAt) < paceStands {
 		out.Pace = float64(load.Pace)
 	}
 	if age < busyStands {
