@@ -42,4 +42,7 @@ func TestTheReleaseArchiveRunsTheDemoFromAnyFolder(t *testing.T) {
 	runIn(t, filepath.Dir(program), nil, "bash", "-n", "completions/tidemark.bash")
 	contains(t, runIn(t, elsewhere, nil, program, cobra.ShellCompRequestCmd, "lab", "fault", "re"), "rewind")
 	runIn(t, elsewhere, nil, program, "demo")
+
+	// The README's commands need the source. These settings reuse what the release compiled.
+	runIn(t, filepath.Dir(program), []string{"CGO_ENABLED=0", "GOFLAGS=-trimpath"}, "go", "run", "./cmd/tidemark", "version")
 }
