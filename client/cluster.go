@@ -38,6 +38,7 @@ type ClusterMember struct {
 	Name string `json:"name"`
 	URL  string `json:"url"`
 	Progress
+	Build     string `json:"build,omitempty"` // Empty if it is unreachable, or of a release that did not say.
 	Reachable bool   `json:"reachable"`
 	Ready     bool   `json:"ready"`
 	Leader    bool   `json:"leader"`
@@ -49,20 +50,23 @@ type ClusterRouter struct {
 	Name string `json:"name"`
 	URL  string `json:"url,omitempty"`
 	Progress
-	Connected bool  `json:"connected"`
-	Ready     bool  `json:"ready"`
-	Stale     bool  `json:"stale"`
-	LastSeen  int64 `json:"last_seen"`
+	Build     string `json:"build,omitempty"` // Empty for a release that did not say.
+	Connected bool   `json:"connected"`
+	Ready     bool   `json:"ready"`
+	Stale     bool   `json:"stale"`
+	LastSeen  int64  `json:"last_seen"`
 }
 
 // ClusterServer is one data server.
 type ClusterServer struct {
 	Server
 	Progress
+	Build     string `json:"build,omitempty"`   // Empty if it is not connected, or of a release that did not say.
 	Connected bool   `json:"connected"`         // To the sequencing member.
 	Loading   int    `json:"loading"`           // Loads ordered and not yet confirmed.
 	Orphans   uint64 `json:"orphans,omitempty"` // Held from before a restore, and not listed.
 	Failing   int    `json:"failing,omitempty"` // Listed, but its load fails or gives other data.
+	Lagging   int    `json:"lagging,omitempty"` // Growing replicas that are offline for being behind. They count as loading too.
 	Replicas  int    `json:"replicas"`          // Listed online.
 	Offline   int    `json:"offline"`           // Listed, but not online.
 	// Load is nil if the server has not said lately how busy it is.

@@ -9,6 +9,7 @@ import (
 type Status struct {
 	Name     string `json:"name"`
 	Identity string `json:"identity,omitempty"`
+	Build    string `json:"build,omitempty"` // As `tidemark version` names it.
 	Version  uint64 `json:"version"`
 	Digest   string `json:"digest"`
 	Ready    bool   `json:"ready"`

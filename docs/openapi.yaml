@@ -644,6 +644,7 @@ components:
       properties:
         name: {type: string}
         identity: {type: string}
+        build: &build {type: string, description: "As `tidemark version` names it. Absent if the node has not said."}
         version: {$ref: "#/components/schemas/Version"}
         digest: {type: string}
         ready: {type: boolean}
@@ -665,6 +666,7 @@ components:
         <<: *progress
         name: {type: string}
         url: {type: string}
+        build: *build
         reachable: {type: boolean}
         ready: {type: boolean}
         leader: {type: boolean}
@@ -680,6 +682,7 @@ components:
         ready: {type: boolean}
         stale: {type: boolean}
         last_seen: {$ref: "#/components/schemas/Time"}
+        build: *build
     Top:
       type: object
       required: [seconds, total, tables, partitions, clients, servers]
@@ -732,7 +735,9 @@ components:
         <<: [*server, *progress]
         connected: {type: boolean}
         orphans: {$ref: "#/components/schemas/Count"}
+        build: *build
         failing: {$ref: "#/components/schemas/Count"}
+        lagging: {$ref: "#/components/schemas/Count"}
         loading: {$ref: "#/components/schemas/Count"}
         load:
           type: object

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/netx/upgrade"
 	"github.com/tidemark/tidemark/internal/protocol/edition"
@@ -100,7 +101,7 @@ func (l *loop) converse(i int) error {
 	s := &session{outbox: make(chan feedwire.Message, outboxSize), close: cancel}
 	s.send(&feedwire.Hello{
 		Name: l.cfg.Name, URL: l.cfg.Advertise, Tables: l.cfg.Tables, Transient: l.cfg.Transient,
-		Excerpts: true, Edition: edition.Current, NoQueries: l.cfg.NoQueries,
+		Excerpts: true, Edition: edition.Current, NoQueries: l.cfg.NoQueries, Build: build.Name(),
 	})
 	l.running.Go(func() { s.write(ctx, conn) })
 	l.post(func(now bootclock.Instant) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
@@ -23,6 +24,7 @@ func (r *Router) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	view := r.feed.View()
 	s := status{Feed: r.feed.Stats()}
 	s.Name, s.Identity, s.Stale, s.Reason = r.cfg.Name, r.cfg.Identity, view.Stale(), s.Feed.Trouble
+	s.Build = build.Name()
 	if version, ok := view.Version(); ok {
 		s.Version = version
 	}

@@ -17,8 +17,8 @@ func init() { register("", newStatusCommand) }
 func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
-		Short: "Show every member, router and server with its version, lag and digest",
-		Long: "Show every member, router and server with its version, lag and digest.\n\n" +
+		Short: "Show every member, router and server with its version, lag, digest and build",
+		Long: "Show every member, router and server with its version, lag, digest and build.\n\n" +
 			"If no member can give that view, show what each node that was named says of\nitself, and exit with status 1.",
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{usesRouters: "yes"},

@@ -13,7 +13,7 @@ import (
 func Status(c client.Cluster) string {
 	var p page
 	var ready, fresh, up, segments int
-	p.row("NODE", "STATE", "VERSION", "LAG", "DIGEST", "NOTE")
+	p.row("NODE", "STATE", "VERSION", "LAG", "DIGEST", "BUILD", "NOTE")
 	for _, m := range c.Members {
 		state := "ready"
 		switch {
@@ -25,7 +25,7 @@ func Status(c client.Cluster) string {
 			state = "leader"
 		}
 		ready += one(m.Reachable && m.Ready)
-		p.node(m.Name, state, m.Progress, sentence(cmp.Or(m.Reason, m.URL)))
+		p.node(m.Name, state, m.Progress, m.Build, sentence(cmp.Or(m.Reason, m.URL)))
 	}
 	for _, r := range c.Routers {
 		state, note := "fresh", sentence(r.URL)
@@ -37,7 +37,7 @@ func Status(c client.Cluster) string {
 			state = "stale"
 		}
 		fresh += one(state == "fresh")
-		p.node(r.Name, state, r.Progress, note)
+		p.node(r.Name, state, r.Progress, r.Build, note)
 	}
 	for _, s := range c.Servers {
 		note := Count(s.Replicas, "replica")
@@ -46,6 +46,9 @@ func Status(c client.Cluster) string {
 		}
 		if s.Loading > 0 {
 			note += ", " + number(s.Loading) + " loading"
+		}
+		if s.Lagging > 0 {
+			note += ", " + number(s.Lagging) + " lagging"
 		}
 		if s.Failing > 0 {
 			note += ", " + number(s.Failing) + " failing to load (ask `where` why)"
@@ -57,7 +60,7 @@ func Status(c client.Cluster) string {
 			note += ", external"
 		}
 		up += one(s.State == client.Up)
-		p.node(s.Name, string(s.State), s.Progress, note)
+		p.node(s.Name, string(s.State), s.Progress, s.Build, note)
 	}
 	p.segments("Segments with no usable replica:", c.Unavailable.Count, c.Unavailable.Segments)
 	if c.Short.Count > c.Unavailable.Count { // Or it would be the same list.
@@ -94,7 +97,7 @@ func (p *page) segments(title string, count int, first []client.Segment) {
 	p.more(count - len(shown))
 }
 
-func (p *page) node(name, state string, at client.Progress, note string) {
+func (p *page) node(name, state string, at client.Progress, build, note string) {
 	version, lag := "-", "-"
 	if at.Version > 0 || at.Digest != "" {
 		version, lag = fmt.Sprint(at.Version), number(at.Lag)
@@ -102,7 +105,7 @@ func (p *page) node(name, state string, at client.Progress, note string) {
 	if at.Lag > 0 && at.LagMS > 0 {
 		lag += " (" + span(at.LagMS) + ")"
 	}
-	p.row(Name(name), state, version, lag, orDash(sentence(at.Digest)), orDash(note))
+	p.row(Name(name), state, version, lag, orDash(sentence(at.Digest)), orDash(sentence(build)), orDash(note))
 }
 
 func one(yes bool) int {
@@ -132,19 +135,19 @@ type NodeReport struct {
 // NodeReports words what nodes say of themselves.
 func NodeReports(reports []NodeReport) string {
 	var p page
-	p.row("URL", "NODE", "STATE", "VERSION", "DIGEST", "NOTE")
+	p.row("URL", "NODE", "STATE", "VERSION", "DIGEST", "BUILD", "NOTE")
 	for _, r := range reports {
 		state := "ready"
 		switch {
 		case r.Error != "":
-			p.row(r.URL, "-", "unreachable", "-", "-", sentence(r.Error))
+			p.row(r.URL, "-", "unreachable", "-", "-", "-", sentence(r.Error))
 			continue
 		case !r.Ready:
 			state = "not ready"
 		case r.Stale:
 			state = "stale"
 		}
-		p.row(r.URL, Name(r.Name), state, r.Version, orDash(sentence(r.Digest)), orDash(sentence(r.Reason)))
+		p.row(r.URL, Name(r.Name), state, r.Version, orDash(sentence(r.Digest)), orDash(sentence(r.Build)), orDash(sentence(r.Reason)))
 	}
 	return p.text()
 }

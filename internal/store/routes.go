@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
@@ -90,7 +91,7 @@ func (n *node) notReady() string {
 }
 
 func (n *node) status() client.Status {
-	s := client.Status{Name: n.cfg.Member.Name, Identity: n.cfg.Member.Identity, Reason: n.notReady(), Leader: n.sequencer.Leading()}
+	s := client.Status{Name: n.cfg.Member.Name, Identity: n.cfg.Member.Identity, Build: build.Name(), Reason: n.notReady(), Leader: n.sequencer.Leading()}
 	if _, head := n.history.Head(); head != nil {
 		s.Version, s.Digest = head.Version(), api.Digest(head.Digest())
 	}

@@ -61,14 +61,17 @@ func (m *Hello) fields(c *codec) {
 	c.text(&m.URL)
 	c.texts(&m.Tables)
 	c.flag(&m.Transient)
-	if c.optional(m.Excerpts || m.Edition != 0 || m.NoQueries) {
+	if c.optional(m.Excerpts || m.Edition != 0 || m.NoQueries || m.Build != "") {
 		c.flag(&m.Excerpts)
 	}
-	if c.optional(m.Edition != 0 || m.NoQueries) {
+	if c.optional(m.Edition != 0 || m.NoQueries || m.Build != "") {
 		c.number((*uint64)(&m.Edition))
 	}
-	if c.optional(m.NoQueries) {
+	if c.optional(m.NoQueries || m.Build != "") {
 		c.flag(&m.NoQueries)
+	}
+	if c.optional(m.Build != "") {
+		c.text(&m.Build)
 	}
 }
 

@@ -27,6 +27,7 @@ type Hello struct {
 	Excerpts  bool            // it takes an Excerpt in place of Entries
 	Edition   edition.Edition // see Reads
 	NoQueries bool            // it answers none, so writers do not wait for it
+	Build     string          // for operators; earlier releases gave none
 }
 
 // Reads returns the follower's edition. The first two did not state theirs.

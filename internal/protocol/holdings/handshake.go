@@ -12,6 +12,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/netx/upgrade"
 )
 
@@ -37,6 +38,8 @@ type Peer struct {
 	// Incarnation is new whenever the server may have lost something that it confirmed.
 	Incarnation string
 	Attrs       map[string]string
+	// Build is set by [ReadPeer]. Earlier releases gave none.
+	Build string
 }
 
 // Validate refuses a peer that could not be listed.
@@ -60,6 +63,7 @@ func (p *Peer) Validate() error {
 // Dial opens a link to the member at base. The link outlives ctx.
 func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, error) {
 	query := url.Values{"identity": {p.Identity}, "server": {p.Name}, "address": {p.Address}, "incarnation": {p.Incarnation}}
+	query.Set("build", build.Name())
 	for key, value := range p.Attrs {
 		query.Set(attrPrefix+key, value)
 	}
@@ -95,7 +99,7 @@ func ReadPeer(r *http.Request) (Peer, error) {
 	query := r.URL.Query()
 	p := Peer{
 		Identity: query.Get("identity"), Name: query.Get("server"), Address: query.Get("address"),
-		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
+		Incarnation: query.Get("incarnation"), Attrs: map[string]string{}, Build: build.Heard(query.Get("build")),
 	}
 	for field := range query {
 		if key, ok := strings.CutPrefix(field, attrPrefix); ok {

@@ -93,6 +93,7 @@ func (a *API) cluster(c call) error {
 	for _, r := range reports {
 		member := client.ClusterMember{Name: r.Status.Name, URL: a.Peers.URL(r.Status.Name), Reachable: r.reached, Ready: r.Status.Ready, Leader: r.Status.Leader, Reason: r.Status.Reason}
 		if r.reached {
+			member.Build = r.Status.Build
 			member.Progress = progress(r.Status.Version, r.Status.Digest)
 		}
 		view.Members = append(view.Members, member)
@@ -102,7 +103,7 @@ func (a *API) cluster(c call) error {
 	}
 	for _, f := range mergeFollowers(reports) {
 		view.Routers = append(view.Routers, client.ClusterRouter{
-			Name: f.Name, URL: f.URL, Progress: progress(f.Version, Digest(f.Digest)),
+			Name: f.Name, URL: f.URL, Build: f.Build, Progress: progress(f.Version, Digest(f.Digest)),
 			Connected: f.Connected, Ready: f.Ready, Stale: f.Stale, LastSeen: f.LastSeen.UnixMilli(),
 		})
 	}
@@ -116,6 +117,8 @@ func (a *API) cluster(c call) error {
 		session := sessions[s.Name]
 		row := client.ClusterServer{Server: lines.Server(s), Connected: session.InSession, Loading: session.Loading, Orphans: session.Orphans}
 		row.Failing, row.Load = session.Failing, session.Load
+		row.Build = session.Build
+		row.Lagging = session.Lagging
 		if session.Version > 0 {
 			row.Progress = progress(session.Version, session.Digest)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 )
@@ -13,6 +14,7 @@ import (
 // reports to every member, about five times a second.
 type Follower struct {
 	Name, URL string
+	Build     string   `json:",omitempty"`
 	Tables    []string // empty for all
 	Version   uint64   // that it serves, or last served
 	Digest    uint64
@@ -33,7 +35,7 @@ func (s *Server) Followers() []Follower {
 	list := make([]Follower, len(known))
 	for i, f := range known {
 		list[i] = Follower{
-			Name: f.Name, URL: f.URL, Tables: f.Tables,
+			Name: f.Name, URL: f.URL, Build: build.Heard(f.Build), Tables: f.Tables,
 			Version: f.Position.Version, Digest: f.Digest, Floor: f.Floor,
 			Ready: f.Ready, Stale: f.Stale, Connected: f.Connected,
 			LastSeen: date.Add(f.HeardAt.Sub(now)),

@@ -142,6 +142,7 @@ type Status struct {
 	Orphans   uint64             `json:"orphans"`          // Kept from before a restore, and not listed.
 	Digest    string             `json:"digest,omitempty"` // Of the ids that it keeps, by its last beat.
 	Load      *client.ServerLoad `json:"load,omitempty"`
+	Build     string             `json:"build,omitempty"`
 	InSession bool               `json:"in_session"`
 	Verified  bool               `json:"verified"` // It has been compared with its listing.
 	Loading   int                `json:"loading"`  // Loads ordered and not yet settled.
@@ -172,6 +173,7 @@ func (r *Roster) Servers() []Status {
 		if s.link != nil {
 			row.Orphans, row.Digest = s.link.orphans.Load(), fmt.Sprintf("%016x", s.link.digest.Load())
 			row.Load = s.link.load()
+			row.Build = s.link.peer.Build
 		}
 		if s.session != nil {
 			row.InSession, row.Verified, row.Loading = true, s.session.verified, len(s.pins)+len(s.session.repairs)
