@@ -72,7 +72,8 @@ func (c *checker) fellBehind(s client.Segment, server string, version uint64) bo
 
 // checkProgress follows checkContent, which has found the matches.
 func (j *judge) checkProgress() {
-	a := &j.x.Answer
+	a, reading := &j.x.Answer, string(j.x.Query.Payload) == stream.Payload
+	j.s.probe = j.s.probe || reading // They are no part of the mix, and many enough to set its p99.
 	if j.x.Route || j.s.outcome < partial {
 		return
 	}
@@ -103,7 +104,7 @@ func (j *judge) checkProgress() {
 		}
 		j.checkLaggards(growing, reached)
 	}
-	if string(j.x.Query.Payload) == stream.Payload {
+	if reading {
 		j.checkReadings(growing, reached)
 	}
 }
