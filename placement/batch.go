@@ -75,12 +75,16 @@ func (b *Batch) Len() int { return b.count }
 
 // Mixed reports whether the group's segments have different replicas. If so,
 // only [Batch.EachOnline] gives them.
-func (g plannerGroup) Mixed() bool { return g.replicas.offline() == mixedRows }
+//
+// Internal use only.
+func (g Group) Mixed() bool { return g.replicas.offline() == mixedRows }
 
 // EachOnline returns the Online replicas of each segment of a mixed group in
 // turn, width for each. Every segment has at least one, and repeats its first
 // if it has fewer than width. The slice lasts as that of [Batch.Online] does.
-func (b *plannerBatch) EachOnline(g Group) (replicas []ServerID, width int) {
+//
+// Internal use only.
+func (b *Batch) EachOnline(g Group) (replicas []ServerID, width int) {
 	width = g.replicas.online()
 	return b.servers[g.replicas.at():][:width*int(g.To-g.From)], width
 }
@@ -135,7 +139,9 @@ func (b *Batch) AppendName(dst []byte, i int) []byte {
 
 // CopyIDs fills dst with IDs[from:], also in a batch that is Deferred. It is
 // quickest when each call starts where the last one ended.
-func (b *plannerBatch) CopyIDs(dst []SegmentID, from int) {
+//
+// Internal use only.
+func (b *Batch) CopyIDs(dst []SegmentID, from int) {
 	for len(dst) > 0 {
 		r, end := b.runOf(from)
 		if b.lastRun >= b.touchedRuns {

@@ -5,7 +5,9 @@ import "runtime"
 // AppendNames appends the names behind IDs[i] for each i of places, with the
 // separator between them. They must ascend, except within a group. It is much quicker than a call of
 // [Batch.AppendName] for each.
-func (b *plannerBatch) AppendNames(dst []byte, places []int32, separator string) []byte {
+//
+// Internal use only.
+func (b *Batch) AppendNames(dst []byte, places []int32, separator string) []byte {
 	if len(places) == 0 {
 		return dst
 	}
@@ -69,7 +71,9 @@ func (c column) sum(lo, hi int) int {
 
 // PrefetchNames brings the first few thousand names into the processor's cache.
 // Their cache misses then overlap, where reading them would wait for each in turn.
-func (b *plannerBatch) PrefetchNames() {
+//
+// Internal use only.
+func (b *Batch) PrefetchNames() {
 	const most = 4096
 	for first := 0; first < len(b.runs) && b.runs[first].from < most; first += touchAhead {
 		runs := b.runs[first:min(first+touchAhead, len(b.runs))]

@@ -5,4 +5,7 @@
 // repeat it with [Snapshot.Apply], which checks the digests that Seal wrote.
 // Both return a new [Snapshot] and leave the old one as it was, so any number
 // of goroutines may read any number of versions without locks.
+//
+// What is marked "Internal use only" or "for the store" is exported for package
+// plan, the feed and the store. It may change in any release.
 package placement

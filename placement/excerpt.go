@@ -13,7 +13,9 @@ import (
 
 // DigestOf summarises the servers and the named tables, which must be distinct. It
 // is the same for every snapshot of one version that follows those tables.
-func (s *nodeSnapshot) DigestOf(tables []string) uint64 {
+//
+// Internal use only.
+func (s *Snapshot) DigestOf(tables []string) uint64 {
 	sum := s.servers.sum
 	for _, name := range tables {
 		sum += s.Table(name).Digest()
@@ -24,7 +26,9 @@ func (s *nodeSnapshot) DigestOf(tables []string) uint64 {
 // ApplyExcerpt is [Snapshot.Apply] for a delta that is lean, or a snapshot that has
 // missed changes to tables that it leaves out. It checks each table that it changes.
 // The servers and the whole are for the caller to check.
-func (s *nodeSnapshot) ApplyExcerpt(d *Delta) (*Snapshot, error) {
+//
+// Internal use only.
+func (s *Snapshot) ApplyExcerpt(d *Delta) (*Snapshot, error) {
 	if !d.sealed {
 		return nil, fmt.Errorf("%w: version %d is not sealed", ErrInvalid, d.Version)
 	}
@@ -46,7 +50,9 @@ func (s *nodeSnapshot) ApplyExcerpt(d *Delta) (*Snapshot, error) {
 // WithOthers returns a snapshot of some tables whose Digest is whole, by taking the
 // tables that it leaves out to be whatever makes up the difference. So it goes on
 // reporting the store's digest, and its checkpoints keep their format.
-func (s *nodeSnapshot) WithOthers(whole uint64) *Snapshot {
+//
+// Internal use only.
+func (s *Snapshot) WithOthers(whole uint64) *Snapshot {
 	if s.only == nil || s.Digest() == whole {
 		return s
 	}
@@ -62,7 +68,9 @@ func (s *nodeSnapshot) WithOthers(whole uint64) *Snapshot {
 }
 
 // Only returns d less every table but the named ones, for [Snapshot.ApplyExcerpt].
-func (d *nodeDelta) Only(tables []string) *Delta {
+//
+// Internal use only.
+func (d *Delta) Only(tables []string) *Delta {
 	part := *d
 	part.Tables = nil
 	for i := range d.Tables {

@@ -10,7 +10,9 @@ import (
 // Backward yields the segments of one partition that start at or before a time,
 // the last first. It costs one descent of the tree, plus those that it yields.
 // Content, URI and DataDigest are not filled in.
-func (t *nodeTable) Backward(partition int32, start int64) iter.Seq[Segment] {
+//
+// Internal use only.
+func (t *Table) Backward(partition int32, start int64) iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
 		if t.Len() > 0 {
 			t.root.backward(key{start, math.MaxUint64, partition}, yield)
@@ -49,7 +51,9 @@ func (l *leaf) backward(from key, yield func(Segment) bool) bool {
 
 // SomeServers returns, ascending, the servers that list so many segments drawn at
 // random, which costs a descent of the tree for each. A small table is read whole.
-func (t *nodeTable) SomeServers(random *rand.Rand, segments int) (ids []ServerID) {
+//
+// Internal use only.
+func (t *Table) SomeServers(random *rand.Rand, segments int) (ids []ServerID) {
 	var room [8]slot
 	add := func(l *leaf, row int) {
 		for _, v := range l.appendSlots(room[:0], row) {

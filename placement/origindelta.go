@@ -9,7 +9,9 @@ import (
 // WithoutOrigins returns a view that leaves out every segment's Content, URI
 // and DataDigest, present or future, as routers do. It applies the same deltas
 // and has the same digest, but cannot seal one.
-func (s *nodeSnapshot) WithoutOrigins() *Snapshot {
+//
+// Internal use only.
+func (s *Snapshot) WithoutOrigins() *Snapshot {
 	if s.bare {
 		return s
 	}
@@ -29,7 +31,9 @@ func (s *nodeSnapshot) WithoutOrigins() *Snapshot {
 // has find set the Content, URI and DataDigest of each segment of each table
 // that had any. It names the tables for which that did not give exactly what
 // was left out.
-func (s *nodeSnapshot) WithOrigins(find func(table string, s *Segment)) (_ *Snapshot, inexact []string) {
+//
+// Internal use only.
+func (s *Snapshot) WithOrigins(find func(table string, s *Segment)) (_ *Snapshot, inexact []string) {
 	next := *s
 	next.bare = false
 	tables := slices.Collect(s.tables.all())
@@ -54,7 +58,9 @@ func (s *nodeSnapshot) WithOrigins(find func(table string, s *Segment)) (_ *Snap
 // OriginsDigest summarises the Content, URI and DataDigest of the table's
 // segments, which [Table.Digest] does not cover. It is 0 if there are none. A
 // view that leaves them out has the digest all the same.
-func (t *nodeTable) OriginsDigest() uint64 {
+//
+// Internal use only.
+func (t *Table) OriginsDigest() uint64 {
 	if t == nil {
 		return 0
 	}

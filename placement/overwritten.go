@@ -9,7 +9,9 @@ import (
 // Overwritten yields, once each, the segments of before that td removes or
 // replaces. td must be part of a sealed delta, and before the table that it
 // applies to. They are found by key, so no name index is built or read.
-func (td *nodeTableDelta) Overwritten(before *Table) iter.Seq[Segment] {
+//
+// Internal use only.
+func (td *TableDelta) Overwritten(before *Table) iter.Seq[Segment] {
 	return func(yield func(Segment) bool) {
 		if td.Drop {
 			before.All()(yield)

@@ -19,7 +19,9 @@ const mostPackedBytes = 3
 
 // Packed returns the blocks (see package idlist) of the n ids from a place on, if those
 // are just a group of a fragment. Otherwise it returns nil, and CopyIDs must fetch them.
-func (b *plannerBatch) Packed(from, n int) []byte {
+//
+// Internal use only.
+func (b *Batch) Packed(from, n int) []byte {
 	r, _ := b.runOf(from)
 	f := r.fragment
 	if f == nil || f.order != nil {

@@ -17,20 +17,28 @@ import (
 //     NoPartition. The choice is kept until the branch changes, or Willing answers otherwise.
 
 // TakeHomes lets scans that have Willing give homed groups.
-func (b *plannerBatch) TakeHomes() { b.homes = true }
+//
+// Internal use only.
+func (b *Batch) TakeHomes() { b.homes = true }
 
-// Homed reports whether the group is given by [plannerBatch.Homes] alone.
-func (g plannerGroup) Homed() bool { return g.replicas.offline() == homedRows }
+// Homed reports whether the group is given by [Batch.Homes] alone.
+//
+// Internal use only.
+func (g Group) Homed() bool { return g.replicas.offline() == homedRows }
 
 // Homes returns the servers that have most of a homed group, and the rows of its leaf that
 // each has online. The group starts at row first. Ignore what holds says of rows outside it.
-func (b *plannerBatch) Homes(g Group) (servers []ServerID, holds *[mostHomes]rowset.Set, first int) {
+//
+// Internal use only.
+func (b *Batch) Homes(g Group) (servers []ServerID, holds *[mostHomes]rowset.Set, first int) {
 	r := &b.homed[g.replicas.at()]
 	return r.homes.servers[r.part&1][:r.homes.count[r.part&1]], &r.homes.holds, int(r.first)
 }
 
 // AppendOnline appends the online replicas of one row of a homed group's leaf.
-func (b *plannerBatch) AppendOnline(dst []ServerID, g Group, row int) []ServerID {
+//
+// Internal use only.
+func (b *Batch) AppendOnline(dst []ServerID, g Group, row int) []ServerID {
 	l := b.homed[g.replicas.at()].leaf
 	width := int(l.slotWidth)
 	for i := row * int(l.stride); i < (row+1)*int(l.stride); i++ {
@@ -41,9 +49,11 @@ func (b *plannerBatch) AppendOnline(dst []ServerID, g Group, row int) []ServerID
 	return dst
 }
 
-// Remember makes the batch a record of where another's matches are, for [plannerBatch.Retake].
+// Remember makes the batch a record of where another's matches are, for [Batch.Retake].
 // With nil it lets go of them.
-func (b *plannerBatch) Remember(other *Batch) {
+//
+// Internal use only.
+func (b *Batch) Remember(other *Batch) {
 	b.reset()
 	if other != nil {
 		b.runs, b.count, b.origins = append(b.runs, other.runs...), other.count, other.origins
@@ -52,7 +62,9 @@ func (b *plannerBatch) Remember(other *Batch) {
 
 // Retake is like a scan that finds just the matches at these places of an earlier one.
 // It searches for nothing, so its cost follows the places.
-func (b *plannerBatch) Retake(earlier *Batch, places []int32, each func(*Batch) bool) {
+//
+// Internal use only.
+func (b *Batch) Retake(earlier *Batch, places []int32, each func(*Batch) bool) {
 	b.reset()
 	b.origins = earlier.origins
 	s := scan{Batch: b}

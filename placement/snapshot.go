@@ -97,7 +97,9 @@ func (s *Snapshot) Servers() iter.Seq[Server] {
 func (s *Snapshot) NextServerID() ServerID { return ServerID(len(s.servers.byID)) }
 
 // WithVersion returns the same content under another version, for a restore.
-func (s *nodeSnapshot) WithVersion(v Version) *Snapshot {
+//
+// Internal use only.
+func (s *Snapshot) WithVersion(v Version) *Snapshot {
 	next := *s
 	next.version = v
 	return &next
@@ -134,7 +136,9 @@ func (s *Snapshot) Follows(table string) bool { return s.only == nil || s.only[T
 // WithYield returns the same snapshot, set to call yield after every few
 // hundred microseconds of work on a large delta. Snapshots made from it inherit
 // yield. The default is [runtime.Gosched].
-func (s *nodeSnapshot) WithYield(yield func()) *Snapshot {
+//
+// Internal use only.
+func (s *Snapshot) WithYield(yield func()) *Snapshot {
 	next := *s
 	next.yield = yield
 	return &next

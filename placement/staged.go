@@ -29,7 +29,9 @@ func IsStaged(name string) bool { return strings.HasPrefix(name, stagedMark) }
 func TableOf(name string) string { return strings.TrimPrefix(name, stagedMark) }
 
 // Stored is [Snapshot.Table] for any name that a delta may have.
-func (s *nodeSnapshot) Stored(name string) *Table {
+//
+// Internal use only.
+func (s *Snapshot) Stored(name string) *Table {
 	if t := s.tables.get(name); t != nil && !t.skipped {
 		return t
 	}
@@ -38,10 +40,14 @@ func (s *nodeSnapshot) Stored(name string) *Table {
 
 // Staged returns the next generation of a table, or nil if none is being built.
 // Its settings are the store's notes on it.
-func (s *nodeSnapshot) Staged(table string) *Table { return s.Stored(StagedName(table)) }
+//
+// Internal use only.
+func (s *Snapshot) Staged(table string) *Table { return s.Stored(StagedName(table)) }
 
 // StagedTables yields every next generation held.
-func (s *nodeSnapshot) StagedTables() iter.Seq[*Table] {
+//
+// Internal use only.
+func (s *Snapshot) StagedTables() iter.Seq[*Table] {
 	return func(yield func(*Table) bool) {
 		for t := range s.tables.all() {
 			if !t.skipped && IsStaged(t.name) && !yield(t) {
@@ -52,12 +58,16 @@ func (s *nodeSnapshot) StagedTables() iter.Seq[*Table] {
 }
 
 // Switched returns a table as it would be if it took its next generation now.
-func (s *nodeSnapshot) Switched(table string) *Table {
+//
+// Internal use only.
+func (s *Snapshot) Switched(table string) *Table {
 	return s.Table(table).taking(table, s.Staged(table))
 }
 
 // WithoutStaged returns the snapshot less every next generation, for a restore.
-func (s *nodeSnapshot) WithoutStaged() *Snapshot {
+//
+// Internal use only.
+func (s *Snapshot) WithoutStaged() *Snapshot {
 	var names []string
 	for t := range s.StagedTables() {
 		names = append(names, t.name)
@@ -138,7 +148,9 @@ func PeekTake(b []byte) bool {
 }
 
 // Has reports whether t has a segment with the id, start and partition of s.
-func (t *nodeTable) Has(s *Segment) bool {
+//
+// Internal use only.
+func (t *Table) Has(s *Segment) bool {
 	if t.Len() == 0 {
 		return false
 	}
@@ -147,7 +159,9 @@ func (t *nodeTable) Has(s *Segment) bool {
 }
 
 // Besides yields the segments of t that another generation does not have.
-func (t *nodeTable) Besides(other *Table) iter.Seq[*Segment] {
+//
+// Internal use only.
+func (t *Table) Besides(other *Table) iter.Seq[*Segment] {
 	return func(yield func(*Segment) bool) {
 		for theirs, ours := range t.ChangesSince(other) {
 			if theirs != nil {
@@ -169,7 +183,9 @@ type Switch struct {
 }
 
 // Switches returns those of d, given that it made after of s.
-func (s *nodeSnapshot) Switches(d *Delta, after *Snapshot) (switches []Switch) {
+//
+// Internal use only.
+func (s *Snapshot) Switches(d *Delta, after *Snapshot) (switches []Switch) {
 	for i := range d.Tables {
 		if td := &d.Tables[i]; td.Take && !IsStaged(td.Name) {
 			switches = append(switches, Switch{td.Name, s.Table(td.Name), after.Table(td.Name)})

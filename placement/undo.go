@@ -37,7 +37,9 @@ const (
 
 // UndoOf returns what takes d back, given that applying d to s made after. It holds the segments
 // that d overwrote, where the older snapshot would hold every leaf and branch that d copied.
-func (s *nodeSnapshot) UndoOf(d *Delta, after *Snapshot) *Undo {
+//
+// Internal use only.
+func (s *Snapshot) UndoOf(d *Delta, after *Snapshot) *Undo {
 	u := &Undo{version: s.version, servers: s.servers, tables: make([]tableUndo, 0, len(d.Tables)), size: undoBytes}
 	if after.servers != s.servers {
 		u.size += serverBytes * len(s.servers.byID)
@@ -95,13 +97,13 @@ func giveWay(yield func()) {
 }
 
 // Version returns the version that u leads back to.
-func (u *nodeUndo) Version() Version { return u.version }
+func (u *Undo) Version() Version { return u.version }
 
 // Size estimates the bytes that u keeps in memory.
-func (u *nodeUndo) Size() int { return u.size }
+func (u *Undo) Size() int { return u.size }
 
 // Rows counts the edits that [Snapshot.Rewind] makes for u in the named tables, or in all.
-func (u *nodeUndo) Rows(tables []string) (rows int) {
+func (u *Undo) Rows(tables []string) (rows int) {
 	for i := range u.tables {
 		if among(u.tables[i].name, tables) {
 			rows += u.tables[i].rows
@@ -120,7 +122,9 @@ func among(name string, tables []string) bool {
 //
 // With tables it holds only those, and costs only what has changed in them. Its
 // own Digest is then of no use, and no delta applies to it.
-func (s *nodeSnapshot) Rewind(undos []*Undo, tables []string) (*Snapshot, error) {
+//
+// Internal use only.
+func (s *Snapshot) Rewind(undos []*Undo, tables []string) (*Snapshot, error) {
 	if len(undos) == 0 {
 		return s, nil
 	}
