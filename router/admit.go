@@ -23,7 +23,7 @@ func (w *worker) Serve(x *front.Exchange, endpoint int, body []byte) {
 	j.request.route = endpoint == routeEndpoint
 	if len(body) > front.SmallBody {
 		j.bodySize = len(body)
-		w.aside(j, func(j *job, _ *bench) { j.read(body) }, (*worker).admit)
+		w.aside(j, func(j *job, _ *scratch) { j.read(body) }, (*worker).admit)
 		return
 	}
 	j.read(body)
@@ -89,7 +89,7 @@ func (j *job) enter() bool {
 func (w *worker) start(j *job, client *account) {
 	began := time.Now()
 	j.account, j.hurried = client, w.gate.WritesFirst(client)
-	j.workAt(&w.bench)
+	j.useScratch(&w.scratch)
 	j.shared.Payload = j.request.Payload
 	j.shared.Client = append(j.shared.Client[:0], j.request.Client...)
 	j.shared.RequestID = j.exchange.RequestID()

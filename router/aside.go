@@ -16,43 +16,43 @@ const (
 	asideAtOnce = 4
 )
 
-// lane runs large steps on goroutines of their own, which give way to the loops. A
+// asidePool runs large steps on goroutines of their own, which give way to the loops. A
 // slot is held only while a step computes, never while a query waits for a server,
 // a version or its client.
-type lane struct {
-	slots   chan struct{}
-	benches sync.Pool // of *bench
+type asidePool struct {
+	slots     chan struct{}
+	scratches sync.Pool // of *scratch
 }
 
 // aside runs step beside the loop, and then goes on with next on the loop. The job
 // has no request under way and no timer meanwhile, so the step has it to itself.
-func (w *worker) aside(j *job, step func(*job, *bench), next func(*worker, *job)) {
+func (w *worker) aside(j *job, step func(*job, *scratch), next func(*worker, *job)) {
 	w.timers.remove(j)
 	j.cancelCalls()
 	j.away = true
-	ctx, lane := context.Background(), &w.router.lane
+	ctx, pool := context.Background(), &w.router.asidePool
 	if j.lead.shard == nil && j.exchange != nil { // A leader's step may be wanted after its client has gone.
 		ctx = j.exchange.Context()
 	}
 	go func() {
 		var took time.Duration
-		entered := lane.enter(ctx, j)
+		entered := pool.enter(ctx, j)
 		if entered {
-			b, _ := lane.benches.Get().(*bench)
-			if b == nil {
-				b = &bench{yield: pace.Yield}
+			s, _ := pool.scratches.Get().(*scratch)
+			if s == nil {
+				s = &scratch{yield: pace.Yield}
 			}
-			j.workAt(b)
+			j.useScratch(s)
 			began := time.Now()
-			step(j, b)
+			step(j, s)
 			took = time.Since(began)
-			lane.benches.Put(b)
-			<-lane.slots
+			pool.scratches.Put(s)
+			<-pool.slots
 		}
 		w.Loop.Post(func() {
 			j.away = false
 			w.chargeAside(j, took)
-			j.workAt(&w.bench)
+			j.useScratch(&w.scratch)
 			if j.exchange != nil && j.exchange.Gone() {
 				j.detach()
 			}
@@ -62,7 +62,7 @@ func (w *worker) aside(j *job, step func(*job, *bench), next func(*worker, *job)
 			case entered:
 				next(w, j)
 			default:
-				j.refuseForLoad(shortOfLanes)
+				j.refuseForLoad(shortOfPlanners)
 				w.answer(j)
 			}
 		})
@@ -71,9 +71,9 @@ func (w *worker) aside(j *job, step func(*job, *bench), next func(*worker, *job)
 
 // enter waits for a slot. A query that has run out of time waiting for its servers
 // may still have a partial answer to merge, so each step gets a timeout of its own.
-func (l *lane) enter(ctx context.Context, j *job) bool {
+func (p *asidePool) enter(ctx context.Context, j *job) bool {
 	select {
-	case l.slots <- struct{}{}:
+	case p.slots <- struct{}{}:
 		return true
 	case <-time.After(j.timeout()):
 	case <-ctx.Done():

@@ -85,8 +85,8 @@ type state struct {
 	away     bool // a step of it runs beside the loop
 }
 
-// bench is what a job's steps need besides the job. A loop has one, and so does each step beside it.
-type bench struct {
+// scratch is what a job's steps need besides the job. A loop has one, and so does each step beside it.
+type scratch struct {
 	plan    plan.Plan
 	merger  merge.Merger
 	results [][]byte
@@ -100,8 +100,8 @@ func (r *Router) newJob() *job {
 	return j
 }
 
-func (j *job) workAt(b *bench) {
-	j.run.Scratch, j.run.Yield, j.run.Cost = &b.plan, b.yield, b.cost
+func (j *job) useScratch(s *scratch) {
+	j.run.Scratch, j.run.Yield, j.run.Cost = &s.plan, s.yield, s.cost
 	if j.balanced {
 		j.run.Cost = nil
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/tidemark/tidemark/internal/query/admit"
 )
 
-// plansAtOnce is how many large plans a loop hands to the lane at a time. The rest wait
-// on the loop, in fair order, and the lane keeps a slot for merges and large bodies. More
+// plansAtOnce is how many large plans a loop hands to the asidePool at a time. The rest wait
+// on the loop, in fair order, and the asidePool keeps a slot for merges and large bodies. More
 // plans than cores would end no sooner, and each would delay the loop in its turn.
 func (w *worker) plansAtOnce() int { return min(w.router.cfg.Loops, asideAtOnce-1) }
 
@@ -25,17 +25,17 @@ func (w *worker) planLarge() {
 	}
 }
 
-// planLarge runs beside the loop. A route is written there too, while the bench has its plan.
-func (j *job) planLarge(b *bench) {
+// planLarge runs beside the loop. A route is written there too, while the scratch has its plan.
+func (j *job) planLarge(s *scratch) {
 	j.heavy = true
 	j.invalid = j.run.Unlimited(time.Now())
 	switch {
 	case j.invalid != nil || j.run.Snapshot() == nil:
 	case j.request.route:
-		j.writeFields(b)
+		j.writeFields(s)
 	default:
-		j.paidIDs = j.asked + b.plan.Matched
-		j.reserve(perID * b.plan.Matched)
+		j.paidIDs = j.asked + s.plan.Matched
+		j.reserve(perID * s.plan.Matched)
 	}
 }
 

@@ -24,8 +24,8 @@ type Query struct {
 	Payload, Merge []byte
 
 	// These are nil in a Query that no router made.
-	bench  *bench
-	budget merge.Budget
+	scratch *scratch
+	budget  merge.Budget
 }
 
 // StockMerge is the merge of `tidemark router`, for a MergeFunc to build on. It appends the array of
@@ -35,18 +35,18 @@ type Query struct {
 // It then keeps within the router's memory for queries, and gives way to other queries. Return its
 // error, wrapped or not, so that the refusal has the right reason.
 func StockMerge(dst []byte, query Query, results [][]byte) ([]byte, error) {
-	b := query.bench
-	if b == nil {
-		b = &bench{yield: func() {}}
+	s := query.scratch
+	if s == nil {
+		s = &scratch{yield: func() {}}
 	}
 	if len(query.Merge) == 0 {
-		return appendResults(dst, results, b.yield)
+		return appendResults(dst, results, s.yield)
 	}
 	spec, err := merge.Parse(query.Merge)
 	if err != nil {
 		return nil, err
 	}
-	return b.merger.Append(dst, spec, results, b.yield, query.budget)
+	return s.merger.Append(dst, spec, results, s.yield, query.budget)
 }
 
 // mergeBudget is a job as a [merge.Budget].
@@ -55,7 +55,7 @@ type mergeBudget job
 func (b *mergeBudget) Reserve(bytes int) bool { return (*job)(b).reserve(bytes) }
 
 // mergeOwn runs the program's merge. dst is empty.
-func (j *job) mergeOwn(dst []byte, b *bench) (out []byte, err error) {
+func (j *job) mergeOwn(dst []byte, s *scratch) (out []byte, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			j.router.cfg.Logger.Error("the merge panicked", "cause", cause, "stack", string(debug.Stack()))
@@ -63,8 +63,8 @@ func (j *job) mergeOwn(dst []byte, b *bench) (out []byte, err error) {
 		}
 	}()
 	const opening = `,"result":`
-	query := Query{Table: j.query.Table, Payload: j.shared.Payload, Merge: j.request.merge, bench: b, budget: (*mergeBudget)(j)}
-	out, err = j.router.cfg.Merge(append(dst, opening...), query, b.results)
+	query := Query{Table: j.query.Table, Payload: j.shared.Payload, Merge: j.request.merge, scratch: s, budget: (*mergeBudget)(j)}
+	out, err = j.router.cfg.Merge(append(dst, opening...), query, s.results)
 	if err != nil {
 		return nil, err
 	}

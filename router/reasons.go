@@ -18,12 +18,12 @@ const (
 type shortage struct{ label, text string }
 
 var (
-	shortOfTime   = shortage{"time", "the router is overloaded, and this table or client has had its share of the time"}
-	shortOfLanes  = shortage{"large_queries", "the router has more large queries of this table or client than it can plan"}
-	shortOfPlaces = shortage{"in_flight", "the router has as many queries of this table or client under way as --max-in-flight allows"}
-	shortOfMemory = shortage{"memory", "the router has no more of its --query-memory for this table or client"}
+	shortOfTime     = shortage{"time", "the router is overloaded, and this table or client has had its share of the time"}
+	shortOfPlanners = shortage{"large_queries", "the router has more large queries of this table or client than it can plan"}
+	shortOfPlaces   = shortage{"in_flight", "the router has as many queries of this table or client under way as --max-in-flight allows"}
+	shortOfMemory   = shortage{"memory", "the router has no more of its --query-memory for this table or client"}
 
-	shortages = []shortage{shortOfTime, shortOfLanes, shortOfPlaces, shortOfMemory}
+	shortages = []shortage{shortOfTime, shortOfPlanners, shortOfPlaces, shortOfMemory}
 )
 
 func (j *job) refuseForLoad(short shortage) {

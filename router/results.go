@@ -44,31 +44,31 @@ func (j *job) tally() (size int) {
 }
 
 // writeFields writes the parts of the answer that take time.
-func (j *job) writeFields(b *bench) {
+func (j *job) writeFields(s *scratch) {
 	if !j.request.route && j.run.Answerable() {
-		j.writeResults(b)
+		j.writeResults(s)
 	}
 	j.writePlan(&j.fields)
 }
 
-func (j *job) writeResults(b *bench) {
+func (j *job) writeResults(s *scratch) {
 	size := 0
 	for i := range j.run.Results() {
-		b.results = append(b.results, j.calls[i].whole(b.yield))
+		s.results = append(s.results, j.calls[i].whole(s.yield))
 		size += j.calls[i].size
 	}
 	out, err := j.fields.Buf, error(nil)
 	switch {
 	case j.router.cfg.Merge != nil:
-		out, err = j.mergeOwn(out, b)
+		out, err = j.mergeOwn(out, s)
 	case j.spec != nil:
-		out, err = b.merger.Append(append(out, `,"result":`...), j.spec, b.results, b.yield, (*mergeBudget)(j))
+		out, err = s.merger.Append(append(out, `,"result":`...), j.spec, s.results, s.yield, (*mergeBudget)(j))
 	case size > 0 || len(j.shared.Payload) > 0:
-		out = append(slices.Grow(out, size+5*len(b.results)+16), `,"results":`...)
-		out, err = appendResults(out, b.results, b.yield)
+		out = append(slices.Grow(out, size+5*len(s.results)+16), `,"results":`...)
+		out, err = appendResults(out, s.results, s.yield)
 	}
-	clear(b.results)
-	b.results = b.results[:0]
+	clear(s.results)
+	s.results = s.results[:0]
 
 	switch {
 	case err == nil:

@@ -49,7 +49,7 @@ type Router struct {
 	coordinator *scatter.Coordinator
 	front       *front.Front
 	dialer      *datawire.Dialer
-	lane        lane
+	asidePool   asidePool
 	leaders     leaders
 
 	quotas           quotas
@@ -102,7 +102,7 @@ func New(cfg Config) (*Router, error) {
 		r.metrics.dials.Inc()
 		return r.network.Dial(ctx, netx.Servers, address)
 	})
-	r.lane.slots = make(chan struct{}, max(asideAtOnce, cfg.Loops))
+	r.asidePool.slots = make(chan struct{}, max(asideAtOnce, cfg.Loops))
 	r.memory = admit.NewPool(cfg.Memory, memoryMultiple)
 	r.inFlight = admit.NewPool(int64(cfg.MaxInFlight), placesMultiple)
 	r.metrics = newMetrics(r.registry)

@@ -47,7 +47,7 @@ func (w *worker) endWait(j *job) {
 
 // giveUp refuses a job that waits.
 func (w *worker) giveUp(j *job) {
-	short := shortOfLanes
+	short := shortOfPlanners
 	if j.waitsIn == w.gate.Queue {
 		short = shortOfTime
 	}

@@ -37,7 +37,7 @@ type worker struct {
 	lastHeavy loop.Place // where the last of their requests joined the queue
 	idle      spares
 
-	bench   bench
+	scratch scratch
 	specs   map[string]*merge.Spec // by their text
 	verdict jx.Writer
 }
@@ -47,7 +47,7 @@ func (r *Router) newWorker(ctx context.Context, fw *front.Worker) front.Service 
 	w.gate = admit.NewGate[*job](r.cfg.OverloadWait)
 	w.large = admit.NewQueue[*job](largeRules)
 	w.servers = datawire.NewPool(ctx, fw.Loop, r.dialer, w.heard)
-	w.bench.yield, w.bench.cost = func() {}, w.cost
+	w.scratch.yield, w.scratch.cost = func() {}, w.cost
 	return w
 }
 
@@ -122,7 +122,7 @@ func (w *worker) touch(j *job) {
 }
 
 // advance sends what a job has ready, or finishes it. A route's plan is in the
-// bench, so this must follow its Start or Tick at once.
+// scratch, so this must follow its Start or Tick at once.
 func (w *worker) advance(j *job) {
 	j.notePlan()
 	j.cancelCalls()
@@ -156,10 +156,10 @@ func (w *worker) finish(j *job) {
 	}
 	// Most answers have nothing to write here, and are spared the readings of the clock.
 	if j.starting || size == 0 && !j.request.Explain {
-		j.writeFields(&w.bench)
+		j.writeFields(&w.scratch)
 	} else {
 		began := time.Now()
-		j.writeFields(&w.bench)
+		j.writeFields(&w.scratch)
 		j.worked += time.Since(began)
 	}
 	w.answer(j)
