@@ -33,8 +33,8 @@ import (
 	"github.com/tidemark/tidemark/scatter"
 )
 
-// leavePatience is short, because the store may be stopping too.
-const leavePatience = time.Second
+// leaveTimeout is short, because the store may be stopping too.
+const leaveTimeout = time.Second
 
 // Router answers queries from its own copy of the placement.
 type Router struct {
@@ -180,9 +180,9 @@ func (r *Router) serve(ctx context.Context) error {
 // leave tells the store that the router has stopped on purpose, so that nobody
 // misses it. The feed must have stopped, or the router would be listed again.
 func (r *Router) leave() {
-	ctx, cancel := context.WithTimeout(context.Background(), leavePatience)
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
-	store := client.Store{URLs: r.cfg.Stores, HTTP: r.network.HTTPClient(netx.Stores), Patience: leavePatience / 4}
+	store := client.Store{URLs: r.cfg.Stores, HTTP: r.network.HTTPClient(netx.Stores), Patience: leaveTimeout / 4}
 	defer store.HTTP.CloseIdleConnections()
 	if err := store.RetireRouter(ctx, r.cfg.Name); err != nil {
 		r.cfg.Logger.Info("the store was not told of the stop, and will list this router as disconnected", "cause", err)

@@ -17,9 +17,9 @@ const (
 	warmRest = 5 * time.Second // between passes over the servers
 	// A loop that has clients dials few servers at once, so as not to delay them.
 	dialsWhenCold, dialsWhenWarm = 64, 2
-	// dialPatience is how long a pass waits when no dial ends. A server that is silent
+	// maxDialWait is how long a pass waits when no dial ends. A server that is silent
 	// takes seconds to fail, and must not keep the router unready for that long.
-	dialPatience = 250 * time.Millisecond
+	maxDialWait = 250 * time.Millisecond
 	// longestDials bounds the wait even while dials keep ending, as queries' own do for dead servers.
 	longestDials = 2 * time.Second
 )
@@ -77,7 +77,7 @@ func (m *warmer) awaited(now time.Time, dialling int) int {
 	if dialling < m.dialling {
 		m.movedAt = now
 	}
-	if now.Sub(m.movedAt) >= dialPatience || now.Sub(m.openedAt) >= longestDials || dialling < m.silent {
+	if now.Sub(m.movedAt) >= maxDialWait || now.Sub(m.openedAt) >= longestDials || dialling < m.silent {
 		m.silent = dialling
 	}
 	return dialling - m.silent
@@ -87,8 +87,8 @@ func peerOf(s placement.Server) datawire.Peer {
 	return datawire.Peer{Slot: int(s.ID), Name: s.Name, Address: s.Address}
 }
 
-// indexPatience bounds the time for which building indexes keeps a router unready.
-const indexPatience = 2 * time.Second
+// maxIndexTime bounds the time for which building indexes keeps a router unready.
+const maxIndexTime = 2 * time.Second
 
 // warmIndexes waits for the first snapshot, and plans each of its tables once. That builds
 // the lazy indexes, which the first queries would otherwise build on a loop.
@@ -103,7 +103,7 @@ func (r *Router) warmIndexes() {
 	planner, scratch := plan.Planner{Zone: r.cfg.Scatter.Zone, Yield: pace.Yield}, new(plan.Plan)
 	began := time.Now()
 	for table := range snapshot.Tables() {
-		if time.Since(began) > indexPatience || r.running.Err() != nil {
+		if time.Since(began) > maxIndexTime || r.running.Err() != nil {
 			return
 		}
 		// A query for all time would not need the ranges of the table's parts.

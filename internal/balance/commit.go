@@ -31,7 +31,7 @@ const HeatIDPrefix = "heat-"
 func (r *runner) commit(ctx context.Context, steps []Step) error {
 	// A change whose outcome is unknown does no harm: the next round plans on
 	// whatever happened, and if_version stops it from landing on anything newer.
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
 	// Additions go apart, as background changes. A removal must be undone by any news of its segment.
 	adding := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return len(s.Add) == 0 })

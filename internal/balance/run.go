@@ -50,8 +50,8 @@ const (
 	roundsASecond = 10
 	// upkeepEvery spaces the looks at retention, and the retries of what was refused.
 	upkeepEvery = time.Minute
-	// patience is how long the store may be out of reach before a single run gives up.
-	patience = time.Minute
+	// outageTimeout is how long the store may be out of reach before a single run gives up.
+	outageTimeout = time.Minute
 	// reportEvery spaces the log's lines on progress.
 	reportEvery = 5 * time.Second
 )
@@ -173,7 +173,7 @@ func (r *runner) freshView(ctx context.Context) (*feed.View, error) {
 		}
 		waited, trouble := time.Since(began), r.feed.Stats().Trouble
 		// The feed outlasts any fault, but no wait gives a certificate another role.
-		if waited > patience && !r.Watch || strings.Contains(trouble, "HTTP 403") {
+		if waited > outageTimeout && !r.Watch || strings.Contains(trouble, "HTTP 403") {
 			return nil, fmt.Errorf("cannot follow the store: %s", trouble)
 		}
 		if waited > feed.StaleAfter && !warned {

@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-const requestPatience = 10 * time.Second
+const requestTimeout = 10 * time.Second
 
 // The API groups.
 const core, apps = "/api/v1", "/apis/apps/v1"
@@ -51,7 +51,7 @@ func connect(api, account string) (*apiServer, error) {
 		return nil, fmt.Errorf("the API server's URL %q must begin with https://", api)
 	}
 	return &apiServer{
-		http:      &http.Client{Timeout: requestPatience, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
+		http:      &http.Client{Timeout: requestTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}},
 		url:       strings.TrimSuffix(api, "/"),
 		namespace: url.PathEscape(files["namespace"]),
 		token:     files["token"],

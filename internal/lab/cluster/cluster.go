@@ -36,8 +36,8 @@ const (
 	savedDir = "saved"
 	certsDir = "certs"
 
-	// stopPatience is how long the nodes of one role get to end by themselves.
-	stopPatience = 5 * time.Second
+	// stopTimeout is how long the nodes of one role get to end by themselves.
+	stopTimeout = 5 * time.Second
 )
 
 var errStopped = errors.New("the cluster is stopping")
@@ -118,7 +118,7 @@ func (c *Cluster) own() (err error) {
 // releases the folder. Nodes that linger are killed.
 func (c *Cluster) Stop() {
 	c.shutDown(func(n *Node) {
-		ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
+		ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
 		if err := n.Terminate(ctx); err != nil {
 			c.progress("%v", err)

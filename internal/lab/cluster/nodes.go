@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// leaderPatience is how long store:leader waits for there to be one.
-const leaderPatience = 15 * time.Second
+// leaderTimeout is how long store:leader waits for there to be one.
+const leaderTimeout = 15 * time.Second
 
 // Nodes lists the nodes of a role, in the order that targets count them.
 func (c *Cluster) Nodes(role Role) []*Node {
@@ -40,7 +40,7 @@ func (c *Cluster) Resolve(ctx context.Context, target string) ([]*Node, error) {
 	find := c.lookup
 	if target == "store:leader" {
 		find = func(string) (*Node, error) {
-			ctx, cancel := context.WithTimeout(ctx, leaderPatience)
+			ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 			defer cancel()
 			return c.Leader(ctx)
 		}

@@ -17,8 +17,8 @@ import (
 
 // This file is what operators do to the store's members, by the manual's commands.
 
-// upkeepPatience bounds a restore or a swap, which is retried until it works.
-const upkeepPatience = 2 * time.Minute
+// upkeepTimeout bounds a restore or a swap, which is retried until it works.
+const upkeepTimeout = 2 * time.Minute
 
 // tidemark runs a command of the nodes' build, and returns its output.
 func (c *Cluster) tidemark(ctx context.Context, args ...string) ([]byte, error) {
@@ -117,7 +117,7 @@ func (c *Cluster) spareMember() (*Node, error) {
 
 // upkeep is [Cluster.Inject] for a restore or a swap. The member is down for d.
 func (c *Cluster) upkeep(ctx context.Context, kind string, member *Node, d time.Duration) (record Injected, err error) {
-	ctx, cancel := context.WithTimeout(ctx, d+upkeepPatience)
+	ctx, cancel := context.WithTimeout(ctx, d+upkeepTimeout)
 	defer cancel()
 	wait := func() {
 		record.InForce = time.Now()

@@ -19,8 +19,8 @@ import (
 const (
 	// censusGap is short beside the grace period, for which a released copy stays.
 	censusGap = time.Second
-	// censusPatience is how long a server gets to list what it holds.
-	censusPatience = 3 * time.Second
+	// censusTimeout is how long a server gets to list what it holds.
+	censusTimeout = 3 * time.Second
 )
 
 type copies map[recording.Copy]bool
@@ -70,7 +70,7 @@ func (c copies) beyond(other copies) (extra []recording.Copy) {
 }
 
 func readCopies(ctx context.Context, hc *http.Client, url string) (copies, error) {
-	ctx, cancel := context.WithTimeout(ctx, censusPatience)
+	ctx, cancel := context.WithTimeout(ctx, censusTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

@@ -186,5 +186,5 @@ func (m *meeting) start(ctx context.Context) (time.Time, error) {
 }
 
 func (m *meeting) collect(ctx context.Context) error {
-	return m.await(ctx, m.delivered, "hand over their histories", patience)
+	return m.await(ctx, m.delivered, "hand over their histories", clusterTimeout)
 }

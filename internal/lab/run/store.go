@@ -16,15 +16,15 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/jsonl"
 )
 
-// patience bounds a wait for the cluster, outside the run itself.
-const patience = 2 * time.Minute
+// clusterTimeout bounds a wait for the cluster, outside the run itself.
+const clusterTimeout = 2 * time.Minute
 
 // longestTry bounds one attempt, which may read 20 million segments.
 const longestTry = 10 * time.Minute
 
-// keepTrying repeats try until it works or patience runs out.
+// keepTrying repeats try until it works or clusterTimeout runs out.
 func keepTrying(ctx context.Context, what string, try func(context.Context) error) error {
-	for deadline := time.Now().Add(patience); ; {
+	for deadline := time.Now().Add(clusterTimeout); ; {
 		attempt, cancel := context.WithTimeout(ctx, longestTry)
 		err := try(attempt)
 		cancel()

@@ -18,9 +18,9 @@ const (
 	// maxWriters bounds the changes that are at the store at once. It allows
 	// 6,000 a second that each wait over half a second.
 	maxWriters = 4096
-	// writePatience is how long a change is retried. It outlasts any outage
+	// writeTimeout is how long a change is retried. It outlasts any outage
 	// that a schedule is likely to hold.
-	writePatience = 3 * time.Minute
+	writeTimeout = 3 * time.Minute
 )
 
 // subject is something that changes must touch in order: a segment, or with no table, a server.
@@ -86,7 +86,7 @@ func (r *runner) write(ctx context.Context) error {
 // apply sends one change under one id until the store says yes or no.
 func (r *runner) apply(ctx context.Context, change trace.Change) recording.Write {
 	w := recording.Write{ID: change.ID, Ops: change.Ops, Force: change.Force, Due: recording.ToMicros(change.At.Duration()), Sent: r.now()}
-	ctx, cancel := context.WithDeadline(ctx, r.zero.Add(change.At.Duration()+writePatience))
+	ctx, cancel := context.WithDeadline(ctx, r.zero.Add(change.At.Duration()+writeTimeout))
 	defer cancel()
 	version, err := r.store.Apply(ctx, change.Change)
 	w.Version, w.Done = version, r.now()+1

@@ -215,8 +215,8 @@ func (c call) reply(v any) error {
 	return nil
 }
 
-// syncPatience outlasts an election.
-const syncPatience = 2500 * time.Millisecond
+// syncTimeout outlasts an election.
+const syncTimeout = 2500 * time.Millisecond
 
 // sync makes what is read next linearizable.
 func (a *API) sync(ctx context.Context, patience time.Duration) error {

@@ -26,9 +26,9 @@ const (
 
 	bodyBudget = ops.MaxChange + 16<<20 // The largest go one at a time.
 
-	bodyPiece      = 256 << 10
-	budgetPatience = 10 * time.Second
-	uploadPatience = time.Minute
+	bodyPiece     = 256 << 10
+	budgetTimeout = 10 * time.Second
+	uploadTimeout = time.Minute
 )
 
 var errTooLarge = refusal.New(refusal.TooLarge, "the change is over the limit of %d bytes; split it, or use /v1/import", ops.MaxChange)
@@ -39,7 +39,7 @@ func (a *API) readChange(c call) (body []byte, release func(), err error) {
 		return nil, nil, errTooLarge
 	}
 	control := http.NewResponseController(c.ResponseWriter)
-	_ = control.SetReadDeadline(time.Now().Add(uploadPatience))
+	_ = control.SetReadDeadline(time.Now().Add(uploadTimeout))
 	in := &bodyReader{call: c}
 	if err := in.readUpTo(sequencer.SmallBody); err != nil {
 		return nil, nil, err
@@ -108,7 +108,7 @@ func (r *bodyReader) readWithin(budget *semaphore.Weighted, limit int64) (releas
 	if r.call.ContentLength >= 0 {
 		held = r.call.ContentLength
 	}
-	ctx, cancel := context.WithTimeout(r.call.Context(), budgetPatience)
+	ctx, cancel := context.WithTimeout(r.call.Context(), budgetTimeout)
 	defer cancel()
 	if budget.Acquire(ctx, held) != nil {
 		return nil, refusal.New(refusal.Busy, "too many large changes are in hand, so nothing was changed")

@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/feedserver"
 )
 
-const drainPatience = 30 * time.Second
+const drainTimeout = 30 * time.Second
 
 func (a *API) drain(c call) error {
 	var request client.Drain
@@ -29,7 +29,7 @@ func (a *API) drain(c call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), drainPatience)
+	ctx, cancel := context.WithTimeout(c.Context(), drainTimeout)
 	defer cancel()
 	routers := func() []feedserver.Follower { return mergeFollowers(a.reports(c.Context())) }
 	done, err := awaitDrain(ctx, version, a.Intake.WaitRouters, routers)

@@ -22,8 +22,8 @@ const (
 )
 
 const (
-	// heatPatience is short, as late heat is of no use.
-	heatPatience      = 2 * time.Second
+	// heatTimeout is short, as late heat is of no use.
+	heatTimeout       = 2 * time.Second
 	maxBalancerStatus = 256 << 10
 )
 
@@ -36,7 +36,7 @@ func (a *API) atSequencer(c call, here handler, there func(ctx context.Context, 
 	if reign.Leader == "" {
 		return refusal.New(refusal.Unavailable, "no member sequences just now, so none gathers servers' reports")
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), heatPatience)
+	ctx, cancel := context.WithTimeout(c.Context(), heatTimeout)
 	defer cancel()
 	if err := there(ctx, reign.Leader); err != nil {
 		return fmt.Errorf("asking the sequencing member: %w", err)

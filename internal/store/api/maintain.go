@@ -22,7 +22,7 @@ const maxRequest = 64 << 10 // Bytes in a drain or revert request.
 func (a *API) memberFor(c call) bulk.Member {
 	return bulk.Member{
 		History: a.History,
-		Sync:    func(ctx context.Context) error { return a.sync(ctx, budgetPatience) },
+		Sync:    func(ctx context.Context) error { return a.sync(ctx, budgetTimeout) },
 		Write: func(ctx context.Context, part intake.Part) (uint64, error) {
 			return a.Intake.WritePart(ctx, part, c.from)
 		},
@@ -50,13 +50,13 @@ func (a *API) importPlacement(c call) error {
 		}
 		*option = set
 	}
-	turn, cancel := context.WithTimeout(c.Context(), budgetPatience)
+	turn, cancel := context.WithTimeout(c.Context(), budgetTimeout)
 	defer cancel()
 	if a.imports.Acquire(turn, 1) != nil {
 		return refusal.New(refusal.Busy, "this member is running another import")
 	}
 	defer a.imports.Release(1)
-	if err := a.sync(c.Context(), syncPatience); err != nil {
+	if err := a.sync(c.Context(), syncTimeout); err != nil {
 		return err
 	}
 	began, control := time.Now(), http.NewResponseController(c.ResponseWriter)
@@ -92,7 +92,7 @@ type patientReader struct {
 
 func (r *patientReader) Read(p []byte) (n int, _ error) {
 	if r.err == nil {
-		_ = r.control.SetReadDeadline(time.Now().Add(stallPatience))
+		_ = r.control.SetReadDeadline(time.Now().Add(stallTimeout))
 		n, r.err = r.body.Read(p)
 	}
 	return n, r.err
@@ -103,7 +103,7 @@ func (a *API) revert(c call) error {
 	if err := c.decode(&request); err != nil {
 		return err
 	}
-	if err := a.sync(c.Context(), syncPatience); err != nil {
+	if err := a.sync(c.Context(), syncTimeout); err != nil {
 		return err
 	}
 	done, err := rewinding(a, c, func() (client.Reverted, error) { return a.memberFor(c).Revert(c.Context(), request) })

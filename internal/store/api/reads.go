@@ -22,7 +22,7 @@ func (a *API) snapshot(c call, parameter string) (*placement.Snapshot, error) {
 	}
 	// A committed version is the same everywhere, so it needs no quorum.
 	if version == nil || *version > a.History.Extent().Head || a.Keeper.Err() != nil {
-		if err := a.sync(c.Context(), syncPatience); err != nil {
+		if err := a.sync(c.Context(), syncTimeout); err != nil {
 			return nil, err
 		}
 	}
@@ -98,7 +98,7 @@ func (a *API) log(c call) error {
 	if err != nil {
 		return err
 	}
-	if err := a.sync(c.Context(), syncPatience); err != nil {
+	if err := a.sync(c.Context(), syncTimeout); err != nil {
 		return err
 	}
 	entries, head, err := a.since(after)

@@ -14,9 +14,9 @@ import (
 
 const (
 	streamChunk = 64 << 10
-	// stallPatience ends a stream whose other end has stopped, since it pins an
+	// stallTimeout ends a stream whose other end has stopped, since it pins an
 	// old snapshot or the one place for an import.
-	stallPatience = time.Minute
+	stallTimeout = time.Minute
 )
 
 // stream writes a reply in JSON Lines.
@@ -66,7 +66,7 @@ func (s *stream) spill() error {
 
 func (s *stream) send() error {
 	control := http.NewResponseController(s.to)
-	_ = control.SetWriteDeadline(time.Now().Add(stallPatience))
+	_ = control.SetWriteDeadline(time.Now().Add(stallTimeout))
 	if _, err := s.to.Write(s.Buf); err != nil {
 		return err
 	}

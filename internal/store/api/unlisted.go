@@ -14,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-const holdingsPatience = 2 * time.Second
+const holdingsTimeout = 2 * time.Second
 
 // checkUnlisted refuses to drain a server that keeps a last copy which is no
 // longer listed on it. The placement does not show those, so the server is asked.
@@ -23,7 +23,7 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	if request.Force {
 		return nil
 	}
-	if err := a.sync(ctx, syncPatience); err != nil {
+	if err := a.sync(ctx, syncTimeout); err != nil {
 		return err
 	}
 	_, head := a.History.Head()
@@ -54,7 +54,7 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 
 // releasedOn returns the copies that a server is waiting to unload.
 func (a *API) releasedOn(ctx context.Context, server placement.Server) (released []client.Holding, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, holdingsPatience)
+	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
 	defer cancel()
 	url := server.Address
 	if !strings.Contains(url, "://") {

@@ -25,11 +25,11 @@ const (
 	// until routers have those in flight, which takes half a second at 1 MB/s. Within that
 	// bound, few large ones beat many small: each costs every server that it touches a sync.
 	partBytes = 768 << 10
-	// outagePatience is how long one change is sent again while the store says 503.
-	outagePatience = time.Minute
+	// outageTimeout is how long one change is sent again while the store says 503.
+	outageTimeout  = time.Minute
 	maxUnconfirmed = 3
-	// switchPatience is a server's time to come back, since a switch waits for no load.
-	switchPatience = 2 * time.Second
+	// switchPause is a server's time to come back, since a switch waits for no load.
+	switchPause = 2 * time.Second
 	// maxOvertakings bounds how often work is prepared again because another
 	// writer changed part of it while servers were loading.
 	maxOvertakings = 20
@@ -82,7 +82,7 @@ type part struct {
 // [refusal.Changed], the caller should prepare the part again.
 func (j *Job) send(ctx context.Context, p part) (uint64, error) {
 	body := p.body(string(j.name) + rand.Text()[:12])
-	giveUp := time.Now().Add(outagePatience)
+	giveUp := time.Now().Add(outageTimeout)
 	for unconfirmed := 0; ; {
 		version, err := j.Write(ctx, intake.Part{Body: body, Job: j.name, Was: p.was})
 		no, refused := errors.AsType[*refusal.Error](err)
@@ -92,7 +92,7 @@ func (j *Job) send(ctx context.Context, p part) (uint64, error) {
 		case no.Code == refusal.Unconfirmed && unconfirmed < maxUnconfirmed:
 			unconfirmed++
 			if p.stage != nil && p.stage.Step == stage.Switch {
-				backoff.Sleep(ctx, switchPatience)
+				backoff.Sleep(ctx, switchPause)
 			}
 		case (no.Code == refusal.Unavailable || no.Code == refusal.Busy) && time.Now().Before(giveUp):
 			backoff.Sleep(ctx, 100*time.Millisecond)

@@ -25,10 +25,10 @@ const (
 	// The upper one bounds the garbage that gathers meanwhile.
 	restFactor                = 4
 	shortestRest, longestRest = 10 * time.Second, time.Minute
-	// compactionPatience is how long one slow member, or a silent etcd, may hold
+	// compactionTimeout is how long one slow member, or a silent etcd, may hold
 	// up the compactions of all.
-	compactionPatience = 10 * time.Minute
-	backlogEvery       = 200 * time.Millisecond
+	compactionTimeout = 10 * time.Minute
+	backlogEvery      = 200 * time.Millisecond
 )
 
 // compactWhileLeading runs until ctx ends.
@@ -59,7 +59,7 @@ func (m *Member) compactWhileLeading(ctx context.Context) {
 // compact asks for a compaction up to the present revision, unless that is the
 // one given, and returns it.
 func (m *Member) compact(ctx context.Context, compacted int64) (revision int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, compactionPatience)
+	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
 	defer cancel()
 	now, err := m.client.Get(ctx, "/tidemark/"+m.cfg.Identity+"/", clientv3.WithCountOnly())
 	if err != nil || now.Header.Revision == compacted {
@@ -83,7 +83,7 @@ func (m *Member) awaitCompactions(ctx context.Context) {
 	if len(m.cfg.External) > 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, compactionPatience)
+	ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
 	defer cancel()
 	// Members take a moment to notice that one has begun, so the pause comes first.
 	for backoff.Sleep(ctx, 3*backlogEvery) {

@@ -64,8 +64,8 @@ func (o *Offline) CheckIdle(ctx context.Context, network *netx.Network) error {
 	return nil
 }
 
-// openingPatience is how long [Offline.CheckBest] waits for a member to read its disk.
-const openingPatience = 10 * time.Second
+// openingTimeout is how long [Offline.CheckBest] waits for a member to read its disk.
+const openingTimeout = 10 * time.Second
 
 // CheckBest fails if another member in reach has, or may have, a longer log.
 func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
@@ -83,7 +83,7 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 	// A member that has just been started can soon say how long its log is.
 	others := o.others(ctx, network)
 	for began := time.Now(); slices.ContainsFunc(others, func(r report) bool { return r.State == opening }) &&
-		time.Since(began) < openingPatience && backoff.Sleep(ctx, surveyEvery); {
+		time.Since(began) < openingTimeout && backoff.Sleep(ctx, surveyEvery); {
 		others = o.others(ctx, network)
 	}
 	if err := ctx.Err(); err != nil {

@@ -31,8 +31,8 @@ const (
 	seatsEvery = 100 * time.Millisecond
 	// With fewer, one member's old disk could pass for a whole quorum.
 	fewestSeats, mostSeats = 3, 7
-	// resizePatience is how long a command waits, mostly for a new member to be filled.
-	resizePatience = 10 * time.Minute
+	// resizeTimeout is how long a command waits, mostly for a new member to be filled.
+	resizeTimeout = 10 * time.Minute
 )
 
 // readSeats returns the seats in etcd, and the revision that wrote them.
@@ -119,7 +119,7 @@ func (m *Member) resize(ctx context.Context, req seatRequest, joins bool) error 
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, resizePatience)
+	ctx, cancel := context.WithTimeout(ctx, resizeTimeout)
 	defer cancel()
 	// Others' reports show the end even to a member that has just removed itself.
 	done := func(r report) bool {

@@ -30,8 +30,8 @@ const (
 	// segmentBytes is about what a segment takes in an entry.
 	segmentBytes = 64
 
-	patience   = 10 * time.Second
-	retryEvery = 50 * time.Millisecond
+	readTimeout = 10 * time.Second
+	retryEvery  = 50 * time.Millisecond
 )
 
 // Budget admits reads. Its methods are safe for concurrent use.
@@ -47,7 +47,7 @@ func NewBudget(h *history.History) *Budget { return &Budget{h, httpx.NewBudget(l
 func (b *Budget) Admit(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		reply := newReply(w)
-		ctx, cancel := context.WithTimeout(r.Context(), patience)
+		ctx, cancel := context.WithTimeout(r.Context(), readTimeout)
 		defer cancel()
 		// There is no queue, or small reads would wait behind a large one.
 		for cost := b.cost(r.URL); !reply.reserve(b.room, cost); {

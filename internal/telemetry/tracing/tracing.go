@@ -20,9 +20,9 @@ import (
 
 const (
 	exportEvery = time.Second
-	// flushPatience bounds how long an absent collector can hold up a stop.
-	flushPatience = 2 * time.Second
-	longestValue  = 256
+	// flushTimeout bounds how long an absent collector can hold up a stop.
+	flushTimeout = 2 * time.Second
+	longestValue = 256
 )
 
 // Open returns a provider that sends to the collector at endpoint, and a function that
@@ -51,7 +51,7 @@ func Open(ctx context.Context, endpoint, service, instance string) (_ trace.Trac
 		sdk.WithResource(resource.NewSchemaless(attribute.String("service.name", service), attribute.String("service.instance.id", instance))),
 	)
 	return provider, func() {
-		ctx, cancel := context.WithTimeout(context.Background(), flushPatience)
+		ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 		defer cancel()
 		if err := provider.Shutdown(ctx); err != nil {
 			otel.Handle(err)

@@ -18,10 +18,10 @@ const (
 	// with few segments, so that queries of the whole table stay cheap.
 	generationSize = 4400
 	noiseBytes     = 750 // As text, nearly the longest that `content` or `uri` may be.
-	// largePatience leaves a generation time to cross a slow link.
-	largePatience = 40 * time.Second
-	importTries   = 5
-	watchEvery    = 40 * time.Millisecond
+	// largeTimeout leaves a generation time to cross a slow link.
+	largeTimeout = 40 * time.Second
+	importTries  = 5
+	watchEvery   = 40 * time.Millisecond
 )
 
 // generation makes the lines of a table that share no segment with any other's.
@@ -69,7 +69,7 @@ func (w *worker) regenerate() error {
 			version = w.importLarge(next)
 		case 3: // A mistake, which is taken back once the balancer has been at it.
 			if version = w.importLarge(next); version != 0 && w.linger(2*time.Second) && w.madeWhole(version, len(next)) {
-				version, next = w.undoWithin(version, largePatience), shown
+				version, next = w.undoWithin(version, largeTimeout), shown
 			}
 		}
 		if shown = next; version == 0 {
@@ -90,7 +90,7 @@ func (w *worker) importLarge(lines []client.Segment) (version uint64) {
 			case <-ctx.Done():
 			}
 		}()
-		version = (&worker{Operator: w.Operator, ctx: ctx}).importWithin(lines, largePatience)
+		version = (&worker{Operator: w.Operator, ctx: ctx}).importWithin(lines, largeTimeout)
 		cancel()
 	}
 	return version
@@ -105,12 +105,12 @@ func (w *worker) replaceAll(old, next []client.Segment) uint64 {
 		s.Table = ""
 		op.Add = append(op.Add, s)
 	}
-	return w.changeWithin(largePatience, op)
+	return w.changeWithin(largeTimeout, op)
 }
 
 // madeWhole reports whether one version made all of a swap, so that reverting it undoes the swap.
 func (w *worker) madeWhole(version uint64, size int) bool {
-	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	ctx, cancel := context.WithTimeout(w.ctx, requestTimeout)
 	defer cancel()
 	log, err := (&client.Store{URLs: w.Stores, HTTP: w.HTTP}).Log(ctx, version-1)
 	if err != nil {

@@ -26,8 +26,8 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/run/load"
 )
 
-// patience is how long a request is tried before its outcome is left unknown.
-const patience = 8 * time.Second
+// requestTimeout is how long a request is tried before its outcome is left unknown.
+const requestTimeout = 8 * time.Second
 
 // Operator is the cluster to work on, and where to record the work.
 type Operator struct {

@@ -18,19 +18,19 @@ import (
 // queryTimeout is short, so that a paused router holds up no story for long.
 const queryTimeout = 2 * time.Second
 
-// upTries, each for the whole patience, outlast any outage that a schedule is likely to hold.
+// upTries, each for the whole requestTimeout, outlast any outage that a schedule is likely to hold.
 const upTries = 20
 
 // The requests here use no random source, so that a story can race two of them.
 
 // do records one request, and returns its version, or 0 if it was refused or given up.
-func (w *worker) do(t *recording.Task, patience time.Duration, send func(context.Context, *client.Store) (uint64, error)) uint64 {
+func (w *worker) do(t *recording.Task, timeout time.Duration, send func(context.Context, *client.Store) (uint64, error)) uint64 {
 	w.Writing.Lock()
 	defer w.Writing.Unlock()
 	n := int(w.count.Add(1)) % len(w.Stores)
 	t.ID = w.fresh(w.Name + "-task")
 	store := &client.Store{URLs: slices.Concat(w.Stores[n:], w.Stores[:n]), HTTP: w.HTTP, Patience: time.Second, Writer: t.ID}
-	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	ctx, cancel := context.WithTimeout(w.ctx, timeout)
 	defer cancel()
 	t.Sent = w.Now()
 	t.Due = t.Sent
@@ -51,21 +51,21 @@ func refusal(err error) bool {
 	return ok && reply.StatusCode < http.StatusInternalServerError
 }
 
-func (w *worker) change(ops ...client.Op) uint64 { return w.changeWithin(patience, ops...) }
+func (w *worker) change(ops ...client.Op) uint64 { return w.changeWithin(requestTimeout, ops...) }
 
-func (w *worker) changeWithin(patience time.Duration, ops ...client.Op) uint64 {
+func (w *worker) changeWithin(timeout time.Duration, ops ...client.Op) uint64 {
 	t := &recording.Task{Kind: recording.ChangeTask, Write: recording.Write{Ops: ops}}
-	return w.do(t, patience, func(ctx context.Context, store *client.Store) (uint64, error) {
+	return w.do(t, timeout, func(ctx context.Context, store *client.Store) (uint64, error) {
 		return store.Apply(ctx, client.Change{ID: t.ID, Ops: ops})
 	})
 }
 
 // undo reverts one version.
-func (w *worker) undo(version uint64) uint64 { return w.undoWithin(version, patience) }
+func (w *worker) undo(version uint64) uint64 { return w.undoWithin(version, requestTimeout) }
 
-func (w *worker) undoWithin(version uint64, patience time.Duration) uint64 {
+func (w *worker) undoWithin(version uint64, timeout time.Duration) uint64 {
 	t := &recording.Task{Kind: recording.RevertTask, From: version, To: version}
-	return w.do(t, patience, func(ctx context.Context, store *client.Store) (uint64, error) {
+	return w.do(t, timeout, func(ctx context.Context, store *client.Store) (uint64, error) {
 		done, err := store.Revert(ctx, client.Revert{From: version, To: version})
 		t.Kept = done.Kept
 		return done.Version, err
@@ -75,7 +75,7 @@ func (w *worker) undoWithin(version uint64, patience time.Duration) uint64 {
 // drainAWhile drains a server without force, and brings it back.
 func (w *worker) drainAWhile(server string, meanwhile func()) {
 	t := &recording.Task{Kind: recording.DrainTask, Server: server}
-	w.do(t, patience, func(ctx context.Context, store *client.Store) (uint64, error) {
+	w.do(t, requestTimeout, func(ctx context.Context, store *client.Store) (uint64, error) {
 		done, err := store.Drain(ctx, client.Drain{Server: server})
 		t.Disconnected = done.Disconnected
 		return done.Version, err
@@ -92,13 +92,13 @@ func (w *worker) drainAWhile(server string, meanwhile func()) {
 	}
 }
 
-// importWithin makes a table what lines say. Its patience begins once the file is written.
-func (w *worker) importWithin(lines []client.Segment, patience time.Duration) uint64 {
+// importWithin makes a table what lines say. Its timeout begins once the file is written.
+func (w *worker) importWithin(lines []client.Segment, timeout time.Duration) uint64 {
 	var file bytes.Buffer
 	for _, line := range lines {
 		_ = json.NewEncoder(&file).Encode(line) // A line always encodes.
 	}
-	return w.do(&recording.Task{Kind: recording.ImportTask, Lines: lines}, patience, func(ctx context.Context, store *client.Store) (uint64, error) {
+	return w.do(&recording.Task{Kind: recording.ImportTask, Lines: lines}, timeout, func(ctx context.Context, store *client.Store) (uint64, error) {
 		done, err := store.Import(ctx, &file, client.ImportOptions{Prune: true})
 		return done.Version, err
 	})

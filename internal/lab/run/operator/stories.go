@@ -128,7 +128,7 @@ func (w *worker) reimport() error {
 		for len(lines) < 20 {
 			lines = append(lines, w.segment(table, 10*w.r.Int64N(20), w.some(2+w.r.IntN(2))...))
 		}
-		version := w.importWithin(lines, patience)
+		version := w.importWithin(lines, requestTimeout)
 		if version == 0 || w.r.IntN(4) == 0 && w.undo(version) == 0 {
 			break
 		}

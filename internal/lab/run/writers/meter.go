@@ -121,7 +121,7 @@ func (m *meter) follow(version uint64, acknowledged time.Time) {
 	for _, url := range m.Routers {
 		routers.Go(func() {
 			query := client.RouteQuery{Query: client.Query{Table: "\x00", MinVersion: version}}
-			for router := (client.Router{URL: url, HTTP: m.HTTP}); m.ctx.Err() == nil && time.Since(acknowledged) < patience; time.Sleep(time.Millisecond) {
+			for router := (client.Router{URL: url, HTTP: m.HTTP}); m.ctx.Err() == nil && time.Since(acknowledged) < changeTimeout; time.Sleep(time.Millisecond) {
 				if answer, _ := router.Route(m.ctx, query); answer.Version != nil && *answer.Version >= version {
 					return
 				}

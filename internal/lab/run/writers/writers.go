@@ -17,8 +17,8 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// patience bounds one change, retries included.
-const patience = 30 * time.Second
+// changeTimeout bounds one change, retries included.
+const changeTimeout = 30 * time.Second
 
 // Options describes a run.
 type Options struct {
@@ -49,7 +49,7 @@ func Run(ctx context.Context, o Options) (Stretch, error) {
 		return Stretch{}, err
 	}
 	meter := newMeter(ctx, o)
-	due := make(chan time.Time, int(o.Rate*patience.Seconds()))
+	due := make(chan time.Time, int(o.Rate*changeTimeout.Seconds()))
 	var running sync.WaitGroup
 	for _, w := range writers {
 		running.Go(func() {
@@ -144,7 +144,7 @@ func (w *writer) write(ctx context.Context, due time.Time, m *meter) {
 		s.Name = s.Table + "__" + id
 		op.Op, op.Segment, w.owned = client.OpAdd, s, append(w.owned, s)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	version, err := w.store.Apply(ctx, client.Change{ID: id, Ops: []client.Op{op}})
 	w.versions = append(w.versions, version)

@@ -16,8 +16,8 @@ import (
 // Identity is that of every store made here.
 const Identity = "test"
 
-// patience is there to end a hang, not to time anything.
-const patience = time.Minute
+// hangTimeout is there to end a hang, not to time anything.
+const hangTimeout = time.Minute
 
 // freeURLs picks loopback ports below the range from which the kernel gives
 // them to outgoing connections, so that a member finds its own free on restarting.
@@ -77,7 +77,7 @@ func WaitReady(t testing.TB, members ...*consensus.Member) {
 	for _, m := range members {
 		select {
 		case <-m.Ready():
-		case <-time.After(patience):
+		case <-time.After(hangTimeout):
 			t.Fatalf("a member is still not ready: %s", m.Waiting())
 		}
 	}

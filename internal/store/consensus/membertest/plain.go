@@ -92,7 +92,7 @@ func (e *Etcd) Stop() {
 func (e *Etcd) Client() clientv3.KV {
 	select {
 	case <-e.running.Server.ReadyNotify():
-	case <-time.After(patience):
+	case <-time.After(hangTimeout):
 		e.t.Fatal("etcd is still not ready")
 	}
 	return v3client.New(e.running.Server)

@@ -21,11 +21,11 @@ const (
 	// A checkpoint is due after this much log, however few versions it holds.
 	checkpointBytes = 16 << 20
 	// An entry of bulkBytes is taken for part of an import. A checkpoint waits
-	// for bulkQuiet without one, for at most bulkPatience, as it would be out of
+	// for bulkQuiet without one, for at most maxBulkDelay, as it would be out of
 	// date at once.
 	bulkBytes    = 256 << 10
 	bulkQuiet    = 2 * time.Second
-	bulkPatience = time.Minute
+	maxBulkDelay = time.Minute
 )
 
 // growth is how far the log has outgrown the checkpoint last read or written here.
@@ -169,7 +169,7 @@ func (t *tender) tendEtcd(ctx context.Context) error {
 		t.saved = time.Now()
 		return nil
 	}
-	if t.growth.importing() && time.Since(t.saved) < bulkPatience {
+	if t.growth.importing() && time.Since(t.saved) < maxBulkDelay {
 		return nil
 	}
 	grown := t.growth.since.Load()

@@ -29,7 +29,7 @@ const (
 	logPerFile = 8
 	// DefaultFilesPatience is longer than a member takes to restart.
 	DefaultFilesPatience = time.Minute
-	askPatience          = 2 * time.Second
+	askTimeout           = 2 * time.Second
 	// auditEvery is how often a member checks that it has the file that the log counts on.
 	auditEvery = 5 * time.Second
 )
@@ -61,7 +61,7 @@ func (f *filer) tend(ctx context.Context) error {
 		f.idle = time.Now()
 	}
 	// An import is not waited for once it has filled the log, or etcd would hold all of it.
-	if due && grown < f.cfg.KeepBytes && f.growth.importing() && time.Since(f.idle) < bulkPatience {
+	if due && grown < f.cfg.KeepBytes && f.growth.importing() && time.Since(f.idle) < maxBulkDelay {
 		due = false
 	}
 	if !due && !f.missing(ctx) {
@@ -84,7 +84,7 @@ func (f *filer) missing(ctx context.Context) bool {
 		return false
 	}
 	f.audited = time.Now()
-	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	needed, err := f.cfg.Log.Filed(ctx)
 	if err != nil || needed == 0 {
@@ -136,7 +136,7 @@ func (t *tender) askFiles(ctx context.Context) ([]logentry.Position, error) {
 	if err != nil || own.Version <= t.filed {
 		return []logentry.Position{own}, err // The others cannot help.
 	}
-	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	files := []logentry.Position{own}
 	for _, name := range t.cfg.Peers.Others() {

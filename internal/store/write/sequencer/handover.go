@@ -78,7 +78,7 @@ func (t *term) keepRecord(saved []handedOver) {
 		// Neither can fail: the types have a fixed size.
 		record, _ := binary.Append(nil, binary.LittleEndian, header)
 		record, _ = binary.Append(record, binary.LittleEndian, list)
-		ctx, cancel := context.WithTimeout(t.ctx, etcdPatience)
+		ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout)
 		err := t.cfg.Log.SaveReserved(ctx, record)
 		cancel()
 		if err == nil {
@@ -90,7 +90,7 @@ func (t *term) keepRecord(saved []handedOver) {
 // takeOver adopts the reservations in the record that are still unspent, and
 // returns all that it lists. Without them, slow loads merely start again.
 func (t *term) takeOver() (listed []handedOver) {
-	ctx, cancel := context.WithTimeout(t.ctx, etcdPatience)
+	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout)
 	defer cancel()
 	record, err := t.cfg.Log.Reserved(ctx)
 	if err != nil {

@@ -56,8 +56,8 @@ type Sequencer struct {
 	open    atomic.Pointer[term]
 }
 
-// etcdPatience is how long a small read or write may take.
-const etcdPatience = 3 * time.Second
+// etcdTimeout is how long a small read or write may take.
+const etcdTimeout = 3 * time.Second
 
 // errNoTerm asks for the change to be sent again, to whoever leads by then.
 var errNoTerm = refusal.New(refusal.NotLeader, "this member is not sequencing changes")

@@ -54,7 +54,7 @@ func (t *term) writeGroups(last logentry.Position, full <-chan *group) error {
 func (t *term) write(g *group) error {
 	began := time.Now()
 	mebibytes := (g.bytes[smallLane] + g.bytes[largeLane] + g.bytes[rosterLane]) >> 20
-	ctx, cancel := context.WithTimeout(t.ctx, etcdPatience+time.Duration(mebibytes)*timePerMiB)
+	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout+time.Duration(mebibytes)*timePerMiB)
 	defer cancel()
 	if len(g.entries()) == 0 {
 		// With nothing to compare and swap, only a quorum read can show that.
