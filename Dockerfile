@@ -5,7 +5,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG TARGETOS TARGETARCH VERSION=devel
-RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -ldflags="-s -X main.releaseVersion=$VERSION" -o bin/tidemark ./cmd/tidemark
+RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -ldflags="-s -X github.com/tidemark/tidemark/internal/build.release=$VERSION" -o bin/tidemark ./cmd/tidemark
 
 # The program needs nothing from the base. Its tar and sleep are for copying a backup into a pod.
 FROM alpine:3.22
