@@ -7,8 +7,8 @@ import "slices"
 type faults [faultKinds]int
 
 const (
-	awayFromHome = iota // The table's home is owed a replica, and it is not there.
-	otherTier           // It has no replica in this tier.
+	outsideLocality = iota // The table's locality is owed a replica, and it is not there.
+	otherTier              // It has no replica in this tier.
 	suspected
 	zoneMates // How many of those chosen so far share its zone.
 	newcomer  // So nothing moves unless one of the above gains.
@@ -42,7 +42,7 @@ func (f *fleet) choose(c choice) (chosen []serverID) {
 		var best pick
 		for _, h := range c.holders {
 			s := &f.servers[h.id]
-			if slices.Contains(chosen, h.id) || !c.table.home.allows(s.site) {
+			if slices.Contains(chosen, h.id) || !c.table.locality.allows(s.site) {
 				continue
 			}
 			faults := f.faultsAt(c, chosen, s.site)
@@ -64,9 +64,9 @@ func (f *fleet) choose(c choice) (chosen []serverID) {
 
 func (f *fleet) faultsAt(c choice, chosen []serverID, at site) faults {
 	return faults{
-		awayFromHome: ifSo(f.neglectsHome(c, chosen, at)),
-		otherTier:    ifSo(f.inTier(c.listed, at.tier) == 0),
-		zoneMates:    f.inZone(chosen, at.zone),
+		outsideLocality: ifSo(f.neglectsLocality(c, chosen, at)),
+		otherTier:       ifSo(f.inTier(c.listed, at.tier) == 0),
+		zoneMates:       f.inZone(chosen, at.zone),
 	}
 }
 
@@ -74,7 +74,7 @@ func (f *fleet) considerNewcomers(c choice, chosen []serverID, best *pick) {
 	for at, ids := range f.sites {
 		faults := f.faultsAt(c, chosen, at)
 		faults[newcomer] = 1
-		if !c.table.home.allows(at) || best.found && slices.Compare(faults[:], best.faults[:]) > 0 {
+		if !c.table.locality.allows(at) || best.found && slices.Compare(faults[:], best.faults[:]) > 0 {
 			continue // As a rule a holder wins, and no server is looked at.
 		}
 		faults[tierMates] = f.inTier(chosen, at.tier) - f.inTier(c.listed, at.tier)
@@ -128,9 +128,9 @@ func (f *fleet) crowded(ids []serverID) bool {
 }
 
 // canSwap reports whether one of ids can give way to another server without crowding
-// a zone more, or taking from home what it must keep.
-func (f *fleet) canSwap(h home, ids []serverID, from, to serverID) bool {
-	if slices.Contains(ids, to) || f.leavesHome(h, ids, f.servers[from].site, f.servers[to].site) {
+// a zone more, or taking from a locality what it must keep.
+func (f *fleet) canSwap(h locality, ids []serverID, from, to serverID) bool {
+	if slices.Contains(ids, to) || f.leavesLocality(h, ids, f.servers[from].site, f.servers[to].site) {
 		return false
 	}
 	fromZone, toZone := f.servers[from].zone, f.servers[to].zone

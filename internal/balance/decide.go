@@ -94,7 +94,7 @@ func (p *Planner) decide(r ref) (_ Step, needed bool) {
 		if v.wait.reason == queued {
 			delete(p.orders, r)
 		} else {
-			p.backlog.park(r, v.wait, p.urgencyOf(t, l))
+			p.worklist.park(r, v.wait, p.urgencyOf(t, l))
 		}
 		return Step{}, false
 	}
@@ -126,7 +126,7 @@ func (p *Planner) target(r ref, t *table, sh *shard, l listing, size int64, unwa
 	s, shifting := p.shifts[r]
 	// The shift was chosen some time ago. It starts only if it still makes sense.
 	untouched := shifting && !s.started && slices.Equal(target, l.online) && len(l.offline) == 0 && slices.Contains(target, s.from)
-	if to := &f.servers[s.to]; untouched && s.gains(f, size) && to.role == open && !to.suspect && f.canSwap(t.home, target, s.from, s.to) {
+	if to := &f.servers[s.to]; untouched && s.gains(f, size) && to.role == open && !to.suspect && f.canSwap(t.locality, target, s.from, s.to) {
 		return append(without(target, []serverID{s.from}), s.to)
 	}
 	return target
@@ -138,7 +138,7 @@ func (p *Planner) surplus(t *table, s *placement.Segment, target []serverID, o o
 	l := listingOf(s)
 	return slices.DeleteFunc(without(l.all(), target), func(id serverID) bool {
 		server := &p.fleet.servers[id]
-		useless := server.role.leaving() || server.suspect && l.awaits(id) || !t.home.allows(server.site)
+		useless := server.role.leaving() || server.suspect && l.awaits(id) || !t.locality.allows(server.site)
 		return t.warmOf(s.Partition, s.Growing) != nil && !useless && !slices.Contains(o.remove, id)
 	})
 }
@@ -181,7 +181,7 @@ func (p *Planner) judge(t *table, sh *shard, l listing, target, surplus []server
 		return waitFor(tooFewServers)
 	case len(surplus) == 0:
 		return verdict{}
-	case !copies.FleetOf(p.snapshot).Cover(without(target, l.disabled), nil).Confirmed():
+	case !copies.FleetOf(p.snapshot).Safety(without(target, l.disabled), nil).Confirmed():
 		return waitFor(unconfirmed)
 	case sh != nil && t.strict && !sh.whole():
 		// Until then the old server may be one of the few that can answer for the partition.
@@ -238,7 +238,7 @@ func (p *Planner) judgeRemoving(t *table, l listing, target, surplus []serverID)
 	}
 	for _, id := range surplus {
 		s := &f.servers[id]
-		switch barred := t.home.eachZone && store.Bars(store, t.now.Settings(), l.online, without(l.online, append(v.remove, id))); {
+		switch barred := t.locality.eachZone && store.Bars(store, t.now.Settings(), l.online, without(l.online, append(v.remove, id))); {
 		case barred && s.role.leaving():
 			v.wait = cause{reason: lastInZone}
 		case s.role.leaving():

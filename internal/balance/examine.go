@@ -23,7 +23,7 @@ func (p *Planner) survey(tables []*table) {
 			}
 			u := p.urgencyOf(t, r.listing)
 			for i := r.from; i < r.to; i++ {
-				p.backlog.push(ref{t.now.Name(), r.batch.Name(i)}, u)
+				p.worklist.push(ref{t.now.Name(), r.batch.Name(i)}, u)
 			}
 		}
 	}
@@ -35,12 +35,12 @@ func (p *Planner) examine(t *table, s *placement.Segment) {
 	_, ordered := p.orders[r]
 	switch {
 	case t.expiry.covers(s):
-		p.backlog.push(r, freeing)
+		p.worklist.push(r, freeing)
 	case shifting || t.Replicas > 0 && !p.settled(t, t.shardNumber(s.Partition, s.Name), t.warmOf(s.Partition, s.Growing), l):
-		p.backlog.push(r, p.urgencyOf(t, l))
+		p.worklist.push(r, p.urgencyOf(t, l))
 	}
 	if ordered {
-		p.backlog.hurry(r, hot)
+		p.worklist.hurry(r, hot)
 	}
 }
 
@@ -52,7 +52,7 @@ func (p *Planner) settled(t *table, number int32, warm *partition, l listing) bo
 		return false
 	}
 	misplaced := func(id serverID) bool {
-		return p.fleet.servers[id].role.leaving() || !t.home.allows(p.fleet.servers[id].site)
+		return p.fleet.servers[id].role.leaving() || !t.locality.allows(p.fleet.servers[id].site)
 	}
 	return !slices.ContainsFunc(l.online, misplaced) && (number != alone || !p.fleet.crowded(l.online))
 }
@@ -61,7 +61,7 @@ func (p *Planner) urgencyOf(t *table, l listing) urgency {
 	all := l.all()
 	left := count(all, func(id serverID) bool {
 		s := &p.fleet.servers[id]
-		return s.role != lost && t.home.allows(s.site) && (!s.suspect || !l.awaits(id))
+		return s.role != lost && t.locality.allows(s.site) && (!s.suspect || !l.awaits(id))
 	})
 	switch {
 	case left < t.Replicas && left <= 1:

@@ -179,10 +179,10 @@ func (pt *partition) sites(f *fleet) (sites []site) {
 	for _, h := range pt.stretches[0].holds {
 		ids = append(ids, h.server)
 	}
-	home := pt.table.home
-	anyAtHome := f.atHome(home, ids) > 0
+	locality := pt.table.locality
+	anyInLocality := f.inLocality(locality, ids) > 0
 	for at := range f.sites {
-		if f.inTier(ids, at.tier) > 0 && home.allows(at) && (home.has(at) || !anyAtHome) && (!home.eachZone || f.inZone(ids, at.zone) > 0) {
+		if f.inTier(ids, at.tier) > 0 && locality.allows(at) && (locality.has(at) || !anyInLocality) && (!locality.eachZone || f.inZone(ids, at.zone) > 0) {
 			sites = append(sites, at)
 		}
 	}
@@ -231,7 +231,7 @@ func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 	for _, r := range pt.segmentsOf(at, func(r run) bool { return !r.has(id) }) {
 		if o := p.orders[r]; !slices.Contains(o.add, id) {
 			p.orders[r] = order{append(o.add, id), o.remove}
-			p.backlog.hurry(r, hot)
+			p.worklist.hurry(r, hot)
 		}
 	}
 }

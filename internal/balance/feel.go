@@ -136,7 +136,7 @@ func (p *Planner) coolDown(pt *partition) {
 				continue
 			}
 			for _, r := range pt.segmentsOf(i, func(r run) bool { return len(r.all()) > pt.table.Replicas }) {
-				p.backlog.push(r, freeing)
+				p.worklist.push(r, freeing)
 			}
 		}
 	}

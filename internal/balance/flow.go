@@ -103,7 +103,7 @@ func (s *stretch) density() float64 { return s.read / float64(max(1, s.count)) }
 
 func (f *fleet) shareOutPartition(pt *partition) {
 	for i := range pt.stretches {
-		f.pour(pt.table.home, &pt.stretches[i])
+		f.pour(pt.table.locality, &pt.stretches[i])
 	}
 }
 
@@ -120,20 +120,20 @@ func vesselOf(server *server, s *stretch, segments int) vessel {
 }
 
 // pour shares out one stretch's work again, given that of all the others.
-func (f *fleet) pour(h home, s *stretch) {
-	// Routers use a server outside a preferred home only if there is none in it.
-	serves := func(hold hold, atHome bool) bool {
+func (f *fleet) pour(h locality, s *stretch) {
+	// Routers use a server outside a preferred locality only if there is none in it.
+	serves := func(hold hold, inLocality bool) bool {
 		server := &f.servers[hold.server]
-		return hold.planned > 0 && server.role >= external && (!atHome || h.has(server.site))
+		return hold.planned > 0 && server.role >= external && (!inLocality || h.has(server.site))
 	}
-	atHome := slices.ContainsFunc(s.holds, func(hold hold) bool { return serves(hold, true) })
+	inLocality := slices.ContainsFunc(s.holds, func(hold hold) bool { return serves(hold, true) })
 	low, high := math.Inf(1), 0.0
 	f.vessels = f.vessels[:0]
 	for i := range s.holds {
 		hold, v := &s.holds[i], vessel{}
 		f.servers[hold.server].work -= float64(hold.flow)
 		hold.flow = 0
-		if s.heat > 1e-6 && s.count > 0 && serves(*hold, atHome) {
+		if s.heat > 1e-6 && s.count > 0 && serves(*hold, inLocality) {
 			v = vesselOf(&f.servers[hold.server], s, int(hold.planned))
 			low, high = min(low, v.floor), max(high, v.floor+v.most/v.slope)
 		}

@@ -69,7 +69,7 @@ func (p *Planner) releaseBelow(all []*partition, worth float64, enough func() bo
 			for at := len(pt.stretches) - 1; at >= 0 && !enough(); at-- {
 				if id, found := p.worthLess(pt, at, worth); found {
 					p.release(pt, at, id)
-					p.fleet.pour(pt.table.home, &pt.stretches[at])
+					p.fleet.pour(pt.table.locality, &pt.stretches[at])
 					done = false
 				}
 			}
@@ -147,6 +147,6 @@ func (p *Planner) release(pt *partition, at int, id serverID) {
 	for _, r := range refs {
 		o := p.orders[r]
 		p.orders[r] = order{o.add, append(o.remove, id)}
-		p.backlog.hurry(r, freeing)
+		p.worklist.hurry(r, freeing)
 	}
 }

@@ -92,7 +92,7 @@ func (p *pool) find(t *table, ids []serverID, from serverID, size int64) (_ shif
 	var best pick
 	for _, to := range p.light {
 		s := shift{from: from, to: to, fromDue: p.due[from], toDue: p.due[to]}
-		if p.due[from] > 0 && (p.outlier[from] || p.outlier[to]) && s.gains(p.fleet, size) && p.fleet.canSwap(t.home, ids, from, to) {
+		if p.due[from] > 0 && (p.outlier[from] || p.outlier[to]) && s.gains(p.fleet, size) && p.fleet.canSwap(t.locality, ids, from, to) {
 			best.consider(to, faults{}, p.fleet.price(t, to, size))
 		}
 	}
@@ -264,13 +264,13 @@ func (p *Planner) shiftFrom(from serverID, pool *pool, t *table, r run, i int) b
 		return false
 	}
 	segment := ref{t.now.Name(), r.batch.Name(i)}
-	if _, issued := p.issued[segment]; issued || p.backlog.has(segment) {
+	if _, issued := p.issued[segment]; issued || p.worklist.has(segment) {
 		return false
 	}
 	p.fleet.servers[s.from].weight -= size
 	p.fleet.servers[s.to].weight += size
 	pool.moved(s)
 	p.shifts[segment] = s
-	p.backlog.push(segment, optional)
+	p.worklist.push(segment, optional)
 	return true
 }

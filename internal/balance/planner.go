@@ -2,7 +2,7 @@
 // as a client of the store.
 //
 //	store ── heat ───▶ Planner.Feel ──▶ orders ─┐
-//	feed ─ snapshot ─▶ Planner.Observe ─▶ backlog ─▶ Planner.Next ─ steps ─▶ changes, with if_version
+//	feed ─ snapshot ─▶ Planner.Observe ─▶ worklist ─▶ Planner.Next ─ steps ─▶ changes, with if_version
 //	                     ▲                                                     │
 //	                     └──────────────── what changed ◀──────────────────────┘
 //
@@ -43,7 +43,7 @@ type Planner struct {
 	snapshot *placement.Snapshot
 	fleet    fleet
 	tables   map[string]*table
-	backlog  backlog
+	worklist worklist
 
 	// issued has this round's steps. Until the next Observe, the servers'
 	// weights count them as done.
@@ -89,7 +89,7 @@ func NewPlanner(limits Limits) *Planner {
 		snapshot: placement.Empty(0),
 		fleet:    fleet{Limits: limits},
 		tables:   map[string]*table{},
-		backlog:  newBacklog(),
+		worklist: newWorklist(),
 		issued:   map[ref]projection{},
 		strikes:  map[ref]int{},
 		shifts:   map[ref]shift{},
@@ -131,7 +131,7 @@ func (p *Planner) Observe(snapshot *placement.Snapshot, elapsed time.Duration) {
 			}
 		}
 	}
-	p.backlog.wake(func(c cause) int {
+	p.worklist.wake(func(c cause) int {
 		if change > unchanged {
 			return everyOne
 		}
@@ -177,7 +177,7 @@ func (p *Planner) Next(budget int) (steps []Step) {
 	}
 	// Optional moves can go on for hours, so beside queries they get only a fifth of the rate.
 	for optionals := 0; len(steps) < budget && (p.fleet.Once || optionals <= budget/5); {
-		r, u, found := p.backlog.pop()
+		r, u, found := p.worklist.pop()
 		if !found && p.level() {
 			continue
 		} else if !found {
@@ -225,13 +225,13 @@ func (p *Planner) Refused(step Step, why string) {
 	p.issued[r].apply(&p.fleet, -1)
 	delete(p.issued, r)
 	delete(p.shifts, r)
-	p.backlog.park(r, cause{reason: refused}, optional)
-	p.backlog.lastRefusal = why
+	p.worklist.park(r, cause{reason: refused}, optional)
+	p.worklist.lastRefusal = why
 }
 
 // RetryRefused gives the steps that the store refused another try.
 func (p *Planner) RetryRefused() {
-	p.backlog.wake(func(c cause) int { return everyOne * ifSo(c.reason == refused) })
+	p.worklist.wake(func(c cause) int { return everyOne * ifSo(c.reason == refused) })
 }
 
 // withdrawIssued takes the last round's steps out of the weights, since the

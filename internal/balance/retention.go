@@ -58,7 +58,7 @@ func (p *Planner) Expire(now time.Time, force bool) {
 			continue
 		}
 		for _, name := range names {
-			p.backlog.push(ref{t.now.Name(), name}, freeing)
+			p.worklist.push(ref{t.now.Name(), name}, freeing)
 		}
 		for s := range t.now.Select(placement.Filter{Start: placement.NoStart, End: retention.Earliest}) {
 			if s.End <= retention.Earliest {

@@ -111,10 +111,10 @@ func (p *Planner) choiceOf(sh *shard) choice {
 	for _, id := range slices.SortedFunc(maps.Keys(sh.listed), mostFirst) {
 		s := &f.servers[id]
 		// Under half is no claim: in a scattered table every server has some of every shard.
-		// Some of those still stand for the tiers and the home that its segments are in.
+		// Some of those still stand for the tiers and the locality that its segments are in.
 		claims := 2*sh.listed[id] > sh.count
 		standsForTier := (2*f.inTier(c.listed, s.tier)+1)*sh.count <= 2*inTier[s.tier]
-		if claims || standsForTier || t.home.has(s.site) && f.atHome(t.home, c.listed) == 0 {
+		if claims || standsForTier || t.locality.has(s.site) && f.inLocality(t.locality, c.listed) == 0 {
 			c.listed = append(c.listed, id)
 		}
 		if claims && (s.role == open || s.role == absent) {

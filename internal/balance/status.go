@@ -33,7 +33,7 @@ var problems = map[reason]string{
 	refused:       "the store refuses the change",
 }
 
-// Status sums the backlog up. It is meant for after [Planner.Next].
+// Status sums the worklist up. It is meant for after [Planner.Next].
 func (p *Planner) Status() (status Status) {
 	f := &p.fleet
 	if f.tooManyDown {
@@ -48,9 +48,9 @@ func (p *Planner) Status() (status Status) {
 		}
 	}
 
-	status.Pending = p.backlog.waiting + len(p.issued)
+	status.Pending = p.worklist.waiting + len(p.issued)
 	stuck := map[reason]int{}
-	for c, refs := range p.backlog.parked {
+	for c, refs := range p.worklist.parked {
 		switch {
 		case (c.reason == awaitsRoom || c.reason == awaitsTurn) && f.servers[c.server].suspect:
 			stuck[cannotLoad] += len(refs)
@@ -63,7 +63,7 @@ func (p *Planner) Status() (status Status) {
 	for r, n := range stuck {
 		text := cli.Count(n, "segment") + ": " + problems[r]
 		if r == refused {
-			text += ": " + p.backlog.lastRefusal
+			text += ": " + p.worklist.lastRefusal
 		}
 		status.Problems = append(status.Problems, text)
 	}
@@ -101,7 +101,7 @@ func (p *Planner) Copies() client.BalancerStatus {
 
 // filling reports whether a shard may yet become whole on its target.
 func (p *Planner) filling(sh *shard) bool {
-	return p.backlog.waiting+len(p.issued) > 0 || slices.ContainsFunc(sh.target, func(id serverID) bool {
+	return p.worklist.waiting+len(p.issued) > 0 || slices.ContainsFunc(sh.target, func(id serverID) bool {
 		return p.fleet.servers[id].loading > 0 && !p.fleet.servers[id].suspect
 	})
 }

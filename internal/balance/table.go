@@ -24,13 +24,13 @@ type table struct {
 // rules is what a table's settings ask of the balancer.
 type rules struct {
 	plan.Targets
-	strict bool
-	home   home
+	strict   bool
+	locality locality
 }
 
 func rulesOf(t *placement.Table) rules {
 	targets, _ := plan.ReadTargets(t.Settings()) // With an error there are none, and the table is left alone.
-	return rules{targets, copies.NeedsWholePartitions(t.Settings()), homeOf(t.Settings())}
+	return rules{targets, copies.NeedsWholePartitions(t.Settings()), localityOf(t.Settings())}
 }
 
 // listing is the replicas of a segment.

@@ -86,7 +86,7 @@ func (p *Planner) countTable(t *table, sign int) {
 
 func (p *Planner) forgetTable(name string) {
 	delete(p.tables, name)
-	p.backlog.forgetTable(name)
+	p.worklist.forgetTable(name)
 	maps.DeleteFunc(p.shifts, func(r ref, _ shift) bool { return r.table == name })
 	maps.DeleteFunc(p.orders, func(r ref, _ order) bool { return r.table == name })
 	maps.DeleteFunc(p.strikes, func(r ref, _ int) bool { return r.table == name })
@@ -107,7 +107,7 @@ func (p *Planner) countEdits(t *table, now *placement.Table, edits []edit) []edi
 		p.count(t, t.shardNumber(before.Partition, before.Name), listingOf(before), amount{-1, -t.sizeOf(before)})
 		p.countWarm(t, before, -1)
 		r := ref{now.Name(), before.Name}
-		p.backlog.forget(r)
+		p.worklist.forget(r)
 		delete(p.strikes, r)
 		if after == nil {
 			delete(p.shifts, r)

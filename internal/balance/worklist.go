@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// urgency orders the backlog.
+// urgency orders the worklist.
 type urgency uint8
 
 const (
@@ -48,9 +48,9 @@ type cause struct {
 	shard  *shard
 }
 
-// backlog has the segments that may be off their target. Each is in a queue, or is
+// worklist has the segments that may be off their target. Each is in a queue, or is
 // parked under a cause, so that it costs nothing until that has passed.
-type backlog struct {
+type worklist struct {
 	places map[ref]place
 	// queues may also have entries that places no longer agrees with. Those are skipped.
 	queues      [urgencies][]ref
@@ -64,68 +64,68 @@ type place struct {
 	urgency urgency
 }
 
-func newBacklog() backlog {
-	return backlog{places: map[ref]place{}, parked: map[cause]map[ref]struct{}{}}
+func newWorklist() worklist {
+	return worklist{places: map[ref]place{}, parked: map[cause]map[ref]struct{}{}}
 }
 
 func compareRefs(a, b ref) int {
 	return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(a.name, b.name))
 }
 
-func (b *backlog) has(r ref) bool {
-	_, found := b.places[r]
+func (w *worklist) has(r ref) bool {
+	_, found := w.places[r]
 	return found
 }
 
-func (b *backlog) push(r ref, u urgency) {
-	if at, found := b.places[r]; found && at == (place{urgency: u}) {
+func (w *worklist) push(r ref, u urgency) {
+	if at, found := w.places[r]; found && at == (place{urgency: u}) {
 		return
 	}
-	b.forget(r)
-	b.places[r] = place{urgency: u}
-	b.queues[u] = append(b.queues[u], r)
-	b.waiting++
+	w.forget(r)
+	w.places[r] = place{urgency: u}
+	w.queues[u] = append(w.queues[u], r)
+	w.waiting++
 }
 
 // hurry is push, but leaves a segment in a queue that is more urgent.
-func (b *backlog) hurry(r ref, u urgency) {
-	if at, found := b.places[r]; found {
+func (w *worklist) hurry(r ref, u urgency) {
+	if at, found := w.places[r]; found {
 		u = min(u, at.urgency)
 	}
-	b.push(r, u)
+	w.push(r, u)
 }
 
-func (b *backlog) pop() (_ ref, _ urgency, found bool) {
+func (w *worklist) pop() (_ ref, _ urgency, found bool) {
 	for u := range urgencies {
-		for len(b.queues[u]) > 0 {
-			r := b.queues[u][0]
-			b.queues[u] = b.queues[u][1:]
-			if at, found := b.places[r]; found && at == (place{urgency: u}) {
-				b.forget(r)
+		for len(w.queues[u]) > 0 {
+			r := w.queues[u][0]
+			w.queues[u] = w.queues[u][1:]
+			if at, found := w.places[r]; found && at == (place{urgency: u}) {
+				w.forget(r)
 				return r, u, true
 			}
 		}
-		b.queues[u] = nil
+		w.queues[u] = nil
 	}
 	return ref{}, 0, false
 }
 
 // park sets a segment aside, to be queued again with the given urgency.
-func (b *backlog) park(r ref, c cause, u urgency) {
-	b.forget(r)
-	b.places[r] = place{c, u}
-	if b.parked[c] == nil {
-		b.parked[c] = map[ref]struct{}{}
+func (w *worklist) park(r ref, c cause, u urgency) {
+	w.forget(r)
+	w.places[r] = place{c, u}
+	if w.parked[c] == nil {
+		w.parked[c] = map[ref]struct{}{}
 	}
-	b.parked[c][r] = struct{}{}
+	w.parked[c][r] = struct{}{}
 }
 
 const everyOne = math.MaxInt
 
 // wake queues so many of the segments that are parked under each cause.
-func (b *backlog) wake(howMany func(cause) int) {
+func (w *worklist) wake(howMany func(cause) int) {
 	var woken []ref
-	for c, refs := range b.parked {
+	for c, refs := range w.parked {
 		left := howMany(c)
 		for r := range refs {
 			if left--; left < 0 {
@@ -136,30 +136,30 @@ func (b *backlog) wake(howMany func(cause) int) {
 	}
 	slices.SortFunc(woken, compareRefs)
 	for _, r := range woken {
-		b.push(r, b.places[r].urgency)
+		w.push(r, w.places[r].urgency)
 	}
 }
 
-func (b *backlog) forget(r ref) {
-	at, found := b.places[r]
+func (w *worklist) forget(r ref) {
+	at, found := w.places[r]
 	if !found {
 		return
 	}
-	delete(b.places, r)
+	delete(w.places, r)
 	if at.cause.reason == queued {
-		b.waiting--
+		w.waiting--
 		return
 	}
-	delete(b.parked[at.cause], r)
-	if len(b.parked[at.cause]) == 0 {
-		delete(b.parked, at.cause)
+	delete(w.parked[at.cause], r)
+	if len(w.parked[at.cause]) == 0 {
+		delete(w.parked, at.cause)
 	}
 }
 
-func (b *backlog) forgetTable(name string) {
-	for r := range b.places {
+func (w *worklist) forgetTable(name string) {
+	for r := range w.places {
 		if r.table == name {
-			b.forget(r)
+			w.forget(r)
 		}
 	}
 }
