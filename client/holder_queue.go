@@ -6,8 +6,8 @@ import "github.com/tidemark/tidemark/internal/protocol/holdings"
 // urgent come out first, and equal ones in the order in which they went in.
 type loadQueue struct {
 	waiting map[uint64]queuedLoad
-	// A hurried load leaves its id behind in the slower lane, to be skipped there.
-	lanes [holdings.MostUrgent + 1][]uint64
+	// A hurried load leaves its id behind in the slower queue, to be skipped there.
+	byUrgency [holdings.MostUrgent + 1][]uint64
 }
 
 type queuedLoad struct {
@@ -23,7 +23,7 @@ func (q *loadQueue) push(urgency holdings.Urgency, orders ...SegmentInfo) {
 	}
 	for _, r := range orders {
 		q.waiting[r.ID] = queuedLoad{r, urgency}
-		q.lanes[urgency] = append(q.lanes[urgency], r.ID)
+		q.byUrgency[urgency] = append(q.byUrgency[urgency], r.ID)
 	}
 }
 
@@ -38,14 +38,14 @@ func (q *loadQueue) hurry(urgency holdings.Urgency, id uint64) {
 // urgency, since a batch is confirmed as a whole.
 func (q *loadQueue) take(most int) (batch []SegmentInfo, urgency holdings.Urgency) {
 	for urgency = holdings.MostUrgent; ; urgency-- {
-		lane := q.lanes[urgency]
-		for ; len(lane) > 0 && len(batch) < most; lane = lane[1:] {
-			if l, ok := q.waiting[lane[0]]; ok && l.urgency == urgency {
+		queue := q.byUrgency[urgency]
+		for ; len(queue) > 0 && len(batch) < most; queue = queue[1:] {
+			if l, ok := q.waiting[queue[0]]; ok && l.urgency == urgency {
 				batch = append(batch, l.order)
-				delete(q.waiting, lane[0])
+				delete(q.waiting, queue[0])
 			}
 		}
-		q.lanes[urgency] = lane
+		q.byUrgency[urgency] = queue
 		if len(batch) > 0 {
 			break
 		}

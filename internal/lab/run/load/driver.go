@@ -50,14 +50,14 @@ type Driver struct {
 // even on a busy machine that gives its thread only part of a core.
 const perLane = 8000
 
-func (s *Script) lanes() int {
+func (s *Script) pacers() int {
 	return 1 + int(float64(s.Len())/max(1, s.End().Duration().Seconds())/perLane)
 }
 
 // Threads is the best GOMAXPROCS for sending s. With more, the scheduler wakes
 // another thread for almost every reply, which doubles the CPU used and makes
 // queries leave later.
-func (s *Script) Threads() int { return 1 + 2*s.lanes() }
+func (s *Script) Threads() int { return 1 + 2*s.pacers() }
 
 // Connect opens connections to the routers ahead of the script.
 func Connect(ctx context.Context, cfg Config, script *Script) (*Driver, error) {
@@ -85,28 +85,28 @@ func (d *Driver) now() recording.Micros { return recording.ToMicros(time.Since(d
 // until Close. The function returned waits until every query has ended.
 func (d *Driver) Start(ctx context.Context, zero time.Time) (wait func() error) {
 	d.zero = zero
-	errs := make([]error, min(d.script.lanes(), max(1, runtime.GOMAXPROCS(0)/2)))
-	var lanes sync.WaitGroup
-	for lane := range errs {
-		lanes.Go(func() { errs[lane] = d.pace(ctx, lane, len(errs)) })
+	errs := make([]error, min(d.script.pacers(), max(1, runtime.GOMAXPROCS(0)/2)))
+	var pacers sync.WaitGroup
+	for pacer := range errs {
+		pacers.Go(func() { errs[pacer] = d.pace(ctx, pacer, len(errs)) })
 	}
 	for _, p := range d.pools {
 		d.tasks.Go(func() { d.probe(p) })
 	}
 	return func() error {
-		lanes.Wait()
+		pacers.Wait()
 		d.open.Wait()
 		return errors.Join(errs...)
 	}
 }
 
-func (d *Driver) pace(ctx context.Context, lane, lanes int) error {
+func (d *Driver) pace(ctx context.Context, pacer, pacers int) error {
 	alarm, err := newAlarm()
 	if err != nil {
 		return err
 	}
 	defer alarm.close()
-	for i := lane; i < d.script.Len(); i += lanes {
+	for i := pacer; i < d.script.Len(); i += pacers {
 		due := d.script.entries[i].due
 		for wait := due - d.now(); wait > 0 && ctx.Err() == nil; wait = due - d.now() {
 			if err := alarm.sleep(min(wait.Duration(), 100*time.Millisecond)); err != nil {

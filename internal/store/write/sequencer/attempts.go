@@ -53,7 +53,7 @@ func (t *term) judge(g *group, j *job) (*placement.Delta, error) {
 			return nil, errNoTerm
 		}
 		t.touched.Note(v.Delta)
-		g.append(v, fence.Key(), j.lane)
+		g.append(v, fence.Key(), j.queue)
 	}
 	return delta, err
 }

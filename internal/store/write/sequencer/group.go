@@ -16,25 +16,25 @@ import (
 )
 
 // A group takes whatever queues until the writer is ready for it. It closes at
-// so many jobs, and to a lane at so many bytes.
+// so many jobs, and to a queue at so many bytes.
 const (
-	maxGroupJobs = 1024
-	maxLaneBytes = 256 << 10
+	maxGroupJobs  = 1024
+	maxQueueBytes = 256 << 10
 )
 
 // maxScratch is room to encode one of an import's changes.
 const maxScratch = 1 << 20
 
-// A lane is a queue. Small changes have their own, so that each waits for at
-// most the large one ahead of it, and not for all of an import's that are ready.
+// A queue is one of three in which jobs wait. Small changes have their own, so that each
+// waits for at most the large one ahead of it, and not for all of an import's that are ready.
 // So has the roster: however many writers wait, a server's death or return is in the next group.
-type lane int
+type queue int
 
 const (
-	smallLane lane = iota
-	largeLane
-	rosterLane
-	lanes
+	smallQueue queue = iota
+	largeQueue
+	rosterQueue
+	queueCount
 )
 
 // builder makes a delta on tip, which the history reaches with the recent
@@ -43,7 +43,7 @@ type builder func(tip *placement.Snapshot, recent []logentry.Entry) (*placement.
 
 // job is one turn in the queue.
 type job struct {
-	lane  lane
+	queue queue
 	meta  history.Meta
 	since *uint64      // See [Request.Since].
 	ids   *reservation // Nil for the roster.
@@ -62,7 +62,7 @@ func (t *term) commit(ctx context.Context, j *job) (uint64, error) {
 		return 0, context.Cause(ctx)
 	}
 	select {
-	case t.queues[j.lane] <- j:
+	case t.queues[j.queue] <- j:
 	case <-t.ctx.Done():
 		return 0, errNoTerm
 	case <-ctx.Done():
@@ -78,7 +78,7 @@ type group struct {
 	snapshot   *placement.Snapshot // At tip.
 	jobs       []*job
 	versions   []keeper.Version
-	bytes      [lanes]int
+	bytes      [queueCount]int
 
 	// The group before may not be in the history yet, so recent has its entries
 	// and then this one's, and likewise there are two sets of keys.
@@ -114,13 +114,13 @@ func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full
 	g := (&group{tip: start, snapshot: snapshot}).next()
 	for {
 		// A nil channel is never selected. So an empty group is not offered to the
-		// writer, and a lane that has had its share waits for the next group.
+		// writer, and a queue that has had its share waits for the next group.
 		queues, ready := t.queues, full
 		if len(g.jobs) == 0 {
 			ready = nil
 		}
 		for l, bytes := range g.bytes {
-			if len(g.jobs) >= maxGroupJobs && lane(l) != rosterLane || bytes >= maxLaneBytes {
+			if len(g.jobs) >= maxGroupJobs && queue(l) != rosterQueue || bytes >= maxQueueBytes {
 				queues[l] = nil
 			}
 		}
@@ -132,9 +132,9 @@ func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full
 		case ready <- g:
 			g = g.next()
 			continue
-		case j = <-queues[smallLane]:
-		case j = <-queues[largeLane]:
-		case j = <-queues[rosterLane]:
+		case j = <-queues[smallQueue]:
+		case j = <-queues[largeQueue]:
+		case j = <-queues[rosterQueue]:
 		}
 		g.jobs = append(g.jobs, j)
 		j.version, j.err = t.add(g, j)
@@ -168,11 +168,11 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 		j.ids.spent.Store(true)
 	}
 	t.touched.Note(delta)
-	g.append(v, key, j.lane)
+	g.append(v, key, j.queue)
 	return g.tip.Version, nil
 }
 
-func (g *group) append(v keeper.Version, key history.Key, l lane) {
+func (g *group) append(v keeper.Version, key history.Key, l queue) {
 	g.versions = append(g.versions, v)
 	g.recent = append(g.recent, v.Entry)
 	g.keys[key] = v.Entry

@@ -86,7 +86,7 @@ func (p *pending) evaluate(tip *placement.Snapshot) (err error) {
 // order has servers start on some of the loads.
 func (p *pending) order(loads []roster.Load) []ticket {
 	earlier := len(p.tickets)
-	bulk := p.change.Background || p.change.Stage != nil || laneOf(p.change) == largeLane
+	bulk := p.change.Background || p.change.Stage != nil || queueOf(p.change) == largeQueue
 	for some := range slices.Chunk(loads, maxTicket) {
 		p.tickets = append(p.tickets, p.term.servers.Load(some, bulk))
 		p.ordered = append(p.ordered, some)
@@ -152,7 +152,7 @@ func (p *pending) bringUpTo(tip *placement.Snapshot) error {
 	if p.draft != nil && p.term.touched.Spares(p.draft) {
 		return p.draft.CheckTables(tip)
 	}
-	if p.draft != nil && laneOf(p.change) == largeLane && !p.sentBack {
+	if p.draft != nil && queueOf(p.change) == largeQueue && !p.sentBack {
 		p.sentBack = true
 		return errStale
 	}

@@ -25,7 +25,7 @@ import (
 //	> body W JSON      or a whole body
 //	> part W JSON      or a whole body as part of a revert
 //	> large W OPS      or OPS, padded to a large change with ops that alter nothing
-//	> fill W           or a change to table "full" that fills a group's large lane
+//	> fill W           or a change to table "full" that fills a group's large queue
 //	> again W          W's last request arrives again, as a member would repeat it
 //	> retry W          W itself sends the same body again
 //	> attempt W R JSON W sends a whole body, with R as its request id
@@ -119,7 +119,7 @@ func (s *scenario) run(command string) string {
 		s.send(first, `{"ops":[`+second+strings.Repeat(`,{"op":"table","table":"t","settings":{"x_none":""}}`, maxSmall)+`]}`, "")
 	case "fill":
 		var lines []string
-		for i := range maxLaneBytes/1000 + maxSmall {
+		for i := range maxQueueBytes/1000 + maxSmall {
 			lines = append(lines, fmt.Sprintf(`{"segment":"%d%s","offline":["c"]}`, i, strings.Repeat(strconv.Itoa(i%10), 1000)))
 		}
 		s.send(first, `{"ops":[{"op":"replace","table":"full","add":[`+strings.Join(lines, ",")+`]}]}`, "")

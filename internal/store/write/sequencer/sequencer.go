@@ -92,7 +92,7 @@ func (s *Sequencer) Lead(ctx context.Context) {
 type term struct {
 	*Sequencer
 	ctx    context.Context
-	queues [lanes]chan *job // Unbuffered, so no job is left in one when the term ends.
+	queues [queueCount]chan *job // Unbuffered, so no job is left in one when the term ends.
 
 	ids          idBlock
 	reservations reservations
@@ -112,7 +112,7 @@ func (s *Sequencer) runTerm(ctx context.Context) error {
 	t := &term{
 		Sequencer: s,
 		ctx:       ctx,
-		queues:    [lanes]chan *job{make(chan *job), make(chan *job), make(chan *job)},
+		queues:    [queueCount]chan *job{make(chan *job), make(chan *job), make(chan *job)},
 		ids:       idBlock{turn: make(chan struct{}, 1)},
 		jobs:      jobs{state: map[premise.Job]jobState{}},
 		touched:   ops.NewRecent(start.Version),
@@ -136,7 +136,7 @@ func (s *Sequencer) runTerm(ctx context.Context) error {
 // commitForRoster is the roster's way into the queue. Its first commit fences
 // off earlier sequencers, and only then are writers let in.
 func (t *term) commitForRoster(ctx context.Context, writer string, build func(*placement.Snapshot) (*placement.Delta, error)) (uint64, error) {
-	version, err := t.commit(ctx, &job{lane: rosterLane, meta: history.Meta{Writer: writer}, build: func(tip *placement.Snapshot, _ []logentry.Entry) (*placement.Delta, error) {
+	version, err := t.commit(ctx, &job{queue: rosterQueue, meta: history.Meta{Writer: writer}, build: func(tip *placement.Snapshot, _ []logentry.Entry) (*placement.Delta, error) {
 		return build(tip)
 	}})
 	if err != nil {

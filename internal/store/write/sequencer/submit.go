@@ -15,7 +15,7 @@ const (
 	// maxRounds bounds how often one change sends servers off to load. Another
 	// round is needed only when a rival change alters the same segment.
 	maxRounds = 8
-	// maxSmall is the most ops, or segments spelt out, in a change of the small lane.
+	// maxSmall is the most ops, or segments spelt out, in a change of the small queue.
 	maxSmall = 256
 	// timePerLoad is added to the confirm timeout for each replica.
 	timePerLoad = 200 * time.Microsecond
@@ -85,10 +85,10 @@ func (t *term) attempt(ctx context.Context, c *ops.Change, r Request) (uint64, e
 		if len(p.toLoad) > 0 {
 			t.load(ctx, p, r.Size)
 		}
-		if laneOf(c) == largeLane {
+		if queueOf(c) == largeQueue {
 			p.settleAhead()
 		}
-		version, err := t.commit(ctx, &job{lane: laneOf(c), meta: meta, since: r.Since, ids: p.ids, build: p.build})
+		version, err := t.commit(ctx, &job{queue: queueOf(c), meta: meta, since: r.Since, ids: p.ids, build: p.build})
 		if errors.Is(err, errStale) {
 			p.prepare()
 		} else if !errors.Is(err, errMustLoad) {
@@ -98,11 +98,11 @@ func (t *term) attempt(ctx context.Context, c *ops.Change, r Request) (uint64, e
 	return 0, refusal.New(refusal.Unconfirmed, "other changes kept altering the same segments, so nothing was changed")
 }
 
-func laneOf(c *ops.Change) lane {
+func queueOf(c *ops.Change) queue {
 	if max(c.Len(), c.Lines) > maxSmall {
-		return largeLane
+		return largeQueue
 	}
-	return smallLane
+	return smallQueue
 }
 
 // load orders what p has yet to load, and waits for servers to confirm it.

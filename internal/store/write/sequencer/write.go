@@ -53,7 +53,7 @@ func (t *term) writeGroups(last logentry.Position, full <-chan *group) error {
 // group was built on the true head, which its refusals and repeats rely on.
 func (t *term) write(g *group) error {
 	began := time.Now()
-	mebibytes := (g.bytes[smallLane] + g.bytes[largeLane] + g.bytes[rosterLane]) >> 20
+	mebibytes := (g.bytes[smallQueue] + g.bytes[largeQueue] + g.bytes[rosterQueue]) >> 20
 	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout+time.Duration(mebibytes)*timePerMiB)
 	defer cancel()
 	if len(g.entries()) == 0 {
