@@ -28,16 +28,18 @@ func SendTimeout(size int) time.Duration {
 type Budget struct {
 	limit int
 
-	mu     sync.Mutex
-	used   int
-	shares map[*Share]struct{}
+	mu           sync.Mutex
+	used         int
+	reservations map[*Reservation]struct{}
 }
 
 // NewBudget returns a budget of so many bytes.
-func NewBudget(limit int) *Budget { return &Budget{limit: limit, shares: map[*Share]struct{}{}} }
+func NewBudget(limit int) *Budget {
+	return &Budget{limit: limit, reservations: map[*Reservation]struct{}{}}
+}
 
-// Share is one reply's part of a Budget.
-type Share struct {
+// Reservation is one reply's part of a Budget.
+type Reservation struct {
 	budget  *Budget
 	size    int
 	drop    func()
@@ -47,15 +49,15 @@ type Share struct {
 // Reserve returns nil if there is no room. A reply larger than the whole budget
 // fits when it is alone. drop ends the reply's connection; it is called from any
 // goroutine, never after Release, and must not block or call the Budget.
-func (b *Budget) Reserve(size int, drop func()) *Share {
+func (b *Budget) Reserve(size int, drop func()) *Reservation {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.dropStalled(size)
 	if b.used > 0 && b.used+size > b.limit {
 		return nil
 	}
-	s := &Share{budget: b, size: size, drop: drop, movedAt: time.Now()}
-	b.shares[s] = struct{}{}
+	s := &Reservation{budget: b, size: size, drop: drop, movedAt: time.Now()}
+	b.reservations[s] = struct{}{}
 	b.used += size
 	return s
 }
@@ -73,7 +75,7 @@ func (b *Budget) dropStalled(wanted int) {
 		return
 	}
 	stalledSince := time.Now().Add(-crowdedStallTimeout)
-	for s := range b.shares {
+	for s := range b.reservations {
 		if !s.movedAt.IsZero() && s.movedAt.Before(stalledSince) {
 			b.remove(s)
 			s.drop()
@@ -81,29 +83,29 @@ func (b *Budget) dropStalled(wanted int) {
 	}
 }
 
-func (b *Budget) remove(s *Share) {
-	if _, held := b.shares[s]; held {
-		delete(b.shares, s)
+func (b *Budget) remove(s *Reservation) {
+	if _, held := b.reservations[s]; held {
+		delete(b.reservations, s)
 		b.used -= s.size
 	}
 }
 
 // Moved notes that the client has taken more of the reply.
-func (s *Share) Moved() {
+func (s *Reservation) Moved() {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
 	s.movedAt = time.Now()
 }
 
-// Working notes that the reply waits for its handler, not its client, until [Share.Moved].
-func (s *Share) Working() {
+// Working notes that the reply waits for its handler, not its client, until [Reservation.Moved].
+func (s *Reservation) Working() {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
 	s.movedAt = time.Time{}
 }
 
-// Release returns the share, if it has not been dropped.
-func (s *Share) Release() {
+// Release returns the reservation, if it has not been dropped.
+func (s *Reservation) Release() {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
 	s.budget.remove(s)

@@ -40,7 +40,7 @@ type replyWriter struct {
 	control *http.ResponseController
 	budget  *Budget // nil if the reply must not be refused
 
-	share *Share
+	reservation *Reservation
 	// managed is set while the handler has a deadline of its own, or the connection.
 	managed atomic.Bool
 }
@@ -59,8 +59,8 @@ func (w *replyWriter) Write(p []byte) (written int, err error) {
 		if err != nil || written == len(p) {
 			return written, err
 		}
-		if w.share != nil {
-			w.share.Moved()
+		if w.reservation != nil {
+			w.reservation.Moved()
 		}
 	}
 }
@@ -96,11 +96,11 @@ func reserve(w http.ResponseWriter, size int) (release func(), err error) {
 	if limited == nil || limited.budget == nil || size <= SmallReply {
 		return func() {}, nil
 	}
-	limited.share = limited.budget.Reserve(size, func() { _ = limited.SetWriteDeadline(time.Unix(1, 0)) })
-	if limited.share == nil {
+	limited.reservation = limited.budget.Reserve(size, func() { _ = limited.SetWriteDeadline(time.Unix(1, 0)) })
+	if limited.reservation == nil {
 		return nil, errNoRoom
 	}
-	return limited.share.Release, nil
+	return limited.reservation.Release, nil
 }
 
 func findReplyWriter(w http.ResponseWriter) *replyWriter {

@@ -20,8 +20,8 @@ type departure struct {
 	movedAt time.Time // when that last grew; zero if the last sweep found no output
 
 	// These are set while a reply over httpx.SmallReply is leaving.
-	share  *httpx.Share
-	sendBy time.Time
+	reservation *httpx.Reservation
+	sendBy      time.Time
 }
 
 // Reply answers the request with a JSON body, given in pieces, which it copies.
@@ -86,18 +86,18 @@ func (x *Exchange) appendHead(out []byte, code, size int) []byte {
 // reserve charges a large reply to the budget, and sets its deadline.
 func (x *Exchange) reserve(size int) bool {
 	w := x.worker
-	share := w.front.replies.Reserve(size, func() {
+	reservation := w.front.replies.Reserve(size, func() {
 		w.Loop.Post(func() { x.conn.Abort(os.ErrDeadlineExceeded) })
 	})
-	if share == nil {
+	if reservation == nil {
 		return false
 	}
-	x.departure.share = share
+	x.departure.reservation = reservation
 	x.departure.sendBy = w.Loop.Now().Add(httpx.SendTimeout(size))
 	x.Hold(func() {
-		share.Release()
-		if x.departure.share == share { // A pipelined request may have had its reply since.
-			x.departure.share, x.departure.sendBy = nil, time.Time{}
+		reservation.Release()
+		if x.departure.reservation == reservation { // A pipelined request may have had its reply since.
+			x.departure.reservation, x.departure.sendBy = nil, time.Time{}
 		}
 	})
 	return true
@@ -141,8 +141,8 @@ func (x *Exchange) overdue(now time.Time) bool {
 	}
 	if written := x.conn.Written(); written != d.written || d.movedAt.IsZero() {
 		d.written, d.movedAt = written, now
-		if d.share != nil {
-			d.share.Moved()
+		if d.reservation != nil {
+			d.reservation.Moved()
 		}
 	}
 	return now.Sub(d.movedAt) > httpx.StallTimeout || !d.sendBy.IsZero() && now.After(d.sendBy)

@@ -57,7 +57,7 @@ func (b *Budget) Admit(h http.Handler) http.Handler {
 				return
 			}
 		}
-		defer reply.share.Release()
+		defer reply.reservation.Release()
 		h.ServeHTTP(reply, r)
 	})
 }

@@ -15,9 +15,9 @@ var errDropped = errors.New("the client stopped reading while others needed its 
 // time that it can be dropped.
 type reply struct {
 	http.ResponseWriter
-	control *http.ResponseController
-	share   *httpx.Share
-	dropped atomic.Bool
+	control     *http.ResponseController
+	reservation *httpx.Reservation
+	dropped     atomic.Bool
 }
 
 func newReply(w http.ResponseWriter) *reply {
@@ -25,22 +25,22 @@ func newReply(w http.ResponseWriter) *reply {
 }
 
 func (r *reply) reserve(room *httpx.Budget, size int) bool {
-	r.share = room.Reserve(size, func() {
+	r.reservation = room.Reserve(size, func() {
 		r.dropped.Store(true)
 		_ = r.control.SetWriteDeadline(time.Unix(1, 0)) // It fails only if the connection has closed.
 	})
-	if r.share != nil {
-		r.share.Working()
+	if r.reservation != nil {
+		r.reservation.Working()
 	}
-	return r.share != nil
+	return r.reservation != nil
 }
 
 func (r *reply) awaitClient(send func() error) error {
 	if r.dropped.Load() {
 		return errDropped
 	}
-	r.share.Moved()
-	defer r.share.Working()
+	r.reservation.Moved()
+	defer r.reservation.Working()
 	return send()
 }
 
