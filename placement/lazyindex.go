@@ -37,19 +37,19 @@ func (j *journal) note(kind indexKind, was, now *row) {
 // index built. An index that nobody reads again is forgotten.
 type lazyIndex struct {
 	built   atomic.Pointer[tree]
-	backlog atomic.Pointer[backlog] // cleared after built is set
-	wanted  atomic.Bool             // set, under mu, before building
+	pending atomic.Pointer[pendingEdits] // cleared after built is set
+	wanted  atomic.Bool                  // set, under mu, before building
 	mu      sync.Mutex
 }
 
-type backlog struct {
+type pendingEdits struct {
 	earlier *lazyIndex
 	edits   []edit
 	total   int // edits here and in earlier backlogs
 }
 
 // inUse reports whether a delta must keep a journal for x.
-func (x *lazyIndex) inUse() bool { return x != nil && (x.backlog.Load() != nil || x.wanted.Load()) }
+func (x *lazyIndex) inUse() bool { return x != nil && (x.pending.Load() != nil || x.wanted.Load()) }
 
 // after returns the index that follows x, for a table that now has count rows.
 func (x *lazyIndex) after(edits []edit, count int) *lazyIndex {
@@ -57,7 +57,7 @@ func (x *lazyIndex) after(edits []edit, count int) *lazyIndex {
 		return x
 	}
 	next, total := new(lazyIndex), len(edits)
-	if b := x.backlog.Load(); b != nil {
+	if b := x.pending.Load(); b != nil {
 		total += b.total
 	}
 	// Past this, holding the backlog costs more than building afresh would.
@@ -66,7 +66,7 @@ func (x *lazyIndex) after(edits []edit, count int) *lazyIndex {
 		total = len(edits) + x.owed() // A reader that trails the newest version clears no backlog of x's.
 	}
 	if total <= limit {
-		next.backlog.Store(&backlog{x, edits, total})
+		next.pending.Store(&pendingEdits{x, edits, total})
 	}
 	return next
 }
@@ -81,7 +81,7 @@ func (t *Table) lazy(kind indexKind) *lazyIndex {
 
 // owed counts the edits between x and the last index built.
 func (x *lazyIndex) owed() (edits int) {
-	for b := x.backlog.Load(); b != nil; b = b.earlier.backlog.Load() {
+	for b := x.pending.Load(); b != nil; b = b.earlier.pending.Load() {
 		edits += len(b.edits)
 	}
 	return edits
@@ -100,7 +100,7 @@ func (t *Table) index(kind indexKind, yield func()) (tree, bool) {
 			t.indexed[kind].Store(true)
 			index = x.build(kind, rows, yield)
 			x.built.Store(index)
-			x.backlog.Store(nil)
+			x.pending.Store(nil)
 		}
 	}
 	return *index, index.count == rows.count
@@ -126,7 +126,7 @@ func (x *lazyIndex) build(kind indexKind, rows *tree, yield func()) *tree {
 func (x *lazyIndex) catchUp(e *editor) (tree, bool) {
 	var base *tree
 	for at, age := x, 0; base == nil; age++ {
-		b := at.backlog.Load()
+		b := at.pending.Load()
 		if b == nil && at == x {
 			return tree{}, false
 		}
@@ -162,7 +162,7 @@ func (x *lazyIndex) catchUp(e *editor) (tree, bool) {
 // isNearlyBuilt reports whether get would return within a fraction of a millisecond.
 func (x *lazyIndex) isNearlyBuilt() bool {
 	for edits := 0; x != nil && edits <= 64; {
-		b := x.backlog.Load()
+		b := x.pending.Load()
 		if x.built.Load() != nil {
 			return true
 		}
