@@ -43,7 +43,7 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	fleet := copies.FleetOf(head)
 	last := slices.DeleteFunc(released, func(h client.Holding) bool {
 		s, listed := head.Table(h.Table).Lookup(h.Name)
-		return !listed || fleet.Cover(s.Online, s.Disabled).AllowsUnload()
+		return !listed || fleet.Safety(s.Online, s.Disabled).AllowsUnload()
 	})
 	if len(last) == 0 {
 		return nil

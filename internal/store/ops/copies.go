@@ -115,7 +115,7 @@ func (j judge) loss(s *slot) (copies.Loss, placement.Segment) {
 		return copies.NoLoss, placement.Segment{}
 	}
 	next := j.outcome(s)
-	return j.before.Cover(s.before.Online, s.before.Disabled).Loss(j.after.Cover(next.Online, next.Disabled)), next
+	return j.before.Safety(s.before.Online, s.before.Disabled).Loss(j.after.Safety(next.Online, next.Disabled)), next
 }
 
 func (j judge) checkSegment(s *slot) error {
@@ -156,7 +156,7 @@ func (j judge) checkReplace(o *replaceOp) error {
 	t := j.byName[o.table]
 	reported := func(name string) bool {
 		s := t.slots[name]
-		return s.existed && j.before.Cover(s.before.Online, s.before.Disabled).Reported()
+		return s.existed && j.before.Safety(s.before.Online, s.before.Disabled).Reported()
 	}
 	if !slices.ContainsFunc(o.drop, reported) {
 		return nil
@@ -166,7 +166,7 @@ func (j judge) checkReplace(o *replaceOp) error {
 		if !s.exists {
 			continue
 		}
-		if next := j.outcome(s); !j.after.Cover(next.Online, next.Disabled).Confirmed() {
+		if next := j.outcome(s); !j.after.Safety(next.Online, next.Disabled).Confirmed() {
 			return fmt.Errorf("segment %q would replace confirmed copies, and no server has confirmed it", line.Name)
 		}
 	}

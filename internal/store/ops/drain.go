@@ -56,12 +56,12 @@ func (d *Draft) checkDrain(server placement.Server) error {
 // loss that is only due to other draining servers is not held against it.
 func strands(id placement.ServerID, before, after copies.Fleet, online, disabled []placement.ServerID) bool {
 	own := []placement.ServerID{id}
-	var its copies.Cover
+	var its copies.Safety
 	switch {
 	case slices.Contains(online, id):
-		its = before.Cover(own, nil)
+		its = before.Safety(own, nil)
 	case slices.Contains(disabled, id):
-		its = before.Cover(nil, own)
+		its = before.Safety(nil, own)
 	}
-	return its.Loss(after.Cover(online, disabled)) != copies.NoLoss
+	return its.Loss(after.Safety(online, disabled)) != copies.NoLoss
 }

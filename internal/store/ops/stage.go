@@ -166,12 +166,12 @@ func (d *Draft) judgeSwitch(t *table, shown *placement.Table) error {
 
 // unconfirmedSuccessor is [judge.checkReplace] for a whole generation.
 func unconfirmedSuccessor(fleet copies.Fleet, before, after *placement.Table) (name string, found bool) {
-	cover := func(b *placement.Batch, g placement.Group) copies.Cover {
-		return fleet.Cover(b.Online(g), b.Disabled(nil, g))
+	safety := func(b *placement.Batch, g placement.Group) copies.Safety {
+		return fleet.Safety(b.Online(g), b.Disabled(nil, g))
 	}
-	if _, reported := stage.FindOwn(before, after, func(b *placement.Batch, g placement.Group) bool { return cover(b, g).Reported() }); !reported {
+	if _, reported := stage.FindOwn(before, after, func(b *placement.Batch, g placement.Group) bool { return safety(b, g).Reported() }); !reported {
 		return "", false
 	}
-	s, found := stage.FindOwn(after, before, func(b *placement.Batch, g placement.Group) bool { return !cover(b, g).Confirmed() })
+	s, found := stage.FindOwn(after, before, func(b *placement.Batch, g placement.Group) bool { return !safety(b, g).Confirmed() })
 	return s.Name, found
 }

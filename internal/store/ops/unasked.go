@@ -27,7 +27,7 @@ func checkUnasked(head *placement.Snapshot, server placement.Server, settled fun
 	unconfirmed := func(online, offline []placement.ServerID) bool {
 		// Such a segment never has a confirmed copy, and would stand in the way for good.
 		external := len(online) > 0 && !slices.ContainsFunc(online, registered) && !slices.ContainsFunc(offline, registered)
-		return !external && !fleet.Cover(online, nil).AllowsUnload()
+		return !external && !fleet.Safety(online, nil).AllowsUnload()
 	}
 	for t := range head.Tables() {
 		for s := range Where(t, unconfirmed) {
@@ -55,6 +55,6 @@ func (j judge) checkRetired(o *retireOp) error {
 		if s == nil {
 			return t.dropped
 		}
-		return !s.exists || j.after.Cover(j.outcome(s).Online, nil).AllowsUnload()
+		return !s.exists || j.after.Safety(j.outcome(s).Online, nil).AllowsUnload()
 	})
 }

@@ -3,8 +3,8 @@
 // be queried must stay so.
 //
 //	put, move, replicas, replace ─┐
-//	drain, retire_server ─────────┴─▶ Cover.Loss, Fleet.Splits   refused without force
-//	a server asks to unload ────────▶ Cover.AllowsUnload         put off until it does
+//	drain, retire_server ─────────┴─▶ Safety.Loss, Fleet.Splits   refused without force
+//	a server asks to unload ────────▶ Safety.AllowsUnload         put off until it does
 //
 // docs/guarantees.md states the rule for users.
 package copies
@@ -44,18 +44,18 @@ const (
 	confirmed
 )
 
-// Cover sums up the copies of one segment.
-type Cover struct {
+// Safety sums up the copies of one segment.
+type Safety struct {
 	best    evidence // Among registered servers.
 	claimed bool     // A writer says that an external server has it online.
 	vouched bool     // One such server is not down, and has been vouched for.
 	usable  bool     // A router can query some replica.
 }
 
-// Cover weighs a segment's replicas. Those that are awaited count for nothing,
+// Safety weighs a segment's replicas. Those that are awaited count for nothing,
 // and neither does one that is offline on an external server: not even the
 // writer says that it is there.
-func (f Fleet) Cover(online, disabled []placement.ServerID) (c Cover) {
+func (f Fleet) Safety(online, disabled []placement.ServerID) (c Safety) {
 	for _, id := range online {
 		server := f.Server(id)
 		usable := server.State() != placement.Down
@@ -103,8 +103,8 @@ const (
 	LastCopy
 )
 
-// Loss says what is lost in going from this cover to another.
-func (c Cover) Loss(after Cover) Loss {
+// Loss says what is lost in going from c to after.
+func (c Safety) Loss(after Safety) Loss {
 	switch {
 	case c.usable && !after.usable:
 		return Unusable
@@ -118,15 +118,15 @@ func (c Cover) Loss(after Cover) Loss {
 
 // Reported is true if some server was given the segment, as opposed to being
 // said to have it.
-func (c Cover) Reported() bool { return c.best != none }
+func (c Safety) Reported() bool { return c.best != none }
 
 // Confirmed is true if a running server has reported the segment.
-func (c Cover) Confirmed() bool { return c.best == confirmed }
+func (c Safety) Confirmed() bool { return c.best == confirmed }
 
 // AllowsUnload reports whether these copies may stand in for one that is no
 // longer listed. Unloading cannot be undone, so a copy that was confirmed when
 // the change was made is not enough: it must be so now.
-func (c Cover) AllowsUnload() bool { return c.Confirmed() || c.vouched }
+func (c Safety) AllowsUnload() bool { return c.Confirmed() || c.vouched }
 
 // vouchedLabel marks an external server for whose word a writer has given up a
 // confirmed copy, with force. The unload comes a grace period later, perhaps

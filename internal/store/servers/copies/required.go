@@ -8,7 +8,7 @@ import (
 )
 
 // A table that requires a zone or tier cannot be queried from a copy elsewhere. Such a
-// copy still keeps the data, so it counts in a Cover, but it stands in for no allowed one.
+// copy still keeps the data, so it counts in a Safety, but it stands in for no allowed one.
 
 // Audience is the routers that may ask the same servers for a table: all of them,
 // or those of one zone if the table requires the local zone.
