@@ -83,8 +83,11 @@ func (d disk) path(id string) string { return filepath.Join(string(d), id) }
 
 // held returns the segment of an id, which is the zero one unless it is growing or of a stream.
 func (d disk) held(id string) (s segment, err error) {
+	if info, err := os.Stat(d.path(id)); err != nil || info.Size() == 0 {
+		return s, err
+	}
 	text, err := os.ReadFile(d.path(id))
-	if err == nil && len(text) > 0 {
+	if err == nil {
 		err = json.Unmarshal(text, &s)
 	}
 	return s, err

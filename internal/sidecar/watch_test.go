@@ -1,0 +1,34 @@
+package sidecar
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
+)
+
+func TestASlowListingDoesNotMakeGrowingReplicasLookBehind(t *testing.T) {
+	e := enginetest.Start(t)
+	r := start(t, e, t.TempDir())
+	replicas := []client.SegmentInfo{segment(1, "a")}
+	replicas[0].Growing = true
+	must(t, r.Load(t.Context(), replicas))
+	must(t, r.Record(replicas))
+
+	listed := make(chan time.Time, 100)
+	e.BeforeReply(func(string) {
+		time.Sleep(listAtLeast / 10)
+		listed <- time.Now()
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+	watching.Go(func() { r.watcher.run(ctx) })
+	if first, second := <-listed, <-listed; second.Sub(first) >= listAtLeast {
+		t.Errorf("progress went unread for %v", second.Sub(first))
+	}
+}
