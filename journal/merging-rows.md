@@ -59,6 +59,10 @@ each hold the processor for long. One value is never split, so a string of many 
 The bold row was measured with plain numbers found by hand too. That scanner repeated JSON's grammar for numbers, and has been
 removed. On a busy machine, 10 groups took 18 and 20 µs of processor time with it, and 22 and 23 without: about 4 µs a merge.
 
+The direct way to add a short number was a second reader of numbers, beside `parseNumber`, and has been removed too. Counted by
+`cachegrind`, as the difference between 5,000 and 1,000 merges, a merge takes 240,000 instructions against 212,000 with 10 groups, and
+430,000 against 401,000 with 60. That is 13% and 7% of the merge alone, and nothing for a query that has no sum to merge. Whole queries were not timed.
+
 ## Memory
 
 abcc96d reserved five times a merge's input, which is what ordinary rows need. But each group has every column that the merge names,

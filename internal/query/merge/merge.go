@@ -165,16 +165,11 @@ func (m *Merger) foldSum(s *sum, text []byte) error {
 	if text[0] != '-' && text[0]-'0' > 9 {
 		return fmt.Errorf("%.60s is not a number", text)
 	}
-	integer, added := addShort(m.groups.limbs(s), text)
-	if !added {
-		var n number
-		var err error
-		n, integer, err = parseNumber(text, &m.digits)
-		if err != nil {
-			return err
-		}
-		m.groups.add(s, n, &m.pacer)
+	n, integer, err := parseNumber(text, &m.digits)
+	if err != nil {
+		return err
 	}
+	m.groups.add(s, n, &m.pacer)
 	s.started = true
 	s.fractional = s.fractional || !integer
 	return nil

@@ -66,39 +66,6 @@ func addToLimb(limbs []int64, i int, part int64) {
 	}
 }
 
-// addShort is the quick way to add the usual value: a number of at most 18 characters with no
-// exponent, which lands in the two limbs beside the point. It declines any other JSON.
-func addShort(limbs []int64, text []byte) (integer, added bool) {
-	if len(text) > limbDigits {
-		return false, false
-	}
-	sign := int64(1)
-	if text[0] == '-' {
-		sign, text = -1, text[1:]
-	}
-	var whole, digits int64
-	point := -1
-	for i, c := range text {
-		switch {
-		case c-'0' <= 9:
-			digits = digits*10 + int64(c-'0')
-		case c == '.':
-			whole, digits, point = digits, 0, i
-		default:
-			return false, false
-		}
-	}
-	units := len(limbs) / 2
-	if point < 0 {
-		addToLimb(limbs, units, sign*digits)
-		return true, true
-	}
-	places := len(text) - point - 1
-	addToLimb(limbs, units, sign*whole)
-	addToLimb(limbs, units-1, sign*digits*powersOfTen[limbDigits-places])
-	return false, true
-}
-
 // appendShort is the quick way to write the usual total, an integer in one limb. It declines any other.
 func (s *sum) appendShort(dst []byte) (out []byte, written bool) {
 	units := s.narrow[narrowLimbs/2]
