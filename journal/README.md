@@ -87,6 +87,8 @@ The figures of [the first release](first-release.md) and [the second](second-rel
 
 ## Servers and engines
 
+- [Growing segments](growing-segments.md): how the flag is stored, and what its open range got wrong in hybrid tables and the balancer.
+- [Lagging replicas](lagging-replicas.md): three things that a plain comparison of progress gets wrong.
 - [Loading and unloading safely](load-and-unload.md): keeping a replica for as long as a router may ask for it.
 - [When a copy may be given up](last-copy.md): the one rule for giving up a copy.
 - [Deciding that a server is down](liveness.md): when a silent server is marked down.
