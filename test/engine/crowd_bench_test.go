@@ -65,11 +65,13 @@ func BenchmarkCrowd(b *testing.B) {
 					crowd.Wait()
 					work, waits = append(work, runs.Load()-before), append(waits, round...)
 				}
+				if missed.Load() > 0 {
+					b.Errorf("%d queries got no complete answer", missed.Load())
+				}
 				slices.Sort(work)
 				slices.Sort(waits)
 				b.ReportMetric(float64(work[len(work)/2]), "runs")
 				b.ReportMetric(float64(slices.Max(work)), "most-runs")
-				b.ReportMetric(float64(missed.Load())/float64(len(work)), "missed")
 				b.ReportMetric(float64(waits[len(waits)/2].Milliseconds()), "ms-p50")
 				b.ReportMetric(float64(slices.Max(waits).Milliseconds()), "ms-max")
 			})
