@@ -17,7 +17,7 @@ import (
 )
 
 // turnstile is an engine whose calls end only when the test lets them through.
-// A call's result is its number, from 1.
+// A call's result and its progress are its number, from 1.
 type turnstile struct {
 	*cluster.Cluster
 	t     *testing.T
@@ -54,7 +54,7 @@ func (s *turnstile) pass(n int) {
 		s.t.Fatalf("call %d was stopped", n)
 	}
 	ids := uint64(len(call.IDs))
-	call.FinishAsync(dataserver.Result{Sums: &dataserver.Sums{Segments: ids, Rows: ids}, Body: fmt.Appendf(nil, "%d%*s", n, s.pad, "")}, nil)
+	call.FinishAsync(dataserver.Result{Sums: &dataserver.Sums{Segments: ids, Rows: ids}, Progress: int64(n), Body: fmt.Appendf(nil, "%d%*s", n, s.pad, "")}, nil)
 }
 
 // await waits until there have been n calls.
@@ -98,8 +98,8 @@ func (s *turnstile) send(ctx context.Context, n int, q client.Query) <-chan resu
 func (s *turnstile) from(call int, answers <-chan result) result {
 	s.t.Helper()
 	r := (<-answers).counts(s.t, 1)
-	if len(r.Results) != 1 || strings.TrimSpace(string(r.Results[0])) != fmt.Sprint(call) {
-		s.t.Fatalf("got the results %.40s, want those of call %d", r.Results, call)
+	if r.Progress != int64(call) || len(r.Results) != 1 || strings.TrimSpace(string(r.Results[0])) != fmt.Sprint(call) {
+		s.t.Fatalf("got the results %.40s and progress %d, want those of call %d", r.Results, r.Progress, call)
 	}
 	return r
 }
