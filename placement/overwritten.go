@@ -55,7 +55,7 @@ func (l *leaf) segment(i int, name string) Segment {
 	r := row{key: l.key(i), rows: int64(l.value(colRows, i)), slots: l.appendSlots(slots[:0], i)}
 	r.end, r.bytes = endOf(r.start, l.value(colLength, i)), int64(l.column(colBytes).at(i))
 	s := Segment{Name: name}
-	r.view(&s, nil)
+	r.view(&s)
 	return s
 }
 

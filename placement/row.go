@@ -92,12 +92,11 @@ func (a *arena) fill(r *row, s *Segment) {
 	r.name, r.slots = a.text[text:], a.slots[slots:]
 }
 
-// view points s at the row's content, all but the name, using ids as storage
-// for the replicas. It returns the storage for use with another row.
-func (r *row) view(s *Segment, ids []ServerID) []ServerID {
+// view points s at the row's content, all but the name.
+func (r *row) view(s *Segment) {
 	s.ID, s.Start, s.End, s.Partition, s.Bytes = r.id, r.start, r.end, r.partition, r.bytes
 	s.Rows, s.Growing = unpackRows(r.rows)
-	ids = slices.Grow(ids[:0], len(r.slots))
+	ids := slices.Grow([]ServerID(nil), len(r.slots))
 	online := 0
 	for _, v := range r.slots {
 		ids = append(ids, v.server())
@@ -111,7 +110,6 @@ func (r *row) view(s *Segment, ids []ServerID) []ServerID {
 		}
 	}
 	s.Online, s.Offline, s.Disabled = part(ids, 0, online), part(ids, online, len(r.slots)), part(ids, len(r.slots), len(ids))
-	return ids
 }
 
 // part is ids[from:to], but nil when empty and safe to append to.
@@ -125,6 +123,6 @@ func part(ids []ServerID, from, to int) []ServerID {
 // segment returns the row as a value that owns its memory.
 func (r *row) segment() Segment {
 	s := Segment{Name: string(r.name)}
-	r.view(&s, nil)
+	r.view(&s)
 	return s
 }

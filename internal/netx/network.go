@@ -65,9 +65,6 @@ func New(ctx context.Context, cfg Config) (*Network, error) {
 // Config returns the settings that n was made from.
 func (n *Network) Config() Config { return n.cfg }
 
-// Plain reports whether connections are bare TCP, with no TLS and no gate.
-func (n *Network) Plain() bool { return n.tls == nil && n.gate == nil }
-
 // Gate returns the cut gate. It is nil, and never cuts, without a cut file.
 func (n *Network) Gate() *Gate { return n.gate }
 

@@ -76,7 +76,7 @@ func (r *runner) recordBase(ctx context.Context) (err error) {
 		if r.header.Version, r.header.Settings, err = r.readSettings(ctx); err != nil {
 			return err
 		}
-		if _, err = r.savePlacement(ctx, recording.Placement, &r.header.Version); err != nil {
+		if err = r.savePlacement(ctx, recording.Placement, &r.header.Version); err != nil {
 			return err
 		}
 		return r.saveServers(ctx)
@@ -111,18 +111,18 @@ func (r *runner) readSettings(ctx context.Context) (version uint64, settings map
 	return cluster.Version, settings, nil
 }
 
-func (r *runner) savePlacement(ctx context.Context, as recording.Stream, at *uint64) (version uint64, err error) {
+func (r *runner) savePlacement(ctx context.Context, as recording.Stream, at *uint64) error {
 	stream, err := r.bulk().Placement(ctx, at)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer stream.Close()
 	out, err := r.dir.Create(as)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	_, err = io.Copy(out, stream)
-	return stream.Version, errors.Join(err, out.Close())
+	return errors.Join(err, out.Close())
 }
 
 // bulk is a client that waits longer for a reply to begin than a writer would.
@@ -154,7 +154,6 @@ func (r *runner) saveServers(ctx context.Context) error {
 
 func (r *runner) recordFinal(ctx context.Context) error {
 	return keepTrying(ctx, "read the final placement", func(ctx context.Context) error {
-		_, err := r.savePlacement(ctx, recording.Final, &r.header.FinalVersion)
-		return err
+		return r.savePlacement(ctx, recording.Final, &r.header.FinalVersion)
 	})
 }

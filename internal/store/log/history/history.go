@@ -28,7 +28,7 @@ var (
 //	             ◀── undo ◀── undo ◀──┘
 //
 // Only the head has a snapshot. Old ones share little with it after an hour of
-// changes, so [History.At] undoes entries instead.
+// changes, so [Rewind] undoes entries instead.
 type History struct {
 	view atomic.Pointer[view]
 

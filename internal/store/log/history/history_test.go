@@ -82,11 +82,19 @@ func randomHistory(t *rapid.T) (*history.History, []*placement.Snapshot) {
 	return h, snapshots
 }
 
+func snapshotAt(h *history.History, version uint64) (*placement.Snapshot, error) {
+	entries, head, err := h.Since(version)
+	if err != nil {
+		return nil, err
+	}
+	return history.Rewind(head, entries)
+}
+
 func TestUndoingEntriesGivesEveryEarlierSnapshot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h, snapshots := randomHistory(t)
 		for _, want := range snapshots {
-			got, err := h.At(want.Version())
+			got, err := snapshotAt(h, want.Version())
 			if err != nil || got.Version() != want.Version() || got.Digest() != want.Digest() {
 				t.Fatalf("version %d differs (%v)", want.Version(), err)
 			}

@@ -106,17 +106,8 @@ func keepFirst[K comparable, V any](m map[K]V, key K, value V) {
 	}
 }
 
-// At returns the snapshot of a kept version. Its cost grows with what has
-// changed since, not with the size of the tables.
-func (h *History) At(version uint64) (*placement.Snapshot, error) {
-	entries, head, err := h.Since(version)
-	if err != nil {
-		return nil, err
-	}
-	return Rewind(head, entries)
-}
-
-// Rewind undoes entries, which must end at the snapshot's version.
+// Rewind undoes entries, which must end at the snapshot's version. Its cost grows
+// with what they changed, not with the size of the tables.
 func Rewind(s *placement.Snapshot, entries []logentry.Entry) (*placement.Snapshot, error) {
 	if len(entries) == 0 {
 		return s, nil

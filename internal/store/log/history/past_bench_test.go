@@ -70,12 +70,12 @@ func BenchmarkReachingBackAnHour(b *testing.B) {
 	b.ReportMetric(time.Since(began).Seconds(), "replay-hour-s")
 	withNone := liveMB()
 	began = time.Now()
-	if testkit.Must(h.At(version)).Digest() != digest {
+	if testkit.Must(snapshotAt(h, version)).Digest() != digest {
 		b.Fatal("undoing gave another snapshot")
 	}
 	b.ReportMetric(time.Since(began).Seconds(), "undo-hour-s")
 	began = time.Now()
-	testkit.Must(h.At(h.Extent().Head - 3600))
+	testkit.Must(snapshotAt(h, h.Extent().Head-3600))
 	b.ReportMetric(time.Since(began).Seconds(), "undo-minute-s")
 	b.ReportMetric(withAll-withNone, "snapshot-a-minute-MB")
 	b.ReportMetric(withOldest-withNone, "oldest-snapshot-MB")
