@@ -20,7 +20,7 @@ const (
 	refreshEvery = 250 * time.Millisecond
 	crowdEvery   = 2 * time.Second
 	crowdSize    = 200
-	patience     = 10 * time.Second // Each query's timeout, and how long one that is refused is asked again.
+	queryTimeout = 10 * time.Second // Each query's timeout, and how long one that is refused is asked again.
 	probeEvery   = 5 * time.Millisecond
 )
 
@@ -66,7 +66,7 @@ func (b *dashboard) anyRouter() *client.Router { return b.routers[rand.IntN(len(
 // ask returns errWrong for an answer that the panel's judge rejects.
 func (b *dashboard) ask(ctx context.Context, router *client.Router, p panel) (client.Answer, error) {
 	a, err := router.Query(ctx, p.query)
-	for began := time.Now(); isFull(err) && time.Since(began) < patience && pause(ctx, time.Second); {
+	for began := time.Now(); isFull(err) && time.Since(began) < queryTimeout && pause(ctx, time.Second); {
 		b.mu.Lock()
 		b.phase.refusals++
 		b.mu.Unlock()

@@ -48,7 +48,7 @@ func newPanels(flights []flight, start int64) []panel {
 }
 
 func newPanel(name, sql string, q client.Query, j judge) panel {
-	q.Table, q.TimeoutMS = table, patience.Milliseconds()
+	q.Table, q.TimeoutMS = table, queryTimeout.Milliseconds()
 	q.Payload, _ = json.Marshal(map[string]string{"sql": sql}) // Strings cannot fail.
 	return panel{name, sql, q, j}
 }

@@ -11,12 +11,12 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/stub"
 )
 
-// stallPatience is for a stub that is still starting after another fault.
-const stallPatience = 20 * time.Second
+// stallTimeout is for a stub that is still starting after another fault.
+const stallTimeout = 20 * time.Second
 
 // stall has a stub's consumer stand still for d. The stub ends that by itself.
 func (n *Node) stall(ctx context.Context, d time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, stallPatience)
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	for {
 		body := strings.NewReader(fmt.Sprintf(`{"stall_ms":%d}`, d.Milliseconds()))

@@ -20,7 +20,7 @@ const (
 	reportPath = "/report"
 	// The cluster view is wanted most in an outage, so it waits only briefly
 	// for a quorum and for other members, then shows what it has.
-	clusterPatience = 500 * time.Millisecond
+	clusterTimeout = 500 * time.Millisecond
 )
 
 // report is what one member sees.
@@ -43,7 +43,7 @@ func (a *API) report(c call) error { return c.reply(a.ownReport()) }
 
 // reports returns every member's, in order of name.
 func (a *API) reports(ctx context.Context) []report {
-	ctx, cancel := context.WithTimeout(ctx, clusterPatience)
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()
 	others := a.Peers.Others()
 	all := make([]report, len(others), len(others)+1)
@@ -72,7 +72,7 @@ func mergeFollowers(reports []report) []feedserver.Follower {
 }
 
 func (a *API) cluster(c call) error {
-	quorum := a.sync(c.Context(), clusterPatience) == nil
+	quorum := a.sync(c.Context(), clusterTimeout) == nil
 	_, head := a.History.Head()
 	status, reports, now := a.Status(), a.reports(c.Context()), time.Now().UnixMilli()
 	view := client.Cluster{

@@ -18,7 +18,7 @@ func (a *API) problems(ctx context.Context, ref history.Ref) (byServer map[strin
 	if reign.Self || reign.Leader == "" {
 		return a.problemsHere(ref)
 	}
-	ctx, cancel := context.WithTimeout(ctx, clusterPatience)
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()
 	query := url.Values{"table": {ref.Table}, "segment": {ref.Name}}
 	_ = a.Peers.Call(ctx, reign.Leader, http.MethodGet, problemsPath+"?"+query.Encode(), nil, &byServer)

@@ -18,7 +18,7 @@ func (a *API) retireRouter(c call) error {
 	if name == "" {
 		return refusal.New(refusal.Malformed, "parameter name is missing")
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), clusterPatience)
+	ctx, cancel := context.WithTimeout(c.Context(), clusterTimeout)
 	defer cancel()
 	var others sync.WaitGroup
 	for _, member := range a.Peers.Others() {

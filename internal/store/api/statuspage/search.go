@@ -23,8 +23,8 @@ import (
 
 const (
 	mostRows = 100
-	// searchPatience includes the wait for a turn.
-	searchPatience = 10 * time.Second
+	// searchTimeout includes the wait for a turn.
+	searchTimeout = 10 * time.Second
 )
 
 // searcher runs one search at a time, so that however many pages are open in an
@@ -69,7 +69,7 @@ func (s *searcher) serve(find func(context.Context, *search) (any, error)) http.
 }
 
 func (s *searcher) run(ctx context.Context, asked *search, find func(context.Context, *search) (any, error)) (any, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, searchPatience, errors.New("the search took too long: choose a table first"))
+	ctx, cancel := context.WithTimeoutCause(ctx, searchTimeout, errors.New("the search took too long: choose a table first"))
 	defer cancel()
 	if s.turn.Acquire(ctx, 1) != nil {
 		return nil, errors.New("the member is busy with other searches")
