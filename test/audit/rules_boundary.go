@@ -60,7 +60,7 @@ func (c *checker) hidesLiveRows(ops []op, version int64) bool {
 	return false
 }
 
-// hidesSince has the three cases of docs/hybrid.md, for a boundary that was at from.
+// hidesSince has the three cases of plan/README.md, for a boundary that was at from.
 func (h hybrid) hidesSince(from, clock int64) bool {
 	to, found := h.boundary()
 	if !found || to <= from {
