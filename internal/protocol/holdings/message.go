@@ -1,6 +1,6 @@
 // Package holdings is the protocol between a data server and the store: what
 // the server is told to load and unload, and what it says that it holds.
-// docs/servers.md describes the conversation.
+// internal/store/servers/README.md describes the conversation.
 //
 //	frame   = length:u32 message                 (little-endian)
 //	message = kind term epoch grace count sum orphans text ids segments

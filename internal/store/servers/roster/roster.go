@@ -1,6 +1,6 @@
 // Package roster is the store's side of the holdings protocol. It orders
 // servers to load and unload, decides which of them are alive, and keeps the
-// listing true to what they report. docs/servers.md describes the protocol.
+// listing true to what they report. internal/store/servers/README.md describes the protocol.
 package roster
 
 import (
