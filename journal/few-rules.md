@@ -4,7 +4,7 @@
 After a hang, an idle cluster refused queries. One slow query got dozens of quick ones refused. A flood under ever new
 `client` names had a quiet table refused. One client's errors spent a table's retries, and one table's errors rested servers for all.
 A new router never cut a query that could not finish whole. Each is now a test that failed at abcc96d, in `test/choice`,
-`scatter/blame_test.go`, `scatter/split_test.go` and `internal/query/backlog`. [The manual](../docs/replica-choice.md) has the five rules that came of it.
+`scatter/blame_test.go`, `scatter/split_test.go` and `internal/query/backlog`. [The manual](../scatter/README.md) has the five rules that came of it.
 
 Figures are simulated with `experiments/choice` at 104b97c, seed 77, one run each. Runs differ by about 3%, and by 3x where servers are 100% busy.
 

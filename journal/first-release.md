@@ -9,7 +9,7 @@ varies by up to 2x. Figures are single runs unless a range is given.
 
 **Method.** Load is open loop, and a wait counts from when the query was due. Every answer is checked, and an incomplete
 one is a miss. Runs at high rates check receipts from a tenth of the servers (`--unwatched 0.9`). The *reference
-fleet* is 3 members, 40 routers, 600 stubs and 2.2 million segments, under 60 changes a second. [The lab](../docs/lab.md#workloads)
+fleet* is 3 members, 40 routers, 600 stubs and 2.2 million segments, under 60 changes a second. [The lab](../internal/lab/README.md#workloads)
 describes the mix and the shapes; the shape is `groups` unless another is named.
 
 `experiments/reproduce FOLDER` takes about 35 minutes, and gives every one-machine figure for which no other command is
@@ -183,7 +183,7 @@ restart and backup are from 1e509ad or just before.
 ## Separate machines
 
 Virtual machines with 4 GiB a core: 2 cores for each member and router, 1 for stubs, and 4 for each `lab run`
-[shard](../docs/lab.md#several-machines). They are joined by tunnels that use the machines' own cores, with a round trip of at
+[shard](../internal/lab/README.md#several-machines). They are joined by tunnels that use the machines' own cores, with a round trip of at
 least 3 ms, and their processors differ by up to 2x. The tunnels, not Tidemark, set these waits, so each stands beside
 the *bare echo* on the same machines: the same load and fan-out with no routing.
 

@@ -112,6 +112,6 @@ The rule now lets a restore give back exactly what an earlier restore took, if n
 other rows, or a source that a writer cleared still break it. The old rule also had a hole, now closed: a segment named `sourceless` could have any source at all.
 The same recording, checked again, has no violations. The run was not repeated.
 
-The first restore's loss is real, and is the limit that [the manual](../docs/segments.md#restoring) states: once the members' disks are given up, those two fields of a
+The first restore's loss is real, and is the limit that [the manual](../internal/store/servers/README.md#restoring) states: once the members' disks are given up, those two fields of a
 segment newer than the backup are only on its servers. Nothing refills them when a server returns, short of another restore or an import.
 The report named three more segments, which never had a source. It cannot tell those apart, since routers keep one checksum for a table.

@@ -5,7 +5,7 @@ These were the manual's figures at abcc96d, before placement followed the load. 
 
 ## Servers that take time
 
-Part `choice`. The stubs do the [reference work](../docs/lab.md#stubs-that-take-time): about a millisecond a request on four workers, with slow
+Part `choice`. The stubs do the [reference work](../internal/lab/README.md#stubs-that-take-time): about a millisecond a request on four workers, with slow
 machines and pauses. That model is an assumption. Each rule has the best of the settings that we tried. Prequal gets free and instant
 probes, and the *oracle* is Tidemark with every server's true state.
 
@@ -26,7 +26,7 @@ One machine cannot carry the higher rates, so these run the product's own choice
 ![Simulated p99 against load for each rule, with and without replica groups](choice.svg)
 
 With replica groups, the busiest replicas are 98% busy at 30,000 a second. There the p99 is 30 ms against 244 for Pinot's best. Other runs
-range from 21 to 48, and up to 140 with **some queries refused** when those replicas are past capacity. [Other models of work](../docs/lab.md#stubs-that-take-time), at 15,000 a second:
+range from 21 to 48, and up to 140 with **some queries refused** when those replicas are past capacity. [Other models of work](../internal/lab/README.md#stubs-that-take-time), at 15,000 a second:
 
 | p99, ms: `groups`; `spread` | Tidemark | Oracle | Pinot, hybrid | C3 | Prequal |
 | --- | --- | --- | --- | --- | --- |
@@ -90,7 +90,7 @@ the limit: waking a server and reading its reply costs 15 µs or more here, and 
 | The whole fleet at 30,000 a second from a cold start, p99 | 5 ms | **29 ms**, while the host took 1.8 cores |
 
 The last row is `tidemark lab bench --scale 1 --rate 30000 --duration 8s --warmup 0s --unwatched 0.9 --overload`. The three before it come from
-[the planner's benchmarks](../docs/benchmarks.md#snapshots-and-plans).
+[the planner's benchmarks](../experiments/benchmarks.md#snapshots-and-plans).
 
 ### Against earlier builds
 

@@ -3,7 +3,7 @@
 **Since replaced in part:** giving way, the spare worker, refusing large queries in the router and the budget's debt are gone. See [few-rules.md](few-rules.md).
 
 **Problem.** The first release chose among replicas by chance, kept one latency estimate for all tables, and retried without a
-budget. With stubs that answer at once that was invisible. Given [the reference work](../docs/lab.md#stubs-that-take-time) at 15,000
+budget. With stubs that answer at once that was invisible. Given [the reference work](../internal/lab/README.md#stubs-that-take-time) at 15,000
 queries a second it collapsed, where a copy of Pinot's hybrid score had a p99 of 87 ms.
 
 **How we worked.** `scatter.Run` and the server's queue are state machines with time as an input, so `experiments/choice simulate`

@@ -1,6 +1,6 @@
 // Package datawire is the data protocol between a router and a server, and the
 // router's end of it. Frames are pipelined on one connection, which an HTTP upgrade
-// opens on the server's one port. docs/data-protocol.md specifies it.
+// opens on the server's one port. internal/protocol/datawire/README.md specifies it.
 //
 //	router ── Ask, Cancel ────────────────────────────────────────────▶ server
 //	       ◀─ Queued, Part, Beat; then for each Ask exactly one of ────

@@ -46,7 +46,7 @@ func TestAnyPartOfAPackedListReadsBackAsItsIDs(t *testing.T) {
 	})
 }
 
-// The example is that of docs/data-protocol.md.
+// The example is that of internal/protocol/datawire/README.md.
 func TestTheBytesAreAsSpecified(t *testing.T) {
 	if got, want := Append(nil, []uint64{300, 332, 364, 363}), []byte{3, 1, 0xac, 2, 1, 33, 33, 0}; !bytes.Equal(got, want) {
 		t.Errorf("got % x, want % x", got, want)

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// Model describes how long requests take. docs/lab.md explains each parameter.
+// Model describes how long requests take. internal/lab/README.md explains each parameter.
 type Model struct {
 	// Workers run requests at once. If Cores is not zero, they share so many cores.
 	Workers, Cores int
