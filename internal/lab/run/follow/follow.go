@@ -42,6 +42,8 @@ type Report struct {
 	AckP50MS float64 `json:"ack_p50_ms"`
 	AckP99MS float64 `json:"ack_p99_ms"`
 	AckMaxMS float64 `json:"ack_max_ms"`
+	// WarmAckP99MS leaves out the first seconds, in which the writer opens its connections.
+	WarmAckP99MS float64 `json:"warm_ack_p99_ms"`
 	// Lag runs from a change's acknowledgement to the last follower having it.
 	LagP50MS float64 `json:"lag_p50_ms"`
 	LagP99MS float64 `json:"lag_p99_ms"`
@@ -109,11 +111,20 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	return report, nil
 }
 
+const warmUp = 3 * time.Second
+
+func newHistogram() *hdrhistogram.Histogram {
+	return hdrhistogram.New(1, time.Hour.Microseconds(), 3)
+}
+
 func (c *crowd) summarise(r *Report, acks []ack, took time.Duration) {
-	waits, lags := hdrhistogram.New(1, time.Hour.Microseconds(), 3), hdrhistogram.New(1, time.Hour.Microseconds(), 3)
+	waits, warmWaits, lags := newHistogram(), newHistogram(), newHistogram()
 	for _, a := range acks {
 		lag := max(0, c.lastArrival(a.version).Sub(a.at))
 		_ = waits.RecordValue(a.at.Sub(a.due).Microseconds())
+		if a.due.Sub(acks[0].due) >= warmUp {
+			_ = warmWaits.RecordValue(a.at.Sub(a.due).Microseconds())
+		}
 		_ = lags.RecordValue(lag.Microseconds())
 		if lag > 2*time.Second {
 			r.Violations++
@@ -121,6 +132,7 @@ func (c *crowd) summarise(r *Report, acks []ack, took time.Duration) {
 	}
 	r.AckP99MS, r.LagMaxMS = float64(waits.ValueAtQuantile(99))/1e3, float64(lags.Max())/1e3
 	r.AckP50MS, r.AckMaxMS = float64(waits.ValueAtQuantile(50))/1e3, float64(waits.Max())/1e3
+	r.WarmAckP99MS = float64(warmWaits.ValueAtQuantile(99)) / 1e3
 	r.LagP50MS, r.LagP99MS = float64(lags.ValueAtQuantile(50))/1e3, float64(lags.ValueAtQuantile(99))/1e3
 	r.MaxAgeMS, r.Violations = milliseconds(c.maxAge), r.Violations+c.violations
 	for _, f := range c.feeds {
@@ -133,11 +145,11 @@ func (c *crowd) summarise(r *Report, acks []ack, took time.Duration) {
 
 func (r Report) String() string {
 	return fmt.Sprintf(`%d followers ready in %.0f ms; checkpoints: %d from the store, %d from followers
-%d changes among %d versions; acknowledged: p50 %.1f ms, p99 %.1f ms, max %.1f ms
+%d changes among %d versions; acknowledged: p50 %.1f ms, p99 %.1f ms, max %.1f ms; p99 after the first %v, %.1f ms
 acknowledgement to the last follower: p50 %.1f ms, p99 %.1f ms, max %.1f ms
 oldest view %.0f ms; %.1f%% of a follower's time applying; %d changes of member
 %d violations
-`, r.Followers, r.ReadyMS, r.FromStore, r.FromPeers, r.Changes, r.Versions, r.AckP50MS, r.AckP99MS, r.AckMaxMS,
+`, r.Followers, r.ReadyMS, r.FromStore, r.FromPeers, r.Changes, r.Versions, r.AckP50MS, r.AckP99MS, r.AckMaxMS, warmUp, r.WarmAckP99MS,
 		r.LagP50MS, r.LagP99MS, r.LagMaxMS, r.MaxAgeMS, 100*r.ApplyShare, r.Switches, r.Violations)
 }
 
