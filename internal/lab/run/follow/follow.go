@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -59,6 +60,8 @@ type Report struct {
 
 // Run starts the followers together, writes for the duration, and stops them.
 func Run(ctx context.Context, o Options) (Report, error) {
+	// The followers share one small heap, which would be collected all the time, and stall them all at once.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	report := Report{Followers: o.Followers}
 	w := &writer{store: o.Store, table: "lab_follow_" + rand.Text()[:8]}
 	identity, err := w.prepare(ctx)
