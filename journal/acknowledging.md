@@ -70,6 +70,38 @@ change waits for the next batch, so a writer with 500 in flight is limited by th
 
 **Not solved.** On one narrow link a follower asks each member in turn for the same large change, which took up to three times as long.
 
+## At 6,000 changes a second
+
+Once writers waited for every router, `BenchmarkCrowd` on 8 cores had a p99 of 0.3 s with one follower, 2.6 s with 40 and 44 s with 300, which did not fit. The target is 50 ms
+with 1,000. The rule is unchanged. These were the causes:
+
+| Cause | How I knew | Change |
+| --- | --- | --- |
+| Every report woke every waiting writer | By reading. It was my first guess, and **gained nothing visible alone**: 1.9 s before and 2.2 s after, with 40 followers | Writers wait in order of version |
+| The tool kept 500 changes in flight, so it fell behind once a wait passed 83 ms | Arithmetic | 1,500. With 4,000 the next cause was worse |
+| A storm of TLS handshakes. Go dials for each request that finds no idle connection, which slows the replies, so it dials more | They were 21% of the leader's profile, with appends of up to 0.5 s | `httpx.DialInTurn` |
+| A batch cost four messages a follower, so batches were 67 ms apart at 1,000 followers | By reading | One request covers 500 ms of reports, which get no answer. Batches are 25 ms apart |
+| A follower of some tables heard of the others' versions every 100 ms, and all writers waited for that | By reading | It hears with each batch while writers wait |
+| The tool's followers share one small heap, and its collections stalled them all | The last two columns below | It collects an eighth as often |
+
+**The first limit on dials failed.** It allowed eight at once, and let any go ahead after 0.5 s so that slow requests could not block others. A writer through a member that does not lead
+fell that far behind, met the whole storm, and had a median wait of **10 s**. The tool counted 6 violations there, with no lag over 0.8 s; I did not find which. A limit of 1,200 dials a second, with no way
+round it, gave 40 ms. Its price is that a flood of slow changes, forwarded under TLS, makes others queue for a connection: about 1.7 s at 2,000 a second (computed).
+
+Three runs of 10 s each, under TLS, with everything on one quiet machine of 32 cores. The crowds are `lab follow --rate 5`, and the writer is `--followers 1 --rate 6000`.
+Each cell is the p99 in ms, then in brackets without the first 3 s, in which the writer opens its connections. The first column already has 1,500 in flight.
+
+| Followers | Before | With the product's changes | And the tool's collector |
+| --- | --- | --- | --- |
+| 40 | 821 to 938 (35 to 46) | 151 to 251 (34 to 43) | not run |
+| 200, in four processes | 1,078 to 4,334 (1,086 to 4,362) | 402 to 3,373 in six runs (369 to 3,396) | **77 to 189 (53 to 103)** |
+| 1,000 of a table that does not change, in eight | 948 to 2,208 (949 to 2,220) | **192 to 261 (122 to 137)** | not run |
+
+The gains of the product's changes were not measured one by one, nor the old product with the new collector. With 50 of those 1,000 paused and 50 killed, the rest lagged by at most 162 ms in six runs, and writers waited up to 1.8 s.
+
+**50 ms is missed** above 40 followers. A change waits for the next batch, and then for the slowest follower of all, so any follower's pause is in the p99. A larger slack would
+hide those pauses, but assumes a speed of the link. Reporting to the source, which would pass on only its last follower, would take two thirds of the reports off the leader; it is not built.
+
 ## A cut heals, or a router is stuck
 
 The store cannot tell that a cut has healed until the router opens a session. A change acknowledged in between does not wait for it, and is

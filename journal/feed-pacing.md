@@ -6,7 +6,7 @@ At 6,000 changes a second the feed may take a tenth of a router's core, and with
 of a member. At 60 a second a change should reach the last of 40 routers in 50 ms. A fixed interval
 would serve one of those and not the other. So a member sends at once and then rests: 100 µs for each
 subscriber, or 8 µs for each version a second, whichever is longer, and at most 50 ms. Followers that keep
-up share a cursor, so a batch is encoded once. The rest for subscribers has since been doubled, large batches [packed](excerpts.md), and
+up share a cursor, so a batch is encoded once. The rest for subscribers has since been doubled and then [cut to 75 µs](acknowledging.md#at-6000-changes-a-second), large batches [packed](excerpts.md), and
 the 50 ms [cut to 15](acknowledging.md#a-router-is-slow).
 
 One router on one core, 200,000 segments, 6,000 adds, moves and drops a second, one run each at a load
