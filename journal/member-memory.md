@@ -91,3 +91,10 @@ late in the allowance, so we had the member start each itself and leave the runt
 | The member does, early | 69, 224, 156, 46, 186, 108 ms |
 
 No gain could be seen, so the simpler one stays. The cause of that tail is not known.
+
+## Since writers wait for routers: 2.1 GiB, at half the rate
+
+`BenchmarkManyWriters -scale 9.1 -duration 120s`, once, with the members, three routers, 48 stubs and the writers all on one machine of 8 cores. It was offered
+6,000 changes a second and took about 3,200, with none failed. The largest member reached 2,300 MB (2.14 GiB) after 80 s and ended at 2,185. **Both are misses.**
+The busiest member used about 2.2 cores, and routers lagged by at most 178 ms. I did not find whether the machine's cores or the benchmark's 400 writers set the rate:
+at 3,200 a second, 400 in flight is 125 ms each.
