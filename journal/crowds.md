@@ -21,7 +21,7 @@ A hash only finds the leader. The whole query is then compared, so a collision c
 | A longer timeout? | It leads a new run, with twice that timeout. | Servers stop at the timeout that they were sent. To join and then retry wastes the joiner's time. Without the doubling, 200 timeouts in rising order are 200 runs. |
 | A shorter one? | It joins, and gives up by itself. Its refusal names every segment as missing. | Asking the leader's loop what has arrived is a second exchange, for a refusal. Under `allow_partial` it would matter, so there timeouts must be equal. |
 | The leader's client goes? | The run goes on until its last joiner has gone. | Handing it to a joiner would move calls between loops' connections. |
-| The run meets a fault? | Joiners try once more, together. | The fault may have ended before they arrived. With no bound, each would lead in turn. |
+| The run meets a fault? | Joiners try once more, together, for the time that they have left. One that allows a partial answer keeps the better of the two. | The fault may have ended before they arrived. With no bound, each would lead in turn. |
 | Memory? | Each joiner counts the whole reply, though there is one copy. | Counting it once would let one client's budget pay for another's slow reading. |
 
 ## Late-comers

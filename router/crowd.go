@@ -131,7 +131,7 @@ func (w *worker) share(j *job) bool {
 		// Doubling keeps the runs few, in whatever order timeouts arrive.
 		j.takeLead(shard, 2*j.timeout(), now)
 	case j.shared.Priority > ahead.shared.Priority, ahead.lead.startsBy.After(now.Add(slack)),
-		j.query.AllowPartial && ahead.began.After(j.began.Add(slack)):
+		j.query.AllowPartial && (ahead.began.After(j.began.Add(slack)) || j.rejoined && ahead.began.Before(j.began)):
 		j.takeLead(shard, ahead.lead.timeout, now)
 	case planned == 0 || planned == 1+view.Snapshot.Version():
 		j.sit(ahead, &seat{view: view})

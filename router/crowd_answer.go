@@ -61,15 +61,37 @@ func (w *worker) receive(j *job, a *sharedAnswer) {
 		// The refusal is the leader's own. If each joiner led in turn, the last would wait for all.
 		j.alone, j.rejoined = j.rejoined, true
 		w.startOrWait(j)
-	case !j.rejoined && a.metFault() && (!j.query.AllowPartial || w.Loop.Now().Sub(j.began) < j.timeout()/2):
-		// The fault may have ended before this query arrived. A partial answer is given up only if there is time for a better one.
+	case !j.rejoined && a.metFault():
+		// The fault may have ended before this query arrived. The time left may give less, so a partial answer is kept.
+		if a.outcome.Status == scatter.Partial {
+			j.fallback, j.fallbackView = a, s.view
+		}
 		j.rejoined = true
 		w.startOrWait(j)
 	default:
-		j.taken, j.takenView = a, s.view
-		j.total, j.failures, j.spilt = a.total, a.failures, slices.Clone(a.fields)
-		w.router.metrics.shared.Inc()
+		j.take(a, s.view)
 		w.answer(j)
+	}
+}
+
+func (j *job) take(a *sharedAnswer, view *feed.View) {
+	if j.taken == nil {
+		j.router.metrics.shared.Inc()
+	}
+	j.dropFields()
+	j.taken, j.takenView = a, view
+	j.total, j.failures, j.spilt = a.total, a.failures, slices.Clone(a.fields)
+}
+
+// fallBack returns to the partial answer that a job passed over, if its second try gave less.
+func (j *job) fallBack() {
+	if j.fallback == nil {
+		return
+	}
+	if o := j.outcome(); o.Status == scatter.Refused || o.Missing.Count > j.fallback.outcome.Missing.Count {
+		j.router.metrics.ran(&o)
+		j.run.Reset()
+		j.take(j.fallback, j.fallbackView)
 	}
 }
 

@@ -49,15 +49,17 @@ type state struct {
 	run      *scatter.Run[int] // a result is an index into calls
 	trace    *queryTrace
 
-	key       uint64 // of its query, if that has a payload
-	lead      lead
-	noted     *placement.Snapshot // the last that lead was told of
-	seat      *seat               // nil unless it waits for another job's run
-	taken     *sharedAnswer       // from that run
-	takenView *feed.View
-	rejoined  bool // a run that it joined gave it no answer
-	alone     bool // it shares no run
-	accounted bool // its query has been answered, and its run goes on
+	key          uint64 // of its query, if that has a payload
+	lead         lead
+	noted        *placement.Snapshot // the last that lead was told of
+	seat         *seat               // nil unless it waits for another job's run
+	taken        *sharedAnswer       // from that run
+	takenView    *feed.View
+	fallback     *sharedAnswer // a partial one, kept while it tries again
+	fallbackView *feed.View
+	rejoined     bool // a run that it joined gave it no answer
+	alone        bool // it shares no run
+	accounted    bool // its query has been answered, and its run goes on
 
 	calls    []call
 	asked    int    // segments, in all of them

@@ -176,6 +176,7 @@ func (w *worker) answer(j *job) {
 		w.release(j)
 		return
 	}
+	j.fallBack()
 	// Only the reply outlasts this call, for as long as the client takes to read it.
 	if j.run.Refusal() != "" || !j.reserveOnly(j.replySize()) {
 		j.dropFields()

@@ -258,6 +258,21 @@ func TestEachOfACrowdHasItsOwnTimeout(t *testing.T) {
 	awaitNothingHeld(t, s.Cluster)
 }
 
+func TestAJoinerThatAllowsAPartialAnswerHasItsWholeTimeout(t *testing.T) {
+	s := newTurnstile(t, false)
+	q := panel
+	q.AllowPartial, q.TimeoutMS = true, 6000
+	first := s.send(t.Context(), 1, q)
+	s.await(1)
+	time.Sleep(2500 * time.Millisecond) // So the run ends when the joiner has had over half of its time.
+	joiner := s.send(t.Context(), 1, q)
+	if r := <-first; r.Status != client.Partial {
+		t.Fatalf("got %+v, %v", r.Answer, r.err)
+	}
+	s.pass(2)
+	s.from(2, joiner)
+}
+
 func TestAClientsQuotaSparesTheOthers(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Placement: clustertest.Placement(t, onThreeServers...)})
