@@ -13,18 +13,19 @@ const (
 	OpRetireServer OpKind = "retire_server" // Server.
 )
 
-// Drain asks for a server to be taken out of use.
+// Drain asks routers to prefer other servers to this one.
 type Drain struct {
 	Server string `json:"server"`
 	// Force goes ahead even if the server has a segment's last online replica.
 	Force bool `json:"force,omitempty"`
 }
 
-// Drained says that no connected router uses a server any more.
+// Drained says that every connected router prefers other servers. The server can
+// still get requests, first ones included, when the others are down, failing or slow.
 type Drained struct {
 	Version uint64 `json:"version"`
 	Routers int    `json:"routers"` // How many were connected and have Version.
-	// Disconnected names the routers that may go on using the server.
+	// Disconnected names the routers that may go on choosing the server first.
 	Disconnected []string `json:"disconnected,omitempty"`
 }
 

@@ -28,7 +28,8 @@ const HandlerPath = datawire.Path
 const DefaultMaxWait = 500 * time.Millisecond
 
 const (
-	// beatEvery is how often a router that is owed a reply hears from the server.
+	// beatEvery is how often a beat is considered. Any other frame stands in for
+	// the next one, so a router that is owed a reply may hear nothing for twice as long.
 	beatEvery = 50 * time.Millisecond
 	// keptCalls and keptBytes bound the idle calls, and the memory of each.
 	keptCalls, keptBytes = 64, 16 << 10

@@ -122,7 +122,7 @@ paths:
       summary: Mark a server as draining, and wait until every connected router knows
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Drain"}}}}
       responses:
-        "200": {description: No connected router chooses it., content: {application/json: {schema: {$ref: "#/components/schemas/Drained"}}}}
+        "200": {description: "Every connected router prefers other servers. It can still get requests, first ones included, when those are down, failing or slow.", content: {application/json: {schema: {$ref: "#/components/schemas/Drained"}}}}
         "400": {$ref: "#/components/responses/BadRequest"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "409": {$ref: "#/components/responses/Conflict"}
@@ -436,7 +436,10 @@ components:
       properties:
         segment: {type: string}
         table: {type: string, description: "For a hybrid table, the half that it is in."}
-        reason: {type: string, enum: [no_online_replica, no_allowed_replica, unreachable, split_partition, not_held, server_failed, timeout]}
+        reason:
+          type: string
+          description: "`unreachable` arises only from a route's `exclude_servers`."
+          enum: [no_online_replica, no_allowed_replica, unreachable, split_partition, not_held, server_failed, timeout]
         server: {type: string, description: The last one asked.}
     Incomplete:
       type: object

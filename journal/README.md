@@ -45,6 +45,7 @@ The figures of [the first release](first-release.md) and [the second](second-rel
 - [A few rules for overload](few-rules.md): one fair queue at both ends, and what each mechanism gains.
 - [A smaller query path](smaller-query-path.md): what each remaining mechanism gains, and what was deleted.
 - [Servers of unlike speeds](unlike-servers.md): refusals that routers brought on themselves.
+- [Crowds](crowds.md): identical queries share one run, and stay as fresh as any other.
 - [The cost of refusing](cost-of-refusing.md): why a router past its peak must slow its clients.
 - [What a route costs](route-cost.md): making `/v1/route` cheap.
 - [The router's own cost, with payloads](router-cost.md): where a router's time goes once queries have payloads.
@@ -121,9 +122,11 @@ The figures of [the first release](first-release.md) and [the second](second-rel
 - [Checking histories](checker.md): judging the promises from outside.
 - [Checking what operators do](checking-operators.md): checking reverts, drains, imports and last copies.
 - [Checking features together](features-together.md): why fault runs missed three wrong answers, and the rules that find them.
+- [Checking every answer from a stream](live-dashboard.md): an exact check where no single result is the right one.
 - [The stub's answer path, receipts and disk](receipts.md): recording what servers were really asked.
 - [A local cluster that tests can trust](local-cluster.md): running many clusters on one machine.
 - [Cutting traffic without root](cutting-traffic.md): silent network faults without root.
 - [Separate machines](separate-machines.md): real partitions, power losses and clock jumps.
 - [The whole headroom](whole-headroom.md): 300,000 queries a second on 248 machines, and replica choice at full rate.
 - [What still grew in the soak](soak.md): finding what still grew in a long run.
+- [A search for code to delete](tidying.md): how we looked for dead and repeated code, and what stayed.

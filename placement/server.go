@@ -16,7 +16,8 @@ type State uint8
 const (
 	// Up takes queries.
 	Up State = iota
-	// Draining takes only the queries that no other server can.
+	// Draining is the second choice. It takes retries, hedges, and first
+	// requests for segments whose other servers are down, failing or slow.
 	Draining
 	// Down takes none.
 	Down

@@ -65,7 +65,8 @@ type Reason string
 const (
 	// NoReplica: the snapshot lists no online replica on a server that is not down.
 	NoReplica Reason = "no_online_replica"
-	// Unreachable: each online replica is unusable or excluded.
+	// Unreachable: the caller has ruled out each online replica. A router does
+	// so only for a route's exclude_servers.
 	Unreachable Reason = "unreachable"
 	// SplitPartition: the table reads a partition from one server, and no
 	// usable server has all of the partition's matching segments.

@@ -15,7 +15,7 @@ import (
 //
 // A slow query on a server that is heard from is neither silent nor, for long, hedged.
 const (
-	// silence is three missed beats, for a server that beats.
+	// silence is for a server that beats. A healthy one can be quiet for 100 ms.
 	silence = 150 * time.Millisecond
 	// Of any other server, only a long wait shows that it is silent: so many times the
 	// time after which the request was late, and at least longSilence.
