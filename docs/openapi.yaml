@@ -708,7 +708,7 @@ components:
         work: {type: number, description: The mean number of workers that it kept busy.}
         refused_work: {type: number, description: How many more its refused requests would have.}
         refusals: {type: number, description: Requests a second that servers were too full for.}
-        workers: {type: integer, description: For a server and for the total.}
+        workers: {type: integer, description: For a server and for the total. Absent if there is no limit.}
     BalancerStatus:
       type: object
       properties:
