@@ -26,6 +26,10 @@ A stall excuses only what concerns growing replicas. As an ordinary fault it wou
 The first six seeds of the combined run all failed, with 30 to 118 replicas taken offline though their engines kept up. All the examples were behind sidecars. A sidecar
 rested ten times as long as a listing took, up to 5 s, and the store took the age of that progress for lag. With growing replicas it now rests at most 500 ms.
 
+Then `tidemark lab bench --seed S --faults 20 --duration 90s`, three at a time on 8 cores, passed on seeds 1 to 5. So did 7 with `--routing`, and 8 with
+`--shape spread --growing 1000`. **Seed 6 failed, and is open:** 10 answers broke `laggard`. The examples, at 37 s, had a progress 7.1 to 7.3 s old where 7 s are allowed.
+The machine was far past full, but we do not know that this was the cause.
+
 ## What streams cost
 
 `tidemark lab bench --scale 0.1 --seed S --growing G --duration 20s` on one 8-core virtual machine: a tenth of the reference fleet, at 3,000 queries a second.
@@ -42,3 +46,6 @@ The age of `progress` on arrival had a p99 of 99 ms and was at most 111 ms. Near
 10,000 miss the goal of 1.1x here. Servers and members each used 7 to 21% more CPU, on the cores that routers and the load share. We did not separate the wider
 queries from the commits. One seed with none ranged from 2.13 to 3.43 ms between runs, so these runs cannot settle 1.1x for 1,000 either.
 We guessed that the queries which audit streams, 0.7% of all, set the p99. With them counted the ratios for 10,000 were 1.21, 1.33 and 1.70, so they did not.
+
+With `--server-flags "--work reference"`, where each segment costs a server 50 µs, the p99 was 17.6, 14.3 and 17.1 ms with none; 20.6, 16.7 and 16.5 with
+1,000; and 14.7, 88.4 and 39.3 with 10,000. The age of `progress` was at most 315 ms.
