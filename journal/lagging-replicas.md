@@ -40,6 +40,17 @@ This costs a change the wait for a report. With a stalled consumer among its ser
 A new segment on which no replica reports progress goes online after 2 s: all are at 0, so each is the furthest. Refusing it would
 also refuse an engine that gives no progress until its consumer has started.
 
+## Where it met older features
+
+The first version was wrong in four places. Each was found by reading, and then shown by a test.
+
+| Case | What went wrong | Instead |
+| --- | --- | --- |
+| A `drop` and an `add` in one change, or an import | Only `replace` had a successor. With a consumer 2 s behind, a complete answer lost 2 s of rows. | Any growing segment that a change ends has its partition's new ones as successors. |
+| A switch of generations | It ordered no loads, so nothing was compared. | It orders loads for the staged successors alone, and needs one for each. It still edits no segment. |
+| A required zone or tier | Lag took the only replica that routers could ask offline, since one elsewhere kept up. | The last resort is chosen among the replicas that the same routers may ask. |
+| A change that sets `max_lag` | Its loads were judged by the old value, so a laggard was online for one version. | A load carries the settings that its change leaves. |
+
 ## Cost
 
 A report has all of a server's growing ids, and replaces the last. Sending only what changed would save nothing, since all of it

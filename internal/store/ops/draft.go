@@ -64,9 +64,10 @@ type slot struct {
 	table           *table
 	before, now     placement.Segment
 	existed, exists bool
-	targets         []placement.ServerID // Of moves, which must confirm.
-	drained         bool                 // It is growing, and online on the server that the change drains.
-	op              int                  // The last to touch it.
+	targets         []placement.ServerID  // Of moves, which must confirm.
+	drained         bool                  // It is growing, and online on the server that the change drains.
+	succeeds        []placement.SegmentID // It is growing and staged, and the switch ends these growing segments.
+	op              int                   // The last to touch it.
 }
 
 // Evaluate checks c against head. New segments take their ids from the c.Lines

@@ -20,7 +20,7 @@ func (d *Draft) givesUpGrowing(s *slot) bool {
 // mustKeepUp reports whether a replica that is online already must be confirmed
 // again, since one that may be further along is given up.
 func (d *Draft) mustKeepUp(s *slot, id placement.ServerID) bool {
-	return d.givesUpGrowing(s) && d.mayStandIn(s, id)
+	return (d.givesUpGrowing(s) || s.succeeds != nil) && d.mayStandIn(s, id)
 }
 
 func (d *Draft) mayStandIn(s *slot, id placement.ServerID) bool {
@@ -42,18 +42,38 @@ func (d *Draft) drainGrowing(server placement.ServerID) {
 	}
 }
 
+// switchGrowing has a switch wait for the staged successors of the growing segments that it ends.
+// They were loaded as they were staged, and may have fallen behind since.
+func (d *Draft) switchGrowing(t *table) {
+	shown := d.head.Table(t.name)
+	if d.change.Force || !shown.HasGrowing() || !t.base.HasGrowing() {
+		return
+	}
+	open := placement.Filter{Start: placement.NoEnd - 1, End: placement.NoEnd}
+	ended := map[int32][]placement.SegmentID{}
+	for s := range shown.Select(open) {
+		if s.Growing && !t.base.Has(&s) {
+			ended[s.Partition] = append(ended[s.Partition], s.ID)
+		}
+	}
+	for s := range t.base.Select(open) {
+		if s.Growing && ended[s.Partition] != nil && !shown.Has(&s) {
+			d.slot(history.Ref{Table: t.name, Name: s.Name}).succeeds = ended[s.Partition]
+		}
+	}
+}
+
 // stream is the growing segments of one partition, of which each is taken to succeed the last.
 type stream struct {
 	table     *table
 	partition int32
 }
 
-// replacedGrowing returns the growing segments that a replace drops, or a put gives new content.
+// replacedGrowing returns the growing segments that the change drops or gives new content, by whichever ops.
 func (d *Draft) replacedGrowing() map[stream][]placement.SegmentID {
 	replaced := map[stream][]placement.SegmentID{}
 	for _, s := range d.slots {
-		_, byReplace := d.change.ops[s.op].(*replaceOp)
-		if s.existed && s.before.Growing && (s.exists && !s.sameContent() || !s.exists && byReplace) {
+		if s.existed && s.before.Growing && (!s.exists || !s.sameContent()) {
 			key := stream{s.table, s.before.Partition}
 			replaced[key] = append(replaced[key], s.before.ID)
 		}
@@ -64,6 +84,8 @@ func (d *Draft) replacedGrowing() map[stream][]placement.SegmentID {
 // standsFor returns the [Load.StandsFor] of a slot's loads.
 func (d *Draft) standsFor(s *slot, replaced func() map[stream][]placement.SegmentID) []placement.SegmentID {
 	switch {
+	case s.succeeds != nil:
+		return s.succeeds
 	case d.givesUpGrowing(s):
 		return []placement.SegmentID{s.now.ID}
 	case s.now.Growing && s.exists && !s.sameContent() && !d.change.Force:

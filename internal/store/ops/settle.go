@@ -20,6 +20,8 @@ type Load struct {
 	Segment *placement.Segment
 	// StandsFor names the growing segments that a growing replica must be as far along as.
 	StandsFor []placement.SegmentID
+	// Settings are the table's, as the change leaves them.
+	Settings placement.Attrs
 }
 
 // Loads yields each replica that the draft turns online, except on external
@@ -30,7 +32,7 @@ func (d *Draft) Loads() iter.Seq[Load] {
 		for _, s := range d.slots {
 			standsFor := d.standsFor(s, replaced)
 			for _, id := range s.now.Online {
-				if d.needsLoad(s, id) && !yield(Load{id, s.table.name, &s.now, standsFor}) {
+				if d.needsLoad(s, id) && !yield(Load{id, s.table.name, &s.now, standsFor, s.table.settings}) {
 					return
 				}
 			}
@@ -122,6 +124,9 @@ func (d *Draft) settle(s *slot, confirmed func(placement.ServerID, placement.Seg
 	}
 	if stranded && len(late) > 0 {
 		return next, fmt.Errorf("none of the servers %q confirmed segment %q in time, so nothing was changed%s", late, next.Name, why)
+	}
+	if s.succeeds != nil {
+		return s.now, nil // A switch edits no segment. The roster keeps staged replicas within max_lag.
 	}
 	return next, nil
 }

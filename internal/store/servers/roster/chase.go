@@ -9,7 +9,7 @@ import (
 
 // chase is what a growing replica must do, beyond confirming its load, to count for a change.
 type chase struct {
-	table       string
+	maxLag      int64
 	rivals      []growingReplica // Those that the change wants online.
 	goal        *goal            // Nil if it stands in for none.
 	confirmedAt time.Time
@@ -36,8 +36,9 @@ func (r *Roster) beginChases(w *waiter) {
 		}
 		p := w.pins[i]
 		if p.chase == nil {
-			p.chase = &chase{table: l.Table}
+			p.chase = new(chase)
 		}
+		p.chase.maxLag = lagRulesOf(l.Settings).maxLag
 		p.chase.rivals = nil
 		for _, id := range l.Segment.Online {
 			p.chase.rivals = append(p.chase.rivals, growingReplica{server: id})
@@ -99,7 +100,7 @@ func (r *Roster) shortfall(s *server, p *pin) string {
 		}
 		furthest = max(furthest, others)
 	}
-	switch why := lagOf(progress, furthest, r.maxLag(c.table)); {
+	switch why := lagOf(progress, furthest, c.maxLag); {
 	case why != "" || c.goal == nil:
 		return why
 	case !r.fix(c.goal):

@@ -13,10 +13,19 @@ import (
 // furthest running replica. Its repair then stays open, confirmed, until it has caught up.
 // So the placement holds all that a new sequencer needs, and progress is never in the log.
 
-// maxLag returns a table's max_lag in milliseconds.
-func (r *Roster) maxLag(table string) int64 {
-	lag, _ := plan.MaxLag(r.snapshot.Table(table).Settings()) // It was checked as it was set.
-	return lag.Milliseconds()
+// lagRules is what a table's settings say of its laggards.
+type lagRules struct {
+	maxLag   int64 // In milliseconds.
+	required plan.Requirement
+}
+
+func lagRulesOf(settings placement.Attrs) lagRules {
+	lag, _ := plan.MaxLag(settings) // It was checked as it was set.
+	return lagRules{lag.Milliseconds(), plan.RequirementOf(settings)}
+}
+
+func (r *Roster) lagRules(table string) lagRules {
+	return lagRulesOf(r.snapshot.Table(table).Settings())
 }
 
 // caughtUp asks for half of max_lag, so that a replica near the limit does not come and go.
@@ -28,14 +37,14 @@ const weighStep = 256
 // weighGrowing takes one tick, under the lock. It finds the growing segments that are listed wrongly.
 func (r *Roster) weighGrowing(l *lead) {
 	heard := r.listenForProgress()
-	lags, lagging, weighed := map[string]int64{}, map[*server]int{}, 0
+	byTable, lagging, weighed := map[string]lagRules{}, map[*server]int{}, 0
 	for _, g := range r.growing {
-		lag, ok := lags[g.table]
+		rules, ok := byTable[g.table]
 		if !ok {
-			lag = r.maxLag(g.table)
-			lags[g.table] = lag
+			rules = r.lagRules(g.table)
+			byTable[g.table] = rules
 		}
-		r.weigh(g, lag, func(s *server, from, to standing) {
+		r.weigh(g, rules, func(s *server, from, to standing) {
 			if from != to {
 				l.uneven[g] = struct{}{}
 			} else {
@@ -61,35 +70,33 @@ func (r *Roster) weighGrowing(l *lead) {
 }
 
 // weigh calls verdict for each replica that must go offline or online, and for each that stays awaited for its lag.
-func (r *Roster) weigh(g *growth, maxLag int64, verdict func(s *server, from, to standing)) {
+func (r *Roster) weigh(g *growth, rules lagRules, verdict func(s *server, from, to standing)) {
 	furthest, known := r.front(g.id, g.replicas)
-	// The anchor is the replica that answers if no other does. Lag never takes it offline.
-	var anchor *server
 	var room [8]contender
-	contenders, best := room[:0], int64(-1)
+	contenders := room[:0]
 	for _, replica := range g.replicas {
 		s := r.numbered(replica.server)
 		if s == nil || s.record.External || !s.heard() && replica.standing != online {
 			continue
 		}
 		progress := s.progress[g.id]
-		c := contender{s, replica.standing, replica.standing, furthest - progress}
+		c := contender{s, replica.standing, replica.standing, furthest - progress, unranked}
 		switch {
-		case c.from == online && s.heard() && c.behind > maxLag:
+		case c.from == online && s.heard() && c.behind > rules.maxLag:
 			c.to = awaited
 		case c.from == online:
 		case c.from == disabled || !s.session.loaded(g.id):
 			continue
-		case known && caughtUp(c.behind, maxLag):
+		case known && caughtUp(c.behind, rules.maxLag):
 			c.to = online
 		}
-		contenders = append(contenders, c)
-		if rank := c.rank(progress); rank > best && c.usable(g.id) && (known || c.from == online) {
-			anchor, best = s, rank
+		if c.usable(g.id) && (known || c.from == online) {
+			c.rank = c.rankAt(progress)
 		}
+		contenders = append(contenders, c)
 	}
 	for _, c := range contenders {
-		if c.server == anchor || anchor == nil && c.from == online {
+		if c.to != online && c.isLastResort(contenders, rules.required) {
 			c.to = online
 		}
 		if c.from != online || c.to != online {
@@ -103,6 +110,22 @@ type contender struct {
 	*server
 	from, to standing
 	behind   int64
+	rank     int64 // As the one to answer if no other does.
+}
+
+const unranked = -1
+
+// isLastResort reports whether some routers would be left with nothing better, so that lag must not keep it offline.
+// Under a required zone or tier, only a replica that the same routers may ask is any use to them.
+func (c contender) isLastResort(all []contender, required plan.Requirement) bool {
+	var best *server
+	rank, barred := int64(unranked), !required.AllowsSome(c.record.Attrs)
+	for _, other := range all {
+		if other.rank > rank && (barred || required.Allows(other.record.Attrs, c.record.Attrs["zone"])) {
+			best, rank = other.server, other.rank
+		}
+	}
+	return best == c.server || best == nil && c.from == online
 }
 
 // usable reports whether routers would ask it, if it were online.
@@ -115,8 +138,8 @@ func (c contender) usable(id placement.SegmentID) bool {
 	return c.expected() && c.record.Declared != placement.Down
 }
 
-// rank prefers one that is online by right, then one that is online already, and then the furthest.
-func (c contender) rank(progress int64) int64 {
+// rankAt prefers one that is online by right, then one that is online already, and then the furthest.
+func (c contender) rankAt(progress int64) int64 {
 	switch {
 	case c.to == online:
 		return 2<<60 + progress
@@ -148,7 +171,7 @@ func (r *Roster) amendGrowing(l *lead, a *amendment) bool {
 		if !g.matches(seg) {
 			continue // A change to it is on its way to being applied.
 		}
-		r.weigh(g, r.maxLag(g.table), func(s *server, from, to standing) {
+		r.weigh(g, r.lagRules(g.table), func(s *server, from, to standing) {
 			switch {
 			case from == to:
 				return
@@ -180,7 +203,7 @@ func (r *Roster) lagProblem(s *server, id placement.SegmentID) string {
 		return ""
 	}
 	furthest, _ := r.front(id, g.replicas)
-	return lagOf(s.progress[id], furthest, r.maxLag(g.table))
+	return lagOf(s.progress[id], furthest, r.lagRules(g.table).maxLag)
 }
 
 const noProgress = "its server reports no progress for this growing segment"

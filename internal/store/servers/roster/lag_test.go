@@ -115,6 +115,29 @@ func TestLagNeverTakesTheLastOnlineReplica(t *testing.T) {
 	})
 }
 
+func TestLagNeverTakesTheLastReplicaThatSomeRoutersMayAsk(t *testing.T) {
+	for _, zone := range []string{"west", plan.LocalZone} {
+		run(t, 3, func(_ *testing.T, g *rig) {
+			g.put(growing, 0, 1, 2)
+			g.write(func(head *placement.Snapshot) *placement.Delta {
+				d := &placement.Delta{Tables: []placement.TableDelta{{Name: table, Settings: placement.Attrs{plan.SettingRequireZone: zone}}}}
+				for s := range head.Servers() {
+					s.Attrs = placement.Attrs{"zone": []string{"east", "west", "west"}[s.ID]}
+					d.Servers = append(d.Servers, s)
+				}
+				return d
+			})
+			g.servers[1].trail(2 * time.Minute)
+			g.servers[2].trail(time.Minute)
+			time.Sleep(time.Minute)
+			g.wantPlaced(growing, "[0 2] [1]")
+			g.servers[1].trail(0)
+			time.Sleep(time.Second)
+			g.wantPlaced(growing, "[0 1] [2]")
+		})
+	}
+}
+
 func TestALaggardStaysOfflineThroughElectionsAndRestarts(t *testing.T) {
 	run(t, 2, func(_ *testing.T, g *rig) {
 		g.put(growing, 0, 1)

@@ -18,6 +18,8 @@ type Load struct {
 	// StandsFor names the growing segments of which the change gives up a replica. This one
 	// must first be as far along as any of theirs was when it was ordered.
 	StandsFor []placement.SegmentID
+	// Settings are the table's, as the change leaves them.
+	Settings placement.Attrs
 }
 
 // Ticket is the loads for one change.
