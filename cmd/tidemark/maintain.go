@@ -21,9 +21,11 @@ func init() {
 func newDrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain SERVER",
-		Short: "Take a server out of use, and wait until every connected router has",
-		Long: "Mark a server as draining, and return once every connected router has stopped\n" +
-			"choosing it. This is refused if the server holds a segment's last usable or last\n" +
+		Short: "Make a server routers' second choice, and wait until every connected router knows",
+		Long: "Mark a server as draining, and return once every connected router knows.\n" +
+			"Routers then prefer other servers. It still gets retries and hedges, and first\n" +
+			"requests when the other replicas' servers are down, full, failing or slow.\n\n" +
+			"This is refused if the server holds a segment's last usable or last\n" +
 			"confirmed replica, or is the last with all of a strict_groups partition.",
 		Args: arguments("SERVER"),
 	}
