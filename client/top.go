@@ -36,7 +36,7 @@ type TopLine struct {
 	RefusedWork float64 `json:"refused_work"`
 	// Refusals counts the requests a second that servers were too full for.
 	Refusals float64 `json:"refusals"`
-	// Workers is how many there are, for a server and for the total.
+	// Workers is how many there are, for a server and for the total. It is 0 if there is no limit.
 	Workers int `json:"workers,omitempty"`
 }
 

@@ -17,7 +17,7 @@ func Top(t client.Top, most int) string {
 		}
 		p.row(heading, "WORKERS", "SHARE", "REFUSED/S", last)
 		for _, l := range lines[:min(most, len(lines))] {
-			// A server's share is of its own workers, and any other of all the work.
+			// A server's share is of its own workers if they are limited, and any other of all the work.
 			whole := t.Total.Work
 			if l.Workers > 0 {
 				whole = float64(l.Workers)
@@ -35,8 +35,11 @@ func Top(t client.Top, most int) string {
 	if t.Seconds == 0 {
 		p.line("No server has reported its work in the last few seconds.")
 	} else {
-		p.line("Over %d s, %.2f of %s were busy (%s), and servers refused %s requests a second.",
-			t.Seconds, t.Total.Work, Count(t.Total.Workers, "worker"), percent(t.Total.Work, float64(t.Total.Workers)), rate(t.Total.Refusals))
+		busy := "workers were busy"
+		if t.Total.Workers > 0 {
+			busy = fmt.Sprintf("of %s were busy (%s)", Count(t.Total.Workers, "worker"), percent(t.Total.Work, float64(t.Total.Workers)))
+		}
+		p.line("Over %d s, %.2f %s, and servers refused %s requests a second.", t.Seconds, t.Total.Work, busy, rate(t.Total.Refusals))
 	}
 	p.balancer(t.Balancer)
 	return p.text()

@@ -34,6 +34,9 @@ type Sample struct {
 	Refused bool
 }
 
+// Unlimited is so many workers that no request waits for one. A stub has them unless it is given a number.
+const Unlimited = 1 << 20
+
 // Report is what one server was asked to do since its last report.
 type Report struct {
 	// Server is filled in by the store, which knows whose link the report came over.

@@ -61,6 +61,18 @@ func TestTopNamesTheTableThatOverloadsThreeServers(t *testing.T) {
 	})
 }
 
+func TestTopCountsNoWorkersOfStubsThatHaveNoLimit(t *testing.T) {
+	t.Parallel()
+	_, sh := start(t, clustertest.Options{Stores: 1, Routers: 1})
+	clustertest.Eventually(t, patience, func() error {
+		sh.run("query", "orders")
+		if out := sh.run("top"); !regexp.MustCompile(`s, [\d.]+ workers were busy, and`).MatchString(out) {
+			return fmt.Errorf("it prints:\n%s", out)
+		}
+		return nil
+	})
+}
+
 func TestTheStatusPageNamesTheTableThatOverloadsThreeServers(t *testing.T) {
 	t.Parallel()
 	open := browser(t)

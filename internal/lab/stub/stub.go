@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/durable"
+	"github.com/tidemark/tidemark/internal/heat"
 	"github.com/tidemark/tidemark/internal/lab/stub/work"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -25,8 +26,6 @@ const (
 	// Loading costs one sync whatever the batch. Many calls may be under way
 	// so that a load delay slows each order without queueing them.
 	loadBatch, loadParallel = 4096, 64
-	// ampleWorkers lets a reply delay slow each request without queueing them.
-	ampleWorkers = 1 << 20
 )
 
 // Config describes one stub.
@@ -81,7 +80,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		cfg.Workers, cfg.InOrder = cmp.Or(cfg.Workers, cfg.Work.Workers), cfg.Work.InOrder
 		s.machine = work.NewMachine[*dataserver.Call](cfg.Work, cfg.Name, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	}
-	cfg.Workers = cmp.Or(cfg.Workers, ampleWorkers)
+	cfg.Workers = cmp.Or(cfg.Workers, heat.Unlimited) // So a reply delay slows each request without queueing them.
 	if s.server, err = dataserver.New(cfg.Config); err != nil {
 		return err
 	}

@@ -146,10 +146,13 @@ func (ls list) ranked(byPartition bool) []client.TopLine {
 	return lines
 }
 
-// rounded keeps a microsecond of work a second, which is finer than any sample.
+// rounded keeps a microsecond of work a second, which is finer than any sample. It leaves out a count of workers that is no limit.
 func rounded(l client.TopLine) client.TopLine {
 	for _, x := range []*float64{&l.Work, &l.RefusedWork, &l.Refusals} {
 		*x = math.Round(*x*1e6) / 1e6
+	}
+	if l.Workers >= heat.Unlimited {
+		l.Workers = 0
 	}
 	return l
 }

@@ -58,6 +58,7 @@ export function showWork(source, viewAge) {
     breakdown("Client", top.clients.filter((l) => l.client), (l) => ` / ${visible(l.client)}`),
   ].filter(Boolean);
   const narrowed = q || onlyTable || onlyServer;
-  fill("work", { title: `Work (${top.total.work.toFixed(1)} of ${count(top.total.workers ?? 0)} workers)`, old, hidden: Boolean(segment) || (!lists.length && Boolean(narrowed || !top.balancer)) },
+  const limit = top.total.workers ? ` of ${count(top.total.workers)}` : "";
+  fill("work", { title: `Work (${top.total.work.toFixed(1)}${limit} workers)`, old, hidden: Boolean(segment) || (!lists.length && Boolean(narrowed || !top.balancer)) },
     element("div", "", ...lists), element("h3", "", "Balancer"), ...describeBalancer(top.balancer));
 }
