@@ -3,6 +3,9 @@ package upgrade
 import (
 	"flag"
 	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,6 +17,9 @@ import (
 )
 
 var released = flag.String("from", "", "the last release's program")
+
+// engines is how many of the servers are sidecars. The rest are stubs.
+const engines = 2
 
 var must = clustertest.Must
 
@@ -32,7 +38,7 @@ func TestAnUpgradeFailsNoQueryAndNoChange(t *testing.T) {
 func upgrade(t *testing.T, order []cluster.Role) {
 	current := clustertest.Binary(t)
 	c := clustertest.Start(t, clustertest.Options{
-		Binary: *released, Routers: 2, Servers: servers, Engines: 2, Balancer: true,
+		Binary: *released, Routers: 2, Servers: servers, Engines: engines, Balancer: true,
 		Nodes: map[string]cluster.NodeOptions{"engine": {Binary: current}},
 	})
 	var ops []client.Op
@@ -43,6 +49,8 @@ func upgrade(t *testing.T, order []cluster.Role) {
 	}
 	clustertest.Apply(t, c, ops...)
 	clustertest.Settle(t, c)
+	backup := filepath.Join(t.TempDir(), "backup")
+	runReleased(t, "backup", backup, "--stores", strings.Join(c.Store().URLs, ","))
 	finish := startTraffic(t, c)
 	balanceTo(t, c, 3)
 
@@ -51,10 +59,7 @@ func upgrade(t *testing.T, order []cluster.Role) {
 	must(t, balancer.Terminate(t.Context()))
 	for _, role := range order {
 		for _, n := range c.Nodes(role) {
-			must(t, n.Terminate(t.Context()))
-			n.Configure(func(o *cluster.NodeOptions) { o.Binary = current })
-			must(t, n.Start())
-			must(t, n.WaitReady(t.Context()))
+			restart(t, n, current)
 			time.Sleep(time.Second) // Each mix of builds gets some traffic.
 		}
 		if role == cluster.Store && role == order[0] {
@@ -68,6 +73,58 @@ func upgrade(t *testing.T, order []cluster.Role) {
 	clustertest.Apply(t, c, sized)
 	balanceTo(t, c, 4)
 	finish()
+	goBack(t, c, backup)
+}
+
+// goBack restores the backup with the old build, and returns the routers and servers to it.
+// That build cannot read a new router's placement, so every change since the backup is undone.
+func goBack(t *testing.T, c *cluster.Cluster, backup string) {
+	must(t, c.Nodes(cluster.Balancer)[0].Terminate(t.Context()))
+	members := c.Nodes(cluster.Store)
+	for _, n := range members {
+		n.Kill()
+		n.Configure(func(o *cluster.NodeOptions) { o.Binary = *released })
+	}
+	runReleased(t, "restore", backup, "--dir", members[0].Dir, "--name", members[0].Name)
+	for _, n := range members {
+		must(t, n.Start())
+	}
+	must(t, c.WaitReady(t.Context()))
+	sidecars, stubs := c.Nodes(cluster.Server)[:engines], c.Nodes(cluster.Server)[engines:]
+	for _, n := range slices.Concat(c.Nodes(cluster.Router), sidecars) {
+		restart(t, n, *released)
+	}
+	for _, n := range stubs { // The old build refuses a stub's new journal.
+		must(t, n.Wipe())
+		n.Configure(func(o *cluster.NodeOptions) { o.Binary = *released })
+		must(t, n.Start())
+		clustertest.Settle(t, c)
+	}
+
+	added := client.Segment{Table: table, Name: "back", Rows: 1, Replicas: []string{"server-000"}}
+	clustertest.Apply(t, c, client.Op{Op: client.OpAdd, Segment: added})
+	clustertest.Settle(t, c)
+	for i := range c.Nodes(cluster.Router) {
+		after, err := c.Router(i).Query(t.Context(), client.Query{Table: table})
+		must(t, err)
+		if want := segments + added.Rows; after.Rows != want {
+			t.Errorf("back on the old build, router %d counts %d rows; want %d", i, after.Rows, want)
+		}
+	}
+}
+
+func restart(t *testing.T, n *cluster.Node, binary string) {
+	must(t, n.Terminate(t.Context()))
+	n.Configure(func(o *cluster.NodeOptions) { o.Binary = binary })
+	must(t, n.Start())
+	must(t, n.WaitReady(t.Context()))
+}
+
+func runReleased(t *testing.T, args ...string) {
+	out, err := exec.CommandContext(t.Context(), *released, args...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", args[0], err, out)
+	}
 }
 
 // balanceTo raises both tables' replicas, and waits for the balancer to bring the one that no writer changes to it.
