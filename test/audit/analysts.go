@@ -69,6 +69,9 @@ func setting(table string, pairs ...string) op {
 // open gives the tables their settings, and waits until every router has them. The
 // halves' ranges are random, so to join them takes force.
 func (c *clients) open(rng *rand.Rand, s *shop) error {
+	if c.record.Engines {
+		c.commit(rand.New(rand.NewPCG(0, 0)), change{Ops: dashboardSettings()})
+	}
 	first := setting(batches, "partition_function", "murmur2", "partition_count", "8")
 	s.history = s.history.with(first.Settings)
 	version := c.version(rng, change{Force: true, Ops: []op{first, setting(recents, "partition_function", "fnv", "partition_count", "9"),
@@ -159,10 +162,10 @@ func saleQuery(rng *rand.Rand) query {
 func (c *clients) analyse(rng *rand.Rand, router node, q query) {
 	serial := c.ids.Add(1)
 	id := fmt.Sprint("ask-", serial)
-	merge := map[string][]string{"by": {"bucket"}, "sum": {"rows"}}
+	m := &merge{By: []string{"bucket"}, Sum: []string{"rows"}}
 	q.Payload = json.RawMessage(`{"buckets":3}`)
 	if c.record.Engines {
-		merge = merging
+		m = merging
 		// A payload that was decoded and encoded again on its way would not keep these spellings.
 		filler := `[1.0,1e400,"\u00e9é\/",{"b":1,"a":2,"a":3},"` + strings.Repeat("x", pick(rng, []int{0, 0, 0, 0, 0, 0, 0, 100, 100, 20_000})) + `"]`
 		o := order{Serial: serial, Filler: json.RawMessage(filler)}
@@ -174,14 +177,14 @@ func (c *clients) analyse(rng *rand.Rand, router node, q query) {
 		case 2:
 			o.Lacks = serverName(rng.IntN(servers))
 		case 3:
-			merge = map[string][]string{"sum": {misspelt}}
+			m = &merge{Sum: []string{misspelt}}
 		case 4:
 			o.Padded = q.Table != wide
 		}
 		q.Payload, _ = json.Marshal(o)
 	}
 	if rng.IntN(2) == 0 {
-		q.Merge = merge
+		q.Merge = m
 	}
 	q.Explain = q.Table != sales && rng.IntN(2) == 0
 	x := c.send(router, &exchange{Query: q, ID: id})
@@ -194,10 +197,10 @@ func (c *clients) analyse(rng *rand.Rand, router node, q query) {
 		return
 	}
 	defer response.Body.Close()
-	m := &memory{HTTP: response.StatusCode}
-	if json.NewDecoder(response.Body).Decode(m) == nil {
-		m.At = c.now()
-		x.Remembered = m
+	kept := &memory{HTTP: response.StatusCode}
+	if json.NewDecoder(response.Body).Decode(kept) == nil {
+		kept.At = c.now()
+		x.Remembered = kept
 	}
 }
 
@@ -252,6 +255,9 @@ var mistakes = []mistake{
 	{Body: `{"table":"sales_live","partitions":[9]}`, Names: "partition"},
 	{Body: `{"table":"sales","partitions":[1]}`, Names: "partition"}, // Its halves never have the same count.
 	{Body: `{"table":"wide","payload":{},"merge":{"by":["twice"],"sum":["twice"]}}`, Names: "twice"},
+	{Body: `{"table":"wide","payload":{},"merge":{"sum":["n"],"limit":3}}`, Names: "limit"},
+	{Body: `{"table":"wide","payload":{},"merge":{"by":["k"],"limit":0}}`, Names: "limit"},
+	{Body: `{"table":"wide","payload":{},"merge":{"by":["k"],"order":["-unnamed"]}}`, Names: "unnamed"},
 }
 
 func (c *clients) blunder(rng *rand.Rand) {

@@ -94,7 +94,7 @@ var analystCorruptions = map[string]func(*record){
 	"rejected: other words":              analysis(func(_ *record, x []*exchange) { x[rejection].Answer.Error = "bad query" }),
 	"rejected: a sound query":            analysis(func(_ *record, x []*exchange) { x[rejection].Query.Payload = nil }),
 	"rejected: a misspelling is merged": analysis(func(_ *record, x []*exchange) {
-		x[merged].Query.Merge = map[string][]string{"sum": {misspelt}}
+		x[merged].Query.Merge = &merge{Sum: []string{misspelt}}
 	}),
 	"rejected: a rejection is passed over": analysis(func(r *record, x []*exchange) {
 		l := line{key: key{recents, "p"}, Replicas: []string{"y"}}
@@ -159,7 +159,11 @@ func TestResultsHoldUnderFaults(t *testing.T) {
 	for seed, servers := range map[uint64]string{3: "engine", 4: "stubs"} {
 		t.Run(servers, func(t *testing.T) {
 			v := audit(t, config{seed: seed, duration: wave, stores: 3, routers: 2, faults: 4, bulk: 100, gap: 100 * time.Millisecond, analysts: servers})
-			for kind := range strings.FieldsSeq("results merged keyed hybrid rerouted cut") {
+			kinds := "results merged keyed hybrid rerouted cut"
+			if servers == "engine" {
+				kinds += " streamed shared hung_up ordered one_row whole_rows over_quota"
+			}
+			for kind := range strings.FieldsSeq(kinds) {
 				if v.kinds[kind] == 0 {
 					t.Errorf("no answer was of the kind %q", kind)
 				}

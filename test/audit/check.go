@@ -15,7 +15,8 @@ var rules = []string{"covers", "form", "replica", "forward", "lag", "age", "stal
 	"durable", "atomic", "once", "refusal", "order", "guards", "confirmed", "reads", "excuse", "heals", "progress",
 	"last_copy", "repeatable", "strict", "revert", "drain", "import",
 	"results", "merge", "rejected", "keys", "hybrid", "retry", "cause", "sent", "payload", "ids", "zone",
-	"generation", "target", "extra", "picked", "retention", "seam", "roles", "restore"}
+	"generation", "target", "extra", "picked", "retention", "seam", "roles", "restore",
+	"streams", "laggard", "shared", "ordered", "quota"}
 
 type violation struct{ rule, detail string }
 
@@ -70,11 +71,12 @@ func check(r *record) verdict {
 		c.checkMistake(m)
 	}
 	c.checkReceipts()
-	c.checkHealing(t)
+	c.checkCrowds()
+	c.checkQuotas()
 	for _, k := range r.Knocks {
 		c.checkKnock(k)
 	}
-	for kind, count := range map[string]int{"switches": c.checkGenerations(), "balanced": c.checkTargets(t), "extra": c.checkExtra(t),
+	for kind, count := range map[string]int{"laggards": c.checkHealing(t), "switches": c.checkGenerations(), "balanced": c.checkTargets(t), "extra": c.checkExtra(t),
 		"expired": len(c.expected[present]) - len(c.matching(&query{Table: present}, c.head)), "knocks": len(r.Knocks), "slow_deadlines": len(t.owed[slowRouter])} {
 		if count > 0 {
 			v.kinds[kind] = count
@@ -116,7 +118,7 @@ func judgeEach[T any](c *checker, items []T, judge func(*checker, T)) {
 
 func (c *checker) checkAnswer(x *exchange, t *times) {
 	if c.checkForm(x) {
-		if slices.Contains([]string{sales, batches, recents, wide, zoned}, x.Query.Table) {
+		if slices.Contains([]string{sales, batches, recents, wide, zoned, clicks, metered}, x.Query.Table) {
 			c.checkAnalysis(x, t)
 		} else if x.Query.Table == stitched {
 			c.checkSeam(x)
@@ -153,6 +155,7 @@ func (v *verdict) count(x *exchange, t *times) {
 		v.calm++
 	}
 	a, answered := &x.Answer, x.HTTP == 200
+	m := cmp.Or(x.Query.Merge, merging)
 	sent := 0
 	for _, names := range a.Plan {
 		sent += len(names)
@@ -160,6 +163,8 @@ func (v *verdict) count(x *exchange, t *times) {
 	for kind, is := range map[string]bool{
 		"looked_up": x.Remembered != nil, "results": a.Results != nil, "merged": a.Result != nil, "rejected": a.Reason == "rejected",
 		"keyed": answered && len(x.Query.Keys) > 0, "hybrid": answered && len(a.Halves) == 2, "rerouted": answered && x.Current != 0,
+		"streamed": a.Progress != 0, "shared": a.Shared, "shared_stream": a.Shared && a.Progress != 0, "hung_up": x.HTTP == 0 && x.HangUp != 0, "over_quota": a.Reason == "over_quota",
+		"ordered": answered && m.Order != nil, "one_row": answered && m.Sum != nil && m.By == nil, "whole_rows": answered && m.Sum == nil,
 		"cut": x.Query.Table == wide && len(a.Results) > 2*a.Servers,
 		// With no fault in the run at that moment, and none ordered, only a hedge or a move sends a segment twice.
 		"hedged": a.Status == "complete" && !x.Route && sent > a.Segments && x.Query.Payload != nil && !t.anyTrouble(x.span) &&

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -155,7 +156,9 @@ func (c *clients) send(router node, x *exchange) *exchange {
 	if x.Route {
 		path = "/v1/route"
 	}
-	x.span, x.HTTP = c.post(router.URL+path, x.ID, x.Query, &x.Answer)
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(x.HangUp, never))
+	defer cancel()
+	x.span, x.HTTP = c.postWithin(ctx, router.URL+path, x.ID, x.Query, &x.Answer)
 	keep(c.record, &c.record.Answers, x)
 	return x
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -96,8 +97,13 @@ func (c *cluster) now() time.Duration { return time.Since(c.began) }
 // post sends one request and decodes the reply. Its status is 0 if no whole reply came, and -1 if
 // the reply was not JSON.
 func (c *cluster) post(url, id string, request, reply any) (when span, status int) {
+	return c.postWithin(context.Background(), url, id, request, reply)
+}
+
+// postWithin hangs up when ctx ends.
+func (c *cluster) postWithin(ctx context.Context, url, id string, request, reply any) (when span, status int) {
 	body, _ := json.Marshal(request)
-	r, err := http.NewRequest(http.MethodPost, url, bytes.NewReader(body))
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return when, 0
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -20,8 +19,9 @@ type engines struct {
 	*httptest.Server
 	record *record
 
-	mu   sync.Mutex
-	held map[string]map[uint64]*segment // by server and id
+	mu      sync.Mutex
+	held    map[string]map[uint64]*segment // by server and id
+	stalled map[string]time.Time           // by server: since when
 }
 
 // receipt is one request that an engine got.
@@ -47,6 +47,8 @@ type order struct {
 	Fails  string          `json:"fails,omitempty"`  // this server replies 500
 	Lacks  string          `json:"lacks,omitempty"`  // this server names every other id as missing
 	Padded bool            `json:"padded,omitempty"` // rows have a long column that no merge names
+	Whole  bool            `json:"whole,omitempty"`  // rows are not grouped
+	Slow   int             `json:"slow,omitempty"`   // milliseconds that each request takes besides
 	Filler json.RawMessage `json:"filler,omitempty"`
 }
 
@@ -60,7 +62,7 @@ func orderIn(payload []byte) (o order) {
 func poisoned(s *segment) bool { return s.hash%16 == 0 }
 
 func startEngines(r *record) *engines {
-	e := &engines{record: r, held: map[string]map[uint64]*segment{}}
+	e := &engines{record: r, held: map[string]map[uint64]*segment{}, stalled: map[string]time.Time{}}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{server}/segments", e.list)
 	mux.HandleFunc("POST /{server}/load", e.load)
@@ -105,13 +107,16 @@ func receive(w http.ResponseWriter, r *http.Request, body any) bool {
 }
 
 func (e *engines) list(w http.ResponseWriter, r *http.Request) {
-	ids := []id{}
+	ids, progress, server := []id{}, map[id]int64{}, r.PathValue("server")
 	e.mu.Lock()
-	for n := range maps.Keys(e.held[r.PathValue("server")]) {
+	for n, s := range e.held[server] {
 		ids = append(ids, id(n))
+		if s.Growing {
+			progress[id(n)] = e.progress(server)
+		}
 	}
 	e.mu.Unlock()
-	respond(w, http.StatusOK, map[string]any{"ids": ids})
+	respond(w, http.StatusOK, map[string]any{"ids": ids, "progress": progress})
 }
 
 func (e *engines) load(w http.ResponseWriter, r *http.Request) {
@@ -173,8 +178,13 @@ func (e *engines) query(w http.ResponseWriter, r *http.Request) {
 	e.mu.Unlock()
 	keep(e.record, &e.record.Receipts, got)
 
+	var streamed map[string]any
+	if body.Table == clicks {
+		streamed = e.readStream(server, found, body.Start, body.End)
+		streamed["missing"] = missing
+	}
 	// The cost for each segment gets large queries cut, and the stalls get requests hedged.
-	work := 500*time.Microsecond + time.Duration(len(found))*50*time.Microsecond
+	work := 500*time.Microsecond + time.Duration(len(found))*50*time.Microsecond + time.Duration(o.Slow)*time.Millisecond
 	if rand.IntN(100) == 0 {
 		work += 100 * time.Millisecond
 	}
@@ -188,6 +198,14 @@ func (e *engines) query(w http.ResponseWriter, r *http.Request) {
 		respond(w, http.StatusInternalServerError, map[string]any{"error": "failing as ordered"})
 	case o.Reject != "" && slices.ContainsFunc(found, poisoned):
 		respond(w, http.StatusBadRequest, map[string]any{"error": o.Reject})
+	case streamed != nil:
+		respond(w, http.StatusOK, streamed)
+	case o.Whole:
+		var events []event
+		for _, s := range found {
+			events = append(events, eventsOf(s, body.Start, body.End)...)
+		}
+		respond(w, http.StatusOK, map[string]any{"result": spell(events, rand.IntN(2)), "missing": missing})
 	case o.Serial == 0:
 		respond(w, http.StatusOK, map[string]any{"result": []row{}, "missing": missing})
 	default:

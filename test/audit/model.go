@@ -38,7 +38,7 @@ func sameContent(a, b line) bool { return sameData(a, b) && slices.Equal(a.liste
 // sameData compares all but the servers.
 func sameData(a, b line) bool {
 	return a.key == b.key && a.Rows == b.Rows && sameBound(a.Start, b.Start) && sameBound(a.End, b.End) &&
-		sameBound(a.Partition, b.Partition) && a.Content == b.Content && a.URI == b.URI
+		sameBound(a.Partition, b.Partition) && a.Content == b.Content && a.URI == b.URI && a.Growing == b.Growing
 }
 
 func (q *query) matches(s *segment) bool {

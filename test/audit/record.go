@@ -28,12 +28,16 @@ type record struct {
 	Engines   bool // the servers ran the audit's engine, which gave the next two
 	Loads     []loaded
 	Receipts  []*receipt
+	Stalls    []stall
+	Began     time.Duration // from the recorder's start, by which engines tell the time, to the start of the clock
 	Log       []logLine     // read once, after the last fault
 	Watched   time.Duration // servers were asked what they hold until then
 	Healed    time.Duration // requests from here on met a cluster that had had time to heal
 
 	mu sync.Mutex
 }
+
+var started = time.Now()
 
 // keep appends to one of the record's lists.
 func keep[T any](r *record, list *[]T, item T) {
@@ -60,6 +64,7 @@ type line struct {
 	Rows      int64    `json:"rows,omitempty"`
 	Content   string   `json:"content,omitempty"`
 	URI       string   `json:"uri,omitempty"`
+	Growing   bool     `json:"growing,omitempty"`
 	Replicas  []string `json:"replicas,omitempty"`
 	Offline   []string `json:"offline,omitempty"`
 }
@@ -124,12 +129,22 @@ type query struct {
 	Segments     []string `json:"segments,omitempty"`
 	Exclude      []string `json:"exclude_servers,omitempty"`
 
-	Priority string              `json:"priority,omitempty"`
-	Affinity string              `json:"affinity,omitempty"`
-	Prefer   map[string]string   `json:"prefer,omitempty"`
-	Keys     []string            `json:"keys,omitempty"`
-	Payload  json.RawMessage     `json:"payload,omitempty"`
-	Merge    map[string][]string `json:"merge,omitempty"`
+	Priority string            `json:"priority,omitempty"`
+	Affinity string            `json:"affinity,omitempty"`
+	Prefer   map[string]string `json:"prefer,omitempty"`
+	Keys     []string          `json:"keys,omitempty"`
+	Payload  json.RawMessage   `json:"payload,omitempty"`
+	Merge    *merge            `json:"merge,omitempty"`
+	Client   string            `json:"client,omitempty"`
+}
+
+type merge struct {
+	By    []string `json:"by,omitempty"`
+	Sum   []string `json:"sum,omitempty"`
+	Min   []string `json:"min,omitempty"`
+	Max   []string `json:"max,omitempty"`
+	Order []string `json:"order,omitempty"`
+	Limit int      `json:"limit,omitempty"`
 }
 
 type answer struct {
@@ -152,6 +167,8 @@ type answer struct {
 	Router    string            `json:"router,omitempty"`
 	RequestID string            `json:"request_id,omitempty"`
 	Servers   int               `json:"servers,omitempty"`
+	Shared    bool              `json:"shared,omitempty"`
+	Progress  int64             `json:"progress,omitempty"`
 	Halves    []half            `json:"halves,omitempty"`
 	Result    json.RawMessage   `json:"result,omitempty"`
 	Results   []json.RawMessage `json:"results,omitempty"`
@@ -175,6 +192,8 @@ type exchange struct {
 
 	ID         string // sent as X-Request-Id
 	Remembered *memory
+	Crowd      int64         // names those that were sent together with one payload
+	HangUp     time.Duration // if set, the client waits no longer
 	Current    time.Duration // for a retry on another router: its version was not replaced before then
 }
 

@@ -12,9 +12,13 @@ func (c *checker) checkReceipts() {
 			c.fail("ids", "id %d stood for %s, and then for %s", l.ID, brief(first), brief(l))
 		}
 	}
-	asked := map[int64]*exchange{}
+	type request struct {
+		serial int64
+		id     string
+	}
+	asked := map[request]*exchange{}
 	for _, x := range c.Answers {
-		asked[orderIn(x.Query.Payload).Serial] = x
+		asked[request{orderIn(x.Query.Payload).Serial, x.ID}] = x
 	}
 	for _, r := range c.Receipts {
 		if r.Version < c.Base {
@@ -22,7 +26,7 @@ func (c *checker) checkReceipts() {
 		}
 		part := query{Table: r.Table, Start: r.Start, End: r.End}
 		if r.Payload != "" {
-			part = c.checkPayload(r, asked[orderIn([]byte(r.Payload)).Serial], part)
+			part = c.checkPayload(r, asked[request{orderIn([]byte(r.Payload)).Serial, r.RequestID}], part)
 		}
 		for _, n := range r.IDs {
 			l := meaning[n]
@@ -38,7 +42,7 @@ func (c *checker) checkReceipts() {
 
 // checkPayload returns the part of the client's query that a request is for, or else the fallback.
 func (c *checker) checkPayload(r *receipt, x *exchange, fallback query) query {
-	if x == nil || string(x.Query.Payload) != r.Payload || x.ID != r.RequestID {
+	if x == nil || string(x.Query.Payload) != r.Payload {
 		c.fail("payload", "no client sent these bytes under this request id: %s", brief(r))
 		return fallback
 	}

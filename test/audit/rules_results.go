@@ -31,7 +31,9 @@ func (c *checker) checkAnalysis(x *exchange, t *times) {
 			v.rule, v.detail = "keys", fmt.Sprintf("with keys %q, %s", x.Query.Keys, v.detail)
 		}
 	}
-	if x.HTTP == 200 && x.Query.Payload != nil && a.Missing.Count == len(a.Missing.Segments) {
+	if x.HTTP == 200 && x.Query.Table == clicks {
+		c.checkStream(x, t)
+	} else if x.HTTP == 200 && x.Query.Payload != nil && a.Missing.Count == len(a.Missing.Segments) {
 		c.checkResult(x, parts)
 	}
 }
@@ -105,6 +107,16 @@ func (c *checker) checkResult(x *exchange, parts []query) {
 		}
 		return
 	}
+	if !x.Query.Merge.plain() {
+		var events []event
+		for _, part := range parts {
+			for _, s := range c.covered(x, &part) {
+				events = append(events, eventsOf(s, part.Start, part.End)...)
+			}
+		}
+		c.checkOrdered(x, events)
+		return
+	}
 	var want, got totals
 	for _, part := range parts {
 		for _, s := range c.covered(x, &part) {
@@ -115,7 +127,7 @@ func (c *checker) checkResult(x *exchange, parts []query) {
 			}
 		}
 	}
-	if slices.Contains(x.Query.Merge["sum"], misspelt) {
+	if x.Query.Merge.misspells() {
 		if want != (totals{}) {
 			c.blame("rejected", x, "no row has the merge's column")
 		}
@@ -169,7 +181,7 @@ func (c *checker) checkCause(x *exchange) {
 	}
 	if a.Reason == "rejected" {
 		words := orderIn(x.Query.Payload).Reject
-		if slices.Contains(x.Query.Merge["sum"], misspelt) {
+		if x.Query.Merge.misspells() {
 			words = misspelt
 		}
 		if words == "" || !strings.Contains(a.Error, words) {

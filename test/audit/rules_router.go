@@ -8,7 +8,7 @@ import (
 )
 
 var refusals = map[string]int{"incomplete": 503, "not_ready": 503, "behind": 503, "too_old": 503,
-	"overloaded": 429, "unknown_table": 404, "version_gone": 410, "rejected": 422}
+	"overloaded": 429, "over_quota": 429, "unknown_table": 404, "version_gone": 410, "rejected": 422}
 
 func (c *checker) blame(rule string, x *exchange, format string, args ...any) {
 	c.fail(rule, "%s: %s", fmt.Sprintf(format, args...), brief(x))
@@ -228,6 +228,9 @@ func (c *checker) checkTiming(x *exchange, t *times) {
 // checkService requires a cause for each failure, so that refusing is not a way to pass.
 func (c *checker) checkService(x *exchange, t *times) {
 	a := &x.Answer
+	if x.HTTP == 0 && x.HangUp != 0 {
+		return
+	}
 	if x.From >= c.Healed && (x.HTTP != 200 || a.Stale) {
 		c.blame("heals", x, "no fresh answer after the last fault")
 	}

@@ -30,6 +30,7 @@ func (c *checker) checkWrite(w *write, t *times) {
 			c.fail("order", "%s got version %d, but %d was seen before it was sent", w.Change.ID, first.Version, seen)
 		}
 		c.checkMade(w, first.Version)
+		c.checkStandIn(w, first, t)
 	}
 }
 
@@ -163,7 +164,7 @@ func (c *checker) refusable(w *write, a attempt, t *times) bool {
 			a.Code == "malformed" && slices.ContainsFunc(ops, func(o op) bool { return o.Op == "move" && o.From == o.To }),
 			a.Code == "changed" && w.Change.IfVersion != 0 && c.changedBetween(ops, w.Change.IfVersion, v, false),
 			a.Code == "needs_force" && !w.Change.Force && (c.hidesLiveRows(ops, v) || c.shrinks(ops, v) || c.strands(ops, v, unusable) || c.entrusts(ops, v, usable(v)) || c.splits(ops, v, usable(v))),
-			a.Code == "unconfirmed" && c.mayNotLoad(ops, v, a.span, t):
+			a.Code == "unconfirmed" && (c.mayNotLoad(ops, v, a.span, t) || c.mayLag(ops, a.span)):
 			return true
 		}
 	}
@@ -227,7 +228,8 @@ func (c *checker) checkRead(r *read, t *times) {
 	}
 }
 
-func (c *checker) checkHealing(t *times) {
+// checkHealing returns how many growing replicas went offline for their lag.
+func (c *checker) checkHealing(t *times) (laggards int) {
 	if keys := c.unhealed(); len(keys) > 0 {
 		c.fail("heals", "%d segments never got all their replicas back, such as %s", len(keys), brief(c.logged[keys[0]].at(c.head)))
 	}
@@ -243,10 +245,12 @@ func (c *checker) checkHealing(t *times) {
 			window.From = max(window.From, sentAt(w))
 		}
 		window.To = t.seen.reached(entry.Version)
+		laggards += c.checkLagging(entry, window, t)
 		for server, state := range entry.Servers {
 			if state == "down" && c.declared[server].at(entry.Version) != "down" && !t.troubled(server, window) {
 				c.fail("excuse", "version %d, made within %v, marked %s down without a fault", entry.Version, window, server)
 			}
 		}
 	}
+	return laggards
 }

@@ -55,6 +55,8 @@ func run(cfg config) (*record, error) {
 			r.Placement = append(r.Placement, stock.segments[k].line)
 		}
 	}
+	var e *engines
+	var stream [streamPartitions][]line
 	switch cfg.analysts {
 	case "", "stubs":
 		if cfg.balancer { // The hot partition then fills its two servers.
@@ -63,9 +65,10 @@ func run(cfg config) (*record, error) {
 			cfg.nodeFlags = append(cfg.nodeFlags, "server=--work=reference")
 		}
 	case "engine":
-		e := startEngines(r)
+		e = startEngines(r)
 		defer e.Close()
 		r.Engines = true
+		stream = stockDashboards(rand.New(rand.NewPCG(0, cfg.seed)), r)
 		count := servers
 		if cfg.chores {
 			count += len(spares)
@@ -86,6 +89,7 @@ func run(cfg config) (*record, error) {
 			return nil, err
 		}
 	}
+	r.Began = cluster.began.Sub(started)
 	c := &clients{cluster: cluster, record: r, basic: cfg.basic, sources: filepath.Join(cfg.dir, "sources")}
 	first, err := c.read(c.Stores[0], "", 0)
 	if err != nil {
@@ -192,6 +196,18 @@ func run(cfg config) (*record, error) {
 	}
 	if cfg.tls {
 		client(4*cfg.gap, func(rng *rand.Rand) { unknocked = cmp.Or(unknocked, c.knock(rng)) })
+	}
+	if r.Engines {
+		for _, lines := range stream {
+			client(time.Second, func(rng *rand.Rand) { lines = c.ingestStream(rng, lines) })
+		}
+		client(time.Second, func(rng *rand.Rand) { c.stall(rng, e, serverName(2*rng.IntN(servers/2))) })
+		client(4*time.Second, func(rng *rand.Rand) { c.stall(rng, e, serverName(2*rng.IntN(servers/2)+1)) })
+		for _, router := range c.Routers {
+			client(4*cfg.gap, func(rng *rand.Rand) { c.crowd(rng, router) })
+			client(2*cfg.gap, func(rng *rand.Rand) { c.glance(router, streamQuery(rng)) })
+			client(time.Second/(3*clientQuota), func(*rand.Rand) { c.glance(router, query{Table: metered, Client: "greedy"}) })
+		}
 	}
 	err = c.injectFaults(plan, r)
 	group.Wait()
