@@ -91,6 +91,10 @@ var dashboardCorruptions = map[string]func(*record){
 	"shared: another's timeout ends it": dashboards(func(b *board) {
 		reply(b.top, 503, refusal("incomplete", `"count":1,"segments":[{"segment":"a","reason":"timeout"}]`))
 	}),
+	"laggard: it is the only successor": dashboards(func(b *board) {
+		b.Writes[1].Change.Ops[0] = op{Op: "replace", line: line{key: key{Table: clicks}}, Drop: []string{"b"}, Add: []line{{key: key{Segment: "c"}, Growing: true, Replicas: []string{"z"}}}}
+		b.Stalls = []stall{{seconds(19, 23), "z"}}
+	}),
 	"laggard: it stands in": dashboards(func(b *board) {
 		b.Writes[1].Change.Ops[0] = op{Op: "move", line: line{key: key{clicks, "b"}}, From: "x", To: "z"}
 		b.Stalls = []stall{{seconds(19, 23), "z"}}

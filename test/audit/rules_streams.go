@@ -75,7 +75,7 @@ func (c *checker) checkLaggard(x *exchange, read stretch, t *times) {
 		return
 	}
 	for _, other := range c.online(key{clicks, read.Segment}, version) {
-		if c.keptUp(other, lately, t) && c.declared[other].at(version) != "down" && !c.declaredDown(other, t.seen.before(lately.From), version) {
+		if c.keptUp(other, lately, t) && !c.declaredDown(other, t.seen.before(lately.From), version) {
 			c.blame("laggard", x, "%q was read from %s, although %s had kept up", read.Segment, read.Server, other)
 			return
 		}
@@ -119,9 +119,15 @@ func (c *checker) checkLagging(entry logLine, window span, t *times) (taken int)
 // checkStandIn forbids giving up a replica that has kept up for one that is stalled.
 func (c *checker) checkStandIn(w *write, a attempt, t *times) {
 	o, during := w.Change.Ops[0], span{sentAt(w) - noticed/2, a.To}
-	if o.Op == "move" && o.Table == clicks && c.stalledThrough(o.To, during) && c.keptUp(o.From, during, t) &&
-		!t.troubled("store", during) && slices.Contains(c.online(o.key, a.Version-1), o.From) {
-		c.fail("laggard", "version %d moved a growing replica to a server that was not as far along: %s", a.Version, brief(w))
+	if o.Table != clicks || t.troubled("store", during) {
+		return
+	}
+	stalled := func(server string) bool { return c.stalledThrough(server, during) }
+	keptUp := func(server string) bool { return c.keptUp(server, during, t) }
+	switch last := len(o.Add) - 1; {
+	case o.Op == "move" && stalled(o.To) && keptUp(o.From) && slices.Contains(c.online(o.key, a.Version-1), o.From),
+		last >= 0 && o.Add[last].Growing && allOf(o.Add[last].Replicas, stalled) && slices.ContainsFunc(c.online(key{clicks, o.Drop[0]}, a.Version-1), keptUp):
+		c.fail("laggard", "version %d gave up a growing replica for one that was not as far along: %s", a.Version, brief(w))
 	}
 }
 
