@@ -72,8 +72,7 @@ func (j *job) enter() bool {
 		return false
 	}
 
-	if over := r.quotas.refusal(j.began, snapshot, table, j.request.Client); over != "" {
-		j.run.Refuse(overQuota, over)
+	if !j.meter(j.began, snapshot) {
 		return false
 	}
 	j.balanced = table.Settings()[plan.SettingPolicy] == plan.Balanced
@@ -83,6 +82,20 @@ func (j *job) enter() bool {
 		j.exchange.TakeBody()
 	}
 	return j.reserve(j.bodySize)
+}
+
+// meter takes the job from its quotas, or else refuses it and returns false. While the router
+// holds queries there is no snapshot, so the job is metered once its run has one.
+func (j *job) meter(now time.Time, snapshot *placement.Snapshot) bool {
+	if j.metered || snapshot == nil {
+		return true
+	}
+	j.metered = true
+	over := j.router.quotas.refusal(now, snapshot, snapshot.Table(j.query.Table), j.request.Client)
+	if over != "" {
+		j.run.Refuse(overQuota, over)
+	}
+	return over == ""
 }
 
 // start launches a job or has it share another's run, and charges its flow for the loop's time.

@@ -97,15 +97,16 @@ func (j *job) crowdKey() uint64 {
 func (j *job) sameQuery(other *job) bool {
 	a, b := &j.request, &other.request
 	return a.Table == b.Table && j.query.Start == other.query.Start && j.query.End == other.query.End &&
-		a.MinVersion == b.MinVersion && a.MaxAgeMS == b.MaxAgeMS && a.Explain == b.Explain && a.Affinity == b.Affinity &&
+		a.MinVersion == b.MinVersion && a.MaxAgeMS == b.MaxAgeMS && a.Affinity == b.Affinity &&
 		a.AllowPartial == b.AllowPartial && (!a.AllowPartial || j.timeout() == other.timeout()) &&
 		slices.Equal(a.Partitions, b.Partitions) && slices.Equal(a.Keys, b.Keys) && maps.Equal(a.Prefer, b.Prefer) &&
 		bytes.Equal(a.merge, b.merge) && bytes.Equal(a.Payload, b.Payload)
 }
 
 // share seats the job to wait for another's run and returns true, or else leaves it to run now.
+// A query with explain runs alone, since a run that outlasts it cannot list its plan in time.
 func (w *worker) share(j *job) bool {
-	if len(j.request.Payload) == 0 || j.request.route || j.alone {
+	if len(j.request.Payload) == 0 || j.request.route || j.request.Explain || j.alone {
 		return false
 	}
 	now, view := w.Loop.Now(), w.router.feed.View()

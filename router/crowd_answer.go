@@ -57,7 +57,7 @@ func (w *worker) receive(j *job, a *sharedAnswer) {
 	// A run can pin its version just before a query joins, and say so just after.
 	case a == nil || !a.outcome.Versioned || a.outcome.Version < s.view.Snapshot.Version(),
 		a.outcome.Reason == scatter.TooOld, a.outcome.Reason == scatter.Behind, a.outcome.Reason == scatter.NotReady,
-		a.outcome.Reason == overloaded && a.flow != j.flow:
+		a.outcome.Reason == overQuota, a.outcome.Reason == overloaded && a.flow != j.flow:
 		// The refusal is the leader's own. If each joiner led in turn, the last would wait for all.
 		j.alone, j.rejoined = j.rejoined, true
 		w.startOrWait(j)
@@ -151,6 +151,7 @@ func (w *worker) tick(j *job, now time.Time) {
 		x := j.exchange
 		w.verdict.Reset()
 		code := w.router.judge(&w.verdict, j)
+		j.writeHalves(&w.verdict)
 		j.detach()
 		j.accounted = true
 		x.Reply(code, w.verdict.Buf, closing)

@@ -35,6 +35,7 @@ type state struct {
 
 	flow    fair.Flow
 	counted bool               // among those in flight
+	metered bool               // against its quotas
 	waitsIn *admit.Queue[*job] // nil unless it waits, as is waiter
 	waiter  *waiter
 	account *account      // of its flow on this loop, once it has started

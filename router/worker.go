@@ -124,6 +124,7 @@ func (w *worker) touch(j *job) {
 // advance sends what a job has ready, or finishes it. A route's plan is in the
 // scratch, so this must follow its Start or Tick at once.
 func (w *worker) advance(j *job) {
+	j.meter(w.Loop.Now(), j.run.Snapshot())
 	j.notePlan()
 	j.cancelCalls()
 	switch {

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +54,30 @@ func TestARouterThatIsBackFromACutIsReadyOnNoVersionThatLacksADueChange(t *testi
 	due := s.missAChange()
 	if status := awaitReady(); status.Version < due {
 		t.Errorf("version %d is due, and the status is %+v", due, status)
+	}
+}
+
+func TestQueriesThatAreHeldCountAgainstQuotas(t *testing.T) {
+	t.Parallel()
+	r := start(t, clustertest.Options{Binary: *binary})
+	s, address := r.routeSlowly(100_000)
+	limited := client.Op{Op: client.OpTable, Segment: client.Segment{Table: "wide"}, Settings: map[string]string{"quota_qps": "0.001"}}
+	_, err := s.WaitVersion(t.Context(), clustertest.Apply(t, r.Cluster, append(s.segments(1), limited)...))
+	clustertest.Must(t, err)
+	s.missAChange()
+	var asking sync.WaitGroup
+	var admitted atomic.Int32
+	for range 3 {
+		asking.Go(func() {
+			a, err := (&client.Router{URL: address}).Query(t.Context(), client.Query{Table: "wide", Partitions: []int32{0}, TimeoutMS: patience.Milliseconds()})
+			if a.Reason != "over_quota" {
+				admitted.Add(1)
+				t.Logf("got %s %s, %v", a.Status, a.Reason, err)
+			}
+		})
+	}
+	if asking.Wait(); admitted.Load() != 1 {
+		t.Errorf("%d queries passed a quota with room for one", admitted.Load())
 	}
 }
 

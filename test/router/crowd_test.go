@@ -159,6 +159,7 @@ func TestQueriesThatDifferOrHaveNoPayloadShareNothing(t *testing.T) {
 		func(q *client.Query) { q.Partitions = []int32{1} },
 		func(q *client.Query) { q.Merge = &client.Merge{Sum: []string{"n"}} },
 		func(q *client.Query) { q.Explain = true },
+		func(q *client.Query) { q.Explain = true },
 		func(q *client.Query) { q.Affinity = "k" },
 		func(q *client.Query) { q.Prefer = map[string]string{"k": "v"} },
 		func(q *client.Query) { q.AllowPartial = true },
@@ -234,14 +235,16 @@ func TestARunGoesOnUntilItsLastClientHangsUp(t *testing.T) {
 
 func TestEachOfACrowdHasItsOwnTimeout(t *testing.T) {
 	s := newTurnstile(t, false)
+	commit(t, s.Cluster, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "old", Name: "b", Replicas: []string{"x"}}},
+		client.Op{Op: client.OpTable, Segment: client.Segment{Table: "joint"}, Settings: map[string]string{"history_table": "old", "live_table": table, "boundary": "0"}})
 	within := func(ms int64) <-chan result {
 		q := panel
-		q.TimeoutMS = ms
+		q.Table, q.Start, q.TimeoutMS = "joint", new(int64(0)), ms
 		return s.send(t.Context(), 1, q)
 	}
 	timesOut := func(answers <-chan result) {
 		t.Helper()
-		if r := <-answers; r.Reason != "incomplete" || r.Missing.Count != 1 || r.Missing.Segments[0].Reason != "timeout" {
+		if r := <-answers; r.Reason != "incomplete" || r.Missing.Count != 1 || r.Missing.Segments[0].Reason != "timeout" || len(r.Halves) != 1 {
 			t.Fatalf("got %+v (missing %+v), %v", r.Answer, r.Missing, r.err)
 		}
 	}
