@@ -42,13 +42,14 @@ also refuse an engine that gives no progress until its consumer has started.
 
 ## Where it met older features
 
-The first version was wrong in four places. Each was found by reading, and then shown by a test.
+The first version was wrong in five places. Each was found by reading, and then shown by a test.
 
 | Case | What went wrong | Instead |
 | --- | --- | --- |
 | A `drop` and an `add` in one change, or an import | Only `replace` had a successor. With a consumer 2 s behind, a complete answer lost 2 s of rows. | Any growing segment that a change ends has its partition's new ones as successors. |
 | A switch of generations | It ordered no loads, so nothing was compared. | It orders loads for the staged successors alone, and needs one for each. It still edits no segment. |
 | A required zone or tier | Lag took the only replica that routers could ask offline, since one elsewhere kept up. | The last resort is chosen among the replicas that the same routers may ask. |
+| `strict_groups` | Lag took offline the replica on the only server with the whole partition, and queries got `split_partition`. | A last resort is also chosen for the partition. Each server that would have all of it ranks as its worst growing replica. Choosing for each segment alone could keep two segments on two servers. Only a laggard's partition is scanned. |
 | A change that sets `max_lag` | Its loads were judged by the old value, so a laggard was online for one version. | A load carries the settings that its change leaves. |
 
 ## Cost

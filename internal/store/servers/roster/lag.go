@@ -17,15 +17,20 @@ import (
 type lagRules struct {
 	maxLag   int64 // In milliseconds.
 	required plan.Requirement
+	strict   *placement.Table // The table, if it reads each partition from one server.
 }
 
 func lagRulesOf(settings placement.Attrs) lagRules {
 	lag, _ := plan.MaxLag(settings) // It was checked as it was set.
-	return lagRules{lag.Milliseconds(), plan.RequirementOf(settings)}
+	return lagRules{maxLag: lag.Milliseconds(), required: plan.RequirementOf(settings)}
 }
 
-func (r *Roster) lagRules(table string) lagRules {
-	return lagRulesOf(r.snapshot.Table(table).Settings())
+func lagRulesFor(table *placement.Table) lagRules {
+	rules := lagRulesOf(table.Settings())
+	if plan.IsStrict(table.Settings()) {
+		rules.strict = table
+	}
+	return rules
 }
 
 // caughtUp asks for half of max_lag, so that a replica near the limit does not come and go.
@@ -41,7 +46,7 @@ func (r *Roster) weighGrowing(l *lead) {
 	for _, g := range r.growing {
 		rules, ok := byTable[g.table]
 		if !ok {
-			rules = r.lagRules(g.table)
+			rules = lagRulesFor(r.snapshot.Table(g.table))
 			byTable[g.table] = rules
 		}
 		r.weigh(g, rules, func(s *server, from, to standing) {
@@ -71,9 +76,21 @@ func (r *Roster) weighGrowing(l *lead) {
 
 // weigh calls verdict for each replica that must go offline or online, and for each that stays awaited for its lag.
 func (r *Roster) weigh(g *growth, rules lagRules, verdict func(s *server, from, to standing)) {
-	furthest, known := r.front(g.id, g.replicas)
 	var room [8]contender
-	contenders := room[:0]
+	contenders := r.contenders(g, rules.maxLag, room[:0])
+	for _, c := range contenders {
+		if c.to != online && (c.isLastResort(contenders, rules.required) || r.keepsPartitionWhole(c.server, g, rules)) {
+			c.to = online
+		}
+		if c.from != online || c.to != online {
+			verdict(c.server, c.from, c.to)
+		}
+	}
+}
+
+// contenders appends a segment's contenders, each with the standing that its lag alone would give it.
+func (r *Roster) contenders(g *growth, maxLag int64, contenders []contender) []contender {
+	furthest, known := r.front(g.id, g.replicas)
 	for _, replica := range g.replicas {
 		s := r.numbered(replica.server)
 		if s == nil || s.record.External || !s.heard() && replica.standing != online {
@@ -82,12 +99,12 @@ func (r *Roster) weigh(g *growth, rules lagRules, verdict func(s *server, from, 
 		progress := s.progress[g.id]
 		c := contender{s, replica.standing, replica.standing, furthest - progress, unranked}
 		switch {
-		case c.from == online && s.heard() && c.behind > rules.maxLag:
+		case c.from == online && s.heard() && c.behind > maxLag:
 			c.to = awaited
 		case c.from == online:
 		case c.from == disabled || !s.session.loaded(g.id):
 			continue
-		case known && caughtUp(c.behind, rules.maxLag):
+		case known && caughtUp(c.behind, maxLag):
 			c.to = online
 		}
 		if c.usable(g.id) && (known || c.from == online) {
@@ -95,14 +112,7 @@ func (r *Roster) weigh(g *growth, rules lagRules, verdict func(s *server, from, 
 		}
 		contenders = append(contenders, c)
 	}
-	for _, c := range contenders {
-		if c.to != online && c.isLastResort(contenders, rules.required) {
-			c.to = online
-		}
-		if c.from != online || c.to != online {
-			verdict(c.server, c.from, c.to)
-		}
-	}
+	return contenders
 }
 
 // contender is a growing replica that is online, or is loaded and could be.
@@ -171,7 +181,7 @@ func (r *Roster) amendGrowing(l *lead, a *amendment) bool {
 		if !g.matches(seg) {
 			continue // A change to it is on its way to being applied.
 		}
-		r.weigh(g, r.lagRules(g.table), func(s *server, from, to standing) {
+		r.weigh(g, lagRulesFor(a.head.Table(g.table)), func(s *server, from, to standing) {
 			switch {
 			case from == to:
 				return
@@ -203,7 +213,7 @@ func (r *Roster) lagProblem(s *server, id placement.SegmentID) string {
 		return ""
 	}
 	furthest, _ := r.front(id, g.replicas)
-	return lagOf(s.progress[id], furthest, r.lagRules(g.table).maxLag)
+	return lagOf(s.progress[id], furthest, lagRulesFor(r.snapshot.Table(g.table)).maxLag)
 }
 
 const noProgress = "its server reports no progress for this growing segment"

@@ -138,6 +138,52 @@ func TestLagNeverTakesTheLastReplicaThatSomeRoutersMayAsk(t *testing.T) {
 	}
 }
 
+// strictPartition makes one partition of these segments, in a table that reads it from one server.
+func (g *rig) strictPartition(names ...string) {
+	g.write(func(*placement.Snapshot) *placement.Delta {
+		d := putDelta()
+		d.Tables[0].Settings = placement.Attrs{plan.SettingPolicy: plan.StrictGroups}
+		for _, name := range names {
+			seg := g.segment(name)
+			seg.Partition = 7
+			d.Tables[0].Put = append(d.Tables[0].Put, seg)
+		}
+		return d
+	})
+}
+
+func (g *rig) wantWholeSince(v placement.Version) {
+	g.t.Helper()
+	for _, version := range g.logAfter(v - 1) {
+		if len(version.after.Table(table).Holders(7, nil)) == 0 {
+			g.t.Fatalf("no server has the whole partition in version %d", version.after.Version())
+		}
+	}
+}
+
+func TestLagNeverSplitsAStrictPartition(t *testing.T) {
+	run(t, 3, func(_ *testing.T, g *rig) {
+		g.put("sealed", 1, 2)
+		g.put(growing, 0, 1, 2)
+		g.put("growing too", 0, 1, 2)
+		g.strictPartition("sealed", growing, "growing too")
+		v := g.version()
+		g.servers[1].trail(2 * time.Minute)
+		g.servers[2].trail(time.Minute)
+		time.Sleep(time.Minute)
+		g.wantPlaced(growing, "[0 2] [1]")
+		g.servers[1].trail(0)
+		time.Sleep(time.Second)
+		g.wantPlaced(growing, "[0 1] [2]")
+		g.wantWholeSince(v)
+
+		g.servers[1].kill()
+		time.Sleep(deadAfter)
+		g.wantPlaced(growing, "[0 1 2] []")
+		g.wantPlaced("growing too", "[0 1 2] []")
+	})
+}
+
 func TestALaggardStaysOfflineThroughElectionsAndRestarts(t *testing.T) {
 	run(t, 2, func(_ *testing.T, g *rig) {
 		g.put(growing, 0, 1)

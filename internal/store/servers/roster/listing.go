@@ -166,6 +166,9 @@ func (r *Roster) tableChanged(before *placement.Table, t *placement.TableDelta, 
 
 // segmentChanged takes two forms of one segment, either of which may be empty.
 func (r *Roster) segmentChanged(table string, old, now *placement.Segment) {
+	if now.Growing && r.growing[now.ID] != nil {
+		r.growing[now.ID].partition = now.Partition // A put can change it and leave every replica as it is.
+	}
 	for _, servers := range [...][]placement.ServerID{old.Online, old.Offline} {
 		for _, id := range servers {
 			if from, to := standingOf(old, id), standingOf(now, id); to == unlisted {

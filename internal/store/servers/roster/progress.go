@@ -23,6 +23,7 @@ type hearing struct {
 type growth struct {
 	id          placement.SegmentID
 	table, name string
+	partition   int32
 	replicas    []growingReplica
 }
 
@@ -41,7 +42,7 @@ func (l *listing) moveGrowing(all map[placement.SegmentID]*growth, server placem
 	l.growing -= len(g.replicas)
 	g.replicas = slices.DeleteFunc(g.replicas, func(r growingReplica) bool { return r.server == server })
 	if to != unlisted {
-		g.table, g.name = table, seg.Name
+		g.table, g.name, g.partition = table, seg.Name, seg.Partition
 		g.replicas = append(g.replicas, growingReplica{server, to})
 	}
 	l.growing += len(g.replicas)
