@@ -79,9 +79,10 @@ func (w *worker) regenerate() error {
 	return nil
 }
 
-// importLarge runs an import again if a fault or a restore cuts it short.
+// importLarge runs an import again if a fault or a restore cuts it short. It does so after the
+// Duration too, or a short run on a slow machine would end with no generation to check.
 func (w *worker) importLarge(lines []client.Segment) (version uint64) {
-	for try := 0; version == 0 && try < importTries && (try == 0 || w.linger(2*time.Second) && !w.timeIsUp()); try++ {
+	for try := 0; version == 0 && try < importTries && (try == 0 || w.linger(2*time.Second)); try++ {
 		ctx, cancel := context.WithCancel(w.ctx)
 		go func() {
 			select {
