@@ -11,7 +11,7 @@ import (
 type chase struct {
 	maxLag      int64
 	rivals      []growingReplica // Those that the change wants online.
-	goal        *goal            // Nil if it stands in for none.
+	goal        *goal            // The latest that any ticket set, to tell writers why it is late.
 	confirmedAt time.Time
 }
 
@@ -32,7 +32,7 @@ func (r *Roster) beginChases(w *waiter) {
 		}
 		if !t.growing {
 			t.growing = true
-			t.goals = map[*placement.SegmentID]*goal{}
+			t.goals, t.goalOf = map[*placement.SegmentID]*goal{}, map[*pin]*goal{}
 		}
 		p := w.pins[i]
 		if p.chase == nil {
@@ -49,7 +49,7 @@ func (r *Roster) beginChases(w *waiter) {
 				t.goals[key] = &goal{segments: l.StandsFor}
 				r.fix(t.goals[key])
 			}
-			p.chase.goal = t.goals[key]
+			t.goalOf[p], p.chase.goal = t.goals[key], t.goals[key]
 		}
 	}
 }
@@ -80,12 +80,13 @@ func (r *Roster) fix(g *goal) bool {
 }
 
 // counts reports whether a pinned replica is confirmed and, if it is growing, has caught up.
-func (r *Roster) counts(s *server, p *pin) bool {
-	return p.confirmed && (p.chase == nil || r.shortfall(s, p) == "")
+func (t *Ticket) counts(s *server, p *pin) bool {
+	return p.confirmed && (p.chase == nil || t.roster.shortfall(s, p, t.goalOf[p]) == "")
 }
 
 // shortfall says why a growing replica that is confirmed does not count yet, or returns "".
-func (r *Roster) shortfall(s *server, p *pin) string {
+// The goal is nil if it stands in for none.
+func (r *Roster) shortfall(s *server, p *pin, g *goal) string {
 	const unheard = "not every replica has reported its progress yet"
 	c := p.chase
 	progress, reported := s.progress[p.id]
@@ -101,14 +102,14 @@ func (r *Roster) shortfall(s *server, p *pin) string {
 		furthest = max(furthest, others)
 	}
 	switch why := lagOf(progress, furthest, c.maxLag); {
-	case why != "" || c.goal == nil:
+	case why != "" || g == nil:
 		return why
-	case !r.fix(c.goal):
+	case !r.fix(g):
 		return unheard
-	case progress >= c.goal.progress:
+	case progress >= g.progress:
 		return ""
 	case progress == 0:
 		return noProgress
 	}
-	return fmt.Sprintf("it is %v behind the replica that it would stand in for", millis(c.goal.progress-progress))
+	return fmt.Sprintf("it is %v behind the replica that it would stand in for", millis(g.progress-progress))
 }

@@ -26,7 +26,7 @@ func (r *Roster) Report(server placement.ServerID, id placement.SegmentID) holdi
 		if p := s.pinOf(id); p != nil {
 			report := p.Report
 			if p.confirmed && p.chase != nil {
-				report.Problem = r.shortfall(s, p)
+				report.Problem = r.shortfall(s, p, p.chase.goal)
 			}
 			return report
 		}

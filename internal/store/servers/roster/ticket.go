@@ -30,7 +30,9 @@ type Ticket struct {
 	bulk    bool
 	growing bool // Some load is.
 	// goals are by the first element of a StandsFor, which many loads may share.
-	goals   map[*placement.SegmentID]*goal
+	goals map[*placement.SegmentID]*goal
+	// goalOf is not left to the pin, which a retry shares: its later goal would undo this ticket's wait.
+	goalOf  map[*pin]*goal
 	pending int // Waiters that are not settled.
 	done    chan struct{}
 }
@@ -126,7 +128,7 @@ func (w *waiter) check() {
 	s := w.server
 	for ; w.next < len(w.loads); w.next++ {
 		p := w.pins[w.next]
-		if !p.refused && !w.ticket.roster.counts(s, p) {
+		if !p.refused && !w.ticket.counts(s, p) {
 			break
 		}
 		w.refused = w.refused || p.refused
@@ -173,7 +175,7 @@ func (t *Ticket) Confirmed(server placement.ServerID, id placement.SegmentID) bo
 		return s != nil
 	}
 	p := s.pinOf(id)
-	return s.serving() && r.lead.ctx.Err() == nil && p != nil && r.counts(s, p)
+	return s.serving() && r.lead.ctx.Err() == nil && p != nil && t.counts(s, p)
 }
 
 // AllConfirmed reports whether [Ticket.Confirmed] holds for every load, at a
