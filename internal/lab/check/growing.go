@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -119,15 +120,34 @@ func (j *judge) checkLaggards(growing []*model.Segment, reached micros) {
 	troubled := func(server *model.Server) bool { return j.schedule.nodes[server.Name].troubled.meets(reached, to) }
 	stalled := func(server *model.Server) bool { return j.stalls[server.Name].meets(reached, to) }
 	for _, s := range growing {
-		replicas := s.At(j.s.version).Replicas
+		state := s.At(j.s.version)
+		replicas := state.Replicas
 		// A stalled server that has another fault may not have reported.
 		unheard := slices.ContainsFunc(replicas, func(r *model.Server) bool { return stalled(r) && troubled(r) })
-		ahead := slices.ContainsFunc(replicas, func(r *model.Server) bool { return !stalled(r) && !troubled(r) && s.Serves(r, j.s.version) })
-		if unheard || !ahead && slices.ContainsFunc(replicas, stalled) {
+		lastResort := func(laggard *model.Server) bool {
+			mayAsk := func(r *model.Server) bool { return j.mayAsk(s.Table, state, r, laggard.Labels["zone"]) }
+			ahead := func(r *model.Server) bool {
+				return !stalled(r) && !troubled(r) && s.Serves(r, j.s.version) && mayAsk(r)
+			}
+			return stalled(laggard) && mayAsk(laggard) && !slices.ContainsFunc(replicas, ahead)
+		}
+		if unheard || slices.ContainsFunc(replicas, lastResort) {
 			return
 		}
 	}
 	j.complain(Laggard, "its progress is %.1f s old, yet no segment had only stalled replicas to read", seconds(j.s.sent-reached))
+}
+
+// mayAsk reports whether a table's settings let a router in a zone read a segment from a server.
+func (j *judge) mayAsk(table string, state *model.State, server *model.Server, from string) bool {
+	values, _ := j.model.Settings(table, j.s.version)
+	zone, tiers := values["require_zone"], values["require_tier"]
+	if zone == "local" {
+		zone = from
+	}
+	return (zone == "" || zone == server.Labels["zone"]) &&
+		(tiers == "" || slices.Contains(strings.Split(tiers, ","), server.Labels["tier"])) &&
+		!j.splitsPartition(table, state, server)
 }
 
 // checkReadings holds an answer to what its servers say that they read.

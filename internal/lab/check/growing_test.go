@@ -44,6 +44,23 @@ func (s *story) read(progress, sealed, from, to int64) {
 
 func TestTheRulesOfGrowingSegmentsCatchPlantedFaults(t *testing.T) {
 	offline := func(s *story, line client.Segment) { observe(s, client.LogLine{Put: []client.Segment{line}}) }
+	// Only x is in the east, and only y is hot.
+	laggingUnder := func(setting, value string) func(*story) {
+		return func(s *story) {
+			s.settings = map[string]map[string]string{"g": {setting: value}}
+			s.fault(trace.Stall, 45, 70, "x")
+			s.read(45_000, 500, 500, 45_000)
+		}
+	}
+	laggingWithSealedOn := func(servers ...string) func(*story) {
+		return func(s *story) {
+			laggingUnder("policy", "strict_groups")(s)
+			for _, all := range [][]client.Segment{s.placement, s.final} {
+				sealed, growing := &all[len(all)-2], &all[len(all)-1]
+				sealed.Replicas, sealed.Partition, growing.Partition = servers, new(int32(0)), new(int32(0))
+			}
+		}
+	}
 	for _, test := range []edit{
 		{"nothing is wrong", "", func(*story) {}},
 		{"progress is left out", check.Progress, func(s *story) { s.last().Answer.Progress = 0 }},
@@ -73,6 +90,11 @@ func TestTheRulesOfGrowingSegmentsCatchPlantedFaults(t *testing.T) {
 			s.fault(trace.Stall, 45, 70, "x", "y")
 			s.read(45_000, 500, 500, 45_000)
 		}},
+		{"a required zone has only a laggard", "", laggingUnder("require_zone", "east")},
+		{"a router's own zone has only a laggard", "", laggingUnder("require_zone", "local")},
+		{"a required tier has a replica that keeps up", check.Laggard, laggingUnder("require_tier", "hot")},
+		{"only a laggard has the whole partition", "", laggingWithSealedOn("x")},
+		{"another has the whole partition", check.Laggard, laggingWithSealedOn("x", "y")},
 		{"a laggard goes offline", "", func(s *story) {
 			s.fault(trace.Stall, 45, 70, "x")
 			offline(s, growingOn([]string{"y"}, "x"))

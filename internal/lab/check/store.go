@@ -53,6 +53,7 @@ func (c *checker) readStore() error {
 		}
 		c.model.SetServer(s.Name, s.State)
 		c.model.Server(s.Name).External = s.External
+		c.model.Server(s.Name).Labels = map[string]string{"zone": s.Zone, "tier": s.Tier}
 	}
 	for s, err := range recording.Read[client.Segment](first.Dir, recording.Placement) {
 		if err != nil {

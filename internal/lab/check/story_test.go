@@ -124,7 +124,7 @@ func save[T any](dir recording.Dir, stream recording.Stream, lines []T) {
 func (s *story) write(t testing.TB) recording.Dir {
 	dir := recording.Dir(t.TempDir())
 	testkit.Check(dir.WriteHeader(recording.Header{Version: 10, FinalVersion: 12, Stores: []string{"m0", "m1", "m2"}, Routers: []string{"r"}, Servers: []string{"x", "y", "z"}, Shards: 2, Sourced: s.sourced, Settings: s.settings}))
-	save(dir, recording.Servers, []client.Server{{Name: "x", State: client.Up}, {Name: "y", State: client.Up}, {Name: "z", State: client.Up}})
+	save(dir, recording.Servers, []client.Server{{Name: "x", State: client.Up, Zone: "east"}, {Name: "y", State: client.Up, Zone: "west", Tier: "hot"}, {Name: "z", State: client.Up}})
 	save(dir, recording.Placement, s.placement)
 	save(dir, recording.Final, s.final)
 	save(dir, recording.Log, s.log)

@@ -126,6 +126,8 @@ type Server struct {
 	States []ServerState
 	// External says that a writer declared it, and no process stands behind the name.
 	External bool
+	// Labels has its zone and tier as the run began. The log does not give later ones.
+	Labels   map[string]string
 	everDown bool
 }
 
