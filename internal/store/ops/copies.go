@@ -166,8 +166,12 @@ func (j judge) checkReplace(o *replaceOp) error {
 		if !s.exists {
 			continue
 		}
-		if next := j.outcome(s); !j.after.Safety(next.Online, next.Disabled).Confirmed() {
+		next := j.outcome(s)
+		if !j.after.Safety(next.Online, next.Disabled).Confirmed() {
 			return fmt.Errorf("segment %q would replace confirmed copies, and no server has confirmed it", line.Name)
+		}
+		if j.after.Bars(j.after, t.settings, s.now.Online, next.Online) {
+			return fmt.Errorf("segment %q would have no usable replica in a zone or tier that table %q requires", line.Name, t.name)
 		}
 	}
 	return nil
