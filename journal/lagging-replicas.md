@@ -42,15 +42,34 @@ also refuse an engine that gives no progress until its consumer has started.
 
 ## Where it met older features
 
-The first version was wrong in five places. Each was found by reading, and then shown by a test.
+The first version was wrong in six places. Each was found by reading, and then shown by a test.
 
 | Case | What went wrong | Instead |
 | --- | --- | --- |
 | A `drop` and an `add` in one change, or an import | Only `replace` had a successor. With a consumer 2 s behind, a complete answer lost 2 s of rows. | Any growing segment that a change ends has its partition's new ones as successors. |
 | A switch of generations | It ordered no loads, so nothing was compared. | It orders loads for the staged successors alone, and needs one for each. It still edits no segment. |
 | A required zone or tier | Lag took the only replica that routers could ask offline, since one elsewhere kept up. | The last resort is chosen among the replicas that the same routers may ask. |
+| A commit under a required zone | If only a server outside the zone confirmed in time, the successor was online only there. | A `replace` gets 503 if late loads leave a new segment no replica that its routers may ask. |
 | `strict_groups` | Lag took offline the replica on the only server with the whole partition, and queries got `split_partition`. | A last resort is also chosen for the partition. Each server that would have all of it ranks as its worst growing replica. Choosing for each segment alone could keep two segments on two servers. Only a laggard's partition is scanned. |
 | A change that sets `max_lag` | Its loads were judged by the old value, so a laggard was online for one version. | A load carries the settings that its change leaves. |
+
+The flights example requires a zone, and once had three queries refused as `incomplete` during its stall, on a very busy machine. We could not
+examine that run. Stalling the zone's other server too, as a starved consumer would be, left 1,602 queries unanswered with the zone ignored, and none with it counted.
+
+## A laggard behind repairs
+
+In `tidemark lab bench --seed 6 --faults 20 --duration 90s`, with three runs on 8 cores, 10 answers had a progress up to 7.3 s old. The limit was 7 s, with `max_lag` at 3 s.
+
+| Time | Event |
+| --- | --- |
+| 30.3 s | A consumer stalls. |
+| 33.8 s | A wiped server returns, and lacks 7,857 replicas. |
+| 34.3 s | The last small version before the laggard's is built. Routers have it within a second. |
+| 35.2 s | The version that takes the laggard's replicas offline is built. With the wiped server's, it has 4,091 segments. |
+| 37.5 s | Routers first answer from it. |
+
+So an amendment that takes a laggard offline now carries no repairs. They follow once it has committed. A server's death still shares it.
+A laggard can still wait for one full amendment that is already under way. A lower `amendLimit` would shorten that, and was not measured.
 
 ## Cost
 

@@ -168,6 +168,7 @@ func (ses *session) loaded(id placement.SegmentID) bool {
 // amendGrowing weighs the uneven segments again, and reports whether they all fitted.
 // If the amendment fails, the next tick finds them again.
 func (r *Roster) amendGrowing(l *lead, a *amendment) bool {
+	urgent := false
 	for g := range l.uneven {
 		if a.room <= 0 {
 			signal(l.wakeAmend)
@@ -189,10 +190,15 @@ func (r *Roster) amendGrowing(l *lead, a *amendment) bool {
 				seg.Offline, seg.Online = transfer(s.record.ID, seg.Offline, seg.Online)
 			default:
 				seg.Online, seg.Offline = transfer(s.record.ID, seg.Online, seg.Offline)
+				urgent = true
 			}
 			a.room = max(0, a.room-1)
 			a.put(table, seg)
 		})
+	}
+	if urgent {
+		// Answers grow older until routers have this version, and thousands of repairs would slow it.
+		a.room = 0
 	}
 	return len(l.uneven) == 0
 }

@@ -71,6 +71,29 @@ func TestLaggardGoesOfflineAndReturnsInOneVersionEach(t *testing.T) {
 	})
 }
 
+// A wiped server's repairs fill versions of thousands of replicas, which are slow to reach routers.
+func TestALaggardGoesOfflineAheadOfRepairs(t *testing.T) {
+	for wipeAt := plan.DefaultMaxLag; wipeAt < plan.DefaultMaxLag+3*tick; wipeAt += gatherNews {
+		run(t, 3, func(t *testing.T, g *rig) {
+			g.put(growing, 0, 1)
+			g.put("sealed", 0, 2)
+			v := g.version()
+			g.servers[1].stall()
+			g.servers[2].delay.Store(int64(time.Second))
+			time.Sleep(wipeAt)
+			g.servers[2].restartWith(nil)
+			time.Sleep(5 * time.Second)
+			g.wantPlaced(growing, "[0] [1]")
+			g.wantPlaced("sealed", "[0 2] []")
+			for _, version := range g.logAfter(v) {
+				if tables := version.delta.Tables; len(tables) > 0 && len(tables[0].Put) > 1 {
+					t.Fatalf("with a wipe at %v, the laggard shares a version with a repair", wipeAt)
+				}
+			}
+		})
+	}
+}
+
 func TestMaxLagIsTheTables(t *testing.T) {
 	run(t, 2, func(_ *testing.T, g *rig) {
 		g.put(growing, 0, 1)
