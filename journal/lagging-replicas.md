@@ -69,7 +69,9 @@ In `tidemark lab bench --seed 6 --faults 20 --duration 90s`, with three runs on 
 | 37.5 s | Routers first answer from it. |
 
 So an amendment that takes a laggard offline now carries no repairs. They follow once it has committed. A server's death still shares it.
-A laggard can still wait for one full amendment that is already under way. A lower `amendLimit` would shorten that, and was not measured.
+
+**That is not enough, and the fault is open.** Seed 6 was then run twice, beside seed 5, on 8 cores. One run passed, as did seed 5. The other had 5 answers
+7.6 to 7.9 s old, at 40 s. A laggard can still wait for one full amendment that is already under way. A lower `amendLimit` would shorten that, and was not measured.
 
 ## Cost
 
