@@ -70,8 +70,12 @@ In `tidemark lab bench --seed 6 --faults 20 --duration 90s`, with three runs on 
 
 So an amendment that takes a laggard offline now carries no repairs. They follow once it has committed. A server's death still shares it.
 
-**That is not enough, and the fault is open.** Seed 6 was then run twice, beside seed 5, on 8 cores. One run passed, as did seed 5. The other had 5 answers
-7.6 to 7.9 s old, at 40 s. A laggard can still wait for one full amendment that is already under way. A lower `amendLimit` would shorten that, and was not measured.
+**Seed 6 can still fail, for a second reason, which is open.** It was then run twice, beside seed 5, on 8 cores. One run passed, as did seed 5. The other had 5 answers
+7.6 to 7.9 s old. There a laggard was rightly online as the last resort, since the server that kept up was declared down. That was declared up at 39.95 s,
+and the laggard went offline 177 ms later, in a later version. The rule objects to the answers in between. To close the gap, the change that declares
+a server up should wait for its rivals to be weighed, or take them offline itself.
+
+A laggard can still wait for one full amendment that is already under way. A lower `amendLimit` would shorten that, and was not measured.
 
 ## Cost
 

@@ -27,7 +27,7 @@ The first six seeds of the combined run all failed, with 30 to 118 replicas take
 rested ten times as long as a listing took, up to 5 s, and the store took the age of that progress for lag. With growing replicas it now rests at most 500 ms.
 
 Then `tidemark lab bench --seed S --faults 20 --duration 90s`, three at a time on 8 cores, passed on seeds 1 to 5. So did 7 with `--routing`, and 8 with
-`--shape spread --growing 1000`. **Seed 6 broke `laggard`, and is open:** [a laggard waited behind repairs](lagging-replicas.md#a-laggard-behind-repairs), which is only partly fixed.
+`--shape spread --growing 1000`. **Seed 6 broke `laggard`, and is open:** [a laggard waited behind repairs](lagging-replicas.md#a-laggard-behind-repairs), which is fixed, and one stays online for a moment after a better server is declared up, which is not.
 
 The rule `laggard` allows an old progress when no replica that the same routers may ask keeps up: under a required zone or tier, or `strict_groups`.
 It knows only the labels that servers had as the run began.
