@@ -64,7 +64,16 @@ func (b *board) lag(lasts float64, online []string, offline ...string) {
 	}
 }
 
+// failOver has x fail a query as ordered, and the growing segment go missing after 100 ms although y has it too.
+func (b *board) failOver(timeout int64) {
+	x := &exchange{span: b.stream.span, Router: "r", Query: query{Table: clicks, Timeout: timeout, Payload: encoded(order{Serial: 3, Fails: "x"})}}
+	b.Answers = append(b.Answers, x)
+	reply(x, 503, refusal("incomplete", `"count":1,"segments":[{"segment":"b","reason":"server_failed","server":"x"}]`))
+	x.Answer.Error = "some are missing"
+}
+
 var dashboardCorruptions = map[string]func(*record){
+	"excuse: no retry, with time left":     dashboards(func(b *board) { b.failOver(200) }),
 	"streams: a commit loses a row":        dashboards(func(b *board) { b.read[1].From++ }),
 	"streams: a commit has a row twice":    dashboards(func(b *board) { b.read[1].From-- }),
 	"streams: the first rows are lost":     dashboards(func(b *board) { b.read = b.read[1:] }),
@@ -103,7 +112,7 @@ var dashboardCorruptions = map[string]func(*record){
 
 func TestSoundDashboardsPass(t *testing.T) {
 	r := sound()
-	dashboards(func(*board) {})(r)
+	dashboards(func(b *board) { b.failOver(90) })(r)
 	if v := check(r); len(v.violations) > 0 {
 		t.Fatal(v.violations)
 	}

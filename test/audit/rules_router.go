@@ -172,7 +172,7 @@ func (c *checker) mayBeMissing(x *exchange, name, reason string, t *times) bool 
 		// A short timeout may have gone on min_version. The reason is of the last server asked, so it may be a
 		// hedge's failure, if time then ran out for the first.
 		hedgeFailed := x.To-x.From >= time.Duration(x.Query.Timeout)*time.Millisecond &&
-			slices.ContainsFunc(eligible, func(server string) bool { return t.troubled(server, x.span) })
+			slices.ContainsFunc(eligible, func(server string) bool { return ordered(server) || t.troubled(server, x.span) })
 		return failed || (reason == "timeout" || hedgeFailed) && x.Query.Timeout != 0 && x.From < c.Healed
 	}
 	return false
