@@ -174,6 +174,20 @@ That warning first restarted its 5 s whenever any other router advanced. It now 
 
 The balancer held up writers like a router, though it answers nobody and guards each change with `if_version`. It now says so as it connects.
 
+## A thousand followers on separate machines
+
+At 35daee0, under TLS: 3 members of 8 cores, 40 machines of 4 cores with `lab follow --followers 25 --rate 5` each, and one with `--followers 1 --rate 6000 --for 35s`. One run each.
+
+| | To acknowledge, ms: p50, p99, most | Lag on each machine: p99; most |
+| --- | --- | --- |
+| Calm | 2,045, 2,879, 3,078 | 22 to 96; 183 |
+| 50 paused, and later 50 killed | Most: 7,365 | 25 to 51; 166 |
+
+Neither had a violation. The waits are mostly the writer's own backlog. It keeps 1,500 changes in flight and finished about 5,600 a second, so each took about 270 ms at the store (inferred).
+The last release, whose writers did not wait, had a p99 of 127 ms and more lag. A batch is acknowledged when the slowest of 1,000 followers has it, so the tail of every follower's
+machine is now in every acknowledgement. The goal of 50 ms is below that tail on this network. We did not find how the 270 ms divides between it and the members' pacing, and built no relays.
+That build also lacked 596d4f3, which has the lab's followers collect garbage less often, and which was most of a large gain on one machine.
+
 ## Saying no
 
 A refusal is a claim too: that the change is wrong for the true head, and that nothing happened.

@@ -46,6 +46,18 @@ the bare echo had a p99 of 68 ms on those machines, so we cannot tell the rest f
 We could not reproduce the earlier 5 s to be fresh, or the refusals at 11 s. These members had 4 or 8 cores and were killed, so they kept their page
 cache; the earlier ones lost power. On one member, the 5 s after the start went to name indexes (26%), handshakes (17%) and loading the log (13%).
 
+## Measured again
+
+At 0d19558, on 43 machines: 3 members of 8 cores, and of 4 cores 30 with 20 stubs each, 8 with 5 routers each and 2 for load. Under TLS,
+`lab run --scale 1 --seed 78 --rate 3000 --changes 60 --duration 85s --warmup 5s --unwatched 0.9 --shards 2`, with all members killed from 30 s to 60 s. One run.
+
+| | Calm | The outage | The 10 s after | Both | Afterwards | Bare echo |
+| --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 20.0 | 15.5 | 49.1 | 18.4 | 16.4 | 18.7 |
+
+All 255,492 queries were complete, with no violation. The last stale answer came 1.4 s after the start, the first acknowledgement at 2.1 s, and the backlog was gone at 2.8 s.
+So the goal holds over outage and return together, on quieter machines than before. The return alone is 2.5 times calm, probably from 1,800 handshakes on the stubs' machines.
+
 ## One backoff
 
 There were doubling loops in the client, the holder's link and loader, the follower, the keeper, the intake and the routers' dialer, and few had jitter.
