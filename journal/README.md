@@ -128,5 +128,6 @@ The figures of [the first release](first-release.md) and [the second](second-rel
 - [Cutting traffic without root](cutting-traffic.md): silent network faults without root.
 - [Separate machines](separate-machines.md): real partitions, power losses and clock jumps.
 - [The whole headroom](whole-headroom.md): 300,000 queries a second on 248 machines, and replica choice at full rate.
+- [Runs that the manual no longer lists](earlier-runs.md): placement on real processes, and the store at the second release.
 - [What still grew in the soak](soak.md): finding what still grew in a long run.
 - [A search for code to delete](tidying.md): how we looked for dead and repeated code, and what stayed.
