@@ -101,6 +101,44 @@ nothing after 75 s, probably still reading the placement, and we stopped it.
 The import took 4 minutes, and 100 empty routers had all fetched a checkpoint in 40 s. `lab run` took 142 s to begin, about 100 of them to read the
 placement, for which it allows 120. The check took 6 minutes on 8 cores, and all of the 26 GiB that it was allowed.
 
+## The second attempt
+
+This time writers wait for routers, routers had their default loops, and `lab run` kept up to 4,096 changes in flight. Members and stubs ran 0d19558, and routers, load and restarted nodes 3bc5867.
+There were 247 machines, smaller than before to fit a budget: 3 members of 8 cores, 100 routers of 4, 120 of 4 with five stubs each, and 24 for load, of 4 but for shard 0.
+The script had been rehearsed on one machine, with 2.2 million segments and the same faults. The import took 4 min 14 s. No TLS, and one run of each.
+
+**The store alone kept up.** `--rate 3000 --changes 6000 --duration 25s --warmup 5s --unwatched 0.99 --traffic-seed 5`, from one machine:
+
+| Queries | p50, p99 | Changes | To acknowledge: p50, p99 | Lag: p99, most | A member | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 74,838, all complete | 7.1, 42.6 | All 150,390, done within about 1 s of the last | 417, 4,528 | 101, 396 | 1,968 MiB | 0 |
+
+The three members used 5.1 cores between them. The reference fleet's p99 at that rate was 20 ms, with 40 routers on other machines and under TLS, so the two are only roughly comparable.
+
+**All at once it failed again, and by more.** The command was the first attempt's, with `--traffic-seed 12 --duration 95s --shards 24`.
+The leader was killed at 50 s, 60 servers at 64 s and all members at 78 s, each for 6 s.
+
+| Seconds | 5 to 50, no fault | 50 to 60 | 60 to 75 | 75 to 95 | Bare echo, just before |
+| --- | --- | --- | --- | --- | --- |
+| p50 | 250 | 453 | 251 | 1,011 | 65 |
+| p99 | **8,478** | 10,132 | a miss | 10,280 | 291 |
+
+| | Measured |
+| --- | --- |
+| Queries | 28,302,756 of 28,497,663 complete; 7,771 partial, 125,494 refused and 61,642 failed |
+| Violations | **165,228**, all `unexplained` misses. No answer was wrong |
+| Misses before any fault | **45,554**, or 0.34%, nearly all 429s. Eleven of the 100 routers had 90% of them, and 76 had none |
+| Changes | All 570,688 were kept. To acknowledge: p50 6.1 s, **p99 103 s**, from the backlog of the faults |
+| Lag | p99 340, at most 656 |
+| From the members' start | Two had loaded the log in 8.3 and 9.4 s. The sequencer compared servers with their listings at 19 s |
+| Peak resident, after the restart | 1.8 GiB; the leader 2.2 |
+
+**The p99 does not measure the router alone.** The load left 9.3 s late at p99. Shard 0 sends a twenty-fourth of the queries beside every change, and it ran short of its 20,000 descriptors,
+so we suspect it, but did not split the waits by shard. The echo carries 64 bytes and no changes, and its p50 of 65 ms shows that the tunnels were already near their limit.
+The eleven routers were probably on the slowest machines; we kept no CPU figures. Also, 12,375 answers shared a run, so the shards' payloads were not all different.
+
+What cost us time: a `lab run` that was started early gave up on the routers a few seconds before they were ready. And the check, with no `GOMEMLIMIT`, filled its 32 GiB and stalled. With 26 GiB it took 9.5 minutes.
+
 ## Next time
 
-Leave routers their default loops, give `lab run` more writers, and run the echo several times: its p99 moved by 3x between two runs.
+Give routers 6 cores or a real network. Send the changes from a machine that sends no queries. Record each machine's CPU, and run the echo with the payloads' sizes.
