@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options tried with their numbers, and why one was chosen. Figures and paths are
 as they were at the time. [The manual](../docs/README.md) describes the product as it is now.
 
-The figures of [the first release](first-release.md) and [the second](second-release.md) are kept whole, for comparison.
+The figures of [the first release](first-release.md), [the second](second-release.md) and [the third](third-release.md) are kept whole, for comparison.
 
 ## Snapshots
 
