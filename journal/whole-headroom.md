@@ -127,7 +127,7 @@ The leader was killed at 50 s, 60 servers at 64 s and all members at 78 s, each 
 | --- | --- |
 | Queries | 28,302,756 of 28,497,663 complete; 7,771 partial, 125,494 refused and 61,642 failed |
 | Violations | **165,228**, all `unexplained` misses. No answer was wrong |
-| Misses before any fault | **45,554**, or 0.34%, nearly all 429s. Eleven of the 100 routers had 90% of them, and 76 had none |
+| Misses before any fault | **45,554**, or 0.34%, nearly all 429s. Eleven of the 100 routers had 90% of them, and 75 had none |
 | Changes | All 570,688 were kept. To acknowledge: p50 6.1 s, **p99 103 s**, from the backlog of the faults |
 | Lag | p99 340, at most 656 |
 | From the members' start | Two had loaded the log in 8.3 and 9.4 s. The sequencer compared servers with their listings at 19 s |
