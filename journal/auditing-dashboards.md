@@ -66,11 +66,14 @@ Each ran once, alone on 7 or 8 cores; the audit's with `-for 110s`. Seeds below 
 | 9310, 9312, 9320, 9330, 9340 | `lab bench --faults 40 --duration 100s --segments 4000 --rate 100 --changes 20` | 235 | 63,746 | |
 | 9240; 9242, 9341; 9343 | The same with `--growing 12`; and `--payload 256 --rows 10 --merge`; and `--routing` | 188 | 54,419 | |
 
-Five failures are not mended.
+Of these five failures, only the first has a fix.
 
 - **9323: a sidecar forgot its last copies.** After a plain kill it took its engine for another store's, and cleared its records. It does so when the engine both lacks an id and has a new stray.
   A kill during an unload and a load may leave just that, though which ids did so here is not known. Its folder had been rewound 85 s before. Five segments were listed only offline, on an external
   server, so nothing ordered them again. The sidecar leaves such ids in the engine, but `/v1/holdings` no longer has them, and a drain goes by that list.
+  Reading the code gave a cause that fits. After a restart there was no earlier listing, so the strays left by the rewind all looked new, and a load that the kill cut short looked like a lost id.
+  The sidecar now records the strays that it has seen. `TestAKillDuringALoadForgetsNoCopyBesideAnOldStray` failed before that. What remains is that after its folder is lost or rewound,
+  a sidecar does not list the engine's other ids, so a drain does not see them.
 - **9313:** two queries of a crowd timed out, and blamed a segment that a sound server had. That server was asked, and the crowd's other segment had only failed replicas. The cause is not known.
 - **9324:** in the three `laggard` violations that were read, the router on the slow link used a stalled replica, on a view 5 s old. Three queries of one crowd timed out 12 ms short of their 5 s, so that mend is not complete.
 - **9332:** extra copies were 8.6% of replicas, against 5%, just after a revert had put back 1,849 segments with a third replica.

@@ -33,6 +33,9 @@ var (
 	buckets       = [][]byte{catalogBucket, growingBucket}
 )
 
+// strayBucket has one value: the ids that the engine was last seen to have unasked, as a JSON list.
+var strayBucket, strayKey = []byte("tidemark-sidecar/strays/1"), []byte("ids")
+
 func createBuckets(tx *bbolt.Tx) error {
 	_, err := tx.CreateBucketIfNotExists(catalogBucket)
 	if err == nil {
@@ -242,5 +245,30 @@ func (c *catalog) remove(ids []uint64) error {
 func (c *catalog) clear() error {
 	return c.db.Update(func(tx *bbolt.Tx) error {
 		return cmp.Or(tx.DeleteBucket(catalogBucket), tx.DeleteBucket(growingBucket), createBuckets(tx))
+	})
+}
+
+func (c *catalog) strays() (idSet, error) {
+	var ids []uint64
+	err := c.db.View(func(tx *bbolt.Tx) error {
+		if bucket := tx.Bucket(strayBucket); bucket != nil && json.Unmarshal(bucket.Get(strayKey), &ids) != nil {
+			ids = nil // Every stray then counts as new, which errs towards distrust.
+		}
+		return nil
+	})
+	return setOf(ids), err
+}
+
+func (c *catalog) setStrays(ids []uint64) error {
+	text, err := json.Marshal(ids)
+	if err != nil {
+		return err
+	}
+	return c.update(func(tx *bbolt.Tx) error {
+		bucket, err := tx.CreateBucketIfNotExists(strayBucket)
+		if err != nil {
+			return err
+		}
+		return bucket.Put(strayKey, text)
 	})
 }

@@ -59,7 +59,7 @@ type storage struct {
 	clock uint64 // Counts loads.
 	// unloading replicas may be gone from a listing without being lost.
 	unloading idSet
-	// listed is the engine's latest listing.
+	// listed is the engine's latest listing. Until the first, it has the strays seen before the start.
 	listed idSet
 	// spares are the spare copies made since the start, which that listing may be too old to show.
 	spares idSet
@@ -74,6 +74,10 @@ type storage struct {
 func newStorage(stopping context.Context, e *engine, c *catalog, identity string) (*storage, error) {
 	s := &storage{engine: e, catalog: c, identity: identity, stopping: stopping, held: map[uint64]replica{}, unloading: idSet{}, spares: idSet{}}
 	err := c.each(func(r client.SegmentInfo) { s.held[r.ID] = replica{info: r} })
+	if err != nil {
+		return nil, err
+	}
+	s.listed, err = c.strays()
 	return s, err
 }
 
@@ -191,6 +195,7 @@ func (s *storage) compare(ctx context.Context) (lost []uint64, unheld int, err e
 			lost = append(lost, id)
 		}
 	}
+	gained := unheld > 0 && s.hasNewStray(listed)
 	s.mu.RUnlock()
 	times, badProgress := progressByID(progress, growing)
 
@@ -209,6 +214,15 @@ func (s *storage) compare(ctx context.Context) (lost []uint64, unheld int, err e
 		}
 		lost, unheld = slices.Collect(maps.Keys(s.held)), len(listed)
 		times = nil
+		gained = true
+	}
+	// A restart must not take these strays for new ones. A load that it cut short looks like a
+	// lost id, and the two together would clear the records.
+	if gained {
+		err = s.catalog.setStrays(s.unheldOf(listed, lost))
+		if err != nil {
+			return nil, 0, err
+		}
 	}
 	s.listed = listed
 	s.growing, s.progress, s.badProgress = len(growing) > 0, times, badProgress

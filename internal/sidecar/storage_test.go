@@ -164,6 +164,22 @@ func TestAnotherStoresEngineBehindAFolderInUseIsNotTrusted(t *testing.T) {
 	}
 }
 
+func TestAKillDuringALoadForgetsNoCopyBesideAnOldStray(t *testing.T) {
+	e, dir := enginetest.Start(t), t.TempDir()
+	must(t, start(t, e, t.TempDir()).load(t.Context(), 1, "stray"))
+	r := start(t, e, dir) // The first folder is lost.
+	r.expect(t, "resume")
+	must(t, r.load(t.Context(), 2, "last copy"))
+	must(t, r.catalog.put([]client.SegmentInfo{segment(3, "cut short")}))
+	must(t, r.catalog.close())
+
+	r = start(t, e, dir)
+	r.expect(t, "lost[3] resume")
+	if _, held := r.Lookup(2); !held {
+		t.Error("the restart forgot a copy that the engine still has")
+	}
+}
+
 func TestAFolderServesOneSidecarAtATime(t *testing.T) {
 	dir := t.TempDir()
 	start(t, enginetest.Start(t), dir)

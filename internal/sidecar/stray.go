@@ -37,6 +37,17 @@ func (s *storage) hasNewStray(listed idSet) bool {
 	return false
 }
 
+// unheldOf returns the ids of a listing that are not held, or are among those lost.
+func (s *storage) unheldOf(listed idSet, lost []uint64) (ids []uint64) {
+	gone := setOf(lost)
+	for id := range listed {
+		if _, held := s.held[id]; !held || gone.has(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 func (s *storage) isListed(id uint64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
