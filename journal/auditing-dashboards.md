@@ -78,3 +78,16 @@ Of these five failures, only the first has a fix.
 - **9324:** in the three `laggard` violations that were read, the router on the slow link used a stalled replica, on a view 5 s old. Three queries of one crowd timed out 12 ms short of their 5 s, so that mend is not complete.
 - **9332:** extra copies were 8.6% of replicas, against 5%, just after a revert had put back 1,849 segments with a third replica.
 - **9333:** `progress` was 1 ms below its one reply's, which errs on the safe side. The router caps it at its own clock, which it probably read before the reply was made.
+
+## After the sidecar's fix
+
+Each ran once, on a machine of 8 cores. The audit ran for 110 s, and the lab with the flags above.
+
+| Build | Run | Passed | Failed |
+| --- | --- | --- | --- |
+| 379e688 | Audit | 9323 again; 9402, 9403 (`-faults 12`) and 9405 (`-tls`), all with `-analysts engine`; 9404 (`-restores`) | 9401 (`-analysts engine -faults 3`): a version took a growing replica offline that had kept up. Not examined |
+| 379e688 | Lab | 961 to 965 | |
+| f7c79d7 | Lab, under moving heat | 951, 952 | 953 to 956, with 1, 1, 5 and 37 `unexplained`. Those that were read are 429s. Not examined |
+
+The heat runs add `--heat drift,period=20s --server-flags "--work reference,request=7ms,segment=5us --load-delay 40ms"`. At 6bd1b67, seeds 851 to 855 and 861 to 864 had all passed.
+Since then the run has gained streams and crowds, and replica choice has lost some rules (f5a9463). We did not find which matters. Three of the four failures were on one machine.
