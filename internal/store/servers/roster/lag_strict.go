@@ -29,7 +29,7 @@ func (r *Roster) keepsPartitionWhole(s *server, g *growth, rules lagRules) bool 
 // wholeContenders returns the servers that would have all of g's partition but for lag. Each stands as
 // its worst growing replica there does, so that all the partition's growing segments choose the same one.
 func (r *Roster) wholeContenders(g *growth, rules lagRules) []contender {
-	holders, shown := r.contenders(g, rules.maxLag, nil), false
+	holders, shown := r.contenders(g, rules, nil), false
 	rules.strict.Scan(placement.Filter{Partitions: []int32{g.partition}}, new(placement.Batch), func(b *placement.Batch) bool {
 		for _, group := range b.Groups {
 			// Segments with no partition match every filter, and bind no server.
@@ -40,7 +40,9 @@ func (r *Roster) wholeContenders(g *growth, rules lagRules) []contender {
 			for _, id := range b.IDs[group.From:group.To] {
 				shown = shown || id == g.id
 				if other := r.growing[id]; other != nil {
-					holders = worseOf(holders, r.contenders(other, rules.maxLag, nil))
+					holders = worseOf(holders, r.contenders(other, rules, nil))
+					// A change that is not yet applied may have taken this one from a server.
+					holders = slices.DeleteFunc(holders, func(c contender) bool { return c.from == online && !slices.Contains(b.Online(group), c.record.ID) })
 				} else {
 					sealed = true
 				}
