@@ -58,9 +58,14 @@ func (s *script) pass(d time.Duration, first func(now bootclock.Instant)) {
 				first(s.now)
 				continue
 			}
-			s.Receive(s.now, i, &feedwire.Head{Proves: s.lastAsk, Quorum: s.log.Position, Served: s.log.Position, Digest: s.log.Snapshot.Digest()})
+			s.answer(i)
 		}
 	}
+}
+
+// answer has a member answer the last question.
+func (s *script) answer(i int) {
+	s.Receive(s.now, i, &feedwire.Head{Proves: s.lastAsk, Quorum: s.log.Position, Served: s.log.Position, Digest: s.log.Snapshot.Digest()})
 }
 
 func (s *script) write() *feedwire.Entries {

@@ -1,0 +1,22 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+// stall has the link carry nothing for at least so long. Nothing is lost.
+func (l *narrowLink) stall(d time.Duration) {
+	for l.ReserveN(time.Now(), l.Burst()).Delay() < d {
+	}
+}
+
+func TestAStallOfItsLinkMakesASlowFollowerLateForNoChange(t *testing.T) {
+	t.Parallel()
+	s := start(t, clustertest.Options{Binary: *binary}).followSlowly(10_000)
+	s.writeSmall(250, 4*time.Millisecond)
+	s.link.stall(600 * time.Millisecond)
+	s.timing.Wait()
+}
