@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -36,19 +38,27 @@ func (c call) decode(v any) error {
 	return nil
 }
 
-func (a *API) importPlacement(c call) error {
-	var options client.ImportOptions
+func (c call) importOptions() (options client.ImportOptions, _ error) {
 	for name, option := range map[string]*bool{"prune": &options.Prune, "dry_run": &options.DryRun, "external": &options.External, "force": &options.Force} {
 		value := c.query.Get(name)
-		if value == "" {
-			*option = c.query.Has(name) // A bare name means true.
+		// A bare name means true. "prune=" is not one: it is what an unset variable leaves.
+		if !c.query.Has(name) || slices.Contains(strings.Split(c.URL.RawQuery, "&"), name) {
+			*option = c.query.Has(name)
 			continue
 		}
 		set, err := strconv.ParseBool(value)
 		if err != nil {
-			return refusal.New(refusal.Malformed, "parameter %s: %.100q is neither true nor false", name, value)
+			return options, refusal.New(refusal.Malformed, "parameter %s: %.100q is neither true nor false", name, value)
 		}
 		*option = set
+	}
+	return options, nil
+}
+
+func (a *API) importPlacement(c call) error {
+	options, err := c.importOptions()
+	if err != nil {
+		return err
 	}
 	turn, cancel := context.WithTimeout(c.Context(), budgetTimeout)
 	defer cancel()

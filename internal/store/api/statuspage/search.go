@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,7 +53,7 @@ type search struct {
 
 func (s *searcher) serve(find func(context.Context, *search) (any, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		asked, err := parseSearch(r.URL.Query())
+		asked, err := parseSearch(r)
 		if err != nil {
 			httpx.Error(w, http.StatusBadRequest, err)
 			return
@@ -82,7 +81,11 @@ func (s *searcher) run(ctx context.Context, asked *search, find func(context.Con
 	return find(ctx, asked)
 }
 
-func parseSearch(query url.Values) (*search, error) {
+func parseSearch(r *http.Request) (*search, error) {
+	query, err := httpx.Parameters(r)
+	if err != nil {
+		return nil, err
+	}
 	rows, err := strconv.Atoi(query.Get("rows"))
 	if err != nil || rows < 1 || rows > mostRows {
 		return nil, fmt.Errorf("rows must be from 1 to %d", mostRows)
