@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -33,8 +35,7 @@ func newExportCommand() *cobra.Command {
 		}
 		defer stream.Close()
 		if *path == "" || *path == "-" {
-			_, err = io.Copy(cmd.OutOrStdout(), stream)
-			return err
+			return copyExport(cmd.OutOrStdout(), stream)
 		}
 		if err := writeWhole(*path, stream); err != nil {
 			return err
@@ -67,4 +68,30 @@ func writeWhole(path string, r io.Reader) error {
 		}
 		return packed.Close()
 	})
+}
+
+// atomicWrite is the most that a pipe takes whole or not at all, on Linux.
+const atomicWrite = 4096
+
+// copyExport copies lines so that each write but the last ends within one. However the
+// export stops, even by a kill, an import then refuses what it has left.
+func copyExport(w io.Writer, r io.Reader) error {
+	lines := bufio.NewReaderSize(r, 64<<10)
+	for {
+		next, err := lines.Peek(atomicWrite + 1)
+		if errors.Is(err, io.EOF) {
+			_, err = w.Write(next)
+			return err
+		} else if err != nil {
+			return err
+		}
+		n := atomicWrite
+		for n > 1 && (next[n-1] == '\n' || next[n] == '\n') {
+			n--
+		}
+		if _, err := w.Write(next[:n]); err != nil {
+			return err
+		}
+		_, _ = lines.Discard(n) // They are in its buffer.
+	}
 }

@@ -57,19 +57,23 @@ func (s *stream) endLine() error {
 	return s.spill()
 }
 
+// spill sends what is at hand, if that is much. It stops short of a line's closing brace,
+// so that what a reader has saved of a stream that breaks off does not parse.
 func (s *stream) spill() error {
 	if len(s.Buf) < streamChunk {
 		return nil
 	}
-	return s.send()
+	return s.sendFirst(len(s.Buf) - len("}\n"))
 }
 
-func (s *stream) send() error {
+func (s *stream) send() error { return s.sendFirst(len(s.Buf)) }
+
+func (s *stream) sendFirst(n int) error {
 	control := http.NewResponseController(s.to)
 	_ = control.SetWriteDeadline(time.Now().Add(stallTimeout))
-	if _, err := s.to.Write(s.Buf); err != nil {
+	if _, err := s.to.Write(s.Buf[:n]); err != nil {
 		return err
 	}
-	s.Buf = s.Buf[:0]
+	s.Buf = append(s.Buf[:0], s.Buf[n:]...)
 	return control.Flush()
 }
