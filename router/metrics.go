@@ -16,6 +16,7 @@ type metrics struct {
 	invalid, stale, missing       prometheus.Counter
 	first, retries, hedges, moves prometheus.Counter
 	restarts, failures, dials     prometheus.Counter
+	afterSilence                  prometheus.Counter
 	shared                        prometheus.Counter
 	fanOut                        prometheus.Histogram
 	shortages                     map[string]prometheus.Counter
@@ -65,14 +66,15 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		shortages: byShortage,
 		query:     endpoint("query"), route: endpoint("route"),
 		first: requests.WithLabelValues("first"), retries: requests.WithLabelValues("retry"), hedges: requests.WithLabelValues("hedge"),
-		moves:    requests.WithLabelValues("move"),
-		invalid:  counter("invalid_requests_total", "Requests that were not a valid query."),
-		stale:    counter("stale_answers_total", "Complete or partial answers that were marked stale."),
-		missing:  counter("missing_segments_total", "Segments missing from answers."),
-		restarts: counter("query_restarts_total", "Times that a query began again on a newer version."),
-		failures: counter("server_failures_total", "Requests to servers that ended in an error."),
-		shared:   counter("shared_queries_total", "Queries answered from the run of an identical one."),
-		dials:    counter("dials_total", "Attempts to connect to a server."),
+		moves:        requests.WithLabelValues("move"),
+		invalid:      counter("invalid_requests_total", "Requests that were not a valid query."),
+		stale:        counter("stale_answers_total", "Complete or partial answers that were marked stale."),
+		missing:      counter("missing_segments_total", "Segments missing from answers."),
+		restarts:     counter("query_restarts_total", "Times that a query began again on a newer version."),
+		failures:     counter("server_failures_total", "Requests to servers that ended in an error."),
+		afterSilence: counter("silence_retries_total", "Retries that were made because nothing came from a server or its engine."),
+		shared:       counter("shared_queries_total", "Queries answered from the run of an identical one."),
+		dials:        counter("dials_total", "Attempts to connect to a server."),
 		fanOut: add.NewHistogram(prometheus.HistogramOpts{
 			Name: "fan_out_servers", Help: "Servers whose replies made up an answer.",
 			Buckets: prometheus.ExponentialBuckets(1, 2, 10),
@@ -109,6 +111,7 @@ func (m *metrics) ran(o *scatter.Outcome) {
 	count(m.first, o.Effort.Requests-o.Effort.Retries-o.Effort.Hedges-o.Effort.Moves)
 	count(m.moves, o.Effort.Moves)
 	count(m.retries, o.Effort.Retries)
+	count(m.afterSilence, o.Effort.AfterSilence)
 	count(m.hedges, o.Effort.Hedges)
 	count(m.restarts, o.Effort.Restarts)
 }

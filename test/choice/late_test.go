@@ -87,8 +87,10 @@ func TestRetriesAndHedgesShareOneBudget(t *testing.T) {
 	for server := range 3 {
 		extra += s.serverMetric(server, "requests_total")
 	}
-	// The budget is 200 and 4%. The rest is for retries after silence, on a busy machine.
-	if most := 200 + clients*each*(4+10)/100; extra <= 0 || extra > most {
+	// The budget is 200 and 4%. Retries after silence are outside it, and a busy machine makes any number of them.
+	// Another 2% is for loops that spend the last of the budget at once.
+	extra -= s.retriesAfterSilence()
+	if most := 200 + clients*each*(4+2)/100; extra <= 0 || extra > most {
 		t.Errorf("%d extra requests, want 1 to %d", extra, most)
 	}
 }
