@@ -175,34 +175,62 @@ func TestARejectedQueryIsNotRetriedAndCountsAgainstNoServer(t *testing.T) {
 }
 
 func TestATimeoutOrAHangUpStopsTheServersWork(t *testing.T) {
-	overThreeServers(t, func(t *testing.T, c *cluster.Cluster) {
-		working := func(requests float64) {
-			for _, server := range c.Nodes(cluster.Server) {
-				awaitMetric(t, c, server, "tidemark_server_requests_in_hand", requests)
-			}
-		}
-		// The second payload is large, and takes other paths through the router.
-		for _, size := range []int{1, 100 << 10} {
-			q := withPayload(`{"delay_ms":3600000,"x":%q}`, strings.Repeat("x", size))
-			q.TimeoutMS = 300_000 // Longer than this test waits, so the deadline cannot be what stops them.
-			ctx, hangUp := context.WithCancel(t.Context())
-			ended := make(chan error)
-			go func() {
-				_, err := c.Router(0).Query(ctx, q)
-				ended <- err
-			}()
-			working(1)
-			hangUp()
-			if err := <-ended; !errors.Is(err, context.Canceled) {
-				t.Fatal(err)
-			}
-			working(0)
+	t.Parallel()
+	// A late request for several segments may be joined by a probe, which must be stopped too.
+	for _, each := range []struct {
+		name           string
+		segments, most int
+	}{{"of a request", 1, 1}, {"and of its probe", 10, 2}} {
+		t.Run(each.name, func(t *testing.T) {
+			t.Parallel()
+			n := each.segments
+			list := slices.Concat(segments("a", n, "server-000"), segments("b", n, "server-001"), segments("c", n, "server-002"))
+			overBothTransports(t, clustertest.Options{Stores: 1, Routers: 1, Placement: clustertest.Placement(t, list...)}, func(t *testing.T, c *cluster.Cluster) {
+				stopsTheServersWork(t, c, each.most)
+				awaitNothingHeld(t, c)
+			})
+		})
+	}
+}
 
-			q.TimeoutMS = 2000
-			ask(t, c, q).refused(t, http.StatusServiceUnavailable, "incomplete")
-			working(0)
+// stopsTheServersWork expects each server to have a request in hand, and the busiest so many of the first query's.
+func stopsTheServersWork(t *testing.T, c *cluster.Cluster, most int) {
+	const inHand = "tidemark_server_requests_in_hand"
+	idle := func() {
+		for _, server := range c.Nodes(cluster.Server) {
+			awaitMetric(t, c, server, inHand, 0)
 		}
-	})
+	}
+	// The second payload is large, and takes other paths through the router.
+	for i, size := range []int{1, 100 << 10} {
+		q := withPayload(`{"delay_ms":3600000,"x":%q}`, strings.Repeat("x", size))
+		q.TimeoutMS = 300_000 // Longer than this test waits, so the deadline cannot be what stops them.
+		ctx, hangUp := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() {
+			_, err := c.Router(0).Query(ctx, q)
+			ended <- err
+		}()
+		clustertest.Eventually(t, clustertest.Patience, func() error {
+			var held []int
+			for _, server := range c.Nodes(cluster.Server) {
+				held = append(held, int(clustertest.Metric(t, c, server, inHand)))
+			}
+			if slices.Min(held) < 1 || slices.Max(held) > most || i == 0 && slices.Max(held) < most {
+				return fmt.Errorf("the servers have %v requests in hand, want 1 to %d", held, most)
+			}
+			return nil
+		})
+		hangUp()
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+		idle()
+
+		q.TimeoutMS = 2000
+		ask(t, c, q).refused(t, http.StatusServiceUnavailable, "incomplete")
+		idle()
+	}
 }
 
 func TestALostHedgeStopsItsServersWork(t *testing.T) {

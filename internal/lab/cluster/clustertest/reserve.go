@@ -38,7 +38,8 @@ func Reserve(t testing.TB) {
 			break
 		}
 	}
-	shares := max(1, runtime.NumCPU()/coresPerCluster)
+	// A quarter of the machine is left for the builds, and for the tests that take no share.
+	shares := max(1, runtime.NumCPU()*3/4/coresPerCluster)
 	dir, err := sharedDir(fmt.Sprint("shares-", shares))
 	Must(t, err)
 	// Only the test at the head of the queue polls. Otherwise a test that has

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 )
 
@@ -44,6 +45,7 @@ var (
 // their folders initialised and free loopback ports. Nothing is started.
 func Configs(t testing.TB, size int) []consensus.Config {
 	t.Helper()
+	clustertest.Reserve(t) // Or dozens of stores start at once, and their elections cannot keep time.
 	members, peers := map[string]string{}, map[string]string{}
 	configs, urls := make([]consensus.Config, size), freeURLs(t, 2*size)
 	for i := range configs {
