@@ -35,8 +35,9 @@ type ImportProgress struct {
 	Removed   int `json:"removed"`
 	Servers   int `json:"servers"`   // Declared as external.
 	Committed int `json:"committed"` // Of Added + Changed + Removed. Until Done, some may only be staged.
-	// Kept counts those of them that were left alone, because a writer added,
-	// dropped or replaced the segment while the import ran.
+	// Kept counts those of them that were left alone, because a writer changed the
+	// segment while the import ran. If the import both takes and gives data, and any
+	// of that was changed, it keeps all of it and ends with Error.
 	Kept    int    `json:"kept,omitempty"`
 	Version uint64 `json:"version"`
 	DryRun  bool   `json:"dry_run,omitempty"`
@@ -70,7 +71,7 @@ func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions
 	defer resp.Body.Close()
 	for lines := json.NewDecoder(resp.Body); !last.Done; {
 		if err := lines.Decode(&last); err != nil {
-			return last, fmt.Errorf("the import was cut short, and resumes if it is run again: %w", err)
+			return last, fmt.Errorf("the import was cut short, and can be run again: %w", err)
 		}
 		if last.Error != "" {
 			return last, errors.New(last.Error)

@@ -176,23 +176,41 @@ func TestAnAbandonedImportLeavesNothingBehind(t *testing.T) {
 }
 
 func TestASwitchKeepsWhatWritersDidWhileItWasStaged(t *testing.T) {
+	t.Run("a swap", func(t *testing.T) { testSwitchKeepsWhatWritersDid(t, true) })
+	t.Run("only adds", func(t *testing.T) { testSwitchKeepsWhatWritersDid(t, false) })
+}
+
+func testSwitchKeepsWhatWritersDid(t *testing.T, swaps bool) {
 	f := start(t, clustertest.Options{Routers: 1, Servers: 3})
 	old, next := generation(1, server(0)), generation(3, server(0))
-	stays := segment("t", "stays", 0, server(0))
-	before := f.load(append(old, stays))
-	next = append([]client.Segment{stays}, next...)
+	stays, goes, reborn := segment("t", "stays", 0, server(0)), segment("t", "goes", 1, server(0)), segment("t", "reborn", 0, server(0))
+	first := slices.Concat([]client.Segment{stays, goes, reborn}, old)
+	before := f.load(first)
+	file := slices.Concat(first, next)
+	if swaps {
+		file = slices.Concat(first[:3], next)
+	}
 	_, others := f.roles()
-	ended := f.stall(f.ctx, others[0], next, 2*generationSize)
+	ended := f.stall(f.ctx, others[0], file, 2*generationSize+2)
 
-	added, rewritten, moved := segment("t", "added", 100, server(2)), next[1], stays
-	rewritten.Rows, moved.Replicas = 1000, []string{server(2)}
+	// A swap must be whole, so only an import that just adds can lose a staged line and go on.
+	added, rewritten, moved := segment("t", "added", 100, server(2)), next[0], stays
+	segments := generationSize + 4
+	if swaps {
+		rewritten = reborn
+		segments--
+	}
+	rewritten.Rows, moved.Replicas, old[0].Replicas = 1000, []string{server(2)}, []string{server(2)}
 	f.apply(add(added), put(rewritten), move("t", "stays", server(0), server(2)), move("t", old[0].Name, server(0), server(2)))
-	f.expectRows("t", f.apply(dropOf(old[1])), generationSize+2, generationSize+1099)
+	f.expectRows("t", f.apply(dropOf(goes)), segments, generationSize+1100)
 	f.unstall()
 	if err := <-ended; err != nil {
 		t.Fatalf("the import did not wait for its server: %v", err)
 	}
-	want := listingOf(append(next[2:], added, rewritten, moved, segment("probe", "p", 1, server(1)))...)
+	want := listingOf(append(file[2:], added, rewritten, moved, segment("probe", "p", 1, server(1)))...)
+	if !swaps {
+		maps.Copy(want, listingOf(old[0]))
+	}
 	f.same("placement", f.head(), want)
 	f.same("placement by the log", f.replayed(before), want)
 
@@ -207,7 +225,7 @@ func TestASwitchKeepsWhatWritersDidWhileItWasStaged(t *testing.T) {
 	})
 	f.same("placement by the log, after a restart", f.replayed(before), f.head())
 	was, _ := f.placement(f.Store(), &before)
-	f.same("the placement before, after a restart", was, listingOf(append(old, stays)...))
+	f.same("the placement before, after a restart", was, listingOf(first...))
 }
 
 func TestALaterImportTakesATableOver(t *testing.T) {

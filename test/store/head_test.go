@@ -177,8 +177,9 @@ func TestARevertIsNotForcedUnasked(t *testing.T) {
 
 func TestAnImportKeepsWhatAWriterReplacesWhileItRuns(t *testing.T) {
 	f := start(t, clustertest.Options{Servers: 1, StoreFlags: slowly})
-	f.apply(declare("x"), declare("y"), add(segment("t", "input", 1, "x")), add(segment("t", "reborn", 1, "x")), add(segment("t", "moved", 1, "x")))
-	file := []client.Segment{segment("t", "new", 1, server(0)), segment("t", "input", 1, "y"), segment("t", "moved", 2, "x")}
+	f.apply(declare("x"), declare("y"), add(segment("t", "input", 1, "x")), add(segment("t", "moved", 1, "x")))
+	// It takes no data, so it is no swap, and its lines stand or fall each by itself.
+	file := []client.Segment{segment("t", "new", 1, server(0)), segment("t", "input", 1, "y"), segment("t", "moved", 1, "x", "y"), segment("t", "reborn", 1, "x")}
 	later := []client.Segment{segment("t", "output", 1, "x"), segment("t", "reborn", 9, "x")}
 	var done client.ImportProgress
 	f.whileLoading(func() (err error) {

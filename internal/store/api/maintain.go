@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/store/bulk"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
-	"github.com/tidemark/tidemark/internal/store/write/premise"
 )
 
 const maxRequest = 64 << 10 // Bytes in a drain or revert request.
@@ -70,19 +69,15 @@ func (a *API) importPlacement(c call) error {
 		return err
 	}
 	began, control := time.Now(), http.NewResponseController(c.ResponseWriter)
-	_, head := a.History.Head()
-	job := a.memberFor(c).Start(premise.Import(), head.Version())
-	defer job.Close()
-	go job.Follow(c.Context())
-	im, err := bulk.Check(&patientReader{body: c.Body, control: control}, head, options, a.Dir)
+	im, err := a.memberFor(c).Import(c.Context(), &patientReader{body: c.Body, control: control}, options, a.Dir)
 	if err != nil {
 		return err
 	}
 	defer im.Close()
 	_ = control.SetReadDeadline(time.Time{})
 	checked := time.Now()
-	return c.stream(head.Version(), func(out *stream) error {
-		last := im.Commit(c.Context(), job, options.Force, func(p client.ImportProgress) {
+	return c.stream(im.Version(), func(out *stream) error {
+		last := im.Commit(c.Context(), func(p client.ImportProgress) {
 			if out.value(p) == nil {
 				_ = out.send() // If the client has gone, so has the context.
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/write/intake"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
+	"github.com/tidemark/tidemark/placement"
 )
 
 const (
@@ -65,6 +66,24 @@ func (j *Job) Close() { j.later.Close() }
 func (j *Job) Follow(ctx context.Context) {
 	for backoff.Sleep(ctx, time.Second) {
 		_, _ = j.later.Read() // The job's next change meets any error.
+	}
+}
+
+// prevail calls try with the head up to which the job knows what others have changed,
+// and again for as long as a writer overtakes it.
+func (j *Job) prevail(ctx context.Context, try func(head *placement.Snapshot) (uint64, error)) (uint64, error) {
+	for overtakings := 0; ; overtakings++ {
+		head, err := j.later.Read()
+		if err != nil {
+			return 0, err
+		}
+		version, err := try(head)
+		if !refusal.Is(err, refusal.Changed) || errors.Is(err, errSwapLost) || overtakings == maxOvertakings {
+			return version, err
+		}
+		if err := j.Sync(ctx); err != nil {
+			return 0, err
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
@@ -60,48 +59,26 @@ func readRun(entries []logentry.Entry) (*run, error) {
 	return r, nil
 }
 
-// tie joins the segments that a version swapped. The log has effects and not ops,
-// so any version that both takes data from a table and gives it some counts as a
-// replace there.
+// tie joins the segments that a version swapped. The log has effects and not ops, so
+// any version that both takes data and gives some, in any tables, counts as a replace.
 func (r *run) tie(step history.Step) {
-	// That an import's puts share a version says nothing of what belongs together.
-	// Release 00c2b0e gave them ids that start with "bulk-".
-	if (premise.Imported(step.Meta) || strings.HasPrefix(step.ID, "bulk-")) && !removes(step) {
-		return
-	}
-	type swap struct {
-		refs       []history.Ref
-		took, gave bool
-	}
-	swaps := map[string]swap{}
+	var refs []history.Ref
+	var took, gave bool
 	for edit := range premise.Edits(step) {
 		if edit.SameData() {
 			continue
 		}
-		s := swaps[edit.Table]
-		s.refs = append(s.refs, edit.Ref)
-		s.took = s.took || edit.Before != nil
-		s.gave = s.gave || edit.After != nil
-		swaps[edit.Table] = s
+		refs = append(refs, edit.Ref)
+		took = took || edit.Before != nil
+		gave = gave || edit.After != nil
 	}
-	for _, s := range swaps {
-		if !s.took || !s.gave {
-			continue
-		}
-		root := r.root(s.refs[0])
-		for _, ref := range s.refs {
-			r.tiedTo[r.root(ref)] = root
-		}
+	if !took || !gave {
+		return
 	}
-}
-
-func removes(step history.Step) bool {
-	for edit := range premise.Edits(step) {
-		if edit.After == nil {
-			return true
-		}
+	root := r.root(refs[0])
+	for _, ref := range refs {
+		r.tiedTo[r.root(ref)] = root
 	}
-	return false
 }
 
 // root returns the segment that stands for all that are tied to ref.

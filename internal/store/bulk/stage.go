@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
+	"github.com/tidemark/tidemark/placement"
 )
 
 var errStageLost = refusal.New(refusal.Busy, "what was staged has been given up: another import or revert took over a table, or one of its servers was retired")
@@ -28,6 +29,14 @@ func (j *Job) step(step stage.Step) *stage.Order {
 		order.Tables = nil // Its ops name them.
 	}
 	return &order
+}
+
+// spoilt reports whether a writer has changed data in a stage that had to be whole.
+func (j *Job) spoilt(head *placement.Snapshot) bool {
+	return slices.ContainsFunc(j.order.Tables, func(table string) bool {
+		staged := head.Staged(table)
+		return j.order.Owns(staged) && j.order.Spoilt(staged)
+	})
 }
 
 // lostStage reports whether the job can no longer switch to what it has staged.

@@ -18,10 +18,11 @@ import (
 // that it lists. So a switch that no other version of the run builds on is not listed. Its
 // two generations are read twice instead: to judge the revert, and to send it.
 
-// loneSwitch is a switch whose segments' data no other version of the run changes.
+// loneSwitch is a switch whose segments' data no other version of the run changes. Nor
+// does any change that of the other tables that switched with it.
 type loneSwitch struct {
 	placement.Switch
-	imported bool
+	version uint64
 	// moved has, as they were before the run, those of its segments that the run also moved.
 	moved map[string]*placement.Segment
 }
@@ -29,6 +30,7 @@ type loneSwitch struct {
 // takeLoneSwitches takes them out of the entries.
 func takeLoneSwitches(entries []logentry.Entry) (map[string]*loneSwitch, error) {
 	lone, shared := map[string]*loneSwitch{}, map[string]bool{}
+	var together [][]placement.Switch
 	for _, e := range entries {
 		if e.Switches == nil {
 			continue
@@ -37,9 +39,10 @@ func takeLoneSwitches(entries []logentry.Entry) (map[string]*loneSwitch, error) 
 		if err != nil {
 			return nil, err
 		}
+		together = append(together, step.Switches)
 		for _, w := range step.Switches {
 			shared[w.Table] = lone[w.Table] != nil
-			lone[w.Table] = &loneSwitch{Switch: w, imported: premise.Imported(step.Meta), moved: map[string]*placement.Segment{}}
+			lone[w.Table] = &loneSwitch{Switch: w, version: e.Version, moved: map[string]*placement.Segment{}}
 		}
 	}
 	if len(lone) == 0 {
@@ -57,9 +60,11 @@ func takeLoneSwitches(entries []logentry.Entry) (map[string]*loneSwitch, error) 
 			}
 		}
 	}
-	for table, is := range shared {
-		if is {
-			delete(lone, table)
+	for _, switches := range together {
+		if slices.ContainsFunc(switches, func(w placement.Switch) bool { return shared[w.Table] }) {
+			for _, w := range switches {
+				delete(lone, w.Table)
+			}
 		}
 	}
 	for i, e := range entries {
@@ -70,6 +75,19 @@ func takeLoneSwitches(entries []logentry.Entry) (map[string]*loneSwitch, error) 
 		}
 	}
 	return lone, nil
+}
+
+// loneByVersion returns the lone switches in order, with those of one version together.
+func (r *run) loneByVersion() (groups [][]*loneSwitch) {
+	byVersion := map[uint64][]*loneSwitch{}
+	for _, table := range sortedKeys(r.lone) {
+		w := r.lone[table]
+		byVersion[w.version] = append(byVersion[w.version], w)
+	}
+	for _, version := range sortedKeys(byVersion) {
+		groups = append(groups, byVersion[version])
+	}
+	return groups
 }
 
 // undoings yields what each of a switch's segments needs, and whether it needs anything.
@@ -104,49 +122,54 @@ func (b *switchBack) add(op undoOp) {
 	b.hash = xxh3.HashSeed(op.encoded, b.hash)
 }
 
-// undoSwitch is [undoer.undoSegments] for a lone switch.
-func (u *undoer) undoSwitch(w *loneSwitch) {
-	var took, gave, removes, broken bool
-	note := func(before, after *placement.Segment) {
-		took, gave, removes = took || before != nil, gave || after != nil, removes || after == nil
-	}
-	back := switchBack{loneSwitch: w}
+// undoSwitches is [undoer.undoSegments] for the lone switches of one version.
+func (u *undoer) undoSwitches(switches []*loneSwitch) {
+	var took, gave, broken bool
+	note := func(before, after *placement.Segment) { took, gave = took || before != nil, gave || after != nil }
+	var backs []switchBack
 	var moves []unit
-	var names []string // The first few, in case all must be kept.
-	growth := 0
-	for step, needed := range u.undoings(w, note) {
-		broken = broken || step.blocked
-		switch {
-		case !needed:
-			continue
-		case step.blocked || step.moved:
-			u.keep(step.ref.Table + "/" + step.ref.Name)
-			continue
-		case step.op.moves:
-			moves = append(moves, unit{step.op})
-		default:
-			back.add(step.op)
+	var names []string // The first few of those undone, in case all must be kept.
+	undone, growth := 0, map[string]int{}
+	for _, w := range switches {
+		back := switchBack{loneSwitch: w}
+		for step, needed := range u.undoings(w, note) {
+			broken = broken || step.blocked
+			switch {
+			case !needed:
+				continue
+			case step.blocked || step.moved:
+				u.keep(step.ref.Table + "/" + step.ref.Name)
+				continue
+			case step.op.moves:
+				moves = append(moves, unit{step.op})
+			default:
+				back.add(step.op)
+			}
+			undone++
+			growth[w.Table] += step.growth
+			if len(names) < maxKeptNames {
+				names = append(names, step.ref.Table+"/"+step.ref.Name)
+			}
 		}
-		growth += step.growth
-		if len(names) < maxKeptNames {
-			names = append(names, step.ref.Table+"/"+step.ref.Name)
+		if back.restored+back.removed > 0 {
+			backs = append(backs, back)
 		}
 	}
-	if tied := took && gave && (removes || !w.imported); tied && broken && !u.force {
+	if took && gave && broken && !u.force {
 		for _, name := range names {
 			u.keep(name)
 		}
-		u.kept += back.restored + back.removed + len(moves) - len(names)
+		u.kept += undone - len(names)
 		return
 	}
 	u.segments = append(u.segments, moves...)
-	u.sizes[w.Table] += growth
-	if back.restored+back.removed > 0 {
-		u.switches = append(u.switches, back)
+	u.switches = append(u.switches, backs...)
+	for table, n := range growth {
+		u.sizes[table] += n
 	}
 }
 
-// feedSwitches adds the ops that [undoer.undoSwitch] counted.
+// feedSwitches adds the ops that [undoer.undoSwitches] counted.
 func (u *undoer) feedSwitches(add func(unit) error) error {
 	for _, judged := range u.switches {
 		sent := switchBack{loneSwitch: judged.loneSwitch}

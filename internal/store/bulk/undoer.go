@@ -106,8 +106,8 @@ type undoing struct {
 }
 
 func (u *undoer) undoSegments() {
-	for _, table := range sortedKeys(u.run.lone) {
-		u.undoSwitch(u.run.lone[table])
+	for _, together := range u.run.loneByVersion() {
+		u.undoSwitches(together)
 	}
 	for _, group := range u.run.groups() {
 		var todo []undoing
@@ -165,9 +165,7 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 
 // wanted is the line that a writer had asked for, less servers that are gone.
 func (u *undoer) wanted(table string, s placement.Segment) client.Segment {
-	s.Online = slices.DeleteFunc(slices.Concat(s.Online, s.Offline), func(id placement.ServerID) bool { return slices.Contains(s.Disabled, id) })
-	s.Offline = s.Disabled
-	line := lines.Segment(table, &s, u.name)
+	line := lines.Asked(table, s, u.name)
 	gone := func(name string) bool {
 		_, exists := u.head.ServerByName(name)
 		return !exists && !u.declared[name]

@@ -22,7 +22,7 @@ type undoOp struct {
 func undoWith(op client.Op) undoOp { return undoOp{kind: op.Op, table: op.Table, encoded: encode(op)} }
 
 // unit is ops that must take effect in one version. If there are several, they are
-// puts and drops in one table.
+// puts and drops, in order of table.
 type unit []undoOp
 
 func (u unit) bytes() (n int) {
@@ -32,10 +32,22 @@ func (u unit) bytes() (n int) {
 	return n
 }
 
-// addTo adds the unit's ops to a change. Segments that take the place of others go
+// addTo adds the unit's ops to a change.
+func (u unit) addTo(p *part) {
+	for len(u) > 0 {
+		end := slices.IndexFunc(u, func(op undoOp) bool { return op.table != u[0].table })
+		if end < 0 {
+			end = len(u)
+		}
+		u[:end].addTableTo(p)
+		u = u[end:]
+	}
+}
+
+// addTableTo adds ops of one table. Segments that take the place of others go
 // as a replace, since only that op lets the store see whether the last copy of the
 // rows would be given up.
-func (u unit) addTo(p *part) {
+func (u unit) addTableTo(p *part) {
 	isDrop := func(op undoOp) bool { return op.kind == client.OpDrop }
 	swaps := slices.ContainsFunc(u, isDrop) && slices.ContainsFunc(u, func(op undoOp) bool { return op.returns })
 	replace := client.Op{Op: client.OpReplace}

@@ -11,6 +11,13 @@ import (
 // Subjects yields what each op would overwrite, with the op's index.
 func (c *Change) Subjects() iter.Seq2[int, premise.Subject] {
 	return func(yield func(int, premise.Subject) bool) {
+		if c.Stage != nil {
+			for _, table := range c.Stage.Following {
+				if !yield(0, premise.Moves(table)) { // The switch is its first op.
+					return
+				}
+			}
+		}
 		var subjects []premise.Subject
 		for i, o := range c.ops {
 			subjects = appendSubjects(subjects[:0], o)

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"iter"
+	"strconv"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -17,25 +18,32 @@ const observer = "roster"
 
 const importPrefix = "import-"
 
-// Job names an import or a revert. The id of each of its changes starts with the
-// name. A plain change belongs to no job, which is the empty one.
+// Job names an import or a revert. Each of its changes has the name as its
+// [history.Meta.Token]. A plain change belongs to no job, which is the empty one.
 type Job string
 
-// Import returns the name of a new import.
-func Import() Job { return Job(importPrefix + rand.Text()[:12] + "-") }
+// Import returns the name of a new import, which compares its file with the given
+// version. Its stages bear the name, so a run that resumes them learns that version.
+func Import(since uint64) Job {
+	return Job(fmt.Sprintf("%s%s-%d-", importPrefix, rand.Text()[:12], since))
+}
+
+// IsImport reports whether j names an import.
+func (j Job) IsImport() bool { return strings.HasPrefix(string(j), importPrefix) }
+
+// Since returns the version that [Import] was given. Release a98e576 named none.
+func (j Job) Since() (version uint64, known bool) {
+	_, rest, _ := strings.Cut(strings.TrimPrefix(string(j), importPrefix), "-")
+	version, err := strconv.ParseUint(strings.TrimSuffix(rest, "-"), 10, 64)
+	return version, err == nil
+}
 
 // Revert returns the name of the revert of a run of versions. A second attempt
 // has the same one, so it carries on where the first stopped.
 func Revert(from, to uint64) Job { return Job(fmt.Sprintf("revert-%d-%d-", from, to)) }
 
-// kind is equal for jobs to which every version has changed the same. It is a name's first word.
-func (j Job) kind() Job { return j[:strings.IndexByte(string(j), '-')+1] }
-
 // Observed reports whether a version is the store's own, and not a writer's.
 func Observed(meta history.Meta) bool { return meta.Writer == observer }
-
-// Imported reports whether a version is part of an import.
-func Imported(meta history.Meta) bool { return strings.HasPrefix(meta.ID, importPrefix) }
 
 // Heeds reports whether an entry is a rival to the job's work. A job gives way
 // to other writers only: not to itself, nor to what the store has observed.
@@ -45,15 +53,23 @@ func (j Job) Heeds(e logentry.Entry) bool {
 		return true
 	}
 	meta, _ := history.DecodeMeta(e.Meta) // Whoever decodes the whole entry meets the error.
-	return !Observed(meta) && !strings.HasPrefix(meta.ID, string(j))
+	return !Observed(meta) && meta.Token != string(j)
 }
 
 // Changed yields what a rival version takes out of the job's hands.
 func (j Job) Changed(step history.Step) iter.Seq[Subject] {
 	return func(yield func(Subject) bool) {
+		movedIn := ""
 		for edit := range Edits(step) {
-			if subject, counts := j.subjectOf(edit); counts && !yield(subject) {
+			subject := j.subjectOf(edit)
+			if !yield(subject) {
 				return
+			}
+			if subject.kind == replicas && edit.Table != movedIn {
+				movedIn = edit.Table
+				if !yield(Moves(edit.Table)) {
+					return
+				}
 			}
 		}
 		for _, s := range BesidesSegments(step) {
@@ -66,13 +82,9 @@ func (j Job) Changed(step history.Step) iter.Seq[Subject] {
 
 // subjectOf returns what an edit changed, as the job sees it. Were a job to give way
 // to a move, a balancer at work beside it would make it leave the wrong data in place.
-func (j Job) subjectOf(edit Edit) (_ Subject, counts bool) {
-	switch {
-	case j == "" || !edit.SameData():
-	case strings.HasPrefix(string(j), importPrefix):
-		return Subject{}, false // It sets replicas whatever they were.
-	case stage.SameDescription(edit.Before, edit.After):
-		return Replicas(edit.Table, edit.Name, edit.After.ID), true
+func (j Job) subjectOf(edit Edit) Subject {
+	if j != "" && edit.SameData() && stage.SameDescription(edit.Before, edit.After) {
+		return Replicas(edit.Table, edit.Name, edit.After.ID)
 	}
-	return Segment(edit.Table, edit.Name), true
+	return Segment(edit.Table, edit.Name)
 }

@@ -30,7 +30,7 @@ type Readings struct {
 // readingKey has the hash too, since a version that failed to commit gives up its number.
 type readingKey struct {
 	logentry.Position
-	kind Job
+	forJob bool // To every job, a version has changed the same.
 }
 
 type keptReading struct {
@@ -43,7 +43,7 @@ func (r *Readings) changed(e logentry.Entry, job Job) ([]Subject, error) {
 	if e.Size() < sharedFrom {
 		return readChanged(e, job)
 	}
-	key := readingKey{e.Position(), job.kind()}
+	key := readingKey{e.Position(), job != ""}
 	r.mu.Lock()
 	read := r.byKey[key]
 	if read == nil {

@@ -26,6 +26,7 @@ type kind uint8
 const (
 	segment kind = iota
 	replicas
+	moves
 	setting
 	server
 	table
@@ -47,6 +48,9 @@ func Replicas(table, name string, id placement.SegmentID) Subject {
 	return Subject{kind: replicas, table: table, name: name, id: id}
 }
 
+// Moves changes, for a job, with the replicas of any segment of a table.
+func Moves(table string) Subject { return Subject{kind: moves, table: table} }
+
 // Setting is one setting of a table.
 func Setting(table, key string) Subject { return Subject{kind: setting, table: table, name: key} }
 
@@ -66,6 +70,8 @@ func (s Subject) String() string {
 	switch s.kind {
 	case segment, replicas:
 		return fmt.Sprintf("segment %q of table %q", s.name, s.table)
+	case moves:
+		return fmt.Sprintf("the servers of a segment of table %q", s.table)
 	case setting:
 		return fmt.Sprintf("setting %q of table %q", s.name, s.table)
 	case server:
