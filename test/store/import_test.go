@@ -38,11 +38,15 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 	version := run(gzipped(jsonLines(segments)), client.ImportOptions{}, client.ImportProgress{Lines: n, Added: n, Committed: n})
 	f.expectRows("t", version, n, n)
 	f.same("version after a repeat", run(jsonLines(segments), client.ImportOptions{}, client.ImportProgress{Lines: n, Unchanged: n}), version)
+	repeated := version + 1
+	if log := f.log(version); len(log) != 1 || len(log[0].Put)+len(log[0].Remove) > 0 {
+		t.Fatalf("the repeat made %+v, want the one empty version by which it is acknowledged", log)
+	}
 
 	newer := append(slices.Clone(segments[2:]), segment("t", "new", 1, "far-away"))
 	newer[0].Rows, newer[1].Replicas, newer[1].Offline = 7, []string{server(0)}, []string{server(1)}
 	counts := client.ImportProgress{Lines: n - 1, Added: 1, Changed: 2, Unchanged: n - 4, Removed: 2, Servers: 1}
-	f.same("version after a dry run", run(jsonLines(newer), client.ImportOptions{External: true, Prune: true, DryRun: true}, counts), version)
+	f.same("version after a dry run", run(jsonLines(newer), client.ImportOptions{External: true, Prune: true, DryRun: true}, counts), repeated)
 	counts.Removed, counts.Committed = 0, 3
 	run(jsonLines(newer), client.ImportOptions{External: true}, counts)
 	f.same("segments without prune", len(f.head()), n+2)

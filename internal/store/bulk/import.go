@@ -117,7 +117,10 @@ func (r *importRun) settle(ctx context.Context) error {
 			return lost
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.job.finish(ctx)
 }
 
 // checkSwap returns [errOutOfDate], and counts all data as kept, if a writer has changed any that is swapped.

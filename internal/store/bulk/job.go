@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
@@ -51,6 +52,7 @@ type Job struct {
 	name  premise.Job
 	later *premise.Later
 	order stage.Order // Of its latest stage.
+	wrote atomic.Bool // It has had a change acknowledged, which is no older than the version that it will report.
 }
 
 // Start begins a job that gives way to what writers change after a version.
@@ -87,6 +89,16 @@ func (j *Job) prevail(ctx context.Context, try func(head *placement.Snapshot) (u
 	}
 }
 
+// finish returns once the job may be reported done. One that found nothing to do may be the
+// repeat of one whose last version routers still lack. Only the sequencer can tell, as it
+// acknowledges a change, so such a job makes an empty one: it begins a stage of no tables.
+func (j *Job) finish(ctx context.Context) error {
+	if j.wrote.Load() {
+		return nil
+	}
+	return j.begin(ctx, nil, "", false)
+}
+
 // part is one of a job's changes.
 type part struct {
 	ops [][]byte
@@ -102,10 +114,14 @@ type part struct {
 func (j *Job) send(ctx context.Context, p part) (uint64, error) {
 	body := p.body(string(j.name) + rand.Text()[:12])
 	giveUp := time.Now().Add(outageTimeout)
-	for unconfirmed := 0; ; {
+	for unconfirmed, open := 0, false; ; {
 		version, err := j.Write(ctx, intake.Part{Body: body, Job: j.name, Was: p.was})
 		no, refused := errors.AsType[*refusal.Error](err)
+		open = open || refusal.Is(err, refusal.Unavailable)
 		switch {
+		case err == nil:
+			j.wrote.Store(true)
+			return version, nil
 		case !refused || ctx.Err() != nil:
 			return version, err
 		case no.Code == refusal.Unconfirmed && unconfirmed < maxUnconfirmed:
@@ -117,12 +133,19 @@ func (j *Job) send(ctx context.Context, p part) (uint64, error) {
 			backoff.Sleep(ctx, 100*time.Millisecond)
 		case no.Code == refusal.Changed && p.stage != nil && j.lostStage(ctx):
 			return 0, errStageLost
+		case open && p.shows() && no.Code != refusal.Changed:
+			// An unanswered attempt may still be on its way, and find a head that it suits.
+			// Only a change that has been overtaken suits no later one.
+			return 0, refusal.New(refusal.Unavailable, "a change may or may not have been made, since one attempt at it got no answer; the last got: %v", no)
 		default:
 			no.Op = nil // It counts within a change that the caller never saw.
 			return 0, no
 		}
 	}
 }
+
+// shows reports whether any query or read could tell that the part has been committed.
+func (p part) shows() bool { return p.stage == nil || p.stage.Step == stage.Switch }
 
 func (p part) body(id string) []byte {
 	opening := fmt.Sprintf(`{"id":%q,"if_version":%d,"force":%t,`, id, p.preparedOn, p.force)

@@ -49,6 +49,9 @@ func (m Member) Revert(ctx context.Context, request client.Revert) (client.Rever
 		return client.Reverted{}, err
 	}
 	err = r.settle(ctx)
+	if err == nil && !request.DryRun {
+		err = job.finish(ctx)
+	}
 	if done := r.result.Restored + r.result.Removed + r.result.Servers + r.result.Tables; err != nil && done > 0 {
 		err = fmt.Errorf("the revert stopped after %d ops, and can be run again: %w", done, err)
 	}
@@ -94,6 +97,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 	u.undoSegments()
 	u.undoTables()
 	r.result.Version = max(r.result.Version, head.Version())
+	r.job.wrote.Store(false) // What an earlier attempt wrote may be older than that version.
 	r.result.Kept, r.result.KeptNames = u.kept, u.keptNames
 
 	all := slices.Concat(u.servers, u.segments, u.tables)
