@@ -170,20 +170,6 @@ func (h *Holder) Leave(ctx context.Context) error {
 	}
 }
 
-// Lost tells the store that the storage no longer has these replicas, as after
-// a disk error. They go offline until they have been loaded again.
-func (h *Holder) Lost(ids ...uint64) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if !h.ledger.forget(ids) {
-		return // As when they are being unloaded.
-	}
-	h.peer.Incarnation = rand.Text() // Voids confirmations that are not yet committed.
-	for l := range h.links {
-		h.drop(l)
-	}
-}
-
 // HolderStats is a holder's state at one moment.
 type HolderStats struct {
 	Ready  bool   `json:"ready"`

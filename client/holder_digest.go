@@ -34,7 +34,7 @@ func (r SegmentInfo) CheckDigest(digest string) error {
 }
 
 // LoadErrors is the error of a Load in which just these replicas failed, by id.
-// The rest of the batch counts as loaded.
+// The rest of the batch counts as loaded, unless another kind of error is joined to it.
 type LoadErrors map[uint64]error
 
 func (e LoadErrors) Error() string {
@@ -43,6 +43,27 @@ func (e LoadErrors) Error() string {
 	}
 	id := slices.Min(slices.Collect(maps.Keys(e)))
 	return fmt.Sprintf("%d replicas failed, among them %d: %v", len(e), id, e[id])
+}
+
+// errorOf returns what the error of a batch means for one of its replicas.
+func errorOf(id uint64, err error) error {
+	switch e := err.(type) { //nolint:errorlint // Every branch of the tree counts, and errors.As stops at the first.
+	case LoadErrors:
+		return e[id]
+	case interface{ Unwrap() error }:
+		if cause := e.Unwrap(); cause != nil && errorOf(id, cause) == nil {
+			return nil
+		}
+	case interface{ Unwrap() []error }:
+		causes := e.Unwrap()
+		if len(causes) > 0 && !slices.ContainsFunc(causes, func(cause error) bool { return errorOf(id, cause) != nil }) {
+			return nil
+		}
+	}
+	if some, ok := errors.AsType[LoadErrors](err); ok && some[id] != nil {
+		return some[id]
+	}
+	return err
 }
 
 // digestOf gives a growing replica none, since its data differs from moment to moment.

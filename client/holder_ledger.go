@@ -2,6 +2,7 @@ package client
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,14 +27,16 @@ type ledger struct {
 	// unloading replicas are no longer held, but the storage is still at work on
 	// them. An order for one waits here.
 	unloading map[uint64]*SegmentInfo
-	// claimed replicas are orphans that a change has ordered and not yet listed.
-	// If it fails, they are orphans again.
+	// claimed replicas are orphans that a change has ordered and not yet listed, or that the
+	// storage has lost. If the change fails, or the storage finds them, they are orphans again.
 	claimed map[uint64]struct{}
+	// lost replicas have been reported so, and not ordered since. They may yet be found.
+	lost map[uint64]struct{}
 	// fetched replicas were loaded while a forgetful store's first comparison was
 	// under way. It ordered them, so they are not something that it has forgotten.
 	fetched []uint64
-	// Nothing here is durable but the orphans. A restart makes everything else
-	// kept, and the store releases again what it does not list.
+	// Nothing here is durable but the orphans, claimed or not. A restart makes everything
+	// else kept, and the store releases again what it does not list.
 	released map[uint64]release
 	orphans  map[uint64]struct{}
 }
@@ -57,11 +60,13 @@ func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
 		held: map[uint64]struct{}{}, loading: map[uint64]bool{}, spoiled: map[uint64]bool{},
 		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
 		revised: map[uint64]SegmentInfo{}, unloading: map[uint64]*SegmentInfo{}, claimed: map[uint64]struct{}{},
+		lost: map[uint64]struct{}{},
 	}
 	for id := range held {
 		l.keep(id)
 	}
 	for _, id := range orphans {
+		l.claimed[id] = struct{}{} // In case the storage lacks it for now.
 		l.orphan(id)
 	}
 	return l
@@ -92,6 +97,7 @@ func (l *ledger) keep(id uint64) {
 
 // order takes a load order.
 func (l *ledger) order(r SegmentInfo) duty {
+	delete(l.lost, r.ID)
 	if _, ok := l.unloading[r.ID]; ok {
 		l.unloading[r.ID] = new(r)
 		return mustWait
@@ -145,7 +151,7 @@ func (l *ledger) loaded(id uint64, due time.Time) bool {
 
 // release starts the grace period, or starts it again.
 func (l *ledger) release(id uint64, due time.Time) {
-	if _, ok := l.claimed[id]; ok {
+	if _, ok := l.claimed[id]; ok && l.state(id) == Kept {
 		l.orphan(id)
 		return
 	}
@@ -234,6 +240,31 @@ func (l *ledger) endUnload(ids, left []uint64, due time.Time) (waiting []Segment
 	return waiting
 }
 
+// lose is [ledger.forget] for replicas that may come back.
+func (l *ledger) lose(ids []uint64) (known bool) {
+	for _, id := range ids {
+		if l.state(id) != "" {
+			l.lost[id] = struct{}{}
+		}
+	}
+	return l.forget(ids)
+}
+
+// find takes those of ids that it knows nothing of as released, and returns them.
+func (l *ledger) find(ids []uint64, due time.Time) (taken []uint64) {
+	for _, id := range ids {
+		_, loading := l.loading[id]
+		_, unloading := l.unloading[id]
+		if l.state(id) == "" && !loading && !unloading {
+			delete(l.lost, id)
+			l.keep(id)
+			l.release(id, due)
+			taken = append(taken, id)
+		}
+	}
+	return taken
+}
+
 // forget reports whether any of ids was held or being loaded.
 func (l *ledger) forget(ids []uint64) (known bool) {
 	for _, id := range ids {
@@ -245,10 +276,12 @@ func (l *ledger) forget(ids []uint64) (known bool) {
 			l.spoiled[id] = true
 			known = true
 		}
+		if l.state(id) == Orphan {
+			l.claimed[id] = struct{}{}
+		}
 		delete(l.held, id)
 		delete(l.released, id)
 		delete(l.orphans, id)
-		delete(l.claimed, id)
 	}
 	return known
 }
@@ -277,6 +310,21 @@ func (l *ledger) orphanReleased() {
 		}
 	}
 	l.fetched = nil
+	// The store has not ordered these either, and they may be found.
+	maps.Copy(l.claimed, l.lost)
+	clear(l.lost)
+}
+
+// unadopted returns the orphans, claimed or not, in order.
+func (l *ledger) unadopted() []uint64 {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(l.orphans)), maps.Keys(l.claimed))
+	slices.Sort(ids)
+	return ids
+}
+
+func (l *ledger) isUnadopted(id uint64) bool {
+	_, claimed := l.claimed[id]
+	return claimed || l.state(id) == Orphan
 }
 
 func (l *ledger) releaseOrphans(due time.Time) {
@@ -284,6 +332,7 @@ func (l *ledger) releaseOrphans(due time.Time) {
 		l.released[id] = release{due, due}
 	}
 	clear(l.orphans)
+	maps.DeleteFunc(l.claimed, func(id uint64, _ struct{}) bool { return l.state(id) == "" })
 }
 
 func (l *ledger) list() (kept, spare []uint64) {

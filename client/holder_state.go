@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -116,14 +115,14 @@ func (h *Holder) settleEpoch() bool {
 }
 
 func (h *Holder) orphansSaved() bool {
-	return len(h.state.Orphans) == len(h.ledger.orphans) &&
-		!slices.ContainsFunc(h.state.Orphans, func(id uint64) bool { return h.ledger.state(id) != Orphan })
+	return len(h.state.Orphans) == len(h.ledger.orphans)+len(h.ledger.claimed) &&
+		!slices.ContainsFunc(h.state.Orphans, func(id uint64) bool { return !h.ledger.isUnadopted(id) })
 }
 
 // save writes next, with the orphans as they are now.
 func (h *Holder) save(next holderState) bool {
-	next.Orphans = slices.Sorted(maps.Keys(h.ledger.orphans))
-	next.Rewound = h.rewound && len(next.Orphans)+len(h.ledger.claimed) > 0
+	next.Orphans = h.ledger.unadopted()
+	next.Rewound = h.rewound && len(next.Orphans) > 0
 	if err := next.save(h.cfg.Dir); err != nil {
 		h.cfg.Logger.Error("nothing is unloaded until the holder's state can be saved", "error", err)
 		return false
@@ -143,9 +142,10 @@ func (h *Holder) saveLast() {
 	}
 }
 
-// offerOrphans lets the store give their ids to segments that are added again.
+// offerOrphans lets the store give their ids to segments that are added again. It names
+// the claimed ones too, since the store adopts only those that it has heard of in this session.
 func (h *Holder) offerOrphans() {
-	if len(h.ledger.orphans) > 0 && !h.rewound {
-		h.describe(holdings.Orphans, slices.Collect(maps.Keys(h.ledger.orphans)), func() {})
+	if ids := h.ledger.unadopted(); len(ids) > 0 && !h.rewound {
+		h.describe(holdings.Orphans, ids, func() {})
 	}
 }

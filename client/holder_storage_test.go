@@ -22,10 +22,14 @@ type script struct {
 }
 
 func startScript(t *testing.T, storage client.Storage) *script {
+	return startScriptIn(t, storage, t.TempDir())
+}
+
+func startScriptIn(t *testing.T, storage client.Storage, dir string) *script {
 	links := make(chan *holdings.Conn, 100)
 	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { links <- testkit.Must(holdings.Upgrade(w)) }))
 	s := &script{t: t, holder: testkit.Must(client.NewHolder(client.HolderConfig{
-		Name: "a", Address: "127.0.0.1:1", Identity: "test", Stores: []string{member.URL}, Storage: storage, Dir: t.TempDir(),
+		Name: "a", Address: "127.0.0.1:1", Identity: "test", Stores: []string{member.URL}, Storage: storage, Dir: dir,
 	}))}
 	var running sync.WaitGroup
 	running.Go(func() { s.holder.Run(t.Context()) })

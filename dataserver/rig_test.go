@@ -65,7 +65,7 @@ func start(t *testing.T, cfg dataserver.Config, query dataserver.QueryFunc) *rig
 	store := testkit.Must(r.network.Listen("127.0.0.1:0"))
 	t.Cleanup(func() { _ = store.Close() })
 	cfg.Name, cfg.Identity, cfg.Stores = name, identity, []string{r.network.URL(store.Addr().String())}
-	cfg.Dir, cfg.Storage, cfg.Query = t.TempDir(), storage{}, query
+	cfg.Dir, cfg.Storage, cfg.Query = t.TempDir(), cmp.Or[client.Storage](cfg.Storage, storage{}), query
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	r.server = testkit.Must(dataserver.New(cfg))
 
