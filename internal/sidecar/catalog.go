@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -36,17 +35,31 @@ var (
 // strayBucket has one value: the ids that the engine was last seen to have unasked, as a JSON list.
 var strayBucket, strayKey = []byte("tidemark-sidecar/strays/1"), []byte("ids")
 
+// markBucket has a [mark] for each id that is not simply loaded.
+var markBucket = []byte("tidemark-sidecar/marks/1")
+
+// A mark says why the engine may lack an id.
+type mark string
+
+const (
+	unmarked  mark = ""
+	ordered   mark = "ordered"   // No load of it has been seen to succeed.
+	absent    mark = "absent"    // It was loaded, and a listing has lacked it since.
+	unloading mark = "unloading" // An unload was sent, and the engine may be at work on it.
+)
+
 func createBuckets(tx *bbolt.Tx) error {
-	_, err := tx.CreateBucketIfNotExists(catalogBucket)
-	if err == nil {
-		_, err = tx.CreateBucketIfNotExists(growingBucket)
+	for _, name := range [][]byte{catalogBucket, growingBucket, markBucket} {
+		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// erase deletes an id's record, in whichever format it is.
+// erase deletes an id's mark, and its record in whichever format it is.
 func erase(tx *bbolt.Tx, id uint64) error {
-	return cmp.Or(tx.Bucket(catalogBucket).Delete(key(id)), tx.Bucket(growingBucket).Delete(key(id)))
+	return cmp.Or(tx.Bucket(catalogBucket).Delete(key(id)), tx.Bucket(growingBucket).Delete(key(id)), tx.Bucket(markBucket).Delete(key(id)))
 }
 
 // A line describes a segment, to the engine and in the catalog.
@@ -151,22 +164,17 @@ func (c *catalog) each(visit func(client.SegmentInfo)) error {
 	})
 }
 
-func (c *catalog) lookup(id uint64) (client.SegmentInfo, bool) {
-	var l line
-	err := c.db.View(func(tx *bbolt.Tx) error {
-		text := tx.Bucket(catalogBucket).Get(key(id))
-		if text == nil {
-			text = tx.Bucket(growingBucket).Get(key(id))
-		}
-		return json.Unmarshal(text, &l)
+// marks returns the ids that have one.
+func (c *catalog) marks() (map[uint64]mark, error) {
+	marks := map[uint64]mark{}
+	return marks, c.db.View(func(tx *bbolt.Tx) error {
+		return tx.Bucket(markBucket).ForEach(func(id, text []byte) error {
+			if len(id) == 8 {
+				marks[binary.BigEndian.Uint64(id)] = mark(text)
+			}
+			return nil
+		})
 	})
-	return l.info(), err == nil
-}
-
-// has reports whether r's record is as put would write it.
-func (c *catalog) has(r client.SegmentInfo) bool {
-	known, ok := c.lookup(r.ID)
-	return ok && known == lineOf(r).info()
 }
 
 // A group is edits that share a transaction, and so its syncs and its error.
@@ -206,34 +214,21 @@ func (c *catalog) commit(g *group) error {
 	return tx.Commit()
 }
 
-func (c *catalog) put(replicas []client.SegmentInfo) error {
-	// After an engine has lost its disk, every record is there. Its reloads need wait for no sync.
-	if !slices.ContainsFunc(replicas, func(r client.SegmentInfo) bool { return !c.has(r) }) {
+// write gives each id the record, if any, and the mark that describe returns.
+func (c *catalog) write(ids []uint64, describe func(id uint64) (*client.SegmentInfo, mark)) error {
+	if len(ids) == 0 {
 		return nil
 	}
 	return c.update(func(tx *bbolt.Tx) error {
-		for _, r := range replicas {
-			text, err := json.Marshal(lineOf(r))
-			if err != nil {
-				return err
-			}
-			bucket := catalogBucket
-			if r.Growing {
-				bucket = growingBucket
-			}
-			err = cmp.Or(erase(tx, r.ID), tx.Bucket(bucket).Put(key(r.ID), text))
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func (c *catalog) remove(ids []uint64) error {
-	return c.update(func(tx *bbolt.Tx) error {
 		for _, id := range ids {
+			r, m := describe(id)
 			err := erase(tx, id)
+			if err == nil && r != nil {
+				err = putRecord(tx, *r)
+			}
+			if err == nil && m != unmarked {
+				err = tx.Bucket(markBucket).Put(key(id), []byte(m))
+			}
 			if err != nil {
 				return err
 			}
@@ -242,10 +237,16 @@ func (c *catalog) remove(ids []uint64) error {
 	})
 }
 
-func (c *catalog) clear() error {
-	return c.db.Update(func(tx *bbolt.Tx) error {
-		return cmp.Or(tx.DeleteBucket(catalogBucket), tx.DeleteBucket(growingBucket), createBuckets(tx))
-	})
+func putRecord(tx *bbolt.Tx, r client.SegmentInfo) error {
+	text, err := json.Marshal(lineOf(r))
+	if err != nil {
+		return err
+	}
+	bucket := catalogBucket
+	if r.Growing {
+		bucket = growingBucket
+	}
+	return tx.Bucket(bucket).Put(key(r.ID), text)
 }
 
 func (c *catalog) strays() (idSet, error) {

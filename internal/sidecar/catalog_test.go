@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
 )
 
 func TestADamagedCatalogIsRefusedWithAdvice(t *testing.T) {
@@ -52,24 +53,44 @@ func TestADamagedCatalogIsRefusedWithAdvice(t *testing.T) {
 	}
 }
 
+func (c *catalog) put(replicas []client.SegmentInfo) error {
+	return c.write(idsOf(replicas), func(id uint64) (*client.SegmentInfo, mark) {
+		return &replicas[slices.IndexFunc(replicas, func(r client.SegmentInfo) bool { return r.ID == id })], unmarked
+	})
+}
+
+func (c *catalog) remove(ids []uint64) error {
+	return c.write(ids, func(uint64) (*client.SegmentInfo, mark) { return nil, unmarked })
+}
+
+func (c *catalog) has(r client.SegmentInfo) (found bool) {
+	return c.each(func(known client.SegmentInfo) { found = found || known == r }) == nil && found
+}
+
 func TestAReloadWritesNoRecordAgain(t *testing.T) {
-	c, err := openCatalog(t.TempDir())
-	must(t, err)
-	defer c.close()
-	commits := func(r client.SegmentInfo) int {
-		must(t, c.put([]client.SegmentInfo{r}))
-		tx, err := c.db.Begin(false)
+	e := enginetest.Start(t)
+	r := start(t, e, t.TempDir())
+	replicas := []client.SegmentInfo{segment(1, "a")}
+	commits := func() int {
+		tx, err := r.catalog.db.Begin(false)
 		must(t, err)
 		defer func() { must(t, tx.Rollback()) }()
 		return tx.ID()
 	}
-	r := segment(1, "a")
-	first := commits(r)
-	if commits(r) != first {
+	reloadWrites := func() bool {
+		e.Wipe()
+		r.watcher.check(t.Context())
+		before := commits()
+		must(t, r.Load(t.Context(), replicas))
+		must(t, r.Record(replicas))
+		return commits() != before
+	}
+	reloadWrites()
+	if reloadWrites() {
 		t.Error("the same record was written again")
 	}
-	r.URI = "s3://mended"
-	if commits(r) == first {
+	replicas[0].URI = "s3://mended"
+	if !reloadWrites() || !r.catalog.has(replicas[0]) {
 		t.Error("a changed record was not written")
 	}
 }

@@ -23,8 +23,10 @@ func TestStraysThatAreLoadedTogetherShareTheirCallsToTheEngine(t *testing.T) {
 	calls := make(chan string, 100)
 	e.BeforeReply(func(path string) { calls <- path })
 	must(t, r.Load(t.Context(), replicas))
-	if len(calls) != 4 || !maps.Equal(e.Held(), want) {
-		t.Errorf("after %d calls, where 4 would do, the engine has %v", len(calls), e.Held())
+	must(t, r.Record(replicas))
+	// Two loads and two unloads, and a listing after all but the last, and before the first.
+	if len(calls) != 8 || !maps.Equal(e.Held(), want) {
+		t.Errorf("after %d calls, where 8 would do, the engine has %v", len(calls), e.Held())
 	}
 }
 

@@ -103,7 +103,7 @@ func countAsked(list []byte, asked idSet) int {
 }
 
 // readObject calls read for each field of a reply, and skips those that it does not know. The main
-// field may be left out when it has no value, but not in favour of an unknown one: a reply such as
+// field, if there is one, may be left out when it has no value, but not in favour of an unknown one: a reply such as
 // {"rows":[…]} must not pass for an empty one.
 func readObject(reply []byte, main string, read func(d *jx.Decoder, field string) (known bool, err error)) error {
 	d := jx.GetDecoder()
@@ -138,7 +138,7 @@ func readObject(reply []byte, main string, read func(d *jx.Decoder, field string
 		return fmt.Errorf("cannot read the reply %.100q: %w", reply, cmp.Or(strictjson.Syntax(reply), wrong, errNotObject))
 	case strictjson.End(d) != nil:
 		return fmt.Errorf("the reply %.100q has something after its object", reply)
-	case hasUnknown && !hasMain:
+	case hasUnknown && !hasMain && main != "":
 		return fmt.Errorf("the reply %.100q has no field %q", reply, main)
 	}
 	return nil
@@ -148,15 +148,6 @@ var (
 	errNotObject = errors.New("it is not a JSON object")
 	errComplaint = errors.New("status 200 with the error")
 )
-
-// complaintIn returns the error that a reply reports, if any. The reply need not be JSON.
-func complaintIn(reply []byte) error {
-	err := readObject(reply, "", func(*jx.Decoder, string) (bool, error) { return false, nil })
-	if errors.Is(err, errComplaint) {
-		return err
-	}
-	return nil
-}
 
 func isErrorField(field string) bool {
 	switch plainName(field) {

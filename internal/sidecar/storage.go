@@ -2,20 +2,13 @@ package sidecar
 
 import (
 	"context"
+	"errors"
 	"iter"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
-)
-
-const (
-	// A load has no deadline of its own, since only the engine knows how long one takes.
-	unloadTimeout = time.Minute
-	// spareBit marks the ids of spare copies. A store would need 2^62 segments to use it.
-	spareBit = 1 << 62
 )
 
 type idSet map[uint64]struct{}
@@ -35,14 +28,36 @@ func (s idSet) has(id uint64) bool {
 	return ok
 }
 
-type replica struct {
-	info client.SegmentInfo
-	// loaded is the clock at its load. A listing that was asked for earlier may lack it.
-	loaded uint64
+func idsOf(replicas []client.SegmentInfo) []uint64 {
+	ids := make([]uint64, len(replicas))
+	for i, r := range replicas {
+		ids[i] = r.ID
+	}
+	return ids
 }
 
-// storage is the engine as a [client.Storage]. A replica is held if the catalog has it, the engine
-// has loaded it, and no later listing has lacked it.
+// A replica is what the sidecar knows of an id that it has told the engine to load.
+//
+//	      Load           Record             a listing lacks it
+//	none ─────▶ ordered ───────▶ unmarked ◀───────────────────▶ absent
+//	                                        a listing has it
+//
+// Only an unload, or a sign of another store's disk, ends a record.
+type replica struct {
+	info client.SegmentInfo
+	mark mark
+	// present says that the engine has it, as far as is known. The holder is shown no other.
+	present bool
+	// since is the clock when a request last changed it. A listing asked for earlier says nothing of it.
+	since uint64
+}
+
+func sameSegment(a, b client.SegmentInfo) bool {
+	return a.ID == b.ID && a.Table == b.Table && a.Name == b.Name && a.Content == b.Content
+}
+
+// storage is the engine as a [client.Storage]. It vouches for a replica once the engine has said
+// that it is loaded and has then listed it, and until a listing lacks it or an unload is sent.
 type storage struct {
 	engine  *engine
 	catalog *catalog
@@ -51,29 +66,53 @@ type storage struct {
 	// stopping ends with the sidecar, which must not wait for an unload.
 	stopping context.Context
 	pace     loadPace
-	// relist asks for a listing soon. It may be nil.
+	lister   lister
+	// relist asks the watcher for a listing soon. It may be nil.
 	relist chan<- struct{}
 
-	mu    sync.RWMutex
-	held  map[uint64]replica
-	clock uint64 // Counts loads.
-	// unloading replicas may be gone from a listing without being lost.
-	unloading idSet
-	// listed is the engine's latest listing. Until the first, it has the strays seen before the start.
+	mu       sync.RWMutex
+	replicas map[uint64]replica
+	clock    uint64
+	// loading ids are in a call of Load, which no sign of another store's disk has made void.
+	loading idSet
+	// loaded has the copies, spares too, whose load has succeeded and that are not yet vouched for.
+	loaded  map[uint64]client.SegmentInfo
+	unloads map[uint64]*unload
+	// found replicas were listed with no load under way, so the holder may not know of them.
+	found idSet
+	// listed is the watcher's latest listing. Until the first, it has the strays seen before the start.
 	listed idSet
 	// spares are the spare copies made since the start, which that listing may be too old to show.
 	spares idSet
-	// growing is true if a growing replica was held at the latest listing. progress has what
-	// that listing said of them, and is replaced whole.
+	// growing is true if a growing replica was present at that listing. progress has what
+	// it said of them, and is replaced whole.
 	growing     bool
 	progress    map[uint64]int64
 	badProgress error
 }
 
-// newStorage takes the whole catalog as held, until the first listing says otherwise.
+// newStorage takes all that was ever loaded as present, until the first listing says otherwise.
 func newStorage(stopping context.Context, e *engine, c *catalog, identity string) (*storage, error) {
-	s := &storage{engine: e, catalog: c, identity: identity, stopping: stopping, held: map[uint64]replica{}, unloading: idSet{}, spares: idSet{}}
-	err := c.each(func(r client.SegmentInfo) { s.held[r.ID] = replica{info: r} })
+	s := &storage{
+		engine: e, catalog: c, identity: identity, stopping: stopping, lister: lister{engine: e, stopping: stopping},
+		replicas: map[uint64]replica{}, loading: idSet{}, loaded: map[uint64]client.SegmentInfo{}, unloads: map[uint64]*unload{},
+		found: idSet{}, spares: idSet{},
+	}
+	marks, err := c.marks()
+	if err != nil {
+		return nil, err
+	}
+	for id, m := range marks {
+		if m == unloading {
+			s.unloads[id] = &unload{marked: true, runsUntil: time.Now().Add(unloadTimeout)}
+		}
+		if m != absent {
+			marks[id] = ordered
+		}
+	}
+	err = c.each(func(r client.SegmentInfo) {
+		s.replicas[r.ID] = replica{info: r, mark: marks[r.ID], present: marks[r.ID] != ordered}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -81,153 +120,212 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	return s, err
 }
 
+// save makes the catalog agree with memory on these ids. It reads
+// them within the transaction, so that the last save always wins.
+func (s *storage) save(ids []uint64) error {
+	return s.catalog.write(ids, func(id uint64) (info *client.SegmentInfo, m mark) {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		if r, ok := s.replicas[id]; ok {
+			info, m = &r.info, r.mark
+		}
+		if u := s.unloads[id]; u != nil && u.marked {
+			m = unloading
+		}
+		return info, m
+	})
+}
+
 // IDs implements [client.Storage].
 func (s *storage) IDs() iter.Seq[uint64] {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.Values(slices.Collect(maps.Keys(s.held)))
+	ids := make([]uint64, 0, len(s.replicas))
+	for id, r := range s.replicas {
+		if s.isSound(r) {
+			ids = append(ids, id)
+		}
+	}
+	return slices.Values(ids)
 }
 
 // Lookup implements [client.Storage].
 func (s *storage) Lookup(id uint64) (client.SegmentInfo, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	r, ok := s.held[id]
-	return r.info, ok
+	r := s.replicas[id]
+	return r.info, r.present
 }
 
-// Load implements [client.Storage].
+// NeedsLoad tells the holder not to confirm a replica that Lookup finds.
+func (s *storage) NeedsLoad(id uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return !s.isSound(s.replicas[id])
+}
+
+func (s *storage) isSound(r replica) bool {
+	return r.present && r.mark != ordered && s.unloads[r.info.ID] == nil
+}
+
+// Load implements [client.Storage]. The replicas are not held until [storage.Record].
 func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) (err error) {
-	began := time.Now()
-	defer func() { s.pace.note(len(replicas), time.Since(began), err) }()
+	began, asked := time.Now(), len(replicas)
+	defer func() { s.pace.note(asked, time.Since(began), err) }()
+	replicas = s.beginLoad(replicas)
+	defer s.endLoad(replicas)
 	err = s.clearStrays(ctx, replicas)
 	if err != nil {
 		return err
 	}
 	// The record comes first, so that a crash cannot leave the engine with an id that nobody knows.
-	// A stray is such an id already, and stays one until [storage.Record].
-	err = s.catalog.put(slices.DeleteFunc(slices.Clone(replicas), s.isUnrecordedStray))
+	err = s.save(s.order(replicas))
 	if err != nil {
 		return err
 	}
-	err = s.engine.load(ctx, replicas)
-	if err != nil {
-		return err
+	return s.fetch(ctx, replicas)
+}
+
+// beginLoad returns those of replicas that need a load. The others have come back by themselves.
+func (s *storage) beginLoad(replicas []client.SegmentInfo) (needed []client.SegmentInfo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range replicas {
+		known, ok := s.replicas[r.ID]
+		if s.isSound(known) && sameSegment(known.info, r) {
+			continue
+		}
+		if ok {
+			known.present = false
+			s.replicas[r.ID] = known
+		}
+		s.loading.add(r.ID)
+		needed = append(needed, r)
 	}
-	err = s.dropSpares(ctx, replicas)
+	return needed
+}
+
+func (s *storage) endLoad(replicas []client.SegmentInfo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range replicas {
+		delete(s.loading, r.ID)
+	}
+}
+
+// order makes the records that are needed before a load, and returns their ids.
+func (s *storage) order(replicas []client.SegmentInfo) (ids []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range replicas {
+		switch known, ok := s.replicas[r.ID]; {
+		case !s.loading.has(r.ID):
+		case ok && known.mark != ordered && sameSegment(known.info, r):
+			// After an engine has lost its disk, every record is there. Its reloads need wait for no sync.
+		case !ok && s.hasSpare(r):
+			// A stray is an id that nobody knows already, and stays one until its spare can go.
+		default:
+			s.replicas[r.ID] = replica{info: r, mark: ordered}
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+// fetch has the engine load copies. A growing one that is catching up
+// is left to go on, since an engine may start it again from nothing.
+func (s *storage) fetch(ctx context.Context, copies []client.SegmentInfo) error {
+	s.mu.RLock()
+	copies = slices.DeleteFunc(slices.Clone(copies), func(r client.SegmentInfo) bool { return r.Growing && s.isLoaded(r) })
+	s.mu.RUnlock()
+	if len(copies) == 0 {
+		return nil
+	}
+	err := s.engine.load(ctx, copies)
 	if err != nil {
 		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.clock++
-	for _, r := range replicas {
-		s.held[r.ID] = replica{r, s.clock}
-		if r.Growing {
-			signal(s.relist) // Its change waits for its progress.
+	for _, r := range copies {
+		if s.loading.has(r.ID) || s.spares.has(r.ID) {
+			s.loaded[r.ID] = r
 		}
 	}
 	return nil
 }
 
+func (s *storage) isLoaded(r client.SegmentInfo) bool {
+	known, ok := s.loaded[r.ID]
+	return ok && sameSegment(known, r)
+}
+
 // BacklogBatch tells the holder how many replicas to load in one call, while many wait.
 func (s *storage) BacklogBatch() int { return s.pace.batch() }
 
-// Record is called by the holder between a load and its confirmation.
+var errNotListed = errors.New("the engine's /load succeeded, but its /segments lacks the id")
+
+// Record is called by the holder between a load and its confirmation. Another copy may be
+// unloaded on that word, so it waits to see the replicas in a listing.
 func (s *storage) Record(loaded []client.SegmentInfo) error {
-	// One that a listing has lacked since may now be on another store's disk.
-	return s.catalog.put(slices.DeleteFunc(slices.Clone(loaded), func(r client.SegmentInfo) bool {
-		_, held := s.Lookup(r.ID)
-		return !held
-	}))
-}
-
-// Unload implements [client.Storage].
-func (s *storage) Unload(ids []uint64) error {
-	s.mu.Lock()
-	for _, id := range ids {
-		s.unloading.add(id)
+	if len(loaded) == 0 {
+		return nil
 	}
-	s.mu.Unlock()
-
-	ctx, cancel := context.WithTimeout(s.stopping, unloadTimeout)
-	defer cancel()
-	err := s.engine.unload(ctx, ids)
-
-	// After an error they still count as held. If the engine did drop some, the next listing shows it.
-	s.mu.Lock()
-	for _, id := range ids {
-		delete(s.unloading, id)
-		if err == nil {
-			delete(s.held, id)
-			delete(s.listed, id)
-		}
+	var pairs []handover
+	for _, r := range loaded {
+		pairs = append(pairs, handover{from: s.spareID(r), to: r.ID, growing: r.Growing})
 	}
-	s.mu.Unlock()
+	failed, err := s.checkHandovers(s.stopping, pairs)
 	if err != nil {
 		return err
 	}
-	return s.catalog.remove(ids)
+	loaded = slices.DeleteFunc(slices.Clone(loaded), func(r client.SegmentInfo) bool { return failed[r.ID] != nil })
+	err = s.hold(loaded)
+	if err != nil {
+		return err
+	}
+	loaded = slices.DeleteFunc(loaded, func(r client.SegmentInfo) bool { return s.NeedsLoad(r.ID) })
+	if spares := s.sparesOf(loaded); len(spares) > 0 {
+		err = s.unload(s.stopping, spares)
+	}
+	if err != nil || len(failed) == 0 {
+		return err
+	}
+	return failed
 }
 
-// compare asks the engine what it has. It returns the replicas that turn out to be lost, and the
-// number of ids that the engine has and the sidecar does not hold.
-func (s *storage) compare(ctx context.Context) (lost []uint64, unheld int, err error) {
-	s.mu.RLock()
-	asked := s.clock
-	s.mu.RUnlock()
-	listed, progress, err := s.engine.segments(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-
-	// Queries only read, so the long part leaves them free to run.
-	s.mu.RLock()
-	unheld = len(listed)
-	growing := idSet{}
-	for id, r := range s.held {
-		if r.info.Growing && r.loaded <= asked && listed.has(id) {
-			growing.add(id)
-		}
-		if listed.has(id) {
-			unheld--
-		} else {
-			lost = append(lost, id)
-		}
-	}
-	gained := unheld > 0 && s.hasNewStray(listed)
-	s.mu.RUnlock()
-	times, badProgress := progressByID(progress, growing)
-
+// hold vouches for replicas that have been loaded and listed.
+func (s *storage) hold(replicas []client.SegmentInfo) error {
+	var changed []uint64
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	lost = slices.DeleteFunc(lost, func(id uint64) bool {
-		r, ok := s.held[id]
-		return !ok || r.loaded > asked || s.unloading.has(id)
-	})
-	// An engine that has both lost and gained ids by itself has another disk, perhaps
-	// another store's. Without records, the ids that do match count as strays too.
-	if len(lost) > 0 && s.hasNewStray(listed) {
-		err = s.catalog.clear()
-		if err != nil {
-			return nil, 0, err
+	s.clock++
+	for _, r := range replicas {
+		if !s.isLoaded(r) {
+			continue // It needed no load, or the engine has since shown another store's disk.
 		}
-		lost, unheld = slices.Collect(maps.Keys(s.held)), len(listed)
-		times = nil
-		gained = true
-	}
-	// A restart must not take these strays for new ones. A load that it cut short looks like a
-	// lost id, and the two together would clear the records.
-	if gained {
-		err = s.catalog.setStrays(s.unheldOf(listed, lost))
-		if err != nil {
-			return nil, 0, err
+		delete(s.loaded, r.ID)
+		r = lineOf(r).info()
+		known := s.replicas[r.ID]
+		if known.mark == ordered || known.info != r {
+			known.mark = unmarked
+			changed = append(changed, r.ID)
+		}
+		s.replicas[r.ID] = replica{info: r, mark: known.mark, present: true, since: s.clock}
+		if r.Growing {
+			signal(s.relist) // Its change waits for its progress.
 		}
 	}
-	s.listed = listed
-	s.growing, s.progress, s.badProgress = len(growing) > 0, times, badProgress
-	for _, id := range lost {
-		delete(s.held, id)
+	s.mu.Unlock()
+
+	err := s.save(changed)
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, id := range changed {
+			if r, ok := s.replicas[id]; ok {
+				s.replicas[id] = replica{info: r.info, mark: ordered}
+			}
+		}
 	}
-	return lost, unheld, nil
+	return err
 }

@@ -27,6 +27,10 @@ func (r *rig) Lost(ids ...uint64) {
 	r.told = append(r.told, fmt.Sprint("lost", slices.Sorted(slices.Values(ids))))
 }
 
+func (r *rig) Found(ids ...uint64) {
+	r.told = append(r.told, fmt.Sprint("found", slices.Sorted(slices.Values(ids))))
+}
+
 func start(t *testing.T, e *enginetest.Engine, dir string) *rig {
 	c, err := openCatalog(dir)
 	must(t, err)
@@ -114,6 +118,7 @@ func TestAListingThatCrossesALoadOrAnUnloadLosesNothing(t *testing.T) {
 	r.expect(t, "resume")
 	e.BeforeReply(func(path string) {
 		if path == "/segments" {
+			e.BeforeReply(nil) // The load asks for a listing too.
 			must(t, r.load(t.Context(), 1, "a"))
 		}
 	})

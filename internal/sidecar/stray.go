@@ -7,14 +7,29 @@ package sidecar
 // moment. So a spare copy, under another id, spans the gap:
 //
 //	load the spare ─▶ unload the stray ─▶ load the id ─▶ unload the spare
+//
+// A growing copy has no rows when its load returns, so each of the two unloads waits until the
+// new copy has caught up. The load fails meanwhile, and is tried again, so it holds up no other.
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+const (
+	// spareBit marks the ids of spare copies. A store would need 2^62 segments to use it.
+	spareBit = 1 << 62
+	// keepingPace is how long a growing copy has to get where another was. Both go
+	// on growing, so one that keeps pace might never be seen level with the other.
+	keepingPace = 300 * time.Millisecond
 )
 
 // spareID is a hash of what r is. So a spare needs no record: one that the engine already has was
@@ -24,97 +39,155 @@ func (s *storage) spareID(r client.SegmentInfo) uint64 {
 	return spareBit | xxh3.HashString(what)%spareBit
 }
 
+// hasSpare reports whether the engine may have a spare copy of r.
+func (s *storage) hasSpare(r client.SegmentInfo) bool {
+	id := s.spareID(r)
+	return s.spares.has(id) || s.listed.has(id) && (s.unloads[id] == nil || s.unloads[id].marked)
+}
+
+func (s *storage) sparesOf(replicas []client.SegmentInfo) (ids []uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, r := range replicas {
+		if s.hasSpare(r) {
+			ids = append(ids, s.spareID(r))
+		}
+	}
+	return ids
+}
+
 // hasNewStray reports whether a listing has an id that the last lacked, and that was never ordered.
 func (s *storage) hasNewStray(listed idSet) bool {
 	for id := range listed {
-		if _, held := s.held[id]; held || id&spareBit != 0 || s.listed.has(id) {
+		if s.isRecorded(id) || id&spareBit != 0 || s.listed.has(id) {
 			continue
 		}
-		if _, ordered := s.catalog.lookup(id); !ordered {
+		if _, loaded := s.loaded[id]; !loaded && !s.loading.has(id) && s.unloads[id] == nil {
 			return true
 		}
 	}
 	return false
 }
 
-// unheldOf returns the ids of a listing that are not held, or are among those lost.
-func (s *storage) unheldOf(listed idSet, lost []uint64) (ids []uint64) {
-	gone := setOf(lost)
-	for id := range listed {
-		if _, held := s.held[id]; !held || gone.has(id) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-func (s *storage) isListed(id uint64) bool {
+// mayBeStray reports whether the engine may have something under r's id that a load must not
+// build on. A copy that an unload was sent for is one, since there is no telling what is left of it.
+func (s *storage) mayBeStray(r client.SegmentInfo) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.listed.has(id)
-}
-
-func (s *storage) isUnrecordedStray(r client.SegmentInfo) bool {
-	_, recorded := s.catalog.lookup(r.ID)
-	return !recorded && s.isListed(r.ID)
-}
-
-func (s *storage) isStray(r client.SegmentInfo) bool {
-	if !s.isListed(r.ID) {
-		return false
-	}
-	known, ok := s.catalog.lookup(r.ID)
-	return !ok || known.Table != r.Table || known.Name != r.Name || known.Content != r.Content
+	known, ok := s.replicas[r.ID]
+	ours := ok && sameSegment(known.info, r) || s.isLoaded(r)
+	return s.unloads[r.ID] != nil || s.listed.has(r.ID) && !ours
 }
 
 // clearStrays puts a spare copy of each replica in the place of a stray with its id, if there is one.
 func (s *storage) clearStrays(ctx context.Context, replicas []client.SegmentInfo) error {
-	var strays []uint64
-	var spares []client.SegmentInfo
-	for _, r := range replicas {
-		if s.isStray(r) {
-			strays = append(strays, r.ID)
-			r.ID = s.spareID(r)
-			spares = append(spares, r)
-		}
-	}
-	if len(strays) == 0 {
+	suspects := slices.DeleteFunc(slices.Clone(replicas), func(r client.SegmentInfo) bool { return !s.mayBeStray(r) })
+	if len(suspects) == 0 {
 		return nil
 	}
+	ids := idsOf(suspects)
+	err := s.checkNoUnloadRuns(ids)
+	if err != nil {
+		return err
+	}
+	now, err := s.lister.next(ctx)
+	if err != nil {
+		return err
+	}
+	strays := slices.DeleteFunc(suspects, func(r client.SegmentInfo) bool { return !now.ids.has(r.ID) })
+	if len(strays) > 0 {
+		err = s.makeSpares(ctx, strays, now.ids)
+		if err != nil {
+			return err
+		}
+	}
+	return s.vacate(ctx, ids, now.ids)
+}
+
+// makeSpares returns once a spare copy can stand in for each stray.
+func (s *storage) makeSpares(ctx context.Context, strays []client.SegmentInfo, listed idSet) error {
+	var spares []client.SegmentInfo
+	var pairs []handover
+	var doomed []uint64
+	s.mu.RLock()
+	for _, r := range strays {
+		pairs = append(pairs, handover{from: r.ID, to: s.spareID(r), growing: r.Growing})
+		r.ID = s.spareID(r)
+		spares = append(spares, r)
+		if s.unloads[r.ID] != nil {
+			doomed = append(doomed, r.ID)
+		}
+	}
+	s.mu.RUnlock()
+	err := s.checkNoUnloadRuns(doomed)
+	if err != nil {
+		return err
+	}
+	err = s.vacate(ctx, doomed, listed)
+	if err != nil {
+		return err
+	}
+
 	// They are noted first, since a load that fails may leave some of them behind.
 	s.mu.Lock()
 	for _, spare := range spares {
 		s.spares.add(spare.ID)
-	}
-	s.mu.Unlock()
-	err := s.engine.load(ctx, spares)
-	if err != nil {
-		return err
-	}
-	return s.engine.unload(ctx, strays)
-}
-
-// dropSpares unloads any spare copies of replicas that are now loaded under their own ids.
-func (s *storage) dropSpares(ctx context.Context, loaded []client.SegmentInfo) error {
-	var spares []uint64
-	s.mu.RLock()
-	for _, r := range loaded {
-		if id := s.spareID(r); s.spares.has(id) || s.listed.has(id) {
-			spares = append(spares, id)
+		if spare.Growing && listed.has(spare.ID) && !slices.Contains(doomed, spare.ID) {
+			s.loaded[spare.ID] = spare // It is from before a restart, and may be the furthest copy.
 		}
 	}
-	s.mu.RUnlock()
-	if len(spares) == 0 {
-		return nil
-	}
-	err := s.engine.unload(ctx, spares)
+	s.mu.Unlock()
+	err = s.fetch(ctx, spares)
 	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, id := range spares {
-		delete(s.spares, id)
+	failed, err := s.checkHandovers(ctx, pairs)
+	for _, cause := range failed {
+		return cause // Its id is a spare's, which would mean nothing to the holder.
 	}
-	return nil
+	return err
+}
+
+// A handover is a copy that has been loaded, and the one that it is to replace, if the engine has that.
+type handover struct {
+	from, to uint64
+	growing  bool
+}
+
+var errCatchingUp = errors.New("a new copy of the growing segment has yet to reach the progress of the one that it replaces")
+
+// checkHandovers says which new copies cannot be relied on yet, by their ids.
+func (s *storage) checkHandovers(ctx context.Context, pairs []handover) (client.LoadErrors, error) {
+	before, err := s.lister.next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isBehind := func(p handover, now *listing) bool {
+		if !p.growing || !before.ids.has(p.from) {
+			return false
+		}
+		reached := now.progressOf(p.to)
+		return reached == 0 || reached < before.progressOf(p.from)
+	}
+	after := before
+	if slices.ContainsFunc(pairs, func(p handover) bool { return isBehind(p, before) }) {
+		backoff.Sleep(ctx, keepingPace)
+		after, err = s.lister.next(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+
+	failed := client.LoadErrors{}
+	for _, p := range pairs {
+		if !after.ids.has(p.to) {
+			failed[p.to] = errNotListed
+			s.mu.Lock()
+			delete(s.loaded, p.to)
+			s.mu.Unlock()
+		} else if isBehind(p, after) {
+			failed[p.to] = errCatchingUp
+		}
+	}
+	return failed, nil
 }

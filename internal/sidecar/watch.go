@@ -27,6 +27,7 @@ type holder interface {
 	Suspend(reason error)
 	Resume()
 	Lost(ids ...uint64)
+	Found(ids ...uint64)
 }
 
 // A watcher keeps the store's idea of the server true to the engine.
@@ -42,10 +43,11 @@ type watcher struct {
 
 	holder   holder
 	up       bool
-	started  bool   // The engine has given a listing.
 	failures int    // In a row.
 	logged   string // Why the engine is down, as last logged.
 	warned   bool   // Of progress that cannot be read, since it last could be.
+	// unsaved is the part of earlier differences that the catalog could not take.
+	unsaved difference
 }
 
 // doubt has the engine asked for its listing soon.
@@ -83,7 +85,7 @@ func (w *watcher) run(ctx context.Context) {
 }
 
 func (w *watcher) check(ctx context.Context) {
-	lost, unheld, err := w.compare(ctx)
+	d, err := w.compare(ctx)
 	if ctx.Err() != nil {
 		return
 	}
@@ -102,14 +104,18 @@ func (w *watcher) check(ctx context.Context) {
 	}
 	w.warned = badProgress != nil
 
-	if len(lost) > 0 {
-		w.logger.Warn("the engine lacks replicas, which will be loaded again", "replicas", len(lost))
-		w.holder.Lost(lost...)
+	if len(d.lost) > 0 {
+		w.logger.Warn("the engine lacks replicas, which will be loaded again", "replicas", len(d.lost))
+		w.holder.Lost(d.lost...)
 	}
-	if !w.started {
-		w.started = true
-		w.tidy(lost, unheld)
+	if len(d.found) > 0 {
+		w.holder.Found(d.found...)
 	}
+	if len(d.strays) > 0 {
+		w.logger.Warn("the engine has ids that this folder has no record of; those that the store orders will be loaded afresh, and the rest left alone",
+			"ids", len(d.strays))
+	}
+	w.save(d)
 	if !w.up {
 		w.logger.Info("the engine is up")
 		w.up = true
@@ -118,32 +124,41 @@ func (w *watcher) check(ctx context.Context) {
 	}
 }
 
-// tidy runs at the first listing, while the holder is still suspended and so nothing is loading.
-func (w *watcher) tidy(lost []uint64, strays int) {
-	err := w.storage.catalog.remove(lost)
-	if err != nil {
-		w.logger.Warn("cannot remove the records of lost replicas", "error", err)
+// save keeps a restart from taking what a listing showed for news. A
+// loss and a stray that are new together pass for another store's disk.
+func (w *watcher) save(d difference) {
+	d.changed = append(d.changed, w.unsaved.changed...)
+	if d.strays == nil {
+		d.strays = w.unsaved.strays
 	}
-	if strays > 0 {
-		w.logger.Warn("the engine has ids that this folder has no record of; those that the store orders will be loaded afresh, and the rest left alone",
-			"ids", strays)
+	err := w.storage.save(d.changed)
+	if err == nil && d.strays != nil {
+		err = w.storage.catalog.setStrays(d.strays)
 	}
+	if err == nil {
+		w.unsaved = difference{}
+		return
+	}
+	if w.unsaved.changed == nil && w.unsaved.strays == nil {
+		w.logger.Warn("cannot save what the engine lists", "error", err)
+	}
+	w.unsaved = d
 }
 
 // compare is [storage.compare], and suspends the holder if the engine is silent meanwhile.
-func (w *watcher) compare(ctx context.Context) (lost []uint64, unheld int, err error) {
+func (w *watcher) compare(ctx context.Context) (d difference, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		lost, unheld, err = w.storage.compare(ctx)
+		d, err = w.storage.compare(ctx)
 	}()
 	for {
 		answers := w.storage.engine.answers.Load()
 		select {
 		case <-done:
-			return lost, unheld, err
+			return d, err
 		case <-time.After(engineSilence):
 			if w.storage.engine.answers.Load() == answers {
 				w.suspend(fmt.Errorf("the engine has answered nothing for %v", engineSilence))

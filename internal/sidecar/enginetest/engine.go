@@ -3,6 +3,7 @@
 package enginetest
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"net"
@@ -23,6 +24,7 @@ type Engine struct {
 	held        map[string]string // From id to segment name.
 	growing     map[string]bool   // By id.
 	progress    func() time.Time
+	stalled     map[string]int64 // By id, the progress of those that do not follow progress.
 	failLoads   bool
 	beforeReply func(path string)
 	queries     []Query
@@ -42,7 +44,7 @@ func Start(t testing.TB) *Engine { return StartAt(t, "127.0.0.1:0") }
 
 // StartAt is [Start] on a port that nothing else will take while the Engine is stopped.
 func StartAt(t testing.TB, address string) *Engine {
-	e := &Engine{URL: "http://" + address, held: map[string]string{}, growing: map[string]bool{}, progress: time.Now}
+	e := &Engine{URL: "http://" + address, held: map[string]string{}, growing: map[string]bool{}, stalled: map[string]int64{}, progress: time.Now}
 	e.URL = e.listen(t)
 	t.Cleanup(e.Stop)
 	return e
@@ -92,6 +94,12 @@ func (e *Engine) Wipe() { e.with(func() { clear(e.held) }) }
 
 // SetProgress gives the progress of every growing segment, which at first is [time.Now].
 func (e *Engine) SetProgress(progress func() time.Time) { e.with(func() { e.progress = progress }) }
+
+// Stall keeps the progress of an id, held or not, at a time in epoch milliseconds. 0 undoes that.
+func (e *Engine) Stall(id string, at int64) { e.with(func() { e.stalled[id] = at }) }
+
+// Gain has the Engine hold an id that it was not told to load.
+func (e *Engine) Gain(id, name string) { e.with(func() { e.held[id] = name }) }
 
 // FailLoads makes loads fail, or work again.
 func (e *Engine) FailLoads(fail bool) { e.with(func() { e.failLoads = fail }) }
@@ -145,7 +153,7 @@ func (e *Engine) handle(path string, r request) (status int, reply map[string]an
 		progress, at := map[string]int64{}, e.progress().UnixMilli()
 		for id := range e.held {
 			if e.growing[id] {
-				progress[id] = at
+				progress[id] = cmp.Or(e.stalled[id], at)
 			}
 		}
 		return http.StatusOK, map[string]any{"ids": slices.Collect(maps.Keys(e.held)), "progress": progress}

@@ -1,0 +1,129 @@
+package sidecar
+
+import (
+	"context"
+	"maps"
+	"slices"
+)
+
+// A difference is what one of the watcher's listings shows.
+type difference struct {
+	// lost replicas were present, and are not. found ones are present, and the holder may not know.
+	lost, found []uint64
+	// changed ids have yet to be saved.
+	changed []uint64
+	// strays are the ids that have no record, if any of them is new.
+	strays []uint64
+}
+
+// compare asks the engine what it has, and brings memory into line with that.
+func (s *storage) compare(ctx context.Context) (d difference, err error) {
+	s.mu.RLock()
+	asked := s.clock
+	s.mu.RUnlock()
+	listed, progress, err := s.engine.segments(ctx)
+	if err != nil {
+		return d, err
+	}
+
+	// Queries only read, so the long part leaves them free to run.
+	s.mu.RLock()
+	var differing []uint64
+	growing, recorded := idSet{}, 0
+	for id, r := range s.replicas {
+		has := listed.has(id)
+		if has {
+			recorded++
+		}
+		if has && r.info.Growing && r.mark != ordered && r.since <= asked {
+			growing.add(id)
+		}
+		if has != r.present || has && r.mark == absent {
+			differing = append(differing, id)
+		}
+	}
+	gained := recorded < len(listed) && s.hasNewStray(listed)
+	s.mu.RUnlock()
+	times, badProgress := progressByID(progress, growing)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	swapped := false
+	for _, id := range differing {
+		swapped = s.follow(&d, id, listed.has(id), asked) || swapped
+	}
+	// An engine that has both lost and gained ids by itself has another disk, perhaps
+	// another store's. Without records, the ids that do match count as strays too.
+	if gained && swapped {
+		s.disown(&d)
+		times = nil
+	}
+	s.forgetUnloads(&d, listed, asked)
+	if gained {
+		d.strays = slices.DeleteFunc(slices.Collect(maps.Keys(listed)), s.isRecorded)
+	}
+	maps.DeleteFunc(s.found, func(id uint64, _ struct{}) bool { return !s.replicas[id].present })
+	d.found = slices.Collect(maps.Keys(s.found))
+	s.listed = listed
+	s.growing, s.progress, s.badProgress = len(growing) > 0, times, badProgress
+	return d, nil
+}
+
+// follow brings one replica into line with a listing. It reports whether the engine
+// has lost or regained it unasked: a load or an unload that was cut short is no such sign.
+func (s *storage) follow(d *difference, id uint64, listed bool, asked uint64) (unasked bool) {
+	r, ok := s.replicas[id]
+	u := s.unloads[id]
+	if !ok || r.since > asked || s.loading.has(id) || u != nil && (u.sending || u.ended > asked) {
+		return false
+	}
+	switch {
+	case r.present && !listed:
+		d.lost = append(d.lost, id)
+	case listed && !r.present:
+		s.found.add(id)
+	}
+	if r.mark == unmarked && !listed || r.mark == absent && listed {
+		unasked = r.since == 0 || !r.present || !listed // Otherwise it has been reloaded.
+		r.mark = absent
+		if listed {
+			r.mark = unmarked
+		}
+		d.changed = append(d.changed, id)
+	}
+	r.present = listed
+	s.replicas[id] = r
+	return unasked && !s.isLoaded(r.info)
+}
+
+// disown forgets what every id stands for.
+func (s *storage) disown(d *difference) {
+	for id, r := range s.replicas {
+		if r.present || s.loading.has(id) {
+			d.lost = append(d.lost, id)
+		}
+		d.changed = append(d.changed, id)
+	}
+	clear(s.replicas)
+	clear(s.loaded)
+	clear(s.loading) // The engine may skip those loads, for ids that it has.
+}
+
+// forgetUnloads ends the unloads that a listing shows to be over.
+func (s *storage) forgetUnloads(d *difference, listed idSet, asked uint64) {
+	for id, u := range s.unloads {
+		if u.mayBeRunning() || u.ended > asked || listed.has(id) {
+			continue
+		}
+		if u.marked {
+			d.changed = append(d.changed, id)
+		}
+		delete(s.unloads, id)
+		delete(s.replicas, id)
+	}
+}
+
+func (s *storage) isRecorded(id uint64) bool {
+	_, ok := s.replicas[id]
+	return ok
+}

@@ -1,0 +1,154 @@
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+// A load has no deadline of its own, since only the engine knows how long one takes.
+const unloadTimeout = time.Minute
+
+// An unload is remembered from before it is sent until a listing lacks its id. Closing the
+// connection does not stop the engine, so until then the id is neither vouched for nor loaded.
+type unload struct {
+	sending bool
+	// ended is the clock when the request last ended. A listing asked for earlier says nothing of it.
+	ended uint64
+	// runsUntil is how long the engine may go on with a request whose reply never came.
+	runsUntil time.Time
+	// marked says that the catalog must have it too.
+	marked bool
+}
+
+func (u *unload) mayBeRunning() bool { return u.sending || time.Now().Before(u.runsUntil) }
+
+var errUnloading = errors.New("the engine may still be running an earlier /unload of the id")
+
+// Unload implements [client.Storage]. It takes along any spare copies that a crash left behind.
+func (s *storage) Unload(ids []uint64) error {
+	var replicas []client.SegmentInfo
+	for _, id := range ids {
+		if r, ok := s.Lookup(id); ok {
+			replicas = append(replicas, r)
+		}
+	}
+	return s.unload(s.stopping, slices.Concat(ids, s.sparesOf(replicas)))
+}
+
+func (s *storage) unload(ctx context.Context, ids []uint64) error {
+	first := s.beginUnload(ids)
+	err := s.save(ids)
+	refused := err != nil
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, unloadTimeout)
+		defer cancel()
+		err = s.engine.unload(ctx, ids)
+		refused = isRefusal(err)
+	}
+
+	s.mu.Lock()
+	s.clock++
+	for _, id := range ids {
+		u := s.unloads[id]
+		u.sending, u.ended = false, s.clock
+		r, recorded := s.replicas[id]
+		switch {
+		case err == nil:
+			u.marked = u.mayBeRunning()
+			delete(s.replicas, id)
+			delete(s.loaded, id)
+			delete(s.spares, id)
+			continue
+		case !refused:
+			u.runsUntil = time.Now().Add(unloadTimeout)
+			r.mark = ordered
+			s.found.add(id)
+			delete(s.loaded, id)
+		case first.has(id):
+			// The engine has stopped, perhaps halfway. The next listing shows what is left.
+			delete(s.unloads, id)
+			r.present, r.since = false, s.clock
+			if r.mark == unmarked {
+				r.mark = absent
+			}
+		}
+		if recorded {
+			s.replicas[id] = r
+		}
+	}
+	s.mu.Unlock()
+	return errors.Join(err, s.save(ids))
+}
+
+// beginUnload returns those of ids that have no earlier unload to their name.
+func (s *storage) beginUnload(ids []uint64) (first idSet) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first = idSet{}
+	for _, id := range ids {
+		if s.unloads[id] == nil {
+			s.unloads[id] = new(unload)
+			first.add(id)
+		}
+		s.unloads[id].sending = true
+		s.unloads[id].marked = true
+	}
+	return first
+}
+
+// isRefusal reports whether an error shows that the engine is not at work on the request.
+func isRefusal(err error) bool {
+	if reply, ok := errors.AsType[*statusError](err); ok {
+		// These two come from a proxy that has given up waiting.
+		return reply.status != http.StatusBadGateway && reply.status != http.StatusGatewayTimeout
+	}
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
+}
+
+// checkNoUnloadRuns fails if a load of one of ids could be undone by an unload.
+func (s *storage) checkNoUnloadRuns(ids []uint64) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, id := range ids {
+		if u := s.unloads[id]; u != nil && u.mayBeRunning() {
+			return errUnloading
+		}
+	}
+	return nil
+}
+
+// vacate makes way for a load of ids, which nothing else is unloading. It unloads those
+// that are listed, and then waits to see them gone.
+func (s *storage) vacate(ctx context.Context, ids []uint64, listed idSet) error {
+	if there := slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !listed.has(id) }); len(there) > 0 {
+		err := s.unload(ctx, there)
+		if err != nil {
+			return err
+		}
+		after, err := s.lister.next(ctx)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(there, after.ids.has) {
+			return errors.New("the engine's /unload succeeded, but its /segments still has the id")
+		}
+	}
+	var marked []uint64
+	s.mu.Lock()
+	for _, id := range ids {
+		if u := s.unloads[id]; u != nil && u.marked {
+			delete(s.replicas, id)
+			marked = append(marked, id)
+		}
+		delete(s.unloads, id)
+	}
+	s.mu.Unlock()
+	return s.save(marked)
+}
