@@ -27,6 +27,8 @@ type holderState struct {
 	Format   int    `json:"format"`
 	Identity string `json:"identity"`
 	Server   string `json:"server"`
+	// Engine says that a real engine has used the folder, so that no stub starts in its place.
+	Engine bool `json:"engine,omitempty"`
 	// Epoch is the store's as of the last comparison with the listing.
 	Epoch   *uint64  `json:"epoch"`
 	Orphans []uint64 `json:"orphans,omitempty"`
@@ -43,7 +45,8 @@ type sighting struct {
 }
 
 func openHolderState(cfg HolderConfig) (holderState, error) {
-	state := holderState{Format: holderFormat, Identity: cfg.Identity, Server: cfg.Name}
+	_, isStub := cfg.Storage.(interface{ MakesUpRows() })
+	state := holderState{Format: holderFormat, Identity: cfg.Identity, Server: cfg.Name, Engine: !isStub}
 	path := filepath.Join(cfg.Dir, holderFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -63,6 +66,10 @@ func openHolderState(cfg HolderConfig) (holderState, error) {
 	case saved.Identity != cfg.Identity || saved.Server != cfg.Name:
 		// Ids mean something only within one store.
 		return state, fmt.Errorf("%s belongs to server %q of store %q", cfg.Dir, saved.Server, saved.Identity)
+	case state.Engine && !saved.Engine:
+		saved.Engine = true
+		// A full disk must not keep the server from starting. The next save has the mark too.
+		_ = saved.save(cfg.Dir)
 	}
 	return saved, nil
 }
