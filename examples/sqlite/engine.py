@@ -2,48 +2,113 @@
 """An engine on SQLite, to run behind `tidemark server --engine`. Usage: engine.py FOLDER PORT
 
 A segment's uri is the path of a SQLite file with a table `events`, which has a column `time`.
+A table's segments have the same columns, in any order. A content of 64 hex digits is the file's SHA-256.
 A query's payload is {"sql": "SELECT ... FROM events ..."}.
 """
-import contextlib, http.server, json, os, pathlib, select, shutil, sqlite3, sys, tempfile
+import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
 
 folder = pathlib.Path(sys.argv[1]).resolve()
 folder.mkdir(parents=True, exist_ok=True)
 READING = {sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ, sqlite3.SQLITE_FUNCTION, sqlite3.SQLITE_RECURSIVE}
 
+def file_of(id):
+    return folder / f"{int(id)}.db"
+
+def reading(path):
+    return path.as_uri() + "?mode=ro&immutable=1"
+
+def damage(path):
+    """Says why a file cannot be queried, if it cannot. A fault of the machine raises an error instead."""
+    with contextlib.closing(sqlite3.connect(reading(path), uri=True)) as db:
+        try:
+            verdict, size = db.execute("SELECT quick_check, page_count * page_size FROM pragma_quick_check, pragma_page_count, pragma_page_size").fetchone()
+            has_time = db.execute("SELECT 1 FROM pragma_table_xinfo('events') WHERE lower(name) = 'time'").fetchone()
+        except sqlite3.OperationalError:
+            raise
+        except sqlite3.DatabaseError as error:
+            return str(error)
+    if verdict != "ok" or path.stat().st_size < size:
+        return "it is damaged or cut short"
+    return None if has_time else "it has no table events with a column time"
+
 def segments(request, connection):
     return 200, {"ids": [path.stem for path in folder.glob("*.db")]}
 
-def load(request, connection):
-    for segment in request["segments"]:
-        # A file gets its name only once it is whole, so a crash never leaves half a segment.
-        with open(segment["uri"], "rb") as source, tempfile.NamedTemporaryFile(dir=folder, delete=False) as copy:
-            shutil.copyfileobj(source, copy)
+def fetch(segment):
+    uri, content = segment["uri"], segment.get("content", "").lower()
+    for beside in map(pathlib.Path, [uri + "-wal", uri + "-journal"]):
+        if beside.exists() and any(beside.read_bytes()[:8]):
+            raise ValueError(f"{beside} has changes that the file lacks: publish a copy made by VACUUM INTO")
+    # A file gets its name only once it is whole and checked, so a crash never leaves half a segment.
+    with tempfile.TemporaryDirectory(dir=folder) as scratch:
+        path, digest = pathlib.Path(scratch, "copy"), hashlib.sha256()
+        with open(uri, "rb") as source, open(path, "wb") as copy:
+            while block := source.read(1 << 20):
+                digest.update(block)
+                copy.write(block)
             copy.flush()
             os.fsync(copy.fileno())
-        os.replace(copy.name, folder / f"{int(segment['id'])}.db")
+        if re.fullmatch("[0-9a-f]{64}", content) and digest.hexdigest() != content:
+            raise ValueError(f"the SHA-256 of {uri} is not the segment's content")
+        if why := damage(path):
+            raise ValueError(f"{uri}: {why}")
+        os.replace(path, file_of(segment["id"]))
+
+def load(request, connection):
+    for segment in request["segments"]:
+        fetch(segment)
     os.fsync(folder_descriptor := os.open(folder, os.O_RDONLY))
     os.close(folder_descriptor)
     return 200, {}
 
 def unload(request, connection):
     for id in request["ids"]:
-        (folder / f"{int(id)}.db").unlink(missing_ok=True)
+        file_of(id).unlink(missing_ok=True)
+        file_of(id).with_suffix(".damaged").unlink(missing_ok=True)
     return 200, {}
 
+def columns(db):
+    """Gives the quoted name of each column of segment.events, with its affinity and its collation."""
+    db.execute("CREATE TEMP TABLE shape AS SELECT * FROM segment.events LIMIT 0")
+    found = {}
+    for name, affinity in db.execute("SELECT name, type FROM pragma_table_info('shape')").fetchall():
+        name = '"' + name.replace('"', '""') + '"'
+        # No pragma gives a column's collation, but a UNION shows it by the values that it keeps apart.
+        kept = db.execute(f"SELECT {name} FROM segment.events WHERE 0 UNION VALUES ('a'), ('A'), ('a '), ('a  ')").fetchall()
+        found[name] = f"{affinity} COLLATE { {2: 'RTRIM', 3: 'NOCASE', 4: 'BINARY'}[len(kept)] }"
+    db.execute("DROP TABLE shape")
+    return found
+
+def gather(db, ids, start, end):
+    """Copies the segments' rows in a range into one table, events."""
+    first = None
+    for id in ids:
+        try:
+            db.execute("ATTACH ? AS segment", [reading(file_of(id))])
+            found = columns(db)
+            shape = {name.encode().lower(): kind for name, kind in found.items()}  # SQLite folds only ASCII.
+            if first is None:
+                first = shape
+                db.execute(f"CREATE TABLE main.events ({', '.join(f'{name} {kind}' for name, kind in found.items())})")
+            if shape != first:
+                raise ValueError(f"the columns of segments {ids[0]} and {id} differ in name, type or collation")
+            db.execute(f"INSERT INTO main.events ({', '.join(found)}) SELECT * FROM segment.events "
+                       "WHERE (:start IS NULL OR time >= :start) AND (:end IS NULL OR time < :end)", {"start": start, "end": end})
+            db.execute("DETACH segment")
+        except sqlite3.Error as error:
+            if str(error) != "interrupted" and damage(file_of(id)):
+                file_of(id).rename(file_of(id).with_suffix(".damaged"))  # It is not listed, so it is loaded again.
+            raise
+
 def query(request, connection):
-    missing = [id for id in request["ids"] if not (folder / f"{int(id)}.db").exists()]
+    missing = [id for id in request["ids"] if not file_of(id).exists()]
     held = [id for id in request["ids"] if id not in missing]
     if not held:
         return 200, {"missing": missing}
     with contextlib.closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
         # The connection becomes readable when the sidecar closes it, which cancels the query.
         db.set_progress_handler(lambda: bool(select.select([connection], [], [], 0)[0]), 100_000)
-        for id in held:
-            db.execute("ATTACH ? AS segment", [(folder / f"{int(id)}.db").as_uri() + "?mode=ro"])
-            db.execute("CREATE TABLE IF NOT EXISTS main.events AS SELECT * FROM segment.events LIMIT 0")
-            db.execute("INSERT INTO main.events SELECT * FROM segment.events WHERE time >= ? AND time < ?",
-                       [request.get("start", -2**63), request.get("end", 2**63 - 1)])
-            db.execute("DETACH segment")
+        gather(db, held, request.get("start"), request.get("end"))
         # From here on the SQL is the user's. It may only read, so it cannot ATTACH a file.
         db.set_authorizer(lambda action, *_: sqlite3.SQLITE_OK if action in READING else sqlite3.SQLITE_DENY)
         db.row_factory = sqlite3.Row
