@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
-// The floor is the highest version served. The proof at start-up is what keeps
+// The floor is the newest position served. The proof at start-up is what keeps
 // versions moving forward; the floor catches a store that has itself gone back.
 // So it may trail a little, and no query waits for the disk.
 const (
@@ -18,11 +18,10 @@ const (
 	syncFloorEach  = 10 * time.Second       // survives the loss of power
 )
 
-func (d *disk) readFloor() uint64 {
+func (d *disk) readFloor() (floor feedwire.Floor) {
 	if d.cfg.Dir == "" {
-		return 0
+		return floor
 	}
-	var floor uint64
 	data, err := os.ReadFile(d.path(floorFile))
 	if err == nil {
 		floor, err = feedwire.DecodeFloor(data, d.cfg.Identity)
@@ -33,14 +32,14 @@ func (d *disk) readFloor() uint64 {
 	return floor
 }
 
-// keepFloor records the version of f's view until stopped is closed.
-func (d *disk) keepFloor(stopped <-chan struct{}, f *Feed) {
+// keepFloor records f's floor, from the one that was read, until stopped is closed.
+func (d *disk) keepFloor(stopped <-chan struct{}, f *Feed, read feedwire.Floor) {
 	if d.cfg.Dir == "" {
 		return
 	}
 	tick := time.NewTicker(writeFloorEach)
 	defer tick.Stop()
-	var written, synced uint64
+	written, synced := read, read
 	syncedAt, failing := time.Now(), false
 	for last := false; !last; {
 		select {
@@ -48,12 +47,12 @@ func (d *disk) keepFloor(stopped <-chan struct{}, f *Feed) {
 		case <-stopped:
 			last = true
 		}
-		version, _ := f.published().Version()
-		sync := version != synced && (last || time.Since(syncedAt) >= syncFloorEach)
-		if version == written && !sync {
+		floor := f.published().status.Load().Floor
+		sync := floor != synced && (last || floor.Lost || time.Since(syncedAt) >= syncFloorEach)
+		if floor == written && !sync {
 			continue
 		}
-		err := d.writeFloor(version, sync)
+		err := d.writeFloor(floor, sync)
 		if err != nil && !failing {
 			d.failures.Add(1)
 			d.cfg.Logger.Warn("feed: cannot write the floor", "error", err)
@@ -62,21 +61,21 @@ func (d *disk) keepFloor(stopped <-chan struct{}, f *Feed) {
 		if failing {
 			continue
 		}
-		written = version
+		written = floor
 		if sync {
-			synced, syncedAt = version, time.Now()
+			synced, syncedAt = floor, time.Now()
 		}
 	}
 }
 
 // writeFloor overwrites in place, which needs no free space. The record fits one
 // sector, and has a checksum for a disk that tears even that.
-func (d *disk) writeFloor(version uint64, sync bool) error {
+func (d *disk) writeFloor(floor feedwire.Floor, sync bool) error {
 	file, err := os.OpenFile(d.path(floorFile), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(feedwire.EncodeFloor(d.cfg.Identity, version))
+	_, err = file.Write(feedwire.EncodeFloor(d.cfg.Identity, floor))
 	if err == nil && sync {
 		err = file.Sync()
 	}

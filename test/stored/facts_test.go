@@ -83,5 +83,5 @@ func all[T any](t *testing.T) func(*client.Stream[T], error) []T {
 func floorOf(dir, identity string) uint64 {
 	data, _ := os.ReadFile(filepath.Join(dir, "floor"))
 	floor, _ := feedwire.DecodeFloor(data, identity)
-	return floor
+	return floor.Version
 }

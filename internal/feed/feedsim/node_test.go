@@ -25,8 +25,8 @@ type node struct {
 
 	offset time.Duration // of its clock from the true one
 
-	checkpoint feedtest.Log // on disk
-	floor      uint64       // on disk
+	checkpoint feedtest.Log   // on disk
+	floor      feedwire.Floor // on disk
 
 	garble   int  // how many of the next batches of deltas are damaged after their checksum
 	deceived bool // its next checkpoint has other content than its label says
@@ -49,7 +49,7 @@ func (n *node) start() {
 	w.tick(&n.process, follower.TickEvery, func() {
 		n.machine.Tick(n.clock())
 		if n.view.Refusal == nil && w.rand.IntN(20) == 0 {
-			n.floor = n.view.Position.Version
+			n.floor = n.machine.Status().Floor
 			if w.rand.IntN(2) == 0 {
 				n.checkpoint = feedtest.Log{Position: n.view.Position, Snapshot: n.view.Snapshot}
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 )
 
@@ -96,6 +97,7 @@ func (w *world) converge(limit time.Duration) time.Duration {
 				w.note("status", fmt.Sprintf("%v %+v", n, n.machine.Status()))
 			}
 			w.fail("recovery: not settled after %v of peace", limit)
+			break // That check may not count.
 		}
 	}
 	return w.now.Sub(began)
@@ -122,7 +124,7 @@ func (w *world) pickFault() fault {
 	restart := func(change func()) func() func() {
 		return func() func() { n.kill(); change(); return n.start }
 	}
-	wipe := func() { n.checkpoint, n.floor = feedtest.Log{}, 0 }
+	wipe := func() { n.checkpoint, n.floor = feedtest.Log{}, feedwire.Floor{} }
 	faults := []fault{
 		{"kill follower", n, restart(func() {})},
 		{"wipe follower", n, restart(wipe)},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -21,6 +22,7 @@ type Store struct {
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	epoch   atomic.Uint64
 
 	mu  sync.Mutex
 	log Log
@@ -43,6 +45,7 @@ func Start(identity string, members int) *Store {
 		m.Feed = feedserver.New(feedserver.Config{
 			Identity: identity, Member: fmt.Sprint("store-", i), Source: m.History, Registerer: m.Metrics,
 			Members:    func() int { return 0 }, // Every question gets a proof.
+			Epoch:      func(context.Context) (uint64, error) { return s.epoch.Load(), nil },
 			QuorumHead: func(context.Context) (logentry.Position, error) { return s.Head().Position, nil },
 		})
 		server := httptest.NewServer(m.Feed.Handler())
@@ -103,7 +106,7 @@ func (s *Store) Trim() {
 	}
 }
 
-// Reset puts the whole store at another log, as a restore or a rollback does.
+// Reset puts the whole store at another log, as a rollback does.
 func (s *Store) Reset(l Log) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -113,6 +116,12 @@ func (s *Store) Reset(l Log) {
 			panic(err)
 		}
 	}
+}
+
+// Restore is Reset to the start of a new epoch.
+func (s *Store) Restore(l Log) {
+	s.Reset(l)
+	s.epoch.Store(l.Position.Version)
 }
 
 // Total adds up a counter over the members.

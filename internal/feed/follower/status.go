@@ -3,6 +3,8 @@ package follower
 import (
 	"errors"
 	"fmt"
+
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
 // Counters only grow.
@@ -27,7 +29,7 @@ type MemberStatus struct {
 // Status is the machine's account of itself.
 type Status struct {
 	Counters
-	Floor   uint64
+	Floor   feedwire.Floor
 	Members []MemberStatus
 	// Waiting says what stands between the working copy and queries, if anything does.
 	Waiting string
@@ -50,7 +52,7 @@ func (m *Machine) Status() Status {
 		case !m.live(i):
 			fault = errSilent
 		case m.refuses(i) && mem.refusal.diverged:
-			fault = fmt.Errorf("the store has another history at version %d; restore it to start a new epoch", mem.refusal.after.Version)
+			fault = errOtherHistory(mem.refusal.after.Version)
 		case mem.provedAt == 0 || m.now.Sub(mem.provedAt) >= hangupAfter:
 			fault = errNoQuorum
 		}
@@ -64,14 +66,16 @@ func (m *Machine) waiting() string {
 	switch c := &m.copy; {
 	case c.admitted:
 		return ""
+	case m.floor.Lost:
+		return fmt.Sprintf("the store has lost version %d, which was already served", m.floor.Version)
 	case !m.restored:
 		why = "reading the checkpoint on disk"
 	case m.transfer.fetching:
 		why = "fetching a checkpoint"
 	case c.snapshot == nil:
 		why = "waiting to fetch a checkpoint"
-	case c.position.Version < m.floor:
-		why = fmt.Sprintf("at version %d, below version %d that was already served", c.position.Version, m.floor)
+	case c.position.Version < m.floor.Version:
+		why = fmt.Sprintf("at version %d, below version %d that was already served", c.position.Version, m.floor.Version)
 	default:
 		why = fmt.Sprintf("at version %d, waiting for the store's head", c.position.Version)
 	}

@@ -36,7 +36,7 @@ type transfer struct {
 
 func (m *Machine) seekCheckpoint() {
 	t := &m.transfer
-	if !m.restored || m.copy.snapshot != nil || t.fetching || m.now < t.notBefore {
+	if !m.restored || m.floor.Lost || m.copy.snapshot != nil || t.fetching || m.now < t.notBefore {
 		return
 	}
 	if t.tracker != none {

@@ -65,18 +65,18 @@ func FuzzAStreamOfFrames(f *testing.F) {
 }
 
 func FuzzFloor(f *testing.F) {
-	f.Add(EncodeFloor("store", 300))
-	f.Add(EncodeFloor("store", 300)[len(floorMagic)+headerSize:])
+	f.Add(EncodeFloor("store", Floor{Position: position}))
+	f.Add(EncodeFloor("store", Floor{Position: position})[len(floorMagic)+headerSize:])
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, file := range [][]byte{input, sealed(floorMagic, input)} {
-			var version uint64
+			var floor Floor
 			var err error
-			bounded(t, len(file), func() { version, err = DecodeFloor(file, "store") })
-			if err != nil && version != 0 || err == nil && !bytes.Contains(file, []byte("store")) {
-				t.Errorf("got version %d, %v", version, err)
+			bounded(t, len(file), func() { floor, err = DecodeFloor(file, "store") })
+			if err != nil && floor != (Floor{}) || err == nil && !bytes.Contains(file, []byte("store")) {
+				t.Errorf("got %v, %v", floor, err)
 			}
-			if again, _ := DecodeFloor(EncodeFloor("store", version), "store"); again != version {
-				t.Errorf("version %d came back as %d", version, again)
+			if again, _ := DecodeFloor(EncodeFloor("store", floor), "store"); again != floor {
+				t.Errorf("%v came back as %v", floor, again)
 			}
 		}
 	})
