@@ -37,7 +37,7 @@ func (c *checker) checkWrite(w *write, t *times) {
 // checkMade holds a change that was made to its conditions.
 func (c *checker) checkMade(w *write, version int64) {
 	if since := w.Change.IfVersion; since != 0 && c.changedBetween(w.Change.Ops, since, version-1, true) {
-		c.fail("guards", "version %d was made although a segment had changed: %s", version, brief(w.Change))
+		c.fail("guards", "version %d was made although a segment or server had changed: %s", version, brief(w.Change))
 	}
 	if !w.Change.Force && c.shrinks(w.Change.Ops, version-1) {
 		c.fail("guards", "version %d shrank a table without force", version)
@@ -68,8 +68,8 @@ func (c *checker) checkMade(w *write, version int64) {
 	}
 }
 
-// changedBetween reports whether a segment that the ops name was touched in (from, to]. With visibly,
-// its line must have differed: whether a change that alters nothing counts is left to the store.
+// changedBetween reports whether a segment or server that the ops name was touched in (from, to]. With visibly,
+// its line or its declared state must have differed: whether a change that alters nothing counts is left to the store.
 func (c *checker) changedBetween(ops []op, from, to int64, visibly bool) bool {
 	for _, k := range named(ops) {
 		var versions []int64
@@ -85,7 +85,20 @@ func (c *checker) changedBetween(ops []op, from, to int64, visibly bool) bool {
 			}
 		}
 	}
-	return false
+	return slices.ContainsFunc(serversNamed(ops), func(server string) bool {
+		h := c.declared[server]
+		return h != nil && slices.ContainsFunc(h.versions, func(v int64) bool { return from < v && v <= to && (!visibly || h.at(v-1) != h.at(v)) })
+	})
+}
+
+func serversNamed(ops []op) (names []string) {
+	for _, o := range ops {
+		names = append(names, o.Server, o.From, o.To)
+		for _, l := range append([]line{o.line}, o.Add...) {
+			names = slices.Concat(names, l.Replicas, l.Offline)
+		}
+	}
+	return names
 }
 
 // differ compares two lines, online replicas included.

@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 )
 
-// Subjects yields what each op would overwrite, with the op's index.
+// Subjects yields what each op would overwrite, and the servers that it names, with the op's index.
 func (c *Change) Subjects() iter.Seq2[int, premise.Subject] {
 	return func(yield func(int, premise.Subject) bool) {
 		if c.Stage != nil {
@@ -53,7 +53,36 @@ func appendSubjects(subjects []premise.Subject, o op) []premise.Subject {
 	o.touch(func(ref history.Ref) {
 		subjects = append(subjects, premise.Segment(ref.Table, ref.Name))
 	})
+	eachServerOf(o, func(names ...string) {
+		for _, name := range names {
+			subjects = append(subjects, premise.Server(name))
+		}
+	})
 	return subjects
+}
+
+// eachServerOf yields the servers that an op on segments names.
+func eachServerOf(o op, yield func(names ...string)) {
+	line := func(l *Line) {
+		yield(l.Replicas...)
+		yield(l.Offline...)
+	}
+	switch o := o.(type) {
+	case *addOp:
+		line(&o.Line)
+	case *putOp:
+		line(&o.Line)
+	case *replaceOp:
+		for _, l := range o.add {
+			line(l)
+		}
+	case *replicasOp:
+		yield(o.servers...)
+	case *moveOp:
+		yield(o.from, o.to)
+	case *replicaOp:
+		yield(o.server)
+	}
 }
 
 // Blame makes a refusal that names the op with the given index.
