@@ -63,7 +63,10 @@ func versionQuery(at *uint64) string {
 }
 
 func openStream[T any](ctx context.Context, s *Store, path string) (*Stream[T], error) {
-	resp, err := s.send(ctx, http.MethodGet, path, nil)
+	return streamOf[T](s.send(ctx, http.MethodGet, path, nil))
+}
+
+func streamOf[T any](resp *http.Response, err error) (*Stream[T], error) {
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func newExportCommand() *cobra.Command {
 	path := cmd.Flags().StringP("out", "o", "", "file to write, in place of standard output")
 	at := addVersionFlag(cmd)
 	return clientCommand(cmd, netx.Read, untimed, func(ctx context.Context, s *session, _ []string) error {
-		stream, err := s.store.Placement(ctx, at())
+		stream, err := s.store.Export(ctx, at())
 		if err != nil {
 			return err
 		}

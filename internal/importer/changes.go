@@ -8,11 +8,10 @@ import (
 	"io"
 	"slices"
 
-	"github.com/go-faster/jx"
-
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/strictjson"
 )
 
 // maxChangesFile bounds a file of changes, which is checked whole before any is sent.
@@ -86,26 +85,7 @@ func (c *Change) parse(body []byte) error {
 }
 
 // untimed drops the at_ms of a trace's change.
-func untimed(value []byte) []byte {
-	var w jx.Writer
-	w.ObjStart()
-	// A map would hide a field that is given twice.
-	err := jx.DecodeBytes(value).Obj(func(d *jx.Decoder, key string) error {
-		raw, err := d.Raw()
-		if key != "at_ms" {
-			if len(w.Buf) > 1 {
-				w.Comma()
-			}
-			w.FieldStart(key)
-			w.Raw(raw)
-		}
-		return err
-	})
-	if err != nil {
-		return value
-	}
-	return append(w.Buf, '}')
-}
+func untimed(value []byte) []byte { return strictjson.Without(value, "at_ms") }
 
 // readValues returns the JSON values in a file, and the line on which each starts.
 func readValues(path string) (values [][]byte, lines []int, err error) {

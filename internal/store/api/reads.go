@@ -3,9 +3,11 @@ package api
 import (
 	"fmt"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
+	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -62,13 +64,21 @@ func (a *API) placement(c call) error {
 	if c.query.Has("table") && snapshot.Table(only) == nil {
 		return refusal.New(refusal.NotFound, "unknown table %q", only)
 	}
+	// It is a preference, so that a member of an earlier release answers as it can.
+	exports := c.Request.Header.Get("Prefer") == client.PreferExport
 	return c.stream(snapshot.Version(), func(out *stream) error {
 		for t := range snapshot.Tables() {
 			if only != "" && t.Name() != only {
 				continue
 			}
+			settings := ops.ReadingSettings(t.Settings())
 			for s := range t.All() {
-				lines.WriteSegment(&out.Writer, t.Name(), &s, name)
+				if exports {
+					lines.WriteExported(&out.Writer, t.Name(), s, name, settings)
+					settings = nil // Only a table's first line has them.
+				} else {
+					lines.WriteSegment(&out.Writer, t.Name(), &s, name)
+				}
 				if err := out.endLine(); err != nil {
 					return err
 				}

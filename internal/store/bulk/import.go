@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,7 +34,8 @@ type Import struct {
 	// data has the ops that add, replace or drop data, in these tables. moves has the rest.
 	data, moves  *spool
 	tables       map[string]bool
-	takes, gives bool // Data.
+	takes, gives bool                       // Data.
+	settings     map[string]placement.Attrs // That the file gives tables.
 	// following has the segments, in these tables, whose servers the lines that replace them keep.
 	following       idset.Set
 	followingTables map[string]bool
@@ -207,7 +209,7 @@ func (r *importRun) switchTables(ctx context.Context) error {
 		if err != nil {
 			return 0, err
 		}
-		return r.job.send(ctx, part{preparedOn: head.Version(), force: r.force, stage: order})
+		return r.job.send(ctx, part{ops: r.settingOps(head), preparedOn: head.Version(), force: r.force, stage: order})
 	})
 	if err == nil {
 		r.countData(version, r.data.lines-kept, kept)
@@ -287,6 +289,9 @@ func (r *importRun) commitBatch(ctx context.Context, p part, ops []importOp) (ve
 		}
 		if len(p.ops) == 0 {
 			return 0, nil
+		}
+		if p.stage == nil && slices.ContainsFunc(committed, func(op importOp) bool { return op.isData }) {
+			p.ops = append(p.ops, r.settingOps(head)...) // Data that is not staged is all in one batch.
 		}
 		return r.job.send(ctx, p)
 	})

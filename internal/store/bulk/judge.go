@@ -19,9 +19,10 @@ const (
 // judged is a line of a file, parsed and compared with a snapshot.
 type judged struct {
 	ops.Line
-	text   []byte
-	number int
-	err    error
+	settings placement.Attrs // Of its table, or nil.
+	text     []byte
+	number   int
+	err      error
 
 	exists, unchanged bool
 	id                placement.SegmentID // Of the one that exists.
@@ -89,7 +90,7 @@ func (c *chunk) judge(head *placement.Snapshot) {
 	parser := ops.NewParser()
 	for i := range c.lines {
 		line := &c.lines[i]
-		if line.Line, line.err = parser.Line(line.text); line.err != nil {
+		if line.Line, line.settings, line.err = parser.FileLine(line.text); line.err != nil {
 			return
 		}
 		if old, exists := head.Table(line.Table).Lookup(line.Name); exists {

@@ -48,6 +48,10 @@ func (m Member) Revert(ctx context.Context, request client.Revert) (client.Rever
 	if err != nil {
 		return client.Reverted{}, err
 	}
+	r.run.settings, err = settingsBefore(entries, head)
+	if err != nil {
+		return client.Reverted{}, err
+	}
 	err = r.settle(ctx)
 	if err == nil && !request.DryRun {
 		err = job.finish(ctx)
@@ -91,7 +95,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 	}
 	u := &undoer{
 		head: head, run: r.run, later: r.job.later, name: r.name, force: r.request.Force,
-		sizes: map[string]int{}, declared: map[string]bool{},
+		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{},
 	}
 	u.undoServers()
 	u.undoSegments()
@@ -233,14 +237,14 @@ func (r *reversion) count(units []unit, version uint64) {
 	r.result.Version = max(r.result.Version, version)
 	for _, u := range units {
 		for _, op := range u {
-			switch op.kind {
-			case client.OpPut:
+			switch {
+			case op.kind == client.OpPut:
 				r.result.Restored++
-			case client.OpDrop:
+			case op.kind == client.OpDrop:
 				r.result.Removed++
-			case client.OpServer:
+			case op.kind == client.OpServer:
 				r.result.Servers++
-			default:
+			case !op.guards:
 				r.result.Tables++
 			}
 		}

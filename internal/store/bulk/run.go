@@ -15,6 +15,8 @@ type run struct {
 	lone    map[string]*loneSwitch
 	servers map[placement.ServerID]placement.Server // As the run left them.
 	changed map[premise.Subject]bool                // All but segments.
+	// settings returns any table's, as they were before the run.
+	settings func(table string) placement.Attrs
 	// tiedTo is a forest. The segments of one tree took each other's place, so to
 	// revert only some would lose rows or count them twice.
 	tiedTo map[history.Ref]history.Ref

@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -129,7 +130,7 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 	var backs []switchBack
 	var moves []unit
 	var names []string // The first few of those undone, in case all must be kept.
-	undone, growth := 0, map[string]int{}
+	undone, growth, renumbered := 0, map[string]int{}, map[string]bool{}
 	for _, w := range switches {
 		back := switchBack{loneSwitch: w}
 		for step, needed := range u.undoings(w, note) {
@@ -146,6 +147,9 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 				back.add(step.op)
 			}
 			undone++
+			if step.op.renumbers {
+				renumbered[w.Table] = true
+			}
 			growth[w.Table] += step.growth
 			if len(names) < maxKeptNames {
 				names = append(names, step.ref.Table+"/"+step.ref.Name)
@@ -164,6 +168,7 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 	}
 	u.segments = append(u.segments, moves...)
 	u.switches = append(u.switches, backs...)
+	maps.Copy(u.renumbered, renumbered)
 	for table, n := range growth {
 		u.sizes[table] += n
 	}

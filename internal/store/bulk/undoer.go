@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
@@ -8,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -23,10 +25,11 @@ type undoer struct {
 	servers, segments, tables []unit
 	switches                  []switchBack
 
-	declared  map[string]bool // Servers brought back.
-	sizes     map[string]int  // The change in each table's.
-	kept      int
-	keptNames []string
+	declared   map[string]bool // Servers brought back.
+	sizes      map[string]int  // The change in each table's.
+	renumbered map[string]bool // Tables that get back segments with partitions.
+	kept       int
+	keptNames  []string
 }
 
 func (u *undoer) keep(name string) {
@@ -129,6 +132,9 @@ func (u *undoer) undoSegments() {
 			}
 			together = append(together, step.op)
 			u.sizes[step.ref.Table] += step.growth
+			if step.op.renumbers {
+				u.renumbered[step.ref.Table] = true
+			}
 		}
 		if len(together) > 0 {
 			u.segments = append(u.segments, together)
@@ -155,6 +161,7 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 	step.op = undoWith(client.Op{Op: client.OpPut, Segment: line})
 	step.op.was = want.Was
 	step.op.moves = exists && now.ID == old.ID
+	step.op.renumbers = old.Partition != placement.NoPartition && (!step.op.moves || now.Partition != old.Partition)
 	step.moved = step.op.moves && u.later.Has(premise.Replicas(ref.Table, ref.Name, old.ID))
 	if !exists {
 		step.growth = 1
@@ -178,6 +185,11 @@ func (u *undoer) wanted(table string, s placement.Segment) client.Segment {
 // undoTables drops the tables that the run made, if nothing is left in them, and
 // otherwise sets back each setting that it changed.
 func (u *undoer) undoTables() {
+	for _, name := range sortedKeys(u.renumbered) {
+		if _, changed := u.run.before.Tables[name]; !changed {
+			u.setTable(name, map[string]string{})
+		}
+	}
 	for _, name := range sortedKeys(u.run.before.Tables) {
 		old, now := u.run.before.Tables[name], u.head.Table(name)
 		edits := map[string]string{}
@@ -197,14 +209,32 @@ func (u *undoer) undoTables() {
 			continue
 		case old == nil && empty && !setSince:
 			u.tables = append(u.tables, unit{undoWith(client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: name}})})
-		case len(edits) == 0:
-		case now == nil && empty && edits[plan.SettingHistoryTable] == "":
+		case len(edits) > 0 && now == nil && empty && edits[plan.SettingHistoryTable] == "":
 			overtaken = true // Only a segment can make a table that is not hybrid.
 		default:
-			u.tables = append(u.tables, unit{undoWith(client.Op{Op: client.OpTable, Segment: client.Segment{Table: name}, Settings: edits})})
+			u.setTable(name, edits)
 		}
 		if overtaken {
 			u.keep("table " + name)
 		}
+	}
+}
+
+// setTable adds the op that makes edits to a table's settings, and has it know the
+// schemes that numbered the segments which it gets back.
+func (u *undoer) setTable(name string, edits map[string]string) {
+	now := u.head.Table(name).Settings()
+	next := placement.Attrs{}
+	maps.Copy(next, now)
+	maps.Copy(next, edits)
+	undoes := len(edits) > 0
+	if former, matters := formerFor(next, u.run.settings(name)); matters && u.renumbered[name] {
+		edits[partition.SettingFormer] = former
+		undoes = undoes || former != now[partition.SettingFormer]
+	}
+	if len(edits) > 0 {
+		op := undoWith(setting(name, edits))
+		op.guards = !undoes
+		u.tables = append(u.tables, unit{op})
 	}
 }

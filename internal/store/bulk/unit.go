@@ -17,6 +17,9 @@ type undoOp struct {
 	table   string        // For a put or a drop.
 	moves   bool          // It is a put of the data that the name has now.
 	returns bool          // It is a put of a name that is not in use.
+	// renumbers marks a put that gives a name a partition which its present data does not have.
+	renumbers bool
+	guards    bool // It sets a setting to what it is.
 }
 
 func undoWith(op client.Op) undoOp { return undoOp{kind: op.Op, table: op.Table, encoded: encode(op)} }

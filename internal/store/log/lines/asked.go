@@ -1,7 +1,11 @@
 package lines
 
 import (
+	"encoding/json"
+	"fmt"
 	"slices"
+
+	"github.com/go-faster/jx"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/placement"
@@ -10,7 +14,23 @@ import (
 // Asked returns s as a writer had asked for it. Only replicas that a writer switched off
 // are offline, and not those that are loading or lagging.
 func Asked(table string, s placement.Segment, name Names) client.Segment {
+	return Segment(table, new(asked(s)), name)
+}
+
+// WriteExported writes the JSON of [Asked], with the table's settings if any are given.
+func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, settings placement.Attrs) {
+	if len(s.Offline) > len(s.Disabled) {
+		s = asked(s)
+	}
+	WriteSegment(w, table, &s, name)
+	if len(settings) > 0 {
+		encoded, _ := json.Marshal(settings) // Strings always encode.
+		w.Buf = fmt.Appendf(w.Buf[:len(w.Buf)-len("}")], `,"settings":%s}`, encoded)
+	}
+}
+
+func asked(s placement.Segment) placement.Segment {
 	s.Online = slices.DeleteFunc(slices.Concat(s.Online, s.Offline), func(id placement.ServerID) bool { return slices.Contains(s.Disabled, id) })
 	s.Offline = s.Disabled
-	return Segment(table, &s, name)
+	return s
 }

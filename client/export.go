@@ -1,0 +1,23 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// PreferExport is the Prefer header of a request for the placement that asks for what [Store.Export] returns.
+const PreferExport = "export"
+
+// Export is [Store.Placement] in the form to import. Only the replicas that a writer has
+// switched off are offline, and not those that are loading or lagging. A table's first
+// line also has those of its settings that say how its segments must be read.
+func (s *Store) Export(ctx context.Context, at *uint64) (*Stream[Segment], error) {
+	return streamOf[Segment](s.retry(ctx, func(ctx context.Context, base string) (*http.Response, error) {
+		req, err := newRequest(ctx, http.MethodGet, base, "/v1/placement"+versionQuery(at), nil)
+		if err != nil {
+			return nil, err
+		}
+		req.Header.Set("Prefer", PreferExport)
+		return do(s.client(), req)
+	}))
+}
