@@ -88,8 +88,13 @@ func worthRetrying(err error) bool {
 	if reply, ok := errors.AsType[*Error](err); ok {
 		return reply.StatusCode >= http.StatusBadGateway || reply.StatusCode == http.StatusTooManyRequests
 	}
+	return !misconfigured(err)
+}
+
+// misconfigured reports whether the two ends disagree about TLS.
+func misconfigured(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !untrusted && !errors.Is(err, http.ErrSchemeMismatch)
+	return untrusted || errors.Is(err, http.ErrSchemeMismatch)
 }
 
 // cancelOnClose ends a request's context along with its reply.

@@ -87,7 +87,7 @@ func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions
 func (s *Store) readyMember(ctx context.Context) (base string, err error) {
 	resp, err := s.retry(ctx, func(ctx context.Context, url string) (*http.Response, error) {
 		base = strings.TrimSuffix(url, "/")
-		return send(ctx, s.HTTP, http.MethodGet, base, "/readyz", nil)
+		return send(ctx, s.client(), http.MethodGet, base, "/readyz", nil)
 	})
 	if err != nil {
 		return "", err

@@ -32,7 +32,7 @@ type Drained struct {
 // Drain marks a server as draining and waits until every connected router
 // knows. It is refused with status 409 if it would strand a last replica.
 func (s *Store) Drain(ctx context.Context, d Drain) (Drained, error) {
-	return decodeReply[Drained](s.send(ctx, http.MethodPost, "/v1/drain", d))
+	return settle[Drained](ctx, s, "/v1/drain", d, false)
 }
 
 // Revert asks for versions From to To, both included, to be undone.

@@ -25,7 +25,7 @@ func TestApplyMovesOnAndKeepsItsID(t *testing.T) {
 		t.Cleanup(s.Close)
 		return s.URL
 	}
-	store := &client.Store{Patience: 200 * time.Millisecond, URLs: []string{
+	store := &client.Store{Identity: "test", Patience: 200 * time.Millisecond, URLs: []string{
 		member(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }),
 		member(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }),
 		member(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"version":9}`) }),

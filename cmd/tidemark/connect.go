@@ -41,6 +41,7 @@ func addClusterFlags(cmd *cobra.Command) *session {
 	cmd.Flags().StringVar(&s.dir, "dir", "", "folder of a cluster started by up, in place of URLs")
 	cmd.Flags().StringSliceVar(&s.store.URLs, "stores", nil, "URLs of store members")
 	_ = cmd.MarkFlagDirname("dir")
+	_ = cmd.Flags().SetAnnotation("stores", namesCluster, nil)
 	return s
 }
 
@@ -117,17 +118,18 @@ func (s *session) connect(ctx context.Context, need netx.Role) error {
 	return nil
 }
 
-// readManifest fills in whatever the other flags left open.
+// readManifest fills in whatever the other flags left open. Members that were named must be the folder's.
 func (s *session) readManifest(need netx.Role) error {
 	m, err := cluster.ReadManifest(s.dir)
 	if err != nil {
 		return err
 	}
+	s.store.Identity = m.Identity
 	if len(s.store.URLs) == 0 {
 		s.store.URLs = cluster.URLs(m.Stores)
-	}
-	if len(s.routers) == 0 {
-		s.routers = cluster.URLs(m.Routers)
+		if len(s.routers) == 0 {
+			s.routers = cluster.URLs(m.Routers)
+		}
 	}
 	if m.Certs != "" && s.network.TLSDir == "" {
 		s.network.TLSDir = filepath.Join(m.Certs, need.String())

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 )
 
 // commands holds each command's constructor under its parent's name.
@@ -57,19 +55,6 @@ func addCommands(parent *cobra.Command, name string) {
 		}
 		parent.AddCommand(cmd)
 	}
-}
-
-// flagsFromEnvironment fills each flag not given from its TIDEMARK_ variable.
-func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		variable := "TIDEMARK_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value, ok := os.LookupEnv(variable); ok && !f.Changed {
-			if bad := flags.Set(f.Name, value); bad != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", variable, bad))
-			}
-		}
-	})
-	return err
 }
 
 func setLogger(levelName, format string) error {

@@ -9,23 +9,21 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/store/feedserver"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/write/sequencer"
 )
 
-const drainTimeout = 30 * time.Second
+const (
+	drainTimeout = 30 * time.Second
+	neverReached = 1<<53 - 1 // The highest version that a change can name.
+)
 
 func (a *API) drain(c call) error {
 	var request client.Drain
 	if err := c.decode(&request); err != nil {
 		return err
 	}
-	if err := a.checkUnlisted(c.Context(), request); err != nil {
-		return err
-	}
-	body, err := json.Marshal(client.Change{Ops: []client.Op{{Op: client.OpDrain, Server: request.Server}}, Force: request.Force})
-	if err != nil {
-		return err
-	}
-	version, err := a.Intake.Write(c.Context(), body, c.from)
+	version, err := a.commitDrain(c, request)
 	if err != nil {
 		return err
 	}
@@ -38,6 +36,33 @@ func (a *API) drain(c call) error {
 	}
 	a.Logger.Info("drained", "server", request.Server, "version", version, "writer", c.from.Writer, "request_id", c.from.RequestID)
 	return c.reply(done)
+}
+
+// commitDrain marks the server. The numbered attempts of one request share an id,
+// so one that arrives late finds the version or the fence of another.
+func (a *API) commitDrain(c call, request client.Drain) (uint64, error) {
+	change := client.Change{Ops: []client.Op{{Op: client.OpDrain, Server: request.Server}}, Force: request.Force}
+	attempt := sequencer.AttemptOf(c.from.RequestID)
+	if attempt.Request != "" {
+		change.ID = "drain-" + attempt.Request
+	}
+	objection := a.checkUnlisted(c.Context(), request)
+	if objection != nil && (!attempt.Follows || !refusal.Is(objection, refusal.NeedsForce)) {
+		return 0, objection
+	}
+	if objection != nil {
+		// Only the sequencer can leave a fence, so it is given a condition that cannot hold.
+		change.IfVersion = new(uint64(neverReached))
+	}
+	body, err := json.Marshal(change)
+	if err != nil {
+		return 0, err
+	}
+	version, err := a.write(c, body)
+	if objection != nil && err != nil && !refusal.Is(err, refusal.Unavailable) {
+		return 0, objection
+	}
+	return version, err
 }
 
 // awaitDrain returns once it can account for every router: each has the version,

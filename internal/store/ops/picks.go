@@ -27,18 +27,21 @@ type picking struct {
 	// replaced has, by partition, the segment with the most copies among those that op drops.
 	replaced map[int32]*placement.Segment
 	op       *replaceOp
+	// seen counts the ops that the picker is known to be right after.
+	seen int
 }
 
 // pickServers returns the servers for next, a new segment that l makes in slot s.
 func (d *Draft) pickServers(s *slot, l *Line, next *placement.Segment) ([]placement.ServerID, error) {
 	t := s.table
-	if t.picking == nil {
+	if t.picking == nil || slices.ContainsFunc(d.change.ops[t.picking.seen:d.op], outdatesPickers) {
 		settings := d.finalSettings(t)
 		if err := l.CheckPickable(settings); err != nil {
 			return nil, err
 		}
 		t.picking = &picking{Picker: d.newPicker(t, settings)}
 	}
+	t.picking.seen = d.op
 	ids := t.picking.For(next, d.replacedBy(s, next), d.change.picked[l])
 	if len(ids) == 0 {
 		return nil, refusal.New(refusal.Unconfirmed, "no server that is up can take segment %q in the zones and tiers of table %q, so nothing was changed", l.Name, l.Table)
@@ -49,6 +52,15 @@ func (d *Draft) pickServers(s *slot, l *Line, next *placement.Segment) ([]placem
 	d.change.picked[l] = slices.Clone(ids)
 	d.sweeping = d.sweeping || t.picking.Blind
 	return ids, nil
+}
+
+// outdatesPickers reports whether an op changes the servers or the tables that a picker was made from.
+func outdatesPickers(o op) bool {
+	switch o.(type) {
+	case *serverOp, *retireOp, *dropTableOp:
+		return true
+	}
+	return false
 }
 
 // finalSettings looks ahead, because a table op can only follow its table's first segment.
