@@ -50,7 +50,7 @@ func addEpochFlags(cmd *cobra.Command) *epochFlags {
 	cmd.Flags().StringSliceVar(&f.Routers, "routers", nil, "URLs of routers to compare with and roll forward from")
 	cmd.Flags().StringSliceVar(&f.Servers, "servers", nil, "URLs of servers to compare with, beside those in the placement")
 	cmd.Flags().BoolVar(&f.NoRollForward, "no-roll-forward", false, "undo later changes even though a router still has them")
-	cmd.Flags().BoolVar(&f.Overrule, "overrule", false, "apply it even if other members may have served since, which undoes what they acknowledged")
+	cmd.Flags().BoolVar(&f.Overrule, "overrule", false, "where a reboot or a moved folder hides whether the store has served since, go by the machines' dates")
 	cmd.Flags().BoolVar(&f.DryRun, "dry-run", false, "compare and report, but change nothing")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the whole report as JSON")
 	return f
@@ -65,19 +65,23 @@ func (f *epochFlags) run(cmd *cobra.Command, name, identity string, start func(*
 		return err
 	}
 	report, err := start(at)
-	if err := errors.Join(err, at.Close()); err != nil {
+	err = errors.Join(err, at.Close())
+	if report == nil {
 		return err
+	}
+	if err != nil && f.DryRun {
+		err = fmt.Errorf("the real run would be refused: %w", err)
 	}
 	out := cmd.OutOrStdout()
 	if f.json {
-		return json.NewEncoder(out).Encode(report)
+		return errors.Join(json.NewEncoder(out).Encode(report), err)
 	}
 	if report.Print(out); f.DryRun {
 		fmt.Fprintln(out, "Nothing was changed.")
-	} else {
+	} else if err == nil {
 		fmt.Fprintf(out, "%s now holds a new epoch, from version %d. Start it and the other members, without init.\n", at.Name, report.Epoch)
 	}
-	return nil
+	return err
 }
 
 func newRestoreCommand() *cobra.Command {

@@ -70,13 +70,13 @@ func TestFailedBackupLeavesTheEarlierOne(t *testing.T) {
 
 func TestNewEpochIsAboveAllThatWasIssued(t *testing.T) {
 	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
-	version, id := newEpoch(now, 500, 9000)
+	version, id := newEpoch(now, now, 500, 9000)
 	// An hour at ten times the highest rate, with a million ids a second.
 	version, id = version+3600*60_000, id+3600*1_000_000
-	if v, i := newEpoch(now.Add(time.Hour), 500, 9000); v <= version || i <= id {
+	if v, i := newEpoch(now.Add(time.Hour), now, 500, 9000); v <= version || i <= id {
 		t.Errorf("a second restore that sees nothing of the first gives %d and %d, after %d and %d", v, i, version, id)
 	}
-	if v, i := newEpoch(time.Unix(0, 0), version-1000, id-1000); v <= version || i <= id {
+	if v, i := newEpoch(time.Unix(0, 0), time.Time{}, version-1000, id-1000); v <= version || i <= id {
 		t.Errorf("a restore on a wrong date gives %d and %d, after %d and %d", v, i, version, id)
 	}
 }

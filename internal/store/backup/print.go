@@ -36,10 +36,14 @@ func (r *Report) Print(w io.Writer) {
 	list("Not compared", unasked)
 	if n := r.Newer; n != nil {
 		outcome := "Rolling forward to it."
-		if r.Using != n.Version {
+		if !n.Taken {
 			outcome = "These changes are being undone."
 		}
-		fmt.Fprintf(w, "Router %q holds the later version %d. %s\n", n.Router, n.Version, outcome)
+		holds := fmt.Sprint("the later version ", n.Version)
+		if n.Version <= r.From {
+			holds = fmt.Sprintf("version %d of another history than this disk's last entries", n.Version)
+		}
+		fmt.Fprintf(w, "Router %q holds %s. %s\n", n.Router, holds, outcome)
 		list("Segments added since", n.Added)
 		list("Segments removed since", n.Removed)
 		list("Segments changed since", n.Changed)

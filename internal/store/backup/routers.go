@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -22,6 +23,7 @@ import (
 type Newer struct {
 	Router  string `json:"router"`
 	Version uint64 `json:"version"`
+	Taken   bool   `json:"taken"` // The new epoch has this placement.
 	// Segments, each as table/name.
 	Added   []string `json:"added,omitempty"`
 	Removed []string `json:"removed,omitempty"`
@@ -119,35 +121,75 @@ func checkIdle(ctx context.Context, c *http.Client, identity string, routers []n
 	return nil
 }
 
-// rollForward returns the highest version that any router has served, and the
-// latest whole placement that one holds if that is later than the backup.
-// Routers hold only committed versions, so it is a state that the store was in.
-func (r *Report) rollForward(ctx context.Context, c *http.Client, b Backup, routers []nodeStatus) (floor uint64, newest *placement.Snapshot) {
-	slices.SortFunc(routers, func(a, b nodeStatus) int { return cmp.Compare(b.Version, a.Version) })
-	for _, router := range routers {
-		if floor = max(floor, router.Version); router.Version <= b.Version {
-			break
-		}
-		snapshot, err := fetchPlacement(ctx, c, b.Identity, router.URL)
-		if err != nil {
-			r.Unasked[router.URL] = fmt.Sprintf("it has served version %d, but cannot hand it over whole: %v", router.Version, err)
-		} else if snapshot.Version() > b.Version {
-			r.Newer = &Newer{Router: router.Name, Version: snapshot.Version()}
-			r.Newer.compare(b.Snapshot, snapshot)
-			return max(floor, snapshot.Version()), snapshot
-		}
-	}
-	return floor, nil
+// routersView is what the routers have, beside a lineage. They hold only committed
+// versions, so each of their placements is a state that the store was in.
+type routersView struct {
+	floor uint64 // The highest version that any has served.
+	// shared is the highest version that one holds in common with the lineage.
+	shared uint64
+	// newest is the latest whole placement that has changes which the lineage lacks, or nil.
+	newest *placement.Snapshot
+	at     logentry.Position // Of newest.
 }
 
-func fetchPlacement(ctx context.Context, c *http.Client, identity, url string) (*placement.Snapshot, error) {
+func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, past lineage, routers []nodeStatus) (v routersView) {
+	slices.SortFunc(routers, func(a, b nodeStatus) int { return cmp.Compare(b.Version, a.Version) })
+	for _, router := range routers {
+		v.floor = max(v.floor, router.Version)
+		// Without hashes, only a later version can show anything.
+		if router.Version == 0 || router.Version <= max(past.head, v.at.Version) && (len(past.hashes) == 0 || v.at.Version > past.head) {
+			break
+		}
+		at, snapshot, err := fetchPlacement(ctx, c, b.Identity, router.URL, func(at logentry.Position) bool {
+			return past.lacks(at) && at.Version > v.at.Version
+		})
+		switch {
+		case err != nil:
+			r.Unasked[router.URL] = fmt.Sprintf("it has served version %d, but cannot hand it over whole: %v", router.Version, err)
+		case at.Version < router.Version && router.Version > past.head:
+			r.Unasked[router.URL] = fmt.Sprintf("it has served version %d, but holds only version %d", router.Version, at.Version)
+		case past.relate(at) == tooOld:
+			r.Unasked[router.URL] = fmt.Sprintf("its version, %d, is from before this disk's checkpoint", at.Version)
+		case past.relate(at) == ancestor:
+			v.shared = max(v.shared, at.Version)
+		}
+		if snapshot != nil {
+			v.newest, v.at = snapshot, at
+			r.Newer = &Newer{Router: router.Name, Version: at.Version}
+		}
+	}
+	if v.newest != nil {
+		r.Newer.compare(b.Snapshot, v.newest)
+	}
+	return v
+}
+
+// checkNoFork fails if to take the newest placement would undo committed changes of the lineage.
+// That takes a store that has gone back with no new epoch, as after two old disks at once.
+func (v routersView) checkNoFork(past lineage, router string) error {
+	if past.relate(v.at) != diverged {
+		return nil
+	}
+	committed, err := past.committed()
+	if err != nil || max(committed, v.shared) < v.at.Version {
+		return err
+	}
+	return fmt.Errorf("router %q holds version %d of another history than this disk's, and both were committed. "+
+		"To keep the disk's, give --no-roll-forward. To keep the router's, restore an earlier backup with only that router running", router, v.at.Version)
+}
+
+// fetchPlacement returns a router's position, and its placement too if that is wanted.
+func fetchPlacement(ctx context.Context, c *http.Client, identity, url string, want func(logentry.Position) bool) (logentry.Position, *placement.Snapshot, error) {
 	body, err := get(ctx, c, url+feedwire.CheckpointPath, identity)
 	if err != nil {
-		return nil, err
+		return logentry.Position{}, nil, err
 	}
 	defer body.Close()
-	_, snapshot, err := feedwire.ReadCheckpoint(body, identity, nil)
-	return snapshot, err
+	at, snapshot, err := feedwire.ReadCheckpoint(body, identity, nil)
+	if err != nil || !want(at) {
+		return at, nil, err
+	}
+	return at, snapshot, nil
 }
 
 func (n *Newer) compare(before, after *placement.Snapshot) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"time"
 
@@ -62,11 +63,32 @@ func (m *Member) startAfresh(id uint64, leader string) error {
 
 // learn takes in the addresses of known members. Only [Member.sit] changes who they are.
 func (m *Member) learn(addresses map[string]Address) {
+	known, moved := m.directory(), maps.Clone(addresses)
+	maps.DeleteFunc(moved, func(name string, a Address) bool {
+		was, found := known[name]
+		return !found || name == m.cfg.Name || a.URL == "" || a == was
+	})
+	if len(moved) == 0 {
+		return
+	}
+	// A recovery asks the members where the folder says that they are.
+	err := m.folder.update(func(r *record) {
+		r.Peers = maps.Clone(r.Peers)
+		overwrite(r.Peers, peerURLs(moved))
+	})
+	if err != nil {
+		m.log.Warn("cannot save the members' new addresses", "error", err)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for name, a := range addresses {
-		if _, known := m.addresses[name]; known && name != m.cfg.Name && a.URL != "" {
-			m.addresses[name] = a
+	overwrite(m.addresses, moved)
+}
+
+// overwrite is [maps.Copy], but adds no name.
+func overwrite[V any](dst, src map[string]V) {
+	for name, v := range src {
+		if _, found := dst[name]; found {
+			dst[name] = v
 		}
 	}
 }

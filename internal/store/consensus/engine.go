@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,8 @@ type engine struct {
 	heartbeat atomic.Bool              // One has reached raft since [engine.forgetSilentLeader] last looked.
 
 	compactingSince atomic.Pointer[time.Time] // Nil while no compaction is queued.
+
+	releaseReaders func() // See [holdReaders].
 
 	ctx    context.Context // Ends when the engine is told to stop.
 	cancel context.CancelFunc
@@ -101,14 +104,21 @@ func (m *Member) newEngine(ctx context.Context, found bool) (_ *engine, err erro
 	return newEngine(ctx, cfg, epoch)
 }
 
-// newEngine loads etcd's data. Raft sends nothing until start, but its peers are dialled at once.
+// newEngine loads etcd's data. Raft sends nothing until start, and hears nothing until [engine.screen].
 func newEngine(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*engine, error) {
+	held, release := context.WithCancel(context.WithoutCancel(ctx))
+	cfg.Logger = holdReaders(cfg.Logger, held.Done())
 	srv, err := etcdserver.NewServer(cfg)
 	if err != nil {
+		release()
 		return nil, err
 	}
 	e := &engine{EtcdServer: srv, epoch: epoch, raft: internal[raft.Node](srv, "Node"), transport: internal[*rafthttp.Transport](srv, "transport")}
 	e.entries = internal[*raft.MemoryStorage](srv, "raftStorage")
+	e.releaseReaders = sync.OnceFunc(func() {
+		e.transport.Pause() // Those that were held drop whatever they read.
+		release()
+	})
 	e.ctx, e.cancel = context.WithCancel(ctx)
 	return e, nil
 }
@@ -123,6 +133,7 @@ func internal[T any](srv *etcdserver.EtcdServer, name string) T {
 }
 
 func (e *engine) start() {
+	e.releaseReaders() // Unless screen has. etcd waits for them when it drops a peer, or stops.
 	e.Start()
 	e.GoAttach(e.watchCompactions)
 	e.peers = etcdhttp.NewPeerHandler(e.Logger(), e.EtcdServer)

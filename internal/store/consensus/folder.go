@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,8 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/tidemark/tidemark/internal/durable"
-	"github.com/tidemark/tidemark/internal/feed/bootclock"
-	"github.com/tidemark/tidemark/internal/store/log/changelog"
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
 )
 
 // What a member keeps in its folder.
@@ -48,10 +46,16 @@ type record struct {
 	Seed    *seedRecord       `json:"seed,omitempty"`
 	Peers   map[string]string `json:"peers,omitempty"` // As last known; for the offline commands.
 	Seats   *seats            `json:"seats,omitempty"` // Once they have changed in this epoch.
+
+	// Until the epoch has its placement:
+	Founding founding `json:"founding,omitzero"`
+	Aside    epochLog `json:"aside,omitzero"` // The log in asideDir.
 }
 
 type seedRecord struct {
 	FirstID uint64 `json:"first_id"`
+	// From is where the placement stood in the epoch that it was taken from. A backup has no hash.
+	From logentry.Position `json:"from,omitzero"`
 }
 
 // folder is a member's folder, locked against every other process.
@@ -181,36 +185,47 @@ func (f *folder) setAside() error {
 	return durable.SyncDir(f.dir)
 }
 
+// lastLog returns the latest raft log in the folder, and the name of its own folder. That is the
+// one set aside, for as long as the epoch that it was given up for has none.
+func (f *folder) lastLog() (name string, _ epochLog, _ error) {
+	log, err := openRaftLog(f.path(etcdDir))
+	if err != nil {
+		return etcdDir, epochLog{}, err
+	}
+	r := f.read()
+	if log.blank() && !r.Aside.Log.blank() {
+		return asideDir, r.Aside, log.close()
+	}
+	return etcdDir, epochLog{r.Epoch, log.logEnd}, log.close()
+}
+
 // enter gives up the data of an earlier epoch.
-func (f *folder) enter(epoch uint64, restored bootclock.Instant, seed *seedRecord) error {
+func (f *folder) enter(epoch uint64, restored stamp, how founding, seed *seedRecord) error {
 	if err := f.setStamp(restoredFile, restored, os.O_SYNC); err != nil {
 		return err
+	}
+	// A log that cannot be read is no obstacle: it is set aside like any other.
+	name, last, _ := f.lastLog()
+	if name == asideDir { // A blank log must not take its place.
+		if err := os.RemoveAll(f.path(etcdDir)); err != nil {
+			return err
+		}
 	}
 	if err := f.setAside(); err != nil {
 		return err
 	}
 	return f.update(func(r *record) {
 		r.Epoch, r.Founder, r.Seed = epoch, false, seed
+		r.Founding, r.Aside = how, last
 		// An epoch begins with the members in the flags.
 		r.Format, r.Seats = folderFormat, nil
 	})
 }
 
-// plant loads the seed into the log.
-func (f *folder) plant(ctx context.Context, log *changelog.Log) error {
-	seed, err := os.Open(f.path(seedFile))
-	if err != nil {
-		return err
-	}
-	defer seed.Close()
-	r := f.read()
-	return log.Restore(ctx, r.Epoch, r.Seed.FirstID, seed)
-}
-
 // founded uses up the right to start a store.
 func (f *folder) founded() error {
-	if r := f.read(); r.Founder || r.Seed != nil {
-		if err := f.update(func(r *record) { r.Founder, r.Seed = false, nil }); err != nil {
+	if r := f.read(); r.Founder || r.Seed != nil || r.Founding != (founding{}) || r.Aside != (epochLog{}) {
+		if err := f.update(func(r *record) { r.Founder, r.Seed, r.Founding, r.Aside = false, nil, founding{}, epochLog{} }); err != nil {
 			return err
 		}
 	}

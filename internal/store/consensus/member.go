@@ -200,12 +200,8 @@ func (m *Member) prepare(ctx context.Context) error {
 		return m.folder.founded()
 	case err != nil && !errors.Is(err, changelog.ErrNoLog):
 		return err
-	case r.Seed != nil && len(m.cfg.External) > 0:
-		if err = m.checkNotOutlived(ctx); err == nil {
-			err = m.folder.plant(ctx, log)
-		}
 	case r.Seed != nil:
-		err = m.folder.plant(ctx, log)
+		err = m.plant(ctx, log)
 	case r.Epoch > 0 && len(m.cfg.External) == 0:
 		return errors.New("the restored member has not yet loaded its backup")
 	case r.Founder || len(m.cfg.External) == 0: // Only founders can have started an embedded etcd.

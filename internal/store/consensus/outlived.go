@@ -2,11 +2,7 @@ package consensus
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
-	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -14,79 +10,43 @@ import (
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 )
 
-// This file keeps a restore from undoing what was acknowledged after it.
+// This file keeps a restore or a recovery from undoing acknowledged changes that
+// its operator did not choose to undo.
 //
 // A restore is written to one stopped member. Until that one starts, the others
 // know nothing of it, and may be enough to serve the store as it was. Such a
 // restore is outlived: nobody follows it, and the restored member says why.
 //
-// Dates may differ and jump, so none is used. Each member times its own part by its
-// machine's boot clock, and only the time that has passed since is compared. A time from
+// Dates may differ and jump. So each member times its own part by its machine's
+// boot clock, and only the time that has passed since is compared. A time from
 // another boot cannot be placed, and is taken to be whatever stops the restore.
+// Only there does an operator's overruling count, and it lets the dates decide.
+//
+// A recovery is meant to undo nothing, and needs no clock: it is outlived by any
+// log that is longer than the one that it was made from.
 
-// The files in a member's folder that hold one stamp each.
-const (
-	servedFile   = "served"   // When it was last known to be part of a quorum.
-	restoredFile = "restored" // When its epoch was restored, until that epoch has a log.
-)
+const markEvery = 200 * time.Millisecond
 
-const (
-	markEvery = 200 * time.Millisecond
-	longAgo   = bootclock.Instant(math.MinInt64 / 2)
-)
-
-// formatStamp gives every stamp the same length, so that one can overwrite another.
-// Zero stands for never, on any boot.
-func formatStamp(at bootclock.Instant) string {
-	return fmt.Sprintf("%020d %-40s", at, bootclock.Boot())
+// epochLog is the end of a raft log, and the epoch that it belongs to.
+type epochLog struct {
+	Epoch uint64 `json:"epoch"`
+	Log   logEnd `json:"log"`
 }
 
-// parseStamp returns unplaced for a stamp that is damaged, or from another boot.
-func parseStamp(text []byte, unplaced bootclock.Instant) (at bootclock.Instant) {
-	var boot string
-	if _, err := fmt.Sscanf(string(text), "%d %s", &at, &boot); err != nil || at != 0 && boot != bootclock.Boot() {
-		return unplaced
-	}
-	return at
+func (l epochLog) compare(other epochLog) int {
+	return cmp.Or(cmp.Compare(l.Epoch, other.Epoch), l.Log.compare(other.Log))
 }
 
-// stamp returns zero if the file is absent.
-func (f *folder) stamp(name string, unplaced bootclock.Instant) (bootclock.Instant, error) {
-	text, err := os.ReadFile(f.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	return parseStamp(text, unplaced), err
+// founding is how an epoch was made. Each member that enters the epoch passes it on, until that has a log.
+type founding struct {
+	Overruled bool     `json:"overruled,omitempty"`
+	Recovered epochLog `json:"recovered,omitzero"` // What it was read from. Zero for a restore.
 }
-
-// setStamp overwrites the file in place. Flags may be [os.O_SYNC].
-func (f *folder) setStamp(name string, at bootclock.Instant, flags int) error {
-	file, err := os.OpenFile(f.path(name), os.O_WRONLY|os.O_CREATE|flags, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(formatStamp(at))
-	return errors.Join(err, file.Close())
-}
-
-// served returns the latest that the member may have served. If that is now, for
-// want of anything better, it is recorded, so that a restore made again comes after it.
-func (f *folder) served() (bootclock.Instant, error) {
-	now := bootclock.Now()
-	at, err := f.stamp(servedFile, now)
-	if err == nil && at == now {
-		err = f.setStamp(servedFile, at, 0)
-	}
-	return at, err
-}
-
-// restored returns the earliest that the folder's restore may have been made.
-func (f *folder) restored() (bootclock.Instant, error) { return f.stamp(restoredFile, longAgo) }
 
 // markServed records that the member was, or was about to be, in a quorum at that time.
-func (m *Member) markServed(at bootclock.Instant, flags int) error {
-	m.publish(func(r *report) { r.Served = at })
-	return m.folder.setStamp(servedFile, at, flags)
+func (m *Member) markServed(s stamp, flags int) error {
+	m.publish(func(r *report) { r.Served, r.ServedOn = s.at, s.dating })
+	return m.folder.setStamp(servedFile, s, flags)
 }
 
 // keepMarkingServed is for a restore that could not reach the running store. It
@@ -94,10 +54,22 @@ func (m *Member) markServed(at bootclock.Instant, flags int) error {
 func (m *Member) keepMarkingServed(e *engine) {
 	for backoff.Sleep(e.ctx, markEvery) {
 		// Only a quorum that is at work after this moment can answer the read.
-		if asked := bootclock.Now(); e.LinearizableReadNotify(e.ctx) == nil {
+		if asked := stampNow(); e.LinearizableReadNotify(e.ctx) == nil {
 			_ = m.markServed(asked, 0) // etcd reports a disk that fails.
 		}
 	}
+}
+
+func (r report) served() stamp   { return stamp{r.Served, r.ServedOn} }
+func (r report) restored() stamp { return stamp{r.Restored, r.RestoredOn} }
+
+// lastLog returns the latest log on a waiting member's disk, if it has one.
+func (r report) lastLog() (_ epochLog, found bool) {
+	last := r.Aside
+	if !r.Log.blank() {
+		last = epochLog{r.Epoch, r.Log}
+	}
+	return last, r.State == waiting && !last.Log.blank()
 }
 
 // inOwnTime moves a report's times to the clock of the member that asked for it
@@ -111,12 +83,28 @@ func (r *report) inOwnTime(asked, answered bootclock.Instant) {
 	}
 }
 
-// outlivers returns the members that may have served an earlier epoch since r's was restored.
+// servedSince reports whether the store may have served after the restore was made.
+func (f founding) servedSince(restored, served stamp) bool {
+	if f.Overruled && (!restored.Exact || !served.Exact) {
+		return served.Date > restored.Date
+	}
+	return served.at != 0 && served.at > restored.at
+}
+
+// outlivers returns the members of an earlier epoch that may have changes which r's was not meant to undo.
 func outlivers(r report, all []report) []report {
 	return filter(all, func(o report) bool {
-		return r.Restored != 0 && o.Epoch < r.Epoch && o.Served != 0 && o.Served > r.Restored
+		if r.Restored == 0 || o.Epoch >= r.Epoch {
+			return false
+		}
+		if last, found := o.lastLog(); found && r.Founding.isRecovery() {
+			return last.compare(r.Founding.Recovered) > 0
+		}
+		return r.Founding.servedSince(r.restored(), o.served())
 	})
 }
+
+func (f founding) isRecovery() bool { return !f.Recovered.Log.blank() }
 
 // laterEpoch returns a member of the latest epoch after the given one, leaving
 // out restores that have been outlived.
@@ -128,10 +116,23 @@ func laterEpoch(epoch uint64, all []report) (_ report, found bool) {
 	return slices.MaxFunc(later, func(a, b report) int { return cmp.Compare(a.Epoch, b.Epoch) }), true
 }
 
-// outlivedAdvice is what a member says whose restore has been outlived.
-func outlivedAdvice(by, dir string) string {
+// outlivedAdvice is what a member says whose restore or recovery has been outlived.
+func (f founding) outlivedAdvice(by []report, dir string) string {
+	command := "restore"
+	if f.isRecovery() {
+		command = "recover"
+		for _, r := range by {
+			if _, found := r.lastLog(); found {
+				return fmt.Sprintf("%s has a longer log than the one that was recovered, so the recovery is not applied: it could undo acknowledged changes. "+
+					"Stop %[1]s, and run `tidemark recover` on it", r.Name)
+			}
+		}
+	}
+	unsure := fmt.Sprintf("If a machine has rebooted or a folder has moved, only the machines' dates tell the order: give `tidemark %s` --overrule to go by those", command)
+	if f.Overruled {
+		unsure = "If that is already so, check the machines' dates, or rename the other members' folders to give up their data"
+	}
 	return fmt.Sprintf("the store may have served since this member was restored (%s), so the restore is not applied: it could undo acknowledged changes. "+
 		"To go on without it, stop this member, rename %s and start it again. "+
-		"To restore after all, stop every member, run `tidemark restore` again, and start this one first. "+
-		"If a machine has rebooted or a folder has moved, the order cannot be told: give `tidemark restore` --overrule if you are sure", by, dir)
+		"To restore after all, stop every member, run `tidemark %s` again, and start this one first. %s", names(by), dir, command, unsure)
 }

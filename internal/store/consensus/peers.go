@@ -102,12 +102,13 @@ func (m *Member) applyCuts(e *engine) {
 // screen keeps from raft the messages that are unsafe for a member that may have
 // forgotten something. It must come before start.
 //
-// etcd has been dialling its peers since it was loaded. They send nothing to a
-// caller that gives no address of its own, so that is set only here.
+// The readers that etcd made as it loaded have been held up, and are replaced here. Peers also
+// send nothing to a caller that gives no address of its own, so that is set only here.
 func (e *engine) screen(p pass, log *slog.Logger) {
 	if p.hears != nil {
 		e.hears.Store(&p.hears)
 	}
+	e.releaseReaders()
 	e.transport.RemoveAllPeers() // Each holds the receiver that it was made with.
 	e.transport.URLs = e.Cfg.InitialPeerURLsMap[e.Cfg.Name]
 	e.transport.Raft = selective{e, p.term, log}

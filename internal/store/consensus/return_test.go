@@ -175,7 +175,7 @@ func TestRecoveryRunAgainSaysWhereTheLastDisksDataIs(t *testing.T) {
 	before := testkit.Must(os.ReadFile(dir + "/member.json"))
 	folder := testkit.Must(consensus.OpenOffline(dir, "", ""))
 	testkit.Check(errors.Join(folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
-	if err := salvage(); err == nil || !strings.Contains(err.Error(), "start the member") {
+	if err := salvage(); err != nil {
 		t.Errorf("after a whole recovery: %v", err)
 	}
 	testkit.Check(os.WriteFile(dir+"/member.json", before, 0o600)) // As if killed before its last write.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
-	"github.com/tidemark/tidemark/internal/feed/bootclock"
 )
 
 const tendEvery = 20 * time.Millisecond
@@ -17,7 +16,7 @@ const tendEvery = 20 * time.Millisecond
 // serve runs etcd until ctx ends or the member has to wait again.
 func (m *Member) serve(ctx context.Context, p pass) error {
 	m.explain("starting etcd")
-	if err := m.markServed(bootclock.Now(), os.O_SYNC); err != nil {
+	if err := m.markServed(stampNow(), os.O_SYNC); err != nil {
 		return err
 	}
 	e, err := m.newEngine(ctx, p.found)

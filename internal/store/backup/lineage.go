@@ -1,0 +1,63 @@
+package backup
+
+import "github.com/tidemark/tidemark/internal/protocol/logentry"
+
+// lineage is what is known of the history that led to a placement.
+//
+// A version's number does not say which history it is of. A disk may end in entries
+// that were never committed, while other members gave the same numbers to other changes.
+type lineage struct {
+	head uint64
+	// hashes are those of the last versions, up to head. A backup has none, but all of it is committed.
+	hashes []logentry.Hash
+	// committed returns the last version that is known to be committed. It may be slow.
+	committed func() (uint64, error)
+}
+
+// relation is how a position stands to a lineage.
+type relation int
+
+const (
+	ancestor relation = iota // Or the head itself.
+	later                    // It is past the head.
+	diverged                 // It is of another history.
+	tooOld                   // It is from before the hashes begin.
+)
+
+// lineageAt is that of a committed position of which nothing else is known.
+func lineageAt(at logentry.Position) lineage {
+	l := lineage{head: at.Version, committed: func() (uint64, error) { return at.Version, nil }}
+	if at.Hash != (logentry.Hash{}) {
+		l.hashes = []logentry.Hash{at.Hash}
+	}
+	return l
+}
+
+func (l lineage) position() logentry.Position {
+	at := logentry.Position{Version: l.head}
+	if n := len(l.hashes); n > 0 {
+		at.Hash = l.hashes[n-1]
+	}
+	return at
+}
+
+func (l lineage) relate(p logentry.Position) relation {
+	known := uint64(len(l.hashes))
+	switch back := l.head - p.Version; {
+	case p.Version > l.head:
+		return later
+	case known == 0 || p.Hash == (logentry.Hash{}):
+		return ancestor
+	case back >= known:
+		return tooOld
+	case l.hashes[known-1-back] != p.Hash:
+		return diverged
+	}
+	return ancestor
+}
+
+// lacks reports whether p is known to have changes that the lineage does not.
+func (l lineage) lacks(p logentry.Position) bool {
+	r := l.relate(p)
+	return r == later || r == diverged
+}

@@ -1,0 +1,48 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+// MarkCommitted notes how far a stopped member has come. The function that it returns, called at a later
+// stop, leaves every entry since in the log as one that the member never saw committed.
+func MarkCommitted(dir string) (forgetCommits func()) {
+	dir = filepath.Join(dir, etcdDir)
+	database := testkit.Must(os.ReadFile(datadir.ToBackendFileName(dir)))
+	then := testkit.Must(openRaftLog(dir))
+	testkit.Check(then.close())
+	return func() {
+		log := testkit.Must(openRaftLog(dir))
+		testkit.Check(errors.Join(log.advance(log.Term+1, then.LastIndex), log.close(), os.WriteFile(datadir.ToBackendFileName(dir), database, 0o600)))
+	}
+}
+
+// LetTimePass makes a stopped member's stamps as old as they would be after d.
+func LetTimePass(dir string, d time.Duration) {
+	f := &folder{dir: dir}
+	for _, name := range []string{servedFile, restoredFile} {
+		if s := testkit.Must(f.stamp(name, 0)); s.at != 0 {
+			s.at, s.Date = s.at.Add(-d), s.Date-d.Milliseconds()
+			testkit.Check(f.setStamp(name, s, 0))
+		}
+	}
+}
+
+// LeaderHeardUnscreenedFromOlderPeers is [Member.LeaderHeardUnscreened] among peers that refuse no stream.
+// These behave so toward a caller that gives its address from the start, as a founder does.
+func (m *Member) LeaderHeardUnscreenedFromOlderPeers(ctx context.Context, delay time.Duration) uint64 {
+	e := testkit.Must(m.newEngine(ctx, true))
+	time.Sleep(delay)
+	lead := e.raft.Status().Lead
+	e.start()
+	e.close()
+	return lead
+}

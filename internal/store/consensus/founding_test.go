@@ -1,0 +1,98 @@
+package consensus_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
+	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/store/consensus/membertest"
+	"github.com/tidemark/tidemark/internal/store/log/changelog"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func (s *store) seed(i int) {
+	folder := testkit.Must(consensus.OpenOffline(s.configs[i].Dir, "", ""))
+	testkit.Check(errors.Join(folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
+}
+
+func TestOldCopyOfARestoredFolderDoesNotFoundItsEpochAgain(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.stop(s.all()...)
+	s.seed(0)
+	rewind := s.copyDisk(0)
+	s.start(0, 1)
+	s.ready(0, 1)
+	s.write(0)
+	s.stop(0, 1)
+
+	rewind()
+	for _, cfg := range s.configs {
+		consensus.LetTimePass(cfg.Dir, time.Hour)
+	}
+	s.start(0, 2)
+	s.refuses(0, 2)
+	s.start(1)
+	s.refuses(s.all()...)
+}
+
+func TestOldRestoreStartsOnceEveryMemberShowsThatItHasNotBegun(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.stop(s.all()...)
+	s.seed(0)
+	for _, cfg := range s.configs {
+		consensus.LetTimePass(cfg.Dir, time.Hour)
+	}
+	s.start(s.all()...)
+	s.ready(s.all()...)
+}
+
+func TestRestoreOnAnExternalEtcdGivesWayToAChangeMadeAsItIsLoaded(t *testing.T) {
+	t.Parallel()
+	etcd := membertest.PlainEtcd(t, 1)
+	s := newStore(t, 2, func(cfg *consensus.Config) { cfg.Peers, cfg.External = nil, []string{etcd[0].URL} })
+	s.stop(0, 1)
+	s.seed(0)
+
+	// A pipe in the seed's place holds the member up as it opens that, until the other has made its change.
+	dir := s.configs[0].Dir
+	seed, saved, pipe := filepath.Join(dir, "seed"), filepath.Join(dir, "saved"), filepath.Join(dir, "pipe")
+	testkit.Check(errors.Join(os.Rename(seed, saved), syscall.Mkfifo(pipe, 0o600), os.Link(pipe, seed)))
+	s.start(0)
+	time.Sleep(time.Second) // If it comes later, it only has an easier task.
+	s.start(1)
+	s.leader(1)
+	log, genesis := changelog.Open(s.members[1].Client(), membertest.Identity), logentry.Genesis(membertest.Identity, 0)
+	change := logentry.New(genesis, nil, []byte("change"))
+	testkit.Check(errors.Join(log.Append(t.Context(), genesis, []logentry.Entry{change}), os.Rename(saved, seed)))
+	testkit.Check(testkit.Must(os.OpenFile(pipe, os.O_RDWR, 0)).Close())
+
+	eventually(t, "the restore's end", func(ctx context.Context) error {
+		if head, err := log.Head(ctx); err == nil && head != change.Position() {
+			t.Fatalf("the change was undone: the head is %v", head)
+		}
+		if why := s.members[0].Waiting(); !strings.Contains(why, "the restore is not applied") {
+			return errors.New(why)
+		}
+		return nil
+	})
+}
+
+func TestMemberHearsNoOlderPeerBeforeItsMessagesAreScreened(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	i := (s.leader(s.all()...) + 1) % 3
+	s.stop(i)
+	s.write((i + 1) % 3)
+	if lead := s.members[i].LeaderHeardUnscreenedFromOlderPeers(t.Context(), 2*time.Second); lead != 0 {
+		t.Errorf("raft took in a message from %x", lead)
+	}
+}

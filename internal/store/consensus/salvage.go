@@ -1,0 +1,112 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
+	"github.com/tidemark/tidemark/internal/store/log/changelog"
+)
+
+// This file reads what a stopped member's disk holds, for a recovery.
+
+// Salvage calls read with the change log as this disk has it. That includes
+// entries not known to be committed, as the leader may have acknowledged them.
+// Until a restored epoch has begun, it is the log from before that epoch.
+func (o *Offline) Salvage(ctx context.Context, read func(*changelog.Log) error) (err error) {
+	o.how.Recovered, err = o.readCopy(ctx, func(l *raftLog) uint64 { return l.LastIndex }, read)
+	return err
+}
+
+// Committed returns the last of [Offline.Salvage]'s versions that this disk knows to be committed.
+func (o *Offline) Committed(ctx context.Context) (version uint64, _ error) {
+	_, err := o.readCopy(ctx, func(l *raftLog) uint64 { return l.commit }, func(log *changelog.Log) error {
+		head, err := log.Head(ctx)
+		version = head.Version
+		return err
+	})
+	return version, err
+}
+
+// CheckpointPath is where the member keeps the checkpoint that goes with [Offline.Salvage]'s log.
+func (o *Offline) CheckpointPath() (string, error) {
+	name, _, err := o.folder.lastLog()
+	return filepath.Join(o.folder.path(name), checkpointFile), err
+}
+
+// EarlierSeed is what [Offline.Seed] was given, for an epoch that has not begun.
+type EarlierSeed struct {
+	Path    string // Of the content. It is empty if there is no such seed.
+	From    logentry.Position
+	FirstID uint64
+}
+
+// EarlierSeed returns the seed that another would replace.
+func (o *Offline) EarlierSeed() EarlierSeed {
+	seed := o.folder.read().Seed
+	if seed == nil {
+		return EarlierSeed{}
+	}
+	return EarlierSeed{o.folder.path(seedFile), seed.From, seed.FirstID}
+}
+
+// readCopy runs etcd on the folder's last log, as if that were committed up to
+// some entry. It works on a copy, since this may be the last disk.
+func (o *Offline) readCopy(ctx context.Context, upTo func(*raftLog) uint64, read func(*changelog.Log) error) (epochLog, error) {
+	name, last, err := o.folder.lastLog()
+	switch {
+	case err != nil:
+		return last, err
+	case o.folder.has(name) && last.Log.blank():
+		return last, fmt.Errorf("the log in %s is empty", o.folder.dir)
+	case o.folder.has(name):
+	case o.folder.read().Seed != nil:
+		return last, fmt.Errorf("%s has been restored or recovered already, and holds no log: start the member", o.folder.dir)
+	case o.folder.has(asideDir) && o.folder.has(seedFile): // Seed was cut short, and this may be the last disk.
+		return last, fmt.Errorf("an earlier recovery did not finish: rename %s to %s, and run it again", o.folder.path(asideDir), etcdDir)
+	default:
+		return last, fmt.Errorf("%s holds no log: use another member's folder, or `tidemark restore`", o.folder.dir)
+	}
+	dir := o.folder.path(salvageDir)
+	defer os.RemoveAll(dir)
+	if err := errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(o.folder.path(name)))); err != nil {
+		return last, err
+	}
+	log, err := openRaftLog(dir)
+	if err != nil {
+		return last, err
+	}
+	if log.blank() {
+		return last, errors.Join(fmt.Errorf("the log in %s is empty", o.folder.path(name)), log.close())
+	}
+	if err := errors.Join(log.advance(log.Term, upTo(log)), log.close()); err != nil {
+		return last, err
+	}
+	return last, o.runAlone(ctx, dir, last.Epoch, read)
+}
+
+func (o *Offline) runAlone(ctx context.Context, dir string, epoch uint64, read func(*changelog.Log) error) (err error) {
+	cfg := etcdConfig(dir, o.Name, slog.Default())
+	cfg.ForceNewCluster = true
+	if cfg.PeerURLs, err = types.NewURLs([]string{o.folder.read().Peers[o.Name]}); err != nil {
+		return err
+	}
+	e, err := newEngine(ctx, cfg, epoch)
+	if err != nil {
+		return err
+	}
+	e.PauseSending() // The copy must not speak for the member.
+	e.start()
+	defer e.close()
+	p := new(proxy)
+	defer p.drain()
+	p.route(&e.backend)
+	defer p.route(nil)
+	return read(changelog.Open(p.client(), o.Identity))
+}

@@ -1,0 +1,24 @@
+# An overruled restore undid changes acknowledged after it
+
+**Found by** the project's own earlier runs, and [stated as a limit](../restore.md#a-restore-that-the-store-has-outlived).
+
+**How it showed.** With five members: restore one with `--overrule`, as the Kubernetes steps always do. Start the other four first, and make a change.
+At their next restart they followed the restore, and the change was gone.
+
+**Cause.** The flag was needed only where a reboot or a moved folder hides the order. But it erased the restore's stamp, so it also silenced
+members that knew for certain that they had served since.
+
+**Fix.** A stamp holds the date too, and whether its boot time is exact. Exact stamps always decide. Where one is not, `--overrule` lets the dates decide.
+To undo what a member has served on purpose, the operator restores again or renames its folder.
+
+**On an external etcd** the guard had failed once in 15 runs, and a cause was found by reading. There was a second one. The member checked the
+sequencer's stamp, and only then noted the log's head. A member that claimed and committed between the two passed both. The stamp is checked again after the head is noted.
+
+**Tests.** `TestOverruledRestoreGivesWayToChangesAcknowledgedAfterIt` in `test/member`, with and without moved folders.
+`TestRestoreOnAnExternalEtcdGivesWayToAChangeMadeAsItIsLoaded` holds the member in that gap with a named pipe. Both lost the change before.
+
+**What cannot be mended.** "Serve, stop, restore" and "restore, serve, stop" leave the same disks but for their clocks. So a change can still be undone if all of
+these hold: `--overrule` was given, the members were started in the wrong order, a machine rebooted or a folder moved, and the dates are
+wrong by more than the time from the restore to the last service. A stamp from an earlier build has no date, and counts as the operator says.
+
+**Cost.** A member whose date was ahead holds up an overruled restore until that date has passed, or its folder is renamed. Stamps have two more fields, which earlier builds ignore.
