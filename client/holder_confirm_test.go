@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -91,5 +93,18 @@ func TestAnOrphanThatIsLostForAWhileIsStillOneAfterARestart(t *testing.T) {
 	})
 	if stats := startScriptIn(t, storage, dir).holder.Stats(); stats.Orphans != 1 {
 		t.Errorf("got %+v", stats)
+	}
+}
+
+func TestAFlippedBitInTheHoldersFileIsNotBelieved(t *testing.T) {
+	dir := t.TempDir()
+	t.Run("before", func(t *testing.T) { startWithOrphan(t, dir) })
+	path := filepath.Join(dir, "holder.json")
+	check(os.WriteFile(path, bytes.Replace(testkit.Must(os.ReadFile(path)), []byte(`[1]`), []byte(`[3]`), 1), 0o600))
+	_, err := client.NewHolder(client.HolderConfig{
+		Name: "a", Address: "127.0.0.1:1", Identity: "test", Stores: []string{"http://127.0.0.1:1"}, Storage: new(memory), Dir: dir,
+	})
+	if err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -58,7 +57,7 @@ func openHolderState(cfg HolderConfig) (holderState, error) {
 		return state, err
 	}
 	var saved holderState
-	switch err := json.Unmarshal(data, &saved); {
+	switch _, err := durable.Unseal(data, &saved); {
 	case err != nil:
 		return state, fmt.Errorf("%s is damaged (%w); if the folder is this server's, delete that file", path, err)
 	case saved.Format != holderFormat:
@@ -75,7 +74,14 @@ func openHolderState(cfg HolderConfig) (holderState, error) {
 }
 
 func (s *holderState) save(dir string) error {
-	return durable.Replace(filepath.Join(dir, holderFile), 0o600, func(w io.Writer) error { return json.NewEncoder(w).Encode(s) })
+	text, err := durable.Seal(s)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(filepath.Join(dir, holderFile), 0o600, func(w io.Writer) error {
+		_, err := w.Write(append(text, '\n'))
+		return err
+	})
 }
 
 // forgetful reports whether the session's store may have forgotten changes. A

@@ -32,7 +32,8 @@ def damage(path):
     return None if has_time else "it has no table events with a column time"
 
 def segments(request, connection):
-    return 200, {"ids": [path.stem for path in folder.glob("*.db")]}
+    # Unlike glob, listdir fails while the folder is away, so the replicas are not taken for lost.
+    return 200, {"ids": [name[:-3] for name in os.listdir(folder) if name.endswith(".db")]}
 
 def fetch(segment):
     uri, content = segment["uri"], segment.get("content", "").lower()
@@ -56,7 +57,8 @@ def fetch(segment):
 
 def load(request, connection):
     for segment in request["segments"]:
-        fetch(segment)
+        if not file_of(segment["id"]).exists() or damage(file_of(segment["id"])):
+            fetch(segment)
     os.fsync(folder_descriptor := os.open(folder, os.O_RDONLY))
     os.close(folder_descriptor)
     return 200, {}

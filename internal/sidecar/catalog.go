@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -23,7 +24,7 @@ import (
 
 const catalogFile = "sidecar.db"
 
-// A bucket's name is its format's. Its keys are big-endian ids, and its values lines in JSON.
+// A bucket's name is its format's. Its keys are big-endian ids, and its values lines in JSON, each with a checksum.
 // Format 2 adds "growing", and has only the lines that need it, so a build
 // that knows only format 1 never takes a growing segment for a sealed one.
 var (
@@ -47,6 +48,11 @@ const (
 	absent    mark = "absent"    // It was loaded, and a listing has lacked it since.
 	unloading mark = "unloading" // An unload was sent, and the engine may be at work on it.
 )
+
+type markLine struct {
+	ID   uint64 `json:"id,string"`
+	Mark mark   `json:"mark"`
+}
 
 func createBuckets(tx *bbolt.Tx) error {
 	for _, name := range [][]byte{catalogBucket, growingBucket, markBucket} {
@@ -94,7 +100,7 @@ func openCatalog(dir string) (*catalog, error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, catalogFile)
-	db, err := openWhole(path)
+	db, unsealed, err := openWhole(path)
 	_, isSystems := errors.AsType[syscall.Errno](err)
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
@@ -109,7 +115,11 @@ func openCatalog(dir string) (*catalog, error) {
 		if name, _ := tx.Cursor().First(); name != nil && tx.Bucket(catalogBucket) == nil {
 			return fmt.Errorf("%s has format %q, and this build reads %q", path, name, buckets)
 		}
-		return createBuckets(tx)
+		err := createBuckets(tx)
+		for _, r := range unsealed {
+			err = cmp.Or(err, putRecord(tx, r))
+		}
+		return err
 	})
 	err = cmp.Or(err, durable.SyncDir(dir))
 	if err != nil {
@@ -120,7 +130,8 @@ func openCatalog(dir string) (*catalog, error) {
 
 // openWhole opens a database and reads every record. bbolt trusts its file, which it maps: a bad
 // page is a panic, and one past the end is a memory fault. Both become errors here, and not later.
-func openWhole(path string) (db *bbolt.DB, err error) {
+// It returns the records that an earlier release wrote, which need a checksum.
+func openWhole(path string) (db *bbolt.DB, unsealed []client.SegmentInfo, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -132,31 +143,57 @@ func openWhole(path string) (db *bbolt.DB, err error) {
 	}()
 	db, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var record []byte
-	return db, db.View(func(tx *bbolt.Tx) error {
-		return tx.ForEach(func(_ []byte, bucket *bbolt.Bucket) error {
-			return bucket.ForEach(func(_, text []byte) error {
-				record = append(record[:0], text...) // A long one has pages of its own.
-				return nil
+	err = db.View(func(tx *bbolt.Tx) error {
+		return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(id, text []byte) (err error) {
+				switch string(name) {
+				case string(catalogBucket), string(growingBucket):
+					var l line
+					sealed, err := readEntry(id, text, &l, &l.ID)
+					if !sealed {
+						unsealed = append(unsealed, l.info())
+					}
+					return err
+				case string(markBucket):
+					var m markLine
+					_, err = readEntry(id, text, &m, &m.ID)
+				default:
+					record = append(record[:0], text...) // A long one has pages of its own.
+				}
+				return err
 			})
 		})
 	})
+	return db, unsealed, err
+}
+
+// readEntry reads text into v, and checks that its id is the one that it is filed under.
+func readEntry(filed, text []byte, v any, id *uint64) (sealed bool, err error) {
+	sealed, err = durable.Unseal(text, v)
+	if err == nil && !bytes.Equal(filed, key(*id)) {
+		err = errors.New("it has another id")
+	}
+	if err != nil {
+		return sealed, fmt.Errorf("the record under %x: %w", filed, err)
+	}
+	return sealed, nil
 }
 
 func (c *catalog) close() error { return c.db.Close() }
 
 func key(id uint64) []byte { return binary.BigEndian.AppendUint64(nil, id) }
 
-// each skips a record that cannot be read, which costs at most a reload.
 func (c *catalog) each(visit func(client.SegmentInfo)) error {
 	read := func(_, text []byte) error {
 		var l line
-		if json.Unmarshal(text, &l) == nil {
+		err := json.Unmarshal(text, &l)
+		if err == nil {
 			visit(l.info())
 		}
-		return nil
+		return err
 	}
 	// An earlier build may have loaded a growing id afresh, as sealed. That record is the later.
 	return c.db.View(func(tx *bbolt.Tx) error {
@@ -168,11 +205,11 @@ func (c *catalog) each(visit func(client.SegmentInfo)) error {
 func (c *catalog) marks() (map[uint64]mark, error) {
 	marks := map[uint64]mark{}
 	return marks, c.db.View(func(tx *bbolt.Tx) error {
-		return tx.Bucket(markBucket).ForEach(func(id, text []byte) error {
-			if len(id) == 8 {
-				marks[binary.BigEndian.Uint64(id)] = mark(text)
-			}
-			return nil
+		return tx.Bucket(markBucket).ForEach(func(_, text []byte) error {
+			var m markLine
+			err := json.Unmarshal(text, &m)
+			marks[m.ID] = m.Mark
+			return err
 		})
 	})
 }
@@ -227,7 +264,7 @@ func (c *catalog) write(ids []uint64, describe func(id uint64) (*client.SegmentI
 				err = putRecord(tx, *r)
 			}
 			if err == nil && m != unmarked {
-				err = tx.Bucket(markBucket).Put(key(id), []byte(m))
+				err = putEntry(tx.Bucket(markBucket), id, markLine{id, m})
 			}
 			if err != nil {
 				return err
@@ -238,15 +275,19 @@ func (c *catalog) write(ids []uint64, describe func(id uint64) (*client.SegmentI
 }
 
 func putRecord(tx *bbolt.Tx, r client.SegmentInfo) error {
-	text, err := json.Marshal(lineOf(r))
-	if err != nil {
-		return err
-	}
 	bucket := catalogBucket
 	if r.Growing {
 		bucket = growingBucket
 	}
-	return tx.Bucket(bucket).Put(key(r.ID), text)
+	return putEntry(tx.Bucket(bucket), r.ID, lineOf(r))
+}
+
+func putEntry(bucket *bbolt.Bucket, id uint64, v any) error {
+	text, err := durable.Seal(v)
+	if err != nil {
+		return err
+	}
+	return bucket.Put(key(id), text)
 }
 
 func (c *catalog) strays() (idSet, error) {

@@ -101,3 +101,13 @@ func TestTheSQLiteExampleReadsEachColumnAsItsFileDoes(t *testing.T) {
 		e.expect("/query", `{"ids":["0","`+other+`"],`+sum, http.StatusInternalServerError, "differ")
 	}
 }
+
+func TestTheSQLiteExampleOutlastsItsSourcesAndAGapInItsFolder(t *testing.T) {
+	e := startSQLiteEngine(t)
+	e.load(1, sqliteFile(t, `CREATE TABLE events (time)`), "", http.StatusOK, "{}")
+	away := filepath.Join(t.TempDir(), "away")
+	clustertest.Must(t, os.Rename(e.dir, away))
+	e.expect("/segments", "", http.StatusInternalServerError, "error")
+	clustertest.Must(t, os.Rename(away, e.dir))
+	e.load(1, filepath.Join(away, "gone.db"), "", http.StatusOK, "{}")
+}

@@ -1,0 +1,104 @@
+package sidecar
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestNoFlippedBitOfARecordIsBelieved(t *testing.T) {
+	e, dir := enginetest.Start(t), t.TempDir()
+	r := start(t, e, dir)
+	// An earlier release's record, and one with a mark.
+	must(t, r.catalog.db.Update(func(tx *bbolt.Tx) error {
+		return tx.Bucket(catalogBucket).Put(key(1), []byte(`{"id":"1","table":"t","segment":"a","rows":100}`))
+	}))
+	r = r.restart(t, e, dir)
+	must(t, r.load(t.Context(), 2, "b"))
+	r.intercept(t, e, "/unload", hangUp)
+	_ = r.Unload([]uint64{2})
+	var entries [][]byte
+	must(t, r.catalog.db.View(func(tx *bbolt.Tx) error {
+		return tx.ForEach(func(_ []byte, b *bbolt.Bucket) error {
+			return b.ForEach(func(id, text []byte) error {
+				entries = append(entries, append(bytes.Clone(id), text...))
+				return nil
+			})
+		})
+	}))
+	must(t, r.catalog.close())
+	path := filepath.Join(dir, catalogFile)
+	whole := testkit.Must(os.ReadFile(path))
+	if len(entries) != 3 {
+		t.Fatalf("the catalog has %q", entries)
+	}
+
+	for _, entry := range entries {
+		for i := range entry {
+			flipped := bytes.Clone(entry)
+			flipped[i] ^= 1 << (i % 8)
+			must(t, os.WriteFile(path, bytes.ReplaceAll(whole, entry, flipped), 0o600))
+			c, err := openCatalog(dir)
+			if err == nil {
+				must(t, c.close())
+			}
+			if err == nil || !strings.Contains(err.Error(), "is damaged") {
+				t.Fatalf("%q: got %v", flipped, err)
+			}
+		}
+	}
+}
+
+func TestAnEngineServesOneSidecarAtATime(t *testing.T) {
+	e := enginetest.Start(t)
+	run := func(ctx context.Context, name, url string) error {
+		return Run(ctx, url, dataserver.Config{
+			Name: name, Identity: "store", Stores: []string{"http://127.0.0.1:1"}, Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		})
+	}
+	listed, ended := make(chan struct{}, 1), make(chan error)
+	e.BeforeReply(func(string) { signal(listed) })
+	ctx, stop := context.WithCancel(t.Context())
+	go func() { ended <- run(ctx, "s1", e.URL) }()
+	<-listed
+	stopped, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, url := range []string{e.URL, strings.Replace(e.URL, "127.0.0.1", "LocalHost", 1) + "/"} {
+		if err := run(stopped, "s2", url); err == nil || !strings.Contains(err.Error(), "another sidecar") {
+			t.Errorf("%s: got %v", url, err)
+		}
+	}
+	must(t, run(stopped, "s2", e.URL+"/another"))
+	stop()
+	must(t, <-ended)
+	must(t, run(stopped, "s2", e.URL))
+}
+
+func TestAListingThatCrossesAnUnloadAndLacksOneIDLosesOnlyThat(t *testing.T) {
+	e := enginetest.Start(t)
+	r := start(t, e, t.TempDir())
+	r.expect(t, "resume")
+	for id := range uint64(3) {
+		must(t, r.load(t.Context(), id, "a"))
+	}
+	e.Lose("0")
+	e.BeforeReply(func(string) {
+		e.BeforeReply(nil)
+		must(t, r.Unload([]uint64{1}))
+	})
+	r.expect(t, "lost[0]")
+	if !r.vouches(2) || !maps.Equal(e.Held(), map[string]string{"2": "a"}) {
+		t.Errorf("the last is held: %t; the engine has %v", r.vouches(2), e.Held())
+	}
+}
