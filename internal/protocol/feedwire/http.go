@@ -8,6 +8,10 @@ const (
 	SessionPath = "/feed/session"
 	// CheckpointPath streams a checkpoint of the tables named by TableParam, or of all.
 	CheckpointPath = "/feed/checkpoint"
+	// SavedPath, on a follower, gives the checkpoint on its disk. It is for a restore.
+	SavedPath = "/feed/saved"
+	// EditionHeader, in a request, gives the latest edition that the caller reads.
+	EditionHeader = "Tidemark-Edition"
 	// TableParam is a query parameter, repeated for each table.
 	TableParam = "table"
 	// IdentityHeader names the store, in both the request and the reply.
