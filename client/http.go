@@ -36,7 +36,9 @@ func send(ctx context.Context, hc *http.Client, method, base, path string, in an
 
 func newRequest(ctx context.Context, method, base, path string, in any) (*http.Request, error) {
 	var body io.Reader
-	if in != nil {
+	if data, ok := in.(encoded); ok {
+		body = bytes.NewReader(data)
+	} else if in != nil {
 		data, err := json.Marshal(in)
 		if err != nil {
 			return nil, err
