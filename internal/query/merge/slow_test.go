@@ -131,6 +131,9 @@ func slowMerge(spec slowSpec, results [][]byte) ([]slowRow, error) {
 	if unnamed && len(present) < len(named) {
 		return nil, errSlow
 	}
+	if len(all) > 0 && slices.ContainsFunc(spec.By, func(name string) bool { return !present[name] }) {
+		return nil, errSlow
+	}
 	if whole {
 		var names []string
 		for _, row := range all {
