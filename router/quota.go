@@ -47,6 +47,9 @@ func (q *quotas) refusal(now time.Time, snapshot *placement.Snapshot, table *pla
 type buckets struct {
 	mu            sync.Mutex
 	recent, older map[uint64]*rate.Limiter
+	// now never goes back. Queries are metered out of order, and a Limiter that was set back
+	// would earn the same time's tokens again.
+	now time.Time
 }
 
 type bucketName struct{ table, client, setting string }
@@ -71,7 +74,10 @@ func (b *buckets) allow(now time.Time, name bucketName) bool {
 		}
 		b.recent[key] = bucket
 	}
-	return bucket.AllowN(now, 1)
+	if now.After(b.now) {
+		b.now = now
+	}
+	return bucket.AllowN(b.now, 1)
 }
 
 func newBucket(setting string) *rate.Limiter {
