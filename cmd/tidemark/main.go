@@ -8,14 +8,16 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/tidemark/tidemark/internal/cli"
 )
 
 func main() {
 	// The first signal ends the command's context; a second one kills.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tidemark:", err)
+	if err := withPlainFlags(newRootCommand()).ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "tidemark:", cli.Failure(err))
 		os.Exit(1)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/cli"
 )
 
 // output prints a command's result for people, or with --json for programs.
@@ -26,7 +27,11 @@ func addOutputFlag(cmd *cobra.Command) *output {
 
 func (o *output) print(value any, text string) error {
 	if o.json {
-		return json.NewEncoder(o.cmd.OutOrStdout()).Encode(value)
+		data, err := json.Marshal(value)
+		if err != nil {
+			return err
+		}
+		text = cli.Inert(string(data)) + "\n"
 	}
 	_, err := io.WriteString(o.cmd.OutOrStdout(), text)
 	return err
