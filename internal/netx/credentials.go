@@ -143,6 +143,9 @@ func (n *Network) ClientTLS() *tls.Config {
 	return cfg
 }
 
+// Authorities returns, as PEM, the authorities of [Network.TLS], which must be on.
+func (n *Network) Authorities() []byte { return slices.Clone(n.credentials.get().pem[0]) }
+
 // TLSState describes the credentials in use.
 type TLSState struct {
 	Expiry time.Time

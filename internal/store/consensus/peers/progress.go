@@ -12,7 +12,7 @@ import (
 )
 
 // Each member streams to each other the version that it can serve, as 8 bytes
-// little-endian, whenever that changes and at least once a beat.
+// little-endian, whenever that changes and at least once a beat. Zero is none.
 const (
 	// ProgressPath is where [Peers.ServeProgress] belongs, under [Prefix].
 	ProgressPath = "/progress"
@@ -32,7 +32,7 @@ func (p *Peers) ServeProgress(ctx context.Context) http.HandlerFunc {
 		for {
 			changed := p.cfg.History.Changed()
 			var version uint64
-			if p.cfg.Serving() {
+			if p.cfg.Serving() && !p.leadsDeaf() {
 				version = p.cfg.History.Extent().Head
 			}
 			binary.LittleEndian.PutUint64(frame[:], version)
@@ -54,6 +54,9 @@ func (p *Peers) ServeProgress(ctx context.Context) http.HandlerFunc {
 func (p *Peers) listen(ctx context.Context, name string, from *peer) {
 	for ctx.Err() == nil {
 		p.listenOnce(ctx, name, from)
+		p.mu.Lock()
+		p.countServed() // Its silence may have made the quorum smaller.
+		p.mu.Unlock()
 		time.Sleep(redial)
 	}
 }
@@ -73,11 +76,45 @@ func (p *Peers) listenOnce(ctx context.Context, name string, from *peer) {
 		if _, err := io.ReadFull(frames, frame[:]); err != nil {
 			return
 		}
+		version := binary.LittleEndian.Uint64(frame[:])
+		serves := version > 0 || p.cfg.History.Extent().Head == 0 // A new store has no other version.
 		p.mu.Lock()
-		from.version, from.contact = binary.LittleEndian.Uint64(frame[:]), contact
+		from.version, from.contact = version, contact
+		if serves {
+			from.servedAt = time.Now()
+		}
 		p.countServed()
 		p.mu.Unlock()
 	}
+}
+
+// Quorum is how many members, counting this one, must have a version before it is
+// acknowledged: a majority. An external etcd needs no member to keep a version or to
+// pass it on, so with one it is a majority of the members that serve.
+func (p *Peers) Quorum() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.quorum()
+}
+
+func (p *Peers) quorum() int {
+	if p.cfg.Seats.External() {
+		return p.count((*peer).serves)/2 + 1
+	}
+	return p.majority()
+}
+
+func (p *Peers) majority() int { return (1+len(p.others))/2 + 1 }
+
+// count returns how many members pass a test, which this one is taken to. It must be called under the lock.
+func (p *Peers) count(passes func(*peer) bool) int {
+	members := 1
+	for _, other := range p.others {
+		if passes(other) {
+			members++
+		}
+	}
+	return members
 }
 
 // countServed must be called under the lock.
@@ -88,7 +125,7 @@ func (p *Peers) countServed() {
 		versions = append(versions, other.version)
 	}
 	slices.Sort(versions)
-	if served := versions[(len(versions)-1)/2]; served != p.served {
+	if served := versions[len(versions)-p.quorum()]; served != p.served {
 		close(p.changed)
 		p.served, p.changed = served, make(chan struct{})
 	}

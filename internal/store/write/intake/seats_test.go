@@ -1,0 +1,7 @@
+package intake
+
+import "context"
+
+func (*others) TakeLead(context.Context, string, string) {}
+
+func (*others) External() bool { return false }
