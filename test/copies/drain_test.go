@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -10,9 +11,9 @@ import (
 func TestAServerThatKeepsAnUnlistedLastCopyIsNotDrained(t *testing.T) {
 	s := start(t, clustertest.Options{Stores: 1, Servers: 2})
 	s.apply(`{"op":"server","server":"ext","state":"down"}`, addS)
-	s.apply(`{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
+	s.change(http.StatusOK, true, `{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
 	s.must(is(s.afterUnloading(a), "[s]"))
-	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, "no longer listed") {
+	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, `may keep the last copy of segment "s"`) {
 		t.Fatalf("drain: %v: %s", err, out)
 	}
 	s.apply(`{"op":"replicas","table":"t","segment":"s","replicas":["B"]}`)
@@ -22,7 +23,7 @@ func TestAServerThatKeepsAnUnlistedLastCopyIsNotDrained(t *testing.T) {
 func TestAStoppedServerThatMayKeepAnUnlistedLastCopyIsNeitherDrainedNorRetired(t *testing.T) {
 	s := start(t, clustertest.Options{Stores: 1, Servers: 2})
 	s.apply(`{"op":"server","server":"ext","state":"up"}`, `{"op":"add","table":"far","segment":"f","replicas":["ext"]}`, addS)
-	s.apply(`{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
+	s.change(http.StatusOK, true, `{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
 	refused := func(command string) {
 		t.Helper()
 		if out, err := s.command(command, a); err == nil || !strings.Contains(out, `may keep the last copy of segment "s"`) {

@@ -12,7 +12,8 @@ const addS = `{"op":"add","table":"t","segment":"s","rows":5,"replicas":["A"]}`
 func TestTheOnlyCopyIsKeptForAnOfflineReplicaOnAnExternalServer(t *testing.T) {
 	s := start(t, clustertest.Options{Stores: 1, Servers: 1})
 	s.apply(`{"op":"server","server":"ext","state":"down"}`, addS)
-	s.apply(`{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
+	s.change(http.StatusConflict, false, `{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
+	s.change(http.StatusOK, true, `{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
 	s.must(is(s.afterUnloading(a), "[s]"))
 
 	// Nor can the writer's word be slipped in afterwards, without force.
@@ -23,7 +24,8 @@ func TestTheOnlyCopyIsKeptForAnOfflineReplicaOnAnExternalServer(t *testing.T) {
 func TestOldContentIsKeptUntilSomeServerHasTheNew(t *testing.T) {
 	s := start(t, clustertest.Options{Stores: 1, Servers: 2})
 	s.apply(`{"op":"server","server":"ext","state":"down"}`, addS)
-	s.apply(`{"op":"put","table":"t","segment":"s","rows":6,"offline":["ext"]}`)
+	s.change(http.StatusConflict, false, `{"op":"put","table":"t","segment":"s","rows":6,"offline":["ext"]}`)
+	s.change(http.StatusOK, true, `{"op":"put","table":"t","segment":"s","rows":6,"offline":["ext"]}`)
 	s.must(is(s.afterUnloading(a), "[s]"))
 	s.apply(`{"op":"put","table":"t","segment":"s","rows":6,"replicas":["B"]}`)
 	s.eventually(func() error { return is(s.holds(a), "[]") })

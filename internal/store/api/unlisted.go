@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
-	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
@@ -16,9 +15,9 @@ import (
 
 const holdingsTimeout = 2 * time.Second
 
-// checkUnlisted refuses to drain a server that keeps a last copy which is no
-// longer listed on it. The placement does not show those, so the server is asked.
-// The op itself judges one that is known to be stopped.
+// checkUnlisted refuses to drain a server that keeps the last copy of a segment which is listed
+// on external servers alone. The op judges every other segment by the placement, but most of
+// these never had a copy on a registered server, so the server is asked.
 func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	if request.Force {
 		return nil
@@ -28,32 +27,33 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	}
 	_, head := a.History.Head()
 	server, known := head.ServerByName(request.Server)
-	if !known || server.External || !server.Alive {
+	external := func(s placement.Server) bool { return s.External }
+	if !known || server.External || !server.Alive || !slices.ContainsFunc(slices.Collect(head.Servers()), external) {
 		return nil
 	}
-	released, err := a.releasedOn(ctx, server)
-	// Read again, since a copy may have been released while the server answered.
-	_, head = a.History.Head()
+	fleet := copies.FleetOf(head)
+	var last int
+	var example client.Holding
+	// A holding's state is only what the server has heard since it started, so it is not read.
+	err := a.eachHolding(ctx, server, func(h client.Holding) {
+		s, listed := head.Table(h.Table).Lookup(h.Name)
+		if r := copies.Of(&s); listed && fleet.OnlyClaimed(r) && !fleet.AllowsUnload(r) {
+			last++
+			example = h
+		}
+	})
 	if err != nil {
 		a.Logger.Warn("a server that is to be drained did not say what it holds", "server", server.Name, "cause", err)
-		if err := ops.CheckUnasked(head, server); err != nil {
-			return refusal.New(refusal.NeedsForce, "%v, or set force", err)
-		}
 	}
-	fleet := copies.FleetOf(head)
-	last := slices.DeleteFunc(released, func(h client.Holding) bool {
-		s, listed := head.Table(h.Table).Lookup(h.Name)
-		return !listed || fleet.Safety(s.Online, s.Disabled).AllowsUnload()
-	})
-	if len(last) == 0 {
+	if last == 0 {
 		return nil
 	}
 	return refusal.New(refusal.NeedsForce, "server %q keeps the last confirmed copy of %d segments that are no longer listed on it, such as %q in table %q; "+
-		"give them replicas first, or set force", server.Name, len(last), last[0].Name, last[0].Table)
+		"give them replicas first, or set force", server.Name, last, example.Name, example.Table)
 }
 
-// releasedOn returns the copies that a server is waiting to unload.
-func (a *API) releasedOn(ctx context.Context, server placement.Server) (released []client.Holding, _ error) {
+// eachHolding visits the copies that a server says it has.
+func (a *API) eachHolding(ctx context.Context, server placement.Server, visit func(client.Holding)) error {
 	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
 	defer cancel()
 	url := server.Address
@@ -64,16 +64,14 @@ func (a *API) releasedOn(ctx context.Context, server placement.Server) (released
 	defer hc.CloseIdleConnections()
 	stream, err := client.ListHoldings(ctx, hc, url)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer stream.Close()
 	for h, err := range stream.All() {
 		if err != nil {
-			return released, err
+			return err
 		}
-		if h.State == client.Released {
-			released = append(released, h)
-		}
+		visit(h)
 	}
-	return released, nil
+	return nil
 }

@@ -74,16 +74,12 @@ func (d *Draft) judge(outcome func(*slot) placement.Segment) judge {
 
 // objection returns the first loss, and the op to blame for it.
 func (j judge) objection() (op int, _ error) {
-	for _, s := range j.slots {
-		if err := cmp.Or(j.checkSegment(s), j.checkAllowed(s)); err != nil {
-			return s.op, err
-		}
+	if op, err := j.checkReplaces(); err != nil {
+		return op, err
 	}
-	for i, o := range j.change.ops {
-		if replace, ok := o.(*replaceOp); ok {
-			if err := j.checkReplace(replace); err != nil {
-				return i, err
-			}
+	for _, s := range j.slots {
+		if err := cmp.Or(j.checkSegment(s), j.checkDrained(s)); err != nil {
+			return s.op, err
 		}
 	}
 	for _, t := range j.tables {
@@ -109,72 +105,69 @@ func (j judge) objection() (op int, _ error) {
 	return 0, nil
 }
 
-// loss returns what a segment that stays listed would lose, and how it ends up.
+func (j judge) trade(t *table) copies.Trade {
+	return copies.Trade{Before: j.before, After: j.after, Settings: t.settings}
+}
+
+// loss returns what a segment that is listed after the change would lose, and how it ends up.
 func (j judge) loss(s *slot) (copies.Loss, placement.Segment) {
-	if !s.exists || !s.givesUp() {
-		return copies.NoLoss, placement.Segment{}
+	draining := func(id placement.ServerID) bool { return j.serverByID(id).Declared == placement.Draining }
+	var was copies.Replicas
+	switch {
+	case s.exists && s.givesUp():
+		was = copies.Of(&s.before)
+	case !s.exists || s.existed || !slices.ContainsFunc(s.now.Online, draining):
+		return 0, placement.Segment{}
 	}
 	next := j.outcome(s)
-	return j.before.Safety(s.before.Online, s.before.Disabled).Loss(j.after.Safety(next.Online, next.Disabled)), next
+	return j.trade(s.table).Loss(was, copies.Of(&next)), next
 }
 
 func (j judge) checkSegment(s *slot) error {
 	loss, next := j.loss(s)
-	if loss == copies.NoLoss {
+	if loss == 0 {
 		return nil
 	}
-	if loss == copies.OnlyWord {
-		return fmt.Errorf("segment %q would give up its last confirmed copy for external server %q, which confirms nothing", next.Name, j.firstExternal(next.Online))
+	if len(next.Online) > 0 && loss.Has(copies.OnlyWord) {
+		return j.segmentLoss(loss, s.table, &next)
 	}
 	for _, id := range j.retired {
-		if lists(&s.before, id) {
+		if lists(&s.before, id) && loss.Has(copies.Unusable|copies.Unconfirmed) {
 			return fmt.Errorf("server %q has the last online replica of segment %q in table %q", j.before.Server(id).Name, next.Name, s.table.name)
 		}
 	}
-	// What is left loses no data: the old server must keep its copy until
-	// another stands in. But the segment may stop being queried.
-	_, setsServersOnly := j.change.ops[s.op].(*replicasOp)
-	switch {
-	case loss != copies.Unusable:
-		return nil
-	case len(next.Online) > 0:
-		return fmt.Errorf("segment %q would be online only on servers that are down", next.Name)
-	case setsServersOnly:
+	if _, setsServersOnly := j.change.ops[s.op].(*replicasOp); setsServersOnly && len(next.Online) == 0 && loss.Has(copies.Unusable) {
 		return fmt.Errorf("segment %q would have only replicas that a writer has set offline", next.Name)
 	}
-	return nil // The writer set every replica offline, in so many words.
+	return j.segmentLoss(loss, s.table, &next)
 }
 
-func (j judge) firstExternal(ids []placement.ServerID) string {
-	i := slices.IndexFunc(ids, func(id placement.ServerID) bool { return j.serverByID(id).External })
-	return j.serverByID(ids[i]).Name
-}
-
-// checkReplace takes the segments added for the new copies of those dropped.
-// Once dropped, nothing ties the two together, so this is the only check.
-func (j judge) checkReplace(o *replaceOp) error {
-	t := j.byName[o.table]
-	reported := func(name string) bool {
-		s := t.slots[name]
-		return s.existed && j.before.Safety(s.before.Online, s.before.Disabled).Reported()
-	}
-	if !slices.ContainsFunc(o.drop, reported) {
-		return nil
-	}
-	for _, line := range o.add {
-		s := t.slots[line.Name]
-		if !s.exists {
-			continue
-		}
-		next := j.outcome(s)
-		if !j.after.Safety(next.Online, next.Disabled).Confirmed() {
-			return fmt.Errorf("segment %q would replace confirmed copies, and no server has confirmed it", line.Name)
-		}
-		if j.after.Bars(j.after, t.settings, s.now.Online, next.Online) {
-			return fmt.Errorf("segment %q would have no usable replica in a zone or tier that table %q requires", line.Name, t.name)
-		}
+// segmentLoss says why a segment cannot lose this much under its own name. It may be left
+// unconfirmed, since the old server must then keep its copy until another stands in.
+func (j judge) segmentLoss(loss copies.Loss, t *table, next *placement.Segment) error {
+	switch {
+	case loss.Has(copies.OnlyWord):
+		return fmt.Errorf("segment %q would give up its last confirmed copy for external server %q, which confirms nothing", next.Name, j.firstExternal(next))
+	case len(next.Online) == 0:
+		return nil // The writer set every replica offline, in so many words.
+	case loss.Has(copies.Unusable):
+		return fmt.Errorf("segment %q would be online only on servers that are down", next.Name)
+	case loss.Has(copies.Barred):
+		return fmt.Errorf("segment %q would lose its last usable replica in a zone or tier that table %q requires", next.Name, t.name)
+	case loss.Has(copies.OnlyDraining):
+		return errOnlyDraining(next.Name)
 	}
 	return nil
+}
+
+func errOnlyDraining(name string) error {
+	return fmt.Errorf("segment %q would be confirmed only on servers that are draining", name)
+}
+
+func (j judge) firstExternal(s *placement.Segment) string {
+	ids := slices.Concat(s.Online, s.Offline)
+	i := slices.IndexFunc(ids, func(id placement.ServerID) bool { return j.serverByID(id).External })
+	return j.serverByID(ids[i]).Name
 }
 
 // checkPartitions looks at each partition of t in which a copy is given up. One
@@ -217,7 +210,7 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 func (j judge) vouch(delta *placement.Delta) {
 	for _, s := range j.slots {
 		loss, next := j.loss(s)
-		if loss != copies.OnlyWord {
+		if !loss.Has(copies.OnlyWord) {
 			continue
 		}
 		for _, id := range next.Online {

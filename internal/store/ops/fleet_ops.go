@@ -76,7 +76,9 @@ func (o *drainOp) apply(d *Draft) error {
 		if err := d.checkDrain(server); err != nil {
 			return refusal.New(refusal.NeedsForce, "%v, or set force", err)
 		}
-		d.drainGrowing(server.ID)
+		if err := d.drainGrowing(server); err != nil {
+			return err
+		}
 	}
 	if server.Declared == placement.Up {
 		server.Declared = placement.Draining
@@ -99,6 +101,11 @@ func (o *retireOp) apply(d *Draft) error {
 		return fmt.Errorf("server %q is running and would register again; drain and stop it first", o.name)
 	}
 	d.sweeping = true
+	if !d.change.Force {
+		if err := d.drainGrowing(server); err != nil {
+			return err
+		}
+	}
 	for t := range d.head.Tables() {
 		for s := range Where(t, func(online, offline []placement.ServerID) bool {
 			return slices.Contains(online, server.ID) || slices.Contains(offline, server.ID)

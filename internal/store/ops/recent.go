@@ -22,6 +22,9 @@ type Recent struct {
 
 	servers  uint64 // The last version to change any.
 	segments uint64 // Likewise, in any table.
+
+	// Unmoved is what the same versions added before any server had it.
+	Unmoved Unmoved
 }
 
 // thing is a hash of something that a version can touch. Two that share one cost

@@ -27,15 +27,20 @@ import (
 //	> silent a b  these servers confirm nothing from now on
 //	> digests 1 2 what a, b and so on report of every load from now on
 //	> stop a      the server is no longer alive
+//	> keeps a yes whether it reports every growing segment: yes, no or unknown
+//	> start a     it is alive again
+//	> lose a      its replicas in table t are awaited, as after the loss of its disk
 type scenario struct {
 	head    *placement.Snapshot
 	nextID  uint64
 	silent  []string
 	digests []string
+	keeps   map[string]string
+	unmoved ops.Unmoved
 }
 
 func newScenario() *scenario {
-	s := &scenario{head: placement.Empty(0), nextID: 1}
+	s := &scenario{head: placement.Empty(0), nextID: 1, keeps: map[string]string{}}
 	for i, name := range []string{"a", "b", "c"} {
 		s.setServer(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true})
 	}
@@ -44,6 +49,19 @@ func newScenario() *scenario {
 
 func (s *scenario) setServer(server placement.Server) {
 	s.head, _ = s.head.Seal(&placement.Delta{Servers: []placement.Server{server}})
+}
+
+func (s *scenario) lose(name string) {
+	server, _ := s.head.ServerByName(name)
+	edits := placement.TableDelta{Name: "t"}
+	for seg := range s.head.Table("t").All() {
+		if i := slices.Index(seg.Online, server.ID); i >= 0 {
+			seg.Online = slices.Delete(slices.Clone(seg.Online), i, i+1)
+			seg.Offline = slices.Sorted(slices.Values(append(slices.Clone(seg.Offline), server.ID)))
+			edits.Put = append(edits.Put, seg)
+		}
+	}
+	s.head, _ = s.head.Seal(&placement.Delta{Tables: []placement.TableDelta{edits}})
 }
 
 func (s *scenario) run(command string) string {
@@ -55,9 +73,16 @@ func (s *scenario) run(command string) string {
 	case "digests":
 		s.digests = strings.Fields(rest)
 		return ""
-	case "stop":
+	case "keeps":
+		name, answer, _ := strings.Cut(rest, " ")
+		s.keeps[name] = answer
+		return ""
+	case "lose":
+		s.lose(rest)
+		return ""
+	case "stop", "start":
 		server, _ := s.head.ServerByName(rest)
-		server.Alive = false
+		server.Alive = verb == "start"
 		s.setServer(server)
 		return ""
 	case "body":
@@ -76,11 +101,15 @@ func (s *scenario) commit(body []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	name := lines.NamesIn(s.head)
+	change.Unmoved = &s.unmoved
+	change.Keeps = func(id placement.ServerID, _ placement.SegmentID) (keeps, known bool) {
+		return s.keeps[name(id)] == "yes", s.keeps[name(id)] != "unknown"
+	}
 	draft, err := change.Evaluate(s.head, s.nextID)
 	if err != nil {
 		return "", err
 	}
-	name := lines.NamesIn(s.head)
 	draft.Reports = func(id placement.ServerID, _ placement.SegmentID) (r holdings.Report) {
 		if int(id) < len(s.digests) {
 			r.DataDigest = holdings.HashData(s.digests[id])
@@ -95,6 +124,7 @@ func (s *scenario) commit(body []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	s.unmoved.Note(draft)
 	s.head, s.nextID = next, s.nextID+uint64(change.Lines)
 	var out strings.Builder
 	for l := range draft.Loads() {
@@ -117,6 +147,12 @@ func (s *scenario) commit(body []byte) (string, error) {
 }
 
 func describeTable(out *strings.Builder, t placement.TableDelta, name lines.Names) {
+	if placement.IsStaged(t.Name) {
+		t.Name = "staged " + placement.TableOf(t.Name)
+	}
+	if t.Take && !strings.HasPrefix(t.Name, "staged ") {
+		fmt.Fprintln(out, "switch", t.Name)
+	}
 	if t.Drop {
 		fmt.Fprintln(out, "drop table", t.Name)
 	}

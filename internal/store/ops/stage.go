@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
 	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
@@ -153,26 +152,12 @@ func (d *Draft) judgeSwitch(t *table, shown *placement.Table) error {
 	if d.change.Force {
 		return nil
 	}
-	fleet := copies.FleetOf(d.head)
-	if d.change.Stage.Whole {
-		if name, found := unconfirmedSuccessor(fleet, shown, t.base); found {
-			return refusal.New(refusal.NeedsForce, "segment %q would replace confirmed copies, and no server has confirmed it; set force if that is meant", name)
-		}
+	j := d.judge(func(s *slot) placement.Segment { return s.now })
+	if err := j.checkGeneration(t, shown); err != nil {
+		return refusal.New(refusal.NeedsForce, "%v; set force if that is meant", err)
 	}
-	if p, found := fleet.SplitBy(t.settings, shown, t.base); found {
+	if p, found := j.after.SplitBy(t.settings, shown, t.base); found {
 		return refusal.New(refusal.NeedsForce, "no usable server would have all of partition %d of table %q, which its policy needs; set force if that is meant", p, t.name)
 	}
 	return nil
-}
-
-// unconfirmedSuccessor is [judge.checkReplace] for a whole generation.
-func unconfirmedSuccessor(fleet copies.Fleet, before, after *placement.Table) (name string, found bool) {
-	safety := func(b *placement.Batch, g placement.Group) copies.Safety {
-		return fleet.Safety(b.Online(g), b.Disabled(nil, g))
-	}
-	if _, reported := stage.FindOwn(before, after, func(b *placement.Batch, g placement.Group) bool { return safety(b, g).Reported() }); !reported {
-		return "", false
-	}
-	s, found := stage.FindOwn(after, before, func(b *placement.Batch, g placement.Group) bool { return !safety(b, g).Confirmed() })
-	return s.Name, found
 }

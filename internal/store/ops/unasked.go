@@ -2,51 +2,51 @@ package ops
 
 import (
 	"fmt"
-	"slices"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
-// A server keeps a copy that is no longer listed on it until another is confirmed, and
-// only the server knows which those are. If it cannot be asked, any segment without a
-// confirmed copy may be one.
+// A server keeps a copy that is no longer listed on it until another is confirmed. The placement
+// does not show such copies, and the server's own account has gaps: it may be stopped, have just
+// restarted, or have lost its records. So any segment without a confirmed copy may be one.
 
-// CheckUnasked refuses to give up a server that has not said what it keeps, if that may be a last copy.
-func CheckUnasked(head *placement.Snapshot, server placement.Server) error {
-	return checkUnasked(head, server, func(string, string) bool { return false })
-}
-
-// checkUnasked passes over the segments that a change has settled.
-func checkUnasked(head *placement.Snapshot, server placement.Server, settled func(table, name string) bool) error {
+// checkKept refuses to give up a server that may keep a last copy which is not listed on it. The others
+// are as in fleet. It passes over the segments that a change has settled.
+func (d *Draft) checkKept(server placement.Server, fleet copies.Fleet, settled func(table, name string) bool) error {
 	if server.External {
 		return nil
 	}
-	fleet := copies.FleetOf(head)
-	registered := func(id placement.ServerID) bool { return !fleet.Server(id).External }
+	listed := copies.FleetOf(d.head)
 	unconfirmed := func(online, offline []placement.ServerID) bool {
-		// Such a segment never has a confirmed copy, and would stand in the way for good.
-		external := len(online) > 0 && !slices.ContainsFunc(online, registered) && !slices.ContainsFunc(offline, registered)
-		return !external && !fleet.Safety(online, nil).AllowsUnload()
+		r := copies.Replicas{Online: online, Offline: offline}
+		// One on external servers alone never has a confirmed copy, and would stand in the way for good.
+		return !fleet.Confirms(r) && !listed.OnlyClaimed(r)
 	}
-	for t := range head.Tables() {
+	for t := range d.head.Tables() {
 		for s := range Where(t, unconfirmed) {
-			if !settled(t.Name(), s.Name) {
-				return fmt.Errorf("server %q cannot be asked, and may keep the last copy of segment %q in table %q, which no running server has confirmed; "+
-					"give that a replica or drop it first", server.Name, s.Name, t.Name())
+			if settled(t.Name(), s.Name) || !lists(&s, server.ID) && d.change.Unmoved.has(s.ID) {
+				continue
 			}
+			lacks := "no running server has confirmed"
+			if listed.Confirms(copies.Of(&s)) {
+				lacks = "only draining servers have confirmed"
+			}
+			return fmt.Errorf("server %q may keep the last copy of segment %q in table %q, which %s; give that a replica or drop it first",
+				server.Name, s.Name, t.Name(), lacks)
 		}
 	}
 	return nil
 }
 
-// checkRetired is [CheckUnasked] for a server that the change retires.
+// checkRetired is [Draft.checkKept] for a server that the change retires.
 func (j judge) checkRetired(o *retireOp) error {
 	server, known := j.head.ServerByName(o.name)
 	if !known {
 		return nil // The same change declared it.
 	}
-	return checkUnasked(j.head, server, func(table, name string) bool {
+	return j.checkKept(server, copies.FleetOf(j.head), func(table, name string) bool {
 		t := j.byName[table]
 		if t == nil {
 			return false
@@ -55,6 +55,46 @@ func (j judge) checkRetired(o *retireOp) error {
 		if s == nil {
 			return t.dropped
 		}
-		return !s.exists || j.after.Safety(j.outcome(s).Online, nil).AllowsUnload()
+		return !s.exists || j.after.Confirms(copies.Of(new(j.outcome(s))))
 	})
+}
+
+// maxUnmoved bounds an [Unmoved]. To forget a segment only makes a drain wait for it.
+const maxUnmoved = 1 << 16
+
+// Unmoved remembers the new segments that were added with no replica online, until their
+// servers change. No other server can have a copy of one. So a writer that lists each segment
+// before it is loaded does not keep drains waiting for ever. It is safe for concurrent use.
+type Unmoved struct {
+	mu  sync.Mutex
+	ids map[placement.SegmentID]struct{}
+}
+
+// Note takes a draft that is about to be committed.
+func (u *Unmoved) Note(d *Draft) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, s := range d.slots {
+		// An older id may be that of a copy which some server still has.
+		fresh := s.exists && d.firstID <= s.now.ID && s.now.ID < d.nextID
+		switch {
+		case len(u.ids) > 0 && s.givesUp():
+			delete(u.ids, s.before.ID)
+		case fresh && !s.existed && len(s.now.Online) == 0 && !d.change.fills():
+			if u.ids == nil || len(u.ids) >= maxUnmoved {
+				u.ids = map[placement.SegmentID]struct{}{}
+			}
+			u.ids[s.now.ID] = struct{}{}
+		}
+	}
+}
+
+func (u *Unmoved) has(id placement.SegmentID) bool {
+	if u == nil {
+		return false
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	_, ok := u.ids[id]
+	return ok
 }

@@ -2,9 +2,10 @@
 // up: only a copy that is known to exist may stand in for another, and what can
 // be queried must stay so.
 //
-//	put, move, replicas, replace ─┐
-//	drain, retire_server ─────────┴─▶ Safety.Loss, Fleet.Splits   refused without force
-//	a server asks to unload ────────▶ Safety.AllowsUnload         put off until it does
+//	put, move, replicas, add ───┐
+//	replace, a switch ──────────┼─▶ Stake.Loss, Fleet.Splits   refused without force
+//	drain, retire_server ───────┘
+//	a server asks to unload ──────▶ Fleet.AllowsUnload         put off until it does
 //
 // docs/guarantees.md states the rule for users.
 package copies
@@ -16,21 +17,90 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// Fleet is what a caller knows of the servers.
-type Fleet struct {
-	// Server returns the zero value, which is down, for a server that is gone.
-	Server func(placement.ServerID) placement.Server
-	// Holds reports whether a registered server has the segment at this moment.
-	// Without it, an online replica on a live server is taken to be held.
-	Holds func(placement.ServerID) bool
+// Loss is what giving some copies up would cost. It is a set of these.
+type Loss uint8
+
+// The losses.
+const (
+	// OnlyWord: a writer's word would stand in for a copy on a registered server.
+	OnlyWord Loss = 1 << iota
+	// Unusable: the segment can be queried, and could no longer be.
+	Unusable
+	// Barred: some routers would have no usable replica in the zone or tier that the table requires.
+	Barred
+	// OnlyDraining: every confirmed copy would be on a server that may be taken away.
+	OnlyDraining
+	// Unconfirmed: a server was given the data, and no running server would have reported it.
+	Unconfirmed
+)
+
+// Has reports whether l includes any of some losses.
+func (l Loss) Has(some Loss) bool { return l&some != 0 }
+
+// Trade is the setting in which some replicas take the place of others.
+type Trade struct {
+	Before, After Fleet
+	Settings      placement.Attrs // The table's.
 }
 
-// FleetOf returns the servers as a snapshot lists them.
-func FleetOf(snapshot *placement.Snapshot) Fleet {
-	return Fleet{Server: func(id placement.ServerID) placement.Server {
-		server, _ := snapshot.Server(id)
-		return server
-	}}
+// Loss says what is lost if the replicas in is stand in for those in was.
+// They may be of one segment, or of a segment and those that it succeeds.
+func (t Trade) Loss(was, is Replicas) Loss { return t.Stake(was).Loss(is) }
+
+// Stake is some replicas that are given up, weighed once for any number of stand-ins.
+type Stake struct {
+	after  Fleet
+	was    Replicas
+	had    safety
+	served []Audience
+}
+
+// Stake weighs the replicas that are given up.
+func (t Trade) Stake(was Replicas) Stake {
+	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online)}
+}
+
+// Loss is the rule. It says what is lost if these replicas stand in.
+func (s Stake) Loss(is Replicas) (loss Loss) {
+	had, has := s.had, s.after.safety(is)
+	// A registered server counts even if its replica is awaited, since whichever had the segment before it may still keep it.
+	if has.best < had.best && has.claimed || had.registered && has.external && !has.registered {
+		loss |= OnlyWord
+	}
+	if had.usable && !has.usable {
+		loss |= Unusable
+	}
+	if s.after.failsSome(s.served, is.Online) {
+		loss |= Barred
+	}
+	newcomer := func(id placement.ServerID) bool { return !s.was.Lists(id) }
+	if has.best == confirmed && (has.staying < had.staying || has.staying == none && !has.claimed && slices.ContainsFunc(is.Online, newcomer)) {
+		loss |= OnlyDraining
+	}
+	if had.best != none && has.best != confirmed {
+		loss |= Unconfirmed
+	}
+	return loss
+}
+
+// Confirms reports whether a running server has reported one of these replicas.
+func (f Fleet) Confirms(r Replicas) bool { return f.safety(r).best == confirmed }
+
+// AllowsUnload reports whether these replicas may stand in for a copy that is no
+// longer listed. Unloading cannot be undone, so a copy that was confirmed when
+// the change was made is not enough: it must be so now.
+//
+// An external server's word counts only for a segment that no registered server
+// lists. A segment that once had a copy gets there only by force; see [OnlyWord].
+func (f Fleet) AllowsUnload(r Replicas) bool {
+	c := f.safety(r)
+	return c.best == confirmed || c.vouched && !c.registered
+}
+
+// OnlyClaimed reports whether a segment is online on external servers, and listed on no others.
+func (f Fleet) OnlyClaimed(r Replicas) bool {
+	c := f.safety(r)
+	return c.claimed && !c.registered
 }
 
 // evidence is how well a copy is known to exist.
@@ -44,41 +114,54 @@ const (
 	confirmed
 )
 
-// Safety sums up the copies of one segment.
-type Safety struct {
+// safety sums up some replicas.
+type safety struct {
 	best    evidence // Among registered servers.
-	claimed bool     // A writer says that an external server has it online.
-	vouched bool     // One such server is not down, and has been vouched for.
-	usable  bool     // A router can query some replica.
+	staying evidence // Among those of them that are not draining.
+
+	registered, external bool // Such a server is listed, in any state.
+
+	claimed bool // A writer says that an external server has it online.
+	vouched bool // One such server is not down, and has been vouched for.
+	usable  bool // A router can query some replica.
 }
 
-// Safety weighs a segment's replicas. Those that are awaited count for nothing,
-// and neither does one that is offline on an external server: not even the
-// writer says that it is there.
-func (f Fleet) Safety(online, disabled []placement.ServerID) (c Safety) {
-	for _, id := range online {
-		server := f.Server(id)
-		usable := server.State() != placement.Down
+// safety weighs replicas. Those that are awaited are no evidence, and neither is one
+// that is offline on an external server: not even the writer says that it is there.
+func (f Fleet) safety(r Replicas) (c safety) {
+	weigh := func(server placement.Server, online bool) {
+		if server.Name == "" {
+			return
+		}
+		usable := online && server.State() != placement.Down
 		c.usable = c.usable || usable
 		if server.External {
-			c.claimed = true
+			c.external = true
+			c.claimed = c.claimed || online
 			c.vouched = c.vouched || usable && server.Attrs[vouchedLabel] != ""
-		} else {
-			c.best = max(c.best, f.evidence(server, true))
+			return
+		}
+		c.registered = true
+		if !online && !slices.Contains(r.Disabled, server.ID) {
+			return
+		}
+		e := f.evidence(server, online)
+		c.best = max(c.best, e)
+		if server.Declared != placement.Draining {
+			c.staying = max(c.staying, e)
 		}
 	}
-	for _, id := range disabled {
-		if server := f.Server(id); !server.External {
-			c.best = max(c.best, f.evidence(server, false))
-		}
+	for _, id := range r.Online {
+		weigh(f.Server(id), true)
+	}
+	for _, id := range r.Offline {
+		weigh(f.Server(id), false)
 	}
 	return c
 }
 
 func (f Fleet) evidence(server placement.Server, online bool) evidence {
 	switch {
-	case server.Name == "":
-		return none
 	case f.Holds != nil && f.Holds(server.ID):
 		return confirmed
 	case f.Holds == nil && online && server.Alive:
@@ -89,47 +172,8 @@ func (f Fleet) evidence(server placement.Server, online bool) evidence {
 	return dormant
 }
 
-// Loss is what giving some copies up would cost.
-type Loss uint8
-
-// The losses. Any but NoLoss needs force.
-const (
-	NoLoss Loss = iota
-	// OnlyWord: a writer's word would stand in for a copy that a server reported.
-	OnlyWord
-	// Unusable: the segment can be queried, and could no longer be.
-	Unusable
-	// LastCopy: no server that was given the segment would be left.
-	LastCopy
-)
-
-// Loss says what is lost in going from c to after.
-func (c Safety) Loss(after Safety) Loss {
-	switch {
-	case c.usable && !after.usable:
-		return Unusable
-	case after.best < c.best && after.claimed:
-		return OnlyWord
-	case after.best == none && c.best != none:
-		return LastCopy
-	}
-	return NoLoss
-}
-
-// Reported is true if some server was given the segment, as opposed to being
-// said to have it.
-func (c Safety) Reported() bool { return c.best != none }
-
-// Confirmed is true if a running server has reported the segment.
-func (c Safety) Confirmed() bool { return c.best == confirmed }
-
-// AllowsUnload reports whether these copies may stand in for one that is no
-// longer listed. Unloading cannot be undone, so a copy that was confirmed when
-// the change was made is not enough: it must be so now.
-func (c Safety) AllowsUnload() bool { return c.Confirmed() || c.vouched }
-
 // vouchedLabel marks an external server for whose word a writer has given up a
-// confirmed copy, with force. The unload comes a grace period later, perhaps
+// copy, with force. The unload comes a grace period later, perhaps
 // under another sequencer, so the placement has to remember that.
 const vouchedLabel = "vouched"
 
@@ -142,33 +186,4 @@ func Vouch(server placement.Server) (_ placement.Server, changed bool) {
 	maps.Copy(attrs, server.Attrs)
 	server.Attrs = attrs
 	return server, true
-}
-
-// AnyUsable reports whether a router can ask any of these servers.
-func (f Fleet) AnyUsable(ids []placement.ServerID) bool {
-	return slices.ContainsFunc(ids, func(id placement.ServerID) bool { return f.Server(id).State() != placement.Down })
-}
-
-// Crediting returns the fleet as if some servers were up. A server that is about
-// to be taken away is credited so: whatever its state, its disk may be sound.
-func (f Fleet) Crediting(ids ...placement.ServerID) Fleet {
-	return Fleet{Server: func(id placement.ServerID) placement.Server {
-		server := f.Server(id)
-		if slices.Contains(ids, id) {
-			server.Alive = true
-			server.Declared = placement.Up
-		}
-		return server
-	}}
-}
-
-// Drained returns the fleet as it will be once a server, and every other that is
-// draining, has been stopped for good.
-func (f Fleet) Drained(drained placement.ServerID) Fleet {
-	return Fleet{Server: func(id placement.ServerID) placement.Server {
-		if server := f.Server(id); id != drained && server.Declared != placement.Draining {
-			return server
-		}
-		return placement.Server{}
-	}}
 }

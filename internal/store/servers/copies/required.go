@@ -50,9 +50,16 @@ func (f Fleet) SeenBy(a Audience) Fleet {
 // Bars reports whether some routers could read from one of the servers in was, and
 // the table's requirement would leave them none of those in is.
 func (f Fleet) Bars(after Fleet, settings placement.Attrs, was, is []placement.ServerID) bool {
-	return slices.ContainsFunc(f.Audiences(settings, was), func(a Audience) bool {
-		return f.SeenBy(a).AnyUsable(was) && !after.SeenBy(a).AnyUsable(is)
-	})
+	return after.failsSome(f.served(settings, was), is)
+}
+
+// served returns the audiences that can read from one of these servers.
+func (f Fleet) served(settings placement.Attrs, ids []placement.ServerID) []Audience {
+	return slices.DeleteFunc(f.Audiences(settings, ids), func(a Audience) bool { return !f.SeenBy(a).AnyUsable(ids) })
+}
+
+func (f Fleet) failsSome(audiences []Audience, ids []placement.ServerID) bool {
+	return slices.ContainsFunc(audiences, func(a Audience) bool { return !f.SeenBy(a).AnyUsable(ids) })
 }
 
 // SplitsAllowed is [Fleet.Splits] among the servers that the table's requirement allows.
@@ -60,12 +67,6 @@ func (f Fleet) SplitsAllowed(after Fleet, settings placement.Attrs, e Edit) bool
 	return slices.ContainsFunc(f.Audiences(settings, e.Table.Holders(e.Partition, nil)), func(a Audience) bool {
 		return f.SeenBy(a).Splits(after.SeenBy(a), e)
 	})
-}
-
-// DrainBars reports whether some routers read from a server, and would be left none of
-// ids once it has gone. A loss that is only due to other servers is not held against it.
-func (f Fleet) DrainBars(after Fleet, settings placement.Attrs, drained placement.ServerID, ids []placement.ServerID) bool {
-	return slices.Contains(ids, drained) && f.Bars(after, settings, []placement.ServerID{drained}, ids)
 }
 
 // Askable says, by id, which servers are not down and may be asked for a table by some router.

@@ -118,7 +118,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 		is.Alive = false
 		c.gone = true
 	case unweighed:
-		// It is reviewed again once its progress has been weighed.
+		ses.awaitsWeighing = true
 	case ses.audit == nil && fitted:
 		// Only now is nothing that it lacks listed online.
 		peer := ses.link.peer

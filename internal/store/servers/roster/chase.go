@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/placement"
@@ -9,18 +10,15 @@ import (
 
 // chase is what a growing replica must do, beyond confirming its load, to count for a change.
 type chase struct {
-	maxLag      int64
-	rivals      []growingReplica // Those that the change wants online.
-	goal        *goal            // The latest that any ticket set, to tell writers why it is late.
-	confirmedAt time.Time
+	maxLag int64
+	rivals []growingReplica // Those that the change wants online.
+	goal   *goal            // The latest that any ticket set, to tell writers why it is late.
 }
 
 // goal is how far along the replicas of some segments were when a change set out to give one up.
 // It stays fixed. Servers report at different moments, so one that keeps pace might never be seen level.
 type goal struct {
-	segments []placement.SegmentID
 	progress int64
-	known    bool
 }
 
 // beginChases gives a chase to each of a waiter's growing loads.
@@ -46,37 +44,51 @@ func (r *Roster) beginChases(w *waiter) {
 		if len(l.StandsFor) > 0 {
 			key := &l.StandsFor[0]
 			if t.goals[key] == nil {
-				t.goals[key] = &goal{segments: l.StandsFor}
-				r.fix(t.goals[key])
+				t.goals[key] = &goal{r.furthestCopy(l.StandsFor)}
 			}
 			t.goalOf[p], p.chase.goal = t.goals[key], t.goals[key]
 		}
 	}
 }
 
-// fix sets a goal as soon as its replicas have been heard, and reports whether it is set.
-// An online replica on a server that has died counts with the last progress that it gave.
-func (r *Roster) fix(g *goal) bool {
-	if g.known {
-		return true
+// furthestCopy returns how far along any copy of these segments may be: online, offline or no
+// longer listed. One whose server is not being heard may have read on, so it counts as up to date.
+func (r *Roster) furthestCopy(ids []placement.SegmentID) (furthest int64) {
+	now := time.Now().UnixMilli()
+	silent := func(s *server) bool { return s != nil && !s.record.External && !(s.running() && s.heard()) }
+	for _, id := range ids {
+		if g := r.growing[id]; g != nil && slices.ContainsFunc(g.replicas, func(replica growingReplica) bool { return silent(r.numbered(replica.server)) }) {
+			return now
+		}
 	}
-	g.progress = 0
-	for _, id := range g.segments {
-		listed := r.growing[id]
-		if listed == nil {
-			continue
-		}
-		if _, known := r.front(id, listed.replicas); !known {
-			return false
-		}
-		for _, replica := range listed.replicas {
-			if s := r.numbered(replica.server); s != nil && replica.standing == online {
-				g.progress = max(g.progress, s.progress[id])
+	for _, s := range r.byID {
+		for i := 0; s != nil && len(s.progress) > 0 && i < len(ids); i++ {
+			progress, reported := s.progress[ids[i]]
+			if reported && silent(s) {
+				return now
 			}
+			furthest = max(furthest, progress)
 		}
 	}
-	g.known = true
-	return true
+	return furthest
+}
+
+// Keeps reports whether a server has a copy of a growing segment, listed or not. Of one that
+// has given no progress in this term that is not known. It has then been silent since the term
+// began, and does not matter if a listed replica has read past that.
+func (r *Roster) Keeps(server placement.ServerID, id placement.SegmentID) (keeps, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, g := r.numbered(server), r.growing[id]
+	if s == nil || g == nil {
+		return false, true // Either is newer than the last version applied.
+	}
+	if s.progress != nil {
+		_, keeps = s.progress[id]
+		return keeps, true
+	}
+	furthest, _ := r.front(id, g.replicas)
+	return false, r.lead != nil && furthest >= r.lead.began.UnixMilli()
 }
 
 // counts reports whether a pinned replica is confirmed and, if it is growing, has caught up.
@@ -87,29 +99,29 @@ func (t *Ticket) counts(s *server, p *pin) bool {
 // shortfall says why a growing replica that is confirmed does not count yet, or returns "".
 // The goal is nil if it stands in for none.
 func (r *Roster) shortfall(s *server, p *pin, g *goal) string {
-	const unheard = "not every replica has reported its progress yet"
-	c := p.chase
-	progress, reported := s.progress[p.id]
-	if !s.heard() || !reported && time.Since(c.confirmedAt) < progressWait {
+	progress := s.progress[p.id]
+	if !s.heard() || progress == 0 {
 		return noProgress
 	}
-	furthest, _ := r.front(p.id, c.rivals)
+	if why := r.tooFarBehind(s, p); why != "" || g == nil || progress >= g.progress {
+		return why
+	}
+	return fmt.Sprintf("it is %v behind the replica that it would stand in for", millis(g.progress-progress))
+}
+
+// tooFarBehind says why lag keeps a pinned replica from going online, or returns "".
+func (r *Roster) tooFarBehind(s *server, p *pin) string {
+	furthest, _ := r.front(p.id, p.chase.rivals)
 	if listed := r.growing[p.id]; listed != nil {
 		others, known := r.front(p.id, listed.replicas)
 		if !known {
-			return unheard
+			return "not every replica has reported its progress yet"
 		}
 		furthest = max(furthest, others)
+		// One that is online already has all of max_lag.
+		if furthest-s.progress[p.id] <= p.chase.maxLag && slices.Contains(listed.replicas, growingReplica{s.record.ID, online}) {
+			return ""
+		}
 	}
-	switch why := lagOf(progress, furthest, c.maxLag); {
-	case why != "" || g == nil:
-		return why
-	case !r.fix(g):
-		return unheard
-	case progress >= g.progress:
-		return ""
-	case progress == 0:
-		return noProgress
-	}
-	return fmt.Sprintf("it is %v behind the replica that it would stand in for", millis(g.progress-progress))
+	return lagOf(s.progress[p.id], furthest, p.chase.maxLag)
 }

@@ -58,7 +58,7 @@ func (r *Roster) follow(ses *session, table string, seg *placement.Segment, to s
 			ses.noteProblem(seg.ID, p.Problem)
 		}
 	}
-	r.adopt(ses, seg.ID)
+	r.adoptIfShown(ses, table, seg)
 	// The server remembers this version, to notice a store that has forgotten it.
 	// It is read first because an atomic store for each replica would slow a large change.
 	if version := r.snapshot.Version(); confirmed && pinned && ses.link.committed.Load() != version && r.lead.ctx.Err() == nil {

@@ -1,0 +1,118 @@
+package ops
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// A segment's successors are what a replace or a switch adds in its place. Once it is
+// dropped nothing ties them together, and its servers unload it without question.
+// So a successor may lose nothing at all, and this is the only check.
+
+// successorLoss says why a segment cannot succeed those that lose this much by it.
+func successorLoss(loss copies.Loss, table, name string) error {
+	switch {
+	case loss.Has(copies.Unconfirmed | copies.OnlyWord):
+		return fmt.Errorf("segment %q would replace confirmed copies, and no server has confirmed it", name)
+	case loss.Has(copies.Unusable):
+		return fmt.Errorf("segment %q would replace data that can be queried, and has no usable replica", name)
+	case loss.Has(copies.Barred):
+		return fmt.Errorf("segment %q would have no usable replica in a zone or tier that table %q requires", name, table)
+	case loss.Has(copies.OnlyDraining):
+		return errOnlyDraining(name)
+	}
+	return nil
+}
+
+// checkReplaces judges what each replace adds against all that it succeeds, through earlier ones too.
+func (j judge) checkReplaces() (op int, _ error) {
+	succeeded := map[*slot]copies.Replicas{}
+	for i, o := range j.change.ops {
+		replace, ok := o.(*replaceOp)
+		if !ok || len(replace.drop) == 0 {
+			continue
+		}
+		t := j.byName[replace.table]
+		var was copies.Replicas
+		for _, name := range replace.drop {
+			s := t.slots[name]
+			was = was.With(succeeded[s])
+			if s.existed {
+				was = was.With(copies.Of(&s.before))
+			}
+		}
+		stake := j.trade(t).Stake(was)
+		for _, line := range replace.add {
+			s := t.slots[line.Name]
+			succeeded[s] = was
+			if !s.exists {
+				continue
+			}
+			is := copies.Of(new(j.outcome(s)))
+			loss := stake.Loss(is)
+			// Under a local zone, a late load must not leave out a zone that the writer named.
+			if j.after.Bars(j.after, t.settings, s.now.Online, is.Online) {
+				loss |= copies.Barred
+			}
+			if err := successorLoss(loss, t.name, line.Name); err != nil {
+				return i, err
+			}
+		}
+	}
+	return 0, nil
+}
+
+// checkGeneration judges what a switch brings. In one that is whole, each segment succeeds all
+// that go. In another it succeeds the names that go, and is a put for the segment of its own name.
+func (j judge) checkGeneration(t *table, shown *placement.Table) error {
+	var all copies.Replicas
+	shown.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
+		for _, g := range b.Groups {
+			all = all.With(copies.OfGroup(b, g))
+		}
+		return true
+	})
+	everything := j.trade(t).Stake(all)
+	dropped := sync.OnceValue(func() copies.Stake {
+		stays := func(name string) bool {
+			_, found := t.base.Lookup(name)
+			return found
+		}
+		var was copies.Replicas
+		for s := range shown.Besides(t.base) {
+			if j.change.Stage.Whole || !stays(s.Name) {
+				was = was.With(copies.Of(s))
+			}
+		}
+		return j.trade(t).Stake(was)
+	})
+	var err error
+	t.base.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
+		for _, g := range b.Groups {
+			is := copies.OfGroup(b, g)
+			// Nearly always it could stand in for the whole table, which spares finding out what goes.
+			if everything.Loss(is) == 0 {
+				continue
+			}
+			for i := int(g.From); i < int(g.To) && err == nil; i++ {
+				if s := b.Segment(i); !shown.Has(&s) {
+					err = j.checkArrival(t, &s, shown, dropped())
+				}
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (j judge) checkArrival(t *table, s *placement.Segment, shown *placement.Table, dropped copies.Stake) error {
+	// Whether draining servers may have it alone depends on its own name's, below.
+	if err := successorLoss(dropped.Loss(copies.Of(s))&^copies.OnlyDraining, t.name, s.Name); err != nil {
+		return err
+	}
+	old, _ := shown.Lookup(s.Name)
+	return j.segmentLoss(j.trade(t).Loss(copies.Of(&old), copies.Of(s)), t, s)
+}
