@@ -27,11 +27,14 @@ func (s *slot) givesUp() bool {
 		slices.ContainsFunc(s.before.Online, unlisted) || slices.ContainsFunc(s.before.Offline, unlisted)
 }
 
+// maySplit reports whether the change may leave a server without all of the segment's partition.
+func (s *slot) maySplit() bool { return s.givesUp() || s.exists && !s.existed }
+
 // restOnPartitions notes that the verdict depends on segments that the change
 // does not name. Otherwise two moves could each count on the other's server.
 func (d *Draft) restOnPartitions() {
 	d.sweeping = d.sweeping || slices.ContainsFunc(d.slots, func(s *slot) bool {
-		return copies.NeedsWholePartitions(s.table.settings) && s.givesUp()
+		return copies.NeedsWholePartitions(s.table.settings) && s.maySplit()
 	})
 }
 
@@ -170,9 +173,7 @@ func (j judge) firstExternal(s *placement.Segment) string {
 	return j.serverByID(ids[i]).Name
 }
 
-// checkPartitions looks at each partition of t in which a copy is given up. One
-// that is only added to is left alone: holding up new data would cost more than
-// the refused queries that show the writer's mistake.
+// checkPartitions looks at each partition of t in which a copy is given up, or a segment added.
 func (j judge) checkPartitions(t *table) (op int, _ error) {
 	if t.dropped || j.change.fills() || !copies.NeedsWholePartitions(t.settings) {
 		return 0, nil
@@ -182,7 +183,7 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 		if edits[partition] == nil {
 			edits[partition] = &copies.Edit{Table: t.base, Partition: partition}
 		}
-		if s.givesUp() && partition != placement.NoPartition {
+		if s.maySplit() && partition != placement.NoPartition {
 			blamed[partition] = max(blamed[partition], s.op)
 		}
 		return edits[partition]

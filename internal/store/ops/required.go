@@ -14,13 +14,19 @@ import (
 // ask. So a change of either can strand segments that it does not name. Both are rare,
 // and read the whole table, as a drain does.
 
+// relabels reports whether the change gives a server another zone or tier. Any table may come to require the old one.
+func (d *Draft) relabels() bool {
+	for id, s := range d.servers {
+		if old, known := d.head.Server(id); known && (old.Attrs["zone"] != s.Attrs["zone"] || old.Attrs["tier"] != s.Attrs["tier"]) {
+			return true
+		}
+	}
+	return false
+}
+
 // barrable returns the tables in which the change may bar a replica that could be asked.
 func (d *Draft) barrable() (names []string) {
-	relabels := false
-	for id, s := range d.servers {
-		old, known := d.head.Server(id)
-		relabels = relabels || known && (old.Attrs["zone"] != s.Attrs["zone"] || old.Attrs["tier"] != s.Attrs["tier"])
-	}
+	relabels := d.relabels()
 	if relabels {
 		for t := range d.head.Tables() {
 			if d.byName[t.Name()] == nil && plan.RequirementOf(t.Settings()) != (plan.Requirement{}) {
