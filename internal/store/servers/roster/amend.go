@@ -42,7 +42,7 @@ type reviewed struct {
 	up, gone bool
 }
 
-func (r *Roster) amendLoop(ctx context.Context, l *lead, commit Commit, tasks *sync.WaitGroup) {
+func (r *Roster) amendLoop(ctx context.Context, l *lead, tasks *sync.WaitGroup) {
 	for full := false; ; {
 		select {
 		case <-ctx.Done():
@@ -54,7 +54,7 @@ func (r *Roster) amendLoop(ctx context.Context, l *lead, commit Commit, tasks *s
 			return
 		}
 		a := new(amendment)
-		version, err := commit(ctx, Writer, func(head *placement.Snapshot) (*placement.Delta, error) {
+		version, err := l.commit(ctx, Writer, func(head *placement.Snapshot) (*placement.Delta, error) {
 			return r.amend(l, a, head), nil
 		})
 		if leavers := r.amended(l, a, err == nil); len(leavers) > 0 {
@@ -74,7 +74,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 	if r.lead != l { // The term is over.
 		return nil
 	}
-	*a = amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit}
+	*a = newAmendment(head)
 	even := r.amendGrowing(l, a)
 	for s := range l.unsure {
 		// A server that returns must not be marked up with replicas that are online and behind.
@@ -85,6 +85,15 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 			signal(l.wakeAmend) // The rest goes in the next one.
 		}
 	}
+	return a.finish()
+}
+
+func newAmendment(head *placement.Snapshot) amendment {
+	return amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit}
+}
+
+// finish returns the amendment's delta, or nil if it changes nothing.
+func (a *amendment) finish() *placement.Delta {
 	for table, segments := range a.segments {
 		t := placement.TableDelta{Name: table}
 		for _, seg := range segments {

@@ -38,3 +38,17 @@ func TestAStandInIsHeldToItsGoalWhicheverTicketOrderedIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriterThatDeclaresAServerIsAnsweredOnceLaggardsAreWeighed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scenario{world: newWorld(), t: t, writers: map[string]*writer{}}
+		s.elect()
+		defer s.resign()
+		s.settle()
+		s.run(`send w {"op":"add","table":"t","segment":"s","replicas":["a"]}`)
+		s.run(`send w {"op":"server","server":"a","state":"up"}`)
+		if got := s.reweighed.Load(); got != 1 {
+			t.Errorf("laggards were weighed %d times, want once, for the second change", got)
+		}
+	})
+}
