@@ -55,7 +55,7 @@ func (r *Roster) beginChases(w *waiter) {
 // longer listed. One whose server is not being heard may have read on, so it counts as up to date.
 func (r *Roster) furthestCopy(ids []placement.SegmentID) (furthest int64) {
 	now := time.Now().UnixMilli()
-	silent := func(s *server) bool { return s != nil && !s.record.External && !(s.running() && s.heard()) }
+	silent := func(s *server) bool { return s != nil && !s.record.External && (!s.running() || !s.heard()) }
 	for _, id := range ids {
 		if g := r.growing[id]; g != nil && slices.ContainsFunc(g.replicas, func(replica growingReplica) bool { return silent(r.numbered(replica.server)) }) {
 			return now
