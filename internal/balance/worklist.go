@@ -36,6 +36,7 @@ const (
 	notWhole
 	tooFewServers
 	lastInZone
+	keptOutside
 	cannotLoad
 	unconfirmed
 	refused
