@@ -15,14 +15,16 @@ import (
 // segment before and after, so no op needs a check of its own.
 
 // givesUp reports whether the change may give a copy up: it drops the segment,
-// or gives it other servers, content or partition. Only to switch listed
-// replicas off or on says just what it means, and is not questioned.
+// or gives it other servers, content or partition. So may a line that puts others online.
+// A replica op, or a line that switches them all off, says just what it means, and is not questioned.
 func (s *slot) givesUp() bool {
 	if !s.existed || !s.exists {
 		return s.existed
 	}
 	unlisted := func(id placement.ServerID) bool { return !lists(&s.now, id) }
+	offline := func(id placement.ServerID) bool { return !slices.Contains(s.now.Online, id) }
 	return !s.sameContent() || s.before.Partition != s.now.Partition ||
+		s.put && len(s.now.Online) > 0 && slices.ContainsFunc(s.before.Online, offline) ||
 		len(s.before.Online)+len(s.before.Offline) != len(s.now.Online)+len(s.now.Offline) ||
 		slices.ContainsFunc(s.before.Online, unlisted) || slices.ContainsFunc(s.before.Offline, unlisted)
 }

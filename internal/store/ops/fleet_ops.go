@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -36,6 +37,9 @@ func (o *serverOp) apply(d *Draft) error {
 		s = placement.Server{ID: d.nextServer, Name: o.name, External: true}
 		d.nextServer++
 	}
+	if err := o.checkOwn(s); err != nil {
+		return err
+	}
 	if o.state != nil {
 		s.Declared = *o.state
 	}
@@ -44,6 +48,22 @@ func (o *serverOp) apply(d *Draft) error {
 	}
 	s.Attrs = merged(s.Attrs, o.labels)
 	d.setServer(s)
+	return nil
+}
+
+// checkOwn refuses to change what a server says of itself, which the roster would put back.
+func (o *serverOp) checkOwn(s placement.Server) error {
+	if s.External {
+		return nil
+	}
+	if o.address != nil && *o.address != s.Address {
+		return fmt.Errorf("server %q gives its own address; restart it with another", s.Name)
+	}
+	for _, key := range slices.Sorted(maps.Keys(o.labels)) {
+		if labels.Given(s.Attrs, key) && o.labels[key] != s.Attrs[key] {
+			return fmt.Errorf("server %q gives its own %s, %q; restart it with another, or with none", s.Name, key, s.Attrs[key])
+		}
+	}
 	return nil
 }
 

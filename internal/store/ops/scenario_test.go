@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -28,6 +29,7 @@ import (
 //	> digests 1 2 what a, b and so on report of every load from now on
 //	> stop a      the server is no longer alive
 //	> keeps a yes whether it reports every growing segment: yes, no or unknown
+//	> gives a k v the server gives itself this label
 //	> start a     it is alive again
 //	> lose a      its replicas in table t are awaited, as after the loss of its disk
 type scenario struct {
@@ -76,6 +78,12 @@ func (s *scenario) run(command string) string {
 	case "keeps":
 		name, answer, _ := strings.Cut(rest, " ")
 		s.keeps[name] = answer
+		return ""
+	case "gives":
+		words := strings.Fields(rest)
+		server, _ := s.head.ServerByName(words[0])
+		server.Attrs = labels.Giving(server.Attrs, map[string]string{words[1]: words[2]})
+		s.setServer(server)
 		return ""
 	case "lose":
 		s.lose(rest)

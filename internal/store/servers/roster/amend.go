@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -75,10 +76,13 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 		return nil
 	}
 	*a = newAmendment(head)
+	r.doubtLeavers(l)
 	even := r.amendGrowing(l, a)
 	for s := range l.unsure {
-		// A server that returns must not be marked up with replicas that are online and behind.
-		unweighed := s.session != nil && !s.record.Alive && r.listingOf(s).growing > 0 && (!s.session.weighed || !even)
+		// A server that returns must not be marked up with replicas that are online and behind,
+		// nor one that leaves marked down before the laggards that will answer for it are online.
+		unweighed := s.session != nil && r.listingOf(s).growing > 0 &&
+			(!s.record.Alive && !s.session.leaving && (!s.session.weighed || !even) || s.record.Alive && s.session.leaving && !even)
 		if a.review(s, l.cold, unweighed) {
 			delete(l.unsure, s)
 		} else {
@@ -123,11 +127,11 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 		is.Alive = false
 	case ses == nil:
 		// Between sessions nothing new is known. Only silence makes it dead.
+	case unweighed:
+		ses.awaitsWeighing = true
 	case ses.leaving:
 		is.Alive = false
 		c.gone = true
-	case unweighed:
-		ses.awaitsWeighing = true
 	case ses.audit == nil && fitted:
 		// Only now is nothing that it lacks listed online.
 		peer := ses.link.peer
@@ -136,10 +140,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 		is.Address = peer.Address
 		is.Alive = true
 		is.External = false
-		// Labels that a writer set stay, unless the server gives the same one.
-		is.Attrs = placement.Attrs{}
-		maps.Copy(is.Attrs, was.Attrs)
-		maps.Copy(is.Attrs, peer.Attrs)
+		is.Attrs = labels.Giving(was.Attrs, peer.Attrs)
 		if !listed {
 			is.ID = a.nextID
 			a.nextID++
