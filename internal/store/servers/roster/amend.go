@@ -132,6 +132,8 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	case ses.leaving:
 		is.Alive = false
 		c.gone = true
+	case !listed && a.nextID > placement.MaxServerID:
+		// No id is left for it, and every other server's news shares this delta.
 	case ses.audit == nil && fitted:
 		// Only now is nothing that it lacks listed online.
 		peer := ses.link.peer
