@@ -122,8 +122,9 @@ func (p *Parser) settings() (map[string]string, error) {
 			settings[key], err = "", d.Null()
 		case jx.Number:
 			var n jx.Num
-			n, err = d.Num()
-			settings[key] = n.String()
+			if n, err = d.Num(); err == nil {
+				settings[key], err = n.String(), checkText(n)
+			}
 		default:
 			settings[key], err = p.text()
 		}
