@@ -147,13 +147,21 @@ func startOfLastBatch(entries []logentry.Entry) int {
 // from returns the delta that takes now back to p.
 func (p *Past) from(now *placement.Snapshot) *placement.Delta {
 	d := new(placement.Delta)
+	var restored []placement.Server
 	for id, old := range p.Servers {
-		if old != nil {
-			d.Servers = append(d.Servers, *old)
-		} else if _, ok := now.Server(id); ok && p.through == nil { // Until the last page, segments may list it.
+		switch later, listed := now.Server(id); {
+		case old != nil:
+			restored = append(restored, *old)
+		case listed && p.through == nil:
 			d.Retire = append(d.Retire, id)
+		case listed:
+			// Until the last page, segments may list it. But a server that comes back may
+			// need its name, so it takes one that is not UTF-8, as every writer's is.
+			later.Name = fmt.Sprint("\xff", id)
+			d.Servers = append(d.Servers, later)
 		}
 	}
+	d.Servers = append(d.Servers, restored...)
 	tables := map[string]*placement.TableDelta{}
 	for name, settings := range p.Tables {
 		tables[name] = &placement.TableDelta{Name: name, Drop: settings == nil, Settings: settings}
