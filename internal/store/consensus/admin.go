@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +23,10 @@ const (
 	addPath     = "/member/add"
 	removePath  = "/member/remove"
 )
+
+// stoppedAfter is how long a member must be silent before its seat is given away. A stopped
+// process is known at once, by its closed port, so only a machine that is gone takes this long.
+const stoppedAfter = 10 * time.Second
 
 var errExternal = errors.New("this store uses an external etcd, whose members are managed with its own tools")
 
@@ -112,16 +115,19 @@ func (m *Member) replace(ctx context.Context, req seatRequest) error {
 	if err := req.check(m.cfg.Network); err != nil {
 		return err
 	}
-	all := m.list(ctx)
-	if !slices.ContainsFunc(all, func(i Info) bool { return i.Name == req.Name }) {
+	addresses := m.directory()
+	old, known := addresses[req.Name]
+	if !known {
 		return fmt.Errorf("the store has no member named %q", req.Name)
 	}
-	for _, i := range all {
-		if i.Name == req.Name && i.State == string(running) {
-			return fmt.Errorf("%s is still running at %s: stop it first", i.Name, i.URL)
+	for name, a := range addresses {
+		if name != req.Name && (a.PeerURL == req.PeerURL || a.URL == req.URL) {
+			return fmt.Errorf("that address is in use by %s", name)
 		}
-		if i.Name != req.Name && (i.PeerURL == req.PeerURL || i.URL == req.URL) {
-			return fmt.Errorf("that address is in use by %s", i.Name)
+	}
+	for _, r := range surveyWithin(ctx, stoppedAfter, m.report(), map[string]string{req.Name: old.PeerURL}, m.clientOf) {
+		if r.Name == req.Name && r.State == running {
+			return fmt.Errorf("%s is still running at %s: stop it first", r.Name, old.URL)
 		}
 	}
 	e := m.running()
