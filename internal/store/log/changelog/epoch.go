@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -52,19 +51,20 @@ func (l *Log) Restore(ctx context.Context, version, firstID uint64, content io.W
 		return err
 	}
 	for {
-		now, err := l.read(ctx, l.get(headKey), l.get(idsKey))
+		now, err := l.read(ctx, l.get(headKey), l.get(idsKey), l.get(idsCopyKey))
 		if err != nil {
 			return err
 		}
 		if head, err := decode[logentry.Position](now[0]); err == nil && head.Version >= version {
 			return fmt.Errorf("%w: it is at version %d, not below %d", ErrConflict, head.Version, version)
 		}
-		if next, err := decode[uint64](now[1]); err == nil {
-			firstID = max(firstID, next)
+		idsUnchanged := l.unchanged(idsKey, now[1])
+		if next, unchanged, err := l.decodeIDs(now[1], now[2]); err == nil {
+			firstID, idsUnchanged = max(firstID, next), unchanged
 		}
 		ops := append(l.begin(version, firstID), l.put(checkpointKey, checkpoint{At: start, Blob: b.blob}), b.keep)
 		resp, err := l.etcd.Txn(ctx).If(b.intact, l.unchanged(headKey, before[0])).Then(clientv3.OpTxn(
-			when(l.unchanged(idsKey, now[1])), ops, nil)).Commit()
+			when(idsUnchanged), ops, nil)).Commit()
 		switch {
 		case err != nil:
 			return err
@@ -78,9 +78,7 @@ func (l *Log) Restore(ctx context.Context, version, firstID uint64, content io.W
 
 func (l *Log) begin(version, firstID uint64) []clientv3.Op {
 	start := logentry.Genesis(l.identity, version)
-	return []clientv3.Op{
-		l.put(epochKey, epoch{Format, version}), l.put(headKey, start), l.put(oldestKey, start), l.put(idsKey, firstID),
-	}
+	return append(l.putIDs(firstID), l.put(epochKey, epoch{Format, version}), l.put(headKey, start), l.put(oldestKey, start))
 }
 
 // unchanged holds while key is as it was in seen, present or not.
@@ -90,26 +88,4 @@ func (l *Log) unchanged(key string, seen *clientv3.GetResponse) clientv3.Cmp {
 		revision = seen.Kvs[0].ModRevision
 	}
 	return clientv3.Compare(clientv3.ModRevision(l.prefix+key), "=", revision)
-}
-
-// NextID returns the first segment id that nobody has reserved.
-func (l *Log) NextID(ctx context.Context) (uint64, error) { return load[uint64](ctx, l, idsKey) }
-
-// ReserveIDs returns the first of n segment ids that no other call, in this
-// epoch or another, is given. Ids start at 1.
-func (l *Log) ReserveIDs(ctx context.Context, n uint64) (first uint64, err error) {
-	for {
-		if first, err = l.NextID(ctx); err != nil {
-			return 0, err
-		}
-		if n > math.MaxUint64-first {
-			return 0, fmt.Errorf("cannot reserve %d segment ids after %d", n, first)
-		}
-		switch err := l.commit(ctx, when(l.holds(idsKey, first)), l.put(idsKey, first+n)); {
-		case err == nil:
-			return first, nil
-		case !errors.Is(err, ErrConflict):
-			return 0, err
-		}
-	}
 }

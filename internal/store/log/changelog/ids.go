@@ -1,0 +1,66 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// NextID returns the first segment id that nobody has reserved.
+func (l *Log) NextID(ctx context.Context) (uint64, error) {
+	next, _, err := l.readIDs(ctx)
+	return next, err
+}
+
+// ReserveIDs returns the first of n segment ids that no other call, in this
+// epoch or another, is given. Ids start at 1.
+func (l *Log) ReserveIDs(ctx context.Context, n uint64) (uint64, error) {
+	for {
+		first, unchanged, err := l.readIDs(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if n > math.MaxUint64-first {
+			return 0, fmt.Errorf("cannot reserve %d segment ids after %d", n, first)
+		}
+		switch err := l.commit(ctx, when(unchanged), l.putIDs(first+n)...); {
+		case err == nil:
+			return first, nil
+		case !errors.Is(err, ErrConflict):
+			return 0, err
+		}
+	}
+}
+
+func (l *Log) putIDs(next uint64) []clientv3.Op {
+	return []clientv3.Op{l.put(idsKey, next), l.put(idsCopyKey, next)}
+}
+
+func (l *Log) readIDs(ctx context.Context) (next uint64, unchanged clientv3.Cmp, err error) {
+	got, err := l.read(ctx, l.get(idsKey), l.get(idsCopyKey))
+	if err != nil {
+		return 0, unchanged, err
+	}
+	return l.decodeIDs(got[0], got[1])
+}
+
+// decodeIDs returns the count, and a condition that holds until it is next written.
+//
+// etcd's database has no checksums, and no hash covers the count, so it is kept twice. The
+// higher one is safe whichever is damaged. Each member judges a condition by its own database,
+// so the condition is on the revision, which they all agree on, and the next write mends the damage.
+func (l *Log) decodeIDs(count, spare *clientv3.GetResponse) (next uint64, unchanged clientv3.Cmp, err error) {
+	next, err = decode[uint64](count)
+	if len(count.Kvs) == 0 || len(spare.Kvs) == 0 || count.Kvs[0].ModRevision != spare.Kvs[0].ModRevision {
+		// A build that keeps no copy wrote last, or else it is a revision that is damaged.
+		return next, l.holds(idsKey, next), err
+	}
+	copied, copyErr := decode[uint64](spare)
+	if err != nil && copyErr != nil {
+		return 0, unchanged, err
+	}
+	return max(next, copied), l.unchanged(idsKey, count), nil
+}
