@@ -3,14 +3,15 @@ package httpx
 import (
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 )
 
 // Resume returns conn with bytes already taken from it put back in front.
 func Resume(conn net.Conn, unread []byte) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
-		return resumedTLS{&resumed{conn, unread}, secure}
+		return resumedTLS{&resumed{Conn: conn, unread: unread}, secure}
 	}
-	return &resumed{conn, unread}
+	return &resumed{Conn: conn, unread: unread}
 }
 
 // Suspend undoes [Resume], and returns the bytes that are still unread. Any
@@ -49,10 +50,16 @@ func CloseWrite(conn net.Conn) error {
 
 type resumed struct {
 	net.Conn
-	unread []byte
+	unread  []byte
+	watched atomic.Bool // See [NoticeHangUps].
 }
 
 func (c *resumed) Read(p []byte) (int, error) {
+	if len(p) == 1 && c.watched.Load() {
+		if err := c.readAhead(); err != nil {
+			return 0, err
+		}
+	}
 	if len(c.unread) == 0 {
 		return c.Conn.Read(p)
 	}

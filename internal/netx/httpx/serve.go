@@ -30,6 +30,7 @@ func Serve(ctx context.Context, l net.Listener, h http.Handler, drain time.Durat
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       IdleTimeout,
+		ConnContext:       rememberConn,
 		ConnState:         trackIdle,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn), // Handlers' panics arrive here.
