@@ -97,14 +97,16 @@ func (l Layout) OfKeys(dst []int32, keys []string) ([]int32, error) {
 		dst = append(dst, p)
 	}
 	for _, former := range l.Former {
-		if !former.Function.Known() {
+		// A key is spelt for the current function, so one that reads spellings in another way cannot place it.
+		if !former.Function.Known() || former.Function.hexKeys != l.Function.hexKeys {
 			return dst[:start], nil
 		}
 		for _, key := range keys {
-			// No segment of that scheme holds a key that its function cannot take.
-			if p, err := former.Function.Of(key, former.Count); err == nil {
-				dst = append(dst, p)
+			p, err := former.Function.Of(key, former.Count)
+			if err != nil { // Its producer may have put such a key anywhere.
+				return dst[:start], nil
 			}
+			dst = append(dst, p)
 		}
 	}
 	return dst, nil
@@ -122,6 +124,9 @@ const maxWidened = 1 << 16
 func (l Layout) Widen(dst, partitions []int32) []int32 {
 	if len(l.Former) == 0 || len(partitions) == 0 {
 		return append(dst, partitions...)
+	}
+	if l.Count == 0 { // Newer segments may have any number, by any rule.
+		return dst
 	}
 	divisor := l.Count
 	for _, former := range l.Former {

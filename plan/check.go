@@ -20,11 +20,14 @@ func checkRouting(settings placement.Attrs) error {
 			return fmt.Errorf("%s %q is not 1 to %d tiers with only commas between", SettingRequireTier, list, maxTiers)
 		}
 	}
-	var badBoundary error
-	if text, set := settings[SettingBoundary]; set {
-		_, badBoundary = parseBoundary(text)
+	for _, key := range []string{SettingBoundary, SettingWholeFrom} {
+		if text, set := settings[key]; set {
+			if _, err := parseTime(key, text); err != nil {
+				return err
+			}
+		}
 	}
 	_, badLag := parseLength(settings, SettingBoundaryLag, 0)
 	_, badSlack := parseLength(settings, SettingEndSlack, 0)
-	return cmp.Or(badBoundary, badLag, badSlack)
+	return cmp.Or(badLag, badSlack)
 }

@@ -13,7 +13,7 @@ import (
 type expiry struct {
 	cutoff   int64
 	segments map[placement.SegmentID]bool
-	// needed reports whether a hybrid table has no other copy of a segment's rows. It
+	// needed reports whether a segment is not due after all, or a hybrid table has no other copy of its rows. It
 	// goes by the planner's newest snapshot, since a drop may wait long in the queue.
 	needed func(*placement.Segment) bool
 	// held says why some that look old enough were not included.
@@ -45,7 +45,14 @@ func (p *Planner) Expire(now time.Time, force bool) {
 			continue
 		}
 		t.expiry = expiry{cutoff: retention.Cutoff(t.now, t.Retention, now), segments: map[placement.SegmentID]bool{}}
-		t.expiry.needed = func(s *placement.Segment) bool { return retention.AwaitsHistory(p.snapshot, t.now.Name(), s, now) }
+		cutoff, of := t.expiry.cutoff, t.now
+		t.expiry.needed = func(s *placement.Segment) bool {
+			// The newest data may have been a mistake, and be gone. Only an earlier cutoff counts, as a later one has met no guard.
+			if of != t.now {
+				cutoff, of = retention.Cutoff(t.now, t.Retention, now), t.now
+			}
+			return !retention.EndedBy(s, cutoff) || retention.AwaitsHistory(p.snapshot, t.now.Name(), s, now)
+		}
 		var names []string
 		for s := range t.now.Select(placement.Filter{Start: retention.Earliest, End: t.expiry.cutoff}) {
 			if retention.EndedBy(&s, t.expiry.cutoff) && !t.expiry.needed(&s) {

@@ -5,6 +5,8 @@ package retention
 import (
 	"time"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -19,8 +21,8 @@ func EndedBy(s *placement.Segment, cutoff int64) bool { return Earliest < s.End 
 // AwaitsHistory reports whether s is in the live half of a hybrid table whose history
 // has not taken over its rows.
 func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segment, now time.Time) bool {
-	for _, hybrid := range snapshot.TablesSetTo(plan.SettingLiveTable, table) {
-		settings := snapshot.Table(hybrid).Settings()
+	for _, name := range snapshot.TablesSetTo(plan.SettingLiveTable, table) {
+		settings := snapshot.Table(name).Settings()
 		history := snapshot.Table(settings[plan.SettingHistoryTable])
 		boundary, err := plan.Boundary(settings, history, snapshot.Table(table))
 		if err != nil || s.End > boundary {
@@ -28,11 +30,35 @@ func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segm
 		}
 		// A period that the history skipped may yet be built from these rows, unless
 		// the history would not keep it either.
-		if !history.Overlaps(s.Start, s.End) && !isPastRetention(history, s, now) {
+		if !hasTakenOver(snapshot, history, snapshot.Table(table), s) && !isPastRetention(history, s, now) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasTakenOver reports whether a history has all of a live segment's time, in copies that may stand in for it.
+func hasTakenOver(snapshot *placement.Snapshot, history, live *placement.Table, s *placement.Segment) (found bool) {
+	span := hybrid.Span{Start: s.Start, End: s.End}
+	cover, fleet := hybrid.NewCover(history, live, span), copies.FleetOf(snapshot)
+	if _, lacking := cover.Gap(s.Partition, span); lacking {
+		return false
+	}
+	for successor := range history.Select(cover.Filter(s.Partition, span)) {
+		if successor.Growing {
+			continue
+		}
+		if !standsIn(fleet, &successor, s) {
+			return false
+		}
+		found = true
+	}
+	return found
+}
+
+// standsIn reports whether routers can read a successor, and giving s up for it loses nothing.
+func standsIn(fleet copies.Fleet, successor, s *placement.Segment) bool {
+	return fleet.AnyUsable(successor.Online) && copies.Trade{Before: fleet, After: fleet}.Loss(copies.Of(s), copies.Of(successor)) == 0
 }
 
 func isPastRetention(t *placement.Table, s *placement.Segment, now time.Time) bool {

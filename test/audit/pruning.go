@@ -148,7 +148,11 @@ func (h hybrid) boundary() (at int64, found bool) {
 		lag = 24 * time.Hour
 	}
 	slack, _ := time.ParseDuration(h.endSlack)
-	return max(end-(slack+lag).Milliseconds(), min(end, startOf(h.live))), true
+	wholeFrom, err := strconv.ParseInt(h.values["whole_from"], 10, 64)
+	if err != nil || len(h.live) == 0 {
+		wholeFrom = startOf(h.live)
+	}
+	return max(end-(slack+lag).Milliseconds(), min(end, wholeFrom)), true
 }
 
 // startOf returns the least start in a live table. A segment with no range counts only if all are such.

@@ -85,6 +85,11 @@ func replay(r *record) *checker {
 		} else if t := c.taskOf(entry); t != nil {
 			c.perform(t, entry)
 		}
+		for table, values := range entry.Settings {
+			if now := c.settings[table].at(c.head); now.values["whole_from"] != values["whole_from"] {
+				set(c.settings, table, c.head, now.with(map[string]string{"whole_from": values["whole_from"]}))
+			}
+		}
 		for _, k := range entry.Remove {
 			set(c.logged, k, c.head, nil)
 		}

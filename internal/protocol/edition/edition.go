@@ -17,6 +17,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // Edition numbers what a build understands. Later ones understand all of the earlier.
@@ -26,7 +27,8 @@ type Edition uint64
 const (
 	First   Edition = 1 // 00c2b0e
 	Second  Edition = 2 // abcc96d
-	Current Edition = 3
+	Third   Edition = 3 // a98e576
+	Current Edition = 4
 )
 
 // Need is the earliest edition that reads something rightly.
@@ -46,15 +48,15 @@ func OfDelta(d *placement.Delta) (need Need) {
 	for i := range d.Tables {
 		td := &d.Tables[i]
 		if placement.IsStaged(td.Name) {
-			need.raise(Current, "an import or revert of over 1 MiB, which is staged beside table %q", placement.TableOf(td.Name))
+			need.raise(Third, "an import or revert of over 1 MiB, which is staged beside table %q", placement.TableOf(td.Name))
 			continue
 		}
 		need.includeSettings(td.Name, td.Settings)
 		if slices.ContainsFunc(td.Put, hasSize) {
-			need.raise(Current, "a segment's bytes in table %q", td.Name)
+			need.raise(Third, "a segment's bytes in table %q", td.Name)
 		}
 		if slices.ContainsFunc(td.Put, isGrowing) {
-			need.raise(Current, "a growing segment in table %q", td.Name)
+			need.raise(Third, "a growing segment in table %q", td.Name)
 		}
 		if slices.ContainsFunc(td.Put, hasOrigin) {
 			need.raise(Second, "a segment's content, uri or digest in table %q", td.Name)
@@ -76,9 +78,32 @@ func OfSnapshot(s *placement.Snapshot, tables []string) (need Need) {
 	for t := range s.Tables() {
 		if len(tables) == 0 || slices.Contains(tables, t.Name()) {
 			need.includeSettings(t.Name(), t.Settings())
+			need.includeBoundary(s, t)
 		}
 	}
 	return need
+}
+
+// includeBoundary allows for editions that work a hybrid table's boundary out in another way. They
+// are needed only while that gives another time, so that most tables can be read throughout an upgrade.
+func (n *Need) includeBoundary(s *placement.Snapshot, t *placement.Table) {
+	historyName, liveName, hybrid := plan.HalvesOf(t.Settings())
+	if !hybrid || t.Settings()[plan.SettingBoundary] != "" {
+		return
+	}
+	history, live := s.Table(historyName), s.Table(liveName)
+	boundary, err := plan.Boundary(t.Settings(), history, live)
+	if err != nil || history.Len() == 0 {
+		return
+	}
+	if lagged, _ := plan.LaggedEnd(t.Settings(), history); lagged != boundary {
+		n.raise(Third, "the boundary of hybrid table %q, which its live table's start sets", t.Name())
+	}
+	guessing := maps.Clone(t.Settings())
+	delete(guessing, plan.SettingWholeFrom)
+	if guessed, _ := plan.Boundary(guessing, history, live); guessed != boundary {
+		n.raise(Current, "the boundary of hybrid table %q, which %s sets", t.Name(), plan.SettingWholeFrom)
+	}
 }
 
 func (n *Need) includeSettings(table string, settings placement.Attrs) {
@@ -100,15 +125,20 @@ func OfSetting(name, value string) Edition {
 	case "policy":
 		return editionIf(slices.Contains([]string{"fewest_servers", "balanced", "strict_groups"}, value), First)
 	case "partition_function":
-		return editionIf(secondHasFunction(value), First)
+		return ofFunction(value, First)
 	case "partition_former":
-		unknown := func(scheme string) bool {
+		need := Second
+		for scheme := range strings.FieldsSeq(value) {
 			function, _, _ := strings.Cut(scheme, "/")
-			return !secondHasFunction(function)
+			need = max(need, ofFunction(function, Second))
 		}
-		return editionIf(!slices.ContainsFunc(strings.Fields(value), unknown), Second)
+		return need
 	case "require_zone", "require_tier", "history_table", "live_table", "boundary", "boundary_lag":
 		return Second
+	case "whole_from": // See includeBoundary.
+		return First
+	case "end_slack", "max_lag", "client_quota_qps":
+		return Third
 	}
 	return editionIf(strings.HasPrefix(name, "x_"), First)
 }
@@ -120,8 +150,8 @@ func editionIf(known bool, since Edition) Edition {
 	return Current
 }
 
-// secondHasFunction reports whether the second edition knew a partition function and its options.
-func secondHasFunction(text string) bool {
+// ofFunction returns the earliest edition, from least on, that knew a partition function and its options.
+func ofFunction(text string, least Edition) Edition {
 	functions := []string{"", "murmur", "murmur2", "murmur3", "fnv", "modulo", "hashcode", "bytearray", "boundedcolumnvalue"}
 	options := []string{"variant", "seed", "useRawBytes", "partitionIdNormalizer", "columnValues", "columnValuesDelimiter"}
 	name, query, _ := strings.Cut(text, "?")
@@ -129,5 +159,9 @@ func secondHasFunction(text string) bool {
 	for _, option := range options {
 		given.Del(option)
 	}
-	return err == nil && len(given) == 0 && slices.Contains(functions, strings.ToLower(name))
+	if name = strings.ToLower(name); name == "crc32" || given.Has("keyType") {
+		least = Third
+	}
+	given.Del("keyType")
+	return editionIf(err == nil && len(given) == 0 && (name == "crc32" || slices.Contains(functions, name)), least)
 }

@@ -28,8 +28,8 @@ func TestWhatNoEarlierEditionKnewNeedsTheCurrentOne(t *testing.T) {
 	}
 }
 
-func TestASizeNeedsTheCurrentEdition(t *testing.T) {
-	for bytes, want := range map[int64]Edition{0: Second, 1: Current} {
+func TestASizeNeedsTheThirdEdition(t *testing.T) {
+	for bytes, want := range map[int64]Edition{0: Second, 1: Third} {
 		d := &placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{{Content: "c", Bytes: bytes}}}}}
 		if need := OfDelta(d); need.Edition != want {
 			t.Errorf("%d bytes need %+v, want edition %d", bytes, need, want)

@@ -64,7 +64,7 @@ func TestAFixedBoundaryHidesNoRowsOfAGrowingSegment(t *testing.T) {
 	const (
 		tables = `{"op":"add","table":"old","segment":"s","start":0,"end":100,"replicas":["a"]},` +
 			`{"op":"add","table":"new","segment":"g","growing":true,"replicas":["a"]},` +
-			`{"op":"table","table":"h","settings":{"history_table":"old","live_table":"new"}}`
+			`{"op":"table","table":"h","settings":{"history_table":"old","live_table":"new","boundary_lag":"0"}}`
 		sealed = `,{"op":"add","table":"new","segment":"s","start":200,"end":300,"replicas":["a"]}`
 		// It matches every time, which says nothing of the rows that it has.
 		growingHistory = `,{"op":"add","table":"old","segment":"g","growing":true,"replicas":["a"]}`

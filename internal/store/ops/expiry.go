@@ -10,13 +10,20 @@ import (
 	"github.com/tidemark/tidemark/plan"
 )
 
-// checkExpiries refuses a drop for retention of rows that a hybrid table has nowhere else.
-// The balancer has looked too, but if_version guards only what a change names, and the
-// history may have lost the period since.
+// checkExpiries refuses a drop for retention that is not due, or of rows that a hybrid table has nowhere else.
+// The balancer has looked too, but if_version guards only what a change names. The table may
+// have lost its newest data since, or the history the period.
 func (d *Draft) checkExpiries(head *placement.Snapshot) error {
+	now := time.Now()
 	for _, name := range d.expiring() {
+		targets, _ := plan.ReadTargets(head.Table(name).Settings()) // They were checked when they were set.
+		cutoff := retention.Cutoff(head.Table(name), targets.Retention, now)
 		for _, s := range d.byName[name].slots {
-			if s.existed && !s.exists && retention.AwaitsHistory(head, name, &s.before, time.Now()) {
+			switch {
+			case !s.existed || s.exists:
+			case !retention.EndedBy(&s.before, cutoff):
+				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is not past its table's retention", s.before.Name))
+			case retention.AwaitsHistory(head, name, &s.before, now):
 				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is in the live half of a hybrid table whose history has not taken over its time", s.before.Name))
 			}
 		}

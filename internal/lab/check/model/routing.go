@@ -73,6 +73,9 @@ func (m *Model) boundary(values map[string]string, version uint64) (int64, error
 	liveFrom, live := int64(math.MaxInt64), m.tables[values["live_table"]].ordered()
 	if first := cmp.Or(firstAt(live.byStart, version), firstAt(live.timeless, version)); first != nil {
 		liveFrom = first.Start
+		if stated, err := strconv.ParseInt(values["whole_from"], 10, 64); err == nil {
+			liveFrom = stated
+		}
 	}
 	return max(last.End-(slack+lag).Milliseconds(), min(liveFrom, last.End)), errors.Join(err, badSlack)
 }

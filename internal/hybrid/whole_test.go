@@ -1,0 +1,53 @@
+package hybrid_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+func sealed(start, end int64) placement.Segment {
+	return placement.Segment{ID: placement.SegmentID(1000*start + end), Name: fmt.Sprint(start, "-", end), Start: start, End: end, Partition: placement.NoPartition}
+}
+
+var growing = placement.Segment{ID: 1, Name: "growing", Start: placement.NoStart, End: placement.NoEnd, Partition: placement.NoPartition, Growing: true}
+
+func TestTheStoreRecordsWhereALiveTableIsWholeOnceItsStartWouldMislead(t *testing.T) {
+	type segments = []placement.Segment
+	for name, c := range map[string]struct {
+		live      segments
+		was       string
+		edit      placement.TableDelta
+		toHistory segments
+		want      string
+	}{
+		"a commit":                     {live: segments{sealed(40, 50)}, edit: placement.TableDelta{Put: segments{sealed(50, 60)}}},
+		"a late row":                   {live: segments{sealed(40, 50)}, edit: placement.TableDelta{Put: segments{sealed(1, 60)}}, want: "40"},
+		"another late row":             {live: segments{sealed(5, 50)}, was: "40", edit: placement.TableDelta{Put: segments{sealed(1, 60)}}, want: "40"},
+		"the first commit":             {live: segments{growing}, edit: placement.TableDelta{Remove: []string{"growing"}, Put: segments{sealed(1, 110)}}, want: "100"},
+		"a compaction":                 {live: segments{sealed(0, 10), sealed(10, 20)}, edit: placement.TableDelta{Remove: []string{"0-10", "10-20"}, Put: segments{sealed(0, 20)}}},
+		"a drop with a straight edge":  {live: segments{sealed(0, 10), sealed(10, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}}},
+		"a drop with a ragged edge":    {live: segments{sealed(0, 10), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "10"},
+		"a drop past the boundary":     {live: segments{sealed(80, 99), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"80-99"}}, want: "90"},
+		"a drop behind the record":     {live: segments{sealed(0, 10), sealed(20, 95)}, was: "5", edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "20"},
+		"a commit into the history":    {live: segments{growing, sealed(0, 10)}, was: "0", edit: placement.TableDelta{Remove: []string{"growing"}}, toHistory: segments{sealed(100, 120)}, want: "120"},
+		"the live table is made again": {live: segments{sealed(0, 10)}, was: "5", edit: placement.TableDelta{Drop: true, Put: segments{sealed(20, 30)}}},
+	} {
+		settings := placement.Attrs{"history_table": "old", "live_table": "new", "boundary_lag": "10ms"}
+		if c.was != "" {
+			settings["whole_from"] = c.was
+		}
+		before := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Tables: []placement.TableDelta{
+			{Name: "h", Settings: settings}, {Name: "old", Put: segments{sealed(0, 100)}}, {Name: "new", Put: slices.Clone(c.live)},
+		}}))
+		c.edit.Name = "new"
+		delta := &placement.Delta{Tables: []placement.TableDelta{c.edit, {Name: "old", Put: c.toHistory}}}
+		if got := testkit.Must(before.Seal(hybrid.NoteWhole(before, delta))).Table("h").Settings()["whole_from"]; got != c.want {
+			t.Errorf("after %s, whole_from is %q, want %q", name, got, c.want)
+		}
+	}
+}
