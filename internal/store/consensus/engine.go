@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -28,8 +26,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
-
-	"github.com/tidemark/tidemark/internal/netx"
 )
 
 const (
@@ -97,9 +93,8 @@ func (m *Member) newEngine(ctx context.Context, found bool) (_ *engine, err erro
 	if cfg.ClientURLs, err = types.NewURLs([]string{addresses[m.cfg.Name].URL}); err != nil {
 		return nil, err
 	}
-	if dir := m.cfg.Network.Config().TLSDir; dir != "" {
-		f := netx.FilesIn(dir)
-		cfg.PeerTLSInfo = transport.TLSInfo{CertFile: f.Cert, KeyFile: f.Key, TrustedCAFile: f.CA, MinVersion: tls.VersionTLS13}
+	if cfg.PeerTLSInfo, err = m.peerTLS(); err != nil {
+		return nil, err
 	}
 	return newEngine(ctx, cfg, epoch)
 }
