@@ -52,7 +52,7 @@ func TestRecoverRefusesWhileAMemberWillNotSayHowLongItsLogIs(t *testing.T) {
 func TestMemberWithALongerLogDoesNotFollowARecoveryThatMissedIt(t *testing.T) {
 	s := newScene(t, clustertest.Options{})
 	ahead, behind := s.leaveUnequal()
-	if report := s.newEpoch("recover", "--dir", behind.Dir, "--overrule"); report.Unasked[ahead.PeerURL] == "" {
+	if report := s.newEpoch("recover", "--dir", behind.Dir, "--overrule", "--no-roll-forward"); report.Unasked[ahead.PeerURL] == "" {
 		t.Errorf("the report does not name %s as not compared: %v", ahead.Name, report.Unasked)
 	}
 	s.start(behind, ahead)
@@ -67,8 +67,8 @@ func TestMemberWithALongerLogDoesNotFollowARecoveryThatMissedIt(t *testing.T) {
 func TestRecoveryOutlastsRebootsAndCanBeRepeated(t *testing.T) {
 	s := newScene(t, clustertest.Options{})
 	ahead, behind := s.leaveUnequal()
-	s.newEpoch("recover", "--dir", ahead.Dir)
-	s.newEpoch("recover", "--dir", ahead.Dir)
+	s.newEpoch("recover", "--dir", ahead.Dir, "--no-roll-forward")
+	s.newEpoch("recover", "--dir", ahead.Dir, "--no-roll-forward")
 	s.reboots(ahead, "restored")
 	s.reboots(behind, "served")
 	s.start(ahead)
@@ -85,8 +85,9 @@ func TestRepeatedRecoveryKeepsWhatTheFirstTookFromARouter(t *testing.T) {
 	s.wipe(ahead)
 	s.must(s.WaitVersion(s.patient(), s.latest))
 	s.newEpoch("recover", "--dir", behind.Dir, "--routers", urls(s.Nodes(cluster.Router)))
+	s.wipe(s.Nodes(cluster.Router)...)
 	s.newEpoch("recover", "--dir", behind.Dir)
-	s.start(behind, ahead)
+	s.start(append(s.Nodes(cluster.Router), behind, ahead)...)
 	s.add(behind)
 	s.hasEverything()
 }

@@ -170,7 +170,7 @@ func TestRecoverGoesOnWithoutADeadMember(t *testing.T) {
 	s.fails(ahead.Name+" has a longer log", "recover", "--dir", behind.Dir)
 	ahead.Kill()
 	s.start(behind)
-	s.newEpoch("recover", "--dir", ahead.Dir) // No routers: the disk alone must have it all.
+	s.newEpoch("recover", "--dir", ahead.Dir, "--no-roll-forward") // No routers: the disk alone must have it all.
 	s.start(ahead)
 	s.add(others...)
 	s.hasEverything()
@@ -223,7 +223,7 @@ func TestRestoreGivesWayToChangesAcknowledgedAfterIt(t *testing.T) {
 	// A recovery of one of the others starts an epoch that has everything.
 	kill(s.members...)
 	s.start(restored)
-	s.newEpoch("recover", "--dir", others[0].Dir)
+	s.newEpoch("recover", "--dir", others[0].Dir, "--no-roll-forward")
 	s.start(others[0])
 	s.refuses("must be up to start the restored store", others[0])
 	s.start(others[1:]...)

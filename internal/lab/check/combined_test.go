@@ -80,6 +80,17 @@ func (s *story) forgetSource() *recording.Restored {
 	return r
 }
 
+// writeAfterRestore has a writer's change follow the restore, at 50 s. If uri is given, the store then gives it to segment b.
+func (s *story) writeAfterRestore(uri string) {
+	d := segment("d", 30, 1, "z")
+	s.log = append(s.log, client.LogLine{Version: 1001, ID: "w3", Put: []client.Segment{d}})
+	s.writes = append(s.writes, recording.Write{ID: "w3", Ops: []client.Op{{Op: client.OpAdd, Segment: d}}, Sent: at(49.9), Done: at(50), Version: 1001})
+	if b := s.final[1]; uri != "" {
+		b.URI = uri
+		s.log = append(s.log, client.LogLine{Version: 1002, Put: []client.Segment{b}})
+	}
+}
+
 // findSource has a last restore give segment b a URI.
 func (s *story) findSource(uri string) {
 	r := recording.Restored{Version: 2000, Placement: slices.Clone(s.final)}
@@ -131,6 +142,12 @@ var brokenByFeaturesTogether = []edit{
 		s.restore().Placement[1].URI = ""
 	}},
 	{"a restore makes up a source that it says it lacks", check.Restore, func(s *story) { s.forgetSource().Placement[1].URI = "s3://c" }},
+	{"a source never comes back, though its server does", check.Restore, func(s *story) {
+		s.fault(trace.Kill, 30, 35, "y")
+		s.forgetSource()
+		s.writeAfterRestore("")
+	}},
+	{"the store gives back the wrong source", check.Durable, func(s *story) { s.forgetSource(); s.writeAfterRestore("s3://c") }},
 	{"a second restore finds the wrong source", check.Restore, func(s *story) { s.forgetSource(); s.findSource("s3://c") }},
 	{"a second restore finds the source, and changes the rows", check.Restore, func(s *story) {
 		s.forgetSource()
@@ -162,6 +179,12 @@ var excusedByFeaturesTogether = []edit{
 		s.revert(13, swap("d", b))
 	}},
 	{name: "a restore says that it forgot where data is", do: func(s *story) { s.forgetSource() }},
+	{name: "a source comes back with its server", do: func(s *story) { s.forgetSource(); s.writeAfterRestore("s3://b") }},
+	{name: "a source is lost with its only server's disk", do: func(s *story) {
+		s.fault(trace.Wipe, 30, 35, "y")
+		s.forgetSource()
+		s.writeAfterRestore("")
+	}},
 	{name: "a second restore finds the source that the first forgot", do: func(s *story) { s.forgetSource(); s.findSource("s3://b") }},
 	{name: "the balancer's new replica, which no log shows, is still loading after a restore", do: func(s *story) {
 		s.fault(trace.Kill, 39, 41, "y")

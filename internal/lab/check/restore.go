@@ -69,6 +69,45 @@ func (c *checker) applyRestore(r recording.Restored) {
 	c.report.Restores++
 }
 
+// checkSourcesReturn checks that what a restore could not find is back by the end, if a server had it to give.
+func (c *checker) checkSourcesReturn(restores []recording.Restored) {
+	// The log was read at some time after this.
+	end := c.committed(c.model.Head + 1).from
+	canGive := func(server string) bool {
+		lostDisk := func(f recording.Fault) bool {
+			return (f.Kind.LosesDisk() || f.Kind == recording.Disturb) && slices.Contains(f.Nodes, server)
+		}
+		return !c.model.Server(server).External && !slices.ContainsFunc(c.faults, lostDisk) && !c.schedule.nodes[server].troubled.meets(end, 1<<60)
+	}
+	for _, r := range restores {
+		for _, s := range r.Placement {
+			if s.Content != "" || s.URI != "" || r.Version > c.lastWritten() {
+				continue
+			}
+			segment := c.model.Segment(s.Table, s.Name)
+			was := segment.At(r.Version - 1)
+			lost := was != nil && was.Origin() != (model.Origin{})
+			if i := slices.IndexFunc(s.Replicas, canGive); lost && i >= 0 && !c.rewritten(segment, r.Version) {
+				c.flag(Restore, "%s of %s lost its source in the restore at version %d, and never got it back from %s", s.Name, s.Table, r.Version, s.Replicas[i])
+			}
+		}
+	}
+}
+
+// lastWritten is the version of the last change that the run's writers had acknowledged.
+func (c *checker) lastWritten() uint64 {
+	if len(c.writes) == 0 {
+		return 0
+	}
+	return c.writes[len(c.writes)-1].Version
+}
+
+// rewritten reports whether the segment has been dropped or described anew since a version.
+func (c *checker) rewritten(segment *model.Segment, version uint64) bool {
+	states := statesBetween(segment, version, c.model.Head)
+	return slices.ContainsFunc(states, func(s model.State) bool { return s.Gone || s.Content != states[0].Content })
+}
+
 // regains reports whether s has the very content and URI that an earlier restore left it without,
 // and no change up to the version has touched its data since. Servers that were away then still have them.
 func (c *checker) regains(s client.Segment, version uint64) bool {

@@ -72,6 +72,7 @@ func (c *checker) readStore() error {
 	if err != nil {
 		return err
 	}
+	restored := restores
 	restoreUpTo := func(version uint64) {
 		for ; len(restores) > 0 && restores[0].Version < version; restores = restores[1:] {
 			c.applyRestore(restores[0])
@@ -100,6 +101,7 @@ func (c *checker) readStore() error {
 		}
 	}
 	restoreUpTo(model.Forever)
+	c.checkSourcesReturn(restored)
 	c.checkWrites(logged)
 	c.model.Index()
 	return nil
@@ -164,7 +166,8 @@ func (c *checker) checkWrites(logged map[string]uint64) {
 }
 
 // checkObservation judges a version that no writer asked for. It may only say
-// which servers and replicas are up, and needs a fault to say that one is not.
+// which servers and replicas are up, and needs a fault to say that one is not. It may
+// also give back a source that a restore could not find.
 func (c *checker) checkObservation(line client.LogLine) {
 	c.report.Observed++
 	c.report.ObservedSegments += len(line.Put)
@@ -174,6 +177,9 @@ func (c *checker) checkObservation(line client.LogLine) {
 	lost := map[string]string{}
 	for _, s := range line.Put {
 		before := c.stateAt(client.SegmentRef{Table: s.Table, Name: s.Name}, line.Version-1)
+		if before != nil && c.regains(s, line.Version-1) {
+			before.Content = model.ContentOf(s)
+		}
 		if !sameListing(before, c.stateAt(client.SegmentRef{Table: s.Table, Name: s.Name}, line.Version)) {
 			c.flag(Durable, "version %d alters %s, and no change asked for it", line.Version, s.Name)
 			continue

@@ -96,9 +96,9 @@ type Source struct {
 // Handler streams a backup, or replies 503 without a quorum.
 func Handler(s Source) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		b := Backup{Header: Header{Identity: s.Identity, Routers: s.Routers(), Taken: time.Now().UTC()}}
 		ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
 		defer cancel()
-		b := Backup{Header: Header{Identity: s.Identity, Taken: time.Now().UTC(), Routers: s.Routers()}}
 		var err error
 		if b.Snapshot, err = s.Head(ctx); err == nil {
 			b.Version = b.Snapshot.Version()
@@ -109,7 +109,9 @@ func Handler(s Source) http.Handler {
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		_ = b.Write(w) // The reader finds out, as the encoding is checked.
+		if err := b.Write(w); err != nil {
+			panic(http.ErrAbortHandler) // Or a backup that is cut short would end as a whole reply does.
+		}
 	})
 }
 

@@ -17,6 +17,8 @@ const dateSlack = time.Minute
 // the margin is random, or two such restores of one backup would issue the same numbers.
 func newEpoch(now, taken time.Time, seenVersion, seenID uint64) (version, firstID uint64) {
 	version, firstID = numbersAt(now)
+	// Servers know no versions, but an id from an earlier restore tells that restore's date.
+	seenVersion = max(seenVersion, seenID>>16*1000)
 	if taken.Sub(now) > dateSlack {
 		takenVersion, takenID := numbersAt(taken)
 		seenVersion, seenID = max(seenVersion, takenVersion), max(seenID, takenID)

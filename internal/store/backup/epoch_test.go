@@ -24,3 +24,11 @@ func TestRestoresOnADateThatIsBehindShareNoVersionsOrIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreStartsAboveAnEarlierOneThatOnlyServersKnowOf(t *testing.T) {
+	now := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+	earlier, id := newEpoch(now, now, 500, 9000)
+	if version, _ := newEpoch(now.Add(-time.Hour), now.AddDate(0, 0, -1), 500, id+7); version <= earlier {
+		t.Errorf("version %d follows %d", version, earlier)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
@@ -17,6 +18,19 @@ import (
 const silenceLimit = 10 * time.Second
 
 var errSilent = fmt.Errorf("no reply for %v", silenceLimit)
+
+// refusedError is a reply other than 200.
+type refusedError struct {
+	status int
+	text   string
+}
+
+func (e *refusedError) Error() string { return e.text }
+
+func refusedWith(err error, status int) bool {
+	refused, ok := errors.AsType[*refusedError](err)
+	return ok && refused.status == status
+}
 
 // get returns the body of a 200 reply.
 func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadCloser, error) {
@@ -27,6 +41,7 @@ func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadClos
 		return nil, err
 	}
 	req.Header.Set(feedwire.IdentityHeader, identity)
+	req.Header.Set(feedwire.EditionHeader, fmt.Sprint(edition.Current))
 	resp, err := c.Do(req)
 	if err != nil {
 		stop()
@@ -36,7 +51,7 @@ func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadClos
 	if resp.StatusCode != http.StatusOK {
 		refusal := struct{ Error string }{resp.Status}
 		_ = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&refusal) // The status will do otherwise.
-		return nil, errors.Join(fmt.Errorf("%s: %s", req.URL.Host, refusal.Error), body.Close())
+		return nil, errors.Join(&refusedError{resp.StatusCode, req.URL.Host + ": " + refusal.Error}, body.Close())
 	}
 	return body, nil
 }

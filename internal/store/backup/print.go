@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/tidemark/tidemark/client"
 )
 
 // shown is how many names of each kind Print gives.
@@ -29,7 +31,7 @@ func (r *Report) Print(w io.Writer) {
 	if r.RoutersAsked == 0 {
 		fmt.Fprintln(w, "No router was compared, so later changes could not be rolled forward: see --routers.")
 	}
-	var unasked, orphans, moved []string
+	var unasked, moved []string
 	for _, url := range slices.Sorted(maps.Keys(r.Unasked)) {
 		unasked = append(unasked, url+": "+r.Unasked[url])
 	}
@@ -47,18 +49,25 @@ func (r *Report) Print(w io.Writer) {
 		list("Segments added since", n.Added)
 		list("Segments removed since", n.Removed)
 		list("Segments changed since", n.Changed)
+		list("Tables whose settings have changed since", n.Settings)
 	}
-	list("Tables in which some segment's content or uri could not be recovered; put those segments again", r.Inexact)
-	list("Segments of those tables that are newer than the backup, and now have neither", r.Sourceless)
-	for _, s := range r.Orphans {
-		orphans = append(orphans, s.Table+"/"+s.Name)
-	}
-	list("Held by servers but not in the restored placement; the servers keep them", orphans)
+	list("Tables in which some segment's content or uri could not be recovered", r.Inexact)
+	list("Segments of those tables that have neither, until a server that knows them returns; put them again if none will", r.Sourceless)
+	list("Held by servers but not in the restored placement; the servers keep them", names(r.Orphans))
+	list("Likewise, but perhaps dropped or replaced on purpose; adding them again may count rows twice", names(r.Doubtful))
+	list("Loaded for an import or a revert that had not ended; run that again, and do not add them", r.Staged)
 	for _, s := range r.Moved {
 		moved = append(moved, s.Table+"/"+s.Name+": "+strings.Join(s.Replicas, ", "))
 	}
-	list("Held only by servers that the restored placement does not list for them; list those with a `replicas` op", moved)
+	list("Held by servers that the restored placement does not list for them; list those with a `replicas` op", moved)
 	list("Listed again, though their servers have given them up, as after a drop; drop them again if so", r.Dropped)
 	list("Given up by only some of their servers: a replica was removed, or the others missed a drop", r.Released)
 	list("In the restored placement but held by no server", r.Unheld)
+}
+
+func names(segments []client.Segment) (all []string) {
+	for _, s := range segments {
+		all = append(all, s.Table+"/"+s.Name)
+	}
+	return all
 }

@@ -15,7 +15,7 @@ import (
 // Options steer a restore or a recovery.
 type Options struct {
 	Network *netx.Network
-	// Routers and Servers are URLs to compare with, beside those in the backup.
+	// Routers and Servers are URLs to compare with, beside those that the backup and the folder name.
 	Routers, Servers []string
 	// NoRollForward keeps to the backup even when a router has a later version.
 	NoRollForward bool
@@ -65,7 +65,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, b Backup, past linea
 	c := o.Network.HTTPClient(netx.Routers)
 	defer c.CloseIdleConnections()
 	r := &Report{From: b.Version, Unasked: map[string]string{}}
-	routers := r.askRouters(ctx, c, b.Identity, slices.Concat(b.Routers, o.Routers))
+	routers := r.askRouters(ctx, c, b.Identity, slices.Concat(b.Routers, o.Routers, routersKnownIn(at.Dir())))
 	busy := cmp.Or(at.CheckIdle(ctx, o.Network), checkIdle(ctx, c, b.Identity, routers))
 	if busy != nil && !o.DryRun {
 		return nil, busy
@@ -73,6 +73,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, b Backup, past linea
 	snapshot := b.Snapshot
 	at.From = past.position()
 	seen := r.compareRouters(ctx, c, b, past, routers)
+	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
+		return nil, err
+	}
 	servers := slices.Concat(o.Servers, addresses(o.Network, snapshot))
 	var origins *originFinder
 	if seen.newest != nil {

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -16,6 +18,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
+	"github.com/tidemark/tidemark/internal/store/feedserver"
+	"github.com/tidemark/tidemark/internal/store/routers"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -28,6 +32,8 @@ type Newer struct {
 	Added   []string `json:"added,omitempty"`
 	Removed []string `json:"removed,omitempty"`
 	Changed []string `json:"changed,omitempty"`
+	// Settings names the tables whose settings differ.
+	Settings []string `json:"settings,omitempty"`
 }
 
 type nodeStatus struct {
@@ -37,8 +43,8 @@ type nodeStatus struct {
 	Version  uint64
 	Ready    bool
 	Feed     struct {
-		Floor   uint64
-		Members []struct{ URL string }
+		Floor, SavedVersion uint64
+		Members             []struct{ URL string }
 	}
 }
 
@@ -87,13 +93,24 @@ func getStatus(ctx context.Context, c *http.Client, identity, url string) (nodeS
 	return status, nil
 }
 
+// routersKnownIn returns the routers that a member knew when it last ran.
+func routersKnownIn(dir string) (urls []string) {
+	book := routers.Open(dir, func() []feedserver.Follower { return nil }, slog.Default())
+	for _, router := range routers.Merge(book.Sightings()) {
+		if router.URL != "" {
+			urls = append(urls, router.URL)
+		}
+	}
+	return urls
+}
+
 // askRouters returns the routers that are up.
 func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string, urls []string) (routers []nodeStatus) {
 	var mu sync.Mutex
 	r.RoutersAsked = r.askAll(ctx, c, identity, urls, func(s nodeStatus) error {
 		mu.Lock()
 		defer mu.Unlock()
-		s.Version = max(s.Version, s.Feed.Floor)
+		s.Version = max(s.Version, s.Feed.Floor, s.Feed.SavedVersion)
 		routers = append(routers, s)
 		return nil
 	})
@@ -130,6 +147,9 @@ type routersView struct {
 	// newest is the latest whole placement that has changes which the lineage lacks, or nil.
 	newest *placement.Snapshot
 	at     logentry.Position // Of newest.
+	// withheld is the router of the highest version whose transfer failed, and withheldBy the cause.
+	withheld   nodeStatus
+	withheldBy error
 }
 
 func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, past lineage, routers []nodeStatus) (v routersView) {
@@ -140,9 +160,10 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 		if router.Version == 0 || router.Version <= max(past.head, v.at.Version) && (len(past.hashes) == 0 || v.at.Version > past.head) {
 			break
 		}
-		at, snapshot, err := fetchPlacement(ctx, c, b.Identity, router.URL, func(at logentry.Position) bool {
-			return past.lacks(at) && at.Version > v.at.Version
-		})
+		at, snapshot, err := fetchPlacement(ctx, c, b.Identity, router.URL)
+		if err != nil && !errors.Is(err, errNoPlacement) && v.withheldBy == nil {
+			v.withheld, v.withheldBy = router, err
+		}
 		switch {
 		case err != nil:
 			r.Unasked[router.URL] = fmt.Sprintf("it has served version %d, but cannot hand it over whole: %v", router.Version, err)
@@ -153,7 +174,7 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 		case past.relate(at) == ancestor:
 			v.shared = max(v.shared, at.Version)
 		}
-		if snapshot != nil {
+		if err == nil && past.lacks(at) && at.Version > v.at.Version {
 			v.newest, v.at = snapshot, at
 			r.Newer = &Newer{Router: router.Name, Version: at.Version}
 		}
@@ -178,18 +199,33 @@ func (v routersView) checkNoFork(past lineage, router string) error {
 		"To keep the disk's, give --no-roll-forward. To keep the router's, restore an earlier backup with only that router running", router, v.at.Version)
 }
 
-// fetchPlacement returns a router's position, and its placement too if that is wanted.
-func fetchPlacement(ctx context.Context, c *http.Client, identity, url string, want func(logentry.Position) bool) (logentry.Position, *placement.Snapshot, error) {
+// checkNoneWithheld fails if a router may have later changes than those taken, and could be asked for them again.
+func (v routersView) checkNoneWithheld(past lineage) error {
+	if w := v.withheld; w.Version > v.at.Version && (w.Version > past.head || len(past.hashes) > 0 && w.Version > v.shared) {
+		return fmt.Errorf("router %q has served version %d, but did not hand it over: %w. Try again. "+
+			"To do without what only that router has, stop it, or give --no-roll-forward", w.Name, w.Version, v.withheldBy)
+	}
+	return nil
+}
+
+// errNoPlacement means that asking the router again would not help.
+var errNoPlacement = errors.New("it has no placement of every table")
+
+// fetchPlacement returns the placement that a router serves. One that has restarted
+// serves none until a store vouches for it, and is asked for what it had saved.
+func fetchPlacement(ctx context.Context, c *http.Client, identity, url string) (at logentry.Position, snapshot *placement.Snapshot, err error) {
 	body, err := get(ctx, c, url+feedwire.CheckpointPath, identity)
-	if err != nil {
-		return logentry.Position{}, nil, err
+	if refusedWith(err, http.StatusServiceUnavailable) {
+		body, err = get(ctx, c, url+feedwire.SavedPath, identity)
 	}
-	defer body.Close()
-	at, snapshot, err := feedwire.ReadCheckpoint(body, identity, nil)
-	if err != nil || !want(at) {
-		return at, nil, err
+	if err == nil {
+		defer body.Close()
+		at, snapshot, err = feedwire.ReadCheckpoint(body, identity, nil)
 	}
-	return at, snapshot, nil
+	if refusedWith(err, http.StatusNotFound) || errors.Is(err, feedwire.ErrUnsuitable) {
+		err = fmt.Errorf("%w: %w", errNoPlacement, err)
+	}
+	return at, snapshot, err
 }
 
 func (n *Newer) compare(before, after *placement.Snapshot) {
@@ -219,4 +255,17 @@ func (n *Newer) compare(before, after *placement.Snapshot) {
 			n.Removed = append(n.Removed, name)
 		}
 	})
+	n.Settings = slices.Concat(setOtherwise(before, after), setOtherwise(after, before))
+	slices.Sort(n.Settings)
+	n.Settings = slices.Compact(n.Settings)
+}
+
+// setOtherwise names the tables of a that have settings, and others or none in b.
+func setOtherwise(a, b *placement.Snapshot) (tables []string) {
+	for table := range a.Tables() {
+		if other := b.Table(table.Name()); len(table.Settings()) > 0 && (other == nil || !maps.Equal(table.Settings(), other.Settings())) {
+			tables = append(tables, table.Name())
+		}
+	}
+	return tables
 }

@@ -43,6 +43,9 @@ func OpenOffline(dir, name, identity string) (*Offline, error) {
 // where nothing better can. It also lets the checks pass over a member that will not give its report.
 func (o *Offline) Overrule() { o.how.Overruled = true }
 
+// Dir is the folder's path.
+func (o *Offline) Dir() string { return o.folder.dir }
+
 // Close leaves the folder to its owner, and unlocks it.
 func (o *Offline) Close() error { return errors.Join(o.folder.handBack(), o.folder.close()) }
 

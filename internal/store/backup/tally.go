@@ -1,0 +1,224 @@
+package backup
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Holdings is how what the servers hold differs from the restored placement.
+type Holdings struct {
+	// Orphans are held but not listed, and as far as can be told were lost by a restore.
+	// They are placement lines. Servers keep them.
+	Orphans []client.Segment `json:"orphans,omitempty"`
+	// Doubtful are likewise, but may have been dropped or replaced on purpose: they are
+	// older than some listed segment, or every server that has them has released them.
+	Doubtful []client.Segment `json:"doubtful,omitempty"`
+	// Staged were loaded for an import or a revert that had not ended. Each is table/name.
+	Staged []string `json:"staged,omitempty"`
+	// Unheld are listed, but no server holds them, although all of their own
+	// servers answered. Each is table/name.
+	Unheld []string `json:"unheld,omitempty"`
+	// Dropped are listed, but the servers that answered have released or unloaded them.
+	// So a later change dropped or replaced them, or moved them to a server that did not answer.
+	Dropped []string `json:"dropped,omitempty"`
+	// Released are so on only some of their servers. A later change took those replicas
+	// away, or dropped the segment while the other servers were out of touch.
+	Released []string `json:"released,omitempty"`
+	// Moved are held by servers that are not listed for them. Each has its table, its
+	// name and the servers that should be listed, as a `replicas` op takes them.
+	Moved []client.Segment `json:"moved,omitempty"`
+}
+
+// tally sets servers' holdings against a placement. Its note methods are safe for concurrent use.
+type tally struct {
+	snapshot *placement.Snapshot
+	// These are sorted: maps would take five times the memory.
+	listed, staged []uint64
+	newestListed   uint64
+
+	mu       sync.Mutex
+	highest  uint64
+	accounts []account           // One for each of listed.
+	keeps    map[string][]uint32 // By server, the places in listed of those that it keeps as listed.
+	strays   map[uint64]*stray
+	answered map[string]bool
+}
+
+// account is what the servers that are listed for one segment have said of it.
+type account struct {
+	kept, released bool
+	keptOnline     uint16 // So many of those that keep it are listed online.
+	moved          bool
+}
+
+// stray is the copies of one segment that are not listed.
+type stray struct {
+	client.Segment
+	keptBy, releasedBy []string
+	orphan             bool // A server keeps it from an earlier restore.
+}
+
+func newTally(s *placement.Snapshot) *tally {
+	t := &tally{snapshot: s, keeps: map[string][]uint32{}, strays: map[uint64]*stray{}, answered: map[string]bool{}}
+	for table := range s.Tables() {
+		scan(table, func(b *placement.Batch) { t.listed = append(t.listed, b.IDs...) })
+	}
+	for table := range s.StagedTables() {
+		scan(table, func(b *placement.Batch) { t.staged = append(t.staged, b.IDs...) })
+	}
+	slices.Sort(t.listed)
+	slices.Sort(t.staged)
+	if n := len(t.listed); n > 0 {
+		t.newestListed = t.listed[n-1]
+	}
+	t.highest, t.accounts = t.newestListed, make([]account, len(t.listed))
+	return t
+}
+
+// note takes one of a server's holdings, and how the placement lists that replica.
+func (t *tally) note(server string, h client.Holding, online, offline bool) {
+	i, found := slices.BinarySearch(t.listed, h.ID)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.highest = max(t.highest, h.ID)
+	switch {
+	case !found || !online && !offline:
+		t.noteStray(server, h)
+	case h.State == client.Released:
+		t.accounts[i].released = true
+	default:
+		t.accounts[i].kept = true
+		t.keeps[server] = append(t.keeps[server], uint32(i))
+		if online {
+			t.accounts[i].keptOnline++
+		}
+	}
+}
+
+func (t *tally) noteStray(server string, h client.Holding) {
+	s := t.strays[h.ID]
+	if s == nil {
+		s = &stray{Segment: h.Segment}
+		t.strays[h.ID] = s
+	}
+	s.orphan = s.orphan || h.State == client.Orphan
+	if h.State == client.Released {
+		s.releasedBy = append(s.releasedBy, server)
+	} else {
+		s.Segment, s.keptBy = h.Segment, append(s.keptBy, server)
+	}
+}
+
+// noteAnswered says that the server has given all of its holdings.
+func (t *tally) noteAnswered(server string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.answered[server] = true
+	slices.Sort(t.keeps[server])
+}
+
+// holdings must follow the last note.
+func (t *tally) holdings() (h Holdings) {
+	for _, id := range slices.Sorted(maps.Keys(t.strays)) {
+		t.nameStray(&h, id, t.strays[id])
+	}
+	for table := range t.snapshot.Tables() {
+		scan(table, func(b *placement.Batch) { t.nameListed(&h, table.Name(), b) })
+	}
+	return h
+}
+
+func (t *tally) nameStray(h *Holdings, id uint64, s *stray) {
+	holders := s.keptBy
+	if len(holders) == 0 {
+		holders = s.releasedBy // As a move's source is, or a last copy that waits for another.
+	}
+	line := s.Segment
+	line.Replicas = slices.Sorted(slices.Values(holders))
+	i, listed := slices.BinarySearch(t.listed, id)
+	_, staged := slices.BinarySearch(t.staged, id)
+	switch {
+	case listed:
+		t.nameMoved(h, i, line, len(s.keptBy) > 0)
+	case staged:
+		h.Staged = append(h.Staged, s.Table+"/"+s.Name)
+	case s.orphan || len(s.keptBy) > 0 && id > t.newestListed:
+		h.Orphans = append(h.Orphans, line)
+	default:
+		// A server forgets that it has released a copy when it restarts, and one that was down never heard.
+		h.Doubtful = append(h.Doubtful, line)
+	}
+}
+
+// nameMoved is given the unlisted copies of a listed segment, and whether their servers mean to keep them.
+func (t *tally) nameMoved(h *Holdings, i int, line client.Segment, kept bool) {
+	a := &t.accounts[i]
+	if !kept && (a.kept || a.released) {
+		return // They are on their way out, and are not the last.
+	}
+	a.moved = true
+	if a.kept {
+		segment, _ := t.snapshot.Table(line.Table).Lookup(line.Name)
+		for _, id := range slices.Concat(segment.Online, segment.Offline) {
+			server, _ := t.snapshot.Server(id)
+			if _, keeps := slices.BinarySearch(t.keeps[server.Name], uint32(i)); keeps || !t.answered[server.Name] {
+				line.Replicas = append(line.Replicas, server.Name)
+			}
+		}
+		slices.Sort(line.Replicas)
+	}
+	h.Moved = append(h.Moved, client.Segment{Table: line.Table, Name: line.Name, Replicas: line.Replicas})
+}
+
+func (t *tally) nameListed(h *Holdings, table string, b *placement.Batch) {
+	for _, g := range b.Groups {
+		online, heard := b.Online(g), 0
+		for _, id := range online {
+			if server, _ := t.snapshot.Server(id); t.answered[server.Name] {
+				heard++
+			}
+		}
+		for row := int(g.From); row < int(g.To); row++ {
+			i, _ := slices.BinarySearch(t.listed, b.IDs[row])
+			if list := h.listFor(t.accounts[i], heard, len(online)); list != nil {
+				*list = append(*list, table+"/"+b.Name(row))
+			}
+		}
+	}
+}
+
+// listFor returns the list in which to name a segment, if any. Of its online servers, so many were heard.
+func (h *Holdings) listFor(a account, heard, online int) *[]string {
+	switch {
+	case a.moved:
+		return nil
+	case a.kept && (a.released || int(a.keptOnline) < heard):
+		return &h.Released
+	case a.kept:
+		return nil
+	case a.released || 0 < heard && heard < online:
+		return &h.Dropped
+	case heard > 0:
+		return &h.Unheld
+	}
+	return nil
+}
+
+// listing says how the placement lists a server's replica, if it does.
+func listing(s *placement.Snapshot, server string, h client.Holding) (online, offline bool) {
+	record, known := s.ServerByName(server)
+	seg, _ := s.Table(h.Table).Lookup(h.Name)
+	return known && slices.Contains(seg.Online, record.ID), known && slices.Contains(seg.Offline, record.ID)
+}
+
+// scan visits every segment without decoding its name, which is most of the cost.
+func scan(table *placement.Table, visit func(*placement.Batch)) {
+	table.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
+		visit(b)
+		return true
+	})
+}
