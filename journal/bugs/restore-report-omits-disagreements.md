@@ -19,7 +19,9 @@
 and lasts 30 s. Staged tables were not scanned.
 
 **Fix.** The tally counts the online servers that keep each segment against those that answered, and names every unlisted copy that is not just on its way out. An unlisted segment is an
-orphan only if it is newer than every listed one, or a server already keeps it as one. The rest are doubtful: they still come as placement lines, under their own name.
+orphan only if it is newer than every listed one and its table is not being staged, or a server already keeps it as one. The rest are doubtful: they still come as placement lines, under their own name.
+
+Naming only the staged ids was tried first. The script still got 1,241 orphans: the import's next batch, which was loaded and not yet staged.
 
 **What cannot be known.** Ids give the order of loading, not of commits. A lost segment that was slow to load is called doubtful. One that was loaded for a change that never
 committed, or the newest segment of all if it was dropped, is called an orphan. Only the lost log could tell.

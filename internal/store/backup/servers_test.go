@@ -81,6 +81,15 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 	}
 }
 
+func TestReportDoesNotOfferTheLoadsOfATableThatWasBeingStaged(t *testing.T) {
+	s := testkit.Must(sample(t).Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: placement.StagedName("t"), Put: []placement.Segment{listed(2, "staged", 0)}}}}))
+	r := &Report{Unasked: map[string]string{}}
+	r.askServers(t.Context(), new(netx.Network), "store", s, []string{holder(t, "b", held(3, "next to be staged", client.Kept))}, nil)
+	if len(r.Orphans) != 0 || len(r.Doubtful) != 1 {
+		t.Errorf("the report is %+v", r.Holdings)
+	}
+}
+
 func TestReportNamesTheTablesWhoseSettingsHaveChanged(t *testing.T) {
 	set := func(s *placement.Snapshot, table, policy string) *placement.Snapshot {
 		return testkit.Must(s.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: table, Settings: placement.Attrs{"policy": policy}}}}))
