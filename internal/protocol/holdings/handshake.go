@@ -38,8 +38,10 @@ type Peer struct {
 	// Incarnation is new whenever the server may have lost something that it confirmed.
 	Incarnation string
 	Attrs       map[string]string
-	// Build is set by [ReadPeer]. Earlier releases gave none.
+	// These two are set by [ReadPeer]. Build may be empty for any release.
 	Build string
+	// Earlier says that it gave no build at all, as the releases before growing segments did.
+	Earlier bool
 }
 
 // Validate refuses a peer that could not be listed.
@@ -99,7 +101,8 @@ func ReadPeer(r *http.Request) (Peer, error) {
 	query := r.URL.Query()
 	p := Peer{
 		Identity: query.Get("identity"), Name: query.Get("server"), Address: query.Get("address"),
-		Incarnation: query.Get("incarnation"), Attrs: map[string]string{}, Build: build.Heard(query.Get("build")),
+		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
+		Build: build.Heard(query.Get("build")), Earlier: !query.Has("build"),
 	}
 	for field := range query {
 		if key, ok := strings.CutPrefix(field, attrPrefix); ok {
