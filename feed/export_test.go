@@ -1,4 +1,9 @@
 package feed
 
+import "log/slog"
+
 // Published is the current view, whether or not queries are held.
 func (f *Feed) Published() *View { return f.published() }
+
+// LogFromLoop, before Run, gives the feed a logger that can block its loop.
+func (f *Feed) LogFromLoop(logger *slog.Logger) { f.cfg.Logger = logger }

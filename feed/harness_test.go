@@ -2,6 +2,7 @@ package feed_test
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -37,6 +38,19 @@ type follower struct {
 // follow fills in what cfg leaves out. wrap, if given, stands in front of the handler.
 func follow(t testing.TB, store *feedtest.Store, cfg feed.Config, wrap ...func(http.Handler) http.Handler) follower {
 	t.Helper()
+	return followPrepared(t, store, cfg, func(*feed.Feed) {}, wrap...)
+}
+
+// followUntil returns a follower whose loop has stopped at its first view, until busy is closed.
+func followUntil(t testing.TB, store *feedtest.Store, cfg feed.Config, busy stall) follower {
+	t.Helper()
+	f := followPrepared(t, store, cfg, func(f *feed.Feed) { f.LogFromLoop(slog.New(slog.NewTextHandler(busy, nil))) })
+	f.until("caught up", func(feed.Stats) bool { return f.Published().Snapshot != nil })
+	return f
+}
+
+func followPrepared(t testing.TB, store *feedtest.Store, cfg feed.Config, prepare func(*feed.Feed), wrap ...func(http.Handler) http.Handler) follower {
+	t.Helper()
 	server := httptest.NewUnstartedServer(nil)
 	cfg.Name, cfg.Advertise = server.Listener.Addr().String(), "http://"+server.Listener.Addr().String()
 	if cfg.Identity == "" {
@@ -49,6 +63,7 @@ func follow(t testing.TB, store *feedtest.Store, cfg feed.Config, wrap ...func(h
 	if err != nil {
 		t.Fatal(err)
 	}
+	prepare(f)
 	server.Config.Handler = f.Handler()
 	for _, w := range wrap {
 		server.Config.Handler = w(server.Config.Handler)

@@ -22,10 +22,11 @@ func (panicky) Write(line []byte) (int, error) {
 // A router whose feed had panicked and hung would go on answering on a frozen version.
 func TestAPanicInTheLoopIsNotHeldUp(t *testing.T) {
 	store := newStore(t)
-	f, err := feed.New(feed.Config{Name: "r", Identity: store.Identity, Stores: store.URLs(), Logger: slog.New(slog.NewTextHandler(panicky{}, nil))})
+	f, err := feed.New(feed.Config{Name: "r", Identity: store.Identity, Stores: store.URLs()})
 	if err != nil {
 		t.Fatal(err)
 	}
+	f.LogFromLoop(slog.New(slog.NewTextHandler(panicky{}, nil)))
 	ended := make(chan any, 1)
 	go func() {
 		defer func() { ended <- recover() }()

@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/telemetry/logqueue"
 )
 
 // commands holds each command's constructor under its parent's name.
@@ -65,9 +67,9 @@ func setLogger(levelName, format string) error {
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+		slog.SetDefault(logqueue.Wrap(slog.New(slog.NewTextHandler(os.Stderr, options))))
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		slog.SetDefault(logqueue.Wrap(slog.New(slog.NewJSONHandler(os.Stderr, options))))
 	default:
 		return fmt.Errorf("--log-format: %q is neither text nor json", format)
 	}

@@ -20,3 +20,10 @@ func TestAStallOfItsLinkMakesASlowFollowerLateForNoChange(t *testing.T) {
 	s.link.stall(600 * time.Millisecond)
 	s.timing.Wait()
 }
+
+// Its one session is full of the change, so the surveys that renew its lease need another.
+func TestASlowFollowerOfOneMemberAnswersWhileAWriterWaitsForIt(t *testing.T) {
+	t.Parallel()
+	r := start(t, clustertest.Options{Binary: *binary})
+	r.followSlowly(100_000, r.notLeading()).answersBehindABacklog(0)
+}

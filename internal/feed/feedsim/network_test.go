@@ -11,9 +11,11 @@ import (
 
 // path is the network between a follower and a member.
 type path struct {
-	cuts  int           // each drops everything silently; open connections carry on after the last
-	delay time.Duration // on top of the usual millisecond
-	conn  *conn
+	cuts int // each drops everything silently; open connections carry on after the last
+	// These stop one direction only.
+	upCuts, downCuts int
+	delay            time.Duration // on top of the usual millisecond
+	conn             *conn
 }
 
 // conn is a session. Like TCP it delivers in order or not at all.
@@ -47,7 +49,11 @@ func (c *conn) carry(p *pipe, deliver func()) {
 }
 
 func (c *conn) flush(p *pipe) {
-	for len(p.queue) > 0 && p.queue[0].due <= c.w.now && c.path.cuts == 0 {
+	oneWay := c.path.upCuts
+	if p == &c.down {
+		oneWay = c.path.downCuts
+	}
+	for len(p.queue) > 0 && p.queue[0].due <= c.w.now && c.path.cuts+oneWay == 0 {
 		deliver := p.queue[0].deliver
 		p.queue = p.queue[1:]
 		p.to.do(p.life, deliver)
@@ -58,18 +64,18 @@ func (c *conn) flush(p *pipe) {
 func (n *node) dial(i int) {
 	w, m, path, life := n.w, n.w.members[i], &n.paths[i], n.life
 	wait := min(path.delay+w.upTo(3*ms), 2*second)
-	if path.cuts > 0 || m.paused {
+	if !path.open() || m.paused {
 		wait = 2 * second
 	}
 	healthy := wait < 2*second
 	w.after(wait, func() {
 		n.do(life, func() {
-			if !healthy || path.cuts > 0 || !m.running() {
+			if !healthy || !path.open() || !m.running() {
 				n.lose(i)
 				return
 			}
 			c := &conn{w: w, node: n, member: m, path: path, up: pipe{to: &m.process, life: m.life}, down: pipe{to: &n.process, life: life}}
-			c.session = m.hub.Join(w.now, feedwire.Hello{Name: n.name, URL: n.name, Tables: n.tables, Excerpts: !m.old}, hub.Conn{Wake: c.wake, Close: c.closeDown})
+			c.session = m.hub.Join(w.now, feedwire.Hello{Name: n.name, URL: n.name, Tables: n.tables, Excerpts: !m.old, Leases: true}, hub.Conn{Wake: c.wake, Close: c.closeDown})
 			path.conn = c
 			n.machine.Connected(n.clock(), i, m.name)
 		})
@@ -123,10 +129,15 @@ func (c *conn) wake() {
 	})
 }
 
-func (p *path) cut() (heal func()) {
-	p.cuts++
+func (p *path) open() bool { return p.cuts+p.upCuts+p.downCuts == 0 }
+
+func (p *path) cut() (heal func()) { return p.cutBy(&p.cuts) }
+
+// cutBy raises one of the path's counts of cuts.
+func (p *path) cutBy(cuts *int) (heal func()) {
+	*cuts++
 	return func() {
-		p.cuts--
+		*cuts--
 		if c := p.conn; c != nil {
 			c.flush(&c.up)
 			c.flush(&c.down)

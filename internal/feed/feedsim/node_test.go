@@ -28,6 +28,7 @@ type node struct {
 	checkpoint feedtest.Log   // on disk
 	floor      feedwire.Floor // on disk
 
+	blocked  bool // its feed is paused, and its queries are not
 	garble   int  // how many of the next batches of deltas are damaged after their checksum
 	deceived bool // its next checkpoint has other content than its label says
 
@@ -148,7 +149,7 @@ func (n *node) Fetch(i int, peer string) {
 		}
 		from, got = &p.process, feedtest.Log{Position: p.view.Position, Snapshot: p.view.Snapshot}
 	}
-	fromLife, works := from.life, from.running() && got.Snapshot != nil && (peer != "" || n.paths[i].cuts == 0)
+	fromLife, works := from.life, from.running() && got.Snapshot != nil && (peer != "" || n.paths[i].open())
 	if works {
 		got.Snapshot = got.Snapshot.Only(n.tables)
 	}

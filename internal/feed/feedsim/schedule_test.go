@@ -162,5 +162,8 @@ func (w *world) pickFault() fault {
 		{"no writes", "writers", set(&w.store.idle, true)},
 		{"restore", "backup", func() func() { w.restore(); return func() {} }},
 	}
+	if w.subtle && w.rand.IntN(2) == 0 {
+		faults = w.leaseFaults(n, m)
+	}
 	return faults[w.rand.IntN(len(faults))]
 }

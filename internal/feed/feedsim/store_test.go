@@ -123,10 +123,8 @@ func (w *world) survey(m *member, life int) {
 	if w.bug == forgetsAcks {
 		highest = 0
 	}
-	for _, other := range w.members {
-		if !other.voting() {
-			err = errNoQuorum
-		}
+	if !m.voting() || !w.hasQuorum() {
+		err = errNoQuorum
 	}
 	w.after(w.upTo(5*ms), func() { m.do(life, func() { m.hub.SurveyDone(highest, err) }) })
 }

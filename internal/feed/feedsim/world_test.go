@@ -30,7 +30,8 @@ type world struct {
 	// transferTime is how long a checkpoint takes, and keep how many versions the log keeps.
 	transferTime time.Duration
 	keep         uint64
-	burst        int // the least changes that are made together
+	subtle       bool // half the faults are of [world.leaseFaults]
+	burst        int  // the least changes that are made together
 
 	seen      tally
 	violation error

@@ -44,7 +44,6 @@ func Start(identity string, members int) *Store {
 		m := &Member{History: history.New(s.log.Position, s.log.Snapshot), Metrics: prometheus.NewRegistry()}
 		m.Feed = feedserver.New(feedserver.Config{
 			Identity: identity, Member: fmt.Sprint("store-", i), Source: m.History, Registerer: m.Metrics,
-			Members:    func() int { return 0 }, // Every question gets a proof.
 			Epoch:      func(context.Context) (uint64, error) { return s.epoch.Load(), nil },
 			QuorumHead: func(context.Context) (logentry.Position, error) { return s.Head().Position, nil },
 		})

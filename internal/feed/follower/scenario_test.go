@@ -26,7 +26,7 @@ import (
 //	> disk V|none [forged]  its own checkpoint; a forged one has the last version's content
 //	> write TABLES        the store commits a version for each
 //	> head M [V]          they answer the last question; with V, from a store at that version
-//	> unproved M [N]      they answer it with no quorum, from a store of 3 or N members
+//	> unproved M          they answer it with no quorum
 //	> acknowledged M V    they answer it with the highest version acknowledged, if it asked for that
 //	> entries M V V [damaged]  the entries after one version, through another
 //	> excerpt M V V [backlog] [short] [large]  the same as an excerpt; a short one lacks a delta
@@ -36,7 +36,9 @@ import (
 //	> close M             the sessions end
 //	> wait TIME [M]       ticks pass, and M answer at each
 //	> busy TIME M         the same, while the follower is applying deltas all the time
-//	> election TIME M [N] ticks pass, and M answer at each with no quorum
+//	> surveyed TIME M V   the same, and M also answer that V is the highest acknowledged
+//	> election TIME M     ticks pass, and M answer at each with no quorum
+//	> freeze TIME         time passes, and the machine does not run
 //	> view                what queries see
 type stage struct {
 	*Machine
@@ -45,6 +47,7 @@ type stage struct {
 	entries  []logentry.Entry // by version
 	lastAsk  *feedwire.Ask
 	shown    string
+	frozen   time.Duration // since the machine's last input
 }
 
 func TestScenarios(t *testing.T) {
@@ -84,6 +87,13 @@ func (s *stage) run(verb string, args []string) {
 		s.Fetched(s.now, log.Position, log.Snapshot, nil)
 	case "wait", "busy":
 		s.wait(testkit.Must(time.ParseDuration(args[0])), strings.Join(args[1:], ""), verb == "busy")
+	case "surveyed":
+		for range testkit.Must(time.ParseDuration(args[0])) / TickEvery {
+			s.wait(TickEvery, "abc", true)
+			s.run("acknowledged", args[1:])
+		}
+	case "freeze":
+		s.frozen += testkit.Must(time.ParseDuration(args[0]))
 	case "election":
 		for range testkit.Must(time.ParseDuration(args[0])) / TickEvery {
 			s.Tick(s.now.Add(TickEvery))
@@ -112,7 +122,8 @@ func (s *stage) wait(d time.Duration, answering string, busy bool) {
 		if busy {
 			s.Occupied(TickEvery)
 		}
-		s.Tick(s.now.Add(TickEvery))
+		s.Tick(s.now.Add(s.frozen + TickEvery))
+		s.frozen = 0
 		for _, name := range answering {
 			s.speak(int(name-'a'), "head", nil)
 		}
@@ -128,7 +139,7 @@ func (s *stage) speak(i int, verb string, args []string) {
 		s.Receive(s.now, i, s.answer(args))
 	case "unproved":
 		head := s.answer(nil)
-		head.Proves, head.Quorum, head.Members = 0, logentry.Position{}, uint64(number(append(args, "3")[0]))
+		head.Proves, head.Quorum = 0, logentry.Position{}
 		s.Receive(s.now, i, head)
 	case "acknowledged":
 		if s.lastAsk.Unsure {
@@ -202,15 +213,15 @@ func (s *stage) checkpoint(args []string) feedtest.Log {
 func (s *stage) head() feedtest.Log { return s.versions[len(s.versions)-1] }
 
 func (s *stage) describe() string {
-	v := &s.view
+	v, now := &s.view, s.now.Add(s.frozen)
 	if v.Refusal != nil {
 		return fmt.Sprintf("%v: %s", v.Refusal, s.waiting())
 	}
-	text := fmt.Sprintf("version %d, %v old", v.Position.Version, s.now.Sub(v.ProvenAt))
-	if v.StaleAt(s.now) {
+	text := fmt.Sprintf("version %d, %v old", v.Position.Version, now.Sub(v.ProvenAt))
+	if v.StaleAt(now) {
 		text += ", stale"
 	}
-	if v.HoldFrom != 0 && s.now >= v.HoldFrom {
+	if v.HoldFrom != 0 && now >= v.HoldFrom {
 		text += ", queries wait"
 	}
 	if !s.lastAsk.Ready {

@@ -24,9 +24,10 @@ var transferBackoff = backoff.Policy{First: 50 * time.Millisecond, Longest: 5 * 
 // and when to fetch it. Every follower picks the sound member with the lowest
 // name, so that a crowd forms one tree, not one for each member.
 type transfer struct {
-	tracker  int
-	fetching bool
-	fromPeer bool
+	tracker   int
+	fetching  bool
+	fromPeer  bool
+	grantedAt bootclock.Instant
 
 	soundSince bootclock.Instant // when a member could first have been the tracker
 	failures   int               // since a copy was last admitted
@@ -77,6 +78,7 @@ func (m *Machine) bestTracker() (first int, undecided bool) {
 func (m *Machine) onGrant(i int, g *feedwire.Grant) {
 	if t := &m.transfer; t.tracker == i && !t.fetching {
 		t.fetching = true
+		t.grantedAt = m.now
 		t.fromPeer = g.Peer != ""
 		m.env.Fetch(i, g.Peer)
 	}

@@ -1,5 +1,7 @@
 package api
 
+import "github.com/tidemark/tidemark/internal/store/write/intake"
+
 // rear tells another member how far behind the routers are that it cannot see itself.
 func (a *API) rear(c call) error {
 	wanted, err := c.requiredVersion("wanted")
@@ -11,7 +13,10 @@ func (a *API) rear(c call) error {
 
 // account tells another member the highest version that this one may have acknowledged.
 func (a *API) account(c call) error {
-	account, err := a.Intake.Account(c.Context())
+	account, err := a.Intake.Account()
+	if c.query.Has(intake.ForAllParam) {
+		account, err = a.Intake.AccountForAll(c.Context())
+	}
 	if err != nil {
 		return err
 	}

@@ -24,19 +24,23 @@ func TestWritersWaitForAFollowerWhileItIsConnectedAndNoLonger(t *testing.T) {
 		busy, closes bool
 		holds        time.Duration
 	}{
-		"busy":               {report: feedwire.Ask{Ready: true, Position: at}, busy: true, holds: watched},
-		"joining":            {report: feedwire.Ask{Joining: true, Held: at}, busy: true, holds: watched},
-		"paused":             {report: feedwire.Ask{Ready: true, Position: at}, holds: 1700 * time.Millisecond},
-		"gone":               {report: feedwire.Ask{Ready: true, Position: at}, closes: true, holds: 500 * time.Millisecond},
-		"refusing queries":   {report: feedwire.Ask{Held: at}, busy: true},
-		"of another history": {report: feedwire.Ask{Ready: true, Position: elsewhere}, busy: true},
-		"seen by the asker":  {report: feedwire.Ask{Ready: true, Position: at, Hears: []string{"asker"}}, busy: true},
+		"busy":                          {report: feedwire.Ask{Ready: true, Position: at}, busy: true, holds: watched},
+		"joining":                       {report: feedwire.Ask{Joining: true, Held: at}, busy: true, holds: watched},
+		"paused":                        {report: feedwire.Ask{Ready: true, Position: at}, holds: 1700 * time.Millisecond},
+		"gone":                          {report: feedwire.Ask{Ready: true, Position: at}, closes: true, holds: 500 * time.Millisecond},
+		"refusing queries":              {report: feedwire.Ask{Held: at}, busy: true},
+		"of another history":            {report: feedwire.Ask{Ready: true, Position: elsewhere}, busy: true},
+		"seen by the asker":             {report: feedwire.Ask{Ready: true, Position: at, Hears: []string{"asker"}}},
+		"busy since it heard the asker": {report: feedwire.Ask{Ready: true, Position: at, Hears: []string{"asker"}}, busy: true, holds: watched},
 	} {
 		h, now := hub.New(history.New(at, log.Snapshot)), bootclock.Instant(1)
 		h.Tick(now)
 		s := h.Join(now, feedwire.Hello{Edition: edition.Current}, hub.Conn{Wake: func() {}, Close: func() {}})
 		c.report.ID = 1
 		h.Receive(now, s, &c.report)
+		if c.busy {
+			h.Receive(now, s, &feedwire.Busy{})
+		}
 		if c.closes {
 			h.Leave(s)
 		}

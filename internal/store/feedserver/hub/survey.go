@@ -2,8 +2,8 @@ package hub
 
 import "github.com/tidemark/tidemark/internal/protocol/feedwire"
 
-// A survey asks every member for the highest version that it has acknowledged. It
-// spares a follower that is unsure the wait for changes whose writers are waiting too.
+// A survey finds the highest version that has been acknowledged. It renews the
+// lease of a follower that lacks only changes whose writers are waiting too.
 
 // StartSurvey reports whether a survey is needed. If so the caller begins one, after
 // this call, and passes the result to SurveyDone. Only one runs at a time.

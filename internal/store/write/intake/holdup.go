@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 )
 
-// Writers wait for a running router without limit, so only an operator can end a long
+// Writers wait for a router for as long as it makes headway, so only an operator can end a long
 // wait. This file tells them which router to stop.
 
 // warnAfter is how long a router holds up writers before it is named, and spaces the log's lines.

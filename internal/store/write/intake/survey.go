@@ -16,13 +16,15 @@ import (
 )
 
 // Acknowledged is one member's account of what it has told writers. A new leader does not
-// know what the old one acknowledged, so only the accounts of all members together prove anything.
+// know what the old one acknowledged, so it takes all members' accounts to give the exact answer.
 type Acknowledged struct {
 	// Highest is at least every version that this member has acknowledged, in this run
 	// or an earlier one, and every version acknowledged by one that has left.
 	Highest uint64 `json:"highest"`
 	// Members are the store's, in order, when the head was last counted as acknowledged.
 	Members []string `json:"members"`
+	// ForAll marks the sequencer's account, whose Highest covers every member's.
+	ForAll bool `json:"for_all,omitempty"`
 }
 
 // ledger keeps this member's account.
@@ -79,17 +81,22 @@ func (in *Intake) keepLedger(ctx context.Context) {
 	}
 }
 
-// Account answers a call to [AccountPath].
-//
-// The router that asked takes it that writers wait for it from then on. So this member first hears
-// afresh of every member's routers: after a pause, it could otherwise decide on words from before.
-func (in *Intake) Account(ctx context.Context) (Acknowledged, error) {
-	members, called := in.members(), time.Now()
-	for !in.rears.allSince(members, called) {
-		if !backoff.Sleep(ctx, hurryEvery) {
-			return Acknowledged{}, refusal.New(refusal.Unavailable, "this member does not know every member's routers")
-		}
+// ForAllParam, in a call to [AccountPath], asks for [Intake.AccountForAll].
+const ForAllParam = "for_all"
+
+// AccountForAll is the sequencer's account. It needs only a quorum, but counts as
+// acknowledged all that was committed before its term.
+func (in *Intake) AccountForAll(ctx context.Context) (Acknowledged, error) {
+	inherited, err := in.cfg.Sequencer.Inherited(ctx)
+	if err != nil {
+		return Acknowledged{}, refusal.From(err, refusal.Unavailable)
 	}
+	return Acknowledged{Highest: max(inherited, in.ledger.read().Highest), ForAll: true}, nil
+}
+
+// Account answers a call to [AccountPath].
+func (in *Intake) Account() (Acknowledged, error) {
+	members := in.members()
 	account := in.ledger.read()
 	if !slices.Equal(account.Members, members) {
 		return Acknowledged{}, refusal.New(refusal.Unavailable, "this member has not read the head since it started, or since the members changed")
@@ -97,9 +104,56 @@ func (in *Intake) Account(ctx context.Context) (Acknowledged, error) {
 	return account, nil
 }
 
-// Survey returns a version above which none had been acknowledged when it was called.
-// It fails unless every member answers before ctx ends.
+// silentAfter is how long a survey waits for the other members once the sequencer has answered.
+const silentAfter = 250 * time.Millisecond
+
+// Survey returns a version above which none had been acknowledged when it was called. It asks
+// both the sequencer and all members, and takes the lower answer. Either is enough.
 func (in *Intake) Survey(ctx context.Context) (uint64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var byAll uint64
+	allDone := make(chan error)
+	go func() {
+		var err error
+		byAll, err = in.surveyAll(ctx)
+		allDone <- err
+	}()
+	bySequencer, sequencerErr := in.surveySequencer(ctx)
+	// After a failure too, since the next survey, which a new sequencer may answer, waits for this one.
+	defer time.AfterFunc(silentAfter, cancel).Stop()
+	switch allErr := <-allDone; {
+	case allErr != nil:
+		return bySequencer, sequencerErr
+	case sequencerErr != nil:
+		return byAll, nil
+	}
+	return min(byAll, bySequencer), nil
+}
+
+func (in *Intake) surveySequencer(ctx context.Context) (uint64, error) {
+	reign := in.cfg.Peers.Reign()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(reign.Context, cancel)()
+	var account Acknowledged
+	var err error
+	if reign.Self {
+		account, err = in.AccountForAll(ctx)
+	} else {
+		err = in.cfg.Peers.Call(ctx, reign.Leader, http.MethodGet, AccountPath+"?"+ForAllParam+"=true", nil, &account)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if !account.ForAll { // It is of an earlier release.
+		return 0, fmt.Errorf("member %q speaks only for itself", reign.Leader)
+	}
+	return account.Highest, nil
+}
+
+// surveyAll fails unless every member answers before ctx ends.
+func (in *Intake) surveyAll(ctx context.Context) (uint64, error) {
 	members := in.members()
 	highest := make([]uint64, len(members))
 	calls, ctx := errgroup.WithContext(ctx)
@@ -124,7 +178,7 @@ func (in *Intake) Survey(ctx context.Context) (uint64, error) {
 
 func (in *Intake) accountOf(ctx context.Context, member string) (account Acknowledged, err error) {
 	if member == in.cfg.Self {
-		return in.Account(ctx)
+		return in.Account()
 	}
 	err = in.cfg.Peers.Call(ctx, member, http.MethodGet, AccountPath, nil, &account)
 	return account, err

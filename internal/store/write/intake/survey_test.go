@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,16 +24,14 @@ func noQuorum(context.Context) (logentry.Position, error) {
 // accounts is others that give the accounts set for them, and have no such call otherwise.
 type accounts struct {
 	others
-	of    sync.Map    // By member.
-	hangs atomic.Bool // Calls about routers get no answer.
+	of sync.Map // By member.
 }
+
+func (*accounts) Leader() (string, bool) { return "a", false }
 
 func (o *accounts) RoundTrip(r *http.Request) (*http.Response, error) {
 	if strings.HasSuffix(r.URL.Path, peers.ProgressPath) {
 		return o.others.RoundTrip(r)
-	}
-	for strings.HasSuffix(r.URL.Path, RearPath) && o.hangs.Load() {
-		time.Sleep(time.Millisecond)
 	}
 	w := httptest.NewRecorder()
 	account, known := o.of.Load(r.URL.Host)
@@ -74,8 +71,8 @@ func TestASurveyCoversAllThatAnyMemberMayHaveAcknowledged(t *testing.T) {
 				t.Errorf("%s: got %d, %v; want %d", when, got, err, want)
 			}
 		}
-		o.of.Store("a", Acknowledged{1, three})
-		o.of.Store("b", Acknowledged{2, three})
+		o.of.Store("a", Acknowledged{Highest: 1, Members: three})
+		o.of.Store("b", Acknowledged{Highest: 2, Members: three})
 		expect("before it has read the head", fails)
 		heads <- 3
 		expect("an earlier run may have acknowledged the head", 3)
@@ -83,21 +80,24 @@ func TestASurveyCoversAllThatAnyMemberMayHaveAcknowledged(t *testing.T) {
 			t.Fatal(err)
 		}
 		expect("after its own acknowledgement", othersHead)
-		o.of.Store("b", Acknowledged{8, three})
+		o.of.Store("b", Acknowledged{Highest: 8, Members: three})
 		expect("after another leader's", 8)
-		o.hangs.Store(true)
-		expect("with no fresh word of the others' routers", fails)
-		o.hangs.Store(false)
 		o.of.Delete("b")
 		expect("with one account missing", fails)
+		o.of.Store("a", Acknowledged{Highest: 7, Members: three})
+		expect("with a leader that speaks only for itself", fails)
+		o.of.Store("a", Acknowledged{Highest: 7, ForAll: true, Members: three})
+		expect("with the sequencer's alone", 7)
+		o.of.Store("b", Acknowledged{Highest: 8, Members: three})
+		expect("with the sequencer's, where all members' are higher", 7)
 
 		two := []string{"a", "self"}
 		p.SetMembers(two)
-		o.of.Store("a", Acknowledged{1, two})
+		o.of.Store("a", Acknowledged{Highest: 1, Members: two})
 		expect("once a member has left", fails)
 		heads <- 9
 		expect("that member may have acknowledged the head", 9)
-		o.of.Store("a", Acknowledged{1, []string{"a", "new", "self"}})
+		o.of.Store("a", Acknowledged{Highest: 1, Members: []string{"a", "new", "self"}})
 		expect("with a member that it does not know", fails)
 	})
 }
