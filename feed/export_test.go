@@ -7,3 +7,9 @@ func (f *Feed) Published() *View { return f.published() }
 
 // LogFromLoop, before Run, gives the feed a logger that can block its loop.
 func (f *Feed) LogFromLoop(logger *slog.Logger) { f.cfg.Logger = logger }
+
+// BlockLoop stops the loop as it next publishes a view.
+func (f *Feed) BlockLoop() (unblock func()) {
+	f.recent.mu.Lock()
+	return f.recent.mu.Unlock
+}

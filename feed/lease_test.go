@@ -16,9 +16,11 @@ import (
 
 func TestAFeedWhoseLoopIsStuckOffersNoViewThatLacksADueChange(t *testing.T) {
 	t.Parallel()
-	store, busy := newStore(t), make(stall)
-	defer close(busy)
-	f := followUntil(t, store, feed.Config{}, busy)
+	store := newStore(t)
+	f := follow(t, store, feed.Config{})
+	f.reach(store)
+	time.Sleep(time.Second) // Of good contact.
+	defer f.BlockLoop()()
 	version := store.Put("clicks", "a")
 	time.Sleep(2 * time.Second)
 	if v := f.View(); v.Snapshot != nil || !errors.Is(v.Err(), feed.ErrCatchingUp) {

@@ -174,6 +174,10 @@ That warning first restarted its 5 s whenever any other router advanced. It now 
 
 The balancer held up writers like a router, though it answers nobody and guards each change with `if_version`. It now says so as it connects.
 
+**The hold then became a lease.** All of the above let a router infer that writers were waiting for it, and five ordinary faults made that untrue.
+[The lease](bugs/no-hold-after-one-way-cut.md) replaced the inference, the members' count and the fresh word before an account. It also let writers
+[give up on a router that is stuck](bugs/stuck-router-holds-up-every-writer.md), though never on one that is only slow.
+
 ## A thousand followers on separate machines
 
 At 35daee0, under TLS: 3 members of 8 cores, 40 machines of 4 cores with `lab follow --followers 25 --rate 5` each, and one with `--followers 1 --rate 6000 --for 35s`. One run each.

@@ -9,7 +9,8 @@ import (
 
 // stall has the link carry nothing for at least so long. Nothing is lost.
 func (l *narrowLink) stall(d time.Duration) {
-	for l.ReserveN(time.Now(), l.Burst()).Delay() < d {
+	for queued := time.Duration(0); queued < d; {
+		queued = l.ReserveN(time.Now(), l.Burst()).Delay()
 	}
 }
 

@@ -23,17 +23,21 @@ type slowRouter struct {
 }
 
 func (o *slowRouter) RoundTrip(r *http.Request) (*http.Response, error) {
+	var rear hub.Rear
 	switch {
-	case r.URL.Host != "ready" || strings.HasSuffix(r.URL.Path, peers.ProgressPath):
+	case strings.HasSuffix(r.URL.Path, peers.ProgressPath):
 		return o.others.RoundTrip(r)
+	case r.URL.Host != "ready":
 	case o.reset.Load():
 		return nil, errors.New("connection reset")
 	case strings.HasSuffix(r.URL.Path, RoutersPath):
 		<-r.Context().Done()
 		return nil, r.Context().Err()
+	default:
+		rear.Delayed = hub.Straggler{Present: true, Name: "slow"}
 	}
 	w := httptest.NewRecorder()
-	err := json.NewEncoder(w).Encode(hub.Rear{Delayed: hub.Straggler{Present: true, Name: "slow"}})
+	err := json.NewEncoder(w).Encode(rear)
 	return w.Result(), err
 }
 
