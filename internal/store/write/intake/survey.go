@@ -81,7 +81,7 @@ func (in *Intake) keepLedger(ctx context.Context) {
 	}
 }
 
-// ForAllParam, in a call to [AccountPath], asks for [Intake.AccountForAll].
+// ForAllParam makes a call to [AccountPath] ask for [Intake.AccountForAll].
 const ForAllParam = "for_all"
 
 // AccountForAll is the sequencer's account. It needs only a quorum, but counts as
