@@ -40,8 +40,10 @@ func listed(id uint64, name string, online ...placement.ServerID) placement.Segm
 
 func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testing.T) {
 	const a, b, c, away = 0, 1, 2, 3
+	staged := held(30, "staged", client.Kept)
+	staged.Table = "next"
 	urls := []string{
-		holder(t, "a", held(10, "untouched", client.Kept), held(5, "compacted", client.Kept), held(30, "staged", client.Kept), held(21, "source", client.Released)),
+		holder(t, "a", held(10, "untouched", client.Kept), held(5, "compacted", client.Kept), staged, held(21, "source", client.Released)),
 		holder(t, "b", held(10, "untouched", client.Kept), held(11, "moved", client.Kept), held(12, "dropped", client.Kept), held(20, "lost", client.Kept)),
 		holder(t, "c", held(11, "moved", client.Kept), held(13, "last", client.Released), held(10, "untouched", client.Released), held(4, "earlier", client.Orphan)),
 	}
@@ -54,7 +56,7 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 			{Name: "t", Put: []placement.Segment{listed(10, "untouched", a, b), listed(11, "moved", a, b, away), listed(12, "dropped", a, b), listed(13, "last", a)}},
 		},
 	}))
-	s = testkit.Must(s.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: placement.StagedName("t"), Put: []placement.Segment{listed(30, "staged", a)}}}}))
+	s = testkit.Must(s.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: placement.StagedName("next"), Put: []placement.Segment{listed(30, "staged", a)}}}}))
 
 	r := &Report{Unasked: map[string]string{}}
 	r.askServers(t.Context(), new(netx.Network), "store", s, slices.Clone(urls), nil)
@@ -66,7 +68,7 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 	for list, want := range map[string][]string{
 		"orphans":  {line("earlier", "c"), line("lost", "b")},
 		"doubtful": {line("compacted", "a"), line("source", "a")},
-		"staged":   {`"t/staged"`},
+		"staged":   {`"next/staged"`},
 		"moved":    {line("moved", "away", "b", "c"), line("last", "c")},
 		"released": {`"t/dropped"`},
 		"unheld":   nil,
