@@ -1,5 +1,3 @@
-// Package upgrade follows the changelog's steps on a running cluster of the last release.
-// It needs that release's program:
-//
-//	go test ./test/upgrade -from /path/to/tidemark
+// Package upgrade follows the changelog's steps on a running cluster of an earlier release, and goes back.
+// It builds that release from the repository's history.
 package upgrade

@@ -26,7 +26,7 @@ func segment(i, refreshes int) client.Segment {
 
 // startTraffic runs a writer, and a client of each router. The function that it returns
 // ends them, and checks each answer against the changes up to its version.
-func startTraffic(t *testing.T, c *cluster.Cluster) (finish func()) {
+func startTraffic(t *testing.T, c *cluster.Cluster) (finish func() (changes int)) {
 	running, stop := context.WithCancel(t.Context())
 	var all sync.WaitGroup
 	t.Cleanup(func() { stop(); all.Wait() })
@@ -37,7 +37,7 @@ func startTraffic(t *testing.T, c *cluster.Cluster) (finish func()) {
 	for i, router := range c.Nodes(cluster.Router) {
 		all.Go(func() { answers[i] = ask(running, t, c.HTTP(), router) })
 	}
-	return func() {
+	return func() int {
 		stop()
 		all.Wait()
 		for i, given := range answers {
@@ -56,6 +56,7 @@ func startTraffic(t *testing.T, c *cluster.Cluster) (finish func()) {
 				last = *a.Version
 			}
 		}
+		return len(versions)
 	}
 }
 

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"flag"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +15,12 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
-var released = flag.String("from", "", "the last release's program")
+// release is an earlier build.
+type release struct {
+	program string
+	// lacksSizes is set if its routers cannot read a segment's bytes.
+	lacksSizes bool
+}
 
 // engines is how many of the servers are sidecars. The rest are stubs.
 const engines = 2
@@ -24,21 +28,24 @@ const engines = 2
 var must = clustertest.Must
 
 func TestAnUpgradeFailsNoQueryAndNoChange(t *testing.T) {
-	if *released == "" {
-		t.Skip("needs -from")
-	}
-	for name, order := range map[string][]cluster.Role{
-		"by the steps": {cluster.Store, cluster.Router, cluster.Server},
-		"members last": {cluster.Server, cluster.Router, cluster.Store}, // Helm keeps no order.
-	} {
-		t.Run(name, func(t *testing.T) { upgrade(t, order) })
+	for _, commit := range []string{"a98e576", "abcc96d"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			old := release{buildRelease(t, commit), commit == "abcc96d"}
+			for name, order := range map[string][]cluster.Role{
+				"by the steps": {cluster.Store, cluster.Router, cluster.Server},
+				"members last": {cluster.Server, cluster.Router, cluster.Store}, // Helm keeps no order.
+			} {
+				t.Run(name, func(t *testing.T) { upgrade(t, old, order) })
+			}
+		})
 	}
 }
 
-func upgrade(t *testing.T, order []cluster.Role) {
+func upgrade(t *testing.T, old release, order []cluster.Role) {
 	current := clustertest.Binary(t)
 	c := clustertest.Start(t, clustertest.Options{
-		Binary: *released, Routers: 2, Servers: servers, Engines: engines, Balancer: true,
+		Binary: old.program, Routers: 2, Servers: servers, Engines: engines, Balancer: true,
 		Nodes: map[string]cluster.NodeOptions{"engine": {Binary: current}},
 	})
 	var ops []client.Op
@@ -50,7 +57,7 @@ func upgrade(t *testing.T, order []cluster.Role) {
 	clustertest.Apply(t, c, ops...)
 	clustertest.Settle(t, c)
 	backup := filepath.Join(t.TempDir(), "backup")
-	runReleased(t, "backup", backup, "--stores", strings.Join(c.Store().URLs, ","))
+	old.run(t, "backup", backup, "--stores", strings.Join(c.Store().URLs, ","))
 	finish := startTraffic(t, c)
 	balanceTo(t, c, 3)
 
@@ -62,7 +69,7 @@ func upgrade(t *testing.T, order []cluster.Role) {
 			restart(t, n, current)
 			time.Sleep(time.Second) // Each mix of builds gets some traffic.
 		}
-		if role == cluster.Store && role == order[0] {
+		if old.lacksSizes && role == cluster.Store && role == order[0] {
 			if _, err := c.Store().Apply(t.Context(), client.Change{Ops: []client.Op{sized}}); err == nil || !strings.Contains(err.Error(), "router-") {
 				t.Errorf("a size under old routers gave %v; want a refusal that names one", err)
 			}
@@ -72,31 +79,33 @@ func upgrade(t *testing.T, order []cluster.Role) {
 	must(t, balancer.Start())
 	clustertest.Apply(t, c, sized)
 	balanceTo(t, c, 4)
-	finish()
-	goBack(t, c, backup)
+	rows := segments + finish()
+	if old.lacksSizes { // It cannot roll forward from a new router, so every change since the backup is undone.
+		rows = segments
+	}
+	goBack(t, c, old, backup, int64(rows))
 }
 
 // goBack restores the backup with the old build, and returns the routers and servers to it.
-// That build cannot read a new router's placement, so every change since the backup is undone.
-func goBack(t *testing.T, c *cluster.Cluster, backup string) {
+func goBack(t *testing.T, c *cluster.Cluster, old release, backup string, rows int64) {
 	must(t, c.Nodes(cluster.Balancer)[0].Terminate(t.Context()))
 	members := c.Nodes(cluster.Store)
 	for _, n := range members {
 		n.Kill()
-		n.Configure(func(o *cluster.NodeOptions) { o.Binary = *released })
+		n.Configure(func(o *cluster.NodeOptions) { o.Binary = old.program })
 	}
-	runReleased(t, "restore", backup, "--dir", members[0].Dir, "--name", members[0].Name)
+	old.run(t, "restore", backup, "--dir", members[0].Dir, "--name", members[0].Name)
 	for _, n := range members {
 		must(t, n.Start())
 	}
 	must(t, c.WaitReady(t.Context()))
 	sidecars, stubs := c.Nodes(cluster.Server)[:engines], c.Nodes(cluster.Server)[engines:]
 	for _, n := range slices.Concat(c.Nodes(cluster.Router), sidecars) {
-		restart(t, n, *released)
+		restart(t, n, old.program)
 	}
 	for _, n := range stubs { // The old build refuses a stub's new journal.
 		must(t, n.Wipe())
-		n.Configure(func(o *cluster.NodeOptions) { o.Binary = *released })
+		n.Configure(func(o *cluster.NodeOptions) { o.Binary = old.program })
 		must(t, n.Start())
 		clustertest.Settle(t, c)
 	}
@@ -107,7 +116,7 @@ func goBack(t *testing.T, c *cluster.Cluster, backup string) {
 	for i := range c.Nodes(cluster.Router) {
 		after, err := c.Router(i).Query(t.Context(), client.Query{Table: table})
 		must(t, err)
-		if want := segments + added.Rows; after.Rows != want {
+		if want := rows + added.Rows; after.Rows != want {
 			t.Errorf("back on the old build, router %d counts %d rows; want %d", i, after.Rows, want)
 		}
 	}
@@ -120,8 +129,8 @@ func restart(t *testing.T, n *cluster.Node, binary string) {
 	must(t, n.WaitReady(t.Context()))
 }
 
-func runReleased(t *testing.T, args ...string) {
-	out, err := exec.CommandContext(t.Context(), *released, args...).CombinedOutput()
+func (old release) run(t *testing.T, args ...string) {
+	out, err := exec.CommandContext(t.Context(), old.program, args...).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%s: %v\n%s", args[0], err, out)
 	}
