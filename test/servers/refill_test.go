@@ -1,0 +1,49 @@
+package servers
+
+import (
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+)
+
+func TestAServerThatWasAwayDuringARestoreGivesBackItsSegmentsSources(t *testing.T) {
+	s := start(t, 1, 2, segment(1, 1))
+	run := func(args ...string) {
+		if out, err := exec.CommandContext(t.Context(), s.Binary(), args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	file, members := filepath.Join(t.TempDir(), "backup"), s.Nodes(cluster.Store)
+	run("backup", file, "--stores", members[0].URL)
+	late := s.sourced("late", 0, 0)
+	s.must(s.WaitVersion(t.Context(), s.apply(put(late))))
+	for _, member := range members {
+		s.must(member.Wipe())
+	}
+	s.server(0).Kill()
+	run("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
+	s.restart(members...)
+	if listed, _ := s.placement(); listed[0].URI != "" {
+		t.Fatalf("the restore found the source after all: %+v", listed[0])
+	}
+
+	// The task outlasts the member that began it.
+	for _, member := range members {
+		member.Kill()
+	}
+	s.restart(append(members, s.server(0))...)
+	s.eventually(func() error {
+		listed, _ := s.placement()
+		return is("placement", encode(listed[:1]), encode([]client.Segment{late}))
+	})
+	s.sourced("changed", 0)
+	if status, reply := s.attempt(move(0, 0, 1)); status == http.StatusOK {
+		t.Errorf("the data digest was lost: a move to a rewritten file gave %d %s", status, reply)
+	}
+	s.sourced("late", 0)
+	s.apply(move(0, 0, 1))
+}
