@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,17 +23,14 @@ type engine struct {
 }
 
 func openEngine(files *storage, workers int) (*engine, error) {
-	db, err := sql.Open("duckdb", "")
-	if err != nil {
-		return nil, err
-	}
+	db := files.db
 	db.SetMaxIdleConns(workers)
 	// DuckDB itself keeps SQL out of every folder but the segments'. vet keeps users out of that one.
-	_, err = db.Exec(`SET threads = 1; SET parquet_metadata_cache = true; SET temp_directory = '';
+	_, err := db.Exec(`SET threads = 1; SET parquet_metadata_cache = true; SET temp_directory = '';
 		SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
 		SET allowed_directories = [` + quote(files.dir, `'`) + `];
 		SET enable_external_access = false; SET lock_configuration = true`)
-	return &engine{db: db, files: &streams{storage: files, db: db}}, err
+	return &engine{db: db, files: &streams{storage: files}}, err
 }
 
 func quote(text, mark string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
@@ -51,12 +49,16 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 		return dataserver.Result{}, err
 	}
 	source, progress := e.source(r.IDs)
+	inRange := fmt.Sprintf("time >= %d AND time < %d", r.Start, r.End)
+	if r.Start == math.MinInt64 && r.End == math.MaxInt64 {
+		inRange = "true" // Even if a row's time is null.
+	}
 	var rows string
 	err = e.db.QueryRowContext(ctx, fmt.Sprintf(
-		`WITH this_table AS (FROM (%s) WHERE time >= %d AND time < %d),
+		`WITH this_table AS (FROM (%s) WHERE %s),
 		%s AS (FROM this_table)
 		SELECT coalesce(to_json(list(tidemark_row)), '[]')::VARCHAR FROM (%s`+"\n"+`) tidemark_row`,
-		source, r.Start, r.End, quote(r.Table, `"`), statement)).Scan(&rows)
+		source, inRange, quote(r.Table, `"`), statement)).Scan(&rows)
 	if err == nil || ctx.Err() != nil {
 		return dataserver.Result{Body: []byte(rows), Progress: progress}, err
 	}
@@ -81,7 +83,7 @@ func (e *engine) source(ids []uint64) (statement string, progress int64) {
 	for _, id := range ids {
 		t := e.files.tail(id)
 		if t == nil {
-			files = append(files, quote(e.files.path(id, ".parquet"), `'`))
+			files = append(files, e.files.path(id, ".parquet"))
 			continue
 		}
 		parts = append(parts, "FROM "+t.table)
@@ -90,16 +92,34 @@ func (e *engine) source(ids []uint64) (statement string, progress int64) {
 		}
 	}
 	if len(files) > 0 {
-		parts = append(parts, "FROM read_parquet(["+strings.Join(files, ",")+"], hive_partitioning = false)")
+		parts = append(parts, fromParquet(files...))
 	}
 	return strings.Join(parts, " UNION ALL BY NAME "), progress
 }
 
-// These match DuckDB's syntax tree, in JSON. A WITH clause may hold a COPY or an INSERT, and DuckDB
-// takes a table's name for a file's if it has a dot.
+// fromParquet returns SQL for the rows of some files. Without union_by_name, DuckDB gives every
+// file the first one's columns and types, so an answer would depend on which share a server.
+func fromParquet(paths ...string) string {
+	quoted := make([]string, len(paths))
+	for i, path := range paths {
+		quoted[i] = quote(path, `'`)
+	}
+	return "FROM read_parquet([" + strings.Join(quoted, ",") + "], hive_partitioning = false, union_by_name = true)"
+}
+
+// These match DuckDB's syntax tree, in JSON.
 var (
 	queryNodes = regexp.MustCompile(`"type":"(SELECT|SET_OPERATION|CTE|RECURSIVE_CTE)_NODE"`)
-	forbidden  = regexp.MustCompile(`"type":"(\w+_NODE|TABLE_FUNCTION)"|"table_name":"[^"]*[./\\]|"(schema|catalog)_name":"[^"]`)
+	forbidden  = regexp.MustCompile(strings.Join([]string{
+		// A WITH clause may hold a COPY or an INSERT.
+		`"type":"(\w+_NODE|TABLE_FUNCTION)"`,
+		// DuckDB takes a table's name for a file's if it has a dot.
+		`"table_name":"[^"]*[./\\]|"(schema|catalog)_name":"[^"]`,
+		// This binds SQL that is given as a string, and so opens the files that it names.
+		`"function_name":"(?i:json_serialize_plan)"`,
+		// The catalog describes every table's growing segments.
+		`"table_name":"(?i:duckdb|sqlite|pg|pragma)_|"show_type":"SHOW_`,
+	}, "|"))
 )
 
 // vet accepts one SELECT that names no file. Being whole by itself, it cannot escape its brackets.
@@ -114,7 +134,7 @@ func (e *engine) vet(ctx context.Context, statement string) error {
 		Statements []struct{}
 	}
 	if json.Unmarshal(text, &tree) != nil || len(tree.Statements) != 1 || forbidden.Match(queryNodes.ReplaceAll(text, nil)) {
-		return dataserver.Reject(strings.TrimSpace("the SQL must be one SELECT, with no table functions or files. " + tree.Error))
+		return dataserver.Reject(strings.TrimSpace("the SQL must be one SELECT, with no table functions, files or system views. " + tree.Error))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/sha256"
+	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 // A segment's uri is the path of its Parquet file, and its content is that file's SHA-256.
 type storage struct {
 	dir  string
+	db   *sql.DB
 	held sync.Map // From id to client.SegmentInfo.
 }
 
@@ -29,7 +31,11 @@ func openStorage(dir string) (*storage, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &storage{dir: dir}
+	db, err := sql.Open("duckdb", "")
+	if err != nil {
+		return nil, err
+	}
+	s := &storage{dir: dir, db: db}
 	entries, _ := os.ReadDir(dir) // Whatever cannot be read is loaded again.
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == ".json" {
@@ -79,17 +85,21 @@ func (s *storage) Lookup(id uint64) (client.SegmentInfo, bool) {
 	return segment, ok
 }
 
-func (s *storage) Load(_ context.Context, segments []client.SegmentInfo) error {
+func (s *storage) Load(ctx context.Context, segments []client.SegmentInfo) error {
 	for _, segment := range segments {
 		data, err := read(strings.TrimPrefix(segment.URI, "file://"), segment)
 		if err != nil {
 			return err
 		}
+		path := s.path(segment.ID, ".parquet")
+		if err := renameio.WriteFile(path, data, 0o400); err != nil {
+			return err
+		}
+		if err := s.scan(ctx, path); err != nil {
+			return errors.Join(fmt.Errorf("segment %q cannot be queried: %w", segment.Name, err), os.Remove(path))
+		}
 		text, _ := json.Marshal(segment) // Strings and integers cannot fail.
-		err = errors.Join(
-			renameio.WriteFile(s.path(segment.ID, ".parquet"), data, 0o400),
-			renameio.WriteFile(s.path(segment.ID, ".json"), text, 0o400))
-		if err != nil {
+		if err := renameio.WriteFile(s.path(segment.ID, ".json"), text, 0o400); err != nil {
 			return err
 		}
 		s.held.Store(segment.ID, segment)
@@ -100,6 +110,13 @@ func (s *storage) Load(_ context.Context, segments []client.SegmentInfo) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// scan decodes every value in a file, and compares its times with a number, as queries do. A checksum
+// shows only that the file is as it was published, and a load lets older copies be unloaded.
+func (s *storage) scan(ctx context.Context, path string) error {
+	_, err := s.db.ExecContext(ctx, `SELECT count(time >= 0), max(hash(COLUMNS(*))) `+fromParquet(path))
+	return err
 }
 
 func (s *storage) Unload(ids []uint64) (err error) {

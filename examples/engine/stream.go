@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"database/sql"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +26,6 @@ const pollEvery = 100 * time.Millisecond
 // every row from that byte on. The rows are kept only in memory, so a restarted server loads them again.
 type streams struct {
 	*storage
-	db    *sql.DB
 	root  string   // The folder of the streams' files.
 	tails sync.Map // From id to *tail.
 }

@@ -1,0 +1,16 @@
+# The DuckDB example cast every file to the first one's types
+
+**Found by** an independent, model-run test of the clients and connectors.
+
+**How it showed.** `price` was an integer in one segment and a double in the next. Its sum was 1025, and 1000 once a move had put both on
+one server. `SELECT *` lost columns that only later files had, and a query with no range lost rows whose `time` was null.
+
+**Cause.** `read_parquet` takes its schema from the first file. The range was applied as a filter even when both sides were open.
+
+**Fix.** Files are read with `union_by_name`, and a query with no range has no filter.
+
+**Tests.** `TestAnAnswerDoesNotDependOnWhichFileComesFirst` and `TestAQueryWithNoRangeCountsRowsWithNoTime`.
+
+**Limit.** A row with no time is on neither side of a hybrid table's boundary.
+
+**Cost.** DuckDB reads each file's schema when it binds a query, from its cache. That was not timed.
