@@ -3,8 +3,12 @@ package engine
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -20,12 +24,17 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/check"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 const (
 	// module is an engine with its own router and transport, written to the embedding manual of the
 	// first release (00c2b0e) on scatter.Do and client.Holder. Its Go files must never need a change.
 	module = "testdata/released"
+	// example is that engine as users should copy it. A file that is the same in both is kept only there.
+	example = "../../examples/pageviews"
+	// releasedSum is the SHA-256 of the released engine's Go files, in order of name.
+	releasedSum = "a9c5c352715dbf2400a56a044478df4f4322045e5410ff9fcb6baa1468b5902d"
 )
 
 type totals struct {
@@ -40,21 +49,39 @@ type engine struct {
 	random                 *rand.Rand
 }
 
+// releasedOverlay returns a file for go build's -overlay, which completes module from example.
+func releasedOverlay(t *testing.T) string {
+	sum, sources := sha256.New(), map[string]string{}
+	for _, name := range []string{"controller.go", "main.go", "router.go", "segment.go", "server.go", "storage.go"} {
+		text, err := os.ReadFile(filepath.Join(module, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			sources[name] = testkit.Must(filepath.Abs(filepath.Join(example, name)))
+			text, err = os.ReadFile(sources[name])
+		}
+		clustertest.Must(t, err)
+		sum.Write(text)
+	}
+	if hex.EncodeToString(sum.Sum(nil)) != releasedSum {
+		t.Fatalf("this is not the released engine: before changing a file in %s, copy it to %s", example, module)
+	}
+	path := filepath.Join(t.TempDir(), "overlay.json")
+	clustertest.Must(t, os.WriteFile(path, testkit.Must(json.Marshal(map[string]any{"Replace": sources})), 0o600))
+	return path
+}
+
 func start(t *testing.T) *engine {
 	dir := t.TempDir()
 	e := &engine{
 		binary: filepath.Join(dir, "engine"), archive: filepath.Join(dir, "archive"), audit: filepath.Join(dir, "audit"),
 		random: rand.New(rand.NewPCG(1, 2)),
 	}
-	_, err := os.ReadDir(module) // So that go test's cache notices a change there.
-	clustertest.Must(t, err)
 	// As for anyone who upgrades, go may add Tidemark's new dependencies. It does so in a copy of go.mod.
 	for _, file := range []string{"go.mod", "go.sum"} {
 		text, err := os.ReadFile(filepath.Join(module, file))
 		clustertest.Must(t, err)
 		clustertest.Must(t, os.WriteFile(filepath.Join(dir, file), text, 0o600))
 	}
-	build := exec.Command("go", "build", "-C", module, "-mod=mod", "-modfile="+filepath.Join(dir, "go.mod"), "-buildvcs=false", "-o", e.binary)
+	build := exec.Command("go", "build", "-C", module, "-mod=mod", "-modfile="+filepath.Join(dir, "go.mod"), "-overlay="+releasedOverlay(t), "-buildvcs=false", "-o", e.binary)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
