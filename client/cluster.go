@@ -1,9 +1,20 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+const (
+	clusterPath = "/v1/cluster"
+	// otherViewsTimeout is twice the time for which a member waits for the others before it shows what it has.
+	otherViewsTimeout = 2 * time.Second
 )
 
 // Cluster is one member's view of every node.
@@ -103,7 +114,51 @@ func (s *Store) RetireRouter(ctx context.Context, name string) error {
 	return err
 }
 
-// Cluster asks a member how every node is.
+// Cluster asks how every node is. It answers in an outage too: if no member has
+// a quorum, the view is that of the one with the latest version, and Quorum is false.
 func (s *Store) Cluster(ctx context.Context) (Cluster, error) {
-	return decodeReply[Cluster](s.send(ctx, http.MethodGet, "/v1/cluster", nil))
+	view, err := decodeReply[Cluster](s.send(ctx, http.MethodGet, clusterPath, nil))
+	if err != nil || view.Quorum || len(s.URLs) == 1 {
+		return view, err
+	}
+
+	// That member may be cut off from the rest. They are asked at once, since some may be silent.
+	ctx, cancel := context.WithTimeout(ctx, otherViewsTimeout)
+	defer cancel()
+	views := make(chan Cluster, len(s.URLs))
+	for _, base := range s.URLs {
+		go func() {
+			other, err := decodeReply[Cluster](send(ctx, s.client(), http.MethodGet, base, clusterPath, nil))
+			if err != nil {
+				other = Cluster{}
+			}
+			views <- other
+		}()
+	}
+	for range s.URLs {
+		switch other := <-views; {
+		case view.Identity != "" && other.Identity != view.Identity:
+		case other.Quorum:
+			return other, nil
+		case other.Version > view.Version:
+			view = other
+		}
+	}
+	return view, nil
+}
+
+// CurrentCluster is [Store.Cluster] for a caller that acts on the tables or their settings.
+// It waits for a view with a quorum, in which those reflect every acknowledged change.
+func (s *Store) CurrentCluster(ctx context.Context) (Cluster, error) {
+	for failures := 1; ; failures++ {
+		view, err := s.Cluster(ctx)
+		switch {
+		case err == nil && view.Quorum:
+			return view, nil
+		case err != nil && ctx.Err() == nil:
+			return Cluster{}, err
+		case !backoff.Sleep(ctx, storeBackoff.Pause(failures)):
+			return Cluster{}, fmt.Errorf("no member has answered with a quorum: %w", cmp.Or(err, ctx.Err()))
+		}
+	}
 }

@@ -64,7 +64,7 @@ func (s *session) schemeOf(ctx context.Context, table string) (partition.Scheme,
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	view, err := s.store.Cluster(ctx)
+	view, err := s.store.CurrentCluster(ctx)
 	if err != nil {
 		return partition.Scheme{}, err
 	}

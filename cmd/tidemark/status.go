@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,9 +27,11 @@ func newStatusCommand() *cobra.Command {
 	return clientCommand(cmd, netx.Read, 8*time.Second, func(ctx context.Context, s *session, _ []string) (err error) {
 		if len(s.store.URLs) > 0 {
 			view, failed := s.store.Cluster(ctx)
-			if err = failed; err == nil {
+			if err = failed; err == nil && view.Digest != "" {
 				return s.print(view, cli.Status(view))
 			}
+			// Its view would show no tables, no servers and nothing unavailable.
+			err = cmp.Or(err, errors.New("no member that answered has loaded the placement"))
 		}
 		reports := cli.Probe(cmd.Context(), s.http, slices.Concat(s.store.URLs, s.routers))
 		return errors.Join(s.print(map[string]any{"nodes": reports}, cli.NodeReports(reports)), err)

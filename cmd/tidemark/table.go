@@ -25,7 +25,7 @@ func init() {
 func newTableListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "List the tables, with their sizes and settings", Args: cobra.NoArgs}
 	return clientCommand(cmd, netx.Read, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
-		view, err := s.store.Cluster(ctx)
+		view, err := s.store.CurrentCluster(ctx)
 		if err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func (p *placement) convertAndImport(ctx context.Context, store *client.Store, o
 	if err := errors.Join(p.writeLines(packer), packer.Close()); err != nil {
 		return none, fmt.Errorf("%s: %w", p.Path, err)
 	}
-	cluster, err := store.Cluster(ctx)
+	cluster, err := store.CurrentCluster(ctx)
 	if err != nil {
 		return none, err
 	}

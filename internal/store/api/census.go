@@ -56,6 +56,22 @@ func (c *census) of(head *placement.Snapshot) *count {
 	return c.last
 }
 
+// tablesOf lists head's tables. Commands act on their names and settings, so only what
+// takes a pass over the segments comes from the count, which may be of an earlier version.
+func (c *count) tablesOf(head *placement.Snapshot) []client.Table {
+	counted := make(map[string]client.Table, len(c.tables))
+	for _, row := range c.tables {
+		counted[row.Name] = row
+	}
+	tables := []client.Table{}
+	for t := range head.Tables() {
+		row := counted[t.Name()]
+		row.Name, row.Segments, row.Settings = t.Name(), t.Len(), t.Settings()
+		tables = append(tables, row)
+	}
+	return tables
+}
+
 // counter is a count being made.
 type counter struct {
 	count
@@ -71,7 +87,7 @@ func countReplicas(head *placement.Snapshot) *count {
 	}}
 	var batch placement.Batch
 	for t := range head.Tables() {
-		row := client.Table{Name: t.Name(), Segments: t.Len(), Settings: t.Settings()}
+		row := client.Table{Name: t.Name(), Segments: t.Len()}
 		c.table = standing.Of(head, t.Settings())
 		t.Scan(placement.Filter{}, &batch, func(b *placement.Batch) bool {
 			for _, g := range b.Groups {

@@ -111,7 +111,7 @@ func (a *API) cluster(c call) error {
 		return c.reply(view)
 	}
 	count := a.census.of(head)
-	view.Counted, view.Tables = count.version, count.tables
+	view.Counted, view.Tables = count.version, count.tablesOf(head)
 	view.Unavailable, view.Short, view.Single = count.unavailable, count.short, count.single
 	for s := range head.Servers() {
 		session := sessions[s.Name]

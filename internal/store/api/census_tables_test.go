@@ -1,0 +1,30 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+func TestTablesAndSettingsAreTheHeadsWhileACountRests(t *testing.T) {
+	one := func(id uint64) []placement.Segment { return []placement.Segment{{ID: id, Name: "s", End: 1}} }
+	counted := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Tables: []placement.TableDelta{
+		{Name: "dropped", Put: one(1)}, {Name: "kept", Put: one(2)},
+	}}))
+	head := testkit.Must(counted.Seal(&placement.Delta{Tables: []placement.TableDelta{
+		{Name: "dropped", Drop: true}, {Name: "kept", Settings: placement.Attrs{"x_a": "b"}}, {Name: "new", Put: one(3)},
+	}}))
+	var c census
+	c.of(counted)
+	c.until = time.Now().Add(time.Hour)
+
+	want := []client.Table{{Name: "kept", Segments: 1, Unavailable: 1, Short: 1, Settings: map[string]string{"x_a": "b"}}, {Name: "new", Segments: 1}}
+	if diff := cmp.Diff(want, c.of(head).tablesOf(head)); diff != "" {
+		t.Error(diff)
+	}
+}
