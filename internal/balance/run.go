@@ -1,12 +1,14 @@
 package balance
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/netx/moved"
 )
 
 // Options describes a run.
@@ -77,6 +80,12 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if given := opts.Store; opts.Watch {
+		following := moved.Follow(ctx, cmp.Or(given.HTTP, http.DefaultClient), cluster.Identity, given.URLs, slog.Default())
+		opts.Store = &client.Store{URLs: given.URLs, Identity: cluster.Identity, HTTP: following, Patience: given.Patience, Writer: given.Writer}
+	}
 	opts.Once = !opts.Watch
 	r := &runner{Options: opts, planner: NewPlanner(opts.Limits), observed: time.Now(), reported: time.Now()}
 	r.feed, err = feed.New(feed.Config{
@@ -86,7 +95,6 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	ctx, stop := context.WithCancel(ctx)
 	var following sync.WaitGroup
 	following.Go(func() { _ = r.feed.Run(ctx) }) // It fails only if it is called twice.
 	defer following.Wait()

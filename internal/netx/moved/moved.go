@@ -1,0 +1,148 @@
+// Package moved lets a running node follow the store's members to new addresses.
+//
+// A node keeps one connection for each URL that it was started with. It also keeps one
+// request open with some member, which answers when the members' URLs change. Requests for
+// a member that has left then go to one that has joined, so nothing above them need know.
+package moved
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+// retry spaces the requests of a node that no member answers, as when they are of an older build.
+var retry = backoff.Policy{First: 100 * time.Millisecond, Longest: 2 * time.Second}
+
+// Follow returns a client like c for the members at stores, which follows them until ctx ends.
+func Follow(ctx context.Context, c *http.Client, identity string, stores []string, log *slog.Logger) *http.Client {
+	f := &follower{direct: c, identity: identity, log: log, successors: map[string]string{}, seen: map[string]bool{}}
+	for _, store := range stores {
+		f.given = append(f.given, strings.TrimSuffix(store, "/"))
+	}
+	go f.run(ctx)
+	following := *c
+	following.Transport = f
+	return &following
+}
+
+type follower struct {
+	direct   *http.Client
+	identity string
+	log      *slog.Logger
+	given    []string
+
+	// These are run's.
+	first, current []string
+	seen           map[string]bool // Every URL that a member has had.
+
+	mu         sync.Mutex
+	successors map[string]string // By the given URL of a member that has left.
+}
+
+func (f *follower) RoundTrip(r *http.Request) (*http.Response, error) {
+	f.mu.Lock()
+	successor := f.successors[r.URL.Scheme+"://"+r.URL.Host]
+	f.mu.Unlock()
+	if host, same := strings.CutPrefix(successor, r.URL.Scheme+"://"); same {
+		r = r.Clone(r.Context())
+		r.URL.Host, r.Host = host, host
+	}
+	if f.direct.Transport == nil {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	return f.direct.Transport.RoundTrip(r)
+}
+
+// CloseIdleConnections is what [http.Client.CloseIdleConnections] looks for.
+func (f *follower) CloseIdleConnections() { f.direct.CloseIdleConnections() }
+
+func (f *follower) run(ctx context.Context) {
+	defer f.CloseIdleConnections()
+	for turn, failures := 0, 0; ctx.Err() == nil && len(f.given) > 0; {
+		// Any member that is known will do, since all that were given may have left.
+		known := slices.Concat(f.given, f.joined())
+		members, err := f.ask(ctx, known[turn%len(known)])
+		if err != nil {
+			turn++
+			failures++
+			backoff.Sleep(ctx, retry.Pause(failures))
+			continue
+		}
+		failures = 0
+		f.learn(members)
+	}
+}
+
+// ask returns the members' URLs once they differ from those that are known, or after [hold].
+func (f *follower) ask(ctx context.Context, base string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, hold+3*time.Second)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, base+Path+"?"+url.Values{"known": f.current}.Encode(), nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := f.direct.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
+	var got reply
+	if err != nil || json.Unmarshal(body, &got) != nil || got.Identity != f.identity || len(got.URLs) == 0 {
+		return nil, fmt.Errorf("%s did not name this store's members", base)
+	}
+	return got.URLs, nil
+}
+
+// joined returns the members that have come since the first list, and were not given. One of
+// the first may be reached already, through a proxy or by another name, and a data server's
+// second link to a member ends its first.
+func (f *follower) joined() []string {
+	return slices.DeleteFunc(slices.Clone(f.current), func(member string) bool {
+		return slices.Contains(f.first, member) || slices.Contains(f.given, member)
+	})
+}
+
+// learn gives each member that has left a successor, if one is free. A URL that no
+// member was ever seen to have, such as a proxy's, is left alone.
+func (f *follower) learn(members []string) {
+	f.current = members
+	if f.first == nil {
+		f.first = members
+	}
+	for _, member := range members {
+		f.seen[member] = true
+	}
+	free, successors := f.joined(), map[string]string{}
+	var lacking []string
+	for _, store := range f.given {
+		if !f.seen[store] || slices.Contains(members, store) {
+			continue
+		}
+		// A connection to the successor that it has may be open, so that one stays.
+		if at := slices.Index(free, f.successors[store]); at >= 0 {
+			successors[store] = free[at]
+			free = slices.Delete(free, at, at+1)
+		} else {
+			lacking = append(lacking, store)
+		}
+	}
+	for i := range min(len(lacking), len(free)) {
+		successors[lacking[i]] = free[i]
+		f.log.Info("a member has left the store, so another is dialled in its place: update --stores", "left", lacking[i], "joined", free[i])
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.successors = successors
+}
