@@ -46,7 +46,7 @@ func (s Source) Import(ctx context.Context, store *client.Store, o client.Import
 	})()
 
 	var result Result
-	if p.isPinot && (o.Prune || len(s.pinotFiles()) > 0) {
+	if p.isPinot {
 		result.ImportProgress, err = p.convertAndImport(ctx, store, o)
 	} else {
 		result.ImportProgress, err = p.stream(ctx, store, o)
@@ -94,15 +94,12 @@ func (p *placement) stream(ctx context.Context, store *client.Store, o client.Im
 	}()
 	done, err := store.Import(ctx, body, o)
 	_ = body.Close()
-	if p.isPinot || len(written) > 0 { // A plain copy may be blocked on a terminal.
-		select {
-		case bad := <-written:
-			if bad != nil && !errors.Is(bad, io.ErrClosedPipe) {
-				return done, fmt.Errorf("%s: %w", p.Path, bad)
-			}
-		case <-ctx.Done():
-			return done, ctx.Err()
+	select {
+	case bad := <-written:
+		if bad != nil && !errors.Is(bad, io.ErrClosedPipe) {
+			return done, fmt.Errorf("%s: %w", p.Path, bad)
 		}
+	default: // The copy may be blocked on a terminal.
 	}
 	return done, err
 }

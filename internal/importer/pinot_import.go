@@ -9,23 +9,25 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/importer/pinot"
+	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/plan"
 )
 
-// pinotImport is an import of a view that takes more than its lines: settings
-// from Pinot's other files, or a check of what it would prune.
+// pinotImport is an import of a view, which takes more than its lines: checks against
+// the store's tables, and settings from Pinot's other files.
 type pinotImport struct {
 	*placement
 	store   *client.Store
 	options client.ImportOptions
 	spool   bytes.Buffer            // The view, as compressed JSON Lines. A container may have no folder to write in.
 	stored  map[string]client.Table // The store's tables, beforehand.
+	servers []client.ClusterServer
+	read    uint64 // The version whose segments were read, if any were.
 }
 
 // convertAndImport converts the whole view first, since what must be
@@ -43,125 +45,116 @@ func (p *placement) convertAndImport(ctx context.Context, store *client.Store, o
 	for _, t := range cluster.Tables {
 		im.stored[t.Name] = t
 	}
+	im.servers = cluster.Servers
 	return im.commit(ctx)
 }
 
 func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, err error) {
-	schemes, err := im.changedSchemes()
+	if err := im.checkTables(); err != nil {
+		return done, err
+	}
+	emptying, err := im.checkStoredSegments(ctx)
 	if err != nil {
 		return done, err
 	}
-	replaced, err := im.countReplaced(ctx)
+	first, declared, err := im.opsBeforeSegments()
 	if err != nil {
 		return done, err
 	}
-	first := slices.Concat(schemes, im.grownSlacks())
 
-	// A view cannot tell a deleted segment from one whose servers are all down.
-	blindPrune := im.options.Prune && !im.options.Force && len(im.IdealState)+len(im.Metadata) == 0
 	var checked client.ImportProgress
-	if len(first) > 0 || blindPrune {
+	if len(first) > 0 || im.options.DryRun {
 		checked, err = im.check(ctx)
+		checked.Removed += len(emptying)
 		if err != nil || im.options.DryRun {
 			return checked, err
 		}
-	}
-	if blindPrune && checked.Removed > replaced {
-		return done, fmt.Errorf("--prune would remove segments that the view lacks (%d), and their servers may only be down: "+
-			"fetch /tables/TABLE/idealstate from the controller and give it with --ideal-state, or give --force", checked.Removed-replaced)
-	}
-	if len(first) > 0 {
 		if _, err := im.store.Apply(ctx, client.Change{Ops: first, Force: im.options.Force}); err != nil {
 			return done, err
 		}
 	}
 
 	done, err = im.store.Import(ctx, im.converted(), im.options)
-	if err != nil || im.options.DryRun {
+	if err != nil {
 		return done, err
 	}
+	if len(first) > 0 { // The store has counted each stand-in as a segment that it had.
+		done.Added, done.Changed, done.Servers = checked.Added, checked.Changed, done.Servers+declared
+	}
+	done.Removed += len(emptying)
+	done.Committed += len(emptying)
 
-	// A new table takes settings only once it has a segment.
 	var settings []client.Op
 	for _, t := range im.tables {
 		if t.Segments > 0 && len(t.Settings) > 0 {
-			settings = append(settings, settingsOp(t))
+			settings = append(settings, settingsOp(t.Name, t.Settings))
 		}
 	}
 	joins, notes := pinot.Join(im.tables, im.stored)
 	im.notes = notes
-	// The store may refuse a join, and the halves need their settings all the same.
-	for _, ops := range [][]client.Op{settings, joins} {
-		if len(ops) > 0 && err == nil {
-			done.Version, err = im.store.Apply(ctx, client.Change{Ops: ops, Force: im.options.Force})
+	// The store may refuse a join, and the halves need their settings all the same. A half is
+	// emptied only now, since the other may have just been given its rows.
+	for _, change := range []client.Change{{Ops: settings}, {Ops: emptying, IfVersion: &im.read}, {Ops: joins}} {
+		if change.Force = im.options.Force; len(change.Ops) > 0 && err == nil {
+			done.Version, err = im.store.Apply(ctx, change)
 		}
 	}
 	return done, err
 }
 
-func settingsOp(t pinot.Table) client.Op {
-	return client.Op{Op: client.OpTable, Segment: client.Segment{Table: t.Name}, Settings: t.Settings}
-}
-
-// changedSchemes returns the settings of each table whose partitioning has
-// changed. They must be in place before any segment that follows them is.
-func (im *pinotImport) changedSchemes() (ops []client.Op, err error) {
+// checkTables refuses files that leave a doubt, or that do not fit the store's tables.
+func (im *pinotImport) checkTables() error {
+	if err := pinot.CheckEvidence(im.tables, im.stored); err != nil && !im.options.Force && !im.Trial {
+		return fmt.Errorf("%w; or give --force to take the view as it stands", err)
+	}
 	for _, t := range im.tables {
-		old := im.stored[t.Name].Settings
-		if was, now := old[pinot.SettingColumn], t.Settings[pinot.SettingColumn]; was != "" && now != "" && was != now {
-			return nil, fmt.Errorf("table %q is partitioned by column %q in the store, and by %q in the metadata: import it once with --partition-column=%s --prune first",
+		if was, now := im.stored[t.Name].Settings[pinot.SettingColumn], t.Settings[pinot.SettingColumn]; was != "" && now != "" && was != now {
+			return fmt.Errorf("table %q is partitioned by column %q in the store, and by %q in the metadata: import it once with --partition-column=%s --prune first",
 				t.Name, was, now, pinot.NoPartitions)
 		}
-		count := t.Settings[plan.SettingPartitionCount]
-		same := count == old[plan.SettingPartitionCount] && t.Settings[plan.SettingPartitionFunction] == old[plan.SettingPartitionFunction]
-		if count != "" && old[plan.SettingPartitionCount] != "" && !same {
-			ops = append(ops, settingsOp(t))
-		}
 	}
-	return ops, nil
+	return pinot.CheckHalves(im.tables, im.stored)
 }
 
-// grownSlacks returns each end slack that has grown. Were the segments that need it
-// to come first, they would move a hybrid table's boundary too far meanwhile.
-func (im *pinotImport) grownSlacks() (ops []client.Op) {
+// checkStoredSegments refuses to keep a segment that Pinot has replaced. It returns the ops that prune each
+// table with no segment left, since the store's own pruning knows only of the tables that lines name.
+func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []client.Op, _ error) {
+	// Files with no segment at all may be left by a failure.
+	anyLine := slices.ContainsFunc(im.tables, func(t pinot.Table) bool { return t.Segments > 0 })
+	concerned := map[string]pinot.Table{}
 	for _, t := range im.tables {
-		stored, exists := im.stored[t.Name]
-		was, _ := time.ParseDuration(stored.Settings[plan.SettingEndSlack]) // Unset is 0.
-		if now, _ := time.ParseDuration(t.Settings[plan.SettingEndSlack]); exists && now > was {
-			t.Settings = map[string]string{plan.SettingEndSlack: now.String()}
-			ops = append(ops, settingsOp(t))
+		size := im.stored[t.Name].Segments
+		switch {
+		case size == 0:
+		case !im.options.Prune && len(t.Skipped) > 0:
+			concerned[t.Name] = t
+		case im.options.Prune && t.Segments == 0 && anyLine:
+			if err := ops.CheckShrink(t.Name, size, 0); err != nil && !im.options.Force && !im.options.DryRun {
+				return nil, err
+			}
+			concerned[t.Name] = t
 		}
 	}
-	return ops
-}
-
-// countReplaced counts the store's segments that Pinot has replaced. They must be pruned.
-func (im *pinotImport) countReplaced(ctx context.Context) (replaced int, _ error) {
-	skipped := map[string]map[string]bool{}
-	for _, t := range im.tables {
-		if len(t.Skipped) > 0 && im.stored[t.Name].Name != "" {
-			skipped[t.Name] = t.Skipped
-		}
-	}
-	if len(skipped) == 0 {
-		return 0, nil
+	if len(concerned) == 0 {
+		return nil, nil
 	}
 	stored, err := im.store.Placement(ctx, nil)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
+	defer stored.Close()
+	im.read = stored.Version
 	for s, err := range stored.All() {
-		switch {
+		switch t, is := concerned[s.Table]; {
 		case err != nil:
-			return 0, err
-		case !skipped[s.Table][s.Name]:
-		case !im.options.Prune:
-			return 0, fmt.Errorf("the store has segment %q of table %q, which Pinot has replaced, so its rows would count twice: give --prune", s.Name, s.Table)
-		default:
-			replaced++
+			return nil, err
+		case is && im.options.Prune:
+			emptying = append(emptying, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: s.Table, Name: s.Name}})
+		case t.Skipped[s.Name]:
+			return nil, fmt.Errorf("the store has segment %q of table %q, which Pinot has replaced, so its rows would count twice: give --prune", s.Name, s.Table)
 		}
 	}
-	return replaced, nil
+	return emptying, nil
 }
 
 // check is a dry run, as if the tables already had their new partition counts.

@@ -19,7 +19,7 @@ func TestPinotsHybridTableIsJoined(t *testing.T) {
 
 	// Another import leaves the operator's boundary alone.
 	sh.run("table", "set", "clicks", "boundary=2027-01-04T00:00:00Z")
-	sh.run(append([]string{"import", view, "--prune"}, args...)...)
+	sh.run(append([]string{"import", view, "--prune", "--force"}, args...)...)
 	contains(t, sh.run("query", "clicks", "--plan"), "Reads clicks_REALTIME from 2027-01-04T00:00:00Z to its end", "clicks__0__7")
 }
 
@@ -30,7 +30,8 @@ func TestAnImportedBoundaryIsPinotsAndNeedsNoTemporaryFolder(t *testing.T) {
 	const times = `"segment.time.unit":"MILLISECONDS","segment.start.time":"1388534400000","segment.end.time"`
 	metadata := file(t, "zk.json", `{"old":{`+times+`:"1388620800000"},"new":{`+times+`:"1388793600000","segment.realtime.status":"DONE"}}`)
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
-	sh.run("import", view, "--table=t", "--metadata", metadata)
+	lineage := file(t, "lineage.json", "")
+	sh.run("import", view, "--table=t", "--metadata", metadata, "--lineage", lineage, "--lineage", lineage)
 	sh.run("table", "set", "t", "boundary_lag=1h")
 	contains(t, sh.run("query", "t", "--plan"), "Reads t_REALTIME from 2014-01-01T23:00:00")
 }

@@ -130,7 +130,7 @@ func TestFilesFromDifferentMomentsLoseNoRows(t *testing.T) {
 func TestALackingFileIsNamedByItsRequest(t *testing.T) {
 	const hybrid = `{"OFFLINE":{},"REALTIME":{}}`
 	files{view: onA("s"), metadata: `{"s":{"custom.map":"{\"MergeRollupTask.mergeLevel\":\"1day\"}"}}`}.isRefused(t, "/segments/t/lineage?type=OFFLINE")
-	files{view: onA("merged_1"), metadata: `{"merged_1":{}}`, lineage: noLineage}.isRefused(t, "/segments/t/lineage")
+	files{view: onA("merged_1day_1799000000000_0_t_0"), metadata: `{"merged_1day_1799000000000_0_t_0":{}}`, lineage: noLineage}.isRefused(t, "/segments/t/lineage")
 	files{view: onA("s"), ideal: onA("s")}.isRefused(t, "/segments/t/lineage?type=OFFLINE")
 	files{view: hybrid, table: "t", ideal: hybrid, lineage: noLineage}.isRefused(t, "/segments/t/lineage?type=REALTIME")
 	files{view: hybrid, table: "t", ideal: `{"OFFLINE":{},"REALTIME":null}`}.isRefused(t, "/tables/t/idealstate")
@@ -164,7 +164,7 @@ func TestTheLastValueCoversItsWholeStep(t *testing.T) {
 		{midnight, 31 * day, "201401"},
 		{midnight, hour, "2014010100"},
 		{midnight, day, ""},
-		{midnight + hour, hour, ""},
+		{midnight + hour, day + hour, ""}, // It is midnight in UTC-1.
 		{midnight + 5, 1, ""},
 	} {
 		fields := fmt.Sprintf(`"segment.start.time":"%d","segment.end.time":"%[1]d","segment.time.unit":"MILLISECONDS","segment.end.time.raw":%q`, c.at, c.raw)

@@ -21,8 +21,12 @@ type tableConfig struct {
 		BatchIngestionConfig struct{ SegmentIngestionFrequency string }
 	}
 	SegmentsConfig struct{ SegmentPushFrequency string }
-	UpsertConfig   *struct{ Mode string }
-	DedupConfig    *struct{ DedupEnabled *bool }
+	Routing        struct {
+		SegmentPrunerTypes      []string
+		RoutingTableBuilderName string
+	}
+	UpsertConfig *struct{ Mode string }
+	DedupConfig  *struct{ DedupEnabled *bool }
 }
 
 // columnConfig is how a column is partitioned, in a table's config or a segment's metadata.
@@ -34,9 +38,12 @@ type columnConfig struct {
 // needsWholePartitions reports whether rows with one key replace each other, as in an
 // upsert or dedup table. Only a server with a whole partition knows which rows count.
 func (c tableConfig) needsWholePartitions() bool {
-	upserts := c.UpsertConfig != nil && !strings.EqualFold(c.UpsertConfig.Mode, "NONE")
 	dedups := c.DedupConfig != nil && (c.DedupConfig.DedupEnabled == nil || *c.DedupConfig.DedupEnabled)
-	return upserts || dedups
+	return c.upserts() || dedups
+}
+
+func (c tableConfig) upserts() bool {
+	return c.UpsertConfig != nil && !strings.EqualFold(c.UpsertConfig.Mode, "NONE")
 }
 
 func (c tableConfig) pushedHourly() bool {

@@ -12,6 +12,7 @@ type facts struct {
 	timeSpan
 	rows      int64
 	bytes     int64
+	made      int64 // When the controller made it, or -1.
 	partition int32
 	scheme    scheme // Zero if the segment has no single partition.
 	crc, url  string
@@ -40,6 +41,7 @@ func parseFacts(fields map[string]string, column string) (f facts, err error) {
 	first, last := number("startTimeMillis", "segment.start.time"), number("endTimeMillis", "segment.end.time")
 	f.rows = max(0, number("totalDocs", "segment.total.docs"))
 	f.bytes = max(0, number("segment.size.in.bytes"))
+	f.made = number("segment.creation.time")
 	f.empty = number("segment.total.docs") == 0
 	if crc := number("segment.crc", "crc"); crc >= 0 {
 		f.crc = strconv.FormatInt(crc, 10)
@@ -75,6 +77,15 @@ func parseFacts(fields map[string]string, column string) (f facts, err error) {
 
 // mergeLevel is the key by which Pinot's merge task marks what it makes.
 const mergeLevel = "MergeRollupTask.mergeLevel"
+
+// uncommitted reports whether the segment's rows may still grow. consuming is what its
+// replicas' states say. A status knows better than they do, since they follow it.
+func (e *entry) uncommitted(consuming bool) bool {
+	if e == nil || e.status == "" {
+		return consuming
+	}
+	return e.status == inProgress || e.status == "COMMITTING"
+}
 
 // suits reports whether the segment can be of this table, going by its type.
 func (f *facts) suits(table string) bool {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -26,6 +25,9 @@ func (b *broker) finish() ([]Table, error) {
 	if described == 0 && undescribed > 0 {
 		return nil, errors.New("the metadata describes none of its segments")
 	}
+	if err := b.checkNoHalfIsLacking(); err != nil {
+		return nil, err
+	}
 	if err := b.addAbsent(); err != nil {
 		return nil, err
 	}
@@ -40,12 +42,47 @@ func (b *broker) finish() ([]Table, error) {
 		if t.MayUpsert && t.listed != nil {
 			return nil, fmt.Errorf("no file says whether table %q has upserts, whose replaced rows would count twice if its replicas were mixed: fetch %s", t.Name, configRequest(t.Name))
 		}
+		if err := b.emitPending(t); err != nil {
+			return nil, err
+		}
+		t.exhaustive = t.ideal != nil || t.fromController > 0 && t.Undescribed == 0 && t.fromController == t.described
 		t.Settings, t.OptionsLost = b.settings(t), t.scheme.optionsLost
 		// Pinot keeps the lag of a day if times are in days, as they may be if they surely end at midnight.
 		t.hourly = t.config.pushedHourly() && t.sureEnd%(24*time.Hour).Milliseconds() != 0
 		tables = append(tables, t.Table)
 	}
 	return tables, nil
+}
+
+func (b *broker) emitPending(t *table) error {
+	if err := t.settlePartitions(); err != nil {
+		return err
+	}
+	for _, s := range t.pending {
+		if err := b.emit(s.Segment, s.line); err != nil {
+			return err
+		}
+	}
+	t.pending = nil
+	return nil
+}
+
+// checkNoHalfIsLacking refuses a view with only one half of a table that has two. The other
+// would stay as it was imported last. Its servers may be down, or it may not have been asked for.
+func (b *broker) checkNoHalfIsLacking() error {
+	if b.Ideal == nil {
+		return nil
+	}
+	for _, t := range b.tables {
+		raw := rawName(t.Name)
+		for _, other := range [...]string{raw + "_OFFLINE", raw + "_REALTIME"} {
+			if raw != t.Name && b.byName[other] == nil && len(b.Ideal.tables[other]) > 0 {
+				return fmt.Errorf("the ideal state has table %q, and the view does not: fetch /tables/%s/externalview again, "+
+					"or to import %s alone, fetch /tables/%[2]s/idealstate?tableType=%[4]s", other, raw, t.Name, t.Name[len(raw)+1:])
+			}
+		}
+	}
+	return nil
 }
 
 // addAbsent adds the segments that the view lacks, as it does when all of a
@@ -89,10 +126,10 @@ func (b *broker) checkLineageIsGiven() error {
 		lineage = *b.Lineage
 	}
 	for _, t := range b.tables {
-		_, given := lineage.tables[t.Name]
+		_, t.hasLineage = lineage.tables[t.Name]
 		t.merged = cmp.Or(t.merged, t.mergedOverOthers())
 		switch {
-		case given:
+		case t.hasLineage:
 		case t.merged != "":
 			// Such a table has a lineage, so an empty file is left by a failed request.
 			return fmt.Errorf("segment %q was merged from others, whose rows would count twice if they are still online: fetch %s", t.merged, lineageRequest(t.Name))
@@ -158,15 +195,25 @@ func (b *broker) settings(t *table) map[string]string {
 			settings[plan.SettingEndSlack] = (time.Duration(t.end-t.sureEnd) * time.Millisecond).String()
 		}
 	}
-	if t.byStream { // Nothing shows that such a segment has only the keys of that partition.
-		t.scheme.Function = partition.Function{}
+	if strings.HasSuffix(t.Name, "_REALTIME") {
+		settings[settingStreamStart] = t.streamStart()
 	}
-	if t.scheme.Count > 0 {
+	if t.hasLineage {
+		settings[settingLineage] = "true"
+	} else if t.BlankLineage {
+		settings[settingLineage] = ""
+	}
+
+	// Nothing shows that a stream's partition has only the keys of that number. And a
+	// table with no partitions of the chosen column must not keep another column's.
+	chosen := b.Metadata != nil && b.Metadata.PartitionColumn != ""
+	switch {
+	case t.byStream || chosen && t.scheme.Count == 0:
+		settings[plan.SettingPartitionFunction], settings[plan.SettingPartitionCount], settings[SettingColumn] = "", "", ""
+	case t.scheme.Count > 0:
 		settings[plan.SettingPartitionFunction] = t.scheme.Function.String()
 		settings[plan.SettingPartitionCount] = strconv.Itoa(int(t.scheme.Count))
 		settings[SettingColumn] = t.scheme.column
-	} else if b.Metadata != nil && b.Metadata.PartitionColumn == NoPartitions {
-		settings[plan.SettingPartitionFunction], settings[plan.SettingPartitionCount], settings[SettingColumn] = "", "", ""
 	}
 	return settings
 }

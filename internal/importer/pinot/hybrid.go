@@ -2,48 +2,137 @@ package pinot
 
 import (
 	"fmt"
-	"slices"
+	"strconv"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/plan"
 )
 
+const (
+	// settingStreamStart is on a real-time table none of whose segments has a range, from which a
+	// boundary would be found. It is the time from which the table has every row, or unknownStart.
+	settingStreamStart = "x_pinot_stream_start"
+	unknownStart       = "unknown"
+)
+
+// noteConsuming notes when a consuming segment was made. e may be nil.
+func (t *table) noteConsuming(name string, e *entry) {
+	made := madeBy(name)
+	if e != nil && e.made > 0 {
+		made = e.made
+	}
+	if made > 0 {
+		t.dated++
+		t.consumingSince = max(t.consumingSince, made)
+	}
+}
+
+// streamStart is the value of [settingStreamStart]. A consuming segment has the rows since it was
+// made. It may have earlier ones, and nothing shows that.
+func (t *table) streamStart() string {
+	switch {
+	case t.timed:
+		return ""
+	case t.dated < t.Segments:
+		return unknownStart
+	}
+	return strconv.FormatInt(t.consumingSince, 10)
+}
+
+// pair is the two halves of one of Pinot's tables.
+type pair struct {
+	name          string
+	history, live half
+	joined        bool // The store has a hybrid table over them.
+	taken         bool // Another table has its name.
+}
+
+// half is a table as the import leaves it.
+type half struct {
+	imported *Table // Nil if it is from an earlier import.
+	stored   client.Table
+}
+
+func (h half) exists() bool { return h.imported != nil || h.stored.Name != "" }
+
+func (h half) setting(key string) string {
+	if h.imported != nil {
+		if value, set := h.imported.Settings[key]; set {
+			return value
+		}
+	}
+	return h.stored.Settings[key]
+}
+
+// pairsOf returns the pairs with a half in the import. stored has the store's tables before it.
+func pairsOf(imported []Table, stored map[string]client.Table) (pairs []pair) {
+	filled := map[string]*Table{}
+	for i, t := range imported {
+		if t.Segments > 0 {
+			filled[t.Name] = &imported[i]
+		}
+	}
+	find := func(name string) half { return half{filled[name], stored[name]} }
+	seen := map[string]bool{}
+	for _, t := range imported {
+		name := rawName(t.Name)
+		p := pair{name: name, history: find(name + "_OFFLINE"), live: find(name + "_REALTIME")}
+		if seen[name] || name == t.Name || !p.history.exists() || !p.live.exists() {
+			continue
+		}
+		seen[name] = true
+		history, live, _ := plan.HalvesOf(stored[name].Settings)
+		p.joined = history == name+"_OFFLINE" && live == name+"_REALTIME"
+		p.taken = !p.joined && find(name).exists()
+		pairs = append(pairs, p)
+	}
+	return pairs
+}
+
+// CheckHalves refuses halves that are partitioned by different columns. A query's keys go
+// to both, and one would be pruned by the values of a column that it knows nothing of.
+func CheckHalves(imported []Table, stored map[string]client.Table) error {
+	for _, p := range pairsOf(imported, stored) {
+		history, live := p.history.setting(SettingColumn), p.live.setting(SettingColumn)
+		if !p.taken && history != "" && live != "" && history != live {
+			return fmt.Errorf("%s_OFFLINE is partitioned by column %q and %[1]s_REALTIME by %[3]q, so a key would skip rows of one: "+
+				"import both with --prune, and choose the column of %[1]s's keys with --partition-column", p.name, history, live)
+		}
+	}
+	return nil
+}
+
 // Join returns the ops that make one name cover an imported table's two halves, as
 // Pinot's brokers have it, and a note on each pair. A half may be from an earlier
 // import: stored has the store's tables before this one.
 func Join(imported []Table, stored map[string]client.Table) (ops []client.Op, notes []string) {
-	find := func(name string) *Table {
-		if i := slices.IndexFunc(imported, func(t Table) bool { return t.Name == name && t.Segments > 0 }); i >= 0 {
-			return &imported[i]
-		}
-		return nil
-	}
-	exists := func(name string) bool { return find(name) != nil || stored[name].Name != "" }
-	seen := map[string]bool{}
-	for _, t := range imported {
-		name := rawName(t.Name)
-		history, live := name+"_OFFLINE", name+"_REALTIME"
-		if seen[name] || name == t.Name || !exists(history) || !exists(live) {
+	for _, p := range pairsOf(imported, stored) {
+		history, live := p.name+"_OFFLINE", p.name+"_REALTIME"
+		settings, start := map[string]string{}, p.live.setting(settingStreamStart)
+		switch offline := p.history.imported; {
+		case p.joined: // Its boundary and lag stay as they were set.
+		case p.taken:
+			notes = append(notes, fmt.Sprintf("%s and %s are not joined, since there is another table called %s", history, live, p.name))
 			continue
-		}
-		seen[name] = true
-		oldHistory, oldLive, _ := plan.HalvesOf(stored[name].Settings)
-		switch offline := find(history); {
-		case oldHistory == history && oldLive == live: // Its boundary and lag stay as they were set.
-		case exists(name):
-			notes = append(notes, fmt.Sprintf("%s and %s are not joined, since there is another table called %s", history, live, name))
-		case offline != nil && !offline.timed:
-			notes = append(notes, fmt.Sprintf("%s and %s are not joined, since the boundary needs the first one's times: give --metadata", history, live))
+		case offline != nil && !offline.timed || start == unknownStart:
+			notes = append(notes, fmt.Sprintf("%s and %s are not joined, since the boundary needs the times of both: give --metadata for each", history, live))
+			continue
 		default:
-			settings := map[string]string{plan.SettingHistoryTable: history, plan.SettingLiveTable: live}
-			note := fmt.Sprintf("%s covers %s and %s", name, history, live)
+			settings[plan.SettingHistoryTable], settings[plan.SettingLiveTable] = history, live
+			note := fmt.Sprintf("%s covers %s and %s", p.name, history, live)
 			if offline != nil && offline.hourly {
 				settings[plan.SettingBoundaryLag] = "1h"
 			} else {
 				note += "; if it is pushed hourly, set boundary_lag=1h"
 			}
-			ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: name}, Settings: settings})
 			notes = append(notes, note)
+		}
+		// The lag leaves the history's last day to the live half, which a new stream lacks.
+		if start != "" && start != unknownStart && stored[p.name].Settings[plan.SettingWholeFrom] == "" {
+			settings[plan.SettingWholeFrom] = start
+		}
+		if len(settings) > 0 {
+			ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings})
 		}
 	}
 	return ops, notes

@@ -150,11 +150,21 @@ func (t *table) checkMoment() error {
 		if r.state == reverted || !slices.ContainsFunc(skipped, listed) {
 			continue
 		}
+		// It may delete an input of one that is still open, too. Had that ended since, Pinot would
+		// have taken all of its inputs from the ideal state at once.
+		if r.state == inProgress && t.ideal != nil && slices.ContainsFunc(queried, listed) {
+			continue
+		}
 		for _, name := range queried {
-			if !t.listed[name] && !t.Skipped[name] {
-				return fmt.Errorf("the lineage of table %q has brokers query segment %q, which the other files lack: fetch them all again, with %s",
-					t.Name, name, idealStateRequest(t.Name))
+			if t.listed[name] || t.Skipped[name] {
+				continue
 			}
+			otherwise := "wait until Pinot has deleted the segments that it replaced"
+			if r.state == inProgress {
+				otherwise = "end that replacement in Pinot, with revertReplaceSegments and forceRevert=true"
+			}
+			return fmt.Errorf("the lineage of table %q has brokers query segment %q, which the other files lack: fetch them all again, with %s. If they are the same, %s",
+				t.Name, name, idealStateRequest(t.Name), otherwise)
 		}
 	}
 	return nil

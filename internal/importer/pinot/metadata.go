@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/go-faster/jx"
 
@@ -92,7 +91,7 @@ func (m *Metadata) add(name string, fields map[string]string) error {
 
 // describe fills in what is known of s, and reports whether s has no rows. What
 // is not known stays absent, and so matches every query. growing says that s
-// has a replica that is consuming a stream.
+// is not yet committed.
 func (m *Metadata) describe(t *table, s *client.Segment, growing bool) (empty bool, err error) {
 	if m == nil {
 		return false, nil
@@ -109,15 +108,11 @@ func (m *Metadata) describe(t *table, s *client.Segment, growing bool) (empty bo
 		return false, fmt.Errorf("it is from a table with upserts, whose replaced rows would count twice: fetch %s", configRequest(t.Name))
 	}
 	e.table, s.Rows, s.Bytes = s.Table, e.rows, e.bytes
-	if e.merged || strings.HasPrefix(s.Name, "merged_") {
+	if e.merged || t.mergeLevelOf(s.Name) != "" {
 		t.merged = s.Name
 	}
 
-	// Until a segment is committed, its range and checksum are those of the rows
-	// so far. A status knows better than the view, which follows it.
-	if e.status != "" {
-		growing = e.status == inProgress || e.status == "COMMITTING"
-	}
+	// Until a segment is committed, its range and checksum are those of the rows so far.
 	if !growing {
 		s.Content, s.URI = e.crc, e.url
 		if e.start < e.end {
@@ -131,6 +126,9 @@ func (m *Metadata) describe(t *table, s *client.Segment, growing bool) (empty bo
 			return false, err
 		}
 		s.Partition = &e.partition
+	}
+	if e.status == "DONE" && !e.empty {
+		t.noteCommitted(s)
 	}
 	return e.empty && !growing, nil
 }

@@ -1,12 +1,10 @@
 package pinot
 
 import (
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
-
-	"github.com/tidemark/tidemark/client"
+	"time"
 )
 
 // This file reads what Pinot's own names for segments show, where no other file does.
@@ -14,19 +12,35 @@ import (
 // streamPartition matches TABLE__PARTITION__SEQUENCE__TIME, and PREFIX__TABLE__PARTITION__TIME__SUFFIX.
 var streamPartition = regexp.MustCompile(`__(\d{1,9})__[^_]+__[^_]+$`)
 
-// keepWithItsKeys gives a segment of an upsert table its stream's partition, if it has no
-// other. Without one it would be read on any replica, which may disagree about replaced rows.
-func (t *table) keepWithItsKeys(s *client.Segment) error {
-	if s.Partition != nil || !t.config.needsWholePartitions() {
-		return nil
-	}
-	found := streamPartition.FindStringSubmatch(s.Name)
+// streamOf returns the partition of the stream that a segment's name shows.
+func streamOf(name string) (partition int32, named bool) {
+	found := streamPartition.FindStringSubmatch(name)
 	if found == nil {
-		return fmt.Errorf("segment %q is of a table with upserts, and neither its name nor its metadata gives its partition", s.Name)
+		return 0, false
 	}
-	partition, _ := strconv.Atoi(found[1])
-	s.Partition, t.byStream = new(int32(partition)), true
-	return nil
+	n, _ := strconv.Atoi(found[1]) // It has at most nine digits.
+	return int32(n), true
+}
+
+// madeBy returns a time by which a segment of a stream had been made, or 0. Its name ends with the minute.
+func madeBy(name string) int64 {
+	at, err := time.Parse("20060102T1504Z", name[strings.LastIndexByte(name, '_')+1:])
+	if err != nil {
+		return 0
+	}
+	return at.UnixMilli() + minute
+}
+
+// mergedName matches merged_LEVEL_MILLIS_NUMBERS_TABLE. A table's own name may start with merged_ too.
+var mergedName = regexp.MustCompile(`^merged_(.+?)_\d{13}(_.*)`)
+
+// mergeLevelOf returns the level of a segment that Pinot's merge task has named, and otherwise "".
+func (t *table) mergeLevelOf(name string) string {
+	found := mergedName.FindStringSubmatch(name)
+	if found == nil || !strings.Contains(found[2], rawName(t.Name)) {
+		return ""
+	}
+	return found[1]
 }
 
 // timedName matches TABLE_FIRST_LAST_SEQUENCE. A merged segment's has merged_LEVEL_ before that.
@@ -40,10 +54,7 @@ func (t *table) noteLevel(name string) {
 	if times == nil || len(times[1]) != len(times[2]) {
 		return
 	}
-	level := ""
-	if rest, merged := strings.CutPrefix(name, "merged_"); merged {
-		level, _, _ = strings.Cut(rest, "_")
-	}
+	level := t.mergeLevelOf(name)
 	span, seen := t.levels[level]
 	if !seen {
 		span = nameRange{times[1], times[2], name}

@@ -72,7 +72,7 @@ func timeRange(first, last int64, fields map[string]string) (timeSpan, error) {
 			return timeSpan{}, nil
 		}
 		step, sure = max(step, longest), max(sure, shortest)
-	} else if unit == time.Millisecond && step == 1 && start >= earliest {
+	} else if unit == time.Millisecond && step == 1 && end >= earliest {
 		step = roundestStep(start, end)
 	}
 	if sure > day { // Pinot goes back a day from the last value, however long its step.
@@ -141,7 +141,22 @@ func longestStep(digits int, millis int64) int64 {
 // roundestStep is for metadata that does not show the column's step, as for a
 // segment committed from a stream. To prune by too long a step loses no rows.
 func roundestStep(start, end int64) int64 {
-	for _, step := range [...]int64{day, hour, minute, second} {
+	if start < earliest { // It is a default or an unset clock, and shows nothing.
+		start = end
+	}
+	// Every time zone is a whole number of quarter hours from UTC.
+	if span := end - start; end%(15*minute) == 0 && span%(30*minute) == 0 {
+		offDays := min(span%day, day-span%day)
+		switch {
+		case end%day == 0 && offDays == 0:
+			return day
+		case offDays == 0 || offDays <= hour && span > hour: // Clocks may have changed in between, or in the last day.
+			return day + hour
+		case span%hour == 0:
+			return hour
+		}
+	}
+	for _, step := range [...]int64{minute, second} {
 		if start%step == 0 && end%step == 0 {
 			return step
 		}

@@ -7,7 +7,7 @@
 //	metadata      ranges, partitions, rows and checksums
 //	config        the partition function's options, and upserts
 //
-// The view is streamed, and the others are read first and held.
+// The others are read first and held. A view that comes alone is streamed.
 package pinot
 
 import (
@@ -53,25 +53,32 @@ type Table struct {
 	// Absent those that the view lacks, and Undescribed those with no metadata.
 	Ignored, Absent, Undescribed int
 
-	timed  bool // Some segment has an end.
-	hourly bool // Its boundary lags by an hour, and not a day.
+	exhaustive bool // Some file lists all of its segments.
+	hasLineage bool
+	timed      bool // Some segment has an end.
+	hourly     bool // Its boundary lags by an hour, and not a day.
 }
 
 // table is a [Table] while the view is read.
 type table struct {
 	Table
-	ideal        map[string][]replica // Nil if there is no ideal state.
-	lineage      []replacement
-	listed       map[string]bool // The segments met so far. Nil for a view alone.
-	scheme       scheme
-	config       tableConfig
-	end, sureEnd int64 // The latest of each.
-	described    int
-	byStream     bool                 // Some segment has its partition from its name.
-	stopped      []assignment         // Consuming segments with every replica OFFLINE.
-	latest       map[string]int       // The last sequence number of each stream.
-	levels       map[string]nameRange // By merge level, which is empty for segments as they were pushed.
-	merged       string               // A segment that was made from others.
+	ideal          map[string][]replica // Nil if there is no ideal state.
+	lineage        []replacement
+	listed         map[string]bool // The segments met so far. Nil for a view alone.
+	scheme         scheme
+	config         tableConfig
+	end, sureEnd   int64 // The latest of each.
+	described      int
+	fromController int // Those of described that are from the controller's records, which lack no segment.
+	pending        []*pending
+	unkeyed        bool                 // A committed segment has keys of other partitions than its stream's.
+	dated          int                  // Consuming segments whose making has a time.
+	consumingSince int64                // The latest of those times.
+	byStream       bool                 // Some segment has its partition from its name.
+	stopped        []assignment         // Consuming segments with every replica OFFLINE.
+	latest         map[string]int       // The last sequence number of each stream.
+	levels         map[string]nameRange // By merge level, which is empty for segments as they were pushed.
+	merged         string               // A segment that was made from others.
 }
 
 type broker struct {
@@ -146,6 +153,9 @@ func (b *broker) viewed(a assignment) error {
 	}
 	if known != nil {
 		t.described++
+		if !known.fromServers {
+			t.fromController++
+		}
 	}
 	if t.Skipped[a.name] || t.ideal != nil && !slices.ContainsFunc(wanted, replica.serving) {
 		t.Ignored++
@@ -173,7 +183,7 @@ func (b *broker) viewed(a assignment) error {
 		s.Offline = []string{Unassigned}
 	}
 
-	growing := slices.ContainsFunc(wanted, func(r replica) bool { return r.state == consuming })
+	growing := known.uncommitted(slices.ContainsFunc(wanted, func(r replica) bool { return r.state == consuming }))
 	empty, err := b.Metadata.describe(t, &s, growing)
 	if err != nil {
 		return fmt.Errorf("segment %q: %w", s.Name, err)
@@ -182,8 +192,8 @@ func (b *broker) viewed(a assignment) error {
 		t.Ignored++
 		return nil
 	}
-	if err := t.keepWithItsKeys(&s); err != nil {
-		return err
+	if growing {
+		t.noteConsuming(s.Name, known)
 	}
 	// With one replica of each segment, there is only one way to read the table.
 	t.MayUpsert = t.MayUpsert || b.Configs == nil && len(wanted) > 1 && strings.HasSuffix(t.Name, "_REALTIME")
@@ -193,5 +203,9 @@ func (b *broker) viewed(a assignment) error {
 	}
 	t.Segments++
 	t.timed = t.timed || s.End != nil
-	return b.emit(s, a.line)
+	if b.Metadata == nil && b.Configs == nil { // Then no segment has a partition to settle.
+		return b.emit(s, a.line)
+	}
+	t.pending = append(t.pending, &pending{s, a.line, growing})
+	return nil
 }

@@ -1,0 +1,83 @@
+package importer
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/importer/pinot"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// standInContent is no checksum of Pinot's, so the real segment replaces a stand-in
+// in the version that brings the rest of its table.
+const standInContent = "import-in-progress"
+
+func settingsOp(table string, settings map[string]string) client.Op {
+	return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
+}
+
+// settingsBeforeSegments returns those of a table's new settings without which its new segments would give wrong answers.
+func (im *pinotImport) settingsBeforeSegments(t pinot.Table) map[string]string {
+	first, old := map[string]string{}, im.stored[t.Name].Settings
+	take := func(keys ...string) {
+		for _, key := range keys {
+			if value, set := t.Settings[key]; set && value != old[key] {
+				first[key] = value
+			}
+		}
+	}
+	take(plan.SettingPolicy)
+	// With no earlier scheme, keys are refused meanwhile.
+	if old[plan.SettingPartitionCount] != "" {
+		take(plan.SettingPartitionFunction, plan.SettingPartitionCount, pinot.SettingColumn)
+	}
+	// Segments that need more slack would move a hybrid table's boundary too far.
+	was, _ := time.ParseDuration(old[plan.SettingEndSlack]) // Unset is 0.
+	now, _ := time.ParseDuration(t.Settings[plan.SettingEndSlack])
+	if now > was && (im.stored[t.Name].Name != "" || im.stored[strings.TrimSuffix(t.Name, "_OFFLINE")].Name != "") {
+		take(plan.SettingEndSlack)
+	}
+	return first
+}
+
+// opsBeforeSegments returns the change that must precede the import, and how many servers it declares.
+//
+// Only a segment can make a table. So a new table that needs settings first gets a stand-in for
+// one of its segments, which is offline and matches every query: none is complete until the import is.
+func (im *pinotImport) opsBeforeSegments() (first []client.Op, declared int, _ error) {
+	unmade := map[string]bool{}
+	var settings []client.Op
+	for _, t := range im.tables {
+		if needed := im.settingsBeforeSegments(t); len(needed) > 0 && t.Segments > 0 {
+			settings = append(settings, settingsOp(t.Name, needed))
+			if im.stored[t.Name].Name == "" {
+				unmade[t.Name] = true
+			}
+		}
+	}
+	if len(unmade) == 0 {
+		return settings, 0, nil
+	}
+
+	var standIns []client.Op
+	unknown := map[string]bool{}
+	err := im.eachConverted(func(s client.Segment) error {
+		if unmade[s.Table] {
+			delete(unmade, s.Table)
+			server := slices.Concat(s.Replicas, s.Offline)[0]
+			unknown[server] = true
+			standIns = append(standIns, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: s.Table, Name: s.Name, Content: standInContent, Offline: []string{server}}})
+		}
+		return nil
+	})
+	for _, server := range im.servers {
+		delete(unknown, server.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(unknown)) {
+		first = append(first, client.Op{Op: client.OpServer, Server: name, State: client.Up})
+	}
+	return slices.Concat(first, standIns, settings), len(unknown), err
+}
