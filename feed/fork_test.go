@@ -106,3 +106,17 @@ func TestAFollowerGoesOnOnceTheStoreHasItsHistoryBack(t *testing.T) {
 	f.store.Put("clicks", "later")
 	f.reach(f.store)
 }
+
+// This is a known bug, and expected to fail: a trimmed log has no hash to compare with the floor.
+func TestAFollowerThatWasAwayUntilAfterATrimFollowsNoOtherHistory(t *testing.T) {
+	t.Parallel()
+	f := newForked(t, true)
+	f.stop()
+	f.rewind()
+	f.store.Trim()
+	f.restart()
+	if f.until("decided", func(s feed.Stats) bool { return s.Ready || strings.Contains(s.Trouble, "restore it") }).Ready {
+		t.Skip("expected failure: it follows the other history")
+	}
+	t.Error("the known bug is gone, so make this an ordinary test")
+}
