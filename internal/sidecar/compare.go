@@ -4,6 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // A difference is what one of the watcher's listings shows.
@@ -56,7 +59,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	// another store's. Without records, the ids that do match count as strays too.
 	if gained && swapped {
 		s.disown(&d)
-		times = nil
+		maps.DeleteFunc(times, func(id uint64, _ int64) bool { return isAmbiguous(id) })
 	}
 	s.forgetUnloads(&d, listed, asked)
 	if gained {
@@ -96,17 +99,24 @@ func (s *storage) follow(d *difference, id uint64, listed bool, asked uint64) (u
 	return unasked && !s.isLoaded(r.info)
 }
 
-// disown forgets what every id stands for.
+// isAmbiguous reports whether another store may have given an id to other data.
+func isAmbiguous(id uint64) bool { return id < placement.FirstUniqueID }
+
+// disown forgets what every ambiguous id stands for.
 func (s *storage) disown(d *difference) {
 	for id, r := range s.replicas {
+		if !isAmbiguous(id) {
+			continue
+		}
 		if r.present || s.loading.has(id) {
 			d.lost = append(d.lost, id)
 		}
 		d.changed = append(d.changed, id)
+		delete(s.replicas, id)
 	}
-	clear(s.replicas)
-	clear(s.loaded)
-	clear(s.loading) // The engine may skip those loads, for ids that it has.
+	maps.DeleteFunc(s.loaded, func(id uint64, _ client.SegmentInfo) bool { return isAmbiguous(id) })
+	// The engine may skip those loads, for ids that it has.
+	maps.DeleteFunc(s.loading, func(id uint64, _ struct{}) bool { return isAmbiguous(id) })
 }
 
 // forgetUnloads ends the unloads that a listing shows to be over.

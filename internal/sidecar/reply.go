@@ -1,8 +1,8 @@
 package sidecar
 
-// This file reads an engine's replies. Fields that have no value may be left out, and unknown ones
-// are allowed, so a mistake in an engine can look like an empty answer. That would skip data in
-// silence. A reply that shows any sign of such a mistake is therefore a failure.
+// This file reads an engine's replies. Fields that have no value may be left out, so a mistake in an
+// engine can look like an empty answer. That would skip data in silence. A reply that shows any sign
+// of such a mistake is therefore a failure, and so is a result beside a field of unknown meaning.
 
 import (
 	"bytes"
@@ -25,10 +25,9 @@ import (
 // readResult reads the reply to a query.
 func readResult(reply []byte, r *dataserver.Request) (result dataserver.Result, err error) {
 	asked := sync.OnceValue(func() idSet { return setOf(r.IDs) })
-	missing, hasMissing := idSet{}, false
-	// Fields that could stand for "missing": by their names, or by holding ids that were asked.
-	var namesake, lookalike string
+	missing := idSet{}
 	var stranger error
+	var unknown []string
 	err = readObject(reply, "result", func(d *jx.Decoder, field string) (known bool, err error) {
 		switch {
 		case field == "result":
@@ -38,7 +37,6 @@ func readResult(reply []byte, r *dataserver.Request) (result dataserver.Result, 
 			result.Progress, err = readProgress(d)
 			return true, err
 		case field == "missing":
-			hasMissing = true
 			return true, readIDs(d, func(id uint64) {
 				if asked().has(id) {
 					missing.add(id)
@@ -47,15 +45,11 @@ func readResult(reply []byte, r *dataserver.Request) (result dataserver.Result, 
 					stranger = fmt.Errorf("id %d is named as missing, and was not asked for", id)
 				}
 			})
-		case strings.HasPrefix(plainName(field), "missing"):
-			if !isEmpty(peek(d)) {
-				namesake = field
-			}
-		case d.Next() == jx.Array:
-			// Under "ids", the whole list is an echo of the request. A part of it is all that was read.
-			if n := countAsked(peek(d), asked()); n > 0 && (field != "ids" || n < len(asked())) {
-				lookalike = field
-			}
+		case field == "progress" || field == "info" || field == "took" || blankValue.Match(peek(d)):
+		case field == "ids" && countAsked(peek(d), asked()) == len(asked()):
+			// The whole list is an echo of the request. A part of it may be all that was read.
+		default:
+			unknown = append(unknown, field)
 		}
 		return false, nil
 	})
@@ -65,10 +59,8 @@ func readResult(reply []byte, r *dataserver.Request) (result dataserver.Result, 
 	result.Missing = slices.Sorted(maps.Keys(missing))
 
 	switch {
-	case namesake != "" && len(missing) == 0:
-		return result, fmt.Errorf(`the field %.60q lists ids or counts them, and "missing" has none: list them there`, namesake)
-	case lookalike != "" && !hasMissing:
-		return result, fmt.Errorf(`the field %.60q lists ids, and there is no "missing": name it so, or add "missing":[]`, lookalike)
+	case len(unknown) > 0:
+		return result, fmt.Errorf(`the field %.60q is unknown, and could report a failure or skipped data: leave it out, or put it under "info"`, unknown[0])
 	case result.Body == nil && len(r.Payload) > 0 && len(result.Missing) < len(r.IDs):
 		return result, fmt.Errorf(`the reply %.100q has no field "result": for no rows, send [] or null`, reply)
 	case result.Body == nil:
@@ -174,6 +166,9 @@ func readComplaint(d *jx.Decoder) error {
 func isEmpty(value []byte) bool { return emptyValue.Match(value) }
 
 var emptyValue = regexp.MustCompile(`^\s*(null|false|0|""|\[\s*\]|\{\s*\})\s*$`)
+
+// A blankValue says nothing under any name. That is not so of false or 0, as in "success":false.
+var blankValue = regexp.MustCompile(`^\s*(null|""|\[\s*\]|\{\s*\})\s*$`)
 
 // peek returns the next value, or nothing if it is broken, and leaves d where it was.
 func peek(d *jx.Decoder) (value []byte) {

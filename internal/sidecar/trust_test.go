@@ -102,3 +102,18 @@ func TestAListingThatCrossesAnUnloadAndLacksOneIDLosesOnlyThat(t *testing.T) {
 		t.Errorf("the last is held: %t; the engine has %v", r.vouches(2), e.Held())
 	}
 }
+
+func TestAnotherDiskCastsDoubtOnlyOnIDsThatAnotherStoreCouldHave(t *testing.T) {
+	const own = 1 << 45
+	e := enginetest.Start(t)
+	r := start(t, e, t.TempDir())
+	for _, id := range []uint64{1, 2, own} {
+		must(t, r.load(t.Context(), id, "a"))
+	}
+	e.Lose("1")
+	e.Gain("3", "theirs")
+	r.expect(t, "lost[1 2] resume")
+	if !r.vouches(own) {
+		t.Error("an id that no other store has was forgotten")
+	}
+}
