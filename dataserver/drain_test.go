@@ -1,0 +1,39 @@
+package dataserver_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/protocol/datawire"
+)
+
+func TestAStoppingServerSendsTheResultsThatItHasFinished(t *testing.T) {
+	const queries = 500 // Their results are more than the sockets hold.
+	body, began, finish := make([]byte, 60_000), make(chan struct{}, queries), make(chan struct{})
+	r := start(t, dataserver.Config{Workers: queries}, func(context.Context, *dataserver.Request) (dataserver.Result, error) {
+		began <- struct{}{}
+		<-finish
+		return dataserver.Result{Body: body}, nil
+	})
+	c := r.connect()
+	for tag := range uint32(queries) {
+		c.send(tag+1, request("", 1))
+		receive(t, began)
+	}
+	close(finish)
+	stopped := make(chan error, 1)
+	go func() { stopped <- r.stop() }()
+	select {
+	case <-stopped:
+		t.Fatal("the server stopped before its router had read anything")
+	case <-time.After(2 * time.Second):
+	}
+	for range queries {
+		if f := c.next(); f.Kind != datawire.Result {
+			t.Fatalf("got kind %d for tag %d", f.Kind, f.tag)
+		}
+	}
+	receive(t, stopped)
+}
