@@ -30,7 +30,8 @@ type HolderConfig struct {
 	// small file there, holder.json.
 	Dir string
 	// Batch is the most replicas in one call of Load, by default 1, and Parallel
-	// the most calls at once, by default 16. A batch is confirmed as a whole.
+	// the most calls at once, by default 16, not counting any whose context has
+	// been cancelled. A batch is confirmed as a whole.
 	Batch, Parallel int
 	// Usage, if set, is called for each heartbeat, and must be quick. The store
 	// shows what it returns to operators, and decides nothing by it.
@@ -66,7 +67,7 @@ type Holder struct {
 	hinted  chan struct{} // Has room for one signal, that a hint came while there was no session.
 	problem error         // The last failure to reach a member.
 	queue   loadQueue
-	loaders int
+	turns   map[*turn]struct{}
 	asking  bool     // An Ask is being put together.
 	seen    sighting // Ahead of the one in state, which is saved only now and then.
 	savedAt time.Time
@@ -88,7 +89,7 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		cfg:   cfg,
 		peer:  holdings.Peer{Identity: cfg.Identity, Name: cfg.Name, Address: cfg.Address, Incarnation: rand.Text(), Attrs: cfg.Attrs},
 		links: map[*holderLink]struct{}{}, hinted: make(chan struct{}, 1), ready: make(chan struct{}), left: make(chan struct{}),
-		progressDue: make(chan struct{}, 1),
+		progressDue: make(chan struct{}, 1), turns: map[*turn]struct{}{},
 	}
 	err := cmp.Or(h.peer.Validate(), cfg.validate())
 	if err == nil {
@@ -141,6 +142,7 @@ func (h *Holder) Run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			h.beat()
+			h.reviewTurns(ctx)
 		}
 	}
 }
@@ -174,6 +176,8 @@ func (h *Holder) Leave(ctx context.Context) error {
 type HolderStats struct {
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason,omitempty"` // Why it is not ready.
+	// Registered says that the store has counted this process as up, now or earlier.
+	Registered bool `json:"registered,omitempty"`
 	// Store is the member whose orders it obeys, if any.
 	Store    string `json:"store,omitempty"`
 	Held     int    `json:"held"` // Released replicas and orphans included.
@@ -188,6 +192,7 @@ func (h *Holder) Stats() HolderStats {
 	defer h.mu.Unlock()
 	l := h.ledger
 	stats := HolderStats{Held: len(l.held), Loading: len(l.loading), Released: len(l.released), Orphans: len(l.orphans)}
+	stats.Registered = closed(h.ready)
 	if h.session != nil {
 		stats.Store = h.session.url
 	}
@@ -196,7 +201,7 @@ func (h *Holder) Stats() HolderStats {
 		stats.Reason = "shutting down"
 	case h.suspended != nil:
 		stats.Reason = h.suspended.Error()
-	case closed(h.ready):
+	case stats.Registered && (h.session != nil || h.rival() == ""):
 		stats.Ready = true
 	case h.session != nil:
 		stats.Reason = "being compared with its listing"
