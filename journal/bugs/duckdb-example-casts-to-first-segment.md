@@ -13,4 +13,5 @@ one server. `SELECT *` lost columns that only later files had, and a query with 
 
 **Limit.** A row with no time is on neither side of a hybrid table's boundary.
 
-**Cost.** DuckDB reads each file's schema when it binds a query, from its cache. That was not timed.
+**Cost.** DuckDB reads each file's schema when it binds a query. A grouped count over seven files took 0.4 to 1.4 ms more, on 2.5 to 5.3 ms, in three
+runs on a heavily loaded machine. The figures in the example's README were measured without it.
