@@ -50,10 +50,16 @@ func (r *Roster) reconsider(s *server) {
 
 func (r *Roster) proven() bool { return time.Since(r.cfg.ProvenAt()) < proofLife }
 
+// paused reports whether this member has been stopped or starved since its last tick.
+func (l *lead) paused() bool { return time.Since(l.ticked) >= proofLife }
+
+// waking reports whether reports that came during such a pause may still be unread.
+func (l *lead) waking() bool { return l != nil && (l.paused() || time.Since(l.woke) < 2*tick) }
+
 func (r *Roster) watch(ctx context.Context, l *lead) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for last := time.Now(); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
@@ -61,11 +67,14 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 		}
 		r.mu.Lock()
 		if r.lead == l {
-			r.count(l, r.proven() && time.Since(last) < proofLife)
+			if l.paused() {
+				l.woke = time.Now()
+			}
+			r.count(l, r.proven() && !l.paused())
 			r.admit(l)
 			r.weighGrowing(l)
 		}
-		last = time.Now()
+		l.ticked = time.Now()
 		r.mu.Unlock()
 	}
 }
