@@ -118,16 +118,16 @@ func TestAReplaceIsRevertedWholeWhileADownReplicasServerReturns(t *testing.T) {
 	f.expectRows("t", done.Version, 2, 3)
 }
 
-func TestARevertNeverLeavesHalfAReplaceWithoutForce(t *testing.T) {
+func TestARevertNeverLeavesHalfAReplaceUnasked(t *testing.T) {
 	f := start(t, clustertest.Options{})
 	f.apply(declare("x"), declare("y"))
 	for table, c := range map[string]struct {
 		later client.Op
 		kept  []string
-		left  []string // After a forced revert.
+		left  []string // After a partial revert.
 	}{
 		"rewritten": {put(segment("rewritten", "c", 4, "y")), []string{"a", "b", "c"}, []string{"a", "b", "c"}},
-		"compacted": {replaceOp("compacted", []string{"c"}, segment("", "d", 3, "x")), []string{"a", "b"}, []string{"a", "b", "d"}},
+		"compacted": {replaceOp("compacted", []string{"c"}, segment("", "d", 3, "x")), []string{"a", "b", "c"}, []string{"a", "b", "d"}},
 		"reused":    {add(segment("reused", "a", 50, "x")), []string{"a", "b", "c"}, []string{"a", "b"}},
 	} {
 		f.apply(add(segment(table, "a", 1, "x")), add(segment(table, "b", 2, "x")))

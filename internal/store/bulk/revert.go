@@ -94,7 +94,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 		return err
 	}
 	u := &undoer{
-		head: head, run: r.run, later: r.job.later, name: r.name, force: r.request.Force,
+		head: head, run: r.run, later: r.job.later, name: r.name, partial: r.request.Force,
 		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{},
 	}
 	u.undoServers()
@@ -128,11 +128,18 @@ func (r *reversion) attempt(ctx context.Context) error {
 
 // commitStaged changes all data, and the settings that go with it, in one version.
 func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
-	var data, moves, settings, dropTables []unit
+	var data, moves, strictMoves, settings, dropTables []unit
 	tables := map[string]bool{}
 	work := xxh3.HashString(fmt.Sprint(r.job.name, r.request.Force))
 	for _, together := range u.segments {
 		for i, op := range together {
+			if op.widen != nil {
+				moves = append(moves, unit{*op.widen})
+			}
+			if op.strict {
+				strictMoves = append(strictMoves, together[i:i+1])
+				continue
+			}
 			if op.moves {
 				moves = append(moves, together[i:i+1])
 				continue
@@ -160,7 +167,10 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 		return err
 	}
 	if len(tables) == 0 {
-		return plainly(slices.Concat(moves, u.tables))
+		if err := plainly(moves); err != nil {
+			return err
+		}
+		return plainly(slices.Concat(strictMoves, u.tables))
 	}
 	if err := r.job.begin(ctx, sortedKeys(tables), fmt.Sprintf("revert-%x", work), true); err != nil {
 		return err
@@ -193,7 +203,7 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	r.count(data, version)
 	r.count(settings, version)
 	r.countSwitches(u)
-	return plainly(dropTables) // They are empty by now.
+	return plainly(slices.Concat(strictMoves, dropTables)) // Those tables are empty by now.
 }
 
 // fill stages one part. It is checked up to this member's head first, so that the
@@ -238,13 +248,14 @@ func (r *reversion) count(units []unit, version uint64) {
 	for _, u := range units {
 		for _, op := range u {
 			switch {
+			case op.uncounted:
 			case op.kind == client.OpPut:
 				r.result.Restored++
 			case op.kind == client.OpDrop:
 				r.result.Removed++
 			case op.kind == client.OpServer:
 				r.result.Servers++
-			case !op.guards:
+			default:
 				r.result.Tables++
 			}
 		}

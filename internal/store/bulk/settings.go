@@ -21,15 +21,25 @@ import (
 // formerFor returns the partition_former that a table with the settings of now needs for segments
 // from then. It is worth setting even to what it is, which brings it under the change's if_version.
 func formerFor(now, then placement.Attrs) (former string, matters bool) {
-	layout, _ := partition.ParseLayout(now) // Both were checked when they were set.
-	earlier, _ := partition.ParseLayout(then)
-	if layout.Count == 0 || earlier.Count == 0 {
+	earlier := layoutOf(then)
+	if layoutOf(now).Count == 0 || earlier.Count == 0 {
 		return "", false
 	}
-	for _, scheme := range append(earlier.Former, earlier.Scheme) {
+	return formerWith(now, append(earlier.Former, earlier.Scheme)), true
+}
+
+// formerWith returns the partition_former of a table with these settings, once it knows more schemes.
+func formerWith(settings placement.Attrs, more partition.Schemes) string {
+	layout := layoutOf(settings)
+	for _, scheme := range more {
 		layout.Former = layout.After(scheme)
 	}
-	return layout.Former.String(), true
+	return layout.Former.String()
+}
+
+func layoutOf(settings placement.Attrs) partition.Layout {
+	layout, _ := partition.ParseLayout(settings) // They were checked when they were set.
+	return layout
 }
 
 // settingsBefore returns what tables' settings were before entries, which end at head.
@@ -68,27 +78,52 @@ func (c *checker) noteSettings(table string, settings placement.Attrs) error {
 	return nil
 }
 
-// checkPolicies refuses to add segments that must be read in groups to a table that would not.
-func (c *checker) checkPolicies() error {
+// checkSettings refuses to add segments to a table that lacks a setting without which they would be misread.
+func (c *checker) checkSettings() error {
 	for _, name := range sortedKeys(c.settings) {
-		table := c.head.Table(name)
-		loses := table != nil && c.settings[name][plan.SettingPolicy] == plan.StrictGroups && table.Settings()[plan.SettingPolicy] != plan.StrictGroups
-		if loses && c.tables[name] && !c.options.Force && !c.options.DryRun {
-			return refusal.New(refusal.NeedsForce, "in the file, table %q has the policy %s, and in the store it does not; set that first, or force if it is meant", name, plan.StrictGroups)
+		table, wanted := c.head.Table(name), c.settings[name]
+		if table == nil || !c.tables[name] || c.options.Force || c.options.DryRun {
+			continue
 		}
+		var lacks string
+		switch has := table.Settings(); {
+		case plan.IsStrict(wanted) && !plan.IsStrict(has):
+			lacks = plan.SettingPolicy
+		case wanted[plan.SettingEndSlack] != "" && has[plan.SettingEndSlack] == "":
+			lacks = plan.SettingEndSlack
+		default:
+			continue
+		}
+		return refusal.New(refusal.NeedsForce, "in the file, table %q has %s=%s, and in the store it does not; set that first, or force if it is meant", name, lacks, wanted[lacks])
 	}
 	return nil
+}
+
+// suited returns a new table's settings, less a requirement that no server meets: the file is from another fleet.
+func suited(head *placement.Snapshot, settings placement.Attrs) placement.Attrs {
+	required := plan.RequirementOf(settings)
+	for server := range head.Servers() {
+		if required.AllowsSome(server.Attrs) {
+			return settings
+		}
+	}
+	settings = maps.Clone(settings)
+	delete(settings, plan.SettingRequireZone)
+	delete(settings, plan.SettingRequireTier)
+	return settings
 }
 
 // settingOps returns the ops that go with an import's data. A table that the import makes takes
 // the file's settings. One that exists keeps its own, and learns of the file's partition schemes.
 func (im *Import) settingOps(head *placement.Snapshot) (ops [][]byte) {
 	for _, name := range sortedKeys(im.settings) {
-		if !im.tables[name] || len(im.settings[name]) == 0 || im.job.later.Has(premise.Table(name)) {
+		if !im.tables[name] || im.job.later.Has(premise.Table(name)) {
 			continue
 		}
 		if table := head.Table(name); table == nil {
-			ops = append(ops, encode(setting(name, im.settings[name])))
+			if settings := suited(head, im.settings[name]); len(settings) > 0 {
+				ops = append(ops, encode(setting(name, settings)))
+			}
 		} else if former, matters := formerFor(table.Settings(), im.settings[name]); matters {
 			ops = append(ops, encode(setting(name, map[string]string{partition.SettingFormer: former})))
 		}

@@ -159,7 +159,7 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 			backs = append(backs, back)
 		}
 	}
-	if took && gave && broken && !u.force {
+	if took && gave && broken && !u.partial {
 		for _, name := range names {
 			u.keep(name)
 		}

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
@@ -9,18 +8,17 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
-	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
 // undoer works out the ops of a revert, on one head.
 type undoer struct {
-	head  *placement.Snapshot
-	run   *run
-	later *premise.Later // Read up to head.
-	name  lines.Names
-	force bool
+	head    *placement.Snapshot
+	run     *run
+	later   *premise.Later // Read up to head.
+	name    lines.Names
+	partial bool
 
 	servers, segments, tables []unit
 	switches                  []switchBack
@@ -117,8 +115,7 @@ func (u *undoer) undoSegments() {
 		broken := false
 		for _, ref := range group {
 			step, needed := u.undoSegment(ref, u.run.before.Segments[ref])
-			// One that needs nothing can still block the others: an output that is
-			// gone may live on in a later output, beside which its inputs must not return.
+			// One that needs nothing can still block the others, if a writer has put it back.
 			broken = broken || step.blocked
 			if needed {
 				todo = append(todo, step)
@@ -126,7 +123,7 @@ func (u *undoer) undoSegments() {
 		}
 		var together unit
 		for _, step := range todo {
-			if step.blocked || step.moved || (broken && !u.force) {
+			if step.blocked || step.moved || (broken && !u.partial) {
 				u.keep(step.ref.Table + "/" + step.ref.Name)
 				continue
 			}
@@ -148,7 +145,8 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 	if old == nil {
 		step.op = undoWith(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: ref.Table, Name: ref.Name}})
 		step.growth = -1
-		return step, exists
+		// If a writer has taken it away, its rows may live on in another, so it is named as kept.
+		return step, exists || step.blocked
 	}
 	line := u.wanted(ref.Table, *old)
 	want := ops.LineOf(ref.Table, old, line.Replicas, line.Offline)
@@ -163,6 +161,12 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 	step.op.moves = exists && now.ID == old.ID
 	step.op.renumbers = old.Partition != placement.NoPartition && (!step.op.moves || now.Partition != old.Partition)
 	step.moved = step.op.moves && u.later.Has(premise.Replicas(ref.Table, ref.Name, old.ID))
+	if step.op.moves && (plan.IsStrict(u.head.Table(ref.Table).Settings()) || plan.IsStrict(u.run.settings(ref.Table))) {
+		step.op.strict = true
+		if op, needed := widened(lines.Asked(ref.Table, now, u.name), line.Replicas); needed {
+			step.op.widen = &undoOp{kind: op.Op, table: op.Table, encoded: encode(op), was: want.Was, uncounted: true}
+		}
+	}
 	if !exists {
 		step.growth = 1
 		step.op.returns = true
@@ -180,61 +184,4 @@ func (u *undoer) wanted(table string, s placement.Segment) client.Segment {
 	line.Replicas = slices.DeleteFunc(line.Replicas, gone)
 	line.Offline = slices.DeleteFunc(line.Offline, gone)
 	return line
-}
-
-// undoTables drops the tables that the run made, if nothing is left in them, and
-// otherwise sets back each setting that it changed.
-func (u *undoer) undoTables() {
-	for _, name := range sortedKeys(u.renumbered) {
-		if _, changed := u.run.before.Tables[name]; !changed {
-			u.setTable(name, map[string]string{})
-		}
-	}
-	for _, name := range sortedKeys(u.run.before.Tables) {
-		old, now := u.run.before.Tables[name], u.head.Table(name)
-		edits := map[string]string{}
-		setSince, overtaken := u.later.Has(premise.Table(name)), false
-		for _, key := range premise.DifferingKeys(old, now.Settings()) {
-			setting := premise.Setting(name, key)
-			if u.later.Has(setting) {
-				setSince = true
-				overtaken = overtaken || u.run.changed[setting]
-			} else {
-				edits[key] = old[key]
-			}
-		}
-		empty := now.Len()+u.sizes[name] == 0
-		switch {
-		case old == nil && now == nil:
-			continue
-		case old == nil && empty && !setSince:
-			u.tables = append(u.tables, unit{undoWith(client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: name}})})
-		case len(edits) > 0 && now == nil && empty && edits[plan.SettingHistoryTable] == "":
-			overtaken = true // Only a segment can make a table that is not hybrid.
-		default:
-			u.setTable(name, edits)
-		}
-		if overtaken {
-			u.keep("table " + name)
-		}
-	}
-}
-
-// setTable adds the op that makes edits to a table's settings, and has it know the
-// schemes that numbered the segments which it gets back.
-func (u *undoer) setTable(name string, edits map[string]string) {
-	now := u.head.Table(name).Settings()
-	next := placement.Attrs{}
-	maps.Copy(next, now)
-	maps.Copy(next, edits)
-	undoes := len(edits) > 0
-	if former, matters := formerFor(next, u.run.settings(name)); matters && u.renumbered[name] {
-		edits[partition.SettingFormer] = former
-		undoes = undoes || former != now[partition.SettingFormer]
-	}
-	if len(edits) > 0 {
-		op := undoWith(setting(name, edits))
-		op.guards = !undoes
-		u.tables = append(u.tables, unit{op})
-	}
 }

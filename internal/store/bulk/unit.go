@@ -19,13 +19,16 @@ type undoOp struct {
 	returns bool          // It is a put of a name that is not in use.
 	// renumbers marks a put that gives a name a partition which its present data does not have.
 	renumbers bool
-	guards    bool // It sets a setting to what it is.
+	// uncounted marks an op that undoes nothing by itself.
+	uncounted bool
+	// strict marks a move in a strict table, and widen is its first pass, if it needs one.
+	strict bool
+	widen  *undoOp
 }
 
 func undoWith(op client.Op) undoOp { return undoOp{kind: op.Op, table: op.Table, encoded: encode(op)} }
 
-// unit is ops that must take effect in one version. If there are several, they are
-// puts and drops, in order of table.
+// unit is ops that must take effect in one version, in order of table.
 type unit []undoOp
 
 func (u unit) bytes() (n int) {

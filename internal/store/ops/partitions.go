@@ -12,8 +12,9 @@ import (
 // checkPartitions runs after the ops, so that one change can set a count and
 // add segments under it, in either order.
 func (d *Draft) checkPartitions() error {
-	layouts := make([]partition.Layout, len(d.tables))
+	layouts, allowsFormer := make([]partition.Layout, len(d.tables)), make([]bool, len(d.tables))
 	for i, t := range d.tables {
+		allowsFormer[i] = t.settings[partition.SettingFormer] != "" && d.change.allowsFormer(t.name) || d.change.Force
 		var err error
 		layouts[i], err = d.settleLayout(t)
 		if err != nil {
@@ -25,7 +26,7 @@ func (d *Draft) checkPartitions() error {
 		if !s.exists || s.existed && s.before.Partition == s.now.Partition {
 			continue
 		}
-		if err := checkPartition(layouts[s.table.index], s.now.Name, s.now.Partition, d.change.Force); err != nil {
+		if err := checkPartition(layouts[s.table.index], s.now.Name, s.now.Partition, allowsFormer[s.table.index]); err != nil {
 			return d.blame(s.op, refusal.Invalid, err)
 		}
 	}

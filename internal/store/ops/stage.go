@@ -136,15 +136,16 @@ func (d *Draft) judgeSwitch(t *table, shown *placement.Table) error {
 		running[s.ID] = s.External || s.Alive
 	}
 	layout, _ := partition.ParseLayout(t.settings) // Evaluate has checked them.
+	allowsFormer := d.change.allowsFormer(t.name)
 	s, found := stage.FindOwn(t.base, shown, func(b *placement.Batch, g placement.Group) bool {
-		if checkPartition(layout, "", g.Partition, d.change.Force) != nil {
+		if checkPartition(layout, "", g.Partition, allowsFormer) != nil {
 			return true
 		}
 		held := slices.ContainsFunc(b.Online(g), func(id placement.ServerID) bool { return running[id] })
 		return !held && len(b.Online(g))+len(b.Offline(g)) > len(b.Disabled(nil, g))
 	})
 	if found {
-		if err := checkPartition(layout, s.Name, s.Partition, d.change.Force); err != nil {
+		if err := checkPartition(layout, s.Name, s.Partition, allowsFormer); err != nil {
 			return refusal.From(err, refusal.Invalid)
 		}
 		return refusal.New(refusal.Unconfirmed, "no running server has segment %q of table %q, so nothing was changed", s.Name, t.name)

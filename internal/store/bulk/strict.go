@@ -1,0 +1,19 @@
+package bulk
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+// A strict table reads a partition only from a server that has all of it, and a large job's moves
+// take many versions. So such a job moves those segments in two passes. It first widens each to
+// its new servers, and changes its data. Only then does it take the old servers away.
+
+// widened returns a put that adds servers to a segment as it is, unless it has them all.
+func widened(now client.Segment, servers []string) (_ client.Op, needed bool) {
+	had := len(now.Replicas)
+	now.Replicas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(now.Replicas, servers))))
+	now.Offline = slices.DeleteFunc(now.Offline, func(name string) bool { return slices.Contains(servers, name) })
+	return client.Op{Op: client.OpPut, Segment: now}, len(now.Replicas) > had
+}
