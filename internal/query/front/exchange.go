@@ -134,6 +134,13 @@ func (x *Exchange) close() {
 	x.conn.Close()
 }
 
+// linger closes after a last reply, of which a client that has sent more must not lose the end.
+func (x *Exchange) linger() {
+	x.leaving = true
+	x.conn.Linger()
+	x.conn.WhenSent(func() { x.expires = x.worker.Loop.Now().Add(lingerTimeout) })
+}
+
 // leave takes the connection off this loop. By then x.in has all its unread input.
 func (x *Exchange) leave(to func(*netx.Detached)) {
 	x.leaving = true
