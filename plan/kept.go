@@ -16,8 +16,9 @@ import (
 //
 // The zero value is empty. It is for one query and one goroutine at a time.
 type Kept struct {
-	plans []*keptPlan
-	packs bool
+	plans    []*keptPlan
+	packs    bool
+	overhead int
 }
 
 // keptPlan is one plan's ids, by server.
@@ -53,6 +54,12 @@ var sparePlans [bits.UintSize]sync.Pool
 // leastRemembered matches are too many to search again for each of a query's retries.
 const leastRemembered = 128
 
+// perRetaken is about the bytes that it takes to find an id of a retry again. Those ids lie scattered among the matches.
+const perRetaken = 48
+
+// Overhead is about how many bytes the plans take, apart from their ids.
+func (k *Kept) Overhead() int { return k.overhead }
+
 // Add copies the ids of p's Assignments, one after another, and returns them. They last until Reset.
 func (k *Kept) Add(p *Plan) []placement.SegmentID {
 	assigned := 0
@@ -65,6 +72,7 @@ func (k *Kept) Add(p *Plan) []placement.SegmentID {
 		kept = &keptPlan{ids: make([]placement.SegmentID, 0, 1<<size)}
 	}
 	k.plans = append(k.plans, kept)
+	k.overhead += int(unsafe.Sizeof(*kept))
 
 	w := p.maker()
 	if w == nil {
@@ -76,6 +84,9 @@ func (k *Kept) Add(p *Plan) []placement.SegmentID {
 	}
 	kept.ids = idlist.CopyLoose(kept.ids, w.ids[:assigned], w.stretches)
 	kept.stretches = append(kept.stretches, w.stretches...)
+	if w.again {
+		k.overhead += perRetaken * p.Matched
+	}
 	if p.Matched >= leastRemembered || w.again {
 		kept.remember(w, p.Assignments)
 	}
@@ -133,7 +144,7 @@ func (k *Kept) Reset() {
 		sparePlans[bits.Len(uint(cap(kept.ids)-1))].Put(kept)
 	}
 	clear(k.plans)
-	k.plans, k.packs = k.plans[:0], false
+	k.plans, k.packs, k.overhead = k.plans[:0], false, 0
 }
 
 // find returns the plan that ids are a stretch of, if any, and where they start in it.

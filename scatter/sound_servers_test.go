@@ -1,0 +1,80 @@
+package scatter_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/scatter"
+)
+
+// eachOn returns segments 1 and up, of which server i has the only replica of counts[i].
+func eachOn(counts ...int) *memory {
+	var segments []placement.Segment
+	for server, n := range counts {
+		for range n {
+			segments = append(segments, segment(uint64(len(segments)+1), placement.ServerID(server)))
+		}
+	}
+	return source(segments...)
+}
+
+func TestRequestsThatTakeAsLongAtAnySizeAreNotCutForOneQuickServer(t *testing.T) {
+	f := newFleet(t, eachOn(8, 8, 8, 1), scatter.Config{})
+	f.takes = func(server placement.ServerID, _ int) time.Duration {
+		if server == 3 {
+			return 2 * ms
+		}
+		return 60 * ms
+	}
+	const queries = 500
+	requests := 0
+	for range queries {
+		f.run(all)
+		requests += f.wantAll(25).Requests
+	}
+	if requests > queries*9/2 {
+		t.Errorf("%d queries took %d requests, where 4 each would do", queries, requests)
+	}
+}
+
+func TestAQueuedRequestIsNotCutOnTheWordOfAnotherServer(t *testing.T) {
+	f := newFleet(t, eachOn(16, 16), noHedges)
+	f.beat(0, 1)
+	first := f.ask(all).requests()
+	queued := first[slices.IndexFunc(first, func(r scatter.Request) bool { return r.Server == 1 })]
+	f.Queued(f.now, queued.Ticket, 100*ms)
+	probed := false
+	for end := f.now.Add(time.Second); f.now.Before(end); {
+		f.now = f.now.Add(10 * ms)
+		f.beat(0, 1)
+		f.Tick(f.now)
+		for _, request := range f.requests() {
+			if request.Server == 0 {
+				probed = true
+				f.answer(request, ms)
+			}
+		}
+	}
+	if !probed || !f.Awaits(queued.Ticket) {
+		t.Errorf("the other server was probed: %v; the queued request kept its place: %v", probed, f.Awaits(queued.Ticket))
+	}
+}
+
+func TestAnImpatientQueryRestsNoServerForOthers(t *testing.T) {
+	f := newFleet(t, source(segment(1, 0, 1)), scatter.Config{})
+	f.takes = func(placement.ServerID, int) time.Duration { return 30 * ms }
+	f.learn(1)
+	patient := firstOf(1)
+	patient.Affinity = "a key"
+	f.run(patient)
+	usual := f.asked[0].Server
+
+	impatient := patient
+	impatient.Timeout = 15 * ms
+	f.run(impatient)
+	if f.run(patient); f.asked[0].Server != usual {
+		t.Error("a server that was on time was avoided")
+	}
+}
