@@ -31,6 +31,22 @@ func (u *usage) sample(now, askedAt time.Time, load scatter.Load) {
 	u.load = load
 }
 
+// measure hands on what the loop knows of its load and its work, at each beat.
+func (h *Handler) measure(now time.Time) {
+	load, long := h.queue.Load(now), 0
+	for s := range h.sessions {
+		for _, call := range s.calls {
+			if !call.began.IsZero() && now.Sub(call.began) >= longCall {
+				h.meter.running(now, call)
+				long++
+			}
+		}
+	}
+	// The running mean moves only when a request starts or ends.
+	load.Busy = max(load.Busy, min(float32(long)/float32(cmp.Or(h.cfg.Workers, runtime.GOMAXPROCS(0))), 1))
+	h.usage.sample(now, h.askedAt, load)
+}
+
 // Usage says how busy the server is, for client.HolderConfig. Any goroutine may call it.
 func (h *Handler) Usage() client.ServerLoad {
 	h.usage.mu.Lock()

@@ -28,8 +28,13 @@ func NewMeter(seed uint64) *Meter {
 
 // Worked records a request that held a worker for some time, whether or not it finished.
 func (m *Meter) Worked(table, client string, ids []uint64, work time.Duration) {
-	m.spent += work
 	m.read += len(ids)
+	m.Working(table, client, ids, work)
+}
+
+// Working records some of the time of a request that goes on. Worked takes the rest.
+func (m *Meter) Working(table, client string, ids []uint64, work time.Duration) {
+	m.spent += work
 	m.sample(Sample{Table: table, Client: client}, ids, work)
 }
 
