@@ -26,8 +26,8 @@ func TestAStoppingServerSendsTheResultsThatItHasFinished(t *testing.T) {
 	stopped := make(chan error, 1)
 	go func() { stopped <- r.stop() }()
 	select {
-	case <-stopped:
-		t.Fatal("the server stopped before its router had read anything")
+	case err := <-stopped:
+		t.Fatalf("the server stopped, with error %v, before its router had read anything", err)
 	case <-time.After(2 * time.Second):
 	}
 	for range queries {
@@ -35,5 +35,7 @@ func TestAStoppingServerSendsTheResultsThatItHasFinished(t *testing.T) {
 			t.Fatalf("got kind %d for tag %d", f.Kind, f.tag)
 		}
 	}
-	receive(t, stopped)
+	if err := receive(t, stopped); err != nil {
+		t.Error(err)
+	}
 }
