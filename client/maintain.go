@@ -41,6 +41,9 @@ type Revert struct {
 	To     uint64 `json:"to"`
 	DryRun bool   `json:"dry_run,omitempty"`
 	Force  bool   `json:"force,omitempty"` // As for a [Change].
+	// Partial undoes what it can of a swap that a writer has changed in part since.
+	// That can lose rows or count them twice. Without it, the swap is kept whole.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Reverted says what a revert did, or would do.

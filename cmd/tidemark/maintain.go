@@ -60,7 +60,8 @@ func newRevertCommand() *cobra.Command {
 		Args:    arguments("V1..V2"),
 	}
 	cmd.Flags().BoolVar(&revert.DryRun, "dry-run", false, "count what would be undone, and change nothing")
-	cmd.Flags().BoolVar(&revert.Force, "force", false, "allow it to shrink a table sharply, give up a last copy, or undo part of a swap, which can lose rows or count them twice")
+	cmd.Flags().BoolVar(&revert.Force, "force", false, "allow it to shrink a table sharply, or give up a last copy")
+	cmd.Flags().BoolVar(&revert.Partial, "partial", false, "undo part of a swap whose rest has changed since, which can lose rows or count them twice")
 	return clientCommand(cmd, netx.Write, untimed, func(ctx context.Context, s *session, args []string) error {
 		from, to, err := cli.ParseVersions(args[0])
 		if err != nil {

@@ -14,5 +14,5 @@ A job's changes carry its name in the log entry's token, which only a member can
 
 **Tests.** `TestASplitIsRevertedWholeOrKeptWholeWhoeverMadeIt`, `TestASwapAcrossTablesIsRevertedWholeOrKeptWhole` and `TestAWriterCannotPassForARevertByItsID`.
 
-**Cost.** Reverts keep more: one later change of data keeps all of an import that replaced anything, unless the revert is forced. Under a leader of the earlier release,
+**Cost.** Reverts keep more: one later change of data keeps all of an import that replaced anything, unless the revert is `partial`. Under a leader of the earlier release,
 a job's entries lack the token, so it takes its own earlier changes for a writer's, which can only make it keep more.

@@ -296,7 +296,7 @@ func TestASwitchIsRevertedWholeOrKeptWhole(t *testing.T) {
 	f.same("kept", f.revertVersions(before+1, imported).Kept, 2*generationSize)
 	f.same("placement", f.head(), listingOf(mistake...))
 
-	done, err := f.Store().Revert(f.ctx, client.Revert{From: before + 1, To: imported, Force: true})
+	done, err := f.Store().Revert(f.ctx, client.Revert{From: before + 1, To: imported, Partial: true})
 	f.must(err)
 	f.same("restored, removed and kept", []int{done.Restored, done.Removed, done.Kept}, []int{generationSize, generationSize - 1, 1})
 	f.same("forced", f.head(), listingOf(append(old, mistake[1])...))

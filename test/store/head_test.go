@@ -141,7 +141,7 @@ func TestARevertNeverLeavesHalfAReplaceUnasked(t *testing.T) {
 		f.same(table, f.revert(client.Revert{From: bad, To: bad}), want)
 		f.same(table+": placement", f.head(), before)
 
-		f.revert(client.Revert{From: bad, To: bad, Force: true})
+		f.revert(client.Revert{From: bad, To: bad, Partial: true})
 		var left []string
 		for _, s := range f.head() {
 			if s.Table == table {

@@ -22,6 +22,18 @@ func TestARevertNamesWhatLivesOnInALaterCompaction(t *testing.T) {
 	}
 }
 
+func TestTheForceThatAShrinkNeedsSplitsNoSwap(t *testing.T) {
+	f := start(t, clustertest.Options{})
+	f.apply(declare("x"), add(segment("t", "a", 1, "x")))
+	first := f.apply(each(many("t", 1500, "x"), add)...)
+	last := f.apply(replaceOp("t", []string{"a"}, segment("", "b", 1, "x")))
+	f.apply(replaceOp("t", []string{"b"}, segment("", "c", 1, "x")))
+	_, err := f.Store().Revert(f.ctx, client.Revert{From: first, To: last})
+	f.expectError(err, http.StatusConflict, "shrink")
+	f.revert(client.Revert{From: first, To: last, Force: true})
+	f.same("placement", f.head(), listingOf(segment("t", "c", 1, "x")))
+}
+
 func TestARevertBringsBackAnEmptyTable(t *testing.T) {
 	f := start(t, clustertest.Options{Routers: 1})
 	f.apply(declare("x"))

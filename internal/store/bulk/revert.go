@@ -94,7 +94,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 		return err
 	}
 	u := &undoer{
-		head: head, run: r.run, later: r.job.later, name: r.name, partial: r.request.Force,
+		head: head, run: r.run, later: r.job.later, name: r.name, partial: r.request.Partial,
 		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{},
 	}
 	u.undoServers()
@@ -130,7 +130,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	var data, moves, strictMoves, settings, dropTables []unit
 	tables := map[string]bool{}
-	work := xxh3.HashString(fmt.Sprint(r.job.name, r.request.Force))
+	work := xxh3.HashString(fmt.Sprint(r.job.name, r.request.Force, r.request.Partial))
 	for _, together := range u.segments {
 		for i, op := range together {
 			if op.widen != nil {
