@@ -7,7 +7,9 @@ U+009B and U+202E, and a router whose name was not UTF-8 gave answers that were 
 
 **Fix.** `cli.Failure` quotes a node's words and escapes the rest of an error. Results, and what `--json` prints of one reply, have all that is not
 printable escaped as JSON would, which keeps their value.
+A router refuses such a name.
 
 **Test.** `TestANodesWordsCannotDriveTheTerminal` and `TestAResultCannotDriveTheTerminalAndKeepsItsValue` in `internal/cli`.
+`TestANameThatWouldSpoilEveryAnswerIsRefused` in `router`.
 
 **Cost.** None.
