@@ -29,7 +29,7 @@ func (l *Log) Epoch(ctx context.Context) (uint64, error) {
 // Create starts an empty log at version 0, unless there is a log already.
 func (l *Log) Create(ctx context.Context) error {
 	absent := clientv3.Compare(clientv3.Version(l.prefix+epochKey), "=", 0)
-	if err := l.commit(ctx, when(absent), l.begin(0, 1)...); !errors.Is(err, ErrConflict) {
+	if err := l.commit(ctx, when(absent), l.begin(0, randomFirstID())...); !errors.Is(err, ErrConflict) {
 		return err
 	}
 	return nil

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/tidemark/tidemark/placement"
 )
 
 // NextID returns the first segment id that nobody has reserved.
@@ -16,12 +19,15 @@ func (l *Log) NextID(ctx context.Context) (uint64, error) {
 }
 
 // ReserveIDs returns the first of n segment ids that no other call, in this
-// epoch or another, is given. Ids start at 1.
+// epoch or another, is given.
 func (l *Log) ReserveIDs(ctx context.Context, n uint64) (uint64, error) {
 	for {
 		first, unchanged, err := l.readIDs(ctx)
 		if err != nil {
 			return 0, err
+		}
+		if first < placement.FirstUniqueID { // An earlier release began this count.
+			first = randomFirstID()
 		}
 		if n > math.MaxUint64-first {
 			return 0, fmt.Errorf("cannot reserve %d segment ids after %d", n, first)
@@ -34,6 +40,10 @@ func (l *Log) ReserveIDs(ctx context.Context, n uint64) (uint64, error) {
 		}
 	}
 }
+
+// randomFirstID is where a store begins to count, so that an engine's disk from another store has
+// none of its ids. They stay below 2^53, which any JSON reader keeps exact, and below a restore's.
+func randomFirstID() uint64 { return placement.FirstUniqueID + rand.Uint64N(1<<52) }
 
 func (l *Log) putIDs(next uint64) []clientv3.Op {
 	return []clientv3.Op{l.put(idsKey, next), l.put(idsCopyKey, next)}

@@ -1,0 +1,28 @@
+package changelog_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/store/consensus/membertest"
+	"github.com/tidemark/tidemark/internal/store/log/changelog"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+func TestTwoStoresDoNotIssueTheSameIDs(t *testing.T) {
+	t.Parallel()
+	member := membertest.Start(t, membertest.Configs(t, 1)[0])
+	membertest.WaitReady(t, member)
+	fresh, earlier := changelog.Open(member.Client(), "fresh"), changelog.Open(member.Client(), "earlier")
+	testkit.Check(fresh.Create(t.Context()))
+	// An earlier release has counted this one's ids from 1.
+	testkit.Check(earlier.Restore(t.Context(), 1, 70_000, strings.NewReader("a placement")))
+	a, b := testkit.Must(fresh.ReserveIDs(t.Context(), 1000)), testkit.Must(earlier.ReserveIDs(t.Context(), 1000))
+	if min(a, b) < placement.FirstUniqueID || max(a, b)-min(a, b) < 1000 {
+		t.Errorf("the stores' ids begin at %d and %d", a, b)
+	}
+	if next := testkit.Must(earlier.ReserveIDs(t.Context(), 1)); next != b+1000 {
+		t.Errorf("%d follows 1,000 ids from %d", next, b)
+	}
+}
