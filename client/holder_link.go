@@ -104,6 +104,9 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 	if suspended {
 		return errSuspended
 	}
+	if err := h.yieldToRival(ctx, url); err != nil {
+		return err
+	}
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 	conn, err := holdings.Dial(dialing, h.cfg.HTTP, url, peer)
 	cancel()

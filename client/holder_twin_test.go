@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -48,6 +49,27 @@ func (w *twin) awaitRefusal(t *testing.T) {
 			t.Fatalf("a refused server says %+v", w.Stats())
 		}
 	}
+}
+
+func TestARefusedTwinLeavesTheNameToTheServerThatRuns(t *testing.T) {
+	asked := make(chan struct{}, 1000)
+	first := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked <- struct{}{}
+		_ = json.NewEncoder(w).Encode(map[string]any{"name": "a", "identity": "test", "ready": false, "registered": true})
+	}))
+	defer first.Close()
+	w := startTwin(t, new(first.Listener.Addr().String()))
+	w.awaitRefusal(t)
+	w.rival.Store(nil) // The store restarts, and would take the first to come.
+	for range 4 {
+		select {
+		case <-w.links:
+			t.Fatal("the twin took the name of a server that is running")
+		case <-asked:
+		}
+	}
+	first.Close()
+	(<-w.links).Close()
 }
 
 func TestAServerThatHasLostItsNameSaysSo(t *testing.T) {
