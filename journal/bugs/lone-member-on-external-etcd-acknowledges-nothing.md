@@ -12,4 +12,5 @@ The log is safe in etcd, and a member that the leader cannot hear still follows 
 **Test.** `TestALoneMemberOnAnExternalEtcdAcknowledgesChanges`.
 
 **Cost.** Changes wait up to 2 s after the member that makes the difference goes. Writers do not wait for a slow router whose only members are ones that
-the leader cannot hear. That was so for a minority of the members, and on an external etcd is so for any number, so such a router's own hold must keep its answers in time.
+the leader cannot hear. That was so for a minority of the members, and on an external etcd is so for any number, so that router's lease is what keeps its answers in time.
+A router of a98e576 has no lease, so with the members split it can be late until it is upgraded.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,9 +73,6 @@ func (e *engine) unstick() {
 
 // yieldIfStuck stops the engine when only a comparison of logs can bring a leader.
 func (m *Member) yieldIfStuck(e *engine, ready *atomic.Bool) {
-	var logging sync.WaitGroup
-	defer logging.Wait()
-	logging.Go(func() { m.logIfStuck(e, ready) })
 	for led := time.Now(); e.ctx.Err() == nil; backoff.Sleep(e.ctx, heartbeat) {
 		if e.Lead() != raft.None {
 			if led = time.Now(); ready.Load() {

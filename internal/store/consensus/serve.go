@@ -51,6 +51,7 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 	helpers.Go(func() { m.followSeats(e) })
 	helpers.Go(func() { m.watchSpace(e) })
 	helpers.Go(func() { m.yieldIfStuck(e, &ready) })
+	helpers.Go(func() { m.logIfStuck(e, &ready) })
 	err = m.tend(e)
 
 	m.explain("stopping etcd")
