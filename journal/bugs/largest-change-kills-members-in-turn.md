@@ -9,7 +9,7 @@ leader past the 2 GiB that the manual gives it. The client sent the change to th
 
 **Fix.** A body over 64 KiB is weighed before it is parsed or passed on (`ops.Weigh`): an op or a segment counts 1, a name in a list 1/4, a
 table 3. Over 750,000 it gets 413, and an import does the job. Changes in hand share budgets by weight as well as by bytes, one for each class of
-size, so a middling change still waits behind no large one. A small change is charged eight times its body.
+size, so a middling change still waits behind no large one. A small change is charged by its weight too.
 
 The limit is set so that 64 MiB of ordinary lines, with times, a partition and three replicas, still fits: they weigh about 710,000.
 
@@ -20,4 +20,7 @@ Beside 2.2 million small segments, which took one member to 408 MiB, the heavies
 **Not taken.** Counting in the parser: a follower passes a large change on without parsing it, and room must be found before the parse, not after.
 
 **Cost.** A change of over 600,000 bare segments is refused. Each body over 64 KiB is scanned once more on each member that it passes. A member
-has about 250 changes of 64 KiB in hand, where it had 1,600, and about 7,000 of the usual size, where it had 8,000.
+has about 110 changes of 64 KiB of ordinary ops in hand, where it had 1,600.
+
+**Tried.** A small change was first charged eight times its body. That also charged white space, and failed `TestSmallChangesPastTheirBudgetAreRefusedUntilThereIsRoom`, which stands unchanged.
+`TestManyOfTheLargestRequestsAtOnceFitAMemoryCap` sent changes that the new limit refuses unread. It sends the heaviest that are permitted, padded to the same length.

@@ -170,8 +170,8 @@ func TestManyOfTheLargestRequestsAtOnceFitAMemoryCap(t *testing.T) {
 		}},
 		// Each is wrong only at its end, so the member has to hold all of it.
 		"changes": {24, "store:0", "/v1/changes", func(uint64) string {
-			adds := list(750_000, `{"op":"add","table":"t","segment":"%d","replicas":["server-000","server-001"]}`)
-			return `{"ops":[` + adds + `,{"op":"drop","table":"t","segment":"none"}]}`
+			adds := list(499_990, `{"op":"add","table":"t","segment":"%d","replicas":["server-000","server-001"]}`) // The most that they may weigh.
+			return padded(`{"ops":[`+adds+`,{"op":"drop","table":"t","segment":"none"}]}`, 60*mib)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -77,7 +77,7 @@ func (s *scenario) elect() {
 
 func (s *scenario) send(name, body string, job premise.Job) {
 	s.requests++
-	s.writers[name] = &writer{body: body, request: Request{Writer: name, Token: strconv.Itoa(s.requests), Job: job}}
+	s.writers[name] = &writer{body: body, request: Request{Cost: RequestCost, Writer: name, Token: strconv.Itoa(s.requests), Job: job}}
 	s.submit(name)
 }
 
@@ -134,7 +134,7 @@ func (s *scenario) run(command string) string {
 		s.send(first, s.writers[first].body, "")
 	case "attempt":
 		id, body, _ := strings.Cut(second, " ")
-		s.writers[first] = &writer{body: body, request: Request{Writer: first, RequestID: id}}
+		s.writers[first] = &writer{body: body, request: Request{Cost: RequestCost, Writer: first, RequestID: id}}
 		s.submit(first)
 	case "crowd":
 		s.crowd(number, second)
