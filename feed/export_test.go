@@ -13,3 +13,6 @@ func (f *Feed) BlockLoop() (unblock func()) {
 	f.recent.mu.Lock()
 	return f.recent.mu.Unlock
 }
+
+// MarkedVersion is the version of the floor's mark.
+func (f *Feed) MarkedVersion() uint64 { return f.published().status.Load().Floor.Mark.Version }

@@ -107,16 +107,31 @@ func TestAFollowerGoesOnOnceTheStoreHasItsHistoryBack(t *testing.T) {
 	f.reach(f.store)
 }
 
-// This is a known bug, and expected to fail: a trimmed log has no hash to compare with the floor.
+// awaitMark returns once the follower has a mark of its floor.
+func (f *forked) awaitMark() {
+	f.until("had a mark", func(feed.Stats) bool { return f.MarkedVersion() == f.lost.Position.Version })
+}
+
 func TestAFollowerThatWasAwayUntilAfterATrimFollowsNoOtherHistory(t *testing.T) {
 	t.Parallel()
 	f := newForked(t, true)
+	f.awaitMark()
 	f.stop()
 	f.rewind()
 	f.store.Trim()
 	f.restart()
-	if f.until("decided", func(s feed.Stats) bool { return s.Ready || strings.Contains(s.Trouble, "restore it") }).Ready {
-		t.Skip("expected failure: it follows the other history")
-	}
-	t.Error("the known bug is gone, so make this an ordinary test")
+	f.staysBehind()
+	f.followsARestore()
+}
+
+func TestAFollowerThatWasAwayThroughAnElectionAndATrimFollowsItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	f := newForked(t, true)
+	f.awaitMark()
+	f.stop()
+	f.store.Reset(f.lost)
+	f.store.Put("clicks", "later")
+	f.store.Trim()
+	f.restart()
+	f.reach(f.store)
 }

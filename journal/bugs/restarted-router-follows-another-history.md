@@ -19,8 +19,7 @@ Checking the hash as the copy passes the floor was the first idea. It fails for 
 **Tests.** `TestARestartedFollowerFollowsNoOtherHistoryUntilARestore` and `TestATrimDoesNotMakeAFollowerForgetAnotherHistory` in `feed` failed before.
 `TestAFollowerGoesOnOnceTheStoreHasItsHistoryBack` holds the way back.
 
-**Cost.** The floor file has format 2; format 1 is still read. Each member reads the epoch twice a second. Members of earlier releases say nothing of the floor, and
+**Cost.** The floor file has format 2; format 1 is still read. Each member reads the epoch and any new stints five times a second. Members of earlier releases say nothing of the floor, and
 are treated as before.
 
-**Still open.** A router that is away from before the loss until after the trim follows, since the store then has no hash to compare. Closing that needs
-the store to keep the first position of every term for the whole epoch.
+A router that was not there to see the loss needed [one more step](router-away-through-a-trim-follows-another-history.md).

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http/httptest"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -22,10 +22,12 @@ type Store struct {
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
-	epoch   atomic.Uint64
 
-	mu  sync.Mutex
-	log Log
+	mu      sync.Mutex
+	log     Log
+	epoch   uint64
+	stints  []logentry.Position
+	inStint bool // The next commit continues the last stint.
 }
 
 // Member is one feed server of a Store.
@@ -44,7 +46,7 @@ func Start(identity string, members int) *Store {
 		m := &Member{History: history.New(s.log.Position, s.log.Snapshot), Metrics: prometheus.NewRegistry()}
 		m.Feed = feedserver.New(feedserver.Config{
 			Identity: identity, Member: fmt.Sprint("store-", i), Source: m.History, Registerer: m.Metrics,
-			Epoch:      func(context.Context) (uint64, error) { return s.epoch.Load(), nil },
+			Ancestry:   s.readAncestry,
 			QuorumHead: func(context.Context) (logentry.Position, error) { return s.Head().Position, nil },
 		})
 		server := httptest.NewServer(m.Feed.Handler())
@@ -85,6 +87,10 @@ func (s *Store) Commit(build func(*Log) *placement.Delta) placement.Version {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	entry := s.log.Append(build(&s.log))
+	if !s.inStint {
+		s.stints = append(s.stints, entry.Position())
+		s.inStint = true
+	}
 	for _, m := range s.Members {
 		if err := m.History.Publish([]logentry.Entry{entry}, s.log.Snapshot); err != nil {
 			panic(err)
@@ -110,6 +116,8 @@ func (s *Store) Reset(l Log) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.log = l
+	s.stints = slices.DeleteFunc(s.stints, func(p logentry.Position) bool { return p.Version > l.Position.Version })
+	s.inStint = false
 	for _, m := range s.Members {
 		if err := m.History.Reset(l.Position, nil, l.Snapshot); err != nil {
 			panic(err)
@@ -120,7 +128,15 @@ func (s *Store) Reset(l Log) {
 // Restore is Reset to the start of a new epoch.
 func (s *Store) Restore(l Log) {
 	s.Reset(l)
-	s.epoch.Store(l.Position.Version)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.epoch = l.Position.Version
+}
+
+func (s *Store) readAncestry(context.Context, logentry.Ancestry) (logentry.Ancestry, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return logentry.Ancestry{Epoch: s.epoch, Through: s.log.Position.Version, Stints: slices.Clone(s.stints)}, nil
 }
 
 // Total adds up a counter over the members.

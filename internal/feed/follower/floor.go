@@ -10,6 +10,7 @@ import (
 // then the follower has their last copy. Versions alone hide that once the store has issued
 // them again, and hashes once its log is trimmed. So the follower remembers what it saw, on disk
 // too, and takes nothing from the store until that has the floor again or has been restored.
+// For a loss that it was not there to see, it keeps a mark of its floor, which outlasts any trim.
 
 // checkFloor takes what a proof says of the floor. An error means that it proves nothing.
 func (m *Machine) checkFloor(q *question, h *feedwire.Head) error {
@@ -22,6 +23,9 @@ func (m *Machine) checkFloor(q *question, h *feedwire.Head) error {
 		case h.Lineage == feedwire.Continued || h.Lineage == feedwire.Restored:
 			m.floor.Lost = false
 		}
+	}
+	if !m.floor.Lost && h.Mark.Version > m.floor.Mark.Version && h.Mark.Version <= m.floor.Version {
+		m.floor.Mark = h.Mark
 	}
 	switch {
 	case wentBack:

@@ -94,6 +94,11 @@ func (c *codec) position(p *logentry.Position) {
 	c.hash(&p.Hash)
 }
 
+func (c *codec) mark(m *logentry.Mark) {
+	c.number(&m.Version)
+	c.number(&m.Stint)
+}
+
 // entries carries the position before the first, then each one's hash and delta.
 // The store's own account of a change is most of an entry, and of no use to a follower.
 func (c *codec) entries(list *[]logentry.Entry) {

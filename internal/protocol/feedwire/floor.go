@@ -17,12 +17,20 @@ type Floor struct {
 	logentry.Position
 	// Lost means that the store has been seen without that position, and not restored since.
 	Lost bool
+	// Mark is of a version at or just before the floor. It can be checked once the log is trimmed past that.
+	Mark logentry.Mark
+}
+
+// fields lists what a floor file has after its label.
+func (f *Floor) fields(c *codec) {
+	c.flag(&f.Lost)
+	c.mark(&f.Mark)
 }
 
 // EncodeFloor returns the contents of a floor file.
 func EncodeFloor(identity string, floor Floor) []byte {
 	label := Label{Identity: identity, Position: floor.Position}
-	return label.encode(floorMagic, &floor.Lost)
+	return label.encode(floorMagic, floor.fields)
 }
 
 // DecodeFloor reads a floor file of the given store.
@@ -31,12 +39,13 @@ func DecodeFloor(data []byte, identity string) (Floor, error) {
 	if bytes.HasPrefix(data, []byte(firstFloorMagic)) {
 		magic = firstFloorMagic
 	}
-	var lost bool
-	label, err := readLabel(bytes.NewReader(data), magic, identity, &lost)
+	var floor Floor
+	label, err := readLabel(bytes.NewReader(data), magic, identity, floor.fields)
 	if err != nil {
 		return Floor{}, err
 	}
-	return Floor{Position: label.Position, Lost: lost}, nil
+	floor.Position = label.Position
+	return floor, nil
 }
 
 // Lineage is how a member's log stands to a follower's floor. Members of earlier releases give zero.
@@ -48,5 +57,6 @@ const (
 	Forked                       // It has another change at that version.
 	Restored                     // It is of a later epoch.
 	Behind                       // It has yet to reach that version.
-	Untold                       // It is trimmed past that version, or the floor has no hash.
+	Untold                       // The floor has no hash, or is trimmed away and its mark shows no fork.
+	Unchecked                    // It is trimmed past that version, and the member cannot check the mark yet.
 )

@@ -53,7 +53,12 @@ func (l *Log) Append(ctx context.Context, after logentry.Position, entries []log
 		value = append([]byte{stagedGroup}, encode(b.blob)...)
 		conditions, ops = append(conditions, b.intact), append(ops, b.keep)
 	}
-	return l.commit(ctx, conditions, append(ops, clientv3.OpPut(l.groupKey(head.Version), string(value)))...)
+	ops = append(ops, l.recordStint(after, entries[0])...)
+	if err := l.commit(ctx, conditions, append(ops, clientv3.OpPut(l.groupKey(head.Version), string(value)))...); err != nil {
+		return err
+	}
+	l.appended.Store(&head)
+	return nil
 }
 
 // readGroup returns the entries that a group's value stands for.
