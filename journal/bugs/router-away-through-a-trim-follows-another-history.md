@@ -23,3 +23,5 @@ and until then the router counts no proof from it.
 
 **What remains.** The mark trails the floor by about half a second, as the floor file trails what is served. If a router's last half second is all that the store lost, and it stays away until after the trim, it follows.
 So does one whose floor was written by an earlier release, or whose store went back and on under one.
+Refusing whenever a stint begins between the mark and the floor would close the first case. But an election just before a router went away looks the same, and that router would then refuse a sound store
+until an operator deleted its files. `TestAFollowerWhoseMarkIsFromBeforeALossFollowsNoOtherHistoryAfterATrim` shows the case, and is expected to fail.
