@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -49,7 +50,11 @@ func (s *dataServer) config() client.HolderConfig {
 		}
 	}
 	dial := func(_ context.Context, _, addr string) (net.Conn, error) {
-		m := s.rig.members[slices.IndexFunc(s.rig.members, func(m *member) bool { return strings.HasSuffix(m.url+":80", addr) })]
+		i := slices.IndexFunc(s.rig.members, func(m *member) bool { return strings.HasSuffix(m.url+":80", addr) })
+		if i < 0 { // A refused twin looks for the first server, but the rig's servers listen nowhere.
+			return nil, syscall.ECONNREFUSED
+		}
+		m := s.rig.members[i]
 		return m.listener.dial(&s.gate, &m.gate)
 	}
 	var storage client.Storage = s
