@@ -33,7 +33,7 @@ against 0.67, in seven noisy runs each. The first form seemed a little slower, s
 - **Both framings.** `net/http` deletes `Content-Length` from a chunked request before a handler sees it. So wherever it reads a chunked
   request, the connection closes. The loop sees both headers, and closes only then.
 - **The `Host` check** exists to stop a page from reading a loopback node under its own name. A page's POST always has an `Origin`
-  and is refused for that, so checking the host of a POST added nothing. For a GET, a name without dots is allowed, since no site can own one.
+  and is refused for that, so checking the host of a POST added nothing. For a GET, a name without dots is allowed, [except from a browser](bugs/page-reads-a-node-under-a-name-without-dots.md).
   A flag that lists hosts would be stricter, but would leave nginx's first try failing while `/readyz` passes.
 
 A test that pipelines random forms in random pieces found a fault in my first version. A client with over 64 KiB of unread replies was

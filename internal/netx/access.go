@@ -34,6 +34,9 @@ type Caller struct {
 	// Posts is set for any method but GET and HEAD. Browsers give every such
 	// request an Origin header, which pages cannot remove.
 	Posts, HasOrigin bool
+	// Browser is set if there is an Accept-Language header, which a page can change
+	// but not remove. Sec-Fetch headers would not do: plain HTTP gets none.
+	Browser bool
 }
 
 // Allow says why the caller may not act in the role, or nil. Refuse with 403.
@@ -44,8 +47,9 @@ func (n *Network) Allow(need Role, c Caller) error {
 	if n.tls == nil {
 		// A page can point its own host name at 127.0.0.1 and then read as the same
 		// origin. It cannot post so, and a proxy's posts may name any host.
-		if !n.cfg.Insecure && !c.Posts && !localHost(c.Host) {
-			return fmt.Errorf("this node is read by its IP address or a name without dots, not by %q: have the proxy send Host: localhost", c.Host)
+		if !n.cfg.Insecure && !c.Posts && !localHost(c.Host, c.Browser) {
+			return fmt.Errorf("this node is read by its IP address, as localhost or, except in a browser, by a name without dots; not by %q: "+
+				"have the proxy send Host: localhost", c.Host)
 		}
 		return nil
 	}
@@ -64,7 +68,8 @@ func (n *Network) Allow(need Role, c Caller) error {
 func (n *Network) Guard(need Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		reads := r.Method == http.MethodGet || r.Method == http.MethodHead
-		caller := Caller{TLS: r.TLS, Host: r.Host, Posts: !reads, HasOrigin: r.Header.Get("Origin") != ""}
+		_, browser := r.Header["Accept-Language"]
+		caller := Caller{TLS: r.TLS, Host: r.Host, Posts: !reads, HasOrigin: r.Header.Get("Origin") != "", Browser: browser}
 		if err := n.Allow(need, caller); err != nil {
 			httpx.Error(w, http.StatusForbidden, err)
 			return
@@ -73,11 +78,12 @@ func (n *Network) Guard(need Role, next http.Handler) http.Handler {
 	})
 }
 
-// localHost reports whether no site on the web can have this name. One without dots
-// is localhost, or such as nginx sends for the upstream in proxy_pass http://tidemark.
-func localHost(hostPort string) bool {
+// localHost reports whether the name cannot be a foreign page's. Whoever answers for the local
+// network can serve a page under a name without dots, so those are for programs alone, such as
+// nginx with proxy_pass http://tidemark.
+func localHost(hostPort string, browser bool) bool {
 	host := (&url.URL{Host: hostPort}).Hostname()
-	if !strings.Contains(host, ".") {
+	if host == "localhost" || !browser && !strings.Contains(host, ".") {
 		return true
 	}
 	_, err := netip.ParseAddr(host)
