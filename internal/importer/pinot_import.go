@@ -129,7 +129,7 @@ func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []clie
 		case !im.options.Prune && len(t.Skipped) > 0:
 			concerned[t.Name] = t
 		case im.options.Prune && t.Segments == 0 && anyLine:
-			if err := ops.CheckShrink(t.Name, size, 0); err != nil && !im.options.Force && !im.options.DryRun {
+			if err := ops.CheckShrink(t.Name, size, 0); err != nil && !im.options.Force {
 				return nil, err
 			}
 			concerned[t.Name] = t

@@ -104,16 +104,16 @@ func (r *reversion) attempt(ctx context.Context) error {
 	r.job.wrote.Store(false) // What an earlier attempt wrote may be older than that version.
 	r.result.Kept, r.result.KeptNames = u.kept, u.keptNames
 
+	if !r.request.Force {
+		if err := u.needsForce(); err != nil {
+			return err
+		}
+	}
 	all := slices.Concat(u.servers, u.segments, u.tables)
 	if r.request.DryRun {
 		r.count(all, 0)
 		r.countSwitches(u)
 		return nil
-	}
-	if !r.request.Force {
-		if err := u.needsForce(); err != nil {
-			return err
-		}
 	}
 	p := part{preparedOn: head.Version(), force: r.request.Force}
 	bytes := 0

@@ -82,7 +82,7 @@ func (c *checker) noteSettings(table string, settings placement.Attrs) error {
 func (c *checker) checkSettings() error {
 	for _, name := range sortedKeys(c.settings) {
 		table, wanted := c.head.Table(name), c.settings[name]
-		if table == nil || !c.tables[name] || c.options.Force || c.options.DryRun {
+		if table == nil || !c.tables[name] || c.options.Force {
 			continue
 		}
 		var lacks string
