@@ -42,16 +42,20 @@ func (a *API) drain(c call) error {
 // so one that arrives late finds the version or the fence of another.
 func (a *API) commitDrain(c call, request client.Drain) (uint64, error) {
 	change := client.Change{Ops: []client.Op{{Op: client.OpDrain, Server: request.Server}}, Force: request.Force}
-	attempt := sequencer.AttemptOf(c.from.RequestID)
-	if attempt.Request != "" {
+	if attempt := sequencer.AttemptOf(c.from.RequestID); attempt.Request != "" {
 		change.ID = "drain-" + attempt.Request
 	}
-	objection := a.checkUnlisted(c.Context(), request)
-	if objection != nil && (!attempt.Follows || !refusal.Is(objection, refusal.NeedsForce)) {
+	return a.writeDrain(c, change)
+}
+
+// writeDrain commits a change whose one op is a drain, unless what its server holds forbids that.
+func (a *API) writeDrain(c call, change client.Change) (uint64, error) {
+	objection := a.checkUnlisted(c.Context(), client.Drain{Server: change.Ops[0].Server, Force: change.Force})
+	if objection != nil && !refusal.Is(objection, refusal.NeedsForce) {
 		return 0, objection
 	}
 	if objection != nil {
-		// Only the sequencer can leave a fence, so it is given a condition that cannot hold.
+		// Only the sequencer can know a repeat or leave a fence, so it is given a condition that cannot hold.
 		change.IfVersion = new(uint64(neverReached))
 	}
 	body, err := json.Marshal(change)

@@ -2,12 +2,14 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
@@ -42,14 +44,17 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 			example = h
 		}
 	})
-	if err != nil {
-		a.Logger.Warn("a server that is to be drained did not say what it holds", "server", server.Name, "cause", err)
+	if last > 0 {
+		return refusal.New(refusal.NeedsForce, "server %q keeps the last confirmed copy of %d segments that are no longer listed on it, such as %q in table %q; "+
+			"give them replicas first, or set force", server.Name, last, example.Name, example.Table)
 	}
-	if last == 0 {
+	if err == nil {
 		return nil
 	}
-	return refusal.New(refusal.NeedsForce, "server %q keeps the last confirmed copy of %d segments that are no longer listed on it, such as %q in table %q; "+
-		"give them replicas first, or set force", server.Name, last, example.Name, example.Table)
+	if doubt := ops.CheckUnanswered(head, server, fmt.Sprintf("did not say what it holds (%v)", err)); doubt != nil {
+		return refusal.New(refusal.NeedsForce, "%v, or set force", doubt)
+	}
+	return nil
 }
 
 // eachHolding visits the copies that a server says it has.

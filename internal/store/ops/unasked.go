@@ -40,6 +40,23 @@ func (d *Draft) checkKept(server placement.Server, fleet copies.Fleet, settled f
 	return nil
 }
 
+// CheckUnanswered refuses to drain a server that does not say what it holds, for the given
+// reason, while there is a segment whose last copy only that could rule out.
+func CheckUnanswered(head *placement.Snapshot, server placement.Server, reason string) error {
+	fleet := copies.FleetOf(head)
+	doubtful := func(online, offline []placement.ServerID) bool {
+		r := copies.Replicas{Online: online, Offline: offline}
+		return fleet.OnlyClaimed(r) && !fleet.AllowsUnload(r)
+	}
+	for t := range head.Tables() {
+		for s := range Where(t, doubtful) {
+			return fmt.Errorf("server %q %s, and may keep the last copy of segment %q in table %q, which is listed on external servers alone; try again once it answers",
+				server.Name, reason, s.Name, t.Name())
+		}
+	}
+	return nil
+}
+
 // checkRetired is [Draft.checkKept] for a server that the change retires.
 func (j judge) checkRetired(o *retireOp) error {
 	server, known := j.head.ServerByName(o.name)
