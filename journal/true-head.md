@@ -22,7 +22,7 @@ works its ops out again, so whatever overtook it ends up kept and named.
 
 Making the revert itself in the sequencer's queue was considered and not built. It could not be overtaken, but it would hold
 up every writer for as long as a large revert takes to work out. The price of not doing so is that a revert gives up after being
-overtaken 20 times. Going round again is cheap: restored segments have their old ids, so the first round's loads count.
+overtaken 20 times, [not counting those that leave it less to do](bugs/revert-gives-up-while-it-makes-progress.md). Going round again is cheap: restored segments have their old ids, so the first round's loads count.
 
 | Who | Gives way to |
 | --- | --- |

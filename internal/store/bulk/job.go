@@ -33,7 +33,7 @@ const (
 	// switchPause is a server's time to come back, since a switch waits for no load.
 	switchPause = 2 * time.Second
 	// maxOvertakings bounds how often work is prepared again because another
-	// writer changed part of it while servers were loading.
+	// writer changed part of it while servers were loading; see [overtakings].
 	maxOvertakings = 20
 )
 
@@ -71,16 +71,31 @@ func (j *Job) Follow(ctx context.Context) {
 	}
 }
 
+// overtakings counts the tries that a writer has overtaken. One that left more to other
+// writers than those before it does not count: the work is finite, so those end by themselves.
+type overtakings struct{ count, kept int }
+
+// tooMany notes such a try, which left so much alone.
+func (o *overtakings) tooMany(kept int) bool {
+	if kept > o.kept {
+		o.kept = kept
+		return false
+	}
+	o.count++
+	return o.count > maxOvertakings
+}
+
 // prevail calls try with the head up to which the job knows what others have changed,
-// and again for as long as a writer overtakes it.
-func (j *Job) prevail(ctx context.Context, try func(head *placement.Snapshot) (uint64, error)) (uint64, error) {
-	for overtakings := 0; ; overtakings++ {
+// and again for as long as a writer overtakes it. kept says how much the last try left alone.
+func (j *Job) prevail(ctx context.Context, kept func() int, try func(head *placement.Snapshot) (uint64, error)) (uint64, error) {
+	var tries overtakings
+	for {
 		head, err := j.later.Read()
 		if err != nil {
 			return 0, err
 		}
 		version, err := try(head)
-		if !refusal.Is(err, refusal.Changed) || errors.Is(err, errSwapLost) || overtakings == maxOvertakings {
+		if !refusal.Is(err, refusal.Changed) || errors.Is(err, errSwapLost) || tries.tooMany(kept()) {
 			return version, err
 		}
 		if err := j.Sync(ctx); err != nil {

@@ -74,11 +74,12 @@ type reversion struct {
 }
 
 func (r *reversion) settle(ctx context.Context) error {
-	for overtakings := 0; ; overtakings++ {
+	var tries overtakings
+	for {
 		err := r.attempt(ctx)
 		// An op turns invalid if a server that it names has been retired meanwhile.
 		overtaken := refusal.Is(err, refusal.Changed) || refusal.Is(err, refusal.Invalid)
-		if !overtaken || overtakings == maxOvertakings {
+		if !overtaken || tries.tooMany(r.result.Kept) {
 			return err
 		}
 		if err := r.job.Sync(ctx); err != nil {
