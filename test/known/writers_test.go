@@ -1,0 +1,50 @@
+package known
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestARefusedChangeIsNotCommittedByAnAttemptWithNoNumber(t *testing.T) {
+	c := start(t, 0)
+	attempt := func() int {
+		const body = `{"id":"once","ops":[{"op":"add","table":"t","segment":"s","replicas":["ext"]}]}`
+		resp, err := c.HTTP().Post(c.Node("store:0").URL+"/v1/changes", "application/json", strings.NewReader(body))
+		clustertest.Must(t, err)
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
+	// The writer's second attempt arrives first, and is refused for the unknown server.
+	if status := attempt(); status != http.StatusBadRequest {
+		t.Fatalf("the retry got %d", status)
+	}
+	clustertest.Apply(t, c, client.Op{Op: client.OpServer, Server: "ext", State: client.Up})
+	late := attempt()
+	if late >= http.StatusInternalServerError {
+		t.Fatalf("the late attempt got %d", late)
+	}
+	testkit.KnownBug(t, "an attempt that was held up commits after its retry was refused", late == http.StatusOK)
+}
+
+func TestADryRunForeseesARefusalOverALastCopy(t *testing.T) {
+	c := start(t, 0)
+	clustertest.Apply(t, c, client.Op{Op: client.OpServer, Server: "ext", State: client.Up}, add(client.Segment{Table: "t", Name: "s"}))
+	run := func(dry bool) error {
+		const file = `{"table":"t","segment":"s","replicas":["ext"]}`
+		_, err := c.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{DryRun: dry})
+		if err != nil && !strings.Contains(err.Error(), "last confirmed copy") {
+			t.Fatal(err)
+		}
+		return err
+	}
+	foreseen := run(true) != nil
+	if run(false) == nil {
+		t.Fatal("the real run gave up the last copy")
+	}
+	testkit.KnownBug(t, "a dry run passes an import that the last-copy rule refuses", !foreseen)
+}
