@@ -22,3 +22,13 @@ func TestAServerThatKeepsAnExternalSegmentsLastCopyIsNotRetired(t *testing.T) {
 	}
 	testkit.KnownBug(t, "a server is retired without force, though it keeps the last real copy of a segment that was forced onto external servers", err == nil)
 }
+
+func TestAStoppedServerThatKeepsAnOrphanIsNotDrained(t *testing.T) {
+	s := withOrphan(t)
+	s.must(s.Node(a).Terminate(t.Context()))
+	out, err := s.command("drain", a)
+	if err != nil && !strings.Contains(out, "orphan") {
+		t.Fatalf("drain: %v: %s", err, out)
+	}
+	testkit.KnownBug(t, "a stopped server is drained without force, though it keeps a segment that a restored store has forgotten", err == nil)
+}

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,8 +17,8 @@ import (
 const holdingsTimeout = 2 * time.Second
 
 // checkUnlisted refuses to drain a server that keeps the last copy of a segment which is listed
-// on external servers alone. The op judges every other segment by the placement, but most of
-// these never had a copy on a registered server, so the server is asked.
+// on external servers alone, or which a restored store has forgotten. The op judges every other
+// segment by the placement. That cannot show these copies, so the server is asked.
 func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	if request.Force {
 		return nil
@@ -29,16 +28,19 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	}
 	_, head := a.History.Head()
 	server, known := head.ServerByName(request.Server)
-	external := func(s placement.Server) bool { return s.External }
-	if !known || server.External || !server.Alive || !slices.ContainsFunc(slices.Collect(head.Servers()), external) {
+	if !known || server.External || !server.Alive {
 		return nil
 	}
 	fleet := copies.FleetOf(head)
-	var last int
-	var example client.Holding
-	// A holding's state is only what the server has heard since it started, so it is not read.
+	var last, lost int
+	var example, orphan client.Holding
 	err := a.eachHolding(ctx, server, func(h client.Holding) {
 		s, listed := head.Table(h.Table).Lookup(h.Name)
+		if !listed && h.State == client.Orphan {
+			lost++
+			orphan = h
+		}
+		// Any state counts here, since it is only what the server has heard since it started.
 		if r := copies.Of(&s); listed && fleet.OnlyClaimed(r) && !fleet.AllowsUnload(r) {
 			last++
 			example = h
@@ -48,9 +50,14 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 		return refusal.New(refusal.NeedsForce, "server %q keeps the last confirmed copy of %d segments that are no longer listed on it, such as %q in table %q; "+
 			"give them replicas first, or set force", server.Name, last, example.Name, example.Table)
 	}
+	if lost > 0 {
+		return refusal.New(refusal.NeedsForce, "server %q keeps %d orphans that no table lists, such as %q in table %q; "+
+			"add them again, or release them with DELETE %s/orphans on that server, or set force", server.Name, lost, orphan.Name, orphan.Table, client.HoldingsPath)
+	}
 	if err == nil {
 		return nil
 	}
+	a.Logger.Warn("a server that is to be drained did not say what it holds", "server", server.Name, "cause", err)
 	if doubt := ops.CheckUnanswered(head, server, fmt.Sprintf("did not say what it holds (%v)", err)); doubt != nil {
 		return refusal.New(refusal.NeedsForce, "%v, or set force", doubt)
 	}
