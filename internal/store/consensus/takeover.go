@@ -9,6 +9,9 @@ import (
 // External reports whether the store uses an external etcd.
 func (m *Member) External() bool { return len(m.cfg.External) > 0 }
 
+// CutOff reports whether the member cannot use its external etcd. It gets no later version, so nobody may wait for it to.
+func (m *Member) CutOff() bool { return m.External() && m.Waiting() != "" }
+
 // TakeLead tries once to make this member the leader, if the named one still is.
 // [Member.LeaderChanged] tells whether it worked.
 func (m *Member) TakeLead(ctx context.Context, from, why string) {
