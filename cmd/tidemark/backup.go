@@ -123,6 +123,8 @@ func newRecoverCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	flags := addEpochFlags(cmd)
+	cmd.Flags().BoolVar(&flags.PreferRouter, "prefer-router", false, "where a router holds another history than this disk, keep the router's")
+	cmd.MarkFlagsMutuallyExclusive("prefer-router", "no-roll-forward")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.run(cmd, "", "", func(at *consensus.Offline) (*backup.Report, error) {
 			return backup.Recover(cmd.Context(), at, flags.Options)

@@ -18,6 +18,6 @@ histories were committed. It refuses, and says how to keep either.
 **Test.** `TestRecoverTellsARouterOfAnotherHistoryFromOneThatIsBehind`, in `internal/store/consensus`. It makes the tail by putting back an older database and commit
 index, so it needs no lucky cut.
 
-**What is left.** A router past the disk's last version is taken without asking where it branched, since routers keep no chain.
+**What is left.** A router past the disk's last version has no hash to compare, and needs [other evidence](recover-takes-a-longer-fork-unasked.md).
 
 **Cost.** A recovery fetches each given router's checkpoint, until one is past the disk. A second copy of the disk, only when a router is off the chain.

@@ -1,6 +1,10 @@
 package backup
 
-import "github.com/tidemark/tidemark/internal/protocol/logentry"
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
+)
 
 // lineage is what is known of the history that led to a placement.
 //
@@ -10,6 +14,8 @@ type lineage struct {
 	head uint64
 	// hashes are those of the last versions, up to head. A backup has none, but all of it is committed.
 	hashes []logentry.Hash
+	// ancestry is a disk's. It is all that a position past the head can be compared with.
+	ancestry logentry.Ancestry
 	// committed returns the last version that is known to be committed. It may be slow.
 	committed func() (uint64, error)
 }
@@ -60,4 +66,25 @@ func (l lineage) relate(p logentry.Position) relation {
 func (l lineage) lacks(p logentry.Position) bool {
 	r := l.relate(p)
 	return r == later || r == diverged
+}
+
+// partedBy returns a version at which the history with that mark is known to differ from the lineage.
+func (l lineage) partedBy(mark logentry.Mark) (version uint64, known bool) {
+	a := &l.ancestry
+	if mark.Version == 0 || mark.Version < a.Epoch {
+		return 0, false
+	}
+	// A stint that the marked history was still in, and the lineage has left.
+	left := slices.IndexFunc(a.Stints, func(first logentry.Position) bool {
+		return first.Version <= mark.Version && mark.Stint != 0 && a.Mark(first.Version-1).Stint == mark.Stint
+	})
+	if left >= 0 {
+		return a.Stints[left].Version, true
+	}
+	return mark.Version, mark.Version <= a.Through && a.Mark(mark.Version) != mark
+}
+
+// leadsTo reports whether the history with that mark is known to have the whole lineage.
+func (l lineage) leadsTo(mark logentry.Mark) bool {
+	return mark.Version >= l.head && mark.Stint != 0 && mark.Stint == l.ancestry.Mark(l.head).Stint
 }

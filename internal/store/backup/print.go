@@ -27,6 +27,9 @@ func (r *Report) Print(w io.Writer) {
 			fmt.Fprintf(w, "  and %d more; --json lists them all\n", len(lines)-shown)
 		}
 	}
+	if r.Kept {
+		fmt.Fprintf(w, "Keeping version %d from an earlier run, which never started. What that run reported still applies.\n", r.From)
+	}
 	fmt.Fprintf(w, "Compared version %d with %d routers and %d servers.\n", r.From, r.RoutersAsked, r.ServersAsked)
 	if r.RoutersAsked == 0 {
 		fmt.Fprintln(w, "No router was compared, so later changes could not be rolled forward: see --routers.")

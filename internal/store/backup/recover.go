@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/consensus"
@@ -26,54 +24,46 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 		return nil, err
 	}
 	unasked := at.Unasked
-	b, past, err := readDisk(ctx, at)
+	from, err := readDisk(ctx, at)
+	switch seed := at.EarlierSeed(); {
+	case errors.Is(err, changelog.ErrNoLog) && seed.Path != "":
+		// The members elected a leader, but the seed never reached their log. It is all that this epoch has.
+		err = from.keep(seed)
+	case errors.Is(err, changelog.ErrNoLog):
+		err = fmt.Errorf("%w: the store stopped before its placement was loaded. To go by the log from before, if any, rename %s. "+
+			"Then recover the member that was restored or recovered, or this one if that is lost", err, at.LogDir())
+	case err == nil && from.past.lacks(seed.From) && !o.NoRollForward:
+		err = from.keep(seed)
+	}
 	if err != nil {
 		return nil, err
 	}
-	// The router that an earlier run rolled forward from may be gone by now.
-	seed := at.EarlierSeed()
-	b.NextID = max(b.NextID, seed.FirstID)
-	if past.lacks(seed.From) && !o.NoRollForward {
-		if b.Snapshot, err = readSeed(seed); err != nil {
-			return nil, fmt.Errorf("the placement of an earlier recovery: %w. Give --no-roll-forward to do without it", err)
-		}
-		b.Version, past = seed.From.Version, lineageAt(seed.From)
-	}
-	r, err := startEpoch(ctx, at, b, past, o)
+	r, err := startEpoch(ctx, at, from, o)
 	if r != nil {
 		maps.Copy(r.Unasked, unasked)
 	}
 	return r, err
 }
 
-func readDisk(ctx context.Context, at *consensus.Offline) (b Backup, past lineage, _ error) {
+func readDisk(ctx context.Context, at *consensus.Offline) (b base, _ error) {
+	b.Identity = at.Identity
+	b.past.committed = func() (uint64, error) { return at.Committed(ctx) }
 	file, err := at.CheckpointPath()
 	if err != nil {
-		return b, past, err
+		return b, err
 	}
 	err = at.Salvage(ctx, func(log *changelog.Log) (err error) {
-		if b.Snapshot, past.hashes, err = replay(ctx, log, checkpointfile.File(file)); err == nil {
-			b.Version = b.Snapshot.Version()
-			b.NextID, err = log.NextID(ctx)
+		if b.past.ancestry, err = log.Ancestry(ctx, logentry.Ancestry{}); err != nil {
+			return err
 		}
+		if b.Snapshot, b.past.hashes, err = replay(ctx, log, checkpointfile.File(file)); err != nil {
+			return err
+		}
+		b.Version, b.past.head = b.Snapshot.Version(), b.Snapshot.Version()
+		b.NextID, err = log.NextID(ctx)
 		return err
 	})
-	b.Identity, past.head = at.Identity, b.Version
-	past.committed = func() (uint64, error) { return at.Committed(ctx) }
-	return b, past, err
-}
-
-func readSeed(seed consensus.EarlierSeed) (*placement.Snapshot, error) {
-	file, err := os.Open(seed.Path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	snapshot, err := placement.Read(bufio.NewReader(file), nil)
-	if err != nil {
-		return nil, err
-	}
-	return snapshot.WithVersion(seed.From.Version), nil
+	return b, err
 }
 
 // replay builds the head of a log that nobody is writing. It returns the hash of each version from the checkpoint on.

@@ -19,6 +19,8 @@ type Options struct {
 	Routers, Servers []string
 	// NoRollForward keeps to the backup even when a router has a later version.
 	NoRollForward bool
+	// PreferRouter rolls forward even to another history than the one that a disk committed.
+	PreferRouter bool
 	// Overrule is for [consensus.Offline.Overrule].
 	Overrule bool
 	// DryRun compares and reports, and writes nothing. If the store is not idle, the report comes with the refusal.
@@ -38,6 +40,8 @@ type Report struct {
 	// Unasked gives, by URL, why a router, a server or in a recovery a member could not be compared.
 	Unasked map[string]string `json:"unasked,omitempty"`
 
+	// Kept is set if From is the placement of an earlier run, which never started, and not the backup's or the disk's.
+	Kept bool `json:"kept,omitempty"`
 	// Newer is set if a router had changes that From lacks.
 	Newer *Newer `json:"newer,omitempty"`
 	// Inexact names the tables in which rolling forward could not recover the
@@ -58,20 +62,29 @@ func Restore(ctx context.Context, at *consensus.Offline, b Backup, o Options) (*
 	if o.Overrule {
 		at.Overrule()
 	}
-	return startEpoch(ctx, at, b, lineageAt(logentry.Position{Version: b.Version}), o)
+	o.PreferRouter = true // A restore is how an operator chooses a router's history.
+	from := base{Backup: b, past: lineageAt(logentry.Position{Version: b.Version})}
+	// Any other seed is of a backup or a disk that the operator has chosen against, and still has.
+	if seed := at.EarlierSeed(); seed.RolledForward && from.past.lacks(seed.From) && !o.NoRollForward {
+		if err := from.keep(seed); err != nil {
+			return nil, err
+		}
+	}
+	return startEpoch(ctx, at, from, o)
 }
 
-func startEpoch(ctx context.Context, at *consensus.Offline, b Backup, past lineage, o Options) (*Report, error) {
+func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options) (*Report, error) {
+	b, past := from.Backup, from.past
 	c := o.Network.HTTPClient(netx.Routers)
 	defer c.CloseIdleConnections()
-	r := &Report{From: b.Version, Unasked: map[string]string{}}
+	r := &Report{From: b.Version, Kept: from.kept, Unasked: map[string]string{}}
 	routers := r.askRouters(ctx, c, b.Identity, slices.Concat(b.Routers, o.Routers, routersKnownIn(at.Dir())))
 	busy := cmp.Or(at.CheckIdle(ctx, o.Network), checkIdle(ctx, c, b.Identity, routers))
 	if busy != nil && !o.DryRun {
 		return nil, busy
 	}
 	snapshot := b.Snapshot
-	at.From = past.position()
+	at.Source = consensus.SeedSource{From: past.position(), RolledForward: from.rolledForward}
 	seen := r.compareRouters(ctx, c, b, past, routers)
 	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
 		return nil, err
@@ -81,11 +94,13 @@ func startEpoch(ctx context.Context, at *consensus.Offline, b Backup, past linea
 	if seen.newest != nil {
 		servers = append(servers, addresses(o.Network, seen.newest)...)
 		if !o.NoRollForward {
-			if err := seen.checkNoFork(past, r.Newer.Router); err != nil {
-				return nil, err
+			if !o.PreferRouter {
+				if err := seen.checkNoFork(past, r.Newer.Router); err != nil {
+					return nil, err
+				}
 			}
 			snapshot, origins = seen.newest, newOriginFinder(b.Snapshot, seen.newest)
-			at.From, r.Newer.Taken = seen.at, true
+			at.Source, r.Newer.Taken = consensus.SeedSource{From: seen.at, RolledForward: true}, true
 		}
 	}
 	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
@@ -102,7 +117,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, b Backup, past linea
 	}
 	var firstID uint64
 	r.Using = snapshot.Version()
-	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(b.Version, seen.floor, at.Epoch), max(b.NextID, highestID))
+	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(b.Version, seen.floor, at.Epoch), max(b.NextID, highestID, at.EarlierSeed().FirstID))
 	if r.Epoch >= 1<<53 {
 		return nil, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date", r.Epoch)
 	}

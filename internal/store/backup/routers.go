@@ -45,6 +45,9 @@ type nodeStatus struct {
 	Feed     struct {
 		Floor, SavedVersion uint64
 		Members             []struct{ URL string }
+		Lost                bool
+		MarkVersion         uint64
+		MarkStint           uint64 `json:",string"`
 	}
 }
 
@@ -147,6 +150,9 @@ type routersView struct {
 	// newest is the latest whole placement that has changes which the lineage lacks, or nil.
 	newest *placement.Snapshot
 	at     logentry.Position // Of newest.
+	mark   logentry.Mark     // Of its router.
+	// wentBack is set if any router has seen the store without a version that it had served.
+	wentBack bool
 	// withheld is the router of the highest version whose transfer failed, and withheldBy the cause.
 	withheld   nodeStatus
 	withheldBy error
@@ -154,6 +160,7 @@ type routersView struct {
 
 func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, past lineage, routers []nodeStatus) (v routersView) {
 	slices.SortFunc(routers, func(a, b nodeStatus) int { return cmp.Compare(b.Version, a.Version) })
+	v.wentBack = slices.ContainsFunc(routers, func(s nodeStatus) bool { return s.Feed.Lost })
 	for _, router := range routers {
 		v.floor = max(v.floor, router.Version)
 		// Without hashes, only a later version can show anything.
@@ -170,12 +177,13 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 		case at.Version < router.Version && router.Version > past.head:
 			r.Unasked[router.URL] = fmt.Sprintf("it has served version %d, but holds only version %d", router.Version, at.Version)
 		case past.relate(at) == tooOld:
-			r.Unasked[router.URL] = fmt.Sprintf("its version, %d, is from before this disk's checkpoint", at.Version)
+			r.Unasked[router.URL] = fmt.Sprintf("its version, %d, is too old to compare", at.Version)
 		case past.relate(at) == ancestor:
 			v.shared = max(v.shared, at.Version)
 		}
 		if err == nil && past.lacks(at) && at.Version > v.at.Version {
 			v.newest, v.at = snapshot, at
+			v.mark = logentry.Mark{Version: router.Feed.MarkVersion, Stint: router.Feed.MarkStint}
 			r.Newer = &Newer{Router: router.Name, Version: at.Version}
 		}
 	}
@@ -185,18 +193,28 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 	return v
 }
 
-// checkNoFork fails if to take the newest placement would undo committed changes of the lineage.
+// checkNoFork fails if to take the newest placement would, or may, undo committed changes of the lineage.
 // That takes a store that has gone back with no new epoch, as after two old disks at once.
 func (v routersView) checkNoFork(past lineage, router string) error {
-	if past.relate(v.at) != diverged {
-		return nil
+	const choose = "To keep the disk's, give --no-roll-forward. To keep the router's, give --prefer-router"
+	parted, known := past.partedBy(v.mark)
+	if past.relate(v.at) == diverged && (!known || v.at.Version < parted) {
+		parted, known = v.at.Version, true
 	}
-	committed, err := past.committed()
-	if err != nil || max(committed, v.shared) < v.at.Version {
-		return err
+	if known {
+		committed, err := past.committed()
+		if err != nil {
+			return err
+		}
+		if max(committed, v.shared) >= parted {
+			return fmt.Errorf("router %q holds version %d of another history than this disk's, and both were committed. %s", router, v.at.Version, choose)
+		}
 	}
-	return fmt.Errorf("router %q holds version %d of another history than this disk's, and both were committed. "+
-		"To keep the disk's, give --no-roll-forward. To keep the router's, restore an earlier backup with only that router running", router, v.at.Version)
+	if v.wentBack && !past.leadsTo(v.mark) {
+		return fmt.Errorf("routers have seen the store go back, so version %d on router %q may be of another history than the one that this disk committed. %s",
+			v.at.Version, router, choose)
+	}
+	return nil
 }
 
 // checkNoneWithheld fails if a router may have later changes than those taken, and could be asked for them again.

@@ -54,8 +54,15 @@ type record struct {
 
 type seedRecord struct {
 	FirstID uint64 `json:"first_id"`
-	// From is where the placement stood in the epoch that it was taken from. A backup has no hash.
+	SeedSource
+}
+
+// SeedSource is where a restored placement came from.
+type SeedSource struct {
+	// From is where it stood in the epoch that it was taken from. A backup has no hash.
 	From logentry.Position `json:"from,omitzero"`
+	// RolledForward is set if a router gave it.
+	RolledForward bool `json:"rolled_forward,omitempty"`
 }
 
 // folder is a member's folder, locked against every other process.

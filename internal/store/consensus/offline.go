@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx"
-	"github.com/tidemark/tidemark/internal/protocol/logentry"
 )
 
 // Offline is the folder of a stopped member, locked for a restore or a recovery.
@@ -20,8 +19,8 @@ type Offline struct {
 	Epoch          uint64 // The latest that this folder has known, or a member that was asked.
 	// Unasked gives, by peer URL, why a member could not be compared when they were last asked.
 	Unasked map[string]string
-	// From is for the caller to set before [Offline.Seed]: where the placement stood in its own epoch.
-	From logentry.Position
+	// Source is for the caller to set before [Offline.Seed].
+	Source SeedSource
 
 	folder *folder
 	opened stamp // The time of the restore. What it reads of the fleet is no older.
@@ -45,6 +44,9 @@ func (o *Offline) Overrule() { o.how.Overruled = true }
 
 // Dir is the folder's path.
 func (o *Offline) Dir() string { return o.folder.dir }
+
+// LogDir is the path of the log of the member's epoch.
+func (o *Offline) LogDir() string { return o.folder.path(etcdDir) }
 
 // Close leaves the folder to its owner, and unlocks it.
 func (o *Offline) Close() error { return errors.Join(o.folder.handBack(), o.folder.close()) }
@@ -142,15 +144,15 @@ func (o *Offline) Seed(epoch, firstID uint64, content io.WriterTo) error {
 	if epoch <= o.Epoch {
 		return fmt.Errorf("epoch %d is not after %d", epoch, o.Epoch)
 	}
-	// An earlier seed that was never started must not pass for this one, or the reverse.
-	if err := o.folder.update(func(r *record) { r.Seed = nil }); err != nil {
-		return err
-	}
 	if err := o.folder.write(seedFile, func(w io.Writer) error {
-		_, err := content.WriteTo(w)
-		return err
+		if _, err := content.WriteTo(w); err != nil {
+			return err
+		}
+		// An earlier seed that was never started must not pass for this one, or the
+		// reverse. It may be a last copy, so it stands until this one has found room.
+		return o.folder.update(func(r *record) { r.Seed = nil })
 	}); err != nil {
 		return err
 	}
-	return o.folder.enter(epoch, o.opened, o.how, &seedRecord{firstID, o.From})
+	return o.folder.enter(epoch, o.opened, o.how, &seedRecord{firstID, o.Source})
 }

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
-	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/changelog"
 )
 
@@ -43,8 +42,8 @@ func (o *Offline) CheckpointPath() (string, error) {
 // EarlierSeed is what [Offline.Seed] was given, for an epoch that has not begun.
 type EarlierSeed struct {
 	Path    string // Of the content. It is empty if there is no such seed.
-	From    logentry.Position
 	FirstID uint64
+	SeedSource
 }
 
 // EarlierSeed returns the seed that another would replace.
@@ -53,7 +52,7 @@ func (o *Offline) EarlierSeed() EarlierSeed {
 	if seed == nil {
 		return EarlierSeed{}
 	}
-	return EarlierSeed{o.folder.path(seedFile), seed.From, seed.FirstID}
+	return EarlierSeed{o.folder.path(seedFile), seed.FirstID, seed.SeedSource}
 }
 
 // readCopy runs etcd on the folder's last log, as if that were committed up to
