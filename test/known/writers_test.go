@@ -1,6 +1,8 @@
 package known
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -47,4 +49,32 @@ func TestADryRunForeseesARefusalOverALastCopy(t *testing.T) {
 		t.Fatal("the real run gave up the last copy")
 	}
 	testkit.KnownBug(t, "a dry run passes an import that the last-copy rule refuses", !foreseen)
+}
+
+func TestARepeatChangesNothingAfterItsVersionHasLeftTheLog(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, StoreFlags: []string{"--log-keep=5"}})
+	segment := client.Segment{Table: "t", Name: "s"}
+	send := func() uint64 {
+		version, err := c.Store().Apply(t.Context(), client.Change{ID: "once", Ops: []client.Op{add(segment)}})
+		clustertest.Must(t, err)
+		return version
+	}
+	first := send()
+	if again := send(); again != first {
+		t.Fatalf("a prompt repeat gave version %d, and the change %d", again, first)
+	}
+	dropped := clustertest.Apply(t, c, client.Op{Op: client.OpDrop, Segment: segment})
+	var filler int
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		filler++
+		clustertest.Apply(t, c, add(client.Segment{Table: "filler", Name: fmt.Sprint(filler)}))
+		log, err := c.Store().Log(t.Context(), dropped)
+		if gone, ok := errors.AsType[*client.Error](err); ok && gone.StatusCode == http.StatusGone {
+			return nil
+		}
+		clustertest.Must(t, err)
+		return errors.Join(errors.New("the log has not been trimmed"), log.Close())
+	})
+	testkit.KnownBug(t, "an id is forgotten with the log, so a very late repeat brings back a dropped segment", send() > dropped)
 }
