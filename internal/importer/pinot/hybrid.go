@@ -2,7 +2,10 @@ package pinot
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/plan"
@@ -11,6 +14,7 @@ import (
 const (
 	// settingStreamStart is on a real-time table none of whose segments has a range, from which a
 	// boundary would be found. It is the time from which the table has every row, or unknownStart.
+	// On a hybrid table it is the last such time that an import gave to whole_from.
 	settingStreamStart = "x_pinot_stream_start"
 	unknownStart       = "unknown"
 )
@@ -127,13 +131,51 @@ func Join(imported []Table, stored map[string]client.Table) (ops []client.Op, no
 			}
 			notes = append(notes, note)
 		}
-		// The lag leaves the history's last day to the live half, which a new stream lacks.
-		if start != "" && start != unknownStart && stored[p.name].Settings[plan.SettingWholeFrom] == "" {
-			settings[plan.SettingWholeFrom] = start
+		if note := p.followStream(stored[p.name].Settings, settings); note != "" {
+			notes = append(notes, note)
 		}
 		if len(settings) > 0 {
 			ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings})
 		}
 	}
 	return ops, notes
+}
+
+// followStream adds to settings what the live half shows of whole_from, and says so. The lag leaves the
+// history's last day to the live half, which a new stream lacks. stored has the hybrid table's settings.
+func (p pair) followStream(stored, settings map[string]string) (note string) {
+	whole, stated := plan.WholeFrom(stored)
+	guessed := stated && stored[plan.SettingWholeFrom] == stored[settingStreamStart]
+	start := p.live.setting(settingStreamStart)
+	began, err := strconv.ParseInt(start, 10, 64)
+	switch live := p.live.imported; {
+	case err == nil && (!stated || start != stored[settingStreamStart]):
+		// What was said of an earlier stream does not show that this one goes back as far.
+		if stated && !guessed {
+			began = max(began, whole)
+		}
+		settings[settingStreamStart], settings[plan.SettingWholeFrom] = start, strconv.FormatInt(began, 10)
+		return fmt.Sprintf("%s_REALTIME is taken to have every row from %s, since its stream is new; if it goes back further, set %s on %[1]s",
+			p.name, time.UnixMilli(began).UTC().Format(time.RFC3339), plan.SettingWholeFrom)
+	case guessed && live != nil && live.wentBackBefore(whole):
+		settings[settingStreamStart], settings[plan.SettingWholeFrom] = "", ""
+		return fmt.Sprintf("%s_REALTIME goes back further than an earlier import took it to, so %s is removed from %[1]s", p.name, plan.SettingWholeFrom)
+	}
+	return ""
+}
+
+// noteRange notes the end of a committed segment.
+func (t *table) noteRange(name string, end int64) {
+	t.timed = true
+	if stream, _, named := splitRealtimeName(name); named {
+		if first, seen := t.firstEnds[stream]; !seen || end < first {
+			t.firstEnds[stream] = end
+		}
+	}
+}
+
+// wentBackBefore reports whether each stream that has committed a segment has one that is over by
+// that time. An early start would not show as much, since one late row gives that.
+func (t *Table) wentBackBefore(millis int64) bool {
+	return len(t.firstEnds) > 0 && slices.Max(slices.Collect(maps.Values(t.firstEnds))) <= millis
 }

@@ -60,8 +60,8 @@ func (t *table) noteCommitted(s *client.Segment) {
 	}
 }
 
-// releaseColdSegments takes the number from each segment of a dedup table that has left its stream's
-// servers, as for a colder tier. No server has its whole partition, and none needs to: duplicates
+// releaseColdSegments takes the number from each segment of a dedup table that lacks any of its stream's
+// servers, as on a colder tier. Perhaps no server has its whole partition, and none needs to: duplicates
 // were dropped as they arrived. Pinot's brokers tie together only segments that have the same servers.
 func (t *table) releaseColdSegments() {
 	servers := func(s *pending) []string { return slices.Concat(s.Replicas, s.Offline) }
@@ -73,7 +73,7 @@ func (t *table) releaseColdSegments() {
 	}
 	for _, s := range t.pending {
 		head := newest[*s.Partition]
-		if head != nil && !slices.ContainsFunc(servers(s), func(name string) bool { return slices.Contains(servers(head), name) }) {
+		if head != nil && slices.ContainsFunc(servers(head), func(name string) bool { return !slices.Contains(servers(s), name) }) {
 			s.Partition = nil
 		}
 	}

@@ -57,6 +57,8 @@ type Table struct {
 	hasLineage bool
 	timed      bool // Some segment has an end.
 	hourly     bool // Its boundary lags by an hour, and not a day.
+
+	firstEnds map[string]int64 // The earliest end in each stream.
 }
 
 // table is a [Table] while the view is read.
@@ -105,7 +107,7 @@ func (b *broker) addTable(name string) error {
 	if b.byName[name] != nil {
 		return nil
 	}
-	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
+	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}, firstEnds: map[string]int64{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
 	b.tables, b.byName[name] = append(b.tables, t), t
 	if b.Ideal != nil || b.Lineage != nil || b.Metadata != nil {
 		t.listed = map[string]bool{}
@@ -202,7 +204,9 @@ func (b *broker) viewed(a assignment) error {
 		t.Absent++
 	}
 	t.Segments++
-	t.timed = t.timed || s.End != nil
+	if s.End != nil {
+		t.noteRange(s.Name, *s.End)
+	}
 	if b.Metadata == nil && b.Configs == nil { // Then no segment has a partition to settle.
 		return b.emit(s, a.line)
 	}
