@@ -32,6 +32,10 @@ func (s *slot) givesUp() bool {
 // maySplit reports whether the change may leave a server without all of the segment's partition.
 func (s *slot) maySplit() bool { return s.givesUp() || s.exists && !s.existed }
 
+// addedOffline reports whether the writer adds the segment with every replica offline. That says, in
+// so many words, that its rows exist and cannot be read. To refuse it would leave answers complete without them.
+func (s *slot) addedOffline() bool { return s.exists && !s.existed && len(s.now.Online) == 0 }
+
 // restOnPartitions notes that the verdict depends on segments that the change
 // does not name. Otherwise two moves could each count on the other's server.
 func (d *Draft) restOnPartitions() {
@@ -195,7 +199,7 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 			e := edit(s, s.before.Partition)
 			e.Gone = append(e.Gone, s.before.ID)
 		}
-		if s.exists {
+		if s.exists && !s.addedOffline() {
 			e := edit(s, s.now.Partition)
 			e.Put = append(e.Put, j.outcome(s).Online)
 		}
