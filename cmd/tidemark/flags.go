@@ -51,5 +51,9 @@ func (f listFlag) Set(text string) error {
 	if records, _ := in.ReadAll(); len(records) > 1 { // Other faults are for the flag itself to name.
 		return errors.New("it has several lines: put commas between the values, or repeat the flag")
 	}
+	// A reader of CSV drops these, or a part of them, and they may belong to a value.
+	if strings.Trim(text, "\r\n") != text || strings.Contains(text, "\r\n") {
+		return errors.New("it has a line ending that would be lost: put a value that starts or ends with one in double quotes; none can hold CRLF")
+	}
 	return f.Value.Set(text)
 }

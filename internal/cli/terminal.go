@@ -20,12 +20,12 @@ func Failure(err error) string {
 	return Inert(text)
 }
 
-// Inert escapes all that could drive a terminal, apart from line feeds. It does so as JSON
-// would, so compact JSON keeps its value.
+// Inert escapes all that could drive a terminal, apart from line feeds and tabs. It does so
+// as JSON would, so compact JSON keeps its value.
 func Inert(text string) string {
 	var out strings.Builder
 	for _, r := range text {
-		if r == '\n' || unicode.IsPrint(r) {
+		if r == '\n' || r == '\t' || unicode.IsPrint(r) {
 			out.WriteRune(r)
 			continue
 		}
