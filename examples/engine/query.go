@@ -20,17 +20,23 @@ type engine struct {
 	db    *sql.DB
 	files *streams
 	lost  func(ids ...uint64)
+	views []string // The system views that can be named without a schema.
 }
 
 func openEngine(files *storage, workers int) (*engine, error) {
 	db := files.db
 	db.SetMaxIdleConns(workers)
+	var views duckdb.Composite[[]string]
+	err := db.QueryRow(`SELECT list(DISTINCT lower(view_name)) FROM duckdb_views() WHERE schema_name != 'information_schema'`).Scan(&views)
+	if err != nil {
+		return nil, err
+	}
 	// DuckDB itself keeps SQL out of every folder but the segments'. vet keeps users out of that one.
-	_, err := db.Exec(`SET threads = 1; SET parquet_metadata_cache = true; SET temp_directory = '';
+	_, err = db.Exec(`SET threads = 1; SET parquet_metadata_cache = true; SET temp_directory = '';
 		SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
 		SET allowed_directories = [` + quote(files.dir, `'`) + `];
 		SET enable_external_access = false; SET lock_configuration = true`)
-	return &engine{db: db, files: &streams{storage: files}}, err
+	return &engine{db: db, files: &streams{storage: files}, views: views.Get()}, err
 }
 
 func quote(text, mark string) string { return mark + strings.ReplaceAll(text, mark, mark+mark) + mark }
@@ -44,7 +50,7 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 		return dataserver.Result{}, dataserver.Reject(`the payload must be {"sql": "SELECT ..."}`)
 	}
 	statement := strings.TrimRight(payload.SQL, "; \t\r\n")
-	err := e.vet(ctx, statement)
+	err := e.vet(ctx, statement, r.Table)
 	if err != nil {
 		return dataserver.Result{}, err
 	}
@@ -79,32 +85,29 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 // source returns SQL for the rows of some replicas, and the least progress of those that are growing.
 // Progress is read before the rows are, so that they include all that it promises.
 func (e *engine) source(ids []uint64) (statement string, progress int64) {
-	var parts, files []string
+	var parts []part
+	var files []uint64
 	for _, id := range ids {
 		t := e.files.tail(id)
 		if t == nil {
-			files = append(files, e.files.path(id, ".parquet"))
+			files = append(files, id)
 			continue
 		}
-		parts = append(parts, "FROM "+t.table)
+		parts = append(parts, part{"FROM " + t.table, t.columns})
 		if p := t.progress.Load(); progress == 0 || p < progress {
 			progress = p
 		}
 	}
-	if len(files) > 0 {
-		parts = append(parts, fromParquet(files...))
-	}
-	return strings.Join(parts, " UNION ALL BY NAME "), progress
+	return unite(append(parts, e.files.fileParts(files)...)), progress
 }
 
-// fromParquet returns SQL for the rows of some files. Without union_by_name, DuckDB gives every
-// file the first one's columns and types, so an answer would depend on which share a server.
+// fromParquet returns SQL for the rows of some files. DuckDB gives them all the first one's columns and types.
 func fromParquet(paths ...string) string {
 	quoted := make([]string, len(paths))
 	for i, path := range paths {
 		quoted[i] = quote(path, `'`)
 	}
-	return "FROM read_parquet([" + strings.Join(quoted, ",") + "], hive_partitioning = false, union_by_name = true)"
+	return "FROM read_parquet([" + strings.Join(quoted, ",") + "], hive_partitioning = false)"
 }
 
 // These match DuckDB's syntax tree, in JSON.
@@ -117,13 +120,14 @@ var (
 		`"table_name":"[^"]*[./\\]|"(schema|catalog)_name":"[^"]`,
 		// This binds SQL that is given as a string, and so opens the files that it names.
 		`"function_name":"(?i:json_serialize_plan)"`,
-		// The catalog describes every table's growing segments.
-		`"table_name":"(?i:duckdb|sqlite|pg|pragma)_|"show_type":"SHOW_`,
+		// This describes every table's growing segments, as the system views do.
+		`"show_type":"SHOW_`,
 	}, "|"))
+	tableNames = regexp.MustCompile(`"table_name":"([^"]*)"`)
 )
 
 // vet accepts one SELECT that names no file. Being whole by itself, it cannot escape its brackets.
-func (e *engine) vet(ctx context.Context, statement string) error {
+func (e *engine) vet(ctx context.Context, statement, table string) error {
 	var text []byte
 	err := e.db.QueryRowContext(ctx, `SELECT json_serialize_sql(?::VARCHAR)::VARCHAR`, statement).Scan(&text)
 	if err != nil {
@@ -133,7 +137,12 @@ func (e *engine) vet(ctx context.Context, statement string) error {
 		Error      string `json:"error_message"`
 		Statements []struct{}
 	}
-	if json.Unmarshal(text, &tree) != nil || len(tree.Statements) != 1 || forbidden.Match(queryNodes.ReplaceAll(text, nil)) {
+	// The table's own name hides any view of that name.
+	namesView := slices.ContainsFunc(tableNames.FindAllStringSubmatch(string(text), -1), func(match []string) bool {
+		name := foldCase(match[1])
+		return name != foldCase(table) && slices.Contains(e.views, name)
+	})
+	if json.Unmarshal(text, &tree) != nil || len(tree.Statements) != 1 || namesView || forbidden.Match(queryNodes.ReplaceAll(text, nil)) {
 		return dataserver.Reject(strings.TrimSpace("the SQL must be one SELECT, with no table functions, files or system views. " + tree.Error))
 	}
 	return nil

@@ -24,6 +24,8 @@ type storage struct {
 	dir  string
 	db   *sql.DB
 	held sync.Map // From id to client.SegmentInfo.
+
+	columns sync.Map // From id to []column.
 }
 
 func openStorage(dir string) (*storage, error) {
@@ -41,7 +43,7 @@ func openStorage(dir string) (*storage, error) {
 		if filepath.Ext(entry.Name()) == ".json" {
 			var segment client.SegmentInfo
 			text, _ := os.ReadFile(filepath.Join(dir, entry.Name()))
-			if json.Unmarshal(text, &segment) == nil {
+			if json.Unmarshal(text, &segment) == nil && s.describe(context.Background(), segment.ID) == nil {
 				s.held.Store(segment.ID, segment)
 				s.verify(segment.ID)
 			}
@@ -95,7 +97,7 @@ func (s *storage) Load(ctx context.Context, segments []client.SegmentInfo) error
 		if err := renameio.WriteFile(path, data, 0o400); err != nil {
 			return err
 		}
-		if err := s.scan(ctx, path); err != nil {
+		if err := s.scan(ctx, segment.ID); err != nil {
 			return errors.Join(fmt.Errorf("segment %q cannot be queried: %w", segment.Name, err), os.Remove(path))
 		}
 		text, _ := json.Marshal(segment) // Strings and integers cannot fail.
@@ -114,15 +116,19 @@ func (s *storage) Load(ctx context.Context, segments []client.SegmentInfo) error
 
 // scan decodes every value in a file, and compares its times with a number, as queries do. A checksum
 // shows only that the file is as it was published, and a load lets older copies be unloaded.
-func (s *storage) scan(ctx context.Context, path string) error {
-	_, err := s.db.ExecContext(ctx, `SELECT count(time >= 0), max(hash(COLUMNS(*))) `+fromParquet(path))
-	return err
+func (s *storage) scan(ctx context.Context, id uint64) error {
+	_, err := s.db.ExecContext(ctx, `SELECT count(time >= 0), max(hash(COLUMNS(*))) `+fromParquet(s.path(id, ".parquet")))
+	if err != nil {
+		return err
+	}
+	return s.describe(ctx, id)
 }
 
 func (s *storage) Unload(ids []uint64) (err error) {
 	for _, id := range ids {
 		s.held.Delete(id)
 		err = errors.Join(err, os.RemoveAll(s.path(id, ".json")), os.RemoveAll(s.path(id, ".parquet")))
+		s.columns.Delete(id)
 	}
 	return err
 }

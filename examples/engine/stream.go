@@ -33,6 +33,7 @@ type streams struct {
 // A tail copies one stream into one DuckDB table.
 type tail struct {
 	table    string
+	columns  []column
 	file     string
 	offset   int64
 	progress atomic.Int64
@@ -72,6 +73,10 @@ func (s *streams) follow(ctx context.Context, segment client.SegmentInfo) (err e
 		return fmt.Errorf("the uri of growing segment %q must be FILE#OFFSET", segment.Name)
 	}
 	err = s.poll(ctx, t, "CREATE OR REPLACE TABLE "+t.table+" AS")
+	if err != nil {
+		return err
+	}
+	t.columns, err = s.columnsOf(ctx, "FROM "+t.table)
 	if err != nil {
 		return err
 	}

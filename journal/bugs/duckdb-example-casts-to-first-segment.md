@@ -7,7 +7,7 @@ one server. `SELECT *` lost columns that only later files had, and a query with 
 
 **Cause.** `read_parquet` takes its schema from the first file. The range was applied as a filter even when both sides were open.
 
-**Fix.** Files are read with `union_by_name`, and a query with no range has no filter.
+**Fix.** Files are read with `union_by_name`, and a query with no range has no filter. That could [change values too](duckdb-answer-depends-on-which-files-share-a-server.md), and was replaced.
 
 **Tests.** `TestAnAnswerDoesNotDependOnWhichFileComesFirst` and `TestAQueryWithNoRangeCountsRowsWithNoTime`.
 

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// DuckDB gives a column one type over all that it reads together, even if values are lost on the way:
+// beside a DOUBLE, long ids are rounded. An answer would then depend on which segments share a server.
+
+// A column is one of a segment's.
+type column struct {
+	name, kind string
+	allNull    bool // Then its type is only its writer's guess.
+}
+
+// A part is a SELECT of some segments that have the same columns.
+type part struct {
+	rows    string
+	columns []column
+}
+
+// columnsOf returns the columns of a statement, and reads none of its rows.
+func (s *storage) columnsOf(ctx context.Context, statement string) (columns []column, _ error) {
+	rows, err := s.db.QueryContext(ctx, `SELECT column_name, column_type FROM (DESCRIBE `+statement+`)`)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		var c column
+		if err := rows.Scan(&c.name, &c.kind); err != nil {
+			return nil, err
+		}
+		columns = append(columns, c)
+	}
+	return columns, rows.Err()
+}
+
+// describe records the columns of a replica's file.
+func (s *storage) describe(ctx context.Context, id uint64) error {
+	file := fromParquet(s.path(id, ".parquet"))
+	columns, err := s.columnsOf(ctx, file)
+	if err != nil {
+		return err
+	}
+	allNull := make([]any, len(columns))
+	for i := range columns {
+		allNull[i] = &columns[i].allNull
+	}
+	if err := s.db.QueryRowContext(ctx, `SELECT count(COLUMNS(*)) = 0 `+file).Scan(allNull...); err != nil {
+		return err
+	}
+	s.columns.Store(id, columns)
+	return nil
+}
+
+// fileParts groups some replicas' files by their columns.
+func (s *storage) fileParts(ids []uint64) (parts []part) {
+	var paths [][]string
+	for _, id := range ids {
+		value, _ := s.columns.Load(id)
+		columns, _ := value.([]column)
+		i := slices.IndexFunc(parts, func(p part) bool { return slices.Equal(p.columns, columns) })
+		if i < 0 {
+			i, parts, paths = len(parts), append(parts, part{columns: columns}), append(paths, nil)
+		}
+		paths[i] = append(paths[i], s.path(id, ".parquet"))
+	}
+	for i := range parts {
+		parts[i].rows = fromParquet(paths[i]...)
+	}
+	return parts
+}
+
+// unite returns SQL for the rows of all the parts. Where a column's types have no wider one that
+// keeps every value, to read the column is an error. Queries of other columns are not affected.
+func unite(parts []part) string {
+	kinds := map[string][]string{} // Of each column, where it has values.
+	for _, p := range parts {
+		for _, c := range p.columns {
+			if name := foldCase(c.name); !c.allNull && !slices.Contains(kinds[name], c.kind) {
+				kinds[name] = append(kinds[name], c.kind)
+			}
+		}
+	}
+	var selects, refusals []string
+	for _, p := range parts {
+		var nulls []string
+		for _, c := range p.columns {
+			if others := kinds[foldCase(c.name)]; c.allNull && len(others) > 0 {
+				nulls = append(nulls, "NULL::"+others[0]+" AS "+quote(c.name, `"`))
+			}
+		}
+		selects = append(selects, replacing(nulls, p.rows))
+	}
+	for _, name := range slices.Sorted(maps.Keys(kinds)) {
+		if !widens(kinds[name]) {
+			why := fmt.Sprintf("column %q is %s in different segments, and no type holds all their values", name, strings.Join(kinds[name], " and "))
+			refusals = append(refusals, fmt.Sprintf("CASE WHEN %s IS NULL THEN %[1]s ELSE error(%s) END AS %[1]s", quote(name, `"`), quote(why, `'`)))
+		}
+	}
+	return replacing(refusals, strings.Join(selects, " UNION ALL BY NAME "))
+}
+
+func replacing(columns []string, rows string) string {
+	if len(columns) == 0 {
+		return rows
+	}
+	return "SELECT * REPLACE (" + strings.Join(columns, ", ") + ") FROM (" + rows + ")"
+}
+
+// widens reports whether the type that DuckDB gives to a mix of these holds all their values.
+func widens(kinds []string) bool {
+	within := func(more ...string) bool {
+		family := append(more, "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER")
+		return !slices.ContainsFunc(kinds, func(kind string) bool { return !slices.Contains(family, kind) })
+	}
+	return len(kinds) == 1 || within("BIGINT", "UBIGINT") || within("DOUBLE")
+}
+
+// foldCase spells a name as DuckDB compares it, which folds only ASCII.
+func foldCase(name string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, name)
+}

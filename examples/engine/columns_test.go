@@ -1,0 +1,49 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/tidemark/tidemark/dataserver"
+)
+
+func TestAFileChangesNoValueOfAnother(t *testing.T) {
+	const refused = ""
+	for _, c := range []struct{ one, other, statement, want string }{
+		{`1234567890123456789 + range`, `NULL::DOUBLE`, `SELECT count(DISTINCT x) n FROM t`, `[{"n":3}]`},
+		{`9 + range`, `NULL::VARCHAR`, `SELECT max(x) n FROM t`, `[{"n":11}]`},
+		{`range::INTEGER`, `1234567890123456789`, `SELECT max(x) n FROM t`, `[{"n":1234567890123456789}]`},
+		{`1234567890123456789 + range`, `0.5::DOUBLE`, `SELECT count(DISTINCT x) n FROM t`, refused},
+		{`9 + range`, `'1'`, `SELECT max(x) n FROM t`, refused},
+		{`0.1::FLOAT`, `0.1::DOUBLE`, `SELECT count(*) n FROM t WHERE x = 0.1`, refused},
+		{`9 + range`, `'1'`, `SELECT count(*) n FROM t`, `[{"n":4}]`},
+	} {
+		e, _ := start(t)
+		must(t, load(t, e, 3, parquet(t, fmt.Sprintf(`SELECT 1 AS time, %s AS x FROM range(3)`, c.one))))
+		must(t, load(t, e, 4, parquet(t, fmt.Sprintf(`SELECT 2 AS time, %s AS "X"`, c.other))))
+		files, err := openStorage(e.files.dir)
+		must(t, err)
+		restarted, err := openEngine(files, 1)
+		must(t, err)
+		for e, ids := range map[*engine][]uint64{e: {3, 4}, restarted: {4, 3}} {
+			got, err := ask(t.Context(), e, c.statement, ids...)
+			if string(got.Body) != c.want || rejected(err) != (c.want == refused) {
+				t.Errorf("%s beside %s: %s: got %s, %v", c.one, c.other, c.statement, got.Body, err)
+			}
+		}
+		must(t, restarted.db.Close())
+	}
+}
+
+func TestATableMayBeNamedLikeASystemView(t *testing.T) {
+	e, _ := start(t)
+	for _, table := range []string{"pg_orders", "sqlite_import", "pg_class"} {
+		payload, _ := json.Marshal(map[string]string{"sql": "WITH pg_part AS (FROM " + table + ") SELECT count(*) n FROM pg_part"})
+		got, err := e.query(t.Context(), &dataserver.Request{Table: table, IDs: []uint64{1}, Start: math.MinInt64, End: math.MaxInt64, Payload: payload})
+		if err != nil || string(got.Body) != `[{"n":10}]` {
+			t.Errorf("%s: got %s, %v", table, got.Body, err)
+		}
+	}
+}
