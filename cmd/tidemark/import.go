@@ -42,14 +42,15 @@ func newImportCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&opts.Prune, "prune", false, "remove the segments that the file lacks, from the tables that it names")
 	cmd.Flags().BoolVar(&opts.DryRun, "dry-run", false, "check the file and count the difference, and change nothing")
 	cmd.Flags().BoolVar(&opts.External, "external", false, "declare unknown servers as external, as is always done for an ExternalView")
-	cmd.Flags().BoolVar(&opts.Force, "force", false, "allow --prune to shrink a table sharply, or take Pinot's view as it stands, without the files that vouch for it")
+	cmd.Flags().BoolVar(&opts.Force, "force", false, "allow --prune to shrink a table sharply, and pass the store's other guards")
+	cmd.Flags().BoolVar(&source.TrustView, "trust-view", false, "take Pinot's view as it stands, without the files that vouch for it")
 	return clientCommand(cmd, netx.Write, untimed, func(ctx context.Context, s *session, args []string) error {
 		source.Path = args[0]
 		done, err := source.Import(ctx, s.store, opts, func(line string) { cmd.PrintErrln(line) })
 		if err != nil {
 			return err
 		}
-		if done.Lines == 0 { // As a failed export leaves it.
+		if done.Lines == 0 && done.Removed == 0 { // As a failed export leaves it.
 			return fmt.Errorf("%s holds no segments, so nothing was changed", source.Path)
 		}
 		return s.print(done, cli.Imported(done))

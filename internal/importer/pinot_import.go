@@ -104,8 +104,8 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 
 // checkTables refuses files that leave a doubt, or that do not fit the store's tables.
 func (im *pinotImport) checkTables() error {
-	if err := pinot.CheckEvidence(im.tables, im.stored); err != nil && !im.options.Force && !im.Trial {
-		return fmt.Errorf("%w; or give --force to take the view as it stands", err)
+	if err := pinot.CheckEvidence(im.tables, im.stored); err != nil && !im.TrustView {
+		return fmt.Errorf("%w; or give --trust-view to take the view as it stands", err)
 	}
 	for _, t := range im.tables {
 		if was, now := im.stored[t.Name].Settings[pinot.SettingColumn], t.Settings[pinot.SettingColumn]; was != "" && now != "" && was != now {
@@ -119,7 +119,7 @@ func (im *pinotImport) checkTables() error {
 // checkStoredSegments refuses to keep a segment that Pinot has replaced. It returns the ops that prune each
 // table with no segment left, since the store's own pruning knows only of the tables that lines name.
 func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []client.Op, _ error) {
-	// Files with no segment at all may be left by a failure.
+	// Files with no segment at all may be left by a failure, unless they show where the rows went.
 	anyLine := slices.ContainsFunc(im.tables, func(t pinot.Table) bool { return t.Segments > 0 })
 	concerned := map[string]pinot.Table{}
 	for _, t := range im.tables {
@@ -128,7 +128,7 @@ func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []clie
 		case size == 0:
 		case !im.options.Prune && len(t.Skipped) > 0:
 			concerned[t.Name] = t
-		case im.options.Prune && t.Segments == 0 && anyLine:
+		case im.options.Prune && t.Segments == 0 && (anyLine || t.Emptied()):
 			if err := ops.CheckShrink(t.Name, size, 0); err != nil && !im.options.Force {
 				return nil, err
 			}

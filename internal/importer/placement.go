@@ -20,8 +20,8 @@ type Source struct {
 	IdealState, Lineage, Metadata, TableConfig []string
 	// PartitionColumn chooses among the metadata's partitioned columns.
 	PartitionColumn string
-	// Trial takes a view as it stands, whatever its files cannot show. It is for a new cluster of stubs.
-	Trial bool
+	// TrustView takes a view as it stands, whatever its files cannot show. The store's own checks still apply.
+	TrustView bool
 }
 
 // placement is an open Source.

@@ -9,8 +9,8 @@ likewise.
 **Cause.** The guard asked whether some metadata file was given, and not whether it lists each table's segments.
 
 **Fix.** Each table needs an ideal state, or the controller's own records of every segment in its view. That holds for every import without
-`--force`, so the guard on `--prune` alone is gone. [The account of a view alone](pinot-view-alone-is-taken-as-whole.md) has the rest.
+`--trust-view`, so the guard on `--prune` alone is gone. [The account of a view alone](pinot-view-alone-is-taken-as-whole.md) has the rest.
 
-**Tests.** `TestPinotsImportKeepsAnswersRight`, "files that cannot show every segment need force".
+**Tests.** `TestPinotsImportKeepsAnswersRight`, "files that cannot show every segment need trust".
 
-**Cost.** Such an import needs `--ideal-state` or `--force`.
+**Cost.** Such an import needs `--ideal-state` or `--trust-view`.

@@ -7,14 +7,14 @@ a failed request leaves it, read as nothing replaced. A column of days outside U
 
 **Cause.** The importer printed what it could not check, and went on.
 
-**Fix.** `import` refuses a table unless a file lists all its segments and a lineage is given, or `--force` is. A table is marked once Pinot
+**Fix.** `import` refuses a table unless a file lists all its segments and a lineage is given, or `--trust-view` is. A table is marked once Pinot
 has a lineage for it, and an empty one is then refused. [The range has its own account](a-row-from-1970-cuts-the-last-day-off-a-segment.md).
 
-**Tests.** `TestPinotsImportKeepsAnswersRight`, "files that cannot show every segment need force" and "a lineage does not become empty".
+**Tests.** `TestPinotsImportKeepsAnswersRight`, "files that cannot show every segment need trust" and "a lineage does not become empty".
 
 **Not fixed.** The controller's reply for no lineage is an empty body with status 200. So on a table's first import, with no merged
 segments, no file tells it from a failed request. Refusing it would refuse most tables. `tidemark up` still takes a view as it stands, since
 it only starts a trial cluster.
 
-**Cost.** A script that imports a view alone needs more files or `--force`, even for a dry run. Every view is converted in memory before it
+**Cost.** A script that imports a view alone needs more files or `--trust-view`, even for a dry run. Every view is converted in memory before it
 is sent.

@@ -68,9 +68,9 @@ func TestPinotsExternalViewIsServed(t *testing.T) {
 
 	// The store judges the converted lines, and the error still points into the user's file.
 	const twice = "{\"id\":\"t\",\n\"mapFields\":{\n\n\"s\":{\"Server_c_8098\":\"ONLINE\"},\n\"s\":{\"Server_c_8098\":\"ONLINE\"}}}"
-	sh.fails("twice.json: line 5: ", "import", file(t, "twice.json", twice), "--force")
+	sh.fails("twice.json: line 5: ", "import", file(t, "twice.json", twice), "--trust-view")
 	sh.fails(`line 4: segment "s": the file ends too soon`, "import", file(t, "cut.json", twice[:40]))
-	contains(t, sh.run("import", file(t, "t.json", `{"id":"t","mapFields":{"s":{"Server_c_8098":"ONLINE"}}}`), "--force"), "1 new external server")
+	contains(t, sh.run("import", file(t, "t.json", `{"id":"t","mapFields":{"s":{"Server_c_8098":"ONLINE"}}}`), "--trust-view"), "1 new external server")
 	until(t, "the plan names it", func() bool { out, _, _ := sh.try("query", "t", "--plan"); return len(out) > 0 && out[0] == 'c' })
 }
 
@@ -78,11 +78,11 @@ func TestAViewAloneDoesNotPruneASegmentWhoseServersAreDown(t *testing.T) {
 	t.Parallel()
 	_, sh := start(t, clustertest.Options{Stores: 1, Routers: 1})
 	const r = `{"id":"t","mapFields":{"r":{"server-000":"ONLINE"}`
-	sh.run("import", file(t, "whole.json", r+`,"s":{"server-000":"ONLINE"}}}`), "--force")
+	sh.run("import", file(t, "whole.json", r+`,"s":{"server-000":"ONLINE"}}}`), "--trust-view")
 	short := file(t, "short.json", r+"}}")
 	sh.fails("/tables/t/idealstate", "import", short, "--prune")
 	sh.answers(2, "t")
-	sh.run("import", short, "--prune", "--force")
+	sh.run("import", short, "--prune", "--trust-view")
 	sh.answers(1, "t")
 }
 

@@ -67,7 +67,7 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 		t.Run(name, func(t *testing.T) { test(t, in(t, c.Dir())) })
 	}
 
-	run("files that cannot show every segment need force", func(t *testing.T, sh shell) {
+	run("files that cannot show every segment need trust", func(t *testing.T, sh shell) {
 		const live = `"REALTIME":{"a":{"server-000":"ONLINE"}`
 		view := func(more string) string {
 			return file(t, "view.json", `{"OFFLINE":{"h":{"server-000":"ONLINE"}},`+live+more+`}}`)
@@ -76,7 +76,7 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 		lineages := []string{"--table=blind", "--lineage", blank, "--lineage", blank}
 		whole := view(`,"b":{"server-000":"ONLINE"}`)
 		sh.fails("/tables/blind/idealstate", "import", whole, "--table=blind")
-		sh.run("import", whole, "--table=blind", "--force")
+		sh.run("import", whole, "--table=blind", "--trust-view")
 
 		// The servers of b are down.
 		short := slices.Concat([]string{"import", view(""), "--prune", "--metadata", history}, lineages)

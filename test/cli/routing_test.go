@@ -2,6 +2,7 @@ package cli
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -19,7 +20,8 @@ func TestPinotsHybridTableIsJoined(t *testing.T) {
 
 	// Another import leaves the operator's boundary alone.
 	sh.run("table", "set", "clicks", "boundary=2027-01-04T00:00:00Z")
-	sh.run(append([]string{"import", view, "--prune", "--force"}, args...)...)
+	lineage, ideal := file(t, "lineage.json", ""), file(t, "ideal.json", strings.Replace(controllerReply, "ERROR", "ONLINE", 1))
+	sh.run(append([]string{"import", view, "--prune", "--lineage", lineage, "--lineage", lineage, "--ideal-state", ideal}, args...)...)
 	contains(t, sh.run("query", "clicks", "--plan"), "Reads clicks_REALTIME from 2027-01-04T00:00:00Z to its end", "clicks__0__7")
 }
 

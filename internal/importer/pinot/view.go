@@ -55,11 +55,15 @@ type Table struct {
 
 	exhaustive bool // Some file lists all of its segments.
 	hasLineage bool
+	rowless    int  // Those of Ignored that are replaced or have no rows.
 	timed      bool // Some segment has an end.
 	hourly     bool // Its boundary lags by an hour, and not a day.
 
 	firstEnds map[string]int64 // The earliest end in each stream.
 }
+
+// Emptied reports whether the table has segments in Pinot, and each is replaced or has no rows.
+func (t Table) Emptied() bool { return t.Segments == 0 && t.rowless > 0 && t.rowless == t.Ignored }
 
 // table is a [Table] while the view is read.
 type table struct {
@@ -159,6 +163,9 @@ func (b *broker) viewed(a assignment) error {
 			t.fromController++
 		}
 	}
+	if t.Skipped[a.name] {
+		t.rowless++
+	}
 	if t.Skipped[a.name] || t.ideal != nil && !slices.ContainsFunc(wanted, replica.serving) {
 		t.Ignored++
 		return nil
@@ -191,6 +198,7 @@ func (b *broker) viewed(a assignment) error {
 		return fmt.Errorf("segment %q: %w", s.Name, err)
 	}
 	if empty { // Brokers prune it, and so never miss it.
+		t.rowless++
 		t.Ignored++
 		return nil
 	}
