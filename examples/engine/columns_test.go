@@ -47,3 +47,17 @@ func TestATableMayBeNamedLikeASystemView(t *testing.T) {
 		}
 	}
 }
+
+// This bug is open, so the test expects it. This module cannot import Tidemark's testkit.
+func TestAColumnOfOtherServersSegmentsIsNull(t *testing.T) {
+	e, _ := start(t)
+	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, 'x' AS note`)))
+	const statement = `SELECT count(note) n FROM t`
+	if got, err := ask(t.Context(), e, statement, 1, 3); err != nil || string(got.Body) != `[{"n":1}]` {
+		t.Fatalf("on one server: got %s, %v", got.Body, err)
+	}
+	if got, err := ask(t.Context(), e, statement, 1); !rejected(err) {
+		t.Fatalf("a known bug did not show: got %s, %v. If it is fixed, assert the promise here, and take it out of the README's known issues.", got.Body, err)
+	}
+	t.Log("expected failure: a server refuses a column that only other servers' segments have")
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // historyOf has a segment for each of so many days.
@@ -71,6 +72,27 @@ func TestAnImportedBoundaryFollowsTheStream(t *testing.T) {
 		if !sh.readsHistoryTo("stated", 10) {
 			t.Error("the operator's word on another stream was kept")
 		}
+	})
+	run("between", func(t *testing.T, sh shell, update func(int, live)) {
+		before := ask[committed](sh, "table", "list").Version
+		update(10, live{again: {}})
+		log := testkit.Must(c.Store().Log(t.Context(), before))
+		defer log.Close()
+		var segments, setting uint64
+		for line, err := range log.All() {
+			must(t, err)
+			text := string(testkit.Must(json.Marshal(line)))
+			if segments == 0 && strings.Contains(text, again) {
+				segments = line.Version
+			}
+			if whole, _ := plan.WholeFrom(line.Settings["between"]); setting == 0 && whole >= (firstDay+10)*dayMillis {
+				setting = line.Version
+			}
+		}
+		if segments == 0 || setting == 0 {
+			t.Fatalf("the stream came in version %d, and its whole_from in %d", segments, setting)
+		}
+		testkit.KnownBug(t, "an import gives a remade stream its whole_from in a later version than its segments", setting > segments)
 	})
 	// These files are also those of a new stream with a late row.
 	run("spanning", func(t *testing.T, sh shell, update func(int, live)) {
