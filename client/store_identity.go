@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -13,7 +14,7 @@ import (
 // IdentityHeader names a store. A member turns away a request that names another, and names its own in every reply.
 const IdentityHeader = "Tidemark-Identity"
 
-// dissentPatience is how long the rest of the URLs have to name another store, when most have named none.
+// dissentPatience is how long the other URLs have to name a store, beyond twice the time that the first took.
 const dissentPatience = 500 * time.Millisecond
 
 // unsentError says that a request reached no member of the store, so it can have no effect.
@@ -58,9 +59,8 @@ func (s toOwnStore) RoundTrip(req *http.Request) (*http.Response, error) {
 	return resp, err
 }
 
-// identify returns the identity of the store that the URLs stand for: the one that most of
-// them give, or that half give and none disputes. A read needs no such share, since
-// it must work on a store that has lost most of its members.
+// identify returns the identity of the store that the URLs stand for: the one that most of them give.
+// If fewer answer, and agree, it is theirs only if that store has a member at one of the silent URLs.
 func (s *Store) identify(req *http.Request) (string, error) {
 	if learnt := s.learnt.Load(); s.Identity == "" && learnt != nil {
 		return *learnt, nil
@@ -72,37 +72,51 @@ func (s *Store) identify(req *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for identity, count := range votes {
-		if 2*count > len(s.URLs) || 2*count == len(s.URLs) && len(votes) == 1 {
+	for identity, voters := range votes {
+		// The cluster's view is how an operator finds out what is wrong, so it needs no proof.
+		if 2*len(voters) <= len(s.URLs) && len(votes) == 1 && strings.HasSuffix(req.URL.Path, "/v1/cluster") {
+			return identity, nil
+		}
+		if 2*len(voters) > len(s.URLs) || len(votes) == 1 && s.knowsTheSilent(req.Context(), voters) {
 			s.learnt.CompareAndSwap(nil, &identity)
 			return *s.learnt.Load(), nil
-		}
-		if len(votes) == 1 && req.Method == http.MethodGet {
-			return identity, nil
 		}
 	}
 	if len(votes) > 1 {
 		return "", fmt.Errorf("the URLs lead to %d different stores, and no store has most of them", len(votes))
 	}
-	return "", errors.New("under half of the URLs lead to a running member, which is too few to tell which store they stand for")
+	return "", errors.New("too few of the URLs answer to tell which store they stand for: give only those of members that run")
 }
 
-// poll counts the URLs that give each identity, until it has heard enough for req.
-func (s *Store) poll(req *http.Request) (map[string]int, error) {
+// knowsTheSilent reports whether the voters' store has a member at one of the other URLs.
+func (s *Store) knowsTheSilent(ctx context.Context, voters []string) bool {
+	view, err := decodeReply[Cluster](send(ctx, s.HTTP, http.MethodGet, voters[0], "/v1/cluster", nil))
+	return err == nil && slices.ContainsFunc(s.URLs, func(base string) bool {
+		return !slices.Contains(voters, base) && slices.ContainsFunc(view.Members, func(m ClusterMember) bool { return m.URL == strings.TrimSuffix(base, "/") })
+	})
+}
+
+// poll returns the URLs that give each identity, once one has most of them or the rest have had their time.
+func (s *Store) poll(req *http.Request) (map[string][]string, error) {
 	ctx, cancel := context.WithCancel(req.Context())
 	defer cancel()
 	type vote struct {
-		identity string
-		err      error
+		base, identity string
+		err            error
 	}
 	ask := func(base string) vote {
 		status, err := decodeReply[Status](send(ctx, s.HTTP, http.MethodGet, base, "/v1/status", nil))
-		return vote{status.Identity, err}
+		return vote{base, status.Identity, err}
 	}
 	// The request's own member is asked first, so that an outage costs one dial for each attempt.
-	votes, others := map[string]int{}, []string{}
+	asked := time.Now()
+	votes, others, most := map[string][]string{}, []string{}, 0
+	count := func(v vote) {
+		votes[v.identity] = append(votes[v.identity], v.base)
+		most = max(most, len(votes[v.identity]))
+	}
 	for _, base := range s.URLs {
-		if len(votes) > 0 || !strings.HasPrefix(req.URL.String(), strings.TrimSuffix(base, "/")+"/") {
+		if most > 0 || !strings.HasPrefix(req.URL.String(), strings.TrimSuffix(base, "/")+"/") {
 			others = append(others, base)
 			continue
 		}
@@ -110,28 +124,18 @@ func (s *Store) poll(req *http.Request) (map[string]int, error) {
 		if first.err != nil {
 			return nil, first.err
 		}
-		votes[first.identity]++
+		count(first)
 	}
 	heard := make(chan vote, len(others))
 	for _, base := range others {
 		go func() { heard <- ask(base) }()
 	}
-	var enough <-chan time.Time
-	for range others {
-		most := 0
-		for _, count := range votes {
-			most = max(most, count)
-		}
-		if 2*most > len(s.URLs) {
-			break
-		}
-		if enough == nil && (2*most == len(s.URLs) || req.Method == http.MethodGet) {
-			enough = time.After(dissentPatience)
-		}
+	enough := time.After(dissentPatience + 2*time.Since(asked))
+	for left := len(others); left > 0 && 2*most <= len(s.URLs); left-- {
 		select {
 		case v := <-heard:
 			if v.err == nil {
-				votes[v.identity]++
+				count(v)
 			}
 		case <-enough:
 			return votes, nil

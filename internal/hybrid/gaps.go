@@ -66,13 +66,17 @@ func (c *Cover) Gap(partition int32, span Span) (Span, bool) {
 		gaps = c.find(partition)
 		c.gaps[partition] = gaps
 	}
-	i, _ := slices.BinarySearchFunc(gaps, span.Start, func(gap Span, start int64) int {
-		return cmp.Or(cmp.Compare(gap.End, start), -1)
-	})
+	i := firstEndingAfter(gaps, span.Start)
 	if i == len(gaps) || gaps[i].Start >= span.End || span.Start >= span.End {
 		return Span{}, false
 	}
 	return Span{max(gaps[i].Start, span.Start), min(gaps[i].End, span.End)}, true
+}
+
+// firstEndingAfter searches spans that are in order and apart.
+func firstEndingAfter(spans []Span, at int64) int {
+	i, _ := slices.BinarySearchFunc(spans, at, func(s Span, at int64) int { return cmp.Or(cmp.Compare(s.End, at), -1) })
+	return i
 }
 
 // find lists the gaps in order.

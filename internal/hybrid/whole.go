@@ -1,6 +1,8 @@
 package hybrid
 
 import (
+	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -83,49 +85,78 @@ func wholeFrom(before, after *placement.Snapshot, d *placement.Delta, hybrid str
 		return stated
 	}
 
-	// Past the history's end it makes no difference, and a later history must get its lag.
 	recorded, known := plan.WholeFrom(was)
 	oldGuess, guess := plan.LiveStart(oldLive), plan.LiveStart(live)
 	whole := recorded
 	if !known {
 		whole = oldGuess
 		if oldGuess == placement.NoEnd {
-			whole = end
+			whole = end // Past that it makes no difference, and a later history must get its lag.
 		}
 	}
-	if guess > oldGuess {
-		whole = max(whole, min(guess, end))
+	// The store's checks have not seen this setting, so it must not take the boundary on. Rows that are dropped
+	// beyond the boundary are ones that the writer wants gone.
+	boundary, err := plan.Boundary(was, before.Table(historyName), oldLive)
+	if err != nil {
+		return stated
 	}
-	whole = max(whole, lostUntil(before, d, hybrid, end))
-	if known && whole == recorded || !known && whole <= guess {
+	lost := int64(placement.NoStart)
+	for s := range Lost(oldLive, live) {
+		if !s.Growing && s.Start < boundary {
+			lost = max(lost, s.End)
+		}
+	}
+	whole = max(whole, min(lost, boundary))
+
+	// Once the sealed segments that reached back have gone, the guess overlooks the growing ones.
+	overlooks := live.HasGrowing() && lost <= boundary && min(guess, end) > max(boundary, oldGuess)
+	if known && whole == recorded || !known && whole <= guess && !overlooks {
 		return stated
 	}
 	return strconv.FormatInt(whole, 10)
 }
 
-// lostUntil returns the time before which d takes rows from a live table, for its history alone to have.
-func lostUntil(before *placement.Snapshot, d *placement.Delta, hybrid string, historyEnd int64) int64 {
-	settings := before.Table(hybrid).Settings()
-	historyName, liveName, _ := plan.HalvesOf(settings)
-	td, live, until := deltaOf(d, liveName), before.Table(liveName), int64(placement.NoStart)
-	boundary, err := plan.Boundary(settings, before.Table(historyName), live)
-	if err != nil || addsSealed(live, td) { // The new segments replace them.
-		return until
-	}
-	for _, name := range td.Remove {
-		switch s, _ := live.Lookup(name); {
-		case addsSealed(before.Table(historyName), deltaOf(d, historyName)):
-			until = max(until, min(s.End, historyEnd)) // It is committed straight into the history.
-		case !s.Growing:
-			until = max(until, min(s.End, boundary)) // Later rows are ones that the writer wants gone.
+// Lost yields the segments of a live table whose rows have left it: those that a later version has
+// neither kept nor covered with new ones. A growing one is covered by any new, sealed one of its partition.
+func Lost(before, after *placement.Table) iter.Seq[*placement.Segment] {
+	return func(yield func(*placement.Segment) bool) {
+		var gone []placement.Segment
+		came := map[int32][]Span{}
+		for was, is := range after.ChangesSince(before) {
+			if was != nil && is != nil && was.ID == is.ID && was.Growing == is.Growing {
+				continue
+			}
+			if was != nil {
+				gone = append(gone, *was)
+			}
+			if is != nil && !is.Growing {
+				came[is.Partition] = append(came[is.Partition], Span{is.Start, is.End})
+			}
+		}
+		for partition, spans := range came {
+			came[partition] = merge(spans)
+		}
+		for _, s := range gone {
+			covers := func(spans []Span) bool {
+				i := firstEndingAfter(spans, s.Start)
+				return s.Growing && len(spans) > 0 || i < len(spans) && spans[i].Start <= s.Start && s.End <= spans[i].End
+			}
+			if !covers(came[s.Partition]) && !covers(came[placement.NoPartition]) && !yield(&s) {
+				return
+			}
 		}
 	}
-	return until
 }
 
-func addsSealed(t *placement.Table, td *placement.TableDelta) bool {
-	return td != nil && slices.ContainsFunc(td.Put, func(s placement.Segment) bool {
-		was, existed := t.Lookup(s.Name)
-		return !s.Growing && (!existed || was.ID != s.ID)
-	})
+// merge sorts spans, and joins those that meet.
+func merge(spans []Span) (merged []Span) {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
+	for _, s := range spans {
+		if n := len(merged); n > 0 && s.Start <= merged[n-1].End {
+			merged[n-1].End = max(merged[n-1].End, s.End)
+		} else {
+			merged = append(merged, s)
+		}
+	}
+	return merged
 }

@@ -33,8 +33,10 @@ func TestTheStoreRecordsWhereALiveTableIsWholeOnceItsStartWouldMislead(t *testin
 		"a drop with a straight edge":  {live: segments{sealed(0, 10), sealed(10, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}}},
 		"a drop with a ragged edge":    {live: segments{sealed(0, 10), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "10"},
 		"a drop past the boundary":     {live: segments{sealed(80, 99), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"80-99"}}, want: "90"},
-		"a drop behind the record":     {live: segments{sealed(0, 10), sealed(20, 95)}, was: "5", edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "20"},
-		"a commit into the history":    {live: segments{growing, sealed(0, 10)}, was: "0", edit: placement.TableDelta{Remove: []string{"growing"}}, toHistory: segments{sealed(100, 120)}, want: "120"},
+		"a drop behind the record":     {live: segments{sealed(0, 10), sealed(20, 95)}, was: "5", edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "10"},
+		"a drop beside a push":         {live: segments{sealed(0, 95), sealed(92, 99)}, was: "0", edit: placement.TableDelta{Remove: []string{"92-99"}}, toHistory: segments{sealed(1, 2)}, want: "0"},
+		"a drop beside an add":         {live: segments{sealed(0, 10), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}, Put: segments{sealed(95, 99)}}, want: "10"},
+		"the last sealed one's drop":   {live: segments{sealed(0, 10), growing}, edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "10"},
 		"the live table is made again": {live: segments{sealed(0, 10)}, was: "5", edit: placement.TableDelta{Drop: true, Put: segments{sealed(20, 30)}}},
 	} {
 		settings := placement.Attrs{"history_table": "old", "live_table": "new", "boundary_lag": "10ms"}

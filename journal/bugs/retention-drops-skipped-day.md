@@ -15,3 +15,5 @@ to the minute could never be joined to a history whose range was not.
 **Tests.** `TestTheBoundaryPassesNoGapThatLiveRowsMayFill` and `TestRetentionDropsOnlyWhatIsDueAndSafeElsewhere`. The audit's model of refusals has the rule too, written another way.
 
 **Cost.** Data with long quiet periods is refused until its history's ranges name whole periods, if a live range spans the quiet. A gap shorter than the tolerance, or inside one segment's range, cannot be seen.
+
+A later model-run test pointed out that a partition with a growing segment and no rows that day makes a sound push need `force`. That placement is the same as a skipped partition's, so the refusal stays. It now says to add an empty segment.

@@ -90,6 +90,7 @@ func replay(r *record) *checker {
 				set(c.settings, table, c.head, now.with(map[string]string{"whole_from": values["whole_from"]}))
 			}
 		}
+		c.checkWholeFrom(entry)
 		for _, k := range entry.Remove {
 			set(c.logged, k, c.head, nil)
 		}

@@ -64,6 +64,23 @@ func (c *checker) hidesLiveRows(ops []op, version int64) bool {
 	return false
 }
 
+// checkWholeFrom judges the store's own setting by its purpose. A version that changes only a live half must not take the
+// boundary back, to rows that the live half may lack. Nor may the setting take it on, past rows that the history may lack.
+func (c *checker) checkWholeFrom(entry logLine) {
+	for _, table := range []string{sales, stitched} {
+		was, is := c.settings[table].at(c.head-1).values, c.settings[table].at(c.head).values
+		if was["live_table"] == "" || !entry.touches(was["live_table"]) || entry.touches(was["history_table"]) {
+			continue
+		}
+		before, after := c.hybridAfter(table, nil, c.head-1), c.hybridAfter(table, nil, c.head)
+		from, _ := before.boundary()
+		to, _ := after.boundary()
+		if len(before.live) > 0 && to < from || is["whole_from"] != was["whole_from"] && to > from {
+			c.fail("boundary", "version %d changes only the live half of %s, and its boundary goes from %d to %d with whole_from %q", c.head, table, from, to, is["whole_from"])
+		}
+	}
+}
+
 // hidesSince has the cases of plan/README.md, for a boundary that was at from.
 func (h hybrid) hidesSince(from, clock int64) bool {
 	to, found := h.boundary()

@@ -133,6 +133,15 @@ func TestAWriterPassesOverWhateverElseIsAtAMembersAddress(t *testing.T) {
 	if _, err := torn.Apply(ctx, ops(declare("x"), add(segment("t", "torn", 1, "x")))); err == nil {
 		t.Error("a change was made through the URLs of two stores")
 	}
+	// Nor does one URL speak for a silent one, unless its store has a member there.
+	own[0].Kill()
+	ctx, cancel = context.WithTimeout(f.ctx, 2*time.Second)
+	defer cancel()
+	if _, err := torn.Apply(ctx, ops(declare("x"), add(segment("t", "torn", 1, "x")))); err == nil {
+		t.Error("another store took the change of a writer whose own member was down")
+	}
+	_, err := (&client.Store{URLs: []string{own[0].URL, own[1].URL}, HTTP: f.HTTP()}).Apply(f.ctx, ops(declare("y")))
+	f.must(err)
 	f.same("the other store", other.head(), listing{})
 }
 

@@ -113,3 +113,13 @@ func TestRetentionDropsOnlyWhatIsDueAndSafeElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsAreNotMovedToWhereTheHistoryIsNotRead(t *testing.T) {
+	const drop = `{"op":"drop","table":"new","segment":"24[]"}`
+	for lag, refused := range map[string]bool{"": true, noLag: false} {
+		got := outcome(t, []string{hours("old", 0, 24), hours("new", 0, 24), hours("new", 24, 48), hours("new", 48, 60), joined(lag)}, hours("old", 24, 48)+","+drop)
+		if strings.Contains(got, "would read neither") != refused || !refused && strings.HasPrefix(got, "needs_force") {
+			t.Errorf("with settings %q: %s", lag, got)
+		}
+	}
+}
