@@ -12,8 +12,11 @@ A seed that is only another backup is replaced, since the operator may be correc
 
 The same loss had a second way: the earlier seed was forgotten before the new one was written, so a full disk lost both. It stands until the new one is written.
 
-**Tests.** `TestRepeatedRestoreKeepsWhatTheFirstTookFromARouter` and `TestRepeatedRestoreCanChooseAnEarlierBackup` in `test/member`, and `TestASeedThatCannotBeWrittenLeavesTheEarlierOne` in `internal/store/consensus`.
+A third way was to follow the advice to recover another member, with a longer log. The first member then followed, and dropped its seed. A waiting member's report
+describes its seed, and the command fetches one that a router gave and that is later than its own disk.
 
-**What is left.** A crash in the few syncs between the new seed's last byte and its record forgets both.
+**Tests.** `TestRecoveringALongerLogKeepsWhatAnotherMemberTookFromARouter`, `TestRepeatedRestoreKeepsWhatTheFirstTookFromARouter` and `TestRepeatedRestoreCanChooseAnEarlierBackup` in `test/member`, and `TestASeedThatCannotBeWrittenLeavesTheEarlierOne` in `internal/store/consensus`.
 
-**Cost.** One field in `member.json`.
+**What is left.** A crash in the few syncs between the new seed's last byte and its record forgets both. The seed of a member that is stopped during the second run is not seen; the report names that member as not compared.
+
+**Cost.** One field in `member.json` and in a member's report, and one path on the peer port.

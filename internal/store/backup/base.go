@@ -3,9 +3,12 @@ package backup
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"fmt"
+	"io"
 	"os"
 
+	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -18,11 +21,36 @@ type base struct {
 	kept, rolledForward bool
 }
 
-// keep starts from the seed of an earlier run. The router that gave it may be gone, and the seed its last copy.
-func (b *base) keep(seed consensus.EarlierSeed) error {
-	snapshot, err := readSeed(seed.Path)
+// keepRolledForward takes what earlier runs had from routers, here or on another member. Those routers may be gone.
+// Any other seed is of a backup or a disk that the operator has chosen against, and still has.
+func (b *base) keepRolledForward(ctx context.Context, at *consensus.Offline, o Options) error {
+	seeds := at.OthersSeeds()
+	if own, found := at.OwnSeed(); found {
+		seeds = append([]consensus.EarlierSeed{own}, seeds...)
+	}
+	for _, seed := range seeds {
+		b.NextID = max(b.NextID, seed.FirstID)
+		if o.NoRollForward || !seed.RolledForward || !b.past.lacks(seed.From) {
+			continue
+		}
+		// This member's own was compared with this disk when it was made.
+		if seed.Member != at.Name && !o.PreferRouter {
+			if err := (routersView{at: seed.From}).checkNoFork(b.past, "a router's copy on "+seed.Member); err != nil {
+				return err
+			}
+		}
+		if err := b.keep(ctx, o.Network, seed); err != nil {
+			return fmt.Errorf("%w. To do without it, give --no-roll-forward", err)
+		}
+	}
+	return nil
+}
+
+// keep starts from the seed of an earlier run.
+func (b *base) keep(ctx context.Context, network *netx.Network, seed consensus.EarlierSeed) error {
+	snapshot, err := b.readSeed(ctx, network, seed)
 	if err != nil {
-		return fmt.Errorf("the placement of an earlier run: %w. To do without it, give --no-roll-forward", err)
+		return fmt.Errorf("the placement that an earlier run left with %s: %w", seed.Member, err)
 	}
 	// An earlier release noted no position. Its epoch's own version keeps routers that are behind from passing for later.
 	at := seed.From
@@ -33,8 +61,15 @@ func (b *base) keep(seed consensus.EarlierSeed) error {
 	return nil
 }
 
-func readSeed(path string) (*placement.Snapshot, error) {
-	file, err := os.Open(path)
+func (b *base) readSeed(ctx context.Context, network *netx.Network, seed consensus.EarlierSeed) (_ *placement.Snapshot, err error) {
+	var file io.ReadCloser
+	if seed.Path != "" {
+		file, err = os.Open(seed.Path)
+	} else {
+		c := network.HTTPClient(netx.Stores)
+		defer c.CloseIdleConnections()
+		file, err = get(ctx, c, seed.URL, b.Identity)
+	}
 	if err != nil {
 		return nil, err
 	}

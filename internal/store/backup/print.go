@@ -54,7 +54,7 @@ func (r *Report) Print(w io.Writer) {
 		list("Segments changed since", n.Changed)
 		list("Tables whose settings have changed since", n.Settings)
 	}
-	list("Tables in which some segment's content or uri could not be recovered", r.Inexact)
+	list("Tables in which some segment's content or uri could not be recovered; put again any uri that was changed since the backup, or an earlier one may come back", r.Inexact)
 	list("Segments of those tables that have neither, until a server that knows them returns; put them again if none will", r.Sourceless)
 	list("Held by servers but not in the restored placement; the servers keep them", names(r.Orphans))
 	list("Likewise, but perhaps dropped, replaced or about to be staged; adding them again may count rows twice", names(r.Doubtful))

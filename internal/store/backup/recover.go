@@ -25,15 +25,16 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 	}
 	unasked := at.Unasked
 	from, err := readDisk(ctx, at)
-	switch seed := at.EarlierSeed(); {
-	case errors.Is(err, changelog.ErrNoLog) && seed.Path != "":
+	switch seed, seeded := at.OwnSeed(); {
+	case errors.Is(err, changelog.ErrNoLog) && seeded:
 		// The members elected a leader, but the seed never reached their log. It is all that this epoch has.
-		err = from.keep(seed)
+		err = from.keep(ctx, o.Network, seed)
 	case errors.Is(err, changelog.ErrNoLog):
 		err = fmt.Errorf("%w: the store stopped before its placement was loaded. To go by the log from before, if any, rename %s. "+
 			"Then recover the member that was restored or recovered, or this one if that is lost", err, at.LogDir())
-	case err == nil && from.past.lacks(seed.From) && !o.NoRollForward:
-		err = from.keep(seed)
+	case err == nil && seeded && from.past.lacks(seed.From) && !o.NoRollForward:
+		// Such as that of a later backup: a recovery is meant to undo nothing.
+		err = from.keep(ctx, o.Network, seed)
 	}
 	if err != nil {
 		return nil, err

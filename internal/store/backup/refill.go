@@ -30,7 +30,8 @@ var refillBackoff = backoff.Policy{First: refillEvery, Longest: 30 * time.Second
 //
 // Routers keep neither, so for a segment newer than the backup they are only on its servers, and those
 // may have been away. After each restore the sequencing member therefore asks every server once, when
-// it is up. Equal ids mean equal data, so what a server says of an id is true of the segment.
+// it is up. Equal ids mean equal data, so a server's content for an id is the segment's. Its URI is the
+// one that it loaded from, which a writer may have replaced since.
 type Refill struct {
 	Identity string
 	Network  *netx.Network

@@ -63,26 +63,23 @@ func Restore(ctx context.Context, at *consensus.Offline, b Backup, o Options) (*
 		at.Overrule()
 	}
 	o.PreferRouter = true // A restore is how an operator chooses a router's history.
-	from := base{Backup: b, past: lineageAt(logentry.Position{Version: b.Version})}
-	// Any other seed is of a backup or a disk that the operator has chosen against, and still has.
-	if seed := at.EarlierSeed(); seed.RolledForward && from.past.lacks(seed.From) && !o.NoRollForward {
-		if err := from.keep(seed); err != nil {
-			return nil, err
-		}
-	}
-	return startEpoch(ctx, at, from, o)
+	return startEpoch(ctx, at, base{Backup: b, past: lineageAt(logentry.Position{Version: b.Version})}, o)
 }
 
 func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options) (*Report, error) {
-	b, past := from.Backup, from.past
 	c := o.Network.HTTPClient(netx.Routers)
 	defer c.CloseIdleConnections()
-	r := &Report{From: b.Version, Kept: from.kept, Unasked: map[string]string{}}
-	routers := r.askRouters(ctx, c, b.Identity, slices.Concat(b.Routers, o.Routers, routersKnownIn(at.Dir())))
-	busy := cmp.Or(at.CheckIdle(ctx, o.Network), checkIdle(ctx, c, b.Identity, routers))
+	r := &Report{Unasked: map[string]string{}}
+	routers := r.askRouters(ctx, c, from.Identity, slices.Concat(from.Routers, o.Routers, routersKnownIn(at.Dir())))
+	busy := cmp.Or(at.CheckIdle(ctx, o.Network), checkIdle(ctx, c, from.Identity, routers))
 	if busy != nil && !o.DryRun {
 		return nil, busy
 	}
+	if err := from.keepRolledForward(ctx, at, o); err != nil {
+		return nil, err
+	}
+	b, past := from.Backup, from.past
+	r.From, r.Kept = b.Version, from.kept
 	snapshot := b.Snapshot
 	at.Source = consensus.SeedSource{From: past.position(), RolledForward: from.rolledForward}
 	seen := r.compareRouters(ctx, c, b, past, routers)
@@ -95,7 +92,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		servers = append(servers, addresses(o.Network, seen.newest)...)
 		if !o.NoRollForward {
 			if !o.PreferRouter {
-				if err := seen.checkNoFork(past, r.Newer.Router); err != nil {
+				if err := seen.checkNoFork(past, fmt.Sprintf("router %q", r.Newer.Router)); err != nil {
 					return nil, err
 				}
 			}
@@ -117,7 +114,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	}
 	var firstID uint64
 	r.Using = snapshot.Version()
-	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(b.Version, seen.floor, at.Epoch), max(b.NextID, highestID, at.EarlierSeed().FirstID))
+	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(b.Version, seen.floor, at.Epoch), max(b.NextID, highestID))
 	if r.Epoch >= 1<<53 {
 		return nil, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date", r.Epoch)
 	}

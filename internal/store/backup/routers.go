@@ -195,7 +195,7 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 
 // checkNoFork fails if to take the newest placement would, or may, undo committed changes of the lineage.
 // That takes a store that has gone back with no new epoch, as after two old disks at once.
-func (v routersView) checkNoFork(past lineage, router string) error {
+func (v routersView) checkNoFork(past lineage, holder string) error {
 	const choose = "To keep the disk's, give --no-roll-forward. To keep the router's, give --prefer-router"
 	parted, known := past.partedBy(v.mark)
 	if past.relate(v.at) == diverged && (!known || v.at.Version < parted) {
@@ -207,12 +207,12 @@ func (v routersView) checkNoFork(past lineage, router string) error {
 			return err
 		}
 		if max(committed, v.shared) >= parted {
-			return fmt.Errorf("router %q holds version %d of another history than this disk's, and both were committed. %s", router, v.at.Version, choose)
+			return fmt.Errorf("%s holds version %d of another history than this disk's, and both were committed. %s", holder, v.at.Version, choose)
 		}
 	}
 	if v.wentBack && !past.leadsTo(v.mark) {
-		return fmt.Errorf("routers have seen the store go back, so version %d on router %q may be of another history than the one that this disk committed. %s",
-			v.at.Version, router, choose)
+		return fmt.Errorf("routers have seen the store go back, so version %d on %s may be of another history than the one that this disk committed. %s",
+			v.at.Version, holder, choose)
 	}
 	return nil
 }
@@ -220,8 +220,8 @@ func (v routersView) checkNoFork(past lineage, router string) error {
 // checkNoneWithheld fails if a router may have later changes than those taken, and could be asked for them again.
 func (v routersView) checkNoneWithheld(past lineage) error {
 	if w := v.withheld; w.Version > v.at.Version && (w.Version > past.head || len(past.hashes) > 0 && w.Version > v.shared) {
-		return fmt.Errorf("router %q has served version %d, but did not hand it over: %w. Try again. "+
-			"To do without what only that router has, stop it, or give --no-roll-forward", w.Name, w.Version, v.withheldBy)
+		return fmt.Errorf("router %q has served version %d, but did not hand it over: %w. If it was busy or cut off, try again. "+
+			"To do without what only that router has, as you must if its checkpoint is damaged, stop it, or give --no-roll-forward", w.Name, w.Version, v.withheldBy)
 	}
 	return nil
 }

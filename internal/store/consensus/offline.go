@@ -25,6 +25,8 @@ type Offline struct {
 	folder *folder
 	opened stamp // The time of the restore. What it reads of the fleet is no older.
 	how    founding
+
+	othersSeeds []EarlierSeed
 }
 
 // OpenOffline locks a member's folder. The name and identity may be empty
@@ -68,7 +70,7 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 		return nil, err // Everybody would look out of reach.
 	}
 	others := filter(all, func(r report) bool { return r.Name != o.Name })
-	o.Unasked = map[string]string{}
+	o.Unasked, o.othersSeeds = map[string]string{}, seedsOf(others, peers)
 	for _, r := range others {
 		if r.withheld && !o.how.Overruled {
 			return nil, fmt.Errorf("%s may be up and know more, but does not say (%s). Under TLS, give a member's own --tls-dir. "+
@@ -119,7 +121,7 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 	}
 	epoch := o.folder.read().Epoch
 	all := append(others, report{State: waiting, Epoch: epoch, Aside: own, Served: served.at, ServedOn: served.dating})
-	for _, r := range others {
+	for _, r := range longestFirst(others) {
 		switch last, found := r.lastLog(); {
 		case r.State == unreachable:
 		case found && last.compare(own) > 0 && (r.Epoch <= epoch || r.Restored != 0):

@@ -72,6 +72,15 @@ func (r report) lastLog() (_ epochLog, found bool) {
 	return last, r.State == waiting && !last.Log.blank()
 }
 
+// longestFirst sorts members by their last logs, so that advice names the one to recover.
+func longestFirst(all []report) []report {
+	return slices.SortedStableFunc(slices.Values(all), func(a, b report) int {
+		first, _ := a.lastLog()
+		second, _ := b.lastLog()
+		return second.compare(first)
+	})
+}
+
 // inOwnTime moves a report's times to the clock of the member that asked for it
 // between two times, to within that round trip.
 func (r *report) inOwnTime(asked, answered bootclock.Instant) {
@@ -121,7 +130,7 @@ func (f founding) outlivedAdvice(by []report, dir string) string {
 	command := "restore"
 	if f.isRecovery() {
 		command = "recover"
-		for _, r := range by {
+		for _, r := range longestFirst(by) {
 			if _, found := r.lastLog(); found {
 				return fmt.Sprintf("%s has a longer log than the one that was recovered, so the recovery is not applied: it could undo acknowledged changes. "+
 					"Stop %[1]s, and run `tidemark recover` on it", r.Name)

@@ -39,22 +39,6 @@ func (o *Offline) CheckpointPath() (string, error) {
 	return filepath.Join(o.folder.path(name), checkpointFile), err
 }
 
-// EarlierSeed is what [Offline.Seed] was given, for an epoch that has not begun.
-type EarlierSeed struct {
-	Path    string // Of the content. It is empty if there is no such seed.
-	FirstID uint64
-	SeedSource
-}
-
-// EarlierSeed returns the seed that another would replace.
-func (o *Offline) EarlierSeed() EarlierSeed {
-	seed := o.folder.read().Seed
-	if seed == nil {
-		return EarlierSeed{}
-	}
-	return EarlierSeed{o.folder.path(seedFile), seed.FirstID, seed.SeedSource}
-}
-
 // readCopy runs etcd on the folder's last log, as if that were committed up to
 // some entry. It works on a copy, since this may be the last disk.
 func (o *Offline) readCopy(ctx context.Context, upTo func(*raftLog) uint64, read func(*changelog.Log) error) (epochLog, error) {

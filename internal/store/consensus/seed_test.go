@@ -21,7 +21,11 @@ func TestASeedThatCannotBeWrittenLeavesTheEarlierOne(t *testing.T) {
 	if err := folder.Seed(2000, 1, bufio.NewReader(io.MultiReader(strings.NewReader("second"), iotest.ErrReader(syscall.ENOSPC)))); err == nil {
 		t.Fatal("the write did not fail")
 	}
-	if kept, err := os.ReadFile(folder.EarlierSeed().Path); string(kept) != "first" {
+	seed, found := folder.OwnSeed()
+	if !found {
+		t.Fatal("the earlier seed is forgotten")
+	}
+	if kept, err := os.ReadFile(seed.Path); string(kept) != "first" {
 		t.Errorf("the seed is %q: %v", kept, err)
 	}
 }

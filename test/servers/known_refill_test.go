@@ -1,0 +1,42 @@
+package servers
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestARestoreBringsBackNoURIThatAWriterReplaced(t *testing.T) {
+	s := start(t, 1, 2, segment(1, 1))
+	run := func(args ...string) {
+		if out, err := exec.CommandContext(t.Context(), s.Binary(), args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	file, members := filepath.Join(t.TempDir(), "backup"), s.Nodes(cluster.Store)
+	run("backup", file, "--stores", members[0].URL)
+	loaded := s.sourced("late", 0, 0)
+	s.apply(put(loaded))
+	moved := loaded
+	moved.URI += ".moved"
+	s.must(s.WaitVersion(t.Context(), s.apply(put(moved))))
+	for _, member := range members {
+		s.must(member.Wipe())
+	}
+	s.server(0).Kill()
+	run("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
+	s.restart(append(members, s.server(0))...)
+	var uri string
+	s.eventually(func() error {
+		listed, _ := s.placement()
+		if uri = listed[0].URI; listed[0].Content != loaded.Content {
+			return errors.New("the server has yet to give the source back")
+		}
+		return nil
+	})
+	testkit.KnownBug(t, "after a restore, a segment gets the uri that its server loaded from, though a writer had replaced it", uri == loaded.URI)
+}
