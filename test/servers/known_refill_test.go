@@ -2,7 +2,6 @@ package servers
 
 import (
 	"errors"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -12,13 +11,8 @@ import (
 
 func TestARestoreBringsBackNoURIThatAWriterReplaced(t *testing.T) {
 	s := start(t, 1, 2, segment(1, 1))
-	run := func(args ...string) {
-		if out, err := exec.CommandContext(t.Context(), s.Binary(), args...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-	}
 	file, members := filepath.Join(t.TempDir(), "backup"), s.Nodes(cluster.Store)
-	run("backup", file, "--stores", members[0].URL)
+	s.mustRun("backup", file, "--stores", members[0].URL)
 	loaded := s.sourced("late", 0, 0)
 	s.apply(put(loaded))
 	moved := loaded
@@ -28,7 +22,7 @@ func TestARestoreBringsBackNoURIThatAWriterReplaced(t *testing.T) {
 		s.must(member.Wipe())
 	}
 	s.server(0).Kill()
-	run("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
+	s.mustRun("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
 	s.restart(append(members, s.server(0))...)
 	var uri string
 	s.eventually(func() error {

@@ -10,22 +10,25 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 )
 
+// mustRun runs a tidemark command.
+func (s *scene) mustRun(args ...string) {
+	s.t.Helper()
+	if out, err := exec.CommandContext(s.t.Context(), s.Binary(), args...).CombinedOutput(); err != nil {
+		s.t.Fatalf("%v: %s", err, out)
+	}
+}
+
 func TestAServerThatWasAwayDuringARestoreGivesBackItsSegmentsSources(t *testing.T) {
 	s := start(t, 1, 2, segment(1, 1))
-	run := func(args ...string) {
-		if out, err := exec.CommandContext(t.Context(), s.Binary(), args...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-	}
 	file, members := filepath.Join(t.TempDir(), "backup"), s.Nodes(cluster.Store)
-	run("backup", file, "--stores", members[0].URL)
+	s.mustRun("backup", file, "--stores", members[0].URL)
 	late := s.sourced("late", 0, 0)
 	s.must(s.WaitVersion(t.Context(), s.apply(put(late))))
 	for _, member := range members {
 		s.must(member.Wipe())
 	}
 	s.server(0).Kill()
-	run("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
+	s.mustRun("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
 	s.restart(members...)
 	if listed, _ := s.placement(); listed[0].URI != "" {
 		t.Fatalf("the restore found the source after all: %+v", listed[0])
