@@ -26,5 +26,8 @@ func TestAChangeThatJSONWouldAlterIsNotSent(t *testing.T) {
 		if _, err := store.Apply(t.Context(), client.Change{ID: text}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q as an id: %v", text, err)
 		}
+		if _, err := store.Drain(t.Context(), client.Drain{Server: text}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q as a server to drain: %v", text, err)
+		}
 	}
 }

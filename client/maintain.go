@@ -32,6 +32,9 @@ type Drained struct {
 // Drain marks a server as draining and waits until every connected router
 // knows. It is refused with status 409 if it would strand a last replica.
 func (s *Store) Drain(ctx context.Context, d Drain) (Drained, error) {
+	if err := (&Change{Ops: []Op{{Op: OpDrain, Server: d.Server}}}).checkText(); err != nil {
+		return Drained{}, err
+	}
 	return settle[Drained](ctx, s, "/v1/drain", d, false)
 }
 

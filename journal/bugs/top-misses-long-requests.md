@@ -9,3 +9,6 @@ Found by an independent, model-run test of limits and bad input. Four workers we
 **Test.** `TestALongRequestCountsAsWorkWhileItRunsAndOnlyOnce` in `dataserver`.
 
 **Cost.** A server walks its requests once more every 50 ms.
+
+The first version of the fix had a data race, which the race detector showed in `TestRequestsInHandAreBoundedByTheirBytes`: the loop sampled a running call's ids while `Blocking` filtered them in place.
+A query function now gets its own list, at one allocation for each request.
