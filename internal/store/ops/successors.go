@@ -44,7 +44,7 @@ func (j judge) checkReplaces() (op int, _ error) {
 				was = was.With(copies.Of(&s.before))
 			}
 		}
-		stake := j.trade(t).Stake(was)
+		stake := j.trade(t).Dropping(was)
 		for _, line := range replace.add {
 			s := t.slots[line.Name]
 			succeeded[s] = was
@@ -75,7 +75,7 @@ func (j judge) checkGeneration(t *table, shown *placement.Table) error {
 		}
 		return true
 	})
-	everything := j.trade(t).Stake(all)
+	everything := j.trade(t).Dropping(all)
 	dropped := sync.OnceValue(func() copies.Stake {
 		stays := func(name string) bool {
 			_, found := t.base.Lookup(name)
@@ -87,7 +87,7 @@ func (j judge) checkGeneration(t *table, shown *placement.Table) error {
 				was = was.With(copies.Of(s))
 			}
 		}
-		return j.trade(t).Stake(was)
+		return j.trade(t).Dropping(was)
 	})
 	var err error
 	t.base.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {

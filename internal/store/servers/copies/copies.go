@@ -60,6 +60,16 @@ func (t Trade) Stake(was Replicas) Stake {
 	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online)}
 }
 
+// Dropping weighs the replicas of segments that are dropped, whose copies then go without question.
+// A replica that is awaited shows no copy, but it is just then that a server keeps one unlisted.
+func (t Trade) Dropping(was Replicas) Stake {
+	s := t.Stake(was)
+	if s.had.registered {
+		s.had.best = max(s.had.best, dormant)
+	}
+	return s
+}
+
 // Loss is the rule. It says what is lost if these replicas stand in.
 func (s Stake) Loss(is Replicas) (loss Loss) {
 	had, has := s.had, s.after.safety(is)
