@@ -52,25 +52,38 @@ func (r *Roster) beginChases(w *waiter) {
 }
 
 // furthestCopy returns how far along any copy of these segments may be: online, offline or no
-// longer listed. One whose server is not being heard may have read on, so it counts as up to date.
+// longer listed. One whose progress is not known may have read on, so it counts as up to date.
 func (r *Roster) furthestCopy(ids []placement.SegmentID) (furthest int64) {
 	now := time.Now().UnixMilli()
-	silent := func(s *server) bool { return s != nil && !s.record.External && (!s.running() || !s.heard()) }
 	for _, id := range ids {
-		if g := r.growing[id]; g != nil && slices.ContainsFunc(g.replicas, func(replica growingReplica) bool { return silent(r.numbered(replica.server)) }) {
+		unknown := func(replica growingReplica) bool {
+			s := r.numbered(replica.server)
+			return s != nil && !s.record.External && !s.knowsProgress(id)
+		}
+		if g := r.growing[id]; g != nil && slices.ContainsFunc(g.replicas, unknown) {
 			return now
 		}
 	}
 	for _, s := range r.byID {
 		for i := 0; s != nil && len(s.progress) > 0 && i < len(ids); i++ {
 			progress, reported := s.progress[ids[i]]
-			if reported && silent(s) {
+			if reported && !s.knowsProgress(ids[i]) {
 				return now
 			}
 			furthest = max(furthest, progress)
 		}
 	}
 	return furthest
+}
+
+// knowsProgress reports whether the server's last report shows how far along its copy is. An engine that has
+// just started gives none, and a server that is loading the replica again may have another copy beside it.
+func (s *server) knowsProgress(id placement.SegmentID) bool {
+	if !s.running() || !s.heard() || s.progress[id] == 0 {
+		return false
+	}
+	rep := s.session.repairs[id]
+	return rep == nil || !rep.lacking || rep.confirmed
 }
 
 // Keeps reports whether a server has a copy of a growing segment, listed or not. Of one that

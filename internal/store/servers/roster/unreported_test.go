@@ -1,0 +1,82 @@
+package roster
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// fallSilent has a running server give no progress, as when its engine has just restarted.
+func (s *dataServer) fallSilent() { s.consumer.Store(new(consumer(func(int64) int64 { return 0 }))) }
+
+func TestALaggardStandsInForNoCopyWhoseProgressIsUnknown(t *testing.T) {
+	for name, hide := range map[string]func(*dataServer){
+		"it gives none": (*dataServer).fallSilent,
+		"its server has lost its records, and is slow to load": func(s *dataServer) {
+			s.delay.Store(int64(time.Hour))
+			s.restartWith(nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, func(t *testing.T, g *rig) {
+				g.put(growing, 0, 1)
+				g.servers[1].stall()
+				time.Sleep(time.Minute)
+				hide(g.servers[0])
+				time.Sleep(2 * deadAfter)
+				commit := func() error {
+					successor := g.begin("growing on", 1)
+					successor.Release()
+					load := Load{Server: 1, Table: table, Segment: new(successor.segment), StandsFor: []placement.SegmentID{g.segment(growing).ID}}
+					successor.Ticket = successor.member.Load([]Load{load}, false)
+					return successor.wait().commit()
+				}
+				if err := commit(); !errors.Is(err, errUnconfirmed) {
+					t.Fatalf("the commit gave %v", err)
+				}
+				g.servers[1].trail(time.Second)
+				if err := commit(); err != nil {
+					t.Fatalf("once the successor kept up, the commit gave %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAReleasedCopyWhoseProgressIsUnknownIsNotUnloadedForALaggard(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put(growing, 0)
+		g.put(growing, 1)
+		id := g.segment(growing).ID
+		g.servers[1].stall()
+		g.servers[0].fallSilent()
+		time.Sleep(5 * time.Minute)
+		if _, held := g.servers[0].Lookup(id); !held {
+			t.Fatal("it was unloaded")
+		}
+		g.servers[1].trail(time.Second)
+		time.Sleep(5 * time.Minute)
+		if _, held := g.servers[0].Lookup(id); held {
+			t.Fatal("it is kept, though the other has caught up")
+		}
+	})
+}
+
+func TestAServerKeepsAnUnlistedCopyThatGivesNoProgress(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put(growing, 0)
+		g.put(growing, 1)
+		id := g.segment(growing).ID
+		g.servers[1].stall()
+		g.servers[0].fallSilent()
+		time.Sleep(2 * deadAfter)
+		if _, held := g.servers[0].Lookup(id); !held {
+			t.Fatal("it was unloaded")
+		}
+		keeps, known := g.leader.Load().Keeps(0, id)
+		testkit.KnownBug(t, "a drain overlooks a growing copy that is no longer listed, while its engine gives no progress for it", known && !keeps)
+	})
+}
