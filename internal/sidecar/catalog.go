@@ -36,6 +36,9 @@ var (
 // strayBucket has one value: the ids that the engine was last seen to have unasked, as a JSON list.
 var strayBucket, strayKey = []byte("tidemark-sidecar/strays/1"), []byte("ids")
 
+// spareBucket has a line for each segment of which a spare copy has been ordered, under the segment's own id.
+var spareBucket = []byte("tidemark-sidecar/spares/1")
+
 // markBucket has a [mark] for each id that is not simply loaded.
 var markBucket = []byte("tidemark-sidecar/marks/1")
 
@@ -55,7 +58,7 @@ type markLine struct {
 }
 
 func createBuckets(tx *bbolt.Tx) error {
-	for _, name := range [][]byte{catalogBucket, growingBucket, markBucket} {
+	for _, name := range [][]byte{catalogBucket, growingBucket, markBucket, spareBucket} {
 		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 			return err
 		}
@@ -157,6 +160,9 @@ func openWhole(path string) (db *bbolt.DB, unsealed []client.SegmentInfo, err er
 						unsealed = append(unsealed, l.info())
 					}
 					return err
+				case string(spareBucket):
+					var l line
+					_, err = readEntry(id, text, &l, &l.ID)
 				case string(markBucket):
 					var m markLine
 					_, err = readEntry(id, text, &m, &m.ID)
@@ -211,6 +217,36 @@ func (c *catalog) marks() (map[uint64]mark, error) {
 			marks[m.ID] = m.Mark
 			return err
 		})
+	})
+}
+
+// spared returns the segments that may have a spare copy.
+func (c *catalog) spared() (map[uint64]client.SegmentInfo, error) {
+	spared := map[uint64]client.SegmentInfo{}
+	return spared, c.db.View(func(tx *bbolt.Tx) error {
+		return tx.Bucket(spareBucket).ForEach(func(_, text []byte) error {
+			var l line
+			err := json.Unmarshal(text, &l)
+			spared[l.ID] = l.info()
+			return err
+		})
+	})
+}
+
+// writeSpared records those of ids that describe finds as having a spare copy, and the others as having none.
+func (c *catalog) writeSpared(ids []uint64, describe func(id uint64) (client.SegmentInfo, bool)) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	return c.update(func(tx *bbolt.Tx) (err error) {
+		for _, id := range ids {
+			if r, ok := describe(id); ok {
+				err = cmp.Or(err, putEntry(tx.Bucket(spareBucket), id, lineOf(r)))
+			} else {
+				err = cmp.Or(err, tx.Bucket(spareBucket).Delete(key(id)))
+			}
+		}
+		return err
 	})
 }
 

@@ -46,8 +46,15 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 		}
 	}
 	gained := recorded < len(listed) && s.hasNewStray(listed)
+	unrecorded := idSet{}
+	if recorded < len(listed) && progress != nil {
+		unrecorded = maps.Clone(listed)
+		maps.DeleteFunc(unrecorded, func(id uint64, _ struct{}) bool { return s.isRecorded(id) })
+	}
 	s.mu.RUnlock()
 	times, badProgress := progressByID(progress, growing)
+	// Nothing says that these are growing, so progress that cannot be read is no fault.
+	strayTimes, _ := progressByID(progress, unrecorded)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -65,10 +72,12 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	if gained {
 		d.strays = slices.DeleteFunc(slices.Collect(maps.Keys(listed)), s.isRecorded)
 	}
-	maps.DeleteFunc(s.found, func(id uint64, _ struct{}) bool { return !s.replicas[id].present })
+	s.followSpares(&d, listed)
+	maps.DeleteFunc(s.found, func(id uint64, _ struct{}) bool { return !s.replicas[id].present && !s.spares.of[id].shown })
 	d.found = slices.Collect(maps.Keys(s.found))
+	times = s.withStrays(times, strayTimes)
 	s.listed = listed
-	s.growing, s.progress, s.badProgress = len(growing) > 0, times, badProgress
+	s.growing, s.progress, s.badProgress = len(growing) > 0 || len(times) > 0, times, badProgress
 	return d, nil
 }
 

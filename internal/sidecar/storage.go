@@ -82,8 +82,7 @@ type storage struct {
 	found idSet
 	// listed is the watcher's latest listing. Until the first, it has the strays seen before the start.
 	listed idSet
-	// spares are the spare copies made since the start, which that listing may be too old to show.
-	spares idSet
+	spares spares
 	// growing is true if a growing replica was present at that listing. progress has what
 	// it said of them, and is replaced whole.
 	growing     bool
@@ -96,7 +95,7 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	s := &storage{
 		engine: e, catalog: c, identity: identity, stopping: stopping, lister: lister{engine: e, stopping: stopping},
 		replicas: map[uint64]replica{}, loading: idSet{}, loaded: map[uint64]client.SegmentInfo{}, unloads: map[uint64]*unload{},
-		found: idSet{}, spares: idSet{},
+		found: idSet{}, spares: spares{owners: map[uint64]uint64{}, of: map[uint64]spare{}},
 	}
 	marks, err := c.marks()
 	if err != nil {
@@ -115,6 +114,13 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	})
 	if err != nil {
 		return nil, err
+	}
+	spared, err := c.spared()
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range spared {
+		s.spares.add(s.spareID(r), r)
 	}
 	s.listed, err = c.strays()
 	return s, err
@@ -154,6 +160,9 @@ func (s *storage) Lookup(id uint64) (client.SegmentInfo, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	r := s.replicas[id]
+	if !r.present && s.spares.of[id].shown {
+		return s.spares.of[id].info, true
+	}
 	return r.info, r.present
 }
 
@@ -304,6 +313,7 @@ func (s *storage) hold(replicas []client.SegmentInfo) error {
 			continue // It needed no load, or the engine has since shown another store's disk.
 		}
 		delete(s.loaded, r.ID)
+		s.endHandover(r.ID)
 		r = lineOf(r).info()
 		known := s.replicas[r.ID]
 		if known.mark == ordered || known.info != r {

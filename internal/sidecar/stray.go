@@ -32,8 +32,8 @@ const (
 	keepingPace = 300 * time.Millisecond
 )
 
-// spareID is a hash of what r is. So a spare needs no record: one that the engine already has was
-// left by an earlier try, and holds r's data and no other store's.
+// spareID is a hash of what r is. So a spare outlives its record: one that the engine already
+// has was left by an earlier try, and holds r's data and no other store's.
 func (s *storage) spareID(r client.SegmentInfo) uint64 {
 	what := fmt.Sprintf("%q %d %q %q %q", s.identity, r.ID, r.Table, r.Name, r.Content)
 	return spareBit | xxh3.HashString(what)%spareBit
@@ -130,13 +130,17 @@ func (s *storage) makeSpares(ctx context.Context, strays []client.SegmentInfo, l
 
 	// They are noted first, since a load that fails may leave some of them behind.
 	s.mu.Lock()
-	for _, spare := range spares {
-		s.spares.add(spare.ID)
+	for i, spare := range spares {
+		s.spares.add(spare.ID, strays[i])
 		if spare.Growing && listed.has(spare.ID) && !slices.Contains(doomed, spare.ID) {
 			s.loaded[spare.ID] = spare // It is from before a restart, and may be the furthest copy.
 		}
 	}
 	s.mu.Unlock()
+	err = s.saveSpares(idsOf(strays))
+	if err != nil {
+		return err
+	}
 	err = s.fetch(ctx, spares)
 	if err != nil {
 		return err

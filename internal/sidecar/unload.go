@@ -30,7 +30,7 @@ func (u *unload) mayBeRunning() bool { return u.sending || time.Now().Before(u.r
 
 var errUnloading = errors.New("the engine may still be running an earlier /unload of the id")
 
-// Unload implements [client.Storage]. It takes along any spare copies that a crash left behind.
+// Unload implements [client.Storage]. It takes along any spare copies of them.
 func (s *storage) Unload(ids []uint64) error {
 	var replicas []client.SegmentInfo
 	for _, id := range ids {
@@ -52,6 +52,7 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 		refused = isRefusal(err)
 	}
 
+	var unspared []uint64
 	s.mu.Lock()
 	s.clock++
 	for _, id := range ids {
@@ -63,7 +64,9 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 			u.marked = u.mayBeRunning()
 			delete(s.replicas, id)
 			delete(s.loaded, id)
-			delete(s.spares, id)
+			if owner, ok := s.spares.remove(id); ok {
+				unspared = append(unspared, owner)
+			}
 			continue
 		case !refused:
 			u.runsUntil = time.Now().Add(unloadTimeout)
@@ -83,7 +86,7 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 		}
 	}
 	s.mu.Unlock()
-	return errors.Join(err, s.save(ids))
+	return errors.Join(err, s.save(ids), s.saveSpares(unspared))
 }
 
 // beginUnload returns those of ids that have no earlier unload to their name.
