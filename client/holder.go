@@ -68,6 +68,7 @@ type Holder struct {
 	problem error         // The last failure to reach a member.
 	queue   loadQueue
 	turns   map[*turn]struct{}
+	cuts    cuts
 	asking  bool     // An Ask is being put together.
 	seen    sighting // Ahead of the one in state, which is saved only now and then.
 	savedAt time.Time
@@ -89,7 +90,7 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		cfg:   cfg,
 		peer:  holdings.Peer{Identity: cfg.Identity, Name: cfg.Name, Address: cfg.Address, Incarnation: rand.Text(), Attrs: cfg.Attrs},
 		links: map[*holderLink]struct{}{}, hinted: make(chan struct{}, 1), ready: make(chan struct{}), left: make(chan struct{}),
-		progressDue: make(chan struct{}, 1), turns: map[*turn]struct{}{},
+		progressDue: make(chan struct{}, 1), turns: map[*turn]struct{}{}, cuts: cuts{},
 	}
 	err := cmp.Or(h.peer.Validate(), cfg.validate())
 	if err == nil {

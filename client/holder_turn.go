@@ -20,7 +20,26 @@ type turn struct {
 	currentAt time.Time
 }
 
+// cuts counts how often each id's load has been cancelled. Its writer may order it again
+// after it has been given up, and it would never end if each try had the first one's patience.
+type cuts map[uint64]int
+
+// maxCuts bounds a [cuts]. To forget an id only costs it another try.
+const maxCuts = 1 << 12
+
+func (c cuts) note(batch []SegmentInfo) {
+	if len(c) >= maxCuts {
+		clear(c)
+	}
+	for _, r := range batch {
+		c[r.ID]++
+	}
+}
+
 func (h *Holder) beginTurn(ctx context.Context, batch []SegmentInfo, failures int) (context.Context, *turn) {
+	for _, r := range batch {
+		failures = max(failures, h.cuts[r.ID])
+	}
 	t := &turn{batch: batch, patience: loadPatience << min(failures, 16), currentAt: time.Now()}
 	ctx, t.cancel = context.WithCancel(ctx)
 	h.turns[t] = struct{}{}
@@ -50,6 +69,7 @@ func (h *Holder) reviewTurns(ctx context.Context) {
 		case now.Sub(t.currentAt) < t.patience:
 		case slices.ContainsFunc(t.batch, isWanted) || h.wantsATurn():
 			t.cancel()
+			h.cuts.note(t.batch)
 			delete(h.turns, t)
 			h.startLoaders(ctx)
 		}
