@@ -52,7 +52,12 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 		maps.DeleteFunc(unrecorded, func(id uint64, _ struct{}) bool { return s.isRecorded(id) })
 	}
 	s.mu.RUnlock()
-	times, badProgress := progressByID(progress, growing)
+	given, badProgress := progressByID(progress, growing)
+	// One that gives none is reported as 0, since the store has no other way to know of a copy that it does not list.
+	times := make(map[uint64]int64, len(growing))
+	for id := range growing {
+		times[id] = given[id]
+	}
 	// Nothing says that these are growing, so progress that cannot be read is no fault.
 	strayTimes, _ := progressByID(progress, unrecorded)
 
@@ -75,9 +80,9 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	s.followSpares(&d, listed)
 	maps.DeleteFunc(s.found, func(id uint64, _ struct{}) bool { return !s.replicas[id].present && !s.spares.of[id].shown })
 	d.found = slices.Collect(maps.Keys(s.found))
-	times = s.withStrays(times, strayTimes)
+	s.addStrays(times, strayTimes)
 	s.listed = listed
-	s.growing, s.progress, s.badProgress = len(growing) > 0 || len(times) > 0, times, badProgress
+	s.growing, s.progress, s.badProgress = len(times) > 0, times, badProgress
 	return d, nil
 }
 

@@ -9,11 +9,11 @@ the server stopped an answer had 5 of 100 rows.
 A commit, a retirement and an unload read progress the same way, and so an engine that had just restarted, or a gap in a listing, had the same effect.
 
 **Fix.** A listed replica that gives no progress, or is being loaded again, counts as up to date, like one on a server that is down. So does a released one that asks to unload and gives none.
-The sidecar also reports the progress of ids that it has no record of, and of their spares, which covers a copy that is no longer listed.
+The sidecar also reports the progress of ids that it has no record of, and of their spares, and 0 for a growing one that gives none. That covers a copy that is no longer listed.
 
 **Tests.** `TestALaggardStandsInForNoCopyWhoseProgressIsUnknown` and `TestAReleasedCopyWhoseProgressIsUnknownIsNotUnloadedForALaggard` in the roster, and
-`TestTheFurthestCopyGivesTheProgressThroughoutAHandover` in the sidecar.
+`TestTheFurthestCopyGivesTheProgressThroughoutAHandover` and `TestAGrowingCopyIsReportedThoughItsEngineGivesNoProgress` in the sidecar.
 
-**What remains.** The store learns of an unlisted growing copy only from its progress. While its engine gives none, a drain or a commit overlooks it. `TestAServerKeepsAnUnlistedCopyThatGivesNoProgress` is expected to fail.
+**What remains.** The store learns of an unlisted growing copy only from its progress. While a Go storage leaves it out, or an engine's listing lacks it, a drain or a commit overlooks it. `TestAServerKeepsAnUnlistedCopyThatItsReportsLeaveOut` is expected to fail.
 
 **Cost.** While one replica cannot load or has not started, a commit, move or drain needs a stand-in that reads up to the present within the confirm timeout, or `force`.

@@ -65,18 +65,19 @@ func TestAReleasedCopyWhoseProgressIsUnknownIsNotUnloadedForALaggard(t *testing.
 	})
 }
 
-func TestAServerKeepsAnUnlistedCopyThatGivesNoProgress(t *testing.T) {
+func TestAServerKeepsAnUnlistedCopyThatItsReportsLeaveOut(t *testing.T) {
 	run(t, 2, func(t *testing.T, g *rig) {
 		g.put(growing, 0)
 		g.put(growing, 1)
 		id := g.segment(growing).ID
 		g.servers[1].stall()
-		g.servers[0].fallSilent()
+		g.servers[0].earlier = true // Its storage then reports no id at all.
+		g.servers[0].restartWith(g.servers[0].copyDisk())
 		time.Sleep(2 * deadAfter)
 		if _, held := g.servers[0].Lookup(id); !held {
 			t.Fatal("it was unloaded")
 		}
 		keeps, known := g.leader.Load().Keeps(0, id)
-		testkit.KnownBug(t, "a drain overlooks a growing copy that is no longer listed, while its engine gives no progress for it", known && !keeps)
+		testkit.KnownBug(t, "a drain overlooks a growing copy that is no longer listed, while its server's reports leave it out", known && !keeps)
 	})
 }
