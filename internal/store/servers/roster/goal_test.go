@@ -38,20 +38,7 @@ func TestALaggardStandsInForNoCopyThatMayBeFurther(t *testing.T) {
 				g.put(growing, 0, 1)
 				further(g)
 				time.Sleep(2 * deadAfter)
-				commit := func() error {
-					successor := g.begin("growing on", 1)
-					successor.Release()
-					load := Load{Server: 1, Table: table, Segment: new(successor.segment), StandsFor: []placement.SegmentID{g.segment(growing).ID}}
-					successor.Ticket = successor.member.Load([]Load{load}, false)
-					return successor.wait().commit()
-				}
-				if err := commit(); !errors.Is(err, errUnconfirmed) {
-					t.Fatalf("the commit gave %v", err)
-				}
-				g.servers[1].trail(time.Second)
-				if err := commit(); err != nil {
-					t.Fatalf("once the successor kept up, the commit gave %v", err)
-				}
+				g.wantCommitToAwaitTheLaggard(t)
 			})
 		})
 	}
@@ -116,4 +103,23 @@ func TestWhatAnUnheardServerKeepsMattersUntilAReplicaHasReadPastTheElection(t *t
 		g.servers[1].trail(0)
 		want(false, true)
 	})
+}
+
+// wantCommitToAwaitTheLaggard commits to a successor on server 1, first while it is stalled and then while it keeps up.
+func (g *rig) wantCommitToAwaitTheLaggard(t *testing.T) {
+	t.Helper()
+	commit := func() error {
+		successor := g.begin("growing on", 1)
+		successor.Release()
+		load := Load{Server: 1, Table: table, Segment: new(successor.segment), StandsFor: []placement.SegmentID{g.segment(growing).ID}}
+		successor.Ticket = successor.member.Load([]Load{load}, false)
+		return successor.wait().commit()
+	}
+	if err := commit(); !errors.Is(err, errUnconfirmed) {
+		t.Fatalf("the commit gave %v", err)
+	}
+	g.servers[1].trail(time.Second)
+	if err := commit(); err != nil {
+		t.Fatalf("once the successor kept up, the commit gave %v", err)
+	}
 }

@@ -1,12 +1,10 @@
 package roster
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/testkit"
-	"github.com/tidemark/tidemark/placement"
 )
 
 // fallSilent has a running server give no progress, as when its engine has just restarted.
@@ -27,20 +25,7 @@ func TestALaggardStandsInForNoCopyWhoseProgressIsUnknown(t *testing.T) {
 				time.Sleep(time.Minute)
 				hide(g.servers[0])
 				time.Sleep(2 * deadAfter)
-				commit := func() error {
-					successor := g.begin("growing on", 1)
-					successor.Release()
-					load := Load{Server: 1, Table: table, Segment: new(successor.segment), StandsFor: []placement.SegmentID{g.segment(growing).ID}}
-					successor.Ticket = successor.member.Load([]Load{load}, false)
-					return successor.wait().commit()
-				}
-				if err := commit(); !errors.Is(err, errUnconfirmed) {
-					t.Fatalf("the commit gave %v", err)
-				}
-				g.servers[1].trail(time.Second)
-				if err := commit(); err != nil {
-					t.Fatalf("once the successor kept up, the commit gave %v", err)
-				}
+				g.wantCommitToAwaitTheLaggard(t)
 			})
 		})
 	}
