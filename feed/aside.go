@@ -12,41 +12,35 @@ import (
 
 // Answers queue behind deltas. A slow follower that reaches only one or two members may have
 // a backlog on every session, and its lease would end though writers are waiting for it. So
-// it opens one more session, an aside, which takes no deltas and only brings surveys.
-
-// aside is a question for an aside.
-type aside struct {
-	member int // the source, which is known to be in reach
-	ask    feedwire.Ask
-}
+// it opens a second session, an aside, to a member that is sending one. That takes no deltas,
+// and only brings surveys, or the word that the member has no quorum.
 
 // askAside passes on a question, unless the aside has yet to take the last.
-func (l *loop) askAside(member int, ask *feedwire.Ask) {
-	a := aside{member, *ask}
-	a.ask.Source = false // The member counts transfers by session.
+func (l *loop) askAside(i int, ask feedwire.Ask) {
+	ask.Source = false // The member counts transfers by session.
 	select {
-	case l.asides <- a:
+	case l.asides[i] <- ask:
 	default:
 	}
 }
 
 // keepAside has an aside open whenever one is needed, until the feed stops.
-func (l *loop) keepAside() {
+func (l *loop) keepAside(i int) {
 	for {
 		select {
 		case <-l.ctx.Done():
 			return
-		case a := <-l.asides:
-			if a.ask.Receiving && len(a.ask.Hears) == 0 {
-				l.converseAside(a)
+		case ask := <-l.asides[i]:
+			if len(ask.Hears) == 0 {
+				l.converseAside(i, ask)
 			}
 		}
 	}
 }
 
-// converseAside returns once surveys have stopped coming, or stopped being asked for.
-func (l *loop) converseAside(a aside) {
-	conn, _, err := l.dial(l.cfg.Stores[a.member])
+// converseAside returns once answers have stopped coming, or stopped being asked for.
+func (l *loop) converseAside(i int, ask feedwire.Ask) {
+	conn, _, err := l.dial(l.cfg.Stores[i])
 	if err != nil {
 		return
 	}
@@ -62,18 +56,16 @@ func (l *loop) converseAside(a aside) {
 			if err != nil {
 				return
 			}
-			if survey, ok := msg.(*feedwire.Acknowledged); ok {
-				idle.Reset(follower.DueWithin)
-				l.post(func(now bootclock.Instant) { l.machine.Surveyed(now, survey) })
-			}
+			idle.Reset(follower.DueWithin)
+			l.post(func(now bootclock.Instant) { l.machine.ReceiveAside(now, i, msg) })
 		}
 	})
 	hello := l.hello()
 	hello.NoQueries, hello.Transient = true, true // Writers and the status go by its other sessions.
 	for _, err = conn.Write(feedwire.Encode(hello)); err == nil; {
-		_, err = conn.Write(feedwire.Encode(&a.ask))
+		_, err = conn.Write(feedwire.Encode(&ask))
 		select {
-		case a = <-l.asides:
+		case ask = <-l.asides[i]:
 		case <-ctx.Done():
 			return
 		}

@@ -38,7 +38,7 @@ router lacks. It cannot know that this was not acknowledged 2 s ago until a surv
 still allows no hold in an election of a second.
 
 **Cost.** Queries wait while one delta takes over 2 s to apply, while a running router fetches a checkpoint, and for one exchange after a pause of 2 s. A slow router is held for a change that was
-committed before an election, if a member is down. Routers of earlier releases get no surveys from these members, so after a break they hold until they have the whole backlog. With a member down, a drain takes 0.5 s longer.
+committed before an election, if a member is down. Routers of earlier releases get no surveys from these members, so after a break they hold until they have the whole backlog ([an election is none](mixed-builds-refuse-after-an-election.md)). With a member down, a drain takes 0.5 s longer.
 
 ## What no design can give
 

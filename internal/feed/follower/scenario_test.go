@@ -27,6 +27,8 @@ import (
 //	> write TABLES        the store commits a version for each
 //	> head M [V]          they answer the last question; with V, from a store at that version
 //	> unproved M          they answer it with no quorum
+//	> stranded M          they answer it, and have long had no quorum
+//	> bytes M             a part of a long frame arrives from them
 //	> acknowledged M V    they answer it with the highest version acknowledged, if it asked for that
 //	> entries M V V [damaged]  the entries after one version, through another
 //	> excerpt M V V [backlog] [short] [large]  the same as an excerpt; a short one lacks a delta
@@ -141,6 +143,12 @@ func (s *stage) speak(i int, verb string, args []string) {
 		head := s.answer(nil)
 		head.Proves, head.Quorum = 0, logentry.Position{}
 		s.Receive(s.now, i, head)
+	case "stranded":
+		head := s.answer(nil)
+		head.Proves, head.Quorum, head.Stranded = 0, logentry.Position{}, s.lastAsk.ID
+		s.ReceiveAside(s.now, i, head)
+	case "bytes":
+		s.Progress(s.now, i)
 	case "acknowledged":
 		if s.lastAsk.Unsure {
 			s.Receive(s.now, i, &feedwire.Acknowledged{Ask: s.lastAsk.ID, Highest: uint64(number(args[0]))})

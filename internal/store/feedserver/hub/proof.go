@@ -24,8 +24,12 @@ const (
 type reads struct {
 	started   uint64
 	startedAt bootclock.Instant
-	running   bool // the last one started
+	running   bool              // the last one started
+	workedAt  bootclock.Instant // when one last succeeded
 }
+
+// stranded reports whether the member has been without a quorum for long enough to count as cut off.
+func (h *Hub) stranded() bool { return h.now.Sub(h.reads.workedAt) >= feedwire.CutOffAfter }
 
 // pendingAsk is a question, and the first read that began after it arrived.
 type pendingAsk struct {
@@ -53,7 +57,9 @@ func (h *Hub) startRead() uint64 {
 			return 0
 		}
 	}
-	*r = reads{started: r.started + 1, startedAt: h.now, running: true}
+	r.started++
+	r.startedAt = h.now
+	r.running = true
 	return r.started
 }
 
@@ -66,6 +72,7 @@ func (h *Hub) ReadDone(read uint64, head logentry.Position, err error) {
 		h.replyUnproved()
 		return
 	}
+	h.reads.workedAt = h.now
 	for _, s := range h.sessions {
 		n := 0
 		for n < len(s.asks) && s.asks[n].read <= read {

@@ -35,12 +35,14 @@ type ledger struct {
 
 	mu      sync.Mutex
 	account Acknowledged
+	entered uint64 // The highest version that this run has acknowledged itself.
 }
 
 func (l *ledger) enter(version uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.account.Highest = max(l.account.Highest, version)
+	l.entered = max(l.entered, version)
 }
 
 // open begins an account for a set of members, at a head that was read after they were known.
@@ -50,12 +52,12 @@ func (l *ledger) open(members []string, head uint64) {
 	l.account = Acknowledged{Highest: max(l.account.Highest, head), Members: members}
 }
 
-func (l *ledger) read() Acknowledged {
+func (l *ledger) read() (account Acknowledged, entered uint64) {
 	l.deciding.Lock()
 	defer l.deciding.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.account
+	return l.account, l.entered
 }
 
 func (in *Intake) members() []string {
@@ -91,13 +93,15 @@ func (in *Intake) AccountForAll(ctx context.Context) (Acknowledged, error) {
 	if err != nil {
 		return Acknowledged{}, refusal.From(err, refusal.Unavailable)
 	}
-	return Acknowledged{Highest: max(inherited, in.ledger.read().Highest), ForAll: true}, nil
+	// What an earlier run or a former member acknowledged is from before this term.
+	_, entered := in.ledger.read()
+	return Acknowledged{Highest: max(inherited, entered), ForAll: true}, nil
 }
 
 // Account answers a call to [AccountPath].
 func (in *Intake) Account() (Acknowledged, error) {
 	members := in.members()
-	account := in.ledger.read()
+	account, _ := in.ledger.read()
 	if !slices.Equal(account.Members, members) {
 		return Acknowledged{}, refusal.New(refusal.Unavailable, "this member has not read the head since it started, or since the members changed")
 	}

@@ -1,0 +1,85 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+// behindABacklog returns a follower to which a change is on its way. That takes about a minute, and its writer waits.
+func behindABacklog(t *testing.T, members int) *slowFollower {
+	s := start(t, clustertest.Options{Binary: *binary, Stores: members}).followSlowly(30_000)
+	before := s.status().Version
+	change := client.Change{Ops: s.segments(9000)}
+	s.timing.Go(func() { _, _ = s.Store().Apply(t.Context(), change) }) // The test ends first.
+	t.Cleanup(s.timing.Wait)
+	clustertest.Eventually(t, patience, func() error {
+		if s.status().Version == before || s.View().Age() < promise {
+			return errors.New("the follower is not behind")
+		}
+		return nil
+	})
+	return s
+}
+
+// heldLong watches the follower until any earlier lease has ended, and
+// reports whether it held a query for longer than a few exchanges take.
+func (s *slowFollower) heldLong() bool {
+	for began := time.Now(); time.Since(began) < 2*promise; time.Sleep(10 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), 2*promise)
+		view, err := s.WaitVersion(ctx, 0)
+		cancel()
+		if err != nil {
+			s.t.Logf("%v: %+v", err, s.Stats())
+			return true
+		}
+		if view.Snapshot.Table("wide") != nil {
+			s.t.Fatal("the backlog is too short to show anything")
+		}
+	}
+	return false
+}
+
+func TestASlowFollowerAnswersBehindItsBacklogWhileTheQuorumIsLost(t *testing.T) {
+	t.Parallel()
+	s := behindABacklog(t, 3)
+	// Any member may be sending the backlog, so all stay up.
+	for _, member := range s.Nodes(cluster.Store) {
+		for _, other := range s.Nodes(cluster.Store) {
+			clustertest.Must(t, member.Cut(other.Name, netx.Stores))
+		}
+	}
+	if s.heldLong() {
+		t.Error("queries are held, and no member has a quorum")
+	}
+}
+
+func TestASlowFollowerAnswersBehindItsBacklogWhenTheMembersChange(t *testing.T) {
+	t.Parallel()
+	s := behindABacklog(t, 5)
+	remove := []string{"member", "remove", s.notLeading().Name, "--stores=" + s.leading().URL}
+	if out, err := exec.CommandContext(t.Context(), s.Binary(), remove...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if s.heldLong() {
+		t.Error("queries are held for a change whose writer still waits")
+	}
+}
+
+func TestASlowFollowerAnswersBehindABacklogFromBeforeTheLeaderRestarted(t *testing.T) {
+	t.Parallel()
+	s := behindABacklog(t, 3)
+	leader := s.leading()
+	leader.Kill()
+	clustertest.Must(t, leader.Start())
+	clustertest.Must(t, leader.WaitReady(t.Context()))
+	testkit.KnownBug(t, "a slow router holds its queries for an unacknowledged change that a killed leader committed", s.heldLong())
+}
