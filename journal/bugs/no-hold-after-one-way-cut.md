@@ -34,7 +34,7 @@ and the simulation, which has resets, one-way cuts and a blocked feed, and a che
 holds the sequencer's survey.
 
 `TestAnElectionHoldsNoQueryOfASlowFollower` allowed no hold at any instant, which cannot stand beside the promise. If an election outlasts the lease, the first sign of the new leader may be a head that the
-router lacks. It cannot know that this was not acknowledged 2 s ago until a survey says so. The test that replaces it allows one exchange, doubles the backlog, and adds a stall. The `election` scenario
+router lacks. It cannot know that this was not acknowledged 2 s ago until a survey says so. The test that replaces it allows one brief hold for each term that began and for a stall, and only just after those. It doubles the backlog, and watches until that has crossed. The `election` scenario
 still allows no hold in an election of a second.
 
 **Cost.** Queries wait while one delta takes over 2 s to apply, while a running router fetches a checkpoint, and for one exchange after a pause of 2 s. A slow router is held for a change that was
