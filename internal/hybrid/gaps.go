@@ -41,10 +41,13 @@ type Cover struct {
 
 // NewCover returns a cover that may be asked about times within a span.
 func NewCover(history, live *placement.Table, within Span) *Cover {
+	return &Cover{history, within, partitionedAlike(history, live), map[int32][]Span{}}
+}
+
+func partitionedAlike(history, live *placement.Table) bool {
 	a, errA := partition.ParseLayout(history.Settings())
 	b, errB := partition.ParseLayout(live.Settings())
-	alike := errA == nil && errB == nil && a.Count > 0 && a.Scheme == b.Scheme && len(a.Former)+len(b.Former) == 0
-	return &Cover{history, within, alike, map[int32][]Span{}}
+	return errA == nil && errB == nil && a.Count > 0 && a.Scheme == b.Scheme && len(a.Former)+len(b.Former) == 0
 }
 
 // Filter selects the history's segments that may have a live partition's rows of a span.

@@ -1,8 +1,6 @@
 package hybrid
 
 import (
-	"cmp"
-	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -81,82 +79,40 @@ func wholeFrom(before, after *placement.Snapshot, d *placement.Delta, hybrid str
 	}
 	oldLive, live := before.Table(liveName), after.Table(liveName)
 	end, ended := after.Table(historyName).LatestEnd()
-	if td == nil || !ended || oldLive.Len() == 0 {
+	if !ended {
+		end = placement.NoStart
+	}
+	recorded, known := plan.WholeFrom(was)
+	boundary, err := plan.Boundary(was, before.Table(historyName), oldLive)
+	if td == nil || err != nil || oldLive.Len() == 0 && !known {
 		return stated
 	}
 
-	recorded, known := plan.WholeFrom(was)
 	oldGuess, guess := plan.LiveStart(oldLive), plan.LiveStart(live)
 	whole := recorded
-	if !known {
+	switch {
+	case oldLive.Len() == 0: // The record spoke of rows that have all gone.
+		whole = max(recorded, min(guess, end))
+	case known:
+	case oldGuess == placement.NoEnd:
+		whole = end // Past that it makes no difference, and a later history must get its lag.
+	default:
 		whole = oldGuess
-		if oldGuess == placement.NoEnd {
-			whole = end // Past that it makes no difference, and a later history must get its lag.
+	}
+	// The store's checks have not seen this setting, so it takes the boundary past no sealed live
+	// segment. A row that is dropped from among those is one that the writer wants gone.
+	furthest, lastLost := max(boundary, min(guess, end)), int64(placement.NoStart)
+	for _, s := range lost(oldLive, live) {
+		if !isFilling(&s) && s.Start < furthest {
+			lastLost = max(lastLost, s.End)
 		}
 	}
-	// The store's checks have not seen this setting, so it must not take the boundary on. Rows that are dropped
-	// beyond the boundary are ones that the writer wants gone.
-	boundary, err := plan.Boundary(was, before.Table(historyName), oldLive)
-	if err != nil {
-		return stated
-	}
-	lost := int64(placement.NoStart)
-	for s := range Lost(oldLive, live) {
-		if !s.Growing && s.Start < boundary {
-			lost = max(lost, s.End)
-		}
-	}
-	whole = max(whole, min(lost, boundary))
+	whole = max(whole, min(lastLost, furthest))
 
 	// Once the sealed segments that reached back have gone, the guess overlooks the growing ones.
-	overlooks := live.HasGrowing() && lost <= boundary && min(guess, end) > max(boundary, oldGuess)
+	overlooks := live.HasGrowing() && whole < min(guess, end) && min(guess, end) > max(boundary, oldGuess)
 	if known && whole == recorded || !known && whole <= guess && !overlooks {
 		return stated
 	}
 	return strconv.FormatInt(whole, 10)
-}
-
-// Lost yields the segments of a live table whose rows have left it: those that a later version has
-// neither kept nor covered with new ones. A growing one is covered by any new, sealed one of its partition.
-func Lost(before, after *placement.Table) iter.Seq[*placement.Segment] {
-	return func(yield func(*placement.Segment) bool) {
-		var gone []placement.Segment
-		came := map[int32][]Span{}
-		for was, is := range after.ChangesSince(before) {
-			if was != nil && is != nil && was.ID == is.ID && was.Growing == is.Growing {
-				continue
-			}
-			if was != nil {
-				gone = append(gone, *was)
-			}
-			if is != nil && !is.Growing {
-				came[is.Partition] = append(came[is.Partition], Span{is.Start, is.End})
-			}
-		}
-		for partition, spans := range came {
-			came[partition] = merge(spans)
-		}
-		for _, s := range gone {
-			covers := func(spans []Span) bool {
-				i := firstEndingAfter(spans, s.Start)
-				return s.Growing && len(spans) > 0 || i < len(spans) && spans[i].Start <= s.Start && s.End <= spans[i].End
-			}
-			if !covers(came[s.Partition]) && !covers(came[placement.NoPartition]) && !yield(&s) {
-				return
-			}
-		}
-	}
-}
-
-// merge sorts spans, and joins those that meet.
-func merge(spans []Span) (merged []Span) {
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
-	for _, s := range spans {
-		if n := len(merged); n > 0 && s.Start <= merged[n-1].End {
-			merged[n-1].End = max(merged[n-1].End, s.End)
-		} else {
-			merged = append(merged, s)
-		}
-	}
-	return merged
 }

@@ -65,7 +65,7 @@ func (c *checker) hidesLiveRows(ops []op, version int64) bool {
 }
 
 // checkWholeFrom judges the store's own setting by its purpose. A version that changes only a live half must not take the
-// boundary back, to rows that the live half may lack. Nor may the setting take it on, past rows that the history may lack.
+// boundary back, to rows that the live half may lack. Nor may the setting take it on past a live segment, whose rows the history may lack.
 func (c *checker) checkWholeFrom(entry logLine) {
 	for _, table := range []string{sales, stitched} {
 		was, is := c.settings[table].at(c.head-1).values, c.settings[table].at(c.head).values
@@ -75,7 +75,7 @@ func (c *checker) checkWholeFrom(entry logLine) {
 		before, after := c.hybridAfter(table, nil, c.head-1), c.hybridAfter(table, nil, c.head)
 		from, _ := before.boundary()
 		to, _ := after.boundary()
-		if len(before.live) > 0 && to < from || is["whole_from"] != was["whole_from"] && to > from {
+		if len(before.live) > 0 && to < from || is["whole_from"] != was["whole_from"] && to > max(from, startOf(after.live)) {
 			c.fail("boundary", "version %d changes only the live half of %s, and its boundary goes from %d to %d with whole_from %q", c.head, table, from, to, is["whole_from"])
 		}
 	}

@@ -153,7 +153,9 @@ func TestPickedServersFollowEarlierOpsOfTheChange(t *testing.T) {
 		{Op: client.OpServer, Server: server(0), State: client.Draining},
 	}
 	later := many("t", 10)
-	f.apply(append(list, each(later, add)...)...)
+	// The first may be put on the server that is then drained, which takes force.
+	_, err := f.Store().Apply(f.ctx, client.Change{Ops: append(list, each(later, add)...), Force: true})
+	f.must(err)
 	head := f.head()
 	for _, s := range later {
 		f.same("the replicas of "+s.Name, head["t/"+s.Name].Replicas, []string{server(1)})

@@ -123,3 +123,30 @@ func TestRowsAreNotMovedToWhereTheHistoryIsNotRead(t *testing.T) {
 		}
 	}
 }
+
+func TestASegmentThatGetsItsRangeIsNotTakenForMoved(t *testing.T) {
+	const filling = `{"op":"put","table":"new","segment":"c","replicas":["a"]}`
+	committed := fmt.Sprintf(`{"op":"put","table":"new","segment":"c","start":%d,"end":%d,"replicas":["a"]}`, dawn+24*hourMS, dawn+60*hourMS)
+	if got := outcome(t, []string{hours("old", 0, 24), hours("new", 0, 24), filling, joined("")}, hours("old", 24, 48)+","+committed); strings.HasPrefix(got, "needs_force") {
+		t.Error(got)
+	}
+}
+
+// A check of each live segment against each of the history's would not end within the test's time limit.
+func TestALargeChangeToBothHalvesIsJudgedInOnePass(t *testing.T) {
+	const segments = 30_000
+	line := func(op, table string, i int, end int64) string {
+		return fmt.Sprintf(`{"op":%q,"table":%q,"segment":"s%d","start":%d,"end":%d,"replicas":["a"]}`, op, table, i, dawn+24*hourMS, dawn+end)
+	}
+	earlier, change := []string{hours("old", 0, 24), hours("new", 0, 24), joined("")}, []string{hours("old", -24, 0)}
+	for i := range segments {
+		earlier = append(earlier, line("add", "old", i, 48*hourMS), line("add", "new", i, 48*hourMS))
+		change = append(change, line("put", "new", i, 48*hourMS-1000))
+	}
+	s := newScenario()
+	for _, body := range []string{`{"force":true,"ops":[` + strings.Join(earlier, ",") + `]}`, `{"ops":[` + strings.Join(change, ",") + `]}`} {
+		if _, err := s.commit([]byte(body)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
