@@ -1,0 +1,39 @@
+package copies
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestADrainTakesNoOtherServersListingForItsOwn(t *testing.T) {
+	s := withOrphan(t)
+	other, err := s.Add(cluster.Server, b)
+	s.must(err)
+	s.must(other.Start())
+	s.must(other.WaitReady(t.Context()))
+
+	// The server stays up, so that only the listing can be at fault.
+	s.must(s.Node(a).Terminate(t.Context()))
+	s.Node(a).Configure(func(o *cluster.NodeOptions) {
+		o.Flags = []string{"--advertise", strings.TrimPrefix(other.URL, "http://")}
+	})
+	s.must(s.Node(a).Start())
+	s.must(s.Node(a).WaitReady(t.Context()))
+	s.must(is(s.afterUnloading(a), "[s]"))
+	held, err := client.ListHoldings(t.Context(), s.HTTP(), s.Node(a).URL)
+	s.must(err)
+	defer held.Close()
+	for h, err := range held.All() {
+		s.must(err)
+		s.must(is(h.State, string(client.Orphan)))
+	}
+	out, err := s.command("drain", a)
+	if err != nil && !strings.Contains(out, "force") {
+		t.Fatalf("drain: %v: %s", err, out)
+	}
+	testkit.KnownBug(t, "a server that keeps an orphan is drained without force, on the word of another that answers at its address", err == nil)
+}
