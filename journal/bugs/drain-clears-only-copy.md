@@ -15,7 +15,7 @@ one rule, `copies.Stake.Loss`, where only a confirmed copy stands in.
 
 Two kinds of segment would block drains for ever, and are passed over:
 
-- One listed on external servers alone. It can have come from a registered server only [by force](k3-forced-move-vouches-for-other-segments.md).
+- One listed on external servers alone. It can have come from a registered server only [by force](forced-move-vouches-for-other-segments.md).
   For these a drain still [asks the server](drain-passes-a-server-that-does-not-answer.md), and counts a copy in any state.
 - One that was added with no replica online, and whose servers have not changed since (`ops.Unmoved`). A writer that lists each segment offline and then switches
   it on always has one such. The sequencer remembers these for its term. A `background` add needs no exception, since it is refused until a copy is confirmed.

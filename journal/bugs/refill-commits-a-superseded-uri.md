@@ -3,7 +3,7 @@
 **Found by** an independent, model-run test of the fixes to restores and members. **It is open.**
 
 **How it shows.** After the backup, a writer adds a segment, and then puts it with the same `content` and a new `uri`. The store is restored from a router. The segment's server returns,
-and the store [takes its word](k2-restore-loses-content-and-uri.md) for the first uri. A server that is up during the restore gives the same one.
+and the store [takes its word](restore-loses-content-and-uri.md) for the first uri. A server that is up during the restore gives the same one.
 
 **Cause.** Such a put keeps the id, so nothing is loaded, and a storage describes a replica as it was loaded. Routers keep no uri. So the new one is nowhere, and nothing
 records for that segment that there was one.

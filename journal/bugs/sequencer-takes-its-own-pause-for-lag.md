@@ -4,7 +4,7 @@
 
 **How it showed.** A version took offline a growing replica that had kept up, with no fault on its server. The audit could place that version only within 3.3 s.
 
-**Cause.** Inferred, since the run's record was not examined, and there are two candidates. One is [a move](k25-move-takes-another-replica-offline.md), which did this to
+**Cause.** Inferred, since the run's record was not examined, and there are two candidates. One is [a move](move-takes-another-replica-offline.md), which did this to
 a replica that was late to answer. The other is a pause of the sequencer for longer than `max_lag`. Afterwards each server's waiting reports are read by its own
 goroutine. If a tick comes when one's are read and another's are not, the second looks behind by the whole pause.
 
