@@ -74,6 +74,11 @@ func MovedPast(before, after *placement.Snapshot, historyName, liveName string, 
 			continue
 		}
 		unread := Span{max(s.Start, boundary), s.End}
+		if now, kept := live.Lookup(s.Name); kept && isFilling(&s) {
+			continue
+		} else if kept { // Only what is trimmed from its start has gone.
+			unread.End = min(s.End, now.Start)
+		}
 		meets := func(spans []Span) bool {
 			i := firstEndingAfter(spans, unread.Start)
 			return unread.Start < unread.End && i < len(spans) && spans[i].Start < unread.End
@@ -82,7 +87,7 @@ func MovedPast(before, after *placement.Snapshot, historyName, liveName string, 
 		if alike && s.Partition != placement.NoPartition {
 			moved = meets(pushed[s.Partition]) || meets(pushed[placement.NoPartition])
 		}
-		if _, kept := live.Lookup(s.Name); moved && !kept {
+		if moved {
 			return s.Name, true
 		}
 	}

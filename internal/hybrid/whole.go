@@ -84,15 +84,16 @@ func wholeFrom(before, after *placement.Snapshot, d *placement.Delta, hybrid str
 	}
 	recorded, known := plan.WholeFrom(was)
 	boundary, err := plan.Boundary(was, before.Table(historyName), oldLive)
-	if td == nil || err != nil || oldLive.Len() == 0 && !known {
+	if td == nil || err != nil || oldLive.Len() == 0 {
 		return stated
+	}
+	if live.Len() == 0 {
+		return "" // The rows that it spoke of have all gone.
 	}
 
 	oldGuess, guess := plan.LiveStart(oldLive), plan.LiveStart(live)
 	whole := recorded
 	switch {
-	case oldLive.Len() == 0: // The record spoke of rows that have all gone.
-		whole = max(recorded, min(guess, end))
 	case known:
 	case oldGuess == placement.NoEnd:
 		whole = end // Past that it makes no difference, and a later history must get its lag.
@@ -101,13 +102,16 @@ func wholeFrom(before, after *placement.Snapshot, d *placement.Delta, hybrid str
 	}
 	// The store's checks have not seen this setting, so it takes the boundary past no sealed live
 	// segment. A row that is dropped from among those is one that the writer wants gone.
-	furthest, lastLost := max(boundary, min(guess, end)), int64(placement.NoStart)
+	furthest, lastLost := max(boundary, guess), int64(placement.NoStart)
 	for _, s := range lost(oldLive, live) {
 		if !isFilling(&s) && s.Start < furthest {
 			lastLost = max(lastLost, s.End)
 		}
 	}
 	whole = max(whole, min(lastLost, furthest))
+	if guess > oldGuess && !live.HasGrowing() { // Nothing that is left goes back further.
+		whole = max(whole, guess)
+	}
 
 	// Once the sealed segments that reached back have gone, the guess overlooks the growing ones.
 	overlooks := live.HasGrowing() && whole < min(guess, end) && min(guess, end) > max(boundary, oldGuess)

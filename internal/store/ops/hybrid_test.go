@@ -150,3 +150,12 @@ func TestALargeChangeToBothHalvesIsJudgedInOnePass(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsAreNotMovedByTrimmingALiveSegment(t *testing.T) {
+	live := func(from int64) string {
+		return fmt.Sprintf(`{"op":"put","table":"new","segment":"c","start":%d,"end":%d,"replicas":["a"]}`, dawn+from*hourMS, dawn+60*hourMS)
+	}
+	if got := outcome(t, []string{hours("old", 0, 24), hours("new", 0, 24), live(24), joined("")}, hours("old", 24, 48)+","+live(48)); !strings.Contains(got, "would read neither") {
+		t.Error(got)
+	}
+}
