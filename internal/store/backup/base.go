@@ -19,6 +19,16 @@ type base struct {
 	past lineage
 	// kept is set if it is an earlier run's seed, and rolledForward if a router gave that.
 	kept, rolledForward bool
+	// keptOriginsAt is the [consensus.SeedSource.OriginsAt] of what was kept.
+	keptOriginsAt uint64
+}
+
+// originsAt is the last version whose contents and URIs b is known to have.
+func (b *base) originsAt() uint64 {
+	if b.rolledForward {
+		return b.keptOriginsAt
+	}
+	return b.Version
 }
 
 // keepRolledForward takes what earlier runs had from routers, here or on another member. Those routers may be gone.
@@ -55,6 +65,14 @@ func (b *base) keep(ctx context.Context, network *netx.Network, seed consensus.E
 	// An earlier release noted no position. Its epoch's own version keeps routers that are behind from passing for later.
 	at := seed.From
 	at.Version = cmp.Or(at.Version, snapshot.Version())
+	// The seed has the later placement, but what it replaces may have the later origins.
+	if seed.RolledForward && b.originsAt() > seed.OriginsAt && b.past.relate(at) == later {
+		if snapshot, err = withOriginsOf(b.Snapshot, snapshot); err != nil {
+			return fmt.Errorf("the placement that an earlier run left with %s: %w", seed.Member, err)
+		}
+		seed.OriginsAt = b.originsAt()
+	}
+	b.keptOriginsAt = seed.OriginsAt
 	b.Snapshot, b.Version = snapshot.WithVersion(at.Version), at.Version
 	b.past = lineageAt(at)
 	b.kept, b.rolledForward = true, seed.RolledForward

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/tidemark/tidemark/client"
@@ -82,4 +83,30 @@ func (f *originFinder) unknownIn(snapshot *placement.Snapshot, tables []string) 
 		}
 	}
 	return names
+}
+
+// withOriginsOf gives each segment of seed whatever origin the backup has for its id. It changes seed's version.
+func withOriginsOf(backup, seed *placement.Snapshot) (*placement.Snapshot, error) {
+	f, delta := originFinder{backup: backup}, new(placement.Delta)
+	for table := range seed.Tables() {
+		var puts []placement.Segment
+		for s := range table.All() {
+			o, ok := f.inBackup(table.Name(), &s)
+			if !hasSource(o.content, o.uri) { // The seed may have had them from a server.
+				o.content, o.uri = s.Content, s.URI
+			}
+			o.dataDigest = cmp.Or(o.dataDigest, s.DataDigest)
+			if ok && o != (origin{s.Content, s.URI, s.DataDigest}) {
+				s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
+				puts = append(puts, s)
+			}
+		}
+		if len(puts) > 0 {
+			delta.Tables = append(delta.Tables, placement.TableDelta{Name: table.Name(), Put: puts})
+		}
+	}
+	if len(delta.Tables) == 0 {
+		return seed, nil
+	}
+	return seed.Seal(delta)
 }

@@ -81,7 +81,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	b, past := from.Backup, from.past
 	r.From, r.Kept = b.Version, from.kept
 	snapshot := b.Snapshot
-	at.Source = consensus.SeedSource{From: past.position(), RolledForward: from.rolledForward}
+	at.Source = consensus.SeedSource{From: past.position(), RolledForward: from.rolledForward, OriginsAt: from.originsAt()}
 	seen := r.compareRouters(ctx, c, b, past, routers)
 	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
 		return nil, err
@@ -97,7 +97,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 				}
 			}
 			snapshot, origins = seen.newest, newOriginFinder(b.Snapshot, seen.newest)
-			at.Source, r.Newer.Taken = consensus.SeedSource{From: seen.at, RolledForward: true}, true
+			at.Source, r.Newer.Taken = consensus.SeedSource{From: seen.at, RolledForward: true, OriginsAt: from.originsAt()}, true
 		}
 	}
 	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
@@ -108,6 +108,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if origins != nil {
 		snapshot, r.Inexact = snapshot.WithOrigins(origins.find)
 		r.Sourceless = origins.unknownIn(snapshot, r.Inexact)
+		if len(r.Inexact) == 0 {
+			at.Source.OriginsAt = seen.at.Version
+		}
 	}
 	if o.Now == nil {
 		o.Now = time.Now

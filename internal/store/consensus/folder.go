@@ -63,6 +63,8 @@ type SeedSource struct {
 	From logentry.Position `json:"from,omitzero"`
 	// RolledForward is set if a router gave it.
 	RolledForward bool `json:"rolled_forward,omitempty"`
+	// OriginsAt is the last version whose contents and URIs it is known to have. Routers keep none, so it may be before From.
+	OriginsAt uint64 `json:"origins_at,omitempty"`
 }
 
 // folder is a member's folder, locked against every other process.
