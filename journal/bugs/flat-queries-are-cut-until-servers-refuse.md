@@ -6,10 +6,21 @@ request of any size, and a fourth 2 ms for its one segment. At a third of capaci
 **Cause.** The quick server's small request made segments look costly. The plain means that should have vetoed the cut cap the fixed cost at 10 ms,
 and each piece that took 60 ms raised their bound on a segment, so cutting fed itself.
 
-**Fix.** Each kind also keeps uncapped means of its small and its large requests. Their slope bounds a segment's cost, and their intercept a
-request's. Useless pieces flatten that line, and so end the cutting.
+**Open.** A fix was made and undone. `TestRequestsThatTakeAsLongAtAnySizeAreNotCutForOneQuickServer` in `scatter` shows the bug, and is expected to fail.
 
-**Test.** `TestRequestsThatTakeAsLongAtAnySizeAreNotCutForOneQuickServer` in `scatter`.
+**What was tried.** Each kind kept uncapped means of its small and its large requests, moving by a twentieth a request. Their slope bounded a segment's
+cost, and their intercept a request's. That ended the useless cutting. But the means also kept the times of any trouble, and unlike the other plain means
+they did not defer to all tables' requests. So after a hang or a false report, queries that were worth cutting ran whole.
+`TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd` in `experiments/choice` allows twice the usual p99 in each of 2,000 stories:
 
-**Cost.** On the path of queries: a few multiplications for each sampled reply and each assignment. The means move by a twentieth a request, so a kind
-whose segments turn costly is cut a little later.
+| The line between the means | Stories failed | Worst p99 over the usual |
+| --- | --- | --- |
+| As first made | 414 | 6.66 |
+| Used only for a fixed cost over 10 ms, and forgotten when a large request takes less | 6 | 3.70 |
+| Also forgotten when the kind is unused for a second | 4 | 3.32 |
+| Instead, also forgotten when no request has borne it out for a second | 3 | 2.04 |
+| None | 1 | 2.08 |
+| None, and a [long wait rests a server](short-timeouts-send-others-to-cold-tier.md) | 0 | 1.98 |
+
+The fourth is the one to take up. It passes this bug's test, and in its three failed stories the line vetoed nothing from half a second before queries
+were judged. Why those stories still recover slowly was not found.
