@@ -11,3 +11,4 @@
 **Test.** The last part of `TestAWriterPassesOverWhateverElseIsAtAMembersAddress`.
 
 **Cost.** A client that knows its members by other names than they know each other, and reaches no more than half, must be given the identity or only the URLs that answer.
+The script that showed [a late drain](refused-drain-commits-later.md) is such a client, with two URLs of which one is a stalled proxy. It must be given a third.
