@@ -16,3 +16,6 @@ An earlier one does not, so repeating with the older backup undoes nothing.
 **What is left.** A seed does not record the router's digests of origins. So the second run cannot tell which tables have become exact, and says only that the first run's report still applies.
 
 **Cost.** One field in `member.json` and in a member's report.
+
+**Open.** A model-run test of this fix found that `OriginsAt` is one number for the whole seed. If the first run left any table inexact, a newer backup overwrites the `uri`s of tables that it had recovered exactly from servers,
+even with older ones, and the report does not name them. The seed should keep the names of its inexact tables.

@@ -16,3 +16,5 @@ where 2 is allowed. Undoing either this fix or [that for queued requests](queued
 combine was not traced, and with the worst story at 1.98 it may be chance.
 
 **Cost.** None measured. The impatient query's retries still come from the table's budget.
+
+**Open again for slow queries.** A model-run test used a hot replica of 400 ms and a cold one of 1,500, at 50 queries a second, one in ten with a timeout of 300 ms. Of 675 patient queries, 108 and 86 asked only the cold tier, as 87 did at a98e576.
