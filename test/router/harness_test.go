@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 const table = "events"
@@ -159,7 +160,7 @@ func holdsAll(_ uint64, ids []uint64, reply *scriptedReply) {
 
 func listen(t *testing.T, c *cluster.Cluster, address, name, identity string, answer script) *scripted {
 	t.Helper()
-	listener, err := c.Network().Listen(address)
+	listener, err := testkit.Listen(c.Network().Listen, address)
 	clustertest.Must(t, err)
 	s := &scripted{address: listener.Addr().String(), script: answer}
 	data := dataserver.NewHandler(dataserver.HandlerConfig{Name: name, Identity: identity, Engine: s, Workers: 1 << 20})

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/netx/ports"
 )
 
 // Faults asked for by other processes are carried out by the cluster's owner,
@@ -47,7 +48,7 @@ type faultReply struct {
 }
 
 func (c *Cluster) serveControl(context.Context) error {
-	l, err := listen(0)
+	l, err := net.Listen("tcp", ports.Loopback(0))
 	if err != nil {
 		return err
 	}

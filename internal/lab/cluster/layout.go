@@ -64,11 +64,11 @@ func (c *Cluster) openLayout() error {
 	}
 	for _, slots := range c.layout.Slots {
 		for _, s := range slots {
-			if err := c.ports.retake(s.Port); err != nil {
+			if err := c.ports.Retake(s.Port); err != nil {
 				return err
 			}
 			if s.PeerPort != 0 {
-				if err := c.ports.retake(s.PeerPort); err != nil {
+				if err := c.ports.Retake(s.PeerPort); err != nil {
 					return err
 				}
 			}
@@ -125,8 +125,8 @@ func (c *Cluster) slotFor(role Role, name string) (s slot, err error) {
 		return slots[i], nil
 	}
 	s.Name = name
-	if s.Port, err = c.ports.take(); err == nil && role == Store {
-		s.PeerPort, err = c.ports.take()
+	if s.Port, err = c.ports.Take(); err == nil && role == Store {
+		s.PeerPort, err = c.ports.Take()
 	}
 	if err == nil {
 		c.layout.Slots[role] = append(slots, s)

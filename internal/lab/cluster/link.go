@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tidemark/tidemark/internal/netx/ports"
 )
 
 const (
@@ -32,13 +34,13 @@ func (c *Cluster) openLinks(context.Context) error {
 	for _, router := range c.Nodes(Router) {
 		router.link = &link{down: rate.NewLimiter(rate.Inf, linkChunk)}
 		for _, member := range c.Nodes(Store) {
-			l, err := listen(0)
+			l, err := net.Listen("tcp", ports.Loopback(0))
 			if err != nil {
 				return err
 			}
 			router.link.listeners = append(router.link.listeners, l)
 			router.link.urls = append(router.link.urls, c.network.URL(l.Addr().String()))
-			c.reaping.Go(func() { router.link.serve(l, loopback(member.slot.Port)) })
+			c.reaping.Go(func() { router.link.serve(l, ports.Loopback(member.slot.Port)) })
 		}
 	}
 	return nil

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/netx/ports"
 )
 
 // leaderTimeout is how long store:leader waits for there to be one.
@@ -108,12 +110,12 @@ func (c *Cluster) describe(role Role, s slot) *Node {
 	}
 	switch role {
 	case Store:
-		n.URL = c.network.URL(loopback(s.Port))
-		n.PeerURL = c.network.URL(loopback(s.PeerPort))
+		n.URL = c.network.URL(ports.Loopback(s.Port))
+		n.PeerURL = c.network.URL(ports.Loopback(s.PeerPort))
 	case Router, Server:
-		n.URL = c.network.URL(loopback(s.Port))
+		n.URL = c.network.URL(ports.Loopback(s.Port))
 	case Engine:
-		n.URL = "http://" + loopback(s.Port)
+		n.URL = "http://" + ports.Loopback(s.Port)
 	case Balancer:
 	}
 	return n
@@ -145,6 +147,6 @@ func fileName(role Role, name string) string {
 func (c *Cluster) SparePort() (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	port, err := c.ports.take()
-	return loopback(port), err
+	port, err := c.ports.Take()
+	return ports.Loopback(port), err
 }

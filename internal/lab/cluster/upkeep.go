@@ -109,8 +109,8 @@ func (c *Cluster) swap(ctx context.Context, old *Node, out func()) error {
 func (c *Cluster) spareMember() (*Node, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	port, err := c.ports.take()
-	peerPort, peerErr := c.ports.take()
+	port, err := c.ports.Take()
+	peerPort, peerErr := c.ports.Take()
 	c.spares++
 	return c.describe(Store, slot{fmt.Sprint("store-", len(c.nodes[Store])+c.spares-1), port, peerPort}), errors.Join(err, peerErr)
 }

@@ -2,20 +2,17 @@ package run
 
 import (
 	"errors"
-	"net"
 	"net/http"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAShardOfTheNextRunCannotJoinOneThatHasBegun(t *testing.T) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	clustertest.Must(t, err)
-	clustertest.Must(t, l.Close())
-	r := &runner{Options: Options{Network: new(netx.Network), Sharding: Sharding{Shards: 2, Meet: l.Addr().String()}}, http: new(http.Client)}
+	r := &runner{Options: Options{Network: new(netx.Network), Sharding: Sharding{Shards: 2, Meet: testkit.Address(t)}}, http: new(http.Client)}
 	m, err := r.convene()
 	clustertest.Must(t, err)
 	defer m.close()

@@ -6,13 +6,15 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // Engine serves the four endpoints. Like many a real one, it skips the load of an id that it has.
@@ -40,9 +42,9 @@ type Query struct {
 }
 
 // Start starts an Engine on a free loopback port, until the test ends.
-func Start(t testing.TB) *Engine { return StartAt(t, "127.0.0.1:0") }
+func Start(t testing.TB) *Engine { return StartAt(t, testkit.Address(t)) }
 
-// StartAt is [Start] on a port that nothing else will take while the Engine is stopped.
+// StartAt is [Start] at an address that nothing else will take while the Engine is stopped.
 func StartAt(t testing.TB, address string) *Engine {
 	e := &Engine{URL: "http://" + address, held: map[string]string{}, growing: map[string]bool{}, stalled: map[string]int64{}, progress: time.Now}
 	e.URL = e.listen(t)
@@ -51,7 +53,7 @@ func StartAt(t testing.TB, address string) *Engine {
 }
 
 func (e *Engine) listen(t testing.TB) (url string) {
-	listener, err := net.Listen("tcp", strings.TrimPrefix(e.URL, "http://"))
+	listener, err := testkit.Listen(new(netx.Network).Listen, strings.TrimPrefix(e.URL, "http://"))
 	if err != nil {
 		t.Error(err)
 		return ""

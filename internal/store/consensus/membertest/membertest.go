@@ -4,14 +4,12 @@ package membertest
 import (
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // Identity is that of every store made here.
@@ -20,26 +18,12 @@ const Identity = "test"
 // hangTimeout is there to end a hang, not to time anything.
 const hangTimeout = time.Minute
 
-// freeURLs picks loopback ports below the range from which the kernel gives
-// them to outgoing connections, so that a member finds its own free on restarting.
 func freeURLs(t testing.TB, n int) (urls []string) {
-	for tries := 0; len(urls) < n; tries++ {
-		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", 2000+(firstPort+nextPort.Add(1))%7000))
-		if err == nil {
-			urls = append(urls, "http://"+l.Addr().String())
-			err = l.Close()
-		}
-		if err != nil && tries > 1000 {
-			t.Fatal(err)
-		}
+	for range n {
+		urls = append(urls, "http://"+testkit.Address(t))
 	}
 	return urls
 }
-
-var (
-	firstPort = rand.Uint32N(7000)
-	nextPort  atomic.Uint32
-)
 
 // Configs returns the settings of a new store's members, store-0 onwards, with
 // their folders initialised and free loopback ports. Nothing is started.

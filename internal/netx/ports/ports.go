@@ -1,12 +1,16 @@
-package cluster
+// Package ports hands out loopback ports that stay free while their user is down, for local clusters and tests.
+package ports
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -19,10 +23,10 @@ const (
 	portBlocks = (32768 - lowestPort) / portBlock
 )
 
-// ports hands out loopback ports in blocks. Listening on a block's first port
+// Pool hands out loopback ports in blocks. Listening on a block's first port
 // is the claim on the rest. The kernel is therefore the lock: it holds across
 // users and folders, and a crashed owner leaves nothing to clean up.
-type ports struct {
+type Pool struct {
 	claims map[int]net.Listener // by the block's first port
 	spare  []int
 	// reserved holds the ports that were handed out, for a machine that is set to
@@ -30,10 +34,11 @@ type ports struct {
 	reserved []io.Closer
 }
 
-func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+// Loopback returns the port's host:port.
+func Loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-// take returns a port that no other cluster will use while this one runs.
-func (p *ports) take() (int, error) {
+// Take returns a port that no other Pool will use before Release.
+func (p *Pool) Take() (int, error) {
 	for range 4 * portBlocks {
 		if len(p.spare) > 0 {
 			port := p.spare[0]
@@ -54,9 +59,9 @@ func (p *ports) take() (int, error) {
 	return 0, errors.New("no free loopback port below 32768")
 }
 
-// retake claims a port that an earlier run of the same cluster used. It waits
+// Retake claims a port that an earlier run of the same cluster used. It waits
 // a little, because the nodes of a run that was killed take a moment to die.
-func (p *ports) retake(port int) error {
+func (p *Pool) Retake(port int) error {
 	first := port - (port-lowestPort)%portBlock
 	for deadline := time.Now().Add(3 * time.Second); ; time.Sleep(20 * time.Millisecond) {
 		err := errors.Join(p.claim(first), p.reserve(port))
@@ -69,11 +74,11 @@ func (p *ports) retake(port int) error {
 	}
 }
 
-func (p *ports) claim(first int) error {
+func (p *Pool) claim(first int) error {
 	if p.claims[first] != nil {
 		return nil
 	}
-	l, err := listen(first)
+	l, err := net.Listen("tcp", Loopback(first))
 	if err != nil {
 		return err
 	}
@@ -84,40 +89,39 @@ func (p *ports) claim(first int) error {
 	return nil
 }
 
-func (p *ports) reserve(port int) error {
-	if err := probe(port); err != nil {
-		return err
-	}
-	socket, err := keepFromDialers(port)
+func (p *Pool) reserve(port int) error {
+	socket, err := hold(port)
 	if err == nil {
 		p.reserved = append(p.reserved, socket)
 	}
 	return err
 }
 
-func (p *ports) release() {
+// Release gives up every port that was taken.
+func (p *Pool) Release() {
 	for _, socket := range p.reserved {
 		_ = socket.Close()
 	}
 	for _, l := range p.claims {
 		_ = l.Close()
 	}
-	*p = ports{}
+	*p = Pool{}
 }
 
-func listen(port int) (net.Listener, error) {
-	return net.Listen("tcp", loopback(port))
-}
-
-// probe checks that no other program listens on the port.
-func probe(port int) error {
-	// A process forked while the socket is open would hold it until its exec,
-	// and the port's own node could then fail to bind.
-	forking.Lock()
-	defer forking.Unlock()
-	l, err := listen(port)
+// bind returns a socket that is bound to the port and does not listen. It fails if another does listen.
+func bind(port int) (io.Closer, error) {
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return l.Close()
+	syscall.CloseOnExec(fd)
+	socket := os.NewFile(uintptr(fd), Loopback(port))
+	err = cmp.Or(
+		syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}))
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	return socket, nil
 }
