@@ -215,7 +215,8 @@ func (c *checker) checkRetry(x *exchange, t *times) {
 	// Other routers use a version before it is acknowledged. One on a full link waits 2 s for it, and owes it no sooner than any change.
 	onItsWay := x.Router == slowRouter && slices.ContainsFunc(t.backlogs, x.overlaps) && x.To-x.From >= lagLimit &&
 		a.Version != nil && *a.Version < x.Query.Version && t.owed[x.Router].before(x.From+lagLimit) < x.Query.Version
-	if a.Reason == "version_gone" && x.To-x.Current < heldFor && !onItsWay && !t.troubled(x.Router, since) && !t.troubled("store", since) {
+	refused := a.Reason == "version_gone" || a.Reason == "behind" && a.Version != nil && *a.Version >= x.Query.MinVersion && !onItsWay
+	if refused && x.To-x.Current < heldFor && !t.troubled(x.Router, since) && !t.troubled("store", since) {
 		c.blame("retry", x, "the version was the head %v before, and the router had no fault", x.To-x.Current)
 	}
 	if due := t.acknowledged.before(x.From - time.Duration(a.Age+1)*time.Millisecond); x.HTTP == 200 && x.Query.Version < due {

@@ -240,11 +240,12 @@ func TestASlowRouterMayLackOnlyAVersionThatIsNotDue(t *testing.T) {
 		"with no wait":      func(_ *record, x *exchange) { x.span = seconds(5, 6.9) },
 		"on an idle link":   func(r *record, _ *exchange) { r.Tasks[1].File = nil },
 		"on a fast link":    func(r *record, x *exchange) { r.Routers[0], x.Router = "r", "r" },
+		"called gone":       func(_ *record, x *exchange) { x.HTTP, x.Answer.Reason = 410, "version_gone" },
 		"past that version": func(_ *record, x *exchange) { *x.Answer.Version = 6 },
 	} {
 		r := &record{Routers: []string{slowRouter}, Tasks: []*task{{span: seconds(1, 9), Reply: taskReply{Version: 5}}, {span: seconds(1, 9), File: make([]line, 1001)}}}
-		x := &exchange{span: seconds(5, 7), Current: 5 * time.Second, Router: slowRouter, Query: query{Version: 5}, HTTP: 410,
-			Answer: answer{Status: "refused", Reason: "version_gone", Version: new(int64(4))}}
+		x := &exchange{span: seconds(5, 7), Current: 5 * time.Second, Router: slowRouter, Query: query{Version: 5}, HTTP: 503,
+			Answer: answer{Status: "refused", Reason: "behind", Version: new(int64(4))}}
 		edit(r, x)
 		judge := &checker{record: r}
 		judge.checkRetry(x, newTimes(r))

@@ -2,9 +2,7 @@ package known
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -16,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// These bugs show only while a change is on its way to a router, and a busy machine may miss that time.
+// This bug shows only while a change is on its way to a router, and a busy machine may miss that time.
 
 // withSlowRouter starts a cluster whose router has a slow link. The function that it returns begins a change
 // that takes seconds to cross the link, and gives a version that has it, as soon as the store does.
@@ -72,20 +70,4 @@ func TestASlowRouterReadsNoReplicaThatTheStoreHasTakenOfflineForLag(t *testing.T
 		read = a.Progress <= stalled
 	}
 	testkit.IntermittentBug(t, "a replica is read past max_lag until the version that takes it offline reaches the router", read)
-}
-
-func TestASlowRouterTakesNoVersionThatIsOnItsWayForGone(t *testing.T) {
-	c, clog := withSlowRouter(t)
-	clustertest.Apply(t, c, add(client.Segment{Table: "t", Name: "s"}))
-	retry := client.RouteQuery{Query: client.Query{Table: "t"}, Version: new(clog())}
-	var gone bool
-	clustertest.Eventually(t, clustertest.Patience, func() error {
-		_, err := c.Router(0).Route(t.Context(), retry)
-		if no, ok := errors.AsType[*client.Error](err); ok && no.StatusCode == http.StatusGone {
-			gone = true
-			return nil
-		}
-		return err
-	})
-	testkit.IntermittentBug(t, "a retry gets 410 for a version that has yet to reach a slow router", gone)
 }
