@@ -6,10 +6,13 @@
 
 **Cause.** Only the writers' wait kept such a router from answering without their changes, so it could have no limit.
 
-**Fix.** With [the lease](no-hold-after-one-way-cut.md), a router that writers pass by holds its queries. So they stop waiting for one that has for 30 s neither reached a version nor said that the log or a
+**Fix.** With [the lease](no-hold-after-one-way-cut.md), a router that writers pass by holds its queries. So they stop waiting for one that has for 30 s neither reached a version nor said that it is busy, or that the log or a
 checkpoint is arriving. That is how they treat one that is paused. A router that is only slow is still waited for, since the promise is that it reflects the change, and not only that it is never wrong.
 So is one of an earlier release, which has no lease.
 
 **Test.** `TestWritersWaitForASlowFollowerButNotForEverForAStuckOne` in `hub`.
 
-**Cost.** A router that needs over 30 s to apply one delta is passed by too. It is holding its queries by then in any case.
+**What failed.** At first a busy loop counted as stuck. That passed by a router which needs over 30 s for one delta, though writers are promised to wait for a slow CPU.
+The loop's only way to block was its log, which has a queue. So a loop that is busy is working.
+
+**Cost.** A router whose transfers fail for 30 s, or that waits so long for its turn, holds its queries while writers go on.

@@ -26,8 +26,8 @@ func TestWritersWaitForASlowFollowerButNotForEverForAStuckOne(t *testing.T) {
 	}{
 		"receives slowly":           {&receiving, true, watched},
 		"asks and gets nowhere":     {&behind, true, 30 * time.Second},
-		"has a loop that is stuck":  {&feedwire.Busy{}, true, 30 * time.Second},
-		"would answer on old state": {&feedwire.Busy{}, false, watched},
+		"applies one change slowly": {&feedwire.Busy{}, true, watched},
+		"would answer on old state": {&behind, false, watched},
 	} {
 		h, now := hub.New(history.New(log.Position, log.Snapshot)), bootclock.Instant(1)
 		h.Tick(now)
