@@ -13,10 +13,17 @@ import (
 // Answers queue behind deltas. A slow follower that reaches only one or two members may have
 // a backlog on every session, and its lease would end though writers are waiting for it. So
 // it opens a second session, an aside, to a member that is sending one. That takes no deltas,
-// and only brings surveys, or the word that the member has no quorum.
+// and only brings answers. An aside also shows whether a member whose session has fallen
+// silent is still in reach, and leaves that session whatever is on its way.
 
-// askAside passes on a question, unless the aside has yet to take the last.
+// askAside passes on a question that the member's session may not get answered,
+// unless the aside has yet to take the last.
 func (l *loop) askAside(i int, ask feedwire.Ask) {
+	if l.machine.Doubts(i) {
+		ask.Hears = nil // The members that were prompt have fallen silent since.
+	} else if !l.machine.SendsLog(i) {
+		return
+	}
 	ask.Source = false // The member counts transfers by session.
 	select {
 	case l.asides[i] <- ask:
