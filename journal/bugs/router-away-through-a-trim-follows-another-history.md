@@ -21,7 +21,20 @@ and until then the router counts no proof from it.
 
 **Cost.** About 130 bytes in etcd for each election, kept for good. About 12 bytes in each question, and in each answer while versions change. A router that returns after a trim may wait 0.4 s longer for its proof.
 
-**What remains.** The mark trails the floor by about half a second, as the floor file trails what is served. If a router's last half second is all that the store lost, and it stays away until after the trim, it follows.
-So does one whose floor was written by an earlier release, or whose store went back and on under one.
-Refusing whenever a stint begins between the mark and the floor would close the first case. But an election just before a router went away looks the same, and that router would then refuse a sound store
-until an operator deleted its files. `TestAFollowerWhoseMarkIsFromBeforeALossFollowsNoOtherHistoryAfterATrim` shows the case, and is expected to fail.
+## The versions between the mark and the floor
+
+The mark trails the floor by about half a second. If those versions were all that the store lost, the mark still agreed, and the router followed.
+
+Refusing whenever a stint begins between the two would close that. But an election just before a router went away looks the same, and that router would refuse a sound store
+until an operator deleted its files. The router cannot compare the stint's first hash either, since a batch brings only its last.
+
+**Fix.** Such a floor is always near the start of a stint. So each of a stint's first 4,096 versions has 4 bytes of its hash written for good, in the transaction that appends it, and a member
+compares the floor with that. If the floor is further in, and the mark is still from before the stint, the router refuses.
+
+**Tests.** `TestAFollowerWhoseMarkIsFromBeforeALossFollowsNoOtherHistoryAfterATrim` and `TestAFollowerWhoseMarkIsFromBeforeAnElectionFollowsItsOwnHistoryAfterATrim` in `feed`,
+and `TestTheLogTellsItsOwnPositionsFromOthersWhereAStintOpens` in `changelog`.
+
+**Cost.** Up to 64 keys and about 30 kB in etcd for each election, kept for good, and a third key in each append meanwhile. Each member reads the last stint's five times a second.
+A router refuses a sound store if it passes an election and 4,096 more versions within half a second, goes away at once, and stays away until a trim. Deleting its two files ends that.
+
+**What remains.** A router with no mark follows after a trim: one in its first half second with a store or an epoch, or whose floor was written by an earlier release. So does one whose store went back and on under an earlier release.

@@ -23,11 +23,12 @@ type Store struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	mu      sync.Mutex
-	log     Log
-	epoch   uint64
-	stints  []logentry.Position
-	inStint bool // The next commit continues the last stint.
+	mu     sync.Mutex
+	log    Log
+	epoch  uint64
+	stints []logentry.Position
+	pages  []logentry.Page
+	stint  logentry.Stint // Zero if the next commit begins one.
 }
 
 // Member is one feed server of a Store.
@@ -87,16 +88,26 @@ func (s *Store) Commit(build func(*Log) *placement.Delta) placement.Version {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	entry := s.log.Append(build(&s.log))
-	if !s.inStint {
-		s.stints = append(s.stints, entry.Position())
-		s.inStint = true
-	}
+	s.record(entry)
 	for _, m := range s.Members {
 		if err := m.History.Publish([]logentry.Entry{entry}, s.log.Snapshot); err != nil {
 			panic(err)
 		}
 	}
 	return entry.Version
+}
+
+// record keeps what a real log does of an entry, for good.
+func (s *Store) record(entry logentry.Entry) {
+	stint, pageChanged := s.stint.Extend([]logentry.Entry{entry})
+	s.stint = stint
+	if stint.First == entry.Position() {
+		s.stints = append(s.stints, stint.First)
+	}
+	if pageChanged {
+		s.pages = slices.DeleteFunc(s.pages, func(p logentry.Page) bool { return p.First == stint.Page.First })
+		s.pages = append(s.pages, stint.Page)
+	}
 }
 
 // Put commits the named segments as one version.
@@ -117,7 +128,8 @@ func (s *Store) Reset(l Log) {
 	defer s.mu.Unlock()
 	s.log = l
 	s.stints = slices.DeleteFunc(s.stints, func(p logentry.Position) bool { return p.Version > l.Position.Version })
-	s.inStint = false
+	s.pages = slices.DeleteFunc(s.pages, func(p logentry.Page) bool { return p.First > l.Position.Version })
+	s.stint = logentry.Stint{}
 	for _, m := range s.Members {
 		if err := m.History.Reset(l.Position, nil, l.Snapshot); err != nil {
 			panic(err)
@@ -136,7 +148,14 @@ func (s *Store) Restore(l Log) {
 func (s *Store) readAncestry(context.Context, logentry.Ancestry) (logentry.Ancestry, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return logentry.Ancestry{Epoch: s.epoch, Through: s.log.Position.Version, Stints: slices.Clone(s.stints)}, nil
+	return logentry.Ancestry{Epoch: s.epoch, Through: s.log.Position.Version, Stints: slices.Clone(s.stints), Pages: slices.Clone(s.pages)}, nil
+}
+
+// Mark returns the mark of a version.
+func (s *Store) Mark(version uint64) logentry.Mark {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return (&logentry.Ancestry{Stints: s.stints}).Mark(version)
 }
 
 // Total adds up a counter over the members.

@@ -36,20 +36,20 @@ func (h *Hub) lineage(s *Session) feedwire.Lineage {
 	case errors.Is(err, history.ErrDiverged):
 		return feedwire.Forked
 	case errors.Is(err, history.ErrTrimmed):
-		return h.checkMark(s)
+		return h.checkMark(s, floor)
 	default:
 		return feedwire.Behind
 	}
 }
 
 // checkMark stands in for a hash that has been trimmed away.
-func (h *Hub) checkMark(s *Session) feedwire.Lineage {
+func (h *Hub) checkMark(s *Session, floor logentry.Position) feedwire.Lineage {
 	switch mark := s.report.Mark; {
 	case mark.Version == 0 || mark.Version < h.ancestry.Epoch:
 		return feedwire.Untold
-	case mark.Version > h.ancestry.Through || h.ancestryAt <= s.joinedAt: // The store may have gone back since that read.
+	case floor.Version > h.ancestry.Through || h.ancestryAt <= s.joinedAt: // The store may have gone back since that read.
 		return feedwire.Unchecked
-	case h.ancestry.Mark(mark.Version) != mark:
+	case !h.ancestry.Accepts(floor, mark):
 		return feedwire.Forked
 	}
 	return feedwire.Untold

@@ -27,7 +27,7 @@ const plausibleGroup = 128 << 20
 // It returns ErrConflict if the head is not after. With any other error they
 // may have been committed, or may be later: only the log can tell.
 //
-// A group costs etcd one transaction with two keys, however many entries it has.
+// A group costs etcd one transaction with two keys, however many entries it has. It has a third while its stint opens.
 func (l *Log) Append(ctx context.Context, after logentry.Position, entries []logentry.Entry) error {
 	if len(entries) == 0 {
 		return nil
@@ -53,11 +53,12 @@ func (l *Log) Append(ctx context.Context, after logentry.Position, entries []log
 		value = append([]byte{stagedGroup}, encode(b.blob)...)
 		conditions, ops = append(conditions, b.intact), append(ops, b.keep)
 	}
-	ops = append(ops, l.recordStint(after, entries[0])...)
+	stint, records := l.extendStint(entries)
+	ops = append(ops, records...)
 	if err := l.commit(ctx, conditions, append(ops, clientv3.OpPut(l.groupKey(head.Version), string(value)))...); err != nil {
 		return err
 	}
-	l.appended.Store(&head)
+	l.appended.Store(&stint)
 	return nil
 }
 
