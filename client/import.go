@@ -10,6 +10,16 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
+)
+
+const (
+	// PreferReceipt is the Prefer header of an import whose caller will confirm that it has heard the end.
+	PreferReceipt = "receipt"
+	// ReceiptHeader is in the reply to such an import. A request to import that sends it back is that confirmation.
+	ReceiptHeader = "Tidemark-Receipt"
+
+	receiptTimeout = 10 * time.Second
 )
 
 // ImportOptions says how to import a placement.
@@ -48,6 +58,7 @@ type ImportProgress struct {
 // Import sends a placement in JSON Lines, plain or gzipped, and returns the
 // last progress line. The store checks all of it before it changes anything,
 // then commits only what differs, so an interrupted import can be run again.
+// Until a run returns no error, one that would undo what writers have done since the first needs Force.
 func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions) (ImportProgress, error) {
 	var last ImportProgress
 	base, err := s.readyMember(ctx)
@@ -64,6 +75,7 @@ func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions
 		return last, err
 	}
 	req.Header.Set("Content-Type", "application/x-ndjson")
+	req.Header.Set("Prefer", PreferReceipt)
 	resp, err := do(s.client(), req)
 	if err != nil {
 		return last, err
@@ -80,7 +92,28 @@ func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions
 			o.Progress(last)
 		}
 	}
+	if receipt := resp.Header.Get(ReceiptHeader); receipt != "" {
+		s.confirm(ctx, receipt)
+	}
 	return last, nil
+}
+
+// confirm tells the store that an import's end was heard. If it cannot, the file's next run only counts as a retry.
+func (s *Store) confirm(ctx context.Context, receipt string) {
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	resp, err := s.retry(ctx, func(ctx context.Context, base string) (*http.Response, error) {
+		// A member of release a98e576 takes it for an empty file, and only checks that.
+		req, err := newRequest(ctx, http.MethodPost, base, "/v1/import?dry_run=true", nil)
+		if err != nil {
+			return nil, err
+		}
+		req.Header.Set(ReceiptHeader, receipt)
+		return do(s.client(), req)
+	})
+	if err == nil {
+		_ = resp.Body.Close()
+	}
 }
 
 // readyMember finds a member for a request that is too long to repeat.

@@ -168,7 +168,7 @@ func (im *pinotImport) check(ctx context.Context) (client.ImportProgress, error)
 			if err == nil && s.Partition != nil && int(*s.Partition) >= count {
 				s.Partition = nil
 			}
-			return out.Encode(s)
+			return out.Encode(stated(s))
 		}))
 	}()
 	o := im.options

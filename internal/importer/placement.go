@@ -69,13 +69,21 @@ func (p *placement) writeLines(w io.Writer) error {
 	enc := json.NewEncoder(out)
 	err := p.readView(func(s client.Segment, line int) error {
 		p.lines = append(p.lines, line)
-		return enc.Encode(s)
+		return enc.Encode(stated(s))
 	})
 	if err != nil {
 		return err
 	}
 	return out.Flush()
 }
+
+// statedLine is a line whose offline replicas are meant to take no queries.
+type statedLine struct {
+	client.Segment
+	SwitchedOff bool `json:"switched_off,omitempty"`
+}
+
+func stated(s client.Segment) statedLine { return statedLine{s, len(s.Offline) > 0} }
 
 func (p *placement) readView(emit func(client.Segment, int) error) (err error) {
 	p.tables, err = pinot.ReadView(p.File, p.pinot, emit)

@@ -45,10 +45,11 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 
 	newer := append(slices.Clone(segments[2:]), segment("t", "new", 1, "far-away"))
 	newer[0].Rows, newer[1].Replicas, newer[1].Offline = 7, []string{server(0)}, []string{server(1)}
+	stated := strings.Replace(jsonLines(newer).String(), `"offline"`, `"switched_off":true,"offline"`, 1)
 	counts := client.ImportProgress{Lines: n - 1, Added: 1, Changed: 2, Unchanged: n - 4, Removed: 2, Servers: 1}
-	f.same("version after a dry run", run(jsonLines(newer), client.ImportOptions{External: true, Prune: true, DryRun: true}, counts), repeated)
+	f.same("version after a dry run", run(strings.NewReader(stated), client.ImportOptions{External: true, Prune: true, DryRun: true}, counts), repeated)
 	counts.Removed, counts.Committed = 0, 3
-	run(jsonLines(newer), client.ImportOptions{External: true}, counts)
+	run(strings.NewReader(stated), client.ImportOptions{External: true}, counts)
 	f.same("segments without prune", len(f.head()), n+2)
 	run(jsonLines(newer), client.ImportOptions{Prune: true}, client.ImportProgress{Lines: n - 1, Unchanged: n - 1, Removed: 2, Committed: 2})
 	f.same("placement", f.head(), listingOf(append(newer, other)...))

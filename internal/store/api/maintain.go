@@ -23,6 +23,7 @@ const maxRequest = 64 << 10 // Bytes in a drain or revert request.
 func (a *API) memberFor(c call) bulk.Member {
 	return bulk.Member{
 		History: a.History,
+		Log:     a.Log,
 		Sync:    func(ctx context.Context) error { return a.sync(ctx, budgetTimeout) },
 		Write: func(ctx context.Context, part intake.Part) (uint64, error) {
 			return a.Intake.WritePart(ctx, part, c.from)
@@ -59,6 +60,12 @@ func (a *API) importPlacement(c call) error {
 	if err != nil {
 		return err
 	}
+	if receipt := c.Request.Header.Get(client.ReceiptHeader); receipt != "" {
+		if err := a.memberFor(c).CloseImport(c.Context(), receipt); err != nil {
+			return err
+		}
+		return c.reply(client.ImportProgress{Done: true})
+	}
 	turn, cancel := context.WithTimeout(c.Context(), budgetTimeout)
 	defer cancel()
 	if a.imports.Acquire(turn, 1) != nil {
@@ -75,13 +82,24 @@ func (a *API) importPlacement(c call) error {
 	}
 	defer im.Close()
 	_ = control.SetReadDeadline(time.Time{})
+	receipt, err := im.Open(c.Context())
+	if err != nil {
+		return err
+	}
+	confirms := c.Request.Header.Get("Prefer") == client.PreferReceipt
+	if confirms && receipt != "" {
+		c.ResponseWriter.Header().Set(client.ReceiptHeader, receipt)
+	}
 	checked := time.Now()
 	return c.stream(im.Version(), func(out *stream) error {
+		heard := false
 		last := im.Commit(c.Context(), func(p client.ImportProgress) {
-			if out.value(p) == nil {
-				_ = out.send() // If the client has gone, so has the context.
-			}
+			heard = c.Context().Err() == nil && out.value(p) == nil && out.send() == nil
 		})
+		// All that is known of a caller that will not confirm is that it was still there for the last line.
+		if last.Done && receipt != "" && !confirms && heard {
+			_ = a.memberFor(c).CloseImport(context.WithoutCancel(c.Context()), receipt) // Left open, it only guards the next run.
+		}
 		a.Logger.Info("imported", "counts", fmt.Sprintf("%+v", last), "check", checked.Sub(began), "commit", time.Since(checked),
 			"writer", c.from.Writer, "request_id", c.from.RequestID)
 		return nil

@@ -72,12 +72,16 @@ func (a *API) placement(c call) error {
 				continue
 			}
 			settings := ops.ReadingSettings(t.Settings())
+			left := t.Len()
 			for s := range t.All() {
 				if exports {
 					lines.WriteExported(&out.Writer, t.Name(), s, name, settings)
 					settings = nil // Only a table's first line has them.
 				} else {
 					lines.WriteSegment(&out.Writer, t.Name(), &s, name)
+				}
+				if left--; left > 0 {
+					lines.MarkMoreFollow(&out.Writer)
 				}
 				if err := out.endLine(); err != nil {
 					return err

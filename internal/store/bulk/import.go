@@ -36,7 +36,8 @@ type Import struct {
 	// following has the segments, in these tables, whose servers the lines that replace them keep.
 	following       idset.Set
 	followingTables map[string]bool
-	work            string
+	work, file      string // Names for its stage, and for its record while it is open.
+	resumes         bool   // A stage.
 }
 
 // swaps reports whether the import's data may take the place of other data. To commit

@@ -23,7 +23,7 @@ import (
 // with the head, the file would undo that.
 
 var errCannotResume = refusal.New(refusal.Trimmed, "an import of this file was interrupted, and the log no longer shows what other writers have "+
-	"done since it began, so nothing was changed. Once what it staged has been discarded, the file is taken for a new import, which would undo that")
+	"done since it began, so nothing was changed. Once what it staged has been discarded, force has the file taken for a new import, which would undo that")
 
 // fingerprint is a hash of a file's lines.
 type fingerprint uint64
@@ -47,6 +47,7 @@ func (m Member) Import(ctx context.Context, file io.Reader, options client.Impor
 		}
 	}()
 	go job.Follow(ctx)
+	resumes := false
 	if interrupted := stagedImports(head); len(interrupted) > 0 {
 		// Only the whole file shows whether it is one of these, so it is read twice.
 		saved, lines, err := save(file, dir)
@@ -55,7 +56,8 @@ func (m Member) Import(ctx context.Context, file io.Reader, options client.Impor
 		}
 		defer saved.Close()
 		file = saved
-		if name, resumes := interrupted[lines.work(options)]; resumes {
+		var name premise.Job
+		if name, resumes = interrupted[lines.work(options)]; resumes {
 			since, known := name.Since()
 			if !known {
 				return nil, errCannotResume
@@ -68,7 +70,11 @@ func (m Member) Import(ctx context.Context, file io.Reader, options client.Impor
 			}
 		}
 	}
-	return check(job, file, base, head, options, dir)
+	im, err := check(job, file, base, head, options, dir)
+	if err == nil {
+		im.resumes = resumes
+	}
+	return im, err
 }
 
 // stagedImports returns the imports that have a stage, by their work.

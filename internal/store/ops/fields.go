@@ -42,6 +42,7 @@ const (
 	fURI
 	fBytes
 	fGrowing
+	fSwitchedOff
 
 	lineOptional = fStart | fEnd | fPartition | fRows | fReplicas | fOffline | fContent | fURI | fBytes | fGrowing
 )
@@ -49,6 +50,7 @@ const (
 var fieldNames = [...]string{
 	"op", "table", "segment", "start", "end", "partition", "rows", "replicas", "offline",
 	"from", "to", "drop", "add", "server", "state", "address", "zone", "tier", "settings", "content", "uri", "bytes", "growing",
+	"switched_off",
 }
 
 func fieldNamed(key []byte) fieldSet {
@@ -137,6 +139,8 @@ func (p *Parser) readField(f *fields, field fieldSet) (err error) {
 		f.Bytes, err = p.integer(0, math.MaxInt64)
 	case fGrowing:
 		f.Growing, err = strictjson.Bool(&p.dec)
+	case fSwitchedOff:
+		f.SwitchedOff, err = strictjson.Bool(&p.dec)
 	case fContent:
 		f.Content, err = p.text()
 	case fURI:

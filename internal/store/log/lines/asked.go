@@ -18,11 +18,15 @@ func Asked(table string, s placement.Segment, name Names) client.Segment {
 }
 
 // WriteExported writes the JSON of [Asked], with the table's settings if any are given.
+// It says that its offline replicas were switched off, which an import does not take for granted.
 func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, settings placement.Attrs) {
 	if len(s.Offline) > len(s.Disabled) {
 		s = asked(s)
 	}
 	WriteSegment(w, table, &s, name)
+	if len(s.Offline) > 0 {
+		w.Buf = append(w.Buf[:len(w.Buf)-len("}")], `,"switched_off":true}`...)
+	}
 	if len(settings) > 0 {
 		encoded, _ := json.Marshal(settings) // Strings always encode.
 		w.Buf = fmt.Appendf(w.Buf[:len(w.Buf)-len("}")], `,"settings":%s}`, encoded)

@@ -1,0 +1,123 @@
+package bulk
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/store/log/changelog"
+	"github.com/tidemark/tidemark/internal/store/log/history"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/write/premise"
+)
+
+// An import is open from when its file has been checked until its caller has heard that it is done.
+// Meanwhile a run of the same file is a retry, and must undo nothing that writers have done since
+// the first. Neither a stage nor a version can show that: the first run may have left none, or
+// have committed everything and lost only its reply. So open imports have a record in etcd.
+
+const (
+	// recordTimeout outlasts an election.
+	recordTimeout = 10 * time.Second
+	recordTry     = 2 * time.Second
+)
+
+// file names the record. It leaves force out, so that a forced run can close an import that had none.
+func (f fingerprint) file(options client.ImportOptions) string {
+	return f.work(client.ImportOptions{Prune: options.Prune})
+}
+
+// Open must come before [Import.Commit]. It refuses a retry that would undo a writer, and otherwise
+// returns the receipt for [Member.CloseImport]. A dry run has none.
+func (im *Import) Open(ctx context.Context) (receipt string, _ error) {
+	if im.counts.DryRun {
+		return "", nil
+	}
+	log := im.job.Log
+	var earlier changelog.OpenImport
+	err := persist(ctx, func(ctx context.Context) (err error) {
+		earlier, err = log.OpenImport(ctx, im.file)
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	open := changelog.OpenImport{Job: string(im.job.name), Run: rand.Text(), Forced: im.force}
+	var refused error
+	// Force that was given before anyone knew of the writer does not overrule it.
+	if overrules := im.force && !earlier.Forced; earlier.Job != "" && !overrules && !im.resumes {
+		open.Job = earlier.Job
+		if refused = im.retry(ctx, premise.Job(earlier.Job)); refusal.Is(refused, refusal.NeedsForce) {
+			open.Forced = false
+		} else if refused != nil {
+			return "", refused
+		}
+	}
+	if err := persist(ctx, func(ctx context.Context) error { return log.SaveImport(ctx, im.file, open) }); err != nil {
+		return "", err
+	}
+	return im.file + "." + open.Run, refused
+}
+
+// retry makes the import part of an earlier job, if writers have changed nothing since that it would set.
+func (im *Import) retry(ctx context.Context, name premise.Job) error {
+	if im.data.lines+im.moves.lines+im.strictMoves.lines == 0 {
+		return nil
+	}
+	const advice = "Nothing was changed. Make the file again, from the data as it is now, or give force to set the tables as the file has them"
+	since, _ := name.Since()
+	job := im.job.Start(name, since)
+	im.job.Close()
+	im.job = job
+	if _, err := job.later.Read(); errors.Is(err, history.ErrTrimmed) || errors.Is(err, history.ErrAhead) {
+		return refusal.New(refusal.NeedsForce, "an import of this file was not seen to finish, and the log no longer shows "+
+			"what writers have done since, which this one could undo. %s", advice)
+	} else if err != nil {
+		return err
+	}
+	for _, s := range []*spool{im.data, im.moves, im.strictMoves} {
+		err := s.replay(func(op []byte) error {
+			if subject := subjectOf(op); job.later.Has(subject) {
+				return refusal.New(refusal.NeedsForce, "an import of this file was not seen to finish, and a writer has since changed %v, "+
+					"which this one would undo. %s", subject, advice)
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	go job.Follow(ctx)
+	return nil
+}
+
+// CloseImport records that a caller has heard its import end. The file's next run is a new import.
+func (m Member) CloseImport(ctx context.Context, receipt string) error {
+	file, run, _ := strings.Cut(receipt, ".")
+	if run == "" {
+		return refusal.New(refusal.Malformed, "%.100q is not an import's receipt", receipt)
+	}
+	return persist(ctx, func(ctx context.Context) error { return m.Log.CloseImport(ctx, file, run) })
+}
+
+// persist repeats a call to etcd through a change of leader.
+func persist(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	for {
+		try, cancel := context.WithTimeout(ctx, recordTry)
+		err := call(try)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if !backoff.Sleep(ctx, 100*time.Millisecond) {
+			return refusal.From(fmt.Errorf("the record of open imports is out of reach: %w", err), refusal.Unavailable)
+		}
+	}
+}
