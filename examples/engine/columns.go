@@ -99,7 +99,7 @@ func unite(parts []part) string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(kinds)) {
 		if !widens(kinds[name]) {
-			why := fmt.Sprintf("column %q is %s in different segments, and no type holds all their values", name, strings.Join(kinds[name], " and "))
+			why := fmt.Sprintf("column %q is %s in different segments, and no type keeps all their values as they are", name, strings.Join(kinds[name], " and "))
 			refusals = append(refusals, fmt.Sprintf("CASE WHEN %s IS NULL THEN %[1]s ELSE error(%s) END AS %[1]s", quote(name, `"`), quote(why, `'`)))
 		}
 	}
@@ -113,13 +113,11 @@ func replacing(columns []string, rows string) string {
 	return "SELECT * REPLACE (" + strings.Join(columns, ", ") + ") FROM (" + rows + ")"
 }
 
-// widens reports whether the type that DuckDB gives to a mix of these holds all their values.
+// widens reports whether the type that DuckDB gives to a mix of these keeps all their values as they are.
+// A DOUBLE holds a small integer, but as text that is then 10.0, and not 10.
 func widens(kinds []string) bool {
-	within := func(more ...string) bool {
-		family := append(more, "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER")
-		return !slices.ContainsFunc(kinds, func(kind string) bool { return !slices.Contains(family, kind) })
-	}
-	return len(kinds) == 1 || within("BIGINT", "UBIGINT") || within("DOUBLE")
+	integers := []string{"TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"}
+	return len(kinds) == 1 || !slices.ContainsFunc(kinds, func(kind string) bool { return !slices.Contains(integers, kind) })
 }
 
 // foldCase spells a name as DuckDB compares it, which folds only ASCII.

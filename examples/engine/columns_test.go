@@ -61,3 +61,16 @@ func TestAColumnOfOtherServersSegmentsIsNull(t *testing.T) {
 	}
 	t.Log("expected failure: a server refuses a column that only other servers' segments have")
 }
+
+func TestAnIntegersTextDoesNotDependOnItsServersOtherSegments(t *testing.T) {
+	e, _ := start(t)
+	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, 10::INTEGER AS price`)))
+	must(t, load(t, e, 4, parquet(t, `SELECT 2 AS time, 0.25::DOUBLE AS price`)))
+	const statement = `SELECT price::VARCHAR s FROM t WHERE time = 1`
+	if got, err := ask(t.Context(), e, statement, 3); err != nil || string(got.Body) != `[{"s":"10"}]` {
+		t.Fatalf("alone: got %s, %v", got.Body, err)
+	}
+	if got, err := ask(t.Context(), e, statement, 3, 4); !rejected(err) {
+		t.Errorf("beside a DOUBLE: got %s, %v", got.Body, err)
+	}
+}

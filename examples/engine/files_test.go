@@ -62,8 +62,8 @@ func TestOnlyAFileThatCanBeQueriedIsHeld(t *testing.T) {
 func TestAnAnswerDoesNotDependOnWhichFileComesFirst(t *testing.T) {
 	e, _ := start(t)
 	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, 10 AS price`)))
-	must(t, load(t, e, 4, parquet(t, `SELECT 2 AS time, 0.25::DOUBLE AS price, 'x' AS note`)))
-	const want = `[{"time":1,"price":10.0,"note":null},{"time":2,"price":0.25,"note":"x"}]`
+	must(t, load(t, e, 4, parquet(t, `SELECT 2 AS time, 5000000000 AS price, 'x' AS note`)))
+	const want = `[{"time":1,"price":10,"note":null},{"time":2,"price":5000000000,"note":"x"}]`
 	for _, ids := range [][]uint64{{3, 4}, {4, 3}} {
 		if got, err := ask(t.Context(), e, `FROM t ORDER BY time`, ids...); err != nil || string(got.Body) != want {
 			t.Errorf("%v: got %s, %v", ids, got.Body, err)
@@ -98,5 +98,29 @@ func TestSQLLearnsNothingOfOtherTables(t *testing.T) {
 		if got, err := ask(t.Context(), e, strings.ReplaceAll(statement, "INNER", inner), 1); !rejected(err) {
 			t.Errorf("%s: got %.100s, %v", statement, got.Body, err)
 		}
+	}
+}
+
+func TestARowWithNoTimeIsNotLostAtABoundary(t *testing.T) {
+	e, _ := start(t)
+	must(t, load(t, e, 3, parquet(t, `SELECT unnest([1, NULL, 9]) AS time`)))
+	must(t, load(t, e, 4, parquet(t, `SELECT unnest([1, 9]) AS time`)))
+	count := func(id uint64, start, end int64) (string, error) {
+		got, err := e.query(t.Context(), &dataserver.Request{
+			Table: "t", IDs: []uint64{id}, Start: start, End: end, Payload: json.RawMessage(`{"sql":"SELECT count(*) n FROM t"}`),
+		})
+		return string(got.Body), err
+	}
+	// A router asks a hybrid table's halves for these two ranges.
+	for _, half := range [][2]int64{{math.MinInt64, 5}, {5, math.MaxInt64}} {
+		if got, err := count(3, half[0], half[1]); !rejected(err) {
+			t.Errorf("%v: got %s, %v", half, got, err)
+		}
+		if got, err := count(4, half[0], half[1]); err != nil || got != `[{"n":1}]` {
+			t.Errorf("%v, where each row has a time: got %s, %v", half, got, err)
+		}
+	}
+	if got, err := count(3, 0, 10); err != nil || got != `[{"n":2}]` {
+		t.Errorf("a closed range: got %s, %v", got, err)
 	}
 }

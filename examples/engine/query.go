@@ -55,16 +55,12 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 		return dataserver.Result{}, err
 	}
 	source, progress := e.source(r.IDs)
-	inRange := fmt.Sprintf("time >= %d AND time < %d", r.Start, r.End)
-	if r.Start == math.MinInt64 && r.End == math.MaxInt64 {
-		inRange = "true" // Even if a row's time is null.
-	}
 	var rows string
 	err = e.db.QueryRowContext(ctx, fmt.Sprintf(
 		`WITH this_table AS (FROM (%s) WHERE %s),
 		%s AS (FROM this_table)
 		SELECT coalesce(to_json(list(tidemark_row)), '[]')::VARCHAR FROM (%s`+"\n"+`) tidemark_row`,
-		source, inRange, quote(r.Table, `"`), statement)).Scan(&rows)
+		source, inRange(r.Start, r.End), quote(r.Table, `"`), statement)).Scan(&rows)
 	if err == nil || ctx.Err() != nil {
 		return dataserver.Result{Body: []byte(rows), Progress: progress}, err
 	}
@@ -80,6 +76,20 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 		err = dataserver.Reject(fault.Msg)
 	}
 	return dataserver.Result{}, err
+}
+
+// inRange returns the condition on a row's time. One that is null is in the range of all time, and in no closed one.
+// A range with one open side may be a hybrid table's half of all time. To leave the row out could then lose it,
+// and to take it could count it in both halves.
+func inRange(start, end int64) string {
+	within := fmt.Sprintf("time >= %d AND time < %d", start, end)
+	switch fromFirst, toLast := start == math.MinInt64, end == math.MaxInt64; {
+	case fromFirst && toLast:
+		return "true"
+	case fromFirst || toLast:
+		return `CASE WHEN time IS NULL THEN error('a row has no time, so it is on neither side of a boundary: give the query both a start and an end') ELSE ` + within + ` END`
+	}
+	return within
 }
 
 // source returns SQL for the rows of some replicas, and the least progress of those that are growing.
