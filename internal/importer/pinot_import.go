@@ -104,7 +104,7 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 
 // checkTables refuses files that leave a doubt, or that do not fit the store's tables.
 func (im *pinotImport) checkTables() error {
-	if err := pinot.CheckEvidence(im.tables, im.stored); err != nil && !im.TrustView {
+	if err := pinot.CheckEvidence(im.tables); err != nil && !im.TrustView {
 		return fmt.Errorf("%w; or give --trust-view to take the view as it stands", err)
 	}
 	for _, t := range im.tables {

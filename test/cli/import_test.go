@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -98,7 +99,7 @@ func pinotFiles(t *testing.T, lineage string, count int, segments ...string) []s
 	}
 	view := file(t, "view.json", `{"OFFLINE":{`+strings.Join(states, ",")+`}}`)
 	return []string{
-		view, "--table=t", "--ideal-state", view, "--lineage", file(t, "lineage.json", lineage),
+		view, "--table=t", "--ideal-state", view, "--lineage", file(t, "lineage.json", cmp.Or(lineage, noLineage)),
 		"--metadata", file(t, "zk.json", "{"+strings.Join(metadata, ",")+"}"),
 		"--table-config", file(t, "config.json", `{"tableName":"t","tableType":"OFFLINE",
 			"tableIndexConfig":{"segmentPartitionConfig":{"columnPartitionMap":{"id":{"functionName":"Modulo"}}}}}`),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -29,7 +30,7 @@ func TestALoneTableThatPinotEmptiedIsPruned(t *testing.T) {
 	_, sh := start(t, clustertest.Options{Stores: 1, Routers: 1})
 	command := func(states, metadata, lineage string, flags ...string) []string {
 		view := file(t, "view.json", `{"id":"t","mapFields":{`+states+`}}`)
-		return append([]string{"import", view, "--ideal-state", view, "--metadata", file(t, "zk.json", metadata), "--lineage", file(t, "lineage.json", lineage)}, flags...)
+		return append([]string{"import", view, "--ideal-state", view, "--metadata", file(t, "zk.json", metadata), "--lineage", file(t, "lineage.json", cmp.Or(lineage, noLineage))}, flags...)
 	}
 	const (
 		old, both = `"old":{"server-000":"ONLINE"}`, `"old":{"server-000":"ONLINE"},"new":{"server-000":"ONLINE"}`

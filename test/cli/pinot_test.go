@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -48,7 +49,7 @@ func importOf(t *testing.T, table string, halves map[string]half, flags ...strin
 			}
 			view[kind][name], metadata[name] = map[string]string{server(0): state}, fields
 		}
-		args = append(args, "--metadata", save(metadata), "--lineage", file(t, "lineage.json", h.lineage),
+		args = append(args, "--metadata", save(metadata), "--lineage", file(t, "lineage.json", cmp.Or(h.lineage, noLineage)),
 			"--table-config", file(t, "config.json", fmt.Sprintf(`{"tableName":%q,"tableType":%q%s}`, table, kind, h.config)))
 	}
 	return slices.Concat([]string{"import", save(view), "--ideal-state", save(view)}, args, flags)
@@ -72,7 +73,7 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 		view := func(more string) string {
 			return file(t, "view.json", `{"OFFLINE":{"h":{"server-000":"ONLINE"}},`+live+more+`}}`)
 		}
-		blank, history := file(t, "lineage.json", ""), file(t, "zk.json", `{"h":{"segment.total.docs":"5"}}`)
+		blank, history := file(t, "lineage.json", noLineage), file(t, "zk.json", `{"h":{"segment.total.docs":"5"}}`)
 		lineages := []string{"--table=blind", "--lineage", blank, "--lineage", blank}
 		whole := view(`,"b":{"server-000":"ONLINE"}`)
 		sh.fails("/tables/blind/idealstate", "import", whole, "--table=blind")
@@ -96,7 +97,7 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 			lineage:  `{"id":"blank_OFFLINE","listFields":{"1":["old","new","COMPLETED","1"]}}`,
 		}
 		sh.run(importOf(t, "blank", map[string]half{"OFFLINE": h})...)
-		h.lineage = ""
+		h.lineage = "\n"
 		sh.fails("/segments/blank/lineage", importOf(t, "blank", map[string]half{"OFFLINE": h})...)
 		sh.answers(1, "blank_OFFLINE")
 	})

@@ -20,7 +20,7 @@ func TestPinotsHybridTableIsJoined(t *testing.T) {
 
 	// Another import leaves the operator's boundary alone.
 	sh.run("table", "set", "clicks", "boundary=2027-01-04T00:00:00Z")
-	lineage, ideal := file(t, "lineage.json", ""), file(t, "ideal.json", strings.Replace(controllerReply, "ERROR", "ONLINE", 1))
+	lineage, ideal := file(t, "lineage.json", noLineage), file(t, "ideal.json", strings.Replace(controllerReply, "ERROR", "ONLINE", 1))
 	sh.run(append([]string{"import", view, "--prune", "--lineage", lineage, "--lineage", lineage, "--ideal-state", ideal}, args...)...)
 	contains(t, sh.run("query", "clicks", "--plan"), "Reads clicks_REALTIME from 2027-01-04T00:00:00Z to its end", "clicks__0__7")
 }
@@ -32,7 +32,7 @@ func TestAnImportedBoundaryIsPinotsAndNeedsNoTemporaryFolder(t *testing.T) {
 	const times = `"segment.time.unit":"MILLISECONDS","segment.start.time":"1388534400000","segment.end.time"`
 	metadata := file(t, "zk.json", `{"old":{`+times+`:"1388620800000"},"new":{`+times+`:"1388793600000","segment.realtime.status":"DONE"}}`)
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
-	lineage := file(t, "lineage.json", "")
+	lineage := file(t, "lineage.json", noLineage)
 	sh.run("import", view, "--table=t", "--metadata", metadata, "--lineage", lineage, "--lineage", lineage)
 	sh.run("table", "set", "t", "boundary_lag=1h")
 	contains(t, sh.run("query", "t", "--plan"), "Reads t_REALTIME from 2014-01-01T23:00:00")

@@ -1,26 +1,19 @@
 package pinot
 
-import (
-	"fmt"
-
-	"github.com/tidemark/tidemark/client"
-)
-
-// settingLineage is on a table for which Pinot has had a lineage, which it keeps as long as the table.
-const settingLineage = "x_pinot_has_lineage"
+import "fmt"
 
 // CheckEvidence refuses a table whose files cannot show which segments brokers query. Its
-// answers could lack rows or count them twice, and be complete. stored is as for [Join].
-func CheckEvidence(imported []Table, stored map[string]client.Table) error {
+// answers could lack rows or count them twice, and be complete.
+func CheckEvidence(imported []Table) error {
 	for _, t := range imported {
 		switch {
 		case !t.exhaustive:
 			return fmt.Errorf("a view lacks any segment whose servers are all down, and no file lists every segment of table %q: fetch %s", t.Name, idealStateRequest(t.Name))
-		case t.hasLineage:
+		case t.hasLineage, t.noLineage:
 		case !t.BlankLineage:
 			return fmt.Errorf("a view may have both sides of a replacement, and no file says which segments of table %q are replaced: fetch %s", t.Name, lineageRequest(t.Name))
-		case stored[t.Name].Settings[settingLineage] != "":
-			return fmt.Errorf("table %q had a lineage, so an empty one is left by a failed request: fetch %s", t.Name, lineageRequest(t.Name))
+		default:
+			return fmt.Errorf("an empty lineage may be left by a failed request, and only its headers can show that table %q has none: fetch %s", t.Name, lineageRequest(t.Name))
 		}
 	}
 	return nil

@@ -135,7 +135,7 @@ func (b *broker) checkLineageIsGiven() error {
 			return fmt.Errorf("segment %q was merged from others, whose rows would count twice if they are still online: fetch %s", t.merged, lineageRequest(t.Name))
 		case lineage.blanks > 0: // An empty file names no table, and stands for one.
 			lineage.blanks--
-			t.BlankLineage = true
+			t.BlankLineage, t.noLineage = lineage.doubtful, !lineage.doubtful
 		case b.Ideal != nil || b.Lineage != nil:
 			return fmt.Errorf("no file says which segments of table %q have been replaced: fetch %s, even if it is empty", t.Name, lineageRequest(t.Name))
 		}
@@ -197,11 +197,6 @@ func (b *broker) settings(t *table) map[string]string {
 	}
 	if strings.HasSuffix(t.Name, "_REALTIME") {
 		settings[settingStreamStart] = t.streamStart()
-	}
-	if t.hasLineage {
-		settings[settingLineage] = "true"
-	} else if t.BlankLineage {
-		settings[settingLineage] = ""
 	}
 
 	// Nothing shows that a stream's partition has only the keys of that number. And a

@@ -16,6 +16,8 @@ type Lineage struct {
 	// blanks counts empty files, which the controller sends for a table that has
 	// never replaced a segment.
 	blanks int
+	// doubtful is set if one of those may be left by a failed request instead.
+	doubtful bool
 }
 
 type replacement struct {
@@ -38,15 +40,20 @@ func (r replacement) sides() (queried, skipped []string) {
 }
 
 // Read adds the lineage in r: a reply of /segments/{table}/lineage, or records
-// as ZooKeeper stores them.
+// as ZooKeeper stores them. A reply may have its HTTP headers.
 func (l *Lineage) Read(r io.Reader) error {
 	if l.tables == nil {
 		l.tables = map[string][]replacement{}
 	}
 	d, before := newDecoder(r), len(l.tables)
-	err := d.documents(func() error { return l.record(d) })
+	empty, err := skipHeaders(d.in)
+	if err != nil {
+		return err
+	}
+	err = d.documents(func() error { return l.record(d) })
 	if err == nil && len(l.tables) == before {
 		l.blanks++
+		l.doubtful = l.doubtful || !empty
 	}
 	return err
 }
@@ -175,5 +182,5 @@ func lineageRequest(table string) string {
 	if strings.HasSuffix(table, "_REALTIME") {
 		tableType = "REALTIME"
 	}
-	return fmt.Sprintf("/segments/%s/lineage?type=%s from the controller, and give it with --lineage", rawName(table), tableType)
+	return fmt.Sprintf("/segments/%s/lineage?type=%s from the controller with curl -i, and give it with --lineage", rawName(table), tableType)
 }

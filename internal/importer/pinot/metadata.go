@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/go-faster/jx"
 
@@ -19,6 +20,7 @@ type Metadata struct {
 	PartitionColumn string
 
 	segments map[string]*entry
+	streams  streamSteps
 }
 
 type entry struct {
@@ -86,7 +88,17 @@ func (m *Metadata) add(name string, fields map[string]string) error {
 		return fmt.Errorf("segment %q: %w", name, err)
 	}
 	m.segments[name] = &entry{facts: f}
+	if table, streamed := streamTable(name); streamed && f.guessedAt != 0 {
+		m.streams.add(table, f.timeSpan)
+	}
 	return nil
+}
+
+// streamTable returns the table in the name of a segment that came from a stream.
+func streamTable(name string) (table string, streamed bool) {
+	_, _, streamed = splitRealtimeName(name)
+	table, _, _ = strings.Cut(name, "__")
+	return table, streamed
 }
 
 // describe fills in what is known of s, and reports whether s has no rows. What
@@ -116,8 +128,12 @@ func (m *Metadata) describe(t *table, s *client.Segment, growing bool) (empty bo
 	if !growing {
 		s.Content, s.URI = e.crc, e.url
 		if e.start < e.end {
-			s.Start, s.End = &e.start, &e.end
-			t.end, t.sureEnd = max(t.end, e.end), max(t.sureEnd, e.sureEnd)
+			end := e.end
+			if table, streamed := streamTable(s.Name); streamed && e.guessedAt != 0 {
+				end = max(end, e.guessedAt+m.streams.step(table))
+			}
+			s.Start, s.End = &e.start, &end
+			t.end, t.sureEnd = max(t.end, end), max(t.sureEnd, e.sureEnd)
 		}
 	}
 

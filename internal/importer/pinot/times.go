@@ -34,6 +34,8 @@ type timeSpan struct {
 	// sureEnd is an end that rests on no guess. Pruning needs an end that is never
 	// too early, and a hybrid table's boundary one that is never too late.
 	sureEnd int64
+	// guessedAt is the last value if nothing shows the step that end adds to it, and otherwise 0.
+	guessedAt int64
 }
 
 // timeRange converts Pinot's first and last values, both included, to milliseconds.
@@ -65,7 +67,7 @@ func timeRange(first, last int64, fields map[string]string) (timeSpan, error) {
 	start, end := first/divide*multiply, last/divide*multiply
 
 	step := max(multiply, units[fields["timeUnit"]].Milliseconds())
-	sure := step
+	sure, guessedAt := step, int64(0)
 	if raw := fields["segment.end.time.raw"]; raw != "" {
 		longest, shortest := stepOfRaw(raw, end)
 		if longest == 0 {
@@ -73,12 +75,12 @@ func timeRange(first, last int64, fields map[string]string) (timeSpan, error) {
 		}
 		step, sure = max(step, longest), max(sure, shortest)
 	} else if unit == time.Millisecond && step == 1 && end >= earliest {
-		step = roundestStep(start, end)
+		step, guessedAt = roundestStep(start, end), end
 	}
 	if sure > day { // Pinot goes back a day from the last value, however long its step.
 		sure = 1
 	}
-	return timeSpan{start, end + step, end + sure}, nil
+	return timeSpan{start, end + step, end + sure, guessedAt}, nil
 }
 
 // stepOfRaw finds bounds on the time column's step, from one of its values and

@@ -41,8 +41,9 @@ type Table struct {
 	Settings map[string]string
 	// Skipped has each segment that the lineage names, and whether brokers skip it.
 	Skipped map[string]bool
-	// BlankLineage says that an empty file stood for its lineage.
-	BlankLineage bool
+	// BlankLineage says that an empty file stood for its lineage, and nothing shows that the request succeeded.
+	// noLineage says that the controller has none for it.
+	BlankLineage, noLineage bool
 	// OptionsLost says that no file gives the options of its partition function, so none is set.
 	OptionsLost bool
 	// MayUpsert says that it is a real-time table with a choice of replicas, and no config was given.

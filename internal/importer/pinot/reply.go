@@ -1,0 +1,29 @@
+package pinot
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net/textproto"
+	"strings"
+)
+
+// skipHeaders reads past the HTTP headers that `curl -i` saves, if a file has any. It refuses
+// those of a failure, and reports whether they say that the request succeeded with no body.
+func skipHeaders(in *bufio.Reader) (empty bool, _ error) {
+	const protocol = "HTTP/"
+	text, status := textproto.NewReader(in), ""
+	// A proxy or a redirect adds a block of its own before the controller's.
+	for start, _ := in.Peek(len(protocol)); string(start) == protocol; start, _ = in.Peek(len(protocol)) {
+		status, _ = text.ReadLine() // The next read meets any error.
+		header, err := text.ReadMIMEHeader()
+		if err != nil {
+			return false, errors.New("its HTTP headers are cut short or damaged")
+		}
+		empty = header.Get("Content-Length") == "0"
+	}
+	if words := strings.Fields(status); status != "" && (len(words) < 2 || words[1] != "200") {
+		return false, fmt.Errorf("the request failed: %.100q", status)
+	}
+	return empty, nil
+}
