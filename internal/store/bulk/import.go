@@ -31,6 +31,7 @@ type Import struct {
 	// but for those in strict tables, which may need widenings first.
 	data, moves, strictMoves, widenings *spool
 	tables                              map[string]bool
+	renumbered                          map[string]bool            // The tables in which moves change a partition.
 	takes, gives                        bool                       // Data.
 	settings                            map[string]placement.Attrs // That the file gives tables.
 	// following has the segments, in these tables, whose servers the lines that replace them keep.

@@ -19,10 +19,10 @@ import (
 // schemes. A table that did not know those would skip them in queries by key.
 
 // formerFor returns the partition_former that a table with the settings of now needs for segments
-// from then. It is worth setting even to what it is, which brings it under the change's if_version.
+// from then, even if it has no scheme yet. It is worth setting even to what it is, which brings it under the change's if_version.
 func formerFor(now, then placement.Attrs) (former string, matters bool) {
 	earlier := layoutOf(then)
-	if layoutOf(now).Count == 0 || earlier.Count == 0 {
+	if earlier.Count == 0 {
 		return "", false
 	}
 	return formerWith(now, append(earlier.Former, earlier.Scheme)), true
@@ -79,10 +79,10 @@ func (c *checker) noteSettings(table string, settings placement.Attrs) error {
 }
 
 // checkSettings refuses to add segments to a table that lacks a setting without which they would be misread.
-func (c *checker) checkSettings() error {
-	for _, name := range sortedKeys(c.settings) {
-		table, wanted := c.head.Table(name), c.settings[name]
-		if table == nil || !c.tables[name] || c.options.Force {
+func (im *Import) checkSettings(head *placement.Snapshot) error {
+	for _, name := range sortedKeys(im.settings) {
+		table, wanted := head.Table(name), im.settings[name]
+		if table == nil || !im.tables[name] || im.force || im.job.later.Has(premise.Table(name)) {
 			continue
 		}
 		var lacks string
@@ -113,11 +113,11 @@ func suited(head *placement.Snapshot, settings placement.Attrs) placement.Attrs 
 	return settings
 }
 
-// settingOps returns the ops that go with an import's data. A table that the import makes takes
+// settingOps returns the ops that go with an import's segments in some tables. A table that the import makes takes
 // the file's settings. One that exists keeps its own, and learns of the file's partition schemes.
-func (im *Import) settingOps(head *placement.Snapshot) (ops [][]byte) {
+func (im *Import) settingOps(head *placement.Snapshot, tables map[string]bool) (ops [][]byte) {
 	for _, name := range sortedKeys(im.settings) {
-		if !im.tables[name] || im.job.later.Has(premise.Table(name)) {
+		if !tables[name] || im.job.later.Has(premise.Table(name)) {
 			continue
 		}
 		if table := head.Table(name); table == nil {

@@ -10,7 +10,7 @@ import (
 // generation too, so that a switch undoes no other writer's change.
 //
 // Where a job has staged other data under a name, or none, a change of replicas is
-// not carried over. A change of data is, and displaces what was staged.
+// not carried over. A change of data, or of what is said of it, is, and displaces what was staged.
 func Mirror(head *placement.Snapshot, d *placement.Delta) *placement.Delta {
 	var mirrored []placement.TableDelta
 	for i := range d.Tables {
@@ -67,8 +67,7 @@ func mirror(table, staged *placement.Table, td *placement.TableDelta) placement.
 			_, taken := staged.Lookup(s.Name)
 			displaces = displaces || taken
 		case staged.Has(&old):
-		case old.ID == s.ID:
-			displaces = displaces || !SameDescription(&old, &s)
+		case old.ID == s.ID && SameDescription(&old, &s):
 			continue
 		default:
 			displaces = true

@@ -3,17 +3,14 @@ package store_test
 import (
 	"context"
 	"slices"
-	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// The import ends if it wins a single round, so the bug does not show on every run.
 func TestALargeImportOfLinesWithNoServersOutlastsMoves(t *testing.T) {
 	f := start(t, clustertest.Options{Servers: 1})
 	f.apply(declare("x"), declare("y"))
@@ -39,9 +36,10 @@ func TestALargeImportOfLinesWithNoServersOutlastsMoves(t *testing.T) {
 	_, err := f.Store().Import(f.ctx, jsonLines(file), client.ImportOptions{})
 	stop()
 	f.must(movers.Wait())
-	if err != nil && !strings.Contains(err.Error(), "can be run again") {
-		t.Fatal(err)
+	f.must(err)
+	for name, s := range f.head() {
+		if s.Rows != 3 {
+			t.Fatalf("%s has %d rows", name, s.Rows)
+		}
 	}
-	f.load(file)
-	testkit.IntermittentBug(t, "a large import whose lines name no servers stops once moves have overtaken it 20 times", err != nil)
 }
