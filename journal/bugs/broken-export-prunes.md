@@ -17,7 +17,10 @@ An import refuses a stump, and names its line.
 **Not chosen.** A last line that marks the end would be certain. But every reader of placement lines would have to know it, and an export
 cut down with `grep` could not be imported.
 
-**Limit.** A network or a full disk can cut at any byte, so by chance at a line's end. `tidemark export` is proof against the first, and with
-`--out` against both. With `curl`, the exit status is the proof.
+**What that missed.** A network or a full disk can cut at any byte, so about one file in a hundred that `curl` left ended on a whole line. So in every read of the placement,
+each line of a table but its last has a space before its closing brace. An import does not prune a table whose lines all have it, even with `force`. Any JSON reader passes over the space,
+the earlier release's included, and a file may still be sorted or have lines taken out. A count of lines would have refused those edits. `TestAReadThatIsCutAtAnyByteIsNotPrunedFrom` tries every cut.
 
-**Cost.** One system call for each 4 KiB that goes to standard output.
+**Limit.** A cut between two tables passes, and prunes nothing wrongly. A file from the earlier release, or one that went through `jq`, has no such spaces.
+
+**Cost.** One system call for each 4 KiB that goes to standard output, and a byte a line. To prune a table's last line by deleting it, remove the space from another.

@@ -6,12 +6,13 @@
 
 **Cause.** `union_by_name` finds a common type for any two, whether or not it holds their values.
 
-**Fix.** The engine records each segment's columns, and which are all null. Those take the others' type. Integers widen, and small ones widen to DOUBLE.
+**Fix.** The engine records each segment's columns, and which are all null. Those take the others' type. Integers widen. Small ones at first widened to DOUBLE too, which made the text of 10 `10.0`.
 With any other mix, the column is replaced by an error, so only a query that reads it is refused.
 
-**Tests.** `TestAFileChangesNoValueOfAnother`.
+**Tests.** `TestAFileChangesNoValueOfAnother` and `TestAnIntegersTextDoesNotDependOnItsServersOtherSegments`.
 
 **Limit.** A server knows only the segments that it is asked for. So whether a query is refused, for mixed types or for a column that they all lack, depends on
-placement. So does SQL that tells an integer from an equal DOUBLE, such as a cast to text. To end that, a table would need a declared schema.
+placement. A column of other servers' segments and a misspelt one give it the same request over the same files. To read both as null would answer a typing mistake with a
+complete count of 0, so both are refused (`TestAColumnOfOtherServersSegmentsIsNull`, which is expected to fail). To end that, a table would need a declared schema.
 
-**Cost.** One more pass over each file, when it is loaded and when the server starts. BIGINT beside DOUBLE is refused even if the values are small.
+**Cost.** One more pass over each file, when it is loaded and when the server starts. Any integer beside a DOUBLE is refused.

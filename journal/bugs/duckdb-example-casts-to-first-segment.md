@@ -11,7 +11,9 @@ one server. `SELECT *` lost columns that only later files had, and a query with 
 
 **Tests.** `TestAnAnswerDoesNotDependOnWhichFileComesFirst` and `TestAQueryWithNoRangeCountsRowsWithNoTime`.
 
-**Limit.** A row with no time is on neither side of a hybrid table's boundary.
+**What that missed.** A row with no time was in neither half of a hybrid table. A server cannot tell a half's range from a user's with one open side. To count the row as earliest would
+lose a live one, and to count it on both sides would double one that has been pushed. So such a request is refused if it meets the row: `TestARowWithNoTimeIsNotLostAtABoundary`.
+Those requests also lose DuckDB's skipping of row groups by time.
 
 **Cost.** DuckDB reads each file's schema when it binds a query. A grouped count over seven files took 0.4 to 1.4 ms more, on 2.5 to 5.3 ms, in three
 runs on a heavily loaded machine. The figures in the example's README were measured without it.

@@ -15,4 +15,9 @@ the `replicas`. The command asks for that with the header `Prefer: export`. A pl
 **Not chosen.** Ignoring `offline` in an import where the replica is confirmed: a file could then not switch one off, and a dropped segment would still come back disabled.
 A query parameter in place of the header: members of the earlier release would refuse every export during an upgrade.
 
-**Cost.** An export does not show which replicas were loading. Files that were exported earlier, or saved from a plain read, still mean what they say.
+**What that missed.** The earlier release's exports, and saved plain reads, still switched such replicas off. Nothing in them says which kind of `offline` is meant, so the import does not guess.
+An export's lines with `offline` have `"switched_off":true`, and so do those made from Pinot's files. Without that or `force`, a line that would switch a replica off is refused. Replicas that are off already
+pass, and so do those on external servers, which never load or lag. `TestAnImportSwitchesOffNoReplicaThatMayOnlyHaveBeenLoading` shows it.
+
+**Cost.** An export does not show which replicas were loading. A program that switches replicas off by import must add the field, which members of the earlier release refuse.
+A forced import of an old export still switches them off.

@@ -15,5 +15,7 @@ The switch names the tables that have such lines, and the sequencer refuses it i
 **Not chosen.** Counting a move as overtaking the line: one repair by the balancer would defeat the whole import. Carrying the move over in the sequencer: a staged segment
 does not say whether its line named servers, and one that did is set as the file has it.
 
-**Cost.** Moved segments load twice. If writers move segments of those tables in each of 20 rounds, the import stops with the data as before, and can be resumed.
-A leader of the earlier release does not make the last check.
+**What that broke.** Steady moves overtook the switch in every round, and the import stopped after 20. So once a switch has lost three rounds, the sequencer refuses writers' moves in those
+tables with 503 `busy`, until the switch commits or its job has been silent for 5 s. `TestALargeImportOfLinesWithNoServersOutlastsMoves` shows it.
+
+**Cost.** Moved segments load twice. Moves, the balancer's repairs among them, may wait for one round of those loads. A leader of the earlier release does not make the last check.

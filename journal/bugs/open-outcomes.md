@@ -33,6 +33,10 @@ with `after`. A writer that is still there repeats it with that number. One that
 A plain HTTP writer that does not number its attempts sends the same bytes for "the attempt that I gave up" and "I have mended the cause; try again". No store can tell those apart.
 The manual gives the header that does.
 
+Two ways round that were weighed. A refusal could leave a fence that the next such attempt trips, with a 503, so that only a writer who is still there tries again. But two late attempts are then the same
+as a writer who tries twice, and so for any number. Or every refusal of an unnumbered attempt could say that the outcome is open, since the store cannot know that it was the first. Then no plain writer
+would ever get a 400 or a 409, and the late attempt would commit all the same.
+
 ## Tests
 
 `TestApplyReportsARefusalOnlyIfNoAttemptCanCommit` and `TestApplyGoesOnPastAReplyThatIsNotTheStores` in `client`; `TestARefusalAfterALostLeadLeavesTheOutcomeOpen` in `intake`;

@@ -7,14 +7,16 @@ a failed request leaves it, read as nothing replaced. A column of days outside U
 
 **Cause.** The importer printed what it could not check, and went on.
 
-**Fix.** `import` refuses a table unless a file lists all its segments and a lineage is given, or `--trust-view` is. A table is marked once Pinot
-has a lineage for it, and an empty one is then refused. [The range has its own account](a-row-from-1970-cuts-the-last-day-off-a-segment.md).
+**Fix.** `import` refuses a table unless a file lists all its segments and a lineage is given, or `--trust-view` is. An empty lineage counts
+only with HTTP headers, as `curl -i` saves them, that show status 200 and a length of 0. [The range has its own account](a-row-from-1970-cuts-the-last-day-off-a-segment.md).
 
-**Tests.** `TestPinotsImportKeepsAnswersRight`, "files that cannot show every segment need trust" and "a lineage does not become empty".
+**Tests.** `TestPinotsImportKeepsAnswersRight`, "files that cannot show every segment need trust" and "a lineage does not become empty". `TestAFirstImportDoesNotTakeAFailedRequestForAnEmptyLineage`.
 
-**Not fixed.** The controller's reply for no lineage is an empty body with status 200. So on a table's first import, with no merged
-segments, no file tells it from a failed request. Refusing it would refuse most tables. `tidemark up` still takes a view as it stands, since
+**What was tried.** The controller's reply for no lineage is an empty body with status 200 (`PinotSegmentRestletResource`). A mark on tables that have had a lineage caught a later
+failure, but not one at the first import, or just after the first replacement. Refusing only where ranges overlap would miss a refresh of the whole table.
+
+**Limit.** `tidemark up` still takes a view as it stands, since
 it only starts a trial cluster.
 
-**Cost.** A script that imports a view alone needs more files or `--trust-view`, even for a dry run. Every view is converted in memory before it
+**Cost.** A script that imports a view alone needs more files or `--trust-view`, even for a dry run. One that saves an empty lineage must add `-i`. Every view is converted in memory before it
 is sent.

@@ -26,4 +26,4 @@ showed it, the writer compacts segments that the file replaces. Both runs then s
 **Cost.** An import that has staged more than the log holds, about 2.5 million segments by default, cannot resume. It starts afresh after five minutes.
 Beside another import's stage, a file needs scratch space of its own size.
 
-**Limit.** A run that finds no stage is a new import. The store cannot tell it from one that is meant to set the tables as the file has them.
+A run that finds no stage has [an account of its own](import-run-again-undoes-writers.md).

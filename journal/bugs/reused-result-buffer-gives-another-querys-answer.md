@@ -1,14 +1,18 @@
-# A pooled result buffer gave one client another's rows
+# A reused result buffer gave one client another's rows
 
-Found by an independent, model-run test of the Go packages.
+**Found by** an independent, model-run test of the Go packages.
 
 **How it showed.** An engine took each 54 kB result's buffer from a `sync.Pool`, and gave it back with `defer`. Within seconds, a complete answer had another query's rows.
 
-**Cause.** The comment on `Result.Body` forbade a later change only over 64 KiB. That is true of `Call.Finish`, which copies at once. A `QueryFunc`'s result is read later, on the event loop.
+**Cause.** The comment on `Result.Body` forbade a later change only over 64 KiB. That was true of `Call.Finish`, which copies at once. A `QueryFunc`'s result was read later, on the event loop,
+after its `ctx` had ended and other queries had begun.
 
-**Fix.** The comment and the manual forbid reuse at any size. No code can make that engine right: its `defer` runs before the function returns, so another worker may own the buffer
-before the package sees it. A copy on return would only make the wrong answer rare, and so harder to find, and would cost every query. An engine that still pools its buffers in that way still answers wrongly.
+**Fix.** A body of up to 64 KiB is copied as soon as the function returns, on its own goroutine, and before its `ctx` ends. So an engine that reuses it afterwards is safe, as that comment said.
 
-**Test.** None, since no behaviour changed.
+**Test.** `TestAnEngineMayReuseASmallResultOnceItHasReturnedIt`.
 
-**Cost.** None.
+**Limit.** A `defer` runs before the function returns, so that engine gives the buffer away before the package has seen it. The copy leaves it a window of microseconds, and no code
+can close that while two queries run at once. The comment and the manual forbid it. At first only they were changed, since a copy makes that mistake harder to find. But that left engines
+wrong which did wait until afterwards.
+
+**Cost.** One allocation and copy for each small result of a `QueryFunc`, and so of the sidecar. An `Engine` pays nothing.
