@@ -22,5 +22,5 @@ func TestADryRunThatEmptiesALargePinotHalfIsRefusedAsTheRealRunIs(t *testing.T) 
 	}
 	sh.fails("shrink", emptying("--dry-run")...)
 	sh.fails("shrink", emptying()...)
-	contains(t, sh.run(emptying("--dry-run", "--force")...), "1001 to remove")
+	contains(t, sh.run(emptying("--dry-run", "--force")...), "1,001 to remove")
 }
