@@ -11,8 +11,11 @@ after its `ctx` had ended and other queries had begun.
 
 **Test.** `TestAnEngineMayReuseASmallResultOnceItHasReturnedIt`.
 
+**What was tried.** Copying into a new slice. The allocation lets the collector park the goroutine, and the engine that showed the bug still answered wrongly within 261 queries, in four runs of four.
+With room taken before the function is called, it gave no wrong answer in three runs, of 51,000 queries in all.
+
 **Limit.** A `defer` runs before the function returns, so that engine gives the buffer away before the package has seen it. The copy leaves it a window of microseconds, and no code
 can close that while two queries run at once. The comment and the manual forbid it. At first only they were changed, since a copy makes that mistake harder to find. But that left engines
 wrong which did wait until afterwards.
 
-**Cost.** One allocation and copy for each small result of a `QueryFunc`, and so of the sidecar. An `Engine` pays nothing.
+**Cost.** One more copy of each small result of a `QueryFunc`, and so of the sidecar, and 64 KiB from a pool for each request that is running. An `Engine` pays nothing.
