@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
@@ -15,14 +16,19 @@ func TestASecondSidecarIsRefusedUnderTheMachinesOwnName(t *testing.T) {
 	release := testkit.Must(testkit.Must(newHTTPClient(u.String())).claim())
 	defer func() { must(t, release()) }()
 
-	host := testkit.Must(os.Hostname())
-	if host == "localhost" {
-		t.Skip("this machine has no other name")
+	hosts := []string{testkit.Must(os.Hostname()), "127.0.1.1", "::1"}
+	for _, address := range testkit.Must(net.InterfaceAddrs()) {
+		host, _, _ := strings.Cut(address.String(), "/")
+		hosts = append(hosts, host)
 	}
-	u.Host = net.JoinHostPort(host, u.Port())
-	second, err := testkit.Must(newHTTPClient(u.String())).claim() // A claim sends nothing.
-	if err == nil {
-		must(t, second())
+	for _, host := range hosts {
+		u.Host = net.JoinHostPort(host, u.Port())
+		second, err := testkit.Must(newHTTPClient(u.String())).claim() // A claim sends nothing.
+		if err == nil {
+			must(t, second())
+		}
+		if err == nil || !strings.Contains(err.Error(), "another sidecar") {
+			t.Errorf("as %s, the claim gave %v", host, err)
+		}
 	}
-	testkit.KnownBug(t, "two sidecars share an engine if one names it by loopback and the other by the machine's name", err == nil)
 }
