@@ -40,6 +40,11 @@ func (o *serverOp) apply(d *Draft) error {
 	if err := o.checkOwn(s); err != nil {
 		return err
 	}
+	d.setServer(o.edited(s))
+	return nil
+}
+
+func (o *serverOp) edited(s placement.Server) placement.Server {
 	if o.state != nil {
 		s.Declared = *o.state
 	}
@@ -47,8 +52,7 @@ func (o *serverOp) apply(d *Draft) error {
 		s.Address = *o.address
 	}
 	s.Attrs = merged(s.Attrs, o.labels)
-	d.setServer(s)
-	return nil
+	return s
 }
 
 // checkOwn refuses to change what a server says of itself, which the roster would put back.

@@ -54,13 +54,10 @@ func (d *Draft) pickServers(s *slot, l *Line, next *placement.Segment) ([]placem
 	return ids, nil
 }
 
-// outdatesPickers reports whether an op changes the servers or the tables that a picker was made from.
+// outdatesPickers reports whether an op changes the tables that a picker was made from.
 func outdatesPickers(o op) bool {
-	switch o.(type) {
-	case *serverOp, *retireOp, *dropTableOp:
-		return true
-	}
-	return false
+	_, drops := o.(*dropTableOp)
+	return drops
 }
 
 // finalSettings looks ahead, because a table op can only follow its table's first segment.
@@ -74,16 +71,38 @@ func (d *Draft) finalSettings(t *table) placement.Attrs {
 	return settings
 }
 
-func (d *Draft) newPicker(t *table, settings placement.Attrs) *pick.Picker {
-	// Ids are never used twice, so each change draws differently, and the same on every head.
-	from := pick.Table{Settings: settings, Seed: d.nextID}
-	if !t.dropped {
-		from.Segments = t.base
+// finalServers looks ahead too, so that no pick falls on a server that a later op drains, relabels or retires.
+func (d *Draft) finalServers() (servers []placement.Server) {
+	later := map[string][]op{}
+	for _, o := range d.change.ops[d.op:] {
+		switch o := o.(type) {
+		case *serverOp:
+			later[o.name] = append(later[o.name], o)
+		case *retireOp:
+			later[o.name] = append(later[o.name], o)
+		}
 	}
 	for s := range d.head.Servers() {
-		if !slices.Contains(d.retired, s.ID) {
-			from.Servers = append(from.Servers, d.serverByID(s.ID))
+		s, stays := d.serverByID(s.ID), !slices.Contains(d.retired, s.ID)
+		for _, o := range later[s.Name] {
+			if edit, ok := o.(*serverOp); ok {
+				s = edit.edited(s)
+			} else {
+				stays = false
+			}
 		}
+		if stays {
+			servers = append(servers, s)
+		}
+	}
+	return servers
+}
+
+func (d *Draft) newPicker(t *table, settings placement.Attrs) *pick.Picker {
+	// Ids are never used twice, so each change draws differently, and the same on every head.
+	from := pick.Table{Settings: settings, Servers: d.finalServers(), Seed: d.nextID}
+	if !t.dropped {
+		from.Segments = t.base
 	}
 	if d.change.Fills != nil {
 		from.Fills = d.change.Fills()
