@@ -81,6 +81,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	maps.DeleteFunc(s.found, func(id uint64, _ struct{}) bool { return !s.replicas[id].present && !s.spares.of[id].shown })
 	d.found = slices.Collect(maps.Keys(s.found))
 	s.addStrays(times, strayTimes)
+	s.keepNewer(times, asked)
 	s.listed = listed
 	s.growing, s.progress, s.badProgress = len(times) > 0, times, badProgress
 	return d, nil

@@ -284,12 +284,12 @@ func (s *storage) Record(loaded []client.SegmentInfo) error {
 	for _, r := range loaded {
 		pairs = append(pairs, handover{from: s.spareID(r), to: r.ID, growing: r.Growing})
 	}
-	failed, err := s.checkHandovers(s.stopping, pairs)
+	seen, failed, err := s.checkHandovers(s.stopping, pairs)
 	if err != nil {
 		return err
 	}
 	loaded = slices.DeleteFunc(slices.Clone(loaded), func(r client.SegmentInfo) bool { return failed[r.ID] != nil })
-	err = s.hold(loaded)
+	err = s.hold(loaded, seen)
 	if err != nil {
 		return err
 	}
@@ -304,7 +304,7 @@ func (s *storage) Record(loaded []client.SegmentInfo) error {
 }
 
 // hold vouches for replicas that have been loaded and listed.
-func (s *storage) hold(replicas []client.SegmentInfo) error {
+func (s *storage) hold(replicas []client.SegmentInfo, seen *listing) error {
 	var changed []uint64
 	s.mu.Lock()
 	s.clock++
@@ -313,7 +313,9 @@ func (s *storage) hold(replicas []client.SegmentInfo) error {
 			continue // It needed no load, or the engine has since shown another store's disk.
 		}
 		delete(s.loaded, r.ID)
-		s.endHandover(r.ID)
+		if r.Growing {
+			s.endHandover(r.ID, seen.progressOf(r.ID))
+		}
 		r = lineOf(r).info()
 		known := s.replicas[r.ID]
 		if known.mark == ordered || known.info != r {

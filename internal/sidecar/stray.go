@@ -145,7 +145,7 @@ func (s *storage) makeSpares(ctx context.Context, strays []client.SegmentInfo, l
 	if err != nil {
 		return err
 	}
-	failed, err := s.checkHandovers(ctx, pairs)
+	_, failed, err := s.checkHandovers(ctx, pairs)
 	for _, cause := range failed {
 		return cause // Its id is a spare's, which would mean nothing to the holder.
 	}
@@ -160,11 +160,11 @@ type handover struct {
 
 var errCatchingUp = errors.New("a new copy of the growing segment has yet to reach the progress of the one that it replaces")
 
-// checkHandovers says which new copies cannot be relied on yet, by their ids.
-func (s *storage) checkHandovers(ctx context.Context, pairs []handover) (client.LoadErrors, error) {
+// checkHandovers says which new copies cannot be relied on yet, by their ids, and returns the listing that it went by.
+func (s *storage) checkHandovers(ctx context.Context, pairs []handover) (*listing, client.LoadErrors, error) {
 	before, err := s.lister.next(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	isBehind := func(p handover, now *listing) bool {
 		if !p.growing || !before.ids.has(p.from) {
@@ -178,7 +178,7 @@ func (s *storage) checkHandovers(ctx context.Context, pairs []handover) (client.
 		backoff.Sleep(ctx, keepingPace)
 		after, err = s.lister.next(ctx)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 
@@ -193,5 +193,5 @@ func (s *storage) checkHandovers(ctx context.Context, pairs []handover) (client.
 			failed[p.to] = errCatchingUp
 		}
 	}
-	return failed, nil
+	return after, failed, nil
 }

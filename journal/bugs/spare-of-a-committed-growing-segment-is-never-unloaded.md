@@ -13,6 +13,7 @@ decides when it may go, as for any copy, and the unload takes both ids.
 
 **Test.** `TestASpareThatIsNoLongerWantedCanBeUnloaded`.
 
-**What remains.** An id below 2^40 is not shown, since queries could then reach another store's data under it. `TestASpareOfAnIDFromAnEarlierReleaseCanBeUnloaded` is expected to fail.
+**Ids from earlier releases.** At first an id below 2^40 was not shown, since queries could then reach another store's data under it, and so both copies stayed. It is shown like any other, and the sidecar
+answers that it is missing without asking the engine. That costs each request one read lock. `TestASpareOfAnIDFromAnEarlierReleaseCanBeUnloaded` shows it.
 
 **Cost.** Two more shared syncs for each batch that is loaded by way of spares. `sidecar.db` has one more bucket, which earlier builds ignore.

@@ -1,0 +1,11 @@
+package holdings
+
+import "net/url"
+
+// ServerHeader has a [ServerTag]. It says whose a listing is, and which sidecar sends a request to an engine.
+const ServerHeader = "Tidemark-Server"
+
+// ServerTag names one server of one store.
+func ServerTag(identity, name string) string {
+	return url.PathEscape(identity) + "/" + url.PathEscape(name)
+}
