@@ -45,14 +45,14 @@ func (d *Draft) restOnPartitions() {
 }
 
 // judgeCopies refuses a change that gives up a copy with nothing to stand in for
-// it. If the change is forced, it records in delta whose word was taken instead.
+// it. It records in delta whose word is taken instead.
 func (d *Draft) judgeCopies(delta *placement.Delta, confirmed func(placement.ServerID, placement.SegmentID) bool) error {
 	settled := d.judge(func(s *slot) placement.Segment {
 		next, _ := d.settle(s, confirmed) // The caller has settled every slot without error.
 		return next
 	})
+	settled.markExternals(delta)
 	if d.change.Force {
-		settled.vouch(delta)
 		return nil
 	}
 	op, err := settled.objection()
@@ -210,27 +210,4 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 		}
 	}
 	return 0, nil
-}
-
-// vouch marks the external servers whose word a forced change takes for a
-// confirmed copy, so that the copy may be unloaded.
-func (j judge) vouch(delta *placement.Delta) {
-	for _, s := range j.slots {
-		loss, next := j.loss(s)
-		if !loss.Has(copies.OnlyWord) {
-			continue
-		}
-		for _, id := range next.Online {
-			server, changed := copies.Vouch(j.serverByID(id))
-			if !changed {
-				continue
-			}
-			at, found := slices.BinarySearchFunc(delta.Servers, id, func(s placement.Server, id placement.ServerID) int { return cmp.Compare(s.ID, id) })
-			if found {
-				delta.Servers[at] = server
-			} else {
-				delta.Servers = slices.Insert(delta.Servers, at, server)
-			}
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -41,8 +42,24 @@ func (d *Draft) checkKept(server placement.Server, fleet copies.Fleet, settled f
 }
 
 // CheckUnanswered refuses to drain a server that does not say what it holds, for the given
-// reason, while there is a segment whose last copy only that could rule out.
+// reason, while there is a last copy which only that could rule out.
 func CheckUnanswered(head *placement.Snapshot, server placement.Server, reason string) error {
+	err := checkUnlisted(head, server, func(string, *placement.Segment) bool { return true })
+	if err != nil {
+		return fmt.Errorf("server %q %s, and %w; try again once it answers", server.Name, reason, err)
+	}
+	return nil
+}
+
+// checkUnlisted says which copy a server may keep that no replica in the placement accounts for.
+// Of the segments on external servers alone, it looks at those that matter.
+func checkUnlisted(head *placement.Snapshot, server placement.Server, matters func(table string, s *placement.Segment) bool) error {
+	switch copies.OrphansOf(server) {
+	case copies.SomeOrphans:
+		return errors.New("keeps orphans, which a restored store has forgotten")
+	case copies.UnknownOrphans:
+		return errors.New("may keep orphans, since it has not been heard after the store was restored")
+	}
 	fleet := copies.FleetOf(head)
 	doubtful := func(online, offline []placement.ServerID) bool {
 		r := copies.Replicas{Online: online, Offline: offline}
@@ -50,20 +67,22 @@ func CheckUnanswered(head *placement.Snapshot, server placement.Server, reason s
 	}
 	for t := range head.Tables() {
 		for s := range Where(t, doubtful) {
-			return fmt.Errorf("server %q %s, and may keep the last copy of segment %q in table %q, which is listed on external servers alone; try again once it answers",
-				server.Name, reason, s.Name, t.Name())
+			if matters(t.Name(), &s) {
+				return fmt.Errorf("may keep the last copy of segment %q in table %q, which is listed on external servers alone", s.Name, t.Name())
+			}
 		}
 	}
 	return nil
 }
 
-// checkRetired is [Draft.checkKept] for a server that the change retires.
+// checkRetired is [Draft.checkKept] and [checkUnlisted] for a server that the change retires.
 func (j judge) checkRetired(o *retireOp) error {
 	server, known := j.head.ServerByName(o.name)
-	if !known {
-		return nil // The same change declared it.
+	if !known || server.External {
+		return nil // It keeps nothing unlisted. One that is not known was declared by the same change.
 	}
-	return j.checkKept(server, copies.FleetOf(j.head), func(table, name string) bool {
+	fleet := copies.FleetOf(j.head)
+	settled := func(table, name string) bool {
 		t := j.byName[table]
 		if t == nil {
 			return false
@@ -73,7 +92,19 @@ func (j judge) checkRetired(o *retireOp) error {
 			return t.dropped
 		}
 		return !s.exists || j.after.Confirms(copies.Of(new(j.outcome(s))))
+	}
+	if err := j.checkKept(server, fleet, settled); err != nil {
+		return err
+	}
+	// A server that is retired can never be asked, so a segment that only ever had a writer's word must not count.
+	err := checkUnlisted(j.head, server, func(table string, s *placement.Segment) bool {
+		// An earlier release only vouched.
+		return (fleet.Entrusted(table, copies.Of(s)) || fleet.Vouched(copies.Of(s))) && !settled(table, s.Name)
 	})
+	if err != nil {
+		return fmt.Errorf("server %q %w", server.Name, err)
+	}
+	return nil
 }
 
 // maxUnmoved bounds an [Unmoved]. To forget a segment only makes a drain wait for it.

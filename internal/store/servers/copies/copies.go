@@ -11,7 +11,6 @@
 package copies
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/placement"
@@ -180,20 +179,4 @@ func (f Fleet) evidence(server placement.Server, online bool) evidence {
 		return confirmed
 	}
 	return dormant
-}
-
-// vouchedLabel marks an external server for whose word a writer has given up a
-// copy, with force. The unload comes a grace period later, perhaps
-// under another sequencer, so the placement has to remember that.
-const vouchedLabel = "vouched"
-
-// Vouch returns an external server with that mark, and whether it lacked it.
-func Vouch(server placement.Server) (_ placement.Server, changed bool) {
-	if !server.External || server.Attrs[vouchedLabel] != "" {
-		return server, false
-	}
-	attrs := placement.Attrs{vouchedLabel: "true"}
-	maps.Copy(attrs, server.Attrs)
-	server.Attrs = attrs
-	return server, true
 }

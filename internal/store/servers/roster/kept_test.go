@@ -10,7 +10,7 @@ import (
 
 func TestAWordAllowsNoUnloadWhileARegisteredServerIsListed(t *testing.T) {
 	run(t, 2, func(_ *testing.T, g *rig) {
-		external, _ := copies.Vouch(placement.Server{ID: 2, Name: "external", External: true})
+		external := copies.Vouch(placement.Server{ID: 2, Name: "external", External: true})
 		list := func(online ...placement.ServerID) {
 			seg := g.segment("s")
 			seg.Online = online

@@ -1,0 +1,78 @@
+package copies
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Some facts about copies must outlast a sequencer, and a server that has stopped. They are labels on servers.
+const (
+	// vouchedLabel marks an external server for whose word a writer has given up a copy, with force.
+	vouchedLabel = "vouched"
+	// entrustedLabel, before a table's name, marks an external server that was left a segment which registered servers once had.
+	// One of those keeps its copy, unlisted, until [Fleet.AllowsUnload].
+	entrustedLabel = "entrusted:"
+	// orphansLabel has a registered server's [Orphans].
+	orphansLabel = "keeps:orphans"
+)
+
+// Orphans says whether a server keeps copies that a restored store has forgotten.
+type Orphans string
+
+// What is known of a server's orphans.
+const (
+	NoOrphans   Orphans = ""
+	SomeOrphans Orphans = "true"
+	// UnknownOrphans: it has not been compared with its listing since the store was restored.
+	UnknownOrphans Orphans = "unknown"
+)
+
+// OrphansOf returns what a server's record says of its orphans.
+func OrphansOf(server placement.Server) Orphans { return Orphans(server.Attrs[orphansLabel]) }
+
+// WithOrphans returns a server's record once it says o.
+func WithOrphans(server placement.Server, o Orphans) placement.Server {
+	return labelled(server, orphansLabel, string(o))
+}
+
+// Vouch returns an external server whose word may stand in for a copy.
+func Vouch(server placement.Server) placement.Server { return labelled(server, vouchedLabel, "true") }
+
+// Entrust returns an external server that is left a segment of a table, which a registered server may still keep.
+func Entrust(server placement.Server, table string) placement.Server {
+	return labelled(server, entrustedLabel+table, "true")
+}
+
+// Entrusted reports whether these replicas may be of a segment that went to external servers from registered ones.
+func (f Fleet) Entrusted(table string, r Replicas) bool { return f.anyHas(entrustedLabel+table, r) }
+
+// Vouched reports whether any of these replicas is on a server that has been vouched for.
+func (f Fleet) Vouched(r Replicas) bool { return f.anyHas(vouchedLabel, r) }
+
+func (f Fleet) anyHas(label string, r Replicas) bool {
+	has := func(id placement.ServerID) bool { return f.Server(id).Attrs[label] != "" }
+	return slices.ContainsFunc(r.Online, has) || slices.ContainsFunc(r.Offline, has)
+}
+
+// OnlyExternal reports whether a segment is listed on external servers, in any state, and on no others.
+func (f Fleet) OnlyExternal(r Replicas) bool {
+	c := f.safety(r)
+	return c.external && !c.registered
+}
+
+// labelled leaves the server's own map alone, since a snapshot may share it. An empty value removes the label.
+func labelled(server placement.Server, key, value string) placement.Server {
+	if server.Attrs[key] == value {
+		return server
+	}
+	attrs := placement.Attrs{}
+	maps.Copy(attrs, server.Attrs)
+	attrs[key] = value
+	if value == "" {
+		delete(attrs, key)
+	}
+	server.Attrs = attrs
+	return server
+}
