@@ -54,26 +54,27 @@ type HolderConfig struct {
 type Holder struct {
 	cfg HolderConfig
 
-	mu      sync.Mutex
-	peer    holdings.Peer
-	ledger  *ledger
-	state   holderState
-	links   map[*holderLink]struct{}
-	dials   backoff.Queue // Of links that are down. It needs no lock.
-	session *holderLink   // The one link whose orders are obeyed.
-	term    uint64        // The highest ever obeyed.
-	grace   time.Duration // As that term gave it.
-	hint    string        // Who a member says sequences.
-	hinted  chan struct{} // Has room for one signal, that a hint came while there was no session.
-	problem error         // The last failure to reach a member.
-	queue   loadQueue
-	turns   map[*turn]struct{}
-	cuts    cuts
-	asking  bool     // An Ask is being put together.
-	seen    sighting // Ahead of the one in state, which is saved only now and then.
-	savedAt time.Time
-	rewound bool // See [holderState.Rewound].
-	tasks   sync.WaitGroup
+	mu        sync.Mutex
+	peer      holdings.Peer
+	following *http.Client // Reaches the members that replace those in cfg. Nil until the first link.
+	ledger    *ledger
+	state     holderState
+	links     map[*holderLink]struct{}
+	dials     backoff.Queue // Of links that are down. It needs no lock.
+	session   *holderLink   // The one link whose orders are obeyed.
+	term      uint64        // The highest ever obeyed.
+	grace     time.Duration // As that term gave it.
+	hint      string        // Who a member says sequences.
+	hinted    chan struct{} // Has room for one signal, that a hint came while there was no session.
+	problem   error         // The last failure to reach a member.
+	queue     loadQueue
+	turns     map[*turn]struct{}
+	cuts      cuts
+	asking    bool     // An Ask is being put together.
+	seen      sighting // Ahead of the one in state, which is saved only now and then.
+	savedAt   time.Time
+	rewound   bool // See [holderState.Rewound].
+	tasks     sync.WaitGroup
 	// progressDue has room for one signal, that a session has begun or a growing replica is confirmed.
 	progressDue chan struct{}
 
@@ -121,7 +122,7 @@ func (cfg *HolderConfig) validate() error {
 	return nil
 }
 
-// Run keeps in touch with the store, through any outage, until ctx ends.
+// Run keeps in touch with the store, through any outage or change of members, until ctx ends.
 func (h *Holder) Run(ctx context.Context) {
 	defer h.saveLast()
 	defer h.tasks.Wait()
@@ -132,9 +133,7 @@ func (h *Holder) Run(ctx context.Context) {
 	if h.cfg.Heat != nil {
 		h.tasks.Go(func() { h.reportHeat(ctx) })
 	}
-	if storage, ok := h.cfg.Storage.(Grower); ok {
-		h.tasks.Go(func() { h.reportProgress(ctx, storage) })
-	}
+	h.tasks.Go(func() { h.reportProgress(ctx) })
 	ticker := time.NewTicker(holdings.BeatEvery)
 	defer ticker.Stop()
 	for {

@@ -32,6 +32,8 @@ type ledger struct {
 	claimed map[uint64]struct{}
 	// lost replicas have been reported so, and not ordered since. They may yet be found.
 	lost map[uint64]struct{}
+	// growing has the growing replicas among all these, and some that have gone since the last report of progress.
+	growing map[uint64]struct{}
 	// fetched replicas were loaded while a forgetful store's first comparison was
 	// under way. It ordered them, so they are not something that it has forgotten.
 	fetched []uint64
@@ -60,7 +62,7 @@ func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
 		held: map[uint64]struct{}{}, loading: map[uint64]bool{}, spoiled: map[uint64]bool{},
 		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
 		revised: map[uint64]SegmentInfo{}, unloading: map[uint64]*SegmentInfo{}, claimed: map[uint64]struct{}{},
-		lost: map[uint64]struct{}{},
+		lost: map[uint64]struct{}{}, growing: map[uint64]struct{}{},
 	}
 	for id := range held {
 		l.keep(id)
@@ -98,6 +100,9 @@ func (l *ledger) keep(id uint64) {
 // order takes a load order.
 func (l *ledger) order(r SegmentInfo) duty {
 	delete(l.lost, r.ID)
+	if r.Growing {
+		l.growing[r.ID] = struct{}{}
+	}
 	if _, ok := l.unloading[r.ID]; ok {
 		l.unloading[r.ID] = new(r)
 		return mustWait

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/netx/moved"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
@@ -99,7 +101,7 @@ func (h *Holder) awaitHint(ctx context.Context) {
 
 func (h *Holder) useLink(ctx context.Context, url string) error {
 	h.mu.Lock()
-	peer, suspended := h.peer, h.suspended != nil
+	peer, suspended, hc := h.peer, h.suspended != nil, cmp.Or(h.following, h.cfg.HTTP)
 	h.mu.Unlock()
 	if suspended {
 		return errSuspended
@@ -108,7 +110,7 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 		return err
 	}
 	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	conn, err := holdings.Dial(dialing, h.cfg.HTTP, url, peer)
+	conn, err := holdings.Dial(dialing, hc, url, peer)
 	cancel()
 	h.mu.Lock()
 	if err != nil {
@@ -119,6 +121,9 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 		h.mu.Unlock()
 		return err
 	}
+	if h.following == nil { // Until some member answers, none could name the others.
+		h.following = moved.Follow(ctx, h.cfg.HTTP, h.cfg.Identity, h.cfg.Stores, h.cfg.Logger)
+	}
 	l := &holderLink{Conn: conn, url: url}
 	h.links[l] = struct{}{}
 	if len(h.links) == 1 {
@@ -127,7 +132,7 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 	if peer.Incarnation != h.peer.Incarnation {
 		h.drop(l)
 	}
-	l.Send(h.beatMessage())
+	l.Send(h.beatMessage(l))
 	h.mu.Unlock()
 
 	defer context.AfterFunc(ctx, l.Close)()
@@ -212,15 +217,19 @@ func (h *Holder) choose() {
 	h.cfg.Logger.Debug("taking orders", "store", best.url, "term", h.term)
 }
 
-func (h *Holder) beatMessage() holdings.Message {
-	return holdings.Message{Kind: holdings.Beat, Digest: h.ledger.kept, Orphans: uint64(len(h.ledger.orphans)), Usage: h.usage()}
+func (h *Holder) beatMessage(l *holderLink) holdings.Message {
+	m := holdings.Message{Kind: holdings.Beat, Digest: h.ledger.kept, Orphans: uint64(len(h.ledger.orphans)), Usage: h.usage()}
+	if h.session == l && l.verified {
+		m.Term = h.term // Only then is the count of orphans whole.
+	}
+	return m
 }
 
 func (h *Holder) beat() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for l := range h.links {
-		l.Send(h.beatMessage())
+		l.Send(h.beatMessage(l))
 	}
 	if h.session != nil && h.settleEpoch() {
 		h.askToUnload()

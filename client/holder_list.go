@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
 // HoldingsPath is where a data server mounts [Holder.Handler], with and
@@ -87,6 +88,7 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	}
 	slices.Sort(ids)
 	w.Header().Set("Content-Type", "application/jsonl")
+	w.Header().Set(holdings.ServerHeader, holdings.ServerTag(h.cfg.Identity, h.cfg.Name))
 	out := bufio.NewWriter(w)
 	lines := json.NewEncoder(out)
 	for _, id := range ids {

@@ -26,6 +26,7 @@ func (h *Holder) Found(ids ...uint64) {
 	h.mu.Lock()
 	taken := h.ledger.find(ids, h.graceEnd())
 	h.mu.Unlock()
+	h.noteGrowing(taken)
 	h.Recheck(taken...) // An unload may have ended since the caller looked.
 }
 

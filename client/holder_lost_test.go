@@ -33,7 +33,7 @@ func TestReplicaLostAsItsLoadEndsIsNotConfirmedUntilLoadedAgain(t *testing.T) {
 	const id = 7
 	storage, heldWhenConfirmed := new(brittle), make(chan bool, 1)
 	// The member orders the replica in every session.
-	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	member := httptest.NewServer(linksOnly(func(w http.ResponseWriter, _ *http.Request) {
 		link := testkit.Must(holdings.Upgrade(w))
 		defer link.Close()
 		m, err := link.Receive()

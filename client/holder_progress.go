@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
@@ -22,7 +24,8 @@ const idleReports = 8
 
 // reportProgress has a goroutine of its own, so that a slow storage never delays a heartbeat.
 // A server with no growing replica says so once in each session.
-func (h *Holder) reportProgress(ctx context.Context, storage Grower) {
+func (h *Holder) reportProgress(ctx context.Context) {
+	h.noteGrowing(slices.Collect(h.cfg.Storage.IDs()))
 	// idle counts the empty reports in a row. After a load, a storage may need a moment to have any.
 	for idle := 0; ; {
 		pause := holdings.ProgressEvery
@@ -40,7 +43,13 @@ func (h *Holder) reportProgress(ctx context.Context, storage Grower) {
 		h.mu.Lock()
 		session := h.session
 		h.mu.Unlock()
-		times := storage.Progress()
+		times := map[uint64]int64{}
+		if storage, ok := h.cfg.Storage.(Grower); ok {
+			maps.Copy(times, storage.Progress())
+		}
+		h.mu.Lock()
+		h.ledger.addUnreported(times)
+		h.mu.Unlock()
 		if len(times) > 0 {
 			idle = 0
 		} else {
@@ -52,6 +61,32 @@ func (h *Holder) reportProgress(ctx context.Context, storage Grower) {
 			session.Send(report)
 		}
 		h.mu.Unlock()
+	}
+}
+
+// noteGrowing tells the ledger which of some replicas are growing, where no order has said so.
+func (h *Holder) noteGrowing(ids []uint64) {
+	for _, id := range ids {
+		if r, ok := h.cfg.Storage.Lookup(id); ok && r.Growing {
+			h.mu.Lock()
+			h.ledger.growing[id] = struct{}{}
+			h.mu.Unlock()
+		}
+	}
+}
+
+// addUnreported gives a progress of 0 to each growing copy that has none. The store knows of a copy that it
+// does not list only from these reports, and that one may be the furthest. So may a lost one, which can be found.
+func (l *ledger) addUnreported(times map[uint64]int64) {
+	for id := range l.growing {
+		_, lost := l.lost[id]
+		_, loading := l.loading[id]
+		_, unloading := l.unloading[id]
+		if l.state(id) != "" || lost {
+			times[id] = max(times[id], 0)
+		} else if !loading && !unloading {
+			delete(l.growing, id)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ func startScript(t *testing.T, storage client.Storage) *script {
 
 func startScriptIn(t *testing.T, storage client.Storage, dir string) *script {
 	links := make(chan *holdings.Conn, 100)
-	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { links <- testkit.Must(holdings.Upgrade(w)) }))
+	member := httptest.NewServer(linksOnly(func(w http.ResponseWriter, _ *http.Request) { links <- testkit.Must(holdings.Upgrade(w)) }))
 	s := &script{t: t, holder: testkit.Must(client.NewHolder(client.HolderConfig{
 		Name: "a", Address: "127.0.0.1:1", Identity: "test", Stores: []string{member.URL}, Storage: storage, Dir: dir,
 	}))}
@@ -205,4 +205,11 @@ func TestWhatARestoredStoreLoadsAndDropsDuringItsFirstComparisonIsNoOrphan(t *te
 	if m := s.await(holdings.Orphans); len(m.Segments) != 1 || m.Segments[0].ID != 1 {
 		t.Errorf("the orphans are %+v", m.Segments)
 	}
+}
+
+// linksOnly is a member that serves nothing but servers' links.
+func linksOnly(link http.HandlerFunc) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(holdings.Path, link)
+	return mux
 }

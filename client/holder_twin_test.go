@@ -27,7 +27,7 @@ type twin struct {
 func startTwin(t *testing.T, rival *string) *twin {
 	w := &twin{links: make(chan *holdings.Conn, 100)}
 	w.rival.Store(rival)
-	member := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, _ *http.Request) {
+	member := httptest.NewServer(linksOnly(func(reply http.ResponseWriter, _ *http.Request) {
 		if address := w.rival.Load(); address != nil {
 			httpx.Error(reply, http.StatusConflict, fmt.Errorf("server %q is already running, at %s", "a", *address))
 		} else {

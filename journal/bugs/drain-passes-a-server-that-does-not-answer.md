@@ -14,6 +14,4 @@ not be unloaded yet. The sequencer applies the same check to a server that is no
 
 **Cost.** In a store with such segments, draining a dead server needs `force`, even if it never had one of them. A member reads each change up to its first op's kind.
 
-**Still open.** `retire_server` passes over these segments. A server that is retired is always stopped, so the same rule would make `force` the habit for every dead server in a mixed
-fleet, and `force` also lifts the checks that have evidence. A mark on each segment that a forced change left to external servers would be exact, but changes the stored format.
-`TestAServerThatKeepsAnExternalSegmentsLastCopyIsNotRetired` shows it. Nor does a listing say whose it is, so another server that has taken the address answers in its place.
+Two holes were left, and have their own accounts: [retiring such a server](retire-passes-an-external-segments-last-copy.md), and [another server's listing](drain-believes-another-servers-listing.md).

@@ -14,6 +14,9 @@ The sidecar also reports the progress of ids that it has no record of, and of th
 **Tests.** `TestALaggardStandsInForNoCopyWhoseProgressIsUnknown` and `TestAReleasedCopyWhoseProgressIsUnknownIsNotUnloadedForALaggard` in the roster, and
 `TestTheFurthestCopyGivesTheProgressThroughoutAHandover` and `TestAGrowingCopyIsReportedThoughItsEngineGivesNoProgress` in the sidecar.
 
-**What remains.** The store learns of an unlisted growing copy only from its progress. While a Go storage leaves it out, or an engine's listing lacks it, a drain or a commit overlooks it. `TestAServerKeepsAnUnlistedCopyThatItsReportsLeaveOut` is expected to fail.
+**A copy that reports left out.** The store learns of an unlisted growing copy only from its progress, so a drain or a commit overlooked one that a Go storage left out, or that an engine's listing had lost.
+The holder itself knows which of its copies are growing, and reports 0 for each that has no progress, lost ones included. A server whose report does not come counts as keeping every growing segment.
+`TestAServerKeepsAnUnlistedCopyThatItsReportsLeaveOut` and `TestAServerWhoseReportNeverComesMayKeepAnyGrowingCopy` show these, and `retire_unlisted.txt` in `internal/store/ops` the same rule for `retire_server`.
+A holder looks up each of its replicas once, as it starts.
 
 **Cost.** While one replica cannot load or has not started, a commit, move or drain needs a stand-in that reads up to the present within the confirm timeout, or `force`.

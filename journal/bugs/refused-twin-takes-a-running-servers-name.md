@@ -10,10 +10,12 @@ replicas went offline. That server was then the one refused, and its `/v1/status
 **Fix.** The refusal names the other process's address. A holder that has never been up asks that address for `/v1/status` before each dial, and keeps away while a server of its name and store
 answers there that it has been up. Two processes cannot both wait, since each would need the other to have been up. A server that is refused in favour of another address, and has no session, is not ready, and says why.
 
-We did not have members keep a name for its listed address. A server that restarts at a new address would wait to be marked down, which never happens while the sequencer hears no server.
+A twin that started while the store was down had never been refused, and could still come first. So a member that has just started keeps a live server's name for its listed address, until that server links or 4 s have
+passed since the first dial of any. Servers try every member within 3 s. The refusal also sends the twin to ask the listed address, as above. The wait is bounded by time and not by
+the server's being marked down, which never happens while the sequencer hears no server.
 
-**What remains.** A twin that starts while the store is down has never been refused, and can still come first. So can one whose rival has a transport of its own, with no `/v1/status`.
+A server that is paused or cut off for longer loses its name, as it does under a running store. Nothing tells it from one that has been replaced on purpose.
 
-**Tests.** `TestARefusedTwinLeavesTheNameToTheServerThatRuns` and `TestAServerThatHasLostItsNameSaysSo`, in `client`.
+**Tests.** `TestATwinThatStartsWhileTheStoreIsDownTakesNoRunningServersName` and `TestAServerThatMovedWhileTheStoreWasDownGetsItsName`, in the roster. `TestARefusedTwinLeavesTheNameToTheServerThatRuns` and `TestAServerThatHasLostItsNameSaysSo`, in `client`.
 
-**Cost.** A refused server asks its rival about once a second. `/v1/status` has a new field, `registered`.
+**Cost.** A server whose address changed while the store was down waits up to 4 s. A refused server asks its rival about once a second. `/v1/status` has a new field, `registered`.

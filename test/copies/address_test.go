@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestADrainTakesNoOtherServersListingForItsOwn(t *testing.T) {
@@ -31,9 +30,7 @@ func TestADrainTakesNoOtherServersListingForItsOwn(t *testing.T) {
 		s.must(err)
 		s.must(is(h.State, string(client.Orphan)))
 	}
-	out, err := s.command("drain", a)
-	if err != nil && !strings.Contains(out, "force") {
+	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, "another server answers at its address") {
 		t.Fatalf("drain: %v: %s", err, out)
 	}
-	testkit.KnownBug(t, "a server that keeps an orphan is drained without force, on the word of another that answers at its address", err == nil)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http/httptest"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,29 +76,4 @@ func TestSidecarsThatShareAnEngineFromTwoMachinesKeepItsLastCopy(t *testing.T) {
 		return nil
 	})
 	testkit.KnownBug(t, "one engine's copy counts as two replicas, and is unloaded when one of them is taken away", emptied.Load())
-}
-
-func TestATwinThatStartsWhileTheStoreIsDownTakesNoRunningServersName(t *testing.T) {
-	c := start(t, 0)
-	member, first := c.Node("store:0"), c.Node(server)
-	member.Kill()
-	twin, err := c.Add(cluster.Server, "twin")
-	clustertest.Must(t, err)
-	twin.Configure(func(o *cluster.NodeOptions) { o.Flags = []string{"--name", server} })
-	clustertest.Must(t, twin.Start())
-
-	first.Pause() // It loses the race to the store.
-	clustertest.Must(t, member.Start())
-	awaitServer(t, c, server, func(s client.Server) bool { return strings.HasSuffix(twin.URL, "/"+s.Address) })
-	first.Resume()
-	var loser *cluster.Node
-	clustertest.Eventually(t, clustertest.Patience, func() error {
-		for _, loser = range []*cluster.Node{first, twin} {
-			if status, _ := loser.Status(t.Context()); strings.Contains(status.Reason, "already running") {
-				return nil
-			}
-		}
-		return errors.New("neither is refused")
-	})
-	testkit.KnownBug(t, "a twin that reaches a restarted store first keeps the name, and the server that had it is refused", loser == first)
 }

@@ -2,15 +2,19 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/internal/store/servers/roster"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -36,7 +40,9 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	var example, orphan client.Holding
 	err := a.eachHolding(ctx, server, func(h client.Holding) {
 		s, listed := head.Table(h.Table).Lookup(h.Name)
-		if !listed && h.State == client.Orphan {
+		// Until it has been compared with a restored store's listing, it takes its orphans for kept.
+		// A listed name may stand for older data.
+		if s.ID != h.ID && (h.State == client.Orphan || copies.OrphansOf(server) == copies.UnknownOrphans) {
 			lost++
 			orphan = h
 		}
@@ -74,7 +80,8 @@ func (a *API) eachHolding(ctx context.Context, server placement.Server, visit fu
 	}
 	hc := a.Network.HTTPClient(netx.Servers)
 	defer hc.CloseIdleConnections()
-	stream, err := client.ListHoldings(ctx, hc, url)
+	own := &http.Client{Transport: ownListing{hc.Transport, a.Roster, server.Name}, CheckRedirect: hc.CheckRedirect}
+	stream, err := client.ListHoldings(ctx, own, url)
 	if err != nil {
 		return err
 	}
@@ -86,4 +93,22 @@ func (a *API) eachHolding(ctx context.Context, server placement.Server, visit fu
 		visit(h)
 	}
 	return nil
+}
+
+// ownListing fails a listing that is not one server's own. Another may answer at its address.
+type ownListing struct {
+	next   http.RoundTripper
+	roster *roster.Roster
+	server string
+}
+
+func (o ownListing) RoundTrip(r *http.Request) (*http.Response, error) {
+	resp, err := o.next.RoundTrip(r)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return resp, err
+	}
+	if tag := resp.Header.Get(holdings.ServerHeader); !o.roster.Signs(o.server, tag) {
+		return nil, errors.Join(fmt.Errorf("another server answers at its address: %.200q", tag), resp.Body.Close())
+	}
+	return resp, nil
 }

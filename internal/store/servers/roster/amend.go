@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -148,6 +149,9 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 			a.nextID++
 		}
 	}
+	if ses != nil && (listed || c.up) {
+		is = copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was)))
+	}
 	if is.Alive != was.Alive || is.Address != was.Address || is.External != was.External || !maps.Equal(is.Attrs, was.Attrs) {
 		a.delta.Servers = append(a.delta.Servers, is)
 	}
@@ -242,6 +246,7 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 		}
 		if c.up && !ses.verified {
 			ses.verified = true
+			ses.verifiedAt = time.Now()
 			ses.link.Send(holdings.Message{Kind: holdings.Verified})
 		}
 		if c.gone && !ses.left {

@@ -98,7 +98,7 @@ func (r *Roster) Keeps(server placement.ServerID, id placement.SegmentID) (keeps
 	}
 	if s.progress != nil {
 		_, keeps = s.progress[id]
-		return keeps, true
+		return keeps || s.withheld, true
 	}
 	furthest, _ := r.front(id, g.replicas)
 	return false, r.lead != nil && furthest >= r.lead.began.UnixMilli()

@@ -90,6 +90,7 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	alive, silent, lately := 0, 0, 0
 	for _, s := range r.servers {
 		r.noteCurrent(s)
+		l.reviewOrphanMark(s)
 		heard := s.link != nil && s.link.heard.Swap(false)
 		if heard || !unbroken {
 			s.silent = 0

@@ -3,8 +3,6 @@ package roster
 import (
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // fallSilent has a running server give no progress, as when its engine has just restarted.
@@ -62,7 +60,29 @@ func TestAServerKeepsAnUnlistedCopyThatItsReportsLeaveOut(t *testing.T) {
 		if _, held := g.servers[0].Lookup(id); !held {
 			t.Fatal("it was unloaded")
 		}
-		keeps, known := g.leader.Load().Keeps(0, id)
-		testkit.KnownBug(t, "a drain overlooks a growing copy that is no longer listed, while its server's reports leave it out", known && !keeps)
+		if keeps, known := g.leader.Load().Keeps(0, id); known && !keeps {
+			t.Fatal("a drain would overlook it")
+		}
+		g.wantCommitToAwaitTheLaggard(t)
+	})
+}
+
+func TestAServerWhoseReportNeverComesMayKeepAnyGrowingCopy(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put(growing, 0)
+		g.put(growing, 1)
+		g.servers[1].stall()
+		answer := make(chan struct{})
+		defer close(answer)
+		g.servers[0].consumer.Store(new(consumer(func(now int64) int64 {
+			<-answer
+			return now
+		})))
+		time.Sleep(time.Second)
+		g.elect(1)
+		time.Sleep(2 * deadAfter)
+		if keeps, known := g.leader.Load().Keeps(0, g.segment(growing).ID); known && !keeps {
+			t.Fatal("a drain would overlook it")
+		}
 	})
 }
