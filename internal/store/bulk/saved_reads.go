@@ -41,3 +41,9 @@ func (c *checker) checkOffline(line *judged) error {
 	}
 	return nil
 }
+
+// awaitsAny reports whether the line's segment has a replica that is offline by no writer's word.
+func (c *checker) awaitsAny(line *judged) bool {
+	old, _ := c.base.Table(line.Table).Lookup(line.Name)
+	return len(old.Offline) > len(old.Disabled)
+}
