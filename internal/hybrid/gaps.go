@@ -3,7 +3,8 @@
 // One boundary cannot count a row twice. None is missing if the history is whole before the
 // boundary, and the live table from it on. A range shows where rows may be, and never that all
 // are there. So ranges can prove a gap in the history, which [Cover] finds. They cannot show
-// from when the live table is whole, so [NoteWhole] records that while it is still known.
+// from when the live table is whole, so [NoteWhole] records that while it is still known, and
+// [Check] refuses a change that would make it untrue.
 package hybrid
 
 import (
@@ -33,15 +34,15 @@ func (s Span) length() int64 { return int64(min(uint64(s.End-s.Start), uint64(2*
 // Cover says which of a live table's times its history lacks, within one span.
 type Cover struct {
 	history *placement.Table
-	within  Span
+	span    Span
 	// alike is set if a partition's number means the same rows in both halves.
 	alike bool
 	gaps  map[int32][]Span
 }
 
 // NewCover returns a cover that may be asked about times within a span.
-func NewCover(history, live *placement.Table, within Span) *Cover {
-	return &Cover{history, within, partitionedAlike(history, live), map[int32][]Span{}}
+func NewCover(history, live *placement.Table, span Span) *Cover {
+	return &Cover{history, span, partitionedAlike(history, live), map[int32][]Span{}}
 }
 
 func partitionedAlike(history, live *placement.Table) bool {
@@ -52,11 +53,10 @@ func partitionedAlike(history, live *placement.Table) bool {
 
 // Filter selects the history's segments that may have a live partition's rows of a span.
 func (c *Cover) Filter(partition int32, span Span) placement.Filter {
-	f := placement.Filter{Start: span.Start, End: span.End}
-	if c.alike && partition != placement.NoPartition {
-		f.Partitions = []int32{partition}
+	if !c.alike {
+		partition = placement.NoPartition
 	}
-	return f
+	return within(partition, span)
 }
 
 // Gap returns the first part of a span at which the history has nothing of a live partition.
@@ -85,7 +85,7 @@ func firstEndingAfter(spans []Span, at int64) int {
 // find lists the gaps in order.
 func (c *Cover) find(partition int32) (gaps []Span) {
 	// A hole that reaches from the span to this window's edge is a gap, whatever lies beyond.
-	window := Span{max(c.within.Start, placement.NoStart+longestQuiet) - longestQuiet, min(c.within.End, placement.NoEnd-longestQuiet) + longestQuiet}
+	window := Span{max(c.span.Start, placement.NoStart+longestQuiet) - longestQuiet, min(c.span.End, placement.NoEnd-longestQuiet) + longestQuiet}
 	var ranges []Span
 	for s := range c.history.Select(c.Filter(partition, window)) {
 		if !s.Growing { // It may have no row of any given time.

@@ -2,6 +2,7 @@ package hybrid
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/placement"
@@ -10,86 +11,161 @@ import (
 // isFilling reports whether a segment still takes rows, so that its range says nothing of them.
 func isFilling(s *placement.Segment) bool { return s.Growing || s.End == placement.NoEnd }
 
-// exchange returns the segments that a table has given up, and by partition the times of the finished ones that it has gained.
-func exchange(before, after *placement.Table) (gone []placement.Segment, came map[int32][]Span) {
-	came = map[int32][]Span{}
+// byPartition holds segments under their partitions' numbers.
+type byPartition map[int32][]placement.Segment
+
+// meeting returns the segments that may have rows of a partition.
+func (b byPartition) meeting(partition int32) []placement.Segment {
+	if partition == placement.NoPartition {
+		return slices.Concat(slices.Collect(maps.Values(b))...)
+	}
+	return slices.Concat(b[partition], b[placement.NoPartition])
+}
+
+// exchange returns the segments that a table has given up, and those that it has gained.
+func exchange(before, after *placement.Table) (gone, came byPartition) {
+	gone, came = byPartition{}, byPartition{}
 	for was, is := range after.ChangesSince(before) {
-		if was != nil && is != nil && was.ID == is.ID && isFilling(was) == isFilling(is) {
+		if was != nil && is != nil && was.ID == is.ID && was.Start == is.Start && was.End == is.End {
 			continue
 		}
 		if was != nil {
-			gone = append(gone, *was)
+			gone[was.Partition] = append(gone[was.Partition], *was)
 		}
-		if is != nil && !isFilling(is) {
-			came[is.Partition] = append(came[is.Partition], Span{is.Start, is.End})
+		if is != nil {
+			came[is.Partition] = append(came[is.Partition], *is)
 		}
-	}
-	for partition, spans := range came {
-		came[partition] = merge(spans)
 	}
 	return gone, came
 }
 
-// merge sorts spans, and joins those that meet.
-func merge(spans []Span) (merged []Span) {
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
-	for _, s := range spans {
-		if n := len(merged); n > 0 && s.Start <= merged[n-1].End {
-			merged[n-1].End = max(merged[n-1].End, s.End)
-		} else {
-			merged = append(merged, s)
-		}
-	}
-	return merged
+// run is a span that finished segments fill, with the sum of their rows.
+type run struct {
+	Span
+	rows int64
 }
 
-// lost returns the segments of a live table whose rows have left it: those that a later version has neither
-// kept nor covered with new ones. One that was filling is covered by any new, finished one of its partition.
-func lost(before, after *placement.Table) []placement.Segment {
+// runsOf joins the finished segments that meet. The runs are in order and apart.
+func runsOf(segments []placement.Segment) (runs []run) {
+	for _, s := range slices.SortedFunc(slices.Values(segments), func(a, b placement.Segment) int { return cmp.Compare(a.Start, b.Start) }) {
+		switch last := len(runs) - 1; {
+		case isFilling(&s):
+		case last >= 0 && s.Start <= runs[last].End:
+			runs[last].End = max(runs[last].End, s.End)
+			runs[last].rows += s.Rows
+		default:
+			runs = append(runs, run{Span{s.Start, s.End}, s.Rows})
+		}
+	}
+	return runs
+}
+
+// endingAfter returns the runs that end after a time.
+func endingAfter(runs []run, at int64) []run {
+	first, _ := slices.BinarySearchFunc(runs, at, func(r run, at int64) int { return cmp.Or(cmp.Compare(r.End, at), -1) })
+	return runs[first:]
+}
+
+// less returns what other runs leave of r, and whether those that lie within it count as many rows.
+func (r run) less(others []run) (left []Span, sameRows bool) {
+	at, rowsWithin := r.Start, int64(0)
+	for _, o := range endingAfter(others, r.Start) {
+		if o.Start >= r.End {
+			break
+		}
+		if at < o.Start {
+			left = append(left, Span{at, o.Start})
+		}
+		if r.Start <= o.Start && o.End <= r.End {
+			rowsWithin += o.rows
+		}
+		at = o.End
+	}
+	if at < r.End {
+		left = append(left, Span{at, r.End})
+	}
+	return left, r.rows > 0 && rowsWithin == r.rows
+}
+
+// loss is a time of which a live table has given up rows.
+type loss struct {
+	Span
+	partition int32
+	// handedOn is set if others seem to have the rows: as many in tighter ranges, or a growing segment's successor.
+	handedOn bool
+}
+
+// lost returns the times of the segments that a table has given up, less those of the finished ones that it has gained.
+func lost(before, after *placement.Table) (losses []loss) {
 	gone, came := exchange(before, after)
-	return slices.DeleteFunc(gone, func(s placement.Segment) bool {
-		covers := func(spans []Span) bool {
-			i := firstEndingAfter(spans, s.Start)
-			return isFilling(&s) && len(spans) > 0 || i < len(spans) && spans[i].Start <= s.Start && s.End <= spans[i].End
+	remade := len(gone.meeting(placement.NoPartition)) == before.Len() // A new stream need not have the last one's rows.
+	for _, partition := range slices.Sorted(maps.Keys(gone)) {
+		successors := came.meeting(partition)
+		gained := runsOf(successors)
+		left := slices.DeleteFunc(gone[partition], func(s placement.Segment) bool {
+			now, kept := after.Lookup(s.Name)
+			return kept && isFilling(&now) && now.Start <= s.Start // It takes rows again.
+		})
+		for _, r := range runsOf(left) {
+			spans, sameRows := r.less(gained)
+			for _, span := range spans {
+				losses = append(losses, loss{span, partition, sameRows})
+			}
 		}
-		return covers(came[s.Partition]) || covers(came[placement.NoPartition])
-	})
+
+		// A finished segment that comes as a filling one goes is its commit. One that is not growing,
+		// such as an import's, is also replaced by the next of its kind when it had no rows to commit.
+		handedOn := len(successors) > 0 && !remade
+		ended := slices.ContainsFunc(left, func(s placement.Segment) bool { return s.Growing || isFilling(&s) && !handedOn })
+		if ended && len(gained) == 0 {
+			losses = append(losses, loss{Span{finishedUpTo(before, partition), placement.NoEnd}, partition, handedOn})
+		}
+	}
+	return losses
 }
 
-// MovedPast names a live segment that a step drops while it gives that time to the history, after a boundary.
-func MovedPast(before, after *placement.Snapshot, historyName, liveName string, boundary int64) (segment string, found bool) {
-	history, live := after.Table(historyName), after.Table(liveName)
-	_, pushed := exchange(before.Table(historyName), history)
-	if len(pushed) == 0 {
-		return "", false
+// finishedUpTo returns the latest end in a partition, from which its filling segments are taken to go on.
+func finishedUpTo(live *placement.Table, partition int32) int64 {
+	end, found := live.LatestEnd()
+	if !found {
+		return placement.NoStart
 	}
-	var anywhere []Span
-	for _, spans := range pushed {
-		anywhere = append(anywhere, spans...)
-	}
-	anywhere = merge(anywhere)
-	alike := partitionedAlike(history, live)
-	for _, s := range lost(before.Table(liveName), live) {
-		if isFilling(&s) && !s.Growing { // Its writer has not said what times it has.
-			continue
+	// It searches back, so that it reads only recent segments.
+	for window := longestEdge; ; window *= 2 {
+		from := int64(placement.NoStart)
+		if window < 1<<60 && end > placement.NoStart+window {
+			from = end - window
 		}
-		unread := Span{max(s.Start, boundary), s.End}
-		if now, kept := live.Lookup(s.Name); kept && isFilling(&s) {
-			continue
-		} else if kept { // Only what is trimmed from its start has gone.
-			unread.End = min(s.End, now.Start)
+		latest := int64(placement.NoStart)
+		for s := range live.Select(within(partition, Span{from, end})) {
+			if !isFilling(&s) {
+				latest = max(latest, s.End)
+			}
 		}
-		meets := func(spans []Span) bool {
-			i := firstEndingAfter(spans, unread.Start)
-			return unread.Start < unread.End && i < len(spans) && spans[i].Start < unread.End
-		}
-		moved := meets(anywhere)
-		if alike && s.Partition != placement.NoPartition {
-			moved = meets(pushed[s.Partition]) || meets(pushed[placement.NoPartition])
-		}
-		if moved {
-			return s.Name, true
+		if latest > placement.NoStart || from == placement.NoStart {
+			return latest
 		}
 	}
-	return "", false
+}
+
+// within selects the segments that may have a partition's rows of a span.
+func within(partition int32, span Span) placement.Filter {
+	f := placement.Filter{Start: span.Start, End: span.End}
+	if partition != placement.NoPartition {
+		f.Partitions = []int32{partition}
+	}
+	return f
+}
+
+// hasFinished reports whether a table has a finished segment that may have a partition's rows of a span.
+func hasFinished(t *placement.Table, partition int32, span Span) bool {
+	if span.Start >= span.End {
+		return false
+	}
+	for s := range t.Select(within(partition, span)) {
+		if !isFilling(&s) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,9 +1,9 @@
 package hybrid
 
 import (
+	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -11,8 +11,9 @@ import (
 
 // NoteWhole returns d, with the setting whole_from of each hybrid table that needs a new one.
 //
-// Without that setting, routers take a live table to be whole from its earliest start. A late row
-// makes that too early, and so does a drop that leaves other partitions' older segments behind.
+// Without that setting, routers take a live table to be whole from its earliest start, which a late
+// row or a drop would move. The setting keeps the boundary where it was. It rises for dropped rows, and
+// only as far as the history is taken to be whole: to go further takes a writer's word, which [Check] asks for.
 // It leaves d as it is if that cannot be applied.
 func NoteWhole(before *placement.Snapshot, d *placement.Delta) *placement.Delta {
 	var hybrids []string
@@ -37,7 +38,7 @@ func NoteWhole(before *placement.Snapshot, d *placement.Delta) *placement.Delta 
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(hybrids))) {
 		settings := after.Table(name).Settings()
-		if value := wholeFrom(before, after, d, name); value != settings[plan.SettingWholeFrom] {
+		if value := stepOf(before, after, name).wholeFrom(); value != settings[plan.SettingWholeFrom] {
 			settings = maps.Clone(settings)
 			settings[plan.SettingWholeFrom] = value
 			maps.DeleteFunc(settings, func(_, value string) bool { return value == "" })
@@ -65,58 +66,54 @@ func mayShift(live *placement.Table, td *placement.TableDelta) bool {
 	})
 }
 
-// wholeFrom returns what the setting of a hybrid table must be after d.
-func wholeFrom(before, after *placement.Snapshot, d *placement.Delta, hybrid string) string {
-	was, settings := before.Table(hybrid).Settings(), after.Table(hybrid).Settings()
-	stated := settings[plan.SettingWholeFrom]
-	if stated != was[plan.SettingWholeFrom] {
-		return stated // The writer knows better.
-	}
-	historyName, liveName, isHybrid := plan.HalvesOf(settings)
-	td := deltaOf(d, liveName)
-	if !isHybrid || liveName != was[plan.SettingLiveTable] || td != nil && td.Drop {
-		return "" // It spoke of other rows.
-	}
-	oldLive, live := before.Table(liveName), after.Table(liveName)
-	end, ended := after.Table(historyName).LatestEnd()
-	if !ended {
-		end = placement.NoStart
-	}
-	recorded, known := plan.WholeFrom(was)
-	boundary, err := plan.Boundary(was, before.Table(historyName), oldLive)
-	if td == nil || err != nil || oldLive.Len() == 0 {
-		return stated
-	}
-	if live.Len() == 0 {
-		return "" // The rows that it spoke of have all gone.
+// wholeFrom returns what the setting must be after a step.
+func (s step) wholeFrom() string {
+	text := s.settings[plan.SettingWholeFrom]
+	restated := text != s.was[plan.SettingWholeFrom]
+	switch {
+	case !s.sameLive || s.oldLive.Len() > 0 && s.live.Len() == 0:
+		if !restated {
+			return "" // It spoke of other rows.
+		}
+		return text
+	case s.oldLive.Len() == 0 || restated && text == "":
+		return text
 	}
 
-	oldGuess, guess := plan.LiveStart(oldLive), plan.LiveStart(live)
-	whole := recorded
-	switch {
-	case known:
-	case oldGuess == placement.NoEnd:
-		whole = end // Past that it makes no difference, and a later history must get its lag.
-	default:
-		whole = oldGuess
+	whole, known := plan.WholeFrom(s.settings)
+	guess := plan.LiveStart(s.live)
+	if !known {
+		whole = s.firstGuess()
 	}
-	// The store's checks have not seen this setting, so it takes the boundary past no sealed live
-	// segment. A row that is dropped from among those is one that the writer wants gone.
-	furthest, lastLost := max(boundary, guess), int64(placement.NoStart)
-	for _, s := range lost(oldLive, live) {
-		if !isFilling(&s) && s.Start < furthest {
-			lastLost = max(lastLost, s.End)
+	kept, trusted := whole, s.trusted()
+	for _, l := range lost(s.oldLive, s.live) {
+		if l.Start < trusted {
+			whole = max(whole, min(l.End, trusted))
 		}
 	}
-	whole = max(whole, min(lastLost, furthest))
-	if guess > oldGuess && !live.HasGrowing() { // Nothing that is left goes back further.
-		whole = max(whole, guess)
+	// The setting turns older routers away, so it is written only where the guess would mislead.
+	if known && whole == kept || !known && whole <= guess && guess <= max(whole, trusted) {
+		return text
 	}
+	return fmt.Sprintf("%+d", whole)
+}
 
-	// Once the sealed segments that reached back have gone, the guess overlooks the growing ones.
-	overlooks := live.HasGrowing() && whole < min(guess, end) && min(guess, end) > max(boundary, oldGuess)
-	if known && whole == recorded || !known && whole <= guess && !overlooks {
-		return stated
+// IsStated reports whether a hybrid table's whole_from is a writer's word, which vouches for the history
+// before that time too. What the store has noted does not, and is told apart by its sign.
+func IsStated(settings placement.Attrs) bool {
+	text := settings[plan.SettingWholeFrom]
+	return text != "" && text[0] != '+' && text[0] != '-'
+}
+
+// firstGuess returns the time from which routers took the live table to be whole before a step.
+func (s step) firstGuess() int64 {
+	old, now := plan.LiveStart(s.oldLive), plan.LiveStart(s.live)
+	if old != placement.NoStart && old != placement.NoEnd {
+		return old
 	}
-	return strconv.FormatInt(whole, 10)
+	// No segment had a start. If all were growing, the history was read to its end.
+	if end, ended := s.oldHistory.LatestEnd(); ended && old == placement.NoEnd && now < end {
+		return end
+	}
+	return now
 }

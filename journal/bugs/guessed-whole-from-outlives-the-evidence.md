@@ -15,6 +15,6 @@ committed a segment has one that ends by that time. A new start replaces the gue
 **Not chosen.** To remove the guess at the first commit. One late row would then give the history's last day to a stream that lacks it.
 
 **Limits.** A replay that puts old and new rows in one segment looks just like that late row, so the guess stays ("spanning", in the same test).
-`whole_from` changes a version or two after the segments do, so an import that is interrupted between them must be run again ("between").
+A remade stream's `whole_from` used to come a version or two after its segments. It is now set before them ("between").
 
 **Cost.** One more setting.

@@ -43,8 +43,8 @@ A third model-run test found five more. The setting replaces the guess, so each 
 | So did a day that was dropped one partition at a time. | Only the last drop's own end counted. | With no growing segment, the setting rises whenever the live half's start does. |
 | A stream's first segment overwrote the writer's setting, and gave up the lag. **The last fix had caused this.** | Any setting on an empty live half was taken for stale. | It is removed as the half is emptied, and one that is given later stands. |
 | A `put` that trimmed a day off a live segment, beside that day's push, hid it. | A name that stayed never counted as moved. | What is trimmed from its start counts. |
-| The drop of one partition's pushed day takes the boundary past another's growing segment. | No boundary is right for both, and the store checks no change to a live half alone. | **Open.** a98e576 has it too. The drop should be refused, which the lab's and the audit's workloads must first be taught to expect. |
+| The drop of one partition's pushed day takes the boundary past another's growing segment. | No boundary is right for both, and the store checks no change to a live half alone. | The drop is refused, under [the rule that replaced these fixes](whole-from-is-still-a-guess.md). |
 
 **Considered.** Having routers take the later of the setting and the guess, where nothing is growing, would need less bookkeeping, but changes every reader's rule and both checkers.
 
-**Tests.** Four more cases of the table above, which lost the one that asserted the third bug, and `TestRowsAreNotMovedByTrimmingALiveSegment`. `TestADropTakesTheBoundaryPastNoOtherPartitionsGrowingSegment` shows the open one.
+**Tests.** Four more cases of the table above, which lost the one that asserted the third bug, and `TestRowsAreNotMovedByTrimmingALiveSegment`.

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 	"unicode/utf16"
 )
 
@@ -143,16 +142,11 @@ func (h hybrid) boundary() (at int64, found bool) {
 	if end == math.MinInt64 {
 		return 0, false
 	}
-	lag, err := time.ParseDuration(h.values["boundary_lag"])
-	if err != nil {
-		lag = 24 * time.Hour
-	}
-	slack, _ := time.ParseDuration(h.endSlack)
 	wholeFrom, err := strconv.ParseInt(h.values["whole_from"], 10, 64)
 	if err != nil || len(h.live) == 0 {
 		wholeFrom = startOf(h.live)
 	}
-	return max(end-(slack+lag).Milliseconds(), min(end, wholeFrom)), true
+	return max(h.trusted(), min(end, wholeFrom)), true
 }
 
 // startOf returns the least start in a live table. A segment with no range counts only if all are such.

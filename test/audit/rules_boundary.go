@@ -43,48 +43,32 @@ func (c *checker) hybridAfter(table string, ops []op, version int64) hybrid {
 	return hybrid{values, a.values["end_slack"], segmentsOf(history), segmentsOf(live), alike}
 }
 
+// concerns reports whether ops name a hybrid table or one of its halves.
+func (c *checker) concerns(ops []op, table string, version int64) bool {
+	values := c.settings[table].at(version).values
+	return slices.ContainsFunc(ops, func(o op) bool {
+		return slices.Contains([]string{table, values["history_table"], values["live_table"]}, o.Table)
+	})
+}
+
 // hidesLiveRows reports whether ops would move some hybrid table's boundary in a way that takes force.
 func (c *checker) hidesLiveRows(ops []op, version int64) bool {
 	for _, table := range []string{sales, stitched} {
-		values := c.settings[table].at(version).values
-		concerns := func(o op) bool {
-			return slices.Contains([]string{table, values["history_table"], values["live_table"]}, o.Table)
-		}
-		if !slices.ContainsFunc(ops, concerns) {
+		if !c.concerns(ops, table, version) {
 			continue
 		}
-		from, found := c.hybridAfter(table, nil, version).boundary()
-		if !found {
-			from = math.MinInt64
-		}
-		if c.hybridAfter(table, ops, version).hidesSince(from, c.Date) {
+		before := c.hybridAfter(table, nil, version)
+		if c.hybridAfter(table, ops, version).hidesSince(before, c.Date) {
 			return true
 		}
 	}
 	return false
 }
 
-// checkWholeFrom judges the store's own setting by its purpose. A version that changes only a live half must not take the
-// boundary back, to rows that the live half may lack. Nor may the setting take it on past a live segment, whose rows the history may lack.
-func (c *checker) checkWholeFrom(entry logLine) {
-	for _, table := range []string{sales, stitched} {
-		was, is := c.settings[table].at(c.head-1).values, c.settings[table].at(c.head).values
-		if was["live_table"] == "" || !entry.touches(was["live_table"]) || entry.touches(was["history_table"]) {
-			continue
-		}
-		before, after := c.hybridAfter(table, nil, c.head-1), c.hybridAfter(table, nil, c.head)
-		from, _ := before.boundary()
-		to, _ := after.boundary()
-		if len(before.live) > 0 && to < from || is["whole_from"] != was["whole_from"] && to > max(from, startOf(after.live)) {
-			c.fail("boundary", "version %d changes only the live half of %s, and its boundary goes from %d to %d with whole_from %q", c.head, table, from, to, is["whole_from"])
-		}
-	}
-}
-
-// hidesSince has the cases of plan/README.md, for a boundary that was at from.
-func (h hybrid) hidesSince(from, clock int64) bool {
-	to, found := h.boundary()
-	if !found || to <= from {
+// hidesSince has the cases of plan/README.md, for a table that was as before.
+func (h hybrid) hidesSince(before hybrid, clock int64) bool {
+	from, to := before.heldAt(before), h.heldAt(before)
+	if to <= from {
 		return false
 	}
 	historyEnd, liveEnd := latestEnd(h.history), latestEnd(h.live)

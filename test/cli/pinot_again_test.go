@@ -92,7 +92,9 @@ func TestAnImportedBoundaryFollowsTheStream(t *testing.T) {
 		if segments == 0 || setting == 0 {
 			t.Fatalf("the stream came in version %d, and its whole_from in %d", segments, setting)
 		}
-		testkit.KnownBug(t, "an import gives a remade stream its whole_from in a later version than its segments", setting > segments)
+		if setting > segments {
+			t.Errorf("the stream came in version %d, before its whole_from in %d", segments, setting)
+		}
 	})
 	// These files are also those of a new stream with a late row.
 	run("spanning", func(t *testing.T, sh shell, update func(int, live)) {

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -110,14 +109,8 @@ func TestAnExportBringsBackWhatBindsATablesQueries(t *testing.T) {
 }
 
 func TestARevertDoesNotTakeALiveTableForWholeFromEarlier(t *testing.T) {
-	const hour = 3_600_000
 	f := start(t, clustertest.Options{Stores: 1})
-	dawn := time.Now().Truncate(24*time.Hour).AddDate(0, 0, -10).UnixMilli()
-	hours := func(table string, from, to int64) client.Segment {
-		s := segment(table, fmt.Sprint(from, "-", to), 1, "x")
-		s.Start, s.End = new(dawn+from*hour), new(dawn+to*hour)
-		return s
-	}
+	dawn, hours := hoursFromDawn()
 	halves := map[string]string{"history_table": "old", "live_table": "new"}
 	f.apply(declare("x"), add(hours("old", 0, 48)), add(hours("new", 44, 50)))
 	joined := f.apply(settings("both", halves))
@@ -126,7 +119,7 @@ func TestARevertDoesNotTakeALiveTableForWholeFromEarlier(t *testing.T) {
 	late.Rows++
 	f.apply(put(late))
 	f.same("kept", f.revertVersions(noted, noted).KeptNames, []string{"new/1-61"})
-	halves["whole_from"] = fmt.Sprint(dawn + 44*hour)
+	halves["whole_from"] = fmt.Sprint("+", dawn+44*hour)
 	f.expectSettings("both", halves)
 
 	// A writer's own word is undone like any setting, and the store's keeps no table.

@@ -141,6 +141,19 @@ func Join(imported []Table, stored map[string]client.Table) (ops []client.Op, no
 	return ops, notes
 }
 
+// BeforeSegments returns the ops that must precede an import's segments: a hybrid table
+// is told that its stream is new before the lag can leave a day to that stream.
+func BeforeSegments(imported []Table, stored map[string]client.Table) (ops []client.Op) {
+	for _, p := range pairsOf(imported, stored) {
+		settings := map[string]string{}
+		p.followStream(stored[p.name].Settings, settings)
+		if p.joined && settings[plan.SettingWholeFrom] != "" {
+			ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings})
+		}
+	}
+	return ops
+}
+
 // followStream adds to settings what the live half shows of whole_from, and says so. The lag leaves the
 // history's last day to the live half, which a new stream lacks. stored has the hybrid table's settings.
 func (p pair) followStream(stored, settings map[string]string) (note string) {

@@ -15,8 +15,6 @@ type run struct {
 	lone    map[string]*loneSwitch
 	servers map[placement.ServerID]placement.Server // As the run left them.
 	changed map[premise.Subject]bool                // All but segments.
-	// withSegments has those of changed that changed in one version with any segment.
-	withSegments map[premise.Subject]bool
 	// settings returns any table's, as they were before the run.
 	settings func(table string) placement.Attrs
 	// tiedTo is a forest. The segments of one tree took each other's place, so to
@@ -45,7 +43,7 @@ func readRun(entries []logentry.Entry) (*run, error) {
 	}
 	r := &run{
 		before: before, lone: lone, servers: map[placement.ServerID]placement.Server{},
-		changed: map[premise.Subject]bool{}, withSegments: map[premise.Subject]bool{}, tiedTo: map[history.Ref]history.Ref{},
+		changed: map[premise.Subject]bool{}, tiedTo: map[history.Ref]history.Ref{},
 	}
 	for _, e := range entries {
 		step, err := history.Decode(e)
@@ -55,12 +53,8 @@ func readRun(entries []logentry.Entry) (*run, error) {
 		for _, s := range step.Delta.Servers {
 			r.servers[s.ID] = s
 		}
-		editsSegments := len(step.Switches) > 0 || slices.ContainsFunc(step.Delta.Tables, func(td placement.TableDelta) bool {
-			return td.Take || len(td.Put)+len(td.Remove) > 0
-		})
 		for _, subject := range premise.BesidesSegments(step) {
 			r.changed[subject] = true
-			r.withSegments[subject] = r.withSegments[subject] || editsSegments
 		}
 		r.tie(step)
 	}

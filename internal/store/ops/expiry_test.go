@@ -28,7 +28,7 @@ func TestAChangeToOneHalfIsJudgedOnTheOtherAsItIsAtTheCommit(t *testing.T) {
 		"the history is dropped":        {join, expire, `{"op":"drop_table","table":"old"}`, "has not taken over"},
 		"the boundary is set back":      {join, expire, `{"op":"table","table":"h","settings":{"boundary_lag":"48h"}}`, "has not taken over"},
 		"the table becomes a half":      {undoPush, expire, join, "has not taken over"},
-		"a writer means its own drop":   {join, `{"if_version":1,"ops":[` + drop + `]}`, undoPush, ""},
+		"a writer means its own drop":   {join, `{"if_version":1,"ops":[{"op":"drop","table":"new","segment":"d-5"}]}`, undoPush, ""},
 		"a push follows a revert":       {join, `{"ops":[` + add("old", -6) + `]}`, undoPush, `past segment "d-7"`},
 		"a push follows late live rows": {join, `{"ops":[` + add("old", -5) + `]}`, add("new", -6), `past segment "d-6"`},
 	} {

@@ -136,7 +136,7 @@ func TestASegmentThatGetsItsRangeIsNotTakenForMoved(t *testing.T) {
 func TestALargeChangeToBothHalvesIsJudgedInOnePass(t *testing.T) {
 	const segments = 30_000
 	line := func(op, table string, i int, end int64) string {
-		return fmt.Sprintf(`{"op":%q,"table":%q,"segment":"s%d","start":%d,"end":%d,"replicas":["a"]}`, op, table, i, dawn+24*hourMS, dawn+end)
+		return fmt.Sprintf(`{"op":%q,"table":%q,"segment":"s%d","start":%d,"end":%d,"rows":1,"replicas":["a"]}`, op, table, i, dawn+24*hourMS, dawn+end)
 	}
 	earlier, change := []string{hours("old", 0, 24), hours("new", 0, 24), joined("")}, []string{hours("old", -24, 0)}
 	for i := range segments {
