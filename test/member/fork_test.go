@@ -69,6 +69,7 @@ func TestRecoverTakesNoLongerHistoryInPlaceOfOneThatItsDiskCommitted(t *testing.
 	for name, how := range map[string]struct{ restart, cutOff bool }{
 		"the routers saw the store go back": {restart: true},
 		"their marks show it":               {cutOff: true},
+		"only their trails show it":         {restart: true, cutOff: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, clustertest.Options{Stores: 1})

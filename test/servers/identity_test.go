@@ -175,7 +175,7 @@ func TestContentThatIsListedAgainUsesTheCopyThatAServerStillHas(t *testing.T) {
 	s.must(is("held", s.account(0), fmt.Sprint(held)))
 }
 
-// restore backs up, makes the changes, and then restores without the members' disks.
+// restore backs up, makes the changes, and then restores without the members' disks or the routers' trails.
 func (s *scene) restore(changes []client.Op, flags ...string) (report backup.Report) {
 	s.t.Helper()
 	run := func(args ...string) []byte {
@@ -188,6 +188,7 @@ func (s *scene) restore(changes []client.Op, flags ...string) (report backup.Rep
 	file, members := filepath.Join(s.t.TempDir(), "backup"), s.Nodes(cluster.Store)
 	run("backup", file, "--stores", members[0].URL)
 	s.must(s.WaitVersion(s.t.Context(), s.apply(changes...)))
+	s.must(clustertest.LoseTrails(s.t.Context(), s.Cluster))
 	for _, member := range members {
 		s.must(member.Wipe())
 	}

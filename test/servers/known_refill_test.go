@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-func TestARestoreBringsBackNoURIThatAWriterReplaced(t *testing.T) {
+func TestARestoreWithNoTrailBringsBackNoURIThatAWriterReplaced(t *testing.T) {
 	s := start(t, 1, 2, segment(1, 1))
 	file, members := filepath.Join(t.TempDir(), "backup"), s.Nodes(cluster.Store)
 	s.mustRun("backup", file, "--stores", members[0].URL)
@@ -18,6 +19,7 @@ func TestARestoreBringsBackNoURIThatAWriterReplaced(t *testing.T) {
 	moved := loaded
 	moved.URI += ".moved"
 	s.must(s.WaitVersion(t.Context(), s.apply(put(moved))))
+	s.must(clustertest.LoseTrails(t.Context(), s.Cluster))
 	for _, member := range members {
 		s.must(member.Wipe())
 	}
@@ -32,5 +34,5 @@ func TestARestoreBringsBackNoURIThatAWriterReplaced(t *testing.T) {
 		}
 		return nil
 	})
-	testkit.KnownBug(t, "after a restore, a segment gets the uri that its server loaded from, though a writer had replaced it", uri == loaded.URI)
+	testkit.KnownBug(t, "after a restore from routers with no trail of the change, a segment gets the uri that its server loaded from, though a writer had replaced it", uri == loaded.URI)
 }

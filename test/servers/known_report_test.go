@@ -48,19 +48,3 @@ func TestARestoreOffersNoLoadThatNeverCommittedAsAnOrphan(t *testing.T) {
 	testkit.KnownBug(t, "a restore reports a segment as lost, though the change that loaded it never committed",
 		slices.ContainsFunc(report.Orphans, func(orphan client.Segment) bool { return orphan.Name == "s2" }))
 }
-
-func TestARestoreKeepsTheSourceOfASegmentWhoseServersLostTheirDisks(t *testing.T) {
-	s, restore := backedUp(t)
-	late := s.sourced("late", 0, 0)
-	s.must(s.WaitVersion(t.Context(), s.apply(put(late))))
-	member := s.Node("store:0")
-	member.Kill() // Or it would have the server load the segment again.
-	s.must(s.server(0).Wipe())
-	restore()
-	s.restart(member, s.server(0))
-	listed, _ := s.placement()
-	if len(listed) != 2 || listed[0].Name != late.Name {
-		t.Fatalf("the restore did not roll forward: the store lists %+v", listed)
-	}
-	testkit.KnownBug(t, "a segment from after the backup loses its uri and content if its servers lose their disks too", listed[0].URI == "" && listed[0].Content == "")
-}

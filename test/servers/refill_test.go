@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
 // mustRun runs a tidemark command.
@@ -24,6 +25,7 @@ func TestAServerThatWasAwayDuringARestoreGivesBackItsSegmentsSources(t *testing.
 	s.mustRun("backup", file, "--stores", members[0].URL)
 	late := s.sourced("late", 0, 0)
 	s.must(s.WaitVersion(t.Context(), s.apply(put(late))))
+	s.must(clustertest.LoseTrails(t.Context(), s.Cluster))
 	for _, member := range members {
 		s.must(member.Wipe())
 	}

@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 
 	"github.com/tidemark/tidemark/internal/netx"
@@ -17,18 +19,17 @@ import (
 type base struct {
 	Backup
 	past lineage
-	// kept is set if it is an earlier run's seed, and rolledForward if a router gave that.
-	kept, rolledForward bool
-	// keptOriginsAt is the [consensus.SeedSource.OriginsAt] of what was kept.
-	keptOriginsAt uint64
+	// kept is set if it is an earlier run's seed, and earlier is where that came from.
+	kept    bool
+	earlier consensus.SeedSource
 }
 
-// originsAt is the last version whose contents and URIs b is known to have.
-func (b *base) originsAt() uint64 {
-	if b.rolledForward {
-		return b.keptOriginsAt
+// source is where a seed of b comes from.
+func (b *base) source() consensus.SeedSource {
+	if b.earlier.RolledForward {
+		return b.earlier
 	}
-	return b.Version
+	return consensus.SeedSource{From: b.past.position(), OriginsAt: b.Version}
 }
 
 // keepRolledForward takes what earlier runs had from routers, here or on another member. Those routers may be gone.
@@ -43,9 +44,14 @@ func (b *base) keepRolledForward(ctx context.Context, at *consensus.Offline, o O
 		if o.NoRollForward || !seed.RolledForward || !b.past.lacks(seed.From) {
 			continue
 		}
+		if seed.Member != at.Name {
+			if err := b.fetchDetail(ctx, o.Network, &seed); err != nil {
+				return fmt.Errorf("the placement that an earlier run left with %s: %w. To do without it, give --no-roll-forward", seed.Member, err)
+			}
+		}
 		// This member's own was compared with this disk when it was made.
 		if seed.Member != at.Name && !o.PreferRouter {
-			if err := (routersView{at: seed.From}).checkNoFork(b.past, "a router's copy on "+seed.Member); err != nil {
+			if err := (routersView{at: seed.From, passed: seed.Passed}).checkNoFork(b.past, "a router's copy on "+seed.Member); err != nil {
 				return err
 			}
 		}
@@ -65,17 +71,19 @@ func (b *base) keep(ctx context.Context, network *netx.Network, seed consensus.E
 	// An earlier release noted no position. Its epoch's own version keeps routers that are behind from passing for later.
 	at := seed.From
 	at.Version = cmp.Or(at.Version, snapshot.Version())
-	// The seed has the later placement, but what it replaces may have the later origins.
-	if seed.RolledForward && b.originsAt() > seed.OriginsAt && b.past.relate(at) == later {
-		if snapshot, err = withOriginsOf(b.Snapshot, snapshot); err != nil {
+	// The seed has the later placement, but where its origins did not add up, what it replaces may have later ones.
+	if originsAt := b.source().OriginsAt; originsAt > seed.OriginsAt && len(seed.Inexact) > 0 && b.past.relate(at) == later {
+		if snapshot, err = withOriginsOf(b.Snapshot, originsAt, snapshot, seed.SeedDetail); err != nil {
 			return fmt.Errorf("the placement that an earlier run left with %s: %w", seed.Member, err)
 		}
-		seed.OriginsAt = b.originsAt()
+		seed.OriginsAt, seed.Inexact = originsAt, maps.Clone(seed.Inexact)
+		maps.DeleteFunc(seed.Inexact, func(table string, want uint64) bool { return snapshot.Table(table).OriginsDigest() == want })
 	}
-	b.keptOriginsAt = seed.OriginsAt
 	b.Snapshot, b.Version = snapshot.WithVersion(at.Version), at.Version
 	b.past = lineageAt(at)
-	b.kept, b.rolledForward = true, seed.RolledForward
+	// A seed lacks the tables that were being staged, so its own digest may not be its version's.
+	b.past.digests = []uint64{cmp.Or(seed.Passed[at.Version], snapshot.Digest())}
+	b.kept, b.earlier = true, seed.SeedSource
 	return nil
 }
 
@@ -93,4 +101,15 @@ func (b *base) readSeed(ctx context.Context, network *netx.Network, seed consens
 	}
 	defer file.Close()
 	return placement.Read(bufio.NewReader(file), nil)
+}
+
+func (b *base) fetchDetail(ctx context.Context, network *netx.Network, seed *consensus.EarlierSeed) error {
+	c := network.HTTPClient(netx.Stores)
+	defer c.CloseIdleConnections()
+	body, err := get(ctx, c, seed.DetailURL, b.Identity)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(body).Decode(&seed.SeedDetail)
 }

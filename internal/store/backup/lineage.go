@@ -14,7 +14,9 @@ type lineage struct {
 	head uint64
 	// hashes are those of the last versions, up to head. A backup has none, but all of it is committed.
 	hashes []logentry.Hash
-	// ancestry is a disk's. It is all that a position past the head can be compared with.
+	// digests are those of the last versions' placements, up to head.
+	digests []uint64
+	// ancestry is a disk's. A router's mark is compared with it.
 	ancestry logentry.Ancestry
 	// committed returns the last version that is known to be committed. It may be slow.
 	committed func() (uint64, error)
@@ -82,6 +84,17 @@ func (l lineage) partedBy(mark logentry.Mark) (version uint64, known bool) {
 		return a.Stints[left].Version, true
 	}
 	return mark.Version, mark.Version <= a.Through && a.Mark(mark.Version) != mark
+}
+
+// lastMeeting returns the last version at which another history is known to have had the lineage's placement.
+func (l lineage) lastMeeting(other digests) (version uint64, found bool) {
+	for i, own := range slices.Backward(l.digests) {
+		version = l.head - uint64(len(l.digests)-1-i)
+		if digest, passed := other[version]; passed && digest == own {
+			return version, true
+		}
+	}
+	return 0, false
 }
 
 // leadsTo reports whether the history with that mark is known to have the whole lineage.

@@ -11,23 +11,31 @@ func TestALaterRouterIsRefusedOnlyIfItMayLackWhatTheDiskCommitted(t *testing.T) 
 	disk := logentry.Ancestry{Epoch: 100, Through: 120, Stints: []logentry.Position{
 		{Version: 101, Hash: logentry.Hash{1}}, {Version: 110, Hash: logentry.Hash{2}},
 	}}
+	// Its placement's digest at each version is that version's number.
+	var own []uint64
+	for version := uint64(100); version <= 120; version++ {
+		own = append(own, version)
+	}
 	for name, c := range map[string]struct {
 		marked, stint, committed uint64
-		wentBack, refused        bool
+		passed                   digests
+		refused                  bool
 	}{
-		"it gives no mark":                            {0, 0, 120, false, false},
-		"its mark is of an earlier epoch":             {50, 9, 120, false, false},
-		"its mark trails in an earlier stint":         {105, 1, 120, false, false},
-		"it is past an election that the disk missed": {130, 3, 120, false, false},
-		"it stayed in a stint that the disk left":     {130, 1, 110, false, true},
-		"the disk left that stint, uncommitted":       {130, 1, 109, false, false},
-		"its mark is of another stint":                {115, 3, 120, false, true},
-		"the store went back, and added nothing":      {130, 2, 120, true, false},
-		"the store went back, and the mark trails":    {115, 2, 120, true, true},
-		"the store went back, past an election":       {130, 3, 120, true, true},
+		"it gives no mark and no trail":                {0, 0, 120, nil, true},
+		"its mark is of an earlier epoch":              {50, 9, 120, digests{120: 120}, false},
+		"its mark trails in an earlier stint":          {105, 1, 120, digests{120: 120}, false},
+		"it is past an election that the disk missed":  {130, 3, 120, digests{120: 120}, false},
+		"likewise, but its trail begins too late":      {130, 3, 120, digests{121: 121}, true},
+		"likewise, but it forked before the election":  {130, 3, 120, digests{119: 119, 120: 7}, true},
+		"it forked only from what was never committed": {130, 3, 119, digests{119: 119, 120: 7}, false},
+		"it stayed in a stint that the disk left":      {130, 1, 110, digests{109: 109}, true},
+		"the disk left that stint, uncommitted":        {130, 1, 109, digests{109: 109}, false},
+		"its mark is of another stint":                 {115, 3, 120, digests{120: 120}, true},
+		"its mark is in the disk's last stint":         {130, 2, 120, nil, false},
+		"likewise, but the mark trails the disk":       {115, 2, 120, nil, true},
 	} {
-		past := lineage{head: 120, ancestry: disk, committed: func() (uint64, error) { return c.committed, nil }}
-		seen := routersView{at: logentry.Position{Version: 130}, mark: logentry.Mark{Version: c.marked, Stint: c.stint}, wentBack: c.wentBack}
+		past := lineage{head: 120, digests: own, ancestry: disk, committed: func() (uint64, error) { return c.committed, nil }}
+		seen := routersView{at: logentry.Position{Version: 130}, mark: logentry.Mark{Version: c.marked, Stint: c.stint}, passed: c.passed}
 		if err := seen.checkNoFork(past, "router"); (err != nil) != c.refused {
 			t.Errorf("%s: %v", name, err)
 		}

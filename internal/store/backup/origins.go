@@ -2,18 +2,21 @@ package backup
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // originFinder gives a router's placement back what routers leave out: each
-// segment's content, URI and data digest. The backup has those of the ids that
-// it lists, and servers those of the rest.
+// segment's content, URI and data digest. Routers' trails have those that were set since
+// the backup, which has the others. Where a trail has a gap, servers have what they loaded a segment with.
 type originFinder struct {
-	backup *placement.Snapshot
+	backup  *placement.Snapshot
+	trailed *trailed
 
 	mu sync.Mutex
 	// later has an entry for each id that is not in the backup.
@@ -25,8 +28,8 @@ type origin struct {
 	dataDigest   uint64
 }
 
-func newOriginFinder(backup, router *placement.Snapshot) *originFinder {
-	f := &originFinder{backup: backup, later: map[placement.SegmentID]*origin{}}
+func newOriginFinder(backup, router *placement.Snapshot, trailed *trailed) *originFinder {
+	f := &originFinder{backup: backup, trailed: trailed, later: map[placement.SegmentID]*origin{}}
 	for table := range router.Tables() {
 		if table.OriginsDigest() == 0 {
 			continue
@@ -65,12 +68,77 @@ func (f *originFinder) note(h client.Holding, online bool) {
 	}
 }
 
-func (f *originFinder) find(table string, s *placement.Segment) {
-	o, ok := f.inBackup(table, s)
-	if !ok {
+// reading is one way to choose among the origins that a segment is known to have had.
+type reading int
+
+const (
+	likeliest reading = iota // The last that it was listed with.
+	switched                 // Likewise, if all that was staged was also switched in.
+	untrailed                // As if a restore had undone what the trail has.
+)
+
+func (f *originFinder) find(table string, s *placement.Segment, t *trailed, by reading) {
+	o, backedUp := f.inBackup(table, s)
+	if !backedUp {
 		o = *f.later[s.ID]
 	}
+	// An id that is listed, and that was never seen but staged, was switched in.
+	_, listed := t.listed[s.ID]
+	if last, found := t.find(s, by == switched || !backedUp && !listed); found && by != untrailed {
+		o = last
+	}
 	s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
+}
+
+// restore returns a router's placement with its origins, and names the tables in which those do not add up to the router's
+// digest of them. It calls more for other routers' trails. Those may be of another history, so they count only where they add up.
+func (f *originFinder) restore(bare *placement.Snapshot, more func() *trailed) (_ *placement.Snapshot, inexact []string) {
+	type choice struct {
+		*trailed
+		by reading
+	}
+	chosen := map[string]choice{}
+	read := func(from *placement.Snapshot, otherwise choice) (*placement.Snapshot, []string) {
+		return from.WithOrigins(func(table string, s *placement.Segment) {
+			c := cmp.Or(chosen[table], otherwise)
+			f.find(table, s, c.trailed, c.by)
+		})
+	}
+	try := func(t *trailed, readings ...reading) {
+		for _, by := range readings {
+			if len(inexact) == 0 {
+				return
+			}
+			_, still := read(bare.Only(inexact), choice{t, by})
+			for _, table := range inexact {
+				if !slices.Contains(still, table) {
+					chosen[table] = choice{t, by}
+				}
+			}
+			inexact = still
+		}
+	}
+	restored, inexact := read(bare, choice{f.trailed, likeliest})
+	if try(f.trailed, switched, untrailed); len(inexact) > 0 {
+		try(more(), likeliest, switched)
+	}
+	if len(chosen) == 0 {
+		return restored, inexact
+	}
+	return read(bare, choice{f.trailed, likeliest})
+}
+
+// noteInexact records what a repeat of the command needs, to tell whether a newer backup has better origins for some tables.
+func (f *originFinder) noteInexact(detail *consensus.SeedDetail, bare *placement.Snapshot, tables []string) {
+	detail.Inexact, detail.Trailed = map[string]uint64{}, map[uint64]uint64{}
+	for _, table := range tables {
+		detail.Inexact[table] = bare.Table(table).OriginsDigest()
+		for s := range bare.Table(table).All() {
+			if last := f.trailed.listed[s.ID]; last.name == s.Name {
+				detail.Trailed[s.ID] = last.version
+			}
+		}
+	}
 }
 
 // unknownIn names the segments of some tables that were left without a content and a URI.
@@ -85,10 +153,14 @@ func (f *originFinder) unknownIn(snapshot *placement.Snapshot, tables []string) 
 	return names
 }
 
-// withOriginsOf gives each segment of seed whatever origin the backup has for its id. It changes seed's version.
-func withOriginsOf(backup, seed *placement.Snapshot) (*placement.Snapshot, error) {
+// withOriginsOf gives each segment of a seed's inexact tables whatever origin a backup of some version has for its id,
+// unless a trail gave it a later one. It changes seed's version.
+func withOriginsOf(backup *placement.Snapshot, version uint64, seed *placement.Snapshot, detail consensus.SeedDetail) (*placement.Snapshot, error) {
 	f, delta := originFinder{backup: backup}, new(placement.Delta)
 	for table := range seed.Tables() {
+		if _, wanted := detail.Inexact[table.Name()]; !wanted {
+			continue
+		}
 		var puts []placement.Segment
 		for s := range table.All() {
 			o, ok := f.inBackup(table.Name(), &s)
@@ -96,7 +168,7 @@ func withOriginsOf(backup, seed *placement.Snapshot) (*placement.Snapshot, error
 				o.content, o.uri = s.Content, s.URI
 			}
 			o.dataDigest = cmp.Or(o.dataDigest, s.DataDigest)
-			if ok && o != (origin{s.Content, s.URI, s.DataDigest}) {
+			if ok && detail.Trailed[s.ID] <= version && o != (origin{s.Content, s.URI, s.DataDigest}) {
 				s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
 				puts = append(puts, s)
 			}

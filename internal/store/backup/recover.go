@@ -57,7 +57,7 @@ func readDisk(ctx context.Context, at *consensus.Offline) (b base, _ error) {
 		if b.past.ancestry, err = log.Ancestry(ctx, logentry.Ancestry{}); err != nil {
 			return err
 		}
-		if b.Snapshot, b.past.hashes, err = replay(ctx, log, checkpointfile.File(file)); err != nil {
+		if b.Snapshot, err = replay(ctx, log, checkpointfile.File(file), &b.past); err != nil {
 			return err
 		}
 		b.Version, b.past.head = b.Snapshot.Version(), b.Snapshot.Version()
@@ -67,25 +67,26 @@ func readDisk(ctx context.Context, at *consensus.Offline) (b base, _ error) {
 	return b, err
 }
 
-// replay builds the head of a log that nobody is writing. It returns the hash of each version from the checkpoint on.
-func replay(ctx context.Context, log *changelog.Log, file checkpointfile.File) (*placement.Snapshot, []logentry.Hash, error) {
+// replay builds the head of a log that nobody is writing. It gives past the hash and digest of each version from the checkpoint on.
+func replay(ctx context.Context, log *changelog.Log, file checkpointfile.File, past *lineage) (*placement.Snapshot, error) {
 	start, err := keeper.ReadCheckpoint(ctx, log, file, nil)
 	if errors.Is(err, changelog.ErrInFiles) {
-		return nil, nil, fmt.Errorf("%w. Leave this member stopped and recover another, or copy another's etcd/checkpoint here", err)
+		return nil, fmt.Errorf("%w. Leave this member stopped and recover another, or copy another's etcd/checkpoint here", err)
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	snapshot, hashes := start.Snapshot, []logentry.Hash{start.At.Hash}
+	snapshot := start.Snapshot
+	past.hashes, past.digests = []logentry.Hash{start.At.Hash}, []uint64{snapshot.Digest()}
 	_, err = log.Read(ctx, start.At, func(entries []logentry.Entry) (err error) {
 		deltas := make([]*placement.Delta, len(entries))
 		for i, e := range entries {
 			if deltas[i], err = placement.DecodeDelta(e.Delta); err != nil {
 				return fmt.Errorf("version %d: %w", e.Version, err)
 			}
-			hashes = append(hashes, e.Hash)
+			past.hashes, past.digests = append(past.hashes, e.Hash), append(past.digests, deltas[i].Digest())
 		}
 		snapshot, err = snapshot.Apply(deltas...)
 		return err
 	})
-	return snapshot, hashes, err
+	return snapshot, err
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"net/http"
 	"slices"
 	"time"
 
@@ -45,7 +47,7 @@ type Report struct {
 	// Newer is set if a router had changes that From lacks.
 	Newer *Newer `json:"newer,omitempty"`
 	// Inexact names the tables in which rolling forward could not recover the
-	// content, URI or data digest of every segment, since routers keep none.
+	// content, URI or data digest of every segment, since no router's trail had them all.
 	Inexact []string `json:"inexact,omitempty"`
 	// Sourceless are the segments of those tables, each as table/name, that are newer
 	// than the backup and for which no server gave a content or a URI.
@@ -81,7 +83,8 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	b, past := from.Backup, from.past
 	r.From, r.Kept = b.Version, from.kept
 	snapshot := b.Snapshot
-	at.Source = consensus.SeedSource{From: past.position(), RolledForward: from.rolledForward, OriginsAt: from.originsAt()}
+	at.Source = from.source()
+	r.Inexact = slices.Sorted(maps.Keys(at.Source.Inexact))
 	seen := r.compareRouters(ctx, c, b, past, routers)
 	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
 		return nil, err
@@ -91,26 +94,25 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if seen.newest != nil {
 		servers = append(servers, addresses(o.Network, seen.newest)...)
 		if !o.NoRollForward {
-			if !o.PreferRouter {
-				if err := seen.checkNoFork(past, fmt.Sprintf("router %q", r.Newer.Router)); err != nil {
-					return nil, err
-				}
+			var err error
+			if origins, at.Source, err = seen.take(ctx, c, &from, o); err != nil {
+				return nil, err
 			}
-			snapshot, origins = seen.newest, newOriginFinder(b.Snapshot, seen.newest)
-			at.Source, r.Newer.Taken = consensus.SeedSource{From: seen.at, RolledForward: true, OriginsAt: from.originsAt()}, true
+			snapshot, r.Newer.Taken = seen.newest, true
 		}
 	}
 	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
-	if err := ctx.Err(); err != nil {
-		return nil, err // Or every node would pass for unreachable.
-	}
 	snapshot = snapshot.WithoutStaged() // No job outlives a restore.
 	if origins != nil {
-		snapshot, r.Inexact = snapshot.WithOrigins(origins.find)
+		snapshot, r.Inexact = origins.restore(snapshot, func() *trailed { return origins.trailed.joined(ctx, c, b.Identity, routers) })
+		origins.noteInexact(&at.Source.SeedDetail, seen.newest, r.Inexact)
 		r.Sourceless = origins.unknownIn(snapshot, r.Inexact)
 		if len(r.Inexact) == 0 {
 			at.Source.OriginsAt = seen.at.Version
 		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err // Or every node would pass for unreachable.
 	}
 	if o.Now == nil {
 		o.Now = time.Now
@@ -128,4 +130,32 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		return nil, err
 	}
 	return r, nil
+}
+
+// seedDigests is how many of a router's last digests a seed keeps, for a recovery of a longer log to compare with.
+const seedDigests = 4096
+
+// take readies the roll forward from a base to the newest placement, or refuses it.
+func (v routersView) take(ctx context.Context, c *http.Client, from *base, o Options) (_ *originFinder, source consensus.SeedSource, err error) {
+	if v.passed, err = fetchDigests(ctx, c, from.Identity, v.router, v.at.Version); err != nil {
+		return nil, source, err
+	}
+	v.passed[v.at.Version] = v.newest.Digest()
+	if !o.PreferRouter {
+		if err := v.checkNoFork(from.past, fmt.Sprintf("router %q", v.router.Name)); err != nil {
+			return nil, source, err
+		}
+	}
+	source = consensus.SeedSource{From: v.at, RolledForward: true, OriginsAt: from.source().OriginsAt}
+	source.Passed = v.passed.latest(seedDigests)
+	// A disk's last versions may be of another history, in which case the router's own come before them.
+	after := source.OriginsAt
+	if met, found := from.past.lastMeeting(v.passed); found {
+		after = min(after, met)
+	}
+	trailed := newTrailed(after, v.at.Version)
+	if err := trailed.add(ctx, c, from.Identity, v.router); err != nil {
+		return nil, source, err
+	}
+	return newOriginFinder(from.Snapshot, v.newest, trailed), source, nil
 }

@@ -45,7 +45,6 @@ type nodeStatus struct {
 	Feed     struct {
 		Floor, SavedVersion uint64
 		Members             []struct{ URL string }
-		Lost                bool
 		MarkVersion         uint64
 		MarkStint           uint64 `json:",string"`
 	}
@@ -150,9 +149,9 @@ type routersView struct {
 	// newest is the latest whole placement that has changes which the lineage lacks, or nil.
 	newest *placement.Snapshot
 	at     logentry.Position // Of newest.
-	mark   logentry.Mark     // Of its router.
-	// wentBack is set if any router has seen the store without a version that it had served.
-	wentBack bool
+	router nodeStatus        // That gave it.
+	mark   logentry.Mark     // Of that router.
+	passed digests           // Of the history that led to it.
 	// withheld is the router of the highest version whose transfer failed, and withheldBy the cause.
 	withheld   nodeStatus
 	withheldBy error
@@ -160,7 +159,6 @@ type routersView struct {
 
 func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, past lineage, routers []nodeStatus) (v routersView) {
 	slices.SortFunc(routers, func(a, b nodeStatus) int { return cmp.Compare(b.Version, a.Version) })
-	v.wentBack = slices.ContainsFunc(routers, func(s nodeStatus) bool { return s.Feed.Lost })
 	for _, router := range routers {
 		v.floor = max(v.floor, router.Version)
 		// Without hashes, only a later version can show anything.
@@ -182,7 +180,7 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 			v.shared = max(v.shared, at.Version)
 		}
 		if err == nil && past.lacks(at) && at.Version > v.at.Version {
-			v.newest, v.at = snapshot, at
+			v.newest, v.at, v.router = snapshot, at, router
 			v.mark = logentry.Mark{Version: router.Feed.MarkVersion, Stint: router.Feed.MarkStint}
 			r.Newer = &Newer{Router: router.Name, Version: at.Version}
 		}
@@ -193,26 +191,28 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 	return v
 }
 
-// checkNoFork fails if to take the newest placement would, or may, undo committed changes of the lineage.
-// That takes a store that has gone back with no new epoch, as after two old disks at once.
+// checkNoFork fails unless the newest placement is shown to come from all that the lineage committed.
+// Another history takes a store that has gone back with no new epoch, as after two old disks at once.
 func (v routersView) checkNoFork(past lineage, holder string) error {
 	const choose = "To keep the disk's, give --no-roll-forward. To keep the router's, give --prefer-router"
 	parted, known := past.partedBy(v.mark)
 	if past.relate(v.at) == diverged && (!known || v.at.Version < parted) {
 		parted, known = v.at.Version, true
 	}
-	if known {
-		committed, err := past.committed()
-		if err != nil {
-			return err
-		}
-		if max(committed, v.shared) >= parted {
-			return fmt.Errorf("%s holds version %d of another history than this disk's, and both were committed. %s", holder, v.at.Version, choose)
-		}
+	met, found := past.lastMeeting(v.passed)
+	if !known && (past.leadsTo(v.mark) || found && met == past.head) {
+		return nil
 	}
-	if v.wentBack && !past.leadsTo(v.mark) {
-		return fmt.Errorf("routers have seen the store go back, so version %d on %s may be of another history than the one that this disk committed. %s",
-			v.at.Version, holder, choose)
+	committed, err := past.committed()
+	committed = max(committed, v.shared)
+	switch {
+	case err != nil:
+		return err
+	case known && committed >= parted:
+		return fmt.Errorf("%s holds version %d of another history than this disk's, and both were committed. %s", holder, v.at.Version, choose)
+	case !found || met < committed:
+		return fmt.Errorf("%s holds version %d, and cannot show that it came by way of version %d as this disk committed it. "+
+			"If the store has ever started from old disks, it may be of another history. %s", holder, v.at.Version, committed, choose)
 	}
 	return nil
 }

@@ -63,8 +63,19 @@ type SeedSource struct {
 	From logentry.Position `json:"from,omitzero"`
 	// RolledForward is set if a router gave it.
 	RolledForward bool `json:"rolled_forward,omitempty"`
-	// OriginsAt is the last version whose contents and URIs it is known to have. Routers keep none, so it may be before From.
+	// OriginsAt is the last version whose contents and URIs it is known to have. It is before From if any table is inexact.
 	OriginsAt uint64 `json:"origins_at,omitempty"`
+	SeedDetail
+}
+
+// SeedDetail is what a router said of the placement that it gave. It is too large for a member's report.
+type SeedDetail struct {
+	// Inexact has the router's digest of origins, for each table whose contents and URIs do not add up to that.
+	Inexact map[string]uint64 `json:"inexact,omitempty"`
+	// Trailed has, by id, the version that set a segment's origin in those tables, where a router's trail told.
+	Trailed map[uint64]uint64 `json:"trailed,omitempty"`
+	// Passed has the digests of the last placements that led to it, by version.
+	Passed map[uint64]uint64 `json:"passed,omitempty"`
 }
 
 // folder is a member's folder, locked against every other process.

@@ -29,6 +29,7 @@ func (m *Member) peerHandler() http.Handler {
 		httpx.JSON(w, http.StatusOK, m.report())
 	})
 	mux.HandleFunc("GET "+seedPath, m.serveSeed)
+	mux.HandleFunc("GET "+seedPath+detailPath, m.serveSeedDetail)
 	mux.HandleFunc("POST "+admitPath, m.handleAdmit)
 	for _, path := range []string{rafthttp.RaftPrefix, rafthttp.RaftPrefix + "/", "/members", "/version"} {
 		mux.HandleFunc(path, m.handleRaft)

@@ -53,13 +53,15 @@ type version struct {
 	entry    logentry.Entry
 	at       logentry.Position
 	snapshot *placement.Snapshot
+	trail    []byte // Of the versions before it.
 }
 
 func (v version) add(id placement.SegmentID, name string) version {
 	delta := &placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{{ID: id, Name: name, End: 1}}}}}
 	snapshot := testkit.Must(v.snapshot.Seal(delta))
 	entry := logentry.New(v.at, nil, testkit.Must(delta.AppendBinary(nil)))
-	return version{entry, entry.Position(), snapshot}
+	before := feedwire.EncodeStep(feedwire.Step{Version: v.at.Version, Digest: v.snapshot.Digest()})
+	return version{entry, entry.Position(), snapshot, slices.Concat(v.trail, before)}
 }
 
 // router serves the version as a router would to a recovery.
@@ -71,6 +73,7 @@ func (v version) router(t *testing.T) (url string) {
 	mux.HandleFunc(feedwire.CheckpointPath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = feedwire.WriteCheckpoint(w, feedwire.Label{Identity: membertest.Identity, Position: v.at}, v.snapshot)
 	})
+	mux.HandleFunc(feedwire.DigestsPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(v.trail) })
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return server.URL
