@@ -52,7 +52,12 @@ func addMemberFlags(cmd *cobra.Command, need netx.Role) func(ask func(ctx contex
 		}
 		var failures []error
 		for _, base := range s.store.URLs {
-			err := consensus.WhileAnswering(cmd.Context(), s.http, base, func(ctx context.Context) error { return ask(ctx, s.http, base) })
+			err := consensus.WhileAnswering(cmd.Context(), s.http, base, func(ctx context.Context) error {
+				if err := s.store.CheckMember(ctx, base); err != nil {
+					return err
+				}
+				return ask(ctx, s.http, base)
+			})
 			if err == nil {
 				return nil
 			}

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
@@ -61,19 +63,8 @@ func checksumLine(data []byte) string { return fmt.Sprintf("%08x\n", crc32.Check
 // Read decodes a backup, and checks the placement against its digest.
 func Read(r io.Reader) (b Backup, err error) {
 	in := bufio.NewReaderSize(r, maxHeader)
-	if line, _ := in.ReadSlice('\n'); string(line) != magic {
-		return b, fmt.Errorf("not a backup that this build reads: it starts with %.24q, not %q", line, magic)
-	}
-	line, err := in.ReadSlice('\n')
-	if err == nil {
-		want := checksumLine(line[:len(line)-1])
-		err = json.Unmarshal(line, &b.Header)
-		if sum, _ := in.ReadSlice('\n'); string(sum) != want {
-			err = errors.New("wrong checksum")
-		}
-	}
-	if err != nil {
-		return b, fmt.Errorf("the backup's header is damaged: %w", err)
+	if b.Header, err = readHeader(in); err != nil {
+		return b, err
 	}
 	if b.Snapshot, err = placement.Read(in, nil); err != nil {
 		return b, fmt.Errorf("the backup is damaged or cut short: %w", err)
@@ -82,6 +73,24 @@ func Read(r io.Reader) (b Backup, err error) {
 		return b, fmt.Errorf("the backup is labelled version %d but holds version %d", b.Version, b.Snapshot.Version())
 	}
 	return b, nil
+}
+
+func readHeader(in *bufio.Reader) (h Header, _ error) {
+	if line, _ := in.ReadSlice('\n'); string(line) != magic {
+		return h, fmt.Errorf("not a backup that this build reads: it starts with %.24q, not %q", line, magic)
+	}
+	line, err := in.ReadSlice('\n')
+	if err == nil {
+		want := checksumLine(line[:len(line)-1])
+		err = json.Unmarshal(line, &h)
+		if sum, _ := in.ReadSlice('\n'); string(sum) != want {
+			err = errors.New("wrong checksum")
+		}
+	}
+	if err != nil {
+		return h, fmt.Errorf("the backup's header is damaged: %w", err)
+	}
+	return h, nil
 }
 
 // Source is what a member supplies for a backup.
@@ -116,7 +125,7 @@ func Handler(s Source) http.Handler {
 }
 
 // Take saves a backup from the member at base to path. The file appears, or
-// replaces an earlier one, only once it has been decoded whole.
+// replaces an earlier one of the same store, only once it has been decoded whole.
 func Take(ctx context.Context, c *http.Client, base, path string) (Backup, error) {
 	body, err := get(ctx, c, strings.TrimSuffix(base, "/")+Path, "")
 	if err != nil {
@@ -125,8 +134,25 @@ func Take(ctx context.Context, c *http.Client, base, path string) (Backup, error
 	defer body.Close()
 	var b Backup
 	err = durable.Replace(path, 0o600, func(w io.Writer) (err error) {
-		b, err = Read(io.TeeReader(body, w))
-		return err
+		if b, err = Read(io.TeeReader(body, w)); err != nil {
+			return err
+		}
+		return checkNoOtherStoreAt(path, b.Identity)
 	})
 	return b, err
+}
+
+// checkNoOtherStoreAt fails if the file is a backup of another store. A member's address can pass to another store's member.
+func checkNoOtherStoreAt(path, identity string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if h, err := readHeader(bufio.NewReaderSize(file, maxHeader)); err == nil && h.Identity != identity {
+		return fmt.Errorf("%s is a backup of store %q, but the member is of store %q: check --stores, or give another file", path, h.Identity, identity)
+	}
+	return nil
 }
