@@ -17,8 +17,13 @@ sequencer's stamp, and only then noted the log's head. A member that claimed and
 **Tests.** `TestOverruledRestoreGivesWayToChangesAcknowledgedAfterIt` in `test/member`, with and without moved folders.
 `TestRestoreOnAnExternalEtcdGivesWayToAChangeMadeAsItIsLoaded` holds the member in that gap with a named pipe. Both lost the change before.
 
+**Wrong dates.** The dates were believed even where they could be seen to be wrong. A restore that is dated in its member's future is recorded as made long ago. Reports also carry the sender's date, and the
+restore must come last both by the dates as written, and with the two machines' present difference taken out. `TestAnOverruledRestoreOnAWrongDateKeepsLaterChanges` and
+`TestAnOverruledRestoreIsNotFollowedOnTheWordOfADateThatIsStillAhead` show the two.
+
 **What cannot be mended.** "Serve, stop, restore" and "restore, serve, stop" leave the same disks but for their clocks. So a change can still be undone if all of
-these hold: `--overrule` was given, the members were started in the wrong order, a machine rebooted or a folder moved, and the dates are
-wrong by more than the time from the restore to the last service. A stamp from an earlier build has no date, and counts as the operator says.
+these hold: `--overrule` was given, the members were started in the wrong order, a machine rebooted or a folder moved, a date was
+wrong by more than the time from the restore to the last service, and nothing shows that any more. Refusing is what happens without the flag. Where folders move at every start, that would refuse every restore.
+`TestAnOverruledRestoreWhoseWrongDateHasPassedKeepsLaterChanges` is expected to fail. A stamp from an earlier build has no date, and counts as the operator says.
 
 **Cost.** A member whose date was ahead holds up an overruled restore until that date has passed, or its folder is renamed. Stamps have two more fields, which earlier builds ignore.

@@ -8,16 +8,19 @@ the router, and undid the change.
 **Cause.** A router past the disk's last version has no hash that the disk can check, so it passed for a descendant. That was always so, but it took `--routers`
 until a recovery [asked the routers that its folder knows](backup-from-a-new-member-names-no-router.md).
 
-**Fix.** A router's status gives two things from its floor: whether it has seen the store go back, and its [mark](router-away-through-a-trim-follows-another-history.md). The recovery refuses if the mark
-contradicts a stint that the disk committed. It also refuses if any router saw the store go back, unless the mark is in the disk's last stint, which shows that the disk added nothing.
+**Fix.** A recovery takes a router's placement only if that is shown to come from all that the disk committed. Either of two things shows it:
 
-That second refusal can be a false alarm, and an operator with no backup had no way to choose the router's history. `--prefer-router` is that way.
+- The router's [mark](router-away-through-a-trim-follows-another-history.md) is at or past the disk's head, in the disk's last stint.
+- The router's [trail](refill-commits-a-superseded-uri.md) has the disk's own digest at the last committed version, or a later one.
 
-**Not chosen.** Refusing every stint that the disk does not know. Any election that the disk missed looks the same, and that is when rolling forward is needed most.
+A mark that contradicts a committed stint refuses it in any case. The operator then chooses, with `--no-roll-forward` or `--prefer-router`. A seed keeps the router's last 4,096 digests, so that
+the recovery of a longer log can ask the same of it.
+
+**Tried first.** Refusing only on evidence of a fork: a contradicting mark, or a router that had seen the store go back. A router that was cut off meanwhile, and whose history ended in a later stint, gave neither.
+
+**Not chosen.** Refusing every stint that the disk does not know. Any election that the disk missed looks the same, and that is when rolling forward is needed most. Hashes in place of digests: a router is sent only the last of each batch.
 
 **Tests.** `TestRecoverTakesNoLongerHistoryInPlaceOfOneThatItsDiskCommitted` in `test/member`, and `TestALaterRouterIsRefusedOnlyIfItMayLackWhatTheDiskCommitted` in `internal/store/backup`.
 
-**What is left.** If no router saw the store go back, and the longer history ends in a stint that began after the fork, it is taken. To tell, a router would have to keep every stint of its history.
-`TestRecoverTakesNoLongerHistoryFromARouterThatNeverSawTheStoreGoBack` shows it, and is expected to fail. Routers of earlier releases give no evidence at all.
-
-**Cost.** Three fields in a router's status, and one flag.
+**Cost.** A sound router is refused if neither shows it: one with no folder, one of an earlier release, or one that is about 300,000 versions past the disk. That takes `--prefer-router`.
+A digest leaves out origins, so two histories that differ only in a `uri` at that version pass for one, unless the mark tells.

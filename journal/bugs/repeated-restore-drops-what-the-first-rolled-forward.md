@@ -17,6 +17,15 @@ describes its seed, and the command fetches one that a router gave and that is l
 
 **Tests.** `TestRecoveringALongerLogKeepsWhatAnotherMemberTookFromARouter`, `TestRepeatedRestoreKeepsWhatTheFirstTookFromARouter` and `TestRepeatedRestoreCanChooseAnEarlierBackup` in `test/member`, and `TestASeedThatCannotBeWrittenLeavesTheEarlierOne` in `internal/store/consensus`.
 
-**What is left.** A crash in the few syncs between the new seed's last byte and its record forgets both. The seed of a member that is stopped during the second run is not seen; the report names that member as not compared.
+## A crash, or a member that is stopped
 
-**Cost.** One field in `member.json` and in a member's report, and one path on the peer port.
+Both were known from reading.
+
+A crash between the new seed's last byte and its record forgot both seeds. The seed and its stamp are written under other names, one write of `member.json` decides, and whoever next opens the folder
+finishes the renames. `TestASeedThatIsCutShortLeavesTheEarlierOneOrTheNewOne` stops it at three points.
+
+A second run could not see the seed of a stopped member, which then followed and dropped it. An epoch says which version it first lacks, and a waiting member with a later seed from a router
+outlives it, as a longer log does. `TestRecoveringASecondMemberKeepsWhatAStoppedOneTookFromARouter` shows that. If that member returns only once the second epoch has a quorum, it is
+[too late](longer-log-returns-after-a-recovery.md).
+
+**Cost.** Two fields in `member.json` and in a member's report, and one path on the peer port. `member.json` has format 3 during the renames, which earlier builds refuse.

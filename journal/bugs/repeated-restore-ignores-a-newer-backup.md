@@ -11,11 +11,10 @@ placement, but its origins (each segment's content, URI and data digest) were th
 **Fix.** A seed records the last version whose origins it is known to have. A later backup or disk gives its origins to the seed's segments with the same ids.
 An earlier one does not, so repeating with the older backup undoes nothing.
 
-**Test.** `TestRepeatedRestoreHasTheURIsOfTheNewestBackupGiven` in `test/member`, with the backups in both orders and the router gone after the first run.
+That first fix had one number for the whole seed, as a model-run test of it found. If any table was inexact, a newer backup overwrote the `uri`s of exact tables too, with older ones, and the report named none.
+So a seed also keeps the router's digest for each inexact table, and the version at which a [trail](refill-commits-a-superseded-uri.md) set each origin there. A newer backup changes only those tables, and only origins that are older than itself.
+Each run names the tables that still do not add up.
 
-**What is left.** A seed does not record the router's digests of origins. So the second run cannot tell which tables have become exact, and says only that the first run's report still applies.
+**Tests.** `TestRepeatedRestoreHasTheURIsOfTheNewestBackupGiven`, `TestARepeatedRestoreTakesNoOlderURIFromANewerBackup` and, for a disk in the backup's place, `TestRecoveringALongerLogKeepsItsURIsBesideAnotherMembersSeed`, in `test/member`.
 
-**Cost.** One field in `member.json` and in a member's report.
-
-**Open.** A model-run test of this fix found that `OriginsAt` is one number for the whole seed. If the first run left any table inexact, a newer backup overwrites the `uri`s of tables that it had recovered exactly from servers,
-even with older ones, and the report does not name them. The seed should keep the names of its inexact tables.
+**Cost.** Those fields in `member.json` until the epoch begins, and one path on the peer port.

@@ -13,11 +13,12 @@ the backup's own was not noticed.
 **Fix.** The backup's date is a lower bound, and so are the epochs of members in reach. When the date is behind, the margin has a random part: up to 2^44 versions, and 2^52 ids.
 Two such epochs of a million versions then overlap once in nine million times.
 
-**Not chosen.** Refusing a date before the backup's. The backup's may be the wrong one, and in a container nobody can set the clock.
+Such numbers differ from an earlier restore's, but may be lower. So a date before the backup's is refused unless a router says how far versions have gone. The backup's date may be the wrong one, and
+in a container nobody can set the clock, so `--overrule` goes on. `TestARestoreThatSeesNoRouterRefusesADateBeforeItsBackups` shows that.
 
-**What cannot be mended.** With no memory of the first restore and no clock, the second cannot know that it is the later one. Its numbers differ, but may be lower.
-Routers that return with a higher floor then refuse to follow, and a third restore with them in reach mends that. A date that is behind, yet after the backup's, is not noticed;
-it repeats numbers only if it falls within the span that the lost epoch used, which is one second for each million versions.
+**What cannot be mended.** A date that is behind, yet after the backup's, with nothing in reach that knows of the first restore. The command then has exactly the inputs of a first restore made on that date, and to refuse those is to refuse every restore.
+Routers that return with a higher floor refuse to follow, and a third restore with them in reach mends that. Numbers repeat only if the date falls within the span that the lost epoch used, which is one second for each million versions.
+`TestASecondRestoreOnAWrongDateAfterItsBackupsStartsAboveTheFirst` is expected to fail.
 
 **Test.** `TestRestoresOnADateThatIsBehindShareNoVersionsOrIDs`, in `internal/store/backup`.
 
@@ -33,7 +34,12 @@ They founded the same epoch again, without the change.
 **Fix.** A bare quorum is enough only for 15 minutes after the restore. Later it takes as many members as any comparison of logs, of which one must have been in an earlier founding.
 If they cannot be had, the operator runs the command again, which makes another epoch.
 
-**What cannot be mended.** Within those minutes, the copy and the member that never joined have exactly the disks of a true first start. No rule can admit one and
-refuse the other, and refusing both would leave no way to go on without a dead member.
+Within those minutes the copy has the same bytes as a true first start, but it is not the same file. The record notes the seed's inode and birth time, and a seed with others counts as old at once.
+Its change time would not do, since a change of owner moves that.
 
-**Tests.** `TestOldCopyOfARestoredFolderDoesNotFoundItsEpochAgain` and `TestOldRestoreStartsOnceEveryMemberShowsThatItHasNotBegun`, in `internal/store/consensus`.
+**What cannot be mended.** A snapshot of the whole disk, put back within those minutes, keeps both. It and the member that never joined then have exactly the disks of a true first start. No rule can admit one and
+refuse the other, and refusing both would leave no way to go on without a dead member. `TestAFreshSnapshotOfARestoredDiskDoesNotFoundItsEpochAgain` is expected to fail.
+
+**Tests.** `TestOldCopyOfARestoredFolderDoesNotFoundItsEpochAgain`, `TestAFreshCopyOfARestoredFolderDoesNotFoundItsEpochAgain` and `TestOldRestoreStartsOnceEveryMemberShowsThatItHasNotBegun`, in `internal/store/consensus`.
+
+**Cost.** A restored folder that is copied to its machine needs three members of three, or four of five, to start.

@@ -22,8 +22,7 @@ the task outlasts elections, and ends. A store that an earlier release restored 
 **The lab** excused any segment that the report named. It requires the source back by the end of the run, unless each of the segment's servers lost its disk or is still away,
 and it lets the store's own versions give back exactly what was lost.
 
-**What is left.** If every server that had the segment loses its disk too, the fields are nowhere. A `uri` that a writer corrected after the backup, under the same id, is
-still restored as the backup has it, and its table is named `inexact`.
+**Since then** routers keep [a trail](refill-commits-a-superseded-uri.md) of these fields, so servers' word counts only where that has a gap.
 
 **Cost.** After a restore, one scan of the placement at the start of each term until every server has answered. If any segment has no source, one listing from each server, one at a time.
 A new key in etcd, `unasked`. Nothing in a store that was never restored.

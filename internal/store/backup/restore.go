@@ -47,7 +47,7 @@ type Report struct {
 	// Newer is set if a router had changes that From lacks.
 	Newer *Newer `json:"newer,omitempty"`
 	// Inexact names the tables in which rolling forward could not recover the
-	// content, URI or data digest of every segment, since no router's trail had them all.
+	// content, URI or data digest of every segment, since no trail had them all.
 	Inexact []string `json:"inexact,omitempty"`
 	// Sourceless are the segments of those tables, each as table/name, that are newer
 	// than the backup and for which no server gave a content or a URI.
@@ -79,6 +79,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	}
 	if err := from.keepRolledForward(ctx, at, o); err != nil {
 		return nil, err
+	}
+	if o.NoRollForward {
+		at.UndoLater()
 	}
 	b, past := from.Backup, from.past
 	r.From, r.Kept = b.Version, from.kept
@@ -116,6 +119,10 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	}
 	if o.Now == nil {
 		o.Now = time.Now
+	}
+	if now := o.Now(); b.Taken.Sub(now) > dateSlack && seen.floor == 0 && !o.Overrule {
+		return nil, fmt.Errorf("this machine's date, %s, is before the backup's, %s, and no router says how far versions have gone, so the new ones could be lower "+
+			"than an earlier restore's. Set the date, or give --routers. If the backup's date is the wrong one, give --overrule", now.UTC().Format(time.RFC3339), b.Taken.Format(time.RFC3339))
 	}
 	var firstID uint64
 	r.Using = snapshot.Version()

@@ -32,6 +32,8 @@ const (
 	folderFormat = 1
 	// resizedFormat adds Seats. A build that ignored them would miscount the members.
 	resizedFormat = 2
+	// enteringFormat is folderFormat while the files may still be those of the epoch before. See enter.go.
+	enteringFormat = 3
 )
 
 type record struct {
@@ -54,6 +56,8 @@ type record struct {
 
 type seedRecord struct {
 	FirstID uint64 `json:"first_id"`
+	// File is the [fileID] of the content as it was written. Earlier releases noted none.
+	File string `json:"file,omitempty"`
 	SeedSource
 }
 
@@ -112,12 +116,12 @@ func openFolder(dir, name, identity string) (_ *folder, err error) {
 	switch r := f.rec; {
 	case r.Name == "" || r.Identity == "":
 		return nil, fmt.Errorf("%s holds no member's data, so it needs a name and an identity", dir)
-	case r.Format != folderFormat && r.Format != resizedFormat:
-		return nil, fmt.Errorf("%s has format %d, but this build reads %d and %d", f.path(recordFile), r.Format, folderFormat, resizedFormat)
+	case r.Format != folderFormat && r.Format != resizedFormat && r.Format != enteringFormat:
+		return nil, fmt.Errorf("%s has format %d, but this build reads %d to %d", f.path(recordFile), r.Format, folderFormat, enteringFormat)
 	case name != "" && r.Name != name || identity != "" && r.Identity != identity:
 		return nil, fmt.Errorf("%s belongs to member %q of store %q, not to member %q of store %q", dir, r.Name, r.Identity, name, identity)
 	}
-	return f, errors.Join(checkName("member name", f.rec.Name), checkName("identity", f.rec.Identity))
+	return f, errors.Join(checkName("member name", f.rec.Name), checkName("identity", f.rec.Identity), f.finishEntering())
 }
 
 // load reads the record, unless the folder is unused.
@@ -217,29 +221,6 @@ func (f *folder) lastLog() (name string, _ epochLog, _ error) {
 		return asideDir, r.Aside, log.close()
 	}
 	return etcdDir, epochLog{r.Epoch, log.logEnd}, log.close()
-}
-
-// enter gives up the data of an earlier epoch.
-func (f *folder) enter(epoch uint64, restored stamp, how founding, seed *seedRecord) error {
-	if err := f.setStamp(restoredFile, restored, os.O_SYNC); err != nil {
-		return err
-	}
-	// A log that cannot be read is no obstacle: it is set aside like any other.
-	name, last, _ := f.lastLog()
-	if name == asideDir { // A blank log must not take its place.
-		if err := os.RemoveAll(f.path(etcdDir)); err != nil {
-			return err
-		}
-	}
-	if err := f.setAside(); err != nil {
-		return err
-	}
-	return f.update(func(r *record) {
-		r.Epoch, r.Founder, r.Seed = epoch, false, seed
-		r.Founding, r.Aside = how, last
-		// An epoch begins with the members in the flags.
-		r.Format, r.Seats = folderFormat, nil
-	})
 }
 
 // founded uses up the right to start a store.

@@ -26,6 +26,8 @@ type Offline struct {
 	opened stamp // The time of the restore. What it reads of the fleet is no older.
 	how    founding
 
+	undoesLater bool
+
 	othersSeeds []EarlierSeed
 }
 
@@ -43,6 +45,9 @@ func OpenOffline(dir, name, identity string) (*Offline, error) {
 // Overrule lets the machines' dates say whether the store has served since a later [Offline.Seed],
 // where nothing better can. It also lets the checks pass over a member that will not give its report.
 func (o *Offline) Overrule() { o.how.Overruled = true }
+
+// UndoLater lets a later [Offline.Seed] replace one that another member took from a router, though that is of a later version.
+func (o *Offline) UndoLater() { o.undoesLater = true }
 
 // Dir is the folder's path.
 func (o *Offline) Dir() string { return o.folder.dir }
@@ -146,15 +151,20 @@ func (o *Offline) Seed(epoch, firstID uint64, content io.WriterTo) error {
 	if epoch <= o.Epoch {
 		return fmt.Errorf("epoch %d is not after %d", epoch, o.Epoch)
 	}
-	if err := o.folder.write(seedFile, func(w io.Writer) error {
-		if _, err := content.WriteTo(w); err != nil {
-			return err
-		}
-		// An earlier seed that was never started must not pass for this one, or the
-		// reverse. It may be a last copy, so it stands until this one has found room.
-		return o.folder.update(func(r *record) { r.Seed = nil })
+	// An earlier seed may be a last copy, so it stands until the record names this one.
+	name := staged(seedFile, epoch)
+	if err := o.folder.write(name, func(w io.Writer) error {
+		_, err := content.WriteTo(w)
+		return err
 	}); err != nil {
 		return err
 	}
-	return o.folder.enter(epoch, o.opened, o.how, &seedRecord{firstID, o.Source})
+	file, err := fileID(o.folder.path(name))
+	if err != nil {
+		return err
+	}
+	if !o.undoesLater {
+		o.how.Lacks = o.Source.From.Version + 1
+	}
+	return o.folder.enter(epoch, o.opened, o.how, &seedRecord{firstID, file, o.Source})
 }

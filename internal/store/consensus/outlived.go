@@ -24,6 +24,8 @@ import (
 //
 // A recovery is meant to undo nothing, and needs no clock: it is outlived by any
 // log that is longer than the one that it was made from.
+//
+// Either is outlived by an earlier one that has not begun, if that took later changes from a router.
 
 const markEvery = 200 * time.Millisecond
 
@@ -41,6 +43,8 @@ func (l epochLog) compare(other epochLog) int {
 type founding struct {
 	Overruled bool     `json:"overruled,omitempty"`
 	Recovered epochLog `json:"recovered,omitzero"` // What it was read from. Zero for a restore.
+	// Lacks is the first version that its placement does not have. It is zero if the operator chose to undo later ones.
+	Lacks uint64 `json:"lacks,omitempty"`
 }
 
 // markServed records that the member was, or was about to be, in a quorum at that time.
@@ -92,10 +96,19 @@ func (r *report) inOwnTime(asked, answered bootclock.Instant) {
 	}
 }
 
+// noteDateAhead compares a report's date with those at which it was asked for and came.
+func (r *report) noteDateAhead(asked, answered int64) {
+	if r.Date != 0 {
+		ahead := max(r.Date-answered, 0) + min(r.Date-asked, 0)
+		r.ServedOn.ahead, r.RestoredOn.ahead = ahead, ahead
+	}
+}
+
 // servedSince reports whether the store may have served after the restore was made.
 func (f founding) servedSince(restored, served stamp) bool {
 	if f.Overruled && (!restored.Exact || !served.Exact) {
-		return served.Date > restored.Date
+		// A folder may or may not have been on the machine that has it now, so both readings must agree.
+		return served.Date > restored.Date || served.Date != 0 && served.inOwnDate().Date > restored.inOwnDate().Date
 	}
 	return served.at != 0 && served.at > restored.at
 }
@@ -106,11 +119,19 @@ func outlivers(r report, all []report) []report {
 		if r.Restored == 0 || o.Epoch >= r.Epoch {
 			return false
 		}
+		if r.Founding.lacksSeedOf(o) {
+			return true
+		}
 		if last, found := o.lastLog(); found && r.Founding.isRecovery() {
 			return last.compare(r.Founding.Recovered) > 0
 		}
 		return r.Founding.servedSince(r.restored(), o.served())
 	})
+}
+
+// lacksSeedOf reports whether a member's own restore or recovery took later changes from a router, which may be gone.
+func (f founding) lacksSeedOf(r report) bool {
+	return f.Lacks != 0 && r.State == waiting && r.Seed != nil && r.Seed.RolledForward && r.Seed.From.Version >= f.Lacks
 }
 
 func (f founding) isRecovery() bool { return !f.Recovered.Log.blank() }
@@ -130,6 +151,12 @@ func (f founding) outlivedAdvice(by []report, dir string) string {
 	command := "restore"
 	if f.isRecovery() {
 		command = "recover"
+	}
+	if seeded := filter(by, f.lacksSeedOf); len(seeded) > 0 {
+		return fmt.Sprintf("%s has later changes, which an earlier run took from a router, so this epoch is not started. "+
+			"Leave %[1]s running, stop the member that was given `tidemark %s`, and run that again. To undo those changes, give --no-roll-forward", seeded[0].Name, command)
+	}
+	if f.isRecovery() {
 		for _, r := range longestFirst(by) {
 			if _, found := r.lastLog(); found {
 				return fmt.Sprintf("%s has a longer log than the one that was recovered, so the recovery is not applied: it could undo acknowledged changes. "+

@@ -51,7 +51,7 @@ func (o *Offline) readCopy(ctx context.Context, upTo func(*raftLog) uint64, read
 	case o.folder.has(name):
 	case o.folder.read().Seed != nil:
 		return last, fmt.Errorf("%s has been restored or recovered already, and holds no log: start the member", o.folder.dir)
-	case o.folder.has(asideDir) && o.folder.has(seedFile): // Seed was cut short, and this may be the last disk.
+	case o.folder.has(asideDir) && o.folder.has(seedFile): // An earlier release's Seed was cut short, and this may be the last disk.
 		return last, fmt.Errorf("an earlier recovery did not finish: rename %s to %s, and run it again", o.folder.path(asideDir), etcdDir)
 	default:
 		return last, fmt.Errorf("%s holds no log: use another member's folder, or `tidemark restore`", o.folder.dir)

@@ -19,6 +19,9 @@ const (
 
 const longAgo = bootclock.Instant(math.MinInt64 / 2)
 
+// dateJitter is how far a date may step back without counting as wrong.
+const dateJitter = time.Second
+
 // stamp is when something happened. The zero stamp is never.
 type stamp struct {
 	at bootclock.Instant
@@ -31,9 +34,21 @@ type dating struct {
 	Exact bool `json:"exact,omitempty"`
 	// Date is in Unix milliseconds, by the machine that made the stamp. It is zero if unknown.
 	Date int64 `json:"date,omitempty"`
+	// ahead is how far the date of the member that reported the stamp is ahead of this one's, in milliseconds.
+	ahead int64
 }
 
-func stampNow() stamp { return stamp{bootclock.Now(), dating{true, time.Now().UnixMilli()}} }
+// inOwnDate dates the stamp by this machine, as if the two machines' dates had always differed as they do now.
+func (s stamp) inOwnDate() stamp {
+	if s.Date != 0 {
+		s.Date, s.ahead = s.Date-s.ahead, 0
+	}
+	return s
+}
+
+func stampNow() stamp {
+	return stamp{bootclock.Now(), dating{Exact: true, Date: time.Now().UnixMilli()}}
+}
 
 // age goes by the date if it must. A date that has gone back leaves that in doubt, and counts as long ago.
 func (s stamp) age() time.Duration {
@@ -90,4 +105,12 @@ func (f *folder) served() (stamp, error) {
 }
 
 // restored returns the earliest that the folder's restore may have been made.
-func (f *folder) restored() (stamp, error) { return f.stamp(restoredFile, longAgo) }
+// A date that has yet to come was wrong by an unknown amount. That is recorded, since it will not always show.
+func (f *folder) restored() (stamp, error) {
+	s, err := f.stamp(restoredFile, longAgo)
+	if err == nil && time.Until(time.UnixMilli(s.Date)) > dateJitter {
+		s.Date = 1
+		err = f.setStamp(restoredFile, s, os.O_SYNC)
+	}
+	return s, err
+}
