@@ -93,6 +93,8 @@ func TestRecoveringALongerLogKeepsItsURIsBesideAnotherMembersSeed(t *testing.T) 
 	if report := s.newEpoch("recover", "--dir", longer.Dir); report.Using < s.latest || len(report.Inexact) > 0 {
 		t.Errorf("after version %d, the report is %+v", s.latest, report)
 	}
+	s.start(longer) // First, or the others could start the first run's epoch.
+	s.givesReason(longer, "must be up to start the restored store")
 	s.start(s.All()...)
 	s.add()
 	s.hasURIs(longer, map[string]string{"a": "s3://second"})
