@@ -66,8 +66,8 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 		return string(testkit.Must(json.Marshal(client.Segment{Table: "t", Name: name, Replicas: replicas})))
 	}
 	for list, want := range map[string][]string{
-		"orphans":  {line("earlier", "c"), line("lost", "b")},
-		"doubtful": {line("compacted", "a"), line("source", "a")},
+		"orphans":  {line("lost", "b")},
+		"doubtful": {line("earlier", "c"), line("compacted", "a"), line("source", "a")},
 		"staged":   {`"next/staged"`},
 		"moved":    {line("moved", "away", "b", "c"), line("last", "c")},
 		"released": {`"t/dropped"`},

@@ -15,7 +15,7 @@ type Holdings struct {
 	// They are placement lines. Servers keep them.
 	Orphans []client.Segment `json:"orphans,omitempty"`
 	// Doubtful are likewise, but may be unlisted on purpose: they are older than some listed segment,
-	// every server that has them has released them, or their table was being staged.
+	// every server that has them has released them, an earlier restore left them, or their table was being staged.
 	Doubtful []client.Segment `json:"doubtful,omitempty"`
 	// Staged were loaded for an import or a revert that had not ended. Each is table/name.
 	Staged []string `json:"staged,omitempty"`
@@ -146,11 +146,11 @@ func (t *tally) nameStray(h *Holdings, id uint64, s *stray) {
 		t.nameMoved(h, i, line, len(s.keptBy) > 0)
 	case staged:
 		h.Staged = append(h.Staged, s.Table+"/"+s.Name)
-	case s.orphan || len(s.keptBy) > 0 && id > t.newestListed && t.snapshot.Staged(s.Table) == nil:
+	case !s.orphan && len(s.keptBy) > 0 && id > t.newestListed && t.snapshot.Staged(s.Table) == nil:
 		h.Orphans = append(h.Orphans, line)
 	default:
 		// A server forgets that it has released a copy when it restarts, and one that was down never heard.
-		// A job's next batch is loaded before it is staged.
+		// A job's next batch is loaded before it is staged. An earlier restore makes orphans of released copies too.
 		h.Doubtful = append(h.Doubtful, line)
 	}
 }

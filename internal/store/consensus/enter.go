@@ -40,7 +40,7 @@ func (f *folder) decideToEnter(epoch uint64, restored stamp, how founding, seed 
 	}
 	return f.update(func(r *record) {
 		r.Epoch, r.Founder, r.Seed = epoch, false, seed
-		r.Founding, r.Aside = how, last
+		r.Founding, r.Aside, r.OutlivedBy = how, last, nil
 		// An epoch begins with the members in the flags.
 		r.Format, r.Seats = enteringFormat, nil
 	})

@@ -52,6 +52,8 @@ type record struct {
 	// Until the epoch has its placement:
 	Founding founding `json:"founding,omitzero"`
 	Aside    epochLog `json:"aside,omitzero"` // The log in asideDir.
+	// OutlivedBy has the advice to give, by each member that outlived the epoch when it was last heard.
+	OutlivedBy map[string]string `json:"outlived_by,omitempty"`
 }
 
 type seedRecord struct {
@@ -225,8 +227,10 @@ func (f *folder) lastLog() (name string, _ epochLog, _ error) {
 
 // founded uses up the right to start a store.
 func (f *folder) founded() error {
-	if r := f.read(); r.Founder || r.Seed != nil || r.Founding != (founding{}) || r.Aside != (epochLog{}) {
-		if err := f.update(func(r *record) { r.Founder, r.Seed, r.Founding, r.Aside = false, nil, founding{}, epochLog{} }); err != nil {
+	if r := f.read(); r.Founder || r.Seed != nil || r.Founding != (founding{}) || r.Aside != (epochLog{}) || r.OutlivedBy != nil {
+		if err := f.update(func(r *record) {
+			r.Founder, r.Seed, r.Founding, r.Aside, r.OutlivedBy = false, nil, founding{}, epochLog{}, nil
+		}); err != nil {
 			return err
 		}
 	}

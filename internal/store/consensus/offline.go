@@ -131,7 +131,7 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 		case r.State == unreachable:
 		case found && last.compare(own) > 0 && (r.Epoch <= epoch || r.Restored != 0):
 			return fmt.Errorf("%s has a longer log: start this member again, and recover that one", r.Name)
-		case r.Epoch < own.Epoch || len(outlivers(r, all)) > 0:
+		case r.Epoch < own.Epoch || isOutlived(r, all):
 		case r.Epoch > epoch:
 			return fmt.Errorf("%s has been restored or recovered since this member ran: start this one, and it will follow", r.Name)
 		case r.State == opening:

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -129,6 +130,48 @@ func outlivers(r report, all []report) []report {
 	})
 }
 
+// isOutlived reports whether r's epoch is outlived by a member in reach, or by one that its members remember.
+func isOutlived(r report, all []report) bool {
+	return len(outlivers(r, all)) > 0 || r.Restored != 0 && rememberedAdvice(r.Epoch, all) != ""
+}
+
+func rememberedAdvice(epoch uint64, all []report) string {
+	for _, r := range inState(all, epoch, waiting) {
+		if r.Restored != 0 && r.Outlived != "" {
+			return r.Outlived
+		}
+	}
+	return ""
+}
+
+// rememberOutlivers records who has outlived this member's epoch, since the advice is often to stop that very member.
+// Each is forgotten only on its own later word, or when the command is run again.
+func (s *spell) rememberOutlivers(all []report) error {
+	known := s.folder.read().OutlivedBy
+	by := map[string]string{}
+	maps.Copy(by, known)
+	for _, r := range filter(all, func(r report) bool { return r.State == waiting || r.State == running }) {
+		delete(by, r.Name)
+		if outliving := outlivers(s.self, []report{r}); len(outliving) > 0 {
+			by[r.Name] = s.self.Founding.outlivedAdvice(outliving, s.cfg.Dir)
+		}
+	}
+	if maps.Equal(by, known) {
+		return nil
+	}
+	s.publish(func(r *report) { r.Outlived = adviceOf(by) })
+	return s.folder.update(func(r *record) { r.OutlivedBy = by })
+}
+
+// adviceOf words what is remembered of members that may be out of reach.
+func adviceOf(outlivedBy map[string]string) string {
+	if len(outlivedBy) == 0 {
+		return ""
+	}
+	name := slices.Min(slices.Collect(maps.Keys(outlivedBy)))
+	return fmt.Sprintf("%s. If %s is gone for good, run the first command again", outlivedBy[name], name)
+}
+
 // lacksSeedOf reports whether a member's own restore or recovery took later changes from a router, which may be gone.
 func (f founding) lacksSeedOf(r report) bool {
 	return f.Lacks != 0 && r.State == waiting && r.Seed != nil && r.Seed.RolledForward && r.Seed.From.Version >= f.Lacks
@@ -139,7 +182,7 @@ func (f founding) isRecovery() bool { return !f.Recovered.Log.blank() }
 // laterEpoch returns a member of the latest epoch after the given one, leaving
 // out restores that have been outlived.
 func laterEpoch(epoch uint64, all []report) (_ report, found bool) {
-	later := filter(all, func(r report) bool { return r.Epoch > epoch && len(outlivers(r, all)) == 0 })
+	later := filter(all, func(r report) bool { return r.Epoch > epoch && !isOutlived(r, all) })
 	if len(later) == 0 {
 		return report{}, false
 	}
