@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,6 +31,12 @@ func (e *refusedError) Error() string { return e.text }
 func refusedWith(err error, status int) bool {
 	refused, ok := errors.AsType[*refusedError](err)
 	return ok && refused.status == status
+}
+
+// barred reports whether a node is up, but it and this command do not accept each other's certificates.
+func barred(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted || refusedWith(err, http.StatusForbidden)
 }
 
 // get returns the body of a 200 reply.

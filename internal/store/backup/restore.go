@@ -53,6 +53,8 @@ type Report struct {
 	// than the backup and for which no server gave a content or a URI.
 	Sourceless []string `json:"sourceless,omitempty"`
 	Holdings
+
+	barred error // Why some node that is up could not be asked, if certificates are the cause.
 }
 
 // Restore makes the stopped member the start of a new epoch with the backup's
@@ -76,6 +78,10 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	busy := cmp.Or(at.CheckIdle(ctx, o.Network), checkIdle(ctx, c, from.Identity, routers))
 	if busy != nil && !o.DryRun {
 		return nil, busy
+	}
+	if r.barred != nil && !o.NoRollForward && !o.Overrule {
+		return nil, fmt.Errorf("a router is up and may have later changes, but cannot be asked: %w. Under TLS, give a member's own --tls-dir. "+
+			"If that router is gone and something else has its address, give --overrule", r.barred)
 	}
 	if err := from.keepRolledForward(ctx, at, o); err != nil {
 		return nil, err

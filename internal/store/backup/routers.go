@@ -69,6 +69,9 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 			defer mu.Unlock()
 			if err != nil {
 				r.Unasked[url] = err.Error()
+				if barred(err) {
+					r.barred = err
+				}
 			} else {
 				asked++
 			}
