@@ -33,24 +33,6 @@ func TestARefusedChangeIsNotCommittedByAnAttemptWithNoNumber(t *testing.T) {
 	testkit.KnownBug(t, "an attempt that was held up commits after its retry was refused", late == http.StatusOK)
 }
 
-func TestADryRunForeseesARefusalOverALastCopy(t *testing.T) {
-	c := start(t, 0)
-	clustertest.Apply(t, c, client.Op{Op: client.OpServer, Server: "ext", State: client.Up}, add(client.Segment{Table: "t", Name: "s"}))
-	run := func(dry bool) error {
-		const file = `{"table":"t","segment":"s","replicas":["ext"]}`
-		_, err := c.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{DryRun: dry})
-		if err != nil && !strings.Contains(err.Error(), "last confirmed copy") {
-			t.Fatal(err)
-		}
-		return err
-	}
-	foreseen := run(true) != nil
-	if run(false) == nil {
-		t.Fatal("the real run gave up the last copy")
-	}
-	testkit.KnownBug(t, "a dry run passes an import that the last-copy rule refuses", !foreseen)
-}
-
 func TestARepeatChangesNothingAfterItsVersionHasLeftTheLog(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, StoreFlags: []string{"--log-keep=5"}})

@@ -115,7 +115,7 @@ func (r *importRun) progress() client.ImportProgress {
 // settle commits the import, or says why its swap cannot be.
 func (r *importRun) settle(ctx context.Context) error {
 	if r.counts.DryRun {
-		return nil
+		return r.foresee(ctx)
 	}
 	// One that resumes may have lost already, and must then leave its stage to be discarded.
 	if err := r.checkSwap(ctx); err != nil {

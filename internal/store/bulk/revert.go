@@ -56,7 +56,7 @@ func (m Member) Revert(ctx context.Context, request client.Revert) (client.Rever
 	if err == nil && !request.DryRun {
 		err = job.finish(ctx)
 	}
-	if done := r.result.Restored + r.result.Removed + r.result.Servers + r.result.Tables; err != nil && done > 0 {
+	if done := r.result.Restored + r.result.Removed + r.result.Servers + r.result.Tables; err != nil && done > 0 && !request.DryRun {
 		err = fmt.Errorf("the revert stopped after %d ops, and can be run again: %w", done, err)
 	}
 	return r.result, err
@@ -114,9 +114,23 @@ func (r *reversion) attempt(ctx context.Context) error {
 	if r.request.DryRun {
 		r.count(all, 0)
 		r.countSwitches(u)
+		return r.foresee(ctx, u, all)
+	}
+	return r.commitAll(ctx, u, all)
+}
+
+// foresee rehearses a revert, unless it is forced.
+func (r *reversion) foresee(ctx context.Context, u *undoer, all []unit) error {
+	if r.request.Force {
 		return nil
 	}
-	p := part{preparedOn: head.Version(), force: r.request.Force}
+	return r.job.rehearse(ctx, u.head, func(job *Job) error {
+		return (&reversion{job: job, request: r.request, run: r.run, name: r.name}).commitAll(ctx, u, all)
+	})
+}
+
+func (r *reversion) commitAll(ctx context.Context, u *undoer, all []unit) error {
+	p := part{preparedOn: u.head.Version(), force: r.request.Force}
 	bytes := 0
 	for _, u := range all {
 		bytes += u.bytes()
