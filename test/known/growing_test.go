@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/lab/stub"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 const laggard = "server-001"
@@ -77,6 +76,14 @@ func TestALastResortIsOnlineInTheVersionThatDeclaresTheBetterServerDown(t *testi
 		}
 		return nil
 	})
+	if got := online(t, c, &version); !slices.Contains(got, laggard) {
+		t.Fatalf("only %v are online", got)
+	}
+
+	// A revert undoes the writer's part, and leaves the replicas to their lag.
+	_, err := c.Store().Revert(t.Context(), client.Revert{From: version, To: version})
+	clustertest.Must(t, err)
+	awaitOnline(t, c, laggard, false)
+	clustertest.Apply(t, c, client.Op{Op: client.OpServer, Server: server, State: client.Down})
 	awaitOnline(t, c, laggard, true)
-	testkit.KnownBug(t, "for one version after a server is declared down, a growing segment has no usable replica", !slices.Contains(online(t, c, &version), laggard))
 }
