@@ -58,7 +58,7 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	}
 	if lost > 0 {
 		return refusal.New(refusal.NeedsForce, "server %q keeps %d orphans that no table lists, such as %q in table %q; "+
-			"add them again, or release them with DELETE %s/orphans on that server, or set force", server.Name, lost, orphan.Name, orphan.Table, client.HoldingsPath)
+			"add them again if they were lost, and not dropped or replaced; or release them with DELETE %s/orphans on that server, or set force", server.Name, lost, orphan.Name, orphan.Table, client.HoldingsPath)
 	}
 	if err == nil {
 		return nil
