@@ -193,7 +193,10 @@ func (b *broker) viewed(a assignment) error {
 		s.Offline = []string{Unassigned}
 	}
 
-	growing := known.uncommitted(slices.ContainsFunc(wanted, func(r replica) bool { return r.state == consuming }))
+	// A server that has yet to see the commit describes only the rows that it has read.
+	consumes := func(r replica) bool { return r.state == consuming }
+	serversLag := known != nil && known.fromServers && slices.ContainsFunc(a.replicas, consumes)
+	growing := known.uncommitted(serversLag || slices.ContainsFunc(wanted, consumes))
 	empty, err := b.Metadata.describe(t, &s, growing)
 	if err != nil {
 		return fmt.Errorf("segment %q: %w", s.Name, err)
