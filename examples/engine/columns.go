@@ -76,29 +76,32 @@ func (s *storage) fileParts(ids []uint64) (parts []part) {
 	return parts
 }
 
-// unite returns SQL for the rows of all the parts. Where a column's types have no wider one that
-// keeps every value, to read the column is an error. Queries of other columns are not affected.
+// unite returns SQL for the rows of all the parts. Where a column has several types, to read it is an error.
+// Queries of other columns are not affected.
 func unite(parts []part) string {
 	kinds := map[string][]string{} // Of each column, where it has values.
 	for _, p := range parts {
 		for _, c := range p.columns {
-			if name := foldCase(c.name); !c.allNull && !slices.Contains(kinds[name], c.kind) {
-				kinds[name] = append(kinds[name], c.kind)
+			if name, kind := foldCase(c.name), widened(c.kind); !c.allNull && !slices.Contains(kinds[name], kind) {
+				kinds[name] = append(kinds[name], kind)
 			}
 		}
 	}
 	var selects, refusals []string
 	for _, p := range parts {
-		var nulls []string
+		var casts []string
 		for _, c := range p.columns {
+			name := quote(c.name, `"`)
 			if others := kinds[foldCase(c.name)]; c.allNull && len(others) > 0 {
-				nulls = append(nulls, "NULL::"+others[0]+" AS "+quote(c.name, `"`))
+				casts = append(casts, "NULL::"+others[0]+" AS "+name)
+			} else if kind := widened(c.kind); kind != c.kind {
+				casts = append(casts, name+"::"+kind+" AS "+name)
 			}
 		}
-		selects = append(selects, replacing(nulls, p.rows))
+		selects = append(selects, replacing(casts, p.rows))
 	}
 	for _, name := range slices.Sorted(maps.Keys(kinds)) {
-		if !widens(kinds[name]) {
+		if len(kinds[name]) > 1 {
 			why := fmt.Sprintf("column %q is %s in different segments, and no type keeps all their values as they are", name, strings.Join(kinds[name], " and "))
 			refusals = append(refusals, fmt.Sprintf("CASE WHEN %s IS NULL THEN %[1]s ELSE error(%s) END AS %[1]s", quote(name, `"`), quote(why, `'`)))
 		}
@@ -113,11 +116,13 @@ func replacing(columns []string, rows string) string {
 	return "SELECT * REPLACE (" + strings.Join(columns, ", ") + ") FROM (" + rows + ")"
 }
 
-// widens reports whether the type that DuckDB gives to a mix of these keeps all their values as they are.
-// A DOUBLE holds a small integer, but as text that is then 10.0, and not 10.
-func widens(kinds []string) bool {
-	integers := []string{"TINYINT", "SMALLINT", "INTEGER", "BIGINT", "UTINYINT", "USMALLINT", "UINTEGER", "UBIGINT"}
-	return len(kinds) == 1 || !slices.ContainsFunc(kinds, func(kind string) bool { return !slices.Contains(integers, kind) })
+// widened returns the type as which a column is read. An integer's size shows in its hash and its bits,
+// so a small one is widened even if no larger is beside it: that may be on another server.
+func widened(kind string) string {
+	if slices.Contains([]string{"TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER"}, strings.TrimRight(kind, "[]")) {
+		return "BIGINT" + kind[len(strings.TrimRight(kind, "[]")):]
+	}
+	return kind
 }
 
 // foldCase spells a name as DuckDB compares it, which folds only ASCII.

@@ -50,17 +50,17 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 		return dataserver.Result{}, dataserver.Reject(`the payload must be {"sql": "SELECT ..."}`)
 	}
 	statement := strings.TrimRight(payload.SQL, "; \t\r\n")
-	err := e.vet(ctx, statement, r.Table)
+	parts, progress := e.partsOf(r.IDs)
+	err := e.vet(ctx, statement, r.Table, parts)
 	if err != nil {
 		return dataserver.Result{}, err
 	}
-	source, progress := e.source(r.IDs)
 	var rows string
 	err = e.db.QueryRowContext(ctx, fmt.Sprintf(
 		`WITH this_table AS (FROM (%s) WHERE %s),
 		%s AS (FROM this_table)
 		SELECT coalesce(to_json(list(tidemark_row)), '[]')::VARCHAR FROM (%s`+"\n"+`) tidemark_row`,
-		source, inRange(r.Start, r.End), quote(r.Table, `"`), statement)).Scan(&rows)
+		unite(parts), inRange(r.Start, r.End), quote(r.Table, `"`), statement)).Scan(&rows)
 	if err == nil || ctx.Err() != nil {
 		return dataserver.Result{Body: []byte(rows), Progress: progress}, err
 	}
@@ -92,10 +92,9 @@ func inRange(start, end int64) string {
 	return within
 }
 
-// source returns SQL for the rows of some replicas, and the least progress of those that are growing.
+// partsOf returns the rows of some replicas, and the least progress of those that are growing.
 // Progress is read before the rows are, so that they include all that it promises.
-func (e *engine) source(ids []uint64) (statement string, progress int64) {
-	var parts []part
+func (e *engine) partsOf(ids []uint64) (parts []part, progress int64) {
 	var files []uint64
 	for _, id := range ids {
 		t := e.files.tail(id)
@@ -108,7 +107,7 @@ func (e *engine) source(ids []uint64) (statement string, progress int64) {
 			progress = p
 		}
 	}
-	return unite(append(parts, e.files.fileParts(files)...)), progress
+	return append(parts, e.files.fileParts(files)...), progress
 }
 
 // fromParquet returns SQL for the rows of some files. DuckDB gives them all the first one's columns and types.
@@ -137,7 +136,7 @@ var (
 )
 
 // vet accepts one SELECT that names no file. Being whole by itself, it cannot escape its brackets.
-func (e *engine) vet(ctx context.Context, statement, table string) error {
+func (e *engine) vet(ctx context.Context, statement, table string, parts []part) error {
 	var text []byte
 	err := e.db.QueryRowContext(ctx, `SELECT json_serialize_sql(?::VARCHAR)::VARCHAR`, statement).Scan(&text)
 	if err != nil {
@@ -145,7 +144,7 @@ func (e *engine) vet(ctx context.Context, statement, table string) error {
 	}
 	var tree struct {
 		Error      string `json:"error_message"`
-		Statements []struct{}
+		Statements []any
 	}
 	// The table's own name hides any view of that name.
 	namesView := slices.ContainsFunc(tableNames.FindAllStringSubmatch(string(text), -1), func(match []string) bool {
@@ -155,5 +154,5 @@ func (e *engine) vet(ctx context.Context, statement, table string) error {
 	if json.Unmarshal(text, &tree) != nil || len(tree.Statements) != 1 || namesView || forbidden.Match(queryNodes.ReplaceAll(text, nil)) {
 		return dataserver.Reject(strings.TrimSpace("the SQL must be one SELECT, with no table functions, files or system views. " + tree.Error))
 	}
-	return nil
+	return checkAliases(tree.Statements[0], parts)
 }
