@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -113,7 +114,7 @@ func (im *pinotImport) checkTables() error {
 				t.Name, was, now, pinot.NoPartitions)
 		}
 	}
-	return pinot.CheckHalves(im.tables, im.stored)
+	return cmp.Or(pinot.CheckHalves(im.tables, im.stored), pinot.CheckStreams(im.tables, im.stored))
 }
 
 // checkStoredSegments refuses to keep a segment that Pinot has replaced. It returns the ops that prune each

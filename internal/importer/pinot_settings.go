@@ -49,7 +49,7 @@ func (im *pinotImport) settingsBeforeSegments(t pinot.Table) map[string]string {
 // one of its segments, which is offline and matches every query: none is complete until the import is.
 func (im *pinotImport) opsBeforeSegments() (first []client.Op, declared int, _ error) {
 	unmade := map[string]bool{}
-	settings := pinot.BeforeSegments(im.tables, im.stored)
+	var settings []client.Op
 	for _, t := range im.tables {
 		if needed := im.settingsBeforeSegments(t); len(needed) > 0 && t.Segments > 0 {
 			settings = append(settings, settingsOp(t.Name, needed))

@@ -5,16 +5,16 @@
 **How it showed.** A stream that replayed three days was imported before its first commit, and again after. The history's half-pushed last day
 was still read from the history: complete, with 40 of 100 rows.
 
-**Cause.** The importer set `whole_from` only if it was unset, and could not tell its own guess from an operator's value.
+**Cause.** The importer guessed `whole_from` from the time at which the consuming segments were made. A fresh stream and a replay have the same files until their first commit.
 
-**Fix.** The hybrid table keeps the guess in `x_pinot_stream_start` too. While the two agree, an import removes both if each stream that has
-committed a segment has one that ends by that time. A new start replaces the guess, and raises any other value. The import says when it does either.
+**What was tried.** The importer marked its guess, and removed it once each stream had committed a segment that ended by then. A replay that put old and new rows in one segment
+looks just like a fresh stream with one late row, so the guess stayed. It was also wrong for all the time before that commit.
 
-**Tests.** `TestAnImportedBoundaryFollowsTheStream`.
+**Fix.** The importer never writes `whole_from`. It imports a consuming-only stream, leaves the halves unjoined, and prints the command that joins them with the operator's value. The first commit does not end that wait.
+If the table is already joined, as when a stream is made again, the import is refused before it changes anything. It goes ahead once the operator has stated `whole_from` and named that stream.
 
-**Not chosen.** To remove the guess at the first commit. One late row would then give the history's last day to a stream that lacks it.
+**Tests.** `TestAnImportedBoundaryFollowsTheStream`. Its "spanning" and "late" cases have the same files, and differ only in the operator's word.
 
-**Limits.** A replay that puts old and new rows in one segment looks just like that late row, so the guess stays ("spanning", in the same test).
-A remade stream's `whole_from` used to come a version or two after its segments. It is now set before them ("between").
+**Limit.** A stream that is first imported after a commit is joined, and taken to be whole from its start, as in any join.
 
-**Cost.** One more setting.
+**Cost.** One command for each new stream. Until then the hybrid name is unknown, or its imports are refused.

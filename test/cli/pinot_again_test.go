@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/testkit"
-	"github.com/tidemark/tidemark/plan"
 )
 
 // historyOf has a segment for each of so many days.
@@ -31,75 +31,78 @@ func TestAnImportedBoundaryFollowsTheStream(t *testing.T) {
 	// Days 3 and 10.
 	const first, second, again = "t__0__0__20241007T0000Z", "t__0__1__20241007T0100Z", "t__0__0__20241014T0000Z"
 	type live = map[string]pinotSegment
-	// run starts with three days of history, and a stream that began after them.
-	run := func(table string, test func(t *testing.T, sh shell, update func(days int, l live))) {
+	importing := func(t *testing.T, table string, days int, l live) []string {
+		return importOf(t, table, hybridOf(historyOf(days), l), "--prune")
+	}
+	// state runs the command that an import has asked for, with a day for its TIME.
+	state := func(t *testing.T, sh shell, said string, n int) {
+		t.Helper()
+		command := regexp.MustCompile(`tidemark (table set .*)=TIME`).FindStringSubmatch(said)
+		if command == nil {
+			t.Fatalf("no command in %q", said)
+		}
+		sh.run(strings.Fields(command[1] + "=" + day(n))...)
+	}
+	// run starts with three days of history, and a stream that was made after them. It passes on what the import said.
+	run := func(table string, test func(t *testing.T, sh shell, said string)) {
 		t.Run(table, func(t *testing.T) {
 			sh := in(t, c.Dir())
-			update := func(days int, l live) { sh.run(importOf(t, table, hybridOf(historyOf(days), l), "--prune")...) }
-			update(3, live{first: {}})
-			if !sh.readsHistoryTo(table, 3) {
-				t.Fatal("a new stream hides the history's last day")
+			out, notes, err := sh.try(importing(t, table, 3, live{first: {}})...)
+			must(t, err)
+			if plan, _, err := sh.try("query", table, "--plan"); err == nil {
+				t.Fatalf("nothing shows how far back the stream goes, and yet: %s", plan)
 			}
-			test(t, sh, update)
+			test(t, sh, out+notes)
 		})
 	}
 
-	run("replayed", func(t *testing.T, sh shell, update func(int, live)) {
-		update(3, live{first: {days: 2}, second: {from: 2, days: 2}})
-		if !sh.readsHistoryTo("replayed", 2) {
-			t.Error("the last day is not the stream's, though that goes back further")
+	// The files are the same for a replay that fills one segment, and for a new stream with a late row.
+	for table, c := range map[string]struct{ wholeFrom, historyTo int }{"spanning": {0, 2}, "late": {3, 3}} {
+		run(table, func(t *testing.T, sh shell, said string) {
+			committed := importing(t, table, 3, live{first: {days: 4}, second: {}})
+			for range 2 {
+				sh.run(committed...)
+				if plan, _, err := sh.try("query", table, "--plan"); err == nil {
+					t.Fatalf("the first commit was taken for the operator's word: %s", plan)
+				}
+			}
+			state(t, sh, said, c.wholeFrom)
+			sh.run(committed...)
+			if !sh.readsHistoryTo(table, c.historyTo) {
+				t.Errorf("the history is not read to day %d", c.historyTo)
+			}
+		})
+	}
+	run("replayed", func(t *testing.T, sh shell, said string) {
+		state(t, sh, said, 0)
+		for _, l := range []live{{first: {}}, {first: {days: 2}, second: {from: 2, days: 2}}} {
+			sh.run(importing(t, "replayed", 3, l)...)
+			if !sh.readsHistoryTo("replayed", 2) {
+				t.Error("the operator's word on this stream was overruled")
+			}
 		}
 	})
-	run("remade", func(t *testing.T, sh shell, update func(int, live)) {
-		update(10, live{again: {}})
+	run("remade", func(t *testing.T, sh shell, said string) {
+		state(t, sh, said, 0)
+		remade := importing(t, "remade", 10, live{again: {}})
+		before := ask[committed](sh, "table", "list").Version
+		sh.fails("whole_from", append(remade, "--dry-run")...)
+		_, complaint, err := sh.try(remade...)
+		if after := ask[committed](sh, "table", "list").Version; err == nil || after != before {
+			t.Fatalf("the operator's word on another stream was kept: %v, and version %d became %d", err, before, after)
+		}
+		state(t, sh, complaint+err.Error(), 10)
+		sh.run(remade...)
 		if !sh.readsHistoryTo("remade", 10) {
 			t.Error("the last day is read from a stream that began after it")
 		}
 	})
-	run("late", func(t *testing.T, sh shell, update func(int, live)) {
-		update(3, live{first: {from: 1, days: 3}})
-		if !sh.readsHistoryTo("late", 3) {
-			t.Error("one late row gave the last day to the stream")
+	run("unlagged", func(t *testing.T, sh shell, _ string) {
+		sh.run("table", "set", "unlagged", "history_table=unlagged_OFFLINE", "live_table=unlagged_REALTIME", "boundary_lag=0")
+		sh.run(importing(t, "unlagged", 10, live{again: {}})...)
+		if !sh.readsHistoryTo("unlagged", 10) {
+			t.Error("the history is not read to its end")
 		}
-	})
-	run("stated", func(t *testing.T, sh shell, update func(int, live)) {
-		sh.run("table", "set", "stated", "whole_from="+day(0))
-		update(3, live{first: {}})
-		if !sh.readsHistoryTo("stated", 2) {
-			t.Error("the operator's word on this stream was overruled")
-		}
-		update(10, live{again: {}})
-		if !sh.readsHistoryTo("stated", 10) {
-			t.Error("the operator's word on another stream was kept")
-		}
-	})
-	run("between", func(t *testing.T, sh shell, update func(int, live)) {
-		before := ask[committed](sh, "table", "list").Version
-		update(10, live{again: {}})
-		log := testkit.Must(c.Store().Log(t.Context(), before))
-		defer log.Close()
-		var segments, setting uint64
-		for line, err := range log.All() {
-			must(t, err)
-			text := string(testkit.Must(json.Marshal(line)))
-			if segments == 0 && strings.Contains(text, again) {
-				segments = line.Version
-			}
-			if whole, _ := plan.WholeFrom(line.Settings["between"]); setting == 0 && whole >= (firstDay+10)*dayMillis {
-				setting = line.Version
-			}
-		}
-		if segments == 0 || setting == 0 {
-			t.Fatalf("the stream came in version %d, and its whole_from in %d", segments, setting)
-		}
-		if setting > segments {
-			t.Errorf("the stream came in version %d, before its whole_from in %d", segments, setting)
-		}
-	})
-	// These files are also those of a new stream with a late row.
-	run("spanning", func(t *testing.T, sh shell, update func(int, live)) {
-		update(3, live{first: {days: 4}})
-		testkit.KnownBug(t, "a stream that replays old rows into one segment with new ones is read only from when it began", sh.readsHistoryTo("spanning", 3))
 	})
 }
 

@@ -129,6 +129,9 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 			sh.run(importOf(t, "young", hybridOf(history, live))...)
 			contains(t, strings.Join(strings.Fields(sh.run("query", "young", "--plan", "--json")), ""), `"end":`+day(n))
 		}
+		sh.run(importOf(t, "young", hybridOf(history, live))...)
+		sh.fails("unknown table", "query", "young")
+		sh.run("table", "set", "young", "history_table=young_OFFLINE", "live_table=young_REALTIME", "whole_from=2024-10-06T12:00:00Z")
 		readsHistoryTo(2)
 
 		// Once the stream goes back far enough, the last day is its own, as in Pinot.

@@ -15,6 +15,9 @@ func TestPinotsHybridTableIsJoined(t *testing.T) {
 	view := file(t, "view.json", controllerReply)
 	args := []string{"--table=clicks", "--metadata", file(t, "zk.json", zkMetadata)}
 	up(t, dir, append([]string{"--stores=1", "--routers=1", "--placement", view}, args...)...)
+	// Its stream has only a consuming segment, so the operator says how far back that goes.
+	sh.fails("unknown table", "query", "clicks")
+	sh.run("table", "set", "clicks", "history_table=clicks_OFFLINE", "live_table=clicks_REALTIME", "whole_from=0")
 	contains(t, sh.run("query", "clicks"), "Reads clicks_OFFLINE from its start to 1970-01-0", "Reads clicks_REALTIME from 1970-01-0")
 	sh.answers(1, "clicks", "--last", "1m")
 

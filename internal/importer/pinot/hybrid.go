@@ -1,6 +1,7 @@
 package pinot
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,15 +9,19 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/plan"
 )
 
 const (
-	// settingStreamStart is on a real-time table none of whose segments has a range, from which a
-	// boundary would be found. It is the time from which the table has every row, or unknownStart.
-	// On a hybrid table it is the last such time that an import gave to whole_from.
+	// settingStreamStart is on a real-time table none of whose segments has a range, from which a boundary
+	// would be found. It is when the stream was made, which tells it from an earlier one, or unknownStart.
+	// On a hybrid table it names the stream of which the operator has stated whole_from.
 	settingStreamStart = "x_pinot_stream_start"
 	unknownStart       = "unknown"
+	// settingUnjoined is on a real-time table whose join waits for the operator. Its first commit
+	// does not end the wait, since a replay of old rows and one late row give the same range.
+	settingUnjoined = "x_pinot_unjoined"
 )
 
 // noteConsuming notes when a consuming segment was made. e may be nil.
@@ -106,89 +111,75 @@ func CheckHalves(imported []Table, stored map[string]client.Table) error {
 	return nil
 }
 
+// isNew reports whether a live half has only consuming segments. Nothing shows how far back those go.
+func (h half) isNew() bool {
+	start := h.setting(settingStreamStart)
+	return start != "" && start != unknownStart
+}
+
+// askForWholeFrom tells the operator how to state whole_from, along with some other settings.
+func (p pair) askForWholeFrom(settings map[string]string) string {
+	command := "tidemark table set " + p.name
+	for _, key := range slices.Sorted(maps.Keys(settings)) {
+		command += " " + key + "=" + settings[key]
+	}
+	return fmt.Sprintf("the files do not show from when %s_REALTIME has every row, since its stream is new; state that time with: %s %s=TIME",
+		p.name, command, plan.SettingWholeFrom)
+}
+
+// CheckStreams refuses to put a new stream under a hybrid table until the operator has said how far back it goes.
+// The lag leaves the history's last day to the stream. A fresh one lacks that day, and a replay may have more of it than the history.
+func CheckStreams(imported []Table, stored map[string]client.Table) error {
+	for _, p := range pairsOf(imported, stored) {
+		settings := stored[p.name].Settings
+		lag, err := time.ParseDuration(settings[plan.SettingBoundaryLag])
+		lags := settings[plan.SettingBoundary] == "" && (err != nil || lag > 0)
+		if !p.joined || !lags || p.live.imported == nil || !p.live.isNew() {
+			continue
+		}
+		// What was said of an earlier stream does not show that this one goes back as far.
+		start := p.live.setting(settingStreamStart)
+		ofThisStream := start == p.live.stored.Settings[settingStreamStart] || start == settings[settingStreamStart]
+		if !ofThisStream || !hybrid.IsStated(settings) {
+			return errors.New(p.askForWholeFrom(map[string]string{settingStreamStart: start}))
+		}
+	}
+	return nil
+}
+
 // Join returns the ops that make one name cover an imported table's two halves, as
 // Pinot's brokers have it, and a note on each pair. A half may be from an earlier
 // import: stored has the store's tables before this one.
 func Join(imported []Table, stored map[string]client.Table) (ops []client.Op, notes []string) {
+	set := func(table string, settings map[string]string) {
+		ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings})
+	}
 	for _, p := range pairsOf(imported, stored) {
 		history, live := p.name+"_OFFLINE", p.name+"_REALTIME"
-		settings, start := map[string]string{}, p.live.setting(settingStreamStart)
-		switch offline := p.history.imported; {
+		settings := map[string]string{plan.SettingHistoryTable: history, plan.SettingLiveTable: live}
+		offline, advice := p.history.imported, "; if it is pushed hourly, set boundary_lag=1h"
+		if offline != nil && offline.hourly {
+			settings[plan.SettingBoundaryLag], advice = "1h", ""
+		}
+		waits := p.live.setting(settingUnjoined) != ""
+		switch {
 		case p.joined: // Its boundary and lag stay as they were set.
+			if waits {
+				set(live, map[string]string{settingUnjoined: ""})
+			}
 		case p.taken:
 			notes = append(notes, fmt.Sprintf("%s and %s are not joined, since there is another table called %s", history, live, p.name))
-			continue
-		case offline != nil && !offline.timed || start == unknownStart:
+		case offline != nil && !offline.timed || p.live.setting(settingStreamStart) == unknownStart:
 			notes = append(notes, fmt.Sprintf("%s and %s are not joined, since the boundary needs the times of both: give --metadata for each", history, live))
-			continue
-		default:
-			settings[plan.SettingHistoryTable], settings[plan.SettingLiveTable] = history, live
-			note := fmt.Sprintf("%s covers %s and %s", p.name, history, live)
-			if offline != nil && offline.hourly {
-				settings[plan.SettingBoundaryLag] = "1h"
-			} else {
-				note += "; if it is pushed hourly, set boundary_lag=1h"
+		case waits || p.live.isNew():
+			if !waits {
+				set(live, map[string]string{settingUnjoined: "true"})
 			}
-			notes = append(notes, note)
-		}
-		if note := p.followStream(stored[p.name].Settings, settings); note != "" {
-			notes = append(notes, note)
-		}
-		if len(settings) > 0 {
-			ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings})
+			notes = append(notes, fmt.Sprintf("%s and %s are not joined: %s", history, live, p.askForWholeFrom(settings)))
+		default:
+			set(p.name, settings)
+			notes = append(notes, fmt.Sprintf("%s covers %s and %s%s", p.name, history, live, advice))
 		}
 	}
 	return ops, notes
-}
-
-// BeforeSegments returns the ops that must precede an import's segments: a hybrid table
-// is told that its stream is new before the lag can leave a day to that stream.
-func BeforeSegments(imported []Table, stored map[string]client.Table) (ops []client.Op) {
-	for _, p := range pairsOf(imported, stored) {
-		settings := map[string]string{}
-		p.followStream(stored[p.name].Settings, settings)
-		if p.joined && settings[plan.SettingWholeFrom] != "" {
-			ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings})
-		}
-	}
-	return ops
-}
-
-// followStream adds to settings what the live half shows of whole_from, and says so. The lag leaves the
-// history's last day to the live half, which a new stream lacks. stored has the hybrid table's settings.
-func (p pair) followStream(stored, settings map[string]string) (note string) {
-	whole, stated := plan.WholeFrom(stored)
-	guessed := stated && stored[plan.SettingWholeFrom] == stored[settingStreamStart]
-	start := p.live.setting(settingStreamStart)
-	began, err := strconv.ParseInt(start, 10, 64)
-	switch live := p.live.imported; {
-	case err == nil && (!stated || start != stored[settingStreamStart]):
-		// What was said of an earlier stream does not show that this one goes back as far.
-		if stated && !guessed {
-			began = max(began, whole)
-		}
-		settings[settingStreamStart], settings[plan.SettingWholeFrom] = start, strconv.FormatInt(began, 10)
-		return fmt.Sprintf("%s_REALTIME is taken to have every row from %s, since its stream is new; if it goes back further, set %s on %[1]s",
-			p.name, time.UnixMilli(began).UTC().Format(time.RFC3339), plan.SettingWholeFrom)
-	case guessed && live != nil && live.wentBackBefore(whole):
-		settings[settingStreamStart], settings[plan.SettingWholeFrom] = "", ""
-		return fmt.Sprintf("%s_REALTIME goes back further than an earlier import took it to, so %s is removed from %[1]s", p.name, plan.SettingWholeFrom)
-	}
-	return ""
-}
-
-// noteRange notes the end of a committed segment.
-func (t *table) noteRange(name string, end int64) {
-	t.timed = true
-	if stream, _, named := splitRealtimeName(name); named {
-		if first, seen := t.firstEnds[stream]; !seen || end < first {
-			t.firstEnds[stream] = end
-		}
-	}
-}
-
-// wentBackBefore reports whether each stream that has committed a segment has one that is over by
-// that time. An early start would not show as much, since one late row gives that.
-func (t *Table) wentBackBefore(millis int64) bool {
-	return len(t.firstEnds) > 0 && slices.Max(slices.Collect(maps.Values(t.firstEnds))) <= millis
 }

@@ -59,8 +59,6 @@ type Table struct {
 	rowless    int  // Those of Ignored that are replaced or have no rows.
 	timed      bool // Some segment has an end.
 	hourly     bool // Its boundary lags by an hour, and not a day.
-
-	firstEnds map[string]int64 // The earliest end in each stream.
 }
 
 // Emptied reports whether the table has segments in Pinot, and each is replaced or has no rows.
@@ -112,7 +110,7 @@ func (b *broker) addTable(name string) error {
 	if b.byName[name] != nil {
 		return nil
 	}
-	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}, firstEnds: map[string]int64{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
+	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
 	b.tables, b.byName[name] = append(b.tables, t), t
 	if b.Ideal != nil || b.Lineage != nil || b.Metadata != nil {
 		t.listed = map[string]bool{}
@@ -216,9 +214,7 @@ func (b *broker) viewed(a assignment) error {
 		t.Absent++
 	}
 	t.Segments++
-	if s.End != nil {
-		t.noteRange(s.Name, *s.End)
-	}
+	t.timed = t.timed || s.End != nil
 	if b.Metadata == nil && b.Configs == nil { // Then no segment has a partition to settle.
 		return b.emit(s, a.line)
 	}
