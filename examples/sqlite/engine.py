@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """An engine on SQLite, to run behind `tidemark server --engine`. Usage: engine.py FOLDER PORT
 
-A segment's uri is the path of a SQLite file with a table `events`, which has a column `time`.
-A table's segments have the same columns, in any order. A content of 64 hex digits is the file's SHA-256.
+A segment's uri is the path of a SQLite file in UTF-8 with a table `events`, whose column `time` holds numbers or nulls.
+A table's segments have the same columns, in any order, with SQLite's own collations.
+A content of 64 hex digits is the file's SHA-256.
 A query's payload is {"sql": "SELECT ... FROM events ..."}.
 """
 import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
@@ -17,8 +18,14 @@ def file_of(id):
 def reading(path):
     return path.as_uri() + "?mode=ro&immutable=1"
 
+def scratch_database():
+    return contextlib.closing(sqlite3.connect(":memory:", uri=True, isolation_level=None))
+
+def attach(db, path):
+    db.execute("ATTACH ? AS segment", [reading(path)])
+
 def damage(path):
-    """Says why a file cannot be queried, if it cannot. A fault of the machine raises an error instead."""
+    """Says how a file is damaged, if it is. A fault of the machine raises an error instead."""
     with contextlib.closing(sqlite3.connect(reading(path), uri=True)) as db:
         try:
             verdict, size = db.execute("SELECT quick_check, page_count * page_size FROM pragma_quick_check, pragma_page_count, pragma_page_size").fetchone()
@@ -30,6 +37,21 @@ def damage(path):
     if verdict != "ok" or path.stat().st_size < size:
         return "it is damaged or cut short"
     return None if has_time else "it has no table events with a column time"
+
+def unfit(path):
+    """Says why queries would fail on a file or misread it, if they would. It takes a query's own steps, but keeps no rows."""
+    if why := damage(path):
+        return why
+    with scratch_database() as db:
+        try:
+            attach(db, path)
+            # Generated columns and views can fail at any row, so every value is read.
+            db.execute(f"SELECT {', '.join(f'count({name})' for name in columns(db))} FROM segment.events").fetchall()
+            # Text is compared with a range letter by letter, or counts as above every number.
+            odd = db.execute("SELECT 1 FROM segment.events WHERE typeof(time) IN ('text', 'blob')").fetchone()
+        except sqlite3.Error as error:
+            return str(error)
+    return "it has a time that is not a number" if odd else None
 
 def segments(request, connection):
     # Unlike glob, listdir fails while the folder is away, so the replicas are not taken for lost.
@@ -51,13 +73,13 @@ def fetch(segment):
             os.fsync(copy.fileno())
         if re.fullmatch("[0-9a-f]{64}", content) and digest.hexdigest() != content:
             raise ValueError(f"the SHA-256 of {uri} is not the segment's content")
-        if why := damage(path):
+        if why := unfit(path):
             raise ValueError(f"{uri}: {why}")
         os.replace(path, file_of(segment["id"]))
 
 def load(request, connection):
     for segment in request["segments"]:
-        if not file_of(segment["id"]).exists() or damage(file_of(segment["id"])):
+        if not file_of(segment["id"]).exists() or unfit(file_of(segment["id"])):
             fetch(segment)
     os.fsync(folder_descriptor := os.open(folder, os.O_RDONLY))
     os.close(folder_descriptor)
@@ -86,7 +108,7 @@ def gather(db, ids, start, end):
     first = None
     for id in ids:
         try:
-            db.execute("ATTACH ? AS segment", [reading(file_of(id))])
+            attach(db, file_of(id))
             found = columns(db)
             shape = {name.encode().lower(): kind for name, kind in found.items()}  # SQLite folds only ASCII.
             if first is None:
@@ -107,7 +129,7 @@ def query(request, connection):
     held = [id for id in request["ids"] if id not in missing]
     if not held:
         return 200, {"missing": missing}
-    with contextlib.closing(sqlite3.connect(":memory:", uri=True, isolation_level=None)) as db:
+    with scratch_database() as db:
         # The connection becomes readable when the sidecar closes it, which cancels the query.
         db.set_progress_handler(lambda: bool(select.select([connection], [], [], 0)[0]), 100_000)
         gather(db, held, request.get("start"), request.get("end"))

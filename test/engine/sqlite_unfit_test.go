@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+func TestTheSQLiteExampleRefusesASoundFileThatItsQueriesWouldFailOnOrMisread(t *testing.T) {
+	const rewrite = `PRAGMA writable_schema = ON; UPDATE sqlite_master SET sql = `
+	e := startSQLiteEngine(t)
+	for script, why := range map[string]string{
+		`PRAGMA encoding = 'UTF-16le'; CREATE TABLE events (time)`:                                        "encoding",
+		`CREATE TABLE events (time, page);` + rewrite + `'CREATE TABLE events (time, page COLLATE OURS)'`: "OURS",
+		`CREATE VIEW events AS SELECT 1 AS time, json('{') AS page`:                                       "JSON",
+		`CREATE TABLE events (time TEXT); INSERT INTO events VALUES (9), (10)`:                            "not a number",
+		`CREATE TABLE events (time INTEGER); INSERT INTO events VALUES (1), ('2027-01-04')`:               "not a number",
+		`CREATE TABLE events (time); INSERT INTO events VALUES (1), (x'01')`:                              "not a number",
+	} {
+		e.load(1, sqliteFile(t, script), "", http.StatusInternalServerError, why)
+		e.expect("/segments", "", http.StatusOK, `"ids": []`)
+		e.expect("/unload", `{"ids":["1"]}`, http.StatusOK, "{}")
+	}
+
+	// Such a file that is in the folder already is fetched again.
+	unfit := sqliteFile(t, `CREATE TABLE events (time TEXT); INSERT INTO events VALUES (9)`)
+	clustertest.Must(t, os.Rename(unfit, filepath.Join(e.dir, "1.db")))
+	e.load(1, sqliteFile(t, `CREATE TABLE events (time); INSERT INTO events VALUES (9), (9.5), (10), (NULL)`), "", http.StatusOK, "{}")
+	e.expect("/query", `{"ids":["1"],"start":2,"end":10,"payload":{"sql":"SELECT count(*) AS n FROM events"}}`, http.StatusOK, `"n": 2`)
+}
