@@ -56,6 +56,9 @@ func (f *fleet) choose(c choice) (chosen []serverID) {
 		if !best.found {
 			break
 		}
+		if c.price != nil {
+			f.considerAbsent(c, chosen, &best)
+		}
 		chosen = append(chosen, best.id)
 	}
 	slices.Sort(chosen)
@@ -84,6 +87,18 @@ func (f *fleet) considerNewcomers(c choice, chosen []serverID, best *pick) {
 			}
 			faults[suspected] = ifSo(f.servers[id].suspect)
 			best.consider(id, faults, c.price(id))
+		}
+	}
+}
+
+// considerAbsent takes a server that may be back over one that would cost the segment its locality,
+// or take it to another tier. Both are read from the listing, so no later step would undo that.
+func (f *fleet) considerAbsent(c choice, chosen []serverID, best *pick) {
+	for _, id := range f.expected {
+		at := f.servers[id].site
+		faults := f.faultsAt(c, chosen, at)
+		if slices.Compare(faults[:suspected], best.faults[:suspected]) < 0 && c.table.locality.allows(at) && !slices.Contains(chosen, id) {
+			*best = pick{found: true, id: id, faults: faults}
 		}
 	}
 }

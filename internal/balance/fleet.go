@@ -43,6 +43,8 @@ type standing struct {
 type server struct {
 	standing
 	name string
+	// outsider says that it is external whenever it is up.
+	outsider bool
 
 	listed  amount // Replicas, in all tables.
 	managed int    // Those in tables that have a target.
@@ -88,6 +90,7 @@ type fleet struct {
 	sites       map[site][]serverID
 	tiers       map[string][]serverID
 	absent      []serverID // Of those that have replicas.
+	expected    []serverID // The absent servers that will be open if they return, with replicas or not.
 	tooManyDown bool
 	workers     float64  // Of the open servers.
 	vessels     []vessel // Scratch.
@@ -150,6 +153,7 @@ func (s *server) follow(snapshot *placement.Snapshot, id serverID, elapsed time.
 	}
 	firstSight := s.name == ""
 	s.name = listing.Name
+	s.outsider = listing.External
 	s.site = site{listing.Attrs["tier"], listing.Attrs["zone"]}
 	s.capacity, _ = humanize.ParseBytes(listing.Attrs["capacity"]) // With an error it is zero.
 	switch {
@@ -224,9 +228,13 @@ func (f *fleet) judgeAbsent() {
 func (f *fleet) group() {
 	f.sites = map[site][]serverID{}
 	f.tiers = map[string][]serverID{}
+	f.expected = f.expected[:0]
 	weights := map[string]float64{}
 	for i := range f.servers {
 		s := &f.servers[i]
+		if s.role == absent && !s.outsider {
+			f.expected = append(f.expected, serverID(i))
+		}
 		if s.role == open {
 			f.sites[s.site] = append(f.sites[s.site], serverID(i))
 			f.tiers[s.tier] = append(f.tiers[s.tier], serverID(i))

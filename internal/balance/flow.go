@@ -124,7 +124,7 @@ func (f *fleet) pour(h locality, s *stretch) {
 	// Routers use a server outside a preferred locality only if there is none in it.
 	serves := func(hold hold, inLocality bool) bool {
 		server := &f.servers[hold.server]
-		return hold.planned > 0 && server.role >= external && (!inLocality || h.has(server.site))
+		return hold.planned > 0 && server.role >= external && h.allows(server.site) && (!inLocality || h.has(server.site))
 	}
 	inLocality := slices.ContainsFunc(s.holds, func(hold hold) bool { return serves(hold, true) })
 	low, high := math.Inf(1), 0.0

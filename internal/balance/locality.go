@@ -11,35 +11,37 @@ import (
 // locality is where a table's settings send its queries. A segment keeps a replica in a
 // locality that is preferred, and has all of them in one that is required.
 type locality struct {
-	where    plan.Requirement // Never the local zone.
-	required bool
+	required, preferred plan.Requirement // Never the local zone. The zero value takes every server.
 	// eachZone says that routers may read only from their own zone, so each zone is a locality.
 	eachZone bool
 }
 
 func localityOf(settings placement.Attrs) locality {
-	where := plan.RequirementOf(settings)
-	h := locality{eachZone: where.Zone == plan.LocalZone}
-	if h.eachZone {
-		where.Zone = ""
+	h := locality{required: plan.RequirementOf(settings)}
+	if h.eachZone = h.required.Zone == plan.LocalZone; h.eachZone {
+		h.required.Zone = ""
 	}
-	h.required = where != plan.Requirement{}
-	if !h.required {
-		where.Tiers, _, _ = strings.Cut(settings[plan.SettingPreferTier], ",")
-		// Spreading over zones serves routers that prefer their own.
-		if zone := settings[plan.SettingPreferZone]; zone != plan.LocalZone {
-			where.Zone = zone
+	// A preference counts only where the requirement leaves a choice.
+	for tier := range strings.SplitSeq(settings[plan.SettingPreferTier], ",") {
+		if h.allows(site{tier: tier, zone: h.required.Zone}) {
+			h.preferred.Tiers = tier
+			break
 		}
 	}
-	h.where = where
+	// Spreading over zones serves routers that prefer their own.
+	if zone := settings[plan.SettingPreferZone]; zone != plan.LocalZone && h.required.Zone == "" {
+		h.preferred.Zone = zone
+	}
 	return h
 }
 
-func (h locality) has(at site) bool {
-	return h.where == plan.Requirement{} || h.where.Allows(placement.Attrs{"zone": at.zone, "tier": at.tier}, "")
+func (at site) meets(r plan.Requirement) bool {
+	return r == plan.Requirement{} || r.Allows(placement.Attrs{"zone": at.zone, "tier": at.tier}, "")
 }
 
-func (h locality) allows(at site) bool { return !h.required || h.has(at) }
+// allows reports whether routers may read from a site, and has whether it is also their first choice.
+func (h locality) allows(at site) bool { return at.meets(h.required) }
+func (h locality) has(at site) bool    { return h.allows(at) && at.meets(h.preferred) }
 
 // inLocality counts those of ids that are in a locality.
 func (f *fleet) inLocality(h locality, ids []serverID) int {
@@ -63,5 +65,5 @@ func (f *fleet) leavesLocality(h locality, ids []serverID, from, to site) bool {
 	if h.eachZone && from.zone != to.zone && f.inZone(ids, from.zone) == 1 {
 		return true
 	}
-	return h.has(from) && !h.has(to) && (h.required || f.inLocality(h, ids) == 1)
+	return h.allows(from) && !h.allows(to) || h.has(from) && !h.has(to) && f.inLocality(h, ids) == 1
 }

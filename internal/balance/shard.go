@@ -114,7 +114,9 @@ func (p *Planner) choiceOf(sh *shard) choice {
 		// Some of those still stand for the tiers and the locality that its segments are in.
 		claims := 2*sh.listed[id] > sh.count
 		standsForTier := (2*f.inTier(c.listed, s.tier)+1)*sh.count <= 2*inTier[s.tier]
-		if claims || standsForTier || t.locality.has(s.site) && f.inLocality(t.locality, c.listed) == 0 {
+		standsForLocality := t.locality.has(s.site) && f.inLocality(t.locality, c.listed) == 0 ||
+			t.locality.allows(s.site) && !slices.ContainsFunc(c.listed, func(id serverID) bool { return t.locality.allows(f.servers[id].site) })
+		if claims || standsForTier || standsForLocality {
 			c.listed = append(c.listed, id)
 		}
 		if claims && (s.role == open || s.role == absent) {

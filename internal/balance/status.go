@@ -52,6 +52,9 @@ func (p *Planner) Status() (status Status) {
 	status.Pending = p.worklist.waiting + len(p.issued)
 	stuck := map[reason]int{}
 	for c, refs := range p.worklist.parked {
+		if c.reason == awaitsReturn && len(refs) > 0 && !slices.Contains(status.Down, f.servers[c.server].name) {
+			status.Down = append(status.Down, f.servers[c.server].name)
+		}
 		switch {
 		case (c.reason == awaitsRoom || c.reason == awaitsTurn) && f.servers[c.server].suspect:
 			stuck[cannotLoad] += len(refs)

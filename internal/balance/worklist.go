@@ -30,7 +30,8 @@ const (
 	awaitsRoom
 	awaitsTurn // As awaitsRoom, for a move that is optional.
 	awaitsServer
-	awaitsFirst // The partition's first segment has yet to leave the server.
+	awaitsReturn // It belongs on a server that is down, and may be back.
+	awaitsFirst  // The partition's first segment has yet to leave the server.
 
 	// These may need an operator.
 	notWhole
