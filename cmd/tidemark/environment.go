@@ -22,13 +22,18 @@ func flagsFromEnvironment(flags *pflag.FlagSet) error {
 	ignored, err := overruledVariables(flags)
 	flags.VisitAll(func(f *pflag.Flag) {
 		variable := variableOf(f.Name)
-		if value, ok := os.LookupEnv(variable); ok && !f.Changed && !slices.Contains(ignored, f.Name) {
+		if value, ok := os.LookupEnv(variable); ok && !f.Changed && !slices.Contains(ignored, f.Name) && !listsWhatItCounts(f, value) {
 			if bad := flags.Set(f.Name, value); bad != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, bad))
 			}
 		}
 	})
 	return err
+}
+
+// listsWhatItCounts reports whether a variable has a cluster's URLs, for other commands, where this one's flag is a count of nodes.
+func listsWhatItCounts(f *pflag.Flag, value string) bool {
+	return (f.Name == "stores" || f.Name == "routers") && f.Value.Type() == "int" && strings.Contains(value, "://")
 }
 
 // overruledVariables keeps a command to one cluster. If one was typed, it returns the flags whose variables could name another.

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/scatter"
 )
 
 // probeTimeout is how long a node has to say how it is.
@@ -40,13 +42,20 @@ func ConnectedRouters(ctx context.Context, store *client.Store) (urls []string, 
 	return urls, err
 }
 
-// Ask puts a query to one of the routers, as a load balancer would.
-func Ask(ctx context.Context, hc *http.Client, routers []string, q client.Query, planOnly bool) (client.Answer, error) {
-	router := client.Router{URL: pick(ctx, hc, routers), HTTP: hc}
-	if planOnly {
-		return router.Route(ctx, client.RouteQuery{Query: q})
+// Ask puts a query to one of the routers, as a load balancer would. It passes over those that follow only other tables.
+func Ask(ctx context.Context, hc *http.Client, routers []string, q client.Query, planOnly bool) (answer client.Answer, err error) {
+	for left := slices.Clone(routers); ; {
+		router := client.Router{URL: pick(ctx, hc, left), HTTP: hc}
+		if planOnly {
+			answer, err = router.Route(ctx, client.RouteQuery{Query: q})
+		} else {
+			answer, err = router.Query(ctx, q)
+		}
+		left = slices.DeleteFunc(left, func(url string) bool { return url == router.URL })
+		if answer.Reason != string(scatter.NotFollowed) || len(left) == 0 {
+			return answer, err
+		}
 	}
-	return router.Query(ctx, q)
 }
 
 // pick returns the first router to say that it is ready and fresh, or failing
