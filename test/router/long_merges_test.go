@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/router"
 )
 
@@ -72,5 +71,7 @@ func TestTwoTablesLongMergesLeaveRoomForAThird(t *testing.T) {
 	})
 	finish()
 	clustertest.Eventually(t, clustertest.Patience, answered)
-	testkit.KnownBug(t, "two tables' long merges hold every slot, and a third table's merge is refused", refused)
+	if refused {
+		t.Error("two tables' long merges held every slot, and a third table's merge was refused")
+	}
 }
