@@ -5,16 +5,15 @@ others asked only the cold one.
 
 **Cause.** An overdue request rested its server for the whole table, though it was within its expected time.
 
-**Fix.** The server rests for the table only if the request is also late, or has waited 150 ms. Otherwise that query alone avoids it, so its held pieces still go elsewhere.
+**Fix.** The server rests for the table only if the request is also late, or has waited both 150 ms and its expected time. Otherwise that query alone avoids it, so its held pieces still go elsewhere.
 
-**Test.** `TestAnImpatientQueryRestsNoServerForOthers` in `scatter`.
+**Tests.** `TestAnImpatientQueryRestsNoServerForOthers` and `TestAnImpatientQueryOfASlowKindRestsNoServerForOthers` in `scatter`.
 
-**Open.** Where a request that is on time becomes overdue only after 150 ms or more, its server still rests for the table. No test shows harm from
-that: with 600 ms requests and 300 ms timeouts, a query sent after the impatient ones kept its server. Queries sent during the rest were not tried.
-At first lateness alone decided. One of the 2,000 stories of `TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd` (seed 1885) then had 2.08 times the usual p99,
+**What failed.** At first lateness alone decided. One of the 2,000 stories of `TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd` (seed 1885) then had 2.08 times the usual p99,
 where 2 is allowed. Undoing either this fix or [that for queued requests](queued-request-is-cut-and-refused.md) cured it, so this one was narrowed. How the two
 combine was not traced, and with the worst story at 1.98 it may be chance.
 
-**Cost.** None measured. The impatient query's retries still come from the table's budget.
+Next, any wait of 150 ms rested the server, which left the bug in place for slow queries. A model-run test used a hot replica of 400 ms and a cold one of 1,500, at 50 queries a second,
+one in ten with a timeout of 300 ms. Of 675 patient queries, 108 and 86 asked only the cold tier, as 87 did at a98e576. So the expected time must have passed too.
 
-**Open again for slow queries.** A model-run test used a hot replica of 400 ms and a cold one of 1,500, at 50 queries a second, one in ten with a timeout of 300 ms. Of 675 patient queries, 108 and 86 asked only the cold tier, as 87 did at a98e576.
+**Cost.** None measured. The impatient query's retries still come from the table's budget.
