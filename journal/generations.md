@@ -46,7 +46,7 @@ After a restart it replays the staging entries instead, and if those are trimmed
   600 servers, the fleet made 236,000 syncs where it had made 63,000. There are now two of 768 KiB: the same bytes in flight, and 82,000 syncs.
 - The first revert listed a switch's segments as it lists any version's. With 4 million on each side, the member was at 5.7 GB after four minutes, had
   sent nothing, and had stalled once. A switch that nothing else in the run builds on is now streamed twice, to judge it and to send it.
-  A run with two switches of one table is still listed.
+  A run with two switches of one table is still listed, [up to a limit](bugs/revert-of-two-large-imports-exhausts-a-member.md).
 - The read budget charged by the bytes of entries, so a diff over a switch looked free. It is now charged for both generations.
 
 ## A change of replicas is not a change of data

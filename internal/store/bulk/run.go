@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
+	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -22,13 +23,21 @@ type run struct {
 	tiedTo map[history.Ref]history.Ref
 }
 
-func readRun(entries []logentry.Entry) (*run, error) {
+// maxListed bounds the segments of switches that a revert lists, at about a kilobyte each.
+const maxListed = 1_000_000
+
+func readRun(entries []logentry.Entry) (*run, error) { return readRunWithin(entries, maxListed) }
+
+func readRunWithin(entries []logentry.Entry, limit int) (*run, error) {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e logentry.Entry) bool {
 		meta, _ := history.DecodeMeta(e.Meta) // Before reports an unreadable one.
 		return premise.Observed(meta)
 	})
 	lone, err := takeLoneSwitches(entries)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkListed(entries, limit); err != nil {
 		return nil, err
 	}
 	before, err := history.Before(entries)
@@ -59,6 +68,30 @@ func readRun(entries []logentry.Entry) (*run, error) {
 		r.tie(step)
 	}
 	return r, nil
+}
+
+// checkListed refuses a run whose switches, now that the lone ones are out, change too many segments.
+// The other versions need no limit, since their segments are in the log's own bytes.
+func checkListed(entries []logentry.Entry, limit int) error {
+	listed := 0
+	for _, e := range entries {
+		if e.Switches == nil {
+			continue
+		}
+		switches, err := e.Switches()
+		if err != nil {
+			return err
+		}
+		for _, w := range switches {
+			for range w.Edits() {
+				if listed++; listed > limit {
+					return refusal.New(refusal.TooLarge, "version %d is a large import or revert of table %q, and other versions in the range change the same data: "+
+						"a revert can undo at most %d such segments, so use `export --at %d`, and `import --prune` that file", e.Version, w.Table, limit, entries[0].Version-1)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // tie joins the segments that a version swapped. The log has effects and not ops, so
