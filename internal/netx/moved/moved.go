@@ -3,9 +3,11 @@
 // A node keeps one connection for each URL that it was started with. It also keeps one
 // request open with some member, which answers when the members' URLs change. Requests for
 // a member that has left then go to one that has joined, so nothing above them need know.
+// So do those for a member that does not serve, if the store has grown.
 package moved
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -26,11 +28,14 @@ var retry = backoff.Policy{First: 100 * time.Millisecond, Longest: 2 * time.Seco
 
 // Follow returns a client like c for the members at stores, which follows them until ctx ends.
 func Follow(ctx context.Context, c *http.Client, identity string, stores []string, log *slog.Logger) *http.Client {
-	f := &follower{direct: c, identity: identity, log: log, successors: map[string]string{}, seen: map[string]bool{}}
+	f := &follower{direct: c, identity: identity, log: log, successors: map[string]string{}, seen: map[string]bool{}, routes: map[string]*route{}}
 	for _, store := range stores {
-		f.given = append(f.given, strings.TrimSuffix(store, "/"))
+		store = strings.TrimSuffix(store, "/")
+		f.given = append(f.given, store)
+		f.routes[store] = newRoute("")
 	}
 	go f.run(ctx)
+	go f.keepStandIns(ctx)
 	following := *c
 	following.Transport = f
 	return &following
@@ -48,20 +53,37 @@ type follower struct {
 
 	mu         sync.Mutex
 	successors map[string]string // By the given URL of a member that has left.
+	spares     []string          // The members that have joined, and succeed nobody.
+	routes     map[string]*route // By given URL.
 }
 
+// home returns the member that a given URL stands for. It must be called under the lock.
+func (f *follower) home(store string) string { return cmp.Or(f.successors[store], store) }
+
 func (f *follower) RoundTrip(r *http.Request) (*http.Response, error) {
+	store := r.URL.Scheme + "://" + r.URL.Host
 	f.mu.Lock()
-	successor := f.successors[r.URL.Scheme+"://"+r.URL.Host]
+	route, other := f.routes[store], f.successors[store]
 	f.mu.Unlock()
-	if host, same := strings.CutPrefix(successor, r.URL.Scheme+"://"); same {
+	if route != nil {
+		other = cmp.Or(route.standIn, other)
+	}
+	if host, same := strings.CutPrefix(other, r.URL.Scheme+"://"); same {
 		r = r.Clone(r.Context())
 		r.URL.Host, r.Host = host, host
 	}
-	if f.direct.Transport == nil {
-		return http.DefaultTransport.RoundTrip(r)
+	transport := f.direct.Transport
+	if transport == nil {
+		transport = http.DefaultTransport
 	}
-	return f.direct.Transport.RoundTrip(r)
+	resp, err := transport.RoundTrip(r)
+	if err != nil {
+		return nil, err
+	}
+	if conn, upgraded := resp.Body.(io.ReadWriteCloser); upgraded && route != nil {
+		resp.Body = route.adopt(conn)
+	}
+	return resp, nil
 }
 
 // CloseIdleConnections is what [http.Client.CloseIdleConnections] looks for.
@@ -72,7 +94,7 @@ func (f *follower) run(ctx context.Context) {
 	for turn, failures := 0, 0; ctx.Err() == nil && len(f.given) > 0; {
 		// Any member that is known will do, since all that were given may have left.
 		known := slices.Concat(f.given, f.joined())
-		members, err := f.ask(ctx, known[turn%len(known)])
+		members, err := f.ask(ctx, known[turn%len(known)], f.current)
 		if err != nil {
 			turn++
 			failures++
@@ -85,10 +107,10 @@ func (f *follower) run(ctx context.Context) {
 }
 
 // ask returns the members' URLs once they differ from those that are known, or after [hold].
-func (f *follower) ask(ctx context.Context, base string) ([]string, error) {
+func (f *follower) ask(ctx context.Context, base string, known []string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, hold+3*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, base+Path+"?"+url.Values{"known": f.current}.Encode(), nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, base+Path+"?"+url.Values{"known": known}.Encode(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -144,5 +166,10 @@ func (f *follower) learn(members []string) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.successors = successors
+	f.successors, f.spares = successors, free[min(len(lacking), len(free)):]
+	for store, route := range f.routes {
+		if !slices.Contains(f.spares, route.standIn) {
+			f.reroute(store, "")
+		}
+	}
 }
