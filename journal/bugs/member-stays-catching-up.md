@@ -7,6 +7,7 @@
 **What would show it.** The tests keep their logs, but those could not have named the cause, since etcd's warnings are at the debug level. So a member logs
 it by itself (`consensus/stuck.go`). Every 10 s until it is ready, it gives raft's term, leader, commit and applied index, and whether it screens messages. After
 a minute it gives its goroutines, once. A leader gives its record of any connected member that takes no entries for 10 s. That holds for every test, and for a user's store.
+`TestAMemberThatDoesNotCatchUpLogsWhereRaftIs` holds the first of those lines.
 
 **One lead.** The words also cover a wait after raft has caught up: the first read of the log's epoch is tried again for ever, and reports no error meanwhile.
 The goroutines would tell the two apart.

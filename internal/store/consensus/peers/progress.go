@@ -79,6 +79,9 @@ func (p *Peers) listenOnce(ctx context.Context, name string, from *peer) {
 		version := binary.LittleEndian.Uint64(frame[:])
 		serves := version > 0 || p.cfg.History.Extent().Head == 0 // A new store has no other version.
 		p.mu.Lock()
+		if p.cfg.Seats.External() && (version > from.version || version >= p.cfg.History.Extent().Head) {
+			from.keptUpAt = time.Now()
+		}
 		from.version, from.contact = version, contact
 		if serves {
 			from.servedAt = time.Now()
@@ -90,7 +93,7 @@ func (p *Peers) listenOnce(ctx context.Context, name string, from *peer) {
 
 // Quorum is how many members, counting this one, must have a version before it is
 // acknowledged: a majority. An external etcd needs no member to keep a version or to
-// pass it on, so with one it is a majority of the members that serve.
+// pass it on, so with one it is a majority of the members that serve and keep up.
 func (p *Peers) Quorum() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -99,7 +102,7 @@ func (p *Peers) Quorum() int {
 
 func (p *Peers) quorum() int {
 	if p.cfg.Seats.External() {
-		return p.count((*peer).serves)/2 + 1
+		return p.count((*peer).keepsUp)/2 + 1
 	}
 	return p.majority()
 }
