@@ -24,3 +24,17 @@ they did not defer to all tables' requests. So after a hang or a false report, q
 
 The fourth is the one to take up. It passes this bug's test, and in its three failed stories the line vetoed nothing from half a second before queries
 were judged. Why those stories still recover slowly was not found.
+
+**A second attempt kept no mean.** A kind was taken to be flat once three small requests had each taken over 10 ms, and within a fifth of the time of its large ones.
+The first large request with another time ended that belief. This bug's test fell from 2,515 requests to 2,070, where 2,000 would do.
+
+| The belief | Stories failed | Worst p99 over the usual |
+| --- | --- | --- |
+| As described | 2 | 2.93 |
+| Also dropped when the kind is unused for a second | 2 | 2.93 |
+| Also with a reported run time capped at the time that the router waited | 0 | 1.88 |
+| The same, on seeds 2,000 to 3,999 | 2 | 2.27 |
+| None, on those seeds | 0 | 1.96 |
+
+So its pass on the usual seeds may be chance, and it was left out. Both of the last failures (3019 and 3435) include odd costs. The cap also broke one of `scatter`'s scenario files,
+which was not looked into. Judge any further attempt on fresh seeds too.
