@@ -16,3 +16,5 @@ which claims it as local clusters do (`internal/netx/ports`). The audit still pi
 **Test.** `TestAnAddressCanBeListenedOnAgainWhileOtherTestsStartProcesses` fails at once without the wait.
 
 **Cost.** None to the product.
+
+A later run failed in the chart's tests, whose etcd found port 2380 taken on a random loopback subnet. What held it was not found. That etcd now takes claimed ports, and the subnet is named after one.

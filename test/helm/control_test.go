@@ -8,8 +8,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	random "math/rand/v2"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"os"
 	"os/exec"
@@ -23,6 +23,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 const (
@@ -60,7 +61,9 @@ func startControl(t *testing.T) *control {
 	}
 	clustertest.Binary(t)
 	clustertest.Reserve(t)
-	c := &control{t: t, dir: clustertest.Dir(t), token: rand.Text(), subnet: fmt.Sprintf("127.%d.%d.", 100+random.N(100), random.N(256))}
+	// No other test has this port, so none has the subnet that is named after it.
+	claim := netip.MustParseAddrPort(testkit.Address(t)).Port()
+	c := &control{t: t, dir: clustertest.Dir(t), token: rand.Text(), subnet: fmt.Sprintf("127.%d.%d.", claim>>8, claim&0xff)}
 	c.url = "https://" + c.address(1) + ":6443"
 	var hosts []string
 	for n := range 40 {
@@ -96,8 +99,8 @@ func startControl(t *testing.T) *control {
 func (c *control) startEtcd() string {
 	cfg := embed.NewConfig()
 	cfg.Dir, cfg.UnsafeNoFsync, cfg.ZapLoggerBuilder = c.path("data/etcd"), true, embed.NewZapLoggerBuilder(zap.NewNop())
-	cfg.ListenClientUrls = []url.URL{{Scheme: "http", Host: c.address(1) + ":2379"}}
-	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: c.address(1) + ":2380"}}
+	cfg.ListenClientUrls = []url.URL{{Scheme: "http", Host: testkit.Address(c.t)}}
+	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: testkit.Address(c.t)}}
 	cfg.AdvertiseClientUrls, cfg.AdvertisePeerUrls = cfg.ListenClientUrls, cfg.ListenPeerUrls
 	cfg.InitialCluster = cfg.InitialClusterFromName(cfg.Name)
 	etcd, err := embed.StartEtcd(cfg)
