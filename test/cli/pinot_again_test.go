@@ -91,6 +91,11 @@ func TestAnImportedBoundaryFollowsTheStream(t *testing.T) {
 		if after := ask[committed](sh, "table", "list").Version; err == nil || after != before {
 			t.Fatalf("the operator's word on another stream was kept: %v, and version %d became %d", err, before, after)
 		}
+		contains(t, complaint+err.Error(), "first import remade_OFFLINE by itself")
+		sh.run(importOf(t, "remade", map[string]half{"OFFLINE": {segments: historyOf(10)}}, "--prune")...)
+		if !sh.readsHistoryTo("remade", 9) {
+			t.Error("the history's last day is read before the operator has vouched for it")
+		}
 		state(t, sh, complaint+err.Error(), 10)
 		sh.run(remade...)
 		if !sh.readsHistoryTo("remade", 10) {

@@ -1,7 +1,6 @@
 package pinot
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -141,7 +140,9 @@ func CheckStreams(imported []Table, stored map[string]client.Table) error {
 		start := p.live.setting(settingStreamStart)
 		ofThisStream := start == p.live.stored.Settings[settingStreamStart] || start == settings[settingStreamStart]
 		if !ofThisStream || !hybrid.IsStated(settings) {
-			return errors.New(p.askForWholeFrom(map[string]string{settingStreamStart: start}))
+			// The setting also vouches for the history before it, and the store's may end in a half-pushed day.
+			return fmt.Errorf("first import %s_OFFLINE by itself, from files fetched with tableType=OFFLINE, so that the history is up to date; then: %s",
+				p.name, p.askForWholeFrom(map[string]string{settingStreamStart: start}))
 		}
 	}
 	return nil
