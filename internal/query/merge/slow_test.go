@@ -89,10 +89,6 @@ func compareBy(columns []string) func(a, b slowRow) int {
 	}
 }
 
-func sameButForCase(a, b string) bool {
-	return strings.ToLower(strings.ToUpper(a)) == strings.ToLower(strings.ToUpper(b))
-}
-
 func slowMerge(spec slowSpec, results [][]byte) ([]slowRow, error) {
 	named := slices.Concat(spec.By, spec.Sum, spec.Min, spec.Max)
 	whole := len(named) == 0
@@ -117,7 +113,7 @@ func slowMerge(spec slowSpec, results [][]byte) ([]slowRow, error) {
 			for name, v := range row {
 				if !slices.Contains(named, name) {
 					unnamed = true
-					if slices.ContainsFunc(named, func(c string) bool { _, has := row[c]; return !has && sameButForCase(c, name) }) {
+					if slices.ContainsFunc(named, func(c string) bool { _, has := row[c]; return !has && strings.EqualFold(c, name) }) {
 						return nil, errSlow
 					}
 					continue
