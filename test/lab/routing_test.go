@@ -13,7 +13,7 @@ import (
 func TestKeysAndHybridTablesUnderFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	out, err := lab(t, "bench", "--routing", "--shape", "overlap", "--segments", "1200", "--tables", "3", "--servers", "6", "--routers", "2",
-		"--rate", "60", "--changes", "15", "--faults", "6", "--duration", "15s", "--recovery", "15s", "--operator", "off", "--dir", filepath.Join(t.TempDir(), "cluster"))
+		"--rate", "60", "--changes", "15", "--faults", "6", "--duration", "15s", "--operator", "off", "--dir", filepath.Join(t.TempDir(), "cluster"))
 	clustertest.Must(t, err)
 	var result struct{ History recording.Dir }
 	clustertest.Must(t, json.Unmarshal(out, &result))
