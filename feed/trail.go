@@ -11,16 +11,22 @@ import (
 
 const trailDir = "trail"
 
-// openTrail returns nil for a follower that has no folder, or that no restore would roll forward from.
-func (d *disk) openTrail() (*trail.Trail, error) {
+// openTrail returns nil for a follower that has no folder, that no restore would roll forward from, or whose old trail is in the way.
+func (d *disk) openTrail() *trail.Trail {
 	if d.cfg.Dir == "" || len(d.cfg.Tables) > 0 {
-		return nil, nil
+		return nil
 	}
 	t := trail.New(d.path(trailDir))
-	if d.readFloor().Version == 0 {
-		return t, t.Clear() // Only the floor keeps a follower to the history that its trail is of.
+	if d.readFloor().Version > 0 {
+		return t
 	}
-	return t, nil
+	// Only the floor keeps a follower to the history that its trail is of.
+	if err := t.Clear(); err != nil {
+		d.failures.Add(1)
+		d.cfg.Logger.Warn("feed: keeping no trail, since an old one cannot be cleared", "error", err)
+		return nil
+	}
+	return t
 }
 
 // keepTrail writes the trail as often as the floor, until stopped is closed.

@@ -21,7 +21,7 @@ const pieces = 8
 // ring keeps the latest steps that fit its budget, in numbered files. It is not safe for concurrent use.
 //
 // Nothing is synced: a step that is missing or torn only leaves a restore knowing less. A file is not
-// appended to after a restart or a failure, so a torn frame hides no later one.
+// appended to after a restart or a torn write, so a torn frame hides no later one.
 type ring struct {
 	dir, prefix string // The prefix names the format.
 	budget      int64
@@ -58,12 +58,12 @@ func (r *ring) append(frames []byte) error {
 	}
 	file, err := os.OpenFile(filepath.Join(r.dir, r.current), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		r.current = ""
 		return err
 	}
-	_, err = file.Write(frames)
-	r.size += int64(len(frames))
-	if err = errors.Join(err, file.Close()); err != nil {
+	n, err := file.Write(frames)
+	r.size += int64(n)
+	// A file that took nothing is not torn. To leave it would have a full disk fill the ring with empty files.
+	if err = errors.Join(err, file.Close()); err != nil && n > 0 {
 		r.current = ""
 	}
 	return err
