@@ -85,7 +85,7 @@ func (s *Store) identify(req *http.Request) (string, error) {
 	if len(votes) > 1 {
 		return "", fmt.Errorf("the URLs lead to %d different stores, and no store has most of them", len(votes))
 	}
-	return "", errors.New("too few of the URLs answer to tell which store they stand for: give only those of members that run")
+	return "", errors.New("too few of the URLs answer to tell which store they stand for: give only those of members that run, or spell them as the members' --members does")
 }
 
 // knowsTheSilent reports whether the voters' store has a member at one of the other URLs.

@@ -164,7 +164,7 @@ func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins
 		next.Members[req.Name] = req.Address
 		next.Move.ID = uint64(membership.NewMember(req.Name, nil, rand.Text(), nil).ID)
 	case seat == nil:
-		return 0, fmt.Errorf("the store has no member named %q", req.Name)
+		return 0, fmt.Errorf("the store has no member named %q: it is already gone, as after an earlier run that was interrupted, or the name is misspelt. See `tidemark member list`", req.Name)
 	default:
 		next.Move.ID = uint64(seat.ID)
 	}
