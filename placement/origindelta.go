@@ -27,6 +27,22 @@ func (s *Snapshot) WithoutOrigins() *Snapshot {
 	return &next
 }
 
+// AwaitingOrigins is like [Snapshot.WithoutOrigins], for a placement that a restore left inexact. The
+// tables that it names get the [Table.OriginsDigest] that they should have had.
+//
+// Internal use only.
+func (s *Snapshot) AwaitingOrigins(digests map[string]uint64) *Snapshot {
+	next := *s.WithoutOrigins()
+	tables := slices.Collect(next.tables.all())
+	for i, t := range tables {
+		if sum, named := digests[t.name]; named {
+			tables[i] = t.withOrigins(origins{sum: sum})
+		}
+	}
+	next.tables = newTableList(tables)
+	return &next
+}
+
 // WithOrigins is the way back from [Snapshot.WithoutOrigins], for a restore. It
 // has find set the Content, URI and DataDigest of each segment of each table
 // that had any. It names the tables for which that did not give exactly what

@@ -13,7 +13,7 @@ until a recovery [asked the routers that its folder knows](backup-from-a-new-mem
 - The router's [mark](router-away-through-a-trim-follows-another-history.md) is at or past the disk's head, in the disk's last stint.
 - The router's [trail](refill-commits-a-superseded-uri.md) has the disk's own digest at the last committed version, or a later one.
 
-A mark that contradicts a committed stint refuses it in any case. The operator then chooses, with `--no-roll-forward` or `--prefer-router`. A seed keeps the router's last 4,096 digests, so that
+A mark that contradicts a committed stint refuses it in any case, and [only the mark counts](recover-takes-a-fork-after-a-crash.md) once a router has seen the store go back. The operator then chooses, with `--no-roll-forward` or `--prefer-router`. A seed keeps the router's last 4,096 digests, so that
 the recovery of a longer log can ask the same of it.
 
 **Tried first.** Refusing only on evidence of a fork: a contradicting mark, or a router that had seen the store go back. A router that was cut off meanwhile, and whose history ended in a later stint, gave neither.

@@ -11,7 +11,7 @@ segment whose servers lost their disks too had none.
 **Fix.** A router writes the origins that each delta sets to a *trail* on its disk, off the path that applies changes. A move repeats its segments' origins, so only deltas that change a table's digest
 of origins count. A restore takes each segment's last origin from the trail, then from the backup, and from servers last. The router's digest shows whether the result is exact.
 
-If it is not, three other readings are tried, and each is taken only for a table that it makes exact: that staged origins were switched in, that an earlier restore undid the trail, and other routers' trails.
+If it is not, other readings are tried, and each is taken only for a table that it makes exact: that staged origins were switched in, that an earlier restore [undid part of the trail](second-restore-brings-back-an-undone-uri.md), and other routers' trails.
 
 **Not chosen.**
 

@@ -6,7 +6,7 @@
 
 **Cause.** A router that could not be asked counted as one that is down. Members [are told apart](recover-under-tls-takes-403-for-absent-member.md), but none was running.
 
-**Fix.** A router whose certificate fails the check, or that answers 403, stops the command.
+**Fix.** A router whose certificate fails the check, or that answers 403, stops the command. So does [any other that is not silent](restore-with-an-expired-certificate-passes-over-routers.md).
 
 **Test.** `TestARestoreWithNoCertificateDoesNotPassOverTheRouters`, in `test/member`.
 

@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -32,9 +33,23 @@ func (b *base) source() consensus.SeedSource {
 	return consensus.SeedSource{From: b.past.position(), OriginsAt: b.Version}
 }
 
+// trailed returns what an earlier run had from trails, so that an older step of another trail does not replace it.
+func (b *base) trailed(within span) *trailed {
+	var steps []feedwire.Step
+	for table := range b.earlier.Inexact {
+		for s := range b.Snapshot.Table(table).All() {
+			if version := b.earlier.Trailed[s.ID]; within.has(version) {
+				o := feedwire.Origin{ID: s.ID, Name: s.Name, Content: s.Content, URI: s.URI, DataDigest: s.DataDigest}
+				steps = append(steps, feedwire.Step{Version: version, Origins: []feedwire.Origin{o}})
+			}
+		}
+	}
+	return (&trailed{span: within}).with(steps, within.last)
+}
+
 // keepRolledForward takes what earlier runs had from routers, here or on another member. Those routers may be gone.
 // Any other seed is of a backup or a disk that the operator has chosen against, and still has.
-func (b *base) keepRolledForward(ctx context.Context, at *consensus.Offline, o Options) error {
+func (b *base) keepRolledForward(ctx context.Context, at *consensus.Offline, routers []nodeStatus, o Options) error {
 	seeds := at.OthersSeeds()
 	if own, found := at.OwnSeed(); found {
 		seeds = append([]consensus.EarlierSeed{own}, seeds...)
@@ -51,7 +66,7 @@ func (b *base) keepRolledForward(ctx context.Context, at *consensus.Offline, o O
 		}
 		// This member's own was compared with this disk when it was made.
 		if seed.Member != at.Name && !o.PreferRouter {
-			if err := (routersView{at: seed.From, passed: seed.Passed}).checkNoFork(b.past, "a router's copy on "+seed.Member); err != nil {
+			if err := (routersView{at: seed.From, passed: seed.Passed, wentBack: sawStoreGoBack(routers)}).checkNoFork(b.past, "a router's copy on "+seed.Member); err != nil {
 				return err
 			}
 		}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,7 +17,10 @@ import (
 // transfer, which can be hundreds of megabytes.
 const silenceLimit = 10 * time.Second
 
-var errSilent = fmt.Errorf("no reply for %v", silenceLimit)
+var errSilent = fmt.Errorf("no reply for %v: %w", silenceLimit, context.DeadlineExceeded)
+
+// errOtherStore means that the node which was meant is no longer at its address.
+var errOtherStore = errors.New("it belongs to store")
 
 // refusedError is a reply other than 200.
 type refusedError struct {
@@ -31,12 +33,6 @@ func (e *refusedError) Error() string { return e.text }
 func refusedWith(err error, status int) bool {
 	refused, ok := errors.AsType[*refusedError](err)
 	return ok && refused.status == status
-}
-
-// barred reports whether a node is up, but it and this command do not accept each other's certificates.
-func barred(err error) bool {
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted || refusedWith(err, http.StatusForbidden)
 }
 
 // get returns the body of a 200 reply.
@@ -55,6 +51,9 @@ func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadClos
 		return nil, err
 	}
 	body := watchedBody{resp.Body, alive, stop}
+	if own := resp.Header.Get(feedwire.IdentityHeader); own != "" && identity != "" && own != identity {
+		return nil, errors.Join(fmt.Errorf("%w %q", errOtherStore, own), body.Close())
+	}
 	if resp.StatusCode != http.StatusOK {
 		refusal := struct{ Error string }{resp.Status}
 		_ = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&refusal) // The status will do otherwise.

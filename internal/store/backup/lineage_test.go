@@ -21,6 +21,7 @@ func TestALaterRouterIsRefusedOnlyIfItMayLackWhatTheDiskCommitted(t *testing.T) 
 		passed                   digests
 		refused                  bool
 	}{
+		// In these, no router has seen the store go back.
 		"it gives no mark and no trail":                {0, 0, 120, nil, true},
 		"its mark is of an earlier epoch":              {50, 9, 120, digests{120: 120}, false},
 		"its mark trails in an earlier stint":          {105, 1, 120, digests{120: 120}, false},
@@ -38,6 +39,25 @@ func TestALaterRouterIsRefusedOnlyIfItMayLackWhatTheDiskCommitted(t *testing.T) 
 		seen := routersView{at: logentry.Position{Version: 130}, mark: logentry.Mark{Version: c.marked, Stint: c.stint}, passed: c.passed}
 		if err := seen.checkNoFork(past, "router"); (err != nil) != c.refused {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+	// Once the store has gone back, only the mark counts, whatever the trail and the disk's note of its commits say.
+	for name, c := range map[string]struct {
+		mark    logentry.Mark
+		refused bool
+	}{
+		"the store went back, and added nothing":   {logentry.Mark{Version: 130, Stint: 2}, false},
+		"the store went back, and the mark trails": {logentry.Mark{Version: 115, Stint: 2}, true},
+		"the store went back, past an election":    {logentry.Mark{Version: 130, Stint: 3}, true},
+	} {
+		for _, committed := range []uint64{119, 120} {
+			for _, passed := range []digests{nil, {119: 119, 120: 7}, {120: 120}} {
+				past := lineage{head: 120, digests: own, ancestry: disk, committed: func() (uint64, error) { return committed, nil }}
+				seen := routersView{at: logentry.Position{Version: 130}, mark: c.mark, passed: passed, wentBack: true}
+				if err := seen.checkNoFork(past, "router"); (err != nil) != c.refused {
+					t.Errorf("%s, committed %d, trail %v: %v", name, committed, passed, err)
+				}
+			}
 		}
 	}
 }

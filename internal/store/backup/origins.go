@@ -2,6 +2,9 @@ package backup
 
 import (
 	"cmp"
+	"context"
+	"maps"
+	"net/http"
 	"slices"
 	"sync"
 
@@ -15,8 +18,10 @@ import (
 // segment's content, URI and data digest. Routers' trails have those that were set since
 // the backup, which has the others. Where a trail has a gap, servers have what they loaded a segment with.
 type originFinder struct {
-	backup  *placement.Snapshot
+	backup *placement.Snapshot
+	// trailed is of routers that are shown to have passed through the placement's history.
 	trailed *trailed
+	passed  digests // Of that history.
 
 	mu sync.Mutex
 	// later has an entry for each id that is not in the backup.
@@ -28,8 +33,8 @@ type origin struct {
 	dataDigest   uint64
 }
 
-func newOriginFinder(backup, router *placement.Snapshot, trailed *trailed) *originFinder {
-	f := &originFinder{backup: backup, trailed: trailed, later: map[placement.SegmentID]*origin{}}
+func newOriginFinder(backup, router *placement.Snapshot, trailed *trailed, passed digests) *originFinder {
+	f := &originFinder{backup: backup, trailed: trailed, passed: passed, later: map[placement.SegmentID]*origin{}}
 	for table := range router.Tables() {
 		if table.OriginsDigest() == 0 {
 			continue
@@ -68,64 +73,112 @@ func (f *originFinder) note(h client.Holding, online bool) {
 	}
 }
 
-// reading is one way to choose among the origins that a segment is known to have had.
-type reading int
-
-const (
-	likeliest reading = iota // The last that it was listed with.
-	switched                 // Likewise, if all that was staged was also switched in.
-	untrailed                // As if a restore had undone what the trail has.
-)
-
-func (f *originFinder) find(table string, s *placement.Segment, t *trailed, by reading) {
-	o, backedUp := f.inBackup(table, s)
-	if !backedUp {
-		o = *f.later[s.ID]
-	}
-	// An id that is listed, and that was never seen but staged, was switched in.
-	_, listed := t.listed[s.ID]
-	if last, found := t.find(s, by == switched || !backedUp && !listed); found && by != untrailed {
-		o = last
-	}
-	s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
+// choice is how one table's origins are read.
+type choice struct {
+	*trailed
+	reading
+	// unproven is set if they do not add up. A step that a restore may have undone then replaces no source that the backup has.
+	unproven bool
 }
 
-// restore returns a router's placement with its origins, and names the tables in which those do not add up to the router's
-// digest of them. It calls more for other routers' trails. Those may be of another history, so they count only where they add up.
-func (f *originFinder) restore(bare *placement.Snapshot, more func() *trailed) (_ *placement.Snapshot, inexact []string) {
-	type choice struct {
-		*trailed
-		by reading
+func (f *originFinder) safest() choice { return choice{trailed: f.trailed, unproven: true} }
+
+// choose returns the step that gives s its origin, if any does.
+func (f *originFinder) choose(table string, s *placement.Segment, c choice) (_ trailedOrigin, found bool) {
+	old, backedUp := f.inBackup(table, s)
+	if c.unproven && backedUp && hasSource(old.content, old.uri) {
+		c.undone = c.earlier
 	}
-	chosen := map[string]choice{}
-	read := func(from *placement.Snapshot, otherwise choice) (*placement.Snapshot, []string) {
-		return from.WithOrigins(func(table string, s *placement.Segment) {
-			c := cmp.Or(chosen[table], otherwise)
-			f.find(table, s, c.trailed, c.by)
-		})
-	}
-	try := func(t *trailed, readings ...reading) {
-		for _, by := range readings {
-			if len(inexact) == 0 {
-				return
-			}
-			_, still := read(bare.Only(inexact), choice{t, by})
-			for _, table := range inexact {
-				if !slices.Contains(still, table) {
-					chosen[table] = choice{t, by}
-				}
-			}
-			inexact = still
+	// An id that is listed, and that was never seen but staged, was switched in.
+	c.switched = c.switched || !backedUp && !c.everListed(s.ID)
+	return c.find(s, c.reading)
+}
+
+// read gives a placement its origins, and names the tables in which those do not add up to the router's digest of them.
+func (f *originFinder) read(bare *placement.Snapshot, how func(table string) choice) (_ *placement.Snapshot, inexact []string) {
+	return bare.WithOrigins(func(table string, s *placement.Segment) {
+		o, backedUp := f.inBackup(table, s)
+		if last, found := f.choose(table, s, how(table)); found {
+			o = last.origin
+		} else if !backedUp {
+			o = *f.later[s.ID]
+		}
+		s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
+	})
+}
+
+// search looks for a reading by which one table adds up.
+func (f *originFinder) search(bare *placement.Snapshot, table string, t *trailed) (_ choice, found bool) {
+	cuts := map[uint64]bool{}
+	for s := range bare.Table(table).All() {
+		steps := t.byID[s.ID]
+		if _, backedUp := f.inBackup(table, &s); !backedUp && len(steps) > 0 {
+			steps = steps[1:] // The id is still listed, so no restore undid its first.
+		}
+		for _, o := range steps {
+			cuts[o.version] = true
 		}
 	}
-	restored, inexact := read(bare, choice{f.trailed, likeliest})
-	if try(f.trailed, switched, untrailed); len(inexact) > 0 {
-		try(more(), likeliest, switched)
+	only := bare.Only([]string{table})
+	for _, undone := range t.undoings(slices.Sorted(maps.Keys(cuts))) {
+		for _, switched := range []bool{false, true} {
+			c := choice{trailed: t, reading: reading{switched, undone}}
+			if _, inexact := f.read(only, func(string) choice { return c }); len(inexact) == 0 {
+				return c, true
+			}
+		}
 	}
-	if len(chosen) == 0 {
-		return restored, inexact
+	return choice{}, false
+}
+
+// restore returns a router's placement with its origins, and names the tables in which those do not add up. While any
+// does not, it reads one more router's trail. What is not shown to be of the same history counts only where it adds up.
+func (f *originFinder) restore(ctx context.Context, c *http.Client, bare *placement.Snapshot, routers []nodeStatus) (_ *placement.Snapshot, inexact []string, _ error) {
+	first := choice{trailed: f.trailed}
+	restored, inexact := f.read(bare, func(string) choice { return first })
+	if len(inexact) == 0 {
+		return restored, nil, nil
 	}
-	return read(bare, choice{f.trailed, likeliest})
+	chosen := map[string]choice{}
+	try := func(t *trailed) {
+		inexact = slices.DeleteFunc(inexact, func(table string) (found bool) {
+			chosen[table], found = f.search(bare, table, t)
+			return found
+		})
+	}
+	all := f.trailed
+	try(all)
+	for _, router := range routers {
+		if len(inexact) == 0 {
+			break
+		}
+		passed, err := fetchDigests(ctx, c, router.Identity, router, all.last)
+		if err != nil {
+			return nil, nil, err
+		}
+		steps, err := fetchOrigins(ctx, c, router.Identity, router, all.span)
+		if err != nil {
+			return nil, nil, err
+		}
+		if own := f.trailed.with(steps, f.passed.join(passed)); own != f.trailed {
+			f.trailed = own
+			try(own)
+		}
+		if more := all.with(steps, all.last); more != all {
+			all = more
+			try(all)
+		}
+	}
+	for _, table := range inexact {
+		chosen[table] = f.safest()
+	}
+	restored, inexact = f.read(bare, func(table string) choice {
+		if c, searched := chosen[table]; searched {
+			return c
+		}
+		return first
+	})
+	return restored, inexact, nil
 }
 
 // noteInexact records what a repeat of the command needs, to tell whether a newer backup has better origins for some tables.
@@ -134,7 +187,7 @@ func (f *originFinder) noteInexact(detail *consensus.SeedDetail, bare *placement
 	for _, table := range tables {
 		detail.Inexact[table] = bare.Table(table).OriginsDigest()
 		for s := range bare.Table(table).All() {
-			if last := f.trailed.listed[s.ID]; last.name == s.Name {
+			if last, found := f.choose(table, &s, f.safest()); found {
 				detail.Trailed[s.ID] = last.version
 			}
 		}

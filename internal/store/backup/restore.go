@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/netx"
@@ -39,7 +40,7 @@ type Report struct {
 
 	RoutersAsked int `json:"routers_asked"`
 	ServersAsked int `json:"servers_asked"`
-	// Unasked gives, by URL, why a router, a server or in a recovery a member could not be compared.
+	// Unasked gives, by URL, why a router, a server or a member could not be compared.
 	Unasked map[string]string `json:"unasked,omitempty"`
 
 	// Kept is set if From is the placement of an earlier run, which never started, and not the backup's or the disk's.
@@ -53,8 +54,6 @@ type Report struct {
 	// than the backup and for which no server gave a content or a URI.
 	Sourceless []string `json:"sourceless,omitempty"`
 	Holdings
-
-	barred error // Why some node that is up could not be asked, if certificates are the cause.
 }
 
 // Restore makes the stopped member the start of a new epoch with the backup's
@@ -74,16 +73,17 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	c := o.Network.HTTPClient(netx.Routers)
 	defer c.CloseIdleConnections()
 	r := &Report{Unasked: map[string]string{}}
-	routers := r.askRouters(ctx, c, from.Identity, slices.Concat(from.Routers, o.Routers, routersKnownIn(at.Dir())))
-	busy := cmp.Or(at.CheckIdle(ctx, o.Network), checkIdle(ctx, c, from.Identity, routers))
+	routers, refused := r.askRouters(ctx, c, from.Identity, slices.Concat(from.Routers, o.Routers, routersKnownIn(at.Dir())))
+	busy := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Identity, routers))
 	if busy != nil && !o.DryRun {
 		return nil, busy
 	}
-	if r.barred != nil && !o.NoRollForward && !o.Overrule {
-		return nil, fmt.Errorf("a router is up and may have later changes, but cannot be asked: %w. Under TLS, give a member's own --tls-dir. "+
-			"If that router is gone and something else has its address, give --overrule", r.barred)
+	if len(refused) > 0 && !o.NoRollForward && !o.Overrule {
+		url := slices.Min(slices.Collect(maps.Keys(refused)))
+		return nil, fmt.Errorf("the router at %s is up and may have later changes, but cannot be asked: %s. Under TLS, give a member's own --tls-dir, "+
+			"with a certificate that is still valid. Otherwise try again, or stop that router. If it is gone and something else has its address, give --overrule", url, refused[url])
 	}
-	if err := from.keepRolledForward(ctx, at, o); err != nil {
+	if err := from.keepRolledForward(ctx, at, routers, o); err != nil {
 		return nil, err
 	}
 	if o.NoRollForward {
@@ -104,20 +104,28 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		servers = append(servers, addresses(o.Network, seen.newest)...)
 		if !o.NoRollForward {
 			var err error
-			if origins, at.Source, err = seen.take(ctx, c, &from, o); err != nil {
+			if origins, at.Source, err = seen.take(ctx, c, &from, routers, o); err != nil {
 				return nil, err
 			}
 			snapshot, r.Newer.Taken = seen.newest, true
 		}
+	} else if len(r.Inexact) > 0 && !o.NoRollForward {
+		// A router that the earlier run did not reach may have what it lacked.
+		snapshot = snapshot.AwaitingOrigins(at.Source.Inexact)
+		origins = newOriginFinder(b.Snapshot, snapshot, from.trailed(span{at.Source.OriginsAt + 1, b.Version}), maps.Collect(maps.All(at.Source.Passed)))
 	}
 	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
 	snapshot = snapshot.WithoutStaged() // No job outlives a restore.
 	if origins != nil {
-		snapshot, r.Inexact = origins.restore(snapshot, func() *trailed { return origins.trailed.joined(ctx, c, b.Identity, routers) })
-		origins.noteInexact(&at.Source.SeedDetail, seen.newest, r.Inexact)
+		bare := snapshot
+		var err error
+		if snapshot, r.Inexact, err = origins.restore(ctx, c, bare, routers); err != nil {
+			return nil, err
+		}
+		origins.noteInexact(&at.Source.SeedDetail, bare, r.Inexact)
 		r.Sourceless = origins.unknownIn(snapshot, r.Inexact)
 		if len(r.Inexact) == 0 {
-			at.Source.OriginsAt = seen.at.Version
+			at.Source.OriginsAt = at.Source.From.Version
 		}
 	}
 	if err := ctx.Err(); err != nil {
@@ -149,13 +157,13 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 const seedDigests = 4096
 
 // take readies the roll forward from a base to the newest placement, or refuses it.
-func (v routersView) take(ctx context.Context, c *http.Client, from *base, o Options) (_ *originFinder, source consensus.SeedSource, err error) {
+func (v routersView) take(ctx context.Context, c *http.Client, from *base, routers []nodeStatus, o Options) (_ *originFinder, source consensus.SeedSource, err error) {
 	if v.passed, err = fetchDigests(ctx, c, from.Identity, v.router, v.at.Version); err != nil {
 		return nil, source, err
 	}
 	v.passed[v.at.Version] = v.newest.Digest()
 	if !o.PreferRouter {
-		if err := v.checkNoFork(from.past, fmt.Sprintf("router %q", v.router.Name)); err != nil {
+		if err := v.prove(ctx, c, from.past, routers); err != nil {
 			return nil, source, err
 		}
 	}
@@ -166,9 +174,27 @@ func (v routersView) take(ctx context.Context, c *http.Client, from *base, o Opt
 	if met, found := from.past.lastMeeting(v.passed); found {
 		after = min(after, met)
 	}
-	trailed := newTrailed(after, v.at.Version)
-	if err := trailed.add(ctx, c, from.Identity, v.router); err != nil {
+	since := span{after + 1, v.at.Version}
+	steps, err := fetchOrigins(ctx, c, from.Identity, v.router, since)
+	if err != nil {
 		return nil, source, err
 	}
-	return newOriginFinder(from.Snapshot, v.newest, trailed), source, nil
+	return newOriginFinder(from.Snapshot, v.newest, from.trailed(since).with(steps, since.last), v.passed), source, nil
+}
+
+// prove is [routersView.checkNoFork] with as many routers' trails as it takes. That of a new router begins too late.
+func (v routersView) prove(ctx context.Context, c *http.Client, past lineage, routers []nodeStatus) error {
+	holder := fmt.Sprintf("router %q", v.router.Name)
+	past.committed = sync.OnceValues(past.committed)
+	for _, router := range routers {
+		if v.checkNoFork(past, holder) == nil {
+			return nil
+		}
+		passed, err := fetchDigests(ctx, c, router.Identity, router, v.at.Version)
+		if err != nil {
+			return err
+		}
+		v.passed.join(passed)
+	}
+	return v.checkNoFork(past, holder)
 }

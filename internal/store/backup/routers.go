@@ -13,9 +13,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/feedserver"
@@ -45,18 +47,24 @@ type nodeStatus struct {
 	Feed     struct {
 		Floor, SavedVersion uint64
 		Members             []struct{ URL string }
+		Lost                bool
 		MarkVersion         uint64
 		MarkStint           uint64 `json:",string"`
 	}
 }
 
-// askAll calls ask for each node that is up and of this store, a few at a time.
-func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, urls []string, ask func(nodeStatus) error) (asked int) {
+// refusals gives, by URL, why nodes that may be up could not be asked. Only silence,
+// or another store's node at its address, may mean that a node is gone.
+type refusals = map[string]string
+
+// askAll calls ask for each node that is up and of this store, a few at a time. It reports those that it could not ask.
+func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, urls []string, ask func(nodeStatus) error) (asked int, refused refusals) {
 	for i := range urls {
 		urls[i] = strings.TrimSuffix(urls[i], "/")
 	}
 	slices.Sort(urls)
 	var mu sync.Mutex
+	refused = refusals{}
 	var asking errgroup.Group
 	asking.SetLimit(64)
 	for _, url := range slices.Compact(urls) {
@@ -69,8 +77,8 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 			defer mu.Unlock()
 			if err != nil {
 				r.Unasked[url] = err.Error()
-				if barred(err) {
-					r.barred = err
+				if !netx.Silent(err) && !errors.Is(err, errOtherStore) {
+					refused[url] = err.Error()
 				}
 			} else {
 				asked++
@@ -79,7 +87,7 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 		})
 	}
 	_ = asking.Wait() // Failures are in the report.
-	return asked
+	return asked, refused
 }
 
 func getStatus(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error) {
@@ -93,7 +101,7 @@ func getStatus(ctx context.Context, c *http.Client, identity, url string) (nodeS
 		return status, err
 	}
 	if status.Identity != identity {
-		return status, fmt.Errorf("it belongs to store %q", status.Identity)
+		return status, fmt.Errorf("%w %q", errOtherStore, status.Identity)
 	}
 	return status, nil
 }
@@ -109,36 +117,40 @@ func routersKnownIn(dir string) (urls []string) {
 	return urls
 }
 
-// askRouters returns the routers that are up.
-func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string, urls []string) (routers []nodeStatus) {
+// askRouters returns the routers that answer, and the others that are up.
+func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string, urls []string) (routers []nodeStatus, refused refusals) {
 	var mu sync.Mutex
-	r.RoutersAsked = r.askAll(ctx, c, identity, urls, func(s nodeStatus) error {
+	r.RoutersAsked, refused = r.askAll(ctx, c, identity, urls, func(s nodeStatus) error {
 		mu.Lock()
 		defer mu.Unlock()
 		s.Version = max(s.Version, s.Feed.Floor, s.Feed.SavedVersion)
 		routers = append(routers, s)
 		return nil
 	})
-	return routers
+	return routers, refused
 }
 
 // checkIdle fails if a member that the routers know of is serving. An empty
 // folder knows of none, and the changes that it took from now on would be lost unnamed.
-func checkIdle(ctx context.Context, c *http.Client, identity string, routers []nodeStatus) error {
+//
+// One that refuses is only named. Routers may reach members through a proxy, which answers for those that are stopped.
+func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string, routers []nodeStatus) error {
 	var members []string
 	for _, router := range routers {
 		for _, m := range router.Feed.Members {
 			members = append(members, m.URL)
 		}
 	}
-	serving := (&Report{Unasked: map[string]string{}}).askAll(ctx, c, identity, members, func(s nodeStatus) error {
-		if !s.Ready {
-			return errors.New("not serving")
+	var serving atomic.Int64
+	_, refused := (&Report{Unasked: map[string]string{}}).askAll(ctx, c, identity, members, func(s nodeStatus) error {
+		if s.Ready {
+			serving.Add(1)
 		}
 		return nil
 	})
-	if serving > 0 {
-		return fmt.Errorf("the store still has a quorum (%d members are ready): stop them first", serving)
+	maps.Copy(r.Unasked, refused)
+	if n := serving.Load(); n > 0 {
+		return fmt.Errorf("the store still has a quorum (%d members are ready): stop them first", n)
 	}
 	return nil
 }
@@ -155,6 +167,8 @@ type routersView struct {
 	router nodeStatus        // That gave it.
 	mark   logentry.Mark     // Of that router.
 	passed digests           // Of the history that led to it.
+	// wentBack is set if any router has seen the store without a version that it had served.
+	wentBack bool
 	// withheld is the router of the highest version whose transfer failed, and withheldBy the cause.
 	withheld   nodeStatus
 	withheldBy error
@@ -162,6 +176,7 @@ type routersView struct {
 
 func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, past lineage, routers []nodeStatus) (v routersView) {
 	slices.SortFunc(routers, func(a, b nodeStatus) int { return cmp.Compare(b.Version, a.Version) })
+	v.wentBack = sawStoreGoBack(routers)
 	for _, router := range routers {
 		v.floor = max(v.floor, router.Version)
 		// Without hashes, only a later version can show anything.
@@ -194,10 +209,19 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 	return v
 }
 
+func sawStoreGoBack(routers []nodeStatus) bool {
+	return slices.ContainsFunc(routers, func(s nodeStatus) bool { return s.Feed.Lost })
+}
+
 // checkNoFork fails unless the newest placement is shown to come from all that the lineage committed.
 // Another history takes a store that has gone back with no new epoch, as after two old disks at once.
 func (v routersView) checkNoFork(past lineage, holder string) error {
 	const choose = "To keep the disk's, give --no-roll-forward. To keep the router's, give --prefer-router"
+	// A disk notes a commit only some time after it was acknowledged, so its last versions may pass for abandoned ones.
+	if v.wentBack && !past.leadsTo(v.mark) {
+		return fmt.Errorf("routers have seen the store go back, so version %d on %s may be of another history than the one that this disk committed. %s",
+			v.at.Version, holder, choose)
+	}
 	parted, known := past.partedBy(v.mark)
 	if past.relate(v.at) == diverged && (!known || v.at.Version < parted) {
 		parted, known = v.at.Version, true

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
-	"github.com/tidemark/tidemark/placement"
 )
 
 // This file reads routers' trails: see package trail.
@@ -49,6 +48,21 @@ func fetchDigests(ctx context.Context, c *http.Client, identity string, router n
 	})
 }
 
+// join adds another router's, as far as that one is shown to be of the same history. It returns how far that is, or 0.
+func (d digests) join(other digests) (met uint64) {
+	for version, digest := range other {
+		if own, passed := d[version]; passed && own == digest {
+			met = max(met, version)
+		}
+	}
+	for version, digest := range other {
+		if _, passed := d[version]; !passed && version < met {
+			d[version] = digest
+		}
+	}
+	return met
+}
+
 // latest returns at most n of them.
 func (d digests) latest(n int) digests {
 	versions, kept := slices.Sorted(maps.Keys(d)), digests{}
@@ -58,57 +72,12 @@ func (d digests) latest(n int) digests {
 	return kept
 }
 
-// trailed is the last origins that routers saw each id given, within a span of versions.
-type trailed struct {
-	after, through uint64
-	listed, staged map[placement.SegmentID]trailedOrigin
-}
-
-type trailedOrigin struct {
-	origin
-	name    string
-	version uint64
-}
-
-func newTrailed(after, through uint64) *trailed {
-	return &trailed{after, through, map[placement.SegmentID]trailedOrigin{}, map[placement.SegmentID]trailedOrigin{}}
-}
-
-// add takes in one more router's trail.
-func (t *trailed) add(ctx context.Context, c *http.Client, identity string, router nodeStatus) error {
-	return eachStep(ctx, c, identity, router, feedwire.OriginsPath, func(step feedwire.Step) {
-		if step.Version <= t.after || step.Version > t.through {
-			return
-		}
-		for _, o := range step.Origins {
-			into := t.listed
-			if o.Staged {
-				into = t.staged
-			}
-			if step.Version >= into[o.ID].version {
-				into[o.ID] = trailedOrigin{origin{o.Content, o.URI, o.DataDigest}, o.Name, step.Version}
-			}
+// fetchOrigins returns the steps of the router's history that set origins, within a span of versions.
+func fetchOrigins(ctx context.Context, c *http.Client, identity string, router nodeStatus, within span) (steps []feedwire.Step, _ error) {
+	err := eachStep(ctx, c, identity, router, feedwire.OriginsPath, func(step feedwire.Step) {
+		if within.has(step.Version) {
+			steps = append(steps, step)
 		}
 	})
-}
-
-// find returns the last origin that s was given. One that was only staged counts if the caller takes it to have been switched in.
-func (t *trailed) find(s *placement.Segment, switched bool) (_ origin, found bool) {
-	last := t.listed[s.ID]
-	if staged := t.staged[s.ID]; switched && staged.version > last.version {
-		last = staged
-	}
-	return last.origin, last.name == s.Name
-}
-
-// maxTrails is how many routers' trails are joined, if the first has a gap.
-const maxTrails = 8
-
-// joined returns t with what some more routers saw. One that does not answer leaves its tables inexact.
-func (t *trailed) joined(ctx context.Context, c *http.Client, identity string, routers []nodeStatus) *trailed {
-	all := &trailed{t.after, t.through, maps.Clone(t.listed), maps.Clone(t.staged)}
-	for _, router := range routers[:min(len(routers), maxTrails)] {
-		_ = all.add(ctx, c, identity, router)
-	}
-	return all
+	return steps, err
 }
