@@ -55,7 +55,7 @@ func (t *term) judge(g *group, j *job) (*placement.Delta, error) {
 	delta, err := j.build(g.snapshot, g.recent)
 	// The roster's own changes are not a writer's, and cannot be left unmade.
 	if err == nil && delta != nil && j.ids != nil && t.cfg.CheckReadable != nil {
-		err = t.cfg.CheckReadable(delta)
+		err = t.cfg.CheckReadable(g.snapshot, delta)
 	}
 	attempt := AttemptOf(j.meta.RequestID)
 	if attempt.Request == "" || j.meta.ID == "" {
