@@ -13,8 +13,7 @@ import (
 
 // Under Churn.Routing each table has a partition function, and is the history of a hybrid
 // table whose live half is the next one. Their ranges overlap throughout, so a wrong
-// boundary changes which segments match. Neither covers the other, so their settings take force,
-// as does a change that gives or takes a table's rows.
+// boundary changes which segments match. Neither covers the other, so their settings take force.
 
 func (f *Fleet) hybridName(i int) string { return "hybrid-" + f.tables[i].name }
 
@@ -63,11 +62,6 @@ func (f *Fleet) routed(seed uint64, queries iter.Seq2[trace.Query, error]) iter.
 // withRouting adds changes, about two a second, that move boundaries and raise partition counts.
 func (f *Fleet) withRouting(others iter.Seq[trace.Change], churn Churn) iter.Seq[trace.Change] {
 	changes := slices.Collect(others)
-	for i := range changes {
-		changes[i].Force = changes[i].Force || len(f.tables) > 1 && slices.ContainsFunc(changes[i].Ops, func(op client.Op) bool {
-			return slices.Contains([]client.OpKind{client.OpAdd, client.OpPut, client.OpDrop, client.OpReplace}, op.Op)
-		})
-	}
 	r := source(f.Spec.Seed, churn.Seed, 's')
 	for at := trace.Millis(500); at < trace.ToMillis(churn.Duration); at += 500 {
 		i := f.popular.draw(r)
