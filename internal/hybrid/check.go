@@ -30,29 +30,85 @@ func Check(before, after *placement.Snapshot, name string, restores bool) error 
 		return nil
 	}
 	if !s.sameLive { // A join takes the live table to be whole from its start, unless the ranges belie that.
-		unread := byPartition{}
-		for h := range s.history.Select(within(placement.NoPartition, Span{from, placement.NoEnd})) {
-			unread[h.Partition] = append(unread[h.Partition], h)
-		}
-		return s.checkPushes(from, unread)
+		return s.checkPushes(noted, from, s.historyOf(Span{from, placement.NoEnd}))
 	}
 
+	was := Boundary(before, before, name)
 	_, pushed := exchange(s.oldHistory, s.history)
+	if s.was[plan.SettingHistoryTable] != s.settings[plan.SettingHistoryTable] {
+		was, pushed = placement.NoStart, s.historyOf(Span{from, placement.NoEnd})
+	}
 	losses := lost(s.oldLive, s.live)
+	remade := s.isRemade(losses)
 	var doubt error
-	if restores { // A growing segment that comes back has the rows of those that were committed from it.
-		_, came := exchange(s.oldLive, s.live)
-		losses = slices.DeleteFunc(losses, func(l loss) bool { return slices.ContainsFunc(came.meeting(l.partition), isGrowing) })
+	if restores {
+		losses = s.withoutRegrown(losses)
 	} else {
 		doubt = s.checkRefill()
 	}
 	if !IsStated(noted) && !s.isFixed() {
-		doubt = cmp.Or(doubt, s.checkPassed(Boundary(before, before, name), boundary))
+		// A new stream's late row may span all that the old one had, so that nothing seems lost.
+		_, ended := s.oldLive.LatestEnd()
+		if !restores && (remade || ended && plan.LiveStart(s.live) < boundary && s.replacesAll()) {
+			doubt = cmp.Or(doubt, s.checkRemade(boundary))
+		}
+		if !remade || boundary > plan.LiveStart(s.live) || s.live.AllGrowing() {
+			doubt = cmp.Or(doubt, s.checkPassed(was, boundary))
+		}
 	}
-	return cmp.Or(s.checkLosses(losses, from, pushed), s.checkPushes(from, pushed), doubt)
+	// What a boundary goes back over, or a new live half takes on, is judged as if it had just been pushed.
+	handedOver := Span{from, was}
+	switch {
+	case s.oldLive.Len() == 0 && IsStated(noted): // Its writer may fill it in any order.
+		handedOver = Span{}
+	case s.oldLive.Len() > 0 && s.replacesAll():
+		handedOver.End = placement.NoEnd
+	}
+	return cmp.Or(s.checkLosses(losses, from, pushed, remade), s.checkPushes(noted, from, pushed), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
 }
 
-func isGrowing(s placement.Segment) bool { return s.Growing }
+// historyOf returns the history's segments of a span.
+func (s step) historyOf(span Span) byPartition {
+	found := byPartition{}
+	if span.Start < span.End {
+		for h := range s.history.Select(within(placement.NoPartition, span)) {
+			found[h.Partition] = append(found[h.Partition], h)
+		}
+	}
+	return found
+}
+
+// withoutRegrown leaves out the losses of partitions that get a growing segment back. It has the rows of those that were committed from it.
+func (s step) withoutRegrown(losses []loss) []loss {
+	_, came := exchange(s.oldLive, s.live)
+	regrown := map[int32]bool{}
+	for _, seg := range came.meeting(placement.NoPartition) {
+		if seg.Growing {
+			regrown[seg.Partition] = true
+		}
+	}
+	return slices.DeleteFunc(losses, func(l loss) bool {
+		return regrown[l.partition] || regrown[placement.NoPartition] || l.partition == placement.NoPartition && len(regrown) > 0
+	})
+}
+
+// checkRemade takes a live table that has kept no segment to be whole from its start, as a join does, unless that start is in doubt.
+func (s step) checkRemade(boundary int64) error {
+	start := plan.LiveStart(s.live)
+	if start >= boundary && start != placement.NoEnd {
+		for _, seg := range fillingOf(s.live) {
+			if boundary > s.trusted() && (seg.Growing || !hasFinished(s.live, seg.Partition, Span{placement.NoStart, placement.NoEnd})) {
+				return fmt.Errorf("would get a new live half, whose segment %q does not show how far back it goes: %s", seg.Name, s.advice(start))
+			}
+		}
+		return nil
+	}
+	// An early start may be one late row's, unless a segment is over by the boundary, or the old rows reached that far.
+	if end, ended := s.oldLive.LatestEnd(); ended && end >= boundary || hasFinishedBy(s.live, placement.NoPartition, boundary, boundary) {
+		return nil
+	}
+	return s.askForStart("would get a new live half")
+}
 
 // checkPassed refuses to leave live rows to a part of the history that the lag does not vouch for, on the
 // store's own record. A day that comes back looks like a late row, and a half-pushed one like a whole one.
@@ -70,7 +126,8 @@ func (s step) checkPassed(from, to int64) error {
 			return refuse(&seg)
 		}
 	}
-	// A commit or a compaction brings no new rows, and a segment that goes on past the boundary is the stream's next.
+	// A commit or a compaction brings no new rows, and a segment that goes on past the boundary is the stream's next,
+	// unless it is the first of its partition.
 	gone, came := exchange(s.oldLive, s.live)
 	for _, partition := range slices.Sorted(maps.Keys(came)) {
 		replaced := gone.meeting(partition)
@@ -78,9 +135,10 @@ func (s step) checkPassed(from, to int64) error {
 			continue
 		}
 		had := runsOf(replaced)
+		isFirst := s.oldLive.Len() > 0 && len(fillingOf(s.oldLive)) == 0 && !hasFinished(s.oldLive, partition, Span{placement.NoStart, placement.NoEnd})
 		for _, seg := range came[partition] {
 			fresh, _ := run{Span: Span{seg.Start, seg.End}}.less(had)
-			if trusted < seg.End && seg.End <= to && len(fresh) > 0 {
+			if trusted < seg.End && len(fresh) > 0 && (seg.End <= to || isFirst && seg.Start < to && !isFilling(&seg)) {
 				return refuse(&seg)
 			}
 		}
@@ -90,7 +148,7 @@ func (s step) checkPassed(from, to int64) error {
 
 // checkLosses refuses to give up live rows from a time on, if the history has their time, or if they are the live
 // table's oldest and so wait for a push. Any others are rows that the writer wants gone.
-func (s step) checkLosses(losses []loss, from int64, pushed byPartition) error {
+func (s step) checkLosses(losses []loss, from int64, pushed byPartition, remade bool) error {
 	var first, until int64 = placement.NoEnd, placement.NoStart
 	end, _ := s.history.LatestEnd()
 	alike := partitionedAlike(s.history, s.live)
@@ -104,7 +162,7 @@ func (s step) checkLosses(losses []loss, from int64, pushed byPartition) error {
 		case l.handedOn && (len(next) == 0 || next[0].Start >= unread.End): // Nothing suggests that they go to the history.
 			continue
 		case hasFinished(s.history, across(alike, l.partition), unread):
-		case l.End == placement.NoEnd || s.live.Len() == 0 || hasFinished(s.live, l.partition, Span{placement.NoStart, l.Start}):
+		case l.End == placement.NoEnd || s.live.Len() == 0 || hasFinishedBy(s.live, l.partition, l.Start, l.End):
 			continue
 		}
 		if l.End == placement.NoEnd {
@@ -115,36 +173,35 @@ func (s step) checkLosses(losses []loss, from int64, pushed byPartition) error {
 	if first == placement.NoEnd {
 		return nil
 	}
+	if start := plan.LiveStart(s.live); remade && start != placement.NoEnd {
+		until = max(until, start)
+	}
 	return fmt.Errorf("would read neither half's rows of %s to %s, which %q gives up after the boundary: keep them until the boundary has passed them, or %s",
 		Date(first), Date(until), s.live.Name(), s.advice(until))
 }
 
-// checkPushes refuses rows for the history, from a time on, that the live table has skipped.
-func (s step) checkPushes(from int64, pushed byPartition) error {
-	alike := partitionedAlike(s.history, s.live)
-	for _, number := range slices.Sorted(maps.Keys(pushed)) {
-		partition := across(alike, number)
-		for _, h := range pushed[number] {
-			if h.Rows == 0 || isFilling(&h) || h.End <= from {
-				continue
-			}
-			if !hasFinished(s.live, partition, Span{h.Start, h.End}) && hasFinished(s.live, partition, Span{h.End, placement.NoEnd}) {
-				return fmt.Errorf("would not read segment %q of %q, which lies after the boundary, and at whose time %q has nothing: %s",
-					h.Name, s.history.Name(), s.live.Name(), s.advice(h.End))
-			}
-		}
+// checkRefill refuses to guess where an emptied or dropped live table is whole from.
+func (s step) checkRefill() error {
+	if s.oldLive.Len() > 0 || s.live.Len() == 0 || IsStated(s.settings) {
+		return nil
+	}
+	return s.askForStart("has an empty live half")
+}
+
+// CheckRefill says why a hybrid table's live half, which is empty, may not get segments as things stand. Its error is like [Check]'s.
+func CheckRefill(head *placement.Snapshot, name string) error {
+	if s := stepOf(head, head, name); !IsStated(s.settings) {
+		return s.askForStart("has an empty live half")
 	}
 	return nil
 }
 
-// checkRefill refuses to guess where an emptied live table is whole from, unless there is no lag to leave rows to it.
-func (s step) checkRefill() error {
-	end, ended := s.history.LatestEnd()
-	refilled := s.oldLive != nil && s.oldLive.Len() == 0 && s.live.Len() > 0
-	if !refilled || IsStated(s.settings) || s.isFixed() || ended && s.trusted() == end {
+// askForStart refuses new live segments whose start is unknown, unless there is no lag to leave rows to them.
+func (s step) askForStart(state string) error {
+	if end, ended := s.history.LatestEnd(); s.isFixed() || ended && s.trusted() == end {
 		return nil
 	}
-	return fmt.Errorf("has an empty live half, and new segments do not show from when %q has every row: set %s to that time", s.live.Name(), plan.SettingWholeFrom)
+	return fmt.Errorf("%s, and new segments do not show from when %q has every row: set %s to that time", state, s.settings[plan.SettingLiveTable], plan.SettingWholeFrom)
 }
 
 // across returns what a partition of one half is in the other.

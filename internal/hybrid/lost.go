@@ -11,6 +11,14 @@ import (
 // isFilling reports whether a segment still takes rows, so that its range says nothing of them.
 func isFilling(s *placement.Segment) bool { return s.Growing || s.End == placement.NoEnd }
 
+// fillingOf returns a table's segments that still take rows.
+func fillingOf(t *placement.Table) (filling []placement.Segment) {
+	for s := range t.Select(within(placement.NoPartition, Span{placement.NoEnd - 1, placement.NoEnd})) {
+		filling = append(filling, s)
+	}
+	return filling
+}
+
 // byPartition holds segments under their partitions' numbers.
 type byPartition map[int32][]placement.Segment
 
@@ -164,6 +172,20 @@ func hasFinished(t *placement.Table, partition int32, span Span) bool {
 	}
 	for s := range t.Select(within(partition, span)) {
 		if !isFilling(&s) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasFinishedBy reports whether a partition has a finished segment that starts before one time and is over by another.
+// One that goes on may owe its start to a late row.
+func hasFinishedBy(t *placement.Table, partition int32, startsBefore, endsBy int64) bool {
+	if startsBefore == placement.NoStart {
+		return false
+	}
+	for s := range t.Select(within(partition, Span{placement.NoStart, startsBefore})) {
+		if !isFilling(&s) && s.End <= endsBy {
 			return true
 		}
 	}

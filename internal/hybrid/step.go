@@ -2,6 +2,7 @@ package hybrid
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/placement"
@@ -26,6 +27,17 @@ func stepOf(before, after *placement.Snapshot, name string) step {
 		oldLive: before.Table(live), live: after.Table(live),
 		sameLive: isHybrid && live == was[plan.SettingLiveTable],
 	}
+}
+
+// isRemade reports whether the live table has given up rows, and kept none of its segments.
+func (s step) isRemade(losses []loss) bool {
+	return slices.ContainsFunc(losses, func(l loss) bool { return !l.handedOn }) && s.replacesAll()
+}
+
+// replacesAll reports whether the live table has segments, and none of those that it had.
+func (s step) replacesAll() bool {
+	gone, _ := exchange(s.oldLive, s.live)
+	return s.live.Len() > 0 && len(gone.meeting(placement.NoPartition)) == s.oldLive.Len()
 }
 
 func (s step) isFixed() bool { return s.settings[plan.SettingBoundary] != "" }

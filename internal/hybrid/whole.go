@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -12,8 +14,9 @@ import (
 // NoteWhole returns d, with the setting whole_from of each hybrid table that needs a new one.
 //
 // Without that setting, routers take a live table to be whole from its earliest start, which a late
-// row or a drop would move. The setting keeps the boundary where it was. It rises for dropped rows, and
-// only as far as the history is taken to be whole: to go further takes a writer's word, which [Check] asks for.
+// row or a drop would move. The setting keeps the boundary where it was. It rises for dropped rows, as far as
+// the history is taken to be whole, and over time of which the live table has nothing left. To go further takes a
+// writer's word, which [Check] asks for.
 // It leaves d as it is if that cannot be applied.
 func NoteWhole(before *placement.Snapshot, d *placement.Delta) *placement.Delta {
 	var hybrids []string
@@ -71,7 +74,9 @@ func (s step) wholeFrom() string {
 	text := s.settings[plan.SettingWholeFrom]
 	restated := text != s.was[plan.SettingWholeFrom]
 	switch {
-	case !s.sameLive || s.oldLive.Len() > 0 && s.live.Len() == 0:
+	case !s.sameLive: // The op that names another table has removed what was said of the last.
+		return text
+	case s.oldLive.Len() > 0 && s.live.Len() == 0:
 		if !restated {
 			return "" // It spoke of other rows.
 		}
@@ -86,23 +91,43 @@ func (s step) wholeFrom() string {
 		whole = s.firstGuess()
 	}
 	kept, trusted := whole, s.trusted()
-	for _, l := range lost(s.oldLive, s.live) {
+	losses := lost(s.oldLive, s.live)
+	for _, l := range losses {
 		if l.Start < trusted {
 			whole = max(whole, min(l.End, trusted))
 		}
+	}
+	if !restated && s.startsLater(losses, max(whole, trusted)) {
+		whole = max(whole, guess)
 	}
 	// The setting turns older routers away, so it is written only where the guess would mislead.
 	if known && whole == kept || !known && whole <= guess && guess <= max(whole, trusted) {
 		return text
 	}
+	if whole < 0 {
+		return "-0" + strconv.FormatInt(whole, 10)[1:]
+	}
 	return fmt.Sprintf("%+d", whole)
 }
 
+// startsLater reports whether the live table has given up its oldest rows, all before a time, and has none
+// before its new start. The history is then the better half up to that start, however little it has.
+func (s step) startsLater(losses []loss, before int64) bool {
+	start := plan.LiveStart(s.live)
+	if start == placement.NoStart || start == placement.NoEnd || len(losses) == 0 {
+		return false
+	}
+	if slices.ContainsFunc(losses, func(l loss) bool { return l.Start < start && l.End > before }) {
+		return false
+	}
+	return s.isRemade(losses) || start > plan.LiveStart(s.oldLive) && len(fillingOf(s.live)) == 0
+}
+
 // IsStated reports whether a hybrid table's whole_from is a writer's word, which vouches for the history
-// before that time too. What the store has noted does not, and is told apart by its sign.
+// before that time too. What the store has noted does not, and starts with "+", or "-0" if it is before 1970.
 func IsStated(settings placement.Attrs) bool {
 	text := settings[plan.SettingWholeFrom]
-	return text != "" && text[0] != '+' && text[0] != '-'
+	return text != "" && text[0] != '+' && !strings.HasPrefix(text, "-0")
 }
 
 // firstGuess returns the time from which routers took the live table to be whole before a step.

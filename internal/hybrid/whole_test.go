@@ -36,7 +36,7 @@ func TestTheStoreRecordsWhereALiveTableIsWholeOnceItsStartWouldMislead(t *testin
 		"a drop with a straight edge":   {live: segments{sealed(0, 10), sealed(10, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}}},
 		"a drop with a ragged edge":     {live: segments{sealed(0, 10), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "+10"},
 		"a drop past the boundary":      {live: segments{sealed(80, 99), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"80-99"}}, want: "+90"},
-		"a drop behind the record":      {live: segments{sealed(0, 10), sealed(20, 95)}, was: "+5", edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "+10"},
+		"a drop behind the record":      {live: segments{sealed(0, 10), sealed(20, 95)}, was: "+5", edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "+20"},
 		"a drop beside a push":          {live: segments{sealed(0, 95), sealed(92, 99)}, was: "+0", edit: placement.TableDelta{Remove: []string{"92-99"}}, toHistory: segments{sealed(1, 2)}, want: "+0"},
 		"a drop beside an add":          {live: segments{sealed(0, 10), sealed(0, 95)}, edit: placement.TableDelta{Remove: []string{"0-10"}, Put: segments{sealed(95, 99)}}, want: "+10"},
 		"the last sealed one's drop":    {live: segments{sealed(0, 10), growing}, edit: placement.TableDelta{Remove: []string{"0-10"}}, want: "+10"},
@@ -49,9 +49,9 @@ func TestTheStoreRecordsWhereALiveTableIsWholeOnceItsStartWouldMislead(t *testin
 		"a drop before a stray":         {live: segments{sealed(90, 100), sealed(600, 601)}, was: "90", edit: placement.TableDelta{Remove: []string{"90-100"}}, want: "90"},
 		"a stream's start":              {was: "50", edit: placement.TableDelta{Put: segments{growing}}, want: "50"},
 		"a drop ahead of the push":      {live: segments{sealed(100, 110), sealed(110, 120), growing}, was: "+5", edit: placement.TableDelta{Remove: []string{"100-110"}}, want: "+5"},
-		"the last partition's drop":     {live: segments{sealed(80, 90), sealed(100, 110)}, was: "+5", edit: placement.TableDelta{Remove: []string{"80-90"}}, want: "+90"},
+		"the last partition's drop":     {live: segments{sealed(80, 90), sealed(100, 110)}, was: "+5", edit: placement.TableDelta{Remove: []string{"80-90"}}, want: "+100"},
 		"a late row before any push":    {live: segments{sealed(40, 50)}, noHistory: true, edit: placement.TableDelta{Put: segments{sealed(1, 60)}}, want: "+40"},
-		"the live table is made again":  {live: segments{sealed(0, 10)}, was: "+5", edit: placement.TableDelta{Drop: true, Put: segments{sealed(20, 30)}}, want: "+10"},
+		"the live table is made again":  {live: segments{sealed(0, 10)}, was: "+5", edit: placement.TableDelta{Drop: true, Put: segments{sealed(20, 30)}}, want: "+20"},
 	} {
 		settings := placement.Attrs{"history_table": "old", "live_table": "new", "boundary_lag": "10ms"}
 		if c.was != "" {

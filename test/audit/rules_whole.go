@@ -10,7 +10,7 @@ import (
 )
 
 // checkWholeFrom judges the store's own setting by its purpose. A version that changes only a live half leaves the boundary
-// where it is: the live half may lack earlier rows, and the history later ones. Only an empty live half gives way to the history.
+// where it is: the live half may lack earlier rows, and the history later ones. It gives way to the history only where it has nothing left.
 func (c *checker) checkWholeFrom(entry logLine) {
 	for _, table := range []string{sales, stitched} {
 		was, is := c.settings[table].at(c.head-1).values, c.settings[table].at(c.head).values
@@ -20,7 +20,7 @@ func (c *checker) checkWholeFrom(entry logLine) {
 		before, after := c.hybridAfter(table, nil, c.head-1), c.hybridAfter(table, nil, c.head)
 		from, _ := before.boundary()
 		to, _ := after.boundary()
-		if len(before.live) > 0 && len(after.live) > 0 && to != from {
+		if len(before.live) > 0 && len(after.live) > 0 && to != from && (to < from || to != min(startOf(after.live), latestEnd(after.history)) || len(lacking(before.live, after.live)) == 0) {
 			c.fail("boundary", "version %d changes only the live half of %s, and its boundary goes from %d to %d with whole_from %q", c.head, table, from, to, is["whole_from"])
 		}
 	}
@@ -55,22 +55,71 @@ func (h hybrid) doubtsSince(before hybrid) (must, may bool) {
 	gone, came, pushed := lacking(before.live, h.live), lacking(h.live, before.live), lacking(h.history, before.history)
 	for _, s := range gone {
 		start, end := s.bounds()
-		oldest := !slices.ContainsFunc(h.live, func(o *segment) bool { return sharePartition(s, o) && o.meets(math.MinInt64, start) })
-		taken := slices.ContainsFunc(h.history, func(o *segment) bool { return (!h.alike || sharePartition(s, o)) && o.meets(max(start, to), end) })
-		may = may || end > to && (oldest || taken || len(came) > 0 || s.Partition == nil)
+		taken := h.historyMeets(s, max(start, to), end)
 		whole, err := strconv.ParseInt(h.values["whole_from"], 10, 64)
 		must = must || taken && len(came) == 0 && (err != nil || whole <= to)
 	}
-	for _, s := range pushed {
-		start, end := s.bounds()
-		may = may || end > to && !slices.ContainsFunc(h.live, func(o *segment) bool { return (!h.alike || sharePartition(s, o)) && o.meets(start, end) })
+	for _, s := range gone {
+		for _, l := range givenUp(s, gone, came) {
+			older := slices.ContainsFunc(h.live, func(o *segment) bool {
+				return sharePartition(s, o) && o.meets(math.MinInt64, l.start) && o.End != nil && *o.End <= l.end
+			})
+			may = may || l.end > to && (h.historyMeets(s, max(l.start, to), l.end) || !older && len(h.live) > 0 && s.End != nil)
+		}
 	}
-	if text := h.values["whole_from"]; text == "" || strings.HasPrefix(text, "+") {
+	for _, s := range h.history {
+		if _, end := s.bounds(); end > to && (slices.Contains(pushed, s) || (len(before.live) > 0 || len(came) == 0) && s.meets(to, from) || len(gone) > 0 && len(gone) == len(before.live)) {
+			may = may || h.liveSkips(s, to)
+		}
+	}
+	if text := h.values["whole_from"]; text == "" || strings.HasPrefix(text, "+") || len(gone) > 0 && len(gone) == len(before.live) {
 		may = may || slices.ContainsFunc(h.live, func(s *segment) bool { return s.meets(max(from, trusted), to) }) ||
 			slices.ContainsFunc(came, func(s *segment) bool { return s.meets(trusted, to) })
+		may = may || len(gone) == len(before.live) && len(came) > 0 // It is refilled, or made again.
 	}
-	may = may || len(before.live) == 0 && len(came) > 0
 	return must, may
+}
+
+type period struct{ start, end int64 }
+
+// givenUp returns the times of a segment that has gone, and of those of its partition that went with it and touch it, less what new segments cover.
+func givenUp(s *segment, gone, came []*segment) []period {
+	start, end := s.bounds()
+	for range gone {
+		for _, o := range gone {
+			if from, to := o.bounds(); s.End != nil && o.End != nil && reflect.DeepEqual(s.Partition, o.Partition) && from <= end && start <= to {
+				start, end = min(start, from), max(end, to)
+			}
+		}
+	}
+	left := []period{{start, end}}
+	for _, o := range came {
+		if from, to := o.bounds(); o.End != nil && sharePartition(s, o) {
+			var parts []period
+			for _, l := range left {
+				parts = append(parts, period{l.start, min(l.end, from)}, period{max(l.start, to), l.end})
+			}
+			left = slices.DeleteFunc(parts, func(l period) bool { return l.start >= l.end })
+		}
+	}
+	return left
+}
+
+// historyMeets reports whether the history may have rows of a live segment's partition in a range.
+func (h hybrid) historyMeets(s *segment, from, to int64) bool {
+	return slices.ContainsFunc(h.history, func(o *segment) bool { return (!h.alike || sharePartition(s, o)) && o.meets(from, to) })
+}
+
+// liveSkips reports whether the live half has nothing at a history segment's time, or resumes within or after it from a day with nothing.
+func (h hybrid) liveSkips(s *segment, boundary int64) bool {
+	start, end := s.bounds()
+	live := slices.DeleteFunc(slices.Clone(h.live), func(o *segment) bool { return o.End == nil || h.alike && !sharePartition(s, o) })
+	has := func(from, to int64) bool {
+		return slices.ContainsFunc(live, func(o *segment) bool { return o.meets(from, to) })
+	}
+	return !has(start, end) && has(end, math.MaxInt64) || slices.ContainsFunc(live, func(o *segment) bool {
+		return o.Start != nil && *o.Start > max(start, boundary) && !has(min(*o.Start-day, end-1), *o.Start)
+	})
 }
 
 // heldAt returns the boundary once the store has kept the live half's start from moving it.

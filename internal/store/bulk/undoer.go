@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
@@ -41,7 +42,7 @@ func (u *undoer) keep(name string) {
 func (u *undoer) needsForce() error {
 	for _, table := range sortedKeys(u.sizes) {
 		size := u.head.Table(table).Len()
-		if err := ops.CheckShrink(table, size, size+u.sizes[table]); err != nil {
+		if err := cmp.Or(ops.CheckShrink(table, size, size+u.sizes[table]), u.checkRefill(table)); err != nil {
 			return err
 		}
 	}

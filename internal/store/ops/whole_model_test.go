@@ -41,16 +41,20 @@ type world struct {
 	source map[row]bool
 	// late rows came below the boundary, and so are owed only once the history has them.
 	late map[row]bool
+	// outages has the times at which a stream that went on got no rows.
+	outages []int
 	// vouched is the latest whole_from that a writer has stated. Earlier rows are the history's to bring.
 	vouched int
 	// stating is the whole_from of the change being made, or never.
 	stating int
+	// dropsTable is the half that the change being made drops before it lists any segment, if any.
+	dropsTable string
 }
 
 func (w *world) clone() *world {
 	c := *w
 	c.pieces, c.dropped, c.source, c.late = maps.Clone(w.pieces), maps.Clone(w.dropped), maps.Clone(w.source), maps.Clone(w.late)
-	c.stating = never
+	c.stating, c.dropsTable = never, ""
 	return &c
 }
 
@@ -107,6 +111,29 @@ func (w *world) tick(boundary int, lateAt ...int) {
 		w.ingest(rows...)
 	}
 	w.now++
+}
+
+// pause lets time pass in which only the batch gets the rows.
+func (w *world) pause(ticks int) {
+	for range ticks {
+		w.newRow(w.now, 0)
+		w.newRow(w.now, 1)
+		w.now++
+	}
+}
+
+// remake puts a new stream in the place of the live half. It begins now, and commits once.
+func (w *world) remake() {
+	maps.DeleteFunc(w.pieces, func(_ string, p piece) bool { return p.table == "new" })
+	clear(w.dropped)
+	for partition := range 2 {
+		if w.kind != "sealed" {
+			w.list(piece{table: "new", partition: partition, filling: true})
+		}
+	}
+	w.tick(0)
+	w.commit(0)
+	w.commit(1)
 }
 
 func (w *world) commit(partition int) {
@@ -227,6 +254,19 @@ func (w *world) state() {
 	w.vouched = max(w.vouched, w.stating)
 }
 
+// looksQuiet reports whether a row is of an outage that later segments, by a compaction or a late row, have left under a day of.
+func (w *world) looksQuiet(r row) bool {
+	from, to := -never, never
+	for _, name := range w.names(func(p piece) bool { return finishedLive(p) && p.partition == r.partition }) {
+		if p := w.pieces[name]; p.start <= r.at {
+			from = max(from, p.end)
+		} else {
+			to = min(to, p.start)
+		}
+	}
+	return slices.Contains(w.outages, r.at) && (r.at < from || to-from < dayTicks)
+}
+
 // check reads each half on its side of a boundary.
 func (w *world) check(t *rapid.T, boundary int) {
 	history, live := w.rowsOf("old"), w.rowsOf("new")
@@ -235,7 +275,7 @@ func (w *world) check(t *rapid.T, boundary int) {
 		if r.at < boundary {
 			reads = history[r]
 		}
-		if excused := history[r] == 0 && (w.late[r] || r.at < w.vouched); reads != 1 && !excused {
+		if excused := history[r] == 0 && (w.late[r] || r.at < w.vouched); reads != 1 && !excused && (r.at < boundary || !w.looksQuiet(r)) {
 			t.Fatalf("row %+v is read %d times with the boundary at %d", r, reads, boundary)
 		}
 	}
@@ -254,15 +294,21 @@ func (w *world) line(name string) string {
 // opsSince returns the ops that take the placement from an earlier world to this one.
 func (w *world) opsSince(earlier *world) string {
 	var ops []string
+	if w.dropsTable != "" {
+		ops = append(ops, fmt.Sprintf(`{"op":"drop_table","table":%q}`, w.dropsTable))
+	}
 	for _, name := range slices.Sorted(maps.Keys(earlier.pieces)) {
-		if _, kept := w.pieces[name]; !kept {
+		if _, kept := w.pieces[name]; !kept && earlier.pieces[name].table != w.dropsTable {
 			ops = append(ops, fmt.Sprintf(`{"op":"drop","table":%q,"segment":%q}`, earlier.pieces[name].table, name))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.pieces)) {
-		if _, was := earlier.pieces[name]; !was || earlier.line(name) != w.line(name) {
+		if _, was := earlier.pieces[name]; !was || earlier.line(name) != w.line(name) || w.pieces[name].table == w.dropsTable {
 			ops = append(ops, `{"op":"put",`+w.line(name)+`}`)
 		}
+	}
+	if w.dropsTable != "" {
+		ops = append(ops, partitioned(w.dropsTable))
 	}
 	if w.stating != never {
 		ops = append(ops, fmt.Sprintf(`{"op":"table","table":"h","settings":{"whole_from":"%d"}}`, origin+int64(w.stating)*tickMS))

@@ -1,9 +1,12 @@
 package ops_test
 
 import (
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -59,6 +62,23 @@ func (tr *trial) try(t *rapid.T, edit func(*world)) error {
 	tr.truth = next
 	next.check(t, tr.boundary())
 	return nil
+}
+
+var advised = regexp.MustCompile(`set whole_from to (\d\S+)`)
+
+// tryAsAdvised makes a change, and if a refusal names a time for whole_from, makes it again with that. The writer
+// then vouches for the history alone: the live half must really have every later row.
+func (tr *trial) tryAsAdvised(t *rapid.T, edit func(*world)) error {
+	err := tr.try(t, edit)
+	advice := advised.FindStringSubmatch(fmt.Sprint(err))
+	if advice == nil {
+		return err
+	}
+	at := int(testkit.Must(time.Parse(time.RFC3339, advice[1])).UnixMilli()-origin) / tickMS
+	return tr.try(t, func(w *world) {
+		edit(w)
+		w.stating, w.vouched = at, max(w.vouched, at)
+	})
 }
 
 func (tr *trial) must(t *rapid.T, edit func(*world)) {
@@ -182,6 +202,55 @@ func TestEveryUnforcedChangeLeavesEachRowOfAHybridTableReadOnce(t *testing.T) {
 		steps["take back a push"] = func(t *rapid.T) {
 			if tr.truth.historyEnd() > dayTicks {
 				try(t, (*world).takeBackLastDay)
+			}
+		}
+		// As a pruning import does, one change may bring days of history and a stream that shares nothing with the last.
+		steps["remake the stream"] = func(t *rapid.T) {
+			ticks, pushes, dropsTable := rapid.IntRange(0, 3*dayTicks).Draw(t, "pause"), rapid.Bool().Draw(t, "pushes"), rapid.Bool().Draw(t, "drops the table")
+			_ = tr.tryAsAdvised(t, func(w *world) {
+				w.pause(ticks)
+				w.remake()
+				for pushes && w.now%dayTicks != 0 {
+					w.tick(0)
+				}
+				if pushes {
+					w.push(w.now, dayTicks, 2)
+				}
+				if len(tr.truth.names(finishedLive)) == 0 { // With no old range, this looks like a refill that was vouched for, or a first commit.
+					w.state()
+				}
+				if dropsTable {
+					w.dropsTable = "new"
+				}
+			})
+		}
+		steps["remake the history"] = func(t *rapid.T) {
+			try(t, func(w *world) { pushNext(t, w); w.dropsTable = "old" })
+		}
+		// The hole is a day or more. A shorter one, or one that a late row spans, looks like a quiet time.
+		steps["outage"] = func(t *rapid.T) {
+			if tr.truth.kind != "sealed" || len(tr.truth.names(func(p piece) bool { return finishedLive(p) && p.end > tr.truth.now })) > 0 {
+				t.Skip("the hole would not show")
+			}
+			ticks := rapid.IntRange(dayTicks, 3*dayTicks).Draw(t, "pause")
+			try(t, func(w *world) {
+				for range ticks {
+					w.outages = append(slices.Clip(w.outages), w.now)
+					w.pause(1)
+				}
+				w.tick(0)
+			})
+			for tr.truth.now%dayTicks != 0 && tr.try(t, func(w *world) { w.tick(0) }) == nil {
+			}
+			if rapid.Bool().Draw(t, "retention") {
+				try(t, func(w *world) {
+					for _, name := range w.names(func(p piece) bool { return finishedLive(p) && p.end <= tr.boundary() }) {
+						w.drop(name)
+					}
+				})
+			}
+			if tr.tryAsAdvised(t, func(w *world) { w.push(w.now-w.now%dayTicks, dayTicks, 2) }) != nil {
+				try(t, (*world).state)
 			}
 		}
 		steps["state"] = func(t *rapid.T) { try(t, (*world).state) }

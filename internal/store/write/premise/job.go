@@ -40,7 +40,12 @@ func (j Job) Since() (version uint64, known bool) {
 
 // Revert returns the name of the revert of a run of versions. A second attempt
 // has the same one, so it carries on where the first stopped.
-func Revert(from, to uint64) Job { return Job(fmt.Sprintf("revert-%d-%d-", from, to)) }
+func Revert(from, to uint64) Job { return Job(fmt.Sprintf("%s%d-%d-", revertPrefix, from, to)) }
+
+const revertPrefix = "revert-"
+
+// IsRevert reports whether j names a revert.
+func (j Job) IsRevert() bool { return strings.HasPrefix(string(j), revertPrefix) }
 
 // Observed reports whether a version is the store's own, and not a writer's.
 func Observed(meta history.Meta) bool { return meta.Writer == observer }

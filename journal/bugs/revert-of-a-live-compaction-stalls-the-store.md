@@ -1,0 +1,3 @@
+# The revert of a live compaction stalled the store
+
+Found by an independent, model-run test of hybrid tables. [One account](reimport-keeps-whole-from-before-the-live-half-starts.md) has the cause, the fix and the test.
