@@ -34,4 +34,5 @@ A join is its writer's word that the live half is whole from its start. A row th
 In `TestTheStoreRecordsWhereALiveTableIsWholeOnceItsStartWouldMislead`, the drop behind the record gives 10 again, a refill is covered, and the cases that took the setting past the lagged end assert that it stops there.
 
 **Cost.** To drop a live day that the boundary has not passed takes `whole_from` or `force`, and `force` does not move the boundary. A change to a half's segments is sealed once more for the check, twice if its draft is kept.
-The lab's random changes under `--routing` are forced.
+
+This fix had faults of its own, and lowered three test cases wrongly. [The next account](reimport-keeps-whole-from-before-the-live-half-starts.md) has them.
