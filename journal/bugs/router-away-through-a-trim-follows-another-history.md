@@ -29,12 +29,13 @@ Refusing whenever a stint begins between the two would close that. But an electi
 until an operator deleted its files. The router cannot compare the stint's first hash either, since a batch brings only its last.
 
 **Fix.** Such a floor is always near the start of a stint. So each of a stint's first 4,096 versions has 4 bytes of its hash written for good, in the transaction that appends it, and a member
-compares the floor with that. If the floor is further in, and the mark is still from before the stint, the router refuses.
+compares the floor with that. If the floor is further in, only the mark is compared. [Refusing there](router-that-returns-briefly-refuses-a-sound-store.md) failed.
 
 **Tests.** `TestAFollowerWhoseMarkIsFromBeforeALossFollowsNoOtherHistoryAfterATrim` and `TestAFollowerWhoseMarkIsFromBeforeAnElectionFollowsItsOwnHistoryAfterATrim` in `feed`,
 and `TestTheLogTellsItsOwnPositionsFromOthersWhereAStintOpens` in `changelog`.
 
 **Cost.** Up to 64 keys and about 30 kB in etcd for each election, kept for good, and a third key in each append meanwhile. Each member reads the last stint's five times a second.
-A router refuses a sound store if it passes an election and 4,096 more versions within half a second, goes away at once, and stays away until a trim. Deleting its two files ends that.
 
 **What remains.** A router with no mark follows after a trim: one in its first half second with a store or an epoch, or whose floor was written by an earlier release. So does one whose store went back and on under an earlier release.
+So does one that leaves within half a second of catching up, if the store then goes back to a version after its old mark, and over 4,096 before its floor.
+`TestAFollowerWithNoMarkNearItsFloorFollowsNoOtherHistoryAfterATrim` shows both kinds, and is expected to fail. Marks that came with each batch and checkpoint would close the last.

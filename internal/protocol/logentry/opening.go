@@ -8,7 +8,7 @@ import (
 
 const (
 	// OpeningLength is how many versions open a stint. The store keeps a print of each for good.
-	// A follower's mark trails its floor by about half a second, which is fewer on a busy store too.
+	// A follower that keeps up has a mark about half a second behind its floor, which is fewer on a busy store too.
 	OpeningLength = 4096
 	// printSize is the bytes of a hash that make its print.
 	printSize = 4
@@ -69,13 +69,11 @@ func (a *Ancestry) print(version uint64) []byte {
 //
 // Two histories part only where one begins a stint. So the mark speaks for the floor
 // too, unless a stint begins between them, and then it takes the floor's own print.
+// A follower that has just caught up may be past the prints too. Nothing then tells an election
+// from a loss after the mark, and only a difference that is seen counts as one.
 func (a *Ancestry) Accepts(floor Position, mark Mark) bool {
 	if kept := a.print(floor.Version); kept != nil {
 		return bytes.Equal(kept, floor.Hash[:printSize])
 	}
-	// Past a whole opening an election looks like a loss, and the follower may have the last copy.
-	// Within one, only the entries of an earlier release lack prints.
-	stint := a.stintOf(floor.Version)
-	unknown := stint.Version > mark.Version && floor.Version-stint.Version >= OpeningLength
-	return !unknown && a.Mark(mark.Version) == mark
+	return a.Mark(mark.Version) == mark
 }
