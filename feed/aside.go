@@ -3,6 +3,7 @@ package feed
 import (
 	"bufio"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
@@ -16,8 +17,7 @@ import (
 // and only brings answers. An aside also shows whether a member whose session has fallen
 // silent is still in reach, and leaves that session whatever is on its way.
 
-// askAside passes on a question that the member's session may not get answered,
-// unless the aside has yet to take the last.
+// askAside passes on a question that the member's session may not get answered.
 func (l *loop) askAside(i int, ask feedwire.Ask) {
 	if l.machine.Doubts(i) {
 		ask.Hears = nil // The members that were prompt have fallen silent since.
@@ -25,28 +25,52 @@ func (l *loop) askAside(i int, ask feedwire.Ask) {
 		return
 	}
 	ask.Source = false // The member counts transfers by session.
+	offer(l.asides[i], ask)
+}
+
+// offer drops a question if the last has yet to be taken.
+func offer(to chan<- feedwire.Ask, ask feedwire.Ask) {
 	select {
-	case l.asides[i] <- ask:
+	case to <- ask:
 	default:
 	}
 }
 
-// keepAside has an aside open whenever one is needed, until the feed stops.
+// aside is one attempt at a second session.
+type aside struct {
+	begun bootclock.Instant
+	asks  chan feedwire.Ask
+	ended atomic.Bool
+}
+
+// keepAside has an aside open whenever one is needed, until the feed stops. Each silence
+// gets one that was begun within it, so no older connection makes the follower count as cut off.
+// One that is replaced may still bring what it was asked for.
 func (l *loop) keepAside(i int) {
+	var current *aside
 	for {
+		var ask feedwire.Ask
 		select {
 		case <-l.ctx.Done():
 			return
-		case ask := <-l.asides[i]:
-			if len(ask.Hears) == 0 {
-				l.converseAside(i, ask)
-			}
+		case ask = <-l.asides[i]:
+		}
+		switch now := bootclock.Exact(); {
+		case current != nil && !current.ended.Load() && !l.published().status.Load().Outdates(current.begun, now):
+			offer(current.asks, ask)
+		case len(ask.Hears) == 0:
+			next := &aside{begun: now, asks: make(chan feedwire.Ask, 1)}
+			l.running.Go(func() {
+				defer next.ended.Store(true)
+				l.converseAside(i, ask, next.asks)
+			})
+			current = next
 		}
 	}
 }
 
 // converseAside returns once answers have stopped coming, or stopped being asked for.
-func (l *loop) converseAside(i int, ask feedwire.Ask) {
+func (l *loop) converseAside(i int, ask feedwire.Ask, later <-chan feedwire.Ask) {
 	conn, _, err := l.dial(l.cfg.Stores[i])
 	if err != nil {
 		return
@@ -72,7 +96,7 @@ func (l *loop) converseAside(i int, ask feedwire.Ask) {
 	for _, err = conn.Write(feedwire.Encode(hello)); err == nil; {
 		_, err = conn.Write(feedwire.Encode(&ask))
 		select {
-		case ask = <-l.asides[i]:
+		case ask = <-later:
 		case <-ctx.Done():
 			return
 		}

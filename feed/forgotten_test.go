@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/feed"
 )
@@ -48,11 +47,5 @@ func TestAFollowerWhoseConnectionsAreForgottenOffersNoViewThatLacksADueChange(t 
 	f := follow(t, store, feed.Config{HTTPClient: &http.Client{Transport: &http.Transport{DialContext: wall.dial}}})
 	store.Put("clicks", "a")
 	f.reach(store)
-	wall.forgotten.Add(1)
-	version := store.Put("clicks", "b")
-	time.Sleep(2 * time.Second)
-	if v := f.View(); v.Snapshot != nil && v.Snapshot.Version() < version {
-		t.Errorf("version %d is due, and the feed offers %+v", version, f.Stats())
-	}
-	f.reach(store)
+	f.missesNoChange(store, wall)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
@@ -33,6 +34,8 @@ type Status struct {
 	Members []MemberStatus
 	// Waiting says what stands between the working copy and queries, if anything does.
 	Waiting string
+	// ContactAt is when it last had a proof or a part of the log, by any way.
+	ContactAt bootclock.Instant
 }
 
 var (
@@ -42,7 +45,7 @@ var (
 
 // Status describes the machine as of its last input.
 func (m *Machine) Status() Status {
-	s := Status{Counters: m.counters, Floor: m.floor, Waiting: m.waiting(), Members: make([]MemberStatus, len(m.members))}
+	s := Status{Counters: m.counters, Floor: m.floor, Waiting: m.waiting(), ContactAt: m.contact.at, Members: make([]MemberStatus, len(m.members))}
 	for i, mem := range m.members {
 		fault := mem.fault
 		switch {
