@@ -8,7 +8,7 @@ The changes after it waited, as they should. No answer was wrong, since [the lea
 **Cause.** The leader looked at each member's routers, its own too, every 50 ms, and decided on the last look. A member can answer a new session sooner than that.
 The same gap followed a router's return from a pause, and its word that it is joining.
 
-**Fix.** Each change asks for a look at every member as it arrives, and is not acknowledged on an earlier one. The look runs beside the commit, and changes share it.
+**Fix.** Each change asks for a look at every member, and is not acknowledged on an earlier one. Changes share a look. At first it ran beside the commit, which [was too soon](writer-misses-router-that-connects-during-a-load.md).
 A member whose last look began 0.5 s ago is passed over, so a paused one is not waited for at every change.
 
 A member could have kept silent to a new session until the leader knew of it. That costs writers nothing. But a router acts as cut off until it is answered,

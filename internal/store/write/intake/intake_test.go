@@ -142,7 +142,7 @@ func TestNoChangeIsAcknowledgedUntilAMajorityHasNamedItsRouters(t *testing.T) {
 		go p.Run(ctx)
 		go in.Run(ctx)
 		time.Sleep(time.Second)
-		err := in.acknowledge(ctx, othersHead)
+		err := in.awaitServed(ctx, othersHead)
 		if after := time.Since(o.from); err != nil || after < 0 || after > 2*lookEvery {
 			t.Errorf("got %v, %v after a second member first answered", err, after)
 		}

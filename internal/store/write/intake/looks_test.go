@@ -19,11 +19,12 @@ import (
 type newcomer struct {
 	others
 	at     atomic.Value // The member's name.
+	first  atomic.Bool  // Another is far behind, at "self".
 	paused atomic.Bool  // "ready" takes calls and answers none.
 }
 
 func (o *newcomer) rear(member string) (rear hub.Rear) {
-	if o.at.Load() == member {
+	if o.at.Load() == member || member == "self" && o.first.Load() {
 		rear.Delayed = hub.Straggler{Present: true, Name: "slow"}
 	}
 	return rear
@@ -57,11 +58,6 @@ func (o *newcomer) leading(t *testing.T, test func(context.Context, *Intake)) {
 	})
 }
 
-// acknowledge takes a change that is committed as soon as it arrives.
-func (in *Intake) acknowledge(ctx context.Context, version uint64) error {
-	return in.awaitServed(ctx, version, in.looks.request())
-}
-
 func TestAWriterWaitsForARouterThatConnectedJustBeforeItsChange(t *testing.T) {
 	for _, member := range []string{"self", "ready"} {
 		for phase := time.Duration(0); phase < 60*time.Millisecond; phase += 7 * time.Millisecond {
@@ -71,7 +67,7 @@ func TestAWriterWaitsForARouterThatConnectedJustBeforeItsChange(t *testing.T) {
 				o.at.Store(member)
 				ctx, giveUp := context.WithTimeout(ctx, 2*wordLasts)
 				defer giveUp()
-				if in.acknowledge(ctx, othersHead) == nil {
+				if in.awaitServed(ctx, othersHead) == nil {
 					t.Errorf("at %v: acknowledged, and a router of %q lacks the version", phase, member)
 				}
 			})
@@ -83,7 +79,7 @@ func TestAWriterDoesNotWaitForTheNextRegularLook(t *testing.T) {
 	new(newcomer).leading(t, func(ctx context.Context, in *Intake) {
 		for range 100 {
 			began := time.Now()
-			if err := in.acknowledge(ctx, othersHead); err != nil || time.Since(began) > 10*time.Millisecond {
+			if err := in.awaitServed(ctx, othersHead); err != nil || time.Since(began) > 10*time.Millisecond {
 				t.Errorf("got %v after %v", err, time.Since(began))
 			}
 		}
@@ -96,9 +92,29 @@ func TestAPausedMemberHoldsUpWritersOnceAndBriefly(t *testing.T) {
 		o.paused.Store(true)
 		for _, limit := range []time.Duration{wordLasts, 10 * time.Millisecond} {
 			began := time.Now()
-			if err := in.acknowledge(ctx, othersHead); err != nil || time.Since(began) > limit {
+			if err := in.awaitServed(ctx, othersHead); err != nil || time.Since(began) > limit {
 				t.Errorf("got %v after %v, want at most %v", err, time.Since(began), limit)
 			}
 		}
 	})
+}
+
+func TestAWriterWaitsForARouterThatConnectedWhileItWaitedForAnother(t *testing.T) {
+	for phase := time.Duration(0); phase < 60*time.Millisecond; phase += 7 * time.Millisecond {
+		o := new(newcomer)
+		o.leading(t, func(ctx context.Context, in *Intake) {
+			o.first.Store(true)
+			go func() {
+				time.Sleep(100*time.Millisecond + phase)
+				o.at.Store("ready")
+				time.Sleep(10 * time.Millisecond)
+				o.first.Store(false)
+			}()
+			ctx, giveUp := context.WithTimeout(ctx, 2*wordLasts)
+			defer giveUp()
+			if in.awaitServed(ctx, othersHead) == nil {
+				t.Errorf("at %v: acknowledged, and a router lacks the version", phase)
+			}
+		})
+	}
 }

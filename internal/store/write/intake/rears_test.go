@@ -43,7 +43,7 @@ func (o *slowRouter) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAResetBetweenMembersEndsNoWaitForARouter(t *testing.T) {
 	for name, wait := range map[string]func(*Intake, context.Context, uint64) error{
-		"a writer's": (*Intake).acknowledge, "a drain's": (*Intake).WaitRouters,
+		"a writer's": (*Intake).awaitServed, "a drain's": (*Intake).WaitRouters,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			o := new(slowRouter)

@@ -76,7 +76,7 @@ func TestASurveyCoversAllThatAnyMemberMayHaveAcknowledged(t *testing.T) {
 		expect("before it has read the head", fails)
 		heads <- 3
 		expect("an earlier run may have acknowledged the head", 3)
-		if err := in.acknowledge(ctx, othersHead); err != nil {
+		if err := in.awaitServed(ctx, othersHead); err != nil {
 			t.Fatal(err)
 		}
 		expect("after its own acknowledgement", othersHead)
