@@ -15,4 +15,7 @@ So is one of an earlier release, which has no lease.
 **What failed.** At first a busy loop counted as stuck. That passed by a router which needs over 30 s for one delta, though writers are promised to wait for a slow CPU.
 The loop's only way to block was its log, which has a queue. So a loop that is busy is working.
 
+Then each word that it was busy started the 30 s again, so a router whose transfers kept failing held writers for ever if it was busy now and then. Busy time only stops the count,
+as `TestBeingBusyNowAndThenDoesNotLetAStuckFollowerHoldWritersForEver` shows. A loop that a bug has wedged looks like one that is slow, and holds writers until the router is stopped.
+
 **Cost.** A router whose transfers fail for 30 s, or that waits so long for its turn, holds its queries while writers go on.

@@ -44,3 +44,29 @@ func TestWritersWaitForASlowFollowerButNotForEverForAStuckOne(t *testing.T) {
 		}
 	}
 }
+
+func TestBeingBusyNowAndThenDoesNotLetAStuckFollowerHoldWritersForEver(t *testing.T) {
+	log := feedtest.NewLog("test")
+	behind := feedwire.Ask{ID: 1, Ready: true, Position: log.Position}
+	log.Append(log.Put("t", "s"))
+	h, now := hub.New(history.New(log.Position, log.Snapshot)), bootclock.Instant(1)
+	h.Tick(now)
+	s := h.Join(now, feedwire.Hello{Edition: edition.Current, Leases: true}, hub.Conn{Wake: func() {}, Close: func() {}})
+	h.Receive(now, s, &behind)
+	var idle time.Duration
+	for second := 1; second < 120 && h.Rear("asker", 0).Lacks(log.Position.Version); second++ {
+		for range time.Second / hub.TickEvery {
+			now = now.Add(hub.TickEvery)
+			h.Tick(now)
+		}
+		if second%10 == 0 {
+			h.Receive(now, s, &feedwire.Busy{})
+		} else {
+			h.Receive(now, s, &behind)
+			idle += time.Second
+		}
+	}
+	if idle != 30*time.Second {
+		t.Errorf("it held writers for %v while idle, want 30s", idle)
+	}
+}
