@@ -4,4 +4,6 @@
 
 **Cause.** The test was wrong. It sets `--log-keep=1`, and then read the oldest version's number, and the log from there. A trim came between the two, and the 410 was right.
 
-**Fix.** The two comparisons that follow the trim never looked at the log, so they no longer read it. The first comparison reads and compares it as before. Nothing in the product changed.
+**Fix.** If the read fails and the oldest version has moved on, the test looks again. Nothing in the product changed.
+
+**What failed.** The first fix did not read the log after the trim, since those comparisons ignore it. A second reader judged that weaker: it no longer showed that the log can be read after a restore.

@@ -39,18 +39,17 @@ type sums struct {
 
 func observe(t *testing.T, c *cluster.Cluster) facts {
 	t.Helper()
-	f := observeState(t, c)
-	f.Log = all[client.LogLine](t)(c.Store().Log(t.Context(), f.Oldest))
-	return f
-}
-
-// observeState leaves out the log, whose oldest version can go at any moment once it is being trimmed.
-func observeState(t *testing.T, c *cluster.Cluster) facts {
-	t.Helper()
 	ctx, store := t.Context(), c.Store()
 	view, err := store.Cluster(ctx)
 	must(t, err)
 	f := facts{Version: view.Version, Oldest: view.Oldest, Tables: view.Tables}
+	log, err := store.Log(ctx, view.Oldest)
+	if err != nil {
+		if now, unread := store.Cluster(ctx); unread == nil && now.Oldest > view.Oldest {
+			return observe(t, c) // A trim came between the two reads.
+		}
+	}
+	f.Log = all[client.LogLine](t)(log, err)
 	f.Segments = all[client.Segment](t)(store.Placement(ctx, nil))
 	f.Servers = all[client.Server](t)(store.Servers(ctx, nil))
 	for i := range f.Servers {

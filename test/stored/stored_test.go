@@ -67,7 +67,7 @@ func opensWhole(t *testing.T, archive string) {
 	must(t, store.Start())
 	awaitAddresses(t, c)
 	clustertest.Settle(t, c)
-	if diff := cmp.Diff(want, observeState(t, c), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log", "Holdings")); diff != "" {
+	if diff := cmp.Diff(want, observe(t, c), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log", "Holdings")); diff != "" {
 		t.Errorf("from the backup (-want +got):\n%.5000s", diff)
 	}
 }
@@ -91,7 +91,7 @@ func movesToFiles(t *testing.T, c *cluster.Cluster, want facts) {
 		return nil
 	})
 	restart()
-	if diff := cmp.Diff(want, observeState(t, c), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log")); diff != "" {
+	if diff := cmp.Diff(want, observe(t, c), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log")); diff != "" {
 		t.Errorf("from the checkpoint file (-want +got):\n%.5000s", diff)
 	}
 }
