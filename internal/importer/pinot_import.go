@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/klauspost/compress/s2"
 
@@ -65,7 +66,11 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 
 	var checked client.ImportProgress
 	if len(first) > 0 || im.options.DryRun {
-		checked, err = im.check(ctx)
+		checked, err = im.check(ctx, im.options.Force)
+		// The check lacks the first settings, and a boundary rests on them. So only the real run can judge one.
+		if len(first) > 0 && err != nil && strings.Contains(err.Error(), `hybrid table "`) {
+			checked, err = im.check(ctx, true)
+		}
 		checked.Removed += len(emptying)
 		if err != nil || im.options.DryRun {
 			return checked, err
@@ -76,7 +81,9 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 	}
 
 	done, err = im.store.Import(ctx, im.converted(), im.options)
-	if err != nil {
+	if err != nil && len(first) > 0 {
+		return done, fmt.Errorf("the settings that must precede the segments are committed, with a stand-in segment for any new table; as for the segments: %w", err)
+	} else if err != nil {
 		return done, err
 	}
 	if len(first) > 0 { // The store has counted each stand-in as a segment that it had.
@@ -105,7 +112,7 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 
 // checkTables refuses files that leave a doubt, or that do not fit the store's tables.
 func (im *pinotImport) checkTables() error {
-	if err := pinot.CheckEvidence(im.tables); err != nil && !im.TrustView {
+	if err := pinot.CheckEvidence(im.tables, im.stored); err != nil && !im.TrustView {
 		return fmt.Errorf("%w; or give --trust-view to take the view as it stands", err)
 	}
 	for _, t := range im.tables {
@@ -159,7 +166,7 @@ func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []clie
 }
 
 // check is a dry run, as if the tables already had their new partition counts.
-func (im *pinotImport) check(ctx context.Context) (client.ImportProgress, error) {
+func (im *pinotImport) check(ctx context.Context, force bool) (client.ImportProgress, error) {
 	body, w := io.Pipe()
 	defer body.Close()
 	go func() {
@@ -173,7 +180,7 @@ func (im *pinotImport) check(ctx context.Context) (client.ImportProgress, error)
 		}))
 	}()
 	o := im.options
-	o.DryRun, o.Progress = true, nil
+	o.DryRun, o.Force, o.Progress = true, force, nil
 	return im.store.Import(ctx, body, o)
 }
 

@@ -19,10 +19,12 @@ func TestAFirstImportDoesNotTakeAFailedRequestForAnEmptyLineage(t *testing.T) {
 	}
 	for lineage, cause := range map[string]string{
 		"": "curl -i",
-		"HTTP/1.1 200 OK\r\nContent-Length: 90\r\n\r\n":         "curl -i",
-		"HTTP/1.1 200 Connection established\r\n\r\n":           "curl -i",
-		"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n":              "cut short",
-		"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n": "502 Bad Gateway",
+		"HTTP/1.1 200 Connection established\r\nContent-Length: 0\r\n\r\n": "curl -i",
+		"HTTP/1.1 200 OK\r\nProxy-Agent: p\r\nContent-Length: 0\r\n\r\n":   "curl -i",
+		"HTTP/1.1 200 OK\r\nContent-Length: 90\r\n\r\n":                    "curl -i",
+		"HTTP/1.1 200 Connection established\r\n\r\n":                      "curl -i",
+		"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n":                         "cut short",
+		"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n":            "502 Bad Gateway",
 	} {
 		sh.fails(cause, with("failed", lineage)...)
 	}

@@ -97,9 +97,15 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 			lineage:  `{"id":"blank_OFFLINE","listFields":{"1":["old","new","COMPLETED","1"]}}`,
 		}
 		sh.run(importOf(t, "blank", map[string]half{"OFFLINE": h})...)
-		h.lineage = "\n"
-		sh.fails("/segments/blank/lineage", importOf(t, "blank", map[string]half{"OFFLINE": h})...)
-		sh.answers(1, "blank_OFFLINE")
+		for _, h.lineage = range []string{noLineage, "\n"} {
+			sh.fails("/segments/blank/lineage", importOf(t, "blank", map[string]half{"OFFLINE": h})...)
+			sh.answers(1, "blank_OFFLINE")
+		}
+
+		// Pinot's table may have been made anew, which need be said only once.
+		h.lineage = noLineage
+		sh.run(importOf(t, "blank", map[string]half{"OFFLINE": h}, "--trust-view")...)
+		sh.run(importOf(t, "blank", map[string]half{"OFFLINE": h})...)
 	})
 
 	run("an emptied half is pruned", func(t *testing.T, sh shell) {

@@ -198,6 +198,11 @@ func (b *broker) settings(t *table) map[string]string {
 	if strings.HasSuffix(t.Name, "_REALTIME") {
 		settings[settingStreamStart] = t.streamStart()
 	}
+	if t.hasLineage {
+		settings[settingLineage] = "true"
+	} else if t.BlankLineage || t.noLineage {
+		settings[settingLineage] = ""
+	}
 
 	// Nothing shows that a stream's partition has only the keys of that number. And a
 	// table with no partitions of the chosen column must not keep another column's.

@@ -20,7 +20,9 @@ func skipHeaders(in *bufio.Reader) (empty bool, _ error) {
 		if err != nil {
 			return false, errors.New("its HTTP headers are cut short or damaged")
 		}
-		empty = header.Get("Content-Length") == "0"
+		// A proxy's block is the last if the request then failed in its tunnel.
+		tunnel := strings.Contains(strings.ToLower(status), "connect") || header.Get("Proxy-Agent") != ""
+		empty = header.Get("Content-Length") == "0" && !tunnel
 	}
 	if words := strings.Fields(status); status != "" && (len(words) < 2 || words[1] != "200") {
 		return false, fmt.Errorf("the request failed: %.100q", status)
