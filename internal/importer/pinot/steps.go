@@ -42,10 +42,11 @@ func coarsestStep(values []int64) int64 {
 	return 0
 }
 
-// apart reports whether a and b are a whole number of steps apart, give or take slack.
+// apart reports whether a and b are a whole number of steps apart, give or take slack. Two values of one step are equal.
 func apart(a, b, step, slack int64) bool {
-	off := max(a-b, b-a) % step
-	return min(off, step-off) <= slack
+	distance := max(a-b, b-a)
+	off := distance % step
+	return min(off, step-off) <= slack && (distance == 0 || distance > slack)
 }
 
 // startsMonths reports whether, in some time zone, v is the start of one of a year's periods of n months.

@@ -55,3 +55,15 @@ func TestAStreamSegmentWithAColumnOfMonthsCoversItsLastMonth(t *testing.T) {
 		t.Errorf("the range ends %d days into February", (end-february)/dayMillis)
 	}
 }
+
+func TestValuesAnHourApartAreNotTakenForOneWeeks(t *testing.T) {
+	const hour = 3600000
+	view := `{"REALTIME":{"t__0__0__x":{"a":"ONLINE"}}}`
+	segments, _, err := files{view: view, table: "t", metadata: `{"t__0__0__x":` + spanning(midnight+3*dayMillis+9*hour, midnight+3*dayMillis+10*hour, "") + `}`}.read()
+	if err != nil || len(segments) != 1 {
+		t.Fatalf("got %+v, %v", segments, err)
+	}
+	if long := *segments[0].End - *segments[0].Start; long > 2*dayMillis {
+		t.Errorf("the range is %d hours long", long/hour)
+	}
+}
