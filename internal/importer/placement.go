@@ -2,13 +2,16 @@ package importer
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/importer/pinot"
+	"github.com/tidemark/tidemark/internal/strictjson"
 )
 
 // Source names a placement file, and what goes with an ExternalView.
@@ -22,6 +25,8 @@ type Source struct {
 	PartitionColumn string
 	// TrustView takes a view as it stands, whatever its files cannot show. The store's own checks still apply.
 	TrustView bool
+	// TrustOffline takes each replica that a line lists as offline to have been switched off.
+	TrustOffline bool
 }
 
 // placement is an open Source.
@@ -61,6 +66,9 @@ func (s Source) open() (*placement, error) {
 
 // writeLines writes the placement to w in JSON Lines.
 func (p *placement) writeLines(w io.Writer) error {
+	if !p.isPinot && p.TrustOffline {
+		return p.writeStated(w)
+	}
 	if !p.isPinot {
 		_, err := io.Copy(w, struct{ io.Reader }{p.File})
 		return err
@@ -75,6 +83,26 @@ func (p *placement) writeLines(w io.Writer) error {
 		return err
 	}
 	return out.Flush()
+}
+
+// writeStated copies JSON Lines, and adds to each line with offline replicas what [statedLine] does.
+func (p *placement) writeStated(w io.Writer) error {
+	out := bufio.NewWriterSize(w, 64<<10)
+	for {
+		line, err := p.ReadBytes('\n')
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		var has struct{ Offline []string }
+		// The store says what is wrong with any other line.
+		if bytes.Contains(line, []byte(`"offline"`)) && json.Unmarshal(line, &has) == nil && len(has.Offline) > 0 {
+			line = strictjson.Without(line, "switched_off")
+			line = append(line[:len(line)-len("}")], `,"switched_off":true}`+"\n"...)
+		}
+		if _, failed := out.Write(line); failed != nil || err != nil {
+			return out.Flush() // It repeats a write's error.
+		}
+	}
 }
 
 // statedLine is a line whose offline replicas are meant to take no queries.

@@ -15,7 +15,7 @@ const maxServers = 5000
 // source is the placement that is still to be loaded, if any.
 func (c *Cluster) source() (importer.Source, bool) {
 	s := c.opts.Pinot
-	s.TrustView = true // It is for a new cluster of stubs.
+	s.TrustView, s.TrustOffline = true, true // It is for a new cluster of stubs.
 	s.Path = c.opts.Placement
 	return s, s.Path != "" && !c.layout.Loaded
 }
