@@ -24,3 +24,5 @@ the earlier release's included, and a file may still be sorted or have lines tak
 **Limit.** A cut between two tables passes, and prunes nothing wrongly. A file from the earlier release, or one that went through `jq`, has no such spaces.
 
 **Cost.** One system call for each 4 KiB that goes to standard output, and a byte a line. To prune a table's last line by deleting it, remove the space from another.
+
+A file that was filtered with `grep` may lack a table's last line too, and looks the same. The refusal names both causes, and a command that removes the spaces: `TestAFilteredExportIsToldHowToPrune`.

@@ -8,7 +8,7 @@ moved past rows that its history lacked.
 
 **Cause.** An export held only segments.
 
-**Fix.** The first line of each table has `settings`: its `policy`, its three partition settings, `end_slack`, `max_lag`, `require_zone` and `require_tier`, if it has any.
+**Fix.** Each line of a table has `settings`: its `policy`, its three partition settings, `end_slack`, `max_lag`, `require_zone` and `require_tier`, if it has any.
 A requirement that no server meets is left out, as when a trial loads another fleet's export. An import that makes the table sets them in the
 version that has the data. A table that exists keeps its own, and gains the file's schemes in `partition_former`. If the file has `strict_groups` or `end_slack` and the table does
 not, the import needs `force`.
@@ -18,4 +18,4 @@ not, the import needs `force`.
 **Not chosen.** Exporting every setting. `retention` without the hybrid table that holds it back would drop rows. A backup has them
 all. A line of its own for settings would have broken programs that take each line for a segment.
 
-**Cost.** A member of the earlier release refuses a line with `settings`, and names the field. A file cut down by hand keeps them only with that first line.
+**Cost.** A member of the earlier release refuses a line with `settings`, and names the field. An export of a table with such settings is larger, and slower to import. At first only a table's first line had them, and an independent, model-run test noted that a filter which drops that line drops them in silence: `TestAnyLineOfAnExportBringsItsTablesSettings`.

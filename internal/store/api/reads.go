@@ -71,12 +71,11 @@ func (a *API) placement(c call) error {
 			if only != "" && t.Name() != only {
 				continue
 			}
-			settings := ops.ReadingSettings(t.Settings())
+			settings := lines.EncodeSettings(ops.ReadingSettings(t.Settings())) // On every line, since users filter exports.
 			left := t.Len()
 			for s := range t.All() {
 				if exports {
 					lines.WriteExported(&out.Writer, t.Name(), s, name, settings)
-					settings = nil // Only a table's first line has them.
 				} else {
 					lines.WriteSegment(&out.Writer, t.Name(), &s, name)
 				}

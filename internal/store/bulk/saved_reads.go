@@ -15,8 +15,8 @@ func (c *checker) checkWhole(table string) error {
 	if c.ended[table] {
 		return nil
 	}
-	return refusal.New(refusal.Malformed, "the file was cut short within table %q: each of its lines has a space before the last brace, "+
-		"which says that more follow. Export it again. If you left the last line out on purpose, remove that space from any line", table)
+	return refusal.New(refusal.Malformed, "the file lacks the last line of table %q, the only one that a read ends with no space before the brace, so it was cut short or filtered. "+
+		"If it was cut short, export it again. If you filtered it, and mean to prune all that it lacks, pass it through sed 's/ }$/}/'", table)
 }
 
 // noteEnd notes a line that does not say that more follow. It need not come last, so a file may be sorted.

@@ -22,7 +22,7 @@ import (
 // from then, even if it has no scheme yet. It is worth setting even to what it is, which brings it under the change's if_version.
 func formerFor(now, then placement.Attrs) (former string, matters bool) {
 	earlier := layoutOf(then)
-	if earlier.Count == 0 {
+	if earlier.Count == 0 && len(earlier.Former) == 0 {
 		return "", false
 	}
 	return formerWith(now, append(earlier.Former, earlier.Scheme)), true

@@ -17,9 +17,18 @@ func Asked(table string, s placement.Segment, name Names) client.Segment {
 	return Segment(table, new(asked(s)), name)
 }
 
+// EncodeSettings returns settings for [WriteExported], or nil if there are none.
+func EncodeSettings(settings placement.Attrs) json.RawMessage {
+	if len(settings) == 0 {
+		return nil
+	}
+	encoded, _ := json.Marshal(settings) // Strings always encode.
+	return encoded
+}
+
 // WriteExported writes the JSON of [Asked], with the table's settings if any are given.
 // It says that its offline replicas were switched off, which an import does not take for granted.
-func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, settings placement.Attrs) {
+func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, settings json.RawMessage) {
 	if len(s.Offline) > len(s.Disabled) {
 		s = asked(s)
 	}
@@ -28,8 +37,7 @@ func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, 
 		w.Buf = append(w.Buf[:len(w.Buf)-len("}")], `,"switched_off":true}`...)
 	}
 	if len(settings) > 0 {
-		encoded, _ := json.Marshal(settings) // Strings always encode.
-		w.Buf = fmt.Appendf(w.Buf[:len(w.Buf)-len("}")], `,"settings":%s}`, encoded)
+		w.Buf = fmt.Appendf(w.Buf[:len(w.Buf)-len("}")], `,"settings":%s}`, settings)
 	}
 }
 
