@@ -38,4 +38,35 @@ func TestADryRunForeseesARefusalOverALastCopy(t *testing.T) {
 	moved := clustertest.Apply(t, s.Cluster, client.Op{Op: client.OpReplicas, Segment: client.Segment{Table: "t", Name: "far", Replicas: []string{a}}})
 	_, err := s.Store().Revert(t.Context(), client.Revert{From: moved, To: moved, DryRun: true})
 	foreseen("a revert", err)
+
+	_, err = s.Store().Revert(t.Context(), client.Revert{From: moved, To: moved})
+	foreseen("the real revert", err)
+	for _, file := range []string{away, staged.String() + away} {
+		_, err = s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{})
+		foreseen("the real import", err)
+	}
+}
+
+func TestADryRunOfAnImportThatOnlyAddsIsRefusedAsTheRealRunIs(t *testing.T) {
+	s := start(t, clustertest.Options{Stores: 1, Servers: 2})
+	s.apply(addS, `{"op":"server","server":"B","state":"draining"}`)
+	for _, dry := range []bool{true, false} {
+		file := servers.Replace(`{"table":"t","segment":"new","replicas":["B"]}`)
+		if _, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{DryRun: dry}); err == nil || !strings.Contains(err.Error(), "force") {
+			t.Errorf("dry run %t: got %v", dry, err)
+		}
+	}
+}
+
+func TestADryRunForeseesThatStoppedServersConfirmNoMove(t *testing.T) {
+	s := start(t, clustertest.Options{Stores: 1, Servers: 2})
+	s.apply(`{"op":"add","table":"t","segment":"s","content":"c","replicas":["A"]}`)
+	s.Node(b).Kill()
+	file := servers.Replace(`{"table":"t","segment":"s","content":"c","replicas":["B"]}`)
+	s.eventually(func() error {
+		if _, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{DryRun: true}); err == nil || !strings.Contains(err.Error(), "is running") {
+			return fmt.Errorf("the dry run gave %w", err)
+		}
+		return nil
+	})
 }

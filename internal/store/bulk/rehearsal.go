@@ -5,14 +5,16 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
+	"github.com/tidemark/tidemark/internal/store/write/stage"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // A rehearsal takes a dry run's changes in place of the sequencer, on a snapshot of its own, to
-// put them to the last-copy rule. It orders no load, and takes every running server to confirm.
+// put them to the rules that force overrules. It orders no load, and takes every running server to confirm.
 type rehearsal struct {
 	mu     sync.Mutex
 	head   *placement.Snapshot
@@ -44,18 +46,17 @@ func (r *rehearsal) write(_ context.Context, part intake.Part) (uint64, error) {
 	defer r.mu.Unlock()
 	draft, err := change.Evaluate(r.head, r.nextID)
 	if err != nil {
-		return 0, errUnforeseen
+		return 0, foreseen(err)
 	}
 	r.nextID += uint64(change.Lines)
 	delta, err := draft.Delta(func(id placement.ServerID, _ placement.SegmentID) bool {
 		server, _ := r.head.Server(id)
 		return server.Alive
 	})
-	if refusal.Is(err, refusal.NeedsForce) {
-		return 0, err
-	} else if err != nil {
-		return 0, errUnforeseen
+	if err != nil {
+		return 0, foreseen(err)
 	}
+	delta = stage.Mirror(r.head, hybrid.NoteWhole(r.head, delta))
 	delta.Version = r.head.Version() + 1
 	next, err := r.head.Seal(delta)
 	if err != nil {
@@ -65,9 +66,17 @@ func (r *rehearsal) write(_ context.Context, part intake.Part) (uint64, error) {
 	return 0, nil
 }
 
-// foresee rehearses an import that could give up a copy.
+// foreseen returns a refusal that the real run would meet too, and [errUnforeseen] for any other.
+func foreseen(err error) error {
+	if refusal.Is(err, refusal.NeedsForce) {
+		return err
+	}
+	return errUnforeseen
+}
+
+// foresee rehearses an import that could need force.
 func (im *Import) foresee(ctx context.Context) error {
-	if im.force || im.counts.Changed+im.counts.Removed == 0 {
+	if im.force || im.counts.Added+im.counts.Changed+im.counts.Removed == 0 {
 		return nil
 	}
 	head, err := im.job.later.Read()

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // An import is open from when its file has been checked until its caller has heard that it is done.
@@ -35,7 +36,8 @@ func (f fingerprint) file(options client.ImportOptions) string {
 // Open must come before [Import.Commit]. It refuses a retry that would undo a writer, and otherwise
 // returns the receipt for [Member.CloseImport]. A dry run has none.
 func (im *Import) Open(ctx context.Context) (receipt string, _ error) {
-	if im.counts.DryRun {
+	// Force is refused at most once, and a dry run cannot record that it has been.
+	if im.counts.DryRun && im.force {
 		return "", nil
 	}
 	log := im.job.Log
@@ -58,6 +60,9 @@ func (im *Import) Open(ctx context.Context) (receipt string, _ error) {
 			return "", refused
 		}
 	}
+	if im.counts.DryRun {
+		return "", refused
+	}
 	if err := persist(ctx, func(ctx context.Context) error { return log.SaveImport(ctx, im.file, open) }); err != nil {
 		return "", err
 	}
@@ -74,7 +79,8 @@ func (im *Import) retry(ctx context.Context, name premise.Job) error {
 	job := im.job.Start(name, since)
 	im.job.Close()
 	im.job = job
-	if _, err := job.later.Read(); errors.Is(err, history.ErrTrimmed) || errors.Is(err, history.ErrAhead) {
+	head, err := job.later.Read()
+	if errors.Is(err, history.ErrTrimmed) || errors.Is(err, history.ErrAhead) {
 		return refusal.New(refusal.NeedsForce, "an import of this file was not seen to finish, and the log no longer shows "+
 			"what writers have done since, which this one could undo. %s", advice)
 	} else if err != nil {
@@ -82,7 +88,11 @@ func (im *Import) retry(ctx context.Context, name premise.Job) error {
 	}
 	for _, s := range []*spool{im.data, im.moves, im.strictMoves} {
 		err := s.replay(func(op []byte) error {
-			if subject := subjectOf(op); job.later.Has(subject) {
+			subject := subjectOf(op)
+			if s != im.data && !job.later.Has(subject) {
+				subject = placedBy(head, op)
+			}
+			if job.later.Has(subject) {
 				return refusal.New(refusal.NeedsForce, "an import of this file was not seen to finish, and a writer has since changed %v, "+
 					"which this one would undo. %s", subject, advice)
 			}
@@ -94,6 +104,15 @@ func (im *Import) retry(ctx context.Context, name premise.Job) error {
 	}
 	go job.Follow(ctx)
 	return nil
+}
+
+// placedBy returns the replicas that an op sets for data that stays, or its segment if it names no servers.
+func placedBy(head *placement.Snapshot, op []byte) premise.Subject {
+	line := placesOf(op)
+	if old, exists := head.Table(line.Table).Lookup(line.Segment); exists && len(line.Replicas)+len(line.Offline) > 0 {
+		return premise.Replicas(line.Table, line.Segment, old.ID)
+	}
+	return premise.Segment(line.Table, line.Segment)
 }
 
 // CloseImport records that a caller has heard its import end. The file's next run is a new import.
