@@ -106,6 +106,7 @@ type loss struct {
 // lost returns the times of the segments that a table has given up, less those of the finished ones that it has gained.
 func lost(before, after *placement.Table) (losses []loss) {
 	gone, came := exchange(before, after)
+	losses = tightened(gone, came, after)
 	remade := len(gone.meeting(placement.NoPartition)) == before.Len() // A new stream need not have the last one's rows.
 	for _, partition := range slices.Sorted(maps.Keys(gone)) {
 		successors := came.meeting(partition)
