@@ -12,22 +12,30 @@ the process, and has the same scope as a loopback address. Every request also na
 A sidecar that named the engine by the machine's name or address escaped the claim. So the claim is on the name and on each address that it resolves to, and all of the machine's own count as one.
 Two engines on one machine therefore need two ports, even on different addresses. `TestASecondSidecarIsRefusedUnderTheMachinesOwnName` shows it.
 
-**From two machines.** Nothing passive can tell. With two replicas of everything on two servers, each sidecar's requests and replies are the same with one engine as with two, up to the unload that loses the copy.
-All that two sidecars share is the engine's list of ids. So each keeps a signature there: a second copy of one sealed segment, under an id made from its store and its name. It is loaded before the first replica is confirmed.
-Each unload of a replica follows a listing, and is refused if that has another server's signature. This needs no running rival and no readable source at that moment, and nothing of an engine but the four endpoints.
+**What remains.** Sidecars on two machines that share an engine are caught only if the engine checks that header. They cannot tell by themselves: when both load the same ids,
+each sees exactly what an engine of its own would show. The store could compare their engines' addresses, but private addresses repeat from host to host, and a false match
+would keep a sound server out. Each could load a segment under an id of its own, as a mark, but that copy would outlive the segment's deletion.
 
-**Considered.**
+Nothing passive can tell the cases apart. With two replicas of everything on two servers, each sidecar's requests and replies are the same with one engine as with two, up to the unload that loses the copy.
+To hold every such unload would never free a disk. Hints do not close the gap: ids that appear unasked show sharing only once the two servers differ, and a lost folder looks the same.
+A probe just before an unload needs the source, and the copy is at stake just when that has gone. It also rests on the rival answering in time. With ids of its own for each sidecar, an engine's ids would stop being the store's.
+`TestSidecarsThatShareAnEngineFromTwoMachinesKeepItsLastCopy`, in `test/engine`, is expected to fail.
 
-- To compare the engines' addresses in the store. Private addresses repeat from host to host, and a false match would keep a sound server out.
-- A probe just before an unload. It needs the source, and the copy is at stake just when that has gone. It also rests on the rival answering in time.
-- To remove a rival's signature, and see whether it comes back. A paused rival would look like a renamed server, so the operator removes it.
-- Ids of its own for each sidecar. Every engine's ids would stop being the store's.
+**Tried and undone: a signature** (e907ce3). All that two sidecars share is the engine's list of ids. So each kept a second copy of one sealed segment there, under an id made from its store, its name and that segment.
+It was loaded before the first replica was confirmed, and unloaded with its segment, after which another was made. Each unload followed a listing, and was refused if that had another server's signature.
+Only the operator removed a rival's, since a paused rival looks like a renamed server. The test passed. An independent, model-run test then found three faults that need no shared engine:
 
-**What remains.** A sidecar has no signature while it holds only growing segments, since a second copy would be a second consumer, or while none of its sources can be read again. One from an earlier release has none either.
-Its rival then unloads as before, unless the engine checks the header. And the store still counts a shared copy twice, so it does not know that the loss of that engine takes both.
+- A signature outlived its segment if the engine had lost the replica, if its load ended after the sidecar had given it up, or if an earlier release ran during the drop. A dropped table's rows then stayed in the engine for good.
+- Every load waited for a signature's. After a plain drop or an upgrade, adds were refused for 23 s while a large segment was copied, and for 58 s if its source hung.
+- An unload waited too, after the store had allowed it. It deleted a last copy 20 s after the store had listed the other as lost.
 
-**Tests.** `TestSidecarsThatShareAnEngineFromTwoMachinesKeepItsLastCopy`, in `test/engine`. In `internal/sidecar`: `TestAnEngineServesOneSidecarAtATime`, `TestNothingIsUnloadedFromAnEngineThatAnotherServerHasSigned` and
-`TestASignatureIsOneCopyOfASealedSegmentAndLeavesWithIt`.
+It also left gaps. A sidecar had no signature while it held only growing segments, or while no source could be read again, and the store still counted a shared copy twice.
+By reading, an engine that removes duplicate rows could be misled by the second copy.
 
-**Cost.** A header on each request. Each engine holds one segment twice, and its first load takes twice as long. Each batch of unloads takes a listing. An engine's disk that is given to a server of another name
-frees nothing until the old signature is unloaded by hand.
+One lock caused both waits, and it was what kept a segment from being copied while it was unloaded. Without it, more signatures outlive their segments, and replicas are confirmed on an unsigned engine.
+A sweep would need its own record of loads in flight, and could not run under an earlier release. That is a second life cycle for copies, which every user pays for,
+against a mistake that needs two sidecars on one engine that also ignores their header. So it was removed. A mark that holds no rows would have none of these faults, but needs a new endpoint, and an engine that adds one can as well check the header.
+
+**Test.** `TestAnEngineServesOneSidecarAtATime`, in `internal/sidecar`.
+
+**Cost.** A header on each request.

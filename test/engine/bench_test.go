@@ -37,9 +37,6 @@ func BenchmarkSidecar(b *testing.B) {
 	request := datawire.Request{Query: &datawire.Query{Table: []byte("t"), Payload: []byte(payload)}, Timeout: time.Minute}
 	var quoted []string
 	for id := range e.Held() {
-		if isExtra(id) {
-			continue
-		}
 		n, _ := strconv.ParseUint(id, 10, 64)
 		request.IDs = append(request.IDs, n)
 		quoted = append(quoted, strconv.Quote(id))

@@ -82,7 +82,7 @@ func TestAGrowingReplicaTakesNoQueriesWhileItIsBehind(t *testing.T) {
 	t.Log("the other engine is wiped, and starts from nothing")
 	engines[0].SetProgress(func() time.Time { return time.UnixMilli(1) })
 	engines[0].Wipe()
-	awaitCopies(t, engines[0], 0, "a")
+	awaitHeld(t, engines[0], "a")
 	awaitLagging(t, c, "a", 0)
 	engines[0].SetProgress(time.Now)
 	awaitLagging(t, c, "a")

@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -97,37 +97,11 @@ func awaitState(t *testing.T, c *cluster.Cluster, name string, want client.State
 	})
 }
 
-// isExtra reports whether an id is one that a sidecar has made up, for a spare or a signature.
-func isExtra(id string) bool {
-	n, _ := strconv.ParseUint(id, 10, 64)
-	return n >= 1<<62
-}
-
-// copiesIn returns the names of the segments that an engine has under their own ids, and under others.
-func copiesIn(e *enginetest.Engine) (held, extra []string) {
-	for id, name := range e.Held() {
-		if isExtra(id) {
-			extra = append(extra, name)
-		} else {
-			held = append(held, name)
-		}
-	}
-	slices.Sort(held)
-	return held, extra
-}
-
-// awaitHeld waits until an engine has just these sealed segments, and one of them again as its sidecar's signature.
 func awaitHeld(t *testing.T, e *enginetest.Engine, want ...string) {
 	t.Helper()
-	awaitCopies(t, e, 1, want...)
-}
-
-func awaitCopies(t *testing.T, e *enginetest.Engine, signatures int, want ...string) {
-	t.Helper()
 	clustertest.Eventually(t, clustertest.Patience, func() error {
-		got, extra := copiesIn(e)
-		if !slices.Equal(got, want) || len(extra) != signatures || signatures > 0 && !slices.Contains(want, extra[0]) {
-			return fmt.Errorf("the engine has %v and also %v, want %v", got, extra, want)
+		if got := slices.Sorted(maps.Values(e.Held())); !slices.Equal(got, want) {
+			return fmt.Errorf("the engine has %v, want %v", got, want)
 		}
 		return nil
 	})

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http/httptest"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,20 +13,8 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/sidecar"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
-
-// A watchedLog notes whether some text was logged.
-type watchedLog struct {
-	text string
-	seen atomic.Bool
-}
-
-func (w *watchedLog) Write(line []byte) (int, error) {
-	if strings.Contains(string(line), w.text) {
-		w.seen.Store(true)
-	}
-	return len(line), nil
-}
 
 func TestSidecarsThatShareAnEngineFromTwoMachinesKeepItsLastCopy(t *testing.T) {
 	t.Parallel()
@@ -39,9 +25,8 @@ func TestSidecarsThatShareAnEngineFromTwoMachinesKeepItsLastCopy(t *testing.T) {
 	t.Cleanup(alias.Close)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	refusal := &watchedLog{text: "another server's sidecar uses this engine"}
 	for name, url := range map[string]string{"a": engine.URL, "b": alias.URL} {
-		cfg := dataserver.Config{Name: name, Identity: c.Identity(), Stores: c.Store().URLs, Dir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(refusal, nil))}
+		cfg := dataserver.Config{Name: name, Identity: c.Identity(), Stores: c.Store().URLs, Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 		running.Go(func() {
 			if err := sidecar.Run(t.Context(), url, cfg); err != nil {
 				t.Errorf("sidecar %s: %v", name, err)
@@ -51,18 +36,24 @@ func TestSidecarsThatShareAnEngineFromTwoMachinesKeepItsLastCopy(t *testing.T) {
 	}
 	segment := client.Segment{Table: "t", Name: "s", Rows: 1, Replicas: []string{"a", "b"}}
 	clustertest.Apply(t, c, client.Op{Op: client.OpAdd, Segment: segment})
+	if held := engine.Held(); len(held) != 1 {
+		t.Fatalf("the engine holds %v", held)
+	}
 
-	// With its source gone, a copy that is unloaded stays so.
-	engine.FailLoads(true)
+	// The other sidecar may soon have it loaded again, so look as the unload ends.
+	var unloaded, emptied atomic.Bool
+	engine.BeforeReply(func(path string) {
+		if path == "/unload" && !unloaded.Load() {
+			emptied.Store(len(engine.Held()) == 0)
+			unloaded.Store(true)
+		}
+	})
 	clustertest.Apply(t, c, client.Op{Op: client.OpReplicas, Segment: client.Segment{Table: "t", Name: "s", Replicas: []string{"a"}}})
 	clustertest.Eventually(t, clustertest.Patience, func() error {
-		refused := refusal.seen.Load()
-		if held, _ := copiesIn(engine); !slices.Equal(held, []string{"s"}) {
-			t.Fatalf("the engine has %v", engine.Held())
-		}
-		if !refused {
-			return errors.New("the unload is neither sent nor refused")
+		if !unloaded.Load() {
+			return errors.New("nothing is unloaded")
 		}
 		return nil
 	})
+	testkit.KnownBug(t, "one engine's copy counts as two replicas, and is unloaded when one of them is taken away", emptied.Load())
 }
