@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,7 +53,7 @@ func (p *placement) convertAndImport(ctx context.Context, store *client.Store, o
 }
 
 func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, err error) {
-	if err := im.checkTables(); err != nil {
+	if err := im.checkTables(ctx); err != nil {
 		return done, err
 	}
 	emptying, err := im.checkStoredSegments(ctx)
@@ -111,7 +112,7 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 }
 
 // checkTables refuses files that leave a doubt, or that do not fit the store's tables.
-func (im *pinotImport) checkTables() error {
+func (im *pinotImport) checkTables(ctx context.Context) error {
 	if err := pinot.CheckEvidence(im.tables, im.stored); err != nil && !im.TrustView {
 		return fmt.Errorf("%w; or give --trust-view to take the view as it stands", err)
 	}
@@ -121,7 +122,20 @@ func (im *pinotImport) checkTables() error {
 				t.Name, was, now, pinot.NoPartitions)
 		}
 	}
-	return cmp.Or(pinot.CheckHalves(im.tables, im.stored), pinot.CheckStreams(im.tables, im.stored))
+	return cmp.Or(pinot.CheckHalves(im.tables, im.stored), pinot.CheckStreams(im.tables, im.stored, im.storedSegments(ctx)))
+}
+
+// storedSegments reads the store's segments each time that it is ranged over.
+func (im *pinotImport) storedSegments(ctx context.Context) iter.Seq2[client.Segment, error] {
+	return func(yield func(client.Segment, error) bool) {
+		stored, err := im.store.Placement(ctx, nil)
+		if err != nil {
+			yield(client.Segment{}, err)
+			return
+		}
+		defer stored.Close()
+		stored.All()(yield)
+	}
 }
 
 // checkStoredSegments refuses to keep a segment that Pinot has replaced. It returns the ops that prune each

@@ -11,7 +11,7 @@ was still read from the history: complete, with 40 of 100 rows.
 looks just like a fresh stream with one late row, so the guess stayed. It was also wrong for all the time before that commit.
 
 **Fix.** The importer never writes `whole_from`. It imports a consuming-only stream, leaves the halves unjoined, and prints the command that joins them with the operator's value. The first commit does not end that wait.
-If the table is already joined, as when a stream is made again, the import is refused before it changes anything. It goes ahead once the operator has stated `whole_from` and named that stream.
+If the table is already joined, as when a stream is made again, the import is refused before it changes anything. It goes ahead once the operator has stated `whole_from` and named that stream, [even after a commit](refused-pinot-import-passes-after-the-first-commit.md).
 The refusal says to import the history first. When the importer set `whole_from` ahead of the segments, a day that was half pushed at the last import was read from the history until the import ended.
 
 **Tests.** `TestAnImportedBoundaryFollowsTheStream`. Its "spanning" and "late" cases have the same files, and differ only in the operator's word.

@@ -102,6 +102,51 @@ func TestAnImportedBoundaryFollowsTheStream(t *testing.T) {
 			t.Error("the last day is read from a stream that began after it")
 		}
 	})
+	// The first row is late, so the ranges show no hole.
+	const againNext = "t__0__1__20241014T0100Z"
+	for table, old := range map[string]live{"consuming": {first: {}}, "sealed": {first: {days: 2}, second: {}}} {
+		run(table, func(t *testing.T, sh shell, said string) {
+			state(t, sh, said, 0)
+			sh.run(importing(t, table, 3, old)...)
+			_, early, err := sh.try(importing(t, table, 10, live{again: {}})...)
+			if err == nil {
+				t.Fatal("the operator's word on another stream was kept")
+			}
+			early += err.Error()
+			sh.run(importOf(t, table, map[string]half{"OFFLINE": {segments: historyOf(10)}}, "--prune")...)
+			afterCommit := importing(t, table, 10, live{again: {from: 8, days: 3}, againNext: {}})
+			_, late, err := sh.try(afterCommit...)
+			if err == nil {
+				t.Fatal("the first commit ended the refusal")
+			}
+			// Either refusal's command names the stream.
+			state(t, sh, map[string]string{"consuming": early, "sealed": late + err.Error()}[table], 10)
+			sh.run(afterCommit...)
+			if !sh.readsHistoryTo(table, 10) {
+				t.Error("the last day is read from a stream that began after it")
+			}
+		})
+	}
+	t.Run("halfpushed", func(t *testing.T) {
+		const table = "halfpushed"
+		sh := in(t, c.Dir())
+		// Day 2 is in two segments of the history, of which the second comes later.
+		sh.run(importing(t, table, 3, live{first: {from: 1, days: 1}, second: {from: 2, days: 1}})...)
+		history := historyOf(10)
+		history["rest"] = pinotSegment{from: 2, days: 1}
+		remade := importOf(t, table, hybridOf(history, live{again: {}}), "--prune")
+		_, complaint, err := sh.try(remade...)
+		if err == nil || !sh.readsHistoryTo(table, 2) {
+			t.Fatalf("the import got %v, or the half-pushed day is read from the history", err)
+		}
+		sh.run(importOf(t, table, map[string]half{"OFFLINE": {segments: history}}, "--prune")...)
+		sh.answers(2, table, "--start", day(2), "--end", day(3))
+		state(t, sh, complaint+err.Error(), 10)
+		sh.answers(2, table, "--start", day(2), "--end", day(3))
+		sh.run(remade...)
+		sh.answers(2, table, "--start", day(2), "--end", day(3))
+		sh.answers(1, table, "--start", day(9), "--end", day(10))
+	})
 	run("unlagged", func(t *testing.T, sh shell, _ string) {
 		sh.run("table", "set", "unlagged", "history_table=unlagged_OFFLINE", "live_table=unlagged_REALTIME", "boundary_lag=0")
 		sh.run(importing(t, "unlagged", 10, live{again: {}})...)

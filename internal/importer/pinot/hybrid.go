@@ -5,10 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -124,28 +122,6 @@ func (p pair) askForWholeFrom(settings map[string]string) string {
 	}
 	return fmt.Sprintf("the files do not show from when %s_REALTIME has every row, since its stream is new; state that time with: %s %s=TIME",
 		p.name, command, plan.SettingWholeFrom)
-}
-
-// CheckStreams refuses to put a new stream under a hybrid table until the operator has said how far back it goes.
-// The lag leaves the history's last day to the stream. A fresh one lacks that day, and a replay may have more of it than the history.
-func CheckStreams(imported []Table, stored map[string]client.Table) error {
-	for _, p := range pairsOf(imported, stored) {
-		settings := stored[p.name].Settings
-		lag, err := time.ParseDuration(settings[plan.SettingBoundaryLag])
-		lags := settings[plan.SettingBoundary] == "" && (err != nil || lag > 0)
-		if !p.joined || !lags || p.live.imported == nil || !p.live.isNew() {
-			continue
-		}
-		// What was said of an earlier stream does not show that this one goes back as far.
-		start := p.live.setting(settingStreamStart)
-		ofThisStream := start == p.live.stored.Settings[settingStreamStart] || start == settings[settingStreamStart]
-		if !ofThisStream || !hybrid.IsStated(settings) {
-			// The setting also vouches for the history before it, and the store's may end in a half-pushed day.
-			return fmt.Errorf("first import %s_OFFLINE by itself, from files fetched with tableType=OFFLINE, so that the history is up to date; then: %s",
-				p.name, p.askForWholeFrom(map[string]string{settingStreamStart: start}))
-		}
-	}
-	return nil
 }
 
 // Join returns the ops that make one name cover an imported table's two halves, as

@@ -59,6 +59,8 @@ type Table struct {
 	rowless    int  // Those of Ignored that are replaced or have no rows.
 	timed      bool // Some segment has an end.
 	hourly     bool // Its boundary lags by an hour, and not a day.
+	// firsts has the name of each stream partition's first segment, until Pinot drops that.
+	firsts map[string]string
 }
 
 // Emptied reports whether the table has segments in Pinot, and each is replaced or has no rows.
@@ -110,7 +112,7 @@ func (b *broker) addTable(name string) error {
 	if b.byName[name] != nil {
 		return nil
 	}
-	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
+	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}, firsts: map[string]string{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
 	b.tables, b.byName[name] = append(b.tables, t), t
 	if b.Ideal != nil || b.Lineage != nil || b.Metadata != nil {
 		t.listed = map[string]bool{}
@@ -152,6 +154,7 @@ func (b *broker) viewed(a assignment) error {
 	if t.listed != nil && (t.ideal == nil || inIdeal) {
 		t.listed[a.name] = true
 	}
+	t.noteFirst(a.name)
 	var known *entry
 	if b.Metadata != nil {
 		known = b.Metadata.segments[a.name]
