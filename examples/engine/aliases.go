@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -29,14 +30,11 @@ func checkAliases(statement any, parts []part) error {
 // checkScope checks each SELECT in a tree. with has the names that each WITH clause in scope gives to its columns.
 func checkScope(tree any, columns []string, with map[string][]string) error {
 	n, _ := tree.(node)
-	if clauses := listOf(field(n["cte_map"], "map")); len(clauses) > 0 {
-		with = maps.Clone(with)
-		for _, clause := range clauses {
-			if err := checkScope(clause, columns, with); err != nil {
-				return err
-			}
-			with[nameOf(field(clause, "key"))] = namesGiven(clause, with)
+	for _, clause := range listOf(field(n["cte_map"], "map")) {
+		if err := checkScope(clause, columns, with); err != nil {
+			return err
 		}
+		with = define(with, clause)
 	}
 	if n["type"] == "SELECT_NODE" {
 		inputs := namesGiven(n["from_table"], with)
@@ -87,28 +85,82 @@ func aliasesUsedAsColumns(n node) []string {
 	return slices.DeleteFunc(used, func(name string) bool { return !slices.Contains(aliases, name) })
 }
 
-// namesGiven returns the names that a FROM or WITH clause gives to columns, at any depth.
-func namesGiven(tree any, with map[string][]string) (names []string) {
-	if n, ok := tree.(node); ok {
-		for _, item := range listOf(n["select_list"]) {
-			names = append(names, nameOf(field(item, "alias")))
-		}
-		for _, name := range slices.Concat(listOf(n["column_name_alias"]), listOf(n["aliases"])) {
-			names = append(names, nameOf(name))
-		}
-		names = append(names, with[nameOf(n["table_name"])]...)
+// define returns the WITH clauses that are in scope after one more.
+func define(with map[string][]string, clause any) map[string][]string {
+	value := field(clause, "value")
+	names := namesOf(field(value, "aliases"))
+	if len(names) == 0 {
+		names = namesSelected(field(value, "query_node"), with)
 	}
-	for _, child := range children(tree) {
-		names = append(names, namesGiven(child, with)...)
+	with = maps.Clone(with)
+	with[nameOf(field(clause, "key"))] = names
+	return with
+}
+
+// namesGiven returns names that a FROM clause surely has columns for, whatever the segments have.
+// To leave one out can only get a statement refused.
+func namesGiven(from any, with map[string][]string) []string {
+	if names := namesOf(field(from, "column_name_alias")); len(names) > 0 {
+		return names
 	}
+	switch field(from, "type") {
+	case "BASE_TABLE":
+		return with[nameOf(field(from, "table_name"))]
+	case "SUBQUERY":
+		return namesSelected(field(field(from, "subquery"), "node"), with)
+	case "JOIN":
+		left := namesGiven(field(from, "left"), with)
+		if kind := field(from, "join_type"); kind == "SEMI" || kind == "ANTI" {
+			return left
+		}
+		return unique(slices.Concat(left, namesGiven(field(from, "right"), with)))
+	}
+	return nil
+}
+
+// namesSelected is [namesGiven] for a query's result.
+func namesSelected(query any, with map[string][]string) (names []string) {
+	for _, clause := range listOf(field(field(query, "cte_map"), "map")) {
+		with = define(with, clause)
+	}
+	switch field(query, "type") { // The first query of a UNION names its columns.
+	case "SET_OPERATION_NODE":
+		return namesSelected(listOf(field(query, "children"))[0], with)
+	case "RECURSIVE_CTE_NODE":
+		return namesSelected(field(query, "left"), with)
+	}
+	for _, item := range listOf(field(query, "select_list")) {
+		switch function := nameOf(field(item, "function_name")); {
+		case isPlainStar(item):
+			names = append(names, namesGiven(field(query, "from_table"), with)...)
+		case function == "unnest" || function == "unlist": // A struct's fields keep their own names.
+		default:
+			names = append(names, cmp.Or(nameOf(field(item, "alias")), referenceOf(item)))
+		}
+	}
+	return unique(names)
+}
+
+// isPlainStar reports whether an expression is a * that passes on every column under its own name.
+func isPlainStar(item any) bool {
+	narrows := func(key string) bool { return len(listOf(field(item, key))) > 0 }
+	return field(item, "class") == "STAR" && field(item, "columns") == false && nameOf(field(item, "relation_name")) == "" &&
+		!slices.ContainsFunc([]string{"exclude_list", "qualified_exclude_list", "rename_list"}, narrows)
+}
+
+func unique(names []string) []string {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
 
-// references returns the unqualified names in a tree.
+// references returns each name in a tree that may be a column's: the first part of a, a.field or a.f().
 func references(tree any) (names []string) {
-	if name := referenceOf(tree); name != "" {
-		return []string{name}
+	if path := namesOf(field(tree, "column_names")); len(path) > 0 {
+		return path[:1]
+	}
+	// The parser takes what comes before a chained call for the function's schema.
+	if receiver := cmp.Or(nameOf(field(tree, "catalog")), nameOf(field(tree, "schema"))); receiver != "" {
+		names = append(names, receiver)
 	}
 	for _, child := range children(tree) {
 		names = append(names, references(child)...)
@@ -151,4 +203,11 @@ func listOf(tree any) []any {
 func nameOf(tree any) string {
 	name, _ := tree.(string)
 	return foldCase(name)
+}
+
+func namesOf(tree any) (names []string) {
+	for _, name := range listOf(tree) {
+		names = append(names, nameOf(name))
+	}
+	return names
 }

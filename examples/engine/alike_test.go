@@ -41,6 +41,16 @@ func TestAnAliasDoesNotStandInForAColumnThatAServerLacks(t *testing.T) {
 		`SELECT price AS cost FROM t WHERE EXISTS (SELECT 1 WHERE cost > 1)`,
 		`WITH u AS (SELECT price AS cost FROM t WHERE cost > 1) SELECT count(*) n FROM u`,
 		`SELECT price AS cost FROM (FROM t) WHERE cost > 1`,
+		`SELECT price AS cost FROM t WHERE cost.abs() > 1`,
+		`SELECT price AS cost FROM t JOIN (SELECT price FROM (SELECT price, 5 AS cost FROM t)) USING (price) WHERE cost > 1`,
+		`SELECT price AS cost FROM t, (SELECT * EXCLUDE (cost) FROM (SELECT 1 AS n, 5 AS cost)) WHERE cost > 1`,
+		`SELECT price AS cost FROM t, (SELECT 5 AS cost) v(n) WHERE cost > 1`,
+		`SELECT price AS cost FROM t, (SELECT 1 AS n UNION SELECT 5 AS cost) WHERE cost > 1`,
+		`SELECT price AS cost FROM t, (SELECT unnest({'n': 1, 'm': 2}) AS cost) WHERE cost > 1`,
+		`SELECT price AS cost FROM t SEMI JOIN (SELECT 5 AS cost) ON true WHERE cost > 1`,
+		`SELECT price AS cost FROM t JOIN (SELECT 1 AS n) ON n IN (SELECT 1 AS cost) WHERE cost > 1`,
+		`WITH u(n) AS (SELECT 5 AS cost) SELECT price AS cost FROM t, u WHERE cost > 1`,
+		`WITH u AS (SELECT 5 AS cost) SELECT price AS cost FROM t, (WITH u AS (SELECT 1 AS n) FROM u) WHERE cost > 1`,
 	} {
 		if _, err := ask(t.Context(), e, statement, 3); err != nil {
 			t.Errorf("%s, with the column: %v", statement, err)
@@ -56,6 +66,9 @@ func TestAnAliasDoesNotStandInForAColumnThatAServerLacks(t *testing.T) {
 		`WITH u AS (SELECT count(*) AS n FROM t) SELECT max(n) AS n FROM u WHERE n > 0`,
 		`WITH u(n) AS (SELECT count(*) FROM t) SELECT max(n) AS n FROM u WHERE n > 0`,
 		`SELECT max(n) AS n FROM (VALUES (1)) v(n) WHERE n > 0`,
+		`SELECT max(n) AS n FROM t JOIN (FROM (SELECT n FROM (SELECT 1 AS n))) ON true WHERE n.abs() > 0`,
+		`SELECT max(n) AS n FROM (SELECT 1 AS n UNION SELECT 2) WHERE n > 0`,
+		`WITH RECURSIVE u(n) AS (SELECT 1 UNION SELECT n + 1 FROM u WHERE n < 3) SELECT max(n) AS n FROM u WHERE n > 0`,
 	} {
 		if _, err := ask(t.Context(), e, statement, 4); err != nil {
 			t.Errorf("%s: %v", statement, err)

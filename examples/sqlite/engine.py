@@ -4,13 +4,15 @@
 A segment's uri is the path of a SQLite file in UTF-8 with a table `events`, whose column `time` holds numbers or nulls.
 A table's segments have the same columns, in any order, with SQLite's own collations.
 A content of 64 hex digits is the file's SHA-256.
-A query's payload is {"sql": "SELECT ... FROM events ..."}.
+A query's payload is {"sql": "SELECT ... FROM events ..."}. Put its text values in single quotes, and use an alias only
+in GROUP BY, in HAVING, or as a whole term of ORDER BY: elsewhere it could stand in for a column that only other servers have.
 """
 import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
 
 folder = pathlib.Path(sys.argv[1]).resolve()
 folder.mkdir(parents=True, exist_ok=True)
 READING = {sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ, sqlite3.SQLITE_FUNCTION, sqlite3.SQLITE_RECURSIVE}
+TOKEN = re.compile(r"""--[^\n]*|/\*.*?(?:\*/|\Z)|(?:'[^']*')+|(?:"[^"]*")+|(?:`[^`]*`)+|\[[^]]*]|[\w$\x80-\U0010ffff]+|.""", re.DOTALL)
 
 def file_of(id):
     return folder / f"{int(id)}.db"
@@ -46,7 +48,14 @@ def unfit(path):
         try:
             attach(db, path)
             # Generated columns and views can fail at any row, so every value is read.
-            db.execute(f"SELECT {', '.join(f'count({name})' for name in columns(db))} FROM segment.events").fetchall()
+            found = columns(db)
+            db.execute(f"SELECT {', '.join(f'count({name})' for name in found)} FROM segment.events").fetchall()
+            # A view may join columns of two types, and a query's copy would then turn '007' into 7.
+            for name, kind in found.items():
+                converted = {"": "0", "TEXT": f"typeof({name}) IN ('integer', 'real')"}.get(
+                    kind.partition(" ")[0], f"typeof({name}) = 'text' AND CAST({name} AS NUMERIC) = +{name}")
+                if db.execute(f"SELECT max({converted}) FROM segment.events").fetchone()[0]:
+                    return f"column {name} mixes text and numbers: cast it to one type"
             # Text is compared with a range letter by letter, or counts as above every number.
             odd = db.execute("SELECT 1 FROM segment.events WHERE typeof(time) IN ('text', 'blob')").fetchone()
         except sqlite3.Error as error:
@@ -91,12 +100,15 @@ def unload(request, connection):
         file_of(id).with_suffix(".damaged").unlink(missing_ok=True)
     return 200, {}
 
+def quoted(name):
+    return '"' + name.replace('"', '""') + '"'
+
 def columns(db):
     """Gives the quoted name of each column of segment.events, with its affinity and its collation."""
     db.execute("CREATE TEMP TABLE shape AS SELECT * FROM segment.events LIMIT 0")
     found = {}
     for name, affinity in db.execute("SELECT name, type FROM pragma_table_info('shape')").fetchall():
-        name = '"' + name.replace('"', '""') + '"'
+        name = quoted(name)
         # No pragma gives a column's collation, but a UNION shows it by the values that it keeps apart.
         kept = db.execute(f"SELECT {name} FROM segment.events WHERE 0 UNION VALUES ('a'), ('A'), ('a '), ('a  ')").fetchall()
         found[name] = f"{affinity} COLLATE { {2: 'RTRIM', 3: 'NOCASE', 4: 'BINARY'}[len(kept)] }"
@@ -124,6 +136,43 @@ def gather(db, ids, start, end):
                 file_of(id).rename(file_of(id).with_suffix(".damaged"))  # It is not listed, so it is loaded again.
             raise
 
+def only_reading(action, *_):
+    return sqlite3.SQLITE_OK if action in READING else sqlite3.SQLITE_DENY
+
+def without_grouping(sql):
+    """Gives a statement's tokens, with a constant for the terms of each GROUP BY and HAVING."""
+    depth = None  # Of brackets, within such a clause.
+    for token in TOKEN.findall(sql):
+        word = token.upper()
+        if depth == 0 and word in {")", ";", "HAVING", "WINDOW", "ORDER", "LIMIT", "UNION", "EXCEPT", "INTERSECT"}:
+            depth = None
+        if depth is not None:
+            depth += (word == "(") - (word == ")")
+        elif word in {"GROUP", "HAVING"}:
+            depth = 0
+            yield " GROUP BY NULL " if word == "GROUP" else " HAVING 1 "
+        else:
+            yield token
+
+def program(sql, names):
+    """Gives what a statement compiles to if events has these columns, or None if it would fail."""
+    with scratch_database() as db, contextlib.suppress(sqlite3.OperationalError):
+        db.execute(f"CREATE TABLE events ({', '.join(names)})")
+        db.set_authorizer(only_reading)
+        # A virtual table is shown by its address, and the last field is a comment.
+        return [re.sub(r"vtab:\w+", "", str(step[:7])) for step in db.execute("EXPLAIN " + sql)]
+
+def check_names(db, sql):
+    """Refuses a statement that would mean something else with one more column. SQLite takes an unknown name for an alias, or in double quotes for text."""
+    tokens = list(without_grouping(sql))
+    sql = "".join(tokens)
+    have = [quoted(column[0]) for column in db.execute("SELECT * FROM events LIMIT 0").description]
+    usual = program(sql, [*have, f"unnamed_{os.urandom(8).hex()}"])
+    for name in dict.fromkeys(tokens):
+        bare = re.match(r"[^\W\d]", name) and name.lower() not in {"true", "false", "rowid", "oid", "_rowid_"}
+        if (bare or name[0] in '"`[') and program(sql, [*have, quoted(name) if bare else name]) not in (usual, None):
+            raise ValueError(f"{name} may be a column in other servers' segments: repeat an alias's expression, and put text in single quotes")
+
 def query(request, connection):
     missing = [id for id in request["ids"] if not file_of(id).exists()]
     held = [id for id in request["ids"] if id not in missing]
@@ -134,11 +183,12 @@ def query(request, connection):
         db.set_progress_handler(lambda: bool(select.select([connection], [], [], 0)[0]), 100_000)
         gather(db, held, request.get("start"), request.get("end"))
         # From here on the SQL is the user's. It may only read, so it cannot ATTACH a file.
-        db.set_authorizer(lambda action, *_: sqlite3.SQLITE_OK if action in READING else sqlite3.SQLITE_DENY)
+        db.set_authorizer(only_reading)
         db.row_factory = sqlite3.Row
         try:
             rows = [dict(row) for row in db.execute(request["payload"]["sql"])]
             json.dumps(rows, allow_nan=False)  # Blobs and infinities have no JSON.
+            check_names(db, request["payload"]["sql"])
         except (sqlite3.Error, sqlite3.Warning, KeyError, TypeError, ValueError) as error:
             return 400, {"error": f'the payload must be {{"sql": "SELECT ..."}}: {error}'}
     return 200, {"result": rows, "missing": missing}

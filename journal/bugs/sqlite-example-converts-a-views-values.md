@@ -1,0 +1,13 @@
+# The SQLite example turned a view's '007' into 7
+
+**Found by** an independent, model-run test of the examples.
+
+**Cause.** A query copies its segments into one table, with their columns' types. A view that unites an integer column with a text one has the first's type, so the copy converted the other's values.
+
+**Fix.** A load refuses a file with a value that the copy would turn from text to a number, or back.
+
+**Test.** `TestTheSQLiteExampleRefusesASoundFileThatItsQueriesWouldFailOnOrMisread`.
+
+**Limit.** An integer in a view's REAL column still becomes a float.
+
+**Cost.** A load reads each typed column once more.
