@@ -3,6 +3,7 @@ package ops
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
@@ -58,7 +59,7 @@ func checkUnlisted(head *placement.Snapshot, server placement.Server, matters fu
 	case copies.SomeOrphans:
 		return errors.New("keeps orphans, which a restored store has forgotten")
 	case copies.UnknownOrphans:
-		return errors.New("may keep orphans, since it has not been heard after the store was restored")
+		return errors.New("may keep orphans, since it has not accounted for its copies after the store was restored")
 	}
 	fleet := copies.FleetOf(head)
 	doubtful := func(online, offline []placement.ServerID) bool {
@@ -96,10 +97,14 @@ func (j judge) checkRetired(o *retireOp) error {
 	if err := j.checkKept(server, fleet, settled); err != nil {
 		return err
 	}
+	var entrusted []string
+	for s := range j.head.Servers() {
+		entrusted = append(entrusted, copies.Entrusted(s)...)
+	}
 	// A server that is retired can never be asked, so a segment that only ever had a writer's word must not count.
 	err := checkUnlisted(j.head, server, func(table string, s *placement.Segment) bool {
 		// An earlier release only vouched.
-		return (fleet.Entrusted(table, copies.Of(s)) || fleet.Vouched(copies.Of(s))) && !settled(table, s.Name)
+		return (slices.Contains(entrusted, table) || fleet.Vouched(copies.Of(s))) && !settled(table, s.Name)
 	})
 	if err != nil {
 		return fmt.Errorf("server %q %w", server.Name, err)

@@ -3,6 +3,8 @@ package copies
 import (
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidemark/tidemark/placement"
 )
@@ -11,11 +13,14 @@ import (
 const (
 	// vouchedLabel marks an external server for whose word a writer has given up a copy, with force.
 	vouchedLabel = "vouched"
-	// entrustedLabel, before a table's name, marks an external server that was left a segment which registered servers once had.
-	// One of those keeps its copy, unlisted, until [Fleet.AllowsUnload].
+	// entrustedLabel, before a table's name, says that external servers were left a segment of it which registered servers once had.
+	// One of those keeps its copy, unlisted, until [Fleet.AllowsUnload]. It is a fact about the table, but must outlast
+	// its drop, which can be reverted. So any one server carries it.
 	entrustedLabel = "entrusted:"
 	// orphansLabel has a registered server's [Orphans].
 	orphansLabel = "keeps:orphans"
+	// epochLabel has the epoch that orphansLabel speaks of, unless that is 0.
+	epochLabel = "keeps:epoch"
 )
 
 // Orphans says whether a server keeps copies that a restored store has forgotten.
@@ -37,22 +42,41 @@ func WithOrphans(server placement.Server, o Orphans) placement.Server {
 	return labelled(server, orphansLabel, string(o))
 }
 
+// InEpoch returns a registered server's record for a store in this epoch. What it says of an earlier one tells nothing.
+func InEpoch(server placement.Server, epoch uint64) placement.Server {
+	text := strconv.FormatUint(epoch, 10)
+	if epoch == 0 || server.External || server.Attrs[epochLabel] == text {
+		return server
+	}
+	return WithOrphans(labelled(server, epochLabel, text), UnknownOrphans)
+}
+
 // Vouch returns an external server whose word may stand in for a copy.
 func Vouch(server placement.Server) placement.Server { return labelled(server, vouchedLabel, "true") }
 
-// Entrust returns an external server that is left a segment of a table, which a registered server may still keep.
+// Entrust returns a server that carries the fact that a table is entrusted to external servers.
 func Entrust(server placement.Server, table string) placement.Server {
 	return labelled(server, entrustedLabel+table, "true")
 }
 
-// Entrusted reports whether these replicas may be of a segment that went to external servers from registered ones.
-func (f Fleet) Entrusted(table string, r Replicas) bool { return f.anyHas(entrustedLabel+table, r) }
+// Entrusted returns the tables whose label a server carries.
+func Entrusted(server placement.Server) (tables []string) {
+	for key := range server.Attrs {
+		if table, ok := strings.CutPrefix(key, entrustedLabel); ok {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// Carries reports whether a server carries a table's label.
+func Carries(server placement.Server, table string) bool {
+	return server.Attrs[entrustedLabel+table] != ""
+}
 
 // Vouched reports whether any of these replicas is on a server that has been vouched for.
-func (f Fleet) Vouched(r Replicas) bool { return f.anyHas(vouchedLabel, r) }
-
-func (f Fleet) anyHas(label string, r Replicas) bool {
-	has := func(id placement.ServerID) bool { return f.Server(id).Attrs[label] != "" }
+func (f Fleet) Vouched(r Replicas) bool {
+	has := func(id placement.ServerID) bool { return f.Server(id).Attrs[vouchedLabel] != "" }
 	return slices.ContainsFunc(r.Online, has) || slices.ContainsFunc(r.Offline, has)
 }
 
