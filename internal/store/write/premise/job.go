@@ -66,6 +66,9 @@ func (j Job) Changed(step history.Step) iter.Seq[Subject] {
 	return func(yield func(Subject) bool) {
 		movedIn := ""
 		for edit := range Edits(step) {
+			if j != "" && edit.isLastResort() {
+				continue
+			}
 			subject := j.subjectOf(edit)
 			if !yield(subject) {
 				return
