@@ -8,8 +8,9 @@
 
 **Fix.** The sequencer has the roster add the last resorts to the writer's delta. Bringing them online a version earlier was not chosen: queries would read a laggard beside a current replica, even if the change were then refused.
 
-**Test.** `TestALastResortIsOnlineInTheVersionThatDeclaresTheBetterServerDown`, which also reverts that version.
+**Test.** `TestALastResortIsOnlineInTheVersionThatDeclaresTheBetterServerDown`, which also reverts that version, and `TestALastResortIsOnlineInTheVersionThatMovesTheBetterServerAway`, for a change of tier.
 
 **Cost.** Such a change weighs the server's growing segments in the queue, and its line in the log has their replicas.
 
-**Limit.** In a table that the same change edits, and for a change of zone or tier, a last resort still takes a second version.
+**Limit.** In a table that the same change edits, a last resort still takes a second version: the roster would have to weigh segments and settings that it has not yet seen.
+`TestALastResortIsOnlineInAVersionThatAlsoEditsItsTable` shows it.

@@ -6,12 +6,15 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// AddLastResorts adds, to a writer's delta that declares servers down, the laggards that must answer in their
-// place. A version later, routers would meanwhile have had no replica. It leaves the tables that the delta edits to [Roster.Reweigh].
+// AddLastResorts adds, to a writer's delta that declares servers down or gives them another zone or tier, the laggards that must
+// answer in their place. A version later, routers would meanwhile have had no replica.
+// It leaves the tables that the delta edits to [Roster.Reweigh].
 func (r *Roster) AddLastResorts(head *placement.Snapshot, delta *placement.Delta) {
 	var leavers []placement.ServerID
 	for _, is := range delta.Servers {
-		if was, _ := head.Server(is.ID); is.State() == placement.Down && was.State() != placement.Down {
+		was, known := head.Server(is.ID)
+		moved := is.Attrs["zone"] != was.Attrs["zone"] || is.Attrs["tier"] != was.Attrs["tier"]
+		if known && (moved || is.State() == placement.Down && was.State() != placement.Down) {
 			leavers = append(leavers, is.ID)
 		}
 	}
