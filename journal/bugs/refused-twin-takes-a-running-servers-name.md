@@ -15,6 +15,7 @@ passed since the first dial of any. Servers try every member within 3 s. The ref
 the server's being marked down, which never happens while the sequencer hears no server.
 
 A server that is paused or cut off for longer loses its name, as it does under a running store. Nothing tells it from one that has been replaced on purpose.
+`TestAServerThatIsPausedAsTheStoreReturnsKeepsItsNameFromATwin` shows it.
 
 **Tests.** `TestATwinThatStartsWhileTheStoreIsDownTakesNoRunningServersName` and `TestAServerThatMovedWhileTheStoreWasDownGetsItsName`, in the roster. `TestARefusedTwinLeavesTheNameToTheServerThatRuns` and `TestAServerThatHasLostItsNameSaysSo`, in `client`.
 
