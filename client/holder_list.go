@@ -66,12 +66,13 @@ type releasedOrphans struct {
 }
 
 // ReleaseOrphans gives up the replicas kept from before a restore, and returns
-// their number. They are unloaded after the grace period, like any others.
+// their number, with any that the storage lacks for now. They are unloaded after the grace period, like any others.
 func (h *Holder) ReleaseOrphans() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	n := len(h.ledger.orphans)
+	n := len(h.ledger.orphans) + h.ledger.missingOrphans()
 	h.ledger.releaseOrphans(h.graceEnd())
+	h.trustRecord()
 	if n > 0 && h.session != nil {
 		h.drop(h.session) // The store forgets them with the session.
 	}
@@ -81,6 +82,7 @@ func (h *Holder) ReleaseOrphans() int {
 func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	h.mu.Lock()
 	ids, suspended := slices.Collect(maps.Keys(h.ledger.held)), h.suspended
+	partial := h.state.Blank || h.ledger.missingOrphans() > 0
 	h.mu.Unlock()
 	if suspended != nil { // The storage may have lost any of them.
 		httpx.Error(w, http.StatusServiceUnavailable, fmt.Errorf("what this server holds is not known: %w", suspended))
@@ -89,6 +91,9 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	slices.Sort(ids)
 	w.Header().Set("Content-Type", "application/jsonl")
 	w.Header().Set(holdings.ServerHeader, holdings.ServerTag(h.cfg.Identity, h.cfg.Name))
+	if partial {
+		w.Header().Set(holdings.PartialHeader, "true")
+	}
 	out := bufio.NewWriter(w)
 	lines := json.NewEncoder(out)
 	for _, id := range ids {

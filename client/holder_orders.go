@@ -34,6 +34,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 	case holdings.Verified:
 		h.session.verified = true
 		h.settleEpoch()
+		h.compareRecords(m)
 		h.session.Send(h.beatMessage(h.session)) // The store must know of orphans before this server can leave.
 		h.offerOrphans()
 		if !closed(h.ready) {

@@ -31,6 +31,9 @@ type holderState struct {
 	// Epoch is the store's as of the last comparison with the listing.
 	Epoch   *uint64  `json:"epoch"`
 	Orphans []uint64 `json:"orphans,omitempty"`
+	// Blank says that this file may have replaced one that named orphans. It holds
+	// until the store says that it knows of none, or an operator releases them.
+	Blank bool `json:"blank,omitempty"`
 	// Rewound says that the store may give the orphans' ids to other segments,
 	// so that they must not be listed again.
 	Rewound bool     `json:"rewound,omitempty"`
@@ -45,7 +48,7 @@ type sighting struct {
 
 func openHolderState(cfg HolderConfig) (holderState, error) {
 	_, isStub := cfg.Storage.(interface{ MakesUpRows() })
-	state := holderState{Format: holderFormat, Identity: cfg.Identity, Server: cfg.Name, Engine: !isStub}
+	state := holderState{Format: holderFormat, Identity: cfg.Identity, Server: cfg.Name, Engine: !isStub, Blank: true}
 	path := filepath.Join(cfg.Dir, holderFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -109,10 +112,12 @@ func (h *Holder) settleEpoch() bool {
 	next := h.state
 	next.Seen = h.seen
 	if restored, rewound := h.forgetful(); restored || rewound {
-		if !h.session.verified && len(h.ledger.held) > 0 {
+		unseen := h.unseen()
+		if !h.session.verified && len(h.ledger.held)+len(unseen) > 0 {
 			return false
 		}
 		h.ledger.orphanReleased()
+		h.ledger.claim(unseen)
 		h.rewound = h.rewound || rewound
 		if n := len(h.ledger.orphans); rewound {
 			h.cfg.Logger.Error("the store has lost changes that it once made; keeping the replicas that it does not list",

@@ -69,6 +69,24 @@ func (s *storage) hasNewStray(listed idSet) bool {
 	return false
 }
 
+// Unvouched returns the strays, and the replicas that the engine has stopped listing. After
+// a restore, the holder takes those that the store does not order for orphans.
+func (s *storage) Unvouched() (ids []uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for id := range s.listed {
+		if !s.isRecorded(id) && id&spareBit == 0 {
+			ids = append(ids, id)
+		}
+	}
+	for id, r := range s.replicas {
+		if !r.present && r.mark != ordered && s.unloads[id] == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // mayBeStray reports whether the engine may have something under r's id that a load must not
 // build on. A copy that an unload was sent for is one, since there is no telling what is left of it.
 func (s *storage) mayBeStray(r client.SegmentInfo) bool {

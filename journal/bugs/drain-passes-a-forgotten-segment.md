@@ -21,7 +21,7 @@ The roster then sets it to `true` or removes it. A server learns its orphans onl
 With the label and no answer, a drain or a retirement needs `force`.
 
 `TestAStoppedServerThatKeepsAnOrphanIsNotDrained` and `TestAServersRecordSaysWhetherItKeepsOrphans` show it. The cost is a version or two after a restore, and `force` to retire a server
-that has not run since. A store that an earlier release restored has no `unknown` labels.
+that has not run since. The label had [holes](orphan-label-is-cleared-while-the-engine-keeps-the-orphan.md).
 
 ## An orphan under a listed name
 

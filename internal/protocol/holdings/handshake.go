@@ -38,10 +38,12 @@ type Peer struct {
 	// Incarnation is new whenever the server may have lost something that it confirmed.
 	Incarnation string
 	Attrs       map[string]string
-	// These two are set by [ReadPeer]. Build may be empty for any release.
+	// These three are set by [ReadPeer]. Build may be empty for any release.
 	Build string
 	// Earlier says that it gave no build at all, as the releases before growing segments did.
 	Earlier bool
+	// Accounts says that its listing has a [ServerHeader], and that its beats say when their count of orphans is whole.
+	Accounts bool
 }
 
 // Validate refuses a peer that could not be listed.
@@ -66,6 +68,7 @@ func (p *Peer) Validate() error {
 func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, error) {
 	query := url.Values{"identity": {p.Identity}, "server": {p.Name}, "address": {p.Address}, "incarnation": {p.Incarnation}}
 	query.Set("build", build.Name())
+	query.Set("accounts", "true")
 	for key, value := range p.Attrs {
 		query.Set(attrPrefix+key, value)
 	}
@@ -102,7 +105,7 @@ func ReadPeer(r *http.Request) (Peer, error) {
 	p := Peer{
 		Identity: query.Get("identity"), Name: query.Get("server"), Address: query.Get("address"),
 		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
-		Build: build.Heard(query.Get("build")), Earlier: !query.Has("build"),
+		Build: build.Heard(query.Get("build")), Earlier: !query.Has("build"), Accounts: query.Has("accounts"),
 	}
 	for field := range query {
 		if key, ok := strings.CutPrefix(field, attrPrefix); ok {

@@ -38,11 +38,10 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	fleet := copies.FleetOf(head)
 	var last, lost int
 	var example, orphan client.Holding
-	err := a.eachHolding(ctx, server, func(h client.Holding) {
+	partial, err := a.eachHolding(ctx, server, func(h client.Holding) {
 		s, listed := head.Table(h.Table).Lookup(h.Name)
-		// Until it has been compared with a restored store's listing, it takes its orphans for kept.
 		// A listed name may stand for older data.
-		if s.ID != h.ID && (h.State == client.Orphan || copies.OrphansOf(server) == copies.UnknownOrphans) {
+		if s.ID != h.ID && mayBeOrphan(h.State, copies.OrphansOf(server)) {
 			lost++
 			orphan = h
 		}
@@ -60,6 +59,10 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 		return refusal.New(refusal.NeedsForce, "server %q keeps %d orphans that no table lists, such as %q in table %q; "+
 			"add them again if they were lost, and not dropped or replaced; or release them with DELETE %s/orphans on that server, or set force", server.Name, lost, orphan.Name, orphan.Table, client.HoldingsPath)
 	}
+	if partial && copies.OrphansOf(server) != copies.NoOrphans {
+		return refusal.New(refusal.NeedsForce, "server %q may keep orphans that it cannot list, since its storage lacks them for now or its record of them is lost; "+
+			"look for them in its storage, and then release them with DELETE %s/orphans on that server, or set force", server.Name, client.HoldingsPath)
+	}
 	if err == nil {
 		return nil
 	}
@@ -70,8 +73,14 @@ func (a *API) checkUnlisted(ctx context.Context, request client.Drain) error {
 	return nil
 }
 
-// eachHolding visits the copies that a server says it has.
-func (a *API) eachHolding(ctx context.Context, server placement.Server, visit func(client.Holding)) error {
+// mayBeOrphan judges a copy that no table lists. A server takes its orphans for kept until it
+// has been compared with a restored store's listing, and while a change that may fail has ordered them.
+func mayBeOrphan(state client.HoldingState, known copies.Orphans) bool {
+	return state == client.Orphan || known == copies.UnknownOrphans || known == copies.SomeOrphans && state == client.Kept
+}
+
+// eachHolding visits the copies that a server says it has, and reports whether it says that there may be more.
+func (a *API) eachHolding(ctx context.Context, server placement.Server, visit func(client.Holding)) (partial bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
 	defer cancel()
 	url := server.Address
@@ -80,19 +89,20 @@ func (a *API) eachHolding(ctx context.Context, server placement.Server, visit fu
 	}
 	hc := a.Network.HTTPClient(netx.Servers)
 	defer hc.CloseIdleConnections()
-	own := &http.Client{Transport: ownListing{hc.Transport, a.Roster, server.Name}, CheckRedirect: hc.CheckRedirect}
+	listing := &ownListing{next: hc.Transport, roster: a.Roster, server: server.Name}
+	own := &http.Client{Transport: listing, CheckRedirect: hc.CheckRedirect}
 	stream, err := client.ListHoldings(ctx, own, url)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer stream.Close()
 	for h, err := range stream.All() {
 		if err != nil {
-			return err
+			return listing.partial, err
 		}
 		visit(h)
 	}
-	return nil
+	return listing.partial, nil
 }
 
 // ownListing fails a listing that is not one server's own. Another may answer at its address.
@@ -100,9 +110,11 @@ type ownListing struct {
 	next   http.RoundTripper
 	roster *roster.Roster
 	server string
+	// partial is set by a reply with a [holdings.PartialHeader].
+	partial bool
 }
 
-func (o ownListing) RoundTrip(r *http.Request) (*http.Response, error) {
+func (o *ownListing) RoundTrip(r *http.Request) (*http.Response, error) {
 	resp, err := o.next.RoundTrip(r)
 	if err != nil || resp.StatusCode != http.StatusOK {
 		return resp, err
@@ -110,5 +122,6 @@ func (o ownListing) RoundTrip(r *http.Request) (*http.Response, error) {
 	if tag := resp.Header.Get(holdings.ServerHeader); !o.roster.Signs(o.server, tag) {
 		return nil, errors.Join(fmt.Errorf("another server answers at its address: %.200q", tag), resp.Body.Close())
 	}
+	o.partial = resp.Header.Get(holdings.PartialHeader) != ""
 	return resp, nil
 }

@@ -29,6 +29,7 @@ const (
 // observed: servers that came or went, and replicas that they lack or have loaded.
 type amendment struct {
 	head     *placement.Snapshot
+	epoch    uint64
 	delta    placement.Delta
 	nextID   placement.ServerID
 	segments map[string]map[string]*placement.Segment // By table, then name.
@@ -42,6 +43,8 @@ type reviewed struct {
 	session  *session
 	suspects []placement.SegmentID
 	up, gone bool
+	// clear says that its record had no orphans, known or possible.
+	clear bool
 }
 
 func (r *Roster) amendLoop(ctx context.Context, l *lead, tasks *sync.WaitGroup) {
@@ -77,6 +80,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 		return nil
 	}
 	*a = newAmendment(head)
+	a.epoch = l.offer.Epoch
 	r.doubtLeavers(l)
 	even := r.amendGrowing(l, a)
 	for s := range l.unsure {
@@ -118,7 +122,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	was, listed := a.head.ServerByName(s.name)
 	is := was
 	ses := s.session
-	c := reviewed{server: s, session: ses}
+	c := reviewed{server: s, session: ses, clear: copies.OrphansOf(was) == copies.NoOrphans}
 	if ses != nil {
 		c.suspects = a.reviewSuspects(ses, was.ID, listed, cold)
 	}
@@ -150,7 +154,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 		}
 	}
 	if ses != nil && (listed || c.up) {
-		is = copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was)))
+		is = copies.InEpoch(copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was))), a.epoch)
 	}
 	if is.Alive != was.Alive || is.Address != was.Address || is.External != was.External || !maps.Equal(is.Attrs, was.Attrs) {
 		a.delta.Servers = append(a.delta.Servers, is)
@@ -247,7 +251,11 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 		if c.up && !ses.verified {
 			ses.verified = true
 			ses.verifiedAt = time.Now()
-			ses.link.Send(holdings.Message{Kind: holdings.Verified})
+			verified := holdings.Message{Kind: holdings.Verified}
+			if c.clear {
+				verified.Text = holdings.NoOrphans
+			}
+			ses.link.Send(verified)
 		}
 		if c.gone && !ses.left {
 			ses.left = true

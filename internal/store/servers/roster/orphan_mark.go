@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
@@ -13,19 +14,19 @@ import (
 //
 //	     a restore            it is compared with its listing
 //	any ───────────▶ unknown ────────────────────────────────▶ some, or none
+//
+// A server that has lost its own record of them never calls its count whole, so the label stays until an operator releases them.
 
 // earlierSettles is how long after its comparison a server of an earlier release has surely counted its orphans in a beat.
 const earlierSettles = 3 * holdings.BeatEvery
 
-// openTerm returns the first delta of a term. In an epoch's first term, nothing is known of any server's orphans.
+// openTerm returns the first delta of a term. It doubts each record that is of an earlier epoch.
+// That need not be the epoch's first term, which an earlier release may have led.
 func openTerm(head *placement.Snapshot, epoch uint64) *placement.Delta {
 	delta := new(placement.Delta)
-	if epoch == 0 || head.Version() != epoch {
-		return delta
-	}
 	for s := range head.Servers() {
-		if !s.External {
-			delta.Servers = append(delta.Servers, copies.WithOrphans(s, copies.UnknownOrphans))
+		if is := copies.InEpoch(s, epoch); !maps.Equal(is.Attrs, s.Attrs) {
+			delta.Servers = append(delta.Servers, is)
 		}
 	}
 	return delta
@@ -43,7 +44,7 @@ func (l *link) noteBeat(m holdings.Message) {
 func (ses *session) orphansNow(was copies.Orphans) copies.Orphans {
 	// A server learns which copies are orphans only as it is told that it is verified.
 	counted := ses.link.verifiedIn.Load() == ses.term ||
-		ses.link.peer.Earlier && ses.verified && time.Since(ses.verifiedAt) > earlierSettles
+		!ses.link.peer.Accounts && ses.verified && time.Since(ses.verifiedAt) > earlierSettles
 	switch {
 	case !counted && was == copies.UnknownOrphans:
 		return was

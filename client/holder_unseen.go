@@ -1,0 +1,54 @@
+package client
+
+import "github.com/tidemark/tidemark/internal/protocol/holdings"
+
+// An orphan counts until a version shows it or an operator releases it. That the
+// server cannot see it proves nothing: a volume may be away, or a record lost.
+
+// unseen returns the ids that a storage may have, though it does not count them as held.
+// Only a store that has been restored can have forgotten them.
+func (h *Holder) unseen() []uint64 {
+	if s, ok := h.cfg.Storage.(interface{ Unvouched() []uint64 }); ok && h.session.offer.Epoch != 0 {
+		return s.Unvouched()
+	}
+	return nil
+}
+
+// claim takes for orphans those of ids that it knows nothing of, in case they are found.
+func (l *ledger) claim(ids []uint64) {
+	for _, id := range ids {
+		_, loading := l.loading[id]
+		_, unloading := l.unloading[id]
+		if l.state(id) == "" && !loading && !unloading {
+			l.claimed[id] = struct{}{}
+		}
+	}
+}
+
+// missingOrphans counts the orphans that the storage lacks for now.
+func (l *ledger) missingOrphans() (n int) {
+	for id := range l.claimed {
+		if l.state(id) == "" {
+			n++
+		}
+	}
+	return n
+}
+
+// compareRecords takes what the store's record says of this server's orphans.
+func (h *Holder) compareRecords(verified holdings.Message) {
+	if verified.Text == holdings.NoOrphans {
+		h.trustRecord()
+	} else if h.state.Blank {
+		h.cfg.Logger.Warn("this folder is new, and the server may have kept orphans before; to drain or retire it without force, release them",
+			"request", "DELETE "+HoldingsPath+"/orphans")
+	}
+}
+
+// trustRecord notes that the holder's own record of its orphans is whole.
+func (h *Holder) trustRecord() {
+	if next := h.state; next.Blank {
+		next.Blank, next.Seen = false, h.seen
+		h.save(next)
+	}
+}
