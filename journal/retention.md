@@ -27,5 +27,5 @@ The first three rows were checked by taking the guard out and running the test.
 ## The price
 
 A table that gets no new data keeps its last period for ever. Someone who must delete by a date has to drop such a table by hand.
-That mistake can be put right later, and the opposite one cannot. Likewise the last period before a long pause stays until the operator
-says that it was one, since [misdated data looks the same](bugs/retention-drops-live-data-when-clocks-are-ahead.md).
+That mistake can be put right later, and the opposite one cannot. A clock that is ahead still does harm if both clocks are, and the table
+also has data dated that far ahead.

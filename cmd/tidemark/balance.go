@@ -37,7 +37,7 @@ func newBalanceCommand() *cobra.Command {
 	flags.IntVar(&o.MaxDown, "max-down", 0, "change nothing while more servers than this are down together (default: a tenth, and at least 1)")
 	flags.IntVar(&o.MaxLoading, "max-loading", o.MaxLoading, "give a server no more replicas while it is loading this many")
 	flags.DurationVar(&o.LoadTimeout, "load-timeout", o.LoadTimeout, "how long a server may finish none of its loads before they go elsewhere")
-	flags.BoolVar(&o.Force, "force", false, "let retention drop over 10% and over 1,000 segments of a table, and count across a leap in its dates")
+	flags.BoolVar(&o.Force, "force", false, "let retention drop over 10% and over 1,000 segments of a table")
 	return clientCommand(cmd, netx.Node, untimed, func(ctx context.Context, s *session, _ []string) error {
 		switch {
 		case o.Watch && (o.DryRun || o.Force):

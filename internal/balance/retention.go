@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/placement"
-	"github.com/tidemark/tidemark/plan"
 )
 
 // expiry is what the last look at a table's retention found.
@@ -38,10 +37,8 @@ func (p *Planner) HasRetention() bool {
 }
 
 // Expire queues the segments that are past their table's retention period. Without
-// force, it leaves a table alone that would shrink sharply, and keeps what only a leap in the dates makes old.
+// force, it leaves a table alone that would shrink sharply.
 func (p *Planner) Expire(now time.Time, force bool) {
-	runs := runsAt(now)
-	aged := func(t *placement.Table, s *placement.Segment) bool { return force || runs(t).Outlast(s) }
 	for snapshot := range p.snapshot.Tables() {
 		t := p.tables[snapshot.Name()]
 		if t.Retention == 0 {
@@ -54,18 +51,11 @@ func (p *Planner) Expire(now time.Time, force bool) {
 			if of != t.now {
 				cutoff, of = retention.Cutoff(t.now, t.Retention, now), t.now
 			}
-			return !retention.EndedBy(s, cutoff) || retention.AwaitsHistory(p.snapshot, t.now.Name(), s, now, aged)
+			return !retention.EndedBy(s, cutoff) || retention.AwaitsHistory(p.snapshot, t.now.Name(), s, now)
 		}
 		var names []string
-		var doubted int
-		var example placement.Segment
 		for s := range t.now.Select(placement.Filter{Start: retention.Earliest, End: t.expiry.cutoff}) {
-			switch {
-			case !retention.EndedBy(&s, t.expiry.cutoff) || t.expiry.needed(&s):
-			case !aged(t.now, &s):
-				doubted++
-				example = s
-			default:
+			if retention.EndedBy(&s, t.expiry.cutoff) && !t.expiry.needed(&s) {
 				t.expiry.segments[s.ID] = true
 				names = append(names, s.Name)
 			}
@@ -73,11 +63,6 @@ func (p *Planner) Expire(now time.Time, force bool) {
 		if !force && shrinksSharply(t.now, len(names)) {
 			t.expiry = expiry{held: fmt.Sprintf("retention would drop %d of its %d segments; if that is meant, run once with --force", len(names), t.now.Len())}
 			continue
-		}
-		if doubted > 0 {
-			from, to := runs(t.now).LeapAfter(&example)
-			t.expiry.held = fmt.Sprintf("retention keeps %d segments, such as %q, since the table's dates leap from %s to %s; if the later dates are right, run once with --force",
-				doubted, example.Name, from.Format(time.RFC3339), to.Format(time.RFC3339))
 		}
 		for _, name := range names {
 			p.worklist.push(ref{t.now.Name(), name}, freeing)
@@ -88,18 +73,6 @@ func (p *Planner) Expire(now time.Time, force bool) {
 				break
 			}
 		}
-	}
-}
-
-// runsAt returns a function that reads each table's runs once, when they are first needed.
-func runsAt(now time.Time) func(*placement.Table) retention.Runs {
-	read := map[string]retention.Runs{}
-	return func(t *placement.Table) retention.Runs {
-		if _, done := read[t.Name()]; !done {
-			targets, _ := plan.ReadTargets(t.Settings()) // With an error, nothing of it is due.
-			read[t.Name()] = retention.RunsOf(t, targets.Retention, now)
-		}
-		return read[t.Name()]
 	}
 }
 

@@ -38,9 +38,8 @@ func TestRetentionDropsOnlyWhatIsSurelyOld(t *testing.T) {
 	usual := []placement.Segment{
 		during("old", ago(31), ago(30)), during("straddles", ago(31), ago(30)+1), during("new", ago(1), ago(0)),
 		during("endless", ago(90), placement.NoEnd), during("timeless", placement.NoStart, placement.NoEnd),
-		during("w1", ago(24), ago(18)), during("w2", ago(12), ago(6)),
 	}
-	const kept = "[endless new straddles timeless w1 w2]"
+	const kept = "[endless new straddles timeless]"
 	for _, c := range []struct {
 		name     string
 		now      time.Time
@@ -50,8 +49,8 @@ func TestRetentionDropsOnlyWhatIsSurelyOld(t *testing.T) {
 	}{
 		{"a right clock", today, usual, kept, false},
 		{"a clock ten years ahead", today.AddDate(10, 0, 0), usual, kept, false},
-		{"a clock in 1970", time.Unix(5, 0), usual, "[endless new old straddles timeless w1 w2]", false},
-		{"ingestion has stopped", today, []placement.Segment{during("a", ago(200), ago(150)), during("b", ago(150), ago(99))}, "[b]", false},
+		{"a clock in 1970", time.Unix(5, 0), usual, "[endless new old straddles timeless]", false},
+		{"ingestion has stopped", today, []placement.Segment{during("a", ago(200), ago(199)), during("b", ago(100), ago(99))}, "[b]", false},
 		{"data dated ahead", today, []placement.Segment{usual[2], during("z", ago(-900), ago(-901))}, "[new z]", false},
 		{"microseconds", today, []placement.Segment{usual[2], during("us", ago(1)*1000, ago(0)*1000)}, "[new us]", false},
 		{"seconds", today, []placement.Segment{usual[2], during("s", ago(1)/1000, ago(0)/1000)}, "[new s]", true},
@@ -65,9 +64,9 @@ func TestRetentionDropsOnlyWhatIsSurelyOld(t *testing.T) {
 }
 
 func TestRetentionNeedsForceToShrinkATableSharply(t *testing.T) {
-	segments := []placement.Segment{during("new", ago(40), ago(0))}
+	segments := []placement.Segment{during("new", ago(1), ago(0))}
 	for i := range 1001 {
-		segments = append(segments, during(fmt.Sprint(i), ago(80), ago(40)))
+		segments = append(segments, during(fmt.Sprint(i), ago(50), ago(49)))
 	}
 	if left, problems := expire(t, today, false, slices.Clone(segments)...); len(left) != 1002 || problems == "" {
 		t.Errorf("%d are left, and it says %q", len(left), problems)
@@ -96,7 +95,7 @@ func TestAQueuedDropLapsesIfTheSegmentOrThePeriodChanges(t *testing.T) {
 		"unlimited": func(w *world, _ placement.Segment) { w.set("t", "") },
 	} {
 		w, p := newWorld(t, ""), newPlanner()
-		w.put("t", during("old", ago(80), ago(40)), during("new", ago(40), ago(0)))
+		w.put("t", during("old", ago(50), ago(49)), during("new", ago(1), ago(0)))
 		w.set("t", "retention=30d")
 		p.Observe(w.head, 0)
 		p.Expire(today, false)

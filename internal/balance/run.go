@@ -30,7 +30,7 @@ type Options struct {
 	Watch bool
 	// DryRun returns the plan, and changes nothing.
 	DryRun bool
-	// Force lets retention shrink a table sharply, and count across a leap in its dates.
+	// Force lets retention shrink a table sharply.
 	Force bool
 }
 

@@ -19,8 +19,8 @@ const Earliest int64 = 315_532_800_000
 func EndedBy(s *placement.Segment, cutoff int64) bool { return Earliest < s.End && s.End <= cutoff }
 
 // AwaitsHistory reports whether s is in the live half of a hybrid table whose history
-// has not taken over its rows. aged, unless nil, must agree before they count as too old for a history.
-func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segment, now time.Time, aged func(history *placement.Table, s *placement.Segment) bool) bool {
+// has not taken over its rows.
+func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segment, now time.Time) bool {
 	for _, name := range snapshot.TablesSetTo(plan.SettingLiveTable, table) {
 		settings := snapshot.Table(name).Settings()
 		history := snapshot.Table(settings[plan.SettingHistoryTable])
@@ -30,10 +30,7 @@ func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segm
 		}
 		// A period that the history skipped may yet be built from these rows, unless
 		// the history would not keep it either.
-		if hasTakenOver(snapshot, history, snapshot.Table(table), s) {
-			continue
-		}
-		if !isPastRetention(history, s, now) || aged != nil && !aged(history, s) {
+		if !hasTakenOver(snapshot, history, snapshot.Table(table), s) && !isPastRetention(history, s, now) {
 			return true
 		}
 	}
@@ -70,7 +67,7 @@ func isPastRetention(t *placement.Table, s *placement.Segment, now time.Time) bo
 }
 
 // Cutoff runs a period back from a table's newest data, and not from the clock. A clock
-// that is years ahead then does no harm, unless some data is dated ahead too: see [Runs].
+// that is years ahead then does no harm, unless some data is dated ahead too.
 func Cutoff(t *placement.Table, period time.Duration, now time.Time) int64 {
 	return newestTime(t, now.UnixMilli()) - period.Milliseconds()
 }

@@ -1,18 +1,29 @@
-# Retention dropped live data when the clocks and some data were ahead
+# Retention drops live data when the clocks and some data are ahead
+
+**Open.** A fix was tried and undone. `TestRetentionKeepsLiveDataWhenClocksAndSomeDataAreAhead` is expected to fail.
 
 **Found by** the project's own earlier runs.
 
-**How it showed.** The balancer's and a member's clocks were a year ahead, and one segment was dated 100 days ahead. Retention counted 30 days back from that segment, and dropped today's data.
+**How it shows.** The balancer's and a member's clocks are a year ahead, and one segment is dated 100 days ahead. Retention counts 30 days back from that segment, and drops today's data.
 
-**Cause.** Only the clock kept a misdated segment from counting as the newest. The bug was long thought to have no fix, since "one segment is misdated" and "ingestion
-paused for 100 days" give the same table. But both can be held.
+**Cause.** Only the clock keeps a misdated segment from counting as the newest. "One segment is misdated" and "ingestion paused for 100 days" give the same table.
 
-**Fix.** A segment is dropped only if its table's dates go on for a whole period after it with no leap. A date is a start or an end. A leap is a step from one date to the next
-that is over a tenth of the period, and over twice the table's usual step. The usual step is the fourth longest, or the median in a table with under seven.
-So the data before a leap expires as if nothing came after it, whatever any clock says. The balancer names the leap, and `tidemark balance --force` says that it was a pause.
-The same holds where a live half gives up a day because its history would not keep it either.
+**Tried: hold both.** A segment was dropped only if its table's starts and ends went on for a whole period after it with no leap. A leap was a step from one date to the next
+of over a tenth of the period, and over twice the table's fourth longest step. The balancer named the leap, and `tidemark balance --force` said that it was a pause.
 
-**Tests.** `TestRetentionKeepsLiveDataWhenClocksAndSomeDataAreAhead`, `TestDataBeyondALeapMakesNothingBeforeItDue`, `TestALeapInAHistoryGivesUpNoLiveDayThatItLacks`, and for the other side `TestATablesUsualStepsAreNoLeaps`.
+**Why it was undone.** An independent, model-run test found that it harmed tables whose clocks and dates were all right.
+
+| Table | What happened | Why |
+| --- | --- | --- |
+| Data only in weekday working hours, `retention=7d` | It stopped expiring: 3,600 of 4,200 segments were overdue after seven weeks. One `--force` helped only until the next weekend. | A table that expires holds one or two weekends, so they never became usual. By the time that it held four, the guard for a mistyped period stopped it. |
+| Hourly segments with no gap, and one week merged | The 30 days before that week stayed for good. | A segment's own length counted as a leap. It had to, since one wrong end looks the same. |
+| 100 days with two short pauses, and `9d` typed for `90d` | 73 segments were dropped with no `--force`. | The segments that a leap held back were not counted as due, so the guard for a mistyped period let the rest go. |
+
+The last had a one-line fix. The first two come from the rule itself: a table's remaining dates do not say what is usual for it. The bug needs two wrong clocks and misdated data together,
+and these needed no fault, so the bug is the lesser harm.
+
+**Tests that a later fix must pass.** `TestATableWithUnevenDatesExpiresOnTime` and `TestPausesInIngestionDoNotDisarmTheGuardForAMistypedPeriod`, which both fail under the leap rule.
+`TestRetentionNeedsForceToDropOverATenthAndOverAThousand` holds the other guard, which no test had held alone.
 
 **Weighed, and not built.**
 
@@ -22,9 +33,3 @@ The same holds where a live half gives up a day because its history would not ke
 | Count from the second newest segment | A writer with a wrong date makes more than one. |
 | Count only the time that segments cover | A table with one day a week keeps seven periods, and one wrong end covers a year. |
 | Leave the leap out of the count, and add up both sides | A writer that goes on misdating beside a sound one ages the live data twice as fast, and then all of it. |
-
-**Cost.** After a long pause in ingestion, the last period before it stays, and is reported, until one run with `--force`. Data that is dated far in the past stays likewise.
-When a table has something due, the balancer reads all of its dates, at most once a minute.
-
-**What remains.** With both clocks ahead, dates that run ahead in the table's usual steps are time passing, for all that anyone can see. Four or more leaps of like size make such steps usual.
-A step of under a tenth of the period makes data due that much early.

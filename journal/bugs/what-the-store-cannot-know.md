@@ -5,6 +5,7 @@ expected to fail its promise, and that fails CI if the bug goes.
 
 | Bug | The two cases | What would tell them apart | Test |
 | --- | --- | --- | --- |
+| [Retention drops live data](retention-drops-live-data-when-clocks-are-ahead.md) | Both clocks are a year ahead and one segment is misdated. Or a year has passed, and that segment is the newest. | A clock that can be trusted. A limit on how fast the cutoff moves would only slow the loss, and would keep data past its period after any long stop. | `TestRetentionKeepsLiveDataWhenClocksAndSomeDataAreAhead` |
 | A key gets a complete, empty answer | The table's function is not its producer's. Or the key has no rows. | A sample key with each segment, or a look at the rows. The store sees neither, and either is a new duty for every writer. | `TestAKeyFindsItsRowsWhateverFunctionTheirProducerUsed` |
 | [A refused change commits](open-outcomes.md#what-cannot-be-fixed) | An old attempt arrives late. Or the writer has mended the cause, and sends the same bytes. | Numbered attempts, which the Go client sends. | `TestARefusedChangeIsNotCommittedByAnAttemptWithNoNumber` |
 | [A late row is unseen](boundary-hides-rows.md) | The history's period lacks a live segment's rows. Or the stream is only behind the batch, which has them: reading both would count them twice, and refusing the segment would stop a sound stream. A row that enters a growing segment passes through no change that could be refused. | The writer, by pushing the period again. | `TestAHybridTableReadsALateRowBelowItsBoundary` |

@@ -151,7 +151,7 @@ func TestAWriterWhoGetsInFirstIsNeverOverwritten(t *testing.T) {
 			}
 			forward.ServeHTTP(w, r)
 		}))
-		s.does(c.want, "--stores", proxy.URL, "--force") // The dates leap from old to new.
+		s.does(c.want, "--stores", proxy.URL)
 		proxy.Close()
 		clustertest.Apply(t, s.Cluster, client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: "r"}})
 	}

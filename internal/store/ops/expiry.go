@@ -23,7 +23,7 @@ func (d *Draft) checkExpiries(head *placement.Snapshot) error {
 			case !s.existed || s.exists:
 			case !retention.EndedBy(&s.before, cutoff):
 				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is not past its table's retention", s.before.Name))
-			case retention.AwaitsHistory(head, name, &s.before, now, nil):
+			case retention.AwaitsHistory(head, name, &s.before, now):
 				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is in the live half of a hybrid table whose history has not taken over its time", s.before.Name))
 			}
 		}
