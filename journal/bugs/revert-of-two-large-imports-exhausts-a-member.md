@@ -7,10 +7,10 @@
 **Cause.** A revert streams a switch only if no other version of its range changes the same data. Any other switch it lists, at about a kilobyte a segment. A switch
 takes a few bytes of the log, so the log's limit did not bound that.
 
-**Fix.** Before it lists anything, a revert counts the segments of such switches, and stops counting past 1,000,000. It is then refused as `too_large`, with nothing changed,
-and names the way round: export the earlier version, and import that with `--prune`.
+**Fix.** Before it lists anything, a revert counts the distinct names in such switches, and stops counting past 1,000,000. It is then refused as `too_large`, with nothing changed,
+and names the way round: import the earlier version of [those tables alone](advice-for-a-refused-revert-drops-later-changes.md), with `--prune`.
 
-**Test.** `TestARevertOfSwitchesThatItCannotHoldIsRefused`, with a limit of 200. The case was not run again at full size.
+**Test.** `TestARevertOfSwitchesThatItCannotHoldIsRefused`, with a limit of 100. The case was not run again at full size.
 
 **Not built.** Streaming from the first generation to the last would make it fit. But what is kept whole is judged version by version, and that needs the ties between all their segments.
 

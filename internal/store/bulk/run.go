@@ -1,7 +1,11 @@
 package bulk
 
 import (
+	"cmp"
+	"fmt"
+	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
@@ -73,25 +77,38 @@ func readRunWithin(entries []logentry.Entry, limit int) (*run, error) {
 // checkListed refuses a run whose switches, now that the lone ones are out, change too many segments.
 // The other versions need no limit, since their segments are in the log's own bytes.
 func checkListed(entries []logentry.Entry, limit int) error {
-	listed := 0
+	var switches []placement.Switch
 	for _, e := range entries {
 		if e.Switches == nil {
 			continue
 		}
-		switches, err := e.Switches()
+		more, err := e.Switches()
 		if err != nil {
 			return err
 		}
-		for _, w := range switches {
-			for range w.Edits() {
-				if listed++; listed > limit {
-					return refusal.New(refusal.TooLarge, "version %d is a large import or revert of table %q, and other versions in the range change the same data: "+
-						"a revert can undo at most %d such segments, so use `export --at %d`, and `import --prune` that file", e.Version, w.Table, limit, entries[0].Version-1)
-				}
+		switches = append(switches, more...)
+	}
+	listed := map[history.Ref]bool{} // A name is held once, however many switches change it.
+	for _, w := range switches {
+		for before, after := range w.Edits() {
+			listed[history.Ref{Table: w.Table, Name: cmp.Or(before, after).Name}] = true
+			if len(listed) > limit {
+				return tooManyListed(switches, entries[0].Version-1, limit)
 			}
 		}
 	}
 	return nil
+}
+
+// tooManyListed advises reads of single tables, since a whole export would take every table back.
+func tooManyListed(switches []placement.Switch, version uint64, limit int) error {
+	reads := map[string]bool{}
+	for _, w := range switches {
+		reads[fmt.Sprintf("/v1/placement?table=%s&version=%d", url.QueryEscape(w.Table), version)] = true
+	}
+	return refusal.New(refusal.TooLarge, "the range has large imports or reverts whose data its other versions change too, and a revert can undo at most %d such segments. "+
+		"To take their tables back, read %s with the header `Prefer: export` into one file, and `import --prune` it. "+
+		"That also undoes what writers have changed in those tables since, and undoes nothing in any other", limit, strings.Join(sortedKeys(reads), " and "))
 }
 
 // tie joins the segments that a version swapped. The log has effects and not ops, so
