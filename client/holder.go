@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/heat"
+	"github.com/tidemark/tidemark/internal/netx/moved"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
@@ -56,7 +57,7 @@ type Holder struct {
 
 	mu        sync.Mutex
 	peer      holdings.Peer
-	following *http.Client // Reaches the members that replace those in cfg. Nil until the first link.
+	following *http.Client // Reaches the members that replace those in cfg. Every link is dialled with it, or it could not move that link.
 	ledger    *ledger
 	state     holderState
 	links     map[*holderLink]struct{}
@@ -126,6 +127,7 @@ func (cfg *HolderConfig) validate() error {
 func (h *Holder) Run(ctx context.Context) {
 	defer h.saveLast()
 	defer h.tasks.Wait()
+	h.following = moved.FollowOnceLinked(ctx, h.cfg.HTTP, h.cfg.Identity, h.cfg.Stores, h.cfg.Logger)
 	for _, store := range h.cfg.Stores {
 		h.tasks.Go(func() { h.keepLink(ctx, func() string { return store }) })
 	}

@@ -1,14 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
-	"github.com/tidemark/tidemark/internal/netx/moved"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
@@ -101,7 +99,7 @@ func (h *Holder) awaitHint(ctx context.Context) {
 
 func (h *Holder) useLink(ctx context.Context, url string) error {
 	h.mu.Lock()
-	peer, suspended, hc := h.peer, h.suspended != nil, cmp.Or(h.following, h.cfg.HTTP)
+	peer, suspended, hc := h.peer, h.suspended != nil, h.following
 	h.mu.Unlock()
 	if suspended {
 		return errSuspended
@@ -120,9 +118,6 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 		}
 		h.mu.Unlock()
 		return err
-	}
-	if h.following == nil { // Until some member answers, none could name the others.
-		h.following = moved.Follow(ctx, h.cfg.HTTP, h.cfg.Identity, h.cfg.Stores, h.cfg.Logger)
 	}
 	l := &holderLink{Conn: conn, url: url}
 	h.links[l] = struct{}{}

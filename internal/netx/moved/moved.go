@@ -28,15 +28,33 @@ var retry = backoff.Policy{First: 100 * time.Millisecond, Longest: 2 * time.Seco
 
 // Follow returns a client like c for the members at stores, which follows them until ctx ends.
 func Follow(ctx context.Context, c *http.Client, identity string, stores []string, log *slog.Logger) *http.Client {
+	f := newFollower(ctx, c, identity, stores, log)
+	f.begin()
+	return f.client()
+}
+
+// FollowOnceLinked is [Follow], but asks nothing until the client has upgraded a connection.
+// Many nodes that start during an outage then add no requests to their dials.
+func FollowOnceLinked(ctx context.Context, c *http.Client, identity string, stores []string, log *slog.Logger) *http.Client {
+	return newFollower(ctx, c, identity, stores, log).client()
+}
+
+func newFollower(ctx context.Context, c *http.Client, identity string, stores []string, log *slog.Logger) *follower {
 	f := &follower{direct: c, identity: identity, log: log, successors: map[string]string{}, seen: map[string]bool{}, routes: map[string]*route{}}
 	for _, store := range stores {
 		store = strings.TrimSuffix(store, "/")
 		f.given = append(f.given, store)
 		f.routes[store] = newRoute("")
 	}
-	go f.run(ctx)
-	go f.keepStandIns(ctx)
-	following := *c
+	f.begin = sync.OnceFunc(func() {
+		go f.run(ctx)
+		go f.keepStandIns(ctx)
+	})
+	return f
+}
+
+func (f *follower) client() *http.Client {
+	following := *f.direct
 	following.Transport = f
 	return &following
 }
@@ -46,6 +64,7 @@ type follower struct {
 	identity string
 	log      *slog.Logger
 	given    []string
+	begin    func() // Starts the asking, once.
 
 	// These are run's.
 	first, current []string
@@ -82,6 +101,7 @@ func (f *follower) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if conn, upgraded := resp.Body.(io.ReadWriteCloser); upgraded && route != nil {
 		resp.Body = route.adopt(conn)
+		f.begin()
 	}
 	return resp, nil
 }
