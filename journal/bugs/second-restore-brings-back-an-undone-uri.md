@@ -7,7 +7,7 @@
 **Cause.** A router's trail runs on through a restore. It was read whole or not at all, and whole if neither added up.
 
 **Fix.** A restore may have undone the end of any epoch but the last, and no router knows how much. Epochs are told apart by the leap in versions. For a table that does not add up,
-the restore tries each point at which earlier epochs may have been cut short, up to 128 ways, and takes the one that gives the router's digest.
+the restore tries each point at which earlier epochs may have been cut short, up to 128 ways from each end, and takes the one that gives the router's digest.
 If none does, no step of an earlier epoch replaces a source that the backup has. The report's advice, to put again what was changed since the backup, is then enough.
 
 **Not chosen.** Trying only the last epoch's steps. That misses a first restore from a newer backup.

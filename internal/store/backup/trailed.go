@@ -109,13 +109,30 @@ func (t *trailed) everListed(id placement.SegmentID) bool {
 	return slices.ContainsFunc(t.byID[id], func(o trailedOrigin) bool { return !o.staged })
 }
 
-// maxUndoings bounds the search for what restores undid in one table. Each try reads the whole table.
+// maxUndoings bounds the search for what restores undid in one table, from each end. Each try reads the whole table.
 const maxUndoings = 128
 
 // undoings returns what restores may have undone, given the versions at which to cut an epoch short makes a difference.
 func (t *trailed) undoings(cuts []uint64) [][]span {
+	ways := cutShort(t.earlier, cuts)
+	if len(ways) == maxUndoings {
+		// A restore from a recent backup cuts near an epoch's end.
+		epochs, cuts := slices.Clone(t.earlier), slices.Clone(cuts)
+		slices.Reverse(epochs)
+		slices.Reverse(cuts)
+		ways = append(ways, cutShort(epochs, cuts)[1:]...)
+	}
+	// The commonest restores are tried whatever the bound: those that went back to this same backup.
+	if len(t.earlier) > 0 {
+		ways = append(ways, t.earlier)
+	}
+	return append(ways, []span{t.span})
+}
+
+// cutShort returns the first [maxUndoings] ways to cut epochs short, in the order given. The first cuts none.
+func cutShort(epochs []span, cuts []uint64) [][]span {
 	ways := [][]span{nil}
-	for _, epoch := range t.earlier {
+	for _, epoch := range epochs {
 		before := ways
 		for _, cut := range cuts {
 			for _, way := range before {
@@ -125,9 +142,5 @@ func (t *trailed) undoings(cuts []uint64) [][]span {
 			}
 		}
 	}
-	// The commonest restores are tried whatever the bound: those that went back to this same backup.
-	if len(t.earlier) > 0 {
-		ways = append(ways, t.earlier)
-	}
-	return append(ways, []span{t.span})
+	return ways
 }
