@@ -50,7 +50,7 @@ func addEpochFlags(cmd *cobra.Command) *epochFlags {
 	cmd.Flags().StringSliceVar(&f.Routers, "routers", nil, "URLs of routers to compare with and roll forward from")
 	cmd.Flags().StringSliceVar(&f.Servers, "servers", nil, "URLs of servers to compare with, beside those in the placement")
 	cmd.Flags().BoolVar(&f.NoRollForward, "no-roll-forward", false, "undo later changes even though a router still has them")
-	cmd.Flags().BoolVar(&f.Overrule, "overrule", false, "where a reboot or a moved folder hides whether the store has served since, go by the machines' dates; also accept a date before the backup's")
+	cmd.Flags().BoolVar(&f.Overrule, "overrule", false, "where a reboot or a moved folder hides whether the store has served since, go by the machines' dates; also accept a date before the backup's, and go on without a member's report, or a router's status or trail")
 	cmd.Flags().BoolVar(&f.DryRun, "dry-run", false, "compare and report, but change nothing")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the whole report as JSON")
 	return f

@@ -7,13 +7,14 @@
 **Cause.** [The earlier fix](restore-without-a-certificate-passes-over-routers.md) listed the failures that mean "up", and a TLS alert was not on the list. The check of members lists those that mean "down", which is the safe way round.
 
 **Fix.** One rule, `netx.Silent`, serves both: a node is down only if nothing takes the connection or time runs out. Any other failure of a router or a member stops the command, unless the node says that it is of another store.
-A router that has given its status must also give any placement or trail that is asked of it.
+A router that has given its status must also give any placement that is asked of it, and any trail [that a table needs](restore-cannot-roll-forward-past-an-unreadable-trail.md).
 
 **Tried first.** Stopping also for the addresses at which routers reach members. The lab's restore was then refused: its routers go through a proxy, which hangs up when its member is stopped, as a load balancer does.
 Such an address is named in the report. A certificate that members reject is rejected by that router too.
+`TestARestoreIsRefusedBesideAMemberThatOnlyRoutersKnowAndThatTurnsItAway` is expected to fail, for a member that alone turns the command away.
 
 **Not chosen.** Stopping for a server. Its address need not speak HTTP, it keeps what it holds, and the store asks it again later. It is named.
 
 **Test.** `TestARestorePassesOverOnlyARouterThatIsSilentOrOfAnotherStore`, in `internal/store/backup`.
 
-**Cost.** A router behind a proxy that answers for it, or one that serves no `/v1/status`, takes `--overrule`.
+**Cost.** A router [behind a proxy that answers for it](restore-is-refused-for-a-dead-router-behind-a-proxy.md), or one of an earlier release that serves no `/v1/status`, takes `--overrule`.

@@ -10,6 +10,8 @@ const (
 	CheckpointPath = "/feed/checkpoint"
 	// SavedPath, on a follower, gives the checkpoint on its disk. It is for a restore.
 	SavedPath = "/feed/saved"
+	// StatusPath, on a follower, gives its name, its store and its feed's figures. It is for a restore.
+	StatusPath = "/feed/status"
 	// EditionHeader, in a request, gives the latest edition that the caller reads.
 	EditionHeader = "Tidemark-Edition"
 	// TableParam is a query parameter, repeated for each table.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -133,11 +132,11 @@ func (f *originFinder) search(bare *placement.Snapshot, table string, t *trailed
 
 // restore returns a router's placement with its origins, and names the tables in which those do not add up. While any
 // does not, it reads one more router's trail. What is not shown to be of the same history counts only where it adds up.
-func (f *originFinder) restore(ctx context.Context, c *http.Client, bare *placement.Snapshot, routers []nodeStatus) (_ *placement.Snapshot, inexact []string, _ error) {
+func (f *originFinder) restore(ctx context.Context, trails trails, bare *placement.Snapshot, routers []nodeStatus) (_ *placement.Snapshot, inexact []string) {
 	first := choice{trailed: f.trailed}
 	restored, inexact := f.read(bare, func(string) choice { return first })
 	if len(inexact) == 0 {
-		return restored, nil, nil
+		return restored, nil
 	}
 	chosen := map[string]choice{}
 	try := func(t *trailed) {
@@ -152,14 +151,8 @@ func (f *originFinder) restore(ctx context.Context, c *http.Client, bare *placem
 		if len(inexact) == 0 {
 			break
 		}
-		passed, err := fetchDigests(ctx, c, router.Identity, router, all.last)
-		if err != nil {
-			return nil, nil, err
-		}
-		steps, err := fetchOrigins(ctx, c, router.Identity, router, all.span)
-		if err != nil {
-			return nil, nil, err
-		}
+		passed := trails.digests(ctx, router, all.last)
+		steps := trails.origins(ctx, router, all.span)
 		if own := f.trailed.with(steps, f.passed.join(passed)); own != f.trailed {
 			f.trailed = own
 			try(own)
@@ -172,13 +165,12 @@ func (f *originFinder) restore(ctx context.Context, c *http.Client, bare *placem
 	for _, table := range inexact {
 		chosen[table] = f.safest()
 	}
-	restored, inexact = f.read(bare, func(table string) choice {
+	return f.read(bare, func(table string) choice {
 		if c, searched := chosen[table]; searched {
 			return c
 		}
 		return first
 	})
-	return restored, inexact, nil
 }
 
 // noteInexact records what a repeat of the command needs, to tell whether a newer backup has better origins for some tables.

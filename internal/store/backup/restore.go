@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +23,7 @@ type Options struct {
 	NoRollForward bool
 	// PreferRouter rolls forward even to another history than the one that a disk committed.
 	PreferRouter bool
-	// Overrule is for [consensus.Offline.Overrule].
+	// Overrule is for [consensus.Offline.Overrule]. It also goes on without a router's status or trail.
 	Overrule bool
 	// DryRun compares and reports, and writes nothing. If the store is not idle, the report comes with the refusal.
 	DryRun bool
@@ -80,8 +79,8 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	}
 	if len(refused) > 0 && !o.NoRollForward && !o.Overrule {
 		url := slices.Min(slices.Collect(maps.Keys(refused)))
-		return nil, fmt.Errorf("the router at %s is up and may have later changes, but cannot be asked: %s. Under TLS, give a member's own --tls-dir, "+
-			"with a certificate that is still valid. Otherwise try again, or stop that router. If it is gone and something else has its address, give --overrule", url, refused[url])
+		return nil, fmt.Errorf("the router at %s may be up and have later changes, but cannot be asked: %s. Under TLS, give a member's own --tls-dir, "+
+			"with a certificate that is still valid. Otherwise try again, or stop that router. If it is gone and something else has its address, such as a proxy, give --overrule", url, refused[url])
 	}
 	if err := from.keepRolledForward(ctx, at, routers, o); err != nil {
 		return nil, err
@@ -100,11 +99,12 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	}
 	servers := slices.Concat(o.Servers, addresses(o.Network, snapshot))
 	var origins *originFinder
+	trails := trails{client: c, unread: map[string]error{}}
 	if seen.newest != nil {
 		servers = append(servers, addresses(o.Network, seen.newest)...)
 		if !o.NoRollForward {
 			var err error
-			if origins, at.Source, err = seen.take(ctx, c, &from, routers, o); err != nil {
+			if origins, at.Source, err = seen.take(ctx, trails, &from, routers, o); err != nil {
 				return nil, err
 			}
 			snapshot, r.Newer.Taken = seen.newest, true
@@ -118,10 +118,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	snapshot = snapshot.WithoutStaged() // No job outlives a restore.
 	if origins != nil {
 		bare := snapshot
-		var err error
-		if snapshot, r.Inexact, err = origins.restore(ctx, c, bare, routers); err != nil {
-			return nil, err
-		}
+		snapshot, r.Inexact = origins.restore(ctx, trails, bare, routers)
 		origins.noteInexact(&at.Source.SeedDetail, bare, r.Inexact)
 		r.Sourceless = origins.unknownIn(snapshot, r.Inexact)
 		if len(r.Inexact) == 0 {
@@ -130,6 +127,12 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err // Or every node would pass for unreachable.
+	}
+	if len(trails.unread) > 0 && len(r.Inexact) > 0 && !o.Overrule {
+		return nil, trails.explain(fmt.Errorf("some content or uri in table %q was not found. To take the router's placement without it, give --overrule", r.Inexact[0]))
+	}
+	for url, err := range trails.unread {
+		r.Unasked[url] = fmt.Sprintf("it did not hand over its trail: %v", err)
 	}
 	if o.Now == nil {
 		o.Now = time.Now
@@ -157,13 +160,11 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 const seedDigests = 4096
 
 // take readies the roll forward from a base to the newest placement, or refuses it.
-func (v routersView) take(ctx context.Context, c *http.Client, from *base, routers []nodeStatus, o Options) (_ *originFinder, source consensus.SeedSource, err error) {
-	if v.passed, err = fetchDigests(ctx, c, from.Identity, v.router, v.at.Version); err != nil {
-		return nil, source, err
-	}
+func (v routersView) take(ctx context.Context, trails trails, from *base, routers []nodeStatus, o Options) (_ *originFinder, source consensus.SeedSource, _ error) {
+	v.passed = trails.digests(ctx, v.router, v.at.Version)
 	v.passed[v.at.Version] = v.newest.Digest()
 	if !o.PreferRouter {
-		if err := v.prove(ctx, c, from.past, routers); err != nil {
+		if err := v.prove(ctx, trails, from.past, routers); err != nil {
 			return nil, source, err
 		}
 	}
@@ -175,26 +176,19 @@ func (v routersView) take(ctx context.Context, c *http.Client, from *base, route
 		after = min(after, met)
 	}
 	since := span{after + 1, v.at.Version}
-	steps, err := fetchOrigins(ctx, c, from.Identity, v.router, since)
-	if err != nil {
-		return nil, source, err
-	}
+	steps := trails.origins(ctx, v.router, since)
 	return newOriginFinder(from.Snapshot, v.newest, from.trailed(since).with(steps, since.last), v.passed), source, nil
 }
 
 // prove is [routersView.checkNoFork] with as many routers' trails as it takes. That of a new router begins too late.
-func (v routersView) prove(ctx context.Context, c *http.Client, past lineage, routers []nodeStatus) error {
+func (v routersView) prove(ctx context.Context, trails trails, past lineage, routers []nodeStatus) error {
 	holder := fmt.Sprintf("router %q", v.router.Name)
 	past.committed = sync.OnceValues(past.committed)
 	for _, router := range routers {
 		if v.checkNoFork(past, holder) == nil {
 			return nil
 		}
-		passed, err := fetchDigests(ctx, c, router.Identity, router, v.at.Version)
-		if err != nil {
-			return err
-		}
-		v.passed.join(passed)
+		v.passed.join(trails.digests(ctx, router, v.at.Version))
 	}
-	return v.checkNoFork(past, holder)
+	return trails.explain(v.checkNoFork(past, holder))
 }

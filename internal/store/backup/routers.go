@@ -57,8 +57,11 @@ type nodeStatus struct {
 // or another store's node at its address, may mean that a node is gone.
 type refusals = map[string]string
 
+// statusGetter is [getStatus] or [getRouterStatus].
+type statusGetter func(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error)
+
 // askAll calls ask for each node that is up and of this store, a few at a time. It reports those that it could not ask.
-func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, urls []string, ask func(nodeStatus) error) (asked int, refused refusals) {
+func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, urls []string, statusOf statusGetter, ask func(nodeStatus) error) (asked int, refused refusals) {
 	for i := range urls {
 		urls[i] = strings.TrimSuffix(urls[i], "/")
 	}
@@ -69,7 +72,7 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 	asking.SetLimit(64)
 	for _, url := range slices.Compact(urls) {
 		asking.Go(func() error {
-			status, err := getStatus(ctx, c, identity, url)
+			status, err := statusOf(ctx, c, identity, url)
 			if err == nil {
 				err = ask(status)
 			}
@@ -77,7 +80,7 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 			defer mu.Unlock()
 			if err != nil {
 				r.Unasked[url] = err.Error()
-				if !netx.Silent(err) && !errors.Is(err, errOtherStore) {
+				if !mayBeGone(err) {
 					refused[url] = err.Error()
 				}
 			} else {
@@ -90,9 +93,33 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 	return asked, refused
 }
 
+func mayBeGone(err error) bool { return netx.Silent(err) || errors.Is(err, errOtherStore) }
+
+var errUnnamed = errors.New("its status names no store")
+
 func getStatus(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error) {
+	return getStatusAt(ctx, c, identity, url, "/v1/status")
+}
+
+// getRouterStatus asks the router's feed, since a program that embeds one need have no status of its own.
+// The feed of an earlier release gives none.
+func getRouterStatus(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error) {
+	status, err := getStatusAt(ctx, c, identity, url, feedwire.StatusPath)
+	if err == nil || mayBeGone(err) {
+		return status, err
+	}
+	earlier := refusedWith(err, http.StatusNotFound)
+	status, err = getStatus(ctx, c, identity, url)
+	if earlier && errors.Is(err, errUnnamed) && status.Version > 0 {
+		status.Identity = identity // Its placement names its store, and is checked before it is taken.
+		return status, nil
+	}
+	return status, err
+}
+
+func getStatusAt(ctx context.Context, c *http.Client, identity, url, path string) (nodeStatus, error) {
 	status := nodeStatus{URL: url}
-	body, err := get(ctx, c, url+"/v1/status", identity)
+	body, err := get(ctx, c, url+path, identity)
 	if err != nil {
 		return status, err
 	}
@@ -100,10 +127,13 @@ func getStatus(ctx context.Context, c *http.Client, identity, url string) (nodeS
 	if err := json.NewDecoder(body).Decode(&status); err != nil {
 		return status, err
 	}
-	if status.Identity != identity {
-		return status, fmt.Errorf("%w %q", errOtherStore, status.Identity)
+	switch status.Identity {
+	case identity:
+		return status, nil
+	case "":
+		return status, errUnnamed
 	}
-	return status, nil
+	return status, fmt.Errorf("%w %q", errOtherStore, status.Identity)
 }
 
 // routersKnownIn returns the routers that a member knew when it last ran.
@@ -120,7 +150,7 @@ func routersKnownIn(dir string) (urls []string) {
 // askRouters returns the routers that answer, and the others that are up.
 func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string, urls []string) (routers []nodeStatus, refused refusals) {
 	var mu sync.Mutex
-	r.RoutersAsked, refused = r.askAll(ctx, c, identity, urls, func(s nodeStatus) error {
+	r.RoutersAsked, refused = r.askAll(ctx, c, identity, urls, getRouterStatus, func(s nodeStatus) error {
 		mu.Lock()
 		defer mu.Unlock()
 		s.Version = max(s.Version, s.Feed.Floor, s.Feed.SavedVersion)
@@ -142,7 +172,7 @@ func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string,
 		}
 	}
 	var serving atomic.Int64
-	_, refused := (&Report{Unasked: map[string]string{}}).askAll(ctx, c, identity, members, func(s nodeStatus) error {
+	_, refused := (&Report{Unasked: map[string]string{}}).askAll(ctx, c, identity, members, getStatus, func(s nodeStatus) error {
 		if s.Ready {
 			serving.Add(1)
 		}
@@ -184,7 +214,7 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 			break
 		}
 		at, snapshot, err := fetchPlacement(ctx, c, b.Identity, router.URL)
-		if err != nil && !errors.Is(err, errNoPlacement) && v.withheldBy == nil {
+		if err != nil && !errors.Is(err, errNoPlacement) && !errors.Is(err, errOtherStore) && v.withheldBy == nil {
 			v.withheld, v.withheldBy = router, err
 		}
 		switch {

@@ -59,7 +59,7 @@ func (r *Report) askServers(ctx context.Context, network *netx.Network, identity
 	defer c.CloseIdleConnections()
 	t := newTally(s)
 	// A server that refuses is only named. Its address need not speak HTTP, it keeps what it holds, and the store asks it again.
-	r.ServersAsked, _ = r.askAll(ctx, c, identity, urls, func(server nodeStatus) error {
+	r.ServersAsked, _ = r.askAll(ctx, c, identity, urls, getStatus, func(server nodeStatus) error {
 		err := eachHolding(ctx, c, identity, server.URL, func(h client.Holding) {
 			online, offline := listing(s, server.Name, h)
 			origins.note(h, online)

@@ -13,11 +13,37 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
-// This file reads routers' trails: see package trail.
+// trails reads routers' trails: see package trail. One that cannot be read counts as empty, and is
+// noted, since its router's placement is whole all the same and another trail may do.
+type trails struct {
+	client *http.Client
+	unread map[string]error // By URL. They are not asked again, since a disk that hangs takes [silenceLimit] each time.
+}
+
+// explain adds to a refusal that a trail was not read, if one was not.
+func (t trails) explain(refusal error) error {
+	if refusal == nil || len(t.unread) == 0 {
+		return refusal
+	}
+	url := slices.Min(slices.Collect(maps.Keys(t.unread)))
+	return fmt.Errorf("%w. Another try may do better, since the router at %s did not hand over its trail: %w", refusal, url, t.unread[url])
+}
+
+// read visits one part of a trail, and reports whether it came to the end.
+func (t trails) read(ctx context.Context, router nodeStatus, path string, visit func(feedwire.Step)) (whole bool) {
+	if t.unread[router.URL] != nil {
+		return false
+	}
+	if err := eachStep(ctx, t.client, router, path, visit); err != nil {
+		t.unread[router.URL] = err
+		return false
+	}
+	return true
+}
 
 // eachStep visits one part of a trail. A router with no folder, or of an earlier release, has none.
-func eachStep(ctx context.Context, c *http.Client, identity string, router nodeStatus, path string, visit func(feedwire.Step)) error {
-	body, err := get(ctx, c, router.URL+path, identity)
+func eachStep(ctx context.Context, c *http.Client, router nodeStatus, path string, visit func(feedwire.Step)) error {
+	body, err := get(ctx, c, router.URL+path, router.Identity)
 	if refusedWith(err, http.StatusNotFound) {
 		return nil
 	}
@@ -32,20 +58,24 @@ func eachStep(ctx context.Context, c *http.Client, identity string, router nodeS
 			return nil
 		}
 	}
-	return fmt.Errorf("router %q did not hand over its trail: %w. Try again. To do without it, stop that router, or give --no-roll-forward", router.Name, err)
+	return err
 }
 
 // digests are those of the placements that one history has passed through, by version. Any may be missing.
 type digests map[uint64]uint64
 
-// fetchDigests returns those of the router's history, up to a version.
-func fetchDigests(ctx context.Context, c *http.Client, identity string, router nodeStatus, through uint64) (digests, error) {
+// digests returns those of the router's history, up to a version.
+func (t trails) digests(ctx context.Context, router nodeStatus, through uint64) digests {
 	d := digests{}
-	return d, eachStep(ctx, c, identity, router, feedwire.DigestsPath, func(step feedwire.Step) {
+	whole := t.read(ctx, router, feedwire.DigestsPath, func(step feedwire.Step) {
 		if step.Version <= through {
 			d[step.Version] = step.Digest
 		}
 	})
+	if !whole {
+		clear(d)
+	}
+	return d
 }
 
 // join adds another router's, as far as that one is shown to be of the same history. It returns how far that is, or 0.
@@ -72,12 +102,15 @@ func (d digests) latest(n int) digests {
 	return kept
 }
 
-// fetchOrigins returns the steps of the router's history that set origins, within a span of versions.
-func fetchOrigins(ctx context.Context, c *http.Client, identity string, router nodeStatus, within span) (steps []feedwire.Step, _ error) {
-	err := eachStep(ctx, c, identity, router, feedwire.OriginsPath, func(step feedwire.Step) {
+// origins returns the steps of the router's history that set origins, within a span of versions.
+func (t trails) origins(ctx context.Context, router nodeStatus, within span) (steps []feedwire.Step) {
+	whole := t.read(ctx, router, feedwire.OriginsPath, func(step feedwire.Step) {
 		if within.has(step.Version) {
 			steps = append(steps, step)
 		}
 	})
-	return steps, err
+	if !whole {
+		return nil
+	}
+	return steps
 }
