@@ -15,3 +15,4 @@ So the acknowledged change passed for an abandoned one. The test's rows for the 
 
 **What is left.** If no router saw the store go back, and the disk's whole branch is past its commit index, that branch looks the same as [a cut-off leader's](recover-ignores-router-when-disk-has-uncommitted-tail.md).
 The router's history is then taken, and the report names what that removes. To refuse would also refuse every recovery of such a leader.
+`TestRecoverKeepsADisksLastChangeThoughNoRouterSawTheStoreGoBack`, in `internal/store/consensus`, is expected to fail.

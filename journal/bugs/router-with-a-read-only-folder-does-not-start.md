@@ -16,3 +16,4 @@
 **Cost.** A write that hangs can outlast `Feed.Run`.
 
 **What is left.** A router whose disk hangs as it starts does not become ready, since it must read its floor.
+`TestAFollowerStartsOnADiskThatHangs`, in `feed`, is expected to fail.
