@@ -77,7 +77,9 @@ func (r *runner) write(ctx context.Context) error {
 			defer func() { <-writers }()
 			r.writing.RLock()
 			defer r.writing.RUnlock()
-			out.Add(r.applyOverBoundaries(ctx, change))
+			for _, w := range r.applyOverBoundaries(ctx, change) {
+				out.Add(w)
+			}
 		})
 	}
 	wg.Wait()
@@ -86,13 +88,14 @@ func (r *runner) write(ctx context.Context) error {
 
 // applyOverBoundaries forces a change that the store has refused for a hybrid table's sake. A trace's
 // halves are random, so neither covers the other. Every other guard sees the change as the trace has it.
-func (r *runner) applyOverBoundaries(ctx context.Context, change trace.Change) recording.Write {
+// It returns both attempts, since the refused one must not be in the log.
+func (r *runner) applyOverBoundaries(ctx context.Context, change trace.Change) []recording.Write {
 	w := r.apply(ctx, change)
 	if !w.Rejected || change.Force || !strings.Contains(w.Error, "hybrid table") || !strings.Contains(w.Error, "set force") {
-		return w
+		return []recording.Write{w}
 	}
 	change.ID, change.Force = change.ID+"-forced", true
-	return r.apply(ctx, change)
+	return []recording.Write{w, r.apply(ctx, change)}
 }
 
 // apply sends one change under one id until the store says yes or no.
