@@ -88,9 +88,14 @@ func (r *runner) send(ctx context.Context, idPrefix string, steps []Step) error 
 			return err // Such as a certificate that may not write.
 		case said.Op == nil || *said.Op >= len(change.Ops):
 			return nil
-		case said.Code != "changed" && *said.Op < len(steps):
+		case said.Code != "changed":
 			r.sent.Lock()
-			r.planner.Refused(steps[*said.Op], reply.Message)
+			for i, step := range steps {
+				// An op past the steps restates a table's settings, and takes the blame for its drops as a whole.
+				if i == *said.Op || *said.Op >= len(steps) && step.Drop && step.Table == change.Ops[*said.Op].Table {
+					r.planner.Refused(step, reply.Message)
+				}
+			}
 			r.sent.Unlock()
 		}
 		steps = slices.DeleteFunc(steps, func(s Step) bool { return s.Table == change.Ops[*said.Op].Table })
