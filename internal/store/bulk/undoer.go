@@ -27,6 +27,7 @@ type undoer struct {
 	declared   map[string]bool // Servers brought back.
 	sizes      map[string]int  // The change in each table's.
 	renumbered map[string]bool // Tables that get back segments with partitions.
+	rejoined   []string        // Hybrid tables that get back a live table and its whole_from.
 	kept       int
 	keptNames  []string
 }
@@ -46,7 +47,7 @@ func (u *undoer) needsForce() error {
 			return err
 		}
 	}
-	return nil
+	return u.checkRejoined()
 }
 
 // undoServers leaves servers that the run declared, which do no harm. Of those

@@ -1,0 +1,45 @@
+package store_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+func TestARevertRestoresWholeFromOnlyForALiveTableThatHasNotChanged(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	dawn, hours := hoursFromDawn()
+	f.apply(declare("x"), add(hours("old", 0, 48)), add(hours("second", 0, 72)), add(hours("third", 0, 72)))
+	join := func(name string) (oldest client.Segment) {
+		live := name + "-live"
+		oldest = hours(live, 0, 48)
+		f.apply(add(oldest), add(hours(live, 48, 72)), settings(name, map[string]string{"history_table": "old", "live_table": live, "whole_from": fmt.Sprint(dawn)}))
+		return oldest
+	}
+	pointAt := func(name, live string) client.Op { return settings(name, map[string]string{"live_table": live}) }
+
+	for name, leave := range map[string]client.Op{
+		"switched": pointAt("switched", "second"),
+		"dropped":  {Op: client.OpDropTable, Segment: client.Segment{Table: "dropped"}},
+	} {
+		oldest := join(name)
+		left := f.apply(leave)
+		f.revertVersions(left, left)
+		f.same("whole_from of "+name, f.settingsOf(name)["whole_from"], fmt.Sprint(dawn))
+
+		left = f.apply(leave)
+		f.apply(dropOf(oldest))
+		if _, err := f.Store().Revert(t.Context(), client.Revert{From: left, To: left}); !strings.Contains(fmt.Sprint(err), "whole_from") {
+			t.Errorf("%s: the history's last day was left to a half that lacks it: %v", name, err)
+		}
+	}
+
+	join("twice")
+	left := f.apply(pointAt("twice", "second"))
+	f.apply(pointAt("twice", "third"))
+	f.revertVersions(left, left)
+	f.same("whole_from beside a third live table", f.settingsOf("twice")["whole_from"], "")
+}
