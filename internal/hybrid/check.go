@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -61,35 +62,32 @@ func Check(before, after *placement.Snapshot, name string, restores bool) error 
 	switch {
 	case s.oldLive.Len() == 0 && IsStated(noted): // Its writer may fill it in any order.
 		handedOver = Span{}
+	case s.isFirstCommit(): // It takes no row away, and to refuse it would stop the stream.
 	case s.oldLive.Len() > 0 && s.replacesAll():
 		handedOver.End = placement.NoEnd
+	case s.losesItsStart(losses, noted):
+		// A segment that is being filled keeps the boundary from following the start, and may or may not have the time between.
+		handedOver.End = max(was, plan.LiveStart(s.live))
 	}
 	return cmp.Or(s.checkLosses(losses, from, pushed, remade), s.checkPushes(noted, from, pushed), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
 }
 
+// losesItsStart reports whether the live table has given up its oldest rows, and those were not just late ones from before it is whole.
+func (s step) losesItsStart(losses []loss, noted placement.Attrs) bool {
+	whole, known := plan.WholeFrom(noted)
+	return slices.ContainsFunc(losses, func(l loss) bool { return !known || l.End >= whole }) && plan.LiveStart(s.live) > plan.LiveStart(s.oldLive)
+}
+
 // historyOf returns the history's segments of a span.
 func (s step) historyOf(span Span) byPartition {
-	found := byPartition{}
-	if span.Start < span.End {
-		for h := range s.history.Select(within(placement.NoPartition, span)) {
-			found[h.Partition] = append(found[h.Partition], h)
-		}
-	}
-	return found
+	return selected(s.history, within(placement.NoPartition, span))
 }
 
 // withoutRegrown leaves out the losses of partitions that get a growing segment back. It has the rows of those that were committed from it.
 func (s step) withoutRegrown(losses []loss) []loss {
 	_, came := exchange(s.oldLive, s.live)
-	regrown := map[int32]bool{}
-	for _, seg := range came.meeting(placement.NoPartition) {
-		if seg.Growing {
-			regrown[seg.Partition] = true
-		}
-	}
-	return slices.DeleteFunc(losses, func(l loss) bool {
-		return regrown[l.partition] || regrown[placement.NoPartition] || l.partition == placement.NoPartition && len(regrown) > 0
-	})
+	regrown := came.with(func(seg *placement.Segment) bool { return seg.Growing })
+	return slices.DeleteFunc(losses, func(l loss) bool { return regrown.meets(l.partition) })
 }
 
 // checkRemade takes a live table that has kept no segment to be whole from its start, as a join does, unless that start is in doubt.
@@ -129,16 +127,17 @@ func (s step) checkPassed(from, to int64) error {
 	// A commit or a compaction brings no new rows, and a segment that goes on past the boundary is the stream's next,
 	// unless it is the first of its partition.
 	gone, came := exchange(s.oldLive, s.live)
+	committed, had := gone.with(isFilling), filledBy(gone)
+	onlySealed := s.oldLive.Len() > 0 && len(fillingOf(s.oldLive)) == 0
 	for _, partition := range slices.Sorted(maps.Keys(came)) {
-		replaced := gone.meeting(partition)
-		if slices.ContainsFunc(replaced, func(seg placement.Segment) bool { return isFilling(&seg) }) {
+		if committed.meets(partition) {
 			continue
 		}
-		had := runsOf(replaced)
-		isFirst := s.oldLive.Len() > 0 && len(fillingOf(s.oldLive)) == 0 && !hasFinished(s.oldLive, partition, Span{placement.NoStart, placement.NoEnd})
+		isFirst := sync.OnceValue(func() bool {
+			return onlySealed && !hasFinished(s.oldLive, partition, Span{placement.NoStart, placement.NoEnd})
+		})
 		for _, seg := range came[partition] {
-			fresh, _ := run{Span: Span{seg.Start, seg.End}}.less(had)
-			if trusted < seg.End && len(fresh) > 0 && (seg.End <= to || isFirst && seg.Start < to && !isFilling(&seg)) {
+			if trusted < seg.End && (seg.End <= to || seg.Start < to && !isFilling(&seg) && isFirst()) && had.firstHole(partition, seg.Start) < seg.End {
 				return refuse(&seg)
 			}
 		}
@@ -152,17 +151,30 @@ func (s step) checkLosses(losses []loss, from int64, pushed byPartition, remade 
 	var first, until int64 = placement.NoEnd, placement.NoStart
 	end, _ := s.history.LatestEnd()
 	alike := partitionedAlike(s.history, s.live)
-	pushedRuns := runsOf(pushed.meeting(placement.NoPartition))
+	pushedRuns := filledBy(pushed).all
+	history := sync.OnceValue(func() filled { return filledBy(s.historyOf(Span{from, placement.NoEnd})) })
+	oldLive := sync.OnceValue(func() filled { return filledBy(selected(s.oldLive, within(placement.NoPartition, Span{from, end}))) })
+	deleted := map[int32]Span{} // What is older than one loss is older than every later one.
 	for _, l := range losses {
+		if l.End == placement.NoEnd && !l.handedOn {
+			// The later sealed segments may be another consumer's, which began after the one that goes.
+			if hole := oldLive().firstHole(l.partition, from); hole < end {
+				l.Start = min(l.Start, hole)
+			}
+		}
 		unread := Span{max(l.Start, from), l.End}
 		next := endingAfter(pushedRuns, unread.Start)
+		last, deletes := deleted[l.partition]
 		switch {
 		case unread.Start >= unread.End:
 			continue
 		case l.handedOn && (len(next) == 0 || next[0].Start >= unread.End): // Nothing suggests that they go to the history.
 			continue
-		case hasFinished(s.history, across(alike, l.partition), unread):
-		case l.End == placement.NoEnd || s.live.Len() == 0 || hasFinishedBy(s.live, l.partition, l.Start, l.End):
+		case history().has(across(alike, l.partition), unread):
+		case l.End == placement.NoEnd || s.live.Len() == 0:
+			continue
+		case deletes && last.Start <= l.Start && last.End <= l.End || hasFinishedBy(s.live, l.partition, l.Start, l.End):
+			deleted[l.partition] = l.Span
 			continue
 		}
 		if l.End == placement.NoEnd {

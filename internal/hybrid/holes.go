@@ -20,47 +20,74 @@ func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition)
 	if !known {
 		began = plan.LiveStart(s.live)
 	}
+	unread, window := byPartition{}, placement.Filter{Start: from, End: placement.NoEnd}
 	for _, number := range slices.Sorted(maps.Keys(pushed)) {
-		partition := across(alike, number)
-		unread := slices.DeleteFunc(slices.Clone(pushed[number]), func(h placement.Segment) bool { return h.Rows == 0 || isFilling(&h) || h.End <= from })
-		if len(unread) == 0 {
-			continue
+		for _, h := range pushed[number] {
+			if partition := across(alike, number); h.Rows != 0 && !isFilling(&h) && h.End > from {
+				unread[partition], window.Start = append(unread[partition], h), min(window.Start, h.Start)
+			}
 		}
-		outages, judged := outagesOf(s.live, partition, began, from), map[Span]bool{}
-		for _, h := range unread {
-			span := Span{h.Start, h.End}
-			if judged[span] {
-				continue
-			}
-			judged[span] = true
-			if !hasFinished(s.live, partition, span) && hasFinished(s.live, partition, Span{h.End, placement.NoEnd}) {
-				return fmt.Errorf("would not read segment %q of %q, which lies after the boundary, and at whose time %q has nothing: %s",
-					h.Name, s.history.Name(), s.live.Name(), s.advice(h.End))
-			}
-			next := outages[firstEndingAfter(outages, max(h.Start, from)):]
-			if len(next) > 0 && next[0].Start < h.End && !s.haveAsManyRows(partition, span) {
-				return fmt.Errorf("would not read all of segment %q of %q, which lies after the boundary, since %q has nothing from %s to %s: %s",
-					h.Name, s.history.Name(), s.live.Name(), Date(next[0].Start), Date(next[0].End), s.advice(next[0].End))
-			}
+	}
+	if len(unread) == 0 {
+		return nil
+	}
+	// The stream is taken to have rows from began. A hole that reaches a day before from is long enough, whatever lies before.
+	watched := Span{max(began, max(from, placement.NoStart+shortestOutage)-shortestOutage), placement.NoEnd}
+	window.Start = min(window.Start, watched.Start)
+	partitions := slices.Sorted(maps.Keys(unread))
+	if partitions[0] != placement.NoPartition {
+		window.Partitions = partitions
+	}
+	live := filledBy(selected(s.live, window))
+	looseHoles := longHoles(watched, live.loose)
+
+	for _, partition := range partitions {
+		var outages []Span
+		for _, hole := range looseHoles {
+			outages = append(outages, longHoles(hole, live.around(partition, hole))...)
+		}
+		outages = slices.DeleteFunc(outages, func(hole Span) bool { return hole.End <= from || hole.End == placement.NoEnd })
+		if err := s.checkSkipped(partition, unread[partition], live, outages, from); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// outagesOf returns, in order, the long holes before a partition's finished segments that end after a time. The stream is taken to have rows from began.
-func outagesOf(live *placement.Table, partition int32, began, after int64) (outages []Span) {
-	// A hole that reaches this window's start is long enough, whatever lies before.
-	at := max(began, max(after, placement.NoStart+shortestOutage)-shortestOutage)
-	if at == placement.NoEnd {
-		return nil
-	}
-	for _, r := range runsOf(slices.Collect(live.Select(within(partition, Span{at, placement.NoEnd})))) {
-		if hole := (Span{at, r.Start}); hole.Start < hole.End && hole.End > after && hole.length() >= shortestOutage {
-			outages = append(outages, hole)
+// checkSkipped is checkPushes for one partition of the live table.
+func (s step) checkSkipped(partition int32, unread []placement.Segment, live filled, outages []Span, from int64) error {
+	// The segments that meet one outage are counted together, as one that has all their times.
+	over := map[int]placement.Segment{}
+	for _, h := range unread {
+		if !live.has(partition, Span{h.Start, h.End}) && live.has(partition, Span{h.End, placement.NoEnd}) {
+			return fmt.Errorf("would not read segment %q of %q, which lies after the boundary, and at whose time %q has nothing: %s",
+				h.Name, s.history.Name(), s.live.Name(), s.advice(h.End))
 		}
-		at = r.End
+		if i := firstEndingAfter(outages, max(h.Start, from)); i < len(outages) && outages[i].Start < h.End {
+			if other, met := over[i]; met {
+				h.Start, h.End = min(h.Start, other.Start), max(h.End, other.End)
+			}
+			over[i] = h
+		}
 	}
-	return outages
+	for _, i := range slices.Sorted(maps.Keys(over)) {
+		if h, outage := over[i], outages[i]; !s.haveAsManyRows(partition, Span{h.Start, h.End}) {
+			// An end far past the history's may be a wrong date. What is left of such a hole is long enough for the next push to meet.
+			until := outage.End
+			if end, _ := s.history.LatestEnd(); end < until && (Span{end, until}).length() >= shortestOutage {
+				until = end
+			}
+			return fmt.Errorf("would not read all of segment %q of %q, which lies after the boundary, since %q has nothing from %s to %s: %s",
+				h.Name, s.history.Name(), s.live.Name(), Date(outage.Start), Date(outage.End), s.advice(until))
+		}
+	}
+	return nil
+}
+
+// longHoles returns, in order, the parts of a span that runs leave, and that are too long for a quiet night.
+func longHoles(span Span, runs []run) []Span {
+	holes, _ := run{Span: span}.less(runs)
+	return slices.DeleteFunc(holes, func(hole Span) bool { return hole.length() < shortestOutage })
 }
 
 // haveAsManyRows reports whether the halves' segments within a span count the same rows, so that a hole in it was only quiet.

@@ -1,7 +1,6 @@
 package hybrid
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -22,12 +21,41 @@ func fillingOf(t *placement.Table) (filling []placement.Segment) {
 // byPartition holds segments under their partitions' numbers.
 type byPartition map[int32][]placement.Segment
 
-// meeting returns the segments that may have rows of a partition.
-func (b byPartition) meeting(partition int32) []placement.Segment {
-	if partition == placement.NoPartition {
-		return slices.Concat(slices.Collect(maps.Values(b))...)
+// selected returns a table's segments that match a filter.
+func selected(t *placement.Table, f placement.Filter) byPartition {
+	found := byPartition{}
+	if f.Start < f.End {
+		for s := range t.Select(f) {
+			found[s.Partition] = append(found[s.Partition], s)
+		}
 	}
-	return slices.Concat(b[partition], b[placement.NoPartition])
+	return found
+}
+
+func (b byPartition) len() (segments int) {
+	for _, own := range b {
+		segments += len(own)
+	}
+	return segments
+}
+
+// partitionSet has the partitions of some segments.
+type partitionSet map[int32]bool
+
+// with returns the partitions that have a segment of some kind.
+func (b byPartition) with(is func(*placement.Segment) bool) partitionSet {
+	found := partitionSet{}
+	for partition, own := range b {
+		if slices.ContainsFunc(own, func(s placement.Segment) bool { return is(&s) }) {
+			found[partition] = true
+		}
+	}
+	return found
+}
+
+// meets reports whether one of the segments may have rows of a partition.
+func (p partitionSet) meets(partition int32) bool {
+	return p[partition] || p[placement.NoPartition] || partition == placement.NoPartition && len(p) > 0
 }
 
 // exchange returns the segments that a table has given up, and those that it has gained.
@@ -47,54 +75,6 @@ func exchange(before, after *placement.Table) (gone, came byPartition) {
 	return gone, came
 }
 
-// run is a span that finished segments fill, with the sum of their rows.
-type run struct {
-	Span
-	rows int64
-}
-
-// runsOf joins the finished segments that meet. The runs are in order and apart.
-func runsOf(segments []placement.Segment) (runs []run) {
-	for _, s := range slices.SortedFunc(slices.Values(segments), func(a, b placement.Segment) int { return cmp.Compare(a.Start, b.Start) }) {
-		switch last := len(runs) - 1; {
-		case isFilling(&s):
-		case last >= 0 && s.Start <= runs[last].End:
-			runs[last].End = max(runs[last].End, s.End)
-			runs[last].rows += s.Rows
-		default:
-			runs = append(runs, run{Span{s.Start, s.End}, s.Rows})
-		}
-	}
-	return runs
-}
-
-// endingAfter returns the runs that end after a time.
-func endingAfter(runs []run, at int64) []run {
-	first, _ := slices.BinarySearchFunc(runs, at, func(r run, at int64) int { return cmp.Or(cmp.Compare(r.End, at), -1) })
-	return runs[first:]
-}
-
-// less returns what other runs leave of r, and whether those that lie within it count as many rows.
-func (r run) less(others []run) (left []Span, sameRows bool) {
-	at, rowsWithin := r.Start, int64(0)
-	for _, o := range endingAfter(others, r.Start) {
-		if o.Start >= r.End {
-			break
-		}
-		if at < o.Start {
-			left = append(left, Span{at, o.Start})
-		}
-		if r.Start <= o.Start && o.End <= r.End {
-			rowsWithin += o.rows
-		}
-		at = o.End
-	}
-	if at < r.End {
-		left = append(left, Span{at, r.End})
-	}
-	return left, r.rows > 0 && rowsWithin == r.rows
-}
-
 // loss is a time of which a live table has given up rows.
 type loss struct {
 	Span
@@ -107,16 +87,15 @@ type loss struct {
 func lost(before, after *placement.Table) (losses []loss) {
 	gone, came := exchange(before, after)
 	losses = tightened(gone, came, after)
-	remade := len(gone.meeting(placement.NoPartition)) == before.Len() // A new stream need not have the last one's rows.
+	remade := gone.len() == before.Len() // A new stream need not have the last one's rows.
+	gained, succeeded := filledBy(came), came.with(func(*placement.Segment) bool { return true })
 	for _, partition := range slices.Sorted(maps.Keys(gone)) {
-		successors := came.meeting(partition)
-		gained := runsOf(successors)
 		left := slices.DeleteFunc(gone[partition], func(s placement.Segment) bool {
 			now, kept := after.Lookup(s.Name)
 			return kept && isFilling(&now) && now.Start <= s.Start // It takes rows again.
 		})
 		for _, r := range runsOf(left) {
-			spans, sameRows := r.less(gained)
+			spans, sameRows := r.less(gained.around(partition, r.Span))
 			for _, span := range spans {
 				losses = append(losses, loss{span, partition, sameRows})
 			}
@@ -124,9 +103,9 @@ func lost(before, after *placement.Table) (losses []loss) {
 
 		// A finished segment that comes as a filling one goes is its commit. One that is not growing,
 		// such as an import's, is also replaced by the next of its kind when it had no rows to commit.
-		handedOn := len(successors) > 0 && !remade
+		handedOn := succeeded.meets(partition) && !remade
 		ended := slices.ContainsFunc(left, func(s placement.Segment) bool { return s.Growing || isFilling(&s) && !handedOn })
-		if ended && len(gained) == 0 {
+		if ended && !gained.has(partition, Span{placement.NoStart, placement.NoEnd}) {
 			losses = append(losses, loss{Span{finishedUpTo(before, partition), placement.NoEnd}, partition, handedOn})
 		}
 	}

@@ -37,7 +37,12 @@ func (s step) isRemade(losses []loss) bool {
 // replacesAll reports whether the live table has segments, and none of those that it had.
 func (s step) replacesAll() bool {
 	gone, _ := exchange(s.oldLive, s.live)
-	return s.live.Len() > 0 && len(gone.meeting(placement.NoPartition)) == s.oldLive.Len()
+	return s.live.Len() > 0 && gone.len() == s.oldLive.Len()
+}
+
+// isFirstCommit reports whether a stream that had only growing segments goes on in others, and has sealed some rows.
+func (s step) isFirstCommit() bool {
+	return s.oldLive.AllGrowing() && s.live.HasGrowing() && !s.live.AllGrowing()
 }
 
 func (s step) isFixed() bool { return s.settings[plan.SettingBoundary] != "" }

@@ -97,7 +97,8 @@ func (s step) wholeFrom() string {
 			whole = max(whole, min(l.End, trusted))
 		}
 	}
-	if !restated && s.startsLater(losses, max(whole, trusted)) {
+	// A writer who states it knows how far back the segments go that are being filled.
+	if s.startsLater(losses, max(whole, trusted)) && (!restated || len(fillingOf(s.live)) == 0) {
 		whole = max(whole, guess)
 	}
 	// The setting turns older routers away, so it is written only where the guess would mislead.

@@ -26,8 +26,9 @@ It still sends only plain changes, so reverts and a second live table have tests
 
 **Considered.** To treat any hole as the history's gaps are treated would refuse each push of a stream that is quiet at night.
 
-**What cannot be known.** A hole of under a day within a stream, or one that a late row's segment spans, looks like a quiet time. So does a hole that ends after its day was pushed, until the older segments go.
-A stream that is made again before its first commit looks like that commit, and is refused only where the ranges prove a hole.
+**What cannot be known.** A hole of under a day within a stream, or one that a late row's segment spans, looks like a quiet time. So does a hole that ends after its day was pushed, until the older segments go. If a segment is being filled, [their drop is refused instead](growing-segment-dropped-after-its-push-is-hidden.md).
+A stream that is made again before its first commit looks like that commit, and is refused only where the ranges prove a hole and no growing segment follows.
+`TestAShortHoleInAStreamIsReadFromTheHistory` and `TestAnOutageThatShowsAfterItsPushIsReadFromTheHistory` are expected to fail.
 
 **Tests.** `TestEveryUnforcedChangeLeavesEachRowOfAHybridTableReadOnce`, `TestAHybridTableReadsNoTimeFromALiveHalfThatLacksIt`, `TestWholeFromGoesToAnotherLiveTableOnlyIfItIsStatedAgain`,
 `TestARevertThatRefillsPartOfALiveHalfWaitsForWholeFrom`, `TestAStagedRevertRefillsTheLiveHalfThatItsVersionEmptied` and `TestTheRevertOfACompactionIsJudgedInOnePass`.

@@ -144,6 +144,27 @@ func (w *world) commit(partition int) {
 	}
 }
 
+// handOver leaves a filling segment as it is, and gives its partition to a new one, which commits the rest of the day.
+func (w *world) handOver(name string) {
+	old := w.pieces[name]
+	delete(w.pieces, name)
+	w.list(piece{table: "new", partition: old.partition, filling: true})
+	for w.tick(0); w.now%dayTicks != 0; {
+		w.tick(0)
+	}
+	w.commit(old.partition)
+	w.pieces[name] = old
+}
+
+// showsAsHole reports whether a filling segment has a row from the boundary on that no finished one of its partition spans.
+func (w *world) showsAsHole(name string, boundary int) bool {
+	return slices.ContainsFunc(w.pieces[name].rows, func(r row) bool {
+		return r.at >= boundary && len(w.names(func(p piece) bool {
+			return finishedLive(p) && p.partition == r.partition && p.start <= r.at && r.at < p.end
+		})) == 0
+	})
+}
+
 func (w *world) historyEnd() (end int) {
 	for _, name := range w.names(func(p piece) bool { return p.table == "old" }) {
 		end = max(end, w.pieces[name].end)

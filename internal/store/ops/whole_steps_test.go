@@ -229,16 +229,20 @@ func TestEveryUnforcedChangeLeavesEachRowOfAHybridTableReadOnce(t *testing.T) {
 		}
 		// The hole is a day or more. A shorter one, or one that a late row spans, looks like a quiet time.
 		steps["outage"] = func(t *rapid.T) {
-			if tr.truth.kind != "sealed" || len(tr.truth.names(func(p piece) bool { return finishedLive(p) && p.end > tr.truth.now })) > 0 {
+			if len(tr.truth.names(func(p piece) bool { return finishedLive(p) && p.end > tr.truth.now })) > 0 {
 				t.Skip("the hole would not show")
 			}
 			ticks := rapid.IntRange(dayTicks, 3*dayTicks).Draw(t, "pause")
+			// The stream commits on both sides of the hole, which does not show otherwise.
+			commit := func(w *world) { w.commit(0); w.commit(1) }
 			try(t, func(w *world) {
+				commit(w)
 				for range ticks {
 					w.outages = append(slices.Clip(w.outages), w.now)
 					w.pause(1)
 				}
 				w.tick(0)
+				commit(w)
 			})
 			for tr.truth.now%dayTicks != 0 && tr.try(t, func(w *world) { w.tick(0) }) == nil {
 			}
@@ -252,6 +256,19 @@ func TestEveryUnforcedChangeLeavesEachRowOfAHybridTableReadOnce(t *testing.T) {
 			if tr.tryAsAdvised(t, func(w *world) { w.push(w.now-w.now%dayTicks, dayTicks, 2) }) != nil {
 				try(t, (*world).state)
 			}
+		}
+		// A new consumer takes over a partition and commits once. The old one's segment goes after a push of its last rows.
+		steps["hand over"] = func(t *rapid.T) {
+			partition := partitionOf(t)
+			old := anyOf(t, tr.truth.names(func(p piece) bool {
+				return tr.truth.kind == "growing" && p.filling && p.partition == partition && len(p.rows) > 0
+			}))
+			next := &trial{&scenario{head: tr.store.head, nextID: tr.store.nextID}, tr.truth}
+			if next.try(t, func(w *world) { w.handOver(old); w.push(w.now-w.now%dayTicks, dayTicks, 2) }) != nil || !next.truth.showsAsHole(old, next.boundary()) {
+				t.Skip("the old consumer's rows would not show")
+			}
+			// Whatever the store does with the drop, no row may be lost. The trial goes on from before the hand-over.
+			_ = next.tryAsAdvised(t, func(w *world) { delete(w.pieces, old) })
 		}
 		steps["state"] = func(t *rapid.T) { try(t, (*world).state) }
 		t.Repeat(steps)
