@@ -7,8 +7,8 @@ The router gave complete, unmarked answers without a change for up to 2.45 s aft
 
 **Cause.** [The second session](router-misses-deadline-when-its-connections-go-dead.md) was opened through the router's HTTP client, which gave it the connection that the fetch had left idle.
 
-**Fix.** A session never takes a connection that has been used or pooled. It closes one that it is offered, and Go's transport then tries again. Unlike a transport of the feed's own, that also works with a client that an embedder has wrapped.
+**Fix.** A session never takes a connection that has been used or pooled. It dials through a copy of the client's transport that has no pool. Closing each pooled connection that it was offered [could go on for ever](router-redials-for-ever-after-a-blip.md).
 
 **Test.** `TestAFollowerTakesNoPooledConnectionForANewOne` in `feed`.
 
-**Cost.** Opening a session closes the client's idle connections to that member.
+**Cost.** An embedder that wraps its transport must turn off keep-alives itself.

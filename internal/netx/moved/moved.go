@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
 // retry spaces the requests of a node that no member answers, as when they are of an older build.
@@ -80,6 +81,25 @@ type follower struct {
 func (f *follower) home(store string) string { return cmp.Or(f.successors[store], store) }
 
 func (f *follower) RoundTrip(r *http.Request) (*http.Response, error) {
+	return f.send(cmp.Or(f.direct.Transport, http.DefaultTransport), r)
+}
+
+// Unpooled is what [httpx.Unpooled] looks for.
+func (f *follower) Unpooled() http.RoundTripper {
+	return unpooled{f, httpx.Unpooled(f.direct.Transport)}
+}
+
+// unpooled takes a follower's routes over a transport of its own.
+type unpooled struct {
+	routes    *follower
+	transport http.RoundTripper
+}
+
+func (u unpooled) RoundTrip(r *http.Request) (*http.Response, error) {
+	return u.routes.send(u.transport, r)
+}
+
+func (f *follower) send(transport http.RoundTripper, r *http.Request) (*http.Response, error) {
 	store := r.URL.Scheme + "://" + r.URL.Host
 	f.mu.Lock()
 	route, other := f.routes[store], f.successors[store]
@@ -90,10 +110,6 @@ func (f *follower) RoundTrip(r *http.Request) (*http.Response, error) {
 	if host, same := strings.CutPrefix(other, r.URL.Scheme+"://"); same {
 		r = r.Clone(r.Context())
 		r.URL.Host, r.Host = host, host
-	}
-	transport := f.direct.Transport
-	if transport == nil {
-		transport = http.DefaultTransport
 	}
 	resp, err := transport.RoundTrip(r)
 	if err != nil {
