@@ -71,6 +71,16 @@ func (s *Snapshot) WithOrigins(find func(table string, s *Segment)) (_ *Snapshot
 	return &next, inexact
 }
 
+// OriginsShare is what s adds to its table's [Table.OriginsDigest], which is the sum of the shares.
+//
+// Internal use only.
+func (s *Segment) OriginsShare() uint64 {
+	if !s.hasOrigin() {
+		return 0
+	}
+	return hashOrigin(s.ID, appendOrigin(nil, s))
+}
+
 // OriginsDigest summarises the Content, URI and DataDigest of the table's
 // segments, which [Table.Digest] does not cover. It is 0 if there are none. A
 // view that leaves them out has the digest all the same.

@@ -18,4 +18,4 @@ In the second form, the search began at the epoch's start and gave up after 128 
 
 **Tests.** `TestARestoreFindsWhatAnEarlierOneUndidAtEitherEndOfALongEpoch`, in `internal/store/backup`. Beside it, `TestAnInexactTableKeepsAURIFromBeforeARecoveryThatUndidNothing` is expected to fail.
 
-**Cost.** Up to twice the tries for a table that does not add up. Each reads the table.
+**Cost.** Up to twice the tries for a table that does not add up.

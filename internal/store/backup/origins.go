@@ -95,34 +95,52 @@ func (f *originFinder) choose(table string, s *placement.Segment, c choice) (_ t
 
 // read gives a placement its origins, and names the tables in which those do not add up to the router's digest of them.
 func (f *originFinder) read(bare *placement.Snapshot, how func(table string) choice) (_ *placement.Snapshot, inexact []string) {
-	return bare.WithOrigins(func(table string, s *placement.Segment) {
-		o, backedUp := f.inBackup(table, s)
-		if last, found := f.choose(table, s, how(table)); found {
-			o = last.origin
-		} else if !backedUp {
-			o = *f.later[s.ID]
-		}
-		s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
-	})
+	return bare.WithOrigins(func(table string, s *placement.Segment) { f.fill(table, s, how(table)) })
 }
 
-// search looks for a reading by which one table adds up.
-func (f *originFinder) search(bare *placement.Snapshot, table string, t *trailed) (_ choice, found bool) {
+// fill gives s its origin.
+func (f *originFinder) fill(table string, s *placement.Segment, c choice) {
+	o, backedUp := f.inBackup(table, s)
+	if last, found := f.choose(table, s, c); found {
+		o = last.origin
+	} else if !backedUp {
+		o = *f.later[s.ID]
+	}
+	s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
+}
+
+// search looks for a reading by which one table adds up, until ctx ends.
+// Only segments that have steps differ between readings, so the others are added up once.
+func (f *originFinder) search(ctx context.Context, bare *placement.Snapshot, table string, t *trailed) (_ choice, found bool) {
 	cuts := map[uint64]bool{}
+	var stepped []placement.Segment
+	want := bare.Table(table).OriginsDigest() // Of those.
 	for s := range bare.Table(table).All() {
 		steps := t.byID[s.ID]
-		if _, backedUp := f.inBackup(table, &s); !backedUp && len(steps) > 0 {
+		if len(steps) == 0 {
+			f.fill(table, &s, choice{trailed: t})
+			want -= s.OriginsShare()
+			continue
+		}
+		stepped = append(stepped, placement.Segment{ID: s.ID, Name: s.Name})
+		if _, backedUp := f.inBackup(table, &s); !backedUp {
 			steps = steps[1:] // The id is still listed, so no restore undid its first.
 		}
 		for _, o := range steps {
 			cuts[o.version] = true
 		}
 	}
-	only := bare.Only([]string{table})
 	for _, undone := range t.undoings(slices.Sorted(maps.Keys(cuts))) {
 		for _, switched := range []bool{false, true} {
-			c := choice{trailed: t, reading: reading{switched, undone}}
-			if _, inexact := f.read(only, func(string) choice { return c }); len(inexact) == 0 {
+			if ctx.Err() != nil {
+				return choice{}, false
+			}
+			c, sum := choice{trailed: t, reading: reading{switched, undone}}, uint64(0)
+			for i := range stepped {
+				f.fill(table, &stepped[i], c)
+				sum += stepped[i].OriginsShare()
+			}
+			if sum == want {
 				return c, true
 			}
 		}
@@ -141,7 +159,7 @@ func (f *originFinder) restore(ctx context.Context, trails trails, bare *placeme
 	chosen := map[string]choice{}
 	try := func(t *trailed) {
 		inexact = slices.DeleteFunc(inexact, func(table string) (found bool) {
-			chosen[table], found = f.search(bare, table, t)
+			chosen[table], found = f.search(ctx, bare, table, t)
 			return found
 		})
 	}

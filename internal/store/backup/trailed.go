@@ -109,7 +109,7 @@ func (t *trailed) everListed(id placement.SegmentID) bool {
 	return slices.ContainsFunc(t.byID[id], func(o trailedOrigin) bool { return !o.staged })
 }
 
-// maxUndoings bounds the search for what restores undid in one table, from each end. Each try reads the whole table.
+// maxUndoings bounds the search for what restores undid in one table, from each end. Each try reads the segments that have steps.
 const maxUndoings = 128
 
 // undoings returns what restores may have undone, given the versions at which to cut an epoch short makes a difference.
