@@ -2,10 +2,12 @@ package feedtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -19,6 +21,8 @@ import (
 type Store struct {
 	Identity string
 	Members  []*Member
+	// NoQuorum makes members prove nothing. They still serve their logs.
+	NoQuorum atomic.Bool
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -48,7 +52,7 @@ func Start(identity string, members int) *Store {
 		m.Feed = feedserver.New(feedserver.Config{
 			Identity: identity, Member: fmt.Sprint("store-", i), Source: m.History, Registerer: m.Metrics,
 			Ancestry:   s.readAncestry,
-			QuorumHead: func(context.Context) (logentry.Position, error) { return s.Head().Position, nil },
+			QuorumHead: s.quorumHead,
 		})
 		server := httptest.NewServer(m.Feed.Handler())
 		m.URL = server.URL
@@ -143,6 +147,13 @@ func (s *Store) Restore(l Log) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.epoch = l.Position.Version
+}
+
+func (s *Store) quorumHead(context.Context) (logentry.Position, error) {
+	if s.NoQuorum.Load() {
+		return logentry.Position{}, errors.New("no quorum")
+	}
+	return s.Head().Position, nil
 }
 
 func (s *Store) readAncestry(context.Context, logentry.Ancestry) (logentry.Ancestry, error) {
