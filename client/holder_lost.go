@@ -25,6 +25,7 @@ func (h *Holder) Lost(ids ...uint64) {
 func (h *Holder) Found(ids ...uint64) {
 	h.mu.Lock()
 	taken := h.ledger.find(ids, h.graceEnd())
+	h.offerOrphans(taken)
 	h.mu.Unlock()
 	h.noteGrowing(taken)
 	h.Recheck(taken...) // An unload may have ended since the caller looked.

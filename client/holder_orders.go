@@ -36,7 +36,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 		h.settleEpoch()
 		h.compareRecords(m)
 		h.session.Send(h.beatMessage(h.session)) // The store must know of orphans before this server can leave.
-		h.offerOrphans()
+		h.offerOrphans(h.ledger.unadopted())
 		if !closed(h.ready) {
 			h.cfg.Logger.Info("the store counts this server as up", "replicas", h.ledger.kept.Count)
 			close(h.ready)

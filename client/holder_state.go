@@ -160,10 +160,17 @@ func (h *Holder) saveLast() {
 	}
 }
 
-// offerOrphans lets the store give their ids to segments that are added again. It names
-// the claimed ones too, since the store adopts only those that it has heard of in this session.
-func (h *Holder) offerOrphans() {
-	if ids := h.ledger.unadopted(); len(ids) > 0 && !h.rewound {
+// offerOrphans names those of ids that are orphans, so that the store can give their ids to segments that are
+// added again. It names the claimed ones too, since the store adopts only those that it has heard of in this session.
+//
+// Only what the storage has can be described. So all are offered as a session is verified,
+// and each again when it is found or loaded.
+func (h *Holder) offerOrphans(ids []uint64) {
+	if h.session == nil || !h.session.verified || h.rewound {
+		return
+	}
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !h.ledger.isUnadopted(id) })
+	if len(ids) > 0 {
 		h.describe(holdings.Orphans, ids, func() {})
 	}
 }
