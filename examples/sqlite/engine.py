@@ -6,6 +6,7 @@ A table's segments have the same columns, in any order, with SQLite's own collat
 A content of 64 hex digits is the file's SHA-256.
 A query's payload is {"sql": "SELECT ... FROM events ..."}. Put its text values in single quotes, and use an alias only
 in GROUP BY, in HAVING, or as a whole term of ORDER BY: elsewhere it could stand in for a column that only other servers have.
+An alias that follows a * can be refused in ORDER BY too, or outside its subquery: put it before the *, or list the columns.
 """
 import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
 
