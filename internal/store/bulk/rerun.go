@@ -52,9 +52,14 @@ func (im *Import) Open(ctx context.Context) (receipt string, _ error) {
 	open := changelog.OpenImport{Job: string(im.job.name), Run: rand.Text(), Forced: im.force}
 	var refused error
 	// Force that was given before anyone knew of the writer does not overrule it.
-	if overrules := im.force && !earlier.Forced; earlier.Job != "" && !overrules && !im.resumes {
-		open.Job = earlier.Job
-		if refused = im.retry(ctx, premise.Job(earlier.Job)); refusal.Is(refused, refusal.NeedsForce) {
+	if overrules := im.force && !earlier.Forced; earlier.Job != "" && !overrules {
+		if im.resumes {
+			refused = im.checkResumed(ctx)
+		} else {
+			open.Job = earlier.Job
+			refused = im.retry(ctx, premise.Job(earlier.Job))
+		}
+		if refusal.Is(refused, refusal.NeedsForce) {
 			open.Forced = false
 		} else if refused != nil {
 			return "", refused
@@ -69,12 +74,39 @@ func (im *Import) Open(ctx context.Context) (receipt string, _ error) {
 	return im.file + "." + open.Run, refused
 }
 
+const retryAdvice = "Nothing was changed. Make the file again, from the data as it is now, or give force to set the tables as the file has them"
+
+func wouldUndo(subject premise.Subject) error {
+	return refusal.New(refusal.NeedsForce, "an import of this file was not seen to finish, and a writer has since changed %v, "+
+		"which this one would undo. %s", subject, retryAdvice)
+}
+
+// checkResumed refuses to resume an import that would undo a change of replicas. It gives way to any other change as it commits.
+func (im *Import) checkResumed(ctx context.Context) error {
+	later := im.job.later
+	head, err := later.Read()
+	if err != nil || !later.Any() {
+		return err
+	}
+	for _, s := range []*spool{im.moves, im.strictMoves} {
+		err := s.replay(func(op []byte) error {
+			if subject := placedBy(head, op); later.Has(subject) && !later.Has(subjectOf(op)) {
+				return wouldUndo(subject)
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // retry makes the import part of an earlier job, if writers have changed nothing since that it would set.
 func (im *Import) retry(ctx context.Context, name premise.Job) error {
 	if im.data.lines+im.moves.lines+im.strictMoves.lines == 0 {
 		return nil
 	}
-	const advice = "Nothing was changed. Make the file again, from the data as it is now, or give force to set the tables as the file has them"
 	since, _ := name.Since()
 	job := im.job.Start(name, since)
 	im.job.Close()
@@ -82,7 +114,7 @@ func (im *Import) retry(ctx context.Context, name premise.Job) error {
 	head, err := job.later.Read()
 	if errors.Is(err, history.ErrTrimmed) || errors.Is(err, history.ErrAhead) {
 		return refusal.New(refusal.NeedsForce, "an import of this file was not seen to finish, and the log no longer shows "+
-			"what writers have done since, which this one could undo. %s", advice)
+			"what writers have done since, which this one could undo. %s", retryAdvice)
 	} else if err != nil {
 		return err
 	}
@@ -93,8 +125,7 @@ func (im *Import) retry(ctx context.Context, name premise.Job) error {
 				subject = placedBy(head, op)
 			}
 			if job.later.Has(subject) {
-				return refusal.New(refusal.NeedsForce, "an import of this file was not seen to finish, and a writer has since changed %v, "+
-					"which this one would undo. %s", subject, advice)
+				return wouldUndo(subject)
 			}
 			return ctx.Err()
 		})
