@@ -30,6 +30,10 @@ func (im *pinotImport) settingsBeforeSegments(t pinot.Table) map[string]string {
 		}
 	}
 	take(plan.SettingPolicy)
+	// Were the import cut short after its segments, the next could take an empty lineage on trust.
+	if t.Settings[pinot.SettingLineage] != "" {
+		take(pinot.SettingLineage)
+	}
 	// With no earlier scheme, keys are refused meanwhile.
 	if old[plan.SettingPartitionCount] != "" {
 		take(plan.SettingPartitionFunction, plan.SettingPartitionCount, pinot.SettingColumn)

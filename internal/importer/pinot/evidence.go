@@ -6,8 +6,8 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// settingLineage is on a table for which Pinot has had a lineage, which it keeps as long as the table.
-const settingLineage = "x_pinot_has_lineage"
+// SettingLineage is on a table for which Pinot has had a lineage, which it keeps as long as the table.
+const SettingLineage = "x_pinot_has_lineage"
 
 // CheckEvidence refuses a table whose files cannot show which segments brokers query. Its
 // answers could lack rows or count them twice, and be complete. stored is as for [Join].
@@ -17,7 +17,7 @@ func CheckEvidence(imported []Table, stored map[string]client.Table) error {
 		case !t.exhaustive:
 			return fmt.Errorf("a view lacks any segment whose servers are all down, and no file lists every segment of table %q: fetch %s", t.Name, idealStateRequest(t.Name))
 		case t.hasLineage:
-		case stored[t.Name].Settings[settingLineage] != "":
+		case stored[t.Name].Settings[SettingLineage] != "":
 			// An empty reply names no table, so even its headers cannot show whose it is.
 			return fmt.Errorf("table %q had a lineage, and no file has it; an empty one is another table's, or left by a failed request: fetch %s", t.Name, lineageRequest(t.Name))
 		case t.noLineage:

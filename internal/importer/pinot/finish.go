@@ -199,9 +199,9 @@ func (b *broker) settings(t *table) map[string]string {
 		settings[settingStreamStart] = t.streamStart()
 	}
 	if t.hasLineage {
-		settings[settingLineage] = "true"
+		settings[SettingLineage] = "true"
 	} else if t.BlankLineage || t.noLineage {
-		settings[settingLineage] = ""
+		settings[SettingLineage] = ""
 	}
 
 	// Nothing shows that a stream's partition has only the keys of that number. And a

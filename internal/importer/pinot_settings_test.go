@@ -1,0 +1,21 @@
+package importer
+
+import (
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/importer/pinot"
+)
+
+func TestALineageIsNotedBeforeItsSegmentsAndForgottenOnlyAfterThem(t *testing.T) {
+	for _, c := range []struct {
+		stored, imported string
+		first            bool
+	}{{"", "true", true}, {"true", "true", false}, {"true", "", false}, {"", "", false}} {
+		im := pinotImport{stored: map[string]client.Table{"t": {Settings: map[string]string{pinot.SettingLineage: c.stored}}}}
+		before := im.settingsBeforeSegments(pinot.Table{Name: "t", Settings: map[string]string{pinot.SettingLineage: c.imported}})
+		if _, first := before[pinot.SettingLineage]; first != c.first {
+			t.Errorf("from %q to %q, the settings before the segments are %v", c.stored, c.imported, before)
+		}
+	}
+}
