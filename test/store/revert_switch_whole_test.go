@@ -43,3 +43,15 @@ func TestARevertRestoresWholeFromOnlyForALiveTableThatHasNotChanged(t *testing.T
 	f.revertVersions(left, left)
 	f.same("whole_from beside a third live table", f.settingsOf("twice")["whole_from"], "")
 }
+
+func TestARevertOfASwitchRestoresWholeFromThoughItWasSetAgain(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	dawn, hours := hoursFromDawn()
+	f.apply(declare("x"), add(hours("old", 0, 48)), add(hours("first", 0, 72)), add(hours("second", 0, 72)),
+		settings("h", map[string]string{"history_table": "old", "live_table": "first", "whole_from": fmt.Sprint(dawn)}))
+	switched := f.apply(settings("h", map[string]string{"live_table": "second"}))
+	f.apply(settings("h", map[string]string{"whole_from": fmt.Sprint(dawn + 1)}))
+	f.revertVersions(switched, switched)
+	f.same("live_table", f.settingsOf("h")["live_table"], "first")
+	f.same("whole_from", f.settingsOf("h")["whole_from"], fmt.Sprint(dawn))
+}
