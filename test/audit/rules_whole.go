@@ -67,7 +67,8 @@ func (h hybrid) doubtsSince(before hybrid) (must, may bool) {
 			may = may || l.end > to && (h.historyMeets(s, max(l.start, to), l.end) || !older && len(h.live) > 0 && s.End != nil)
 		}
 	}
-	startsLater := len(h.live) > 0 && len(gone) > 0 && startOf(h.live) > startOf(before.live)
+	filling := slices.ContainsFunc(h.live, func(s *segment) bool { return s.Growing || s.End == nil })
+	startsLater := filling && len(gone) > 0 && startOf(h.live) > startOf(before.live)
 	for _, s := range h.history {
 		if _, end := s.bounds(); end > to && (startsLater && s.meets(to, startOf(h.live)) || slices.Contains(pushed, s) || (len(before.live) > 0 || len(came) == 0) && s.meets(to, from) || len(gone) > 0 && len(gone) == len(before.live)) {
 			may = may || h.liveSkips(s, to)
