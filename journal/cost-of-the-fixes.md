@@ -23,3 +23,21 @@ The host was busier during the runs of a98e576, which accounts for their long ta
 a query's p99 was 2.25 ms against 2.17 with the fixes, and a change's 11.8 ms against 12.7 at 1,500 a second. In both, the two builds' ranges overlap or nearly so. The store may use up to 8% more CPU under many changes.
 
 No tuning was done. Not timed: adds to `strict_groups` tables, commits of growing segments, changes to a hybrid table's live half, switches, and loads through the sidecar. Each does more than it did.
+
+## After the later fixes
+
+The same command, at a9d58a8f. By then the leader [looked for routers after each change had reached a quorum](bugs/writer-misses-router-that-connects-during-a-load.md), and routers kept a trail.
+
+| Median, and range | Changes a second | a98e576 | a9d58a8f |
+| --- | --- | --- | --- |
+| A query's p50, ms | 60 | 0.76 (0.69 to 0.81) | 0.83 (0.80 to 0.90) |
+| A query's p99, ms | 60 | 2.27 (2.04 to 2.48) | 2.60 (2.38 to 2.93) |
+| A change's p50, ms | 60 | 4.0 (4.0 to 4.8) | 5.8 (5.1 to 6.3) |
+| The store's cores | 60 | 0.85 (0.79 to 0.92) | 1.01 (0.98 to 1.08) |
+| A query's p50, ms | 1,500 | 0.93 (0.91 to 0.96) | 0.95 (0.89 to 1.19) |
+| A change's p50, ms | 1,500 | 4.8 (4.3 to 5.1) | 7.7 (7.2 to 8.2) |
+| A change's p99, ms | 1,500 | 11.6 (10.6 to 13.8) | 24.0 (19.1 to 29.1) |
+
+A change takes 2 to 3 ms longer, and more where members are far apart. The host was busier during the runs of the later build, so some of each gap is the host's.
+The later look is the likely cause: at 220c2c6, where it still ran beside the commit, a change's p50 at 1,500 a second was 4.7 ms against 4.3, with overlapping ranges.
+A comparison at 96ce5e16 met a host so busy that a98e576's own median ranged from 10 to 23 ms, and shows nothing.

@@ -1,6 +1,10 @@
 # Random fault runs after the fixes
 
-Every run is listed. They were made at e975ac9, four at a time on one machine of 32 cores, beside other tests. Two commits followed: one to restores, and one that undid a fix to the cutting of queries.
+Every run is listed.
+
+## The first ten
+
+They were made at e975ac9, four at a time on one machine of 32 cores, beside other tests. Two commits followed: one to restores, and one that undid a fix to the cutting of queries.
 
 | Run | Seeds | Result |
 | --- | --- | --- |
@@ -17,3 +21,17 @@ No run had a wrong row or a lost change. Neither failure has been traced for cer
 
 - **11011.** At 84 s a version listed one replica of server-002 offline, and that server had no fault then. It is a sidecar. Earlier in the run its engine had lost its data, it had lost its own folder, and the store had been restored twice. [A gap in its progress](bugs/handover-leaves-a-gap-in-progress.md) is the likely cause.
 - **11015.** Two misses had no fault to explain them. The first was a 429, the kind that failed these runs at a98e576.
+
+## The next ten
+
+These were made at 31703c58, in the same way, on a machine whose load was 60 to 90. A few small fixes to orphans, imports and reverts followed.
+
+| Run | Seeds | Result |
+| --- | --- | --- |
+| The audit: plain; `-analysts engine`; that and `-tls`; `-balancer -swaps`; `-analysts stubs` | 12004; 12001; 12005; 12002; 12003 | Passed |
+| The lab's combined run | 12011, 12012, 12013 | Passed |
+| The same under moving heat | 12014, 12015 | Passed |
+
+A recorder and checker that a model wrote from the list of promises ran 13 times at c780667: 419,000 answers, 38,000 changes and 745 faults, with no wrong row and no lost change. With its probes,
+83 promises held, 109 held in the part that it could try, 5 were broken and 11 were not checked. The bugs behind those five were then worked on, and [each has an account](README.md#bugs).
+One more run at 31703c58, of 41,607 answers under 46 faults of the store, was clean.

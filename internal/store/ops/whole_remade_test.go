@@ -87,3 +87,16 @@ func TestAPushNeedsNoSegmentForAnIdlePartition(t *testing.T) {
 	got := outcome(t, earlier, hours("old", 48, 72, in0))
 	testkit.KnownBug(t, "a push is refused until the history has an empty segment for an idle partition", strings.Contains(got, "add that period first"))
 }
+
+// A stream that was quiet looks like one that was out, unless its sealed segments count exactly the pushed rows.
+func TestAPushAfterAQuietDayNeedsNoWholeFrom(t *testing.T) {
+	rows := func(n string) string { return `"rows":` + n + `,"replicas":["a"]` }
+	pushAfter := func(mondayEnds float64) string {
+		earlier := []string{hours("old", 0, 48, rows("48")), hours("old", 48, 72, rows("0")), hours("new", 24, 48, rows("24")), hours("new", 84, mondayEnds, rows("12")), joined("")}
+		return outcome(t, earlier, hours("old", 72, 96, rows("12")))
+	}
+	if got := pushAfter(96); strings.Contains(got, "whole_from") {
+		t.Fatalf("with a segment that ends at midnight: %s", got)
+	}
+	testkit.KnownBug(t, "the push after a quiet day is refused if a live segment crosses midnight", strings.Contains(pushAfter(97), "whole_from"))
+}
