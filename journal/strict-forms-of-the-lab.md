@@ -26,6 +26,5 @@ So recovery took over 5 s and under 15. The cores were starved: a swap of one me
 
 **The import keeps its retry.** Neither of those runs judged any answer by `generation`, which the test requires: no large import had finished in time. On 32 cores one always had.
 
-**The rule for a 429 is unchanged.** No run failed under the strict form, but nobody counted whether any had a 429 to excuse, so they do not show that it is sound.
-The runs under moving heat, which have them, were not repeated. The name is in the answer's `error`, as "server NAME is full"; a router that is itself full names none.
-The checker's own story of a paused replica has no such words, and would need them.
+**The rule for a 429 is now the strict one.** The name is in the answer's `error`, as "server NAME is full"; a router that is itself full names none. The old rule let any full server
+hide behind another's fault. The checker's story "a server with no fault is full while another is paused" passed unnoticed under it, and is now a violation.

@@ -124,11 +124,15 @@ var broken = []edit{
 	{"a router refuses for load at a normal load", check.Unexplained, func(s *story) { s.ask(refusal(5, 429)) }},
 	{"a router refuses for load though a replica is well", check.Unexplained, func(s *story) {
 		s.fault(trace.Pause, 4, 6, "x")
-		s.ask(serversFull(5))
+		s.ask(serverFull(5, "x"))
+	}},
+	{"a server with no fault is full while another is paused", check.Unexplained, func(s *story) {
+		s.fault(trace.Pause, 4, 6, "y")
+		s.ask(serverFull(5, "x"))
 	}},
 	{"a router refuses for load long after a fault", check.Unexplained, func(s *story) {
 		s.fault(trace.Pause, 2, 3, "y")
-		s.ask(serversFull(9))
+		s.ask(serverFull(9, "y"))
 	}},
 	{"a router's own queue is full while a server is paused", check.Unexplained, func(s *story) {
 		s.fault(trace.Pause, 4, 6, "y")
@@ -180,7 +184,7 @@ var excused = []edit{
 		observe(s, client.LogLine{ID: "operator", Servers: yIsDown.Servers})
 		s.ask(lacking(answer(40, 13, "a", "c"), "b"))
 	}},
-	{name: "a segment's only replica is paused, and so full", do: func(s *story) { s.fault(trace.Pause, 4, 6, "y"); s.ask(serversFull(5)) }},
+	{name: "a segment's only replica is paused, and so full", do: func(s *story) { s.fault(trace.Pause, 4, 6, "y"); s.ask(serverFull(5, "y")) }},
 	{name: "overload was meant", do: func(s *story) { s.options.Overload = true; s.ask(refusal(5, 429)) }},
 	{name: "two machines' requests may have overlapped", do: func(s *story) {
 		s.remote = []recording.Exchange{aged(answer(1.503-remoteBehind, 10, "a", "b"), 1, false)}

@@ -3,6 +3,7 @@ package check
 import (
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/check/model"
@@ -23,7 +24,7 @@ func (j *judge) explain() {
 	case router.silent.meets(s.due, s.done):
 	case j.Overload && (x.HTTP == 0 || x.HTTP == http.StatusTooManyRequests || timedOut(x.Answer)):
 	case x.Query.MaxAgeMS > 0 && s.outcome == refused && missing == nil && cutOff():
-	case x.HTTP == http.StatusTooManyRequests && slices.ContainsFunc(j.matches, j.needsTroubledServer):
+	case x.HTTP == http.StatusTooManyRequests && slices.ContainsFunc(j.matches, j.needsFullServer):
 	case missing == nil || missing.Count == 0:
 		j.complain(Unexplained, "no fault explains HTTP %d after %.0f ms: %s%s", x.HTTP, s.wait.Millis(), x.Answer.Reason, x.Error)
 	case j.sourced(): // Its data changes behind the store's back, which rightly keeps replicas offline.
@@ -59,12 +60,14 @@ func (j *judge) explainMissing(missing *client.Missing) {
 	}
 }
 
-// needsTroubledServer reports whether a match can be had only from servers that had a fault.
+// needsFullServer reports whether a match can be had only from servers that had a fault, and the refusal names one as full.
 // A server whose engine hangs, or that wakes to a backlog, says that it is full. The query
 // is then refused, where a server that said nothing would have left the segment missing.
-func (j *judge) needsTroubledServer(m *model.Match) bool {
-	troubled := slices.ContainsFunc(m.Segment.At(j.s.version).Replicas, j.wasTroubled)
-	return troubled && (j.s.stale || j.couldServe(m.Segment) == nil)
+func (j *judge) needsFullServer(m *model.Match) bool {
+	named := slices.ContainsFunc(m.Segment.At(j.s.version).Replicas, func(server *model.Server) bool {
+		return j.wasTroubled(server) && strings.HasPrefix(j.x.Answer.Error, "server "+server.Name+" is full")
+	})
+	return named && (j.s.stale || j.couldServe(m.Segment) == nil)
 }
 
 func (j *judge) wasTroubled(server *model.Server) bool {

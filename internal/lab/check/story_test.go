@@ -105,9 +105,10 @@ func refusal(sent float64, status int) recording.Exchange {
 	return x
 }
 
-func serversFull(sent float64) recording.Exchange {
+func serverFull(sent float64, server string) recording.Exchange {
 	x := refusal(sent, 429)
 	x.Answer.Reason, x.Answer.Version, x.Answer.AgeMS = "overloaded", new(uint64(11)), 100
+	x.Answer.Error = "server " + server + " is full, and no other replica could take its part of the query"
 	return x
 }
 
