@@ -109,7 +109,11 @@ func request(payload string, ids ...uint64) *datawire.Request {
 	return &datawire.Request{Query: &datawire.Query{Table: []byte("t"), Payload: []byte(payload)}, Timeout: time.Hour, IDs: ids}
 }
 
+// bePatient starts the time limit again. It is for one step: a test that sends 300 MiB takes longer in all on a slow machine.
+func (c *router) bePatient() { testkit.Check(c.conn.SetDeadline(time.Now().Add(patience))) }
+
 func (c *router) send(tag uint32, r *datawire.Request) {
+	c.bePatient()
 	testkit.Must(c.conn.Write(r.Append(nil, tag)))
 }
 
@@ -134,6 +138,7 @@ func (c *router) read() (frame, error) {
 
 // next returns the next frame that is not a beat.
 func (c *router) next() frame {
+	c.bePatient()
 	for {
 		if f := testkit.Must(c.read()); f.Kind != datawire.Beat {
 			return f

@@ -33,6 +33,7 @@ const stepBytes = 48
 type recent struct {
 	viewBudget uint64
 	stepBudget int
+	maxAge     time.Duration
 
 	applied []*placement.Undo // since the last view; for the feed's loop alone
 
@@ -53,6 +54,7 @@ type step struct {
 func (r *recent) setBudget(bytes int) {
 	r.viewBudget = uint64(bytes / 4)
 	r.stepBudget = bytes - bytes/4
+	r.maxAge = recentFor
 }
 
 // At returns a view of the given version, so that a retry can be planned on the
@@ -174,7 +176,7 @@ func (r *recent) addSteps(now bootclock.Instant, last *View, applied []*placemen
 }
 
 func (r *recent) trim(now bootclock.Instant, current *View) {
-	for len(r.steps) > 0 && (r.stepsSize > r.stepBudget || now.Sub(r.steps[0].replacedAt) > recentFor) {
+	for len(r.steps) > 0 && (r.stepsSize > r.stepBudget || now.Sub(r.steps[0].replacedAt) > r.maxAge) {
 		r.stepsSize -= stepBytes + r.steps[0].undo.Size()
 		r.steps[0] = step{}
 		r.steps = r.steps[1:]
@@ -182,7 +184,7 @@ func (r *recent) trim(now bootclock.Instant, current *View) {
 	// Snapshots share structure, so the cost of all the views is what has changed since the oldest.
 	for len(r.views) > 1 {
 		oldest := &r.views[0].state
-		if current.state.Churn-oldest.Churn <= r.viewBudget && current.state.ProvenAt.Sub(oldest.ProvenAt) < recentFor {
+		if current.state.Churn-oldest.Churn <= r.viewBudget && current.state.ProvenAt.Sub(oldest.ProvenAt) < r.maxAge {
 			break
 		}
 		r.views[0] = nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
@@ -74,8 +75,8 @@ func TestRecentVersionsStayWithinTheirBudget(t *testing.T) {
 		store := newStore(t)
 		names := feedtest.Names("segment-", 26_000)
 		store.Put("clicks", names...)
-		f := follow(t, store, feed.Config{RecentBytes: recentBytes})
-		// Left running, it would let go of its versions after 20 s, and the next measure would fall by as much.
+		// However slow the machine, only the budget lets a version go.
+		f := followPrepared(t, store, feed.Config{RecentBytes: recentBytes}, func(f *feed.Feed) { f.KeepRecentFor(time.Hour) })
 		defer f.stop()
 		first := f.reach(store).Snapshot.Version()
 		before := heapOf(store)
