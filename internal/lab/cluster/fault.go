@@ -90,9 +90,10 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 		return c.upkeep(ctx, kind, nodes[0], d)
 	}
 	record := Injected{Nodes: namesOf(nodes), Began: time.Now()}
+	stalled := new(stall{length: d})
 	err = each(nodes, func(n *Node) error {
 		if kind == Stall {
-			return n.stall(ctx, d)
+			return n.beginStall(ctx, stalled)
 		}
 		return n.hold(kind, 1)
 	})
@@ -107,18 +108,20 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 		}
 	}
 	record.Undoing = time.Now()
-	err = errors.Join(err, each(nodes, func(n *Node) error { return n.hold(kind, -1) }))
+	err = errors.Join(err, each(nodes, func(n *Node) error {
+		if kind == Stall {
+			return n.endStall(context.WithoutCancel(ctx), stalled)
+		}
+		return n.hold(kind, -1)
+	}))
 	record.Ended = time.Now()
 	return record, err
 }
 
 // hold begins (by = 1) or ends (by = -1) one fault on the node.
 func (n *Node) hold(kind string, by int) (err error) {
-	switch kind {
-	case Cut:
+	if kind == Cut {
 		return n.holdCut(by)
-	case Stall: // It ends by itself.
-		return nil
 	}
 	if kind == Rewind && by > 0 && !n.hasSavedDisk() {
 		err = n.SaveDisk()
