@@ -18,6 +18,8 @@ histories were committed. It refuses, and says how to keep either.
 **Test.** `TestRecoverTellsARouterOfAnotherHistoryFromOneThatIsBehind`, in `internal/store/consensus`. It makes the tail by putting back an older database and commit
 index, so it needs no lucky cut.
 
+**Since then** it [refuses in both cases](recover-takes-a-fork-after-a-crash.md#when-no-router-saw-it), since the commit index does not tell them apart.
+
 **What is left.** A router past the disk's last version has no hash to compare, and needs [other evidence](recover-takes-a-longer-fork-unasked.md).
 
 **Cost.** A recovery fetches each given router's checkpoint, until one is past the disk. A second copy of the disk, only when a router is off the chain.

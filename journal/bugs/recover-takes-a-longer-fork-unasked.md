@@ -16,11 +16,13 @@ until a recovery [asked the routers that its folder knows](backup-from-a-new-mem
 A mark that contradicts a committed stint refuses it in any case, and [only the mark counts](recover-takes-a-fork-after-a-crash.md) once a router has seen the store go back. The operator then chooses, with `--no-roll-forward` or `--prefer-router`. A seed keeps the router's last 4,096 digests, so that
 the recovery of a longer log can ask the same of it.
 
+It has since come to need [the disk's last version](recover-takes-a-fork-after-a-crash.md#when-no-router-saw-it), committed or not.
+
 **Tried first.** Refusing only on evidence of a fork: a contradicting mark, or a router that had seen the store go back. A router that was cut off meanwhile, and whose history ended in a later stint, gave neither.
 
 **Not chosen.** Refusing every stint that the disk does not know. Any election that the disk missed looks the same, and that is when rolling forward is needed most. Hashes in place of digests: a router is sent only the last of each batch.
 
-**Tests.** `TestRecoverTakesNoLongerHistoryInPlaceOfOneThatItsDiskCommitted` in `test/member`, and `TestALaterRouterIsRefusedOnlyIfItMayLackWhatTheDiskCommitted` in `internal/store/backup`.
+**Tests.** `TestRecoverTakesNoLongerHistoryInPlaceOfOneThatItsDiskCommitted` in `test/member`, and `TestALaterRouterIsRefusedOnlyIfItMayLackWhatTheDiskHas` in `internal/store/backup`.
 
 **Cost.** A sound router is refused if neither shows it: one with no folder, one of an earlier release, or one that is about 300,000 versions past the disk. That takes `--prefer-router`.
 A digest leaves out origins, so two histories that differ only in a `uri` at that version pass for one, unless the mark tells.

@@ -18,8 +18,6 @@ type lineage struct {
 	digests []uint64
 	// ancestry is a disk's. A router's mark is compared with it.
 	ancestry logentry.Ancestry
-	// committed returns the last version that is known to be committed. It may be slow.
-	committed func() (uint64, error)
 }
 
 // relation is how a position stands to a lineage.
@@ -34,7 +32,7 @@ const (
 
 // lineageAt is that of a committed position of which nothing else is known.
 func lineageAt(at logentry.Position) lineage {
-	l := lineage{head: at.Version, committed: func() (uint64, error) { return at.Version, nil }}
+	l := lineage{head: at.Version}
 	if at.Hash != (logentry.Hash{}) {
 		l.hashes = []logentry.Hash{at.Hash}
 	}
@@ -70,20 +68,17 @@ func (l lineage) lacks(p logentry.Position) bool {
 	return r == later || r == diverged
 }
 
-// partedBy returns a version at which the history with that mark is known to differ from the lineage.
-func (l lineage) partedBy(mark logentry.Mark) (version uint64, known bool) {
+// partedFrom reports whether the history with that mark is known to differ from the lineage.
+func (l lineage) partedFrom(mark logentry.Mark) bool {
 	a := &l.ancestry
 	if mark.Version == 0 || mark.Version < a.Epoch {
-		return 0, false
+		return false
 	}
 	// A stint that the marked history was still in, and the lineage has left.
-	left := slices.IndexFunc(a.Stints, func(first logentry.Position) bool {
+	left := slices.ContainsFunc(a.Stints, func(first logentry.Position) bool {
 		return first.Version <= mark.Version && mark.Stint != 0 && a.Mark(first.Version-1).Stint == mark.Stint
 	})
-	if left >= 0 {
-		return a.Stints[left].Version, true
-	}
-	return mark.Version, mark.Version <= a.Through && a.Mark(mark.Version) != mark
+	return left || mark.Version <= a.Through && a.Mark(mark.Version) != mark
 }
 
 // lastMeeting returns the last version at which another history is known to have had the lineage's placement.

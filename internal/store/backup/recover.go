@@ -48,7 +48,6 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 
 func readDisk(ctx context.Context, at *consensus.Offline) (b base, _ error) {
 	b.Identity = at.Identity
-	b.past.committed = func() (uint64, error) { return at.Committed(ctx) }
 	file, err := at.CheckpointPath()
 	if err != nil {
 		return b, err

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/netx"
@@ -21,7 +20,7 @@ type Options struct {
 	Routers, Servers []string
 	// NoRollForward keeps to the backup even when a router has a later version.
 	NoRollForward bool
-	// PreferRouter rolls forward even to another history than the one that a disk committed.
+	// PreferRouter rolls forward even to another history than a disk's.
 	PreferRouter bool
 	// Overrule is for [consensus.Offline.Overrule]. It also goes on without a router's status or trail.
 	Overrule bool
@@ -183,7 +182,6 @@ func (v routersView) take(ctx context.Context, trails trails, from *base, router
 // prove is [routersView.checkNoFork] with as many routers' trails as it takes. That of a new router begins too late.
 func (v routersView) prove(ctx context.Context, trails trails, past lineage, routers []nodeStatus) error {
 	holder := fmt.Sprintf("router %q", v.router.Name)
-	past.committed = sync.OnceValues(past.committed)
 	for _, router := range routers {
 		if v.checkNoFork(past, holder) == nil {
 			return nil

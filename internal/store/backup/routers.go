@@ -243,33 +243,24 @@ func sawStoreGoBack(routers []nodeStatus) bool {
 	return slices.ContainsFunc(routers, func(s nodeStatus) bool { return s.Feed.Lost })
 }
 
-// checkNoFork fails unless the newest placement is shown to come from all that the lineage committed.
-// Another history takes a store that has gone back with no new epoch, as after two old disks at once.
+// checkNoFork fails unless the newest placement is shown to come from the whole lineage.
+//
+// A disk may end in versions that the store abandoned, as a cut-off leader's does. But it notes a commit only some time
+// after that was acknowledged, so it looks the same once the store has started from old disks. Only the operator knows which.
 func (v routersView) checkNoFork(past lineage, holder string) error {
-	const choose = "To keep the disk's, give --no-roll-forward. To keep the router's, give --prefer-router"
-	// A disk notes a commit only some time after it was acknowledged, so its last versions may pass for abandoned ones.
-	if v.wentBack && !past.leadsTo(v.mark) {
-		return fmt.Errorf("routers have seen the store go back, so version %d on %s may be of another history than the one that this disk committed. %s",
-			v.at.Version, holder, choose)
-	}
-	parted, known := past.partedBy(v.mark)
-	if past.relate(v.at) == diverged && (!known || v.at.Version < parted) {
-		parted, known = v.at.Version, true
-	}
-	met, found := past.lastMeeting(v.passed)
-	if !known && (past.leadsTo(v.mark) || found && met == past.head) {
+	const choose = "If the store has never started from old disks, the router has every acknowledged change: give --prefer-router. " +
+		"Otherwise choose: that flag keeps the router's history, and --no-roll-forward the disk's"
+	switch met, found := past.lastMeeting(v.passed); {
+	case past.partedFrom(v.mark) || past.relate(v.at) == diverged:
+		return fmt.Errorf("%s holds version %d of another history than this disk's. %s", holder, v.at.Version, choose)
+	case past.leadsTo(v.mark):
 		return nil
-	}
-	committed, err := past.committed()
-	committed = max(committed, v.shared)
-	switch {
-	case err != nil:
-		return err
-	case known && committed >= parted:
-		return fmt.Errorf("%s holds version %d of another history than this disk's, and both were committed. %s", holder, v.at.Version, choose)
-	case !found || met < committed:
-		return fmt.Errorf("%s holds version %d, and cannot show that it came by way of version %d as this disk committed it. "+
-			"If the store has ever started from old disks, it may be of another history. %s", holder, v.at.Version, committed, choose)
+	case v.wentBack:
+		return fmt.Errorf("routers have seen the store go back, so version %d on %s may be of another history than this disk's. "+
+			"To keep the disk's, give --no-roll-forward. To keep the router's, give --prefer-router", v.at.Version, holder)
+	case !found || met < past.head:
+		return fmt.Errorf("%s holds version %d, and cannot show that it came by way of this disk's version %d, so it may be of another history. %s",
+			holder, v.at.Version, past.head, choose)
 	}
 	return nil
 }

@@ -56,6 +56,25 @@ func TestRecoverKeepsADisksLastChangeOnceARouterHasSeenTheStoreGoBack(t *testing
 	}
 }
 
+func TestRecoverKeepsADisksLastChangeThoughNoRouterSawTheStoreGoBack(t *testing.T) {
+	t.Parallel()
+	s, first := newStore(t, 1), genesis.add(1, "first")
+	commitAndStop(s, genesis, first)
+	forgetCommits := consensus.MarkCommitted(s.configs[0].Dir)
+	s.start(0)
+	s.ready(0)
+	commitAndStop(s, first, first.add(2, "acknowledged"))
+	router := first.add(3, "lost").add(4, "lost too").router(t)
+	if _, err := tryRecovery(s, router); err == nil || !strings.Contains(err.Error(), "another history") {
+		t.Fatalf("while the disk notes its commit, the recovery gave %v", err)
+	}
+
+	forgetCommits() // As a crash does.
+	if r, err := tryRecovery(s, router); err == nil || !strings.Contains(err.Error(), "another history") {
+		t.Errorf("after the crash, the recovery gave %+v, %v", r, err)
+	}
+}
+
 func TestAnyRouterMayShowThatALaterPlacementCameByWayOfTheDisk(t *testing.T) {
 	t.Parallel()
 	s, first := newStore(t, 1), genesis.add(1, "first")

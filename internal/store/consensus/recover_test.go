@@ -99,10 +99,11 @@ func TestRecoverTellsARouterOfAnotherHistoryFromOneThatIsBehind(t *testing.T) {
 	second := first.add(2, "in flight")
 	commit(first, second, second.add(3, "in flight too"))
 	behind, other := second.router(t), first.add(4, "acknowledged").router(t)
+	preferRouter := false
 	recoverWith := func(routers ...string) (*backup.Report, error) {
 		folder := testkit.Must(consensus.OpenOffline(s.configs[0].Dir, "", ""))
 		defer folder.Close()
-		return backup.Recover(t.Context(), folder, backup.Options{Network: new(netx.Network), Routers: routers, DryRun: true})
+		return backup.Recover(t.Context(), folder, backup.Options{Network: new(netx.Network), Routers: routers, PreferRouter: preferRouter, DryRun: true})
 	}
 
 	if _, err := recoverWith(other); err == nil || !strings.Contains(err.Error(), "another history") {
@@ -112,10 +113,14 @@ func TestRecoverTellsARouterOfAnotherHistoryFromOneThatIsBehind(t *testing.T) {
 	if r := testkit.Must(recoverWith(behind)); r.Using != 3 || r.Newer != nil || len(r.Unasked) > 0 {
 		t.Errorf("beside a router that is only behind: %+v", r)
 	}
-	if r := testkit.Must(recoverWith(other)); r.From != 3 || r.Using != 2 || r.Newer == nil || !slices.Equal(r.Newer.Added, []string{"t/acknowledged"}) {
-		t.Errorf("beside a router with the history that was committed: %+v", r)
+	if _, err := recoverWith(other); err == nil || !strings.Contains(err.Error(), "--prefer-router") {
+		t.Errorf("with a disk whose last versions may have been acknowledged, the recovery gave %v", err)
 	}
 	if _, err := recoverWith(behind, other); err == nil || !strings.Contains(err.Error(), "another history") {
 		t.Errorf("with a router in each history, the recovery gave %v", err)
+	}
+	preferRouter = true
+	if r := testkit.Must(recoverWith(other)); r.From != 3 || r.Using != 2 || r.Newer == nil || !slices.Equal(r.Newer.Added, []string{"t/acknowledged"}) {
+		t.Errorf("told to prefer a router that is at a lower version: %+v", r)
 	}
 }

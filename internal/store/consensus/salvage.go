@@ -19,18 +19,8 @@ import (
 // entries not known to be committed, as the leader may have acknowledged them.
 // Until a restored epoch has begun, it is the log from before that epoch.
 func (o *Offline) Salvage(ctx context.Context, read func(*changelog.Log) error) (err error) {
-	o.how.Recovered, err = o.readCopy(ctx, func(l *raftLog) uint64 { return l.LastIndex }, read)
+	o.how.Recovered, err = o.readCopy(ctx, read)
 	return err
-}
-
-// Committed returns the last of [Offline.Salvage]'s versions that this disk knows to be committed.
-func (o *Offline) Committed(ctx context.Context) (version uint64, _ error) {
-	_, err := o.readCopy(ctx, func(l *raftLog) uint64 { return l.commit }, func(log *changelog.Log) error {
-		head, err := log.Head(ctx)
-		version = head.Version
-		return err
-	})
-	return version, err
 }
 
 // CheckpointPath is where the member keeps the checkpoint that goes with [Offline.Salvage]'s log.
@@ -39,9 +29,9 @@ func (o *Offline) CheckpointPath() (string, error) {
 	return filepath.Join(o.folder.path(name), checkpointFile), err
 }
 
-// readCopy runs etcd on the folder's last log, as if that were committed up to
-// some entry. It works on a copy, since this may be the last disk.
-func (o *Offline) readCopy(ctx context.Context, upTo func(*raftLog) uint64, read func(*changelog.Log) error) (epochLog, error) {
+// readCopy runs etcd on the folder's last log, as if all of that were committed.
+// It works on a copy, since this may be the last disk.
+func (o *Offline) readCopy(ctx context.Context, read func(*changelog.Log) error) (epochLog, error) {
 	name, last, err := o.folder.lastLog()
 	switch {
 	case err != nil:
@@ -68,7 +58,7 @@ func (o *Offline) readCopy(ctx context.Context, upTo func(*raftLog) uint64, read
 	if log.blank() {
 		return last, errors.Join(fmt.Errorf("the log in %s is empty", o.folder.path(name)), log.close())
 	}
-	if err := errors.Join(log.advance(log.Term, upTo(log)), log.close()); err != nil {
+	if err := errors.Join(log.advance(log.Term, log.LastIndex), log.close()); err != nil {
 		return last, err
 	}
 	return last, o.runAlone(ctx, dir, last.Epoch, read)
