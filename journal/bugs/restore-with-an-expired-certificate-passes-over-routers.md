@@ -10,11 +10,11 @@
 A router that has given its status must also give any placement that is asked of it, and any trail [that a table needs](restore-cannot-roll-forward-past-an-unreadable-trail.md).
 
 **Tried first.** Stopping also for the addresses at which routers reach members. The lab's restore was then refused: its routers go through a proxy, which hangs up when its member is stopped, as a load balancer does.
-Such an address is named in the report. A certificate that members reject is rejected by that router too.
-`TestARestoreIsRefusedBesideAMemberThatOnlyRoutersKnowAndThatTurnsItAway` is expected to fail, for a member that alone turns the command away.
+So such an address was only named, and a serving member that turned the command away did not stop it.
+[A proxy's answer is now told from a node's](restore-is-refused-for-a-dead-router-behind-a-proxy.md), and only the first is passed over: see `TestARestoreIsRefusedBesideAMemberThatOnlyRoutersKnowAndThatTurnsItAway`.
 
 **Not chosen.** Stopping for a server. Its address need not speak HTTP, it keeps what it holds, and the store asks it again later. It is named.
 
 **Test.** `TestARestorePassesOverOnlyARouterThatIsSilentOrOfAnotherStore`, in `internal/store/backup`.
 
-**Cost.** A router [behind a proxy that answers for it](restore-is-refused-for-a-dead-router-behind-a-proxy.md), or one of an earlier release that serves no `/v1/status`, takes `--overrule`.
+**Cost.** A router of an earlier release that serves no `/v1/status` takes `--overrule`. So does another program at a stopped member's address.

@@ -72,14 +72,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	defer c.CloseIdleConnections()
 	r := &Report{Unasked: map[string]string{}}
 	routers, refused := r.askRouters(ctx, c, from.Identity, slices.Concat(from.Routers, o.Routers, routersKnownIn(at.Dir())))
-	busy := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Identity, routers))
+	busy := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Identity, routers, o.Overrule))
 	if busy != nil && !o.DryRun {
 		return nil, busy
-	}
-	if len(refused) > 0 && !o.NoRollForward && !o.Overrule {
-		url := slices.Min(slices.Collect(maps.Keys(refused)))
-		return nil, fmt.Errorf("the router at %s may be up and have later changes, but cannot be asked: %s. Under TLS, give a member's own --tls-dir, "+
-			"with a certificate that is still valid. Otherwise try again, or stop that router. If it is gone and something else has its address, such as a proxy, give --overrule", url, refused[url])
 	}
 	if err := from.keepRolledForward(ctx, at, routers, o); err != nil {
 		return nil, err
@@ -93,6 +88,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	at.Source = from.source()
 	r.Inexact = slices.Sorted(maps.Keys(at.Source.Inexact))
 	seen := r.compareRouters(ctx, c, b, past, routers)
+	if err := r.checkAllAsked(routers, refused); err != nil && !o.NoRollForward && !o.Overrule {
+		return nil, err
+	}
 	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
 		return nil, err
 	}

@@ -14,9 +14,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -55,7 +57,17 @@ type nodeStatus struct {
 
 // refusals gives, by URL, why nodes that may be up could not be asked. Only silence,
 // or another store's node at its address, may mean that a node is gone.
-type refusals = map[string]string
+type refusals map[string]error
+
+// first returns the lowest URL whose refusal is [errUnserved], or is not.
+func (r refusals) first(unserved bool) (url string, found bool) {
+	for _, url := range slices.Sorted(maps.Keys(r)) {
+		if errors.Is(r[url], errUnserved) == unserved {
+			return url, true
+		}
+	}
+	return "", false
+}
 
 // statusGetter is [getStatus] or [getRouterStatus].
 type statusGetter func(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error)
@@ -81,7 +93,7 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 			if err != nil {
 				r.Unasked[url] = err.Error()
 				if !mayBeGone(err) {
-					refused[url] = err.Error()
+					refused[url] = err
 				}
 			} else {
 				asked++
@@ -108,13 +120,31 @@ func getRouterStatus(ctx context.Context, c *http.Client, identity, url string) 
 	if err == nil || mayBeGone(err) {
 		return status, err
 	}
-	earlier := refusedWith(err, http.StatusNotFound)
+	earlier, ofFeed := refusedWith(err, http.StatusNotFound), err
 	status, err = getStatus(ctx, c, identity, url)
+	if errors.Is(err, errUnserved) && !earlier {
+		return status, ofFeed // It may have said more the first time.
+	}
 	if earlier && errors.Is(err, errUnnamed) && status.Version > 0 {
 		status.Identity = identity // Its placement names its store, and is checked before it is taken.
 		return status, nil
 	}
 	return status, err
+}
+
+// A router that is full for a moment is asked again, so many times and so far apart.
+const (
+	unservedTries = 8
+	unservedPause = 250 * time.Millisecond
+)
+
+func awaitRouterStatus(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error) {
+	for try := 1; ; try++ {
+		status, err := getRouterStatus(ctx, c, identity, url)
+		if try == unservedTries || !errors.Is(err, errUnserved) || !backoff.Sleep(ctx, unservedPause) {
+			return status, err
+		}
+	}
 }
 
 func getStatusAt(ctx context.Context, c *http.Client, identity, url, path string) (nodeStatus, error) {
@@ -150,7 +180,7 @@ func routersKnownIn(dir string) (urls []string) {
 // askRouters returns the routers that answer, and the others that are up.
 func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string, urls []string) (routers []nodeStatus, refused refusals) {
 	var mu sync.Mutex
-	r.RoutersAsked, refused = r.askAll(ctx, c, identity, urls, getRouterStatus, func(s nodeStatus) error {
+	r.RoutersAsked, refused = r.askAll(ctx, c, identity, urls, awaitRouterStatus, func(s nodeStatus) error {
 		mu.Lock()
 		defer mu.Unlock()
 		s.Version = max(s.Version, s.Feed.Floor, s.Feed.SavedVersion)
@@ -160,11 +190,27 @@ func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string
 	return routers, refused
 }
 
-// checkIdle fails if a member that the routers know of is serving. An empty
+// checkAllAsked fails if a router that could not be asked may have later changes. It follows [Report.compareRouters].
+//
+// An address that is not being served counts as silent, but only beside a router that was compared: an overload turns callers away from all at once.
+func (r *Report) checkAllAsked(routers []nodeStatus, refused refusals) error {
+	if url, found := refused.first(false); found {
+		return fmt.Errorf("the router at %s may be up and have later changes, but cannot be asked: %w. Under TLS, give a member's own --tls-dir, "+
+			"with a certificate that is still valid. Otherwise try again, or stop that router. If it is gone and something else has its address, give --overrule", url, refused[url])
+	}
+	compared := slices.ContainsFunc(routers, func(s nodeStatus) bool { return s.Version > 0 && r.Unasked[s.URL] == "" })
+	if url, found := refused.first(true); found && !compared && !r.Kept { // The advice would give up what an earlier run left.
+		return fmt.Errorf("no router was compared, and the one at %s may be overloaded and have later changes: %w. "+
+			"Try again, or give --routers. If every router is gone, and that is a proxy's answer, give --no-roll-forward", url, refused[url])
+	}
+	return nil
+}
+
+// checkIdle fails if a member that the routers know of is serving, or is up and does not say. An empty
 // folder knows of none, and the changes that it took from now on would be lost unnamed.
 //
-// One that refuses is only named. Routers may reach members through a proxy, which answers for those that are stopped.
-func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string, routers []nodeStatus) error {
+// An address that is not being served is only named. Routers may reach members through a proxy, which answers for those that are stopped.
+func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string, routers []nodeStatus, overruled bool) error {
 	var members []string
 	for _, router := range routers {
 		for _, m := range router.Feed.Members {
@@ -178,9 +224,15 @@ func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string,
 		}
 		return nil
 	})
-	maps.Copy(r.Unasked, refused)
+	for url, err := range refused {
+		r.Unasked[url] = err.Error()
+	}
 	if n := serving.Load(); n > 0 {
 		return fmt.Errorf("the store still has a quorum (%d members are ready): stop them first", n)
+	}
+	if url, found := refused.first(false); found && !overruled {
+		return fmt.Errorf("the member that routers reach at %s may be serving, but cannot be asked: %w. Stop it. "+
+			"If it is stopped and something else has its address, give --overrule", url, refused[url])
 	}
 	return nil
 }
