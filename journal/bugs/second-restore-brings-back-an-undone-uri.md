@@ -14,4 +14,4 @@ If none does, no step of an earlier epoch replaces a source that the backup has.
 
 **Test.** `TestARestoreBringsBackNoURIThatAnEarlierOneUndid`, in `internal/store/backup`.
 
-**Cost.** Each try reads [the segments that have steps](restore-searches-for-minutes-and-ignores-signals.md). A table that stays inexact loses a change of `uri` from before an earlier restore, even one that was kept. So it does for one before 262,144 versions in which the trail has no origin.
+**Cost.** Each try reads [the segments that have steps](restore-searches-for-minutes-and-ignores-signals.md). A table that stayed inexact lost a change of `uri` from before an earlier restore, even one that was kept, [until the trail had sums](inexact-table-loses-uris-from-before-a-lossless-recovery.md).

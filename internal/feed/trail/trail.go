@@ -1,7 +1,8 @@
 // Package trail keeps on a follower's disk what a restore needs to know of recent versions, and a snapshot does not say.
 //
 //	digests   the placement's at each version, to show that the follower's history includes a member's
-//	origins   each content, URI and data digest that was set, since a follower's snapshot leaves them out
+//	origins   each content, URI and data digest that was set, since a follower's snapshot leaves them out,
+//	          and each table's digest of those, to show how much of the trail a restore undid
 //
 // Once the members' disks are lost, the origins of changes since the last backup may be nowhere else.
 package trail
@@ -12,7 +13,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
@@ -28,10 +28,10 @@ const (
 const (
 	// maxWaiting bounds the bytes of steps in memory, behind a disk that hangs or a copy that is never served.
 	maxWaiting = 32 << 20
-	// stepBytes and originBytes are what each takes in memory, less its text.
-	stepBytes, originBytes = 40, 72
-	// originsPerFrame keeps a frame small, whatever the size of a change.
-	originsPerFrame = 1024
+	// stepBytes, originBytes and sumBytes are what each takes in memory, less its text.
+	stepBytes, originBytes, sumBytes = 64, 72, 32
+	// itemsPerFrame keeps a frame small, whatever the size of a change.
+	itemsPerFrame = 1024
 )
 
 // Trail is one follower's. [Trail.Applied] and [Trail.Served] are for one goroutine, and never wait for the disk.
@@ -82,8 +82,19 @@ func stepTo(s *placement.Snapshot) feedwire.Step {
 	return feedwire.Step{Version: s.Version(), Digest: s.Digest()}
 }
 
+// leapTo is the step to a placement that came by no delta.
+func leapTo(s *placement.Snapshot) feedwire.Step {
+	step := stepTo(s)
+	for table := range s.Tables() {
+		if sum := table.OriginsDigest(); sum != 0 {
+			step.Sums = append(step.Sums, feedwire.Sum{Table: table.Name(), Was: sum, Is: sum})
+		}
+	}
+	return step
+}
+
 func sizeOf(step feedwire.Step) int {
-	bytes := stepBytes
+	bytes := stepBytes + len(step.Sums)*sumBytes
 	for _, o := range step.Origins {
 		bytes += originBytes + len(o.Name) + len(o.Content) + len(o.URI)
 	}
@@ -107,11 +118,15 @@ func (t *Trail) Clear() error { return os.RemoveAll(t.dir) }
 func (t *Trail) Applied(before *placement.Snapshot, d *placement.Delta, after *placement.Snapshot) {
 	// A batch that failed is tried again, and a copy may be replaced by a checkpoint.
 	if !t.unserved.backTo(before) && !leadsTo(t.served, before) {
-		t.unserved.add(stepTo(before))
+		t.unserved.add(leapTo(before))
 	}
 	step := stepTo(after)
 	for i := range d.Tables {
 		td := &d.Tables[i]
+		table := placement.TableOf(td.Name) // A switch of generations changes it too.
+		if was, is := before.Table(table).OriginsDigest(), after.Table(table).OriginsDigest(); was != is {
+			step.Sums = append(step.Sums, feedwire.Sum{Table: table, Was: was, Is: is})
+		}
 		if before.Stored(td.Name).OriginsDigest() == after.Stored(td.Name).OriginsDigest() {
 			continue // Such as a move, which repeats its segments' origins.
 		}
@@ -131,7 +146,7 @@ func (t *Trail) Served(s *placement.Snapshot) {
 		return
 	}
 	if !t.unserved.backTo(s) {
-		t.unserved.add(stepTo(s))
+		t.unserved.add(leapTo(s))
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -152,13 +167,21 @@ func (t *Trail) Flush() error {
 
 	var digests, origins []byte
 	for _, step := range list {
-		for some := range slices.Chunk(step.Origins, originsPerFrame) {
-			origins = append(origins, feedwire.EncodeStep(feedwire.Step{Version: step.Version, Digest: step.Digest, Origins: some})...)
+		for len(step.Origins)+len(step.Sums) > 0 {
+			frame := feedwire.Step{Version: step.Version, Digest: step.Digest}
+			frame.Origins, step.Origins = cut(step.Origins)
+			frame.Sums, step.Sums = cut(step.Sums)
+			origins = append(origins, feedwire.EncodeStep(frame)...)
 		}
-		step.Origins = nil
 		digests = append(digests, feedwire.EncodeStep(step)...)
 	}
 	return errors.Join(t.origins.append(origins), t.digests.append(digests))
+}
+
+// cut splits off as many items as a frame takes.
+func cut[T any](items []T) (first, rest []T) {
+	n := min(len(items), itemsPerFrame)
+	return items[:n], items[n:]
 }
 
 // WriteDigests writes what [feedwire.DigestsPath] gives, as of the last flush.

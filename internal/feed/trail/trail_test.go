@@ -68,7 +68,7 @@ func TestATornStepHidesNoLaterOne(t *testing.T) {
 	testkit.Check(os.Truncate(filepath.Join(dir, trail.origins.current), trail.origins.size-1))
 	trail = New(dir)
 	trail.Served(put(trail, s, "c", 1))
-	has(t, trail, trail.WriteOrigins, "1 a", "3 c")
+	has(t, trail, trail.WriteOrigins, "1 a", "2", "3 c") // The restart notes where it began, with no URI.
 }
 
 func TestATrailKeepsItsLatestStepsWithinItsBudget(t *testing.T) {

@@ -6,7 +6,7 @@ import "io"
 const (
 	// DigestsPath gives a step for each version that it has passed through of late, with no origins.
 	DigestsPath = "/feed/trail/digests"
-	// OriginsPath gives the steps that set origins.
+	// OriginsPath gives the steps that have origins or sums.
 	OriginsPath = "/feed/trail/origins"
 )
 
@@ -14,6 +14,14 @@ const (
 type Step struct {
 	Version, Digest uint64
 	Origins         []Origin
+	// Sums has the tables whose origins the version changed. Where the follower came to it by a checkpoint, it has all that have origins.
+	Sums []Sum
+}
+
+// Sum is a table's digest of origins, before a step and after it. They are equal where the follower came by a checkpoint.
+type Sum struct {
+	Table   string
+	Was, Is uint64
 }
 
 // Origin is what a version gave a segment that a follower's snapshot leaves out.
@@ -36,6 +44,13 @@ func (s *Step) fields(c *codec) {
 		c.number(&o.DataDigest)
 		c.flag(&o.Staged)
 	})
+	if c.optional(len(s.Sums) > 0) {
+		list(c, &s.Sums, func(c *codec, sum *Sum) {
+			c.text(&sum.Table)
+			c.number(&sum.Was)
+			c.number(&sum.Is)
+		})
+	}
 }
 
 // EncodeStep returns one frame.

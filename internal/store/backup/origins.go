@@ -76,17 +76,19 @@ func (f *originFinder) note(h client.Holding, online bool) {
 type choice struct {
 	*trailed
 	reading
-	// unproven is set if they do not add up. A step that a restore may have undone then replaces no source that the backup has.
-	unproven bool
+	// doubted is set if they do not add up. Those steps may have been undone, and replace no source that the backup has.
+	doubted []span
 }
 
-func (f *originFinder) safest() choice { return choice{trailed: f.trailed, unproven: true} }
+func (f *originFinder) safest(table string) choice {
+	return choice{trailed: f.trailed, doubted: f.trailed.doubted(table)}
+}
 
 // choose returns the step that gives s its origin, if any does.
 func (f *originFinder) choose(table string, s *placement.Segment, c choice) (_ trailedOrigin, found bool) {
 	old, backedUp := f.inBackup(table, s)
-	if c.unproven && backedUp && hasSource(old.content, old.uri) {
-		c.undone = c.earlier
+	if c.doubted != nil && backedUp && hasSource(old.content, old.uri) {
+		c.undone = c.doubted
 	}
 	// An id that is listed, and that was never seen but staged, was switched in.
 	c.switched = c.switched || !backedUp && !c.everListed(s.ID)
@@ -130,7 +132,7 @@ func (f *originFinder) search(ctx context.Context, bare *placement.Snapshot, tab
 			cuts[o.version] = true
 		}
 	}
-	for _, undone := range t.undoings(slices.Sorted(maps.Keys(cuts))) {
+	for _, undone := range t.undoings(table, slices.Sorted(maps.Keys(cuts))) {
 		for _, switched := range []bool{false, true} {
 			if ctx.Err() != nil {
 				return choice{}, false
@@ -181,7 +183,7 @@ func (f *originFinder) restore(ctx context.Context, trails trails, bare *placeme
 		}
 	}
 	for _, table := range inexact {
-		chosen[table] = f.safest()
+		chosen[table] = f.safest(table)
 	}
 	return f.read(bare, func(table string) choice {
 		if c, searched := chosen[table]; searched {
@@ -196,8 +198,9 @@ func (f *originFinder) noteInexact(detail *consensus.SeedDetail, bare *placement
 	detail.Inexact, detail.Trailed = map[string]uint64{}, map[uint64]uint64{}
 	for _, table := range tables {
 		detail.Inexact[table] = bare.Table(table).OriginsDigest()
+		safest := f.safest(table)
 		for s := range bare.Table(table).All() {
-			if last, found := f.choose(table, &s, f.safest()); found {
+			if last, found := f.choose(table, &s, safest); found {
 				detail.Trailed[s.ID] = last.version
 			}
 		}

@@ -17,10 +17,11 @@ func (s span) has(version uint64) bool { return s.first <= version && version <=
 // trailed is every origin that routers saw each id given, within a span of versions. It never changes.
 //
 // A trail runs on through a restore, which may have undone the end of any epoch but the last.
-// No router knows how much, so that is found by what adds up to its digest of origins.
+// No router is told how much, so that is found by its digests of origins: see [trailed.doubted] and [originFinder.search].
 type trailed struct {
 	span
 	byID map[placement.SegmentID][]trailedOrigin // Oldest first.
+	sums map[string][]trailedSum                 // By table, oldest first. Trails of some builds have none.
 	// earlier are the epochs before the last, oldest first.
 	earlier []span
 }
@@ -31,6 +32,10 @@ type trailedOrigin struct {
 	version uint64
 	staged  bool
 }
+
+type trailedSum struct{ version, was, is uint64 }
+
+func (s trailedSum) compare(other trailedSum) int { return cmp.Compare(s.version, other.version) }
 
 // compare orders by version. Within one, what was listed comes last.
 func (o trailedOrigin) compare(other trailedOrigin) int {
@@ -45,27 +50,41 @@ func (o trailedOrigin) compare(other trailedOrigin) int {
 
 // with returns t and some more steps, up to a version. It returns t itself if they tell nothing new.
 func (t *trailed) with(steps []feedwire.Step, through uint64) *trailed {
-	byID, grew := map[placement.SegmentID][]trailedOrigin{}, false
-	for id, list := range t.byID {
-		byID[id] = slices.Clip(list) // So that an insertion copies it.
-	}
+	next, grew := &trailed{span: t.span, byID: clipped(t.byID), sums: clipped(t.sums)}, false
 	for _, step := range steps {
 		if step.Version > through {
 			continue
 		}
 		for _, o := range step.Origins {
-			next := trailedOrigin{origin{o.Content, o.URI, o.DataDigest}, o.Name, step.Version, o.Staged}
-			if i, known := slices.BinarySearchFunc(byID[o.ID], next, trailedOrigin.compare); !known {
-				byID[o.ID], grew = slices.Insert(byID[o.ID], i, next), true
-			}
+			grew = insert(next.byID, o.ID, trailedOrigin{origin{o.Content, o.URI, o.DataDigest}, o.Name, step.Version, o.Staged}) || grew
+		}
+		for _, sum := range step.Sums {
+			grew = insert(next.sums, sum.Table, trailedSum{step.Version, sum.Was, sum.Is}) || grew
 		}
 	}
 	if !grew {
 		return t
 	}
-	next := &trailed{span: t.span, byID: byID}
 	next.earlier = next.findEarlierEpochs()
 	return next
+}
+
+// clipped copies a map, such that an insertion copies its list.
+func clipped[K comparable, V any](lists map[K][]V) map[K][]V {
+	copied := make(map[K][]V, len(lists))
+	for key, list := range lists {
+		copied[key] = slices.Clip(list)
+	}
+	return copied
+}
+
+// insert adds to a sorted list, and reports whether the item was new.
+func insert[K comparable, V interface{ compare(other V) int }](lists map[K][]V, key K, item V) bool {
+	i, known := slices.BinarySearchFunc(lists[key], item, V.compare)
+	if !known {
+		lists[key] = slices.Insert(lists[key], i, item)
+	}
+	return !known
 }
 
 // epochLeap is the least that versions rise by from one restore to the next: a quarter of a second, by [numbersAt].
@@ -78,6 +97,11 @@ func (t *trailed) findEarlierEpochs() (epochs []span) {
 			seen[o.version] = true
 		}
 	}
+	for _, list := range t.sums {
+		for _, sum := range list {
+			seen[sum.version] = true
+		}
+	}
 	versions := slices.Sorted(maps.Keys(seen))
 	first := versions[0]
 	for i, version := range versions[1:] {
@@ -86,6 +110,33 @@ func (t *trailed) findEarlierEpochs() (epochs []span) {
 		}
 	}
 	return epochs
+}
+
+// doubted returns the parts of earlier epochs that are not shown to be in a table's history.
+//
+// An epoch goes on from the last earlier step that left the table's digest of origins as that epoch first had it.
+// The steps between the two were undone. If there is no such step, all before may have been.
+func (t *trailed) doubted(table string) (spans []span) {
+	sums, wanted, known := t.sums[table], uint64(0), false
+	// shownFrom notes how the table entered the part of its history that has been shown so far.
+	shownFrom := func(shown []trailedSum) {
+		if len(shown) > 0 {
+			wanted, known = shown[0].was, true
+		}
+	}
+	for _, epoch := range slices.Backward(t.earlier) {
+		end, _ := slices.BinarySearchFunc(sums, trailedSum{version: epoch.last + 1}, trailedSum.compare)
+		shownFrom(sums[end:])
+		begin, _ := slices.BinarySearchFunc(sums, trailedSum{version: epoch.first}, trailedSum.compare)
+		for end > begin && (!known || sums[end-1].is != wanted) {
+			end--
+		}
+		if sums = sums[:end]; end > begin {
+			epoch.first = sums[end-1].version + 1
+		}
+		spans = append(spans, epoch)
+	}
+	return spans
 }
 
 // reading is one way to choose among the origins that a segment is known to have had. The zero one takes the last that it was listed with.
@@ -113,7 +164,7 @@ func (t *trailed) everListed(id placement.SegmentID) bool {
 const maxUndoings = 128
 
 // undoings returns what restores may have undone, given the versions at which to cut an epoch short makes a difference.
-func (t *trailed) undoings(cuts []uint64) [][]span {
+func (t *trailed) undoings(table string, cuts []uint64) [][]span {
 	ways := cutShort(t.earlier, cuts)
 	if len(ways) == maxUndoings {
 		// A restore from a recent backup cuts near an epoch's end.
@@ -122,9 +173,9 @@ func (t *trailed) undoings(cuts []uint64) [][]span {
 		slices.Reverse(cuts)
 		ways = append(ways, cutShort(epochs, cuts)[1:]...)
 	}
-	// The commonest restores are tried whatever the bound: those that went back to this same backup.
+	// The commonest restores are tried whatever the bound: those that the sums show, and those that went back to this same backup.
 	if len(t.earlier) > 0 {
-		ways = append(ways, t.earlier)
+		ways = append(ways, t.doubted(table), t.earlier)
 	}
 	return append(ways, []span{t.span})
 }
