@@ -161,6 +161,25 @@ func TestARepeatedRestoreReadsTheTrailOfARouterThatHasReturned(t *testing.T) {
 	})
 }
 
+func TestARepeatedRestoreNamesTheSegmentsThatStillHaveNoSource(t *testing.T) {
+	dir, backup := t.TempDir(), backedUp().put("e", "")
+	head := backup.put("n", "n0")
+	later := head.put("x", "x1")
+	for i, c := range []struct {
+		routers []string
+		want    string
+	}{
+		{[]string{head.since(head).router(t)}, "[t/n]"},
+		{nil, "[t/n]"},
+		{[]string{later.since(head).router(t)}, "[t/n]"},
+		{[]string{later.router(t)}, "[]"},
+	} {
+		if r, _, err := restoreIn(t, dir, backup, Options{Routers: c.routers}); err != nil || fmt.Sprint(r.Sourceless) != c.want {
+			t.Errorf("run %d gave %+v, %v", i+1, r, err)
+		}
+	}
+}
+
 func TestOneOfManyRoutersIsEnoughToHaveATrail(t *testing.T) {
 	backup := backedUp()
 	corrected := backup.put("x", "x1")

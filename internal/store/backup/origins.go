@@ -207,16 +207,19 @@ func (f *originFinder) noteInexact(detail *consensus.SeedDetail, bare *placement
 	}
 }
 
-// unknownIn names the segments of some tables that were left without a content and a URI.
-func (f *originFinder) unknownIn(snapshot *placement.Snapshot, tables []string) (names []string) {
+// unknownIn returns the segments of some tables that were left without a content and a URI, by this run or an earlier one.
+// Both lists of ids are sorted.
+func (f *originFinder) unknownIn(snapshot *placement.Snapshot, tables []string, earlier []uint64) (names []string, ids []uint64) {
 	for _, table := range tables {
 		for s := range snapshot.Table(table).All() {
-			if _, later := f.later[s.ID]; later && s.Content == "" && s.URI == "" {
-				names = append(names, table+"/"+s.Name)
+			_, later := f.later[s.ID]
+			if _, before := slices.BinarySearch(earlier, s.ID); (later || before) && !hasSource(s.Content, s.URI) {
+				names, ids = append(names, table+"/"+s.Name), append(ids, s.ID)
 			}
 		}
 	}
-	return names
+	slices.Sort(ids)
+	return names, ids
 }
 
 // withOriginsOf gives each segment of a seed's inexact tables whatever origin a backup of some version has for its id,

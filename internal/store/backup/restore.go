@@ -117,7 +117,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		bare := snapshot
 		snapshot, r.Inexact = origins.restore(ctx, trails, bare, routers)
 		origins.noteInexact(&at.Source.SeedDetail, bare, r.Inexact)
-		r.Sourceless = origins.unknownIn(snapshot, r.Inexact)
+		r.Sourceless, at.Source.Sourceless = origins.unknownIn(snapshot, r.Inexact, from.earlier.Sourceless)
 		if len(r.Inexact) == 0 {
 			at.Source.OriginsAt = at.Source.From.Version
 		}

@@ -80,6 +80,8 @@ type SeedDetail struct {
 	Inexact map[string]uint64 `json:"inexact,omitempty"`
 	// Trailed has, by id, the version that set a segment's origin in those tables, where a router's trail told.
 	Trailed map[uint64]uint64 `json:"trailed,omitempty"`
+	// Sourceless has the ids in those tables that were newer than the backup, and for which no content or URI was found.
+	Sourceless []uint64 `json:"sourceless,omitempty"`
 	// Passed has the digests of the last placements that led to it, by version.
 	Passed map[uint64]uint64 `json:"passed,omitempty"`
 }
