@@ -6,6 +6,9 @@
 
 **The two cases.** A member that is silent for good, and one that is silent until later, give the recovery the same input. To wait for it is what the store does without `recover`. The command exists only to stop waiting, and names that member as not compared.
 
+When the member returns there are two cases again. Its log ends in `add S`, and the new epoch has acknowledged `add T` for the same hour. Either the writer missed S and sent its rows again as T, or T has other rows.
+Every byte that the store has is the same. To replay `add S` counts rows twice in the first, and not to loses them in the second.
+
 **Ways out, each weighed.**
 
 - Replay the log's last changes on the new epoch. They were checked against a placement that is gone. A `replace` whose segment a writer has since added again would count rows twice.

@@ -26,4 +26,16 @@ these hold: `--overrule` was given, the members were started in the wrong order,
 wrong by more than the time from the restore to the last service, and nothing shows that any more. Refusing is what happens without the flag. Where folders move at every start, that would refuse every restore.
 `TestAnOverruledRestoreWhoseWrongDateHasPassedKeepsLaterChanges` is expected to fail. A stamp from an earlier build has no date, and counts as the operator says.
 
+The two runs, with no router in reach and a reboot before each start:
+
+| | 10:00 | 10:10 | 10:20 | The right result |
+| --- | --- | --- | --- | --- |
+| A | Member 0 stops. | The other four commit X, and stop. | Member 0 is restored. | X is undone: that is what the restore is for. |
+| B | All stop, and member 0 is restored by a clock that says 10:20. | The other four commit X, and stop. | | X is kept. |
+
+At 10:30, with every clock right, the five disks are the same in both, raft's terms included.
+
+**Could narrow it, not built.** A router that answered the restore, and has a higher version when the member starts, shows B without a clock. A member would have to ask routers before it founds an epoch.
+Refusing whenever another member has a version that the routers lacked would refuse a plain restore of a store that was killed under load.
+
 **Cost.** A member whose date was ahead holds up an overruled restore until that date has passed, or its folder is renamed. Stamps have two more fields, which earlier builds ignore.

@@ -28,3 +28,6 @@ and those of `internal/feed/trail`. The tests of what servers give back take the
 **What is left.** A trail lacks a change if the router has no folder, runs a98e576 or earlier, passed over that version by a checkpoint, or has seen about 60 MiB of origins since. If all routers' do, the new uri is nowhere.
 The digest then shows that something in the table is wrong, but not what. To withhold all of its uris would leave the table unable to move, and to refuse would leave no store. So the earlier uri is given, and the
 report names the table. It is one from which this very data was loaded. `TestARestoreWithNoTrailBringsBackNoURIThatAWriterReplaced` shows that, and is expected to fail.
+
+The two runs: segments P and Q are added after the backup, and a writer then replaces the uri of P in one, and of Q in the other. The backup, the servers and the routers' placements are the same in both, but for the digest.
+That is a sum of 64-bit hashes, which can confirm a guess at a uri and cannot name the segment. So the new uri cannot be given. And to withhold P's in the first run is to lose a right one in the second, where it may be the only record of where the data is.

@@ -17,6 +17,7 @@ Such numbers differ from an earlier restore's, but may be lower. So a date befor
 in a container nobody can set the clock, so `--overrule` goes on. `TestARestoreThatSeesNoRouterRefusesADateBeforeItsBackups` shows that.
 
 **What cannot be mended.** A date that is behind, yet after the backup's, with nothing in reach that knows of the first restore. The command then has exactly the inputs of a first restore made on that date, and to refuse those is to refuse every restore.
+Nor can other numbers help. Swap the order of the two restores, and each has the inputs that it had before, so each gives the same numbers: one of the two orders goes down.
 Routers that return with a higher floor refuse to follow, and a third restore with them in reach mends that. Numbers repeat only if the date falls within the span that the lost epoch used, which is one second for each million versions.
 `TestASecondRestoreOnAWrongDateAfterItsBackupsStartsAboveTheFirst` is expected to fail.
 
@@ -38,7 +39,8 @@ Within those minutes the copy has the same bytes as a true first start, but it i
 Its change time would not do, since a change of owner moves that.
 
 **What cannot be mended.** A snapshot of the whole disk, put back within those minutes, keeps both. It and the member that never joined then have exactly the disks of a true first start. No rule can admit one and
-refuse the other, and refusing both would leave no way to go on without a dead member. `TestAFreshSnapshotOfARestoredDiskDoesNotFoundItsEpochAgain` is expected to fail.
+refuse the other, and refusing both would leave no way to go on without a dead member. A shorter time only narrows it, and a virtual machine's snapshot brings back its boot clock too. Naming the partner in the seed would do it, but members are stopped during a restore, so it cannot know which one is dead.
+`TestAFreshSnapshotOfARestoredDiskDoesNotFoundItsEpochAgain` is expected to fail.
 
 **Tests.** `TestOldCopyOfARestoredFolderDoesNotFoundItsEpochAgain`, `TestAFreshCopyOfARestoredFolderDoesNotFoundItsEpochAgain` and `TestOldRestoreStartsOnceEveryMemberShowsThatItHasNotBegun`, in `internal/store/consensus`.
 
