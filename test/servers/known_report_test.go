@@ -22,7 +22,7 @@ import (
 // The function that it returns wipes that member, and restores it from a backup made now.
 func backedUp(t *testing.T) (_ *scene, restore func() backup.Report) {
 	t.Parallel()
-	s := &scene{t: t, Cluster: clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Servers: 2, StoreFlags: []string{"--confirm-timeout=1h"}})}
+	s := &scene{t: t, Cluster: clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Servers: 2, Faults: true, StoreFlags: []string{"--confirm-timeout=1h"}})}
 	s.must(s.WaitVersion(t.Context(), s.apply(put(segment(1, 1)))))
 	file, member := filepath.Join(t.TempDir(), "backup"), s.Node("store:0")
 	s.mustRun("backup", file, "--stores", member.URL)
