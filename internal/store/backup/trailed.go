@@ -56,10 +56,10 @@ func (t *trailed) with(steps []feedwire.Step, through uint64) *trailed {
 			continue
 		}
 		for _, o := range step.Origins {
-			grew = insert(next.byID, o.ID, trailedOrigin{origin{o.Content, o.URI, o.DataDigest}, o.Name, step.Version, o.Staged}) || grew
+			grew = insert(next.byID, o.ID, trailedOrigin{origin{o.Content, o.URI, o.DataDigest}, o.Name, step.Version, o.Staged}, trailedOrigin.compare) || grew
 		}
 		for _, sum := range step.Sums {
-			grew = insert(next.sums, sum.Table, trailedSum{step.Version, sum.Was, sum.Is}) || grew
+			grew = insert(next.sums, sum.Table, trailedSum{step.Version, sum.Was, sum.Is}, trailedSum.compare) || grew
 		}
 	}
 	if !grew {
@@ -79,8 +79,8 @@ func clipped[K comparable, V any](lists map[K][]V) map[K][]V {
 }
 
 // insert adds to a sorted list, and reports whether the item was new.
-func insert[K comparable, V interface{ compare(other V) int }](lists map[K][]V, key K, item V) bool {
-	i, known := slices.BinarySearchFunc(lists[key], item, V.compare)
+func insert[K comparable, V any](lists map[K][]V, key K, item V, compare func(a, b V) int) bool {
+	i, known := slices.BinarySearchFunc(lists[key], item, compare)
 	if !known {
 		lists[key] = slices.Insert(lists[key], i, item)
 	}
