@@ -77,14 +77,21 @@ func (r *Report) askAll(ctx context.Context, c *http.Client, identity string, ur
 	for i := range urls {
 		urls[i] = strings.TrimSuffix(urls[i], "/")
 	}
-	slices.Sort(urls)
+	urls = slices.Compact(slices.Sorted(slices.Values(urls)))
 	var mu sync.Mutex
 	refused = refusals{}
 	var asking errgroup.Group
 	asking.SetLimit(64)
-	for _, url := range slices.Compact(urls) {
+	for _, url := range urls {
 		asking.Go(func() error {
 			status, err := statusOf(ctx, c, identity, url)
+			// A backup may be from before TLS was switched on. A node under TLS gives plain HTTP a 400.
+			if address, plain := strings.CutPrefix(url, "http://"); plain && refusedWith(err, http.StatusBadRequest) {
+				if url = "https://" + address; slices.Contains(urls, url) {
+					return nil
+				}
+				status, err = statusOf(ctx, c, identity, url)
+			}
 			if err == nil {
 				err = ask(status)
 			}

@@ -100,6 +100,18 @@ func TestARestoreAsksAgainARouterThatIsFullForAMoment(t *testing.T) {
 	restores(t, t.TempDir(), backup, head, true, full, backup.router(t))
 }
 
+func TestARouterThatHasSwitchedTLSOnIsAskedOnceByIt(t *testing.T) {
+	node := httptest.NewTLSServer(says(`{"identity":"store"}`))
+	defer node.Close()
+	remembered := strings.Replace(node.URL, "https", "http", 1)
+	for _, urls := range [][]string{{remembered}, {remembered, node.URL}} {
+		r := &Report{Unasked: map[string]string{}}
+		if routers, refused := r.askRouters(t.Context(), node.Client(), "store", urls); len(routers) != 1 || routers[0].URL != node.URL || len(refused)+len(r.Unasked) > 0 {
+			t.Errorf("given %v: %+v, %v", urls, routers, refused)
+		}
+	}
+}
+
 func TestANodeThatRejectsACertificateIsNotTakenForAProxy(t *testing.T) {
 	node := httptest.NewUnstartedServer(says(""))
 	node.TLS = &tls.Config{ClientAuth: tls.RequireAnyClientCert, MinVersion: tls.VersionTLS13}
