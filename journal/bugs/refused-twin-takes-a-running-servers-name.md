@@ -14,8 +14,11 @@ A twin that started while the store was down had never been refused, and could s
 passed since the first dial of any. Servers try every member within 3 s. The refusal also sends the twin to ask the listed address, as above. The wait is bounded by time and not by
 the server's being marked down, which never happens while the sequencer hears no server.
 
-A server that is paused or cut off for longer loses its name, as it does under a running store. Nothing tells it from one that has been replaced on purpose.
-`TestAServerThatIsPausedAsTheStoreReturnsKeepsItsNameFromATwin` shows it.
+A server that was paused for longer still lost its name, since the twin took its silence for its end. But a paused process's port takes connections, whereas that of one which has ended is closed, and a dead machine takes none.
+So a twin that has been refused also keeps away while that address takes a connection and does not answer. `TestAServerThatIsPausedAsTheStoreReturnsKeepsItsNameFromATwin`, in `client`, shows it.
+To replace a hung server on purpose, end it, or start the new one again once the store has marked the old one down.
+
+A server that is cut off from the twin as well, or is paused until its port's queue is full, still loses its name. Nothing tells it from one whose machine has gone.
 
 **Tests.** `TestATwinThatStartsWhileTheStoreIsDownTakesNoRunningServersName` and `TestAServerThatMovedWhileTheStoreWasDownGetsItsName`, in the roster. `TestARefusedTwinLeavesTheNameToTheServerThatRuns` and `TestAServerThatHasLostItsNameSaysSo`, in `client`.
 
