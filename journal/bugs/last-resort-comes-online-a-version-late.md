@@ -12,5 +12,5 @@
 
 **Cost.** Such a change weighs the server's growing segments in the queue, and its line in the log has their replicas.
 
-**Limit.** In a table that the same change edits, a last resort still takes a second version: the roster would have to weigh segments and settings that it has not yet seen.
-`TestALastResortIsOnlineInAVersionThatAlsoEditsItsTable` shows it.
+**In a table that the same change edits,** a last resort at first still took a second version. The roster now weighs laggards on a trial of the whole delta, with its settings and segments, and joins its edits to the writer's.
+`TestALastResortIsOnlineInAVersionThatAlsoEditsItsTable` shows it. Such a change is applied twice in the queue. A table that switches generations in that version is still left to the next.

@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // bringsLaggardOnline reports whether a change's own version lists the laggard online. undo comes before each try.
@@ -46,9 +45,14 @@ func TestALastResortIsOnlineInAVersionThatAlsoEditsItsTable(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 2})
 	addGrowing(t, c)
-	edit := func(state client.State, lag string) []client.Op {
-		return []client.Op{{Op: client.OpServer, Server: server, State: state}, set("t", map[string]string{"max_lag": lag})}
+	edit := func(state client.State, lag string, rows int64) []client.Op {
+		return []client.Op{
+			{Op: client.OpServer, Server: server, State: state},
+			set("t", map[string]string{"max_lag": lag}),
+			{Op: client.OpPut, Segment: client.Segment{Table: "t", Name: "sealed", Rows: rows, Replicas: []string{laggard}}},
+		}
 	}
-	inTime := bringsLaggardOnline(t, c, edit(client.Up, "2s"), edit(client.Down, "2001ms")...)
-	testkit.KnownBug(t, "a last resort comes online a version after a change that declares the better server down and edits its table", !inTime)
+	if !bringsLaggardOnline(t, c, edit(client.Up, "2s", 1), edit(client.Down, "2001ms", 2)...) {
+		t.Fatal("no replica that routers may ask is online")
+	}
 }
