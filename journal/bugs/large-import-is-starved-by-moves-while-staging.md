@@ -8,6 +8,7 @@ Moves gave way only at the switch. The test of that had external servers, for wh
 **Fix.** The import names the servers itself as it stages, so a part waits once. It already staged again, before the switch, whatever had moved.
 `TestALargeImportOutlastsMovesWhileItsLoadsAreAwaited` shows it.
 
-**Limit.** An import whose data fits in one change is not staged. Like any change, it is refused, with nothing changed, if moves keep overtaking its loads.
+**An import whose data fits in one change** is not staged, and was refused in the same way. Once moves have cost it three rounds of loads, further moves in its tables get 503 `busy` until it has committed or failed, as they do for a switch.
+Staging it after all was not chosen: its moves and its data would no longer share a version. `TestASmallImportOutlastsMovesWhileItsLoadsAreAwaited` shows it.
 
 **Cost.** Those lines are parsed once more, and their parts carry servers' names.

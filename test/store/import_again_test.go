@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,4 +115,42 @@ func TestALargeImportOutlastsMovesWhileItsLoadsAreAwaited(t *testing.T) {
 			t.Fatalf("%s has its old content", name)
 		}
 	}
+}
+
+func TestASmallImportOutlastsMovesWhileItsLoadsAreAwaited(t *testing.T) {
+	f := start(t, clustertest.Options{Servers: 2})
+	old := many("t", 4000, server(0))
+	f.load(old)
+	file := slices.Clone(old)
+	for i := range file {
+		file[i].Content, file[i].Replicas = "new", nil
+	}
+	f.delayLoads(0, 200*time.Millisecond)
+	f.delayLoads(1, 150*time.Millisecond)
+	moveOf := func(i int) client.Change {
+		return ops(client.Op{Op: client.OpReplicas, Segment: client.Segment{Table: "t", Name: old[i].Name, Replicas: []string{server(1)}}})
+	}
+	importing, stop := context.WithCancel(f.ctx)
+	defer stop()
+	var movers errgroup.Group
+	var next atomic.Int64
+	for range 8 {
+		movers.Go(func() error {
+			for i := int(next.Add(1)); i < len(old) && importing.Err() == nil; i = int(next.Add(1)) {
+				_, _ = f.Store().Apply(importing, moveOf(i)) // The import may hold it up, or overtake it.
+			}
+			return nil
+		})
+	}
+	_, err := f.Store().Import(f.ctx, jsonLines(file), client.ImportOptions{})
+	stop()
+	f.must(movers.Wait())
+	f.must(err)
+	for name, s := range f.head() {
+		if s.Content != file[0].Content {
+			t.Fatalf("%s has its old content", name)
+		}
+	}
+	_, err = f.Store().Apply(f.ctx, moveOf(0))
+	f.must(err)
 }

@@ -23,3 +23,13 @@ func (c *Change) MovesIn(head *placement.Snapshot, tables []string) bool {
 		return false
 	})
 }
+
+// FollowsIn returns the tables in which an op puts a segment and names no servers, so that it keeps those that it has.
+func (c *Change) FollowsIn() (tables []string) {
+	for _, o := range c.ops {
+		if put, ok := o.(*putOp); ok && put.LeavesServers() && !slices.Contains(tables, put.Table) {
+			tables = append(tables, put.Table)
+		}
+	}
+	return tables
+}
