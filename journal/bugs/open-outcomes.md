@@ -37,6 +37,11 @@ Two ways round that were weighed. A refusal could leave a fence that the next su
 as a writer who tries twice, and so for any number. Or every refusal of an unnumbered attempt could say that the outcome is open, since the store cannot know that it was the first. Then no plain writer
 would ever get a 400 or a 409, and the late attempt would commit all the same.
 
+The proof is two runs. In one, the writer sends a change, gives it up, sends it again and is refused; someone mends the cause; the first request arrives. In the other, the writer sends it and is refused; the cause is mended;
+the writer sends it again. The store gets the same bytes in the same order. It must not commit in the first, and must in the second, since a refused change does not use its id up.
+To use the id up would stop the late attempt, but would refuse for good a writer that names its changes after their data and mends a cause, as a98e576 allows.
+A closed connection does not tell them apart: the close can be as late as the request, and a proxy may not pass it on.
+
 ## Tests
 
 `TestApplyReportsARefusalOnlyIfNoAttemptCanCommit` and `TestApplyGoesOnPastAReplyThatIsNotTheStores` in `client`; `TestARefusalAfterALostLeadLeavesTheOutcomeOpen` in `intake`;

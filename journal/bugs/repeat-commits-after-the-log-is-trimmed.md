@@ -10,6 +10,16 @@
 Only keeping every id for ever tells them apart. At 16 bytes each and 1,000 changes a second, that is 1.4 GB a day, in every member and every backup. Any bound only moves the
 limit, as `--log-keep` and `--log-keep-bytes` already do.
 
+No cleverer record helps. A store of bounded size has fewer states than there are sets of ids, so two histories leave it in one state though only one of them used some id.
+A change with that id must then commit in one and not in the other, on the same input. The store can only choose its error:
+
+| Way | Why not |
+| --- | --- |
+| A filter that never forgets, such as a Bloom filter | It fills, and then refuses new ids. A writer that takes a false match for a repeat loses its change. |
+| Remembering dropped names in place of ids | That is unbounded too, and the manual lets a name be added again. |
+| Refusing an `id` that comes with no date or `if_version` | It refuses every plain writer that follows a98e576's manual. |
+| Having the Go client date its requests | A program that sends its id again days later makes a new request, with a new date. |
+
 **What a writer can do.** Give the change an `if_version`. One that is older than the log is refused with 409, so such a repeat never commits.
 
 **Test.** `TestARepeatChangesNothingAfterItsVersionHasLeftTheLog`, which is expected to fail.

@@ -36,6 +36,16 @@ One lock caused both waits, and it was what kept a segment from being copied whi
 A sweep would need its own record of loads in flight, and could not run under an earlier release. That is a second life cycle for copies, which every user pays for,
 against a mistake that needs two sidecars on one engine that also ignores their header. So it was removed. A mark that holds no rows would have none of these faults, but needs a new endpoint, and an engine that adds one can as well check the header.
 
+**Looks before and after an unload cannot mend it.**
+
+- A last look at the kept copy, by the store or by either sidecar, finds it there: it is the copy that is about to go. A query of it succeeds too.
+- A look afterwards is what the other sidecar's listing already is. On real processes it listed the replica offline 0.4 s after the unload, and had one whose source remained loaded again by then. The one whose source had gone was lost. No endpoint reads a segment back, so a sidecar cannot save one first.
+- To unload something worthless first, and see whether the other sidecar loses it, needs a worthless copy that both have. One segment on two servers has none, and to make one is the signature again.
+- To unload only what can be loaded again doubles every move's reads, and never frees a copy whose source has gone, which is plain use.
+
+Of an engine's four endpoints, only `/load` and `/unload` change what another sidecar can see. So a sidecar that orders just what the store orders cannot know before the first unload, and any other must load copies that nobody asked for.
+Within these endpoints, every fix has the signature's second life cycle. The engine's check of the header has none.
+
 **Test.** `TestAnEngineServesOneSidecarAtATime`, in `internal/sidecar`.
 
 **Cost.** A header on each request.

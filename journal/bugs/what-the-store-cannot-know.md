@@ -12,3 +12,6 @@ expected to fail its promise, and that fails CI if the bug goes.
 | [Dead servers stay up](../liveness.md) | Five or more servers stop together. Or the sequencer's own links to them are cut, while routers reach them all. | What routers hear. They do not report that to the store. Other members' word would help only if they are not behind the same cut. | `TestServersThatAllFallSilentTogetherAreMarkedDown` |
 
 The last costs least: routers fail over by themselves, and the wrong guess the other way would take every server from every router.
+To dial the servers adds nothing, since a cut swallows the dial as a dead machine does, and servers that are killed close their links and are marked down already.
+A time limit would turn every long cut of the sequencer into a full outage. With all servers silent, queries are refused or partial whichever way they are listed.
+So this one is impossible only with what the store hears today. Routers' reports would mend it, at the price of a new message that can mark every server down; that was not built.
