@@ -14,8 +14,21 @@ server. A mark on each segment would be exact, but changes the stored format. A 
 
 **Tests.** `TestAServerThatKeepsAnExternalSegmentsLastCopyIsNotRetired`, and `retire_unlisted.txt` in `internal/store/ops`.
 
-**Cost.** While such a segment stands, retiring any registered server needs `force`. So it does for the same table's other segments on external servers.
+**Cost.** While such a segment stands, retiring any registered server needs `force`. The label [came to name its segments](drop-of-a-shared-segment-blocks-every-retirement.md).
 
-**Limit.** An earlier release set no such label. Its `vouched` label counts in that place, but a segment that it forced onto an external server offline has neither.
-`TestAServerIsNotRetiredOverASegmentThatAnEarlierReleaseForcedOffline` shows it. Labelling every table at the upgrade would close it, but would make `force` the habit in a mixed fleet.
-The store could set the label when it refuses such a copy's unload, which covers a server that has run since the upgrade. That was not built.
+## A segment that an earlier release forced offline
+
+a98e576 set no such label. Its `vouched` label counts in that place, but a segment that it forced onto an external server offline had neither, so its old server was retired without `force`.
+
+**Fix.** Only the server knows, so it is doubted until it has spoken. An earlier release's segments are known by their small ids. While one is on external servers alone that are not vouched for,
+a server is retired only if its record has `keeps:earlier`. The roster sets that once the server, verified in this term, says in a beat that it has no released copy with such an id.
+A store with no such segment at the start of a term marks nothing.
+
+**Not chosen.** Labelling every table at the upgrade would make `force` the habit in a mixed fleet. Labelling when an unload is refused misses a server that has not run since the upgrade.
+
+**Tests.** `TestAServerIsNotRetiredOverASegmentThatAnEarlierReleaseForcedOffline` and `TestOnlyAnEarlierReleasesSegmentsAreHeldAgainstAnUnmarkedServer` in `internal/store/ops`, and
+`TestAServerIsMarkedOnceItKeepsNoUnlistedCopyFromAnEarlierRelease` in the roster.
+
+**Cost.** In such a store, each server's record changes once, and a server that has not run this build needs `force` to retire. A beat has ten more bytes, which an earlier member ignores.
+
+**Limit, from reading.** An earlier member that leads again in the middle of an upgrade, and forces a segment offline then, notes nothing either. A segment that is given new content has a new id, so its old content is not protected.

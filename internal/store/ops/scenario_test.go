@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -44,7 +45,8 @@ type scenario struct {
 func newScenario() *scenario {
 	s := &scenario{head: placement.Empty(0), nextID: 1, keeps: map[string]string{}}
 	for i, name := range []string{"a", "b", "c"} {
-		s.setServer(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true})
+		// A scenario's ids are as low as an earlier release's.
+		s.setServer(copies.KeepingNoEarlier(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true}))
 	}
 	return s
 }

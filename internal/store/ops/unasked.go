@@ -3,7 +3,6 @@ package ops
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
@@ -97,14 +96,15 @@ func (j judge) checkRetired(o *retireOp) error {
 	if err := j.checkKept(server, fleet, settled); err != nil {
 		return err
 	}
-	var entrusted []string
+	entrusted := copies.Entrusted{}
 	for s := range j.head.Servers() {
-		entrusted = append(entrusted, copies.Entrusted(s)...)
+		entrusted.Add(s)
 	}
 	// A server that is retired can never be asked, so a segment that only ever had a writer's word must not count.
 	err := checkUnlisted(j.head, server, func(table string, s *placement.Segment) bool {
-		// An earlier release only vouched.
-		return (slices.Contains(entrusted, table) || fleet.Vouched(copies.Of(s))) && !settled(table, s.Name)
+		// An earlier release only vouched, and only for a replica that was online.
+		earlier := fleet.Vouched(copies.Of(s)) || copies.IsEarlier(s.ID) && copies.MayKeepEarlier(server)
+		return (entrusted[table].Has(s.Name) || earlier) && !settled(table, s.Name)
 	})
 	if err != nil {
 		return fmt.Errorf("server %q %w", server.Name, err)

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tidemark/tidemark/placement"
 )
@@ -13,10 +12,8 @@ import (
 const (
 	// vouchedLabel marks an external server for whose word a writer has given up a copy, with force.
 	vouchedLabel = "vouched"
-	// entrustedLabel, before a table's name, says that external servers were left a segment of it which registered servers once had.
-	// One of those keeps its copy, unlisted, until [Fleet.AllowsUnload]. It is a fact about the table, but must outlast
-	// its drop, which can be reverted. So any one server carries it.
-	entrustedLabel = "entrusted:"
+	// earlierLabel marks a registered server that has been seen to keep no unlisted copy of an earlier release's segments.
+	earlierLabel = "keeps:earlier"
 	// orphansLabel has a registered server's [Orphans].
 	orphansLabel = "keeps:orphans"
 	// epochLabel has the epoch that orphansLabel speaks of, unless that is 0.
@@ -54,24 +51,16 @@ func InEpoch(server placement.Server, epoch uint64) placement.Server {
 // Vouch returns an external server whose word may stand in for a copy.
 func Vouch(server placement.Server) placement.Server { return labelled(server, vouchedLabel, "true") }
 
-// Entrust returns a server that carries the fact that a table is entrusted to external servers.
-func Entrust(server placement.Server, table string) placement.Server {
-	return labelled(server, entrustedLabel+table, "true")
-}
+// IsEarlier reports whether an earlier release made a segment. That release may have left it to external
+// servers and noted nothing, so only the server that had it can tell.
+func IsEarlier(id placement.SegmentID) bool { return id < placement.FirstUniqueID }
 
-// Entrusted returns the tables whose label a server carries.
-func Entrusted(server placement.Server) (tables []string) {
-	for key := range server.Attrs {
-		if table, ok := strings.CutPrefix(key, entrustedLabel); ok {
-			tables = append(tables, table)
-		}
-	}
-	return tables
-}
+// MayKeepEarlier reports whether a registered server has yet to show that it keeps no such segment unlisted.
+func MayKeepEarlier(server placement.Server) bool { return server.Attrs[earlierLabel] == "" }
 
-// Carries reports whether a server carries a table's label.
-func Carries(server placement.Server, table string) bool {
-	return server.Attrs[entrustedLabel+table] != ""
+// KeepingNoEarlier returns the record of a server that has shown it.
+func KeepingNoEarlier(server placement.Server) placement.Server {
+	return labelled(server, earlierLabel, "none")
 }
 
 // Vouched reports whether any of these replicas is on a server that has been vouched for.

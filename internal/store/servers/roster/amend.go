@@ -155,6 +155,9 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	}
 	if ses != nil && (listed || c.up) {
 		is = copies.InEpoch(copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was))), a.epoch)
+		if ses.clearsEarlier {
+			is = copies.KeepingNoEarlier(is)
+		}
 	}
 	if is.Alive != was.Alive || is.Address != was.Address || is.External != was.External || !maps.Equal(is.Attrs, was.Attrs) {
 		a.delta.Servers = append(a.delta.Servers, is)

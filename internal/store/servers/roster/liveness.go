@@ -91,6 +91,7 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	for _, s := range r.servers {
 		r.noteCurrent(s)
 		l.reviewOrphanMark(s)
+		l.reviewEarlierMark(s)
 		heard := s.link != nil && s.link.heard.Swap(false)
 		if heard || !unbroken {
 			s.silent = 0
