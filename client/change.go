@@ -65,6 +65,8 @@ type Op struct {
 	Zone     *string           `json:"zone,omitempty"` // Nil keeps the server's; empty removes it.
 	Tier     *string           `json:"tier,omitempty"` // As for Zone.
 	Settings map[string]string `json:"settings,omitzero"`
+	// SwitchedOff, in a put, keeps the replicas in Offline off until a writer says otherwise, also ones that are still loading.
+	SwitchedOff bool `json:"switched_off,omitempty"`
 }
 
 // Change is a list of ops that take effect together, as one version.

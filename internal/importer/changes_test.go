@@ -34,6 +34,14 @@ func TestAChangeFileTakesTheNumbersThatTheStoreTakes(t *testing.T) {
 	}
 }
 
+func TestAChangeFileKeepsAReplicaSwitchedOff(t *testing.T) {
+	const put = `{"op":"put","table":"t","segment":"s","replicas":["a"],"offline":["b"],"switched_off":true}`
+	changes := testkit.Must(readChanges(t.TempDir(), put))
+	if sent := string(testkit.Must(json.Marshal(changes[0].Ops[0]))); sent != put {
+		t.Errorf("it sends %s", sent)
+	}
+}
+
 // A file is refused in the store's words, or what is sent means what it said.
 func FuzzChangeFile(f *testing.F) {
 	for text := range numberForms {
