@@ -31,8 +31,8 @@ type ledger struct {
 	// claimed replicas are orphans that a change has ordered and not yet listed, or that the
 	// storage has lost. If the change fails, or the storage finds them, they are orphans again.
 	claimed map[uint64]struct{}
-	// lost replicas have been reported so, and not ordered since. They may yet be found.
-	lost map[uint64]struct{}
+	// lost replicas have been reported so, at these times, and not ordered since. They may yet be found.
+	lost map[uint64]time.Time
 	// growing has the growing replicas among all these, and some that have gone since the last report of progress.
 	growing map[uint64]struct{}
 	// fetched replicas were loaded while a forgetful store's first comparison was
@@ -63,7 +63,7 @@ func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
 		held: map[uint64]struct{}{}, loading: map[uint64]bool{}, spoiled: map[uint64]bool{},
 		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
 		revised: map[uint64]SegmentInfo{}, unloading: map[uint64]*SegmentInfo{}, claimed: map[uint64]struct{}{},
-		lost: map[uint64]struct{}{}, growing: map[uint64]struct{}{},
+		lost: map[uint64]time.Time{}, growing: map[uint64]struct{}{},
 	}
 	for id := range held {
 		l.keep(id)
@@ -257,10 +257,10 @@ func (l *ledger) endUnload(ids, left []uint64, due time.Time) (waiting []Segment
 }
 
 // lose is [ledger.forget] for replicas that may come back.
-func (l *ledger) lose(ids []uint64) (known bool) {
+func (l *ledger) lose(ids []uint64, now time.Time) (known bool) {
 	for _, id := range ids {
 		if l.state(id) != "" {
-			l.lost[id] = struct{}{}
+			l.lost[id] = now
 		}
 	}
 	return l.forget(ids)
@@ -327,7 +327,9 @@ func (l *ledger) orphanReleased() {
 	}
 	l.fetched = nil
 	// The store has not ordered these either, and they may be found.
-	maps.Copy(l.claimed, l.lost)
+	for id := range l.lost {
+		l.claimed[id] = struct{}{}
+	}
 	clear(l.lost)
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"slices"
+	"time"
 )
 
 // Lost tells the store that the storage no longer has these replicas, as after
@@ -10,7 +11,7 @@ import (
 func (h *Holder) Lost(ids ...uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.ledger.lose(ids) {
+	if !h.ledger.lose(ids, time.Now()) {
 		return // As when they are being unloaded.
 	}
 	h.peer.Incarnation = rand.Text() // Voids confirmations that are not yet committed.

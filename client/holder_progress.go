@@ -48,7 +48,11 @@ func (h *Holder) reportProgress(ctx context.Context) {
 			maps.Copy(times, storage.Progress())
 		}
 		h.mu.Lock()
-		h.ledger.addUnreported(times)
+		var goneBefore time.Time
+		if session != nil && session.verified { // So the store has ordered again whatever it lists.
+			goneBefore = time.Now().Add(-h.grace)
+		}
+		h.ledger.addUnreported(times, goneBefore)
 		h.mu.Unlock()
 		if len(times) > 0 {
 			idle = 0
@@ -77,12 +81,17 @@ func (h *Holder) noteGrowing(ids []uint64) {
 
 // addUnreported gives a progress of 0 to each growing copy that has none. The store knows of a copy that it
 // does not list only from these reports, and that one may be the furthest. So may a lost one, which can be found.
-func (l *ledger) addUnreported(times map[uint64]int64) {
+//
+// The store takes 0 for up to date. A copy that was lost before goneBefore, and is still missing, has
+// stopped reading. It is given the time of its loss, which the other replicas can reach.
+func (l *ledger) addUnreported(times map[uint64]int64, goneBefore time.Time) {
 	for id := range l.growing {
-		_, lost := l.lost[id]
+		lostAt, lost := l.lost[id]
 		_, loading := l.loading[id]
 		_, unloading := l.unloading[id]
-		if l.state(id) != "" || lost {
+		if lost && lostAt.Before(goneBefore) {
+			times[id] = max(times[id], lostAt.UnixMilli())
+		} else if l.state(id) != "" || lost {
 			times[id] = max(times[id], 0)
 		} else if !loading && !unloading {
 			delete(l.growing, id)
