@@ -7,12 +7,12 @@ import (
 
 func TestAnIntegerHasOneHashWhateverItsSegmentsType(t *testing.T) {
 	e, _ := start(t)
-	const statement = `SELECT hash(x) h, bit_count(x) b FROM t WHERE time = 0`
+	const columns, statement = `{"time":"BIGINT","x":"BIGINT"}`, `SELECT hash(x) h, bit_count(x) b FROM t WHERE time = 0`
 	var want string
 	for i, kind := range []string{"BIGINT", "INTEGER", "SMALLINT", "TINYINT"} {
 		id := uint64(3 + i)
 		must(t, load(t, e, id, parquet(t, fmt.Sprintf(`SELECT 0 AS time, (-5)::%s AS x`, kind))))
-		got, err := ask(t.Context(), e, statement, id)
+		got, err := askAs(t.Context(), e, columns, statement, id)
 		must(t, err)
 		if i == 0 {
 			want = string(got.Body)
@@ -21,16 +21,17 @@ func TestAnIntegerHasOneHashWhateverItsSegmentsType(t *testing.T) {
 			t.Errorf("%s gives %s, and BIGINT %s", kind, got.Body, want)
 		}
 	}
-	// DuckDB would make both a HUGEINT, which has a third hash.
+	// Left to itself, DuckDB would make both a HUGEINT, which has a third hash.
 	must(t, load(t, e, 9, parquet(t, `SELECT 1 AS time, 5::UBIGINT AS x`)))
-	if got, err := ask(t.Context(), e, statement, 3, 9); !rejected(err) {
+	if got, err := askAs(t.Context(), e, columns, statement, 3, 9); err != nil || string(got.Body) != want {
 		t.Errorf("beside a UBIGINT: got %s, %v", got.Body, err)
 	}
 }
 
 func TestAnAliasDoesNotStandInForAColumnThatAServerLacks(t *testing.T) {
 	e, _ := start(t)
-	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, 10 AS price, 3 AS cost`)))
+	const columns = `{"time":"BIGINT","price":"BIGINT","cost":"BIGINT"}`
+	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, 10 AS price, NULL::BIGINT AS cost`)))
 	must(t, load(t, e, 4, parquet(t, `SELECT 1 AS time, 10 AS price`)))
 	for _, statement := range []string{
 		`SELECT price AS cost FROM t WHERE cost > 1`,
@@ -52,11 +53,10 @@ func TestAnAliasDoesNotStandInForAColumnThatAServerLacks(t *testing.T) {
 		`WITH u(n) AS (SELECT 5 AS cost) SELECT price AS cost FROM t, u WHERE cost > 1`,
 		`WITH u AS (SELECT 5 AS cost) SELECT price AS cost FROM t, (WITH u AS (SELECT 1 AS n) FROM u) WHERE cost > 1`,
 	} {
-		if _, err := ask(t.Context(), e, statement, 3); err != nil {
-			t.Errorf("%s, with the column: %v", statement, err)
-		}
-		if got, err := ask(t.Context(), e, statement, 4); !rejected(err) {
-			t.Errorf("%s, without the column: got %s, %v", statement, got.Body, err)
+		want, err := askAs(t.Context(), e, columns, statement, 3)
+		must(t, err)
+		if got, err := askAs(t.Context(), e, columns, statement, 4); err != nil || string(got.Body) != string(want.Body) {
+			t.Errorf("%s gives %s, %v without the column, and %s where it is null", statement, got.Body, err, want.Body)
 		}
 	}
 	for _, statement := range []string{
@@ -70,8 +70,46 @@ func TestAnAliasDoesNotStandInForAColumnThatAServerLacks(t *testing.T) {
 		`SELECT max(n) AS n FROM (SELECT 1 AS n UNION SELECT 2) WHERE n > 0`,
 		`WITH RECURSIVE u(n) AS (SELECT 1 UNION SELECT n + 1 FROM u WHERE n < 3) SELECT max(n) AS n FROM u WHERE n > 0`,
 	} {
-		if _, err := ask(t.Context(), e, statement, 4); err != nil {
+		if _, err := askAs(t.Context(), e, columns, statement, 4); err != nil {
 			t.Errorf("%s: %v", statement, err)
+		}
+	}
+}
+
+func TestANumberIsReadAlikeWhereItIsAnIntegerAndWhereItIsADouble(t *testing.T) {
+	e, _ := start(t)
+	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, 15 AS x`)))
+	must(t, load(t, e, 4, parquet(t, `SELECT 1 AS time, 15::DOUBLE AS x`)))
+	const statement = `SELECT DISTINCT hash(x) h, x::VARCHAR s, x // 2 AS half FROM t`
+	for _, columns := range []string{`{"x":"BIGINT"}`, `{"x":"DOUBLE"}`} {
+		want, err := askAs(t.Context(), e, columns, statement, 3)
+		must(t, err)
+		for _, ids := range [][]uint64{{4}, {3, 4}} {
+			if got, err := askAs(t.Context(), e, columns, statement, ids...); err != nil || string(got.Body) != string(want.Body) {
+				t.Errorf("%s: %v gives %s, %v, and the integer alone %s", columns, ids, got.Body, err, want.Body)
+			}
+		}
+	}
+}
+
+func TestAColumnOfOtherServersSegmentsIsNull(t *testing.T) {
+	e, _ := start(t)
+	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, 'x' AS note`)))
+	for want, ids := range map[string][]uint64{`[{"n":1}]`: {1, 3}, `[{"n":0}]`: {1}} {
+		if got, err := askAs(t.Context(), e, `{"note":"VARCHAR"}`, `SELECT count(note) n FROM t`, ids...); err != nil || string(got.Body) != want {
+			t.Errorf("%v: got %s, %v", ids, got.Body, err)
+		}
+	}
+}
+
+func TestAQualifiedNameIsNotTakenForAnAlias(t *testing.T) {
+	e, _ := start(t)
+	for statement, want := range map[string]string{
+		`SELECT count(*) AS t FROM t WHERE t.time > 1`:                                                                `[{"t":5}]`,
+		`WITH c AS (SELECT count(*) AS n FROM t), d AS (SELECT c.n FROM c) SELECT sum(n) AS n, max(n) AS most FROM d`: `[{"n":7,"most":7}]`,
+	} {
+		if got, err := ask(t.Context(), e, statement, 1); err != nil || string(got.Body) != want {
+			t.Errorf("%s: got %s, %v", statement, got.Body, err)
 		}
 	}
 }

@@ -1,20 +1,45 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 )
 
-// DuckDB gives a column one type over all that it reads together, even if values are lost on the way:
-// beside a DOUBLE, long ids are rounded. An answer would then depend on which segments share a server.
+// A server sees only some of a table's segments, so it cannot tell from them which columns the table has, or their types.
+// The query says so, and every server then reads it in the same way.
 
 // A column is one of a segment's.
-type column struct {
-	name, kind string
-	allNull    bool // Then its type is only its writer's guess.
+type column struct{ name, kind string }
+
+// A schema is the columns that a query gives its table. In JSON it is written as a stream's first line is.
+type schema []field
+
+// A field is a column of a schema.
+type field struct {
+	name string
+	kind json.RawMessage
+}
+
+// UnmarshalJSON keeps the columns' order, which a map would lose.
+func (s *schema) UnmarshalJSON(text []byte) error {
+	in := json.NewDecoder(bytes.NewReader(text))
+	if first, _ := in.Token(); first != json.Delim('{') {
+		return errors.New("the columns are not an object")
+	}
+	for in.More() {
+		name, _ := in.Token() // The text is valid JSON.
+		f := field{name: fmt.Sprint(name)}
+		if err := in.Decode(&f.kind); err != nil {
+			return err
+		}
+		*s = append(*s, f)
+	}
+	return nil
 }
 
 // A part is a SELECT of some segments that have the same columns.
@@ -42,20 +67,11 @@ func (s *storage) columnsOf(ctx context.Context, statement string) (columns []co
 
 // describe records the columns of a replica's file.
 func (s *storage) describe(ctx context.Context, id uint64) error {
-	file := fromParquet(s.path(id, ".parquet"))
-	columns, err := s.columnsOf(ctx, file)
-	if err != nil {
-		return err
+	columns, err := s.columnsOf(ctx, fromParquet(s.path(id, ".parquet")))
+	if err == nil {
+		s.columns.Store(id, columns)
 	}
-	allNull := make([]any, len(columns))
-	for i := range columns {
-		allNull[i] = &columns[i].allNull
-	}
-	if err := s.db.QueryRowContext(ctx, `SELECT count(COLUMNS(*)) = 0 `+file).Scan(allNull...); err != nil {
-		return err
-	}
-	s.columns.Store(id, columns)
-	return nil
+	return err
 }
 
 // fileParts groups some replicas' files by their columns.
@@ -76,53 +92,34 @@ func (s *storage) fileParts(ids []uint64) (parts []part) {
 	return parts
 }
 
-// unite returns SQL for the rows of all the parts. Where a column has several types, to read it is an error.
-// Queries of other columns are not affected.
-func unite(parts []part) string {
-	kinds := map[string][]string{} // Of each column, where it has values.
+// unite returns SQL for the parts' rows that meet a condition, with the schema's columns.
+func (s schema) unite(parts []part, condition string) string {
+	var selects []string
 	for _, p := range parts {
-		for _, c := range p.columns {
-			if name, kind := foldCase(c.name), widened(c.kind); !c.allNull && !slices.Contains(kinds[name], kind) {
-				kinds[name] = append(kinds[name], kind)
-			}
+		var values []string
+		for _, f := range s {
+			values = append(values, f.valueIn(p)+" AS "+quote(f.name, `"`))
 		}
+		selects = append(selects, fmt.Sprintf("SELECT %s FROM (%s) WHERE %s", strings.Join(values, ", "), p.rows, condition))
 	}
-	var selects, refusals []string
-	for _, p := range parts {
-		var casts []string
-		for _, c := range p.columns {
-			name := quote(c.name, `"`)
-			if others := kinds[foldCase(c.name)]; c.allNull && len(others) > 0 {
-				casts = append(casts, "NULL::"+others[0]+" AS "+name)
-			} else if kind := widened(c.kind); kind != c.kind {
-				casts = append(casts, name+"::"+kind+" AS "+name)
-			}
-		}
-		selects = append(selects, replacing(casts, p.rows))
-	}
-	for _, name := range slices.Sorted(maps.Keys(kinds)) {
-		if len(kinds[name]) > 1 {
-			why := fmt.Sprintf("column %q is %s in different segments, and no type keeps all their values as they are", name, strings.Join(kinds[name], " and "))
-			refusals = append(refusals, fmt.Sprintf("CASE WHEN %s IS NULL THEN %[1]s ELSE error(%s) END AS %[1]s", quote(name, `"`), quote(why, `'`)))
-		}
-	}
-	return replacing(refusals, strings.Join(selects, " UNION ALL BY NAME "))
+	return strings.Join(selects, " UNION ALL ")
 }
 
-func replacing(columns []string, rows string) string {
-	if len(columns) == 0 {
-		return rows
+// valueIn returns SQL for a field, which is null in a part that lacks it. To read a value that its type would change is an error.
+func (f field) valueIn(p part) string {
+	// The type is the user's text, so it is given to DuckDB as a string and never as SQL.
+	null := "from_json('null', " + quote(string(f.kind), `'`) + ")"
+	i := slices.IndexFunc(p.columns, func(c column) bool { return foldCase(c.name) == foldCase(f.name) })
+	if i < 0 {
+		return null
 	}
-	return "SELECT * REPLACE (" + strings.Join(columns, ", ") + ") FROM (" + rows + ")"
-}
-
-// widened returns the type as which a column is read. An integer's size shows in its hash and its bits,
-// so a small one is widened even if no larger is beside it: that may be on another server.
-func widened(kind string) string {
-	if slices.Contains([]string{"TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER"}, strings.TrimRight(kind, "[]")) {
-		return "BIGINT" + kind[len(strings.TrimRight(kind, "[]")):]
+	name, kind := quote(f.name, `"`), p.columns[i].kind
+	if string(f.kind) == `"`+kind+`"` {
+		return name
 	}
-	return kind
+	cast := fmt.Sprintf("cast_to_type(%s, %s)", name, null)
+	why := fmt.Sprintf("column %q is %s in a segment, and has a value that %s would change", f.name, kind, f.kind)
+	return fmt.Sprintf("CASE WHEN cast_to_type(%s, %s) IS NOT DISTINCT FROM %[2]s THEN %[1]s ELSE error(%[3]s) END", cast, name, quote(why, `'`))
 }
 
 // foldCase spells a name as DuckDB compares it, which folds only ASCII.

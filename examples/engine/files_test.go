@@ -3,7 +3,6 @@ package main
 import (
 	"crypto/sha256"
 	"database/sql"
-	"encoding/json"
 	"fmt"
 	"math"
 	"os"
@@ -65,7 +64,7 @@ func TestAnAnswerDoesNotDependOnWhichFileComesFirst(t *testing.T) {
 	must(t, load(t, e, 4, parquet(t, `SELECT 2 AS time, 5000000000 AS price, 'x' AS note`)))
 	const want = `[{"time":1,"price":10,"note":null},{"time":2,"price":5000000000,"note":"x"}]`
 	for _, ids := range [][]uint64{{3, 4}, {4, 3}} {
-		if got, err := ask(t.Context(), e, `FROM t ORDER BY time`, ids...); err != nil || string(got.Body) != want {
+		if got, err := askAs(t.Context(), e, `{"time":"BIGINT","price":"BIGINT","note":"VARCHAR"}`, `FROM t ORDER BY time`, ids...); err != nil || string(got.Body) != want {
 			t.Errorf("%v: got %s, %v", ids, got.Body, err)
 		}
 	}
@@ -75,7 +74,7 @@ func TestAQueryWithNoRangeCountsRowsWithNoTime(t *testing.T) {
 	e, _ := start(t)
 	must(t, load(t, e, 3, parquet(t, `SELECT unnest([1, NULL]) AS time`)))
 	got, err := e.query(t.Context(), &dataserver.Request{
-		Table: "t", IDs: []uint64{3}, Start: math.MinInt64, End: math.MaxInt64, Payload: json.RawMessage(`{"sql":"SELECT count(*) n FROM t"}`),
+		Table: "t", IDs: []uint64{3}, Start: math.MinInt64, End: math.MaxInt64, Payload: payloadOf(onlyTime, "SELECT count(*) n FROM t"),
 	})
 	if err != nil || string(got.Body) != `[{"n":2}]` {
 		t.Errorf("got %s, %v", got.Body, err)
@@ -107,7 +106,7 @@ func TestARowWithNoTimeIsNotLostAtABoundary(t *testing.T) {
 	must(t, load(t, e, 4, parquet(t, `SELECT unnest([1, 9]) AS time`)))
 	count := func(id uint64, start, end int64) (string, error) {
 		got, err := e.query(t.Context(), &dataserver.Request{
-			Table: "t", IDs: []uint64{id}, Start: start, End: end, Payload: json.RawMessage(`{"sql":"SELECT count(*) n FROM t"}`),
+			Table: "t", IDs: []uint64{id}, Start: start, End: end, Payload: payloadOf(onlyTime, "SELECT count(*) n FROM t"),
 		})
 		return string(got.Body), err
 	}

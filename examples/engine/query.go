@@ -45,22 +45,25 @@ func quote(text, mark string) string { return mark + strings.ReplaceAll(text, ma
 // for whose column "time" is in the query's range. So does this_table, which is for a query on a
 // hybrid table: each request then names one of its halves.
 func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.Result, error) {
-	var payload struct{ SQL string }
-	if json.Unmarshal(r.Payload, &payload) != nil || payload.SQL == "" {
-		return dataserver.Result{}, dataserver.Reject(`the payload must be {"sql": "SELECT ..."}`)
+	var payload struct {
+		SQL     string
+		Columns schema
+	}
+	if json.Unmarshal(r.Payload, &payload) != nil || payload.SQL == "" || len(payload.Columns) == 0 {
+		return dataserver.Result{}, dataserver.Reject(`the payload must give the SQL and the table's columns: {"sql": "SELECT ...", "columns": {"time": "BIGINT", ...}}`)
 	}
 	statement := strings.TrimRight(payload.SQL, "; \t\r\n")
-	parts, progress := e.partsOf(r.IDs)
-	err := e.vet(ctx, statement, r.Table, parts)
+	err := e.vet(ctx, statement, r.Table)
 	if err != nil {
 		return dataserver.Result{}, err
 	}
+	parts, progress := e.partsOf(r.IDs)
 	var rows string
 	err = e.db.QueryRowContext(ctx, fmt.Sprintf(
-		`WITH this_table AS (FROM (%s) WHERE %s),
+		`WITH this_table AS (%s),
 		%s AS (FROM this_table)
 		SELECT coalesce(to_json(list(tidemark_row)), '[]')::VARCHAR FROM (%s`+"\n"+`) tidemark_row`,
-		unite(parts), inRange(r.Start, r.End), quote(r.Table, `"`), statement)).Scan(&rows)
+		payload.Columns.unite(parts, inRange(r.Start, r.End)), quote(r.Table, `"`), statement)).Scan(&rows)
 	if err == nil || ctx.Err() != nil {
 		return dataserver.Result{Body: []byte(rows), Progress: progress}, err
 	}
@@ -136,7 +139,7 @@ var (
 )
 
 // vet accepts one SELECT that names no file. Being whole by itself, it cannot escape its brackets.
-func (e *engine) vet(ctx context.Context, statement, table string, parts []part) error {
+func (e *engine) vet(ctx context.Context, statement, table string) error {
 	var text []byte
 	err := e.db.QueryRowContext(ctx, `SELECT json_serialize_sql(?::VARCHAR)::VARCHAR`, statement).Scan(&text)
 	if err != nil {
@@ -144,7 +147,7 @@ func (e *engine) vet(ctx context.Context, statement, table string, parts []part)
 	}
 	var tree struct {
 		Error      string `json:"error_message"`
-		Statements []any
+		Statements []struct{}
 	}
 	// The table's own name hides any view of that name.
 	namesView := slices.ContainsFunc(tableNames.FindAllStringSubmatch(string(text), -1), func(match []string) bool {
@@ -154,5 +157,5 @@ func (e *engine) vet(ctx context.Context, statement, table string, parts []part)
 	if json.Unmarshal(text, &tree) != nil || len(tree.Statements) != 1 || namesView || forbidden.Match(queryNodes.ReplaceAll(text, nil)) {
 		return dataserver.Reject(strings.TrimSpace("the SQL must be one SELECT, with no table functions, files or system views. " + tree.Error))
 	}
-	return checkAliases(tree.Statements[0], parts)
+	return nil
 }

@@ -49,9 +49,19 @@ func start(t *testing.T) (*engine, string) {
 	return e, dir
 }
 
+const onlyTime = `{"time":"BIGINT"}`
+
+func payloadOf(columns, statement string) []byte {
+	payload, _ := json.Marshal(map[string]any{"sql": statement, "columns": json.RawMessage(columns)})
+	return payload
+}
+
 func ask(ctx context.Context, e *engine, statement string, ids ...uint64) (dataserver.Result, error) {
-	payload, _ := json.Marshal(map[string]string{"sql": statement})
-	return e.query(ctx, &dataserver.Request{Table: "t", IDs: ids, Start: math.MinInt64, End: 7, Payload: payload})
+	return askAs(ctx, e, onlyTime, statement, ids...)
+}
+
+func askAs(ctx context.Context, e *engine, columns, statement string, ids ...uint64) (dataserver.Result, error) {
+	return e.query(ctx, &dataserver.Request{Table: "t", IDs: ids, Start: math.MinInt64, End: 7, Payload: payloadOf(columns, statement)})
 }
 
 func rejected(err error) bool {

@@ -4,16 +4,15 @@
 A segment's uri is the path of a SQLite file in UTF-8 with a table `events`, whose column `time` holds numbers or nulls.
 A table's segments have the same columns, in any order, with SQLite's own collations.
 A content of 64 hex digits is the file's SHA-256.
-A query's payload is {"sql": "SELECT ... FROM events ..."}. Put its text values in single quotes, and use an alias only
-in GROUP BY, in HAVING, or as a whole term of ORDER BY: elsewhere it could stand in for a column that only other servers have.
-An alias that follows a * can be refused in ORDER BY too, or outside its subquery: put it before the *, or list the columns.
+A query's payload is {"sql": "SELECT ... FROM events ..."}, with its text values in single quotes.
 """
 import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
 
 folder = pathlib.Path(sys.argv[1]).resolve()
 folder.mkdir(parents=True, exist_ok=True)
 READING = {sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ, sqlite3.SQLITE_FUNCTION, sqlite3.SQLITE_RECURSIVE}
-TOKEN = re.compile(r"""--[^\n]*|/\*.*?(?:\*/|\Z)|(?:'[^']*')+|(?:"[^"]*")+|(?:`[^`]*`)+|\[[^]]*]|[\w$\x80-\U0010ffff]+|.""", re.DOTALL)
+# Comments, text and names in quotes. The group is a name in double quotes.
+QUOTED = re.compile(r"""--[^\n]*|/\*.*?(?:\*/|\Z)|'[^']*'|`[^`]*`|\[[^]]*]|((?:"[^"]*")+)""", re.DOTALL)
 
 def file_of(id):
     return folder / f"{int(id)}.db"
@@ -102,7 +101,7 @@ def unload(request, connection):
     return 200, {}
 
 def quoted(name):
-    return '"' + name.replace('"', '""') + '"'
+    return "`" + name.replace("`", "``") + "`"
 
 def columns(db):
     """Gives the quoted name of each column of segment.events, with its affinity and its collation."""
@@ -137,42 +136,28 @@ def gather(db, ids, start, end):
                 file_of(id).rename(file_of(id).with_suffix(".damaged"))  # It is not listed, so it is loaded again.
             raise
 
-def only_reading(action, *_):
-    return sqlite3.SQLITE_OK if action in READING else sqlite3.SQLITE_DENY
-
-def without_grouping(sql):
-    """Gives a statement's tokens, with a constant for the terms of each GROUP BY and HAVING."""
-    depth = None  # Of brackets, within such a clause.
-    for token in TOKEN.findall(sql):
-        word = token.upper()
-        if depth == 0 and word in {")", ";", "HAVING", "WINDOW", "ORDER", "LIMIT", "UNION", "EXCEPT", "INTERSECT"}:
-            depth = None
-        if depth is not None:
-            depth += (word == "(") - (word == ")")
-        elif word in {"GROUP", "HAVING"}:
-            depth = 0
-            yield " GROUP BY NULL " if word == "GROUP" else " HAVING 1 "
-        else:
-            yield token
+def only_reading(action, table, column, *_):
+    # A server that lacks a column oid would give row numbers for it.
+    return sqlite3.SQLITE_OK if action in READING and (table, column) != ("events", "ROWID") else sqlite3.SQLITE_DENY
 
 def program(sql, names):
-    """Gives what a statement compiles to if events has these columns, or None if it would fail."""
-    with scratch_database() as db, contextlib.suppress(sqlite3.OperationalError):
-        db.execute(f"CREATE TABLE events ({', '.join(names)})")
+    """Gives what a statement compiles to if events has these columns."""
+    with scratch_database() as db:
+        db.execute(f"CREATE TABLE events ({', '.join(map(quoted, names))})")
         db.set_authorizer(only_reading)
         # A virtual table is shown by its address, and the last field is a comment.
         return [re.sub(r"vtab:\w+", "", str(step[:7])) for step in db.execute("EXPLAIN " + sql)]
 
 def check_names(db, sql):
-    """Refuses a statement that would mean something else with one more column. SQLite takes an unknown name for an alias, or in double quotes for text."""
-    tokens = list(without_grouping(sql))
-    sql = "".join(tokens)
-    have = [quoted(column[0]) for column in db.execute("SELECT * FROM events LIMIT 0").description]
-    usual = program(sql, [*have, f"unnamed_{os.urandom(8).hex()}"])
-    for name in dict.fromkeys(tokens):
-        bare = re.match(r"[^\W\d]", name) and name.lower() not in {"true", "false", "rowid", "oid", "_rowid_"}
-        if (bare or name[0] in '"`[') and program(sql, [*have, quoted(name) if bare else name]) not in (usual, None):
-            raise ValueError(f"{name} may be a column in other servers' segments: repeat an alias's expression, and put text in single quotes")
+    """Refuses a statement that a server without one of these columns would read in another way, such as by an alias of that name."""
+    # SQLite takes an unknown name for text if it is in double quotes, but not in backticks.
+    sql = QUOTED.sub(lambda found: f""" {quoted(found[1][1:-1].replace('""', '"'))} """ if found[1] else found[0], sql)
+    have = [column[0] for column in db.execute("SELECT * FROM events LIMIT 0").description]
+    usual = program(sql, have)
+    for name in have:
+        with contextlib.suppress(sqlite3.DatabaseError):  # Then that server refuses it too.
+            if program(sql, [os.urandom(8).hex() if other == name else other for other in have]) != usual:
+                raise ValueError(f"{name} is a column and also an alias: change the alias, or write events.{name}")
 
 def query(request, connection):
     missing = [id for id in request["ids"] if not file_of(id).exists()]

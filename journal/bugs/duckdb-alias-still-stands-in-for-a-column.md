@@ -18,3 +18,5 @@ Python has no parser for SQLite. So that example compiles the statement with one
 **Limit.** The SQLite example does not check `GROUP BY` and `HAVING`, where aliases are usual. If only some servers have a column of such an alias's name, they use the column.
 
 **Cost.** In SQLite, an alias in `WHERE` or in an expression of `ORDER BY` must be written out, and text needs single quotes. Each query is compiled once more for each distinct word in it.
+
+**Since replaced**, in [SQLite](sqlite-alias-in-group-by-depends-on-the-server.md) and in [DuckDB](duckdb-reads-a-number-by-its-servers-type.md), which ended that limit.

@@ -13,6 +13,8 @@ With any other mix, the column is replaced by an error, so only a query that rea
 
 **Limit.** A server knows only the segments that it is asked for. So whether a query is refused, for mixed types or for a column that they all lack, depends on
 placement. A column of other servers' segments and a misspelt one give it the same request over the same files. To read both as null would answer a typing mistake with a
-complete count of 0, so both are refused (`TestAColumnOfOtherServersSegmentsIsNull`, which is expected to fail). To end that, a table would need a declared schema.
+complete count of 0, so both are refused (`TestAColumnOfOtherServersSegmentsIsNull`). To end that, a table would need a declared schema.
 
 **Cost.** One more pass over each file, when it is loaded and when the server starts. Any integer beside a DOUBLE is refused.
+
+**Since replaced.** [The query now lists the columns](duckdb-reads-a-number-by-its-servers-type.md), which ended that limit.

@@ -17,3 +17,5 @@ A server refuses a statement that uses an alias where a column of that name woul
 **Limit.** A server sees only its own segments' types. An integer on one and a DOUBLE on another still hash apart, as do a struct's integers of two sizes.
 
 **Cost.** A function that takes only an INTEGER needs a cast. An alias in `WHERE`, `QUALIFY` or another expression must be written out. Each query's syntax tree is decoded whole.
+
+**Since replaced.** [The query now lists the columns](duckdb-reads-a-number-by-its-servers-type.md), which ended that limit.

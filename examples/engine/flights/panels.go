@@ -49,7 +49,7 @@ func newPanels(flights []flight, start int64) []panel {
 
 func newPanel(name, sql string, q client.Query, j judge) panel {
 	q.Table, q.TimeoutMS = table, queryTimeout.Milliseconds()
-	q.Payload, _ = json.Marshal(map[string]string{"sql": sql}) // Strings cannot fail.
+	q.Payload, _ = json.Marshal(map[string]any{"sql": sql, "columns": json.RawMessage(columns)}) // Both are valid.
 	return panel{name, sql, q, j}
 }
 

@@ -15,7 +15,8 @@ type query struct {
 	Start   int64  `json:"start"`
 	End     int64  `json:"end"`
 	Payload struct {
-		SQL string `json:"sql"`
+		SQL     string          `json:"sql"`
+		Columns json.RawMessage `json:"columns"`
 	} `json:"payload"`
 	Merge      merge  `json:"merge"`
 	TimeoutMS  int64  `json:"timeout_ms,omitempty"`
@@ -52,6 +53,7 @@ var reports = []struct {
 func newQuery(report int, start, end int64) query {
 	q := query{Table: table, Start: start, End: end, Merge: reports[report].merge}
 	q.Payload.SQL = reports[report].sql
+	q.Payload.Columns = json.RawMessage(`{"time":"BIGINT","origin":"VARCHAR","destination":"VARCHAR","delay":"BIGINT","distance":"BIGINT"}`)
 	return q
 }
 
