@@ -1,5 +1,7 @@
 package feedwire
 
+import "net/http"
+
 // The feed's HTTP surface, on members and, for checkpoints, on followers.
 const (
 	// Protocol is the Upgrade token of a session, and carries the protocol's version.
@@ -14,6 +16,9 @@ const (
 	StatusPath = "/feed/status"
 	// EditionHeader, in a request, gives the latest edition that the caller reads.
 	EditionHeader = "Tidemark-Edition"
+	// OnlookerHeader, in a request for a session, says that the caller answers no queries and hands on no
+	// checkpoints. It then needs no node's certificate, and the member holds it to that.
+	OnlookerHeader = "Tidemark-Onlooker"
 	// TableParam is a query parameter, repeated for each table.
 	TableParam = "table"
 	// IdentityHeader names the store, in both the request and the reply.
@@ -21,3 +26,6 @@ const (
 	// MemberHeader names the member in its reply.
 	MemberHeader = "Tidemark-Member"
 )
+
+// IsOnlooker reports whether a request has the [OnlookerHeader].
+func IsOnlooker(h http.Header) bool { return h.Get(OnlookerHeader) != "" }

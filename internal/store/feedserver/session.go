@@ -29,13 +29,13 @@ func (s *Server) serveSession(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(s.stopped, func() { conn.Close() })()
-	if err := s.converse(conn, bufio.NewReader(conn)); errors.Is(err, feedwire.ErrCorrupt) {
+	if err := s.converse(conn, bufio.NewReader(conn), feedwire.IsOnlooker(r.Header)); errors.Is(err, feedwire.ErrCorrupt) {
 		s.cfg.Logger.Warn("closed a feed session", "from", r.RemoteAddr, "error", err)
 	}
 }
 
 // converse reads a follower's messages until the connection ends.
-func (s *Server) converse(conn net.Conn, in *bufio.Reader) error {
+func (s *Server) converse(conn net.Conn, in *bufio.Reader, onlooker bool) error {
 	silent := time.AfterFunc(helloTimeout, func() { conn.Close() })
 	first, err := feedwire.Read(in, feedwire.MaxFromFollower, nil)
 	silent.Stop()
@@ -45,6 +45,12 @@ func (s *Server) converse(conn net.Conn, in *bufio.Reader) error {
 	hello, ok := first.(*feedwire.Hello)
 	if !ok {
 		return fmt.Errorf("%w: the session opens with %T", feedwire.ErrCorrupt, first)
+	}
+	if onlooker {
+		// It has shown no node's certificate. So no writer waits for it, no router is sent to it
+		// for a checkpoint, and it does not take a router's place in the status.
+		hello.NoQueries, hello.Transient, hello.URL = true, true, ""
+		hello.Name += ".onlooker"
 	}
 
 	ctx, cancel := context.WithCancel(s.stopped)
