@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -22,21 +21,24 @@ func eachOn(counts ...int) *memory {
 }
 
 func TestRequestsThatTakeAsLongAtAnySizeAreNotCutForOneQuickServer(t *testing.T) {
-	f := newFleet(t, eachOn(8, 8, 8, 1), scatter.Config{})
-	f.takes = func(server placement.ServerID, _ int) time.Duration {
-		if server == 3 {
-			return 2 * ms
+	for _, share := range []int{8, 6, 4} { // Under 8 there are no probes.
+		f := newFleet(t, eachOn(share, share, share, 1), scatter.Config{})
+		f.takes = func(server placement.ServerID, _ int) time.Duration {
+			if server == 3 {
+				return 2 * ms
+			}
+			return 60 * ms
 		}
-		return 60 * ms
+		const queries = 500
+		requests := 0
+		for range queries {
+			f.run(all)
+			requests += f.wantAll(3*share + 1).Requests
+		}
+		if requests > queries*9/2 {
+			t.Errorf("with shares of %d, %d queries took %d requests, where 4 each would do", share, queries, requests)
+		}
 	}
-	const queries = 500
-	requests := 0
-	for range queries {
-		f.run(all)
-		requests += f.wantAll(25).Requests
-	}
-	t.Logf("%d queries took %d requests, where 4 each would do", queries, requests)
-	testkit.KnownBug(t, "one quick server has requests cut that take as long at any size", requests > queries*9/2)
 }
 
 func TestAQueuedRequestIsNotCutOnTheWordOfAnotherServer(t *testing.T) {

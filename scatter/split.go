@@ -31,6 +31,10 @@ const (
 // assign queues a plan's requests under parent, and counts them.
 func (r *Run[R]) assign(parent int, kind Kind, p *plan.Plan) int {
 	before, kept := len(r.tree.calls), r.kept.Add(p)
+	most := 0
+	for _, a := range p.Assignments {
+		most = max(most, len(a.IDs))
+	}
 	for _, a := range p.Assignments {
 		ids := slices.Clip(kept[:len(a.IDs)])
 		kept = kept[len(ids):]
@@ -42,6 +46,9 @@ func (r *Run[R]) assign(parent int, kind Kind, p *plan.Plan) int {
 			pieces = max((len(ids)-1)/r.c.cfg.MaxSegments+1, worth)
 		}
 		r.cut(parent, kind, a.Server, ids, pieces, worth > 1)
+		if parent == none && pieces == 1 {
+			r.tree.calls[len(r.tree.calls)-1].misleads = r.prices.cost.Misleads(len(ids), most)
+		}
 	}
 	return len(r.tree.calls) - before
 }

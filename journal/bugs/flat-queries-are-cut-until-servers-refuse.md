@@ -6,9 +6,26 @@ request of any size, and a fourth 2 ms for its one segment. At a third of capaci
 **Cause.** The quick server's small request made segments look costly. The plain means that should have vetoed the cut cap the fixed cost at 10 ms,
 and each piece that took 60 ms raised their bound on a segment, so cutting fed itself.
 
-**Open.** A fix was made and undone. `TestRequestsThatTakeAsLongAtAnySizeAreNotCutForOneQuickServer` in `scatter` shows the bug, and is expected to fail.
+**Fix.** The misleading sample is left out. Where a query's largest share is expected to take over 10 ms, or nothing is known yet, the router learns nothing from a share of one segment
+or of a quarter of the largest. The fixed cost then comes from probes, which go to a server with a large share. Unlike the attempts below, this keeps no belief that a trouble could leave behind.
 
-**What was tried.** Each kind kept uncapped means of its small and its large requests, moving by a twentieth a request. Their slope bounded a segment's
+| | Before | After |
+| --- | --- | --- |
+| Real processes: requests a query, and 429s in 660 queries | 9.2, and 81 | 4.2, and none |
+| The test's 500 queries, with shares of 8, 8, 8 and 1 | 2,515 requests | 2,056 |
+| With shares of 6, 6, 6 and 1, which are too small to probe | 9,470 | 2,000 |
+| Seeded troubles, seeds 0 to 1,999: stories failed, and the worst p99 over the usual | 0, and 1.98 | 0, and 1.98 |
+| Seeds 2,000 to 3,999 | 0, and 1.96 | 0, and 1.96 |
+
+A first form left the sample out only once the fixed cost was believed to be over 10 ms. It took about 36 queries to get there, and 2,352 requests.
+
+**Test.** `TestRequestsThatTakeAsLongAtAnySizeAreNotCutForOneQuickServer` in `scatter`.
+
+**Limit.** Small queries of the same kind that go only to a quick server are still learnt from, and could mislead in the same way. That was not tried.
+
+**Cost.** One more pass over a plan's assignments. Shares of under 8 segments are no longer cut on the word of a small share beside them, even where that would have helped; even shares of that size never were.
+
+**What was tried first.** Each kind kept uncapped means of its small and its large requests, moving by a twentieth a request. Their slope bounded a segment's
 cost, and their intercept a request's. That ended the useless cutting. But the means also kept the times of any trouble, and unlike the other plain means
 they did not defer to all tables' requests. So after a hang or a false report, queries that were worth cutting ran whole.
 `TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd` in `experiments/choice` allows twice the usual p99 in each of 2,000 stories:
