@@ -49,6 +49,9 @@ func (n *node) start() {
 	}
 	w.tick(&n.process, follower.TickEvery, func() {
 		n.machine.Tick(n.clock())
+		if n.machine.Status().Floor.Lost {
+			w.fail("floor: %v refuses a store that has lost nothing", n)
+		}
 		if n.view.Refusal == nil && w.rand.IntN(20) == 0 {
 			n.floor = n.machine.Status().Floor
 			if w.rand.IntN(2) == 0 {

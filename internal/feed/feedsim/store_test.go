@@ -19,6 +19,8 @@ type store struct {
 	epoch    feedtest.Log // where the epoch began
 	versions map[uint64]*committed
 	acks     []ack // in order of time and of version
+	stint    logentry.Stint
+	ancestry logentry.Ancestry
 	electing bool
 	idle     bool // nobody writes
 }
@@ -61,21 +63,45 @@ func (w *world) hasQuorum() bool {
 
 func (w *world) write() {
 	s := &w.store
-	if s.idle || !w.hasQuorum() {
+	if !w.hasQuorum() {
+		s.stint = logentry.Stint{}
+		return
+	}
+	if s.idle {
 		return
 	}
 	entry := s.log.Append(s.log.Random(w.rand))
 	s.versions[entry.Version] = &committed{s.log, entry, w.now}
+	s.record(entry)
 	for _, m := range w.members {
 		w.after(m.lag+w.upTo(4*ms), func() { w.learn(m) })
 	}
+}
+
+// record keeps no prints, so that only marks can show a floor to be the store's.
+func (s *store) record(entry logentry.Entry) {
+	s.stint, _ = s.stint.Extend([]logentry.Entry{entry})
+	if s.stint.First == entry.Position() {
+		s.ancestry.Stints = append(s.ancestry.Stints, s.stint.First)
+	}
+}
+
+// readAncestry is as of the newest version, which a real member's is a moment later.
+func (w *world) readAncestry(m *member) {
+	a := w.store.ancestry
+	a.Epoch, a.Through = w.store.epoch.Position.Version, w.store.log.Position.Version
+	m.hub.SetAncestry(w.now, a)
 }
 
 // learn brings a member up to date, and acknowledges what a quorum can now serve.
 func (w *world) learn(m *member) {
 	s := &w.store
 	head, _ := m.history.Head()
-	if !m.voting() || head == s.log.Position {
+	if !m.voting() {
+		return
+	}
+	w.readAncestry(m)
+	if head == s.log.Position {
 		return
 	}
 	if head.Version < s.epoch.Position.Version {
@@ -105,6 +131,7 @@ func (w *world) startMember(m *member) {
 	m.alive = true
 	m.sieve = hub.NewSieve()
 	m.hub = hub.New(countingSource{m.history, m, w})
+	w.readAncestry(m)
 	life := m.life
 	w.tick(&m.process, hub.TickEvery, func() {
 		w.learn(m)

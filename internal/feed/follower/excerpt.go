@@ -35,6 +35,7 @@ func (m *Machine) onExcerpt(i int, x *feedwire.Excerpt) {
 	m.copy.checked = m.copy.checked || !midBacklog
 	m.copy.midBacklog = midBacklog
 	m.moveCopy(x.Through, next)
+	m.noteMark(x.Mark)
 	m.extendTrail(x.Through.Version-have, x.Through.Hash)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
 )
 
 // A store that returns from old disks may have lost changes that this follower served, and
@@ -19,21 +20,39 @@ func (m *Machine) checkFloor(q *question, h *feedwire.Head) error {
 		switch {
 		case h.Lineage == 0: // That member could never say that the store is restored.
 		case wentBack || h.Lineage == feedwire.Forked:
-			m.floor.Lost = true
+			m.floor.Lost, m.unproven = true, false
+		case h.Lineage == feedwire.Unproven:
+			m.floor.Lost, m.unproven = true, true
 		case h.Lineage == feedwire.Continued || h.Lineage == feedwire.Restored:
 			m.floor.Lost = false
 		}
 	}
-	if !m.floor.Lost && h.Mark.Version > m.floor.Mark.Version && h.Mark.Version <= m.floor.Version {
-		m.floor.Mark = h.Mark
-	}
 	switch {
 	case wentBack:
 		return fmt.Errorf("the store has gone back to version %d, and version %d was already served; restore it to start a new epoch", h.Quorum.Version, q.floor)
+	case m.floor.Lost && m.unproven:
+		return fmt.Errorf("the store's log is trimmed past version %d, and nothing shows that it had it; "+
+			"if it has lost changes, restore it, and otherwise stop this follower and delete its floor and checkpoint", m.floor.Version)
 	case m.floor.Lost:
 		return errOtherHistory(m.floor.Version)
 	}
 	return nil
+}
+
+// noteMark takes a mark of the copy's own history.
+func (m *Machine) noteMark(mark logentry.Mark) {
+	if mark.Version > m.copy.mark.Version {
+		m.copy.mark = mark
+	}
+}
+
+// raiseFloor records that the copy is served.
+func (m *Machine) raiseFloor() {
+	m.floor.Position = m.copy.position
+	if m.copy.mark.Version > m.floor.Mark.Version && !m.floor.Lost {
+		m.floor.Mark = m.copy.mark
+		m.floor.Inferred = false
+	}
 }
 
 func errOtherHistory(version uint64) error {

@@ -69,6 +69,8 @@ func (m *Machine) waiting() string {
 	switch c := &m.copy; {
 	case c.admitted:
 		return ""
+	case m.floor.Lost && m.unproven:
+		return fmt.Sprintf("the store may have lost version %d, which was already served", m.floor.Version)
 	case m.floor.Lost:
 		return fmt.Sprintf("the store has lost version %d, which was already served", m.floor.Version)
 	case !m.restored:

@@ -19,12 +19,16 @@ type Floor struct {
 	Lost bool
 	// Mark is of a version at or just before the floor. It can be checked once the log is trimmed past that.
 	Mark logentry.Mark
+	// Inferred means that the position is a saved checkpoint's, since the floor's file was
+	// missing, behind, or of an earlier release. No mark was saved with that.
+	Inferred bool
 }
 
 // fields lists what a floor file has after its label.
 func (f *Floor) fields(c *codec) {
 	c.flag(&f.Lost)
 	c.mark(&f.Mark)
+	c.flag(&f.Inferred)
 }
 
 // EncodeFloor returns the contents of a floor file.
@@ -59,4 +63,5 @@ const (
 	Behind                       // It has yet to reach that version.
 	Untold                       // The floor has no hash, or is trimmed away and its mark shows no fork.
 	Unchecked                    // It is trimmed past that version, and the member cannot check the mark yet.
+	Unproven                     // It is trimmed past that version, and the mark is too old to show that it had it.
 )

@@ -8,7 +8,7 @@ import (
 
 const (
 	// OpeningLength is how many versions open a stint. The store keeps a print of each for good.
-	// A follower that keeps up has a mark about half a second behind its floor, which is fewer on a busy store too.
+	// A follower's mark is about a fifth of a second behind its floor, which is fewer on a busy store too.
 	OpeningLength = 4096
 	// printSize is the bytes of a hash that make its print.
 	printSize = 4
@@ -64,16 +64,30 @@ func (a *Ancestry) print(version uint64) []byte {
 	return page.Prints[at*printSize:][:printSize]
 }
 
-// Accepts reports whether a follower may take the log for its own history, given its floor, which
-// is at most Through, and a mark from then or before.
+// Verdict is what an [Ancestry] shows of a position.
+type Verdict int
+
+// The zero value shows nothing.
+const (
+	Undecided Verdict = iota
+	Kept              // It is in the log's history.
+	Parted            // It is of another.
+)
+
+// Judge takes a follower's floor, which is at most Through, and a mark from then or before, if it has one.
 //
 // Two histories part only where one begins a stint. So the mark speaks for the floor
 // too, unless a stint begins between them, and then it takes the floor's own print.
-// A follower that has just caught up may be past the prints too. Nothing then tells an election
-// from a loss after the mark, and only a difference that is seen counts as one.
-func (a *Ancestry) Accepts(floor Position, mark Mark) bool {
-	if kept := a.print(floor.Version); kept != nil {
-		return bytes.Equal(kept, floor.Hash[:printSize])
+// Past the prints, nothing tells an election from a loss after the mark.
+func (a *Ancestry) Judge(floor Position, mark Mark) Verdict {
+	marked := mark.Version != 0 && mark.Version >= a.Epoch
+	switch kept := a.print(floor.Version); {
+	case bytes.Equal(kept, floor.Hash[:printSize]):
+		return Kept
+	case kept != nil, marked && a.Mark(mark.Version) != mark:
+		return Parted
+	case a.stintOf(floor.Version).Version > max(mark.Version, a.Epoch):
+		return Undecided
 	}
-	return a.Mark(mark.Version) == mark
+	return Kept
 }

@@ -48,9 +48,15 @@ func (h *Hub) noteRelease(from, to logentry.Position) {
 	list, _ := h.source.After(from, batchBytes) // A restore leaves no way from one to the other.
 	list = upTo(list, to.Version)
 	if len(list) >= packFrom {
-		b := &batch{after: from, entries: &feedwire.Entries{List: list}, at: h.now, release: true}
+		b := h.newBatch(from, list)
+		b.release = true
 		h.batches.releases = appendWithin(maxReleases, h.batches.releases, b)
 	}
+}
+
+func (h *Hub) newBatch(after logentry.Position, list []logentry.Entry) *batch {
+	entries := &feedwire.Entries{List: list, Mark: h.markFor(list[len(list)-1].Version)}
+	return &batch{after: after, entries: entries, at: h.now}
 }
 
 // batchAfter returns nil if nothing is served after p.
@@ -75,7 +81,7 @@ func (h *Hub) batchAfter(p logentry.Position) (*batch, error) {
 	if len(list) == 0 {
 		return nil, err
 	}
-	b := &batch{after: p, entries: &feedwire.Entries{List: list}, at: h.now}
+	b := h.newBatch(p, list)
 	h.batches.others = appendWithin(maxOthers, h.batches.others, b)
 	return b, nil
 }
@@ -110,7 +116,7 @@ func (b *batch) packed() *feedwire.Excerpt {
 	last := &list[len(list)-1]
 	x := &feedwire.Excerpt{
 		After: b.after, Through: last.Position(), Digest: placement.PeekDelta(last.Delta).Digest,
-		Deltas: make([][]byte, len(list)), Pack: true,
+		Deltas: make([][]byte, len(list)), Mark: b.entries.Mark, Pack: true,
 	}
 	lean := make([]byte, 0, b.entries.Size())
 	for i := range list {

@@ -44,7 +44,7 @@ func (h *Hub) nextExcerpt(s *Session) feedwire.Message {
 		gone.After = s.excerpts.told // The follower knows of no later position.
 		return gone
 	}
-	x := &feedwire.Excerpt{After: s.excerpts.told, Through: s.cursor}
+	x := &feedwire.Excerpt{After: s.excerpts.told, Through: s.cursor, Mark: h.markFor(s.cursor.Version)}
 	if b != nil {
 		for i := range b.entries.List {
 			delta := b.entries.List[i].Delta

@@ -9,10 +9,12 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 )
 
-// SetAncestry takes the result of a read that began at the given time.
+// SetAncestry takes the result of a read that began at the given time, unless it has a later one's.
 func (h *Hub) SetAncestry(began bootclock.Instant, a logentry.Ancestry) {
-	h.ancestry = a
-	h.ancestryAt = began
+	if began >= h.ancestryAt {
+		h.ancestry = a
+		h.ancestryAt = began
+	}
 }
 
 // lineage compares the log with the newest position that a follower has served.
@@ -44,22 +46,21 @@ func (h *Hub) lineage(s *Session) feedwire.Lineage {
 
 // checkMark stands in for a hash that has been trimmed away.
 func (h *Hub) checkMark(s *Session, floor logentry.Position) feedwire.Lineage {
-	switch mark := s.report.Mark; {
-	case mark.Version == 0 || mark.Version < h.ancestry.Epoch:
-		return feedwire.Untold
-	case floor.Version > h.ancestry.Through || h.ancestryAt <= s.joinedAt: // The store may have gone back since that read.
+	if floor.Version > h.ancestry.Through || h.ancestryAt <= s.joinedAt { // The store may have gone back since that read.
 		return feedwire.Unchecked
-	case !h.ancestry.Accepts(floor, mark):
+	}
+	switch verdict := h.ancestry.Judge(floor, s.report.Mark); {
+	case verdict == logentry.Parted:
 		return feedwire.Forked
+	// To refuse an inferred floor would stop every router that an upgrade finds trimmed away.
+	case verdict == logentry.Undecided && !s.report.Inferred:
+		return feedwire.Unproven
 	}
 	return feedwire.Untold
 }
 
-// laterMark returns a mark for a floor that the log continues, or none if the follower's is as good.
-func (h *Hub) laterMark(report *feedwire.Ask) logentry.Mark {
-	version := min(report.Floor, h.ancestry.Through)
-	if version <= report.Mark.Version {
-		return logentry.Mark{}
-	}
-	return h.ancestry.Mark(version)
+// markFor returns the latest mark that this member has for a version of its log. Every position
+// that can become a follower's floor is sent with one, so the two reach its disk together.
+func (h *Hub) markFor(version uint64) logentry.Mark {
+	return h.ancestry.Mark(min(version, h.ancestry.Through))
 }

@@ -22,7 +22,7 @@ func TestTheLogTellsItsOwnPositionsFromOthersWhereAStintOpens(t *testing.T) {
 	}
 	for name, a := range map[string]logentry.Ancestry{"step by step": known, "at once": testkit.Must(f.Ancestry(t.Context(), logentry.Ancestry{}))} {
 		for version := uint64(1); version <= 181; version++ {
-			if !a.Accepts(f.at(int(version)), a.Mark(1)) || a.Accepts(logentry.Genesis("other", version), a.Mark(1)) {
+			if a.Judge(f.at(int(version)), a.Mark(1)) != logentry.Kept || a.Judge(logentry.Genesis("other", version), a.Mark(1)) != logentry.Parted {
 				t.Fatalf("read %s, version %d is misjudged", name, version)
 			}
 		}
