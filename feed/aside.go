@@ -25,7 +25,7 @@ func (l *loop) askAside(i int, ask feedwire.Ask) {
 		return
 	}
 	ask.Source = false // The member counts transfers by session.
-	offer(l.asides[i], ask)
+	offer(l.member(i).asides, ask)
 }
 
 // offer drops a question if the last has yet to be taken.
@@ -43,17 +43,17 @@ type aside struct {
 	ended atomic.Bool
 }
 
-// keepAside has an aside open whenever one is needed, until the feed stops. Each silence
+// keepAside has an aside open whenever one is needed, while the member is followed. Each silence
 // gets one that was begun within it, so no older connection makes the follower count as cut off.
 // One that is replaced may still bring what it was asked for.
-func (l *loop) keepAside(i int) {
+func (l *loop) keepAside(m *member) {
 	var current *aside
 	for {
 		var ask feedwire.Ask
 		select {
-		case <-l.ctx.Done():
+		case <-m.ctx.Done():
 			return
-		case ask = <-l.asides[i]:
+		case ask = <-m.asides:
 		}
 		switch now := bootclock.Exact(); {
 		case current != nil && !current.ended.Load() && !l.published().status.Load().Outdates(current.begun, now):
@@ -62,7 +62,7 @@ func (l *loop) keepAside(i int) {
 			next := &aside{begun: now, asks: make(chan feedwire.Ask, 1)}
 			l.running.Go(func() {
 				defer next.ended.Store(true)
-				l.converseAside(i, ask, next.asks)
+				l.converseAside(m, ask, next.asks)
 			})
 			current = next
 		}
@@ -70,12 +70,12 @@ func (l *loop) keepAside(i int) {
 }
 
 // converseAside returns once answers have stopped coming, or stopped being asked for.
-func (l *loop) converseAside(i int, ask feedwire.Ask, later <-chan feedwire.Ask) {
-	conn, _, err := l.dial(l.cfg.Stores[i])
+func (l *loop) converseAside(m *member, ask feedwire.Ask, later <-chan feedwire.Ask) {
+	conn, _, err := l.dial(m.ctx, m.url)
 	if err != nil {
 		return
 	}
-	ctx, cancel := context.WithCancel(l.ctx)
+	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.Close() })
 	idle := time.AfterFunc(follower.DueWithin, cancel)
@@ -88,7 +88,7 @@ func (l *loop) converseAside(i int, ask feedwire.Ask, later <-chan feedwire.Ask)
 				return
 			}
 			idle.Reset(follower.DueWithin)
-			l.post(func(now bootclock.Instant) { l.machine.ReceiveAside(now, i, msg) })
+			l.post(func(now bootclock.Instant) { l.machine.ReceiveAside(now, m.index, msg) })
 		}
 	})
 	hello := l.hello()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tidemark/tidemark/internal/netx/moved"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/feedserver"
 	"github.com/tidemark/tidemark/internal/store/log/history"
@@ -23,6 +25,9 @@ type Store struct {
 	Members  []*Member
 	// NoQuorum makes members prove nothing. They still serve their logs.
 	NoQuorum atomic.Bool
+	// Listed are the URLs that members give for the store, and Awaited says that a node waits for them to change.
+	Listed  atomic.Pointer[[]string]
+	Awaited atomic.Bool
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -47,6 +52,8 @@ type Member struct {
 func Start(identity string, members int) *Store {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Store{Identity: identity, log: NewLog(identity), stop: stop}
+	s.Listed.Store(new([]string))
+	urls := moved.Handler(ctx, identity, func() []string { return *s.Listed.Load() })
 	for i := range members {
 		m := &Member{History: history.New(s.log.Position, s.log.Snapshot), Metrics: prometheus.NewRegistry()}
 		m.Feed = feedserver.New(feedserver.Config{
@@ -54,7 +61,13 @@ func Start(identity string, members int) *Store {
 			Ancestry:   s.readAncestry,
 			QuorumHead: s.quorumHead,
 		})
-		server := httptest.NewServer(m.Feed.Handler())
+		mux := http.NewServeMux()
+		mux.Handle("/", m.Feed.Handler())
+		mux.HandleFunc(moved.Path, func(w http.ResponseWriter, r *http.Request) {
+			s.Awaited.CompareAndSwap(false, r.URL.RawQuery != "")
+			urls.ServeHTTP(w, r)
+		})
+		server := httptest.NewServer(mux)
 		m.URL = server.URL
 		s.Members = append(s.Members, m)
 		s.running.Go(func() {

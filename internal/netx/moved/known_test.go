@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-func TestAnAddedMemberStandsInWithinTheDeadlineForAChange(t *testing.T) {
+func TestAnAddedMemberStandsInBeforeADataServerIsMarkedDown(t *testing.T) {
 	const deadline = 2 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		var now atomic.Pointer[world]
@@ -35,6 +35,6 @@ func TestAnAddedMemberStandsInWithinTheDeadlineForAChange(t *testing.T) {
 		if !hasStandIn() {
 			t.Fatal("no member ever stands in")
 		}
-		testkit.KnownBug(t, "an added member stands in for a silent one only after a change is due at the router", late)
+		testkit.KnownBug(t, "an added member stands in for a silent one only after seconds, in which a data server has no link to the quorum", late)
 	})
 }

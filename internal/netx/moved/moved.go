@@ -77,6 +77,22 @@ type follower struct {
 	routes     map[string]*route // By given URL.
 }
 
+// Spares returns the members that a client from [Follow] has seen join, and that succeed none of
+// the given ones. Any other client has none.
+func Spares(c *http.Client) []string {
+	f, follows := c.Transport.(*follower)
+	if !follows {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	// As for any other request, a member's word never turns TLS off.
+	return slices.DeleteFunc(slices.Clone(f.spares), func(spare string) bool {
+		scheme, _, _ := strings.Cut(f.given[0], "://")
+		return !strings.HasPrefix(spare, scheme+"://")
+	})
+}
+
 // home returns the member that a given URL stands for. It must be called under the lock.
 func (f *follower) home(store string) string { return cmp.Or(f.successors[store], store) }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/feed"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAFollowerWhoseDialDiesInAnOutageOffersNoViewThatLacksADueChange(t *testing.T) {
@@ -51,5 +50,7 @@ func TestAFollowerWhoseDialDiesInAnOutageOffersNoViewThatLacksADueChange(t *test
 	lacks := v.Snapshot != nil && v.Snapshot.Version() < due
 	judged()
 	f.reach(store)
-	testkit.KnownBug(t, "a follower waits on a dead dial past the deadline for a change", lacks)
+	if lacks {
+		t.Errorf("version %d was due, and the feed offered %d", due, v.Snapshot.Version())
+	}
 }
