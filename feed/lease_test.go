@@ -6,12 +6,16 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/internal/feed/feedtest"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAFeedWhoseLoopIsStuckOffersNoViewThatLacksADueChange(t *testing.T) {
@@ -52,4 +56,24 @@ func TestACheckpointThatKeepsArrivingIsNotTakenForStalled(t *testing.T) {
 	if _, err := f.WaitVersion(ctx, version); err != nil {
 		t.Fatalf("%v: %+v", err, f.Stats())
 	}
+}
+
+func TestWritersGoOnPastAFeedWhoseLoopIsWedged(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	store := newStore(t)
+	f := follow(t, store, feed.Config{})
+	f.reach(store)
+	time.Sleep(time.Second) // Of good contact.
+	unblock := sync.OnceFunc(f.BlockLoop())
+	defer unblock()
+	version := store.Put("clicks", "a")
+	f.until("let writers go", func(s feed.Stats) bool {
+		return s.Stale && !slices.ContainsFunc(store.Members, func(m *feedtest.Member) bool { return m.Feed.Rear("", 0).Lacks(version) })
+	})
+	if f.View().Snapshot != nil {
+		t.Errorf("writers have gone on, and the feed offers %+v", f.Stats())
+	}
+	unblock()
+	f.reach(store)
 }
