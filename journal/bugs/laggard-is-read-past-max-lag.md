@@ -17,6 +17,7 @@ A replica with no progress counts for no change, forced or not: routers refuse i
 
 **What remains.** The two versions are one commit apart, and a router may answer between them. A laggard is also read until its version reaches a router,
 which takes longer behind a large amendment or on a slow link. An answer's `progress` is true in each case.
+A router cannot judge the lag itself: to it, an old `progress` from one replica looks like a stream that has stalled on all, whose answers must stay complete.
 
 **Cost.** Such a change waits for one weighing, about 5 ms for 10,000 growing segments, and for a second commit if a replica must move. An engine must
 report progress within the confirm timeout for its first replica to be added.

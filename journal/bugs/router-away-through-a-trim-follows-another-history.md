@@ -36,6 +36,4 @@ and `TestTheLogTellsItsOwnPositionsFromOthersWhereAStintOpens` in `changelog`.
 
 **Cost.** Up to 64 keys and about 30 kB in etcd for each election, kept for good, and a third key in each append meanwhile. Each member reads the last stint's five times a second.
 
-**What remains.** A router with no mark follows after a trim: one in its first half second with a store or an epoch, or whose floor was written by an earlier release. So does one whose store went back and on under an earlier release.
-So does one that leaves within half a second of catching up, if the store then goes back to a version after its old mark, and over 4,096 before its floor.
-`TestAFollowerWithNoMarkNearItsFloorFollowsNoOtherHistoryAfterATrim` shows both kinds, and is expected to fail. Marks that came with each batch and checkpoint would close the last.
+[Marks with every batch](router-caught-up-without-a-quorum-follows-another-history.md) later closed the gap past the prints.

@@ -13,4 +13,5 @@ A power cut, a kill or an exit just after a catch-up left the same floor on disk
 
 **Test.** `TestAFollowerWhoseMarkIsFromBeforeAnElectionFollowsItsOwnHistoryAfterATrim` in `feed`. Its cases had stopped at exactly 4,096 versions.
 
-**Cost.** Such a router does not notice, after a trim, a loss that began after its mark and over 4,096 versions before its floor. Nor does [one that caught up without a quorum](router-caught-up-without-a-quorum-follows-another-history.md), however long it stayed. Both are among the known issues.
+**Cost.** Such a router did not notice, after a trim, a loss that began after its mark and over 4,096 versions before its floor.
+The refusal came back once [a catch-up moved the mark too](router-caught-up-without-a-quorum-follows-another-history.md).

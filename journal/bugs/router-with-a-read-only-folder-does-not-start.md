@@ -15,5 +15,13 @@
 
 **Cost.** A write that hangs can outlast `Feed.Run`.
 
-**What is left.** A router whose disk hangs as it starts does not become ready, since it must read its floor.
-`TestAFollowerStartsOnADiskThatHangs`, in `feed`, is expected to fail.
+## A disk that hangs at the start
+
+Such a router never became ready, since it waited for its floor or its checkpoint.
+
+**Fix.** It waits 10 s. With no floor read, it then runs as if it had no folder, as after a lost disk. It writes nothing there even if the disk recovers, since that may hold the last copy of changes that the store has lost.
+If only the checkpoint hangs, it fetches one.
+
+**Tests.** `TestAFollowerStartsOnADiskThatHangs` and `TestAFollowerStartsThoughItsCheckpointHangs` in `feed`.
+
+**Cost.** For that run the router has no floor from before, no trail and no saved checkpoint.

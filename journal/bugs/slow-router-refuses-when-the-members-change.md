@@ -19,3 +19,6 @@ so holding is the safe answer. `TestASlowFollowerAnswersBehindABacklogFromBefore
 
 One design, not built: a sequencer whose writer has waited a while commits "nothing above this version is acknowledged", and must withdraw that, within its term, before it acknowledges more.
 The next term could then inherit that version in place of the head. It would have to show that no term of an earlier release, which ignores the record, came between.
+
+A record in the member's own folder would be simpler, but a member may return from an old disk, with a record that it had since withdrawn.
+Either design turns a mistake into a wrong answer, where today's cost is a wait on one slow router.

@@ -16,6 +16,15 @@ So is one of an earlier release, which has no lease.
 The loop's only way to block was its log, which has a queue. So a loop that is busy is working.
 
 Then each word that it was busy started the 30 s again, so a router whose transfers kept failing held writers for ever if it was busy now and then. Busy time only stops the count,
-as `TestBeingBusyNowAndThenDoesNotLetAStuckFollowerHoldWritersForEver` shows. A loop that a bug has wedged looks like one that is slow, and holds writers until the router is stopped.
+as `TestBeingBusyNowAndThenDoesNotLetAStuckFollowerHoldWritersForEver` shows.
 
 **Cost.** A router whose transfers fail for 30 s, or that waits so long for its turn, holds its queries while writers go on.
+
+## A wedged loop
+
+A loop that a bug had wedged still held writers for ever, since another goroutine said that it was busy. A member cannot tell that from a slow CPU, but the router can:
+a large change yields every few hundred microseconds of work. So the router says that it is busy only within 30 s of an input or a yield. It then falls silent, writers take it for paused, and its lease holds its queries.
+
+**Tests.** `TestWritersGoOnPastAFeedWhoseLoopIsWedged`, `TestAFollowerThatIsWedgedFallsSilent` and `TestALargeChangeShowsThatTheLoopIsWorking` in `feed`.
+
+**Cost.** An atomic addition for each input and yield. A step that has no yield, such as decoding one delta, is waited for only 30 s.
