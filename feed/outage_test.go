@@ -6,26 +6,21 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAFollowerWhoseDialDiesInAnOutageOffersNoViewThatLacksADueChange(t *testing.T) {
 	t.Parallel()
-	// A dial that begins later than this after a cut has healed is too late on a long link.
-	const inTime = 1200 * time.Millisecond
 	store, wall, earlier := newStore(t), new(firewall), new(firewall)
 	earlier.forgotten.Add(1)
 	var dialsLeft atomic.Int64 // The outage ends as the last of them connects.
 	var healedAt atomic.Pointer[time.Time]
-	judging, judged := context.WithCancel(t.Context())
-	defer judged()
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		healed := healedAt.Load()
-		if healed != nil && time.Since(*healed) > inTime {
-			<-judging.Done()
-		}
 		conn, err := wall.dial(ctx, network, address)
 		if healed != nil || wall.forgotten.Load() == 0 {
 			return conn, err
@@ -48,9 +43,32 @@ func TestAFollowerWhoseDialDiesInAnOutageOffersNoViewThatLacksADueChange(t *test
 	time.Sleep(2 * time.Second)
 	v := f.View()
 	lacks := v.Snapshot != nil && v.Snapshot.Version() < due
-	judged()
 	f.reach(store)
 	if lacks {
 		t.Errorf("version %d was due, and the feed offered %d", due, v.Snapshot.Version())
 	}
+}
+
+// A dial that begins over 1.2 s after a cut has healed is too late on a long link. And all
+// that are under way reach a store that has stalled together, when it returns.
+func TestAFollowerWhoseDialsGetNoAnswerBeginsOneEachSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute+time.Second/2)
+		defer cancel()
+		began := time.Now()
+		var dials atomic.Int64
+		dial := func(context.Context, string, string) (net.Conn, error) {
+			if at, want := time.Since(began), time.Duration(dials.Add(1)-1)*time.Second; at != want {
+				t.Errorf("a dial began after %v, want %v", at, want)
+			}
+			conn, _ := net.Pipe()
+			return conn, nil
+		}
+		client := &http.Client{Transport: &http.Transport{DialContext: dial}}
+		f := testkit.Must(feed.New(feed.Config{Name: "r", Identity: "test", Stores: []string{"http://member"}, HTTPClient: client}))
+		testkit.Check(f.Run(ctx))
+		if n := dials.Load(); n != 61 {
+			t.Errorf("%d dials in a minute", n)
+		}
+	})
 }
