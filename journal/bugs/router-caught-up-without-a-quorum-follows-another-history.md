@@ -12,8 +12,10 @@ A router that left within half a second of any catch-up had the same floor, and 
 when that is served. So the router never has to ask whether a mark is of its own history: it came with a hash that the copy has.
 A floor that neither mark nor print reaches is then no longer plain use, and is refused with its own message. Refusing it without the new marks [had stopped sound routers](router-that-returns-briefly-refuses-a-sound-store.md).
 
+A member's reads of the stints may also overlap. One begun during an election could hang for 3 s, which is 18,000 versions on a busy store, just as a stint begins.
+
 **Tests.** In `feed`, `TestAFollowerWithNoMarkNearItsFloorFollowsNoOtherHistoryAfterATrim`, and the case of 4,097 versions of `TestAFollowerWhoseMarkIsFromBeforeALossFollowsNoOtherHistoryAfterATrim`.
-`TestEveryFrameThatMovesTheFloorMovesItsMark` holds the marks. No false alarm is shown by `TestAFollowerThatCaughtUpFarIntoAStintFollowsItsOwnHistoryAfterATrim`,
+`TestEveryFrameThatMovesTheFloorMovesItsMark` and `TestAReadOfTheStintsThatHangsDelaysNoOther` hold the two parts. No false alarm is shown by `TestAFollowerThatCaughtUpFarIntoAStintFollowsItsOwnHistoryAfterATrim`,
 and by the simulation, whose store has stints and no prints.
 
 **Cost.** About 12 bytes in each batch, at its end, where earlier releases ignore them. A sound store is refused if it makes over 4,096 versions between an election and a member's next read of the stints, 200 ms later,

@@ -17,6 +17,9 @@ func (h *Hub) SetAncestry(began bootclock.Instant, a logentry.Ancestry) {
 	}
 }
 
+// Ancestry returns the latest that was set.
+func (h *Hub) Ancestry() logentry.Ancestry { return h.ancestry }
+
 // lineage compares the log with the newest position that a follower has served.
 func (h *Hub) lineage(s *Session) feedwire.Lineage {
 	report := &s.report
