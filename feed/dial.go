@@ -76,7 +76,11 @@ func (l *loop) dial(ctx context.Context, base string) (io.ReadWriteCloser, strin
 		TLSHandshakeStart: func() { silent.Reset(dialTimeout) },
 		GotConn:           func(httptrace.GotConnInfo) { silent.Reset(dialTimeout) },
 	})
-	resp, err := l.get(ctx, l.unpooled, base+feedwire.SessionPath, upgrade.Header(feedwire.Protocol), http.StatusSwitchingProtocols)
+	header := upgrade.Header(feedwire.Protocol)
+	if l.cfg.NoQueries && l.cfg.Transient && l.cfg.Advertise == "" {
+		header.Set(feedwire.OnlookerHeader, "1")
+	}
+	resp, err := l.get(ctx, l.unpooled, base+feedwire.SessionPath, header, http.StatusSwitchingProtocols)
 	if err != nil {
 		return nil, "", err
 	}

@@ -22,8 +22,8 @@ func newBalanceCommand() *cobra.Command {
 			"lost and draining servers, spread them over zones, fill new servers, and form replica groups\n" +
 			"(`group_size`). Drop segments that are past their table's `retention`. With --watch, also\n" +
 			"give busy data extra replicas, and take them back when it cools.\n\n" +
-			"It can be killed at any time, and several can run at once. It follows the feed, so under\n" +
-			"TLS it needs a node's certificate.",
+			"It can be killed at any time, and several can run at once. Under TLS it needs a\n" +
+			"writer's certificate.",
 		Example: "  tidemark table set --dir trial orders replicas=3\n  tidemark balance --dir trial --dry-run\n  tidemark balance --dir trial --watch",
 		Args:    cobra.NoArgs,
 	}
@@ -38,7 +38,7 @@ func newBalanceCommand() *cobra.Command {
 	flags.IntVar(&o.MaxLoading, "max-loading", o.MaxLoading, "give a server no more replicas while it is loading this many")
 	flags.DurationVar(&o.LoadTimeout, "load-timeout", o.LoadTimeout, "how long a server may finish none of its loads before they go elsewhere")
 	flags.BoolVar(&o.Force, "force", false, "let retention drop over 10% and over 1,000 segments of a table")
-	return clientCommand(cmd, netx.Node, untimed, func(ctx context.Context, s *session, _ []string) error {
+	return clientCommand(cmd, netx.Write, untimed, func(ctx context.Context, s *session, _ []string) error {
 		switch {
 		case o.Watch && (o.DryRun || o.Force):
 			return errors.New("--dry-run and --force are for a single run, not for --watch")

@@ -17,4 +17,4 @@ defaults, and nodes that advertise an alias.
 
 **Cost.** A browser, or a library that sends that header, is refused under an alias, and behind a proxy that sends one. The refusal says what to use.
 
-**Still open.** The balancer needs a `node` certificate, which can act as any node. A role of its own needs new certificates in every cluster.
+The same test found that [the balancer needed a `node` certificate](balancer-needs-a-nodes-certificate.md).

@@ -64,7 +64,7 @@ func TestAServerIsAddedAnotherDrainedAndAThirdLost(t *testing.T) {
 	s.set("t", "replicas=2")
 	s.does("+24 -24 x0", "--dry-run")
 	s.has(30, 30, 30, 30, 0)
-	s.fails("lacks the node role", "--watch", "--tls-dir", s.Manifest().Certs+"/writer")
+	s.fails("lacks the writer role", "--watch", "--tls-dir", s.Manifest().Certs+"/reader")
 	s.does("+24 -24 x0")
 	s.has(24, 24, 24, 24, 24)
 	s.does("+0 -0 x0")

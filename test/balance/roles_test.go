@@ -15,6 +15,15 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
+func TestTheBalancerNeedsNoCertificateThatCanActAsANode(t *testing.T) {
+	s := start(t, clustertest.Options{TLS: true})
+	as := func(role string) string { return "--tls-dir=" + filepath.Join(s.Manifest().Certs, role) }
+	s.set("t", "replicas=3")
+	s.does("+60 -0 x0", "--dry-run", as("node"))
+	s.does("+60 -0 x0", as("writer"))
+	s.has(45, 45, 45, 45)
+}
+
 func TestAWriterCannotFollowTheFeedAsARouter(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, TLS: true})

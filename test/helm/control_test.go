@@ -91,8 +91,11 @@ func startControl(t *testing.T) *control {
 	// The API server refuses any pod that falls short of the strictest standard.
 	labels := object{"pod-security.kubernetes.io/enforce": "restricted"}
 	must(t, c.call(http.MethodPost, "/api/v1/namespaces", object{"metadata": object{"name": namespace, "labels": labels}}, nil))
-	secret := object{"ca.crt": c.read(files.CA), "tls.crt": c.read(files.Cert), "tls.key": c.read(files.Key)}
-	must(t, c.call(http.MethodPost, core+"/secrets", object{"metadata": object{"name": "node"}, "data": secret}, nil))
+	for _, role := range []string{"node", "writer"} {
+		own := netx.FilesIn(c.path("certs", role))
+		secret := object{"ca.crt": c.read(own.CA), "tls.crt": c.read(own.Cert), "tls.key": c.read(own.Key)}
+		must(t, c.call(http.MethodPost, core+"/secrets", object{"metadata": object{"name": role}, "data": secret}, nil))
+	}
 	return c
 }
 

@@ -27,7 +27,7 @@ func newScene(t *testing.T, secure bool) *scene {
 	t.Parallel()
 	s := &scene{startKubelet(startControl(t)), "http", "image=tidemark:test,router.replicas=1,router.drainSeconds=0,insecure=true"}
 	if secure {
-		s.scheme, s.values = "https", strings.Replace(s.values, "insecure=true", "tlsSecret=node", 1)
+		s.scheme, s.values = "https", strings.Replace(s.values, "insecure=true", "tlsSecret=node,balancer.tlsSecret=writer", 1)
 	}
 	return s
 }

@@ -46,6 +46,8 @@ router:
 # It acts only on tables that have a `replicas` or `retention` setting.
 balancer:
   enabled: true
+  # A Secret like tlsSecret, for a certificate with the writer role. Without it, the balancer is given the nodes' own.
+  tlsSecret: ""
   resources:
     requests: {cpu: 100m, memory: 512Mi}
   extraArgs: []

@@ -175,12 +175,13 @@ metadata:
 {{- end -}}
 {{- end }}
 
+{{/* Takes the root, or its Values with a secret to mount in place of tlsSecret. */}}
 {{- define "tidemark.volumes" -}}
 - {name: tmp, emptyDir: {}}
 {{- if .Values.tlsSecret }}
 - name: tls
   secret:
-    secretName: {{ quote .Values.tlsSecret }}
+    secretName: {{ .secret | default .Values.tlsSecret | quote }}
     defaultMode: 288 # 0440
     items:
       - {key: ca.crt, path: ca.pem}

@@ -27,5 +27,5 @@ spec:
             {{- end }}
           env: {{- include "tidemark.env" . | nindent 12 }}
           volumeMounts: {{- include "tidemark.mounts" . | nindent 12 }}
-      volumes: {{- include "tidemark.volumes" . | nindent 8 }}
+      volumes: {{- include "tidemark.volumes" (dict "Values" .Values "secret" .Values.balancer.tlsSecret) | nindent 8 }}
 {{- end }}
