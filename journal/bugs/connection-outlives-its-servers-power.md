@@ -1,0 +1,19 @@
+# A connection that outlived its server's power cost a query its answer
+
+**Found by** an independent, model-run test with a network namespace for each node, at 3490f6c4. a98e576 has it too. Earlier tests killed processes, whose kernel then closes their connections.
+
+**How it showed.** Two servers lost power and returned. Both were up and ready, yet the next query on each of a router's event loops got 503, with "connection reset by peer" for both.
+So did one after a single server had lost power and returned, and the other had then died. A table with one replica did better than one with two.
+
+**Cause.** A host that loses power closes nothing, so the router kept its idle connections, and learnt of their end from the next request. That counted as the replica's one try. Only an only replica had a second.
+
+**Fix.** When a request fails and no replica is left, each server whose connection broke gets a second try, and none a third (`secondTry` in `scatter/fail.go`).
+
+**Considered.** Sending the request again inside the transport, as `net/http` does, would keep every request's bytes until its reply. Closing a server's connections when it is marked down
+misses a router that skips that version.
+
+**Test.** The last scenarios of `scatter/testdata/failures.txt`. The one before them asserted that a server which had lost its connection was not asked again. It now fails that try too, and ends as it did.
+
+**Cost.** A query whose replicas are all dead makes up to twice as many requests before it is refused. Nothing changes for one that meets no failure.
+
+**Limit.** If the other replica is full, silent or lacks the segment, the server with the old connection is not asked again in that query.
