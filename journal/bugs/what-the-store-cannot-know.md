@@ -15,3 +15,6 @@ The last costs least: routers fail over by themselves, and the wrong guess the o
 To dial the servers adds nothing, since a cut swallows the dial as a dead machine does, and servers that are killed close their links and are marked down already.
 A time limit would turn every long cut of the sequencer into a full outage. With all servers silent, queries are refused or partial whichever way they are listed.
 So this one is impossible only with what the store hears today. Routers' reports would mend it, at the price of a new message that can mark every server down; that was not built.
+
+Those of restores and recoveries have their two cases in their own files: [a longer log that returns](longer-log-returns-after-a-recovery.md), [an overruled restore on a wrong date](overruled-restore-undoes-later-changes.md),
+[a second restore on a wrong date, and a fresh snapshot of a restored disk](restore-issues-numbers-twice.md), and [a uri that no trail has](refill-commits-a-superseded-uri.md).
