@@ -2,17 +2,10 @@ package consensus
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-
-	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
@@ -23,10 +16,6 @@ const (
 	addPath     = "/member/add"
 	removePath  = "/member/remove"
 )
-
-// stoppedAfter is how long a member must be silent before its seat is given away. A stopped
-// process is known at once, by its closed port, so only a machine that is gone takes this long.
-const stoppedAfter = 10 * time.Second
 
 var errExternal = errors.New("this store uses an external etcd, whose members are managed with its own tools")
 
@@ -106,61 +95,4 @@ func (m *Member) list(ctx context.Context) (all []Info) {
 		all = append(all, Info{r.Name, addresses[r.Name], string(r.State), r.Leader == r.Name, r.Epoch, r.Waiting})
 	}
 	return all
-}
-
-// replace removes the seat and adds another under a new id, which shuts out
-// the old machine should it wake. The new seat votes from the start: a quorum
-// of the others is needed with it or without it, so a learner would gain nothing.
-func (m *Member) replace(ctx context.Context, req seatRequest) error {
-	if err := req.check(m.cfg.Network); err != nil {
-		return err
-	}
-	addresses := m.directory()
-	old, known := addresses[req.Name]
-	if !known {
-		return fmt.Errorf("the store has no member named %q", req.Name)
-	}
-	for name, a := range addresses {
-		if name != req.Name && (a.PeerURL == req.PeerURL || a.URL == req.URL) {
-			return fmt.Errorf("that address is in use by %s", name)
-		}
-	}
-	for _, r := range surveyWithin(ctx, stoppedAfter, m.report(), map[string]string{req.Name: old.PeerURL}, m.clientOf) {
-		if r.Name == req.Name && r.State == running {
-			return fmt.Errorf("%s is still running at %s: stop it first", r.Name, old.URL)
-		}
-	}
-	e := m.running()
-	if e == nil {
-		return ErrNoQuorum
-	}
-	if moving := m.report().Seats.Move; moving != nil && moving.Name == req.Name {
-		return fmt.Errorf("the store is still %s", moving)
-	}
-	seat := membership.NewMember(req.Name, types.MustNewURLs([]string{req.PeerURL}), rand.Text(), nil)
-	seat.ClientURLs = []string{req.URL}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	// Raft drops a change of members that follows another too closely, so each
-	// step is judged by its effect.
-	for err := error(nil); ; backoff.Sleep(ctx, heartbeat) {
-		step, cancel := context.WithTimeout(ctx, time.Second)
-		current := e.member(req.Name)
-		switch {
-		case current != nil && current.ID == seat.ID:
-			cancel()
-			m.learn(map[string]Address{req.Name: req.Address})
-			return nil
-		case ctx.Err() != nil:
-			cancel()
-			return fmt.Errorf("the replacement did not finish, and can be run again: %w", errors.Join(ctx.Err(), err))
-		case current != nil:
-			if err = e.LinearizableReadNotify(step); err == nil {
-				_, err = e.RemoveMember(step, uint64(current.ID))
-			}
-		default:
-			_, err = e.AddMember(step, *seat)
-		}
-		cancel()
-	}
 }

@@ -2,16 +2,16 @@ package consensus
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/tidemark/tidemark/internal/backoff"
 )
@@ -45,14 +45,21 @@ func (m *Member) readSeats(ctx context.Context, options ...clientv3.OpOption) (s
 	return s, got.Kvs[0].ModRevision, json.Unmarshal(got.Kvs[0].Value, s)
 }
 
-// writeSeats replaces the seats of the given revision.
-func (m *Member) writeSeats(ctx context.Context, s *seats, revision int64) error {
+func seatsAreOf(revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(seatsKey), "=", revision)
+}
+
+// writeSeats replaces the seats, if what they were decided by is unchanged.
+func (m *Member) writeSeats(ctx context.Context, s *seats, unchanged ...clientv3.Cmp) error {
 	value, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
-	unchanged := clientv3.Compare(clientv3.ModRevision(seatsKey), "=", revision)
-	wrote, err := m.client.Txn(ctx).If(unchanged).Then(clientv3.OpPut(seatsKey, string(value))).Commit()
+	return m.putIf(ctx, seatsKey, string(value), unchanged...)
+}
+
+func (m *Member) putIf(ctx context.Context, key, value string, unchanged ...clientv3.Cmp) error {
+	wrote, err := m.client.Txn(ctx).If(unchanged...).Then(clientv3.OpPut(key, value)).Commit()
 	if err == nil && !wrote.Succeeded {
 		return errors.New("another command is changing the members")
 	}
@@ -90,16 +97,11 @@ func (m *Member) carryOut(e *engine, s *seats, revision int64) (err error) {
 	defer cancel()
 	switch seated := e.Cluster().Member(types.ID(s.Move.ID)) != nil; {
 	case seated == s.Move.Joins:
-		return m.writeSeats(ctx, s.after(), revision)
+		return m.writeSeats(ctx, s.after(), seatsAreOf(revision))
 	case len(behind) > 0:
 		return fmt.Errorf("%s must hear of it first", names(behind))
 	case s.Move.Joins:
-		to := s.Members[s.Move.Name]
-		_, err = e.AddMember(ctx, membership.Member{
-			ID:             types.ID(s.Move.ID),
-			RaftAttributes: membership.RaftAttributes{PeerURLs: []string{to.PeerURL}},
-			Attributes:     membership.Attributes{Name: s.Move.Name, ClientURLs: []string{to.URL}},
-		})
+		_, err = e.AddMember(ctx, votingSeat(types.ID(s.Move.ID), s.Move.Name, s.Members[s.Move.Name]))
 	case s.Move.Name == m.cfg.Name:
 		err = e.handOver(ctx, 0) // The others would otherwise wait for an election.
 	default:
@@ -137,7 +139,8 @@ func (m *Member) resize(ctx context.Context, req seatRequest, joins bool) error 
 func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins bool) (step uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	was, revision, err := m.readSeats(ctx)
+	roll, err := m.readRoll(ctx, e)
+	was := roll.seats
 	switch {
 	case err != nil:
 		return 0, err
@@ -145,8 +148,11 @@ func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins
 		return was.Step + 1, nil
 	case was.Move != nil:
 		return 0, fmt.Errorf("the store is still %s, which takes every other member running", was.Move)
+	case len(roll.reserved) > 0:
+		return 0, fmt.Errorf("the store is still replacing %s. If that command was interrupted, stop the member and run `tidemark member replace` again",
+			strings.Join(slices.Sorted(maps.Keys(roll.reserved)), ", "))
 	}
-	// After that quorum read, raft's voters are current. The flags may not be.
+	// Raft's voters are current. The flags may not be.
 	next := &seats{Step: was.Step + 1, Members: map[string]Address{}, Move: &move{Name: req.Name, Joins: joins}}
 	known := m.directory()
 	for _, seat := range e.Cluster().Members() {
@@ -162,7 +168,7 @@ func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins
 			return 0, err
 		}
 		next.Members[req.Name] = req.Address
-		next.Move.ID = uint64(membership.NewMember(req.Name, nil, rand.Text(), nil).ID)
+		next.Move.ID = uint64(newSeatID(req.Name))
 	case seat == nil:
 		return 0, fmt.Errorf("the store has no member named %q: it is already gone, as after an earlier run that was interrupted, or the name is misspelt. See `tidemark member list`", req.Name)
 	default:
@@ -177,7 +183,7 @@ func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins
 		}
 	}
 	m.log.Info("changing the store's members", "move", next.Move)
-	return next.Step + 1, m.writeSeats(ctx, next, revision)
+	return next.Step + 1, m.writeSeats(ctx, next, roll.unchanged...)
 }
 
 func (m *Member) checkNewcomer(req seatRequest, members map[string]Address) error {
