@@ -114,7 +114,7 @@ func (m *Member) admit(ctx context.Context, req admitRequest) (admission, error)
 		return admission{}, errors.New("not running that store")
 	}
 	// Asked first as well, so that a refused member's retries write nothing.
-	if _, err := e.seatOf(req); err != nil {
+	if _, err := m.seatOf(e, req); err != nil {
 		return admission{}, err
 	}
 	// A delete goes through the raft log like any write, even over the quota.
@@ -122,7 +122,7 @@ func (m *Member) admit(ctx context.Context, req admitRequest) (admission, error)
 		return admission{}, errors.New("no quorum has committed a barrier")
 	}
 	// It may have been replaced before the barrier, which has now been applied here.
-	id, err := e.seatOf(req)
+	id, err := m.seatOf(e, req)
 	if err != nil {
 		return admission{}, err
 	}
@@ -144,9 +144,9 @@ func (m *Member) admit(ctx context.Context, req admitRequest) (admission, error)
 	return admission{id, status.GetTerm(), m.directory()}, nil
 }
 
-func (e *engine) seatOf(req admitRequest) (id uint64, err error) {
+func (m *Member) seatOf(e *engine, req admitRequest) (id uint64, err error) {
 	seat := e.member(req.Name)
-	if seat == nil || seat.PeerURLs[0] != req.PeerURL {
+	if seat == nil || urlOn(m.cfg.Network, seat.PeerURLs[0]) != req.PeerURL {
 		return 0, fmt.Errorf("the store has no member %s at %s; run `tidemark member add` for a new one, or `tidemark member replace` to move one", req.Name, req.PeerURL)
 	}
 	return uint64(seat.ID), nil

@@ -96,7 +96,11 @@ func (m *Member) newEngine(ctx context.Context, found bool) (_ *engine, err erro
 	if cfg.PeerTLSInfo, err = m.peerTLS(); err != nil {
 		return nil, err
 	}
-	return newEngine(ctx, cfg, epoch)
+	e, err := newEngine(ctx, cfg, epoch)
+	if err == nil {
+		e.dialOn(m.cfg.Network)
+	}
+	return e, err
 }
 
 // newEngine loads etcd's data. Raft sends nothing until start, and hears nothing until [engine.screen].
@@ -123,8 +127,16 @@ func newEngine(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*eng
 // the whole process. Its CutPeer and MendPeer hang a member that joined late.
 // Every test of this package fails if an upgrade moves these fields.
 func internal[T any](srv *etcdserver.EtcdServer, name string) T {
-	field := reflect.ValueOf(srv).Elem().FieldByName("r").FieldByName(name)
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(T)
+	return field[T](srv, "r", name)
+}
+
+// field reads an unexported field of the struct that p points to.
+func field[T any](p any, path ...string) T {
+	v := reflect.ValueOf(p).Elem()
+	for _, name := range path {
+		v = v.FieldByName(name)
+	}
+	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem().Interface().(T)
 }
 
 func (e *engine) start() {

@@ -156,7 +156,7 @@ func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins
 	next := &seats{Step: was.Step + 1, Members: map[string]Address{}, Move: &move{Name: req.Name, Joins: joins}}
 	known := m.directory()
 	for _, seat := range e.Cluster().Members() {
-		next.Members[seat.Name] = Address{known[seat.Name].URL, seat.PeerURLs[0]}
+		next.Members[seat.Name] = Address{known[seat.Name].URL, seat.PeerURLs[0]}.on(m.cfg.Network)
 	}
 	switch seat := e.member(req.Name); {
 	case joins && seat != nil && next.Members[req.Name] == req.Address:

@@ -92,7 +92,7 @@ func (m *Member) sit(s *seats, known map[string]Address) error {
 	addresses := maps.Clone(known)
 	maps.DeleteFunc(addresses, func(name string, _ Address) bool { return name != m.cfg.Name && !s.includes(name) })
 	for name, a := range s.Members {
-		addresses[name] = cmp.Or(addresses[name], a)
+		addresses[name] = cmp.Or(addresses[name], a.on(m.cfg.Network))
 	}
 	err := m.folder.update(func(r *record) {
 		r.Peers = peerURLs(addresses)

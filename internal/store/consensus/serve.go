@@ -109,7 +109,7 @@ func (m *Member) tend(e *engine) error {
 				leader = seat.Name
 			}
 			if len(seat.ClientURLs) > 0 {
-				addresses[seat.Name] = Address{seat.ClientURLs[0], seat.PeerURLs[0]}
+				addresses[seat.Name] = Address{seat.ClientURLs[0], seat.PeerURLs[0]}.on(m.cfg.Network)
 			}
 		}
 		if e.AppliedIndex() >= e.CommittedIndex() && lead != 0 { // Not the addresses of long ago.
