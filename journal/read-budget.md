@@ -41,6 +41,6 @@ Across a staged import of 2 million segments, a diff raised the live heap by at 
 ## What it does not bound
 
 - An earlier version itself takes what a snapshot does for each segment that differs from the head.
-- One entry is decoded whole, and dropping a table makes one as large as the table.
+- What one entry puts is decoded whole, which the limits on a change bound. What it removed is [not](bugs/read-across-a-dropped-table-passes-the-budget.md).
 - A stream of the head keeps that version's tables while they change. That grows with the changes made meanwhile, and streams of nearby versions share it.
 - Checkpoints for routers have their own queue. A revert is a write, and two run at a time.

@@ -74,7 +74,9 @@ func (d *decoder) key() key {
 
 // DecodeDelta reads what [Delta.AppendBinary] wrote. The delta is sealed, and
 // shares no memory with b.
-func DecodeDelta(b []byte) (*Delta, error) {
+func DecodeDelta(b []byte) (*Delta, error) { return decodeDelta(b, (*decoder).wholeTable) }
+
+func decodeDelta(b []byte, table func(d *decoder, td *TableDelta, format uint64)) (*Delta, error) {
 	body := len(b) - crc32.Size
 	if body < 0 || crc32.Checksum(b[:body], castagnoli) != le.Uint32(b[body:]) {
 		return nil, fmt.Errorf("%w: the delta's checksum is wrong", ErrEncoding)
@@ -84,13 +86,7 @@ func DecodeDelta(b []byte) (*Delta, error) {
 	delta := &Delta{Version: d.Uint(), digest: d.fixed64(), Servers: d.servers(), Retire: d.serverIDs(), sealed: true}
 	delta.Tables = list[TableDelta](&d, 15)
 	for i := range delta.Tables {
-		d.tableDelta(&delta.Tables[i])
-		if format >= formatOrigins {
-			d.origins(&delta.Tables[i])
-		}
-		if format >= formatSizes {
-			d.sizes(&delta.Tables[i])
-		}
+		table(&d, &delta.Tables[i], format)
 	}
 	if err := d.finish(); err != nil {
 		return nil, err
@@ -98,7 +94,28 @@ func DecodeDelta(b []byte) (*Delta, error) {
 	return delta, nil
 }
 
+func (d *decoder) wholeTable(td *TableDelta, format uint64) {
+	d.tableDelta(td)
+	if format >= formatOrigins {
+		d.origins(td)
+	}
+	if format >= formatSizes {
+		d.sizes(td)
+	}
+}
+
+const leastPutBytes = 10
+
 func (d *decoder) tableDelta(td *TableDelta) {
+	d.tableHead(td)
+	td.Put = list[Segment](d, leastPutBytes)
+	for i := range td.Put {
+		d.put(&td.Put[i])
+	}
+}
+
+// tableHead reads what comes before the puts.
+func (d *decoder) tableHead(td *TableDelta) {
 	td.Name, td.digest = d.Text(), d.fixed64()
 	start := d.uint(fromCounterpart)
 	td.Drop, td.Take = start == fromNothing, start == fromCounterpart
@@ -114,12 +131,11 @@ func (d *decoder) tableDelta(td *TableDelta) {
 	for i := range td.gone {
 		td.gone[i] = d.key()
 	}
-	td.Put = list[Segment](d, 10)
-	for i := range td.Put {
-		k := d.key()
-		s := &td.Put[i]
-		*s = Segment{ID: k.id, Start: k.start, Partition: k.partition, Name: d.Text(), End: endOf(k.start, d.Uint())}
-		s.Rows, s.Growing = unpackRows(int64(d.Uint()))
-		s.Online, s.Offline, s.Disabled = d.serverIDs(), d.serverIDs(), d.serverIDs()
-	}
+}
+
+func (d *decoder) put(s *Segment) {
+	k := d.key()
+	*s = Segment{ID: k.id, Start: k.start, Partition: k.partition, Name: d.Text(), End: endOf(k.start, d.Uint())}
+	s.Rows, s.Growing = unpackRows(int64(d.Uint()))
+	s.Online, s.Offline, s.Disabled = d.serverIDs(), d.serverIDs(), d.serverIDs()
 }

@@ -123,6 +123,7 @@ func FuzzDecodeDelta(f *testing.F) {
 	withOrigins := testkit.Must(putting(sourced(1), sourced(2)).AppendRecord(nil))
 	f.Add(withOrigins[:len(withOrigins)-crc32.Size])
 	f.Fuzz(func(t *testing.T, body []byte) {
+		wantScanLikeDecode(t, checksummed(body))
 		d, err := DecodeDelta(checksummed(body))
 		if err != nil {
 			return

@@ -167,9 +167,15 @@ func (d *decoder) origins(td *TableDelta) {
 	td.originsSum = d.fixed64()
 	var packed []byte
 	for i := range td.Put {
-		packed = d.shared(packed)
-		if !td.Put[i].setOrigin(packed) {
-			d.fail("a segment's content or URI is damaged")
-		}
+		packed = d.origin(&td.Put[i], packed)
 	}
+}
+
+// origin reads the one that follows before, and returns it as packed.
+func (d *decoder) origin(s *Segment, before []byte) []byte {
+	packed := d.shared(before)
+	if !s.setOrigin(packed) {
+		d.fail("a segment's content or URI is damaged")
+	}
+	return packed
 }

@@ -45,6 +45,8 @@ func (td *TableDelta) appendSizes(b []byte) []byte {
 
 func (d *decoder) sizes(td *TableDelta) {
 	for i := range td.Put {
-		td.Put[i].Bytes = int64(d.uint(math.MaxInt64))
+		d.size(&td.Put[i])
 	}
 }
+
+func (d *decoder) size(s *Segment) { s.Bytes = int64(d.uint(math.MaxInt64)) }

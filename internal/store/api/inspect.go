@@ -64,7 +64,7 @@ func changesTo(ref history.Ref, entries []logentry.Entry, upTo uint64, name line
 		if e.Version > upTo {
 			continue
 		}
-		step, err := history.Decode(e)
+		step, err := history.Scan(e)
 		if err != nil {
 			return nil, err
 		}

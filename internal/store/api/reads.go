@@ -121,7 +121,7 @@ func (a *API) log(c call) error {
 	name := lines.LogNames(head, entries)
 	return c.stream(head.Version(), func(out *stream) error {
 		for _, e := range entries {
-			step, err := history.Decode(e)
+			step, err := history.Scan(e)
 			if err == nil {
 				err = lines.WriteLog(&out.Writer, step, name, out.spill)
 			}

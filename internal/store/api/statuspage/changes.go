@@ -51,7 +51,7 @@ func findChanges(ctx context.Context, s *search) (any, error) {
 			break
 		}
 		read++
-		step, err := history.Decode(e)
+		step, err := history.Scan(e)
 		if err != nil {
 			return nil, err
 		}
@@ -103,26 +103,27 @@ func (s *search) addEdits(c *change, step history.Step, name lines.Names) {
 		s.addSwitch(w, add)
 	}
 
-	// The step keeps each segment that it replaced or removed, as it was.
+	// Only what the step put is indexed, since it may have removed a whole table.
 	was := map[history.Ref]*placement.Segment{}
-	for _, t := range step.Before.Tables {
+	for _, t := range step.Delta.Tables {
 		for i := range t.Put {
-			was[history.Ref{Table: t.Name, Name: t.Put[i].Name}] = &t.Put[i]
+			was[history.Ref{Table: t.Name, Name: t.Put[i].Name}] = nil
+		}
+	}
+	for ref, before := range step.Overwritten() {
+		if _, put := was[ref]; put {
+			was[ref] = before
 		}
 	}
 	for _, t := range step.Delta.Tables {
 		for i := range t.Put {
-			ref := history.Ref{Table: t.Name, Name: t.Put[i].Name}
-			add(t.Name, was[ref], &t.Put[i])
-			delete(was, ref)
+			add(t.Name, was[history.Ref{Table: t.Name, Name: t.Put[i].Name}], &t.Put[i])
 		}
 	}
 	// Those that nothing took the place of were removed.
-	for _, t := range step.Before.Tables {
-		for i := range t.Put {
-			if before := was[history.Ref{Table: t.Name, Name: t.Put[i].Name}]; before != nil {
-				add(t.Name, before, nil)
-			}
+	for ref, before := range step.Overwritten() {
+		if _, put := was[ref]; !put {
+			add(ref.Table, before, nil)
 		}
 	}
 }

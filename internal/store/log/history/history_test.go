@@ -111,7 +111,7 @@ func TestReplayingLogLinesGivesEveryPlacement(t *testing.T) {
 		for i, e := range entries {
 			var text jx.Writer
 			var line client.LogLine
-			if err := errors.Join(lines.WriteLog(&text, testkit.Must(history.Decode(e)), name, func() error { return nil }), json.Unmarshal(text.Buf, &line)); err != nil {
+			if err := errors.Join(lines.WriteLog(&text, testkit.Must(history.Scan(e)), name, func() error { return nil }), json.Unmarshal(text.Buf, &line)); err != nil {
 				t.Fatalf("%v in %s", err, text.Buf)
 			}
 			for _, ref := range line.Remove {

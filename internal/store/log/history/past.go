@@ -50,7 +50,7 @@ func Pages(entries []logentry.Entry) iter.Seq2[*Past, error] {
 func pageAfter(entries []logentry.Entry, after Ref, most int) (*Past, error) {
 	p := &Past{Segments: map[Ref]*placement.Segment{}, Servers: map[placement.ServerID]*placement.Server{}, Tables: map[string]placement.Attrs{}}
 	for _, e := range entries {
-		step, err := Decode(e)
+		step, err := Scan(e)
 		if err != nil {
 			return nil, err
 		}

@@ -80,6 +80,8 @@ type Step struct {
 	// Switches has the segments of each table that took its next generation.
 	// Those are in neither delta.
 	Switches []placement.Switch
+
+	unread iter.Seq2[string, *placement.Segment] // Before's puts, if it was opened by [Scan].
 }
 
 // Decode opens an entry, and leaves out what it staged.
@@ -88,6 +90,21 @@ func Decode(e logentry.Entry) (Step, error) {
 	if err != nil {
 		return Step{}, err
 	}
+	return s.shown(e)
+}
+
+// Scan is [Decode] for a read, whose memory is bounded. Before comes without any Put, since
+// for a table that was dropped those are the whole table. [Step.Overwritten] yields them.
+func Scan(e logentry.Entry) (Step, error) {
+	s, err := decode(e, placement.ScanDelta)
+	if err != nil {
+		return Step{}, err
+	}
+	return s.shown(e)
+}
+
+// shown leaves out what the step of e staged, and adds what it switched.
+func (s Step) shown(e logentry.Entry) (_ Step, err error) {
 	staged := func(td placement.TableDelta) bool { return placement.IsStaged(td.Name) }
 	s.Delta.Tables = slices.DeleteFunc(s.Delta.Tables, staged)
 	s.Before.Tables = slices.DeleteFunc(s.Before.Tables, staged)
@@ -97,18 +114,45 @@ func Decode(e logentry.Entry) (Step, error) {
 	return s, err
 }
 
-func decodeWhole(e logentry.Entry) (s Step, err error) {
+func decodeWhole(e logentry.Entry) (Step, error) {
+	return decode(e, func(undo []byte) (*placement.Delta, iter.Seq2[string, *placement.Segment], error) {
+		before, err := placement.DecodeDelta(undo)
+		return before, nil, err
+	})
+}
+
+func decode(e logentry.Entry, readUndo func([]byte) (*placement.Delta, iter.Seq2[string, *placement.Segment], error)) (s Step, err error) {
 	s.Before = new(placement.Delta)
 	if s.Meta, err = DecodeMeta(e.Meta); err == nil {
 		s.Delta, err = placement.DecodeDelta(e.Delta)
 	}
 	if err == nil && len(s.Undo) > 0 {
-		s.Before, err = placement.DecodeDelta(s.Undo)
+		s.Before, s.unread, err = readUndo(s.Undo)
 	}
 	if err != nil {
 		return Step{}, fmt.Errorf("version %d: %w", e.Version, err)
 	}
 	return s, nil
+}
+
+// Overwritten yields each segment that the step replaced or removed, other than by a switch, as it was.
+func (s Step) Overwritten() iter.Seq2[Ref, *placement.Segment] {
+	return func(yield func(Ref, *placement.Segment) bool) {
+		if s.unread != nil {
+			for table, old := range s.unread {
+				if !placement.IsStaged(table) && !yield(Ref{table, old.Name}, old) {
+					return
+				}
+			}
+		}
+		for _, t := range s.Before.Tables {
+			for i := range t.Put {
+				if !yield(Ref{t.Name, t.Put[i].Name}, &t.Put[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Ref names a segment.
@@ -130,11 +174,9 @@ func (s Step) Touched() iter.Seq2[Ref, *placement.Segment] {
 				}
 			}
 		}
-		for _, t := range s.Before.Tables {
-			for i := range t.Put {
-				if !yield(Ref{t.Name, t.Put[i].Name}, &t.Put[i]) {
-					return
-				}
+		for ref, old := range s.Overwritten() {
+			if !yield(ref, old) {
+				return
 			}
 		}
 		for _, t := range s.Delta.Tables {

@@ -21,7 +21,7 @@ func LogNames(head *placement.Snapshot, entries []logentry.Entry) Names {
 		if !searched && int(id) < len(d) && d[id] == "" {
 			searched = true
 			for _, e := range entries {
-				if step, err := history.Decode(e); err == nil { // Whoever shows e meets its error.
+				if step, err := history.Scan(e); err == nil { // Whoever shows e meets its error.
 					for _, s := range step.Before.Servers {
 						d[s.ID] = s.Name
 					}
@@ -102,13 +102,22 @@ func WriteLog(w *jx.Writer, step history.Step, name Names, spill func() error) e
 		w.Str(segment)
 		w.ObjEnd()
 	}
+	dropped := map[string]bool{}
 	for _, t := range step.Delta.Tables {
 		for _, segment := range t.Remove {
 			removed(t.Name, segment)
 		}
 		if t.Drop {
-			for _, s := range before(step, t.Name).Put {
-				removed(t.Name, s.Name)
+			dropped[t.Name] = true
+		}
+	}
+	if len(dropped) > 0 {
+		for ref := range step.Overwritten() {
+			if err != nil {
+				return err
+			}
+			if dropped[ref.Table] {
+				removed(ref.Table, ref.Name)
 			}
 		}
 	}
