@@ -80,6 +80,7 @@ type Holder struct {
 	progressDue chan struct{}
 
 	suspended   error // Why, while [Holder.Suspend] is in force.
+	comeback    comeback
 	leaving     bool
 	ready, left chan struct{}
 }
@@ -178,6 +179,9 @@ func (h *Holder) Leave(ctx context.Context) error {
 type HolderStats struct {
 	Ready  bool   `json:"ready"`
 	Reason string `json:"reason,omitempty"` // Why it is not ready.
+	// CatchingUp says why a server that is Ready cannot yet answer in another's place: replicas that it
+	// missed while it was away are not online. A readiness probe should fail until this is empty.
+	CatchingUp string `json:"catching_up,omitempty"`
 	// Registered says that the store has counted this process as up, now or earlier.
 	Registered bool `json:"registered,omitempty"`
 	// Store is the member whose orders it obeys, if any.
@@ -205,6 +209,7 @@ func (h *Holder) Stats() HolderStats {
 		stats.Reason = h.suspended.Error()
 	case stats.Registered && (h.session != nil || h.rival() == ""):
 		stats.Ready = true
+		stats.CatchingUp = h.comeback.reason()
 	case h.session != nil:
 		stats.Reason = "being compared with its listing"
 	case h.problem != nil:

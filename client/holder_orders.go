@@ -31,7 +31,10 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 		h.session.SendIDs(holdings.Kept, kept)
 		h.session.SendIDs(holdings.Spare, spare)
 		h.session.Send(holdings.Message{Kind: holdings.Listed})
+	case holdings.Awaited:
+		h.comeback.hear(m.Digest.Count)
 	case holdings.Verified:
+		h.comeback.verified()
 		h.session.verified = true
 		h.settleEpoch()
 		h.compareRecords(m)

@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"errors"
+	"time"
 )
 
 var errSuspended = errors.New("the server is suspended")
@@ -27,6 +28,9 @@ func (h *Holder) Suspend(reason error) {
 func (h *Holder) Resume() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.suspended != nil && closed(h.ready) {
+		h.comeback = comeback{until: time.Now().Add(returnPatience)}
+	}
 	h.suspended = nil
 	h.dials.Release()
 }

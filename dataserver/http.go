@@ -52,7 +52,7 @@ func (s *Server) addRoutes() {
 }
 
 func (s *Server) notReady() (reason string) {
-	if !s.holder.Stats().Ready {
+	if stats := s.holder.Stats(); !stats.Ready || stats.CatchingUp != "" {
 		return "not ready; /v1/status says why"
 	}
 	return ""

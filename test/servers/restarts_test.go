@@ -71,3 +71,29 @@ func TestServerRefusesADiskOfAnotherStore(t *testing.T) {
 		return is("exited, saying why", !n.Running() && strings.Contains(n.Tail(5), `belongs to server "server-000" of store`), "true")
 	})
 }
+
+func TestRollingRestartOfServersBesideAWriterFailsNoQuery(t *testing.T) {
+	s := start(t, 1, 2, segment(0, 0, 1))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	first := s.server(0)
+	s.must(first.Terminate(ctx))
+	s.segments = append(s.segments, segment(1, 0, 1))
+	clustertest.Apply(t, s.Cluster, client.Op{Op: client.OpAdd, Segment: s.segments[1]})
+
+	first.Configure(func(o *cluster.NodeOptions) { o.Flags = []string{"--load-delay", "2s"} })
+	s.must(first.Start())
+	s.eventually(func() error {
+		resp, err := s.HTTP().Get(first.URL + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		return is("/readyz", resp.StatusCode, "200")
+	})
+	s.must(is("offline once it is ready", s.offline(), "[]"))
+	s.must(s.server(1).Terminate(ctx))
+	answer, err := s.query(0, false)
+	s.must(err)
+	s.must(covers(answer, s.segments))
+}

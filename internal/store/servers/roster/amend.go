@@ -258,6 +258,7 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 			if c.clear {
 				verified.Text = holdings.NoOrphans
 			}
+			ses.beginAwaiting()
 			ses.link.Send(verified)
 		}
 		if c.gone && !ses.left {

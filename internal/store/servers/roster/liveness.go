@@ -90,6 +90,7 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	alive, silent, lately := 0, 0, 0
 	for _, s := range r.servers {
 		r.noteCurrent(s)
+		s.session.reviewAwaited()
 		l.reviewOrphanMark(s)
 		l.reviewEarlierMark(s)
 		heard := s.link != nil && s.link.heard.Swap(false)

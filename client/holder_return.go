@@ -1,0 +1,42 @@
+package client
+
+import (
+	"fmt"
+	"time"
+)
+
+// returnPatience is how long a server that returns waits for one more replica to come online. A load may
+// hang, a stream may stall and the store may stop, and none of those may hold up a rolling restart for good.
+const returnPatience = time.Minute
+
+// comeback follows a server, from its start or from [Holder.Resume], until it has
+// online what the store wanted of it when it was marked up.
+type comeback struct {
+	over    bool
+	awaited uint64
+	until   time.Time // Zero until the store first speaks.
+}
+
+func (c *comeback) waits() bool { return !c.over && (c.until.IsZero() || time.Now().Before(c.until)) }
+
+// hear takes the store's count of awaited replicas. Once the wait has ended, nothing starts it again.
+func (c *comeback) hear(awaited uint64) {
+	c.over = !c.waits() || awaited == 0
+	if c.awaited == 0 || awaited < c.awaited {
+		c.until = time.Now().Add(returnPatience)
+	}
+	c.awaited = awaited
+}
+
+// verified ends the wait if no count came first, since earlier releases send none.
+func (c *comeback) verified() { c.hear(c.awaited) }
+
+func (c *comeback) reason() string {
+	switch {
+	case !c.waits():
+		return ""
+	case c.awaited == 0:
+		return "the store has not counted it as up yet"
+	}
+	return fmt.Sprintf("%d of its replicas are not online yet", c.awaited)
+}

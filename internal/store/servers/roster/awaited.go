@@ -1,0 +1,50 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// A server that returns is marked up at once, for the replicas that it has. But until it has the
+// rest online too, no other server can be spared. So it is told how many are left, for its /readyz.
+// Orders that come later do not count, or steady changes would keep it waiting.
+
+// beginAwaiting must come just before Verified, so that the server is never ready in between.
+func (ses *session) beginAwaiting() {
+	// The change that pinned a replica may have stopped waiting for this server while it was down.
+	ses.awaited = slices.AppendSeq(slices.Collect(maps.Keys(ses.repairs)), maps.Keys(ses.server.pins))
+	slices.Sort(ses.awaited)
+	ses.awaited = slices.DeleteFunc(slices.Compact(ses.awaited), ses.settled)
+	ses.tellAwaited()
+}
+
+// reviewAwaited takes one tick.
+func (ses *session) reviewAwaited() {
+	if ses == nil || len(ses.awaited) == 0 {
+		return
+	}
+	was := len(ses.awaited)
+	ses.awaited = slices.DeleteFunc(ses.awaited, ses.settled)
+	if len(ses.awaited) < was {
+		ses.tellAwaited()
+	}
+}
+
+// settled reports whether a replica is online, will be as its change commits, is no longer wanted, or has failed to load.
+func (ses *session) settled(id placement.SegmentID) bool {
+	if ses.repairs[id] != nil {
+		return ses.problems[id] != ""
+	}
+	p := ses.server.pins[id]
+	return p == nil || p.confirmed || p.Problem != ""
+}
+
+func (ses *session) tellAwaited() {
+	if len(ses.awaited) == 0 {
+		ses.awaited = nil // A wiped server makes it large.
+	}
+	ses.link.Send(holdings.Message{Kind: holdings.Awaited, Digest: holdings.Digest{Count: uint64(len(ses.awaited))}})
+}

@@ -1,0 +1,98 @@
+package roster
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func (s *dataServer) wantCatchingUp(when string, want bool) {
+	s.rig.t.Helper()
+	if stats := s.holder.Stats(); !stats.Ready || (stats.CatchingUp != "") != want {
+		s.rig.t.Fatalf("%s: %s has %+v, want catching up: %v", when, s.name, stats, want)
+	}
+}
+
+// miss adds a segment while server 1 is down, and starts that again with loads that take so long.
+func (g *rig) miss(name string, load time.Duration) *dataServer {
+	s := g.servers[1]
+	s.kill()
+	time.Sleep(2 * deadAfter)
+	g.put(name, 0, 1)
+	s.delay.Store(int64(load))
+	s.start()
+	<-s.holder.Ready()
+	return s
+}
+
+func TestServerCatchesUpUntilWhatItMissedIsOnline(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		s := g.miss("a", 10*time.Second)
+		s.wantCatchingUp("at once", true)
+		time.Sleep(3 * time.Second)
+		g.elect(1)
+		time.Sleep(6 * time.Second)
+		s.wantCatchingUp("after an election", true)
+		later := g.begin("later", 1)
+		defer later.Release()
+		time.Sleep(2 * time.Second)
+		g.wantPlaced("a", "[0 1] []")
+		s.wantCatchingUp("with only a later order left", false)
+		g.elect(2)
+		time.Sleep(time.Second)
+		s.wantCatchingUp("in a later session", false)
+	})
+}
+
+func TestServerCatchesUpWithAChangeThatDidNotWaitForIt(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		s := g.servers[1]
+		s.holder.Suspend(errors.New("the engine has stopped"))
+		time.Sleep(2 * deadAfter)
+		c := g.begin("a", 0, 1).wait()
+		s.delay.Store(int64(10 * time.Second))
+		s.holder.Resume()
+		s.wantCatchingUp("at once", true)
+		time.Sleep(5 * time.Second)
+		if err := c.commit(); err != nil {
+			g.t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		s.wantCatchingUp("after the commit", true)
+		time.Sleep(10 * time.Second)
+		s.wantCatchingUp("once loaded", false)
+	})
+}
+
+func TestServerCatchesUpUntilItsGrowingReplicaHas(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.servers[1].trail(time.Hour)
+		s := g.miss(growing, 0)
+		time.Sleep(30 * time.Second)
+		s.wantCatchingUp("while it lags", true)
+		s.trail(0)
+		time.Sleep(2 * time.Second)
+		g.wantPlaced(growing, "[0 1] []")
+		s.wantCatchingUp("once online", false)
+	})
+}
+
+func TestNothingKeepsAServerCatchingUpForGood(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.servers[1].broken.Store(true)
+		s := g.miss("fails", 0)
+		time.Sleep(time.Second)
+		s.wantCatchingUp("with a load that fails", false)
+
+		s.broken.Store(false)
+		g.miss("hangs", time.Hour)
+		time.Sleep(time.Minute + time.Second)
+		s.wantCatchingUp("with a load that hangs", false)
+
+		g.miss("unheard", time.Second)
+		s.gate.set(true)
+		defer s.gate.set(false)
+		time.Sleep(time.Minute + time.Second)
+		s.wantCatchingUp("without the store", false)
+	})
+}
