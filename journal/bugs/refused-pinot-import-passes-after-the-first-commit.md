@@ -14,6 +14,8 @@ The import is then refused until the operator has stated `whole_from` for this o
 
 **Tests.** `TestAnImportedBoundaryFollowsTheStream`, cases "consuming" and "sealed". Case "halfpushed" follows the refusal's advice over a day that was half pushed, and reads that day after each step.
 
-**Limit.** Names show nothing once Pinot has dropped every segment 0, or if a table is made twice in one minute. Only the store's check then applies.
+**Later.** That missed a stream whose segments 0 had expired. The rule now takes the first segment that a partition still has, and stored ones with no lower number. Case "expired" shows it.
 
-**Cost.** While a joined table's stream still has a segment 0, its import reads the store's placement once more. Not timed.
+**Limit.** Names show nothing once Pinot has dropped the new stream's segments past the old one's last number, or if a table is made twice in one minute. Only the store's check then applies.
+
+**Cost.** The import of a joined table's stream reads the store's placement once more. Not timed.

@@ -127,6 +127,21 @@ func TestAnImportedBoundaryFollowsTheStream(t *testing.T) {
 			}
 		})
 	}
+	run("expired", func(t *testing.T, sh shell, said string) {
+		state(t, sh, said, 0)
+		sh.run(importing(t, "expired", 3, live{first: {days: 2}, second: {}})...)
+		sh.run(importOf(t, "expired", map[string]half{"OFFLINE": {segments: historyOf(10)}}, "--prune")...)
+		remade := importing(t, "expired", 10, live{againNext: {from: 8, days: 3}, "t__0__2__20241014T0200Z": {}})
+		_, complaint, err := sh.try(remade...)
+		if err == nil {
+			t.Fatal("a stream that has lost its first segment was taken for the earlier one")
+		}
+		state(t, sh, complaint+err.Error(), 10)
+		sh.run(remade...)
+		if !sh.readsHistoryTo("expired", 10) {
+			t.Error("the last day is read from a stream that began after it")
+		}
+	})
 	t.Run("halfpushed", func(t *testing.T) {
 		const table = "halfpushed"
 		sh := in(t, c.Dir())

@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"iter"
 	"strconv"
-	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/hybrid"
-	"github.com/tidemark/tidemark/plan"
 )
 
 // CheckStreams refuses to put a new stream under a hybrid table until the operator has said how far back it goes.
@@ -17,9 +15,7 @@ import (
 func CheckStreams(imported []Table, stored map[string]client.Table, segments iter.Seq2[client.Segment, error]) error {
 	for _, p := range pairsOf(imported, stored) {
 		settings := stored[p.name].Settings
-		lag, err := time.ParseDuration(settings[plan.SettingBoundaryLag])
-		lags := settings[plan.SettingBoundary] == "" && (err != nil || lag > 0)
-		if !p.joined || !lags || p.live.imported == nil {
+		if !p.joined || !hybrid.Lags(settings) || p.live.imported == nil {
 			continue
 		}
 		// What was said of an earlier stream does not show that this one goes back as far.
@@ -46,15 +42,17 @@ func CheckStreams(imported []Table, stored map[string]client.Table, segments ite
 	return nil
 }
 
-// noteFirst notes a segment that is the first of its stream partition.
+// noteFirst notes a segment that is the first of its stream partition so far.
 func (t *table) noteFirst(name string) {
-	if stream, sequence, ok := splitRealtimeName(name); ok && sequence == 0 {
+	stream, sequence, ok := splitRealtimeName(name)
+	if _, least, noted := splitRealtimeName(t.firsts[stream]); ok && (!noted || sequence < least) {
 		t.firsts[stream] = name
 	}
 }
 
 // remadeAt returns the minute in which a table was made again, or 0 if it has the stream that the store knows.
-// A stored segment that was made before its partition's first is of an earlier stream. No commit changes that.
+// A stored segment that was made before its partition's first, and has no lower number, is of an earlier stream.
+// No commit changes that.
 func (t *Table) remadeAt(stored iter.Seq2[client.Segment, error]) (at int64, _ error) {
 	if len(t.firsts) == 0 {
 		return 0, nil
@@ -66,12 +64,13 @@ func (t *Table) remadeAt(stored iter.Seq2[client.Segment, error]) (at int64, _ e
 		if s.Table != t.Name {
 			continue
 		}
-		stream, _, _ := splitRealtimeName(s.Name)
+		stream, sequence, _ := splitRealtimeName(s.Name)
 		first := t.firsts[stream]
+		_, least, _ := splitRealtimeName(first)
 		if s.Name == first { // An earlier import has brought this stream in.
 			return 0, nil
 		}
-		if made := madeBy(s.Name); made > 0 && made < madeBy(first) {
+		if made := madeBy(s.Name); made > 0 && sequence >= least && made < madeBy(first) {
 			at = max(at, madeBy(first)-minute)
 		}
 	}

@@ -59,7 +59,7 @@ type Table struct {
 	rowless    int  // Those of Ignored that are replaced or have no rows.
 	timed      bool // Some segment has an end.
 	hourly     bool // Its boundary lags by an hour, and not a day.
-	// firsts has the name of each stream partition's first segment, until Pinot drops that.
+	// firsts has the name of the first segment that each stream partition still has.
 	firsts map[string]string
 }
 
