@@ -27,7 +27,7 @@ type undoer struct {
 	declared   map[string]bool // Servers brought back.
 	sizes      map[string]int  // The change in each table's.
 	renumbered map[string]bool // Tables that get back segments with partitions.
-	rejoined   []string        // Hybrid tables that get back a live table and its whole_from.
+	rejoined   []string        // Hybrid tables that get back a live table.
 	kept       int
 	keptNames  []string
 }

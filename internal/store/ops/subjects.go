@@ -6,6 +6,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // Subjects yields what each op would overwrite, and the servers that it names, with the op's index.
@@ -24,6 +25,21 @@ func (c *Change) Subjects() iter.Seq2[int, premise.Subject] {
 			for _, s := range subjects {
 				if !yield(i, s) {
 					return
+				}
+			}
+		}
+	}
+}
+
+// Joins yields the halves that each op gives a hybrid table, with the op's index, unless the change is forced.
+func (c *Change) Joins() iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for i, o := range c.ops {
+			if o, sets := o.(*tableOp); sets && !c.Force {
+				for _, key := range []string{plan.SettingHistoryTable, plan.SettingLiveTable} {
+					if half := o.settings[key]; half != "" && !yield(i, half) {
+						return
+					}
 				}
 			}
 		}

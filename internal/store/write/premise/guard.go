@@ -14,6 +14,8 @@ import (
 type Change interface {
 	// Subjects yields what each op would overwrite, with the op's index, in order.
 	Subjects() iter.Seq2[int, Subject]
+	// Joins yields the tables that each op makes halves of a hybrid table.
+	Joins() iter.Seq2[int, string]
 	// Blame makes a refusal that names an op.
 	Blame(op int, code refusal.Code, err error) error
 }
@@ -151,6 +153,11 @@ func (g *Guard) index() {
 		// A job must not bring back a table that a writer has just dropped.
 		if table, ok := s.Within(); ok && g.job != "" {
 			note(op, table)
+		}
+	}
+	if g.job.IsRevert() { // It repeats what a writer once said of those tables as they were.
+		for op, half := range g.change.Joins() {
+			note(op, Contents(half))
 		}
 	}
 }
