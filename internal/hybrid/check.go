@@ -27,7 +27,7 @@ func Check(before, after *placement.Snapshot, name string, restores bool) error 
 	if whole, known := plan.WholeFrom(noted); known && !s.isFixed() { // It may lie past the history's end.
 		from = max(from, whole)
 	}
-	if !s.sameLive && IsStated(noted) {
+	if !s.sameLive && IsStated(noted) && !s.isFixed() {
 		return nil
 	}
 	if !s.sameLive { // A join takes the live table to be whole from its start, unless the ranges belie that.
@@ -69,7 +69,13 @@ func Check(before, after *placement.Snapshot, name string, restores bool) error 
 		// A segment that is being filled keeps the boundary from following the start, and may or may not have the time between.
 		handedOver.End = max(was, plan.LiveStart(s.live))
 	}
-	return cmp.Or(s.checkLosses(losses, from, pushed, remade), s.checkPushes(noted, from, pushed), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
+	if err := s.checkLosses(losses, from, pushed, remade); err != nil {
+		return err
+	}
+	if until := s.outagesAfter(boundary).emptyUntil; until > boundary {
+		from, noted[plan.SettingWholeFrom] = until, spellNoted(until)
+	}
+	return cmp.Or(s.checkPushes(noted, from, pushed), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
 }
 
 // losesItsStart reports whether the live table has given up its oldest rows, and those were not just late ones from before it is whole.
@@ -125,7 +131,7 @@ func (s step) checkPassed(from, to int64) error {
 		}
 	}
 	// A commit or a compaction brings no new rows, and a segment that goes on past the boundary is the stream's next,
-	// unless it is the first of its partition.
+	// unless it is the first of its partition, or fills in behind a later one.
 	gone, came := exchange(s.oldLive, s.live)
 	committed, had := gone.with(isFilling), filledBy(gone)
 	onlySealed := s.oldLive.Len() > 0 && len(fillingOf(s.oldLive)) == 0
@@ -137,7 +143,10 @@ func (s step) checkPassed(from, to int64) error {
 			return onlySealed && !hasFinished(s.oldLive, partition, Span{placement.NoStart, placement.NoEnd})
 		})
 		for _, seg := range came[partition] {
-			if trusted < seg.End && (seg.End <= to || seg.Start < to && !isFilling(&seg) && isFirst()) && had.firstHole(partition, seg.Start) < seg.End {
+			fillsIn := func() bool {
+				return len(gone) == 0 && hasFinished(s.oldLive, partition, Span{seg.End, placement.NoEnd})
+			}
+			if trusted < seg.End && (seg.End <= to || seg.Start < to && !isFilling(&seg) && (isFirst() || fillsIn())) && had.firstHole(partition, seg.Start) < seg.End {
 				return refuse(&seg)
 			}
 		}
@@ -210,7 +219,7 @@ func CheckRefill(head *placement.Snapshot, name string) error {
 
 // askForStart refuses new live segments whose start is unknown, unless there is no lag to leave rows to them.
 func (s step) askForStart(state string) error {
-	if end, ended := s.history.LatestEnd(); s.isFixed() || ended && s.trusted() == end {
+	if end, ended := s.history.LatestEnd(); s.isFixed() || ended && s.trusted() == end || !ended && !Lags(s.settings) {
 		return nil
 	}
 	return fmt.Errorf("%s, and new segments do not show from when %q has every row: set %s to that time", state, s.settings[plan.SettingLiveTable], plan.SettingWholeFrom)

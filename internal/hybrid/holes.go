@@ -9,9 +9,6 @@ import (
 	"github.com/tidemark/tidemark/plan"
 )
 
-// shortestOutage is the least hole between a stream's segments that is not taken for a quiet night.
-const shortestOutage = 2 * longestQuiet
-
 // checkPushes refuses rows for the history, from a time on, that the live table has skipped.
 // noted has the hybrid table's settings after the step.
 func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition) error {
@@ -31,6 +28,13 @@ func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition)
 	if len(unread) == 0 {
 		return nil
 	}
+	if s.isFixed() { // Only a fixed boundary can lie before the live table is whole.
+		if h, found := firstMeeting(unread, Span{from, began}); known && found && (Span{from, began}).length() >= shortestHole {
+			return fmt.Errorf("would not read all of segment %q of %q, which lies after the boundary, since %q is whole only from %s: %s",
+				h.Name, s.history.Name(), s.live.Name(), Date(began), s.advice(began))
+		}
+		began = min(began, from)
+	}
 	// The stream is taken to have rows from began. A hole that reaches a day before from is long enough, whatever lies before.
 	watched := Span{max(began, max(from, placement.NoStart+shortestOutage)-shortestOutage), placement.NoEnd}
 	window.Start = min(window.Start, watched.Start)
@@ -39,39 +43,63 @@ func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition)
 		window.Partitions = partitions
 	}
 	live := filledBy(selected(s.live, window))
-	looseHoles := longHoles(watched, live.loose)
+	looseHoles := holesIn(watched, live.loose)
 
 	for _, partition := range partitions {
-		var outages []Span
+		var holes []Span
 		for _, hole := range looseHoles {
-			outages = append(outages, longHoles(hole, live.around(partition, hole))...)
+			holes = append(holes, holesIn(hole, live.around(partition, hole))...)
 		}
-		outages = slices.DeleteFunc(outages, func(hole Span) bool { return hole.End <= from || hole.End == placement.NoEnd })
-		if err := s.checkSkipped(partition, unread[partition], live, outages, from); err != nil {
+		holes = slices.DeleteFunc(holes, func(hole Span) bool { return hole.End <= from || hole.End == placement.NoEnd })
+		if err := s.checkSkipped(partition, unread[partition], live, holes, from); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// firstMeeting returns a segment of the lowest partition that has one in a span.
+func firstMeeting(segments byPartition, span Span) (placement.Segment, bool) {
+	for _, partition := range slices.Sorted(maps.Keys(segments)) {
+		for _, seg := range segments[partition] {
+			if max(seg.Start, span.Start) < min(seg.End, span.End) {
+				return seg, true
+			}
+		}
+	}
+	return placement.Segment{}, false
+}
+
 // checkSkipped is checkPushes for one partition of the live table.
-func (s step) checkSkipped(partition int32, unread []placement.Segment, live filled, outages []Span, from int64) error {
-	// The segments that meet one outage are counted together, as one that has all their times.
+func (s step) checkSkipped(partition int32, unread []placement.Segment, live filled, holes []Span, from int64) error {
+	// The segments that meet one hole are counted together, as one that has all their times.
 	over := map[int]placement.Segment{}
 	for _, h := range unread {
 		if !live.has(partition, Span{h.Start, h.End}) && live.has(partition, Span{h.End, placement.NoEnd}) {
 			return fmt.Errorf("would not read segment %q of %q, which lies after the boundary, and at whose time %q has nothing: %s",
 				h.Name, s.history.Name(), s.live.Name(), s.advice(h.End))
 		}
-		if i := firstEndingAfter(outages, max(h.Start, from)); i < len(outages) && outages[i].Start < h.End {
+		for i := firstEndingAfter(holes, max(h.Start, from)); i < len(holes) && holes[i].Start < h.End; i++ {
+			all := h
 			if other, met := over[i]; met {
-				h.Start, h.End = min(h.Start, other.Start), max(h.End, other.End)
+				all.Start, all.End = min(h.Start, other.Start), max(h.End, other.End)
 			}
-			over[i] = h
+			over[i] = all
 		}
 	}
-	for _, i := range slices.Sorted(maps.Keys(over)) {
-		if h, outage := over[i], outages[i]; !s.haveAsManyRows(partition, Span{h.Start, h.End}) {
+	hasMore := map[Span]bool{} // One day may have many holes.
+	isOutage := func(hole, pushed Span) bool {
+		if hole.length() >= shortestOutage {
+			return !s.haveAsManyRows(partition, pushed)
+		}
+		if _, known := hasMore[pushed]; !known {
+			hasMore[pushed] = s.historyHasMore(partition, pushed)
+		}
+		return hasMore[pushed]
+	}
+	// The counts do not say which hole has the rows, so the advice is to pass the last.
+	for _, i := range slices.Backward(slices.Sorted(maps.Keys(over))) {
+		if h, outage := over[i], holes[i]; isOutage(outage, Span{h.Start, h.End}) {
 			// An end far past the history's may be a wrong date. What is left of such a hole is long enough for the next push to meet.
 			until := outage.End
 			if end, _ := s.history.LatestEnd(); end < until && (Span{end, until}).length() >= shortestOutage {
@@ -82,20 +110,4 @@ func (s step) checkSkipped(partition int32, unread []placement.Segment, live fil
 		}
 	}
 	return nil
-}
-
-// longHoles returns, in order, the parts of a span that runs leave, and that are too long for a quiet night.
-func longHoles(span Span, runs []run) []Span {
-	holes, _ := run{Span: span}.less(runs)
-	return slices.DeleteFunc(holes, func(hole Span) bool { return hole.length() < shortestOutage })
-}
-
-// haveAsManyRows reports whether the halves' segments within a span count the same rows, so that a hole in it was only quiet.
-func (s step) haveAsManyRows(partition int32, span Span) bool {
-	var rows int64
-	for h := range s.history.Select(within(partition, span)) {
-		rows += h.Rows
-	}
-	_, same := run{span, rows}.less(runsOf(slices.Collect(s.live.Select(within(partition, span)))))
-	return same
 }

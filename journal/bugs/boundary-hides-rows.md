@@ -16,6 +16,9 @@ would shut out every older router for nothing. So it is written only when it say
 
 **What cannot be known.** Whether a pushed period is whole, and whether a live table had late rows before it was joined. The manual says to set `whole_from` then.
 
+A row that arrives below the boundary stays unseen, and no rule can change that. If the batch had it already, to read it counts it twice; if not, to skip it loses it. In a growing segment the two leave the same placement and the same reports.
+Counts of sealed rows do not settle it either: a history that is rolled up, or rid of duplicates, always has fewer.
+
 **Tests.** `TestTheLiveHalfIsReadOnlyFromWhereItIsWhole`, `TestTheLagIsNotGivenUpOnAGuessAboutGrowingSegments` and `TestTheStoreRecordsWhereALiveTableIsWholeOnceItsStartWouldMislead`.
 `TestAFixedBoundaryHidesNoRowsOfAGrowingSegment` made the ambiguous join as its set-up, and gives `boundary_lag=0` now. The lab's and the audit's models read the setting from the log.
 

@@ -33,3 +33,8 @@ and these needed no fault, so the bug is the lesser harm.
 | Count from the second newest segment | A writer with a wrong date makes more than one. |
 | Count only the time that segments cover | A table with one day a week keeps seven periods, and one wrong end covers a year. |
 | Leave the leap out of the count, and add up both sides | A writer that goes on misdating beside a sound one ages the live data twice as fast, and then all of it. |
+| Hold only what lies before a gap of a whole period | A weekday table with `retention=36h` would need `--force` each week, and a wrong end leaves no gap. |
+| Ask every member for the date | It would take a majority of wrong clocks in place of one, and so narrow the bug. One wrong time source still sets them all. |
+
+**Why no rule closes it.** The balancer and the store see a table and a date. Let that date be a year from today. Either the clocks and one segment are wrong, and today's data must stay.
+Or ingestion paused for 100 days, brought that segment and ended, and today's data is 70 days past a period that the manual says is kept to. The table and the date are the same.

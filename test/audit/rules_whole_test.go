@@ -29,3 +29,19 @@ func TestOnlyADoubtExcusesARefusalOverWholeFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageAtTheBoundaryExcusesNoRefusalOfAPush(t *testing.T) {
+	of := func(from, to int64) *segment {
+		s := &segment{}
+		s.Start, s.End, s.Rows = new(from*hour), new(to*hour), 1
+		return s
+	}
+	first := of(0, 48)
+	for stopped, excused := range map[int64]bool{48: false, 73: true} {
+		before := hybrid{history: []*segment{first}, live: []*segment{of(24, stopped), of(100, 110)}}
+		after := hybrid{history: []*segment{first, of(72, 96)}, live: before.live}
+		if _, may := after.doubtsSince(before); may != excused {
+			t.Errorf("with a stream that stopped at hour %d, excused is %t", stopped, may)
+		}
+	}
+}
