@@ -28,12 +28,12 @@ func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition)
 	if len(unread) == 0 {
 		return nil
 	}
-	if s.isFixed() { // Only a fixed boundary can lie before the live table is whole.
-		if h, found := firstMeeting(unread, Span{from, began}); known && found && (Span{from, began}).length() >= shortestHole {
+	// Only a fixed boundary can lie before the live table is whole.
+	if early := (Span{from, began}); s.isFixed() && began != placement.NoEnd && from < began && early.length() >= shortestHole {
+		if h, found := firstMeeting(unread, early); found && !s.haveAsManyRows(across(alike, h.Partition), Span{h.Start, h.End}) {
 			return fmt.Errorf("would not read all of segment %q of %q, which lies after the boundary, since %q is whole only from %s: %s",
 				h.Name, s.history.Name(), s.live.Name(), Date(began), s.advice(began))
 		}
-		began = min(began, from)
 	}
 	// The stream is taken to have rows from began. A hole that reaches a day before from is long enough, whatever lies before.
 	watched := Span{max(began, max(from, placement.NoStart+shortestOutage)-shortestOutage), placement.NoEnd}

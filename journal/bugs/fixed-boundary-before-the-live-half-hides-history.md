@@ -6,6 +6,6 @@
 
 **Cause.** The search for holes began where the live half is whole, and a join that stated that time was not checked. Both are right only for a moving boundary, which is never earlier.
 
-**Fix.** Under a fixed boundary the search begins at the boundary, a join is always checked, and history between it and a later `whole_from` is refused. Less than an hour passes, since ranges may be cut to their rows.
+**Fix.** Under a fixed boundary a join is always checked, and history between the boundary and where the live half is whole is refused, unless the halves count the same rows. Less than an hour passes, since ranges may be cut to their rows.
 
 **Tests.** `TestAFixedBoundaryDoesNotGoBackToBeforeTheLiveHalfIsWhole` and `TestWholeFromDoesNotVouchForAJoinUnderAFixedBoundary`.

@@ -31,7 +31,7 @@ To pass every short hole at the boundary would write `whole_from` each day for a
 **On the way.** A push that kept its segments' names and ranges did not reach `NoteWhole`, though the check counted on it. It now looks at ids too.
 
 **Tests.** `TestAShortHoleInAStreamIsReadFromTheHistory`, `TestAnOutageThatShowsAfterItsPushIsReadFromTheHistory` and `TestAStreamThatRestsOrFailsForADayNeedsNoWholeFrom`.
-The row model has outages of any length, and excuses a short one only if no count shows it. Three cases that expected a refusal now expect the boundary past the hole.
+The row model has outages of any length, and excuses a short one only if no count shows it. It also excuses late rows, which the history lacks, in or before an outage that the store has passed. Three cases that expected a refusal now expect the boundary past the hole.
 
 **Cost.** A push is sealed once more in the sequencer. It, and a partition's commits until one passes the history's end, read the live segments from a day before the boundary on. Not timed.
 A late row for a hole that was passed shows once the history has it. A stream with quiet hours, whose batch has over 1/32 more rows, has its pushes refused or its boundary raised.

@@ -141,7 +141,10 @@ func (h hybrid) doubtsSince(before hybrid) (must, may bool) {
 	for _, s := range h.history {
 		if _, end := s.bounds(); end > unread && (startsLater && s.meets(to, startOf(h.live)) || slices.Contains(pushed, s) || (len(before.live) > 0 || len(came) == 0) && s.meets(to, from) || len(gone) > 0 && len(gone) == len(before.live)) {
 			whole, err := strconv.ParseInt(h.values["whole_from"], 10, 64)
-			may = may || h.liveSkips(s, unread) || err == nil && h.values["boundary"] != "" && s.meets(to, whole)
+			if err != nil {
+				whole = startOf(h.live)
+			}
+			may = may || h.liveSkips(s, unread) || h.values["boundary"] != "" && whole != math.MaxInt64 && s.meets(to, whole)
 		}
 	}
 	if text := h.values["whole_from"]; text == "" || strings.HasPrefix(text, "+") || len(gone) > 0 && len(gone) == len(before.live) {

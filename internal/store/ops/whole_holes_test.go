@@ -145,6 +145,7 @@ func TestAFixedBoundaryDoesNotGoBackToBeforeTheLiveHalfIsWhole(t *testing.T) {
 	}{
 		"the stream began days later":    {liveHours(60, 130), 10, true},
 		"it began later that day":        {liveHours(60, 72), 48, true},
+		"its first segment has no end":   {fmt.Sprintf(`{"op":"add","table":"new","segment":"u","start":%d,"replicas":["a"]}`, dawn+60*hourMS), 48, true},
 		"only a late row goes back":      {together(liveHours(1, 130), joined(fmt.Sprintf(`,"whole_from":"%d","boundary_lag":"0"`, dawn+60*hourMS))), 48, true},
 		"its first row is a moment late": {strings.Replace(liveHours(48, 130), fmt.Sprint(dawn+48*hourMS), fmt.Sprint(dawn+48*hourMS+900), 1), 48, false},
 	} {
