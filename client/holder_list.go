@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
@@ -84,7 +83,6 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	h.mu.Lock()
 	ids, suspended := slices.Collect(maps.Keys(h.ledger.held)), h.suspended
 	partial := h.state.Blank || h.ledger.missingOrphans() > 0
-	seen := h.seen.Version
 	h.mu.Unlock()
 	if suspended != nil { // The storage may have lost any of them.
 		httpx.Error(w, http.StatusServiceUnavailable, fmt.Errorf("what this server holds is not known: %w", suspended))
@@ -93,7 +91,6 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	slices.Sort(ids)
 	w.Header().Set("Content-Type", "application/jsonl")
 	w.Header().Set(holdings.ServerHeader, holdings.ServerTag(h.cfg.Identity, h.cfg.Name))
-	w.Header().Set(holdings.SeenHeader, strconv.FormatUint(seen, 10))
 	if partial {
 		w.Header().Set(holdings.PartialHeader, "true")
 	}

@@ -8,9 +8,6 @@ const ServerHeader = "Tidemark-Server"
 // PartialHeader marks a listing that may leave out orphans.
 const PartialHeader = "Tidemark-Partial"
 
-// SeenHeader has the latest version that a listing's server has heard to list one of its loads. Earlier releases send none.
-const SeenHeader = "Tidemark-Seen"
-
 // ServerTag names one server of one store.
 func ServerTag(identity, name string) string {
 	return url.PathEscape(identity) + "/" + url.PathEscape(name)

@@ -45,7 +45,7 @@ func refusedWith(err error, status int) bool {
 }
 
 // get returns the body of a 200 reply.
-func get(ctx context.Context, c *http.Client, url, identity string) (*watchedBody, error) {
+func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadCloser, error) {
 	ctx, alive, stop := watchdog(ctx)
 	var connected, answered atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
@@ -71,7 +71,7 @@ func get(ctx context.Context, c *http.Client, url, identity string) (*watchedBod
 		}
 		return nil, err
 	}
-	body := &watchedBody{resp.Header, resp.Body, alive, stop}
+	body := watchedBody{resp.Body, alive, stop}
 	own := resp.Header.Get(feedwire.IdentityHeader)
 	if own != "" && identity != "" && own != identity {
 		return nil, errors.Join(fmt.Errorf("%w %q", errOtherStore, own), body.Close())
@@ -96,7 +96,6 @@ func watchdog(ctx context.Context) (_ context.Context, alive, stop func()) {
 }
 
 type watchedBody struct {
-	header      http.Header
 	body        io.ReadCloser
 	alive, stop func()
 }

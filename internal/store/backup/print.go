@@ -57,7 +57,7 @@ func (r *Report) Print(w io.Writer) {
 	list("Tables in which some segment's content or uri could not be recovered; put again any uri that was changed since the backup, or an earlier one may come back", r.Inexact)
 	list("Segments of those tables that have neither, until a server that knows them returns; put them again if none will", r.Sourceless)
 	list("Held by servers but not in the restored placement; the servers keep them", names(r.Orphans))
-	list("Likewise, but perhaps dropped, replaced, about to be staged or never committed; adding them again may count rows twice", names(r.Doubtful))
+	list("Likewise, but perhaps dropped, replaced or about to be staged; adding them again may count rows twice", names(r.Doubtful))
 	list("Loaded for an import or a revert that had not ended; run that again, and do not add them", r.Staged)
 	for _, s := range r.Moved {
 		moved = append(moved, s.Table+"/"+s.Name+": "+strings.Join(s.Replicas, ", "))

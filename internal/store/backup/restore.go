@@ -111,7 +111,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		snapshot = snapshot.AwaitingOrigins(at.Source.Inexact)
 		origins = newOriginFinder(b.Snapshot, snapshot, from.trailed(span{at.Source.OriginsAt + 1, b.Version}), maps.Collect(maps.All(at.Source.Passed)))
 	}
-	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, seen.floor, servers, origins)
+	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
 	snapshot = snapshot.WithoutStaged() // No job outlives a restore.
 	if origins != nil {
 		bare := snapshot

@@ -5,15 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
-	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -62,7 +59,7 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 	s = testkit.Must(s.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: placement.StagedName("next"), Put: []placement.Segment{listed(30, "staged", a)}}}}))
 
 	r := &Report{Unasked: map[string]string{}}
-	r.askServers(t.Context(), new(netx.Network), "store", s, 0, slices.Clone(urls), nil)
+	r.askServers(t.Context(), new(netx.Network), "store", s, slices.Clone(urls), nil)
 	var lists map[string][]json.RawMessage
 	testkit.Check(json.Unmarshal(testkit.Must(json.Marshal(r.Holdings)), &lists))
 	line := func(name string, replicas ...string) string {
@@ -89,36 +86,9 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 func TestReportDoesNotOfferTheLoadsOfATableThatWasBeingStaged(t *testing.T) {
 	s := testkit.Must(sample(t).Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: placement.StagedName("t"), Put: []placement.Segment{listed(2, "staged", 0)}}}}))
 	r := &Report{Unasked: map[string]string{}}
-	r.askServers(t.Context(), new(netx.Network), "store", s, 0, []string{holder(t, "b", held(3, "next to be staged", client.Kept))}, nil)
+	r.askServers(t.Context(), new(netx.Network), "store", s, []string{holder(t, "b", held(3, "next to be staged", client.Kept))}, nil)
 	if len(r.Orphans) != 0 || len(r.Doubtful) != 1 {
 		t.Errorf("the report is %+v", r.Holdings)
-	}
-}
-
-func TestReportOffersALoadAsAnOrphanUnlessRoutersAndServersKnowOfNoLaterVersion(t *testing.T) {
-	s := sample(t).WithVersion(10)
-	server := holder(t, "b", held(900, "loaded", client.Kept))
-	for name, c := range map[string]struct {
-		served uint64
-		seen   string
-		orphan bool
-	}{
-		"neither knows of one":                {10, "10", false},
-		"the router was cut off":              {10, "11", true},
-		"the router's version is not taken":   {11, "10", true},
-		"no router answers":                   {0, "10", true},
-		"the server is of an earlier release": {10, "", true},
-	} {
-		rest := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(server)))
-		saying := serve(t, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set(holdings.SeenHeader, c.seen)
-			rest.ServeHTTP(w, r)
-		})
-		r := &Report{Unasked: map[string]string{}}
-		r.askServers(t.Context(), new(netx.Network), "store", s, c.served, []string{saying}, nil)
-		if len(r.Orphans)+len(r.Doubtful) != 1 || (len(r.Orphans) == 1) != c.orphan {
-			t.Errorf("%s: %+v", name, r.Holdings)
-		}
 	}
 }
 

@@ -16,7 +16,6 @@ type Holdings struct {
 	Orphans []client.Segment `json:"orphans,omitempty"`
 	// Doubtful are likewise, but may be unlisted on purpose: they are older than some listed segment,
 	// every server that has them has released them, an earlier restore left them, or their table was being staged.
-	// Or their change may never have committed, since neither routers nor servers know of a later version.
 	Doubtful []client.Segment `json:"doubtful,omitempty"`
 	// Staged were loaded for an import or a revert that had not ended. Each is table/name.
 	Staged []string `json:"staged,omitempty"`
@@ -43,7 +42,6 @@ type tally struct {
 
 	mu       sync.Mutex
 	highest  uint64
-	seen     uint64              // The latest version that a server may have heard of.
 	accounts []account           // One for each of listed.
 	keeps    map[string][]uint32 // By server, the places in listed of those that it keeps as listed.
 	strays   map[uint64]*stray
@@ -116,11 +114,10 @@ func (t *tally) noteStray(server string, h client.Holding) {
 }
 
 // noteAnswered says that the server has given all of its holdings.
-func (t *tally) noteAnswered(server string, seen uint64) {
+func (t *tally) noteAnswered(server string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.answered[server] = true
-	t.seen = max(t.seen, seen)
 	slices.Sort(t.keeps[server])
 }
 
