@@ -1,17 +1,21 @@
-# A restore was refused for a dead router behind a proxy
+# A restore is refused for a dead router behind a proxy
 
-**Found by** an independent, model-run test of the fixes to restores.
+**Found by** an independent, model-run test of the fixes to restores. **It is open.**
 
-**How it showed.** A router's `--advertise` address was a TCP proxy's, and the router had died. `restore` and `recover` were refused, though another router had every change. The advice was `--overrule`, which also turns off other guards.
+**How it shows.** A router's `--advertise` address is a TCP proxy's, and the router has died. `restore` and `recover` are refused, though another router has every change.
 
-**Cause.** The proxy takes the connection and hangs up. [Only silence counted as down](restore-with-an-expired-certificate-passes-over-routers.md), since a running router that rejects the command may hang up too.
+**Cause.** The proxy takes the connection and hangs up. [Only silence counts as down](restore-with-an-expired-certificate-passes-over-routers.md), since a running router that rejects the command may hang up too.
 
-**Fix.** A router that rejects the command has said something first: its part of the TLS handshake, or a status. An address that hangs up before that, or gives 502, 503 or 504 without a store's name, is *not being served*.
-It is asked for 2 s, and then named and passed over as a silent one is, provided that another router was compared, by this run or one whose placement it keeps.
+**Tried and undone.** An address that for 2 s hung up before a byte, or gave 502, 503 or 504, was passed over if another router had been compared. An independent, model-run test lost acknowledged changes in three ways:
 
-**Not chosen.** Passing over it in every case. A router that is out of descriptors also hangs up before a byte, and an overload takes all routers at once. With no router compared the command still refuses,
-and names `--no-roll-forward`, which then gives up nothing that could be had.
+- A live router that was out of descriptors hung up as a proxy does. The router that answered was behind the backup.
+- A router that restarts while the store is down is never ready, so a haproxy that checks `/readyz` gave 503 for it, though it had the last change on its disk.
+- A restarted router whose checkpoint was behind its floor did not count as compared. The refusal then named `--no-roll-forward`, which gave up that checkpoint.
 
-**Tests.** `TestARestorePassesOverADeadRouterBehindAProxy` and the others of `internal/store/backup/unserved_test.go`.
+The last could be mended, but not the first two. A dead router's proxy gives the same bytes as these live ones, and no other router can show that it has the store's last change. The refusal loses nothing, so it is back.
 
-**Cost.** 2 s for such a restore. A router that stays full for that long, while the one that answers is behind it, is passed over as a paused one is. The report names it.
+**What limits the harm.** The refusal names the address, and first gives the steps that let the router answer. Last comes `--overrule`, which keeps what other routers have. With `--dry-run` that shows which nodes would not be compared.
+It no longer advises stopping the router, which gave up its changes just as surely.
+
+**Tests.** In `internal/store/backup`, `TestARestorePassesOverADeadRouterBehindAProxy` is expected to fail.
+`TestARestorePassesOverNoRouterThatGivesNoStatusThoughAnotherAnswers` and `TestTheAdviceBesideADeadRouterKeepsWhatARestartedOneHas` fail with what was undone.

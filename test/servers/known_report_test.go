@@ -57,6 +57,10 @@ func TestARestoreOffersAsAnOrphanWhatCommittedWhileTheRouterWasCutOffThoughItsSe
 	s.Node("store:0").Kill()
 	s.server(0).Kill()
 	s.must(s.server(0).Start())
+	s.eventually(func() error {
+		status, _ := s.post(s.server(0).URL+"/healthz", nil)
+		return is("the server answers", status != 0, "true")
+	})
 	s.awaitHolds(0, "[s2]")
 	if report := restore(); report.RoutersAsked != 1 || len(report.Orphans) != 1 || report.Orphans[0].Name != "s2" {
 		t.Errorf("the report is %+v", report)

@@ -7,13 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
-	"slices"
-	"sync/atomic"
-	"syscall"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
@@ -26,10 +21,6 @@ var errSilent = fmt.Errorf("no reply for %v: %w", silenceLimit, context.Deadline
 
 // errOtherStore means that the node which was meant is no longer at its address.
 var errOtherStore = errors.New("it belongs to store")
-
-// errUnserved means that something has the node's address, and had no answer from it: it hung up before a byte, or gave a gateway's status.
-// That is how a proxy answers for a node that is down, but also how a node that is full turns callers away.
-var errUnserved = errors.New("its address is not being served")
 
 // refusedError is a reply other than 200.
 type refusedError struct {
@@ -47,11 +38,6 @@ func refusedWith(err error, status int) bool {
 // get returns the body of a 200 reply.
 func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadCloser, error) {
 	ctx, alive, stop := watchdog(ctx)
-	var connected, answered atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:              func(httptrace.GotConnInfo) { connected.Store(true) },
-		GotFirstResponseByte: func() { answered.Store(true) },
-	})
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		stop()
@@ -62,28 +48,16 @@ func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadClos
 	resp, err := c.Do(req)
 	if err != nil {
 		stop()
-		hungUp := connected.Load() && !answered.Load()
-		if req.URL.Scheme == "https" { // A node rejects a certificate only after the caller's part of the handshake.
-			hungUp = !connected.Load() && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE))
-		}
-		if hungUp && !netx.Silent(err) {
-			err = fmt.Errorf("%w: %w", errUnserved, err)
-		}
 		return nil, err
 	}
 	body := watchedBody{resp.Body, alive, stop}
-	own := resp.Header.Get(feedwire.IdentityHeader)
-	if own != "" && identity != "" && own != identity {
+	if own := resp.Header.Get(feedwire.IdentityHeader); own != "" && identity != "" && own != identity {
 		return nil, errors.Join(fmt.Errorf("%w %q", errOtherStore, own), body.Close())
 	}
 	if resp.StatusCode != http.StatusOK {
 		refusal := struct{ Error string }{resp.Status}
 		_ = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&refusal) // The status will do otherwise.
-		err = &refusedError{resp.StatusCode, req.URL.Host + ": " + refusal.Error}
-		if own == "" && slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, resp.StatusCode) {
-			err = fmt.Errorf("%w: %w", errUnserved, err)
-		}
-		return nil, errors.Join(err, body.Close())
+		return nil, errors.Join(&refusedError{resp.StatusCode, req.URL.Host + ": " + refusal.Error}, body.Close())
 	}
 	return body, nil
 }

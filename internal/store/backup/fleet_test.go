@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -192,8 +193,12 @@ func TestOneOfManyRoutersIsEnoughToHaveATrail(t *testing.T) {
 }
 
 func TestARestorePassesOverOnlyARouterThatIsSilentOrOfAnotherStore(t *testing.T) {
-	t.Parallel()
 	hangsUp := serve(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	withMember := func(url string) string {
+		return serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(map[string]any{"identity": "store", "feed": map[string]any{"members": []any{map[string]string{"url": url}}}})
+		})
+	}
 	for name, c := range map[string]struct {
 		url     string
 		refused bool
@@ -210,6 +215,10 @@ func TestARestorePassesOverOnlyARouterThatIsSilentOrOfAnotherStore(t *testing.T)
 		}
 		if _, _, err := restoreIn(t, t.TempDir(), backedUp(), Options{Routers: []string{c.url}, Overrule: true}); err != nil {
 			t.Errorf("%s, overruled: %v", name, err)
+		}
+		// A router's address for a member may be a proxy's.
+		if r, _, err := restoreIn(t, t.TempDir(), backedUp(), Options{Routers: []string{withMember(c.url)}}); err != nil || (r.Unasked[c.url] != "") != c.refused {
+			t.Errorf("%s, as a router's member: %+v, %v", name, r, err)
 		}
 	}
 }

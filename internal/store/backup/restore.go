@@ -76,6 +76,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if busy != nil && !o.DryRun {
 		return nil, busy
 	}
+	if err := checkAllAsked(refused); err != nil && !o.NoRollForward && !o.Overrule {
+		return nil, err
+	}
 	if err := from.keepRolledForward(ctx, at, routers, o); err != nil {
 		return nil, err
 	}
@@ -88,9 +91,6 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	at.Source = from.source()
 	r.Inexact = slices.Sorted(maps.Keys(at.Source.Inexact))
 	seen := r.compareRouters(ctx, c, b, past, routers)
-	if err := r.checkAllAsked(routers, refused); err != nil && !o.NoRollForward && !o.Overrule {
-		return nil, err
-	}
 	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
 		return nil, err
 	}

@@ -8,17 +8,16 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"reflect"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -58,16 +57,6 @@ type nodeStatus struct {
 // refusals gives, by URL, why nodes that may be up could not be asked. Only silence,
 // or another store's node at its address, may mean that a node is gone.
 type refusals map[string]error
-
-// first returns the lowest URL whose refusal is [errUnserved], or is not.
-func (r refusals) first(unserved bool) (url string, found bool) {
-	for _, url := range slices.Sorted(maps.Keys(r)) {
-		if errors.Is(r[url], errUnserved) == unserved {
-			return url, true
-		}
-	}
-	return "", false
-}
 
 // statusGetter is [getStatus] or [getRouterStatus].
 type statusGetter func(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error)
@@ -127,31 +116,13 @@ func getRouterStatus(ctx context.Context, c *http.Client, identity, url string) 
 	if err == nil || mayBeGone(err) {
 		return status, err
 	}
-	earlier, ofFeed := refusedWith(err, http.StatusNotFound), err
+	earlier := refusedWith(err, http.StatusNotFound)
 	status, err = getStatus(ctx, c, identity, url)
-	if errors.Is(err, errUnserved) && !earlier {
-		return status, ofFeed // It may have said more the first time.
-	}
 	if earlier && errors.Is(err, errUnnamed) && status.Version > 0 {
 		status.Identity = identity // Its placement names its store, and is checked before it is taken.
 		return status, nil
 	}
 	return status, err
-}
-
-// A router that is full for a moment is asked again, so many times and so far apart.
-const (
-	unservedTries = 8
-	unservedPause = 250 * time.Millisecond
-)
-
-func awaitRouterStatus(ctx context.Context, c *http.Client, identity, url string) (nodeStatus, error) {
-	for try := 1; ; try++ {
-		status, err := getRouterStatus(ctx, c, identity, url)
-		if try == unservedTries || !errors.Is(err, errUnserved) || !backoff.Sleep(ctx, unservedPause) {
-			return status, err
-		}
-	}
 }
 
 func getStatusAt(ctx context.Context, c *http.Client, identity, url, path string) (nodeStatus, error) {
@@ -187,7 +158,7 @@ func routersKnownIn(dir string) (urls []string) {
 // askRouters returns the routers that answer, and the others that are up.
 func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string, urls []string) (routers []nodeStatus, refused refusals) {
 	var mu sync.Mutex
-	r.RoutersAsked, refused = r.askAll(ctx, c, identity, urls, awaitRouterStatus, func(s nodeStatus) error {
+	r.RoutersAsked, refused = r.askAll(ctx, c, identity, urls, getRouterStatus, func(s nodeStatus) error {
 		mu.Lock()
 		defer mu.Unlock()
 		s.Version = max(s.Version, s.Feed.Floor, s.Feed.SavedVersion)
@@ -197,26 +168,29 @@ func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string
 	return routers, refused
 }
 
-// checkAllAsked fails if a router that could not be asked may have later changes. It follows [Report.compareRouters].
-//
-// An address that is not being served counts as silent, but only beside a router that was compared: an overload turns callers away from all at once.
-func (r *Report) checkAllAsked(routers []nodeStatus, refused refusals) error {
-	if url, found := refused.first(false); found {
-		return fmt.Errorf("the router at %s may be up and have later changes, but cannot be asked: %w. Under TLS, give a member's own --tls-dir, "+
-			"with a certificate that is still valid. Otherwise try again, or stop that router. If it is gone and something else has its address, give --overrule", url, refused[url])
+// checkAllAsked fails if a router that may be up gave no status. Any other may be behind it, so their answers excuse nothing.
+// A proxy for a dead router looks the same as a router that is full, or as a proxy for one that is not ready.
+func checkAllAsked(refused refusals) error {
+	if len(refused) == 0 {
+		return nil
 	}
-	compared := slices.ContainsFunc(routers, func(s nodeStatus) bool { return s.Version > 0 && r.Unasked[s.URL] == "" })
-	if url, found := refused.first(true); found && !compared && !r.Kept { // The advice would give up what an earlier run left.
-		return fmt.Errorf("no router was compared, and the one at %s may be overloaded and have later changes: %w. "+
-			"Try again, or give --routers. If every router is gone, and that is a proxy's answer, give --no-roll-forward", url, refused[url])
-	}
-	return nil
+	url := slices.Min(slices.Collect(maps.Keys(refused)))
+	return fmt.Errorf("the router at %s may be up and have later changes, but cannot be asked: %w. Leave it running, and try again: "+
+		"if it is overloaded, keep its clients away; under TLS, give a member's own --tls-dir, with a certificate that is still valid; "+
+		"if that address is a proxy's, stop the proxy and give the router's own in --routers. "+
+		"Only if the router is gone, give --overrule, which keeps what the other routers have and gives up what it alone had", url, refused[url])
 }
 
-// checkIdle fails if a member that the routers know of is serving, or is up and does not say. An empty
+// rejectsCaller reports whether a node answered, and would not have the command's certificate.
+func rejectsCaller(err error) bool {
+	op, _ := errors.AsType[*net.OpError](err) // crypto/tls gives a peer's alert no type of its own.
+	return refusedWith(err, http.StatusForbidden) || op != nil && op.Op == "remote error" && strings.Contains(op.Err.Error(), "certificate")
+}
+
+// checkIdle fails if a member that the routers know of is serving, or rejects the command. An empty
 // folder knows of none, and the changes that it took from now on would be lost unnamed.
 //
-// An address that is not being served is only named. Routers may reach members through a proxy, which answers for those that are stopped.
+// Any other failure is only named. Routers may reach members through a proxy, which answers in its own way for those that are stopped.
 func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string, routers []nodeStatus, overruled bool) error {
 	var members []string
 	for _, router := range routers {
@@ -237,9 +211,11 @@ func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string,
 	if n := serving.Load(); n > 0 {
 		return fmt.Errorf("the store still has a quorum (%d members are ready): stop them first", n)
 	}
-	if url, found := refused.first(false); found && !overruled {
-		return fmt.Errorf("the member that routers reach at %s may be serving, but cannot be asked: %w. Stop it. "+
-			"If it is stopped and something else has its address, give --overrule", url, refused[url])
+	for _, url := range slices.Sorted(maps.Keys(refused)) {
+		if rejectsCaller(refused[url]) && !overruled {
+			return fmt.Errorf("the member that routers reach at %s may be serving, but cannot be asked: %w. Stop it. "+
+				"If it is stopped and something else has its address, give --overrule", url, refused[url])
+		}
 	}
 	return nil
 }
