@@ -19,4 +19,4 @@ Passing over what a restarted server says would still mislabel the changes of th
   storage would have to save it, or a restart would make all lost segments doubtful. It is the one to try.
 
 **Tests.** In `test/servers`, `TestARestoreOffersNoLoadThatNeverCommittedAsAnOrphan` is expected to fail.
-`TestARestoreOffersAsAnOrphanWhatCommittedWhileTheRouterWasCutOffThoughItsServerCrashed` fails with what was undone.
+`TestARestoreOffersAsAnOrphanWhatTheRouterMissedThoughItsServerCrashed` fails with what was undone.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/store/backup"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -19,7 +19,7 @@ import (
 // The function that it returns wipes that member, and restores it from a backup made now.
 func backedUp(t *testing.T) (_ *scene, restore func() backup.Report) {
 	t.Parallel()
-	s := &scene{t: t, Cluster: clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Servers: 2, Faults: true, StoreFlags: []string{"--confirm-timeout=1h"}})}
+	s := &scene{t: t, Cluster: clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Servers: 2, StoreFlags: []string{"--confirm-timeout=1h"}})}
 	s.must(s.WaitVersion(t.Context(), s.apply(put(segment(1, 1)))))
 	file, member := filepath.Join(t.TempDir(), "backup"), s.Node("store:0")
 	s.mustRun("backup", file, "--stores", member.URL)
@@ -50,18 +50,20 @@ func TestARestoreOffersNoLoadThatNeverCommittedAsAnOrphan(t *testing.T) {
 		slices.ContainsFunc(report.Orphans, func(orphan client.Segment) bool { return orphan.Name == "s2" }))
 }
 
-func TestARestoreOffersAsAnOrphanWhatCommittedWhileTheRouterWasCutOffThoughItsServerCrashed(t *testing.T) {
+func TestARestoreOffersAsAnOrphanWhatTheRouterMissedThoughItsServerCrashed(t *testing.T) {
 	s, restore := backedUp(t)
-	s.must(s.Node("router:0").Cut(netx.Stores))
+	router := s.Node("router:0")
+	router.Kill()
 	s.apply(put(segment(2, 0)))
 	s.Node("store:0").Kill()
 	s.server(0).Kill()
-	s.must(s.server(0).Start())
-	s.eventually(func() error {
-		status, _ := s.post(s.server(0).URL+"/healthz", nil)
-		return is("the server answers", status != 0, "true")
-	})
-	s.awaitHolds(0, "[s2]")
+	for _, n := range []*cluster.Node{router, s.server(0)} {
+		s.must(n.Start())
+		s.eventually(func() error { // Neither gets ready without a store.
+			status, _ := s.post(n.URL+"/healthz", nil)
+			return is(n.Name+" answers", status != 0, "true")
+		})
+	}
 	if report := restore(); report.RoutersAsked != 1 || len(report.Orphans) != 1 || report.Orphans[0].Name != "s2" {
 		t.Errorf("the report is %+v", report)
 	}
