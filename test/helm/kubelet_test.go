@@ -126,6 +126,7 @@ func (k *kubelet) runPod(ctx context.Context, p pod) {
 		return
 	}
 	defer log.Close()
+	k.endDisruption(p.Metadata.Name)
 	run := func(c container) error {
 		cmd, err := k.command(ctx, p, c, c.Command)
 		if err == nil {
@@ -144,6 +145,15 @@ func (k *kubelet) runPod(ctx context.Context, p pod) {
 	for ; ctx.Err() == nil; backoff.Sleep(ctx, lookEvery) {
 		_ = run(p.Spec.Containers[0]) // It is in the log.
 	}
+}
+
+// endDisruption takes the pod's predecessor off the members' disruption budget. The controller does that when it sees
+// an evicted pod terminate. Here a pod has no node, so it can be gone and made again unseen, and its name would
+// then count as disrupted for two minutes. The new pod still counts against the budget until it is ready.
+func (k *kubelet) endDisruption(name string) {
+	budget := "/apis/policy/v1/namespaces/" + namespace + "/poddisruptionbudgets/" + release + "-store/status"
+	patch := object{"status": object{"disruptedPods": object{name: nil}}}
+	_ = k.call(http.MethodPatch, budget, patch, nil) // While Helm installs or removes the release, there may be no budget.
 }
 
 // report keeps the pod's status in step with its readiness probe.
