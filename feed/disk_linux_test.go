@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -51,49 +50,5 @@ func TestADiskThatHangsStopsNeitherTheFeedNorItsShutdown(t *testing.T) {
 	}
 	reader := testkit.Must(os.OpenFile(floor, os.O_RDWR, 0))
 	defer reader.Close()
-	f.AwaitDisk()
-}
-
-// hang makes a file a pipe, which nobody can open for reading until the returned function is called.
-func hang(file string) (release func()) {
-	testkit.Check(syscall.Mkfifo(file, 0o600))
-	return func() {
-		pipe := testkit.Must(os.OpenFile(file, os.O_RDWR, 0))
-		testkit.Check(os.Remove(file))
-		testkit.Check(pipe.Close())
-	}
-}
-
-func TestAFollowerStartsOnADiskThatHangs(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	store, dir := newStore(t), t.TempDir()
-	release := sync.OnceFunc(hang(filepath.Join(dir, "floor")))
-	defer release()
-	late := time.AfterFunc(patience, release)
-	f := follow(t, store, feed.Config{Dir: dir})
-	if !late.Stop() {
-		t.Fatal("New waits for the disk")
-	}
-	store.Put("clicks", "a")
-	f.reach(store)
-	release()
-	f.stop()
-	if files := testkit.Must(os.ReadDir(dir)); len(files) > 0 || f.Stats().DiskTrouble == "" {
-		t.Errorf("it wrote %v beside a floor that it never read, and says %+v", files, f.Stats())
-	}
-}
-
-func TestAFollowerStartsThoughItsCheckpointHangs(t *testing.T) {
-	t.Parallel()
-	store, dir := newStore(t), t.TempDir()
-	release := sync.OnceFunc(hang(filepath.Join(dir, "checkpoint")))
-	defer release()
-	f := followPrepared(t, store, feed.Config{Dir: dir}, func(f *feed.Feed) { f.WaitForDisk(time.Millisecond) })
-	store.Put("clicks", "a")
-	f.reach(store)
-	release()
-	f.until("saved", func(s feed.Stats) bool { return s.Saved == 1 })
-	f.stop()
 	f.AwaitDisk()
 }

@@ -11,7 +11,7 @@ func (f *Feed) Published() *View { return f.published() }
 // LogFromLoop, before Run, gives the feed a logger that can block its loop.
 func (f *Feed) LogFromLoop(logger *slog.Logger) { f.cfg.Logger = logger }
 
-// WaitForDisk, before Run, sets how long it then waits for a disk that does not answer.
+// WaitForDisk, before Run, sets how long it waits for its disk as it ends.
 func (f *Feed) WaitForDisk(patience time.Duration) { f.disk.patience = patience }
 
 // AwaitDisk waits for the writes that Run left behind.

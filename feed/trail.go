@@ -17,7 +17,7 @@ func (d *disk) openTrail() *trail.Trail {
 		return nil
 	}
 	t := trail.New(d.path(trailDir))
-	if d.readFloor().Version > 0 {
+	if d.floor.Version > 0 {
 		return t
 	}
 	// Only the floor keeps a follower to the history that its trail is of.

@@ -19,9 +19,4 @@
 
 Such a router never became ready, since it waited for its floor or its checkpoint.
 
-**Fix.** It waits 10 s. With no floor read, it then runs as if it had no folder, as after a lost disk. It writes nothing there even if the disk recovers, since that may hold the last copy of changes that the store has lost.
-If only the checkpoint hangs, it fetches one.
-
-**Tests.** `TestAFollowerStartsOnADiskThatHangs` and `TestAFollowerStartsThoughItsCheckpointHangs` in `feed`.
-
-**Cost.** For that run the router has no floor from before, no trail and no saved checkpoint.
+**Undone.** For a while it went on without its folder after 10 s. [That dropped the floor of a disk that was only slow](slow-start-drops-floor.md), which is worse. It waits, and logs why.
