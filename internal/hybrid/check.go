@@ -69,13 +69,7 @@ func Check(before, after *placement.Snapshot, name string, restores bool) error 
 		// A segment that is being filled keeps the boundary from following the start, and may or may not have the time between.
 		handedOver.End = max(was, plan.LiveStart(s.live))
 	}
-	if err := s.checkLosses(losses, from, pushed, remade); err != nil {
-		return err
-	}
-	if until := s.outagesAfter(boundary).emptyUntil; until > boundary {
-		from, noted[plan.SettingWholeFrom] = until, spellNoted(until)
-	}
-	return cmp.Or(s.checkPushes(noted, from, pushed), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
+	return cmp.Or(s.checkLosses(losses, from, pushed, remade), s.checkPushes(noted, from, pushed), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
 }
 
 // losesItsStart reports whether the live table has given up its oldest rows, and those were not just late ones from before it is whole.

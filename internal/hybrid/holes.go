@@ -4,9 +4,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
+)
+
+const (
+	// shortestOutage is the least hole between a stream's segments that is not taken for a quiet night.
+	shortestOutage = 2 * longestQuiet
+	// shortestDelay is the least time before a live table's start that is not taken for a range cut to its rows.
+	shortestDelay = int64(time.Hour / time.Millisecond)
 )
 
 // checkPushes refuses rows for the history, from a time on, that the live table has skipped.
@@ -29,10 +37,9 @@ func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition)
 		return nil
 	}
 	// Only a fixed boundary can lie before the live table is whole.
-	if early := (Span{from, began}); s.isFixed() && began != placement.NoEnd && from < began && early.length() >= shortestHole {
-		if h, found := firstMeeting(unread, early); found && !s.haveAsManyRows(across(alike, h.Partition), Span{h.Start, h.End}) {
-			return fmt.Errorf("would not read all of segment %q of %q, which lies after the boundary, since %q is whole only from %s: %s",
-				h.Name, s.history.Name(), s.live.Name(), Date(began), s.advice(began))
+	if s.isFixed() && from < began && began != placement.NoEnd {
+		if err := s.checkEarly(unread, Span{from, began}); err != nil {
+			return err
 		}
 	}
 	// The stream is taken to have rows from began. A hole that reaches a day before from is long enough, whatever lies before.
@@ -43,63 +50,65 @@ func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition)
 		window.Partitions = partitions
 	}
 	live := filledBy(selected(s.live, window))
-	looseHoles := holesIn(watched, live.loose)
+	looseHoles := longHoles(watched, live.loose)
 
 	for _, partition := range partitions {
-		var holes []Span
+		var outages []Span
 		for _, hole := range looseHoles {
-			holes = append(holes, holesIn(hole, live.around(partition, hole))...)
+			outages = append(outages, longHoles(hole, live.around(partition, hole))...)
 		}
-		holes = slices.DeleteFunc(holes, func(hole Span) bool { return hole.End <= from || hole.End == placement.NoEnd })
-		if err := s.checkSkipped(partition, unread[partition], live, holes, from); err != nil {
+		outages = slices.DeleteFunc(outages, func(hole Span) bool { return hole.End <= from || hole.End == placement.NoEnd })
+		if err := s.checkSkipped(partition, unread[partition], live, outages, from); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// firstMeeting returns a segment of the lowest partition that has one in a span.
-func firstMeeting(segments byPartition, span Span) (placement.Segment, bool) {
-	for _, partition := range slices.Sorted(maps.Keys(segments)) {
-		for _, seg := range segments[partition] {
-			if max(seg.Start, span.Start) < min(seg.End, span.End) {
-				return seg, true
+// checkEarly is checkPushes for the time from a fixed boundary to where the live table is whole.
+func (s step) checkEarly(unread byPartition, early Span) error {
+	// Retention leaves a quiet night there, and that must stop no push. A join, or a boundary that goes back, is no daily change.
+	shortest := shortestOutage
+	if was, err := plan.Boundary(s.was, s.oldHistory, s.oldLive); !s.sameLive || err == nil && early.Start < was {
+		shortest = shortestDelay
+	}
+	if early.length() < shortest {
+		return nil
+	}
+	for _, partition := range slices.Sorted(maps.Keys(unread)) {
+		// The segments are counted together, as one that has all their times.
+		name, all := "", Span{placement.NoEnd, placement.NoStart}
+		for _, h := range unread[partition] {
+			if h.Start < early.End {
+				name, all = h.Name, Span{min(all.Start, h.Start), max(all.End, h.End)}
 			}
 		}
+		if name != "" && !s.haveAsManyRows(partition, all) {
+			return fmt.Errorf("would not read all of segment %q of %q, which lies after the boundary, since %q is whole only from %s: %s",
+				name, s.history.Name(), s.live.Name(), Date(early.End), s.advice(early.End))
+		}
 	}
-	return placement.Segment{}, false
+	return nil
 }
 
 // checkSkipped is checkPushes for one partition of the live table.
-func (s step) checkSkipped(partition int32, unread []placement.Segment, live filled, holes []Span, from int64) error {
-	// The segments that meet one hole are counted together, as one that has all their times.
+func (s step) checkSkipped(partition int32, unread []placement.Segment, live filled, outages []Span, from int64) error {
+	// The segments that meet one outage are counted together, as one that has all their times.
 	over := map[int]placement.Segment{}
 	for _, h := range unread {
 		if !live.has(partition, Span{h.Start, h.End}) && live.has(partition, Span{h.End, placement.NoEnd}) {
 			return fmt.Errorf("would not read segment %q of %q, which lies after the boundary, and at whose time %q has nothing: %s",
 				h.Name, s.history.Name(), s.live.Name(), s.advice(h.End))
 		}
-		for i := firstEndingAfter(holes, max(h.Start, from)); i < len(holes) && holes[i].Start < h.End; i++ {
-			all := h
+		if i := firstEndingAfter(outages, max(h.Start, from)); i < len(outages) && outages[i].Start < h.End {
 			if other, met := over[i]; met {
-				all.Start, all.End = min(h.Start, other.Start), max(h.End, other.End)
+				h.Start, h.End = min(h.Start, other.Start), max(h.End, other.End)
 			}
-			over[i] = all
+			over[i] = h
 		}
 	}
-	hasMore := map[Span]bool{} // One day may have many holes.
-	isOutage := func(hole, pushed Span) bool {
-		if hole.length() >= shortestOutage {
-			return !s.haveAsManyRows(partition, pushed)
-		}
-		if _, known := hasMore[pushed]; !known {
-			hasMore[pushed] = s.historyHasMore(partition, pushed)
-		}
-		return hasMore[pushed]
-	}
-	// The counts do not say which hole has the rows, so the advice is to pass the last.
-	for _, i := range slices.Backward(slices.Sorted(maps.Keys(over))) {
-		if h, outage := over[i], holes[i]; isOutage(outage, Span{h.Start, h.End}) {
+	for _, i := range slices.Sorted(maps.Keys(over)) {
+		if h, outage := over[i], outages[i]; !s.haveAsManyRows(partition, Span{h.Start, h.End}) {
 			// An end far past the history's may be a wrong date. What is left of such a hole is long enough for the next push to meet.
 			until := outage.End
 			if end, _ := s.history.LatestEnd(); end < until && (Span{end, until}).length() >= shortestOutage {
@@ -110,4 +119,20 @@ func (s step) checkSkipped(partition int32, unread []placement.Segment, live fil
 		}
 	}
 	return nil
+}
+
+// longHoles returns, in order, the parts of a span that runs leave, and that are too long for a quiet night.
+func longHoles(span Span, runs []run) []Span {
+	holes, _ := run{Span: span}.less(runs)
+	return slices.DeleteFunc(holes, func(hole Span) bool { return hole.length() < shortestOutage })
+}
+
+// haveAsManyRows reports whether the halves' segments within a span count the same rows, so that a hole in it was only quiet.
+func (s step) haveAsManyRows(partition int32, span Span) bool {
+	var rows int64
+	for h := range s.history.Select(within(partition, span)) {
+		rows += h.Rows
+	}
+	_, same := run{span, rows}.less(runsOf(slices.Collect(s.live.Select(within(partition, span)))))
+	return same
 }

@@ -59,7 +59,7 @@ func (s step) trusted() int64 {
 	return lagged
 }
 
-// noted returns the hybrid table's settings as [NoteWhole] will leave them, but for outages.
+// noted returns the hybrid table's settings as [NoteWhole] will leave them.
 func (s step) noted() placement.Attrs {
 	settings := placement.Attrs{}
 	maps.Copy(settings, s.settings)
@@ -77,7 +77,7 @@ func (s step) boundaryUnder(settings placement.Attrs) int64 {
 }
 
 // Boundary returns the boundary that a hybrid table will have once a step between two snapshots
-// has been through [NoteWhole], but for outages. It is NoStart if queries on the table are refused.
+// has been through [NoteWhole]. It is NoStart if queries on the table are refused.
 func Boundary(before, after *placement.Snapshot, name string) int64 {
 	s := stepOf(before, after, name)
 	return s.boundaryUnder(s.noted())

@@ -15,8 +15,8 @@ import (
 //
 // Without that setting, routers take a live table to be whole from its earliest start, which a late
 // row or a drop would move. The setting keeps the boundary where it was. It rises for dropped rows, as far as
-// the history is taken to be whole, over time of which the live table has nothing left, and past a stream's [outages].
-// To go further takes a writer's word, which [Check] asks for.
+// the history is taken to be whole, and over time of which the live table has nothing left. To go further takes a
+// writer's word, which [Check] asks for.
 // It leaves d as it is if that cannot be applied.
 func NoteWhole(before *placement.Snapshot, d *placement.Delta) *placement.Delta {
 	var hybrids []string
@@ -25,9 +25,8 @@ func NoteWhole(before *placement.Snapshot, d *placement.Delta) *placement.Delta 
 		if before.Table(td.Name).Settings()[plan.SettingWholeFrom] != "" && td.Settings != nil {
 			hybrids = append(hybrids, td.Name)
 		}
-		over := slices.Concat(before.TablesSetTo(plan.SettingLiveTable, td.Name), before.TablesSetTo(plan.SettingHistoryTable, td.Name))
-		if len(over) > 0 && mayShift(before.Table(td.Name), td) {
-			hybrids = append(hybrids, over...)
+		if live := before.TablesSetTo(plan.SettingLiveTable, td.Name); len(live) > 0 && mayShift(before.Table(td.Name), td) {
+			hybrids = append(hybrids, live...)
 		}
 	}
 	if len(hybrids) == 0 {
@@ -42,7 +41,7 @@ func NoteWhole(before *placement.Snapshot, d *placement.Delta) *placement.Delta 
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(hybrids))) {
 		settings := after.Table(name).Settings()
-		if value := stepOf(before, after, name).wholeFromPastOutages(); value != settings[plan.SettingWholeFrom] {
+		if value := stepOf(before, after, name).wholeFrom(); value != settings[plan.SettingWholeFrom] {
 			settings = maps.Clone(settings)
 			settings[plan.SettingWholeFrom] = value
 			maps.DeleteFunc(settings, func(_, value string) bool { return value == "" })
@@ -62,25 +61,15 @@ func deltaOf(d *placement.Delta, table string) *placement.TableDelta {
 	return nil
 }
 
-// mayShift reports whether a delta does more to a half than to move replicas.
-func mayShift(half *placement.Table, td *placement.TableDelta) bool {
+// mayShift reports whether a delta does more to a live table than to move replicas.
+func mayShift(live *placement.Table, td *placement.TableDelta) bool {
 	return td.Drop || td.Take || len(td.Remove) > 0 || slices.ContainsFunc(td.Put, func(s placement.Segment) bool {
-		was, existed := half.Lookup(s.Name)
-		return !existed || was.ID != s.ID || was.Start != s.Start || was.End != s.End || was.Growing != s.Growing
+		was, existed := live.Lookup(s.Name)
+		return !existed || was.Start != s.Start || was.End != s.End || was.Growing != s.Growing
 	})
 }
 
-// wholeFromPastOutages returns what the setting must be after a step.
-func (s step) wholeFromPastOutages() string {
-	noted := s.noted()
-	boundary := s.boundaryUnder(noted)
-	if until := s.outagesAfter(boundary).lackingUntil; until > boundary {
-		return spellNoted(until)
-	}
-	return noted[plan.SettingWholeFrom]
-}
-
-// wholeFrom returns what the setting must be for the live rows that a step brings and takes.
+// wholeFrom returns what the setting must be after a step.
 func (s step) wholeFrom() string {
 	text := s.settings[plan.SettingWholeFrom]
 	restated := text != s.was[plan.SettingWholeFrom]
@@ -116,11 +105,6 @@ func (s step) wholeFrom() string {
 	if known && whole == kept || !known && whole <= guess && guess <= max(whole, trusted) {
 		return text
 	}
-	return spellNoted(whole)
-}
-
-// spellNoted spells a whole_from of the store's own.
-func spellNoted(whole int64) string {
 	if whole < 0 {
 		return "-0" + strconv.FormatInt(whole, 10)[1:]
 	}

@@ -13,7 +13,7 @@ up to the new start is judged as if it had just been pushed. Both changes are re
 It sets them aside and reports the refusal: `TestARefusalOfATablesDropsAsAWholeCountsAgainstEach`.
 
 **Considered.** To raise `whole_from` in the second form would hide the rows of a stream that is replaying its outage into the growing segment, while the history's last day is half pushed. The store cannot tell that from a stream that skipped them.
-That left the outage's hours hidden, which is the likelier harm. [A later fix](outage-is-read-from-the-live-half.md) raises the setting, and takes such a replay for late rows.
+So the outage's hours stay hidden from the push until `whole_from` is stated or the next day is pushed: `TestAnOutageThatShowsAfterItsPushIsReadFromTheHistory` is expected to fail.
 
 The tester's three other leads were real:
 

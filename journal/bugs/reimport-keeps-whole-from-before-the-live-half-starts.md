@@ -28,7 +28,7 @@ It still sends only plain changes, so reverts and a second live table have tests
 
 **What cannot be known.** A hole of under a day within a stream, or one that a late row's segment spans, looks like a quiet time. So does a hole that ends after its day was pushed, until the older segments go. If a segment is being filled, [their drop is refused instead](growing-segment-dropped-after-its-push-is-hidden.md).
 A stream that is made again before its first commit looks like that commit, and is refused only where the ranges prove a hole and no growing segment follows.
-[A later fix](outage-is-read-from-the-live-half.md) tells most of these apart.
+`TestAShortHoleInAStreamIsReadFromTheHistory` and `TestAnOutageThatShowsAfterItsPushIsReadFromTheHistory` are expected to fail. [A fix was undone](outage-is-read-from-the-live-half.md).
 
 **Tests.** `TestEveryUnforcedChangeLeavesEachRowOfAHybridTableReadOnce`, `TestAHybridTableReadsNoTimeFromALiveHalfThatLacksIt`, `TestWholeFromGoesToAnotherLiveTableOnlyIfItIsStatedAgain`,
 `TestARevertThatRefillsPartOfALiveHalfWaitsForWholeFrom`, `TestAStagedRevertRefillsTheLiveHalfThatItsVersionEmptied` and `TestTheRevertOfACompactionIsJudgedInOnePass`.

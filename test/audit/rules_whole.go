@@ -10,7 +10,7 @@ import (
 )
 
 // checkWholeFrom judges the store's own setting by its purpose. A version that changes only a live half leaves the boundary
-// where it is: the live half may lack earlier rows, and the history later ones. It gives way to the history only where it has nothing left, or was out.
+// where it is: the live half may lack earlier rows, and the history later ones. It gives way to the history only where it has nothing left.
 func (c *checker) checkWholeFrom(entry logLine) {
 	for _, table := range []string{sales, stitched} {
 		was, is := c.settings[table].at(c.head-1).values, c.settings[table].at(c.head).values
@@ -20,75 +20,10 @@ func (c *checker) checkWholeFrom(entry logLine) {
 		before, after := c.hybridAfter(table, nil, c.head-1), c.hybridAfter(table, nil, c.head)
 		from, _ := before.boundary()
 		to, _ := after.boundary()
-		followsStart := to == min(startOf(after.live), latestEnd(after.history)) && len(lacking(before.live, after.live)) > 0
-		if len(before.live) > 0 && len(after.live) > 0 && to != from && (to < from || !followsStart && !after.wasOut(from, to)) {
+		if len(before.live) > 0 && len(after.live) > 0 && to != from && (to < from || to != min(startOf(after.live), latestEnd(after.history)) || len(lacking(before.live, after.live)) == 0) {
 			c.fail("boundary", "version %d changes only the live half of %s, and its boundary goes from %d to %d with whole_from %q", c.head, table, from, to, is["whole_from"])
 		}
 	}
-}
-
-// wasOut reports whether a later boundary ends an outage: the stream has nothing just before it and goes on after it,
-// and either has nothing since the earlier boundary, or counts fewer rows than the history.
-func (h hybrid) wasOut(from, to int64) bool {
-	live := finished(h.live)
-	resumes := resumesAfter(live, to-1)
-	if resumes == math.MaxInt64 || to != min(resumes, latestEnd(h.history)) || anyMeets(live, resumes-hour, resumes) {
-		return false
-	}
-	return !anyMeets(live, from, to) || slices.ContainsFunc(h.history, func(s *segment) bool { return s.meets(from, to) && h.countsMore(s, live) })
-}
-
-// countsMore reports whether the history has more rows at a segment's time, or since the live segments there began, than those have.
-func (h hybrid) countsMore(s *segment, live []*segment) bool {
-	start, end := s.bounds()
-	for _, o := range h.history {
-		if from, to := o.bounds(); s.meets(from, to) {
-			start, end = min(start, from), max(end, to)
-		}
-	}
-	earliest := start
-	for _, o := range live {
-		if from, _ := o.bounds(); o.meets(start, end) {
-			earliest = min(earliest, from)
-		}
-	}
-	rows := func(segments []*segment, from int64) (sum int64) {
-		for _, o := range segments {
-			if o.meets(from, end) {
-				sum += o.Rows
-			}
-		}
-		return sum
-	}
-	return rows(h.history, start) > rows(live, start) || rows(h.history, earliest) > rows(live, earliest)
-}
-
-// pastOutage returns where a push takes a boundary that lies in a hole of a day, if the store can have no doubt of that hole.
-func (h hybrid) pastOutage(boundary int64) int64 {
-	resumes, end := resumesAfter(h.live, boundary), latestEnd(h.history)
-	if h.alike || h.values["boundary"] != "" || len(finished(h.live)) < len(h.live) || resumes <= boundary || resumes-day >= end || anyMeets(h.live, resumes-day, resumes) {
-		return boundary
-	}
-	return max(boundary, min(resumes, end))
-}
-
-func finished(segments []*segment) []*segment {
-	return slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return s.Growing || s.End == nil })
-}
-
-// resumesAfter returns the earliest start of the segments that end after a time.
-func resumesAfter(segments []*segment, at int64) int64 {
-	earliest := int64(math.MaxInt64)
-	for _, s := range segments {
-		if start, end := s.bounds(); end > at {
-			earliest = min(earliest, start)
-		}
-	}
-	return earliest
-}
-
-func anyMeets(segments []*segment, from, to int64) bool {
-	return slices.ContainsFunc(segments, func(s *segment) bool { return s.meets(from, to) })
 }
 
 func (c *checker) mustStateWhole(ops []op, version int64) bool {
@@ -134,17 +69,12 @@ func (h hybrid) doubtsSince(before hybrid) (must, may bool) {
 	}
 	filling := slices.ContainsFunc(h.live, func(s *segment) bool { return s.Growing || s.End == nil })
 	startsLater := filling && len(gone) > 0 && startOf(h.live) > startOf(before.live)
-	unread := to
-	if len(pushed) > 0 && len(before.live) > 0 {
-		unread = h.pastOutage(to)
-	}
 	for _, s := range h.history {
-		if _, end := s.bounds(); end > unread && (startsLater && s.meets(to, startOf(h.live)) || slices.Contains(pushed, s) || (len(before.live) > 0 || len(came) == 0) && s.meets(to, from) || len(gone) > 0 && len(gone) == len(before.live)) {
-			whole, err := strconv.ParseInt(h.values["whole_from"], 10, 64)
-			if err != nil {
-				whole = startOf(h.live)
-			}
-			may = may || h.liveSkips(s, unread) || h.values["boundary"] != "" && whole != math.MaxInt64 && s.meets(to, whole)
+		if _, end := s.bounds(); end > to && (startsLater && s.meets(to, startOf(h.live)) || slices.Contains(pushed, s) || (len(before.live) > 0 || len(came) == 0) && s.meets(to, from) || len(gone) > 0 && len(gone) == len(before.live)) {
+			may = may || h.liveSkips(s, to)
+		}
+		if slices.Contains(pushed, s) || s.meets(to, from) || len(gone) > 0 && (startOf(h.live) > startOf(before.live) || len(gone) == len(before.live)) {
+			may = may || h.precedesLive(s, before)
 		}
 	}
 	if text := h.values["whole_from"]; text == "" || strings.HasPrefix(text, "+") || len(gone) > 0 && len(gone) == len(before.live) {
@@ -185,18 +115,37 @@ func (h hybrid) historyMeets(s *segment, from, to int64) bool {
 	return slices.ContainsFunc(h.history, func(o *segment) bool { return (!h.alike || sharePartition(s, o)) && o.meets(from, to) })
 }
 
-// liveSkips reports whether the live half has nothing at a history segment's time, or resumes within or after it from a day with nothing,
-// or from an hour if the history counts more.
+// liveSkips reports whether the live half has nothing at a history segment's time, or resumes within or after it from a day with nothing.
 func (h hybrid) liveSkips(s *segment, boundary int64) bool {
 	start, end := s.bounds()
 	live := slices.DeleteFunc(slices.Clone(h.live), func(o *segment) bool { return o.End == nil || h.alike && !sharePartition(s, o) })
-	has := func(from, to int64) bool { return anyMeets(live, from, to) }
+	has := func(from, to int64) bool {
+		return slices.ContainsFunc(live, func(o *segment) bool { return o.meets(from, to) })
+	}
 	return !has(start, end) && has(end, math.MaxInt64) || slices.ContainsFunc(live, func(o *segment) bool {
-		if o.Start == nil || *o.Start <= max(start, boundary) {
-			return false
-		}
-		return !has(min(*o.Start-day, end-1), *o.Start) || !has(min(*o.Start-hour, end-1), *o.Start) && h.countsMore(s, live)
+		return o.Start != nil && *o.Start > max(start, boundary) && !has(min(*o.Start-day, end-1), *o.Start)
 	})
+}
+
+// precedesLive reports whether a history segment has rows between a fixed boundary and where the live half is whole,
+// and that is a day later, or an hour if the boundary has gone back.
+func (h hybrid) precedesLive(s *segment, before hybrid) bool {
+	fixed, err := strconv.ParseInt(h.values["boundary"], 10, 64)
+	if err != nil {
+		return false
+	}
+	whole, err := strconv.ParseInt(h.values["whole_from"], 10, 64)
+	if err != nil && len(before.live) > 0 {
+		whole = startOf(before.live)
+	}
+	if len(h.live) > 0 {
+		whole = max(whole, startOf(h.live))
+	}
+	wait := day
+	if fixed < before.heldAt(before) {
+		wait = hour
+	}
+	return s.Rows > 0 && fixed+wait <= whole && s.meets(fixed, whole)
 }
 
 // heldAt returns the boundary once the store has kept the live half's start from moving it.

@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestOnlyADoubtExcusesARefusalOverWholeFrom(t *testing.T) {
 	of := func(from, to int64) *segment {
@@ -30,18 +33,27 @@ func TestOnlyADoubtExcusesARefusalOverWholeFrom(t *testing.T) {
 	}
 }
 
-func TestAnOutageAtTheBoundaryExcusesNoRefusalOfAPush(t *testing.T) {
-	of := func(from, to int64) *segment {
+func TestAFixedBoundaryExcusesARefusalOnlyWellBeforeTheLiveHalfIsWhole(t *testing.T) {
+	of := func(from, to int64) []*segment {
 		s := &segment{}
 		s.Start, s.End, s.Rows = new(from*hour), new(to*hour), 1
-		return s
+		return []*segment{s}
 	}
-	first := of(0, 48)
-	for stopped, excused := range map[int64]bool{48: false, 73: true} {
-		before := hybrid{history: []*segment{first}, live: []*segment{of(24, stopped), of(100, 110)}}
-		after := hybrid{history: []*segment{first, of(72, 96)}, live: before.live}
-		if _, may := after.doubtsSince(before); may != excused {
-			t.Errorf("with a stream that stopped at hour %d, excused is %t", stopped, may)
+	fixedAt := func(at int64) map[string]string {
+		return map[string]string{"boundary": fmt.Sprint(at * hour), "whole_from": fmt.Sprint(60 * hour)}
+	}
+	// The live half is whole from hour 60, and has an earlier row. If the boundary stays, the history's segment is pushed.
+	for _, c := range []struct {
+		was, is int64
+		may     bool
+	}{{72, 48, true}, {72, 60, false}, {48, 48, false}, {36, 36, true}, {24, 36, false}} {
+		after := hybrid{values: fixedAt(c.is), history: of(0, 72), live: of(1, 90)}
+		before := hybrid{values: fixedAt(c.was), live: after.live}
+		if c.was != c.is {
+			before.history = after.history
+		}
+		if _, may := after.doubtsSince(before); may != c.may {
+			t.Errorf("from hour %d to %d, excused is %t", c.was, c.is, may)
 		}
 	}
 }

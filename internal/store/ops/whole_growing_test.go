@@ -40,7 +40,7 @@ func TestARefusalNamesTheTimeThatLeavesNoPushedRowHidden(t *testing.T) {
 		},
 		"its successor has finished too": {[]string{live(0, 24), streaming}, []string{live(36, 54)}, []string{liveDrop("g")}, 48},
 		"the rows before an outage are dropped": {
-			[]string{live(24, 48), streaming}, append(pushes, live(84, 102)+","+consumer("g2")), []string{liveDrop("24")}, 84,
+			[]string{live(24, 48), streaming}, append(pushes, liveDrop("g")+","+live(84, 102)+","+consumer("g2")), []string{liveDrop("24")}, 84,
 		},
 		"a segment is dated far ahead of a growing one": {[]string{live(24, 60), streaming}, []string{live(1440, 1441)}, pushes[:1], 72},
 	} {

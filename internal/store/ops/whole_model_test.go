@@ -43,10 +43,6 @@ type world struct {
 	late map[row]bool
 	// outages has the times at which a stream that went on got no rows.
 	outages []int
-	// untraced has the rows of outages that left no trace once the history had them. A later drop may uncover one, and the store does not look again.
-	// Only outages of under a day, whose times are in brief, are excused so.
-	untraced []row
-	brief    []int
 	// vouched is the latest whole_from that a writer has stated. Earlier rows are the history's to bring.
 	vouched int
 	// stating is the whole_from of the change being made, or never.
@@ -279,9 +275,8 @@ func (w *world) state() {
 	w.vouched = max(w.vouched, w.stating)
 }
 
-// leavesNoTrace reports whether a row is of an outage that neither ranges nor counts show: a later segment
-// spans it, or the hole is under a day and the live half may have as many rows of that day as the history.
-func (w *world) leavesNoTrace(r row) bool {
+// looksQuiet reports whether a row is of an outage that later segments, by a compaction or a late row, have left under a day of.
+func (w *world) looksQuiet(r row) bool {
 	from, to := -never, never
 	for _, name := range w.names(func(p piece) bool { return finishedLive(p) && p.partition == r.partition }) {
 		if p := w.pieces[name]; p.start <= r.at {
@@ -290,52 +285,18 @@ func (w *world) leavesNoTrace(r row) bool {
 			to = min(to, p.start)
 		}
 	}
-	return slices.Contains(w.outages, r.at) && (r.at < from || (to-from < dayTicks || slices.Contains(w.brief, r.at)) && !w.countsShow(r.at))
-}
-
-// countsShow reports whether the stream has committed all of a time's day, has nothing at that time, and counts fewer rows than the history in each partition.
-func (w *world) countsShow(at int) bool {
-	day := at - at%dayTicks
-	var surplus, finishedTo [2]int
-	for _, p := range w.pieces {
-		switch {
-		case p.filling || p.end <= day:
-		case p.table == "old" && p.start == day:
-			surplus[p.partition] += len(p.rows)
-		case p.table == "old":
-		case p.start <= at && at < p.end:
-			return false
-		case p.start < day+dayTicks:
-			surplus[p.partition] -= len(p.rows)
-			fallthrough
-		default:
-			if p.start <= w.now { // It is not dated ahead.
-				finishedTo[p.partition] = max(finishedTo[p.partition], p.end)
-			}
-		}
-	}
-	return min(surplus[0], surplus[1]) > 0 && min(finishedTo[0], finishedTo[1]) >= day+dayTicks
+	return slices.Contains(w.outages, r.at) && (r.at < from || to-from < dayTicks)
 }
 
 // check reads each half on its side of a boundary.
 func (w *world) check(t *rapid.T, boundary int) {
 	history, live := w.rowsOf("old"), w.rowsOf("new")
-	// To pass an outage that has hidden rows until now leaves the time before it to the history, and late rows too.
-	if slices.ContainsFunc(w.untraced, func(r row) bool { return r.at == boundary-1 }) {
-		w.vouched = max(w.vouched, boundary)
-	}
 	for _, r := range slices.Concat(slices.Collect(maps.Keys(history)), slices.Collect(maps.Keys(live))) {
 		reads := live[r]
 		if r.at < boundary {
 			reads = history[r]
 		}
-		if reads == 0 && r.at >= boundary && (slices.Contains(w.untraced, r) || w.leavesNoTrace(r)) {
-			if slices.Contains(w.brief, r.at) && !slices.Contains(w.untraced, r) {
-				w.untraced = append(slices.Clip(w.untraced), r)
-			}
-			continue
-		}
-		if excused := history[r] == 0 && (w.late[r] || r.at < w.vouched || r.at < boundary && slices.Contains(w.outages, r.at)); reads != 1 && !excused {
+		if excused := history[r] == 0 && (w.late[r] || r.at < w.vouched); reads != 1 && !excused && (r.at < boundary || !w.looksQuiet(r)) {
 			t.Fatalf("row %+v is read %d times with the boundary at %d", r, reads, boundary)
 		}
 	}

@@ -33,11 +33,11 @@ func TestAHybridTableReadsNoTimeFromALiveHalfThatLacksIt(t *testing.T) {
 			live(24, 48), steps{"!" + with(dropLive, live(108, 120), streaming, push(48, 120)), with(dropLive, live(108, 120), streaming, push(48, 120), state(108))}, 108,
 		},
 		"its first segment may have a late row": {live(24, 48), steps{"!" + with(dropLive, live(1, 120), push(48, 120))}, 24},
-		"the last one had committed nothing":    {with(streaming, state(0)), steps{with(drop("g"), live(108, 120))}, 48},
+		"the last one had committed nothing":    {with(streaming, state(0)), steps{"!" + with(drop("g"), live(108, 120))}, 24},
 		"a stated refill comes out of order":    {live(0, 48), steps{drop("0"), state(24), live(48, 72), live(24, 48)}, 24},
 		"it starts after what was stated":       {live(24, 60), steps{push(48, 72), state(60), with(drop("24"), live(66, 80))}, 66},
 		"retention follows an outage":           {live(0, 24), steps{live(60, 72), drop("0"), push(48, 72)}, 60},
-		"an outage ends within a pushed day":    {live(24, 48), steps{live(84, 96), span("old", 48, 72, 0), push(72, 96)}, 84},
+		"an outage ends within a pushed day":    {live(24, 48), steps{live(84, 96), span("old", 48, 72, 0), "!" + push(72, 96), with(push(72, 96), state(84))}, 84},
 		"it also begins within the lag":         {live(24, 54), steps{live(84, 96), "!" + push(48, 72), with(push(48, 72), state(84)), push(72, 96)}, 84},
 		"a quiet time does":                     {live(24, 48), steps{live(84, 96), span("old", 48, 72, 0), span("old", 72, 96, 12)}, 72},
 		"a dropped live table is made again":    {live(48, 72), steps{dropLive, "!" + live(1, 72), with(live(1, 72), state(48))}, 48},
@@ -87,4 +87,17 @@ func TestAPushNeedsNoSegmentForAnIdlePartition(t *testing.T) {
 	earlier := []string{hours("old", 0, 48, in0), hours("new", 24, 96, in0), partitioned("old"), partitioned("new"), joined(""), idle}
 	got := outcome(t, earlier, hours("old", 48, 72, in0))
 	testkit.KnownBug(t, "a push is refused until the history has an empty segment for an idle partition", strings.Contains(got, "add that period first"))
+}
+
+// A stream that was quiet looks like one that was out, unless its sealed segments count exactly the pushed rows.
+func TestAPushAfterAQuietDayNeedsNoWholeFrom(t *testing.T) {
+	rows := func(n string) string { return `"rows":` + n + `,"replicas":["a"]` }
+	pushAfter := func(mondayEnds float64) string {
+		earlier := []string{hours("old", 0, 48, rows("48")), hours("old", 48, 72, rows("0")), hours("new", 24, 48, rows("24")), hours("new", 84, mondayEnds, rows("12")), joined("")}
+		return outcome(t, earlier, hours("old", 72, 96, rows("12")))
+	}
+	if got := pushAfter(96); strings.Contains(got, "whole_from") {
+		t.Fatalf("with a segment that ends at midnight: %s", got)
+	}
+	testkit.KnownBug(t, "the push after a quiet day is refused if a live segment crosses midnight", strings.Contains(pushAfter(97), "whole_from"))
 }

@@ -162,60 +162,6 @@ func TestRoutineUseOfAHybridTableNeedsNoForce(t *testing.T) {
 	})
 }
 
-// A stream stops for a day or more. The day on which it resumes is pushed before or after the commit that shows the hole.
-func TestAStreamThatRestsOrFailsForADayNeedsNoWholeFrom(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		tr := newTrial(t, rapid.Bool().Draw(t, "states"))
-		commit := func() {
-			for partition := range 2 {
-				tr.must(t, func(w *world) { w.commit(partition) })
-			}
-		}
-		for tr.truth.now < 3*dayTicks+1 {
-			tr.must(t, func(w *world) { w.tick(0) })
-		}
-		commit()
-		tr.must(t, func(w *world) { w.push(3*dayTicks, dayTicks, 2) })
-
-		fails, commitsFirst := rapid.Bool().Draw(t, "fails"), rapid.Bool().Draw(t, "commits first")
-		pause := rapid.IntRange(dayTicks, 3*dayTicks).Draw(t, "pause")
-		// Nothing shows an outage until the stream resumes, so rows are owed only from then on.
-		unchecked := func(edit func(*world)) {
-			next := tr.truth.clone()
-			edit(next)
-			if list := next.opsSince(tr.truth); list != "" {
-				if err := tr.store.sequence(list); err != nil {
-					t.Fatal(err)
-				}
-			}
-			tr.truth = next
-		}
-		unchecked(func(w *world) {
-			if fails {
-				w.pause(pause)
-			} else {
-				w.now += pause
-			}
-		})
-		unchecked(func(w *world) { w.push(w.now-w.now%dayTicks, dayTicks, 2) })
-		for unchecked(func(w *world) { w.tick(0) }); tr.truth.now%dayTicks != 1 || tr.truth.now-1 == tr.truth.historyEnd(); {
-			unchecked(func(w *world) { w.tick(0) })
-		}
-		commitAll := func(w *world) { w.commit(0); w.commit(1) }
-		if commitsFirst {
-			unchecked(commitAll)
-		}
-		end := tr.truth.now - 1
-		ticks := dayTicks
-		if !fails { // Half of a day with an outage may count just as many rows as the stream has.
-			ticks = rapid.IntRange(1, dayTicks).Draw(t, "ticks")
-		}
-		unchecked(func(w *world) { w.push(end, ticks, 2) })
-		tr.must(t, commitAll)
-		tr.must(t, func(w *world) { w.push(end, dayTicks, 2) })
-	})
-}
-
 func TestEveryUnforcedChangeLeavesEachRowOfAHybridTableReadOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		tr := newTrial(t, rapid.Bool().Draw(t, "states"))
@@ -281,20 +227,18 @@ func TestEveryUnforcedChangeLeavesEachRowOfAHybridTableReadOnce(t *testing.T) {
 		steps["remake the history"] = func(t *rapid.T) {
 			try(t, func(w *world) { pushNext(t, w); w.dropsTable = "old" })
 		}
+		// The hole is a day or more. A shorter one, or one that a late row spans, looks like a quiet time.
 		steps["outage"] = func(t *rapid.T) {
 			if len(tr.truth.names(func(p piece) bool { return finishedLive(p) && p.end > tr.truth.now })) > 0 {
 				t.Skip("the hole would not show")
 			}
-			ticks := rapid.IntRange(1, 3*dayTicks).Draw(t, "pause")
+			ticks := rapid.IntRange(dayTicks, 3*dayTicks).Draw(t, "pause")
 			// The stream commits on both sides of the hole, which does not show otherwise.
 			commit := func(w *world) { w.commit(0); w.commit(1) }
 			try(t, func(w *world) {
 				commit(w)
 				for range ticks {
 					w.outages = append(slices.Clip(w.outages), w.now)
-					if ticks < dayTicks {
-						w.brief = append(slices.Clip(w.brief), w.now)
-					}
 					w.pause(1)
 				}
 				w.tick(0)

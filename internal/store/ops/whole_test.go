@@ -27,7 +27,7 @@ func TestAChangeThatLeavesAHybridTableInDoubtWaitsForItsWriter(t *testing.T) {
 		"a pushed day is dropped":           {with(live(24, 48), live(48, 72)), steps{"!" + drop("24")}, 24},
 		"its writer says that it may go":    {with(live(24, 48), live(48, 72)), steps{with(drop("24"), state(48))}, 48},
 		"a day is dropped before its push":  {with(live(48, 72), live(72, 96)), steps{"!" + drop("48"), push(48, 72)}, 48},
-		"a dropped day is pushed":           {with(live(24, 48), live(48, 72), live(72, 96)), steps{drop("48"), push(48, 72), "!" + live(48, 72)}, 72},
+		"a dropped day is pushed":           {with(live(24, 48), live(48, 72), live(72, 96)), steps{drop("48"), "!" + push(48, 72), with(push(48, 72), state(72))}, 72},
 		"a dropped day comes back":          {with(live(24, 48), live(48, 72), live(72, 96)), steps{drop("48"), live(48, 72), push(48, 72)}, 48},
 		"a segment is dated ahead":          {with(live(24, 48), live(1440, 1441)), steps{"!" + drop("24"), live(48, 72), drop("1440"), push(48, 72)}, 48},
 		"a late row goes beside no range":   {with(unranged, live(48, 72), live(1, 2), state(24)), steps{drop("1")}, 24},
