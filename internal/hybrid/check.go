@@ -35,9 +35,9 @@ func Check(before, after *placement.Snapshot, name string, restores bool) error 
 	}
 
 	was := Boundary(before, before, name)
-	_, pushed := exchange(s.oldHistory, s.history)
+	replaced, pushed := exchange(s.oldHistory, s.history)
 	if s.was[plan.SettingHistoryTable] != s.settings[plan.SettingHistoryTable] {
-		was, pushed = placement.NoStart, s.historyOf(Span{from, placement.NoEnd})
+		was, replaced, pushed = placement.NoStart, nil, s.historyOf(Span{from, placement.NoEnd})
 	}
 	losses := lost(s.oldLive, s.live)
 	remade := s.isRemade(losses)
@@ -69,7 +69,7 @@ func Check(before, after *placement.Snapshot, name string, restores bool) error 
 		// A segment that is being filled keeps the boundary from following the start, and may or may not have the time between.
 		handedOver.End = max(was, plan.LiveStart(s.live))
 	}
-	return cmp.Or(s.checkLosses(losses, from, pushed, remade), s.checkPushes(noted, from, pushed), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
+	return cmp.Or(s.checkLosses(losses, from, pushed, remade), s.checkPushes(noted, from, withoutRepeats(pushed, replaced)), s.checkPushes(noted, from, s.historyOf(handedOver)), doubt)
 }
 
 // losesItsStart reports whether the live table has given up its oldest rows, and those were not just late ones from before it is whole.

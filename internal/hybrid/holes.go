@@ -65,6 +65,26 @@ func (s step) checkPushes(noted placement.Attrs, from int64, pushed byPartition)
 	return nil
 }
 
+// withoutRepeats leaves out each pushed segment that takes the place of one with its partition, range and number of rows.
+// It brings the history nothing more, so to refuse it would uncover no row.
+func withoutRepeats(pushed, replaced byPartition) byPartition {
+	fresh := byPartition{}
+	for partition, own := range pushed {
+		had := map[run]int{}
+		for _, h := range replaced[partition] {
+			had[run{Span{h.Start, h.End}, h.Rows}]++
+		}
+		for _, h := range own {
+			if r := (run{Span{h.Start, h.End}, h.Rows}); had[r] > 0 {
+				had[r]--
+			} else {
+				fresh[partition] = append(fresh[partition], h)
+			}
+		}
+	}
+	return fresh
+}
+
 // checkEarly is checkPushes for the time from a fixed boundary to where the live table is whole.
 func (s step) checkEarly(unread byPartition, early Span) error {
 	// Retention leaves a quiet night there, and that must stop no push. A join, or a boundary that goes back, is no daily change.

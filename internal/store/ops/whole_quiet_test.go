@@ -2,6 +2,7 @@ package ops_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/testkit"
@@ -48,4 +49,20 @@ func TestAFixedBoundaryStopsNoRoutineChangeAfterAQuietNight(t *testing.T) {
 	live, push := together(liveHours(32, 48), liveHours(56, 73), fixed), counted("old", 48, 72, 16)
 	t.Run("retention comes first", holeCase{live, []string{liveDrop("32"), push}, 48}.run)
 	t.Run("the push comes first", holeCase{live, []string{push, liveDrop("32")}, 48}.run)
+}
+
+// The stream is quiet from hour 48 to 84, and commits only after that day's push.
+func TestAPushMayBeRepeatedAfterAQuietDay(t *testing.T) {
+	monday := counted("old", 72, 96, 12)
+	again := func(push string) string {
+		return together(`{"op":"drop","table":"old","segment":"72"}`, strings.Replace(push, `"segment":"72"`, `"segment":"again"`, 1))
+	}
+	for name, last := range map[string]string{
+		"as it was":              monday,
+		"with other content":     strings.Replace(monday, `"rows"`, `"content":"2","rows"`, 1),
+		"under another name":     again(monday),
+		"but not with more rows": "!" + again(counted("old", 72, 96, 13)),
+	} {
+		t.Run(name, holeCase{together(liveHours(24, 48), streaming), []string{counted("old", 48, 72, 0), monday, commitOf(84, 102), last}, 72}.run)
+	}
 }
