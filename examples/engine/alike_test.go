@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"testing"
 )
 
@@ -111,5 +113,26 @@ func TestAQualifiedNameIsNotTakenForAnAlias(t *testing.T) {
 		if got, err := ask(t.Context(), e, statement, 1); err != nil || string(got.Body) != want {
 			t.Errorf("%s: got %s, %v", statement, got.Body, err)
 		}
+	}
+}
+
+func TestTimesAreReadAlikeInEveryZone(t *testing.T) {
+	const zone = "Asia/Bangkok"
+	if os.Getenv("TZ") != zone { // A process may read its zone only once.
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), "TZ="+zone)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
+	e, _ := start(t)
+	must(t, load(t, e, 3, parquet(t, `SELECT 1 AS time, '2001-01-01 23:00:00+00'::TIMESTAMPTZ AS seen`)))
+	for _, connection := range []string{"first", "second"} {
+		got, err := askAs(t.Context(), e, `{"seen":"TIMESTAMPTZ"}`, `SELECT year(seen) y, day(seen) d, seen < '2001-01-02' AS early FROM t`, 3)
+		if err != nil || string(got.Body) != `[{"y":2001,"d":1,"early":true}]` {
+			t.Errorf("on the %s connection: got %s, %v", connection, got.Body, err)
+		}
+		e.db.SetMaxIdleConns(0)
 	}
 }

@@ -119,7 +119,10 @@ func (f field) valueIn(p part) string {
 	}
 	cast := fmt.Sprintf("cast_to_type(%s, %s)", name, null)
 	why := fmt.Sprintf("column %q is %s in a segment, and has a value that %s would change", f.name, kind, f.kind)
-	return fmt.Sprintf("CASE WHEN cast_to_type(%s, %s) IS NOT DISTINCT FROM %[2]s THEN %[1]s ELSE error(%[3]s) END", cast, name, quote(why, `'`))
+	changed := fmt.Sprintf("cast_to_type(%s, %s) IS DISTINCT FROM %[2]s", cast, name)
+	// Between bytes and text a cast writes or reads escapes such as \xC3, and the way back hides that.
+	escaped := fmt.Sprintf(`typeof(%s) != typeof(%s) AND contains(typeof(%[1]s) || typeof(%[2]s), 'BLOB') AND contains(%[2]s::VARCHAR, '\x')`, null, name)
+	return fmt.Sprintf("CASE WHEN (%s) OR (%s) THEN error(%s) ELSE %s END", changed, escaped, quote(why, `'`), cast)
 }
 
 // foldCase spells a name as DuckDB compares it, which folds only ASCII.

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/dataserver"
@@ -38,6 +39,30 @@ func TestAFileChangesNoValueOfAnother(t *testing.T) {
 			}
 		}
 		must(t, restarted.db.Close())
+	}
+}
+
+func TestBytesAreNotReadAsEscapedText(t *testing.T) {
+	const refused = ""
+	e, _ := start(t)
+	for i, c := range []struct{ value, kind, want string }{
+		{`encode('Zürich')`, `"VARCHAR"`, refused},
+		{`encode('O''Hare')`, `"text"`, refused},
+		{`[encode('Zürich')]`, `"VARCHAR[]"`, refused},
+		{`{'city': encode('Zürich')}`, `{"city":"VARCHAR"}`, refused},
+		{`'\x00'`, `"BYTEA"`, refused},
+		{`encode('Bern')`, `"VARCHAR"`, `[{"x":"Bern"}]`},
+		{`NULL::BLOB`, `"VARCHAR"`, `[{"x":null}]`},
+		{`'\xFF'::BLOB`, `"BYTEA"`, `[{"x":"\\xFF"}]`},
+		{`{'id': '\xFF'::BLOB}`, `{"id":"BLOB"}`, `[{"x":{"id":"\\xFF"}}]`},
+		{`'\x00'`, `"text"`, `[{"x":"\\x00"}]`},
+	} {
+		id := uint64(3 + i)
+		must(t, load(t, e, id, parquet(t, `SELECT 1 AS time, `+c.value+` AS x`)))
+		got, err := askAs(t.Context(), e, `{"x":`+c.kind+`}`, `FROM t`, id)
+		if string(got.Body) != c.want || c.want == refused && (!rejected(err) || !strings.Contains(err.Error(), "would change")) {
+			t.Errorf("%s as %s: got %s, %v", c.value, c.kind, got.Body, err)
+		}
 	}
 }
 

@@ -31,6 +31,11 @@ func openEngine(files *storage, workers int) (*engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	// These would be each machine's own. Without GLOBAL they would hold for one connection.
+	_, err = db.Exec(`SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'`)
+	if err != nil {
+		return nil, err
+	}
 	// DuckDB itself keeps SQL out of every folder but the segments'. vet keeps users out of that one.
 	_, err = db.Exec(`SET threads = 1; SET parquet_metadata_cache = true; SET temp_directory = '';
 		SET autoinstall_known_extensions = false; SET autoload_known_extensions = false;
