@@ -4,15 +4,19 @@
 A segment's uri is the path of a SQLite file in UTF-8 with a table `events`, whose column `time` holds numbers or nulls.
 A table's segments have the same columns, in any order, with SQLite's own collations.
 A content of 64 hex digits is the file's SHA-256.
-A query's payload is {"sql": "SELECT ... FROM events ..."}, with its text values in single quotes.
+A query's payload is {"sql": "SELECT ... FROM events ..."}, with its text values in single quotes. Its local time is UTC.
 """
-import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
+import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile, time
 
+os.environ["TZ"] = "UTC0"  # Or SQL's 'localtime' would be each machine's own.
+time.tzset()
 folder = pathlib.Path(sys.argv[1]).resolve()
 folder.mkdir(parents=True, exist_ok=True)
 READING = {sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ, sqlite3.SQLITE_FUNCTION, sqlite3.SQLITE_RECURSIVE}
 # Comments, text and names in quotes. The group is a name in double quotes.
 QUOTED = re.compile(r"""--[^\n]*|/\*.*?(?:\*/|\Z)|'[^']*'|`[^`]*`|\[[^]]*]|((?:"[^"]*")+)""", re.DOTALL)
+# Finds whatever may stand for all of a table's columns: a * that ends a term of a SELECT, or an IN with no brackets.
+STAR = re.compile(r"\*\s*(,|FROM|--|/\*)|\bIN\b(?!\s*\()", re.IGNORECASE)
 
 def file_of(id):
     return folder / f"{int(id)}.db"
@@ -136,28 +140,59 @@ def gather(db, ids, start, end):
                 file_of(id).rename(file_of(id).with_suffix(".damaged"))  # It is not listed, so it is loaded again.
             raise
 
-def only_reading(action, table, column, *_):
-    # A server that lacks a column oid would give row numbers for it.
-    return sqlite3.SQLITE_OK if action in READING and (table, column) != ("events", "ROWID") else sqlite3.SQLITE_DENY
+def only_reading(action, *_):
+    return sqlite3.SQLITE_OK if action in READING else sqlite3.SQLITE_DENY
+
+def no_row_numbers(action, table, column, *_):
+    """A server that lacks a column oid would give row numbers for it. SQLite calls them ROWID, so no column may be spelt so."""
+    return sqlite3.SQLITE_DENY if (table, column) == ("events", "ROWID") else only_reading(action)
 
 def program(sql, names):
     """Gives what a statement compiles to if events has these columns."""
     with scratch_database() as db:
-        db.execute(f"CREATE TABLE events ({', '.join(map(quoted, names))})")
-        db.set_authorizer(only_reading)
+        db.execute(f"CREATE TABLE events ({', '.join(map(quoted, names))})".replace("ROWID", "rowid"))
+        db.set_authorizer(no_row_numbers)
         # A virtual table is shown by its address, and the last field is a comment.
         return [re.sub(r"vtab:\w+", "", str(step[:7])) for step in db.execute("EXPLAIN " + sql)]
 
-def check_names(db, sql):
+def check_names(have, sql):
     """Refuses a statement that a server without one of these columns would read in another way, such as by an alias of that name."""
     # SQLite takes an unknown name for text if it is in double quotes, but not in backticks.
     sql = QUOTED.sub(lambda found: f""" {quoted(found[1][1:-1].replace('""', '"'))} """ if found[1] else found[0], sql)
-    have = [column[0] for column in db.execute("SELECT * FROM events LIMIT 0").description]
     usual = program(sql, have)
+    text = sql.replace("`", "").casefold()
     for name in have:
+        # Every server has time, and only a NATURAL JOIN looks for a name that is not in the text.
+        if name.lower() == "time" or (name.replace("`", "").casefold() not in text and "natural" not in text):
+            continue
         with contextlib.suppress(sqlite3.DatabaseError):  # Then that server refuses it too.
             if program(sql, [os.urandom(8).hex() if other == name else other for other in have]) != usual:
-                raise ValueError(f"{name} is a column and also an alias: change the alias, or write events.{name}")
+                raise ValueError(f"{name} is a column and also an alias, which a server without the column would read in another way: "
+                                 f"change the alias, write events.{name}, or join with USING in place of NATURAL")
+
+def run(db, sql):
+    # The SQL is the user's. It may only read, so it cannot ATTACH a file.
+    db.set_authorizer(only_reading)
+    cursor = db.execute(sql)
+    names = [column[0] for column in cursor.description]
+    rows = [dict(zip(names, row)) for row in cursor]
+    db.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+    if len(set(names)) < len(names):
+        raise ValueError(f"the result has two columns named {max(names, key=names.count)}: give one an alias")
+    json.dumps(rows, allow_nan=False)  # Blobs and infinities have no JSON.
+    return rows
+
+def check_order(db, have, sql, rows):
+    """Refuses rows that would differ with the columns sorted by name, which is an order that every server can find."""
+    by_name = sorted(have, key=lambda name: name.encode().lower())
+    if have == by_name or not STAR.search(sql):
+        return
+    db.execute("ALTER TABLE events RENAME TO unsorted")
+    db.execute(f"CREATE VIEW events AS SELECT {', '.join(map(quoted, by_name))} FROM unsorted")
+    arrange = list if "order" in sql.lower() else sorted
+    one, other = (arrange(json.dumps(row, sort_keys=True) for row in result) for result in (rows, run(db, sql)))
+    if one != other:
+        raise ValueError("the result depends on chance, or on the order of the columns, which may differ between servers: list them in place of *")
 
 def query(request, connection):
     missing = [id for id in request["ids"] if not file_of(id).exists()]
@@ -168,13 +203,12 @@ def query(request, connection):
         # The connection becomes readable when the sidecar closes it, which cancels the query.
         db.set_progress_handler(lambda: bool(select.select([connection], [], [], 0)[0]), 100_000)
         gather(db, held, request.get("start"), request.get("end"))
-        # From here on the SQL is the user's. It may only read, so it cannot ATTACH a file.
-        db.set_authorizer(only_reading)
-        db.row_factory = sqlite3.Row
+        have = [column[0] for column in db.execute("SELECT * FROM events LIMIT 0").description]
         try:
-            rows = [dict(row) for row in db.execute(request["payload"]["sql"])]
-            json.dumps(rows, allow_nan=False)  # Blobs and infinities have no JSON.
-            check_names(db, request["payload"]["sql"])
+            sql = request["payload"]["sql"]
+            check_names(have, sql)
+            rows = run(db, sql)
+            check_order(db, have, sql, rows)
         except (sqlite3.Error, sqlite3.Warning, KeyError, TypeError, ValueError) as error:
             return 400, {"error": f'the payload must be {{"sql": "SELECT ..."}}: {error}'}
     return 200, {"result": rows, "missing": missing}
