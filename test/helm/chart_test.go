@@ -20,21 +20,34 @@ func (s *scene) install() (identity string) {
 	return s.identity()
 }
 
-func TestAStoreOutlivesUpgradesRollbacksAndLosses(t *testing.T) {
-	s := newScene(t, true)
-	identity := s.install()
-
-	t.Log("commands work in a pod, and the balancer gives the segment a second replica")
+// awaitBalancer asks for a second replica of the segment, and waits for it.
+func (s *scene) awaitBalancer() {
+	s.t.Helper()
 	s.addServer("second", 31)
 	_, err := s.exec(member(0), "tidemark", "table", "set", "orders", "replicas=2")
-	must(t, err)
+	must(s.t, err)
 	s.eventually(func() error {
-		found, err := s.store().Locate(t.Context(), "orders", "o1", nil)
+		found, err := s.store().Locate(s.t.Context(), "orders", "o1", nil)
 		if err == nil && len(found.Segment.Replicas) != 2 {
 			err = fmt.Errorf("the segment is %+v", found.Segment)
 		}
 		return err
 	})
+}
+
+func TestTheBalancerHasTheNodesSecretUnlessItIsGivenOne(t *testing.T) {
+	s := newScene(t, true)
+	s.values = strings.Replace(s.values, ",balancer.tlsSecret=writer", "", 1)
+	s.install()
+	s.awaitBalancer()
+}
+
+func TestAStoreOutlivesUpgradesRollbacksAndLosses(t *testing.T) {
+	s := newScene(t, true)
+	identity := s.install()
+
+	t.Log("commands work in a pod, and the balancer gives the segment a second replica")
+	s.awaitBalancer()
 
 	t.Log("one member may be evicted, and not a second")
 	evict := func(i int) error {
