@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -45,7 +46,7 @@ func newFollower(ctx context.Context, c *http.Client, identity string, stores []
 	for _, store := range stores {
 		store = strings.TrimSuffix(store, "/")
 		f.given = append(f.given, store)
-		f.routes[store] = newRoute("")
+		f.routes[store] = newRoute(store, "")
 	}
 	f.begin = sync.OnceFunc(func() {
 		go f.run(ctx)
@@ -158,6 +159,8 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
+var errEarlierRelease = errors.New("the member is of a release that does not name the others")
+
 // ask returns the members' URLs once they differ from those that are known, or after [hold].
 func (f *follower) ask(ctx context.Context, base string, known []string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, hold+3*time.Second)
@@ -171,6 +174,9 @@ func (f *follower) ask(ctx context.Context, base string, known []string) ([]stri
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusNotFound {
+		return nil, errEarlierRelease
+	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
 	var got reply
 	if err != nil || json.Unmarshal(body, &got) != nil || got.Identity != f.identity || len(got.URLs) == 0 {
@@ -220,7 +226,9 @@ func (f *follower) learn(members []string) {
 	defer f.mu.Unlock()
 	f.successors, f.spares = successors, free[min(len(lacking), len(free)):]
 	for store, route := range f.routes {
-		if !slices.Contains(f.spares, route.standIn) {
+		if slices.Contains(f.spares, route.standIn) {
+			f.reroute(store, route.standIn)
+		} else {
 			f.reroute(store, "")
 		}
 	}

@@ -2,6 +2,7 @@ package moved
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"slices"
@@ -23,22 +24,23 @@ const (
 
 // route is where the requests for one given URL go, until ctx ends.
 type route struct {
-	standIn string // Empty if they go to the given member, or its successor.
+	home    string // The given member, or its successor.
+	standIn string // Empty if they go home.
 	ctx     context.Context
 	end     context.CancelFunc
 }
 
-func newRoute(standIn string) *route {
+func newRoute(home, standIn string) *route {
 	ctx, end := context.WithCancel(context.Background())
-	return &route{standIn, ctx, end}
+	return &route{home, standIn, ctx, end}
 }
 
 // reroute must be called under the lock. It closes the connections of the old
 // route, since a node takes all that it has for one URL to be with one member.
 func (f *follower) reroute(store, standIn string) {
-	if old := f.routes[store]; old.standIn != standIn {
+	if old := f.routes[store]; old.standIn != standIn || old.home != f.home(store) {
 		old.end()
-		f.routes[store] = newRoute(standIn)
+		f.routes[store] = newRoute(f.home(store), standIn)
 		if standIn != "" {
 			f.log.Warn("a member does not serve, so another is dialled in its place: update --stores", "member", store, "instead", standIn)
 		}
@@ -65,7 +67,7 @@ func (f *follower) keepStandIns(ctx context.Context) {
 	}
 }
 
-// probe says which members answer, and are in a quorum.
+// probe says which members answer, and are in a quorum. One of an earlier release cannot say, and keeps its place.
 func (f *follower) probe(ctx context.Context, members []string) map[string]bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -77,7 +79,7 @@ func (f *follower) probe(ctx context.Context, members []string) map[string]bool 
 			_, err := f.ask(ctx, member, nil)
 			mu.Lock()
 			defer mu.Unlock()
-			serves[member] = err == nil
+			serves[member] = err == nil || errors.Is(err, errEarlierRelease)
 		})
 	}
 	asking.Wait()

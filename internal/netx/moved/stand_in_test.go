@@ -19,7 +19,7 @@ import (
 )
 
 // world says how each member does, with one letter a host.
-type world struct{ members, dead, hung, stranded string }
+type world struct{ members, dead, hung, stranded, old string }
 
 func (w *world) serve(r *http.Request, now *atomic.Pointer[world]) (*http.Response, error) {
 	switch host := r.URL.Host; {
@@ -34,6 +34,10 @@ func (w *world) serve(r *http.Request, now *atomic.Pointer[world]) (*http.Respon
 		return nil, r.Context().Err()
 	}
 	reply := httptest.NewRecorder()
+	if strings.Contains(w.old, r.URL.Host) {
+		http.NotFound(reply, r)
+		return reply.Result(), nil
+	}
 	moved.Handler(r.Context(), "store", func() (urls []string) {
 		if w := now.Load(); !strings.Contains(w.stranded, r.URL.Host) {
 			for _, host := range w.members {
@@ -84,6 +88,9 @@ func TestAnAddedMemberStandsInForOneThatDoesNotServe(t *testing.T) {
 			{world{members: "abcd", dead: "a"}, "dbc"},
 			{world{members: "abcd", dead: "b"}, "adc"},
 			{world{members: "acd", dead: "b"}, "adc"},
+			{world{members: "abcd"}, "abc"}, // It is added back.
+			{world{members: "abcd", dead: "a"}, "dbc"},
+			{world{members: "abc", old: "abc", dead: "d"}, "abc"}, // The store is restored with an earlier release.
 		} {
 			now.Store(&step.world)
 			time.Sleep(time.Minute)
