@@ -12,7 +12,8 @@ A router that has given its status must also give any placement that is asked of
 **Tried first.** Stopping also for the addresses at which routers reach members. The lab's restore was then refused: its routers go through a proxy, which hangs up when its member is stopped, as a load balancer does.
 So such an address was only named, and a serving member that turned the command away did not stop it.
 Next, all but a list of proxies' answers stopped it. The list lacked a proxy that ends TLS and then hangs up, so an independent, model-run test had a plain restore refused.
-Now such an address stops the command only if it rejects the certificate, by a TLS alert or a 403. Any other failure there is named, so a serving member that only routers know, and that only hangs up, does not stop it.
+Then only a rejection of the command's certificate stopped it, and a further test restored beside serving members whose own certificates had expired.
+Now such an address stops the command if either side rejects the other's certificate, or if it gives 403 or refuses in the store's name. Any other failure there is named, so a serving member that only routers know, and that only hangs up, does not stop it.
 See `TestARestoreIsRefusedBesideAMemberThatOnlyRoutersKnowAndThatTurnsItAway` and `TestUnderTLSOnlyAMemberThatRejectsTheCertificateStopsARestore`.
 
 **Not chosen.** Stopping for a server. Its address need not speak HTTP, it keeps what it holds, and the store asks it again later. It is named.

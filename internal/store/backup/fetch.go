@@ -26,6 +26,7 @@ var errOtherStore = errors.New("it belongs to store")
 type refusedError struct {
 	status int
 	text   string
+	named  bool // The reply names its store, so it is no proxy's.
 }
 
 func (e *refusedError) Error() string { return e.text }
@@ -51,13 +52,14 @@ func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadClos
 		return nil, err
 	}
 	body := watchedBody{resp.Body, alive, stop}
-	if own := resp.Header.Get(feedwire.IdentityHeader); own != "" && identity != "" && own != identity {
+	own := resp.Header.Get(feedwire.IdentityHeader)
+	if own != "" && identity != "" && own != identity {
 		return nil, errors.Join(fmt.Errorf("%w %q", errOtherStore, own), body.Close())
 	}
 	if resp.StatusCode != http.StatusOK {
 		refusal := struct{ Error string }{resp.Status}
 		_ = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&refusal) // The status will do otherwise.
-		return nil, errors.Join(&refusedError{resp.StatusCode, req.URL.Host + ": " + refusal.Error}, body.Close())
+		return nil, errors.Join(&refusedError{resp.StatusCode, req.URL.Host + ": " + refusal.Error, own != ""}, body.Close())
 	}
 	return body, nil
 }

@@ -125,12 +125,19 @@ func TestARestoreIsRefusedBesideAMemberThatOnlyRoutersKnowAndThatTurnsItAway(t *
 	if _, err := restoreBeside(serve(t, says(`{"identity":"store","ready":true}`)), true); err == nil || !strings.Contains(err.Error(), "quorum") {
 		t.Errorf("beside a member that says that it serves: %v", err)
 	}
-	member := serve(t, gives(http.StatusForbidden))
-	if _, err := restoreBeside(member, false); err == nil || !strings.Contains(err.Error(), member) {
-		t.Errorf("beside a member that gives 403: %v", err)
-	}
-	if r, err := restoreBeside(member, true); err != nil || r.Unasked[member] == "" {
-		t.Errorf("likewise, overruled: %+v, %v", r, err)
+	untrusted := httptest.NewTLSServer(says(""))
+	defer untrusted.Close()
+	busy := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		feedwire.CheckIdentity(w, r, "store")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	for _, member := range []string{serve(t, gives(http.StatusForbidden)), untrusted.URL, busy} {
+		if _, err := restoreBeside(member, false); err == nil || !strings.Contains(err.Error(), member) {
+			t.Errorf("beside %s: %v", member, err)
+		}
+		if r, err := restoreBeside(member, true); err != nil || r.Unasked[member] == "" {
+			t.Errorf("beside %s, overruled: %+v, %v", member, r, err)
+		}
 	}
 	for _, proxy := range proxiesOfTheDead(t) {
 		if r, err := restoreBeside(proxy, false); err != nil || r.Unasked[proxy] == "" {

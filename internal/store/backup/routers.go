@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -181,13 +182,18 @@ func checkAllAsked(refused refusals) error {
 		"Only if the router is gone, give --overrule, which keeps what the other routers have and gives up what it alone had", url, refused[url])
 }
 
-// rejectsCaller reports whether a node answered, and would not have the command's certificate.
-func rejectsCaller(err error) bool {
+// turnsAway reports whether a failure is a running node's refusal, or either side's of the other's certificate.
+// A proxy for a stopped node gives none of these.
+func turnsAway(err error) bool {
+	if refused, ok := errors.AsType[*refusedError](err); ok {
+		return refused.named || refused.status == http.StatusForbidden
+	}
+	_, unverified := errors.AsType[*tls.CertificateVerificationError](err)
 	op, _ := errors.AsType[*net.OpError](err) // crypto/tls gives a peer's alert no type of its own.
-	return refusedWith(err, http.StatusForbidden) || op != nil && op.Op == "remote error" && strings.Contains(op.Err.Error(), "certificate")
+	return unverified || op != nil && op.Op == "remote error" && strings.Contains(op.Err.Error(), "certificate")
 }
 
-// checkIdle fails if a member that the routers know of is serving, or rejects the command. An empty
+// checkIdle fails if a member that the routers know of is serving, or turns the command away. An empty
 // folder knows of none, and the changes that it took from now on would be lost unnamed.
 //
 // Any other failure is only named. Routers may reach members through a proxy, which answers in its own way for those that are stopped.
@@ -212,7 +218,7 @@ func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string,
 		return fmt.Errorf("the store still has a quorum (%d members are ready): stop them first", n)
 	}
 	for _, url := range slices.Sorted(maps.Keys(refused)) {
-		if rejectsCaller(refused[url]) && !overruled {
+		if turnsAway(refused[url]) && !overruled {
 			return fmt.Errorf("the member that routers reach at %s may be serving, but cannot be asked: %w. Stop it. "+
 				"If it is stopped and something else has its address, give --overrule", url, refused[url])
 		}
