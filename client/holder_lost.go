@@ -15,6 +15,9 @@ func (h *Holder) Lost(ids ...uint64) {
 		return // As when they are being unloaded.
 	}
 	h.peer.Incarnation = rand.Text() // Voids confirmations that are not yet committed.
+	if !h.comeback.waits() {
+		h.comeBack()
+	}
 	for l := range h.links {
 		h.drop(l)
 	}

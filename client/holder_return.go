@@ -9,7 +9,7 @@ import (
 // hang, a stream may stall and the store may stop, and none of those may hold up a rolling restart for good.
 const returnPatience = time.Minute
 
-// comeback follows a server, from its start or from [Holder.Resume], until it has
+// comeback follows a server, from its start, [Holder.Resume] or [Holder.Lost], until it has
 // online what the store wanted of it when it was marked up.
 type comeback struct {
 	over    bool
@@ -19,7 +19,14 @@ type comeback struct {
 
 func (c *comeback) waits() bool { return !c.over && (c.until.IsZero() || time.Now().Before(c.until)) }
 
-// hear takes the store's count of awaited replicas. Once the wait has ended, nothing starts it again.
+// comeBack begins a wait. A server that has never been ready is still in its first.
+func (h *Holder) comeBack() {
+	if closed(h.ready) {
+		h.comeback = comeback{until: time.Now().Add(returnPatience)}
+	}
+}
+
+// hear takes the store's count of awaited replicas. No count starts a wait that has ended.
 func (c *comeback) hear(awaited uint64) {
 	c.over = !c.waits() || awaited == 0
 	if c.awaited == 0 || awaited < c.awaited {

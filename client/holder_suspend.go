@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/rand"
 	"errors"
-	"time"
 )
 
 var errSuspended = errors.New("the server is suspended")
@@ -28,8 +27,8 @@ func (h *Holder) Suspend(reason error) {
 func (h *Holder) Resume() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.suspended != nil && closed(h.ready) {
-		h.comeback = comeback{until: time.Now().Add(returnPatience)}
+	if h.suspended != nil {
+		h.comeBack()
 	}
 	h.suspended = nil
 	h.dials.Release()

@@ -8,7 +8,7 @@ until the first had loaded the segment. Under `strict_groups` it showed as `spli
 **Cause.** A server was ready once the store had marked it up. That is on purpose before it has loaded what it lacks, so that it answers for the rest.
 
 **Fix.** As it marks a server up, the store notes the replicas that it then wants of it and that are not online: those to load, growing ones that lag, and those of changes still under way.
-It sends their count, and again as that falls. `/readyz` fails until the count is 0, and `/v1/status` gives it as `catching_up`. The same holds when an engine returns behind its sidecar.
+It sends their count, and again as that falls. `/readyz` fails until the count is 0, and `/v1/status` gives it as `catching_up`. The same holds when an engine returns behind its sidecar, and after [any loss of replicas](sidecar-stays-ready-after-a-quick-restart.md).
 The server's own queue of loads would not do: only the store knows whether a replica lags, or is listed online yet.
 
 A load that has failed is not counted, nor is a later order. The server stops waiting after a minute in which the count has not fallen, which covers a hung load, a stalled stream and a store that is down.

@@ -96,3 +96,21 @@ func TestNothingKeepsAServerCatchingUpForGood(t *testing.T) {
 		s.wantCatchingUp("without the store", false)
 	})
 }
+
+func TestServerCatchesUpAgainAfterItLosesAReplica(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		s := g.servers[0]
+		g.put("a", 0, 1)
+		s.wantCatchingUp("before", false)
+		s.delay.Store(int64(10 * time.Second))
+		s.mu.Lock()
+		clear(s.disk)
+		s.mu.Unlock()
+		s.holder.Lost(g.segment("a").ID)
+		time.Sleep(5 * time.Second)
+		s.wantCatchingUp("while it loads", true)
+		time.Sleep(10 * time.Second)
+		g.wantPlaced("a", "[0 1] []")
+		s.wantCatchingUp("once online", false)
+	})
+}
