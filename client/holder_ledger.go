@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
-	"github.com/tidemark/tidemark/placement"
 )
 
 // ledger is what a holder knows of each replica. It does no I/O and reads no clock.
@@ -214,16 +213,6 @@ func (l *ledger) toAsk(now, next time.Time) (ids []uint64) {
 		}
 	}
 	return ids
-}
-
-// hasReleasedEarlier reports whether any released copy has an id that an earlier release gave.
-func (l *ledger) hasReleasedEarlier() bool {
-	for id := range l.released {
-		if id < placement.FirstUniqueID {
-			return true
-		}
-	}
-	return false
 }
 
 // isDue reports whether an unload may go ahead. It may not if a load order has

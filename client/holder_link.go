@@ -216,9 +216,6 @@ func (h *Holder) beatMessage(l *holderLink) holdings.Message {
 	m := holdings.Message{Kind: holdings.Beat, Digest: h.ledger.kept, Orphans: uint64(len(h.ledger.orphans) + h.ledger.missingOrphans()), Usage: h.usage()}
 	if h.session == l && l.verified && !h.state.Blank {
 		m.Term = h.term // Only then is the count of orphans whole.
-		if !h.ledger.hasReleasedEarlier() {
-			m.Text = holdings.NoEarlier
-		}
 	}
 	return m
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -27,7 +26,7 @@ func (h *Holder) rival() string {
 
 // yieldToRival repeats a member's refusal for as long as its cause stands. A member knows only its
 // own links, so after its restart, or while the rival is suspended, it would take the first to come.
-// Only a server that has never been up yields, and only to one that has or that is paused, so two never both wait.
+// Only a server that has never been up yields, and only to one that has, so two never both wait.
 func (h *Holder) yieldToRival(ctx context.Context, store string) error {
 	h.mu.Lock()
 	rival, refusal := h.rival(), h.problem
@@ -36,26 +35,14 @@ func (h *Holder) yieldToRival(ctx context.Context, store string) error {
 	if rival == "" || closed(h.ready) || err != nil {
 		return nil //nolint:nilerr // The dial reports a bad URL.
 	}
-	asking, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	status, err := decodeReply[struct {
+	status, _ := decodeReply[struct { // One that does not answer is not running.
 		Name, Identity string
 		HolderStats
-	}](send(asking, h.cfg.HTTP, http.MethodGet, u.Scheme+"://"+rival, "/v1/status", nil))
-	if err != nil && asking.Err() != nil && isListening(ctx, rival) {
-		return refusal // It is paused. The port of one that has ended is closed, and a dead machine takes no connection.
-	}
+	}](send(ctx, h.cfg.HTTP, http.MethodGet, u.Scheme+"://"+rival, "/v1/status", nil))
 	if status.Name == h.cfg.Name && status.Identity == h.cfg.Identity && (status.Registered || status.Ready) {
 		return refusal
 	}
 	return nil
-}
-
-func isListening(ctx context.Context, address string) bool {
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return false
-	}
-	_ = conn.Close() // Nothing was sent.
-	return true
 }

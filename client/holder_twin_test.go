@@ -72,29 +72,6 @@ func TestARefusedTwinLeavesTheNameToTheServerThatRuns(t *testing.T) {
 	(<-w.links).Close()
 }
 
-func TestAServerThatIsPausedAsTheStoreReturnsKeepsItsNameFromATwin(t *testing.T) {
-	t.Parallel()
-	asked := make(chan struct{}, 1000)
-	// Like a paused process, it takes connections and answers nothing.
-	first := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		asked <- struct{}{}
-		<-r.Context().Done()
-	}))
-	defer first.Close()
-	w := startTwin(t, new(first.Listener.Addr().String()))
-	w.awaitRefusal(t)
-	w.rival.Store(nil) // The store no longer keeps the name for it.
-	for range 2 {
-		select {
-		case <-w.links:
-			t.Fatal("the twin took the name of a server that is paused")
-		case <-asked:
-		}
-	}
-	first.Close()
-	(<-w.links).Close()
-}
-
 func TestAServerThatHasLostItsNameSaysSo(t *testing.T) {
 	w := startTwin(t, nil)
 	link := <-w.links

@@ -14,11 +14,12 @@ A twin that started while the store was down had never been refused, and could s
 passed since the first dial of any. Servers try every member within 3 s. The refusal also sends the twin to ask the listed address, as above. The wait is bounded by time and not by
 the server's being marked down, which never happens while the sequencer hears no server.
 
-A server that was paused for longer still lost its name, since the twin took its silence for its end. But a paused process's port takes connections, whereas that of one which has ended is closed, and a dead machine takes none.
-So a twin that has been refused also keeps away while that address takes a connection and does not answer. `TestAServerThatIsPausedAsTheStoreReturnsKeepsItsNameFromATwin`, in `client`, shows it.
-To replace a hung server on purpose, end it, or start the new one again once the store has marked the old one down.
+**Still open.** A server that is paused or cut off for longer loses its name, and so does one that has been silent for 2 s under a running store. Its disk is left alone, and it says why it is refused. Nothing tells it from one that has been replaced on purpose.
+`TestAServerThatIsPausedAsTheStoreReturnsKeepsItsNameFromATwin` and `TestAServerThatIsPausedUnderARunningStoreKeepsItsNameFromATwin`, in `test/known`, show it on real processes.
 
-A server that is cut off from the twin as well, or is paused until its port's queue is full, still loses its name. Nothing tells it from one whose machine has gone.
+**Tried, and undone.** A refused twin kept away while its rival's port took connections and gave no answer, as a paused process's does. An independent, model-run test found that the replacement of a server which hangs for good was then
+refused for good, and that a twin which started 3 s into the pause was never refused, so it still took the name. A hang and a pause look alike, so any time limit only moves the bug. The old behaviour takes two mistakes, a twin and a pause,
+whereas this one blocked an ordinary repair. `TestAServerThatHangsForGoodIsReplacedByOneThatWasRefused` fails with it.
 
 **Tests.** `TestATwinThatStartsWhileTheStoreIsDownTakesNoRunningServersName` and `TestAServerThatMovedWhileTheStoreWasDownGetsItsName`, in the roster. `TestARefusedTwinLeavesTheNameToTheServerThatRuns` and `TestAServerThatHasLostItsNameSaysSo`, in `client`.
 
