@@ -14,21 +14,24 @@ server. A mark on each segment would be exact, but changes the stored format. A 
 
 **Tests.** `TestAServerThatKeepsAnExternalSegmentsLastCopyIsNotRetired`, and `retire_unlisted.txt` in `internal/store/ops`.
 
-**Cost.** While such a segment stands, retiring any registered server needs `force`. The label [came to name its segments](drop-of-a-shared-segment-blocks-every-retirement.md).
+**Cost.** While such a segment stands, retiring any registered server needs `force`. So it does for the same table's other segments on external servers.
 
 ## A segment that an earlier release forced offline
 
 a98e576 set no such label. Its `vouched` label counts in that place, but a segment that it forced onto an external server offline had neither, so its old server was retired without `force`.
 
-**Fix.** Only the server knows, so it is doubted until it has spoken. An earlier release's segments are known by their small ids. While one is on external servers alone that are not vouched for,
-a server is retired only if its record has `keeps:earlier`. The roster sets that once the server, verified in this term, says in a beat that it has no released copy with such an id.
-A store with no such segment at the start of a term marks nothing.
+**Fix.** A server that holds nothing when it first registers with this release gets the label `keeps:tracked`. Only for such a server can the tables' labels be complete. Any other is refused over every segment
+that is on external servers alone and whose copies may not be unloaded, as the drain of a silent server is.
 
-**Not chosen.** Labelling every table at the upgrade would make `force` the habit in a mixed fleet. Labelling when an unload is refused misses a server that has not run since the upgrade.
+**Tried, and undone.** The earlier release's segments were known by their small ids, and a server was cleared once it said in a beat that it kept no such copy. An independent, model-run test retired a last copy in two ways: the server ran once while
+its volume was away, or the segment was given new content, and so a new id. And after the revert of a drop that a98e576 made, no server was ever cleared, so a new one needed `force`. The present rule rests on neither ids nor an old server's word.
 
-**Tests.** `TestAServerIsNotRetiredOverASegmentThatAnEarlierReleaseForcedOffline` and `TestOnlyAnEarlierReleasesSegmentsAreHeldAgainstAnUnmarkedServer` in `internal/store/ops`, and
-`TestAServerIsMarkedOnceItKeepsNoUnlistedCopyFromAnEarlierRelease` in the roster.
+**Not chosen.** Labelling every table at the upgrade would hold new servers back too. Labelling when an unload is refused misses a server that has not run since the upgrade.
 
-**Cost.** In such a store, each server's record changes once, and a server that has not run this build needs `force` to retire. A beat has ten more bytes, which an earlier member ignores.
+**Tests.** `TestALastCopyThatAnEarlierReleaseLeftUnlistedIsNotRetired` in `test/upgrade`, on real processes of both builds, and `TestAServerIsNotRetiredOverASegmentThatAnEarlierReleaseForcedOffline` in `internal/store/ops`.
 
-**Limit, from reading.** An earlier member that leads again in the middle of an upgrade, and forces a segment offline then, notes nothing either. A segment that is given new content has a new id, so its old content is not protected.
+**Cost, still open.** While any segment is on unvouched external servers alone, a server from before the upgrade needs `force` to retire, even an empty one. `force` skips the other checks too, so drain first.
+`TestAnEmptyServerFromBeforeAnUpgradeIsRetiredBesideExternalSegments` expects that.
+
+**Limits, from reading.** An earlier member that leads again in the middle of an upgrade notes nothing if it forces a segment offline from a server that has only just joined. A server that was retired once passes for new if it
+returns with its volume away, or without a restart, since released copies are not in the count that it gives.

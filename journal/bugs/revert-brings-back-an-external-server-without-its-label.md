@@ -14,4 +14,4 @@ or that was vouched for, sets it too, since a revert may bring that back on the 
 
 **Tests.** `retire_returned.txt` and `retire_vouched.txt`, in `internal/store/ops`.
 
-**Cost.** The label is never removed. It stood for all of a table's segments, until it [came to name them](drop-of-a-shared-segment-blocks-every-retirement.md).
+**Cost.** The label is never removed. In such a table, any segment on external servers alone that are not vouched for [makes retiring a registered server need `force`](drop-of-a-shared-segment-blocks-every-retirement.md).

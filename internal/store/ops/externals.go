@@ -11,10 +11,9 @@ import (
 
 // markExternals notes what a change leaves to external servers. Those whose word a forced change takes for a copy
 // are vouched for, so that the copy may be unloaded. Until it is, a registered server keeps it unlisted, so the
-// segment is entrusted. It stays so wherever it goes, and whichever servers are retired.
+// table is entrusted. It stays so wherever its segments go, and whichever servers are retired.
 func (j judge) markExternals(delta *placement.Delta) {
-	left := map[string][]string{}             // The segments' names, by table.
-	near := map[string][]placement.ServerID{} // The servers of one of them.
+	entrusted := map[string][]placement.ServerID{} // By table, the servers of one such segment.
 	for _, s := range j.slots {
 		if !s.existed || !j.listsExternal(&s.before) && (!s.exists || !j.listsExternal(&s.now)) {
 			continue
@@ -29,53 +28,47 @@ func (j judge) markExternals(delta *placement.Delta) {
 			if dropped {
 				listed = &s.before
 			}
-			left[s.table.name] = append(left[s.table.name], s.before.Name)
-			near[s.table.name] = slices.Concat(listed.Online, listed.Offline)
+			entrusted[s.table.name] = slices.Concat(listed.Online, listed.Offline)
 		}
 	}
 	for _, t := range j.tables {
-		if !t.switches && !t.dropped {
-			continue
+		if (t.switches || t.dropped) && j.leavesToExternals(t) {
+			entrusted[t.name] = nil
 		}
-		if names := j.leftToExternals(t); len(names) > 0 {
-			left[t.name] = append(left[t.name], names...)
-		}
-	}
-	entrusted := copies.Entrusted{}
-	for table, names := range left {
-		entrusted[table] = copies.NamesOf(names...)
 	}
 	for _, id := range j.retired {
-		entrusted.Add(j.before.Server(id))
+		for _, table := range copies.Entrusted(j.before.Server(id)) {
+			entrusted[table] = nil
+		}
 	}
-	for table, names := range entrusted {
-		j.entrust(delta, table, names, near[table])
+	for table, near := range entrusted {
+		j.entrust(delta, table, near)
 	}
 }
 
-// leftToExternals is the test of markExternals, for a table that is dropped or switched whole.
-func (j judge) leftToExternals(t *table) (names []string) {
+// leavesToExternals is the test of markExternals, for a table that is dropped or switched whole.
+func (j judge) leavesToExternals(t *table) bool {
 	shown := j.head.Table(t.name)
 	if shown == nil {
-		return nil
+		return false
 	}
-	for s := range Where(shown, func(online, offline []placement.ServerID) bool {
+	for range Where(shown, func(online, offline []placement.ServerID) bool {
 		s := placement.Segment{Online: online, Offline: offline}
 		return j.listsExternal(&s) && j.wasRegistered(&s)
 	}) {
-		names = append(names, s.Name)
+		return true
 	}
 	if !t.switches {
-		return names
+		return false
 	}
 	for s := range Where(t.base, func(online, offline []placement.ServerID) bool {
 		return j.after.OnlyExternal(copies.Replicas{Online: online, Offline: offline})
 	}) {
 		if old, existed := shown.Lookup(s.Name); existed && j.wasRegistered(&old) {
-			names = append(names, s.Name)
+			return true
 		}
 	}
-	return names
+	return false
 }
 
 func (j judge) listsExternal(s *placement.Segment) bool {
@@ -88,9 +81,9 @@ func (j judge) wasRegistered(s *placement.Segment) bool {
 	return !j.before.OnlyExternal(copies.Of(s)) || j.before.Vouched(copies.Of(s))
 }
 
-// entrust has a server carry some names after the change, unless they are carried. It takes one of near if it can, since
+// entrust has a server carry a table's label after the change, unless one does. It takes one of near if it can, since
 // a draft is not worked out again when another changes. A draft with none of them rests on every server.
-func (j judge) entrust(delta *placement.Delta, table string, names copies.Names, near []placement.ServerID) {
+func (j judge) entrust(delta *placement.Delta, table string, near []placement.ServerID) {
 	var staying []placement.Server
 	for s := range j.head.Servers() {
 		if !slices.Contains(j.retired, s.ID) {
@@ -98,11 +91,7 @@ func (j judge) entrust(delta *placement.Delta, table string, names copies.Names,
 		}
 	}
 	staying = append(staying, delta.Servers...)
-	carried := copies.Entrusted{}
-	for _, s := range staying {
-		carried.Add(s)
-	}
-	if len(staying) == 0 || carried[table].Covers(names) {
+	if len(staying) == 0 || slices.ContainsFunc(staying, func(s placement.Server) bool { return copies.Carries(s, table) }) {
 		return
 	}
 	carrier := staying[0]
@@ -112,7 +101,7 @@ func (j judge) entrust(delta *placement.Delta, table string, names copies.Names,
 			break
 		}
 	}
-	j.mark(delta, carrier.ID, func(s placement.Server) placement.Server { return copies.Entrust(s, table, names) })
+	j.mark(delta, carrier.ID, func(s placement.Server) placement.Server { return copies.Entrust(s, table) })
 }
 
 func (j judge) vouch(delta *placement.Delta, ids []placement.ServerID) {

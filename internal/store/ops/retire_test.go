@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/tidemark/tidemark/placement"
 )
 
 // must runs changes that have to commit.
@@ -58,37 +56,15 @@ func TestAServerIsNotRetiredOverASegmentThatAnEarlierReleaseForcedOffline(t *tes
 		`{"op":"replica","table":"t","segment":"s","server":"x","state":"online"}`)
 	s.unlabel("a", "x")
 	s.wantRetiring(t, "a", "s")
-	s.wantRetiring(t, "b", "") // It has shown that it keeps no such copy.
+	s.wantRetiring(t, "b", "") // It came after the upgrade.
 }
 
-func TestOnlyAnEarlierReleasesSegmentsAreHeldAgainstAnUnmarkedServer(t *testing.T) {
-	s := newScenario()
-	s.nextID = placement.FirstUniqueID
-	s.must(t, declareX, addOn("s", `"x"`))
-	s.unlabel("a")
-	s.wantRetiring(t, "a", "")
-}
-
-func TestADropOfASharedSegmentBlocksNoRetirement(t *testing.T) {
+func TestASegmentThatComesBackUnderADroppedOnesNameProtectsItsOldServer(t *testing.T) {
 	for name, drop := range map[string]string{"alone": dropOf("shared"), "with its table": `{"op":"drop_table","table":"t"}`} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario()
-			s.must(t, declareX, addOn("shared", `"a","x"`), drop, addOn("external", `"x"`))
-			s.wantRetiring(t, "b", "")
-			s.must(t, addOn("shared", `"x"`))
+			s.must(t, declareX, addOn("shared", `"a","x"`), drop, addOn("shared", `"x"`))
 			s.wantRetiring(t, "a", "shared")
 		})
 	}
-}
-
-func TestSteadyDropsOfSharedSegmentsBlockNoRetirement(t *testing.T) {
-	s := newScenario()
-	s.must(t, declareX, addOn("archive", `"x"`), addOn("day-300", `"x"`))
-	for day := range 300 {
-		name := fmt.Sprintf("day-%03d", day)
-		s.must(t, addOn(name, `"a","x"`), dropOf(name))
-	}
-	s.wantRetiring(t, "b", "")
-	s.must(t, `{"op":"server","server":"y","state":"up"}`, `{"op":"drop_table","table":"t"},{"op":"retire_server","server":"x"}`, addOn("day-123", `"y"`))
-	s.wantRetiring(t, "a", "day-123")
 }

@@ -45,8 +45,7 @@ type scenario struct {
 func newScenario() *scenario {
 	s := &scenario{head: placement.Empty(0), nextID: 1, keeps: map[string]string{}}
 	for i, name := range []string{"a", "b", "c"} {
-		// A scenario's ids are as low as an earlier release's.
-		s.setServer(copies.KeepingNoEarlier(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true}))
+		s.setServer(copies.Track(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true}))
 	}
 	return s
 }

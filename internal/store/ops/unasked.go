@@ -3,6 +3,7 @@ package ops
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
@@ -96,15 +97,15 @@ func (j judge) checkRetired(o *retireOp) error {
 	if err := j.checkKept(server, fleet, settled); err != nil {
 		return err
 	}
-	entrusted := copies.Entrusted{}
-	for s := range j.head.Servers() {
-		entrusted.Add(s)
+	servers := slices.Collect(j.head.Servers())
+	entrusted := map[string]bool{}
+	for t := range j.head.Tables() {
+		entrusted[t.Name()] = slices.ContainsFunc(servers, func(s placement.Server) bool { return copies.Carries(s, t.Name()) })
 	}
-	// A server that is retired can never be asked, so a segment that only ever had a writer's word must not count.
+	// A server that is retired can never be asked, so a segment that is known to have had only a writer's word must not count.
 	err := checkUnlisted(j.head, server, func(table string, s *placement.Segment) bool {
-		// An earlier release only vouched, and only for a replica that was online.
-		earlier := fleet.Vouched(copies.Of(s)) || copies.IsEarlier(s.ID) && copies.MayKeepEarlier(server)
-		return (entrusted[table].Has(s.Name) || earlier) && !settled(table, s.Name)
+		// A member of an earlier release, leading during an upgrade, only vouches.
+		return (!copies.Tracked(server) || entrusted[table] || fleet.Vouched(copies.Of(s))) && !settled(table, s.Name)
 	})
 	if err != nil {
 		return fmt.Errorf("server %q %w", server.Name, err)

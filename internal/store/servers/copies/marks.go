@@ -12,8 +12,6 @@ import (
 const (
 	// vouchedLabel marks an external server for whose word a writer has given up a copy, with force.
 	vouchedLabel = "vouched"
-	// earlierLabel marks a registered server that has been seen to keep no unlisted copy of an earlier release's segments.
-	earlierLabel = "keeps:earlier"
 	// orphansLabel has a registered server's [Orphans].
 	orphansLabel = "keeps:orphans"
 	// epochLabel has the epoch that orphansLabel speaks of, unless that is 0.
@@ -50,18 +48,6 @@ func InEpoch(server placement.Server, epoch uint64) placement.Server {
 
 // Vouch returns an external server whose word may stand in for a copy.
 func Vouch(server placement.Server) placement.Server { return labelled(server, vouchedLabel, "true") }
-
-// IsEarlier reports whether an earlier release made a segment. That release may have left it to external
-// servers and noted nothing, so only the server that had it can tell.
-func IsEarlier(id placement.SegmentID) bool { return id < placement.FirstUniqueID }
-
-// MayKeepEarlier reports whether a registered server has yet to show that it keeps no such segment unlisted.
-func MayKeepEarlier(server placement.Server) bool { return server.Attrs[earlierLabel] == "" }
-
-// KeepingNoEarlier returns the record of a server that has shown it.
-func KeepingNoEarlier(server placement.Server) placement.Server {
-	return labelled(server, earlierLabel, "none")
-}
 
 // Vouched reports whether any of these replicas is on a server that has been vouched for.
 func (f Fleet) Vouched(r Replicas) bool {

@@ -148,6 +148,9 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 		is.Alive = true
 		is.External = false
 		is.Attrs = labels.Giving(was.Attrs, peer.Attrs)
+		if (!listed || was.External) && ses.empty {
+			is = copies.Track(is)
+		}
 		if !listed {
 			is.ID = a.nextID
 			a.nextID++
@@ -155,9 +158,6 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	}
 	if ses != nil && (listed || c.up) {
 		is = copies.InEpoch(copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was))), a.epoch)
-		if ses.clearsEarlier {
-			is = copies.KeepingNoEarlier(is)
-		}
 	}
 	if is.Alive != was.Alive || is.Address != was.Address || is.External != was.External || !maps.Equal(is.Attrs, was.Attrs) {
 		a.delta.Servers = append(a.delta.Servers, is)

@@ -92,7 +92,6 @@ func (r *Roster) count(l *lead, unbroken bool) {
 		r.noteCurrent(s)
 		s.session.reviewAwaited()
 		l.reviewOrphanMark(s)
-		l.reviewEarlierMark(s)
 		heard := s.link != nil && s.link.heard.Swap(false)
 		if heard || !unbroken {
 			s.silent = 0

@@ -37,9 +37,6 @@ func (l *link) noteBeat(m holdings.Message) {
 	l.orphans.Store(m.Orphans)
 	l.digest.Store(m.Digest.Sum)
 	l.usage.Store(new(m.Usage))
-	if m.Text == holdings.NoEarlier {
-		l.noEarlierIn.Store(m.Term)
-	}
 	l.verifiedIn.Store(m.Term)
 }
 

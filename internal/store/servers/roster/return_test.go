@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -52,7 +53,7 @@ func TestALabelGoesOnceItsServerNoLongerGivesIt(t *testing.T) {
 		})
 		restart(nil)
 		g.servers[0].kill()
-		if s, _ := g.head.Load().Server(0); !maps.Equal(s.Attrs, placement.Attrs{"zone": "a writer's"}) {
+		if s, _ := g.head.Load().Server(0); !maps.Equal(s.Attrs, copies.Track(placement.Server{Attrs: placement.Attrs{"zone": "a writer's"}}).Attrs) {
 			t.Errorf("its labels are %v", s.Attrs)
 		}
 	})

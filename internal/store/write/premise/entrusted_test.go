@@ -16,7 +16,7 @@ func TestCarryingATablesLabelIsNoChangeToAServer(t *testing.T) {
 		step.Delta, step.Before = &placement.Delta{Servers: []placement.Server{is}}, &placement.Delta{Servers: []placement.Server{was}}
 		return slices.Contains(BesidesSegments(step), Server("x"))
 	}
-	is := copies.Entrust(was, "t", copies.NamesOf("s"))
+	is := copies.Entrust(was, "t")
 	if changes(is) {
 		t.Error("a drop of a segment conflicts with every change that names its server")
 	}

@@ -128,7 +128,7 @@ func Edits(step history.Step) iter.Seq[Edit] {
 // BesidesSegments returns all else that a version changed.
 func BesidesSegments(step history.Step) (changed []Subject) {
 	if step.Writer != observer {
-		// No writer chooses which server carries a table's label, and steady drops edit it in every version.
+		// No writer chooses which server carries a table's label.
 		was, carriers := map[placement.ServerID]placement.Server{}, map[placement.ServerID]bool{}
 		for _, s := range step.Before.Servers {
 			was[s.ID] = s
