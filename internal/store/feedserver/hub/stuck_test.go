@@ -8,8 +8,10 @@ import (
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
 	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 	"github.com/tidemark/tidemark/internal/store/log/history"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestWritersWaitForASlowFollowerButNotForEverForAStuckOne(t *testing.T) {
@@ -68,5 +70,105 @@ func TestBeingBusyNowAndThenDoesNotLetAStuckFollowerHoldWritersForEver(t *testin
 	}
 	if idle != 30*time.Second {
 		t.Errorf("it held writers for %v while idle, want 30s", idle)
+	}
+}
+
+func TestAFollowerThatIsLevelWithAMemberLeftBehindDoesNotHoldWritersForEver(t *testing.T) {
+	p := newPair(true)
+	level := func() {
+		p.wait(hub.TickEvery)
+		p.Receive(p.now, p.session, &feedwire.Ask{ID: 1, Ready: true, Position: p.log.Position})
+	}
+	for range time.Minute / hub.TickEvery { // No writer waits yet, so this does not count.
+		level()
+	}
+	wanted := p.log.Position.Version + 1
+	var held time.Duration
+	for ; held < 2*time.Minute && p.Rear("asker", wanted).Lacks(wanted); held += hub.TickEvery {
+		level()
+	}
+	if held != 30*time.Second {
+		t.Errorf("it held writers for %v, want 30s", held)
+	}
+}
+
+// flapper is a follower that lacks the head, and whose sessions keep ending.
+type flapper struct {
+	*pair
+	report  feedwire.Ask
+	mute    bool          // Its sessions end before it has reported.
+	overlap bool          // The member does not see them end.
+	lasts   time.Duration // each session
+}
+
+func newFlapper(lasts time.Duration) *flapper {
+	f := &flapper{pair: newPair(true), lasts: lasts}
+	f.report = feedwire.Ask{ID: 1, Ready: true, Position: f.log.Position}
+	f.Receive(f.now, f.session, &f.report)
+	for range 2 {
+		entry := f.log.Append(f.log.Put("t", "s"))
+		testkit.Check(f.history.Publish([]logentry.Entry{entry}, f.log.Snapshot))
+	}
+	f.Advance()
+	return f
+}
+
+// run returns for how much of a time it holds writers.
+func (f *flapper) run(d time.Duration) (held time.Duration) {
+	for passed := time.Duration(0); passed < d; passed += hub.TickEvery {
+		if passed%f.lasts == 0 {
+			if !f.overlap {
+				f.Leave(f.session)
+			}
+			f.session = f.Join(f.now, feedwire.Hello{Edition: edition.Current, Leases: true}, hub.Conn{Wake: func() {}, Close: func() {}})
+		}
+		if !f.mute {
+			f.Receive(f.now, f.session, &f.report)
+		}
+		if f.Rear("asker", 0).Lacks(f.log.Position.Version) {
+			held += hub.TickEvery
+		}
+		f.wait(hub.TickEvery)
+	}
+	return held
+}
+
+func TestAStuckFollowerThatKeepsReconnectingHoldsWritersFor30sInAll(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*flapper)
+		holds   time.Duration
+	}{
+		"idle":                      {func(*flapper) {}, 30 * time.Second},
+		"never heard":               {func(f *flapper) { f.mute = true }, 30 * time.Second},
+		"its old sessions are open": {func(f *flapper) { f.overlap = true }, 30 * time.Second},
+		// Its last session with a part is waited for until half a second after its end.
+		"gets a part of a change each time": {func(f *flapper) { f.report.Receiving = true }, 30*time.Second + 500*time.Millisecond},
+	} {
+		f := newFlapper(time.Second)
+		c.prepare(f)
+		if held := f.run(20 * time.Minute); held != c.holds {
+			t.Errorf("%s: it held writers for %v, want %v", name, held, c.holds)
+		}
+	}
+}
+
+func TestAFollowerThatGetsFurtherBetweenReconnectionsIsWaitedForAgain(t *testing.T) {
+	for _, stuck := range []time.Duration{20 * time.Second, time.Minute} {
+		f := newFlapper(5 * time.Second)
+		f.run(stuck)
+		entries := testkit.Must(f.history.After(f.report.Position, 1))
+		f.report.Position = entries[0].Position()
+		if held := f.run(time.Minute); held != 30*time.Second {
+			t.Errorf("after %v stuck and a step, it held writers for %v, want 30s", stuck, held)
+		}
+	}
+}
+
+func TestTheTimeThatAFollowerIsAwayDoesNotCountAsStuck(t *testing.T) {
+	f := newFlapper(5 * time.Second)
+	f.Leave(f.session)
+	f.wait(time.Minute)
+	if held := f.run(time.Minute); held < 28*time.Second || held > 30*time.Second {
+		t.Errorf("it held writers for %v after its return, want nearly 30s", held)
 	}
 }
