@@ -2,9 +2,13 @@ package feed_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
@@ -53,9 +57,10 @@ func TestAFollowerWhoseMarkIsFromBeforeALossFollowsNoOtherHistoryAfterATrim(t *t
 	}
 }
 
+// Nothing tells the cases past the opening from a loss of as many versions, which is refused.
 func TestAFollowerWhoseMarkIsFromBeforeAnElectionFollowsItsOwnHistoryAfterATrim(t *testing.T) {
 	t.Parallel()
-	for _, served := range []int{1, 10, logentry.OpeningLength} {
+	for _, served := range []int{1, 10, logentry.OpeningLength, logentry.OpeningLength + 1, 3 * logentry.OpeningLength} {
 		t.Run(fmt.Sprint(served, " served since"), func(t *testing.T) {
 			t.Parallel()
 			f := newForked(t, true)
@@ -63,10 +68,107 @@ func TestAFollowerWhoseMarkIsFromBeforeAnElectionFollowsItsOwnHistoryAfterATrim(
 			f.store.Reset(f.lost)
 			f.putMany(served, "elected")
 			f.stopUnmarked()
-			f.putMany(3, "later")
-			f.store.Trim()
-			f.restart()
+			if served <= logentry.OpeningLength {
+				f.followsAfterATrim()
+				return
+			}
+			f.returnAfterATrim()
+			refuses := func(s feed.Stats) bool { return strings.Contains(s.Trouble, "nothing shows that it had it") }
+			stats := f.until("decided", func(s feed.Stats) bool { return refuses(s) || s.Version == f.store.Head().Position.Version })
+			testkit.KnownBug(t, "a follower whose mark is over 4,096 versions behind an election's stint refuses a sound store", refuses(stats))
+		})
+	}
+}
+
+func (f *forked) returnAfterATrim() {
+	f.stop()
+	f.putMany(3, "later")
+	f.store.Trim()
+	f.restart()
+}
+
+func (f *forked) followsAfterATrim() {
+	f.returnAfterATrim()
+	f.reach(f.store)
+}
+
+// newTapped returns a follower with a saved checkpoint, whose members' messages are edited.
+func newTapped(t *testing.T, edit func(feedwire.Message)) (*forked, *tap) {
+	f, way := &forked{store: newStore(t), cfg: feed.Config{Dir: t.TempDir()}}, &tap{edit: edit}
+	f.store.Put("clicks", "first")
+	f.follower = follow(t, f.store, feed.Config{Dir: f.cfg.Dir, HTTPClient: &http.Client{Transport: way}})
+	f.until("saved", func(s feed.Stats) bool { return s.Saved == 1 })
+	return f, way
+}
+
+// elect begins a stint, and returns once every member knows of it.
+func (f *forked) elect() {
+	f.store.Reset(f.store.Head())
+	version := f.store.Put("clicks", "elected")
+	for _, url := range f.store.URLs() {
+		witness := follow(f.t, f.store, feed.Config{Stores: []string{url}})
+		witness.until("had a mark", func(feed.Stats) bool { return witness.MarkedVersion() == version })
+		witness.stop()
+	}
+}
+
+// It leaves as soon as it has caught up, and no answer brings it a mark.
+func TestAFollowerThatReturnsBrieflyAfterAnElectionFollowsItsOwnHistoryAfterATrim(t *testing.T) {
+	t.Parallel()
+	for _, served := range []int{1, 10, logentry.OpeningLength, logentry.OpeningLength + 1, 3 * logentry.OpeningLength} {
+		t.Run(fmt.Sprint(served, " served since"), func(t *testing.T) {
+			t.Parallel()
+			f, way := newTapped(t, func(msg feedwire.Message) {
+				if head, ok := msg.(*feedwire.Head); ok {
+					head.Mark = logentry.Mark{}
+				}
+			})
+			way.cut.Store(true)
+			f.elect()
+			f.putMany(served-1, "elected")
+			way.cut.Store(false)
 			f.reach(f.store)
+			f.followsAfterATrim()
+		})
+	}
+}
+
+// asEarlierRelease takes out of a member's message what a98e576 does not send.
+func asEarlierRelease(msg feedwire.Message) {
+	switch msg := msg.(type) {
+	case *feedwire.Head:
+		msg.Mark, msg.Lineage = logentry.Mark{}, 0
+	case *feedwire.Entries:
+		msg.Mark = logentry.Mark{}
+	case *feedwire.Excerpt:
+		msg.Mark = logentry.Mark{}
+	}
+}
+
+// In an upgrade, the leader may already record stints while the members that a follower reaches send no marks.
+func TestAFollowerOfAnEarlierReleasesMembersFollowsItsOwnHistoryAfterATrim(t *testing.T) {
+	t.Parallel()
+	for name, hadAMark := range map[string]bool{"with no mark": false, "with a mark from before": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var old atomic.Bool
+			old.Store(!hadAMark)
+			f, _ := newTapped(t, func(msg feedwire.Message) {
+				if old.Load() {
+					asEarlierRelease(msg)
+				}
+			})
+			if hadAMark {
+				f.lost = f.store.Head()
+				f.awaitMark()
+			}
+			old.Store(true)
+			f.elect()
+			f.putMany(logentry.OpeningLength, "elected")
+			f.reach(f.store)
+			reached := time.Now()
+			f.until("had a proof", func(s feed.Stats) bool { return s.Age < time.Since(reached)-100*time.Millisecond })
+			f.followsAfterATrim()
 		})
 	}
 }
@@ -116,10 +218,7 @@ func TestAFollowerThatCaughtUpFarIntoAStintFollowsItsOwnHistoryAfterATrim(t *tes
 			t.Parallel()
 			f := newForked(t, true)
 			f.catchUpWithoutAQuorum(served)
-			f.putMany(3, "later")
-			f.store.Trim()
-			f.restart()
-			f.reach(f.store)
+			f.followsAfterATrim()
 		})
 	}
 }
@@ -131,8 +230,5 @@ func TestAFollowerWithAnEarlierReleasesFloorFollowsItsOwnHistoryAfterATrim(t *te
 	f.follower = follow(t, f.store, f.cfg)
 	saved := f.until("saved", func(s feed.Stats) bool { return s.Saved == 1 }).SavedVersion
 	f.stopAt(feedwire.Floor{Position: logentry.Position{Version: saved}})
-	f.putMany(3, "later")
-	f.store.Trim()
-	f.restart()
-	f.reach(f.store)
+	f.followsAfterATrim()
 }

@@ -15,3 +15,6 @@ A power cut, a kill or an exit just after a catch-up left the same floor on disk
 
 **Cost.** Such a router did not notice, after a trim, a loss that began after its mark and over 4,096 versions before its floor.
 The refusal came back once [a catch-up moved the mark too](router-caught-up-without-a-quorum-follows-another-history.md).
+
+`TestAFollowerThatReturnsBrieflyAfterAnElectionFollowsItsOwnHistoryAfterATrim` has every case, with a follower that is cut off, catches up and leaves with no mark from any answer.
+The first test writes the floor by hand. Its two cases past the prints are expected to fail: a member cannot tell them from a loss, and they now take 4,096 versions within 200 ms of an election.

@@ -2,6 +2,7 @@ package follower
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -52,6 +53,10 @@ func (m *Machine) raiseFloor() {
 	if m.copy.mark.Version > m.floor.Mark.Version && !m.floor.Lost {
 		m.floor.Mark = m.copy.mark
 		m.floor.Inferred = false
+	}
+	// In an upgrade the leader may record stints of which such a member says nothing, however long it is followed.
+	if m.floor.Mark.Version < m.floor.Version && slices.ContainsFunc(m.members, func(mem member) bool { return mem.unmarked }) {
+		m.floor.Inferred = true
 	}
 }
 

@@ -19,8 +19,8 @@ type Floor struct {
 	Lost bool
 	// Mark is of a version at or just before the floor. It can be checked once the log is trimmed past that.
 	Mark logentry.Mark
-	// Inferred means that the position is a saved checkpoint's, since the floor's file was
-	// missing, behind, or of an earlier release. No mark was saved with that.
+	// Inferred means that no mark could come with the position. It is from a member of an earlier release,
+	// or is a saved checkpoint's, since the floor's file was missing, behind, or of an earlier release.
 	Inferred bool
 }
 
