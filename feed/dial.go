@@ -77,9 +77,6 @@ func (l *loop) dial(ctx context.Context, base string) (io.ReadWriteCloser, strin
 		GotConn:           func(httptrace.GotConnInfo) { silent.Reset(dialTimeout) },
 	})
 	header := upgrade.Header(feedwire.Protocol)
-	if l.cfg.NoQueries && l.cfg.Transient && l.cfg.Advertise == "" {
-		header.Set(feedwire.OnlookerHeader, "1")
-	}
 	resp, err := l.get(ctx, l.unpooled, base+feedwire.SessionPath, header, http.StatusSwitchingProtocols)
 	if err != nil {
 		return nil, "", err

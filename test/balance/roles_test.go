@@ -1,17 +1,25 @@
 package balance
 
 import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/upgrade"
+	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -24,24 +32,112 @@ func TestTheBalancerNeedsNoCertificateThatCanActAsANode(t *testing.T) {
 	s.has(45, 45, 45, 45)
 }
 
+// ask sends a member a request for a part of the feed, with a role's certificate.
+func ask(t *testing.T, c *cluster.Cluster, role, path string, header http.Header, want int) *http.Response {
+	t.Helper()
+	network := testkit.Must(netx.New(t.Context(), netx.Config{TLSDir: filepath.Join(c.Manifest().Certs, role)}))
+	req := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, c.Node("store:0").URL+path, nil))
+	req.Header = header
+	req.Header.Set(feedwire.IdentityHeader, c.Identity())
+	resp := testkit.Must(network.HTTPClient(netx.Stores).Transport.RoundTrip(req))
+	if resp.StatusCode != want {
+		t.Fatalf("a %s, with %v: got %s, want %d", role, header, resp.Status, want)
+	}
+	return resp
+}
+
+func askForSession(t *testing.T, c *cluster.Cluster, role, onlooker string, want int) *http.Response {
+	t.Helper()
+	header := upgrade.Header(feedwire.Protocol)
+	header.Set(feedwire.OnlookerHeader, onlooker)
+	return ask(t, c, role, feedwire.SessionPath, header, want)
+}
+
+// join opens a session, says first, and keeps asking until the test ends. It returns once the member has sent five messages.
+func join(t *testing.T, c *cluster.Cluster, role, onlooker string, first ...feedwire.Message) {
+	t.Helper()
+	resp := askForSession(t, c, role, onlooker, http.StatusSwitchingProtocols)
+	t.Cleanup(func() { resp.Body.Close() })
+	conn := testkit.Must(upgrade.Conn(resp))
+	for _, msg := range first {
+		testkit.Must(conn.Write(feedwire.Encode(msg)))
+	}
+	go func() {
+		var err error
+		for id := uint64(1); err == nil; id++ {
+			_, err = conn.Write(feedwire.Encode(&feedwire.Ask{ID: id}))
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	for range 5 {
+		testkit.Must(feedwire.Read(conn, feedwire.MaxFromMember, nil))
+	}
+}
+
+func TestAnOnlookerCannotPassForAnOldNodeButAnOldBalancerIsOne(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, TLS: true})
+	add := func(name string) error {
+		segment := client.Segment{Table: "t", Name: name, Bytes: 1, Replicas: []string{"server-000"}} // The first editions have no bytes.
+		_, err := c.Store().Apply(t.Context(), client.Change{Ops: []client.Op{{Op: client.OpAdd, Segment: segment}}})
+		return err
+	}
+	join(t, c, "writer", "1", &feedwire.Hello{Name: "pretender", Edition: edition.First})
+	clustertest.Must(t, add("a"))
+
+	// An earlier release knows nothing of onlookers, and has a node's certificate.
+	join(t, c, "node", "", &feedwire.Hello{Name: "balance-old", Edition: edition.Second, NoQueries: true, Transient: true})
+	tries := 0
+	clustertest.Eventually(t, time.Minute, func() error {
+		tries++
+		if err := add(fmt.Sprint("b", tries)); !strings.Contains(fmt.Sprint(err), `"balance-old" is of an earlier release`) {
+			return errors.Join(errors.New("the old balancer is not named"), err)
+		}
+		return nil
+	})
+}
+
+func TestOnlookersThatKeepTheirTurnsDoNotStopARouterStarting(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, Routers: 1, TLS: true})
+	router := c.Node("router:0")
+	clustertest.Must(t, router.Wipe())
+	for range hub.StoreSlots {
+		join(t, c, "writer", "1", &feedwire.Hello{Name: "idler", Edition: edition.Current}, &feedwire.Want{Direct: true})
+	}
+	clustertest.Must(t, router.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	clustertest.Must(t, router.WaitReady(ctx))
+}
+
+func TestAWriterThatStallsItsDownloadsTakesNoRoutersSlot(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, TLS: true})
+	clustertest.Apply(t, c, client.Op{Op: client.OpServer, Server: "external", State: "up"})
+	for range 20 { // About 20 MB, which no socket holds.
+		ops := make([]client.Op, 1000)
+		for i := range ops {
+			name := make([]byte, 750)
+			testkit.Must(rand.Read(name))
+			segment := client.Segment{Table: "t", Name: base64.RawURLEncoding.EncodeToString(name), Replicas: []string{"external"}}
+			ops[i] = client.Op{Op: client.OpAdd, Segment: segment}
+		}
+		clustertest.Apply(t, c, ops...)
+	}
+	for range hub.StoreSlots {
+		defer ask(t, c, "writer", feedwire.CheckpointPath, http.Header{}, http.StatusOK).Body.Close()
+	}
+	ask(t, c, "writer", feedwire.CheckpointPath, http.Header{}, http.StatusTooManyRequests).Body.Close()
+	ask(t, c, "node", feedwire.CheckpointPath, http.Header{}, http.StatusOK).Body.Close()
+}
+
 func TestAWriterCannotFollowTheFeedAsARouter(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, TLS: true})
-	open := func(role, onlooker string, want int) *http.Response {
-		network := testkit.Must(netx.New(t.Context(), netx.Config{TLSDir: filepath.Join(c.Manifest().Certs, role)}))
-		req := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, c.Node("store:0").URL+feedwire.SessionPath, nil))
-		req.Header = upgrade.Header(feedwire.Protocol)
-		req.Header.Set(feedwire.IdentityHeader, c.Identity())
-		req.Header.Set(feedwire.OnlookerHeader, onlooker)
-		resp := testkit.Must(network.HTTPClient(netx.Stores).Transport.RoundTrip(req))
-		if resp.StatusCode != want {
-			t.Fatalf("a %s, with onlooker %q: got %s, want %d", role, onlooker, resp.Status, want)
-		}
-		return resp
-	}
-	open("writer", "", http.StatusForbidden).Body.Close()
-	open("reader", "1", http.StatusForbidden).Body.Close()
-	resp := open("writer", "1", http.StatusSwitchingProtocols)
+	askForSession(t, c, "writer", "", http.StatusForbidden).Body.Close()
+	askForSession(t, c, "reader", "1", http.StatusForbidden).Body.Close()
+	resp := askForSession(t, c, "writer", "1", http.StatusSwitchingProtocols)
 	defer resp.Body.Close()
 	conn := testkit.Must(upgrade.Conn(resp))
 

@@ -18,6 +18,7 @@ const (
 	EditionHeader = "Tidemark-Edition"
 	// OnlookerHeader, in a request for a session, says that the caller answers no queries and hands on no
 	// checkpoints. It then needs no node's certificate, and the member holds it to that.
+	// In a request for a checkpoint, it takes one of the slots that are kept apart from routers'.
 	OnlookerHeader = "Tidemark-Onlooker"
 	// TableParam is a query parameter, repeated for each table.
 	TableParam = "table"

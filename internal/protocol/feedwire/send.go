@@ -22,11 +22,13 @@ const Fanout = 3
 type Sender struct {
 	Identity string
 	Tables   []string // what Current holds; empty for all
-	Limit    int64    // of transfers at once
+	Limit    int64    // of transfers at once to routers, and again to onlookers
 	// Current returns the snapshot to send, or nil if there is none fit to send.
 	Current func() (logentry.Position, *placement.Snapshot)
 
 	Active, Sent, Refused, Bytes atomic.Int64
+
+	onlookers atomic.Int64 // They are not in Active.
 }
 
 // CheckIdentity names this store in the reply. If the request is for another
@@ -50,8 +52,12 @@ func (s *Sender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "no checkpoint of those tables here", http.StatusServiceUnavailable)
 		return
 	}
-	defer s.Active.Add(-1)
-	if s.Active.Add(1) > s.Limit {
+	active := &s.Active
+	if IsOnlooker(r.Header) {
+		active = &s.onlookers
+	}
+	defer active.Add(-1)
+	if active.Add(1) > s.Limit {
 		s.Refused.Add(1)
 		http.Error(w, fmt.Sprintf("already sending %d checkpoints", s.Limit), http.StatusTooManyRequests)
 		return

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// StoreSlots is how many checkpoints a member sends at once.
+	// StoreSlots is how many checkpoints a member sends at once to routers, and again to onlookers.
 	StoreSlots = 2
 	// A crowd waits on one transfer from the member before a second is admitted, in case
 	// the first receiver is slow. Routers hold queries meanwhile, so it waits only about as
@@ -88,14 +88,16 @@ func (h *Hub) endTransfer(s *Session) {
 // schedule grants what transfers it can.
 func (h *Hub) schedule() {
 	var sources, coming []*Session
-	slots, seedWait := StoreSlots, h.seedWait()
+	seedWait := h.seedWait()
+	// An onlooker may keep its turn for ever, so it takes none that a router could have, here or at a peer.
+	slots := map[bool]int{false: StoreSlots, true: StoreSlots} // by whether they are for onlookers
 	for _, s := range h.sessions {
 		t := &s.transfer
 		if t.stage == landing && h.now.Sub(t.since) > landingLimit {
 			h.endTransfer(s)
 		}
 		if t.stage == fetching && t.peer == nil {
-			slots--
+			slots[s.hello.Onlooker()]--
 		}
 		switch {
 		case len(h.wanting) == 0 || s.hello.URL == "" || !h.connected(s):
@@ -109,14 +111,15 @@ func (h *Hub) schedule() {
 		if !h.loaded || !h.connected(s) {
 			return false
 		}
+		onlooker := s.hello.Onlooker()
 		suits := func(peer *Session) bool {
-			return !s.transfer.direct && feedwire.Covers(peer.hello.Tables, s.hello.Tables) && !slices.Contains(s.transfer.failed, peer)
+			return !s.transfer.direct && !onlooker && feedwire.Covers(peer.hello.Tables, s.hello.Tables) && !slices.Contains(s.transfer.failed, peer)
 		}
 		switch peer := leastBusy(sources, suits); {
 		case peer != nil && peer.transfer.uploads < feedwire.Fanout:
 			h.grant(s, peer)
-		case peer == nil && slots > 0 && !slices.ContainsFunc(coming, suits):
-			slots--
+		case peer == nil && slots[onlooker] > 0 && !slices.ContainsFunc(coming, suits):
+			slots[onlooker]--
 			h.grant(s, nil)
 			if s.hello.URL != "" {
 				coming = append(coming, s)

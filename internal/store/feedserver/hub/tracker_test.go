@@ -39,3 +39,26 @@ func TestASlowFollowerDoesNotKeepOthersFromASmallCheckpoint(t *testing.T) {
 		t.Errorf("the sound follower waited %v for its turn", waited)
 	}
 }
+
+func TestOnlookersThatNeverEndTheirTransfersKeepNoRouterFromACheckpoint(t *testing.T) {
+	for name, peer := range map[string]string{"from the member": "", "from a router": "http://ready"} {
+		p := newPair(true)
+		join := func(hello feedwire.Hello, says feedwire.Message) *hub.Session {
+			s := p.Join(p.now, hello, hub.Conn{Wake: func() {}, Close: func() {}})
+			p.Receive(p.now, s, says)
+			p.wait(hub.TickEvery)
+			return s
+		}
+		join(feedwire.Hello{URL: peer}, &feedwire.Ask{ID: 1, Ready: true, Source: true, Position: p.log.Position})
+		granted := 0
+		for range 10 {
+			if p.Next(join(feedwire.Hello{NoQueries: true, Transient: true}, &feedwire.Want{})) != nil {
+				granted++
+			}
+		}
+		grant, _ := p.Next(join(feedwire.Hello{URL: "http://new"}, &feedwire.Want{})).(*feedwire.Grant)
+		if grant == nil || grant.Peer != peer || granted != hub.StoreSlots {
+			t.Errorf("%s: %d onlookers had their turn, and the router got %+v", name, granted, grant)
+		}
+	}
+}
