@@ -107,7 +107,7 @@ A running member stops and joins the comparison when too many are waiting for a 
 ## A member that stayed catching up
 
 Once, in the lab's combined run, all members were killed, and one was paused as it started again. Two minutes after
-it resumed, it was still "catching up". The logs were lost. **That failure has not been reproduced.** These runs, all
+it resumed, it was still "catching up". The logs were lost. [The cause was found later](bugs/member-stays-catching-up.md). These runs, all
 before the fixes below but the last, found no stall. Each round kills and starts three members, and pauses one early.
 
 | Run | Rounds | What it lacked |

@@ -45,6 +45,7 @@ type engine struct {
 	raft      raft.Node
 	entries   *raft.MemoryStorage // Has each entry before the member acknowledges it.
 	transport *rafthttp.Transport
+	sender    *sparing // What etcd has in place of transport.
 	peers     http.Handler
 	backend   backend
 	hears     atomic.Pointer[[]uint64] // Nil for everybody.
@@ -114,6 +115,8 @@ func newEngine(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*eng
 	}
 	e := &engine{EtcdServer: srv, epoch: epoch, raft: internal[raft.Node](srv, "Node"), transport: internal[*rafthttp.Transport](srv, "transport")}
 	e.entries = internal[*raft.MemoryStorage](srv, "raftStorage")
+	e.sender = &sparing{Transport: e.transport, unanswered: map[uint64]appendAt{}}
+	reach(srv, "r", "transport").Set(reflect.ValueOf(e.sender))
 	e.releaseReaders = sync.OnceFunc(func() {
 		e.transport.Pause() // Those that were held drop whatever they read.
 		release()
@@ -131,12 +134,15 @@ func internal[T any](srv *etcdserver.EtcdServer, name string) T {
 }
 
 // field reads an unexported field of the struct that p points to.
-func field[T any](p any, path ...string) T {
+func field[T any](p any, path ...string) T { return reach(p, path...).Interface().(T) }
+
+// reach returns such a field as a value that can also be set.
+func reach(p any, path ...string) reflect.Value {
 	v := reflect.ValueOf(p).Elem()
 	for _, name := range path {
 		v = v.FieldByName(name)
 	}
-	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem().Interface().(T)
+	return reflect.NewAt(v.Type(), v.Addr().UnsafePointer()).Elem()
 }
 
 func (e *engine) start() {

@@ -132,6 +132,7 @@ func (s selective) Process(ctx context.Context, m *raftpb.Message) error {
 		return nil
 	}
 	if m.GetType() != raftpb.MsgHeartbeat {
+		s.sender.heard(m)
 		return s.engine.Process(ctx, m)
 	}
 	// A heartbeat says to commit what its sender believes that this member holds, and
