@@ -43,8 +43,20 @@ func LeaveOnlyATerm(dir string, id, cluster, term uint64) {
 	testkit.Check(errors.Join(log.advance(term, 0), log.close()))
 }
 
-// TermGap is how far a comparison moves the term.
-const TermGap = termGap
+// Term is raft's, or zero while etcd is stopped.
+func (m *Member) Term() uint64 {
+	if e := m.running(); e != nil {
+		return e.raft.Status().GetTerm()
+	}
+	return 0
+}
+
+// SurveyThroughCuts leaves only raft's messages to be stopped by a cut of the named peer.
+func (m *Member) SurveyThroughCuts(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.http[name] = m.cfg.Network.HTTPClient("")
+}
 
 // KnowsALeader is true even while the member has no name for that leader.
 func (m *Member) KnowsALeader() bool {

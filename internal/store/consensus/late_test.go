@@ -80,8 +80,13 @@ func TestMemberWithNoEntriesCatchesUpAfterTheOneThatItHearsStopsLeading(t *testi
 	// One heartbeat of the best log's member gets through, and then another leads.
 	s.configs[best].Network.Gate().Set(s.configs[empty].Name)
 	s.start(s.all()...)
-	term := to.RaftTerm + consensus.TermGap + 1
+	// After a stall of the machine they compare logs again, which takes every report and moves the term.
+	s.members[best].SurveyThroughCuts(s.configs[empty].Name)
 	eventually(t, "a heartbeat to arrive", func(context.Context) error {
+		if !s.members[best].KnowsALeader() {
+			return consensus.ErrNoQuorum
+		}
+		term := s.members[best].Term()
 		s.members[empty].Receive(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &from.MemberId, To: &to.MemberId, Term: &term})
 		if !s.members[empty].KnowsALeader() {
 			return consensus.ErrNoQuorum
