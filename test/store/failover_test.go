@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -99,6 +100,15 @@ func TestACutOffLeaderNeitherAnswersNorJudgesFromItsOldHead(t *testing.T) {
 	old := f.apply(declare("x"), add(segment("t", "a", 1, "x")))
 	leader, others := f.roles()
 	f.must(leader.Cut("stores", others[0].Name, others[1].Name))
+	// A cut is only a signal. Until it holds, the leader could commit the change itself, and rightly answer.
+	f.eventually(func() error {
+		for _, n := range others {
+			if s, err := n.Status(f.ctx); err == nil && s.Leader {
+				return nil
+			}
+		}
+		return errors.New("no other member leads")
+	})
 	_, err := f.member(others[0]).Apply(f.ctx, ops(add(segment("t", "b", 1, "x"))))
 	f.must(err)
 
