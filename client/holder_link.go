@@ -83,6 +83,11 @@ func (h *Holder) takeHint(l *holderLink, url string) {
 	if !slices.Contains(h.cfg.Stores, l.url) {
 		h.drop(l) // There is one link for hints, and the new sequencer may need it.
 	}
+	h.followHint()
+}
+
+// followHint wakes the link for hints.
+func (h *Holder) followHint() {
 	select {
 	case h.hinted <- struct{}{}:
 	default:
@@ -138,6 +143,10 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 		silence.Stop()
 		h.mu.Lock()
 		if err != nil {
+			// If a stand-in has given way, only the hint leads back to it. The next echo may come too late.
+			if h.session == l {
+				h.followHint()
+			}
 			h.drop(l)
 			h.choose()
 			h.mu.Unlock()
