@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/hybrid"
-	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
@@ -38,8 +37,8 @@ func (j *Job) rehearse(ctx context.Context, head *placement.Snapshot, commit fun
 }
 
 func (r *rehearsal) write(_ context.Context, part intake.Part) (uint64, error) {
-	change, err := ops.Parse(part.Body)
-	if err != nil || change.Restore(part.Was) != nil {
+	change, err := part.Parse()
+	if err != nil {
 		return 0, errUnforeseen
 	}
 	r.mu.Lock()

@@ -91,6 +91,9 @@ func (j judge) objection() (op int, _ error) {
 			return s.op, err
 		}
 	}
+	if op, err := j.checkSwaps(); err != nil {
+		return op, err
+	}
 	for _, t := range j.tables {
 		if err := j.checkRequirement(t); err != nil {
 			return t.op, err

@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// A segment's successors are what a replace or a switch adds in its place. Once it is
+// A segment's successors are what a replace, an import or a revert adds in its place. Once it is
 // dropped nothing ties them together, and its servers unload it without question.
 // So a successor may lose nothing at all, and this is the only check.
 
@@ -60,6 +60,46 @@ func (j judge) checkReplaces() (op int, _ error) {
 			if err := successorLoss(loss, t.name, line.Name); err != nil {
 				return i, err
 			}
+		}
+	}
+	return 0, nil
+}
+
+// checkSwaps judges the data that a job brings without a stage, table by table. Its ops do not say which rows go where.
+// So a new name succeeds all the data that goes, and a name that gets other data succeeds the names that go.
+func (j judge) checkSwaps() (op int, _ error) {
+	if !j.change.OfJob || j.change.Stage != nil {
+		return 0, nil
+	}
+	goes, dropped := make([]copies.Replicas, len(j.tables)), make([]copies.Replicas, len(j.tables))
+	for _, s := range j.slots {
+		i := s.table.index
+		if s.existed && !s.exists {
+			dropped[i] = dropped[i].With(copies.Of(&s.before))
+		}
+		if s.existed && (!s.exists || !s.sameContent()) {
+			goes[i] = goes[i].With(copies.Of(&s.before))
+		}
+	}
+	forNew, forReused := make([]copies.Stake, len(j.tables)), make([]copies.Stake, len(j.tables))
+	for i, t := range j.tables {
+		forNew[i], forReused[i] = j.trade(t).Dropping(goes[i]), j.trade(t).Dropping(dropped[i])
+	}
+	for _, s := range j.slots {
+		if !s.exists || s.sameContent() {
+			continue
+		}
+		stake := forNew[s.table.index]
+		if s.existed {
+			stake = forReused[s.table.index]
+		}
+		// Whether draining servers may have it alone depends on its own name's.
+		loss := stake.Loss(copies.Of(new(j.outcome(s)))) &^ copies.OnlyDraining
+		if len(s.now.Online) == 0 {
+			loss &^= copies.Unusable | copies.Barred // The line says, in so many words, that it cannot be read.
+		}
+		if err := successorLoss(loss, s.table.name, s.now.Name); err != nil {
+			return s.op, err
 		}
 	}
 	return 0, nil

@@ -1,0 +1,119 @@
+package store_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+// expectNeedsForce runs a job, which must be refused for a reason and leave the placement as it was.
+func (f fleet) expectNeedsForce(why string, job func() error) {
+	f.t.Helper()
+	before := f.head()
+	if err := job(); err == nil || !strings.Contains(err.Error(), why) || !strings.Contains(err.Error(), "set force") {
+		f.t.Errorf("the job ended with %v, want it to need force for %q", err, why)
+	}
+	f.same("placement after the refusal", f.head(), before)
+}
+
+func (f fleet) importing(store *client.Store, file []client.Segment, o client.ImportOptions) func() error {
+	return func() error {
+		_, err := store.Import(f.ctx, jsonLines(file), o)
+		return err
+	}
+}
+
+func (f fleet) reverting(r client.Revert) func() error {
+	return func() error {
+		_, err := f.Store().Revert(f.ctx, r)
+		return err
+	}
+}
+
+func TestASmallImportsSwapIsHeldToTheLastCopyRule(t *testing.T) {
+	f := start(t, clustertest.Options{Servers: 1})
+	north := declare("north")
+	north.Zone = new("north")
+	f.apply(declare("x"), north, declareAs("gone", client.Down))
+	for table, c := range map[string]struct {
+		old, file []client.Segment
+		zone, why string
+	}{
+		"pruned": {old: []client.Segment{segment("", "a", 1, server(0))}, file: []client.Segment{segment("", "b", 1, "x")}, why: "confirmed copies"},
+		"merged": {
+			old:  []client.Segment{segment("", "a", 1, server(0)), segment("", "b", 1, "x")},
+			file: []client.Segment{segment("", "b", 2, "x")}, why: "confirmed copies",
+		},
+		"split": {
+			old:  []client.Segment{segment("", "a", 2, server(0))},
+			file: []client.Segment{segment("", "a", 1, server(0)), segment("", "b", 1, "x")}, why: "confirmed copies",
+		},
+		"down":  {old: []client.Segment{segment("", "a", 1, "x")}, file: []client.Segment{segment("", "b", 1, "gone")}, why: "no usable replica"},
+		"zoned": {old: []client.Segment{segment("", "a", 1, "north")}, file: []client.Segment{segment("", "b", 1, "x")}, zone: "north", why: "zone or tier"},
+	} {
+		t.Run(table, func(t *testing.T) {
+			f := f.in(t)
+			f.apply(append(each(inTable(table, c.old), add), settings(table, map[string]string{"require_zone": c.zone}))...)
+			file := inTable(table, c.file)
+			for _, n := range f.Nodes(cluster.Store) { // Those that do not lead forward the change.
+				f.expectNeedsForce(c.why, f.importing(f.member(n), file, prune))
+			}
+			f.expectNeedsForce(c.why, f.importing(f.Store(), file, client.ImportOptions{Prune: true, DryRun: true}))
+			f.must(f.importing(f.Store(), file, client.ImportOptions{Prune: true, Force: true})())
+		})
+	}
+}
+
+func TestOrdinarySmallImportsAndTheirRevertsNeedNoForce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 2})
+	f.apply(declare("x"), declare("y"))
+	unloaded := segment("ext", "c", 1)
+	unloaded.Replicas, unloaded.Offline = []string{}, []string{"x"}
+	f.load([]client.Segment{
+		segment("own", "a", 1, server(0)), segment("ext", "a", 1, "x"),
+		segment("mixed", "hot", 1, server(0)), segment("mixed", "cold", 1, "x"),
+	})
+	file := []client.Segment{
+		segment("own", "b", 1, server(1)), segment("ext", "b", 1, "y"),
+		segment("mixed", "hot", 2, server(0)), segment("mixed", "cold", 2, "x"),
+	}
+	before := f.head()
+	swapped := f.load(file)
+	f.revertVersions(swapped, swapped)
+	f.same("reverted", f.head(), before)
+	file = append(file, unloaded)
+	f.load(file)
+	f.same("imported", f.head(), listingOf(file...))
+}
+
+func TestARevertOfASwapIsHeldToTheLastCopyRule(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 2})
+	f.apply(declare("x"))
+	refused := func(t *testing.T, why string, version uint64) {
+		f := f.in(t)
+		f.expectNeedsForce(why, f.reverting(client.Revert{From: version, To: version, DryRun: true}))
+		f.expectNeedsForce(why, f.reverting(client.Revert{From: version, To: version}))
+		f.must(f.reverting(client.Revert{From: version, To: version, Force: true})())
+	}
+	compact := func(table, other string) uint64 {
+		f.apply(add(segment(table, "a", 1, server(0))), add(segment(table, "b", 1, other)))
+		return f.apply(replaceOp(table, []string{"a", "b"}, segment("", "a", 2, server(0))))
+	}
+	reused, down := compact("reused", "x"), compact("down", server(1))
+	f.apply(declareAs(server(1), client.Down))
+	t.Run("a name used again", func(t *testing.T) { refused(t, "confirmed copies", reused) })
+	t.Run("onto a server that is down", func(t *testing.T) { refused(t, "no usable replica", down) })
+
+	f.apply(add(segment("live", "a", 1, "x")))
+	moved := f.apply(drop("live", "a"), add(segment("history", "a", 1, server(0))))
+	t.Run("between tables", func(t *testing.T) { refused(t, `confirmed copies in table "history"`, moved) })
+
+	kept := segment("from", "kept", 1, "x")
+	f.apply(add(kept), add(segment("from", "a", 1, "x")))
+	switched := f.load(slices.Concat([]client.Segment{kept}, inTable("to", generation(1, server(0))[:justStaged])))
+	t.Run("between tables, by a switch", func(t *testing.T) { refused(t, `confirmed copies in table "to"`, switched) })
+}
