@@ -97,6 +97,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 	u := &undoer{
 		head: head, run: r.run, later: r.job.later, name: r.name, partial: r.request.Partial,
 		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{},
+		early: map[string]undoOp{}, late: map[string]undoOp{},
 	}
 	u.undoServers()
 	u.undoSegments()
@@ -175,17 +176,17 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 			settings = append(settings, one)
 		}
 	}
-	plainly := func(units []unit) error {
-		return inBatches(ctx, partBytes, unit.bytes, feedOf(units), func(ctx context.Context, units []unit) error { return r.commit(ctx, units, p) })
-	}
-	if err := plainly(u.servers); err != nil {
+	if err := r.commitInParts(ctx, u.servers, nil, p); err != nil {
 		return err
 	}
 	if len(tables) == 0 {
-		if err := plainly(moves); err != nil {
+		if err := r.commitInParts(ctx, moves, u.early, p); err != nil {
 			return err
 		}
-		return plainly(slices.Concat(strictMoves, u.tables))
+		if err := r.commitInParts(ctx, settings, nil, p); err != nil {
+			return err
+		}
+		return r.commitInParts(ctx, slices.Concat(strictMoves, dropTables), u.late, p)
 	}
 	if err := r.job.begin(ctx, sortedKeys(tables), fmt.Sprintf("revert-%x", work), true); err != nil {
 		return err
@@ -204,7 +205,7 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	if err != nil {
 		return err
 	}
-	if err := plainly(moves); err != nil {
+	if err := r.commitInParts(ctx, moves, u.early, p); err != nil {
 		return err
 	}
 	staged.stage = r.job.step(stage.Switch)
@@ -218,7 +219,24 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	r.count(data, version)
 	r.count(settings, version)
 	r.countSwitches(u)
-	return plainly(slices.Concat(strictMoves, dropTables)) // Those tables are empty by now.
+	return r.commitInParts(ctx, slices.Concat(strictMoves, dropTables), u.late, p) // Those tables are empty by now.
+}
+
+// commitInParts commits units that need no stage. A part that relabels a table's segments also has that table's op in
+// carried. So no version shows such a segment to a table that would misread it, wherever the revert stops.
+func (r *reversion) commitInParts(ctx context.Context, units []unit, carried map[string]undoOp, p part) error {
+	return inBatches(ctx, partBytes, unit.bytes, feedOf(units), func(ctx context.Context, units []unit) error {
+		needed := map[string]undoOp{}
+		for _, op := range slices.Concat(units...) {
+			if settings, has := carried[op.table]; has && op.relabels {
+				needed[op.table] = settings
+			}
+		}
+		for _, table := range sortedKeys(needed) {
+			units = append(units, unit{needed[table]})
+		}
+		return r.commit(ctx, units, p)
+	})
 }
 
 // fill stages one part. It is checked up to this member's head first, so that the

@@ -24,6 +24,10 @@ type undoer struct {
 	servers, segments, tables []unit
 	switches                  []switchBack
 
+	// early and late have, by table, the settings that each part of a large revert carries if it relabels
+	// segments: before the revert's own settings are in, and afterwards.
+	early, late map[string]undoOp
+
 	declared   map[string]bool // Servers brought back.
 	sizes      map[string]int  // The change in each table's.
 	renumbered map[string]bool // Tables that get back segments with partitions.
@@ -172,11 +176,16 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 	step.op.was = want.Was
 	step.op.moves = exists && now.ID == old.ID
 	step.op.renumbers = old.Partition != placement.NoPartition && (!step.op.moves || now.Partition != old.Partition)
+	otherRange := now.Start != old.Start || now.End != old.End
+	step.op.relabels = step.op.moves && (step.op.renumbers || otherRange)
 	step.moved = step.op.moves && u.later.Has(premise.Replicas(ref.Table, ref.Name, old.ID))
 	if step.op.moves && (plan.IsStrict(u.head.Table(ref.Table).Settings()) || plan.IsStrict(u.run.settings(ref.Table))) {
 		step.op.strict = true
-		if op, needed := widened(lines.Asked(ref.Table, now, u.name), line.Replicas); needed {
-			step.op.widen = &undoOp{kind: op.Op, table: op.Table, encoded: encode(op), was: want.Was, uncounted: true}
+		// The range goes back in the first pass, since the settings may take away the slack that the present one needs.
+		first := lines.Asked(ref.Table, now, u.name)
+		first.Start, first.End = line.Start, line.End
+		if op, needed := widened(first, line.Replicas); needed || otherRange {
+			step.op.widen = &undoOp{kind: op.Op, table: op.Table, encoded: encode(op), was: want.Was, uncounted: true, relabels: otherRange}
 		}
 	}
 	if !exists {

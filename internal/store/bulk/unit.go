@@ -19,6 +19,8 @@ type undoOp struct {
 	returns bool          // It is a put of a name that is not in use.
 	// renumbers marks a put that gives a name a partition which its present data does not have.
 	renumbers bool
+	// relabels marks a move that gives a segment another partition or range, which some settings must be ready for.
+	relabels bool
 	// uncounted marks an op that undoes nothing by itself.
 	uncounted bool
 	// strict marks a move in a strict table, and widen is its first pass, if it needs one.

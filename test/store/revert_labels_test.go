@@ -1,0 +1,105 @@
+package store_test
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+// eachVersionOf calls check with a table's segments and settings at each version after one.
+func (f fleet) eachVersionOf(table string, after uint64, check func(version uint64, segments []client.Segment, settings map[string]string)) {
+	f.t.Helper()
+	_, head := f.placement(f.Store(), nil)
+	for version := after + 1; version <= head; version++ {
+		stream, err := f.Store().Export(f.ctx, &version)
+		f.must(err)
+		var segments []client.Segment
+		var settings map[string]string
+		for lines := json.NewDecoder(stream); lines.More(); {
+			var line struct {
+				client.Segment
+				Settings map[string]string
+			}
+			f.must(lines.Decode(&line))
+			if line.Table == table {
+				segments, settings = append(segments, line.Segment), line.Settings
+			}
+		}
+		f.must(stream.Close())
+		check(version, segments, settings)
+	}
+}
+
+func TestALargeRevertRenumbersNoSegmentBeforeItsTableKnowsTheScheme(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	f.apply(declare("x"))
+	for table, c := range map[string]struct {
+		policy  string
+		hasData bool
+	}{"plain": {}, "data": {hasData: true}, "strict": {policy: "strict_groups"}, "strict_data": {"strict_groups", true}} {
+		t.Run(table, func(t *testing.T) {
+			f := f.in(t)
+			old := inTable(table, generation(1, "x")[:2*justStaged])
+			renumbered := slices.Clone(old)
+			for i := range old {
+				old[i].Partition, renumbered[i].Partition = new(int32(0)), new(int32(1))
+			}
+			f.load(old)
+			f.apply(settings(table, scheme("8", "")), settings(table, map[string]string{"policy": c.policy}))
+			first := f.apply(settings(table, map[string]string{"partition_function": "crc32"}))
+			f.load(renumbered)
+			if c.hasData {
+				f.apply(add(segment(table, "later", 1, "x")))
+			}
+			f.clearFormer(table)
+			_, last := f.placement(f.Store(), nil)
+			f.same("restored", f.revertVersions(first, last).Restored, len(old))
+			f.eachVersionOf(table, last, func(version uint64, segments []client.Segment, settings map[string]string) {
+				known := settings["partition_function"] + settings["partition_former"]
+				for _, s := range segments {
+					if s.Partition != nil && !strings.Contains(known, []string{"murmur2", "crc32"}[*s.Partition]) {
+						t.Fatalf("at version %d, %s has partition %d, and its table %v", version, s.Name, *s.Partition, settings)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestALargeRevertKeepsLooseEndsUnderTheirSlack(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	f.apply(declare("x"))
+	for table, policy := range map[string]string{"plain": "", "strict": "strict_groups"} {
+		t.Run(table, func(t *testing.T) {
+			f := f.in(t)
+			loose := inTable(table, generation(1, "x")[:2*justStaged])
+			tight := slices.Clone(loose)
+			for i := range loose {
+				loose[i].Start, loose[i].End = new(int64(0)), new(int64(2*hour))
+				tight[i].Start, tight[i].End = new(int64(0)), new(int64(hour))
+			}
+			slack := func(length string) client.Op { return settings(table, map[string]string{"end_slack": length}) }
+			f.load(loose)
+			f.apply(slack("1h"), settings(table, map[string]string{"policy": policy}))
+			revert := func(version uint64, want []client.Segment) {
+				f.revertVersions(version, version)
+				f.eachVersionOf(table, version, func(version uint64, segments []client.Segment, settings map[string]string) {
+					if settings["end_slack"] == "" && slices.ContainsFunc(segments, func(s client.Segment) bool { return *s.End > hour }) {
+						t.Fatalf("version %d has a loose end, and no end_slack", version)
+					}
+				})
+				now := f.head()
+				for _, s := range want {
+					f.same(s.Name, now[table+"/"+s.Name], s)
+				}
+			}
+			revert(f.apply(append(each(tight, put), slack(""))...), loose)
+			f.apply(append(each(tight, put), slack(""))...)
+			revert(f.apply(append(each(loose, put), slack("1h"))...), tight)
+		})
+	}
+}
