@@ -104,11 +104,14 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 	// The store may refuse a join, and the halves need their settings all the same. A half is
 	// emptied only now, since the other may have just been given its rows.
 	for _, change := range []client.Change{{Ops: settings}, {Ops: emptying, IfVersion: &im.read}, {Ops: joins}} {
-		if change.Force = im.options.Force; len(change.Ops) > 0 && err == nil {
-			done.Version, err = im.store.Apply(ctx, change)
+		if change.Force = im.options.Force; len(change.Ops) == 0 {
+			continue
+		}
+		if done.Version, err = im.store.Apply(ctx, change); err != nil {
+			return done, fmt.Errorf("the segments are imported; as for the settings, emptying of tables and joins that follow them: %w", err)
 		}
 	}
-	return done, err
+	return done, nil
 }
 
 // checkTables refuses files that leave a doubt, or that do not fit the store's tables.

@@ -121,14 +121,23 @@ func (r *importRun) settle(ctx context.Context) error {
 	if err := r.checkSwap(ctx); err != nil {
 		return err
 	}
+	hasSecondPass := !r.small() && r.strictMoves.lines > 0
+	if hasSecondPass {
+		if err := r.foresee(ctx); err != nil {
+			return err
+		}
+	}
 	err := r.commit(ctx)
 	if refusal.Is(err, refusal.Changed) {
 		if lost := r.checkSwap(ctx); errors.Is(lost, errOutOfDate) {
 			return lost
 		}
 	}
-	if err == nil && !r.small() {
+	if err == nil && hasSecondPass {
 		err = r.commitSpools(ctx, partBytes, nil, r.strictMoves)
+		if err != nil && r.data.lines > 0 {
+			err = stoppedLate(err)
+		}
 	}
 	if err != nil {
 		return err

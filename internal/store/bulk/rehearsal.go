@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// A rehearsal takes a dry run's changes in place of the sequencer, on a snapshot of its own, to
+// A rehearsal takes a job's changes in place of the sequencer, on a snapshot of its own, to
 // put them to the rules that force overrules. It orders no load, and takes every running server to confirm.
 type rehearsal struct {
 	mu     sync.Mutex

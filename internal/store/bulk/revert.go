@@ -56,6 +56,9 @@ func (m Member) Revert(ctx context.Context, request client.Revert) (client.Rever
 	if err == nil && !request.DryRun {
 		err = job.finish(ctx)
 	}
+	if err != nil && r.switched {
+		err = stoppedLate(err)
+	}
 	if done := r.result.Restored + r.result.Removed + r.result.Servers + r.result.Tables; err != nil && done > 0 && !request.DryRun {
 		err = fmt.Errorf("the revert stopped after %d ops, and can be run again: %w", done, err)
 	}
@@ -68,6 +71,8 @@ type reversion struct {
 	request client.Revert
 	run     *run
 	name    lines.Names
+	// switched means that one of its attempts has changed the data by a switch.
+	switched bool
 
 	mu     sync.Mutex // For result, while changes are in flight.
 	result client.Reverted
@@ -117,6 +122,11 @@ func (r *reversion) attempt(ctx context.Context) error {
 		r.countSwitches(u)
 		return r.foresee(ctx, u, all)
 	}
+	if u.isLarge(all) && slices.ContainsFunc(u.segments, unit.hasStrictMove) {
+		if err := r.foresee(ctx, u, all); err != nil {
+			return err
+		}
+	}
 	return r.commitAll(ctx, u, all)
 }
 
@@ -132,14 +142,19 @@ func (r *reversion) foresee(ctx context.Context, u *undoer, all []unit) error {
 
 func (r *reversion) commitAll(ctx context.Context, u *undoer, all []unit) error {
 	p := part{preparedOn: u.head.Version(), force: r.request.Force}
-	bytes := 0
-	for _, u := range all {
-		bytes += u.bytes()
-	}
-	if bytes > changeBytes || len(u.switches) > 0 {
+	if u.isLarge(all) {
 		return r.commitStaged(ctx, u, p)
 	}
 	return r.commit(ctx, all, p)
+}
+
+// isLarge reports whether all of a revert's units take more than one change.
+func (u *undoer) isLarge(all []unit) bool {
+	bytes := 0
+	for _, one := range all {
+		bytes += one.bytes()
+	}
+	return bytes > changeBytes || len(u.switches) > 0
 }
 
 // commitStaged changes all data, and the settings that go with it, in one version.
@@ -216,6 +231,7 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	if err != nil {
 		return err
 	}
+	r.switched = true
 	r.count(data, version)
 	r.count(settings, version)
 	r.countSwitches(u)

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
@@ -9,6 +10,14 @@ import (
 // A strict table reads a partition only from a server that has all of it, and a large job's moves
 // take many versions. So such a job moves those segments in two passes. It first widens each to
 // its new servers, and changes its data. Only then does it take the old servers away.
+//
+// Only that second pass gives up copies, so it is the one that may need force. The job is therefore rehearsed
+// before it begins. If it stops in that pass all the same, its error says that the data has changed.
+
+// stoppedLate words the error of a job that stopped once its data was in.
+func stoppedLate(err error) error {
+	return fmt.Errorf("its data has been changed, and only moves in strict tables or drops of empty ones remain: %w", err)
+}
 
 // widened returns a put that adds servers to a segment as it is, unless it has them all.
 func widened(now client.Segment, servers []string) (_ client.Op, needed bool) {

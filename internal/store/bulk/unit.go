@@ -40,6 +40,10 @@ func (u unit) bytes() (n int) {
 	return n
 }
 
+func (u unit) hasStrictMove() bool {
+	return slices.ContainsFunc(u, func(op undoOp) bool { return op.strict })
+}
+
 // addTo adds the unit's ops to a change.
 func (u unit) addTo(p *part) {
 	for len(u) > 0 {
