@@ -52,8 +52,9 @@ func TestASmallImportsSwapIsHeldToTheLastCopyRule(t *testing.T) {
 			old:  []client.Segment{segment("", "a", 2, server(0))},
 			file: []client.Segment{segment("", "a", 1, server(0)), segment("", "b", 1, "x")}, why: "confirmed copies",
 		},
-		"down":  {old: []client.Segment{segment("", "a", 1, "x")}, file: []client.Segment{segment("", "b", 1, "gone")}, why: "no usable replica"},
-		"zoned": {old: []client.Segment{segment("", "a", 1, "north")}, file: []client.Segment{segment("", "b", 1, "x")}, zone: "north", why: "zone or tier"},
+		"offline": {old: []client.Segment{segment("", "a", 1, server(0))}, file: []client.Segment{{Name: "b", Offline: []string{"x"}}}, why: "confirmed copies"},
+		"down":    {old: []client.Segment{segment("", "a", 1, "x")}, file: []client.Segment{segment("", "b", 1, "gone")}, why: "no usable replica"},
+		"zoned":   {old: []client.Segment{segment("", "a", 1, "north")}, file: []client.Segment{segment("", "b", 1, "x")}, zone: "north", why: "zone or tier"},
 	} {
 		t.Run(table, func(t *testing.T) {
 			f := f.in(t)

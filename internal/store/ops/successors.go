@@ -72,8 +72,12 @@ func (j judge) checkSwaps() (op int, _ error) {
 		return 0, nil
 	}
 	goes, dropped := make([]copies.Replicas, len(j.tables)), make([]copies.Replicas, len(j.tables))
+	bringsOnline := make([]bool, len(j.tables))
 	for _, s := range j.slots {
 		i := s.table.index
+		if s.exists && !s.sameContent() && len(s.now.Online) > 0 {
+			bringsOnline[i] = true
+		}
 		if s.existed && !s.exists {
 			dropped[i] = dropped[i].With(copies.Of(&s.before))
 		}
@@ -95,8 +99,14 @@ func (j judge) checkSwaps() (op int, _ error) {
 		}
 		// Whether draining servers may have it alone depends on its own name's.
 		loss := stake.Loss(copies.Of(new(j.outcome(s)))) &^ copies.OnlyDraining
-		if len(s.now.Online) == 0 {
-			loss &^= copies.Unusable | copies.Barred // The line says, in so many words, that it cannot be read.
+		// A line with no replica online says, in so many words, that it cannot be read yet.
+		// It claims no copy, so it is taken for a successor only if nothing else comes.
+		switch {
+		case len(s.now.Online) > 0:
+		case bringsOnline[s.table.index]:
+			continue
+		default:
+			loss &^= copies.Unusable | copies.Barred
 		}
 		if err := successorLoss(loss, s.table.name, s.now.Name); err != nil {
 			return s.op, err
