@@ -14,6 +14,6 @@ meanwhile, the error says that the data has been changed. A Pinot import says th
 
 **Not chosen.** The second pass cannot always precede the switch: a partition that also gets new data on its new server would be split in between. It cannot be part of the switch, since it has no bound on its size.
 
-**What remains.** Such a job can still end in an error with its data in, and a caller that interrupts it hears nothing. The manual said that the data is as before until the job's last version, and now names the version that changes the data.
+**Still open.** Such a job can end in an error with its data in, as the second test shows, and a caller that interrupts it hears nothing. The manual said that the data is as before until the job's last version, and now names the version that changes the data.
 
 **Cost.** Such a job does its member's work twice, and holds a private copy of the placement meanwhile. It orders no more loads. Forced jobs, small ones and those with no strict moves are not rehearsed.
