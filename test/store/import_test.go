@@ -43,7 +43,7 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 		t.Fatalf("the repeat made %+v, want the one empty version by which it is acknowledged", log)
 	}
 
-	newer := append(slices.Clone(segments[2:]), segment("t", "new", 1, "far-away"))
+	newer := append(slices.Clone(segments[2:]), segment("t", "new", 1, "far-away", server(0)))
 	newer[0].Rows, newer[1].Replicas, newer[1].Offline = 7, []string{server(0)}, []string{server(1)}
 	stated := strings.Replace(jsonLines(newer).String(), `"offline"`, `"switched_off":true,"offline"`, 1)
 	counts := client.ImportProgress{Lines: n - 1, Added: 1, Changed: 2, Unchanged: n - 4, Removed: 2, Servers: 1}
