@@ -41,11 +41,11 @@ type admission struct {
 	Addresses map[string]Address `json:"addresses"`
 }
 
-func (m *Member) askAdmission(ctx context.Context, leader string, self report) (a admission, err error) {
+func (m *Member) askAdmission(ctx context.Context, leader, self report) (a admission, err error) {
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	req := admitRequest{self.Identity, self.Epoch, self.Name, m.cfg.Peers[self.Name], self.Log}
-	if err := call(ctx, m.clientOf(leader), m.directory()[leader].PeerURL+admitPath, req, &a); err != nil {
+	if err := call(ctx, m.clientOf(leader.Name), leader.At+admitPath, req, &a); err != nil {
 		return a, err
 	}
 	m.learn(a.Addresses)

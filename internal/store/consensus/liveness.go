@@ -84,6 +84,9 @@ func (m *Member) yieldIfStuck(e *engine, ready *atomic.Bool) {
 			continue
 		}
 		all := m.survey(e.ctx)
+		if leaderless {
+			all = m.askElsewhere(e.ctx, all, func(r report) bool { return r.State == unreachable })
+		}
 		leaderless = leaderless && e.Lead() == raft.None
 		stranded := leaderless && e.hears.Load() != nil && time.Since(led) > behindLimit
 		if stranded || mustYield(m.report(), leaderless, all) {

@@ -43,6 +43,9 @@ type raftLog struct {
 	logEnd
 	wal    *wal.WAL // Nil if there is none.
 	commit uint64
+
+	snapshot     uint64          // The index of the last one.
+	voterChanges []*raftpb.Entry // Since then.
 }
 
 // errDamaged means that a raft log was read, and is not what was written. Any
@@ -138,7 +141,13 @@ func readRaftLog(dir string) (*raftLog, error) {
 		end.LastTerm, end.LastIndex = entries[n-1].GetTerm(), entries[n-1].GetIndex()
 	}
 	end.Term = max(end.Term, end.LastTerm)
-	return &raftLog{logEnd: end, wal: w, commit: state.GetCommit()}, nil
+	l := &raftLog{logEnd: end, wal: w, commit: state.GetCommit(), snapshot: from.GetIndex()}
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			l.voterChanges = append(l.voterChanges, entry)
+		}
+	}
+	return l, nil
 }
 
 // advance moves the log to a later term, in which it has not voted.

@@ -1,0 +1,9 @@
+package consensus
+
+import "context"
+
+// HandTo moves the lead from this member to the one named.
+func (m *Member) HandTo(ctx context.Context, name string) error {
+	e := m.running()
+	return e.MoveLeader(ctx, uint64(e.MemberID()), uint64(e.member(name).ID))
+}

@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// This file is for a member that has missed a replacement. It asks for the replaced
+// member at the old address, where there is silence, or a machine that must not count.
+
+// judge is [seats.compare] without the machines that the best log shows to have been replaced. It also returns those that count.
+//
+// Until a new machine's seat is committed, the old one's log is as good as any. After that the seat is on a quorum
+// of the other members, so a comparison that would reach a verdict has it in its best logs. Those are the only ones
+// that anybody in the comparison hears, so it is enough that they hold back.
+func (s *seats) judge(size int, stopped []report) (counted []report, _ *verdict, why string) {
+	v, why := s.compare(size, stopped)
+	if v == nil || v.found {
+		return stopped, v, why
+	}
+	// Equal logs have the same voters, but a98e576 gives none.
+	best := filter(stopped, func(r report) bool { return slices.Contains(v.best, r.Log.ID) && r.Voters != nil })
+	if len(best) == 0 {
+		return stopped, v, why
+	}
+	var notes string
+	for _, r := range stopped {
+		if to, moved := movedTo(best[0].Voters, r); moved {
+			notes += fmt.Sprintf("; %s counts only at %s, where `tidemark member` last put it", r.Name, to)
+		} else {
+			counted = append(counted, r)
+		}
+	}
+	if v, why = s.compare(size, counted); v == nil {
+		why += notes
+	}
+	return counted, v, why
+}
+
+// movedTo returns the address of r's seat, unless r is known to have answered from there.
+func movedTo(voters []voter, r report) (peerURL string, moved bool) {
+	i := slices.IndexFunc(voters, func(v voter) bool { return v.Name == r.Name })
+	if i < 0 || slices.Contains(voters, voter{r.Name, r.At}) {
+		return "", false
+	}
+	return voters[i].PeerURL, true
+}
+
+// firstHand returns another member's comparison, with this member's own word on each report that it has seen too.
+// A replaced machine may have the new address in its flags, and a98e576 passes on neither addresses nor voters.
+func firstHand(compared, all []report) []report {
+	compared = slices.Clone(compared)
+	for i, r := range compared {
+		if j := slices.IndexFunc(all, func(own report) bool { return own.Stay == r.Stay }); j >= 0 {
+			compared[i].At, compared[i].Voters = all[j].At, all[j].Voters
+		}
+	}
+	return compared
+}
+
+// askElsewhere asks again for each member that is missing from a survey, wherever the others of the epoch place it.
+// They may be the ones who are out of date, so an answer from there must not go into a comparison.
+func (m *Member) askElsewhere(ctx context.Context, all []report, missing func(report) bool) []report {
+	self, all := m.report(), slices.Clone(all)
+	others := filter(all, func(r report) bool { return r.Epoch == self.Epoch })
+	for i := range all {
+		asked := []string{all[i].At}
+		for _, other := range others {
+			name, url := all[i].Name, other.Peers[all[i].Name]
+			if name == self.Name || url == "" || slices.Contains(asked, url) || !missing(all[i]) {
+				continue
+			}
+			asked = append(asked, url)
+			for _, r := range survey(ctx, self, map[string]string{name: url}, m.clientOf) {
+				if r.Name == name && !missing(r) {
+					all[i] = r
+				}
+			}
+		}
+	}
+	return all
+}
+
+// findLeader returns the report of a member that says that it leads the epoch.
+func (m *Member) findLeader(ctx context.Context, epoch uint64, all []report) (_ report, found bool) {
+	leads := func(r report) bool { return r.Epoch == epoch && r.Leader == r.Name }
+	if !slices.ContainsFunc(all, leads) {
+		following := inState(all, epoch, running)
+		all = m.askElsewhere(ctx, all, func(r report) bool {
+			return !leads(r) && slices.ContainsFunc(following, func(f report) bool { return f.Leader == r.Name })
+		})
+	}
+	if i := slices.IndexFunc(all, leads); i >= 0 {
+		return all[i], true
+	}
+	return report{}, false
+}

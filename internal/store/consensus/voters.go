@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/internal/netx"
+)
+
+// This file reads raft's voters from the data of a stopped etcd.
+
+// voter is a member as raft knows it.
+type voter struct {
+	Name    string `json:"name"`
+	PeerURL string `json:"peer_url"`
+}
+
+// membersAt is etcd's list of members, as of an index in the log.
+type membersAt struct {
+	index   uint64
+	voters  map[types.ID]voter
+	removed map[types.ID]bool
+}
+
+// voters returns the voters as of the log's last entry, since that may be committed without this member knowing.
+// It returns nil if none was ever removed, for then every member is still where it began.
+func (l *raftLog) voters(dataDir string, n *netx.Network) ([]voter, error) {
+	if l.blank() {
+		return nil, nil
+	}
+	// A database from the leader has a name of its own, until after the log has recorded it.
+	path := filepath.Join(datadir.ToSnapDir(dataDir), fmt.Sprintf("%016x.snap.db", l.snapshot))
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		path = datadir.ToBackendFileName(dataDir)
+	}
+	members := membersAt{voters: map[types.ID]voter{}, removed: map[types.ID]bool{}}
+	if err := members.load(path); err != nil {
+		return nil, fmt.Errorf("reading the members from %s: %w", path, err)
+	}
+	for _, entry := range l.voterChanges {
+		if err := members.apply(entry); err != nil {
+			return nil, fmt.Errorf("reading the members from entry %d of the raft log: %w", entry.GetIndex(), err)
+		}
+	}
+	if len(members.removed) == 0 {
+		return nil, nil
+	}
+	var all []voter
+	for _, v := range members.voters {
+		all = append(all, voter{v.Name, urlOn(n, v.PeerURL)})
+	}
+	return all, nil
+}
+
+// load reads what etcd has applied to its database.
+func (m *membersAt) load(path string) (err error) {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil // etcd would begin a new one.
+	}
+	// bbolt panics over a damaged file, but its member must live to follow a restore.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the file is damaged: %v", cause)
+		}
+	}()
+	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		meta, members, removed := tx.Bucket(schema.Meta.Name()), tx.Bucket(schema.Members.Name()), tx.Bucket(schema.MembersRemoved.Name())
+		if meta == nil || members == nil || removed == nil {
+			return nil // It has applied nothing.
+		}
+		if index := meta.Get(schema.MetaConsistentIndexKeyName); index != nil {
+			m.index = binary.BigEndian.Uint64(index)
+		}
+		return errors.Join(
+			members.ForEach(func(_, member []byte) error { return m.add(member) }),
+			removed.ForEach(func(key, _ []byte) error {
+				id, err := types.IDFromString(string(key))
+				m.removed[id] = true
+				return err
+			}),
+		)
+	})
+}
+
+// apply does what etcd would with a change of voters.
+func (m *membersAt) apply(entry *raftpb.Entry) error {
+	if entry.GetIndex() <= m.index {
+		return nil
+	}
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
+		return err
+	}
+	id := types.ID(change.GetNodeId())
+	switch _, seated := m.voters[id]; {
+	case change.GetType() == raftpb.ConfChangeAddNode:
+		return m.add(change.GetContext())
+	case change.GetType() == raftpb.ConfChangeRemoveNode && seated:
+		delete(m.voters, id)
+		m.removed[id] = true
+	}
+	return nil
+}
+
+// add seats a member. Like etcd, it passes over one whose id has been used, or whose address is in use.
+func (m *membersAt) add(encoded []byte) error {
+	var member membership.Member
+	if err := json.Unmarshal(encoded, &member); err != nil {
+		return err
+	}
+	if len(member.PeerURLs) == 0 {
+		return fmt.Errorf("member %s has no address", member.ID)
+	}
+	for id, v := range m.voters {
+		if id == member.ID || slices.Contains(member.PeerURLs, v.PeerURL) {
+			return nil
+		}
+	}
+	if !m.removed[member.ID] {
+		m.voters[member.ID] = voter{member.Name, member.PeerURLs[0]}
+	}
+	return nil
+}
