@@ -46,3 +46,20 @@ func TestAStubRefusesTheFolderOfARealEngine(t *testing.T) {
 		}
 	}
 }
+
+func TestAStubStartsOnceItsDamagedJournalIsReplacedAsAdvised(t *testing.T) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	dir := t.TempDir()
+	startWith := func(journal string) error {
+		testkit.Check(os.WriteFile(filepath.Join(dir, journalFile), []byte(journal), 0o600))
+		return Run(stopped, Config{Config: dataserver.Config{Name: "s", Identity: "store", Stores: []string{"http://127.0.0.1:1"}, Dir: dir}})
+	}
+	testkit.Check(startWith(journalMagic))
+	if err := startWith("damaged"); err == nil || !strings.Contains(err.Error(), "put an empty file in its place") {
+		t.Fatalf("got %v", err)
+	}
+	if err := startWith(""); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -75,7 +75,7 @@ func recordAt(data []byte) []byte {
 func openJournal(dir string, replay func(place int64, kind byte, body varint.Cursor) (sound bool)) (_ *journal, torn bool, _ error) {
 	path := filepath.Join(dir, journalFile)
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
 		j, err := writeJournal(dir, []byte(journalMagic))
 		return j, false, err
 	} else if err != nil {
@@ -87,7 +87,8 @@ func openJournal(dir string, replay func(place int64, kind byte, body varint.Cur
 	case bytes.HasPrefix(data, []byte(journalName)):
 		return nil, false, fmt.Errorf("%s is from another build, so run that one: it starts with %q, and this build reads up to %q", path, line, journalMagic)
 	default:
-		return nil, false, fmt.Errorf("%s does not start with %q, so it is damaged: move it aside to reload everything", path, journalMagic)
+		// Without the file, the folder would pass for a real engine's. See [checkFolder].
+		return nil, false, fmt.Errorf("%s does not start with %q, so it is damaged: put an empty file in its place to reload everything", path, journalMagic)
 	}
 	end := len(journalMagic)
 	for body := recordAt(data[end:]); body != nil && replay(int64(end), body[0], varint.NewCursor(body[1:])); body = recordAt(data[end:]) {
