@@ -131,6 +131,25 @@ func TestNoZoneLosesTheReplicaThatItsRoutersNeed(t *testing.T) {
 	w.want("+0 -0 [10 10 10]")
 }
 
+func TestALostServersReplicasAreReplacedAndItsZoneKeepsOne(t *testing.T) {
+	w := newWorld(t, "a", "b", "b")
+	w.fill("t", 10, on(0, 1))
+	w.set("t", "replicas=2 require_zone=local")
+	w.edit(kill, 0)
+	w.says(w.settle(), "10 segments: a server that is leaving keeps them")
+	w.want("+10 -0 [10 10 10]")
+	w.edit(func(s *placement.Server) { s.Declared = placement.Down }, 0)
+	w.says(w.settle(), "")
+	w.want("+10 -10 [0 10 10]")
+
+	w = newWorld(t, "a", "b", "b", "a")
+	w.fill("t", 10, on(0, 1))
+	w.set("t", "replicas=2 require_zone=local")
+	w.edit(kill, 0)
+	w.says(w.settle(), "")
+	w.wantAbout(15, 15, 0, 5, 5, 10)
+}
+
 func TestNoLiveReplicaIsRemovedWhileAnotherIsDown(t *testing.T) {
 	for _, settings := range []string{"replicas=1", "replicas=1 group_size=1"} {
 		for down := range serverID(3) {

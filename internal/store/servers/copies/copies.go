@@ -52,17 +52,20 @@ type Stake struct {
 	was    Replicas
 	had    safety
 	served []Audience
+	// expecting also has the audiences whose servers are down for now.
+	expecting []Audience
 }
 
 // Stake weighs the replicas that are given up.
 func (t Trade) Stake(was Replicas) Stake {
-	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online)}
+	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online), t.Before.expecting(t.Settings, was.Online)}
 }
 
 // Dropping weighs the replicas of segments that are dropped, whose copies then go without question.
 // A replica that is awaited shows no copy, but it is just then that a server keeps one unlisted.
 func (t Trade) Dropping(was Replicas) Stake {
 	s := t.Stake(was)
+	s.expecting = nil // A stream must be able to commit, on servers that the store picks, while a zone is down.
 	if s.had.registered {
 		s.had.best = max(s.had.best, dormant)
 	}
@@ -79,7 +82,7 @@ func (s Stake) Loss(is Replicas) (loss Loss) {
 	if had.usable && !has.usable {
 		loss |= Unusable
 	}
-	if s.after.failsSome(s.served, is.Online) {
+	if s.after.failsSome(s.served, is.Online) || s.after.desertsSome(s.expecting, is) {
 		loss |= Barred
 	}
 	newcomer := func(id placement.ServerID) bool { return !s.was.Lists(id) }

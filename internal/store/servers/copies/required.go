@@ -53,6 +53,30 @@ func (f Fleet) Bars(after Fleet, settings placement.Attrs, was, is []placement.S
 	return after.failsSome(f.served(settings, was), is)
 }
 
+// Deserts reports whether some routers have a replica among was that they may ask, if only once its server
+// is back, and is would list none for them. A server that an operator has declared down is not expected back.
+func (f Fleet) Deserts(after Fleet, settings placement.Attrs, was []placement.ServerID, is Replicas) bool {
+	return after.desertsSome(f.expecting(settings, was), is)
+}
+
+// expecting returns the audiences that can read from one of these servers, or will when it is back.
+func (f Fleet) expecting(settings placement.Attrs, ids []placement.ServerID) []Audience {
+	return slices.DeleteFunc(f.Audiences(settings, ids), func(a Audience) bool { return !f.expects(a, Replicas{Online: ids}) })
+}
+
+func (f Fleet) desertsSome(audiences []Audience, r Replicas) bool {
+	return slices.ContainsFunc(audiences, func(a Audience) bool { return !f.expects(a, r) })
+}
+
+// expects reports whether an audience can read one of these replicas once its server runs and has loaded it.
+func (f Fleet) expects(a Audience, r Replicas) bool {
+	will := func(id placement.ServerID) bool {
+		server := f.Server(id)
+		return server.Name != "" && server.Declared != placement.Down && a.required.Allows(server.Attrs, a.zone) && !slices.Contains(r.Disabled, id)
+	}
+	return slices.ContainsFunc(r.Online, will) || slices.ContainsFunc(r.Offline, will)
+}
+
 // served returns the audiences that can read from one of these servers.
 func (f Fleet) served(settings placement.Attrs, ids []placement.ServerID) []Audience {
 	return slices.DeleteFunc(f.Audiences(settings, ids), func(a Audience) bool { return !f.SeenBy(a).AnyUsable(ids) })

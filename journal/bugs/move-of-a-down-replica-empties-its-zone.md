@@ -1,0 +1,18 @@
+# A move emptied a required zone while the replica's server restarted
+
+**Found by** a model that tested as a user. The release a98e576 has it.
+
+**How it showed.** Under `require_zone=local`, a move took zone a's only replica to zone b without `force`, while its server was stopped. With every server up again, zone a's router refused the table.
+
+**Cause.** The rule protected only the zones that could read the segment at that moment.
+
+**Fix.** A zone or tier whose replica is online on a stopped server must keep a replica listed, online or awaited. A server that an operator has declared `down` does not count. The rule is part of `Stake.Loss`, so it holds for
+`put`, `move`, `replicas`, imports and reverts. The balancer asks it too. It still adds replacements for a lost server's replicas, and leaves a zone's last one listed beside them.
+
+**Not chosen.** Counting the stopped server as up would demand a usable replica in its zone, and refuse every `put` during a restart. Holding successors to the rule would stop a stream whose servers the store picks.
+
+**Tests.** `down_zone.txt` in `internal/store/ops`, and `TestALostServersReplicasAreReplacedAndItsZoneKeepsOne`.
+
+**Cost.** While all of a zone's servers are down, new content for one of its segments must name one of them, or needs `force`.
+
+**Limits, from reading.** A replica that is only awaited does not hold its zone. Under `strict_groups`, moves can spread a stopped server's partition over several servers of its zone.
