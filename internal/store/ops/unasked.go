@@ -52,6 +52,18 @@ func CheckUnanswered(head *placement.Snapshot, server placement.Server, reason s
 	return nil
 }
 
+// checkRecorded refuses to drain a server whose record says that it was left with a last copy, whatever it says now.
+func checkRecorded(head *placement.Snapshot, server placement.Server) error {
+	kept := copies.UnlistedLast.Of(server)
+	if len(kept) == 0 {
+		return nil
+	}
+	if err := checkClaimed(head, func(_ string, s *placement.Segment) bool { return kept.Has(s.ID) }); err != nil {
+		return fmt.Errorf("server %q %w; give that a replica or drop it first", server.Name, err)
+	}
+	return nil
+}
+
 // checkUnlisted says which copy a server may keep that no replica in the placement accounts for.
 // Of the segments on external servers alone, it looks at those that matter.
 func checkUnlisted(head *placement.Snapshot, server placement.Server, matters func(table string, s *placement.Segment) bool) error {
@@ -61,6 +73,11 @@ func checkUnlisted(head *placement.Snapshot, server placement.Server, matters fu
 	case copies.UnknownOrphans:
 		return errors.New("may keep orphans, since it has not accounted for its copies after the store was restored")
 	}
+	return checkClaimed(head, matters)
+}
+
+// checkClaimed names a segment that matters, is on external servers alone, and whose old copies may not be unloaded.
+func checkClaimed(head *placement.Snapshot, matters func(table string, s *placement.Segment) bool) error {
 	fleet := copies.FleetOf(head)
 	doubtful := func(online, offline []placement.ServerID) bool {
 		r := copies.Replicas{Online: online, Offline: offline}

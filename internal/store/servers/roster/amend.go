@@ -30,6 +30,7 @@ const (
 type amendment struct {
 	head     *placement.Snapshot
 	epoch    uint64
+	growing  map[placement.SegmentID]*growth // The roster's.
 	delta    placement.Delta
 	nextID   placement.ServerID
 	segments map[string]map[string]*placement.Segment // By table, then name.
@@ -81,6 +82,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 	}
 	*a = newAmendment(head)
 	a.epoch = l.offer.Epoch
+	a.growing = r.growing
 	r.doubtLeavers(l)
 	even := r.amendGrowing(l, a)
 	for s := range l.unsure {
@@ -158,6 +160,10 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	}
 	if ses != nil && (listed || c.up) {
 		is = copies.InEpoch(copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was))), a.epoch)
+	}
+	if listed && s.listed {
+		is = copies.UnlistedGrowing.Set(is, s.unlistedGrowing(a.growing))
+		is = copies.UnlistedLast.Set(is, s.keptLast.wanted())
 	}
 	if is.Alive != was.Alive || is.Address != was.Address || is.External != was.External || !maps.Equal(is.Attrs, was.Attrs) {
 		a.delta.Servers = append(a.delta.Servers, is)

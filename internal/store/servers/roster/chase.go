@@ -65,9 +65,12 @@ func (r *Roster) furthestCopy(ids []placement.SegmentID) (furthest int64) {
 		}
 	}
 	for _, s := range r.byID {
-		for i := 0; s != nil && len(s.progress) > 0 && i < len(ids); i++ {
-			progress, reported := s.progress[ids[i]]
-			if reported && !s.knowsProgress(ids[i]) {
+		for i := 0; s != nil && i < len(ids); i++ {
+			progress, keeps := s.progress[ids[i]]
+			if !s.reported() {
+				keeps = s.keptGrowing.has(ids[i])
+			}
+			if keeps && !s.knowsProgress(ids[i]) {
 				return now
 			}
 			furthest = max(furthest, progress)

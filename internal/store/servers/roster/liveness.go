@@ -92,6 +92,7 @@ func (r *Roster) count(l *lead, unbroken bool) {
 		r.noteCurrent(s)
 		s.session.reviewAwaited()
 		l.reviewOrphanMark(s)
+		r.reviewUnlisted(l, s)
 		heard := s.link != nil && s.link.heard.Swap(false)
 		if heard || !unbroken {
 			s.silent = 0

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestADrainFindsTheLastCopyOfAnExternalSegmentOnAVolumeThatIsAway(t *testing.T) {
@@ -25,8 +24,9 @@ func TestADrainFindsTheLastCopyOfAnExternalSegmentOnAVolumeThatIsAway(t *testing
 	s.must(s.Node(a).Start())
 	s.must(s.Node(a).WaitReady(t.Context()))
 	clustertest.Settle(t, s.Cluster)
-	_, err := s.command("drain", a)
-	testkit.KnownBug(t, "a drain takes a server's word that it keeps no last copy, though its volume is away", err == nil)
+	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, "last copy") {
+		t.Fatalf("without its volume, drain: %v: %s", err, out)
+	}
 
 	s.must(s.Node(a).Terminate(t.Context()))
 	if out, err := s.command("retire", a); err == nil || !strings.Contains(out, "last copy") {
