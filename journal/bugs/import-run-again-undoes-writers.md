@@ -21,7 +21,7 @@ by a second request. For other callers, the member closes the import once it has
 - Empty versions for the start and the end. Every import would make three versions, and a trimmed log would forget an open one.
 - Leaving out what writers have changed, and committing the rest. Compared with the head, that can be half of a swap.
 
-**Limit.** A last line that is lost on its way to a caller which sends no receipt closes the import all the same. An upload that breaks off opens none, since its file is unknown.
+**Limit.** A last line that is lost on its way to a caller which sends no receipt closes the import all the same. An upload that breaks off opens none, since its file is unknown. [A run that is refused does](refused-import-is-not-remembered.md).
 A dry run does not make this check. The store keeps the newest 1,000 open imports, and none across a restore. A member of the earlier release keeps and checks none.
 
 **Cost.** Two writes and three reads of etcd for each import, and one more request from the Go client. Nothing for changes or queries.

@@ -66,17 +66,23 @@ func (a *API) importPlacement(c call) error {
 		}
 		return c.reply(client.ImportProgress{Done: true})
 	}
+	control := http.NewResponseController(c.ResponseWriter)
+	file := &patientReader{body: c.Body, control: control}
+	_, arrived := a.History.Head()
+	since := arrived.Version()
 	turn, cancel := context.WithTimeout(c.Context(), budgetTimeout)
 	defer cancel()
 	if a.imports.Acquire(turn, 1) != nil {
+		a.turnAway(c, file, options, since)
 		return refusal.New(refusal.Busy, "this member is running another import")
 	}
 	defer a.imports.Release(1)
 	if err := a.sync(c.Context(), syncTimeout); err != nil {
+		a.turnAway(c, file, options, since)
 		return err
 	}
-	began, control := time.Now(), http.NewResponseController(c.ResponseWriter)
-	im, err := a.memberFor(c).Import(c.Context(), &patientReader{body: c.Body, control: control}, options, a.Dir)
+	began := time.Now()
+	im, err := a.memberFor(c).Import(c.Context(), file, options, a.Dir)
 	if err != nil {
 		return err
 	}
@@ -104,6 +110,18 @@ func (a *API) importPlacement(c call) error {
 			"writer", c.from.Writer, "request_id", c.from.RequestID)
 		return nil
 	})
+}
+
+// maxTurnedAway bounds the refused files that are read at once, since each may hold a line of [bulk.MaxLineBytes].
+const maxTurnedAway = 4
+
+// turnAway reads the file of an import that gets a 503, since its caller will send it again.
+func (a *API) turnAway(c call, file io.Reader, options client.ImportOptions, since uint64) {
+	if options.DryRun || a.turnedAway.Acquire(c.Context(), 1) != nil {
+		return
+	}
+	defer a.turnedAway.Release(1)
+	a.memberFor(c).TurnAway(c.Context(), file, options, since)
 }
 
 // patientReader lets a body take any time, as long as it keeps coming.

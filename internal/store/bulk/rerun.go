@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// An import is open from when its file has been checked until its caller has heard that it is done.
+// An import is open from when its file has been read, even if it is refused, until its caller has heard that it is done.
 // Meanwhile a run of the same file is a retry, and must undo nothing that writers have done since
 // the first. Neither a stage nor a version can show that: the first run may have left none, or
 // have committed everything and lost only its reply. So open imports have a record in etcd.
@@ -40,19 +41,13 @@ func (im *Import) Open(ctx context.Context) (receipt string, _ error) {
 	if im.counts.DryRun && im.force {
 		return "", nil
 	}
-	log := im.job.Log
-	var earlier changelog.OpenImport
-	err := persist(ctx, func(ctx context.Context) (err error) {
-		earlier, err = log.OpenImport(ctx, im.file)
-		return err
-	})
+	earlier, err := im.job.openImport(ctx, im.file)
 	if err != nil {
 		return "", err
 	}
 	open := changelog.OpenImport{Job: string(im.job.name), Run: rand.Text(), Forced: im.force}
 	var refused error
-	// Force that was given before anyone knew of the writer does not overrule it.
-	if overrules := im.force && !earlier.Forced; earlier.Job != "" && !overrules {
+	if isRetry(earlier, im.force) {
 		if im.resumes {
 			refused = im.checkResumed(ctx)
 		} else {
@@ -68,10 +63,47 @@ func (im *Import) Open(ctx context.Context) (receipt string, _ error) {
 	if im.counts.DryRun {
 		return "", refused
 	}
-	if err := persist(ctx, func(ctx context.Context) error { return log.SaveImport(ctx, im.file, open) }); err != nil {
+	if err := im.job.saveImport(ctx, im.file, open); err != nil {
 		return "", err
 	}
 	return im.file + "." + open.Run, refused
+}
+
+// isRetry reports whether a run answers for what writers have done since an earlier one.
+// Force overrules them, unless it was given before anyone knew of them.
+func isRetry(earlier changelog.OpenImport, force bool) bool {
+	return earlier.Job != "" && (!force || earlier.Forced)
+}
+
+// TurnAway opens an import that this member has no way to run now, so that the file's next run is a retry.
+// since is a version from before the request.
+func (m Member) TurnAway(ctx context.Context, file io.Reader, options client.ImportOptions, since uint64) {
+	if lines, err := fingerprintOf(file); err == nil {
+		m.openRefused(ctx, lines.file(options), premise.Import(since), options)
+	}
+}
+
+// openRefused records a run that will commit nothing. Its caller gets the refusal, whether or not that succeeds.
+func (m Member) openRefused(ctx context.Context, file string, job premise.Job, options client.ImportOptions) {
+	if options.DryRun {
+		return
+	}
+	if earlier, err := m.openImport(ctx, file); err == nil && !isRetry(earlier, options.Force) {
+		_ = m.saveImport(ctx, file, changelog.OpenImport{Job: string(job), Run: rand.Text(), Forced: options.Force})
+	}
+}
+
+// openImport and saveImport outlast a caller that hangs up, since it may run the file again.
+func (m Member) openImport(ctx context.Context, file string) (open changelog.OpenImport, _ error) {
+	err := persist(context.WithoutCancel(ctx), func(ctx context.Context) (err error) {
+		open, err = m.Log.OpenImport(ctx, file)
+		return err
+	})
+	return open, err
+}
+
+func (m Member) saveImport(ctx context.Context, file string, open changelog.OpenImport) error {
+	return persist(context.WithoutCancel(ctx), func(ctx context.Context) error { return m.Log.SaveImport(ctx, file, open) })
 }
 
 const retryAdvice = "Nothing was changed. Make the file again, from the data as it is now, or give force to set the tables as the file has them"

@@ -30,6 +30,14 @@ type fingerprint uint64
 
 func (f *fingerprint) add(line []byte) { *f = fingerprint(xxh3.HashSeed(line, uint64(*f))) }
 
+func fingerprintOf(file io.Reader) (lines fingerprint, _ error) {
+	err := eachLine(file, func(line []byte, _ int) error {
+		lines.add(line)
+		return nil
+	})
+	return lines, err
+}
+
 // work returns the [stage.Order.Work] of the file's import.
 func (f fingerprint) work(options client.ImportOptions) string {
 	f.add(fmt.Append(nil, options.Prune, options.Force))
@@ -37,7 +45,7 @@ func (f fingerprint) work(options client.ImportOptions) string {
 }
 
 // Import reads a placement in JSON Lines, plain or gzipped, checks all of it,
-// and sets aside what differs in dir. It changes nothing.
+// and sets aside what differs in dir. It changes no table.
 func (m Member) Import(ctx context.Context, file io.Reader, options client.ImportOptions, dir string) (_ *Import, err error) {
 	_, head := m.History.Head()
 	base, job := head, m.Start(premise.Import(head.Version()), head.Version())
@@ -70,9 +78,11 @@ func (m Member) Import(ctx context.Context, file io.Reader, options client.Impor
 			}
 		}
 	}
-	im, err := check(job, file, base, head, options, dir)
+	im, record, err := check(job, file, base, head, options, dir)
 	if err == nil {
 		im.resumes = resumes
+	} else if record != "" {
+		m.openRefused(ctx, record, job.name, options)
 	}
 	return im, err
 }
@@ -94,10 +104,7 @@ func save(file io.Reader, dir string) (_ *os.File, lines fingerprint, _ error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	err = eachLine(io.TeeReader(file, saved), func(line []byte, _ int) error {
-		lines.add(line)
-		return nil
-	})
+	lines, err = fingerprintOf(io.TeeReader(file, saved))
 	if err == nil {
 		_, err = saved.Seek(0, io.SeekStart)
 	}
