@@ -42,8 +42,12 @@ func (c *checker) checkOffline(line *judged) error {
 	return nil
 }
 
-// awaitsAny reports whether the line's segment has a replica that is offline by no writer's word.
-func (c *checker) awaitsAny(line *judged) bool {
+// mayAwaitAny reports whether a replica that the line switches off may be offline by no writer's word when the line is committed.
+// A segment that is new by then has none, since the import leaves alone one that a writer adds.
+func (c *checker) mayAwaitAny(line *judged) bool {
 	old, _ := c.base.Table(line.Table).Lookup(line.Name)
-	return len(old.Offline) > len(old.Disabled)
+	return len(old.Offline) > len(old.Disabled) || line.exists && slices.ContainsFunc(line.Offline, func(name string) bool {
+		server, known := c.head.ServerByName(name)
+		return known && !server.External
+	})
 }
