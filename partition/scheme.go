@@ -163,13 +163,21 @@ func (l Layout) LargestCount() int32 {
 	return largest
 }
 
-// After returns l's former schemes, given that old was the scheme just before.
+// After returns l's former schemes, given that old was the setting just before, for the same segments.
 func (l Layout) After(old Scheme) Schemes {
-	former := slices.Clone(l.Former)
 	// To name the function of a table that had only a count changes nothing.
-	named := !old.Function.Known() && old.Count == l.Count
-	if old.Count > 0 && !named && !slices.Contains(former, old) {
-		former = append(former, old)
+	if !old.Function.Known() && old.Count == l.Count {
+		old = Scheme{}
+	}
+	return l.With(old)
+}
+
+// With returns l's former schemes, given that some segments follow other. If that has
+// no function, nothing shows that it is l's, whatever its count.
+func (l Layout) With(other Scheme) Schemes {
+	former := slices.Clone(l.Former)
+	if other.Count > 0 && !slices.Contains(former, other) {
+		former = append(former, other)
 	}
 	return slices.DeleteFunc(former, func(s Scheme) bool { return s == l.Scheme })
 }

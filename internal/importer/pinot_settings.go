@@ -34,8 +34,8 @@ func (im *pinotImport) settingsBeforeSegments(t pinot.Table) map[string]string {
 	if t.Settings[pinot.SettingLineage] != "" {
 		take(pinot.SettingLineage)
 	}
-	// With no earlier scheme, keys are refused meanwhile.
-	if old[plan.SettingPartitionCount] != "" {
+	// With no earlier scheme, or one that still lacks its function, keys are refused meanwhile.
+	if old[plan.SettingPartitionCount] != "" && !im.namesFunction(t) {
 		take(plan.SettingPartitionFunction, plan.SettingPartitionCount, pinot.SettingColumn)
 	}
 	// Segments that need more slack would move a hybrid table's boundary too far.
@@ -45,6 +45,14 @@ func (im *pinotImport) settingsBeforeSegments(t pinot.Table) map[string]string {
 		take(plan.SettingEndSlack)
 	}
 	return first
+}
+
+// namesFunction reports whether the import gives a function to a table that has only its count. The store
+// takes that for the function of the segments that it has, so it must wait until they are the file's.
+func (im *pinotImport) namesFunction(t pinot.Table) bool {
+	old := im.stored[t.Name].Settings
+	return old[plan.SettingPartitionFunction] == "" && t.Settings[plan.SettingPartitionFunction] != "" &&
+		old[plan.SettingPartitionCount] == t.Settings[plan.SettingPartitionCount]
 }
 
 // opsBeforeSegments returns the change that must precede the import, and how many servers it declares.

@@ -19,3 +19,11 @@ func TestALineageIsNotedBeforeItsSegmentsAndForgottenOnlyAfterThem(t *testing.T)
 		}
 	}
 }
+
+func TestATableWithOnlyACountGetsItsFunctionAfterItsSegments(t *testing.T) {
+	im := pinotImport{stored: map[string]client.Table{"t": {Settings: map[string]string{"partition_count": "4"}}}}
+	before := im.settingsBeforeSegments(pinot.Table{Name: "t", Settings: map[string]string{"partition_function": "murmur2", "partition_count": "4"}})
+	if len(before) > 0 {
+		t.Errorf("the settings before the segments are %v", before)
+	}
+}

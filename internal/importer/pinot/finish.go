@@ -10,11 +10,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/plan"
 )
 
 // SettingColumn is the table setting that says which column keys are values of.
-const SettingColumn = "x_pinot_partition_column"
+const SettingColumn = ops.SettingColumn
 
 // finish does what must wait until the whole view is known.
 func (b *broker) finish() ([]Table, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
+	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/partition"
@@ -25,6 +26,10 @@ func formerFor(now, then placement.Attrs) (former string, matters bool) {
 	if earlier.Count == 0 && len(earlier.Former) == 0 {
 		return "", false
 	}
+	// No function of a key gives the numbers that another column's values did.
+	if was, is := then[ops.SettingColumn], now[ops.SettingColumn]; was != "" && is != "" && was != is {
+		return formerWith(now, partition.Schemes{{Count: earlier.LargestCount()}}), true
+	}
 	return formerWith(now, append(earlier.Former, earlier.Scheme)), true
 }
 
@@ -32,7 +37,7 @@ func formerFor(now, then placement.Attrs) (former string, matters bool) {
 func formerWith(settings placement.Attrs, more partition.Schemes) string {
 	layout := layoutOf(settings)
 	for _, scheme := range more {
-		layout.Former = layout.After(scheme)
+		layout.Former = layout.With(scheme)
 	}
 	return layout.Former.String()
 }
@@ -115,18 +120,18 @@ func suited(head *placement.Snapshot, settings placement.Attrs) placement.Attrs 
 
 // settingOps returns the ops that go with an import's segments in some tables. A table that the import makes takes
 // the file's settings. One that exists keeps its own, and learns of the file's partition schemes.
-func (im *Import) settingOps(head *placement.Snapshot, tables map[string]bool) (ops [][]byte) {
+func (im *Import) settingOps(head *placement.Snapshot, tables map[string]bool) (edits [][]byte) {
 	for _, name := range sortedKeys(im.settings) {
 		if !tables[name] || im.job.later.Has(premise.Table(name)) {
 			continue
 		}
 		if table := head.Table(name); table == nil {
 			if settings := suited(head, im.settings[name]); len(settings) > 0 {
-				ops = append(ops, encode(setting(name, settings)))
+				edits = append(edits, encode(setting(name, settings)))
 			}
 		} else if former, matters := formerFor(table.Settings(), im.settings[name]); matters {
-			ops = append(ops, encode(setting(name, map[string]string{partition.SettingFormer: former})))
+			edits = append(edits, encode(setting(name, map[string]string{partition.SettingFormer: former})))
 		}
 	}
-	return ops
+	return edits
 }

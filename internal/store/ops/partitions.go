@@ -63,7 +63,7 @@ func (d *Draft) settleLayout(t *table) (partition.Layout, error) {
 
 	// Only a writer can know that no segment follows an earlier scheme any more.
 	for _, old := range before.Former {
-		if len(now.After(old)) > len(now.Former) && t.size > 0 && !d.change.Force {
+		if len(now.With(old)) > len(now.Former) && t.size > 0 && !d.change.Force {
 			return now, refusal.New(refusal.NeedsForce, "without %v in %s, queries would skip the segments of table %q that follow it; set force if none is left",
 				old, partition.SettingFormer, t.name)
 		}
