@@ -87,18 +87,13 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 	} else if err != nil {
 		return done, err
 	}
+	settings := im.opsAfterSegments(done)
 	if len(first) > 0 { // The store has counted each stand-in as a segment that it had.
 		done.Added, done.Changed, done.Servers = checked.Added, checked.Changed, done.Servers+declared
 	}
 	done.Removed += len(emptying)
 	done.Committed += len(emptying)
 
-	var settings []client.Op
-	for _, t := range im.tables {
-		if t.Segments > 0 && len(t.Settings) > 0 {
-			settings = append(settings, settingsOp(t.Name, t.Settings))
-		}
-	}
 	joins, notes := pinot.Join(im.tables, im.stored)
 	im.notes = notes
 	// The store may refuse a join, and the halves need their settings all the same. A half is

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/importer/pinot"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -53,6 +54,30 @@ func (im *pinotImport) namesFunction(t pinot.Table) bool {
 	old := im.stored[t.Name].Settings
 	return old[plan.SettingPartitionFunction] == "" && t.Settings[plan.SettingPartitionFunction] != "" &&
 		old[plan.SettingPartitionCount] == t.Settings[plan.SettingPartitionCount]
+}
+
+// opsAfterSegments returns the ops that set the tables' settings, once the store has imported the lines as done says.
+func (im *pinotImport) opsAfterSegments(done client.ImportProgress) (settings []client.Op) {
+	had := 0
+	for _, t := range im.tables {
+		if t.Segments > 0 {
+			had += im.stored[t.Name].Segments
+		}
+	}
+	// A segment that the file lacks, and that stays, may follow another function.
+	othersStay := had > done.Changed+done.Unchanged+done.Removed
+	for _, t := range im.tables {
+		if t.Segments == 0 || len(t.Settings) == 0 {
+			continue
+		}
+		edits := maps.Clone(t.Settings)
+		if othersStay && im.namesFunction(t) {
+			old, _ := partition.ParseLayout(im.stored[t.Name].Settings) // The store has checked them.
+			edits[plan.SettingPartitionFormer] = append(old.Former, old.Scheme).String()
+		}
+		settings = append(settings, settingsOp(t.Name, edits))
+	}
+	return settings
 }
 
 // opsBeforeSegments returns the change that must precede the import, and how many servers it declares.
