@@ -7,7 +7,7 @@ more that router gave complete answers without the data. A repeated revert did t
 
 **Cause.** Only a change waits for routers. A job that found nothing to do sent none, and reported the head.
 
-**Fix.** Such a job sends an empty change, and is done when that is acknowledged. It still reports the version that it compared with, which is older. A dry run sends nothing.
+**Fix.** Such a job sends an empty change, and is done when that is acknowledged. It [reports that version](job-that-changes-nothing-reports-a-writers-version.md). A dry run sends nothing.
 
 **Test.** `TestAJobWithNothingLeftToDoIsAcknowledgedAsAChangeIs`. `TestImportCommitsOnlyTheDifference` expects the empty version.
 

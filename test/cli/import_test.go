@@ -17,7 +17,7 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 	_, sh := start(t, clustertest.Options{Stores: 1, Routers: 1})
 	exported := filepath.Join(t.TempDir(), "all.jsonl.gz")
 	before := ask[committed](sh, "export", "--out", exported)
-	if got := ask[client.ImportProgress](sh, "import", exported, "--prune"); got.Unchanged != 49 || got.Version != before.Version {
+	if got := ask[client.ImportProgress](sh, "import", exported, "--prune"); got.Unchanged != 49 || got.Version != before.Version+1 {
 		t.Errorf("importing the export of version %d: %+v", before.Version, got)
 	}
 

@@ -37,8 +37,8 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 	f.apply(add(other))
 	version := run(gzipped(jsonLines(segments)), client.ImportOptions{}, client.ImportProgress{Lines: n, Added: n, Committed: n})
 	f.expectRows("t", version, n, n)
-	f.same("version after a repeat", run(jsonLines(segments), client.ImportOptions{}, client.ImportProgress{Lines: n, Unchanged: n}), version)
 	repeated := version + 1
+	f.same("version after a repeat", run(jsonLines(segments), client.ImportOptions{}, client.ImportProgress{Lines: n, Unchanged: n}), repeated)
 	if log := f.log(version); len(log) != 1 || len(log[0].Put)+len(log[0].Remove) > 0 {
 		t.Fatalf("the repeat made %+v, want the one empty version by which it is acknowledged", log)
 	}

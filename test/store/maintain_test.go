@@ -42,7 +42,7 @@ func TestRevertUndoesAMassDropAndKeepsLaterChanges(t *testing.T) {
 
 	got, err = f.Store().Revert(f.ctx, client.Revert{From: from, To: to})
 	f.must(err)
-	f.same("the same revert again", got, client.Reverted{Version: head + 1, Kept: 1, KeptNames: []string{"t/s1"}})
+	f.same("the same revert again", got, client.Reverted{Version: head + 2, Kept: 1, KeptNames: []string{"t/s1"}})
 }
 
 func TestDrainThenRetireAServer(t *testing.T) {

@@ -142,7 +142,9 @@ func (r *importRun) settle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.job.finish(ctx)
+	own, err := r.job.finish(ctx)
+	r.count(own, nil, nil)
+	return err
 }
 
 // checkSwap returns [errOutOfDate], and counts all data as kept, if a writer has changed any that is swapped.

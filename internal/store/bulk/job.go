@@ -55,7 +55,8 @@ type Job struct {
 	name  premise.Job
 	later *premise.Later
 	order stage.Order // Of its latest stage.
-	wrote atomic.Bool // It has had a change acknowledged, which is no older than the version that it will report.
+	// wrote is the version of a change that it has had acknowledged, or 0. That is newer than the version that it compared with.
+	wrote atomic.Uint64
 }
 
 // Start begins a job that gives way to what writers change after a version.
@@ -110,11 +111,13 @@ func (j *Job) prevail(ctx context.Context, kept func() int, try func(head *place
 // finish returns once the job may be reported done. One that found nothing to do may be the
 // repeat of one whose last version routers still lack. Only the sequencer can tell, as it
 // acknowledges a change, so such a job makes an empty one: it begins a stage of no tables.
-func (j *Job) finish(ctx context.Context) error {
-	if j.wrote.Load() {
-		return nil
+//
+// It returns one of the job's own versions. To revert the one that it compared with would undo another writer.
+func (j *Job) finish(ctx context.Context) (version uint64, err error) {
+	if j.wrote.Load() == 0 {
+		err = j.begin(ctx, nil, "", false)
 	}
-	return j.begin(ctx, nil, "", false)
+	return j.wrote.Load(), err
 }
 
 // part is one of a job's changes.
@@ -138,7 +141,7 @@ func (j *Job) send(ctx context.Context, p part) (uint64, error) {
 		open = open || refusal.Is(err, refusal.Unavailable)
 		switch {
 		case err == nil:
-			j.wrote.Store(true)
+			j.wrote.Store(version)
 			return version, nil
 		case !refused || ctx.Err() != nil:
 			return version, err

@@ -54,7 +54,9 @@ func (m Member) Revert(ctx context.Context, request client.Revert) (client.Rever
 	}
 	err = r.settle(ctx)
 	if err == nil && !request.DryRun {
-		err = job.finish(ctx)
+		var own uint64
+		own, err = job.finish(ctx)
+		r.result.Version = max(r.result.Version, own)
 	}
 	if err != nil && r.switched {
 		err = stoppedLate(err)
@@ -108,7 +110,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 	u.undoSegments()
 	u.undoTables()
 	r.result.Version = max(r.result.Version, head.Version())
-	r.job.wrote.Store(false) // What an earlier attempt wrote may be older than that version.
+	r.job.wrote.Store(0) // What an earlier attempt wrote may be older than that version.
 	r.result.Kept, r.result.KeptNames = u.kept, u.keptNames
 
 	if !r.request.Force {
