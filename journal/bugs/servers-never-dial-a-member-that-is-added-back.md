@@ -8,10 +8,12 @@ The same followed a restore with a98e576, after servers had taken an added membe
 **Cause.** The link for a given URL goes to that member's successor, or to a stand-in, and a server ignores hints of URLs that it was given.
 In the first form the successor was forgotten, but the open link to it was not closed. In the second, the stand-in gave way only once the member answered a request that a98e576 lacks.
 
-**Fix.** A route ends, with its connections, whenever the member that it leads to changes. A member that answers that request with 404 keeps its place.
+**Fix.** A route ends, with its connections, whenever the member that it leads to changes. A member that answers that request with 404 is asked for a read, and keeps its place if it gives one.
 
-**Test.** The last three steps of `TestAnAddedMemberStandsInForOneThatDoesNotServe`. Both of the tester's scripts pass.
+**Tried first.** Taking any 404 for such a member. A second tester started routers at dead members' addresses, and servers left their stand-ins for those.
 
-**Cost.** None measured. A member of a98e576 gets no stand-in while it runs without a quorum.
+**Test.** The last four steps of `TestAnAddedMemberStandsInForOneThatDoesNotServe`. The testers' three scripts pass.
+
+**Cost.** None measured.
 
 **What is left.** A successor is not dropped when the store goes back to a98e576 at its first addresses, since that release names no members. Servers go back too, which restarts them.

@@ -159,7 +159,7 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-var errEarlierRelease = errors.New("the member is of a release that does not name the others")
+var errNoSuchPath = errors.New("what answers there names no members")
 
 // ask returns the members' URLs once they differ from those that are known, or after [hold].
 func (f *follower) ask(ctx context.Context, base string, known []string) ([]string, error) {
@@ -175,7 +175,7 @@ func (f *follower) ask(ctx context.Context, base string, known []string) ([]stri
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusNotFound {
-		return nil, errEarlierRelease
+		return nil, errNoSuchPath
 	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
 	var got reply

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -67,7 +68,7 @@ func (f *follower) keepStandIns(ctx context.Context) {
 	}
 }
 
-// probe says which members answer, and are in a quorum. One of an earlier release cannot say, and keeps its place.
+// probe says which members answer, and are in a quorum.
 func (f *follower) probe(ctx context.Context, members []string) map[string]bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -77,13 +78,24 @@ func (f *follower) probe(ctx context.Context, members []string) map[string]bool 
 	for _, member := range members {
 		asking.Go(func() {
 			_, err := f.ask(ctx, member, nil)
+			ok := err == nil || errors.Is(err, errNoSuchPath) && f.servesReads(ctx, member)
 			mu.Lock()
 			defer mu.Unlock()
-			serves[member] = err == nil || errors.Is(err, errEarlierRelease)
+			serves[member] = ok
 		})
 	}
 	asking.Wait()
 	return serves
+}
+
+// servesReads tells a member of an earlier release, which names no others, from another program at its address.
+func (f *follower) servesReads(ctx context.Context, member string) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, member+"/v1/servers", nil)
+	if err != nil {
+		return false
+	}
+	resp, err := f.direct.Do(req)
+	return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
 }
 
 // chooseStandIns changes a route only for one to a member that serves.

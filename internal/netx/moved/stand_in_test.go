@@ -19,12 +19,16 @@ import (
 )
 
 // world says how each member does, with one letter a host.
-type world struct{ members, dead, hung, stranded, old string }
+type world struct{ members, dead, hung, stranded, old, other string }
 
 func (w *world) serve(r *http.Request, now *atomic.Pointer[world]) (*http.Response, error) {
 	switch host := r.URL.Host; {
 	case strings.Contains(w.dead, host):
 		return nil, errors.New("refused")
+	case strings.Contains(w.other, host), strings.Contains(w.old, host) && r.URL.Path == moved.Path:
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	case r.URL.Path == "/v1/servers":
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 	case r.URL.Path != moved.Path:
 		conn, far := net.Pipe()
 		context.AfterFunc(r.Context(), func() { far.Close() })
@@ -34,10 +38,6 @@ func (w *world) serve(r *http.Request, now *atomic.Pointer[world]) (*http.Respon
 		return nil, r.Context().Err()
 	}
 	reply := httptest.NewRecorder()
-	if strings.Contains(w.old, r.URL.Host) {
-		http.NotFound(reply, r)
-		return reply.Result(), nil
-	}
 	moved.Handler(r.Context(), "store", func() (urls []string) {
 		if w := now.Load(); !strings.Contains(w.stranded, r.URL.Host) {
 			for _, host := range w.members {
@@ -90,6 +90,7 @@ func TestAnAddedMemberStandsInForOneThatDoesNotServe(t *testing.T) {
 			{world{members: "acd", dead: "b"}, "adc"},
 			{world{members: "abcd"}, "abc"}, // It is added back.
 			{world{members: "abcd", dead: "a"}, "dbc"},
+			{world{members: "abcd", other: "a"}, "dbc"}, // Another program has its address.
 			{world{members: "abc", old: "abc", dead: "d"}, "abc"}, // The store is restored with an earlier release.
 		} {
 			now.Store(&step.world)
