@@ -7,12 +7,15 @@ The partition had two growing segments, and complete answers had 1,008 rows of a
 
 **Cause.** Only the absence of the dropped name refused a second commit.
 
-**Fix.** Without `force`, a `replace` that drops only sealed segments may not add a growing one to a partition that keeps another.
+**Fix.** A `replace` that drops a sealed segment may not give that partition one more growing segment beside another.
+And a commit whose successor keeps the growing segment's name needs `if_version`, since nothing else tells a second commit from the next one.
+
+**Tried first.** Questioning only a `replace` that drops no growing segment at all. A second tester passed it with another partition's commit in the same op, with a successor that kept the name, and with `force`, which a commit needs while a server is down.
 
 **Not chosen.** One growing segment a partition: a table with no partitions may take several streams.
 
-**Test.** `second_commit.txt` among the scenarios of `internal/store/ops`. The tester's script passes.
+**Test.** `second_commit.txt` among the scenarios of `internal/store/ops`. The testers' scripts pass. In one form the first commit is now the one refused.
 
-**Cost.** Such a `replace` reads the table's growing segments. An ordinary commit does not.
+**Cost.** Such a `replace` reads the table's growing segments. An ordinary commit does not. A writer that reuses its growing segment's name must change.
 
 **What is left.** A commit that is spelt as a `put` and an `add` says nothing of what it ends, so the store cannot tell it from a new stream. The manual's commit is a `replace`.

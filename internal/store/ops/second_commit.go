@@ -2,32 +2,70 @@ package ops
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
 )
 
-// checkSecondCommits refuses a replace that ends no growing segment, and begins one beside another of its partition.
-// That is how a second writer's commit looks once the first has sealed the segment under its own name.
-// Both successors would read the stream, so every later row would count twice.
+// Two writers may commit one growing segment. The second is refused for dropping a name that
+// is gone, unless the first has used that name again. Its rows would then count twice.
+
+// checkSecondCommits refuses each replace that may be a second commit. Force does not waive that, since a commit may need it for a server that is down.
 func (d *Draft) checkSecondCommits() error {
 	for i, o := range d.change.ops {
-		replace, ok := o.(*replaceOp)
-		if !ok || d.change.Force || len(replace.drop) == 0 {
+		if replace, ok := o.(*replaceOp); ok && d.byName[replace.table].base.HasGrowing() {
+			if err := d.checkSecondCommit(replace); err != nil {
+				return d.blame(i, refusal.Invalid, err)
+			}
+		}
+	}
+	return nil
+}
+
+// exchange is what a replace does in one partition.
+type exchange struct {
+	growth      int    // Growing segments begun, less those ended.
+	dropsSealed string // One such segment.
+	addsSealed  bool
+}
+
+func (d *Draft) checkSecondCommit(o *replaceOp) error {
+	t := d.byName[o.table]
+	exchanges, ended := map[int32]exchange{}, map[string]bool{}
+	for _, name := range o.drop {
+		s := t.slots[name]
+		e := exchanges[s.before.Partition]
+		if s.before.Growing {
+			e.growth--
+			ended[name] = true
+		} else if s.existed {
+			e.dropsSealed = name
+		}
+		exchanges[s.before.Partition] = e
+	}
+	for _, l := range o.add {
+		e := exchanges[l.Partition]
+		if l.Growing {
+			e.growth++
+		} else {
+			e.addsSealed = true
+		}
+		exchanges[l.Partition] = e
+	}
+	for _, l := range o.add {
+		if !l.Growing || l.Was != nil { // A revert brings back what stood side by side before.
 			continue
 		}
-		t := d.byName[replace.table]
-		if slices.ContainsFunc(replace.drop, func(name string) bool { return !t.slots[name].existed || t.slots[name].before.Growing }) {
+		e := exchanges[l.Partition]
+		if ended[l.Name] && e.addsSealed && d.change.IfVersion == nil {
+			return fmt.Errorf("the successor of growing segment %q has its name, so a second commit could not be told from the next one; "+
+				"give it a new name, or set if_version", l.Name)
+		}
+		if e.growth <= 0 || e.dropsSealed == "" {
 			continue
 		}
-		for _, l := range replace.add {
-			if !l.Growing || l.Was != nil { // A revert brings back what stood side by side before.
-				continue
-			}
-			if other, found := t.keepsGrowing(l.Partition); found {
-				return d.blame(i, refusal.NeedsForce, fmt.Errorf("segment %q is not growing, so another writer may have committed it already, "+
-					"and %q would read the stream beside %q; set force if that is meant", replace.drop[0], l.Name, other))
-			}
+		if other, found := t.keepsGrowing(l.Partition); found {
+			return fmt.Errorf("segment %q is not growing, so another writer may have committed it already, "+
+				"and %q would read the stream beside %q; if that is meant, add it by an op of its own", e.dropsSealed, l.Name, other)
 		}
 	}
 	return nil
@@ -35,7 +73,7 @@ func (d *Draft) checkSecondCommits() error {
 
 // keepsGrowing returns a growing segment of a partition that outlasts the change.
 func (t *table) keepsGrowing(partition int32) (name string, found bool) {
-	if t.dropped || !t.base.HasGrowing() {
+	if t.dropped {
 		return "", false
 	}
 	for g := range t.base.Select(openEnded) {
