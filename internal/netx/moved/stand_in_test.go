@@ -90,7 +90,7 @@ func TestAnAddedMemberStandsInForOneThatDoesNotServe(t *testing.T) {
 			{world{members: "acd", dead: "b"}, "adc"},
 			{world{members: "abcd"}, "abc"}, // It is added back.
 			{world{members: "abcd", dead: "a"}, "dbc"},
-			{world{members: "abcd", other: "a"}, "dbc"}, // Another program has its address.
+			{world{members: "abcd", other: "a"}, "dbc"},           // Another program has its address.
 			{world{members: "abc", old: "abc", dead: "d"}, "abc"}, // The store is restored with an earlier release.
 		} {
 			now.Store(&step.world)
