@@ -6,7 +6,7 @@ A table's segments have the same columns, in any order, with SQLite's own collat
 A content of 64 hex digits is the file's SHA-256.
 A query's payload is {"sql": "SELECT ... FROM events ..."}, with its text values in single quotes. Its local time is UTC.
 """
-import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile, time
+import contextlib, functools, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile, time
 
 os.environ["TZ"] = "UTC0"  # Or SQL's 'localtime' would be each machine's own.
 time.tzset()
@@ -16,7 +16,7 @@ READING = {sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ, sqlite3.SQLITE_FUNCTION, 
 # Comments, text and names in quotes. The group is a name in double quotes.
 QUOTED = re.compile(r"""--[^\n]*|/\*.*?(?:\*/|\Z)|'[^']*'|`[^`]*`|\[[^]]*]|((?:"[^"]*")+)""", re.DOTALL)
 # Finds whatever may stand for all of a table's columns: a * that ends a term of a SELECT, or an IN with no brackets.
-STAR = re.compile(r"\*\s*(,|FROM|--|/\*)|\bIN\b(?!\s*\()", re.IGNORECASE)
+STAR = re.compile(r"\*\s*(,|FROM\b)|\bIN\b(?!\s*\()", re.IGNORECASE)
 
 def file_of(id):
     return folder / f"{int(id)}.db"
@@ -182,17 +182,30 @@ def run(db, sql):
     json.dumps(rows, allow_nan=False)  # Blobs and infinities have no JSON.
     return rows
 
-def check_order(db, have, sql, rows):
+def stop_clock(db):
+    """Has each function that can read the clock repeat its first answer to the same arguments."""
+    clock = sqlite3.connect(":memory:")
+    @functools.lru_cache(maxsize=None, typed=True)
+    def call(name, *values):
+        return clock.execute(f"SELECT `{name}`({', '.join('?' * len(values))})", values).fetchone()[0]
+    for name in "date time datetime julianday unixepoch strftime timediff current_date current_time current_timestamp".split():
+        db.create_function(name, -1, functools.partial(call, name))
+
+def run_in_any_order(db, have, sql):
     """Refuses rows that would differ with the columns sorted by name, which is an order that every server can find."""
     by_name = sorted(have, key=lambda name: name.encode().lower())
-    if have == by_name or not STAR.search(sql):
-        return
+    bare = QUOTED.sub(lambda found: " " if found[0][0] in "-/" else " x ", sql)
+    if have == by_name or not STAR.search(bare):
+        return run(db, sql)
+    stop_clock(db)
+    rows = run(db, sql)
     db.execute("ALTER TABLE events RENAME TO unsorted")
     db.execute(f"CREATE VIEW events AS SELECT {', '.join(map(quoted, by_name))} FROM unsorted")
-    arrange = list if "order" in sql.lower() else sorted
+    arrange = list if re.search(r"\bORDER\b", bare, re.IGNORECASE) else sorted
     one, other = (arrange(json.dumps(row, sort_keys=True) for row in result) for result in (rows, run(db, sql)))
     if one != other:
         raise ValueError("the result depends on chance, or on the order of the columns, which may differ between servers: list them in place of *")
+    return rows
 
 def query(request, connection):
     missing = [id for id in request["ids"] if not file_of(id).exists()]
@@ -207,8 +220,7 @@ def query(request, connection):
         try:
             sql = request["payload"]["sql"]
             check_names(have, sql)
-            rows = run(db, sql)
-            check_order(db, have, sql, rows)
+            rows = run_in_any_order(db, have, sql)
         except (sqlite3.Error, sqlite3.Warning, KeyError, TypeError, ValueError) as error:
             return 400, {"error": f'the payload must be {{"sql": "SELECT ..."}}: {error}'}
     return 200, {"result": rows, "missing": missing}

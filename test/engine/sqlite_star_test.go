@@ -28,14 +28,24 @@ func TestTheSQLiteExampleGivesNoAnswerThatDependsOnTheOrderOfColumns(t *testing.
 		e.expect("/query", sqlOn(unsorted, sql), http.StatusBadRequest, "order of the columns")
 	}
 	for sql, want := range map[string]string{
-		`SELECT * FROM events ORDER BY ms LIMIT 1`:                   `"ms": 10`,
-		`SELECT * FROM events UNION SELECT * FROM events`:            `"ms": 10`,
-		`SELECT ms, count(*) FROM (SELECT * FROM events) GROUP BY 1`: `[{"ms": 10, "count(*)": 1}, {"ms": 20, "count(*)": 1}]`,
-		`SELECT ms, time, 2 * random() FROM events ORDER BY 1`:       `[{"ms": 10,`,
+		`SELECT * FROM events ORDER BY ms LIMIT 1`:                          `"ms": 10`,
+		`SELECT * FROM events UNION SELECT * FROM events`:                   `"ms": 10`,
+		`SELECT ms, count(*) FROM (SELECT * FROM events) GROUP BY 1`:        `[{"ms": 10, "count(*)": 1}, {"ms": 20, "count(*)": 1}]`,
+		`SELECT ms, time, 2 * random() FROM events ORDER BY 1`:              `[{"ms": 10,`,
+		`SELECT ms, random(), 'made in x' FROM events ORDER BY 1`:           `[{"ms": 10,`,
+		`SELECT *, 0 AS order_id FROM events UNION SELECT *, 0 FROM events`: `"ms": 10`,
 	} {
 		e.expect("/query", sqlOn(sorted, sql), http.StatusOK, want)
 		e.expect("/query", sqlOn(unsorted, sql), http.StatusOK, want)
 	}
+}
+
+// The count takes many milliseconds, so the clock is sure to tick before the statement runs again.
+func TestTheSQLiteExampleTakesAStarBesideTheClock(t *testing.T) {
+	e := startSQLiteEngine(t)
+	e.load(1, sqliteFile(t, `CREATE TABLE events AS SELECT 86400 AS time, 5 AS ms`), "", http.StatusOK, "{}")
+	const slow = `WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) SELECT *, (SELECT count(*) FROM n) AS n, `
+	e.expect("/query", sqlOn(1, slow+`julianday('now'), strftime('%f'), CURRENT_TIMESTAMP, date(time, 'unixepoch') FROM events`), http.StatusOK, `"1970-01-02"`)
 }
 
 // Each check of a column's name takes a database with all the columns. This counts those, and not the time.
