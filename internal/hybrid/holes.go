@@ -87,12 +87,13 @@ func withoutRepeats(pushed, replaced byPartition) byPartition {
 
 // checkEarly is checkPushes for the time from a fixed boundary to where the live table is whole.
 func (s step) checkEarly(unread byPartition, early Span) error {
-	// Retention leaves a quiet night there, and that must stop no push. A join, or a boundary that goes back, is no daily change.
+	// Retention leaves a quiet night there, so a short time is refused only if the counts show rows in it.
+	// A join, or a boundary that goes back, is no daily change.
 	shortest := shortestOutage
 	if was, err := plan.Boundary(s.was, s.oldHistory, s.oldLive); !s.sameLive || err == nil && early.Start < was {
 		shortest = shortestDelay
 	}
-	if early.length() < shortest {
+	if early.length() < shortestDelay {
 		return nil
 	}
 	for _, partition := range slices.Sorted(maps.Keys(unread)) {
@@ -103,7 +104,11 @@ func (s step) checkEarly(unread byPartition, early Span) error {
 				name, all = h.Name, Span{min(all.Start, h.Start), max(all.End, h.End)}
 			}
 		}
-		if name != "" && !s.haveAsManyRows(partition, all) {
+		if name == "" || s.haveAsManyRows(partition, all) {
+			continue
+		}
+		// Rows from before the boundary may have left the live table, so a count that has some proves nothing.
+		if early.length() >= shortest || all.Start >= early.Start && s.historyHasFarMore(partition, all) {
 			return fmt.Errorf("would not read all of segment %q of %q, which lies after the boundary, since %q is whole only from %s: %s",
 				name, s.history.Name(), s.live.Name(), Date(early.End), s.advice(early.End))
 		}
@@ -155,4 +160,33 @@ func (s step) haveAsManyRows(partition int32, span Span) bool {
 	}
 	_, same := run{span, rows}.less(runsOf(slices.Collect(s.live.Select(within(partition, span)))))
 	return same
+}
+
+// historyHasFarMore reports whether the history counts over a quarter more rows of a span than the live table can have.
+// A smaller excess may be late rows.
+func (s step) historyHasFarMore(partition int32, span Span) bool {
+	var pushed, streamed int64
+	for number, own := range selected(s.live, within(partition, span)) {
+		consumers := 0
+		for _, seg := range own {
+			switch {
+			case isFilling(&seg):
+				consumers++
+			case seg.Rows == 0: // Its writer may not have counted them.
+				return false
+			default:
+				streamed += seg.Rows
+			}
+		}
+		// Rows that are yet to be committed have no count. Of several consumers, any may be behind.
+		if consumers > 1 || !hasFinished(s.live, number, Span{span.End - 1, placement.NoEnd}) {
+			return false
+		}
+	}
+	for h := range s.history.Select(within(partition, span)) {
+		if span.Start <= h.Start && h.End <= span.End && (partition == placement.NoPartition || h.Partition == partition) {
+			pushed += h.Rows
+		}
+	}
+	return streamed > 0 && pushed-streamed > streamed/4
 }

@@ -7,7 +7,7 @@
 **Cause.** The search for holes began where the live half is whole, and a join that stated that time was not checked. Both are right only for a moving boundary, which is never earlier.
 
 **Fix.** Under a fixed boundary a join is always checked, and history between the boundary and where the live half is whole is refused, unless the halves count the same rows. At a join, or when the boundary goes back,
-less than an hour passes, since ranges may be cut to their rows. At any other change less than a day passes, as [any short hole](outage-is-read-from-the-live-half.md) does.
+less than an hour passes, since ranges may be cut to their rows. At any other change less than a day passes, as [any short hole](outage-is-read-from-the-live-half.md) does, unless [the history counts far more](fixed-boundary-hides-the-hours-before-the-stream.md).
 
 **On the way.** The first rule took an hour everywhere. Where no segment was being filled, retention left a quiet night after the boundary, and then it or the next push was refused.
 It also counted only the first segment of the history there.

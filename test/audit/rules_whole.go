@@ -128,7 +128,7 @@ func (h hybrid) liveSkips(s *segment, boundary int64) bool {
 }
 
 // precedesLive reports whether a history segment has rows between a fixed boundary and where the live half is whole,
-// and that is a day later, or an hour if the boundary has gone back.
+// and that is a day later, or an hour if the boundary has gone back or the history counts far more rows.
 func (h hybrid) precedesLive(s *segment, before hybrid) bool {
 	fixed, err := strconv.ParseInt(h.values["boundary"], 10, 64)
 	if err != nil {
@@ -142,10 +142,28 @@ func (h hybrid) precedesLive(s *segment, before hybrid) bool {
 		whole = max(whole, startOf(h.live))
 	}
 	wait := day
-	if fixed < before.heldAt(before) {
+	if start, _ := s.bounds(); fixed < before.heldAt(before) || start >= fixed && h.countsFarMore(s, fixed, whole) {
 		wait = hour
 	}
 	return s.Rows > 0 && fixed+wait <= whole && s.meets(fixed, whole)
+}
+
+// countsFarMore reports whether the history has over a quarter more rows than the live half, in a segment's partition,
+// from its start to the end of any that lies between a fixed boundary and where the live half is whole.
+func (h hybrid) countsFarMore(s *segment, fixed, whole int64) bool {
+	rows := func(segments []*segment, from, to int64) (sum int64) {
+		for _, o := range segments {
+			if (!h.alike || sharePartition(s, o)) && !o.Growing && o.End != nil && o.meets(from, to) {
+				sum += o.Rows
+			}
+		}
+		return sum
+	}
+	from, _ := s.bounds()
+	return slices.ContainsFunc(h.history, func(last *segment) bool {
+		_, to := last.bounds()
+		return last.meets(fixed, whole) && 4*rows(h.history, from, to) > 5*rows(h.live, from, to)
+	})
 }
 
 // heldAt returns the boundary once the store has kept the live half's start from moving it.

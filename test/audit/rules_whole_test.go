@@ -57,3 +57,18 @@ func TestAFixedBoundaryExcusesARefusalOnlyWellBeforeTheLiveHalfIsWhole(t *testin
 		}
 	}
 }
+
+func TestHoursBeforeTheLiveHalfExcuseARefusalOnlyIfTheHistoryCountsFarMore(t *testing.T) {
+	of := func(from, to, rows int64) []*segment {
+		s := &segment{}
+		s.Start, s.End, s.Rows = new(from*hour), new(to*hour), rows
+		return []*segment{s}
+	}
+	before := hybrid{values: map[string]string{"boundary": fmt.Sprint(48 * hour)}, live: of(62, 72, 100)}
+	for rows, excused := range map[int64]bool{125: false, 126: true} {
+		after := hybrid{values: before.values, history: of(48, 72, rows), live: before.live}
+		if may := after.precedesLive(after.history[0], before); may != excused {
+			t.Errorf("with %d rows against 100, excused is %t", rows, may)
+		}
+	}
+}

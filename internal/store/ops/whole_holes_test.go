@@ -2,6 +2,7 @@ package ops_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -89,5 +90,33 @@ func TestAPushIsRefusedBetweenAFixedBoundaryAndAStreamThatBeganDaysLater(t *test
 	earlier := []string{pushedHours(0, 48), liveHours(90, 130), joined(fmt.Sprintf(`,"boundary":"%d"`, dawn+48*hourMS))}
 	if got := outcome(t, earlier, pushedHours(48, 96)); !strings.Contains(got, "set boundary") {
 		t.Error(got)
+	}
+}
+
+// fixedAt48 fixes the boundary at the history's end.
+func fixedAt48() string { return joined(fmt.Sprintf(`,"boundary":"%d"`, dawn+48*hourMS)) }
+
+// The live half has nothing before hour 62, and counts 100 rows of that day.
+func TestAPushIsRefusedIfItCountsFarMoreRowsThanAStreamThatBeganThatDay(t *testing.T) {
+	day, push := counted("new", 62, 72, 100), counted("old", 48, 72, 240)
+	for name, c := range map[string]struct {
+		live    string
+		earlier []string
+		push    string
+		refused bool
+	}{
+		"the stream began then":         {day, nil, push, true},
+		"and goes on":                   {day, []string{streaming}, push, true},
+		"the day comes in two parts":    {day, []string{strings.Replace(counted("old", 48, 72, 120), `"48"`, `"part"`, 1)}, counted("old", 48, 72, 120), true},
+		"the batch has a tenth more":    {day, nil, counted("old", 48, 72, 110), false},
+		"the evening is not committed":  {counted("new", 62, 66, 40), []string{streaming}, push, false},
+		"another consumer may have it":  {day, []string{streaming, consumer("slow")}, push, false},
+		"the stream's rows are unknown": {counted("new", 62, 72, 0), nil, push, false},
+		"the batch has earlier days":    {day, nil, counted("old", 24, 72, 340), false},
+	} {
+		got := outcome(t, slices.Concat([]string{pushedHours(0, 48), c.live, fixedAt48()}, c.earlier), c.push)
+		if strings.Contains(got, "set boundary") != c.refused {
+			t.Errorf("%s: got %s", name, got)
+		}
 	}
 }
