@@ -15,6 +15,10 @@ import (
 func (j judge) markExternals(delta *placement.Delta) {
 	entrusted := map[string][]placement.ServerID{} // By table, the servers of one such segment.
 	for _, s := range j.slots {
+		// An id that comes back, as by a revert, may have been on any server since it was last on these.
+		if s.exists && !s.sameContent() && !j.isFresh(s.now.ID) && j.after.OnlyExternal(copies.Of(&s.now)) {
+			entrusted[s.table.name] = slices.Concat(s.now.Online, s.now.Offline)
+		}
 		if !s.existed || !j.listsExternal(&s.before) && (!s.exists || !j.listsExternal(&s.now)) {
 			continue
 		}

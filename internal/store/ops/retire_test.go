@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // must runs changes that have to commit.
@@ -67,4 +70,42 @@ func TestASegmentThatComesBackUnderADroppedOnesNameProtectsItsOldServer(t *testi
 			s.wantRetiring(t, "a", "shared")
 		})
 	}
+}
+
+// The last step is what a revert of the others comes to. No earlier one shows both kinds of server as the segment goes.
+func TestASegmentThatComesBackWithItsOldIDOnExternalServersProtectsItsOldServer(t *testing.T) {
+	const toA = `{"op":"replicas","table":"t","segment":"s","replicas":["a"]}`
+	put := func(content, server string) string {
+		return fmt.Sprintf(`{"op":"put","table":"t","segment":"s","content":%q,"replicas":[%q]}`, content, server)
+	}
+	staged := func(step, more, ops string) string {
+		return fmt.Sprintf(`body {"stage":{"step":%q,"token":"k","job":"j","work":"w"%s},"ops":[%s]}`, step, more, ops)
+	}
+	back := put("c", "x")
+	for name, steps := range map[string][]string{
+		"after a move and a drop": {toA, dropOf("s"), back},
+		"after two drops":         {dropOf("s"), put("c", "a"), dropOf("s"), back},
+		"in place of other data":  {toA, dropOf("s"), put("other", "x"), back},
+		"by a switch":             {toA, dropOf("s"), staged("begin", `,"tables":["t"]`, ""), staged("fill", "", back), staged("switch", `,"tables":["t"]`, "")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario()
+			s.must(t, declareX, back)
+			first, _ := s.head.Table("t").Lookup("s")
+			s.spares = func(_ string, seg *placement.Segment) (placement.SegmentID, bool) {
+				return first.ID, seg.Content == first.Content
+			}
+			s.must(t, steps...)
+			s.wantRetiring(t, "a", "s")
+		})
+	}
+}
+
+// The restore has undone a move from x to a, and the table's label with it. An operator has released a's orphans.
+func TestAServerFromBeforeARestoreIsNotRetiredOverASegmentOnExternalServers(t *testing.T) {
+	s := newScenario()
+	s.must(t, declareX, addOn("s", `"x"`))
+	a, _ := s.head.ServerByName("a")
+	s.setServer(copies.WithOrphans(copies.InEpoch(a, 1), copies.NoOrphans))
+	s.wantRetiring(t, "a", "s")
 }

@@ -40,6 +40,7 @@ type scenario struct {
 	digests []string
 	keeps   map[string]string
 	unmoved ops.Unmoved
+	spares  func(table string, s *placement.Segment) (placement.SegmentID, bool)
 }
 
 func newScenario() *scenario {
@@ -112,6 +113,7 @@ func (s *scenario) commit(body []byte) (string, error) {
 	}
 	name := lines.NamesIn(s.head)
 	change.Unmoved = &s.unmoved
+	change.Spares = s.spares
 	change.Keeps = func(id placement.ServerID, _ placement.SegmentID) (keeps, known bool) {
 		return s.keeps[name(id)] == "yes", s.keeps[name(id)] != "unknown"
 	}

@@ -146,8 +146,7 @@ func (u *Unmoved) Note(d *Draft) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, s := range d.slots {
-		// An older id may be that of a copy which some server still has.
-		fresh := s.exists && d.firstID <= s.now.ID && s.now.ID < d.nextID
+		fresh := s.exists && d.isFresh(s.now.ID)
 		switch {
 		case len(u.ids) > 0 && s.givesUp():
 			delete(u.ids, s.before.ID)

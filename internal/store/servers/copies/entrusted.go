@@ -57,7 +57,7 @@ func OnlyEntrusted(was, is placement.Server) bool {
 }
 
 // Tracked reports whether the tables' labels account for all that was taken from a server and left to external ones.
-// An earlier release set no labels. Nor can a server's own word make up for that, since its volume may be away.
+// An earlier release set no labels, and a restore may undo them. Nor can a server's own word make up for that, since its volume may be away.
 func Tracked(server placement.Server) bool { return server.Attrs[trackedLabel] != "" }
 
 // Track returns the record of a server that registers for the first time, and holds nothing.

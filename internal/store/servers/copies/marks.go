@@ -43,6 +43,7 @@ func InEpoch(server placement.Server, epoch uint64) placement.Server {
 	if epoch == 0 || server.External || server.Attrs[epochLabel] == text {
 		return server
 	}
+	server = labelled(server, trackedLabel, "") // The restore may have undone a table's label.
 	return WithOrphans(labelled(server, epochLabel, text), UnknownOrphans)
 }
 

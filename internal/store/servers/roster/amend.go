@@ -150,9 +150,6 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 		is.Alive = true
 		is.External = false
 		is.Attrs = labels.Giving(was.Attrs, peer.Attrs)
-		if (!listed || was.External) && ses.empty {
-			is = copies.Track(is)
-		}
 		if !listed {
 			is.ID = a.nextID
 			a.nextID++
@@ -160,6 +157,9 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	}
 	if ses != nil && (listed || c.up) {
 		is = copies.InEpoch(copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was))), a.epoch)
+	}
+	if c.up && (!listed || was.External) && ses.empty {
+		is = copies.Track(is) // After InEpoch, which would take the label off.
 	}
 	if listed && s.listed {
 		is = copies.UnlistedGrowing.Set(is, s.unlistedGrowing(a.growing))
