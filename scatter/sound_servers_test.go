@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -81,20 +82,27 @@ func TestAnImpatientQueryRestsNoServerForOthers(t *testing.T) {
 	}
 }
 
+// afterNarrowQueries returns a fleet whose requests take 60 ms at any size, and a query of all its segments.
+// That kind has been seen only on one segment, and after a cheap kind.
+func afterNarrowQueries(t *testing.T, share int, cheap time.Duration) (*fleet, scatter.Query) {
+	f, narrow, wide := newFleet(t, eachOn(share, share, share), scatter.Config{}), firstOf(1), all
+	f.takes = func(placement.ServerID, int) time.Duration { return cheap }
+	for range 120 {
+		f.run(narrow)
+	}
+	f.takes = func(placement.ServerID, int) time.Duration { return 60 * ms }
+	narrow.Kind, wide.Kind, wide.Timeout = 7, 7, 500*ms
+	for range 60 {
+		f.run(narrow)
+	}
+	return f, wide
+}
+
 // Requests of one segment cannot show that a larger one would take no longer.
 func TestAKindFirstSeenOnSingleSegmentsIsNotCutInVainForEver(t *testing.T) {
 	for _, share := range []int{16, 24, 40, 48, 60, 100, 400} {
 		for _, cheap := range []time.Duration{ms, 2 * ms, 3 * ms, 4 * ms, 8 * ms} {
-			f, narrow, wide := newFleet(t, eachOn(share, share, share), scatter.Config{}), firstOf(1), all
-			f.takes = func(placement.ServerID, int) time.Duration { return cheap }
-			for range 120 {
-				f.run(narrow)
-			}
-			f.takes = func(placement.ServerID, int) time.Duration { return 60 * ms }
-			narrow.Kind, wide.Kind, wide.Timeout = 7, 7, 500*ms
-			for range 60 {
-				f.run(narrow)
-			}
+			f, wide := afterNarrowQueries(t, share, cheap)
 			for i := range 100 {
 				if took := f.run(wide); i >= 10 && took > 60*ms {
 					t.Errorf("shares of %d, after a kind of %v: query %d took %v in %d requests", share, cheap, i, took, len(f.asked))
@@ -103,6 +111,16 @@ func TestAKindFirstSeenOnSingleSegmentsIsNotCutInVainForEver(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSharesTooSmallForAWideProbeAreNotCutInVainForEver(t *testing.T) {
+	const share = 12
+	f, wide := afterNarrowQueries(t, share, 2*ms)
+	for range 100 {
+		f.run(wide)
+		f.wantAll(3 * share)
+	}
+	testkit.KnownBug(t, "after narrow queries, shares of under 16 segments stay cut in vain", f.run(wide) > 60*ms)
 }
 
 func TestCostlySegmentsStayCutApartAndAreSeldomProbed(t *testing.T) {

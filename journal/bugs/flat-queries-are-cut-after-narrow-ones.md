@@ -21,7 +21,7 @@ The seeded figures from before are the earlier bug's.
 
 **Test.** `TestAKindFirstSeenOnSingleSegmentsIsNotCutInVainForEver` in `scatter`. `TestCostlySegmentsStayCutApartAndAreSeldomProbed` bounds the cost.
 
-**Limits.** The query that carries the probe is still cut, and may time out, as may others that begin before the probe ends. Shares of under 16 segments get no such probe, and can stay cut.
+**Limits.** The query that carries the probe is still cut, and may time out, as may others that begin before the probe ends. Shares of under 16 segments get no such probe, and can stay cut: `TestSharesTooSmallForAWideProbeAreNotCutInVainForEver` is expected to fail.
 Shares of 100 have larger pieces, and the probe of one segment corrects their cost within nine queries, as the test allows.
 
 **Cost.** A kind that is rightly cut into single segments now and then repeats four of them: under 5% more work in the test. Where the query ends before the probe, each query repeats it.
