@@ -7,9 +7,13 @@
 **Cause.** [The limit of 30 s](stuck-router-holds-up-every-writer.md) was counted by session.
 
 **Fix.** A session takes over the count and the last position from the follower's previous one, by name. Time in which the follower was away, and held nobody, is left out.
-Bytes that arrive still restart the count within a session, but are not carried over: a part of a change is lost with its session. A session that opens after 30 s with no new version is waited for only once one is reached.
 As before, the lease holds the queries of a router that writers pass by.
 
 **Tests.** `TestAStuckFollowerThatKeepsReconnectingHoldsWritersFor30sInAll`, `TestAFollowerThatGetsFurtherBetweenReconnectionsIsWaitedForAgain` and `TestTheTimeThatAFollowerIsAwayDoesNotCountAsStuck` in `hub`.
 
-**Cost.** A router that loses all its sessions over 30 s into one change is no longer waited for, and holds its queries until it has that change. A member keeps each router's last session for 10 minutes.
+**Cost.** A member keeps each router's last session for 10 minutes.
+
+**Still open.** A router that gets a part of a change in each session, and loses it with the session, counts as receiving. It holds writers until it is stopped or its link is mended, as in the last release.
+`TestAFollowerThatLosesAPartOfAChangeWithEachSessionDoesNotHoldWritersForEver` is expected to fail.
+
+**Undone.** For a while, bytes counted for nothing in a session that opened after 30 s with no new version. [That dropped a router that was only slow](slow-router-is-dropped-after-30s.md).

@@ -20,8 +20,7 @@ const (
 // progress tells a follower that is slow from one that is stuck.
 type progress struct {
 	position logentry.Position // the last that it reported
-	movedAt  bootclock.Instant // when it was last seen to be current, or at a new position
-	fedAt    bootclock.Instant // when it was last receiving, in this session
+	movedAt  bootclock.Instant // when it was last seen to be current, or to be getting there
 }
 
 // resume gives a new session the progress of the follower's last, or one that
@@ -47,13 +46,10 @@ func (h *Hub) noteProgress(now bootclock.Instant, s *Session, report *feedwire.A
 	p := &s.progress
 	// A member that has lost its quorum lacks what writers wait for, so to be level with it is not enough.
 	current := report.Position.Version >= max(h.served.Version, h.wanted)
-	if current || report.Position != p.position {
+	// Receiving is said of all its sessions, so this one's age says nothing of how far a change has come.
+	if current || report.Receiving || report.Position != p.position {
 		p.position = report.Position
 		p.movedAt = now
-	}
-	// A part of a change is lost with its session. So bytes count for nothing once they have led nowhere for so long.
-	if report.Receiving && s.joinedAt.Sub(p.movedAt) < stuckAfter {
-		p.fedAt = now
 	}
 }
 
@@ -61,11 +57,8 @@ func (h *Hub) noteProgress(now bootclock.Instant, s *Session, report *feedwire.A
 // is short of CPU, and writers wait for that however long it takes. That is no progress, so the count does not start again.
 func (p *progress) standStill(now bootclock.Instant, busy time.Duration) {
 	p.movedAt = min(now, p.movedAt.Add(busy))
-	if p.fedAt != 0 {
-		p.fedAt = min(now, p.fedAt.Add(busy))
-	}
 }
 
 func (p *progress) stuck(now bootclock.Instant) bool {
-	return now.Sub(max(p.movedAt, p.fedAt)) >= stuckAfter
+	return now.Sub(p.movedAt) >= stuckAfter
 }

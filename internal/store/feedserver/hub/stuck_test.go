@@ -113,6 +113,10 @@ func newFlapper(lasts time.Duration) *flapper {
 	return f
 }
 
+func (f *flapper) join() {
+	f.session = f.Join(f.now, feedwire.Hello{Edition: edition.Current, Leases: true}, hub.Conn{Wake: func() {}, Close: func() {}})
+}
+
 // run returns for how much of a time it holds writers.
 func (f *flapper) run(d time.Duration) (held time.Duration) {
 	for passed := time.Duration(0); passed < d; passed += hub.TickEvery {
@@ -120,7 +124,7 @@ func (f *flapper) run(d time.Duration) (held time.Duration) {
 			if !f.overlap {
 				f.Leave(f.session)
 			}
-			f.session = f.Join(f.now, feedwire.Hello{Edition: edition.Current, Leases: true}, hub.Conn{Wake: func() {}, Close: func() {}})
+			f.join()
 		}
 		if !f.mute {
 			f.Receive(f.now, f.session, &f.report)
@@ -141,14 +145,54 @@ func TestAStuckFollowerThatKeepsReconnectingHoldsWritersFor30sInAll(t *testing.T
 		"idle":                      {func(*flapper) {}, 30 * time.Second},
 		"never heard":               {func(f *flapper) { f.mute = true }, 30 * time.Second},
 		"its old sessions are open": {func(f *flapper) { f.overlap = true }, 30 * time.Second},
-		// Its last session with a part is waited for until half a second after its end.
-		"gets a part of a change each time": {func(f *flapper) { f.report.Receiving = true }, 30*time.Second + 500*time.Millisecond},
 	} {
 		f := newFlapper(time.Second)
 		c.prepare(f)
 		if held := f.run(20 * time.Minute); held != c.holds {
 			t.Errorf("%s: it held writers for %v, want %v", name, held, c.holds)
 		}
+	}
+}
+
+func TestAFollowerThatLosesAPartOfAChangeWithEachSessionDoesNotHoldWritersForEver(t *testing.T) {
+	const watched = 20 * time.Minute
+	f := newFlapper(time.Second)
+	f.report.Receiving = true
+	held := f.run(watched)
+	if held < 30*time.Second {
+		t.Fatalf("it held writers for only %v", held)
+	}
+	testkit.KnownBug(t, "a follower whose sessions each bring only a part of a change holds writers without limit", held == watched)
+}
+
+// A slow follower tries the other members in turn, while one session carries the change.
+func TestWritersWaitForAFollowerThatReceivesFromOneMemberAndKeepsReconnectingToTheLeader(t *testing.T) {
+	leader, source := newFlapper(5*time.Second), newFlapper(time.Hour)
+	report := leader.report
+	report.Receiving, report.Hears = true, []string{"leader", "source"}
+	wanted := leader.log.Position.Version
+	for passed := time.Duration(0); passed < 5*time.Minute; passed += hub.TickEvery {
+		// It takes a second to come back, and a moment more to report.
+		switch phase := passed % leader.lasts; {
+		case phase == 0:
+			leader.Leave(leader.session)
+		case phase == time.Second:
+			leader.join()
+		case phase > time.Second:
+			leader.Receive(leader.now, leader.session, &report)
+		}
+		toSource := report
+		if passed%leader.lasts < time.Second {
+			toSource.Hears = []string{"source"}
+		}
+		source.Receive(source.now, source.session, &toSource)
+		rear := leader.Rear("", wanted)
+		rear.Include(source.Rear("leader", wanted))
+		if !rear.Lacks(wanted) {
+			t.Fatalf("writers passed it by after %v", passed)
+		}
+		leader.wait(hub.TickEvery)
+		source.wait(hub.TickEvery)
 	}
 }
 
