@@ -2,6 +2,7 @@ package feed
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -18,18 +19,24 @@ const (
 	syncFloorEach  = 10 * time.Second       // survives the loss of power
 )
 
-func (d *disk) readFloor() (floor feedwire.Floor) {
+// readFloor does without a floor that is missing or damaged. One that cannot be read
+// may be sound, and a start without it would overwrite it.
+func (d *disk) readFloor() (feedwire.Floor, error) {
 	if d.cfg.Dir == "" {
-		return floor
+		return feedwire.Floor{}, nil
 	}
 	data, err := os.ReadFile(d.path(floorFile))
-	if err == nil {
-		floor, err = feedwire.DecodeFloor(data, d.cfg.Identity)
+	if errors.Is(err, fs.ErrNotExist) {
+		return feedwire.Floor{}, nil
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
+		return feedwire.Floor{}, fmt.Errorf("cannot read the floor (to start without it, use another folder): %w", err)
+	}
+	floor, err := feedwire.DecodeFloor(data, d.cfg.Identity)
+	if err != nil {
 		d.cfg.Logger.Warn("feed: ignoring the floor", "file", d.path(floorFile), "error", err)
 	}
-	return floor
+	return floor, nil
 }
 
 // keepFloor records f's floor, from the one that was read, until stopped is closed.
