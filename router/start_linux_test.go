@@ -1,0 +1,71 @@
+package router_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/router"
+)
+
+// hungStart is a router that is reading a floor that does not come.
+type hungStart struct {
+	url  string
+	stop func()
+	ran  chan error
+}
+
+func startOnAHungFolder(t *testing.T, port int) hungStart {
+	dir, pid := t.TempDir(), os.Getpid()
+	floor := filepath.Join(dir, "floor")
+	testkit.Check(syscall.Mkfifo(floor, 0o600))
+	// It cannot yet say which port it has, so it gets an address that is this process's alone.
+	address := fmt.Sprintf("127.%d.%d.%d:%d", 128|pid>>16, byte(pid>>8), byte(pid), port)
+	ctx, stop := context.WithCancel(t.Context())
+	s := hungStart{"http://" + address, stop, make(chan error, 1)}
+	go func() {
+		s.ran <- router.Run(ctx, router.Config{Name: "r", Identity: "test", Listen: address, Stores: []string{"http://127.0.0.1:1"}, Dir: dir})
+	}()
+	for {
+		// This fails until the pipe has a reader, who then waits for its content.
+		if pipe, err := os.OpenFile(floor, os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil {
+			t.Cleanup(func() { pipe.Close() })
+			return s
+		}
+		select {
+		case err := <-s.ran:
+			t.Fatalf("it did not wait for its floor: %v", err)
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+}
+
+func TestARouterThatWaitsForItsFolderCanBeStopped(t *testing.T) {
+	s := startOnAHungFolder(t, 1791)
+	s.stop()
+	select {
+	case err := <-s.ran:
+		if err != nil {
+			t.Error(err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("Run waits for the disk")
+	}
+}
+
+func TestARouterThatWaitsForItsFloorAnswersProbes(t *testing.T) {
+	s := startOnAHungFolder(t, 1792)
+	resp, err := (&http.Client{Timeout: time.Second, Transport: new(http.Transport)}).Get(s.url + "/healthz")
+	if err == nil {
+		resp.Body.Close()
+	} else if !os.IsTimeout(err) {
+		t.Fatal(err)
+	}
+	testkit.KnownBug(t, "a router that waits for its floor answers nothing on its port", err != nil)
+}
