@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,15 +33,15 @@ func TestTheBalancerNeedsNoCertificateThatCanActAsANode(t *testing.T) {
 	s.has(45, 45, 45, 45)
 }
 
-// ask sends a member a request for a part of the feed, with a role's certificate.
-func ask(t *testing.T, c *cluster.Cluster, role, path string, header http.Header, want int) *http.Response {
+// ask sends a member a request for a part of the feed, with a role's certificate. The reply has one of the wanted statuses.
+func ask(t *testing.T, c *cluster.Cluster, role, path string, header http.Header, want ...int) *http.Response {
 	t.Helper()
 	network := testkit.Must(netx.New(t.Context(), netx.Config{TLSDir: filepath.Join(c.Manifest().Certs, role)}))
 	req := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, c.Node("store:0").URL+path, nil))
 	req.Header = header
 	req.Header.Set(feedwire.IdentityHeader, c.Identity())
 	resp := testkit.Must(network.HTTPClient(netx.Stores).Transport.RoundTrip(req))
-	if resp.StatusCode != want {
+	if !slices.Contains(want, resp.StatusCode) {
 		t.Fatalf("a %s, with %v: got %s, want %d", role, header, resp.Status, want)
 	}
 	return resp
@@ -125,11 +126,35 @@ func TestAWriterThatStallsItsDownloadsTakesNoRoutersSlot(t *testing.T) {
 		}
 		clustertest.Apply(t, c, ops...)
 	}
-	for range hub.StoreSlots {
-		defer ask(t, c, "writer", feedwire.CheckpointPath, http.Header{}, http.StatusOK).Body.Close()
+	// A member ends a stalled download after a while, so on a busy machine the writer may need to begin more.
+	var began []time.Time
+	refused := func() bool {
+		now := time.Now()
+		resp := ask(t, c, "writer", feedwire.CheckpointPath, http.Header{}, http.StatusOK, http.StatusTooManyRequests)
+		t.Cleanup(func() { resp.Body.Close() })
+		oldest := len(began) - hub.StoreSlots // of those that would fill the slots
+		if resp.StatusCode == http.StatusTooManyRequests {
+			if oldest < 0 {
+				t.Fatalf("the writer was refused after %d downloads", len(began))
+			}
+			return true
+		}
+		if oldest >= 0 && time.Since(began[oldest]) < 4*feedwire.StallTimeout {
+			t.Fatalf("the writer has over %d downloads at once", hub.StoreSlots)
+		}
+		began = append(began, now)
+		return false
 	}
-	ask(t, c, "writer", feedwire.CheckpointPath, http.Header{}, http.StatusTooManyRequests).Body.Close()
-	ask(t, c, "node", feedwire.CheckpointPath, http.Header{}, http.StatusOK).Body.Close()
+	clustertest.Eventually(t, 5*time.Minute, func() error {
+		if !refused() {
+			return errors.New("the writer has slots left")
+		}
+		ask(t, c, "node", feedwire.CheckpointPath, http.Header{}, http.StatusOK).Body.Close()
+		if !refused() {
+			return errors.New("a download of the writer's ended meanwhile")
+		}
+		return nil
+	})
 }
 
 func TestAWriterCannotFollowTheFeedAsARouter(t *testing.T) {

@@ -16,10 +16,12 @@ func TestARouterThatReachesOnlyAMemberWithNoQuorumDoesNotStopWriters(t *testing.
 	t.Parallel()
 	r := start(t, clustertest.Options{})
 	r.keepQuerying()
-	stranded, leader := r.notLeading(), r.leading()
+	stranded := r.notLeading()
+	var sound []string // Either may lead, now or later.
 	// Only consensus is cut, so the leader can still ask that member about its routers.
 	for _, member := range r.Nodes(cluster.Store) {
 		if member != stranded {
+			sound = append(sound, member.URL)
 			clustertest.Must(t, r.router(0).Cut(strings.TrimPrefix(member.URL, "http://")))
 			clustertest.Must(t, member.Cut(stranded.Name))
 			clustertest.Must(t, stranded.Cut(member.Name))
@@ -27,7 +29,7 @@ func TestARouterThatReachesOnlyAMemberWithNoQuorumDoesNotStopWriters(t *testing.
 	}
 	r.until(0, "gone stale", func(s feed.Stats) bool { return s.Stale })
 
-	store := &client.Store{URLs: []string{leader.URL}, HTTP: r.HTTP(), Patience: time.Hour}
+	store := &client.Store{URLs: sound, HTTP: r.HTTP(), Patience: time.Hour}
 	apply := func(name string, within time.Duration) (version uint64) {
 		t.Helper()
 		ctx, cancel := context.WithTimeout(t.Context(), within)
