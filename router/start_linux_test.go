@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,12 +22,12 @@ type hungStart struct {
 	ran  chan error
 }
 
-func startOnAHungFolder(t *testing.T, port int) hungStart {
+func startOnAHungFolder(t *testing.T) hungStart {
 	dir, pid := t.TempDir(), os.Getpid()
 	floor := filepath.Join(dir, "floor")
 	testkit.Check(syscall.Mkfifo(floor, 0o600))
 	// It cannot yet say which port it has, so it gets an address that is this process's alone.
-	address := fmt.Sprintf("127.%d.%d.%d:%d", 128|pid>>16, byte(pid>>8), byte(pid), port)
+	address := fmt.Sprintf("127.%d.%d.%d:1791", 128|pid>>16, byte(pid>>8), byte(pid))
 	ctx, stop := context.WithCancel(t.Context())
 	s := hungStart{"http://" + address, stop, make(chan error, 1)}
 	go func() {
@@ -35,7 +36,10 @@ func startOnAHungFolder(t *testing.T, port int) hungStart {
 	for {
 		// This fails until the pipe has a reader, who then waits for its content.
 		if pipe, err := os.OpenFile(floor, os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil {
-			t.Cleanup(func() { pipe.Close() })
+			t.Cleanup(func() {
+				pipe.Close()
+				awaitFree(t, address)
+			})
 			return s
 		}
 		select {
@@ -46,8 +50,19 @@ func startOnAHungFolder(t *testing.T, port int) hungStart {
 	}
 }
 
+// awaitFree waits until a router that was stopped has given up its address.
+func awaitFree(t *testing.T, address string) {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		if listener, err := net.Listen("tcp", address); err == nil {
+			listener.Close()
+			return
+		}
+	}
+	t.Error("it keeps its port once the disk has answered")
+}
+
 func TestARouterThatWaitsForItsFolderCanBeStopped(t *testing.T) {
-	s := startOnAHungFolder(t, 1791)
+	s := startOnAHungFolder(t)
 	s.stop()
 	select {
 	case err := <-s.ran:
@@ -60,7 +75,7 @@ func TestARouterThatWaitsForItsFolderCanBeStopped(t *testing.T) {
 }
 
 func TestARouterThatWaitsForItsFloorAnswersProbes(t *testing.T) {
-	s := startOnAHungFolder(t, 1792)
+	s := startOnAHungFolder(t)
 	resp, err := (&http.Client{Timeout: time.Second, Transport: new(http.Transport)}).Get(s.url + "/healthz")
 	if err == nil {
 		resp.Body.Close()
