@@ -32,6 +32,7 @@ type holderLink struct {
 	url      string
 	offer    holdings.Message // Its Term is zero unless the member says that it sequences.
 	verified bool             // In the session on this link.
+	heardAt  time.Time
 }
 
 // keepLink keeps a link to whichever member store names, if it names one.
@@ -77,6 +78,13 @@ func (h *Holder) hintedStore() string {
 // takeHint notes that the member on l says that another one sequences.
 func (h *Holder) takeHint(l *holderLink, url string) {
 	h.hint = url
+	// A paused sequencer would keep the one link for hints for longer than the next waits for this server.
+	for other := range h.links {
+		if other.url != url && !slices.Contains(h.cfg.Stores, other.url) && time.Since(other.heardAt) > 2*holdings.BeatEvery {
+			h.drop(other)
+			h.choose()
+		}
+	}
 	if h.session != nil {
 		return
 	}
@@ -124,7 +132,7 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 		h.mu.Unlock()
 		return err
 	}
-	l := &holderLink{Conn: conn, url: url}
+	l := &holderLink{Conn: conn, url: url, heardAt: time.Now()}
 	h.links[l] = struct{}{}
 	if len(h.links) == 1 {
 		h.dials.Release() // The store is back, and any member may be the one that sequences.
@@ -172,6 +180,7 @@ func (h *Holder) endSession() {
 }
 
 func (h *Holder) receive(ctx context.Context, l *holderLink, m holdings.Message) {
+	l.heardAt = time.Now()
 	switch m.Kind {
 	case holdings.Echo:
 		if m.Text != "" {
