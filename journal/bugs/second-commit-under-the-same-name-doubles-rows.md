@@ -7,10 +7,11 @@ The partition had two growing segments, and complete answers had 1,008 rows of a
 
 **Cause.** Only the absence of the dropped name refused a second commit.
 
-**Fix.** A `replace` that drops a sealed segment may not give that partition one more growing segment beside another.
+**Fix.** A `replace` that drops a sealed segment may not give a partition one more growing segment beside another.
 And a commit whose successor keeps the growing segment's name needs `if_version`, since nothing else tells a second commit from the next one.
 
 **Tried first.** Questioning only a `replace` that drops no growing segment at all. A second tester passed it with another partition's commit in the same op, with a successor that kept the name, and with `force`, which a commit needs while a server is down.
+Then matching the sealed segment to the successor by partition. A third tester passed that with a sealed segment that had none.
 
 **Not chosen.** One growing segment a partition: a table with no partitions may take several streams.
 

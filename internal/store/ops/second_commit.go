@@ -21,51 +21,41 @@ func (d *Draft) checkSecondCommits() error {
 	return nil
 }
 
-// exchange is what a replace does in one partition.
-type exchange struct {
-	growth      int    // Growing segments begun, less those ended.
-	dropsSealed string // One such segment.
-	addsSealed  bool
-}
-
 func (d *Draft) checkSecondCommit(o *replaceOp) error {
 	t := d.byName[o.table]
-	exchanges, ended := map[int32]exchange{}, map[string]bool{}
+	growth := map[int32]int{} // Growing segments begun, less those ended, by partition.
+	ended := map[string]bool{}
+	var droppedSealed string
 	for _, name := range o.drop {
-		s := t.slots[name]
-		e := exchanges[s.before.Partition]
-		if s.before.Growing {
-			e.growth--
+		if s := t.slots[name]; s.before.Growing {
+			growth[s.before.Partition]--
 			ended[name] = true
 		} else if s.existed {
-			e.dropsSealed = name
+			droppedSealed = name
 		}
-		exchanges[s.before.Partition] = e
 	}
+	var addsSealed bool
 	for _, l := range o.add {
-		e := exchanges[l.Partition]
 		if l.Growing {
-			e.growth++
+			growth[l.Partition]++
 		} else {
-			e.addsSealed = true
+			addsSealed = true
 		}
-		exchanges[l.Partition] = e
 	}
 	for _, l := range o.add {
 		if !l.Growing || l.Was != nil { // A revert brings back what stood side by side before.
 			continue
 		}
-		e := exchanges[l.Partition]
-		if ended[l.Name] && e.addsSealed && d.change.IfVersion == nil {
+		if ended[l.Name] && addsSealed && d.change.IfVersion == nil {
 			return fmt.Errorf("the successor of growing segment %q has its name, so a second commit could not be told from the next one; "+
 				"give it a new name, or set if_version", l.Name)
 		}
-		if e.growth <= 0 || e.dropsSealed == "" {
+		if growth[l.Partition] <= 0 || droppedSealed == "" {
 			continue
 		}
 		if other, found := t.keepsGrowing(l.Partition); found {
 			return fmt.Errorf("segment %q is not growing, so another writer may have committed it already, "+
-				"and %q would read the stream beside %q; if that is meant, add it by an op of its own", e.dropsSealed, l.Name, other)
+				"and %q would read the stream beside %q; if that is meant, add it by an op of its own", droppedSealed, l.Name, other)
 		}
 	}
 	return nil
