@@ -15,4 +15,7 @@
 
 **Cost.** While all of a zone's servers are down, new content for one of its segments must name one of them, or needs `force`.
 
-**Limits, from reading.** A replica that is only awaited does not hold its zone. Under `strict_groups`, moves can spread a stopped server's partition over several servers of its zone.
+**Open.** A model showed both of these on real processes, and each has a test that expects the failure.
+
+- A replica that is only awaited does not hold its zone (`TestAMoveLeavesAZoneItsAwaitedReplica`). Counting it would also hold a zone whose load can never succeed, against writers and the balancer.
+- Under `strict_groups`, moves can spread a stopped server's partition over several servers of its zone (`TestAMoveLeavesAZoneItsWholePartitionOnAStoppedServer`). Counting that server would refuse new segments that it cannot load yet.

@@ -131,8 +131,20 @@ func (j judge) loss(s *slot) (copies.Loss, placement.Segment) {
 	case !s.exists || s.existed || !slices.ContainsFunc(s.now.Online, draining):
 		return 0, placement.Segment{}
 	}
-	next := j.outcome(s)
-	return j.trade(s.table).Loss(was, copies.Of(&next)), next
+	next, weigh := j.outcome(s), j.trade(s.table).Stake
+	if j.succeedsItsName(s) {
+		weigh = j.trade(s.table).Succeeding
+	}
+	return weigh(was).Loss(copies.Of(&next)), next
+}
+
+// succeedsItsName reports whether a replace or a stream's commit gives a name other content.
+func (j judge) succeedsItsName(s *slot) bool {
+	if !s.existed || s.sameContent() {
+		return false
+	}
+	_, replaced := j.change.ops[s.op].(*replaceOp)
+	return replaced || s.before.Growing
 }
 
 func (j judge) checkSegment(s *slot) error {

@@ -61,11 +61,18 @@ func (t Trade) Stake(was Replicas) Stake {
 	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online), t.Before.expecting(t.Settings, was.Online)}
 }
 
+// Succeeding weighs replicas for a successor, which owes nothing to a zone that is down.
+// A stream must be able to commit then, on servers that the store picks.
+func (t Trade) Succeeding(was Replicas) Stake {
+	s := t.Stake(was)
+	s.expecting = nil
+	return s
+}
+
 // Dropping weighs the replicas of segments that are dropped, whose copies then go without question.
 // A replica that is awaited shows no copy, but it is just then that a server keeps one unlisted.
 func (t Trade) Dropping(was Replicas) Stake {
-	s := t.Stake(was)
-	s.expecting = nil // A stream must be able to commit, on servers that the store picks, while a zone is down.
+	s := t.Succeeding(was)
 	if s.had.registered {
 		s.had.best = max(s.had.best, dormant)
 	}
