@@ -16,4 +16,5 @@ Every member notes an unlisting as it applies it, so a sequencer that fails befo
 **Cost.** Moving a growing replica takes two more small versions. An election no longer lets a replaying stream commit past a dead server's unlisted copy: that needs `force`.
 
 **Limits, from reading.** The label is missing if the server has been silent since a release without it unlisted the copy. It can also be missing if the server and every member stop in the moment before it is written.
-A server that returns without its volume reports no copy, and is believed.
+
+**Open.** A server that returns without its volume reports no copy, and is believed. `TestACommitAwaitsAnUnlistedCopyWhoseServerReturnsWithoutItsVolume` expects that failure.

@@ -15,4 +15,8 @@ It follows the segment through new content, and goes when the unload is allowed.
 
 **Cost.** A server whose disk is really lost needs `force` to drain, until the segment has a replica or is dropped. Past 64 such segments the label is a range, which may take in others.
 
-**Limits, from reading.** A copy that was unlisted earlier, by a switch of generations, or by an earlier release, is recorded only when its server asks to unload it, after the grace period. A volume that goes before then is missed. Retiring the server is still refused.
+**Open.** A copy that was unlisted earlier, by a switch of generations, or by an earlier release, is recorded only when its server asks to unload it, after the grace period. A volume that goes before then is missed. Retiring the server is still refused.
+`TestALastCopyThatASwitchUnlistsIsRecordedAtOnce` expects that failure.
+
+A range also stays after its copies are unloaded, since the label no longer says which ids in it were the server's. A drain then needs `force` over any segment in the range that rests on an external server's word.
+`TestARecordOfManyLastCopiesEmptiesOnceTheyAreUnloaded` expects that failure.

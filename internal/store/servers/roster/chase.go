@@ -44,7 +44,7 @@ func (r *Roster) beginChases(w *waiter) {
 		if len(l.StandsFor) > 0 {
 			key := &l.StandsFor[0]
 			if t.goals[key] == nil {
-				t.goals[key] = &goal{r.furthestCopy(l.StandsFor)}
+				t.goals[key] = &goal{r.furthestCopy(r.copiesToMatch(l))}
 			}
 			t.goalOf[p], p.chase.goal = t.goals[key], t.goals[key]
 		}
@@ -100,7 +100,10 @@ func (r *Roster) Keeps(server placement.ServerID, id placement.SegmentID) (keeps
 		return false, true // Either is newer than the last version applied.
 	}
 	if s.progress != nil {
-		_, keeps = s.progress[id]
+		keeps = slices.ContainsFunc(r.withFormer(id), func(id placement.SegmentID) bool {
+			_, reported := s.progress[id]
+			return reported
+		})
 		return keeps || s.withheld, true
 	}
 	furthest, _ := r.front(id, g.replicas)

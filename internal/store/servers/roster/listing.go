@@ -121,6 +121,7 @@ func (r *Roster) Applied(before, after *placement.Snapshot, d *placement.Delta) 
 		r.bind(record)
 	}
 	r.tablesChanged(before, after, d)
+	r.forgetFormer()
 	r.sendOrders()
 }
 

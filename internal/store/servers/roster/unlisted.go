@@ -62,26 +62,30 @@ func (u *unlistedCopies) wanted() copies.IDs {
 
 // noteUnlisted takes a segment before and after a version, which may have given it new content and so another id.
 func (r *Roster) noteUnlisted(old, now *placement.Segment, keepers func() []*server) {
-	growing, last := old.Growing && old.ID == now.ID, r.leftToExternals(now)
+	growing, last, renewed := old.Growing && now.Growing, r.leftToExternals(now), old.ID != now.ID
 	if !growing && !last {
 		return
 	}
 	for _, id := range slices.Concat(old.Online, old.Offline) {
 		s := r.numbered(id)
-		if s == nil || s.record.External || standingOf(now, id) != unlisted {
+		stays := standingOf(now, id) != unlisted
+		if s == nil || s.record.External || stays && !renewed {
 			continue
 		}
 		if growing {
-			s.keptGrowing.note(now.ID)
+			s.keptGrowing.note(old.ID)
 		}
-		if last {
+		if last && !stays {
 			s.keptLast.note(now.ID)
 		}
 		if r.lead != nil {
 			r.lead.review(s)
 		}
 	}
-	if !last || old.ID == now.ID {
+	if growing && renewed {
+		r.noteRenewed(old.ID, now.ID)
+	}
+	if !last || !renewed {
 		return
 	}
 	for _, s := range keepers() {
@@ -130,7 +134,8 @@ func (s *server) unlistedGrowing(all map[placement.SegmentID]*growth) (ids copie
 	for _, id := range kept {
 		ids = ids.With(id)
 	}
-	return ids
+	// The other members forget what they have noted only once it is recorded, even if no such copy is there.
+	return ids.Union(s.keptGrowing.noted)
 }
 
 // reviewUnlisted has a server's record amended if it is wrong about its unlisted copies.

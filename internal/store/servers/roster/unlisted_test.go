@@ -15,6 +15,7 @@ func (g *rig) restartStore() {
 	for _, s := range m.servers {
 		s.keptGrowing, s.keptLast = unlistedCopies{}, unlistedCopies{}
 	}
+	clear(m.former)
 	m.mu.Unlock()
 	m.Reset(g.head.Load())
 	g.elect(1)
@@ -78,11 +79,7 @@ func TestAStreamThatReplaysCommitsBesideADeadServerThatHasNoCopy(t *testing.T) {
 				history(g)
 				g.servers[0].kill()
 				g.restartStore()
-				successor := g.begin("growing on", 1)
-				successor.Release()
-				load := Load{Server: 1, Table: table, Segment: new(successor.segment), StandsFor: []placement.SegmentID{g.segment(growing).ID}}
-				successor.Ticket = successor.member.Load([]Load{load}, false)
-				if err := successor.wait().commit(); err != nil {
+				if err := g.commitOnServer1(); err != nil {
 					t.Fatal(err)
 				}
 			})
@@ -92,13 +89,9 @@ func TestAStreamThatReplaysCommitsBesideADeadServerThatHasNoCopy(t *testing.T) {
 
 func TestAServersRecordNamesTheLastCopiesThatItKeepsForExternalServers(t *testing.T) {
 	run(t, 2, func(t *testing.T, g *rig) {
-		ext := placement.Server{ID: 2, Name: "ext", External: true}
-		declare := func(s placement.Server) {
-			g.write(func(*placement.Snapshot) *placement.Delta { return &placement.Delta{Servers: []placement.Server{s}} })
-		}
 		leave := func(name string, id placement.SegmentID) {
 			seg := g.segment(name)
-			seg.ID, seg.Online = id, []placement.ServerID{ext.ID}
+			seg.ID, seg.Online = id, []placement.ServerID{external.ID}
 			g.write(func(*placement.Snapshot) *placement.Delta { return putDelta(seg) })
 		}
 		want := func(name string, after time.Duration, keeps ...bool) {
@@ -110,7 +103,7 @@ func TestAServersRecordNamesTheLastCopiesThatItKeepsForExternalServers(t *testin
 				}
 			}
 		}
-		declare(ext)
+		g.declare(external)
 		g.put("moved", 0)
 		g.put("moved", 1)
 		leave("moved", g.segment("moved").ID)
@@ -122,8 +115,30 @@ func TestAServersRecordNamesTheLastCopiesThatItKeepsForExternalServers(t *testin
 		leave("renewed", 1000)
 		want("renewed", time.Second, true, false)
 
-		declare(copies.Vouch(ext))
+		g.declare(copies.Vouch(external))
 		want("moved", 2*time.Minute, false, false)
 		want("renewed", 0, false, false)
+	})
+}
+
+// Otherwise the next sequencer would count a copy that was never there.
+func TestEveryMemberForgetsAnUnlistedReplicaThatWasNeverLoaded(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put(growing, 1)
+		time.Sleep(time.Second)
+		g.servers[0].broken.Store(true)
+		seg := g.segment(growing)
+		awaiting := seg
+		awaiting.Offline = []placement.ServerID{0}
+		g.ahead.Store(putDelta(awaiting))
+		g.write(func(*placement.Snapshot) *placement.Delta { return putDelta(seg) })
+		time.Sleep(5 * time.Minute)
+		g.servers[0].wantHolds("")
+		g.servers[0].kill()
+		g.elect(1)
+		time.Sleep(2 * deadAfter)
+		if record, _ := g.head.Load().Server(0); copies.UnlistedGrowing.Of(record).Has(seg.ID) {
+			t.Fatalf("the server has %v", record.Attrs)
+		}
 	})
 }
