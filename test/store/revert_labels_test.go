@@ -70,6 +70,33 @@ func TestALargeRevertRenumbersNoSegmentBeforeItsTableKnowsTheScheme(t *testing.T
 	}
 }
 
+func TestALargeRevertRenumbersATableBeforeItMakesItStrictAgain(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	servers := []string{"x", "y", "z"}
+	f.apply(declare("x"), declare("y"), declare("z"))
+	for table, hasData := range map[string]bool{"labels": false, "data": true} {
+		t.Run(table, func(t *testing.T) {
+			f := f.in(t)
+			old := inTable(table, generation(1, "x")[:2*justStaged])
+			renumbered := slices.Clone(old)
+			for i := range old {
+				old[i].Replicas, renumbered[i].Replicas = []string{servers[i%3]}, []string{servers[i%3]}
+				old[i].Partition, renumbered[i].Partition = new(int32(i%3)), new(int32((i+1)%3))
+			}
+			f.load(old)
+			f.apply(settings(table, scheme("8", "")), settings(table, map[string]string{"policy": "strict_groups"}))
+			before := f.head()
+			first := f.apply(settings(table, map[string]string{"policy": "", "partition_function": "crc32"}))
+			last := f.load(renumbered)
+			if hasData {
+				last = f.apply(add(segment(table, "later", 1, "x")))
+			}
+			f.revertVersions(first, last)
+			f.same("reverted", f.head(), before)
+		})
+	}
+}
+
 func TestALargeRevertKeepsLooseEndsUnderTheirSlack(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1})
 	f.apply(declare("x"))

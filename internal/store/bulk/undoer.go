@@ -179,7 +179,8 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 	otherRange := now.Start != old.Start || now.End != old.End
 	step.op.relabels = step.op.moves && (step.op.renumbers || otherRange)
 	step.moved = step.op.moves && u.later.Has(premise.Replicas(ref.Table, ref.Name, old.ID))
-	if step.op.moves && (plan.IsStrict(u.head.Table(ref.Table).Settings()) || plan.IsStrict(u.run.settings(ref.Table))) {
+	// A table that the revert makes strict again has plain moves, which are all in before its settings are.
+	if step.op.moves && plan.IsStrict(u.head.Table(ref.Table).Settings()) {
 		step.op.strict = true
 		// The range goes back in the first pass, since the settings may take away the slack that the present one needs.
 		first := lines.Asked(ref.Table, now, u.name)
