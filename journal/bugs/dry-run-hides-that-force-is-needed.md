@@ -17,8 +17,8 @@ An import from Pinot checks itself by a dry run, so it could commit its first se
 
 Only the sequencer applied the last-copy rule and the rule for whole partitions, and it judges after loads, which a dry run must not order. So a dry run did not foresee those refusals.
 
-It is rehearsed: the real run's code makes its changes, staged ones too, and they are judged on a private snapshot in which every running server confirms. A refusal that would need `force` there is the dry run's.
-Any other ends the rehearsal in silence, since it may come of having no loads and no later writers. Judging each line alone was not enough, since a switch
+It is rehearsed: the real run's code makes its changes, staged ones too, and they are judged on a private snapshot in which every running server confirms. A refusal there is the dry run's,
+unless it only says that a writer has overtaken the change ([at first only `needs_force` was](revert-onto-dead-server-fails-after-its-switch.md)). Judging each line alone was not enough, since a switch
 weighs all that it brings against all that goes. `TestADryRunForeseesARefusalOverALastCopy` shows it.
 
 A dry run takes the member about as much memory and disk as the real one. A forced one is not rehearsed. [What the first rehearsal missed](dry-run-of-adding-import-hides-force.md) has the rest.

@@ -132,9 +132,9 @@ func (r *reversion) attempt(ctx context.Context) error {
 	return r.commitAll(ctx, u, all)
 }
 
-// foresee rehearses a revert, unless it is forced.
+// foresee rehearses a revert. A forced dry run only counts.
 func (r *reversion) foresee(ctx context.Context, u *undoer, all []unit) error {
-	if r.request.Force {
+	if r.request.Force && r.request.DryRun {
 		return nil
 	}
 	return r.job.rehearse(ctx, u.head, func(job *Job) error {

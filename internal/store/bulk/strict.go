@@ -1,8 +1,8 @@
 package bulk
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/client"
 )
@@ -11,13 +11,21 @@ import (
 // take many versions. So such a job moves those segments in two passes. It first widens each to
 // its new servers, and changes its data. Only then does it take the old servers away.
 //
-// Only that second pass gives up copies, so it is the one that may need force. The job is therefore rehearsed
+// Only that second pass gives up copies, so it is the one that may be refused. The job is therefore rehearsed
 // before it begins. If it stops in that pass all the same, its error says that the data has changed.
 
 // stoppedLate words the error of a job that stopped once its data was in.
-func stoppedLate(err error) error {
-	return fmt.Errorf("its data has been changed, and only moves in strict tables or drops of empty ones remain: %w", err)
+func stoppedLate(err error) error { return lateError{err} }
+
+type lateError struct{ cause error }
+
+// Error rewords the cause, which speaks of one change as if it were the whole job.
+func (e lateError) Error() string {
+	return "its data has been changed, and only moves in strict tables or drops of empty ones remain: " +
+		strings.ReplaceAll(e.cause.Error(), "nothing was changed", "that step was not made")
 }
+
+func (e lateError) Unwrap() error { return e.cause }
 
 // widened returns a put that adds servers to a segment as it is, unless it has them all.
 func widened(now client.Segment, servers []string) (_ client.Op, needed bool) {
