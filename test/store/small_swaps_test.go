@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // expectNeedsForce runs a job, which must be refused for a reason and leave the placement as it was.
@@ -20,9 +21,11 @@ func (f fleet) expectNeedsForce(why string, job func() error) {
 	f.same("placement after the refusal", f.head(), before)
 }
 
+// importing returns an import of a file, in which each offline replica is said to be switched off.
 func (f fleet) importing(store *client.Store, file []client.Segment, o client.ImportOptions) func() error {
 	return func() error {
-		_, err := store.Import(f.ctx, jsonLines(file), o)
+		stated := strings.ReplaceAll(jsonLines(file).String(), `"offline":`, `"switched_off":true,"offline":`)
+		_, err := store.Import(f.ctx, strings.NewReader(stated), o)
 		return err
 	}
 }
@@ -53,8 +56,16 @@ func TestASmallImportsSwapIsHeldToTheLastCopyRule(t *testing.T) {
 			file: []client.Segment{segment("", "a", 1, server(0)), segment("", "b", 1, "x")}, why: "confirmed copies",
 		},
 		"offline": {old: []client.Segment{segment("", "a", 1, server(0))}, file: []client.Segment{{Name: "b", Offline: []string{"x"}}}, why: "confirmed copies"},
-		"down":    {old: []client.Segment{segment("", "a", 1, "x")}, file: []client.Segment{segment("", "b", 1, "gone")}, why: "no usable replica"},
-		"zoned":   {old: []client.Segment{segment("", "a", 1, "north")}, file: []client.Segment{segment("", "b", 1, "x")}, zone: "north", why: "zone or tier"},
+		"offline_beside_online": {
+			old:  []client.Segment{segment("", "a", 2, server(0))},
+			file: []client.Segment{{Name: "b", Offline: []string{"x"}}, segment("", "c", 1, server(0))}, why: "confirmed copies",
+		},
+		"switched_off_beside_online": {
+			old:  []client.Segment{segment("", "a", 2, server(0))},
+			file: []client.Segment{{Name: "b", Rows: 1, Offline: []string{server(0)}}, segment("", "c", 1, server(0))}, why: "confirmed copies",
+		},
+		"down":  {old: []client.Segment{segment("", "a", 1, "x")}, file: []client.Segment{segment("", "b", 1, "gone")}, why: "no usable replica"},
+		"zoned": {old: []client.Segment{segment("", "a", 1, "north")}, file: []client.Segment{segment("", "b", 1, "x")}, zone: "north", why: "zone or tier"},
 	} {
 		t.Run(table, func(t *testing.T) {
 			f := f.in(t)
@@ -91,6 +102,39 @@ func TestOrdinarySmallImportsAndTheirRevertsNeedNoForce(t *testing.T) {
 	f.same("imported", f.head(), listingOf(file...))
 }
 
+func TestAnImportThatRefreshesAHotSegmentAndAddsAColdOneNeedsNoForce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
+	hot := segment("t", "hot", 1, server(0))
+	f.apply(declare("x"), add(hot))
+	hot.Content = "refreshed"
+	file := []client.Segment{hot, segment("t", "cold", 1, "x")}
+	f.must(f.importing(f.Store(), file, client.ImportOptions{})())
+	f.same("imported", f.head(), listingOf(file...))
+}
+
+func TestASmallSwapForAnOfflineLineThatStatesNoDataNeedsForce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
+	f.apply(add(segment("t", "a", 2, server(0))))
+	file := []client.Segment{{Table: "t", Name: "b", Offline: []string{server(0)}}, segment("t", "c", 1, server(0))}
+	err := f.importing(f.Store(), file, prune)()
+	if err != nil && !strings.Contains(err.Error(), "would replace confirmed copies") {
+		t.Fatal(err)
+	}
+	testkit.KnownBug(t, "an offline line that states no data is taken for a stream's next segment, and not for a successor", err == nil)
+}
+
+func TestARevertOfUnrelatedVersionsInATieredTableNeedsNoForce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
+	f.apply(declare("x"), add(segment("t", "cold-1", 1, "x")), add(segment("t", "cold-2", 1, "x")))
+	expired := f.apply(drop("t", "cold-1"))
+	added := f.apply(add(segment("t", "hot", 1, server(0))))
+	err := f.reverting(client.Revert{From: expired, To: added})()
+	if err != nil && !strings.Contains(err.Error(), "would replace confirmed copies") {
+		t.Fatal(err)
+	}
+	testkit.KnownBug(t, "a revert takes an expiry and an unrelated add for one swap", err != nil)
+}
+
 func TestARevertOfASwapIsHeldToTheLastCopyRule(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1, Servers: 2})
 	f.apply(declare("x"))
@@ -107,6 +151,11 @@ func TestARevertOfASwapIsHeldToTheLastCopyRule(t *testing.T) {
 	reused, down := compact("reused", "x"), compact("down", server(1))
 	f.apply(declareAs(server(1), client.Down))
 	t.Run("a name used again", func(t *testing.T) { refused(t, "confirmed copies", reused) })
+	f.apply(add(segment("uncounted", "a", 0, server(0))), add(segment("uncounted", "b", 0, "x")))
+	merged := segment("", "a", 0, server(0))
+	merged.Content = "a+b"
+	uncounted := f.apply(replaceOp("uncounted", []string{"a", "b"}, merged))
+	t.Run("a name used again, with no row counts", func(t *testing.T) { refused(t, "confirmed copies", uncounted) })
 	t.Run("onto a server that is down", func(t *testing.T) { refused(t, "no usable replica", down) })
 
 	f.apply(add(segment("live", "a", 1, "x")))

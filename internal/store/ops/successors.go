@@ -66,11 +66,12 @@ func (j judge) checkReplaces() (op int, _ error) {
 }
 
 // checkSwaps judges the data that a job brings without a stage, table by table. Its ops do not say which rows go where.
-// So a new name succeeds all the data that goes, and a name that gets other data succeeds the names that go.
+// So a new name succeeds each segment that gives up rows, and a name that gets other data succeeds the names that go.
 func (j judge) checkSwaps() (op int, _ error) {
 	if !j.change.OfJob || j.change.Stage != nil {
 		return 0, nil
 	}
+	reverts := j.change.restores()
 	goes, dropped := make([]copies.Replicas, len(j.tables)), make([]copies.Replicas, len(j.tables))
 	bringsOnline := make([]bool, len(j.tables))
 	for _, s := range j.slots {
@@ -81,7 +82,7 @@ func (j judge) checkSwaps() (op int, _ error) {
 		if s.existed && !s.exists {
 			dropped[i] = dropped[i].With(copies.Of(&s.before))
 		}
-		if s.existed && (!s.exists || !s.sameContent()) {
+		if givesUpRows(s, reverts) {
 			goes[i] = goes[i].With(copies.Of(&s.before))
 		}
 	}
@@ -100,19 +101,31 @@ func (j judge) checkSwaps() (op int, _ error) {
 		// Whether draining servers may have it alone depends on its own name's.
 		loss := stake.Loss(copies.Of(new(j.outcome(s)))) &^ copies.OnlyDraining
 		// A line with no replica online says, in so many words, that it cannot be read yet.
-		// It claims no copy, so it is taken for a successor only if nothing else comes.
-		switch {
-		case len(s.now.Online) > 0:
-		case bringsOnline[s.table.index]:
-			continue
-		default:
+		// It still cannot stand in for a registered server's copies.
+		if len(s.now.Online) == 0 {
 			loss &^= copies.Unusable | copies.Barred
+			// A stream's next segment is listed before its server has it. It states no data, so others are the successors.
+			if bringsOnline[s.table.index] && !s.existed && s.now.Rows == 0 && s.now.Content == "" && s.now.End == placement.NoEnd {
+				loss &^= copies.Unconfirmed
+			}
 		}
 		if err := successorLoss(loss, s.table.name, s.now.Name); err != nil {
 			return s.op, err
 		}
 	}
 	return 0, nil
+}
+
+// givesUpRows reports whether a job may be moving rows from a segment to a new name. An import that gives
+// a name other data with as many rows only refreshes it. A revert may be undoing a merge, whatever the counts.
+func givesUpRows(s *slot, reverts bool) bool {
+	switch {
+	case !s.existed || s.exists && s.sameContent():
+		return false
+	case !s.exists || reverts:
+		return true
+	}
+	return s.now.Rows < s.before.Rows
 }
 
 // checkGeneration judges what a switch brings. In one that is whole, each segment succeeds all
