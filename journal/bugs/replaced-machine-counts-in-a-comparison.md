@@ -6,7 +6,8 @@ A's word, and the store started without the change. With three members it took o
 
 **Cause.** A comparison counted reports by name, from wherever the asking member believed that name to be.
 
-**Fix.** The best log in a comparison says where each member is, and a report from another address does not count. A waiting member reads raft's voters from etcd's
+**Fix.** The best log in a comparison says which seats have changed hands. A report counts for one of them only with the seat's id, or from its address.
+The [first form of this rule](replacement-rule-stops-sound-restarts.md) was too wide. A waiting member reads raft's voters from etcd's
 database and the log's later entries, and puts them in its report. A member checks another's comparison in the same way as its own.
 
 The new machine takes part only once its seat is on a quorum of the other members. Any comparison that is large enough with the old machine has two of that quorum.
@@ -23,11 +24,9 @@ A store that has never removed a voter reports none, and compares as before. Not
 | Refusing whenever members' addresses differ | One member's old flags would stop a restart. |
 
 **Tests.** `TestAReplacedMachineIsNotAmongTheThreeLogsOfThree` and `TestAReplacedMachineIsNotAmongTheFourLogsOfFive` fail without the fix.
-`TestALogsVotersAreThoseOfItsLastEntry`, `TestADamagedDatabaseGivesNoVotersAndNoPanic` and `TestAnEarlierReleasesComparisonCountsOnlyMembersSeenAtTheirSeats` check its parts.
+`TestALogsVotersAreThoseOfItsLastEntry`, `TestADamagedDatabaseGivesNoVotersAndNoPanic` and `TestAnEarlierReleasesComparisonCountsOnlyMembersThatHaveTheirSeats` check its parts.
 
 **Limit.** A member of a98e576 that has a best log still starts on such a comparison. That ends with its upgrade.
 
-**Cost.** Each wait begins by reading a few pages of the database. Once a store has removed a voter:
-
-- An empty member at a new address counts only if `member replace` put it there. Before, new flags were enough, though no page said so.
-- During an upgrade, a member with the best log follows a98e576's comparison only if it reaches all who are in it.
+**Cost.** Each wait begins by reading a few pages of the database. Once a store has removed a voter, an empty member that was itself added or replaced
+counts only where `member` put it. Before, new flags were enough, though no page said so.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"reflect"
@@ -79,7 +78,7 @@ func (m *Member) newEngine(ctx context.Context, found bool) (_ *engine, err erro
 	epoch, addresses := m.folder.read().Epoch, m.directory()
 	cfg := etcdConfig(m.folder.path(etcdDir), m.cfg.Name, m.log)
 	cfg.NewCluster, cfg.QuotaBackendBytes = found, m.cfg.QuotaBytes
-	cfg.InitialClusterToken = fmt.Sprintf("%s/%d", m.cfg.Identity, epoch)
+	cfg.InitialClusterToken = clusterToken(m.cfg.Identity, epoch)
 	cfg.InitialPeerURLsMap = types.URLsMap{}
 	for name, a := range addresses {
 		if cfg.InitialPeerURLsMap[name], err = types.NewURLs([]string{a.PeerURL}); err != nil {

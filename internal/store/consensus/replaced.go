@@ -38,13 +38,32 @@ func (s *seats) judge(size int, stopped []report) (counted []report, _ *verdict,
 	return counted, v, why
 }
 
-// movedTo returns the address of r's seat, unless r is known to have answered from there.
+// movedTo returns the address of r's seat, if r may be a machine that has lost that seat.
+// An empty disk has no id, and raft keeps no former addresses, so then only the seat's address can clear it.
 func movedTo(voters []voter, r report) (peerURL string, moved bool) {
 	i := slices.IndexFunc(voters, func(v voter) bool { return v.Name == r.Name })
-	if i < 0 || slices.Contains(voters, voter{r.Name, r.At}) {
+	if i < 0 {
 		return "", false
 	}
-	return voters[i].PeerURL, true
+	seat := voters[i]
+	return seat.PeerURL, !seat.Original && r.Log.ID != seat.ID && r.At != seat.PeerURL
+}
+
+// findAtSeats asks for each member that would not count at its seat's address, which may be another
+// name for the one at which it was asked. The same stay there shows that it is the same machine.
+func (m *Member) findAtSeats(ctx context.Context, stopped []report) []report {
+	known := filter(stopped, func(r report) bool { return r.Voters != nil })
+	if len(known) == 0 {
+		return stopped
+	}
+	self, voters, stopped := m.report(), bestLog(known).Voters, slices.Clone(stopped)
+	for i, r := range stopped {
+		to, moved := movedTo(voters, r)
+		if moved && r.Name != self.Name && hasStay(survey(ctx, self, map[string]string{r.Name: to}, m.clientOf), r) {
+			stopped[i].At = to
+		}
+	}
+	return stopped
 }
 
 // firstHand returns another member's comparison, with this member's own word on each report that it has seen too.

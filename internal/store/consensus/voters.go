@@ -29,6 +29,17 @@ import (
 type voter struct {
 	Name    string `json:"name"`
 	PeerURL string `json:"peer_url"`
+	ID      uint64 `json:"id,string"`
+	// Original is true if it has had this seat since the epoch was founded, and so has replaced nobody.
+	Original bool `json:"original,omitempty"`
+}
+
+// clusterToken is what etcd hashes with a founder's peer URL to make its id. Every later id is random.
+func clusterToken(identity string, epoch uint64) string { return fmt.Sprintf("%s/%d", identity, epoch) }
+
+func (v voter) isOriginal(token string) bool {
+	urls, err := types.NewURLs([]string{v.PeerURL})
+	return err == nil && uint64(membership.NewMember(v.Name, urls, token, nil).ID) == v.ID
 }
 
 // membersAt is etcd's list of members, as of an index in the log.
@@ -40,7 +51,7 @@ type membersAt struct {
 
 // voters returns the voters as of the log's last entry, since that may be committed without this member knowing.
 // It returns nil if none was ever removed, for then every member is still where it began.
-func (l *raftLog) voters(dataDir string, n *netx.Network) ([]voter, error) {
+func (l *raftLog) voters(dataDir, token string, n *netx.Network) ([]voter, error) {
 	if l.blank() {
 		return nil, nil
 	}
@@ -63,7 +74,7 @@ func (l *raftLog) voters(dataDir string, n *netx.Network) ([]voter, error) {
 	}
 	var all []voter
 	for _, v := range members.voters {
-		all = append(all, voter{v.Name, urlOn(n, v.PeerURL)})
+		all = append(all, voter{v.Name, urlOn(n, v.PeerURL), v.ID, v.isOriginal(token)})
 	}
 	return all, nil
 }
@@ -139,7 +150,7 @@ func (m *membersAt) add(encoded []byte) error {
 		}
 	}
 	if !m.removed[member.ID] {
-		m.voters[member.ID] = voter{member.Name, member.PeerURLs[0]}
+		m.voters[member.ID] = voter{Name: member.Name, PeerURL: member.PeerURLs[0], ID: uint64(member.ID)}
 	}
 	return nil
 }

@@ -71,10 +71,13 @@ func TestALogsVotersAreThoseOfItsLastEntry(t *testing.T) {
 		}
 		var want []voter
 		if test.want != "" {
-			want = []voter{{"a", test.want}}
+			want = []voter{{Name: "a", PeerURL: test.want, ID: 1}}
+		}
+		if test.want == "http://new:1" {
+			want[0].ID = 2
 		}
 		log := raftLog{logEnd: logEnd{Term: 2}, snapshot: 10, voterChanges: test.changes}
-		if got, err := log.voters(dir, new(netx.Network)); err != nil || !slices.Equal(got, want) {
+		if got, err := log.voters(dir, "", new(netx.Network)); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%s: got %v and %v, want %v", name, got, err, want)
 		}
 	}
@@ -92,25 +95,29 @@ func TestADamagedDatabaseGivesNoVotersAndNoPanic(t *testing.T) {
 	} {
 		testkit.Check(os.WriteFile(path, content, 0o600))
 		log := raftLog{logEnd: logEnd{Term: 2}}
-		if got, err := log.voters(dir, new(netx.Network)); err == nil {
+		if got, err := log.voters(dir, "", new(netx.Network)); err == nil {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }
 
 // a98e576 passes on a comparison without addresses or voters.
-func TestAnEarlierReleasesComparisonCountsOnlyMembersSeenAtTheirSeats(t *testing.T) {
+func TestAnEarlierReleasesComparisonCountsOnlyMembersThatHaveTheirSeats(t *testing.T) {
 	member := func(name string, id, index uint64) report {
 		return report{Name: name, Stay: name + types.ID(id).String(), Log: logEnd{ID: id, Term: 5, LastTerm: 5, LastIndex: index}}
 	}
 	a, b, oldC, newC := member("a", 1, 20), member("b", 2, 10), member("c", 3, 10), member("c", 4, 20)
 	seen := []report{a, b, newC}
 	seen[0].At, seen[1].At, seen[2].At = "a:1", "b:1", "c:2"
-	seen[0].Voters = []voter{{"a", "a:1"}, {"b", "b:1"}, {"c", "c:2"}}
+	seen[0].Voters = []voter{{"a", "a:1", 1, true}, {"b", "b:1", 2, true}, {"c", "c:2", 4, false}}
 	if _, v, _ := new(seats).judge(3, firstHand([]report{a, b, oldC}, seen)); v != nil {
 		t.Error("the replaced machine counts")
 	}
 	if _, v, why := new(seats).judge(3, firstHand([]report{a, b, newC}, seen)); v == nil {
 		t.Errorf("the new machine does not count: %s", why)
+	}
+	// With its old flags, a member has not seen the new machine itself.
+	if _, v, why := new(seats).judge(3, firstHand([]report{a, b, newC}, seen[:2])); v == nil {
+		t.Errorf("the new machine's id does not count: %s", why)
 	}
 }
