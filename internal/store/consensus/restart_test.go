@@ -2,8 +2,12 @@ package consensus_test
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAStoreThatHadAReplacementRestartsDuringAnother(t *testing.T) {
@@ -56,5 +60,23 @@ func TestAStoreThatHadAReplacementRestartsWithRespelledPeers(t *testing.T) {
 			s.start(0, 1, 2)
 			s.hasEverything(0, 1, 2)
 		})
+	}
+}
+
+func TestAMemberWithADamagedDatabaseWaitsForTheOthersToCountItsLog(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.stop(2)
+	s.write(0)
+	s.stop(0, 1)
+	testkit.Check(os.WriteFile(filepath.Join(s.configs[2].Dir, "etcd/member/snap/db"), []byte("no database"), 0o600))
+	s.respell(2, "store-2") // So no leader lets it in, for its etcd would end this process.
+	s.start(2)
+	s.says(2, "cannot reach")
+	stay := s.members[2].Stay()
+	s.start(0, 1)
+	s.hasEverything(0, 1)
+	if s.members[2].Stay() != stay {
+		t.Error("it stopped waiting, so the others could count its log only by luck")
 	}
 }
