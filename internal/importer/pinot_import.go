@@ -87,10 +87,10 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 	} else if err != nil {
 		return done, err
 	}
-	settings := im.opsAfterSegments(done)
 	if len(first) > 0 { // The store has counted each stand-in as a segment that it had.
 		done.Added, done.Changed, done.Servers = checked.Added, checked.Changed, done.Servers+declared
 	}
+	settings := im.opsAfterSegments(done)
 	done.Removed += len(emptying)
 	done.Committed += len(emptying)
 

@@ -41,3 +41,21 @@ func TestAPinotImportNamesTheFunctionOnlyOfItsOwnSegments(t *testing.T) {
 		}
 	}
 }
+
+func TestANewHalfDoesNotHideASegmentThatStaysFromAPinotImport(t *testing.T) {
+	t.Parallel()
+	c, _ := start(t, clustertest.Options{Stores: 1, Routers: 1})
+	sh := in(t, c.Dir())
+	about := func(function string) string {
+		scheme := fmt.Sprintf(`{"columnPartitionMap":{"id":{"functionName":%q,"numPartitions":4,"partitions":[0]}}}`, function)
+		return fmt.Sprintf(`"segment.total.docs":"5","segment.partition.metadata":%q`, scheme)
+	}
+	sh.run("import", file(t, "view.json", `{"OFFLINE":{"old":{"server-x":"ONLINE"}},"REALTIME":null}`), "--table", "orders", "--trust-view",
+		"--metadata", file(t, "zk.json", `{"old":{`+about("OurPlugin")+`}}`))
+	const live = `"orders__0__0__20240101T0000Z"`
+	sh.run("import", file(t, "view.json", `{"OFFLINE":{"new":{"server-x":"ONLINE"}},"REALTIME":{`+live+`:{"server-x":"ONLINE"}}}`), "--table", "orders", "--trust-view",
+		"--metadata", file(t, "zk.json", `{"new":{`+about("Murmur")+`},`+live+`:{`+about("Murmur")+`,"segment.realtime.status":"DONE"}}`),
+		"--lineage", file(t, "lineage.json", `{"tableNameWithType":"orders_OFFLINE","lineageEntries":{}}`),
+		"--lineage", file(t, "lineage.json", `{"tableNameWithType":"orders_REALTIME","lineageEntries":{}}`))
+	contains(t, sh.run("export"), `"partition_former":"/4"`)
+}
