@@ -1,0 +1,14 @@
+# A revert brought back a column or a function, and keys skipped later segments
+
+**Found by** an independent, model-run test of the fixes for [another column](export-is-pruned-by-another-column.md) and for [a scheme with no function](scheme-with-no-function-is-forgotten.md).
+
+**How it showed.** A table from Pinot went from partitions by `customer` to partitions by `region`, or from Murmur to a plugin, and then got another segment. A revert of the change left that segment,
+and no `partition_former`. A route for its key was complete without it.
+
+**Cause.** A revert allowed for the current scheme only if it edited `partition_former`, and never compared columns. The store takes an equal count, or an equal function and count, for the same scheme.
+
+**Fix.** A revert that changes a table's column, or gives a function to a bare count, adds the bare count to `partition_former`.
+
+**Tests.** `TestARevertThatBringsBackAColumnAllowsForLaterSegments` and `TestARevertThatGivesAFunctionToACountAllowsForLaterSegments`.
+
+**Cost.** After such a revert, keys read every partition until `partition_former` is cleared, even if no later segment stays.
