@@ -15,7 +15,7 @@ and so errs towards refusing. The record is written even if the caller has hung 
 **Tests.** `TestAnImportThatWasRefusedForAStoppedServerUndoesNoWriterWhenItIsRunAgain`, `TestAnImportThatWasRefusedForAnUnknownServerUndoesNoWriterWhenItIsRunAgain` and
 `TestAnImportThatMetABusyMemberUndoesNoWriterWhenItIsRunAgain`. The election takes the busy member's path, and has no test of its own.
 
-**Cost.** A refusal comes only after the whole upload, unless a line cannot be parsed. A member with no quorum takes 10 s more to refuse an import. Up to four refused files are read at once, and others wait.
+**Cost.** A refusal comes only after the whole upload, unless a line cannot be parsed. A member with no quorum takes 10 s more to refuse an import. Up to four refused files [with long lines](refused-imports-crowd-out-others.md) are read at once, and others wait.
 A file that was refused long ago needs `force`, if writers have since changed what it sets or the log no longer reaches back.
 
 ## Still open

@@ -2,11 +2,14 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,8 +52,8 @@ func TestAnImportThatWasRefusedForAStoppedServerUndoesNoWriterWhenItIsRunAgain(t
 	stopped := f.Node("server:0")
 	stopped.Kill()
 	f.eventually(func() error {
-		if err := f.tryImport(file, client.ImportOptions{DryRun: true}); err == nil {
-			return errors.New("the server still counts as running")
+		if err := f.tryImport(file, client.ImportOptions{DryRun: true}); err == nil || !strings.Contains(err.Error(), "none of its servers") {
+			return errors.Join(errors.New("the store has not said that the server is down"), err)
 		}
 		return nil
 	})
@@ -73,6 +76,45 @@ func TestAnImportThatWasRefusedForAnUnknownServerUndoesNoWriterWhenItIsRunAgain(
 	f.expectRetry(file)
 	f.must(f.tryImport(unopposed, prune))
 	f.must(f.tryImport(file, client.ImportOptions{Prune: true, Force: true}))
+}
+
+func TestAForcedImportThatIsRefusedLeavesTheFirstRunOpen(t *testing.T) {
+	f := start(t, clustertest.Options{})
+	f.apply(declare("x"))
+	file, forced := jsonLines(many("t", 4, "y")).Bytes(), client.ImportOptions{Prune: true, Force: true}
+	f.expectError(f.tryImport(file, prune), http.StatusBadRequest, "unknown server")
+	f.apply(add(segment("t", "acknowledged", 1, "x")))
+	f.expectError(f.tryImport(file, forced), http.StatusBadRequest, "unknown server")
+	f.apply(declare("y"))
+	f.expectError(f.tryImport(file, prune), http.StatusConflict, "would undo")
+	f.same("segments", len(f.head()), 1)
+	f.must(f.tryImport(file, forced))
+}
+
+func TestStalledUploadsDoNotHoldUpAnImportsRefusal(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	f.apply(declare("x"))
+	file := jsonLines(many("t", 4, "x")).Bytes()
+	finish := f.importSlowly(jsonLines(many("other", 1, "x")).Bytes())
+	var stalling errgroup.Group
+	stalled := make([]func() error, 4)
+	for i := range stalled {
+		stalling.Go(func() error {
+			stalled[i] = f.importSlowly(nil)
+			return nil
+		})
+	}
+	f.must(stalling.Wait())
+	// The member waits 10 s for its turn, and a minute before it gives up on an upload.
+	ctx, cancel := context.WithTimeout(f.ctx, 40*time.Second)
+	defer cancel()
+	_, err := f.Store().Import(ctx, bytes.NewReader(file), prune)
+	f.expectError(err, http.StatusServiceUnavailable, "another import")
+	for _, finish := range stalled {
+		f.expectError(finish(), http.StatusServiceUnavailable, "another import")
+	}
+	f.must(finish())
+	f.expectRetry(file)
 }
 
 func TestAnImportThatMetABusyMemberUndoesNoWriterWhenItIsRunAgain(t *testing.T) {

@@ -112,16 +112,26 @@ func (a *API) importPlacement(c call) error {
 	})
 }
 
-// maxTurnedAway bounds the refused files that are read at once, since each may hold a line of [bulk.MaxLineBytes].
+// maxTurnedAway bounds the refused files with long lines that are read at once, since each may hold [bulk.MaxLineBytes].
 const maxTurnedAway = 4
 
 // turnAway reads the file of an import that gets a 503, since its caller will send it again.
+// The wait for room has no deadline, since a file that is not read leaves no record.
 func (a *API) turnAway(c call, file io.Reader, options client.ImportOptions, since uint64) {
-	if options.DryRun || a.turnedAway.Acquire(c.Context(), 1) != nil {
+	if options.DryRun {
 		return
 	}
-	defer a.turnedAway.Release(1)
-	a.memberFor(c).TurnAway(c.Context(), file, options, since)
+	hasRoom := false
+	defer func() {
+		if hasRoom {
+			a.turnedAway.Release(1)
+		}
+	}()
+	a.memberFor(c).TurnAway(c.Context(), file, options, since, func() error {
+		err := a.turnedAway.Acquire(c.Context(), 1)
+		hasRoom = err == nil
+		return err
+	})
 }
 
 // patientReader lets a body take any time, as long as it keeps coming.

@@ -76,9 +76,9 @@ func isRetry(earlier changelog.OpenImport, force bool) bool {
 }
 
 // TurnAway opens an import that this member has no way to run now, so that the file's next run is a retry.
-// since is a version from before the request.
-func (m Member) TurnAway(ctx context.Context, file io.Reader, options client.ImportOptions, since uint64) {
-	if lines, err := fingerprintOf(file); err == nil {
+// since is a version from before the request. It calls makeRoom once, if the file has a long line, before it holds that line.
+func (m Member) TurnAway(ctx context.Context, file io.Reader, options client.ImportOptions, since uint64, makeRoom func() error) {
+	if lines, err := fingerprintOf(file, askingForRoom(makeRoom)); err == nil {
 		m.openRefused(ctx, lines.file(options), premise.Import(since), options)
 	}
 }
@@ -88,9 +88,16 @@ func (m Member) openRefused(ctx context.Context, file string, job premise.Job, o
 	if options.DryRun {
 		return
 	}
-	if earlier, err := m.openImport(ctx, file); err == nil && !isRetry(earlier, options.Force) {
-		_ = m.saveImport(ctx, file, changelog.OpenImport{Job: string(job), Run: rand.Text(), Forced: options.Force})
+	open, err := m.openImport(ctx, file)
+	if err != nil || isRetry(open, options.Force) {
+		return
 	}
+	// Force that commits nothing overrules no writer, so an earlier run keeps its place.
+	if open.Job == "" {
+		open.Job, open.Refused = string(job), true
+	}
+	open.Run, open.Forced = rand.Text(), options.Force
+	_ = m.saveImport(ctx, file, open)
 }
 
 // openImport and saveImport outlast a caller that hangs up, since it may run the file again.

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,8 @@ type fingerprint uint64
 
 func (f *fingerprint) add(line []byte) { *f = fingerprint(xxh3.HashSeed(line, uint64(*f))) }
 
-func fingerprintOf(file io.Reader) (lines fingerprint, _ error) {
-	err := eachLine(file, func(line []byte, _ int) error {
+func fingerprintOf(file io.Reader, split bufio.SplitFunc) (lines fingerprint, _ error) {
+	err := eachLineBy(file, split, func(line []byte, _ int) error {
 		lines.add(line)
 		return nil
 	})
@@ -104,7 +105,7 @@ func save(file io.Reader, dir string) (_ *os.File, lines fingerprint, _ error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	lines, err = fingerprintOf(io.TeeReader(file, saved))
+	lines, err = fingerprintOf(io.TeeReader(file, saved), bufio.ScanLines)
 	if err == nil {
 		_, err = saved.Seek(0, io.SeekStart)
 	}

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"encoding/json"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -9,6 +10,7 @@ import (
 const (
 	importsPrefix = "import/"
 	// maxOpenImports bounds the records of imports that are never run again. The oldest go first.
+	// Those that are [OpenImport.Refused] are counted apart, so that no run of bad files displaces an import that began.
 	maxOpenImports = 1000
 )
 
@@ -19,6 +21,8 @@ type OpenImport struct {
 	Run string `json:"run"`
 	// Forced says that its latest run had force, and was not told of a writer that it would undo.
 	Forced bool `json:"forced"`
+	// Refused says that no run has passed the check of its file.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // OpenImport returns what [Log.SaveImport] was last given for a file, or the zero value.
@@ -33,14 +37,22 @@ func (l *Log) OpenImport(ctx context.Context, file string) (OpenImport, error) {
 // SaveImport replaces a file's record.
 func (l *Log) SaveImport(ctx context.Context, file string, open OpenImport) error {
 	key := l.prefix + importsPrefix + file
-	results, err := l.read(ctx, clientv3.OpGet(l.prefix+importsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(),
+	results, err := l.read(ctx, clientv3.OpGet(l.prefix+importsPrefix, clientv3.WithPrefix(),
 		clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend)))
 	if err != nil {
 		return err
 	}
+	var alike []string
+	for _, kv := range results[0].Kvs {
+		var other OpenImport
+		_ = json.Unmarshal(kv.Value, &other) // A damaged record must not stop other files' imports.
+		if other.Refused == open.Refused && string(kv.Key) != key {
+			alike = append(alike, string(kv.Key))
+		}
+	}
 	ops := []clientv3.Op{clientv3.OpPut(key, encode(open))}
-	if all := results[0].Kvs; len(all) >= maxOpenImports && string(all[0].Key) != key {
-		ops = append(ops, clientv3.OpDelete(string(all[0].Key)))
+	if len(alike) >= maxOpenImports {
+		ops = append(ops, clientv3.OpDelete(alike[0]))
 	}
 	return l.commit(ctx, nil, ops...)
 }
