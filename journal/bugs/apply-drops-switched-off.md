@@ -10,6 +10,7 @@
 
 **Test.** `TestAChangeFileKeepsAReplicaSwitchedOff`, in `internal/importer`.
 
-**Limit, from reading.** A Go program that decodes an export into `client.Segment` still loses `switched_off` and `settings`.
+**Still open.** A Go program that decodes an export into `client.Segment`, as `All` does for `Store.Export`, still loses `switched_off` and `settings`. Its import then makes tables with no settings,
+or is refused over an offline replica. `TestAnExportThatIsDecodedInGoImportsAsItsBytesDo` in `test/store` is expected to fail.
 
 **Cost.** None.

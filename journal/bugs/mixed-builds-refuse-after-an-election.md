@@ -12,3 +12,4 @@ With an external etcd they need no majority of the members, so the number is lef
 **Test.** `TestAFollowerWithNoLeaseCanTellInAnElectionThatAMajorityHearsIt` in `hub`.
 
 **Cost.** None. The reverse mix remains: members of a98e576 give no survey while one is down, so an upgraded slow router holds queries behind its backlog. Upgrading the members first avoids it.
+`TestAnUpgradedSlowFollowerAnswersBehindItsBacklogWhileAnOldMemberIsDown` in `test/feed` shows it, and is marked intermittent since it rests on real time.

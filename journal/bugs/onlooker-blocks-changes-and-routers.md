@@ -13,3 +13,4 @@ Onlookers fetch only from a member, in two slots of their own. Any download with
 and `TestOnlookersThatNeverEndTheirTransfersKeepNoRouterFromACheckpoint` in `hub`.
 
 **Cost.** A member may send four checkpoints at once. Onlookers can still keep each other, and so the balancer, waiting, and the member keeps its log for one that has its turn.
+`TestOnlookersThatStallHoldNeitherTheBalancerNorTheLogForEver` in `hub` is expected to fail.

@@ -46,4 +46,4 @@ the audit let a commit move the boundary and allowed refusals over short holes, 
 Routers could refuse queries over such a hole, but would do so each night and weekend. They could read the history in it, but a growing segment may have rows there too, which would count twice.
 Only the writer knows, and says so with `whole_from`.
 
-**Tests.** `TestAShortHoleInAStreamIsReadFromTheHistory` and `TestAnOutageThatShowsAfterItsPushIsReadFromTheHistory` are expected to fail.
+**Tests.** `TestAShortHoleInAStreamIsReadFromTheHistory`, `TestAnOutageThatShowsAfterItsPushIsReadFromTheHistory` and `TestAStreamThatIsRemadeBeforeItsFirstCommitHidesNoRows` are expected to fail.

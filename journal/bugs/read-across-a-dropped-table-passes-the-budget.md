@@ -21,4 +21,5 @@ One run each, sampled every second or two after a collection. The other clients 
 **Cost.** A read decodes what an entry removed at least twice. The diff took 50 s where it had taken 118, and the earlier version 140 s where it had taken 100, on a busy machine.
 
 **Still not bounded.** An earlier version is itself a snapshot, so the third row grows with the table, and passes the budget somewhat above this size.
+`TestReadingAVersionFromBeforeADropDoesNotHoldTheTable` is expected to fail. It shows at 20,000 segments that the read holds them all, and does not reach the budget itself.
 Writes still hold the table whole: the drop itself took the member from 0.4 GB to 1.2 GB. So do a revert of it, and the check of a change with an earlier `if_version`.

@@ -17,5 +17,6 @@ The import is then refused until the operator has stated `whole_from` for this o
 **Later.** That missed a stream whose segments 0 had expired. The rule now takes the first segment that a partition still has, and stored ones with no lower number. Case "expired" shows it.
 
 **Limit.** Names show nothing once Pinot has dropped the new stream's segments past the old one's last number, or if a table is made twice in one minute. Only the store's check then applies.
+That refuses a late row's segment if the old stream's rows ended before the boundary, and passes it if they reached that far. `TestARemadePinotStreamThatHasDroppedItsEarlySegmentsHidesNoRows` in `test/cli` is expected to fail.
 
 **Cost.** The import of a joined table's stream reads the store's placement once more. Not timed.

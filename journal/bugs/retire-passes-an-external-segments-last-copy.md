@@ -33,5 +33,6 @@ its volume was away, or the segment was given new content, and so a new id. And 
 **Cost, still open.** While any segment is on unvouched external servers alone, a server from before the upgrade needs `force` to retire, even an empty one. `force` skips the other checks too, so drain first.
 `TestAnEmptyServerFromBeforeAnUpgradeIsRetiredBesideExternalSegments` expects that.
 
-**Limits, from reading.** An earlier member that leads again in the middle of an upgrade notes nothing if it forces a segment offline from a server that has only just joined. A server that was retired once passes for new if it
+**Still open.** An earlier member that leads again in the middle of an upgrade notes nothing if it forces a segment offline from a server that has only just joined. A server that was retired once passes for new if it
 returns with its volume away, or without a restart, since released copies are not in the count that it gives.
+`TestAServerThatPassesForNewIsNotRetiredWithALastCopy` in `test/upgrade` is expected to fail, for the earlier member and for the volume. The return without a restart is known only from reading.

@@ -20,5 +20,6 @@ wrong which did wait until afterwards.
 
 **Cost.** One more copy of each small result of a `QueryFunc`, and so of the sidecar, and 64 KiB from a pool for each request that is running. An `Engine` pays nothing.
 
-**Why that limit is no open bug.** Such an engine returns a slice that it has already given to another goroutine. That is a data race inside the engine, whoever calls the function and whatever the caller does next,
+**Why that limit stays.** Such an engine returns a slice that it has already given to another goroutine. That is a data race inside the engine, whoever calls the function and whatever the caller does next,
 and the comment and the manual both forbid it by name. The engine that the released comment did allow, which reuses a small buffer afterwards, is safe and has the test above.
+`TestAnEngineThatPoolsItsResultWithDeferGivesNoQueryAnothersRows` holds the forbidden engine still in that window, and is expected to fail.

@@ -13,3 +13,4 @@
 **Tests.** `TestARouterThatReachesOnlyAMemberWithNoQuorumDoesNotStopWriters` in `test/feed`, and `TestAFollowerThatIsLevelWithAMemberLeftBehindDoesNotHoldWritersForEver` in `hub`.
 
 **Cost.** Writers still wait 30 s, once. The router's answers are marked stale by then. One of an earlier release has no lease, so it is still waited for until it is stopped.
+`TestAStuckRouterOfAnEarlierReleaseDoesNotHoldWritersForEver` in `hub` is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** With [the lease](no-hold-after-one-way-cut.md), a router that writers pass by holds its queries. So they stop waiting for one that has for 30 s neither reached a version nor said that it is busy, or that the log or a
 checkpoint is arriving. That is how they treat one that is paused. A router that is only slow is still waited for, since the promise is that it reflects the change, and not only that it is never wrong.
-So is one of an earlier release, which has no lease.
+So is one of an earlier release, which has no lease: `TestAStuckRouterOfAnEarlierReleaseDoesNotHoldWritersForEver` in `hub` is expected to fail.
 
 **Test.** `TestWritersWaitForASlowFollowerButNotForEverForAStuckOne` in `hub`.
 

@@ -16,7 +16,12 @@ import (
 
 // behindABacklog returns a follower to which a change is on its way. That takes about a minute, and its writer waits.
 func behindABacklog(t *testing.T, members int) *slowFollower {
-	s := start(t, clustertest.Options{Binary: *binary, Stores: members}).followSlowly(30_000)
+	return start(t, clustertest.Options{Binary: *binary, Stores: members}).clog()
+}
+
+// clog is [behindABacklog] in a cluster that is running.
+func (r *rig) clog() *slowFollower {
+	t, s := r.t, r.followSlowly(30_000)
 	before := s.status().Version
 	change := client.Change{Ops: s.segments(9000)}
 	s.timing.Go(func() { _, _ = s.Store().Apply(t.Context(), change) }) // The test ends first.
@@ -82,4 +87,13 @@ func TestASlowFollowerAnswersBehindABacklogFromBeforeTheLeaderRestarted(t *testi
 	clustertest.Must(t, leader.Start())
 	clustertest.Must(t, leader.WaitReady(t.Context()))
 	testkit.KnownBug(t, "a slow router holds its queries for an unacknowledged change that a killed leader committed", s.heldLong())
+}
+
+// A follower that takes itself for cut off answers, so on a busy machine the bug may not show.
+func TestAnUpgradedSlowFollowerAnswersBehindItsBacklogWhileAnOldMemberIsDown(t *testing.T) {
+	t.Parallel()
+	s := start(t, clustertest.Options{Binary: clustertest.Release(t, "a98e576"), Stores: 3}).clog()
+	s.notLeading().Kill()
+	time.Sleep(promise) // Any lease from before the kill ends.
+	testkit.IntermittentBug(t, "members of the earlier release give no survey while one is down, so a slow router holds its queries", s.heldLong())
 }

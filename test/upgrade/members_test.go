@@ -16,7 +16,7 @@ import (
 
 func TestOldMembersCutOffFromAnExternalEtcdHoldUpNoChange(t *testing.T) {
 	t.Parallel()
-	old := cluster.NodeOptions{Binary: buildRelease(t, "a98e576")}
+	old := cluster.NodeOptions{Binary: clustertest.Release(t, "a98e576")}
 	etcd := membertest.PlainEtcd(t, 1)
 	c := clustertest.Start(t, clustertest.Options{
 		Routers: 1, Servers: 1, Faults: true, StoreFlags: []string{"--etcd=" + etcd[0].URL},
@@ -35,7 +35,7 @@ func TestOldMembersCutOffFromAnExternalEtcdHoldUpNoChange(t *testing.T) {
 // A leader that stops picks its heir by raft's progress, which a member that cannot read the log keeps up with.
 func TestAMemberThatMissedAnUpgradeDoesNotKeepTheLead(t *testing.T) {
 	t.Parallel()
-	older := buildRelease(t, "abcc96d")
+	older := clustertest.Release(t, "abcc96d")
 	c := clustertest.Start(t, clustertest.Options{Binary: older, Routers: 1, Servers: 1})
 	members := c.Nodes(cluster.Store)
 	late, upgraded := members[0], members[1:]

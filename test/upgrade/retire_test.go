@@ -59,7 +59,7 @@ func runOnce(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
 }
 
 func TestALastCopyThatAnEarlierReleaseLeftUnlistedIsNotRetired(t *testing.T) {
-	old := buildRelease(t, "a98e576")
+	old := clustertest.Release(t, "a98e576")
 	upgradeStore := func(t *testing.T, c *cluster.Cluster) { restart(t, c.Node("store:0"), clustertest.Binary(t)) }
 
 	t.Run("its volume is away for a run", func(t *testing.T) {

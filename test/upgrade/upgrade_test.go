@@ -31,7 +31,7 @@ func TestAnUpgradeFailsNoQueryAndNoChange(t *testing.T) {
 	for _, commit := range []string{"a98e576", "abcc96d"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			old := release{buildRelease(t, commit), commit == "abcc96d"}
+			old := release{clustertest.Release(t, commit), commit == "abcc96d"}
 			for name, order := range map[string][]cluster.Role{
 				"by the steps": {cluster.Store, cluster.Router, cluster.Server},
 				"members last": {cluster.Server, cluster.Router, cluster.Store}, // Helm keeps no order.

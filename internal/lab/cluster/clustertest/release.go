@@ -1,4 +1,4 @@
-package upgrade
+package clustertest
 
 import (
 	"os/exec"
@@ -8,8 +8,8 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// buildRelease builds a released commit's program from the repository's history.
-func buildRelease(t *testing.T, commit string) string {
+// Release builds a released commit's program from the repository's history, for a package in test/.
+func Release(t *testing.T, commit string) string {
 	testkit.Slow(t)
 	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
 		t.Skipf("needs git, and a clone that has commit %s", commit)
