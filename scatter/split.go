@@ -74,7 +74,7 @@ func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pi
 	piece := max(tuning.Piece*request, float32(tuning.LeastPiece))
 	// A probe goes by the whole time. Too high a fixed cost would otherwise hide the probe that corrects it.
 	if cost.Request+work >= 1.5*float32(tuning.LeastPiece) && cost.WantsProbe() && r.mayProbe(n) {
-		r.sendProbe(server, ids[:1], 0)
+		r.sendProbe(server, ids, 0)
 	}
 	if work < 1.5*piece && cost.Request+work < float32(silence) {
 		return 1
@@ -85,11 +85,7 @@ func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pi
 	}
 	// Behind a long queue, short pieces save little time, and add work just where there is too much.
 	piece = min(max(piece, r.prices.outlook(server).Wait/queueRatio), queueRatio*piece)
-	pieces = max(int(min(work/piece+0.5, float32(min(r.mostPieces(), n)))), 1)
-	if 2*pieces > n && cost.WantsWideProbe() && r.mayProbeWide(n) {
-		r.sendProbe(server, ids[:wideProbe], 0)
-	}
-	return pieces
+	return max(int(min(work/piece+0.5, float32(min(r.mostPieces(), n)))), 1)
 }
 
 // mostPieces bounds the pieces of one assignment.

@@ -105,13 +105,6 @@ func (t *Table) AssumeLinear(kind uint64, segments int, one time.Duration) {
 	own.sawSmall()
 }
 
-// StartAfresh is for a request of so many segments that has refuted its kind's Cost.
-func (t *Table) StartAfresh(kind uint64, segments int, ran time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.use(kind).guess(float32(segments), float32(bounded(ran)+Handling))
-}
-
 // SawResult records the size of a result. The estimate rises at once and falls slowly,
 // since to split a query with large results costs far more than not to split another.
 func (t *Table) SawResult(kind uint64, size int) {
