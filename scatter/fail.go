@@ -68,7 +68,7 @@ func (r *Run[R]) fail(now time.Time, i int, retry bool) {
 }
 
 // secondTry returns a server to ask again, once call i has failed and no replica is left: an only
-// replica, or one whose connection broke. That connection may have been at fault and not the server,
+// replica, or one that seemed sound until its connection broke. That connection may have been at fault and not the server,
 // as when it lay idle while the server's host lost power. None is asked a third time.
 func (t *tree[R]) secondTry(i int) (placement.ServerID, bool) {
 	if t.isFirstTry(i) {
@@ -79,7 +79,7 @@ func (t *tree[R]) secondTry(i int) (placement.ServerID, bool) {
 		tries[server]++
 	}
 	for ; i != none; i = t.calls[i].parent {
-		if c := &t.calls[i]; c.state == failed && !c.erred && !c.full && tries[c.server] == 1 {
+		if c := &t.calls[i]; c.state == failed && !c.erred && !c.full && !c.doubted && tries[c.server] == 1 {
 			return c.server, true
 		}
 	}

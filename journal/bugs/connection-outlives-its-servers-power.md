@@ -7,13 +7,16 @@ So did one after a single server had lost power and returned, and the other had 
 
 **Cause.** A host that loses power closes nothing, so the router kept its idle connections, and learnt of their end from the next request. That counted as the replica's one try. Only an only replica had a second.
 
-**Fix.** When a request fails and no replica is left, each server whose connection broke gets a second try, and none a third (`secondTry` in `scatter/fail.go`).
+**Fix.** When a request fails and no replica is left, each server that had seemed sound until its connection broke gets a second try, and none a third (`secondTry` in `scatter/fail.go`).
 
 **Considered.** Sending the request again inside the transport, as `net/http` does, would keep every request's bytes until its reply. Closing a server's connections when it is marked down
 misses a router that skips that version.
 
 **Test.** The last scenarios of `scatter/testdata/failures.txt`. The one before them asserted that a server which had lost its connection was not asked again. It now fails that try too, and ends as it did.
 
-**Cost.** A query whose replicas are all dead makes up to twice as many requests before it is refused. Nothing changes for one that meets no failure.
+**Tried first.** A second try for servers that had failed already too. `TestLosingEveryServerDoesNotOverloadTheRouter` then failed once on a busy machine.
+Its 300 queries took the router 24 s of CPU under the race detector, against 6 s before that fix and 6 s now (three runs each).
 
-**Limit.** If the other replica is full, silent or lacks the segment, the server with the old connection is not asked again in that query.
+**Cost.** The first queries to find all their replicas dead make up to twice as many requests before they are refused. Nothing changes for one that meets no failure.
+
+**Limit.** If the other replica is full, silent or lacks the segment, the server with the old connection is not asked again in that query. Nor is it if another query has just found it broken, and it has not replied since.
