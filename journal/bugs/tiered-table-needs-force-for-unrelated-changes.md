@@ -13,4 +13,4 @@ an external segment's expiry, and a registered segment's add. `TestImportCommits
 
 **Open.** The revert: `TestARevertOfUnrelatedVersionsInATieredTableNeedsNoForce` is expected to fail. The same two versions could be a swap made in two steps, whose revert gives up the last confirmed copy. To revert one version at a time needs no `force`.
 
-**Cost.** An import that splits a segment is taken for a refresh if the name that stays states as many rows as before, or never stated any. One that refreshes a segment to fewer rows, beside an unrelated external one, still needs `force`. So does a staged one.
+**Cost.** An import that splits a segment is taken for a refresh if the name that stays states as many rows as before, or never stated any (`TestASmallSplitThatStatesNoRowsNeedsForce` is expected to fail). One that refreshes a segment to fewer rows, beside an unrelated external one, still needs `force`. So does a staged one.

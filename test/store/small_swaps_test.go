@@ -123,6 +123,19 @@ func TestASmallSwapForAnOfflineLineThatStatesNoDataNeedsForce(t *testing.T) {
 	testkit.KnownBug(t, "an offline line that states no data is taken for a stream's next segment, and not for a successor", err == nil)
 }
 
+func TestASmallSplitThatStatesNoRowsNeedsForce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
+	kept := segment("t", "a", 0, server(0))
+	kept.Content = "whole"
+	f.apply(declare("x"), add(kept))
+	kept.Content = "half"
+	err := f.importing(f.Store(), []client.Segment{kept, segment("t", "b", 0, "x")}, prune)()
+	if err != nil && !strings.Contains(err.Error(), "would replace confirmed copies") {
+		t.Fatal(err)
+	}
+	testkit.KnownBug(t, "a split whose rows are not stated is taken for a refresh beside an unrelated add", err == nil)
+}
+
 func TestARevertOfUnrelatedVersionsInATieredTableNeedsNoForce(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
 	f.apply(declare("x"), add(segment("t", "cold-1", 1, "x")), add(segment("t", "cold-2", 1, "x")))
