@@ -8,11 +8,20 @@ import (
 // PreferExport is the Prefer header of a request for the placement that asks for what [Store.Export] returns.
 const PreferExport = "export"
 
+// ExportLine is a line of an export, or of a file to import.
+type ExportLine struct {
+	Segment
+	// SwitchedOff says that the replicas in Offline are meant to take no queries.
+	SwitchedOff bool `json:"switched_off,omitempty"`
+	// Settings are the table's, on its first line.
+	Settings map[string]string `json:"settings,omitempty"`
+}
+
 // Export is [Store.Placement] in the form to import. Only the replicas that a writer has
 // switched off are offline, and not those that are loading or lagging. A table's first
 // line also has those of its settings that say how its segments must be read.
-func (s *Store) Export(ctx context.Context, at *uint64) (*Stream[Segment], error) {
-	return streamOf[Segment](s.retry(ctx, func(ctx context.Context, base string) (*http.Response, error) {
+func (s *Store) Export(ctx context.Context, at *uint64) (*Stream[ExportLine], error) {
+	return streamOf[ExportLine](s.retry(ctx, func(ctx context.Context, base string) (*http.Response, error) {
 		req, err := newRequest(ctx, http.MethodGet, base, "/v1/placement"+versionQuery(at), nil)
 		if err != nil {
 			return nil, err

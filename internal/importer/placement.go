@@ -85,7 +85,7 @@ func (p *placement) writeLines(w io.Writer) error {
 	return out.Flush()
 }
 
-// writeStated copies JSON Lines, and adds to each line with offline replicas what [statedLine] does.
+// writeStated copies JSON Lines, and adds to each line with offline replicas what [stated] does.
 func (p *placement) writeStated(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 64<<10)
 	for {
@@ -105,13 +105,10 @@ func (p *placement) writeStated(w io.Writer) error {
 	}
 }
 
-// statedLine is a line whose offline replicas are meant to take no queries.
-type statedLine struct {
-	client.Segment
-	SwitchedOff bool `json:"switched_off,omitempty"`
+// stated returns a line whose offline replicas are meant to take no queries.
+func stated(s client.Segment) client.ExportLine {
+	return client.ExportLine{Segment: s, SwitchedOff: len(s.Offline) > 0}
 }
-
-func stated(s client.Segment) statedLine { return statedLine{s, len(s.Offline) > 0} }
 
 func (p *placement) readView(emit func(client.Segment, int) error) (err error) {
 	p.tables, err = pinot.ReadView(p.File, p.pinot, emit)

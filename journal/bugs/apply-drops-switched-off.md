@@ -10,7 +10,7 @@
 
 **Test.** `TestAChangeFileKeepsAReplicaSwitchedOff`, in `internal/importer`.
 
-**Still open.** A Go program that decodes an export into `client.Segment`, as `All` does for `Store.Export`, still loses `switched_off` and `settings`. Its import then makes tables with no settings,
-or is refused over an offline replica. `TestAnExportThatIsDecodedInGoImportsAsItsBytesDo` in `test/store` is expected to fail.
+**The same mistake.** `All` decoded `Store.Export` into `client.Segment`, which lost `switched_off` and `settings`. An import of those lines made tables with no settings,
+or was refused over an offline replica. It now yields `client.ExportLine`, which has both. `TestAnExportThatIsDecodedInGoImportsAsItsBytesDo` in `test/store` shows it.
 
 **Cost.** None.

@@ -1,26 +1,26 @@
 package store_test
 
 import (
-	"net/http"
+	"bytes"
+	"encoding/json"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// decodedExport is an export that has been through [client.Segment].
+// decodedExport is an export that has been through the client's type for its lines.
 func (f fleet) decodedExport() []byte {
 	f.t.Helper()
 	stream, err := f.Store().Export(f.ctx, nil)
 	f.must(err)
 	defer stream.Close()
-	var segments []client.Segment
-	for s, err := range stream.All() {
+	var file bytes.Buffer
+	for line, err := range stream.All() {
 		f.must(err)
-		segments = append(segments, s)
+		f.must(json.NewEncoder(&file).Encode(line))
 	}
-	return jsonLines(segments).Bytes()
+	return file.Bytes()
 }
 
 func TestAnExportThatIsDecodedInGoImportsAsItsBytesDo(t *testing.T) {
@@ -38,19 +38,15 @@ func TestAnExportThatIsDecodedInGoImportsAsItsBytesDo(t *testing.T) {
 	f.expectSettings("t", scheme("8", "murmur2/4"))
 	f.apply(dropTable("t"))
 	f.must(f.tryImport(decoded, client.ImportOptions{}))
-	cluster, err := f.Store().CurrentCluster(f.ctx)
-	f.must(err)
-	f.same("tables", len(cluster.Tables), 1)
-	testkit.KnownBug(t, "an export that is decoded into client.Segment loses its tables' settings", len(cluster.Tables[0].Settings) == 0)
+	f.expectSettings("t", scheme("8", "murmur2/4"))
 
 	off := segment("t", "off", 1, server(0))
 	off.Offline = []string{server(1)}
 	f.apply(add(off))
 	raw, decoded = exportAndDrop()
 	f.must(f.tryImport(raw, client.ImportOptions{DryRun: true}))
-	err = f.tryImport(decoded, client.ImportOptions{})
-	if err != nil {
-		f.expectError(err, http.StatusConflict, "switched_off")
+	f.must(f.tryImport(decoded, client.ImportOptions{}))
+	if !bytes.Contains(f.export(), []byte(`"switched_off":true`)) {
+		t.Error("the replica is no longer switched off")
 	}
-	testkit.KnownBug(t, "an export that is decoded into client.Segment is refused if a replica is switched off", err != nil)
 }
