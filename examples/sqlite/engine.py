@@ -197,13 +197,21 @@ def run_in_any_order(db, have, sql):
     bare = QUOTED.sub(lambda found: " " if found[0][0] in "-/" else " x ", sql)
     if have == by_name or not STAR.search(bare):
         return run(db, sql)
-    stop_clock(db)
+    arrange = list if re.search(r"\bORDER\b", bare, re.IGNORECASE) else sorted
+    def run_with(columns):
+        db.execute("DROP VIEW IF EXISTS events")
+        db.execute(f"CREATE VIEW events AS SELECT {', '.join(map(quoted, columns))} FROM unsorted")
+        return run(db, sql)
+    def differs(rows):
+        one, other = (arrange(json.dumps(row, sort_keys=True) for row in result) for result in (rows, run_with(by_name)))
+        return one != other
     rows = run(db, sql)
     db.execute("ALTER TABLE events RENAME TO unsorted")
-    db.execute(f"CREATE VIEW events AS SELECT {', '.join(map(quoted, by_name))} FROM unsorted")
-    arrange = list if re.search(r"\bORDER\b", bare, re.IGNORECASE) else sorted
-    one, other = (arrange(json.dumps(row, sort_keys=True) for row in result) for result in (rows, run(db, sql)))
-    if one != other:
+    if not differs(rows):
+        return rows
+    stop_clock(db)  # Only now, since it makes date functions slow.
+    rows = run_with(have)
+    if differs(rows):
         raise ValueError("the result depends on chance, or on the order of the columns, which may differ between servers: list them in place of *")
     return rows
 
