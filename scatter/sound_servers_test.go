@@ -109,3 +109,23 @@ func TestAKindFirstSeenOnSingleSegmentsIsNotCutInVainForEver(t *testing.T) {
 		testkit.KnownBug(t, "after narrow queries, wide ones stay cut in vain", f.run(wide) > 60*ms)
 	}
 }
+
+func TestCostlySegmentsStayCutApartAtLittleCost(t *testing.T) {
+	const share, queries = 40, 100
+	f := newFleet(t, eachOn(share), scatter.Config{})
+	f.takes = func(_ placement.ServerID, n int) time.Duration { return ms + time.Duration(n)*60*ms }
+	f.learn(share)
+	segments := 0
+	for i := range queries {
+		if took := f.run(all); took > 700*ms {
+			t.Fatalf("query %d took %v in %d requests", i, took, len(f.asked))
+		}
+		f.wantAll(share)
+		for _, request := range f.asked {
+			segments += len(request.IDs)
+		}
+	}
+	if segments > queries*share*21/20 {
+		t.Errorf("%d queries of %d segments asked for %d", queries, share, segments)
+	}
+}

@@ -14,3 +14,5 @@ The registered server kept its copy unlisted, and was retired without `force`. A
 **Tests.** `TestASegmentThatComesBackWithItsOldIDOnExternalServersProtectsItsOldServer` and `TestAServerFromBeforeARestoreIsNotRetiredOverASegmentOnExternalServers`, in `internal/store/ops`.
 
 **Cost.** Reverting the drop of a segment that only external servers ever had sets the label too. After that, or after a restore, retiring a registered server may need `force` while a segment is on unvouched external servers alone.
+That includes a server that joins after the revert, so this fix reopened a needless refusal which had just been mended. The last case of `TestALastCopyThatAnEarlierReleaseLeftUnlistedIsNotRetired` caught it, and is now expected to fail.
+To take `keeps:tracked` from every server instead would spare the newcomer. But a change is not worked out again when a server that it does not name changes, so it could overwrite that server's record.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -107,5 +108,19 @@ func TestARecordOfManyLastCopiesEmptiesOnceTheyAreUnloaded(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		g.servers[0].wantHolds("")
 		testkit.KnownBug(t, "past 64 last copies, an empty server's record still names a range, with segments that it never had", g.recordsLastCopy(0, "elsewhere"))
+	})
+}
+
+func TestARewoundStreamCommitsUnderANewName(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.servers[1].trail(time.Hour)
+		g.put(growing, 0)
+		g.mustRenew() // As if forced.
+		time.Sleep(time.Minute)
+		err := g.commitOnServer1()
+		if err != nil && !errors.Is(err, errUnconfirmed) {
+			t.Fatal(err)
+		}
+		testkit.KnownBug(t, "a commit waits for a copy that was given up by force", err != nil)
 	})
 }
