@@ -6,7 +6,7 @@ A table's segments have the same columns, in any order, with SQLite's own collat
 A content of 64 hex digits is the file's SHA-256.
 A query's payload is {"sql": "SELECT ... FROM events ..."}, with its text values in single quotes. Its local time is UTC.
 """
-import contextlib, functools, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile, time
+import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile, time
 
 os.environ["TZ"] = "UTC0"  # Or SQL's 'localtime' would be each machine's own.
 time.tzset()
@@ -182,15 +182,6 @@ def run(db, sql):
     json.dumps(rows, allow_nan=False)  # Blobs and infinities have no JSON.
     return rows
 
-def stop_clock(db):
-    """Has each function that can read the clock repeat its first answer to the same arguments."""
-    clock = sqlite3.connect(":memory:")
-    @functools.lru_cache(maxsize=None, typed=True)
-    def call(name, *values):
-        return clock.execute(f"SELECT `{name}`({', '.join('?' * len(values))})", values).fetchone()[0]
-    for name in "date time datetime julianday unixepoch strftime timediff current_date current_time current_timestamp".split():
-        db.create_function(name, -1, functools.partial(call, name))
-
 def run_in_any_order(db, have, sql):
     """Refuses rows that would differ with the columns sorted by name, which is an order that every server can find."""
     by_name = sorted(have, key=lambda name: name.encode().lower())
@@ -198,21 +189,12 @@ def run_in_any_order(db, have, sql):
     if have == by_name or not STAR.search(bare):
         return run(db, sql)
     arrange = list if re.search(r"\bORDER\b", bare, re.IGNORECASE) else sorted
-    def run_with(columns):
-        db.execute("DROP VIEW IF EXISTS events")
-        db.execute(f"CREATE VIEW events AS SELECT {', '.join(map(quoted, columns))} FROM unsorted")
-        return run(db, sql)
-    def differs(rows):
-        one, other = (arrange(json.dumps(row, sort_keys=True) for row in result) for result in (rows, run_with(by_name)))
-        return one != other
     rows = run(db, sql)
     db.execute("ALTER TABLE events RENAME TO unsorted")
-    if not differs(rows):
-        return rows
-    stop_clock(db)  # Only now, since it makes date functions slow.
-    rows = run_with(have)
-    if differs(rows):
-        raise ValueError("the result depends on chance, or on the order of the columns, which may differ between servers: list them in place of *")
+    db.execute(f"CREATE VIEW events AS SELECT {', '.join(map(quoted, by_name))} FROM unsorted")
+    one, other = (arrange(json.dumps(row, sort_keys=True) for row in result) for result in (rows, run(db, sql)))
+    if one != other:
+        raise ValueError("the result depends on chance, the clock or the order of the columns, which may differ between servers: list them in place of *")
     return rows
 
 def query(request, connection):

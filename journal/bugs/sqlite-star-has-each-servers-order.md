@@ -14,4 +14,4 @@
 
 **Limit.** Servers whose segments have different sets of columns, against the example's header, can still count positions differently.
 
-**Cost.** Such a statement runs twice, unless the columns are sorted already. It is refused if it uses positions, even where all segments agree, or if `random()` changes its rows. With a list of columns it is not.
+**Cost.** Such a statement runs twice, unless the columns are sorted already. It is refused if it uses positions, even where all segments agree, or if `random()` or the clock changes its rows. With a list of columns it is not.
