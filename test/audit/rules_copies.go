@@ -14,6 +14,16 @@ func leftToOutsiders(old, s *segment) bool {
 	return old != nil && len(s.listed()) > 0 && allOf(s.listed(), external) && !allOf(old.listed(), external)
 }
 
+// strandsSuccessor reports whether a replace drops a segment that can be queried, and adds one on down servers alone.
+func (c *checker) strandsSuccessor(ops []op, version int64) bool {
+	down := func(server string) bool { return c.states[server].at(version) == "down" }
+	stranded := func(l line) bool { return len(l.Replicas) > 0 && allOf(l.Replicas, down) }
+	return slices.ContainsFunc(ops, func(o op) bool {
+		queried := func(name string) bool { return !allOf(c.online(key{o.Table, name}, version), down) }
+		return o.Op == "replace" && slices.ContainsFunc(o.Drop, queried) && slices.ContainsFunc(o.Add, stranded)
+	})
+}
+
 // mayAbandon reports whether ops could abandon a segment. A late load is no excuse: that gets 503.
 func (c *checker) mayAbandon(ops []op, version int64) bool {
 	draining := func(server string) bool { return c.isDraining(server, version) }

@@ -16,6 +16,15 @@ func TestForceIsNeededExactlyToAbandonASegment(t *testing.T) {
 			Attempts: []attempt{{span: seconds(66, 66.1), HTTP: 409, Code: "needs_force"}},
 		})
 	}
+	refuseReplace := func(r *record, downServer string, successor line) {
+		for _, state := range []string{"down", "up"} {
+			changed(r, logLine{Servers: map[string]string{downServer: state}}, op{Op: "server", Server: downServer, State: state})
+		}
+		r.Writes = append(r.Writes, &write{
+			Change:   change{ID: "refused", Ops: []op{{Op: "replace", line: line{key: key{Table: "t"}}, Drop: []string{"a"}, Add: []line{successor}}}},
+			Attempts: []attempt{{span: seconds(60.5, 60.6), HTTP: 409, Code: "needs_force"}},
+		})
+	}
 	// Segment a is on y, and b is on x and y.
 	for name, c := range map[string]struct {
 		edit   func(r *record)
@@ -35,6 +44,9 @@ func TestForceIsNeededExactlyToAbandonASegment(t *testing.T) {
 			r.Faults = append(r.Faults, &fault{span: seconds(65, 67), Kind: "pause", Nodes: []string{"z"}, For: 2 * time.Second, Ready: 68 * time.Second})
 			refusePut(r, held("c", 1, "x", "z"))
 		}, "refusal"},
+		"a successor on a down server is refused":      {func(r *record) { refuseReplace(r, "x", held("c", 1, "x")) }, ""},
+		"one with a running server too is refused":     {func(r *record) { refuseReplace(r, "x", held("c", 1, "x", "y")) }, "refusal"},
+		"one for what could not be queried is refused": {func(r *record) { refuseReplace(r, "y", held("c", 1, "y")) }, "refusal"},
 		"a put on an external server alone is refused": {func(r *record) {
 			refusePut(r, line{key: key{"t", "a"}, Rows: 1, Offline: []string{outsider}})
 		}, ""},

@@ -182,7 +182,7 @@ func (c *checker) refusable(w *write, a attempt, t *times) bool {
 			last.Op == "retire_server" && c.declared[last.Server].at(v) == ""),
 			a.Code == "malformed" && slices.ContainsFunc(ops, func(o op) bool { return o.Op == "move" && o.From == o.To }),
 			a.Code == "changed" && w.Change.IfVersion != 0 && c.changedBetween(ops, w.Change.IfVersion, v, false),
-			a.Code == "needs_force" && !w.Change.Force && (c.hidesLiveRows(ops, v) || c.mayStateWhole(ops, v) || c.shrinks(ops, v) || c.strands(ops, v, unusable) || c.entrusts(ops, v, usable(v)) || c.mayAbandon(ops, v) || c.splits(ops, v, usable(v))),
+			a.Code == "needs_force" && !w.Change.Force && (c.hidesLiveRows(ops, v) || c.mayStateWhole(ops, v) || c.shrinks(ops, v) || c.strands(ops, v, unusable) || c.strandsSuccessor(ops, v) || c.entrusts(ops, v, usable(v)) || c.mayAbandon(ops, v) || c.splits(ops, v, usable(v))),
 			a.Code == "unconfirmed" && (c.mayNotLoad(ops, v, a.span, t) || c.mayLag(ops, a.span)):
 			return true
 		}
