@@ -20,3 +20,5 @@ Its 300 queries took the router 24 s of CPU under the race detector, against 6 s
 **Cost.** The first queries to find all their replicas dead make up to twice as many requests before they are refused. Nothing changes for one that meets no failure.
 
 **Limit.** If the other replica is full, silent or lacks the segment, the server with the old connection is not asked again in that query. Nor is it if another query has just found it broken, and it has not replied since.
+
+The scenario for that first depended on which of two resting servers was picked, and failed a run of the whole suite. It now names them afresh.
