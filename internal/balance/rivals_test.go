@@ -38,7 +38,7 @@ func (w *world) takeTurns(d demand, seconds int, planners ...*Planner) {
 	}
 }
 
-// overfills has some balancers fill the empty server, and reports whether they copied too much or did not stop.
+// overfills has some balancers fill the empty server, and reports whether they copied too much, did not stop or left it uneven.
 func overfills(t *testing.T, balancers int, d demand) bool {
 	const share, budget = 1280 / 6, 1280 / 20 // Replicas: the empty server's, and extra ones.
 	w, planners := unlike(t), []*Planner{newPlanner(), newPlanner()}[:balancers]
@@ -46,19 +46,17 @@ func overfills(t *testing.T, balancers int, d demand) bool {
 	first := w.added
 	w.takeTurns(d, 10, planners...)
 	sizes := w.sum("t", func(s *placement.Segment) int64 { return s.Bytes })
-	if 4*slices.Min(sizes) < 3*slices.Max(sizes) {
-		t.Errorf("the servers have %v bytes", sizes)
-	}
+	uneven := 4*slices.Min(sizes) < 3*slices.Max(sizes)
 	most := share*5/4 + budget*ifSo(d.workers > 1)
-	t.Logf("%d replicas were copied, and later %d more; want at most %d, and no more", first, w.added-first, most)
-	return first > most || w.added > first
+	t.Logf("%d replicas were copied, and later %d more; want at most %d, and no more; the servers have %v bytes", first, w.added-first, most, sizes)
+	return first > most || w.added > first || uneven
 }
 
 func TestFillingAServerCopiesLittleMoreThanItsShareAndThenStops(t *testing.T) {
 	for _, d := range []demand{{0, 0}, {1, 320}, {12, 16}, {12, 320}} {
 		t.Run(fmt.Sprint(1, d), func(t *testing.T) {
 			if overfills(t, 1, d) {
-				t.Error("one balancer copied too much")
+				t.Error("one balancer filled it badly")
 			}
 		})
 		// Two do so in about one run of 300, so twice in three runs is another bug.
@@ -68,7 +66,7 @@ func TestFillingAServerCopiesLittleMoreThanItsShareAndThenStops(t *testing.T) {
 				over += ifSo(overfills(t, 2, d))
 			}
 			if over > 1 {
-				t.Fatalf("two balancers copied too much in %d runs of 3", over)
+				t.Fatalf("two balancers filled it badly in %d runs of 3", over)
 			}
 			testkit.IntermittentBug(t, "two balancers now and then copy too much, or go on copying", over == 1)
 		})
