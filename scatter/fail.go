@@ -1,10 +1,6 @@
 package scatter
 
-import (
-	"time"
-
-	"github.com/tidemark/tidemark/placement"
-)
+import "time"
 
 // Fail reports that a request will get no reply. Its server rests for every table, and
 // other replicas are asked whatever the budget.
@@ -53,37 +49,18 @@ func (r *Run[R]) fail(now time.Time, i int, retry bool) {
 	}
 	retries := r.spread(now, i, Again, c.ids)
 
+	// The connection may have been at fault and not the server, so an only
+	// replica gets a second try.
 	c = &r.tree.calls[i]
-	if ids := c.stranded; len(ids) > 0 {
-		if server, ok := r.tree.secondTry(i); ok {
-			c.stranded = nil
-			r.tree.add(i, Again, server, ids)
-			retries++
-		}
+	if ids := c.stranded; len(ids) > 0 && r.tree.isFirstTry(i) {
+		c.stranded = nil
+		r.tree.add(i, Again, c.server, ids)
+		retries++
 	}
 	if c.erred {
 		r.retries.Spend(retries)
 	}
 	r.settle(now, i)
-}
-
-// secondTry returns a server to ask again, once call i has failed and no replica is left: an only
-// replica, or one that seemed sound until its connection broke. That connection may have been at fault and not the server,
-// as when it lay idle while the server's host lost power. None is asked a third time.
-func (t *tree[R]) secondTry(i int) (placement.ServerID, bool) {
-	if t.isFirstTry(i) {
-		return t.calls[i].server, true
-	}
-	tries := map[placement.ServerID]int{}
-	for _, server := range t.lineage(nil, i, true) {
-		tries[server]++
-	}
-	for ; i != none; i = t.calls[i].parent {
-		if c := &t.calls[i]; c.state == failed && !c.erred && !c.full && !c.doubted && tries[c.server] == 1 {
-			return c.server, true
-		}
-	}
-	return 0, false
 }
 
 // blameAncestors follows a whole reply to call i. The servers that erred on the same segments,

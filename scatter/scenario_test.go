@@ -21,7 +21,6 @@ import (
 //	> table 40 2 [OPTION]    a new router, with 40 segments on 2 replicas; strict, no-hedges or mute
 //	> learn                  run queries until the costs are known: 0.5 ms, and 0.2 ms a segment
 //	> overdraw               have 500 requests retried after lost connections
-//	> rename               name the servers afresh as they are next asked, where chance picks the order
 //	> query [partial]        ask for every segment, with a timeout of 3 s
 //	> reply 1 2              these requests are answered in full
 //	> lacks 1 7 8            request 1 is answered without segments 7 and 8
@@ -64,9 +63,6 @@ func (s *scenario) do(t *testing.T, words []string) {
 		return
 	case "learn":
 		s.learn(s.segments)
-		return
-	case "rename":
-		s.servers = nil
 		return
 	case "overdraw":
 		s.overdraw()

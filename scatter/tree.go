@@ -35,7 +35,6 @@ type call[R any] struct {
 	full      bool // its server had no room for it
 	outlasted bool // hedging it has been found to be of no use
 	trial     bool // it is the first to its server after a rest
-	doubted   bool // its server had not replied since it last failed
 	misleads  bool // its time is not learnt from; see choice.Cost.Misleads
 	probe     bool // it is only to be timed, and is outside the forest
 

@@ -22,3 +22,5 @@ Its 300 queries took the router 24 s of CPU under the race detector, against 6 s
 **Limit.** If the other replica is full, silent or lacks the segment, the server with the old connection is not asked again in that query. Nor is it if another query has just found it broken, and it has not replied since.
 
 The scenario for that first depended on which of two resting servers was picked, and failed a run of the whole suite. It now names them afresh.
+
+**Undone, so the bug is open again, with no test.** The narrower fix failed `TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd` on seeds 547 and 1361, whose p99 stayed over twice the usual. The wider one costs four times the CPU in an outage. Only an only replica gets a second try.
