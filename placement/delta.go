@@ -28,9 +28,12 @@ type Delta struct {
 	Retire  []ServerID
 	// Tables has at most one entry for each table.
 	Tables []TableDelta
+	// Facts is for the store. They are applied in order.
+	Facts []Fact
 
-	sealed bool
-	digest uint64
+	sealed   bool
+	digest   uint64
+	factsSum uint64 // of the snapshot that it makes, if it has Facts
 }
 
 // TableDelta is the part of a delta that concerns one table. It creates the
@@ -95,6 +98,9 @@ func (s *Snapshot) Seal(d *Delta) (*Snapshot, error) {
 		}
 	}
 	d.digest, d.sealed = next.Digest(), true
+	if len(d.Facts) > 0 {
+		d.factsSum = next.facts.sum
+	}
 	return next, nil
 }
 
@@ -147,5 +153,14 @@ func (s *Snapshot) next(d *Delta) (*Snapshot, error) {
 			put = append(put, t)
 		}
 	}
-	return &Snapshot{version: d.Version, servers: servers, tables: s.tables.with(put, drop), only: s.only, bare: s.bare, yield: s.yield}, nil
+	facts := s.facts
+	if len(d.Facts) > 0 && !s.bare {
+		if facts, err = facts.with(d.Facts); err != nil {
+			return nil, err
+		}
+		if d.sealed && facts.sum != d.factsSum {
+			return nil, fmt.Errorf("%w at version %d: the store's facts", ErrDigest, d.Version)
+		}
+	}
+	return &Snapshot{version: d.Version, servers: servers, tables: s.tables.with(put, drop), facts: facts, only: s.only, bare: s.bare, yield: s.yield}, nil
 }

@@ -24,6 +24,9 @@ func (d *Delta) AppendBinary(b []byte) ([]byte, error) {
 			format = formatSizes
 		}
 	}
+	if len(d.Facts) > 0 {
+		format = formatFacts
+	}
 	b = binary.AppendUvarint(append(b, format), d.Version)
 	b = appendCount(le.AppendUint64(b, d.digest), len(d.Servers))
 	for i := range d.Servers {
@@ -38,6 +41,9 @@ func (d *Delta) AppendBinary(b []byte) ([]byte, error) {
 		if format >= formatSizes {
 			b = d.Tables[i].appendSizes(b)
 		}
+	}
+	if format >= formatFacts {
+		b = d.appendFacts(b)
 	}
 	return le.AppendUint32(b, crc32.Checksum(b[from:], castagnoli)), nil
 }
@@ -87,6 +93,9 @@ func decodeDelta(b []byte, table func(d *decoder, td *TableDelta, format uint64)
 	delta.Tables = list[TableDelta](&d, 15)
 	for i := range delta.Tables {
 		table(&d, &delta.Tables[i], format)
+	}
+	if format >= formatFacts {
+		d.facts(delta)
 	}
 	if err := d.finish(); err != nil {
 		return nil, err

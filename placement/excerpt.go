@@ -67,12 +67,12 @@ func (s *Snapshot) WithOthers(whole uint64) *Snapshot {
 	return &next
 }
 
-// Only returns d less every table but the named ones, for [Snapshot.ApplyExcerpt].
+// Only returns d less its facts, and every table but the named ones, for [Snapshot.ApplyExcerpt].
 //
 // Internal use only.
 func (d *Delta) Only(tables []string) *Delta {
 	part := *d
-	part.Tables = nil
+	part.Tables, part.Facts = nil, nil
 	for i := range d.Tables {
 		if slices.Contains(tables, TableOf(d.Tables[i].Name)) {
 			part.Tables = append(part.Tables, d.Tables[i])

@@ -16,7 +16,7 @@ func (s *Snapshot) WithoutOrigins() *Snapshot {
 		return s
 	}
 	next := *s
-	next.bare = true
+	next.bare, next.facts = true, facts{}
 	tables := slices.Collect(s.tables.all())
 	for i, t := range tables {
 		if t.origins.root != nil {

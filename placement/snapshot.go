@@ -9,6 +9,7 @@ import (
 // safe for concurrent use.
 //
 //	Snapshot ─┬─ servers: state, address and labels, by id
+//	          ├─ facts: what the store records; not on routers
 //	          └─ Table ─┬─ branch ─ … ─ leaf   by (partition, start, id)
 //	                    │  └ time spans        lazy, on each branch
 //	                    ├─ origins             content and URIs, by id; not on routers
@@ -20,8 +21,9 @@ type Snapshot struct {
 	version Version
 	servers *serverList
 	tables  tableList
+	facts   facts
 	only    map[string]bool // nil when every table is held
-	bare    bool            // origins are left out
+	bare    bool            // origins and facts are left out
 	yield   func()          // nil for runtime.Gosched
 }
 

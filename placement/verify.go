@@ -26,7 +26,7 @@ func (s *Snapshot) Verify() error {
 	if sum != s.Digest() {
 		return fmt.Errorf("%w: found %016x, want %016x", ErrDigest, sum, s.Digest())
 	}
-	return nil
+	return s.verifyFacts()
 }
 
 func (t *Table) verify(servers *serverList, yield func()) (err error) {
