@@ -12,7 +12,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-func reread(s *Snapshot) *Snapshot {
+func throughCheckpoint(s *Snapshot) *Snapshot {
 	var b bytes.Buffer
 	testkit.Must(s.WriteTo(&b))
 	return testkit.Must(Read(&b, nil))
@@ -30,7 +30,7 @@ func TestFactsMatchAPlainMapThroughDeltasAndCheckpoints(t *testing.T) {
 			d := &Delta{Facts: edits}
 			leader = testkit.Must(leader.Seal(d))
 			sent := testkit.Must(DecodeDelta(testkit.Must(d.AppendBinary(nil))))
-			member, router = reread(testkit.Must(member.Apply(sent))), testkit.Must(router.Apply(sent))
+			member, router = throughCheckpoint(testkit.Must(member.Apply(sent))), testkit.Must(router.Apply(sent))
 			for _, e := range edits {
 				model[e.Key] = e.Value
 			}
