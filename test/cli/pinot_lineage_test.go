@@ -32,6 +32,8 @@ func TestAFirstImportDoesNotTakeAFailedRequestForAnEmptyLineage(t *testing.T) {
 	sh.answers(1, "replaced_OFFLINE")
 	sh.run(with("none", "HTTP/1.1 200 Connection established\r\n\r\n"+noLineage)...)
 	sh.answers(2, "none_OFFLINE")
+	sh.run(with("chunked", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n")...)
+	sh.answers(2, "chunked_OFFLINE")
 	sh.run(with("trusted", "", "--trust-view")...)
 	sh.answers(2, "trusted_OFFLINE")
 }
