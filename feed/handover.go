@@ -1,36 +1,37 @@
 package feed
 
 import (
-	"fmt"
 	"net/http"
-	"strconv"
 
-	"github.com/tidemark/tidemark/internal/protocol/edition"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
-// serveCheckpoint hands the served placement to a caller that reads it rightly. An earlier
-// release's restore would otherwise give its store settings that its routers misread.
-func (f *Feed) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
+// admits turns away a caller of another store, or of an earlier format. An earlier release's router
+// then fetches from a member. Its restore would give its store settings that its routers misread.
+func (f *Feed) admits(w http.ResponseWriter, r *http.Request) bool {
 	if !feedwire.CheckIdentity(w, r, f.cfg.Identity) {
-		return
+		return false
 	}
-	stated, _ := strconv.ParseUint(r.Header.Get(feedwire.EditionHeader), 10, 64)
-	reads := max(edition.Edition(stated), edition.First) // One that does not say may be of any.
-	if s := f.published().Snapshot; s != nil && reads < edition.Current {
-		if need := edition.OfSnapshot(s, r.URL.Query()[feedwire.TableParam]); need.Edition > reads {
-			http.Error(w, fmt.Sprintf("an earlier release might misread %s", need.What), http.StatusConflict)
-			return
-		}
+	if feedwire.FormatOf(r.Header) < build.Format {
+		http.Error(w, "the caller is of an earlier release, which might misread this placement", http.StatusConflict)
+		return false
 	}
-	f.checkpoints.ServeHTTP(w, r)
+	return true
+}
+
+// serveCheckpoint hands over the served placement.
+func (f *Feed) serveCheckpoint(w http.ResponseWriter, r *http.Request) {
+	if f.admits(w, r) {
+		f.checkpoints.ServeHTTP(w, r)
+	}
 }
 
 // serveSaved hands over the checkpoint on disk, which no store has vouched for since the
 // follower started. After the store is lost, it may be the last copy of some changes.
 func (f *Feed) serveSaved(w http.ResponseWriter, r *http.Request) {
 	switch {
-	case !feedwire.CheckIdentity(w, r, f.cfg.Identity):
+	case !f.admits(w, r):
 	case f.cfg.Dir == "":
 		http.NotFound(w, r)
 	default:

@@ -8,37 +8,29 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/feed"
-	"github.com/tidemark/tidemark/internal/feed/feedtest"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
-func askFor(f *feed.Feed, path, identity, edition string) *httptest.ResponseRecorder {
+func askFor(f *feed.Feed, path, identity, format string) *httptest.ResponseRecorder {
 	request, reply := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
 	request.Header.Set(feedwire.IdentityHeader, identity)
-	request.Header.Set(feedwire.EditionHeader, edition)
+	request.Header.Set(feedwire.FormatHeader, format)
 	f.Handler().ServeHTTP(reply, request)
 	return reply
 }
 
-func TestAFollowerHandsNobodyAPlacementThatTheyWouldMisread(t *testing.T) {
+func TestAFollowerHandsNobodyAPlacementThatTheyMightMisread(t *testing.T) {
 	t.Parallel()
 	store := newStore(t)
 	store.Put("clicks", "a")
 	f := follow(t, store, feed.Config{})
 	f.reach(store)
-	if got := askFor(f.Feed, feedwire.CheckpointPath, "test", "").Code; got != http.StatusOK {
-		t.Errorf("an earlier release got %d for a placement that it understands", got)
-	}
-	store.Commit(func(*feedtest.Log) *placement.Delta {
-		return &placement.Delta{Tables: []placement.TableDelta{{Name: "clicks", Settings: placement.Attrs{"end_slack": "1h"}}}}
-	})
-	f.reach(store)
-	for edition, want := range map[string]int{"": http.StatusConflict, "2": http.StatusConflict, "3": http.StatusOK} {
-		if got := askFor(f.Feed, feedwire.CheckpointPath, "test", edition).Code; got != want {
-			t.Errorf("a caller of edition %q got %d, want %d", edition, got, want)
+	for format, want := range map[string]int{"": http.StatusConflict, "4": http.StatusConflict, "5": http.StatusOK} {
+		if got := askFor(f.Feed, feedwire.CheckpointPath, "test", format).Code; got != want {
+			t.Errorf("a caller of format %q got %d, want %d", format, got, want)
 		}
 	}
 }
@@ -50,10 +42,10 @@ func TestAFollowerThatWaitsForTheStoreHandsOverWhatItSaved(t *testing.T) {
 	testkit.Check(feedwire.WriteCheckpoint(file, feedwire.Label{Identity: "test", Position: at}, placement.Empty(7)))
 	testkit.Check(file.Close())
 	f := testkit.Must(feed.New(feed.Config{Identity: "test", Name: "r", Stores: []string{"http://127.0.0.1:1"}, Dir: dir})) // It is never run.
-	if got, _, err := feedwire.ReadCheckpoint(askFor(f, feedwire.SavedPath, "test", "").Body, "test", nil); err != nil || got != at {
+	if got, _, err := feedwire.ReadCheckpoint(askFor(f, feedwire.SavedPath, "test", "5").Body, "test", nil); err != nil || got != at {
 		t.Errorf("got %v, %v", got, err)
 	}
-	if got := askFor(f, feedwire.SavedPath, "other", "").Code; got != http.StatusConflict {
+	if got := askFor(f, feedwire.SavedPath, "other", "5").Code; got != http.StatusConflict {
 		t.Errorf("a caller of another store got %d", got)
 	}
 }

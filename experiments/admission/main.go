@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/run/scrape"
 	"github.com/tidemark/tidemark/internal/lab/stub"
@@ -173,7 +174,8 @@ func checkpoints() {
 	fmt.Println("before:", f.peakMemory())
 	stalled := connect(f.Cluster, traffic{conns: 4000})
 	defer stalled.close()
-	request := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: localhost\r\n%s: %s\r\n\r\n", feedwire.CheckpointPath, feedwire.IdentityHeader, f.Identity())
+	request := fmt.Sprintf("GET %s HTTP/1.1\r\nHost: localhost\r\n%s: %s\r\n%s: %d\r\n\r\n",
+		feedwire.CheckpointPath, feedwire.IdentityHeader, f.Identity(), feedwire.FormatHeader, build.Format)
 	for _, c := range stalled.open {
 		testkit.Must(io.WriteString(c, request))
 	}

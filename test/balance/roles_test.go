@@ -9,16 +9,15 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/upgrade"
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 	"github.com/tidemark/tidemark/internal/testkit"
@@ -39,6 +38,7 @@ func ask(t *testing.T, c *cluster.Cluster, role, path string, header http.Header
 	network := testkit.Must(netx.New(t.Context(), netx.Config{TLSDir: filepath.Join(c.Manifest().Certs, role)}))
 	req := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, c.Node("store:0").URL+path, nil))
 	req.Header = header
+	feedwire.StateFormat(header)
 	req.Header.Set(feedwire.IdentityHeader, c.Identity())
 	resp := testkit.Must(network.HTTPClient(netx.Stores).Transport.RoundTrip(req))
 	if !slices.Contains(want, resp.StatusCode) {
@@ -75,36 +75,13 @@ func join(t *testing.T, c *cluster.Cluster, role, onlooker string, first ...feed
 	}
 }
 
-func TestAnOnlookerCannotPassForAnOldNodeButAnOldBalancerIsOne(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, TLS: true})
-	add := func(name string) error {
-		segment := client.Segment{Table: "t", Name: name, Bytes: 1, Replicas: []string{"server-000"}} // The first editions have no bytes.
-		_, err := c.Store().Apply(t.Context(), client.Change{Ops: []client.Op{{Op: client.OpAdd, Segment: segment}}})
-		return err
-	}
-	join(t, c, "writer", "1", &feedwire.Hello{Name: "pretender", Edition: edition.First})
-	clustertest.Must(t, add("a"))
-
-	// An earlier release knows nothing of onlookers, and has a node's certificate.
-	join(t, c, "node", "", &feedwire.Hello{Name: "balance-old", Edition: edition.Second, NoQueries: true, Transient: true})
-	tries := 0
-	clustertest.Eventually(t, time.Minute, func() error {
-		tries++
-		if err := add(fmt.Sprint("b", tries)); !strings.Contains(fmt.Sprint(err), `"balance-old" is of an earlier release`) {
-			return errors.Join(errors.New("the old balancer is not named"), err)
-		}
-		return nil
-	})
-}
-
 func TestOnlookersThatKeepTheirTurnsDoNotStopARouterStarting(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Servers: 1, Routers: 1, TLS: true})
 	router := c.Node("router:0")
 	clustertest.Must(t, router.Wipe())
 	for range hub.StoreSlots {
-		join(t, c, "writer", "1", &feedwire.Hello{Name: "idler", Edition: edition.Current}, &feedwire.Want{Direct: true})
+		join(t, c, "writer", "1", &feedwire.Hello{Name: "idler", Format: build.Format}, &feedwire.Want{Direct: true})
 	}
 	clustertest.Must(t, router.Start())
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -167,7 +144,7 @@ func TestAWriterCannotFollowTheFeedAsARouter(t *testing.T) {
 	conn := testkit.Must(upgrade.Conn(resp))
 
 	t.Log("an onlooker that greets as a router gets neither its name nor its address")
-	testkit.Must(conn.Write(feedwire.Encode(&feedwire.Hello{Name: "router-9", URL: c.Node("server:0").URL})))
+	testkit.Must(conn.Write(feedwire.Encode(&feedwire.Hello{Name: "router-9", Format: build.Format, URL: c.Node("server:0").URL})))
 	id := uint64(0)
 	clustertest.Eventually(t, time.Minute, func() error {
 		id++

@@ -132,6 +132,7 @@ func TestContentAndURIAreInEveryViewButARouters(t *testing.T) {
 	req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, s.Node("router:0").URL+feedwire.CheckpointPath, nil)
 	s.must(err)
 	req.Header.Set(feedwire.IdentityHeader, s.Identity())
+	feedwire.StateFormat(req.Header)
 	resp, err := s.HTTP().Do(req)
 	s.must(err)
 	defer resp.Body.Close()

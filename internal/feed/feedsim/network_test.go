@@ -75,7 +75,7 @@ func (n *node) dial(i int) {
 				return
 			}
 			c := &conn{w: w, node: n, member: m, path: path, up: pipe{to: &m.process, life: m.life}, down: pipe{to: &n.process, life: life}}
-			c.session = m.hub.Join(w.now, feedwire.Hello{Name: n.name, URL: n.name, Tables: n.tables, Excerpts: !m.old, Leases: true}, hub.Conn{Wake: c.wake, Close: c.closeDown})
+			c.session = m.hub.Join(w.now, feedwire.Hello{Name: n.name, URL: n.name, Tables: n.tables}, hub.Conn{Wake: c.wake, Close: c.closeDown})
 			path.conn = c
 			n.machine.Connected(n.clock(), i, m.name)
 		})

@@ -49,7 +49,6 @@ func simulate(seed uint64, planted bug, trace func(string, ...any), adjust ...fu
 	w.trace = trace
 	if shape.IntN(3) == 0 {
 		w.followers[0].tables = feedtest.Tables[:1]
-		w.members[0].old = seed%4 == 0
 	}
 	if shape.IntN(3) == 0 { // the log is kept for less time than many transfers take
 		w.keep, w.transferTime = 8, w.upTo(3*second)

@@ -42,7 +42,6 @@ type member struct {
 	history  *history.History
 	hub      *hub.Hub
 	sieve    *hub.Sieve
-	old      bool          // of a build that sends no excerpts
 	isolated bool          // from the other members
 	lag      time.Duration // of its feed; its quorum reads still work
 	lastRead logentry.Position

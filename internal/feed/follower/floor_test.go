@@ -12,13 +12,16 @@ import (
 
 // A follower may be cut off or killed after any frame of a backlog, and before any answer.
 func TestEveryFrameThatMovesTheFloorMovesItsMark(t *testing.T) {
-	for name, hello := range map[string]feedwire.Hello{
-		"entries":     {},
-		"packed":      {Excerpts: true},
-		"some tables": {Excerpts: true, Tables: []string{"clicks"}},
+	for name, c := range map[string]struct {
+		tables []string
+		stint  int
+	}{
+		"entries":     {nil, 3},
+		"packed":      {nil, 10},
+		"some tables": {[]string{"clicks"}, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScript(t)
+			s, hello := newScript(t), feedwire.Hello{Tables: c.tables}
 			s.tables = hello.Tables
 			log := history.New(s.log.Position, s.log.Snapshot)
 			h := hub.New(log)
@@ -27,7 +30,7 @@ func TestEveryFrameThatMovesTheFloorMovesItsMark(t *testing.T) {
 			var ancestry logentry.Ancestry
 			for range 3 {
 				var stint []logentry.Entry
-				for range 10 {
+				for range c.stint {
 					stint = append(stint, s.log.Append(s.log.Put("clicks", "a")))
 				}
 				testkit.Check(log.Publish(stint, s.log.Snapshot))

@@ -1,6 +1,11 @@
 package feedwire
 
-import "net/http"
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/tidemark/tidemark/internal/build"
+)
 
 // The feed's HTTP surface, on members and, for checkpoints, on followers.
 const (
@@ -14,8 +19,8 @@ const (
 	SavedPath = "/feed/saved"
 	// StatusPath, on a follower, gives its name, its store and its feed's figures. It is for a restore.
 	StatusPath = "/feed/status"
-	// EditionHeader, in a request, gives the latest edition that the caller reads.
-	EditionHeader = "Tidemark-Edition"
+	// FormatHeader, in a request, gives the [build.Format] of the caller.
+	FormatHeader = "Tidemark-Edition"
 	// OnlookerHeader, in a request for a session, says that the caller answers no queries and hands on no
 	// checkpoints. It then needs no node's certificate, and the member holds it to that.
 	// In a request for a checkpoint, it takes one of the slots that are kept apart from routers'.
@@ -30,3 +35,12 @@ const (
 
 // IsOnlooker reports whether a request has the [OnlookerHeader].
 func IsOnlooker(h http.Header) bool { return h.Get(OnlookerHeader) != "" }
+
+// StateFormat gives a request this build's [FormatHeader].
+func StateFormat(h http.Header) { h.Set(FormatHeader, strconv.Itoa(build.Format)) }
+
+// FormatOf returns a request's [FormatHeader], or 0 if it has none.
+func FormatOf(h http.Header) uint64 {
+	format, _ := strconv.ParseUint(h.Get(FormatHeader), 10, 64)
+	return format
+}

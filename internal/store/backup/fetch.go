@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
@@ -45,7 +44,7 @@ func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadClos
 		return nil, err
 	}
 	req.Header.Set(feedwire.IdentityHeader, identity)
-	req.Header.Set(feedwire.EditionHeader, fmt.Sprint(edition.Current))
+	feedwire.StateFormat(req.Header)
 	resp, err := c.Do(req)
 	if err != nil {
 		stop()

@@ -11,16 +11,11 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/netx/upgrade"
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 )
 
-const (
-	helloTimeout = 5 * time.Second
-	// firstWithOnlookers is the earliest edition that asks to be one. An earlier balancer comes as a node.
-	firstWithOnlookers edition.Edition = 4
-)
+const helloTimeout = 5 * time.Second
 
 func (s *Server) serveSession(w http.ResponseWriter, r *http.Request) {
 	if !feedwire.CheckIdentity(w, r, s.cfg.Identity) || !upgrade.Asked(w, r, feedwire.Protocol) {
@@ -56,7 +51,6 @@ func (s *Server) converse(conn net.Conn, in *bufio.Reader, onlooker bool) error 
 		// for a checkpoint, and it does not take a router's place in the status.
 		hello.NoQueries, hello.Transient, hello.URL = true, true, ""
 		hello.Name += ".onlooker"
-		hello.Edition = max(hello.Edition, firstWithOnlookers) // Or changes would be refused for its sake.
 	}
 
 	ctx, cancel := context.WithCancel(s.stopped)
@@ -64,13 +58,6 @@ func (s *Server) converse(conn net.Conn, in *bufio.Reader, onlooker bool) error 
 	context.AfterFunc(ctx, func() { conn.Close() }) // closing TLS can block, so never under the lock
 	wake := make(chan struct{}, 1)
 	s.mu.Lock()
-	if err := s.hub.Misreads(*hello); err != nil {
-		s.mu.Unlock()
-		s.warnTooOld.Do(func() {
-			s.cfg.Logger.Warn("turned away a router of an earlier release", "router", hello.Name, "cause", err)
-		})
-		return err
-	}
 	session := s.hub.Join(bootclock.Now(), *hello, hub.Conn{Close: cancel, Wake: func() {
 		select {
 		case wake <- struct{}{}:

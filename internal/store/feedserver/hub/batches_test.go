@@ -31,7 +31,7 @@ func TestACrowdThatIsBehindHasEachEntryPackedOnce(t *testing.T) {
 
 	packed, packedBytes := map[*feedwire.Excerpt]bool{}, 0
 	for _, at := range cursors {
-		s := h.Join(1, feedwire.Hello{Excerpts: true}, hub.Conn{Wake: func() {}})
+		s := h.Join(1, feedwire.Hello{}, hub.Conn{Wake: func() {}})
 		h.Receive(1, s, &feedwire.Subscribe{After: at})
 		for msg := h.Next(s); msg != nil; msg = h.Next(s) {
 			switch msg := msg.(type) {

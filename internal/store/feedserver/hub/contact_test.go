@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
@@ -24,12 +23,12 @@ type pair struct {
 	wakes   int
 }
 
-func newPair(leases bool) *pair {
+func newPair() *pair {
 	p := &pair{log: feedtest.NewLog("test"), now: bootclock.Instant(time.Hour)}
 	p.history = history.New(p.log.Position, p.log.Snapshot)
 	p.Hub = hub.New(p.history)
 	p.ReadDone(p.Tick(p.now), p.log.Position, nil)
-	p.session = p.Join(p.now, feedwire.Hello{Edition: edition.Current, Leases: leases}, hub.Conn{Wake: func() { p.wakes++ }, Close: func() {}})
+	p.session = p.Join(p.now, feedwire.Hello{}, hub.Conn{Wake: func() { p.wakes++ }, Close: func() {}})
 	return p
 }
 
@@ -49,7 +48,7 @@ func (p *pair) unproved(id uint64) *feedwire.Head {
 }
 
 func TestAFollowerThatIsNotHeardIsSentNoLogToTakeForContact(t *testing.T) {
-	p := newPair(true)
+	p := newPair()
 	p.Receive(p.now, p.session, &feedwire.Subscribe{After: p.log.Position})
 	p.wait(time.Second)
 	entry := p.log.Append(p.log.Put("t", "s"))
@@ -66,7 +65,7 @@ func TestAFollowerThatIsNotHeardIsSentNoLogToTakeForContact(t *testing.T) {
 }
 
 func TestAMemberSaysThatItIsStrandedOnlyAfterLongWithoutAQuorum(t *testing.T) {
-	p := newPair(true)
+	p := newPair()
 	p.wait(time.Second)
 	if head := p.unproved(1); head.Stranded != 0 {
 		t.Errorf("after a second: %+v", head)
@@ -78,13 +77,5 @@ func TestAMemberSaysThatItIsStrandedOnlyAfterLongWithoutAQuorum(t *testing.T) {
 	p.ReadDone(1, p.log.Position, nil)
 	if head := p.unproved(3); head.Stranded != 0 {
 		t.Errorf("after a read that succeeded: %+v", head)
-	}
-}
-
-func TestAFollowerWithNoLeaseCanTellInAnElectionThatAMajorityHearsIt(t *testing.T) {
-	p := newPair(false)
-	p.Members = 3
-	if head := p.unproved(1); head.Members != 3 {
-		t.Errorf("got %+v, want the number of members", head)
 	}
 }

@@ -23,7 +23,6 @@ func (h *Hub) Advance() (versions uint64, subscribers int) {
 	h.served = position
 	h.snapshot = snapshot
 	h.loaded = true
-	h.dismissMisreaders()
 	for _, s := range h.sessions {
 		if s.subscribed {
 			subscribers++
@@ -40,7 +39,7 @@ func (h *Hub) nextEntries(s *Session) feedwire.Message {
 		return gone
 	case b == nil:
 		return nil
-	case s.hello.Excerpts && b.release:
+	case b.release:
 		return b.packed()
 	default:
 		return b.entries

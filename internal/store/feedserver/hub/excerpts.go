@@ -24,7 +24,7 @@ type excerpts struct {
 }
 
 // sifted reports whether the session is sent only some tables' deltas.
-func (s *Session) sifted() bool { return s.hello.Excerpts && len(s.hello.Tables) > 0 }
+func (s *Session) sifted() bool { return len(s.hello.Tables) > 0 }
 
 // owesExcerpt reports whether the follower is due to hear how far the log has gone without it.
 func (h *Hub) owesExcerpt(s *Session) bool {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
@@ -21,38 +20,10 @@ func (p *pair) commit() {
 	p.Advance()
 }
 
-func TestAStuckRouterOfAnEarlierReleaseDoesNotHoldWritersForEver(t *testing.T) {
-	for name, memberHasIt := range map[string]bool{"it gets nowhere": true, "its member has no quorum": false} {
-		t.Run(name, func(t *testing.T) {
-			holds := func(hello feedwire.Hello) (held time.Duration) {
-				p := newPair(true)
-				p.Leave(p.session)
-				p.wait(time.Minute)
-				router := p.Join(p.now, hello, hub.Conn{Wake: func() {}, Close: func() {}})
-				report := feedwire.Ask{ID: 1, Ready: true, Position: p.log.Position}
-				p.Receive(p.now, router, &report)
-				wanted := p.log.Position.Version + 1
-				if memberHasIt {
-					p.commit()
-				}
-				for ; held < forEver && p.Rear("asker", wanted).Lacks(wanted); held += hub.TickEvery {
-					p.wait(hub.TickEvery)
-					p.Receive(p.now, router, &report)
-				}
-				return held
-			}
-			if held := holds(feedwire.Hello{Name: "new", Edition: edition.Current, Leases: true}); held != 30*time.Second {
-				t.Fatalf("a router with a lease held writers for %v, want 30s", held)
-			}
-			testkit.KnownBug(t, "a router with no lease holds writers for as long as it is stuck", holds(feedwire.Hello{Name: "old", Edition: edition.Third}) == forEver)
-		})
-	}
-}
-
 func TestOnlookersThatStallHoldNeitherTheBalancerNorTheLogForEver(t *testing.T) {
-	p := newPair(true)
+	p := newPair()
 	want := func() *hub.Session {
-		s := p.Join(p.now, feedwire.Hello{Edition: edition.Current, NoQueries: true, Transient: true}, hub.Conn{Wake: func() {}, Close: func() {}})
+		s := p.Join(p.now, feedwire.Hello{NoQueries: true, Transient: true}, hub.Conn{Wake: func() {}, Close: func() {}})
 		p.Receive(p.now, s, &feedwire.Want{})
 		p.wait(hub.TickEvery)
 		return s

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
@@ -35,7 +34,7 @@ func TestWritersWaitForAFollowerWhileItIsConnectedAndNoLonger(t *testing.T) {
 	} {
 		h, now := hub.New(history.New(at, log.Snapshot)), bootclock.Instant(1)
 		h.Tick(now)
-		s := h.Join(now, feedwire.Hello{Edition: edition.Current}, hub.Conn{Wake: func() {}, Close: func() {}})
+		s := h.Join(now, feedwire.Hello{}, hub.Conn{Wake: func() {}, Close: func() {}})
 		c.report.ID = 1
 		h.Receive(now, s, &c.report)
 		if c.busy {
@@ -58,31 +57,12 @@ func TestWritersWaitForAFollowerWhileItIsConnectedAndNoLonger(t *testing.T) {
 	}
 }
 
-func TestAnOldFollowerIsNeverSentTheVersionThatItWouldMisread(t *testing.T) {
-	log := feedtest.NewLog("test")
-	source := history.New(log.Position, log.Snapshot)
-	h := hub.New(source)
-	subscribe := func(hello feedwire.Hello) *hub.Session {
-		s := h.Join(1, hello, hub.Conn{Wake: func() {}, Close: func() {}})
-		h.Receive(1, s, &feedwire.Subscribe{After: log.Position})
-		return s
-	}
-	first, alsoFirst, second := subscribe(feedwire.Hello{}), subscribe(feedwire.Hello{}), subscribe(feedwire.Hello{Excerpts: true})
-	hybrid := placement.TableDelta{Name: "both", Settings: placement.Attrs{"history_table": "a", "live_table": "b"}}
-	entry := log.Append(&placement.Delta{Tables: []placement.TableDelta{hybrid}})
-	testkit.Check(source.Publish([]logentry.Entry{entry}, log.Snapshot))
-	h.Advance()
-	if h.Next(first) != nil || h.Next(alsoFirst) != nil || h.Next(second) == nil {
-		t.Error("the hybrid table must go to the second edition, and not to the first")
-	}
-}
-
 func TestWritersDoNotWaitOutTheSpacingOfExcerpts(t *testing.T) {
 	log := feedtest.NewLog("test")
 	source := history.New(log.Position, log.Snapshot)
 	h := hub.New(source)
 	h.Tick(1)
-	s := h.Join(1, feedwire.Hello{Excerpts: true, Tables: []string{"other"}}, hub.Conn{Wake: func() {}, Close: func() {}})
+	s := h.Join(1, feedwire.Hello{Tables: []string{"other"}}, hub.Conn{Wake: func() {}, Close: func() {}})
 	h.Receive(1, s, &feedwire.Subscribe{After: log.Position})
 	told := func() bool {
 		entry := log.Append(&placement.Delta{Tables: []placement.TableDelta{{Name: "busy", Settings: placement.Attrs{"replicas": "2"}}}})
@@ -105,7 +85,7 @@ func TestAReportIsNotAnsweredNorAskedForAgainWhileTheRequestLasts(t *testing.T) 
 	log := feedtest.NewLog("test")
 	h, now := hub.New(history.New(log.Position, log.Snapshot)), bootclock.Instant(time.Hour)
 	h.Tick(now)
-	s := h.Join(now, feedwire.Hello{Edition: edition.Current}, hub.Conn{Wake: func() {}, Close: func() {}})
+	s := h.Join(now, feedwire.Hello{}, hub.Conn{Wake: func() {}, Close: func() {}})
 	pass := func(d time.Duration, wanted uint64) feedwire.Message {
 		now = now.Add(d)
 		h.ReadDone(1, log.Position, nil)

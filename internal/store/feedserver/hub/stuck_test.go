@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
@@ -22,18 +21,16 @@ func TestWritersWaitForASlowFollowerButNotForEverForAStuckOne(t *testing.T) {
 	receiving.Receiving = true
 	log.Append(log.Put("t", "s"))
 	for name, c := range map[string]struct {
-		says   feedwire.Message
-		leases bool
-		holds  time.Duration
+		says  feedwire.Message
+		holds time.Duration
 	}{
-		"receives slowly":           {&receiving, true, watched},
-		"asks and gets nowhere":     {&behind, true, 30 * time.Second},
-		"applies one change slowly": {&feedwire.Busy{}, true, watched},
-		"would answer on old state": {&behind, false, watched},
+		"receives slowly":           {&receiving, watched},
+		"asks and gets nowhere":     {&behind, 30 * time.Second},
+		"applies one change slowly": {&feedwire.Busy{}, watched},
 	} {
 		h, now := hub.New(history.New(log.Position, log.Snapshot)), bootclock.Instant(1)
 		h.Tick(now)
-		s := h.Join(now, feedwire.Hello{Edition: edition.Current, Leases: c.leases}, hub.Conn{Wake: func() {}, Close: func() {}})
+		s := h.Join(now, feedwire.Hello{}, hub.Conn{Wake: func() {}, Close: func() {}})
 		h.Receive(now, s, &behind)
 		var held time.Duration
 		for ; held < watched && h.Rear("asker", 0).Lacks(log.Position.Version); held += hub.TickEvery {
@@ -53,7 +50,7 @@ func TestBeingBusyNowAndThenDoesNotLetAStuckFollowerHoldWritersForEver(t *testin
 	log.Append(log.Put("t", "s"))
 	h, now := hub.New(history.New(log.Position, log.Snapshot)), bootclock.Instant(1)
 	h.Tick(now)
-	s := h.Join(now, feedwire.Hello{Edition: edition.Current, Leases: true}, hub.Conn{Wake: func() {}, Close: func() {}})
+	s := h.Join(now, feedwire.Hello{}, hub.Conn{Wake: func() {}, Close: func() {}})
 	h.Receive(now, s, &behind)
 	var idle time.Duration
 	for second := 1; second < 120 && h.Rear("asker", 0).Lacks(log.Position.Version); second++ {
@@ -74,7 +71,7 @@ func TestBeingBusyNowAndThenDoesNotLetAStuckFollowerHoldWritersForEver(t *testin
 }
 
 func TestAFollowerThatIsLevelWithAMemberLeftBehindDoesNotHoldWritersForEver(t *testing.T) {
-	p := newPair(true)
+	p := newPair()
 	level := func() {
 		p.wait(hub.TickEvery)
 		p.Receive(p.now, p.session, &feedwire.Ask{ID: 1, Ready: true, Position: p.log.Position})
@@ -102,7 +99,7 @@ type flapper struct {
 }
 
 func newFlapper(lasts time.Duration) *flapper {
-	f := &flapper{pair: newPair(true), lasts: lasts}
+	f := &flapper{pair: newPair(), lasts: lasts}
 	f.report = feedwire.Ask{ID: 1, Ready: true, Position: f.log.Position}
 	f.Receive(f.now, f.session, &f.report)
 	for range 2 {
@@ -114,7 +111,7 @@ func newFlapper(lasts time.Duration) *flapper {
 }
 
 func (f *flapper) join() {
-	f.session = f.Join(f.now, feedwire.Hello{Edition: edition.Current, Leases: true}, hub.Conn{Wake: func() {}, Close: func() {}})
+	f.session = f.Join(f.now, feedwire.Hello{}, hub.Conn{Wake: func() {}, Close: func() {}})
 }
 
 // run returns for how much of a time it holds writers.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
-	"github.com/tidemark/tidemark/internal/protocol/edition"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 	"github.com/tidemark/tidemark/internal/store/log/history"
@@ -17,7 +16,7 @@ func TestASlowFollowerDoesNotKeepOthersFromASmallCheckpoint(t *testing.T) {
 	log := feedtest.NewLog("test")
 	h, now := hub.New(history.New(log.Position, log.Snapshot)), bootclock.Instant(1)
 	want := func(url string) *hub.Session {
-		s := h.Join(now, feedwire.Hello{Edition: edition.Current, URL: url}, hub.Conn{Wake: func() {}, Close: func() {}})
+		s := h.Join(now, feedwire.Hello{URL: url}, hub.Conn{Wake: func() {}, Close: func() {}})
 		h.Receive(now, s, &feedwire.Want{})
 		return s
 	}
@@ -42,7 +41,7 @@ func TestASlowFollowerDoesNotKeepOthersFromASmallCheckpoint(t *testing.T) {
 
 func TestOnlookersThatNeverEndTheirTransfersKeepNoRouterFromACheckpoint(t *testing.T) {
 	for name, peer := range map[string]string{"from the member": "", "from a router": "http://ready"} {
-		p := newPair(true)
+		p := newPair()
 		join := func(hello feedwire.Hello, says feedwire.Message) *hub.Session {
 			s := p.Join(p.now, hello, hub.Conn{Wake: func() {}, Close: func() {}})
 			p.Receive(p.now, s, says)

@@ -53,10 +53,6 @@ func AttemptOf(requestID string) (a Attempt) {
 // judge builds j's delta, unless its request has been refused before.
 func (t *term) judge(g *group, j *job) (*placement.Delta, error) {
 	delta, err := j.build(g.snapshot, g.recent)
-	// The roster's own changes are not a writer's, and cannot be left unmade.
-	if err == nil && delta != nil && j.ids != nil && t.cfg.CheckReadable != nil {
-		err = t.cfg.CheckReadable(g.snapshot, delta)
-	}
 	attempt := AttemptOf(j.meta.RequestID)
 	if attempt.Request == "" || j.meta.ID == "" {
 		return delta, err
