@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
@@ -24,8 +25,8 @@ func scripted(t *testing.T, notes placement.Attrs, outcomes ...error) Member {
 	if notes != nil {
 		delta.Tables = []placement.TableDelta{{Name: placement.StagedName("t"), Settings: notes}}
 	}
-	h := history.New(logentry.Position{}, placement.Empty(0))
-	head := testkit.Must(placement.Empty(0).Seal(delta))
+	h := history.New(logentry.Position{}, upgrade.Empty(0))
+	head := testkit.Must(upgrade.Empty(0).Seal(delta))
 	if err := h.Publish([]logentry.Entry{logentry.New(logentry.Position{}, nil, testkit.Must(delta.AppendBinary(nil)))}, head); err != nil {
 		t.Fatal(err)
 	}

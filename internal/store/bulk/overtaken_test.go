@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -20,7 +21,7 @@ const rivals = 3 * maxOvertakings
 // overtaken returns a member whose version 1 adds segments, and which refuses a job's first
 // changes as overtaken. If rewrites is set, a writer has each time replaced one more segment.
 func overtaken(rewrites bool) Member {
-	h := history.New(logentry.Position{}, placement.Empty(0))
+	h := history.New(logentry.Position{}, upgrade.Empty(0))
 	put := func(segments ...placement.Segment) {
 		at, before := h.Head()
 		d := &placement.Delta{Version: at.Version + 1, Tables: []placement.TableDelta{{Name: "t", Put: segments}}}

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -44,7 +45,7 @@ type scenario struct {
 }
 
 func newScenario() *scenario {
-	s := &scenario{head: placement.Empty(0), nextID: 1, keeps: map[string]string{}}
+	s := &scenario{head: upgrade.Empty(0), nextID: 1, keeps: map[string]string{}}
 	for i, name := range []string{"a", "b", "c"} {
 		s.setServer(copies.Track(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true}))
 	}

@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 )
 
@@ -20,8 +21,8 @@ type epoch struct {
 // higher after each restore.
 func (l *Log) Epoch(ctx context.Context) (uint64, error) {
 	e, err := load[epoch](ctx, l, epochKey)
-	if err == nil && e.Format != Format && e.Format != filedFormat {
-		err = fmt.Errorf("the log has format %d, but this build reads %d and %d", e.Format, Format, filedFormat)
+	if err == nil {
+		err = e.checkFormat()
 	}
 	return e.Version, err
 }
@@ -78,7 +79,7 @@ func (l *Log) Restore(ctx context.Context, version, firstID uint64, content io.W
 
 func (l *Log) begin(version, firstID uint64) []clientv3.Op {
 	start := logentry.Genesis(l.identity, version)
-	return append(l.putIDs(firstID), l.put(epochKey, epoch{Format, version}), l.put(headKey, start), l.put(oldestKey, start))
+	return append(l.putIDs(firstID), l.put(epochKey, epoch{build.Format, version}), l.put(headKey, start), l.put(oldestKey, start))
 }
 
 // unchanged holds while key is as it was in seen, present or not.

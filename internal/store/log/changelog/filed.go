@@ -8,10 +8,6 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 )
 
-// filedFormat is that of an epoch whose checkpoint has been in the members'
-// files. A build that looked for it in etcd would find no placement.
-const filedFormat = 2
-
 // ErrInFiles means that etcd has only the checkpoint's position. Each member has
 // a file with the placement at that position or a later one.
 var ErrInFiles = errors.New("the checkpoint is in the members' files")
@@ -47,9 +43,8 @@ func (l *Log) NoteFiled(ctx context.Context, files []logentry.Position) error {
 			return err
 		}
 	}
-	// A restore replaces the checkpoint, so the epoch cannot have changed unseen.
-	return l.commit(ctx, when(l.unchanged(checkpointKey, was[0])),
-		l.put(checkpointKey, checkpoint{At: earliest, InFiles: true}), l.put(epochKey, epoch{filedFormat, e.Version}))
+	return l.commit(ctx, when(l.unchanged(checkpointKey, was[0]), l.unchanged(epochKey, was[1])),
+		l.put(checkpointKey, checkpoint{At: earliest, InFiles: true}), l.put(epochKey, epoch{max(e.Format, filedFormat), e.Version}))
 }
 
 // Passes returns nil if the log can be read on from a position, and ErrTrimmed if not.

@@ -52,7 +52,7 @@ func AttemptOf(requestID string) (a Attempt) {
 
 // judge builds j's delta, unless its request has been refused before.
 func (t *term) judge(g *group, j *job) (*placement.Delta, error) {
-	delta, err := j.build(g.snapshot, g.recent)
+	delta, err := t.buildInFormat(g, j)
 	attempt := AttemptOf(j.meta.RequestID)
 	if attempt.Request == "" || j.meta.ID == "" {
 		return delta, err

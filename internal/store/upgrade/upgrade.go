@@ -1,0 +1,62 @@
+// Package upgrade says which format a store has, and what may be done in it.
+//
+// A store that the last release has run keeps that release's format while its nodes are restarted one
+// by one. `tidemark upgrade finish` then raises it, in one version. Package steps has that version's work.
+//
+//	previous format: both builds run, and nothing new is stored ──finish──▶ this build's format, for good
+package upgrade
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/tidemark/tidemark/internal/build"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/placement"
+)
+
+const formatKey = "format"
+
+// Fact is the record that a store has this build's format.
+func Fact() placement.Fact { return placement.Fact{Key: formatKey, Value: strconv.Itoa(build.Format)} }
+
+// Format returns the format of a member's snapshot. A store that records none has the previous one.
+func Format(s *placement.Snapshot) uint64 {
+	format, err := strconv.ParseUint(s.Fact(formatKey), 10, 64)
+	if err != nil {
+		return build.PreviousFormat
+	}
+	return format
+}
+
+// Finished reports whether the store has this build's format. A new store has it from its first version.
+// A follower's snapshot has no facts, so it cannot tell.
+func Finished(s *placement.Snapshot) bool { return Format(s) >= build.Format }
+
+// Require refuses something, such as "retiring a server", until the upgrade has finished.
+func Require(s *placement.Snapshot, what string) error {
+	if Finished(s) {
+		return nil
+	}
+	return refusal.New(refusal.Invalid, "%s must wait until the upgrade has finished: run `tidemark upgrade finish`", what)
+}
+
+// Admit turns away a node whose build is too old for the store. The head is nil while a member has none.
+func Admit(head *placement.Snapshot, format uint64) error {
+	switch {
+	case format < build.PreviousFormat:
+		return fmt.Errorf("this node's release is too old to run beside the store, which needs format %d or later: upgrade the node", build.PreviousFormat)
+	case head != nil && format < Format(head):
+		return fmt.Errorf("the store has been upgraded to format %d, and this node's build has format %d: upgrade the node", Format(head), format)
+	}
+	return nil
+}
+
+// Empty is [placement.Empty] in this build's format. It is for tests.
+func Empty(v placement.Version) *placement.Snapshot {
+	s, err := placement.Empty(0).Seal(&placement.Delta{Facts: []placement.Fact{Fact()}})
+	if err != nil {
+		panic(err)
+	}
+	return s.WithVersion(v)
+}
