@@ -12,10 +12,10 @@ import (
 func TestAStoppingServerSendsTheResultsThatItHasFinished(t *testing.T) {
 	const queries = 500 // Their results are more than the sockets hold.
 	body, began, finish := make([]byte, 60_000), make(chan struct{}, queries), make(chan struct{})
-	r := start(t, dataserver.Config{Workers: queries}, func(context.Context, *dataserver.Request) (dataserver.Result, error) {
+	r := start(t, dataserver.Config{Workers: queries}, func(_ context.Context, result *dataserver.Result, _ *dataserver.Request) error {
 		began <- struct{}{}
 		<-finish
-		return dataserver.Result{Body: body}, nil
+		return write(result, body)
 	})
 	c := r.connect()
 	for tag := range uint32(queries) {

@@ -26,8 +26,8 @@ func newLog(t *testing.T) (*slog.Logger, func() string) {
 
 func TestAnEnginesFailuresAreLoggedButNotAll(t *testing.T) {
 	logger, logged := newLog(t)
-	c := start(t, dataserver.Config{Logger: logger}, func(context.Context, *dataserver.Request) (dataserver.Result, error) {
-		return dataserver.Result{}, errors.New("the disk is on fire")
+	c := start(t, dataserver.Config{Logger: logger}, func(context.Context, *dataserver.Result, *dataserver.Request) error {
+		return errors.New("the disk is on fire")
 	}).connect()
 	const requests = 200
 	for tag := range uint32(requests) {

@@ -19,8 +19,8 @@ func (l leaky) Lookup(id uint64) (client.SegmentInfo, bool) {
 }
 
 func TestAReplicaThatAQueryFindsGoneIsNoLongerCountedAsHeld(t *testing.T) {
-	r := start(t, dataserver.Config{Storage: leaky{}}, func(context.Context, *dataserver.Request) (dataserver.Result, error) {
-		return dataserver.Result{}, nil
+	r := start(t, dataserver.Config{Storage: leaky{}}, func(context.Context, *dataserver.Result, *dataserver.Request) error {
+		return nil
 	})
 	c := r.connect()
 	c.send(1, request("", 1, 2, 77))

@@ -12,12 +12,12 @@ import (
 
 func TestRequestsInHandAreBoundedByTheirBytes(t *testing.T) {
 	release := make(chan struct{})
-	r := start(t, dataserver.Config{Workers: 1, MaxWait: time.Hour}, func(ctx context.Context, _ *dataserver.Request) (dataserver.Result, error) {
+	r := start(t, dataserver.Config{Workers: 1, MaxWait: time.Hour}, func(ctx context.Context, result *dataserver.Result, _ *dataserver.Request) error {
 		select {
 		case <-release:
 		case <-ctx.Done():
 		}
-		return dataserver.Result{}, nil
+		return nil
 	})
 	c, large := r.connect(), request(strings.Repeat("x", datawire.MaxPayload), 1)
 	const sent = 300

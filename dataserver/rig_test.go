@@ -179,14 +179,14 @@ func newGate() *gate {
 	return &gate{make(chan string, 100), make(chan struct{}), make(chan error, 100)}
 }
 
-func (g *gate) query(ctx context.Context, r *dataserver.Request) (dataserver.Result, error) {
+func (g *gate) query(ctx context.Context, result *dataserver.Result, r *dataserver.Request) error {
 	g.entered <- string(r.Payload)
 	select {
 	case <-g.release:
-		return dataserver.Result{Body: r.Payload}, nil
+		return write(result, r.Payload)
 	case <-ctx.Done():
 		g.ended <- ctx.Err()
-		return dataserver.Result{}, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -199,4 +199,9 @@ func receive[T any](t *testing.T, from <-chan T) T {
 		t.Fatal("the engine was not reached")
 		panic("unreachable")
 	}
+}
+
+func write(result *dataserver.Result, body []byte) error {
+	_, err := result.Write(body)
+	return err
 }

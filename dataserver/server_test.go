@@ -22,11 +22,12 @@ import (
 func TestTheEngineGetsTheRequestAndTheReplyAccountsForEveryID(t *testing.T) {
 	plainAndTLS(t, func(t *testing.T, cfg dataserver.Config) {
 		seen := make(chan dataserver.Request, 1)
-		c := start(t, cfg, func(_ context.Context, r *dataserver.Request) (dataserver.Result, error) {
+		c := start(t, cfg, func(_ context.Context, result *dataserver.Result, r *dataserver.Request) error {
 			own := *r
 			own.IDs, own.Payload, own.Deadline = slices.Clone(r.IDs), bytes.Clone(r.Payload), time.Time{}
 			seen <- own
-			return dataserver.Result{Body: []byte("[1]"), Missing: []uint64{3, 3}}, nil
+			result.Lack(3, 3)
+			return write(result, []byte("[1]"))
 		}).connect()
 		r := request(`{"a":1}`, 9, 3, 1<<60, 2)
 		r.Version, r.Start, r.End, r.RequestID, r.TraceParent = 7, -5, 5, []byte("id"), []byte("00-a")
@@ -149,18 +150,18 @@ func TestASlowRequestIsNotASilentServer(t *testing.T) {
 }
 
 func TestEachWayToFailBlamesTheRightPartyAndFreesTheWorker(t *testing.T) {
-	c := start(t, dataserver.Config{Workers: 1}, func(_ context.Context, r *dataserver.Request) (dataserver.Result, error) {
+	c := start(t, dataserver.Config{Workers: 1}, func(_ context.Context, result *dataserver.Result, r *dataserver.Request) error {
 		switch string(r.Payload) {
 		case "panic":
 			panic("out of luck")
 		case "reject":
-			return dataserver.Result{}, errors.Join(errors.New("wrapped"), dataserver.Reject("no such column"))
+			return errors.Join(errors.New("wrapped"), dataserver.Reject("no such column"))
 		case "wordy":
-			return dataserver.Result{}, errors.New(strings.Repeat("€", 5000))
+			return errors.New(strings.Repeat("€", 5000))
 		case "huge":
-			return dataserver.Result{Body: make([]byte, dataserver.MaxResult+1)}, nil
+			return write(result, make([]byte, dataserver.MaxResult+1))
 		}
-		return dataserver.Result{}, nil
+		return nil
 	}).connect()
 	for tag, want := range []struct {
 		payload string
@@ -184,11 +185,11 @@ func TestEachWayToFailBlamesTheRightPartyAndFreesTheWorker(t *testing.T) {
 func startWithLongResult(t *testing.T, cfg dataserver.Config) (*router, []byte) {
 	long := make([]byte, 40<<20+1)
 	testkit.Must(rand.NewChaCha8([32]byte{}).Read(long))
-	return start(t, cfg, func(_ context.Context, r *dataserver.Request) (dataserver.Result, error) {
+	return start(t, cfg, func(_ context.Context, result *dataserver.Result, r *dataserver.Request) error {
 		if string(r.Payload) == "long" {
-			return dataserver.Result{Body: long}, nil
+			return write(result, long)
 		}
-		return dataserver.Result{}, nil
+		return nil
 	}).connect(), long
 }
 

@@ -70,7 +70,7 @@ func TestATableMayBeNamedLikeASystemView(t *testing.T) {
 	e, _ := start(t)
 	for _, table := range []string{"pg_orders", "sqlite_import", "pg_class"} {
 		payload := payloadOf(onlyTime, "WITH pg_part AS (FROM "+table+") SELECT count(*) n FROM pg_part")
-		got, err := e.query(t.Context(), &dataserver.Request{Table: table, IDs: []uint64{1}, Start: math.MinInt64, End: math.MaxInt64, Payload: payload})
+		got, err := run(t.Context(), e, &dataserver.Request{Table: table, IDs: []uint64{1}, Start: math.MinInt64, End: math.MaxInt64, Payload: payload})
 		if err != nil || string(got.Body) != `[{"n":10}]` {
 			t.Errorf("%s: got %s, %v", table, got.Body, err)
 		}

@@ -73,7 +73,7 @@ func TestAnAnswerDoesNotDependOnWhichFileComesFirst(t *testing.T) {
 func TestAQueryWithNoRangeCountsRowsWithNoTime(t *testing.T) {
 	e, _ := start(t)
 	must(t, load(t, e, 3, parquet(t, `SELECT unnest([1, NULL]) AS time`)))
-	got, err := e.query(t.Context(), &dataserver.Request{
+	got, err := run(t.Context(), e, &dataserver.Request{
 		Table: "t", IDs: []uint64{3}, Start: math.MinInt64, End: math.MaxInt64, Payload: payloadOf(onlyTime, "SELECT count(*) n FROM t"),
 	})
 	if err != nil || string(got.Body) != `[{"n":2}]` {
@@ -105,7 +105,7 @@ func TestARowWithNoTimeIsNotLostAtABoundary(t *testing.T) {
 	must(t, load(t, e, 3, parquet(t, `SELECT unnest([1, NULL, 9]) AS time`)))
 	must(t, load(t, e, 4, parquet(t, `SELECT unnest([1, 9]) AS time`)))
 	count := func(id uint64, start, end int64) (string, error) {
-		got, err := e.query(t.Context(), &dataserver.Request{
+		got, err := run(t.Context(), e, &dataserver.Request{
 			Table: "t", IDs: []uint64{id}, Start: start, End: end, Payload: payloadOf(onlyTime, "SELECT count(*) n FROM t"),
 		})
 		return string(got.Body), err

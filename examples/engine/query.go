@@ -49,18 +49,18 @@ func quote(text, mark string) string { return mark + strings.ReplaceAll(text, ma
 // query runs the payload's SQL. In it, the table's name stands for the rows of the segments asked
 // for whose column "time" is in the query's range. So does this_table, which is for a query on a
 // hybrid table: each request then names one of its halves.
-func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.Result, error) {
+func (e *engine) query(ctx context.Context, result *dataserver.Result, r *dataserver.Request) error {
 	var payload struct {
 		SQL     string
 		Columns schema
 	}
 	if json.Unmarshal(r.Payload, &payload) != nil || payload.SQL == "" || len(payload.Columns) == 0 {
-		return dataserver.Result{}, dataserver.Reject(`the payload must give the SQL and the table's columns: {"sql": "SELECT ...", "columns": {"time": "BIGINT", ...}}`)
+		return dataserver.Reject(`the payload must give the SQL and the table's columns: {"sql": "SELECT ...", "columns": {"time": "BIGINT", ...}}`)
 	}
 	statement := strings.TrimRight(payload.SQL, "; \t\r\n")
 	err := e.vet(ctx, statement, r.Table)
 	if err != nil {
-		return dataserver.Result{}, err
+		return err
 	}
 	parts, progress := e.partsOf(r.IDs)
 	var rows string
@@ -69,21 +69,27 @@ func (e *engine) query(ctx context.Context, r *dataserver.Request) (dataserver.R
 		%s AS (FROM this_table)
 		SELECT coalesce(to_json(list(tidemark_row)), '[]')::VARCHAR FROM (%s`+"\n"+`) tidemark_row`,
 		payload.Columns.unite(parts, inRange(r.Start, r.End)), quote(r.Table, `"`), statement)).Scan(&rows)
-	if err == nil || ctx.Err() != nil {
-		return dataserver.Result{Body: []byte(rows), Progress: progress}, err
+	if err == nil {
+		result.SetProgress(progress)
+		_, err = result.Write([]byte(rows))
+		return err
+	}
+	if ctx.Err() != nil {
+		return err
 	}
 
 	// A file that is gone or damaged is this server's fault, however DuckDB words it.
 	sound := func(id uint64) bool { return e.files.tail(id) != nil || e.files.verify(id) }
 	if missing := slices.DeleteFunc(slices.Clone(r.IDs), sound); len(missing) > 0 {
 		e.lost(missing...)
-		return dataserver.Result{Missing: r.IDs}, nil
+		result.Lack(r.IDs...)
+		return nil
 	}
 	serverFaults := []duckdb.ErrorType{duckdb.ErrorTypeIO, duckdb.ErrorTypeOutOfMemory, duckdb.ErrorTypeInternal, duckdb.ErrorTypeFatal}
 	if fault, ok := errors.AsType[*duckdb.Error](err); ok && !slices.Contains(serverFaults, fault.Type) {
 		err = dataserver.Reject(fault.Msg)
 	}
-	return dataserver.Result{}, err
+	return err
 }
 
 // inRange returns the condition on a row's time. One that is null is in the range of all time, and in no closed one.

@@ -56,12 +56,12 @@ func payloadOf(columns, statement string) []byte {
 	return payload
 }
 
-func ask(ctx context.Context, e *engine, statement string, ids ...uint64) (dataserver.Result, error) {
+func ask(ctx context.Context, e *engine, statement string, ids ...uint64) (answer, error) {
 	return askAs(ctx, e, onlyTime, statement, ids...)
 }
 
-func askAs(ctx context.Context, e *engine, columns, statement string, ids ...uint64) (dataserver.Result, error) {
-	return e.query(ctx, &dataserver.Request{Table: "t", IDs: ids, Start: math.MinInt64, End: 7, Payload: payloadOf(columns, statement)})
+func askAs(ctx context.Context, e *engine, columns, statement string, ids ...uint64) (answer, error) {
+	return run(ctx, e, &dataserver.Request{Table: "t", IDs: ids, Start: math.MinInt64, End: 7, Payload: payloadOf(columns, statement)})
 }
 
 func rejected(err error) bool {
@@ -142,4 +142,16 @@ func TestACancelledQueryStops(t *testing.T) {
 	if err == nil || rejected(err) {
 		t.Errorf("got %v", err)
 	}
+}
+
+type answer struct {
+	Body     []byte
+	Missing  []uint64
+	Progress int64
+}
+
+func run(ctx context.Context, e *engine, r *dataserver.Request) (answer, error) {
+	var result dataserver.Result
+	err := e.query(ctx, &result, r)
+	return answer{result.Body(), result.Missing(), result.Progress()}, err
 }

@@ -50,11 +50,12 @@ func serveGRPC(l net.Listener, m *memory) {
 		if err := request.Decode(frame); err != nil {
 			return nil, err
 		}
-		result, err := m.query(ctx, &dataserver.Request{IDs: request.IDs, Payload: request.Payload})
+		var result dataserver.Result
+		err := m.query(ctx, &result, &dataserver.Request{IDs: request.IDs, Payload: request.Payload})
 		if err != nil {
 			return nil, err
 		}
-		reply := datawire.Reply{Kind: datawire.Result, Sums: *result.Sums, Missing: result.Missing, Body: result.Body}
+		reply := datawire.Reply{Kind: datawire.Result, Sums: result.Sums(), Missing: result.Missing(), Body: result.Body()}
 		return reply.Append(make([]byte, 0, reply.Size()), 0), nil
 	}
 	server := grpc.NewServer(grpc.ForceServerCodec(frameCodec{}), grpc.NumStreamWorkers(4),

@@ -75,30 +75,32 @@ func (m *memory) Unload(ids []uint64) error {
 }
 
 // query gives the rows that a stub would, so that the lab can check them.
-func (m *memory) query(_ context.Context, request *dataserver.Request) (dataserver.Result, error) {
+func (m *memory) query(_ context.Context, result *dataserver.Result, request *dataserver.Request) error {
 	var asked struct{ Buckets, Pad int }
 	if len(request.Payload) > 0 {
 		if err := json.Unmarshal(request.Payload, &asked); err != nil {
-			return dataserver.Result{}, dataserver.Reject(err.Error())
+			return dataserver.Reject(err.Error())
 		}
 	}
-	result := dataserver.Result{Sums: new(dataserver.Sums)}
+	var sums dataserver.Sums
 	buckets := make([]dataserver.Sums, max(asked.Buckets, 1))
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, id := range request.IDs {
 		r, held := m.replicas[id]
 		if !held {
-			result.Missing = append(result.Missing, id)
+			result.Lack(id)
 			continue
 		}
-		result.Sums.Add(r.sums)
+		sums.Add(r.sums)
 		buckets[r.sums.Checksum%uint64(len(buckets))].Add(r.sums)
 	}
-	if len(request.Payload) > 0 {
-		result.Body = appendBuckets(make([]byte, 0, 48*len(buckets)+asked.Pad+16), buckets, asked.Pad)
+	result.SetSums(sums)
+	if len(request.Payload) == 0 {
+		return nil
 	}
-	return result, nil
+	_, err := result.Write(appendBuckets(make([]byte, 0, 48*len(buckets)+asked.Pad+16), buckets, asked.Pad))
+	return err
 }
 
 // appendBuckets writes a row for each bucket. The first also has the padding.

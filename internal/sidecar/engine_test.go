@@ -102,7 +102,7 @@ func TestRequestsHaveTheDocumentedShape(t *testing.T) {
 	expect(err, `POST /under/query {"table":"a\"b","version":3,"ids":["9007199254740993"],"start":-1,"end":0,"payload":{"x": 1.0},"timeout_ms":N}`)
 }
 
-func outcome(result dataserver.Result, err error) string {
+func outcome(result answer, err error) string {
 	if rejection, ok := errors.AsType[*scatter.Rejection](err); ok {
 		return "query's fault: " + rejection.Message
 	}

@@ -22,8 +22,22 @@ import (
 	"github.com/tidemark/tidemark/internal/strictjson"
 )
 
+// answer is an engine's reply to a query.
+type answer struct {
+	Body     []byte
+	Missing  []uint64
+	Progress int64
+}
+
+func (a answer) writeTo(result *dataserver.Result) error {
+	result.Lack(a.Missing...)
+	result.SetProgress(a.Progress)
+	_, err := result.Write(a.Body)
+	return err
+}
+
 // readResult reads the reply to a query.
-func readResult(reply []byte, r *dataserver.Request) (result dataserver.Result, err error) {
+func readResult(reply []byte, r *dataserver.Request) (result answer, err error) {
 	asked := sync.OnceValue(func() idSet { return setOf(r.IDs) })
 	missing := idSet{}
 	var stranger error

@@ -54,7 +54,10 @@ func (s *turnstile) pass(n int) {
 		s.t.Fatalf("call %d was stopped", n)
 	}
 	ids := uint64(len(call.IDs))
-	call.FinishAsync(dataserver.Result{Sums: &dataserver.Sums{Segments: ids, Rows: ids}, Progress: int64(n), Body: fmt.Appendf(nil, "%d%*s", n, s.pad, "")}, nil)
+	call.Result.SetSums(dataserver.Sums{Segments: ids, Rows: ids})
+	call.Result.SetProgress(int64(n))
+	_, err := fmt.Fprintf(&call.Result, "%d%*s", n, s.pad, "")
+	call.FinishAsync(err)
 }
 
 // await waits until there have been n calls.

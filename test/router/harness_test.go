@@ -143,7 +143,10 @@ func (s *scripted) Start(_ time.Time, call *dataserver.Call) {
 	s.asked.Add(int64(len(call.IDs)))
 	var reply scriptedReply
 	if s.script(call.Version, call.IDs, &reply); !reply.Silent {
-		call.Finish(dataserver.Result{Sums: &reply.Sums, Missing: reply.Missing, Body: reply.Body}, nil)
+		call.Result.SetSums(reply.Sums)
+		call.Result.Lack(reply.Missing...)
+		_, err := call.Result.Write(reply.Body)
+		call.Finish(err)
 	}
 }
 

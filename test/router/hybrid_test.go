@@ -25,11 +25,15 @@ func (e *echoRange) Start(_ time.Time, call *dataserver.Call) {
 	switch e.mood.Load() {
 	case "silent":
 	case "failing":
-		call.Finish(dataserver.Result{}, fmt.Errorf("out of order"))
+		call.Finish(fmt.Errorf("out of order"))
 	case "lacking":
-		call.Finish(dataserver.Result{Sums: new(dataserver.Sums), Missing: call.IDs}, nil)
+		call.Result.SetSums(dataserver.Sums{})
+		call.Result.Lack(call.IDs...)
+		call.Finish(nil)
 	default:
-		call.Finish(dataserver.Result{Sums: &dataserver.Sums{Segments: uint64(len(call.IDs))}, Body: body}, nil)
+		call.Result.SetSums(dataserver.Sums{Segments: uint64(len(call.IDs))})
+		_, err := call.Result.Write(body)
+		call.Finish(err)
 	}
 }
 func (*echoRange) Stop(time.Time, *dataserver.Call) {}

@@ -19,7 +19,8 @@ type unhurried time.Duration
 func (d unhurried) Start(_ time.Time, call *dataserver.Call) {
 	ids := uint64(len(call.IDs))
 	time.AfterFunc(time.Duration(d), func() {
-		call.FinishAsync(dataserver.Result{Sums: &dataserver.Sums{Segments: ids, Rows: ids}}, nil)
+		call.Result.SetSums(dataserver.Sums{Segments: ids, Rows: ids})
+		call.FinishAsync(nil)
 	})
 }
 

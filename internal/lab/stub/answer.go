@@ -73,9 +73,9 @@ type scratch struct {
 }
 
 // answer is the query path. It takes no lock, and allocates nothing once warm.
-func (s *stub) answer(room *scratch, ids []uint64, asked payload) (dataserver.Result, error) {
+func (s *stub) answer(room *scratch, result *dataserver.Result, ids []uint64, asked payload) error {
 	if asked.reject != "" {
-		return dataserver.Result{}, dataserver.Reject(asked.reject)
+		return dataserver.Reject(asked.reject)
 	}
 	room.sums, room.missing = dataserver.Sums{}, room.missing[:0]
 	room.buckets = slices.Grow(room.buckets[:0], asked.buckets)[:asked.buckets]
@@ -99,38 +99,45 @@ func (s *stub) answer(room *scratch, ids []uint64, asked payload) (dataserver.Re
 	if asked.buckets == 1 {
 		room.buckets[0] = room.sums
 	}
-	result := dataserver.Result{Missing: room.missing, Sums: &room.sums}
+	result.Lack(room.missing...)
+	result.SetSums(room.sums)
 	if marks&growingBit != 0 {
-		result.Progress = s.shelf.consumer.Progress()
+		result.SetProgress(s.shelf.consumer.Progress())
 	}
 	if asked.streams {
 		return s.readStreams(ids, result)
 	}
-	if len(asked.text) > 0 {
-		result.Body = appendRows(room.body[:0], room.buckets, asked)
-		// The server keeps a long body until it has been sent.
-		if room.body = result.Body; len(room.body) > datawire.MaxPart {
-			room.body = nil
-		}
+	if len(asked.text) == 0 {
+		return nil
 	}
-	return result, nil
+	room.body = appendRows(room.body[:0], room.buckets, asked)
+	_, err := result.Write(room.body)
+	if len(room.body) > datawire.MaxPart {
+		room.body = nil
+	}
+	return err
 }
 
 // readStreams gives a result its [stream.Reading].
-func (s *stub) readStreams(ids []uint64, result dataserver.Result) (_ dataserver.Result, err error) {
-	reading := stream.Reading{Progress: result.Progress}
+func (s *stub) readStreams(ids []uint64, result *dataserver.Result) error {
+	reading := stream.Reading{Progress: result.Progress()}
+	missing := result.Missing()
 	for _, id := range ids {
-		if slices.Contains(result.Missing, id) {
+		if slices.Contains(missing, id) {
 			continue
 		}
 		segment, ok := s.shelf.recall(id)
 		if !ok {
-			return result, fmt.Errorf("segment %d was unloaded while it was read", id)
+			return fmt.Errorf("segment %d was unloaded while it was read", id)
 		}
 		reading.Add(segment.Name)
 	}
-	result.Body, err = json.Marshal(reading)
-	return result, err
+	body, err := json.Marshal(reading)
+	if err != nil {
+		return err
+	}
+	_, err = result.Write(body)
+	return err
 }
 
 // appendRows writes a row for each bucket. The first also has the echo and the padding.

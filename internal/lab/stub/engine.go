@@ -23,7 +23,7 @@ func (s *stub) Start(now time.Time, call *dataserver.Call) {
 func (s *stub) Stop(now time.Time, call *dataserver.Call) {
 	delay, delayed := call.State.(*time.Timer)
 	if delayed && delay.Stop() || s.machine != nil && s.machine.Stop(now, call) {
-		call.Finish(dataserver.Result{}, nil)
+		call.Finish(nil)
 	}
 }
 
@@ -53,14 +53,10 @@ func (s *stub) Turn(now time.Time) time.Time {
 func (s *stub) finish(call *dataserver.Call) {
 	asked := readPayload(call.Payload)
 	delay := time.Duration(s.replyDelay.Load()) + asked.delay
-	room := &s.scratch
+	err := s.answer(&s.scratch, &call.Result, call.IDs, asked)
 	if delay > 0 {
-		room = new(scratch)
-	}
-	result, err := s.answer(room, call.IDs, asked)
-	if delay > 0 {
-		call.State = time.AfterFunc(delay, func() { call.FinishAsync(result, err) })
+		call.State = time.AfterFunc(delay, func() { call.FinishAsync(err) })
 	} else {
-		call.Finish(result, err)
+		call.Finish(err)
 	}
 }

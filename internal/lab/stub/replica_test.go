@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/protocol/varint"
 	"github.com/tidemark/tidemark/internal/testkit"
@@ -87,9 +88,10 @@ func TestAGrowingReplicaIsStillGrowingAfterARestart(t *testing.T) {
 		t.Errorf("got %+v, with progress for %v", info, s.shelf.Progress())
 	}
 	for id := range uint64(3) {
-		result := testkit.Must(s.answer(new(scratch), []uint64{id}, readPayload(nil)))
-		if (result.Progress > 0) != (id == 2) || result.Sums.Rows != id {
-			t.Errorf("replica %d gave %+v and %+v", id, result, result.Sums)
+		var result dataserver.Result
+		testkit.Check(s.answer(new(scratch), &result, []uint64{id}, readPayload(nil)))
+		if (result.Progress() > 0) != (id == 2) || result.Sums().Rows != id {
+			t.Errorf("replica %d gave %+v and %+v", id, result.Progress(), result.Sums())
 		}
 	}
 }
