@@ -74,6 +74,9 @@ type Change struct {
 	Ops []Op `json:"ops"`
 	// ID makes a repeat return the first version and change nothing.
 	ID string `json:"id,omitempty"`
+	// Base is a version from before the ID was first sent, as from [Store.Base]. Every repeat must have the same one.
+	// Nil beside an ID stands for 0, which the store takes only until its log is first trimmed or restored.
+	Base *uint64 `json:"base,omitempty"`
 	// IfVersion refuses the change if a segment it touches has changed since.
 	IfVersion *uint64 `json:"if_version,omitempty"`
 	// Force allows a change that shrinks a table sharply.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"net/http"
 )
 
@@ -18,6 +19,9 @@ type Drain struct {
 	Server string `json:"server"`
 	// Force goes ahead even if the server has a segment's last online replica.
 	Force bool `json:"force,omitempty"`
+	// ID and Base are as for a [Change].
+	ID   string  `json:"id,omitempty"`
+	Base *uint64 `json:"base,omitempty"`
 }
 
 // Drained says that every connected router prefers other servers. The server can
@@ -32,10 +36,17 @@ type Drained struct {
 // Drain marks a server as draining and waits until every connected router
 // knows. It is refused with status 409 if it would strand a last replica.
 func (s *Store) Drain(ctx context.Context, d Drain) (Drained, error) {
-	if err := (&Change{Ops: []Op{{Op: OpDrain, Server: d.Server}}}).checkText(); err != nil {
+	if err := (&Change{ID: d.ID, Ops: []Op{{Op: OpDrain, Server: d.Server}}}).checkText(); err != nil {
 		return Drained{}, err
 	}
-	return settle[Drained](ctx, s, "/v1/drain", d, false)
+	fresh := d.ID == ""
+	if fresh {
+		d.ID = "drain-" + rand.Text()
+	}
+	return settle[Drained](ctx, delivery{store: s, path: "/v1/drain", id: d.ID, base: d.Base, fresh: fresh, body: func(base *uint64) any {
+		d.Base = base
+		return d
+	}})
 }
 
 // Revert asks for versions From to To, both included, to be undone.

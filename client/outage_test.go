@@ -27,7 +27,7 @@ type downStore struct {
 
 func (s *downStore) RoundTrip(r *http.Request) (*http.Response, error) {
 	if s.back.Load() {
-		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"version":1}`))}, nil
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"version":1,"ready":true,"digest":"d"}`))}, nil
 	}
 	s.dials.Add(1)
 	s.last.Store(r.URL.Host, time.Now())

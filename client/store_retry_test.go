@@ -30,7 +30,7 @@ func TestApplyMovesOnAndKeepsItsID(t *testing.T) {
 		member(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }),
 		member(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"version":9}`) }),
 	}}
-	if v, err := store.Apply(t.Context(), client.Change{}); v != 9 || err != nil {
+	if v, err := store.Apply(t.Context(), client.Change{Base: new(uint64)}); v != 9 || err != nil {
 		t.Fatalf("got %d, %v", v, err)
 	}
 	if a, b, c := <-ids, <-ids, <-ids; a == "" || a != b || b != c {
@@ -40,7 +40,7 @@ func TestApplyMovesOnAndKeepsItsID(t *testing.T) {
 	invalid := &client.Store{URLs: []string{member(func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, `{"error":"op 0: no such table"}`, http.StatusBadRequest)
 	})}}
-	_, err := invalid.Apply(t.Context(), client.Change{})
+	_, err := invalid.Apply(t.Context(), client.Change{Base: new(uint64)})
 	if reply, ok := errors.AsType[*client.Error](err); !ok || reply.Message != "op 0: no such table" {
 		t.Fatalf("got %v", err)
 	}

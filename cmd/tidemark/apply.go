@@ -25,7 +25,8 @@ func newApplyCommand() *cobra.Command {
 		Example: `  echo '{"op":"add","table":"orders","segment":"s1","rows":52,"replicas":["server-000"]}' | tidemark apply --dir trial`,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	id := cmd.Flags().String("id", "", "a name for the change, so that running the command again changes nothing")
+	id := cmd.Flags().String("id", "", "a name for the change, so that running the command again changes nothing; give --base with it")
+	base := cmd.Flags().Uint64("base", 0, "a version from before the first run with this id, and the same in every run")
 	ifVersion := cmd.Flags().Uint64("if-version", 0, "refuse if a segment that it touches has changed since this version")
 	force := cmd.Flags().Bool("force", false, "allow a change that shrinks a table sharply")
 	return clientCommand(cmd, netx.Write, time.Minute, func(ctx context.Context, s *session, args []string) error {
@@ -39,6 +40,9 @@ func newApplyCommand() *cobra.Command {
 		for i, c := range changes {
 			if c.Force = c.Force || *force; *id != "" {
 				c.ID = *id
+			}
+			if cmd.Flags().Changed("base") {
+				c.Base = base
 			}
 			if cmd.Flags().Changed("if-version") {
 				c.IfVersion = ifVersion

@@ -63,6 +63,7 @@ func (r *runner) send(ctx context.Context, idPrefix string, steps []Step) error 
 	for len(steps) > 0 {
 		change := changeOf(r.planner.snapshot, steps)
 		change.ID = idPrefix + rand.Text()
+		change.Base = change.IfVersion
 		version, err := r.Store.Apply(ctx, change)
 		if err == nil {
 			r.sent.Lock()

@@ -116,6 +116,11 @@ var corruptions = map[string]func(r *record){
 	"refusal: unchanged but refused":  func(r *record) { refuse(r, 409, "changed") },
 	"refusal: healthy but not loaded": func(r *record) { refuse(r, 503, "unconfirmed") },
 	"order: made before it was sent":  func(r *record) { r.Writes[0].Attempts[0].span = seconds(2, 2.1) },
+	"refusal: a late attempt is made after its retry was refused": func(r *record) {
+		r.Writes[1].Attempts[0].HTTP = 0
+		r.Writes[1].Attempts = append(r.Writes[1].Attempts, attempt{span: r.Writes[1].Attempts[0].span, HTTP: 409, Code: "busy"})
+	},
+	"refusal: barred with no refusal": func(r *record) { refuse(r, 409, "refused_before") },
 	"guards: if_version is ignored": func(r *record) {
 		r.Writes[1].Change = change{ID: "move", IfVersion: 1, Ops: []op{{Op: "drop", line: line{key: key{"t", "b"}}}}}
 	},

@@ -62,6 +62,9 @@ func (c *clients) commit(rng *rand.Rand, ch change) bool { return c.version(rng,
 // version commits a change, and returns its version, or 0 if it was not made.
 func (c *clients) version(rng *rand.Rand, ch change) int64 {
 	ch.ID = fmt.Sprint("change-", c.ids.Add(1))
+	if !c.basic {
+		ch.Base = max(c.record.Base, c.newest.Load())
+	}
 	w := &write{Change: ch}
 	keep(c.record, &c.record.Writes, w)
 	patience := pick(rng, []time.Duration{time.Millisecond, time.Second, time.Second, time.Second, time.Second})
@@ -80,7 +83,7 @@ func (c *clients) version(rng *rand.Rand, ch change) int64 {
 	case 0:
 		c.try(rng, w, time.Second)
 	case 1:
-		impostor := &write{Change: change{ID: ch.ID, Ops: []op{{Op: "put", line: randomLine(rng, key{contended, "impostor"})}}}, Impostor: true}
+		impostor := &write{Change: change{ID: ch.ID, Base: ch.Base, Ops: []op{{Op: "put", line: randomLine(rng, key{contended, "impostor"})}}}, Impostor: true}
 		keep(c.record, &c.record.Writes, impostor)
 		c.try(rng, impostor, time.Second)
 	}

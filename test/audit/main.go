@@ -23,7 +23,7 @@ func main() {
 	flag.IntVar(&cfg.bulk, "bulk", 13_000, "segments in the table that is replaced whole")
 	flag.DurationVar(&cfg.gap, "gap", 25*time.Millisecond, "mean gap between one client's requests")
 	flag.BoolVar(&cfg.chores, "chores", true, "also revert, drain, import, rewrite data and use external servers, and watch what servers hold")
-	flag.BoolVar(&cfg.basic, "basic", false, "leave out content, uri and the replicas op, which the first release lacks")
+	flag.BoolVar(&cfg.basic, "basic", false, "leave out base, content, uri and the replicas op, which the first release lacks")
 	flag.StringVar(&cfg.analysts, "analysts", "", "also send payloads, keys and hybrid queries: to the audit's own `engine` behind sidecars, or to stubs with --work reference (stubs)")
 	flag.BoolVar(&cfg.slow, "slow", false, "add a router on a link of 1 MB/s, and changes of 4 MB")
 	flag.BoolVar(&cfg.swaps, "swaps", false, "also import and revert files of 10 MB, and hang up on some")

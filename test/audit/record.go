@@ -83,6 +83,7 @@ type op struct {
 
 type change struct {
 	ID        string `json:"id"`
+	Base      int64  `json:"base,omitempty"`
 	Ops       []op   `json:"ops"`
 	IfVersion int64  `json:"if_version,omitempty"`
 	Force     bool   `json:"force,omitempty"`
@@ -104,6 +105,9 @@ type attempt struct {
 
 // open reports whether the attempt may or may not have made the change.
 func (a attempt) open() bool { return a.HTTP == 0 || a.Code == "unavailable" }
+
+// final reports whether the attempt was refused for good, and all the others with it.
+func (a attempt) final() bool { return (a.HTTP == 400 || a.HTTP == 409) && a.Code != "refused_before" }
 
 // acknowledged returns the first attempt that got a version.
 func (w *write) acknowledged() (attempt, bool) {

@@ -127,7 +127,7 @@ func (c *checker) order() {
 			}
 			c.made[a.Version] = w
 		case len(logged) == 1:
-			if !slices.ContainsFunc(w.Attempts, attempt.open) {
+			if !slices.ContainsFunc(w.Attempts, attempt.open) || slices.ContainsFunc(w.Attempts, attempt.final) {
 				c.fail("refusal", "a refused change is in the log at %d: %s", logged[0], brief(w))
 			}
 			c.made[logged[0]] = w

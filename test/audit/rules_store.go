@@ -21,6 +21,11 @@ func (c *checker) checkWrite(w *write, t *times) {
 		case w.Impostor:
 		case acknowledged && (a.HTTP == 200 || a.From > first.To) && a.Version != first.Version:
 			c.fail("once", "a repeat did not get the first version: %s", brief(w))
+		case a.Code == "refused_before":
+			// The reply that refused the change may have been lost.
+			if acknowledged || !slices.ContainsFunc(w.Attempts, func(other attempt) bool { return other.From < a.To && (other.final() || other.open()) }) {
+				c.fail("refusal", "no other attempt was refused before %s: %s", brief(a), brief(w))
+			}
 		case a.HTTP != 200 && !c.refusable(w, a, t):
 			c.fail("refusal", "nothing bears out %s for %s", brief(a), brief(w.Change))
 		}

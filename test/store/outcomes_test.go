@@ -98,13 +98,14 @@ func TestALateAttemptAtADrainChangesNothing(t *testing.T) {
 	}
 }
 
+// The previous release's writers number their attempts.
 func TestA503ToALaterAttemptLeavesTheOutcomeOpen(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1, Servers: 1, StoreFlags: []string{"--confirm-timeout=100ms"}})
 	f.delayLoads(0, time.Hour)
 	body := testkit.Must(json.Marshal(client.Change{ID: "slow", Ops: []client.Op{add(segment("t", "a", 1, server(0)))}}))
 	for attempt, want := range map[string]string{"1": "unconfirmed", "2": "unavailable"} {
 		req := testkit.Must(http.NewRequestWithContext(f.ctx, http.MethodPost, f.Node("store:0").URL+"/v1/changes", bytes.NewReader(body)))
-		req.Header.Set("X-Request-Id", "R"+client.AttemptMark+attempt)
+		req.Header.Set("X-Request-Id", "R;attempt="+attempt)
 		resp := testkit.Must(f.HTTP().Do(req))
 		var r reply
 		f.must(errors.Join(json.NewDecoder(resp.Body).Decode(&r), resp.Body.Close()))

@@ -103,7 +103,7 @@ func (r *runner) apply(ctx context.Context, change trace.Change) recording.Write
 	w := recording.Write{ID: change.ID, Ops: change.Ops, Force: change.Force, Due: recording.ToMicros(change.At.Duration()), Sent: r.now()}
 	ctx, cancel := context.WithDeadline(ctx, r.zero.Add(change.At.Duration()+writeTimeout))
 	defer cancel()
-	version, err := r.store.Apply(ctx, change.Change)
+	version, err := r.store.ApplyNew(ctx, change.Change)
 	w.Version, w.Done = version, r.now()+1
 	if err != nil {
 		reply, ok := errors.AsType[*client.Error](err)

@@ -24,7 +24,7 @@ func TestAChangeThatIsForcedOverABoundaryIsRecordedWithItsRefusal(t *testing.T) 
 	}))
 	defer store.Close()
 	r := &runner{dir: recording.Dir(t.TempDir()), store: &client.Store{URLs: []string{store.URL}, HTTP: store.Client()}, zero: time.Now()}
-	r.Trace = trace.Trace{Changes: []trace.Change{{Change: client.Change{Ops: []client.Op{{Op: client.OpDrop}}}}}}
+	r.Trace = trace.Trace{Changes: []trace.Change{{Change: client.Change{Base: new(uint64), Ops: []client.Op{{Op: client.OpDrop}}}}}}
 	testkit.Check(r.write(t.Context()))
 
 	writes := testkit.Must(recording.ReadAll[recording.Write](r.dir, recording.Writes))

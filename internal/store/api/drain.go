@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/store/feedserver"
 	"github.com/tidemark/tidemark/internal/store/refusal"
-	"github.com/tidemark/tidemark/internal/store/write/sequencer"
+	"github.com/tidemark/tidemark/internal/store/write/baseless"
 )
 
 const (
@@ -38,14 +39,12 @@ func (a *API) drain(c call) error {
 	return c.reply(done)
 }
 
-// commitDrain marks the server. The numbered attempts of one request share an id,
-// so one that arrives late finds the version or the fence of another.
+// commitDrain marks the server.
 func (a *API) commitDrain(c call, request client.Drain) (uint64, error) {
-	change := client.Change{Ops: []client.Op{{Op: client.OpDrain, Server: request.Server}}, Force: request.Force}
-	if attempt := sequencer.AttemptOf(c.from.RequestID); attempt.Request != "" {
-		change.ID = "drain-" + attempt.Request
-	}
-	return a.writeDrain(c, change)
+	return a.writeDrain(c, client.Change{
+		ID: cmp.Or(request.ID, baseless.DrainID(c.from.RequestID)), Base: request.Base,
+		Ops: []client.Op{{Op: client.OpDrain, Server: request.Server}}, Force: request.Force,
+	})
 }
 
 // writeDrain commits a change whose one op is a drain, unless what its server holds forbids that.
@@ -63,8 +62,10 @@ func (a *API) writeDrain(c call, change client.Change) (uint64, error) {
 		return 0, err
 	}
 	version, err := a.write(c, body)
-	if objection != nil && err != nil && !refusal.Is(err, refusal.Unavailable) {
-		return 0, objection
+	if objection != nil && refusal.Is(err, refusal.Changed) {
+		no := refusal.From(objection, refusal.NeedsForce)
+		no.Base = refusal.From(err, refusal.Changed).Base
+		return 0, no
 	}
 	return version, err
 }

@@ -56,7 +56,7 @@ func (w *worker) change(ops ...client.Op) uint64 { return w.changeWithin(request
 func (w *worker) changeWithin(timeout time.Duration, ops ...client.Op) uint64 {
 	t := &recording.Task{Kind: recording.ChangeTask, Write: recording.Write{Ops: ops}}
 	return w.do(t, timeout, func(ctx context.Context, store *client.Store) (uint64, error) {
-		return store.Apply(ctx, client.Change{ID: t.ID, Ops: ops})
+		return store.ApplyNew(ctx, client.Change{ID: t.ID, Ops: ops})
 	})
 }
 

@@ -146,7 +146,7 @@ func (w *writer) write(ctx context.Context, due time.Time, m *meter) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	version, err := w.store.Apply(ctx, client.Change{ID: id, Ops: []client.Op{op}})
+	version, err := w.store.ApplyNew(ctx, client.Change{ID: id, Ops: []client.Op{op}})
 	w.versions = append(w.versions, version)
 	m.record(version, time.Since(due), err)
 }

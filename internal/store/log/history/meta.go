@@ -26,6 +26,9 @@ type Meta struct {
 	Undo      []byte // See [Undo].
 }
 
+// FenceToken returns the token of the empty version that records a refusal of the change with an id.
+func FenceToken(id string) string { return ";after= " + id }
+
 // Key identifies a change among its repeats.
 type Key [16]byte
 

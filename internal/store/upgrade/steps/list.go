@@ -13,7 +13,9 @@ import (
 )
 
 // list has the steps, in the order in which they migrate.
-var list = []step{}
+var list = []step{
+	writersStep,
+}
 
 // step is one part's share of an upgrade. Either function may be nil.
 type step struct {

@@ -46,7 +46,8 @@ type builder func(tip *placement.Snapshot, recent []logentry.Entry) (*placement.
 type job struct {
 	queue queue
 	meta  history.Meta
-	since *uint64      // See [Request.Since].
+	named bool         // A writer chose its id.
+	base  *uint64      // The writer's if it is named, or else [Request.Since].
 	ids   *reservation // Nil for the roster.
 	build builder
 
@@ -138,19 +139,13 @@ func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full
 		case j = <-queues[rosterQueue]:
 		}
 		g.jobs = append(g.jobs, j)
-		j.version, j.err = t.add(g, j)
+		j.version, j.err = t.addOnce(g, j)
 	}
 }
 
-// add gives j the next version, unless it is a repeat or is refused.
+// add gives j the next version, unless it is refused.
 func (t *term) add(g *group, j *job) (uint64, error) {
-	key := j.meta.Key()
-	if key != history.NoKey {
-		if version, err := t.repeat(g, j, key); version != 0 || err != nil {
-			return version, err
-		}
-	}
-	delta, err := t.judge(g, j)
+	delta, err := t.buildInFormat(g, j)
 	if err != nil || delta == nil {
 		return g.tip.Version, err
 	}
@@ -169,7 +164,7 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 		j.ids.spent.Store(true)
 	}
 	t.touched.Note(delta)
-	g.append(v, key, j.queue)
+	g.append(v, j.meta.Key(), j.queue)
 	return g.tip.Version, nil
 }
 
@@ -180,37 +175,6 @@ func (g *group) append(v keeper.Version, key history.Key, l queue) {
 	g.bytes[l] += v.Entry.Size()
 	g.tip = v.Entry.Position()
 	g.snapshot = v.Snapshot
-}
-
-var errForgotten = refusal.New(refusal.Unavailable, "the change may have been made, in a part of the log that is now trimmed")
-
-// find returns the entry with a key, which may not be in the history yet.
-func (t *term) find(g *group, key history.Key) (logentry.Entry, bool) {
-	e, found := g.keys[key]
-	if !found {
-		e, found = g.earlierKeys[key]
-	}
-	if !found {
-		e, found = t.cfg.History.Find(key)
-	}
-	return e, found
-}
-
-// repeat returns the version that j's change already has, or 0.
-func (t *term) repeat(g *group, j *job, key history.Key) (uint64, error) {
-	e, found := t.find(g, key)
-	if !found {
-		// An earlier attempt may have committed, and been trimmed since.
-		if j.since != nil && t.cfg.History.Extent().Oldest > *j.since {
-			return 0, errForgotten
-		}
-		return 0, nil
-	}
-	first, err := history.DecodeMeta(e.Meta)
-	if err == nil && first.OpsHash != j.meta.OpsHash {
-		err = refusal.New(refusal.IDReused, "id %q was used for other ops, in version %d", j.meta.ID, e.Version)
-	}
-	return e.Version, err
 }
 
 // seal makes the version that a delta leads to, with its entry for the log.

@@ -28,7 +28,6 @@ import (
 //	> fill W           or a change to table "full" that fills a group's large queue
 //	> again W          W's last request arrives again, as a member would repeat it
 //	> retry W          W itself sends the same body again
-//	> attempt W R JSON W sends a whole body, with R as its request id
 //	> crowd N OPS      N writers send OPS, with their number for each %d
 //	> hangup W
 //	> slow a 7s        loads on a server take so long from now on
@@ -132,10 +131,6 @@ func (s *scenario) run(command string) string {
 		s.submit(first)
 	case "retry":
 		s.send(first, s.writers[first].body, "")
-	case "attempt":
-		id, body, _ := strings.Cut(second, " ")
-		s.writers[first] = &writer{body: body, request: Request{Cost: RequestCost, Writer: first, RequestID: id}}
-		s.submit(first)
 	case "crowd":
 		s.crowd(number, second)
 	case "hangup":
