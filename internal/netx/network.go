@@ -40,6 +40,7 @@ type Network struct {
 	tls         *tls.Config
 	credentials *credentials
 	gate        *Gate
+	wires       Wires // Nil for TCP.
 }
 
 // New loads the credentials and, until ctx ends, follows the cut file.
@@ -90,6 +91,9 @@ func (n *Network) CheckListen(addr string) error {
 
 // Listen opens a listener on addr (host:port).
 func (n *Network) Listen(addr string) (net.Listener, error) {
+	if n.wires != nil {
+		return n.wires.Listen(addr)
+	}
 	if err := n.CheckListen(addr); err != nil {
 		return nil, err
 	}
@@ -133,6 +137,9 @@ func (n *Network) dialTCP(ctx context.Context, class, addr string) (net.Conn, er
 	defer cancel()
 	if err := n.gate.Wait(ctx, class, addr); err != nil {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	if n.wires != nil {
+		return n.wires.DialContext(ctx, "tcp", addr)
 	}
 	var d net.Dialer
 	conn, err := d.DialContext(ctx, "tcp", addr)

@@ -33,6 +33,9 @@ func (e *engine) dialOn(n *netx.Network) {
 		field[http.RoundTripper](e.EtcdServer, "peerRt"),
 	} {
 		t := rt.(*http.Transport)
+		if wires := n.Wires(); wires != nil {
+			t.Proxy, t.DialContext = nil, wires.DialContext
+		}
 		t.RegisterProtocol(other, withScheme{own, t})
 	}
 }
