@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/test/sim/faults"
+	"github.com/tidemark/tidemark/test/sim/traffic"
+	"github.com/tidemark/tidemark/test/sim/world"
+)
+
+// openBugs are the operations and faults that meet the README's known issues.
+const openBugs = "import,stale-import,large-import,rerun,revert,push,compact,split,commit"
+
+var (
+	seeds     = flag.Uint64("seeds", 2, "how many seeds to run")
+	firstSeed = flag.Uint64("first-seed", 0, "the first of them")
+	length    = flag.Duration("length", 40*time.Second, "the simulated time for which each has traffic and faults, at most 8m")
+	without   = flag.String("without", openBugs, "operations and faults to leave out, with commas between")
+)
+
+// mix draws what one seed may do. Each leaves out about a third, since a bug that needs some steps in a row is often hidden by others.
+func mix(random *rand.Rand, all []string) []string {
+	return slices.DeleteFunc(all, func(name string) bool {
+		return random.IntN(3) == 0 || slices.Contains(strings.Split(*without, ","), name)
+	})
+}
+
+func TestGeneratedRunsKeepEveryRowAndReadItOnce(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		random := rand.New(rand.NewPCG(seed, seed))
+		cfg := world.Config{Routers: 2, Servers: 4 + random.IntN(2), Grace: time.Duration(3+random.IntN(10)) * time.Second}
+		if len(mix(random, []string{"short-log"})) > 0 {
+			cfg.LogKeep = 16 << random.IntN(3)
+		}
+		operations, nodeFaults, proxyFaults := mix(random, traffic.Operations()), mix(random, faults.Kinds()), mix(random, faults.ProxyKinds())
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			world.Run(t, cfg, func(t *testing.T, w *world.World) {
+				w.Model.Notef("%+v %v %v %v", cfg, operations, nodeFaults, proxyFaults)
+				ctx, cancel := context.WithTimeout(t.Context(), *length)
+				defer cancel()
+				var harming sync.WaitGroup
+				harming.Go(func() {
+					time.Sleep(3 * time.Second) // The tables are made in peace.
+					faults.Run(ctx, w, seed, nodeFaults)
+				})
+				done, err := traffic.Generator{Seed: seed, Operations: operations, Proxy: faults.Proxy(w.Model, proxyFaults)}.Run(ctx, w)
+				harming.Wait()
+				if err != nil || len(done) == 0 {
+					t.Fatalf("the store did no operation: %v", err)
+				}
+				t.Log("done:", done)
+				time.Sleep(2*cfg.Grace + 5*time.Second) // So that the last unloads are judged too.
+			})
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package traffic
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/test/sim/model"
+)
+
+// edit is a change of one table's data, which can be sent as ops or made in a file.
+type edit struct {
+	model.Intent
+	old   []*model.Data
+	lines []client.Segment
+}
+
+func (c *caller) add() error     { return c.sendEdit(c.adding()) }
+func (c *caller) drop() error    { return c.sendEdit(c.dropping()) }
+func (c *caller) compact() error { return c.sendEdit(c.compacting()) }
+func (c *caller) split() error   { return c.sendEdit(c.splitting()) }
+func (c *caller) refresh() error { return c.sendEdit(c.refreshing()) }
+func (c *caller) commit() error  { return c.sendEdit(c.committing()) }
+
+func (c *caller) sendEdit(e *edit) error {
+	switch {
+	case e == nil:
+		return errNoChoice
+	case len(e.old) == 0:
+		return c.send(e.Intent, client.Op{Op: client.OpAdd, Segment: e.lines[0]})
+	case len(e.lines) == 0:
+		return c.send(e.Intent, On(client.OpDrop, e.old[0]))
+	case len(e.old) == 1 && len(e.lines) == 1 && e.old[0].Name == e.lines[0].Name:
+		// A put would bring back a segment that has gone since it was read.
+		change := c.change(client.Op{Op: client.OpPut, Segment: e.lines[0]})
+		change.IfVersion = new(c.read.Version)
+		return sendAndKeep(c.Change(e.Intent, change), &c.changes)
+	case e.old[0].Growing:
+		return sendAndKeep(c.Commit(e.old[0], c.change(Replace(e.old, e.lines...))), &c.changes)
+	}
+	return c.send(e.Intent, Replace(e.old, e.lines...))
+}
+
+// editOne makes an edit of a segment that suits, or returns nil.
+func (c *caller) editOne(suits func(segment) bool, fill func(segment, *edit)) *edit {
+	found := c.segments(suits)
+	if len(found) == 0 {
+		return nil
+	}
+	e := &edit{old: []*model.Data{found[0].data}}
+	fill(found[0], e)
+	return e
+}
+
+func (c *caller) adding() *edit {
+	data := c.NewData(pick(c, []string{files, batch}), c.newName(), 2+c.IntN(3))
+	return &edit{Intent: model.Intent{Brings: data.Rows}, lines: []client.Segment{c.line(data, nil)}}
+}
+
+func (c *caller) dropping() *edit {
+	return c.editOne(sealedIn(files, batch, stream), func(s segment, e *edit) { e.Deletes = s.data.Rows })
+}
+
+// successor describes a new file with rows of s. In the table that allows it, it may take the name of s.
+func (c *caller) successor(s segment, rows []*model.Row, mayKeepName bool) client.Segment {
+	name := c.newName()
+	if mayKeepName && s.Table == batch && c.oneIn(2) {
+		name = s.Name
+	}
+	return c.line(c.model.Seal(s.Table, name, rows), s.Partition)
+}
+
+func (c *caller) compacting() *edit {
+	return c.editOne(sealedIn(files, batch, stream, salesLive), func(s segment, e *edit) {
+		rows := s.data.Rows
+		others := c.segments(func(o segment) bool {
+			return sealedIn(s.Table)(o) && o.Name != s.Name && reflect.DeepEqual(o.Partition, s.Partition)
+		})
+		if len(others) > 0 {
+			e.old, rows = append(e.old, others[0].data), slices.Concat(rows, others[0].data.Rows)
+		}
+		e.lines = append(e.lines, c.successor(s, rows, true))
+	})
+}
+
+func (c *caller) splitting() *edit {
+	splits := func(s segment) bool { return sealedIn(files, batch, stream, salesLive)(s) && len(s.data.Rows) > 1 }
+	return c.editOne(splits, func(s segment, e *edit) {
+		half := len(s.data.Rows) / 2
+		e.lines = append(e.lines, c.successor(s, s.data.Rows[:half], true), c.successor(s, s.data.Rows[half:], false))
+	})
+}
+
+// refreshing gives a name other data: the same rows in a new file or from a new consumer, and perhaps one more.
+func (c *caller) refreshing() *edit {
+	return c.editOne(pick(c, []func(segment) bool{anySegment, growing, sealedIn(batch)}), func(s segment, e *edit) {
+		write := c.model.Seal
+		if s.Growing {
+			write = c.model.Grow
+		}
+		if s.Table == batch {
+			e.Brings = c.newRows(batch, c.IntN(2))
+		}
+		line := c.line(write(s.Table, s.Name, slices.Concat(s.data.Rows, e.Brings)), s.Partition)
+		if s.Table != batch {
+			line.Start, line.End = s.Start, s.End
+		}
+		e.lines = append(e.lines, line)
+	})
+}
+
+// committing cuts some seconds back, so that the successor has rows to catch up on.
+func (c *caller) committing() *edit {
+	at := time.Now().Add(-c.upTo(15 * time.Second))
+	return c.editOne(func(s segment) bool { return s.Growing && s.data.Rows[0].Entered.Before(at) }, func(s segment, e *edit) {
+		sealed, next := c.Cut(s.data, at)
+		e.lines = append(e.lines, c.line(sealed, s.Partition), c.line(next, s.Partition))
+	})
+}

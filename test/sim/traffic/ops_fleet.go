@@ -1,0 +1,111 @@
+package traffic
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/test/sim/model"
+)
+
+// toMove favours growing segments, which are few.
+func (c *caller) toMove() func(segment) bool {
+	return pick(c, []func(segment) bool{anySegment, anySegment, growing})
+}
+
+func (s segment) listed() []string { return slices.Concat(s.Replicas, s.Offline) }
+
+func (c *caller) move() error {
+	return c.withOne(c.toMove(), func(s segment) error {
+		return c.send(model.Intent{}, Move(s.data, pick(c, s.listed()), c.someServers()[0]))
+	})
+}
+
+func (c *caller) place() error {
+	return c.withOne(c.toMove(), func(s segment) error {
+		op := On(client.OpReplicas, s.data)
+		op.Replicas = c.someServers()
+		return c.send(model.Intent{}, op)
+	})
+}
+
+func (c *caller) switchReplica() error {
+	return c.withOne(c.toMove(), func(s segment) error {
+		op := On(client.OpReplica, s.data)
+		op.Server, op.State = pick(c, s.listed()), client.Offline
+		if err := c.send(model.Intent{}, op); err != nil {
+			return err
+		}
+		time.Sleep(c.upTo(5 * time.Second))
+		op.State = client.Online
+		_, err := c.Apply(model.Intent{}, op)
+		return err
+	})
+}
+
+func (c *caller) declare(server string, state client.State) error {
+	_, err := c.Apply(model.Intent{}, client.Op{Op: client.OpServer, Server: server, State: state})
+	return err
+}
+
+// declareUpSoon ends a drain or a declared outage.
+func (c *caller) declareUpSoon(server string) {
+	time.Sleep(c.upTo(4 * time.Second))
+	_ = c.declare(server, client.Up) // If it stays out, a later operation brings it back.
+}
+
+func (c *caller) declareDown() error {
+	server := pick(c, c.servers)
+	defer c.declareUpSoon(server)
+	return c.declare(server, client.Down)
+}
+
+func (c *caller) drain() error {
+	server := pick(c, c.servers)
+	err := c.Drain(server)
+	if !refused(err) {
+		c.declareUpSoon(server)
+	}
+	return err
+}
+
+// retire takes a server that a fault has stopped, and which may yet return. Failing that it stops one, and scraps it if the store agrees.
+func (c *caller) retire() error {
+	for _, name := range c.servers {
+		if !c.world.Server(name).Running() && !c.oneIn(4) {
+			return c.Retire(name)
+		}
+	}
+	server := c.world.Server(pick(c, c.servers))
+	if !server.InHand.TryLock() {
+		return errNoChoice
+	}
+	if c.oneIn(2) {
+		c.evacuate(server.Name)
+	}
+	server.Kill()
+	time.Sleep(2 * time.Second)
+	if err := c.Retire(server.Name); err != nil {
+		server.Start()
+		server.InHand.Unlock()
+		return err
+	}
+	server.Wipe() // It stays in hand, so that no fault starts it again.
+	c.world.AddServer()
+	return nil
+}
+
+// evacuate tries to move every replica off a server.
+func (c *caller) evacuate(server string) {
+	for _, s := range c.segments(func(s segment) bool { return slices.Contains(s.listed(), server) }) {
+		free := slices.DeleteFunc(slices.Clone(c.servers), func(name string) bool {
+			return slices.Contains(s.listed(), name) || !c.world.Server(name).Running()
+		})
+		if len(free) == 0 {
+			continue
+		}
+		if _, err := c.Apply(model.Intent{}, Move(s.data, server, pick(c, free))); err != nil && !refused(err) {
+			return
+		}
+	}
+}

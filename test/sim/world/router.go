@@ -1,0 +1,118 @@
+package world
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+	"github.com/tidemark/tidemark/scatter"
+	"github.com/tidemark/tidemark/test/sim/model"
+)
+
+const queryEvery = time.Second
+
+// Router is a real feed and coordinator, without the event loop, which needs real descriptors.
+// It reads every table whole at each new version and each second, and gives the model the answers.
+type Router struct{ process }
+
+// Start runs the router on what its folder holds.
+func (r *Router) Start() {
+	r.start(func(life context.Context, network *netx.Network) func() {
+		f := testkit.Must(feed.New(feed.Config{
+			Name: r.Name, Identity: identity, Stores: r.w.urls(), Dir: r.dir(),
+			HTTPClient: network.HTTPClient(netx.Stores), Logger: slog.With("router", r.Name),
+		}))
+		return func() {
+			var parts sync.WaitGroup
+			parts.Go(func() { r.keepAsking(life, f) })
+			if err := f.Run(life); life.Err() == nil {
+				r.w.t.Errorf("%s stopped by itself: %v", r.Name, err)
+			}
+			parts.Wait()
+		}
+	})
+}
+
+func (r *Router) keepAsking(life context.Context, f *feed.Feed) {
+	coordinator := scatter.New(scatter.Feed(f), scatter.Config{Timeout: 200 * time.Millisecond})
+	for next := uint64(0); life.Err() == nil; {
+		waiting, cancel := context.WithTimeout(life, queryEvery)
+		view, _ := f.WaitVersion(waiting, next) // With no new version, it asks all the same.
+		cancel()
+		if view.Snapshot == nil {
+			continue
+		}
+		next = view.Snapshot.Version() + 1
+		var ids []uint64
+		for table := range view.Snapshot.Tables() {
+			for segment := range table.All() {
+				ids = append(ids, segment.ID)
+			}
+		}
+		if view.Age() < queryEvery {
+			r.w.Model.Listed(view.Snapshot.Version(), ids)
+		}
+		for table := range view.Snapshot.Tables() {
+			r.ask(life, coordinator, table.Name())
+		}
+	}
+}
+
+func (r *Router) ask(ctx context.Context, coordinator *scatter.Coordinator, table string) {
+	answer := model.Answer{Router: r.Name, Table: table, Asked: time.Now()}
+	query := scatter.Query{Query: plan.Query{Table: table}, AllowPartial: true}
+	outcome, err := scatter.Do(ctx, coordinator, query, r.send, func(part result) { answer.Read = append(answer.Read, part.rows...) })
+	if err != nil || outcome.Status == scatter.Refused || outcome.Missing.Count > len(outcome.Missing.Segments) {
+		return // It claims nothing of any row.
+	}
+	answer.Version, answer.Fresh = outcome.Version, time.Now().Add(-outcome.Age)
+	if outcome.Progress != 0 {
+		answer.Progress = time.UnixMilli(outcome.Progress)
+	}
+	for _, missing := range outcome.Missing.Segments {
+		answer.Missing = append(answer.Missing, r.w.Model.Named(cmp.Or(missing.Table, table), missing.Name)...)
+	}
+	r.w.Model.Answered(answer)
+}
+
+// result is one server's part of an answer.
+type result struct {
+	rows     []*model.Row
+	progress int64
+}
+
+func (r result) StreamProgress() int64 { return r.progress }
+
+// send is the engine: it reads the rows in the request's range from the server's volume. External servers never answer.
+func (r *Router) send(_ context.Context, request scatter.Request) (part result, lacks []placement.SegmentID, _ error) {
+	listed, _ := request.Snapshot.Server(request.Server)
+	server := r.w.Server(listed.Name)
+	if server == nil || !server.Running() {
+		return part, nil, errors.New("the server is not running")
+	}
+	for _, id := range request.IDs {
+		held, ok := server.mounted.Load().get(id)
+		if !ok {
+			lacks = append(lacks, id)
+			continue
+		}
+		rows, readTo := r.w.Model.Read(held.copy)
+		for _, row := range rows {
+			if request.Start <= row.Time && row.Time < request.End {
+				part.rows = append(part.rows, row)
+			}
+		}
+		if progress := readTo.UnixMilli(); held.copy.Data.Growing && (part.progress == 0 || progress < part.progress) {
+			part.progress = progress
+		}
+	}
+	return part, lacks, nil
+}
