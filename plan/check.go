@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,14 +19,13 @@ func checkRouting(settings placement.Attrs) error {
 			return fmt.Errorf("%s %q is not 1 to %d tiers with only commas between", SettingRequireTier, list, maxTiers)
 		}
 	}
-	for _, key := range []string{SettingBoundary, SettingWholeFrom} {
-		if text, set := settings[key]; set {
-			if _, err := parseTime(key, text); err != nil {
-				return err
-			}
+	if handover := HandoverOf(settings); handover != Undeclared && handover != ByTime && handover != BySegments {
+		return fmt.Errorf("%s %q is neither %q nor %q", SettingHandover, handover, ByTime, BySegments)
+	}
+	if text, set := settings[SettingBoundary]; set {
+		if _, err := ParseTime(text); err != nil {
+			return fmt.Errorf("%s %w", SettingBoundary, err)
 		}
 	}
-	_, badLag := parseLength(settings, SettingBoundaryLag, 0)
-	_, badSlack := parseLength(settings, SettingEndSlack, 0)
-	return cmp.Or(badLag, badSlack)
+	return nil
 }

@@ -13,6 +13,10 @@ func (j *job) writeHalves(w *jx.Writer) bool {
 	if len(halves) == 0 {
 		return false
 	}
+	if boundary, bounded := j.run.Boundary(); bounded {
+		w.RawStr(`,"boundary":`)
+		w.Int64(boundary)
+	}
 	w.RawStr(`,"halves":[`)
 	for n, half := range halves {
 		comma(w, n)
@@ -25,6 +29,10 @@ func (j *job) writeHalves(w *jx.Writer) bool {
 		if half.End != placement.NoEnd {
 			w.RawStr(`,"end":`)
 			w.Int64(half.End)
+		}
+		if progress := j.run.ProgressOf(half.Table); progress > 0 && j.run.Answerable() {
+			w.RawStr(`,"progress":`)
+			w.Int64(progress)
 		}
 		if j.request.route {
 			j.writeAssignments(w, half.Plan)

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/cli"
 	"github.com/tidemark/tidemark/internal/importer"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/plan"
 )
 
 func init() { register("", newImportCommand) }
@@ -43,6 +44,12 @@ func newImportCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&opts.DryRun, "dry-run", false, "check the file and count the difference, and change nothing")
 	cmd.Flags().BoolVar(&opts.External, "external", false, "declare unknown servers as external, as is always done for an ExternalView")
 	cmd.Flags().BoolVar(&opts.Force, "force", false, "allow --prune to shrink a table sharply, and pass the store's other guards")
+	cmd.Flags().Func("history-whole-before", "`time` before which the history of each hybrid table in the file has every row", func(text string) error {
+		before, err := plan.ParseTime(text)
+		opts.HistoryWholeBefore = &before
+		return err
+	})
+	cmd.Flags().BoolVar(&opts.Backfill, "backfill", false, "the file's history has no row of the live half, in a hybrid table with handover=segments")
 	cmd.Flags().BoolVar(&source.TrustView, "trust-view", false, "take Pinot's view as it stands, without the files that vouch for it")
 	return clientCommand(cmd, netx.Write, untimed, func(ctx context.Context, s *session, args []string) error {
 		source.Path = args[0]

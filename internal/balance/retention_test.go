@@ -120,21 +120,23 @@ func days(from, to int) (segments []placement.Segment) {
 }
 
 func TestRetentionKeepsWhatAHybridTablesHistoryDoesNotCover(t *testing.T) {
-	const hybrid = "history_table=old live_table=t "
+	covered := func(daysAgo int) string {
+		return fmt.Sprint("history_table=old live_table=t handover=time boundary=", ago(daysAgo))
+	}
 	for _, c := range []struct {
 		name              string
 		history           []placement.Segment
 		settings, ofOld   string
 		meanwhile, remain string
 	}{
-		{"the history is behind", days(9, 7), hybrid, "", "", "[1 2 3 4 5 6 7]"},
-		{"no lag", days(9, 7), hybrid + "boundary_lag=0", "", "", "[1 2 3 4 5 6]"},
-		{"the history is up to date", days(9, 2), hybrid, "", "", "[1 2 3]"},
-		{"no history yet", nil, hybrid, "", "", "[1 2 3 4 5 6 7 8]"},
-		{"a day was never pushed", append(days(9, 7), days(5, 2)...), hybrid, "", "", "[1 2 3 6]"},
-		{"too old for the history too", days(5, 2), hybrid, "retention=5d", "", "[1 2 3 6]"},
-		{"a fixed boundary", days(9, 2), hybrid + fmt.Sprint("boundary=", ago(5)), "", "", "[1 2 3 4 5]"},
-		{"made hybrid with drops queued", days(9, 7), "", "", hybrid, "[1 2 3 4 5 6 7]"},
+		{"the history is behind", days(9, 7), covered(6), "", "", "[1 2 3 4 5 6]"},
+		{"its last day is not covered", days(9, 7), covered(7), "", "", "[1 2 3 4 5 6 7]"},
+		{"the history is up to date", days(9, 2), covered(2), "", "", "[1 2 3]"},
+		{"no history yet", nil, "history_table=old live_table=t handover=time", "", "", "[1 2 3 4 5 6 7 8]"},
+		{"a day was never pushed", append(days(9, 7), days(5, 2)...), covered(2), "", "", "[1 2 3 6]"},
+		{"too old for the history too", days(5, 2), covered(2), "retention=5d", "", "[1 2 3 6]"},
+		{"made hybrid with drops queued", days(9, 7), "", "", covered(7), "[1 2 3 4 5 6 7]"},
+		{"rows go only by a handover", days(9, 2), "history_table=old live_table=t handover=segments", "", "", "[1 2 3 4 5 6 7 8]"},
 	} {
 		w, p := newWorld(t, ""), newPlanner()
 		w.set("old", c.ofOld)

@@ -1,93 +1,94 @@
+// Package hybrid keeps each row of a hybrid table in exactly one of the places that queries read.
+//
+// A range shows where rows may be, and never that all of them are there. So the store infers
+// nothing from ranges: writers declare what the history has, and [Step.Check] refuses a step that
+// lacks a declaration, or contradicts one. README.md has the rules.
 package hybrid
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
-// step is a hybrid table and its halves, before a change and as its writer leaves them.
-type step struct {
-	was, settings       placement.Attrs
-	oldHistory, history *placement.Table
-	oldLive, live       *placement.Table
-	// sameLive is set if the hybrid table has one live table throughout.
-	sameLive bool
+// Step is what one version would do to a hybrid table and its halves. A change, an
+// import and a revert are all judged as one.
+type Step struct {
+	Table         string
+	Before, After *placement.Snapshot
+	Now           time.Time
+
+	// Declares is set if the version has a cover or a backfill op for the table.
+	Declares bool
+	// Imports is set if it comes from a file, which does not say what takes the place of what.
+	Imports bool
+	// Restores is set if it brings back earlier segments, as a revert does.
+	Restores bool
+	Force    bool
 }
 
-func stepOf(before, after *placement.Snapshot, name string) step {
-	was, settings := before.Table(name).Settings(), after.Table(name).Settings()
-	history, live, isHybrid := plan.HalvesOf(settings)
-	return step{
-		was: was, settings: settings,
-		oldHistory: before.Table(history), history: after.Table(history),
-		oldLive: before.Table(live), live: after.Table(live),
-		sameLive: isHybrid && live == was[plan.SettingLiveTable],
+// Check returns the refusal of a step after which a query may lack a row, or count one twice.
+func (s Step) Check() error {
+	switch bySegments := plan.HandoverOf(s.settings()) == plan.BySegments; {
+	case bySegments && s.joins():
+		return cmp.Or(s.checkNoRetention(), s.unlessForced(s.checkApart))
+	case bySegments:
+		return cmp.Or(s.checkNoRetention(), s.checkHandover())
+	case s.joins():
+		return s.unlessForced(s.checkFirstBoundary)
 	}
+	// Force does not stand in for a declaration, since a writer may need it for a server that is down.
+	return cmp.Or(s.checkPush(), s.checkUndeclared(), s.unlessForced(s.checkWithdrawal, s.checkAdvance, s.checkRetreat, s.checkLiveDrops))
 }
 
-// isRemade reports whether the live table has given up rows, and kept none of its segments.
-func (s step) isRemade(losses []loss) bool {
-	return slices.ContainsFunc(losses, func(l loss) bool { return !l.handedOn }) && s.replacesAll()
-}
-
-// replacesAll reports whether the live table has segments, and none of those that it had.
-func (s step) replacesAll() bool {
-	gone, _ := exchange(s.oldLive, s.live)
-	return s.live.Len() > 0 && gone.len() == s.oldLive.Len()
-}
-
-// isFirstCommit reports whether a stream that had only growing segments goes on in others, and has sealed some rows.
-func (s step) isFirstCommit() bool {
-	return s.oldLive.AllGrowing() && s.live.HasGrowing() && !s.live.AllGrowing()
-}
-
-func (s step) isFixed() bool { return s.settings[plan.SettingBoundary] != "" }
-
-// trusted returns the time before which the history is taken to be whole.
-func (s step) trusted() int64 {
-	if s.isFixed() {
-		return s.boundaryUnder(s.settings)
+// unlessForced returns the first of some checks' refusals.
+func (s Step) unlessForced(checks ...func() error) error {
+	if s.Force {
+		return nil
 	}
-	lagged, err := plan.LaggedEnd(s.settings, s.history)
-	if err != nil {
-		return placement.NoStart
+	for _, check := range checks {
+		if err := check(); err != nil {
+			return refusal.New(refusal.NeedsForce, "hybrid table %q: %v; or set force if that is meant", s.Table, err)
+		}
 	}
-	return lagged
+	return nil
 }
 
-// noted returns the hybrid table's settings as [NoteWhole] will leave them.
-func (s step) noted() placement.Attrs {
-	settings := placement.Attrs{}
-	maps.Copy(settings, s.settings)
-	settings[plan.SettingWholeFrom] = s.wholeFrom()
-	return settings
+// Joins reports whether settings make a hybrid table of other halves, or of another kind, than earlier ones did.
+func Joins(was, is placement.Attrs) bool {
+	differs := func(key string) bool { return was[key] != is[key] }
+	return differs(plan.SettingHistoryTable) || differs(plan.SettingLiveTable) || differs(plan.SettingHandover)
 }
 
-// boundaryUnder is NoStart if queries on the table are refused, and so hide nothing.
-func (s step) boundaryUnder(settings placement.Attrs) int64 {
-	boundary, err := plan.Boundary(settings, s.history, s.live)
+func (s Step) joins() bool { return Joins(s.Before.Table(s.Table).Settings(), s.settings()) }
+
+func (s Step) settings() placement.Attrs { return s.After.Table(s.Table).Settings() }
+
+func (s Step) history() half { return s.half(plan.SettingHistoryTable) }
+func (s Step) live() half    { return s.half(plan.SettingLiveTable) }
+
+func (s Step) half(setting string) half {
+	name := s.settings()[setting]
+	return half{name, s.Before.Table(name), s.After.Table(name)}
+}
+
+// Over returns the hybrid tables that a table is a half of.
+func Over(s *placement.Snapshot, table string) []string {
+	return slices.Concat(s.TablesSetTo(plan.SettingHistoryTable, table), s.TablesSetTo(plan.SettingLiveTable, table))
+}
+
+// Boundary returns a hybrid table's boundary. It is NoStart if the table has none.
+func Boundary(s *placement.Snapshot, table string) int64 {
+	boundary, err := plan.Boundary(s, table)
 	if err != nil {
 		return placement.NoStart
 	}
 	return boundary
 }
 
-// Boundary returns the boundary that a hybrid table will have once a step between two snapshots
-// has been through [NoteWhole]. It is NoStart if queries on the table are refused.
-func Boundary(before, after *placement.Snapshot, name string) int64 {
-	s := stepOf(before, after, name)
-	return s.boundaryUnder(s.noted())
-}
-
-// Date spells a time for a refusal, as settings take it.
+// Date spells a time for a refusal, as ops and settings take it.
 func Date(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339Nano) }
-
-// Lags reports whether a hybrid table with these settings leaves the history's last rows to its live table.
-func Lags(settings placement.Attrs) bool {
-	lag, err := time.ParseDuration(settings[plan.SettingBoundaryLag])
-	return settings[plan.SettingBoundary] == "" && (err != nil || lag > 0)
-}

@@ -2,16 +2,13 @@ package importer
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/klauspost/compress/s2"
 
@@ -53,7 +50,7 @@ func (p *placement) convertAndImport(ctx context.Context, store *client.Store, o
 }
 
 func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, err error) {
-	if err := im.checkTables(ctx); err != nil {
+	if err := im.checkTables(); err != nil {
 		return done, err
 	}
 	emptying, err := im.checkStoredSegments(ctx)
@@ -67,11 +64,7 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 
 	var checked client.ImportProgress
 	if len(first) > 0 || im.options.DryRun {
-		checked, err = im.check(ctx, im.options.Force)
-		// The check lacks the first settings, and a boundary rests on them. So only the real run can judge one.
-		if len(first) > 0 && err != nil && strings.Contains(err.Error(), `hybrid table "`) {
-			checked, err = im.check(ctx, true)
-		}
+		checked, err = im.check(ctx)
 		checked.Removed += len(emptying)
 		if err != nil || im.options.DryRun {
 			return checked, err
@@ -94,7 +87,7 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 	done.Removed += len(emptying)
 	done.Committed += len(emptying)
 
-	joins, notes := pinot.Join(im.tables, im.stored)
+	joins, notes := pinot.Join(im.tables, im.stored, im.options.HistoryWholeBefore)
 	im.notes = notes
 	// The store may refuse a join, and the halves need their settings all the same. A half is
 	// emptied only now, since the other may have just been given its rows.
@@ -110,7 +103,7 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 }
 
 // checkTables refuses files that leave a doubt, or that do not fit the store's tables.
-func (im *pinotImport) checkTables(ctx context.Context) error {
+func (im *pinotImport) checkTables() error {
 	if err := pinot.CheckEvidence(im.tables, im.stored); err != nil && !im.TrustView {
 		return fmt.Errorf("%w; or give --trust-view to take the view as it stands", err)
 	}
@@ -120,20 +113,7 @@ func (im *pinotImport) checkTables(ctx context.Context) error {
 				t.Name, was, now, pinot.NoPartitions)
 		}
 	}
-	return cmp.Or(pinot.CheckHalves(im.tables, im.stored), pinot.CheckStreams(im.tables, im.stored, im.storedSegments(ctx)))
-}
-
-// storedSegments reads the store's segments each time that it is ranged over.
-func (im *pinotImport) storedSegments(ctx context.Context) iter.Seq2[client.Segment, error] {
-	return func(yield func(client.Segment, error) bool) {
-		stored, err := im.store.Placement(ctx, nil)
-		if err != nil {
-			yield(client.Segment{}, err)
-			return
-		}
-		defer stored.Close()
-		stored.All()(yield)
-	}
+	return pinot.CheckHalves(im.tables, im.stored)
 }
 
 // checkStoredSegments refuses to keep a segment that Pinot has replaced. It returns the ops that prune each
@@ -178,7 +158,7 @@ func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []clie
 }
 
 // check is a dry run, as if the tables already had their new partition counts.
-func (im *pinotImport) check(ctx context.Context, force bool) (client.ImportProgress, error) {
+func (im *pinotImport) check(ctx context.Context) (client.ImportProgress, error) {
 	body, w := io.Pipe()
 	defer body.Close()
 	go func() {
@@ -192,7 +172,7 @@ func (im *pinotImport) check(ctx context.Context, force bool) (client.ImportProg
 		}))
 	}()
 	o := im.options
-	o.DryRun, o.Force, o.Progress = true, force, nil
+	o.DryRun, o.Progress = true, nil
 	return im.store.Import(ctx, body, o)
 }
 

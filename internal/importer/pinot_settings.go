@@ -3,8 +3,6 @@ package importer
 import (
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/importer/pinot"
@@ -38,12 +36,6 @@ func (im *pinotImport) settingsBeforeSegments(t pinot.Table) map[string]string {
 	// With no earlier scheme, or one that still lacks its function, keys are refused meanwhile.
 	if old[plan.SettingPartitionCount] != "" && !im.namesFunction(t) {
 		take(plan.SettingPartitionFunction, plan.SettingPartitionCount, pinot.SettingColumn)
-	}
-	// Segments that need more slack would move a hybrid table's boundary too far.
-	was, _ := time.ParseDuration(old[plan.SettingEndSlack]) // Unset is 0.
-	now, _ := time.ParseDuration(t.Settings[plan.SettingEndSlack])
-	if now > was && (im.stored[t.Name].Name != "" || im.stored[strings.TrimSuffix(t.Name, "_OFFLINE")].Name != "") {
-		take(plan.SettingEndSlack)
 	}
 	return first
 }

@@ -5,7 +5,6 @@ package retention
 import (
 	"time"
 
-	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -22,29 +21,24 @@ func EndedBy(s *placement.Segment, cutoff int64) bool { return Earliest < s.End 
 // has not taken over its rows.
 func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segment, now time.Time) bool {
 	for _, name := range snapshot.TablesSetTo(plan.SettingLiveTable, table) {
-		settings := snapshot.Table(name).Settings()
-		history := snapshot.Table(settings[plan.SettingHistoryTable])
-		boundary, err := plan.Boundary(settings, history, snapshot.Table(table))
+		history := snapshot.Table(snapshot.Table(name).Settings()[plan.SettingHistoryTable])
+		boundary, err := plan.Boundary(snapshot, name)
 		if err != nil || s.End > boundary {
 			return true
 		}
 		// A period that the history skipped may yet be built from these rows, unless
 		// the history would not keep it either.
-		if !hasTakenOver(snapshot, history, snapshot.Table(table), s) && !isPastRetention(history, s, now) {
+		if !hasTakenOver(snapshot, history, s) && !isPastRetention(history, s, now) {
 			return true
 		}
 	}
 	return false
 }
 
-// hasTakenOver reports whether a history has all of a live segment's time, in copies that may stand in for it.
-func hasTakenOver(snapshot *placement.Snapshot, history, live *placement.Table, s *placement.Segment) (found bool) {
-	span := hybrid.Span{Start: s.Start, End: s.End}
-	cover, fleet := hybrid.NewCover(history, live, span), copies.FleetOf(snapshot)
-	if _, lacking := cover.Gap(s.Partition, span); lacking {
-		return false
-	}
-	for successor := range history.Select(cover.Filter(s.Partition, span)) {
+// hasTakenOver reports whether a history has segments of a live segment's time, all in copies that may stand in for it.
+func hasTakenOver(snapshot *placement.Snapshot, history *placement.Table, s *placement.Segment) (found bool) {
+	fleet := copies.FleetOf(snapshot)
+	for successor := range history.Select(placement.Filter{Start: s.Start, End: s.End}) {
 		if successor.Growing {
 			continue
 		}

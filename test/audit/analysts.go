@@ -43,10 +43,11 @@ func saleLine(rng *rand.Rand, table string, n int, partitions int64) line {
 type shop struct {
 	segments view
 	history  settings
+	boundary int64
 }
 
 func newShop(rng *rand.Rand) *shop {
-	s := &shop{segments: view{}}
+	s := &shop{segments: view{}, boundary: dawn + 40*hour}
 	for n := range wideSize {
 		for _, table := range []string{wide, batches, recents, zoned} {
 			if table == wide || n < 60 {
@@ -75,7 +76,7 @@ func (c *clients) open(rng *rand.Rand, s *shop) error {
 	first := setting(batches, "partition_function", "murmur2", "partition_count", "8")
 	s.history = s.history.with(first.Settings)
 	version := c.version(rng, change{Force: true, Ops: []op{first, setting(recents, "partition_function", "fnv", "partition_count", "9"),
-		setting(sales, "history_table", batches, "live_table", recents), setting(zoned, "require_zone", "north")}})
+		setting(sales, "history_table", batches, "live_table", recents, "handover", "time", "boundary", fmt.Sprint(s.boundary)), setting(zoned, "require_zone", "north")}})
 	for _, router := range c.Routers {
 		if x := c.ask(router, true, query{Table: sales, MinVersion: version, Timeout: 20_000}); version == 0 || x.HTTP != 200 {
 			return fmt.Errorf("the hybrid table did not reach %s: %s", router.Name, brief(x))
@@ -90,8 +91,11 @@ func (c *clients) trade(rng *rand.Rand, s *shop) {
 	count := s.history.scheme().count
 	switch n := rng.IntN(20); {
 	case n == 0:
-		ch.Ops = []op{setting(sales, "boundary_lag", pick(rng, []string{"0", "1h", "48h", ""}),
-			"boundary", pick(rng, []string{"", "", fmt.Sprint(dawn + rng.Int64N(60)*hour)}))}
+		to := dawn + rng.Int64N(60)*hour
+		if c.commit(rng, change{Ops: []op{cover(sales, s.boundary, to)}, Force: to < s.boundary}) {
+			s.boundary = to
+		}
+		return
 	case n == 1 && s.history.former.count > 0:
 		// The former scheme may go only with the last segment that is numbered beyond the present one.
 		ch = change{Ops: []op{setting(batches, "partition_former", "")}, Force: true}
@@ -118,6 +122,9 @@ func (c *clients) trade(rng *rand.Rand, s *shop) {
 			ch.Ops = []op{{Op: "drop", line: line{key: l.key}}}
 		default:
 			ch.Ops = []op{{Op: "put", line: l}}
+			if table == batches && n > 10 {
+				ch.Ops = append(ch.Ops, cover(sales, s.boundary, s.boundary))
+			}
 		}
 	}
 	if !c.commit(rng, ch) {

@@ -25,7 +25,7 @@ func analysed(r *record) []*exchange {
 	b := line{key: key{recents, "b"}, Start: a.Start, End: a.End, Rows: 2, Replicas: []string{"y"}}
 	r.Placement, r.Engines = append(r.Placement, a, b), true
 	r.Writes[0].Change.Ops = append(r.Writes[0].Change.Ops, setting(batches, "partition_function", "murmur2", "partition_count", "8"),
-		setting(sales, "history_table", batches, "live_table", recents, "boundary_lag", "5ms"))
+		setting(sales, "history_table", batches, "live_table", recents, "handover", "time", "boundary", "5"))
 	boundary := new(int64(5))
 	var early, late, both totals
 	early.scan(newSegment(a), nil, boundary)

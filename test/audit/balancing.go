@@ -57,7 +57,7 @@ func (c *clients) tend(rng *rand.Rand, swaps bool) (next int64, err error) {
 		ops = append(ops, op{Op: "add", line: dayOf(present, start, day/2, rng)})
 	}
 	ops = append(ops, op{Op: "add", line: dayOf(past, first, day, rng)}, setting(tended, "replicas", fmt.Sprint(target)),
-		setting(present, "retention", "3d"), setting(stitched, "history_table", past, "live_table", present))
+		setting(present, "retention", "3d"), setting(stitched, "history_table", past, "live_table", present, "handover", "time", "boundary", fmt.Sprint(first+day)))
 	if swaps { // A table needs a segment before it takes a setting.
 		seed := dayOf(swapped, 0, 1, rng)
 		ops = append(ops, op{Op: "add", line: seed}, setting(swapped, "replicas", fmt.Sprint(target)), op{Op: "drop", line: line{key: seed.key}})
@@ -84,10 +84,10 @@ func (c *clients) push(rng *rand.Rand, next *int64) {
 	switch n := rng.IntN(6); {
 	case *next+3*day > c.record.Date:
 	case n == 0:
-		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next+day, day, rng)}}})
+		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next+day, day, rng)}, cover(stitched, pick(rng, []int64{*next, *next + day}), *next+2*day)}})
 	case n == 1:
-		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next, 365*day, rng)}}})
-	case c.do(rng, op{Op: "put", line: dayOf(past, *next, day, rng)}):
+		c.commit(rng, change{Ops: []op{{Op: "add", line: dayOf(past, *next, 365*day, rng)}, cover(stitched, *next, *next+365*day)}})
+	case c.do(rng, op{Op: "put", line: dayOf(past, *next, day, rng)}, cover(stitched, *next, *next+day)):
 		*next += day
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"hash/fnv"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"unicode/utf16"
@@ -116,11 +115,7 @@ func (c *checker) parts(q query, version int64) (parts []query) {
 		add(q.Table, q.Start, q.End)
 		return parts
 	}
-	boundary, found := c.hybridAfter(q.Table, nil, version).boundary()
-	if !found {
-		add(values["live_table"], q.Start, q.End)
-		return parts
-	}
+	boundary := c.settings[q.Table].at(version).boundary()
 	until, from := boundary, boundary
 	if q.End != nil {
 		until = min(boundary, *q.End)
@@ -131,39 +126,4 @@ func (c *checker) parts(q query, version int64) (parts []query) {
 	add(values["history_table"], q.Start, &until)
 	add(values["live_table"], &from, q.End)
 	return parts
-}
-
-// boundary finds none if the history is empty.
-func (h hybrid) boundary() (at int64, found bool) {
-	if fixed, err := strconv.ParseInt(h.values["boundary"], 10, 64); err == nil {
-		return fixed, true
-	}
-	end := latestEnd(h.history)
-	if end == math.MinInt64 {
-		return 0, false
-	}
-	wholeFrom, err := strconv.ParseInt(h.values["whole_from"], 10, 64)
-	if err != nil || len(h.live) == 0 {
-		wholeFrom = startOf(h.live)
-	}
-	return max(h.trusted(), min(end, wholeFrom)), true
-}
-
-// startOf returns the least start in a live table. A segment with no range counts only if all are such.
-func startOf(segments []*segment) int64 {
-	if len(segments) == 0 {
-		return math.MaxInt64
-	}
-	var starts []int64
-	for _, s := range segments {
-		if s.Start != nil {
-			starts = append(starts, *s.Start)
-		} else if s.End != nil {
-			return math.MinInt64
-		}
-	}
-	if len(starts) == 0 {
-		return math.MinInt64
-	}
-	return slices.Min(starts)
 }

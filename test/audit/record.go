@@ -217,8 +217,6 @@ type logLine struct {
 	Remove  []key             `json:"remove"`
 	Put     []line            `json:"put"`
 	Servers map[string]string `json:"servers"`
-	// Settings are read only for whole_from, which the store sets itself.
-	Settings map[string]map[string]string `json:"settings"`
 }
 
 func (entry logLine) touches(table string) bool {

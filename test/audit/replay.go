@@ -85,12 +85,6 @@ func replay(r *record) *checker {
 		} else if t := c.taskOf(entry); t != nil {
 			c.perform(t, entry)
 		}
-		for table, values := range entry.Settings {
-			if now := c.settings[table].at(c.head); now.values["whole_from"] != values["whole_from"] {
-				set(c.settings, table, c.head, now.with(map[string]string{"whole_from": values["whole_from"]}))
-			}
-		}
-		c.checkWholeFrom(entry)
 		for _, k := range entry.Remove {
 			set(c.logged, k, c.head, nil)
 		}
@@ -154,6 +148,8 @@ func (c *checker) make(w *write) []key {
 		case "drop_table":
 			set(c.tables, o.Table, c.head, false)
 			set(c.policies, o.Table, c.head, "")
+		case "cover":
+			set(c.settings, o.Table, c.head, c.settings[o.Table].at(c.head).after(o))
 		case "table":
 			set(c.policies, o.Table, c.head, o.Settings["policy"])
 			set(c.settings, o.Table, c.head, c.settings[o.Table].at(c.head).with(o.Settings))

@@ -5,26 +5,45 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 )
 
 // hybrid is a hybrid table and its halves, at one version or as a change would leave them.
 type hybrid struct {
-	values        map[string]string
-	endSlack      string
+	boundary      int64
 	history, live []*segment
-	alike         bool // The halves number their partitions in the same way.
+}
+
+func cover(table string, from, to int64) op {
+	return op{Op: "cover", line: line{key: key{Table: table}}, From: strconv.FormatInt(from, 10), To: strconv.FormatInt(to, 10)}
+}
+
+// after returns a table's settings after one of its ops.
+func (s settings) after(o op) settings {
+	switch o.Op {
+	case "table":
+		return s.with(o.Settings)
+	case "cover":
+		return s.with(map[string]string{"boundary": o.To})
+	}
+	return s
+}
+
+// boundary is the least number if the table has none.
+func (s settings) boundary() int64 {
+	if at, err := strconv.ParseInt(s.values["boundary"], 10, 64); err == nil {
+		return at
+	}
+	return math.MinInt64
 }
 
 // hybridAfter returns the table as ops would leave it, which must be valid at the version.
 func (c *checker) hybridAfter(table string, ops []op, version int64) hybrid {
-	settingsOf := func(table string) settings {
-		s := c.settings[table].at(version)
-		for _, o := range ops {
-			if o.Op == "table" && o.Table == table {
-				s = s.with(o.Settings)
-			}
+	s := c.settings[table].at(version)
+	for _, o := range ops {
+		if o.Table == table {
+			s = s.after(o)
 		}
-		return s
 	}
 	changed, _ := c.effectAt(ops, version)
 	segmentsOf := func(table string) []*segment {
@@ -36,103 +55,68 @@ func (c *checker) hybridAfter(table string, ops []op, version int64) hybrid {
 		}
 		return slices.DeleteFunc(slices.Collect(maps.Values(found)), func(s *segment) bool { return s == nil })
 	}
-	values := settingsOf(table).values
-	history, live := values["history_table"], values["live_table"]
-	a, b := settingsOf(history), settingsOf(live)
-	alike := a.scheme().count > 0 && a.scheme() == b.scheme() && a.former.count+b.former.count == 0
-	return hybrid{values, a.values["end_slack"], segmentsOf(history), segmentsOf(live), alike}
+	return hybrid{s.boundary(), segmentsOf(s.values["history_table"]), segmentsOf(s.values["live_table"])}
 }
 
-// concerns reports whether ops name a hybrid table or one of its halves.
-func (c *checker) concerns(ops []op, table string, version int64) bool {
-	values := c.settings[table].at(version).values
-	return slices.ContainsFunc(ops, func(o op) bool {
-		return slices.Contains([]string{table, values["history_table"], values["live_table"]}, o.Table)
+// hybridRefusal returns the code with which a change must be refused for some hybrid table's sake, if any.
+func (c *checker) hybridRefusal(ch change, version int64) string {
+	for _, table := range []string{sales, stitched} {
+		values := c.settings[table].at(version).values
+		if values["history_table"] == "" || !slices.ContainsFunc(ch.Ops, func(o op) bool {
+			return slices.Contains([]string{table, values["history_table"], values["live_table"]}, o.Table)
+		}) {
+			continue
+		}
+		before, after := c.hybridAfter(table, nil, version), c.hybridAfter(table, ch.Ops, version)
+		at := slices.IndexFunc(ch.Ops, func(o op) bool { return o.Op == "cover" && o.Table == table })
+		pushes := slices.ContainsFunc(lacking(after.history, before.history), (&query{Start: &before.boundary}).matches)
+		switch {
+		case at >= 0 && ch.Ops[at].From != values["boundary"]:
+			return "changed"
+		case at < 0 && pushes:
+			return "invalid"
+		case !ch.Force && (at < 0 && after.withdraws(before) || after.overreaches(before, c.Date) || after.losesLiveRows(before)):
+			return "needs_force"
+		}
+	}
+	return ""
+}
+
+// lacking returns those of some segments whose data the others do not have.
+func lacking(some, others []*segment) []*segment {
+	return slices.DeleteFunc(slices.Clone(some), func(s *segment) bool {
+		return slices.ContainsFunc(others, func(o *segment) bool { return o.key == s.key && sameContent(o.line, s.line) })
 	})
 }
 
-// hidesLiveRows reports whether ops would move some hybrid table's boundary in a way that takes force.
-func (c *checker) hidesLiveRows(ops []op, version int64) bool {
-	for _, table := range []string{sales, stitched} {
-		if !c.concerns(ops, table, version) {
-			continue
-		}
-		before := c.hybridAfter(table, nil, version)
-		if c.hybridAfter(table, ops, version).hidesSince(before, c.Date) {
-			return true
-		}
-	}
-	return false
+// withdraws reports whether the history has given up the end of what is read from it.
+func (h hybrid) withdraws(before hybrid) bool {
+	return latestEnd(h.history) < min(latestEnd(before.history), h.boundary) &&
+		slices.ContainsFunc(lacking(before.history, h.history), (&query{End: &h.boundary}).matches)
 }
 
-// hidesSince has the cases of plan/README.md, for a table that was as before.
-func (h hybrid) hidesSince(before hybrid, clock int64) bool {
-	from, to := before.heldAt(before), h.heldAt(before)
-	if to <= from {
-		return false
-	}
-	historyEnd, liveEnd := latestEnd(h.history), latestEnd(h.live)
-	historyHas := func(start, end *int64) bool {
-		return slices.ContainsFunc(h.history, (&query{Start: start, End: end}).matches)
-	}
-	pastHistory := historyEnd < to && !historyHas(&historyEnd, &to)
-	return to-day > max(clock, liveEnd) || slices.ContainsFunc(h.live, func(s *segment) bool {
+// overreaches reports whether the boundary has moved into the future, or past a live segment at whose time the history has nothing.
+func (h hybrid) overreaches(before hybrid, clock int64) bool {
+	return h.boundary > before.boundary && (h.boundary > max(clock+day, latestEnd(h.live)) || slices.ContainsFunc(h.live, func(s *segment) bool {
 		start, end := s.bounds()
-		if (s.Start != nil || end <= to) && h.lacks(s.Partition, max(start, from), min(end, to)) {
-			return true
-		}
-		if s.End == nil || *s.End > to {
-			return pastHistory && s.Start != nil && *s.Start < to
-		}
-		return *s.End > from && (!historyHas(s.Start, s.End) || to-31*day > liveEnd)
+		return before.boundary <= start && end <= h.boundary && !slices.ContainsFunc(h.history, (&query{Start: s.Start, End: s.End}).matches)
+	}))
+}
+
+// losesLiveRows knows of one successor for a segment, which is the most that the workload gives.
+func (h hybrid) losesLiveRows(before hybrid) bool {
+	came := lacking(h.live, before.live)
+	return slices.ContainsFunc(lacking(before.live, h.live), func(gone *segment) bool {
+		start, end := gone.bounds()
+		return end > h.boundary && !slices.ContainsFunc(came, func(s *segment) bool {
+			from, to := s.bounds()
+			return (s.Partition == nil || gone.Partition == nil || *s.Partition == *gone.Partition) && from <= max(start, h.boundary) && end <= to
+		})
 	})
 }
 
 func (s *segment) bounds() (start, end int64) {
 	return *cmp.Or(s.Start, new(int64(math.MinInt64))), *cmp.Or(s.End, new(int64(math.MaxInt64)))
-}
-
-// lacks reports whether some time in a range lies in a gap of the history, as plan/README.md defines those.
-func (h hybrid) lacks(partition *int64, from, to int64) bool {
-	history := slices.DeleteFunc(slices.Clone(h.history), func(s *segment) bool {
-		return h.alike && partition != nil && s.Partition != nil && *s.Partition != *partition
-	})
-	for at := from; at < to; {
-		// The nearest segments on either side of this time, and the longest of each.
-		var before, after *segment
-		covered := at
-		for _, s := range history {
-			switch start, end := s.bounds(); {
-			case start <= at && at < end:
-				covered = max(covered, end)
-			case end <= at && (before == nil || cmp.Or(cmp.Compare(end, *before.End), cmp.Compare(s.length(), before.length())) > 0):
-				before = s
-			case start > at && (after == nil || cmp.Or(cmp.Compare(*after.Start, start), cmp.Compare(s.length(), after.length())) > 0):
-				after = s
-			}
-		}
-		switch {
-		case covered > at:
-			at = covered
-		case after == nil:
-			return before == nil || to > *before.End+min(before.length()/16, hour)
-		case before == nil && at < *after.Start-min(after.length()/16, hour):
-			return true
-		case before != nil && 2*(*after.Start-*before.End) >= min(before.length(), after.length()):
-			return true
-		default:
-			at = *after.Start
-		}
-	}
-	return false
-}
-
-// length is at most a day.
-func (s *segment) length() int64 {
-	if s.Start == nil || s.End == nil {
-		return day
-	}
-	return min(*s.End-*s.Start, day)
 }
 
 // latestEnd is the least number if no segment has an end.

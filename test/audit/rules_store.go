@@ -47,11 +47,8 @@ func (c *checker) checkMade(w *write, version int64) {
 	if !w.Change.Force && c.shrinks(w.Change.Ops, version-1) {
 		c.fail("guards", "version %d shrank a table without force", version)
 	}
-	if !w.Change.Force && c.hidesLiveRows(w.Change.Ops, version-1) {
-		c.fail("guards", "version %d took a boundary past rows that only the live table has, without force: %s", version, brief(w.Change))
-	}
-	if !w.Change.Force && c.mustStateWhole(w.Change.Ops, version-1) {
-		c.fail("guards", "version %d dropped live rows after a boundary, of a time that the history has, without force: %s", version, brief(w.Change))
+	if code := c.hybridRefusal(w.Change, version-1); code != "" {
+		c.fail("guards", "version %d should have been refused as %s, for a hybrid table's sake: %s", version, code, brief(w.Change))
 	}
 	if !w.Change.Force && c.strands(w.Change.Ops, version-1, func(s *segment, down func(string) bool) bool { return allOf(s.listed(), down) }) {
 		c.fail("guards", "version %d left a segment only on down servers, without force: %s", version, brief(w.Change))
@@ -187,7 +184,8 @@ func (c *checker) refusable(w *write, a attempt, t *times) bool {
 			last.Op == "retire_server" && c.declared[last.Server].at(v) == ""),
 			a.Code == "malformed" && slices.ContainsFunc(ops, func(o op) bool { return o.Op == "move" && o.From == o.To }),
 			a.Code == "changed" && w.Change.IfVersion != 0 && c.changedBetween(ops, w.Change.IfVersion, v, false),
-			a.Code == "needs_force" && !w.Change.Force && (c.hidesLiveRows(ops, v) || c.mayStateWhole(ops, v) || c.shrinks(ops, v) || c.strands(ops, v, unusable) || c.strandsSuccessor(ops, v) || c.entrusts(ops, v, usable(v)) || c.mayAbandon(ops, v) || c.splits(ops, v, usable(v))),
+			a.Code == "needs_force" && !w.Change.Force && (c.shrinks(ops, v) || c.strands(ops, v, unusable) || c.strandsSuccessor(ops, v) || c.entrusts(ops, v, usable(v)) || c.mayAbandon(ops, v) || c.splits(ops, v, usable(v))),
+			a.Code != "" && a.Code == c.hybridRefusal(w.Change, v),
 			a.Code == "unconfirmed" && (c.mayNotLoad(ops, v, a.span, t) || c.mayLag(ops, a.span)):
 			return true
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -86,44 +87,53 @@ func stitch(r *record) *exchange {
 }
 
 // join makes a hybrid table of a history of day 0 and a live table of days 0 to 2, and then asks for one more change.
-func join(r *record, o op, refused bool) {
+func join(r *record, ops []op, code string) {
 	putLine(r, days(past, 0, 1))
 	for n := range int64(3) {
 		putLine(r, days(present, n, n+1))
 	}
-	changed(r, logLine{}, setting(stitched, "history_table", past, "live_table", present, "boundary_lag", "0"))
-	switch {
-	case refused:
-		r.Writes = append(r.Writes, &write{Change: change{Ops: []op{o}}, Attempts: []attempt{{span: seconds(69, 69.1), HTTP: 409, Code: "needs_force"}}})
-	case o.Op == "put":
-		putLine(r, o.line)
-	default:
-		changed(r, logLine{}, o)
+	changed(r, logLine{}, setting(stitched, "history_table", past, "live_table", present, "handover", "time", "boundary", fmt.Sprint(day)))
+	if code != "" {
+		r.Writes = append(r.Writes, &write{Change: change{Ops: ops}, Attempts: []attempt{{span: seconds(69, 69.1), HTTP: cmp.Or(map[string]int{"invalid": 400}[code], 409), Code: code}}})
+		return
 	}
+	var entry logLine
+	switch ops[0].Op {
+	case "put":
+		entry.Put = []line{ops[0].line}
+	case "drop":
+		entry.Remove = []key{ops[0].key}
+	}
+	changed(r, entry, ops[0])
+	r.Writes[len(r.Writes)-1].Change.Ops = ops
 }
 
-func TestABoundaryNeedsForceExactlyWhenItHidesLiveRows(t *testing.T) {
+func TestAChangeToAHybridTableIsRefusedExactlyAsDocumented(t *testing.T) {
+	pushed := func(from, to int64) op { return op{Op: "put", line: days(past, from, to)} }
+	covered := func(from, to int64) op { return cover(stitched, from*day, to*day) }
+	dropped := func(table string, n int64) op { return op{Op: "drop", line: line{key: days(table, n, n+1).key}} }
 	for name, c := range map[string]struct {
-		op    op
-		today int64
-		hides bool
+		ops  []op
+		code string
 	}{
-		"the next day":              {op{Op: "put", line: days(past, 1, 2)}, 400, false},
-		"a month past the live end": {op{Op: "put", line: days(past, 1, 34)}, 400, false},
-		"a day past the clock":      {op{Op: "put", line: days(past, 1, 5)}, 4, false},
-		"fixed within the history":  {setting(stitched, "boundary", fmt.Sprint(day/2)), 400, false},
-		"a day is skipped":          {op{Op: "put", line: days(past, 2, 3)}, 400, true},
-		"fixed into a live segment": {setting(stitched, "boundary", fmt.Sprint(day+1)), 400, true},
-		"over a month ahead":        {op{Op: "put", line: days(past, 1, 35)}, 400, true},
-		"ahead of the clock":        {op{Op: "put", line: days(past, 1, 6)}, 4, true},
+		"the next day":          {[]op{pushed(1, 2), covered(1, 2)}, ""},
+		"part of it":            {[]op{pushed(1, 2), covered(1, 1)}, ""},
+		"a day past the clock":  {[]op{pushed(1, 5), covered(1, 5)}, ""},
+		"a covered day expires": {[]op{dropped(present, 0)}, ""},
+		"no cover":              {[]op{pushed(1, 2)}, "invalid"},
+		"a day is skipped":      {[]op{pushed(2, 3), covered(2, 3)}, "changed"},
+		"and yet covered":       {[]op{pushed(2, 3), covered(1, 3)}, "needs_force"},
+		"ahead of the clock":    {[]op{pushed(1, 6), covered(1, 6)}, "needs_force"},
+		"a live day goes early": {[]op{dropped(present, 1)}, "needs_force"},
+		"the last push goes":    {[]op{dropped(past, 0)}, "needs_force"},
 	} {
-		for refused, rule := range map[bool]string{true: "refusal", false: "guards"} {
+		for code, rule := range map[string]string{"": "guards", "invalid": "refusal", "changed": "refusal", "needs_force": "refusal"} {
 			r := sound()
-			r.Date = c.today * day
-			join(r, c.op, refused)
-			got, wrong := check(r).violations, refused != c.hides
+			r.Date = 4 * day
+			join(r, c.ops, code)
+			got, wrong := check(r).violations, code != c.code
 			if wrong != (len(got) > 0) || wrong && got[0].rule != rule {
-				t.Errorf("%s, refused %v: %v", name, refused, got)
+				t.Errorf("%s, with the code %q: %v", name, code, got)
 			}
 		}
 	}

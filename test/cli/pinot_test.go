@@ -110,9 +110,12 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 
 	run("an emptied half is pruned", func(t *testing.T, sh shell) {
 		live := map[string]pinotSegment{"emptied__0__0__x": {days: 4}}
-		sh.run(importOf(t, "emptied", hybridOf(map[string]pinotSegment{"h": {days: 3}}, live))...)
+		sh.run(importOf(t, "emptied", hybridOf(map[string]pinotSegment{"h": {days: 3}}, live), wholeBefore(0))...)
+		sh.run("table", "cover", "emptied", "--from", day(0), "--to", day(3))
 		contains(t, sh.run(importOf(t, "emptied", hybridOf(nil, live), "--prune", "--dry-run")...), "1 to remove")
 		sh.answers(2, "emptied")
+		sh.fails("give up its last period", importOf(t, "emptied", hybridOf(nil, live), "--prune")...)
+		sh.run("table", "cover", "emptied", "--from", day(3), "--to", day(0))
 		contains(t, sh.run(importOf(t, "emptied", hybridOf(nil, live), "--prune")...), "1 to remove")
 		sh.answers(1, "emptied")
 	})
@@ -122,27 +125,10 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 		sh.fails("--partition-column", importOf(t, "columns", halves)...)
 		sh.run(importOf(t, "columns", map[string]half{"OFFLINE": halves["OFFLINE"]})...)
 		sh.fails("--partition-column", importOf(t, "columns", map[string]half{"REALTIME": halves["REALTIME"]})...)
-		sh.run(importOf(t, "columns", halves, "--partition-column=customer")...)
+		sh.run(importOf(t, "columns", halves, "--partition-column=customer", wholeBefore(3))...)
 		for _, key := range []string{"a", "b", "c", "d"} {
 			contains(t, sh.run("query", "columns", "--plan", "--keys", key), "columns__0__0__x")
 		}
-	})
-
-	run("a new stream hides none of the history", func(t *testing.T, sh shell) {
-		history, live := map[string]pinotSegment{"h0": {days: 1}, "h1": {from: 1, days: 1}}, map[string]pinotSegment{"young__0__0__20241006T1200Z": {}}
-		readsHistoryTo := func(n int) {
-			t.Helper()
-			sh.run(importOf(t, "young", hybridOf(history, live))...)
-			contains(t, strings.Join(strings.Fields(sh.run("query", "young", "--plan", "--json")), ""), `"end":`+day(n))
-		}
-		sh.run(importOf(t, "young", hybridOf(history, live))...)
-		sh.fails("unknown table", "query", "young")
-		sh.run("table", "set", "young", "history_table=young_OFFLINE", "live_table=young_REALTIME", "whole_from=2024-10-06T12:00:00Z")
-		readsHistoryTo(2)
-
-		// Once the stream goes back far enough, the last day is its own, as in Pinot.
-		live["young__0__0__20241006T1200Z"], history["h2"], history["h3"] = pinotSegment{from: 2, days: 3}, pinotSegment{from: 2, days: 1}, pinotSegment{from: 3, days: 1}
-		readsHistoryTo(3)
 	})
 
 	run("no version serves an upsert table without its policy", func(t *testing.T, sh shell) {

@@ -15,29 +15,27 @@ func TestPinotsHybridTableIsJoined(t *testing.T) {
 	view := file(t, "view.json", controllerReply)
 	args := []string{"--table=clicks", "--metadata", file(t, "zk.json", zkMetadata)}
 	up(t, dir, append([]string{"--stores=1", "--routers=1", "--placement", view}, args...)...)
-	// Its stream has only a consuming segment, so the operator says how far back that goes.
+	// The files do not say how far the history is whole.
 	sh.fails("unknown table", "query", "clicks")
-	sh.run("table", "set", "clicks", "history_table=clicks_OFFLINE", "live_table=clicks_REALTIME", "whole_from=0")
+	sh.run("table", "set", "clicks", "history_table=clicks_OFFLINE", "live_table=clicks_REALTIME", "handover=time", "boundary=1970-01-02T00:00:00Z")
 	contains(t, sh.run("query", "clicks"), "Reads clicks_OFFLINE from its start to 1970-01-0", "Reads clicks_REALTIME from 1970-01-0")
 	sh.answers(1, "clicks", "--last", "1m")
 
 	// Another import leaves the operator's boundary alone.
-	sh.run("table", "set", "clicks", "boundary=2027-01-04T00:00:00Z")
+	sh.run("table", "cover", "clicks", "--from=1970-01-02T00:00:00Z", "--to=2025-01-04T00:00:00Z")
 	lineage, ideal := file(t, "lineage.json", noLineage), file(t, "ideal.json", strings.Replace(controllerReply, "ERROR", "ONLINE", 1))
 	sh.run(append([]string{"import", view, "--prune", "--lineage", lineage, "--lineage", lineage, "--ideal-state", ideal}, args...)...)
-	contains(t, sh.run("query", "clicks", "--plan"), "Reads clicks_REALTIME from 2027-01-04T00:00:00Z to its end", "clicks__0__7")
+	contains(t, sh.run("query", "clicks", "--plan"), "Reads clicks_REALTIME from 2025-01-04T00:00:00Z to its end", "clicks__0__7")
 }
 
-func TestAnImportedBoundaryIsPinotsAndNeedsNoTemporaryFolder(t *testing.T) {
+func TestAPinotImportJoinsItsHalvesAndNeedsNoTemporaryFolder(t *testing.T) {
 	_, sh := start(t, clustertest.Options{Stores: 1, Routers: 1})
-	// The history's last hour is midnight on 2 January, which looks like the start of a whole day.
 	view := file(t, "view.json", `{"OFFLINE":{"old":{"a":"ONLINE"}},"REALTIME":{"new":{"a":"ONLINE"}}}`)
 	const times = `"segment.time.unit":"MILLISECONDS","segment.start.time":"1388534400000","segment.end.time"`
 	metadata := file(t, "zk.json", `{"old":{`+times+`:"1388620800000"},"new":{`+times+`:"1388793600000","segment.realtime.status":"DONE"}}`)
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
 	lineage := file(t, "lineage.json", noLineage)
-	sh.run("import", view, "--table=t", "--metadata", metadata, "--lineage", lineage, "--lineage", lineage)
-	sh.run("table", "set", "t", "boundary_lag=1h")
+	sh.run("import", view, "--table=t", "--history-whole-before=2014-01-01T23:00:00Z", "--metadata", metadata, "--lineage", lineage, "--lineage", lineage)
 	contains(t, sh.run("query", "t", "--plan"), "Reads t_REALTIME from 2014-01-01T23:00:00")
 }
 

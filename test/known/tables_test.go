@@ -9,12 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-const (
-	server   = "server-000"
-	hour     = int64(3_600_000)
-	day      = 24 * hour
-	midnight = 20_000 * day
-)
+const server = "server-000"
 
 func start(t *testing.T, routers int) *cluster.Cluster {
 	t.Parallel()
@@ -53,30 +48,4 @@ func TestAKeyFindsItsRowsWhateverFunctionTheirProducerUsed(t *testing.T) {
 	}
 	added.Table = "u"
 	testkit.KnownBug(t, "a table whose partition function is not its producer's gives complete, empty answers", byKey("murmur2", added) == 0)
-}
-
-// hybrid joins a history of two whole days to a live table, and returns the version.
-func hybrid(t *testing.T, c *cluster.Cluster) uint64 {
-	return clustertest.Apply(t, c,
-		during("history", "first", midnight-2*day, midnight-day), during("history", "second", midnight-day, midnight),
-		during("live", "second", midnight-day, midnight), during("live", "third", midnight, midnight+day),
-		set("both", map[string]string{"history_table": "history", "live_table": "live", "boundary_lag": "0"}))
-}
-
-func during(table, name string, start, end int64) client.Op {
-	return add(client.Segment{Table: table, Name: name, Rows: 1, Start: &start, End: &end})
-}
-
-func TestAHybridTableReadsALateRowBelowItsBoundary(t *testing.T) {
-	c := start(t, 1)
-	before := ask(t, c, client.Query{Table: "both", MinVersion: hybrid(t, c)})
-	if before != 3 {
-		t.Fatalf("three days read %d segments", before)
-	}
-	version := clustertest.Apply(t, c, during("live", "late", midnight-hour, midnight-hour+1))
-	if n := ask(t, c, client.Query{Table: "live", MinVersion: version}); n != 3 {
-		t.Fatalf("the live table reads %d segments", n)
-	}
-	testkit.KnownBug(t, "a live row that the history's period lacks is left out of a complete answer",
-		ask(t, c, client.Query{Table: "both", MinVersion: version}) == before)
 }

@@ -239,7 +239,7 @@ func TestARunGoesOnUntilItsLastClientHangsUp(t *testing.T) {
 func TestEachOfACrowdHasItsOwnTimeout(t *testing.T) {
 	s := newTurnstile(t, false)
 	commit(t, s.Cluster, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "old", Name: "b", Replicas: []string{"x"}}},
-		client.Op{Op: client.OpTable, Segment: client.Segment{Table: "joint"}, Settings: map[string]string{"history_table": "old", "live_table": table, "boundary": "0"}})
+		client.Op{Op: client.OpTable, Segment: client.Segment{Table: "joint"}, Settings: map[string]string{"history_table": "old", "live_table": table, "handover": "time", "boundary": "0"}})
 	within := func(ms int64) <-chan result {
 		q := panel
 		q.Table, q.Start, q.TimeoutMS = "joint", new(int64(0)), ms

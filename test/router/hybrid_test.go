@@ -78,7 +78,7 @@ func TestAHybridTable(t *testing.T) {
 	joined := commit(t, c,
 		span("old", 0, 100, "a", "b"), span("old", 100, 200, "a", "b"),
 		span("new", 100, 250, "a", "b"), span("new", 250, 300, "a", "b"),
-		setTable("both", map[string]string{"history_table": "old", "live_table": "new", "boundary_lag": "50ms"}))
+		setTable("both", map[string]string{"history_table": "old", "live_table": "new", "handover": "time", "boundary": "150"}))
 	q := client.Query{
 		Table: "both", Start: new(int64(10)), End: new(int64(290)), Prefer: map[string]string{"tier": "a"},
 		Payload: json.RawMessage(`{}`), Merge: &client.Merge{By: []string{"table", "start", "end"}, Sum: []string{"n"}},
@@ -104,7 +104,7 @@ func TestAHybridTable(t *testing.T) {
 		}
 	})
 	t.Run("a route has a plan for each half, at the boundary of its version", func(t *testing.T) {
-		commit(t, c, span("old", 200, 320, "b"))
+		commit(t, c, span("old", 200, 320, "b"), client.Cover("both", 150, 270))
 		const now = `[{"table":"old","start":260,"end":270,"plan":{"b":["s200"]}},{"table":"new","start":270,"plan":{"%s":["s250"]}}]`
 		// If a hedge beat its last request, the preferred server still rests. All else must be right at once.
 		clustertest.Eventually(t, clustertest.Patience, func() error {
@@ -188,13 +188,13 @@ func TestAnImportOfAnySizeCannotHideLiveRows(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1})
 	declareEcho(t, c, "a")
 	commit(t, c, span("old", 0, 100, "a"), span("new", 100, 200, "a"), span("new", 200, 300, "a"),
-		setTable("both", map[string]string{"history_table": "old", "live_table": "new", "boundary_lag": "0"}))
+		setTable("both", map[string]string{"history_table": "old", "live_table": "new", "handover": "time", "boundary": "100"}))
 	for _, size := range []int{1, 30_000} { // The larger is staged, and shown by a switch.
 		var lines strings.Builder
 		for i := range size {
 			fmt.Fprintf(&lines, `{"table":"old","segment":"%0100d","start":200,"end":300,"replicas":["a"]}`+"\n", i)
 		}
-		_, err := c.Store().Import(t.Context(), strings.NewReader(lines.String()), client.ImportOptions{})
+		_, err := c.Store().Import(t.Context(), strings.NewReader(lines.String()), client.ImportOptions{HistoryWholeBefore: new(int64(300))})
 		if err == nil || !strings.Contains(err.Error(), `past segment "s100"`) {
 			t.Errorf("an import of %d that skips a period gave %v", size, err)
 		}

@@ -27,8 +27,8 @@ func TestADryRunIsRefusedForAShrinkOrASettingAsTheRealRunIs(t *testing.T) {
 	}{
 		"a prune": {importing(jsonLines(segments[:1]).String()), "would shrink"},
 		"a setting": {
-			importing(`{"table":"t","segment":"new","replicas":["ext"],"settings":{"end_slack":"1h"}}` + "\n" + jsonLines(segments).String()),
-			"end_slack",
+			importing(`{"table":"t","segment":"new","replicas":["ext"],"settings":{"policy":"strict_groups"}}` + "\n" + jsonLines(segments).String()),
+			"strict_groups",
 		},
 		"a revert": {func(dry, force bool) error {
 			_, err := f.Store().Revert(f.ctx, client.Revert{From: added, To: added, DryRun: dry, Force: force})

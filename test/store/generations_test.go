@@ -345,11 +345,10 @@ func TestASwitchCannotTakeAHybridBoundaryPastLiveRows(t *testing.T) {
 	old, live := generation(1, server(0)), segment("live", "l", 1, server(0))
 	live.Start, live.End = new(int64(generationSize)), new(int64(2*generationSize))
 	f.load(old)
-	halves := map[string]string{"history_table": "t", "live_table": "live"}
-	f.apply(add(live), client.Op{Op: client.OpTable, Segment: client.Segment{Table: "both"}, Settings: halves})
+	f.apply(add(live), joinAt("both", "t", "live", generationSize))
 	next := generation(3, server(0))
 	next[0].End = new(time.Now().AddDate(1, 0, 0).UnixMilli())
-	if _, err := f.Store().Import(f.ctx, jsonLines(next), prune); err == nil || !strings.Contains(err.Error(), "boundary") {
+	if _, err := f.Store().Import(f.ctx, jsonLines(next), client.ImportOptions{Prune: true, HistoryWholeBefore: next[0].End}); err == nil || !strings.Contains(err.Error(), "hide every row") {
 		t.Fatalf("the import ended with %v", err)
 	}
 	f.same("placement", f.head(), listingOf(append(old, live)...))

@@ -68,14 +68,15 @@ func TestADryRunForeseesARefusalOverAHybridBoundary(t *testing.T) {
 		return s
 	}
 	f.apply(declare("x"), add(daily("history", 0)), add(daily("live", 0)), add(daily("live", 1)), add(daily("live", 2)), add(daily("live", 3)), add(daily("live", 4)),
-		settings("t", map[string]string{"history_table": "history", "live_table": "live"}))
+		joinAt("t", "history", "live", 20001*day))
 	leaping := jsonLines([]client.Segment{daily("history", 4)}).Bytes()
 	for _, options := range []client.ImportOptions{{DryRun: true}, {}} {
+		options.HistoryWholeBefore = daily("history", 4).End
 		if err := f.tryImport(leaping, options); err == nil || !bytes.Contains([]byte(err.Error()), []byte("hybrid table")) {
 			t.Errorf("with %+v, the import gave %v", options, err)
 		}
 	}
-	f.must(f.tryImport(jsonLines([]client.Segment{daily("history", 1)}).Bytes(), client.ImportOptions{DryRun: true}))
+	f.must(f.tryImport(jsonLines([]client.Segment{daily("history", 1)}).Bytes(), client.ImportOptions{DryRun: true, HistoryWholeBefore: daily("history", 1).End}))
 }
 
 // A mover keeps taking segments to servers that the import has not yet had them loaded on.

@@ -36,7 +36,7 @@ func TestAnImportThatOnlyRenumbersNotesItsScheme(t *testing.T) {
 func TestAnImportGivesNoSegmentsToABareTableThatAWriterMakesMeanwhile(t *testing.T) {
 	f := start(t, clustertest.Options{Servers: 1, StoreFlags: slowly})
 	f.apply(declare("x"))
-	const file = `{"table":"t","segment":"s","replicas":["server-000"],"settings":{"end_slack":"1h"}}`
+	const file = `{"table":"t","segment":"s","replicas":["server-000"],"settings":{"policy":"strict_groups"}}`
 	large := jsonLines(generation(1, server(0))[:justStaged]).String()
 	var err error
 	ingested := segment("t", "ingested", 1, "x")
@@ -44,7 +44,7 @@ func TestAnImportGivesNoSegmentsToABareTableThatAWriterMakesMeanwhile(t *testing
 		err = f.tryImport([]byte(large+file), client.ImportOptions{})
 		return nil
 	}, func() { f.apply(add(ingested)) })
-	if err == nil || !strings.Contains(err.Error(), "end_slack") {
+	if err == nil || !strings.Contains(err.Error(), "strict_groups") {
 		t.Fatalf("the import ended with %v", err)
 	}
 	f.same("placement", f.head(), listingOf(ingested))

@@ -96,37 +96,3 @@ func TestALargeRevertRenumbersATableBeforeItMakesItStrictAgain(t *testing.T) {
 		})
 	}
 }
-
-func TestALargeRevertKeepsLooseEndsUnderTheirSlack(t *testing.T) {
-	f := start(t, clustertest.Options{Stores: 1})
-	f.apply(declare("x"))
-	for table, policy := range map[string]string{"plain": "", "strict": "strict_groups"} {
-		t.Run(table, func(t *testing.T) {
-			f := f.in(t)
-			loose := inTable(table, generation(1, "x")[:2*justStaged])
-			tight := slices.Clone(loose)
-			for i := range loose {
-				loose[i].Start, loose[i].End = new(int64(0)), new(int64(2*hour))
-				tight[i].Start, tight[i].End = new(int64(0)), new(int64(hour))
-			}
-			slack := func(length string) client.Op { return settings(table, map[string]string{"end_slack": length}) }
-			f.load(loose)
-			f.apply(slack("1h"), settings(table, map[string]string{"policy": policy}))
-			revert := func(version uint64, want []client.Segment) {
-				f.revertVersions(version, version)
-				f.eachVersionOf(table, version, func(version uint64, segments []client.Segment, settings map[string]string) {
-					if settings["end_slack"] == "" && slices.ContainsFunc(segments, func(s client.Segment) bool { return *s.End > hour }) {
-						t.Fatalf("version %d has a loose end, and no end_slack", version)
-					}
-				})
-				now := f.head()
-				for _, s := range want {
-					f.same(s.Name, now[table+"/"+s.Name], s)
-				}
-			}
-			revert(f.apply(append(each(tight, put), slack(""))...), loose)
-			f.apply(append(each(tight, put), slack(""))...)
-			revert(f.apply(append(each(loose, put), slack("1h"))...), tight)
-		})
-	}
-}

@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -91,7 +90,7 @@ func TestAnExportBringsBackWhatBindsATablesQueries(t *testing.T) {
 	f := start(t, clustertest.Options{})
 	zoned := declare("x")
 	zoned.Zone = new("north")
-	bound := map[string]string{"end_slack": "1h", "max_lag": "5s", "require_zone": "north"}
+	bound := map[string]string{"policy": "strict_groups", "max_lag": "5s", "require_zone": "north"}
 	f.apply(zoned, add(segment("t", "a", 1, "x")), settings("t", bound))
 	file := f.export()
 	f.apply(dropTable("t"))
@@ -102,30 +101,8 @@ func TestAnExportBringsBackWhatBindsATablesQueries(t *testing.T) {
 	zoned.Zone = new("")
 	f.apply(dropTable("t"), zoned)
 	f.must(f.tryImport(file, client.ImportOptions{}))
-	f.expectSettings("t", map[string]string{"end_slack": "1h", "max_lag": "5s"})
+	f.expectSettings("t", map[string]string{"policy": "strict_groups", "max_lag": "5s"})
 
 	f.apply(dropTable("t"), add(segment("t", "new", 1, "x")))
-	f.expectError(f.tryImport(file, client.ImportOptions{}), http.StatusConflict, "end_slack")
-}
-
-func TestARevertDoesNotTakeALiveTableForWholeFromEarlier(t *testing.T) {
-	f := start(t, clustertest.Options{Stores: 1})
-	dawn, hours := hoursFromDawn()
-	halves := map[string]string{"history_table": "old", "live_table": "new"}
-	f.apply(declare("x"), add(hours("old", 0, 48)), add(hours("new", 44, 50)))
-	joined := f.apply(settings("both", halves))
-	late := hours("new", 1, 61)
-	noted := f.apply(add(late))
-	late.Rows++
-	f.apply(put(late))
-	f.same("kept", f.revertVersions(noted, noted).KeptNames, []string{"new/1-61"})
-	halves["whole_from"] = fmt.Sprint("+", dawn+44*hour)
-	f.expectSettings("both", halves)
-
-	// A writer's own word is undone like any setting, and the store's keeps no table.
-	stated := f.apply(settings("both", map[string]string{"whole_from": fmt.Sprint(dawn + 45*hour)}))
-	f.revertVersions(stated, stated)
-	f.expectSettings("both", halves)
-	f.revertVersions(joined, joined)
-	f.expectSettings("both", nil)
+	f.expectError(f.tryImport(file, client.ImportOptions{}), http.StatusConflict, "strict_groups")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -30,9 +31,7 @@ func TestAHybridTableCountsEachFlightOnceUnderFaults(t *testing.T) {
 		segment.Table = table
 		return client.Op{Op: kind, Segment: segment}
 	}
-	ops := []client.Op{{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{
-		"history_table": "history", "live_table": "live", "boundary_lag": "12h",
-	}}}
+	var ops []client.Op
 	for i := range cuts {
 		cut, err := d.cut(s, i, 1)
 		must(t, err)
@@ -44,6 +43,10 @@ func TestAHybridTableCountsEachFlightOnceUnderFaults(t *testing.T) {
 			ops = append(ops, op(client.OpAdd, "live", i))
 		}
 	}
+	noon := func(i int) int64 { return *cuts[i].End - (12 * time.Hour).Milliseconds() }
+	ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{
+		"history_table": "history", "live_table": "live", "handover": "time", "boundary": strconv.FormatInt(noon(firstHistory-1), 10),
+	}})
 	first, err := c.store.Apply(ctx, client.Change{Ops: ops})
 	must(t, err)
 
@@ -51,8 +54,8 @@ func TestAHybridTableCountsEachFlightOnceUnderFaults(t *testing.T) {
 	var others sync.WaitGroup
 	others.Go(func() {
 		for i := firstHistory; i < days && faulting.Err() == nil; i++ {
-			for _, step := range []client.Op{op(client.OpAdd, "history", i), op(client.OpDrop, "live", i-overlap)} {
-				if _, err := c.store.Apply(ctx, client.Change{Ops: []client.Op{step}}); err != nil {
+			for _, step := range [][]client.Op{{op(client.OpAdd, "history", i), client.Cover(table, noon(i-1), noon(i))}, {op(client.OpDrop, "live", i-overlap)}} {
+				if _, err := c.store.Apply(ctx, client.Change{Ops: step}); err != nil {
 					t.Error(err)
 					return
 				}

@@ -1,7 +1,6 @@
 package pinot
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -17,11 +16,7 @@ type tableConfig struct {
 	TableIndexConfig     struct {
 		SegmentPartitionConfig struct{ ColumnPartitionMap map[string]columnConfig }
 	}
-	IngestionConfig struct {
-		BatchIngestionConfig struct{ SegmentIngestionFrequency string }
-	}
-	SegmentsConfig struct{ SegmentPushFrequency string }
-	Routing        struct {
+	Routing struct {
 		SegmentPrunerTypes      []string
 		RoutingTableBuilderName string
 	}
@@ -44,10 +39,6 @@ func (c tableConfig) needsWholePartitions() bool {
 
 func (c tableConfig) upserts() bool {
 	return c.UpsertConfig != nil && !strings.EqualFold(c.UpsertConfig.Mode, "NONE")
-}
-
-func (c tableConfig) pushedHourly() bool {
-	return strings.EqualFold(cmp.Or(c.IngestionConfig.BatchIngestionConfig.SegmentIngestionFrequency, c.SegmentsConfig.SegmentPushFrequency), "HOURLY")
 }
 
 // Read adds the configs in r: a reply of /tables/{table}, or one config as it was posted.

@@ -12,7 +12,6 @@ type facts struct {
 	timeSpan
 	rows      int64
 	bytes     int64
-	made      int64 // When the controller made it, or -1.
 	partition int32
 	scheme    scheme // Zero if the segment has no single partition.
 	crc, url  string
@@ -41,7 +40,6 @@ func parseFacts(fields map[string]string, column string) (f facts, err error) {
 	first, last := number("startTimeMillis", "segment.start.time"), number("endTimeMillis", "segment.end.time")
 	f.rows = max(0, number("totalDocs", "segment.total.docs"))
 	f.bytes = max(0, number("segment.size.in.bytes"))
-	f.made = number("segment.creation.time")
 	f.empty = number("segment.total.docs") == 0
 	if crc := number("segment.crc", "crc"); crc >= 0 {
 		f.crc = strconv.FormatInt(crc, 10)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/plan"
@@ -48,8 +47,6 @@ func (b *broker) finish() ([]Table, error) {
 		}
 		t.exhaustive = t.ideal != nil || t.fromController > 0 && t.Undescribed == 0 && t.fromController == t.described
 		t.Settings, t.OptionsLost = b.settings(t), t.scheme.optionsLost
-		// Pinot keeps the lag of a day if times are in days, as they may be if they surely end at midnight.
-		t.hourly = t.config.pushedHourly() && t.sureEnd%(24*time.Hour).Milliseconds() != 0
 		tables = append(tables, t.Table)
 	}
 	return tables, nil
@@ -189,15 +186,6 @@ func (b *broker) settings(t *table) map[string]string {
 	}
 	if t.config.needsWholePartitions() {
 		settings[plan.SettingPolicy] = plan.StrictGroups
-	}
-	if t.timed && strings.HasSuffix(t.Name, "_OFFLINE") {
-		settings[plan.SettingEndSlack] = ""
-		if t.end > t.sureEnd {
-			settings[plan.SettingEndSlack] = (time.Duration(t.end-t.sureEnd) * time.Millisecond).String()
-		}
-	}
-	if strings.HasSuffix(t.Name, "_REALTIME") {
-		settings[settingStreamStart] = t.streamStart()
 	}
 	if t.hasLineage {
 		settings[SettingLineage] = "true"

@@ -133,7 +133,6 @@ func (m *Metadata) describe(t *table, s *client.Segment, growing bool) (empty bo
 				end = max(end, e.guessedAt+m.streams.step(table))
 			}
 			s.Start, s.End = &e.start, &end
-			t.end, t.sureEnd = max(t.end, end), max(t.sureEnd, e.sureEnd)
 		}
 	}
 

@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // This file reads what Pinot's own names for segments show, where no other file does.
@@ -20,15 +19,6 @@ func streamOf(name string) (partition int32, named bool) {
 	}
 	n, _ := strconv.Atoi(found[1]) // It has at most nine digits.
 	return int32(n), true
-}
-
-// madeBy returns a time by which a segment of a stream had been made, or 0. Its name ends with the minute.
-func madeBy(name string) int64 {
-	at, err := time.Parse("20060102T1504Z", name[strings.LastIndexByte(name, '_')+1:])
-	if err != nil {
-		return 0
-	}
-	return at.UnixMilli() + minute
 }
 
 // mergedName matches merged_LEVEL_MILLIS_NUMBERS_TABLE. A table's own name may start with merged_ too.

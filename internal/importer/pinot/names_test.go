@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/importer/pinot"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAViewAloneIsRefusedIfItShowsMergedSegmentsBesideTheirInputs(t *testing.T) {
@@ -49,22 +48,4 @@ func TestEverySegmentOfAnUpsertTableHasAPartition(t *testing.T) {
 	}
 	f.view = `{"REALTIME":{"s":{"a":"ONLINE"}}}`
 	f.isRefused(t, "gives its partition")
-}
-
-func TestAnHourlyPushLagsTheBoundaryByAnHour(t *testing.T) {
-	for config, want := range map[string]string{
-		`"segmentsConfig":{"segmentPushFrequency":"HOURLY"}`:                                "1h",
-		`"segmentsConfig":{"segmentPushFrequency":"DAILY"}`:                                 "",
-		`"ingestionConfig":{"batchIngestionConfig":{"segmentIngestionFrequency":"hourly"}}`: "1h",
-	} {
-		o := pinot.Options{Table: "t", Metadata: new(pinot.Metadata), Configs: new(pinot.Configs)}
-		testkit.Check(o.Metadata.Read(strings.NewReader(`{"s":` + spanning(midnight+1, midnight+hourMillis-1, "") + `}`)))
-		testkit.Check(o.Configs.Read(strings.NewReader(`{"tableName":"t","tableType":"OFFLINE",` + config + `}`)))
-		view := strings.NewReader(`{"OFFLINE":{"s":{"a":"ONLINE"}}}`)
-		tables := testkit.Must(pinot.ReadView(view, o, func(client.Segment, int) error { return nil }))
-		ops, _ := pinot.Join(tables, map[string]client.Table{"t_REALTIME": {Name: "t_REALTIME"}})
-		if got := ops[0].Settings["boundary_lag"]; got != want {
-			t.Errorf("%s: the lag is %q, want %q", config, got, want)
-		}
-	}
 }

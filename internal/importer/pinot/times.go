@@ -31,9 +31,6 @@ var units = map[string]time.Duration{
 // timeSpan is a half-open range of milliseconds, which is empty if it is not known.
 type timeSpan struct {
 	start, end int64
-	// sureEnd is an end that rests on no guess. Pruning needs an end that is never
-	// too early, and a hybrid table's boundary one that is never too late.
-	sureEnd int64
 	// guessedAt is the last value if nothing shows the step that end adds to it, and otherwise 0.
 	guessedAt int64
 }
@@ -67,32 +64,29 @@ func timeRange(first, last int64, fields map[string]string) (timeSpan, error) {
 	start, end := first/divide*multiply, last/divide*multiply
 
 	step := max(multiply, units[fields["timeUnit"]].Milliseconds())
-	sure, guessedAt := step, int64(0)
+	var guessedAt int64
 	if raw := fields["segment.end.time.raw"]; raw != "" {
-		longest, shortest := stepOfRaw(raw, end)
+		longest := stepOfRaw(raw, end)
 		if longest == 0 {
 			return timeSpan{}, nil
 		}
-		step, sure = max(step, longest), max(sure, shortest)
+		step = max(step, longest)
 	} else if unit == time.Millisecond && step == 1 && end >= earliest {
 		step, guessedAt = roundestStep(start, end), end
 	}
-	if sure > day { // Pinot goes back a day from the last value, however long its step.
-		sure = 1
-	}
-	return timeSpan{start, end + step, end + sure, guessedAt}, nil
+	return timeSpan{start, end + step, guessedAt}, nil
 }
 
-// stepOfRaw finds bounds on the time column's step, from one of its values and
-// that value in milliseconds. They are 0 if the two do not agree.
-func stepOfRaw(raw string, millis int64) (longest, shortest int64) {
+// stepOfRaw finds the longest that the time column's step can be, from one of its values and
+// that value in milliseconds. It is 0 if the two do not agree.
+func stepOfRaw(raw string, millis int64) int64 {
 	if n, err := strconv.ParseInt(raw, 10, 64); err == nil && n > 0 {
 		// A count of steps since 1970.
 		if n/1e3 == millis || n/1e6 == millis {
-			return 1, 1
+			return 1
 		}
 		if step := millis / n; millis%n == 0 && step <= 7*day && (step < second || step%second == 0) {
-			return max(1, step), max(1, step)
+			return max(1, step)
 		}
 	}
 
@@ -109,13 +103,9 @@ func stepOfRaw(raw string, millis int64) (longest, shortest int64) {
 		})
 	}
 	if !near("06", strings.Contains) {
-		return 0, 0
+		return 0
 	}
-	longest, shortest = longestStep(len(digits), millis), 1
-	if near("20060102", strings.HasPrefix) { // Then what follows the day is plain.
-		shortest = max(1, map[int]int64{8: day, 10: hour, 12: minute}[len(digits)])
-	}
-	return longest, shortest
+	return longestStep(len(digits), millis)
 }
 
 // longestStep goes by a date's digits. The more, the finer: yyyy, MM, dd, HH, mm and ss.

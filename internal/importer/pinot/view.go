@@ -56,11 +56,7 @@ type Table struct {
 
 	exhaustive bool // Some file lists all of its segments.
 	hasLineage bool
-	rowless    int  // Those of Ignored that are replaced or have no rows.
-	timed      bool // Some segment has an end.
-	hourly     bool // Its boundary lags by an hour, and not a day.
-	// firsts has the name of the first segment that each stream partition still has.
-	firsts map[string]string
+	rowless    int // Those of Ignored that are replaced or have no rows.
 }
 
 // Emptied reports whether the table has segments in Pinot, and each is replaced or has no rows.
@@ -74,13 +70,10 @@ type table struct {
 	listed         map[string]bool // The segments met so far. Nil for a view alone.
 	scheme         scheme
 	config         tableConfig
-	end, sureEnd   int64 // The latest of each.
 	described      int
 	fromController int // Those of described that are from the controller's records, which lack no segment.
 	pending        []*pending
 	unkeyed        bool                 // A committed segment has keys of other partitions than its stream's.
-	dated          int                  // Consuming segments whose making has a time.
-	consumingSince int64                // The latest of those times.
 	byStream       bool                 // Some segment has its partition from its name.
 	stopped        []assignment         // Consuming segments with every replica OFFLINE.
 	latest         map[string]int       // The last sequence number of each stream.
@@ -112,7 +105,7 @@ func (b *broker) addTable(name string) error {
 	if b.byName[name] != nil {
 		return nil
 	}
-	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}, firsts: map[string]string{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
+	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
 	b.tables, b.byName[name] = append(b.tables, t), t
 	if b.Ideal != nil || b.Lineage != nil || b.Metadata != nil {
 		t.listed = map[string]bool{}
@@ -154,7 +147,6 @@ func (b *broker) viewed(a assignment) error {
 	if t.listed != nil && (t.ideal == nil || inIdeal) {
 		t.listed[a.name] = true
 	}
-	t.noteFirst(a.name)
 	var known *entry
 	if b.Metadata != nil {
 		known = b.Metadata.segments[a.name]
@@ -207,9 +199,6 @@ func (b *broker) viewed(a assignment) error {
 		t.Ignored++
 		return nil
 	}
-	if growing {
-		t.noteConsuming(s.Name, known)
-	}
 	// With one replica of each segment, there is only one way to read the table.
 	t.MayUpsert = t.MayUpsert || b.Configs == nil && len(wanted) > 1 && strings.HasSuffix(t.Name, "_REALTIME")
 	t.noteLevel(s.Name)
@@ -217,7 +206,6 @@ func (b *broker) viewed(a assignment) error {
 		t.Absent++
 	}
 	t.Segments++
-	t.timed = t.timed || s.End != nil
 	if b.Metadata == nil && b.Configs == nil { // Then no segment has a partition to settle.
 		return b.emit(s, a.line)
 	}

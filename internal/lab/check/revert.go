@@ -3,7 +3,6 @@ package check
 import (
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/tidemark/tidemark/client"
 )
@@ -65,11 +64,7 @@ func (c *checker) checkUndoing(t *task, line client.LogLine, inRun map[client.Se
 		left, _ := c.model.Settings(table, t.To)
 		found, later := c.model.Settings(table, line.Version-1)
 		for _, name := range slices.Concat(slices.Collect(maps.Keys(found)), slices.Collect(maps.Keys(now))) {
-			// The store itself raises whole_from, as it would for any writer's change to the live half.
-			was, _ := strconv.ParseInt(found[name], 10, 64)
-			is, _ := strconv.ParseInt(now[name], 10, 64)
-			raised := name == "whole_from" && is > was
-			if !raised && found[name] != left[name] && now[name] != found[name] {
+			if found[name] != left[name] && now[name] != found[name] {
 				c.blame(Revert, t, "version %d overwrites %s of %s, which version %d had set since the run", line.Version, name, table, later)
 				break
 			}

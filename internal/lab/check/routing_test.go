@@ -43,10 +43,12 @@ func TestKeysAndHybridTablesAreJudgedAtTheAnswersVersion(t *testing.T) {
 	} {
 		s := sound()
 		s.settings = map[string]map[string]string{
-			"h": {"history_table": "t", "live_table": "live", "boundary_lag": "15ms"},
+			"h": {"history_table": "t", "live_table": "live", "handover": "time", "boundary": "5"},
 			"t": {"partition_function": "murmur2", "partition_count": "4", "partition_former": c.former},
 		}
-		// The live half starts early enough for any lag, and ends before every boundary.
+		s.log[0].Settings = map[string]map[string]string{"h": {"history_table": "t", "live_table": "live", "handover": "time", "boundary": "15"}}
+		s.writes[0].Ops = append(s.writes[0].Ops, client.Cover("h", 5, 15))
+		// The live half ends before the boundary.
 		live := segment("l", 0, 0, "y")
 		live.Table, live.End = "live", new(int64(1))
 		s.placement, s.final = append(s.placement, live), append(s.final, live)

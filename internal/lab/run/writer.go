@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -84,18 +83,6 @@ func (r *runner) write(ctx context.Context) error {
 	}
 	wg.Wait()
 	return errors.Join(ctx.Err(), out.Close())
-}
-
-// applyOverBoundaries forces a change that the store has refused for a hybrid table's sake. A trace's
-// halves are random, so neither covers the other. Every other guard sees the change as the trace has it.
-// It returns both attempts, since the refused one must not be in the log.
-func (r *runner) applyOverBoundaries(ctx context.Context, change trace.Change) []recording.Write {
-	w := r.apply(ctx, change)
-	if !w.Rejected || change.Force || !strings.Contains(w.Error, "hybrid table") || !strings.Contains(w.Error, "set force") {
-		return []recording.Write{w}
-	}
-	change.ID, change.Force = change.ID+"-forced", true
-	return []recording.Write{w, r.apply(ctx, change)}
 }
 
 // apply sends one change under one id until the store says yes or no.

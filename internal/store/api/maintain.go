@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/bulk"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
+	"github.com/tidemark/tidemark/plan"
 )
 
 const maxRequest = 64 << 10 // Bytes in a drain or revert request.
@@ -39,7 +40,7 @@ func (c call) decode(v any) error {
 }
 
 func (c call) importOptions() (options client.ImportOptions, _ error) {
-	for name, option := range map[string]*bool{"prune": &options.Prune, "dry_run": &options.DryRun, "external": &options.External, "force": &options.Force} {
+	for name, option := range map[string]*bool{"prune": &options.Prune, "dry_run": &options.DryRun, "external": &options.External, "force": &options.Force, "backfill": &options.Backfill} {
 		value := c.query.Get(name)
 		// A bare name means true. "prune=" is not one: it is what an unset variable leaves.
 		if !c.query.Has(name) || slices.Contains(strings.Split(c.URL.RawQuery, "&"), name) {
@@ -51,6 +52,13 @@ func (c call) importOptions() (options client.ImportOptions, _ error) {
 			return options, refusal.New(refusal.Malformed, "parameter %s: %.100q is neither true nor false", name, value)
 		}
 		*option = set
+	}
+	if c.query.Has("history_whole_before") {
+		before, err := plan.ParseTime(c.query.Get("history_whole_before"))
+		if err != nil {
+			return options, refusal.New(refusal.Malformed, "parameter history_whole_before: %v", err)
+		}
+		options.HistoryWholeBefore = &before
 	}
 	return options, nil
 }

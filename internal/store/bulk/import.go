@@ -23,10 +23,11 @@ var (
 
 // Import is the difference between a file, known to be good, and the store.
 type Import struct {
-	job     *Job
-	force   bool
-	counts  client.ImportProgress
-	servers []string
+	job      *Job
+	force    bool
+	counts   client.ImportProgress
+	servers  []string
+	declared declaration
 	// data has the ops that add, replace or drop data, in these tables. moves has the rest,
 	// but for those in strict tables, which may need widenings first.
 	data, moves, strictMoves, widenings *spool

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
@@ -61,7 +60,8 @@ func (r *rehearsal) write(_ context.Context, part intake.Part) (uint64, error) {
 	if err != nil {
 		return 0, r.refuse(err)
 	}
-	delta = stage.Mirror(r.head, hybrid.NoteWhole(r.head, delta))
+	draft.AddRecords(delta)
+	delta = stage.Mirror(r.head, delta)
 	delta.Version = r.head.Version() + 1
 	next, err := r.head.Seal(delta)
 	if err != nil {
@@ -83,7 +83,7 @@ func (r *rehearsal) refuse(err error) error {
 
 // foresee rehearses an import that has something to do. A forced dry run only counts.
 func (im *Import) foresee(ctx context.Context) error {
-	if im.force && im.counts.DryRun || im.counts.Added+im.counts.Changed+im.counts.Removed == 0 {
+	if im.force && im.counts.DryRun || im.counts.Added+im.counts.Changed+im.counts.Removed == 0 && im.declared.wholeBefore == nil {
 		return nil
 	}
 	head, err := im.job.later.Read()

@@ -90,16 +90,10 @@ func (im *Import) checkSettings(head *placement.Snapshot) error {
 		if table == nil || !im.tables[name] || im.force || im.job.later.Has(premise.Table(name)) {
 			continue
 		}
-		var lacks string
-		switch has := table.Settings(); {
-		case plan.IsStrict(wanted) && !plan.IsStrict(has):
-			lacks = plan.SettingPolicy
-		case wanted[plan.SettingEndSlack] != "" && has[plan.SettingEndSlack] == "":
-			lacks = plan.SettingEndSlack
-		default:
-			continue
+		if plan.IsStrict(wanted) && !plan.IsStrict(table.Settings()) {
+			return refusal.New(refusal.NeedsForce, "in the file, table %q has %s=%s, and in the store it does not; set that first, or force if it is meant",
+				name, plan.SettingPolicy, wanted[plan.SettingPolicy])
 		}
-		return refusal.New(refusal.NeedsForce, "in the file, table %q has %s=%s, and in the store it does not; set that first, or force if it is meant", name, lacks, wanted[lacks])
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ type undoer struct {
 	declared   map[string]bool // Servers brought back.
 	sizes      map[string]int  // The change in each table's.
 	renumbered map[string]bool // Tables that get back segments with partitions.
-	rejoined   []string        // Hybrid tables that get back a live table.
+	parted     error           // Why the revert needs force for a hybrid table, if it does.
 	swapped    error           // Why a swap between tables needs force, if one does.
 	kept       int
 	keptNames  []string
@@ -48,11 +48,11 @@ func (u *undoer) keep(name string) {
 func (u *undoer) needsForce() error {
 	for _, table := range sortedKeys(u.sizes) {
 		size := u.head.Table(table).Len()
-		if err := cmp.Or(ops.CheckShrink(table, size, size+u.sizes[table]), u.checkRefill(table)); err != nil {
+		if err := ops.CheckShrink(table, size, size+u.sizes[table]); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(u.swapped, u.checkRejoined())
+	return cmp.Or(u.swapped, u.parted)
 }
 
 // undoServers leaves servers that the run declared, which do no harm. Of those
@@ -176,17 +176,13 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 	step.op.was = want.Was
 	step.op.moves = exists && now.ID == old.ID
 	step.op.renumbers = old.Partition != placement.NoPartition && (!step.op.moves || now.Partition != old.Partition)
-	otherRange := now.Start != old.Start || now.End != old.End
-	step.op.relabels = step.op.moves && (step.op.renumbers || otherRange)
+	step.op.relabels = step.op.moves && step.op.renumbers
 	step.moved = step.op.moves && u.later.Has(premise.Replicas(ref.Table, ref.Name, old.ID))
 	// A table that the revert makes strict again has plain moves, which are all in before its settings are.
 	if step.op.moves && plan.IsStrict(u.head.Table(ref.Table).Settings()) {
 		step.op.strict = true
-		// The range goes back in the first pass, since the settings may take away the slack that the present one needs.
-		first := lines.Asked(ref.Table, now, u.name)
-		first.Start, first.End = line.Start, line.End
-		if op, needed := widened(first, line.Replicas); needed || otherRange {
-			step.op.widen = &undoOp{kind: op.Op, table: op.Table, encoded: encode(op), was: want.Was, uncounted: true, relabels: otherRange}
+		if op, needed := widened(lines.Asked(ref.Table, now, u.name), line.Replicas); needed {
+			step.op.widen = &undoOp{kind: op.Op, table: op.Table, encoded: encode(op), was: want.Was, uncounted: true}
 		}
 	}
 	if !exists {

@@ -15,26 +15,30 @@ func TestAChangeToOneHalfIsJudgedOnTheOtherAsItIsAtTheCommit(t *testing.T) {
 	add := func(table string, d int64) string {
 		return fmt.Sprintf(`{"op":"add","table":%q,"segment":"d%d","start":%d,"end":%d,"replicas":["a"]}`, table, d, today+d*day, today+(d+1)*day)
 	}
+	cover := func(from, to int64) string {
+		return fmt.Sprintf(`{"op":"cover","table":"h","from":%d,"to":%d}`, today+from*day, today+to*day)
+	}
+	joinAt := func(d int64) string { return joined(fmt.Sprintf(`,"handover":"time","boundary":%d`, today+d*day)) }
+	join := joinAt(-6)
 	const (
-		join      = `{"op":"table","table":"h","settings":{"history_table":"old","live_table":"new","boundary_lag":"0"}}`
 		retention = `{"op":"table","table":"new","settings":{"retention":"3d"}}`
 		drop      = `{"op":"drop","table":"new","segment":"d-7"}`
 		expire    = `{"if_version":1,"ops":[` + drop + "," + retention + `]}`
 		undoPush  = `{"op":"drop","table":"old","segment":"d-7"}`
 	)
 	for name, c := range map[string]struct{ earlier, change, meanwhile, want string }{
-		"the history has the day":       {join, expire, add("old", -6), ""},
+		"the history has the day":       {join, expire, add("old", -6) + "," + cover(-6, -5), ""},
 		"the day's push is reverted":    {join, expire, undoPush, "has not taken over"},
 		"the history is dropped":        {join, expire, `{"op":"drop_table","table":"old"}`, "has not taken over"},
-		"the boundary is set back":      {join, expire, `{"op":"table","table":"h","settings":{"boundary_lag":"48h"}}`, "has not taken over"},
+		"the boundary is set back":      {join, expire, cover(-6, -7), "has not taken over"},
 		"the table becomes a half":      {undoPush, expire, join, "has not taken over"},
-		"a writer means its own drop":   {join, `{"if_version":1,"ops":[{"op":"drop","table":"new","segment":"d-5"}]}`, undoPush, ""},
-		"a push follows a revert":       {join, `{"ops":[` + add("old", -6) + `]}`, undoPush, `past segment "d-7"`},
-		"a push follows late live rows": {join, `{"ops":[` + add("old", -5) + `]}`, add("new", -6), `past segment "d-6"`},
+		"a writer means its own drop":   {join, `{"if_version":1,"ops":[` + drop + `]}`, undoPush, ""},
+		"a push follows a revert":       {joinAt(-7), `{"ops":[` + add("old", -6) + "," + cover(-7, -5) + `]}`, undoPush, `past segment "d-7"`},
+		"a push follows late live rows": {join, `{"ops":[` + add("old", -5) + "," + cover(-6, -4) + `]}`, add("new", -6), `past segment "d-6"`},
 	} {
 		s := newScenario()
 		mustCommit := func(ops ...string) {
-			if _, err := s.commit([]byte(`{"ops":[` + strings.Join(ops, ",") + `]}`)); err != nil {
+			if _, err := s.commit([]byte(`{"force":true,"ops":[` + strings.Join(ops, ",") + `]}`)); err != nil {
 				t.Fatalf("%s: %v", name, err)
 			}
 		}

@@ -66,7 +66,8 @@ func (s fieldSet) first() string { return fieldNames[bits.TrailingZeros32(uint32
 
 // fields is one JSON object, before its op says which fields belong in it.
 type fields struct {
-	given fieldSet // Null counts as absent.
+	given   fieldSet // Null counts as absent.
+	numbers fieldSet // Of from and to, those that were not strings.
 	Line
 	op, from, to, server, state, address, zone, tier string
 
@@ -150,9 +151,9 @@ func (p *Parser) readField(f *fields, field fieldSet) (err error) {
 	case fOffline:
 		f.Offline, err = p.names(p.sharedName)
 	case fFrom:
-		f.from, err = p.sharedName()
+		f.from, err = p.nameOrTime(f, field)
 	case fTo:
-		f.to, err = p.sharedName()
+		f.to, err = p.nameOrTime(f, field)
 	case fDrop:
 		f.drop, err = p.names(p.name)
 	case fAdd:

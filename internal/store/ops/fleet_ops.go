@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/placement"
-	"github.com/tidemark/tidemark/plan"
 )
 
 // maxSettings bounds the settings of one table.
@@ -166,11 +165,6 @@ func (o *tableOp) apply(d *Draft) error {
 	t.op = d.op
 	if !t.exists {
 		return fmt.Errorf("unknown table %q", o.name)
-	}
-	t.statesWhole = t.statesWhole || o.settings[plan.SettingWholeFrom] != ""
-	was := t.settings[plan.SettingLiveTable]
-	if live, names := o.settings[plan.SettingLiveTable]; names && was != "" && live != was && !t.statesWhole {
-		t.settings = merged(t.settings, map[string]string{plan.SettingWholeFrom: ""}) // It spoke of other rows.
 	}
 	if t.settings = merged(t.settings, o.settings); len(t.settings) > maxSettings {
 		return fmt.Errorf("table %q would have over %d settings", o.name, maxSettings)

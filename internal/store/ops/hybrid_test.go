@@ -6,156 +6,171 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/store/ops"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
 )
+
+// In these tests, hybrid table h has the history old and the live half new. Times are in hours from dawn.
 
 const hourMS = 3_600_000
 
 // dawn is ten days ago, at midnight.
 var dawn = (time.Now().UnixMilli()/hourMS/24 - 10) * 24 * hourMS
 
-// hours adds a segment with a range in hours from dawn, and any more fields.
-func hours(table string, from, to float64, more ...string) string {
-	return fmt.Sprintf(`{"op":"add","table":%q,"segment":"%v%x","start":%d,"end":%d,%s}`,
-		table, from, more, dawn+int64(from*hourMS), dawn+int64(to*hourMS), cmp.Or(strings.Join(more, ","), `"replicas":["a"]`))
+func atHour(n int64) int64 { return dawn + n*hourMS }
+
+// hours adds a segment that is named for its start, with any more fields.
+func hours(table string, from, to int64, more ...string) string {
+	return fmt.Sprintf(`{"op":"add","table":%q,"segment":"%d%x","start":%d,"end":%d,%s}`,
+		table, from, strings.Join(more, ""), atHour(from), atHour(to), cmp.Or(strings.Join(more, ","), `"replicas":["a"]`))
+}
+
+func dropHours(table string, from int64, more ...string) string {
+	return fmt.Sprintf(`{"op":"drop","table":%q,"segment":"%d%x"}`, table, from, strings.Join(more, ""))
+}
+
+func consumer(name string) string {
+	return `{"op":"add","table":"new","segment":"` + name + `","growing":true,"replicas":["a"]}`
 }
 
 func joined(settings string) string {
 	return `{"op":"table","table":"h","settings":{"history_table":"old","live_table":"new"` + settings + `}}`
 }
 
+func joinedAt(hour int64) string {
+	return joined(fmt.Sprintf(`,"handover":"time","boundary":%d`, atHour(hour)))
+}
+
+func cover(from, to int64) string {
+	return fmt.Sprintf(`{"op":"cover","table":"h","from":%d,"to":%d}`, atHour(from), atHour(to))
+}
+
+// push adds a whole period to the history.
+func push(from, to int64) string { return together(hours("old", from, to), cover(from, to)) }
+
+func together(list ...string) string { return strings.Join(list, ",") }
+
 func partitioned(table string) string {
-	return `{"op":"table","table":"` + table + `","settings":{"partition_function":"murmur2","partition_count":"2"}}`
+	return `{"op":"table","table":"` + table + `","settings":{"partition_count":"2"}}`
 }
 
 const (
-	noLag     = `,"boundary_lag":"0"`
-	streaming = `{"op":"add","table":"new","segment":"g","growing":true,"replicas":["a"]}`
-	in0, in1  = `"partition":0,"replicas":["a"]`, `"partition":1,"replicas":["a"]`
+	dropConsumer = `{"op":"drop","table":"new","segment":"g"}`
+	in0, in1     = `"partition":0,"replicas":["a"]`, `"partition":1,"replicas":["a"]`
 )
 
-// outcome commits some ops with force, and then tries a change.
-func outcome(t *testing.T, earlier []string, change string) string {
+// sequence commits ops as the sequencer does.
+func (s *scenario) sequence(list string, edits ...func(*ops.Change)) error {
+	change, err := ops.Parse([]byte(`{"ops":[` + list + `]}`))
+	if err != nil {
+		return err
+	}
+	for _, edit := range edits {
+		edit(change)
+	}
+	draft, err := change.Evaluate(s.head, s.nextID)
+	if err != nil {
+		return err
+	}
+	delta, err := draft.Delta(func(placement.ServerID, placement.SegmentID) bool { return true })
+	if err != nil {
+		return err
+	}
+	draft.AddRecords(delta)
+	s.head = testkit.Must(s.head.Seal(delta))
+	s.nextID += uint64(change.Lines)
+	return nil
+}
+
+func byForce(c *ops.Change) { c.Force = true }
+
+// after returns a store that has committed each of some lists of ops, without force.
+func after(t *testing.T, lists ...string) *scenario {
 	t.Helper()
 	s := newScenario()
-	if _, err := s.commit([]byte(`{"force":true,"ops":[` + strings.Join(earlier, ",") + `]}`)); err != nil {
-		t.Fatal(err)
-	}
-	return s.run(change)
-}
-
-func TestTheBoundaryPassesNoGapThatLiveRowsMayFill(t *testing.T) {
-	for name, c := range map[string]struct {
-		earlier      []string
-		change, want string
-	}{
-		"live segments cross midnight":  {[]string{hours("old", 0, 24), hours("new", 12, 36), hours("new", 36, 60), joined(noLag)}, hours("old", 48, 72), "lacks"},
-		"a live row is a second late":   {[]string{hours("old", 0, 24), hours("new", 23.9997, 48), joined(noLag)}, hours("old", 48, 72), "lacks"},
-		"a growing segment has the day": {[]string{hours("old", 0, 24), hours("new", 0, 12), streaming, joined(noLag)}, hours("old", 48, 72), "lacks"},
-		"ranges are cut to their rows":  {[]string{hours("old", 0.1, 23), hours("new", 0, 60), joined(noLag)}, hours("old", 25, 47), ""},
-		"the live table lacks it too":   {[]string{hours("old", 0, 24), hours("new", 0, 24), hours("new", 48, 80), joined(noLag)}, hours("old", 48, 72), ""},
-		"one partition skips a day": {
-			[]string{hours("old", 0, 24, in0), hours("old", 0, 24, in1), hours("new", 24, 48, in1), partitioned("old"), partitioned("new"), joined(noLag)},
-			hours("old", 24, 48, in0), "lacks",
-		},
-		"the halves are numbered apart": {
-			[]string{hours("old", 0, 24, in0), hours("new", 24, 48, in1), partitioned("old"), joined(noLag)}, hours("old", 24, 48, in0), "",
-		},
-	} {
-		if got := outcome(t, c.earlier, c.change); strings.HasPrefix(got, "needs_force") != (c.want != "") || !strings.Contains(got, c.want) || strings.HasPrefix(got, "invalid") {
-			t.Errorf("%s: got %q, want %q", name, got, c.want)
-		}
-	}
-}
-
-func TestTheLagIsNotGivenUpOnAGuessAboutGrowingSegments(t *testing.T) {
-	stated := fmt.Sprintf(`,"whole_from":"%d"`, dawn)
-	for name, c := range map[string]struct {
-		earlier []string
-		change  string
-		refused bool
-	}{
-		"all are growing":           {[]string{hours("old", 0, 48), streaming}, joined(""), true},
-		"one was sealed lately":     {[]string{hours("old", 0, 48), streaming, hours("new", 47, 60)}, joined(""), true},
-		"the history comes later":   {[]string{streaming, joined("")}, hours("old", 0, 48), true},
-		"one reaches past the lag":  {[]string{hours("old", 0, 48), streaming, hours("new", 20, 60)}, joined(""), false},
-		"none is growing":           {[]string{hours("old", 0, 48), hours("new", 47, 60)}, joined(""), false},
-		"there is no lag":           {[]string{hours("old", 0, 48), streaming}, joined(noLag), false},
-		"the writer says how it is": {[]string{hours("old", 0, 48), streaming}, joined(stated), false},
-	} {
-		got := outcome(t, c.earlier, c.change)
-		if strings.Contains(got, "set whole_from") != c.refused || !c.refused && (strings.HasPrefix(got, "needs_force") || strings.HasPrefix(got, "malformed")) {
-			t.Errorf("%s: got %q", name, got)
-		}
-	}
-}
-
-func TestRetentionDropsOnlyWhatIsDueAndSafeElsewhere(t *testing.T) {
-	const period = `{"op":"table","table":"new","settings":{"retention":"3d"}}`
-	expire := `body {"if_version":2,"ops":[{"op":"drop","table":"new","segment":"12[]"},` + period + `]}`
-	live := []string{hours("new", 12, 36), hours("new", 200, 210), period}
-	for name, c := range map[string]struct {
-		earlier []string
-		want    string
-	}{
-		"the history has both days": {append([]string{hours("old", 0, 24), hours("old", 24, 72), joined(noLag)}, live...), ""},
-		"it skipped one":            {append([]string{hours("old", 0, 24), hours("old", 48, 72), joined(noLag)}, live...), "has not taken over"},
-		"one was never loaded":      {append([]string{hours("old", 0, 24), hours("old", 24, 72, `"offline":["b"]`), joined(noLag)}, live...), "has not taken over"},
-		"one's server is down": {
-			append([]string{hours("old", 0, 24), hours("old", 24, 72, `"replicas":["b"]`), `{"op":"server","server":"b","state":"down"}`, joined(noLag)}, live...), "has not taken over",
-		},
-		"one is only a writer's word": {
-			append([]string{`{"op":"server","server":"word","state":"up"}`, hours("old", 0, 24), hours("old", 24, 72, `"replicas":["word"]`), joined(noLag)}, live...), "has not taken over",
-		},
-		"the newest data has gone": {[]string{hours("new", 12, 36), hours("new", 40, 50), period}, "not past its table's retention"},
-	} {
-		if got := outcome(t, c.earlier, expire); strings.HasPrefix(got, "changed") != (c.want != "") || !strings.Contains(got, c.want) || strings.HasPrefix(got, "invalid") {
-			t.Errorf("%s: got %q, want %q", name, got, c.want)
-		}
-	}
-}
-
-func TestRowsAreNotMovedToWhereTheHistoryIsNotRead(t *testing.T) {
-	const drop = `{"op":"drop","table":"new","segment":"24[]"}`
-	for lag, refused := range map[string]bool{"": true, noLag: false} {
-		got := outcome(t, []string{hours("old", 0, 24), hours("new", 0, 24), hours("new", 24, 48), hours("new", 48, 60), joined(lag)}, hours("old", 24, 48)+","+drop)
-		if strings.Contains(got, "would read neither") != refused || !refused && strings.HasPrefix(got, "needs_force") {
-			t.Errorf("with settings %q: %s", lag, got)
-		}
-	}
-}
-
-func TestASegmentThatGetsItsRangeIsNotTakenForMoved(t *testing.T) {
-	const filling = `{"op":"put","table":"new","segment":"c","replicas":["a"]}`
-	committed := fmt.Sprintf(`{"op":"put","table":"new","segment":"c","start":%d,"end":%d,"replicas":["a"]}`, dawn+24*hourMS, dawn+60*hourMS)
-	if got := outcome(t, []string{hours("old", 0, 24), hours("new", 0, 24), filling, joined("")}, hours("old", 24, 48)+","+committed); strings.HasPrefix(got, "needs_force") {
-		t.Error(got)
-	}
-}
-
-// A check of each live segment against each of the history's would not end within the test's time limit.
-func TestALargeChangeToBothHalvesIsJudgedInOnePass(t *testing.T) {
-	const segments = 30_000
-	line := func(op, table string, i int, end int64) string {
-		return fmt.Sprintf(`{"op":%q,"table":%q,"segment":"s%d","start":%d,"end":%d,"rows":1,"replicas":["a"]}`, op, table, i, dawn+24*hourMS, dawn+end)
-	}
-	earlier, change := []string{hours("old", 0, 24), hours("new", 0, 24), joined("")}, []string{hours("old", -24, 0)}
-	for i := range segments {
-		earlier = append(earlier, line("add", "old", i, 48*hourMS), line("add", "new", i, 48*hourMS))
-		change = append(change, line("put", "new", i, 48*hourMS-1000))
-	}
-	s := newScenario()
-	for _, body := range []string{`{"force":true,"ops":[` + strings.Join(earlier, ",") + `]}`, `{"ops":[` + strings.Join(change, ",") + `]}`} {
-		if _, err := s.commit([]byte(body)); err != nil {
+	for _, list := range lists {
+		if err := s.sequence(list); err != nil {
 			t.Fatal(err)
 		}
 	}
+	return s
 }
 
-func TestRowsAreNotMovedByTrimmingALiveSegment(t *testing.T) {
-	live := func(from int64) string {
-		return fmt.Sprintf(`{"op":"put","table":"new","segment":"c","start":%d,"end":%d,"replicas":["a"]}`, dawn+from*hourMS, dawn+60*hourMS)
+// expectRefusal wants no error if the code is empty.
+func expectRefusal(t *testing.T, err error, code refusal.Code, why string) {
+	t.Helper()
+	if (err != nil) != (code != "") || err != nil && (!refusal.Is(err, code) || !strings.Contains(err.Error(), why)) {
+		t.Errorf("got %v, want %s %q", err, code, why)
 	}
-	if got := outcome(t, []string{hours("old", 0, 24), hours("new", 0, 24), live(24), joined("")}, hours("old", 24, 48)+","+live(48)); !strings.Contains(got, "would read neither") {
-		t.Error(got)
+}
+
+// hybridCase is a change after some others, and its refusal if it has one.
+type hybridCase struct {
+	earlier []string
+	change  string
+	code    refusal.Code
+	why     string
+}
+
+// runHybridCases also holds that force passes exactly the refusals that ask for it.
+func runHybridCases(t *testing.T, start string, cases map[string]hybridCase) {
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			s := after(t, append([]string{start}, c.earlier...)...)
+			expectRefusal(t, s.sequence(c.change), c.code, c.why)
+			if c.code == refusal.NeedsForce {
+				expectRefusal(t, s.sequence(c.change, byForce), "", "")
+			} else if c.code != "" {
+				expectRefusal(t, s.sequence(c.change, byForce), c.code, c.why)
+			}
+		})
 	}
+}
+
+func TestAJoinSaysHowItsHalvesMeet(t *testing.T) {
+	const bySegments = `,"handover":"segments"`
+	runHybridCases(t, together(hours("old", 0, 48), hours("new", 24, 48), hours("new", 48, 72)), map[string]hybridCase{
+		"by time":                   {change: joinedAt(48)},
+		"of no kind":                {nil, joined(""), refusal.Invalid, "needs handover="},
+		"of an unknown kind":        {nil, joined(`,"handover":"rows"`), refusal.Malformed, "neither"},
+		"with no boundary":          {nil, joined(`,"handover":"time"`), refusal.Invalid, "needs boundary="},
+		"with a lag":                {nil, joined(`,"boundary_lag":"0"`), refusal.Malformed, `"op":"cover"`},
+		"past the history":          {nil, joinedAt(72), refusal.NeedsForce, "has nothing"},
+		"by segments, over a batch": {nil, joined(bySegments), refusal.NeedsForce, "count twice"},
+		"by segments":               {change: together(dropHours("new", 24), joined(bySegments))},
+		"by segments, but bounded":  {[]string{joinedAt(48)}, joined(bySegments), refusal.Invalid, "no boundary"},
+		"to another live table":     {[]string{joinedAt(48)}, `{"op":"table","table":"h","settings":{"live_table":"other"}}`, refusal.Invalid, "needs boundary="},
+	})
+}
+
+func TestATableWithNoHistoryYetNeedsNoBoundary(t *testing.T) {
+	s := after(t, together(hours("new", 0, 48), joined(`,"handover":"time"`)))
+	expectRefusal(t, s.sequence(hours("old", 0, 24)), refusal.Invalid, `{"op":"cover","table":"h","to":TIME}`)
+	testkit.Check(s.sequence(together(hours("old", 0, 24), `{"op":"cover","table":"h","to":"`+hybrid.Date(atHour(24))+`"}`)))
+	s.expectBoundary(t, 24)
+}
+
+func (s *scenario) expectBoundary(t *testing.T, hour int64) {
+	t.Helper()
+	if got := hybrid.Boundary(s.head, "h"); got != atHour(hour) {
+		t.Errorf("the boundary is at hour %d, want %d", (got-dawn)/hourMS, hour)
+	}
+}
+
+// A check of each segment that goes against each that comes would not end within the test's time limit.
+func TestALargeChangeToBothHalvesIsJudgedInOnePass(t *testing.T) {
+	const segments = 30_000
+	line := func(table string, i, rows int) string {
+		return fmt.Sprintf(`{"op":"put","table":%q,"segment":"s%d","start":%d,"end":%d,"rows":%d,"replicas":["a"]}`, table, i, atHour(24)+int64(2*i), atHour(24)+int64(2*i+1), rows)
+	}
+	earlier, change := []string{joinedAt(24)}, []string{cover(24, 24)}
+	for i := range segments {
+		earlier = append(earlier, line("new", i, 1))
+		change = append(change, line("old", i, 1), line("new", i, 2))
+	}
+	after(t, together(earlier...), together(change...)).expectBoundary(t, 24)
 }

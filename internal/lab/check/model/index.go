@@ -5,7 +5,6 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,9 +30,6 @@ type table struct {
 	// would wade through all that hour's dead segments.
 	lasting index
 	passing map[uint64]index
-
-	sorted sync.Once
-	orders orders
 }
 
 // index holds a tree for each partition.

@@ -1,13 +1,10 @@
 package model
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,7 +20,7 @@ func (m *Model) Resolve(q client.Query, version uint64) (parts []client.Query, h
 	values, _ := m.Settings(q.Table, version)
 	parts, hybrid = []client.Query{q}, values["history_table"] != ""
 	if hybrid {
-		parts, err = m.split(q, values, version)
+		parts, err = split(q, values)
 	}
 	for i := 0; err == nil && i < len(parts); i++ {
 		values, _ := m.Settings(parts[i].Table, version)
@@ -32,8 +29,8 @@ func (m *Model) Resolve(q client.Query, version uint64) (parts []client.Query, h
 	return parts, hybrid, err
 }
 
-func (m *Model) split(q client.Query, values map[string]string, version uint64) (halves []client.Query, _ error) {
-	boundary, err := m.boundary(values, version)
+func split(q client.Query, values map[string]string) (halves []client.Query, _ error) {
+	boundary, err := boundaryOf(values)
 	if err != nil {
 		return nil, err
 	}
@@ -50,80 +47,26 @@ func (m *Model) split(q client.Query, values map[string]string, version uint64) 
 		}
 	}
 	start, end := bounds(q.Start, q.End)
-	add(values["history_table"], start, min(end, boundary))
+	if values["handover"] == "segments" {
+		add(values["history_table"], start, end)
+	} else {
+		add(values["history_table"], start, min(end, boundary))
+	}
 	add(values["live_table"], max(start, boundary), end)
 	return halves, nil
 }
 
-func (m *Model) boundary(values map[string]string, version uint64) (int64, error) {
-	if fixed := values["boundary"]; fixed != "" {
-		if at, err := time.Parse(time.RFC3339, fixed); err == nil {
-			return at.UnixMilli(), nil
+func boundaryOf(values map[string]string) (int64, error) {
+	if values["boundary"] == "" {
+		if values["handover"] == "" {
+			return 0, errors.New("the checker does not know a boundary that no writer has declared")
 		}
-		return strconv.ParseInt(fixed, 10, 64)
+		return math.MinInt64, nil
 	}
-	lag, err := time.ParseDuration(cmp.Or(values["boundary_lag"], "24h"))
-	history, _ := m.Settings(values["history_table"], version)
-	slack, badSlack := time.ParseDuration(cmp.Or(history["end_slack"], "0"))
-	last := firstAt(m.tables[values["history_table"]].ordered().byEnd, version)
-	if last == nil {
-		return math.MinInt64, err
+	if at, err := time.Parse(time.RFC3339, values["boundary"]); err == nil {
+		return at.UnixMilli(), nil
 	}
-	// The lag leaves to the live table only what that has.
-	liveFrom, live := int64(math.MaxInt64), m.tables[values["live_table"]].ordered()
-	if first := cmp.Or(firstAt(live.byStart, version), firstAt(live.timeless, version)); first != nil {
-		liveFrom = first.Start
-		if stated, err := strconv.ParseInt(values["whole_from"], 10, 64); err == nil {
-			liveFrom = stated
-		}
-	}
-	return max(last.End-(slack+lag).Milliseconds(), min(liveFrom, last.End)), errors.Join(err, badSlack)
-}
-
-// orders is every match that a table ever had.
-type orders struct {
-	byEnd    []*Match // Those with an end, the latest first.
-	byStart  []*Match // Those with a start or an end, the earliest first.
-	timeless []*Match
-}
-
-func firstAt(matches []*Match, version uint64) *Match {
-	for _, match := range matches {
-		if match.born <= version && version < match.died {
-			return match
-		}
-	}
-	return nil
-}
-
-// ordered may be given a table that never had a segment, which is nil.
-func (t *table) ordered() *orders {
-	if t == nil {
-		return new(orders)
-	}
-	t.sorted.Do(func() {
-		for _, x := range append(slices.Collect(maps.Values(t.passing)), t.lasting) {
-			for _, matches := range x {
-				for i := range matches {
-					t.orders.add(&matches[i])
-				}
-			}
-		}
-		slices.SortFunc(t.orders.byEnd, func(a, b *Match) int { return cmp.Compare(b.End, a.End) })
-		slices.SortFunc(t.orders.byStart, func(a, b *Match) int { return cmp.Compare(a.Start, b.Start) })
-	})
-	return &t.orders
-}
-
-func (o *orders) add(match *Match) {
-	if match.End != math.MaxInt64 {
-		o.byEnd = append(o.byEnd, match)
-	}
-	if match.End == math.MaxInt64 && match.Start == math.MinInt64 {
-		o.timeless = append(o.timeless, match)
-	} else {
-		o.byStart = append(o.byStart, match)
-	}
+	return strconv.ParseInt(values["boundary"], 10, 64)
 }
 
 // partitionsRead allows for each count that the table has had. It knows Kafka's function alone.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -20,10 +21,19 @@ type halves struct {
 	next int
 }
 
+// today is read once, so that a run over midnight keeps its days.
+var today = time.Now().Truncate(day)
+
+func startOf(days int) int64 { return today.Add(time.Duration(days) * day).UnixMilli() }
+
+// cover moves the boundary on by some days.
+func (h *halves) cover(days int) client.Op {
+	return client.Cover(h.name, startOf(h.next), startOf(h.next+days))
+}
+
 func (w *worker) daily(table string, days int) client.Segment {
-	start := time.Now().Truncate(day).Add(time.Duration(days) * day)
-	s := w.segment(table, start.UnixMilli(), w.some(2)...)
-	s.End = new(start.Add(day).UnixMilli())
+	s := w.segment(table, startOf(days), w.some(2)...)
+	s.End = new(startOf(days + 1))
 	return s
 }
 
@@ -59,7 +69,7 @@ func (w *worker) makeHybrid(nth int) *halves {
 	}
 	if w.change(append(ops,
 		settings(h.name, map[string]string{
-			"history_table": h.history, "live_table": h.live, "boundary_lag": []string{"24h", "1h", "0"}[w.r.IntN(3)], recording.Expectation: recording.NoGap,
+			"history_table": h.history, "live_table": h.live, "handover": "time", "boundary": strconv.FormatInt(startOf(h.next), 10), recording.Expectation: recording.NoGap,
 		}),
 		settings(h.live, map[string]string{"retention": "3d", "replicas": "3"}),
 	)...) == 0 {
@@ -74,16 +84,16 @@ func (w *worker) advance(h *halves) {
 	case 0: // A segment whose end is a year out.
 		s := w.daily(h.history, h.next)
 		*s.End += (365 * day).Milliseconds()
-		if w.change(put(s)) != 0 {
+		if w.change(put(s), h.cover(0)) != 0 {
 			w.ask(client.Query{Table: h.name})
 		}
 		w.clear(s)
 	case 1: // A day that is taken back, perhaps after retention has counted on it.
-		if version := w.change(put(w.daily(h.history, h.next))); version != 0 && w.linger(time.Second) && w.undo(version) == 0 {
+		if version := w.change(put(w.daily(h.history, h.next)), h.cover(1)); version != 0 && w.linger(time.Second) && w.undo(version) == 0 {
 			h.next++
 		}
 	default:
-		if h.next < -1 && w.change(put(w.daily(h.history, h.next))) != 0 {
+		if h.next < -1 && w.change(put(w.daily(h.history, h.next)), h.cover(1)) != 0 {
 			h.next++
 		}
 	}

@@ -17,6 +17,11 @@ import (
 
 func (f *Fleet) hybridName(i int) string { return "hybrid-" + f.tables[i].name }
 
+const firstBoundary = Now - 2*hour
+
+// byTime reports whether a hybrid table has a boundary. Every third hands over by segments instead.
+func byTime(i int) bool { return i%3 != 2 }
+
 func settingsOp(table string, settings map[string]string) client.Op {
 	return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
 }
@@ -28,7 +33,11 @@ func (f *Fleet) routingSetup() (ops []client.Op) {
 		ops = append(ops, settingsOp(t.name, map[string]string{"partition_function": "murmur2", "partition_count": strconv.Itoa(t.partitions)}))
 		if len(f.tables) > 1 {
 			live := f.tables[(i+1)%len(f.tables)].name
-			ops = append(ops, settingsOp(f.hybridName(i), map[string]string{"history_table": t.name, "live_table": live, "boundary_lag": "2h"}))
+			join := map[string]string{"history_table": t.name, "live_table": live, "handover": "segments"}
+			if byTime(i) {
+				join["handover"], join["boundary"] = "time", strconv.FormatInt(firstBoundary, 10)
+			}
+			ops = append(ops, settingsOp(f.hybridName(i), join))
 		}
 	}
 	return ops
@@ -63,14 +72,16 @@ func (f *Fleet) routed(seed uint64, queries iter.Seq2[trace.Query, error]) iter.
 func (f *Fleet) withRouting(others iter.Seq[trace.Change], churn Churn) iter.Seq[trace.Change] {
 	changes := slices.Collect(others)
 	r := source(f.Spec.Seed, churn.Seed, 's')
+	boundaries := map[int]int64{}
 	for at := trace.Millis(500); at < trace.ToMillis(churn.Duration); at += 500 {
 		i := f.popular.draw(r)
-		op := settingsOp(f.hybridName(i), map[string]string{"boundary": "", "boundary_lag": fmt.Sprint(r.IntN(600), "m")})
-		switch kind := r.IntN(4); {
-		case kind == 0 || len(f.tables) == 1:
+		var op client.Op
+		if r.IntN(4) == 0 || len(f.tables) == 1 || !byTime(i) {
 			op = settingsOp(f.tables[i].name, map[string]string{"partition_count": strconv.Itoa(f.tables[i].partitions * (2 + r.IntN(2)))})
-		case kind == 1:
-			op.Settings["boundary"] = strconv.FormatInt(Now-r.Int64N(10*hour), 10)
+		} else {
+			to := Now - r.Int64N(10*hour)
+			op = client.Cover(f.hybridName(i), cmp.Or(boundaries[i], firstBoundary), to)
+			boundaries[i] = to
 		}
 		changes = append(changes, trace.Change{At: at, Change: client.Change{Ops: []client.Op{op}, Force: true}})
 	}

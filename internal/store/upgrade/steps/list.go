@@ -15,6 +15,7 @@ import (
 // list has the steps, in the order in which they migrate.
 var list = []step{
 	writersStep,
+	hybridStep,
 }
 
 // step is one part's share of an upgrade. Either function may be nil.

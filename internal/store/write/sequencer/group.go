@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/log/keeper"
@@ -149,7 +148,7 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 	if err != nil || delta == nil {
 		return g.tip.Version, err
 	}
-	delta = stage.Mirror(g.snapshot, hybrid.NoteWhole(g.snapshot, delta))
+	delta = stage.Mirror(g.snapshot, delta)
 	v, err := t.seal(g.tip, g.snapshot, delta, j.meta)
 	if errors.Is(err, placement.ErrDigest) {
 		// The fault is in this member's copy, and another member may have none.

@@ -1,0 +1,75 @@
+package hybrid
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// FactPrefix starts the key of each hybrid table's record of dropped rows.
+const FactPrefix = "hybrid/"
+
+const droppedFormat = "%d %d %d"
+
+// dropped is the store's record of the rows that a live half has given up. The boundary cannot go back over them.
+//
+// The drops since the last push are kept apart, so that they can be reverted, and then the push too.
+type dropped struct {
+	earlier int64  // The latest end of those before the last push.
+	recent  int64  // That of the others.
+	sum     uint64 // Of the others' hashed ids. It is 0 again once all of them are back.
+}
+
+func (d dropped) end() int64 { return max(d.earlier, d.recent) }
+
+// recorded returns the record from before the step. With none, any row before the boundary may be gone.
+func (s Step) recorded() (d dropped) {
+	if _, err := fmt.Sscanf(s.Before.Fact(FactPrefix+s.Table), droppedFormat, &d.earlier, &d.recent, &d.sum); err != nil {
+		return dropped{earlier: Boundary(s.Before, s.Table), recent: placement.NoStart}
+	}
+	return d
+}
+
+// dropped returns the record as the step leaves it.
+func (s Step) dropped() dropped {
+	d := s.recorded()
+	if Boundary(s.After, s.Table) > Boundary(s.Before, s.Table) {
+		d = dropped{earlier: d.end(), recent: placement.NoStart}
+	}
+	gone, came := s.live().exchange()
+	if s.Restores {
+		for segment := range s.unsucceeded(came, gone, d.earlier) {
+			d.sum -= hashOf(segment.ID)
+		}
+	}
+	for segment := range s.unsucceeded(gone, came, d.earlier) {
+		end := segment.End
+		if isOpen(segment) { // Its later rows went by force.
+			end = Boundary(s.After, s.Table)
+		}
+		d.recent = max(d.recent, end)
+		d.sum += hashOf(segment.ID)
+	}
+	if d.sum == 0 {
+		d.recent = placement.NoStart
+	}
+	return d
+}
+
+func hashOf(id placement.SegmentID) uint64 {
+	return xxh3.Hash(binary.LittleEndian.AppendUint64(nil, id))
+}
+
+// Record returns the fact that must be committed with a step, if its record changes. The table need not be hybrid afterwards.
+func (s Step) Record() (_ placement.Fact, changes bool) {
+	fact := placement.Fact{Key: FactPrefix + s.Table}
+	if !s.joins() && plan.HandoverOf(s.settings()) == plan.ByTime {
+		d := s.dropped()
+		fact.Value = fmt.Sprintf(droppedFormat, d.earlier, d.recent, d.sum)
+	}
+	return fact, fact.Value != s.Before.Fact(fact.Key)
+}

@@ -1,0 +1,82 @@
+package hybrid
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// This file has the rules of a table that hands over by segments. Queries read both
+// halves whole, so rows must leave the one in the version in which they enter the other.
+
+func (s Step) checkHandover() error {
+	liveGone, liveCame := s.live().exchange()
+	historyGone, historyCame := s.history().exchange()
+	if err := checkBuiltFrom(historyCame, slices.Concat(liveGone, historyGone), liveCame); err != nil && !s.Declares && !s.Restores {
+		advice := fmt.Sprintf(`add {"op":"backfill","table":%q} to the change`, s.Table)
+		if s.Imports {
+			advice = "import it with --backfill"
+		}
+		return refusal.New(refusal.Invalid, "hybrid table %q: %v, so rows may count twice: drop the segments that it was built from in the same version, or, if %q has none of its rows, %s",
+			s.Table, err, s.live().name, advice)
+	}
+	return s.unlessForced(func() error {
+		handedOver := timesOf(historyCame)
+		for segment := range s.unsucceeded(liveGone, liveCame, placement.NoStart) {
+			if !handedOver.meets(spanOf(segment)) {
+				return fmt.Errorf("segment %q of %q would go, and nothing takes its place: add its rows to %q in the same change", segment.Name, s.live().name, s.history().name)
+			}
+		}
+		return nil
+	})
+}
+
+// checkBuiltFrom says why new history cannot all come from the segments that go, whose other rows stay live.
+func checkBuiltFrom(history, gone, live []placement.Segment) error {
+	if len(history) == 0 {
+		return nil
+	}
+	sources := timesOf(gone)
+	for i := range history {
+		if !sources.meets(spanOf(&history[i])) {
+			return fmt.Errorf("history segment %q takes the place of no other", history[i].Name)
+		}
+	}
+	uncounted := func(s placement.Segment) bool { return s.Rows == 0 || isOpen(&s) }
+	if had, has := rowsOf(gone), rowsOf(history)+rowsOf(live); has > had && !slices.ContainsFunc(gone, uncounted) {
+		return fmt.Errorf("the new history makes %d rows out of %d", has, had)
+	}
+	return nil
+}
+
+// rowsOf leaves out growing segments, whose rows are an estimate.
+func rowsOf(segments []placement.Segment) (rows int64) {
+	for i := range segments {
+		if !segments[i].Growing {
+			rows += segments[i].Rows
+		}
+	}
+	return rows
+}
+
+// checkApart refuses to read both halves whole if they share a time, as a batch and its stream do.
+func (s Step) checkApart() error {
+	history, live := s.history(), s.live()
+	for segment := range live.after.All() {
+		if !isOpen(&segment) && history.after.Overlaps(segment.Start, segment.End) {
+			return fmt.Errorf("%q has the time of segment %q of %q, and a row that both have would count twice: use handover=time", history.name, segment.Name, live.name)
+		}
+	}
+	return nil
+}
+
+// checkNoRetention refuses a period that would never apply: a live segment has the only copy of its rows for as long as it is there.
+func (s Step) checkNoRetention() error {
+	if live := s.live(); live.after.Settings()[plan.SettingRetention] != "" {
+		return refusal.New(refusal.Invalid, "hybrid table %q hands over by segments, so %q can have no %s: set that on %q", s.Table, live.name, plan.SettingRetention, s.history().name)
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package hybrid
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// span is a half-open range of time.
+type span struct{ start, end int64 }
+
+func spanOf(s *placement.Segment) span { return span{s.Start, s.End} }
+
+func (s span) empty() bool         { return s.start >= s.end }
+func (s span) has(other span) bool { return s.start <= other.start && other.end <= s.end }
+
+// times is a set of spans that are in order, and do not touch.
+type times []span
+
+func timesOf(segments []placement.Segment) (set times) {
+	spans := make([]span, len(segments))
+	for i := range segments {
+		spans[i] = spanOf(&segments[i])
+	}
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+	for _, next := range spans {
+		if last := len(set) - 1; last >= 0 && next.start <= set[last].end {
+			set[last].end = max(set[last].end, next.end)
+		} else {
+			set = append(set, next)
+		}
+	}
+	return set
+}
+
+// after returns the spans that end after a time.
+func (t times) after(at int64) times {
+	i, _ := slices.BinarySearchFunc(t, at, func(s span, at int64) int { return cmp.Or(cmp.Compare(s.end, at), -1) })
+	return t[i:]
+}
+
+func (t times) has(s span) bool {
+	rest := t.after(s.start)
+	return len(rest) > 0 && rest[0].has(s)
+}
+
+func (t times) meets(s span) bool {
+	rest := t.after(s.start)
+	return len(rest) > 0 && rest[0].start < s.end
+}

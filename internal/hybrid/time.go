@@ -1,0 +1,115 @@
+package hybrid
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// This file has the rules of a table that hands over by time.
+
+// aheadOfClock is how far a boundary may lie in the future: a history may claim all of today.
+const aheadOfClock = 24 * time.Hour
+
+// CoverOp spells, for a refusal, the op that moves a table's boundary from where it is.
+func CoverOp(table string, from int64) string {
+	if from == placement.NoStart {
+		return fmt.Sprintf(`{"op":"cover","table":%q,"to":TIME}`, table)
+	}
+	return fmt.Sprintf(`{"op":"cover","table":%q,"from":%d,"to":TIME}`, table, from)
+}
+
+// checkPush refuses new history past the boundary from a writer who may expect the boundary to follow.
+func (s Step) checkPush() error {
+	if s.Declares || s.Restores {
+		return nil
+	}
+	boundary := Boundary(s.Before, s.Table)
+	_, came := s.history().exchange()
+	for _, segment := range came {
+		if segment.End <= boundary {
+			continue
+		}
+		advice := "add " + CoverOp(s.Table, boundary) + " to the change"
+		if s.Imports {
+			advice = "import it with --history-whole-before TIME"
+		}
+		return refusal.New(refusal.Invalid, "hybrid table %q: segment %q of %q reaches past the boundary, which moves only when a writer says so: %s, "+
+			"where TIME is the time before which the history then has every row. While a period is incomplete, give the present boundary",
+			s.Table, segment.Name, s.history().name, advice)
+	}
+	return nil
+}
+
+// checkWithdrawal is the like of checkPush for a writer who takes the history's last period away.
+func (s Step) checkWithdrawal() error {
+	history, boundary := s.history(), Boundary(s.After, s.Table)
+	if s.Declares || s.Restores || endOf(history.after) >= min(endOf(history.before), boundary) {
+		return nil
+	}
+	gone, _ := history.exchange()
+	if !timesOf(gone).meets(span{placement.NoStart, boundary}) {
+		return nil
+	}
+	return fmt.Errorf("%q would give up its last period, and still be read up to %s: add %s to the change, to say where the boundary is then",
+		history.name, Date(boundary), CoverOp(s.Table, boundary))
+}
+
+func endOf(t *placement.Table) int64 {
+	if end, found := t.LatestEnd(); found {
+		return end
+	}
+	return placement.NoStart
+}
+
+func (s Step) checkFirstBoundary() error {
+	return s.checkCovered(span{placement.NoStart, Boundary(s.After, s.Table)})
+}
+
+func (s Step) checkAdvance() error {
+	return s.checkCovered(span{Boundary(s.Before, s.Table), Boundary(s.After, s.Table)})
+}
+
+// checkCovered refuses a declaration that the placement belies. Most false ones it cannot.
+func (s Step) checkCovered(covered span) error {
+	if covered.empty() {
+		return nil
+	}
+	history, live := s.history(), s.live()
+	if covered.end > max(endOf(live.after), s.Now.Add(aheadOfClock).UnixMilli()) {
+		return fmt.Errorf("the boundary would move to %s, and hide every row of %q until then: give a time in milliseconds that has come", Date(covered.end), live.name)
+	}
+	for segment := range live.after.Select(placement.Filter{Start: covered.start, End: covered.end}) {
+		if covered.has(spanOf(&segment)) && !history.after.Overlaps(segment.Start, segment.End) {
+			return fmt.Errorf("the boundary would move to %s, past segment %q of %q, at whose time %q has nothing: add that period first",
+				Date(covered.end), segment.Name, live.name, history.name)
+		}
+	}
+	return nil
+}
+
+// checkRetreat refuses to hand a time back to the live half once that has dropped rows of it.
+func (s Step) checkRetreat() error {
+	from, to := Boundary(s.Before, s.Table), Boundary(s.After, s.Table)
+	if to >= from {
+		return nil
+	}
+	if end := s.dropped().end(); to < end {
+		return fmt.Errorf("the boundary cannot go back before %s, since %q may have dropped rows up to then: replace the history of that time instead",
+			Date(min(end, from)), s.live().name)
+	}
+	return nil
+}
+
+// checkLiveDrops refuses to give up rows that only the live half is read for.
+func (s Step) checkLiveDrops() error {
+	boundary := Boundary(s.After, s.Table)
+	gone, came := s.live().exchange()
+	for segment := range s.unsucceeded(gone, came, boundary) {
+		return fmt.Errorf("segment %q of %q may have rows past the boundary, and nothing takes its place: keep it until a cover has moved the boundary past it",
+			segment.Name, s.live().name)
+	}
+	return nil
+}
