@@ -103,6 +103,7 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		return nil, fmt.Errorf("server %q: %w", cfg.Name, err)
 	}
 	h.ledger = newLedger(cfg.Storage.IDs(), h.state.Orphans)
+	h.ledger.noteCommitted(h.state.Committed)
 	h.seen, h.rewound = h.state.Seen, h.state.Rewound
 	return h, nil
 }

@@ -17,7 +17,7 @@ import (
 //	                                 │       a restore ▼ │ an operator
 //	                                 └───────────── orphan
 type ledger struct {
-	held    map[uint64]struct{}
+	held    map[uint64]bool // True once the server has been told that a version lists it.
 	kept    holdings.Digest // Of those held that are neither released nor orphans.
 	loading map[uint64]bool // True while the current session wants it.
 	// spoiled loads were reported lost while under way, so their success says nothing.
@@ -37,7 +37,9 @@ type ledger struct {
 	// fetched replicas were loaded while a forgetful store's first comparison was
 	// under way. It ordered them, so they are not something that it has forgotten.
 	fetched []uint64
-	// Nothing here is durable but the orphans, claimed or not. A restart makes everything
+	// committed are the last replicas that it was told of as listed, oldest first.
+	committed []uint64
+	// Nothing here is durable but those and the orphans, claimed or not. A restart makes everything
 	// else kept, and the store releases again what it does not list.
 	released map[uint64]release
 	orphans  map[uint64]struct{}
@@ -59,7 +61,7 @@ type release struct {
 
 func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
 	l := &ledger{
-		held: map[uint64]struct{}{}, loading: map[uint64]bool{}, spoiled: map[uint64]bool{},
+		held: map[uint64]bool{}, loading: map[uint64]bool{}, spoiled: map[uint64]bool{},
 		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
 		revised: map[uint64]SegmentInfo{}, unloading: map[uint64]*SegmentInfo{}, claimed: map[uint64]struct{}{},
 		lost: map[uint64]time.Time{}, growing: map[uint64]struct{}{},
@@ -90,7 +92,9 @@ func (l *ledger) state(id uint64) HoldingState {
 
 func (l *ledger) keep(id uint64) {
 	if l.state(id) != Kept {
-		l.held[id] = struct{}{}
+		if l.state(id) == "" {
+			l.held[id] = false
+		}
 		l.kept.Add(id)
 		delete(l.released, id)
 		delete(l.orphans, id)
@@ -300,10 +304,25 @@ func (l *ledger) orphan(id uint64) {
 	}
 }
 
+// adopt takes word that a version lists the replicas.
 func (l *ledger) adopt(ids []uint64) {
 	for _, id := range ids {
 		delete(l.claimed, id)
 	}
+	l.noteCommitted(ids)
+}
+
+// savedCommitted is how many replicas a server still knows to be committed after a restart. A restore asks only about the newest.
+const savedCommitted = 4096
+
+func (l *ledger) noteCommitted(ids []uint64) {
+	for _, id := range ids {
+		if known, held := l.held[id]; held && !known {
+			l.held[id] = true
+			l.committed = append(l.committed, id)
+		}
+	}
+	l.committed = l.committed[max(len(l.committed)-savedCommitted, 0):]
 }
 
 func (l *ledger) orphanReleased() {

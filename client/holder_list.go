@@ -37,6 +37,8 @@ type Holding struct {
 	State HoldingState `json:"state"`
 	// Digest is what the storage's [Digester] says of the data.
 	Digest string `json:"digest,omitempty"`
+	// Committed is set if the server knows that a version has listed the replica. After a restart it may not know.
+	Committed bool `json:"committed,omitempty"`
 }
 
 // Handler serves the server's own account, which needs no store:
@@ -98,10 +100,10 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	lines := json.NewEncoder(out)
 	for _, id := range ids {
 		h.mu.Lock()
-		state := h.ledger.state(id)
+		state, committed := h.ledger.state(id), h.ledger.held[id]
 		h.mu.Unlock()
 		r, ok := h.cfg.Storage.Lookup(id)
-		if ok && state != "" && lines.Encode(Holding{id, r.Segment(), state, h.digestOf(r)}) != nil {
+		if ok && state != "" && lines.Encode(Holding{id, r.Segment(), state, h.digestOf(r), committed}) != nil {
 			return
 		}
 	}

@@ -38,6 +38,8 @@ type holderState struct {
 	// so that they must not be listed again.
 	Rewound bool     `json:"rewound,omitempty"`
 	Seen    sighting `json:"seen,omitzero"`
+	// Committed are the last replicas that versions were known to list.
+	Committed []uint64 `json:"committed,omitempty"`
 }
 
 // sighting is the latest version known to have listed a replica on this server.
@@ -126,10 +128,14 @@ func (h *Holder) settleEpoch() bool {
 			h.cfg.Logger.Warn("the store was restored; keeping the replicas that it does not list", "orphans", n)
 		}
 		next.Epoch, next.Seen = new(h.session.offer.Epoch), sighting{}
-	} else if h.orphansSaved() && (h.seen == h.state.Seen || time.Since(h.savedAt) < saveSeenEvery) {
+	} else if h.orphansSaved() && (h.sightingsSaved() || time.Since(h.savedAt) < saveSeenEvery) {
 		return true
 	}
 	return h.save(next)
+}
+
+func (h *Holder) sightingsSaved() bool {
+	return h.seen == h.state.Seen && slices.Equal(h.ledger.committed, h.state.Committed)
 }
 
 func (h *Holder) orphansSaved() bool {
@@ -139,7 +145,7 @@ func (h *Holder) orphansSaved() bool {
 
 // save writes next, with the orphans as they are now.
 func (h *Holder) save(next holderState) bool {
-	next.Orphans = h.ledger.unadopted()
+	next.Orphans, next.Committed = h.ledger.unadopted(), h.ledger.committed
 	next.Rewound = h.rewound && len(next.Orphans) > 0
 	if err := next.save(h.cfg.Dir); err != nil {
 		h.cfg.Logger.Error("nothing is unloaded until the holder's state can be saved", "error", err)
@@ -154,7 +160,7 @@ func (h *Holder) save(next holderState) bool {
 func (h *Holder) saveLast() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if next := h.state; h.seen != next.Seen || !h.orphansSaved() {
+	if next := h.state; !h.sightingsSaved() || !h.orphansSaved() {
 		next.Seen = h.seen
 		h.save(next)
 	}

@@ -10,21 +10,20 @@ import (
 // An orphan may be all that is left of a change, so it stays one until a version shows it.
 // If it is only ordered, or only staged, and that comes to nothing, it is an orphan as before.
 
-// adopt tells a server that an orphan is shown again.
+// adopt tells a server that a version shows its replica. An orphan is then one no longer,
+// and a restore can tell the replica from one whose change never committed.
 func (r *Roster) adopt(ses *session, id placement.SegmentID) {
-	orphan, ok := ses.orphans.byID[id]
-	if !ok {
-		return
+	if orphan, ok := ses.orphans.byID[id]; ok {
+		delete(ses.orphans.byID, id)
+		delete(ses.orphans.ids, orphan.key)
 	}
-	delete(ses.orphans.byID, id)
-	delete(ses.orphans.ids, orphan.key)
 	r.lead.ordered[ses] = struct{}{}
 	ses.adopted = append(ses.adopted, id)
 }
 
 // adoptIfShown takes a replica that a version has listed, perhaps only in a staged table.
 func (r *Roster) adoptIfShown(ses *session, table string, seg *placement.Segment) {
-	if _, ok := ses.orphans.byID[seg.ID]; ok && r.snapshot.Table(table).Has(seg) {
+	if r.snapshot.Staged(table) == nil || r.snapshot.Table(table).Has(seg) {
 		r.adopt(ses, seg.ID)
 	}
 }
