@@ -1,14 +1,13 @@
 package feed_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
@@ -133,46 +132,6 @@ func TestAFollowerThatReturnsBrieflyAfterAnElectionFollowsItsOwnHistoryAfterATri
 	}
 }
 
-// asEarlierRelease takes out of a member's message what a98e576 does not send.
-func asEarlierRelease(msg feedwire.Message) {
-	switch msg := msg.(type) {
-	case *feedwire.Head:
-		msg.Mark, msg.Lineage = logentry.Mark{}, 0
-	case *feedwire.Entries:
-		msg.Mark = logentry.Mark{}
-	case *feedwire.Excerpt:
-		msg.Mark = logentry.Mark{}
-	}
-}
-
-// In an upgrade, the leader may already record stints while the members that a follower reaches send no marks.
-func TestAFollowerOfAnEarlierReleasesMembersFollowsItsOwnHistoryAfterATrim(t *testing.T) {
-	t.Parallel()
-	for name, hadAMark := range map[string]bool{"with no mark": false, "with a mark from before": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var old atomic.Bool
-			old.Store(!hadAMark)
-			f, _ := newTapped(t, func(msg feedwire.Message) {
-				if old.Load() {
-					asEarlierRelease(msg)
-				}
-			})
-			if hadAMark {
-				f.lost = f.store.Head()
-				f.awaitMark()
-			}
-			old.Store(true)
-			f.elect()
-			f.putMany(logentry.OpeningLength, "elected")
-			f.reach(f.store)
-			reached := time.Now()
-			f.until("had a proof", func(s feed.Stats) bool { return s.Age < time.Since(reached)-100*time.Millisecond })
-			f.followsAfterATrim()
-		})
-	}
-}
-
 // catchUpWithoutAQuorum gives a follower a stint of so many versions, and no proof.
 func (f *forked) catchUpWithoutAQuorum(versions int) {
 	f.before = f.store.Head()
@@ -231,4 +190,69 @@ func TestAFollowerWithAnEarlierReleasesFloorFollowsItsOwnHistoryAfterATrim(t *te
 	saved := f.until("saved", func(s feed.Stats) bool { return s.Saved == 1 }).SavedVersion
 	f.stopAt(feedwire.Floor{Position: logentry.Position{Version: saved}})
 	f.followsAfterATrim()
+}
+
+func TestAFollowerWithAnEarlierReleasesFloorFollowsNoOtherHistoryAfterATrim(t *testing.T) {
+	t.Parallel()
+	f := newForked(t, false)
+	f.stopAt(feedwire.Floor{Position: logentry.Position{Version: f.lost.Position.Version}})
+	f.rewind()
+	f.store.Trim()
+	f.restart()
+	f.staysBehind()
+	f.followsARestore()
+}
+
+// withCheckpointAlone returns a stopped follower that has lost its floor, and the checkpoint that it has, which no print reaches.
+func withCheckpointAlone(t *testing.T, marked bool) (_ *forked, checkpoint func() []byte) {
+	f := &forked{store: newStore(t), cfg: feed.Config{Dir: t.TempDir()}}
+	f.before = f.store.Head()
+	f.putMany(logentry.OpeningLength+1, "served")
+	f.lost = f.store.Head()
+	witness := &forked{store: f.store, lost: f.lost, follower: follow(t, f.store, feed.Config{})}
+	witness.awaitMark()
+	f.follower = follow(t, f.store, f.cfg)
+	f.until("saved", func(s feed.Stats) bool { return s.Saved == 1 })
+	f.stop()
+	path := filepath.Join(f.cfg.Dir, "checkpoint")
+	testkit.Check(os.Remove(filepath.Join(f.cfg.Dir, "floor")))
+	if !marked {
+		var file bytes.Buffer
+		testkit.Check(feedwire.WriteCheckpoint(&file, feedwire.Label{Identity: f.store.Identity, Position: f.lost.Position}, f.lost.Snapshot))
+		testkit.Check(os.WriteFile(path, file.Bytes(), 0o600))
+	}
+	return f, func() []byte { return testkit.Must(os.ReadFile(path)) }
+}
+
+func TestACheckpointsMarkShowsItsOwnHistoryAfterATrim(t *testing.T) {
+	t.Parallel()
+	f, _ := withCheckpointAlone(t, true)
+	f.followsAfterATrim()
+}
+
+func TestACheckpointWithNoMarkOpensWhole(t *testing.T) {
+	t.Parallel()
+	f, _ := withCheckpointAlone(t, false)
+	f.store.Put("clicks", "later")
+	f.restart()
+	f.reach(f.store)
+	f.until("fetched nothing", func(s feed.Stats) bool { return s.Ready && s.FromStore+s.FromPeers == 0 })
+}
+
+func TestAFollowerWithACheckpointAloneKeepsItBesideAnotherHistory(t *testing.T) {
+	t.Parallel()
+	for name, marked := range map[string]bool{"with a mark": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, checkpoint := withCheckpointAlone(t, marked)
+			before := checkpoint()
+			f.rewind()
+			f.putMany(logentry.OpeningLength, "other")
+			f.store.Trim()
+			f.restart()
+			if f.staysBehind(); !bytes.Equal(checkpoint(), before) {
+				t.Error("the checkpoint was overwritten")
+			}
+		})
+	}
 }

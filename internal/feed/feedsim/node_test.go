@@ -43,7 +43,9 @@ func (n *node) start() {
 	n.view, n.startedAt = follower.View{Refusal: follower.ErrCatchingUp}, w.now
 	n.machine = follower.New(n.clock(), follower.Config{Members: len(w.members), Tables: n.tables, Floor: n.floor, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0))}, n)
 	life, disk := n.life, n.checkpoint
-	w.after(w.upTo(300*ms), func() { n.do(life, func() { n.machine.Restored(n.clock(), disk.Position, disk.Snapshot) }) })
+	w.after(w.upTo(300*ms), func() {
+		n.do(life, func() { n.machine.Restored(n.clock(), feedwire.Label{Position: disk.Position}, disk.Snapshot) })
+	})
 	for i := range n.paths {
 		n.dial(i)
 	}

@@ -2,7 +2,6 @@ package follower
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -19,7 +18,6 @@ func (m *Machine) checkFloor(q *question, h *feedwire.Head) error {
 	wentBack := h.Quorum.Version < q.floor
 	if q.floor == m.floor.Version { // Otherwise the word may be of a floor in an earlier epoch.
 		switch {
-		case h.Lineage == 0: // That member could never say that the store is restored.
 		case wentBack || h.Lineage == feedwire.Forked:
 			m.floor.Lost, m.unproven = true, false
 		case h.Lineage == feedwire.Unproven:
@@ -32,12 +30,27 @@ func (m *Machine) checkFloor(q *question, h *feedwire.Head) error {
 	case wentBack:
 		return fmt.Errorf("the store has gone back to version %d, and version %d was already served; restore it to start a new epoch", h.Quorum.Version, q.floor)
 	case m.floor.Lost && m.unproven:
-		return fmt.Errorf("the store's log is trimmed past version %d, and nothing shows that it had it; "+
+		return fmt.Errorf("version %d was served, but the store's log cannot be compared with it, and nothing shows that it had it; "+
 			"if it has lost changes, restore it, and otherwise stop this follower and delete its floor and checkpoint", m.floor.Version)
 	case m.floor.Lost:
 		return errOtherHistory(m.floor.Version)
 	}
 	return nil
+}
+
+// restoreFloor takes what the checkpoint on disk says, which is zero if there is none. Only served
+// versions are saved, so it stands in for a floor whose file is missing or behind.
+func (m *Machine) restoreFloor(saved feedwire.Label) {
+	if saved.Position.Version >= m.floor.Version && saved.Position.Hash != (logentry.Hash{}) {
+		m.floor.Position = saved.Position
+	}
+	if saved.Mark.Version > m.floor.Mark.Version {
+		m.floor.Mark = saved.Mark
+	}
+	// A floor of the first format is only a number, which any history may have reached.
+	if m.floor.Version > 0 && m.floor.Hash == (logentry.Hash{}) {
+		m.floor.Lost, m.unproven = true, true
+	}
 }
 
 // noteMark takes a mark of the copy's own history.
@@ -52,11 +65,6 @@ func (m *Machine) raiseFloor() {
 	m.floor.Position = m.copy.position
 	if m.copy.mark.Version > m.floor.Mark.Version && !m.floor.Lost {
 		m.floor.Mark = m.copy.mark
-		m.floor.Inferred = false
-	}
-	// In an upgrade the leader may record stints of which such a member says nothing, however long it is followed.
-	if m.floor.Mark.Version < m.floor.Version && slices.ContainsFunc(m.members, func(mem member) bool { return mem.unmarked }) {
-		m.floor.Inferred = true
 	}
 }
 

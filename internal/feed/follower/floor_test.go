@@ -47,19 +47,3 @@ func TestEveryFrameThatMovesTheFloorMovesItsMark(t *testing.T) {
 		})
 	}
 }
-
-func TestOnlyAMemberOfAnEarlierReleaseExcusesAFloorWithNoMark(t *testing.T) {
-	s := newScript(t)
-	for _, lineage := range []feedwire.Lineage{feedwire.Continued, 0, feedwire.Continued} {
-		for i, says := range []feedwire.Lineage{lineage, feedwire.Continued, feedwire.Continued} {
-			s.Receive(s.now, i, &feedwire.Head{Proves: s.lastAsk, Quorum: s.log.Position, Served: s.log.Position, Digest: s.log.Snapshot.Digest(), Lineage: says})
-		}
-		marked := s.write()
-		marked.Mark = logentry.Mark{Version: s.log.Position.Version, Stint: 1}
-		s.Receive(s.now, 1, marked)
-		s.Receive(s.now, 0, s.write())
-		if want := (feedwire.Floor{Position: s.log.Position, Mark: marked.Mark, Inferred: lineage == 0}); s.floor != want {
-			t.Errorf("after a proof with lineage %d, the floor is %+v, want %+v", lineage, s.floor, want)
-		}
-	}
-}

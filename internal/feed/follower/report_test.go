@@ -13,7 +13,7 @@ import (
 func TestAFollowerServesOnlyOnAProofFromAfterWritersBeganToWaitForIt(t *testing.T) {
 	s := &script{log: feedtest.NewLog("test")}
 	s.Machine = New(1, Config{Members: 1, Rand: rand.New(rand.NewPCG(1, 1))}, s)
-	s.Restored(s.now, s.log.Position, s.log.Snapshot)
+	s.Restored(s.now, feedwire.Label{Position: s.log.Position}, s.log.Snapshot)
 	s.Connected(s.now, 0, "store-0")
 	answer := func() {
 		head := &feedwire.Head{Proves: s.lastAsk, Quorum: s.log.Position, Served: s.log.Position, Digest: s.log.Snapshot.Digest()}

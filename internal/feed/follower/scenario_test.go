@@ -73,7 +73,7 @@ func (s *stage) run(verb string, args []string) {
 		if args[0] != "none" {
 			log = s.checkpoint(args)
 		}
-		s.Restored(s.now, log.Position, log.Snapshot)
+		s.Restored(s.now, feedwire.Label{Position: log.Position}, log.Snapshot)
 	case "write":
 		for _, table := range args {
 			log := s.head()

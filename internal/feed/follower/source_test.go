@@ -27,7 +27,7 @@ func newScript(t *testing.T) *script {
 	s := &script{log: feedtest.NewLog("test")}
 	s.Machine = New(1, Config{Members: 3, Rand: rand.New(rand.NewPCG(1, 1))}, s)
 	s.source.home = 0
-	s.Restored(s.now, s.log.Position, s.log.Snapshot)
+	s.Restored(s.now, feedwire.Label{Position: s.log.Position}, s.log.Snapshot)
 	for i := range 3 {
 		s.Connected(s.now, i, fmt.Sprint("store-", i))
 	}

@@ -19,16 +19,12 @@ type Floor struct {
 	Lost bool
 	// Mark is of a version at or just before the floor. It can be checked once the log is trimmed past that.
 	Mark logentry.Mark
-	// Inferred means that no mark could come with the position. It is from a member of an earlier release,
-	// or is a saved checkpoint's, since the floor's file was missing, behind, or of an earlier release.
-	Inferred bool
 }
 
 // fields lists what a floor file has after its label.
 func (f *Floor) fields(c *codec) {
 	c.flag(&f.Lost)
 	c.mark(&f.Mark)
-	c.flag(&f.Inferred)
 }
 
 // EncodeFloor returns the contents of a floor file.

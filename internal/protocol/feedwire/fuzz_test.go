@@ -90,7 +90,7 @@ func FuzzCheckpoint(f *testing.F) {
 	}))
 	for _, tables := range [][]string{nil, {"a"}} {
 		var file bytes.Buffer
-		label := Label{"store", logentry.Genesis("store", s.Version()), tables}
+		label := Label{Identity: "store", Position: logentry.Genesis("store", s.Version()), Tables: tables}
 		testkit.Check(WriteCheckpoint(&file, label, s))
 		end := len(label.encode(checkpointMagic))
 		f.Add(file.Bytes()[len(checkpointMagic)+headerSize:end], file.Bytes()[end:], len(tables) > 0)
@@ -112,7 +112,7 @@ func FuzzCheckpoint(f *testing.F) {
 				t.Fatalf("it took a checkpoint that is damaged, or not what was asked for")
 			}
 			var again bytes.Buffer
-			testkit.Check(WriteCheckpoint(&again, Label{"store", at, tables}, got))
+			testkit.Check(WriteCheckpoint(&again, Label{Identity: "store", Position: at, Tables: tables}, got))
 			if at2, got2, err := ReadCheckpoint(&again, "store", tables); err != nil || at2 != at || got2.Digest() != got.Digest() {
 				t.Fatalf("it cannot be handed on: %v", err)
 			}

@@ -64,7 +64,7 @@ func (s *Sender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	out := &transfer{w: w, control: http.NewResponseController(w), bytes: &s.Bytes}
-	err := WriteCheckpoint(pace.Writer(out), Label{s.Identity, position, tables}, snapshot)
+	err := WriteCheckpoint(pace.Writer(out), Label{Identity: s.Identity, Position: position, Tables: tables}, snapshot)
 	// The connection may be reused. A receiver notices a short checkpoint by itself.
 	_ = out.control.SetWriteDeadline(time.Time{})
 	if err == nil {

@@ -52,14 +52,14 @@ func (h *Hub) checkMark(s *Session, floor logentry.Position) feedwire.Lineage {
 	if floor.Version > h.ancestry.Through || h.ancestryAt <= s.joinedAt { // The store may have gone back since that read.
 		return feedwire.Unchecked
 	}
-	switch verdict := h.ancestry.Judge(floor, s.report.Mark); {
-	case verdict == logentry.Parted:
+	switch h.ancestry.Judge(floor, s.report.Mark) {
+	case logentry.Parted:
 		return feedwire.Forked
-	// To refuse an inferred floor would stop every router that an upgrade finds trimmed away.
-	case verdict == logentry.Undecided && !s.report.Inferred:
+	case logentry.Undecided:
 		return feedwire.Unproven
+	default:
+		return feedwire.Untold
 	}
-	return feedwire.Untold
 }
 
 // markFor returns the latest mark that this member has for a version of its log. Every position
