@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A restore starts a new log, so no version before it can be rebuilt. A run with restores has a simpler workload:
@@ -99,7 +102,6 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 	if _, err := c.operator("backup", file, "--dir", c.dir); err != nil {
 		return err
 	}
-	// The restored member starts first, as the manual says.
 	stop, restored := c.now()+4*time.Second, rng.IntN(len(c.Stores))
 	var plan []planned
 	for n := range c.Stores {
@@ -115,11 +117,36 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 	go func() { faults <- c.injectFaults(plan, c.record) }()
 	time.Sleep(stop + 2*time.Second - c.now())
 	report, err := c.operator("restore", file, "--json", "--dir", filepath.Join(c.dir, "data", c.Stores[restored].Name), fmt.Sprint("--no-roll-forward=", mode == 2))
+	if err == nil {
+		err = c.join(report)
+	}
 	err = errors.Join(err, <-faults)
 	done.To, done.Report = c.now(), string(report)
 	keep(c.record, &c.record.Restores, done)
 	return err
 }
+
+// join gives every member the epoch in a restore's report. One that has a log refuses until its last version is repeated.
+func (c *clients) join(report []byte) error {
+	var restored struct{ Epoch uint64 }
+	if err := json.Unmarshal(report, &restored); err != nil {
+		return err
+	}
+	var joins errgroup.Group
+	for _, member := range c.Stores {
+		joins.Go(func() error {
+			join := []string{"restore", fmt.Sprint("--join=", restored.Epoch), "--dir", filepath.Join(c.dir, "data", member.Name)}
+			_, err := c.operator(join...)
+			if advice := discardAdvice.FindString(fmt.Sprint(err)); advice != "" {
+				_, err = c.operator(append(join, strings.Fields(advice)...)...)
+			}
+			return err
+		})
+	}
+	return joins.Wait()
+}
+
+var discardAdvice = regexp.MustCompile(`--discard \d+`)
 
 // regroup adds two members, kills the leader, and removes them again. It ends by killing all the rest, so that
 // only what they have on disk is left.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -203,12 +204,12 @@ func (s *scene) deleteVolumes() {
 	}
 }
 
-// restore follows the manual.
+// restore follows the manual, for a store that has lost every volume.
 func (s *scene) restore(backup string) {
 	s.t.Helper()
 	s.helm("upgrade", release, chart, "--reuse-values", "--set=maintenance=2")
 	s.awaitStopped(member(0), member(1), member(2), member(3), member(4))
-	_, err := s.exec(member(2)+"-maintenance", "tidemark", "restore", backup, "--dir=/data/store", "--name="+member(2), "--overrule")
+	_, err := s.exec(member(2)+"-maintenance", "tidemark", "restore", backup, "--dir=/data/store", "--name="+member(2), "--above="+fmt.Sprint(time.Now().UnixMicro()))
 	must(s.t, err)
 	s.helm("upgrade", release, chart, "--reuse-values", "--set=alone=true")
 	s.eventually(func() error {

@@ -66,7 +66,7 @@ func TestARepeatedRestoreTakesNoOlderURIFromANewerBackup(t *testing.T) {
 	restore(older, "unmended")
 	s.start(s.All()...)
 	s.add()
-	s.hasURIs(member, map[string]string{"a": "s3://third", "b": "s3://second", "c": "s3://third", "d": "s3://first"})
+	s.hasURIs(member, map[string]string{"a": "s3://third", "b": "s3://second", "c": "s3://third"})
 }
 
 func TestRecoveringALongerLogKeepsItsURIsBesideAnotherMembersSeed(t *testing.T) {

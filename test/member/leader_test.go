@@ -194,7 +194,14 @@ func TestExternalEtcdCarriesTheStoreThroughFaultsAndARestore(t *testing.T) {
 	s.add(others...)
 
 	kill(s.members...)
-	report := s.newEpoch("restore", file, "--dir", leader.Dir, "--name", leader.Name)
+	restore := []string{"restore", file, "--dir", leader.Dir, "--name", leader.Name}
+	s.newEpoch(append(restore, "--no-roll-forward")...)
+	s.start(leader)
+	s.givesReason(leader, "--discard")
+	status, err := leader.Status(t.Context())
+	s.must(err)
+	leader.Kill()
+	report := s.newEpoch(append(restore, discardAdvice(status.Reason)...)...)
 	s.start(leader)
 	s.must(leader.WaitReady(s.patient()))
 	s.start(others...)

@@ -40,7 +40,7 @@ func TestRecoveringALongerLogKeepsWhatAnotherMemberTookFromARouter(t *testing.T)
 func TestMembersThatFollowedARecoveryDoNotStartItBesideALongerLog(t *testing.T) {
 	s := newScene(t, clustertest.Options{Stores: 5})
 	shortest, longer, _ := s.stagger()
-	s.newEpoch("recover", "--dir", shortest.Dir, "--no-roll-forward")
+	s.newEpoch("recover", "--dir", shortest.Dir, "--no-roll-forward", founders(s.members[3:]...))
 	s.start(shortest)
 	followers := s.members[3:]
 	for _, member := range followers {

@@ -2,7 +2,6 @@ package member_test
 
 import (
 	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -24,15 +23,6 @@ func (s *scene) leaveUnequal() (ahead, behind *cluster.Node) {
 	kill(ahead, lost)
 	s.wipe(lost)
 	return ahead, behind
-}
-
-// reboots changes the boot that a stamp names, which is all that a reboot or a move does to it.
-func (s *scene) reboots(member *cluster.Node, file string) {
-	path := filepath.Join(member.Dir, file)
-	text, err := os.ReadFile(path)
-	s.must(err)
-	boot := strings.Fields(string(text))[1]
-	s.must(os.WriteFile(path, []byte(strings.Replace(string(text), boot, strings.Repeat("0", len(boot)), 1)), 0o600))
 }
 
 func TestRecoverRefusesWhileAMemberWillNotSayHowLongItsLogIs(t *testing.T) {
@@ -64,13 +54,11 @@ func TestMemberWithALongerLogDoesNotFollowARecoveryThatMissedIt(t *testing.T) {
 	s.hasEverything()
 }
 
-func TestRecoveryOutlastsRebootsAndCanBeRepeated(t *testing.T) {
+func TestRecoveryCanBeRepeated(t *testing.T) {
 	s := newScene(t, clustertest.Options{})
 	ahead, behind := s.leaveUnequal()
 	s.newEpoch("recover", "--dir", ahead.Dir, "--no-roll-forward")
-	s.newEpoch("recover", "--dir", ahead.Dir, "--no-roll-forward")
-	s.reboots(ahead, "restored")
-	s.reboots(behind, "served")
+	s.newEpoch("recover", "--dir", ahead.Dir, "--no-roll-forward", founders(behind))
 	s.start(ahead)
 	s.givesReason(ahead, "must be up to start the restored store")
 	s.fails(ahead.Name+" has a longer log", "recover", "--dir", behind.Dir)
@@ -86,47 +74,9 @@ func TestRepeatedRecoveryKeepsWhatTheFirstTookFromARouter(t *testing.T) {
 	s.must(s.WaitVersion(s.patient(), s.latest))
 	s.newEpoch("recover", "--dir", behind.Dir, "--routers", urls(s.Nodes(cluster.Router)))
 	s.wipe(s.Nodes(cluster.Router)...)
-	s.newEpoch("recover", "--dir", behind.Dir)
+	s.newEpoch("recover", "--dir", behind.Dir, founders(ahead))
 	s.start(append(s.Nodes(cluster.Router), behind, ahead)...)
 	s.add(behind)
-	s.hasEverything()
-}
-
-func TestOverruledRestoreGivesWayToChangesAcknowledgedAfterIt(t *testing.T) {
-	s := newScene(t, clustertest.Options{Stores: 5})
-	file, restored, others := s.backup(), s.members[0], s.members[1:]
-	kill(s.members...)
-	s.newEpoch("restore", file, "--dir", restored.Dir, "--overrule")
-	s.start(others...)
-	s.add(others...)
-	for _, moved := range []bool{false, true} {
-		kill(s.members...)
-		if moved {
-			s.reboots(restored, "restored")
-			for _, member := range others {
-				s.reboots(member, "served")
-			}
-		}
-		s.start(s.members...)
-		s.add(others...)
-		if got := s.listed(others[0], table); len(got) != len(s.segments) {
-			t.Fatalf("the store lists %v, want %v", got, s.segments)
-		}
-		s.givesReason(restored, "the restore is not applied")
-	}
-
-	// In the right order it is applied, wherever the folders go.
-	file = s.backup()
-	kill(s.members...)
-	s.newEpoch("restore", file, "--dir", restored.Dir, "--overrule")
-	s.reboots(restored, "restored")
-	for _, member := range others {
-		s.reboots(member, "served")
-	}
-	s.start(restored)
-	s.givesReason(restored, "must be up to start the restored store")
-	s.start(others...)
-	s.add(restored)
 	s.hasEverything()
 }
 

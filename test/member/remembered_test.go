@@ -11,7 +11,7 @@ func TestARecoveryStaysHeldBackWhileTheLongerLogIsStopped(t *testing.T) {
 	s := newScene(t, clustertest.Options{})
 	ahead, behind := s.leaveUnequal()
 	s.wipe(s.Nodes(cluster.Router)...)
-	s.newEpoch("recover", "--dir", behind.Dir)
+	s.newEpoch("recover", "--dir", behind.Dir, founders(s.membersBut(ahead)...))
 	s.start(behind, ahead)
 	s.givesReason(behind, ahead.Name+" has a longer log")
 	kill(behind, ahead)

@@ -49,7 +49,7 @@ func (s *scene) electBeforeLoading() (recovered, other *cluster.Node) {
 	s.hasEverything()
 	kill(s.members...)
 	s.wipe(s.members[2])
-	s.newEpoch("recover", "--dir", recovered.Dir)
+	s.newEpoch("recover", "--dir", recovered.Dir, founders(other))
 	seed := filepath.Join(recovered.Dir, "seed")
 	s.must(os.Rename(seed, seed+".hidden"))
 	s.start(recovered, other)

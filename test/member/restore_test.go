@@ -3,6 +3,7 @@ package member_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,27 @@ func (s *scene) newEpoch(args ...string) (report backup.Report) {
 		s.t.Fatalf("the new epoch starts at %d, but %d was issued", report.Epoch, s.latest)
 	}
 	return report
+}
+
+// join has every member give up its log for a restore's epoch.
+func (s *scene) join(restored backup.Report) {
+	s.t.Helper()
+	s.must(s.Join(s.patient(), restored.Epoch, s.members...))
+}
+
+// above is the flag for a restore that sees no router and no member.
+func (s *scene) above() string { return fmt.Sprint("--above=", s.latest) }
+
+func founders(members ...*cluster.Node) (flag string) {
+	var names []string
+	for _, member := range members {
+		names = append(names, member.Name)
+	}
+	return "--founders=" + strings.Join(names, ",")
+}
+
+func (s *scene) membersBut(some ...*cluster.Node) []*cluster.Node {
+	return slices.DeleteFunc(slices.Clone(s.members), func(n *cluster.Node) bool { return slices.Contains(some, n) })
 }
 
 func (s *scene) fails(words string, args ...string) {
@@ -67,7 +89,8 @@ func TestBackUpWriteRestoreAndWritePastTheOldHead(t *testing.T) {
 			s.wipe(s.members...)
 			kill(s.Nodes(cluster.Router)...)
 		}
-		report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name, "--no-roll-forward")
+		report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name, "--no-roll-forward", s.above())
+		s.join(report)
 		if want := []string{table + "/" + undone[0], table + "/" + undone[1]}; round == 0 &&
 			(report.Newer == nil || !slices.Equal(report.Newer.Added, want)) {
 			t.Fatalf("the report does not name %v: %+v", want, report.Newer)
@@ -119,11 +142,12 @@ func TestServersKeepTheSegmentsThatARestoreCannotRollForward(t *testing.T) {
 	})
 	s.wipe(slices.Concat(s.members, s.Nodes(cluster.Router))...)
 	first := s.members[0]
-	out, err := s.tidemark("restore", file, "--dir", first.Dir, "--name", first.Name, "--dry-run")
+	out, err := s.tidemark("restore", file, "--dir", first.Dir, "--name", first.Name, "--dry-run", s.above())
 	if err != nil || !strings.Contains(out, table+"/"+later) || !strings.Contains(out, "No router was compared") {
 		t.Fatalf("a dry run gave %v:\n%s", err, out)
 	}
-	report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name)
+	s.fails("--above", "restore", file, "--dir", first.Dir, "--name", first.Name)
+	report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name, s.above())
 	if len(report.Orphans) != 1 || report.Orphans[0].Name != later || len(report.Orphans[0].Replicas) != 2 {
 		t.Fatalf("the report names %+v, want %s on two servers", report.Orphans, later)
 	}
@@ -191,7 +215,7 @@ func TestRunningMemberFollowsARecoveryFromTheLastDisk(t *testing.T) {
 	rest[0].Pause() // It runs on afterwards, in the old epoch.
 	survivor.Kill()
 	s.wipe(rest[1])
-	s.newEpoch("recover", "--dir", survivor.Dir, "--routers", urls(s.Nodes(cluster.Router)))
+	s.newEpoch("recover", "--dir", survivor.Dir, "--routers", urls(s.Nodes(cluster.Router)), founders(rest[1]))
 	s.start(survivor, rest[1])
 	s.add(survivor)
 	rest[0].Resume()
@@ -258,6 +282,7 @@ func TestRestoreNamesTheReplicasThatHaveMovedSinceTheBackup(t *testing.T) {
 	if len(report.Moved) != 1 || len(report.Unheld)+len(report.Orphans) > 0 {
 		t.Fatalf("the report is %+v", report.Holdings)
 	}
+	s.join(report)
 	s.start(s.members...)
 	s.apply(nil, client.Op{Op: client.OpReplicas, Segment: report.Moved[0]})
 	s.hasEverything()

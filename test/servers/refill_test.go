@@ -1,9 +1,12 @@
 package servers
 
 import (
+	"errors"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -16,6 +19,43 @@ func (s *scene) mustRun(args ...string) {
 	s.t.Helper()
 	if out, err := exec.CommandContext(s.t.Context(), s.Binary(), args...).CombinedOutput(); err != nil {
 		s.t.Fatalf("%v: %s", err, out)
+	}
+}
+
+// awaitContentAlone waits until the first segment is listed as it was, but for its URI.
+func (s *scene) awaitContentAlone(want client.Segment) {
+	want.URI = ""
+	s.eventually(func() error {
+		listed, _ := s.placement()
+		return is("placement", encode(listed[:1]), encode([]client.Segment{want}))
+	})
+}
+
+func TestARestoreWithNoTrailBringsBackNoURIThatAWriterReplaced(t *testing.T) {
+	for name, away := range map[string]bool{"its server is away": true, "its server answers": false} {
+		t.Run(name, func(t *testing.T) {
+			s, restore := backedUp(t)
+			loaded := s.sourced("late", 0, 0)
+			s.apply(put(loaded))
+			moved := loaded
+			moved.URI += ".moved"
+			s.must(s.WaitVersion(t.Context(), s.apply(put(moved))))
+			s.must(clustertest.LoseTrails(t.Context(), s.Cluster))
+			stopped := []*cluster.Node{s.Node("store:0")}
+			if away {
+				stopped = append(stopped, s.server(0))
+			}
+			for _, node := range stopped {
+				node.Kill()
+			}
+			if report := restore(); !away {
+				s.must(is("withheld", encode(report.Withheld), encode([]client.Segment{loaded})))
+				saved, err := os.ReadFile(report.WithheldFile)
+				s.must(errors.Join(err, is("the file has the line", strings.Contains(string(saved), loaded.URI), "true")))
+			}
+			s.restart(stopped...)
+			s.awaitContentAlone(loaded)
+		})
 	}
 }
 
@@ -41,10 +81,8 @@ func TestAServerThatWasAwayDuringARestoreGivesBackItsSegmentsSources(t *testing.
 		member.Kill()
 	}
 	s.restart(append(members, s.server(0))...)
-	s.eventually(func() error {
-		listed, _ := s.placement()
-		return is("placement", encode(listed[:1]), encode([]client.Segment{late}))
-	})
+	s.awaitContentAlone(late)
+	s.apply(put(late))
 	s.sourced("changed", 0)
 	if status, reply := s.attempt(move(0, 0, 1)); status == http.StatusOK {
 		t.Errorf("the data digest was lost: a move to a rewritten file gave %d %s", status, reply)

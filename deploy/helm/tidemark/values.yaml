@@ -13,7 +13,7 @@ identity: ""
 
 # Stops the members, and starts one idle pod with this member's volume (0 to 4), for restore and recover. -1 is off.
 maintenance: -1
-# With maintenance, runs that member in place of the idle pod. A restored member must start before the others.
+# With maintenance, runs that member in place of the idle pod. The others stay stopped.
 alone: false
 
 clusterDomain: cluster.local

@@ -72,29 +72,38 @@ func (s *story) restore() *recording.Restored {
 	return &s.restores[0]
 }
 
-// forgetSource has a restore lose segment b's URI, s3://b, and say so.
+// forgetSource has a restore lose segment b's content, s3://b, and say so.
 func (s *story) forgetSource() *recording.Restored {
-	s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
+	s.placement[1].Content, s.final[1].Content = "s3://b", "s3://b"
 	r := s.restore()
-	r.Placement[1].URI, r.Sourceless = "", []string{"t/b"}
+	r.Placement[1].Content, r.Sourceless = "", []string{"t/b"}
 	return r
 }
 
-// writeAfterRestore has a writer's change follow the restore, at 50 s. If uri is given, the store then gives it to segment b.
-func (s *story) writeAfterRestore(uri string) {
+// withholdURI has a restore leave out segment b's URI, and say so.
+func (s *story) withholdURI() *recording.Restored {
+	s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
+	s.placement[1].Content, s.final[1].Content = "b", "b"
+	r := s.restore()
+	r.Placement[1].URI, r.Withheld = "", []client.SegmentRef{{Table: "t", Name: "b"}}
+	return r
+}
+
+// writeAfterRestore has a writer's change follow the restore, at 50 s. If content is given, the store then gives it to segment b.
+func (s *story) writeAfterRestore(content string) {
 	d := segment("d", 30, 1, "z")
 	s.log = append(s.log, client.LogLine{Version: 1001, ID: "w3", Put: []client.Segment{d}})
 	s.writes = append(s.writes, recording.Write{ID: "w3", Ops: []client.Op{{Op: client.OpAdd, Segment: d}}, Sent: at(49.9), Done: at(50), Version: 1001})
-	if b := s.final[1]; uri != "" {
-		b.URI = uri
+	if b := s.final[1]; content != "" {
+		b.Content = content
 		s.log = append(s.log, client.LogLine{Version: 1002, Put: []client.Segment{b}})
 	}
 }
 
-// findSource has a last restore give segment b a URI.
-func (s *story) findSource(uri string) {
+// findSource has a last restore give segment b a content.
+func (s *story) findSource(content string) {
 	r := recording.Restored{Version: 2000, Placement: slices.Clone(s.final)}
-	r.Placement[1].URI = uri
+	r.Placement[1].Content = content
 	s.restores = append(s.restores, r)
 }
 
@@ -142,6 +151,8 @@ var brokenByFeaturesTogether = []edit{
 		s.restore().Placement[1].URI = ""
 	}},
 	{"a restore makes up a source that it says it lacks", check.Restore, func(s *story) { s.forgetSource().Placement[1].URI = "s3://c" }},
+	{"a restore gives an older uri that it says it withholds", check.Restore, func(s *story) { s.withholdURI().Placement[1].URI = "s3://a" }},
+	{"a restore withholds a content with its uri", check.Restore, func(s *story) { s.withholdURI().Placement[1].Content = "" }},
 	{"a source never comes back, though its server does", check.Restore, func(s *story) {
 		s.fault(trace.Kill, 30, 35, "y")
 		s.forgetSource()
@@ -156,7 +167,7 @@ var brokenByFeaturesTogether = []edit{
 	}},
 	{"a restore brings back a source that a writer took away", check.Restore, func(s *story) {
 		bare := s.placement[1]
-		s.placement[1].URI, s.final[1].URI = "s3://b", "s3://b"
+		s.placement[1].Content, s.final[1].Content = "s3://b", "s3://b"
 		s.writeAs("maker", puts(bare))
 		s.findSource("s3://b")
 	}},
@@ -179,6 +190,8 @@ var excusedByFeaturesTogether = []edit{
 		s.revert(13, swap("d", b))
 	}},
 	{name: "a restore says that it forgot where data is", do: func(s *story) { s.forgetSource() }},
+	{name: "a restore says that it withholds a uri", do: func(s *story) { s.withholdURI() }},
+	{name: "a second restore proves the uri that the first withheld", do: func(s *story) { s.withholdURI(); s.findSource("b") }},
 	{name: "a source comes back with its server", do: func(s *story) { s.forgetSource(); s.writeAfterRestore("s3://b") }},
 	{name: "a source is lost with its only server's disk", do: func(s *story) {
 		s.fault(trace.Wipe, 30, 35, "y")

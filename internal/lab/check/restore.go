@@ -30,16 +30,25 @@ func (c *checker) applyRestore(r recording.Restored) {
 	for _, name := range r.Sourceless {
 		sourceless[name] = true
 	}
+	withheld := map[client.SegmentRef]bool{}
+	for _, ref := range r.Withheld {
+		withheld[ref] = true
+	}
 	for _, s := range r.Placement {
 		ref := client.SegmentRef{Table: s.Table, Name: s.Name}
 		kept[ref] = true
 		was := c.stateAt(ref, before)
-		if was != nil && sourceless[s.Table+"/"+s.Name] {
-			if s.Content == "" && s.URI == "" {
+		if was != nil {
+			// What the report names as left out counts as if it were there.
+			switch had := was.Origin(); {
+			case sourceless[s.Table+"/"+s.Name] && s.Content == "" && s.URI == "":
+				s.Content, s.URI = had.Content, had.URI
+			case withheld[ref] && s.URI == "":
+				s.URI = had.URI
+			}
+			if c.regains(s, before) {
 				s.Content, s.URI = was.Origin().Content, was.Origin().URI
 			}
-		} else if was != nil && c.regains(s, before) {
-			s.Content, s.URI = "", ""
 		}
 		if now := listingOf(s); !c.sameFor(s.Table, before, was, now) {
 			c.flag(Restore, "%s of %s was %v at version %d, and is %v after the restore", s.Name, s.Table, was, before, now)
@@ -69,7 +78,7 @@ func (c *checker) applyRestore(r recording.Restored) {
 	c.report.Restores++
 }
 
-// checkSourcesReturn checks that what a restore could not find is back by the end, if a server had it to give.
+// checkSourcesReturn checks that a content which a restore could not find is back by the end, if a server had it to give.
 func (c *checker) checkSourcesReturn(restores []recording.Restored) {
 	// The log was read at some time after this.
 	end := c.committed(c.model.Head + 1).from
@@ -86,9 +95,9 @@ func (c *checker) checkSourcesReturn(restores []recording.Restored) {
 			}
 			segment := c.model.Segment(s.Table, s.Name)
 			was := segment.At(r.Version - 1)
-			lost := was != nil && was.Origin() != (model.Origin{})
+			lost := was != nil && was.Origin().Content != ""
 			if i := slices.IndexFunc(s.Replicas, canGive); lost && i >= 0 && !c.rewritten(segment, r.Version) {
-				c.flag(Restore, "%s of %s lost its source in the restore at version %d, and never got it back from %s", s.Name, s.Table, r.Version, s.Replicas[i])
+				c.flag(Restore, "%s of %s lost its content in the restore at version %d, and never got it back from %s", s.Name, s.Table, r.Version, s.Replicas[i])
 			}
 		}
 	}
@@ -108,22 +117,24 @@ func (c *checker) rewritten(segment *model.Segment, version uint64) bool {
 	return slices.ContainsFunc(states, func(s model.State) bool { return s.Gone || s.Content != states[0].Content })
 }
 
-// regains reports whether s has the very content and URI that an earlier restore left it without,
-// and no change up to the version has touched its data since. Servers that were away then still have them.
+// regains reports whether s differs from a version's segment only by the very content or URI that an earlier
+// restore left it without, and no writer has touched its data since. Nodes that were away then still have them.
 func (c *checker) regains(s client.Segment, version uint64) bool {
-	segment := c.model.Segment(s.Table, s.Name)
-	bare := segment.At(version)
-	if bare.Origin() != (model.Origin{}) {
-		return false
+	segment, found := c.model.Segment(s.Table, s.Name), model.Origin{Content: s.Content, URI: s.URI}
+	lacksPartOf := func(state *model.State, whole model.Origin) bool {
+		o, line := state.Origin(), s
+		line.Content, line.URI = o.Content, o.URI
+		return state.Content == model.ContentOf(line) && (o.Content == "" || o.Content == whole.Content) && (o.URI == "" || o.URI == whole.URI)
 	}
-	for state := bare; state.Since > 0; {
+	state := segment.At(version)
+	for lacksPartOf(state, found) && state.Since > 0 {
 		earlier := segment.At(state.Since - 1)
-		if earlier == nil {
+		byRestore := slices.ContainsFunc(c.unlogged, func(u unlogged) bool { return u.before == state.Since })
+		if earlier == nil || !byRestore && !lacksPartOf(earlier, state.Origin()) {
 			break
 		}
-		if earlier.Content != bare.Content {
-			byRestore := slices.ContainsFunc(c.unlogged, func(u unlogged) bool { return u.before == state.Since })
-			return byRestore && earlier.Content == model.ContentOf(s)
+		if had := earlier.Origin(); byRestore && lacksPartOf(earlier, had) && had.Content == found.Content && (found.URI == "" || had.URI == found.URI) {
+			return true
 		}
 		state = earlier
 	}

@@ -52,7 +52,7 @@ func (c *Cluster) Backup(ctx context.Context) error {
 }
 
 // restore stops every member, restores the backup into one with a roll forward
-// from the routers, and starts them again. The others keep their old disks.
+// from the routers, has the others join it, and starts them again.
 func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report json.RawMessage, err error) {
 	if _, err := os.Stat(c.backupFile()); err != nil {
 		if err := c.Backup(ctx); err != nil {
@@ -63,9 +63,29 @@ func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report 
 		down()
 		report, err = c.tidemark(ctx, "restore", c.backupFile(), "--json", "--dir="+into.Dir, "--name="+into.Name, "--routers="+joinURLs(c.Nodes(Router)))
 	}
-	// The others would go on from their own disks, if they came up first.
-	err = errors.Join(err, into.hold(Kill, -1), poll(ctx, func() error { _, err := into.Status(ctx); return err }))
-	return report, errors.Join(err, each(c.membersBut(into), func(n *Node) error { return n.hold(Kill, -1) }))
+	var restored struct{ Epoch uint64 }
+	if err == nil {
+		err = json.Unmarshal(report, &restored)
+	}
+	if err == nil {
+		err = c.Join(ctx, restored.Epoch, c.membersBut(into)...)
+	}
+	return report, errors.Join(err, each(c.Nodes(Store), func(n *Node) error { return n.hold(Kill, -1) }))
+}
+
+// Join moves stopped members to a restore's epoch, whatever they have.
+func (c *Cluster) Join(ctx context.Context, epoch uint64, members ...*Node) error {
+	return each(members, func(n *Node) error {
+		join := []string{"restore", fmt.Sprint("--join=", epoch), "--json", "--dir=" + n.Dir}
+		out, err := c.tidemark(ctx, join...)
+		var refused struct {
+			LastVersion uint64 `json:"last_version"`
+		}
+		if err != nil && json.Unmarshal(out, &refused) == nil {
+			_, err = c.tidemark(ctx, append(join, fmt.Sprint("--discard=", refused.LastVersion))...)
+		}
+		return err
+	})
 }
 
 func (c *Cluster) membersBut(one *Node) []*Node {

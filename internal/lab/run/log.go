@@ -90,11 +90,14 @@ func (r *runner) aroundRestore(ctx context.Context, restore func() (cluster.Inje
 	if err != nil {
 		return err
 	}
-	var report struct{ Sourceless []string }
+	var report struct {
+		Sourceless []string
+		Withheld   []client.SegmentRef
+	}
 	if err := json.Unmarshal(did.Report, &report); err != nil {
 		return fmt.Errorf("the restore's report: %w", err)
 	}
-	found := recording.Restored{Sourceless: report.Sourceless}
+	found := recording.Restored{Sourceless: report.Sourceless, Withheld: report.Withheld}
 	if err := keepTrying(ctx, "read the restored store", func(ctx context.Context) (err error) {
 		if found.Version, found.Settings, err = r.readSettings(ctx); err != nil {
 			return err

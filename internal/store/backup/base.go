@@ -7,11 +7,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 
 	"github.com/tidemark/tidemark/internal/netx"
-	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -23,6 +21,8 @@ type base struct {
 	// kept is set if it is an earlier run's seed, and earlier is where that came from.
 	kept    bool
 	earlier consensus.SeedSource
+	// replaced are the placements that seeds have taken the place of. They may have origins that those lack.
+	replaced []*placement.Snapshot
 }
 
 // source is where a seed of b comes from.
@@ -30,25 +30,11 @@ func (b *base) source() consensus.SeedSource {
 	if b.earlier.RolledForward {
 		return b.earlier
 	}
-	return consensus.SeedSource{From: b.past.position(), OriginsAt: b.Version}
-}
-
-// trailed returns what an earlier run had from trails, so that an older step of another trail does not replace it.
-func (b *base) trailed(within span) *trailed {
-	var steps []feedwire.Step
-	for table := range b.earlier.Inexact {
-		for s := range b.Snapshot.Table(table).All() {
-			if version := b.earlier.Trailed[s.ID]; within.has(version) {
-				o := feedwire.Origin{ID: s.ID, Name: s.Name, Content: s.Content, URI: s.URI, DataDigest: s.DataDigest}
-				steps = append(steps, feedwire.Step{Version: version, Origins: []feedwire.Origin{o}})
-			}
-		}
-	}
-	return (&trailed{span: within}).with(steps, within.last)
+	return consensus.SeedSource{From: b.past.position()}
 }
 
 // keepRolledForward takes what earlier runs had from routers, here or on another member. Those routers may be gone.
-// Any other seed is of a backup or a disk that the operator has chosen against, and still has.
+// This member's own seed of a backup or a disk is one that the operator has chosen against, and still has.
 func (b *base) keepRolledForward(ctx context.Context, at *consensus.Offline, routers []nodeStatus, o Options) error {
 	seeds := at.OthersSeeds()
 	if own, found := at.OwnSeed(); found {
@@ -56,7 +42,7 @@ func (b *base) keepRolledForward(ctx context.Context, at *consensus.Offline, rou
 	}
 	for _, seed := range seeds {
 		b.NextID = max(b.NextID, seed.FirstID)
-		if o.NoRollForward || !seed.RolledForward || !b.past.lacks(seed.From) {
+		if o.NoRollForward || !seed.RolledForward && seed.Member == at.Name || !b.past.lacks(seed.From) {
 			continue
 		}
 		if seed.Member != at.Name {
@@ -86,13 +72,8 @@ func (b *base) keep(ctx context.Context, network *netx.Network, seed consensus.E
 	// An earlier release noted no position. Its epoch's own version keeps routers that are behind from passing for later.
 	at := seed.From
 	at.Version = cmp.Or(at.Version, snapshot.Version())
-	// The seed has the later placement, but where its origins did not add up, what it replaces may have later ones.
-	if originsAt := b.source().OriginsAt; originsAt > seed.OriginsAt && len(seed.Inexact) > 0 && b.past.relate(at) == later {
-		if snapshot, err = withOriginsOf(b.Snapshot, originsAt, snapshot, seed.SeedDetail); err != nil {
-			return fmt.Errorf("the placement that an earlier run left with %s: %w", seed.Member, err)
-		}
-		seed.OriginsAt, seed.Inexact = originsAt, maps.Clone(seed.Inexact)
-		maps.DeleteFunc(seed.Inexact, func(table string, want uint64) bool { return snapshot.Table(table).OriginsDigest() == want })
+	if b.Snapshot != nil {
+		b.replaced = append(b.replaced, b.Snapshot)
 	}
 	b.Snapshot, b.Version = snapshot.WithVersion(at.Version), at.Version
 	b.past = lineageAt(at)

@@ -30,6 +30,7 @@ func (h history) put(name, uri string) history {
 	s := placement.Segment{ID: uint64(name[0]), Name: name, End: 1, URI: uri}
 	next := testkit.Must(h.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{s}}}}))
 	step := feedwire.Step{Version: next.Version(), Digest: next.Digest(), Origins: []feedwire.Origin{{ID: s.ID, Name: name, URI: uri}}}
+	step.Sums = []feedwire.Sum{{Table: "t", Was: h.Table("t").OriginsDigest(), Is: next.Table("t").OriginsDigest()}}
 	return history{next, append(slices.Clip(h.steps), step)}
 }
 
@@ -77,11 +78,11 @@ func (h history) router(t *testing.T) (url string) {
 	})
 }
 
-// restoreIn returns the report, and the URIs in the seed.
+// restoreIn returns the report, and the URIs that were found. Those of an inexact table must be in the report, and not in the seed.
 func restoreIn(t *testing.T, dir string, from history, o Options) (*Report, map[string]string, error) {
 	at := testkit.Must(consensus.OpenOffline(dir, "member", "store"))
 	defer at.Close()
-	o.Network = new(netx.Network)
+	o.Network, o.Above = new(netx.Network), from.Version()
 	r, err := Restore(t.Context(), at, from.backup(), o)
 	if err != nil {
 		return nil, nil, err
@@ -89,7 +90,16 @@ func restoreIn(t *testing.T, dir string, from history, o Options) (*Report, map[
 	seed, _ := at.OwnSeed()
 	file := testkit.Must(os.Open(seed.Path))
 	defer file.Close()
-	return r, history{Snapshot: testkit.Must(placement.Read(file, nil))}.uris(), nil
+	uris := history{Snapshot: testkit.Must(placement.Read(file, nil))}.uris()
+	for name, uri := range uris {
+		if uri != "" && len(r.Inexact) > 0 {
+			t.Errorf("%s has the URI %q, though its table is inexact", name, uri)
+		}
+	}
+	for _, line := range r.Withheld {
+		uris[line.Name] = line.URI
+	}
+	return r, uris, nil
 }
 
 func restores(t *testing.T, dir string, from, want history, exact bool, routers ...string) {

@@ -1,30 +1,32 @@
 package backup
 
 import (
-	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
-	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/placement"
 )
 
-// originFinder gives a router's placement back what routers leave out: each
-// segment's content, URI and data digest. Routers' trails have those that were set since
-// the backup, which has the others. Where a trail has a gap, servers have what they loaded a segment with.
+// originFinder gives a router's placement back what routers leave out: each segment's content, URI and data digest.
+//
+// The backup, routers' trails and servers each know some, and the router has a digest of each table's. A table gets its
+// URIs only if what was found adds up to that, since a writer may have replaced any of them. An id's content never changes.
 type originFinder struct {
-	backup *placement.Snapshot
-	// trailed is of routers that are shown to have passed through the placement's history.
-	trailed *trailed
-	passed  digests // Of that history.
+	bare *placement.Snapshot
+	// known are earlier placements with their origins: the backup or the disk, and then any earlier run's seeds.
+	known   []*placement.Snapshot
+	trailed trailed
 
 	mu sync.Mutex
-	// later has an entry for each id that is not in the backup.
-	later map[placement.SegmentID]*origin
+	// held has an entry for each id that the backup lacks, with what its servers loaded it with.
+	held map[placement.SegmentID]*origin
 }
 
 type origin struct {
@@ -32,24 +34,31 @@ type origin struct {
 	dataDigest   uint64
 }
 
-func newOriginFinder(backup, router *placement.Snapshot, trailed *trailed, passed digests) *originFinder {
-	f := &originFinder{backup: backup, trailed: trailed, passed: passed, later: map[placement.SegmentID]*origin{}}
-	for table := range router.Tables() {
+func (o origin) setIn(s *placement.Segment) {
+	s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
+}
+
+func originIn(table *placement.Table, s *placement.Segment) (_ origin, found bool) {
+	if old, ok := table.Lookup(s.Name); ok && old.ID == s.ID {
+		return origin{old.Content, old.URI, old.DataDigest}, true
+	}
+	return origin{}, false
+}
+
+func newOriginFinder(bare *placement.Snapshot, from *base) *originFinder {
+	f := &originFinder{bare: bare, known: append(slices.Clip(from.replaced), from.Snapshot), trailed: trailed{}, held: map[placement.SegmentID]*origin{}}
+	f.trailed.add(from.earlier.Trail)
+	for table := range bare.Tables() {
 		if table.OriginsDigest() == 0 {
 			continue
 		}
 		for s := range table.All() {
-			if _, ok := f.inBackup(table.Name(), &s); !ok {
-				f.later[s.ID] = new(origin)
+			if _, ok := originIn(f.known[0].Table(table.Name()), &s); !ok {
+				f.held[s.ID] = new(origin)
 			}
 		}
 	}
 	return f
-}
-
-func (f *originFinder) inBackup(table string, s *placement.Segment) (origin, bool) {
-	old, ok := f.backup.Table(table).Lookup(s.Name)
-	return origin{old.Content, old.URI, old.DataDigest}, ok && old.ID == s.ID
 }
 
 // note takes one line of a server's holdings. A nil finder needs none.
@@ -59,11 +68,11 @@ func (f *originFinder) note(h client.Holding, online bool) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	o := f.later[h.ID]
+	o := f.held[h.ID]
 	if o == nil {
 		return
 	}
-	if h.Content != "" || h.URI != "" { // Not every storage remembers them.
+	if hasSource(h.Content, h.URI) { // Not every storage remembers them.
 		o.content, o.uri = h.Content, h.URI
 	}
 	// An offline replica may be so because its digest is the wrong one.
@@ -72,182 +81,205 @@ func (f *originFinder) note(h client.Holding, online bool) {
 	}
 }
 
-// choice is how one table's origins are read.
-type choice struct {
-	*trailed
-	reading
-	// doubted is set if they do not add up. Those steps may have been undone, and replace no source that the backup has.
-	doubted []span
-}
+// reading is one way to choose among the origins that a table's segments are known to have had.
+type reading func(*placement.Segment) origin
 
-func (f *originFinder) safest(table string) choice {
-	return choice{trailed: f.trailed, doubted: f.trailed.doubted(table)}
-}
-
-// choose returns the step that gives s its origin, if any does.
-func (f *originFinder) choose(table string, s *placement.Segment, c choice) (_ trailedOrigin, found bool) {
-	old, backedUp := f.inBackup(table, s)
-	if c.doubted != nil && backedUp && hasSource(old.content, old.uri) {
-		c.undone = c.doubted
+// latest returns the last origin that steps, which come newest first, gave each id. Staged ones count only if switched is set.
+func latest(steps []tableStep, switched bool) map[placement.SegmentID]origin {
+	set := map[placement.SegmentID]origin{}
+	for _, step := range slices.Backward(steps) {
+		for _, staged := range []bool{true, false} { // Within one version, what was listed comes last.
+			for _, o := range step.origins {
+				if o.Staged == staged && (switched || !staged) {
+					set[o.ID] = origin{o.Content, o.URI, o.DataDigest}
+				}
+			}
+		}
 	}
-	// An id that is listed, and that was never seen but staged, was switched in.
-	c.switched = c.switched || !backedUp && !c.everListed(s.ID)
-	return c.find(s, c.reading)
+	return set
 }
 
-// read gives a placement its origins, and names the tables in which those do not add up to the router's digest of them.
-func (f *originFinder) read(bare *placement.Snapshot, how func(table string) choice) (_ *placement.Snapshot, inexact []string) {
-	return bare.WithOrigins(func(table string, s *placement.Segment) { f.fill(table, s, how(table)) })
-}
-
-// fill gives s its origin.
-func (f *originFinder) fill(table string, s *placement.Segment, c choice) {
-	o, backedUp := f.inBackup(table, s)
-	if last, found := f.choose(table, s, c); found {
-		o = last.origin
-	} else if !backedUp {
-		o = *f.later[s.ID]
+// readings yields those to try for a table: some of the trails' steps, on top of one of the known placements.
+func (f *originFinder) readings(table *placement.Table, steps []tableStep) iter.Seq[reading] {
+	return func(yield func(reading) bool) {
+		anywhere := f.anywhere(table.Name(), steps)
+		for _, known := range f.known {
+			old := known.Table(table.Name())
+			beneath := func(s *placement.Segment) origin {
+				if o, found := originIn(old, s); found {
+					return o
+				}
+				return anywhere(s)
+			}
+			linked, later := chain(steps, table.OriginsDigest(), old.OriginsDigest()), after(steps, known.Version())
+			for _, switched := range []bool{false, true} {
+				more := yield(over(beneath, latest(linked, switched))) &&
+					yield(over(beneath, latest(later, switched))) && // The trails have a gap.
+					yield(over(withoutURIs(beneath), latest(linked, switched))) // An earlier restore withheld them.
+				if !more {
+					return
+				}
+			}
+		}
 	}
-	s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
 }
 
-// search looks for a reading by which one table adds up, until ctx ends.
-// Only segments that have steps differ between readings, so the others are added up once.
-func (f *originFinder) search(ctx context.Context, bare *placement.Snapshot, table string, t *trailed) (_ choice, found bool) {
-	cuts := map[uint64]bool{}
-	var stepped []placement.Segment
-	want := bare.Table(table).OriginsDigest() // Of those.
-	for s := range bare.Table(table).All() {
-		steps := t.byID[s.ID]
-		if len(steps) == 0 {
-			f.fill(table, &s, choice{trailed: t})
-			want -= s.OriginsShare()
+// anywhere takes the first source that anything has for an id.
+func (f *originFinder) anywhere(table string, steps []tableStep) reading {
+	trailed := latest(steps, true)
+	return func(s *placement.Segment) origin {
+		found := trailed[s.ID]
+		consider := func(o origin) {
+			if !hasSource(found.content, found.uri) && o != (origin{}) {
+				found = o
+			}
+		}
+		if held := f.held[s.ID]; held != nil {
+			consider(*held)
+		}
+		for _, known := range f.known {
+			o, _ := originIn(known.Table(table), s)
+			consider(o)
+		}
+		return found
+	}
+}
+
+// lastKnown is for a table that does not add up. It takes what the trails' last unbroken run of steps set, or else the backup's source, or else any.
+func (f *originFinder) lastKnown(table *placement.Table, steps []tableStep) reading {
+	backup, anywhere := f.known[0].Table(table.Name()), f.anywhere(table.Name(), steps)
+	beneath := func(s *placement.Segment) origin {
+		if o, _ := originIn(backup, s); hasSource(o.content, o.uri) {
+			return o
+		}
+		return anywhere(s)
+	}
+	newest := slices.IndexFunc(steps, func(step tableStep) bool { return step.sum.Table != "" && step.version > f.known[0].Version() })
+	if newest < 0 {
+		return beneath
+	}
+	return over(beneath, latest(chain(steps, steps[newest].sum.Is, backup.OriginsDigest()), false))
+}
+
+func over(beneath reading, set map[placement.SegmentID]origin) reading {
+	return func(s *placement.Segment) origin {
+		if o, found := set[s.ID]; found {
+			return o
+		}
+		return beneath(s)
+	}
+}
+
+func withoutURIs(read reading) reading {
+	return func(s *placement.Segment) origin {
+		o := read(s)
+		o.uri = ""
+		return o
+	}
+}
+
+func (read reading) addsUp(table *placement.Table) bool {
+	var sum uint64
+	for s := range table.All() {
+		read(&s).setIn(&s)
+		sum += s.OriginsShare()
+	}
+	return sum == table.OriginsDigest()
+}
+
+// prove adds a reading that adds up, for each table that lacks one and can have one. It returns the others' steps.
+func (f *originFinder) prove(ctx context.Context, proven map[string]reading) (inexact map[string][]tableStep) {
+	inexact, tableOf := map[string][]tableStep{}, map[uint64]string{}
+	steps := f.trailed.through(f.bare.Version())
+	stepped := map[uint64]bool{}
+	for _, step := range steps {
+		for _, o := range step.Origins {
+			stepped[o.ID] = true
+		}
+	}
+	for table := range f.bare.Tables() {
+		if table.OriginsDigest() == 0 || proven[table.Name()] != nil {
 			continue
 		}
-		stepped = append(stepped, placement.Segment{ID: s.ID, Name: s.Name})
-		if _, backedUp := f.inBackup(table, &s); !backedUp {
-			steps = steps[1:] // The id is still listed, so no restore undid its first.
-		}
-		for _, o := range steps {
-			cuts[o.version] = true
-		}
-	}
-	for _, undone := range t.undoings(table, slices.Sorted(maps.Keys(cuts))) {
-		for _, switched := range []bool{false, true} {
-			if ctx.Err() != nil {
-				return choice{}, false
+		inexact[table.Name()] = nil
+		scan(table, func(b *placement.Batch) {
+			for _, id := range b.IDs {
+				if stepped[id] {
+					tableOf[id] = table.Name()
+				}
 			}
-			c, sum := choice{trailed: t, reading: reading{switched, undone}}, uint64(0)
-			for i := range stepped {
-				f.fill(table, &stepped[i], c)
-				sum += stepped[i].OriginsShare()
-			}
-			if sum == want {
-				return c, true
-			}
-		}
-	}
-	return choice{}, false
-}
-
-// restore returns a router's placement with its origins, and names the tables in which those do not add up. While any
-// does not, it reads one more router's trail. What is not shown to be of the same history counts only where it adds up.
-func (f *originFinder) restore(ctx context.Context, trails trails, bare *placement.Snapshot, routers []nodeStatus) (_ *placement.Snapshot, inexact []string) {
-	first := choice{trailed: f.trailed}
-	restored, inexact := f.read(bare, func(string) choice { return first })
-	if len(inexact) == 0 {
-		return restored, nil
-	}
-	chosen := map[string]choice{}
-	try := func(t *trailed) {
-		inexact = slices.DeleteFunc(inexact, func(table string) (found bool) {
-			chosen[table], found = f.search(ctx, bare, table, t)
-			return found
 		})
 	}
-	all := f.trailed
-	try(all)
+	split := byTable(steps, tableOf)
+	for name := range inexact {
+		table := f.bare.Table(name)
+		inexact[name] = split[name]
+		for read := range f.readings(table, split[name]) {
+			if ctx.Err() != nil {
+				return inexact
+			}
+			if read.addsUp(table) {
+				proven[name] = read
+				delete(inexact, name)
+				break
+			}
+		}
+	}
+	return inexact
+}
+
+// Sources is what a roll forward could not recover.
+type Sources struct {
+	// Inexact names the tables whose contents, URIs and data digests do not add up to the router's digest of them. They get no URIs.
+	Inexact []string `json:"inexact,omitempty"`
+	// Withheld are the segments of those tables for which some URI was found, as placement lines that have it. A writer may have replaced it.
+	Withheld []client.Segment `json:"withheld,omitempty"`
+	// Sourceless are the segments of those tables, each as table/name, that are newer
+	// than the backup and for which nothing gave a content or a URI.
+	Sourceless []string `json:"sourceless,omitempty"`
+}
+
+// foundOrigins is a router's placement with its origins.
+type foundOrigins struct {
+	Sources
+	snapshot *placement.Snapshot
+	// These are of the inexact tables, for a repeat of the command to go on from.
+	digests map[string]uint64
+	trail   []feedwire.Step
+}
+
+// find reads one more router's trail, for as long as some table does not add up.
+func (f *originFinder) find(ctx context.Context, trails trails, routers []nodeStatus) foundOrigins {
+	chosen := map[string]reading{}
+	inexact := f.prove(ctx, chosen)
 	for _, router := range routers {
-		if len(inexact) == 0 {
-			break
-		}
-		passed := trails.digests(ctx, router, all.last)
-		steps := trails.origins(ctx, router, all.span)
-		if own := f.trailed.with(steps, f.passed.join(passed)); own != f.trailed {
-			f.trailed = own
-			try(own)
-		}
-		if more := all.with(steps, all.last); more != all {
-			all = more
-			try(all)
+		if len(inexact) > 0 && f.trailed.add(trails.origins(ctx, router)) {
+			inexact = f.prove(ctx, chosen)
 		}
 	}
-	for _, table := range inexact {
-		chosen[table] = f.safest(table)
-	}
-	return f.read(bare, func(table string) choice {
-		if c, searched := chosen[table]; searched {
-			return c
+	found := foundOrigins{Sources: Sources{Inexact: slices.Sorted(maps.Keys(inexact))}, digests: map[string]uint64{}}
+	for _, name := range found.Inexact {
+		table := f.bare.Table(name)
+		unproven := f.lastKnown(table, inexact[name])
+		chosen[name] = withoutURIs(unproven)
+		f.nameLosses(&found.Sources, table, unproven)
+		found.digests[name] = table.OriginsDigest()
+		for _, step := range inexact[name] {
+			found.trail = append(found.trail, step.frame())
 		}
-		return first
-	})
+	}
+	found.snapshot, _ = f.bare.WithoutStaged().WithOrigins(func(table string, s *placement.Segment) { chosen[table](s).setIn(s) })
+	return found
 }
 
-// noteInexact records what a repeat of the command needs, to tell whether a newer backup has better origins for some tables.
-func (f *originFinder) noteInexact(detail *consensus.SeedDetail, bare *placement.Snapshot, tables []string) {
-	detail.Inexact, detail.Trailed = map[string]uint64{}, map[uint64]uint64{}
-	for _, table := range tables {
-		detail.Inexact[table] = bare.Table(table).OriginsDigest()
-		safest := f.safest(table)
-		for s := range bare.Table(table).All() {
-			if last, found := f.choose(table, &s, safest); found {
-				detail.Trailed[s.ID] = last.version
-			}
+func (f *originFinder) nameLosses(lost *Sources, table *placement.Table, unproven reading) {
+	servers := lines.NamesIn(f.bare)
+	for s := range table.All() {
+		switch unproven(&s).setIn(&s); {
+		case s.URI != "":
+			lost.Withheld = append(lost.Withheld, lines.Segment(table.Name(), &s, servers))
+		case s.Content == "" && f.held[s.ID] != nil:
+			lost.Sourceless = append(lost.Sourceless, table.Name()+"/"+s.Name)
 		}
 	}
-}
-
-// unknownIn returns the segments of some tables that were left without a content and a URI, by this run or an earlier one.
-// Both lists of ids are sorted.
-func (f *originFinder) unknownIn(snapshot *placement.Snapshot, tables []string, earlier []uint64) (names []string, ids []uint64) {
-	for _, table := range tables {
-		for s := range snapshot.Table(table).All() {
-			_, later := f.later[s.ID]
-			if _, before := slices.BinarySearch(earlier, s.ID); (later || before) && !hasSource(s.Content, s.URI) {
-				names, ids = append(names, table+"/"+s.Name), append(ids, s.ID)
-			}
-		}
-	}
-	slices.Sort(ids)
-	return names, ids
-}
-
-// withOriginsOf gives each segment of a seed's inexact tables whatever origin a backup of some version has for its id,
-// unless a trail gave it a later one. It changes seed's version.
-func withOriginsOf(backup *placement.Snapshot, version uint64, seed *placement.Snapshot, detail consensus.SeedDetail) (*placement.Snapshot, error) {
-	f, delta := originFinder{backup: backup}, new(placement.Delta)
-	for table := range seed.Tables() {
-		if _, wanted := detail.Inexact[table.Name()]; !wanted {
-			continue
-		}
-		var puts []placement.Segment
-		for s := range table.All() {
-			o, ok := f.inBackup(table.Name(), &s)
-			if !hasSource(o.content, o.uri) { // The seed may have had them from a server.
-				o.content, o.uri = s.Content, s.URI
-			}
-			o.dataDigest = cmp.Or(o.dataDigest, s.DataDigest)
-			if ok && detail.Trailed[s.ID] <= version && o != (origin{s.Content, s.URI, s.DataDigest}) {
-				s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
-				puts = append(puts, s)
-			}
-		}
-		if len(puts) > 0 {
-			delta.Tables = append(delta.Tables, placement.TableDelta{Name: table.Name(), Put: puts})
-		}
-	}
-	if len(delta.Tables) == 0 {
-		return seed, nil
-	}
-	return seed.Seal(delta)
 }

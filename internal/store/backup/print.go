@@ -54,9 +54,15 @@ func (r *Report) Print(w io.Writer) {
 		list("Segments changed since", n.Changed)
 		list("Tables whose settings have changed since", n.Settings)
 	}
-	list("Tables in which some segment's content or uri could not be recovered; put again any uri that was changed since the backup, or an earlier one may come back", r.Inexact)
-	list("Segments of those tables that have neither, until a server that knows them returns; put them again if none will", r.Sourceless)
+	list("Tables that are restored with NO uri, since some content or uri set after the backup was not found; "+
+		"if a router or a server did not answer, mend that and run this again", r.Inexact)
+	list("Segments of those tables whose last known uri is withheld, since a writer may have replaced it; check each, and put it again", names(r.Withheld))
+	if r.WithheldFile != "" {
+		fmt.Fprintf(w, "Their lines are in %s.\n", r.WithheldFile)
+	}
+	list("Segments of those tables that have no content either, until a server that knows it returns; put them again", r.Sourceless)
 	list("Held by servers but not in the restored placement; the servers keep them", names(r.Orphans))
+	list("Likewise, but no server knows whether their change was acknowledged; ask their writer, and add them if it was", names(r.Unknown))
 	list("Likewise, but perhaps dropped, replaced or about to be staged; adding them again may count rows twice", names(r.Doubtful))
 	list("Loaded for an import or a revert that had not ended; run that again, and do not add them", r.Staged)
 	for _, s := range r.Moved {

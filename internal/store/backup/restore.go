@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/store/upgrade/steps"
 )
 
 // Options steer a restore or a recovery.
@@ -24,7 +24,11 @@ type Options struct {
 	PreferRouter bool
 	// Overrule is for [consensus.Offline.Overrule]. It also goes on without a router's status or trail.
 	Overrule bool
-	// DryRun compares and reports, and writes nothing. If the store is not idle, the report comes with the refusal.
+	// Above is the operator's word that no version above it has been issued.
+	Above uint64
+	// Founders is for [consensus.Offline.SetFounders].
+	Founders []string
+	// DryRun compares and reports, and writes nothing. If the store is not idle, or Above is needed, the report comes with the refusal.
 	DryRun bool
 	// Now stands in for time.Now.
 	Now func() time.Time
@@ -45,12 +49,11 @@ type Report struct {
 	Kept bool `json:"kept,omitempty"`
 	// Newer is set if a router had changes that From lacks.
 	Newer *Newer `json:"newer,omitempty"`
-	// Inexact names the tables in which rolling forward could not recover the
-	// content, URI or data digest of every segment, since no trail had them all.
-	Inexact []string `json:"inexact,omitempty"`
-	// Sourceless are the segments of those tables, each as table/name, that are newer
-	// than the backup and for which no server gave a content or a URI.
-	Sourceless []string `json:"sourceless,omitempty"`
+	// Founders must all be up for the new epoch to begin. With none, it takes as many members as a new store does.
+	Founders []string `json:"founders,omitempty"`
+	Sources
+	// WithheldFile has the lines of Withheld.
+	WithheldFile string `json:"withheld_file,omitempty"`
 	Holdings
 }
 
@@ -72,9 +75,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	defer c.CloseIdleConnections()
 	r := &Report{Unasked: map[string]string{}}
 	routers, refused := r.askRouters(ctx, c, from.Identity, slices.Concat(from.Routers, o.Routers, routersKnownIn(at.Dir())))
-	busy := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Identity, routers, o.Overrule))
-	if busy != nil && !o.DryRun {
-		return nil, busy
+	refusal := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Identity, routers, o.Overrule))
+	if refusal != nil && !o.DryRun {
+		return nil, refusal
 	}
 	if err := checkAllAsked(refused); err != nil && !o.NoRollForward && !o.Overrule {
 		return nil, err
@@ -82,14 +85,13 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if err := from.keepRolledForward(ctx, at, routers, o); err != nil {
 		return nil, err
 	}
-	if o.NoRollForward {
-		at.UndoLater()
+	if err := at.SetFounders(o.Founders); err != nil {
+		return nil, err
 	}
 	b, past := from.Backup, from.past
-	r.From, r.Kept = b.Version, from.kept
+	r.From, r.Kept, r.Founders = b.Version, from.kept, at.Founders
 	snapshot := b.Snapshot
 	at.Source = from.source()
-	r.Inexact = slices.Sorted(maps.Keys(at.Source.Inexact))
 	seen := r.compareRouters(ctx, c, b, past, routers)
 	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
 		return nil, err
@@ -106,27 +108,23 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 			}
 			snapshot, r.Newer.Taken = seen.newest, true
 		}
-	} else if len(r.Inexact) > 0 && !o.NoRollForward {
+	} else if len(at.Source.Inexact) > 0 {
 		// A router that the earlier run did not reach may have what it lacked.
 		snapshot = snapshot.AwaitingOrigins(at.Source.Inexact)
-		origins = newOriginFinder(b.Snapshot, snapshot, from.trailed(span{at.Source.OriginsAt + 1, b.Version}), maps.Collect(maps.All(at.Source.Passed)))
+		origins = newOriginFinder(snapshot, &from)
 	}
 	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
 	snapshot = snapshot.WithoutStaged() // No job outlives a restore.
 	if origins != nil {
-		bare := snapshot
-		snapshot, r.Inexact = origins.restore(ctx, trails, bare, routers)
-		origins.noteInexact(&at.Source.SeedDetail, bare, r.Inexact)
-		r.Sourceless, at.Source.Sourceless = origins.unknownIn(snapshot, r.Inexact, from.earlier.Sourceless)
-		if len(r.Inexact) == 0 {
-			at.Source.OriginsAt = at.Source.From.Version
-		}
+		found := origins.find(ctx, trails, routers)
+		snapshot, r.Sources = found.snapshot, found.Sources
+		at.Source.Inexact, at.Source.Trail = found.digests, found.trail
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err // Or every node would pass for unreachable.
 	}
 	if len(trails.unread) > 0 && len(r.Inexact) > 0 && !o.Overrule {
-		return nil, trails.explain(fmt.Errorf("some content or uri in table %q was not found. To take the router's placement without it, give --overrule", r.Inexact[0]))
+		return nil, trails.explain(fmt.Errorf("some content or uri in table %q was not found. To take the router's placement with no uri in that table, give --overrule", r.Inexact[0]))
 	}
 	for url, err := range trails.unread {
 		r.Unasked[url] = fmt.Sprintf("it did not hand over its trail: %v", err)
@@ -134,20 +132,29 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if o.Now == nil {
 		o.Now = time.Now
 	}
-	if now := o.Now(); b.Taken.Sub(now) > dateSlack && seen.floor == 0 && !o.Overrule {
-		return nil, fmt.Errorf("this machine's date, %s, is before the backup's, %s, and no router says how far versions have gone, so the new ones could be lower "+
-			"than an earlier restore's. Set the date, or give --routers. If the backup's date is the wrong one, give --overrule", now.UTC().Format(time.RFC3339), b.Taken.Format(time.RFC3339))
+	if seen.floor == 0 && o.Above == 0 {
+		refusal = cmp.Or(refusal, checkVersionsKnown(at.KnowsEpoch(), o.Now(), b.Header))
 	}
 	var firstID uint64
 	r.Using = snapshot.Version()
-	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(b.Version, seen.floor, at.Epoch), max(b.NextID, highestID))
-	if r.Epoch >= 1<<53 {
-		return nil, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date", r.Epoch)
+	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(b.Version, seen.floor, at.Epoch, o.Above), max(b.NextID, highestID))
+	if max(r.Epoch, o.Above) >= consensus.EpochLimit {
+		return nil, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date, and any --above", r.Epoch)
+	}
+	snapshot, err := steps.Restored(snapshot, r.Epoch, o.Now())
+	if err != nil {
+		return nil, err
 	}
 	if o.DryRun {
-		return r, busy
+		return r, refusal
 	}
-	if err := at.Seed(r.Epoch, firstID, snapshot.WithVersion(r.Epoch)); err != nil {
+	if refusal != nil {
+		return nil, refusal
+	}
+	if err := r.saveWithheld(at.Dir()); err != nil {
+		return nil, err
+	}
+	if err := at.Seed(r.Epoch, firstID, snapshot); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -165,16 +172,9 @@ func (v routersView) take(ctx context.Context, trails trails, from *base, router
 			return nil, source, err
 		}
 	}
-	source = consensus.SeedSource{From: v.at, RolledForward: true, OriginsAt: from.source().OriginsAt}
+	source = consensus.SeedSource{From: v.at, RolledForward: true}
 	source.Passed = v.passed.latest(seedDigests)
-	// A disk's last versions may be of another history, in which case the router's own come before them.
-	after := source.OriginsAt
-	if met, found := from.past.lastMeeting(v.passed); found {
-		after = min(after, met)
-	}
-	since := span{after + 1, v.at.Version}
-	steps := trails.origins(ctx, v.router, since)
-	return newOriginFinder(from.Snapshot, v.newest, from.trailed(since).with(steps, since.last), v.passed), source, nil
+	return newOriginFinder(v.newest, from), source, nil
 }
 
 // prove is [routersView.checkNoFork] with as many routers' trails as it takes. That of a new router begins too late.

@@ -31,7 +31,7 @@ func holder(t *testing.T, name string, held ...client.Holding) string {
 }
 
 func held(id uint64, name string, state client.HoldingState) client.Holding {
-	return client.Holding{ID: id, Segment: client.Segment{Table: "t", Name: name}, State: state}
+	return client.Holding{ID: id, Segment: client.Segment{Table: "t", Name: name}, State: state, Committed: true}
 }
 
 func listed(id uint64, name string, online ...placement.ServerID) placement.Segment {

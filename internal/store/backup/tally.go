@@ -11,9 +11,11 @@ import (
 
 // Holdings is how what the servers hold differs from the restored placement.
 type Holdings struct {
-	// Orphans are held but not listed, and as far as can be told were lost by a restore.
+	// Orphans are held but not listed, though a server was told that their change committed. So the restore has lost them.
 	// They are placement lines. Servers keep them.
 	Orphans []client.Segment `json:"orphans,omitempty"`
+	// Unknown are likewise, but no server knows that: their change may have been under way, or their servers have restarted since.
+	Unknown []client.Segment `json:"unknown,omitempty"`
 	// Doubtful are likewise, but may be unlisted on purpose: they are older than some listed segment,
 	// every server that has them has released them, an earlier restore left them, or their table was being staged.
 	Doubtful []client.Segment `json:"doubtful,omitempty"`
@@ -60,6 +62,7 @@ type stray struct {
 	client.Segment
 	keptBy, releasedBy []string
 	orphan             bool // A server keeps it from an earlier restore.
+	committed          bool // A server was told that a version listed it.
 }
 
 func newTally(s *placement.Snapshot) *tally {
@@ -105,6 +108,7 @@ func (t *tally) noteStray(server string, h client.Holding) {
 		s = &stray{Segment: h.Segment}
 		t.strays[h.ID] = s
 	}
+	s.committed = s.committed || h.Committed
 	s.orphan = s.orphan || h.State == client.Orphan
 	if h.State == client.Released {
 		s.releasedBy = append(s.releasedBy, server)
@@ -141,13 +145,16 @@ func (t *tally) nameStray(h *Holdings, id uint64, s *stray) {
 	line.Replicas = slices.Sorted(slices.Values(holders))
 	i, listed := slices.BinarySearch(t.listed, id)
 	_, staged := slices.BinarySearch(t.staged, id)
+	newer := !s.orphan && len(s.keptBy) > 0 && id > t.newestListed && t.snapshot.Staged(s.Table) == nil
 	switch {
 	case listed:
 		t.nameMoved(h, i, line, len(s.keptBy) > 0)
 	case staged:
 		h.Staged = append(h.Staged, s.Table+"/"+s.Name)
-	case !s.orphan && len(s.keptBy) > 0 && id > t.newestListed && t.snapshot.Staged(s.Table) == nil:
+	case newer && s.committed:
 		h.Orphans = append(h.Orphans, line)
+	case newer:
+		h.Unknown = append(h.Unknown, line)
 	default:
 		// A server forgets that it has released a copy when it restarts, and one that was down never heard.
 		// A job's next batch is loaded before it is staged. An earlier restore makes orphans of released copies too.

@@ -102,12 +102,10 @@ func (d digests) latest(n int) digests {
 	return kept
 }
 
-// origins returns the steps of the router's history that have origins or sums, within a span of versions.
-func (t trails) origins(ctx context.Context, router nodeStatus, within span) (steps []feedwire.Step) {
+// origins returns the steps of the router's history that have origins or sums.
+func (t trails) origins(ctx context.Context, router nodeStatus) (steps []feedwire.Step) {
 	whole := t.read(ctx, router, feedwire.OriginsPath, func(step feedwire.Step) {
-		if within.has(step.Version) {
-			steps = append(steps, step)
-		}
+		steps = append(steps, step)
 	})
 	if !whole {
 		return nil

@@ -42,7 +42,7 @@ func TestAnUnreadableTrailCostsARestoreNoPlacement(t *testing.T) {
 func TestARestoreFindsWhatAnEarlierOneUndidAtEitherEndOfALongEpoch(t *testing.T) {
 	backup := backedUp()
 	corrected := func(h history, name string) history {
-		for i := range 2 * maxUndoings {
+		for i := range 256 {
 			h = h.put(name, fmt.Sprint(name, i+1))
 		}
 		return h

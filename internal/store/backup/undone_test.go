@@ -44,7 +44,7 @@ func (w *witness) router(t *testing.T) (url string) {
 	return altered(t, w.history.router(t), map[string]http.HandlerFunc{feedwire.DigestsPath: says("%s", &digests), feedwire.OriginsPath: says("%s", &origins)})
 }
 
-func TestAnInexactTableKeepsAURIFromBeforeARecoveryThatUndidNothing(t *testing.T) {
+func TestAnInexactTableReportsAURIFromBeforeARecoveryThatUndidNothing(t *testing.T) {
 	backup := backedUp()
 	for name, c := range map[string]struct {
 		happens func(w *witness)
@@ -59,10 +59,10 @@ func TestAnInexactTableKeepsAURIFromBeforeARecoveryThatUndidNothing(t *testing.T
 			w.sees("x", "x1")
 			w.misses("z", "unseen too")
 			w.goesBackTo(w.history)
-		}, "x1"},
+		}, "x0"},
 		"there was only a long run of other versions": {func(w *witness) {
 			w.sees("x", "x1")
-			later := w.WithVersion(w.Version() + epochLeap)
+			later := w.WithVersion(w.Version() + 1<<18)
 			w.trail.Applied(w.Snapshot, new(placement.Delta), later)
 			w.comesTo(history{Snapshot: later})
 		}, "x1"},
@@ -112,8 +112,8 @@ func TestARestoreFindsWhatAnEarlierOneUndidInTheMiddleOfALongEpoch(t *testing.T)
 	backup := backedUp()
 	w := &witness{backup, trail.New(t.TempDir())}
 	var kept history
-	for i := range 4 * maxUndoings {
-		if h := w.sees("x", fmt.Sprint("x", i+1)); i == 2*maxUndoings {
+	for i := range 512 {
+		if h := w.sees("x", fmt.Sprint("x", i+1)); i == 256 {
 			kept = h
 		}
 	}

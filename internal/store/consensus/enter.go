@@ -17,17 +17,14 @@ import (
 func staged(name string, epoch uint64) string { return fmt.Sprintf("%s.next-%d", name, epoch) }
 
 // enter gives up the data of an earlier epoch. The content of a seed must be staged already.
-func (f *folder) enter(epoch uint64, restored stamp, how founding, seed *seedRecord) error {
-	if err := f.decideToEnter(epoch, restored, how, seed); err != nil {
+func (f *folder) enter(epoch uint64, how founding, seed *seedRecord) error {
+	if err := f.decideToEnter(epoch, how, seed); err != nil {
 		return err
 	}
 	return f.finishEntering()
 }
 
-func (f *folder) decideToEnter(epoch uint64, restored stamp, how founding, seed *seedRecord) error {
-	if err := f.setStamp(staged(restoredFile, epoch), restored, os.O_SYNC); err != nil {
-		return err
-	}
+func (f *folder) decideToEnter(epoch uint64, how founding, seed *seedRecord) error {
 	// A log that cannot be read is no obstacle: it is set aside like any other.
 	name, last, _ := f.lastLog()
 	if name == asideDir { // A blank log must not take its place.
@@ -40,7 +37,7 @@ func (f *folder) decideToEnter(epoch uint64, restored stamp, how founding, seed 
 	}
 	return f.update(func(r *record) {
 		r.Epoch, r.Founder, r.Seed = epoch, false, seed
-		r.Founding, r.Aside, r.OutlivedBy = how, last, nil
+		r.Founding, r.Aside, r.HeldBackBy = how, last, nil
 		// An epoch begins with the members in the flags.
 		r.Format, r.Seats = enteringFormat, nil
 	})
@@ -52,10 +49,8 @@ func (f *folder) finishEntering() error {
 		if err := f.setAside(); err != nil {
 			return err
 		}
-		for _, name := range []string{seedFile, restoredFile} {
-			if err := os.Rename(f.path(staged(name, r.Epoch)), f.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		if err := os.Rename(f.path(staged(seedFile, r.Epoch)), f.path(seedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 		if err := durable.SyncDir(f.dir); err != nil {
 			return err

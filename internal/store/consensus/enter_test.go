@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -13,7 +12,7 @@ import (
 // A folder in a file's place makes the step that writes it fail, which leaves what a crash there would.
 func TestASeedThatIsCutShortLeavesTheEarlierOneOrTheNewOne(t *testing.T) {
 	t.Parallel()
-	for _, blocked := range []string{"restored.next-2000", recordFile, restoredFile} {
+	for _, blocked := range []string{"seed.next-2000", recordFile, seedFile} {
 		dir := t.TempDir()
 		at := testkit.Must(OpenOffline(dir, "store-0", "identity"))
 		testkit.Check(at.Seed(1000, 1000, strings.NewReader("1000")))
@@ -32,20 +31,9 @@ func TestASeedThatIsCutShortLeavesTheEarlierOneOrTheNewOne(t *testing.T) {
 		if want := map[uint64]string{1000: "1000", 2000: "2000"}[at.Epoch]; !failed || !found || seed.FirstID != at.Epoch || string(content) != want {
 			t.Errorf("cut short (%v) at %s, epoch %d has the seed %+v with %q", failed, blocked, at.Epoch, seed, content)
 		}
-		if left, _ := filepath.Glob(filepath.Join(dir, "*.next-*")); len(left) > 0 || at.folder.seedIsACopy() {
-			t.Errorf("cut short at %s, it leaves %v, or takes its seed for a copy", blocked, left)
+		if left, _ := filepath.Glob(filepath.Join(dir, "*.next-*")); len(left) > 0 {
+			t.Errorf("cut short at %s, it leaves %v", blocked, left)
 		}
 		testkit.Check(at.Close())
-	}
-}
-
-func TestAnOverruledRestoreIsNotFollowedOnTheWordOfADateThatIsStillAhead(t *testing.T) {
-	now, day := time.Now().UnixMilli(), (24 * time.Hour).Milliseconds()
-	for servedAgo, follows := range map[int64]bool{59_000: false, 61_000: true} {
-		restored := report{Epoch: 1000, Date: now + day, Restored: longAgo, RestoredOn: dating{Date: now + day - 60_000}, Founding: founding{Overruled: true}}
-		restored.noteDateAhead(now-1, now+1)
-		if _, found := laterEpoch(0, []report{{Served: 1, ServedOn: dating{Date: now - servedAgo}}, restored}); found != follows {
-			t.Errorf("a member that served %d ms ago follows a restore of a minute ago: %v", servedAgo, found)
-		}
 	}
 }

@@ -25,17 +25,6 @@ func MarkCommitted(dir string) (forgetCommits func()) {
 	}
 }
 
-// LetTimePass makes a stopped member's stamps as old as they would be after d.
-func LetTimePass(dir string, d time.Duration) {
-	f := &folder{dir: dir}
-	for _, name := range []string{servedFile, restoredFile} {
-		if s := testkit.Must(f.stamp(name, 0)); s.at != 0 {
-			s.at, s.Date = s.at.Add(-d), s.Date-d.Milliseconds()
-			testkit.Check(f.setStamp(name, s, 0))
-		}
-	}
-}
-
 // LeaderHeardUnscreenedFromOlderPeers is [Member.LeaderHeardUnscreened] among peers that refuse no stream.
 // These behave so toward a caller that gives its address from the start, as a founder does.
 func (m *Member) LeaderHeardUnscreenedFromOlderPeers(ctx context.Context, delay time.Duration) uint64 {

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/tidemark/tidemark/internal/durable"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 )
 
@@ -52,14 +53,16 @@ type record struct {
 	// Until the epoch has its placement:
 	Founding founding `json:"founding,omitzero"`
 	Aside    epochLog `json:"aside,omitzero"` // The log in asideDir.
-	// OutlivedBy has the advice to give, by each member that outlived the epoch when it was last heard.
-	OutlivedBy map[string]string `json:"outlived_by,omitempty"`
+	// HeldBackBy has each member's objection to the seed, as of when it was last heard.
+	HeldBackBy map[string]string `json:"outlived_by,omitempty"`
 }
 
 type seedRecord struct {
 	FirstID uint64 `json:"first_id"`
-	// File is the [fileID] of the content as it was written. Earlier releases noted none.
-	File string `json:"file,omitempty"`
+	// Founders, if any, are the members that start the epoch. See founders.go.
+	Founders []string `json:"founders,omitempty"`
+	// Discard is the last version of a log in an external etcd that the operator has given up.
+	Discard uint64 `json:"discard,omitempty"`
 	SeedSource
 }
 
@@ -69,8 +72,6 @@ type SeedSource struct {
 	From logentry.Position `json:"from,omitzero"`
 	// RolledForward is set if a router gave it.
 	RolledForward bool `json:"rolled_forward,omitempty"`
-	// OriginsAt is the last version whose contents and URIs it is known to have. It is before From if any table is inexact.
-	OriginsAt uint64 `json:"origins_at,omitempty"`
 	SeedDetail
 }
 
@@ -78,10 +79,8 @@ type SeedSource struct {
 type SeedDetail struct {
 	// Inexact has the router's digest of origins, for each table whose contents and URIs do not add up to that.
 	Inexact map[string]uint64 `json:"inexact,omitempty"`
-	// Trailed has, by id, the version that set a segment's origin in those tables, where a router's trail told.
-	Trailed map[uint64]uint64 `json:"trailed,omitempty"`
-	// Sourceless has the ids in those tables that were newer than the backup, and for which no content or URI was found.
-	Sourceless []uint64 `json:"sourceless,omitempty"`
+	// Trail has the steps that routers knew of in those tables, for a repeat of the command.
+	Trail []feedwire.Step `json:"trail,omitempty"`
 	// Passed has the digests of the last placements that led to it, by version.
 	Passed map[uint64]uint64 `json:"passed,omitempty"`
 }
@@ -92,22 +91,31 @@ type folder struct {
 	lock *flock.Flock
 	mu   sync.Mutex
 	rec  record
+	// inspected is set for a dry run, which writes nothing here.
+	inspected bool
 }
 
 // openFolder takes an empty name or identity to mean whatever the folder says.
-func openFolder(dir, name, identity string) (_ *folder, err error) {
+func openFolder(dir, name, identity string) (*folder, error) {
+	f, err := readFolder(dir, name, identity, false)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.finishEntering(); err != nil {
+		return nil, errors.Join(explainAccess(dir, err), f.close())
+	}
+	return f, nil
+}
+
+// readFolder locks a folder and reads its record.
+func readFolder(dir, name, identity string, inspected bool) (_ *folder, err error) {
 	if dir == "" {
 		return nil, errors.New("a member needs a folder: give --dir")
 	}
 	defer func() { err = explainAccess(dir, err) }()
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	f := &folder{dir: dir, inspected: inspected, rec: record{Format: folderFormat, Name: name, Identity: identity}}
+	if err := f.takeLock(); err != nil {
 		return nil, err
-	}
-	f := &folder{dir: dir, lock: flock.New(filepath.Join(dir, lockFile)), rec: record{Format: folderFormat, Name: name, Identity: identity}}
-	if locked, err := f.lock.TryLock(); err != nil {
-		return nil, err
-	} else if !locked {
-		return nil, fmt.Errorf("%s is in use by a running member: stop it first", dir)
 	}
 	defer func() {
 		if err != nil {
@@ -119,13 +127,33 @@ func openFolder(dir, name, identity string) (_ *folder, err error) {
 	}
 	switch r := f.rec; {
 	case r.Name == "" || r.Identity == "":
-		return nil, fmt.Errorf("%s holds no member's data, so it needs a name and an identity", dir)
+		return nil, fmt.Errorf("%s %w, so it needs a name and an identity", dir, ErrUnused)
 	case r.Format != folderFormat && r.Format != resizedFormat && r.Format != enteringFormat:
 		return nil, fmt.Errorf("%s has format %d, but this build reads %d to %d", f.path(recordFile), r.Format, folderFormat, enteringFormat)
 	case name != "" && r.Name != name || identity != "" && r.Identity != identity:
 		return nil, fmt.Errorf("%s belongs to member %q of store %q, not to member %q of store %q", dir, r.Name, r.Identity, name, identity)
 	}
-	return f, errors.Join(checkName("member name", f.rec.Name), checkName("identity", f.rec.Identity), f.finishEntering())
+	return f, errors.Join(checkName("member name", f.rec.Name), checkName("identity", f.rec.Identity))
+}
+
+// takeLock makes the folder and its lock file, unless it is only inspected.
+func (f *folder) takeLock() error {
+	flags := os.O_RDONLY
+	if !f.inspected {
+		if err := os.MkdirAll(f.dir, 0o700); err != nil {
+			return err
+		}
+		flags |= os.O_CREATE
+	}
+	f.lock = flock.New(f.path(lockFile), flock.SetFlag(flags))
+	locked, err := f.lock.TryLock()
+	switch {
+	case f.inspected && errors.Is(err, fs.ErrNotExist): // A member that runs has made the file.
+		return nil
+	case err == nil && !locked:
+		return fmt.Errorf("%s is in use by a running member: stop it first", f.dir)
+	}
+	return err
 }
 
 // load reads the record, unless the folder is unused.
@@ -216,28 +244,31 @@ func (f *folder) setAside() error {
 // lastLog returns the latest raft log in the folder, and the name of its own folder. That is the
 // one set aside, for as long as the epoch that it was given up for has none.
 func (f *folder) lastLog() (name string, _ epochLog, _ error) {
-	log, err := openRaftLog(f.path(etcdDir))
+	end, err := peekRaftLog(f.path(etcdDir))
 	if err != nil {
 		return etcdDir, epochLog{}, err
 	}
 	r := f.read()
-	if log.blank() && !r.Aside.Log.blank() {
-		return asideDir, r.Aside, log.close()
+	if end.blank() && !r.Aside.Log.blank() {
+		return asideDir, r.Aside, nil
 	}
-	return etcdDir, epochLog{r.Epoch, log.logEnd}, log.close()
+	return etcdDir, epochLog{r.Epoch, end}, nil
 }
 
 // founded uses up the right to start a store.
 func (f *folder) founded() error {
-	if r := f.read(); r.Founder || r.Seed != nil || r.Founding != (founding{}) || r.Aside != (epochLog{}) || r.OutlivedBy != nil {
+	if r := f.read(); r.Founder || r.Seed != nil || r.Founding != (founding{}) || r.Aside != (epochLog{}) || r.HeldBackBy != nil {
 		if err := f.update(func(r *record) {
-			r.Founder, r.Seed, r.Founding, r.Aside, r.OutlivedBy = false, nil, founding{}, epochLog{}, nil
+			r.Founder, r.Seed, r.Founding, r.Aside, r.HeldBackBy = false, nil, founding{}, epochLog{}, nil
 		}); err != nil {
 			return err
 		}
 	}
-	return errors.Join(os.RemoveAll(f.path(seedFile)), os.RemoveAll(f.path(restoredFile)))
+	return os.RemoveAll(f.path(seedFile))
 }
+
+// ErrUnused is the refusal of a folder that no member has used, where nothing says whose it is to be.
+var ErrUnused = errors.New("holds no member's data")
 
 // ErrInitialised is Init's refusal of a folder that a member has used.
 var ErrInitialised = errors.New("the folder already belongs to a member")

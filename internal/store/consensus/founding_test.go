@@ -17,41 +17,54 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-func (s *store) seed(i int) {
+func (s *store) seed(i int, founders ...string) {
 	folder := testkit.Must(consensus.OpenOffline(s.configs[i].Dir, "", ""))
-	testkit.Check(errors.Join(folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
+	testkit.Check(errors.Join(folder.SetFounders(founders), folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
 }
 
-func TestOldCopyOfARestoredFolderDoesNotFoundItsEpochAgain(t *testing.T) {
+// join is for members whose change log has no version.
+func (s *store) join(which ...int) {
+	for _, i := range which {
+		folder := testkit.Must(consensus.OpenOffline(s.configs[i].Dir, "", ""))
+		testkit.Must(folder.Join(s.t.Context(), 1000, 0))
+		testkit.Check(folder.Close())
+	}
+}
+
+func TestAFreshSnapshotOfARestoredDiskDoesNotFoundItsEpochAgain(t *testing.T) {
 	t.Parallel()
 	s := newStore(t, 3)
 	s.stop(s.all()...)
-	s.seed(0)
+	s.seed(0, "store-1")
+	s.join(1, 2)
 	rewind := s.copyDisk(0)
+	// A disk's snapshot gives back the very same file, as a hard link does.
+	seed, link := filepath.Join(s.configs[0].Dir, "seed"), filepath.Join(t.TempDir(), "seed")
+	testkit.Check(os.Link(seed, link))
 	s.start(0, 1)
 	s.ready(0, 1)
 	s.write(0)
+	s.hasEverything(0, 1)
 	s.stop(0, 1)
 
 	rewind()
-	for _, cfg := range s.configs {
-		consensus.LetTimePass(cfg.Dir, time.Hour)
-	}
+	testkit.Check(os.Rename(link, seed))
 	s.start(0, 2)
 	s.refuses(0, 2)
 	s.start(1)
 	s.refuses(s.all()...)
 }
 
-func TestOldRestoreStartsOnceEveryMemberShowsThatItHasNotBegun(t *testing.T) {
+func TestARestoreWithNoFoundersStartsOnceEveryMemberShowsThatItHasNotBegun(t *testing.T) {
 	t.Parallel()
 	s := newStore(t, 3)
 	s.stop(s.all()...)
 	s.seed(0)
-	for _, cfg := range s.configs {
-		consensus.LetTimePass(cfg.Dir, time.Hour)
-	}
-	s.start(s.all()...)
+	s.join(1, 2)
+	s.copyDisk(0)()
+	s.start(0, 2)
+	s.refuses(0, 2)
+	s.start(1)
 	s.ready(s.all()...)
 }
 

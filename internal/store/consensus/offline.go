@@ -21,33 +21,49 @@ type Offline struct {
 	Unasked map[string]string
 	// Source is for the caller to set before [Offline.Seed].
 	Source SeedSource
+	// Discard is likewise. It is the last version of a log in an external etcd that the seed may replace.
+	Discard uint64
+	// Founders are those of [Offline.SetFounders].
+	Founders []string
 
 	folder *folder
-	opened stamp // The time of the restore. What it reads of the fleet is no older.
 	how    founding
 
-	undoesLater bool
+	overruled bool
 
-	othersSeeds []EarlierSeed
+	othersSeeds    []EarlierSeed
+	othersWaiting  []string
+	othersHaveLogs bool
 }
 
 // OpenOffline locks a member's folder. The name and identity may be empty
 // unless the folder is.
 func OpenOffline(dir, name, identity string) (*Offline, error) {
-	f, err := openFolder(dir, name, identity)
+	return offline(openFolder(dir, name, identity))
+}
+
+// InspectOffline is [OpenOffline] for a dry run. Nothing in the folder is made or changed, nor anything that it links to.
+func InspectOffline(dir, name, identity string) (*Offline, error) {
+	f, err := readFolder(dir, name, identity, true)
+	if err == nil && f.read().Format == enteringFormat {
+		err = errors.Join(fmt.Errorf("%s was moving to epoch %d when it was cut short. Start the member once, to finish that", dir, f.read().Epoch), f.close())
+	}
+	return offline(f, err)
+}
+
+func offline(f *folder, err error) (*Offline, error) {
 	if err != nil {
 		return nil, err
 	}
 	r := f.read()
-	return &Offline{Name: r.Name, Identity: r.Identity, Epoch: r.Epoch, folder: f, opened: stampNow()}, nil
+	return &Offline{Name: r.Name, Identity: r.Identity, Epoch: r.Epoch, folder: f}, nil
 }
 
-// Overrule lets the machines' dates say whether the store has served since a later [Offline.Seed],
-// where nothing better can. It also lets the checks pass over a member that will not give its report.
-func (o *Offline) Overrule() { o.how.Overruled = true }
+// Overrule lets the checks pass over a member that will not give its report.
+func (o *Offline) Overrule() { o.overruled = true }
 
-// UndoLater lets a later [Offline.Seed] replace one that another member took from a router, though that is of a later version.
-func (o *Offline) UndoLater() { o.undoesLater = true }
+// KnowsEpoch reports whether Epoch is the word of a member with data, and not just that of empty folders.
+func (o *Offline) KnowsEpoch() bool { return o.Epoch > 0 || o.folder.has(etcdDir) || o.othersHaveLogs }
 
 // Dir is the folder's path.
 func (o *Offline) Dir() string { return o.folder.dir }
@@ -56,7 +72,12 @@ func (o *Offline) Dir() string { return o.folder.dir }
 func (o *Offline) LogDir() string { return o.folder.path(etcdDir) }
 
 // Close leaves the folder to its owner, and unlocks it.
-func (o *Offline) Close() error { return errors.Join(o.folder.handBack(), o.folder.close()) }
+func (o *Offline) Close() error {
+	if o.folder.inspected {
+		return o.folder.close()
+	}
+	return errors.Join(o.folder.handBack(), o.folder.close())
+}
 
 const (
 	// offlineSurveyTimeout is longer than a running member's, which asks again and again.
@@ -76,13 +97,17 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 	}
 	others := filter(all, func(r report) bool { return r.Name != o.Name })
 	o.Unasked, o.othersSeeds = map[string]string{}, seedsOf(others, peers)
+	o.othersWaiting, o.othersHaveLogs = nil, slices.ContainsFunc(others, report.hasBegun)
 	for _, r := range others {
-		if r.withheld && !o.how.Overruled {
+		if r.withheld && !o.overruled {
 			return nil, fmt.Errorf("%s may be up and know more, but does not say (%s). Under TLS, give a member's own --tls-dir. "+
 				"If that member is gone and something else has its address, give --overrule", r.Name, r.Waiting)
 		}
 		if r.State == unreachable {
 			o.Unasked[peers[r.Name]] = fmt.Sprintf("member %s: %s", r.Name, r.Waiting)
+		}
+		if r.State == waiting {
+			o.othersWaiting = append(o.othersWaiting, r.Name)
 		}
 		o.Epoch = max(o.Epoch, r.Epoch)
 	}
@@ -111,10 +136,6 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 	if err != nil {
 		return err
 	}
-	served, err := o.folder.served()
-	if err != nil {
-		return err
-	}
 	// A member that has just been started can soon say how long its log is.
 	others, err := o.others(ctx, network)
 	for began := time.Now(); slices.ContainsFunc(others, func(r report) bool { return r.State == opening }) && time.Since(began) < openingTimeout; {
@@ -125,14 +146,14 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 		return err
 	}
 	epoch := o.folder.read().Epoch
-	all := append(others, report{State: waiting, Epoch: epoch, Aside: own, Served: served.at, ServedOn: served.dating})
+	all := append(others, report{State: waiting, Epoch: epoch, Aside: own})
 	for _, r := range longestFirst(others) {
 		switch last, found := r.lastLog(); {
 		case r.State == unreachable:
-		case found && last.compare(own) > 0 && (r.Epoch <= epoch || r.Restored != 0):
+		case found && last.compare(own) > 0 && (r.Epoch <= epoch || !r.hasBegun()):
 			return fmt.Errorf("%s has a longer log: start this member again, and recover that one", r.Name)
-		case r.Epoch < own.Epoch || isOutlived(r, all):
-		case r.Epoch > epoch:
+		case r.Epoch < own.Epoch || heldBack(r.Epoch, all) != "":
+		case r.Epoch > epoch && (r.hasBegun() || r.offersSeed()):
 			return fmt.Errorf("%s has been restored or recovered since this member ran: start this one, and it will follow", r.Name)
 		case r.State == opening:
 			return fmt.Errorf("%s has not read its disk yet, and may know more: try again, or stop it if it cannot", r.Name)
@@ -144,10 +165,12 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 }
 
 // Seed makes this member the start of a new epoch, with content as its
-// placement and segment ids from firstID. Each other member sets its own data
-// aside when it is next without a leader and meets this one, unless it has outlived
-// the restore. After [Offline.Salvage], the epoch counts as recovered from that log.
+// placement and segment ids from firstID. follow.go says when the other members enter it.
+// After [Offline.Salvage], the epoch counts as recovered from that log.
 func (o *Offline) Seed(epoch, firstID uint64, content io.WriterTo) error {
+	if o.folder.inspected {
+		return errors.New("the folder is open only for inspection")
+	}
 	if epoch <= o.Epoch {
 		return fmt.Errorf("epoch %d is not after %d", epoch, o.Epoch)
 	}
@@ -159,12 +182,5 @@ func (o *Offline) Seed(epoch, firstID uint64, content io.WriterTo) error {
 	}); err != nil {
 		return err
 	}
-	file, err := fileID(o.folder.path(name))
-	if err != nil {
-		return err
-	}
-	if !o.undoesLater {
-		o.how.Lacks = o.Source.From.Version + 1
-	}
-	return o.folder.enter(epoch, o.opened, o.how, &seedRecord{firstID, file, o.Source})
+	return o.folder.enter(epoch, o.how, &seedRecord{FirstID: firstID, Founders: o.Founders, Discard: o.Discard, SeedSource: o.Source})
 }

@@ -8,6 +8,9 @@ import (
 	"syscall"
 )
 
+// lostAndFound is in a folder that is a whole file system. Only root can read it.
+const lostAndFound = "lost+found"
+
 // explainAccess adds the way out to an error of permission in a member's folder.
 func explainAccess(dir string, err error) error {
 	if !errors.Is(err, fs.ErrPermission) {
@@ -40,7 +43,7 @@ func (f *folder) handBack() error {
 		if err != nil {
 			return err
 		}
-		if path == "lost+found" { // The folder may be a whole file system.
+		if path == lostAndFound {
 			return fs.SkipDir
 		}
 		info, err := entry.Info()

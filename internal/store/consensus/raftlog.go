@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zaptest/observer"
@@ -56,23 +57,40 @@ var errDamaged = errors.New("the raft log is damaged")
 // openRaftLog reads the log as etcd would on starting, repairing a torn tail.
 func openRaftLog(dataDir string) (*raftLog, error) {
 	dir := datadir.ToWALDir(dataDir)
-	// Not wal.Exist, which takes a folder that it cannot read for an empty one.
-	files, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if found, err := hasRaftLog(dir); !found {
+		return new(raftLog), err
 	}
-	if !slices.ContainsFunc(files, func(f fs.DirEntry) bool { return strings.HasSuffix(f.Name(), ".wal") }) {
-		return new(raftLog), nil
-	}
-	l, err := readRaftLog(dir)
+	l, err := readRaftLog(dir, wal.Open)
 	// A write that a crash cut short was never acknowledged, so dropping it loses nothing.
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		if err := repairRaftLog(dir); err != nil {
 			return nil, judge(err)
 		}
-		l, err = readRaftLog(dir)
+		l, err = readRaftLog(dir, wal.Open)
 	}
 	return l, judge(err)
+}
+
+// peekRaftLog returns the end that [openRaftLog] would find, and writes nothing.
+func peekRaftLog(dataDir string) (logEnd, error) {
+	dir := datadir.ToWALDir(dataDir)
+	if found, err := hasRaftLog(dir); !found {
+		return logEnd{}, err
+	}
+	l, err := readRaftLog(dir, wal.OpenForRead)
+	if err != nil {
+		return logEnd{}, judge(err)
+	}
+	return l.logEnd, nil // A log that is open only for reading closes as it is read.
+}
+
+// hasRaftLog is not wal.Exist, which takes a folder that it cannot read for an empty one.
+func hasRaftLog(dir string) (bool, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	return slices.ContainsFunc(files, func(f fs.DirEntry) bool { return strings.HasSuffix(f.Name(), ".wal") }), nil
 }
 
 // judge marks an error as damage unless it came from the operating system.
@@ -116,13 +134,13 @@ func createRaftLog(dataDir string, id, cluster uint64) error {
 	return w.Close()
 }
 
-func readRaftLog(dir string) (*raftLog, error) {
+func readRaftLog(dir string, open func(*zap.Logger, string, *walpb.Snapshot) (*wal.WAL, error)) (*raftLog, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil || len(snapshots) == 0 {
 		return nil, cmp.Or(err, wal.ErrSnapshotNotFound)
 	}
 	from := snapshots[len(snapshots)-1]
-	w, err := wal.Open(zap.NewNop(), dir, from)
+	w, err := open(zap.NewNop(), dir, from)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package consensus_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -206,8 +205,8 @@ func TestRestoreTakesItsMembersFromTheFlagsAgain(t *testing.T) {
 	s := threeOfFive(t)
 	s.add(3, 4)
 	s.stop(s.all()...)
-	folder := testkit.Must(consensus.OpenOffline(s.configs[0].Dir, "", ""))
-	testkit.Check(errors.Join(folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
+	s.seed(0, "store-1")
+	s.join(1)
 	s.start(0, 1)
 	s.ready(0, 1)
 	if names, _ := s.members[1].Names(); len(names) != 3 {

@@ -148,8 +148,8 @@ func TestRestoreGrowsAStoreFromThreeMembersToFive(t *testing.T) {
 			s.configs[i].Dir = before.configs[i].Dir
 		}
 	}
-	folder := testkit.Must(consensus.OpenOffline(s.configs[0].Dir, "", ""))
-	testkit.Check(errors.Join(folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
+	s.seed(0)
+	s.join(1, 2)
 	s.start(s.all()...)
 	s.ready(s.all()...)
 	s.stop(0, 1)

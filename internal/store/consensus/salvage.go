@@ -46,10 +46,13 @@ func (o *Offline) readCopy(ctx context.Context, read func(*changelog.Log) error)
 	default:
 		return last, fmt.Errorf("%s holds no log: use another member's folder, or `tidemark restore`", o.folder.dir)
 	}
-	dir := o.folder.path(salvageDir)
-	defer os.RemoveAll(dir)
-	if err := errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(o.folder.path(name)))); err != nil {
+	dir, err := o.folder.scratch()
+	if err != nil {
 		return last, err
+	}
+	defer os.RemoveAll(dir)
+	if err := copyTree(dir, o.folder.path(name)); err != nil {
+		return last, fmt.Errorf("copying the log to %s: %w", dir, err)
 	}
 	log, err := openRaftLog(dir)
 	if err != nil {
@@ -62,6 +65,14 @@ func (o *Offline) readCopy(ctx context.Context, read func(*changelog.Log) error)
 		return last, err
 	}
 	return last, o.runAlone(ctx, dir, last.Epoch, read)
+}
+
+// scratch returns an unused path for a copy of the log. It is in the folder, unless that is only inspected.
+func (f *folder) scratch() (string, error) {
+	if f.inspected {
+		return os.MkdirTemp("", "tidemark-"+salvageDir)
+	}
+	return f.path(salvageDir), os.RemoveAll(f.path(salvageDir))
 }
 
 func (o *Offline) runAlone(ctx context.Context, dir string, epoch uint64, read func(*changelog.Log) error) (err error) {

@@ -68,13 +68,3 @@ func (m *Member) serveSeedDetail(w http.ResponseWriter, r *http.Request) {
 	}
 	_ = json.NewEncoder(w).Encode(seed.SeedDetail) // The caller sees a reply that is cut short.
 }
-
-// seedIsACopy reports whether the seed is another file than the one that was written. The first may have been started.
-func (f *folder) seedIsACopy() bool {
-	seed := f.read().Seed
-	if seed == nil || seed.File == "" {
-		return false
-	}
-	file, err := fileID(f.path(seedFile))
-	return err == nil && file != seed.File // One that cannot be found cannot be loaded either.
-}

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,9 +15,6 @@ const tendEvery = 20 * time.Millisecond
 // serve runs etcd until ctx ends or the member has to wait again.
 func (m *Member) serve(ctx context.Context, p pass) error {
 	m.explain("starting etcd")
-	if err := m.markServed(stampNow(), os.O_SYNC); err != nil {
-		return err
-	}
 	e, err := m.newEngine(ctx, p.found)
 	if err != nil {
 		return err
@@ -44,7 +40,6 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 		ready.Store(m.becomeReady(e.ctx))
 		m.watchStall(e)
 	})
-	helpers.Go(func() { m.keepMarkingServed(e) })
 	helpers.Go(e.hurry)
 	helpers.Go(e.forgetSilentLeader)
 	helpers.Go(e.unstick)

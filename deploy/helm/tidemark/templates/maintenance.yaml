@@ -15,6 +15,7 @@ spec:
       {{- include "tidemark.container" $store | nindent 6 }}
       command: [sleep, infinity]
       env: {{- include "tidemark.env" . | nindent 8 }}
+        - {name: TMPDIR, value: /data} # A dry run copies the log there.
       volumeMounts:
         - {name: data, mountPath: /data}
         {{- include "tidemark.mounts" . | nindent 8 }}

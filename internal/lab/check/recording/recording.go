@@ -133,6 +133,8 @@ type Restored struct {
 	Placement []client.Segment             `json:"placement"`
 	// Sourceless is the segments, as TABLE/NAME, whose `content` and `uri` the restore said that it could not find.
 	Sourceless []string `json:"sourceless,omitempty"`
+	// Withheld is the segments whose `uri` it said that it left out.
+	Withheld []client.SegmentRef `json:"withheld,omitempty"`
 }
 
 // Receipt is a request that a data server really received.

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/store/backup"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // backedUp starts a store of one member, whose changes wait for their loads however long those take.
@@ -46,17 +44,29 @@ func TestARestoreOffersNoLoadThatNeverCommittedAsAnOrphan(t *testing.T) {
 	report := restore()
 	s.must(is("the status of the change, whose member was killed", <-ended, "0"))
 	s.must(is("servers asked", report.ServersAsked, "2"))
-	testkit.KnownBug(t, "a restore reports a segment as lost, though the change that loaded it never committed",
-		slices.ContainsFunc(report.Orphans, func(orphan client.Segment) bool { return orphan.Name == "s2" }))
+	if len(report.Orphans) != 0 || len(report.Unknown) != 1 || report.Unknown[0].Name != "s2" {
+		t.Errorf("the report is %+v", report.Holdings)
+	}
 }
 
-func TestARestoreOffersAsAnOrphanWhatTheRouterMissedThoughItsServerCrashed(t *testing.T) {
+// missedByTheRouter commits a segment that only its server hears of. It stops that server as given, starts it, and restores the store.
+func missedByTheRouter(t *testing.T, stop func(server *cluster.Node)) backup.Report {
 	s, restore := backedUp(t)
 	router := s.Node("router:0")
 	router.Kill()
 	s.apply(put(segment(2, 0)))
+	s.eventually(func() error {
+		held, err := client.ListHoldings(t.Context(), s.HTTP(), s.server(0).URL)
+		s.must(err)
+		defer held.Close()
+		var committed []bool
+		for h := range held.All() {
+			committed = append(committed, h.Committed)
+		}
+		return is("committed", committed, "[true]")
+	})
 	s.Node("store:0").Kill()
-	s.server(0).Kill()
+	stop(s.server(0))
 	for _, n := range []*cluster.Node{router, s.server(0)} {
 		s.must(n.Start())
 		s.eventually(func() error { // Neither gets ready without a store.
@@ -64,7 +74,19 @@ func TestARestoreOffersAsAnOrphanWhatTheRouterMissedThoughItsServerCrashed(t *te
 			return is(n.Name+" answers", status != 0, "true")
 		})
 	}
-	if report := restore(); report.RoutersAsked != 1 || len(report.Orphans) != 1 || report.Orphans[0].Name != "s2" {
+	return restore()
+}
+
+func TestARestoreOffersAsAnOrphanWhatTheRouterMissedThoughItsServerRestarted(t *testing.T) {
+	report := missedByTheRouter(t, func(server *cluster.Node) { clustertest.Must(t, server.Terminate(t.Context())) })
+	if report.RoutersAsked != 1 || len(report.Orphans) != 1 || report.Orphans[0].Name != "s2" {
+		t.Errorf("the report is %+v", report)
+	}
+}
+
+func TestARestoreDoesNotAdviseAgainstWhatTheRouterMissedThoughItsServerCrashed(t *testing.T) {
+	report := missedByTheRouter(t, (*cluster.Node).Kill)
+	if named := append(report.Orphans, report.Unknown...); report.RoutersAsked != 1 || len(named) != 1 || named[0].Name != "s2" {
 		t.Errorf("the report is %+v", report)
 	}
 }

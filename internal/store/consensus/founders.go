@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// This file says who must be up for a seed's epoch to begin.
+//
+// The seeded folder may be a copy from before an earlier start, and nothing on it can show that. So
+// every start must include another member that any earlier one had. Either the seed names its founders,
+// or it takes as many members as a comparison of logs does.
+
+// SetFounders names the members that start a later [Offline.Seed]'s epoch. This one is always among them.
+// With no names, they are those that were waiting when last asked, if that makes a majority.
+func (o *Offline) SetFounders(names []string) error {
+	peers := o.folder.read().Peers
+	if len(names) == 0 && len(o.othersWaiting)+1 >= quorum(len(peers)) {
+		names = o.othersWaiting
+	}
+	for _, name := range names {
+		if err := checkName("founder's name", name); err != nil {
+			return err
+		}
+	}
+	if len(names) > 0 {
+		o.Founders = slices.Compact(slices.Sorted(slices.Values(append([]string{o.Name}, names...))))
+	}
+	return nil
+}
+
+// compareSeeded judges members without logs, one of which holds the seed.
+func compareSeeded(size int, stopped []report, seed *seedRecord) (*verdict, string) {
+	const again = "run `tidemark restore` or `tidemark recover` again, and name a majority that can be up in --founders"
+	founders := strings.Join(seed.Founders, ", ")
+	present := filter(stopped, func(r report) bool { return slices.Contains(seed.Founders, r.Name) })
+	switch {
+	case seed.Founders == nil && len(stopped) < enoughLogs(size):
+		return nil, fmt.Sprintf("%d of the %d members must be up to start the restored store. If they cannot be, %s", enoughLogs(size), size, again)
+	case seed.Founders != nil && len(seed.Founders) < quorum(size):
+		return nil, fmt.Sprintf("the founders (%s) are no majority of %d members: %s", founders, size, again)
+	case len(present) < len(seed.Founders):
+		return nil, fmt.Sprintf("its founders (%s) must be up to start the restored store. If they cannot be, %s", founders, again)
+	}
+	return &verdict{found: true, founders: seed.Founders}, ""
+}

@@ -1,0 +1,19 @@
+package consensus
+
+import "math"
+
+// This file is needed only while members of the previous release may run, and goes with the next one.
+
+// previousRelease is the part of a report that only the previous release reads.
+type previousRelease struct {
+	// Restored is when an epoch that has yet to begin was made. Without it, that release would enter the epoch at once.
+	Restored int64 `json:"restored,omitempty"`
+}
+
+// forPreviousRelease dates the epoch before all that any member has served, so that no member with a log enters it.
+func (r report) forPreviousRelease() previousRelease {
+	if r.Epoch == 0 || r.hasBegun() {
+		return previousRelease{}
+	}
+	return previousRelease{Restored: math.MinInt64 / 2}
+}
