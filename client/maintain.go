@@ -72,6 +72,8 @@ type Reverted struct {
 	// KeptNames names up to 100 of those.
 	Kept      int      `json:"kept"`
 	KeptNames []string `json:"kept_names,omitempty"`
+	// Note says why some were kept, if not for a later change.
+	Note string `json:"note,omitempty"`
 }
 
 // Revert undoes a run of changes with new ones, and keeps later changes.

@@ -15,6 +15,7 @@ import (
 // list has the steps, in the order in which they migrate.
 var list = []step{
 	writersStep,
+	importsStep,
 	hybridStep,
 }
 

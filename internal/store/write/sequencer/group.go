@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/log/keeper"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -149,6 +150,7 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 		return g.tip.Version, err
 	}
 	delta = stage.Mirror(g.snapshot, delta)
+	delta = premise.NoteData(g.snapshot, delta)
 	v, err := t.seal(g.tip, g.snapshot, delta, j.meta)
 	if errors.Is(err, placement.ErrDigest) {
 		// The fault is in this member's copy, and another member may have none.

@@ -1,0 +1,113 @@
+package premise
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/store/write/stage"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// The store records when each table's data last changed, so that it can judge a base that is older than the log.
+const (
+	// factStart is the version at which the record starts. Any table may have changed up to then.
+	factStart = "data"
+	// factDropped is the last version that dropped a table. It stands for every
+	// table that is gone, so that the record does not grow with those.
+	factDropped = "data-dropped"
+	// factTable is the prefix of each table's [Data].
+	factTable = "data/"
+)
+
+// Data says when a table's data last changed. Each version may be later than the true one, and is never earlier.
+type Data struct {
+	// Taken is the last that dropped a segment, or changed its data or what is said of that.
+	Taken uint64
+	// Given is the last that added a segment.
+	Given uint64
+}
+
+// Changed returns the later of the two.
+func (d Data) Changed() uint64 { return max(d.Taken, d.Given) }
+
+// DataUnknownBefore returns the fact that starts the record at a version.
+func DataUnknownBefore(version uint64) placement.Fact {
+	return placement.Fact{Key: factStart, Value: strconv.FormatUint(version, 10)}
+}
+
+// DataOf returns what s has on record for a table, which need not exist.
+func DataOf(s *placement.Snapshot, table string) Data {
+	version := func(text string) uint64 {
+		v, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return s.Version() // With no record, it may have changed just now.
+		}
+		return v
+	}
+	start := version(s.Fact(factStart))
+	if taken, given, recorded := strings.Cut(s.Fact(factTable+table), " "); recorded {
+		return Data{max(start, version(taken)), max(start, version(given))}
+	}
+	if dropped := s.Fact(factDropped); dropped != "" && s.Table(table) == nil {
+		return Data{max(start, version(dropped)), start}
+	}
+	return Data{start, start}
+}
+
+// NoteData returns d, which is to follow head, with the facts that keep the record true. It adds none until the record has started.
+func NoteData(head *placement.Snapshot, d *placement.Delta) *placement.Delta {
+	if head.Fact(factStart) == "" {
+		return d
+	}
+	version := head.Version() + 1
+	var facts []placement.Fact
+	for i := range d.Tables {
+		td := &d.Tables[i]
+		if placement.IsStaged(td.Name) {
+			continue
+		}
+		if td.Drop && td.Settings == nil && len(td.Put) == 0 {
+			facts = append(facts, placement.Fact{Key: factTable + td.Name}, placement.Fact{Key: factDropped, Value: strconv.FormatUint(version, 10)})
+			continue
+		}
+		table := head.Table(td.Name)
+		takes, gives := effectOn(table, td)
+		// A new table needs a record even with no data, since an earlier one of its name may have been dropped.
+		if !takes && !gives && table != nil {
+			continue
+		}
+		data := DataOf(head, td.Name)
+		if takes {
+			data.Taken = version
+		}
+		if gives {
+			data.Given = version
+		}
+		facts = append(facts, placement.Fact{Key: factTable + td.Name, Value: fmt.Sprint(data.Taken, data.Given)})
+	}
+	if len(facts) == 0 {
+		return d
+	}
+	noted := *d
+	noted.Facts = slices.Concat(d.Facts, facts)
+	return &noted
+}
+
+// effectOn reports whether td takes data from a table, which may be nil, and whether it gives any.
+func effectOn(table *placement.Table, td *placement.TableDelta) (takes, gives bool) {
+	if td.Take || td.Drop {
+		return table.Len() > 0, true // To compare two generations would take time in proportion to them.
+	}
+	takes = len(td.Remove) > 0
+	for i := range td.Put {
+		switch old, existed := table.Lookup(td.Put[i].Name); {
+		case !existed:
+			gives = true
+		case old.ID != td.Put[i].ID || !stage.SameDescription(&old, &td.Put[i]):
+			takes = true
+		}
+	}
+	return takes, gives
+}
