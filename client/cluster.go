@@ -21,6 +21,7 @@ const (
 type Cluster struct {
 	Identity    string          `json:"identity"`
 	Time        int64           `json:"time"`
+	Date        int64           `json:"date"` // That retention goes by: the store's own, or Time if that is earlier. 0 if it has none.
 	Version     uint64          `json:"version"`
 	Digest      string          `json:"digest"`
 	Oldest      uint64          `json:"oldest"` // The log holds every later version.
@@ -162,3 +163,6 @@ func (s *Store) CurrentCluster(ctx context.Context) (Cluster, error) {
 		}
 	}
 }
+
+// OpDate takes To, the present time, and sets the store's own date. See [Cluster.Date].
+const OpDate OpKind = "date"

@@ -25,6 +25,14 @@ groups:
           summary: "{{ $value }} segments have no online replica."
           action: Run `tidemark status`, then `tidemark where TABLE SEGMENT`.
 
+      - alert: TidemarkDateBehind
+        expr: max by (cluster, namespace) (tidemark_store_date_behind_seconds) > 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store's own date is {{ $value | humanizeDuration }} behind its leader's, so retention keeps data that much longer."
+          action: If the leader's clock is wrong, mend it. Otherwise run `tidemark date set TIME`.
+
       - alert: TidemarkSegmentsShort
         expr: max by (cluster, namespace) (tidemark_store_short_segments and tidemark_store_ready == 1) > 0
         for: 15m

@@ -71,6 +71,7 @@ type runner struct {
 	sent sync.Mutex
 
 	observed, upkept, reported time.Time
+	dateWarning                sync.Once
 }
 
 // Run brings every table to its targets. What could not be done is in the result's
@@ -197,13 +198,17 @@ func (r *runner) freshView(ctx context.Context) (*feed.View, error) {
 	}
 }
 
-// date returns the earlier of this machine's date and a member's, so that one
-// wrong clock cannot drop anything early.
+// date returns the earlier of this machine's date and the store's.
 func (r *runner) date(ctx context.Context) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, feed.StaleAfter)
 	defer cancel()
 	cluster, err := r.Store.Cluster(ctx)
-	return time.UnixMilli(min(cluster.Time, time.Now().UnixMilli())), err
+	if err == nil && cluster.Time-cluster.Date > (24*time.Hour).Milliseconds() {
+		r.dateWarning.Do(func() {
+			slog.Warn("balance: retention is over a day behind; unless the store is idle, run `tidemark date set`", "date", time.UnixMilli(cluster.Date).UTC())
+		})
+	}
+	return time.UnixMilli(min(cluster.Date, time.Now().UnixMilli())), err
 }
 
 func (r *runner) plan() {

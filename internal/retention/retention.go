@@ -60,8 +60,8 @@ func isPastRetention(t *placement.Table, s *placement.Segment, now time.Time) bo
 	return targets.Retention > 0 && EndedBy(s, Cutoff(t, targets.Retention, now))
 }
 
-// Cutoff runs a period back from a table's newest data, and not from the clock. A clock
-// that is years ahead then does no harm, unless some data is dated ahead too.
+// Cutoff runs a period back from a table's newest data, and not from the clock. Data
+// that is dated after now does not count.
 func Cutoff(t *placement.Table, period time.Duration, now time.Time) int64 {
 	return newestTime(t, now.UnixMilli()) - period.Milliseconds()
 }

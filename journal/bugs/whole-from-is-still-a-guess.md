@@ -19,7 +19,7 @@ An earlier test had left one more: the drop of one partition's pushed day took t
 **Fix.** One rule: *only a writer can vouch for the history past its lagged end.*
 
 - A change to the live half leaves the boundary where it is, unless it empties the half or fills an empty one. The store raises `whole_from` for dropped rows, and only up to the lagged end.
-- A change that would need more is refused until the writer states `whole_from`. [The planner's page](../../plan/README.md#changes-that-wait-for-whole_from) lists them. `hybrid.Check` runs on every change to either half's segments.
+- A change that would need more is refused until the writer states `whole_from`. `hybrid.Check` runs on every change to either half's segments.
 - The store writes its own value with a sign, so that neither the checks nor a revert takes it for a writer's. A revert leaves the store's, and lowers a writer's only if the live half is as the run left it.
 - `lost` subtracts ranges, so a trim counts at either end.
 

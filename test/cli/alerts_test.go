@@ -64,6 +64,7 @@ var drills = map[string][]drill{
 				`{"ops":[{"op":"move","table":"orders","segment":"o0","from":"server-000","to":"server-003"}]}`)
 		}},
 		{alerts: []string{"SegmentsVanished"}, fault: commit(client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: "orders"}})},
+		{alerts: []string{"DateBehind"}, fault: commit(client.Op{Op: client.OpDate, To: "2020-01-01T00:00:00Z"})},
 	},
 	"routers": {
 		{alerts: []string{"RouterLagging", "RouterStale"}, fault: func(t *testing.T, c *cluster.Cluster) { must(t, c.Node("router:0").Cut("stores")) }},

@@ -92,12 +92,13 @@ func (j *judge) checkProgress() {
 			growing = slices.DeleteFunc(growing, func(s *model.Segment) bool { return s == gone })
 		}
 	}
-	if a.Progress == 0 && len(growing) > unnamed || a.Progress != 0 && len(growing) == 0 {
-		j.complain(Progress, "the answer read %d growing segments, and its progress is %d (0 is none)", len(growing), a.Progress)
+	progress := j.claimedProgress()
+	if progress == 0 && len(growing) > unnamed || progress != 0 && len(growing) == 0 {
+		j.complain(Progress, "the answer read %d growing segments, and its progress is %d (0 is none)", len(growing), progress)
 		return
 	}
-	reached := micros(a.Progress-j.shards[0].StartUnixMS) * recording.Millisecond
-	if a.Progress != 0 {
+	reached := micros(progress-j.shards[0].StartUnixMS) * recording.Millisecond
+	if progress != 0 {
 		j.judged[Progress]++
 		j.s.progressed, j.s.behind = true, j.s.done-reached
 		if reached > j.s.done+dateSkew {
@@ -108,6 +109,21 @@ func (j *judge) checkProgress() {
 	if reading {
 		j.checkReadings(growing, reached)
 	}
+}
+
+// claimedProgress returns the answer's, or the least of its halves' if it reaches below a boundary and so may claim none.
+func (j *judge) claimedProgress() (least int64) {
+	a, start := &j.x.Answer, j.x.Query.Start
+	if a.Boundary == nil || start != nil && *start >= *a.Boundary {
+		return a.Progress
+	}
+	if a.Progress != 0 {
+		j.complain(Progress, "it claims a progress for rows before its boundary")
+	}
+	for _, half := range a.Halves {
+		least = min(cmp.Or(least, half.Progress), cmp.Or(half.Progress, least))
+	}
+	return least
 }
 
 // checkLaggards allows an old progress only if the store could not have done better.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/feedserver"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/routers"
@@ -81,6 +82,7 @@ func (a *API) cluster(c call) error {
 	}
 	if head != nil {
 		view.Version, view.Digest = head.Version(), Digest(head.Digest())
+		view.Date = retention.Now(head, time.UnixMilli(now)).UnixMilli()
 	}
 	progress := func(version uint64, digest string) client.Progress {
 		p := client.Progress{Version: version, Digest: digest, Lag: view.Version - min(version, view.Version)}

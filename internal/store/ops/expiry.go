@@ -14,7 +14,7 @@ import (
 // The balancer has looked too, but if_version guards only what a change names. The table may
 // have lost its newest data since, or the history the period.
 func (d *Draft) checkExpiries(head *placement.Snapshot) error {
-	now := time.Now()
+	now := retention.Now(head, time.Now())
 	for _, name := range d.expiring() {
 		targets, _ := plan.ReadTargets(head.Table(name).Settings()) // They were checked when they were set.
 		cutoff := retention.Cutoff(head.Table(name), targets.Retention, now)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/ops"
+	"github.com/tidemark/tidemark/internal/store/refusal"
 )
 
 func TestAChangeToOneHalfIsJudgedOnTheOtherAsItIsAtTheCommit(t *testing.T) {
@@ -36,7 +37,7 @@ func TestAChangeToOneHalfIsJudgedOnTheOtherAsItIsAtTheCommit(t *testing.T) {
 		"a push follows a revert":       {joinAt(-7), `{"ops":[` + add("old", -6) + "," + cover(-7, -5) + `]}`, undoPush, `past segment "d-7"`},
 		"a push follows late live rows": {join, `{"ops":[` + add("old", -5) + "," + cover(-6, -4) + `]}`, add("new", -6), `past segment "d-6"`},
 	} {
-		s := newScenario()
+		s := after(t, dated(time.Now()))
 		mustCommit := func(ops ...string) {
 			if _, err := s.commit([]byte(`{"force":true,"ops":[` + strings.Join(ops, ",") + `]}`)); err != nil {
 				t.Fatalf("%s: %v", name, err)
@@ -60,4 +61,22 @@ func TestAChangeToOneHalfIsJudgedOnTheOtherAsItIsAtTheCommit(t *testing.T) {
 			}
 		}
 	}
+}
+
+func dated(to time.Time) string { return fmt.Sprintf(`{"op":"date","to":%d}`, to.UnixMilli()) }
+
+func TestTheStoreJudgesRetentionByItsOwnDate(t *testing.T) {
+	const period = `{"op":"table","table":"t","settings":{"retention":"3d"}}`
+	s := after(t, together(hours("t", 0, 24), hours("t", 200, 210), period))
+	expire := func() error {
+		return s.sequence(together(dropHours("t", 0), period), func(c *ops.Change) { c.IfVersion = new(uint64(1)) })
+	}
+	expectRefusal(t, expire(), refusal.Changed, "not past") // It has no date.
+	expectRefusal(t, s.sequence(dated(time.UnixMilli(atHour(24)))), "", "")
+	expectRefusal(t, expire(), refusal.Changed, "not past")
+
+	expectRefusal(t, s.sequence(dated(time.Now().AddDate(1, 0, 0))), refusal.Invalid, "has not come")
+	expectRefusal(t, s.sequence(fmt.Sprintf(`{"op":"date","to":%d}`, time.Now().Unix())), refusal.Malformed, "milliseconds")
+	expectRefusal(t, s.sequence(dated(time.Now())), "", "")
+	expectRefusal(t, expire(), "", "")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/ops"
@@ -140,7 +141,7 @@ func TestRetentionDropsOnlyWhatIsDueAndSafeElsewhere(t *testing.T) {
 		"the newest data has gone":    {[]string{hours("new", 12, 36), hours("new", 40, 50), period}, "not past its table's retention"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newScenario()
+			s := after(t, dated(time.Now()))
 			testkit.Check(s.sequence(together(c.earlier...), byForce))
 			var code refusal.Code
 			if c.why != "" {

@@ -16,6 +16,7 @@ import (
 var list = []step{
 	writersStep,
 	importsStep,
+	dateStep,
 	hybridStep,
 }
 

@@ -26,6 +26,7 @@ func (t *term) buildInFormat(g *group, j *job) (*placement.Delta, error) {
 	if g.tip.Version == 0 {
 		delta.Facts = append(delta.Facts, t.first...)
 	}
+	t.calendar.Stamp(g.snapshot, delta)
 	if err := upgrade.CheckDelta(g.snapshot, delta); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
 
 type metrics struct {
@@ -21,4 +23,16 @@ func newMetrics(r prometheus.Registerer) metrics {
 		appendSeconds:  histogram("tidemark_store_append_seconds", "Time for etcd to commit one group.", 250e-6, 16),
 		confirmSeconds: histogram("tidemark_store_confirm_seconds", "Time that a change waited for servers to load.", 250e-6, 16),
 	}
+}
+
+func (s *Sequencer) exportDate() {
+	options := prometheus.GaugeOpts{Name: "tidemark_store_date_behind_seconds", Help: "How far the store's own date is behind this member's, while it leads."}
+	promauto.With(s.cfg.Registerer).NewGaugeFunc(options, func() float64 {
+		if t := s.open.Load(); t != nil {
+			if _, head := s.cfg.History.Head(); upgrade.Finished(head) {
+				return t.calendar.Behind().Seconds()
+			}
+		}
+		return 0
+	})
 }

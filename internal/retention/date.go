@@ -1,0 +1,86 @@
+package retention
+
+import (
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/store/upgrade"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// The store keeps a date of its own, so that no machine's wrong date can age data. It starts from the first
+// leader's, and then gains only the time for which some member has led, or what an operator gives it.
+
+const (
+	dateKey = "date"
+	// dateEvery is how old the recorded date may be when a version is made.
+	dateEvery = time.Minute
+)
+
+// Date returns the store's date as of a version. A restore may have left it with none.
+func Date(s *placement.Snapshot) (date time.Time, known bool) { return parseDate(s.Fact(dateKey)) }
+
+func parseDate(text string) (time.Time, bool) {
+	millis, err := strconv.ParseInt(text, 10, 64)
+	return time.UnixMilli(millis), err == nil
+}
+
+// DateFact returns the fact that sets the store's date.
+func DateFact(date time.Time) placement.Fact {
+	return placement.Fact{Key: dateKey, Value: strconv.FormatInt(date.UnixMilli(), 10)}
+}
+
+// Now returns the date that retention goes by: the earlier of the store's and a machine's.
+// If the store has none it is the start of 1970, at which nothing is due.
+func Now(s *placement.Snapshot, machine time.Time) time.Time {
+	date, known := Date(s)
+	switch {
+	case !upgrade.Finished(s): // It can record no date yet.
+		return machine
+	case !known:
+		return time.UnixMilli(0)
+	}
+	return time.UnixMilli(min(date.Add(dateEvery).UnixMilli(), machine.UnixMilli()))
+}
+
+// Calendar carries the store's date through one leader's term. It reads only the monotonic clock.
+type Calendar struct {
+	mu    sync.Mutex
+	known bool
+	date  time.Time // What the store's date was at since.
+	since time.Time
+}
+
+// NewCalendar starts a term at its first head. The time since that was recorded does not count: nobody can vouch for it.
+func NewCalendar(head *placement.Snapshot) *Calendar {
+	date, known := Date(head)
+	return &Calendar{known: known, date: date, since: time.Now()}
+}
+
+// Behind returns how far the store's date is behind this machine's.
+func (c *Calendar) Behind() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.today())
+}
+
+func (c *Calendar) today() time.Time { return c.date.Add(time.Since(c.since)) }
+
+// Stamp adds the date to the delta that follows tip, if that is due. So the date needs no
+// version of its own. If the delta sets the date itself, the calendar goes on from there.
+func (c *Calendar) Stamp(tip *placement.Snapshot, d *placement.Delta) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	recorded, _ := Date(tip)
+	for _, fact := range d.Facts {
+		if fact.Key == dateKey {
+			c.date, c.known = parseDate(fact.Value)
+			c.since = time.Now()
+			recorded = c.date
+		}
+	}
+	if today := c.today(); c.known && today.Sub(recorded) >= dateEvery {
+		d.Facts = append(d.Facts, DateFact(today))
+	}
+}

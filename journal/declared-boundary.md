@@ -1,0 +1,38 @@
+# The writer declares a hybrid table's boundary
+
+**Problem.** The boundary was worked out from both halves' ranges and four settings. A range shows where rows may be, and never that all are there.
+A quiet night looks like an outage, and half a day's push like a whole one. [Three rounds of fixes](bugs/whole-from-is-still-a-guess.md) added thresholds of an hour,
+twelve hours, a day and a quarter more rows. Six wrong answers and two needless refusals were still open. Only the history's writer knows that a period is whole.
+
+**Measured.** A row model ran a prototype on the real op code for 500 seeds. It had quiet periods, idle partitions, half-pushed days, a truthful writer and no late rows.
+
+| Runs of 500 | Hid rows, with an outage | Met a refusal, with no outage |
+| --- | --- | --- |
+| Worked out from ranges | 378 | 178 |
+| Declared | 0 | 0 |
+
+**Decision.** A `cover` op moves one stored number, and names where from. A second kind of table has no boundary: its history is built from live segments, which go in the same version.
+The store keeps only [the checks](../internal/hybrid/README.md) that catch a missing declaration, or one that the placement belies.
+
+| Option | Against it |
+| --- | --- |
+| A set of covered ranges | Each query would be cut into many requests. |
+| The balancer advances the boundary by a lag | The same guess, in another place. |
+| Keep the check for gaps in the history | It needs thresholds, and refuses idle partitions and quiet days. |
+| Let a `table` op move the boundary | Tuesday's push would pass over a Monday that failed. |
+| Let `force` stand for a declaration | An old writer that always forces would leave the boundary standing, and never hear of it. |
+| Hand over by segments only | A batch that is built apart from the stream shares no offset with it. Pinot's hybrid tables could not be imported. |
+| Keep an answer's `progress` across the boundary | It was later than a late row that the answer lacked. Each half now has its own. |
+| During an upgrade, store the boundary at the first change to a half | A cluster that went back to the old build would have fixed boundaries that nobody asked for. |
+
+**What the first drafts got wrong.**
+
+- A push was reverted after retention had dropped its live rows. So the store records the latest end that the live half has dropped.
+  One number alone would refuse the revert of a change that both pushed a day and dropped it. A record for each dropped segment would grow with an import.
+  So the drops since the last push are kept apart, with a sum of their hashed ids that is zero once all are back.
+- Monday was reverted after Tuesday's push. Reverts keep a setting that has changed since, so the boundary stayed over nothing. The two placements cannot show this
+  when the revert puts back an incomplete segment of the same range. The revert itself checks it, since it knows the boundary of that time.
+- Any new live segment counted as a successor. A Pinot import then pruned uncovered rows, because it also added newer ones. Successors must span the range, and a consuming segment, which matches every time, spans none.
+- Spanning is too strict for a handover by segments: a live segment with one late row spans days that its history does not. There it is enough to meet its time, and `rows` catches a source that was left in.
+
+**What stays unknown.** A late row below a declared boundary is not read, and a false `cover` hides rows. Both are stated limits.

@@ -1,0 +1,19 @@
+# The store keeps its own date
+
+**Problem.** Retention ran back from a table's newest data that was not in the future, by the earlier of two machines' dates. With both a year ahead, and one segment
+dated as far ahead, [it dropped live data](bugs/retention-drops-live-data-when-clocks-are-ahead.md). From the placement alone, that looks like a year that has really passed.
+
+**Decision.** The store records a date. Each leader adds the time since its own election, by the monotonic clock. Retention goes by the earlier of that and the machines' dates.
+An outage loses time, which only keeps data longer. An alert says so after a day, and an operator sets the date.
+
+| Option | Against it |
+| --- | --- |
+| Writers declare a watermark | A writer that misdates rows misdates that too. |
+| Stop retention once the dates differ by a day | The losses add up, so a healthy store would one day fill its disks. |
+| A version each minute | 1,440 a day on an idle store. The date goes along with versions that are made anyway, at most once a minute. No new data means no later cutoff, so little is lost. |
+| A key in etcd, beside the log | It is in no backup, and the check of a drop could not be made on a snapshot alone. |
+| Start from the machine's date after a restore | A restore is often on new machines, and has data to lose. With no date on record, retention waits for the operator. |
+| Let the operator accept the leader's clock | That is the clock in doubt. The operator types a time. |
+
+The cost: an election loses the time since the last recorded date. That is under a minute on a busy store, and the whole idle time on an idle one.
+A clock that is wrong at the store's first start, or at the end of the upgrade, is not caught.
