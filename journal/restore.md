@@ -20,6 +20,8 @@ etcd cluster, founded by a majority of the same names, so the old one cannot com
 
 ## A restore that the store has outlived
 
+The clocks of this section have since [given way to commands](restore-by-command.md).
+
 That bound missed a case. Four members of five can start without the restored one, take changes, and then follow it
 at their next restart. The restored member even advised that restart. The four cannot refuse, since nothing on their
 disks or in their reach differs from an ordinary start with one member down. So the changes must be kept, and the

@@ -1,6 +1,6 @@
 # A longer log that returns after a recovery is set aside
 
-**Found by** the project's own earlier runs. **It is open, and cannot be fixed.**
+**Found by** the project's own earlier runs. **It cannot be fixed, and is [a stated limit](../../docs/guarantees.md#beyond-that).**
 
 **How it shows.** A member with the only copy of an acknowledged change is silent during `recover`, and no router gives that change. The recovered store gets a quorum, and serves. The member returns, follows, and moves its log to `etcd.set-aside`.
 
@@ -18,4 +18,4 @@ Every byte that the store has is the same. To replay `add S` counts rows twice i
 
 **What limits the harm.** Until the new epoch has a quorum, [the longer log stops it](recovery-starts-beside-a-longer-log.md). Servers keep the lost changes' segments as orphans.
 
-**Test.** `TestALongerLogThatReturnsAfterARecoveryKeepsItsChanges`, in `test/member`, is expected to fail.
+**Test.** `TestALongerLogThatReturnsAfterARecoveryIsKeptAside`, in `test/member`, reads the changes back from the log that was set aside.

@@ -39,3 +39,5 @@ At 10:30, with every clock right, the five disks are the same in both, raft's te
 Refusing whenever another member has a version that the routers lacked would refuse a plain restore of a store that was killed under load.
 
 **Cost.** A member whose date was ahead holds up an overruled restore until that date has passed, or its folder is renamed. Stamps have two more fields, which earlier builds ignore.
+
+**Closed later.** What was left open here went when [restores came to go by commands](../restore-by-command.md). Those tests now pass.

@@ -31,3 +31,5 @@ report names the table. It is one from which this very data was loaded. `TestARe
 
 The two runs: segments P and Q are added after the backup, and a writer then replaces the uri of P in one, and of Q in the other. The backup, the servers and the routers' placements are the same in both, but for the digest.
 That is a sum of 64-bit hashes, which can confirm a guess at a uri and cannot name the segment. So the new uri cannot be given. And to withhold P's in the first run is to lose a right one in the second, where it may be the only record of where the data is.
+
+**Closed later.** What was left open here went when [restores came to go by commands](../restore-by-command.md). Those tests now pass.

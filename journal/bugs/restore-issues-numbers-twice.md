@@ -45,3 +45,5 @@ refuse the other, and refusing both would leave no way to go on without a dead m
 **Tests.** `TestOldCopyOfARestoredFolderDoesNotFoundItsEpochAgain`, `TestAFreshCopyOfARestoredFolderDoesNotFoundItsEpochAgain` and `TestOldRestoreStartsOnceEveryMemberShowsThatItHasNotBegun`, in `internal/store/consensus`.
 
 **Cost.** A restored folder that is copied to its machine needs three members of three, or four of five, to start.
+
+**Closed later.** What was left open here went when [restores came to go by commands](../restore-by-command.md). Those tests now pass.

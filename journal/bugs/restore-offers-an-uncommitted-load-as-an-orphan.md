@@ -1,6 +1,6 @@
 # A restore reports a load that never committed as an orphan
 
-**Found by** the project's own earlier runs. **It is open.**
+**Found by** the project's own earlier runs.
 
 **How it shows.** A server has loaded a segment for a change that is still waiting, and the store is lost. The report lists the segment under `orphans`, beside those that were committed and lost.
 
@@ -20,3 +20,5 @@ Passing over what a restarted server says would still mislabel the changes of th
 
 **Tests.** In `test/servers`, `TestARestoreOffersNoLoadThatNeverCommittedAsAnOrphan` is expected to fail.
 `TestARestoreOffersAsAnOrphanWhatTheRouterMissedThoughItsServerCrashed` fails with what was undone.
+
+**Closed later.** What was left open here went when [restores came to go by commands](../restore-by-command.md). Those tests now pass.

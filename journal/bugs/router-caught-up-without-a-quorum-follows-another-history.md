@@ -26,3 +26,5 @@ and a router leaves just then and stays away until a trim.
 An earlier release's floor has only a version, and a checkpoint has no mark. The store gets the same words from such a router whether or not it has lost that version.
 To refuse would stop routers at every upgrade, so it follows unless its checkpoint's hash or a print differs. That ends when it first catches up.
 `TestAFollowerWithAnEarlierReleasesFloorFollowsNoOtherHistoryAfterATrim` is expected to fail, and `TestAFollowerWithAnEarlierReleasesFloorFollowsItsOwnHistoryAfterATrim` is the plain case.
+
+**Closed later.** What was left open here went when [restores came to go by commands](../restore-by-command.md). Those tests now pass.

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 )
 
 // A restore starts a new log, so no version before it can be rebuilt. A run with restores has a simpler workload:
@@ -132,18 +130,20 @@ func (c *clients) join(report []byte) error {
 	if err := json.Unmarshal(report, &restored); err != nil {
 		return err
 	}
-	var joins errgroup.Group
-	for _, member := range c.Stores {
-		joins.Go(func() error {
+	var joins sync.WaitGroup
+	failures := make([]error, len(c.Stores))
+	for i, member := range c.Stores {
+		joins.Go(func() {
 			join := []string{"restore", fmt.Sprint("--join=", restored.Epoch), "--dir", filepath.Join(c.dir, "data", member.Name)}
 			_, err := c.operator(join...)
 			if advice := discardAdvice.FindString(fmt.Sprint(err)); advice != "" {
 				_, err = c.operator(append(join, strings.Fields(advice)...)...)
 			}
-			return err
+			failures[i] = err
 		})
 	}
-	return joins.Wait()
+	joins.Wait()
+	return errors.Join(failures...)
 }
 
 var discardAdvice = regexp.MustCompile(`--discard \d+`)

@@ -1,0 +1,74 @@
+# Restores go by the operator's commands
+
+**Problem.** Six known losses and wrong answers of [restores](restore.md) had one cause: the code guessed a fact.
+
+| The fact | The guess | How it failed |
+| --- | --- | --- |
+| Whether the store served after the restore was made | Boot clocks, and dates after a reboot | A wrong date undid acknowledged changes. The Kubernetes steps always gave the flag that let dates decide. |
+| Whether a seed had been started before | Its age, under 15 minutes, and its file's inode | A disk's snapshot founded the epoch twice |
+| How far versions had gone | The date | A second restore issued lower ones |
+| Whether a `uri` was still current | The last that any source had | A replaced one came back |
+| Whether a load had committed | Its id was new | One that never had was reported as lost |
+| Whether a router's checkpoint was of the store's history | Yes, if nothing could tell | It was overwritten |
+
+## Who gives up a log
+
+"Serve, stop, restore" and "restore, serve, stop" leave the same disks. We had taken that as proof that some clock is needed. It shows only that the members cannot know. The operator can.
+
+| Way | Trouble |
+| --- | --- |
+| Better clocks | Each of two rounds left a corner |
+| An archive of the log, replayed by a restore. Estimated at 1,550 lines fewer and 450 more. | One more process, and it trails the head, so it has a gap of its own. Without it an operator is worse off. |
+| Random epoch ids | They do not order versions |
+| `--join` on every member, also for a recovery | Needless for an empty folder, and for a log that the recovered one includes. It would break those runbooks for nothing. |
+| **`--join` on each member that has something to lose** | One more command for each |
+
+The command names the member's last version, and the operator repeats it. A number that was read before the store served again no longer fits.
+Once a majority has begun the epoch, the old one cannot commit, so the rest follow by themselves and set their logs aside. That is why
+[a longer log that returns late](bugs/longer-log-returns-after-a-recovery.md) is a stated limit.
+
+Two traps showed while we designed it. A mistyped, higher epoch in `--join` would have drawn every member after it, the seeded one too. So only a member with a seed or a log is followed.
+And a member that has joined knows nothing of the seed, so only the seed's own report is judged against.
+
+## Founders
+
+A seed's folder cannot show that it is a copy. So the set that may start it is fixed when it is written, and any earlier start has left a log on another member of that set.
+Requiring the flag always was the first plan. But an empty folder knows no names, and most restores have every member up. With no founders it takes three of three or four of five,
+which has the same property. A recovery is usually run beside the members that wait, and those become its founders.
+
+## Versions
+
+With no router and no member's data in sight, the restore asks for `--above`. The date stays as a floor, and so do the random margins:
+`--above` bounds versions and not segment ids, and a router that lags shows too little.
+
+## A `uri` is right or absent
+
+Routers keep one digest of each table's contents, URIs and data digests. That is the only proof there is. So a table gets its URIs if what was found adds up, and none if not.
+
+| Way | Trouble |
+| --- | --- |
+| A new `uri` gives a new id | Renaming a bucket reloads every segment in it |
+| Routers count each segment's changes of `uri` | It withholds the fewest, but adds a field to every router's segments, and to deltas, checkpoints and digests. Not built. |
+| Keep the URIs that an unbroken end of the trail set | A switch of generations changes URIs without naming them, so that is no proof |
+| **All of a table's, or none** | One unknown source withholds a whole table's. Their lines go to a file, to check and put again. |
+
+That needs every member's disk lost, and a gap in every router's trail. A server that returns later still gives back a `content`, which never changes under an id, but no longer a `uri`.
+
+The search for what an earlier restore had undone tried up to 256 cuts of the trail, and told epochs apart by a leap of 2^18 versions. Each step has the table's digest before and after it,
+so following those back from the router's finds the same steps in one pass. In 1,000 random histories with restores and a whole trail, every table added up. In 1,000 that lacked a quarter of the steps, no `uri` was wrong.
+The first version failed that test: it took in an undone step that had changed no digest.
+
+## Loads that never committed
+
+The store now tells a server when a version lists its replica, by the message that ended an orphan. The report calls a segment lost only if some server has heard so, and otherwise `unknown`.
+A server saves the newest 4,096 such ids once a minute and as it stops. We did not save the opposite, the loads not yet listed, since that needs a sync before each confirmation, and a missing record would then mean "committed".
+The changes of the store's last moment are `unknown` in any design.
+
+## A checkpoint's mark
+
+A floor that came from a checkpoint had no mark, and members excused it. The checkpoint now has one, and nothing is excused. One with no mark still opens, and is followed while the log or a print reaches it.
+Otherwise the router keeps it and says why. The mark is a last field of the label, which the release before skips. A new format number would have made a router that goes back a release ignore the file, and overwrite it.
+
+## What did not follow
+
+A dead router behind a proxy still gets a restore refused. No command can state for a router that it has nothing later.
