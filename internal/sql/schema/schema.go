@@ -1,0 +1,95 @@
+// Package schema says what SQL knows of a table. It is kept in the table's settings, so it has the same version as the segments.
+package schema
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Table describes the rows of a table.
+type Table struct {
+	// Columns are matched to a segment's by name. One that a segment lacks is NULL there.
+	Columns []duck.Column `json:"columns"`
+	// Time, if set, names the column that segments' ranges bound. See [Table.Millis].
+	Time string `json:"time,omitempty"`
+	// Unit is that of Time, if it is an integer.
+	Unit Unit `json:"unit,omitempty"`
+	// Key, if set, names the column whose text the table's partition function takes.
+	Key string `json:"key,omitempty"`
+}
+
+// Column finds a column as SQL would.
+func (t *Table) Column(name string) (duck.Column, bool) {
+	name = duck.Fold(name)
+	i := slices.IndexFunc(t.Columns, func(c duck.Column) bool { return duck.Fold(c.Name) == name })
+	if i < 0 {
+		return duck.Column{}, false
+	}
+	return t.Columns[i], true
+}
+
+// SettingPrefix begins the name of each setting that holds a piece of a Table. Its digit is the format.
+const SettingPrefix = "x_sql1_"
+
+// A setting holds 1,024 bytes, and a table 64 settings.
+const pieceBytes, mostPieces = 1024, 48
+
+func settingName(piece int) string { return fmt.Sprintf("%s%02d", SettingPrefix, piece) }
+
+// Settings returns the table as JSON, cut into settings. A writer must also remove any others that begin with SettingPrefix.
+func (t *Table) Settings() (placement.Attrs, error) {
+	text, err := json.Marshal(t)
+	if err != nil {
+		return nil, err
+	}
+	settings := placement.Attrs{}
+	for len(text) > 0 {
+		if len(settings) == mostPieces {
+			return nil, fmt.Errorf("the names and types of its %d columns are over the limit of %d KiB", len(t.Columns), mostPieces*pieceBytes>>10)
+		}
+		cut := min(len(text), pieceBytes)
+		for cut < len(text) && !utf8.RuneStart(text[cut]) {
+			cut--
+		}
+		settings[settingName(len(settings))] = string(text[:cut])
+		text = text[cut:]
+	}
+	return settings, nil
+}
+
+// ErrNone means that a table's settings do not describe its rows.
+var ErrNone = errors.New("it has no columns on record, which `tidemark-sql sync` would give it")
+
+// Of reads what [Table.Settings] wrote.
+func Of(settings placement.Attrs) (Table, error) {
+	var text strings.Builder
+	for piece := 0; settings[settingName(piece)] != ""; piece++ {
+		text.WriteString(settings[settingName(piece)])
+	}
+	if text.Len() == 0 {
+		return Table{}, ErrNone
+	}
+	var t Table
+	if err := json.Unmarshal([]byte(text.String()), &t); err != nil {
+		return Table{}, fmt.Errorf("its %s settings are damaged: %w", SettingPrefix, err)
+	}
+	return t, t.Check()
+}
+
+// Check finds what is wrong with a description.
+func (t *Table) Check() error {
+	if len(t.Columns) == 0 {
+		return ErrNone
+	}
+	if key, _ := t.Column(t.Key); t.Key != "" && key.Type != "VARCHAR" && !IsInteger(key.Type) {
+		return fmt.Errorf("its key %q must be a column of text or integers", t.Key)
+	}
+	return t.checkTime()
+}

@@ -1,0 +1,72 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Unit is what an integer time counts, from the start of 1970 in UTC.
+type Unit string
+
+// The units.
+const (
+	Days         Unit = "d"
+	Seconds      Unit = "s"
+	Milliseconds Unit = "ms"
+	Microseconds Unit = "us"
+	Nanoseconds  Unit = "ns"
+)
+
+var nanosIn = map[Unit]int64{Days: 86400e9, Seconds: 1e9, Milliseconds: 1e6, Microseconds: 1e3, Nanoseconds: 1}
+
+// IsInteger reports whether a type is one of DuckDB's integers of up to 64 bits.
+func IsInteger(kind string) bool {
+	return slices.Contains([]string{"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}, strings.TrimPrefix(kind, "U"))
+}
+
+// IsZoned reports whether a type is an instant, whose date depends on the time zone.
+func IsZoned(kind string) bool { return kind == "TIMESTAMP WITH TIME ZONE" || kind == "TIMESTAMPTZ_NS" }
+
+// IsTemporal reports whether a type is a date or a timestamp.
+func IsTemporal(kind string) bool {
+	return IsZoned(kind) || slices.Contains([]string{"DATE", "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"}, kind)
+}
+
+func (t *Table) checkTime() error {
+	switch column, ok := t.Column(t.Time); {
+	case t.Time == "":
+	case !ok:
+		return fmt.Errorf("it has no column %q to be its time", t.Time)
+	case IsInteger(column.Type) && nanosIn[t.Unit] == 0:
+		return fmt.Errorf("its time %q is an integer, so it needs a unit: d, s, ms, us or ns", t.Time)
+	case !IsInteger(column.Type) && !IsTemporal(column.Type):
+		return fmt.Errorf("its time %q is %s, and not a date, a timestamp or an integer", t.Time, column.Type)
+	}
+	return nil
+}
+
+// Millis returns SQL for the millisecond, as a HUGEINT, in which a value of the time column's type lies.
+// A segment's range must hold that of each of its rows. Queries' ranges come from this function too,
+// and it never falls as the value rises, which is all that pruning needs.
+//
+// A value with no zone is taken as UTC. Infinity is beyond every int64, so only an open side holds it.
+func (t *Table) Millis(value string) string {
+	column, _ := t.Column(t.Time)
+	count, unit := value, t.Unit
+	switch {
+	case column.Type == "DATE":
+		count, unit = "("+value+" - DATE '1970-01-01')", Days
+	case strings.HasSuffix(column.Type, "_NS"):
+		count, unit = "epoch_ns("+value+")", Nanoseconds
+	case IsTemporal(column.Type):
+		count, unit = "epoch_us("+value+")", Microseconds
+	}
+	// Division cuts toward zero, so the sum is first made positive.
+	const far = "100000000000000000000000000000"
+	millis := fmt.Sprintf("((%s)::HUGEINT * %d + %s000000) // 1000000 - %[3]s", count, nanosIn[unit], far)
+	if IsTemporal(column.Type) {
+		return fmt.Sprintf("CASE %s WHEN 'infinity' THEN %s WHEN '-infinity' THEN -%[2]s ELSE %s END", value, far, millis)
+	}
+	return "(" + millis + ")"
+}

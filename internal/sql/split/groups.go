@@ -1,0 +1,127 @@
+package split
+
+// This file splits a query that aggregates. A server sends one row for each of its groups, which are never
+// coarser than the user's. The last step groups those rows again by the user's own clause.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// merging lists the aggregates whose states are known to merge, with the most arguments for which that is so.
+var merging = map[string]int{
+	"count_star": 0, "count": 1, "count_if": 1, "countif": 1, "sum": 1, "avg": 1, "mean": 1, "min": 1, "max": 1,
+	"bool_and": 1, "bool_or": 1, "bit_and": 1, "bit_or": 1, "bit_xor": 1, "any_value": 1,
+	"stddev": 1, "stddev_pop": 1, "stddev_samp": 1, "variance": 1, "var_pop": 1, "var_samp": 1, "corr": 2, "covar_pop": 2, "covar_samp": 2,
+	"arg_min": 2, "arg_max": 2, "min_by": 2, "max_by": 2, "argmin": 2, "argmax": 2,
+	"median": 1, "quantile": 2, "quantile_cont": 2, "quantile_disc": 2, "approx_quantile": 2, "approx_count_distinct": 1,
+}
+
+// blindToCollation lists those that compare no text.
+var blindToCollation = []string{"count_star", "count", "count_if", "countif", "sum", "avg", "mean"}
+
+// sendGroups reports whether it could split the query.
+func (p *planner) sendGroups(s *pushed) bool {
+	clauses := afterWhere(s.last)
+	if hasStar(clauses) || ownHas(clauses, p.does(syntax.Unnests)) || !p.subqueriesStandAlone(s.last) {
+		return false
+	}
+	collated := syntax.Has(s.server["select_list"], collates)
+	var finer []syntax.Node
+	states := map[string]string{}
+	ok := true
+	var merge func(n syntax.Node) syntax.Node
+	merge = func(n syntax.Node) syntax.Node {
+		if n.IsQuery() {
+			return n
+		}
+		if !p.does(syntax.Aggregates)(n) {
+			return n.Map(merge)
+		}
+		most, known := merging[n.Function()]
+		switch call := plainQuantile(n.As("")); {
+		case !known, syntax.Has(n, isClass("SUBQUERY")), call.Len("arguments") > most, call.Child("order_bys").Len("orders") > 0:
+			ok = false
+		case (collated || syntax.Has(n, collates)) && (n.Is("distinct") || !slices.Contains(blindToCollation, n.Function())):
+			ok = false
+		case n.Is("distinct"):
+			// Repeats do not count, so it can run as it is on one row for each of its inputs.
+			finer = append(finer, call.Arguments()...)
+			if filter := n.Child("filter"); filter != nil {
+				finer = append(finer, filter)
+			}
+		default:
+			if states[call.Key()] == "" {
+				states[call.Key()] = s.send(call.With(syntax.Node{"export_state": true}))
+			}
+			return syntax.Call("finalize", syntax.Call("combine_aggr", syntax.Column(states[call.Key()]))).As(n.Text("alias"))
+		}
+		return n
+	}
+	s.last = s.last.With(afterWhere(p.keepNames(s)).Map(merge))
+	s.server = regroup(s.server, finer)
+	return ok
+}
+
+// plainQuantile turns `percentile_cont(q) WITHIN GROUP (ORDER BY x)` into `quantile_cont(x, q)`.
+func plainQuantile(call syntax.Node) syntax.Node {
+	orders := call.Child("order_bys").Children("orders")
+	if call.Function() != "quantile_cont" && call.Function() != "quantile_disc" || call.Len("arguments") != 1 || len(orders) != 1 || orders[0].Type() == "DESCENDING" {
+		return call
+	}
+	return syntax.Call(call.Function(), orders[0].Child("expression"), call.Arguments()[0]).With(syntax.Node{"filter": call["filter"]})
+}
+
+// subqueriesStandAlone reports whether only the last step needs a query's subqueries, and they take nothing
+// from it. One that did could hold an aggregate of its rows.
+func (p *planner) subqueriesStandAlone(query syntax.Node) bool {
+	if syntax.Has(query["group_expressions"], isClass("SUBQUERY")) {
+		return false
+	}
+	return !ownHas(afterWhere(query), func(n syntax.Node) bool {
+		return n.Class() == "SUBQUERY" && (groupsByAll(query) || p.alone(n.Subquery()) == nil)
+	})
+}
+
+// keepNames returns the last step with an alias on each item whose name would otherwise change with its aggregates.
+func (p *planner) keepNames(s *pushed) syntax.Node {
+	items := s.last.Children("select_list")
+	for i, item := range items {
+		if item.Text("alias") == "" && ownHas(item, p.does(syntax.Aggregates)) {
+			items[i] = item.As(s.columns[i].Name)
+		}
+	}
+	return s.last.With(syntax.Node{"select_list": syntax.List(items...)})
+}
+
+// regroup returns a query that gives every group, by all of its expressions at once and by some more.
+func regroup(query syntax.Node, finer []syntax.Node) syntax.Node {
+	items, groups := query.Children("select_list"), query.Children("group_expressions")
+	for i, item := range items {
+		if syntax.Has(item, isClass("SUBQUERY", "WINDOW")) {
+			// It keeps its place and name. If WHERE or GROUP BY means it, the part fails to bind.
+			items[i] = syntax.Call("count_star").As(item.Text("alias"))
+		}
+	}
+	for i, value := range finer {
+		items = append(items, value.As(fmt.Sprint(own, "finer", i)))
+		if !groupsByAll(query) {
+			groups = append(groups, syntax.Integer(int64(len(items))))
+		}
+	}
+	sets, set := []any{}, []any{}
+	for i := range groups {
+		set = append(set, i)
+	}
+	if len(set) > 0 {
+		sets = append(sets, set)
+	}
+	// Without an aggregate, a query with no groups would not be grouped at all.
+	items = append(items, syntax.Call("count_star").As(own+"rows"))
+	return query.With(syntax.Node{
+		"select_list": syntax.List(items...), "group_expressions": syntax.List(groups...), "group_sets": sets,
+		"having": nil, "qualify": nil, "modifiers": []any{},
+	})
+}

@@ -1,0 +1,196 @@
+package split
+
+// This file finds what each name in a FROM means: a table, or a query of a WITH clause.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// meaning is attached to a name in a FROM, and to each entry of a WITH clause. Each reference has its own.
+type meaning struct {
+	table *Table
+	named *named
+}
+
+// named is a query of a WITH clause.
+type named struct {
+	query   syntax.Node
+	columns any  // its new names for the query's columns
+	used    bool // by the last step
+}
+
+// meaningField is one that DuckDB does not read.
+const meaningField = own + "meaning"
+
+// MarshalJSON leaves a meaning out of what is printed or compared.
+func (*meaning) MarshalJSON() ([]byte, error) { return []byte("null"), nil }
+
+var noMeaning = new(meaning)
+
+func meaningOf(n syntax.Node) *meaning {
+	m, _ := n[meaningField].(*meaning)
+	return cmp.Or(m, noMeaning)
+}
+
+// resolve gives each table its true name and its meaning, and each source an alias.
+func (p *planner) resolve(query syntax.Node) syntax.Node {
+	unnamed := 0
+	// A name in scope is true once its query has been defined.
+	var resolve func(n syntax.Node, scope map[string]bool) syntax.Node
+	resolve = func(n syntax.Node, scope map[string]bool) syntax.Node {
+		if isOwn(n.Text("alias")) || isOwn(n.Text("key")) || slices.ContainsFunc(n.Names("column_names"), isOwn) || n.Is("export_state") {
+			p.fail(syntax.Refuse("EXPORT_STATE, or a name that begins with %q,", own))
+		}
+		entries := n.Child("cte_map").Children("map")
+		if len(entries) > 0 {
+			n = n.With(syntax.Node{"cte_map": syntax.Node{}})
+			scope = maps.Clone(scope)
+		}
+		for i, entry := range entries {
+			inner := maps.Clone(scope)
+			for _, later := range entries[i+1:] {
+				inner[duck.Fold(later.Text("key"))] = false
+			}
+			entries[i] = resolve(entry, inner)
+			scope[duck.Fold(entry.Text("key"))] = true
+		}
+		n = n.Map(func(child syntax.Node) syntax.Node { return resolve(child, scope) })
+		switch {
+		case len(entries) > 0:
+			return n.With(syntax.Node{"cte_map": syntax.Node{"map": syntax.List(entries...)}})
+		case !n.IsSource():
+		case n.Type() == "BASE_TABLE":
+			return p.resolveName(n, scope)
+		case n.Type() == "SUBQUERY" && n.Text("alias") == "":
+			unnamed++
+			return n.As(fmt.Sprint(own, "source", unnamed))
+		}
+		return n
+	}
+	return resolve(query, map[string]bool{})
+}
+
+func (p *planner) resolveName(source syntax.Node, scope map[string]bool) syntax.Node {
+	name, path := source.Text("table_name"), source.Child("qualified_name").Names("path")
+	alias := cmp.Or(source.Text("alias"), name)
+	switch defined, inScope := scope[path[0]]; {
+	case p.err != nil:
+		return source
+	case len(path) == 1 && defined:
+		return source.As(alias)
+	case len(path) == 1 && inScope:
+		p.fail(syntax.Refuse("the use of %q before its WITH clause defines it", name))
+		return source
+	case len(path) > 2 || len(path) == 2 && path[0] != "public" && path[0] != "main":
+		p.fail(syntax.Refuse("the schema of %s", strings.Join(path, ".")))
+		return source
+	}
+	t := p.open(name)
+	if t == nil {
+		return source
+	}
+	table := syntax.Table(t.Name, alias).With(syntax.Node{meaningField: &meaning{table: t}})
+	if _, hidden := scope[duck.Fold(t.Name)]; hidden {
+		p.fail(syntax.Refuse("%s beside a WITH query of that name", strings.Join(path, ".")))
+	}
+	return rename(table, source["column_name_alias"])
+}
+
+// rename gives a source's columns new names, if there are any.
+func rename(source syntax.Node, columns any) syntax.Node {
+	if names, _ := columns.([]any); len(names) == 0 {
+		return source
+	}
+	return syntax.Derived(everything(source), source.Text("alias")).With(syntax.Node{"column_name_alias": columns})
+}
+
+func everything(source syntax.Node) syntax.Node {
+	return syntax.Select([]syntax.Node{syntax.Star("")}, source)
+}
+
+// open finds a table, and makes its empty stand-in.
+func (p *planner) open(name string) *Table {
+	t, err := p.statement.Find(name)
+	if err != nil {
+		p.fail(err)
+		return nil
+	}
+	if i := slices.IndexFunc(p.tables, func(other *Table) bool { return other.Name == t.Name }); i >= 0 {
+		return p.tables[i]
+	}
+	values := make([]string, len(t.Columns))
+	for i, column := range t.Columns {
+		values[i] = "CAST(NULL AS " + column.Type + ") AS " + duck.Name(column.Name)
+		if isOwn(column.Name) || isOwn(t.Name) {
+			p.fail(syntax.Refuse("a name that begins with %q", own))
+		}
+	}
+	p.exec("CREATE TEMP TABLE " + duck.Name(t.Name) + " AS SELECT " + strings.Join(values, ", ") + " LIMIT 0")
+	p.tables = append(p.tables, t)
+	return t
+}
+
+// isTaken reports whether a name could mean a column anywhere in the query.
+func (p *planner) isTaken(query syntax.Node, name string) bool {
+	for _, t := range p.tables {
+		if _, ok := t.Column(name); ok {
+			return true
+		}
+	}
+	return syntax.Has(query, func(n syntax.Node) bool {
+		return duck.Fold(n.Text("alias")) == name || slices.Contains(n.Names("column_name_alias"), name) || slices.Contains(n.Names("aliases"), name)
+	})
+}
+
+// link gives each WITH query, and each name of one, its meaning.
+func (p *planner) link(n syntax.Node, scope map[string]*named) syntax.Node {
+	if n.Type() == "BASE_TABLE" && meaningOf(n).table == nil {
+		return n.With(syntax.Node{meaningField: &meaning{named: scope[duck.Fold(n.Text("table_name"))]}})
+	}
+	within := func(child syntax.Node) syntax.Node { return p.link(child, scope) }
+	entries := n.Child("cte_map").Children("map")
+	if len(entries) == 0 {
+		return n.Map(within)
+	}
+	scope = maps.Collect(maps.All(scope))
+	for i, entry := range entries {
+		entry = entry.Map(within)
+		query := &named{query: entry.Child("value").Child("query_node"), columns: entry.Child("value")["aliases"]}
+		entries[i] = entry.With(syntax.Node{meaningField: &meaning{named: query}})
+		scope[duck.Fold(entry.Text("key"))] = query
+	}
+	return n.With(syntax.Node{"cte_map": syntax.Node{}}).Map(within).With(syntax.Node{"cte_map": syntax.Node{"map": syntax.List(entries...)}})
+}
+
+// mostInlined bounds WITH queries that each use the one before twice.
+const mostInlined = 256
+
+// inline returns n with no WITH clause, and a subquery wherever it named one's query.
+func (p *planner) inline(n syntax.Node) syntax.Node {
+	inlined := 0
+	var inline func(n syntax.Node) syntax.Node
+	inline = func(n syntax.Node) syntax.Node {
+		switch m := meaningOf(n); {
+		case p.err != nil:
+			return n
+		case m.table != nil:
+			return n.With(syntax.Node{meaningField: &meaning{table: m.table}})
+		case m.named != nil:
+			if inlined++; inlined > mostInlined {
+				p.fail(syntax.Refuse("over %d uses of WITH queries", mostInlined))
+			}
+			return rename(rename(syntax.Derived(inline(m.named.query), n.Text("alias")), m.named.columns), n["column_name_alias"])
+		case n.IsQuery():
+			n = n.With(syntax.Node{"cte_map": syntax.Node{}})
+		}
+		return n.Map(inline)
+	}
+	return inline(n)
+}

@@ -1,0 +1,172 @@
+package split
+
+// This file finds the range and the keys outside which no row can meet a part's conditions.
+// Servers still test the conditions, so too wide a range costs only time.
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// test is a condition of the form `column operator value`, which holds for one of its values.
+type test struct {
+	operator string
+	values   []syntax.Node
+}
+
+var (
+	operators = map[string]string{
+		"COMPARE_EQUAL": "=", "COMPARE_LESSTHAN": "<", "COMPARE_LESSTHANOREQUALTO": "<=", "COMPARE_GREATERTHAN": ">", "COMPARE_GREATERTHANOREQUALTO": ">=",
+	}
+	mirror = strings.NewReplacer("<", ">", ">", "<")
+)
+
+// testsOf returns the conditions that compare a bare column with something.
+func testsOf(conditions []syntax.Node, alias, column string) (tests []test) {
+	column = duck.Fold(column)
+	is := func(n syntax.Node) bool {
+		path := n.Names("column_names")
+		return slices.Equal(path, []string{column}) || slices.Equal(path, []string{alias, column})
+	}
+	for _, c := range conditions {
+		switch operator, children := operators[c.Type()], c.Children("children"); {
+		case operator != "" && is(c.Child("left")):
+			tests = append(tests, test{operator, []syntax.Node{c.Child("right")}})
+		case operator != "" && is(c.Child("right")):
+			tests = append(tests, test{mirror.Replace(operator), []syntax.Node{c.Child("left")}})
+		case c.Type() == "COMPARE_BETWEEN" && is(c.Child("input")):
+			tests = append(tests, test{"between", []syntax.Node{c.Child("lower"), c.Child("upper")}})
+		case c.Type() == "COMPARE_IN" && is(children[0]):
+			tests = append(tests, test{"=", children[1:]})
+		}
+	}
+	return tests
+}
+
+// mostTimes bounds the values of one condition that are worked out, since each takes a statement.
+const mostTimes = 16
+
+func (p *planner) prune(part *Part, alias string, conditions []syntax.Node) {
+	t := &part.Table.Table
+	part.Start, part.End = placement.NoStart, placement.NoEnd
+	for _, test := range testsOf(conditions, alias, t.Time) {
+		start, end, ok := p.span(t, test)
+		if ok && !strings.HasPrefix(test.operator, "<") {
+			part.Start = max(part.Start, start)
+		}
+		if ok && !strings.HasPrefix(test.operator, ">") {
+			part.End = min(part.End, end)
+		}
+	}
+	// A router takes no empty range, and then any will do.
+	part.End = max(part.End, part.Start+1)
+
+	key, _ := t.Column(t.Key)
+	for _, test := range testsOf(conditions, alias, t.Key) {
+		if keys := keysOf(key, test); keys != nil && (part.Keys == nil || len(keys) < len(part.Keys)) {
+			part.Keys = keys
+		}
+	}
+}
+
+// span returns a range that holds every time which could equal one of a test's values.
+func (p *planner) span(t *schema.Table, test test) (start, end int64, ok bool) {
+	if len(test.values) > mostTimes {
+		return 0, 0, false
+	}
+	column, _ := t.Column(t.Time)
+	start, end = placement.NoEnd, placement.NoStart
+	var slack int64
+	for _, value := range test.values {
+		if _, bare := value.Literal("STRING"); bare {
+			value = syntax.Cast(value, strings.Replace(column.Type, " WITH TIME ZONE", "TZ", 1))
+		}
+		cast := "TRY_CAST(v AS " + column.Type + ")"
+		// "Before midnight" must not reach the next day's segment.
+		beginsMilli := "false"
+		if schema.IsTemporal(column.Type) {
+			beginsMilli = "TRY(epoch_ns(" + cast + ") % 1000000 = 0 AND " + cast + " = v)"
+		}
+		found := p.evaluate(value, fmt.Sprintf("typeof(v), (%s)::VARCHAR, (%s)::VARCHAR", t.Millis(cast), beginsMilli))
+		if found == nil {
+			return 0, 0, false
+		}
+		millis, err := strconv.ParseInt(found[1], 10, 62)
+		needed, comparable := slackBetween(column.Type, found[0])
+		if err != nil || !comparable {
+			return 0, 0, false
+		}
+		slack = max(slack, needed)
+		start = min(start, millis)
+		if test.operator != "<" || found[2] != "true" {
+			millis++
+		}
+		end = max(end, millis)
+	}
+	return start - slack, end + slack, true
+}
+
+// slackBetween returns how many milliseconds a column's value can move when DuckDB converts it to compare it with another type.
+func slackBetween(column, value string) (slack int64, comparable bool) {
+	switch {
+	case schema.IsInteger(column):
+		// As a float, it could move by any amount.
+		return 0, schema.IsInteger(value) || strings.HasPrefix(value, "DECIMAL")
+	case schema.IsZoned(value) && !schema.IsZoned(column):
+		// Where clocks change, local times are not in the order of their instants. Some zones have skipped a whole day.
+		return (25 * time.Hour).Milliseconds(), true
+	case column != value && strings.HasSuffix(column, "_NS"):
+		return 1, schema.IsTemporal(value)
+	}
+	return 0, schema.IsTemporal(value)
+}
+
+// keysOf returns nil unless each value is a literal that only one text of the key can equal.
+func keysOf(key duck.Column, test test) (keys []string) {
+	if test.operator != "=" {
+		return nil
+	}
+	for _, value := range test.values {
+		// A parameter of a known type is a cast of its text.
+		if kind := value.Child("type_expr"); kind.Len("children") == 0 {
+			if to := strings.ToUpper(kind.Text("type_name")); to == key.Type || schema.IsInteger(to) && schema.IsInteger(key.Type) {
+				value = value.Child("child")
+			}
+		}
+		text, ok := value.Literal("STRING")
+		if schema.IsInteger(key.Type) {
+			_, number := value.Literal("INTEGER")
+			n, err := strconv.ParseInt(text, 10, 64)
+			text, ok = strconv.FormatInt(n, 10), err == nil && (ok || number)
+		}
+		if !ok {
+			return nil
+		}
+		keys = append(keys, text)
+	}
+	return keys
+}
+
+// evaluate selects some texts, in which v is the value of a constant. It returns nil if there is no such value.
+func (p *planner) evaluate(constant syntax.Node, texts string) []string {
+	if syntax.Has(constant, isClass("COLUMN_REF", "SUBQUERY", "STAR", "POSITIONAL_REFERENCE")) {
+		return nil
+	}
+	sql := p.print(syntax.Select([]syntax.Node{constant.As("v")}, syntax.NoSource()))
+	if p.err != nil {
+		return nil
+	}
+	values, err := p.conn.Row(p.ctx, "SELECT "+texts+" FROM ("+sql+")")
+	if !p.worked(err) {
+		return nil
+	}
+	return values
+}

@@ -1,0 +1,77 @@
+package split
+
+// This file splits a query that does not aggregate. A server sends the rows that pass WHERE, less
+// those that its own DISTINCT or LIMIT shows to be needless.
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+func (p *planner) sendRows(s *pushed) {
+	needsOtherRows := func(n syntax.Node) bool { return isClass("SUBQUERY", "WINDOW")(n) || p.does(syntax.Unnests)(n) }
+	if s.server.Child("qualify") == nil && !syntax.Has(afterWhere(s.server), needsOtherRows) {
+		s.server = s.server.With(syntax.Node{"modifiers": syntax.List(p.thin(s)...)})
+		return
+	}
+	// The other items stay, since WHERE may use their aliases.
+	items := slices.DeleteFunc(s.server.Children("select_list"), func(item syntax.Node) bool { return syntax.Has(item, needsOtherRows) })
+	items = append(items, syntax.Null().As(own+"item"))
+	s.server = s.server.With(syntax.Node{"select_list": syntax.List(items...), "qualify": nil, "modifiers": []any{}})
+}
+
+// thin returns the DISTINCT, ORDER BY and LIMIT that a server may apply.
+func (p *planner) thin(s *pushed) (modifiers []syntax.Node) {
+	of := map[string]syntax.Node{}
+	for _, modifier := range s.server.Children("modifiers") {
+		if of[modifier.Type()] != nil {
+			return nil
+		}
+		of[modifier.Type()] = modifier
+	}
+	distinct, order := of["DISTINCT_MODIFIER"], of["ORDER_MODIFIER"]
+	picksByOrder := distinct.Len("distinct_on_targets") > 0
+	if distinct != nil && !picksByOrder {
+		// The items that are sent must not make rows differ.
+		var numbers []syntax.Node
+		for i := range s.columns {
+			numbers = append(numbers, syntax.Integer(int64(i+1)))
+		}
+		distinct = distinct.With(syntax.Node{"distinct_on_targets": syntax.List(numbers...)})
+	}
+	if distinct != nil {
+		modifiers = append(modifiers, distinct)
+	}
+	rows, limited := p.rowsWanted(of["LIMIT_MODIFIER"])
+	if order != nil && (limited || picksByOrder) {
+		modifiers = append(modifiers, order)
+	}
+	if limited {
+		modifiers = append(modifiers, of["LIMIT_MODIFIER"].With(syntax.Node{"limit": syntax.Integer(rows), "offset": nil}))
+	}
+	return modifiers
+}
+
+// rowsWanted returns a LIMIT plus its OFFSET, if they are constants.
+func (p *planner) rowsWanted(limit syntax.Node) (rows int64, ok bool) {
+	if limit.Text("limit_type") != "ROW_COUNT" || limit.Child("limit") == nil {
+		return 0, false
+	}
+	for _, count := range []syntax.Node{limit.Child("limit"), limit.Child("offset")} {
+		if count == nil {
+			continue
+		}
+		values := p.evaluate(count, "v::BIGINT::VARCHAR")
+		if values == nil {
+			return 0, false
+		}
+		n, err := strconv.ParseUint(values[0], 10, 60)
+		if err != nil {
+			return 0, false
+		}
+		rows += int64(n)
+	}
+	return rows, true
+}

@@ -1,0 +1,267 @@
+// Package split divides a SELECT into parts that servers run, and a last step that runs on their rows.
+//
+// The last step is the user's own statement, with each table replaced by rows from the servers. So whatever
+// DuckDB makes of a name, an alias or a collation, it makes of it there too. A part only leaves out rows that
+// cannot change the result:
+//
+//	SELECT lower(page), avg(ms) FROM events WHERE ok GROUP BY 1 HAVING count(*) > 9
+//
+//	part   one row for each lower(page): any one of its pages, and the states of avg(ms) and count(*)
+//	last   SELECT lower(page), merged(avg) FROM part GROUP BY 1 HAVING merged(count) > 9
+//
+// A SELECT that servers cannot run gets each table's rows instead, filtered, with the columns that it mentions.
+package split
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// own begins each name that this package makes up.
+const own = "tidemark:"
+
+// Share is what a part's SQL calls the rows of the segments that one server is asked for.
+const Share = own + "share"
+
+// Table is one that a statement may read.
+type Table struct {
+	Name string
+	schema.Table
+	// Everywhere says that each server that is asked for another table's share will have all of this one.
+	Everywhere bool
+}
+
+// Statement is a SELECT and all that it depends on, but for the time zone, which is the connection's.
+type Statement struct {
+	SQL string
+	// Parameters are the values of $1 and so on.
+	Parameters []syntax.Node
+	Now        time.Time
+	// Find returns the table that a name in the SQL means. Its error is the plan's.
+	Find func(name string) (*Table, error)
+}
+
+// Part is a query for the servers. However a table's segments are shared out, the rows
+// that it gives for all the shares together lead to the same answer.
+type Part struct {
+	// SQL reads Share, and the Joined tables whole, by their names.
+	SQL    string
+	Table  *Table
+	Joined []*Table
+	// Start, End and Keys are as in a router's query. No row of any other segment could count.
+	Start, End int64
+	Keys       []string
+	// Into is the temporary table that must be given its rows.
+	Into string
+}
+
+// Plan is valid on the connection that it was made on.
+type Plan struct {
+	Columns []duck.Column
+	Parts   []*Part
+	// Last gives the answer once the parts' tables are filled. Only the order of its columns counts, and not their names.
+	Last string
+}
+
+// planner notes its first error, after which its methods do nothing.
+type planner struct {
+	ctx       context.Context
+	conn      *duck.Conn
+	functions *syntax.Functions
+	statement Statement
+	err       error
+
+	tables []*Table // Each has an empty temporary table of its name, to bind against.
+	parts  []*Part
+	made   int // temporary tables for parts, with those given up
+}
+
+// New plans a statement on a connection that has no temporary tables. Its error is Find's, the
+// context's, or a *syntax.Unsupported, *syntax.Invalid or *duck.Error.
+func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) (*Plan, error) {
+	written, err := read(ctx, conn, statement)
+	if err != nil {
+		return nil, err
+	}
+	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
+	resolved := p.resolve(written)
+	query, err := syntax.StopClock(resolved, statement.Now, func(name string) bool { return p.isTaken(written, name) })
+	p.fail(err)
+	if err := functions.Vet(query); err != nil {
+		return nil, err
+	}
+	plan := new(Plan)
+	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
+	if plan.Columns, err = p.describe(written); err != nil {
+		plan.Columns, err = p.describe(resolved)
+	}
+	p.fail(err)
+	if p.err != nil {
+		return nil, p.err
+	}
+
+	last := p.rewrite(p.link(query, nil))
+	// A reference that was somehow missed must fail, and not read as empty.
+	for _, t := range p.tables {
+		p.exec("DROP TABLE temp." + duck.Name(t.Name))
+	}
+	plan.Parts, plan.Last = p.parts, p.print(last)
+	columns, err := conn.Describe(ctx, plan.Last)
+	p.fail(err)
+	if !sameTypes(columns, plan.Columns) {
+		p.fail(syntax.Refuse("a statement whose columns change when it is split"))
+	}
+	return plan, p.err
+}
+
+func read(ctx context.Context, conn *duck.Conn, statement Statement) (syntax.Node, error) {
+	if len(statement.SQL) > syntax.MaxBytes {
+		return nil, syntax.Refuse("a statement of over %d KiB", syntax.MaxBytes>>10)
+	}
+	query, err := syntax.Parse(ctx, conn, statement.SQL)
+	if err != nil {
+		return nil, err
+	}
+	// All that runs is printed from the tree, so the printer must lose nothing.
+	printed, err := syntax.Print(ctx, conn, query)
+	if err != nil {
+		return nil, err
+	}
+	if again, err := syntax.Parse(ctx, conn, printed); err != nil || again.Key() != query.Key() {
+		return nil, errors.Join(ctx.Err(), syntax.Refuse("syntax that DuckDB writes back as %.200q", printed))
+	}
+	return syntax.Fill(query, statement.Parameters)
+}
+
+func (p *planner) fail(err error) {
+	if p.err == nil {
+		p.err = err
+	}
+}
+
+func (p *planner) exec(sql string) {
+	if p.err == nil {
+		p.err = p.conn.Exec(p.ctx, sql)
+	}
+}
+
+func (p *planner) print(query syntax.Node) (sql string) {
+	if p.err == nil {
+		sql, p.err = syntax.Print(p.ctx, p.conn, query)
+	}
+	return sql
+}
+
+func (p *planner) describe(query syntax.Node) ([]duck.Column, error) {
+	sql := p.print(query)
+	if p.err != nil {
+		return nil, p.err
+	}
+	return p.conn.Describe(p.ctx, sql)
+}
+
+// alone returns the columns of a query if it binds with nothing around it, and otherwise nil.
+// Inner names hide outer ones, so it then means the same in its place.
+func (p *planner) alone(query syntax.Node) []duck.Column {
+	columns, err := p.describe(p.inline(query))
+	if !p.worked(err) {
+		return nil
+	}
+	return columns
+}
+
+// worked is for a statement that was only tried. Any error but the statement's own fails the plan.
+func (p *planner) worked(err error) bool {
+	if fault, ok := errors.AsType[*duck.Error](err); !ok || !fault.BlamesStatement() {
+		p.fail(err)
+	}
+	return err == nil
+}
+
+func sameTypes(a, b []duck.Column) bool {
+	return len(a) > 0 && slices.EqualFunc(a, b, func(a, b duck.Column) bool { return a.Type == b.Type })
+}
+
+// rewrite returns n with parts in place of tables.
+func (p *planner) rewrite(n syntax.Node) syntax.Node {
+	if p.err != nil {
+		return n
+	}
+	if named := meaningOf(n).named; named != nil {
+		named.used = true
+	}
+	if !n.IsQuery() {
+		return n.Map(p.rewrite)
+	}
+	if n.Type() == "SELECT_NODE" {
+		n = p.replaceTables(n)
+	}
+	entries := n.Child("cte_map").Children("map")
+	n = n.With(syntax.Node{"cte_map": syntax.Node{}}).Map(p.rewrite)
+	// A WITH query that went whole into parts is not asked for again. Each can use only those before it.
+	var kept []syntax.Node
+	for _, entry := range slices.Backward(entries) {
+		if meaningOf(entry).named.used {
+			kept = slices.Insert(kept, 0, entry.Map(p.rewrite))
+		}
+	}
+	return n.With(syntax.Node{"cte_map": syntax.Node{"map": syntax.List(kept...)}})
+}
+
+// replaceTables deals with one SELECT's own FROM.
+func (p *planner) replaceTables(query syntax.Node) syntax.Node {
+	before := len(p.parts)
+	if pushed := p.push(query); pushed != nil {
+		return pushed
+	}
+	p.parts = p.parts[:before]
+	return p.fetch(query)
+}
+
+// mostParts bounds the queries that one statement sends through the router.
+const mostParts = 32
+
+// ask adds a part, and returns the name of its table, or "" if the query does not bind alone.
+// The query reads driver's table as Share. conditions are some that every row which counts meets.
+func (p *planner) ask(query, driver syntax.Node, conditions []syntax.Node) string {
+	part := &Part{Table: meaningOf(driver).table}
+	var share func(n syntax.Node) syntax.Node
+	share = func(n syntax.Node) syntax.Node {
+		switch m := meaningOf(n); {
+		case m == meaningOf(driver):
+			return syntax.Table(Share, n.Text("alias"))
+		case m.table != nil && !slices.Contains(part.Joined, m.table):
+			part.Joined = append(part.Joined, m.table)
+		}
+		return n.Map(share)
+	}
+	part.SQL = p.print(share(query))
+	p.prune(part, duck.Fold(driver.Text("alias")), conditions)
+	// Equal parts share their rows, so that a sum of floats, or a stream, is the same in both.
+	for _, other := range p.parts {
+		if other.SQL == part.SQL && other.Table == part.Table {
+			return other.Into
+		}
+	}
+	p.made++
+	part.Into = fmt.Sprint(own, "part", p.made)
+	create := fmt.Sprintf("CREATE TEMP TABLE %s AS WITH %s AS (FROM %s) FROM (%s) LIMIT 0", duck.Name(part.Into), duck.Name(Share), duck.Name(part.Table.Name), part.SQL)
+	if p.err != nil || !p.worked(p.conn.Exec(p.ctx, create)) {
+		return ""
+	}
+	if p.parts = append(p.parts, part); len(p.parts) > mostParts {
+		p.fail(syntax.Refuse("a statement that reads tables in over %d places", mostParts))
+	}
+	return part.Into
+}
+
+// isOwn reports whether a name could be taken for one of this package's.
+func isOwn(name string) bool { return strings.HasPrefix(duck.Fold(name), own) }

@@ -1,0 +1,50 @@
+package syntax
+
+import (
+	"slices"
+	"time"
+)
+
+// keywords are parsed as columns, and call a function of the clock or the session if no column has that name.
+var keywords = []string{
+	"current_timestamp", "current_date", "current_time", "localtimestamp", "localtime",
+}
+
+func isKeyword(n Node) bool {
+	path := n.Names("column_names")
+	return n.Class() == "COLUMN_REF" && len(path) == 1 && slices.Contains(keywords, path[0])
+}
+
+// clockTypes gives the type of each function and keyword that tells the time.
+var clockTypes = map[string]string{
+	"now": "TIMESTAMPTZ", "current_timestamp": "TIMESTAMPTZ", "get_current_timestamp": "TIMESTAMPTZ", "transaction_timestamp": "TIMESTAMPTZ",
+	"today": "DATE", "current_date": "DATE", "localtimestamp": "TIMESTAMP", "current_localtimestamp": "TIMESTAMP",
+}
+
+// StopClock puts one instant in place of each reading of the clock, so that all servers use the same.
+// taken reports whether the statement has a column or an alias of some name.
+func StopClock(query Node, now time.Time, taken func(name string) bool) (_ Node, err error) {
+	instant := Cast(String(now.UTC().Format("2006-01-02 15:04:05.999999+00")), "TIMESTAMPTZ")
+	var stop func(n Node) Node
+	stop = func(n Node) Node {
+		name, alias := n.Function(), n.Text("alias")
+		switch {
+		case isKeyword(n):
+			name = n.Names("column_names")[0]
+			if clockTypes[name] == "" {
+				err = Refuse("%s", name)
+			} else if taken(name) {
+				err = Refuse("%s beside a column of that name", name)
+			}
+			return Cast(instant, clockTypes[name]).As(alias)
+		case n.Class() != "FUNCTION":
+		case clockTypes[name] != "" && n.Len("arguments") == 0:
+			return Cast(instant, clockTypes[name]).As(alias)
+		case name == "ago" && n.Len("arguments") == 1:
+			return Call("-", instant, Cast(stop(n.Arguments()[0]).As(""), "INTERVAL")).With(Node{"is_operator": true, "alias": alias})
+		}
+		return n.Map(stop)
+	}
+	query = stop(query)
+	return query, err
+}

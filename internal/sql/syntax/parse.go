@@ -1,0 +1,115 @@
+package syntax
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+)
+
+// MaxBytes is the longest statement.
+const MaxBytes = 256 << 10
+
+// Unsupported refuses SQL that DuckDB might run, but that is not known to give the same answer here.
+type Unsupported struct{ Construct string }
+
+func (u *Unsupported) Error() string { return u.Construct + " is not supported" }
+
+// Refuse returns an *Unsupported.
+func Refuse(format string, args ...any) error { return &Unsupported{fmt.Sprintf(format, args...)} }
+
+// Invalid is SQL that does not parse, or that lacks a parameter's value.
+type Invalid struct{ Message string }
+
+func (e *Invalid) Error() string { return e.Message }
+
+// Parse returns the query of one SELECT.
+func Parse(ctx context.Context, conn *duck.Conn, sql string) (Node, error) {
+	row, err := conn.Row(ctx, "SELECT json_serialize_sql($1::VARCHAR)::VARCHAR", sql)
+	if err != nil {
+		return nil, err
+	}
+	in := json.NewDecoder(strings.NewReader(row[0]))
+	in.UseNumber()
+	var fields map[string]any
+	if err := in.Decode(&fields); err != nil {
+		return nil, &Invalid{"the statement cannot be read: " + err.Error()}
+	}
+	adopt(fields)
+	parsed := Node(fields)
+	switch statements := parsed.Children("statements"); {
+	case parsed.Text("error_type") == "not implemented":
+		return nil, Refuse("a statement other than SELECT")
+	case parsed.Is("error"):
+		return nil, &Invalid{parsed.Text("error_message")}
+	case len(statements) != 1:
+		return nil, &Invalid{fmt.Sprintf("there must be one statement, and there are %d", len(statements))}
+	default:
+		return statements[0].Child("node"), nil
+	}
+}
+
+// adopt makes objects into Nodes. It drops their places in the text, so that those written alike are equal.
+func adopt(value any) any {
+	switch value := value.(type) {
+	case map[string]any:
+		for field, child := range value {
+			if strings.HasPrefix(field, "query_location") {
+				delete(value, field)
+			} else {
+				value[field] = adopt(child)
+			}
+		}
+		return bareValues(value)
+	case []any:
+		for i, item := range value {
+			value[i] = adopt(item)
+		}
+	}
+	return value
+}
+
+// bareValues takes away the subquery that a VALUES list gains each time that it is printed and parsed.
+func bareValues(n Node) Node {
+	query := n.Subquery()
+	list := query.Child("from_table")
+	plain := n.Len("column_name_alias")+query.Len("modifiers")+query.Child("cte_map").Len("map") == 0 && n.Child("sample") == nil
+	if n.IsSource() && list.Type() == "EXPRESSION_LIST" && n.Text("alias") == list.Text("alias") && plain {
+		return list
+	}
+	return n
+}
+
+// Print writes a query as SQL.
+func Print(ctx context.Context, conn *duck.Conn, query Node) (string, error) {
+	whole := Node{"error": false, "statements": List(Node{"node": query})}
+	row, err := conn.Row(ctx, "SELECT json_deserialize_sql($1::VARCHAR::JSON)", whole.Key())
+	if err != nil {
+		return "", err
+	}
+	return row[0], nil
+}
+
+// Fill gives parameters their values, $1 first.
+func Fill(query Node, values []Node) (_ Node, err error) {
+	named := map[string]Node{}
+	for i, value := range values {
+		named[fmt.Sprint(i+1)] = value
+	}
+	var fill func(n Node) Node
+	fill = func(n Node) Node {
+		if n.Class() != "PARAMETER" {
+			return n.Map(fill)
+		}
+		value, ok := named[n.Text("identifier")]
+		if !ok {
+			err = &Invalid{fmt.Sprintf("parameter $%s has no value", n.Text("identifier"))}
+			return n
+		}
+		return value.As(n.Text("alias"))
+	}
+	query = fill(query)
+	return query, err
+}
