@@ -18,10 +18,11 @@ import (
 var fields = []string{
 	"table", "start", "end", "partitions", "allow_partial", "explain", "min_version", "max_age_ms", "timeout_ms",
 	"payload", "merge", "keys", "priority", "client", "affinity", "prefer",
-	"version", "segments", "exclude_servers", "by_id",
+	"version", "exclude_servers", "segments", "by_id",
 }
 
-const routeFields = 4
+// versionedFields are the first of those, which Config.Versioned gives to queries too.
+const routeFields, versionedFields = 4, 2
 
 // decode reads a body. It is stricter than encoding/json, which would take a
 // repeated field, a field in another case, or null for a number in a list.
@@ -31,6 +32,9 @@ func (q *request) decode(body []byte, route bool) error {
 	known := fields
 	if !route {
 		known = fields[:len(fields)-routeFields]
+		if q.versioned {
+			known = fields[:len(known)+versionedFields]
+		}
 	}
 	d := &q.decoder
 	d.ResetBytes(body)

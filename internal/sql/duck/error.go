@@ -65,3 +65,13 @@ func failure(ctx context.Context, kind c.ErrorType, message string) error {
 	message, _, _ = strings.Cut(message, "\n\nLINE ")
 	return &Error{Message: message, kind: kind}
 }
+
+// Check returns an error if the database refuses even the simplest statement, as it does for good after some faults.
+func (db *DB) Check(ctx context.Context) error {
+	conn, err := db.Connect()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return conn.Exec(ctx, "SELECT 1")
+}

@@ -62,12 +62,7 @@ func (p *planner) isRowByRow(query syntax.Node) bool {
 		!ownHas(query["select_list"], isClass("WINDOW")) && !syntax.Has(query["select_list"], collates)
 }
 
-// collates reports whether n is a COLLATE clause, after a value or after a type.
-func collates(n syntax.Node) bool {
-	return n.Class() == "COLLATE" || n.Class() == "TYPE" && slices.ContainsFunc(n.Children("children"), func(child syntax.Node) bool {
-		return child.Text("alias") == "collation"
-	})
-}
+func collates(n syntax.Node) bool { return n.Class() == "COLLATE" }
 
 // cannotTravel reports whether a source is an unusual kind of join, or gives columns a collation.
 func cannotTravel(n syntax.Node) bool {

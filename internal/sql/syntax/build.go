@@ -1,6 +1,9 @@
 package syntax
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // Column refers to a column, by its name or by its source's and its own.
 func Column(path ...string) Node {
@@ -21,6 +24,14 @@ func String(text string) Node { return literal("STRING", text) }
 
 // Integer is a literal, or in GROUP BY and the like, the number of a selected item.
 func Integer(n int64) Node { return literal("INTEGER", strconv.FormatInt(n, 10)) }
+
+// Number is a literal that is written as in JSON.
+func Number(text string) Node {
+	if strings.ContainsAny(text, ".eE") {
+		return literal("NUMERIC", text)
+	}
+	return literal("INTEGER", text)
+}
 
 // Null is the literal.
 func Null() Node { return literal("NULL_LITERAL", "") }

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// Answer is complete, or else has a Refusal and no rows. It is never partial.
+type Answer struct {
+	// View has the version. Ask it for the age and staleness as the answer is sent.
+	View    *feed.View
+	Refusal *Refusal
+	Columns []duck.Column
+	// Rows are as split.Plan.Rows gives them.
+	Rows [][]*string
+	// Segments counts those read, once for each part.
+	Segments int
+	// Progress is the least of the parts', or 0 if none read a growing segment.
+	Progress int64
+}
+
+// Refusal has a router's reasons, and two more: "unsupported", and "timeout" for a statement that took too long here.
+type Refusal struct {
+	Reason, Message string
+	Missing         *client.Missing
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// The reasons that the gateway itself gives or acts on.
+const (
+	Unsupported  = "unsupported"
+	Rejected     = "rejected"
+	UnknownTable = "unknown_table"
+	NotFollowed  = "table_not_followed"
+	NotReady     = "not_ready"
+	Behind       = "behind"
+	Incomplete   = "incomplete"
+	VersionGone  = "version_gone"
+	Overloaded   = "overloaded"
+	TooLarge     = "result_too_large"
+	BadResult    = "bad_result"
+	Timeout      = "timeout"
+)
+
+// statuses has those that are not 503.
+var statuses = map[string]int{
+	Unsupported: http.StatusUnprocessableEntity, Rejected: http.StatusUnprocessableEntity, TooLarge: http.StatusUnprocessableEntity,
+	UnknownTable: http.StatusNotFound, Overloaded: http.StatusTooManyRequests, "over_quota": http.StatusTooManyRequests, BadResult: http.StatusBadGateway,
+}
+
+func refusalOf(err error) *Refusal {
+	if refusal, ok := errors.AsType[*Refusal](err); ok || err == nil {
+		return refusal
+	}
+	_, unsupported := errors.AsType[*syntax.Unsupported](err)
+	_, invalid := errors.AsType[*syntax.Invalid](err)
+	fault, ofDuckDB := errors.AsType[*duck.Error](err)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return &Refusal{Reason: Timeout, Message: "the statement was cancelled, or did not end within its timeout"}
+	case unsupported:
+		return &Refusal{Reason: Unsupported, Message: err.Error()}
+	case invalid, ofDuckDB && fault.BlamesStatement():
+		return &Refusal{Reason: Rejected, Message: err.Error()}
+	case ofDuckDB && fault.OutOfMemory():
+		return &Refusal{Reason: TooLarge, Message: "the statement needs more of the gateway's --memory than is free"}
+	}
+	return &Refusal{Reason: BadResult, Message: err.Error()}
+}

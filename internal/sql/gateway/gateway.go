@@ -1,0 +1,111 @@
+// Package gateway answers SQL. It splits a statement, sends the parts through a router of its own, and runs the last step.
+//
+//	statement ─▶ pin a version ─▶ split ─▶ parts ─▶ router ─▶ servers
+//	   answer ◀─ judge staleness ◀─ last step ◀─ their rows ◀──┘
+//
+// The tables' columns, every part and every joined table are all of that one version.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+	"github.com/tidemark/tidemark/router"
+)
+
+// Config describes a gateway. Every field is required.
+type Config struct {
+	// Router has a port of its own, for the cluster's nodes.
+	Router router.Config
+	// Listen is the host:port for SQL over HTTP.
+	Listen string
+	// Memory is the most bytes that DuckDB may use, for all statements together.
+	Memory int64
+	// Timeout bounds a statement.
+	Timeout time.Duration
+	// MaxStatements is the most that may be under way. Each can hold a thread.
+	MaxStatements int
+}
+
+// Gateway answers SQL from its own copy of the placement.
+type Gateway struct {
+	cfg       Config
+	network   *netx.Network
+	listener  net.Listener
+	router    *router.Router
+	toRouter  client.Router
+	db        *duck.DB
+	functions *syntax.Functions
+	places    chan struct{}
+	broken    chan error
+}
+
+// New listens, and opens the router's folder. The Gateway must then be Run, with the same context.
+func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
+	cfg.Router.Versioned = true
+	g := &Gateway{cfg: cfg, places: make(chan struct{}, cfg.MaxStatements), broken: make(chan error, 1)}
+	if g.network, err = netx.New(ctx, netx.Config{TLSDir: cfg.Router.TLSDir, Insecure: cfg.Router.Insecure}); err != nil {
+		return nil, err
+	}
+	if g.db, err = duck.Open(duck.Config{Memory: cfg.Memory}); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			g.db.Close()
+		}
+	}()
+	if g.functions, err = syntax.ListFunctions(ctx, g.db); err != nil {
+		return nil, err
+	}
+	if g.listener, err = g.network.Listen(cfg.Listen); err != nil {
+		return nil, err
+	}
+	if g.router, err = router.New(cfg.Router); err != nil {
+		return nil, errors.Join(err, g.listener.Close())
+	}
+	g.toRouter = client.Router{URL: g.router.URL(), HTTP: g.network.HTTPClient(netx.Routers)}
+	return g, nil
+}
+
+// URL returns where SQL is taken over HTTP.
+func (g *Gateway) URL() string { return g.network.URL(netx.Advertised(g.cfg.Listen, g.listener)) }
+
+// Run answers until ctx ends, or until DuckDB has failed for good. It then finishes the statements under way.
+func (g *Gateway) Run(ctx context.Context) error {
+	defer g.closeDatabase()
+	group, ctx := errgroup.WithContext(ctx)
+	routing, stopRouting := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { return g.router.Run(routing) })
+	group.Go(func() error {
+		defer stopRouting()
+		defer g.toRouter.HTTP.CloseIdleConnections()
+		return httpx.Serve(ctx, g.listener, g.handler(), g.cfg.Timeout)
+	})
+	group.Go(func() error {
+		select {
+		case err := <-g.broken:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	return group.Wait()
+}
+
+// closeDatabase first takes every place, so that no statement is in it or can enter.
+func (g *Gateway) closeDatabase() {
+	for range cap(g.places) {
+		g.places <- struct{}{}
+	}
+	g.db.Close()
+}

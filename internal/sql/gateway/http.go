@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+const mostBodyBytes = 2 << 20
+
+type request struct {
+	SQL        string            `json:"sql"`
+	Parameters []json.RawMessage `json:"parameters"`
+	TimeZone   string            `json:"time_zone"`
+	MinVersion uint64            `json:"min_version"`
+	TimeoutMS  uint32            `json:"timeout_ms"`
+}
+
+type reply struct {
+	Status   client.Outcome  `json:"status"`
+	Reason   string          `json:"reason,omitempty"`
+	Error    string          `json:"error,omitempty"`
+	Missing  *client.Missing `json:"missing,omitempty"`
+	Version  *uint64         `json:"version"`
+	Stale    bool            `json:"stale"`
+	AgeMS    int64           `json:"age_ms"`
+	Segments int             `json:"segments"`
+	Progress int64           `json:"progress,omitempty"`
+	Columns  []string        `json:"columns,omitempty"`
+	Types    []string        `json:"types,omitempty"`
+	Rows     json.RawMessage `json:"rows,omitempty"`
+}
+
+func (g *Gateway) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST /v1/sql", g.network.Guard(netx.Read, http.HandlerFunc(g.serveSQL)))
+	mux.Handle(httpx.HealthPattern, httpx.Health())
+	mux.Handle(httpx.ReadyPattern, httpx.Ready(g.notReady))
+	return mux
+}
+
+// notReady asks the router by the same way that parts take, so it also finds that way broken.
+func (g *Gateway) notReady() (reason string) {
+	probe := *g.toRouter.HTTP
+	probe.Timeout = 2 * time.Second
+	response, err := probe.Get(g.toRouter.URL + "/readyz")
+	if err != nil {
+		return "its router does not answer"
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return "its router is not ready"
+	}
+	return ""
+}
+
+func (g *Gateway) serveSQL(w http.ResponseWriter, r *http.Request) {
+	var asked request
+	if !httpx.Decode(w, r, mostBodyBytes, &asked) {
+		return
+	}
+	s := Statement{SQL: asked.SQL, Zone: asked.TimeZone, MinVersion: asked.MinVersion}
+	for i, text := range asked.Parameters {
+		value := parameterOf(text)
+		if value == nil {
+			httpx.Error(w, http.StatusBadRequest, fmt.Errorf("parameter $%d is not a string, a number, true, false or null", i+1))
+			return
+		}
+		s.Parameters = append(s.Parameters, value)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), cmp.Or(time.Duration(asked.TimeoutMS)*time.Millisecond, g.cfg.Timeout))
+	defer cancel()
+	status, body := replyTo(g.Ask(ctx, s))
+	httpx.JSON(w, status, body)
+}
+
+// parameterOf returns the literal that is written as a JSON value is.
+func parameterOf(value json.RawMessage) syntax.Node {
+	switch value[0] {
+	case '"':
+		var text string
+		_ = json.Unmarshal(value, &text) // It was decoded as part of the request.
+		return syntax.String(text)
+	case 'n':
+		return syntax.Null()
+	case 't', 'f':
+		return syntax.Cast(syntax.String(string(value)), "BOOLEAN")
+	case '[', '{':
+		return nil
+	}
+	return syntax.Number(string(value))
+}
+
+func replyTo(a Answer) (status int, r reply) {
+	status, r = http.StatusOK, reply{Status: client.Complete, Segments: a.Segments, Progress: a.Progress}
+	if a.Refusal != nil {
+		status = cmp.Or(statuses[a.Refusal.Reason], http.StatusServiceUnavailable)
+		r = reply{Status: client.Refused, Reason: a.Refusal.Reason, Error: a.Refusal.Message, Missing: a.Refusal.Missing}
+	} else {
+		r.Rows = jsonRows(a.Columns, a.Rows)
+	}
+	for _, column := range a.Columns {
+		r.Columns = append(r.Columns, column.Name)
+		r.Types = append(r.Types, column.Type)
+	}
+	if version, ok := a.View.Version(); ok {
+		r.Version, r.AgeMS = &version, a.View.Age().Milliseconds()
+	}
+	r.Stale = a.View.Stale()
+	return status, r
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-faster/jx"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/split"
+)
+
+// isJSON reports whether DuckDB's text of a type is JSON, but for numbers that are not finite.
+func isJSON(kind string) bool {
+	return split.IsNested(kind) || schema.IsInteger(kind) || strings.HasPrefix(kind, "DECIMAL") ||
+		slices.Contains([]string{"BOOLEAN", "HUGEINT", "UHUGEINT", "BIGNUM", "FLOAT", "DOUBLE"}, kind)
+}
+
+func jsonRows(columns []duck.Column, rows [][]*string) []byte {
+	bare := make([]bool, len(columns))
+	for i, column := range columns {
+		bare[i] = isJSON(column.Type)
+	}
+	var e jx.Encoder
+	e.ArrStart()
+	for _, row := range rows {
+		e.ArrStart()
+		for i, value := range row {
+			switch {
+			case value == nil:
+				e.Null()
+			case bare[i]:
+				e.RawStr(strictJSON(*value))
+			default:
+				e.Str(*value)
+			}
+		}
+		e.ArrEnd()
+	}
+	e.ArrEnd()
+	return e.Bytes()
+}
+
+var stringOrWord = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|(?i:-?nan|-?inf(?:inity)?)`)
+
+// strictJSON makes strings of NaN and Infinity, for which JSON has no words.
+func strictJSON(text string) string {
+	// A DECIMAL with no digits before its point is written without the zero.
+	if digits, found := strings.CutPrefix(strings.TrimPrefix(text, "-"), "."); found {
+		return text[:len(text)-len(digits)-1] + "0." + digits
+	}
+	if !strings.ContainsAny(text, "nN") {
+		return text
+	}
+	return stringOrWord.ReplaceAllStringFunc(text, func(found string) string {
+		switch {
+		case found[0] == '"':
+			return found
+		case strings.Contains(found, "a"):
+			return `"NaN"`
+		case found[0] == '-':
+			return `"-Infinity"`
+		}
+		return `"Infinity"`
+	})
+}

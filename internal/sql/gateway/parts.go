@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/split"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// attempt is a statement on one version.
+type attempt struct {
+	*Gateway
+	Statement
+	snapshot      *placement.Snapshot
+	joinOnServers bool
+
+	answer   Answer
+	excluded atomic.Bool // Some server was passed over, since it lacks a joined table.
+}
+
+// partsAtOnce bounds the results that one statement holds outside DuckDB's memory.
+const partsAtOnce = 4
+
+// gather fills the parts' tables.
+func (a *attempt) gather(ctx context.Context, conn *duck.Conn, parts []*split.Part) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partsAtOnce)
+	var mu sync.Mutex // for conn and the answer
+	for _, part := range parts {
+		group.Go(func() error {
+			answer, err := a.send(ctx, part)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			return a.take(ctx, conn, part, answer)
+		})
+	}
+	return group.Wait()
+}
+
+// send returns only a complete answer.
+func (a *attempt) send(ctx context.Context, part *split.Part) (answer client.Answer, err error) {
+	o := order.Order{DuckDB: duck.Version(), SQL: part.SQL, Zone: a.Zone, Share: part.Table.Table, Start: part.Start, End: part.End}
+	q := client.RouteQuery{Query: client.Query{Table: part.Table.Name, Start: &part.Start, End: &part.End, Keys: part.Keys}, Version: new(a.snapshot.Version())}
+	for _, t := range part.Joined {
+		ids, lacking := a.holding(a.snapshot.Table(t.Name))
+		o.Joined = append(o.Joined, order.Joined{Name: t.Name, Schema: t.Table, IDs: ids})
+		for _, server := range lacking {
+			q.ExcludeServers = append(q.ExcludeServers, server.Name)
+			a.excluded.Store(true)
+		}
+	}
+	if q.Payload, err = json.Marshal(o); err != nil {
+		return answer, err
+	}
+	// The router gives up first, so that its refusal, which names what is missing, arrives in time.
+	deadline, _ := ctx.Deadline()
+	q.TimeoutMS = max(1, time.Until(deadline).Milliseconds()*19/20)
+	answer, err = a.toRouter.QueryVersion(ctx, q)
+	switch {
+	case err == nil && answer.Status == client.Complete:
+		return answer, nil
+	case answer.Status == client.Refused:
+		return answer, &Refusal{Reason: answer.Reason, Message: answer.Error, Missing: answer.Missing}
+	case ctx.Err() != nil:
+		return answer, ctx.Err()
+	}
+	return answer, &Refusal{Reason: NotReady, Message: fmt.Sprint("the gateway's own router gave no answer: ", err)}
+}
+
+func (a *attempt) take(ctx context.Context, conn *duck.Conn, part *split.Part, answer client.Answer) error {
+	a.answer.Segments += answer.Segments
+	if p := answer.Progress; p != 0 && (a.answer.Progress == 0 || p < a.answer.Progress) {
+		a.answer.Progress = p
+	}
+	for _, result := range answer.Results {
+		var rows []byte
+		if err := json.Unmarshal(result, &rows); err != nil || rows == nil {
+			return &Refusal{Reason: BadResult, Message: "a server that holds the table is not a tidemark-sql server"}
+		}
+		if err := conn.Import(ctx, part.Into, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}

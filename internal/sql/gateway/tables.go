@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/split"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// mostJoinedSegments bounds a table that servers join, since each request lists its ids.
+const mostJoinedSegments = 1024
+
+// find prefers the table that is spelt just as in the SQL.
+func (a *attempt) find(name string) (*split.Table, error) {
+	t := a.snapshot.Table(name)
+	if t == nil {
+		for other := range a.snapshot.Tables() {
+			if len(other.Name()) != len(name) || duck.Fold(other.Name()) != duck.Fold(name) {
+				continue
+			}
+			if t != nil {
+				return nil, &Refusal{Reason: Rejected, Message: fmt.Sprintf("%q could be table %q or %q", name, t.Name(), other.Name())}
+			}
+			t = other
+		}
+	}
+	switch {
+	case t == nil && !a.snapshot.Follows(name):
+		return nil, &Refusal{Reason: NotFollowed, Message: fmt.Sprintf("this gateway does not follow a table %.100q", name)}
+	case t == nil:
+		return nil, &Refusal{Reason: UnknownTable, Message: fmt.Sprintf("there is no table %.100q", name)}
+	}
+	columns, err := schema.Of(t.Settings())
+	if err != nil {
+		return nil, &Refusal{Reason: Rejected, Message: fmt.Sprintf("table %q cannot be read: %v", t.Name(), err)}
+	}
+	return &split.Table{Name: t.Name(), Table: columns, Everywhere: a.joinOnServers && a.isEverywhere(t)}, nil
+}
+
+// isEverywhere reports whether servers may join a table. Replicas of a growing segment differ, so they may not join one.
+func (a *attempt) isEverywhere(t *placement.Table) bool {
+	if _, _, hybrid := plan.HalvesOf(t.Settings()); hybrid || t.HasGrowing() || t.Len() > mostJoinedSegments {
+		return false
+	}
+	_, lacking := a.holding(t)
+	return len(lacking) == 0 || t.Settings()["replicas"] == "all"
+}
+
+// holding returns a table's ids, and the servers that could be asked but are not listed as online for all of them.
+func (a *attempt) holding(t *placement.Table) (ids []uint64, lacking []placement.Server) {
+	held := map[placement.ServerID]int{}
+	for segment := range t.All() {
+		ids = append(ids, segment.ID)
+		for _, server := range segment.Online {
+			held[server]++
+		}
+	}
+	for server := range a.snapshot.Servers() {
+		if held[server.ID] < len(ids) && server.State() != placement.Down {
+			lacking = append(lacking, server)
+		}
+	}
+	return ids, lacking
+}

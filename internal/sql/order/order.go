@@ -1,0 +1,28 @@
+// Package order is the payload that a gateway sends to SQL servers. A server's result is what
+// duck.Conn.Export wrote, as a JSON string in base64.
+package order
+
+import "github.com/tidemark/tidemark/internal/sql/schema"
+
+// Order asks for one split.Part.
+type Order struct {
+	// DuckDB is the gateway's duck.Version. A server with another leaves the order to other replicas.
+	DuckDB string `json:"duckdb"`
+	SQL    string `json:"part"`
+	Zone   string `json:"zone,omitempty"`
+	// Share describes the table whose segments the request names.
+	Share schema.Table `json:"share"`
+	// Start and End are the range that SQL keeps to by itself. A request with a
+	// narrower one, as for a hybrid table's half, must be filtered by that too.
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+	// Joined are read whole.
+	Joined []Joined `json:"joined,omitempty"`
+}
+
+// Joined is a table, with its segments at the query's version.
+type Joined struct {
+	Name   string       `json:"name"`
+	Schema schema.Table `json:"schema"`
+	IDs    []uint64     `json:"ids"`
+}

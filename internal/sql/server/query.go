@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/split"
+)
+
+func (e *engine) query(ctx context.Context, result *dataserver.Result, request *dataserver.Request) error {
+	var o order.Order
+	switch err := json.Unmarshal(request.Payload, &o); {
+	case err != nil || o.DuckDB == "":
+		return dataserver.Reject("this server runs only parts of statements: send SQL to a gateway's /v1/sql")
+	case o.DuckDB != duck.Version():
+		return fmt.Errorf("the gateway has DuckDB %.20q, and this server %q", o.DuckDB, duck.Version())
+	}
+	sql, read, err := e.statement(&o, request)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(read, nil) {
+		result.Lack(request.IDs...)
+		return nil
+	}
+	err = e.run(ctx, &o, sql, result)
+	switch fault, ok := errors.AsType[*duck.Error](err); {
+	case !ok:
+	case fault.Fatal():
+		e.checkDatabase(ctx)
+	case fault.OutOfMemory():
+	case e.dropDamaged(ctx, read): // That is this server's fault, however DuckDB words it.
+	case fault.BlamesStatement():
+		return dataserver.Reject(fault.Message)
+	}
+	return err
+}
+
+// statement returns an order's SQL with its tables defined, and the replicas that it reads. If one is nil, there is no SQL.
+func (e *engine) statement(o *order.Order, request *dataserver.Request) (sql string, read []*replica, _ error) {
+	share := order.Joined{Name: split.Share, Schema: o.Share, IDs: request.IDs}
+	for i, table := range append([]order.Joined{share}, o.Joined...) {
+		if err := table.Schema.Check(); err != nil {
+			return "", nil, dataserver.Reject(fmt.Sprintf("table %q: %v", table.Name, err))
+		}
+		first := len(read)
+		for _, id := range table.IDs {
+			read = append(read, e.replica(id))
+		}
+		if slices.Contains(read, nil) {
+			return "", read, nil
+		}
+		rows := e.rowsOf(&table.Schema, read[first:])
+		if i > 0 {
+			sql += ", "
+		} else if request.Start > o.Start || request.End < o.End {
+			if o.Share.Time == "" {
+				return "", nil, dataserver.Reject("a table needs a time column to be read on one side of a boundary")
+			}
+			rows = within(&o.Share, rows, request.Start, request.End)
+		}
+		sql += duck.Name(table.Name) + " AS NOT MATERIALIZED (" + rows + ")"
+	}
+	return "WITH " + sql + " FROM (" + o.SQL + "\n)", read, nil
+}
+
+func (e *engine) run(ctx context.Context, o *order.Order, sql string, result io.Writer) error {
+	conn, err := e.db.Connect()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := e.vet(ctx, conn, o); err != nil {
+		return err
+	}
+	if err := conn.SetZone(ctx, o.Zone); err != nil {
+		return err
+	}
+	quote := func() error {
+		_, err := io.WriteString(result, `"`)
+		return err
+	}
+	text := base64.NewEncoder(base64.StdEncoding, result)
+	return errors.Join(quote(), conn.Export(ctx, sql, text), text.Close(), quote())
+}
+
+// dropDamaged gives up the replicas whose files are gone or changed. It reports whether there were any, or it could not tell.
+func (e *engine) dropDamaged(ctx context.Context, replicas []*replica) (some bool) {
+	for _, r := range replicas {
+		if ctx.Err() != nil {
+			return true
+		}
+		if e.checkBytes(r) == nil {
+			continue
+		}
+		some = true
+		if e.held.CompareAndDelete(r.ID, r) {
+			e.lost(r.ID)
+		}
+	}
+	return some
+}
+
+// checkDatabase stops the server if DuckDB now refuses everything.
+func (e *engine) checkDatabase(ctx context.Context) {
+	if err := e.db.Check(context.WithoutCancel(ctx)); err != nil {
+		e.broke(err)
+	}
+}

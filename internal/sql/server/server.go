@@ -1,0 +1,80 @@
+// Package server is a data server's engine that runs the parts of SQL statements in DuckDB, over Parquet files.
+package server
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// Config describes a server. The engine supplies Storage and Query.
+type Config struct {
+	dataserver.Config
+	// Memory is the most bytes that DuckDB may use.
+	Memory int64
+}
+
+// Run serves until ctx ends, or until DuckDB has failed for good. A new process is then the only cure.
+func Run(ctx context.Context, cfg Config) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	e, err := open(ctx, filepath.Join(cfg.Dir, "segments"), cfg.Memory)
+	if err != nil {
+		return err
+	}
+	// The database is left open, since a cancelled query may still be in it when the server returns.
+	cfg.Storage, cfg.Query = e, e.query
+	server, err := dataserver.New(cfg.Config)
+	if err != nil {
+		return err
+	}
+	e.lost, e.broke = server.Holder().Lost, stop
+	err = server.Run(ctx)
+	if fatal, ok := errors.AsType[*duck.Error](context.Cause(ctx)); ok {
+		return fatal
+	}
+	return err
+}
+
+type engine struct {
+	dir       string
+	db        *duck.DB
+	functions *syntax.Functions
+	vetted    *lru.Cache[[32]byte, struct{}]
+	held      sync.Map // From id to *replica.
+
+	lost  func(ids ...uint64)
+	broke func(error)
+}
+
+func open(ctx context.Context, dir string, memory int64) (e *engine, err error) {
+	e = new(engine)
+	if e.dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(e.dir, 0o750); err != nil {
+		return nil, err
+	}
+	if e.vetted, err = lru.New[[32]byte, struct{}](4096); err != nil {
+		return nil, err
+	}
+	if e.db, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir}); err != nil {
+		return nil, err
+	}
+	if e.functions, err = syntax.ListFunctions(ctx, e.db); err == nil {
+		err = e.reopen(ctx)
+	}
+	if err != nil {
+		e.db.Close()
+		return nil, err
+	}
+	return e, nil
+}
