@@ -27,6 +27,7 @@ type Cluster struct {
 	Oldest      uint64          `json:"oldest"` // The log holds every later version.
 	Quorum      bool            `json:"quorum"` // If false, Version may be behind.
 	Leader      string          `json:"leader,omitempty"`
+	Format      uint64          `json:"format,omitempty"` // The store's, which rises when an upgrade is finished.
 	Members     []ClusterMember `json:"members"`
 	Routers     []ClusterRouter `json:"routers"`
 	Servers     []ClusterServer `json:"servers"`
@@ -50,7 +51,7 @@ type ClusterMember struct {
 	Name string `json:"name"`
 	URL  string `json:"url"`
 	Progress
-	Build     string `json:"build,omitempty"` // Empty if it is unreachable, or of a release that did not say.
+	Build     string `json:"build,omitempty"` // Empty if it is unreachable.
 	Reachable bool   `json:"reachable"`
 	Ready     bool   `json:"ready"`
 	Leader    bool   `json:"leader"`
@@ -62,7 +63,7 @@ type ClusterRouter struct {
 	Name string `json:"name"`
 	URL  string `json:"url,omitempty"`
 	Progress
-	Build     string `json:"build,omitempty"` // Empty for a release that did not say.
+	Build     string `json:"build,omitempty"`
 	Connected bool   `json:"connected"`
 	Ready     bool   `json:"ready"`
 	Stale     bool   `json:"stale"`
@@ -73,7 +74,7 @@ type ClusterRouter struct {
 type ClusterServer struct {
 	Server
 	Progress
-	Build     string `json:"build,omitempty"`   // Empty if it is not connected, or of a release that did not say.
+	Build     string `json:"build,omitempty"`   // Empty if it is not connected.
 	Connected bool   `json:"connected"`         // To the sequencing member.
 	Loading   int    `json:"loading"`           // Loads ordered and not yet confirmed.
 	Orphans   uint64 `json:"orphans,omitempty"` // Held from before a restore, and not listed.

@@ -16,6 +16,7 @@ type Status struct {
 	Reason   string `json:"reason,omitempty"` // Why it is not ready, or is stale.
 	Stale    bool   `json:"stale"`            // Routers only.
 	Leader   bool   `json:"leader"`           // Members only: it sequences changes.
+	Format   uint64 `json:"format,omitempty"` // Members only: see [Cluster.Format].
 }
 
 // NodeStatus asks the node at url how it is. A nil hc is http.DefaultClient.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/build"
 )
 
 // Status words a member's view of the cluster. The summary comes last, where
@@ -78,6 +79,9 @@ func Status(c client.Cluster) string {
 	if i := slices.IndexFunc(c.Members, func(m client.ClusterMember) bool { return m.Ready && m.Reason != "" }); i >= 0 {
 		p.line("TROUBLE: %s", sentence(c.Members[i].Reason))
 	}
+	if c.Format < build.Format && c.Version > 0 {
+		p.line("UPGRADE NOT FINISHED: some changes are refused until it is. Run `tidemark upgrade check`.")
+	}
 	if !c.Quorum {
 		p.line("NO QUORUM: the member that answered cannot reach one, so this may be out of date.")
 	}
@@ -97,7 +101,7 @@ func (p *page) segments(title string, count int, first []client.Segment) {
 	p.more(count - len(shown))
 }
 
-func (p *page) node(name, state string, at client.Progress, build, note string) {
+func (p *page) node(name, state string, at client.Progress, builtAs, note string) {
 	version, lag := "-", "-"
 	if at.Version > 0 || at.Digest != "" {
 		version, lag = fmt.Sprint(at.Version), number(at.Lag)
@@ -105,7 +109,7 @@ func (p *page) node(name, state string, at client.Progress, build, note string) 
 	if at.Lag > 0 && at.LagMS > 0 {
 		lag += " (" + span(at.LagMS) + ")"
 	}
-	p.row(Name(name), state, version, lag, orDash(sentence(at.Digest)), orDash(sentence(build)), orDash(note))
+	p.row(Name(name), state, version, lag, orDash(sentence(at.Digest)), orDash(sentence(builtAs)), orDash(note))
 }
 
 func one(yes bool) int {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/store/upgrade/steps"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -15,4 +17,16 @@ func (n *node) firstFacts(ctx context.Context) ([]placement.Fact, error) {
 		return nil, err
 	}
 	return steps.Migrate(placement.Empty(0), time.Now()).Facts, nil
+}
+
+// shutOutEarlier waits until the upgrade has finished. It then drops any server of an earlier release that linked
+// after the check, and closes the log to such members, in case the member that finished it died before doing so.
+func (n *node) shutOutEarlier(ctx context.Context) {
+	for backoff.Sleep(ctx, 100*time.Millisecond) {
+		if _, head := n.history.Head(); head != nil && upgrade.Finished(head) {
+			if n.log.Raise(ctx) == nil {
+				return
+			}
+		}
+	}
 }

@@ -10,11 +10,13 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/feedserver"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/routers"
 	"github.com/tidemark/tidemark/internal/store/servers/roster"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
 
 const (
@@ -29,11 +31,12 @@ type report struct {
 	Status    client.Status      `json:"status"`
 	Followers []routers.Sighting `json:"followers"`
 	Servers   []roster.Status    `json:"servers"`
+	Reads     uint64             `json:"reads"` // The format of its build. The last release gives none.
 	reached   bool
 }
 
 func (a *API) ownReport() report {
-	r := report{Status: a.Status(), Followers: a.Routers.Sightings(), reached: true}
+	r := report{Status: a.Status(), Followers: a.Routers.Sightings(), Reads: build.Format, reached: true}
 	if r.Status.Leader {
 		r.Servers = a.Roster.Servers()
 	}
@@ -83,6 +86,7 @@ func (a *API) cluster(c call) error {
 	if head != nil {
 		view.Version, view.Digest = head.Version(), Digest(head.Digest())
 		view.Date = retention.Now(head, time.UnixMilli(now)).UnixMilli()
+		view.Format = upgrade.Format(head)
 	}
 	progress := func(version uint64, digest string) client.Progress {
 		p := client.Progress{Version: version, Digest: digest, Lag: view.Version - min(version, view.Version)}

@@ -3,6 +3,8 @@ package api
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
 
 type metrics struct {
@@ -19,6 +21,10 @@ func newMetrics(a *API) metrics {
 	flag := map[bool]int{true: 1}
 	gauge("tidemark_store_ready", "1 if this member has its log and a quorum.", func() int { return flag[a.Status().Ready] })
 	gauge("tidemark_store_leader", "1 if this member sequences changes.", func() int { return flag[a.Status().Leader] })
+	gauge("tidemark_store_upgrade_unfinished", "1 while the store has an earlier format than this member's build.", func() int {
+		_, head := a.History.Head()
+		return flag[head != nil && head.Version() > 0 && !upgrade.Finished(head)]
+	})
 	gauge("tidemark_store_segments", "Segments in all tables.", func() (n int) {
 		if _, head := a.History.Head(); head != nil {
 			for t := range head.Tables() {

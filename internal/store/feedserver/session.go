@@ -18,7 +18,7 @@ import (
 const helloTimeout = 5 * time.Second
 
 func (s *Server) serveSession(w http.ResponseWriter, r *http.Request) {
-	if !feedwire.CheckIdentity(w, r, s.cfg.Identity) || !upgrade.Asked(w, r, feedwire.Protocol) {
+	if !feedwire.CheckIdentity(w, r, s.cfg.Identity) || !s.checkFormat(w, r) || !upgrade.Asked(w, r, feedwire.Protocol) {
 		return
 	}
 	w.Header().Set(feedwire.MemberHeader, s.cfg.Member)

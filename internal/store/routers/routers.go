@@ -117,13 +117,6 @@ func Merge(sightings []Sighting) (merged []feedserver.Follower) {
 			latest[s.Name] = s.Follower
 		}
 	}
-	// A member of an earlier release does not pass on a router's build.
-	for _, s := range sightings {
-		if f := latest[s.Name]; s.Connected && f.Connected && f.Build == "" {
-			f.Build = s.Build
-			latest[s.Name] = f
-		}
-	}
 	for _, name := range slices.Sorted(maps.Keys(latest)) {
 		merged = append(merged, latest[name])
 	}

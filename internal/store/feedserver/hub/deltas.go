@@ -2,9 +2,12 @@ package hub
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/log/history"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
 
 // Advance releases the source's newest versions to the followers. It returns how
@@ -23,6 +26,9 @@ func (h *Hub) Advance() (versions uint64, subscribers int) {
 	h.served = position
 	h.snapshot = snapshot
 	h.loaded = true
+	for _, s := range slices.Backward(h.sessions) { // Leave moves only the later ones.
+		h.dismissIfEarlier(s)
+	}
 	for _, s := range h.sessions {
 		if s.subscribed {
 			subscribers++
@@ -30,6 +36,13 @@ func (h *Hub) Advance() (versions uint64, subscribers int) {
 		}
 	}
 	return versions, subscribers
+}
+
+// dismissIfEarlier ends a session that must not be sent the served version, as its build could misread that.
+func (h *Hub) dismissIfEarlier(s *Session) {
+	if s.hello.Format < build.Format && h.loaded && upgrade.Finished(h.snapshot) {
+		h.Leave(s)
+	}
 }
 
 // nextEntries returns the next batch for a follower that is sent every delta.
