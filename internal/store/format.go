@@ -24,6 +24,7 @@ func (n *node) firstFacts(ctx context.Context) ([]placement.Fact, error) {
 func (n *node) shutOutEarlier(ctx context.Context) {
 	for backoff.Sleep(ctx, 100*time.Millisecond) {
 		if _, head := n.history.Head(); head != nil && upgrade.Finished(head) {
+			n.roster.DismissEarlier()
 			if n.log.Raise(ctx) == nil {
 				return
 			}

@@ -152,6 +152,9 @@ func TestTheHandlersDoWhatTheOpenAPIFileSays(t *testing.T) {
 	d.call(200, store, "POST /v1/drain", `{"server":"server-001","force":true}`)
 	d.call(409, store, "POST /v1/drain", `{"server":"far"}`)
 	d.call(200, store, "POST /v1/revert", fmt.Sprintf(`{"from":%d,"to":%[1]d,"dry_run":true}`, everyOp.Version))
+	d.call(200, store, "GET /v1/upgrade", "")
+	d.call(200, store, "POST /v1/upgrade", `{"accept":["table/t"]}`)
+	d.call(400, store, "POST /v1/upgrade", `{"accept":true}`)
 	d.call(200, store, "POST /v1/balancer", `{"extra":1,"budget":2,"copying":[{"table":"t","partition":0,"segments":1,"from":"a","to":"b"}],"problems":["none"]}`)
 	d.call(400, store, "POST /v1/balancer", `{"extra":"many"}`)
 	d.call(400, store, "GET /v1/heat?after=noon", "")
@@ -211,7 +214,7 @@ func TestTheOpenAPIFileHasEveryPathAndField(t *testing.T) {
 		client.Query{}, client.Merge{}, client.RouteQuery{}, client.Answer{}, client.Missing{}, client.MissingSegment{}, client.Incomplete{},
 		client.Segment{}, client.Op{}, client.Change{}, client.ImportProgress{}, client.Drain{}, client.Drained{}, client.Revert{},
 		client.Reverted{}, client.Server{}, client.Table{}, client.LogLine{}, client.Difference{}, client.Location{}, client.Replica{},
-		client.Cluster{}, client.ClusterMember{}, client.ClusterRouter{}, client.ClusterServer{},
+		client.Cluster{}, client.ClusterMember{}, client.ClusterRouter{}, client.ClusterServer{}, client.Upgrade{}, client.Unready{}, client.Finish{},
 	} {
 		var fields []string
 		for _, f := range reflect.VisibleFields(reflect.TypeOf(value)) {

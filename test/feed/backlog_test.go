@@ -88,12 +88,3 @@ func TestASlowFollowerAnswersBehindABacklogFromBeforeTheLeaderRestarted(t *testi
 	clustertest.Must(t, leader.WaitReady(t.Context()))
 	testkit.KnownBug(t, "a slow router holds its queries for an unacknowledged change that a killed leader committed", s.heldLong())
 }
-
-// A follower that takes itself for cut off answers, so on a busy machine the bug may not show.
-func TestAnUpgradedSlowFollowerAnswersBehindItsBacklogWhileAnOldMemberIsDown(t *testing.T) {
-	t.Parallel()
-	s := start(t, clustertest.Options{Binary: clustertest.Release(t, "a98e576"), Stores: 3}).clog()
-	s.notLeading().Kill()
-	time.Sleep(promise) // Any lease from before the kill ends.
-	testkit.IntermittentBug(t, "members of the earlier release give no survey while one is down, so a slow router holds its queries", s.heldLong())
-}

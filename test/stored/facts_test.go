@@ -3,6 +3,7 @@ package stored
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -16,8 +17,9 @@ const backupFile, wantFile = "backup", "want.json"
 
 var must = clustertest.Must
 
-func shape(dir string) clustertest.Options {
-	return clustertest.Options{Dir: dir, Stores: 1, Routers: 1, Servers: 2}
+// shape is a recorded cluster's. The first server is a sidecar if there is an engine, as in the later archives.
+func shape(dir string, engines int) clustertest.Options {
+	return clustertest.Options{Dir: dir, Stores: 1, Routers: 1, Servers: 2, Engines: engines}
 }
 
 // facts is all that a cluster tells of its data.
@@ -60,10 +62,14 @@ func observe(t *testing.T, c *cluster.Cluster) facts {
 	for _, server := range c.Nodes(cluster.Server) {
 		f.Holdings = append(f.Holdings, all[client.Holding](t)(client.ListHoldings(ctx, c.HTTP(), server.URL)))
 	}
-	for _, q := range []client.Query{
+	queries := []client.Query{
 		{Table: "orders"}, {Table: "events"}, {Table: "emptied"},
 		{Table: "orders", Start: new(int64(50_000)), End: new(int64(200_000)), Partitions: []int32{1, 3}},
-	} {
+	}
+	if slices.ContainsFunc(f.Tables, func(t client.Table) bool { return t.Name == "sales" }) { // The later archives have these.
+		queries = append(queries, client.Query{Table: "sales"}, client.Query{Table: "stream"})
+	}
+	for _, q := range queries {
 		q.MinVersion = view.Version
 		a, err := c.Router(0).Query(ctx, q)
 		must(t, err)

@@ -39,7 +39,8 @@ func opensWhole(t *testing.T, archive string) {
 	if floor := floorOf(filepath.Join(dir, "data", "router-0"), identity); floor != want.Version {
 		t.Errorf("the router's floor reads as %d, want %d", floor, want.Version)
 	}
-	opts := shape(dir)
+	opts := shape(dir, enginesIn(dir))
+	opts.Nodes = map[string]cluster.NodeOptions{"engine": {Binary: clustertest.Binary(t)}}
 	opts.ServerFlags = []string{"--load-delay=1h"} // What a stub fails to read, it cannot load again.
 	opts.StoreFlags = []string{"--grace=1h"}
 	c := clustertest.Start(t, opts)
@@ -133,7 +134,7 @@ func unpack(t *testing.T, archive string) (dir, identity string) {
 	dir = clustertest.Dir(t)
 	must(t, os.CopyFS(dir, files))
 
-	lender := clustertest.Start(t, shape(""))
+	lender := clustertest.Start(t, shape("", enginesIn(dir)))
 	lender.Kill()
 	var layout, lent map[string]any
 	read(t, filepath.Join(dir, "layout.json"), &layout)
@@ -143,6 +144,11 @@ func unpack(t *testing.T, archive string) (dir, identity string) {
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(dir, "layout.json"), data, 0o600))
 	return dir, layout["identity"].(string)
+}
+
+func enginesIn(dir string) int {
+	folders, _ := filepath.Glob(filepath.Join(dir, "data", "engine-*")) // The pattern is valid.
+	return len(folders)
 }
 
 func read(t *testing.T, path string, into any) {

@@ -1,3 +1,3 @@
-// Package upgrade follows the changelog's steps on a running cluster of an earlier release, and goes back.
+// Package upgrade follows the changelog's steps on a running cluster of the last release, and goes back.
 // It builds that release from the repository's history.
 package upgrade

@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -34,12 +33,6 @@ func forceOntoExternal(t *testing.T, old string) (*cluster.Cluster, *cluster.Nod
 	clustertest.Apply(t, c, client.Op{Op: client.OpReplica, Segment: client.Segment{Table: "t", Name: "s"}, Server: "ext", State: client.Online})
 	must(t, keeper.Terminate(t.Context()))
 	return c, keeper
-}
-
-// command runs this build's program against a cluster, and returns all that it printed.
-func command(t *testing.T, c *cluster.Cluster, args ...string) (string, error) {
-	out, err := exec.CommandContext(t.Context(), clustertest.Binary(t), append(args, "--stores", strings.Join(c.Store().URLs, ","))...).CombinedOutput()
-	return string(out), err
 }
 
 func wantKept(t *testing.T, c *cluster.Cluster, n *cluster.Node) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -24,20 +25,36 @@ func segment(i, refreshes int) client.Segment {
 	}
 }
 
+// probe is a query, and the test of its answers. Those are tested once all changes have their versions.
+type probe struct {
+	query   client.Query
+	isRight func(client.Answer) bool
+}
+
+// answered is a router's answer to a probe.
+type answered struct {
+	probe
+	client.Answer
+}
+
 // startTraffic runs a writer, and a client of each router. The function that it returns
 // ends them, and checks each answer against the changes up to its version.
-func startTraffic(t *testing.T, c *cluster.Cluster) (finish func() (changes int)) {
+func startTraffic(t *testing.T, c *cluster.Cluster, probes []probe) (finish func()) {
 	running, stop := context.WithCancel(t.Context())
 	var all sync.WaitGroup
 	t.Cleanup(func() { stop(); all.Wait() })
 
 	var versions []uint64
 	all.Go(func() { versions = write(running, t, c) })
-	answers := make([][]client.Answer, len(c.Nodes(cluster.Router)))
+	probes = append(probes, probe{client.Query{Table: table}, func(a client.Answer) bool {
+		applied, _ := slices.BinarySearch(versions, *a.Version+1)
+		return a.Segments == segments && a.Rows == int64(segments+applied)
+	}})
+	answers := make([][]answered, len(c.Nodes(cluster.Router)))
 	for i, router := range c.Nodes(cluster.Router) {
-		all.Go(func() { answers[i] = ask(running, t, c.HTTP(), router) })
+		all.Go(func() { answers[i] = ask(running, t, c.HTTP(), router, probes) })
 	}
-	return func() int {
+	return func() {
 		stop()
 		all.Wait()
 		for i, given := range answers {
@@ -45,18 +62,14 @@ func startTraffic(t *testing.T, c *cluster.Cluster) (finish func() (changes int)
 			if len(given) == 0 || len(versions) == 0 {
 				t.Error("there was no traffic")
 			}
-			applied, last := 0, uint64(0)
+			var last uint64
 			for _, a := range given {
-				for applied < len(versions) && versions[applied] <= *a.Version {
-					applied++
-				}
-				if *a.Version < last || a.Stale || a.Segments != segments || a.Rows != int64(segments+applied) {
-					t.Fatalf("after version %d, router %d answered %+v; want %d rows", last, i, a, segments+applied)
+				if *a.Version < last || a.Stale || !a.isRight(a.Answer) {
+					t.Fatalf("after version %d, router %d answered %+v in version %d with %+v", last, i, a.query, *a.Version, a.Answer)
 				}
 				last = *a.Version
 			}
 		}
-		return len(versions)
 	}
 }
 
@@ -84,16 +97,18 @@ func write(running context.Context, t *testing.T, c *cluster.Cluster) (versions 
 }
 
 // ask queries a router whenever it is ready, as a load balancer would.
-func ask(running context.Context, t *testing.T, web *http.Client, node *cluster.Node) (answers []client.Answer) {
+func ask(running context.Context, t *testing.T, web *http.Client, node *cluster.Node, probes []probe) (answers []answered) {
 	router := client.Router{URL: node.URL, HTTP: web}
 	for ; running.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		if !isReady(running, web, node) {
-			continue
-		}
-		if a, err := router.Query(t.Context(), client.Query{Table: table}); err != nil {
-			t.Errorf("%s: %v", node.Name, err)
-		} else {
-			answers = append(answers, a)
+		for _, p := range probes {
+			if !isReady(running, web, node) {
+				break
+			}
+			if a, err := router.Query(t.Context(), p.query); err != nil {
+				t.Errorf("%s, of table %s: %v", node.Name, p.query.Table, err)
+			} else {
+				answers = append(answers, answered{p, a})
+			}
 		}
 	}
 	return answers

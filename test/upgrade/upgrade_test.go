@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,37 +14,27 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
-// release is an earlier build.
-type release struct {
-	program string
-	// lacksSizes is set if its routers cannot read a segment's bytes.
-	lacksSizes bool
-}
-
 // engines is how many of the servers are sidecars. The rest are stubs.
 const engines = 2
 
-var must = clustertest.Must
-
 func TestAnUpgradeFailsNoQueryAndNoChange(t *testing.T) {
-	for _, commit := range []string{"a98e576", "abcc96d"} {
-		t.Run(commit, func(t *testing.T) {
+	t.Parallel()
+	old := clustertest.Release(t, lastRelease)
+	for name, order := range map[string][]cluster.Role{
+		"by the steps": {cluster.Store, cluster.Router, cluster.Server},
+		"members last": {cluster.Server, cluster.Router, cluster.Store}, // Helm keeps no order.
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			old := release{clustertest.Release(t, commit), commit == "abcc96d"}
-			for name, order := range map[string][]cluster.Role{
-				"by the steps": {cluster.Store, cluster.Router, cluster.Server},
-				"members last": {cluster.Server, cluster.Router, cluster.Store}, // Helm keeps no order.
-			} {
-				t.Run(name, func(t *testing.T) { upgrade(t, old, order) })
-			}
+			upgrade(t, old, order)
 		})
 	}
 }
 
-func upgrade(t *testing.T, old release, order []cluster.Role) {
+func upgrade(t *testing.T, old string, order []cluster.Role) {
 	current := clustertest.Binary(t)
 	c := clustertest.Start(t, clustertest.Options{
-		Binary: old.program, Routers: 2, Servers: servers, Engines: engines, Balancer: true,
+		Binary: old, Routers: 2, Servers: servers, Engines: engines, Balancer: true,
 		Nodes: map[string]cluster.NodeOptions{"engine": {Binary: current}},
 	})
 	var ops []client.Op
@@ -56,58 +45,46 @@ func upgrade(t *testing.T, old release, order []cluster.Role) {
 	}
 	clustertest.Apply(t, c, ops...)
 	clustertest.Settle(t, c)
+	special := newTables(t, c, old)
 	backup := filepath.Join(t.TempDir(), "backup")
-	old.run(t, "backup", backup, "--stores", strings.Join(c.Store().URLs, ","))
-	finish := startTraffic(t, c)
+	_, err := commandOf(t, old, c, "", "backup", backup)
+	must(t, err)
+	endTraffic := startTraffic(t, c, special.probes())
 	balanceTo(t, c, 3)
 
-	sized := client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "sized", Name: "s", Bytes: 1 << 20, Replicas: []string{"server-005"}}}
 	balancer := c.Nodes(cluster.Balancer)[0]
 	must(t, balancer.Terminate(t.Context()))
 	for _, role := range order {
 		for _, n := range c.Nodes(role) {
 			restart(t, n, current)
+			special.commit()
 			time.Sleep(time.Second) // Each mix of builds gets some traffic.
 		}
-		if old.lacksSizes && role == cluster.Store && role == order[0] {
-			if _, err := c.Store().Apply(t.Context(), client.Change{Ops: []client.Op{sized}}); err == nil || !strings.Contains(err.Error(), "router-") {
-				t.Errorf("a size under old routers gave %v; want a refusal that names one", err)
-			}
-		}
 	}
-	balancer.Configure(func(o *cluster.NodeOptions) { o.Binary = current })
-	must(t, balancer.Start())
-	clustertest.Apply(t, c, sized)
+	t.Logf("the finish accepted %q", clustertest.FinishUpgrade(t, c))
+	startOn(t, balancer, current)
 	balanceTo(t, c, 4)
-	rows := segments + finish()
-	if old.lacksSizes { // It cannot roll forward from a new router, so every change since the backup is undone.
-		rows = segments
-	}
-	goBack(t, c, old, backup, int64(rows))
+	endTraffic()
+	goBack(t, c, old, backup)
 }
 
 // goBack restores the backup with the old build, and returns the routers and servers to it.
-func goBack(t *testing.T, c *cluster.Cluster, old release, backup string, rows int64) {
+func goBack(t *testing.T, c *cluster.Cluster, old, backup string) {
 	must(t, c.Nodes(cluster.Balancer)[0].Terminate(t.Context()))
 	members := c.Nodes(cluster.Store)
 	for _, n := range members {
 		n.Kill()
-		n.Configure(func(o *cluster.NodeOptions) { o.Binary = old.program })
+		n.Configure(func(o *cluster.NodeOptions) { o.Binary = old })
 	}
-	old.run(t, "restore", backup, "--dir", members[0].Dir, "--name", members[0].Name)
+	if out, err := exec.CommandContext(t.Context(), old, "restore", backup, "--no-roll-forward", "--dir", members[0].Dir, "--name", members[0].Name).CombinedOutput(); err != nil {
+		t.Fatalf("restore: %v\n%s", err, out)
+	}
 	for _, n := range members {
 		must(t, n.Start())
 	}
 	must(t, c.WaitReady(t.Context()))
-	sidecars, stubs := c.Nodes(cluster.Server)[:engines], c.Nodes(cluster.Server)[engines:]
-	for _, n := range slices.Concat(c.Nodes(cluster.Router), sidecars) {
-		restart(t, n, old.program)
-	}
-	for _, n := range stubs { // The old build refuses a stub's new journal.
-		must(t, n.Wipe())
-		n.Configure(func(o *cluster.NodeOptions) { o.Binary = old.program })
-		must(t, n.Start())
-		clustertest.Settle(t, c)
+	for _, n := range slices.Concat(c.Nodes(cluster.Router), c.Nodes(cluster.Server)) {
+		restart(t, n, old)
 	}
 
 	added := client.Segment{Table: table, Name: "back", Rows: 1, Replicas: []string{"server-000"}}
@@ -116,23 +93,9 @@ func goBack(t *testing.T, c *cluster.Cluster, old release, backup string, rows i
 	for i := range c.Nodes(cluster.Router) {
 		after, err := c.Router(i).Query(t.Context(), client.Query{Table: table})
 		must(t, err)
-		if want := rows + added.Rows; after.Rows != want {
+		if want := segments + added.Rows; after.Rows != want {
 			t.Errorf("back on the old build, router %d counts %d rows; want %d", i, after.Rows, want)
 		}
-	}
-}
-
-func restart(t *testing.T, n *cluster.Node, binary string) {
-	must(t, n.Terminate(t.Context()))
-	n.Configure(func(o *cluster.NodeOptions) { o.Binary = binary })
-	must(t, n.Start())
-	must(t, n.WaitReady(t.Context()))
-}
-
-func (old release) run(t *testing.T, args ...string) {
-	out, err := exec.CommandContext(t.Context(), old.program, args...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", args[0], err, out)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -38,6 +39,8 @@ type Peer struct {
 	// Incarnation is new whenever the server may have lost something that it confirmed.
 	Incarnation string
 	Attrs       map[string]string
+	// Format is that of its build. It is set by [ReadPeer].
+	Format uint64
 	// These three are set by [ReadPeer]. Build may be empty for any release.
 	Build string
 	// Earlier says that it gave no build at all, as the releases before growing segments did.
@@ -67,6 +70,7 @@ func (p *Peer) Validate() error {
 // Dial opens a link to the member at base. The link outlives ctx.
 func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, error) {
 	query := url.Values{"identity": {p.Identity}, "server": {p.Name}, "address": {p.Address}, "incarnation": {p.Incarnation}}
+	query.Set("format", strconv.Itoa(build.Format))
 	query.Set("build", build.Name())
 	query.Set("accounts", "true")
 	for key, value := range p.Attrs {
@@ -107,6 +111,8 @@ func ReadPeer(r *http.Request) (Peer, error) {
 		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
 		Build: build.Heard(query.Get("build")), Earlier: !query.Has("build"), Accounts: query.Has("accounts"),
 	}
+	stated, _ := strconv.ParseUint(query.Get("format"), 10, 32)
+	p.Format = max(stated, build.PreviousFormat)
 	for field := range query {
 		if key, ok := strings.CutPrefix(field, attrPrefix); ok {
 			p.Attrs[key] = query.Get(field)

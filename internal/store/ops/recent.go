@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -53,6 +54,10 @@ func (r *Recent) Note(d *placement.Delta) {
 		r.covers = r.newerFrom
 		r.newer = make(map[thing]uint64, recentThings)
 		r.newerFrom = d.Version - 1
+	}
+	if slices.Contains(d.Facts, upgrade.Fact()) { // Every earlier draft was judged by other rules.
+		r.covers = d.Version
+		r.newerFrom = d.Version
 	}
 	for _, s := range d.Servers {
 		r.servers = d.Version

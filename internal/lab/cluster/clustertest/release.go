@@ -1,10 +1,14 @@
 package clustertest
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -26,4 +30,53 @@ func Release(t *testing.T, commit string) string {
 		}
 	}
 	return program
+}
+
+// ReleasedTables returns changes, as the last release takes them, that make the hybrid table "sales", whose boundary is
+// not stated, and the table "stream", which is partitioned by key and has a growing segment in each partition.
+func ReleasedTables(replicas ...string) [][]client.Op {
+	add := func(table, name string) client.Op {
+		return client.Op{Op: client.OpAdd, Segment: client.Segment{Table: table, Name: name, Rows: 7, Replicas: replicas}}
+	}
+	const day = int64(24 * time.Hour / time.Millisecond)
+	days := func(table string, from, to int64) (ops []client.Op) {
+		for d := from; d < to; d++ {
+			op := add(table, fmt.Sprint("day-", d))
+			op.Start, op.End = new(d*day), new((d+1)*day)
+			ops = append(ops, op)
+		}
+		return ops
+	}
+	set := func(table string, settings map[string]string) client.Op {
+		return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
+	}
+	var stream []client.Op
+	for p := range int32(2) {
+		op := add("stream", fmt.Sprint("growing-", p))
+		op.Partition, op.Growing, op.Rows = new(p), true, 0
+		stream = append(stream, op)
+	}
+	return [][]client.Op{
+		days("sales_history", 1, 6), days("sales_live", 3, 9),
+		{set("sales", map[string]string{"history_table": "sales_history", "live_table": "sales_live"})},
+		append(stream, set("stream", map[string]string{"partition_function": "murmur2", "partition_count": "2"})),
+	}
+}
+
+// FinishUpgrade waits until the store's upgrade can finish, and finishes it. It accepts whatever may be accepted, and returns that.
+func FinishUpgrade(t *testing.T, c *cluster.Cluster) (accepted []string) {
+	t.Helper()
+	Eventually(t, Patience, func() error {
+		state, err := c.Store().CheckUpgrade(t.Context())
+		if err != nil {
+			return err
+		}
+		accepted = nil
+		for _, u := range state.Unready {
+			accepted = append(accepted, u.Label())
+		}
+		_, err = c.Store().FinishUpgrade(t.Context(), client.Finish{Accept: accepted})
+		return err
+	})
+	return accepted
 }

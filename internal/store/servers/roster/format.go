@@ -1,0 +1,37 @@
+package roster
+
+import (
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
+)
+
+// checkFormat turns away a server whose build is too old for the store. With no link it is soon listed as down.
+func (r *Roster) checkFormat(peer holdings.Peer) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return upgrade.Admit(r.snapshot, peer.Format)
+}
+
+// DismissEarlier ends the links of the servers that the store no longer admits.
+func (r *Roster) DismissEarlier() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.servers {
+		if s.link != nil && upgrade.Admit(r.snapshot, s.link.peer.Format) != nil {
+			r.hangUp(s)
+		}
+	}
+}
+
+// Formats returns the format of each linked server's build, by name.
+func (r *Roster) Formats() map[string]uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	formats := map[string]uint64{}
+	for name, s := range r.servers {
+		if s.link != nil {
+			formats[name] = s.link.peer.Format
+		}
+	}
+	return formats
+}

@@ -1,0 +1,85 @@
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+const lastRelease = "97b36fe6"
+
+var must = clustertest.Must
+
+func restart(t *testing.T, n *cluster.Node, binary string) {
+	must(t, n.Terminate(t.Context()))
+	startOn(t, n, binary)
+	must(t, n.WaitReady(t.Context()))
+}
+
+func startOn(t *testing.T, n *cluster.Node, binary string) {
+	n.Configure(func(o *cluster.NodeOptions) { o.Binary = binary })
+	must(t, n.Start())
+}
+
+// command runs this build's program against a cluster, and returns all that it printed.
+func command(t *testing.T, c *cluster.Cluster, args ...string) (string, error) {
+	return commandOf(t, clustertest.Binary(t), c, "", args...)
+}
+
+func commandOf(t *testing.T, program string, c *cluster.Cluster, input string, args ...string) (string, error) {
+	cmd := exec.CommandContext(t.Context(), program, append(args, "--stores", strings.Join(c.Store().URLs, ","))...)
+	cmd.Stdin = strings.NewReader(input)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%q: %w\n%s", args, err, out)
+	}
+	return string(out), err
+}
+
+// awaitUnready waits until just these nodes, as KIND/NAME, cannot be passed over in finishing the upgrade.
+func awaitUnready(t *testing.T, c *cluster.Cluster, want ...string) {
+	t.Helper()
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		state, err := c.Store().CheckUpgrade(t.Context())
+		var got []string
+		for _, u := range state.Unready {
+			if !u.Acceptable {
+				got = append(got, u.Label())
+			}
+		}
+		if err == nil && (state.Finished || !slices.Equal(got, want)) {
+			err = fmt.Errorf("the upgrade is %+v; want it to wait for %q", state, want)
+		}
+		return err
+	})
+}
+
+func awaitInLog(t *testing.T, n *cluster.Node, text string) {
+	t.Helper()
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if !strings.Contains(n.Tail(1000), text) {
+			return fmt.Errorf("%s has not logged %q:\n%s", n.Name, text, n.Tail(10))
+		}
+		return nil
+	})
+}
+
+// commit adds a segment through the given members.
+func commit(t *testing.T, c *cluster.Cluster, name string, through ...*cluster.Node) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Patience)
+	defer cancel()
+	store := &client.Store{HTTP: c.HTTP()}
+	for _, n := range through {
+		store.URLs = append(store.URLs, n.URL)
+	}
+	_, err := store.Apply(ctx, client.Change{Ops: []client.Op{{Op: client.OpAdd, Segment: client.Segment{Table: table, Name: name, Replicas: []string{"server-000"}}}}})
+	must(t, err)
+}
