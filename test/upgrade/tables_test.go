@@ -72,7 +72,7 @@ func (s *tables) probes() []probe {
 	return []probe{
 		{client.Query{Table: "sales"}, func(a client.Answer) bool { return a.Rows == s.sales.Rows && a.Checksum == s.sales.Checksum }},
 		{client.Query{Table: "stream"}, func(a client.Answer) bool {
-			return a.Rows == int64(sealedBy(a)) && a.Segments == sealedBy(a)+2 && a.Progress != nil
+			return a.Rows == int64(sealedBy(a)) && a.Segments == sealedBy(a)+2 && a.Progress > 0
 		}},
 		// A router that cannot vouch for the partition function reads both partitions.
 		{client.Query{Table: "stream", Keys: []string{s.key}}, func(a client.Answer) bool {

@@ -1,0 +1,38 @@
+package steps
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/store/upgrade"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+func TestARestoreFinishesAnUpgradeButLowersNoFormat(t *testing.T) {
+	for _, s := range []*placement.Snapshot{placement.Empty(7), upgrade.Empty(7)} {
+		if got := testkit.Must(Restored(s, 99, time.Now())); !upgrade.Finished(got) || got.Version() != 99 {
+			t.Errorf("format %d was restored as format %d, in version %d", upgrade.Format(s), upgrade.Format(got), got.Version())
+		}
+	}
+	later := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Facts: []placement.Fact{{Key: "format", Value: "6"}}}))
+	if _, err := Restored(later, 99, time.Now()); err == nil {
+		t.Error("a later format was restored")
+	}
+}
+
+func TestNoRevertReachesBackAcrossTheFinish(t *testing.T) {
+	before := placement.Empty(7)
+	after := testkit.Must(before.Seal(Migrate(before, time.Now())))
+	for from, want := range map[uint64]bool{7: false, 8: false, 9: true} {
+		if err := upgrade.CheckRevert(after, from); (err == nil) != want {
+			t.Errorf("a revert from version %d: %v", from, err)
+		}
+	}
+	fresh := testkit.Must(placement.Empty(0).Seal(Migrate(placement.Empty(0), time.Now())))
+	for _, s := range []*placement.Snapshot{before, fresh} {
+		if err := upgrade.CheckRevert(s, 1); err != nil {
+			t.Errorf("in a store that has had one format: %v", err)
+		}
+	}
+}
