@@ -35,7 +35,7 @@ func (c *comeback) hear(awaited uint64) {
 	c.awaited = awaited
 }
 
-// verified ends the wait if no count came first, since earlier releases send none.
+// verified ends the wait if no count came first.
 func (c *comeback) verified() { c.hear(c.awaited) }
 
 func (c *comeback) reason() string {

@@ -18,7 +18,6 @@ func (s *Store) CheckMember(ctx context.Context, base string) error {
 	if err != nil || identity == "" {
 		return err
 	}
-	// A member of an earlier release turns no request away, so it is asked whose it is.
 	status, err := decodeReply[Status](do(s.HTTP, req))
 	if err == nil && status.Identity != identity {
 		err = fmt.Errorf("%s leads to store %q, not %q", base, status.Identity, identity)

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -25,7 +24,7 @@ import (
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
-// retry spaces the requests of a node that no member answers, as when they are of an older build.
+// retry spaces the requests of a node that no member answers.
 var retry = backoff.Policy{First: 100 * time.Millisecond, Longest: 2 * time.Second}
 
 // Follow returns a client like c for the members at stores, which follows them until ctx ends.
@@ -159,8 +158,6 @@ func (f *follower) run(ctx context.Context) {
 	}
 }
 
-var errNoSuchPath = errors.New("what answers there names no members")
-
 // ask returns the members' URLs once they differ from those that are known, or after [hold].
 func (f *follower) ask(ctx context.Context, base string, known []string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, hold+3*time.Second)
@@ -174,9 +171,6 @@ func (f *follower) ask(ctx context.Context, base string, known []string) ([]stri
 		return nil, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode == http.StatusNotFound {
-		return nil, errNoSuchPath
-	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
 	var got reply
 	if err != nil || json.Unmarshal(body, &got) != nil || got.Identity != f.identity || len(got.URLs) == 0 {

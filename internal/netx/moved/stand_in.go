@@ -2,10 +2,8 @@ package moved
 
 import (
 	"context"
-	"errors"
 	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -78,24 +76,13 @@ func (f *follower) probe(ctx context.Context, members []string) map[string]bool 
 	for _, member := range members {
 		asking.Go(func() {
 			_, err := f.ask(ctx, member, nil)
-			ok := err == nil || errors.Is(err, errNoSuchPath) && f.servesReads(ctx, member)
 			mu.Lock()
 			defer mu.Unlock()
-			serves[member] = ok
+			serves[member] = err == nil
 		})
 	}
 	asking.Wait()
 	return serves
-}
-
-// servesReads tells a member of an earlier release, which names no others, from another program at its address.
-func (f *follower) servesReads(ctx context.Context, member string) bool {
-	req, err := http.NewRequestWithContext(ctx, http.MethodHead, member+"/v1/servers", nil)
-	if err != nil {
-		return false
-	}
-	resp, err := f.direct.Do(req)
-	return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
 }
 
 // chooseStandIns changes a route only for one to a member that serves.

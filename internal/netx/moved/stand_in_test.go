@@ -19,16 +19,14 @@ import (
 )
 
 // world says how each member does, with one letter a host.
-type world struct{ members, dead, hung, stranded, old, other string }
+type world struct{ members, dead, hung, stranded, other string }
 
 func (w *world) serve(r *http.Request, now *atomic.Pointer[world]) (*http.Response, error) {
 	switch host := r.URL.Host; {
 	case strings.Contains(w.dead, host):
 		return nil, errors.New("refused")
-	case strings.Contains(w.other, host), strings.Contains(w.old, host) && r.URL.Path == moved.Path:
+	case strings.Contains(w.other, host):
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
-	case r.URL.Path == "/v1/servers":
-		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 	case r.URL.Path != moved.Path:
 		conn, far := net.Pipe()
 		context.AfterFunc(r.Context(), func() { far.Close() })
@@ -90,8 +88,7 @@ func TestAnAddedMemberStandsInForOneThatDoesNotServe(t *testing.T) {
 			{world{members: "acd", dead: "b"}, "adc"},
 			{world{members: "abcd"}, "abc"}, // It is added back.
 			{world{members: "abcd", dead: "a"}, "dbc"},
-			{world{members: "abcd", other: "a"}, "dbc"},           // Another program has its address.
-			{world{members: "abc", old: "abc", dead: "d"}, "abc"}, // The store is restored with an earlier release.
+			{world{members: "abcd", other: "a"}, "dbc"}, // Another program has its address.
 		} {
 			now.Store(&step.world)
 			time.Sleep(time.Minute)

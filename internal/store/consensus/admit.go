@@ -37,7 +37,7 @@ type admitRequest struct {
 
 type admission struct {
 	ID        uint64             `json:"id,string"` // If it is not the log's, the log is of a replaced member.
-	Term      uint64             `json:"term"`      // The leader's. Zero from an older build.
+	Term      uint64             `json:"term"`      // The leader's.
 	Addresses map[string]Address `json:"addresses"`
 }
 

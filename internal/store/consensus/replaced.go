@@ -19,7 +19,7 @@ func (s *seats) judge(size int, stopped []report) (counted []report, _ *verdict,
 	if v == nil || v.found {
 		return stopped, v, why
 	}
-	// Equal logs have the same voters, but a98e576 gives none.
+	// Equal logs have the same voters. None are given until one has been removed.
 	best := filter(stopped, func(r report) bool { return slices.Contains(v.best, r.Log.ID) && r.Voters != nil })
 	if len(best) == 0 {
 		return stopped, v, why
@@ -67,7 +67,7 @@ func (m *Member) findAtSeats(ctx context.Context, stopped []report) []report {
 }
 
 // firstHand returns another member's comparison, with this member's own word on each report that it has seen too.
-// A replaced machine may have the new address in its flags, and a98e576 passes on neither addresses nor voters.
+// A replaced machine may have the new address in its flags.
 func firstHand(compared, all []report) []report {
 	compared = slices.Clone(compared)
 	for i, r := range compared {

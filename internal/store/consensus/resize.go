@@ -207,8 +207,6 @@ func (mv *move) allows(r report, epoch uint64) error {
 		return fmt.Errorf("every other member must be ready, and %s is %s: %s", r.Name, r.State, r.Waiting)
 	case !moves && r.Loading:
 		return fmt.Errorf("every other member must be ready, and %s is loading its placement", r.Name)
-	case r.Seats == nil:
-		return fmt.Errorf("%s runs an older build, which cannot change members: upgrade it first", r.Name)
 	}
 	return nil
 }

@@ -101,8 +101,7 @@ func TestADamagedDatabaseGivesNoVotersAndNoPanic(t *testing.T) {
 	}
 }
 
-// a98e576 passes on a comparison without addresses or voters.
-func TestAnEarlierReleasesComparisonCountsOnlyMembersThatHaveTheirSeats(t *testing.T) {
+func TestAnotherMembersComparisonCountsOnlyMembersThatHaveTheirSeats(t *testing.T) {
 	member := func(name string, id, index uint64) report {
 		return report{Name: name, Stay: name + types.ID(id).String(), Log: logEnd{ID: id, Term: 5, LastTerm: 5, LastIndex: index}}
 	}

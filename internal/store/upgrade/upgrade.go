@@ -15,7 +15,11 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-const formatKey = "format"
+const (
+	formatKey = "format"
+	// finishedKey has the version that finished the last upgrade. A new store has none.
+	finishedKey = "upgraded"
+)
 
 // Fact is the record that a store has this build's format.
 func Fact() placement.Fact { return placement.Fact{Key: formatKey, Value: strconv.Itoa(build.Format)} }
@@ -39,6 +43,21 @@ func Require(s *placement.Snapshot, what string) error {
 		return nil
 	}
 	return refusal.New(refusal.Invalid, "%s must wait until the upgrade has finished: run `tidemark upgrade finish`", what)
+}
+
+// FinishedIn is the record of the version that finishes an upgrade.
+func FinishedIn(v placement.Version) placement.Fact {
+	return placement.Fact{Key: finishedKey, Value: strconv.FormatUint(v, 10)}
+}
+
+// CheckRevert refuses a revert that reaches back to the finish. It would undo the migration, or
+// what the migration took for granted, such as the push up to which a hybrid table's boundary was fixed.
+func CheckRevert(s *placement.Snapshot, from placement.Version) error {
+	finished, err := strconv.ParseUint(s.Fact(finishedKey), 10, 64)
+	if err == nil && from <= finished {
+		return refusal.New(refusal.Invalid, "version %d finished the upgrade, and only later ones can be reverted; undo an earlier one with ops, or with an import", finished)
+	}
+	return nil
 }
 
 // Admit turns away a node whose build is too old for the store. The head is nil while a member has none.

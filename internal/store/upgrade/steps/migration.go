@@ -69,7 +69,11 @@ func (m *Migration) run() *placement.Delta {
 
 // Migrate returns the delta that gives a store this build's format.
 func Migrate(head *placement.Snapshot, now time.Time) *placement.Delta {
-	return (&Migration{Head: head, Version: head.Version() + 1, Now: now}).run()
+	m := &Migration{Head: head, Version: head.Version() + 1, Now: now}
+	if head.Version() > 0 {
+		m.facts = append(m.facts, upgrade.FinishedIn(m.Version))
+	}
+	return m.run()
 }
 
 // Restored returns a placement in this build's format, as the first version of a new epoch.

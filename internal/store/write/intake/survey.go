@@ -23,7 +23,7 @@ type Acknowledged struct {
 	Highest uint64 `json:"highest"`
 	// Members are the store's, in order, when the head was last counted as acknowledged.
 	Members []string `json:"members"`
-	// ForAll marks the sequencer's account, whose Highest covers every member's.
+	// ForAll marks the sequencer's account, whose Highest covers every member's. Only the last release reads it.
 	ForAll bool `json:"for_all,omitempty"`
 }
 
@@ -149,9 +149,6 @@ func (in *Intake) surveySequencer(ctx context.Context) (uint64, error) {
 	}
 	if err != nil {
 		return 0, err
-	}
-	if !account.ForAll { // It is of an earlier release.
-		return 0, fmt.Errorf("member %q speaks only for itself", reign.Leader)
 	}
 	return account.Highest, nil
 }
