@@ -18,8 +18,11 @@ const backupFile, wantFile = "backup", "want.json"
 var must = clustertest.Must
 
 // shape is a recorded cluster's. The first server is a sidecar if there is an engine, as in the later archives.
-func shape(dir string, engines int) clustertest.Options {
-	return clustertest.Options{Dir: dir, Stores: 1, Routers: 1, Servers: 2, Engines: engines}
+func shape(program, dir string, engines int) clustertest.Options {
+	return clustertest.Options{
+		Binary: program, Dir: dir, Stores: 1, Routers: 1, Servers: 2, Engines: engines,
+		Nodes: map[string]cluster.NodeOptions{"engine": {Binary: program}},
+	}
 }
 
 // facts is all that a cluster tells of its data.

@@ -66,9 +66,8 @@ func TestRecord(t *testing.T) {
 	if *recorder == "" {
 		t.Skip("needs -record")
 	}
-	opts := shape(clustertest.Dir(t), 1)
-	opts.Nodes = map[string]cluster.NodeOptions{"engine": {Binary: *recorder}}
-	opts.Binary, opts.StoreFlags, opts.RouterFlags = *recorder, []string{"--log-keep=5", "--grace=1s"}, []string{"--checkpoint-every=100ms"}
+	opts := shape(*recorder, clustertest.Dir(t), 1)
+	opts.StoreFlags, opts.RouterFlags = []string{"--log-keep=5", "--grace=1s"}, []string{"--checkpoint-every=100ms"}
 	c := clustertest.Start(t, opts)
 	member, router := c.Node("store:0"), c.Node("router:0")
 	for _, ops := range append(variety(t, "first"), clustertest.ReleasedTables("server-000", "server-001")...) {

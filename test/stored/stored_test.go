@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -17,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/store/backup"
 	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/store/upgrade/steps"
 )
 
 func TestDataOfEachReleaseOpensWhole(t *testing.T) {
@@ -25,7 +27,10 @@ func TestDataOfEachReleaseOpensWhole(t *testing.T) {
 		t.Fatal("testdata has no archive")
 	}
 	for _, archive := range archives {
-		t.Run(filepath.Base(archive), func(t *testing.T) { opensWhole(t, archive) })
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			t.Parallel()
+			opensWhole(t, archive)
+		})
 	}
 }
 
@@ -39,8 +44,7 @@ func opensWhole(t *testing.T, archive string) {
 	if floor := floorOf(filepath.Join(dir, "data", "router-0"), identity); floor != want.Version {
 		t.Errorf("the router's floor reads as %d, want %d", floor, want.Version)
 	}
-	opts := shape(dir, enginesIn(dir))
-	opts.Nodes = map[string]cluster.NodeOptions{"engine": {Binary: clustertest.Binary(t)}}
+	opts := shape(clustertest.Binary(t), dir, enginesIn(dir))
 	opts.ServerFlags = []string{"--load-delay=1h"} // What a stub fails to read, it cannot load again.
 	opts.StoreFlags = []string{"--grace=1h"}
 	c := clustertest.Start(t, opts)
@@ -61,6 +65,7 @@ func opensWhole(t *testing.T, archive string) {
 	}
 
 	movesToFiles(t, c, want)
+	want.Tables = finishes(t, c, want)
 
 	store.Kill()
 	must(t, store.Wipe())
@@ -97,6 +102,16 @@ func movesToFiles(t *testing.T, c *cluster.Cluster, want facts) {
 	}
 }
 
+// finishes checks that the upgrade's migration alters no data and no answer. It returns the tables, with their new settings.
+func finishes(t *testing.T, c *cluster.Cluster, want facts) []client.Table {
+	clustertest.FinishUpgrade(t, c)
+	got := observe(t, c)
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(client.Table{}, "Short", "Settings"), cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log")); diff != "" {
+		t.Errorf("once the upgrade has finished (-want +got):\n%.5000s", diff)
+	}
+	return got.Tables
+}
+
 // awaitAddresses waits for the stubs to report to a restored store. Until each
 // does, it is listed at the port that it had when the backup was taken.
 func awaitAddresses(t *testing.T, c *cluster.Cluster) {
@@ -123,7 +138,9 @@ func restore(t *testing.T, store *cluster.Node, path string) {
 	must(t, err)
 	defer folder.Close()
 	const epoch = 1 << 40
-	must(t, folder.Seed(epoch, b.NextID, b.Snapshot.WithVersion(epoch)))
+	migrated, err := steps.Restored(b.Snapshot, epoch, time.Now())
+	must(t, err)
+	must(t, folder.Seed(epoch, b.NextID, migrated))
 }
 
 // unpack returns a folder with the archive's cluster in it, moved to free ports.
@@ -134,7 +151,7 @@ func unpack(t *testing.T, archive string) (dir, identity string) {
 	dir = clustertest.Dir(t)
 	must(t, os.CopyFS(dir, files))
 
-	lender := clustertest.Start(t, shape("", enginesIn(dir)))
+	lender := clustertest.Start(t, shape(clustertest.Binary(t), "", enginesIn(dir)))
 	lender.Kill()
 	var layout, lent map[string]any
 	read(t, filepath.Join(dir, "layout.json"), &layout)

@@ -60,7 +60,7 @@ func TestAnUpgradeWaitsForMembersAndRunningNodesAndThenTurnsOldBuildsAway(t *tes
 	returning := map[*cluster.Node]string{members[2]: logTooNew, sleepyRouter: storeTooNew, sleepyServer: storeTooNew}
 	for n, says := range returning {
 		startOn(t, n, old)
-		awaitInLog(t, n, says)
+		awaitComplaint(t, n, says)
 	}
 	commit(t, c, "beside old builds", members[:2]...)
 	for n := range returning {
@@ -121,7 +121,7 @@ func TestAFinishThatIsInterruptedCanBeRepeated(t *testing.T) {
 	}
 	member.Kill()
 	startOn(t, member, old)
-	awaitInLog(t, member, logTooNew)
+	awaitComplaint(t, member, logTooNew)
 }
 
 func TestANewStoreIsFinishedFromItsFirstVersion(t *testing.T) {
@@ -134,7 +134,7 @@ func TestANewStoreIsFinishedFromItsFirstVersion(t *testing.T) {
 	member := c.Node("store:0")
 	member.Kill()
 	startOn(t, member, old)
-	awaitInLog(t, member, logTooNew)
+	awaitComplaint(t, member, logTooNew)
 }
 
 // A leader that stops picks its heir by raft's progress, which a member that cannot read the log keeps up with.
@@ -151,7 +151,7 @@ func TestAMemberThatMissedAnUpgradeDoesNotKeepTheLead(t *testing.T) {
 	clustertest.FinishUpgrade(t, c)
 	must(t, late.Terminate(t.Context()))
 	startOn(t, late, old)
-	awaitInLog(t, late, logTooNew)
+	awaitComplaint(t, late, logTooNew)
 
 	reigns := func() int { return strings.Count(late.Tail(10_000), "leader="+late.Name) }
 	for turn, before := 0, reigns(); reigns() == before; turn++ {

@@ -61,11 +61,13 @@ func awaitUnready(t *testing.T, c *cluster.Cluster, want ...string) {
 	})
 }
 
-func awaitInLog(t *testing.T, n *cluster.Node, text string) {
+// awaitComplaint waits for a node to say something in its log or its status.
+func awaitComplaint(t *testing.T, n *cluster.Node, text string) {
 	t.Helper()
 	clustertest.Eventually(t, clustertest.Patience, func() error {
-		if !strings.Contains(n.Tail(1000), text) {
-			return fmt.Errorf("%s has not logged %q:\n%s", n.Name, text, n.Tail(10))
+		status, _ := n.Status(t.Context()) // Its log may tell, though it has exited.
+		if !strings.Contains(status.Reason+n.Tail(1000), text) {
+			return fmt.Errorf("%s has not said %q, but %q:\n%s", n.Name, text, status.Reason, n.Tail(10))
 		}
 		return nil
 	})

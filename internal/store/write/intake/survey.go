@@ -23,7 +23,7 @@ type Acknowledged struct {
 	Highest uint64 `json:"highest"`
 	// Members are the store's, in order, when the head was last counted as acknowledged.
 	Members []string `json:"members"`
-	// ForAll marks the sequencer's account, whose Highest covers every member's. Only the last release reads it.
+	// ForAll marks the sequencer's account, whose Highest covers every member's.
 	ForAll bool `json:"for_all,omitempty"`
 }
 
@@ -149,6 +149,9 @@ func (in *Intake) surveySequencer(ctx context.Context) (uint64, error) {
 	}
 	if err != nil {
 		return 0, err
+	}
+	if !account.ForAll {
+		return 0, fmt.Errorf("member %q speaks only for itself", reign.Leader)
 	}
 	return account.Highest, nil
 }
