@@ -85,7 +85,7 @@ func (c *checker) hybridRefusal(ch change, version int64) string {
 // lacking returns those of some segments whose data the others do not have.
 func lacking(some, others []*segment) []*segment {
 	return slices.DeleteFunc(slices.Clone(some), func(s *segment) bool {
-		return slices.ContainsFunc(others, func(o *segment) bool { return o.key == s.key && sameContent(o.line, s.line) })
+		return slices.ContainsFunc(others, func(o *segment) bool { return sameData(o.line, s.line) })
 	})
 }
 
