@@ -23,6 +23,8 @@ var kinds = map[string]func(*nemesis){
 	"store-restart":  (*nemesis).restartStore,
 	"member-cut":     (*nemesis).cutMember,
 	"member-wipe":    (*nemesis).wipeMember,
+	"restore":        (*nemesis).restore,
+	"recover":        (*nemesis).recover,
 	"router-restart": (*nemesis).restartRouter,
 	"router-cut":     (*nemesis).cutRouter,
 	"server-restart": onServer((*nemesis).restartServer),

@@ -49,9 +49,13 @@ func (n *nemesis) wipeMember() {
 		m := pick(n, n.Members)
 		m.Wipe()
 		m.Start()
-		for n.wait(2*time.Second) && !n.membersReady() {
-		}
+		n.awaitMembers()
 	})
+}
+
+func (n *nemesis) awaitMembers() {
+	for n.wait(2*time.Second) && !n.membersReady() {
+	}
 }
 
 func (n *nemesis) membersReady() bool {

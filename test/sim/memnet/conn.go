@@ -44,7 +44,10 @@ func carry(from, to *Host, in, out net.Conn) {
 	defer out.Close()
 	for p := range packets {
 		time.Sleep(time.Until(p.due))
-		if from.net.awaitPath(from.name, to.name, to.life.Done()) && p.data != nil {
+		switch arrives := from.net.awaitPath(from.name, to.name, to.life.Done()); {
+		case !arrives, p.data == nil, time.Now().After(p.due) && from.life.Err() != nil: // The dead send nothing again.
+			_ = out.Close()
+		default:
 			_, _ = out.Write(p.data) // What is sent to a closed end is lost.
 		}
 	}

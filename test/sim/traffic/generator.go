@@ -46,6 +46,7 @@ var operations = map[string]operation{
 	"declare":      {1, (*caller).declareDown},
 	"drain":        {3, (*caller).drain},
 	"retire":       {3, (*caller).retire},
+	"balance":      {1, (*caller).balance},
 	"import":       {3, (*caller).importFresh},
 	"stale-import": {2, (*caller).importStale},
 	"large-import": {1, (*caller).importLarge},

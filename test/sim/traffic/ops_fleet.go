@@ -1,10 +1,13 @@
 package traffic
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/balance"
 	"github.com/tidemark/tidemark/test/sim/model"
 )
 
@@ -108,4 +111,18 @@ func (c *caller) evacuate(server string) {
 			return
 		}
 	}
+}
+
+// balance gives a table a number of replicas, and runs the balancer, which also applies retention.
+func (c *caller) balance() error {
+	return c.withOne(anySegment, func(s segment) error {
+		if _, err := c.Apply(model.Intent{}, Set(s.Table, map[string]string{"replicas": fmt.Sprint(1 + c.IntN(2))})); err != nil {
+			return err
+		}
+		options := balance.Defaults
+		options.Store, options.LostAfter = c.world.Client("balancer"), time.Second
+		result, err := patiently(func(ctx context.Context) (balance.Result, error) { return balance.Run(ctx, options) })
+		c.model.Notef("the balancer added %d replicas, removed %d and dropped %d segments: %v", result.Added, result.Removed, result.Dropped, err)
+		return err
+	})
 }

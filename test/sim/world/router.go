@@ -6,10 +6,12 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -21,17 +23,31 @@ const queryEvery = time.Second
 
 // Router is a real feed and coordinator, without the event loop, which needs real descriptors.
 // It reads every table whole at each new version and each second, and gives the model the answers.
-type Router struct{ process }
+type Router struct {
+	process
+	feed atomic.Pointer[feed.Feed]
+}
+
+func (r *Router) addr() string { return r.Name + ":70000" }
+
+// Version returns the last that it has served.
+func (r *Router) Version() uint64 {
+	version, _ := r.feed.Load().View().Version() // It is 0 at first.
+	return version
+}
 
 // Start runs the router on what its folder holds.
 func (r *Router) Start() {
 	r.start(func(life context.Context, network *netx.Network) func() {
 		f := testkit.Must(feed.New(feed.Config{
-			Name: r.Name, Identity: identity, Stores: r.w.urls(), Dir: r.dir(),
+			Name: r.Name, Identity: identity, Stores: r.w.urls(), Dir: r.dir(), Advertise: network.URL(r.addr()),
 			HTTPClient: network.HTTPClient(netx.Stores), Logger: slog.With("router", r.Name),
 		}))
+		r.feed.Store(f)
+		listener := testkit.Must(network.Listen(r.addr()))
 		return func() {
 			var parts sync.WaitGroup
+			parts.Go(func() { _ = httpx.Serve(life, listener, f.Handler(), 0) }) // It ends only by being killed.
 			parts.Go(func() { r.keepAsking(life, f) })
 			if err := f.Run(life); life.Err() == nil {
 				r.w.t.Errorf("%s stopped by itself: %v", r.Name, err)
