@@ -17,7 +17,7 @@ import (
 )
 
 // openBugs are the operations and faults that meet the README's known issues.
-const openBugs = "import,stale-import,large-import,rerun,revert,push,compact,split,commit"
+const openBugs = "import,stale-import,large-import,rerun,revert,compact,split,commit,handover,restore,recover"
 
 var (
 	seeds     = flag.Uint64("seeds", 2, "how many seeds to run")

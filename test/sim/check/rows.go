@@ -57,7 +57,7 @@ func (j *judge) rows() {
 			}
 		}
 		for _, row := range tables[a.Table] {
-			if read[row] == 0 && (missing[row] || row.Entered.After(a.Progress)) {
+			if read[row] == 0 && (missing[row] || !claims(a, row)) {
 				continue // The answer says nothing of it.
 			}
 			now := sighting{a.Version, read[row] > 0}
@@ -77,6 +77,19 @@ func (j *judge) rows() {
 			last[row] = now
 		}
 	}
+}
+
+// claims reports whether an answer that lacks a row says that the table has no such row.
+func claims(a model.Answer, row *model.Row) bool {
+	switch {
+	case !row.Entered.After(a.Progress):
+		return true
+	case a.Boundary == nil:
+		return false
+	case row.Time < *a.Boundary:
+		return !row.Late
+	}
+	return !row.Entered.After(a.LiveProgress)
 }
 
 // explain reports whether a row's effects can lead from one sighting to the next, and uses up the one that does.

@@ -8,8 +8,11 @@ type Answer struct {
 	Version       uint64
 	// It was asked for at Asked, and claims every change that was acknowledged before Fresh.
 	Asked, Fresh time.Time
-	// Progress is zero if it has none.
+	// Progress is before any row entered, if it has none.
 	Progress time.Time
+	// Boundary is set if it names one. LiveProgress is then for the rows from there on.
+	Boundary     *int64
+	LiveProgress time.Time
 	// Read has a row as often as it was read.
 	Read []*Row
 	// Missing is whatever has had the name of a segment that the answer says it lacks.

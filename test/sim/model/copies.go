@@ -119,7 +119,7 @@ func (m *Model) Unload(c *Copy) {
 	if len(c.Data.Rows) > 0 {
 		m.notef("%s unloads %v", c.Server, c.Data)
 	}
-	m.part("an unload", c, time.Now(), m.listed[c.ID].Add(-changeTakes), func(other *Copy) bool { return other != c })
+	m.part("an unload", c, m.owed(c, time.Now()), time.Now(), func(other *Copy) bool { return other != c })
 	c.served, c.servedTo, c.destroyed = false, time.Time{}, true // The store is not blind to its own order.
 }
 
@@ -129,33 +129,40 @@ func (m *Model) Dismiss(how, server string, since time.Time) {
 	defer m.mu.Unlock()
 	for _, c := range m.copies {
 		if c.Server == server && !c.destroyed && c.loaded.Before(since) {
-			by := slices.MinFunc([]time.Time{since, m.listed[c.ID].Add(-changeTakes)}, time.Time.Compare)
-			m.part(how, c, since, by, func(other *Copy) bool { return other.Server != server })
+			m.part(how, c, m.owed(c, since), since, func(other *Copy) bool { return other.Server != server })
 		}
 	}
 }
 
 // Succeed says that the store has replaced growing data, on a request that was sent at since.
-func (m *Model) Succeed(old *Data, since time.Time) {
+func (m *Model) Succeed(old, next *Data, since time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	const reported = time.Second // A server's report of its progress is at most this old.
 	sameStream := func(c *Copy) bool { return c.Data.Growing && c.Data.Table == old.Table && c.Data.Name == old.Name }
 	for _, c := range m.copies {
 		if sameStream(c) && !c.destroyed && c.loaded.Before(since) {
-			m.part("a commit", c, since, since.Add(-reported), func(other *Copy) bool { return !sameStream(other) })
+			// Its sealed rows are judged when it is unloaded.
+			past := c.rows(since.Add(-reported))
+			past = past[min(len(past), len(c.Data.Rows)-len(next.Rows)):]
+			m.part("a commit", c, past, since, func(other *Copy) bool { return !sameStream(other) })
 		}
 	}
 }
 
-// part records those rows of c, of the ones that entered by a time, for which no other copy has stood in since.
-func (m *Model) part(how string, c *Copy, since, by time.Time, standsIn func(*Copy) bool) {
+// owed returns the rows that others must have before a copy is given up, on a request that was sent at since.
+func (m *Model) owed(c *Copy, since time.Time) []*Row {
+	return c.rows(slices.MinFunc([]time.Time{since, m.listed[c.ID].Add(-changeTakes)}, time.Time.Compare))
+}
+
+// part records those of some rows of c for which no other copy has stood in since a time.
+func (m *Model) part(how string, c *Copy, rows []*Row, since time.Time, standsIn func(*Copy) bool) {
 	// What was loaded for a change that failed was never the store's to keep.
 	if len(c.Data.Rows) == 0 || !m.listed[c.ID].After(c.loaded) {
 		return
 	}
 	unserved := map[*Row]bool{}
-	for _, row := range c.rows(by) {
+	for _, row := range rows {
 		unserved[row] = true
 	}
 	nowhere := maps.Clone(unserved)

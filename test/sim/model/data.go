@@ -14,6 +14,8 @@ type Row struct {
 	Time  int64  // The time in the row, in epoch milliseconds.
 	// Entered is when it enters its stream. It is zero for a row that a write brings.
 	Entered time.Time
+	// Late says that the history of its hybrid table never gets it, so it is not read once the boundary has passed it.
+	Late bool
 }
 
 func (r *Row) String() string { return fmt.Sprintf("%s#%d", r.Table, r.N) }
@@ -37,7 +39,7 @@ func (m *Model) NewRow(table string, at int64) *Row { return m.NewStreamRow(tabl
 func (m *Model) NewStreamRow(table string, at int64, entered time.Time) *Row {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	row := &Row{len(m.record.Rows), table, at, entered.Truncate(time.Millisecond)}
+	row := &Row{N: len(m.record.Rows), Table: table, Time: at, Entered: entered.Truncate(time.Millisecond)}
 	m.record.Rows = append(m.record.Rows, row)
 	return row
 }

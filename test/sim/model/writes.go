@@ -11,6 +11,8 @@ type Intent struct {
 	Brings, Deletes []*Row
 	// Discards is data that the writer gives up on its own word that the rows are elsewhere.
 	Discards []*Data
+	// Doubles is data that it adds whose rows are elsewhere too, so that to undo the write is to discard it.
+	Doubles []*Data
 }
 
 // Outcome is what a writer has been told.
@@ -93,11 +95,12 @@ func (m *Model) Undoing(from, to uint64) (undo Intent) {
 		if w.Outcome != Refused && w.After < to && w.By >= from {
 			undo.Brings = append(undo.Brings, w.Deletes...)
 			undo.Deletes = append(undo.Deletes, w.Brings...)
+			undo.Discards = append(undo.Discards, w.Doubles...)
 		}
 	}
 	once := func(rows []*Row) []*Row {
 		slices.SortFunc(rows, func(a, b *Row) int { return a.N - b.N })
 		return slices.Compact(rows)
 	}
-	return Intent{Brings: once(undo.Brings), Deletes: once(undo.Deletes)}
+	return Intent{Brings: once(undo.Brings), Deletes: once(undo.Deletes), Discards: undo.Discards}
 }

@@ -37,7 +37,7 @@ func (w *Writer) Export() (File, error) {
 }
 
 // Import prepares an import. Its intent is that of the edits to the file, and never to undo what others have done since the export.
-func (w *Writer) Import(intent model.Intent, file File, prune bool) Request {
+func (w *Writer) Import(intent model.Intent, file File, options client.ImportOptions) Request {
 	var text bytes.Buffer
 	var brief []string
 	for _, line := range file.Lines {
@@ -46,12 +46,12 @@ func (w *Writer) Import(intent model.Intent, file File, prune bool) Request {
 			brief = append(brief, fmt.Sprint(data, line.Replicas, line.Offline))
 		}
 	}
-	write := w.begin(fmt.Sprintf("import of %d lines from version %d, prune %t", len(file.Lines), file.Version, prune), intent, brief)
+	write := w.begin(fmt.Sprintf("import of %d lines from version %d, prune %t", len(file.Lines), file.Version, options.Prune), intent, brief)
 	runs := 0
 	return func() (uint64, error) {
 		runs++
 		end, err := patiently(func(ctx context.Context) (client.ImportProgress, error) {
-			return w.Store.Import(ctx, bytes.NewReader(text.Bytes()), client.ImportOptions{Prune: prune})
+			return w.Store.Import(ctx, bytes.NewReader(text.Bytes()), options)
 		})
 		if err != nil {
 			w.model.Failed(write, err, runs == 1 && refused(err)) // A refusal says nothing of earlier runs.

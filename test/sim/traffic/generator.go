@@ -34,12 +34,12 @@ type operation struct {
 }
 
 var operations = map[string]operation{
-	"add":          {5, (*caller).add},
-	"drop":         {2, (*caller).drop},
-	"compact":      {3, (*caller).compact},
-	"split":        {2, (*caller).split},
-	"refresh":      {2, (*caller).refresh},
-	"commit":       {4, (*caller).commit},
+	"add":          {5, sent((*caller).adding)},
+	"drop":         {2, sent((*caller).dropping)},
+	"compact":      {3, sent((*caller).compacting)},
+	"split":        {2, sent((*caller).splitting)},
+	"refresh":      {2, sent((*caller).refreshing)},
+	"commit":       {4, sent((*caller).committing)},
 	"move":         {4, (*caller).move},
 	"place":        {2, (*caller).place},
 	"switch":       {1, (*caller).switchReplica},
@@ -53,8 +53,11 @@ var operations = map[string]operation{
 	"revert":       {3, (*caller).revert},
 	"repeat":       {3, (*caller).repeat},
 	"rerun":        {2, (*caller).rerun},
-	"push":         {3, (*caller).push},
-	"expire":       {2, (*caller).expire},
+	"push":         {3, sent((*caller).pushing)},
+	"withdraw":     {1, sent((*caller).withdrawing)},
+	"handover":     {3, sent((*caller).handingOver)},
+	"backfill":     {1, sent((*caller).backfilling)},
+	"expire":       {2, sent((*caller).expiring)},
 }
 
 // Operations names all that a generator can do.
@@ -74,9 +77,15 @@ func (g Generator) Run(ctx context.Context, w *world.World) (done map[string]int
 	if err := makeTables(setup); err != nil {
 		return nil, err
 	}
+	random := rand.New(rand.NewPCG(g.Seed, callers))
+	if slices.Contains(g.Operations, "handover") {
+		if err := makeTrips(setup, random); err != nil {
+			return nil, err
+		}
+	}
 	var sales *calendar
 	if slices.Contains(g.Operations, "push") {
-		if sales, err = makeHybrid(setup, rand.New(rand.NewPCG(g.Seed, callers))); err != nil {
+		if sales, err = makeSales(setup, random); err != nil {
 			return nil, err
 		}
 	}

@@ -20,50 +20,48 @@ func (c *caller) importStale() error {
 	return c.importEdited(0)
 }
 
-// importEdited makes one edit, or none, in the export of its table or of all, and imports that.
+// importEdited makes one edit in the export of its tables or of all, and imports that.
 func (c *caller) importEdited(filler int) error {
-	e := pick(c, []func() *edit{c.adding, c.dropping, c.compacting, c.splitting, c.splitting, c.refreshing, c.committing, c.moving})()
-	if e == nil {
+	e := pick(c, []func() *edit{
+		c.adding, c.dropping, c.compacting, c.splitting, c.refreshing, c.committing, c.moving, c.pushing, c.expiring, c.handingOver, c.backfilling,
+	})()
+	if e == nil || len(e.tables()) == 0 {
 		return errNoChoice
 	}
-	table, whole := e.table(), c.oneIn(4)
+	tables, whole := e.tables(), c.oneIn(4)
 	file := File{Version: c.read.Version}
 	for _, line := range c.read.Lines {
-		if (whole || line.Table == table) && !slices.Contains(e.old, c.model.Open(line.URI)) {
+		if (whole || slices.Contains(tables, line.Table)) && !slices.Contains(e.old, c.model.Open(line.URI)) {
 			file.Lines = append(file.Lines, line)
 		}
 	}
 	for _, line := range e.lines {
 		file.Lines = append(file.Lines, client.ExportLine{Segment: line, SwitchedOff: len(line.Offline) > 0 && c.oneIn(2)})
 	}
-	if !slices.ContainsFunc(file.Lines, func(line client.ExportLine) bool { return line.Table == table }) {
+	if !slices.ContainsFunc(file.Lines, func(line client.ExportLine) bool { return line.Table == tables[0] }) {
 		return errNoChoice // A file cannot prune a table that it does not name.
 	}
 	if filler > 0 {
-		if table != files && table != batch && table != stream {
-			return errNoChoice
-		}
-		defer c.pad(&file, table, filler)()
+		defer c.pad(&file, filler)()
 	}
-	return sendAndKeep(c.Import(e.Intent, file, e.freesAName() || c.oneIn(2)), &c.jobs)
+	options := client.ImportOptions{Prune: e.freesAName() || c.oneIn(2), HistoryWholeBefore: e.wholeBefore, Backfill: e.backfill}
+	return sendAndKeep(c.Import(e.Intent, file, options), &c.jobs)
 }
 
-// pad adds empty segments to a file, and returns what drops them again, so that later reads stay cheap.
-func (c *caller) pad(file *File, table string, lines int) (drop func()) {
-	padding, server := "#"+strings.Repeat("x", 1000), pick(c, c.servers)
-	var drops []client.Op
+// pad adds a table of empty segments to a file, and returns what drops it again, so that later reads stay cheap.
+func (c *caller) pad(file *File, lines int) (drop func()) {
+	table, padding, server := c.newName(), "#"+strings.Repeat("x", 1000), pick(c, c.servers)
 	for range lines {
 		data := c.model.Seal(table, c.newName(), nil)
 		line := Line(data, server)
 		line.URI, line.Content = line.URI+padding, line.Content+padding
 		file.Lines = append(file.Lines, client.ExportLine{Segment: line})
-		drops = append(drops, On(client.OpDrop, data))
 	}
 	return func() {
 		if c.oneIn(3) {
 			_ = c.revertOf(c.model.Head(), c.model.Head())
 		}
-		_, _ = c.Apply(model.Intent{}, drops...) // It is refused if they never came.
+		_, _ = c.Apply(model.Intent{}, client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: table}}) // It may never have come.
 	}
 }
 
@@ -71,20 +69,6 @@ func (c *caller) moving() *edit {
 	return c.editOne(c.toMove(), func(s segment, e *edit) {
 		s.Replicas, s.Offline = c.someServers(), nil
 		e.lines = append(e.lines, s.Segment)
-	})
-}
-
-func (e *edit) table() string {
-	if len(e.old) > 0 {
-		return e.old[0].Table
-	}
-	return e.lines[0].Table
-}
-
-// freesAName reports whether the edit needs an import to prune.
-func (e *edit) freesAName() bool {
-	return slices.ContainsFunc(e.old, func(d *model.Data) bool {
-		return !slices.ContainsFunc(e.lines, func(line client.Segment) bool { return line.Name == d.Name })
 	})
 }
 

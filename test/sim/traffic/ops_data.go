@@ -9,49 +9,8 @@ import (
 	"github.com/tidemark/tidemark/test/sim/model"
 )
 
-// edit is a change of one table's data, which can be sent as ops or made in a file.
-type edit struct {
-	model.Intent
-	old   []*model.Data
-	lines []client.Segment
-}
-
-func (c *caller) add() error     { return c.sendEdit(c.adding()) }
-func (c *caller) drop() error    { return c.sendEdit(c.dropping()) }
-func (c *caller) compact() error { return c.sendEdit(c.compacting()) }
-func (c *caller) split() error   { return c.sendEdit(c.splitting()) }
-func (c *caller) refresh() error { return c.sendEdit(c.refreshing()) }
-func (c *caller) commit() error  { return c.sendEdit(c.committing()) }
-
-func (c *caller) sendEdit(e *edit) error {
-	switch {
-	case e == nil:
-		return errNoChoice
-	case len(e.old) == 0:
-		return c.send(e.Intent, client.Op{Op: client.OpAdd, Segment: e.lines[0]})
-	case len(e.lines) == 0:
-		return c.send(e.Intent, On(client.OpDrop, e.old[0]))
-	case len(e.old) == 1 && len(e.lines) == 1 && e.old[0].Name == e.lines[0].Name:
-		// A put would bring back a segment that has gone since it was read.
-		change := c.change(client.Op{Op: client.OpPut, Segment: e.lines[0]})
-		change.IfVersion = new(c.read.Version)
-		return sendAndKeep(c.Change(e.Intent, change), &c.changes)
-	case e.old[0].Growing:
-		return sendAndKeep(c.Commit(e.old[0], c.change(Replace(e.old, e.lines...))), &c.changes)
-	}
-	return c.send(e.Intent, Replace(e.old, e.lines...))
-}
-
-// editOne makes an edit of a segment that suits, or returns nil.
-func (c *caller) editOne(suits func(segment) bool, fill func(segment, *edit)) *edit {
-	found := c.segments(suits)
-	if len(found) == 0 {
-		return nil
-	}
-	e := &edit{old: []*model.Data{found[0].data}}
-	fill(found[0], e)
-	return e
-}
+// rewritten suits the segments that may be compacted or split.
+var rewritten = sealedIn(files, batch, stream, salesLive, salesHistory, tripsLive, tripsHistory)
 
 func (c *caller) adding() *edit {
 	data := c.NewData(pick(c, []string{files, batch}), c.newName(), 2+c.IntN(3))
@@ -59,7 +18,7 @@ func (c *caller) adding() *edit {
 }
 
 func (c *caller) dropping() *edit {
-	return c.editOne(sealedIn(files, batch, stream), func(s segment, e *edit) { e.Deletes = s.data.Rows })
+	return c.editOne(sealedIn(files, batch, stream, tripsHistory), func(s segment, e *edit) { e.Deletes = s.data.Rows })
 }
 
 // successor describes a new file with rows of s. In the table that allows it, it may take the name of s.
@@ -72,7 +31,7 @@ func (c *caller) successor(s segment, rows []*model.Row, mayKeepName bool) clien
 }
 
 func (c *caller) compacting() *edit {
-	return c.editOne(sealedIn(files, batch, stream, salesLive), func(s segment, e *edit) {
+	return c.editOne(rewritten, func(s segment, e *edit) {
 		rows := s.data.Rows
 		others := c.segments(func(o segment) bool {
 			return sealedIn(s.Table)(o) && o.Name != s.Name && reflect.DeepEqual(o.Partition, s.Partition)
@@ -85,7 +44,7 @@ func (c *caller) compacting() *edit {
 }
 
 func (c *caller) splitting() *edit {
-	splits := func(s segment) bool { return sealedIn(files, batch, stream, salesLive)(s) && len(s.data.Rows) > 1 }
+	splits := func(s segment) bool { return rewritten(s) && len(s.data.Rows) > 1 }
 	return c.editOne(splits, func(s segment, e *edit) {
 		half := len(s.data.Rows) / 2
 		e.lines = append(e.lines, c.successor(s, s.data.Rows[:half], true), c.successor(s, s.data.Rows[half:], false))

@@ -2,100 +2,111 @@ package traffic
 
 import (
 	"fmt"
-	"math/rand/v2"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/test/sim/model"
 )
 
-// A hybrid table whose history is an independent batch, and its halves.
-const (
-	sales        = "sales"
-	salesHistory = "sales_history"
-	salesLive    = "sales_live"
-)
-
-// A day of its rows passes in dayTakes.
-const (
-	day      = int64(24 * time.Hour / time.Millisecond)
-	dayTakes = 10 * time.Second
-)
-
-// calendar is the source of that table. It never changes.
-type calendar struct {
-	began time.Time
-	first int64 // The start of day 0, in the rows' time.
-	// streamed has each day's rows of the stream, and missed those that only the batch has, since the stream was out.
-	streamed, missed map[int][]*model.Row
-}
-
-func (c *calendar) start(n int) int64 { return c.first + int64(n)*day }
-
-func makeHybrid(w *Writer, random *rand.Rand) (_ *calendar, err error) {
-	c := &calendar{began: time.Now(), first: (time.Now().UnixMilli()/day - 100) * day, streamed: map[int][]*model.Row{}, missed: map[int][]*model.Row{}}
-	var all []*model.Row
-	for age := rowEvery; age < streamLasts; age += rowEvery {
-		n, at := int(age/dayTakes), c.first+age.Milliseconds()*day/dayTakes.Milliseconds()
-		if random.IntN(20) == 0 {
-			c.missed[n] = append(c.missed[n], w.model.NewRow(sales, at))
-			continue
+// boundary returns the day at which that of sales lies.
+func (c *caller) boundary() (n int, known bool) {
+	cluster, _ := patiently(c.Store.CurrentCluster) // After an error it has no table.
+	for _, table := range cluster.Tables {
+		if at, err := strconv.ParseInt(table.Settings["boundary"], 10, 64); err == nil && table.Name == sales {
+			return int((at - c.sales.first) / day), true
 		}
-		row := w.model.NewStreamRow(sales, at, c.began.Add(age))
-		c.streamed[n], all = append(c.streamed[n], row), append(all, row)
 	}
-	history := Line(w.model.Seal(salesHistory, "before", nil), "a", "c")
-	history.Start, history.End = new(c.start(-1)), new(c.start(0))
-	_, err = w.Apply(model.Intent{},
-		client.Op{Op: client.OpAdd, Segment: history},
-		client.Op{Op: client.OpAdd, Segment: Line(w.model.Grow(salesLive, w.newName(), all), "b", "d")},
-		Set(sales, map[string]string{"history_table": salesHistory, "live_table": salesLive, "whole_from": fmt.Sprint(c.first)}))
-	return c, err
+	return 0, false
 }
 
-// pushed reports whether the history has one of a day's two segments.
-func (c *caller) pushed(n, part int) bool {
-	return len(c.segments(func(s segment) bool { return s.Table == salesHistory && s.Name == dayName(n, part) })) > 0
-}
-
+// dayName always stands for the same rows, so two callers cannot both push them.
 func dayName(n, part int) string { return fmt.Sprintf("day-%d-%d", n, part) }
 
-// nextDay returns the first that has not been pushed whole.
-func (c *caller) nextDay() (n int) {
-	for c.pushed(n, 1) {
-		n++
-	}
-	return n
+// pushed returns the history that has one of a day's batches, which may have been compacted or split.
+func (c *caller) pushed(n, part int) []segment {
+	inBatch := func(row *model.Row) bool { return slices.Contains(c.sales.batches[n][part], row) }
+	return c.segments(func(s segment) bool { return s.Table == salesHistory && slices.ContainsFunc(s.data.Rows, inBatch) })
 }
 
-// push adds the next day to the history, or stops halfway.
-func (c *caller) push() error {
-	n := c.nextDay()
-	if time.Since(c.sales.began) < time.Duration(n+1)*dayTakes {
-		return errNoChoice
+// pushing adds the next day to the history of sales, or stops halfway.
+func (c *caller) pushing() *edit {
+	n, known := c.boundary()
+	if !known || time.Since(c.sales.began) < time.Duration(n+1)*dayTakes {
+		return nil
 	}
-	add := func(part int, rows []*model.Row) client.Op {
-		line := c.line(c.model.Seal(salesHistory, dayName(n, part), rows), nil)
-		line.Start, line.End = new(c.sales.start(n)), new(c.sales.start(n+1))
-		return client.Op{Op: client.OpAdd, Segment: line}
-	}
-	var parts [2][]*model.Row
-	for i, row := range c.sales.streamed[n] {
-		parts[i%2] = append(parts[i%2], row)
-	}
-	var ops []client.Op
-	if !c.pushed(n, 0) {
-		if ops = append(ops, add(0, parts[0])); c.oneIn(2) {
-			return c.send(model.Intent{}, ops...)
+	e := &edit{wholeBefore: new(c.sales.start(n + 1))}
+	e.Brings = c.sales.missed(n)
+	for part, rows := range c.sales.batches[n] {
+		there := c.pushed(n, part)
+		for _, s := range there { // The cover is true only if these are still there, so the change names them.
+			restate := On(client.OpReplicas, s.data)
+			restate.Replicas = s.listed()
+			e.also = append(e.also, restate)
+		}
+		if len(there) > 0 {
+			continue
+		}
+		if len(e.lines) > 0 && c.oneIn(2) {
+			e.Brings, e.wholeBefore = nil, new(c.sales.start(n))
+			break
+		}
+		if len(rows) > 0 {
+			data := c.model.Seal(salesHistory, dayName(n, part), rows)
+			line := c.line(data, nil)
+			line.Start, line.End = new(c.sales.start(n)), new(c.sales.start(n+1))
+			e.lines, e.Doubles = append(e.lines, line), append(e.Doubles, data)
 		}
 	}
-	missed := c.sales.missed[n]
-	return c.send(model.Intent{Brings: missed}, append(ops, add(1, append(parts[1], missed...)))...)
+	e.also = append(e.also, client.Cover(sales, c.sales.start(n), *e.wholeBefore))
+	return e
 }
 
-// expire drops a live segment of days that have been pushed.
-func (c *caller) expire() error {
-	return c.withOne(func(s segment) bool { return sealedIn(salesLive)(s) && *s.End <= c.sales.start(c.nextDay()) }, func(s segment) error {
-		return c.send(model.Intent{Discards: []*model.Data{s.data}}, On(client.OpDrop, s.data))
+// withdrawing takes the last day out of the history again. The store must refuse that once the live half has dropped any of it.
+func (c *caller) withdrawing() *edit {
+	next, _ := c.boundary()
+	if next == 0 {
+		return nil
+	}
+	n := next - 1
+	e := &edit{also: []client.Op{client.Cover(sales, c.sales.start(next), c.sales.start(n))}}
+	for part := range c.sales.batches[n] {
+		there := c.pushed(n, part)
+		if len(there) != 1 || there[0].Name != dayName(n, part) {
+			return nil
+		}
+		e.old = append(e.old, there[0].data)
+	}
+	e.Deletes, e.Discards = c.sales.missed(n), e.old
+	return e
+}
+
+// expiring drops any live segment of sales. The store must refuse one that the boundary has not passed.
+func (c *caller) expiring() *edit {
+	return c.editOne(sealedIn(salesLive), func(_ segment, e *edit) { e.Discards = e.old })
+}
+
+// handingOver builds history of trips from a sealed live segment, or straight from the growing one.
+func (c *caller) handingOver() *edit {
+	now := time.Now()
+	return c.editOne(func(s segment) bool { return s.Table == tripsLive && s.data.Rows[0].Entered.Before(now) }, func(s segment, e *edit) {
+		rows := s.data.Rows
+		if s.Growing {
+			sealed, next := c.Cut(s.data, now)
+			rows, e.lines = sealed.Rows, append(e.lines, c.line(next, nil))
+		}
+		e.lines = append(e.lines, c.line(c.model.Seal(tripsHistory, c.newName(), rows), nil))
 	})
+}
+
+func (c *caller) backfilling() *edit {
+	if len(c.segments(func(s segment) bool { return s.Table == tripsLive })) == 0 {
+		return nil
+	}
+	data := c.model.Seal(tripsHistory, c.newName(), c.newRows(trips, 2))
+	return &edit{
+		Intent: model.Intent{Brings: data.Rows}, lines: []client.Segment{c.line(data, nil)},
+		also: []client.Op{{Op: client.OpBackfill, Segment: client.Segment{Table: trips}}}, backfill: true,
+	}
 }

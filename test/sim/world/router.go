@@ -90,8 +90,9 @@ func (r *Router) ask(ctx context.Context, coordinator *scatter.Coordinator, tabl
 		return // It claims nothing of any row.
 	}
 	answer.Version, answer.Fresh = outcome.Version, time.Now().Add(-outcome.Age)
-	if outcome.Progress != 0 {
-		answer.Progress = time.UnixMilli(outcome.Progress)
+	answer.Progress, answer.LiveProgress = time.UnixMilli(outcome.Progress), time.UnixMilli(outcome.Hybrid.LiveProgress)
+	if outcome.Hybrid.Bounded {
+		answer.Boundary = &outcome.Hybrid.Boundary
 	}
 	for _, missing := range outcome.Missing.Segments {
 		answer.Missing = append(answer.Missing, r.w.Model.Named(cmp.Or(missing.Table, table), missing.Name)...)

@@ -2,7 +2,9 @@ package world
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
@@ -82,7 +85,7 @@ func (s *Server) Start() {
 		return func() {
 			var parts sync.WaitGroup
 			parts.Go(func() { holder.Run(life) })
-			parts.Go(func() { _ = httpx.Serve(life, listener, holder.Handler(), 0) }) // It ends only by being killed.
+			parts.Go(func() { _ = httpx.Serve(life, listener, s.handler(), 0) }) // It ends only by being killed.
 			for backoff.Sleep(life, consumeEvery) {
 				v.each(func(c *model.Copy) {
 					if c.Data.Growing && !s.Stalled.Load() && !c.Data.Broken.Load() {
@@ -94,6 +97,16 @@ func (s *Server) Start() {
 			v.each(func(c *model.Copy) { m.Serve(c, false) })
 		}
 	})
+}
+
+// handler serves what drains and restores ask of a server.
+func (s *Server) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", s.Holder().Handler())
+	mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(dataserver.Status{Name: s.Name, Identity: identity, HolderStats: s.Holder().Stats()})
+	})
+	return mux
 }
 
 // Holder returns that of the latest start.
