@@ -3,7 +3,7 @@
 **Problem.** The store worked out, for each change, which connected node might misread it. That was [editions](editions.md): a table of what each of four releases knew,
 down to the options of partition functions and three ways to find a hybrid boundary. It took 271 lines, and 59 more lines in 47 files named an earlier release.
 It guarded only routers and members that were connected at that moment. Three rows of the known issues were losses that needed an old member to lead again, or an old release to have
-recorded nothing, and two more were hangs beside old builds.
+recorded nothing, and two more were waits beside old builds.
 
 The next designs made it worse. They store [facts](../placement/README.md) that 97b36fe6 cannot decode, and they delete guards that its writers rely on.
 The fact that the store lacked was "no old build will run here again". Only the operator knows that.
@@ -30,17 +30,18 @@ That is the version with which the first term opens anyway, so no version's numb
 **Who must be upgraded.** The first design required every node. A dead server with a segment's only replica cannot be retired even by force, so finishing would have meant dropping data.
 Only members and running nodes count now, and the rest are turned away when they return. A server that is listed as running, but has not linked to this leader, is not ready: silence is not a yes.
 
+**When the checks run.** A table can change between the listing and the commit, so they run again in the builder. A draft made before the finish is worked out again too, since other rules judged it.
+
 **Reverts.** The migration fixes a hybrid table's boundary at the end of its last push. A revert of that push, which named no boundary, would leave the day in neither half.
 No design had covered this. Rather than teach reverts each old meaning, none may reach back across the finish.
 
 **Checkpoints between routers.** A new router used to hand its placement to an old caller unless something in it needed a later edition. It now refuses every older caller, which fetches from a member.
 That costs members some transfers while routers are mixed, and needs no list of settings in the router.
 
-## Wrong guesses
+## A wrong guess
 
-- That an old router would log why it was turned away. It logs nothing, and gives the member's words only as `reason` in its status. The refusal is an HTTP 409 before the session opens, because
-  a session that is closed afterwards, as editions did, shows only as a lost connection.
-- That the check and the commit could be two steps. A table can change between them, so the check runs again in the builder. A draft made before the finish is also worked out again, since other rules judged it.
+That an old router would log why it was turned away. It logs nothing, and gives the member's words only as `reason` in its status. The refusal is an HTTP 409 before the session opens, because
+a session that is closed afterwards, as editions did, shows only as a lost connection.
 
 ## Measured
 
