@@ -60,7 +60,8 @@ func missedByTheRouter(t *testing.T, stop func(server *cluster.Node)) backup.Rep
 		s.must(err)
 		defer held.Close()
 		var committed []bool
-		for h := range held.All() {
+		for h, err := range held.All() {
+			s.must(err)
 			committed = append(committed, h.Committed)
 		}
 		return is("committed", committed, "[true]")

@@ -83,15 +83,16 @@ func objection(r, seeded report) string {
 
 // heldBack says why an epoch that has yet to begin must not. It is empty if nothing is known against it.
 func heldBack(epoch uint64, all []report) string {
-	for _, seeded := range filter(inState(all, epoch, waiting), report.offersSeed) {
-		for _, r := range longestFirst(all) {
-			if why := objection(r, seeded); why != "" {
-				return why
-			}
-		}
-		return seeded.HeldBack
+	seeded := filter(inState(all, epoch, waiting), report.offersSeed)
+	if len(seeded) == 0 {
+		return ""
 	}
-	return ""
+	for _, r := range longestFirst(all) {
+		if why := objection(r, seeded[0]); why != "" {
+			return why
+		}
+	}
+	return seeded[0].HeldBack
 }
 
 // laterEpoch returns a member of the latest epoch after the given one that may be entered without the operator's word.
