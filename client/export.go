@@ -13,13 +13,16 @@ type ExportLine struct {
 	Segment
 	// SwitchedOff says that the replicas in Offline are meant to take no queries.
 	SwitchedOff bool `json:"switched_off,omitempty"`
-	// Settings are the table's, on its first line.
+	// Settings are the table's.
 	Settings map[string]string `json:"settings,omitempty"`
+	// Base is the version that the line was exported at, and Store the identity of its store.
+	Base  uint64 `json:"base,omitempty"`
+	Store string `json:"store,omitempty"`
 }
 
 // Export is [Store.Placement] in the form to import. Only the replicas that a writer has
-// switched off are offline, and not those that are loading or lagging. A table's first
-// line also has those of its settings that say how its segments must be read.
+// switched off are offline, and not those that are loading or lagging. Each line also
+// has its base, and those of its table's settings that say how its segments must be read.
 func (s *Store) Export(ctx context.Context, at *uint64) (*Stream[ExportLine], error) {
 	return streamOf[ExportLine](s.retry(ctx, func(ctx context.Context, base string) (*http.Response, error) {
 		req, err := newRequest(ctx, http.MethodGet, base, "/v1/placement"+versionQuery(at), nil)

@@ -10,21 +10,19 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 )
 
-const (
-	// PreferReceipt is the Prefer header of an import whose caller will confirm that it has heard the end.
-	PreferReceipt = "receipt"
-	// ReceiptHeader is in the reply to such an import. A request to import that sends it back is that confirmation.
-	ReceiptHeader = "Tidemark-Receipt"
-
-	receiptTimeout = 10 * time.Second
-)
+// StandIn is the content of a segment that has no data, and only makes a table so that it can be given
+// settings before an import. Any import may replace or prune it, whatever its base.
+const StandIn = "import-in-progress"
 
 // ImportOptions says how to import a placement.
 type ImportOptions struct {
-	// Prune removes the segments that the file lacks, from the tables it names.
+	// Base is the version that the file was made from, such as [Cluster.Version] from before its first line was
+	// worked out. It overrides the base that an export has in its lines. With neither, the file can only make
+	// new tables, and add to those that have never lost data.
+	Base uint64
+	// Prune removes the segments that the file lacks, from the tables it names, except those added since its base.
 	Prune bool
 	// DryRun checks the file and counts the difference, and changes nothing.
 	DryRun bool
@@ -50,8 +48,12 @@ type ImportProgress struct {
 	Removed   int `json:"removed"`
 	Servers   int `json:"servers"`   // Declared as external.
 	Committed int `json:"committed"` // Of Added + Changed + Removed. Until Done, some may only be staged.
-	// Kept counts those of them that were left alone, because a writer changed the
-	// segment while the import ran. If the import both takes and gives data, and any
+	// Newer counts the segments that a prune left, since they were added after the base.
+	Newer int `json:"newer,omitempty"`
+	// Note says why some were kept, if not for a writer's change.
+	Note string `json:"note,omitempty"`
+	// Kept counts the differences that were left alone: moves of segments that a writer has moved since the base, and
+	// segments that a writer changed while the import ran. If the import both takes and gives data, and any
 	// of that was changed, it keeps all of it and ends with Error.
 	Kept    int    `json:"kept,omitempty"`
 	Version uint64 `json:"version"`
@@ -63,10 +65,10 @@ type ImportProgress struct {
 // Import sends a placement in JSON Lines, plain or gzipped, and returns the
 // last progress line. The store checks all of it before it changes anything,
 // then commits only what differs, so an interrupted import can be run again.
-// Until a run returns no error, one that would undo what writers have done since the first needs Force.
+// It refuses any run that would undo a change of data made after the file's base, even with Force.
 func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions) (ImportProgress, error) {
 	var last ImportProgress
-	base, err := s.readyMember(ctx)
+	member, err := s.readyMember(ctx)
 	if err != nil {
 		return last, err
 	}
@@ -80,13 +82,15 @@ func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions
 	if o.Backfill {
 		query.Set("backfill", "true")
 	}
-	target := base + "/v1/import?" + query.Encode()
+	if o.Base != 0 {
+		query.Set("base", strconv.FormatUint(o.Base, 10))
+	}
+	target := member + "/v1/import?" + query.Encode()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, target, io.NopCloser(placement))
 	if err != nil {
 		return last, err
 	}
 	req.Header.Set("Content-Type", "application/x-ndjson")
-	req.Header.Set("Prefer", PreferReceipt)
 	resp, err := do(s.client(), req)
 	if err != nil {
 		return last, err
@@ -103,28 +107,7 @@ func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions
 			o.Progress(last)
 		}
 	}
-	if receipt := resp.Header.Get(ReceiptHeader); receipt != "" {
-		s.confirm(ctx, receipt)
-	}
 	return last, nil
-}
-
-// confirm tells the store that an import's end was heard. If it cannot, the file's next run only counts as a retry.
-func (s *Store) confirm(ctx context.Context, receipt string) {
-	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
-	defer cancel()
-	resp, err := s.retry(ctx, func(ctx context.Context, base string) (*http.Response, error) {
-		// A member of release a98e576 takes it for an empty file, and only checks that.
-		req, err := newRequest(ctx, http.MethodPost, base, "/v1/import?dry_run=true", nil)
-		if err != nil {
-			return nil, err
-		}
-		req.Header.Set(ReceiptHeader, receipt)
-		return do(s.client(), req)
-	})
-	if err == nil {
-		_ = resp.Body.Close()
-	}
 }
 
 // readyMember finds a member for a request that is too long to repeat.

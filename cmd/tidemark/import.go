@@ -33,14 +33,19 @@ func newImportCommand() *cobra.Command {
 		Short: "Load placement from JSON Lines or Pinot's ExternalView",
 		Long: "Load placement from JSON Lines or Pinot's ExternalView, plain or gzipped. FILE may\n" +
 			"be - for standard input. The whole file is checked first, and then only what\n" +
-			"differs is committed, so a newer export or an interrupted import is cheap.",
+			"differs is committed, so a newer export or an interrupted import is cheap.\n\n" +
+			"It is refused if it would undo a change of data made after the file's base: the\n" +
+			"version that the file was made from. An export records its base. For any other\n" +
+			"file, note the version in `tidemark status` before you make it, and give --base.\n" +
+			"A file that only makes new tables needs none.",
 		Example: "  tidemark import --dir trial placement.jsonl.gz --prune --dry-run\n" +
 			"  tidemark import --dir trial externalview.json --table orders --ideal-state idealstate.json \\\n" +
 			"    --lineage lineage.json --metadata zkmetadata.json",
 		Args: arguments("FILE"),
 	}
 	addPinotFlags(cmd, &source)
-	cmd.Flags().BoolVar(&opts.Prune, "prune", false, "remove the segments that the file lacks, from the tables that it names")
+	cmd.Flags().Uint64Var(&opts.Base, "base", 0, "the version that the file was made from, in place of an export's own")
+	cmd.Flags().BoolVar(&opts.Prune, "prune", false, "remove the segments that the file lacks, from the tables that it names, unless added since its base")
 	cmd.Flags().BoolVar(&opts.DryRun, "dry-run", false, "check the file and count the difference, and change nothing")
 	cmd.Flags().BoolVar(&opts.External, "external", false, "declare unknown servers as external, as is always done for an ExternalView")
 	cmd.Flags().BoolVar(&opts.Force, "force", false, "allow --prune to shrink a table sharply, and pass the store's other guards")

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/importer"
 )
@@ -14,7 +16,10 @@ func Imported(r importer.Result) string {
 		p.line("No metadata for %s, which every query of the table will match.", Count(r.Undescribed, "segment"))
 	}
 	if r.Kept > 0 {
-		p.line("Left alone %s that a writer added, dropped or replaced meanwhile.", Count(r.Kept, "segment"))
+		p.line("Left alone %s: %s.", Count(r.Kept, "segment"), cmp.Or(r.Note, "a writer's later change stands"))
+	}
+	if r.Newer > 0 {
+		p.line("Did not prune %s added after the file's base.", Count(r.Newer, "segment"))
 	}
 	if r.Servers > 0 {
 		p.line("%s, with no address: `query --plan` works, and `query` needs servers that run.", Count(r.Servers, "new external server"))
@@ -28,7 +33,9 @@ func Reverted(r client.Reverted) string {
 	var p page
 	p.line("To undo: %s to put back, %s to remove, %s, %s.",
 		Count(r.Restored, "segment"), number(r.Removed), Count(r.Servers, "server"), Count(r.Tables, "table"))
-	if r.Kept > 0 {
+	if r.Note != "" {
+		p.line("Kept %s (%s): %s.", number(r.Kept), names(r.KeptNames, 10), r.Note)
+	} else if r.Kept > 0 {
 		p.line("Kept %s that later changes touched, or that belong to a replace that they touched: %s.", number(r.Kept), names(r.KeptNames, 10))
 	}
 	p.committed(r.DryRun, r.Version)

@@ -144,17 +144,56 @@ func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []clie
 	}
 	defer stored.Close()
 	im.read = stored.Version
+	var going []client.Segment
 	for s, err := range stored.All() {
 		switch t, is := concerned[s.Table]; {
 		case err != nil:
 			return nil, err
 		case is && im.options.Prune:
+			going = append(going, s)
 			emptying = append(emptying, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: s.Table, Name: s.Name}})
 		case t.Skipped[s.Name]:
 			return nil, fmt.Errorf("the store has segment %q of table %q, which Pinot has replaced, so its rows would count twice: give --prune", s.Name, s.Table)
 		}
 	}
-	return emptying, nil
+	return emptying, im.checkEmptied(ctx, going)
+}
+
+// checkEmptied refuses to empty a table of any data that it did not have at the base.
+func (im *pinotImport) checkEmptied(ctx context.Context, going []client.Segment) error {
+	if len(going) == 0 {
+		return nil
+	}
+	const advice = "note the store's version, fetch Pinot's files again, and give that version as --base"
+	if im.options.Base == 0 {
+		return fmt.Errorf("to empty table %q could undo a later change: %s", going[0].Table, advice)
+	}
+	type data struct {
+		table, name, content string
+		growing              bool
+	}
+	dataOf := func(s client.Segment) data { return data{s.Table, s.Name, s.Content, s.Growing} }
+	later := map[data]bool{}
+	for _, s := range going {
+		later[dataOf(s)] = s.Content != client.StandIn
+	}
+	then, err := im.store.Placement(ctx, &im.options.Base)
+	if err != nil {
+		return fmt.Errorf("reading the base: %w", err)
+	}
+	defer then.Close()
+	for s, err := range then.All() {
+		if err != nil {
+			return err
+		}
+		delete(later, dataOf(s))
+	}
+	for _, s := range going {
+		if later[dataOf(s)] {
+			return fmt.Errorf("segment %q of table %q is newer than base %d, and the import would drop it: %s", s.Name, s.Table, im.options.Base, advice)
+		}
+	}
+	return nil
 }
 
 // check is a dry run, as if the tables already had their new partition counts.

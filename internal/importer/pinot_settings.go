@@ -10,10 +10,6 @@ import (
 	"github.com/tidemark/tidemark/plan"
 )
 
-// standInContent is no checksum of Pinot's, so the real segment replaces a stand-in
-// in the version that brings the rest of its table.
-const standInContent = "import-in-progress"
-
 func settingsOp(table string, settings map[string]string) client.Op {
 	return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
 }
@@ -98,7 +94,7 @@ func (im *pinotImport) opsBeforeSegments() (first []client.Op, declared int, _ e
 			delete(unmade, s.Table)
 			server := slices.Concat(s.Replicas, s.Offline)[0]
 			unknown[server] = true
-			standIns = append(standIns, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: s.Table, Name: s.Name, Content: standInContent, Offline: []string{server}}})
+			standIns = append(standIns, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: s.Table, Name: s.Name, Content: client.StandIn, Offline: []string{server}}})
 		}
 		return nil
 	})

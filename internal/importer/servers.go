@@ -57,7 +57,7 @@ func (p *placement) readLines(note func(online, offline []string) error) error {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
 		}
-		line, _, err := parser.FileLine(lines.Bytes())
+		line, err := parser.FileLine(lines.Bytes())
 		if err == nil {
 			err = note(line.Replicas, line.Offline)
 		}

@@ -1,15 +1,19 @@
 package strictjson
 
-import "github.com/go-faster/jx"
+import (
+	"slices"
+
+	"github.com/go-faster/jx"
+)
 
 // Without returns an object less one of its fields, or anything else as it is.
-func Without(object []byte, field string) []byte {
+func Without(object []byte, fields ...string) []byte {
 	var w jx.Writer
 	w.ObjStart()
 	// A map would hide a field that is given twice.
 	err := jx.DecodeBytes(object).Obj(func(d *jx.Decoder, key string) error {
 		raw, err := d.Raw()
-		if key != field {
+		if !slices.Contains(fields, key) {
 			if len(w.Buf) > 1 {
 				w.Comma()
 			}

@@ -51,7 +51,7 @@ func (c *clients) importFile(ctx context.Context, rng *rand.Rand, lines []line) 
 func (c *clients) perform(ctx context.Context, rng *rand.Rand, t *task, path string, values ...any) int64 {
 	t.Writer = fmt.Sprint("task-", c.ids.Add(1))
 	t.From = c.now()
-	err := c.exchangeLines(ctx, pick(rng, c.Stores).URL+path, t, values)
+	err := c.exchangeLines(ctx, pick(rng, c.Stores), path, t, values)
 	t.To = c.now()
 	if err != nil || t.Reply.Error != "" || t.Kind == "import" && !t.Reply.Done {
 		t.Reply.Version = 0
@@ -61,7 +61,15 @@ func (c *clients) perform(ctx context.Context, rng *rand.Rand, t *task, path str
 }
 
 // exchangeLines leaves the reply's last line in t.
-func (c *clients) exchangeLines(ctx context.Context, url string, t *task, values []any) error {
+func (c *clients) exchangeLines(ctx context.Context, member node, path string, t *task, values []any) error {
+	url := member.URL + path
+	if t.Kind == "import" { // Only its caller writes the table's data, so the file is as good as made from the head.
+		_, base, err := stream[struct{}](c.cluster, member.URL+"/v1/servers")
+		if err != nil {
+			return err
+		}
+		url += fmt.Sprint("&base=", base)
+	}
 	var body bytes.Buffer
 	for _, v := range values {
 		if err := json.NewEncoder(&body).Encode(v); err != nil {

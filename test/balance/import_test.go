@@ -46,7 +46,7 @@ func TestAStagedImportAndItsRevertPassTheBalancersExtraReplicas(t *testing.T) {
 		})
 	}
 	began := s.view().Version
-	imported, err := s.Store().Import(t.Context(), &lines, client.ImportOptions{Prune: true})
+	imported, err := s.Store().Import(t.Context(), &lines, client.ImportOptions{Base: began, Prune: true})
 	s.must(err)
 	if imported.Version < began+3 {
 		t.Fatalf("the import took versions %d to %d, so it was not staged", began+1, imported.Version)

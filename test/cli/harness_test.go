@@ -31,12 +31,16 @@ type shell struct {
 	t     *testing.T
 	env   []string
 	stdin string
+	// exact is for tests of bases. Without it, an import that gives no --base gets the present version.
+	exact bool
 }
 
 // in returns a shell whose commands address the cluster in dir.
 func in(t *testing.T, dir string) shell { return shell{t: t, env: []string{"TIDEMARK_DIR=" + dir}} }
 
 func (s shell) piping(stdin string) shell { s.stdin = stdin; return s }
+
+func (s shell) asTyped() shell { s.exact = true; return s }
 
 func (s shell) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, clustertest.Binary(s.t), args...)
@@ -47,6 +51,9 @@ func (s shell) command(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 func (s shell) try(args ...string) (stdout, stderr string, err error) {
+	if len(args) > 1 && args[0] == "import" && s.env != nil && !s.exact && !slices.Contains(args, "--base") {
+		args = slices.Concat(args, []string{"--base", s.version()})
+	}
 	clustertest.Binary(s.t) // Building does not count against the command's time.
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
@@ -82,6 +89,15 @@ func ask[T any](s shell, args ...string) (out T) {
 	s.t.Helper()
 	must(s.t, json.Unmarshal([]byte(s.run(append(args, "--json")...)), &out))
 	return out
+}
+
+// version returns the store's.
+func (s shell) version() string {
+	s.t.Helper()
+	out, _, _ := s.try("status", "--json") // It also fails for a cluster that has problems.
+	var view client.Cluster
+	must(s.t, json.Unmarshal([]byte(out), &view))
+	return fmt.Sprint(view.Version)
 }
 
 // answers checks how many segments a query covers once the router has every change so far.

@@ -19,7 +19,8 @@ func TestARefusedRetryOfAPinotImportCommitsNoSettings(t *testing.T) {
 	command := []string{"import", view, "--table=t", "--ideal-state", view, "--lineage", file(t, "lineage.json", noLineage),
 		"--metadata", file(t, "zk.json", `{"s":{"segment.total.docs":"5"}}`), "--partition-column=-"}
 	write(1)
-	sh.fails("last confirmed copy", command...) // It stays open.
+	command = append(command, "--base", sh.version())
+	sh.fails("last confirmed copy", command...)
 	write(2)
 	sh.run("table", "set", "t_OFFLINE", "partition_count=4") // The import would clear it first.
 	sh.fails("would undo", command...)

@@ -20,7 +20,7 @@ func TestADryRunForeseesARefusalOverALastCopy(t *testing.T) {
 		}
 	}
 	dryImport := func(file string, force bool) error {
-		_, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{DryRun: true, Force: force})
+		_, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{Base: s.base(), DryRun: true, Force: force})
 		return err
 	}
 	const away = `{"table":"t","segment":"s","rows":6,"replicas":["ext"]}` + "\n"
@@ -42,7 +42,7 @@ func TestADryRunForeseesARefusalOverALastCopy(t *testing.T) {
 	_, err = s.Store().Revert(t.Context(), client.Revert{From: moved, To: moved})
 	foreseen("the real revert", err)
 	for _, file := range []string{away, staged.String() + away} {
-		_, err = s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{})
+		_, err = s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{Base: s.base()})
 		foreseen("the real import", err)
 	}
 }
@@ -52,7 +52,7 @@ func TestADryRunOfAnImportThatOnlyAddsIsRefusedAsTheRealRunIs(t *testing.T) {
 	s.apply(addS, `{"op":"server","server":"B","state":"draining"}`)
 	for _, dry := range []bool{true, false} {
 		file := servers.Replace(`{"table":"t","segment":"new","replicas":["B"]}`)
-		if _, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{DryRun: dry}); err == nil || !strings.Contains(err.Error(), "force") {
+		if _, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{Base: s.base(), DryRun: dry}); err == nil || !strings.Contains(err.Error(), "force") {
 			t.Errorf("dry run %t: got %v", dry, err)
 		}
 	}
@@ -64,9 +64,17 @@ func TestADryRunForeseesThatStoppedServersConfirmNoMove(t *testing.T) {
 	s.Node(b).Kill()
 	file := servers.Replace(`{"table":"t","segment":"s","content":"c","replicas":["B"]}`)
 	s.eventually(func() error {
-		if _, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{DryRun: true}); err == nil || !strings.Contains(err.Error(), "is running") {
+		if _, err := s.Store().Import(t.Context(), strings.NewReader(file), client.ImportOptions{Base: s.base(), DryRun: true}); err == nil || !strings.Contains(err.Error(), "is running") {
 			return fmt.Errorf("the dry run gave %w", err)
 		}
 		return nil
 	})
+}
+
+// base returns the version for a file that is made now.
+func (s *scene) base() uint64 {
+	s.t.Helper()
+	view, err := s.Store().CurrentCluster(s.t.Context())
+	s.must(err)
+	return view.Version
 }

@@ -171,7 +171,7 @@ func TestContentThatIsListedAgainUsesTheCopyThatAServerStillHas(t *testing.T) {
 	held := s.account(0)
 	s.apply(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "s0"}})
 	s.delayLoads(0, time.Hour)
-	_, err := s.Store().Import(t.Context(), strings.NewReader(encode(seg)), client.ImportOptions{})
+	_, err := s.Store().Import(t.Context(), strings.NewReader(encode(seg)), client.ImportOptions{Base: s.head()})
 	s.must(err)
 	s.must(is("held", s.account(0), fmt.Sprint(held)))
 }
@@ -297,7 +297,7 @@ func TestTheExportOfASegmentWithManyLongNamedReplicasImports(t *testing.T) {
 	}
 	run("export", "--out", file)
 	s.apply(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "s1"}})
-	run("import", file)
+	run("import", file, "--base", fmt.Sprint(s.head()))
 	listed, _ := s.placement()
 	s.must(is("imported", encode(listed[1:]), encode([]client.Segment{wide})))
 }

@@ -17,7 +17,7 @@ func TestADryRunIsRefusedForAShrinkOrASettingAsTheRealRunIs(t *testing.T) {
 
 	importing := func(file string) func(dry, force bool) error {
 		return func(dry, force bool) error {
-			_, err := f.Store().Import(f.ctx, strings.NewReader(file), client.ImportOptions{Prune: true, DryRun: dry, Force: force})
+			_, err := f.Store().Import(f.ctx, strings.NewReader(file), f.asOfNow(client.ImportOptions{Prune: true, DryRun: dry, Force: force}))
 			return err
 		}
 	}

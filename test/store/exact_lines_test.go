@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
@@ -15,17 +16,18 @@ func TestARevertOrAnExportSwitchesOffAReplicaThatIsStillLoading(t *testing.T) {
 	s.Offline = []string{server(1)}
 	f.apply(add(s))
 	file := f.export()
+	unbased := func(export []byte) string { return regexp.MustCompile(`"base":\d+`).ReplaceAllString(string(export), "") }
 	for name, undo := range map[string]func(version uint64){
 		"revert": func(version uint64) { f.revertVersions(version, version) },
 		"import": func(uint64) { f.must(f.tryImport(file, client.ImportOptions{})) },
 	} {
 		version, err := f.Store().Apply(f.ctx, client.Change{Background: true, Ops: []client.Op{put(segment("t", "s", 1, server(0), server(1)))}})
 		f.must(err)
-		if string(f.export()) == string(file) {
+		if unbased(f.export()) == unbased(file) {
 			t.Fatal("the replica was not switched on")
 		}
 		undo(version)
-		f.same("the export after the "+name, string(f.export()), string(file))
+		f.same("the export after the "+name, unbased(f.export()), unbased(file))
 	}
 }
 

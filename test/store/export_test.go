@@ -23,8 +23,9 @@ func (f fleet) export() []byte {
 	return file
 }
 
+// tryImport sets tables as a file has them, whatever it was made from.
 func (f fleet) tryImport(file []byte, o client.ImportOptions) error {
-	_, err := f.Store().Import(f.ctx, bytes.NewReader(file), o)
+	_, err := f.Store().Import(f.ctx, bytes.NewReader(file), f.asOfNow(o))
 	return err
 }
 
@@ -77,7 +78,7 @@ func TestAnExportBringsBackHowItsTablesMustBeRead(t *testing.T) {
 		return fmt.Sprintf(`{"table":"t","segment":%q,"replicas":["x"],"settings":{%s}}`+"\n", name, settings)
 	}
 	for settings, cause := range map[string]string{`"retention":"1h"`: "retention", `"policy":"none"`: "policy", `"partition_count":"4"`: "other settings"} {
-		_, err := f.Store().Import(f.ctx, strings.NewReader(line("a", `"partition_count":"2"`)+line("b", settings)), client.ImportOptions{})
+		_, err := f.Store().Import(f.ctx, strings.NewReader(line("a", `"partition_count":"2"`)+line("b", settings)), f.asOfNow(client.ImportOptions{}))
 		f.expectError(err, http.StatusBadRequest, "line 2:", cause)
 	}
 }

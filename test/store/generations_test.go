@@ -33,7 +33,7 @@ func generation(rows int64, replicas ...string) []client.Segment {
 
 func (f fleet) load(segments []client.Segment) uint64 {
 	f.t.Helper()
-	done, err := f.Store().Import(f.ctx, jsonLines(segments), prune)
+	done, err := f.Store().Import(f.ctx, jsonLines(segments), f.asOfNow(prune))
 	f.must(err)
 	return done.Version
 }
@@ -72,7 +72,7 @@ func (f fleet) stall(ctx context.Context, on *cluster.Node, segments []client.Se
 	segments[len(segments)-1].Replicas = []string{server(1)}
 	ended := make(chan error, 1)
 	go func() {
-		_, err := f.member(on).Import(ctx, jsonLines(segments), prune)
+		_, err := f.member(on).Import(ctx, jsonLines(segments), f.asOfNow(prune))
 		ended <- err
 	}()
 	f.awaitStub(0, held, 0)
@@ -142,7 +142,7 @@ func TestAnInterruptedImportShowsNothingAndResumes(t *testing.T) {
 	_, interrupted := f.placement(f.Store(), nil)
 	f.expectRows("t", interrupted, generationSize, generationSize)
 
-	done, err := f.member(others[0]).Import(f.ctx, jsonLines(next), prune)
+	done, err := f.member(others[0]).Import(f.ctx, jsonLines(next), f.asOfNow(prune))
 	f.must(err)
 	f.expectRows("t", done.Version, generationSize, 3*generationSize)
 	// Had it started again, server 0 would have been given a third generation. Only
@@ -234,7 +234,7 @@ func TestALaterImportTakesATableOver(t *testing.T) {
 	_, others := f.roles()
 	ended := f.stall(f.ctx, others[0], generation(3, server(0)), generationSize-1)
 	last := generation(5, server(2))
-	done, err := f.member(others[1]).Import(f.ctx, jsonLines(last), prune)
+	done, err := f.member(others[1]).Import(f.ctx, jsonLines(last), f.asOfNow(prune))
 	f.must(err)
 	if err := <-ended; err == nil || !strings.Contains(err.Error(), "took over") {
 		t.Fatalf("the first import ended with %v", err)
@@ -258,7 +258,7 @@ func TestASwitchWaitsForTheLastCopyOfWhatComes(t *testing.T) {
 		next[len(next)-1-i].Replicas = next[0].Replicas
 	}
 	go func() {
-		_, err := f.member(others[0]).Import(f.ctx, jsonLines(next), prune)
+		_, err := f.member(others[0]).Import(f.ctx, jsonLines(next), f.asOfNow(prune))
 		ended <- err
 	}()
 	f.awaitStub(0, generationSize-1001, 0)
@@ -348,7 +348,7 @@ func TestASwitchCannotTakeAHybridBoundaryPastLiveRows(t *testing.T) {
 	f.apply(add(live), joinAt("both", "t", "live", generationSize))
 	next := generation(3, server(0))
 	next[0].End = new(time.Now().AddDate(1, 0, 0).UnixMilli())
-	if _, err := f.Store().Import(f.ctx, jsonLines(next), client.ImportOptions{Prune: true, HistoryWholeBefore: next[0].End}); err == nil || !strings.Contains(err.Error(), "hide every row") {
+	if _, err := f.Store().Import(f.ctx, jsonLines(next), f.asOfNow(client.ImportOptions{Prune: true, HistoryWholeBefore: next[0].End})); err == nil || !strings.Contains(err.Error(), "hide every row") {
 		t.Fatalf("the import ended with %v", err)
 	}
 	f.same("placement", f.head(), listingOf(append(old, live)...))

@@ -168,7 +168,7 @@ func TestARevertIsNotForcedUnasked(t *testing.T) {
 	f.apply(declareAs("x", client.Down))
 	_, err := f.Store().Revert(f.ctx, client.Revert{From: moved, To: moved})
 	f.expectError(err, http.StatusConflict, "force")
-	_, err = f.Store().Import(f.ctx, jsonLines([]client.Segment{segment("t", "a", 1, "x")}), client.ImportOptions{})
+	_, err = f.Store().Import(f.ctx, jsonLines([]client.Segment{segment("t", "a", 1, "x")}), f.asOfNow(client.ImportOptions{}))
 	if err == nil {
 		t.Error("an import put the segment on a server that is down")
 	}
@@ -183,7 +183,7 @@ func TestAnImportKeepsWhatAWriterReplacesWhileItRuns(t *testing.T) {
 	later := []client.Segment{segment("t", "output", 1, "x"), segment("t", "reborn", 9, "x")}
 	var done client.ImportProgress
 	f.whileLoading(func() (err error) {
-		done, err = f.Store().Import(f.ctx, jsonLines(file), client.ImportOptions{Prune: true})
+		done, err = f.Store().Import(f.ctx, jsonLines(file), f.asOfNow(client.ImportOptions{Prune: true}))
 		return err
 	}, func() {
 		f.apply(drop("t", "input"), add(later[0]), put(later[1]), move("t", "moved", "x", "y"))
@@ -249,7 +249,7 @@ func TestAnImportSwapsACompactionsInputsForItsOutputInOneVersion(t *testing.T) {
 	f := start(t, clustertest.Options{})
 	before := f.apply(declare("x"), add(segment("t", "a", 1, "x")), add(segment("t", "b", 2, "x")))
 	output := segment("t", "c", 3, "x")
-	done, err := f.Store().Import(f.ctx, jsonLines([]client.Segment{output}), client.ImportOptions{Prune: true})
+	done, err := f.Store().Import(f.ctx, jsonLines([]client.Segment{output}), f.asOfNow(client.ImportOptions{Prune: true}))
 	f.must(err)
 	f.same("version", done.Version, before+1)
 	f.same("placement", f.head(), listingOf(output))

@@ -49,13 +49,12 @@ func TestARetriedImportUndoesNoChangeOfReplicas(t *testing.T) {
 	file := jsonLines([]client.Segment{segment("t", "s", 1, "x", "y")}).Bytes()
 	switchOff := client.Op{Op: client.OpReplica, Segment: client.Segment{Table: "t", Name: "s"}, Server: "y", State: client.Offline}
 	for _, op := range []client.Op{switchOff, move("t", "s", "y", "z")} {
-		f.importUnheard(file, client.ImportOptions{})
+		first := f.asOfNow(client.ImportOptions{})
+		f.importUnheard(file, first)
 		f.apply(op)
 		written := f.head()
-		f.expectError(f.tryImport(file, client.ImportOptions{DryRun: true}), http.StatusConflict, "would undo")
-		f.expectError(f.tryImport(file, client.ImportOptions{}), http.StatusConflict, "would undo")
+		f.same("kept", f.importAsIs(file, first).Kept, 1)
 		f.same("placement", f.head(), written)
-		f.must(f.tryImport(file, client.ImportOptions{Force: true}))
 	}
 }
 
@@ -106,7 +105,7 @@ func TestALargeImportOutlastsMovesWhileItsLoadsAreAwaited(t *testing.T) {
 			})
 		}
 	}()
-	_, err := f.Store().Import(f.ctx, jsonLines(file), client.ImportOptions{})
+	_, err := f.Store().Import(f.ctx, jsonLines(file), f.asOfNow(client.ImportOptions{}))
 	stop()
 	<-moved
 	f.must(movers.Wait())
@@ -143,7 +142,7 @@ func TestASmallImportOutlastsMovesWhileItsLoadsAreAwaited(t *testing.T) {
 			return nil
 		})
 	}
-	_, err := f.Store().Import(f.ctx, jsonLines(file), client.ImportOptions{})
+	_, err := f.Store().Import(f.ctx, jsonLines(file), f.asOfNow(client.ImportOptions{}))
 	stop()
 	f.must(movers.Wait())
 	f.must(err)

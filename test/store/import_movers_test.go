@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"net/http"
 	"slices"
 	"testing"
 
@@ -38,12 +37,12 @@ func TestAResumedImportUndoesNoChangeOfReplicas(t *testing.T) {
 	f.load(generation(1, server(0))[:justStaged])
 	small.Replicas = []string{"x", "y", "z"}
 	file := append([]client.Segment{small}, generation(3, server(0))[:justStaged]...)
+	first := f.asOfNow(prune)
 	f.interrupt(file, 2*justStaged-1, func() {})
 	f.apply(client.Op{Op: client.OpReplica, Segment: client.Segment{Table: "u", Name: "s"}, Server: "y", State: client.Offline})
-	written, lines := f.head(), jsonLines(file).Bytes()
-	f.expectError(f.tryImport(lines, client.ImportOptions{Prune: true, DryRun: true}), http.StatusConflict, "would undo")
-	f.expectError(f.tryImport(lines, prune), http.StatusConflict, "would undo")
-	f.same("placement", f.head(), written)
-	f.must(f.tryImport(lines, client.ImportOptions{Prune: true, Force: true}))
-	f.same("the forced line", f.head()["u/s"], small)
+	written, lines := f.head()["u/s"], jsonLines(file).Bytes()
+	f.same("kept", f.importAsIs(lines, first).Kept, 1)
+	f.same("the writer's segment", f.head()["u/s"], written)
+	f.must(f.tryImport(lines, prune))
+	f.same("the line, from a later base", f.head()["u/s"], small)
 }

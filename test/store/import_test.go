@@ -26,7 +26,7 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 	_, others := f.roles()
 	run := func(file io.Reader, o client.ImportOptions, want client.ImportProgress) uint64 {
 		t.Helper()
-		got, err := f.member(others[0]).Import(f.ctx, file, o)
+		got, err := f.member(others[0]).Import(f.ctx, file, f.asOfNow(o))
 		f.must(err)
 		want.Version, want.Done, want.DryRun = got.Version, true, o.DryRun
 		f.same("counts", got, want)
@@ -62,7 +62,7 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 	f.must(err)
 	defer export.Close()
 	run(export, client.ImportOptions{Prune: true}, client.ImportProgress{Lines: n, Unchanged: n})
-	_, err = f.Store().Import(f.ctx, jsonLines(newer[:10]), client.ImportOptions{Prune: true})
+	_, err = f.Store().Import(f.ctx, jsonLines(newer[:10]), f.asOfNow(client.ImportOptions{Prune: true}))
 	f.expectError(err, http.StatusConflict, "force")
 }
 
@@ -77,13 +77,13 @@ func TestImportWithOneBadLineNamesItAndChangesNothing(t *testing.T) {
 		`{"table":"t","segment":"z","replicas":["x"]}]},"force":true`:    "more data",
 		`{"table":"t","segment":"z","repl`:                               "ends too soon",
 	} {
-		_, err := f.Store().Import(f.ctx, strings.NewReader(good+"\r\n"+line), client.ImportOptions{})
+		_, err := f.Store().Import(f.ctx, strings.NewReader(good+"\r\n"+line), f.asOfNow(client.ImportOptions{}))
 		f.expectError(err, http.StatusBadRequest, "line 15002:", cause)
 	}
-	_, err := f.Store().Import(f.ctx, strings.NewReader(good+strings.Repeat("x", 33<<20)), client.ImportOptions{})
+	_, err := f.Store().Import(f.ctx, strings.NewReader(good+strings.Repeat("x", 33<<20)), f.asOfNow(client.ImportOptions{}))
 	f.expectError(err, http.StatusRequestEntityTooLarge, "line 15001:")
 	whole := gzipped(strings.NewReader(good)).Bytes()
-	_, err = f.Store().Import(f.ctx, bytes.NewReader(whole[:len(whole)-100]), client.ImportOptions{})
+	_, err = f.Store().Import(f.ctx, bytes.NewReader(whole[:len(whole)-100]), f.asOfNow(client.ImportOptions{}))
 	f.expectError(err, http.StatusBadRequest, "cut short")
 	_, version := f.placement(f.Store(), nil)
 	f.same("version", version, before)
@@ -104,7 +104,7 @@ func TestImportCarriesOnWhenTheLeaderDies(t *testing.T) {
 			}
 		}
 	}()
-	done, err := f.member(others[0]).Import(f.ctx, jsonLines(segments), client.ImportOptions{})
+	done, err := f.member(others[0]).Import(f.ctx, jsonLines(segments), f.asOfNow(client.ImportOptions{}))
 	f.must(err)
 	if at := <-killed; at >= done.Version {
 		t.Fatalf("the leader died at version %d, after the import", at)

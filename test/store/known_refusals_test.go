@@ -1,8 +1,6 @@
 package store_test
 
 import (
-	"net/http"
-	"slices"
 	"strings"
 	"testing"
 
@@ -43,33 +41,4 @@ func TestARevertOfAColumnAloneKeepsPruning(t *testing.T) {
 	f.must(err)
 	f.same("the count", cluster.Tables[0].Settings["partition_count"], "4")
 	testkit.KnownBug(t, "a revert of a column allows for later segments where there are none", cluster.Tables[0].Settings["partition_former"] != "")
-}
-
-func TestAForcedImportIsNotToldToGiveForce(t *testing.T) {
-	f := start(t, clustertest.Options{Stores: 1})
-	f.apply(declare("x"))
-	file, forced := jsonLines(many("t", 4, "y")).Bytes(), client.ImportOptions{Prune: true, Force: true}
-	f.expectError(f.tryImport(file, prune), http.StatusBadRequest, "unknown server")
-	f.apply(add(segment("t", "acknowledged", 1, "x")))
-	f.expectError(f.tryImport(file, forced), http.StatusBadRequest, "unknown server")
-	f.apply(declare("y"))
-	testkit.KnownBug(t, "a forced run answers for writers from before force was first given", refusedFor(t, "would undo", f.tryImport(file, forced)))
-	f.must(f.tryImport(file, forced))
-}
-
-func TestALargeRevertIsNotHeldToAZoneThatItStopsRequiring(t *testing.T) {
-	f := start(t, clustertest.Options{Stores: 1})
-	north := declare("y")
-	north.Zone = new("north")
-	f.apply(declare("x"), north)
-	old := inTable("t", generation(1, "x")[:2*justStaged])
-	moved := slices.Clone(old)
-	for i := range moved {
-		moved[i].Replicas = []string{"y"}
-	}
-	first := f.load(old) + 1
-	f.load(moved)
-	last := f.apply(settings("t", map[string]string{"require_zone": "north"}))
-	err := f.reverting(client.Revert{From: first, To: last})()
-	testkit.KnownBug(t, "a large revert moves segments before it lifts the table's requirement", refusedFor(t, "requires", err))
 }

@@ -33,7 +33,7 @@ func TestALargeImportOfLinesWithNoServersOutlastsMoves(t *testing.T) {
 			return nil
 		})
 	}
-	_, err := f.Store().Import(f.ctx, jsonLines(file), client.ImportOptions{})
+	_, err := f.Store().Import(f.ctx, jsonLines(file), f.asOfNow(client.ImportOptions{}))
 	stop()
 	f.must(movers.Wait())
 	f.must(err)

@@ -54,7 +54,7 @@ func BenchmarkPaths(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds(), name+"-s")
 	}
 	importFile := func() client.ImportProgress {
-		done, err := store.Import(f.ctx, io.NewSectionReader(file, 0, 1<<62), client.ImportOptions{Prune: true})
+		done, err := store.Import(f.ctx, io.NewSectionReader(file, 0, 1<<62), f.asOfNow(client.ImportOptions{Prune: true}))
 		f.must(err)
 		return done
 	}

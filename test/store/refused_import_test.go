@@ -2,39 +2,39 @@ package store_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// expectRetry has a writer add to table t, which the file would then prune.
-func (f fleet) expectRetry(file []byte) {
+// expectRetry has a writer add to table t, which another run of the file must not prune, with its base or with none.
+func (f fleet) expectRetry(file []byte, first client.ImportOptions) {
 	f.t.Helper()
 	acknowledged := segment("t", "acknowledged", 1, "x")
 	f.apply(add(acknowledged))
-	f.expectError(f.tryImport(file, prune), http.StatusConflict, "would undo")
+	f.expectStale(file, prune, "--base VERSION")
+	done := f.importAsIs(file, first)
+	f.same("committed", done.Committed, done.Lines)
 	f.same("the writer's segment", f.head()["t/acknowledged"], listingOf(acknowledged)["t/acknowledged"])
 }
 
 // importSlowly starts an import of a file, and returns once the store is reading it. The file ends when finish is called.
 func (f fleet) importSlowly(file []byte) (finish func() error) {
 	f.t.Helper()
+	options := f.asOfNow(client.ImportOptions{})
 	body, w := io.Pipe()
 	var running errgroup.Group
 	running.Go(func() error {
 		defer body.Close()
-		_, err := f.Store().Import(f.ctx, body, client.ImportOptions{})
+		_, err := f.Store().Import(f.ctx, body, options)
 		return err
 	})
 	// These are more blank lines than the sockets between hold.
@@ -46,7 +46,7 @@ func (f fleet) importSlowly(file []byte) (finish func() error) {
 
 func TestAnImportThatWasRefusedForAStoppedServerUndoesNoWriterWhenItIsRunAgain(t *testing.T) {
 	f := start(t, clustertest.Options{Servers: 1, StoreFlags: []string{"--grace=1s"}})
-	f.apply(declare("x"))
+	first := client.ImportOptions{Base: f.apply(declare("x")), Prune: true}
 	// The lines after the refused one count too.
 	file := jsonLines(append([]client.Segment{segment("t", "first", 1, server(0))}, many("t", 5000, "x")...)).Bytes()
 	stopped := f.Node("server:0")
@@ -58,87 +58,46 @@ func TestAnImportThatWasRefusedForAStoppedServerUndoesNoWriterWhenItIsRunAgain(t
 		return nil
 	})
 	f.expectError(f.tryImport(file, prune), http.StatusServiceUnavailable, "line 1:", "is running")
-	f.apply(add(segment("t", "acknowledged", 1, "x")))
-	f.expectError(f.tryImport(file, prune), http.StatusServiceUnavailable, "is running") // It does not take the first run's place.
 	f.must(stopped.Start())
 	f.eventually(func() error { return f.tryImport(file, client.ImportOptions{DryRun: true}) })
-	f.expectError(f.tryImport(file, prune), http.StatusConflict, "would undo")
-	f.same("segments", len(f.head()), 1)
+	f.expectRetry(file, first)
 }
 
 func TestAnImportThatWasRefusedForAnUnknownServerUndoesNoWriterWhenItIsRunAgain(t *testing.T) {
 	f := start(t, clustertest.Options{})
-	f.apply(declare("x"))
-	file, unopposed := jsonLines(many("t", 4, "y")).Bytes(), jsonLines(many("u", 4, "y")).Bytes()
+	first := client.ImportOptions{Base: f.apply(declare("x")), Prune: true}
+	file := jsonLines(many("t", 4, "y")).Bytes()
 	f.expectError(f.tryImport(file, prune), http.StatusBadRequest, "unknown server")
-	f.expectError(f.tryImport(unopposed, prune), http.StatusBadRequest, "unknown server")
 	f.apply(declare("y"))
-	f.expectRetry(file)
-	f.must(f.tryImport(unopposed, prune))
-	f.must(f.tryImport(file, client.ImportOptions{Prune: true, Force: true}))
+	f.expectRetry(file, first)
 }
 
-func TestAForcedImportThatIsRefusedLeavesTheFirstRunOpen(t *testing.T) {
-	f := start(t, clustertest.Options{})
-	f.apply(declare("x"))
-	file, forced := jsonLines(many("t", 4, "y")).Bytes(), client.ImportOptions{Prune: true, Force: true}
+func TestAForcedImportIsNotToldToGiveForce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	file, forced := jsonLines(many("t", 4, "y")).Bytes(), client.ImportOptions{Base: f.apply(declare("x")), Prune: true, Force: true}
 	f.expectError(f.tryImport(file, prune), http.StatusBadRequest, "unknown server")
-	f.apply(add(segment("t", "acknowledged", 1, "x")))
 	f.expectError(f.tryImport(file, forced), http.StatusBadRequest, "unknown server")
 	f.apply(declare("y"))
-	f.expectError(f.tryImport(file, prune), http.StatusConflict, "would undo")
-	f.same("segments", len(f.head()), 1)
-	f.must(f.tryImport(file, forced))
-}
-
-func TestStalledUploadsDoNotHoldUpAnImportsRefusal(t *testing.T) {
-	f := start(t, clustertest.Options{Stores: 1})
-	f.apply(declare("x"))
-	file := jsonLines(many("t", 4, "x")).Bytes()
-	finish := f.importSlowly(jsonLines(many("other", 1, "x")).Bytes())
-	var stalling errgroup.Group
-	stalled := make([]func() error, 4)
-	for i := range stalled {
-		stalling.Go(func() error {
-			stalled[i] = f.importSlowly(nil)
-			return nil
-		})
-	}
-	f.must(stalling.Wait())
-	// The member waits 10 s for its turn, and a minute before it gives up on an upload.
-	ctx, cancel := context.WithTimeout(f.ctx, 40*time.Second)
-	defer cancel()
-	_, err := f.Store().Import(ctx, bytes.NewReader(file), prune)
-	f.expectError(err, http.StatusServiceUnavailable, "another import")
-	for _, finish := range stalled {
-		f.expectError(finish(), http.StatusServiceUnavailable, "another import")
-	}
-	f.must(finish())
-	f.expectRetry(file)
+	f.expectRetry(file, forced)
 }
 
 func TestAnImportThatMetABusyMemberUndoesNoWriterWhenItIsRunAgain(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1})
-	f.apply(declare("x"))
+	first := client.ImportOptions{Base: f.apply(declare("x")), Prune: true}
 	file := jsonLines(many("t", 4, "x")).Bytes()
 	finish := f.importSlowly(jsonLines(many("other", 1, "x")).Bytes())
 	f.expectError(f.tryImport(file, prune), http.StatusServiceUnavailable, "another import")
 	f.must(finish())
-	f.expectRetry(file)
+	f.expectRetry(file, first)
 }
 
 func TestAnImportWhoseUploadBrokeOffUndoesNoWriterWhenItIsRunAgain(t *testing.T) {
 	f := start(t, clustertest.Options{})
-	f.apply(declare("x"))
+	first := client.ImportOptions{Base: f.apply(declare("x")), Prune: true}
 	file := jsonLines(many("t", 4, "x")).Bytes()
 	broken := errors.New("the upload breaks off")
-	if _, err := f.Store().Import(f.ctx, io.MultiReader(bytes.NewReader(file[:len(file)/2]), iotest.ErrReader(broken)), prune); !errors.Is(err, broken) {
+	if _, err := f.Store().Import(f.ctx, io.MultiReader(bytes.NewReader(file[:len(file)/2]), iotest.ErrReader(broken)), first); !errors.Is(err, broken) {
 		t.Fatalf("the first run got %v", err)
 	}
-	f.apply(add(segment("t", "acknowledged", 1, "x")))
-	if err := f.tryImport(file, prune); err != nil {
-		f.expectError(err, http.StatusConflict, "would undo")
-	}
-	_, kept := f.head()["t/acknowledged"]
-	testkit.KnownBug(t, "the store never had the whole file, so its second run is a new import, and prunes what a writer has added since the first", !kept)
+	f.expectRetry(file, first)
 }

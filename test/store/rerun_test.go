@@ -39,21 +39,14 @@ func TestAnImportWhoseEndWasNotHeardUndoesNoWriterWhenItIsRunAgain(t *testing.T)
 	f.apply(declare("x"))
 	a, b, merged := segment("t", "a", 1, "x"), segment("t", "b", 2, "x"), segment("t", "ab", 3, "x")
 	file := jsonLines([]client.Segment{a, b}).Bytes()
-	forced := client.ImportOptions{Prune: true, Force: true}
-	for _, options := range []client.ImportOptions{{}, prune, forced} {
-		f.importUnheard(file, options)
+	for _, options := range []client.ImportOptions{{}, prune, {Prune: true, Force: true}} {
+		based := f.asOfNow(options)
+		f.importUnheard(file, based)
 		f.same("imported", f.head(), listingOf(a, b))
-		f.importUnheard(file, options)
+		f.same("lines that a repeat finds unchanged", f.importAsIs(file, based).Unchanged, 2)
 		f.apply(dropOf(a), dropOf(b), add(merged))
-		f.expectError(f.tryImport(file, options), http.StatusConflict, "would undo")
-		if !options.Force {
-			f.expectError(f.tryImport(file, options), http.StatusConflict, "would undo")
-		}
-		f.same("after the repeat", f.head(), listingOf(merged))
-
-		overruling := options
-		overruling.Force = true
-		f.must(f.tryImport(file, overruling))
+		f.expectStale(file, based, "would undo")
+		f.expectStale(file, options, "--base VERSION")
 		f.apply(dropTable("t"))
 	}
 }
@@ -61,32 +54,17 @@ func TestAnImportWhoseEndWasNotHeardUndoesNoWriterWhenItIsRunAgain(t *testing.T)
 func TestAnImportThatCommittedNothingUndoesNoWriterWhenItIsRunAgain(t *testing.T) {
 	f := start(t, clustertest.Options{Servers: 1})
 	f.apply(declare("x"), add(segment("t", "s", 1, server(0))))
-	file := jsonLines([]client.Segment{segment("t", "s", 1, "x")}).Bytes()
-	if err := f.tryImport(file, client.ImportOptions{}); err == nil {
-		t.Fatal("the import gave up a last copy")
-	}
-	refreshed := segment("t", "s", 2, server(0))
-	f.apply(put(refreshed))
-	f.expectError(f.tryImport(file, client.ImportOptions{}), http.StatusConflict, "would undo")
-	f.same("placement", f.head(), listingOf(refreshed))
+	file, first := jsonLines([]client.Segment{segment("t", "s", 2, "y")}).Bytes(), f.asOfNow(client.ImportOptions{})
+	f.expectError(f.tryImport(file, first), http.StatusBadRequest, "unknown server")
+	f.apply(declare("y"), put(segment("t", "s", 3, server(0))))
+	f.expectStale(file, first, "would undo")
 }
 
-func TestAnImportThatWasHeardToEndSetsTheTablesAgain(t *testing.T) {
-	f := start(t, clustertest.Options{})
-	f.apply(declare("x"))
-	s := segment("t", "s", 1, "x")
-	file := jsonLines([]client.Segment{s}).Bytes()
-	byPlainHTTP := func() error {
-		resp := testkit.Must(f.HTTP().Post(f.Node("store:0").URL+"/v1/import", "application/x-ndjson", bytes.NewReader(file)))
-		defer resp.Body.Close()
-		_, err := io.Copy(io.Discard, resp.Body)
-		return err
-	}
-	byClient := func() error { return f.tryImport(file, client.ImportOptions{}) }
-	f.importUnheard(file, client.ImportOptions{})
-	for _, run := range []func() error{byClient, byPlainHTTP, byClient, byPlainHTTP} {
-		f.must(run())
-		f.same("placement", f.head(), listingOf(s))
-		f.apply(dropOf(s))
-	}
+func TestAnImportThatWasRevertedIsNotMadeAgainByARepeat(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	f.apply(declare("x"), add(segment("t", "s", 1, "x")))
+	file, first := jsonLines([]client.Segment{segment("t", "s", 2, "x")}).Bytes(), f.asOfNow(client.ImportOptions{})
+	version := f.importAsIs(file, first).Version
+	f.revertVersions(version, version)
+	f.expectStale(file, first, "would undo")
 }

@@ -76,7 +76,7 @@ func TestALargeMoveKeepsEachStrictPartitionWholeOnSomeServer(t *testing.T) {
 	f.same("reverted", f.head(), listingOf(onX...))
 
 	onY[0].Rows++ // Other data, in a partition that moves.
-	done, err := f.Store().Import(f.ctx, jsonLines(onY), prune)
+	done, err := f.Store().Import(f.ctx, jsonLines(onY), f.asOfNow(prune))
 	f.must(err)
 	f.same("committed", done.Committed, justStaged)
 	f.same("imported", f.head(), listingOf(onY...))

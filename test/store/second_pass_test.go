@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // swapAndMove swaps table "t" for other data, and moves strict table "u" from some servers to server 1.
@@ -66,7 +65,24 @@ func TestALargeJobThatStopsAfterItsSwitchSaysThatItsDataIsIn(t *testing.T) {
 	for _, name := range []string{"import", "revert"} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, clustertest.Options{Stores: 1, Servers: 3, StoreFlags: slowly})
-			jobs, old, _ := f.swapAndMove(server(0), server(2))
+			_, old, run := f.swapAndMove(server(0), server(2))
+			strict := segment("u", "p", 1, server(0), server(2))
+			strict.Partition = new(int32(0))
+			var kept int
+			var note string
+			options := f.asOfNow(prune)
+			jobs := map[string]func() error{
+				"import": func() error {
+					done, err := f.Store().Import(f.ctx, jsonLines(append(slices.Clone(old), strict)), options)
+					kept, note = done.Kept, done.Note
+					return err
+				},
+				"revert": func() error {
+					done, err := f.Store().Revert(f.ctx, run)
+					kept, note = done.Kept, done.Note
+					return err
+				},
+			}
 			f.apply(client.Op{Op: client.OpServer, Server: server(1), Zone: new("north")})
 			f.awaitStub(2, 0, 0)
 			// The job waits in its first pass until server 2 is started again, with no delay.
@@ -84,13 +100,27 @@ func TestALargeJobThatStopsAfterItsSwitchSaysThatItsDataIsIn(t *testing.T) {
 			slow := f.Nodes(cluster.Server)[2]
 			slow.Kill()
 			f.must(slow.Start())
-			err := <-ended
-			if err == nil || !strings.Contains(err.Error(), "zone or tier") {
-				t.Fatalf("the job ended with %v, want its move refused", err)
+			f.must(<-ended)
+			if _, switched := f.head()["t/"+old[0].Name]; !switched || kept != 1 || !strings.Contains(note, "zone or tier") || strings.Contains(note, "nothing was changed") {
+				t.Fatalf("its data is in: %t; it kept %d, and says %q", switched, kept, note)
 			}
-			_, switched := f.head()["t/"+old[0].Name]
-			f.same("whether the error says that the data has changed", strings.Contains(err.Error(), "its data has been changed"), switched)
-			testkit.KnownBug(t, "a large job whose strict move is barred while it runs is refused after its data has changed", switched)
+			f.apply(settings("u", map[string]string{"require_zone": ""}))
+			f.must(jobs[name]())
+			f.same("kept by another run", kept, 0)
+			f.same("its servers", f.head()["u/p"].Replicas, strict.Replicas)
 		})
 	}
+}
+
+func TestALargeRevertIsNotHeldToAZoneThatItStopsRequiring(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	north := declare("y")
+	north.Zone = new("north")
+	f.apply(declare("x"), north)
+	old := generation(1, "x")[:2*justStaged]
+	first := f.load(old) + 1
+	f.load(generation(1, "y")[:2*justStaged])
+	f.revertVersions(first, f.apply(settings("t", map[string]string{"require_zone": "north"})))
+	f.same("placement", f.head(), listingOf(old...))
+	f.same("the requirement", f.settingsOf("t")["require_zone"], "")
 }

@@ -25,7 +25,7 @@ func (f fleet) expectNeedsForce(why string, job func() error) {
 func (f fleet) importing(store *client.Store, file []client.Segment, o client.ImportOptions) func() error {
 	return func() error {
 		stated := strings.ReplaceAll(jsonLines(file).String(), `"offline":`, `"switched_off":true,"offline":`)
-		_, err := store.Import(f.ctx, strings.NewReader(stated), o)
+		_, err := store.Import(f.ctx, strings.NewReader(stated), f.asOfNow(o))
 		return err
 	}
 }

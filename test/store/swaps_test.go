@@ -41,7 +41,7 @@ func TestAnImportThatLosesToACompactionChangesNoData(t *testing.T) {
 	var done client.ImportProgress
 	var err error
 	f.whileLoading(func() error {
-		done, err = f.Store().Import(f.ctx, jsonLines([]client.Segment{segment("t", "month", 2, server(0))}), prune)
+		done, err = f.Store().Import(f.ctx, jsonLines([]client.Segment{segment("t", "month", 2, server(0))}), f.asOfNow(prune))
 		return nil
 	}, func() { f.apply(replaceOp("t", []string{"day-1", "day-2"}, segment("", "merged", 2, "x"))) })
 	f.same("placement", f.head(), listingOf(segment("t", "merged", 2, "x")))
@@ -53,6 +53,7 @@ func TestAStagedImportThatLosesToACompactionChangesNoData(t *testing.T) {
 	f := start(t, clustertest.Options{Servers: 2})
 	old, next := generation(1, server(0))[:justStaged], generation(3, server(0))[:justStaged]
 	f.load(old)
+	first := f.asOfNow(prune)
 	ended := f.stall(f.ctx, f.Nodes(cluster.Store)[0], next, 2*justStaged-1)
 	f.apply(replaceOp("t", []string{old[0].Name, old[1].Name}, segment("", "merged", 2, server(0))))
 	f.unstall()
@@ -60,24 +61,24 @@ func TestAStagedImportThatLosesToACompactionChangesNoData(t *testing.T) {
 	f.expectOutOfDate(<-ended, old[0].Name)
 	f.same("placement", f.head(), want)
 
-	_, err := f.Store().Import(f.ctx, jsonLines(next), prune)
-	f.expectOutOfDate(err, old[0].Name)
-	f.same("placement after another try", f.head(), want)
+	f.expectStale(jsonLines(next).Bytes(), first, "would undo")
 }
 
 func TestAResumedImportKeepsWhatWritersDidSinceItFirstBegan(t *testing.T) {
-	f := start(t, clustertest.Options{Servers: 2})
+	f := start(t, clustertest.Options{Servers: 2, StoreFlags: []string{"--grace=3s"}})
 	same := []client.Segment{segment("t", "a", 1, server(0)), segment("t", "b", 1, server(0))}
 	old, next := generation(1, server(0))[:justStaged], generation(3, server(0))[:justStaged]
 	f.load(slices.Concat(same, old))
 	file := slices.Concat(same, next)
-	ingested, merged := segment("t", "ingested", 5, server(0)), segment("t", "merged", 2, server(0))
-	f.interrupt(file, 2*justStaged+1, func() {
-		f.apply(add(ingested))
-		f.apply(replaceOp("t", []string{"a", "b"}, segment("", "merged", 2, server(0))))
-	})
-	f.load(file)
-	f.same("placement", f.head(), listingOf(append(file[2:], ingested, merged, segment("probe", "p", 1, server(1)))...))
+	ingested, first := segment("t", "ingested", 5, server(0)), f.asOfNow(prune)
+	f.interrupt(file, 2*justStaged+1, func() { f.apply(add(ingested)) })
+	f.importAsIs(jsonLines(file).Bytes(), first)
+	f.same("placement", f.head(), listingOf(append(file, ingested, segment("probe", "p", 1, server(1)))...))
+
+	file, first = slices.Concat(same, generation(5, server(0))[:justStaged]), f.asOfNow(prune)
+	f.awaitStub(0, justStaged+2, 0)
+	f.interrupt(file, 2*justStaged+1, func() { f.apply(replaceOp("t", []string{"a", "b"}, segment("", "merged", 2, server(0)))) })
+	f.expectStale(jsonLines(file).Bytes(), first, `segment "a"`)
 }
 
 func TestAnImportKeepsARangeThatAWriterCorrectsWhileItRuns(t *testing.T) {
@@ -89,7 +90,7 @@ func TestAnImportKeepsARangeThatAWriterCorrectsWhileItRuns(t *testing.T) {
 	moved.Replicas, corrected.End = []string{server(0)}, new(int64(20))
 	var done client.ImportProgress
 	f.whileLoading(func() (err error) {
-		done, err = f.Store().Import(f.ctx, jsonLines([]client.Segment{moved}), client.ImportOptions{})
+		done, err = f.Store().Import(f.ctx, jsonLines([]client.Segment{moved}), f.asOfNow(client.ImportOptions{}))
 		return err
 	}, func() { f.apply(put(corrected)) })
 	f.same("placement", f.head(), listingOf(corrected))

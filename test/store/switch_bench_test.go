@@ -78,7 +78,7 @@ func (f fleet) loadLarge(size int, rows int64) uint64 {
 		w.CloseWithError(out.Flush())
 	}()
 	_, others := f.roles()
-	done, err := f.member(others[0]).Import(f.ctx, r, prune)
+	done, err := f.member(others[0]).Import(f.ctx, r, f.asOfNow(prune))
 	f.must(err)
 	return done.Version
 }

@@ -23,9 +23,9 @@ const maxRequest = 64 << 10 // Bytes in a drain or revert request.
 // memberFor is this member, as a job that the caller has asked for sees it.
 func (a *API) memberFor(c call) bulk.Member {
 	return bulk.Member{
-		History: a.History,
-		Log:     a.Log,
-		Sync:    func(ctx context.Context) error { return a.sync(ctx, budgetTimeout) },
+		History:  a.History,
+		Identity: a.Status().Identity,
+		Sync:     func(ctx context.Context) error { return a.sync(ctx, budgetTimeout) },
 		Write: func(ctx context.Context, part intake.Part) (uint64, error) {
 			return a.Intake.WritePart(ctx, part, c.from)
 		},
@@ -40,6 +40,13 @@ func (c call) decode(v any) error {
 }
 
 func (c call) importOptions() (options client.ImportOptions, _ error) {
+	base, err := c.version("base")
+	switch {
+	case err != nil:
+		return options, err
+	case base != nil:
+		options.Base = *base
+	}
 	for name, option := range map[string]*bool{"prune": &options.Prune, "dry_run": &options.DryRun, "external": &options.External, "force": &options.Force, "backfill": &options.Backfill} {
 		value := c.query.Get(name)
 		// A bare name means true. "prune=" is not one: it is what an unset variable leaves.
@@ -68,25 +75,15 @@ func (a *API) importPlacement(c call) error {
 	if err != nil {
 		return err
 	}
-	if receipt := c.Request.Header.Get(client.ReceiptHeader); receipt != "" {
-		if err := a.memberFor(c).CloseImport(c.Context(), receipt); err != nil {
-			return err
-		}
-		return c.reply(client.ImportProgress{Done: true})
-	}
 	control := http.NewResponseController(c.ResponseWriter)
 	file := &patientReader{body: c.Body, control: control}
-	_, arrived := a.History.Head()
-	since := arrived.Version()
 	turn, cancel := context.WithTimeout(c.Context(), budgetTimeout)
 	defer cancel()
 	if a.imports.Acquire(turn, 1) != nil {
-		a.turnAway(c, file, options, since)
 		return refusal.New(refusal.Busy, "this member is running another import")
 	}
 	defer a.imports.Release(1)
 	if err := a.sync(c.Context(), syncTimeout); err != nil {
-		a.turnAway(c, file, options, since)
 		return err
 	}
 	began := time.Now()
@@ -96,49 +93,16 @@ func (a *API) importPlacement(c call) error {
 	}
 	defer im.Close()
 	_ = control.SetReadDeadline(time.Time{})
-	receipt, err := im.Open(c.Context())
-	if err != nil {
-		return err
-	}
-	confirms := c.Request.Header.Get("Prefer") == client.PreferReceipt
-	if confirms && receipt != "" {
-		c.ResponseWriter.Header().Set(client.ReceiptHeader, receipt)
-	}
 	checked := time.Now()
 	return c.stream(im.Version(), func(out *stream) error {
-		heard := false
 		last := im.Commit(c.Context(), func(p client.ImportProgress) {
-			heard = c.Context().Err() == nil && out.value(p) == nil && out.send() == nil
+			if out.value(p) == nil {
+				_ = out.send() // A caller that has gone cancels the import.
+			}
 		})
-		// All that is known of a caller that will not confirm is that it was still there for the last line.
-		if last.Done && receipt != "" && !confirms && heard {
-			_ = a.memberFor(c).CloseImport(context.WithoutCancel(c.Context()), receipt) // Left open, it only guards the next run.
-		}
 		a.Logger.Info("imported", "counts", fmt.Sprintf("%+v", last), "check", checked.Sub(began), "commit", time.Since(checked),
 			"writer", c.from.Writer, "request_id", c.from.RequestID)
 		return nil
-	})
-}
-
-// maxTurnedAway bounds the refused files with long lines that are read at once, since each may hold [bulk.MaxLineBytes].
-const maxTurnedAway = 4
-
-// turnAway reads the file of an import that gets a 503, since its caller will send it again.
-// The wait for room has no deadline, since a file that is not read leaves no record.
-func (a *API) turnAway(c call, file io.Reader, options client.ImportOptions, since uint64) {
-	if options.DryRun {
-		return
-	}
-	hasRoom := false
-	defer func() {
-		if hasRoom {
-			a.turnedAway.Release(1)
-		}
-	}()
-	a.memberFor(c).TurnAway(c.Context(), file, options, since, func() error {
-		err := a.turnedAway.Acquire(c.Context(), 1)
-		hasRoom = err == nil
-		return err
 	})
 }
 

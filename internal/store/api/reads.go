@@ -64,18 +64,21 @@ func (a *API) placement(c call) error {
 	if c.query.Has("table") && snapshot.Table(only) == nil {
 		return refusal.New(refusal.NotFound, "unknown table %q", only)
 	}
-	// It is a preference, so that a member of an earlier release answers as it can.
 	exports := c.Request.Header.Get("Prefer") == client.PreferExport
+	if exports {
+		a.History.NoteExport(snapshot.Version())
+	}
+	identity := a.Status().Identity
 	return c.stream(snapshot.Version(), func(out *stream) error {
 		for t := range snapshot.Tables() {
 			if only != "" && t.Name() != only {
 				continue
 			}
-			settings := lines.EncodeSettings(ops.ReadingSettings(t.Settings())) // On every line, since users filter exports.
+			fields := lines.ExportFields(ops.ReadingSettings(t.Settings()), snapshot.Version(), identity)
 			left := t.Len()
 			for s := range t.All() {
 				if exports {
-					lines.WriteExported(&out.Writer, t.Name(), s, name, settings)
+					lines.WriteExported(&out.Writer, t.Name(), s, name, fields)
 				} else {
 					lines.WriteSegment(&out.Writer, t.Name(), &s, name)
 				}

@@ -38,8 +38,7 @@ type Import struct {
 	// following has the segments, in these tables, whose servers the lines that replace them keep.
 	following       idset.Set
 	followingTables map[string]bool
-	work, file      string // Names for its stage, and for its record while it is open.
-	resumes         bool   // A stage.
+	work            uint64 // A hash of the names in data.
 }
 
 // swaps reports whether the import's data may take the place of other data. To commit
@@ -134,18 +133,28 @@ func (r *importRun) settle(ctx context.Context) error {
 			return lost
 		}
 	}
-	if err == nil && hasSecondPass {
-		err = r.commitSpools(ctx, partBytes, nil, r.strictMoves)
-		if err != nil && r.data.lines > 0 {
-			err = stoppedLate(err)
-		}
-	}
 	if err != nil {
 		return err
+	}
+	if hasSecondPass {
+		err := r.commitSpools(ctx, partBytes, nil, r.strictMoves)
+		if err != nil && r.data.lines > 0 {
+			r.keepRest(err)
+		} else if err != nil {
+			return err
+		}
 	}
 	own, err := r.job.finish(ctx)
 	r.count(own, nil, nil)
 	return err
+}
+
+// keepRest counts as kept what a second pass has not committed.
+func (r *importRun) keepRest(cause error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.done.Kept = r.done.Added + r.done.Changed + r.done.Removed - r.done.Committed
+	r.done.Note = stoppedLate(cause)
 }
 
 // checkSwap returns [errOutOfDate], and counts all data as kept, if a writer has changed any that is swapped.

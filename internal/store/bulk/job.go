@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
-	"github.com/tidemark/tidemark/internal/store/log/changelog"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
@@ -41,8 +40,8 @@ const (
 // Member is the one that a job runs on.
 type Member struct {
 	History *history.History
-	// Log has the record of open imports.
-	Log *changelog.Log
+	// Identity is the store's.
+	Identity string
 	// Sync returns once the history has every version committed before the call.
 	Sync func(context.Context) error
 	// Write commits a change, and returns its version or a refusal.

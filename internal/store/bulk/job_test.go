@@ -54,7 +54,7 @@ func TestARefusalAfterAnUnansweredAttemptLeavesTheOutcomeOpen(t *testing.T) {
 		"a fill":          {&stage.Order{Step: stage.Fill}, []error{no(refusal.Unavailable), no(refusal.Invalid)}, refusal.Invalid},
 		"overtaken":       {nil, []error{no(refusal.Unavailable), no(refusal.Changed)}, refusal.Changed},
 	} {
-		job := scripted(t, nil, c.outcomes...).Start(premise.Import(1), 1)
+		job := scripted(t, nil, c.outcomes...).Start(premise.Import(), 1)
 		if _, err := job.send(t.Context(), part{stage: c.stage}); !refusal.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %s", name, err, c.want)
 		}
@@ -74,24 +74,5 @@ func TestAJobWithNothingLeftToDoIsAcknowledgedAsAChangeIs(t *testing.T) {
 	}
 	if _, err := scripted(t, nil).Revert(t.Context(), client.Revert{From: 1, To: 1, DryRun: true}); err != nil {
 		t.Errorf("a dry run got %v", err)
-	}
-}
-
-func TestAnImportDoesNotResumeWhereWhatWritersDidIsUnknown(t *testing.T) {
-	const line = `{"table":"t","segment":"s","replicas":["x"]}`
-	options := client.ImportOptions{External: true}
-	var lines fingerprint
-	lines.add([]byte(line))
-	for name, job := range map[string]premise.Job{"the log is trimmed": premise.Import(0), "an earlier release staged it": "import-ABCDEFGHIJKL-"} {
-		m := scripted(t, placement.Attrs{"job": string(job), "work": lines.work(options)})
-		m.History.Trim(0, 0)
-		if _, err := m.Import(t.Context(), strings.NewReader(line), options, t.TempDir()); !errors.Is(err, errCannotResume) {
-			t.Errorf("%s: got %v", name, err)
-		}
-		other := testkit.Must(m.Import(t.Context(), strings.NewReader(strings.Replace(line, `"s"`, `"r"`, 1)), options, t.TempDir()))
-		if other.counts.Added != 1 {
-			t.Errorf("%s: another file gave %+v", name, other.counts)
-		}
-		other.Close()
 	}
 }

@@ -18,11 +18,10 @@ const (
 
 // judged is a line of a file, parsed and compared with a snapshot.
 type judged struct {
-	ops.Line
-	settings placement.Attrs // Of its table, or nil.
-	text     []byte
-	number   int
-	err      error
+	ops.FileLine
+	text   []byte
+	number int
+	err    error
 
 	exists, unchanged bool
 	id                placement.SegmentID // Of the one that exists.
@@ -90,11 +89,15 @@ func (c *chunk) judge(head *placement.Snapshot) {
 	parser := ops.NewParser()
 	for i := range c.lines {
 		line := &c.lines[i]
-		if line.Line, line.settings, line.err = parser.FileLine(line.text); line.err != nil {
+		if line.FileLine, line.err = parser.FileLine(line.text); line.err != nil {
 			return
 		}
-		if old, exists := head.Table(line.Table).Lookup(line.Name); exists {
-			line.exists, line.id, line.unchanged, line.loaded = true, old.ID, line.Holds(head, &old), line.SameData(&old)
-		}
+		line.compare(head)
+	}
+}
+
+func (line *judged) compare(head *placement.Snapshot) {
+	if old, exists := head.Table(line.Table).Lookup(line.Name); exists {
+		line.exists, line.id, line.unchanged, line.loaded = true, old.ID, line.Holds(head, &old), line.SameData(&old)
 	}
 }

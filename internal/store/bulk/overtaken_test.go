@@ -57,7 +57,7 @@ func TestAJobGoesOnForAsLongAsEachOvertakingLeavesItLessToDo(t *testing.T) {
 	}
 
 	last := fmt.Sprintf(`{"table":"t","segment":"s%d","rows":0}`, rivals)
-	im := testkit.Must(overtaken(true).Import(t.Context(), strings.NewReader(last), client.ImportOptions{Prune: true}, t.TempDir()))
+	im := testkit.Must(overtaken(true).Import(t.Context(), strings.NewReader(last), client.ImportOptions{Base: 1, Prune: true}, t.TempDir()))
 	defer im.Close()
 	if done := im.Commit(t.Context(), func(client.ImportProgress) {}); !done.Done || done.Kept != rivals {
 		t.Errorf("the import gave %+v", done)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/tidemark/tidemark/internal/importer/textfile"
 	"github.com/tidemark/tidemark/internal/store/refusal"
@@ -21,34 +20,14 @@ const (
 	MaxBytes     = 16 << 30
 )
 
-// shortLineBytes is what a reader holds until it meets a longer line.
-const shortLineBytes = 64 << 10
-
-// askingForRoom splits lines, and calls makeRoom before the reader's buffer first grows.
-func askingForRoom(makeRoom func() error) bufio.SplitFunc {
-	makeRoom = sync.OnceValue(makeRoom)
-	return func(data []byte, atEOF bool) (advance int, line []byte, err error) {
-		advance, line, err = bufio.ScanLines(data, atEOF)
-		if advance == 0 && len(data) >= shortLineBytes {
-			err = makeRoom()
-		}
-		return advance, line, err
-	}
-}
-
 // eachLine calls use with every line of r that is not blank, and its number.
 func eachLine(r io.Reader, use func(line []byte, number int) error) error {
-	return eachLineBy(r, bufio.ScanLines, use)
-}
-
-func eachLineBy(r io.Reader, split bufio.SplitFunc, use func(line []byte, number int) error) error {
 	text, err := textfile.Unpack(r)
 	if err != nil {
 		return refusal.New(refusal.Malformed, "reading gzip: %v", err)
 	}
 	scanner := bufio.NewScanner(text)
-	scanner.Buffer(make([]byte, shortLineBytes), MaxLineBytes)
-	scanner.Split(split)
+	scanner.Buffer(make([]byte, 64<<10), MaxLineBytes)
 	number, size := 0, int64(0)
 	for scanner.Scan() {
 		number, size = number+1, size+int64(len(scanner.Bytes()))

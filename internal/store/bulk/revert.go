@@ -59,7 +59,8 @@ func (m Member) Revert(ctx context.Context, request client.Revert) (client.Rever
 		r.result.Version = max(r.result.Version, own)
 	}
 	if err != nil && r.switched {
-		err = stoppedLate(err)
+		r.keepRest(err)
+		return r.result, nil
 	}
 	if done := r.result.Restored + r.result.Removed + r.result.Servers + r.result.Tables; err != nil && done > 0 && !request.DryRun {
 		err = fmt.Errorf("the revert stopped after %d ops, and can be run again: %w", done, err)
@@ -76,8 +77,27 @@ type reversion struct {
 	// switched means that one of its attempts has changed the data by a switch.
 	switched bool
 
-	mu     sync.Mutex // For result, while changes are in flight.
+	mu     sync.Mutex // For the fields below, while changes are in flight.
 	result client.Reverted
+	// rest names what an attempt has yet to undo, once the data has been switched.
+	rest map[string]bool
+}
+
+// keepRest counts as kept what is left after the switch.
+func (r *reversion) keepRest(cause error) {
+	r.result.Kept += len(r.rest)
+	names := append(r.result.KeptNames, sortedKeys(r.rest)...)
+	r.result.KeptNames = names[:min(len(names), maxKeptNames)]
+	r.result.Note = stoppedLate(cause)
+}
+
+func (r *reversion) leave(units []unit) {
+	r.rest = map[string]bool{}
+	for _, op := range slices.Concat(units...) {
+		if !op.uncounted {
+			r.rest[op.name] = true
+		}
+	}
 }
 
 func (r *reversion) settle(ctx context.Context) error {
@@ -112,13 +132,16 @@ func (r *reversion) attempt(ctx context.Context) error {
 	r.result.Version = max(r.result.Version, head.Version())
 	r.job.wrote.Store(0) // What an earlier attempt wrote may be older than that version.
 	r.result.Kept, r.result.KeptNames = u.kept, u.keptNames
+	all := slices.Concat(u.servers, u.segments, u.tables)
+	if r.switched {
+		r.leave(all)
+	}
 
 	if !r.request.Force {
 		if err := u.needsForce(); err != nil {
 			return err
 		}
 	}
-	all := slices.Concat(u.servers, u.segments, u.tables)
 	if r.request.DryRun {
 		r.count(all, 0)
 		r.countSwitches(u)
@@ -234,6 +257,7 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 		return err
 	}
 	r.switched = true
+	r.leave(slices.Concat(strictMoves, dropTables))
 	r.count(data, version)
 	r.count(settings, version)
 	r.countSwitches(u)
@@ -242,11 +266,12 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 
 // commitInParts commits units that need no stage. A part that relabels a table's segments also has that table's op in
 // carried. So no version shows such a segment to a table that would misread it, wherever the revert stops.
+// An op that lifts a requirement goes with any move, which that might bar.
 func (r *reversion) commitInParts(ctx context.Context, units []unit, carried map[string]undoOp, p part) error {
 	return inBatches(ctx, partBytes, unit.bytes, feedOf(units), func(ctx context.Context, units []unit) error {
 		needed := map[string]undoOp{}
 		for _, op := range slices.Concat(units...) {
-			if settings, has := carried[op.table]; has && op.relabels {
+			if settings, has := carried[op.table]; has && (op.relabels || settings.lifts) {
 				needed[op.table] = settings
 			}
 		}
@@ -298,6 +323,7 @@ func (r *reversion) count(units []unit, version uint64) {
 	r.result.Version = max(r.result.Version, version)
 	for _, u := range units {
 		for _, op := range u {
+			delete(r.rest, op.name)
 			switch {
 			case op.uncounted:
 			case op.kind == client.OpPut:

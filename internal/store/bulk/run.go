@@ -107,7 +107,7 @@ func tooManyListed(switches []placement.Switch, version uint64, limit int) error
 		reads[fmt.Sprintf("/v1/placement?table=%s&version=%d", url.QueryEscape(w.Table), version)] = true
 	}
 	return refusal.New(refusal.TooLarge, "the range has large imports or reverts whose data its other versions change too, and a revert can undo at most %d such segments. "+
-		"To take their tables back, read %s with the header `Prefer: export` into one file, and `import --prune` it. "+
+		"To take their tables back, read %s with the header `Prefer: export` into one file, and `import --prune` it with the present version as its `--base`. "+
 		"That also undoes what writers have changed in those tables since, and undoes nothing in any other", limit, strings.Join(sortedKeys(reads), " and "))
 }
 

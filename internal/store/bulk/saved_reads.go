@@ -27,12 +27,12 @@ func (c *checker) noteEnd(line *judged) {
 }
 
 // checkOffline refuses to switch off a replica that may only have been loading or lagging. A plain
-// read lists those as offline too, and so do the exports of release a98e576. External servers do neither.
+// read lists those as offline too. External servers do neither.
 func (c *checker) checkOffline(line *judged) error {
 	if len(line.Offline) == 0 || line.SwitchedOff || c.options.Force {
 		return nil
 	}
-	old, _ := c.base.Table(line.Table).Lookup(line.Name)
+	old, _ := c.head.Table(line.Table).Lookup(line.Name)
 	for _, name := range line.Offline {
 		if server, known := c.head.ServerByName(name); known && !server.External && !slices.Contains(old.Disabled, server.ID) {
 			return refusal.New(refusal.NeedsForce, "segment %q: this would switch off its replica on %q, which may only have been loading when the file was saved. "+
@@ -40,14 +40,4 @@ func (c *checker) checkOffline(line *judged) error {
 		}
 	}
 	return nil
-}
-
-// mayAwaitAny reports whether a replica that the line switches off may be offline by no writer's word when the line is committed.
-// A segment that is new by then has none, since the import leaves alone one that a writer adds.
-func (c *checker) mayAwaitAny(line *judged) bool {
-	old, _ := c.base.Table(line.Table).Lookup(line.Name)
-	return len(old.Offline) > len(old.Disabled) || line.exists && slices.ContainsFunc(line.Offline, func(name string) bool {
-		server, known := c.head.ServerByName(name)
-		return known && !server.External
-	})
 }

@@ -12,20 +12,14 @@ import (
 // its new servers, and changes its data. Only then does it take the old servers away.
 //
 // Only that second pass gives up copies, so it is the one that may be refused. The job is therefore rehearsed
-// before it begins. If it stops in that pass all the same, its error says that the data has changed.
+// before it begins. If it stops in that pass all the same, it has succeeded: its data is in, and surplus replicas lose nothing.
 
-// stoppedLate words the error of a job that stopped once its data was in.
-func stoppedLate(err error) error { return lateError{err} }
-
-type lateError struct{ cause error }
-
-// Error rewords the cause, which speaks of one change as if it were the whole job.
-func (e lateError) Error() string {
-	return "its data has been changed, and only moves in strict tables or drops of empty ones remain: " +
-		strings.ReplaceAll(e.cause.Error(), "nothing was changed", "that step was not made")
+// stoppedLate returns the note of a job that stopped once its data was in. It rewords
+// the cause, which speaks of one change as if it were the whole job.
+func stoppedLate(cause error) string {
+	return "the data is in, but some moves in strict tables, or drops of empty ones, are left for another run: " +
+		strings.ReplaceAll(cause.Error(), "nothing was changed", "that step was not made")
 }
-
-func (e lateError) Unwrap() error { return e.cause }
 
 // widened returns a put that adds servers to a segment as it is, unless it has them all.
 func widened(now client.Segment, servers []string) (_ client.Op, needed bool) {

@@ -13,6 +13,7 @@ import (
 type undoOp struct {
 	kind    client.OpKind
 	encoded []byte
+	name    string        // Of what it undoes, as in [client.Reverted.KeptNames].
 	was     *ops.Identity // For a put.
 	table   string        // For a put or a drop.
 	moves   bool          // It is a put of the data that the name has now.
@@ -21,6 +22,8 @@ type undoOp struct {
 	renumbers bool
 	// relabels marks a move that gives a segment another partition or range, which some settings must be ready for.
 	relabels bool
+	// lifts marks settings that end a table's requirement of a zone or a tier.
+	lifts bool
 	// uncounted marks an op that undoes nothing by itself.
 	uncounted bool
 	// strict marks a move in a strict table, and widen is its first pass, if it needs one.
@@ -28,7 +31,15 @@ type undoOp struct {
 	widen  *undoOp
 }
 
-func undoWith(op client.Op) undoOp { return undoOp{kind: op.Op, table: op.Table, encoded: encode(op)} }
+func undoWith(op client.Op) undoOp {
+	name := "table " + op.Table
+	if op.Name != "" {
+		name = op.Table + "/" + op.Name
+	} else if op.Server != "" {
+		name = "server " + op.Server
+	}
+	return undoOp{kind: op.Op, name: name, table: op.Table, encoded: encode(op)}
+}
 
 // unit is ops that must take effect in one version, in order of table.
 type unit []undoOp

@@ -43,6 +43,8 @@ const (
 	fBytes
 	fGrowing
 	fSwitchedOff
+	fBase
+	fStore
 
 	lineOptional = fStart | fEnd | fPartition | fRows | fReplicas | fOffline | fContent | fURI | fBytes | fGrowing
 )
@@ -50,7 +52,7 @@ const (
 var fieldNames = [...]string{
 	"op", "table", "segment", "start", "end", "partition", "rows", "replicas", "offline",
 	"from", "to", "drop", "add", "server", "state", "address", "zone", "tier", "settings", "content", "uri", "bytes", "growing",
-	"switched_off",
+	"switched_off", "base", "store",
 }
 
 func fieldNamed(key []byte) fieldSet {
@@ -74,6 +76,8 @@ type fields struct {
 	drop     []string
 	add      []*Line // Not values: copying a huge slice as it grows holds up the collector.
 	settings map[string]string
+	base     int64
+	store    string
 }
 
 // expect checks which fields were given.
@@ -142,6 +146,10 @@ func (p *Parser) readField(f *fields, field fieldSet) (err error) {
 		f.Growing, err = strictjson.Bool(&p.dec)
 	case fSwitchedOff:
 		f.SwitchedOff, err = strictjson.Bool(&p.dec)
+	case fBase:
+		f.base, err = p.integer(1, math.MaxInt64)
+	case fStore:
+		f.store, err = p.sharedName()
 	case fContent:
 		f.Content, err = p.text()
 	case fURI:

@@ -99,7 +99,13 @@ func (w *worker) importWithin(lines []client.Segment, timeout time.Duration) uin
 		_ = json.NewEncoder(&file).Encode(line) // A line always encodes.
 	}
 	return w.do(&recording.Task{Kind: recording.ImportTask, Lines: lines}, timeout, func(ctx context.Context, store *client.Store) (uint64, error) {
-		done, err := store.Import(ctx, &file, client.ImportOptions{Prune: true})
+		// Only this story writes the table's data, so its lines are as good as made from the head.
+		head, err := store.Servers(ctx, nil)
+		if err != nil {
+			return 0, err
+		}
+		_ = head.Close()
+		done, err := store.Import(ctx, &file, client.ImportOptions{Base: head.Version, Prune: true})
 		return done.Version, err
 	})
 }

@@ -32,9 +32,10 @@ var (
 type History struct {
 	view atomic.Pointer[view]
 
-	mu    sync.Mutex // Held to replace view, and for the fields below.
-	holds map[uint64]int
-	keys  map[Key]uint64 // The version of each kept change that has a key.
+	mu       sync.Mutex // Held to replace view, and for the fields below.
+	holds    map[uint64]int
+	keys     map[Key]uint64 // The version of each kept change that has a key.
+	exported uint64         // The latest version that [History.NoteExport] was given.
 }
 
 // view is one published state. Elements of entries are never written again.

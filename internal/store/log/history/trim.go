@@ -42,12 +42,27 @@ func (h *History) Hold(version uint64) (release func()) {
 	})
 }
 
+// exportStretch is how many times its limit on versions the log keeps after an export.
+const exportStretch = 4
+
+// NoteExport keeps the log longer for a while, since the import of that file must read all of
+// it from that version on. The limit on bytes still holds, so no reader can fill a member's memory.
+func (h *History) NoteExport(version uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.exported = max(h.exported, version)
+}
+
 // Trim forgets the oldest entries until at most the given numbers of versions
 // and bytes remain, or it meets a hold.
 func (h *History) Trim(versions uint64, bytes int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	next := *h.view.Load()
+	// Until the log has reached its limit there is nothing to stretch, so a huge limit cannot overflow.
+	if h.exported != 0 && versions < next.head.Version && next.head.Version <= h.exported+exportStretch*versions {
+		versions *= exportStretch
+	}
 	limit := next.head.Version
 	for held := range h.holds {
 		limit = min(limit, held)

@@ -17,18 +17,20 @@ func Asked(table string, s placement.Segment, name Names) client.Segment {
 	return Segment(table, new(asked(s)), name)
 }
 
-// EncodeSettings returns settings for [WriteExported], or nil if there are none.
-func EncodeSettings(settings placement.Attrs) json.RawMessage {
-	if len(settings) == 0 {
-		return nil
-	}
-	encoded, _ := json.Marshal(settings) // Strings always encode.
-	return encoded
+// ExportFields returns the fields that end each exported line of a table: any settings, and the version
+// and the store that it is from. They are on every line, since users filter exports.
+func ExportFields(settings placement.Attrs, base uint64, store string) []byte {
+	encoded, _ := json.Marshal(struct { // Strings and numbers always encode.
+		Settings placement.Attrs `json:"settings,omitempty"`
+		Base     uint64          `json:"base"`
+		Store    string          `json:"store,omitempty"`
+	}{settings, base, store})
+	return encoded[len("{") : len(encoded)-len("}")]
 }
 
-// WriteExported writes the JSON of [Asked], with the table's settings if any are given.
+// WriteExported writes the JSON of [Asked], with its table's [ExportFields].
 // It says that its offline replicas were switched off, which an import does not take for granted.
-func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, settings json.RawMessage) {
+func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, fields []byte) {
 	if len(s.Offline) > len(s.Disabled) {
 		s = asked(s)
 	}
@@ -36,9 +38,7 @@ func WriteExported(w *jx.Writer, table string, s placement.Segment, name Names, 
 	if len(s.Offline) > 0 {
 		w.Buf = append(w.Buf[:len(w.Buf)-len("}")], `,"switched_off":true}`...)
 	}
-	if len(settings) > 0 {
-		w.Buf = fmt.Appendf(w.Buf[:len(w.Buf)-len("}")], `,"settings":%s}`, settings)
-	}
+	w.Buf = fmt.Appendf(w.Buf[:len(w.Buf)-len("}")], ",%s}", fields)
 }
 
 func asked(s placement.Segment) placement.Segment {

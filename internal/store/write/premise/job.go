@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"iter"
-	"strconv"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -22,21 +21,11 @@ const importPrefix = "import-"
 // [history.Meta.Token]. A plain change belongs to no job, which is the empty one.
 type Job string
 
-// Import returns the name of a new import, which compares its file with the given
-// version. Its stages bear the name, so a run that resumes them learns that version.
-func Import(since uint64) Job {
-	return Job(fmt.Sprintf("%s%s-%d-", importPrefix, rand.Text()[:12], since))
-}
+// Import returns the name of one run of an import.
+func Import() Job { return Job(importPrefix + rand.Text()[:12] + "-") }
 
 // IsImport reports whether j names an import.
 func (j Job) IsImport() bool { return strings.HasPrefix(string(j), importPrefix) }
-
-// Since returns the version that [Import] was given. Release a98e576 named none.
-func (j Job) Since() (version uint64, known bool) {
-	_, rest, _ := strings.Cut(strings.TrimPrefix(string(j), importPrefix), "-")
-	version, err := strconv.ParseUint(strings.TrimSuffix(rest, "-"), 10, 64)
-	return version, err == nil
-}
 
 // Revert returns the name of the revert of a run of versions. A second attempt
 // has the same one, so it carries on where the first stopped.
