@@ -34,6 +34,9 @@ KIND    kill    SIGKILL, then a restart
         restore stops every member, and restores the store into the target
         swap    removes a member and adds it again, while another stands in
         stall   a stub's growing replicas take no rows
+        delay   all that a member answers is 1.2 s late (drills only)
+        slow-disk  each sync takes 0.6 s more (needs strace)
+        starve  the node runs for 10 ms in each half second
 TARGET  router:N, server:N or store:N from 0; store:leader; store:all,
         router:all or server:all; balancer:0; or a node's name`,
 		Example: "  tidemark lab fault --dir trial kill store:leader --for 10s",

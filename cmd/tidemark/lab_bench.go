@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidemark/tidemark/internal/lab/check"
 	"github.com/tidemark/tidemark/internal/lab/run"
 	"github.com/tidemark/tidemark/internal/lab/run/bench"
 	"github.com/tidemark/tidemark/internal/lab/run/operator"
@@ -28,8 +27,7 @@ type benchLine struct {
 	Rate       float64  `json:"rate"`
 	ChangeRate float64  `json:"change_rate"`
 	Drill      string   `json:"drill,omitempty"`
-	run.Result
-	Recoveries []check.Recovery `json:"recoveries,omitempty"`
+	bench.Outcome
 }
 
 func newBenchCommand() *cobra.Command {
@@ -60,7 +58,7 @@ func newBenchCommand() *cobra.Command {
 	f.StringVar(&storeFlags, "store-flags", "", "more flags for each store member, parted by spaces")
 	f.StringVar(&routerFlags, "router-flags", "", "more flags for each router")
 	f.StringVar(&serverFlags, "server-flags", "", "more flags for each server")
-	f.StringSliceVar(&drillNames, "drill", nil, fmt.Sprint("scripted faults to run, a line for each: all, or some of ", bench.DrillNames()))
+	f.StringSliceVar(&drillNames, "drill", nil, fmt.Sprint("scripted faults to run, a line for each: all, sick, or some of ", bench.DrillNames()))
 	addPayloadFlags(cmd, &setup.Payload)
 	addReplayFlags(cmd, &opts, 2*time.Second)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -77,6 +75,11 @@ func newBenchCommand() *cobra.Command {
 		drills, err := bench.Drills(drillNames, cmp.Or(c.Stores, 3), c.Routers, setup.Fleet.Servers)
 		if err != nil {
 			return err
+		}
+		for _, d := range drills {
+			if d.Needs != nil {
+				d.Needs(c)
+			}
 		}
 		c.Faults, c.Progress = w.traffic.Havoc.Count > 0 || len(drills) > 0, labProgress(cmd)
 		if opts.Operator == operator.Auto && opts.Operator.Works(trace.Recipe{Segments: setup.Fleet.Segments, RandomFaults: w.traffic.Havoc.Count}, setup.Fleet.Servers) {
@@ -96,10 +99,7 @@ func newBenchCommand() *cobra.Command {
 		var verdict error
 		for _, round := range bench.Rounds(traffics, drills, opts.Warmup) {
 			line := benchLine{Fleet: setup.Fleet, Routers: c.Routers, ReadyS: b.Ready.Round(100 * time.Millisecond).Seconds(), Rate: round.QueryRate, ChangeRate: round.Rate, Drill: round.Name}
-			if line.Result, err = b.Run(cmd.Context(), opts, round.Traffic, round.Faults...); line.Queries > 0 || err == nil {
-				if round.Name != "" {
-					line.Recoveries = line.Result.Recoveries
-				}
+			if line.Outcome, err = b.Play(cmd.Context(), opts, round); line.Queries > 0 || err == nil {
 				line.Print(cmd.ErrOrStderr())
 				lines, verdict = append(lines, line), cmp.Or(verdict, line.Err())
 			}

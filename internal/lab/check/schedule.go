@@ -37,8 +37,7 @@ func newSchedule(faults []recording.Fault, members []string, writes []recording.
 	s.findOutages(byNode, members, writes)
 	for name, faults := range byNode {
 		// A slow link excuses staleness, but the router is connected all the while.
-		parting := slices.DeleteFunc(slices.Clone(faults), func(f recording.Fault) bool { return f.Kind == trace.Slow })
-		n := node{faulted: pick(parting, outer), severed: pick(parting, inner)}
+		n := node{faulted: pick(parting(faults), outer), severed: pick(parting(faults), inner)}
 		for _, f := range faults {
 			trouble := []span{{f.Began, s.recovered(f.Ended)}}
 			n.troubled = union(n.troubled, trouble)
@@ -61,6 +60,11 @@ func newSchedule(faults []recording.Fault, members []string, writes []recording.
 		s.nodes[name] = n
 	}
 	return s
+}
+
+// parting leaves out the faults under which a node stays connected.
+func parting(faults []recording.Fault) []recording.Fault {
+	return slices.DeleteFunc(slices.Clone(faults), func(f recording.Fault) bool { return f.Kind.OnlySlows() })
 }
 
 func outer(f recording.Fault) span { return span{f.Began, f.Ended} }
@@ -89,9 +93,10 @@ func (s *schedule) findOutages(byNode map[string][]recording.Fault, members []st
 	var faulted, out, severed []spans
 	var faults []recording.Fault
 	for _, name := range members {
-		faults = append(faults, byNode[name]...)
-		faulted, severed = append(faulted, pick(byNode[name], outer)), append(severed, pick(byNode[name], inner))
-		out = append(out, pick(byNode[name], func(f recording.Fault) span { return span{f.Began, f.Ended + s.recovery} }))
+		own := parting(byNode[name]) // Slow members make no outage.
+		faults = append(faults, own...)
+		faulted, severed = append(faulted, pick(own, outer)), append(severed, pick(own, inner))
+		out = append(out, pick(own, func(f recording.Fault) span { return span{f.Began, f.Ended + s.recovery} }))
 	}
 	tooMany := (len(members) + 1) / 2
 	s.blackouts = atLeast(tooMany, severed)

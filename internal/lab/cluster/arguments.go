@@ -10,7 +10,7 @@ import (
 
 // arguments is a node's command line, before the caller's own flags.
 func (c *Cluster) arguments(n *Node) []string {
-	args := []string{string(n.Role), "--name=" + n.Name, "--dir=" + n.Dir, "--listen=" + ports.Loopback(n.slot.Port), "--identity=" + c.Identity()}
+	args := []string{string(n.Role), "--name=" + n.Name, "--dir=" + n.Dir, "--listen=" + ports.Loopback(n.listens().Port), "--identity=" + c.Identity()}
 	stores := "--stores=" + joinURLs(c.Nodes(Store))
 	switch n.Role {
 	case Store:
@@ -49,5 +49,5 @@ func (c *Cluster) memberFlags(n *Node) []string {
 		members = append(members, m.Name+"="+m.URL)
 		peers = append(peers, m.Name+"="+m.PeerURL)
 	}
-	return []string{"--members=" + strings.Join(members, ","), "--peers=" + strings.Join(peers, ","), "--peer-listen=" + ports.Loopback(n.slot.PeerPort)}
+	return []string{"--members=" + strings.Join(members, ","), "--peers=" + strings.Join(peers, ","), "--peer-listen=" + ports.Loopback(n.listens().PeerPort)}
 }

@@ -27,10 +27,14 @@ const (
 	Swap = "swap"
 	// Stall has a stub's growing replicas take no rows.
 	Stall = "stall"
+
+	Delay    = "delay"     // all that a member answers is 1.2 s late
+	SlowDisk = "slow-disk" // each sync takes 0.6 s more
+	Starve   = "starve"    // the node runs for 10 ms in each half second
 )
 
 // Kinds lists every kind of fault.
-var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall}
+var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall, Delay, SlowDisk, Starve}
 
 // rewindGap is how long a node runs on from a copy that had to be made for the rewind itself.
 const rewindGap = time.Second
@@ -90,12 +94,10 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 		return c.upkeep(ctx, kind, nodes[0], d)
 	}
 	record := Injected{Nodes: namesOf(nodes), Began: time.Now()}
-	stalled := new(stall{length: d})
-	err = each(nodes, func(n *Node) error {
-		if kind == Stall {
-			return n.beginStall(ctx, stalled)
-		}
-		return n.hold(kind, 1)
+	undo := make([]func() error, len(nodes))
+	err = each(nodes, func(n *Node) (err error) {
+		undo[slices.Index(nodes, n)], err = n.begin(ctx, kind, d)
+		return err
 	})
 	if err == nil {
 		record.InForce = time.Now()
@@ -108,14 +110,25 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 		}
 	}
 	record.Undoing = time.Now()
-	err = errors.Join(err, each(nodes, func(n *Node) error {
-		if kind == Stall {
-			return n.endStall(context.WithoutCancel(ctx), stalled)
-		}
-		return n.hold(kind, -1)
-	}))
+	err = errors.Join(err, each(nodes, func(n *Node) error { return undo[slices.Index(nodes, n)]() }))
 	record.Ended = time.Now()
 	return record, err
+}
+
+// begin causes a fault that is to last for d. It must be undone even if this fails.
+func (n *Node) begin(ctx context.Context, kind string, d time.Duration) (undo func() error, err error) {
+	switch kind {
+	case Delay:
+		return n.Delay(1200 * time.Millisecond)
+	case SlowDisk:
+		return n.SlowDisk(600 * time.Millisecond)
+	case Starve:
+		return n.Starve(490 * time.Millisecond)
+	case Stall:
+		stalled := new(stall{length: d})
+		return func() error { return n.endStall(context.WithoutCancel(ctx), stalled) }, n.beginStall(ctx, stalled)
+	}
+	return func() error { return n.hold(kind, -1) }, n.hold(kind, 1)
 }
 
 // hold begins (by = 1) or ends (by = -1) one fault on the node.

@@ -17,6 +17,8 @@ type Manifest struct {
 	Faults bool `json:"faults"`
 	// Links says whether a router's link can be slowed.
 	Links bool `json:"links,omitempty"`
+	// Fronts says whether a member's answers can be delayed.
+	Fronts bool `json:"fronts,omitempty"`
 	// Certs is the folder of certificates, if the cluster runs under TLS.
 	Certs   string     `json:"certs,omitempty"`
 	Stores  []NodeInfo `json:"stores"`
@@ -69,7 +71,7 @@ func (c *Cluster) Manifest() Manifest {
 		return infos
 	}
 	return Manifest{
-		Identity: c.Identity(), Faults: c.opts.Faults, Links: c.opts.Links, Certs: c.certs,
+		Identity: c.Identity(), Faults: c.opts.Faults, Links: c.opts.Links, Fronts: c.opts.Fronts, Certs: c.certs,
 		Stores: describe(Store), Routers: describe(Router), Servers: describe(Server), Balancers: describe(Balancer), Engines: describe(Engine),
 	}
 }

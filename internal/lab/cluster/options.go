@@ -49,6 +49,8 @@ type Options struct {
 	Engines int
 	// Links relays each router's traffic with the store, so that a fault can slow it.
 	Links bool
+	// Fronts puts a relay before each member's ports, so that a fault can delay its answers.
+	Fronts bool
 	// Placement is a file to import unless one already has been, in any format that
 	// the import command reads.
 	Placement string

@@ -42,6 +42,7 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 	}
 	steps := []func(context.Context) error{
 		c.found,
+		c.openFronts,
 		func(ctx context.Context) error { return c.startAll(ctx, Store) },
 		c.openLinks,
 		func(context.Context) error { return each(c.Nodes(Engine), (*Node).Start) },

@@ -32,6 +32,9 @@ func (r *runner) checkFaults() error {
 		if f.Kind == trace.Cut && !m.Faults {
 			return fmt.Errorf("fault %d is a cut, which needs a cluster started with --faults", i+1)
 		}
+		if f.Kind == trace.Delay && !m.Fronts {
+			return fmt.Errorf("fault %d is a delay, which needs a cluster started for a drill that has one", i+1)
+		}
 		if f.Kind == trace.Slow && !m.Links {
 			return fmt.Errorf("fault %d is a slow link, which needs a cluster started by lab bench", i+1)
 		}

@@ -18,7 +18,7 @@ const (
 	Disturb trace.FaultKind = "disturb"
 )
 
-var kinds = append(slices.Clone(trace.FaultKinds), Isolate, Disturb)
+var kinds = append(slices.Clone(trace.ScriptedKinds), Isolate, Disturb)
 
 // Fault is a fault as it happened. The nodes were untouched before Began and
 // running again by Ended. It surely held from InForce until Undoing.

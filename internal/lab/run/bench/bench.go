@@ -140,7 +140,7 @@ func Generated(opts run.Options, fleet *gen.Fleet, traffic gen.Traffic) run.Opti
 // node that exits unasked is an error.
 func (b *Bench) Run(ctx context.Context, opts run.Options, traffic gen.Traffic, faults ...trace.Fault) (run.Result, error) {
 	b.runs++
-	opts.Cluster, opts.Network, opts.Progress = b.Cluster, b.Network(), b.progress
+	opts.Cluster, opts.Network, opts.Progress = cmp.Or[cluster.Injector](opts.Cluster, b.Cluster), b.Network(), b.progress
 	opts.History = filepath.Join(b.Dir(), fmt.Sprint("history-", b.runs))
 	if b.split != nil {
 		opts.Confine = b.withdraw

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/workload/gen"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
 )
@@ -15,6 +16,10 @@ type Drill struct {
 	Faults []trace.Fault
 	// Settle is how long traffic goes on after the last fault.
 	Settle time.Duration
+	// Needs, if set, adds to the cluster what the faults need.
+	Needs func(*cluster.Options)
+	// Targets are what the run must meet, besides the promises.
+	Targets []Target
 }
 
 // Round is one run on a cluster.
@@ -45,36 +50,38 @@ func allDrills(stores, routers, servers int) []Drill {
 	}
 	losses := []trace.FaultKind{trace.Kill, trace.Pause, trace.Cut}
 	return []Drill{
-		{"calm", nil, 10 * time.Second},
-		{"leader", inTurn(4000, losses, "store:leader"), 4 * time.Second},
-		{"members", inTurn(4000, []trace.FaultKind{trace.Cut, trace.Pause, trace.Kill}, every(trace.Store, stores)...), 4 * time.Second},
-		{"store-down", together(trace.Kill, 30_000, []trace.Target{"store:all"}), 12 * time.Second},
-		{"router-restart", together(trace.Kill, 1000, every(trace.Router, 1)), 5 * time.Second},
-		{"cold-routers", together(trace.Wipe, 1000, every(trace.Router, routers)), 16 * time.Second},
-		{"server-dies", together(trace.Kill, 8000, every(trace.Server, 1)), 4 * time.Second},
-		{"server-pauses", together(trace.Pause, 8000, every(trace.Server, 1)), 4 * time.Second},
-		{"third-of-servers", together(trace.Kill, 8000, every(trace.Server, servers/3)), 10 * time.Second},
+		{Name: "calm", Settle: 10 * time.Second},
+		{Name: "leader", Faults: inTurn(4000, losses, "store:leader"), Settle: 4 * time.Second},
+		{Name: "members", Faults: inTurn(4000, []trace.FaultKind{trace.Cut, trace.Pause, trace.Kill}, every(trace.Store, stores)...), Settle: 4 * time.Second},
+		{Name: "store-down", Faults: together(trace.Kill, 30_000, []trace.Target{"store:all"}), Settle: 12 * time.Second},
+		{Name: "router-restart", Faults: together(trace.Kill, 1000, every(trace.Router, 1)), Settle: 5 * time.Second},
+		{Name: "cold-routers", Faults: together(trace.Wipe, 1000, every(trace.Router, routers)), Settle: 16 * time.Second},
+		{Name: "server-dies", Faults: together(trace.Kill, 8000, every(trace.Server, 1)), Settle: 4 * time.Second},
+		{Name: "server-pauses", Faults: together(trace.Pause, 8000, every(trace.Server, 1)), Settle: 4 * time.Second},
+		{Name: "third-of-servers", Faults: together(trace.Kill, 8000, every(trace.Server, servers/3)), Settle: 10 * time.Second},
 	}
 }
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range allDrills(1, 1, 1) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills()) {
 		names = append(names, d.Name)
 	}
 	return names
 }
 
-// Drills returns the named drills for a cluster of this size. The name "all" is every one.
+// Drills returns the named drills for a cluster of this size. The name "all" is every one
+// in which nodes are lost, and "sick" every one in which they are slow.
 func Drills(names []string, stores, routers, servers int) (drills []Drill, err error) {
-	all := allDrills(stores, routers, servers)
+	groups := map[string][]Drill{"all": allDrills(stores, routers, servers), "sick": sickDrills()}
+	all := slices.Concat(groups["all"], groups["sick"])
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
 			drills = append(drills, all[i])
-		} else if name == "all" {
-			drills = append(drills, all...)
+		} else if group := groups[name]; group != nil {
+			drills = append(drills, group...)
 		} else {
-			return nil, fmt.Errorf("drill %q is not all or one of %v", name, DrillNames())
+			return nil, fmt.Errorf("drill %q is not all, sick or one of %v", name, DrillNames())
 		}
 	}
 	return drills, nil

@@ -26,6 +26,10 @@ const (
 	Swap FaultKind = "swap"
 	// Stall has a stub's growing replicas take no rows.
 	Stall FaultKind = "stall"
+
+	Delay    FaultKind = "delay"     // All that a member answers is late.
+	SlowDisk FaultKind = "slow-disk" // Each of a node's syncs is late.
+	Starve   FaultKind = "starve"    // A node runs only for a moment now and then.
 )
 
 var (
@@ -33,8 +37,12 @@ var (
 	NodeFaults = []FaultKind{Kill, Wipe, Rewind, Pause, Cut}
 	// CombinedFaults lists the kinds that need no growing segments.
 	CombinedFaults = append(slices.Clip(NodeFaults), Slow, Restore, Swap)
-	// FaultKinds lists every kind.
+	// FaultKinds lists every kind that random faults are drawn from.
 	FaultKinds = append(slices.Clip(CombinedFaults), Stall)
+	// Ailments leave a node running and in reach, but slow. Only a script has them.
+	Ailments = []FaultKind{Delay, SlowDisk, Starve}
+	// ScriptedKinds lists every kind.
+	ScriptedKinds = slices.Concat(FaultKinds, Ailments)
 )
 
 // IsUpkeep reports whether the kind is an operator's work on the store's members.
@@ -45,6 +53,8 @@ func (k FaultKind) Suits(t Target) bool {
 	switch role, index := t.Split(); {
 	case k == Slow:
 		return role == Router
+	case slices.Contains(Ailments, k):
+		return role == Store
 	case k == Stall:
 		return role == Server
 	case k.IsUpkeep():
@@ -60,7 +70,10 @@ func (k FaultKind) Suits(t Target) bool {
 func (k FaultKind) Restarts() bool { return k == Kill || k.LosesDisk() || k.IsUpkeep() }
 
 // Silences reports whether a router that has the fault cannot answer queries.
-func (k FaultKind) Silences() bool { return k != Cut && k != Slow }
+func (k FaultKind) Silences() bool { return k != Cut && !k.OnlySlows() }
+
+// OnlySlows reports whether the node stays connected all the while.
+func (k FaultKind) OnlySlows() bool { return k == Slow || slices.Contains(Ailments, k) }
 
 // LosesDisk reports whether the node comes back without what it had written.
 func (k FaultKind) LosesDisk() bool { return k == Wipe || k == Rewind }
@@ -106,8 +119,8 @@ type Fault struct {
 
 // Validate refuses an unknown kind or target.
 func (f *Fault) Validate() error {
-	if !slices.Contains(FaultKinds, f.Kind) {
-		return fmt.Errorf("fault %q is not one of %v", f.Kind, FaultKinds)
+	if !slices.Contains(ScriptedKinds, f.Kind) {
+		return fmt.Errorf("fault %q is not one of %v", f.Kind, ScriptedKinds)
 	}
 	if !targetForm.MatchString(string(f.Target)) {
 		return fmt.Errorf("target %q is not router:N, server:N, engine:N, balancer:0, store:N, store:leader or store:all", f.Target)

@@ -1,0 +1,95 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/lab/check"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/run"
+)
+
+// Outcome is a round's result, and what is known besides of a drill.
+type Outcome struct {
+	run.Result
+	Recoveries []check.Recovery `json:"recoveries,omitempty"`
+	NewLeaders []NewLeader      `json:"new_leaders,omitempty"`
+	// Missed says which of the drill's targets were not met.
+	Missed []string `json:"missed,omitempty"`
+}
+
+// NewLeader is a member that began to sequence changes, so long after the start of the first fault.
+type NewLeader struct {
+	Name    string `json:"name"`
+	AfterMS int64  `json:"after_ms"`
+}
+
+// Err is nil if there was no violation, and no target was missed.
+func (o Outcome) Err() error {
+	if err := o.Result.Err(); err != nil || len(o.Missed) == 0 {
+		return err
+	}
+	return fmt.Errorf("a drill missed its target: %s", strings.Join(o.Missed, "; "))
+}
+
+// Print writes the outcome for people to read.
+func (o Outcome) Print(w io.Writer) {
+	o.Result.Print(w)
+	for _, leader := range o.NewLeaders {
+		fmt.Fprintf(w, "new leader  %s, %d ms after the first fault began\n", leader.Name, leader.AfterMS)
+	}
+	for _, miss := range o.Missed {
+		fmt.Fprintf(w, "missed      %s\n", miss)
+	}
+}
+
+// Play runs a round, and holds a drill to its targets.
+func (b *Bench) Play(ctx context.Context, opts run.Options, round Round) (o Outcome, err error) {
+	if len(round.Targets) == 0 {
+		o.Result, err = b.Run(ctx, opts, round.Traffic, round.Faults...)
+	} else {
+		o, err = b.runWatched(ctx, opts, round)
+	}
+	if round.Name != "" {
+		o.Recoveries = o.Result.Recoveries
+	}
+	for _, target := range round.Targets {
+		if miss := target(o); miss != nil {
+			o.Missed = append(o.Missed, miss.Error())
+		}
+	}
+	return o, err
+}
+
+// runWatched is [Bench.Run] with a record of who leads.
+func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (o Outcome, err error) {
+	reigns, err := b.WatchReigns(ctx)
+	if err != nil {
+		return o, err
+	}
+	defer reigns.Stop()
+	faults := &timedInjector{Injector: b.Cluster}
+	opts.Cluster = faults
+	o.Result, err = b.Run(ctx, opts, round.Traffic, round.Faults...)
+	for _, reign := range reigns.Seen() {
+		if first := faults.first.Load(); first != nil && reign.Began.After(*first) {
+			o.NewLeaders = append(o.NewLeaders, NewLeader{reign.Leader, reign.Began.Sub(*first).Milliseconds()})
+		}
+	}
+	return o, err
+}
+
+// timedInjector notes when it is first asked for a fault.
+type timedInjector struct {
+	cluster.Injector
+	first atomic.Pointer[time.Time]
+}
+
+func (t *timedInjector) Inject(ctx context.Context, kind, target string, d time.Duration) (cluster.Injected, error) {
+	t.first.CompareAndSwap(nil, new(time.Now()))
+	return t.Injector.Inject(ctx, kind, target, d)
+}
