@@ -18,7 +18,8 @@ type status struct {
 
 // heldWhileReady outlasts the moment for which every router may hold queries as the store
 // returns. Those wait and are then answered, so a load balancer should go on sending them.
-const heldWhileReady = 2 * time.Second
+// A hold that lasts must show within 2 s.
+const heldWhileReady = 1800 * time.Millisecond
 
 func (r *Router) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	view := r.feed.View()
