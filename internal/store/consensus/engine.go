@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net/http"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/tidemark/tidemark/internal/store/consensus/fitness"
 )
 
 const (
@@ -49,6 +53,9 @@ type engine struct {
 	backend   backend
 	hears     atomic.Pointer[[]uint64] // Nil for everybody.
 	heartbeat atomic.Bool              // One has reached raft since [engine.forgetSilentLeader] last looked.
+
+	disk       fitness.Stopwatch // See [engine.timeDisk].
+	passedOver passedOver
 
 	compactingSince atomic.Pointer[time.Time] // Nil while no compaction is queued.
 
@@ -148,6 +155,7 @@ func (e *engine) start() {
 	e.releaseReaders() // Unless screen has. etcd waits for them when it drops a peer, or stops.
 	e.Start()
 	e.GoAttach(e.watchCompactions)
+	e.GoAttach(e.timeDisk)
 	e.peers = etcdhttp.NewPeerHandler(e.Logger(), e.EtcdServer)
 	e.backend = backend{
 		kv:      adapter.KvServerToKvClient(v3rpc.NewQuotaKVServer(e.EtcdServer)),
@@ -172,19 +180,23 @@ func (e *engine) member(name string) *membership.Member {
 }
 
 // handOver moves leadership, if this member has it, to a follower that is
-// keeping up, other than the one given.
+// keeping up, other than the one given. A slow one is the last resort.
 func (e *engine) handOver(ctx context.Context, except uint64) error {
 	status := e.raft.Status()
-	var heir, match uint64
+	var heirs []uint64
 	for id, p := range status.Progress {
 		connected := !e.transport.ActiveSince(types.ID(id)).IsZero() // In an idle store, the dead keep up too.
-		if connected && id != except && p.Match > match {
-			heir, match = id, p.Match
+		if connected && id != except && p.Match > 0 {
+			heirs = append(heirs, id)
 		}
 	}
-	if heir == 0 {
+	if len(heirs) == 0 {
 		return nil
 	}
+	if quick := slices.DeleteFunc(slices.Clone(heirs), e.passedOver.has); len(quick) > 0 {
+		heirs = quick
+	}
+	heir := slices.MaxFunc(heirs, func(a, b uint64) int { return cmp.Compare(status.Progress[a].Match, status.Progress[b].Match) })
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout) // Raft gives up then too.
 	defer cancel()
 	if err := e.MoveLeader(ctx, status.ID, heir); err != nil {

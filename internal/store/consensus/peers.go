@@ -131,6 +131,9 @@ func (s selective) Process(ctx context.Context, m *raftpb.Message) error {
 	if only := s.hears.Load(); only != nil && !slices.Contains(*only, m.GetFrom()) {
 		return nil
 	}
+	if m.GetType() == raftpb.MsgPreVote && s.passedOver.has(m.GetFrom()) {
+		return nil
+	}
 	if m.GetType() != raftpb.MsgHeartbeat {
 		s.sender.heard(m)
 		return s.engine.Process(ctx, m)

@@ -32,7 +32,7 @@ func (p *Peers) ServeProgress(ctx context.Context) http.HandlerFunc {
 		for {
 			changed := p.cfg.History.Changed()
 			var version uint64
-			if p.cfg.Serving() && !p.leadsDeaf() {
+			if p.cfg.Serving() {
 				version = p.cfg.History.Extent().Head
 			}
 			binary.LittleEndian.PutUint64(frame[:], version)
@@ -77,7 +77,7 @@ func (p *Peers) listenOnce(ctx context.Context, name string, from *peer) {
 			return
 		}
 		version := binary.LittleEndian.Uint64(frame[:])
-		serves := version > 0 || p.cfg.History.Extent().Head == 0 // A new store has no other version.
+		serves := p.canServe(version)
 		p.mu.Lock()
 		if p.cfg.Seats.External() && (version > from.version || version >= p.cfg.History.Extent().Head) {
 			from.keptUpAt = time.Now()
