@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
@@ -27,10 +29,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 	case holdings.Unload:
 		h.unload(ctx, m.IDs)
 	case holdings.List:
-		kept, spare := h.ledger.list()
-		h.session.SendIDs(holdings.Kept, kept)
-		h.session.SendIDs(holdings.Spare, spare)
-		h.session.Send(holdings.Message{Kind: holdings.Listed})
+		h.sendListing(m.Text == holdings.SpareOnly)
 	case holdings.Awaited:
 		h.comeback.hear(m.Digest.Count)
 	case holdings.Verified:
@@ -49,6 +48,19 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 			close(h.left)
 		}
 	}
+}
+
+// sendListing answers a List. The store asks often for the spare replicas alone, so that reads no others.
+func (h *Holder) sendListing(spareOnly bool) {
+	var kept, spare []uint64
+	if spareOnly {
+		spare = slices.AppendSeq(slices.Collect(maps.Keys(h.ledger.released)), maps.Keys(h.ledger.orphans))
+	} else {
+		kept, spare = h.ledger.list()
+	}
+	h.session.SendIDs(holdings.Kept, kept)
+	h.session.SendIDs(holdings.Spare, spare)
+	h.session.Send(holdings.Message{Kind: holdings.Listed})
 }
 
 func (h *Holder) graceEnd() time.Time { return time.Now().Add(h.grace) }

@@ -14,6 +14,8 @@ type Location struct {
 	// Available says that a replica is online on a server that is not down.
 	Available bool      `json:"available"`
 	Replicas  []Replica `json:"replicas,omitempty"`
+	// Leaving has the copies under this name that servers may keep, though they are no longer listed.
+	Leaving []LeavingCopy `json:"leaving,omitempty"`
 	// Changes lists the latest kept versions that touched it, newest first,
 	// each cut down to this segment.
 	Changes []LogLine `json:"changes,omitempty"`
@@ -29,6 +31,20 @@ type Replica struct {
 	Problem string `json:"problem,omitempty"`
 	// Barred says that it is online outside the zone or tier that its table requires.
 	Barred bool `json:"barred,omitempty"`
+}
+
+// LeavingCopy is a copy that takes no queries, and stays on the store's record until it is unloaded.
+type LeavingCopy struct {
+	Server Server `json:"server"`
+	// ID is the segment's id in the server's holdings. Earlier content under the same name has another.
+	ID uint64 `json:"id"`
+	// Orphan says that a restore forgot it. It stays until it is listed again, or an operator releases it.
+	Orphan bool `json:"orphan,omitempty"`
+	// AwaitsTable and AwaitsSegment name a successor that no running server has confirmed, if there is one.
+	AwaitsTable   string `json:"awaits_table,omitempty"`
+	AwaitsSegment string `json:"awaits_segment,omitempty"`
+	// Growing says that it also stays until its successors have read as far.
+	Growing bool `json:"growing,omitempty"`
 }
 
 // Locate looks a segment up at a version, or at the head if at is nil. A name

@@ -27,6 +27,8 @@ keeps data, since the second case above involves no bad change.
 
 ## Remembering `force`
 
+[The ledger of copies](ledger-of-copies.md) has since replaced the label that this section chose.
+
 The unload may be decided by another sequencer than the one that saw `force`. These were weighed, and only the last built.
 
 | Option | Why not |

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidemark/tidemark/client"
@@ -25,6 +27,13 @@ func Location(l client.Location) string {
 			p.row(Name(r.Server.Name), Name(orDash(r.Server.Address)), replicaState(r))
 		}
 	}
+	if len(l.Leaving) > 0 {
+		p.line("\nCopies that are no longer listed:")
+		p.row("SERVER", "ID", "COPY")
+		for _, c := range l.Leaving {
+			p.row(Name(c.Server.Name), strconv.FormatUint(c.ID, 10), leavingState(c))
+		}
+	}
 	if len(l.Changes) > 0 {
 		p.line("\nLatest changes:")
 		for _, change := range l.Changes {
@@ -32,6 +41,21 @@ func Location(l client.Location) string {
 		}
 	}
 	return p.text()
+}
+
+// leavingState says what a leaving copy waits for.
+func leavingState(c client.LeavingCopy) string {
+	switch {
+	case c.Orphan:
+		return "an orphan: kept until it is added again or released"
+	case c.AwaitsSegment != "":
+		return fmt.Sprintf("leaving: kept until a running server confirms %s in %s", Name(c.AwaitsSegment), Name(c.AwaitsTable))
+	case c.Growing:
+		return "leaving: kept until its successors have read as far"
+	case c.Server.State == client.Down:
+		return "leaving: on record until its server unloads it or is retired"
+	}
+	return "leaving: to be unloaded after the grace period"
 }
 
 // replicaState says whether a replica can be queried, and if not, why.

@@ -30,7 +30,7 @@ func TestADrainTakesNoOtherServersListingForItsOwn(t *testing.T) {
 		s.must(err)
 		s.must(is(h.State, string(client.Orphan)))
 	}
-	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, "another server answers at its address") {
+	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, "keeps an orphan") {
 		t.Fatalf("drain: %v: %s", err, out)
 	}
 }

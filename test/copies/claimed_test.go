@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
-// The placement cannot tell this segment from one that never had a copy, so the server is asked.
+// The listing cannot tell this segment from one that never had a copy.
 func TestADrainFindsTheLastCopyOfAnExternalSegmentInAnyState(t *testing.T) {
 	s := start(t, clustertest.Options{Stores: 1, Servers: 1})
 	s.apply(`{"op":"server","server":"ext","state":"up"}`, addS)
@@ -18,7 +18,7 @@ func TestADrainFindsTheLastCopyOfAnExternalSegmentInAnyState(t *testing.T) {
 	s.apply(`{"op":"replica","table":"t","segment":"s","server":"ext","state":"online"}`)
 	refused := func() {
 		t.Helper()
-		if out, err := s.command("drain", a); err == nil || !strings.Contains(out, "no longer listed") {
+		if out, err := s.command("drain", a); err == nil || !strings.Contains(out, `last copy of segment "s"`) {
 			t.Fatalf("drain: %v: %s", err, out)
 		}
 	}

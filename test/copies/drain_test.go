@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -36,4 +37,19 @@ func TestAStoppedServerThatMayKeepAnUnlistedLastCopyIsNeitherDrainedNorRetired(t
 
 	// Neither a segment that goes in the same change, nor one that only ever had a writer's word, is in the way.
 	s.apply(`{"op":"drop","table":"t","segment":"s"}`, `{"op":"retire_server","server":"A"}`)
+}
+
+func TestWhereShowsALeavingCopyUntilItIsUnloaded(t *testing.T) {
+	s := start(t, clustertest.Options{Stores: 1, Servers: 2})
+	s.apply(addS)
+	s.must(s.Node(b).Terminate(t.Context()))
+	s.change(http.StatusOK, false, `{"op":"drop","table":"t","segment":"s"}`, `{"op":"add","table":"u","segment":"next","offline":["B"]}`)
+	s.must(is(s.afterUnloading(a), "[s]"))
+	s.says("where t s", a, "leaving: kept until a running server confirms next in u")
+
+	s.must(s.Node(b).Start())
+	s.eventually(func() error {
+		out, _ := s.command("where", "t", "s")
+		return is(fmt.Sprint(s.holds(a), strings.Contains(out, "leaving")), "[] false")
+	})
 }

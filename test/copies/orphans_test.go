@@ -26,7 +26,7 @@ func withOrphan(t *testing.T) *scene {
 
 func TestAServerIsNotDrainedWhileItKeepsAnOrphanThatNoTableLists(t *testing.T) {
 	s := withOrphan(t)
-	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, `orphans that no table lists, such as "s"`) {
+	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, `orphan that no table lists, segment "s"`) {
 		t.Fatalf("drain: %v: %s", err, out)
 	}
 	released, err := client.ReleaseOrphans(t.Context(), s.HTTP(), s.Node(a).URL)

@@ -7,8 +7,8 @@ import (
 
 func TestAServerIsNotDrainedWhileItKeepsAnOrphanWhoseNameIsListedForOtherData(t *testing.T) {
 	s := withOrphan(t)
-	s.apply(`{"op":"add","table":"t","segment":"s","content":"other","replicas":["A"]}`)
-	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, `orphans that no table lists, such as "s"`) {
+	s.apply(`{"op":"server","server":"ext","state":"up"}`, `{"op":"add","table":"t","segment":"s","content":"other","replicas":["ext"]}`)
+	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, `orphan that no table lists, segment "s"`) {
 		t.Fatalf("drain: %v: %s", err, out)
 	}
 }

@@ -24,7 +24,7 @@ func TestAStoppedServerThatKeepsAnOrphanIsNotDrained(t *testing.T) {
 	s := withOrphan(t)
 	s.must(s.Node(a).Terminate(t.Context()))
 	for _, command := range []string{"drain", "retire"} {
-		if out, err := s.command(command, a); err == nil || !strings.Contains(out, "keeps orphans") {
+		if out, err := s.command(command, a); err == nil || !strings.Contains(out, "keeps an orphan") {
 			t.Fatalf("%s: %v: %s", command, err, out)
 		}
 	}

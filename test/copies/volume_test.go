@@ -15,7 +15,7 @@ func TestADrainFindsTheLastCopyOfAnExternalSegmentOnAVolumeThatIsAway(t *testing
 	s.apply(`{"op":"server","server":"ext","state":"up"}`, addS)
 	s.change(http.StatusOK, true, `{"op":"put","table":"t","segment":"s","rows":5,"offline":["ext"]}`)
 	s.apply(`{"op":"replica","table":"t","segment":"s","server":"ext","state":"online"}`)
-	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, "no longer listed") {
+	if out, err := s.command("drain", a); err == nil || !strings.Contains(out, `last copy of segment "s"`) {
 		t.Fatalf("with its volume, drain: %v: %s", err, out)
 	}
 

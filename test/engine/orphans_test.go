@@ -32,7 +32,7 @@ func TestASidecarThatHasLostItsRecordOfAnOrphanIsNotDrained(t *testing.T) {
 			restartWithout(lost...)
 
 			drain := client.Drain{Server: server(0)}
-			if _, err := c.Store().Drain(t.Context(), drain); err == nil || !strings.Contains(err.Error(), "orphans that it cannot list") {
+			if _, err := c.Store().Drain(t.Context(), drain); err == nil || !strings.Contains(err.Error(), "keeps an orphan") {
 				t.Fatalf("the drain got %v", err)
 			}
 			_, err := client.ReleaseOrphans(t.Context(), c.HTTP(), node.URL)

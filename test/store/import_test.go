@@ -47,13 +47,13 @@ func TestImportCommitsOnlyTheDifference(t *testing.T) {
 	newer[0].Rows, newer[1].Replicas, newer[1].Offline = 7, []string{server(0)}, []string{server(1)}
 	stated := strings.Replace(jsonLines(newer).String(), `"offline"`, `"switched_off":true,"offline"`, 1)
 	counts := client.ImportProgress{Lines: n - 1, Added: 1, Changed: 2, Unchanged: n - 4, Removed: 2, Servers: 1}
-	// To prune as well would give up two confirmed segments for one on an external server.
+	// It gives up confirmed segments beside bringing one on an external server.
 	trial := client.ImportOptions{External: true, Prune: true, DryRun: true}
 	f.expectNeedsForce("confirmed copies", f.importing(f.Store(), newer, trial))
 	trial.Force = true
 	f.same("version after a dry run", run(strings.NewReader(stated), trial, counts), repeated)
 	counts.Removed, counts.Committed = 0, 3
-	run(strings.NewReader(stated), client.ImportOptions{External: true}, counts)
+	run(strings.NewReader(stated), client.ImportOptions{External: true, Force: true}, counts)
 	f.same("segments without prune", len(f.head()), n+2)
 	run(jsonLines(newer), client.ImportOptions{Prune: true}, client.ImportProgress{Lines: n - 1, Unchanged: n - 1, Removed: 2, Committed: 2})
 	f.same("placement", f.head(), listingOf(append(newer, other)...))

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -16,20 +15,6 @@ func refusedFor(t *testing.T, why string, err error) bool {
 		t.Fatal(err)
 	}
 	return err != nil
-}
-
-func TestAPruneBesideAnUnrelatedOfflineSegmentNeedsNoForce(t *testing.T) {
-	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
-	hourly := func(name string, n int64) client.Segment {
-		s := segment("t", name, 1, server(0))
-		s.Start, s.End = new(n*hour), new((n+1)*hour)
-		return s
-	}
-	f.apply(add(hourly("expired", 0)))
-	offline := hourly("offline", 2)
-	offline.Replicas, offline.Offline = nil, offline.Replicas
-	err := f.importing(f.Store(), []client.Segment{hourly("online", 1), offline}, prune)()
-	testkit.KnownBug(t, "an offline line is taken for the successor of a segment from another time", refusedFor(t, "would replace confirmed copies", err))
 }
 
 func TestARevertOfAColumnAloneKeepsPruning(t *testing.T) {

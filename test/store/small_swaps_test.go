@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // expectNeedsForce runs a job, which must be refused for a reason and leave the placement as it was.
@@ -60,10 +59,6 @@ func TestASmallImportsSwapIsHeldToTheLastCopyRule(t *testing.T) {
 			old:  []client.Segment{segment("", "a", 2, server(0))},
 			file: []client.Segment{{Name: "b", Offline: []string{"x"}}, segment("", "c", 1, server(0))}, why: "confirmed copies",
 		},
-		"switched_off_beside_online": {
-			old:  []client.Segment{segment("", "a", 2, server(0))},
-			file: []client.Segment{{Name: "b", Rows: 1, Offline: []string{server(0)}}, segment("", "c", 1, server(0))}, why: "confirmed copies",
-		},
 		"down":  {old: []client.Segment{segment("", "a", 1, "x")}, file: []client.Segment{segment("", "b", 1, "gone")}, why: "no usable replica"},
 		"zoned": {old: []client.Segment{segment("", "a", 1, "north")}, file: []client.Segment{segment("", "b", 1, "x")}, zone: "north", why: "zone or tier"},
 	} {
@@ -89,38 +84,52 @@ func TestOrdinarySmallImportsAndTheirRevertsNeedNoForce(t *testing.T) {
 		segment("own", "a", 1, server(0)), segment("ext", "a", 1, "x"),
 		segment("mixed", "hot", 1, server(0)), segment("mixed", "cold", 1, "x"),
 	})
-	file := []client.Segment{
-		segment("own", "b", 1, server(1)), segment("ext", "b", 1, "y"),
-		segment("mixed", "hot", 2, server(0)), segment("mixed", "cold", 2, "x"),
+	var file []client.Segment
+	// What goes to external servers comes in a version of its own.
+	for _, part := range [][]client.Segment{
+		{segment("own", "b", 1, server(1)), segment("ext", "a", 1, "x"), segment("mixed", "hot", 2, server(0)), segment("mixed", "cold", 1, "x")},
+		{segment("own", "a", 1, server(0)), segment("ext", "b", 1, "y"), segment("mixed", "hot", 1, server(0)), segment("mixed", "cold", 2, "x")},
+	} {
+		file = part
+		before := f.head()
+		swapped := f.load(file)
+		f.revertVersions(swapped, swapped)
+		f.same("reverted", f.head(), before)
 	}
-	before := f.head()
-	swapped := f.load(file)
-	f.revertVersions(swapped, swapped)
-	f.same("reverted", f.head(), before)
 	file = append(file, unloaded)
 	f.load(file)
 	f.same("imported", f.head(), listingOf(file...))
 }
 
-func TestAnImportThatRefreshesAHotSegmentAndAddsAColdOneNeedsNoForce(t *testing.T) {
+func TestAnImportThatRefreshesAHotSegmentAndAddsAColdOneIsMadeInTwo(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
 	hot := segment("t", "hot", 1, server(0))
 	f.apply(declare("x"), add(hot))
 	hot.Content = "refreshed"
 	file := []client.Segment{hot, segment("t", "cold", 1, "x")}
+	f.expectNeedsForce(`such as those of "hot"`, f.importing(f.Store(), file, client.ImportOptions{}))
+	f.must(f.importing(f.Store(), file[:1], client.ImportOptions{})())
 	f.must(f.importing(f.Store(), file, client.ImportOptions{})())
 	f.same("imported", f.head(), listingOf(file...))
 }
 
-func TestASmallSwapForAnOfflineLineThatStatesNoDataNeedsForce(t *testing.T) {
+func TestASmallSwapForAnOfflineLineKeepsTheOldCopy(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
-	f.apply(add(segment("t", "a", 2, server(0))))
-	file := []client.Segment{{Table: "t", Name: "b", Offline: []string{server(0)}}, segment("t", "c", 1, server(0))}
-	err := f.importing(f.Store(), file, prune)()
-	if err != nil && !strings.Contains(err.Error(), "would replace confirmed copies") {
-		t.Fatal(err)
+	for rows, old := range []string{"a", "z"} {
+		f.apply(add(segment("t", old, 2, server(0))))
+		file := []client.Segment{{Table: "t", Name: old + "1", Rows: int64(rows), Offline: []string{server(0)}}, segment("t", old+"2", 1, server(0))}
+		f.must(f.importing(f.Store(), file, prune)())
+		f.wantKeptFor(old, old+"1")
 	}
-	testkit.KnownBug(t, "an offline line that states no data is taken for a stream's next segment, and not for a successor", err == nil)
+}
+
+// wantKeptFor checks that a segment of table t has leaving copies, which wait for another.
+func (f fleet) wantKeptFor(name, successor string) {
+	f.t.Helper()
+	found, err := f.Store().Locate(f.t.Context(), "t", name, nil)
+	if err != nil || len(found.Leaving) == 0 || found.Leaving[0].AwaitsSegment != successor {
+		f.t.Fatalf("%s has the leaving copies %+v: %v", name, found.Leaving, err)
+	}
 }
 
 func TestASmallSplitThatStatesNoRowsNeedsForce(t *testing.T) {
@@ -130,22 +139,20 @@ func TestASmallSplitThatStatesNoRowsNeedsForce(t *testing.T) {
 	f.apply(declare("x"), add(kept))
 	kept.Content = "half"
 	err := f.importing(f.Store(), []client.Segment{kept, segment("t", "b", 0, "x")}, prune)()
-	if err != nil && !strings.Contains(err.Error(), "would replace confirmed copies") {
-		t.Fatal(err)
+	if err == nil || !strings.Contains(err.Error(), "would replace confirmed copies") {
+		t.Fatalf("got %v", err)
 	}
-	testkit.KnownBug(t, "a split whose rows are not stated is taken for a refresh beside an unrelated add", err == nil)
 }
 
-func TestARevertOfUnrelatedVersionsInATieredTableNeedsNoForce(t *testing.T) {
+// One version cannot say that the two are unrelated.
+func TestARevertOfUnrelatedVersionsInATieredTableIsMadeOneAtATime(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
 	f.apply(declare("x"), add(segment("t", "cold-1", 1, "x")), add(segment("t", "cold-2", 1, "x")))
 	expired := f.apply(drop("t", "cold-1"))
 	added := f.apply(add(segment("t", "hot", 1, server(0))))
-	err := f.reverting(client.Revert{From: expired, To: added})()
-	if err != nil && !strings.Contains(err.Error(), "would replace confirmed copies") {
-		t.Fatal(err)
-	}
-	testkit.KnownBug(t, "a revert takes an expiry and an unrelated add for one swap", err != nil)
+	f.expectNeedsForce("would replace confirmed copies", f.reverting(client.Revert{From: expired, To: added}))
+	f.revertVersions(added, added)
+	f.revertVersions(expired, expired)
 }
 
 func TestARevertOfASwapIsHeldToTheLastCopyRule(t *testing.T) {
@@ -179,4 +186,18 @@ func TestARevertOfASwapIsHeldToTheLastCopyRule(t *testing.T) {
 	f.apply(add(kept), add(segment("from", "a", 1, "x")))
 	switched := f.load(slices.Concat([]client.Segment{kept}, inTable("to", generation(1, server(0))[:justStaged])))
 	t.Run("between tables, by a switch", func(t *testing.T) { refused(t, `confirmed copies in table "to"`, switched) })
+}
+
+func TestAPruneBesideAnUnrelatedOfflineSegmentNeedsNoForce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
+	hourly := func(name string, n int64) client.Segment {
+		s := segment("t", name, 1, server(0))
+		s.Start, s.End = new(n*hour), new((n+1)*hour)
+		return s
+	}
+	f.apply(add(hourly("expired", 0)))
+	offline := hourly("offline", 2)
+	offline.Replicas, offline.Offline = nil, offline.Replicas
+	clustertest.Must(t, f.importing(f.Store(), []client.Segment{hourly("online", 1), offline}, prune)())
+	f.wantKeptFor("expired", "offline")
 }

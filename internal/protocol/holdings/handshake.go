@@ -41,12 +41,8 @@ type Peer struct {
 	Attrs       map[string]string
 	// Format is that of its build. It is set by [ReadPeer].
 	Format uint64
-	// These three are set by [ReadPeer]. Build may be empty for any release.
+	// Build is set by [ReadPeer] too, and may be empty.
 	Build string
-	// Earlier says that it gave no build at all, as the releases before growing segments did.
-	Earlier bool
-	// Accounts says that its listing has a [ServerHeader], and that its beats say when their count of orphans is whole.
-	Accounts bool
 }
 
 // Validate refuses a peer that could not be listed.
@@ -72,7 +68,7 @@ func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, err
 	query := url.Values{"identity": {p.Identity}, "server": {p.Name}, "address": {p.Address}, "incarnation": {p.Incarnation}}
 	query.Set("format", strconv.Itoa(build.Format))
 	query.Set("build", build.Name())
-	query.Set("accounts", "true")
+	query.Set("accounts", "true") // Only a member of the previous release reads this.
 	for key, value := range p.Attrs {
 		query.Set(attrPrefix+key, value)
 	}
@@ -109,7 +105,7 @@ func ReadPeer(r *http.Request) (Peer, error) {
 	p := Peer{
 		Identity: query.Get("identity"), Name: query.Get("server"), Address: query.Get("address"),
 		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
-		Build: build.Heard(query.Get("build")), Earlier: !query.Has("build"), Accounts: query.Has("accounts"),
+		Build: build.Heard(query.Get("build")),
 	}
 	stated, _ := strconv.ParseUint(query.Get("format"), 10, 32)
 	p.Format = max(stated, build.PreviousFormat)

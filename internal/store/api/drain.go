@@ -10,13 +10,13 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/store/feedserver"
-	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/write/baseless"
 )
 
 const (
 	drainTimeout = 30 * time.Second
-	neverReached = 1<<53 - 1 // The highest version that a change can name.
+	accountWait  = 3 * time.Second
 )
 
 func (a *API) drain(c call) error {
@@ -41,33 +41,29 @@ func (a *API) drain(c call) error {
 
 // commitDrain marks the server.
 func (a *API) commitDrain(c call, request client.Drain) (uint64, error) {
-	return a.writeDrain(c, client.Change{
+	if !request.Force {
+		a.awaitAccount(c.Context(), request.Server)
+	}
+	body, err := json.Marshal(client.Change{
 		ID: cmp.Or(request.ID, baseless.DrainID(c.from.RequestID)), Base: request.Base,
 		Ops: []client.Op{{Op: client.OpDrain, Server: request.Server}}, Force: request.Force,
 	})
-}
-
-// writeDrain commits a change whose one op is a drain, unless what its server holds forbids that.
-func (a *API) writeDrain(c call, change client.Change) (uint64, error) {
-	objection := a.checkUnlisted(c.Context(), client.Drain{Server: change.Ops[0].Server, Force: change.Force})
-	if objection != nil && !refusal.Is(objection, refusal.NeedsForce) {
-		return 0, objection
-	}
-	if objection != nil {
-		// Only the sequencer can know a repeat or leave a fence, so it is given a condition that cannot hold.
-		change.IfVersion = new(uint64(neverReached))
-	}
-	body, err := json.Marshal(change)
 	if err != nil {
 		return 0, err
 	}
-	version, err := a.write(c, body)
-	if objection != nil && refusal.Is(err, refusal.Changed) {
-		no := refusal.From(objection, refusal.NeedsForce)
-		no.Base = refusal.From(err, refusal.Changed).Base
-		return 0, no
+	return a.write(c, body)
+}
+
+// awaitAccount gives a running server a moment to report, as it does when it has just started or released its orphans.
+func (a *API) awaitAccount(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, accountWait)
+	defer cancel()
+	for _, head := a.History.Head(); head != nil; _, head = a.History.Head() {
+		server, _ := head.ServerByName(name)
+		if !server.Alive || ledger.WithoutOrphans(head, server.ID) || !backoff.Sleep(ctx, 20*time.Millisecond) {
+			return
+		}
 	}
-	return version, err
 }
 
 // awaitDrain returns once it can account for every router: each has the version,

@@ -26,7 +26,7 @@ func (a *API) segment(c call) error {
 	if err != nil {
 		return err
 	}
-	found := client.Location{Version: snapshot.Version()}
+	found := client.Location{Version: snapshot.Version(), Leaving: leavingCopies(snapshot, ref)}
 	if s, ok := snapshot.Table(ref.Table).Lookup(ref.Name); ok {
 		found.Segment = new(lines.Segment(ref.Table, &s, lines.NamesIn(snapshot)))
 		var problems map[string]string
@@ -52,7 +52,7 @@ func (a *API) segment(c call) error {
 	if err != nil {
 		return err
 	}
-	if found.Segment == nil && len(found.Changes) == 0 {
+	if found.Segment == nil && len(found.Changes)+len(found.Leaving) == 0 {
 		return refusal.New(refusal.NotFound, "table %q has no segment %q, and the log mentions none", ref.Table, ref.Name)
 	}
 	return c.reply(found)

@@ -129,7 +129,6 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 	note := func(before, after *placement.Segment) { took, gave = took || before != nil, gave || after != nil }
 	var backs []switchBack
 	var moves []unit
-	var swap tableSwap
 	var names []string // The first few of those undone, in case all must be kept.
 	undone, growth, renumbered := 0, map[string]int{}, map[string]bool{}
 	for _, w := range switches {
@@ -147,7 +146,6 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 			default:
 				back.add(step.op)
 			}
-			swap.add(step)
 			undone++
 			if step.op.renumbers {
 				renumbered[w.Table] = true
@@ -170,7 +168,6 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 	}
 	u.segments = append(u.segments, moves...)
 	u.switches = append(u.switches, backs...)
-	u.swapped = cmp.Or(u.swapped, swap.check())
 	maps.Copy(u.renumbered, renumbered)
 	for table, n := range growth {
 		u.sizes[table] += n

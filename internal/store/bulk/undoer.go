@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
@@ -32,7 +31,6 @@ type undoer struct {
 	sizes      map[string]int  // The change in each table's.
 	renumbered map[string]bool // Tables that get back segments with partitions.
 	parted     error           // Why the revert needs force for a hybrid table, if it does.
-	swapped    error           // Why a swap between tables needs force, if one does.
 	kept       int
 	keptNames  []string
 }
@@ -52,7 +50,7 @@ func (u *undoer) needsForce() error {
 			return err
 		}
 	}
-	return cmp.Or(u.swapped, u.parted)
+	return u.parted
 }
 
 // undoServers leaves servers that the run declared, which do no harm. Of those
@@ -111,10 +109,6 @@ type undoing struct {
 	blocked bool
 	// moved means that it has the right data, and a writer has since chosen its servers.
 	moved bool
-	// hasCopy means that a registered server lists the data that its name has now.
-	hasCopy bool
-	// onWord means that it returns to external servers alone.
-	onWord bool
 }
 
 func (u *undoer) undoSegments() {
@@ -133,14 +127,12 @@ func (u *undoer) undoSegments() {
 			}
 		}
 		var together unit
-		var swap tableSwap
 		for _, step := range todo {
 			if step.blocked || step.moved || (broken && !u.partial) {
 				u.keep(step.ref.Table + "/" + step.ref.Name)
 				continue
 			}
 			together = append(together, step.op)
-			swap.add(step)
 			u.sizes[step.ref.Table] += step.growth
 			if step.op.renumbers {
 				u.renumbered[step.ref.Table] = true
@@ -148,7 +140,6 @@ func (u *undoer) undoSegments() {
 		}
 		if len(together) > 0 {
 			u.segments = append(u.segments, together)
-			u.swapped = cmp.Or(u.swapped, swap.check())
 		}
 	}
 }
@@ -156,7 +147,6 @@ func (u *undoer) undoSegments() {
 func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undoing, needed bool) {
 	now, exists := u.head.Table(ref.Table).Lookup(ref.Name)
 	step = undoing{ref: ref, blocked: u.later.Has(premise.Segment(ref.Table, ref.Name))}
-	step.hasCopy = exists && u.listsRegistered(&now)
 	if old == nil {
 		step.op = undoWith(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: ref.Table, Name: ref.Name}})
 		step.growth = -1
@@ -172,7 +162,6 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 		step.blocked = true // Every server that it had is gone.
 	}
 	step.op = undoWith(client.Op{Op: client.OpPut, Segment: line})
-	step.onWord = !slices.ContainsFunc(line.Replicas, u.isRegistered) && !slices.ContainsFunc(line.Offline, u.isRegistered)
 	step.op.was = want.Was
 	step.op.moves = exists && now.ID == old.ID
 	step.op.renumbers = old.Partition != placement.NoPartition && (!step.op.moves || now.Partition != old.Partition)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -44,17 +45,15 @@ func (d *Draft) restOnPartitions() {
 	})
 }
 
-// judgeCopies refuses a change that gives up a copy with nothing to stand in for
-// it. It records in delta whose word is taken instead.
-func (d *Draft) judgeCopies(delta *placement.Delta, confirmed func(placement.ServerID, placement.SegmentID) bool) error {
+// judgeCopies refuses a change that gives up a copy with nothing to stand in for it.
+func (d *Draft) judgeCopies(confirmed func(placement.ServerID, placement.SegmentID) bool) error {
+	if d.change.Force {
+		return nil
+	}
 	settled := d.judge(func(s *slot) placement.Segment {
 		next, _ := d.settle(s, confirmed) // The caller has settled every slot without error.
 		return next
 	})
-	settled.markExternals(delta)
-	if d.change.Force {
-		return nil
-	}
 	op, err := settled.objection()
 	if err == nil {
 		return nil
@@ -75,10 +74,12 @@ type judge struct {
 	*Draft
 	before, after copies.Fleet
 	outcome       func(*slot) placement.Segment
+	// hasLedger is false until the upgrade has finished. Nothing then keeps a dropped copy for its successors.
+	hasLedger bool
 }
 
 func (d *Draft) judge(outcome func(*slot) placement.Segment) judge {
-	return judge{d, copies.FleetOf(d.head).Crediting(d.retired...), copies.Fleet{Server: d.serverByID}, outcome}
+	return judge{d, copies.FleetOf(d.head).Crediting(d.retired...), copies.Fleet{Server: d.serverByID}, outcome, upgrade.Finished(d.head)}
 }
 
 // objection returns the first loss, and the op to blame for it.
@@ -90,6 +91,9 @@ func (j judge) objection() (op int, _ error) {
 		if err := cmp.Or(j.checkSegment(s), j.checkDrained(s)); err != nil {
 			return s.op, err
 		}
+	}
+	if op, err := j.checkWords(); err != nil {
+		return op, err
 	}
 	if op, err := j.checkSwaps(); err != nil {
 		return op, err
@@ -107,14 +111,7 @@ func (j judge) objection() (op int, _ error) {
 			return j.blameBarring(), err
 		}
 	}
-	for i, o := range j.change.ops {
-		if retire, ok := o.(*retireOp); ok {
-			if err := j.checkRetired(retire); err != nil {
-				return i, err
-			}
-		}
-	}
-	return 0, nil
+	return j.checkRetired()
 }
 
 func (j judge) trade(t *table) copies.Trade {

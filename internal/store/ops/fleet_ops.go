@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -97,12 +98,13 @@ func (o *drainOp) apply(d *Draft) error {
 	}
 	d.sweeping = true
 	if !d.change.Force {
+		if err := upgrade.Require(d.head, "draining a server"); err != nil {
+			return err
+		}
 		if err := d.checkDrain(server); err != nil {
 			return refusal.New(refusal.NeedsForce, "%v, or set force", err)
 		}
-		if err := d.drainGrowing(server); err != nil {
-			return err
-		}
+		d.drainGrowing(server)
 	}
 	if server.Declared == placement.Up {
 		server.Declared = placement.Draining
@@ -126,9 +128,10 @@ func (o *retireOp) apply(d *Draft) error {
 	}
 	d.sweeping = true
 	if !d.change.Force {
-		if err := d.drainGrowing(server); err != nil {
+		if err := upgrade.Require(d.head, "retiring a server"); err != nil {
 			return err
 		}
+		d.drainGrowing(server)
 	}
 	for t := range d.head.Tables() {
 		for s := range Where(t, func(online, offline []placement.ServerID) bool {

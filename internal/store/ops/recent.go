@@ -2,9 +2,11 @@ package ops
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -22,10 +24,7 @@ type Recent struct {
 	newerFrom, covers uint64 // newer, and the two together, know of every version after these.
 
 	servers  uint64 // The last version to change any.
-	segments uint64 // Likewise, in any table.
-
-	// Unmoved is what the same versions added before any server had it.
-	Unmoved Unmoved
+	segments uint64 // Likewise, in any table or in the ledger of copies.
 }
 
 // thing is a hash of something that a version can touch. Two that share one cost
@@ -66,6 +65,9 @@ func (r *Recent) Note(d *placement.Delta) {
 	for _, id := range d.Retire {
 		r.servers = d.Version
 		r.newer[serverThing(id)] = d.Version
+	}
+	if slices.ContainsFunc(d.Facts, func(f placement.Fact) bool { return strings.HasPrefix(f.Key, ledger.Prefix) }) {
+		r.segments = d.Version
 	}
 	room := recentThings
 	for _, t := range d.Tables {

@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/internal/store/ops"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -33,15 +35,6 @@ func (s *scenario) wantRetiring(t *testing.T, server, over string) {
 	}
 }
 
-// unlabel leaves servers' records as an earlier release did.
-func (s *scenario) unlabel(names ...string) {
-	for _, name := range names {
-		server, _ := s.head.ServerByName(name)
-		server.Attrs = nil
-		s.setServer(server)
-	}
-}
-
 const declareX = `{"op":"server","server":"x","state":"up"}`
 
 func addOn(segment, servers string) string {
@@ -52,14 +45,13 @@ func dropOf(segment string) string {
 	return fmt.Sprintf(`{"op":"drop","table":"t","segment":%q}`, segment)
 }
 
-func TestAServerIsNotRetiredOverASegmentThatAnEarlierReleaseForcedOffline(t *testing.T) {
+func TestAServerIsNotRetiredOverASegmentThatWasForcedOffline(t *testing.T) {
 	s := newScenario()
 	s.must(t, declareX, addOn("s", `"a"`),
 		`body {"force":true,"ops":[{"op":"put","table":"t","segment":"s","offline":["x"]}]}`,
 		`{"op":"replica","table":"t","segment":"s","server":"x","state":"online"}`)
-	s.unlabel("a", "x")
 	s.wantRetiring(t, "a", "s")
-	s.wantRetiring(t, "b", "") // It came after the upgrade.
+	s.wantRetiring(t, "b", "")
 }
 
 func TestASegmentThatComesBackUnderADroppedOnesNameProtectsItsOldServer(t *testing.T) {
@@ -101,11 +93,74 @@ func TestASegmentThatComesBackWithItsOldIDOnExternalServersProtectsItsOldServer(
 	}
 }
 
-// The restore has undone a move from x to a, and the table's label with it. An operator has released a's orphans.
+func TestAServerIsNotRetiredUntilItHasAccountedForItsCopies(t *testing.T) {
+	s := newScenario()
+	a, _ := s.head.ServerByName("a")
+	s.setServer(a, ledger.EnterEpoch(s.head, 1)...)
+	s.run("stop a")
+	for _, op := range []string{"drain", "retire_server"} {
+		if out := s.run(`{"op":"` + op + `","server":"a"}`); !strings.Contains(out, "has not accounted") {
+			t.Errorf("%s: %s", op, out)
+		}
+	}
+}
+
+// The restore has undone a move from x to a. An operator has released a's orphans.
 func TestAServerFromBeforeARestoreIsNotRetiredOverASegmentOnExternalServers(t *testing.T) {
 	s := newScenario()
 	s.must(t, declareX, addOn("s", `"x"`))
 	a, _ := s.head.ServerByName("a")
-	s.setServer(copies.WithOrphans(copies.InEpoch(a, 1), copies.NoOrphans))
+	s.setServer(a, ledger.Entry{Ref: ledger.Ref{Table: "t", Name: "s", ID: 1}, Servers: []placement.ServerID{a.ID}}.Reported(a.ID))
 	s.wantRetiring(t, "a", "s")
+}
+
+func TestAnEmptyServerFromBeforeAnUpgradeIsRetiredBesideExternalSegments(t *testing.T) {
+	s, a := &scenario{head: placement.Empty(0), nextID: 1}, placement.Server{Name: "a"}
+	s.setServer(a)
+	s.must(t, declareX, addOn("external", `"x"`))
+	for _, op := range []string{"drain", "retire_server"} {
+		if out := s.run(`{"op":"` + op + `","server":"a"}`); !strings.Contains(out, "upgrade finish") {
+			t.Errorf("before the upgrade has finished, %s: %s", op, out)
+		}
+	}
+	s.setServer(a, append(ledger.Open(s.head, s.head.Version()+1), upgrade.Fact(), ledger.Account{}.Of(a.ID))...)
+	s.wantRetiring(t, "a", "")
+}
+
+func TestADropOfASharedSegmentBlocksNoRetirement(t *testing.T) {
+	s := newScenario()
+	s.must(t, declareX, addOn("external", `"x"`), addOn("shared", `"a","x"`), dropOf("shared"))
+	s.wantRetiring(t, "b", "")
+	s.wantRetiring(t, "a", "")
+}
+
+func BenchmarkRetireAmong600Servers(b *testing.B) {
+	for _, tables := range []int{150, 10_000, 100_000} {
+		b.Run(fmt.Sprint("tables=", tables), func(b *testing.B) {
+			var fleet placement.Delta
+			for id := placement.ServerID(3); id < 600; id++ {
+				fleet.Servers = append(fleet.Servers, placement.Server{ID: id, Name: fmt.Sprint("server-", id), Alive: true})
+			}
+			for i := range tables {
+				only := placement.Segment{ID: uint64(i + 1), Name: "s", End: 1, Online: []placement.ServerID{placement.ServerID(i % 599), 599}}
+				fleet.Tables = append(fleet.Tables, placement.TableDelta{Name: fmt.Sprint("t", i), Put: []placement.Segment{only}})
+			}
+			s := newScenario()
+			s.run("stop a")
+			head, err := s.head.Seal(&fleet)
+			if err != nil {
+				b.Fatal(err)
+			}
+			change, _ := ops.Parse([]byte(`{"ops":[{"op":"retire_server","server":"a"}]}`))
+			for b.Loop() {
+				draft, err := change.Evaluate(head, 0)
+				if err == nil {
+					_, err = draft.Delta(func(placement.ServerID, placement.SegmentID) bool { return true })
+				}
+				if err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -30,7 +30,7 @@ import (
 //	> silent a b  these servers confirm nothing from now on
 //	> digests 1 2 what a, b and so on report of every load from now on
 //	> stop a      the server is no longer alive
-//	> keeps a yes whether it reports every growing segment: yes, no or unknown
+//	> unloaded a  it has unloaded all its leaving copies
 //	> gives a k v the server gives itself this label
 //	> start a     it is alive again
 //	> lose a      its replicas in table t are awaited, as after the loss of its disk
@@ -39,21 +39,26 @@ type scenario struct {
 	nextID  uint64
 	silent  []string
 	digests []string
-	keeps   map[string]string
-	unmoved ops.Unmoved
 	spares  func(table string, s *placement.Segment) (placement.SegmentID, bool)
 }
 
 func newScenario() *scenario {
-	s := &scenario{head: upgrade.Empty(0), nextID: 1, keeps: map[string]string{}}
+	s := &scenario{head: upgrade.Empty(0), nextID: 1}
 	for i, name := range []string{"a", "b", "c"} {
-		s.setServer(copies.Track(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true}))
+		s.setServer(placement.Server{ID: placement.ServerID(i), Name: name, Alive: true}, ledger.Account{}.Of(placement.ServerID(i)))
 	}
 	return s
 }
 
-func (s *scenario) setServer(server placement.Server) {
-	s.head, _ = s.head.Seal(&placement.Delta{Servers: []placement.Server{server}})
+func (s *scenario) setServer(server placement.Server, facts ...placement.Fact) {
+	s.head, _ = s.head.Seal(&placement.Delta{Servers: []placement.Server{server}, Facts: facts})
+}
+
+func (s *scenario) unloaded(name string) {
+	server, _ := s.head.ServerByName(name)
+	for _, edit := range ledger.Revise(s.head, func(e *ledger.Entry) { e.Remove(server.ID) }) {
+		s.setServer(server, edit(s.head))
+	}
 }
 
 func (s *scenario) lose(name string) {
@@ -78,9 +83,8 @@ func (s *scenario) run(command string) string {
 	case "digests":
 		s.digests = strings.Fields(rest)
 		return ""
-	case "keeps":
-		name, answer, _ := strings.Cut(rest, " ")
-		s.keeps[name] = answer
+	case "unloaded":
+		s.unloaded(rest)
 		return ""
 	case "gives":
 		words := strings.Fields(rest)
@@ -113,11 +117,7 @@ func (s *scenario) commit(body []byte) (string, error) {
 		return "", err
 	}
 	name := lines.NamesIn(s.head)
-	change.Unmoved = &s.unmoved
 	change.Spares = s.spares
-	change.Keeps = func(id placement.ServerID, _ placement.SegmentID) (keeps, known bool) {
-		return s.keeps[name(id)] == "yes", s.keeps[name(id)] != "unknown"
-	}
 	draft, err := change.Evaluate(s.head, s.nextID)
 	if err != nil {
 		return "", err
@@ -132,11 +132,10 @@ func (s *scenario) commit(body []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	next, err := s.head.Seal(delta)
+	next, err := s.head.Seal(ledger.Record(s.head, delta, change.Force))
 	if err != nil {
 		return "", err
 	}
-	s.unmoved.Note(draft)
 	s.head, s.nextID = next, s.nextID+uint64(change.Lines)
 	var out strings.Builder
 	for l := range draft.Loads() {

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/internal/store/write/stage"
 	"github.com/tidemark/tidemark/placement"
 )
 
-// A segment's successors are what a replace, an import or a revert adds in its place. Once it is
-// dropped nothing ties them together, and its servers unload it without question.
-// So a successor may lose nothing at all, and this is the only check.
+// A segment's successors are all that the version which ends it brings. The ledger keeps its copies until those
+// are confirmed. This file refuses what waiting cannot mend: a successor that cannot be read, or that nobody will ever confirm.
 
 // successorLoss says why a segment cannot succeed those that lose this much by it.
 func successorLoss(loss copies.Loss, table, name string) error {
@@ -65,30 +66,79 @@ func (j judge) checkReplaces() (op int, _ error) {
 	return 0, nil
 }
 
-// checkSwaps judges the data that a job brings without a stage, table by table. Its ops do not say which rows go where.
-// So a new name succeeds each segment that gives up rows, and a name that gets other data succeeds the names that go.
+// checkWords refuses to end a segment of a registered server beside bringing one on external servers
+// alone, in whichever tables. Nothing says that the one has not taken the other's rows.
+func (j judge) checkWords() (op int, _ error) {
+	if j.change.fills() || !j.hasLedger && !j.change.OfJob {
+		return 0, nil
+	}
+	var ends history.Ref
+	var onWord string
+	for _, s := range j.slots {
+		if s.exists && s.sameContent() {
+			continue
+		}
+		if s.existed && ends.Name == "" && j.before.AnyRegistered(copies.Of(&s.before)) {
+			ends = history.Ref{Table: s.table.name, Name: s.before.Name}
+		}
+		if s.exists && onWord == "" && j.after.OnlyExternal(copies.Of(&s.now)) {
+			op, onWord = s.op, s.now.Name
+		}
+	}
+	for _, t := range j.tables {
+		if t.switches && onWord == "" {
+			onWord = findOwn(t.base, j.head.Table(t.name), j.after.OnlyExternal)
+		}
+	}
+	if onWord == "" {
+		return 0, nil
+	}
+	for _, t := range j.tables {
+		switch {
+		case ends.Name != "":
+		case t.switches:
+			ends = history.Ref{Table: t.name, Name: findOwn(j.head.Table(t.name), t.base, j.before.AnyRegistered)}
+		case t.dropped:
+			ends = history.Ref{Table: t.name, Name: findOwn(t.base, nil, j.before.AnyRegistered)}
+		}
+	}
+	if ends.Name == "" {
+		return 0, nil
+	}
+	return op, fmt.Errorf("segment %q would replace confirmed copies in table %q, such as those of %q, and is on external servers alone; "+
+		"if it takes over none of their rows, bring it in a change of its own", onWord, ends.Table, ends.Name)
+}
+
+// findOwn names a segment with such replicas that one generation has and the other lacks, or returns "".
+func findOwn(t, other *placement.Table, match func(copies.Replicas) bool) string {
+	if t == nil {
+		return ""
+	}
+	if s, found := stage.FindOwn(t, other, func(b *placement.Batch, g placement.Group) bool { return match(copies.OfGroup(b, g)) }); found {
+		return s.Name
+	}
+	return ""
+}
+
+// checkSwaps judges the data that a job brings without a stage, table by table. A new name is held to
+// every segment that ends, and a name that gets other data to the names that go.
 func (j judge) checkSwaps() (op int, _ error) {
 	if !j.change.OfJob || j.change.Stage != nil {
 		return 0, nil
 	}
-	reverts := j.change.restores()
-	goes, dropped := make([]copies.Replicas, len(j.tables)), make([]copies.Replicas, len(j.tables))
-	bringsOnline := make([]bool, len(j.tables))
+	ended, dropped := make([]copies.Replicas, len(j.tables)), make([]copies.Replicas, len(j.tables))
 	for _, s := range j.slots {
 		i := s.table.index
-		if s.exists && !s.sameContent() && len(s.now.Online) > 0 {
-			bringsOnline[i] = true
-		}
 		if s.existed && !s.exists {
 			dropped[i] = dropped[i].With(copies.Of(&s.before))
 		}
-		if givesUpRows(s, reverts) {
-			goes[i] = goes[i].With(copies.Of(&s.before))
+		if s.existed && (!s.exists || !s.sameContent()) {
+			ended[i] = ended[i].With(copies.Of(&s.before))
 		}
 	}
 	forNew, forReused := make([]copies.Stake, len(j.tables)), make([]copies.Stake, len(j.tables))
 	for i, t := range j.tables {
-		forNew[i], forReused[i] = j.trade(t).Dropping(goes[i]), j.trade(t).Dropping(dropped[i])
+		forNew[i], forReused[i] = j.trade(t).Dropping(ended[i]), j.trade(t).Dropping(dropped[i])
 	}
 	for _, s := range j.slots {
 		if !s.exists || s.sameContent() {
@@ -98,34 +148,21 @@ func (j judge) checkSwaps() (op int, _ error) {
 		if s.existed {
 			stake = forReused[s.table.index]
 		}
-		// Whether draining servers may have it alone depends on its own name's.
-		loss := stake.Loss(copies.Of(new(j.outcome(s)))) &^ copies.OnlyDraining
-		// A line with no replica online says, in so many words, that it cannot be read yet.
-		// It still cannot stand in for a registered server's copies.
-		if len(s.now.Online) == 0 {
-			loss &^= copies.Unusable | copies.Barred
-			// A stream's next segment is listed before its server has it. It states no data, so others are the successors.
-			if bringsOnline[s.table.index] && !s.existed && s.now.Rows == 0 && s.now.Content == "" && s.now.End == placement.NoEnd {
-				loss &^= copies.Unconfirmed
-			}
-		}
-		if err := successorLoss(loss, s.table.name, s.now.Name); err != nil {
+		if err := j.arrivalLoss(stake.Loss(copies.Of(new(j.outcome(s)))), s.table, &s.now); err != nil {
 			return s.op, err
 		}
 	}
 	return 0, nil
 }
 
-// givesUpRows reports whether a job may be moving rows from a segment to a new name. An import that gives
-// a name other data with as many rows only refreshes it. A revert may be undoing a merge, whatever the counts.
-func givesUpRows(s *slot, reverts bool) bool {
-	switch {
-	case !s.existed || s.exists && s.sameContent():
-		return false
-	case !s.exists || reverts:
-		return true
+// arrivalLoss is [successorLoss] for what a job brings, whose ops do not say which rows go where.
+func (j judge) arrivalLoss(loss copies.Loss, t *table, s *placement.Segment) error {
+	loss &^= copies.OnlyDraining // That depends on its own name's replicas.
+	// A line with no replica online says, in so many words, that it cannot be read yet. The old copies wait for it.
+	if len(s.Online) == 0 && j.hasLedger {
+		loss &= copies.OnlyWord
 	}
-	return s.now.Rows < s.before.Rows
+	return successorLoss(loss, t.name, s.Name)
 }
 
 // checkGeneration judges what a switch brings. In one that is whole, each segment succeeds all
@@ -172,8 +209,7 @@ func (j judge) checkGeneration(t *table, shown *placement.Table) error {
 }
 
 func (j judge) checkArrival(t *table, s *placement.Segment, shown *placement.Table, dropped copies.Stake) error {
-	// Whether draining servers may have it alone depends on its own name's, below.
-	if err := successorLoss(dropped.Loss(copies.Of(s))&^copies.OnlyDraining, t.name, s.Name); err != nil {
+	if err := j.arrivalLoss(dropped.Loss(copies.Of(s)), t, s); err != nil {
 		return err
 	}
 	old, _ := shown.Lookup(s.Name)

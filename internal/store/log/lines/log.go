@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -38,9 +37,6 @@ func Heading(step history.Step, name Names) client.LogLine {
 	line := attribution(step)
 	for _, s := range step.Delta.Servers {
 		i := slices.IndexFunc(step.Before.Servers, func(old placement.Server) bool { return old.ID == s.ID })
-		if i >= 0 && copies.OnlyEntrusted(step.Before.Servers[i], s) {
-			continue // That is a fact about a table.
-		}
 		set(&line.Servers, s.Name, client.State(s.State().String()))
 		if (i < 0 && s.Address != "") || (i >= 0 && step.Before.Servers[i].Address != s.Address) {
 			set(&line.Addresses, s.Name, s.Address)

@@ -5,9 +5,8 @@
 //	put, move, replicas, add ───┐
 //	replace, a switch ──────────┼─▶ Stake.Loss, Fleet.Splits   refused without force
 //	drain, retire_server ───────┘
-//	a server asks to unload ──────▶ Fleet.AllowsUnload         put off until it does
 //
-// docs/guarantees.md states the rule for users.
+// Package ledger follows a copy from then on. docs/guarantees.md states the rule for users.
 package copies
 
 import (
@@ -105,15 +104,19 @@ func (s Stake) Loss(is Replicas) (loss Loss) {
 // Confirms reports whether a running server has reported one of these replicas.
 func (f Fleet) Confirms(r Replicas) bool { return f.safety(r).best == confirmed }
 
-// AllowsUnload reports whether these replicas may stand in for a copy that is no
-// longer listed. Unloading cannot be undone, so a copy that was confirmed when
-// the change was made is not enough: it must be so now.
-//
-// An external server's word counts only for a segment that no registered server
-// lists. A segment that once had a copy gets there only by force; see [OnlyWord].
-func (f Fleet) AllowsUnload(r Replicas) bool {
+// OnlyExternal reports whether a segment is listed on external servers, in any state, and on no others.
+func (f Fleet) OnlyExternal(r Replicas) bool {
 	c := f.safety(r)
-	return c.best == confirmed || c.vouched && !c.registered
+	return c.external && !c.registered
+}
+
+// AnyRegistered reports whether a registered server is among these, in any state.
+func (f Fleet) AnyRegistered(r Replicas) bool { return f.safety(r).registered }
+
+// OnWord reports whether a segment is on external servers alone, and can be queried there.
+func (f Fleet) OnWord(r Replicas) bool {
+	c := f.safety(r)
+	return c.usable && !c.registered
 }
 
 // OnlyClaimed reports whether a segment is online on external servers, and listed on no others.
@@ -141,7 +144,6 @@ type safety struct {
 	registered, external bool // Such a server is listed, in any state.
 
 	claimed bool // A writer says that an external server has it online.
-	vouched bool // One such server is not down, and has been vouched for.
 	usable  bool // A router can query some replica.
 }
 
@@ -157,7 +159,6 @@ func (f Fleet) safety(r Replicas) (c safety) {
 		if server.External {
 			c.external = true
 			c.claimed = c.claimed || online
-			c.vouched = c.vouched || usable && server.Attrs[vouchedLabel] != ""
 			return
 		}
 		c.registered = true

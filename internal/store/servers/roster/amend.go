@@ -10,8 +10,9 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -30,7 +31,6 @@ const (
 type amendment struct {
 	head     *placement.Snapshot
 	epoch    uint64
-	growing  map[placement.SegmentID]*growth // The roster's.
 	delta    placement.Delta
 	nextID   placement.ServerID
 	segments map[string]map[string]*placement.Segment // By table, then name.
@@ -82,7 +82,6 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 	}
 	*a = newAmendment(head)
 	a.epoch = l.offer.Epoch
-	a.growing = r.growing
 	r.doubtLeavers(l)
 	even := r.amendGrowing(l, a)
 	for s := range l.unsure {
@@ -112,7 +111,7 @@ func (a *amendment) finish() *placement.Delta {
 		}
 		a.delta.Tables = append(a.delta.Tables, t)
 	}
-	if len(a.delta.Servers)+len(a.delta.Tables) == 0 {
+	if len(a.delta.Servers)+len(a.delta.Tables)+len(a.delta.Facts) == 0 {
 		return nil
 	}
 	delta := a.delta // A copy, since building again resets the amendment.
@@ -124,7 +123,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	was, listed := a.head.ServerByName(s.name)
 	is := was
 	ses := s.session
-	c := reviewed{server: s, session: ses, clear: copies.OrphansOf(was) == copies.NoOrphans}
+	c := reviewed{server: s, session: ses, clear: !listed || was.External || a.hasNoOrphans(was)}
 	if ses != nil {
 		c.suspects = a.reviewSuspects(ses, was.ID, listed, cold)
 	}
@@ -155,15 +154,8 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 			a.nextID++
 		}
 	}
-	if ses != nil && (listed || c.up) {
-		is = copies.InEpoch(copies.WithOrphans(is, ses.orphansNow(copies.OrphansOf(was))), a.epoch)
-	}
-	if c.up && (!listed || was.External) && ses.empty {
-		is = copies.Track(is) // After InEpoch, which would take the label off.
-	}
-	if listed && s.listed {
-		is = copies.UnlistedGrowing.Set(is, s.unlistedGrowing(a.growing))
-		is = copies.UnlistedLast.Set(is, s.keptLast.wanted())
+	if c.up && (!listed || was.External) {
+		a.welcome(is.ID, ses)
 	}
 	if is.Alive != was.Alive || is.Address != was.Address || is.External != was.External || !maps.Equal(is.Attrs, was.Attrs) {
 		a.delta.Servers = append(a.delta.Servers, is)
@@ -259,13 +251,15 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 		}
 		if c.up && !ses.verified {
 			ses.verified = true
-			ses.verifiedAt = time.Now()
 			verified := holdings.Message{Kind: holdings.Verified}
 			if c.clear {
 				verified.Text = holdings.NoOrphans
 			}
 			ses.beginAwaiting()
 			ses.link.Send(verified)
+			if upgrade.Finished(r.snapshot) && !ledger.WithoutOrphans(r.snapshot, c.server.record.ID) {
+				r.askInventory(c.server)
+			}
 		}
 		if c.gone && !ses.left {
 			ses.left = true

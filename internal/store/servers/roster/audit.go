@@ -40,6 +40,8 @@ type finding struct {
 func (r *Roster) report(ses *session, m holdings.Message) {
 	a := ses.audit
 	switch {
+	case ses.gathering != nil:
+		r.gather(ses, m)
 	case a == nil || !a.asked || a.complete:
 	case m.Kind == holdings.Kept:
 		if a.kept == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -44,7 +45,7 @@ func (r *Roster) beginChases(w *waiter) {
 		if len(l.StandsFor) > 0 {
 			key := &l.StandsFor[0]
 			if t.goals[key] == nil {
-				t.goals[key] = &goal{r.furthestCopy(r.copiesToMatch(l))}
+				t.goals[key] = &goal{r.furthestCopy(l.StandsFor)}
 			}
 			t.goalOf[p], p.chase.goal = t.goals[key], t.goals[key]
 		}
@@ -55,25 +56,34 @@ func (r *Roster) beginChases(w *waiter) {
 // longer listed. One whose progress is not known may have read on, so it counts as up to date.
 func (r *Roster) furthestCopy(ids []placement.SegmentID) (furthest int64) {
 	now := time.Now().UnixMilli()
-	for _, id := range ids {
-		unknown := func(replica growingReplica) bool {
-			s := r.numbered(replica.server)
-			return s != nil && !s.record.External && !s.knowsProgress(id)
-		}
-		if g := r.growing[id]; g != nil && slices.ContainsFunc(g.replicas, unknown) {
-			return now
+	count := func(server placement.ServerID, id placement.SegmentID, mayBeAhead bool) {
+		switch s := r.numbered(server); {
+		case s == nil || s.record.External:
+		case s.knowsProgress(id):
+			furthest = max(furthest, s.progress[id])
+		case mayBeAhead:
+			furthest = max(furthest, now)
 		}
 	}
-	for _, s := range r.byID {
-		for i := 0; s != nil && i < len(ids); i++ {
-			progress, keeps := s.progress[ids[i]]
-			if !s.reported() {
-				keeps = s.keptGrowing.has(ids[i])
+	unaccounted := slices.DeleteFunc(slices.Clone(r.byID), func(s *server) bool { return s == nil || ledger.Accounted(r.snapshot, s.record.ID) })
+	for _, id := range ids {
+		g := r.growing[id]
+		if g == nil {
+			continue
+		}
+		for _, replica := range g.replicas {
+			count(replica.server, id, true)
+		}
+		for e := range ledger.Named(r.snapshot, g.table, g.name) {
+			for _, server := range e.Servers {
+				if e.Growing && !r.lead.hasFreed(&e, server) {
+					count(server, e.ID, e.MayBeAhead(server))
+				}
 			}
-			if keeps && !s.knowsProgress(ids[i]) {
-				return now
-			}
-			furthest = max(furthest, progress)
+		}
+		for _, s := range unaccounted {
+			_, keeps := s.progress[id]
+			count(s.record.ID, id, keeps || !s.reported())
 		}
 	}
 	return furthest
@@ -87,27 +97,6 @@ func (s *server) knowsProgress(id placement.SegmentID) bool {
 	}
 	rep := s.session.repairs[id]
 	return rep == nil || !rep.lacking || rep.confirmed
-}
-
-// Keeps reports whether a server has a copy of a growing segment, listed or not. Of one that
-// has given no progress in this term that is not known. It has then been silent since the term
-// began, and does not matter if a listed replica has read past that.
-func (r *Roster) Keeps(server placement.ServerID, id placement.SegmentID) (keeps, known bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s, g := r.numbered(server), r.growing[id]
-	if s == nil || g == nil {
-		return false, true // Either is newer than the last version applied.
-	}
-	if s.progress != nil {
-		keeps = slices.ContainsFunc(r.withFormer(id), func(id placement.SegmentID) bool {
-			_, reported := s.progress[id]
-			return reported
-		})
-		return keeps || s.withheld, true
-	}
-	furthest, _ := r.front(id, g.replicas)
-	return false, r.lead != nil && furthest >= r.lead.began.UnixMilli()
 }
 
 // counts reports whether a pinned replica is confirmed and, if it is growing, has caught up.

@@ -47,7 +47,7 @@ func TestACommitAwaitsTheFurthestCopyUnderAFormerID(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				history(g)
 				time.Sleep(2 * deadAfter)
-				if keeps, known := g.leader.Load().Keeps(0, g.segment(growing).ID); known && !keeps {
+				if !g.drainWaits() {
 					t.Error("a drain would not wait for the copy")
 				}
 				g.wantCommitToAwaitTheLaggard(t)
@@ -60,7 +60,7 @@ func TestARewoundStreamCommitsUnderItsOwnName(t *testing.T) {
 	run(t, 2, func(t *testing.T, g *rig) {
 		g.servers[1].trail(time.Hour)
 		g.put(growing, 0)
-		g.mustRenew() // As if forced.
+		g.forced(func() { g.mustRenew() })
 		for range 3 {
 			time.Sleep(time.Minute)
 			g.mustRenew(g.segment(growing).ID)

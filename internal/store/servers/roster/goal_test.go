@@ -85,23 +85,23 @@ func TestAServerThatReturnsAsItsLastGrowingReplicaGoesIsMarkedUp(t *testing.T) {
 
 func TestWhatAnUnheardServerKeepsMattersUntilAReplicaHasReadPastTheElection(t *testing.T) {
 	run(t, 2, func(t *testing.T, g *rig) {
-		want := func(keeps, known bool) {
+		want := func(waits bool) {
 			t.Helper()
 			time.Sleep(2 * deadAfter)
-			if gotKeeps, gotKnown := g.leader.Load().Keeps(0, g.segment(growing).ID); gotKeeps != keeps || gotKnown != known {
-				t.Fatalf("keeps is %t and known %t", gotKeeps, gotKnown)
+			if g.drainWaits() != waits {
+				t.Fatalf("a drain waits: %t", !waits)
 			}
 		}
 		g.put(growing, 0)
 		g.put(growing, 1)
 		g.servers[1].stall()
-		want(true, true)
+		want(true)
 		g.servers[0].kill()
-		want(true, true)
+		want(true)
 		g.elect(1)
-		want(false, false)
+		want(true)
 		g.servers[1].trail(0)
-		want(false, true)
+		want(false)
 	})
 }
 

@@ -2,10 +2,8 @@ package roster
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -113,7 +111,6 @@ func (r *Roster) Applied(before, after *placement.Snapshot, d *placement.Delta) 
 		if s := r.numbered(id); s != nil {
 			r.byID[id] = nil
 			s.listed = false
-			s.keptGrowing, s.keptLast = unlistedCopies{}, unlistedCopies{}
 			r.hangUp(s) // If it still runs, it registers afresh.
 		}
 	}
@@ -121,7 +118,6 @@ func (r *Roster) Applied(before, after *placement.Snapshot, d *placement.Delta) 
 		r.bind(record)
 	}
 	r.tablesChanged(before, after, d)
-	r.forgetFormer()
 	r.sendOrders()
 }
 
@@ -129,8 +125,6 @@ func (r *Roster) bind(record placement.Server) {
 	s := r.named(record.Name)
 	s.listed = true
 	s.record = record
-	s.keptGrowing.follow(copies.UnlistedGrowing.Of(record))
-	s.keptLast.follow(copies.UnlistedLast.Of(record))
 	*slot(&r.byID, record.ID) = s
 	r.reconsider(s)
 }
@@ -142,7 +136,6 @@ func (r *Roster) tableChanged(before *placement.Table, t *placement.TableDelta, 
 	var none placement.Segment
 	puts, unindexed := map[string]int{}, t.Put // An import overwrites nothing, and fills no map.
 	paired := make([]bool, len(t.Put))
-	keepers := sync.OnceValue(r.lastKeepers)
 	for old := range t.Overwritten(before) {
 		if had.Has(&old) {
 			continue
@@ -153,12 +146,9 @@ func (r *Roster) tableChanged(before *placement.Table, t *placement.TableDelta, 
 		unindexed = nil
 		// Under another id the name is another segment: the old one goes, and the new is added below.
 		now := &none
-		if i, ok := puts[old.Name]; ok && !has.Has(&t.Put[i]) {
-			r.noteUnlisted(&old, &t.Put[i], keepers)
-			if t.Put[i].ID == old.ID {
-				now = &t.Put[i]
-				paired[i] = true
-			}
+		if i, ok := puts[old.Name]; ok && t.Put[i].ID == old.ID && !has.Has(&t.Put[i]) {
+			now = &t.Put[i]
+			paired[i] = true
 		}
 		r.segmentChanged(table, &old, now)
 		if now == &none {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 )
 
 const (
@@ -45,6 +46,7 @@ func (r *Roster) reconsider(s *server) {
 	r.wakeWaiters(s)
 	if r.lead != nil {
 		r.lead.review(s)
+		r.lead.doubt()
 	}
 }
 
@@ -72,6 +74,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 			}
 			r.count(l, r.proven() && !l.paused())
 			r.admit(l)
+			l.shared = new(ledger.Shared)
 			r.weighGrowing(l)
 		}
 		l.ticked = time.Now()
@@ -91,8 +94,6 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	for _, s := range r.servers {
 		r.noteCurrent(s)
 		s.session.reviewAwaited()
-		l.reviewOrphanMark(s)
-		r.reviewUnlisted(l, s)
 		heard := s.link != nil && s.link.heard.Swap(false)
 		if heard || !unbroken {
 			s.silent = 0

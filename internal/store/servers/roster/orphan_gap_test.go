@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -20,22 +19,22 @@ func (g *rig) forget(s *dataServer) uint64 {
 	return g.version()
 }
 
-func (s *dataServer) wantMark(when string, want copies.Orphans) {
+func (s *dataServer) wantMark(when string, want mark) {
 	s.rig.t.Helper()
 	time.Sleep(2 * deadAfter)
-	if record, _ := s.rig.head.Load().ServerByName(s.name); copies.OrphansOf(record) != want {
-		s.rig.t.Fatalf("%s, %s has %q, want %q", when, s.name, copies.OrphansOf(record), want)
+	if s.mark() != want {
+		s.rig.t.Fatalf("%s, %s has %q, want %q", when, s.name, s.mark(), want)
 	}
 }
 
 func TestOrphansThatAServerCannotSeeCountUntilTheyAreReleased(t *testing.T) {
 	for name, c := range map[string]struct {
 		compared, losesFolder bool
-		want                  copies.Orphans
+		want                  mark
 	}{
-		"its storage lacks them":              {compared: true, want: copies.SomeOrphans},
-		"its folder is lost too":              {compared: true, losesFolder: true, want: copies.SomeOrphans},
-		"both are lost before its comparison": {losesFolder: true, want: copies.UnknownOrphans},
+		"its storage lacks them":              {compared: true, want: someOrphans},
+		"its folder is lost too":              {compared: true, losesFolder: true, want: someOrphans},
+		"both are lost before its comparison": {losesFolder: true, want: unknownOrphans},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 2, func(t *testing.T, g *rig) {
@@ -44,7 +43,7 @@ func TestOrphansThatAServerCannotSeeCountUntilTheyAreReleased(t *testing.T) {
 				g.elect(0)
 				if c.compared {
 					s.start()
-					s.wantMark("after the restore", copies.SomeOrphans)
+					s.wantMark("after the restore", someOrphans)
 					s.kill()
 				}
 				if c.losesFolder {
@@ -57,7 +56,7 @@ func TestOrphansThatAServerCannotSeeCountUntilTheyAreReleased(t *testing.T) {
 					s.wantMark("after a restart", c.want)
 				}
 				s.holder.ReleaseOrphans()
-				s.wantMark("after a release", copies.NoOrphans)
+				s.wantMark("after a release", noOrphans)
 			})
 		})
 	}
@@ -69,12 +68,12 @@ func TestOrphansAreUnknownAfterARestoreThatAnEarlierReleaseMade(t *testing.T) {
 		g.put("later", 1) // This build's first term is not the epoch's first.
 		g.epoch.Store(epoch)
 		g.elect(0)
-		g.servers[0].wantMark("stopped since", copies.UnknownOrphans)
-		g.servers[1].wantMark("running", copies.NoOrphans)
+		g.servers[0].wantMark("stopped since", unknownOrphans)
+		g.servers[1].wantMark("running", noOrphans)
 
 		g.servers[1].kill()
 		g.elect(1)
-		g.servers[1].wantMark("after another election", copies.NoOrphans)
+		g.servers[1].wantMark("after another election", noOrphans)
 	})
 }
 
@@ -89,8 +88,8 @@ func TestAServerThatARestoreForgotIsNeverListedAsKeepingNoOrphans(t *testing.T) 
 		g.elect(0)
 		s.start()
 		for {
-			if record, listed := g.head.Load().ServerByName(s.name); listed {
-				if copies.OrphansOf(record) == copies.NoOrphans {
+			if _, listed := g.head.Load().ServerByName(s.name); listed {
+				if s.mark() == noOrphans {
 					t.Fatal("it could be killed now, and retired")
 				}
 				return
@@ -119,7 +118,7 @@ func TestACopyThatIsAwayAtTheRestoreIsAnOrphanWhenItReturns(t *testing.T) {
 		cfg := s.config()
 		cfg.Storage = withholding{s, ids}
 		s.holder, s.stop = g.runHolder(cfg)
-		s.wantMark("while it is away", copies.SomeOrphans)
+		s.wantMark("while it is away", unknownOrphans)
 
 		s.mu.Lock()
 		s.disk = away

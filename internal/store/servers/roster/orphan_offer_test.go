@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -25,17 +24,17 @@ func (g *rig) restoreWhileAway(s *dataServer) (placement.Segment, map[uint64]cli
 	cfg := s.config()
 	cfg.Storage = withholding{s, []uint64{seg.ID}}
 	s.holder, s.stop = g.runHolder(cfg)
-	s.wantMark("while it is away", copies.SomeOrphans)
+	s.wantMark("while it is away", unknownOrphans)
 	return seg, away
 }
 
 func TestAnOrphanThatIsLoadedAgainIsAnOrdinaryReplicaOnceItIsShown(t *testing.T) {
 	for name, c := range map[string]struct {
 		table, holds string
-		mark         copies.Orphans
+		mark         mark
 	}{
-		"shown":       {table: table, mark: copies.NoOrphans},
-		"only staged": {table: placement.StagedName(table), holds: "forgotten", mark: copies.SomeOrphans},
+		"shown":       {table: table, mark: noOrphans},
+		"only staged": {table: placement.StagedName(table), holds: "forgotten", mark: someOrphans},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 2, func(_ *testing.T, g *rig) {

@@ -36,6 +36,9 @@ func (r *Roster) follow(ses *session, table string, seg *placement.Segment, to s
 	}
 	switch {
 	case to == unlisted:
+		if ses.repairs[seg.ID] != nil {
+			r.lead.doubt() // By an older listing, it would now pass for loaded.
+		}
 		ses.endRepair(seg.ID)
 		if !pinned { // Otherwise the last ticket releases it.
 			r.orderRelease(ses, seg.ID)

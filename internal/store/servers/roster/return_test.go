@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -53,7 +52,7 @@ func TestALabelGoesOnceItsServerNoLongerGivesIt(t *testing.T) {
 		})
 		restart(nil)
 		g.servers[0].kill()
-		if s, _ := g.head.Load().Server(0); !maps.Equal(s.Attrs, copies.Track(placement.Server{Attrs: placement.Attrs{"zone": "a writer's"}}).Attrs) {
+		if s, _ := g.head.Load().Server(0); !maps.Equal(s.Attrs, placement.Attrs{"zone": "a writer's"}) {
 			t.Errorf("its labels are %v", s.Attrs)
 		}
 	})

@@ -1,23 +1,16 @@
 package roster
 
 import (
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // restartStore has a member take over that knows only the placement.
 func (g *rig) restartStore() {
-	m := g.members[1]
-	m.mu.Lock()
-	for _, s := range m.servers {
-		s.keptGrowing, s.keptLast = unlistedCopies{}, unlistedCopies{}
-	}
-	clear(m.former)
-	m.mu.Unlock()
-	m.Reset(g.head.Load())
+	g.members[1].Reset(g.head.Load())
 	g.elect(1)
 	time.Sleep(2 * deadAfter)
 }
@@ -87,7 +80,7 @@ func TestAStreamThatReplaysCommitsBesideADeadServerThatHasNoCopy(t *testing.T) {
 	}
 }
 
-func TestAServersRecordNamesTheLastCopiesThatItKeepsForExternalServers(t *testing.T) {
+func TestTheLedgerNamesTheLastCopiesThatAreKeptForExternalServers(t *testing.T) {
 	run(t, 2, func(t *testing.T, g *rig) {
 		leave := func(name string, id placement.SegmentID) {
 			seg := g.segment(name)
@@ -98,8 +91,8 @@ func TestAServersRecordNamesTheLastCopiesThatItKeepsForExternalServers(t *testin
 			t.Helper()
 			time.Sleep(after)
 			for i, s := range g.servers {
-				if record, _ := g.head.Load().Server(s.id); copies.UnlistedLast.Of(record).Has(g.segment(name).ID) != keeps[i] {
-					t.Fatalf("for %s, server %d has %v", name, i, record.Attrs)
+				if strings.Contains(g.leaving(s.id), name) != keeps[i] {
+					t.Fatalf("for %s, server %d has %q", name, i, g.leaving(s.id))
 				}
 			}
 		}
@@ -107,7 +100,7 @@ func TestAServersRecordNamesTheLastCopiesThatItKeepsForExternalServers(t *testin
 		g.put("moved", 0)
 		g.put("moved", 1)
 		leave("moved", g.segment("moved").ID)
-		want("moved", time.Second, false, true)
+		want("moved", time.Second, true, true)
 		want("moved", 2*time.Minute, true, true) // It has been refused the unload.
 
 		g.put("renewed", 0)
@@ -115,7 +108,10 @@ func TestAServersRecordNamesTheLastCopiesThatItKeepsForExternalServers(t *testin
 		leave("renewed", 1000)
 		want("renewed", time.Second, true, false)
 
-		g.declare(copies.Vouch(external))
+		g.forced(func() {
+			leave("moved", g.segment("moved").ID)
+			leave("renewed", 1000)
+		})
 		want("moved", 2*time.Minute, false, false)
 		want("renewed", 0, false, false)
 	})
@@ -137,8 +133,6 @@ func TestEveryMemberForgetsAnUnlistedReplicaThatWasNeverLoaded(t *testing.T) {
 		g.servers[0].kill()
 		g.elect(1)
 		time.Sleep(2 * deadAfter)
-		if record, _ := g.head.Load().Server(0); copies.UnlistedGrowing.Of(record).Has(seg.ID) {
-			t.Fatalf("the server has %v", record.Attrs)
-		}
+		g.wantLeaving(0, "")
 	})
 }

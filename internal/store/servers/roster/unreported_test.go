@@ -60,7 +60,7 @@ func TestAServerKeepsAnUnlistedCopyThatItsReportsLeaveOut(t *testing.T) {
 		if _, held := g.servers[0].Lookup(id); !held {
 			t.Fatal("it was unloaded")
 		}
-		if keeps, known := g.leader.Load().Keeps(0, id); known && !keeps {
+		if !g.drainWaits() {
 			t.Fatal("a drain would overlook it")
 		}
 		g.wantCommitToAwaitTheLaggard(t)
@@ -81,7 +81,7 @@ func TestAServerWhoseReportNeverComesMayKeepAnyGrowingCopy(t *testing.T) {
 		time.Sleep(time.Second)
 		g.elect(1)
 		time.Sleep(2 * deadAfter)
-		if keeps, known := g.leader.Load().Keeps(0, g.segment(growing).ID); known && !keeps {
+		if !g.drainWaits() {
 			t.Fatal("a drain would overlook it")
 		}
 	})

@@ -14,6 +14,7 @@ import (
 
 // list has the steps, in the order in which they migrate.
 var list = []step{
+	ledgerStep,
 	writersStep,
 	importsStep,
 	dateStep,

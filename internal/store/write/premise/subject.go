@@ -18,7 +18,6 @@ import (
 	"iter"
 
 	"github.com/tidemark/tidemark/internal/store/log/history"
-	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -128,20 +127,10 @@ func Edits(step history.Step) iter.Seq[Edit] {
 // BesidesSegments returns all else that a version changed.
 func BesidesSegments(step history.Step) (changed []Subject) {
 	if step.Writer != observer {
-		// No writer chooses which server carries a table's label.
-		was, carriers := map[placement.ServerID]placement.Server{}, map[placement.ServerID]bool{}
-		for _, s := range step.Before.Servers {
-			was[s.ID] = s
-		}
-		for _, s := range step.Delta.Servers {
-			carriers[s.ID] = copies.OnlyEntrusted(was[s.ID], s)
-		}
 		// A new server is only in the delta, and a retired one only in the undo record.
 		for _, servers := range [...][]placement.Server{step.Delta.Servers, step.Before.Servers} {
 			for _, s := range servers {
-				if !carriers[s.ID] {
-					changed = append(changed, Server(s.Name))
-				}
+				changed = append(changed, Server(s.Name))
 			}
 		}
 	}

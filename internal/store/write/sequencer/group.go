@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/log/keeper"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
 	"github.com/tidemark/tidemark/placement"
@@ -49,6 +50,7 @@ type job struct {
 	named bool         // A writer chose its id.
 	base  *uint64      // The writer's if it is named, or else [Request.Since].
 	ids   *reservation // Nil for the roster.
+	force bool         // The change has it.
 	build builder
 
 	version uint64
@@ -151,6 +153,7 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 	}
 	delta = stage.Mirror(g.snapshot, delta)
 	delta = premise.NoteData(g.snapshot, delta)
+	delta = ledger.Record(g.snapshot, delta, j.force)
 	v, err := t.seal(g.tip, g.snapshot, delta, j.meta)
 	if errors.Is(err, placement.ErrDigest) {
 		// The fault is in this member's copy, and another member may have none.

@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Edit is one step of a revision. It returns its fact, given the head that this will be committed on.
+type Edit func(head *placement.Snapshot) placement.Fact
+
+// Fixed returns the edit whose fact does not depend on the head.
+func Fixed(f placement.Fact) Edit { return func(*placement.Snapshot) placement.Fact { return f } }
+
+// Revise has judge say what has become of each entry's copies, by [Entry.Remove], [Entry.SetPassed] and [Entry.SetOrphan].
+// An entry with no copy left hands its successors to the earlier ones that lead to it, and goes. So a dead server's
+// entries keep no others on record.
+//
+// It reads the whole ledger, so it runs beside the sequencer. The edits may be committed on later
+// heads and in several versions, but in order, and not after those of a later revision.
+func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
+	r := revision{snapshot: snapshot, named: map[[2]string][]*revised{}, lists: map[placement.Version]*list{}, naming: map[Ref][]*list{}}
+	var spent []Entry
+	for was := range All(snapshot) {
+		e := was
+		judge(&e)
+		if len(e.Servers) == 0 {
+			spent = append(spent, e)
+			continue
+		}
+		kept := &revised{e, len(e.Servers) != len(was.Servers) || !slices.Equal(e.Passed, was.Passed) || !slices.Equal(e.Orphans, was.Orphans)}
+		name := [2]string{e.Table, e.Name}
+		r.kept, r.named[name] = append(r.kept, kept), append(r.named[name], kept)
+	}
+	r.readLists()
+	// The latest goes first, so that each list is complete before it is handed on.
+	slices.SortFunc(spent, func(a, b Entry) int { return cmp.Compare(b.Version, a.Version) })
+	for _, e := range spent {
+		r.handToEntries(e)
+	}
+	r.markLists()
+	for _, e := range spent {
+		r.handToLists(e)
+	}
+	return r.edits(spent)
+}
+
+type revision struct {
+	snapshot *placement.Snapshot
+	kept     []*revised
+	named    map[[2]string][]*revised // The same, by table and name.
+	lists    map[placement.Version]*list
+	naming   map[Ref][]*list // The lists that have a segment, or under its table alone a range.
+}
+
+type revised struct {
+	Entry
+	changed bool
+}
+
+// list is one version's successors.
+type list struct {
+	version    placement.Version
+	successors []successor
+	touched    bool
+	needed     bool // By an entry that stays.
+	chased     bool // By a copy that may be ahead.
+}
+
+func (r *revision) readLists() {
+	for key, value := range r.snapshot.Facts(successorsPrefix) {
+		version, err := strconv.ParseUint(strings.TrimPrefix(key, successorsPrefix), 10, 64)
+		must(err)
+		l := &list{version: version, successors: decode[[]successor](value)}
+		r.lists[version] = l
+		for _, s := range l.successors {
+			if s.IsRange() {
+				s.Ref = Ref{Table: s.Table}
+			}
+			r.naming[s.Ref] = append(r.naming[s.Ref], l)
+		}
+	}
+}
+
+// handToEntries tells the earlier entries of the same segment how it ended.
+func (r *revision) handToEntries(spent Entry) {
+	earlier := r.named[[2]string{spent.Table, spent.Name}]
+	if spent.IsRange() {
+		earlier = r.kept
+	}
+	for _, e := range earlier {
+		if e.Table != spent.Table || e.Version >= spent.Version {
+			continue
+		}
+		if spent.Waived && !e.Waived {
+			e.Waived, e.changed = true, true
+		}
+		for _, end := range spent.Ends {
+			if e.overlaps(spent.Ref) && !slices.Contains(e.Ends, end) {
+				e.Ends, e.changed = append(e.Ends, end), true
+			}
+		}
+	}
+}
+
+func (r *revision) markLists() {
+	for _, e := range r.kept {
+		for _, end := range e.Ends {
+			l := r.lists[end]
+			l.needed = true
+			l.chased = l.chased || slices.ContainsFunc(e.Servers, e.MayBeAhead)
+		}
+	}
+}
+
+// handToLists puts a segment's successors in its place, in the earlier lists that have it.
+func (r *revision) handToLists(spent Entry) {
+	earlier := slices.Concat(r.naming[spent.Ref], r.naming[Ref{Table: spent.Table}])
+	if spent.IsRange() {
+		earlier = nil
+		for _, l := range r.lists {
+			earlier = append(earlier, l)
+		}
+	}
+	for _, l := range earlier {
+		if l.version < spent.Version {
+			r.handToList(spent, l)
+		}
+	}
+}
+
+func (r *revision) handToList(spent Entry, l *list) {
+	has, hasSealed := false, false
+	for i := range l.successors {
+		if s := &l.successors[i]; s.overlaps(spent.Ref) {
+			has, hasSealed = true, hasSealed || !s.Growing
+			s.Waived = s.Waived || spent.Waived && !s.IsRange()
+		}
+	}
+	if !has {
+		return
+	}
+	l.touched = true
+	for _, end := range spent.Ends {
+		for _, s := range r.lists[end].successors {
+			// A growing successor that had caught up leaves those rows in what it seals. The rest of the stream owes the copy nothing.
+			if !s.Growing || hasSealed || l.chased {
+				l.successors = append(l.successors, s)
+			}
+		}
+		l.successors = condensed(l.successors)
+	}
+}
+
+// leadsNowhere reports whether a successor is neither listed nor the subject of an entry that stays.
+func (r *revision) leadsNowhere(s successor) bool {
+	_, listed := s.In(r.snapshot)
+	about := func(e *revised) bool { return e.overlaps(s.Ref) }
+	return !s.IsRange() && !listed &&
+		!slices.ContainsFunc(r.named[[2]string{s.Table, s.Name}], about) && !slices.ContainsFunc(r.named[[2]string{s.Table, ""}], about)
+}
+
+// edits removes nothing before all that it has handed on is written.
+func (r *revision) edits(spent []Entry) (edits []Edit) {
+	var unneeded []Edit
+	for _, l := range r.lists {
+		f := placement.Fact{Key: successorsKey(l.version)}
+		if !l.needed {
+			unneeded = append(unneeded, Fixed(f))
+		} else if l.touched {
+			if f.Value = encode(slices.DeleteFunc(l.successors, r.leadsNowhere)); f.Value != r.snapshot.Fact(f.Key) {
+				edits = append(edits, Fixed(f))
+			}
+		}
+	}
+	for _, e := range r.kept {
+		if e.changed {
+			edits = append(edits, e.onto)
+		}
+	}
+	for _, e := range spent {
+		edits = append(edits, Fixed(placement.Fact{Key: e.key()}))
+	}
+	return append(edits, unneeded...)
+}
+
+// onto keeps what [Record] has done to the entry since it was read.
+func (e *revised) onto(head *placement.Snapshot) placement.Fact {
+	key := e.key()
+	if head.Fact(key) == "" {
+		return placement.Fact{Key: key}
+	}
+	now, next := readEntry(key, head.Fact(key)), e.Entry
+	next.Growing = now.Growing
+	for _, server := range e.Servers {
+		if !now.Has(server) {
+			next.Remove(server)
+		}
+	}
+	return next.Fact()
+}

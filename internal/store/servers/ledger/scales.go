@@ -1,0 +1,219 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Reach is how much of a segment is known to be on a running server. For a growing one it is a progress.
+type Reach = int64
+
+// The least and the most that can be known.
+const (
+	Nowhere Reach = -1
+	Whole   Reach = math.MaxInt64
+)
+
+// Evidence returns the reach of a segment's replicas on registered servers.
+type Evidence func(id placement.SegmentID, growing bool, r copies.Replicas) Reach
+
+// Listed is the evidence of a listing alone, which shows no progress.
+func Listed(fleet copies.Fleet) Evidence {
+	return func(_ placement.SegmentID, _ bool, r copies.Replicas) Reach {
+		if fleet.Confirms(r) {
+			return Whole
+		}
+		return Nowhere
+	}
+}
+
+// Verdict is the successor with the least reach. For a copy that has none, it is Whole and names nothing.
+type Verdict struct {
+	Ref
+	Reach Reach
+	// Growing is some growing successor, if there is one and none is Nowhere.
+	Growing Ref
+	// NameGrows says that a growing segment has the copy's own name.
+	NameGrows bool
+}
+
+func (v Verdict) with(other Verdict) Verdict {
+	if other.Reach < v.Reach {
+		v.Ref, v.Reach = other.Ref, other.Reach
+	}
+	if v.Growing == (Ref{}) {
+		v.Growing = other.Growing
+	}
+	return v
+}
+
+// Shared lets the [Scales] of one moment share their verdicts on ranges, each of which reads a table.
+type Shared struct{ verdicts sync.Map }
+
+// Scales weighs the successors of any number of copies in one snapshot. It is not safe for concurrent use.
+type Scales struct {
+	snapshot *placement.Snapshot
+	fleet    copies.Fleet
+	evidence Evidence
+	shared   *Shared
+	verdicts map[placement.Version]Verdict
+	pages    map[[2]string]*page
+	named    map[placement.SegmentID][]placement.ServerID
+}
+
+// page is the entries under one name, or a table's ranges.
+type page struct {
+	byID   map[placement.SegmentID][]Entry // Ranges are under 0.
+	waived placement.Version               // Of the latest entry that is.
+}
+
+// NewScales returns scales for a snapshot. shared may be nil.
+func NewScales(snapshot *placement.Snapshot, evidence Evidence, shared *Shared) *Scales {
+	return &Scales{snapshot, copies.FleetOf(snapshot), evidence, shared, map[placement.Version]Verdict{}, map[[2]string]*page{}, nil}
+}
+
+func (s *Scales) page(table, name string) *page {
+	p := s.pages[[2]string{table, name}]
+	if p != nil {
+		return p
+	}
+	p = &page{byID: map[placement.SegmentID][]Entry{}}
+	for e := range Named(s.snapshot, table, name) {
+		id := e.ID
+		if e.IsRange() {
+			id = 0
+		}
+		p.byID[id] = append(p.byID[id], e)
+		if e.Waived {
+			p.waived = max(p.waived, e.Version)
+		}
+	}
+	s.pages[[2]string{table, name}] = p
+	return p
+}
+
+// covering returns the entries, from some version on, that may speak of what ref does.
+func (s *Scales) covering(ref Ref, since placement.Version) []Entry {
+	var all []Entry
+	if ref.IsRange() {
+		all = slices.Collect(entries(s.snapshot, entryPrefix+field(ref.Table)))
+	} else {
+		all = slices.Concat(s.page(ref.Table, ref.Name).byID[ref.ID], s.page(ref.Table, "").byID[0])
+	}
+	return slices.DeleteFunc(all, func(e Entry) bool { return e.Version < since || !e.overlaps(ref) })
+}
+
+// Find returns an entry to weigh one server's copy by, and whether the ledger names that copy.
+// It may only be in a range, or not be on record at all, as after a load for a change that failed.
+func (s *Scales) Find(server placement.ServerID, ref Ref) (found Entry, named bool) {
+	found = Entry{Ref: ref, Version: math.MaxUint64, Servers: []placement.ServerID{server}}
+	for _, e := range s.covering(ref, 0) {
+		if e.Has(server) {
+			found.Version = min(found.Version, e.Version)
+			found.Growing = found.Growing || e.Growing
+			named = named || !e.IsRange()
+		}
+	}
+	if found.Version == math.MaxUint64 {
+		found.Version = sinceEver
+	}
+	return found, named
+}
+
+// Weakest returns the weakest of all that stand in for an entry's copies. Those are its successors,
+// and whatever has its name now: a segment that is dropped and added again may be the same data.
+func (s *Scales) Weakest(e Entry) Verdict {
+	v := s.weigh(successor{Ref: e.Ref, Waived: e.Waived}, e.Version)
+	holder, found := s.snapshot.Table(e.Table).Lookup(e.Name)
+	if found && holder.ID != e.ID {
+		v = v.with(s.weigh(successor{Ref: RefOf(e.Table, &holder), Waived: e.Waived}, e.Version))
+	}
+	v.NameGrows = holder.Growing
+	return v
+}
+
+// Names reports whether an entry that is no range has a server's copy. The first call reads the whole ledger.
+func (s *Scales) Names(server placement.ServerID, id placement.SegmentID) bool {
+	if s.named == nil {
+		s.named = map[placement.SegmentID][]placement.ServerID{}
+		for e := range All(s.snapshot) {
+			if !e.IsRange() {
+				s.named[e.ID] = append(s.named[e.ID], e.Servers...)
+			}
+		}
+	}
+	return slices.Contains(s.named[id], server)
+}
+
+// weigh takes a segment if it is listed, and what the versions from since on have put in its place.
+func (s *Scales) weigh(of successor, since placement.Version) Verdict {
+	v := Verdict{Reach: Whole}
+	if of.IsRange() {
+		v = s.weighRange(of)
+	} else if seg, listed := of.In(s.snapshot); listed {
+		waived := of.Waived || max(s.page(of.Table, of.Name).waived, s.page(of.Table, "").waived) >= since
+		v = Verdict{Ref: of.Ref, Reach: s.reach(seg.ID, seg.Growing, copies.Of(&seg), waived)}
+		if seg.Growing {
+			v.Growing = of.Ref
+		}
+	}
+	for _, e := range s.covering(of.Ref, since) {
+		for _, end := range e.Ends {
+			v = v.with(s.weighSuccessors(end))
+		}
+	}
+	return v
+}
+
+// weighSuccessors leads only to later versions, so it ends even where a revert has made a segment its own successor.
+func (s *Scales) weighSuccessors(version placement.Version) Verdict {
+	if v, known := s.verdicts[version]; known {
+		return v
+	}
+	list := successorsOf(s.snapshot, version)
+	weigh := func() Verdict {
+		v := Verdict{Reach: Whole}
+		for _, of := range list {
+			v = v.with(s.weigh(of, version+1))
+		}
+		return v
+	}
+	if s.shared != nil && slices.ContainsFunc(list, successor.IsRange) {
+		first, _ := s.shared.verdicts.LoadOrStore(version, sync.OnceValue(weigh))
+		weigh = first.(func() Verdict)
+	}
+	s.verdicts[version] = weigh()
+	return s.verdicts[version]
+}
+
+func (s *Scales) weighRange(of successor) Verdict {
+	v := Verdict{Reach: Whole}
+	scan(s.snapshot.Table(of.Table), func(b *placement.Batch, g placement.Group, i int) bool {
+		id := b.IDs[i]
+		if id < of.ID || id > of.Last {
+			return true
+		}
+		ref := func() Ref { return Ref{Table: of.Table, Name: b.Name(i), ID: id} }
+		r := copies.OfGroup(b, g)
+		// Only force gives up a copy for a segment on external servers alone. Without it, such a one merely lies in the range.
+		if reach := s.reach(id, b.Growing(i), r, of.Waived); reach < v.Reach && (of.Waived || !s.fleet.OnlyExternal(r)) {
+			v.Ref, v.Reach = ref(), reach
+		}
+		if b.Growing(i) && v.Growing == (Ref{}) {
+			v.Growing = ref()
+		}
+		return v.Reach != Nowhere
+	})
+	return v
+}
+
+func (s *Scales) reach(id placement.SegmentID, growing bool, r copies.Replicas, waived bool) Reach {
+	if waived && s.fleet.OnWord(r) {
+		return Whole
+	}
+	return s.evidence(id, growing, r)
+}

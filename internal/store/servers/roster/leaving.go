@@ -1,0 +1,174 @@
+package roster
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// The sequencer enters copies in the ledger. This file takes them off, by what servers report.
+
+const (
+	reviseEvery = time.Second
+	// reviseRest is how many times as long as a revision took the next one waits, since each reads the whole ledger.
+	reviseRest = 4
+)
+
+func (r *Roster) ledgerLoop(ctx context.Context, l *lead) {
+	for rest := gatherNews; backoff.Sleep(ctx, rest); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.wakeLedger:
+		case <-time.After(reviseEvery):
+		}
+		began := time.Now()
+		edits := r.revise(l)
+		rest = max(gatherNews, reviseRest*time.Since(began))
+		for some := range slices.Chunk(edits, amendLimit) {
+			_, err := l.commit(ctx, Writer, func(head *placement.Snapshot) (*placement.Delta, error) {
+				delta := new(placement.Delta)
+				for _, edit := range some {
+					delta.Facts = append(delta.Facts, edit(head))
+				}
+				return delta, nil
+			})
+			if err != nil {
+				r.retry(ctx, "revising the ledger of copies", err)
+				break
+			}
+		}
+	}
+}
+
+// revision is one pass over the ledger. It holds the roster's lock for one entry at a time.
+type revision struct {
+	*Roster
+	lead       *lead
+	snapshot   *placement.Snapshot
+	scales     *ledger.Scales
+	statements map[placement.ServerID]*statement // Of the servers that are verified.
+	growing    map[replica]bool                  // The growing copies that it has met.
+}
+
+func (r *Roster) revise(l *lead) []ledger.Edit {
+	v := r.beginRevision(l)
+	if v == nil {
+		return nil
+	}
+	edits := ledger.Revise(v.snapshot, v.judge)
+	for _, st := range v.statements {
+		for _, f := range st.account(v.snapshot, l.offer.Epoch) {
+			edits = append(edits, ledger.Fixed(f))
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(l.silentSince, func(key replica, _ int64) bool { return !v.growing[key] })
+	maps.DeleteFunc(l.freed, func(key replica, at placement.Version) bool { return !v.growing[key] && at <= v.snapshot.Version() })
+	for id, st := range v.statements {
+		if st.leaving || !ledger.Accounted(v.snapshot, id) {
+			r.askInventory(st.server)
+		}
+	}
+	return edits
+}
+
+func (r *Roster) beginRevision(l *lead) *revision {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lead != l || !upgrade.Finished(r.snapshot) {
+		return nil
+	}
+	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.evidence, nil), map[placement.ServerID]*statement{}, map[replica]bool{}}
+	for _, s := range r.byID {
+		if s != nil && s.session != nil && s.session.verified {
+			v.statements[s.record.ID] = s.session.statement()
+		}
+	}
+	return v
+}
+
+// judge ends a copy's record once its server lacks it and its successors are confirmed. Neither is
+// enough alone: a successor may be wiped while the copy is still there, and an empty disk may be a volume that is away.
+func (v *revision) judge(e *ledger.Entry) {
+	var weakest *ledger.Verdict
+	reach := func() ledger.Reach {
+		if weakest == nil {
+			weakest = new(v.scales.Weakest(*e))
+		}
+		return weakest.Reach
+	}
+	for _, id := range e.Servers {
+		if _, exists := v.snapshot.Server(id); !exists {
+			e.Remove(id)
+			continue
+		}
+		st := v.statements[id]
+		lacks := st != nil && st.read(e, v.scales) && !v.staged(e)
+		if e.Growing {
+			v.judgeGrowing(e, id, lacks, reach())
+		}
+		if lacks && (v.lists(e, id) || !e.IsOrphan(id) && !e.MayBeAhead(id) && reach() != ledger.Nowhere) {
+			e.Remove(id)
+		}
+		if st != nil && e.IsOrphan(id) {
+			st.recorded[e.ID] = true
+		}
+	}
+}
+
+// staged reports whether a next generation may have the segment. A server then counts its copy as listed, though that may come to nothing.
+func (v *revision) staged(e *ledger.Entry) bool {
+	staged := v.snapshot.Staged(e.Table)
+	next, _ := staged.Lookup(e.Name)
+	return staged != nil && (e.IsRange() || next.ID == e.ID)
+}
+
+// lists reports whether the copy is listed again. A large switch does that without naming it.
+func (v *revision) lists(e *ledger.Entry, server placement.ServerID) bool {
+	seg, listed := e.In(v.snapshot)
+	return listed && standingOf(&seg, server) != unlisted
+}
+
+// judgeGrowing records that successors have caught up with a copy whose server no longer reports it.
+// It may have read on until that was noticed, so that is how far they must be.
+func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bool, reach ledger.Reach) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	s, key := v.numbered(id), replica{id, e.ID}
+	v.growing[key] = true
+	switch {
+	case v.lead.hasFreed(e, id):
+		e.SetPassed(id, true)
+	case s != nil && s.running() && !lacks:
+		delete(v.lead.silentSince, key)
+		if _, reported := s.progress[e.ID]; reported {
+			e.SetPassed(id, false)
+		}
+	case e.MayBeAhead(id):
+		since := cmp.Or(v.lead.silentSince[key], time.Now().UnixMilli())
+		v.lead.silentSince[key] = since
+		e.SetPassed(id, reach >= since)
+	}
+}
+
+// noteAllowed keeps a growing copy from counting as up to date just because it is gone.
+func (l *lead) noteAllowed(ses *session, q *question, version placement.Version) {
+	delete(ses.bars, q.ID)
+	if q.entry.Growing {
+		l.freed[replica{ses.server.record.ID, q.ID}] = version
+	}
+}
+
+// hasFreed reports whether this term has allowed the unload of a growing copy.
+func (l *lead) hasFreed(e *ledger.Entry, server placement.ServerID) bool {
+	return l != nil && l.freed[replica{server, e.ID}] >= e.Version
+}
