@@ -8,6 +8,8 @@ type Segment struct {
 	Start     *int64 `json:"start,omitempty"`
 	End       *int64 `json:"end,omitempty"`
 	Partition *int32 `json:"partition,omitempty"`
+	// Key, in a change or an import, is the key of one of its rows. The store refuses it unless a query would look for it in Partition.
+	Key string `json:"key,omitempty"`
 	// Growing says that the replicas are still appending rows, each by itself.
 	// The segment matches every range, so Start and End are not kept.
 	Growing bool  `json:"growing,omitempty"`
@@ -65,6 +67,12 @@ type Op struct {
 	Zone     *string           `json:"zone,omitempty"` // Nil keeps the server's; empty removes it.
 	Tier     *string           `json:"tier,omitempty"` // As for Zone.
 	Settings map[string]string `json:"settings,omitzero"`
+	// Samples, in a table op, gives the partition in which the producer put each of 20 or more keys. Queries prune by keys only once they agree with the table's function.
+	Samples map[string]int32 `json:"samples,omitzero"`
+	// FromRows stands in for Samples. It says that the table's own function was applied to each segment's rows, as Pinot does.
+	FromRows bool `json:"from_rows,omitempty"`
+	// UnchangedSince refuses a replace if any data in its time range has changed after that version.
+	UnchangedSince *uint64 `json:"unchanged_since,omitempty"`
 	// SwitchedOff, in a put, keeps the replicas in Offline off until a writer says otherwise, also ones that are still loading.
 	SwitchedOff bool `json:"switched_off,omitempty"`
 }

@@ -38,6 +38,9 @@ func (o *Op) appendTexts(texts []string) []string {
 			texts = append(texts, *label)
 		}
 	}
+	for key := range o.Samples {
+		texts = append(texts, key)
+	}
 	for key, value := range o.Settings {
 		texts = append(texts, key, value)
 	}
@@ -45,6 +48,6 @@ func (o *Op) appendTexts(texts []string) []string {
 }
 
 func (s *Segment) appendTexts(texts []string) []string {
-	texts = append(texts, s.Table, s.Name, s.Content, s.URI)
+	texts = append(texts, s.Table, s.Name, s.Content, s.URI, s.Key)
 	return append(append(texts, s.Replicas...), s.Offline...)
 }

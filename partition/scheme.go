@@ -65,7 +65,8 @@ func (list Schemes) String() string {
 // Layout is all that is known of how a table's segments are partitioned.
 type Layout struct {
 	Scheme
-	Former Schemes
+	Former  Schemes
+	checked string // As [Schemes.String] writes them.
 }
 
 // The table settings that hold a [Layout].
@@ -73,6 +74,7 @@ const (
 	SettingFunction = "partition_function"
 	SettingCount    = "partition_count"
 	SettingFormer   = "partition_former"
+	SettingChecked  = "partition_checked"
 )
 
 // ParseLayout reads a table's settings.
@@ -81,6 +83,7 @@ func ParseLayout(settings map[string]string) (l Layout, err error) {
 	if err != nil {
 		return l, err
 	}
+	l.checked = settings[SettingChecked]
 	l.Former, err = ParseSchemes(settings[SettingFormer])
 	return l, err
 }

@@ -26,7 +26,7 @@ func partitionsToRead(settings placement.Attrs, keys []string, partitions []int3
 			return nil, fmt.Errorf("%w: partition %d is outside the table's %s of %d", ErrBadQuery, p, SettingPartitionCount, layout.Count)
 		}
 	}
-	if len(keys) > 0 && (layout.Count == 0 || !layout.Function.Known()) {
+	if len(keys) > 0 && !layout.Places() {
 		return nil, fmt.Errorf("%w: keys need the table settings %s and %s", ErrBadQuery, SettingPartitionFunction, SettingPartitionCount)
 	}
 
@@ -36,6 +36,13 @@ func partitionsToRead(settings placement.Attrs, keys []string, partitions []int3
 	*scratch = all
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadQuery, err)
+	}
+	// A function that no samples have borne out says nothing of a key, nor of how one count's partitions map to another's.
+	if !layout.Prunes() {
+		if len(layout.Former) > 0 {
+			return nil, nil
+		}
+		return partitions, nil
 	}
 	byNumber, byKey := all[:numbered], all[numbered:]
 	if len(byNumber) == 0 || len(byKey) == 0 {

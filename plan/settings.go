@@ -24,6 +24,8 @@ const (
 	// SettingPartitionFormer lists each earlier function and count, which older
 	// segments may still follow. The store adds to it.
 	SettingPartitionFormer = partition.SettingFormer
+	// SettingPartitionChecked lists the schemes that samples have agreed with. Keys prune only if it has all of the table's.
+	SettingPartitionChecked = partition.SettingChecked
 	// SettingReplicas is how many copies each segment should have.
 	SettingReplicas = "replicas"
 	// SettingGroupSize is how many servers make one replica group.

@@ -63,7 +63,9 @@ func (im *pinotImport) opsAfterSegments(done client.ImportProgress) (settings []
 			old, _ := partition.ParseLayout(im.stored[t.Name].Settings) // The store has checked them.
 			edits[plan.SettingPartitionFormer] = append(old.Former, old.Scheme).String()
 		}
-		settings = append(settings, settingsOp(t.Name, edits))
+		op := settingsOp(t.Name, edits)
+		op.FromRows = edits[plan.SettingPartitionFunction] != ""
+		settings = append(settings, op)
 	}
 	return settings
 }

@@ -73,9 +73,9 @@ func (c *clients) open(rng *rand.Rand, s *shop) error {
 	if c.record.Engines {
 		c.commit(rand.New(rand.NewPCG(0, 0)), change{Ops: dashboardSettings()})
 	}
-	first := setting(batches, "partition_function", "murmur2", "partition_count", "8")
+	first := scheme{"murmur2", 8}.sampled(setting(batches, "partition_function", "murmur2", "partition_count", "8"))
 	s.history = s.history.with(first.Settings)
-	version := c.version(rng, change{Force: true, Ops: []op{first, setting(recents, "partition_function", "fnv", "partition_count", "9"),
+	version := c.version(rng, change{Force: true, Ops: []op{first, scheme{"fnv", 9}.sampled(setting(recents, "partition_function", "fnv", "partition_count", "9")),
 		setting(sales, "history_table", batches, "live_table", recents, "handover", "time", "boundary", fmt.Sprint(s.boundary)), setting(zoned, "require_zone", "north")}})
 	for _, router := range c.Routers {
 		if x := c.ask(router, true, query{Table: sales, MinVersion: version, Timeout: 20_000}); version == 0 || x.HTTP != 200 {
@@ -96,6 +96,8 @@ func (c *clients) trade(rng *rand.Rand, s *shop) {
 			s.boundary = to
 		}
 		return
+	case n == 2:
+		ch.Ops = []op{s.history.scheme().sampled(setting(batches))}
 	case n == 1 && s.history.former.count > 0:
 		// The former scheme may go only with the last segment that is numbered beyond the present one.
 		ch = change{Ops: []op{setting(batches, "partition_former", "")}, Force: true}

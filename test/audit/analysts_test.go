@@ -24,7 +24,7 @@ func analysed(r *record) []*exchange {
 	a := line{key: key{batches, "a"}, Start: new(int64(0)), End: new(int64(10)), Partition: new(int64(4)), Rows: 1, Replicas: []string{"x"}}
 	b := line{key: key{recents, "b"}, Start: a.Start, End: a.End, Rows: 2, Replicas: []string{"y"}}
 	r.Placement, r.Engines = append(r.Placement, a, b), true
-	r.Writes[0].Change.Ops = append(r.Writes[0].Change.Ops, setting(batches, "partition_function", "murmur2", "partition_count", "8"),
+	r.Writes[0].Change.Ops = append(r.Writes[0].Change.Ops, scheme{"murmur2", 8}.sampled(setting(batches, "partition_function", "murmur2", "partition_count", "8")),
 		setting(sales, "history_table", batches, "live_table", recents, "handover", "time", "boundary", "5"))
 	boundary := new(int64(5))
 	var early, late, both totals
@@ -104,8 +104,15 @@ var analystCorruptions = map[string]func(*record){
 		r.Placement, x[merged].Query.Payload = append(r.Placement, l), x[rejection].Query.Payload
 	}),
 	"keys: another key's partition is read": analysis(func(_ *record, x []*exchange) { x[byKey].Query.Keys = []string{"abc"} }),
+	"keys: a function with no samples prunes": analysis(func(r *record, x []*exchange) {
+		for i := range r.Writes[0].Change.Ops {
+			r.Writes[0].Change.Ops[i].Samples = nil
+		}
+		x[byKey].Query.Keys = []string{"abc"}
+		x[byKey].Answer.Segments, x[byKey].Answer.Rows, x[byKey].Answer.Checksum = 0, 0, "0000000000000000"
+	}),
 	"keys: the former scheme is forgotten": analysis(func(r *record, x []*exchange) {
-		r.Writes[0].Change.Ops = append(r.Writes[0].Change.Ops, setting(batches, "partition_function", "hashcode"))
+		r.Writes[0].Change.Ops = append(r.Writes[0].Change.Ops, scheme{"hashcode", 8}.sampled(setting(batches, "partition_function", "hashcode")))
 		x[byKey].Answer.Segments, x[byKey].Answer.Rows, x[byKey].Answer.Checksum = 0, 0, "0000000000000000"
 	}),
 	"hybrid: another boundary":   analysis(func(_ *record, x []*exchange) { x[merged].Answer.Halves[0].End = new(int64(10)) }),

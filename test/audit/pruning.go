@@ -19,6 +19,8 @@ type scheme struct {
 type settings struct {
 	values map[string]string
 	former scheme
+	// The store has had samples of the present scheme, and of the former.
+	checked, formerChecked bool
 }
 
 func (s settings) scheme() scheme {
@@ -28,15 +30,31 @@ func (s settings) scheme() scheme {
 
 // with returns the settings after a table op.
 func (s settings) with(changes map[string]string) settings {
-	next := settings{map[string]string{}, s.former}
+	next := settings{map[string]string{}, s.former, s.checked, s.formerChecked}
 	maps.Copy(next.values, s.values)
 	maps.Copy(next.values, changes)
 	if _, cleared := changes["partition_former"]; cleared {
 		next.former = scheme{}
 	} else if next.scheme() != s.scheme() {
 		next.former = s.scheme()
+		next.checked, next.formerChecked = false, s.checked
 	}
 	return next
+}
+
+func (s settings) sampledBy(o op) settings {
+	s.checked = s.checked || o.Samples != nil
+	return s
+}
+
+// sampled gives a table op the samples of a producer that follows s.
+func (s scheme) sampled(o op) op {
+	o.Samples = map[string]int64{}
+	for i := range 20 {
+		key := "sample-" + strconv.Itoa(i)
+		o.Samples[key] = s.partition(key)
+	}
+	return o
 }
 
 func (s scheme) partition(key string) int64 {
@@ -84,6 +102,12 @@ func (s settings) narrow(q query) query {
 	now, former := s.scheme(), s.former
 	if now.count == 0 {
 		return q
+	}
+	if !s.checked || former.count > 0 && !s.formerChecked {
+		q.Keys = nil
+		if former.count > 0 {
+			q.Partitions = nil
+		}
 	}
 	read := []int64{-1} // No segment has it. It keeps an empty choice from meaning all.
 	for p := range max(now.count, former.count) {

@@ -79,6 +79,7 @@ type op struct {
 	Server   string            `json:"server,omitempty"`
 	State    string            `json:"state,omitempty"`
 	Settings map[string]string `json:"settings,omitempty"`
+	Samples  map[string]int64  `json:"samples,omitempty"`
 }
 
 type change struct {

@@ -152,7 +152,7 @@ func (c *checker) make(w *write) []key {
 			set(c.settings, o.Table, c.head, c.settings[o.Table].at(c.head).after(o))
 		case "table":
 			set(c.policies, o.Table, c.head, o.Settings["policy"])
-			set(c.settings, o.Table, c.head, c.settings[o.Table].at(c.head).with(o.Settings))
+			set(c.settings, o.Table, c.head, c.settings[o.Table].at(c.head).with(o.Settings).sampledBy(o))
 		}
 	}
 	for k, s := range changed {

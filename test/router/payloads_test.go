@@ -259,7 +259,7 @@ func TestKeysPruneAndRoutesCanNameSegmentsByID(t *testing.T) {
 	overBothTransports(t, clustertest.Options{Stores: 1, Routers: 1, Placement: clustertest.Placement(t, list...)}, func(t *testing.T, c *cluster.Cluster) {
 		version := commit(t, c, client.Op{
 			Op: client.OpTable, Segment: client.Segment{Table: table},
-			Settings: map[string]string{"partition_function": "murmur2", "partition_count": "4"},
+			Settings: map[string]string{"partition_function": "murmur2", "partition_count": "4"}, FromRows: true,
 		})
 		// Kafka's murmur2 of "foobar" is -790332482, which without its sign bit leaves 2 when divided by 4.
 		keyed := client.Query{Table: table, Keys: []string{"foobar"}}

@@ -94,6 +94,10 @@ func (l *live) createTable(ctx context.Context) error {
 	settings := client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{
 		"partition_function": partitionFunction, "partition_count": fmt.Sprint(partitions), "require_zone": "east", "max_lag": maxLag.String(),
 	}}
+	settings.Samples = map[string]int32{}
+	for _, f := range l.stream.flights {
+		settings.Samples[f.Origin] = int32(f.Part)
+	}
 	var ops []client.Op
 	for part := range partitions {
 		c := &committer{part: part, store: l.store, data: l.data, stream: l.stream, from: l.stream.end(),

@@ -44,7 +44,7 @@ func TestKeysAndHybridTablesAreJudgedAtTheAnswersVersion(t *testing.T) {
 		s := sound()
 		s.settings = map[string]map[string]string{
 			"h": {"history_table": "t", "live_table": "live", "handover": "time", "boundary": "5"},
-			"t": {"partition_function": "murmur2", "partition_count": "4", "partition_former": c.former},
+			"t": {"partition_function": "murmur2", "partition_count": "4", "partition_former": c.former, "partition_checked": "murmur2/4 " + c.former},
 		}
 		s.log[0].Settings = map[string]map[string]string{"h": {"history_table": "t", "live_table": "live", "handover": "time", "boundary": "15"}}
 		s.writes[0].Ops = append(s.writes[0].Ops, client.Cover("h", 5, 15))

@@ -33,6 +33,27 @@ func formerFor(now, then placement.Attrs) (former string, matters bool) {
 	return formerWith(now, append(earlier.Former, earlier.Scheme)), true
 }
 
+// editChecked adds to edits any change of partition_checked that a table with the settings of now needs for segments from then.
+func editChecked(edits map[string]string, now, then placement.Attrs) {
+	if checked := layoutOf(now).CheckedWith(layoutOf(then)).String(); checked != now[partition.SettingChecked] {
+		edits[partition.SettingChecked] = checked
+	}
+}
+
+// checkKey holds a line's key to the schemes that its table will have.
+func (c *checker) checkKey(line *ops.Line) error {
+	if line.Key == "" {
+		return nil
+	}
+	layout := layoutOf(c.settings[line.Table])
+	if table := c.head.Table(line.Table); table != nil {
+		file := layout
+		layout = layoutOf(table.Settings())
+		layout.Former = append(layout.With(file.Scheme), file.Former...)
+	}
+	return line.CheckKey(layout)
+}
+
 // formerWith returns the partition_former of a table with these settings, once it knows more schemes.
 func formerWith(settings placement.Attrs, more partition.Schemes) string {
 	layout := layoutOf(settings)
@@ -124,7 +145,9 @@ func (im *Import) settingOps(head *placement.Snapshot, tables map[string]bool) (
 				edits = append(edits, encode(setting(name, settings)))
 			}
 		} else if former, matters := formerFor(table.Settings(), im.settings[name]); matters {
-			edits = append(edits, encode(setting(name, map[string]string{partition.SettingFormer: former})))
+			schemes := map[string]string{partition.SettingFormer: former}
+			editChecked(schemes, table.Settings(), im.settings[name])
+			edits = append(edits, encode(setting(name, schemes)))
 		}
 	}
 	return edits

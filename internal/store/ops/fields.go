@@ -16,7 +16,7 @@ import (
 )
 
 // fieldSet has one bit for each of fieldNames.
-type fieldSet uint32
+type fieldSet uint64
 
 const (
 	fOp fieldSet = 1 << iota
@@ -45,14 +45,18 @@ const (
 	fSwitchedOff
 	fBase
 	fStore
+	fKey
+	fSamples
+	fFromRows
+	fUnchangedSince
 
-	lineOptional = fStart | fEnd | fPartition | fRows | fReplicas | fOffline | fContent | fURI | fBytes | fGrowing
+	lineOptional = fStart | fEnd | fPartition | fRows | fReplicas | fOffline | fContent | fURI | fBytes | fGrowing | fKey
 )
 
 var fieldNames = [...]string{
 	"op", "table", "segment", "start", "end", "partition", "rows", "replicas", "offline",
 	"from", "to", "drop", "add", "server", "state", "address", "zone", "tier", "settings", "content", "uri", "bytes", "growing",
-	"switched_off", "base", "store",
+	"switched_off", "base", "store", "key", "samples", "from_rows", "unchanged_since",
 }
 
 func fieldNamed(key []byte) fieldSet {
@@ -64,7 +68,7 @@ func fieldNamed(key []byte) fieldSet {
 	return 0
 }
 
-func (s fieldSet) first() string { return fieldNames[bits.TrailingZeros32(uint32(s))] }
+func (s fieldSet) first() string { return fieldNames[bits.TrailingZeros64(uint64(s))] }
 
 // fields is one JSON object, before its op says which fields belong in it.
 type fields struct {
@@ -76,8 +80,10 @@ type fields struct {
 	drop     []string
 	add      []*Line // Not values: copying a huge slice as it grows holds up the collector.
 	settings map[string]string
-	base     int64
-	store    string
+	evidence
+	unchangedSince *uint64
+	base           int64
+	store          string
 }
 
 // expect checks which fields were given.
@@ -176,6 +182,14 @@ func (p *Parser) readField(f *fields, field fieldSet) (err error) {
 		f.zone, err = p.text()
 	case fTier:
 		f.tier, err = p.text()
+	case fKey:
+		f.Key, err = p.text()
+	case fSamples:
+		f.samples, err = p.samples()
+	case fFromRows:
+		f.fromRows, err = strictjson.Bool(&p.dec)
+	case fUnchangedSince:
+		f.unchangedSince, err = p.version()
 	case fSettings:
 		f.settings, err = p.settings()
 	}

@@ -157,6 +157,7 @@ func (o *retireOp) apply(d *Draft) error {
 type tableOp struct {
 	name     string
 	settings map[string]string
+	evidence
 }
 
 func (*tableOp) kind() string            { return "table" }
@@ -169,7 +170,14 @@ func (o *tableOp) apply(d *Draft) error {
 	if !t.exists {
 		return fmt.Errorf("unknown table %q", o.name)
 	}
-	if t.settings = merged(t.settings, o.settings); len(t.settings) > maxSettings {
+	if err := o.checkStatesChecked(d, t); err != nil {
+		return err
+	}
+	t.settings = merged(t.settings, o.settings)
+	if err := o.weigh(t); err != nil {
+		return err
+	}
+	if len(t.settings) > maxSettings {
 		return fmt.Errorf("table %q would have over %d settings", o.name, maxSettings)
 	}
 	return nil

@@ -17,6 +17,9 @@ func (d *Draft) checkPartitions() error {
 		allowsFormer[i] = t.settings[partition.SettingFormer] != "" && d.change.allowsFormer(t.name) || d.change.Force
 		var err error
 		layouts[i], err = d.settleLayout(t)
+		if err == nil {
+			err = t.settleChecked(layouts[i])
+		}
 		if err != nil {
 			return d.blame(t.op, refusal.Invalid, err)
 		}
@@ -30,7 +33,7 @@ func (d *Draft) checkPartitions() error {
 			return d.blame(s.op, refusal.Invalid, err)
 		}
 	}
-	return nil
+	return d.checkKeys(layouts)
 }
 
 // checkPartition lets force through only with a number that queries still read.

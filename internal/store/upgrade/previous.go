@@ -11,9 +11,10 @@ import (
 )
 
 // previousSettings are the table settings that the last release knows. Its routers would ignore any other.
+// They may ignore partition_checked, which is here so that tables can get their samples before any router needs them.
 var previousSettings = []string{
 	"boundary", "boundary_lag", "client_quota_qps", "end_slack", "group_size", "history_table", "live_table", "max_lag",
-	"partition_count", "partition_former", "partition_function", "policy", "prefer_tier", "prefer_zone", "quota_qps",
+	"partition_checked", "partition_count", "partition_former", "partition_function", "policy", "prefer_tier", "prefer_zone", "quota_qps",
 	"replicas", "require_tier", "require_zone", "retention", "whole_from",
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -84,6 +85,9 @@ func partitionsRead(values map[string]string, keys []string, numbers []int32) ([
 		count, err := strconv.Atoi(strings.TrimPrefix(scheme, "murmur2/"))
 		if err != nil || count < 1 {
 			return nil, fmt.Errorf("the checker does not know the partitioning %q", scheme)
+		}
+		if !slices.Contains(strings.Fields(values["partition_checked"]), scheme) {
+			return nil, nil
 		}
 		for _, key := range keys {
 			read = append(read, int32(Murmur2(key)&math.MaxInt32%uint32(count)))

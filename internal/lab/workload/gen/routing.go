@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
+	"github.com/tidemark/tidemark/partition"
 )
 
 // Under Churn.Routing each table has a partition function, and is the history of a hybrid
@@ -26,11 +27,23 @@ func settingsOp(table string, settings map[string]string) client.Op {
 	return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
 }
 
+// schemeOp gives a table Kafka's function, with the samples of a producer that uses it.
+func schemeOp(table string, count int) client.Op {
+	op := settingsOp(table, map[string]string{"partition_function": "murmur2", "partition_count": strconv.Itoa(count)})
+	op.Samples = map[string]int32{}
+	kafkas, _ := partition.Parse("murmur2") // It is known, and takes any key.
+	for i := range partition.MinSamples {
+		key := fmt.Sprint("sample-", i)
+		op.Samples[key], _ = kafkas.Of(key, int32(count))
+	}
+	return op
+}
+
 // routingSetup returns the ops that must be committed before traffic with Routing.
 func (f *Fleet) routingSetup() (ops []client.Op) {
 	for i := range f.tables {
 		t := &f.tables[i]
-		ops = append(ops, settingsOp(t.name, map[string]string{"partition_function": "murmur2", "partition_count": strconv.Itoa(t.partitions)}))
+		ops = append(ops, schemeOp(t.name, t.partitions))
 		if len(f.tables) > 1 {
 			live := f.tables[(i+1)%len(f.tables)].name
 			join := map[string]string{"history_table": t.name, "live_table": live, "handover": "segments"}
@@ -77,7 +90,7 @@ func (f *Fleet) withRouting(others iter.Seq[trace.Change], churn Churn) iter.Seq
 		i := f.popular.draw(r)
 		var op client.Op
 		if r.IntN(4) == 0 || len(f.tables) == 1 || !byTime(i) {
-			op = settingsOp(f.tables[i].name, map[string]string{"partition_count": strconv.Itoa(f.tables[i].partitions * (2 + r.IntN(2)))})
+			op = schemeOp(f.tables[i].name, f.tables[i].partitions*(2+r.IntN(2)))
 		} else {
 			to := Now - r.Int64N(10*hour)
 			op = client.Cover(f.hybridName(i), cmp.Or(boundaries[i], firstBoundary), to)

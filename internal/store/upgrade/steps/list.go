@@ -16,6 +16,7 @@ import (
 var list = []step{
 	ledgerStep,
 	writersStep,
+	samplesStep,
 	importsStep,
 	dateStep,
 	hybridStep,

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // A scenario is commands, each on a line that starts with "> " and followed by what
@@ -40,6 +41,7 @@ import (
 //	> rival            another member commits a version, unknown to this one
 //	> elect            a new sequencer takes over
 //	> trim             the history forgets all its entries
+//	> record           the store starts to record when each table's data changes
 //	> room N           so many small changes fill the waiting room
 type scenario struct {
 	*world
@@ -153,6 +155,10 @@ func (s *scenario) run(command string) string {
 		s.rival()
 	case "elect":
 		s.elect()
+	case "record":
+		sure(s.seq.open.Load().commitForRoster(s.t.Context(), "upgrade", func(head *placement.Snapshot) (*placement.Delta, error) {
+			return &placement.Delta{Facts: []placement.Fact{premise.DataUnknownBefore(head.Version())}}, nil
+		}))
 	case "trim":
 		s.history.Trim(0, 0)
 	case "room":
