@@ -31,6 +31,15 @@ func DateFact(date time.Time) placement.Fact {
 	return placement.Fact{Key: dateKey, Value: strconv.FormatInt(date.UnixMilli(), 10)}
 }
 
+// WithDateOf returns s with the date of an earlier snapshot, if that has one.
+func WithDateOf(s, earlier *placement.Snapshot) (*placement.Snapshot, error) {
+	date, known := Date(earlier)
+	if !known {
+		return s, nil
+	}
+	return s.Seal(&placement.Delta{Facts: []placement.Fact{DateFact(date)}})
+}
+
 // Now returns the date that retention goes by: the earlier of the store's and a machine's.
 // If the store has none it is the start of 1970, at which nothing is due.
 func Now(s *placement.Snapshot, machine time.Time) time.Time {

@@ -38,6 +38,9 @@ func TestRestoreRollsForwardFromARouterThatHasRestarted(t *testing.T) {
 	s.start(s.All()...)
 	s.add()
 	s.hasEverything()
+	if view, err := s.Store().CurrentCluster(t.Context()); err != nil || view.Date == 0 {
+		t.Errorf("the backup's date was lost, so retention has stopped: %v", err)
+	}
 }
 
 func TestRestoreRefusesWhileARouterWithLaterChangesIsTooBusyToSendThem(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/internal/store/upgrade/steps"
 )
@@ -141,7 +142,11 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if max(r.Epoch, o.Above) >= consensus.EpochLimit {
 		return nil, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date, and any --above", r.Epoch)
 	}
-	snapshot, err := steps.Restored(snapshot, r.Epoch, o.Now())
+	snapshot, err := retention.WithDateOf(snapshot, b.Snapshot) // A router's placement has none.
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err = steps.Restored(snapshot, r.Epoch, o.Now())
 	if err != nil {
 		return nil, err
 	}
