@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
@@ -20,7 +21,7 @@ func TestNoVersionHasAFactBeforeTheFormatAllowsIt(t *testing.T) {
 		"a new store":                          {placement.Empty(0), []placement.Fact{upgrade.Fact()}, true},
 		"an upgraded store":                    {upgrade.Empty(3), nil, true},
 	} {
-		term := &term{Sequencer: new(Sequencer), first: c.first, touched: ops.NewRecent(c.head.Version())}
+		term := &term{calendar: new(retention.Calendar), Sequencer: new(Sequencer), first: c.first, touched: ops.NewRecent(c.head.Version())}
 		g := (&group{tip: logentry.Position{Version: c.head.Version()}, snapshot: c.head}).next()
 		_, err := term.add(g, &job{build: func(*placement.Snapshot, []logentry.Entry) (*placement.Delta, error) {
 			return &placement.Delta{Facts: []placement.Fact{{Key: "k", Value: "v"}}}, nil
