@@ -33,6 +33,7 @@ type rowModel struct {
 	count  int
 	files  []*madeFile
 	seen   map[string]bool // Every row that the table has ever had.
+	rowsAt map[uint64][]string
 }
 
 // madeFile is a file, with what its maker means by it.
@@ -41,14 +42,15 @@ type madeFile struct {
 	options      client.ImportOptions
 	brings, ends []string // Rows.
 	// owed means that only adds and moves have followed its base, so that it must not be refused.
-	owed bool
+	owed  bool
+	based bool
 }
 
 var modelServers = []string{"x", "y", "z"}
 
 func newRowModel(dir string) *rowModel {
 	start := testkit.Must(upgrade.Empty(1).Seal(&placement.Delta{Version: 2, Facts: []placement.Fact{premise.DataUnknownBefore(0)}}))
-	m := &rowModel{dir: dir, nextID: 1, seen: map[string]bool{}}
+	m := &rowModel{dir: dir, nextID: 1, seen: map[string]bool{}, rowsAt: map[uint64][]string{}}
 	m.Member = Member{History: history.New(logentry.Position{Version: 2}, start), Sync: func(context.Context) error { return nil }, Write: m.write}
 	for _, name := range modelServers {
 		m.apply(client.Op{Op: client.OpServer, Server: name, State: client.Up})
@@ -68,7 +70,9 @@ func (m *rowModel) write(_ context.Context, part intake.Part) (uint64, error) {
 	delta.Version = at.Version + 1
 	next := testkit.Must(head.Seal(delta))
 	meta := history.Meta{Token: string(part.Job), Undo: testkit.Must(history.Undo(head, delta))}
-	return delta.Version, m.History.Publish([]logentry.Entry{logentry.New(at, meta.Encode(), testkit.Must(delta.AppendBinary(nil)))}, next)
+	err = m.History.Publish([]logentry.Entry{logentry.New(at, meta.Encode(), testkit.Must(delta.AppendBinary(nil)))}, next)
+	m.rowsAt[delta.Version] = rowsOf(m.listing())
+	return delta.Version, err
 }
 
 func (m *rowModel) apply(ops ...client.Op) {
@@ -166,6 +170,7 @@ func (m *rowModel) makeFile(t *rapid.T) {
 		f.text = append(append(f.text, testkit.Must(json.Marshal(line))...), '\n')
 	}
 	f.brings, f.ends, f.owed = without(rowsOf(after), rowsOf(before)), without(rowsOf(before), rowsOf(after)), where != "nowhere"
+	f.based = f.owed
 	m.files = append(m.files, f)
 }
 
@@ -175,6 +180,9 @@ func (m *rowModel) importFile(t *rapid.T) {
 		t.Skip()
 	}
 	f := m.files[len(m.files)-1-rapid.IntRange(0, len(m.files)-1).Draw(t, "age")]
+	if _, head := m.History.Head(); !f.based && head.Table("t") == nil && len(m.seen) > 0 {
+		t.Skip() // A file with no base may make any table that does not exist, so also one that was dropped.
+	}
 	before := rowsOf(m.listing())
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -195,21 +203,47 @@ func (m *rowModel) importFile(t *rapid.T) {
 	}
 }
 
-func TestNoImportLosesARowOrBringsOneTwiceAndAddsAndMovesRefuseNone(t *testing.T) {
+// revert undoes any run of recent versions. It may end only rows that came in those, and bring back only rows that went.
+func (m *rowModel) revert(t *rapid.T) {
+	log := m.History.Extent()
+	to := log.Head - rapid.Uint64Range(0, 4).Draw(t, "age")
+	from := to - min(to, rapid.Uint64Range(0, 3).Draw(t, "length"))
+	if from <= log.Oldest {
+		t.Skip()
+	}
+	var came, went []string
+	for v := from; v <= to; v++ {
+		came = append(came, without(m.rowsAt[v], m.rowsAt[v-1])...)
+		went = append(went, without(m.rowsAt[v-1], m.rowsAt[v])...)
+	}
+	done, err := m.Revert(context.Background(), client.Revert{From: from, To: to})
+	m.owesNothing()
+	before, after := m.rowsAt[log.Head], rowsOf(m.listing())
+	t.Logf("reverted %d to %d: %+v", from, to, done)
+	if err != nil || len(without(without(before, after), came))+len(without(without(after, before), went)) > 0 {
+		t.Fatalf("the rows went from %q to %q (%v)", before, after, err)
+	}
+}
+
+func TestNoJobLosesARowOrBringsOneTwiceAndAddsAndMovesRefuseNone(t *testing.T) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		m := newRowModel(dir)
 		t.Repeat(map[string]func(*rapid.T){
-			"change": m.change, "make a file": m.makeFile, "import": m.importFile,
+			"change": m.change, "make a file": m.makeFile, "import": m.importFile, "revert": m.revert,
 			"trim": func(t *rapid.T) {
 				oldest := m.History.Extent().Oldest
 				if m.History.Trim(uint64(20-rapid.IntRange(0, 20).Draw(t, "short")), math.MaxInt64); m.History.Extent().Oldest > oldest {
 					m.owesNothing()
 				}
 			},
-			"": func(*rapid.T) {
-				for _, row := range rowsOf(m.listing()) {
-					m.seen[row] = true
+			"": func(t *rapid.T) {
+				t.Logf("version %d has %v", m.History.Extent().Head, m.listing())
+				rows := slices.Sorted(slices.Values(rowsOf(m.listing())))
+				for i, row := range rows {
+					if m.seen[row] = true; i > 0 && rows[i-1] == row {
+						t.Fatalf("row %s is there twice", row)
+					}
 				}
 			},
 		})

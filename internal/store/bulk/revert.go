@@ -76,6 +76,8 @@ type reversion struct {
 	name    lines.Names
 	// switched means that one of its attempts has changed the data by a switch.
 	switched bool
+	// overlaps counts the versions that [reversion.heedOverlaps] has dealt with.
+	overlaps int
 
 	mu     sync.Mutex // For the fields below, while changes are in flight.
 	result client.Reverted
@@ -121,6 +123,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.heedOverlaps()
 	u := &undoer{
 		head: head, run: r.run, later: r.job.later, name: r.name, partial: r.request.Partial,
 		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{},
@@ -161,7 +164,7 @@ func (r *reversion) foresee(ctx context.Context, u *undoer, all []unit) error {
 		return nil
 	}
 	return r.job.rehearse(ctx, u.head, func(job *Job) error {
-		return (&reversion{job: job, request: r.request, run: r.run, name: r.name}).commitAll(ctx, u, all)
+		return (&reversion{job: job, request: r.request, run: r.run, name: r.name, overlaps: r.overlaps}).commitAll(ctx, u, all)
 	})
 }
 
@@ -250,7 +253,10 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	}
 	staged.stage = r.job.step(stage.Switch)
 	if len(settings) == 0 {
-		staged.preparedOn = r.job.History.Extent().Head // The stage itself knows if it has been overtaken.
+		// The stage itself knows if a writer has overtaken it.
+		if staged.preparedOn, err = r.read(); err != nil {
+			return err
+		}
 	}
 	version, err := r.job.send(ctx, staged.with(settings))
 	if err != nil {
@@ -286,14 +292,14 @@ func (r *reversion) commitInParts(ctx context.Context, units []unit, carried map
 // sequencer need not read the whole log of a long revert again for each part.
 func (r *reversion) fill(ctx context.Context, p part) error {
 	later := r.job.later
-	head, err := later.Read()
+	read, err := r.read()
 	if err != nil {
 		return err
 	}
 	if later.Any() && slices.ContainsFunc(p.ops, func(op []byte) bool { return later.Has(subjectOf(op)) }) {
 		return errOvertaken
 	}
-	p.preparedOn = head.Version()
+	p.preparedOn = read
 	_, err = r.job.send(ctx, p)
 	return err
 }

@@ -83,6 +83,9 @@ func (g *Guard) checkEach(entries []logentry.Entry) error {
 		if e.Version <= g.read || !g.heeds(e) {
 			continue
 		}
+		if g.job.overlaps(e) { // See [Later.Overlaps].
+			return refusal.New(refusal.Changed, "another revert of some of these versions made version %d", e.Version)
+		}
 		switched, err := g.switched(e)
 		if err != nil {
 			return err

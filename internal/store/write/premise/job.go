@@ -36,6 +36,29 @@ const revertPrefix = "revert-"
 // IsRevert reports whether j names a revert.
 func (j Job) IsRevert() bool { return strings.HasPrefix(string(j), revertPrefix) }
 
+// Run returns the versions that a revert undoes, or zeros for any other job.
+func (j Job) Run() (from, to uint64) {
+	if j.IsRevert() {
+		_, _ = fmt.Sscanf(string(j), revertPrefix+"%d-%d-", &from, &to) // [Revert] wrote them.
+	}
+	return from, to
+}
+
+// overlaps reports whether j and the job that wrote an entry are reverts with a version in common.
+func (j Job) overlaps(e logentry.Entry) bool {
+	if !j.IsRevert() {
+		return false
+	}
+	meta, _ := history.DecodeMeta(e.Meta) // Whoever decodes the whole entry meets the error.
+	other := Job(meta.Token)
+	if !other.IsRevert() {
+		return false
+	}
+	from, to := j.Run()
+	otherFrom, otherTo := other.Run()
+	return max(from, otherFrom) <= min(to, otherTo)
+}
+
 // Observed reports whether a version is the store's own, and not a writer's.
 func Observed(meta history.Meta) bool { return meta.Writer == observer }
 
