@@ -19,6 +19,7 @@ type clients struct {
 	record *record
 	ids    atomic.Int64
 	newest atomic.Int64 // a recently acknowledged version
+	epoch  atomic.Int64 // of the last restore, which forgets every earlier base
 
 	basic   bool   // as in config
 	sources string // the folder of fetched segments' files
@@ -63,7 +64,7 @@ func (c *clients) commit(rng *rand.Rand, ch change) bool { return c.version(rng,
 func (c *clients) version(rng *rand.Rand, ch change) int64 {
 	ch.ID = fmt.Sprint("change-", c.ids.Add(1))
 	if !c.basic {
-		ch.Base = max(c.record.Base, c.newest.Load())
+		ch.Base = max(c.record.Base, c.newest.Load(), c.epoch.Load())
 	}
 	w := &write{Change: ch}
 	keep(c.record, &c.record.Writes, w)

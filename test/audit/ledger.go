@@ -126,10 +126,11 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 
 // join gives every member the epoch in a restore's report. One that has a log refuses until its last version is repeated.
 func (c *clients) join(report []byte) error {
-	var restored struct{ Epoch uint64 }
+	var restored struct{ Epoch int64 }
 	if err := json.Unmarshal(report, &restored); err != nil {
 		return err
 	}
+	c.epoch.Store(restored.Epoch)
 	var joins sync.WaitGroup
 	failures := make([]error, len(c.Stores))
 	for i, member := range c.Stores {
