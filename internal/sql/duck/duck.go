@@ -185,7 +185,7 @@ func (conn *Conn) run(ctx context.Context, sql string, args []string, each func(
 		}
 	}
 	var result c.Result
-	state = c.ExecutePreparedStreaming(statement, &result) //nolint:staticcheck // The C interface has no other way to stream.
+	state = c.ExecutePreparedStreaming(statement, &result)
 	defer c.DestroyResult(&result)
 	for state != c.StateError {
 		chunk := c.FetchChunk(result)
