@@ -98,7 +98,7 @@ func (s *Store) Import(ctx context.Context, placement io.Reader, o ImportOptions
 	defer resp.Body.Close()
 	for lines := json.NewDecoder(resp.Body); !last.Done; {
 		if err := lines.Decode(&last); err != nil {
-			return last, fmt.Errorf("the import was cut short, and can be run again: %w", err)
+			return last, fmt.Errorf("the import was cut short, so its data may or may not be in; it can be run again: %w", err)
 		}
 		if last.Error != "" {
 			return last, errors.New(last.Error)

@@ -25,3 +25,5 @@ by a second request. For other callers, the member closes the import once it has
 A dry run does not make this check. The store keeps the newest 1,000 open imports, and none across a restore. A member of the earlier release keeps and checks none.
 
 **Cost.** Two writes and three reads of etcd for each import, and one more request from the Go client. Nothing for changes or queries.
+
+**Replaced** by [a base in every import](../bases.md).

@@ -31,3 +31,5 @@ the segment, and the file is run for the first time. The store gets the same req
 | Record a broken upload by its first bytes | Two exports of one table begin alike, so the fresh file that the refusal asks for would be refused too. It does nothing for a run that reached no member. |
 | The caller sends the version of its first run | A caller that reached no member has none. Each `tidemark import` is a new process, often in a new container, with nowhere to keep one. |
 | The file names the version that it was made from, and `prune` requires that | This would work, and would guard a first run too. But Pinot's files and the earlier release's have no such version, so every existing `prune` would be refused. An older export is also meant to undo writers. |
+
+**Replaced** by [a base in every import](../bases.md).

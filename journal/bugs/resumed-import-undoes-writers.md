@@ -27,3 +27,5 @@ showed it, the writer compacts segments that the file replaces. Both runs then s
 Beside another import's stage, a file needs scratch space of its own size.
 
 A run that finds no stage has [an account of its own](import-run-again-undoes-writers.md).
+
+**Replaced** by [a base in every import](../bases.md).

@@ -2,10 +2,13 @@ package store_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -177,4 +180,27 @@ func TestABaseOlderThanTheLogIsJudgedByWhenItsTablesDataLastChanged(t *testing.T
 	done := f.importAsIs(onlyA("moved"), options)
 	f.same("removed and kept", [2]int{done.Removed, done.Kept}, [2]int{1, 1})
 	f.same("servers", f.head()["moved/a"].Replicas, []string{"y"})
+}
+
+func TestAForcedRunThatFailsLetsNoLaterRunUndoAWriter(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 1})
+	f.apply(declare("x"), add(segment("t", "a", 1, "x")))
+	file, plain := jsonLines([]client.Segment{segment("t", "a", 2, server(0))}).Bytes(), f.asOfNow(prune)
+	forced := plain
+	forced.Force = true
+	f.delayLoads(0, time.Hour)
+	fail := func(o client.ImportOptions) {
+		ctx, interrupt := context.WithCancel(f.ctx)
+		defer interrupt()
+		o.Progress = func(client.ImportProgress) { interrupt() } // It has passed its check.
+		if _, err := f.Store().Import(ctx, bytes.NewReader(file), o); !errors.Is(err, context.Canceled) {
+			t.Fatalf("the run ended with %v", err)
+		}
+	}
+	fail(plain)
+	f.apply(add(segment("t", "acknowledged", 1, "x")))
+	fail(forced)
+	plain.DryRun = true
+	done := f.importAsIs(file, plain)
+	f.same("removed and newer", [2]int{done.Removed, done.Newer}, [2]int{0, 1})
 }

@@ -1,0 +1,86 @@
+# An import names its base
+
+## The problem
+
+A file did not say what it was made from. So the store guessed whether a run was a retry, from a hash of the file, two lists of 1,000 open imports in etcd,
+receipts, and a `force` that was refused once. A first run was trusted whatever its age. Two scripts showed the cost on real processes, with no `force` and exit status 0:
+
+- An export was imported after a writer had compacted two of its segments. A complete answer then had 40 rows for 20.
+- An export was imported with `--prune` after a writer had added a segment. That segment was dropped and unloaded.
+
+The guess also failed for an upload that broke off, since its hash was unknown, and for some sequences of forced and plain runs.
+
+## The rule
+
+An import is refused if it would undo a change of data made after its base. It leaves alone later moves, and segments that were merely added.
+Where the log does not reach the base, a record of when each table's data last changed decides.
+
+A retry needs no rule. What its first run committed is as the file has it, so there is nothing to undo.
+
+## Options
+
+These were reasoned, and not measured.
+
+| Option | Why it lost |
+| --- | --- |
+| A first line with the version, and a last with a count | `grep`, `head` and `jq 'select(…)'` drop both. A field in each line survives those, and the space that marks a cut file already worked. |
+| The version alone, without the store's identity | An export of one store, imported into another, would pass for one made at that store's version of the same number. |
+| Have the command take the head as the base | A second run takes a later head, which is the old fault. |
+| Plain `if_version` | It counts moves, so the balancer would refuse every import. |
+| Compare the base's snapshot with the head | An import adds A, and a writer compacts it away. A is in neither snapshot, so a retry would add it again. The log shows it. |
+| Merge three ways, and skip any line that equals the base | It refuses less. But the manual told operators to undo a mistake by importing an earlier export, which would now do nothing and succeed. |
+| Let `force` overrule the base | Scripts give it for a sharp shrink, and would lose the guard. |
+| Refuse a prune beside any later add | Under steady adds operators would learn to give the present version, and lose those adds. |
+| Record the version at which each segment came | It would judge a prune of any age under adds, for a field in each of 2.2 million segments. It still would not show what was dropped. |
+| Let an export hold the log for some hours | Any reader could then fill a member's memory. It holds four times the limit on versions instead, within the limit on bytes. |
+
+## What was wrong at first
+
+- **Sparing every added segment.** Two fetches from Pinot that were given one base would both be kept, with the same rows under other names. So what another import brought is not spared beside new data.
+- **Counting every move.** A large import first widens a strict table's segments. That would be a later move to its own retry, which could then never finish. Imports' moves do not count.
+- **Taking reverts to be right already.** A revert's base is the end of its range, and it keeps what has changed since. But the store's simulation split A into B and C, dropped B, reverted both versions,
+  and then reverted the drop alone. B came back beside A. A revert that brings back a segment now counts as a change of every name that its range ties to it.
+
+## A large job succeeds at its switch
+
+Only moves in strict tables, and drops of empty tables, follow the switch. If they fail, surplus replicas remain and no row is lost. An error there led callers to think that the old data was still in use.
+They now count in `kept`, with a `note`, and another run makes them.
+
+## Reverts keep their own engine
+
+A revert could be an import whose lines come from the log. But it restores segments' ids, servers and settings, and keeps each overtaken swap while it undoes the rest. An import does none of those.
+To refuse the whole revert instead would be a break that no known loss calls for. This was not tried.
+
+## Evidence
+
+`TestNoJobLosesARowOrBringsOneTwiceAndAddsAndMovesRefuseNone` runs the real import and revert against a model of rows. Writers and files add, move, drop, refresh and compact, any file is run at any time, and the log is trimmed.
+It passed 1,000 runs of about 60 steps. Each part of the rule was then removed in turn:
+
+| Removed | Runs that passed before one failed |
+| --- | --- |
+| A prune spares later adds | 6 |
+| No new data in place of pruned data that has gone | 12 |
+| Beyond the log, a later add bars a prune | 24 |
+| Overlapping reverts | 29 |
+| A compaction of the base's data is no mere add | 100 |
+| What another import brought is not spared | All 1,000, since the model's files state true bases. It has a test of its own. |
+
+## Cost
+
+These are for 400,000 short lines, on one member. Times are the median of three forced dry runs, on a 32-core machine with a load average over 100, so they are rough.
+
+| | Before | After |
+| --- | --- | --- |
+| Check, no line differs | 0.46 s | 0.63 s |
+| Check, every line differs | 1.05 s | 2.71 s |
+| Export | 24.9 MB | 43.7 MB |
+| Export, gzipped | 1.03 MB | 1.13 MB |
+
+A line that would change a stored table is parsed twice, the second time on one core, since any later line may give its base. Two exports now differ in every line, so compare versions with `tidemark diff`.
+Each version that changes a table's data carries one short fact.
+
+## What the store cannot check
+
+- That a base is true. One that is too late undoes what came between. One that is too early makes a prune spare what it was meant to drop.
+- Whether a file with no base makes a table for the first time, or one that was dropped.
+- Whether a new name holds rows that a writer has also added under another.
