@@ -3,6 +3,7 @@ package upgrade
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,7 +19,7 @@ import (
 // onExternal is the segment that [forceOntoExternal] moves.
 var onExternal = client.Segment{Table: "t", Name: "s", Rows: 5, Content: "first", Replicas: []string{"ext"}}
 
-// forceOntoExternal has an earlier release leave a segment to an external server and note nothing.
+// forceOntoExternal has an earlier release leave a segment to an external server.
 // It returns the server that keeps the last real copy, stopped.
 func forceOntoExternal(t *testing.T, old string) (*cluster.Cluster, *cluster.Node) {
 	t.Parallel()
@@ -35,11 +36,43 @@ func forceOntoExternal(t *testing.T, old string) (*cluster.Cluster, *cluster.Nod
 	return c, keeper
 }
 
-func wantKept(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
+// The causes for which a retirement is refused.
+const (
+	unfinished  = "must wait until the upgrade has finished"
+	unaccounted = "has not accounted for its copies"
+	lastCopy    = `segment "s"`
+)
+
+func wantKept(t *testing.T, c *cluster.Cluster, n *cluster.Node, causes ...string) {
 	t.Helper()
-	if out, err := command(t, c, "retire", n.Name); err == nil || !strings.Contains(out, `may keep the last copy of segment "s"`) {
-		t.Fatalf("retire %s: %v: %s", n.Name, err, out)
+	out, err := command(t, c, "retire", n.Name)
+	if err == nil || !slices.ContainsFunc(causes, func(cause string) bool { return strings.Contains(out, cause) }) {
+		t.Fatalf("retire %s gave %q; want a refusal with one of %q", n.Name, out, causes)
 	}
+}
+
+// wantAsked checks that the upgrade cannot finish, nor a server be retired, until the operator speaks for the servers' volumes.
+func wantAsked(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
+	t.Helper()
+	awaitUnready(t, c)
+	var others []string
+	for _, u := range testkit.Must(c.Store().CheckUpgrade(t.Context())).Unready {
+		if u.Label() != "copies/t" {
+			others = append(others, u.Label())
+		}
+	}
+	if _, err := c.Store().FinishUpgrade(t.Context(), client.Finish{Accept: others}); err == nil || !strings.Contains(err.Error(), "unrecorded last copy") {
+		t.Fatalf("the finish gave %v; want a refusal over the copy", err)
+	}
+	wantKept(t, c, n, unfinished)
+}
+
+func unmount(t *testing.T, stub *cluster.Node) {
+	must(t, os.WriteFile(filepath.Join(stub.Dir, "replicas.log"), []byte("tidemark-stub/3\n"), 0o600))
+}
+
+func upgradeStore(t *testing.T, c *cluster.Cluster) {
+	restart(t, c.Node("store:0"), clustertest.Binary(t))
 }
 
 // runOnce starts a server on this build, lets the store hear some of its beats, and stops it.
@@ -53,23 +86,25 @@ func runOnce(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
 }
 
 // retireNewcomer adds a server, stops it, and tries to retire it.
-func retireNewcomer(t *testing.T, c *cluster.Cluster) (string, error) {
+func retireNewcomer(t *testing.T, c *cluster.Cluster) error {
 	newcomer, err := c.Add(cluster.Server, "newcomer")
 	must(t, err)
 	runOnce(t, c, newcomer)
-	return command(t, c, "retire", newcomer.Name)
+	_, err = command(t, c, "retire", newcomer.Name)
+	return err
 }
 
-func TestALastCopyThatAnEarlierReleaseLeftUnlistedIsNotRetired(t *testing.T) {
-	old := clustertest.Release(t, "a98e576")
-	upgradeStore := func(t *testing.T, c *cluster.Cluster) { restart(t, c.Node("store:0"), clustertest.Binary(t)) }
+func TestALastCopyThatTheLastReleaseLeftUnlistedIsNotRetired(t *testing.T) {
+	old := clustertest.Release(t, lastRelease)
 
 	t.Run("its volume is away for a run", func(t *testing.T) {
 		c, keeper := forceOntoExternal(t, old)
 		upgradeStore(t, c)
-		must(t, os.WriteFile(filepath.Join(keeper.Dir, "replicas.log"), []byte("tidemark-stub/3\n"), 0o600)) // A stub with no data.
+		wantKept(t, c, keeper, unfinished)
+		clustertest.FinishUpgrade(t, c)
+		unmount(t, keeper)
 		runOnce(t, c, keeper)
-		wantKept(t, c, keeper)
+		wantKept(t, c, keeper, lastCopy)
 	})
 
 	t.Run("the segment gets new content", func(t *testing.T) {
@@ -78,24 +113,16 @@ func TestALastCopyThatAnEarlierReleaseLeftUnlistedIsNotRetired(t *testing.T) {
 		next := onExternal
 		next.Content = "second"
 		clustertest.Apply(t, c, client.Op{Op: client.OpPut, Segment: next})
-		wantKept(t, c, keeper)
-	})
-
-	t.Run("it was retired once, and came back", func(t *testing.T) {
-		c, keeper := forceOntoExternal(t, old)
-		clustertest.Apply(t, c, client.Op{Op: client.OpRetireServer, Server: keeper.Name})
-		upgradeStore(t, c)
-		runOnce(t, c, keeper)
-		wantKept(t, c, keeper)
+		clustertest.FinishUpgrade(t, c)
+		wantKept(t, c, keeper, lastCopy, unaccounted)
 	})
 
 	t.Run("a new server is free to go", func(t *testing.T) {
 		c, keeper := forceOntoExternal(t, old)
 		upgradeStore(t, c)
-		wantKept(t, c, keeper)
-		if out, err := retireNewcomer(t, c); err != nil {
-			t.Fatalf("retire: %v: %s", err, out)
-		}
+		clustertest.FinishUpgrade(t, c)
+		wantKept(t, c, keeper, lastCopy, unaccounted)
+		must(t, retireNewcomer(t, c))
 	})
 
 	t.Run("a drop is reverted", func(t *testing.T) {
@@ -103,15 +130,75 @@ func TestALastCopyThatAnEarlierReleaseLeftUnlistedIsNotRetired(t *testing.T) {
 		dropped, err := c.Store().Apply(t.Context(), client.Change{Ops: []client.Op{{Op: client.OpDrop, Segment: client.Segment{Table: "t", Name: "s"}}}})
 		must(t, err)
 		upgradeStore(t, c)
-		if out, err := command(t, c, "revert", strconv.FormatUint(dropped, 10)); err != nil {
-			t.Fatalf("revert: %v: %s", err, out)
-		}
-		wantKept(t, c, keeper)
-
-		out, err := retireNewcomer(t, c)
-		if err != nil && !strings.Contains(out, `may keep the last copy of segment "s"`) {
-			t.Fatalf("retire: %v: %s", err, out)
-		}
-		testkit.KnownBug(t, "once a segment has come back on external servers, even a server that joins later needs force to retire", err != nil)
+		_, err = command(t, c, "revert", strconv.FormatUint(dropped, 10))
+		must(t, err)
+		clustertest.FinishUpgrade(t, c)
+		wantKept(t, c, keeper, lastCopy, unaccounted)
+		must(t, retireNewcomer(t, c))
 	})
+}
+
+// That release noted nothing of such a copy, and retired its server without force. It is stopped before this build starts.
+func TestAServerThatPassesForNewIsNotRetiredWithALastCopy(t *testing.T) {
+	old := clustertest.Release(t, "a98e576")
+
+	t.Run("it was retired once, and came back", func(t *testing.T) {
+		c, keeper := forceOntoExternal(t, old)
+		retireOn(t, old, c, keeper)
+		upgradeStore(t, c)
+		clustertest.FinishUpgrade(t, c)
+		runOnce(t, c, keeper)
+		wantKept(t, c, keeper, lastCopy, unaccounted)
+	})
+
+	t.Run("it was retired once, and came back without its volume", func(t *testing.T) {
+		c, keeper := forceOntoExternal(t, old)
+		retireOn(t, old, c, keeper)
+		upgradeStore(t, c)
+		unmount(t, keeper)
+		runOnce(t, c, keeper)
+		wantAsked(t, c, keeper)
+	})
+
+	t.Run("its volume is away for a run", func(t *testing.T) {
+		c, keeper := forceOntoExternal(t, old)
+		upgradeStore(t, c)
+		unmount(t, keeper)
+		runOnce(t, c, keeper)
+		wantAsked(t, c, keeper)
+	})
+}
+
+func retireOn(t *testing.T, program string, c *cluster.Cluster, n *cluster.Node) {
+	_, err := commandOf(t, program, c, "", "retire", n.Name)
+	must(t, err)
+}
+
+// A store of one member changes its build, so that no election decides which build leads.
+func TestALastCopyIsKeptThoughTheLastReleaseLeadsAgain(t *testing.T) {
+	t.Parallel()
+	old := clustertest.Release(t, lastRelease)
+	c := clustertest.Start(t, clustertest.Options{Binary: old, Stores: 1})
+	member := c.Node("store:0")
+	restart(t, member, clustertest.Binary(t))
+	keeper, err := c.Add(cluster.Server, "newcomer")
+	must(t, err)
+	keeper.Configure(func(o *cluster.NodeOptions) { o.Binary = clustertest.Binary(t) })
+	must(t, keeper.Start())
+	must(t, keeper.WaitReady(t.Context()))
+	clustertest.Settle(t, c)
+	kept, offline := onExternal, onExternal
+	kept.Replicas = []string{keeper.Name}
+	offline.Replicas, offline.Offline = nil, onExternal.Replicas
+	clustertest.Apply(t, c, client.Op{Op: client.OpServer, Server: "ext", State: client.Up}, client.Op{Op: client.OpAdd, Segment: kept})
+	must(t, keeper.Terminate(t.Context()))
+
+	restart(t, member, old)
+	_, err = c.Store().Apply(t.Context(), client.Change{Force: true, Ops: []client.Op{{Op: client.OpPut, Segment: offline}}})
+	must(t, err)
+	clustertest.Apply(t, c, client.Op{Op: client.OpReplica, Segment: client.Segment{Table: "t", Name: "s"}, Server: "ext", State: client.Online})
+	restart(t, member, clustertest.Binary(t))
+	wantKept(t, c, keeper, unfinished)
+	clustertest.FinishUpgrade(t, c)
+	wantKept(t, c, keeper, lastCopy, unaccounted)
 }

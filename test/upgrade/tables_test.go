@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
@@ -59,6 +60,14 @@ func (s *tables) commit() {
 		return json.Unmarshal([]byte(out), &reply)
 	})
 	s.commits = append(s.commits, reply.Version)
+}
+
+// push adds a day to the history, and declares it. The live half has as many rows for that day.
+func (s *tables) push(day int64) {
+	const length = int64(24 * time.Hour / time.Millisecond)
+	from, to := day*length, (day+1)*length
+	history := client.Segment{Table: "sales_history", Name: fmt.Sprint("day-", day), Start: &from, End: &to, Rows: 7, Replicas: keepers}
+	clustertest.Apply(s.t, s.c, client.Op{Op: client.OpPut, Segment: history}, client.Cover("sales", from, to))
 }
 
 // probes are what each router is asked throughout.

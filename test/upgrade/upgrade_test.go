@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,7 +62,12 @@ func upgrade(t *testing.T, old string, order []cluster.Role) {
 			time.Sleep(time.Second) // Each mix of builds gets some traffic.
 		}
 	}
+	special.push(5)
 	t.Logf("the finish accepted %q", clustertest.FinishUpgrade(t, c))
+	special.push(6)
+	if out, err := command(t, c, "revert", fmt.Sprint(special.commits[0])); err == nil || !strings.Contains(out, "finished the upgrade") {
+		t.Errorf("a revert across the finish gave %q", out)
+	}
 	startOn(t, balancer, current)
 	balanceTo(t, c, 4)
 	endTraffic()

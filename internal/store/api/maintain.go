@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/store/bulk"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -127,6 +128,10 @@ func (a *API) revert(c call) error {
 		return err
 	}
 	if err := a.sync(c.Context(), syncTimeout); err != nil {
+		return err
+	}
+	_, head := a.History.Head()
+	if err := upgrade.CheckRevert(head, request.From); err != nil {
 		return err
 	}
 	done, err := rewinding(a, c, func() (client.Reverted, error) { return a.memberFor(c).Revert(c.Context(), request) })

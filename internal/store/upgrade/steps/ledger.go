@@ -1,14 +1,17 @@
 package steps
 
 import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 )
 
 // ledgerStep opens the ledger of copies, and removes the labels that stood in for it.
 //
-// It needs no check. Whatever is at stake is recorded, and each server counts as keeping anything until
+// Whatever is at stake is recorded, and each server counts as keeping anything until
 // it has reported. So neither a dead server nor a segment that nobody has confirmed holds up the upgrade.
-var ledgerStep = step{migrate: func(m *Migration) {
+var ledgerStep = step{check: doubtfulTables, migrate: func(m *Migration) {
 	for _, f := range ledger.Open(m.Head, m.Version) {
 		m.SetFact(f.Key, f.Value)
 	}
@@ -20,3 +23,13 @@ var ledgerStep = step{migrate: func(m *Migration) {
 		}
 	}
 }}
+
+// doubtfulTables asks the operator for the one thing that no record or report can show.
+func doubtfulTables(s State) (unready []client.Unready) {
+	for _, example := range ledger.Doubtful(s.Head) {
+		unready = append(unready, client.Unready{Kind: "copies", Name: example.Table, Acceptable: true, Why: fmt.Sprintf(
+			"segments such as %q are on external servers alone, and a registered server may keep an unrecorded last copy of one: "+
+				"accept this if none ever had them, or if every server has its volume, so that it will report such copies", example.Name)})
+	}
+	return unready
+}
