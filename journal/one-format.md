@@ -35,6 +35,10 @@ Only members and running nodes count now, and the rest are turned away when they
 **Reverts.** The migration fixes a hybrid table's boundary at the end of its last push. A revert of that push, which named no boundary, would leave the day in neither half.
 No design had covered this. Rather than teach reverts each old meaning, none may reach back across the finish.
 
+**Copies that no record names.** The [ledger](ledger-of-copies.md) opens from the old labels and from servers' reports. But a98e576 labelled nothing when it left a segment to external servers,
+and a server whose volume is away reports nothing. Recording every such segment on every server would be huge, and would bar every retirement, as 97b36fe6 did.
+So the check lists each table with segments on external servers alone, and the operator states that the volumes are there.
+
 **Checkpoints between routers.** A new router used to hand its placement to an old caller unless something in it needed a later edition. It now refuses every older caller, which fetches from a member.
 That costs members some transfers while routers are mixed, and needs no list of settings in the router.
 

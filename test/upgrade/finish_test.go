@@ -47,10 +47,12 @@ func TestAnUpgradeWaitsForMembersAndRunningNodesAndThenTurnsOldBuildsAway(t *tes
 	restart(t, server, current)
 	awaitUnready(t, c)
 
-	// Nothing new is stored yet, so a member can still go back.
+	// Nothing new is stored yet, so any node can still go back.
 	commit(t, c, "before", members...)
-	restart(t, members[0], old)
-	restart(t, members[0], current)
+	for _, n := range []*cluster.Node{members[0], router, server} {
+		restart(t, n, old)
+		restart(t, n, current)
+	}
 	wantUnfinished(t, c, true)
 	clustertest.FinishUpgrade(t, c)
 	commit(t, c, "after", members...)

@@ -25,6 +25,8 @@ const (
 
 	maxField   = 255
 	attrPrefix = "attr."
+	// previousMark is the parameter by which the last release tells its own servers from earlier ones.
+	previousMark = "accounts"
 )
 
 // ErrRefused reports a member that will not have this server: it belongs to
@@ -68,7 +70,7 @@ func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, err
 	query := url.Values{"identity": {p.Identity}, "server": {p.Name}, "address": {p.Address}, "incarnation": {p.Incarnation}}
 	query.Set("format", strconv.Itoa(build.Format))
 	query.Set("build", build.Name())
-	query.Set("accounts", "true") // Only a member of the previous release reads this.
+	query.Set(previousMark, "true")
 	for key, value := range p.Attrs {
 		query.Set(attrPrefix+key, value)
 	}
@@ -107,8 +109,10 @@ func ReadPeer(r *http.Request) (Peer, error) {
 		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
 		Build: build.Heard(query.Get("build")),
 	}
-	stated, _ := strconv.ParseUint(query.Get("format"), 10, 32)
-	p.Format = max(stated, build.PreviousFormat)
+	p.Format, _ = strconv.ParseUint(query.Get("format"), 10, 32)
+	if query.Has(previousMark) {
+		p.Format = max(p.Format, build.PreviousFormat)
+	}
 	for field := range query {
 		if key, ok := strings.CutPrefix(field, attrPrefix); ok {
 			p.Attrs[key] = query.Get(field)
