@@ -13,9 +13,10 @@ import (
 
 func TestASickLeaderIsReplacedBesideAMemberOfTheLastRelease(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{
-		Faults: true, Fronts: true, Nodes: map[string]cluster.NodeOptions{"store:0": {Binary: clustertest.Release(t, "97b36fe6")}},
-	})
+	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, lastRelease), Faults: true, Fronts: true})
+	for _, n := range c.Nodes(cluster.Store)[1:] {
+		restart(t, n, clustertest.Binary(t))
+	}
 	old := c.Node("store:0")
 	leader := func() *cluster.Node {
 		n, err := c.Leader(t.Context())
