@@ -47,6 +47,8 @@ type waiter struct {
 	next    int    // Those before it were seen confirmed or refused.
 	refused bool
 	settled bool
+	// settledIn is the server's session at that time, if it had one.
+	settledIn *session
 }
 
 func (w *waiter) order() holdings.Message {
@@ -137,6 +139,7 @@ func (w *waiter) check() {
 	answered := w.next == len(w.loads) && s.serving()
 	if !w.settled && (answered || !s.expected()) {
 		w.settled = true
+		w.settledIn = s.session
 		w.ticket.settle()
 	}
 }
