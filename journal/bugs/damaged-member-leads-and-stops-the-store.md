@@ -8,7 +8,7 @@
 
 **Cause.** Leadership followed raft alone. Raft knows neither whether a member has loaded the log, nor whether changes can reach it.
 
-**Fix.** A member that serves takes the lead from one that does not (`peers/unfit.go`). Each member already streams the version that it can serve, or 0.
+**Fix.** A member that serves takes the lead from one that does not. [One rule on timings](../slow-leader.md) has since replaced those below. Each member already streams the version that it can serve, or 0.
 A follower that has not heard the leader serving for 2 s, and itself serves and hears a quorum, asks raft to transfer the lead to it. With an external
 etcd it writes its name into the claim. It must be the follower that acts, since an older build never resigns.
 
