@@ -219,7 +219,12 @@ func TestRunningMemberFollowsARecoveryFromTheLastDisk(t *testing.T) {
 	s.start(survivor, rest[1])
 	s.add(survivor)
 	rest[0].Resume()
-	s.add(rest[0])
+	// A base that was read from this member could be of the old epoch, which leaves the outcome unknown.
+	version, err := s.through(rest[0]).Apply(s.patient(), client.Change{ID: "late", Base: new(s.latest), Ops: []client.Op{addOp("late")}})
+	if s.must(err); version <= s.latest {
+		t.Fatalf("version %d was issued after version %d", version, s.latest)
+	}
+	s.latest, s.segments["late"] = version, true
 	s.hasEverything()
 }
 
