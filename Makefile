@@ -4,6 +4,9 @@ help: ## List the targets
 build: ## Build bin/tidemark
 	go build -o bin/tidemark ./cmd/tidemark
 
+sql: ## Build bin/tidemark-sql, which needs a C++ compiler
+	go build -o bin/tidemark-sql ./cmd/tidemark-sql
+
 quick: ## Run the tests that need no cluster, in under a minute
 	go test -short ./...
 
@@ -16,4 +19,4 @@ lint: ## Run golangci-lint, which must be installed
 release: ## Write release archives to dist/
 	deploy/release
 
-.PHONY: help build quick test lint release
+.PHONY: help build sql quick test lint release

@@ -42,3 +42,19 @@ func TestPublicPackagesCompileInNeitherEtcdNorBenchmarkLibraries(t *testing.T) {
 		}
 	}
 }
+
+func TestTidemarkItselfHasNoSQLAndNoCgo(t *testing.T) {
+	t.Setenv("CGO_ENABLED", "1")
+	foreign := func(program string) []string {
+		withCgo := goList(t, "-deps", "-f", "{{if and .CgoFiles (not .Standard)}}{{.ImportPath}}{{end}}", program)
+		return append(withCgo, slices.DeleteFunc(goList(t, "-deps", program), func(path string) bool {
+			return !strings.HasPrefix(path, module+"/internal/sql") && !strings.Contains(path, "duckdb")
+		})...)
+	}
+	if found := foreign(module + "/cmd/tidemark"); len(found) > 0 {
+		t.Errorf("tidemark brings in %q", found)
+	}
+	if len(foreign(module+"/cmd/tidemark-sql")) == 0 {
+		t.Error("the check finds nothing in tidemark-sql either")
+	}
+}

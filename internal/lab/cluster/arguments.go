@@ -10,7 +10,12 @@ import (
 
 // arguments is a node's command line, before the caller's own flags.
 func (c *Cluster) arguments(n *Node) []string {
-	args := []string{string(n.Role), "--name=" + n.Name, "--dir=" + n.Dir, "--listen=" + ports.Loopback(n.listens().Port), "--identity=" + c.Identity()}
+	args := []string{string(n.Role), "--listen=" + ports.Loopback(n.listens().Port)}
+	if n.Role == Router && c.opts.SQL {
+		args = gatewayCommand(n.slot)
+	}
+	args = slices.Insert(args, 1, "--name="+n.Name, "--dir="+n.Dir)
+	args = append(args, "--identity="+c.Identity())
 	stores := "--stores=" + joinURLs(c.Nodes(Store))
 	switch n.Role {
 	case Store:

@@ -25,6 +25,7 @@ type layout struct {
 	Format   int             `json:"format"`
 	Identity string          `json:"identity"`
 	TLS      bool            `json:"tls"`
+	SQL      bool            `json:"sql,omitempty"`
 	Founded  bool            `json:"founded"` // the members' folders have been initialised
 	Loaded   bool            `json:"loaded"`  // a placement has been imported whole
 	Slots    map[Role][]slot `json:"nodes"`
@@ -35,6 +36,7 @@ type slot struct {
 	Name     string `json:"name"`
 	Port     int    `json:"port"`
 	PeerPort int    `json:"peer_port,omitempty"`
+	SQLPort  int    `json:"sql_port,omitempty"`
 }
 
 // openLayout reads the folder's layout and claims its ports, or starts a new one.
@@ -47,7 +49,7 @@ func (c *Cluster) openLayout() error {
 				return fmt.Errorf("%s has files in %s/ but no %s, so it is not a cluster's folder: choose another", c.opts.Dir, dir, layoutFile)
 			}
 		}
-		c.layout = layout{Format: layoutFormat, Identity: strings.ToLower(rand.Text()), TLS: c.opts.TLS, Slots: map[Role][]slot{}}
+		c.layout = layout{Format: layoutFormat, Identity: strings.ToLower(rand.Text()), TLS: c.opts.TLS, SQL: c.opts.SQL, Slots: map[Role][]slot{}}
 		return nil
 	}
 	if err != nil {
@@ -62,13 +64,13 @@ func (c *Cluster) openLayout() error {
 	if c.opts.TLS && !c.layout.TLS {
 		return fmt.Errorf("the cluster in %s was made without TLS, and its nodes keep their URLs", c.opts.Dir)
 	}
-	for _, slots := range c.layout.Slots {
+	if c.opts.SQL != c.layout.SQL {
+		return fmt.Errorf("the cluster in %s was made by the other program: tidemark and tidemark-sql each need a folder of their own", c.opts.Dir)
+	}
+	for role, slots := range c.layout.Slots {
 		for _, s := range slots {
-			if err := c.ports.Retake(s.Port); err != nil {
-				return err
-			}
-			if s.PeerPort != 0 {
-				if err := c.ports.Retake(s.PeerPort); err != nil {
+			for _, port := range c.portsOf(role, &s) {
+				if err := c.ports.Retake(*port); err != nil {
 					return err
 				}
 			}
@@ -105,7 +107,7 @@ func (c *Cluster) names(role Role, servers []string) []string {
 		}
 	}
 	for i := range count {
-		add(fmt.Sprintf(pattern, role, i))
+		add(fmt.Sprintf(pattern, c.kind(role), i))
 	}
 	if role == Server {
 		for _, name := range servers {
@@ -125,13 +127,13 @@ func (c *Cluster) slotFor(role Role, name string) (s slot, err error) {
 		return slots[i], nil
 	}
 	s.Name = name
-	if s.Port, err = c.ports.Take(); err == nil && role == Store {
-		s.PeerPort, err = c.ports.Take()
+	for _, port := range c.portsOf(role, &s) {
+		if *port, err = c.ports.Take(); err != nil {
+			return s, err
+		}
 	}
-	if err == nil {
-		c.layout.Slots[role] = append(slots, s)
-	}
-	return s, err
+	c.layout.Slots[role] = append(slots, s)
+	return s, nil
 }
 
 // saveLayout applies edit, if any, and writes the layout durably.

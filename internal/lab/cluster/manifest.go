@@ -24,6 +24,8 @@ type Manifest struct {
 	Stores  []NodeInfo `json:"stores"`
 	Routers []NodeInfo `json:"routers"`
 	Servers []NodeInfo `json:"servers"`
+	// Gateways[i] is the process that Routers[i] runs in.
+	Gateways []GatewayInfo `json:"gateways,omitempty"`
 	// Balancers have no URL.
 	Balancers []NodeInfo `json:"balancers,omitempty"`
 	// Engines[i] is behind Servers[i].
@@ -70,9 +72,11 @@ func (c *Cluster) Manifest() Manifest {
 		}
 		return infos
 	}
+	routers := describe(Router)
 	return Manifest{
 		Identity: c.Identity(), Faults: c.opts.Faults, Links: c.opts.Links, Fronts: c.opts.Fronts, Certs: c.certs,
-		Stores: describe(Store), Routers: describe(Router), Servers: describe(Server), Balancers: describe(Balancer), Engines: describe(Engine),
+		Stores: describe(Store), Routers: routers, Gateways: c.gateways(routers),
+		Servers: describe(Server), Balancers: describe(Balancer), Engines: describe(Engine),
 	}
 }
 

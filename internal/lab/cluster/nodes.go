@@ -102,7 +102,7 @@ func (c *Cluster) newNode(role Role, name string) (*Node, error) {
 
 // describe makes the next node of a role. c.mu is held.
 func (c *Cluster) describe(role Role, s slot) *Node {
-	file := fileName(role, s.Name)
+	file := fileName(c.kind(role), s.Name)
 	n := &Node{
 		Role: role, Name: s.Name,
 		Dir: filepath.Join(c.opts.Dir, dataDir, file), Log: filepath.Join(c.opts.Dir, logsDir, file+".log"),

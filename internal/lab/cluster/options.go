@@ -36,6 +36,8 @@ type Options struct {
 	Dir string
 	// Binary is the tidemark program. The default is the running one.
 	Binary string
+	// SQL says that Binary is tidemark-sql, and runs each router as a gateway. It is fixed by the first start.
+	SQL bool
 	// Stores is the number of members: three by default, and fixed by the first start.
 	Stores int
 	// Routers and Servers count those nodes. Zero means none in a new cluster,

@@ -132,7 +132,7 @@ func (c *Cluster) spareMember() (*Node, error) {
 	port, err := c.ports.Take()
 	peerPort, peerErr := c.ports.Take()
 	c.spares++
-	return c.describe(Store, slot{fmt.Sprint("store-", len(c.nodes[Store])+c.spares-1), port, peerPort}), errors.Join(err, peerErr)
+	return c.describe(Store, slot{Name: fmt.Sprint("store-", len(c.nodes[Store])+c.spares-1), Port: port, PeerPort: peerPort}), errors.Join(err, peerErr)
 }
 
 // upkeep is [Cluster.Inject] for a restore or a swap. The member is down for d.

@@ -18,7 +18,10 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-const program = "github.com/tidemark/tidemark/cmd/tidemark"
+const (
+	tidemark    = "github.com/tidemark/tidemark/cmd/tidemark"
+	tidemarkSQL = tidemark + "-sql"
+)
 
 // Binary returns the tidemark program, built from the source under test with
 // the test's own race detector and build tags.
@@ -30,9 +33,20 @@ func Binary(t testing.TB) string {
 // Build is [Binary] with more flags for go build, such as other tags.
 func Build(t testing.TB, flags ...string) string {
 	t.Helper()
+	return buildOnce(t, tidemark, flags)
+}
+
+// SQLBinary is [Binary] for tidemark-sql.
+func SQLBinary(t testing.TB) string {
+	t.Helper()
+	return buildOnce(t, tidemarkSQL, nil)
+}
+
+func buildOnce(t testing.TB, program string, flags []string) string {
+	t.Helper()
 	testkit.Slow(t)
 	flags = slices.Concat(ownBuildFlags(), flags)
-	once, _ := builds.LoadOrStore(strings.Join(flags, "\x00"), sync.OnceValues(func() (string, error) { return build(flags) }))
+	once, _ := builds.LoadOrStore(program+strings.Join(flags, "\x00"), sync.OnceValues(func() (string, error) { return build(program, flags) }))
 	path, err := once.(func() (string, error))()
 	Must(t, err)
 	return path
@@ -44,11 +58,11 @@ func BuildTemporary(t testing.TB, flags ...string) string {
 	t.Helper()
 	testkit.Slow(t)
 	path := filepath.Join(t.TempDir(), "tidemark")
-	Must(t, compile(path, slices.Concat(ownBuildFlags(), flags)))
+	Must(t, compile(tidemark, path, slices.Concat(ownBuildFlags(), flags)))
 	return path
 }
 
-var builds sync.Map // from flags to a function that builds once
+var builds sync.Map // from a program and flags to a function that builds once
 
 func ownBuildFlags() (flags []string) {
 	info, ok := debug.ReadBuildInfo()
@@ -65,7 +79,7 @@ func ownBuildFlags() (flags []string) {
 
 // build keeps one program for each checkout and set of flags. Every test
 // package runs go build on it in turn, and all but the first find it up to date.
-func build(flags []string) (string, error) {
+func build(program string, flags []string) (string, error) {
 	listed, err := goTool("list", "-deps", "-f", `{{if and .Module .Module.Main}}{{.Dir}}{{end}}`, program)
 	if err != nil {
 		return "", err
@@ -90,7 +104,7 @@ func build(flags []string) (string, error) {
 	defer lock.Close()
 	path := filepath.Join(dir, "tidemark")
 	defer removeUnused(filepath.Dir(dir))
-	return path, compile(path, flags)
+	return path, compile(program, path, flags)
 }
 
 // removeUnused removes the programs of checkouts that have not been tested
@@ -104,7 +118,7 @@ func removeUnused(shared string) {
 	}
 }
 
-func compile(path string, flags []string) error {
+func compile(program, path string, flags []string) error {
 	_, err := goTool(slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{program})...)
 	return err
 }

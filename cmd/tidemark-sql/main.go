@@ -1,0 +1,25 @@
+// Tidemark-sql answers SQL over Parquet files, on DuckDB. It also has tidemark's
+// commands for the store, the balancer and operators, so it needs no other program.
+package main
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/command"
+)
+
+// withStubs are the commands that run stand-ins for data servers.
+var withStubs = []string{"server", "up", "demo", "lab"}
+
+func main() {
+	root := command.NewRoot()
+	root.Use, root.Short = "tidemark-sql", "SQL on Parquet files, right or refused"
+	root.Long = root.Short + ".\n\n" + command.EnvironmentHelp
+	for _, cmd := range slices.Clone(root.Commands()) {
+		if slices.Contains(withStubs, cmd.Name()) {
+			root.RemoveCommand(cmd)
+		}
+	}
+	root.AddCommand(newServerCommand(), newGatewayCommand())
+	command.Main(root)
+}

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/command"
+	"github.com/tidemark/tidemark/internal/sql/server"
+)
+
+func newServerCommand() *cobra.Command {
+	var cfg server.Config
+	cmd := &cobra.Command{
+		Use:   "server",
+		Short: "Run one data server, which holds Parquet files and runs its part of each statement",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return server.Run(cmd.Context(), cfg) },
+	}
+	command.AddServerFlags(cmd, &cfg.Config)
+	cmd.Flags().IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default: one for each core)")
+	addMemoryFlag(cmd, &cfg.Memory)
+	return cmd
+}

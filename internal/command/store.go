@@ -1,0 +1,65 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/store/servers/roster"
+)
+
+func init() { register("", newStoreCommand) }
+
+func newStoreCommand() *cobra.Command {
+	var cfg store.Config
+	var listen string
+	cmd := &cobra.Command{
+		Use:   "store",
+		Short: "Run one member of the store",
+		Long:  "Run one member of the store. Before a new store's first start, run init on each member's folder.",
+		Args:  cobra.NoArgs,
+	}
+	flags, m := cmd.Flags(), &cfg.Member
+	flags.StringVar(&m.Name, "name", "", "the member's name")
+	flags.StringVar(&m.Dir, "dir", "", "the member's folder")
+	flags.StringVar(&m.Identity, "identity", "", "the store's identity, as given to init")
+	flags.StringToStringVar(&m.Members, "members", nil, "name=URL of every member, this one included")
+	flags.StringToStringVar(&m.Peers, "peers", nil, "name=URL of every member's port for consensus traffic")
+	flags.StringVar(&listen, "listen", "", "host:port to listen on (default: that of its URL in --members)")
+	flags.StringVar(&m.PeerListen, "peer-listen", "", "host:port for consensus traffic (default: that of its URL in --peers)")
+	flags.StringSliceVar(&m.External, "etcd", nil, "URLs of an external etcd, to use in place of --peers")
+	flags.Int64Var(&m.QuotaBytes, "quota-bytes", consensus.DefaultQuota, "size at which the embedded etcd refuses writes")
+	flags.Uint64Var(&cfg.LogKeep, "log-keep", store.DefaultLogKeep, "versions that the log keeps")
+	flags.Int64Var(&cfg.LogKeepBytes, "log-keep-bytes", store.DefaultLogKeepBytes, "bytes of deltas that the log keeps, if those are reached first")
+	flags.DurationVar(&cfg.Grace, "grace", roster.DefaultGrace, "how long a replica keeps serving after it stops being listed")
+	flags.DurationVar(&cfg.ConfirmTimeout, "confirm-timeout", store.DefaultConfirmTimeout, "how long a change waits for servers to load its replicas")
+	for _, name := range []string{"name", "dir", "identity", "members"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	nf := addNetworkFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.LogKeep == 0 || cfg.LogKeepBytes <= 0 || cfg.Grace <= 0 || cfg.ConfirmTimeout <= 0 {
+			return errors.New("--log-keep, --log-keep-bytes, --grace and --confirm-timeout must be above 0")
+		}
+		own, err := url.Parse(m.Members[m.Name])
+		if err != nil || own.Host == "" {
+			return fmt.Errorf("--members must give a URL for %q", m.Name)
+		}
+		if listen == "" {
+			listen = consensus.ListenAddress(cmd.Context(), m.Name, m.Members)
+		}
+		if m.Network, err = nf.open(cmd.Context()); err != nil {
+			return err
+		}
+		listener, err := m.Network.Listen(listen)
+		if err != nil {
+			return err
+		}
+		return store.Run(cmd.Context(), listener, cfg)
+	}
+	return cmd
+}

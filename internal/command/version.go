@@ -1,0 +1,23 @@
+package command
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/build"
+)
+
+func init() { register("", newVersionCommand) }
+
+func newVersionCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "version", Short: "Print this build's version", Args: cobra.NoArgs}
+	out := addOutputFlag(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		version, platform := build.Name(), runtime.GOOS+"/"+runtime.GOARCH
+		return out.print(map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
+			fmt.Sprintf("tidemark %s (%s, %s)\n", version, runtime.Version(), platform))
+	}
+	return cmd
+}
