@@ -9,3 +9,5 @@ The first three are costs of fixes to losses and wrong answers, so those fixes s
 | After a revert of a table's column, keys read every partition | [The revert allows for later segments](revert-of-a-scheme-prunes-later-segments.md) without looking for any | Look for them |
 | A forced import is once told to give `force` | [A refused run keeps the first one's version](refused-forced-import-forgets-the-first-run.md) | Record both versions |
 | A large revert needs `force` over a zone that it stops requiring. a98e576 has this too | Its moves commit before its settings | Lift requirements first |
+
+**Closed since:** the forced import, by [its base](../bases.md), and the large revert, whose moves now carry the end of the requirement.

@@ -92,7 +92,11 @@ func (f fleet) importing(segments ...client.Segment) (string, error) {
 	for _, s := range segments {
 		clustertest.Must(f.t, json.NewEncoder(&file).Encode(s))
 	}
-	cmd := exec.CommandContext(f.t.Context(), f.Binary(), "import", "-", "--json", "--dir", f.Dir())
+	now, failed := f.Store().CurrentCluster(f.t.Context())
+	if failed != nil {
+		f.t.Fatal(failed)
+	}
+	cmd := exec.CommandContext(f.t.Context(), f.Binary(), "import", "-", "--base", fmt.Sprint(now.Version), "--json", "--dir", f.Dir())
 	cmd.Stdin = strings.NewReader(file.String())
 	out, err := cmd.CombinedOutput()
 	return string(out), err

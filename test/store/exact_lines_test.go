@@ -16,7 +16,9 @@ func TestARevertOrAnExportSwitchesOffAReplicaThatIsStillLoading(t *testing.T) {
 	s.Offline = []string{server(1)}
 	f.apply(add(s))
 	file := f.export()
-	unbased := func(export []byte) string { return regexp.MustCompile(`"base":\d+`).ReplaceAllString(string(export), "") }
+	unbased := func(export []byte) string {
+		return regexp.MustCompile(`"base":\d+`).ReplaceAllString(string(export), "")
+	}
 	for name, undo := range map[string]func(version uint64){
 		"revert": func(version uint64) { f.revertVersions(version, version) },
 		"import": func(uint64) { f.must(f.tryImport(file, client.ImportOptions{})) },

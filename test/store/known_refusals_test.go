@@ -1,21 +1,11 @@
 package store_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
-
-// refusedFor reports whether err is the refusal that says why, and fails the test on any other.
-func refusedFor(t *testing.T, why string, err error) bool {
-	t.Helper()
-	if err != nil && !strings.Contains(err.Error(), why) {
-		t.Fatal(err)
-	}
-	return err != nil
-}
 
 func TestARevertOfAColumnAloneKeepsPruning(t *testing.T) {
 	f := start(t, clustertest.Options{Stores: 1})

@@ -98,32 +98,6 @@ func (c *checker) rebase(line *judged) (kept bool, _ error) {
 	return fate.moved || fate.changed != 0, nil
 }
 
-// spares reports whether a prune leaves a segment that the file lacks. One that another import brought is not spared beside
-// new data: two files with one base are two accounts of the table, and may have the same rows under other names.
-func (c *checker) spares(ref history.Ref) bool {
-	fate := c.since.fates[ref]
-	return fate.added && (!fate.imported || !c.gives)
-}
-
-// checkPruned refuses new data in place of segments that the file prunes, if those have gone since
-// the base. Their rows may live on in another table, or have been dropped on purpose.
-func (c *checker) checkPruned() error {
-	if !c.gives {
-		return nil
-	}
-	for _, table := range sortedKeys(c.bases) {
-		if err := c.checkTable(table, false); err != nil {
-			return err
-		}
-	}
-	for ref, fate := range c.since.fates {
-		if _, exists := c.head.Table(ref.Table).Lookup(ref.Name); fate.existed && !exists {
-			return c.checkSegment(ref)
-		}
-	}
-	return nil
-}
-
 // isNew reports whether a table is yet to be made, or has only been made ready for an import.
 func isNew(table *placement.Table) bool {
 	if table.Len() != 1 {
