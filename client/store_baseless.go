@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -19,6 +18,12 @@ func lacksBases(err error) bool {
 	return answered && (strings.Contains(reply.Message, `unknown field "base"`) || strings.Contains(reply.Message, `unknown field "id"`))
 }
 
+// askForFence gives a request with no base the guard that the previous release had. The store's upgrade check
+// goes by the label, to tell a writer that has a base from one that has none.
+func (d *delivery) askForFence(req *http.Request, label string) {
+	req.Header.Set("X-Request-Id", fmt.Sprintf("%s-%.10x;after=%d;attempt=1", label, sha256.Sum256([]byte(d.id)), d.baseOrZero()))
+}
+
 // postBaseless is [delivery.post] in the form that such a member reads.
 func (d *delivery) postBaseless(ctx context.Context, url string) (*http.Response, error) {
 	body := d.body(nil)
@@ -30,12 +35,6 @@ func (d *delivery) postBaseless(ctx context.Context, url string) (*http.Response
 	if err != nil {
 		return nil, err
 	}
-	req.Header.Set("X-Request-Id", fmt.Sprintf("base-%.10x;after=%d;attempt=1", sha256.Sum256([]byte(d.id)), d.baseOrZero()))
-	resp, err := do(d.store.client(), req)
-	if reply, answered := errors.AsType[*Error](err); answered {
-		var said struct{ After uint64 }
-		_ = json.Unmarshal(reply.Body, &said) // A proxy's error page is not JSON.
-		d.raiseBase(said.After)
-	}
-	return resp, err
+	d.askForFence(req, "base")
+	return do(d.store.client(), req)
 }

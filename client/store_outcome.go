@@ -20,6 +20,8 @@ var ErrOutcomeUnknown = errors.New("the change may or may not have been made")
 type storeRefusal struct {
 	Code string
 	Base uint64
+	// After is Base, in the reply to [delivery.askForFence].
+	After uint64
 }
 
 func (e *Error) refusal() (r storeRefusal) {
@@ -56,7 +58,14 @@ func (d *delivery) raiseBase(version uint64) (rose bool) {
 }
 
 func (d *delivery) post(ctx context.Context, url string) (*http.Response, error) {
-	resp, err := send(ctx, d.store.client(), http.MethodPost, url, d.path, d.body(d.base))
+	req, err := newRequest(ctx, http.MethodPost, url, d.path, d.body(d.base))
+	if err != nil {
+		return nil, err
+	}
+	if d.base == nil {
+		d.askForFence(req, "none")
+	}
+	resp, err := do(d.store.client(), req)
 	if lacksBases(err) {
 		return d.postBaseless(ctx, url)
 	}
@@ -76,7 +85,7 @@ func (d *delivery) try(ctx context.Context, url string) (*http.Response, error) 
 			return resp, err
 		}
 		no, final := reply.refusal(), reply.StatusCode < http.StatusInternalServerError
-		rose := d.raiseBase(no.Base)
+		rose := d.raiseBase(max(no.Base, no.After))
 		switch no.Code {
 		case "refused_before":
 			if rose {

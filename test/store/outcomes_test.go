@@ -47,7 +47,14 @@ func (f fleet) detoured() (*client.Store, *detour) {
 }
 
 func TestARefusedChangeIsNotCommittedByAnEarlierRun(t *testing.T) {
-	f := start(t, clustertest.Options{Stores: 1})
+	refuseAfterAnEarlierRun(t, start(t, clustertest.Options{Stores: 1}))
+}
+
+func TestARefusedChangeIsNotCommittedByAnEarlierRunUnderThePreviousRelease(t *testing.T) {
+	refuseAfterAnEarlierRun(t, start(t, clustertest.Options{Stores: 1, Binary: clustertest.Release(t, "97b36fe6")}))
+}
+
+func refuseAfterAnEarlierRun(t *testing.T, f fleet) {
 	f.apply(declare("x"), add(segment("t", "a", 1, "x")), add(segment("t", "b", 1, "x")))
 	change := client.Change{ID: "ingest", Ops: []client.Op{add(segment("t", "a", 99, "x"))}}
 	firstRun, stalled := f.detoured()

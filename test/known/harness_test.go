@@ -15,11 +15,6 @@ func start(t *testing.T, routers int) *cluster.Cluster {
 	return clustertest.Start(t, clustertest.Options{Stores: 1, Routers: routers, Servers: 1})
 }
 
-func add(s client.Segment) client.Op {
-	s.Replicas = []string{server}
-	return client.Op{Op: client.OpAdd, Segment: s}
-}
-
 func set(table string, settings map[string]string) client.Op {
 	return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
 }
