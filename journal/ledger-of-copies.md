@@ -36,7 +36,7 @@ Only the chosen ones were built. Figures for the others are estimates.
 | After a restore | Mark each server as unknown | Every path that restores must remember to. |
 | | Record that a server has accounted for its copies, and in which epoch | Chosen. A router's placement has no facts, so it is safe with no code at all. |
 | The upgrade | Wait until every segment is confirmed, or accepted by name | A dead server's only replica would hold it up. |
-| | Record the unconfirmed segments on every server | Chosen. The step needs no check. A server that is dead throughout needs `force` to retire. |
+| | Record the unconfirmed segments on every server | Chosen. The step asks only about segments on external servers, whose copies no old label may name. A server that is dead throughout needs `force` to retire. |
 | A drop beside an add on external servers | Keep the copies until `force` | Disks would fill in silence. |
 | | Separate tables for external servers | It would break gradual adoption. |
 | | Refuse without `force` | Chosen. A refresh beside a cold add is now two changes, and so is a revert of both. |
