@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -75,6 +76,11 @@ func (r *router) query(w http.ResponseWriter, req *http.Request) {
 	body.DisallowUnknownFields()
 	if err := body.Decode(&q); err != nil {
 		replyError(w, http.StatusBadRequest, err)
+		return
+	}
+	// To ignore one of these would be to answer another question.
+	if q.Keys != nil || q.Payload != nil || q.Merge != nil {
+		replyError(w, http.StatusBadRequest, errors.New("this engine takes no keys, payload or merge: it filters by start, end, partitions and page_prefix"))
 		return
 	}
 	start, end := *cmp.Or(q.Start, new(int64(placement.NoStart))), *cmp.Or(q.End, new(int64(placement.NoEnd)))

@@ -85,7 +85,7 @@ func (s *storage) Load(_ context.Context, wanted []client.SegmentInfo) error {
 func (s *storage) Unload(ids []uint64) (err error) {
 	for _, id := range ids {
 		s.segments.Delete(id) // A scan that has already found it carries on.
-		err = errors.Join(err, os.Remove(s.path(id)))
+		err = errors.Join(err, os.RemoveAll(s.path(id)))
 	}
 	return err
 }

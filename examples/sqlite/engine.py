@@ -1,22 +1,28 @@
 #!/usr/bin/env python3
-"""An engine on SQLite, to run behind `tidemark server --engine`. Usage: engine.py FOLDER PORT
+"""An engine on SQLite, to run behind `tidemark server --engine`. Usage: engine.py FOLDER PORT SERVER
 
+SERVER is its sidecar's name. The folder keeps the first that it is given.
 A segment's uri is the path of a SQLite file in UTF-8 with a table `events`, whose column `time` holds numbers or nulls.
 A table's segments have the same columns, in any order, with SQLite's own collations.
 A content of 64 hex digits is the file's SHA-256.
-A query's payload is {"sql": "SELECT ... FROM events ..."}, with its text values in single quotes. Its local time is UTC.
-"""
-import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile, time
 
-os.environ["TZ"] = "UTC0"  # Or SQL's 'localtime' would be each machine's own.
-time.tzset()
-folder = pathlib.Path(sys.argv[1]).resolve()
+A server sees only some of the rows, so a whole SELECT would give a wrong average, distinct count or top ten.
+A payload asks only for what the router's merge can put together: groups, or whole rows.
+
+    {"where": "ms > 5", "by": ["page"], "sum": {"views": "1"}, "min": ["ms"], "max": {"last": "time"}}
+    {"where": "ms > 5", "select": ["time", "page"], "order": ["-time"], "limit": 10}
+
+Columns are a list of names, or an object from names to SQL expressions. Each expression, and `where`, is about one row.
+"""
+import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
+
+if len(sys.argv) != 4:
+    sys.exit(__doc__)
+folder, port, server = pathlib.Path(sys.argv[1]).resolve(), int(sys.argv[2]), sys.argv[3]
 folder.mkdir(parents=True, exist_ok=True)
-READING = {sqlite3.SQLITE_SELECT, sqlite3.SQLITE_READ, sqlite3.SQLITE_FUNCTION, sqlite3.SQLITE_RECURSIVE}
-# Comments, text and names in quotes. The group is a name in double quotes.
-QUOTED = re.compile(r"""--[^\n]*|/\*.*?(?:\*/|\Z)|'[^']*'|`[^`]*`|\[[^]]*]|((?:"[^"]*")+)""", re.DOTALL)
-# Finds whatever may stand for all of a table's columns: a * that ends a term of a SELECT, or an IN with no brackets.
-STAR = re.compile(r"\*\s*(,|FROM\b)|\bIN\b(?!\s*\()", re.IGNORECASE)
+GROUPS, ROWS = {"where", "by", "sum", "min", "max"}, {"where", "select", "order", "limit"}
+SHAPES = ('a payload is like {"where": "ms > 5", "by": ["page"], "sum": {"views": "1"}, "min": ["ms"], "max": {"last": "time"}}, '
+          'or {"where": "ms > 5", "select": ["time", "page"], "order": ["-time"], "limit": 10}')
 
 def file_of(id):
     return folder / f"{int(id)}.db"
@@ -66,9 +72,18 @@ def unfit(path):
             return str(error)
     return "it has a time that is not a number" if odd else None
 
+def owner():
+    """Gives the server whose data this is. A second engine on the folder, or on a copy of it, gives the same, so its sidecar refuses it."""
+    if not (folder / "server").exists():
+        with tempfile.NamedTemporaryFile(dir=folder, buffering=0) as draft, contextlib.suppress(FileExistsError):
+            draft.write(server.encode())
+            os.fsync(draft.fileno())
+            os.link(draft.name, folder / "server")  # Of two that start together, one wins.
+    return (folder / "server").read_text("utf-8").rstrip("\n")
+
 def segments(request, connection):
     # Unlike glob, listdir fails while the folder is away, so the replicas are not taken for lost.
-    return 200, {"ids": [name[:-3] for name in os.listdir(folder) if name.endswith(".db")]}
+    return 200, {"server": owner(), "ids": [name[:-3] for name in os.listdir(folder) if name.endswith(".db")]}
 
 def fetch(segment):
     uri, content = segment["uri"], segment.get("content", "").lower()
@@ -107,17 +122,17 @@ def unload(request, connection):
 def quoted(name):
     return "`" + name.replace("`", "``") + "`"
 
+def collation(db, expression, table):
+    """No pragma gives it, but a UNION shows it by the values that it keeps apart."""
+    kept = db.execute(f"SELECT ({expression}\n) FROM {table} WHERE 0 UNION VALUES ('a'), ('A'), ('a '), ('a  ')").fetchall()
+    return {2: "RTRIM", 3: "NOCASE", 4: "BINARY"}[len(kept)]
+
 def columns(db):
     """Gives the quoted name of each column of segment.events, with its affinity and its collation."""
     db.execute("CREATE TEMP TABLE shape AS SELECT * FROM segment.events LIMIT 0")
-    found = {}
-    for name, affinity in db.execute("SELECT name, type FROM pragma_table_info('shape')").fetchall():
-        name = quoted(name)
-        # No pragma gives a column's collation, but a UNION shows it by the values that it keeps apart.
-        kept = db.execute(f"SELECT {name} FROM segment.events WHERE 0 UNION VALUES ('a'), ('A'), ('a '), ('a  ')").fetchall()
-        found[name] = f"{affinity} COLLATE { {2: 'RTRIM', 3: 'NOCASE', 4: 'BINARY'}[len(kept)] }"
+    shape = db.execute("SELECT name, type FROM pragma_table_info('shape')").fetchall()
     db.execute("DROP TABLE shape")
-    return found
+    return {quoted(name): f"{affinity} COLLATE {collation(db, quoted(name), 'segment.events')}" for name, affinity in shape}
 
 def gather(db, ids, start, end):
     """Copies the segments' rows in a range into one table, events."""
@@ -140,61 +155,48 @@ def gather(db, ids, start, end):
                 file_of(id).rename(file_of(id).with_suffix(".damaged"))  # It is not listed, so it is loaded again.
             raise
 
-def only_reading(action, *_):
-    return sqlite3.SQLITE_OK if action in READING else sqlite3.SQLITE_DENY
+def computed(db, expression):
+    """Gives a new column of events. SQLite refuses one with a subquery, an aggregate, a window, a row number, chance or the clock."""
+    if '"' in re.sub("'[^']*'|`[^`]*`", "", expression):  # SQLite would take a misspelt name for text.
+        raise ValueError("put text in single quotes, and names in backticks")
+    column = "c" + os.urandom(8).hex()
+    db.execute(f"ALTER TABLE events ADD {column} AS ({expression}\n)")
+    return column
 
-def no_row_numbers(action, table, column, *_):
-    """A server that lacks a column oid would give row numbers for it. SQLite calls them ROWID, so no column may be spelt so."""
-    return sqlite3.SQLITE_DENY if (table, column) == ("events", "ROWID") else only_reading(action)
+def terms(db, asked, compared):
+    """Gives the computed column for each name. The merge compares text exactly, so those that are compared here must do so too."""
+    found = {}
+    for name, expression in asked.items() if isinstance(asked, dict) else [(name, quoted(name)) for name in asked]:
+        found[name] = computed(db, expression)
+        if compared(name) and collation(db, expression, "events") != "BINARY":
+            raise ValueError(f"the merge lacks the collation of {name}: write lower({expression}) COLLATE BINARY, or the like")
+    return found
 
-def program(sql, names):
-    """Gives what a statement compiles to if events has these columns."""
-    with scratch_database() as db:
-        db.execute(f"CREATE TABLE events ({', '.join(map(quoted, names))})".replace("ROWID", "rowid"))
-        db.set_authorizer(no_row_numbers)
-        # A virtual table is shown by its address, and the last field is a comment.
-        return [re.sub(r"vtab:\w+", "", str(step[:7])) for step in db.execute("EXPLAIN " + sql)]
+def groups(db, payload):
+    by, outputs = terms(db, payload.get("by", []), lambda _: True), []
+    for function in "sum", "min", "max":
+        outputs += [(name, f"{function}({column})") for name, column in terms(db, payload.get(function, []), lambda _: function != "sum").items()]
+    return [*by.items(), *outputs], f"GROUP BY {', '.join(by.values())}" if by else ""
 
-def check_names(have, sql):
-    """Refuses a statement that a server without one of these columns would read in another way, such as by an alias of that name."""
-    # SQLite takes an unknown name for text if it is in double quotes, but not in backticks.
-    sql = QUOTED.sub(lambda found: f""" {quoted(found[1][1:-1].replace('""', '"'))} """ if found[1] else found[0], sql)
-    usual = program(sql, have)
-    text = sql.replace("`", "").casefold()
-    for name in have:
-        # Every server has time, and only a NATURAL JOIN looks for a name that is not in the text.
-        if name.lower() == "time" or (name.replace("`", "").casefold() not in text and "natural" not in text):
-            continue
-        with contextlib.suppress(sqlite3.DatabaseError):  # Then that server refuses it too.
-            if program(sql, [os.urandom(8).hex() if other == name else other for other in have]) != usual:
-                raise ValueError(f"{name} is a column and also an alias, which a server without the column would read in another way: "
-                                 f"change the alias, write events.{name}, or join with USING in place of NATURAL")
+def whole_rows(db, payload):
+    order = {key.removeprefix("-"): "DESC" if key.startswith("-") else "" for key in payload.get("order", [])}
+    outputs = terms(db, payload["select"], lambda name: name in order)
+    if not order.keys() <= outputs.keys() or "limit" in payload and not order:
+        raise ValueError("a limit needs an order, by columns that are selected")
+    # The merge breaks ties by the other columns, in order of name.
+    keys = [f"{outputs[name]} {way}" for name, way in order.items()] + [outputs[name] for name in sorted(outputs.keys() - order.keys())]
+    return list(outputs.items()), f"ORDER BY {', '.join(keys)} LIMIT {payload.get('limit', -1):d}"
 
-def run(db, sql):
-    # The SQL is the user's. It may only read, so it cannot ATTACH a file.
-    db.set_authorizer(only_reading)
-    cursor = db.execute(sql)
-    names = [column[0] for column in cursor.description]
-    rows = [dict(zip(names, row)) for row in cursor]
-    db.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
-    if len(set(names)) < len(names):
-        raise ValueError(f"the result has two columns named {max(names, key=names.count)}: give one an alias")
+def run(db, payload):
+    if not (payload.keys() <= GROUPS or "select" in payload and payload.keys() <= ROWS):
+        raise ValueError(f"no payload has just the fields {sorted(payload)}, and only the merge can sort or limit groups")
+    outputs, ending = (whole_rows if "select" in payload else groups)(db, payload)
+    names = [name for name, _ in outputs]
+    if not names or len(set(names)) < len(names):
+        raise ValueError("ask for some columns, each with a name of its own")
+    where = computed(db, payload.get("where", "1"))
+    rows = [dict(zip(names, row)) for row in db.execute(f"SELECT {', '.join(term for _, term in outputs)} FROM events WHERE {where} {ending}")]
     json.dumps(rows, allow_nan=False)  # Blobs and infinities have no JSON.
-    return rows
-
-def run_in_any_order(db, have, sql):
-    """Refuses rows that would differ with the columns sorted by name, which is an order that every server can find."""
-    by_name = sorted(have, key=lambda name: name.encode().lower())
-    bare = QUOTED.sub(lambda found: " " if found[0][0] in "-/" else " x ", sql)
-    if have == by_name or not STAR.search(bare):
-        return run(db, sql)
-    arrange = list if re.search(r"\bORDER\b", bare, re.IGNORECASE) else sorted
-    rows = run(db, sql)
-    db.execute("ALTER TABLE events RENAME TO unsorted")
-    db.execute(f"CREATE VIEW events AS SELECT {', '.join(map(quoted, by_name))} FROM unsorted")
-    one, other = (arrange(json.dumps(row, sort_keys=True) for row in result) for result in (rows, run(db, sql)))
-    if one != other:
-        raise ValueError("the result depends on chance, the clock or the order of the columns, which may differ between servers: list them in place of *")
     return rows
 
 def query(request, connection):
@@ -204,15 +206,12 @@ def query(request, connection):
         return 200, {"missing": missing}
     with scratch_database() as db:
         # The connection becomes readable when the sidecar closes it, which cancels the query.
-        db.set_progress_handler(lambda: bool(select.select([connection], [], [], 0)[0]), 100_000)
+        db.set_progress_handler(lambda: bool(select.select([connection], [], [], 0)[0]), 10_000)
         gather(db, held, request.get("start"), request.get("end"))
-        have = [column[0] for column in db.execute("SELECT * FROM events LIMIT 0").description]
         try:
-            sql = request["payload"]["sql"]
-            check_names(have, sql)
-            rows = run_in_any_order(db, have, sql)
-        except (sqlite3.Error, sqlite3.Warning, KeyError, TypeError, ValueError) as error:
-            return 400, {"error": f'the payload must be {{"sql": "SELECT ..."}}: {error}'}
+            rows = run(db, request["payload"])
+        except (sqlite3.Error, sqlite3.Warning, AttributeError, KeyError, TypeError, ValueError) as error:
+            return 400, {"error": f"{error}; {SHAPES}"}
     return 200, {"result": rows, "missing": missing}
 
 class Handler(http.server.BaseHTTPRequestHandler):
@@ -236,4 +235,4 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.do_POST() if self.path == "/segments" else self.send_error(404)
 
 http.server.ThreadingHTTPServer.request_queue_size = 128  # The default, 5, is fewer than the sidecar opens at once.
-http.server.ThreadingHTTPServer(("127.0.0.1", int(sys.argv[2])), Handler).serve_forever()
+http.server.ThreadingHTTPServer(("127.0.0.1", port), Handler).serve_forever()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"os/exec"
@@ -17,13 +18,13 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
-// A recipe is the blocks of code under one heading of docs/results.md, by their language.
+// A recipe is the blocks of code under one heading of docs/results.md, by their language or as "payload".
 type recipe map[string]string
 
 func readRecipes(t *testing.T) map[string]recipe {
 	page, err := os.ReadFile("../../docs/results.md")
 	clustertest.Must(t, err)
-	block := regexp.MustCompile("(?s)```(\\w+)\n(.*?)```")
+	block := regexp.MustCompile("(?s)```(?:json )?(\\w+)\n(.*?)```")
 	recipes := map[string]recipe{}
 	for _, section := range strings.Split(string(page), "\n### ")[1:] {
 		title, _, _ := strings.Cut(section, "\n")
@@ -54,8 +55,8 @@ type kitchen struct {
 func startKitchen(t *testing.T) *kitchen {
 	const servers, segments = 3, 6
 	c := clustertest.Start(t, clustertest.Options{Routers: 1})
-	for range servers {
-		startPython(t, t.TempDir(), addSidecar(t, c))
+	for i := range servers {
+		startPython(t, server(i), t.TempDir(), addSidecar(t, c))
 	}
 	script, err := os.ReadFile("testdata/events.py")
 	clustertest.Must(t, err)
@@ -76,7 +77,7 @@ func startKitchen(t *testing.T) *kitchen {
 func (k *kitchen) ask(t *testing.T, r recipe, start int64) json.RawMessage {
 	t.Helper()
 	q := client.Query{Table: "events", Start: &start, Partitions: []int32{0}, MinVersion: k.version, TimeoutMS: 60_000}
-	q.Payload, _ = json.Marshal(map[string]string{"sql": r["sql"]})
+	q.Payload = json.RawMessage(r["payload"])
 	clustertest.Must(t, json.Unmarshal([]byte(r["json"]), &q.Merge))
 	answer, err := k.router.Query(t.Context(), q)
 	clustertest.Must(t, err)
@@ -100,7 +101,7 @@ func (k *kitchen) pages(t *testing.T, r recipe, start int64) []byte {
 	all := []json.RawMessage{}
 	for after := "(0, 0)"; len(all) < 10_000; {
 		var page []json.RawMessage
-		next := recipe{"sql": strings.Replace(r["sql"], "(0, 0)", after, 1), "json": r["json"]}
+		next := recipe{"payload": strings.Replace(r["payload"], "(0, 0)", after, 1), "json": r["json"]}
 		clustertest.Must(t, json.Unmarshal(k.ask(t, next, start), &page))
 		if len(page) == 0 {
 			break
@@ -123,7 +124,7 @@ func near(got, want string, tolerance float64) bool {
 	if gotErr != nil || wantErr != nil {
 		return got == want || got == "null" && want == "[]"
 	}
-	return math.Abs(g-w) <= tolerance*w
+	return math.Abs(g-w) <= tolerance*math.Abs(w)
 }
 
 func TestTheManualsRecipesAgreeWithOneDatabase(t *testing.T) {
@@ -136,7 +137,7 @@ func TestTheManualsRecipesAgreeWithOneDatabase(t *testing.T) {
 	}{
 		"An average":                  {`SELECT page, avg(ms) FROM e GROUP BY 1 ORDER BY 1`, 0},
 		"A top ten":                   {topTen, 0},
-		"Paging by key":               {`SELECT * FROM e ORDER BY time, id`, 0},
+		"Paging by key":               {`SELECT time, id, page, ms FROM e ORDER BY time, id`, 0},
 		"A distinct count":            {distinct, 0},
 		"An estimated distinct count": {distinct, 3 * 0.016},
 		"A percentile":                {`SELECT ms FROM e WHERE ms NOTNULL ORDER BY ms LIMIT 1 OFFSET (SELECT (99 * count(ms) + 99) / 100 - 1 FROM e)`, 0.01},
@@ -167,19 +168,29 @@ func TestTheManualsRecipesAgreeWithOneDatabase(t *testing.T) {
 		})
 	}
 
-	t.Run("what the manual warns of is wrong on this data", func(t *testing.T) {
-		for sql, r := range map[string]recipe{
-			topTen:   {"sql": recipes["A top ten"]["sql"] + "ORDER BY 2 DESC LIMIT 10", "json": recipes["A top ten"]["json"]},
-			distinct: {"sql": `SELECT count(DISTINCT visitor) AS n FROM events`, "json": `{"sum":["n"]}`},
-		} {
-			if got := finish(t, r, k.ask(t, r, everything)); got == k.truth(t, sql, everything) {
-				t.Errorf("%s gave the right answer, %s", r["sql"], got)
+	t.Run("a percentile may be negative", func(t *testing.T) {
+		r := maps.Clone(recipes["A percentile"])
+		r["payload"] = strings.ReplaceAll(r["payload"], "ms", "(ms - 50)")
+		r["python"] = strings.Replace(r["python"], "0.99", "0.25", 1)
+		got := finish(t, r, k.ask(t, r, everything))
+		want := k.truth(t, `SELECT ms - 50 FROM e WHERE ms NOTNULL ORDER BY ms LIMIT 1 OFFSET (SELECT (count(ms) + 3) / 4 - 1 FROM e)`, everything)
+		if !near(got, want, 0.01) || got[0] != '-' {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	})
+
+	t.Run("servers and the merge agree on nulls and ties", func(t *testing.T) {
+		for order, sql := range map[string]string{`"ms"`: "ms, id, page", `"-ms"`: "ms DESC, id, page", `"page","-ms"`: "page, ms DESC, id", `"-page"`: "page DESC, id, ms"} {
+			sorted := `"order":[` + order + `],"limit":20}`
+			r := recipe{"payload": `{"select":["page","ms","id"],` + sorted, "json": `{` + sorted}
+			if got, want := finish(t, r, k.ask(t, r, everything)), k.truth(t, `SELECT page, ms, id FROM e ORDER BY `+sql+` LIMIT 20`, everything); got != want {
+				t.Errorf("by %s: got %s, want %s", order, got, want)
 			}
 		}
 	})
 
 	t.Run("a count has one row when every segment is pruned", func(t *testing.T) {
-		if got := k.ask(t, recipe{"sql": `SELECT count(*) AS n FROM events`, "json": `{"sum":["n"]}`}, pruned); string(got) != `[{"n":null}]` {
+		if got := k.ask(t, recipe{"payload": `{"sum":{"n":"1"}}`, "json": `{"sum":["n"]}`}, pruned); string(got) != `[{"n":null}]` {
 			t.Errorf("got %s", got)
 		}
 	})

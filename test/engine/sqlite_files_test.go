@@ -22,10 +22,14 @@ type sqliteEngine struct {
 }
 
 func startSQLiteEngine(t *testing.T) sqliteEngine {
+	return startSQLiteEngineIn(t, "s1", t.TempDir())
+}
+
+func startSQLiteEngineIn(t *testing.T, server, dir string) sqliteEngine {
 	needPython(t)
 	address := testkit.Must(clustertest.Start(t, clustertest.Options{}).SparePort())
-	e := sqliteEngine{t, t.TempDir(), "http://" + address}
-	startPython(t, e.dir, address)
+	e := sqliteEngine{t, dir, "http://" + address}
+	startPython(t, server, e.dir, address)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		_, _, err := post(t.Context(), e.url+"/segments", "")
 		if err == nil || time.Now().After(deadline) {
@@ -69,11 +73,11 @@ func TestTheSQLiteExampleHoldsOnlyFilesThatItCanQuery(t *testing.T) {
 	e.load(1, sqliteFile(t, `CREATE TABLE events (time)`), sum, http.StatusInternalServerError, "SHA-256")
 	e.load(1, sqliteFile(t, `CREATE TABLE events (page)`), "1", http.StatusInternalServerError, "time")
 	e.load(1, sqliteFile(t, rows+`PRAGMA journal_mode=WAL; INSERT INTO events VALUES (1)`), "1", http.StatusInternalServerError, "-wal")
-	if left := testkit.Must(os.ReadDir(e.dir)); len(left) > 0 {
+	if left := testkit.Must(os.ReadDir(e.dir)); len(left) != 1 || left[0].Name() != "server" {
 		t.Errorf("the failed loads left %v", left)
 	}
 
-	const count = `{"ids":["1"],"payload":{"sql":"SELECT count(*) AS n FROM events"}}`
+	const count = `{"ids":["1"],"payload":{"sum":{"n":"1"}}}`
 	e.load(1, source, sum, http.StatusOK, "{}")
 	clustertest.Must(t, os.Truncate(filepath.Join(e.dir, "1.db"), int64(len(whole)/2)))
 	e.expect("/query", count, http.StatusInternalServerError, "error")
@@ -94,7 +98,7 @@ func TestTheSQLiteExampleReadsEachColumnAsItsFileDoes(t *testing.T) {
 		script := `CREATE TABLE events (` + columns + `); INSERT INTO events (time, page, views) VALUES (1, '/a', 1000), (NULL, '/A', 1)`
 		e.load(id, sqliteFile(t, script), "", http.StatusOK, "{}")
 	}
-	const sum = `"payload":{"sql":"SELECT sum(views) AS views FROM events WHERE page = '/a'"}}`
+	const sum = `"payload":{"sum":["views"],"where":"page = '/a'"}}`
 	e.expect("/query", `{"ids":["0","1"],`+sum, http.StatusOK, `"views": 2002}`)
 	e.expect("/query", `{"ids":["1","0"],"start":0,`+sum, http.StatusOK, `"views": 2000}`)
 	for _, other := range []string{"2", "3", "4"} {
@@ -110,4 +114,9 @@ func TestTheSQLiteExampleOutlastsItsSourcesAndAGapInItsFolder(t *testing.T) {
 	e.expect("/segments", "", http.StatusInternalServerError, "error")
 	clustertest.Must(t, os.Rename(away, e.dir))
 	e.load(1, filepath.Join(away, "gone.db"), "", http.StatusOK, "{}")
+}
+
+func TestTheSQLiteExampleGivesItsFoldersName(t *testing.T) {
+	first := startSQLiteEngine(t)
+	startSQLiteEngineIn(t, "s2", first.dir).expect("/segments", "", http.StatusOK, `"server": "s1"`)
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -17,12 +16,12 @@ import (
 )
 
 // startPython runs examples/sqlite until stop is called or the test ends.
-func startPython(t testing.TB, dir, address string) (stop func()) {
+func startPython(t testing.TB, server, dir, address string) (stop func()) {
 	const script = "../../examples/sqlite/engine.py"
 	_, err := os.Stat(script) // So that go test's cache notices a change there.
 	clustertest.Must(t, err)
 	_, port, _ := net.SplitHostPort(address)
-	cmd := exec.Command("python3", script, dir, port)
+	cmd := exec.Command("python3", script, dir, port, server)
 	cmd.Stderr = os.Stderr
 	clustertest.Must(t, cmd.Start())
 	stop = sync.OnceFunc(func() {
@@ -54,35 +53,29 @@ func TestTheSQLiteExample(t *testing.T) {
 	needPython(t)
 	c := clustertest.Start(t, clustertest.Options{Routers: 1, ServerFlags: []string{"--workers=1"}})
 	address := addSidecar(t, c)
-	stop := startPython(t, t.TempDir(), address)
-	startPython(t, t.TempDir(), addSidecar(t, c))
+	stop := startPython(t, server(0), t.TempDir(), address)
+	startPython(t, server(1), t.TempDir(), addSidecar(t, c))
 	clustertest.Settle(t, c)
-	first := sqliteSegment(t, 0, server(0))
-	version := clustertest.Apply(t, c, first, sqliteSegment(t, 10, server(1)), sqliteSegment(t, 20, server(0)))
+	many := client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "many", Name: "s", Replicas: []string{server(0)},
+		URI: sqliteFile(t, `CREATE TABLE events AS WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL SELECT n+1 FROM r LIMIT 500000) SELECT n AS time FROM r`)}}
+	version := clustertest.Apply(t, c, many, sqliteSegment(t, 0, server(0)), sqliteSegment(t, 10, server(1)), sqliteSegment(t, 20, server(0)))
 
-	query := func(sql string, timeout int) string {
-		text, _ := json.Marshal(sql)
-		return fmt.Sprintf(`{"table":"events","start":5,"end":24,"min_version":%d,"timeout_ms":%d,"payload":{"sql":%s},`+
-			`"merge":{"by":["page"],"sum":["n"],"max":["last"]}}`, version, timeout, text)
+	query := func(payload string) string {
+		return fmt.Sprintf(`{"table":"events","start":5,"end":24,"min_version":%d,"timeout_ms":5000,"payload":%s,`+
+			`"merge":{"by":["page"],"sum":["n"],"max":["last"]}}`, version, payload)
 	}
-	grouped := query(`SELECT page, count(*) AS n, max(time) AS last FROM events GROUP BY page`, 5000)
+	grouped := query(`{"by":["page"],"sum":{"n":"1"},"max":{"last":"time"}}`)
 	const want = `[{"page":0,"n":9,"last":22},{"page":1,"n":10,"last":23}]`
 	expectResult(t, c, grouped, want)
 
 	url := c.Node("router:0").URL + "/v1/query"
-	for sql, words := range map[string]string{
-		`SELECT nonsense FROM events`:                                "no such column: nonsense",
-		`ATTACH '` + first.URI + `' AS other`:                        "not authorized",
-		`VACUUM INTO '` + filepath.Join(t.TempDir(), "out.db") + `'`: "authoriz",
-	} {
-		status, reply, err := post(t.Context(), url, query(sql, 5000))
-		if err != nil || status != http.StatusUnprocessableEntity || !strings.Contains(reply, words) {
-			t.Errorf("%s: got %d %s, %v", sql, status, reply, err)
-		}
+	status, reply, err := post(t.Context(), url, query(`{"sql":"SELECT avg(time) FROM events"}`))
+	if err != nil || status != http.StatusUnprocessableEntity || !strings.Contains(reply, "a payload is like") {
+		t.Errorf("a whole SELECT got %d %s, %v", status, reply, err)
 	}
 
-	t.Log("a query that never ends gives its one worker back")
-	status, reply, err := post(t.Context(), url, query(`WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r`, 300))
+	t.Log("a query that would take many minutes gives its one worker back")
+	status, reply, err = post(t.Context(), url, `{"table":"many","timeout_ms":1000,"payload":{"sum":{"n":"length(hex(zeroblob(500000 + time)))"}}}`)
 	if err != nil || status == http.StatusOK {
 		t.Errorf("got %d %s, %v", status, reply, err)
 	}
@@ -90,6 +83,6 @@ func TestTheSQLiteExample(t *testing.T) {
 
 	t.Log("an engine is killed, and returns with an empty disk")
 	stop()
-	startPython(t, t.TempDir(), address)
+	startPython(t, server(0), t.TempDir(), address)
 	expectResult(t, c, grouped, want)
 }

@@ -31,5 +31,5 @@ func TestTheSQLiteExampleRefusesASoundFileThatItsQueriesWouldFailOnOrMisread(t *
 	unfit := sqliteFile(t, `CREATE TABLE events (time TEXT); INSERT INTO events VALUES (9)`)
 	clustertest.Must(t, os.Rename(unfit, filepath.Join(e.dir, "1.db")))
 	e.load(1, sqliteFile(t, `CREATE TABLE events (time); INSERT INTO events VALUES (9), (9.5), (10), (NULL)`), "", http.StatusOK, "{}")
-	e.expect("/query", `{"ids":["1"],"start":2,"end":10,"payload":{"sql":"SELECT count(*) AS n FROM events"}}`, http.StatusOK, `"n": 2`)
+	e.expect("/query", `{"ids":["1"],"start":2,"end":10,"payload":{"sum":{"n":"1"}}}`, http.StatusOK, `"n": 2`)
 }
