@@ -55,27 +55,28 @@ type HolderConfig struct {
 type Holder struct {
 	cfg HolderConfig
 
-	mu        sync.Mutex
-	peer      holdings.Peer
-	following *http.Client // Reaches the members that replace those in cfg. Every link is dialled with it, or it could not move that link.
-	ledger    *ledger
-	state     holderState
-	links     map[*holderLink]struct{}
-	dials     backoff.Queue // Of links that are down. It needs no lock.
-	session   *holderLink   // The one link whose orders are obeyed.
-	term      uint64        // The highest ever obeyed.
-	grace     time.Duration // As that term gave it.
-	hint      string        // Who a member says sequences.
-	hinted    chan struct{} // Has room for one signal, that a hint came while there was no session.
-	problem   error         // The last failure to reach a member.
-	queue     loadQueue
-	turns     map[*turn]struct{}
-	cuts      cuts
-	asking    bool     // An Ask is being put together.
-	seen      sighting // Ahead of the one in state, which is saved only now and then.
-	savedAt   time.Time
-	rewound   bool // See [holderState.Rewound].
-	tasks     sync.WaitGroup
+	mu         sync.Mutex
+	peer       holdings.Peer
+	following  *http.Client // Reaches the members that replace those in cfg. Every link is dialled with it, or it could not move that link.
+	ledger     *ledger
+	state      holderState
+	links      map[*holderLink]struct{}
+	dials      backoff.Queue // Of links that are down. It needs no lock.
+	session    *holderLink   // The one link whose orders are obeyed.
+	term       uint64        // The highest ever obeyed.
+	grace      time.Duration // As that term gave it.
+	hint       string        // Who a member says sequences.
+	hinted     chan struct{} // Has room for one signal, that a hint came while there was no session.
+	problem    error         // The last failure to reach a member.
+	queue      loadQueue
+	turns      map[*turn]struct{}
+	cuts       cuts
+	asking     bool     // An Ask is being put together.
+	seen       sighting // Ahead of the one in state, which is saved only now and then.
+	savedAt    time.Time
+	repeatedAt time.Time // By [Holder.repeatUnloads].
+	rewound    bool      // See [holderState.Rewound].
+	tasks      sync.WaitGroup
 	// progressDue has room for one signal, that a session has begun or a growing replica is confirmed.
 	progressDue chan struct{}
 
@@ -103,6 +104,10 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		return nil, fmt.Errorf("server %q: %w", cfg.Name, err)
 	}
 	h.ledger = newLedger(cfg.Storage.IDs(), h.state.Orphans)
+	for _, id := range h.state.Unfinished {
+		h.ledger.failUnload(id)
+		h.ledger.release(id, time.Time{}) // The first session starts its grace period.
+	}
 	h.ledger.noteCommitted(h.state.Committed)
 	h.seen, h.rewound = h.state.Seen, h.state.Rewound
 	return h, nil
@@ -147,6 +152,7 @@ func (h *Holder) Run(ctx context.Context) {
 		case <-ticker.C:
 			h.beat()
 			h.reviewTurns(ctx)
+			h.repeatUnloads(ctx)
 		}
 	}
 }

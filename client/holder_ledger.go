@@ -27,6 +27,9 @@ type ledger struct {
 	// unloading replicas are no longer held, but the storage is still at work on
 	// them. An order for one waits here.
 	unloading map[uint64]*SegmentInfo
+	// unfinished replicas have had an unload fail, and none succeed since. They may be held, but are never
+	// kept. An order for one waits here.
+	unfinished map[uint64]*SegmentInfo
 	// claimed replicas are orphans that a change has ordered and not yet listed, or that the
 	// storage has lost. If the change fails, or the storage finds them, they are orphans again.
 	claimed map[uint64]struct{}
@@ -39,8 +42,8 @@ type ledger struct {
 	fetched []uint64
 	// committed are the last replicas that it was told of as listed, oldest first.
 	committed []uint64
-	// Nothing here is durable but those and the orphans, claimed or not. A restart makes everything
-	// else kept, and the store releases again what it does not list.
+	// Nothing here is durable but those, the unfinished and the orphans, claimed or not. A restart makes
+	// everything else kept, and the store releases again what it does not list.
 	released map[uint64]release
 	orphans  map[uint64]struct{}
 }
@@ -52,6 +55,7 @@ const (
 	mustWait  duty = iota // For a load or an unload that is under way.
 	mustCheck             // That what is held under the id is the segment ordered.
 	mustLoad
+	mustPutOff // Until an unfinished unload has succeeded.
 )
 
 type release struct {
@@ -64,7 +68,7 @@ func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
 		held: map[uint64]bool{}, loading: map[uint64]bool{}, spoiled: map[uint64]bool{},
 		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
 		revised: map[uint64]SegmentInfo{}, unloading: map[uint64]*SegmentInfo{}, claimed: map[uint64]struct{}{},
-		lost: map[uint64]time.Time{}, growing: map[uint64]struct{}{},
+		lost: map[uint64]time.Time{}, growing: map[uint64]struct{}{}, unfinished: map[uint64]*SegmentInfo{},
 	}
 	for id := range held {
 		l.keep(id)
@@ -110,6 +114,10 @@ func (l *ledger) order(r SegmentInfo) duty {
 	if _, ok := l.unloading[r.ID]; ok {
 		l.unloading[r.ID] = new(r)
 		return mustWait
+	}
+	if _, ok := l.unfinished[r.ID]; ok {
+		l.unfinished[r.ID] = new(r)
+		return mustPutOff
 	}
 	if state := l.state(r.ID); state != "" {
 		if state == Orphan {
@@ -167,6 +175,9 @@ func (l *ledger) release(id uint64, due time.Time) {
 	if l.unloading[id] != nil {
 		l.unloading[id] = nil
 	}
+	if l.unfinished[id] != nil {
+		l.unfinished[id] = nil
+	}
 	switch l.state(id) {
 	case Kept:
 		l.kept.Remove(id)
@@ -186,6 +197,9 @@ func (l *ledger) disown() {
 	l.fetched = nil // The next session may be of yet another epoch.
 	for id := range l.loading {
 		l.loading[id] = false
+	}
+	for id := range l.unfinished {
+		l.unfinished[id] = nil
 	}
 	for id := range l.unloading {
 		l.unloading[id] = nil
@@ -229,7 +243,7 @@ func (l *ledger) isDue(id uint64, now time.Time) bool {
 func (l *ledger) startUnload(ids []uint64) {
 	l.forget(ids)
 	for _, id := range ids {
-		l.unloading[id] = nil
+		l.unloading[id] = l.unfinished[id]
 	}
 }
 
@@ -262,9 +276,7 @@ func (l *ledger) lose(ids []uint64, now time.Time) (known bool) {
 // find takes those of ids that it knows nothing of as released, and returns them.
 func (l *ledger) find(ids []uint64, due time.Time) (taken []uint64) {
 	for _, id := range ids {
-		_, loading := l.loading[id]
-		_, unloading := l.unloading[id]
-		if l.state(id) == "" && !loading && !unloading {
+		if !l.knows(id) {
 			delete(l.lost, id)
 			l.keep(id)
 			l.release(id, due)
@@ -272,6 +284,13 @@ func (l *ledger) find(ids []uint64, due time.Time) (taken []uint64) {
 		}
 	}
 	return taken
+}
+
+// knows reports whether a replica is held, or is being loaded or unloaded.
+func (l *ledger) knows(id uint64) bool {
+	_, loading := l.loading[id]
+	_, unloading := l.unloading[id]
+	return l.state(id) != "" || loading || unloading
 }
 
 // forget reports whether any of ids was held or being loaded.

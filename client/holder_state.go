@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,6 +41,8 @@ type holderState struct {
 	Seen    sighting `json:"seen,omitzero"`
 	// Committed are the last replicas that versions were known to list.
 	Committed []uint64 `json:"committed,omitempty"`
+	// Unfinished are the replicas whose last unload failed.
+	Unfinished []uint64 `json:"unfinished,omitempty"`
 }
 
 // sighting is the latest version known to have listed a replica on this server.
@@ -146,6 +149,7 @@ func (h *Holder) orphansSaved() bool {
 // save writes next, with the orphans as they are now.
 func (h *Holder) save(next holderState) bool {
 	next.Orphans, next.Committed = h.ledger.unadopted(), h.ledger.committed
+	next.Unfinished = slices.Sorted(maps.Keys(h.ledger.unfinished))
 	next.Rewound = h.rewound && len(next.Orphans) > 0
 	if err := next.save(h.cfg.Dir); err != nil {
 		h.cfg.Logger.Error("nothing is unloaded until the holder's state can be saved", "error", err)
@@ -160,7 +164,7 @@ func (h *Holder) save(next holderState) bool {
 func (h *Holder) saveLast() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if next := h.state; !h.sightingsSaved() || !h.orphansSaved() {
+	if next := h.state; !h.sightingsSaved() || !h.orphansSaved() || !h.unfinishedSaved() {
 		next.Seen = h.seen
 		h.save(next)
 	}

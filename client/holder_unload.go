@@ -50,18 +50,34 @@ func (h *Holder) unload(ctx context.Context, ids []uint64) {
 		return
 	}
 	h.ledger.startUnload(ids)
-	h.tasks.Go(func() {
-		var left []uint64
-		if err := h.cfg.Storage.Unload(slices.Clone(ids)); err != nil {
-			h.cfg.Logger.Warn("an unload failed, and will be tried again", "replicas", len(ids), "error", err)
-			// Some may be gone all the same, and must never be confirmed as held.
-			left = slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
-				_, held := h.cfg.Storage.Lookup(id)
-				return !held
-			})
+	h.tasks.Go(func() { h.runUnload(ctx, ids) })
+}
+
+// runUnload calls the storage, without the lock.
+func (h *Holder) runUnload(ctx context.Context, ids []uint64) {
+	var left []uint64
+	err := h.cfg.Storage.Unload(slices.Clone(ids))
+	if err != nil {
+		h.cfg.Logger.Warn("an unload failed, and will be tried again", "replicas", len(ids), "error", err)
+		left, _ = h.splitByLookup(ids)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.noteUnload(ids, err)
+	h.endUnload(ctx, ids, left)
+}
+
+func (h *Holder) endUnload(ctx context.Context, ids, left []uint64) {
+	h.load(ctx, h.ledger.endUnload(ids, left, time.Now().Add(h.grace/4)), 0)
+}
+
+func (h *Holder) splitByLookup(ids []uint64) (found, gone []uint64) {
+	for _, id := range ids {
+		if _, ok := h.cfg.Storage.Lookup(id); ok {
+			found = append(found, id)
+		} else {
+			gone = append(gone, id)
 		}
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.load(ctx, h.ledger.endUnload(ids, left, time.Now().Add(h.grace/4)), 0)
-	})
+	}
+	return found, gone
 }

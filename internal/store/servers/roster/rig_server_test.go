@@ -23,19 +23,20 @@ import (
 // dataServer is a real holder over a disk in memory. The disk checks every
 // unload against the rig's own record of what was online when.
 type dataServer struct {
-	rig       *rig
-	name, dir string
-	id        placement.ServerID
-	stores    []string // Nil means every member.
-	gate      gate
-	delay     atomic.Int64
-	broken    atomic.Bool              // Loads fail.
-	digest    atomic.Pointer[string]   // Of every replica.
-	consumer  atomic.Pointer[consumer] // Of every growing replica. Nil keeps up.
-	earlier   bool                     // It is of a build that reports no progress.
-	holder    *client.Holder
-	stop      func()
-	stopped   bool
+	rig          *rig
+	name, dir    string
+	id           placement.ServerID
+	stores       []string // Nil means every member.
+	gate         gate
+	delay        atomic.Int64
+	broken       atomic.Bool // Loads fail.
+	failsUnloads atomic.Bool
+	digest       atomic.Pointer[string]   // Of every replica.
+	consumer     atomic.Pointer[consumer] // Of every growing replica. Nil keeps up.
+	earlier      bool                     // It is of a build that reports no progress.
+	holder       *client.Holder
+	stop         func()
+	stopped      bool
 
 	mu    sync.Mutex
 	disk  map[uint64]client.SegmentInfo
@@ -181,6 +182,9 @@ func (s *dataServer) Load(ctx context.Context, segments []client.SegmentInfo) er
 }
 
 func (s *dataServer) Unload(ids []uint64) error {
+	if s.failsUnloads.Load() {
+		return context.DeadlineExceeded
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range ids {
