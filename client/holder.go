@@ -214,7 +214,7 @@ func (h *Holder) Stats() HolderStats {
 		stats.Reason = "shutting down"
 	case h.suspended != nil:
 		stats.Reason = h.suspended.Error()
-	case stats.Registered && (h.session != nil || h.rival() == ""):
+	case stats.Registered && (h.session != nil || h.rival() == "" && !h.dismissed()):
 		stats.Ready = true
 		stats.CatchingUp = h.comeback.reason()
 	case h.session != nil:

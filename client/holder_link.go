@@ -117,6 +117,7 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 	if suspended {
 		return errSuspended
 	}
+	peer.Nameless = h.nameless()
 	if err := h.yieldToRival(ctx, url); err != nil {
 		return err
 	}

@@ -42,6 +42,14 @@ var spareBucket = []byte("tidemark-sidecar/spares/1")
 // markBucket has a [mark] for each id that is not simply loaded.
 var markBucket = []byte("tidemark-sidecar/marks/1")
 
+// aliasBucket has an entry for each id that has [aliases]. None is ever deleted.
+var aliasBucket = []byte("tidemark-sidecar/aliases/1")
+
+type aliasLine struct {
+	ID    uint64 `json:"id,string"`
+	Alias uint64 `json:"alias,string"`
+}
+
 // A mark says why the engine may lack an id.
 type mark string
 
@@ -58,7 +66,7 @@ type markLine struct {
 }
 
 func createBuckets(tx *bbolt.Tx) error {
-	for _, name := range [][]byte{catalogBucket, growingBucket, markBucket, spareBucket} {
+	for _, name := range [][]byte{catalogBucket, growingBucket, markBucket, spareBucket, aliasBucket} {
 		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 			return err
 		}
@@ -166,6 +174,9 @@ func openWhole(path string) (db *bbolt.DB, unsealed []client.SegmentInfo, err er
 				case string(markBucket):
 					var m markLine
 					_, err = readEntry(id, text, &m, &m.ID)
+				case string(aliasBucket):
+					var a aliasLine
+					_, err = readEntry(id, text, &a, &a.ID)
 				default:
 					record = append(record[:0], text...) // A long one has pages of its own.
 				}
@@ -215,6 +226,17 @@ func (c *catalog) marks() (map[uint64]mark, error) {
 			var m markLine
 			err := json.Unmarshal(text, &m)
 			marks[m.ID] = m.Mark
+			return err
+		})
+	})
+}
+
+func (c *catalog) eachAlias(visit func(id, alias uint64)) error {
+	return c.db.View(func(tx *bbolt.Tx) error {
+		return tx.Bucket(aliasBucket).ForEach(func(_, text []byte) error {
+			var a aliasLine
+			err := json.Unmarshal(text, &a)
+			visit(a.ID, a.Alias)
 			return err
 		})
 	})
@@ -287,20 +309,23 @@ func (c *catalog) commit(g *group) error {
 	return tx.Commit()
 }
 
-// write gives each id the record, if any, and the mark that describe returns.
-func (c *catalog) write(ids []uint64, describe func(id uint64) (*client.SegmentInfo, mark)) error {
+// write gives each id the record, the mark and the alias that describe returns, if any.
+func (c *catalog) write(ids []uint64, describe func(id uint64) (*client.SegmentInfo, mark, uint64)) error {
 	if len(ids) == 0 {
 		return nil
 	}
 	return c.update(func(tx *bbolt.Tx) error {
 		for _, id := range ids {
-			r, m := describe(id)
+			r, m, alias := describe(id)
 			err := erase(tx, id)
 			if err == nil && r != nil {
 				err = putRecord(tx, *r)
 			}
 			if err == nil && m != unmarked {
 				err = putEntry(tx.Bucket(markBucket), id, markLine{id, m})
+			}
+			if err == nil && alias != 0 {
+				err = putEntry(tx.Bucket(aliasBucket), id, aliasLine{id, alias})
 			}
 			if err != nil {
 				return err

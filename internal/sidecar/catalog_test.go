@@ -54,13 +54,13 @@ func TestADamagedCatalogIsRefusedWithAdvice(t *testing.T) {
 }
 
 func (c *catalog) put(replicas []client.SegmentInfo) error {
-	return c.write(idsOf(replicas), func(id uint64) (*client.SegmentInfo, mark) {
-		return &replicas[slices.IndexFunc(replicas, func(r client.SegmentInfo) bool { return r.ID == id })], unmarked
+	return c.write(idsOf(replicas), func(id uint64) (*client.SegmentInfo, mark, uint64) {
+		return &replicas[slices.IndexFunc(replicas, func(r client.SegmentInfo) bool { return r.ID == id })], unmarked, 0
 	})
 }
 
 func (c *catalog) remove(ids []uint64) error {
-	return c.write(ids, func(uint64) (*client.SegmentInfo, mark) { return nil, unmarked })
+	return c.write(ids, func(uint64) (*client.SegmentInfo, mark, uint64) { return nil, unmarked, 0 })
 }
 
 func (c *catalog) has(r client.SegmentInfo) (found bool) {
@@ -68,7 +68,7 @@ func (c *catalog) has(r client.SegmentInfo) (found bool) {
 }
 
 func TestAReloadWritesNoRecordAgain(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	replicas := []client.SegmentInfo{segment(1, "a")}
 	commits := func() int {

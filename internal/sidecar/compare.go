@@ -52,14 +52,14 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 		maps.DeleteFunc(unrecorded, func(id uint64, _ struct{}) bool { return s.isRecorded(id) })
 	}
 	s.mu.RUnlock()
-	given, badProgress := progressByID(progress, growing)
+	given, badProgress := s.engine.progressByID(progress, growing)
 	// One that gives none is reported as 0, since the store has no other way to know of a copy that it does not list.
 	times := make(map[uint64]int64, len(growing))
 	for id := range growing {
 		times[id] = given[id]
 	}
 	// Nothing says that these are growing, so progress that cannot be read is no fault.
-	strayTimes, _ := progressByID(progress, unrecorded)
+	strayTimes, _ := s.engine.progressByID(progress, unrecorded)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -134,16 +134,16 @@ func (s *storage) disown(d *difference) {
 	maps.DeleteFunc(s.loading, func(id uint64, _ struct{}) bool { return isAmbiguous(id) })
 }
 
-// forgetUnloads ends the unloads that a listing shows to be over.
+// forgetUnloads forgets the unloads whose ids a listing lacks.
 func (s *storage) forgetUnloads(d *difference, listed idSet, asked uint64) {
 	for id, u := range s.unloads {
-		if u.mayBeRunning() || u.ended > asked || listed.has(id) {
+		if u.sending || u.ended > asked || listed.has(id) {
 			continue
 		}
 		if u.marked {
 			d.changed = append(d.changed, id)
 		}
-		delete(s.unloads, id)
+		s.forgetUnload(id)
 		delete(s.replicas, id)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
@@ -49,7 +48,7 @@ func TestAnOrderSucceedsOnlyWithAWholeObjectInReply(t *testing.T) {
 }
 
 func TestALoadThatNoListingShowsIsNotHeld(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	r.intercept(t, e, "/load", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{}`) })
 	if err := r.load(t.Context(), 1, "a"); err == nil || r.vouches(1) {
@@ -59,7 +58,7 @@ func TestALoadThatNoListingShowsIsNotHeld(t *testing.T) {
 
 func TestACopyWhoseUnloadMayBeRunningIsNeverConfirmed(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		e, dir := enginetest.Start(t), t.TempDir()
+		e, dir := enginetest.Start(t, "s1"), t.TempDir()
 		r := start(t, e, dir)
 		must(t, r.load(t.Context(), 1, "a"))
 		r.intercept(t, e, "/unload", hangUp)
@@ -68,35 +67,36 @@ func TestACopyWhoseUnloadMayBeRunningIsNeverConfirmed(t *testing.T) {
 		}
 		if restarts {
 			r = r.restart(t, e, dir)
+			r.intercept(t, e, "/unload", hangUp)
 		}
 		r.expect(t, "found[1] resume") // So the store is asked again whether it may go.
 		if r.vouches(1) || slices.Contains(slices.Collect(r.IDs()), 1) || r.load(t.Context(), 1, "a") == nil {
 			t.Fatalf("restarted %t: the copy counts, while the engine may be deleting it", restarts)
 		}
 
-		// The unload's minute passes, and it never ran. The copy is kept until another has been loaded.
+		// The engine takes unloads again. The copy is kept until another has been loaded.
 		r.engine.http = engineAt(t, e.URL).http
-		r.unloads[1].runsUntil = time.Time{}
 		e.FailLoads(true)
-		if err := r.load(t.Context(), 1, "a"); err == nil || len(e.Held()) != 1 {
+		if err := r.load(t.Context(), 1, "a"); err == nil || e.Held()["1"] != "a" {
 			t.Fatalf("a load with no source gave %v, and left %v", err, e.Held())
 		}
 		e.FailLoads(false)
 		must(t, r.load(t.Context(), 1, "a"))
-		if r = r.restart(t, e, dir); !r.vouches(1) || !maps.Equal(e.Held(), map[string]string{"1": "a"}) {
+		if r = r.restart(t, e, dir); !r.vouches(1) || !maps.Equal(e.Held(), map[string]string{fmt.Sprint(r.engine.aliases.get(1)): "a"}) {
 			t.Errorf("after a new load, held: %t; the engine has %v", r.vouches(1), e.Held())
 		}
 	}
 }
 
-func TestACopyWhoseUnloadWasRefusedCountsOnceItIsListed(t *testing.T) {
-	e := enginetest.Start(t)
+func TestACopyWhoseUnloadWasNeverSentCountsOnceItIsListed(t *testing.T) {
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	must(t, r.load(t.Context(), 1, "a"))
-	r.intercept(t, e, "/unload", func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "busy", http.StatusInternalServerError) })
-	if err := r.Unload([]uint64{1}); err == nil || r.vouches(1) {
+	e.Stop()
+	if err := r.unload(t.Context(), []uint64{1}); err == nil || r.vouches(1) {
 		t.Fatalf("the unload gave %v, and it is held with no listing: %t", err, r.vouches(1))
 	}
+	e.Restart(t)
 	r.expect(t, "found[1] resume")
 	if !r.vouches(1) {
 		t.Error("the copy does not count")
@@ -105,7 +105,7 @@ func TestACopyWhoseUnloadWasRefusedCountsOnceItIsListed(t *testing.T) {
 
 func TestACopyThatReturnsToTheListingIsHeldAgainWithoutItsSource(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		e, dir := enginetest.Start(t), t.TempDir()
+		e, dir := enginetest.Start(t, "s1"), t.TempDir()
 		r := start(t, e, dir)
 		must(t, r.load(t.Context(), 1, "a"))
 		e.FailLoads(true)
@@ -124,7 +124,7 @@ func TestACopyThatReturnsToTheListingIsHeldAgainWithoutItsSource(t *testing.T) {
 }
 
 func TestLoadsThatRestartsCutShortDoNotDisownTheEngine(t *testing.T) {
-	e, dir := enginetest.Start(t), t.TempDir()
+	e, dir := enginetest.Start(t, "s1"), t.TempDir()
 	r := start(t, e, dir)
 	must(t, r.load(t.Context(), 1, "last copy"))
 	must(t, r.load(t.Context(), 9, "unloaded"))
@@ -159,7 +159,7 @@ func TestAGrowingCopyGoesOnlyForOneThatHasCaughtUp(t *testing.T) {
 		}
 		return r.Record(growing)
 	}
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	must(t, load(start(t, e, t.TempDir())))
 	r := start(t, e, t.TempDir()) // The first folder is lost.
 	r.expect(t, "resume")

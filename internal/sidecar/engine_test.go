@@ -31,7 +31,7 @@ func engineAt(t testing.TB, url string) *engine {
 	c, err := newHTTPClient(url)
 	must(t, err)
 	t.Cleanup(c.closeIdle)
-	return &engine{http: c}
+	return &engine{http: c, server: "s1"}
 }
 
 func serve(t testing.TB, handler http.HandlerFunc) string {
@@ -73,6 +73,13 @@ func TestRequestsHaveTheDocumentedShape(t *testing.T) {
 			t.Errorf("the headers are %v", r.Header)
 		}
 		requests <- fmt.Sprintf("%s %s %s", r.Method, r.URL, body)
+		if r.Header.Get("Tidemark-Server") != "" {
+			t.Error("the engine was told a name that it could echo")
+		}
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, `{"server":"s1","ids":[]}`)
+			return
+		}
 		fmt.Fprint(w, `{"ids":[],"result":null}`)
 	})+"/under/")
 	expect := func(err error, want string) {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAnIDThatIsNoHeaderValueIsLeftOut(t *testing.T) {
-	stand := enginetest.Start(t)
+	stand := enginetest.Start(t, "s1")
 	client, err := newHTTPClient(stand.URL)
 	if err != nil {
 		t.Fatal(err)

@@ -65,7 +65,7 @@ func (l *lister) ask(next *listing) {
 	next.ids, text, next.err = l.engine.segments(ctx)
 	l.restUntil = time.Now().Add(min(2*time.Since(began), listAtMost))
 	next.progress = sync.OnceValue(func() map[uint64]int64 {
-		times, _ := progressByID(text, next.ids) // Progress that cannot be read counts as none.
+		times, _ := l.engine.progressByID(text, next.ids) // Progress that cannot be read counts as none.
 		return times
 	})
 }

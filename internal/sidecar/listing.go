@@ -2,44 +2,80 @@ package sidecar
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 
 	"github.com/go-faster/jx"
 )
 
+var errNoName = errors.New(`it has no "server"`)
+
 // segments returns the ids that the engine can query now, and its "progress" as it wrote it.
+// It fails unless the engine is this server's. The store would count a shared one's copy as two replicas.
 func (e *engine) segments(ctx context.Context) (_ idSet, progress []byte, _ error) {
-	reply, err := e.call(ctx, "/segments", nil)
+	return e.list(ctx, e.nameless.Load())
+}
+
+func (e *engine) list(ctx context.Context, nameless bool) (_ idSet, progress []byte, _ error) {
+	reply, err := e.call(ctx, "/segments", nil, e.header(nameless))
 	if err != nil {
 		return nil, nil, err
 	}
 	ids := idSet{}
+	var name []byte
 	err = readObject(reply, "ids", func(d *jx.Decoder, field string) (known bool, err error) {
+		// All but "ids" stay unknown, so that they cannot make up for its absence.
 		switch field {
 		case "ids":
-			return true, readIDs(d, ids.add)
+			return true, readIDs(d, func(listed uint64) {
+				if id, ok := e.aliases.storeID(listed); ok {
+					ids.add(id)
+				}
+			})
 		case "progress":
-			progress = peek(d) // It stays unknown, so that it cannot make up for a missing "ids".
+			progress = peek(d)
+		case "server":
+			name = peek(d)
 		}
 		return false, nil
 	})
+	if err == nil {
+		err = e.checkName(name)
+		e.gaveName.Store(err == nil)
+	}
+	if nameless && errors.Is(err, errNoName) {
+		err = nil
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("the engine's /segments: %w", err)
 	}
 	return ids, progress, nil
 }
 
+func (e *engine) checkName(text []byte) error {
+	var name string
+	if json.Unmarshal(text, &name) != nil || name == "" {
+		return errNoName
+	}
+	if name != e.server {
+		return fmt.Errorf("its data belongs to server %.100q, and this is %q: each sidecar needs an engine, and each engine a folder, of its own", name, e.server)
+	}
+	return nil
+}
+
 // progressByID returns the progress of the growing ids. An engine that has
 // none may use the field for something else.
-func progressByID(text []byte, growing idSet) (map[uint64]int64, error) {
+func (e *engine) progressByID(text []byte, growing idSet) (map[uint64]int64, error) {
 	if len(growing) == 0 || text == nil || isEmpty(text) {
 		return nil, nil
 	}
 	times := make(map[uint64]int64, len(growing))
 	err := jx.DecodeBytes(text).ObjBytes(func(d *jx.Decoder, key []byte) error {
-		id, err := strconv.ParseUint(string(key), 10, 64)
-		if err != nil || !growing.has(id) || d.Next() == jx.Null {
+		listed, err := strconv.ParseUint(string(key), 10, 64)
+		id, ok := e.aliases.storeID(listed)
+		if err != nil || !ok || !growing.has(id) || d.Next() == jx.Null {
 			return d.Skip()
 		}
 		// Many clocks give fractions. A float is exact up to 2^53, which is far in the future.

@@ -16,7 +16,7 @@ func TestProgressIsReadForGrowingIDsAlone(t *testing.T) {
 		`{"1":"soon"}`:      "map[] true",
 		`1799236801234`:     "map[] true",
 	} {
-		times, err := progressByID([]byte(text), setOf([]uint64{1, 2}))
+		times, err := new(engine).progressByID([]byte(text), setOf([]uint64{1, 2}))
 		if got := fmt.Sprint(times, err != nil); got != want {
 			t.Errorf("%s gave %s, want %s", text, got, want)
 		}
@@ -32,7 +32,7 @@ func TestTheCatalogRemembersThatASegmentIsGrowing(t *testing.T) {
 	c, err = openCatalog(dir)
 	must(t, err)
 	defer c.close()
-	s, err := newStorage(t.Context(), nil, c, "")
+	s, err := newStorage(t.Context(), new(engine), c, "")
 	must(t, err)
 	if got, _ := s.Lookup(1); got != r || !c.has(r) {
 		t.Errorf("it has %+v, want %+v", got, r)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestStraysThatAreLoadedTogetherShareTheirCallsToTheEngine(t *testing.T) {
-	e, want := enginetest.Start(t), map[string]string{}
+	e, want := enginetest.Start(t, "s1"), map[string]string{}
 	first := start(t, e, t.TempDir())
 	var replicas []client.SegmentInfo
 	for id := range uint64(10) {

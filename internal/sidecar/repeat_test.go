@@ -10,7 +10,7 @@ import (
 
 // A refusal of a second request would say nothing of the first, which the engine may still be running.
 func TestAnUnloadWhoseConnectionBreaksIsNotTakenForRefused(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	var unloads atomic.Int32
 	r.intercept(t, e, "/unload", func(w http.ResponseWriter, req *http.Request) {

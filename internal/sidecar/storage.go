@@ -103,7 +103,7 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	}
 	for id, m := range marks {
 		if m == unloading {
-			s.unloads[id] = &unload{marked: true, runsUntil: time.Now().Add(unloadTimeout)}
+			s.unloads[id] = &unload{marked: true, open: true}
 		}
 		if m != absent {
 			marks[id] = ordered
@@ -112,6 +112,10 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	err = c.each(func(r client.SegmentInfo) {
 		s.replicas[r.ID] = replica{info: r, mark: marks[r.ID], present: marks[r.ID] != ordered}
 	})
+	if err != nil {
+		return nil, err
+	}
+	err = c.eachAlias(e.aliases.set)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +133,7 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 // save makes the catalog agree with memory on these ids. It reads
 // them within the transaction, so that the last save always wins.
 func (s *storage) save(ids []uint64) error {
-	return s.catalog.write(ids, func(id uint64) (info *client.SegmentInfo, m mark) {
+	return s.catalog.write(ids, func(id uint64) (info *client.SegmentInfo, m mark, alias uint64) {
 		s.mu.RLock()
 		defer s.mu.RUnlock()
 		if r, ok := s.replicas[id]; ok {
@@ -138,7 +142,7 @@ func (s *storage) save(ids []uint64) error {
 		if u := s.unloads[id]; u != nil && u.marked {
 			m = unloading
 		}
-		return info, m
+		return info, m, s.engine.aliases.get(id)
 	})
 }
 

@@ -65,7 +65,7 @@ func segment(id uint64, name string) client.SegmentInfo {
 }
 
 func TestARestartHoldsWhatBothTheCatalogAndTheEngineHave(t *testing.T) {
-	e, dir := enginetest.Start(t), t.TempDir()
+	e, dir := enginetest.Start(t, "s1"), t.TempDir()
 	r := start(t, e, dir)
 	for id := range uint64(3) {
 		must(t, r.load(t.Context(), id, "a"))
@@ -82,7 +82,7 @@ func TestARestartHoldsWhatBothTheCatalogAndTheEngineHave(t *testing.T) {
 }
 
 func TestLossesAreReportedBeforeTheServerIsUpAgain(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
 	must(t, r.load(t.Context(), 1, "a"))
@@ -96,7 +96,7 @@ func TestLossesAreReportedBeforeTheServerIsUpAgain(t *testing.T) {
 }
 
 func TestASilentEngineIsDown(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
 	suspended := make(chan struct{})
@@ -113,7 +113,7 @@ type onSuspend struct {
 func (o onSuspend) Suspend(error) { o.do() }
 
 func TestAListingThatCrossesALoadOrAnUnloadLosesNothing(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
 	e.BeforeReply(func(path string) {
@@ -132,7 +132,7 @@ func TestAListingThatCrossesALoadOrAnUnloadLosesNothing(t *testing.T) {
 }
 
 func TestAnIDFromAnotherStoreIsNeverServedAndNeverDestroyedInVain(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	must(t, start(t, e, t.TempDir()).load(t.Context(), 1, "old"))
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
@@ -152,7 +152,7 @@ func TestAnIDFromAnotherStoreIsNeverServedAndNeverDestroyedInVain(t *testing.T) 
 }
 
 func TestAnotherStoresEngineBehindAFolderInUseIsNotTrusted(t *testing.T) {
-	ours, theirs, dir := enginetest.Start(t), enginetest.Start(t), t.TempDir()
+	ours, theirs, dir := enginetest.Start(t, "s1"), enginetest.Start(t, "s1"), t.TempDir()
 	r, other := start(t, ours, dir), start(t, theirs, t.TempDir())
 	for _, id := range []uint64{1, 2} {
 		must(t, r.load(t.Context(), id, "ours"))
@@ -170,7 +170,7 @@ func TestAnotherStoresEngineBehindAFolderInUseIsNotTrusted(t *testing.T) {
 }
 
 func TestAKillDuringALoadForgetsNoCopyBesideAnOldStray(t *testing.T) {
-	e, dir := enginetest.Start(t), t.TempDir()
+	e, dir := enginetest.Start(t, "s1"), t.TempDir()
 	must(t, start(t, e, t.TempDir()).load(t.Context(), 1, "stray"))
 	r := start(t, e, dir) // The first folder is lost.
 	r.expect(t, "resume")
@@ -187,14 +187,14 @@ func TestAKillDuringALoadForgetsNoCopyBesideAnOldStray(t *testing.T) {
 
 func TestAFolderServesOneSidecarAtATime(t *testing.T) {
 	dir := t.TempDir()
-	start(t, enginetest.Start(t), dir)
+	start(t, enginetest.Start(t, "s1"), dir)
 	if _, err := openCatalog(dir); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestACopyExistsAtEveryMomentOfReplacingAStray(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	must(t, start(t, e, t.TempDir()).load(t.Context(), 1, "a"))
 	dir := t.TempDir() // The first folder is lost.
 	r := start(t, e, dir)
@@ -224,7 +224,7 @@ func TestACopyExistsAtEveryMomentOfReplacingAStray(t *testing.T) {
 }
 
 func TestOnlyAStrayIsLoadedAheadOfItsRecord(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	must(t, start(t, e, t.TempDir()).load(t.Context(), 1, "a"))
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")

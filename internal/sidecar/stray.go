@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// spareBit marks the ids of spare copies. A store would need 2^62 segments to use it.
+	// spareBit marks the ids of spare copies, and aliases. A store would need 2^62 segments to use it.
 	spareBit = 1 << 62
 	// keepingPace is how long a growing copy has to get where another was. Both go
 	// on growing, so one that keeps pace might never be seen level with the other.
@@ -104,10 +104,6 @@ func (s *storage) clearStrays(ctx context.Context, replicas []client.SegmentInfo
 		return nil
 	}
 	ids := idsOf(suspects)
-	err := s.checkNoUnloadRuns(ids)
-	if err != nil {
-		return err
-	}
 	now, err := s.lister.next(ctx)
 	if err != nil {
 		return err
@@ -137,11 +133,7 @@ func (s *storage) makeSpares(ctx context.Context, strays []client.SegmentInfo, l
 		}
 	}
 	s.mu.RUnlock()
-	err := s.checkNoUnloadRuns(doomed)
-	if err != nil {
-		return err
-	}
-	err = s.vacate(ctx, doomed, listed)
+	err := s.vacate(ctx, doomed, listed)
 	if err != nil {
 		return err
 	}

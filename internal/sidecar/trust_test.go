@@ -2,8 +2,6 @@ package sidecar
 
 import (
 	"bytes"
-	"context"
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,13 +10,12 @@ import (
 
 	"go.etcd.io/bbolt"
 
-	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestNoFlippedBitOfARecordIsBelieved(t *testing.T) {
-	e, dir := enginetest.Start(t), t.TempDir()
+	e, dir := enginetest.Start(t, "s1"), t.TempDir()
 	r := start(t, e, dir)
 	// An earlier release's record, and one with a mark.
 	must(t, r.catalog.db.Update(func(tx *bbolt.Tx) error {
@@ -60,33 +57,8 @@ func TestNoFlippedBitOfARecordIsBelieved(t *testing.T) {
 	}
 }
 
-func TestAnEngineServesOneSidecarAtATime(t *testing.T) {
-	e := enginetest.Start(t)
-	run := func(ctx context.Context, name, url string) error {
-		return Run(ctx, url, dataserver.Config{
-			Name: name, Identity: "store", Stores: []string{"http://127.0.0.1:1"}, Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
-		})
-	}
-	listed, ended := make(chan struct{}, 1), make(chan error)
-	e.BeforeReply(func(string) { signal(listed) })
-	ctx, stop := context.WithCancel(t.Context())
-	go func() { ended <- run(ctx, "s1", e.URL) }()
-	<-listed
-	stopped, cancel := context.WithCancel(t.Context())
-	cancel()
-	for _, url := range []string{e.URL, strings.Replace(e.URL, "127.0.0.1", "LocalHost", 1) + "/"} {
-		if err := run(stopped, "s2", url); err == nil || !strings.Contains(err.Error(), "another sidecar") {
-			t.Errorf("%s: got %v", url, err)
-		}
-	}
-	must(t, run(stopped, "s2", e.URL+"/another"))
-	stop()
-	must(t, <-ended)
-	must(t, run(stopped, "s2", e.URL))
-}
-
 func TestAListingThatCrossesAnUnloadAndLacksOneIDLosesOnlyThat(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
 	for id := range uint64(3) {
@@ -105,7 +77,7 @@ func TestAListingThatCrossesAnUnloadAndLacksOneIDLosesOnlyThat(t *testing.T) {
 
 func TestAnotherDiskCastsDoubtOnlyOnIDsThatAnotherStoreCouldHave(t *testing.T) {
 	const own = 1 << 45
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	for _, id := range []uint64{1, 2, own} {
 		must(t, r.load(t.Context(), id, "a"))

@@ -1,10 +1,10 @@
 package sidecar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
-	"net/http"
 	"slices"
 	"time"
 
@@ -20,18 +20,19 @@ type unload struct {
 	sending bool
 	// ended is the clock when the request last ended. A listing asked for earlier says nothing of it.
 	ended uint64
-	// runsUntil is how long the engine may go on with a request whose reply never came.
-	runsUntil time.Time
+	// open says that a request did not succeed, so the engine may act on it at any time. See alias.go.
+	open bool
 	// marked says that the catalog must have it too.
 	marked bool
 }
 
-func (u *unload) mayBeRunning() bool { return u.sending || time.Now().Before(u.runsUntil) }
-
-var errUnloading = errors.New("the engine may still be running an earlier /unload of the id")
-
 // Unload implements [client.Storage]. It takes along any spare copies of them.
 func (s *storage) Unload(ids []uint64) error {
+	// Another server's engine may have taken the address since the last listing.
+	_, err := s.lister.next(s.stopping)
+	if err = cmp.Or(s.engine.checkNamed(), err); err != nil {
+		return err
+	}
 	var replicas []client.SegmentInfo
 	for _, id := range ids {
 		if r, ok := s.Lookup(id); ok {
@@ -44,12 +45,12 @@ func (s *storage) Unload(ids []uint64) error {
 func (s *storage) unload(ctx context.Context, ids []uint64) error {
 	first := s.beginUnload(ids)
 	err := s.save(ids)
-	refused := err != nil
+	unsent := err != nil
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, unloadTimeout)
 		defer cancel()
 		err = s.engine.unload(ctx, ids)
-		refused = isRefusal(err)
+		unsent = isUnsent(err)
 	}
 
 	var unspared []uint64
@@ -61,20 +62,20 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 		r, recorded := s.replicas[id]
 		switch {
 		case err == nil:
-			u.marked = u.mayBeRunning()
+			u.marked = u.open
 			delete(s.replicas, id)
 			delete(s.loaded, id)
 			if owner, ok := s.spares.remove(id); ok {
 				unspared = append(unspared, owner)
 			}
 			continue
-		case !refused:
-			u.runsUntil = time.Now().Add(unloadTimeout)
+		case !unsent:
+			u.open = true
 			r.mark = ordered
 			s.found.add(id)
 			delete(s.loaded, id)
 		case first.has(id):
-			// The engine has stopped, perhaps halfway. The next listing shows what is left.
+			// The engine never heard of it. The copy counts again once it is listed.
 			delete(s.unloads, id)
 			r.present, r.since = false, s.clock
 			if r.mark == unmarked {
@@ -105,26 +106,18 @@ func (s *storage) beginUnload(ids []uint64) (first idSet) {
 	return first
 }
 
-// isRefusal reports whether an error shows that the engine is not at work on the request.
-func isRefusal(err error) bool {
-	if reply, ok := errors.AsType[*statusError](err); ok {
-		// These two come from a proxy that has given up waiting.
-		return reply.status != http.StatusBadGateway && reply.status != http.StatusGatewayTimeout
-	}
+// isUnsent reports whether no connection was made. No status shows that the engine has stopped.
+func isUnsent(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
 	return ok && failure.Op == "dial"
 }
 
-// checkNoUnloadRuns fails if a load of one of ids could be undone by an unload.
-func (s *storage) checkNoUnloadRuns(ids []uint64) error {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, id := range ids {
-		if u := s.unloads[id]; u != nil && u.mayBeRunning() {
-			return errUnloading
-		}
+// forgetUnload frees id for another load, once a listing has lacked it. It needs the lock.
+func (s *storage) forgetUnload(id uint64) {
+	if u := s.unloads[id]; u != nil && u.open {
+		s.engine.aliases.renew(id, s.identity)
 	}
-	return nil
+	delete(s.unloads, id)
 }
 
 // vacate makes way for a load of ids, which nothing else is unloading. It unloads those
@@ -150,7 +143,7 @@ func (s *storage) vacate(ctx context.Context, ids []uint64, listed idSet) error 
 			delete(s.replicas, id)
 			marked = append(marked, id)
 		}
-		delete(s.unloads, id)
+		s.forgetUnload(id)
 	}
 	s.mu.Unlock()
 	return s.save(marked)

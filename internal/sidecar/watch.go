@@ -85,7 +85,7 @@ func (w *watcher) run(ctx context.Context) {
 }
 
 func (w *watcher) check(ctx context.Context) {
-	d, err := w.compare(ctx)
+	d, err := w.compareAnyEngine(ctx)
 	if ctx.Err() != nil {
 		return
 	}
@@ -149,16 +149,21 @@ func (w *watcher) save(d difference) {
 func (w *watcher) compare(ctx context.Context) (d difference, err error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
+	w.suspendIfSilent(func() { d, err = w.storage.compare(ctx) })
+	return d, err
+}
+
+func (w *watcher) suspendIfSilent(ask func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		d, err = w.storage.compare(ctx)
+		ask()
 	}()
 	for {
 		answers := w.storage.engine.answers.Load()
 		select {
 		case <-done:
-			return d, err
+			return
 		case <-time.After(engineSilence):
 			if w.storage.engine.answers.Load() == answers {
 				w.suspend(fmt.Errorf("the engine has answered nothing for %v", engineSilence))

@@ -11,7 +11,7 @@ import (
 )
 
 func TestASlowListingDoesNotMakeGrowingReplicasLookBehind(t *testing.T) {
-	e := enginetest.Start(t)
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
 	replicas := []client.SegmentInfo{segment(1, "a")}
 	replicas[0].Growing = true

@@ -116,7 +116,7 @@ func (e *engines) list(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	e.mu.Unlock()
-	respond(w, http.StatusOK, map[string]any{"ids": ids, "progress": progress})
+	respond(w, http.StatusOK, map[string]any{"server": server, "ids": ids, "progress": progress})
 }
 
 func (e *engines) load(w http.ResponseWriter, r *http.Request) {

@@ -25,7 +25,7 @@ func BenchmarkSidecar(b *testing.B) {
 	// The cluster would otherwise set GOMAXPROCS, in place of the sidecar's own default.
 	c := clustertest.Start(b, clustertest.Options{Routers: 1, Nodes: map[string]cluster.NodeOptions{"server": {Env: []string{"GOMAXPROCS="}}}})
 	address := addSidecar(b, c)
-	e := enginetest.StartAt(b, address)
+	e := enginetest.StartAt(b, server(0), address)
 	clustertest.Settle(b, c)
 	var ops []client.Op
 	for i := range 10 {

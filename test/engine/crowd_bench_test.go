@@ -20,7 +20,7 @@ import (
 func BenchmarkCrowd(b *testing.B) {
 	const clients = 200
 	c := clustertest.Start(b, clustertest.Options{Routers: 1})
-	e := enginetest.StartAt(b, addSidecar(b, c))
+	e := enginetest.StartAt(b, server(0), addSidecar(b, c))
 	var runs atomic.Int64
 	workers := make(chan struct{}, 4)
 	e.BeforeReply(func(path string) {

@@ -23,7 +23,7 @@ func startAnswering(t *testing.T, answer http.HandlerFunc, routerFlags ...string
 	listener, err := net.Listen("tcp", addSidecar(t, c))
 	clustertest.Must(t, err)
 	mux := http.NewServeMux()
-	mux.Handle("/", enginetest.Start(t))
+	mux.Handle("/", enginetest.Start(t, server(0)))
 	mux.Handle("/query", answer)
 	engine := &http.Server{Handler: mux}
 	go func() { _ = engine.Serve(listener) }()

@@ -37,8 +37,8 @@ func server(i int) string { return fmt.Sprintf("server-%03d", i) }
 
 func startSidecars(t testing.TB, routers, servers int, grace string) (c *cluster.Cluster, engines []*enginetest.Engine) {
 	c = clustertest.Start(t, clustertest.Options{Routers: routers, StoreFlags: []string{"--grace=" + grace}})
-	for range servers {
-		engines = append(engines, enginetest.StartAt(t, addSidecar(t, c)))
+	for i := range servers {
+		engines = append(engines, enginetest.StartAt(t, server(i), addSidecar(t, c)))
 	}
 	clustertest.Settle(t, c)
 	return c, engines

@@ -85,7 +85,7 @@ type traced struct {
 
 func startTraced(t *testing.T, tls bool, routerFlags ...string) traced {
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, TLS: tls, RouterFlags: routerFlags})
-	engine := enginetest.StartAt(t, addSidecar(t, c))
+	engine := enginetest.StartAt(t, server(0), addSidecar(t, c))
 	clustertest.Settle(t, c)
 	version := clustertest.Apply(t, c, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "t", Name: "a", Replicas: []string{server(0)}}})
 	clustertest.Must(t, c.WaitVersion(t.Context(), version))

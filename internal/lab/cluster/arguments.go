@@ -33,7 +33,8 @@ func (c *Cluster) arguments(n *Node) []string {
 	case Balancer:
 		args = []string{"balance", "--watch", stores}
 	case Engine:
-		return []string{"lab", "engine", "--dir=" + n.Dir, "--port=" + strconv.Itoa(n.slot.Port)}
+		server := c.Nodes(Server)[slices.Index(c.Nodes(Engine), n)]
+		return []string{"lab", "engine", "--name=" + server.Name, "--dir=" + n.Dir, "--port=" + strconv.Itoa(n.slot.Port)}
 	}
 	if c.opts.Faults && n.Role != Balancer {
 		args = append(args, "--cut-file="+n.cutFile())

@@ -20,6 +20,9 @@ import (
 
 const maxRequest = 64 << 20
 
+// nameFile has the name of the server that the folder belongs to.
+const nameFile = ".server"
+
 // consumer is never stalled.
 var consumer stream.Consumer
 
@@ -40,9 +43,16 @@ type segment struct {
 
 type reply map[string]any
 
-// Handler serves the sidecar's four endpoints from the folder dir.
-func Handler(dir string) http.Handler {
+// Handler serves the sidecar's four endpoints from the folder dir. A folder that is no server's yet becomes this one's.
+func Handler(dir, server string) (http.Handler, error) {
 	d, mux := disk(dir), http.NewServeMux()
+	_, err := os.Stat(d.path(nameFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = renameio.WriteFile(d.path(nameFile), []byte(server), 0o600, renameio.WithTempDir(dir))
+	}
+	if err != nil {
+		return nil, err
+	}
 	for pattern, serve := range map[string]func(*request) (reply, error){
 		"GET /segments": d.list, "POST /load": d.load, "POST /unload": d.unload, "POST /query": d.query,
 	} {
@@ -57,7 +67,7 @@ func Handler(dir string) http.Handler {
 			}
 		})
 	}
-	return mux
+	return mux, nil
 }
 
 // read insists on decimal ids, since they become the names of files.
@@ -97,6 +107,10 @@ func (d disk) held(id string) (s segment, err error) {
 const growingSuffix = ".growing"
 
 func (d disk) list(*request) (reply, error) {
+	server, err := os.ReadFile(d.path(nameFile))
+	if err != nil {
+		return nil, err
+	}
 	files, err := os.ReadDir(string(d))
 	ids, progress := make([]string, 0, len(files)), map[string]int64{}
 	for _, file := range files {
@@ -106,7 +120,7 @@ func (d disk) list(*request) (reply, error) {
 			ids = append(ids, id)
 		}
 	}
-	return reply{"ids": ids, "progress": progress}, err
+	return reply{"server": string(server), "ids": ids, "progress": progress}, err
 }
 
 func (d disk) load(r *request) (_ reply, err error) {

@@ -45,6 +45,8 @@ type Peer struct {
 	Format uint64
 	// Build is set by [ReadPeer] too, and may be empty.
 	Build string
+	// Nameless marks a sidecar whose engine gives no name, as the last release allowed.
+	Nameless bool
 }
 
 // Validate refuses a peer that could not be listed.
@@ -71,6 +73,9 @@ func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, err
 	query.Set("format", strconv.Itoa(build.Format))
 	query.Set("build", build.Name())
 	query.Set(previousMark, "true")
+	if p.Nameless {
+		query.Set("nameless", "true")
+	}
 	for key, value := range p.Attrs {
 		query.Set(attrPrefix+key, value)
 	}
@@ -107,7 +112,7 @@ func ReadPeer(r *http.Request) (Peer, error) {
 	p := Peer{
 		Identity: query.Get("identity"), Name: query.Get("server"), Address: query.Get("address"),
 		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
-		Build: build.Heard(query.Get("build")),
+		Build: build.Heard(query.Get("build")), Nameless: query.Has("nameless"),
 	}
 	p.Format, _ = strconv.ParseUint(query.Get("format"), 10, 32)
 	if query.Has(previousMark) {

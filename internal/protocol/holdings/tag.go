@@ -2,7 +2,7 @@ package holdings
 
 import "net/url"
 
-// ServerHeader has a [ServerTag]. It says whose a listing is, and which sidecar sends a request to an engine.
+// ServerHeader has a [ServerTag]. It says whose a listing is.
 const ServerHeader = "Tidemark-Server"
 
 // PartialHeader marks a listing that may leave out orphans.

@@ -23,6 +23,7 @@ type Engine struct {
 
 	mu          sync.Mutex
 	server      *http.Server
+	name        string            // Of its server, or empty.
 	held        map[string]string // From id to segment name.
 	growing     map[string]bool   // By id.
 	progress    func() time.Time
@@ -41,12 +42,12 @@ type Query struct {
 	Header http.Header `json:"-"`
 }
 
-// Start starts an Engine on a free loopback port, until the test ends.
-func Start(t testing.TB) *Engine { return StartAt(t, testkit.Address(t)) }
+// Start starts a server's Engine on a free loopback port, until the test ends.
+func Start(t testing.TB, server string) *Engine { return StartAt(t, server, testkit.Address(t)) }
 
 // StartAt is [Start] at an address that nothing else will take while the Engine is stopped.
-func StartAt(t testing.TB, address string) *Engine {
-	e := &Engine{URL: "http://" + address, held: map[string]string{}, growing: map[string]bool{}, stalled: map[string]int64{}, progress: time.Now}
+func StartAt(t testing.TB, server, address string) *Engine {
+	e := &Engine{URL: "http://" + address, name: server, held: map[string]string{}, growing: map[string]bool{}, stalled: map[string]int64{}, progress: time.Now}
 	e.URL = e.listen(t)
 	t.Cleanup(e.Stop)
 	return e
@@ -90,6 +91,9 @@ func (e *Engine) Lose(ids ...string) {
 		}
 	})
 }
+
+// SetName changes the name that it gives. An empty one counts as none.
+func (e *Engine) SetName(server string) { e.with(func() { e.name = server }) }
 
 // Wipe forgets every id.
 func (e *Engine) Wipe() { e.with(func() { clear(e.held) }) }
@@ -158,7 +162,7 @@ func (e *Engine) handle(path string, r request) (status int, reply map[string]an
 				progress[id] = cmp.Or(e.stalled[id], at)
 			}
 		}
-		return http.StatusOK, map[string]any{"ids": slices.Collect(maps.Keys(e.held)), "progress": progress}
+		return http.StatusOK, map[string]any{"server": e.name, "ids": slices.Collect(maps.Keys(e.held)), "progress": progress}
 	case "/load":
 		if e.failLoads {
 			return http.StatusInternalServerError, map[string]any{"error": "the archive is gone"}

@@ -1,14 +1,23 @@
 package roster
 
 import (
+	"errors"
+
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
 
-// checkFormat turns away a server whose build is too old for the store. With no link it is soon listed as down.
+// checkFormat turns away a server whose build or engine is too old for the store. With no link it is soon listed as down.
 func (r *Roster) checkFormat(peer holdings.Peer) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.whyTooOld(peer)
+}
+
+func (r *Roster) whyTooOld(peer holdings.Peer) error {
+	if peer.Nameless && r.snapshot != nil && upgrade.Finished(r.snapshot) {
+		return errors.New(holdings.WhyNameless(peer.Name))
+	}
 	return upgrade.Admit(r.snapshot, peer.Format)
 }
 
@@ -17,7 +26,7 @@ func (r *Roster) DismissEarlier() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range r.servers {
-		if s.link != nil && upgrade.Admit(r.snapshot, s.link.peer.Format) != nil {
+		if s.link != nil && r.whyTooOld(s.link.peer) != nil {
 			r.hangUp(s)
 		}
 	}
@@ -34,4 +43,16 @@ func (r *Roster) Formats() map[string]uint64 {
 		}
 	}
 	return formats
+}
+
+// Nameless returns the linked servers whose engines give no name.
+func (r *Roster) Nameless() (names []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for name, s := range r.servers {
+		if s.link != nil && s.link.peer.Nameless {
+			names = append(names, name)
+		}
+	}
+	return names
 }

@@ -16,6 +16,7 @@ import (
 var list = []step{
 	ledgerStep,
 	writersStep,
+	enginesStep,
 	samplesStep,
 	importsStep,
 	dateStep,

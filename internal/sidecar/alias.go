@@ -1,0 +1,72 @@
+package sidecar
+
+// Nothing can say when an unload that did not succeed has stopped. It may be in a proxy's queue, or
+// in a worker that outlived its reply. So nothing is ever loaded again under an id that such an unload
+// named. The engine knows the segment's next copy by an alias, and all the rest of the sidecar by its own id.
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+// aliases translates between the store's ids and the engine's. The zero value has none.
+type aliases struct {
+	mu     sync.RWMutex
+	of     map[uint64]uint64 // By the store's id.
+	owners map[uint64]uint64 // By alias.
+}
+
+func (a *aliases) set(id, alias uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.of == nil {
+		a.of, a.owners = map[uint64]uint64{}, map[uint64]uint64{}
+	}
+	delete(a.owners, a.of[id])
+	a.of[id] = alias
+	a.owners[alias] = id
+}
+
+// renew gives id its next alias. That follows from the last, so a crash before it is saved strands no copy.
+func (a *aliases) renew(id uint64, identity string) {
+	a.set(id, spareBit|xxh3.HashString(fmt.Sprintf("%q after %d", identity, a.engineID(id)))%spareBit)
+}
+
+// get returns 0 for an id that has no alias.
+func (a *aliases) get(id uint64) uint64 {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.of[id]
+}
+
+func (a *aliases) engineID(id uint64) uint64 { return cmp.Or(a.get(id), id) }
+
+// engineIDs returns ids as the engine knows them, and the owner of each alias among those.
+func (a *aliases) engineIDs(ids []uint64) (known []uint64, owners map[uint64]uint64) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if len(a.of) == 0 {
+		return ids, nil
+	}
+	known, owners = make([]uint64, len(ids)), map[uint64]uint64{}
+	for i, id := range ids {
+		known[i] = cmp.Or(a.of[id], id)
+		if known[i] != id {
+			owners[known[i]] = id
+		}
+	}
+	return known, owners
+}
+
+// storeID returns what one of the engine's ids stands for. One that has been given up stands for nothing.
+func (a *aliases) storeID(known uint64) (id uint64, ok bool) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if owner, isAlias := a.owners[known]; isAlias {
+		return owner, true
+	}
+	return known, a.of[known] == 0
+}
