@@ -14,12 +14,13 @@ A payload asks only for what the router's merge can put together: groups, or who
 
 Columns are a list of names, or an object from names to SQL expressions. Each expression, and `where`, is about one row.
 """
-import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile
+import contextlib, hashlib, http.server, json, os, pathlib, re, select, sqlite3, sys, tempfile, threading
 
 if len(sys.argv) != 4:
     sys.exit(__doc__)
 folder, port, server = pathlib.Path(sys.argv[1]).resolve(), int(sys.argv[2]), sys.argv[3]
 folder.mkdir(parents=True, exist_ok=True)
+unloading = threading.Lock()
 GROUPS, ROWS = {"where", "by", "sum", "min", "max"}, {"where", "select", "order", "limit"}
 SHAPES = ('a payload is like {"where": "ms > 5", "by": ["page"], "sum": {"views": "1"}, "min": ["ms"], "max": {"last": "time"}}, '
           'or {"where": "ms > 5", "select": ["time", "page"], "order": ["-time"], "limit": 10}')
@@ -106,6 +107,8 @@ def fetch(segment):
         os.replace(path, file_of(segment["id"]))
 
 def load(request, connection):
+    with unloading:  # One that has outlived its sidecar must end first.
+        pass
     for segment in request["segments"]:
         if not file_of(segment["id"]).exists() or unfit(file_of(segment["id"])):
             fetch(segment)
@@ -114,9 +117,10 @@ def load(request, connection):
     return 200, {}
 
 def unload(request, connection):
-    for id in request["ids"]:
-        file_of(id).unlink(missing_ok=True)
-        file_of(id).with_suffix(".damaged").unlink(missing_ok=True)
+    with unloading:
+        for id in request["ids"]:
+            file_of(id).unlink(missing_ok=True)
+            file_of(id).with_suffix(".damaged").unlink(missing_ok=True)
     return 200, {}
 
 def quoted(name):

@@ -19,3 +19,5 @@ We did not have the sidecar repeat the unload by itself: the store's permission 
 
 **Cost.** One more shared sync for each unload. After an unload is cut short, that segment cannot return to that server for a minute, and then needs its `uri`.
 `sidecar.db` has a new bucket, `tidemark-sidecar/marks/1`, which earlier builds ignore.
+
+**Since then.** The minute, and the trust in an error status, were both wrong. [Aliases](../open-unloads.md) have replaced them.

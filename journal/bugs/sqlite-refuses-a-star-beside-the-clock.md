@@ -12,3 +12,5 @@
 A third tester then got a wrong answer: calls with other arguments read a later `now`, and a complete answer had 29,000 rows of 30,000. A refusal is better, and a list of columns avoids it.
 
 **Tests.** `TestTheSQLiteExampleGivesNoAnswerThatDependsOnTheOrderOfColumns`. `TestTheSQLiteExampleTakesAStarBesideTheClock` is expected to fail.
+
+**Since then.** The example [takes no SELECT](../example-payloads.md), so this check and its test have gone.

@@ -49,3 +49,5 @@ Within these endpoints, every fix has the signature's second life cycle. The eng
 **Test.** `TestAnEngineServesOneSidecarAtATime`, in `internal/sidecar`.
 
 **Cost.** A header on each request.
+
+**Since then.** [The engine's own name](../engine-names.md) has replaced the claim and the header, and closes what remained.
