@@ -15,11 +15,16 @@ const (
 	maxRetention = 36500 * day
 )
 
+// AllReplicas, as SettingReplicas, asks for a replica on every server that [Hosts] counts.
+const AllReplicas = "all"
+
 // Targets is what a table's settings ask of its placement. Zero means not set.
 type Targets struct {
 	Replicas  int
 	GroupSize int
 	Retention time.Duration
+	// Everywhere stands for AllReplicas. Replicas is then the most that a segment can have.
+	Everywhere bool
 }
 
 // ReadTargets reads those settings. With an error it returns no targets, so a
@@ -28,10 +33,22 @@ func ReadTargets(settings placement.Attrs) (Targets, error) {
 	replicas, badReplicas := readCount(settings, SettingReplicas, placement.MaxReplicas)
 	groupSize, badGroupSize := readCount(settings, SettingGroupSize, maxGroupSize)
 	retention, badRetention := readRetention(settings)
+	everywhere := settings[SettingReplicas] == AllReplicas
+	if everywhere {
+		replicas, badReplicas = placement.MaxReplicas, nil
+	}
+	if everywhere && (groupSize > 0 || IsStrict(settings)) {
+		badReplicas = fmt.Errorf("%s=%s goes with neither %s nor %s", SettingReplicas, AllReplicas, SettingGroupSize, StrictGroups)
+	}
 	if err := cmp.Or(badReplicas, badGroupSize, badRetention); err != nil {
 		return Targets{}, err
 	}
-	return Targets{replicas, groupSize, retention}, nil
+	return Targets{replicas, groupSize, retention, everywhere}, nil
+}
+
+// Hosts reports whether a table with AllReplicas and this requirement belongs on a server now.
+func Hosts(s placement.Server, required Requirement) bool {
+	return !s.External && s.State() == placement.Up && required.AllowsSome(s.Attrs)
 }
 
 func readCount(settings placement.Attrs, key string, most int) (int, error) {

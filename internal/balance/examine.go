@@ -45,6 +45,9 @@ func (p *Planner) examine(t *table, s *placement.Segment) {
 }
 
 func (p *Planner) settled(t *table, number int32, warm *partition, l listing) bool {
+	if t.Everywhere {
+		return len(l.offline) == 0 && slices.Equal(l.online, p.fleet.everywhere(t, l))
+	}
 	if len(l.online) < t.Replicas || len(l.online) > t.Replicas && warm == nil || len(l.offline) > 0 {
 		return false
 	}

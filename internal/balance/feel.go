@@ -93,7 +93,7 @@ func (p *Planner) warmUp(second heat.Second) {
 	found := map[partitionRef]seen{}
 	for _, report := range second.Reports {
 		for _, sample := range report.Samples {
-			if t := p.tables[sample.Table]; t != nil && t.Replicas > 0 && t.canRelieve(sample) && t.warm[sample.Partition] == nil {
+			if t := p.tables[sample.Table]; t != nil && t.Replicas > 0 && !t.Everywhere && t.canRelieve(sample) && t.warm[sample.Partition] == nil {
 				at := partitionRef{t, sample.Partition}
 				found[at] = seen{found[at].samples + 1, found[at].heat + eachOf(report)}
 			}

@@ -111,8 +111,12 @@ func (p *Planner) Observe(snapshot *placement.Snapshot, elapsed time.Duration) {
 	edits, fresh := p.countChanges()
 
 	change := p.fleet.update(snapshot, elapsed)
-	if change >= reshaped {
+	switch change {
+	case reshaped:
 		fresh = slices.Collect(maps.Values(p.tables))
+	case flickered:
+		fresh = append(fresh, slices.DeleteFunc(slices.Collect(maps.Values(p.tables)), func(t *table) bool { return !t.Everywhere })...)
+	case unchanged:
 	}
 	// A replan reads every shard's tally, so it waits for about as many surprises.
 	if change > unchanged || len(fresh) > 0 || p.surprises > 32+p.shards/4 {

@@ -46,7 +46,7 @@ func (p *Planner) countChanges() (edits []edit, fresh []*table) {
 			p.tables[now.Name()] = t
 			p.countTable(t, +1)
 			fresh = append(fresh, t)
-			if was := recounted[now.Name()]; was != nil && t.Replicas > 0 {
+			if was := recounted[now.Name()]; was != nil && t.Replicas > 0 && !t.Everywhere {
 				t.keepWarm(was)
 			}
 		} else if t.now != now {
@@ -159,7 +159,7 @@ func (p *Planner) count(t *table, number int32, l listing, segments amount) {
 				continue
 			}
 			s.managed += n
-			if sh == nil {
+			if sh == nil && !t.Everywhere {
 				s.single += segments.bytes
 			}
 			if listed := len(l.online) + len(l.offline); sh == nil && listed > t.Replicas {

@@ -168,6 +168,12 @@ func (w *world) apply(step Step, s placement.Segment) {
 	w.removed += len(removed)
 
 	rules := rulesOf(w.head.Table(step.Table))
+	if rules.Everywhere {
+		rules.Replicas = 0
+		for server := range w.head.Servers() {
+			rules.Replicas += ifSo(server.State() == placement.Up)
+		}
+	}
 	whole := func() int { return w.usable(w.head.Table(step.Table).Holders(s.Partition, nil)) }
 	hadWhole, had := whole(), w.usable(s.Online)
 	s.Online, s.Disabled = without(s.Online, removed), without(s.Disabled, removed)

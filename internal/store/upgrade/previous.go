@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // previousSettings are the table settings that the last release knows. Its routers would ignore any other.
@@ -37,6 +38,9 @@ func CheckDelta(head *placement.Snapshot, d *placement.Delta) error {
 		td := &d.Tables[i]
 		if placement.IsStaged(td.Name) { // No router reads its settings.
 			continue
+		}
+		if td.Settings[plan.SettingReplicas] == plan.AllReplicas {
+			return Require(head, fmt.Sprintf("replicas=all in table %q", td.Name))
 		}
 		for _, name := range slices.Sorted(maps.Keys(td.Settings)) {
 			if !strings.HasPrefix(name, "x_") && !slices.Contains(previousSettings, name) {

@@ -21,8 +21,16 @@ type Table struct {
 // Of prepares to judge a table of head that has these settings.
 func Of(head *placement.Snapshot, settings placement.Attrs) Table {
 	replicas, _ := strconv.Atoi(settings[plan.SettingReplicas])
+	required := plan.RequirementOf(settings)
+	if settings[plan.SettingReplicas] == plan.AllReplicas {
+		for s := range head.Servers() {
+			if plan.Hosts(s, required) {
+				replicas++
+			}
+		}
+	}
 	return Table{
-		head: head, replicas: replicas, required: plan.RequirementOf(settings),
+		head: head, replicas: replicas, required: required,
 		askable: copies.FleetOf(head).Askable(settings, head.NextServerID()),
 	}
 }

@@ -82,6 +82,9 @@ func New(t Table) *Picker {
 // more are usable. It follows replaced, if that is not nil. Any that it must choose
 // come first from earlier, so that a change that is worked out again loads nothing twice.
 func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
+	if p.targets.Everywhere {
+		return p.everywhere()
+	}
 	shard := p.shard(s)
 	ids := p.inherit(s, replaced, shard)
 	fresh := shard != copies.NoShard && len(ids) == 0
@@ -105,6 +108,14 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 	}
 	if shard != copies.NoShard {
 		p.shards[shard] = slices.Clone(ids[:min(len(ids), p.targets.Replicas)])
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (p *Picker) everywhere() (ids []placement.ServerID) {
+	for _, c := range p.open[:min(len(p.open), p.targets.Replicas)] {
+		ids = append(ids, c.id)
 	}
 	slices.Sort(ids)
 	return ids
