@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"net/url"
 	"strconv"
 )
 
@@ -42,6 +43,15 @@ func (s *Stream[T]) All() iter.Seq2[T, error] {
 // Placement streams every segment at a version, or at the head if at is nil.
 func (s *Store) Placement(ctx context.Context, at *uint64) (*Stream[Segment], error) {
 	return openStream[Segment](ctx, s, "/v1/placement"+versionQuery(at))
+}
+
+// TablePlacement is [Store.Placement] for one table. If there is none, the error is an [*Error] with status 404.
+func (s *Store) TablePlacement(ctx context.Context, table string, at *uint64) (*Stream[Segment], error) {
+	query := url.Values{"table": {table}}
+	if at != nil {
+		query.Set("version", fmt.Sprint(*at))
+	}
+	return openStream[Segment](ctx, s, "/v1/placement?"+query.Encode())
 }
 
 // Servers streams the server list at a version, or at the head if at is nil.
