@@ -20,6 +20,6 @@ func main() {
 			root.RemoveCommand(cmd)
 		}
 	}
-	root.AddCommand(newServerCommand(), newGatewayCommand())
+	root.AddCommand(newServerCommand(), newGatewayCommand(), newSyncCommand(), newUpCommand())
 	command.Main(root)
 }

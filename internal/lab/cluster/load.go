@@ -44,6 +44,9 @@ func (c *Cluster) placementServers(ctx context.Context) ([]string, error) {
 // load imports the placement, unless an earlier start did. An import commits
 // only what differs, so one that was interrupted is simply run again.
 func (c *Cluster) load(ctx context.Context) error {
+	if c.opts.Load != nil {
+		return c.opts.Load(ctx, c)
+	}
 	source, ok := c.source()
 	if !ok {
 		return nil

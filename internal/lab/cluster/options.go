@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -56,6 +57,8 @@ type Options struct {
 	// Placement is a file to import unless one already has been, in any format that
 	// the import command reads.
 	Placement string
+	// Load, if set, fills the cluster in place of a Placement. It is called once the servers are up.
+	Load func(context.Context, *Cluster) error
 	// Pinot goes with a Placement that is an ExternalView. Its Path is not used.
 	Pinot importer.Source
 	// Faults enables cuts, and copies every disk once the cluster is ready, for rewinds.

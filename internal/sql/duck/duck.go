@@ -23,6 +23,8 @@ type Config struct {
 	Memory int64
 	// Dir, if set, is the one folder that SQL may read and write.
 	Dir string
+	// IgnoreStatistics makes min, max and count read a file's rows. Otherwise they may repeat what its footer says.
+	IgnoreStatistics bool
 }
 
 // DB is a database in memory. Each statement runs on the one thread that gave it.
@@ -33,7 +35,11 @@ func Open(cfg Config) (*DB, error) {
 	var config c.Config
 	c.CreateConfig(&config)
 	defer c.DestroyConfig(&config)
-	for name, value := range map[string]string{"threads": "1", "async_threads": "0", "memory_limit": fmt.Sprint(cfg.Memory, "B")} {
+	options := map[string]string{"threads": "1", "async_threads": "0", "memory_limit": fmt.Sprint(cfg.Memory, "B")}
+	if cfg.IgnoreStatistics {
+		options["disabled_optimizers"] = "statistics_propagation"
+	}
+	for name, value := range options {
 		if c.SetConfig(config, name, value) == c.StateError {
 			return nil, fmt.Errorf("DuckDB does not take %s=%s", name, value)
 		}

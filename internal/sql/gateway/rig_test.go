@@ -119,6 +119,7 @@ func (r *rig) put(table, name, rows string, replicas ...string) client.Op {
 	}
 	if table == "events" {
 		segment.Start, segment.End = number("min(epoch_us(ts)) // 1000"), number("max(epoch_us(ts)) // 1000 + 1")
+		segment.Content += "?time=ts"
 	}
 	return client.Op{Op: "put", Segment: segment}
 }

@@ -20,6 +20,9 @@ const (
 
 var nanosIn = map[Unit]int64{Days: 86400e9, Seconds: 1e9, Milliseconds: 1e6, Microseconds: 1e3, Nanoseconds: 1}
 
+// Valid reports whether u is one of the units.
+func (u Unit) Valid() bool { return nanosIn[u] != 0 }
+
 // IsInteger reports whether a type is one of DuckDB's integers of up to 64 bits.
 func IsInteger(kind string) bool {
 	return slices.Contains([]string{"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}, strings.TrimPrefix(kind, "U"))
@@ -38,7 +41,7 @@ func (t *Table) checkTime() error {
 	case t.Time == "":
 	case !ok:
 		return fmt.Errorf("it has no column %q to be its time", t.Time)
-	case IsInteger(column.Type) && nanosIn[t.Unit] == 0:
+	case IsInteger(column.Type) && !t.Unit.Valid():
 		return fmt.Errorf("its time %q is an integer, so it needs a unit: d, s, ms, us or ns", t.Time)
 	case !IsInteger(column.Type) && !IsTemporal(column.Type):
 		return fmt.Errorf("its time %q is %s, and not a date, a timestamp or an integer", t.Time, column.Type)

@@ -4,8 +4,8 @@ package server
 // their types. The order says so, and every server then reads its segments in the same way.
 
 import (
+	"crypto/sha256"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
@@ -16,21 +16,32 @@ import (
 // rowsOf returns SQL for some replicas' rows, with a table's columns.
 func (e *engine) rowsOf(table *schema.Table, replicas []*replica) string {
 	if len(replicas) == 0 {
-		return "SELECT " + valuesIn(table, nil) + " LIMIT 0"
+		return "SELECT " + valuesIn(table, schema.File{}) + " LIMIT 0"
 	}
 	var alike [][]*replica
+	places := map[[sha256.Size]byte]int{}
 	for _, r := range replicas {
-		i := slices.IndexFunc(alike, func(others []*replica) bool { return slices.Equal(others[0].columns, r.columns) })
-		if i < 0 {
+		i, found := places[r.shape]
+		if !found {
 			i, alike = len(alike), append(alike, nil)
+			places[r.shape] = i
 		}
 		alike[i] = append(alike[i], r)
 	}
 	selects := make([]string, len(alike))
 	for i, replicas := range alike {
-		selects[i] = "SELECT " + valuesIn(table, replicas[0].columns) + " " + e.fromFiles(replicas...)
+		selects[i] = "SELECT " + valuesIn(table, replicas[0].file) + " " + e.fromFiles(replicas...)
 	}
-	return strings.Join(selects, " UNION ALL ")
+	return union(selects)
+}
+
+// union makes a balanced tree, since each Hive folder has a SELECT and DuckDB limits a statement's depth.
+func union(selects []string) string {
+	if len(selects) == 1 {
+		return selects[0]
+	}
+	half := len(selects) / 2
+	return "(" + union(selects[:half]) + ") UNION ALL (" + union(selects[half:]) + ")"
 }
 
 // fromFiles is for files that have the same columns, since DuckDB gives them all the first one's.
@@ -43,28 +54,38 @@ func (e *engine) fromFiles(replicas ...*replica) string {
 }
 
 // valuesIn selects a table's columns from a segment's. One that it lacks is NULL. To read a value that the table's type would change is an error.
-func valuesIn(table *schema.Table, columns []duck.Column) string {
-	segment := schema.Table{Columns: columns}
+func valuesIn(table *schema.Table, file schema.File) string {
 	values := make([]string, len(table.Columns))
 	for i, want := range table.Columns {
-		have, found := segment.Column(want.Name)
-		value := duck.Name(have.Name)
-		switch {
-		case !found:
+		value, have := file.Value(want.Name)
+		switch constant, inPath := file.Constant(want.Name); {
+		case inPath:
+			value = constant.As(want.Type)
+		case have == "":
 			value = "CAST(NULL AS " + want.Type + ")"
-		case have.Type != want.Type:
-			cast := fmt.Sprintf("CAST(%s AS %s)", value, want.Type)
-			changed := fmt.Sprintf("CAST(%s AS %s) IS DISTINCT FROM %s", cast, have.Type, value)
-			if strings.Contains(have.Type+want.Type, "BLOB") {
-				// Between bytes and text a cast writes or reads escapes such as \xC3, and the way back hides that.
-				changed += fmt.Sprintf(` OR contains(%s::VARCHAR, '\x')`, value)
-			}
-			why := fmt.Sprintf("column %q is %s in a segment, and has a value that %s would change", want.Name, have.Type, want.Type)
-			value = fmt.Sprintf("CASE WHEN %s THEN error(%s) ELSE %s END", changed, duck.Text(why), cast)
+		case have != want.Type:
+			value = converted(value, have, want)
 		}
 		values[i] = value + " AS " + duck.Name(want.Name)
 	}
 	return strings.Join(values, ", ")
+}
+
+func converted(value, have string, want duck.Column) string {
+	cast := fmt.Sprintf("CAST(%s AS %s)", value, want.Type)
+	back := cast
+	if schema.IsZoned(want.Type) && schema.IsTemporal(have) && !schema.IsZoned(have) {
+		// A plain cast goes by the query's zone, and the segment's range was found in UTC.
+		instant := fmt.Sprintf("timezone('UTC', CAST(%s AS TIMESTAMP))", value)
+		cast, back = fmt.Sprintf("CAST(%s AS %s)", instant, want.Type), "timezone('UTC', "+instant+")"
+	}
+	changed := fmt.Sprintf("CAST(%s AS %s) IS DISTINCT FROM %s", back, have, value)
+	if strings.Contains(have+want.Type, "BLOB") {
+		// Between bytes and text a cast writes or reads escapes such as \xC3, and the way back hides that.
+		changed += fmt.Sprintf(` OR contains(%s::VARCHAR, '\x')`, value)
+	}
+	why := fmt.Sprintf("column %q is %s in a segment, and has a value that %s would change", want.Name, have, want.Type)
+	return fmt.Sprintf("CASE WHEN %s THEN error(%s) ELSE %s END", changed, duck.Text(why), cast)
 }
 
 // within narrows rows to a range. A row with no time is on neither side of a hybrid table's

@@ -58,6 +58,11 @@ func (e *engine) statement(o *order.Order, request *dataserver.Request) (sql str
 		if slices.Contains(read, nil) {
 			return "", read, nil
 		}
+		for _, r := range read[first:] {
+			if err := r.suits(&table.Schema); err != nil {
+				return "", nil, dataserver.Reject(err.Error())
+			}
+		}
 		rows := e.rowsOf(&table.Schema, read[first:])
 		if i > 0 {
 			sql += ", "
@@ -111,7 +116,8 @@ func (e *engine) dropDamaged(ctx context.Context, replicas []*replica) (some boo
 
 // checkDatabase stops the server if DuckDB now refuses everything.
 func (e *engine) checkDatabase(ctx context.Context) {
-	if err := e.db.Check(context.WithoutCancel(ctx)); err != nil {
+	ctx = context.WithoutCancel(ctx)
+	if err := errors.Join(e.db.Check(ctx), e.checker.Check(ctx)); err != nil {
 		e.broke(err)
 	}
 }

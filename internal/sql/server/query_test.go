@@ -15,7 +15,7 @@ import (
 
 func TestAnOrderReadsOnlyTheTablesThatItDefines(t *testing.T) {
 	e := testkit.Must(open(t.Context(), t.TempDir(), 256<<20))
-	defer e.db.Close()
+	defer e.close()
 	conn, file := testkit.Must(e.db.Connect()), duck.Text(e.path(1, ".parquet"))
 	defer conn.Close()
 	testkit.Check(conn.Exec(t.Context(), "COPY (SELECT 1 AS n) TO "+file))

@@ -47,6 +47,7 @@ func Run(ctx context.Context, cfg Config) error {
 type engine struct {
 	dir       string
 	db        *duck.DB
+	checker   *duck.DB // For loads. It believes no footer.
 	functions *syntax.Functions
 	vetted    *lru.Cache[[32]byte, struct{}]
 	held      sync.Map // From id to *replica.
@@ -69,12 +70,21 @@ func open(ctx context.Context, dir string, memory int64) (e *engine, err error) 
 	if e.db, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir}); err != nil {
 		return nil, err
 	}
+	if e.checker, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir, IgnoreStatistics: true}); err != nil {
+		e.db.Close()
+		return nil, err
+	}
 	if e.functions, err = syntax.ListFunctions(ctx, e.db); err == nil {
 		err = e.reopen(ctx)
 	}
 	if err != nil {
-		e.db.Close()
+		e.close()
 		return nil, err
 	}
 	return e, nil
+}
+
+func (e *engine) close() {
+	e.db.Close()
+	e.checker.Close()
 }

@@ -14,15 +14,20 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/durable"
+	"github.com/tidemark/tidemark/internal/sql/schema"
 )
 
 type replica struct {
 	client.SegmentInfo
-	columns []duck.Column
+	// SHA256 is that of the file as it was checked.
+	SHA256 string
+
+	content schema.Content
+	file    schema.File
+	// shape is the same for replicas whose rows are selected in the same way.
+	shape [sha256.Size]byte
 }
 
 func (e *engine) path(id uint64, extension string) string {
@@ -39,6 +44,10 @@ func (e *engine) replica(id uint64) *replica {
 func (e *engine) reopen(ctx context.Context) error {
 	entries, err := os.ReadDir(e.dir)
 	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), ".") { // A crash cut its load short.
+			err = errors.Join(err, os.RemoveAll(filepath.Join(e.dir, entry.Name())))
+			continue
+		}
 		if filepath.Ext(entry.Name()) != ".json" {
 			continue
 		}
@@ -51,44 +60,18 @@ func (e *engine) reopen(ctx context.Context) error {
 	return errors.Join(err, ctx.Err())
 }
 
-// checkBytes reads a replica's whole file. Its content is the file's SHA-256.
-func (e *engine) checkBytes(r *replica) error {
-	file, err := os.Open(e.path(r.ID, ".parquet"))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	sum := sha256.New()
-	if _, err := io.Copy(sum, file); err != nil {
-		return err
-	}
-	if fmt.Sprintf("%x", sum.Sum(nil)) != r.Content {
-		return fmt.Errorf("the SHA-256 of %s is not the segment's content", r.URI)
-	}
-	return nil
-}
-
 func (e *engine) describe(ctx context.Context, r *replica) error {
 	conn, err := e.db.Connect()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	r.columns, err = conn.Describe(ctx, e.fromFiles(r))
-	return err
-}
-
-// checkRows decodes every value. A checksum shows only that the file is as it was published, and a load lets older copies go.
-func (e *engine) checkRows(ctx context.Context, r *replica) error {
-	conn, err := e.db.Connect()
-	if err != nil {
+	if r.content, err = schema.ParseContent(r.Content); err != nil {
 		return err
 	}
-	defer conn.Close()
-	found, err := conn.Row(ctx, "SELECT count(*)::VARCHAR, max(hash(COLUMNS(*)))::VARCHAR "+e.fromFiles(r))
-	if err == nil && found[0] != fmt.Sprint(r.Rows) {
-		return fmt.Errorf("%s has %s rows, and the segment states %d", r.URI, found[0], r.Rows)
-	}
+	r.file.Path = schema.InPath(r.Name)
+	r.file.Stored, err = conn.Describe(ctx, e.fromFiles(r))
+	r.shape = sha256.Sum256(fmt.Appendf(nil, "%q", r.file))
 	return err
 }
 
@@ -115,56 +98,30 @@ func (e *engine) Load(ctx context.Context, segments []client.SegmentInfo) error 
 			continue
 		}
 		if err := e.load(ctx, &replica{SegmentInfo: segment}); err != nil {
-			failed[segment.ID] = errors.Join(err, e.Unload([]uint64{segment.ID}))
+			failed[segment.ID] = errors.Join(fmt.Errorf("%q: %w", segment.URI, err), e.Unload([]uint64{segment.ID}))
 		}
 	}
 	if len(failed) > 0 {
+		e.checkDatabase(ctx)
 		return failed
 	}
 	return nil
 }
 
 func (e *engine) load(ctx context.Context, r *replica) error {
-	if err := e.fetch(r); err != nil {
-		return err
+	if r.Growing {
+		return errors.New("this server takes no growing segment")
 	}
-	if err := e.checkBytes(r); err != nil {
-		return err
+	for _, step := range []func(context.Context, *replica) error{e.fetch, e.describe, e.check} {
+		if err := step(ctx, r); err != nil {
+			return err
+		}
 	}
-	if err := errors.Join(e.checkRows(ctx, r), e.describe(ctx, r)); err != nil {
-		return err
+	err := durable.Replace(e.path(r.ID, ".json"), 0o400, func(w io.Writer) error { return json.NewEncoder(w).Encode(r) })
+	if err == nil {
+		e.held.Store(r.ID, r)
 	}
-	text, _ := json.Marshal(r) // Strings and integers cannot fail.
-	if err := renameio.WriteFile(e.path(r.ID, ".json"), text, 0o400); err != nil {
-		return err
-	}
-	// The files are synced, but their names survive a power loss only once the folder is.
-	dir, err := os.Open(e.dir)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
-		return err
-	}
-	e.held.Store(r.ID, r)
-	return nil
-}
-
-// fetch copies a segment's uri, which is a path.
-func (e *engine) fetch(r *replica) error {
-	source, err := os.Open(strings.TrimPrefix(r.URI, "file://"))
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	file, err := renameio.NewPendingFile(e.path(r.ID, ".parquet"), renameio.WithTempDir(e.dir))
-	if err != nil {
-		return err
-	}
-	if _, err = io.Copy(file, source); err == nil {
-		err = file.CloseAtomicallyReplace()
-	}
-	return errors.Join(err, file.Cleanup())
+	return err
 }
 
 // Unload implements client.Storage.

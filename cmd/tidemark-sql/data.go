@@ -1,0 +1,74 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/sql/mirror"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+// dataFlags say which files are which tables.
+type dataFlags struct {
+	data, table string
+	times, keys []string
+	every       time.Duration
+}
+
+func addDataFlags(cmd *cobra.Command) *dataFlags {
+	d, flags := new(dataFlags), cmd.Flags()
+	flags.StringVar(&d.data, "data", "", "folder, or s3://BUCKET/PREFIX, with a subfolder of Parquet files for each table")
+	flags.StringVar(&d.table, "table", "", "take --data itself as one table, with this name")
+	flags.StringArrayVar(&d.times, "time", nil, "TABLE=COLUMN by which queries skip files; an integer may have a unit, as in events=ts:us")
+	flags.StringArrayVar(&d.keys, "key", nil, "TABLE=COLUMN by which queries skip folders such as COLUMN=VALUE")
+	flags.DurationVar(&d.every, "every", 2*time.Second, "how often to look for changes while watching")
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	return d
+}
+
+// config lacks only the store.
+func (d *dataFlags) config() (cfg mirror.Config, err error) {
+	cfg = mirror.Config{Table: d.table, Bounds: map[string]mirror.Bounds{}, Logger: slog.Default()}
+	if d.every <= 0 {
+		return cfg, errors.New("--every must be above zero")
+	}
+	if cfg.Data, err = source.At(d.data); err != nil {
+		return cfg, fmt.Errorf("--data: %w", err)
+	}
+	times, badTime := columnsByTable("--time", d.times)
+	keys, badKey := columnsByTable("--key", d.keys)
+	for table, column := range times {
+		b := mirror.Bounds{Time: column}
+		if at := strings.LastIndex(column, ":"); at > 0 && schema.Unit(column[at+1:]).Valid() {
+			b.Time, b.Unit = column[:at], schema.Unit(column[at+1:])
+		}
+		cfg.Bounds[table] = b
+	}
+	for table, column := range keys {
+		b := cfg.Bounds[table]
+		b.Key = column
+		cfg.Bounds[table] = b
+	}
+	return cfg, errors.Join(badTime, badKey)
+}
+
+func columnsByTable(flag string, given []string) (map[string]string, error) {
+	columns := map[string]string{}
+	for _, pair := range given {
+		table, column, _ := strings.Cut(pair, "=")
+		if table == "" || column == "" {
+			return nil, fmt.Errorf("%s: %q is not TABLE=COLUMN", flag, pair)
+		}
+		if columns[table] != "" {
+			return nil, fmt.Errorf("%s: table %q is given twice", flag, table)
+		}
+		columns[table] = column
+	}
+	return columns, nil
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/command"
+	"github.com/tidemark/tidemark/internal/sql/mirror"
+)
+
+func newSyncCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sync --data FOLDER_OR_S3_URL",
+		Short: "Make tables equal to folders of Parquet files",
+		Long: "Make tables equal to folders of Parquet files. Each table changes in one version, or not at all:\n" +
+			"a listing that fails, or a file that cannot be read, leaves that table as it was.\n\n" +
+			"It can be killed at any time, and several can run at once with the same flags.",
+		Example: "  tidemark-sql sync --dir trial --data lake --time events=ts\n" +
+			"  tidemark-sql sync --stores store-0:7400 --data s3://lake/events --table events --watch",
+		Args: cobra.NoArgs,
+	}
+	data := addDataFlags(cmd)
+	watch := cmd.Flags().Bool("watch", false, "keep going until stopped")
+	return command.Writer(cmd, func(ctx context.Context, store *client.Store, show command.Print) error {
+		cfg, err := data.config()
+		if err != nil {
+			return err
+		}
+		cfg.Store = store
+		store.Writer = "sync:" + store.Writer
+		m := mirror.New(cfg)
+		if *watch {
+			m.Watch(ctx, data.every)
+			return nil
+		}
+		results, err := m.Once(ctx)
+		for _, result := range results {
+			err = errors.Join(err, show(result, result.String()+"\n"))
+		}
+		return err
+	})
+}

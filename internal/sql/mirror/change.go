@@ -1,0 +1,144 @@
+package mirror
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/store/ops"
+	"github.com/tidemark/tidemark/partition"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// The settings in which a pass leaves word for the next.
+const (
+	// settingSource is the folder.
+	settingSource = "x_sync_source"
+	// settingBase is the version that the last pass began from. Each pass sets it, so of two that overlap, if_version refuses one.
+	settingBase = "x_sync_base"
+	// settingMounts has a hash of the name of each folder that was a mount point, and not empty.
+	settingMounts = "x_sync_mounts"
+	// settingReplicas is what a pass last set replicas to. While the two differ, replicas is an operator's.
+	settingReplicas = "x_sync_replicas"
+)
+
+// A table with no time is small, and goes on every server, up to these. Any other gets defaultReplicas.
+const smallBytes, smallFiles, defaultReplicas = 64 << 20, 256, "2"
+
+// A table with a key gets this scheme, unless it has one. The count only has to keep keys apart.
+const defaultFunction, defaultCount = "murmur2", "4096"
+
+// change returns what would make the table equal to the files. It has no ops if the table is.
+func (p *pass) change() (c client.Change, r Result, _ error) {
+	described, err := p.bounds.describeTable(p.columns)
+	if err != nil {
+		return c, r, err
+	}
+	settings, err := p.settingsFor(&described)
+	if err != nil {
+		return c, r, err
+	}
+	scheme, err := partition.ParseScheme(settings[partition.SettingFunction], settings[partition.SettingCount])
+	if err != nil {
+		return c, r, err
+	}
+	r = Result{Table: p.name, Version: p.view.version, Files: len(p.data)}
+	gone := maps.Clone(p.segments)
+	for _, f := range p.data {
+		line, err := p.lineOf(f, &described, scheme)
+		if err != nil {
+			return c, r, fmt.Errorf("%q: %w", p.folder.URI(f.Name), err)
+		}
+		if !reflect.DeepEqual(line, p.segments[f.Name]) {
+			c.Ops = append(c.Ops, client.Op{Op: client.OpPut, Segment: line})
+		}
+		delete(gone, f.Name)
+		r.Rows += f.rows
+	}
+	r.Put, r.Dropped = len(c.Ops), len(gone)
+	for _, name := range slices.Sorted(maps.Keys(gone)) {
+		c.Ops = append(c.Ops, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: p.name, Name: name}})
+	}
+	if len(c.Ops) == 0 && !p.changesAny(settings) {
+		return c, r, nil
+	}
+	settings[settingBase] = fmt.Sprint(p.view.version)
+	c.Ops = append(c.Ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings, FromRows: described.Key != ""})
+	c.IfVersion = &p.view.version
+	// The store takes a sharp shrink for a listing that broke off. This one is known to be whole.
+	c.Force = ops.CheckShrink(p.name, len(p.segments), len(p.data)) != nil && !p.view.isHalf(p.name)
+	return c, r, nil
+}
+
+func (p *pass) changesAny(settings placement.Attrs) bool {
+	for name, value := range settings {
+		if p.settings[name] != value {
+			return true
+		}
+	}
+	return false
+}
+
+// lineOf returns a file's segment, and leaves its servers to the store.
+func (p *pass) lineOf(f *file, described *schema.Table, scheme partition.Scheme) (_ client.Segment, err error) {
+	content := schema.Content{Bytes: f.bytes}
+	info := client.SegmentInfo{
+		Table: p.name, Name: f.Name, URI: p.folder.URI(f.Name), Rows: f.rows,
+		Start: placement.NoStart, End: placement.NoEnd, Partition: placement.NoPartition,
+	}
+	if f.times != schema.NoTimes {
+		info.Start, info.End = f.times.Start, f.times.End
+		content.Time, content.Unit = described.Time, described.Unit
+	}
+	if key, _ := f.Constant(described.Key); key.Type != "" {
+		info.Partition, err = scheme.Function.Of(key.Text, scheme.Count)
+		content.Key, content.Scheme = described.Key, scheme.String()
+	}
+	info.Content = content.String()
+	line := info.Segment()
+	line.Bytes = f.Size
+	return line, err
+}
+
+// settingsFor returns the settings that a pass decides. An empty value removes one.
+func (p *pass) settingsFor(described *schema.Table) (placement.Attrs, error) {
+	settings, err := described.Settings()
+	if err != nil {
+		return nil, err
+	}
+	for name := range p.settings {
+		if _, kept := settings[name]; !kept && strings.HasPrefix(name, schema.SettingPrefix) {
+			settings[name] = ""
+		}
+	}
+	settings[settingSource] = p.folder.URI("")
+	settings[settingMounts] = p.mounts
+	if now := p.settings[plan.SettingReplicas]; now == "" || now == p.settings[settingReplicas] {
+		settings[plan.SettingReplicas] = p.replicas()
+		settings[settingReplicas] = settings[plan.SettingReplicas]
+	}
+	if described.Key != "" {
+		function, count := p.settings[partition.SettingFunction], p.settings[partition.SettingCount]
+		if function == "" {
+			function, count = defaultFunction, defaultCount
+		}
+		settings[partition.SettingFunction], settings[partition.SettingCount] = function, count
+	}
+	return settings, nil
+}
+
+func (p *pass) replicas() string {
+	var bytes int64
+	for _, f := range p.data {
+		bytes += f.Size
+	}
+	if p.bounds.Time == "" && bytes <= smallBytes && len(p.data) <= smallFiles {
+		return plan.AllReplicas
+	}
+	return defaultReplicas
+}

@@ -1,0 +1,94 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+)
+
+func (b Bounds) unit() schema.Unit { return cmp.Or(b.Unit, schema.Milliseconds) }
+
+// column is the types that files give one name.
+type column struct {
+	name           string
+	stored, inPath []string
+}
+
+// unite returns the columns of all the files: stored ones as they first appear, then those of paths.
+func unite(ctx context.Context, w *workshop, files []*file) ([]duck.Column, error) {
+	var columns []*column
+	byName := map[string]*column{}
+	find := func(name string) *column {
+		folded := duck.Fold(name)
+		if byName[folded] == nil {
+			byName[folded] = &column{name: name}
+			columns = append(columns, byName[folded])
+		}
+		return byName[folded]
+	}
+	note := func(kinds *[]string, kind string) {
+		if kind != "" && kind != schema.NullType && !slices.Contains(*kinds, kind) {
+			*kinds = append(*kinds, kind)
+		}
+	}
+	for _, f := range files {
+		for _, c := range f.Stored {
+			note(&find(c.Name).stored, c.Type)
+		}
+	}
+	for _, f := range files {
+		for _, c := range f.Path {
+			note(&find(c.Name).inPath, c.Type)
+		}
+	}
+	united := make([]duck.Column, len(columns))
+	for i, c := range columns {
+		kind, err := c.widest(ctx, w, files)
+		if err != nil {
+			return nil, fmt.Errorf("column %q has the types %q in its files: %w", c.name, slices.Concat(c.stored, c.inPath), err)
+		}
+		united[i] = duck.Column{Name: c.name, Type: kind}
+	}
+	return united, nil
+}
+
+func (c *column) widest(ctx context.Context, w *workshop, files []*file) (kind string, err error) {
+	switch len(c.inPath) {
+	case 0:
+	case 1:
+		kind = c.inPath[0]
+	default:
+		kind = "VARCHAR"
+	}
+	showsStored := func(f *file) bool {
+		_, hidden := f.Constant(c.name)
+		return !hidden
+	}
+	if kind != "" && !slices.ContainsFunc(files, showsStored) {
+		return kind, nil
+	}
+	for _, stored := range c.stored {
+		if kind == "" {
+			kind = stored
+		} else if kind, err = w.widen(ctx, kind, stored); err != nil {
+			return "", err
+		}
+	}
+	return cmp.Or(kind, "VARCHAR"), nil
+}
+
+// describeTable gives columns the bounds that were asked for.
+func (b Bounds) describeTable(columns []duck.Column) (schema.Table, error) {
+	described := schema.Table{Columns: columns, Time: b.Time, Key: b.Key}
+	if time, _ := described.Column(b.Time); b.Time != "" && schema.IsInteger(time.Type) {
+		described.Unit = b.unit()
+	}
+	if err := described.Check(); err != nil {
+		return described, fmt.Errorf("%w; %w", err, ErrBounds)
+	}
+	return described, nil
+}

@@ -1,0 +1,92 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+var (
+	// parquetName has the endings that pandas, Spark and others give.
+	parquetName = regexp.MustCompile(`(?i)\.(parquet|parq|pq|c\d{3})(\.(gz|gzip|snappy|zstd|zst|lz4|br))?$`)
+	// tableFormat marks Delta, Hudi and Iceberg, whose folders keep files that are no longer in the table.
+	tableFormat = regexp.MustCompile(`(^|/)(_delta_log|\.hoodie|metadata/[^/]*\.metadata\.json)(/|$)`)
+)
+
+// errUnsettled means that files changed under a pass, so that another may succeed.
+var errUnsettled = errors.New("its files kept changing")
+
+// list walks the folder until a walk has every name that the one before it had. One walk is not
+// a snapshot: it misses a file that moves to where it has been, and that would drop the file's rows.
+func (t *table) list(ctx context.Context) ([]source.Entry, error) {
+	why := errUnsettled
+	for range mostTries {
+		entries, err := t.folder.Walk(ctx)
+		if errors.Is(err, fs.ErrNotExist) {
+			why = err
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(entries, byName)
+		before, listed := t.entries, t.listed
+		t.entries, t.listed = entries, true
+		if listed && !slices.ContainsFunc(before, func(e source.Entry) bool {
+			_, still := slices.BinarySearchFunc(entries, e, byName)
+			return !still && mayBeData(e)
+		}) {
+			return entries, nil
+		}
+	}
+	return nil, why
+}
+
+func byName(a, b source.Entry) int { return strings.Compare(a.Name, b.Name) }
+
+// mayBeData takes in names with no ending, as Hive and Trino write them. Their first bytes decide.
+func mayBeData(e source.Entry) bool {
+	return !e.Folder && !source.Hidden(e.Name) && (parquetName.MatchString(e.Name) || path.Ext(e.Name) == "")
+}
+
+func checkFormat(entries []source.Entry) error {
+	for _, e := range entries {
+		if tableFormat.MatchString(e.Name) {
+			return fmt.Errorf("%q shows that it is a Delta, Hudi or Iceberg table, whose files are not all current", e.Name)
+		}
+	}
+	return nil
+}
+
+// checkMounts returns the value of settingMounts for a listing, given the last one's.
+// A mount point with nothing mounted lists as an empty folder, so only that record tells it from one that was emptied.
+func (t *table) checkMounts(entries []source.Entry, recorded string) (string, error) {
+	// What is above the folder that was given cannot show that its disk is there.
+	top := source.Entry{Name: ".", Folder: true, Mount: t.cfg.Table != "" && !source.IsBucket(t.folder) || source.IsMount(t.folder)}
+	filled := map[string]bool{}
+	for _, e := range entries {
+		filled[path.Dir(e.Name)] = true
+	}
+	var mounts []string
+	for _, e := range append([]source.Entry{top}, entries...) {
+		if !e.Folder {
+			continue
+		}
+		mark := fmt.Sprintf("%08x", uint32(xxh3.HashString(e.Name)))
+		if !filled[e.Name] && strings.Contains(recorded, mark) {
+			return "", fmt.Errorf("%q is empty, and may not be mounted; if it was emptied on purpose, put a file _SUCCESS in it", t.folder.URI(e.Name))
+		}
+		if filled[e.Name] && e.Mount {
+			mounts = append(mounts, mark)
+		}
+	}
+	return strings.Join(mounts, " "), nil
+}

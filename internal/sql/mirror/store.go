@@ -1,0 +1,94 @@
+package mirror
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// loadPatience is longer than the store waits for loads by default, so that its reply says which one failed.
+const loadPatience = 15 * time.Second
+
+// view is every table's settings at a version.
+type view struct {
+	version  uint64
+	settings map[string]placement.Attrs
+}
+
+// view has every version that was acknowledged before the call.
+func (m *Mirror) view(ctx context.Context) (view, error) {
+	head, err := m.cfg.Store.Servers(ctx, nil) // This read is linearizable, and that of the cluster is not.
+	if err != nil {
+		return view{}, err
+	}
+	_ = head.Close() // Only its version was wanted.
+	for try := 1; ; try++ {
+		cluster, err := m.cfg.Store.Cluster(ctx)
+		if err != nil {
+			return view{}, err
+		}
+		if cluster.Version >= head.Version {
+			v := view{cluster.Version, map[string]placement.Attrs{}}
+			for _, t := range cluster.Tables {
+				v.settings[t.Name] = t.Settings
+			}
+			return v, nil
+		}
+		if try == mostTries || !backoff.Sleep(ctx, retryBackoff.Pause(try)) {
+			return view{}, fmt.Errorf("no member that answers has version %d", head.Version)
+		}
+	}
+}
+
+// isHalf reports whether a table is part of a hybrid one, whose guards a pass never forces.
+func (v view) isHalf(table string) bool {
+	for _, settings := range v.settings {
+		if history, live, hybrid := plan.HalvesOf(settings); hybrid && (history == table || live == table) {
+			return true
+		}
+	}
+	return false
+}
+
+// segmentsOf returns a table's lines by name, without their servers.
+func (m *Mirror) segmentsOf(ctx context.Context, table string, version uint64) (map[string]client.Segment, error) {
+	stream, err := m.cfg.Store.TablePlacement(ctx, table, &version)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	segments := map[string]client.Segment{}
+	for line, err := range stream.All() {
+		if err != nil {
+			return nil, err
+		}
+		line.Replicas, line.Offline = nil, nil
+		segments[line.Name] = line
+	}
+	return segments, nil
+}
+
+// giveUp waits for loads that are slow, however long they take, and not for one that has failed.
+func (m *Mirror) giveUp(reply *client.Error) bool {
+	no := refusalIn(reply)
+	if no.Code == refusal.Unconfirmed && no.Problem == "" {
+		m.waiting.Do(func() { m.cfg.Logger.Info("waiting for servers", "reply", no.Message) })
+	}
+	return no.Problem != ""
+}
+
+// refusalIn returns the zero value unless the store refused.
+func refusalIn(err error) (no refusal.Error) {
+	if reply, ok := errors.AsType[*client.Error](err); ok {
+		_ = json.Unmarshal(reply.Body, &no) // A proxy's error page is not JSON.
+	}
+	return no
+}

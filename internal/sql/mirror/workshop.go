@@ -1,0 +1,113 @@
+package mirror
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+)
+
+const (
+	workshopMemory = 2 << 30
+	// copyBytes is how much of a file is asked for at once, since each read of an object is a request.
+	copyBytes = 8 << 20
+)
+
+// workshop is a pass's DuckDB, opened at its first use. Types are asked of it, since servers must find the same ones.
+type workshop struct {
+	// turns is shared by all, and bounds how many are open.
+	turns   chan struct{}
+	hasTurn bool
+	once    sync.Once
+	dir     string
+	db      *duck.DB
+	err     error
+}
+
+func (w *workshop) connect() (*duck.Conn, error) {
+	w.once.Do(func() {
+		w.turns <- struct{}{}
+		w.hasTurn = true
+		if w.dir, w.err = os.MkdirTemp("", "tidemark-sync-"); w.err == nil {
+			w.db, w.err = duck.Open(duck.Config{Memory: workshopMemory, Dir: w.dir, IgnoreStatistics: true})
+		}
+	})
+	if w.err != nil {
+		return nil, w.err
+	}
+	return w.db.Connect()
+}
+
+func (w *workshop) close() {
+	if w.db != nil {
+		w.db.Close()
+	}
+	_ = os.RemoveAll(w.dir) // Each file was removed after its use.
+	if w.hasTurn {
+		<-w.turns
+	}
+}
+
+// with calls use with a FROM clause for a Parquet file, or an empty one if parquet is nil.
+func (w *workshop) with(parquet io.Reader, use func(conn *duck.Conn, from string) error) error {
+	conn, err := w.connect()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if parquet == nil {
+		return use(conn, "")
+	}
+	path := filepath.Join(w.dir, rand.Text()) // DuckDB remembers footers by path.
+	scratch, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(scratch, parquet)
+	if err = errors.Join(err, scratch.Close()); err == nil {
+		err = use(conn, "FROM read_parquet("+duck.Text(path)+", hive_partitioning = false)")
+	}
+	return errors.Join(err, os.Remove(path))
+}
+
+// columns needs none of a file's rows.
+func (w *workshop) columns(ctx context.Context, foot *footer) (columns []duck.Column, err error) {
+	err = w.with(io.MultiReader(strings.NewReader(magic), bytes.NewReader(foot.raw)), func(conn *duck.Conn, from string) error {
+		columns, err = conn.Describe(ctx, from)
+		return err
+	})
+	return columns, err
+}
+
+// measure reads a file's times. It needs no rows if they are in the path.
+func (w *workshop) measure(ctx context.Context, f schema.File, rows io.Reader, column string, unit schema.Unit) (times schema.Range, err error) {
+	if rows != nil {
+		rows = struct{ io.Reader }{bufio.NewReaderSize(rows, copyBytes)} // Its WriteTo would pass the buffer by.
+	}
+	err = w.with(rows, func(conn *duck.Conn, from string) error {
+		times, err = f.Measure(ctx, conn, from, column, unit)
+		return err
+	})
+	return times, err
+}
+
+// widen returns the type that DuckDB gives a union of two.
+func (w *workshop) widen(ctx context.Context, a, b string) (kind string, err error) {
+	err = w.with(nil, func(conn *duck.Conn, _ string) error {
+		columns, err := conn.Describe(ctx, "SELECT CAST(NULL AS "+a+") UNION ALL SELECT CAST(NULL AS "+b+")")
+		if err == nil {
+			kind = columns[0].Type
+		}
+		return err
+	})
+	return kind, err
+}

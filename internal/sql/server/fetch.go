@@ -1,0 +1,56 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/tidemark/tidemark/internal/durable"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+// fetch copies a segment's uri, if that has the bytes which its content names.
+func (e *engine) fetch(ctx context.Context, r *replica) error {
+	content, err := schema.ParseContent(r.Content)
+	if err != nil {
+		return err
+	}
+	file, err := source.Open(ctx, r.URI)
+	if err != nil {
+		return err
+	}
+	defer file.Bytes.Close()
+	return durable.Replace(e.path(r.ID, ".parquet"), 0o600, func(w io.Writer) (err error) {
+		if r.SHA256, err = source.SHA256(io.TeeReader(file.Bytes, w)); err != nil {
+			return err
+		}
+		if content.Bytes != r.SHA256 && (file.ETag == "" || content.Bytes != schema.ETagPrefix+file.ETag) {
+			return errors.New("its SHA-256 or ETag is not the segment's content, so it may have been overwritten")
+		}
+		return nil
+	})
+}
+
+// checkBytes reads a replica's whole file.
+func (e *engine) checkBytes(r *replica) error {
+	file, err := os.Open(e.path(r.ID, ".parquet"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum, err := source.SHA256(file)
+	if err == nil && sum != r.SHA256 {
+		return errors.New("the copy has changed since it was loaded")
+	}
+	return err
+}
+
+// Digest implements client.Digester. An ETag is only S3's word that two replicas have the same bytes.
+func (e *engine) Digest(id uint64) string {
+	if r := e.replica(id); r != nil {
+		return r.SHA256
+	}
+	return ""
+}

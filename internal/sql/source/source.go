@@ -1,0 +1,99 @@
+// Package source lists and reads files in a folder, or in an S3 bucket.
+package source
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+)
+
+// Folder is a path, or a prefix in a bucket. A listing is whole, or else an error.
+type Folder interface {
+	// URI returns what [Open] takes for a name below the folder. With no name it is the folder's own.
+	URI(name string) string
+	// Sub returns a subfolder.
+	Sub(name string) Folder
+	// Children lists what is directly in the folder.
+	Children(ctx context.Context) ([]Entry, error)
+	// Walk lists everything below the folder. It may leave out what is below a [Hidden] one.
+	Walk(ctx context.Context) ([]Entry, error)
+}
+
+// Entry is a file or a folder.
+type Entry struct {
+	// Name is relative to the folder that was listed, with slashes.
+	Name   string
+	Folder bool
+	// Mount says that a folder is a link, or on another file system than its parent.
+	Mount bool
+	Size  int64
+	// Stamp changes whenever a file's bytes do. It is empty for a file too new for that to be sure.
+	Stamp string
+}
+
+// File is one state of an object, or a file that may be written while it is read.
+type File struct {
+	Bytes interface {
+		io.ReadCloser
+		io.ReaderAt
+	}
+	Size int64
+	// ETag is S3's name for the bytes. A file on disk has none.
+	ETag string
+}
+
+const s3Scheme, fileScheme = "s3://", "file://"
+
+// At returns the folder at a path, or at s3://BUCKET/PREFIX.
+func At(location string) (Folder, error) {
+	if rest, ok := strings.CutPrefix(location, s3Scheme); ok {
+		bucket, key, _ := strings.Cut(strings.TrimRight(rest, "/")+"/", "/")
+		return prefix{bucket, key}, nil
+	}
+	location = strings.TrimPrefix(location, fileScheme)
+	if location == "" || strings.Contains(location, "://") {
+		return nil, fmt.Errorf("%q is neither a path nor s3://BUCKET/PREFIX", location)
+	}
+	path, err := filepath.Abs(location)
+	return directory(path), err
+}
+
+// IsBucket reports whether a folder is in S3, where it exists only while it has a file.
+func IsBucket(f Folder) bool {
+	_, is := f.(prefix)
+	return is
+}
+
+// Open opens a path, or s3://BUCKET/KEY. Neither is escaped.
+func Open(ctx context.Context, uri string) (File, error) {
+	if rest, ok := strings.CutPrefix(uri, s3Scheme); ok {
+		bucket, key, _ := strings.Cut(rest, "/")
+		return openObject(ctx, bucket, key)
+	}
+	if uri == "" {
+		return File{}, errors.New("it has no uri")
+	}
+	return openPath(strings.TrimPrefix(uri, fileScheme))
+}
+
+// Hidden reports whether a name is, or is below, what Hadoop's tools take for no data, such as _SUCCESS and _temporary.
+func Hidden(name string) bool {
+	for part := range strings.SplitSeq(name, "/") {
+		marker := strings.HasPrefix(part, "_") && !strings.Contains(part, "=")
+		if marker || strings.HasPrefix(part, ".") || strings.HasSuffix(part, "_$folder$") || part == "lost+found" {
+			return true
+		}
+	}
+	return false
+}
+
+// SHA256 reads to the end, and returns the checksum in hex.
+func SHA256(r io.Reader) (string, error) {
+	sum := sha256.New()
+	_, err := io.Copy(sum, r)
+	return fmt.Sprintf("%x", sum.Sum(nil)), err
+}
