@@ -20,7 +20,7 @@ const StandIn = "import-in-progress"
 type ImportOptions struct {
 	// Base is the version that the file was made from, such as [Cluster.Version] from before its first line was
 	// worked out. It overrides the base that an export has in its lines. With neither, the file can only make
-	// new tables, and add to those that have never lost data.
+	// tables that have never been dropped, and add to those that have never lost data.
 	Base uint64
 	// Prune removes the segments that the file lacks, from the tables it names, except those added since its base.
 	Prune bool
@@ -52,9 +52,8 @@ type ImportProgress struct {
 	Newer int `json:"newer,omitempty"`
 	// Note says why some were kept, if not for a writer's change.
 	Note string `json:"note,omitempty"`
-	// Kept counts the differences that were left alone: moves of segments that a writer has moved since the base, and
-	// segments that a writer changed while the import ran. If the import both takes and gives data, and any
-	// of that was changed, it keeps all of it and ends with Error.
+	// Kept counts the differences that were left alone: moves of segments that a writer has moved or changed since the base.
+	// If a writer changes any data that the import does, while it runs, it keeps all data and ends with Error.
 	Kept    int    `json:"kept,omitempty"`
 	Version uint64 `json:"version"`
 	DryRun  bool   `json:"dry_run,omitempty"`

@@ -28,6 +28,8 @@ type pinotImport struct {
 	stored  map[string]client.Table // The store's tables, beforehand.
 	servers []client.ClusterServer
 	read    uint64 // The version whose segments were read, if any were.
+	// replaced has the stored segments that Pinot has replaced, and that the store's own prune must drop.
+	replaced []client.Segment
 }
 
 // convertAndImport converts the whole view first, since what must be
@@ -63,12 +65,17 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 	}
 
 	var checked client.ImportProgress
-	if len(first) > 0 || im.options.DryRun {
+	if len(first) > 0 || len(im.replaced) > 0 || im.options.DryRun {
 		checked, err = im.check(ctx)
 		checked.Removed += len(emptying)
+		if err == nil && checked.Newer > 0 { // A replaced segment that the prune spared would count twice.
+			err = im.checkAsAtBase(ctx, im.replaced)
+		}
 		if err != nil || im.options.DryRun {
 			return checked, err
 		}
+	}
+	if len(first) > 0 {
 		if _, err := im.store.Apply(ctx, client.Change{Ops: first, Force: im.options.Force}); err != nil {
 			return done, err
 		}
@@ -126,7 +133,7 @@ func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []clie
 		size := im.stored[t.Name].Segments
 		switch {
 		case size == 0:
-		case !im.options.Prune && len(t.Skipped) > 0:
+		case len(t.Skipped) > 0 && (!im.options.Prune || t.Segments > 0):
 			concerned[t.Name] = t
 		case im.options.Prune && t.Segments == 0 && (anyLine || t.Emptied()):
 			if err := ops.CheckShrink(t.Name, size, 0); err != nil && !im.options.Force {
@@ -149,18 +156,20 @@ func (im *pinotImport) checkStoredSegments(ctx context.Context) (emptying []clie
 		switch t, is := concerned[s.Table]; {
 		case err != nil:
 			return nil, err
-		case is && im.options.Prune:
+		case is && im.options.Prune && t.Segments == 0:
 			going = append(going, s)
 			emptying = append(emptying, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: s.Table, Name: s.Name}})
+		case t.Skipped[s.Name] && im.options.Prune:
+			im.replaced = append(im.replaced, s)
 		case t.Skipped[s.Name]:
 			return nil, fmt.Errorf("the store has segment %q of table %q, which Pinot has replaced, so its rows would count twice: give --prune", s.Name, s.Table)
 		}
 	}
-	return emptying, im.checkEmptied(ctx, going)
+	return emptying, im.checkAsAtBase(ctx, going)
 }
 
-// checkEmptied refuses to empty a table of any data that it did not have at the base.
-func (im *pinotImport) checkEmptied(ctx context.Context, going []client.Segment) error {
+// checkAsAtBase refuses to drop any data that the store did not have at the base.
+func (im *pinotImport) checkAsAtBase(ctx context.Context, going []client.Segment) error {
 	if len(going) == 0 {
 		return nil
 	}
@@ -168,12 +177,12 @@ func (im *pinotImport) checkEmptied(ctx context.Context, going []client.Segment)
 	if im.options.Base == 0 {
 		return fmt.Errorf("to empty table %q could undo a later change: %s", going[0].Table, advice)
 	}
-	type data struct {
-		table, name, content string
-		growing              bool
+	dataOf := func(s client.Segment) string {
+		s.Replicas, s.Offline = nil, nil
+		line, _ := json.Marshal(s) // A segment has nothing that can fail to encode.
+		return string(line)
 	}
-	dataOf := func(s client.Segment) data { return data{s.Table, s.Name, s.Content, s.Growing} }
-	later := map[data]bool{}
+	later := map[string]bool{}
 	for _, s := range going {
 		later[dataOf(s)] = s.Content != client.StandIn
 	}

@@ -193,16 +193,10 @@ func testSwitchKeepsWhatWritersDid(t *testing.T, swaps bool) {
 	_, others := f.roles()
 	ended := f.stall(f.ctx, others[0], file, 2*generationSize+2)
 
-	// A swap must be whole, so only an import that just adds can lose a staged line and go on.
-	added, rewritten, moved := segment("t", "added", 100, server(2)), next[0], stays
-	segments := generationSize + 4
-	if swaps {
-		rewritten = reborn
-		segments--
-	}
+	added, rewritten, moved := segment("t", "added", 100, server(2)), reborn, stays
 	rewritten.Rows, moved.Replicas, old[0].Replicas = 1000, []string{server(2)}, []string{server(2)}
 	f.apply(add(added), put(rewritten), move("t", "stays", server(0), server(2)), move("t", old[0].Name, server(0), server(2)))
-	f.expectRows("t", f.apply(dropOf(goes)), segments, generationSize+1100)
+	f.expectRows("t", f.apply(dropOf(goes)), generationSize+3, generationSize+1100)
 	f.unstall()
 	if err := <-ended; err != nil {
 		t.Fatalf("the import did not wait for its server: %v", err)

@@ -178,8 +178,8 @@ func TestARevertIsNotForcedUnasked(t *testing.T) {
 func TestAnImportKeepsWhatAWriterReplacesWhileItRuns(t *testing.T) {
 	f := start(t, clustertest.Options{Servers: 1, StoreFlags: slowly})
 	f.apply(declare("x"), declare("y"), add(segment("t", "input", 1, "x")), add(segment("t", "moved", 1, "x")))
-	// It takes no data, so it is no swap, and its lines stand or fall each by itself.
-	file := []client.Segment{segment("t", "new", 1, server(0)), segment("t", "input", 1, "y"), segment("t", "moved", 1, "x", "y"), segment("t", "reborn", 1, "x")}
+	// Its moves stand or fall each by itself.
+	file := []client.Segment{segment("t", "new", 1, server(0)), segment("t", "input", 1, "y"), segment("t", "moved", 1, "x", "y")}
 	later := []client.Segment{segment("t", "output", 1, "x"), segment("t", "reborn", 9, "x")}
 	var done client.ImportProgress
 	f.whileLoading(func() (err error) {
@@ -189,7 +189,7 @@ func TestAnImportKeepsWhatAWriterReplacesWhileItRuns(t *testing.T) {
 		f.apply(drop("t", "input"), add(later[0]), put(later[1]), move("t", "moved", "x", "y"))
 	})
 	f.same("placement", f.head(), listingOf(file[0], file[2], later[0], later[1]))
-	f.same("committed and kept", []int{done.Committed, done.Kept}, []int{2, 2})
+	f.same("committed and kept", []int{done.Committed, done.Kept}, []int{2, 1})
 }
 
 func TestIfVersionCoversSettingsAndServers(t *testing.T) {

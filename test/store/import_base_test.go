@@ -204,3 +204,14 @@ func TestAForcedRunThatFailsLetsNoLaterRunUndoAWriter(t *testing.T) {
 	done := f.importAsIs(file, plain)
 	f.same("removed and newer", [2]int{done.Removed, done.Newer}, [2]int{0, 1})
 }
+
+func TestAStagedImportThatOnlyAddsIsRefusedIfAWriterTakesOneOfItsNames(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1, Servers: 2})
+	file := generation(3, server(0))[:justStaged]
+	ended := f.stall(f.ctx, f.Node("store:0"), file, justStaged-1)
+	taken := segment("t", file[0].Name, 1000, server(0))
+	f.apply(add(taken))
+	f.unstall()
+	f.expectOutOfDate(<-ended, taken.Name)
+	f.same("placement", f.head(), listingOf(taken, segment("probe", "p", 1, server(1))))
+}

@@ -26,11 +26,15 @@ func TestRevertUndoesAMassDropAndKeepsLaterChanges(t *testing.T) {
 	later := []client.Segment{segment("t", "s1", 1000, server(1)), segment("t", "later", 1, server(1))}
 	head := f.apply(each(later, add)...)
 
+	// For all that the store knows, table "mistake" has the only rows of the old t/s1.
+	_, err = f.Store().Revert(f.ctx, client.Revert{From: from, To: to})
+	f.expectError(err, http.StatusConflict, "part of the range", "t/s1")
+
 	want := client.Reverted{Version: head, DryRun: true, Restored: 1500, Removed: 1, Tables: 2, Kept: 1, KeptNames: []string{"t/s1"}}
-	got, err := f.Store().Revert(f.ctx, client.Revert{From: from, To: to, DryRun: true})
+	got, err := f.Store().Revert(f.ctx, client.Revert{From: from, To: to, Partial: true, DryRun: true})
 	f.must(err)
 	f.same("dry run", got, want)
-	got, err = f.Store().Revert(f.ctx, client.Revert{From: from, To: to})
+	got, err = f.Store().Revert(f.ctx, client.Revert{From: from, To: to, Partial: true})
 	f.must(err)
 	want.Version, want.DryRun = head+1, false
 	f.same("revert", got, want)

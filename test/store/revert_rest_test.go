@@ -26,9 +26,12 @@ func TestTheForceThatAShrinkNeedsSplitsNoSwap(t *testing.T) {
 	first := f.apply(each(many("t", 1500, "x"), add)...)
 	last := f.apply(replaceOp("t", []string{"a"}, segment("", "b", 1, "x")))
 	f.apply(replaceOp("t", []string{"b"}, segment("", "c", 1, "x")))
-	_, err := f.Store().Revert(f.ctx, client.Revert{From: first, To: last})
+	_, err := f.Store().Revert(f.ctx, client.Revert{From: first, To: last, Force: true})
+	f.expectError(err, http.StatusConflict, "part of the range")
+	f.revert(client.Revert{From: last, To: last, Force: true})
+	_, err = f.Store().Revert(f.ctx, client.Revert{From: first, To: first})
 	f.expectError(err, http.StatusConflict, "shrink")
-	f.revert(client.Revert{From: first, To: last, Force: true})
+	f.revert(client.Revert{From: first, To: first, Force: true})
 	f.same("placement", f.head(), listingOf(segment("t", "c", 1, "x")))
 }
 

@@ -42,8 +42,7 @@ type madeFile struct {
 	options      client.ImportOptions
 	brings, ends []string // Rows.
 	// owed means that only adds and moves have followed its base, so that it must not be refused.
-	owed  bool
-	based bool
+	owed bool
 }
 
 var modelServers = []string{"x", "y", "z"}
@@ -66,7 +65,9 @@ func (m *rowModel) write(_ context.Context, part intake.Part) (uint64, error) {
 		return 0, err
 	}
 	m.nextID += uint64(change.Lines)
-	delta := premise.NoteData(head, testkit.Must(draft.Delta(func(placement.ServerID, placement.SegmentID) bool { return true })))
+	delta := testkit.Must(draft.Delta(func(placement.ServerID, placement.SegmentID) bool { return true }))
+	draft.AddRecords(delta)
+	delta = premise.NoteData(head, delta)
 	delta.Version = at.Version + 1
 	next := testkit.Must(head.Seal(delta))
 	meta := history.Meta{Token: string(part.Job), Undo: testkit.Must(history.Undo(head, delta))}
@@ -170,20 +171,15 @@ func (m *rowModel) makeFile(t *rapid.T) {
 		f.text = append(append(f.text, testkit.Must(json.Marshal(line))...), '\n')
 	}
 	f.brings, f.ends, f.owed = without(rowsOf(after), rowsOf(before)), without(rowsOf(before), rowsOf(after)), where != "nowhere"
-	f.based = f.owed
 	m.files = append(m.files, f)
 }
 
-// importFile runs any file, however old, and however often it has been run.
+// importFile runs any file, however old, and however often it has been run. Anything may happen between its check and its commit.
 func (m *rowModel) importFile(t *rapid.T) {
 	if len(m.files) == 0 {
 		t.Skip()
 	}
 	f := m.files[len(m.files)-1-rapid.IntRange(0, len(m.files)-1).Draw(t, "age")]
-	if _, head := m.History.Head(); !f.based && head.Table("t") == nil && len(m.seen) > 0 {
-		t.Skip() // A file with no base may make any table that does not exist, so also one that was dropped.
-	}
-	before := rowsOf(m.listing())
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	im, err := m.Import(ctx, bytes.NewReader(f.text), f.options, m.dir)
@@ -193,7 +189,15 @@ func (m *rowModel) importFile(t *rapid.T) {
 		t.Fatalf("the import of\n%s was refused: %v", f.text, err)
 	}
 	defer im.Close()
-	if done := im.Commit(ctx, func(client.ImportProgress) {}); !done.Done {
+	if rapid.Bool().Draw(t, "overtaken") {
+		rapid.SampledFrom([]func(*rapid.T){m.change, m.revert, m.importFile}).Draw(t, "by")(t)
+		m.check(t)
+	}
+	before := rowsOf(m.listing())
+	done := im.Commit(ctx, func(client.ImportProgress) {})
+	if strings.Contains(done.Error, errOutOfDate.Error()) && !f.owed && slices.Equal(before, rowsOf(m.listing())) {
+		return
+	} else if !done.Done {
 		t.Fatalf("the import ended with %+v", done)
 	}
 	m.owesNothing()
@@ -220,6 +224,9 @@ func (m *rowModel) revert(t *rapid.T) {
 	m.owesNothing()
 	before, after := m.rowsAt[log.Head], rowsOf(m.listing())
 	t.Logf("reverted %d to %d: %+v", from, to, done)
+	if refusal.Is(err, refusal.Changed) && from < to && to < log.Head && m.History.Extent().Head == log.Head {
+		return
+	}
 	if err != nil || len(without(without(before, after), came))+len(without(without(after, before), went)) > 0 {
 		t.Fatalf("the rows went from %q to %q (%v)", before, after, err)
 	}
@@ -237,15 +244,17 @@ func TestNoJobLosesARowOrBringsOneTwiceAndAddsAndMovesRefuseNone(t *testing.T) {
 					m.owesNothing()
 				}
 			},
-			"": func(t *rapid.T) {
-				t.Logf("version %d has %v", m.History.Extent().Head, m.listing())
-				rows := slices.Sorted(slices.Values(rowsOf(m.listing())))
-				for i, row := range rows {
-					if m.seen[row] = true; i > 0 && rows[i-1] == row {
-						t.Fatalf("row %s is there twice", row)
-					}
-				}
-			},
+			"": m.check,
 		})
 	})
+}
+
+func (m *rowModel) check(t *rapid.T) {
+	t.Logf("version %d has %v", m.History.Extent().Head, m.listing())
+	rows := slices.Sorted(slices.Values(rowsOf(m.listing())))
+	for i, row := range rows {
+		if m.seen[row] = true; i > 0 && rows[i-1] == row {
+			t.Fatalf("row %s is there twice", row)
+		}
+	}
 }

@@ -17,8 +17,8 @@ import (
 const progressEvery = 250 * time.Millisecond
 
 var (
-	errOutOfDate = errors.New("the file is out of date")
-	errSwapLost  = refusal.New(refusal.Changed, "a writer has changed data that was being replaced")
+	errOutOfDate   = errors.New("the file is out of date")
+	errDataChanged = refusal.New(refusal.Changed, "a writer has changed data that the import changes")
 )
 
 // Import is the difference between a file, known to be good, and the store.
@@ -33,17 +33,12 @@ type Import struct {
 	data, moves, strictMoves, widenings *spool
 	tables                              map[string]bool
 	renumbered                          map[string]bool            // The tables in which moves change a partition.
-	takes, gives                        bool                       // Data.
 	settings                            map[string]placement.Attrs // That the file gives tables.
 	// following has the segments, in these tables, whose servers the lines that replace them keep.
 	following       idset.Set
 	followingTables map[string]bool
 	work            uint64 // A hash of the names in data.
 }
-
-// swaps reports whether the import's data may take the place of other data. To commit
-// only part of that would lose rows or count them twice.
-func (im *Import) swaps() bool { return im.takes && im.gives }
 
 // Version returns the head at which the file was checked.
 func (im *Import) Version() uint64 { return im.counts.Version }
@@ -102,8 +97,8 @@ type importRun struct {
 
 	mu   sync.Mutex
 	done client.ImportProgress
-	// ofData is the share of done that is ops in [Import.data].
-	ofData struct{ committed, kept int }
+	// ofData is the share of done.Committed that is ops in [Import.data].
+	ofData int
 }
 
 func (r *importRun) progress() client.ImportProgress {
@@ -112,13 +107,13 @@ func (r *importRun) progress() client.ImportProgress {
 	return r.done
 }
 
-// settle commits the import, or says why its swap cannot be.
+// settle commits the import, or says why its data cannot go in.
 func (r *importRun) settle(ctx context.Context) error {
 	if r.counts.DryRun {
 		return r.foresee(ctx)
 	}
 	// One that resumes may have lost already, and must then leave its stage to be discarded.
-	if err := r.checkSwap(ctx); err != nil {
+	if err := r.checkData(ctx); err != nil {
 		return err
 	}
 	hasSecondPass := !r.small() && r.strictMoves.lines > 0
@@ -129,7 +124,7 @@ func (r *importRun) settle(ctx context.Context) error {
 	}
 	err := r.commit(ctx)
 	if refusal.Is(err, refusal.Changed) {
-		if lost := r.checkSwap(ctx); errors.Is(lost, errOutOfDate) {
+		if lost := r.checkData(ctx); errors.Is(lost, errOutOfDate) {
 			return lost
 		}
 	}
@@ -157,35 +152,23 @@ func (r *importRun) keepRest(cause error) {
 	r.done.Note = stoppedLate(cause)
 }
 
-// checkSwap returns [errOutOfDate], and counts all data as kept, if a writer has changed any that is swapped.
-func (r *importRun) checkSwap(ctx context.Context) error {
-	if !r.swaps() {
-		return nil
-	}
-	if _, err := r.job.later.Read(); err != nil {
+// checkData returns [errOutOfDate], and counts all data as kept, if a writer has changed any of it.
+// To commit only part could lose rows or count them twice.
+func (r *importRun) checkData(ctx context.Context) error {
+	later := r.job.later
+	if _, err := later.Read(); err != nil || !later.Any() {
 		return err
 	}
-	n, first, err := r.overtakenData(ctx)
-	if err != nil || n == 0 {
-		return err
-	}
-	r.countData(0, 0, r.data.lines)
-	return fmt.Errorf("%w: a writer has changed %v since the import began. To swap the rest could lose rows or count them twice, "+
-		"so no data was changed. Make the file again, from the data as it is now", errOutOfDate, first)
-}
-
-// overtakenData counts the ops in [Import.data] whose segments a writer has changed.
-func (r *importRun) overtakenData(ctx context.Context) (n int, first premise.Subject, _ error) {
-	if !r.job.later.Any() {
-		return 0, first, nil
-	}
-	err := r.data.replay(func(op []byte) error {
-		if subject := subjectOf(op); r.job.later.Has(subject) {
-			if n++; n == 1 {
-				first = subject
-			}
+	return r.data.replay(func(op []byte) error {
+		if subject := subjectOf(op); later.Has(subject) {
+			return r.outOfDate(subject)
 		}
 		return ctx.Err()
 	})
-	return n, first, err
+}
+
+func (r *importRun) outOfDate(changed premise.Subject) error {
+	r.countData(0, 0, r.data.lines)
+	return fmt.Errorf("%w: a writer has changed %v since the import began. To go on could lose rows or count them twice, "+
+		"so no data was changed. Make the file again, from the data as it is now", errOutOfDate, changed)
 }

@@ -98,7 +98,7 @@ func (j *Job) prevail(ctx context.Context, kept func() int, try func(head *place
 			return 0, err
 		}
 		version, err := try(head)
-		if !refusal.Is(err, refusal.Changed) || errors.Is(err, errSwapLost) || tries.tooMany(kept()) {
+		if !refusal.Is(err, refusal.Changed) || errors.Is(err, errDataChanged) || tries.tooMany(kept()) {
 			return version, err
 		}
 		if err := j.Sync(ctx); err != nil {
@@ -107,6 +107,9 @@ func (j *Job) prevail(ctx context.Context, kept func() int, try func(head *place
 	}
 }
 
+// keepsNothing is for a try that is made whole or not at all.
+func keepsNothing() int { return 0 }
+
 // finish returns once the job may be reported done. One that found nothing to do may be the
 // repeat of one whose last version routers still lack. Only the sequencer can tell, as it
 // acknowledges a change, so such a job makes an empty one: it begins a stage of no tables.
@@ -114,7 +117,7 @@ func (j *Job) prevail(ctx context.Context, kept func() int, try func(head *place
 // It returns one of the job's own versions. To revert the one that it compared with would undo another writer.
 func (j *Job) finish(ctx context.Context) (version uint64, err error) {
 	if j.wrote.Load() == 0 {
-		err = j.begin(ctx, nil, "", false)
+		err = j.begin(ctx, nil, "")
 	}
 	return j.wrote.Load(), err
 }

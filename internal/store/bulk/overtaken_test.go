@@ -25,6 +25,9 @@ func overtaken(rewrites bool) Member {
 	put := func(segments ...placement.Segment) {
 		at, before := h.Head()
 		d := &placement.Delta{Version: at.Version + 1, Tables: []placement.TableDelta{{Name: "t", Put: segments}}}
+		if d.Version == 1 {
+			d.Servers = []placement.Server{{ID: before.NextServerID(), Name: "x", External: true}}
+		}
 		after := testkit.Must(before.Seal(d))
 		meta := history.Meta{Writer: "rival", Undo: testkit.Must(history.Undo(before, d))}
 		testkit.Check(h.Publish([]logentry.Entry{logentry.New(at, meta.Encode(), testkit.Must(d.AppendBinary(nil)))}, after))
@@ -56,8 +59,11 @@ func TestAJobGoesOnForAsLongAsEachOvertakingLeavesItLessToDo(t *testing.T) {
 		t.Errorf("the revert gave %+v, %v", reverted, err)
 	}
 
-	last := fmt.Sprintf(`{"table":"t","segment":"s%d","rows":0}`, rivals)
-	im := testkit.Must(overtaken(true).Import(t.Context(), strings.NewReader(last), client.ImportOptions{Base: 1, Prune: true}, t.TempDir()))
+	var moves strings.Builder
+	for i := range rivals + 1 {
+		fmt.Fprintf(&moves, `{"table":"t","segment":"s%d","replicas":["x"]}`+"\n", i)
+	}
+	im := testkit.Must(overtaken(true).Import(t.Context(), strings.NewReader(moves.String()), client.ImportOptions{Base: 1}, t.TempDir()))
 	defer im.Close()
 	if done := im.Commit(t.Context(), func(client.ImportProgress) {}); !done.Done || done.Kept != rivals {
 		t.Errorf("the import gave %+v", done)

@@ -31,7 +31,6 @@ func (c *checker) prune() error {
 			c.noteWork(client.OpDrop, &ops.Line{Table: name, Name: s.Name})
 			c.counts.Removed++
 			c.tables[name] = true
-			c.takes = true
 			if err := c.data.add(encode(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: name, Name: s.Name}})); err != nil {
 				return err
 			}

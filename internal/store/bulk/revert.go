@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,7 +19,10 @@ import (
 
 const maxKeptNames = 100
 
-var errOvertaken = refusal.New(refusal.Changed, "a writer has changed a segment that was being reverted")
+var (
+	errOvertaken = refusal.New(refusal.Changed, "a writer has changed a segment that was being reverted")
+	errHalved    = refusal.New(refusal.Changed, "to undo part of the range could lose rows or count them twice")
+)
 
 // Revert undoes what writers did in a run of versions, except where a writer
 // has touched the same thing since. What the store observed, such as a server
@@ -105,7 +109,7 @@ func (r *reversion) settle(ctx context.Context) error {
 		err := r.attempt(ctx)
 		// An op turns invalid if a server that it names has been retired meanwhile.
 		overtaken := refusal.Is(err, refusal.Changed) || refusal.Is(err, refusal.Invalid)
-		if !overtaken || tries.tooMany(r.result.Kept) {
+		if !overtaken || errors.Is(err, errHalved) || tries.tooMany(r.result.Kept) {
 			return err
 		}
 		if err := r.job.Sync(ctx); err != nil {
@@ -137,6 +141,9 @@ func (r *reversion) attempt(ctx context.Context) error {
 		r.leave(all)
 	}
 
+	if err := u.checkTrades(); err != nil {
+		return err
+	}
 	if !r.request.Force {
 		if err := u.needsForce(); err != nil {
 			return err

@@ -57,7 +57,7 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 		}
 		return r.commitInParts(ctx, slices.Concat(strictMoves, dropTables), u.late, p)
 	}
-	if err := r.job.begin(ctx, sortedKeys(tables), fmt.Sprintf("revert-%x", work), true); err != nil {
+	if err := r.job.begin(ctx, sortedKeys(tables), fmt.Sprintf("revert-%x", work)); err != nil {
 		return err
 	}
 	staged := p

@@ -25,6 +25,8 @@ type run struct {
 	// tiedTo is a forest. The segments of one tree took each other's place, so to
 	// revert only some would lose rows or count them twice.
 	tiedTo map[history.Ref]history.Ref
+	// filled has the names whose data the run changed, and says whether it left any under each.
+	filled map[history.Ref]bool
 }
 
 // maxListed bounds the segments of switches that a revert lists, at about a kilobyte each.
@@ -56,7 +58,7 @@ func readRunWithin(entries []logentry.Entry, limit int) (*run, error) {
 	}
 	r := &run{
 		before: before, lone: lone, servers: map[placement.ServerID]placement.Server{},
-		changed: map[premise.Subject]bool{}, tiedTo: map[history.Ref]history.Ref{},
+		changed: map[premise.Subject]bool{}, tiedTo: map[history.Ref]history.Ref{}, filled: map[history.Ref]bool{},
 	}
 	for _, e := range entries {
 		step, err := history.Decode(e)
@@ -121,6 +123,7 @@ func (r *run) tie(step history.Step) {
 			continue
 		}
 		refs = append(refs, edit.Ref)
+		r.filled[edit.Ref] = edit.After != nil
 		took = took || edit.Before != nil
 		gave = gave || edit.After != nil
 	}
@@ -144,6 +147,12 @@ func (r *run) root(ref history.Ref) history.Ref {
 		r.tiedTo[ref] = r.tiedTo[parent]
 		ref = r.tiedTo[parent]
 	}
+}
+
+// tradeOf returns what the run did, on balance, to the data under a name that it lists.
+func (r *run) tradeOf(ref history.Ref) trade {
+	filled, changed := r.filled[ref]
+	return trade{took: changed && r.before.Segments[ref] != nil, gave: filled}
 }
 
 // hadSegments reports whether the run took any segment from a table.

@@ -18,7 +18,9 @@ type since struct {
 	bases   map[string]uint64
 	fates   map[history.Ref]fate
 	dropped map[string]uint64 // Tables, with the last version that dropped each.
-	name    lines.Names
+	// lostUntil has, for each table, the latest end of any of the base's segments that has gone or changed.
+	lostUntil map[string]int64
+	name      lines.Names
 }
 
 // fate is what has become of one segment's name. It is zero if nothing has.
@@ -39,7 +41,7 @@ type fate struct {
 
 // readSince reads the entries that lead to head.
 func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[string]uint64) (*since, error) {
-	s := &since{bases: map[string]uint64{}, fates: map[history.Ref]fate{}, dropped: map[string]uint64{}}
+	s := &since{bases: map[string]uint64{}, fates: map[history.Ref]fate{}, dropped: map[string]uint64{}, lostUntil: map[string]int64{}}
 	oldest, first := head.Version()-uint64(len(entries)), head.Version()
 	for table, base := range bases {
 		if base >= oldest {
@@ -95,12 +97,22 @@ func (s *since) read(step history.Step) {
 		} else {
 			f.changed = version
 		}
+		if until, lost := s.lostUntil[edit.Table]; !isMove && f.existed && edit.Before != nil && (!lost || until < edit.Before.End) {
+			s.lostUntil[edit.Table] = edit.Before.End
+		}
 		if !edit.SameData() {
 			f.added = onlyAdds && !f.existed
 			f.imported = imported
 		}
 		s.fates[edit.Ref] = f
 	}
+}
+
+// keptFrom reports whether the log shows that a table has lost nothing of the time from start on.
+func (s *since) keptFrom(table string, start int64) bool {
+	_, logged := s.bases[table]
+	until, lost := s.lostUntil[table]
+	return logged && (!lost || until <= start)
 }
 
 // placesOf returns the servers that a writer has asked for.

@@ -14,8 +14,8 @@ var errStageLost = refusal.New(refusal.Busy, "what was staged has been given up:
 
 // begin starts the next generations of some tables. It resumes those that were
 // begun for the same work, and takes over any others.
-func (j *Job) begin(ctx context.Context, tables []string, work string, whole bool) error {
-	j.order = stage.Order{Token: rand.Text(), Tables: tables, Job: string(j.name), Work: work, Whole: whole}
+func (j *Job) begin(ctx context.Context, tables []string, work string) error {
+	j.order = stage.Order{Token: rand.Text(), Tables: tables, Job: string(j.name), Work: work, Whole: true}
 	_, head := j.History.Head()
 	_, err := j.send(ctx, part{preparedOn: head.Version(), stage: j.step(stage.Begin)})
 	return err

@@ -125,8 +125,12 @@ func (b *switchBack) add(op undoOp) {
 
 // undoSwitches is [undoer.undoSegments] for the lone switches of one version.
 func (u *undoer) undoSwitches(switches []*loneSwitch) {
-	var took, gave, broken bool
-	note := func(before, after *placement.Segment) { took, gave = took || before != nil, gave || after != nil }
+	var broken bool
+	var one, all, free trade // Of the segment at hand, of all, and of those that nothing blocks.
+	note := func(before, after *placement.Segment) {
+		one = trade{took: before != nil, gave: after != nil}
+		all.add(one)
+	}
 	var backs []switchBack
 	var moves []unit
 	var names []string // The first few of those undone, in case all must be kept.
@@ -140,6 +144,7 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 				continue
 			case step.blocked || step.moved:
 				u.keep(step.ref.Table + "/" + step.ref.Name)
+				u.keptData.add(one)
 				continue
 			case step.op.moves:
 				moves = append(moves, unit{step.op})
@@ -147,6 +152,7 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 				back.add(step.op)
 			}
 			undone++
+			free.add(one)
 			if step.op.renumbers {
 				renumbered[w.Table] = true
 			}
@@ -159,13 +165,15 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 			backs = append(backs, back)
 		}
 	}
-	if took && gave && broken && !u.partial {
+	if all.took && all.gave && broken && !u.partial {
 		for _, name := range names {
 			u.keep(name)
 		}
 		u.kept += undone - len(names)
+		u.keptData.add(free)
 		return
 	}
+	u.undone.add(free)
 	u.segments = append(u.segments, moves...)
 	u.switches = append(u.switches, backs...)
 	maps.Copy(u.renumbered, renumbered)

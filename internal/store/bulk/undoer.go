@@ -33,6 +33,8 @@ type undoer struct {
 	parted     error           // Why the revert needs force for a hybrid table, if it does.
 	kept       int
 	keptNames  []string
+	// keptData and undone are what the run did to the segments that the revert keeps, and to the others.
+	keptData, undone trade
 }
 
 func (u *undoer) keep(name string) {
@@ -130,8 +132,10 @@ func (u *undoer) undoSegments() {
 		for _, step := range todo {
 			if step.blocked || step.moved || (broken && !u.partial) {
 				u.keep(step.ref.Table + "/" + step.ref.Name)
+				u.keptData.add(u.run.tradeOf(step.ref))
 				continue
 			}
+			u.undone.add(u.run.tradeOf(step.ref))
 			together = append(together, step.op)
 			u.sizes[step.ref.Table] += step.growth
 			if step.op.renumbers {

@@ -2,28 +2,40 @@ package premise
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/write/stage"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // The store records when each table's data last changed, so that it can judge a base that is older than the log.
 const (
 	// factStart is the version at which the record starts. Any table may have changed up to then.
 	factStart = "data"
-	// factDropped is the last version that dropped a table. It stands for every
-	// table that is gone, so that the record does not grow with those.
-	factDropped = "data-dropped"
 	// factTable is the prefix of each table's [Data].
 	factTable = "data/"
 )
 
+// factDropped is the key of the last version that dropped a table. Names share 65,536
+// keys, so that the record stays bounded however many tables come and go.
+func factDropped(table string) string {
+	return fmt.Sprintf("data-dropped/%04x", uint16(crc32.ChecksumIEEE([]byte(table))))
+}
+
+// MayHaveBeenDropped reports whether the record has a drop of a table with this name, or with one that shares its key.
+func MayHaveBeenDropped(s *placement.Snapshot, table string) bool {
+	return s.Fact(factDropped(table)) != ""
+}
+
 // Data says when a table's data last changed. Each version may be later than the true one, and is never earlier.
 type Data struct {
 	// Taken is the last that dropped a segment, or changed its data or what is said of that.
+	// For a hybrid table, it is the last that took its boundary back, or gave it other halves.
 	Taken uint64
 	// Given is the last that added a segment.
 	Given uint64
@@ -50,7 +62,7 @@ func DataOf(s *placement.Snapshot, table string) Data {
 	if taken, given, recorded := strings.Cut(s.Fact(factTable+table), " "); recorded {
 		return Data{max(start, version(taken)), max(start, version(given))}
 	}
-	if dropped := s.Fact(factDropped); dropped != "" && s.Table(table) == nil {
+	if dropped := s.Fact(factDropped(table)); dropped != "" && s.Table(table) == nil {
 		return Data{max(start, version(dropped)), start}
 	}
 	return Data{start, start}
@@ -69,7 +81,7 @@ func NoteData(head *placement.Snapshot, d *placement.Delta) *placement.Delta {
 			continue
 		}
 		if td.Drop && td.Settings == nil && len(td.Put) == 0 {
-			facts = append(facts, placement.Fact{Key: factTable + td.Name}, placement.Fact{Key: factDropped, Value: strconv.FormatUint(version, 10)})
+			facts = append(facts, placement.Fact{Key: factTable + td.Name}, placement.Fact{Key: factDropped(td.Name), Value: strconv.FormatUint(version, 10)})
 			continue
 		}
 		table := head.Table(td.Name)
@@ -100,7 +112,7 @@ func effectOn(table *placement.Table, td *placement.TableDelta) (takes, gives bo
 	if td.Take || td.Drop {
 		return table.Len() > 0, true // To compare two generations would take time in proportion to them.
 	}
-	takes = len(td.Remove) > 0
+	takes = len(td.Remove) > 0 || td.Settings != nil && uncovers(table.Settings(), td.Settings)
 	for i := range td.Put {
 		switch old, existed := table.Lookup(td.Put[i].Name); {
 		case !existed:
@@ -110,4 +122,14 @@ func effectOn(table *placement.Table, td *placement.TableDelta) (takes, gives bo
 		}
 	}
 	return takes, gives
+}
+
+// uncovers reports whether new settings withdraw any of what was declared of a hybrid table's history.
+func uncovers(was, is placement.Attrs) bool {
+	from, err := plan.ParseTime(was[plan.SettingBoundary])
+	if err != nil {
+		return false
+	}
+	to, err := plan.ParseTime(is[plan.SettingBoundary])
+	return err != nil || to < from || hybrid.Joins(was, is)
 }

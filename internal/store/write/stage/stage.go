@@ -41,7 +41,7 @@ type Order struct {
 	// the same, so that one can resume another.
 	Job  string `json:"job"`
 	Work string `json:"work"`
-	// Whole means that what comes replaces what goes, all of it or none.
+	// Whole means that what comes replaces what goes, all of it or none. Only the previous release's members leave it out.
 	Whole bool `json:"whole,omitempty"`
 	// Following is for Switch. It names the tables in which staged segments are to be on the
 	// servers of those that they replace, so that a move after the change's if_version refuses it.
@@ -79,9 +79,6 @@ func (o *Order) Spoilt(staged *placement.Table) bool {
 
 // JobOf returns the job that last began a next generation.
 func JobOf(staged *placement.Table) string { return staged.Settings()[noteJob] }
-
-// WorkOf returns the work that a next generation was begun for.
-func WorkOf(staged *placement.Table) string { return staged.Settings()[noteWork] }
 
 // Discard returns the delta that gives up a table's next generation.
 func Discard(table string) placement.TableDelta {
