@@ -36,7 +36,7 @@ func mix(random *rand.Rand, all []string) []string {
 func TestGeneratedRunsKeepEveryRowAndReadItOnce(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		random := rand.New(rand.NewPCG(seed, seed))
-		cfg := world.Config{Routers: 2, Servers: 4 + random.IntN(2), Grace: time.Duration(3+random.IntN(10)) * time.Second}
+		cfg := world.Config{Routers: 2, Servers: 5 + random.IntN(4), Grace: time.Duration(3+random.IntN(10)) * time.Second}
 		if len(mix(random, []string{"short-log"})) > 0 {
 			cfg.LogKeep = 16 << random.IntN(3)
 		}

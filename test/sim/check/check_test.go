@@ -81,7 +81,7 @@ func TestEachViolationIsFoundAndItsLawfulTwinIsNot(t *testing.T) {
 				s.copy = s.Load("a", 7, s.data)
 				s.Committed(s.bring(), 1)
 				time.Sleep(time.Second)
-				s.Listed(1, []uint64{7})
+				s.Listed(1, map[uint64][]string{7: {"a"}})
 				c.tell(s)
 				if got := All(s.Record()); len(got) > 1 || append(got, Violation{})[0].Kind != c.want {
 					t.Errorf("got %v, want %q", got, c.want)

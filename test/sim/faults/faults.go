@@ -15,7 +15,7 @@ import (
 )
 
 // atOnce is how many faults may be in force.
-const atOnce = 2
+const atOnce = 3
 
 // Each fault returns once it has been mended.
 var kinds = map[string]func(*nemesis){

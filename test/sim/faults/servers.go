@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/test/sim/world"
@@ -10,8 +11,13 @@ import (
 func onServer(harm func(*nemesis, *world.Server)) func(*nemesis) {
 	return func(n *nemesis) {
 		servers := n.Servers()
-		for _, i := range n.Perm(len(servers)) {
-			if s := servers[i]; s.InHand.TryLock() {
+		n.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+		heirs, leavers := n.Model.Heirs()
+		if aims := pick(n, [][]string{heirs, heirs, leavers, nil}); len(aims) > 0 {
+			servers = slices.Insert(servers, 0, n.Server(pick(n, aims)))
+		}
+		for _, s := range servers {
+			if s.InHand.TryLock() {
 				defer s.InHand.Unlock()
 				harm(n, s)
 				return

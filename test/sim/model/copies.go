@@ -24,6 +24,7 @@ type Copy struct {
 	readTo    time.Time // If it is growing.
 	served    bool      // Its volume is in a running server.
 	servedTo  time.Time // When that last ended.
+	listed    bool      // On its server, in the newest placement.
 	destroyed bool
 }
 
@@ -44,8 +45,8 @@ func (m *Model) Load(server string, id uint64, d *Data) *Copy {
 	if d.Growing && len(d.Rows) > 0 && !d.Rows[0].Entered.After(c.readTo) {
 		c.readTo = d.Rows[0].Entered.Add(-time.Millisecond)
 	}
-	m.copies = append(m.copies, c)
 	if len(d.Rows) > 0 {
+		m.copies = append(m.copies, c)
 		m.notef("%s loads %v as %d", server, d, id)
 	}
 	return c
@@ -87,16 +88,19 @@ func (m *Model) Destroy(c *Copy) {
 	c.destroyed = true
 }
 
-// Listed takes in the segment ids of a version.
-func (m *Model) Listed(version uint64, ids []uint64) {
+// Listed takes in a version's servers of each segment id.
+func (m *Model) Listed(version uint64, servers map[uint64][]string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if version < m.head {
 		return
 	}
 	m.head = version
-	for _, id := range ids {
+	for id := range servers {
 		m.listed[id] = time.Now()
+	}
+	for _, c := range m.copies {
+		c.listed = slices.Contains(servers[c.ID], c.Server)
 	}
 }
 
@@ -182,4 +186,24 @@ func (m *Model) part(how string, c *Copy, rows []*Row, since time.Time, standsIn
 		rows := slices.SortedFunc(maps.Keys(unserved), func(a, b *Row) int { return a.N - b.N })
 		m.record.Partings = append(m.record.Partings, Parting{how, c, rows, len(nowhere) == 0, since, time.Now()})
 	}
+}
+
+// Heirs returns the servers that have rows of a copy which is no longer listed, and the servers of such copies.
+// A fault of the first and a retirement of the second are the likeliest to cost rows.
+func (m *Model) Heirs() (heirs, leavers []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	leaving := map[*Row]bool{}
+	for _, c := range m.copies {
+		if !c.destroyed && !c.listed {
+			leaving[c.Data.Rows[0]] = true
+			leavers = append(leavers, c.Server)
+		}
+	}
+	for _, c := range m.copies {
+		if c.served && c.listed && leaving[c.Data.Rows[0]] {
+			heirs = append(heirs, c.Server)
+		}
+	}
+	return heirs, leavers
 }

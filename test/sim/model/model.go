@@ -17,7 +17,7 @@ type Model struct {
 
 	head   uint64               // The highest version that anyone has heard of.
 	data   map[string]*Data     // By URI.
-	copies []*Copy              // All that have ever been loaded.
+	copies []*Copy              // All with rows that have ever been loaded.
 	listed map[uint64]time.Time // When each segment id was last seen in the newest placement.
 }
 

@@ -38,6 +38,7 @@ func (w *Writer) Export() (File, error) {
 
 // Import prepares an import. Its intent is that of the edits to the file, and never to undo what others have done since the export.
 func (w *Writer) Import(intent model.Intent, file File, options client.ImportOptions) Request {
+	options.Base = file.Version
 	var text bytes.Buffer
 	var brief []string
 	for _, line := range file.Lines {

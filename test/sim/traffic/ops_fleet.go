@@ -63,8 +63,20 @@ func (c *caller) declareDown() error {
 	return c.declare(server, client.Down)
 }
 
-func (c *caller) drain() error {
+// toDismiss picks a server, often one with copies that are no longer listed, and mostly tries to move its replicas away.
+func (c *caller) toDismiss() string {
 	server := pick(c, c.servers)
+	if _, leavers := c.model.Heirs(); len(leavers) > 0 && !c.oneIn(3) {
+		server = leavers[c.IntN(1+c.IntN(len(leavers)))] // The oldest are likeliest to be kept for a reason.
+	}
+	if !c.oneIn(4) {
+		c.evacuate(server)
+	}
+	return server
+}
+
+func (c *caller) drain() error {
+	server := c.toDismiss()
 	err := c.Drain(server)
 	if !refused(err) {
 		c.declareUpSoon(server)
@@ -72,19 +84,11 @@ func (c *caller) drain() error {
 	return err
 }
 
-// retire takes a server that a fault has stopped, and which may yet return. Failing that it stops one, and scraps it if the store agrees.
+// retire stops a server, and scraps it if the store agrees. One that a fault has in hand may be stopped already, and will return.
 func (c *caller) retire() error {
-	for _, name := range c.servers {
-		if !c.world.Server(name).Running() && !c.oneIn(4) {
-			return c.Retire(name)
-		}
-	}
-	server := c.world.Server(pick(c, c.servers))
+	server := c.world.Server(c.toDismiss())
 	if !server.InHand.TryLock() {
-		return errNoChoice
-	}
-	if c.oneIn(2) {
-		c.evacuate(server.Name)
+		return c.Retire(server.Name)
 	}
 	server.Kill()
 	time.Sleep(2 * time.Second)

@@ -47,7 +47,7 @@ func patiently[T any](call func(context.Context) (T, error)) (T, error) {
 // begin records a write, and traces its request.
 func (w *Writer) begin(kind string, intent model.Intent, request any) *model.Write {
 	write := w.model.Begin(w.newName(), intent)
-	w.model.Notef("%s: %s, +%v -%v: %s", write.Name, kind, intent.Brings, intent.Deletes, testkit.Must(json.Marshal(request)))
+	w.model.Notef("%s: %s, rows +%d -%d: %s", write.Name, kind, len(intent.Brings), len(intent.Deletes), testkit.Must(json.Marshal(request)))
 	return write
 }
 

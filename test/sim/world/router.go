@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,19 +68,26 @@ func (r *Router) keepAsking(life context.Context, f *feed.Feed) {
 			continue
 		}
 		next = view.Snapshot.Version() + 1
-		var ids []uint64
-		for table := range view.Snapshot.Tables() {
-			for segment := range table.All() {
-				ids = append(ids, segment.ID)
-			}
-		}
 		if view.Age() < queryEvery {
-			r.w.Model.Listed(view.Snapshot.Version(), ids)
+			r.w.Model.Listed(view.Snapshot.Version(), listing(view.Snapshot))
 		}
 		for table := range view.Snapshot.Tables() {
 			r.ask(life, coordinator, table.Name())
 		}
 	}
+}
+
+func listing(s *placement.Snapshot) map[uint64][]string {
+	servers := map[uint64][]string{}
+	for table := range s.Tables() {
+		for segment := range table.All() {
+			for _, id := range slices.Concat(segment.Online, segment.Offline) {
+				server, _ := s.Server(id)
+				servers[segment.ID] = append(servers[segment.ID], server.Name)
+			}
+		}
+	}
+	return servers
 }
 
 func (r *Router) ask(ctx context.Context, coordinator *scatter.Coordinator, table string) {

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/store/backup"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/test/sim/model"
+	"github.com/tidemark/tidemark/test/sim/traffic"
+	"github.com/tidemark/tidemark/test/sim/world"
+)
+
+// A router holds no ledger, so the restored store does not know that the source keeps a copy.
+func TestARestoreFromARouterRetiresNoServerWhoseLastCopyIsOnAVolumeThatIsAway(t *testing.T) {
+	for name, lostFirst := range map[string]bool{"lost before": true, "lost during the outage": false} {
+		t.Run(name, func(t *testing.T) {
+			world.Run(t, world.Config{}, func(t *testing.T, w *world.World) {
+				writer, source, target := traffic.NewWriter(w, "writer"), w.Server("a"), w.Server("b")
+				data := testkit.Must(writer.Add("events", "s1", "a"))
+				saved := testkit.Must(w.Members[0].Backup())
+				testkit.Must(writer.Apply(model.Intent{}, traffic.Move(data, "a", "b")))
+				source.Unmount()
+				source.Start()
+				lose := func() {
+					target.Wipe()
+					target.FailsLoads.Store(true)
+					target.Start()
+				}
+				if lostFirst {
+					lose()
+					time.Sleep(3 * time.Second)
+				} else {
+					source.Kill()
+					time.Sleep(time.Second)
+				}
+
+				for _, m := range w.Members {
+					m.Wipe()
+				}
+				lose()
+				source.Start()
+				testkit.Must(w.Members[0].Restore(saved, backup.Options{}))
+				for _, m := range w.Members {
+					m.Start()
+				}
+				time.Sleep(2 * w.Config.Grace)
+				source.Kill()
+				time.Sleep(3 * time.Second)
+				if writer.Retire("a") == nil {
+					t.Error("the server with the last copy was retired")
+				}
+			})
+		})
+	}
+}
