@@ -32,5 +32,28 @@ func TestAReplacedCopyThatReturnsWithItsVolumeStaysWhileItsSuccessorIsLost(t *te
 		if writer.Retire("a") == nil {
 			t.Error("the server that had the last copy was retired")
 		}
+
+		source.Start()
+		target.FailsLoads.Store(false)
+		w.Await("the source has unloaded its copy", func() bool { return len(source.Holds()) == 0 })
+		source.Kill()
+		time.Sleep(3 * time.Second)
+		testkit.Check(writer.Retire("a"))
+	})
+}
+
+func TestAServerThatUnloadedItsCopiesIsRetiredWhileTheirSuccessorIsLost(t *testing.T) {
+	world.Run(t, world.Config{Grace: 3 * time.Second}, func(t *testing.T, w *world.World) {
+		writer := traffic.NewWriter(w, "writer")
+		old := testkit.Must(writer.Add("events", "s1", "a"))
+		testkit.Must(writer.Apply(model.Intent{}, traffic.Replace([]*model.Data{old}, traffic.Line(w.Model.Seal("events", "s2", old.Rows), "b"))))
+		time.Sleep(3 * w.Config.Grace)
+
+		w.Server("b").Wipe()
+		w.Server("a").Kill()
+		time.Sleep(3 * time.Second)
+		if err := writer.Retire("a"); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -31,6 +31,9 @@ func checkLeaving(snapshot *placement.Snapshot, server placement.Server, fleet c
 				server.Name, e.Name, e.Table, v.Growing.Name)
 		}
 	}
+	if v := scales.WeakestOfMislaid(server.ID); v.Reach == ledger.Nowhere {
+		return errUnconfirmed(snapshot, server, fmt.Sprintf("copies on a volume that it has run without, with the rows of segment %q in table %q", v.Name, v.Table), v.Ref)
+	}
 	if !ledger.Accounted(snapshot, server.ID) {
 		return fmt.Errorf("server %q may keep orphans or any other copy, since it has not accounted for its copies after the store was restored or upgraded; "+
 			"try again once it has run for a grace period, or release orphans that it cannot list with %s", server.Name, releaseOrphans)
@@ -47,6 +50,11 @@ func errLastCopy(snapshot *placement.Snapshot, server placement.Server, e ledger
 	case e.Table != weak.Table || e.Name != weak.Name:
 		what += fmt.Sprintf(", whose successor is segment %q in table %q", weak.Name, weak.Table)
 	}
+	return errUnconfirmed(snapshot, server, what, weak)
+}
+
+// errUnconfirmed says why a segment cannot stand in for what a server may keep.
+func errUnconfirmed(snapshot *placement.Snapshot, server placement.Server, what string, weak ledger.Ref) error {
 	s, _ := weak.In(snapshot)
 	lacks := "no running server has confirmed"
 	switch listed := copies.FleetOf(snapshot); {

@@ -67,6 +67,8 @@ type Entry struct {
 	Version placement.Version `json:"-"`
 	// reporter sets apart the keys of entries that servers have reported; see [Entry.Reported].
 	reporter string
+	// unexplained is set by [Scales.Find] if no version has recorded the copy by name.
+	unexplained bool
 	// Servers may still keep one. An entry with none only leads earlier ones to their successors, until [Revise] folds it into them.
 	Servers []placement.ServerID `json:"on,omitempty"`
 	// Ends has the versions that ended the segment and brought others, each of which has a list of successors.

@@ -34,6 +34,7 @@ func Record(head *placement.Snapshot, d *placement.Delta, force bool) *placement
 	}
 	for _, id := range d.Retire {
 		r.facts = append(r.facts, Doubt(id))
+		r.facts = append(r.facts, forgetMislaid(head, id)...)
 	}
 	if len(r.facts) == 0 {
 		return d

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -52,7 +53,16 @@ func (v Verdict) with(other Verdict) Verdict {
 }
 
 // Shared lets the [Scales] of one moment share their verdicts on ranges, each of which reads a table.
-type Shared struct{ verdicts sync.Map }
+type Shared struct {
+	verdicts sync.Map // By version.
+	tables   sync.Map // By name.
+}
+
+// once weighs what no other scales have, and waits for any that are doing so.
+func once[K comparable](verdicts *sync.Map, key K, weigh func() Verdict) Verdict {
+	first, _ := verdicts.LoadOrStore(key, sync.OnceValue(weigh))
+	return first.(func() Verdict)()
+}
 
 // Scales weighs the successors of any number of copies in one snapshot. It is not safe for concurrent use.
 type Scales struct {
@@ -61,6 +71,7 @@ type Scales struct {
 	evidence Evidence
 	shared   *Shared
 	verdicts map[placement.Version]Verdict
+	tables   map[placement.Version][]string
 	pages    map[[2]string]*page
 	named    map[placement.SegmentID][]placement.ServerID
 }
@@ -73,7 +84,7 @@ type page struct {
 
 // NewScales returns scales for a snapshot. shared may be nil.
 func NewScales(snapshot *placement.Snapshot, evidence Evidence, shared *Shared) *Scales {
-	return &Scales{snapshot, copies.FleetOf(snapshot), evidence, shared, map[placement.Version]Verdict{}, map[[2]string]*page{}, nil}
+	return &Scales{snapshot, copies.FleetOf(snapshot), evidence, cmp.Or(shared, new(Shared)), map[placement.Version]Verdict{}, map[placement.Version][]string{}, map[[2]string]*page{}, nil}
 }
 
 func (s *Scales) page(table, name string) *page {
@@ -110,11 +121,12 @@ func (s *Scales) covering(ref Ref, since placement.Version) []Entry {
 // Find returns an entry to weigh one server's copy by, and whether the ledger names that copy.
 // It may only be in a range, or not be on record at all, as after a load for a change that failed.
 func (s *Scales) Find(server placement.ServerID, ref Ref) (found Entry, named bool) {
-	found = Entry{Ref: ref, Version: math.MaxUint64, Servers: []placement.ServerID{server}}
+	found = Entry{Ref: ref, Version: math.MaxUint64, Servers: []placement.ServerID{server}, unexplained: true}
 	for _, e := range s.covering(ref, 0) {
 		if e.Has(server) {
 			found.Version = min(found.Version, e.Version)
 			found.Growing = found.Growing || e.Growing
+			found.unexplained = found.unexplained && (e.IsRange() || e.reporter != "")
 			named = named || !e.IsRange()
 		}
 	}
@@ -131,6 +143,9 @@ func (s *Scales) Weakest(e Entry) Verdict {
 	holder, found := s.snapshot.Table(e.Table).Lookup(e.Name)
 	if found && holder.ID != e.ID {
 		v = v.with(s.weigh(successor{Ref: RefOf(e.Table, &holder), Waived: e.Waived}, e.Version))
+	}
+	if e.unexplained && holder.ID != e.ID {
+		v = v.with(s.weighReturned(e.Servers[0], e.Ref))
 	}
 	v.NameGrows = holder.Growing
 	return v
@@ -182,11 +197,11 @@ func (s *Scales) weighSuccessors(version placement.Version) Verdict {
 		}
 		return v
 	}
-	if s.shared != nil && slices.ContainsFunc(list, successor.IsRange) {
-		first, _ := s.shared.verdicts.LoadOrStore(version, sync.OnceValue(weigh))
-		weigh = first.(func() Verdict)
+	if slices.ContainsFunc(list, successor.IsRange) {
+		s.verdicts[version] = once(&s.shared.verdicts, version, weigh)
+	} else {
+		s.verdicts[version] = weigh()
 	}
-	s.verdicts[version] = weigh()
 	return s.verdicts[version]
 }
 

@@ -55,7 +55,8 @@ type revision struct {
 	snapshot   *placement.Snapshot
 	scales     *ledger.Scales
 	statements map[placement.ServerID]*statement // Of the servers that are verified.
-	growing    map[replica]bool                  // The growing copies that it has met.
+	met        map[replica]bool
+	mislaid    ledger.Mislaid
 }
 
 func (r *Roster) revise(l *lead) []ledger.Edit {
@@ -64,6 +65,7 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 		return nil
 	}
 	edits := ledger.Revise(v.snapshot, v.judge)
+	edits = append(v.mislaid.Edits(), edits...)
 	for _, st := range v.statements {
 		for _, f := range st.account(v.snapshot, l.offer.Epoch) {
 			edits = append(edits, ledger.Fixed(f))
@@ -71,8 +73,8 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(l.silentSince, func(key replica, _ int64) bool { return !v.growing[key] })
-	maps.DeleteFunc(l.freed, func(key replica, at placement.Version) bool { return !v.growing[key] && at <= v.snapshot.Version() })
+	maps.DeleteFunc(l.silentSince, func(key replica, _ int64) bool { return !v.met[key] })
+	maps.DeleteFunc(l.freed, func(key replica, at placement.Version) bool { return !v.met[key] && at <= v.snapshot.Version() })
 	for id, st := range v.statements {
 		if st.leaving || !ledger.Accounted(v.snapshot, id) {
 			r.askInventory(st.server)
@@ -87,7 +89,7 @@ func (r *Roster) beginRevision(l *lead) *revision {
 	if r.lead != l || !upgrade.Finished(r.snapshot) {
 		return nil
 	}
-	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.evidence, nil), map[placement.ServerID]*statement{}, map[replica]bool{}}
+	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.evidence, nil), map[placement.ServerID]*statement{}, map[replica]bool{}, ledger.Mislaid{}}
 	for _, s := range r.byID {
 		if s != nil && s.session != nil && s.session.verified {
 			v.statements[s.record.ID] = s.session.statement()
@@ -111,18 +113,35 @@ func (v *revision) judge(e *ledger.Entry) {
 			e.Remove(id)
 			continue
 		}
+		v.met[replica{id, e.ID}] = true
 		st := v.statements[id]
 		lacks := st != nil && st.read(e, v.scales) && !v.staged(e)
 		if e.Growing {
 			v.judgeGrowing(e, id, lacks, reach())
 		}
-		if lacks && (v.lists(e, id) || !e.IsOrphan(id) && !e.MayBeAhead(id) && reach() != ledger.Nowhere) {
+		switch {
+		case lacks && v.lists(e, id):
+			e.Remove(id)
+		case lacks && !e.IsOrphan(id) && !e.MayBeAhead(id) && reach() != ledger.Nowhere:
+			if !v.unloaded(e, st.server) {
+				v.mislaid.Add(v.scales, e, id)
+			}
 			e.Remove(id)
 		}
 		if st != nil && e.IsOrphan(id) {
 			st.recorded[e.ID] = true
 		}
 	}
+}
+
+// unloaded reports whether this term knows why a server lacks its copy.
+func (v *revision) unloaded(e *ledger.Entry, s *server) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if e.IsRange() {
+		return v.lead.freedIn[holding{s.record.ID, e.Table}] >= e.Version
+	}
+	return v.lead.hasFreed(e, s.record.ID)
 }
 
 // staged reports whether a next generation may have the segment. A server then counts its copy as listed, though that may come to nothing.
@@ -144,7 +163,6 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s, key := v.numbered(id), replica{id, e.ID}
-	v.growing[key] = true
 	switch {
 	case v.lead.hasFreed(e, id):
 		e.SetPassed(id, true)
@@ -160,15 +178,24 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 	}
 }
 
-// noteAllowed keeps a growing copy from counting as up to date just because it is gone.
+// holding is what one server has of one table.
+type holding struct {
+	server placement.ServerID
+	table  string
+}
+
+// noteAllowed keeps a copy from counting as mislaid, and a growing one as up to date, just because it is gone.
 func (l *lead) noteAllowed(ses *session, q *question, version placement.Version) {
 	delete(ses.bars, q.ID)
-	if q.entry.Growing {
+	if q.named || q.entry.Growing {
 		l.freed[replica{ses.server.record.ID, q.ID}] = version
+	}
+	if !q.named {
+		l.freedIn[holding{ses.server.record.ID, q.Table}] = version
 	}
 }
 
-// hasFreed reports whether this term has allowed the unload of a growing copy.
+// hasFreed reports whether this term has allowed the unload of a copy.
 func (l *lead) hasFreed(e *ledger.Entry, server placement.ServerID) bool {
 	return l != nil && l.freed[replica{server, e.ID}] >= e.Version
 }

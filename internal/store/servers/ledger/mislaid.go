@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// A copy is mislaid if its entry ends although it was never unloaded: its server lacks it, but its volume may be away.
+// To keep such entries would let a wiped server's grow for ever. So a server has one record of them for each table,
+// which names no successors. Every segment of the tables that had some takes their place.
+
+const mislaidPrefix = Prefix + "mislaid/"
+
+// mislaid sums up one server's mislaid copies of one table.
+type mislaid struct {
+	Last   placement.SegmentID `json:"last"`   // None has a higher id.
+	Tables []string            `json:"tables"` // That had their successors, in order.
+}
+
+func (m mislaid) with(other mislaid) mislaid {
+	return mislaid{max(m.Last, other.Last), slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.Tables, other.Tables))))}
+}
+
+// mislaidKey gives, for no table, the prefix of all the server's keys.
+func mislaidKey(server placement.ServerID, table string) string {
+	return mislaidPrefix + strconv.FormatUint(uint64(server), 10) + "/" + table
+}
+
+// Mislaid gathers the copies that one revision finds to be mislaid.
+type Mislaid map[shelf]mislaid
+
+type shelf struct {
+	server placement.ServerID
+	table  string
+}
+
+// Add takes a server's copy of an entry. One that was only dropped is of no use if it returns.
+func (all Mislaid) Add(s *Scales, e *Entry, server placement.ServerID) {
+	var tables []string
+	if _, named := s.snapshot.Table(e.Table).Lookup(e.Name); named || e.IsRange() {
+		tables = append(tables, e.Table)
+	}
+	for _, later := range s.covering(e.Ref, e.Version) {
+		for _, end := range later.Ends {
+			tables = append(tables, s.tablesOf(end)...)
+		}
+	}
+	if at := (shelf{server, e.Table}); len(tables) > 0 {
+		all[at] = all[at].with(mislaid{e.LastID(), tables})
+	}
+}
+
+// tablesOf returns those of a version's successors.
+func (s *Scales) tablesOf(version placement.Version) []string {
+	if _, known := s.tables[version]; !known {
+		names := map[string]bool{}
+		for _, of := range successorsOf(s.snapshot, version) {
+			names[of.Table] = true
+		}
+		s.tables[version] = slices.Collect(maps.Keys(names))
+	}
+	return s.tables[version]
+}
+
+// Edits returns what records them. It must be committed no later than the end of their entries.
+func (all Mislaid) Edits() (edits []Edit) {
+	for at, m := range all {
+		edits = append(edits, func(head *placement.Snapshot) placement.Fact {
+			fact := placement.Fact{Key: mislaidKey(at.server, at.table)}
+			if _, exists := head.Server(at.server); exists {
+				fact.Value = encode(m.with(decode[mislaid](head.Fact(fact.Key))))
+			}
+			return fact
+		})
+	}
+	return edits
+}
+
+// forgetMislaid returns the facts that end a retired server's records.
+func forgetMislaid(head *placement.Snapshot, server placement.ServerID) (facts []placement.Fact) {
+	for key := range head.Facts(mislaidKey(server, "")) {
+		facts = append(facts, placement.Fact{Key: key})
+	}
+	return facts
+}
+
+// WeakestOfMislaid returns the weakest of all that may stand in for a server's mislaid copies.
+func (s *Scales) WeakestOfMislaid(server placement.ServerID) Verdict {
+	v := Verdict{Reach: Whole}
+	for _, value := range s.snapshot.Facts(mislaidKey(server, "")) {
+		v = v.with(s.weighMislaid(decode[mislaid](value)))
+	}
+	return v
+}
+
+// weighReturned is for a copy that no version's entry names. It may be a mislaid one, whose volume is back.
+func (s *Scales) weighReturned(server placement.ServerID, ref Ref) Verdict {
+	m := decode[mislaid](s.snapshot.Fact(mislaidKey(server, ref.Table)))
+	if ref.ID > m.Last {
+		return Verdict{Reach: Whole}
+	}
+	return s.weighMislaid(m)
+}
+
+func (s *Scales) weighMislaid(m mislaid) Verdict {
+	v := Verdict{Reach: Whole}
+	for _, table := range m.Tables {
+		v = v.with(s.weighTable(table))
+		for _, hybrid := range s.snapshot.TablesSetTo(plan.SettingLiveTable, table) { // Its rows may have been handed over since.
+			history, _, _ := plan.HalvesOf(s.snapshot.Table(hybrid).Settings())
+			v = v.with(s.weighTable(history))
+		}
+	}
+	return v
+}
+
+func (s *Scales) weighTable(table string) Verdict {
+	return once(&s.shared.tables, table, func() Verdict { return s.weighRange(successor{Ref: Ref{Table: table, Last: math.MaxUint64}}) })
+}
