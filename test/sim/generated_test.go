@@ -16,14 +16,11 @@ import (
 	"github.com/tidemark/tidemark/test/sim/world"
 )
 
-// openBugs are the operations and faults that meet the README's known issues.
-const openBugs = "import,stale-import,large-import,rerun,revert,compact,split,commit,handover,restore,recover"
-
 var (
 	seeds     = flag.Uint64("seeds", 2, "how many seeds to run")
 	firstSeed = flag.Uint64("first-seed", 0, "the first of them")
 	length    = flag.Duration("length", 40*time.Second, "the simulated time for which each has traffic and faults, at most 8m")
-	without   = flag.String("without", openBugs, "operations and faults to leave out, with commas between")
+	without   = flag.String("without", "", "operations and faults to leave out, with commas between")
 )
 
 // mix draws what one seed may do. Each leaves out about a third, since a bug that needs some steps in a row is often hidden by others.
@@ -43,6 +40,9 @@ func TestGeneratedRunsKeepEveryRowAndReadItOnce(t *testing.T) {
 		operations, nodeFaults, proxyFaults := mix(random, traffic.Operations()), mix(random, faults.Kinds()), mix(random, faults.ProxyKinds())
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			world.Run(t, cfg, func(t *testing.T, w *world.World) {
+				if len(operations) == 0 {
+					t.Skip("this seed has drawn no operation")
+				}
 				w.Model.Notef("%+v %v %v %v", cfg, operations, nodeFaults, proxyFaults)
 				ctx, cancel := context.WithTimeout(t.Context(), *length)
 				defer cancel()

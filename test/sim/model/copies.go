@@ -26,6 +26,7 @@ type Copy struct {
 	servedTo  time.Time // When that last ended.
 	listed    bool      // On its server, in the newest placement.
 	destroyed bool
+	forsaken  bool
 }
 
 // rows returns those that entered by a time and have been read.
@@ -138,6 +139,15 @@ func (m *Model) Dismiss(how, server string, since time.Time) {
 	}
 }
 
+// Forsake says that a server may have been retired. If it returns, the store no longer answers for the copies that it had.
+func (m *Model) Forsake(server string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range m.copies {
+		c.forsaken = c.forsaken || c.Server == server
+	}
+}
+
 // Succeed says that the store has replaced growing data, on a request that was sent at since.
 func (m *Model) Succeed(old, next *Data, since time.Time) {
 	m.mu.Lock()
@@ -162,7 +172,7 @@ func (m *Model) owed(c *Copy, since time.Time) []*Row {
 // part records those of some rows of c for which no other copy has stood in since a time.
 func (m *Model) part(how string, c *Copy, rows []*Row, since time.Time, standsIn func(*Copy) bool) {
 	// What was loaded for a change that failed was never the store's to keep.
-	if len(c.Data.Rows) == 0 || !m.listed[c.ID].After(c.loaded) {
+	if c.forsaken || !m.listed[c.ID].After(c.loaded) {
 		return
 	}
 	unserved := map[*Row]bool{}

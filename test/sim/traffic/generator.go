@@ -40,6 +40,7 @@ var operations = map[string]operation{
 	"split":        {2, sent((*caller).splitting)},
 	"refresh":      {2, sent((*caller).refreshing)},
 	"commit":       {4, sent((*caller).committing)},
+	"rebuild":      {1, (*caller).rebuild},
 	"move":         {4, (*caller).move},
 	"place":        {2, (*caller).place},
 	"switch":       {1, (*caller).switchReplica},

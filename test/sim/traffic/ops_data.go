@@ -77,3 +77,19 @@ func (c *caller) committing() *edit {
 		e.lines = append(e.lines, c.line(sealed, s.Partition), c.line(next, s.Partition))
 	})
 }
+
+// rebuild replaces a segment by all that the source has for its time, some while after it read the table.
+// Another file of that time has been added meanwhile, so the store must refuse, or its row would count twice.
+func (c *caller) rebuild() error {
+	return c.withOne(sealedIn(files), func(s segment) error {
+		extra := c.model.Seal(files, c.newName(), []*model.Row{c.model.NewRow(files, s.data.Rows[0].Time)})
+		intent := model.Intent{Brings: extra.Rows}
+		if err := c.send(intent, client.Op{Op: client.OpAdd, Segment: c.line(extra, nil)}); err != nil {
+			return err
+		}
+		time.Sleep(c.upTo(8 * time.Second))
+		op := Replace([]*model.Data{s.data}, c.successor(s, slices.Concat(s.data.Rows, extra.Rows), false))
+		op.UnchangedSince = new(c.read.Version)
+		return c.send(intent, op)
+	})
+}
