@@ -20,13 +20,14 @@ type Copy struct {
 	ID     uint64 // The store's.
 	Data   *Data
 
-	loaded    time.Time
-	readTo    time.Time // If it is growing.
-	served    bool      // Its volume is in a running server.
-	servedTo  time.Time // When that last ended.
-	listed    bool      // On its server, in the newest placement.
-	destroyed bool
-	forsaken  bool
+	loaded     time.Time
+	readTo     time.Time // If it is growing.
+	served     bool      // Its volume is in a running server.
+	servedTo   time.Time // When that last ended.
+	listed     bool      // On its server, in the newest placement.
+	everListed bool
+	destroyed  bool
+	forsaken   bool
 }
 
 // rows returns those that entered by a time and have been read.
@@ -102,6 +103,7 @@ func (m *Model) Listed(version uint64, servers map[uint64][]string) {
 	}
 	for _, c := range m.copies {
 		c.listed = slices.Contains(servers[c.ID], c.Server)
+		c.everListed = c.everListed || c.listed
 	}
 }
 
@@ -172,7 +174,7 @@ func (m *Model) owed(c *Copy, since time.Time) []*Row {
 // part records those of some rows of c for which no other copy has stood in since a time.
 func (m *Model) part(how string, c *Copy, rows []*Row, since time.Time, standsIn func(*Copy) bool) {
 	// What was loaded for a change that failed was never the store's to keep.
-	if c.forsaken || !m.listed[c.ID].After(c.loaded) {
+	if c.forsaken || !c.everListed {
 		return
 	}
 	unserved := map[*Row]bool{}
