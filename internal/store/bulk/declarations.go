@@ -80,6 +80,9 @@ func (c *checker) checkCovers() error {
 // declare returns the declaration's ops, unless a writer has taken anything from its grounds since the check.
 func (r *importRun) declare(head *placement.Snapshot) (said [][]byte, _ error) {
 	for table, joined := range r.declared.grounds(head) {
+		if table != joined.Name() { // To name the history is to be overtaken if it loses anything while servers load.
+			said = append(said, encode(setting(joined.Name(), map[string]string{plan.SettingHistoryTable: table})))
+		}
 		// The record alone would also count the ranges that this import has corrected.
 		subject := premise.Contents(table)
 		if !r.job.later.Has(subject) || premise.DataOf(head, table).Taken <= r.Version() {

@@ -1,14 +1,32 @@
 package bulk
 
 import (
+	"context"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/store/write/intake"
+	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/plan"
 )
+
+// overtake has a rival get in before a job's first change, which then meets the sequencer's guard.
+func (m *rowModel) overtake(rival func()) {
+	rival = sync.OnceFunc(rival)
+	m.Write = func(ctx context.Context, part intake.Part) (uint64, error) {
+		rival()
+		change := testkit.Must(part.Parse())
+		if err := new(premise.Readings).NewGuard(change, change.IfVersion, part.Job).Check(m.History, nil); err != nil {
+			return 0, err
+		}
+		return m.write(ctx, part)
+	}
+}
 
 // The history has day 1 at the base. The file brings day 2, and so says truly that the history is whole before day 3.
 func TestAnImportCoversNoTimeThatAWriterHasTakenBackSinceItsBase(t *testing.T) {
@@ -28,7 +46,7 @@ func TestAnImportCoversNoTimeThatAWriterHasTakenBackSinceItsBase(t *testing.T) {
 		"old history":    {200, []client.Op{dropOp("history", "day-0")}, 300},
 		"nothing":        {200, []client.Op{during(100, 200, putOn("y", "history", "day-1", "1")), during(300, 400, putOn("x", "live", "more", "3"))}, 300},
 	} {
-		for _, when := range []string{"before the import", "beyond the log", "while it runs"} {
+		for _, when := range []string{"before the import", "beyond the log", "while it runs", "while servers load"} {
 			if name == "old history" && when == "beyond the log" {
 				continue // Any loss bars the file's new segment then.
 			}
@@ -39,13 +57,18 @@ func TestAnImportCoversNoTimeThatAWriterHasTakenBackSinceItsBase(t *testing.T) {
 					plan.SettingHistoryTable: "history", plan.SettingLiveTable: "live", plan.SettingHandover: "time", plan.SettingBoundary: "100",
 				}))
 				m.apply(during(100, 200, putOn("x", "history", "day-1", "1")), client.Cover("h", 100, c.covered))
-				options, meanwhile := client.ImportOptions{Base: m.History.Extent().Head, HistoryWholeBefore: new(int64(300))}, c.since
-				if when != "while it runs" {
+				options := client.ImportOptions{Base: m.History.Extent().Head, HistoryWholeBefore: new(int64(300))}
+				var meanwhile []client.Op
+				switch when {
+				case "before the import":
 					m.apply(c.since...)
-					meanwhile = nil
-				}
-				if when == "beyond the log" {
+				case "beyond the log":
+					m.apply(c.since...)
 					m.History.Trim(0, math.MaxInt64)
+				case "while it runs":
+					meanwhile = c.since
+				default:
+					m.overtake(func() { m.apply(c.since...) })
 				}
 				err := m.run(t, file, options, meanwhile...)
 				_, head := m.History.Head()

@@ -1,14 +1,11 @@
 package bulk
 
 import (
-	"context"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/store/write/intake"
-	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -31,16 +28,7 @@ func TestARevertBringsBackNoPartOfWhatAnotherHas(t *testing.T) {
 		}, []string{"1", "2"}},
 		"overtaken by the other": {func(m *rowModel, both client.Revert) {
 			other := m.Member
-			m.Write = func(ctx context.Context, part intake.Part) (uint64, error) {
-				if m.History.Extent().Head == both.To {
-					testkit.Must(other.Revert(ctx, both))
-				}
-				change := testkit.Must(part.Parse())
-				if err := new(premise.Readings).NewGuard(change, change.IfVersion, part.Job).Check(m.History, nil); err != nil {
-					return 0, err
-				}
-				return m.write(ctx, part)
-			}
+			m.overtake(func() { testkit.Must(other.Revert(t.Context(), both)) })
 		}, []string{"1", "2"}},
 		"after another that kept everything": {func(m *rowModel, both client.Revert) {
 			m.apply(op(client.OpPut, "c", "2 3"))

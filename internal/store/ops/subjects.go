@@ -31,11 +31,11 @@ func (c *Change) Subjects() iter.Seq2[int, premise.Subject] {
 	}
 }
 
-// Joins yields the halves that each op gives a hybrid table, with the op's index, unless the change is forced.
+// Joins yields the halves that each op gives a hybrid table, with the op's index.
 func (c *Change) Joins() iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {
 		for i, o := range c.ops {
-			if o, sets := o.(*tableOp); sets && !c.Force {
+			if o, sets := o.(*tableOp); sets {
 				for _, key := range []string{plan.SettingHistoryTable, plan.SettingLiveTable} {
 					if half := o.settings[key]; half != "" && !yield(i, half) {
 						return
@@ -45,6 +45,9 @@ func (c *Change) Joins() iter.Seq2[int, string] {
 		}
 	}
 }
+
+// Forced reports whether the change sets force.
+func (c *Change) Forced() bool { return c.Force }
 
 func appendSubjects(subjects []premise.Subject, o op) []premise.Subject {
 	switch o := o.(type) {

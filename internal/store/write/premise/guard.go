@@ -16,6 +16,8 @@ type Change interface {
 	Subjects() iter.Seq2[int, Subject]
 	// Joins yields the tables that each op makes halves of a hybrid table.
 	Joins() iter.Seq2[int, string]
+	// Forced reports whether it sets force.
+	Forced() bool
 	// Blame makes a refusal that names an op.
 	Blame(op int, code refusal.Code, err error) error
 }
@@ -158,8 +160,11 @@ func (g *Guard) index() {
 			note(op, table)
 		}
 	}
-	if g.job.IsRevert() { // It repeats what a writer once said of those tables as they were.
-		for op, half := range g.change.Joins() {
+	for op, half := range g.change.Joins() {
+		switch {
+		case g.job.IsImport(): // It says that the history is whole.
+			note(op, Losses(half))
+		case g.job.IsRevert() && !g.change.Forced(): // It repeats what a writer once said of those tables as they were.
 			note(op, Contents(half))
 		}
 	}

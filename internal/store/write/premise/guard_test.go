@@ -21,6 +21,8 @@ func (r restsOn) Subjects() iter.Seq2[int, Subject] {
 
 func (restsOn) Joins() iter.Seq2[int, string] { return func(func(int, string) bool) {} }
 
+func (restsOn) Forced() bool { return false }
+
 func (restsOn) Blame(_ int, _ refusal.Code, err error) error { return err }
 
 // adding returns a version 1 that adds so many segments to a table.

@@ -76,7 +76,7 @@ func (j Job) Heeds(e logentry.Entry) bool {
 // Changed yields what a rival version takes out of the job's hands.
 func (j Job) Changed(step history.Step) iter.Seq[Subject] {
 	return func(yield func(Subject) bool) {
-		movedIn := ""
+		var last Subject // Edits come by table, so this spares most repeats.
 		for edit := range Edits(step) {
 			if j != "" && edit.isLastResort() {
 				continue
@@ -85,9 +85,13 @@ func (j Job) Changed(step history.Step) iter.Seq[Subject] {
 			if !yield(subject) {
 				return
 			}
-			if subject.kind == replicas && edit.Table != movedIn {
-				movedIn = edit.Table
-				if !yield(Moves(edit.Table)) {
+			tablewide := Losses(edit.Table)
+			if subject.kind == replicas {
+				tablewide = Moves(edit.Table)
+			}
+			if j != "" && edit.Before != nil && tablewide != last {
+				last = tablewide
+				if !yield(tablewide) {
 					return
 				}
 			}

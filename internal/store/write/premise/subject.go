@@ -27,6 +27,7 @@ const (
 	segment kind = iota
 	replicas
 	moves
+	losses
 	setting
 	server
 	table
@@ -50,6 +51,9 @@ func Replicas(table, name string, id placement.SegmentID) Subject {
 
 // Moves changes, for a job, with the replicas of any segment of a table.
 func Moves(table string) Subject { return Subject{kind: moves, table: table} }
+
+// Losses changes, for a job, when any segment of a table is dropped, or changed other than by a move.
+func Losses(table string) Subject { return Subject{kind: losses, table: table} }
 
 // Setting is one setting of a table.
 func Setting(table, key string) Subject { return Subject{kind: setting, table: table, name: key} }
