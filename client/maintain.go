@@ -56,7 +56,7 @@ type Revert struct {
 	DryRun bool   `json:"dry_run,omitempty"`
 	Force  bool   `json:"force,omitempty"` // As for a [Change].
 	// Partial undoes what it can of a swap that a writer has changed in part since.
-	// That can lose rows or count them twice. Without it, the swap is kept whole.
+	// That can lose rows or count them twice. Without it, a swap in one version is kept whole, and a range that may hold one across versions is refused.
 	Partial bool `json:"partial,omitempty"`
 }
 

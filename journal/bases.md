@@ -49,11 +49,38 @@ They now count in `kept`, with a `note`, and another run makes them.
 ## Reverts keep their own engine
 
 A revert could be an import whose lines come from the log. But it restores segments' ids, servers and settings, and keeps each overtaken swap while it undoes the rest. An import does none of those.
-To refuse the whole revert instead would be a break that no known loss calls for. This was not tried.
+It is refused only where what it undoes may depend on what it keeps, as below.
+
+## What an independent test found
+
+A second model read the code and tried to break the rule. Each of these ended in success, with no `force`. Each now has a test that failed first, and is refused.
+
+| Order of events | Result | What the rule lacked |
+| --- | --- | --- |
+| Drop A. Load its rows as B. Retire A's server. Revert the first two. | B went and A stayed away, so the rows were lost. Had B been compacted instead, A came back beside it. | Only a single version counted as a swap. A revert now undoes no taking while it keeps a giving, or the reverse. |
+| Make a file with Tuesday. A writer takes Monday's push back. Import with `--history-whole-before` Wednesday. | The boundary passed Monday, which the history lacked. | The base guarded lines, and not the declaration, whose cover began wherever the boundary then was. |
+| An import only adds. A writer takes one of its names meanwhile. | The other lines went in. A moment earlier, the file would have been refused. | Only swaps were whole. All data now is, which deleted the second path. |
+| Import a new table with no base. Drop it. Repeat the import. | The table came back. | One fact stood for all dropped tables. |
+| A writer adds A after the base. Pinot's lineage says that B replaced A. Prune. | A was spared as a mere add, beside B. | The command trusted the prune to drop what the lineage names. |
+| A writer refreshes a segment that has no `content`. Pinot's files empty its table. | The refreshed segment was dropped. | The command compared only `content` with the base. It now compares all but the servers. |
+
+The first fix for covers refused any loss of history since the base. Hourly retention would then have barred every file that takes an hour to make. So only history past the boundary counts.
+
+A fact for each dropped name would grow for ever, so names share 65,536 facts by a hash. A clash only asks for a base.
+
+The revert's rule looks across tables, since rows may be archived by an add in one and a drop in another. The price is that a range of unrelated mistakes may need several reverts.
+
+Two large reverts that overlap were right. With old and new members side by side, an old one refuses `base`, in a line or as a parameter, and does not ignore it.
+
+### Beyond the log, an add still bars a prune
+
+Segment ids seemed to tell which segments came after a base, since they mostly rise. But a change gets its ids before its servers load, so a low id can commit late, and a revert brings back old ids.
+A prune that trusted them would drop an acknowledged segment. A few marks of version and id would not do either: under steady adds, some segments always lie between the two marks around the base.
+Only a record of each add is exact, and that is the option that lost above. This stays a known refusal.
 
 ## Evidence
 
-`TestNoJobLosesARowOrBringsOneTwiceAndAddsAndMovesRefuseNone` runs the real import and revert against a model of rows. Writers and files add, move, drop, refresh and compact, any file is run at any time, and the log is trimmed.
+`TestNoJobLosesARowOrBringsOneTwiceAndAddsAndMovesRefuseNone` runs the real import and revert against a model of rows. Writers and files add, move, drop, refresh and compact, any file is run at any time and may be overtaken, and the log is trimmed.
 It passed 1,000 runs of about 60 steps. Each part of the rule was then removed in turn:
 
 | Removed | Runs that passed before one failed |
@@ -82,5 +109,5 @@ Each version that changes a table's data carries one short fact.
 ## What the store cannot check
 
 - That a base is true. One that is too late undoes what came between. One that is too early makes a prune spare what it was meant to drop.
-- Whether a file with no base makes a table for the first time, or one that was dropped.
+- Whether a file with no base makes a table that was dropped before the record began.
 - Whether a new name holds rows that a writer has also added under another.

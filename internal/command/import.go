@@ -37,7 +37,7 @@ func newImportCommand() *cobra.Command {
 			"It is refused if it would undo a change of data made after the file's base: the\n" +
 			"version that the file was made from. An export records its base. For any other\n" +
 			"file, note the version in `tidemark status` before you make it, and give --base.\n" +
-			"A file that only makes new tables needs none.",
+			"A file that only makes tables that never existed needs none.",
 		Example: "  tidemark import --dir trial placement.jsonl.gz --prune --dry-run\n" +
 			"  tidemark import --dir trial externalview.json --table orders --ideal-state idealstate.json \\\n" +
 			"    --lineage lineage.json --metadata zkmetadata.json",

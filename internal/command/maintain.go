@@ -55,6 +55,7 @@ func newRevertCommand() *cobra.Command {
 		Short: "Undo a run of changes, and keep the later ones",
 		Long: "Undo versions V1 to V2, both included, by committing new ones. A single number undoes\n" +
 			"that version. Whatever a later change has touched is left alone, and is named.\n" +
+			"It is refused if that may hold the same rows as something that it would undo.\n" +
 			"`tidemark log` shows the versions.",
 		Example: "  tidemark revert --dir trial 120..135 --dry-run",
 		Args:    arguments("V1..V2"),
