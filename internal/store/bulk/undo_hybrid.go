@@ -44,9 +44,14 @@ func (u *undoer) undoHybrid(name string) (why string) {
 		if slices.ContainsFunc(hybridSettings, func(key string) bool { return then[key] != now[key] && now != nil && then != nil && !setLater(key) }) {
 			return "its halves or its boundary have been set since, and only some of those settings would go back: join the halves yourself"
 		}
+		_, setInRun := u.run.before.Tables[name]
 		for s := range u.undoneData(now[plan.SettingHistoryTable]) {
 			if max(s.Start, was) < min(s.End, is) {
 				return "a later version has declared the history whole at the time of segment " + strconv.Quote(s.Name) + ": first take the boundary back with a cover op, or replace the segment"
+			}
+			// The run may have taken a push back, which a writer has since made again under other names.
+			if setInRun && s.Start < was {
+				return "its boundary has been set since, so it would not go back with segment " + strconv.Quote(s.Name) + ", whose time may have been pushed again: revert the later versions too"
 			}
 		}
 	case !wasHybrid:

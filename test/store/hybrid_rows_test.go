@@ -1,0 +1,200 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+// hybridRows is how many rows a [hybridPlay] has. Row n has the time of hour n.
+const hybridRows = 8
+
+// hybridPlay has truthful writers and an operator who reverts at random. None of them makes or deletes a row.
+type hybridPlay struct {
+	fleet
+	*rand.Rand
+	name, old, live string
+	bySegments      bool
+	rows            map[string][]int64 // By segment name.
+	states          []hybridState      // One for each version.
+	story           []string
+}
+
+type hybridState struct {
+	version  uint64
+	boundary int64 // In hours.
+	segments []client.Segment
+}
+
+func (p *hybridPlay) build(table string, rows ...int64) client.Segment {
+	s := hours(table, slices.Min(rows), slices.Max(rows)+1)
+	s.Name, s.Rows = fmt.Sprint(table[len(p.name):], len(p.rows), rows), 0
+	p.rows[s.Name] = rows
+	return s
+}
+
+// rebuild takes up to two segments, and makes up to two of their rows.
+func (p *hybridPlay) rebuild(from hybridState) (gone, came []client.Segment) {
+	var rows []int64
+	table := []string{p.old, p.live}[p.IntN(2)]
+	for _, i := range p.Perm(len(from.segments)) {
+		if s := from.segments[i]; len(gone) < 1+p.IntN(2) && (s.Table == table || p.bySegments && table == p.old) {
+			gone, rows = append(gone, s), append(rows, p.rows[s.Name]...)
+		}
+	}
+	for part := range slices.Chunk(rows, max(1, len(rows)-p.IntN(2))) {
+		came = append(came, p.build(table, part...))
+	}
+	return gone, came
+}
+
+func (p *hybridPlay) tell(what string, gone, came []client.Segment) {
+	names := func(list []client.Segment) (names []string) {
+		for _, s := range list {
+			names = append(names, s.Name)
+		}
+		return names
+	}
+	p.story = append(p.story, fmt.Sprint(what, " ", names(gone), " ", names(came)))
+}
+
+func (p *hybridPlay) write() func() error {
+	now := p.states[len(p.states)-1]
+	gone, came := p.rebuild(now)
+	to := now.boundary
+	if kind := p.IntN(4); !p.bySegments && kind < 2 && to < hybridRows {
+		gone, came, to = nil, []client.Segment{p.build(p.old, to)}, to+1
+	} else if kind == 2 {
+		gone, came = slices.DeleteFunc(gone, func(s client.Segment) bool { return s.Table != p.live }), nil
+	}
+	list := append(each(gone, dropOf), each(came, add)...)
+	if !p.bySegments {
+		list = append(list, cover(p.name, now.boundary, to))
+	}
+	p.tell(fmt.Sprint("change to ", to), gone, came)
+	return func() error {
+		_, err := p.Store().Apply(p.ctx, ops(list...))
+		return err
+	}
+}
+
+// importEdited imports an earlier placement with some segments rebuilt.
+func (p *hybridPlay) importEdited() func() error {
+	then := p.states[max(0, len(p.states)-1-p.IntN(3))]
+	gone, came := p.rebuild(then)
+	file := slices.DeleteFunc(slices.Concat(then.segments, came), func(s client.Segment) bool {
+		return slices.ContainsFunc(gone, func(g client.Segment) bool { return g.Name == s.Name })
+	})
+	p.tell(fmt.Sprint("import from ", then.version), gone, came)
+	return func() error {
+		if !slices.ContainsFunc(file, func(s client.Segment) bool { return s.Table == p.live }) {
+			return nil // A file prunes only the tables that it names.
+		}
+		_, err := p.Store().Import(p.ctx, jsonLines(file), client.ImportOptions{Prune: true, Base: then.version})
+		return err
+	}
+}
+
+func (p *hybridPlay) revertSome() func() error {
+	if len(p.states) == 1 {
+		return p.write()
+	}
+	last := max(1, len(p.states)-1-p.IntN(4))
+	r := client.Revert{From: p.states[max(1, last-p.IntN(2))].version, To: p.states[last].version}
+	p.tell(fmt.Sprint("revert ", r.From, "..", r.To), nil, nil)
+	return p.reverting(r)
+}
+
+// look checks the head, and notes it.
+func (p *hybridPlay) look() {
+	all, version, err := collect(p.Store().Placement(p.ctx, nil))
+	p.must(err)
+	boundary, _ := strconv.ParseInt(p.settingsOf(p.name)["boundary"], 10, 64)
+	now := hybridState{version, (boundary - dawn) / hour, all}
+	p.tell(fmt.Sprint("  version ", version, " to ", now.boundary), nil, all)
+	var read [hybridRows]int
+	for _, s := range all {
+		for _, row := range p.rows[s.Name] {
+			if p.bySegments || s.Table == p.old == (row < now.boundary) {
+				read[row]++
+			}
+		}
+	}
+	if slices.Min(read[:]) != 1 || slices.Max(read[:]) != 1 {
+		p.t.Fatalf("the rows are read %v times after:\n%s", read, strings.Join(p.story[max(0, len(p.story)-16):], "\n"))
+	}
+	if len(p.states) == 0 || version > p.states[len(p.states)-1].version {
+		p.states = append(p.states, now)
+	}
+}
+
+// race runs some moves at once. The store may refuse any.
+func (p *hybridPlay) race(moves ...func() error) {
+	var all sync.WaitGroup
+	for _, move := range moves {
+		all.Go(func() {
+			if refused, is := errors.AsType[*client.Error](move()); is && refused.StatusCode >= http.StatusInternalServerError {
+				p.t.Error(refused)
+			}
+		})
+	}
+	all.Wait()
+	p.look()
+}
+
+func TestRevertsAndImportsLeaveEachRowOfAHybridTableReadOnce(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	f.apply(declare("x"))
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			name := fmt.Sprint("h", seed)
+			p := hybridPlay{fleet: f.in(t), Rand: rand.New(rand.NewPCG(seed, 1)), name: name, old: name + "old", live: name + "live", bySegments: seed%2 == 0, rows: map[string][]int64{}}
+			join := joinAt(name, p.old, p.live, dawn+hour)
+			if p.bySegments {
+				join = settings(name, map[string]string{"history_table": p.old, "live_table": p.live, "handover": "segments"})
+			}
+			first := []client.Op{add(p.build(p.old, 0))}
+			for row := int64(1); row < hybridRows; row++ {
+				first = append(first, add(p.build(p.live, row)))
+			}
+			p.apply(append(first, join)...)
+			defer p.apply(dropTable(name), dropTable(p.old), dropTable(p.live))
+			p.look()
+			for range 24 {
+				switch p.IntN(6) {
+				case 0, 1:
+					p.race(p.write())
+				case 2:
+					p.race(p.importEdited())
+				case 3:
+					p.race(p.revertSome())
+				case 4:
+					p.race(p.revertSome(), p.write())
+				case 5:
+					p.race(p.revertSome(), p.importEdited())
+				}
+			}
+			if len(p.states) < 4 {
+				t.Errorf("only %d versions were made", len(p.states))
+			}
+		})
+	}
+}
+
+func TestARevertBringsBackNoPushThatHasBeenMadeAgain(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	f.apply(declare("x"), add(hours("old", 0, 24)), add(hours("new", 24, 96)), joinAt("h", "old", "new", dawn+24*hour))
+	pushed := f.apply(add(hours("old", 24, 48)), cover("h", 24, 48))
+	back := f.revertVersions(pushed, pushed).Version
+	f.apply(add(hours("old", 24, 36)), add(hours("old", 36, 48)), cover("h", 24, 48))
+	f.expectRevertRefused(back, "would not go back with")
+}
