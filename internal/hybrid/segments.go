@@ -24,10 +24,13 @@ func (s Step) checkHandover() error {
 			s.Table, err, s.live().name, advice)
 	}
 	return s.unlessForced(func() error {
-		handedOver := timesOf(historyCame)
+		var handedOver times
+		if !s.Declares { // A backfill has no row of the live half.
+			handedOver = timesOf(historyCame)
+		}
 		for segment := range s.unsucceeded(liveGone, liveCame, placement.NoStart) {
 			if !handedOver.meets(spanOf(segment)) {
-				return fmt.Errorf("segment %q of %q would go, and nothing takes its place: add its rows to %q in the same change", segment.Name, s.live().name, s.history().name)
+				return fmt.Errorf("segment %q of %q would go, and nothing takes its place: add its rows to %q in the same change, with no backfill", segment.Name, s.live().name, s.history().name)
 			}
 		}
 		return nil
@@ -45,6 +48,8 @@ func checkBuiltFrom(history, gone, live []placement.Segment) error {
 			return fmt.Errorf("history segment %q takes the place of no other", history[i].Name)
 		}
 	}
+	// A live segment of another time has new rows, and none of theirs.
+	live = slices.DeleteFunc(slices.Clone(live), func(s placement.Segment) bool { return !sources.meets(spanOf(&s)) })
 	uncounted := func(s placement.Segment) bool { return s.Rows == 0 || isOpen(&s) }
 	if had, has := rowsOf(gone), rowsOf(history)+rowsOf(live); has > had && !slices.ContainsFunc(gone, uncounted) {
 		return fmt.Errorf("the new history makes %d rows out of %d", has, had)

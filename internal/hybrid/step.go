@@ -39,7 +39,7 @@ func (s Step) Check() error {
 	case bySegments:
 		return cmp.Or(s.checkNoRetention(), s.checkHandover())
 	case s.joins():
-		return s.unlessForced(s.checkFirstBoundary)
+		return s.unlessForced(s.checkFirstBoundary, s.checkLiveStart)
 	}
 	// Force does not stand in for a declaration, since a writer may need it for a server that is down.
 	return cmp.Or(s.checkPush(), s.checkUndeclared(), s.unlessForced(s.checkWithdrawal, s.checkAdvance, s.checkRetreat, s.checkLiveDrops))

@@ -68,6 +68,17 @@ func (s Step) checkFirstBoundary() error {
 	return s.checkCovered(span{placement.NoStart, Boundary(s.After, s.Table)})
 }
 
+// checkLiveStart refuses a join that gives the live half a time from before its first rows, if the history has that time.
+func (s Step) checkLiveStart() error {
+	history, live, boundary := s.history(), s.live(), Boundary(s.After, s.Table)
+	start, known := live.after.EarliestStart()
+	if !known || start <= boundary || !history.after.Overlaps(boundary, start) {
+		return nil
+	}
+	return fmt.Errorf("%q starts at %s, so the rows that %q has from the boundary until then would not be read: give boundary=%s, or as much to --history-whole-before",
+		live.name, Date(start), history.name, Date(min(start, max(boundary, endOf(history.after)))))
+}
+
 func (s Step) checkAdvance() error {
 	return s.checkCovered(span{Boundary(s.Before, s.Table), Boundary(s.After, s.Table)})
 }
@@ -108,7 +119,8 @@ func (s Step) checkLiveDrops() error {
 	boundary := Boundary(s.After, s.Table)
 	gone, came := s.live().exchange()
 	for segment := range s.unsucceeded(gone, came, boundary) {
-		return fmt.Errorf("segment %q of %q may have rows past the boundary, and nothing takes its place: keep it until a cover has moved the boundary past it",
+		return fmt.Errorf("segment %q of %q may have rows past the boundary, and nothing takes its place: keep it until a cover has moved the boundary past it, "+
+			"or replace it with segments whose ranges span its own without a hole",
 			segment.Name, s.live().name)
 	}
 	return nil

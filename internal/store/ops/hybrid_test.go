@@ -140,6 +140,8 @@ func TestAJoinSaysHowItsHalvesMeet(t *testing.T) {
 		"with no boundary":          {nil, joined(`,"handover":"time"`), refusal.Invalid, "needs boundary="},
 		"with a lag":                {nil, joined(`,"boundary_lag":"0"`), refusal.Malformed, `"op":"cover"`},
 		"past the history":          {nil, joinedAt(72), refusal.NeedsForce, "has nothing"},
+		"where the stream began":    {change: joinedAt(24)},
+		"before the stream began":   {nil, joinedAt(12), refusal.NeedsForce, "boundary=" + hybrid.Date(atHour(24))},
 		"by segments, over a batch": {nil, joined(bySegments), refusal.NeedsForce, "count twice"},
 		"by segments":               {change: together(dropHours("new", 24), joined(bySegments))},
 		"by segments, but bounded":  {[]string{joinedAt(48)}, joined(bySegments), refusal.Invalid, "no boundary"},
