@@ -14,8 +14,8 @@ import (
 
 const (
 	dateKey = "date"
-	// dateEvery is how old the recorded date may be when a version is made.
-	dateEvery = time.Minute
+	// DateEvery is how old the recorded date may be when a version is made.
+	DateEvery = time.Minute
 )
 
 // Date returns the store's date as of a version. A restore may have left it with none.
@@ -50,7 +50,7 @@ func Now(s *placement.Snapshot, machine time.Time) time.Time {
 	case !known:
 		return time.UnixMilli(0)
 	}
-	return time.UnixMilli(min(date.Add(dateEvery).UnixMilli(), machine.UnixMilli()))
+	return time.UnixMilli(min(date.Add(DateEvery).UnixMilli(), machine.UnixMilli()))
 }
 
 // Calendar carries the store's date through one leader's term. It reads only the monotonic clock.
@@ -59,12 +59,14 @@ type Calendar struct {
 	known bool
 	date  time.Time // What the store's date was at since.
 	since time.Time
+	// recorded is the date of the last version that was built.
+	recorded time.Time
 }
 
 // NewCalendar starts a term at its first head. The time since that was recorded does not count: nobody can vouch for it.
 func NewCalendar(head *placement.Snapshot) *Calendar {
 	date, known := Date(head)
-	return &Calendar{known: known, date: date, since: time.Now()}
+	return &Calendar{known: known, date: date, since: time.Now(), recorded: date}
 }
 
 // Behind returns how far the store's date is behind this machine's.
@@ -74,22 +76,33 @@ func (c *Calendar) Behind() time.Duration {
 	return time.Since(c.today())
 }
 
+// Unrecorded returns the time that the store's date would lose if the term ended now.
+func (c *Calendar) Unrecorded() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.known {
+		return 0
+	}
+	return c.today().Sub(c.recorded)
+}
+
 func (c *Calendar) today() time.Time { return c.date.Add(time.Since(c.since)) }
 
-// Stamp adds the date to the delta that follows tip, if that is due. So the date needs no
+// Stamp adds the date to the delta that follows tip, if that is due. So a busy store's date needs no
 // version of its own. If the delta sets the date itself, the calendar goes on from there.
 func (c *Calendar) Stamp(tip *placement.Snapshot, d *placement.Delta) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	recorded, _ := Date(tip)
+	c.recorded, _ = Date(tip)
 	for _, fact := range d.Facts {
 		if fact.Key == dateKey {
 			c.date, c.known = parseDate(fact.Value)
 			c.since = time.Now()
-			recorded = c.date
+			c.recorded = c.date
 		}
 	}
-	if today := c.today(); c.known && today.Sub(recorded) >= dateEvery {
+	if today := c.today(); c.known && today.Sub(c.recorded) >= DateEvery {
+		c.recorded = today
 		d.Facts = append(d.Facts, DateFact(today))
 	}
 }
