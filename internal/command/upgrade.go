@@ -46,7 +46,7 @@ func newUpgradeFinishCommand() *cobra.Command {
 			"It is safe to interrupt this, and to run it again.",
 		Args: cobra.NoArgs,
 	}
-	cmd.Flags().StringArrayVar(&finish.Accept, "accept", nil, "finish in spite of this `KIND/NAME`, which the list marks as acceptable; repeat it for each")
+	cmd.Flags().StringArrayVar(&finish.Accept, "accept", nil, "finish in spite of this `KIND/NAME`, which the list marks as acceptable; repeat it for each, or give KIND for all of that kind")
 	return clientCommand(cmd, netx.Write, time.Minute, func(ctx context.Context, s *session, _ []string) error {
 		state, err := s.store.FinishUpgrade(ctx, finish)
 		if no, refused := errors.AsType[*client.Error](err); refused && no.StatusCode == http.StatusBadRequest {

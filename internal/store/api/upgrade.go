@@ -75,10 +75,21 @@ func (a *API) upgradeHere(c call, request upgradeRequest) error {
 	if !state.Finished {
 		reports := a.reports(c.Context())
 		unready, absent := a.unready(head, reports), absentNodes(head, reports)
-		state.Unready, state.Absent = unready[:min(len(unready), client.MaxUnready)], absent[:min(len(absent), client.MaxUnready)]
+		state.Unready, state.Absent = firstOfEachKind(unready), absent[:min(len(absent), client.MaxUnready)]
 		state.More = len(unready) - len(state.Unready)
 	}
 	return c.reply(state)
+}
+
+// firstOfEachKind shortens a list so that thousands of tables hide no node or writer.
+func firstOfEachKind(unready []client.Unready) (listed []client.Unready) {
+	seen := map[string]int{}
+	for _, u := range unready {
+		if seen[u.Kind]++; seen[u.Kind] <= client.MaxUnready {
+			listed = append(listed, u)
+		}
+	}
+	return listed
 }
 
 func (a *API) unready(head *placement.Snapshot, reports []report) []client.Unready {
@@ -119,8 +130,9 @@ func (a *API) finish(ctx context.Context, accept []string) error {
 func refuseUnready(unready []client.Unready, accept []string) error {
 	accept = slices.Sorted(slices.Values(accept))
 	unready = slices.DeleteFunc(unready, func(u client.Unready) bool {
-		_, accepted := slices.BinarySearch(accept, u.Label())
-		return accepted && u.Acceptable
+		_, byName := slices.BinarySearch(accept, u.Label())
+		_, byKind := slices.BinarySearch(accept, u.Kind)
+		return (byName || byKind) && u.Acceptable
 	})
 	if len(unready) == 0 {
 		return nil
