@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/api/standing"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 const (
@@ -67,6 +68,10 @@ func (c *count) tablesOf(head *placement.Snapshot) []client.Table {
 	for t := range head.Tables() {
 		row := counted[t.Name()]
 		row.Name, row.Segments, row.Settings = t.Name(), t.Len(), t.Settings()
+		if history, live, hybrid := plan.HalvesOf(t.Settings()); hybrid {
+			row.Unavailable = counted[history].Unavailable + counted[live].Unavailable
+			row.Short = counted[history].Short + counted[live].Short
+		}
 		tables = append(tables, row)
 	}
 	return tables

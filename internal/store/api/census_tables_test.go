@@ -28,3 +28,14 @@ func TestTablesAndSettingsAreTheHeadsWhileACountRests(t *testing.T) {
 		t.Error(diff)
 	}
 }
+
+func TestAHybridTableIsInTheTroubleThatItsHalvesAreIn(t *testing.T) {
+	head := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Tables: []placement.TableDelta{
+		{Name: "both", Settings: placement.Attrs{"history_table": "old", "live_table": "new"}},
+		{Name: "new", Put: []placement.Segment{{ID: 1, Name: "s", End: 1}}}, {Name: "old", Put: []placement.Segment{{ID: 2, Name: "s", End: 1}}},
+	}}))
+	count := countReplicas(head)
+	if both := count.tablesOf(head)[0]; both.Unavailable != 2 || both.Short != 2 || count.unavailable.Count != 2 {
+		t.Errorf("got %+v, and %d unavailable in all", both, count.unavailable.Count)
+	}
+}

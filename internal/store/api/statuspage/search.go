@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 const (
@@ -100,7 +101,14 @@ func parseSearch(r *http.Request) (*search, error) {
 	}, nil
 }
 
-func (s *search) wantsTable(name string) bool { return s.table == "" || s.table == name }
+// wantsTable takes the choice of a hybrid table for that of its halves too.
+func (s *search) wantsTable(name string) bool {
+	if s.table == "" || s.table == name {
+		return true
+	}
+	history, live, hybrid := plan.HalvesOf(s.head.Table(s.table).Settings())
+	return hybrid && (name == history || name == live)
+}
 
 // names reports whether a name has the text in it, in any case.
 func (s *search) names(name []byte) bool { return bytes.Contains(s.lower(name), s.text) }

@@ -3,7 +3,7 @@
 import { $, element, show, table, withAttributes } from "./dom.js";
 import { matches, place, serverLink, tableLink } from "./place.js";
 import { countedPager, fill, from, note, pageSize } from "./section.js";
-import { count, span, visible } from "./text.js";
+import { count, settings, span, visible } from "./text.js";
 import { refusedColumn } from "./work.js";
 
 // A server is slow if it takes twice as long as routers expect, or keeps requests waiting.
@@ -75,10 +75,10 @@ export function showLists(view, busiest, old) {
   ], (r) => 2 * trouble(routerState(r)) + (r.lag_ms > PROMISE_MS), old);
   list("tables", "Tables", view.tables.filter((t) => !segment && wanted(t.table, onlyTable)), [
     nameColumn((t) => tableLink(t.table)),
-    { title: "Segments", number: true, cell: (t) => count(t.segments) },
+    { title: "Segments", number: true, cell: (t) => (t.settings?.history_table ? "hybrid" : count(t.segments)) },
     problemColumn("Unavailable", (t) => t.unavailable),
     problemColumn("Short of replicas", (t) => t.short),
-    noteColumn("Settings", (t) => Object.entries(t.settings ?? {}).map((pair) => pair.join("=")).join(" ")),
+    noteColumn("Settings", (t) => settings(t.settings)),
   ], (t) => (t.unavailable ? 1e9 + t.unavailable : t.short), old);
   // Sound servers keep their order, so that the rows do not shuffle each second.
   const badness = (s) => 4 * trouble(serverState(s)) + (isSlow(s) ? 2 - 1 / slowness(s) : 0) + Math.sign(s.offline) / 2;

@@ -4,7 +4,7 @@ import { element, joined, table } from "./dom.js";
 import { stateColumn } from "./fleet.js";
 import { place, segmentLink, serverLink, tableLink } from "./place.js";
 import { countedPager, fill, focusedVersion, from, isHeld, note, pager, pageSize } from "./section.js";
-import { count, moment, visible } from "./text.js";
+import { count, moment, settings, visible } from "./text.js";
 
 // urls gives the address of each section's content, or nothing for one that is not wanted.
 export function urls(view) {
@@ -66,13 +66,12 @@ const MOST_SERVERS = 5;
 function describeChange(c) {
   const more = (n, what) => (n > 0 ? [`and ${count(n)} more ${what}`] : []);
   const states = Object.entries(c.servers ?? {});
-  const settings = (s) => Object.entries(s).map((pair) => pair.join("=")).join(" ") || "none";
   return [
     ...states.slice(0, MOST_SERVERS).map(([name, state]) => [serverLink(name), " marked ", element("span", state === "down" ? "bad" : "", state)]),
     ...more(states.length - MOST_SERVERS, "servers"),
     ...(c.retired_servers ?? []).map((name) => `${visible(name)} retired`),
     ...(c.dropped_tables ?? []).map((name) => `table ${visible(name)} dropped`),
-    ...Object.entries(c.settings ?? {}).map(([name, s]) => [tableLink(name), ` settings: ${settings(s)}`]),
+    ...Object.entries(c.settings ?? {}).map(([name, s]) => [tableLink(name), ` settings: ${settings(s) || "none"}`]),
     ...(c.edits ?? []).map(describeEdit),
     ...more(c.segments - (c.edits?.length ?? 0), "segments"),
   ].map((line) => element("div", "", ...[line].flat(Infinity)));
