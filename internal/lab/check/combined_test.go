@@ -59,7 +59,8 @@ func (s *story) hybrid(boundary int64) {
 
 func (s *story) askHybrid(boundary int64, covered ...string) {
 	s.hybrid(boundary)
-	s.askAbout("h", covered...).Halves = []client.Half{{Table: "old", End: &boundary}, {Table: "new", Start: &boundary}}
+	a := s.askAbout("h", covered...)
+	a.Boundary, a.Halves = &boundary, []client.Half{{Table: "old", End: &boundary}, {Table: "new", Start: &boundary}}
 }
 
 func (s *story) expire(table, name string) {

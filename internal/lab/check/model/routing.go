@@ -57,6 +57,13 @@ func split(q client.Query, values map[string]string) (halves []client.Query, _ e
 	return halves, nil
 }
 
+// Boundary returns a hybrid table's at a version, if it has one.
+func (m *Model) Boundary(table string, version uint64) (boundary int64, bounded bool) {
+	values, _ := m.Settings(table, version)
+	boundary, err := boundaryOf(values)
+	return boundary, values["history_table"] != "" && err == nil && boundary != math.MinInt64
+}
+
 func boundaryOf(values map[string]string) (int64, error) {
 	if values["boundary"] == "" {
 		if values["handover"] == "" {
