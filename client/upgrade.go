@@ -7,7 +7,7 @@ import (
 
 const upgradePath = "/v1/upgrade"
 
-// MaxUnready is the most entries in each list of an [Upgrade].
+// MaxUnready is the most entries of one kind in each list of an [Upgrade].
 const MaxUnready = 1000
 
 // Upgrade says how far a store's upgrade has come.
@@ -38,6 +38,7 @@ func (u Unready) Label() string { return u.Kind + "/" + u.Name }
 // Finish asks for an upgrade to be finished.
 type Finish struct {
 	// Accept has the labels of what is not ready, and is to be passed over. Only an acceptable one can be.
+	// A kind alone stands for all of that kind.
 	Accept []string `json:"accept,omitempty"`
 }
 

@@ -35,4 +35,15 @@ The store keeps only [the checks](../internal/hybrid/README.md) that catch a mis
 - Any new live segment counted as a successor. A Pinot import then pruned uncovered rows, because it also added newer ones. Successors must span the range, and a consuming segment, which matches every time, spans none.
 - Spanning is too strict for a handover by segments: a live segment with one late row spans days that its history does not. There it is enough to meet its time, and `rows` catches a source that was left in.
 
+**What an independent test found.** A model that had written none of this raced reverts with pushes, handovers and imports on a real member, and counted each row.
+
+- Push a day, take it back, push it again under other names, and revert the taking back: the day counted twice. The check looked only at times past the boundary from before the reverted versions.
+  That kind of order showed in 19 of 100 runs by time. None of 100 by segments failed. With the fix, none of 400 did.
+- A join with an early boundary was a true statement about the history, and hid its days from before the stream began. The old guess had allowed for that. The boundary speaks of both halves, and the join now checks both.
+- A `backfill` says that its history has no live row, yet passed for the successor of a live segment that went with it.
+- New live rows counted against a handover in the same version, and the only way past that refusal was a false `backfill`.
+- The lab's rule on progress went by the boundary that an answer named, which nothing checked.
+
+A split into tight ranges still needs `force` or a wider range. Equal `rows` could excuse it, but a stream that seals at a fixed count makes those equal by chance.
+
 **What stays unknown.** A late row below a declared boundary is not read, and a false `cover` hides rows. Both are stated limits.

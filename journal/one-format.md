@@ -57,6 +57,11 @@ Every answer is checked, for a plain table, a hybrid table, a stream and a key. 
 | Members first | 3,777 | 385 | 148 ms |
 | Members last | 4,135 | 395 | 189 ms |
 
+With a million segments in 100 tables, a check took 20 ms of the leader's CPU at most. The finish took 240 ms on registered servers and 270 ms on external ones, in one run each.
+
+An independent test, by a model, raced the finish with a large import, a killed leader and returning old nodes, under TLS, and found no wrong answer.
+It did find a store that could never finish: with 5,000 tables on external servers, the list showed 1,000, and their names were too large for one request. So `--accept` also takes a whole kind.
+
 ## What it cannot see
 
 An external server, a program that only reads over HTTP, and a writer that has not written within the log's reach are all unknown to the check. Their changes meet the new refusals, which say what to send.

@@ -15,5 +15,10 @@ An outage loses time, which only keeps data longer. An alert says so after a day
 | Start from the machine's date after a restore | A restore is often on new machines, and has data to lose. With no date on record, retention waits for the operator. |
 | Let the operator accept the leader's clock | That is the clock in doubt. The operator types a time. |
 
-The cost: an election loses the time since the last recorded date. That is under a minute on a busy store, and the whole idle time on an idle one.
+The cost: an election loses the time since the last recorded date. That is under a minute on a busy store.
+
+**A wrong guess** was that an idle store loses little. What it loses never comes back. With one push a day and a restart each night, a test lost 23.5 hours in a day, so retention all but stopped.
+An idle leader now makes a version each hour, and one more when it is told to stop. A rolling restart then loses nothing, and a crash an hour at most.
+Followers could count the time instead, with no versions, but a rolling restart ends their counts too.
+
 A clock that is wrong at the store's first start, or at the end of the upgrade, is not caught.
