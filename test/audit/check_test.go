@@ -121,6 +121,12 @@ var corruptions = map[string]func(r *record){
 		r.Writes[1].Attempts = append(r.Writes[1].Attempts, attempt{span: r.Writes[1].Attempts[0].span, HTTP: 409, Code: "busy"})
 	},
 	"refusal: barred with no refusal": func(r *record) { refuse(r, 409, "refused_before") },
+	"atomic: a put overwrites another of its change": func(r *record) {
+		other := r.Writes[0].Change.Ops[0]
+		other.Rows++
+		r.Writes[0].Change.Ops[0].Op = "put"
+		r.Writes[0].Change.Ops = append([]op{other}, r.Writes[0].Change.Ops...)
+	},
 	"guards: if_version is ignored": func(r *record) {
 		r.Writes[1].Change = change{ID: "move", IfVersion: 1, Ops: []op{{Op: "drop", line: line{key: key{"t", "b"}}}}}
 	},

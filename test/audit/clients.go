@@ -107,6 +107,9 @@ func (c *clients) own(rng *rand.Rand, owner int, v view) {
 		ch.Ops = append(ch.Ops, ownedOp(rng, owner, draft))
 		draft.apply(ch.Ops[len(ch.Ops)-1:])
 	}
+	if c.basic && overwrites(ch.Ops) { // Earlier releases let the last one win.
+		return
+	}
 	if c.commit(rng, ch) {
 		v.apply(ch.Ops)
 	}

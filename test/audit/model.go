@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -54,6 +55,9 @@ func (q *query) matches(s *segment) bool {
 // effect works out what ops do to the segments that get returns: the new value of each one touched, nil
 // if it is dropped. It fails if an op is invalid there. all lists every key that may exist.
 func effect(ops []op, get func(key) *segment, all func() []key) (map[key]*segment, error) {
+	if overwrites(ops) {
+		return nil, errors.New("two lines give one name different data")
+	}
 	e := edit{map[key]*segment{}, get, all}
 	for i, o := range ops {
 		if !e.apply(o) {
