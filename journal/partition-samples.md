@@ -29,7 +29,21 @@ Queries by `partitions` rested on the function too. After a change of count they
 
 Pinot works each segment's partition out from its rows, so its importer states `from_rows`. Samples that the importer computed itself would only have looked like evidence.
 
+## A refusal was not enough
+
+An independent test sent key 42 in partition 3 to a table that was checked as `modulo/16`. The change was refused, and a query for that key still read partition 10 alone.
+A producer that has changed also fills growing segments, which no refusal keeps out. The store had seen the evidence and dropped it.
+
+Three refusals carry such evidence: of a key, of a partition past the count, and of samples. The second is the likeliest, since it is what more partitions in a topic look like.
+Each now removes `partition_checked` before the reply, in an import too. The cost is that a mistyped line makes queries read every partition until samples are given again.
+
+The removal is an ordinary change, and not part of the refusal's fence. An import and a change with no id have no fence, and a fence waits for no router.
+The first draft had two holes:
+
+- It acted only on a table that was pruning. One with an unchecked former scheme kept its contradicted check, and pruned once the former was cleared.
+- A revert across the removal put the check back. A revert now never checks a scheme that the table has unchecked.
+
 ## What stays unchecked
 
 - Samples that are not the producer's, or too alike. The keys 0 to 19 cannot tell `modulo/32` from `modulo/64`.
-- A producer that changes its function later, and sends no keys. If it does send them, its growing segments are still pruned wrongly until somebody acts on the refused commit.
+- A producer that changes its function later, and sends no keys. If it does send them, its growing segments are pruned wrongly until the first one that disagrees.

@@ -92,6 +92,13 @@ func (l Layout) CheckKey(key string, partition int32) error {
 	return l.check(key, partition)
 }
 
+// ContradictedBy reports whether l has a check, though none of its schemes puts a key where the producer has.
+// An empty key stands for one that is not known.
+func (l Layout) ContradictedBy(key string, partition int32) bool {
+	stray := partition >= l.LargestCount() || key != "" && l.CheckKey(key, partition) != nil
+	return stray && l.checked != ""
+}
+
 // CheckedWith returns the checked schemes of a table that takes in segments of another
 // layout. A scheme that both have must be checked in both, since their producers may differ.
 func (l Layout) CheckedWith(other Layout) (checked Schemes) {

@@ -97,16 +97,7 @@ func (t *table) settleChecked(layout partition.Layout) error {
 // checkKeys refuses a line whose key a query would look for in another partition. There is a layout for each of the draft's tables.
 func (d *Draft) checkKeys(layouts []partition.Layout) error {
 	for i, o := range d.change.ops {
-		var lines []*Line
-		switch o := o.(type) {
-		case *addOp:
-			lines = []*Line{&o.Line}
-		case *putOp:
-			lines = []*Line{&o.Line}
-		case *replaceOp:
-			lines = o.add
-		}
-		for _, l := range lines {
+		for _, l := range linesOf(o) {
 			if l.Key == "" {
 				continue
 			}
