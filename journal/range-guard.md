@@ -25,3 +25,8 @@ Growing segments match every range, and each commit of a stream changes two, so 
 A commit's sealed segment counts by its range.
 
 Past the log, the guard holds only if the table's data has not changed at all. Otherwise the writer reads the range again and compares, which does not repeat the rebuild.
+
+## The race in the other order
+
+If the rebuild has a file whose `add` is still waiting for its load, the rebuild commits first and finds nothing changed. The add then counts the rows twice.
+The store cannot know that the rebuild has them. The adder can ask, by sending a `replace` that drops nothing, with its own `unchanged_since`.

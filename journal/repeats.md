@@ -31,7 +31,8 @@ These were reasoned, and not measured.
 It cannot keep its old meaning. After a trim, a first attempt and a repeat are the same bytes. After a refusal, so are a late attempt and a deliberate new try.
 
 To refuse all such ids would show the mistake at once, but would break writers in stores where the answer is known. So it has base 0, which is true of any change.
-That needs no rule of its own, and works until the log is first trimmed or restored. The cost is that a new writer which forgets the base learns so late, by a 410 that shows what to send.
+That needs no rule of its own, and works until the log is first trimmed or restored. The cost is that a new writer which forgets the base is refused late, by a 410 that shows what to send.
+So `tidemark apply` says so at once, and the leader logs the writer's name. A refusal at once would be plainer, and is the better rule once no supported release's client sends such ids.
 
 ## What the first drafts got wrong
 
@@ -45,5 +46,16 @@ That needs no rule of its own, and works until the log is first trimmed or resto
 
 Every final refusal of a change with an id makes an empty version, where before the first attempt's made none. The store cannot tell a first attempt without a number.
 A Go client that has not written for 100 ms asks for a member's status before its change.
+
+That let a refused writer in a loop push others' bases out of the log. An independent test measured it with three members, and a Python writer on a busy machine:
+
+| Loops | Versions in 10 s | With replies held |
+| --- | --- | --- |
+| 1 | 2,782 | 656 |
+| 32 | 13,418 | 1,605 |
+
+At the first rates, the default log of 250,000 versions lasts 15 minutes and 3 minutes. Past a burst of 1,000 fences, and then 20 a second, the leader now holds each such reply for 250 ms.
+The single loop's second figure lies within the burst, so it shows only the machine's load. Once the burst is spent, each loop adds at most four versions a second to those 20.
+To leave out a fence would not be safe, and a queue for the budget would let one writer delay the others' refusals without bound.
 
 Members' own retries of a change with no id follow the same rule, with a token and the version before their first try. They need no fence, since they report no refusal while a try is open.

@@ -53,6 +53,9 @@ func newApplyCommand() *cobra.Command {
 			} else if err != nil {
 				return c.Blame(err)
 			}
+			if c.ID != "" && c.Base == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Change %q has no base, so such a change will be refused once the store has trimmed its log. Give it --base VERSION.\n", c.ID)
+			}
 		}
 		return nil
 	})
