@@ -15,7 +15,8 @@
 
 **Cost.** While all of a zone's servers are down, new content for one of its segments must name one of them, or needs `force`.
 
-**Open.** A model showed both of these on real processes, and each has a test that expects the failure.
+**Two more of its kind** were left open at first. A model showed both on real processes.
 
-- A replica that is only awaited does not hold its zone (`TestAMoveLeavesAZoneItsAwaitedReplica`). Counting it would also hold a zone whose load can never succeed, against writers and the balancer.
-- Under `strict_groups`, moves can spread a stopped server's partition over several servers of its zone (`TestAMoveLeavesAZoneItsWholePartitionOnAStoppedServer`). Counting that server would refuse new segments that it cannot load yet.
+- A replica that was only awaited did not hold its zone (`TestAMoveLeavesAZoneItsAwaitedReplica`). It now does, against the balancer too. If its load can never succeed, give the zone another server, or declare that one `down`.
+- Under `strict_groups`, moves could spread a stopped server's partition over several servers of its zone (`TestAMoveLeavesAZoneItsWholePartitionOnAStoppedServer`). Counting that server for every change would refuse new segments
+  that it cannot load yet. So only moves are judged a second time, as if every server ran and had loaded its replicas. A server that already awaits a part of the partition is not whole, and holds nothing.

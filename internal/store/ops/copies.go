@@ -105,6 +105,9 @@ func (j judge) objection() (op int, _ error) {
 		if op, err := j.checkPartitions(t); err != nil {
 			return op, err
 		}
+		if op, err := j.checkStoppedPartitions(t); err != nil {
+			return op, err
+		}
 	}
 	for _, table := range j.barrable() {
 		if err := j.checkBarred(table); err != nil {
@@ -193,6 +196,28 @@ func (j judge) firstExternal(s *placement.Segment) string {
 
 // checkPartitions looks at each partition of t in which a copy is given up, or a segment added.
 func (j judge) checkPartitions(t *table) (op int, _ error) {
+	online := func(s *slot) []placement.ServerID { return j.outcome(s).Online }
+	return j.findSplit(t, (*slot).maySplit, online, func(e copies.Edit) bool {
+		return j.before.Splits(j.after, e) || j.before.SplitsAllowed(j.after, t.settings, e)
+	})
+}
+
+// checkStoppedPartitions keeps a move from splitting what a required zone or tier will read once its servers are back.
+// Like a successor, a new segment owes nothing to a zone that is down.
+func (j judge) checkStoppedPartitions(t *table) (op int, _ error) {
+	moves := func(s *slot) bool { return s.exists && s.givesUp() && s.sameContent() }
+	loaded := func(s *slot) []placement.ServerID {
+		next := j.outcome(s)
+		listed := slices.Sorted(slices.Values(slices.Concat(next.Online, next.Offline)))
+		return slices.DeleteFunc(listed, func(id placement.ServerID) bool { return slices.Contains(next.Disabled, id) })
+	}
+	return j.findSplit(t, moves, loaded, func(e copies.Edit) bool {
+		return j.before.Restarted().SplitsAllowed(j.after.Restarted(), t.settings, e)
+	})
+}
+
+// findSplit puts to splits each partition that has a suspect segment. online gives a segment's replicas after the change.
+func (j judge) findSplit(t *table, suspect func(*slot) bool, online func(*slot) []placement.ServerID, splits func(copies.Edit) bool) (op int, _ error) {
 	if t.dropped || j.change.fills() || !copies.NeedsWholePartitions(t.settings) {
 		return 0, nil
 	}
@@ -201,7 +226,7 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 		if edits[partition] == nil {
 			edits[partition] = &copies.Edit{Table: t.base, Partition: partition}
 		}
-		if s.maySplit() && partition != placement.NoPartition {
+		if suspect(s) && partition != placement.NoPartition {
 			blamed[partition] = max(blamed[partition], s.op)
 		}
 		return edits[partition]
@@ -213,11 +238,11 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 		}
 		if s.exists && !s.addedOffline() {
 			e := edit(s, s.now.Partition)
-			e.Put = append(e.Put, j.outcome(s).Online)
+			e.Put = append(e.Put, online(s))
 		}
 	}
 	for _, partition := range slices.Sorted(maps.Keys(blamed)) {
-		if e := *edits[partition]; j.before.Splits(j.after, e) || j.before.SplitsAllowed(j.after, t.settings, e) {
+		if splits(*edits[partition]) {
 			return blamed[partition], fmt.Errorf("no usable server would have all of partition %d of table %q, which its policy needs", partition, t.name)
 		}
 	}

@@ -51,13 +51,13 @@ type Stake struct {
 	was    Replicas
 	had    safety
 	served []Audience
-	// expecting also has the audiences whose servers are down for now.
+	// expecting also has the audiences whose servers are down for now, or have yet to load.
 	expecting []Audience
 }
 
 // Stake weighs the replicas that are given up.
 func (t Trade) Stake(was Replicas) Stake {
-	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online), t.Before.expecting(t.Settings, was.Online)}
+	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online), t.Before.expecting(t.Settings, was)}
 }
 
 // Succeeding weighs replicas for a successor, which owes nothing to a zone that is down.

@@ -55,13 +55,14 @@ func (f Fleet) Bars(after Fleet, settings placement.Attrs, was, is []placement.S
 
 // Deserts reports whether some routers have a replica among was that they may ask, if only once its server
 // is back, and is would list none for them. A server that an operator has declared down is not expected back.
-func (f Fleet) Deserts(after Fleet, settings placement.Attrs, was []placement.ServerID, is Replicas) bool {
+func (f Fleet) Deserts(after Fleet, settings placement.Attrs, was, is Replicas) bool {
 	return after.desertsSome(f.expecting(settings, was), is)
 }
 
-// expecting returns the audiences that can read from one of these servers, or will when it is back.
-func (f Fleet) expecting(settings placement.Attrs, ids []placement.ServerID) []Audience {
-	return slices.DeleteFunc(f.Audiences(settings, ids), func(a Audience) bool { return !f.expects(a, Replicas{Online: ids}) })
+// expecting returns the audiences that can read from one of these replicas, or will when its server is back and has loaded it.
+func (f Fleet) expecting(settings placement.Attrs, r Replicas) []Audience {
+	all := append(f.Audiences(settings, r.Online), f.Audiences(settings, r.Offline)...)
+	return slices.DeleteFunc(all, func(a Audience) bool { return !f.expects(a, r) })
 }
 
 func (f Fleet) desertsSome(audiences []Audience, r Replicas) bool {
@@ -91,6 +92,15 @@ func (f Fleet) SplitsAllowed(after Fleet, settings placement.Attrs, e Edit) bool
 	return slices.ContainsFunc(f.Audiences(settings, e.Table.Holders(e.Partition, nil)), func(a Audience) bool {
 		return f.SeenBy(a).Splits(after.SeenBy(a), e)
 	})
+}
+
+// Restarted returns the fleet as it will be when every server runs. One that an operator has declared down stays so.
+func (f Fleet) Restarted() Fleet {
+	return Fleet{Server: func(id placement.ServerID) placement.Server {
+		server := f.Server(id)
+		server.Alive = server.Name != ""
+		return server
+	}}
 }
 
 // Askable says, by id, which servers are not down and may be asked for a table by some router.

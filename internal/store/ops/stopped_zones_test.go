@@ -3,6 +3,7 @@ package ops_test
 import (
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -17,7 +18,10 @@ func zonedWithAStopped(policy, zoneOfC string) *scenario {
 	return s
 }
 
-const moveXOffA = `{"op":"move","table":"t","segment":"x","from":"a","to":"c"}`
+const (
+	moveXOffA    = `{"op":"move","table":"t","segment":"x","from":"a","to":"c"}`
+	declareADown = `{"op":"server","server":"a","state":"down"}`
+)
 
 func TestAMoveLeavesAZoneItsAwaitedReplica(t *testing.T) {
 	s := zonedWithAStopped("", "west")
@@ -25,7 +29,9 @@ func TestAMoveLeavesAZoneItsAwaitedReplica(t *testing.T) {
 		t.Fatal("the replica was moved while it was online")
 	}
 	testkit.Must(s.commit([]byte(`{"ops":[{"op":"put","table":"t","segment":"x","partition":0,"content":"new","replicas":["a","b"]}]}`)))
-	testkit.KnownBug(t, "a move takes a required zone's only replica while it is awaited", s.sequence(moveXOffA) == nil)
+	expectRefusal(t, s.sequence(moveXOffA), refusal.NeedsForce, "zone or tier")
+	testkit.Check(s.sequence(declareADown))
+	testkit.Check(s.sequence(moveXOffA))
 }
 
 func TestAMoveLeavesAZoneItsWholePartitionOnAStoppedServer(t *testing.T) {
@@ -35,5 +41,18 @@ func TestAMoveLeavesAZoneItsWholePartitionOnAStoppedServer(t *testing.T) {
 		t.Fatal("the partition was split while its server ran")
 	}
 	s.run("stop a")
-	testkit.KnownBug(t, "a move splits a required zone's only whole partition while its server is stopped", s.sequence(moveXOffA) == nil)
+	expectRefusal(t, s.sequence(moveXOffA), refusal.NeedsForce, "all of partition 0")
+}
+
+func TestAPartitionOnAStoppedServerIsNoBarToOtherChanges(t *testing.T) {
+	for name, changes := range map[string][]string{
+		"it moves whole":            {moveXOffA + `,{"op":"move","table":"t","segment":"y","from":"a","to":"c"}`},
+		"it gains a segment":        {`{"op":"add","table":"t","segment":"z","partition":0,"replicas":["b"]}`},
+		"it gains a replica":        {`{"op":"replicas","table":"t","segment":"x","replicas":["a","b","c"]}`},
+		"the server is given up on": {declareADown, moveXOffA},
+	} {
+		t.Run(name, func(t *testing.T) {
+			zonedWithAStopped(`,"policy":"strict_groups"`, "east").must(t, changes...)
+		})
+	}
 }
