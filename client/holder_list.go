@@ -74,7 +74,7 @@ func (h *Holder) ReleaseOrphans() int {
 	defer h.mu.Unlock()
 	n := len(h.ledger.orphans) + h.ledger.missingOrphans()
 	h.ledger.releaseOrphans(h.graceEnd())
-	h.trustRecord()
+	h.trustRecord(false)
 	if n > 0 && h.session != nil {
 		h.drop(h.session) // The store forgets them with the session.
 	}

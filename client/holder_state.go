@@ -35,6 +35,9 @@ type holderState struct {
 	// Blank says that this file may have replaced one that named orphans. It holds
 	// until the store says that it knows of none, or an operator releases them.
 	Blank bool `json:"blank,omitempty"`
+	// Substitute says that the server had another folder before this one. The store knows what
+	// that one keeps, but a restore may forget it, and so makes this file Blank again.
+	Substitute bool `json:"substitute,omitempty"`
 	// Rewound says that the store may give the orphans' ids to other segments,
 	// so that they must not be listed again.
 	Rewound bool     `json:"rewound,omitempty"`
@@ -130,6 +133,7 @@ func (h *Holder) settleEpoch() bool {
 		} else if n > 0 {
 			h.cfg.Logger.Warn("the store was restored; keeping the replicas that it does not list", "orphans", n)
 		}
+		next.Blank = next.Blank || next.Substitute
 		next.Epoch, next.Seen = new(h.session.offer.Epoch), sighting{}
 	} else if h.orphansSaved() && (h.sightingsSaved() || time.Since(h.savedAt) < saveSeenEvery) {
 		return true

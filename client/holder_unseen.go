@@ -38,17 +38,18 @@ func (l *ledger) missingOrphans() (n int) {
 // compareRecords takes what the store's record says of this server's orphans.
 func (h *Holder) compareRecords(verified holdings.Message) {
 	if verified.Text == holdings.NoOrphans {
-		h.trustRecord()
+		h.trustRecord(verified.Version == 0)
 	} else if h.state.Blank {
-		h.cfg.Logger.Warn("this folder is new, and the server may have kept orphans before; to drain or retire it without force, release them",
+		h.cfg.Logger.Warn("the server may have had another folder before this one, with orphans in it; to drain or retire it without force, release them",
 			"request", "DELETE "+HoldingsPath+"/orphans")
 	}
 }
 
-// trustRecord notes that the holder's own record of its orphans is whole.
-func (h *Holder) trustRecord() {
+// trustRecord notes that the holder's own record of its orphans is whole, for good or until the next restore.
+func (h *Holder) trustRecord(untilRestore bool) {
 	if next := h.state; next.Blank {
 		next.Blank, next.Seen = false, h.seen
+		next.Substitute = untilRestore
 		h.save(next)
 	}
 }

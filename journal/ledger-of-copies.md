@@ -70,3 +70,26 @@ Others came from reading:
 - Recording every orphan could take gigabytes after a restore from an old backup. A server with over 64 simply has no account.
 - A growing copy that vanishes counts as up to date, since its volume may be away. That would also stall a stream that is replaying old rows after each ordinary unload, so the sequencer remembers which unloads it allowed.
   An election in the second or two before the entry ends forgets that, and such a stream's next commit then waits or needs `force`.
+
+## What an independent test found
+
+A model that had not written the ledger read it, and wrote a test for each doubt. Five were losses.
+
+| Loss | Cause | Now |
+| --- | --- | --- |
+| A stream commits under a new name. The successor's disk is wiped within the grace period, and it reloads but reads nothing. The old copy was unloaded. | The commit's evidence was taken to last. | The entry stays a growing one, marked as passed. Each unload compares progress, and a revision takes the mark away if the successors fall behind. |
+| A forced drop, move or switch of over 512 segments freed any last copy in the table whose name was on external servers. | A range carried the waiver. | No range has one. Segments left to external servers are named, and a switch waives only what it brings. |
+| A was replaced by B before the upgrade finished, and B was then lost. A was unloaded, or its server retired while its volume was away. | The first entries had only the segments that were unconfirmed at the finish. | Every segment counts until the roll call. Those entries are gone. |
+| A server runs in a new folder while its volume is away, and a restore forgets a segment on that volume. The server got an account. | A new folder that the store had once cleared stayed cleared. | The folder remembers that it is not the server's first, and each restore puts it in doubt again. |
+| A restore forgets a whole server, which then starts without its volume. It got an account. | It looks just like a new server. | Until the roll call, a new server gets none. |
+
+Nothing but the operator can tell a volume that is away from one that never was. We weighed three ways to do without the roll call.
+
+- Doubt every server that is added after a restore, for good. Each later drain would need a release, so operators would learn to give `force`.
+- Count every segment against every older server, for good. A writer that lists segments before they load would starve drains.
+- Record all that as mislaid at the finish. That is a fact for each table and server.
+
+The roll call costs one command. If it is forgotten, only drains and some unloads wait, and their refusals say what to do. While it is due, an unload that no entry names reads its table. We did not measure that.
+
+On real processes, steady commits and compactions, a switch of 6,000 segments and its revert, the balancer and a drop of 1,000 left no released copy on a running server, also beside a dead one.
+The ledger does grow while writers go on naming a dead server: 20,000 commits left 4.5 MB, which a revision read in 0.2 s. Retiring it empties that.

@@ -38,12 +38,4 @@ func (o *dateOp) apply(d *Draft) error {
 	return upgrade.Require(d.head, "setting the store's date")
 }
 
-// dateFacts returns what the change's date ops record.
-func (c *Change) dateFacts() (facts []placement.Fact) {
-	for _, o := range c.ops {
-		if o, sets := o.(*dateOp); sets {
-			facts = append(facts, retention.DateFact(o.to))
-		}
-	}
-	return facts
-}
+func (o *dateOp) fact() placement.Fact { return retention.DateFact(o.to) }

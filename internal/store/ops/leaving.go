@@ -38,6 +38,11 @@ func checkLeaving(snapshot *placement.Snapshot, server placement.Server, fleet c
 		return fmt.Errorf("server %q may keep orphans or any other copy, since it has not accounted for its copies after the store was restored or upgraded; "+
 			"try again once it has run for a grace period, or release orphans that it cannot list with %s", server.Name, releaseOrphans)
 	}
+	if ledger.RollCallOf(snapshot) != ledger.NotDue {
+		if v := scales.WeakestOfAll(); v.Reach == ledger.Nowhere {
+			return fmt.Errorf("until `tidemark roll-call` says that no volume is away, %w", errLastCopy(snapshot, server, ledger.Entry{Ref: v.Ref}, v.Ref))
+		}
+	}
 	return nil
 }
 

@@ -73,11 +73,11 @@ type Entry struct {
 	Servers []placement.ServerID `json:"on,omitempty"`
 	// Ends has the versions that ended the segment and brought others, each of which has a list of successors.
 	Ends []placement.Version `json:"ends,omitempty"`
-	// Waived says that force has taken an external server's word for this name.
+	// Waived says that force has taken an external server's word for this name. No range has it.
 	Waived bool `json:"waived,omitempty"`
 	// Growing says that the copies may have rows which a growing successor has yet to read.
 	Growing bool `json:"growing,omitempty"`
-	// Passed has those of Servers that had stopped reporting their growing copy, and that its successors then caught up with.
+	// Passed has those of Servers whose growing copy its successors have caught up with: at a commit, or after it fell silent.
 	Passed []placement.ServerID `json:"passed,omitempty"`
 	// Orphans has those of Servers whose copy a restore forgot. What came of it is not known.
 	Orphans []placement.ServerID `json:"orphans,omitempty"`

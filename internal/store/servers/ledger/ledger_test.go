@@ -159,7 +159,7 @@ func TestTheFirstEntriesCoverWhatThePreviousReleaseHadAtStake(t *testing.T) {
 				Servers: []placement.Server{{Name: "a", Attrs: c.labels}, {ID: 1, Name: "b", Alive: true}, {ID: 2, Name: "x", External: true}},
 				Tables:  []placement.TableDelta{{Name: "t", Put: []placement.Segment{c.segment}}},
 			})
-			w.seal(&placement.Delta{Facts: Open(w.head, 2)})
+			w.seal(&placement.Delta{Facts: append(Open(w.head, 2), SinceUpgrade.Fact())})
 			if got := []bool{w.mayRetire(0), w.mayRetire(1)}; !slices.Equal(got, c.retires) {
 				t.Fatalf("the entries let the servers retire: %v", got)
 			}

@@ -98,11 +98,26 @@ func (s *Scales) WeakestOfMislaid(server placement.ServerID) Verdict {
 	return v
 }
 
+// WeakestOfAll returns the weakest segment of any table.
+func (s *Scales) WeakestOfAll() Verdict {
+	for t := range s.snapshot.Tables() {
+		if v := s.weighRange(wholeOf(t.Name())); v.Reach == Nowhere {
+			return v
+		}
+	}
+	return Verdict{Reach: Whole}
+}
+
+func wholeOf(table string) successor { return successor{Ref: Ref{Table: table, Last: math.MaxUint64}} }
+
 // weighReturned is for a copy that no version's entry names. It may be a mislaid one, whose volume is back.
 func (s *Scales) weighReturned(server placement.ServerID, ref Ref) Verdict {
 	m := decode[mislaid](s.snapshot.Fact(mislaidKey(server, ref.Table)))
 	if ref.ID > m.Last {
-		return Verdict{Reach: Whole}
+		m = mislaid{}
+	}
+	if !Accounted(s.snapshot, server) || RollCallOf(s.snapshot) != NotDue { // It may be from before the ledger.
+		m.Tables = append(m.Tables, ref.Table)
 	}
 	return s.weighMislaid(m)
 }
@@ -120,5 +135,5 @@ func (s *Scales) weighMislaid(m mislaid) Verdict {
 }
 
 func (s *Scales) weighTable(table string) Verdict {
-	return once(&s.shared.tables, table, func() Verdict { return s.weighRange(successor{Ref: Ref{Table: table, Last: math.MaxUint64}}) })
+	return once(&s.shared.tables, table, func() Verdict { return s.weighRange(wholeOf(table)) })
 }

@@ -29,6 +29,16 @@ func LabelledWithoutOrphans(s placement.Server, epoch uint64) bool {
 	return s.Attrs[orphansLabel] == "" && (epoch == 0 || s.Attrs[epochLabel] == strconv.FormatUint(epoch, 10))
 }
 
+// LabelledRestored reports whether the previous release has restored the store.
+func LabelledRestored(head *placement.Snapshot) bool {
+	for s := range head.Servers() {
+		if s.Attrs[epochLabel] != "" {
+			return true
+		}
+	}
+	return false
+}
+
 // Untracked returns the records that stop a member of the previous release from trusting the labels,
 // should it lead again before the upgrade has finished. This build does not keep them up.
 func Untracked(head *placement.Snapshot) (changed []placement.Server) {
@@ -42,30 +52,23 @@ func Untracked(head *placement.Snapshot) (changed []placement.Server) {
 	return changed
 }
 
-// Open returns the first entries, for a placement that has had no ledger. They are the copies that labels name,
-// and on every server the segments that none has confirmed. Servers report the rest, but a volume may be away.
+// Open returns the first entries, for a placement that has had no ledger. They are the copies that labels name.
+// Servers report the rest, and a [RollCall] says that no volume was away.
 func Open(head *placement.Snapshot, version placement.Version) (facts []placement.Fact) {
 	if upgrade.Finished(head) {
 		return nil
 	}
 	fleet := copies.FleetOf(head)
-	var registered []placement.ServerID
 	var labelled []labelledIDs
 	for s := range head.Servers() {
 		if !s.External {
-			registered = append(registered, s.ID)
 			labelled = appendLabelled(labelled, s)
 		}
 	}
 	for t := range head.Tables() {
-		var unconfirmed Ref
 		scan(t, func(b *placement.Batch, g placement.Group, i int) bool {
-			r, id := copies.OfGroup(b, g), b.IDs[i]
-			external := fleet.OnlyExternal(r)
-			if !external && !fleet.Confirms(r) {
-				unconfirmed = unconfirmed.spanning(Ref{Table: t.Name(), ID: id})
-			}
-			if !external && !b.Growing(i) {
+			id := b.IDs[i]
+			if !fleet.OnlyExternal(copies.OfGroup(b, g)) && !b.Growing(i) {
 				return true
 			}
 			if servers := keepers(labelled, id); len(servers) > 0 {
@@ -74,9 +77,6 @@ func Open(head *placement.Snapshot, version placement.Version) (facts []placemen
 			}
 			return true
 		})
-		if e := (Entry{Ref: unconfirmed, Version: version, Servers: registered}); unconfirmed != (Ref{}) {
-			facts = append(facts, e.Fact())
-		}
 	}
 	return facts
 }

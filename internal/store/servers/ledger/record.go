@@ -78,7 +78,7 @@ func fleetAfter(head *placement.Snapshot, d *placement.Delta) copies.Fleet {
 func (r *recorder) bring(t *turnover) {
 	for _, c := range t.named {
 		if c.is != nil && !c.stays() {
-			r.brought = append(r.brought, successor{RefOf(t.table, c.is), c.is.Growing, r.force && r.fleet.OnlyExternal(copies.Of(c.is))})
+			r.brought = append(r.brought, successor{RefOf(t.table, c.is), c.is.Growing, r.waives(c)})
 			r.unproven = r.unproven || c.is.Growing && len(c.is.Online) == 0
 		}
 	}
@@ -87,28 +87,38 @@ func (r *recorder) bring(t *turnover) {
 	}
 }
 
+// waives reports whether force takes external servers' word for a new segment. In place of its name's old data, it must be online there.
+func (r *recorder) waives(c change) bool {
+	is := copies.Of(c.is)
+	return r.force && r.fleet.OnlyExternal(is) && (c.was == nil || r.fleet.OnlyClaimed(is))
+}
+
 func (r *recorder) record(t *turnover) {
 	var made []Entry
 	for _, c := range t.named {
-		if e, needed := r.follow(t.table, c); needed {
+		switch e, needed := r.follow(t.table, c); {
+		case !needed:
+		case e.Growing, c.is != nil && r.fleet.OnlyExternal(copies.Of(c.is)):
+			// These are always named. Progress is known by id, and a range's waiver would reach other segments.
+			r.add(e)
+		default:
 			made = append(made, e)
 		}
 	}
 	lot := t.gone
 	for _, e := range made {
-		// Progress is known by id, so a growing copy is always named.
-		if len(made) <= maxNamed || e.Growing {
+		if len(made) <= maxNamed {
 			r.add(e)
 			continue
 		}
 		lot.add(e.Ref, e.Servers)
 	}
-	e := Entry{Ref: lot.Ref, Version: r.version, Servers: r.registered(slices.Collect(maps.Keys(lot.servers))), Ends: r.ends(), Waived: r.force}
+	e := Entry{Ref: lot.Ref, Version: r.version, Servers: r.registered(slices.Collect(maps.Keys(lot.servers))), Ends: r.ends()}
 	summed := lot.count > t.gone.count
 	// A range that moves is among its own successors, so that it is told of whatever replaces a part of it.
 	if summed && slices.ContainsFunc(t.named, change.stays) {
 		e.Ends = []placement.Version{r.version}
-		r.moved = append(r.moved, successor{Ref: lot.Ref, Waived: r.force})
+		r.moved = append(r.moved, successor{Ref: lot.Ref})
 	}
 	if len(e.Servers) > 0 || summed {
 		r.add(e)
@@ -123,31 +133,41 @@ func (r *recorder) follow(table string, c change) (e Entry, needed bool) {
 	if ends {
 		e.Ends = r.ends()
 	}
-	// A commit has shown that its successors are as far along as every copy, and force gives up what they lack.
-	committed := ends && c.was.Growing && (r.force || !r.unproven && (c.is == nil || !c.is.Growing))
-	e.Growing = c.was != nil && c.was.Growing && !committed
+	e.Growing = c.was != nil && c.was.Growing
+	r.commit(&e, c)
 
 	earlier := false
 	for old := range Named(r.head, table, e.Name) {
 		earlier = true
-		r.amend(old, c.is, committed)
+		r.amend(old, c)
 	}
 	// With no server left, as when the last is retired, it may still have news for earlier entries.
 	hadCopy := c.was != nil && copies.FleetOf(r.head).AnyRegistered(copies.Of(c.was))
 	return e, len(e.Servers) > 0 || (hadCopy || earlier) && (e.Ends != nil || e.Waived)
 }
 
+// commit tells an entry if its name's growing segment ends.
+func (r *recorder) commit(e *Entry, c change) {
+	switch {
+	case !e.Growing || c.was == nil || !c.was.Growing || c.stays():
+	case r.force: // It gives up what the successors lack.
+		e.Growing = false
+	case !r.unproven && (c.is == nil || !c.is.Growing): // It has waited until they were as far along as every copy.
+		e.Passed = e.Servers
+	}
+}
+
 // amend takes off an earlier entry the copies that are listed again.
-func (r *recorder) amend(old Entry, listed *placement.Segment, committed bool) {
-	e := old
-	e.Growing = e.Growing && !committed
+func (r *recorder) amend(old Entry, c change) {
+	e, listed := old, c.is
+	r.commit(&e, c)
 	for _, server := range old.Servers {
 		if listed != nil && listed.ID == e.ID && copies.Of(listed).Lists(server) {
 			e.Remove(server)
 		}
 	}
 	switch {
-	case len(e.Servers) == len(old.Servers) && e.Growing == old.Growing:
+	case len(e.Servers) == len(old.Servers) && len(e.Passed) == len(old.Passed) && e.Growing == old.Growing:
 	case len(e.Servers) == 0 && e.Ends == nil && !e.Waived:
 		r.facts = append(r.facts, placement.Fact{Key: e.key()})
 	default:

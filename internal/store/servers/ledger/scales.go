@@ -142,13 +142,29 @@ func (s *Scales) Weakest(e Entry) Verdict {
 	v := s.weigh(successor{Ref: e.Ref, Waived: e.Waived}, e.Version)
 	holder, found := s.snapshot.Table(e.Table).Lookup(e.Name)
 	if found && holder.ID != e.ID {
-		v = v.with(s.weigh(successor{Ref: RefOf(e.Table, &holder), Waived: e.Waived}, e.Version))
+		v = v.with(s.weigh(successor{Ref: RefOf(e.Table, &holder), Waived: e.Waived || s.succeedsOnWord(e, &holder)}, e.Version))
 	}
 	if e.unexplained && holder.ID != e.ID {
 		v = v.with(s.weighReturned(e.Servers[0], e.Ref))
 	}
 	v.NameGrows = holder.Growing
 	return v
+}
+
+// succeedsOnWord reports whether force has made a segment on external servers one of an entry's successors.
+func (s *Scales) succeedsOnWord(e Entry, seg *placement.Segment) bool {
+	if !s.fleet.OnWord(copies.Of(seg)) {
+		return false
+	}
+	waived := func(of successor) bool { return of.Waived && of.overlaps(RefOf(e.Table, seg)) }
+	for _, later := range s.covering(e.Ref, e.Version) {
+		for _, end := range later.Ends {
+			if slices.ContainsFunc(successorsOf(s.snapshot, end), waived) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Names reports whether an entry that is no range has a server's copy. The first call reads the whole ledger.
@@ -170,7 +186,7 @@ func (s *Scales) weigh(of successor, since placement.Version) Verdict {
 	if of.IsRange() {
 		v = s.weighRange(of)
 	} else if seg, listed := of.In(s.snapshot); listed {
-		waived := of.Waived || max(s.page(of.Table, of.Name).waived, s.page(of.Table, "").waived) >= since
+		waived := of.Waived || s.page(of.Table, of.Name).waived >= since
 		v = Verdict{Ref: of.Ref, Reach: s.reach(seg.ID, seg.Growing, copies.Of(&seg), waived)}
 		if seg.Growing {
 			v.Growing = of.Ref

@@ -44,6 +44,8 @@ type reviewed struct {
 	session  *session
 	suspects []placement.SegmentID
 	up, gone bool
+	// registers says that the store had not heard from it before.
+	registers bool
 	// clear says that its record had no orphans, known or possible.
 	clear bool
 }
@@ -123,7 +125,12 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	was, listed := a.head.ServerByName(s.name)
 	is := was
 	ses := s.session
-	c := reviewed{server: s, session: ses, clear: !listed || was.External || a.hasNoOrphans(was)}
+	c := reviewed{server: s, session: ses, registers: !listed || was.External}
+	if c.registers {
+		c.clear = ledger.RollCallOf(a.head) != ledger.SinceRestore
+	} else {
+		c.clear = a.hasNoOrphans(was)
+	}
 	if ses != nil {
 		c.suspects = a.reviewSuspects(ses, was.ID, listed, cold)
 	}
@@ -154,7 +161,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 			a.nextID++
 		}
 	}
-	if c.up && (!listed || was.External) {
+	if c.up && c.registers {
 		a.welcome(is.ID, ses)
 	}
 	if is.Alive != was.Alive || is.Address != was.Address || is.External != was.External || !maps.Equal(is.Attrs, was.Attrs) {
@@ -254,6 +261,9 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 			verified := holdings.Message{Kind: holdings.Verified}
 			if c.clear {
 				verified.Text = holdings.NoOrphans
+			}
+			if c.registers {
+				verified.Version = r.snapshot.Version()
 			}
 			ses.beginAwaiting()
 			ses.link.Send(verified)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
@@ -74,6 +75,7 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(l.silentSince, func(key replica, _ int64) bool { return !v.met[key] })
+	maps.DeleteFunc(l.committedAt, func(key replica, _ int64) bool { return !v.met[key] })
 	maps.DeleteFunc(l.freed, func(key replica, at placement.Version) bool { return !v.met[key] && at <= v.snapshot.Version() })
 	for id, st := range v.statements {
 		if st.leaving || !ledger.Accounted(v.snapshot, id) {
@@ -101,13 +103,7 @@ func (r *Roster) beginRevision(l *lead) *revision {
 // judge ends a copy's record once its server lacks it and its successors are confirmed. Neither is
 // enough alone: a successor may be wiped while the copy is still there, and an empty disk may be a volume that is away.
 func (v *revision) judge(e *ledger.Entry) {
-	var weakest *ledger.Verdict
-	reach := func() ledger.Reach {
-		if weakest == nil {
-			weakest = new(v.scales.Weakest(*e))
-		}
-		return weakest.Reach
-	}
+	weakest := sync.OnceValue(func() ledger.Verdict { return v.scales.Weakest(*e) })
 	for _, id := range e.Servers {
 		if _, exists := v.snapshot.Server(id); !exists {
 			e.Remove(id)
@@ -116,13 +112,13 @@ func (v *revision) judge(e *ledger.Entry) {
 		v.met[replica{id, e.ID}] = true
 		st := v.statements[id]
 		lacks := st != nil && st.read(e, v.scales) && !v.staged(e)
-		if e.Growing {
-			v.judgeGrowing(e, id, lacks, reach())
+		if e.Growing && (st != nil || e.MayBeAhead(id)) { // A dead server's may be many, and stay passed.
+			v.judgeGrowing(e, id, lacks, weakest())
 		}
 		switch {
 		case lacks && v.lists(e, id):
 			e.Remove(id)
-		case lacks && !e.IsOrphan(id) && !e.MayBeAhead(id) && reach() != ledger.Nowhere:
+		case lacks && !e.IsOrphan(id) && !e.MayBeAhead(id) && weakest().Reach != ledger.Nowhere:
 			if !v.unloaded(e, st.server) {
 				v.mislaid.Add(v.scales, e, id)
 			}
@@ -159,7 +155,7 @@ func (v *revision) lists(e *ledger.Entry, server placement.ServerID) bool {
 
 // judgeGrowing records that successors have caught up with a copy whose server no longer reports it.
 // It may have read on until that was noticed, so that is how far they must be.
-func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bool, reach ledger.Reach) {
+func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bool, weakest ledger.Verdict) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s, key := v.numbered(id), replica{id, e.ID}
@@ -168,13 +164,26 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 		e.SetPassed(id, true)
 	case s != nil && s.running() && !lacks:
 		delete(v.lead.silentSince, key)
-		if _, reported := s.progress[e.ID]; reported {
+		if _, reported := s.progress[e.ID]; reported && weakest.NameGrows {
 			e.SetPassed(id, false)
+		} else if reported {
+			v.judgeCommitted(e, s, weakest.Reach)
 		}
 	case e.MayBeAhead(id):
 		since := cmp.Or(v.lead.silentSince[key], time.Now().UnixMilli())
 		v.lead.silentSince[key] = since
-		e.SetPassed(id, reach >= since)
+		e.SetPassed(id, weakest.Reach >= since)
+	}
+}
+
+// judgeCommitted holds the successors to where a copy was when this term first met it, since they may lose what they have read.
+// The copy reads on, and servers report at different moments, so the verdict waits for the next revision.
+func (v *revision) judgeCommitted(e *ledger.Entry, s *server, reach ledger.Reach) {
+	key := replica{s.record.ID, e.ID}
+	if bar := v.lead.committedAt[key]; bar == 0 {
+		v.lead.committedAt[key] = cmp.Or(s.progress[e.ID], time.Now().UnixMilli())
+	} else if reach != ledger.Nowhere {
+		e.SetPassed(s.record.ID, reach >= bar)
 	}
 }
 

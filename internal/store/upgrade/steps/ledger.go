@@ -9,10 +9,13 @@ import (
 
 // ledgerStep opens the ledger of copies, and removes the labels that stood in for it.
 //
-// Whatever is at stake is recorded, and each server counts as keeping anything until
+// Whatever the labels name is recorded, and each server counts as keeping anything until
 // it has reported. So neither a dead server nor a segment that nobody has confirmed holds up the upgrade.
 var ledgerStep = step{check: doubtfulTables, migrate: func(m *Migration) {
 	for _, f := range ledger.Open(m.Head, m.Version) {
+		m.SetFact(f.Key, f.Value)
+	}
+	if f := rollCallAfter(m).Fact(); f.Value != "" {
 		m.SetFact(f.Key, f.Value)
 	}
 	for s := range m.Head.Servers() {
@@ -23,6 +26,16 @@ var ledgerStep = step{check: doubtfulTables, migrate: func(m *Migration) {
 		}
 	}
 }}
+
+func rollCallAfter(m *Migration) ledger.RollCall {
+	switch {
+	case m.Restoring || ledger.LabelledRestored(m.Head):
+		return ledger.SinceRestore
+	case m.Head.NextServerID() > 0:
+		return ledger.SinceUpgrade
+	}
+	return ledger.NotDue
+}
 
 // doubtfulTables asks the operator for the one thing that no record or report can show.
 func doubtfulTables(s State) (unready []client.Unready) {

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/test/sim/model"
+	"github.com/tidemark/tidemark/test/sim/traffic"
+	"github.com/tidemark/tidemark/test/sim/world"
+)
+
+func TestACommittedCopyStaysWhileItsSuccessorHasLostTheRowsThatItHadRead(t *testing.T) {
+	for name, elects := range map[string]bool{"in one term": false, "after an election": true} {
+		t.Run(name, func(t *testing.T) {
+			world.Run(t, world.Config{}, func(t *testing.T, w *world.World) {
+				writer, source, target := traffic.NewWriter(w, "writer"), w.Server("a"), w.Server("b")
+				old := writer.NewStream("events", "first")
+				testkit.Must(writer.Apply(model.Intent{Brings: old.Rows}, client.Op{Op: client.OpAdd, Segment: traffic.Line(old, "a")}))
+				time.Sleep(10 * time.Second)
+				sealed, next := writer.Cut(old, time.Now().Add(-5*time.Second))
+				commit := traffic.Replace([]*model.Data{old}, traffic.Line(sealed, "c"), traffic.Line(next, "b"))
+				testkit.Must(writer.Commit(old, client.Change{Ops: []client.Op{commit}})())
+
+				target.Wipe()
+				target.Stalled.Store(true)
+				target.Start()
+				if elects {
+					w.Elect()
+				}
+				time.Sleep(2 * w.Config.Grace)
+				if len(source.Holds()) == 0 || writer.Drain("a") == nil {
+					t.Error("the furthest copy was unloaded, or its server drained")
+				}
+
+				target.Stalled.Store(false)
+				w.Await("the source has unloaded its copy", func() bool { return len(source.Holds()) == 0 })
+				w.Await("the source is drained", func() bool { return writer.Drain("a") == nil })
+			})
+		})
+	}
+}

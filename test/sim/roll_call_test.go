@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/store/backup"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/test/sim/model"
+	"github.com/tidemark/tidemark/test/sim/traffic"
+	"github.com/tidemark/tidemark/test/sim/world"
+)
+
+func TestARestoredStoreTakesNoReportForProofUntilTheRollCall(t *testing.T) {
+	world.Run(t, world.Config{Members: 1}, func(t *testing.T, w *world.World) {
+		writer, member := traffic.NewWriter(w, "writer"), w.Members[0]
+		testkit.Must(writer.Add("events", "s1", "a"))
+		saved := testkit.Must(member.Backup())
+		member.Wipe()
+		testkit.Must(member.Restore(saved, backup.Options{}))
+		member.Start()
+		early := w.AddServer()
+		time.Sleep(20 * time.Second)
+		w.Server("a").Kill()
+		time.Sleep(5 * time.Second)
+		for server, why := range map[string]string{"b": "roll-call", early.Name: "has not accounted"} {
+			if err := writer.Drain(server); err == nil || !strings.Contains(err.Error(), why) {
+				t.Errorf("the drain of %s got %v", server, err)
+			}
+		}
+
+		testkit.Must(writer.Apply(model.Intent{}, client.Op{Op: client.OpRollCall}))
+		late := w.AddServer()
+		early.Holder().ReleaseOrphans()
+		time.Sleep(5 * time.Second)
+		for _, server := range []string{"b", early.Name, late.Name} {
+			testkit.Check(writer.Drain(server))
+		}
+	})
+}
