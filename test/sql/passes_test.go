@@ -110,7 +110,10 @@ func TestAFolderThatIsAwayDropsNothingAndAnEmptiedOneDropsAll(t *testing.T) {
 	for _, c := range []struct {
 		away, saying string
 		leavesEmpty  bool
-	}{{"", "no such file", false}, {"", "listing failed", true}, {"t", "listing failed", false}, {".disk", "listing failed", false}, {".disk", "may not be mounted", true}} {
+	}{
+		{"", "no such file", false}, {"", "listing failed", true}, {"t", "listing failed", false}, {"t", "may not be mounted", true},
+		{".disk", "listing failed", false}, {".disk", "may not be mounted", true},
+	} {
 		path, elsewhere := s.path(c.away), s.dir+"-away"
 		testkit.Check(os.Rename(path, elsewhere))
 		if c.leavesEmpty {
@@ -128,11 +131,12 @@ func TestAFolderThatIsAwayDropsNothingAndAnEmptiedOneDropsAll(t *testing.T) {
 	s.check("SELECT count(*), sum(n) FROM t")
 }
 
-func TestAFolderThatIsOneTableIsEmptiedOnlyWithAMarker(t *testing.T) {
+func TestAnotherFolderEmptiesATableOnlyWithAMarker(t *testing.T) {
 	s := newScene(t, "--table", "t")
 	s.write("a.parquet", "SELECT 1 AS n")
 	s.sync()
-	s.remove("a.parquet")
+	testkit.Check(os.Rename(s.dir, s.dir+"-away"))
+	testkit.Check(os.Mkdir(s.dir, 0o750))
 	s.syncFails("may not be mounted")
 	s.save("_SUCCESS", nil)
 	if s.sync(); len(s.lines("t")) != 0 {

@@ -21,7 +21,9 @@ const (
 	settingSource = "x_sync_source"
 	// settingBase is the version that the last pass began from. Each pass sets it, so of two that overlap, if_version refuses one.
 	settingBase = "x_sync_base"
-	// settingMounts has a hash of the name of each folder that was a mount point, and not empty.
+	// settingInode is the folder's. Alone it is no reason for a version, since machines may number one folder differently.
+	settingInode = "x_sync_inode"
+	// settingMounts has a hash of the name of each subfolder that was a link or a mount point, and not empty.
 	settingMounts = "x_sync_mounts"
 	// settingReplicas is what a pass last set replicas to. While the two differ, replicas is an operator's.
 	settingReplicas = "x_sync_replicas"
@@ -67,6 +69,7 @@ func (p *pass) change() (c client.Change, r Result, _ error) {
 	if len(c.Ops) == 0 && !p.changesAny(settings) {
 		return c, r, nil
 	}
+	settings[settingInode] = p.inode
 	settings[settingBase] = fmt.Sprint(p.view.version)
 	c.Ops = append(c.Ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings, FromRows: described.Key != ""})
 	c.IfVersion = &p.view.version
@@ -117,7 +120,7 @@ func (p *pass) settingsFor(described *schema.Table) (placement.Attrs, error) {
 		}
 	}
 	settings[settingSource] = p.folder.URI("")
-	settings[settingMounts] = p.mounts
+	settings[settingMounts] = strings.Join(p.mounts, " ")
 	if now := p.settings[plan.SettingReplicas]; now == "" || now == p.settings[settingReplicas] {
 		settings[plan.SettingReplicas] = p.replicas()
 		settings[settingReplicas] = settings[plan.SettingReplicas]

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
@@ -64,29 +62,4 @@ func checkFormat(entries []source.Entry) error {
 		}
 	}
 	return nil
-}
-
-// checkMounts returns the value of settingMounts for a listing, given the last one's.
-// A mount point with nothing mounted lists as an empty folder, so only that record tells it from one that was emptied.
-func (t *table) checkMounts(entries []source.Entry, recorded string) (string, error) {
-	// What is above the folder that was given cannot show that its disk is there.
-	top := source.Entry{Name: ".", Folder: true, Mount: t.cfg.Table != "" && !source.IsBucket(t.folder) || source.IsMount(t.folder)}
-	filled := map[string]bool{}
-	for _, e := range entries {
-		filled[path.Dir(e.Name)] = true
-	}
-	var mounts []string
-	for _, e := range append([]source.Entry{top}, entries...) {
-		if !e.Folder {
-			continue
-		}
-		mark := fmt.Sprintf("%08x", uint32(xxh3.HashString(e.Name)))
-		if !filled[e.Name] && strings.Contains(recorded, mark) {
-			return "", fmt.Errorf("%q is empty, and may not be mounted; if it was emptied on purpose, put a file _SUCCESS in it", t.folder.URI(e.Name))
-		}
-		if filled[e.Name] && e.Mount {
-			mounts = append(mounts, mark)
-		}
-	}
-	return strings.Join(mounts, " "), nil
 }

@@ -62,7 +62,8 @@ type pass struct {
 	settings placement.Attrs
 	segments map[string]client.Segment
 
-	mounts  string
+	inode   string
+	mounts  []string
 	data    []*file
 	columns []duck.Column
 }
@@ -117,7 +118,7 @@ func (p *pass) examine(ctx context.Context) error {
 	if err := checkFormat(entries); err != nil {
 		return err
 	}
-	if p.mounts, err = p.checkMounts(entries, p.settings[settingMounts]); err != nil {
+	if err := p.checkMounts(entries); err != nil {
 		return err
 	}
 	w := &workshop{turns: p.reading}

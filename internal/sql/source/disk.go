@@ -102,15 +102,12 @@ func openPath(path string) (File, error) {
 	return File{Bytes: file, Size: info.Size()}, nil
 }
 
-// IsMount is [Entry.Mount] for a folder itself. One that cannot be examined may be.
-func IsMount(f Folder) bool {
-	d, onDisk := f.(directory)
-	if !onDisk {
-		return false
+func (d directory) Inode() (string, error) {
+	stat, err := d.stat("")
+	if err != nil {
+		return "", err
 	}
-	var own unix.Stat_t
-	parent, err := d.stat("..")
-	return err != nil || unix.Lstat(string(d), &own) != nil || own.Dev != parent.Dev || own.Mode&unix.S_IFMT != unix.S_IFDIR
+	return fmt.Sprint(stat.Ino), nil
 }
 
 // Lists reports whether a walk of a folder would enter a path.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"os"
 	"strings"
@@ -32,6 +33,7 @@ type prefix struct{ bucket, key string }
 
 func (p prefix) URI(name string) string { return s3Scheme + p.bucket + "/" + p.key + name }
 func (p prefix) Sub(name string) Folder { return prefix{p.bucket, p.key + name + "/"} }
+func (prefix) Inode() (string, error)   { return "", nil }
 
 func (p prefix) Children(ctx context.Context) ([]Entry, error) { return p.list(ctx, false) }
 func (p prefix) Walk(ctx context.Context) ([]Entry, error)     { return p.list(ctx, true) }
@@ -63,7 +65,9 @@ func openObject(ctx context.Context, bucket, key string) (File, error) {
 		return File{}, err
 	}
 	info, err := client.StatObject(ctx, bucket, key, minio.StatObjectOptions{})
-	if err != nil {
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return File{}, fs.ErrNotExist
+	} else if err != nil {
 		return File{}, err
 	}
 	var same minio.GetObjectOptions

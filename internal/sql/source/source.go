@@ -17,6 +17,8 @@ type Folder interface {
 	URI(name string) string
 	// Sub returns a subfolder.
 	Sub(name string) Folder
+	// Inode tells a folder on disk from another that takes its place. A prefix has none.
+	Inode() (string, error)
 	// Children lists what is directly in the folder.
 	Children(ctx context.Context) ([]Entry, error)
 	// Walk lists everything below the folder. It may leave out what is below a [Hidden] one.
@@ -60,12 +62,6 @@ func At(location string) (Folder, error) {
 	}
 	path, err := filepath.Abs(location)
 	return directory(path), err
-}
-
-// IsBucket reports whether a folder is in S3, where it exists only while it has a file.
-func IsBucket(f Folder) bool {
-	_, is := f.(prefix)
-	return is
 }
 
 // Open opens a path, or s3://BUCKET/KEY. Neither is escaped.

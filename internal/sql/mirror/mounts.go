@@ -1,0 +1,49 @@
+package mirror
+
+// A mount point with nothing mounted lists as an empty folder. Only what an earlier pass recorded tells it from one that was emptied.
+
+import (
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+// checkMounts refuses a listing with an empty folder that may stand in for a full one, and notes what the next pass needs for that.
+func (p *pass) checkMounts(entries []source.Entry) (err error) {
+	unmounted := func(name string) error {
+		return fmt.Errorf("%q is empty, and may not be mounted; if it was emptied on purpose, put a file _SUCCESS in it", p.folder.URI(name))
+	}
+	if p.inode, err = p.folder.Inode(); err != nil {
+		return err
+	}
+	if len(entries) == 0 && len(p.segments) > 0 && p.inode != p.settings[settingInode] {
+		return unmounted("")
+	}
+	filled := map[string]bool{}
+	for _, e := range entries {
+		filled[path.Dir(e.Name)] = true
+	}
+	for _, e := range entries {
+		if !e.Folder {
+			continue
+		}
+		mark := fmt.Sprintf("%08x", uint32(xxh3.HashString(e.Name)))
+		if !filled[e.Name] && strings.Contains(p.settings[settingMounts], mark) {
+			return unmounted(e.Name)
+		}
+		if filled[e.Name] && e.Mount {
+			p.mounts = append(p.mounts, mark)
+		}
+	}
+	if len(p.mounts) > mostMounts {
+		return fmt.Errorf("it has over %d folders that are links or mount points", mostMounts)
+	}
+	return nil
+}
+
+// mostMounts fit in one setting.
+const mostMounts = 100
