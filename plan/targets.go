@@ -15,7 +15,7 @@ const (
 	maxRetention = 36500 * day
 )
 
-// AllReplicas, as SettingReplicas, asks for a replica on every server that [Hosts] counts.
+// AllReplicas is the SettingReplicas that asks for a replica on every server that [Hosts] counts.
 const AllReplicas = "all"
 
 // Targets is what a table's settings ask of its placement. Zero means not set.

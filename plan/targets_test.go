@@ -19,3 +19,11 @@ func TestARetentionPeriodMustNameHoursOrDays(t *testing.T) {
 		}
 	}
 }
+
+func TestATableOnEveryServerHasNoGroups(t *testing.T) {
+	for other, value := range map[string]string{"group_size": "2", "policy": "strict_groups", "require_tier": "hot"} {
+		if err := plan.CheckSettings(placement.Attrs{"replicas": "all", other: value}); (err == nil) != (other == "require_tier") {
+			t.Errorf("with %s: got %v", other, err)
+		}
+	}
+}

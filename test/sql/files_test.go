@@ -105,7 +105,7 @@ func withFooter(file []byte, edit func(*format.FileMetaData)) []byte {
 func TestAFalsePageIndexHidesNoRow(t *testing.T) {
 	s := newScene(t)
 	type row struct{ N int64 }
-	s.save("t/a.parquet", written([]row{{7}}, parquet.SkipPageBounds("N"))) // Its index gives each page the bounds 0 and 0.
+	s.save("t/a.parquet", written([]row{{7}}, parquet.SkipPageBounds("N"))) // It still writes an index, with empty bounds.
 	if _, err := s.trySync(); err != nil {
 		t.Fatal("the file is refused now, so make this an ordinary test")
 	}

@@ -20,6 +20,7 @@ func TestNothingThatTheLastReleaseCannotReadIsStoredBeforeTheFinish(t *testing.T
 		"a setting that it knows": {setting("replicas"), true, true},
 		"an engine's own setting": {setting("x_own"), true, true},
 		"a new setting":           {setting("handover"), false, true},
+		"replicas=all":            {placement.Delta{Tables: []placement.TableDelta{{Name: "t", Settings: placement.Attrs{"replicas": "all"}}}}, false, true},
 		"a fact":                  {facts(other), false, true},
 		"the finish":              {facts(other, upgrade.Fact()), true, true},
 		"a lower format":          {facts(placement.Fact{Key: "format", Value: "4"}), false, false},
