@@ -38,7 +38,7 @@ func TestTheExampleBrokerCountsAHybridTablesRowsOnce(t *testing.T) {
 		}})
 	}
 	ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "views"},
-		Settings: map[string]string{"history_table": "history", "live_table": "live", "handover": "time", "boundary": "15"}})
+		Settings: map[string]string{"history_table": "history", "live_table": "live", "handover": "time", "boundary": "20"}})
 	version, err := c.Store().Apply(t.Context(), client.Change{Ops: ops})
 	clustertest.Must(t, err)
 
