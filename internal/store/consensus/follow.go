@@ -12,7 +12,7 @@ import (
 // Either is written to one stopped member, as a seed. The others know nothing of it, and may be
 // enough to serve the store as it was. So a seed's epoch is held back by any member with a log or
 // a seed that it is not known to include, until the operator gives that up (join.go). Members enter
-// a later epoch by themselves only if nobody holds it back, or if a majority has already begun it.
+// a later epoch by themselves only if nobody holds it back, or if a majority shows that it has begun it.
 
 // epochLog is the end of a raft log, and the epoch that it belongs to.
 type epochLog struct {
@@ -31,8 +31,15 @@ type founding struct {
 
 func (f founding) isRecovery() bool { return !f.Recovered.Log.blank() }
 
-// hasBegun reports whether the member shows that a majority has entered its epoch, so that no earlier one can go on.
+// hasBegun reports whether the member has run in its epoch.
 func (r report) hasBegun() bool { return r.State == running || !r.Log.blank() }
+
+// hasMajority reports whether a majority has begun the member's epoch, and is still in it. One log does not show that:
+// the others may have lost their disks, and now serve a restore that never heard of this epoch and has a lower number.
+func (r report) hasMajority(all []report) bool {
+	begun := filter(all, func(other report) bool { return other.Epoch == r.Epoch && other.hasBegun() })
+	return r.Leader != "" || r.hasBegun() && len(begun) >= quorum(len(r.Peers))
+}
 
 // offersSeed reports whether the member holds the seed of an epoch that has yet to begin.
 func (r report) offersSeed() bool { return r.State == waiting && r.Seed != nil && !r.hasBegun() }
@@ -74,10 +81,10 @@ func objection(r, seeded report) string {
 	case how.isRecovery() && last.compare(how.Recovered) > 0:
 		return fmt.Sprintf("%s has a longer log than the one that was recovered, so the recovery is not applied: it could undo acknowledged changes. "+
 			"Stop %[1]s, and run `tidemark recover` on it", r.Name)
-	case how.isRecovery():
+	case how.isRecovery() && r.Epoch >= how.Recovered.Epoch: // A higher number does not show that one epoch includes another.
 		return ""
 	}
-	return fmt.Sprintf("%s has a log from before the restore, so the restore is not applied: it could undo acknowledged changes. "+
+	return fmt.Sprintf("%s has a log that the new epoch may not include, so the restore is not applied: it could undo acknowledged changes. "+
 		"To give that log up, %s. To go on without the restore, give %s an empty folder", r.Name, join, seeded.Name)
 }
 
@@ -98,7 +105,7 @@ func heldBack(epoch uint64, all []report) string {
 // laterEpoch returns a member of the latest epoch after the given one that may be entered without the operator's word.
 func laterEpoch(epoch uint64, all []report) (_ report, found bool) {
 	later := filter(all, func(r report) bool {
-		return r.Epoch > epoch && (r.hasBegun() || r.offersSeed() && heldBack(r.Epoch, all) == "")
+		return r.Epoch > epoch && (r.hasMajority(all) || r.offersSeed() && heldBack(r.Epoch, all) == "")
 	})
 	if len(later) == 0 {
 		return report{}, false

@@ -88,15 +88,7 @@ func TestRestoreOnAnExternalEtcdGivesWayToAChangeMadeAsItIsLoaded(t *testing.T) 
 	testkit.Check(errors.Join(log.Append(t.Context(), genesis, []logentry.Entry{change}), os.Rename(saved, seed)))
 	testkit.Check(testkit.Must(os.OpenFile(pipe, os.O_RDWR, 0)).Close())
 
-	eventually(t, "the restore's end", func(ctx context.Context) error {
-		if head, err := log.Head(ctx); err == nil && head != change.Position() {
-			t.Fatalf("the change was undone: the head is %v", head)
-		}
-		if why := s.members[0].Waiting(); !strings.Contains(why, "the restore is not applied") {
-			return errors.New(why)
-		}
-		return nil
-	})
+	s.keeps(log, change)
 }
 
 func TestMemberHearsNoOlderPeerBeforeItsMessagesAreScreened(t *testing.T) {
@@ -108,4 +100,33 @@ func TestMemberHearsNoOlderPeerBeforeItsMessagesAreScreened(t *testing.T) {
 	if lead := s.members[i].LeaderHeardUnscreenedFromOlderPeers(t.Context(), 2*time.Second); lead != 0 {
 		t.Errorf("raft took in a message from %x", lead)
 	}
+}
+
+func TestRestoreOnAnExternalEtcdGivesWayToAnotherHistoryOfItsOwnLength(t *testing.T) {
+	t.Parallel()
+	etcd := membertest.PlainEtcd(t, 1)
+	s := newStore(t, 2, func(cfg *consensus.Config) { cfg.Peers, cfg.External = nil, []string{etcd[0].URL} })
+	s.stop(0)
+	log, genesis := changelog.Open(s.members[1].Client(), membertest.Identity), logentry.Genesis(membertest.Identity, 0)
+	folder := testkit.Must(consensus.OpenOffline(s.configs[0].Dir, "", ""))
+	folder.Source.From = logentry.New(genesis, nil, []byte("only a router has this")).Position()
+	testkit.Check(errors.Join(folder.Seed(1000, 1, strings.NewReader("placement")), folder.Close()))
+
+	change := logentry.New(genesis, nil, []byte("change"))
+	testkit.Check(log.Append(t.Context(), genesis, []logentry.Entry{change}))
+	s.start(0)
+	s.keeps(log, change)
+}
+
+// keeps waits for the first member to refuse its restore, and fails if the change is no longer the log's last.
+func (s *store) keeps(log *changelog.Log, change logentry.Entry) {
+	eventually(s.t, "the restore's end", func(ctx context.Context) error {
+		if head, err := log.Head(ctx); err == nil && head != change.Position() {
+			s.t.Fatalf("the change was undone: the head is %v", head)
+		}
+		if why := s.members[0].Waiting(); !strings.Contains(why, "the restore is not applied") {
+			return errors.New(why)
+		}
+		return nil
+	})
 }

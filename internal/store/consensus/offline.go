@@ -154,7 +154,8 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 			return fmt.Errorf("%s has a longer log: start this member again, and recover that one", r.Name)
 		case r.Epoch < own.Epoch || heldBack(r.Epoch, all) != "":
 		case r.Epoch > epoch && (r.hasBegun() || r.offersSeed()):
-			return fmt.Errorf("%s has been restored or recovered since this member ran: start this one, and it will follow", r.Name)
+			return fmt.Errorf("%s has been restored or recovered since this member ran: start this one, and it will follow once a majority has. "+
+				"If none can, recover that one", r.Name)
 		case r.State == opening:
 			return fmt.Errorf("%s has not read its disk yet, and may know more: try again, or stop it if it cannot", r.Name)
 		case r.State != waiting:

@@ -32,8 +32,8 @@ func (m *Member) plant(ctx context.Context, log *changelog.Log) error {
 	}))
 }
 
-// checkDiscarded fails unless the log ends at the seed's own version, or at the one that the operator gave up.
-// Only an external etcd has a log by now.
+// checkDiscarded fails unless the log ends at the seed's own position, or at the version that the operator gave up.
+// A backup's position has no hash, so nothing shows that the log is of its history. Only an external etcd has a log by now.
 func (m *Member) checkDiscarded(ctx context.Context, log *changelog.Log) error {
 	seed := m.folder.read().Seed
 	head, err := log.Head(ctx)
@@ -42,7 +42,7 @@ func (m *Member) checkDiscarded(ctx context.Context, log *changelog.Log) error {
 		return nil
 	case err != nil:
 		return fmt.Errorf("cannot tell what the restore would undo: %w. If that key is damaged, delete it", err)
-	case head.Version == seed.From.Version || head.Version == seed.Discard:
+	case head == seed.From || head.Version == seed.Discard:
 		return nil
 	}
 	return fmt.Errorf("the log in etcd has changes up to version %d, and the restore keeps version %d, so the restore is not applied. "+

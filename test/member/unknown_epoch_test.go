@@ -1,0 +1,80 @@
+package member_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+// restoreTwice leaves two members serving a restore that knew nothing of an earlier one, whose
+// versions were higher. The member that it returns is stopped, and has the earlier one's only log.
+func (s *scene) restoreTwice() (stale *cluster.Node) {
+	file, routers, servers := s.backup(), s.Nodes(cluster.Router), s.Nodes(cluster.Server)
+	stale, both, missed := s.members[0], s.members[1], s.members[2]
+	s.hasEverything()
+	kill(slices.Concat(s.members, routers, servers)...)
+	first := s.newEpoch("restore", file, "--dir", stale.Dir, "--above=4000000000000000", founders(both))
+	s.must(s.Join(s.patient(), first.Epoch, both))
+	s.start(stale, both)
+	s.must(stale.WaitReady(s.patient()))
+	stale.Kill()
+	s.wipe(both)
+
+	if second := s.newEpoch("restore", file, "--dir", missed.Dir, founders(both)); second.Epoch > first.Epoch {
+		s.t.Fatalf("the second restore knew of the first: %d is above %d", second.Epoch, first.Epoch)
+	}
+	s.start(slices.Concat(s.members[1:], routers, servers)...)
+	s.add(missed)
+	return stale
+}
+
+func TestTheLastMemberOfAForgottenRestoreDrawsNobodyFromTheStoreThatServes(t *testing.T) {
+	s := newScene(t, clustertest.Options{})
+	stale := s.restoreTwice()
+	s.start(stale)
+	s.givesReason(stale, "the others serve")
+	kill(s.membersBut(stale)...)
+	s.start(s.members...)
+	s.refuses("must compare logs", s.membersBut(stale)...)
+
+	s.wipe(stale)
+	s.start(stale)
+	s.add()
+	s.hasEverything()
+}
+
+func TestARecoveryIncludesNoLogOfAnotherEpoch(t *testing.T) {
+	s := newScene(t, clustertest.Options{})
+	stale := s.restoreTwice()
+	kill(s.members...)
+	s.newEpoch("recover", "--dir", stale.Dir, "--no-roll-forward")
+	s.start(s.members...)
+	s.refuses("tidemark restore --join", s.members...)
+
+	s.wipe(stale)
+	s.start(stale)
+	s.add()
+	s.hasEverything()
+}
+
+func TestThreeFoundersOfFiveStartARestoreAndTheOthersFollowOnceAllHaveRestarted(t *testing.T) {
+	s := newScene(t, clustertest.Options{Stores: 5})
+	file, named, late := s.backup(), s.members[:3], s.members[3:]
+	s.hasEverything()
+	kill(s.members...)
+	s.must(s.Join(s.patient(), s.newEpoch("restore", file, "--dir", named[0].Dir, founders(named...)).Epoch, named...))
+	s.start(named[:2]...)
+	s.givesReason(named[0], "its founders")
+	s.start(named...)
+	s.add(named...)
+
+	// Four must now compare logs, so one that missed the restore must follow it with no leader to ask.
+	kill(named...)
+	s.start(append(late[:1:1], named...)...)
+	s.add(late[0])
+	s.start(late...)
+	s.add(late[1])
+	s.hasEverything()
+}
