@@ -153,6 +153,10 @@ var brokenByFeaturesTogether = []edit{
 	}},
 	{"a restore makes up a source that it says it lacks", check.Restore, func(s *story) { s.forgetSource().Placement[1].URI = "s3://c" }},
 	{"a restore gives an older uri that it says it withholds", check.Restore, func(s *story) { s.withholdURI().Placement[1].URI = "s3://a" }},
+	{"a restore withholds the uri of a segment with no content", check.Restore, func(s *story) {
+		s.withholdURI().Placement[1].Content = ""
+		s.placement[1].Content, s.final[1].Content = "", ""
+	}},
 	{"a restore withholds a content with its uri", check.Restore, func(s *story) { s.withholdURI().Placement[1].Content = "" }},
 	{"a source never comes back, though its server does", check.Restore, func(s *story) {
 		s.fault(trace.Kill, 30, 35, "y")

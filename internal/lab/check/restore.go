@@ -43,7 +43,7 @@ func (c *checker) applyRestore(r recording.Restored) {
 			switch had := was.Origin(); {
 			case sourceless[s.Table+"/"+s.Name] && s.Content == "" && s.URI == "":
 				s.Content, s.URI = had.Content, had.URI
-			case withheld[ref] && s.URI == "":
+			case withheld[ref] && s.URI == "" && s.Content != "":
 				s.URI = had.URI
 			}
 			if c.regains(s, before) {
@@ -78,7 +78,7 @@ func (c *checker) applyRestore(r recording.Restored) {
 	c.report.Restores++
 }
 
-// checkSourcesReturn checks that a content which a restore could not find is back by the end, if a server had it to give.
+// checkSourcesReturn checks that a source which a restore could not find is back by the end, if a server had it to give.
 func (c *checker) checkSourcesReturn(restores []recording.Restored) {
 	// The log was read at some time after this.
 	end := c.committed(c.model.Head + 1).from
@@ -95,9 +95,9 @@ func (c *checker) checkSourcesReturn(restores []recording.Restored) {
 			}
 			segment := c.model.Segment(s.Table, s.Name)
 			was := segment.At(r.Version - 1)
-			lost := was != nil && was.Origin().Content != ""
+			lost := was != nil && was.Origin() != (model.Origin{})
 			if i := slices.IndexFunc(s.Replicas, canGive); lost && i >= 0 && !c.rewritten(segment, r.Version) {
-				c.flag(Restore, "%s of %s lost its content in the restore at version %d, and never got it back from %s", s.Name, s.Table, r.Version, s.Replicas[i])
+				c.flag(Restore, "%s of %s lost its source in the restore at version %d, and never got it back from %s", s.Name, s.Table, r.Version, s.Replicas[i])
 			}
 		}
 	}

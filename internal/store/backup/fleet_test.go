@@ -25,11 +25,19 @@ type history struct {
 	steps []feedwire.Step
 }
 
+// contentOf gives a content to each segment that has a source, since no other keeps its id when its URI is replaced.
+func contentOf(name, uri string) string {
+	if uri == "" {
+		return ""
+	}
+	return name
+}
+
 // put gives a URI to the segment whose name is one letter.
 func (h history) put(name, uri string) history {
-	s := placement.Segment{ID: uint64(name[0]), Name: name, End: 1, URI: uri}
+	s := placement.Segment{ID: uint64(name[0]), Name: name, End: 1, Content: contentOf(name, uri), URI: uri}
 	next := testkit.Must(h.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{s}}}}))
-	step := feedwire.Step{Version: next.Version(), Digest: next.Digest(), Origins: []feedwire.Origin{{ID: s.ID, Name: name, URI: uri}}}
+	step := feedwire.Step{Version: next.Version(), Digest: next.Digest(), Origins: []feedwire.Origin{{ID: s.ID, Name: name, Content: s.Content, URI: uri}}}
 	step.Sums = []feedwire.Sum{{Table: "t", Was: h.Table("t").OriginsDigest(), Is: next.Table("t").OriginsDigest()}}
 	return history{next, append(slices.Clip(h.steps), step)}
 }

@@ -16,8 +16,8 @@ import (
 
 // originFinder gives a router's placement back what routers leave out: each segment's content, URI and data digest.
 //
-// The backup, routers' trails and servers each know some, and the router has a digest of each table's. A table gets its
-// URIs only if what was found adds up to that, since a writer may have replaced any of them. An id's content never changes.
+// The backup, routers' trails and servers each know some, and the router has a digest of each table's. If what was found
+// does not add up to that, the table gets only what is [origin.fixed].
 type originFinder struct {
 	bare *placement.Snapshot
 	// known are earlier placements with their origins: the backup or the disk, and then any earlier run's seeds.
@@ -36,6 +36,15 @@ type origin struct {
 
 func (o origin) setIn(s *placement.Segment) {
 	s.Content, s.URI, s.DataDigest = o.content, o.uri, o.dataDigest
+}
+
+// fixed is the part that never changes under one id, so that any source for the id is right.
+// A writer may replace the URI of a segment that has a content. Without one, another URI gives another id.
+func (o origin) fixed() origin {
+	if o.content != "" {
+		o.uri = ""
+	}
+	return o
 }
 
 func originIn(table *placement.Table, s *placement.Segment) (_ origin, found bool) {
@@ -115,7 +124,7 @@ func (f *originFinder) readings(table *placement.Table, steps []tableStep) iter.
 			for _, switched := range []bool{false, true} {
 				more := yield(over(beneath, latest(linked, switched))) &&
 					yield(over(beneath, latest(later, switched))) && // The trails have a gap.
-					yield(over(withoutURIs(beneath), latest(linked, switched))) // An earlier restore withheld them.
+					yield(over(onlyFixed(beneath), latest(linked, switched))) // An earlier restore withheld them.
 				if !more {
 					return
 				}
@@ -170,12 +179,8 @@ func over(beneath reading, set map[placement.SegmentID]origin) reading {
 	}
 }
 
-func withoutURIs(read reading) reading {
-	return func(s *placement.Segment) origin {
-		o := read(s)
-		o.uri = ""
-		return o
-	}
+func onlyFixed(read reading) reading {
+	return func(s *placement.Segment) origin { return read(s).fixed() }
 }
 
 func (read reading) addsUp(table *placement.Table) bool {
@@ -230,9 +235,9 @@ func (f *originFinder) prove(ctx context.Context, proven map[string]reading) (in
 
 // Sources is what a roll forward could not recover.
 type Sources struct {
-	// Inexact names the tables whose contents, URIs and data digests do not add up to the router's digest of them. They get no URIs.
+	// Inexact names the tables whose contents, URIs and data digests do not add up to the router's digest of them.
 	Inexact []string `json:"inexact,omitempty"`
-	// Withheld are the segments of those tables for which some URI was found, as placement lines that have it. A writer may have replaced it.
+	// Withheld are the segments of those tables that have a content, and get no URI since a writer may have replaced it. Each line has the last one known.
 	Withheld []client.Segment `json:"withheld,omitempty"`
 	// Sourceless are the segments of those tables, each as table/name, that are newer
 	// than the backup and for which nothing gave a content or a URI.
@@ -261,7 +266,7 @@ func (f *originFinder) find(ctx context.Context, trails trails, routers []nodeSt
 	for _, name := range found.Inexact {
 		table := f.bare.Table(name)
 		unproven := f.lastKnown(table, inexact[name])
-		chosen[name] = withoutURIs(unproven)
+		chosen[name] = onlyFixed(unproven)
 		f.nameLosses(&found.Sources, table, unproven)
 		found.digests[name] = table.OriginsDigest()
 		for _, step := range inexact[name] {
@@ -276,9 +281,9 @@ func (f *originFinder) nameLosses(lost *Sources, table *placement.Table, unprove
 	servers := lines.NamesIn(f.bare)
 	for s := range table.All() {
 		switch unproven(&s).setIn(&s); {
-		case s.URI != "":
+		case s.URI != "" && s.Content != "":
 			lost.Withheld = append(lost.Withheld, lines.Segment(table.Name(), &s, servers))
-		case s.Content == "" && f.held[s.ID] != nil:
+		case !hasSource(s.Content, s.URI) && f.held[s.ID] != nil:
 			lost.Sourceless = append(lost.Sourceless, table.Name()+"/"+s.Name)
 		}
 	}

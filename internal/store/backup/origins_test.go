@@ -60,3 +60,13 @@ func TestARestoredURIIsRightOrAbsentWhateverTheTrailLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportThatHasNotSwitchedHidesNoURIOfOneThatHas(t *testing.T) {
+	backup := backedUp()
+	head := backup.put("x", "x1")
+	head.steps[len(head.steps)-1].Origins[0].Staged = true
+	unswitched := head.put("x", "x2").steps[len(head.steps)]
+	unswitched.Origins[0].Staged, unswitched.Sums = true, nil
+	head = history{head.WithVersion(unswitched.Version), append(head.steps, unswitched)}
+	restores(t, t.TempDir(), backup, head, true, head.router(t))
+}

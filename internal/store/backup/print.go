@@ -54,13 +54,13 @@ func (r *Report) Print(w io.Writer) {
 		list("Segments changed since", n.Changed)
 		list("Tables whose settings have changed since", n.Settings)
 	}
-	list("Tables that are restored with NO uri, since some content or uri set after the backup was not found; "+
+	list("Tables in which a segment that has a content gets NO uri, since some content or uri set after the backup was not found; "+
 		"if a router or a server did not answer, mend that and run this again", r.Inexact)
-	list("Segments of those tables whose last known uri is withheld, since a writer may have replaced it; check each, and put it again", names(r.Withheld))
+	list("Segments of those tables whose last known uri is withheld, since a writer may have replaced it", names(r.Withheld))
 	if r.WithheldFile != "" {
-		fmt.Fprintf(w, "Their lines are in %s.\n", r.WithheldFile)
+		fmt.Fprintf(w, "Check their lines, and once the store is up run `tidemark import %s --base %d`.\n", r.WithheldFile, r.Epoch)
 	}
-	list("Segments of those tables that have no content either, until a server that knows it returns; put them again", r.Sourceless)
+	list("Segments of those tables that have neither a content nor a uri, until one of their servers returns; put them again", r.Sourceless)
 	list("Held by servers but not in the restored placement; the servers keep them", names(r.Orphans))
 	list("Likewise, but no server knows whether their change was acknowledged; ask their writer, and add them if it was", names(r.Unknown))
 	list("Likewise, but perhaps dropped, replaced or about to be staged; adding them again may count rows twice", names(r.Doubtful))

@@ -26,12 +26,11 @@ const (
 
 var refillBackoff = backoff.Policy{First: refillEvery, Longest: 30 * time.Second}
 
-// Refill gives segments back the content that a restore could not find.
+// Refill gives segments back the source that a restore could not find.
 //
 // Routers keep none, so for a segment newer than the backup it may be only on its servers, and those
 // may have been away. After each restore the sequencing member therefore asks every server once, when
-// it is up. Equal ids mean equal data, so a server's content for an id is the segment's. Its URI is not
-// taken, since a writer may have replaced the one that it loaded from.
+// it is up. Equal ids mean equal data, so it takes a server's word for what is [origin.fixed].
 type Refill struct {
 	Identity string
 	Network  *netx.Network
@@ -148,7 +147,7 @@ func (f Refill) ask(ctx context.Context, c *http.Client, server placement.Server
 	}
 	var found []client.Holding
 	err = eachHolding(ctx, c, f.Identity, url, func(h client.Holding) {
-		if _, wanted := slices.BinarySearch(ids, h.ID); wanted && h.Content != "" {
+		if _, wanted := slices.BinarySearch(ids, h.ID); wanted && hasSource(h.Content, h.URI) {
 			found = append(found, h)
 		}
 	})
@@ -163,7 +162,7 @@ func (f Refill) ask(ctx context.Context, c *http.Client, server placement.Server
 	return nil
 }
 
-// refilled gives each segment that still has no source the content that a server holds it with.
+// refilled gives each segment that still has no source the one that a server holds it with.
 func refilled(head *placement.Snapshot, server placement.ServerID, held []client.Holding) *placement.Delta {
 	puts := map[string][]placement.Segment{}
 	for _, h := range held {
@@ -171,7 +170,7 @@ func refilled(head *placement.Snapshot, server placement.ServerID, held []client
 		if !listed || s.ID != h.ID || hasSource(s.Content, s.URI) {
 			continue
 		}
-		s.Content = h.Content
+		origin{h.Content, h.URI, s.DataDigest}.fixed().setIn(&s)
 		// An offline replica may be so because its digest is the wrong one.
 		if s.DataDigest == 0 && h.Digest != "" && slices.Contains(s.Online, server) {
 			s.DataDigest = holdings.HashData(h.Digest)

@@ -125,7 +125,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		return nil, err // Or every node would pass for unreachable.
 	}
 	if len(trails.unread) > 0 && len(r.Inexact) > 0 && !o.Overrule {
-		return nil, trails.explain(fmt.Errorf("some content or uri in table %q was not found. To take the router's placement with no uri in that table, give --overrule", r.Inexact[0]))
+		return nil, trails.explain(fmt.Errorf("some content or uri in table %q was not found. To take the router's placement and withhold that table's unproven URIs, give --overrule", r.Inexact[0]))
 	}
 	for url, err := range trails.unread {
 		r.Unasked[url] = fmt.Sprintf("it did not hand over its trail: %v", err)

@@ -81,7 +81,7 @@ func (s tableStep) frame() feedwire.Step {
 func chain(steps []tableStep, from, to uint64) (linked []tableStep) {
 	for _, step := range steps {
 		switch {
-		case step.sum.Table == "" && step.origins[0].Staged:
+		case step.sum.Table == "" && step.origins[0].Staged && len(linked) > 0: // Only a later step can have switched it in.
 			linked = append(linked, step)
 		case step.sum.Table != "" && from != to && step.sum.Is == from:
 			linked, from = append(linked, step), step.sum.Was

@@ -20,7 +20,7 @@ type witness struct {
 
 // sees gives a URI to a segment, by a delta, and returns the result.
 func (w *witness) sees(name, uri string) history {
-	d := &placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{{ID: uint64(name[0]), Name: name, End: 1, URI: uri}}}}}
+	d := &placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: []placement.Segment{{ID: uint64(name[0]), Name: name, End: 1, Content: name, URI: uri}}}}}
 	next := testkit.Must(w.Seal(d))
 	w.trail.Applied(w.Snapshot, d, next)
 	return w.comesTo(history{Snapshot: next})

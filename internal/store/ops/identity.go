@@ -40,9 +40,9 @@ func (l *Line) SameData(old *placement.Segment) bool {
 		return true
 	}
 	// Nothing names the data, so any other fact about it is a sign of other
-	// data. Filling in what was open is not.
+	// data. Filling in what was open is not, but a missing URI may be one that a restore lost.
 	return keeps(old.Start, l.Start, placement.NoStart) && keeps(old.End, l.End, placement.NoEnd) &&
-		keeps(old.Partition, l.Partition, placement.NoPartition) && keeps(old.URI, l.URI, "")
+		keeps(old.Partition, l.Partition, placement.NoPartition) && old.URI == l.URI
 }
 
 func keeps[T comparable](old, now, open T) bool { return old == now || old == open }
