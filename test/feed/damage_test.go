@@ -53,7 +53,8 @@ func TestADamagedCheckpointCostsOnlyTime(t *testing.T) {
 		{"empty", func(path string, _ []byte) error { return write(path, nil) }, false},
 		{"corrupt", func(path string, data []byte) error { data[len(data)*3/4] ^= 4; return write(path, data) }, false},
 		{"of a later format", func(path string, data []byte) error {
-			return write(path, bytes.Replace(data, []byte("checkpoint 1"), []byte("checkpoint 2"), 1))
+			data[bytes.IndexByte(data, '\n')-1] = '9'
+			return write(path, data)
 		}, false},
 		{"old", func(path string, _ []byte) error { return write(path, old) }, true},
 		{"old, with a corrupt floor", func(path string, _ []byte) error {
