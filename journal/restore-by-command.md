@@ -67,7 +67,38 @@ The changes of the store's last moment are `unknown` in any design.
 ## A checkpoint's mark
 
 A floor that came from a checkpoint had no mark, and members excused it. The checkpoint now has one, and nothing is excused. One with no mark still opens, and is followed while the log or a print reaches it.
-Otherwise the router keeps it and says why. The mark is a last field of the label, which the release before skips. A new format number would have made a router that goes back a release ignore the file, and overwrite it.
+Otherwise the router keeps it and says why. A checkpoint with a mark has format 2. At first we kept the number, so that a router which goes back a release could still read the file. That saves only one fetch, since its floor is unchanged and still guards it.
+
+## What an independent test found
+
+A model that wrote none of this tested it. Each fault was seen to fail first, the first two on real processes.
+
+| Fault | Cause | The rule now |
+| --- | --- | --- |
+| **A wrong answer.** After a restore had withheld a table's URIs, a writer refreshed a segment that has no `content` by giving it a new `uri`. That was acknowledged, and the old data was still served. | Setting an absent `uri` counted as filling in a blank, and kept the id | With no `content`, any other `uri` is other data. So that `uri` never changes under an id: a restore never withholds it, and a returning server gives it back. |
+| **A loss.** A restore knew nothing of an earlier one, and got a lower epoch. The earlier one's last member returned. At their next restart the others followed it, set their logs aside, and advised recovering the stale one. | One log was taken as proof of a majority, and a higher number as proof of a later command | Members follow a begun epoch only if it has a leader, or a majority shows logs of it. A recovery includes only logs of its own epoch. |
+| **A loss.** On an external etcd, a restore replaced another history that had reached the same version number | Only the numbers were compared | The hash must match too, or the operator gives `--discard` |
+| A whole trail did not add up, if one import had changed URIs and another had yet to switch | Staged URIs counted all or none | Those that no step follows are left out. An abandoned import that other changes follow can still withhold a table's. |
+
+A table that does not add up still gets no `uri` for its segments that have a `content`. Importing the file of withheld lines, with the epoch as its base, gives them back with no reload. Two gentler rules were not built:
+
+- **Keep a `uri` whose segment has a data digest.** No other data could then go online. But a replaced `uri` would come back, which is the bug that this closed.
+- **Record for each table when a `uri` was last replaced.** Routers would have to carry it, and a dropped copy's id can be used again under another `uri`, which no delta shows.
+
+**Open.** The second restore above still gets the lower epoch, if every router and member in reach missed the first, and that one was ahead of the date. Only asking for `--above` in nearly every restore would close it.
+
+**Routers.** One was killed 4,200 versions into a stint, and returned after an election and a trim: on the release before, then on this build, then on the release before again. It followed each time.
+
+**The lab.** The [run of seed 774](restore.md#a-source-that-came-back) once had 86 `unexplained` misses after a sidecar was wiped, on a very busy machine. We ran it three more times to trace that.
+
+| Build | Cores | `unexplained` | With `--recovery 10s` |
+| --- | --- | --- | --- |
+| This one | 32, shared | 3, all 429s | |
+| This one | 4, shared | 29, the first ones on that sidecar | 4 429s |
+| The release before | 4, shared | 8; the five shown were 429s | |
+
+The sidecar was wiped 40 s before any restore. It reloaded 1,965 replicas at a steady rate for over 9 s, and the checker excuses 5 s. That is not new: side by side, with 2,000 replicas,
+the release before took 2.8, 6.4 and 7.0 s, and this build 3.1, 7.4 and 6.6 s. The checker's limit stays as it was.
 
 ## What did not follow
 
