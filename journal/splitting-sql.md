@@ -48,3 +48,11 @@ Both ends need the same DuckDB. States would need that under any encoding.
 - I expected to need formulas for each aggregate, or `to_aggregate_state`. A temporary table can hold states as they are.
 - I first meant to show a join's columns as structs named for their tables. `GROUP BY e.x` then fails to match `SELECT x`. A positional join of views keeps real table names.
 - DuckDB's `stability` cannot find the clock's functions: it gives `now()` the same mark as `+` and `date_trunc`. They are listed by hand, and macros inherit from their definitions.
+
+## Checking it
+
+`go test ./internal/sql/split -run Generated -seeds 300 -seed 1000` makes 30,000 queries. One plain DuckDB answered 29,614 of them. Split over one to four random
+shares, with each row pruned as a segment of its own, all of those gave the same answer, and none was refused. The generator and the splitter have one author.
+
+I then broke four rules in turn: the side of a join that may be shared out, the offset in a server's limit, the slack for time zones, and the `FILTER` of a `DISTINCT` aggregate.
+With 400 generated queries and the written cases, the tests caught the first three. The fourth now has a case of its own.

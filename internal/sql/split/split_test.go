@@ -66,6 +66,7 @@ func TestNamesMeanWhatTheyDoInOneDuckDB(t *testing.T) {
 		"SELECT min(COLUMNS('^p')), count(#3) FROM events",
 		"SELECT ok, unnest(quantile_disc(ms, [0.1, 0.9])), count(*) FROM events GROUP BY 1",
 		"SELECT 1 FROM events HAVING count(*) > 1",
+		"SELECT count(DISTINCT tenant) FILTER (WHERE ms > 250), count(DISTINCT ok) FROM events",
 		"SELECT count(*), count(DISTINCT ms), sum(ms), count_if(ok) FROM events WHERE ms > 1000",
 		"SELECT count(DISTINCT 1), grouping(ok) FROM events GROUP BY GROUPING SETS ((ok), ())",
 		"SELECT count(DISTINCT p) FROM (SELECT page COLLATE nocase AS p FROM events GROUP BY p)",
