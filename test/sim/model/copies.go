@@ -20,14 +20,16 @@ type Copy struct {
 	ID     uint64 // The store's.
 	Data   *Data
 
-	loaded     time.Time
-	readTo     time.Time // If it is growing.
-	served     bool      // Its volume is in a running server.
-	servedTo   time.Time // When that last ended.
-	listed     bool      // On its server, in the newest placement.
-	everListed bool
-	destroyed  bool
-	forsaken   bool
+	loaded    time.Time
+	readTo    time.Time // If it is growing.
+	served    bool      // Its volume is in a running server.
+	servedTo  time.Time // When that last ended.
+	destroyed bool
+
+	listed bool // On its server, in the newest placement.
+	// entrusted says that the store answers for it: it has been listed, and its server has not loaded it anew on another volume since.
+	entrusted bool
+	forsaken  bool // See [Model.Forsake].
 }
 
 // rows returns those that entered by a time and have been read.
@@ -48,6 +50,9 @@ func (m *Model) Load(server string, id uint64, d *Data) *Copy {
 		c.readTo = d.Rows[0].Entered.Add(-time.Millisecond)
 	}
 	if len(d.Rows) > 0 {
+		for _, earlier := range m.copies {
+			earlier.entrusted = earlier.entrusted && (earlier.Server != server || earlier.ID != id)
+		}
 		m.copies = append(m.copies, c)
 		m.notef("%s loads %v as %d", server, d, id)
 	}
@@ -103,7 +108,7 @@ func (m *Model) Listed(version uint64, servers map[uint64][]string) {
 	}
 	for _, c := range m.copies {
 		c.listed = slices.Contains(servers[c.ID], c.Server)
-		c.everListed = c.everListed || c.listed
+		c.entrusted = c.entrusted || c.listed && c.served
 	}
 }
 
@@ -173,8 +178,7 @@ func (m *Model) owed(c *Copy, since time.Time) []*Row {
 
 // part records those of some rows of c for which no other copy has stood in since a time.
 func (m *Model) part(how string, c *Copy, rows []*Row, since time.Time, standsIn func(*Copy) bool) {
-	// What was loaded for a change that failed was never the store's to keep.
-	if c.forsaken || !c.everListed {
+	if c.forsaken || !c.entrusted {
 		return
 	}
 	unserved := map[*Row]bool{}

@@ -15,6 +15,7 @@ type caller struct {
 	*Writer
 	*rand.Rand
 	sales *calendar // Nil if nothing is pushed.
+	odd   bool      // See [caller.rarely].
 	made  uint64    // The version that ended the set-up.
 
 	// What it read before this operation.
@@ -34,6 +35,9 @@ type segment struct {
 func pick[T any](c *caller, from []T) T { return from[c.IntN(len(from))] }
 
 func (c *caller) oneIn(n int) bool { return c.IntN(n) == 0 }
+
+// rarely is oneIn for what few writers do. Some losses take three such things in one write, so in some runs they are common.
+func (c *caller) rarely(n int) bool { return c.oneIn(n) || c.odd && c.oneIn(3) }
 
 func (c *caller) upTo(d time.Duration) time.Duration { return time.Duration(c.Int64N(int64(d))) }
 
@@ -91,12 +95,12 @@ func sealedIn(tables ...string) func(segment) bool {
 
 // someServers picks few, so that most copies are nearly the last.
 func (c *caller) someServers() []string {
-	switch one := pick(c, c.servers); c.IntN(10) {
-	case 0:
+	switch one := pick(c, c.servers); {
+	case c.rarely(10):
 		return []string{external}
-	case 1:
+	case c.oneIn(10):
 		return []string{external, one}
-	case 2, 3, 4, 5:
+	case c.oneIn(2):
 		return slices.Compact([]string{one, pick(c, c.servers)})
 	default:
 		return []string{one}
@@ -107,13 +111,13 @@ func (c *caller) someServers() []string {
 func (c *caller) line(d *model.Data, partition *int32) client.Segment {
 	line := Line(d, c.someServers()...)
 	line.Partition = partition
-	if c.oneIn(4) {
+	if c.rarely(4) {
 		line.Rows, line.Content = 0, ""
 		if d.Table == files || d.Table == batch {
 			line.Start, line.End = nil, nil
 		}
 	}
-	offline := c.oneIn(8)
+	offline := c.rarely(8)
 	if offline {
 		line.Replicas, line.Offline = []string{}, line.Replicas
 	}

@@ -90,7 +90,7 @@ func (g Generator) Run(ctx context.Context, w *world.World) (done map[string]int
 			return nil, err
 		}
 	}
-	made := w.Model.Head()
+	made, odd := w.Model.Head(), random.IntN(3) == 0
 	var draws []string
 	for _, name := range g.Operations {
 		draws = append(draws, slices.Repeat([]string{name}, operations[name].weight)...)
@@ -99,7 +99,7 @@ func (g Generator) Run(ctx context.Context, w *world.World) (done map[string]int
 	var mu sync.Mutex
 	var working sync.WaitGroup
 	for i := range callers {
-		c := &caller{Writer: NewWriter(w, fmt.Sprint("w", i)), Rand: rand.New(rand.NewPCG(g.Seed, uint64(i))), sales: sales, made: made}
+		c := &caller{Writer: NewWriter(w, fmt.Sprint("w", i)), Rand: rand.New(rand.NewPCG(g.Seed, uint64(i))), sales: sales, made: made, odd: odd}
 		if g.Proxy != nil {
 			c.Store.HTTP.Transport = g.Proxy(c.Store.HTTP.Transport)
 		}
