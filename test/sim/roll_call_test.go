@@ -17,6 +17,7 @@ func TestARestoredStoreTakesNoReportForProofUntilTheRollCall(t *testing.T) {
 	world.Run(t, world.Config{Members: 1}, func(t *testing.T, w *world.World) {
 		writer, member := traffic.NewWriter(w, "writer"), w.Members[0]
 		testkit.Must(writer.Add("events", "s1", "a"))
+		w.Await("the router follows, so that the backup names it", func() bool { return w.Routers[0].Version() >= w.Model.Head() })
 		saved := testkit.Must(member.Backup())
 		member.Wipe()
 		testkit.Must(member.Restore(saved, backup.Options{}))
