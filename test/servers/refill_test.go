@@ -1,6 +1,7 @@
 package servers
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"os"
@@ -82,6 +83,10 @@ func TestAServerThatWasAwayDuringARestoreGivesBackItsSegmentsSources(t *testing.
 	}
 	s.restart(append(members, s.server(0))...)
 	s.awaitContentAlone(late)
+	held, _ := collect(s, func(ctx context.Context) (*client.Stream[client.Holding], error) {
+		return client.ListHoldings(ctx, s.HTTP(), s.server(0).URL)
+	})
+	s.must(is("the uri that the server gives an operator", held[0].URI, late.URI))
 	s.apply(put(late))
 	s.sourced("changed", 0)
 	if status, reply := s.attempt(move(0, 0, 1)); status == http.StatusOK {
