@@ -89,13 +89,14 @@ A table that does not add up still gets no `uri` for its segments that have a `c
 
 **Routers.** One was killed 4,200 versions into a stint, and returned after an election and a trim: on the release before, then on this build, then on the release before again. It followed each time.
 
-**The lab.** The [run of seed 774](restore.md#a-source-that-came-back) once had 86 `unexplained` misses after a sidecar was wiped, on a very busy machine. We ran it three more times to trace that.
+**The lab.** The [run of seed 774](restore.md#a-source-that-came-back) once had 86 `unexplained` misses after a sidecar was wiped, on a very busy machine. We ran it four more times to trace that.
 
 | Build | Cores | `unexplained` | With `--recovery 10s` |
 | --- | --- | --- | --- |
 | This one | 32, shared | 3, all 429s | |
 | This one | 4, shared | 29, the first ones on that sidecar | 4 429s |
 | The release before | 4, shared | 8; the five shown were 429s | |
+| This one, after the fixes | 32, shared | 4 429s, and one miss of a replica that the same sidecar had yet to bring back | |
 
 The sidecar was wiped 40 s before any restore. It reloaded 1,965 replicas at a steady rate for over 9 s, and the checker excuses 5 s. That is not new: side by side, with 2,000 replicas,
 the release before took 2.8, 6.4 and 7.0 s, and this build 3.1, 7.4 and 6.6 s. The checker's limit stays as it was.
