@@ -27,6 +27,9 @@ func (c *Cluster) arguments(n *Node) []string {
 		args = append(args, stores)
 	case Server:
 		args = append(args, stores)
+		if n.front != nil {
+			args = append(args, "--advertise="+ports.Loopback(n.slot.Port))
+		}
 		if i, engines := slices.Index(c.Nodes(Server), n), c.Nodes(Engine); i < len(engines) {
 			args = append(args, "--engine="+engines[i].URL)
 		}

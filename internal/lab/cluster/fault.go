@@ -31,10 +31,18 @@ const (
 	Delay    = "delay"     // all that a member answers is 1.2 s late
 	SlowDisk = "slow-disk" // each sync takes 0.6 s more
 	Starve   = "starve"    // the node runs for 10 ms in each half second
+
+	Lag    = "lag"    // all that a server answers is LagBy late
+	Forget = "forget" // each connection to a server is reset at its next use
+	Crash  = "crash"  // an engine's next query kills each worker that runs it
+	Fail   = "fail"   // an engine fails every query
 )
 
+// LagBy is what a [Lag] adds.
+const LagBy = 100 * time.Millisecond
+
 // Kinds lists every kind of fault.
-var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall, Delay, SlowDisk, Starve}
+var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall, Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail}
 
 // rewindGap is how long a node runs on from a copy that had to be made for the rewind itself.
 const rewindGap = time.Second
@@ -124,6 +132,14 @@ func (n *Node) begin(ctx context.Context, kind string, d time.Duration) (undo fu
 		return n.SlowDisk(600 * time.Millisecond)
 	case Starve:
 		return n.Starve(490 * time.Millisecond)
+	case Lag:
+		return n.Lag(LagBy)
+	case Forget:
+		return nothingToCure, n.Forget()
+	case Crash:
+		return n.CrashWorker()
+	case Fail:
+		return n.FailQueries()
 	case Stall:
 		stalled := new(stall{length: d})
 		return func() error { return n.endStall(context.WithoutCancel(ctx), stalled) }, n.beginStall(ctx, stalled)

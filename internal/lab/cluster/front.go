@@ -11,7 +11,7 @@ import (
 // frontChunks is how many reads of one connection may be on their way.
 const frontChunks = 1024
 
-// front stands at a member's ports, while the member listens on others. It is outside the member,
+// front stands at a node's ports, while the node listens on others. It is outside the node,
 // so that it delays any build. Raft's messages are delayed too: they go on streams that the receiver opens.
 type front struct {
 	relays
@@ -28,16 +28,18 @@ func (n *Node) listens() slot {
 }
 
 func (c *Cluster) openFronts(context.Context) (err error) {
-	if !c.opts.Fronts {
-		return nil
-	}
-	for _, member := range c.Nodes(Store) {
-		f := new(front)
-		member.front = f
-		if f.behind.Port, err = f.cover(c, member.slot.Port); err != nil {
-			return err
+	fronted := map[Role]bool{Store: c.opts.Fronts, Server: c.opts.ServerFronts}
+	for _, n := range c.All() {
+		if !fronted[n.Role] {
+			continue
 		}
-		if f.behind.PeerPort, err = f.cover(c, member.slot.PeerPort); err != nil {
+		f := new(front)
+		n.front = f
+		f.behind.Port, err = f.cover(c, n.slot.Port)
+		if err == nil && n.Role == Store {
+			f.behind.PeerPort, err = f.cover(c, n.slot.PeerPort)
+		}
+		if err != nil {
 			return err
 		}
 	}

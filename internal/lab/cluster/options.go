@@ -54,6 +54,8 @@ type Options struct {
 	Links bool
 	// Fronts puts a relay before each member's ports, so that a fault can delay its answers.
 	Fronts bool
+	// ServerFronts does so for each server, whose connections a fault can then also forget.
+	ServerFronts bool
 	// Placement is a file to import unless one already has been, in any format that
 	// the import command reads.
 	Placement string

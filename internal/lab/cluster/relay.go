@@ -1,15 +1,37 @@
 package cluster
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/netx/ports"
 )
 
 // relays pass connections on to other ports.
-type relays struct{ listeners []net.Listener }
+type relays struct {
+	listeners []net.Listener
+	asked     atomic.Int64 // Bytes from the ends that dialled.
+	boots     atomic.Int64 // A connection from before this last rose is reset at its next use.
+}
+
+// asker reads from the end that dialled.
+type asker struct {
+	near   *net.TCPConn
+	relays *relays
+	boot   int64
+}
+
+func (a asker) Read(p []byte) (int, error) {
+	n, err := a.near.Read(p)
+	if a.relays.boots.Load() != a.boot {
+		return 0, errors.Join(net.ErrClosed, a.near.SetLinger(0), a.near.Close())
+	}
+	a.relays.asked.Add(int64(n))
+	return n, err
+}
 
 // carrier copies what the far end answers to the near one, which dialled, until either fails.
 type carrier func(near, far net.Conn)
@@ -21,7 +43,7 @@ func (r *relays) open(c *Cluster, port, to int, carry carrier) (string, error) {
 		return "", err
 	}
 	r.listeners = append(r.listeners, l)
-	c.reaping.Go(func() { relay(l, ports.Loopback(to), carry) })
+	c.reaping.Go(func() { r.relay(l, ports.Loopback(to), carry) })
 	return l.Addr().String(), nil
 }
 
@@ -32,7 +54,7 @@ func (r *relays) close() {
 	}
 }
 
-func relay(l net.Listener, to string, carry carrier) {
+func (r *relays) relay(l net.Listener, to string, carry carrier) {
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	for {
@@ -40,6 +62,7 @@ func relay(l net.Listener, to string, carry carrier) {
 		if err != nil {
 			return
 		}
+		from := asker{near.(*net.TCPConn), r, r.boots.Load()}
 		copying.Go(func() {
 			defer near.Close()
 			far, err := net.Dial("tcp", to)
@@ -48,7 +71,7 @@ func relay(l net.Listener, to string, carry carrier) {
 			}
 			defer far.Close()
 			// Either end's error ends both directions, as a reset would.
-			copying.Go(func() { _, _ = io.Copy(far, near); _ = far.Close() })
+			copying.Go(func() { _, _ = io.Copy(far, from); _ = far.Close() })
 			carry(near, far)
 		})
 	}

@@ -33,6 +33,11 @@ type request struct {
 	IDs      []string        `json:"ids"`
 	Segments []segment       `json:"segments"`
 	Payload  json.RawMessage `json:"payload"`
+	// These only tell one query from another.
+	Version   uint64 `json:"version"`
+	Start     int64  `json:"start"`
+	End       int64  `json:"end"`
+	TimeoutMS int64  `json:"timeout_ms"`
 }
 
 type segment struct {
@@ -153,6 +158,9 @@ func (d disk) unload(r *request) (reply, error) {
 }
 
 func (d disk) query(r *request) (reply, error) {
+	if err := d.suffer(r); err != nil {
+		return nil, err
+	}
 	missing := []string{}
 	var reading stream.Reading
 	progress := consumer.Progress()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/check/recording"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/jsonl"
 	"github.com/tidemark/tidemark/internal/lab/run"
@@ -139,6 +140,11 @@ func Generated(opts run.Options, fleet *gen.Fleet, traffic gen.Traffic) run.Opti
 // Run sends traffic, under the given faults as well as its random ones. A
 // node that exits unasked is an error.
 func (b *Bench) Run(ctx context.Context, opts run.Options, traffic gen.Traffic, faults ...trace.Fault) (run.Result, error) {
+	return b.runAndRead(ctx, opts, traffic, faults, func(recording.Dir) error { return nil })
+}
+
+// runAndRead is [Bench.Run], and calls read before the history is removed.
+func (b *Bench) runAndRead(ctx context.Context, opts run.Options, traffic gen.Traffic, faults []trace.Fault, read func(recording.Dir) error) (run.Result, error) {
 	b.runs++
 	opts.Cluster, opts.Network, opts.Progress = cmp.Or[cluster.Injector](opts.Cluster, b.Cluster), b.Network(), b.progress
 	opts.History = filepath.Join(b.Dir(), fmt.Sprint("history-", b.runs))
@@ -154,6 +160,9 @@ func (b *Bench) Run(ctx context.Context, opts run.Options, traffic gen.Traffic, 
 	opts.Trace.Queries = b.payload.On(opts.Trace.Queries)
 	opts.Trace.Faults = append(opts.Trace.Faults, faults...)
 	result, err := run.Run(ctx, opts)
+	if err == nil {
+		err = read(recording.Dir(opts.History))
+	}
 	err = errors.Join(err, errors.Join(b.Crashes()...))
 	if b.keep = b.keep || ctx.Err() == nil && (err != nil || result.Violations > 0); !b.keep {
 		result.History, err = "", errors.Join(err, os.RemoveAll(opts.History))

@@ -64,17 +64,17 @@ func allDrills(stores, routers, servers int) []Drill {
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills()) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(), sickServerDrills(1)) {
 		names = append(names, d.Name)
 	}
 	return names
 }
 
 // Drills returns the named drills for a cluster of this size. The name "all" is every one
-// in which nodes are lost, and "sick" every one in which they are slow.
+// in which nodes are lost, "sick" every one in which they are slow, and "sick-servers" those of links and engines.
 func Drills(names []string, stores, routers, servers int) (drills []Drill, err error) {
-	groups := map[string][]Drill{"all": allDrills(stores, routers, servers), "sick": sickDrills()}
-	all := slices.Concat(groups["all"], groups["sick"])
+	groups := map[string][]Drill{"all": allDrills(stores, routers, servers), "sick": sickDrills(), "sick-servers": sickServerDrills(servers)}
+	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"])
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
 			drills = append(drills, all[i])

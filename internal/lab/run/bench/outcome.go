@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/lab/check"
+	"github.com/tidemark/tidemark/internal/lab/check/recording"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/run"
 )
@@ -18,6 +19,9 @@ type Outcome struct {
 	run.Result
 	Recoveries []check.Recovery `json:"recoveries,omitempty"`
 	NewLeaders []NewLeader      `json:"new_leaders,omitempty"`
+	Lag        *LagCost         `json:"lag,omitempty"`
+	// WorkersLost counts the times that engines were sent a fatal query.
+	WorkersLost int64 `json:"workers_lost,omitempty"`
 	// Missed says which of the drill's targets were not met.
 	Missed []string `json:"missed,omitempty"`
 }
@@ -41,6 +45,13 @@ func (o Outcome) Print(w io.Writer) {
 	o.Result.Print(w)
 	for _, leader := range o.NewLeaders {
 		fmt.Fprintf(w, "new leader  %s, %d ms after the first fault began\n", leader.Name, leader.AfterMS)
+	}
+	if lag := o.Lag; lag != nil {
+		fmt.Fprintf(w, "lag         %.2f%% of queries were slow, and %.2f%% outside it; its server had %.1f%% of the requests before, %.1f%% during and %.1f%% after\n",
+			100*lag.SlowDuring, 100*lag.SlowOutside, 100*lag.ShareBefore, 100*lag.ShareDuring, 100*lag.ShareAfter)
+	}
+	if o.WorkersLost > 0 {
+		fmt.Fprintf(w, "workers     %d were killed by fatal queries\n", o.WorkersLost)
 	}
 	for _, miss := range o.Missed {
 		fmt.Fprintf(w, "missed      %s\n", miss)
@@ -73,8 +84,13 @@ func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (
 	}
 	defer reigns.Stop()
 	faults := &timedInjector{Injector: b.Cluster}
-	opts.Cluster = faults
-	o.Result, err = b.Run(ctx, opts, round.Traffic, round.Faults...)
+	lag, lostBefore := &lagWatch{Injector: faults, bench: b}, b.workersLost()
+	opts.Cluster = lag
+	o.Result, err = b.runAndRead(ctx, opts, round.Traffic, round.Faults, func(history recording.Dir) (err error) {
+		o.Lag, err = lag.cost(history)
+		return err
+	})
+	o.WorkersLost = b.workersLost() - lostBefore
 	for _, reign := range reigns.Seen() {
 		if first := faults.first.Load(); first != nil && reign.Began.After(*first) {
 			o.NewLeaders = append(o.NewLeaders, NewLeader{reign.Leader, reign.Began.Sub(*first).Milliseconds()})

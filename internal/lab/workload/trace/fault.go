@@ -30,6 +30,11 @@ const (
 	Delay    FaultKind = "delay"     // All that a member answers is late.
 	SlowDisk FaultKind = "slow-disk" // Each of a node's syncs is late.
 	Starve   FaultKind = "starve"    // A node runs only for a moment now and then.
+
+	Lag    FaultKind = "lag"    // All that a server answers is late.
+	Forget FaultKind = "forget" // Each connection to a server is reset at its next use.
+	Crash  FaultKind = "crash"  // An engine's next query kills each worker that runs it.
+	Fail   FaultKind = "fail"   // An engine fails every query.
 )
 
 var (
@@ -39,8 +44,8 @@ var (
 	CombinedFaults = append(slices.Clip(NodeFaults), Slow, Restore, Swap)
 	// FaultKinds lists every kind that random faults are drawn from.
 	FaultKinds = append(slices.Clip(CombinedFaults), Stall)
-	// Ailments leave a node running and in reach, but slow. Only a script has them.
-	Ailments = []FaultKind{Delay, SlowDisk, Starve}
+	// Ailments leave a node running and in reach, but slow or unreliable. Only a script has them.
+	Ailments = []FaultKind{Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail}
 	// ScriptedKinds lists every kind.
 	ScriptedKinds = slices.Concat(FaultKinds, Ailments)
 )
@@ -53,6 +58,10 @@ func (k FaultKind) Suits(t Target) bool {
 	switch role, index := t.Split(); {
 	case k == Slow:
 		return role == Router
+	case k == Lag || k == Forget:
+		return role == Server
+	case k == Crash || k == Fail:
+		return role == Engine
 	case slices.Contains(Ailments, k):
 		return role == Store
 	case k == Stall:
