@@ -124,3 +124,18 @@ For anything else, `router.StockMerge` is a `MergeFunc` to wrap. The router's me
 refused. The same reader served members' small requests, the command line's `--merge` and the lab's traces; they now share
 `strictjson.Decode`, which follows the Go type, so that `Force` repeats `force` in a struct but not in a map or a payload.
 The second version of `encoding/json` does that by itself, and should replace it once Go ships it without an experiment flag.
+
+## The output grew for every row
+
+Before each row the writer reserved 32 KiB. Between 32 and 64 KiB of output, that gave exactly the room asked for, so the next row copied the whole buffer again.
+Writing 97 KB allocated 49 MB. The merge's benchmark missed it, since it reuses its output and had no size between 60 rows and 64 MiB. The writer now reserves twice
+what it needs, and a test bounds allocation at every size.
+
+`tidemark lab bench --scale 0.02 --servers 30 --stores 1 --pin 28 --payload 256 --rows 2000 --merge --rate 30 --duration 8s --warmup 1s --overload --seed 4102`, three runs each in turn, on a quiet machine:
+
+| | p50, ms | p99, ms | The router's core |
+| --- | --- | --- | --- |
+| 97b36fe6 | 766, 782, 694 | 1,853, 1,812, 2,183 | Full |
+| cc84ff1c, whose only change to the merge is this | 7.6, 4.3, 5.4 | 52, 29, 26 | 0.46, 0.38, 0.39 |
+
+The first row is a full core, so its waits overstate the gain.
