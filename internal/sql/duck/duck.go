@@ -8,8 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
-	"time"
+	"io"
 
 	c "github.com/duckdb/duckdb-go-bindings"
 )
@@ -25,13 +24,22 @@ type Config struct {
 	Dir string
 	// IgnoreStatistics makes min, max and count read a file's rows. Otherwise they may repeat what its footer says.
 	IgnoreStatistics bool
+	// Apart gives each connection a worker process, and so a database, of its own. It is for SQL that users
+	// write, which can crash DuckDB, ignore its interrupts, and take memory that it does not count.
+	Apart bool
 }
 
 // DB is a database in memory. Each statement runs on the one thread that gave it.
-type DB struct{ db c.Database }
+type DB struct {
+	db   c.Database
+	pool *pool // In place of db, under Config.Apart.
+}
 
 // Open returns a database that loads no extension, and whose settings are locked but for a connection's time zone.
 func Open(cfg Config) (*DB, error) {
+	if cfg.Apart {
+		return &DB{pool: newPool(cfg)}, nil
+	}
 	var config c.Config
 	c.CreateConfig(&config)
 	defer c.DestroyConfig(&config)
@@ -79,22 +87,45 @@ func (db *DB) lock(dir string) error {
 }
 
 // Close frees the database once its connections are closed.
-func (db *DB) Close() { c.Close(&db.db) }
+func (db *DB) Close() {
+	if db.pool != nil {
+		db.pool.close()
+		return
+	}
+	c.Close(&db.db)
+}
 
 // Conn is a connection, for one goroutine at a time. Its temporary tables are its own, and end with it.
-type Conn struct{ conn c.Connection }
+type Conn struct{ link }
+
+// link reaches DuckDB, in this process or in a worker.
+type link interface {
+	// Exec runs one statement, and drops its rows.
+	Exec(ctx context.Context, sql string, args ...string) error
+	// Texts runs one statement whose columns are all VARCHAR. A nil value is NULL. The row is each's to keep.
+	Texts(ctx context.Context, sql string, args []string, each func(row []*string) error) error
+	// Export runs a SELECT, and writes its rows for Import as it finds them.
+	Export(ctx context.Context, sql string, w io.Writer) error
+	// Import adds what Export wrote to a temporary table of the same columns. After an error the table may have some of the rows.
+	Import(ctx context.Context, table string, rows []byte) error
+	// ParameterTypes binds a statement, and returns by name the types that it implies for its parameters. One that
+	// could be of several, or of an unusual one, is "". A DECIMAL has no scale, and a list's type ends in [].
+	ParameterTypes(ctx context.Context, sql string) (map[string]string, error)
+	// Close ends the connection.
+	Close()
+}
 
 // Connect returns a new connection, in UTC.
 func (db *DB) Connect() (*Conn, error) {
-	conn := new(Conn)
+	if db.pool != nil {
+		return &Conn{&remote{pool: db.pool}}, nil
+	}
+	conn := new(local)
 	if c.Connect(db.db, &conn.conn) == c.StateError {
 		return nil, &Error{Message: "DuckDB takes no connection", kind: c.ErrorTypeFatal}
 	}
-	return conn, nil
+	return &Conn{conn}, nil
 }
-
-// Close ends the connection.
-func (conn *Conn) Close() { c.Disconnect(&conn.conn) }
 
 // SetZone sets the connection's time zone, unless zone is empty.
 func (conn *Conn) SetZone(ctx context.Context, zone string) error {
@@ -102,37 +133,6 @@ func (conn *Conn) SetZone(ctx context.Context, zone string) error {
 		return nil
 	}
 	return conn.Exec(ctx, "SET SESSION TimeZone = "+Text(zone))
-}
-
-// Exec runs one statement, and drops its rows.
-func (conn *Conn) Exec(ctx context.Context, sql string, args ...string) error {
-	return conn.run(ctx, sql, args, func(c.DataChunk) error { return nil })
-}
-
-// Texts runs one statement whose columns are all VARCHAR. A nil value is NULL. The row is each's to keep.
-func (conn *Conn) Texts(ctx context.Context, sql string, args []string, each func(row []*string) error) error {
-	return conn.run(ctx, sql, args, func(chunk c.DataChunk) error {
-		columns := make([]vector, c.DataChunkGetColumnCount(chunk))
-		size := int(c.DataChunkGetSize(chunk))
-		for i := range columns {
-			columns[i] = vectorOf(c.DataChunkGetVector(chunk, c.IdxT(i)), size)
-			if columns[i].id != c.TypeVarchar {
-				return fmt.Errorf("column %d is not VARCHAR", i+1)
-			}
-		}
-		for at := range size {
-			row := make([]*string, len(columns))
-			for i, column := range columns {
-				if column.isValid(at) {
-					row[i] = new(string(column.bytesAt(at)))
-				}
-			}
-			if err := each(row); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 }
 
 // Row is Texts for a statement that gives one row. NULL becomes "".
@@ -167,68 +167,4 @@ func (conn *Conn) Describe(ctx context.Context, sql string) (columns []Column, e
 		return nil
 	})
 	return columns, err
-}
-
-// run streams a result, so that it takes no more memory than each keeps.
-func (conn *Conn) run(ctx context.Context, sql string, args []string, each func(c.DataChunk) error) error {
-	if strings.ContainsRune(sql, 0) { // C would end the statement there.
-		return &Error{Message: "SQL cannot hold a zero byte", kind: c.ErrorTypeParser}
-	}
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	defer conn.interruptOn(ctx)()
-	var statement c.PreparedStatement
-	state := c.Prepare(conn.conn, sql, &statement)
-	defer c.DestroyPrepare(&statement)
-	if state == c.StateError {
-		message := c.PrepareError(statement)
-		return failure(ctx, kindOf(message), message)
-	}
-	for i, arg := range args {
-		if c.BindVarcharLength(statement, c.IdxT(i+1), arg, c.IdxT(len(arg))) == c.StateError {
-			return &Error{Message: "text must be UTF-8", kind: c.ErrorTypeInvalidInput}
-		}
-	}
-	var result c.Result
-	state = c.ExecutePreparedStreaming(statement, &result)
-	defer c.DestroyResult(&result)
-	for state != c.StateError {
-		chunk := c.FetchChunk(result)
-		if chunk.Ptr == nil {
-			break
-		}
-		err := each(chunk)
-		c.DestroyDataChunk(&chunk)
-		if err != nil {
-			return err
-		}
-	}
-	// A stream that fails ends just as a whole one does.
-	if message := c.ResultError(&result); message != "" || state == c.StateError {
-		return failure(ctx, c.ResultErrorType(&result), message)
-	}
-	return ctx.Err()
-}
-
-// interruptOn keeps interrupting once ctx has ended, since DuckDB forgets an interrupt as each step begins.
-func (conn *Conn) interruptOn(ctx context.Context) (end func()) {
-	ended, quiet := make(chan struct{}), make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		defer close(quiet)
-		for {
-			c.Interrupt(conn.conn)
-			select {
-			case <-ended:
-				return
-			case <-time.After(5 * time.Millisecond):
-			}
-		}
-	})
-	return func() {
-		if !stop() {
-			close(ended)
-			<-quiet
-		}
-	}
 }

@@ -12,6 +12,7 @@ import (
 type Error struct {
 	Message string
 	kind    c.ErrorType
+	greedy  bool
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -37,6 +38,9 @@ func (e *Error) BlamesStatement() bool {
 
 // OutOfMemory reports whether the statement met Config.Memory.
 func (e *Error) OutOfMemory() bool { return e.kind == c.ErrorTypeOutOfMemory }
+
+// Greedy reports whether it did so by wanting most of that for itself, so that it is not worth trying elsewhere.
+func (e *Error) Greedy() bool { return e.greedy }
 
 // Fatal reports whether the database may refuse all later statements, and should be opened again.
 func (e *Error) Fatal() bool {

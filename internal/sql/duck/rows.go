@@ -21,8 +21,7 @@ import (
 // ErrRows marks bytes that are not rows of the table that they were to fill.
 var ErrRows = errors.New("the rows are damaged, or have other columns than were asked for")
 
-// Export runs a SELECT, and writes its rows for [Conn.Import] as it finds them.
-func (conn *Conn) Export(ctx context.Context, sql string, w io.Writer) error {
+func (conn *local) Export(ctx context.Context, sql string, w io.Writer) error {
 	var b []byte
 	return conn.run(ctx, sql, nil, func(chunk c.DataChunk) (err error) {
 		size, columns := c.DataChunkGetSize(chunk), c.DataChunkGetColumnCount(chunk)
@@ -67,8 +66,7 @@ func appendVector(b []byte, v vector) (_ []byte, err error) {
 	}
 }
 
-// Import adds what [Conn.Export] wrote to a temporary table of the same columns. After an error the table may have some of the rows.
-func (conn *Conn) Import(ctx context.Context, table string, rows []byte) error {
+func (conn *local) Import(ctx context.Context, table string, rows []byte) error {
 	var appender c.Appender
 	state := c.AppenderCreateExt(conn.conn, "temp", "main", table, &appender)
 	defer c.AppenderDestroy(&appender)

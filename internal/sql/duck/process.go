@@ -1,0 +1,100 @@
+package duck
+
+import (
+	"encoding/gob"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	c "github.com/duckdb/duckdb-go-bindings"
+)
+
+// process is a worker, as its parent sees it.
+type process struct {
+	cmd     *exec.Cmd
+	calls   *gob.Encoder
+	replies *gob.Decoder
+	output  *os.File
+	exited  chan struct{}
+	killed  atomic.Pointer[Error] // why, if its parent did that
+
+	retirement *time.Timer // It runs while the worker is idle, and is guarded by the pool's lock
+}
+
+func startProcess(cfg Config) (_ *process, err error) {
+	// On Linux this is the running program, even once an upgrade has replaced its file.
+	program := "/proc/self/exe"
+	if runtime.GOOS != "linux" {
+		if program, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	// It gets none of the parent's environment, which may have credentials.
+	cmd := &exec.Cmd{Path: program, Args: []string{workerName}, Env: []string{"GOMAXPROCS=2"}, Stderr: os.Stderr}
+	output, its, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer its.Close()
+	cmd.Stdout = its
+	input, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		_ = output.Close()
+		return nil, fmt.Errorf("start a worker for DuckDB: %w", err)
+	}
+	p := &process{cmd: cmd, calls: gob.NewEncoder(input), replies: gob.NewDecoder(output), output: output, exited: make(chan struct{})}
+	go func() {
+		defer close(p.exited)
+		_ = cmd.Wait() // cause reads the state.
+	}()
+	cfg.Apart = false
+	p.send(cfg)
+	return p, nil
+}
+
+// send fails only if the worker has gone, which the next read finds.
+func (p *process) send(message any) { _ = p.calls.Encode(message) }
+
+func (p *process) kill(why *Error) {
+	p.killed.CompareAndSwap(nil, why)
+	_ = p.cmd.Process.Kill() // It may have exited.
+	_ = p.output.Close()
+}
+
+func (p *process) isAlive() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return p.killed.Load() == nil
+	}
+}
+
+// cause says why no reply could be read. A worker whose output has ended is exiting by itself.
+func (p *process) cause(outputEnded bool) error {
+	if !outputEnded {
+		p.kill(&Error{Message: "DuckDB's reply cannot be read"})
+	}
+	<-p.exited
+	switch why := p.killed.Load(); {
+	case why != nil:
+		return why
+	case p.cmd.ProcessState.Exited(): // as Go does after a fault in C
+		return &Error{Message: "DuckDB crashed on the statement, as it does on very deeply nested values", kind: c.ErrorTypeInvalidInput}
+	}
+	return &Error{Message: "DuckDB's process ended with " + p.cmd.ProcessState.String()}
+}
+
+// memory returns the bytes that only this process has. It is 0 on any system but Linux.
+func (p *process) memory() int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", p.cmd.Process.Pid))
+	var mapped, resident, shared int64
+	_, _ = fmt.Sscan(string(text), &mapped, &resident, &shared) // It may have exited.
+	return (resident - shared) * int64(os.Getpagesize())
+}

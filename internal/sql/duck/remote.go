@@ -1,0 +1,127 @@
+package duck
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/protocol/varint"
+)
+
+// remote is a link to a worker. It takes one from the pool for its first call.
+type remote struct {
+	pool    *pool
+	process *process
+}
+
+func (r *remote) Exec(ctx context.Context, sql string, args ...string) error {
+	return r.call(ctx, &call{Method: callExec, Text: sql, Args: args}, func(*reply) error { return nil })
+}
+
+func (r *remote) Texts(ctx context.Context, sql string, args []string, each func(row []*string) error) error {
+	return r.call(ctx, &call{Method: callTexts, Text: sql, Args: args}, func(got *reply) (err error) {
+		for in := varint.NewCursor(got.Rows); in.Len() > 0 && err == nil; {
+			row := make([]*string, in.Uint())
+			for i := range row {
+				if in.Uint() != 0 {
+					row[i] = new(string(in.Bytes()))
+				}
+			}
+			err = each(row)
+		}
+		return err
+	})
+}
+
+func (r *remote) Export(ctx context.Context, sql string, w io.Writer) error {
+	return r.call(ctx, &call{Method: callExport, Text: sql}, func(got *reply) error {
+		_, err := w.Write(got.Rows)
+		return err
+	})
+}
+
+func (r *remote) Import(ctx context.Context, table string, rows []byte) error {
+	return r.call(ctx, &call{Method: callImport, Text: table, Rows: rows}, func(*reply) error { return nil })
+}
+
+func (r *remote) ParameterTypes(ctx context.Context, sql string) (types map[string]string, err error) {
+	err = r.call(ctx, &call{Method: callParameterTypes, Text: sql}, func(got *reply) error {
+		types = got.Types
+		return nil
+	})
+	return types, err
+}
+
+func (r *remote) Close() {
+	if r.process != nil {
+		r.process.send(&call{Method: callClose})
+		r.pool.put(r.process)
+		r.process = nil
+	}
+}
+
+// call reads to the last reply even after an error, so that the worker can be used again.
+func (r *remote) call(ctx context.Context, asked *call, take func(*reply) error) (err error) {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if r.process == nil {
+		if r.process, err = r.pool.get(ctx); err != nil {
+			return err
+		}
+	}
+	r.process.send(asked)
+	wanted, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer r.interruptOn(wanted)()
+	for last := false; !last; {
+		var got reply
+		failure := r.receive(&got)
+		last = got.Last || failure != nil
+		if err != nil {
+			continue
+		}
+		if err = failure; err == nil {
+			err = take(&got)
+		}
+		if err != nil && !last {
+			giveUp()
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+func (r *remote) receive(got *reply) error {
+	switch err := r.process.replies.Decode(got); {
+	case err != nil:
+		return r.process.cause(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
+	case got.Damaged:
+		return ErrRows
+	case got.Failure == "":
+		return nil
+	}
+	fault := &Error{Message: got.Failure, kind: got.Kind}
+	fault.greedy = fault.OutOfMemory() // It had a database to itself.
+	if fault.Fatal() {
+		r.process.kill(fault)
+	}
+	return fault
+}
+
+// patience is how long a worker has to heed an interrupt. A new one costs far more than an interrupt does.
+const patience = 500 * time.Millisecond
+
+func (r *remote) interruptOn(ctx context.Context) (end func()) {
+	return whenEnded(ctx, func(over <-chan struct{}) {
+		r.process.send(&call{Method: callInterrupt})
+		select {
+		case <-over:
+		case <-time.After(patience):
+			r.process.kill(&Error{Message: "DuckDB was killed, since it would not stop"})
+		}
+	})
+}

@@ -1,0 +1,172 @@
+package duck
+
+// This file is a worker process. It reads calls from its input, and writes replies to its output.
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	c "github.com/duckdb/duckdb-go-bindings"
+)
+
+// workerName is the name under which a program runs itself as a worker.
+const workerName = "tidemark-sql-worker"
+
+// Any program that can open a database, tests included, can so be its own worker.
+func init() {
+	if os.Args[0] == workerName {
+		serve()
+		os.Exit(0)
+	}
+}
+
+// method is one of a link's, or the end of the call under way.
+type method uint8
+
+const (
+	callExec method = iota
+	callTexts
+	callExport
+	callImport
+	callParameterTypes
+	callClose     // It has no reply.
+	callInterrupt // Nor has this.
+)
+
+type call struct {
+	Method method
+	Text   string // SQL, or a table's name
+	Args   []string
+	Rows   []byte
+}
+
+// reply is some rows, and perhaps a call's end.
+type reply struct {
+	Rows  []byte
+	Last  bool
+	Types map[string]string
+	// Failure is the message of an *Error of this Kind, unless Damaged says that it is ErrRows.
+	Failure string
+	Kind    c.ErrorType
+	Damaged bool
+}
+
+// A reply is sent once it has replyBytes. One that is over mostReplyBytes is refused, since the parent would have to hold it.
+const replyBytes, mostReplyBytes = 64 << 10, 256 << 20
+
+// serve returns when the parent has gone, whatever DuckDB is doing.
+func serve() {
+	signal.Ignore(os.Interrupt, syscall.SIGTERM) // A parent that is told to stop first finishes its statements.
+	in, w := gob.NewDecoder(os.Stdin), &worker{out: gob.NewEncoder(os.Stdout)}
+	if in.Decode(&w.cfg) != nil {
+		return
+	}
+	steps, interrupt := make(chan func(), 2), func() {}
+	go func() {
+		for step := range steps {
+			step()
+		}
+	}()
+	for {
+		var next call
+		if in.Decode(&next) != nil {
+			return
+		}
+		if next.Method == callInterrupt {
+			interrupt()
+			continue
+		}
+		ctx, cancel := context.WithCancel(context.Background())
+		interrupt = cancel
+		steps <- func() {
+			defer cancel()
+			w.answer(ctx, &next)
+		}
+	}
+}
+
+type worker struct {
+	cfg   Config
+	out   *gob.Encoder
+	db    *DB
+	conn  *Conn
+	reply reply
+}
+
+func (w *worker) answer(ctx context.Context, asked *call) {
+	if asked.Method == callClose {
+		if w.conn != nil {
+			w.conn.Close()
+		}
+		w.conn = nil
+		return
+	}
+	w.reply = reply{}
+	err := w.run(ctx, asked)
+	if err != nil {
+		w.reply = reply{Failure: err.Error()[:min(len(err.Error()), replyBytes)], Damaged: errors.Is(err, ErrRows)}
+	}
+	if fault, ok := errors.AsType[*Error](err); ok {
+		w.reply.Kind = fault.kind
+	}
+	w.reply.Last = true
+	_ = w.out.Encode(&w.reply) // If the parent has gone, serve finds that too.
+}
+
+func (w *worker) run(ctx context.Context, asked *call) (err error) {
+	if w.db == nil {
+		w.db, err = Open(w.cfg)
+	}
+	if w.conn == nil && err == nil {
+		w.conn, err = w.db.Connect()
+	}
+	switch {
+	case err != nil:
+	case asked.Method == callExec:
+		err = w.conn.Exec(ctx, asked.Text, asked.Args...)
+	case asked.Method == callTexts:
+		err = w.conn.Texts(ctx, asked.Text, asked.Args, w.writeRow)
+	case asked.Method == callExport:
+		err = w.conn.Export(ctx, asked.Text, w)
+	case asked.Method == callImport:
+		err = w.conn.Import(ctx, asked.Text, asked.Rows)
+	default:
+		w.reply.Types, err = w.conn.ParameterTypes(ctx, asked.Text)
+	}
+	return err
+}
+
+// writeRow writes the count of values, and for each 0 if it is NULL, or else 1 and its text.
+func (w *worker) writeRow(row []*string) error {
+	b := binary.AppendUvarint(w.reply.Rows, uint64(len(row)))
+	for _, value := range row {
+		if value == nil {
+			b = append(b, 0)
+		} else {
+			b = append(binary.AppendUvarint(append(b, 1), uint64(len(*value))), *value...)
+		}
+	}
+	w.reply.Rows = b
+	return w.sendIfFull()
+}
+
+func (w *worker) Write(rows []byte) (int, error) {
+	w.reply.Rows = append(w.reply.Rows, rows...)
+	return len(rows), w.sendIfFull()
+}
+
+func (w *worker) sendIfFull() (err error) {
+	switch size := len(w.reply.Rows); {
+	case size > mostReplyBytes:
+		err = &Error{Message: "a few of the rows take over 256 MiB", kind: c.ErrorTypeOutOfRange}
+	case size >= replyBytes:
+		err = w.out.Encode(&w.reply)
+		w.reply.Rows = w.reply.Rows[:0]
+	}
+	return err
+}
