@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/sql/mirror"
 	"github.com/tidemark/tidemark/internal/sql/source"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
 )
 
 func newUpCommand() *cobra.Command {
@@ -29,6 +30,7 @@ func newUpCommand() *cobra.Command {
 	data, up := addDataFlags(cmd), command.AddUpFlags(cmd, &opts)
 	up.Count(&opts.Servers, "servers", 4, "data servers")
 	up.Count(&opts.Routers, "gateways", 1, "gateways")
+	keys := cmd.Flags().String("token-keys", "", tokenKeysHelp)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := data.config()
 		switch {
@@ -38,6 +40,12 @@ func newUpCommand() *cobra.Command {
 			return errors.New("--servers and --gateways must be at least 1")
 		case source.Lists(cfg.Data, opts.Dir):
 			return errors.New("--dir is inside --data, so the servers' copies would be taken for more data: choose another")
+		}
+		if *keys != "" {
+			if _, err := tenant.NewVerifier(*keys, tenant.DefaultAudience); err != nil {
+				return err
+			}
+			opts.RouterFlags = append(opts.RouterFlags, "--token-keys="+*keys)
 		}
 		// A cluster that has tables can serve them while their folder is away.
 		if !cluster.Exists(opts.Dir) {
@@ -81,6 +89,6 @@ func firstPass(ctx context.Context, m *mirror.Mirror, cfg mirror.Config, progres
 }
 
 func greet(cmd *cobra.Command, m cluster.Manifest, dir string) {
-	cmd.PrintErrf("\nSQL over HTTP  curl %s/v1/sql -d '{\"sql\":\"SELECT 1\"}'\nStatus page    %s/\n\nTry `tidemark-sql status --dir %s`. Ctrl-C stops the cluster.\n",
-		m.Gateways[0].URL, m.Stores[0].URL, dir)
+	cmd.PrintErrf("\nSQL            psql '%s'\nSQL over HTTP  curl %s/v1/sql -d '{\"sql\":\"SELECT 1\"}'\nStatus page    %s/\n\nTry `tidemark-sql status --dir %s`. Ctrl-C stops the cluster.\n",
+		m.Gateways[0].Postgres, m.Gateways[0].URL, m.Stores[0].URL, dir)
 }

@@ -94,6 +94,15 @@ func (n *Network) Listen(addr string) (net.Listener, error) {
 	if n.wires != nil {
 		return n.wires.Listen(addr)
 	}
+	l, err := n.ListenBeforeTLS(addr)
+	if err == nil && n.tls != nil {
+		l = tls.NewListener(detachableListener{l}, n.tls)
+	}
+	return l, err
+}
+
+// ListenBeforeTLS is Listen for a protocol that begins in the clear. The caller must go on to [Network.TLS], if that is on.
+func (n *Network) ListenBeforeTLS(addr string) (net.Listener, error) {
 	if err := n.CheckListen(addr); err != nil {
 		return nil, err
 	}
@@ -103,9 +112,6 @@ func (n *Network) Listen(addr string) (net.Listener, error) {
 	}
 	if n.gate != nil {
 		l = gatedListener{l, n.gate}
-	}
-	if n.tls != nil {
-		l = tls.NewListener(detachableListener{l}, n.tls)
 	}
 	return l, nil
 }

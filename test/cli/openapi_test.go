@@ -190,7 +190,7 @@ func TestTheHandlersDoWhatTheOpenAPIFileSays(t *testing.T) {
 
 	for path, item := range d.doc.Paths.Map() {
 		for method, op := range item.Operations() {
-			if !d.succeeded[op] {
+			if !d.succeeded[op] && !slices.Contains(op.Tags, "gateway") { // test/sql tries those.
 				t.Errorf("%s %s is described, and was never tried", method, path)
 			}
 		}

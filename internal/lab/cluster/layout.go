@@ -33,10 +33,11 @@ type layout struct {
 
 // slot is one node's name and ports.
 type slot struct {
-	Name     string `json:"name"`
-	Port     int    `json:"port"`
-	PeerPort int    `json:"peer_port,omitempty"`
-	SQLPort  int    `json:"sql_port,omitempty"`
+	Name         string `json:"name"`
+	Port         int    `json:"port"`
+	PeerPort     int    `json:"peer_port,omitempty"`
+	SQLPort      int    `json:"sql_port,omitempty"`
+	PostgresPort int    `json:"postgres_port,omitempty"`
 }
 
 // openLayout reads the folder's layout and claims its ports, or starts a new one.

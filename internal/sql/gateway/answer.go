@@ -17,15 +17,21 @@ type Answer struct {
 	View    *feed.View
 	Refusal *Refusal
 	Columns []duck.Column
+	// Parameters are as split.ParameterTypes gives them.
+	Parameters []string
 	// Rows are as split.Plan.Rows gives them.
 	Rows [][]*string
+	// Bytes is about the memory that they take.
+	Bytes int
+	// Parts is 0 for a statement that reads no table.
+	Parts int
 	// Segments counts those read, once for each part.
 	Segments int
 	// Progress is the least of the parts', or 0 if none read a growing segment.
 	Progress int64
 }
 
-// Refusal has a router's reasons, and two more: "unsupported", and "timeout" for a statement that took too long here.
+// Refusal has a router's reasons, and three more: "unsupported", "unauthorized", and "timeout" for a statement that took too long here.
 type Refusal struct {
 	Reason, Message string
 	Missing         *client.Missing
@@ -47,12 +53,15 @@ const (
 	TooLarge     = "result_too_large"
 	BadResult    = "bad_result"
 	Timeout      = "timeout"
+	Unauthorized = "unauthorized"
+	OverQuota    = "over_quota"
 )
 
 // statuses has those that are not 503.
 var statuses = map[string]int{
 	Unsupported: http.StatusUnprocessableEntity, Rejected: http.StatusUnprocessableEntity, TooLarge: http.StatusUnprocessableEntity,
-	UnknownTable: http.StatusNotFound, Overloaded: http.StatusTooManyRequests, "over_quota": http.StatusTooManyRequests, BadResult: http.StatusBadGateway,
+	UnknownTable: http.StatusNotFound, Overloaded: http.StatusTooManyRequests, OverQuota: http.StatusTooManyRequests, BadResult: http.StatusBadGateway,
+	Unauthorized: http.StatusUnauthorized,
 }
 
 func refusalOf(err error) *Refusal {

@@ -8,6 +8,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"time"
@@ -17,12 +18,14 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
 	"github.com/tidemark/tidemark/router"
 )
 
-// Config describes a gateway. Every field is required.
+// Config describes a gateway. Every field but Tokens is required.
 type Config struct {
 	// Router has a port of its own, for the cluster's nodes.
 	Router router.Config
@@ -32,8 +35,10 @@ type Config struct {
 	Memory int64
 	// Timeout bounds a statement.
 	Timeout time.Duration
-	// MaxStatements is the most that may be under way. Each can hold a thread.
+	// MaxStatements is the most that may be under way.
 	MaxStatements int
+	// Tokens, if set, admits SQL clients by their tokens, and in no other way.
+	Tokens *tenant.Verifier
 }
 
 // Gateway answers SQL from its own copy of the placement.
@@ -45,18 +50,26 @@ type Gateway struct {
 	toRouter  client.Router
 	db        *duck.DB
 	functions *syntax.Functions
+	catalog   *catalog.Catalog
 	places    chan struct{}
-	broken    chan error
+	shares    shares
 }
 
 // New listens, and opens the router's folder. The Gateway must then be Run, with the same context.
 func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 	cfg.Router.Versioned = true
-	g := &Gateway{cfg: cfg, places: make(chan struct{}, cfg.MaxStatements), broken: make(chan error, 1)}
+	if cfg.Tokens != nil {
+		cfg.Router.Secret = rand.Text()
+	}
+	g := &Gateway{cfg: cfg, places: make(chan struct{}, cfg.MaxStatements)}
+	g.shares = shares{most: max(1, min(cfg.MaxStatements, duck.Workers(cfg.Memory))/2), held: map[string]int{}}
 	if g.network, err = netx.New(ctx, netx.Config{TLSDir: cfg.Router.TLSDir, Insecure: cfg.Router.Insecure}); err != nil {
 		return nil, err
 	}
-	if g.db, err = duck.Open(duck.Config{Memory: cfg.Memory}); err != nil {
+	if err := cfg.CheckListen(cfg.Listen); err != nil {
+		return nil, err
+	}
+	if g.db, err = duck.Open(duck.Config{Memory: cfg.Memory, Apart: true}); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -65,6 +78,9 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 		}
 	}()
 	if g.functions, err = syntax.ListFunctions(ctx, g.db); err != nil {
+		return nil, err
+	}
+	if g.catalog, err = catalog.New(ctx, g.db); err != nil {
 		return nil, err
 	}
 	if g.listener, err = g.network.Listen(cfg.Listen); err != nil {
@@ -80,8 +96,9 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 // URL returns where SQL is taken over HTTP.
 func (g *Gateway) URL() string { return g.network.URL(netx.Advertised(g.cfg.Listen, g.listener)) }
 
-// Run answers until ctx ends, or until DuckDB has failed for good. It then finishes the statements under way.
-func (g *Gateway) Run(ctx context.Context) error {
+// Run answers until ctx ends. It then finishes the statements under way.
+// Each front serves another protocol beside HTTP, until its context ends.
+func (g *Gateway) Run(ctx context.Context, fronts ...func(context.Context) error) error {
 	defer g.closeDatabase()
 	group, ctx := errgroup.WithContext(ctx)
 	routing, stopRouting := context.WithCancel(context.WithoutCancel(ctx))
@@ -89,15 +106,12 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error {
 		defer stopRouting()
 		defer g.toRouter.HTTP.CloseIdleConnections()
-		return httpx.Serve(ctx, g.listener, g.handler(), g.cfg.Timeout)
-	})
-	group.Go(func() error {
-		select {
-		case err := <-g.broken:
-			return err
-		case <-ctx.Done():
-			return nil
+		serving, ctx := errgroup.WithContext(ctx)
+		serving.Go(func() error { return httpx.Serve(ctx, g.listener, g.handler(), g.cfg.Timeout) })
+		for _, serve := range fronts {
+			serving.Go(func() error { return serve(ctx) })
 		}
+		return serving.Wait()
 	})
 	return group.Wait()
 }

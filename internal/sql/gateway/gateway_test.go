@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -67,7 +68,7 @@ func TestAllPartsOfAStatementReadTheVersionThatItNames(t *testing.T) {
 	reader.Go(func() {
 		for {
 			answers = append(answers, r.gateway.Ask(t.Context(), gateway.Statement{
-				SQL: "SELECT max(ms), max(budget), (SELECT max(budget) FROM tenants), (SELECT max(ms) FROM events) FROM events, tenants", MinVersion: first,
+				SQL: "SELECT max(ms), max(budget), (SELECT max(budget) FROM tenants), (SELECT max(ms) FROM events) FROM events, tenants", MinVersion: first, Grant: tenant.Everything(),
 			}))
 			select {
 			case <-written:

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
 )
 
 const mostBodyBytes = 2 << 20
@@ -41,7 +41,7 @@ type reply struct {
 
 func (g *Gateway) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST /v1/sql", g.network.Guard(netx.Read, http.HandlerFunc(g.serveSQL)))
+	mux.Handle("POST /v1/sql", g.guard(g.serveSQL))
 	mux.Handle(httpx.HealthPattern, httpx.Health())
 	mux.Handle(httpx.ReadyPattern, httpx.Ready(g.notReady))
 	return mux
@@ -62,12 +62,12 @@ func (g *Gateway) notReady() (reason string) {
 	return ""
 }
 
-func (g *Gateway) serveSQL(w http.ResponseWriter, r *http.Request) {
+func (g *Gateway) serveSQL(w http.ResponseWriter, r *http.Request, grant *tenant.Grant) {
 	var asked request
 	if !httpx.Decode(w, r, mostBodyBytes, &asked) {
 		return
 	}
-	s := Statement{SQL: asked.SQL, Zone: asked.TimeZone, MinVersion: asked.MinVersion}
+	s := Statement{SQL: asked.SQL, Zone: asked.TimeZone, MinVersion: asked.MinVersion, Grant: grant}
 	for i, text := range asked.Parameters {
 		value := parameterOf(text)
 		if value == nil {

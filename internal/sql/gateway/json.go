@@ -32,7 +32,7 @@ func jsonRows(columns []duck.Column, rows [][]*string) []byte {
 			case value == nil:
 				e.Null()
 			case bare[i]:
-				e.RawStr(strictJSON(*value))
+				e.RawStr(StrictJSON(*value))
 			default:
 				e.Str(*value)
 			}
@@ -45,8 +45,8 @@ func jsonRows(columns []duck.Column, rows [][]*string) []byte {
 
 var stringOrWord = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|(?i:-?nan|-?inf(?:inity)?)`)
 
-// strictJSON makes strings of NaN and Infinity, for which JSON has no words.
-func strictJSON(text string) string {
+// StrictJSON makes strings of NaN and Infinity, for which JSON has no words.
+func StrictJSON(text string) string {
 	// A DECIMAL with no digits before its point is written without the zero.
 	if digits, found := strings.CutPrefix(strings.TrimPrefix(text, "-"), "."); found {
 		return text[:len(text)-len(digits)-1] + "0." + digits

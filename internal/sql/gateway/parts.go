@@ -54,9 +54,17 @@ func (a *attempt) gather(ctx context.Context, conn *duck.Conn, parts []*split.Pa
 func (a *attempt) send(ctx context.Context, part *split.Part) (answer client.Answer, err error) {
 	o := order.Order{DuckDB: duck.Version(), SQL: part.SQL, Zone: a.Zone, Share: part.Table.Table, Start: part.Start, End: part.End}
 	q := client.RouteQuery{Query: client.Query{Table: part.Table.Name, Start: &part.Start, End: &part.End, Keys: part.Keys}, Version: new(a.snapshot.Version())}
+	q.Client, q.Priority = a.cfg.Router.Secret+a.Grant.Client, a.Grant.Priority
+	o.Filter, _ = a.Grant.Filter(part.Table.Name) // find gives only the token's tables.
+	if q.Keys == nil {
+		q.Keys = o.Filter.Keys(&o.Share)
+	}
+	filtered := len(o.Filter) > 0
 	for _, t := range part.Joined {
+		filter, _ := a.Grant.Filter(t.Name)
+		filtered = filtered || len(filter) > 0
 		ids, lacking := a.holding(a.snapshot.Table(t.Name))
-		o.Joined = append(o.Joined, order.Joined{Name: t.Name, Schema: t.Table, IDs: ids})
+		o.Joined = append(o.Joined, order.Joined{Name: t.Name, Schema: t.Table, IDs: ids, Filter: filter})
 		for _, server := range lacking {
 			q.ExcludeServers = append(q.ExcludeServers, server.Name)
 			a.excluded.Store(true)
@@ -72,6 +80,11 @@ func (a *attempt) send(ctx context.Context, part *split.Part) (answer client.Ans
 	switch {
 	case err == nil && answer.Status == client.Complete:
 		return answer, nil
+	case answer.Status == client.Refused && filtered && answer.Missing != nil && answer.Reason != Rejected:
+		// A segment's name, such as tenant=acme/1.parquet, can hold a value of its rows.
+		return answer, &Refusal{Reason: answer.Reason, Message: "some of the table's segments could not be read", Missing: &client.Missing{Count: answer.Missing.Count}}
+	case answer.Status == client.Refused && filtered:
+		return answer, &Refusal{Reason: answer.Reason, Message: answer.Error}
 	case answer.Status == client.Refused:
 		return answer, &Refusal{Reason: answer.Reason, Message: answer.Error, Missing: answer.Missing}
 	case ctx.Err() != nil:

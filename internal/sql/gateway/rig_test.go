@@ -25,6 +25,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/server"
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/router"
 )
@@ -57,7 +58,7 @@ func newRig(t *testing.T) *rig {
 		Router: router.Config{Name: "gateway", Identity: c.Identity(), Stores: stores, Listen: "127.0.0.1:0", Loops: 1, DrainDelay: -1, Logger: quiet},
 		Listen: "127.0.0.1:0", Memory: 1 << 30, Timeout: time.Minute, MaxStatements: 8,
 	}))
-	r.start(r.gateway.Run)
+	r.start(func(ctx context.Context) error { return r.gateway.Run(ctx) })
 	clustertest.Eventually(t, clustertest.Patience, func() error {
 		state, err := c.Store().Cluster(t.Context())
 		if err == nil && len(state.Servers) < len(servers) {
@@ -130,7 +131,7 @@ func (r *rig) describe(table, time string) client.Op {
 }
 
 func (r *rig) ask(q sqltest.Query) (sqltest.Answer, error) {
-	a := r.gateway.Ask(r.t.Context(), gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version})
+	a := r.gateway.Ask(r.t.Context(), gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version, Grant: tenant.Everything()})
 	if a.Refusal != nil {
 		return sqltest.Answer{}, a.Refusal
 	}

@@ -2,14 +2,15 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/split"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
 )
 
 // Statement is one SELECT.
@@ -19,6 +20,10 @@ type Statement struct {
 	// Zone is the time zone. The default is UTC.
 	Zone       string
 	MinVersion uint64
+	// Grant is from [Gateway.Admit].
+	Grant *tenant.Grant
+	// Settings are those of a PostgreSQL connection, by their names in lower case.
+	Settings map[string]string
 }
 
 // mostAnswerBytes bounds an answer's values, each counted with the memory that points to it.
@@ -28,7 +33,35 @@ const mostAnswerBytes, valueOverhead = 256 << 20, 24
 const mostTries = 3
 
 // Ask answers a statement within ctx and Config.Timeout.
-func (g *Gateway) Ask(ctx context.Context, s Statement) Answer {
+func (g *Gateway) Ask(ctx context.Context, s Statement) Answer { return g.try(ctx, s, (*attempt).rows) }
+
+// Describe gives only an answer's Columns, and asks no server.
+func (g *Gateway) Describe(ctx context.Context, s Statement) Answer {
+	return g.try(ctx, s, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
+		a.answer.Columns, err = split.Columns(ctx, conn, a.functions, s)
+		return err
+	})
+}
+
+// Infer gives only an answer's Parameters, for a statement that has no values for them yet.
+func (g *Gateway) Infer(ctx context.Context, s Statement) Answer {
+	return g.try(ctx, s, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
+		a.answer.Parameters, err = split.ParameterTypes(ctx, conn, a.functions, s)
+		return err
+	})
+}
+
+// work fills in an attempt's answer.
+type work func(*attempt, context.Context, *duck.Conn, split.Statement) error
+
+func (g *Gateway) try(ctx context.Context, s Statement, do work) Answer {
+	if s.Grant == nil || s.Grant.Expired() {
+		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Unauthorized, Message: "the token has expired"}}
+	}
+	if !g.shares.enter(s.Grant.Client) {
+		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Overloaded, Message: fmt.Sprintf("one client may have %d statements under way", g.shares.most)}}
+	}
+	defer g.shares.leave(s.Grant.Client)
 	select {
 	case g.places <- struct{}{}:
 		defer func() { <-g.places }()
@@ -42,7 +75,7 @@ func (g *Gateway) Ask(ctx context.Context, s Statement) Answer {
 		view, err := g.pin(ctx, s.MinVersion)
 		a := attempt{Gateway: g, Statement: s, answer: Answer{View: view}, snapshot: view.Snapshot, joinOnServers: joinOnServers}
 		if err == nil {
-			err = a.run(ctx)
+			err = a.run(ctx, do)
 		}
 		refusal := refusalOf(err)
 		switch latest, _ := g.router.Feed().View().Version(); {
@@ -56,7 +89,6 @@ func (g *Gateway) Ask(ctx context.Context, s Statement) Answer {
 		case latest > a.snapshot.Version():
 			continue
 		}
-		g.checkDatabase(ctx, err)
 		return Answer{View: view, Refusal: refusal}
 	}
 }
@@ -85,18 +117,7 @@ func (g *Gateway) pin(ctx context.Context, minVersion uint64) (*feed.View, error
 	}
 }
 
-// checkDatabase stops the gateway if an error has left DuckDB refusing everything.
-func (g *Gateway) checkDatabase(ctx context.Context, err error) {
-	if fault, ok := errors.AsType[*duck.Error](err); !ok || !fault.Fatal() || g.db.Check(context.WithoutCancel(ctx)) == nil {
-		return
-	}
-	select {
-	case g.broken <- err:
-	default:
-	}
-}
-
-func (a *attempt) run(ctx context.Context) error {
+func (a *attempt) run(ctx context.Context, do work) error {
 	conn, err := a.db.Connect()
 	if err != nil {
 		return err
@@ -105,22 +126,28 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := conn.SetZone(ctx, a.Zone); err != nil {
 		return err
 	}
-	plan, err := split.New(ctx, conn, a.functions, split.Statement{SQL: a.SQL, Parameters: a.Parameters, Now: time.Now(), Find: a.find})
+	adapt := func(query syntax.Node) (syntax.Node, error) {
+		return a.catalog.Adapt(query, catalog.Session{User: a.Grant.Client, Settings: a.Settings, Tables: a.tables})
+	}
+	return do(a, ctx, conn, split.Statement{SQL: a.SQL, Parameters: a.Parameters, Now: time.Now(), Find: a.find, Adapt: adapt})
+}
+
+func (a *attempt) rows(ctx context.Context, conn *duck.Conn, s split.Statement) error {
+	plan, err := split.New(ctx, conn, a.functions, s)
 	if err != nil {
 		return err
 	}
 	if err := a.gather(ctx, conn, plan.Parts); err != nil {
 		return err
 	}
-	a.answer.Columns = plan.Columns
-	size := 0
+	a.answer.Columns, a.answer.Parts = plan.Columns, len(plan.Parts)
 	return plan.Rows(ctx, conn, func(row []*string) error {
 		for _, value := range row {
-			if size += valueOverhead; value != nil {
-				size += len(*value)
+			if a.answer.Bytes += valueOverhead; value != nil {
+				a.answer.Bytes += len(*value)
 			}
 		}
-		if size > mostAnswerBytes {
+		if a.answer.Bytes > mostAnswerBytes {
 			return &Refusal{Reason: TooLarge, Message: fmt.Sprintf("the answer is over the limit of %d MiB", mostAnswerBytes>>20)}
 		}
 		a.answer.Rows = append(a.answer.Rows, row)

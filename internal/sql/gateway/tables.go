@@ -13,12 +13,13 @@ import (
 // mostJoinedSegments bounds a table that servers join, since each request lists its ids.
 const mostJoinedSegments = 1024
 
-// find prefers the table that is spelt just as in the SQL.
+// find prefers the table that is spelt just as in the SQL. One that the token does not give is as one that does not exist.
 func (a *attempt) find(name string) (*split.Table, error) {
 	t := a.snapshot.Table(name)
-	if t == nil {
+	if t == nil || !a.mayRead(t) {
+		t = nil
 		for other := range a.snapshot.Tables() {
-			if len(other.Name()) != len(name) || duck.Fold(other.Name()) != duck.Fold(name) {
+			if len(other.Name()) != len(name) || duck.Fold(other.Name()) != duck.Fold(name) || !a.mayRead(other) {
 				continue
 			}
 			if t != nil {
@@ -28,7 +29,7 @@ func (a *attempt) find(name string) (*split.Table, error) {
 		}
 	}
 	switch {
-	case t == nil && !a.snapshot.Follows(name):
+	case t == nil && !a.snapshot.Follows(name) && a.Grant.HasAll(name):
 		return nil, &Refusal{Reason: NotFollowed, Message: fmt.Sprintf("this gateway does not follow a table %.100q", name)}
 	case t == nil:
 		return nil, &Refusal{Reason: UnknownTable, Message: fmt.Sprintf("there is no table %.100q", name)}
@@ -38,6 +39,24 @@ func (a *attempt) find(name string) (*split.Table, error) {
 		return nil, &Refusal{Reason: Rejected, Message: fmt.Sprintf("table %q cannot be read: %v", t.Name(), err)}
 	}
 	return &split.Table{Name: t.Name(), Table: columns, Everywhere: a.joinOnServers && a.isEverywhere(t)}, nil
+}
+
+func (a *attempt) mayRead(t *placement.Table) bool {
+	if a.Grant.HasAll(t.Name()) {
+		return true
+	}
+	columns, err := schema.Of(t.Settings())
+	filter, given := a.Grant.Filter(t.Name())
+	return given && err == nil && filter.Check(&columns) == nil
+}
+
+// tables lists those that SQL can read, for the catalog.
+func (a *attempt) tables(yield func(string, []duck.Column) bool) {
+	for t := range a.snapshot.Tables() {
+		if columns, err := schema.Of(t.Settings()); err == nil && a.mayRead(t) && !yield(t.Name(), columns.Columns) {
+			return
+		}
+	}
 }
 
 // isEverywhere reports whether servers may join a table. Replicas of a growing segment differ, so they may not join one.

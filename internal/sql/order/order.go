@@ -12,6 +12,8 @@ type Order struct {
 	Zone   string `json:"zone,omitempty"`
 	// Share describes the table whose segments the request names.
 	Share schema.Table `json:"share"`
+	// Filter hides rows of the share.
+	Filter Filter `json:"filter,omitempty"`
 	// Start and End are the range that SQL keeps to by itself. A request with a
 	// narrower one, as for a hybrid table's half, must be filtered by that too.
 	Start int64 `json:"start"`
@@ -25,4 +27,5 @@ type Joined struct {
 	Name   string       `json:"name"`
 	Schema schema.Table `json:"schema"`
 	IDs    []uint64     `json:"ids"`
+	Filter Filter       `json:"filter,omitempty"`
 }

@@ -85,7 +85,8 @@ func (r *replica) suits(table *schema.Table) error {
 	otherTime := table.Time != "" && (duck.Fold(table.Time) != duck.Fold(r.content.Time) || table.Unit != r.content.Unit)
 	otherKey := table.Key != "" && duck.Fold(table.Key) != duck.Fold(r.content.Key)
 	if r.hasRange() && otherTime || r.hasPartition() && otherKey {
-		return fmt.Errorf("the bounds of segment %q are not of the time and key that table %q has now: run `tidemark-sql sync`", r.Name, r.Table)
+		// Tenants see this, and a segment's name can hold another tenant's.
+		return fmt.Errorf("the bounds of the segment with id %d are not of the time and key that table %q has now: run `tidemark-sql sync`", r.ID, r.Table)
 	}
 	return nil
 }

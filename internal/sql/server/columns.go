@@ -71,15 +71,17 @@ func valuesIn(table *schema.Table, file schema.File) string {
 	return strings.Join(values, ", ")
 }
 
+// converted tries each cast, since one that failed would quote a value, perhaps of a row that the client may not see.
 func converted(value, have string, want duck.Column) string {
-	cast := fmt.Sprintf("CAST(%s AS %s)", value, want.Type)
+	cast := fmt.Sprintf("TRY_CAST(%s AS %s)", value, want.Type)
 	back := cast
 	if schema.IsZoned(want.Type) && schema.IsTemporal(have) && !schema.IsZoned(have) {
 		// A plain cast goes by the query's zone, and the segment's range was found in UTC.
-		instant := fmt.Sprintf("timezone('UTC', CAST(%s AS TIMESTAMP))", value)
-		cast, back = fmt.Sprintf("CAST(%s AS %s)", instant, want.Type), "timezone('UTC', "+instant+")"
+		instant := fmt.Sprintf("timezone('UTC', TRY_CAST(%s AS TIMESTAMP))", value)
+		cast, back = fmt.Sprintf("TRY_CAST(%s AS %s)", instant, want.Type), "timezone('UTC', "+instant+")"
 	}
-	changed := fmt.Sprintf("CAST(%s AS %s) IS DISTINCT FROM %s", back, have, value)
+	changed := fmt.Sprintf("TRY_CAST(%s AS %s) IS DISTINCT FROM %s", back, have, value)
+	changed += fmt.Sprintf(" OR %s IS NULL AND %s IS NOT NULL", cast, value)
 	if strings.Contains(have+want.Type, "BLOB") {
 		// Between bytes and text a cast writes or reads escapes such as \xC3, and the way back hides that.
 		changed += fmt.Sprintf(` OR contains(%s::VARCHAR, '\x')`, value)

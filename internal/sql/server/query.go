@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -17,9 +18,14 @@ import (
 
 func (e *engine) query(ctx context.Context, result *dataserver.Result, request *dataserver.Request) error {
 	var o order.Order
-	switch err := json.Unmarshal(request.Payload, &o); {
-	case err != nil || o.DuckDB == "":
+	// A field that this build does not know could be one that hides rows.
+	in := json.NewDecoder(bytes.NewReader(request.Payload))
+	in.DisallowUnknownFields()
+	switch err := in.Decode(&o); {
+	case o.DuckDB == "":
 		return dataserver.Reject("this server runs only parts of statements: send SQL to a gateway's /v1/sql")
+	case err != nil:
+		return fmt.Errorf("the gateway's order cannot be read: %w", err)
 	case o.DuckDB != duck.Version():
 		return fmt.Errorf("the gateway has DuckDB %.20q, and this server %q", o.DuckDB, duck.Version())
 	}
@@ -34,9 +40,9 @@ func (e *engine) query(ctx context.Context, result *dataserver.Result, request *
 	err = e.run(ctx, &o, sql, result)
 	switch fault, ok := errors.AsType[*duck.Error](err); {
 	case !ok:
-	case fault.Fatal():
-		e.checkDatabase(ctx)
-	case fault.OutOfMemory():
+	case fault.Greedy():
+		return dataserver.Reject("the statement needs more than a server's --memory allows")
+	case fault.OutOfMemory(), fault.Fatal():
 	case e.dropDamaged(ctx, read): // That is this server's fault, however DuckDB words it.
 	case fault.BlamesStatement():
 		return dataserver.Reject(fault.Message)
@@ -46,9 +52,9 @@ func (e *engine) query(ctx context.Context, result *dataserver.Result, request *
 
 // statement returns an order's SQL with its tables defined, and the replicas that it reads. If one is nil, there is no SQL.
 func (e *engine) statement(o *order.Order, request *dataserver.Request) (sql string, read []*replica, _ error) {
-	share := order.Joined{Name: split.Share, Schema: o.Share, IDs: request.IDs}
+	share := order.Joined{Name: split.Share, Schema: o.Share, IDs: request.IDs, Filter: o.Filter}
 	for i, table := range append([]order.Joined{share}, o.Joined...) {
-		if err := table.Schema.Check(); err != nil {
+		if err := errors.Join(table.Schema.Check(), table.Filter.Check(&table.Schema)); err != nil {
 			return "", nil, dataserver.Reject(fmt.Sprintf("table %q: %v", table.Name, err))
 		}
 		first := len(read)
@@ -72,7 +78,7 @@ func (e *engine) statement(o *order.Order, request *dataserver.Request) (sql str
 			}
 			rows = within(&o.Share, rows, request.Start, request.End)
 		}
-		sql += duck.Name(table.Name) + " AS NOT MATERIALIZED (" + rows + ")"
+		sql += duck.Name(table.Name) + " AS NOT MATERIALIZED (" + table.Filter.Apply(rows) + ")"
 	}
 	return "WITH " + sql + " FROM (" + o.SQL + "\n)", read, nil
 }
@@ -114,10 +120,10 @@ func (e *engine) dropDamaged(ctx context.Context, replicas []*replica) (some boo
 	return some
 }
 
-// checkDatabase stops the server if DuckDB now refuses everything.
+// checkDatabase stops the server if the DuckDB that checks loads now refuses everything.
 func (e *engine) checkDatabase(ctx context.Context) {
 	ctx = context.WithoutCancel(ctx)
-	if err := errors.Join(e.db.Check(ctx), e.checker.Check(ctx)); err != nil {
+	if err := e.checker.Check(ctx); err != nil {
 		e.broke(err)
 	}
 }

@@ -49,6 +49,10 @@ func (p *planner) resolve(query syntax.Node) syntax.Node {
 			p.fail(syntax.Refuse("EXPORT_STATE, or a name that begins with %q,", own))
 		}
 		entries := n.Child("cte_map").Children("map")
+		if len(entries) > mostInlined {
+			p.fail(syntax.Refuse("a WITH clause of over %d queries", mostInlined))
+			return n
+		}
 		if len(entries) > 0 {
 			n = n.With(syntax.Node{"cte_map": syntax.Node{}})
 			scope = maps.Clone(scope)
@@ -174,7 +178,7 @@ const mostInlined = 256
 
 // inline returns n with no WITH clause, and a subquery wherever it named one's query.
 func (p *planner) inline(n syntax.Node) syntax.Node {
-	inlined := 0
+	inlined, size := 0, 0
 	var inline func(n syntax.Node) syntax.Node
 	inline = func(n syntax.Node) syntax.Node {
 		switch m := meaningOf(n); {
@@ -185,6 +189,9 @@ func (p *planner) inline(n syntax.Node) syntax.Node {
 		case m.named != nil:
 			if inlined++; inlined > mostInlined {
 				p.fail(syntax.Refuse("over %d uses of WITH queries", mostInlined))
+			}
+			if size += syntax.Size(m.named.query); size > syntax.MaxSize {
+				p.fail(syntax.ErrSize)
 			}
 			return rename(rename(syntax.Derived(inline(m.named.query), n.Text("alias")), m.named.columns), n["column_name_alias"])
 		case n.IsQuery():

@@ -47,6 +47,8 @@ type Statement struct {
 	Now        time.Time
 	// Find returns the table that a name in the SQL means. Its error is the plan's.
 	Find func(name string) (*Table, error)
+	// Adapt, if set, rewrites the query before its names are resolved. What it gives is vetted as the user's own would be.
+	Adapt func(query syntax.Node) (syntax.Node, error)
 }
 
 // Part is a query for the servers. However a table's segments are shared out, the rows
@@ -87,27 +89,13 @@ type planner struct {
 // New plans a statement on a connection that has no temporary tables. Its error is Find's, the
 // context's, or a *syntax.Unsupported, *syntax.Invalid or *duck.Error.
 func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) (*Plan, error) {
-	written, err := read(ctx, conn, statement)
-	if err != nil {
-		return nil, err
-	}
 	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
-	resolved := p.resolve(written)
-	query, err := syntax.StopClock(resolved, statement.Now, func(name string) bool { return p.isTaken(written, name) })
-	p.fail(err)
-	if err := functions.Vet(query); err != nil {
-		return nil, err
-	}
-	plan := new(Plan)
-	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
-	if plan.Columns, err = p.describe(written); err != nil {
-		plan.Columns, err = p.describe(resolved)
-	}
-	p.fail(err)
+	query, columns := p.bind()
 	if p.err != nil {
 		return nil, p.err
 	}
 
+	plan := &Plan{Columns: columns}
 	last := p.rewrite(p.link(query, nil))
 	// A reference that was somehow missed must fail, and not read as empty.
 	for _, t := range p.tables {
@@ -122,11 +110,52 @@ func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, stat
 	return plan, p.err
 }
 
-func read(ctx context.Context, conn *duck.Conn, statement Statement) (syntax.Node, error) {
-	if len(statement.SQL) > syntax.MaxBytes {
+// bind returns the statement as it is to be split, and its columns.
+func (p *planner) bind() (query syntax.Node, columns []duck.Column) {
+	written, err := read(p.ctx, p.conn, p.statement.SQL)
+	if err == nil {
+		written, err = syntax.Fill(written, p.statement.Parameters)
+	}
+	if p.fail(err); err != nil {
+		return nil, nil
+	}
+	written = p.adapt(written)
+	resolved := p.resolve(written)
+	query = p.vetted(resolved)
+	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
+	if columns, err = p.describe(written); err != nil {
+		columns, err = p.describe(resolved)
+	}
+	p.fail(err)
+	return query, columns
+}
+
+func (p *planner) adapt(query syntax.Node) syntax.Node {
+	if p.statement.Adapt == nil {
+		return query
+	}
+	adapted, err := p.statement.Adapt(query)
+	if p.fail(err); err != nil {
+		return query
+	}
+	return adapted
+}
+
+// vetted stops the clock, and then refuses whatever else servers could disagree on.
+func (p *planner) vetted(resolved syntax.Node) syntax.Node {
+	query, err := syntax.StopClock(resolved, p.statement.Now, func(name string) bool { return p.isTaken(resolved, name) })
+	p.fail(err)
+	if err := p.functions.Vet(query); err != nil {
+		p.err = err // It explains an earlier error, such as an unknown table in a recursive query.
+	}
+	return query
+}
+
+func read(ctx context.Context, conn *duck.Conn, sql string) (syntax.Node, error) {
+	if len(sql) > syntax.MaxBytes {
 		return nil, syntax.Refuse("a statement of over %d KiB", syntax.MaxBytes>>10)
 	}
-	query, err := syntax.Parse(ctx, conn, statement.SQL)
+	query, err := syntax.Parse(ctx, conn, sql)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +167,7 @@ func read(ctx context.Context, conn *duck.Conn, statement Statement) (syntax.Nod
 	if again, err := syntax.Parse(ctx, conn, printed); err != nil || again.Key() != query.Key() {
 		return nil, errors.Join(ctx.Err(), syntax.Refuse("syntax that DuckDB writes back as %.200q", printed))
 	}
-	return syntax.Fill(query, statement.Parameters)
+	return query, nil
 }
 
 func (p *planner) fail(err error) {

@@ -42,11 +42,19 @@ func (n Node) Literal(kind string) (text string, ok bool) {
 }
 
 // Cast converts to a type whose name is one word.
-func Cast(value Node, kind string) Node {
-	return Node{
-		"class": "CAST", "type": "OPERATOR_CAST", "child": value, "try_cast": false,
-		"type_expr": Node{"class": "TYPE", "type": "TYPE", "type_name": kind, "qualified_name": Node{"path": List(kind)}},
-	}
+func Cast(value Node, kind string) Node { return cast(value, typeNamed(kind)) }
+
+// CastToList converts to a list of such a type.
+func CastToList(value Node, item string) Node {
+	return cast(value, typeNamed("list").With(Node{"children": List(typeNamed(item))}))
+}
+
+func cast(value, kind Node) Node {
+	return Node{"class": "CAST", "type": "OPERATOR_CAST", "child": value, "try_cast": false, "type_expr": kind}
+}
+
+func typeNamed(name string) Node {
+	return Node{"class": "TYPE", "type": "TYPE", "type_name": name, "qualified_name": Node{"path": List(name)}}
 }
 
 // Call calls a function. An argument's alias is its name.
@@ -59,6 +67,11 @@ func Call(name string, arguments ...Node) Node {
 		"class": "FUNCTION", "type": "FUNCTION", "function_name": name, "qualified_name": Node{"path": List(name)}, "arguments": named,
 		"order_bys": Node{"type": "ORDER_MODIFIER"}, "distinct": false, "is_operator": false, "export_state": false, "is_legacy_function_call": false,
 	}
+}
+
+// In is `value IN (list)`.
+func In(value Node, list ...Node) Node {
+	return Node{"class": "OPERATOR", "type": "COMPARE_IN", "children": List(append([]Node{value}, list...)...)}
 }
 
 // And joins conditions. It is nil for none.

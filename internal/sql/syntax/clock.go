@@ -25,6 +25,7 @@ var clockTypes = map[string]string{
 // taken reports whether the statement has a column or an alias of some name.
 func StopClock(query Node, now time.Time, taken func(name string) bool) (_ Node, err error) {
 	instant := Cast(String(now.UTC().Format("2006-01-02 15:04:05.999999+00")), "TIMESTAMPTZ")
+	free := map[string]bool{} // taken reads the whole statement.
 	var stop func(n Node) Node
 	stop = func(n Node) Node {
 		name, alias := n.Function(), n.Text("alias")
@@ -33,9 +34,10 @@ func StopClock(query Node, now time.Time, taken func(name string) bool) (_ Node,
 			name = n.Names("column_names")[0]
 			if clockTypes[name] == "" {
 				err = Refuse("%s", name)
-			} else if taken(name) {
+			} else if err == nil && !free[name] && taken(name) {
 				err = Refuse("%s beside a column of that name", name)
 			}
+			free[name] = true
 			return Cast(instant, clockTypes[name]).As(alias)
 		case n.Class() != "FUNCTION":
 		case clockTypes[name] != "" && n.Len("arguments") == 0:

@@ -31,6 +31,9 @@ func Parse(ctx context.Context, conn *duck.Conn, sql string) (Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(row[0]) > MaxSize {
+		return nil, ErrSize
+	}
 	in := json.NewDecoder(strings.NewReader(row[0]))
 	in.UseNumber()
 	var fields map[string]any
@@ -44,6 +47,8 @@ func Parse(ctx context.Context, conn *duck.Conn, sql string) (Node, error) {
 		return nil, Refuse("a statement other than SELECT")
 	case parsed.Is("error"):
 		return nil, &Invalid{parsed.Text("error_message")}
+	case Size(parsed) > MaxSize:
+		return nil, ErrSize
 	case len(statements) != 1:
 		return nil, &Invalid{fmt.Sprintf("there must be one statement, and there are %d", len(statements))}
 	default:
@@ -62,7 +67,7 @@ func adopt(value any) any {
 				value[field] = adopt(child)
 			}
 		}
-		return bareValues(value)
+		return bareValues(bareMatch(value))
 	case []any:
 		for i, item := range value {
 			value[i] = adopt(item)
@@ -82,34 +87,24 @@ func bareValues(n Node) Node {
 	return n
 }
 
+// bareMatch reads OPERATOR(pg_catalog.~), which psql writes, as DuckDB reads a plain ~.
+func bareMatch(n Node) Node {
+	if n.Function() != "~" || n.Text("schema") != "pg_catalog" || n.Len("arguments") != 2 {
+		return n
+	}
+	const name = "regexp_matches"
+	return n.With(Node{"function_name": name, "schema": "", "is_operator": false, "qualified_name": Node{"path": List(name)}})
+}
+
 // Print writes a query as SQL.
 func Print(ctx context.Context, conn *duck.Conn, query Node) (string, error) {
+	if Size(query) > MaxSize {
+		return "", ErrSize
+	}
 	whole := Node{"error": false, "statements": List(Node{"node": query})}
 	row, err := conn.Row(ctx, "SELECT json_deserialize_sql($1::VARCHAR::JSON)", whole.Key())
 	if err != nil {
 		return "", err
 	}
 	return row[0], nil
-}
-
-// Fill gives parameters their values, $1 first.
-func Fill(query Node, values []Node) (_ Node, err error) {
-	named := map[string]Node{}
-	for i, value := range values {
-		named[fmt.Sprint(i+1)] = value
-	}
-	var fill func(n Node) Node
-	fill = func(n Node) Node {
-		if n.Class() != "PARAMETER" {
-			return n.Map(fill)
-		}
-		value, ok := named[n.Text("identifier")]
-		if !ok {
-			err = &Invalid{fmt.Sprintf("parameter $%s has no value", n.Text("identifier"))}
-			return n
-		}
-		return value.As(n.Text("alias"))
-	}
-	query = fill(query)
-	return query, err
 }

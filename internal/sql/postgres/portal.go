@@ -1,0 +1,161 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// A connection that has this much open may open no more.
+const mostPortals, mostPortalBytes = 1024, 64 << 20
+
+// portal is a statement with its values, and once it has run, the rows that have yet to be sent.
+type portal struct {
+	*statement
+	values  []syntax.Node
+	formats formats
+	bytes   int // of the values
+
+	ran    bool
+	tag    string // of a local command
+	answer gateway.Answer
+}
+
+// query serves a simple query.
+func (s *session) query(ctx context.Context, sql string) error {
+	commands := commandsIn(sql)
+	if len(commands) == 0 {
+		s.Send(&pgproto3.EmptyQueryResponse{})
+	}
+	for _, c := range commands {
+		p := &portal{statement: &statement{command: c}}
+		if err := s.run(ctx, p); err != nil {
+			return err
+		}
+		if p.columns != nil {
+			s.Send(description(p.columns, nil))
+		}
+		if err := s.deliver(p, 0); err != nil {
+			return err
+		}
+	}
+	return s.ready()
+}
+
+func (s *session) bind(message *pgproto3.Bind) error {
+	delete(s.portals, "")
+	st, err := s.statement(message.PreparedStatement)
+	given, held := formats(message.ParameterFormatCodes), 0
+	for _, other := range s.portals {
+		held += other.bytes + other.answer.Bytes
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(message.Parameters) != len(st.parameters) || !given.suit(len(st.parameters)):
+		return fail(invalidValue, "the statement has %d parameters, and was given %d values in %d formats", len(st.parameters), len(message.Parameters), len(given))
+	case s.portals[message.DestinationPortal] != nil:
+		return fail(duplicatePortal, "portal %.100q already exists", message.DestinationPortal)
+	case (len(s.portals) >= mostPortals || held > mostPortalBytes) && (message.DestinationPortal != "" || !st.isLocal()):
+		return fail(limitExceeded, "this connection has %d results open, or %d MiB of them: read or close some", mostPortals, mostPortalBytes>>20)
+	}
+	p := &portal{statement: st, formats: slices.Clone(message.ResultFormatCodes), bytes: len(message.DestinationPortal) + len(st.sql)}
+	for i, sent := range message.Parameters {
+		value, err := s.literal(st.parameters[i], given.of(i), sent)
+		if err != nil {
+			return fail(invalidText, "parameter $%d: %.300v", i+1, err)
+		}
+		p.values = append(p.values, value)
+		if p.bytes += syntax.Size(value); p.bytes > syntax.MaxSize {
+			return fail(limitExceeded, "%v", syntax.ErrSize)
+		}
+	}
+	s.portals[message.DestinationPortal] = p
+	s.Send(&pgproto3.BindComplete{})
+	return nil
+}
+
+// portal returns one that has run.
+func (s *session) portal(ctx context.Context, name string) (*portal, error) {
+	if p := s.portals[name]; p != nil {
+		return p, s.run(ctx, p)
+	}
+	return nil, fail(unknownPortal, "portal %.100q does not exist", name)
+}
+
+func (s *session) execute(ctx context.Context, message *pgproto3.Execute) error {
+	p, err := s.portal(ctx, message.Portal)
+	if err != nil {
+		return err
+	}
+	return s.deliver(p, int(message.MaxRows))
+}
+
+func (s *session) run(ctx context.Context, p *portal) (err error) {
+	if err := s.mayRun(p.command); err != nil || p.ran {
+		return err
+	}
+	switch {
+	case p.verb() == "":
+	case p.verb() == "show":
+		var value string
+		p.tag, p.columns = "SHOW", p.shown()
+		value, err = s.settings.show(p.columns[0].Name)
+		p.answer.Rows = [][]*string{{&value}}
+	case p.isLocal():
+		p.tag, err = s.runLocal(ctx, p.command)
+	default:
+		err = s.runSelect(ctx, p)
+	}
+	if err == nil && !p.formats.suit(len(p.columns)) {
+		err = fail(invalidValue, "the statement has %d columns, and was given the formats %.100v", len(p.columns), fmt.Sprint(p.formats))
+	}
+	p.ran = err == nil
+	return err
+}
+
+func (s *session) runSelect(ctx context.Context, p *portal) (err error) {
+	if p.answer, err = s.ask(ctx, s.server.gateway.Ask, p.sql, p.values); err != nil {
+		return err
+	}
+	s.version, _ = p.answer.View.Version()
+	if p.columns != nil {
+		return s.checkColumns(ctx, p.statement, p.answer.Columns)
+	}
+	p.columns, p.described = p.answer.Columns, p.values
+	p.size += p.bytes
+	return nil
+}
+
+// deliver sends up to most rows, or all for 0.
+func (s *session) deliver(p *portal, most int) error {
+	rows := p.answer.Rows
+	if most > 0 {
+		rows = rows[:min(most, len(rows))]
+	}
+	if err := s.sendRows(p.columns, p.formats, rows); err != nil {
+		return err
+	}
+	p.answer.Rows = p.answer.Rows[len(rows):]
+	if p.answer.View != nil {
+		s.stamp(&p.answer)
+		p.answer.View = nil
+	}
+	switch {
+	case len(p.answer.Rows) > 0:
+		s.Send(&pgproto3.PortalSuspended{})
+	case p.verb() == "":
+		s.Send(&pgproto3.EmptyQueryResponse{})
+	case p.isLocal():
+		s.Send(&pgproto3.CommandComplete{CommandTag: []byte(p.tag)})
+	default:
+		p.answer = gateway.Answer{}
+		s.Send(&pgproto3.CommandComplete{CommandTag: fmt.Append(nil, "SELECT ", len(rows))})
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package postgres
+
+// This file turns DuckDB's text of a value into PostgreSQL's, and that into binary if it is asked for.
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tidemark/tidemark/internal/sql/catalog"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/gateway"
+)
+
+const asText, asBinary = pgtype.TextFormatCode, pgtype.BinaryFormatCode
+
+// formats has one for each value, or one for all, or none for text.
+type formats []int16
+
+func (f formats) suit(values int) bool {
+	return (len(f) <= 1 || len(f) == values) && !slices.ContainsFunc(f, func(format int16) bool { return format != asText && format != asBinary })
+}
+
+func (f formats) of(i int) int16 {
+	if len(f) == 0 {
+		return asText
+	}
+	return f[min(i, len(f)-1)]
+}
+
+func description(columns []duck.Column, f formats) pgproto3.BackendMessage {
+	if columns == nil {
+		return &pgproto3.NoData{}
+	}
+	fields := make([]pgproto3.FieldDescription, len(columns))
+	for i, column := range columns {
+		t := catalog.TypeOf(column.Type)
+		fields[i] = pgproto3.FieldDescription{
+			Name: []byte(oneField(column.Name)), DataTypeOID: t.OID, DataTypeSize: t.Size, TypeModifier: catalog.Modifier(column.Type), Format: f.of(i),
+		}
+	}
+	return &pgproto3.RowDescription{Fields: fields}
+}
+
+// holds reports whether every value of one type can be sent as another.
+func holds(told, t *catalog.Type) bool {
+	widening := []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID}
+	place := slices.Index(widening, t.OID)
+	return told == t || place >= 0 && place < slices.Index(widening, told.OID)
+}
+
+// sendRows encodes them all first, so that a value which cannot be sent leaves the client with none.
+func (s *session) sendRows(columns []duck.Column, f formats, rows [][]*string) (err error) {
+	types := make([]*catalog.Type, len(columns))
+	for i, column := range columns {
+		types[i] = catalog.TypeOf(column.Type)
+	}
+	var encoded []byte
+	message := pgproto3.DataRow{Values: make([][]byte, len(columns))}
+	for _, row := range rows {
+		for i, value := range row {
+			if message.Values[i], err = s.encode(types[i], f.of(i), value); err != nil {
+				return fail(invalidValue, "column %.100q has a value that cannot be sent as %s, so cast it to text: %.200v", columns[i].Name, types[i].Spelling, err)
+			}
+		}
+		if encoded, err = message.Encode(encoded); err != nil {
+			return fail(limitExceeded, "%v", err)
+		}
+	}
+	return s.write(encoded)
+}
+
+func (s *session) encode(t *catalog.Type, format int16, value *string) ([]byte, error) {
+	if value == nil {
+		return nil, nil
+	}
+	text, err := textOf(t, *value)
+	if err != nil || format == asText {
+		return []byte(text), err
+	}
+	return s.recode(t, asText, asBinary, []byte(text))
+}
+
+func textOf(t *catalog.Type, value string) (string, error) {
+	switch t.OID {
+	case pgtype.BoolOID:
+		return value[:1], nil
+	case pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID:
+		return strings.Trim(gateway.StrictJSON(value), `"`), nil
+	case pgtype.ByteaOID:
+		// DuckDB writes quotes, backslashes and all that is not printable as \xFF.
+		bytes, err := strconv.Unquote(`"` + value + `"`)
+		return `\x` + hex.EncodeToString([]byte(bytes)), err
+	case pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID:
+		if date, clock, early := strings.Cut(value, " (BC)"); early {
+			return date + clock + " BC", nil
+		}
+	case pgtype.IntervalOID:
+		return strings.Replace(value, "month", "mon", 1), nil
+	}
+	if t.Item != nil {
+		return arrayOf(t.Item, value)
+	}
+	return value, nil
+}
+
+var inQuotes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+func arrayOf(item *catalog.Type, list string) (string, error) {
+	var values []json.RawMessage
+	err := json.Unmarshal([]byte(gateway.StrictJSON(list)), &values)
+	texts := make([]string, len(values))
+	for i := 0; i < len(values) && err == nil; i++ {
+		switch text := string(values[i]); {
+		case text == "null":
+			texts[i] = "NULL"
+		case text[0] != '"':
+			texts[i], err = textOf(item, text)
+		default:
+			_ = json.Unmarshal(values[i], &text) // It was decoded as part of the list.
+			text, err = textOf(item, text)
+			texts[i] = `"` + inQuotes.Replace(text) + `"`
+		}
+	}
+	return "{" + strings.Join(texts, ",") + "}", err
+}

@@ -1,0 +1,152 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
+)
+
+// session is one connection.
+type session struct {
+	wire
+	server *Server
+	grant  *tenant.Grant
+	codecs *pgtype.Map
+
+	// A request to cancel comes on another connection, with the id and the secret.
+	id      uint32
+	secret  [4]byte
+	running atomic.Pointer[context.CancelFunc]
+
+	settings settings
+	status   status
+	// version is that of the last result. No later one is older.
+	version uint64
+
+	statements map[string]*statement
+	portals    map[string]*portal
+	// skipping is set from an error in an extended query until its Sync.
+	skipping bool
+}
+
+func (s *session) close() {
+	s.server.sessions.CompareAndDelete(s.id, s)
+	_ = s.conn.Close()
+}
+
+// next serves one message. Its error ends the connection.
+func (s *session) next(ctx context.Context) error {
+	message, err := s.receive(ctx, s.Receive)
+	if err != nil {
+		return err
+	}
+	if s.grant.Expired() {
+		return fail(unauthorized, "the token has expired: connect again with a new one")
+	}
+	// A gateway that is stopping finishes the statements under way.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	s.running.Store(&cancel)
+
+	err = s.handle(ctx, message)
+	failure, ok := errors.AsType[*fault](err)
+	if !ok || failure.code == protocolViolation {
+		return err
+	}
+	s.Send(failure.response("ERROR"))
+	if s.status == inTransaction {
+		s.status = failed
+	}
+	if _, simple := message.(*pgproto3.Query); simple {
+		return s.ready()
+	}
+	s.skipping = true
+	return s.flush()
+}
+
+func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) (err error) {
+	if _, ends := message.(*pgproto3.Sync); ends {
+		s.skipping = false
+		return s.ready()
+	}
+	if s.skipping {
+		return nil
+	}
+	switch message := message.(type) {
+	case *pgproto3.Query:
+		return s.query(ctx, message.String)
+	case *pgproto3.Parse:
+		err = s.parse(ctx, message)
+	case *pgproto3.Bind:
+		err = s.bind(message)
+	case *pgproto3.Describe:
+		err = s.describe(ctx, message)
+	case *pgproto3.Execute:
+		err = s.execute(ctx, message)
+	case *pgproto3.Close:
+		s.forget(message)
+	case *pgproto3.Flush:
+	case *pgproto3.Terminate:
+		return io.EOF
+	default:
+		return fail(protocolViolation, "the message %T is not supported", message)
+	}
+	if err != nil {
+		return err
+	}
+	// Replies would otherwise pile up for a client that never sends Sync.
+	return s.flush()
+}
+
+func (s *session) ready() error {
+	if s.status == idle {
+		clear(s.portals)
+	}
+	s.report()
+	s.Send(&pgproto3.ReadyForQuery{TxStatus: byte(s.status)})
+	return s.flush()
+}
+
+// ask calls one of the gateway's methods, with this connection's settings.
+func (s *session) ask(ctx context.Context, method func(context.Context, gateway.Statement) gateway.Answer, sql string, values []syntax.Node) (gateway.Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.watch(cancel)()
+	// These were checked as they were set.
+	least, _ := strconv.ParseUint(s.settings.now[minVersion], 10, 64)
+	if timeout, _ := parseTimeout(s.settings.now[statementTimeout]); timeout > 0 {
+		var stop context.CancelFunc
+		ctx, stop = context.WithTimeout(ctx, timeout)
+		defer stop()
+	}
+	answer := method(ctx, gateway.Statement{
+		SQL: sql, Parameters: values, Zone: s.settings.now[timeZone], MinVersion: max(least, s.version), Grant: s.grant, Settings: s.settings.now,
+	})
+	return answer, faultOf(answer)
+}
+
+// stamp tells the client a result's version and staleness.
+func (s *session) stamp(a *gateway.Answer) {
+	version, _ := a.View.Version()
+	age, stale := a.View.Age().Milliseconds(), a.View.Stale()
+	s.settings.result = map[string]string{
+		"tidemark.version": fmt.Sprint(version), "tidemark.stale": fmt.Sprint(stale), "tidemark.age_ms": fmt.Sprint(age), "tidemark.progress": fmt.Sprint(a.Progress),
+	}
+	s.report()
+	message := fmt.Sprintf("version=%d stale=%t age_ms=%d segments=%d", version, stale, age, a.Segments)
+	if stale {
+		s.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: "01000", Message: message})
+	} else if a.Parts > 0 && s.wantsNotices() {
+		s.Send(&pgproto3.NoticeResponse{Severity: "NOTICE", SeverityUnlocalized: "NOTICE", Code: "00000", Message: message})
+	}
+}

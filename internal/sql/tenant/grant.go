@@ -1,0 +1,43 @@
+// Package tenant reads and makes the signed tokens that say what a SQL client may read.
+package tenant
+
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/order"
+)
+
+// AnyTable stands in a grant for each table that is not named there.
+const AnyTable = "*"
+
+// Grant is what a token gives.
+type Grant struct {
+	// Client and Priority are as in a router's query.
+	Client   string
+	Priority client.Priority
+	// Tables are by their exact names. An empty filter shows every row.
+	Tables map[string]order.Filter
+	// Expiry is zero only without a token.
+	Expiry time.Time
+}
+
+// Everything is for a gateway that takes no tokens.
+func Everything() *Grant { return &Grant{Tables: map[string]order.Filter{AnyTable: nil}} }
+
+// Expired reports whether the grant has ended.
+func (g *Grant) Expired() bool { return !g.Expiry.IsZero() && !time.Now().Before(g.Expiry) }
+
+// Filter returns the rows of a table that may be read, if any may.
+func (g *Grant) Filter(table string) (filter order.Filter, given bool) {
+	if filter, given = g.Tables[table]; !given {
+		filter, given = g.Tables[AnyTable]
+	}
+	return filter, given
+}
+
+// HasAll reports whether every row of a table may be read.
+func (g *Grant) HasAll(table string) bool {
+	filter, given := g.Filter(table)
+	return given && len(filter) == 0
+}

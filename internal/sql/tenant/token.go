@@ -1,0 +1,127 @@
+package tenant
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/order"
+)
+
+// DefaultAudience is the `aud` of tokens, unless a gateway is given another.
+const DefaultAudience = "tidemark"
+
+// MaxToken is the longest token, in bytes.
+const MaxToken = 60 << 10
+
+const longestClient = 512
+
+type claims struct {
+	jwt.RegisteredClaims
+	Priority client.Priority               `json:"priority,omitempty"`
+	Tables   map[string]map[string][]value `json:"tables"`
+}
+
+// value is a JSON string, integer or boolean, as text.
+type value string
+
+var bareValue = regexp.MustCompile(`^(-?\d+|true|false)$`)
+
+func (v *value) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		return json.Unmarshal(text, (*string)(v))
+	}
+	if !bareValue.Match(text) {
+		return errors.New("a filter's values must be strings, integers or booleans")
+	}
+	*v = value(text)
+	return nil
+}
+
+// Validate is called by the library, once the signature is good.
+func (c *claims) Validate() error {
+	switch {
+	case c.Subject == "" || len(c.Subject) > longestClient:
+		return fmt.Errorf("sub must name the client, in at most %d bytes", longestClient)
+	case !slices.Contains([]client.Priority{"", client.Low, client.Normal, client.High}, c.Priority):
+		return errors.New("priority must be low, normal or high")
+	case len(c.Tables) == 0:
+		return errors.New("tables must name a table")
+	}
+	for table, filter := range c.Tables {
+		// An issuer's missing value must not open a whole table.
+		if filter == nil {
+			return fmt.Errorf("table %q has null for its filter: {} shows every row", table)
+		}
+		for column, values := range filter {
+			if len(values) == 0 {
+				return fmt.Errorf("table %q has no values for %q", table, column)
+			}
+		}
+	}
+	return nil
+}
+
+// Verifier checks tokens.
+type Verifier struct {
+	parser *jwt.Parser
+	keys   jwt.VerificationKeySet
+}
+
+// NewVerifier accepts tokens for an audience that are signed for any public key in a PEM file.
+func NewVerifier(keysFile, audience string) (*Verifier, error) {
+	keys, err := readPublicKeys(keysFile)
+	if err != nil {
+		return nil, err
+	}
+	methods := []string{"EdDSA", "ES256", "ES384", "ES512", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
+	parser := jwt.NewParser(jwt.WithValidMethods(methods), jwt.WithExpirationRequired(), jwt.WithAudience(audience))
+	return &Verifier{parser, jwt.VerificationKeySet{Keys: keys}}, nil
+}
+
+// Verify returns what a token gives.
+func (v *Verifier) Verify(token string) (*Grant, error) {
+	if len(token) > MaxToken {
+		return nil, fmt.Errorf("the token is over the limit of %d KiB", MaxToken>>10)
+	}
+	var c claims
+	if _, err := v.parser.ParseWithClaims(strings.TrimSpace(token), &c, func(*jwt.Token) (any, error) { return v.keys, nil }); err != nil {
+		return nil, err
+	}
+	tables := map[string]order.Filter{}
+	for table, filter := range c.Tables {
+		tables[table] = convert[string](filter)
+	}
+	return &Grant{Client: c.Subject, Priority: c.Priority, Tables: tables, Expiry: c.ExpiresAt.Time}, nil
+}
+
+// Sign makes a token.
+func Sign(key ed25519.PrivateKey, audience string, g *Grant) (string, error) {
+	c := &claims{Priority: g.Priority, Tables: map[string]map[string][]value{}}
+	c.RegisteredClaims = jwt.RegisteredClaims{Subject: g.Client, Audience: []string{audience}, ExpiresAt: jwt.NewNumericDate(g.Expiry)}
+	for table, filter := range g.Tables {
+		c.Tables[table] = convert[value](filter)
+	}
+	if err := c.Validate(); err != nil {
+		return "", err
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
+}
+
+func convert[To, From ~string](filter map[string][]From) map[string][]To {
+	converted := map[string][]To{}
+	for column, values := range filter {
+		converted[column] = make([]To, len(values))
+		for i, value := range values {
+			converted[column][i] = To(value)
+		}
+	}
+	return converted
+}

@@ -1,0 +1,203 @@
+package sql
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+// tenants is a scene under TLS whose gateway takes tokens. All that acme may not see has the word "secret" or "zeta".
+type tenants struct {
+	*scene
+	key    string
+	reader netx.Files
+}
+
+func makeToken(t *testing.T, key, client string, flags ...string) string {
+	args := append([]string{"token", "--key", key, "--client", client}, flags...)
+	return strings.TrimSpace(string(testkit.Must(exec.CommandContext(t.Context(), clustertest.SQLBinary(t), args...).Output())))
+}
+
+func (s *tenants) token(tenant string, flags ...string) string {
+	return makeToken(s.t, s.key, tenant, append(flags, "--table", "*:tenant="+tenant, "--table", "*:tenant=nobody", "--table", "colours")...)
+}
+
+// url has no client certificate.
+func (s *tenants) url(token string) string {
+	host := testkit.Must(url.Parse(s.postgres())).Host
+	return fmt.Sprintf("postgresql://anyone:%s@%s/any?sslrootcert=%s&sslmode=verify-full", token, host, s.reader.CA)
+}
+
+func (s *tenants) post(url, token, body string, certificates ...tls.Certificate) string {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(testkit.Must(os.ReadFile(s.reader.CA)))
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: certificates}, DisableKeepAlives: true}}
+	request := testkit.Must(http.NewRequestWithContext(s.t.Context(), http.MethodPost, url, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+token)
+	response := testkit.Must(client.Do(request))
+	defer response.Body.Close()
+	reply := string(testkit.Must(io.ReadAll(response.Body)))
+	if strings.HasSuffix(url, "/v1/sql") {
+		s.conforms("SQLStatement", body)
+		s.conforms("SQLAnswer", reply)
+	}
+	return fmt.Sprint(response.StatusCode, " ", reply)
+}
+
+// conforms holds JSON to a schema of the OpenAPI description.
+func (s *tenants) conforms(name, text string) {
+	var value any
+	testkit.Check(json.Unmarshal([]byte(text), &value))
+	doc := testkit.Must(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml"))
+	if err := doc.Components.Schemas[name].Value.WithoutAdditionalProperties().VisitJSON(value); err != nil {
+		s.t.Errorf("%s is no %s: %v", text, name, err)
+	}
+}
+
+func TestATenantSeesOnlyWhatItsTokenGives(t *testing.T) {
+	t.Parallel()
+	s := &tenants{key: filepath.Join(t.TempDir(), "key")}
+	makeToken(t, s.key, "first", "--table", "*")
+	s.scene = sceneOn(t, cluster.Options{TLS: true, RouterFlags: []string{"--token-keys=" + s.key + ".pub"}}, "--time", "events=ts")
+	s.reader = netx.FilesIn(filepath.Join(s.cluster.Manifest().Certs, "reader"))
+	s.writeEvents()
+	s.write("plans/all.parquet", "FROM (VALUES ('zeta', 'secret'), ('acme', '7'), (NULL, 'secret'), ('ACME', 'secret')) v(tenant, code)")
+	s.write("colours/all.parquet", "SELECT 'red' AS name")
+	s.write("secrets/all.parquet", "SELECT 1 AS secret")
+	s.sync()
+	acme := connect(t, s.url(s.token("acme")))
+	expect(t, acme, "[]", fmt.Sprint("SET tidemark.min_version = ", s.head()))
+
+	t.Run("no SQL escapes the filter", func(t *testing.T) { noSQLEscapes(t, acme) })
+	t.Run("equal statements share no run", s.equalStatementsShareNoRun)
+	t.Run("there is no way in without a token", s.noWayInWithoutAToken)
+	t.Run("an open connection expires", func(t *testing.T) {
+		const life = 5 * time.Second
+		conn := connect(t, s.url(s.token("acme", "--valid-for", life.String())))
+		time.Sleep(life)
+		expect(t, conn, "28000", "SELECT 1", pgx.QueryExecModeSimpleProtocol)
+	})
+	t.Run("psql", func(t *testing.T) {
+		need(t, "psql", "--version")
+		prints(t, []string{"psql", "-XAt", s.url(s.token("acme")), "-c", "SELECT list(DISTINCT tenant) FROM events"}, `{"acme"}`)
+	})
+
+	for _, server := range s.cluster.Nodes(cluster.Server) {
+		server.Kill()
+	}
+	expect(t, acme, "[]", "SET statement_timeout = '5s'")
+	if got := expect(t, acme, "58000", "SELECT count(*) FROM events"); strings.Contains(got, "zeta") {
+		t.Errorf("a refusal names another tenant's segments: %s", got)
+	}
+}
+
+func noSQLEscapes(t *testing.T, acme *pgx.Conn) {
+	for sql, want := range map[string]string{
+		"SELECT count(*), max(note), max(tenant) FROM events WHERE tenant = 'zeta' OR true": "[[30 9 acme]]",
+		"SELECT count(*), max(code) FROM plans":                                             "[[1 7]]",
+		"SELECT count(*), max(code), max(name) FROM events, plans, colours":                 "[[30 7 red]]",
+		"SELECT count(*) FROM events a FULL JOIN public.EVENTS b USING (ts)":                "[[30]]",
+		"SELECT (SELECT max(code) FROM plans) FROM (SELECT 'zeta' AS tenant)":               "[[7]]",
+		"SELECT code FROM plans p(code, tenant)":                                            "[[acme]]",
+		"SELECT table_name FROM information_schema.tables ORDER BY 1":                       "[[colours] [events] [plans]]",
+		"SELECT count(*) FROM pg_attribute WHERE attname LIKE 's%'":                         "[[0]]",
+
+		// Each would fail on a hidden row.
+		"SELECT count(*) FROM plans WHERE code::INT = 7":                               "[[1]]",
+		"SELECT count(*) FROM plans WHERE replace(tenant, 'acme', '1')::INT = 1":       "[[1]]",
+		"SELECT count(*) FROM plans WHERE json_type(code) = 'UBIGINT'":                 "[[1]]",
+		"SELECT count(*) FROM plans WHERE unhex(code) IS NOT NULL":                     "[[1]]",
+		"SELECT count(*) FROM events JOIN plans ON note::INT = code::INT":              "[[3]]",
+		"SELECT count(*) FROM events WHERE note::INT IN (SELECT code::INT FROM plans)": "[[3]]",
+
+		"FROM secrets":                      `42P01 there is no table "secrets"`,
+		"FROM secretz":                      `42P01 there is no table "secretz"`,
+		"SELECT stats(code) FROM plans":     "0A000",
+		`FROM "tidemark:share"`:             "42P01",
+		"FROM duckdb_tables":                "42P01",
+		"FROM read_parquet('**')":           "0A000",
+		"FROM query('FROM plans')":          "0A000",
+		"SELECT filename FROM events":       "42000",
+		"SET SESSION AUTHORIZATION someone": "0A000",
+	} {
+		if got := strings.TrimPrefix(expect(t, acme, want, sql), want); strings.Contains(got, "secret") || strings.Contains(got, "zeta") {
+			t.Errorf("%s\ngot %s", sql, got)
+		}
+	}
+}
+
+func (s *tenants) equalStatementsShareNoRun(t *testing.T) {
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	for tenant, want := range map[string]string{"acme": "[[acme]]", "zeta": "[[zeta]]", "x') OR ('a' = 'a": "[]"} {
+		address := s.url(s.token(tenant))
+		for range 3 {
+			conn := connect(t, address)
+			clients.Go(func() {
+				for range 20 {
+					expect(t, conn, want, "SELECT DISTINCT tenant FROM events")
+				}
+			})
+		}
+	}
+}
+
+func (s *tenants) noWayInWithoutAToken(t *testing.T) {
+	m, reader := s.cluster.Manifest(), testkit.Must(tls.LoadX509KeyPair(s.reader.Cert, s.reader.Key))
+	const body = `{"sql":"SELECT count(*) FROM events"}`
+	if got := s.post(m.Gateways[0].URL+"/v1/sql", s.token("acme"), body); !strings.Contains(got, `"rows":[[30]]`) {
+		t.Errorf("with a token: %s", got)
+	}
+	forged := makeToken(t, filepath.Join(t.TempDir(), "other"), "acme", "--table", "*")
+	for _, token := range []string{"", forged, s.token("acme", "--valid-for=-1s"), s.token("acme", "--token-audience=mail")} {
+		if got := s.post(m.Gateways[0].URL+"/v1/sql", token, body, reader); !strings.HasPrefix(got, "401") {
+			t.Errorf("over HTTP: %s", got)
+		}
+		if _, err := pgx.Connect(t.Context(), s.url(token)); !strings.Contains(fmt.Sprint(err), "28P01") {
+			t.Errorf("as a password: %v", err)
+		}
+	}
+	if _, err := pgx.Connect(t.Context(), strings.Replace(s.url(s.token("acme")), "verify-full", "disable", 1)); !strings.Contains(fmt.Sprint(err), "needs TLS") {
+		t.Errorf("in the clear: %v", err)
+	}
+	for _, path := range []string{"/v1/query", "/v1/route"} {
+		if got := s.post(m.Routers[0].URL+path, "", `{"table":"events"}`, reader); !strings.Contains(got, "only from the SQL gateway") {
+			t.Errorf("the router's %s: %s", path, got)
+		}
+	}
+}
+
+func TestBeyondLoopbackAGatewayNeedsTLSAndTokens(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	makeToken(t, dir+"/key", "first", "--table", "*")
+	testkit.Check(netx.WriteTrialCerts(dir, nil, time.Hour))
+	for _, port := range []string{"--listen", "--postgres-listen"} {
+		for _, half := range []string{"--tls-dir=" + dir + "/node", "--token-keys=" + dir + "/key.pub"} {
+			out, err := exec.CommandContext(t.Context(), clustertest.SQLBinary(t), "gateway", "--name=g", "--identity=i", "--dir="+t.TempDir(),
+				"--stores="+testkit.Address(t), "--router-listen=127.0.0.1:0", "--listen=127.0.0.1:0", port+"=0.0.0.0:0", half).CombinedOutput()
+			if err == nil || !strings.Contains(string(out), "without TLS and tokens") {
+				t.Errorf("%s with %s: %v\n%s", port, half, err, out)
+			}
+		}
+	}
+}
