@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/client"
 )
 
 // aliases translates between the store's ids and the engine's. The zero value has none.
@@ -32,7 +34,45 @@ func (a *aliases) set(id, alias uint64) {
 
 // renew gives id its next alias. That follows from the last, so a crash before it is saved strands no copy.
 func (a *aliases) renew(id uint64, identity string) {
-	a.set(id, spareBit|xxh3.HashString(fmt.Sprintf("%q after %d", identity, a.engineID(id)))%spareBit)
+	a.set(id, aliasAfter(a.engineID(id), identity))
+}
+
+func aliasAfter(last uint64, identity string) uint64 {
+	return spareBit | xxh3.HashString(fmt.Sprintf("%q after %d", identity, last))%spareBit
+}
+
+// aliasesSought is how many of an id's aliases are looked for. Each took a failed unload of that segment on this server.
+const aliasesSought = 32
+
+// recoverAliases finds the aliases of replicas, and of their spares, that only a lost folder had.
+// The copies under them are then strays like any others.
+func (s *storage) recoverAliases(replicas []client.SegmentInfo) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, r := range replicas {
+		if !s.isRecorded(r.ID) {
+			s.recoverAlias(r.ID)
+			s.recoverAlias(s.spareID(r))
+		}
+	}
+}
+
+func (s *storage) recoverAlias(id uint64) {
+	if s.unloads[id] != nil || s.spares.has(id) {
+		return
+	}
+	alias := s.engine.aliases.engineID(id)
+	for range aliasesSought {
+		alias = aliasAfter(alias, s.identity)
+		if s.listed.has(alias) {
+			s.engine.aliases.set(id, alias)
+		}
+	}
+}
+
+// wasListed asks the watcher's latest listing, which may be from before id's alias was recovered. It needs the lock.
+func (s *storage) wasListed(id uint64) bool {
+	return s.listed.has(id) || s.listed.has(s.engine.aliases.engineID(id))
 }
 
 // get returns 0 for an id that has no alias.

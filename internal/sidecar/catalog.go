@@ -42,12 +42,14 @@ var spareBucket = []byte("tidemark-sidecar/spares/1")
 // markBucket has a [mark] for each id that is not simply loaded.
 var markBucket = []byte("tidemark-sidecar/marks/1")
 
-// aliasBucket has an entry for each id that has [aliases]. None is ever deleted.
+// aliasBucket has an entry for each id that has [aliases]. It outlasts the id's record.
 var aliasBucket = []byte("tidemark-sidecar/aliases/1")
 
 type aliasLine struct {
 	ID    uint64 `json:"id,string"`
 	Alias uint64 `json:"alias,string"`
+	// Held says that the id had a record, and no mark, when this was written.
+	Held bool `json:"held,omitempty"`
 }
 
 // A mark says why the engine may lack an id.
@@ -231,12 +233,12 @@ func (c *catalog) marks() (map[uint64]mark, error) {
 	})
 }
 
-func (c *catalog) eachAlias(visit func(id, alias uint64)) error {
+func (c *catalog) eachAlias(visit func(aliasLine)) error {
 	return c.db.View(func(tx *bbolt.Tx) error {
 		return tx.Bucket(aliasBucket).ForEach(func(_, text []byte) error {
 			var a aliasLine
 			err := json.Unmarshal(text, &a)
-			visit(a.ID, a.Alias)
+			visit(a)
 			return err
 		})
 	})
@@ -317,7 +319,7 @@ func (c *catalog) write(ids []uint64, describe func(id uint64) (*client.SegmentI
 	return c.update(func(tx *bbolt.Tx) error {
 		for _, id := range ids {
 			r, m, alias := describe(id)
-			err := erase(tx, id)
+			err := cmp.Or(erase(tx, id), tx.Bucket(aliasBucket).Delete(key(id)))
 			if err == nil && r != nil {
 				err = putRecord(tx, *r)
 			}
@@ -325,7 +327,7 @@ func (c *catalog) write(ids []uint64, describe func(id uint64) (*client.SegmentI
 				err = putEntry(tx.Bucket(markBucket), id, markLine{id, m})
 			}
 			if err == nil && alias != 0 {
-				err = putEntry(tx.Bucket(aliasBucket), id, aliasLine{id, alias})
+				err = putEntry(tx.Bucket(aliasBucket), id, aliasLine{id, alias, r != nil && m == unmarked})
 			}
 			if err != nil {
 				return err

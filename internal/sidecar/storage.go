@@ -115,7 +115,12 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	if err != nil {
 		return nil, err
 	}
-	err = c.eachAlias(e.aliases.set)
+	err = c.eachAlias(func(a aliasLine) {
+		// The last release knows no aliases. A copy that only it has confirmed is under its own id.
+		if a.Held || !s.isRecorded(a.ID) || marks[a.ID] != unmarked {
+			e.aliases.set(a.ID, a.Alias)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -187,6 +192,7 @@ func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) (err 
 	defer func() { s.pace.note(asked, time.Since(began), err) }()
 	replicas = s.beginLoad(replicas)
 	defer s.endLoad(replicas)
+	s.recoverAliases(replicas)
 	err = s.clearStrays(ctx, replicas)
 	if err != nil {
 		return err

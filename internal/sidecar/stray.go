@@ -42,7 +42,7 @@ func (s *storage) spareID(r client.SegmentInfo) uint64 {
 // hasSpare reports whether the engine may have a spare copy of r.
 func (s *storage) hasSpare(r client.SegmentInfo) bool {
 	id := s.spareID(r)
-	return s.spares.has(id) || s.listed.has(id) && (s.unloads[id] == nil || s.unloads[id].marked)
+	return s.spares.has(id) || s.wasListed(id) && (s.unloads[id] == nil || s.unloads[id].marked)
 }
 
 func (s *storage) sparesOf(replicas []client.SegmentInfo) (ids []uint64) {
@@ -94,7 +94,7 @@ func (s *storage) mayBeStray(r client.SegmentInfo) bool {
 	defer s.mu.RUnlock()
 	known, ok := s.replicas[r.ID]
 	ours := ok && sameSegment(known.info, r) || s.isLoaded(r)
-	return s.unloads[r.ID] != nil || s.listed.has(r.ID) && !ours
+	return s.unloads[r.ID] != nil || s.wasListed(r.ID) && !ours
 }
 
 // clearStrays puts a spare copy of each replica in the place of a stray with its id, if there is one.
