@@ -347,7 +347,8 @@ func (l *ledger) noteCommitted(ids []uint64) {
 func (l *ledger) orphanReleased() {
 	slices.Sort(l.fetched)
 	for id := range l.released {
-		if _, fetched := slices.BinarySearch(l.fetched, id); !fetched {
+		ordered := l.unfinished[id] != nil // Such a copy stays released, though the store has not forgotten it.
+		if _, fetched := slices.BinarySearch(l.fetched, id); !fetched && !ordered {
 			l.orphans[id] = struct{}{}
 			delete(l.released, id)
 		}
