@@ -22,6 +22,7 @@ folder, port, server = pathlib.Path(sys.argv[1]).resolve(), int(sys.argv[2]), sy
 folder.mkdir(parents=True, exist_ok=True)
 unloading = threading.Lock()
 GROUPS, ROWS = {"where", "by", "sum", "min", "max"}, {"where", "select", "order", "limit"}
+QUOTES_AND_COMMENTS = r"'[^']*'|`[^`]*`|\[[^]]*]|--.*|(?s:/\*.*?\*/)"
 SHAPES = ('a payload is like {"where": "ms > 5", "by": ["page"], "sum": {"views": "1"}, "min": ["ms"], "max": {"last": "time"}}, '
           'or {"where": "ms > 5", "select": ["time", "page"], "order": ["-time"], "limit": 10}')
 
@@ -161,7 +162,7 @@ def gather(db, ids, start, end):
 
 def computed(db, expression):
     """Gives a new column of events. SQLite refuses one with a subquery, an aggregate, a window, a row number, chance or the clock."""
-    if '"' in re.sub("'[^']*'|`[^`]*`", "", expression):  # SQLite would take a misspelt name for text.
+    if '"' in re.sub(QUOTES_AND_COMMENTS, "", expression):  # SQLite would take a misspelt name for text.
         raise ValueError("put text in single quotes, and names in backticks")
     column = "c" + os.urandom(8).hex()
     db.execute(f"ALTER TABLE events ADD {column} AS ({expression}\n)")
@@ -184,6 +185,8 @@ def groups(db, payload):
 
 def whole_rows(db, payload):
     order = {key.removeprefix("-"): "DESC" if key.startswith("-") else "" for key in payload.get("order", [])}
+    if len(order) < len(payload.get("order", [])):
+        raise ValueError("the order has a column twice")
     outputs = terms(db, payload["select"], lambda name: name in order)
     if not order.keys() <= outputs.keys() or "limit" in payload and not order:
         raise ValueError("a limit needs an order, by columns that are selected")

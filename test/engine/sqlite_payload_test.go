@@ -27,6 +27,7 @@ func TestTheSQLiteExampleRefusesWhatWouldDependOnWhereRowsAre(t *testing.T) {
 		`oid`:                                  "no such column",
 		`cost`:                                 "no such column",
 		`"cost"`:                               "backticks",
+		`/* it's */ "cost" -- it's`:            "backticks",
 		`1); ATTACH ':memory:' AS other; --`:   "one statement",
 	} {
 		for _, payload := range []string{`{"where":%q,"by":{"cost":"ms"}}`, `{"by":{"x":%q}}`, `{"sum":{"x":%q}}`, `{"max":{"x":%q}}`, `{"select":{"x":%q}}`} {
@@ -37,6 +38,7 @@ func TestTheSQLiteExampleRefusesWhatWouldDependOnWhereRowsAre(t *testing.T) {
 		`{"sql":"SELECT avg(ms) FROM events"}`, `"SELECT 1"`, `{}`, `{"select":["*"]}`, `{"by":["ms"],"sum":["ms"]}`,
 		`{"by":["page"],"sum":["ms"],"order":["-ms"],"limit":10}`, `{"by":["page"],"sum":["ms"],"having":"ms > 5"}`,
 		`{"select":["ms"],"limit":1}`, `{"select":["ms"],"order":["time"]}`, `{"select":["page"],"max":["ms"]}`,
+		`{"select":["ms"],"order":["ms","-ms"],"limit":1}`,
 	} {
 		e.ask(payload, http.StatusBadRequest, "a payload is like")
 	}
