@@ -67,17 +67,26 @@ func hasStar(clauses any) (found bool) {
 // too many, which costs only bytes: a name that lost its column could quietly come to mean an alias.
 func mentioned(clauses any, alias string, columns []duck.Column) []duck.Column {
 	alias = duck.Fold(alias)
-	all, names := hasStar(clauses), map[string]bool{}
+	all, names := hasStar(clauses), namesIn(clauses)
 	syntax.Walk(clauses, func(n syntax.Node) bool {
 		path := n.Names("column_names")
-		for _, name := range slices.Concat(path, n.Names("using_columns")) {
-			names[name] = true
-		}
 		// A source's own name means its whole row.
 		all = all || len(path) > 0 && path[len(path)-1] == alias || duck.Fold(n.Text("relation_name")) == alias
 		return true
 	})
 	return slices.DeleteFunc(slices.Clone(columns), func(c duck.Column) bool { return !all && !names[duck.Fold(c.Name)] })
+}
+
+// namesIn returns each word in clauses that could name a column, folded.
+func namesIn(clauses any) map[string]bool {
+	names := map[string]bool{}
+	syntax.Walk(clauses, func(n syntax.Node) bool {
+		for _, name := range slices.Concat(n.Names("column_names"), n.Names("using_columns")) {
+			names[name] = true
+		}
+		return true
+	})
+	return names
 }
 
 // leaves returns the sources that a FROM joins.

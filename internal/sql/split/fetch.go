@@ -27,7 +27,8 @@ func (p *planner) fetch(query syntax.Node) syntax.Node {
 		if into == "" {
 			p.fail(syntax.Refuse("this WHERE clause on table %q", t.Name))
 		}
-		return syntax.Table(into, alias)
+		// A bare table would also have a column "rowid".
+		return syntax.Derived(everything(syntax.Table(into, "")), alias)
 	}
 	return query.With(syntax.Node{"from_table": replace(query.Child("from_table"))})
 }

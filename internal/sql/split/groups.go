@@ -4,9 +4,9 @@ package split
 // coarser than the user's. The last step groups those rows again by the user's own clause.
 
 import (
-	"fmt"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -28,9 +28,10 @@ func (p *planner) sendGroups(s *pushed) bool {
 	if hasStar(clauses) || ownHas(clauses, p.does(syntax.Unnests)) || !p.subqueriesStandAlone(s.last) {
 		return false
 	}
+	if groupsByAll(s.last) && !p.surelyGroups(s.last) {
+		return false
+	}
 	collated := syntax.Has(s.server["select_list"], collates)
-	var finer []syntax.Node
-	states := map[string]string{}
 	ok := true
 	var merge func(n syntax.Node) syntax.Node
 	merge = func(n syntax.Node) syntax.Node {
@@ -46,32 +47,32 @@ func (p *planner) sendGroups(s *pushed) bool {
 			ok = false
 		case (collated || syntax.Has(n, collates)) && (n.Is("distinct") || !slices.Contains(blindToCollation, n.Function())):
 			ok = false
+		case takesValues(call):
+			lists := s.send(valuesOf(call))
+			if call.Is("distinct") {
+				s.sets = append(s.sets, lists)
+			}
+			return onValues(call, lists).As(n.Text("alias"))
 		case n.Is("distinct"):
-			// Repeats do not count, so it can run as it is on one row for each of its inputs.
-			finer = append(finer, call.Arguments()...)
-			if filter := n.Child("filter"); filter != nil {
-				finer = append(finer, filter)
-			}
+			ok = false
 		default:
-			if states[call.Key()] == "" {
-				states[call.Key()] = s.send(call.With(syntax.Node{"export_state": true}))
-			}
-			return syntax.Call("finalize", syntax.Call("combine_aggr", syntax.Column(states[call.Key()]))).As(n.Text("alias"))
+			state := s.send(call.With(syntax.Node{"export_state": true}))
+			return syntax.Call("finalize", syntax.Call("combine_aggr", syntax.Column(state))).As(n.Text("alias"))
 		}
 		return n
 	}
-	s.last = s.last.With(afterWhere(p.keepNames(s)).Map(merge))
-	s.server = regroup(s.server, finer)
+	named := p.keepNames(s)
+	if named == nil {
+		return false
+	}
+	s.last = s.last.With(afterWhere(named).Map(merge))
+	s.server = regroup(s.server)
 	return ok
 }
 
-// plainQuantile turns `percentile_cont(q) WITHIN GROUP (ORDER BY x)` into `quantile_cont(x, q)`.
-func plainQuantile(call syntax.Node) syntax.Node {
-	orders := call.Child("order_bys").Children("orders")
-	if call.Function() != "quantile_cont" && call.Function() != "quantile_disc" || call.Len("arguments") != 1 || len(orders) != 1 || orders[0].Type() == "DESCENDING" {
-		return call
-	}
-	return syntax.Call(call.Function(), orders[0].Child("expression"), call.Arguments()[0]).With(syntax.Node{"filter": call["filter"]})
+// surelyGroups is for GROUP BY ALL, which does nothing if no selected item has an aggregate or a column.
+func (p *planner) surelyGroups(query syntax.Node) bool {
+	return ownHas(query["select_list"], p.does(syntax.Aggregates)) || p.alone(syntax.Select(query.Children("select_list"), syntax.NoSource())) == nil
 }
 
 // subqueriesStandAlone reports whether only the last step needs a query's subqueries, and they take nothing
@@ -86,29 +87,27 @@ func (p *planner) subqueriesStandAlone(query syntax.Node) bool {
 }
 
 // keepNames returns the last step with an alias on each item whose name would otherwise change with its aggregates.
+// It returns nil if the query uses such a name, which the alias would take over.
 func (p *planner) keepNames(s *pushed) syntax.Node {
-	items := s.last.Children("select_list")
+	items, used := s.last.Children("select_list"), namesIn(afterWhere(s.last))
 	for i, item := range items {
 		if item.Text("alias") == "" && ownHas(item, p.does(syntax.Aggregates)) {
+			if used[duck.Fold(s.columns[i].Name)] {
+				return nil
+			}
 			items[i] = item.As(s.columns[i].Name)
 		}
 	}
 	return s.last.With(syntax.Node{"select_list": syntax.List(items...)})
 }
 
-// regroup returns a query that gives every group, by all of its expressions at once and by some more.
-func regroup(query syntax.Node, finer []syntax.Node) syntax.Node {
+// regroup returns a query that gives every group, by all of its expressions at once.
+func regroup(query syntax.Node) syntax.Node {
 	items, groups := query.Children("select_list"), query.Children("group_expressions")
 	for i, item := range items {
 		if syntax.Has(item, isClass("SUBQUERY", "WINDOW")) {
 			// It keeps its place and name. If WHERE or GROUP BY means it, the part fails to bind.
 			items[i] = syntax.Call("count_star").As(item.Text("alias"))
-		}
-	}
-	for i, value := range finer {
-		items = append(items, value.As(fmt.Sprint(own, "finer", i)))
-		if !groupsByAll(query) {
-			groups = append(groups, syntax.Integer(int64(len(items))))
 		}
 	}
 	sets, set := []any{}, []any{}
@@ -120,8 +119,10 @@ func regroup(query syntax.Node, finer []syntax.Node) syntax.Node {
 	}
 	// Without an aggregate, a query with no groups would not be grouped at all.
 	items = append(items, syntax.Call("count_star").As(own+"rows"))
-	return query.With(syntax.Node{
-		"select_list": syntax.List(items...), "group_expressions": syntax.List(groups...), "group_sets": sets,
-		"having": nil, "qualify": nil, "modifiers": []any{},
-	})
+	var having syntax.Node
+	if groupsByAll(query) && query.Child("having") != nil {
+		// ALL takes in the columns that HAVING names, so the clause stays, but passes every group.
+		having = syntax.And([]syntax.Node{syntax.Cast(syntax.String("true"), "BOOLEAN"), query.Child("having")}).With(syntax.Node{"type": "CONJUNCTION_OR"})
+	}
+	return query.With(syntax.Node{"select_list": syntax.List(items...), "group_sets": sets, "having": having, "qualify": nil, "modifiers": []any{}})
 }

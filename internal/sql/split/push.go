@@ -3,6 +3,7 @@ package split
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -16,14 +17,19 @@ type pushed struct {
 	// the user selected is sent: only the items in sent, which are added after those.
 	server  syntax.Node
 	sent    []syntax.Node
-	columns []duck.Column // of the user's query
+	names   map[string]string // of those, by their keys
+	sets    []string          // the names of those that list distinct values
+	columns []duck.Column     // of the user's query
 }
 
-// send adds an item to the server's query, and returns its name.
+// send adds an item to the server's query unless it is there, and returns its name.
 func (s *pushed) send(value syntax.Node) string {
-	name := fmt.Sprint(own, len(s.sent))
-	s.sent = append(s.sent, value.As(name))
-	return name
+	key := value.Key()
+	if s.names[key] == "" {
+		s.names[key] = fmt.Sprint(own, len(s.sent))
+		s.sent = append(s.sent, value.As(s.names[key]))
+	}
+	return s.names[key]
 }
 
 // source is one of a FROM's, with the columns that the last step may need.
@@ -34,7 +40,7 @@ type source struct {
 
 // push returns a query that reads one part in place of its FROM and WHERE, or nil if that is not known to be right.
 func (p *planner) push(query syntax.Node) syntax.Node {
-	s := &pushed{last: query, server: p.inline(query)}
+	s := &pushed{last: query, server: p.inline(query), names: map[string]string{}}
 	driver, conditions := p.driverOf(s.server)
 	if driver == nil {
 		return nil
@@ -42,13 +48,15 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	if s.columns = p.alone(query); s.columns == nil {
 		return nil
 	}
-	sources := p.sourcesOf(s.server.Child("from_table"), afterWhere(query))
 	grouped := p.isGrouped(query)
-	switch {
-	case sources == nil, grouped && !p.sendGroups(s):
-		return nil
-	case !grouped:
+	if !grouped {
 		p.sendRows(s)
+	} else if !p.sendGroups(s) {
+		return nil
+	}
+	sources := p.sourcesOf(s.server.Child("from_table"), afterWhere(s.last))
+	if sources == nil {
+		return nil
 	}
 
 	var outputs []syntax.Node
@@ -56,18 +64,23 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 		outputs = append(outputs, syntax.Column(state.Text("alias")))
 	}
 	views := map[string][]syntax.Node{own + "states": slices.Clone(outputs)}
-	var values []syntax.Node
 	for _, from := range sources {
 		for _, column := range from.columns {
-			name := fmt.Sprint(own, "column", len(values))
-			values = append(values, syntax.Column(from.alias, column.Name).As(name))
-			views[from.alias] = append(views[from.alias], syntax.Column(name).As(column.Name))
+			value := syntax.Column(from.alias, column.Name)
+			if grouped {
+				value = ofFirstRow(value, column.Type)
+			}
+			output := syntax.Column(s.send(value))
+			outputs = append(outputs, output)
+			views[from.alias] = append(views[from.alias], output.As(column.Name))
 		}
 	}
-	outputs = append(outputs, s.sendValues(values, grouped)...)
+	if len(outputs) == 0 {
+		outputs = append(outputs, syntax.Null().As(own+"row"))
+	}
 	s.server = s.server.With(syntax.Node{"select_list": syntax.List(append(s.server.Children("select_list"), s.sent...)...)})
 	into := p.ask(syntax.Select(outputs, syntax.Derived(s.server, own+"server")), driver, conditions)
-	if into == "" {
+	if into == "" || !p.canMergeSets(into, s.sets) {
 		return nil
 	}
 
@@ -78,22 +91,18 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	return last
 }
 
-// sendValues sends the sources' columns, and returns them as outputs of the server's query. A group sends those of one of its rows.
-func (s *pushed) sendValues(values []syntax.Node, grouped bool) (outputs []syntax.Node) {
-	if len(values) == 0 {
-		return []syntax.Node{syntax.Null().As(own + "row")}
+// ofFirstRow returns the aggregate that gives a column of a group's first row, unchanged.
+func ofFirstRow(column syntax.Node, kind string) syntax.Node {
+	// first keeps a nested value as a sort key, in which -0.0 is 0.0.
+	if IsNested(kind) && holdsType(kind, "FLOAT", "DOUBLE", "VARIANT") {
+		return syntax.Call("list_extract", syntax.Call("list", column), syntax.Integer(1))
 	}
-	var path []string
-	if grouped {
-		path = []string{s.send(syntax.Call("first", syntax.Call("struct_pack", values...)))}
-	} else {
-		s.sent = append(s.sent, values...)
-	}
-	for _, value := range values {
-		name := value.Text("alias")
-		outputs = append(outputs, syntax.Column(append(path, name)...).As(name))
-	}
-	return outputs
+	return syntax.Call("first", column)
+}
+
+// holdsType errs toward true, since a field's name can match too.
+func holdsType(kind string, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(kind, name) })
 }
 
 // present returns a FROM in which a part's columns have the names that they had, under their sources' names.
@@ -136,9 +145,14 @@ func (p *planner) sourcesOf(from, clauses syntax.Node) (sources []source) {
 		for _, column := range mentioned(clauses, alias, columns) {
 			// A second column of a merged name makes the bare name fail to bind, so it is left out unless it could be meant.
 			name := duck.Fold(column.Name)
-			if !seen[name] || !slices.Contains(merged, name) || reachesInto(clauses, alias, name) {
-				s.columns = append(s.columns, column)
+			second := seen[name] && slices.Contains(merged, name)
+			if second && !reachesInto(clauses, alias, name) {
+				continue
 			}
+			if second && hasStar(clauses) {
+				return nil // The star would take it too.
+			}
+			s.columns = append(s.columns, column)
 			seen[name] = true
 		}
 		sources = append(sources, s)

@@ -24,6 +24,8 @@ const (
 var ambient = []string{
 	"now", "today", "current_date", "current_localtime", "current_localtimestamp", "get_current_time", "get_current_timestamp", "transaction_timestamp",
 	"current_database", "current_schema", "current_schemas", "current_setting", "getvariable", "in_search_path", "txid_current", "json_serialize_plan",
+	// It reads the text of the statement, which splitting changes.
+	"alias",
 	// These would run DuckDB's aggregates on states that the user made up.
 	"to_aggregate_state", "finalize", "combine", "combine_aggr",
 }

@@ -40,6 +40,8 @@ func (f *Functions) vet(n Node) error {
 		return Refuse("the expression %s", n.Class())
 	case n.Child("sample") != nil:
 		return Refuse("SAMPLE")
+	case n.Text("ref_type") == "POSITIONAL":
+		return Refuse("POSITIONAL JOIN")
 	case n.Child("at_clause") != nil:
 		return Refuse("AT after a table")
 	case n.Type() == "TABLE_FUNCTION" && !slices.Contains(generators, n.Child("function").Function()):
