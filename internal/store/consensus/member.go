@@ -27,6 +27,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/store/consensus/fitness"
 	"github.com/tidemark/tidemark/internal/store/log/changelog"
 )
 
@@ -43,6 +44,8 @@ type Member struct {
 	ready   chan struct{}
 	isReady func()
 	knocked atomic.Bool // A waiting member has asked for a report.
+	// externalReads times the reads of the claim in an external etcd.
+	externalReads fitness.Stopwatch
 
 	mu            sync.Mutex
 	http          map[string]*http.Client // By peer.

@@ -25,8 +25,12 @@ func (m *Member) Ping(ctx context.Context, name string) error {
 	return call(ctx, m.clientOf(name), m.directory()[name].PeerURL+rafthttp.ProbingPrefix, nil, new(struct{}))
 }
 
-// SyncTime is how long the disk under this member's log takes over a sync. It is zero if there is no such log.
+// SyncTime is how long the disk under this member's log takes over a sync. An external
+// etcd takes that disk's place, and is timed by a read, since its own disks are the same for all.
 func (m *Member) SyncTime() time.Duration {
+	if m.External() {
+		return m.externalReads.Read(time.Now())
+	}
 	if e := m.running(); e != nil {
 		return e.disk.Read(time.Now())
 	}

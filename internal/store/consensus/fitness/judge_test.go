@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 var seeds = flag.Uint64("seeds", 2, "how many times to run each story")
@@ -280,5 +282,22 @@ func TestElectionsDieOutWhenLeadingIsWhatMakesAMemberSlow(t *testing.T) {
 		w.leader.link = 400 * time.Millisecond
 		w.expect(0, 500*time.Millisecond) // Nothing is held against it from before.
 		w.expect(1, 2*time.Second)
+	})
+}
+
+func TestAThirdSlowLeaderInARowIsReplacedAsSoonAsTheFirst(t *testing.T) {
+	simulate(t, func(w *world) {
+		slow := ailments["link of 1.2 s"]
+		for range 2 {
+			sick := w.leader
+			sick.ailment = slow
+			w.expect(1, 3*time.Second)
+			sick.ailment = ailment{}
+			w.expect(0, 3*time.Second)
+		}
+		w.leader.ailment = slow
+		inTime := w.run(3 * time.Second)
+		w.expect(1-inTime, 2*time.Second)
+		testkit.KnownBug(w, "the third slow leader in a row keeps the lead for over 4 s", inTime == 0)
 	})
 }
