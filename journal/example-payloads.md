@@ -21,3 +21,9 @@ The same reading found two more. The percentile recipe counted negative values a
 **Not checked.** A `merge` that differs from the payload, such as the maximum of sums, still gets what it asks for.
 
 **Tests.** `TestTheSQLiteExampleRefusesWhatWouldDependOnWhereRowsAre`, `TestTheSQLiteExampleComparesTextOnlyAsTheMergeDoes` and `TestTheManualsRecipesAgreeWithOneDatabase`, in `test/engine`.
+
+## What an independent test found
+
+A model sent 700 random payloads through a router to three engines, and compared each answer with one database's. The columns had nulls, mixed types and `NOCASE` text. 624 answers were right, 76 were refused and none was wrong.
+
+Reading found two gaps, which are now refusals. An apostrophe in a comment hid double quotes from their check, so a misspelt name was read as text. An `order` with a column twice took its last direction.

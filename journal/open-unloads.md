@@ -17,8 +17,8 @@ The store's id stays as it is, and only the engine sees the *alias*. Engines alr
 since its source has gone, and the 80 s case succeeds and keeps its copy.
 
 **Cost.** One small record in `sidecar.db` for each id that ever had such an unload, kept for good. A copy whose unload got a plain 500 no longer counts again without its `uri`.
-Aliases are lost with the sidecar's folder, and the last release does not read them. The segment is then loaded afresh under its own id, and the aliased copy is left in the engine.
-The record of an open unload goes with the folder too. Only the engine then knows, so it must finish no load of an id that it is still unloading.
+The last release does not read aliases, so after a rollback the segment is loaded afresh under its own id, and one of the two copies is left in the engine.
+The record of an open unload is lost with the sidecar's folder. Only the engine then knows, so it must finish no load of an id that it is still unloading.
 To alias every copy after a lost folder would strand them all at the next loss.
 
 ## Go storages
@@ -28,7 +28,24 @@ The holder records a failed unload, and puts off orders for that id until one su
 
 We first meant to repeat the unload whenever an order came. That would delete a last copy just when an operator lists it again to save it. So each repeat of a copy that the storage
 still describes takes the store's word. That in turn left a replica stuck once it was listed there as offline, since the store never let a listed copy go. It now does, if the server
-has reported that it cannot load it and another replica is confirmed. A growing replica has no such proof, and must be taken off that server for a grace period.
+has reported that it cannot load it and another replica is confirmed. If the segment is growing, that replica must also have caught up with this one.
 
 **Tests.** `TestAnUnloadThatEndsAtAnyLaterTimeTakesNoConfirmedCopy` in `internal/sidecar`, `TestAReplicaWhoseUnloadFailedIsNotConfirmedUntilOneSucceeds` in `client`, and
 `TestACopyWhoseUnloadFailedIsLoadedAfreshUnlessItIsTheLast` in the roster.
+
+## What an independent test found
+
+A model that wrote none of this added a test for each of these, and saw it fail.
+
+| Case | What happened | Now |
+| --- | --- | --- |
+| The folder is lost while a copy has an alias | The next copy took the id of the open unload, which deleted it. A growing one was confirmed at progress 1, beside a hidden copy at 1,000. | An order looks for the id's aliases in the listing. |
+| A rollback, a load by the last release, and a second upgrade | An alias that had never been used hid the confirmed copy. | The alias's entry says whether a copy was held under it. |
+| A Go server's growing replica is listed again after a failed unload | It stayed offline. | It is freed by the same test of progress as a leaving copy. |
+| A restore lists a Go server's replica whose unload had failed | The holder made it an orphan, so it stayed offline. | A copy that the store has ordered is no orphan. |
+
+Freeing an offline copy was found sound: no rule counts one as a copy, and it needs the evidence that any other unload does.
+
+An alias that holds the id, and a count in its upper bits, would need no search. But ids reach 2^57 after a restore, which leaves room for only a dozen.
+
+**Still open.** If the folder is lost before the next copy has been loaded, nothing shows that an unload is open. That fact would have to be kept in the store, which was not built.

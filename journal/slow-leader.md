@@ -74,3 +74,24 @@ every later leader to it, which was not built. Stopping the members has that eff
 
 Members of 97b36fe6 time nobody, so they are no witnesses, and their disks count as quick. A slow leader of three is sure to be replaced only once both followers are upgraded. Until then the old
 follower replaces a silent leader by its own rule. A leader of this build that cannot call out keeps the lead while all the others are old.
+
+## What an independent test found
+
+A model ran real members behind a relay that delayed each pair, port and direction apart, with three routers and one writer. Delays built up over 1.2 s.
+The host's load average was 100 to 300, and the relay, a Python script, added up to 80 ms. So each figure is one rough run.
+
+| Fault | Until another member sequenced |
+| --- | --- |
+| Five members, `lab bench --scale 0.01 --routers 3 --rate 300 --changes 30 --stores 5 --drill sick --seed 3701` | 1.2 to 1.5 s, with no violation |
+| 1.2 s on the leader's peer port alone, its other port alone, all that it receives, or all that it sends | Five members: 1.6 to 2.7 s. Three, beside eight other such runs: 3.3 to 4.1 s |
+| A slow follower, or all members slow | No election |
+| Three members, the leader 240 ms from the other two | 2.1 s, once. Beside the eight other runs, no election |
+| Five in three regions, where the leader needs 180 ms and the best 80 ms | No election. The members say for good that the store is slow |
+| One of five dead, and the leader 1.2 s late, or 0.4 s | 1.9 s, or 6.3 s. With a slower relay, 5.2 s, or not within 10 s |
+| One of three dead, and the leader 1.2 s late | No election. Routers fail `/readyz` and refuse, as above |
+| An external etcd, and only the leader's link to it 250 ms late | **Never.** Now 3.0 s |
+| An import of 1.5 million segments, with each member on one core | No election |
+
+Nothing had timed the link to an external etcd. The read of the claim now takes the place of the disk's sync.
+
+The script's first check took any answer without the last acknowledged change for a broken promise, and found some. Promise 3 allows 2 s. With that allowance, no later run had such an answer.
