@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
@@ -77,7 +79,7 @@ func TestATenantSeesOnlyWhatItsTokenGives(t *testing.T) {
 	t.Parallel()
 	s := &tenants{key: filepath.Join(t.TempDir(), "key")}
 	makeToken(t, s.key, "first", "--table", "*")
-	s.scene = sceneOn(t, cluster.Options{TLS: true, RouterFlags: []string{"--token-keys=" + s.key + ".pub"}}, "--time", "events=ts")
+	s.scene = sceneOn(t, cluster.Options{TLS: true, RouterFlags: []string{"--token-keys=" + s.key + ".pub", "--max-statements=12"}}, "--time", "events=ts")
 	s.reader = netx.FilesIn(filepath.Join(s.cluster.Manifest().Certs, "reader"))
 	s.writeEvents()
 	s.write("plans/all.parquet", "FROM (VALUES ('zeta', 'secret'), ('acme', '7'), (NULL, 'secret'), ('ACME', 'secret')) v(tenant, code)")
@@ -86,15 +88,17 @@ func TestATenantSeesOnlyWhatItsTokenGives(t *testing.T) {
 	s.sync()
 	acme := connect(t, s.url(s.token("acme")))
 	expect(t, acme, "[]", fmt.Sprint("SET tidemark.min_version = ", s.head()))
+	const life = 15 * time.Second
+	brief, expired := connect(t, s.url(s.token("acme", "--valid-for", life.String()))), time.After(life)
 
 	t.Run("no SQL escapes the filter", func(t *testing.T) { noSQLEscapes(t, acme) })
 	t.Run("equal statements share no run", s.equalStatementsShareNoRun)
 	t.Run("there is no way in without a token", s.noWayInWithoutAToken)
+	t.Run("one tenant leaves room for another", s.oneTenantLeavesRoom)
+	t.Run("a token names the client", s.aTokenNamesTheClient)
 	t.Run("an open connection expires", func(t *testing.T) {
-		const life = 5 * time.Second
-		conn := connect(t, s.url(s.token("acme", "--valid-for", life.String())))
-		time.Sleep(life)
-		expect(t, conn, "28000", "SELECT 1", pgx.QueryExecModeSimpleProtocol)
+		<-expired
+		expect(t, brief, "28000", "SELECT 1", pgx.QueryExecModeSimpleProtocol)
 	})
 	t.Run("psql", func(t *testing.T) {
 		need(t, "psql", "--version")
@@ -158,6 +162,40 @@ func (s *tenants) equalStatementsShareNoRun(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func (s *tenants) oneTenantLeavesRoom(t *testing.T) {
+	const share = 6
+	address, ended := s.url(s.token("greedy")), make(chan string, share+1)
+	var sockets []net.Conn
+	for range share + 1 {
+		conn := connect(t, address+"&tidemark.min_version=999999")
+		sockets = append(sockets, conn.PgConn().Conn())
+		go func() { ended <- show(conn, "SELECT 1") }()
+	}
+	if got := <-ended; !strings.HasPrefix(got, "53000") {
+		t.Errorf("past its share a tenant got %s", got)
+	}
+	expect(t, connect(t, s.url(s.token("acme"))), "[[1]]", "SELECT 1")
+
+	// Hanging up frees the share, well before the statements' timeout would.
+	for _, socket := range sockets {
+		_ = socket.Close()
+	}
+	for range share {
+		<-ended
+	}
+	conn := connect(t, address)
+	clustertest.Eventually(t, 30*time.Second, func() error { return conn.QueryRow(t.Context(), "SELECT 1").Scan(nil) })
+}
+
+func (s *tenants) aTokenNamesTheClient(t *testing.T) {
+	version := clustertest.Apply(t, s.cluster, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "colours"}, Settings: map[string]string{"client_quota_qps": "0.001"}})
+	for _, name := range []string{"first", "second"} {
+		conn := connect(t, fmt.Sprint(s.url(s.token(name)), "&tidemark.min_version=", version))
+		expect(t, conn, "[[red]]", "FROM colours")
+		expect(t, conn, "53000", "FROM colours")
 	}
 }
 

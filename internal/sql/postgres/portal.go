@@ -127,6 +127,9 @@ func (s *session) runSelect(ctx context.Context, p *portal) (err error) {
 	if p.columns != nil {
 		return s.checkColumns(ctx, p.statement, p.answer.Columns)
 	}
+	if err := s.checkRoom(0, p.bytes); err != nil {
+		return err
+	}
 	p.columns, p.described = p.answer.Columns, p.values
 	p.size += p.bytes
 	return nil

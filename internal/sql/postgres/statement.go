@@ -15,6 +15,9 @@ import (
 // The most that a connection may keep prepared.
 const mostStatements, mostStatementBytes = 4096, 32 << 20
 
+// sampleBytes is about the size of a value that is made up for a parameter.
+const sampleBytes = 400
+
 // statement is a prepared one. It is split afresh each time that it runs, with its values as literals, so they prune as literals do.
 type statement struct {
 	command
@@ -44,16 +47,23 @@ func (s *session) parse(ctx context.Context, message *pgproto3.Parse) error {
 	if err := s.findParameters(ctx, st, message.ParameterOIDs); err != nil {
 		return err
 	}
-	st.size += 8 * len(st.parameters)
-	size := st.size
-	for _, other := range s.statements {
-		size += other.size
-	}
-	if len(s.statements) >= mostStatements || size > mostStatementBytes {
-		return fail(limitExceeded, "a connection may keep %d prepared statements, of %d MiB in all", mostStatements, mostStatementBytes>>20)
+	st.size += sampleBytes * len(st.parameters)
+	if err := s.checkRoom(1, st.size); err != nil {
+		return err
 	}
 	s.statements[message.Name] = st
 	s.Send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+// checkRoom refuses to keep so many more statements and bytes, if that is past the limits.
+func (s *session) checkRoom(statements, size int) error {
+	for _, other := range s.statements {
+		size += other.size
+	}
+	if len(s.statements)+statements > mostStatements || size > mostStatementBytes {
+		return fail(limitExceeded, "a connection may keep %d prepared statements, of %d MiB in all", mostStatements, mostStatementBytes>>20)
+	}
 	return nil
 }
 
