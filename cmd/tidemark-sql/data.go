@@ -44,11 +44,7 @@ func (d *dataFlags) config() (cfg mirror.Config, err error) {
 	times, badTime := columnsByTable("--time", d.times)
 	keys, badKey := columnsByTable("--key", d.keys)
 	for table, column := range times {
-		b := mirror.Bounds{Time: column}
-		if at := strings.LastIndex(column, ":"); at > 0 && schema.Unit(column[at+1:]).Valid() {
-			b.Time, b.Unit = column[:at], schema.Unit(column[at+1:])
-		}
-		cfg.Bounds[table] = b
+		cfg.Bounds[table] = timeBounds(column)
 	}
 	for table, column := range keys {
 		b := cfg.Bounds[table]
@@ -56,6 +52,14 @@ func (d *dataFlags) config() (cfg mirror.Config, err error) {
 		cfg.Bounds[table] = b
 	}
 	return cfg, errors.Join(badTime, badKey)
+}
+
+// timeBounds reads COLUMN or COLUMN:UNIT.
+func timeBounds(column string) mirror.Bounds {
+	if at := strings.LastIndex(column, ":"); at > 0 && schema.Unit(column[at+1:]).Valid() {
+		return mirror.Bounds{Time: column[:at], Unit: schema.Unit(column[at+1:])}
+	}
+	return mirror.Bounds{Time: column}
 }
 
 func columnsByTable(flag string, given []string) (map[string]string, error) {

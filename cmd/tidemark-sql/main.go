@@ -20,6 +20,6 @@ func main() {
 			root.RemoveCommand(cmd)
 		}
 	}
-	root.AddCommand(newServerCommand(), newGatewayCommand(), newSyncCommand(), newUpCommand(), newTokenCommand())
+	root.AddCommand(newServerCommand(), newGatewayCommand(), newSyncCommand(), newColumnsCommand(), newUpCommand(), newTokenCommand())
 	command.Main(root)
 }

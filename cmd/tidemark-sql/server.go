@@ -17,6 +17,7 @@ func newServerCommand() *cobra.Command {
 	}
 	command.AddServerFlags(cmd, &cfg.Config)
 	cmd.Flags().IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default: one for each core)")
+	cmd.Flags().StringVar(&cfg.Streams, "streams", "", "folder of the JSON Lines files that growing segments follow")
 	addMemoryFlag(cmd, &cfg.Memory)
 	return cmd
 }

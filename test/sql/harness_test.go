@@ -22,6 +22,7 @@ func start(t *testing.T, opts cluster.Options) *cluster.Cluster {
 type reply struct {
 	Status, Reason, Error string
 	Version               uint64
+	Progress              int64
 	Segments              int
 	Columns, Types        []string
 	Rows                  [][]any

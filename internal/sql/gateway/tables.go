@@ -34,7 +34,7 @@ func (a *attempt) find(name string) (*split.Table, error) {
 	case t == nil:
 		return nil, &Refusal{Reason: UnknownTable, Message: fmt.Sprintf("there is no table %.100q", name)}
 	}
-	columns, err := schema.Of(t.Settings())
+	columns, err := schema.In(a.snapshot, t)
 	if err != nil {
 		return nil, &Refusal{Reason: Rejected, Message: fmt.Sprintf("table %q cannot be read: %v", t.Name(), err)}
 	}
@@ -45,7 +45,7 @@ func (a *attempt) mayRead(t *placement.Table) bool {
 	if a.Grant.HasAll(t.Name()) {
 		return true
 	}
-	columns, err := schema.Of(t.Settings())
+	columns, err := schema.In(a.snapshot, t)
 	filter, given := a.Grant.Filter(t.Name())
 	return given && err == nil && filter.Check(&columns) == nil
 }
@@ -53,7 +53,7 @@ func (a *attempt) mayRead(t *placement.Table) bool {
 // tables lists those that SQL can read, for the catalog.
 func (a *attempt) tables(yield func(string, []duck.Column) bool) {
 	for t := range a.snapshot.Tables() {
-		if columns, err := schema.Of(t.Settings()); err == nil && a.mayRead(t) && !yield(t.Name(), columns.Columns) {
+		if columns, err := schema.In(a.snapshot, t); err == nil && a.mayRead(t) && !yield(t.Name(), columns.Columns) {
 			return
 		}
 	}

@@ -72,6 +72,7 @@ func (p *pass) change() (c client.Change, r Result, _ error) {
 	settings[settingInode] = p.inode
 	settings[settingBase] = fmt.Sprint(p.view.version)
 	c.Ops = append(c.Ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings, FromRows: described.Key != ""})
+	c.Ops = append(c.Ops, p.view.keptBoundaries(p.name)...)
 	c.IfVersion = &p.view.version
 	// The store takes a sharp shrink for a listing that broke off. This one is known to be whole.
 	c.Force = ops.CheckShrink(p.name, len(p.segments), len(p.data)) != nil && !p.view.isHalf(p.name)
@@ -110,14 +111,9 @@ func (p *pass) lineOf(f *file, described *schema.Table, scheme partition.Scheme)
 
 // settingsFor returns the settings that a pass decides. An empty value removes one.
 func (p *pass) settingsFor(described *schema.Table) (placement.Attrs, error) {
-	settings, err := described.Settings()
+	settings, err := described.Replacing(p.settings)
 	if err != nil {
 		return nil, err
-	}
-	for name := range p.settings {
-		if _, kept := settings[name]; !kept && strings.HasPrefix(name, schema.SettingPrefix) {
-			settings[name] = ""
-		}
 	}
 	settings[settingSource] = p.folder.URI("")
 	settings[settingMounts] = strings.Join(p.mounts, " ")

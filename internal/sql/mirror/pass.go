@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,7 @@ func (p *pass) run(ctx context.Context) (_ Result, err error) {
 			return Result{}, err
 		}
 	}
-	if err := p.checkOwner(); err != nil {
+	if err := cmp.Or(p.checkNoStream(), p.checkOwner()); err != nil {
 		return Result{}, err
 	}
 	if err := p.examine(ctx); err != nil {

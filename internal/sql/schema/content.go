@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/url"
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
 )
 
 // ETagPrefix begins the [Content.Bytes] of an object in S3.
@@ -38,6 +40,13 @@ func (c Content) String() string {
 		return c.Bytes
 	}
 	return c.Bytes + "?" + query.Encode()
+}
+
+// Suits reports whether those bounds that a segment has are of a table's time and key.
+func (c Content) Suits(t *Table, hasRange, hasPartition bool) bool {
+	sameTime := t.Time == "" || duck.Fold(t.Time) == duck.Fold(c.Time) && t.Unit == c.Unit
+	sameKey := t.Key == "" || duck.Fold(t.Key) == duck.Fold(c.Key)
+	return (sameTime || !hasRange) && (sameKey || !hasPartition)
 }
 
 // ParseContent reads what [Content.String] wrote.

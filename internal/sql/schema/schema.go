@@ -43,7 +43,7 @@ const pieceBytes, mostPieces = 1024, 48
 
 func settingName(piece int) string { return fmt.Sprintf("%s%02d", SettingPrefix, piece) }
 
-// Settings returns the table as JSON, cut into settings. A writer must also remove any others that begin with SettingPrefix.
+// Settings returns the table as JSON, cut into settings.
 func (t *Table) Settings() (placement.Attrs, error) {
 	text, err := json.Marshal(t)
 	if err != nil {
@@ -64,8 +64,22 @@ func (t *Table) Settings() (placement.Attrs, error) {
 	return settings, nil
 }
 
+// Replacing is Settings for a table that has some. An empty value removes each piece that is left over.
+func (t *Table) Replacing(old placement.Attrs) (placement.Attrs, error) {
+	settings, err := t.Settings()
+	if err != nil {
+		return nil, err
+	}
+	for name := range old {
+		if _, kept := settings[name]; !kept && strings.HasPrefix(name, SettingPrefix) {
+			settings[name] = ""
+		}
+	}
+	return settings, nil
+}
+
 // ErrNone means that a table's settings do not describe its rows.
-var ErrNone = errors.New("it has no columns on record, which `tidemark-sql sync` would give it")
+var ErrNone = errors.New("it has no columns on record, which `tidemark-sql sync` or `tidemark-sql columns` would give it")
 
 // Of reads what [Table.Settings] wrote.
 func Of(settings placement.Attrs) (Table, error) {

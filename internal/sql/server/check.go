@@ -82,9 +82,7 @@ func (e *engine) checkPartition(ctx context.Context, conn *duck.Conn, r *replica
 
 // suits refuses a replica whose bounds are of other columns than a table's, as after an edit of the settings by hand.
 func (r *replica) suits(table *schema.Table) error {
-	otherTime := table.Time != "" && (duck.Fold(table.Time) != duck.Fold(r.content.Time) || table.Unit != r.content.Unit)
-	otherKey := table.Key != "" && duck.Fold(table.Key) != duck.Fold(r.content.Key)
-	if r.hasRange() && otherTime || r.hasPartition() && otherKey {
+	if !r.content.Suits(table, r.hasRange(), r.hasPartition()) {
 		// Tenants see this, and a segment's name can hold another tenant's.
 		return fmt.Errorf("the bounds of the segment with id %d are not of the time and key that table %q has now: run `tidemark-sql sync`", r.ID, r.Table)
 	}

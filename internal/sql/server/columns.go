@@ -46,9 +46,11 @@ func union(selects []string) string {
 
 // fromFiles is for files that have the same columns, since DuckDB gives them all the first one's.
 func (e *engine) fromFiles(replicas ...*replica) string {
-	paths := make([]string, len(replicas))
-	for i, r := range replicas {
-		paths[i] = duck.Text(e.path(r.ID, ".parquet"))
+	var paths []string
+	for _, r := range replicas {
+		for _, p := range e.piecesOf(r) {
+			paths = append(paths, duck.Text(p.path))
+		}
 	}
 	return "FROM read_parquet([" + strings.Join(paths, ", ") + "], hive_partitioning = false)"
 }
@@ -79,6 +81,10 @@ func converted(value, have string, want duck.Column) string {
 		// A plain cast goes by the query's zone, and the segment's range was found in UTC.
 		instant := fmt.Sprintf("timezone('UTC', TRY_CAST(%s AS TIMESTAMP))", value)
 		cast, back = fmt.Sprintf("TRY_CAST(%s AS %s)", instant, want.Type), "timezone('UTC', "+instant+")"
+	}
+	if schema.IsZoned(have) && schema.IsTemporal(want.Type) && !schema.IsZoned(want.Type) {
+		cast = fmt.Sprintf("TRY_CAST(timezone('UTC', %s) AS %s)", value, want.Type)
+		back = "timezone('UTC', TRY_CAST(" + cast + " AS TIMESTAMP))"
 	}
 	changed := fmt.Sprintf("TRY_CAST(%s AS %s) IS DISTINCT FROM %s", back, have, value)
 	changed += fmt.Sprintf(" OR %s IS NULL AND %s IS NOT NULL", cast, value)

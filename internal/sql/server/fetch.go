@@ -1,10 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
-	"os"
 
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/sql/schema"
@@ -33,18 +33,14 @@ func (e *engine) fetch(ctx context.Context, r *replica) error {
 	})
 }
 
-// checkBytes reads a replica's whole file.
+// checkBytes reads a replica's files whole.
 func (e *engine) checkBytes(r *replica) error {
-	file, err := os.Open(e.path(r.ID, ".parquet"))
-	if err != nil {
-		return err
+	for _, p := range e.piecesOf(r) {
+		if sum, err := checksumOf(p.path); err != nil || sum != p.sha256 {
+			return cmp.Or(err, errors.New("the copy has changed since it was loaded"))
+		}
 	}
-	defer file.Close()
-	sum, err := source.SHA256(file)
-	if err == nil && sum != r.SHA256 {
-		return errors.New("the copy has changed since it was loaded")
-	}
-	return err
+	return nil
 }
 
 // Digest implements client.Digester. An ETag is only S3's word that two replicas have the same bytes.

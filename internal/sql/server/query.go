@@ -29,6 +29,7 @@ func (e *engine) query(ctx context.Context, result *dataserver.Result, request *
 	case o.DuckDB != duck.Version():
 		return fmt.Errorf("the gateway has DuckDB %.20q, and this server %q", o.DuckDB, duck.Version())
 	}
+	defer e.sweeper.enter()()
 	sql, read, err := e.statement(&o, request)
 	if err != nil {
 		return err
@@ -37,6 +38,7 @@ func (e *engine) query(ctx context.Context, result *dataserver.Result, request *
 		result.Lack(request.IDs...)
 		return nil
 	}
+	result.SetProgress(leastProgress(read))
 	err = e.run(ctx, &o, sql, result)
 	switch fault, ok := errors.AsType[*duck.Error](err); {
 	case !ok:
@@ -109,12 +111,9 @@ func (e *engine) dropDamaged(ctx context.Context, replicas []*replica) (some boo
 		if ctx.Err() != nil {
 			return true
 		}
-		if e.checkBytes(r) == nil {
-			continue
-		}
-		some = true
-		if e.held.CompareAndDelete(r.ID, r) {
-			e.lost(r.ID)
+		if e.checkBytes(r) != nil {
+			some = true
+			e.giveUp(r)
 		}
 	}
 	return some

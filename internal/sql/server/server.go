@@ -1,9 +1,11 @@
-// Package server is a data server's engine that runs the parts of SQL statements in DuckDB, over Parquet files.
+// Package server is a data server's engine that runs the parts of SQL statements in DuckDB, over Parquet files and streams.
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -20,6 +22,8 @@ type Config struct {
 	dataserver.Config
 	// Memory is the most bytes that DuckDB may use.
 	Memory int64
+	// Streams is the folder of the files that growing segments follow. Without it, the server takes none.
+	Streams string
 }
 
 // Run serves until ctx ends, or until DuckDB has failed for good. A new process is then the only cure.
@@ -37,7 +41,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	e.lost, e.broke = server.Holder().Lost, stop
+	e.streams, e.logger = cfg.Streams, cmp.Or(cfg.Logger, slog.Default())
 	err = server.Run(ctx)
+	stop(nil)
+	e.following.Wait()
 	if fatal, ok := errors.AsType[*duck.Error](context.Cause(ctx)); ok {
 		return fatal
 	}
@@ -52,12 +59,19 @@ type engine struct {
 	vetted    *lru.Cache[[32]byte, struct{}]
 	held      sync.Map // From id to *replica.
 
-	lost  func(ids ...uint64)
-	broke func(error)
+	streams   string
+	growing   sync.Map        // The ids of growing replicas.
+	life      context.Context // Streams are followed until it ends.
+	following sync.WaitGroup
+	sweeper   sweeper
+
+	logger *slog.Logger
+	lost   func(ids ...uint64)
+	broke  func(error)
 }
 
 func open(ctx context.Context, dir string, memory int64) (e *engine, err error) {
-	e = new(engine)
+	e = &engine{life: ctx}
 	if e.dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 package server
 
-// The engine's folder has ID.parquet for each replica, and ID.json to describe it.
+// The engine's folder has ID.parquet for each sealed replica, and ID.json to describe it.
 
 import (
 	"context"
@@ -28,6 +28,8 @@ type replica struct {
 	file    schema.File
 	// shape is the same for replicas whose rows are selected in the same way.
 	shape [sha256.Size]byte
+
+	growth
 }
 
 func (e *engine) path(id uint64, extension string) string {
@@ -44,7 +46,7 @@ func (e *engine) replica(id uint64) *replica {
 func (e *engine) reopen(ctx context.Context) error {
 	entries, err := os.ReadDir(e.dir)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), ".") { // A crash cut its load short.
+		if strings.HasPrefix(entry.Name(), ".") { // A growing replica's piece, or a load that a crash cut short.
 			err = errors.Join(err, os.RemoveAll(filepath.Join(e.dir, entry.Name())))
 			continue
 		}
@@ -110,7 +112,7 @@ func (e *engine) Load(ctx context.Context, segments []client.SegmentInfo) error 
 
 func (e *engine) load(ctx context.Context, r *replica) error {
 	if r.Growing {
-		return errors.New("this server takes no growing segment")
+		return e.follow(ctx, r)
 	}
 	for _, step := range []func(context.Context, *replica) error{e.fetch, e.describe, e.check} {
 		if err := step(ctx, r); err != nil {
@@ -124,10 +126,21 @@ func (e *engine) load(ctx context.Context, r *replica) error {
 	return err
 }
 
+// giveUp stops holding a damaged replica, and tells the store.
+func (e *engine) giveUp(r *replica) {
+	if r.Growing { // A later poll's replica may have taken its place.
+		e.held.Delete(r.ID)
+	} else if !e.held.CompareAndDelete(r.ID, r) {
+		return
+	}
+	e.lost(r.ID)
+}
+
 // Unload implements client.Storage.
 func (e *engine) Unload(ids []uint64) (err error) {
 	for _, id := range ids {
 		e.held.Delete(id)
+		e.growing.Delete(id)
 		err = errors.Join(err, os.RemoveAll(e.path(id, ".json")), os.RemoveAll(e.path(id, ".parquet")))
 	}
 	return err

@@ -1,0 +1,83 @@
+package mirror
+
+// A stream has a table of its own, which no pass changes. A hybrid table joins it to a folder's.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// Declare gives columns to a table that is not made from a folder.
+func Declare(ctx context.Context, store *client.Store, table string, columns []duck.Column, b Bounds) (version uint64, _ error) {
+	described, err := b.describeTable(columns)
+	if err != nil {
+		return 0, err
+	}
+	m := &Mirror{cfg: Config{Store: store}}
+	v, err := m.view(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := m.checkDeclared(ctx, v, table, &described); err != nil {
+		return 0, fmt.Errorf("table %q: %w", table, err)
+	}
+	settings, err := described.Replacing(v.settings[table])
+	if err != nil {
+		return 0, err
+	}
+	op := client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
+	return store.Apply(ctx, client.Change{Ops: []client.Op{op}, IfVersion: &v.version})
+}
+
+// checkDeclared refuses a description under which routers would skip the wrong segments.
+func (m *Mirror) checkDeclared(ctx context.Context, v view, table string, described *schema.Table) error {
+	settings, exists := v.settings[table]
+	switch _, _, hybrid := plan.HalvesOf(settings); {
+	case !exists:
+		return errors.New("it does not exist: add its growing segments first")
+	case hybrid:
+		return errors.New("a hybrid table has the columns of its halves")
+	case settings[settingSource] != "":
+		return fmt.Errorf("it has the columns of its folder: %w", errOwnTable)
+	}
+	segments, err := m.segmentsOf(ctx, table, v.version)
+	for name, line := range segments {
+		content, _ := schema.ParseContent(line.Content) // With an error it names no column.
+		if !content.Suits(described, line.Start != nil || line.End != nil, line.Partition != nil) {
+			return fmt.Errorf("the bounds of segment %q are of other columns; %w", name, ErrBounds)
+		}
+	}
+	return err
+}
+
+var errOwnTable = errors.New("give a stream a table of its own, and join the two as a hybrid table")
+
+// checkNoStream keeps a pass from dropping a growing segment, which no file stands for.
+func (p *pass) checkNoStream() error {
+	for _, line := range p.segments {
+		if line.Growing {
+			return fmt.Errorf("it has a growing segment: %w", errOwnTable)
+		}
+	}
+	return nil
+}
+
+// keptBoundaries lets a history take files from past its hybrid tables' boundaries, and moves none:
+// a folder does not say when a day is whole. The live half answers for those times until an operator does.
+func (v view) keptBoundaries(table string) (covers []client.Op) {
+	for _, name := range slices.Sorted(maps.Keys(v.settings)) {
+		history, _, hybrid := plan.HalvesOf(v.settings[name])
+		if boundary := v.settings[name][plan.SettingBoundary]; hybrid && boundary != "" && history == table {
+			covers = append(covers, client.Op{Op: client.OpCover, Segment: client.Segment{Table: name}, From: boundary, To: boundary})
+		}
+	}
+	return covers
+}

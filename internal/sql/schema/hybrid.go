@@ -1,0 +1,58 @@
+package schema
+
+import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// In describes one of a snapshot's tables. A hybrid table has its live half's columns, and then any others of its history.
+// It has no description of its own, which could name another time or key than those by which its halves are pruned.
+func In(snapshot *placement.Snapshot, t *placement.Table) (whole Table, _ error) {
+	history, live, hybrid := plan.HalvesOf(t.Settings())
+	if !hybrid {
+		return Of(t.Settings())
+	}
+	for _, name := range []string{live, history} {
+		half := snapshot.Table(name)
+		if half == nil {
+			return whole, fmt.Errorf("its half %q does not exist, or is not followed", name)
+		}
+		described, err := Of(half.Settings())
+		switch {
+		case err != nil && half.Len() == 0:
+			continue
+		case err == nil && whole.Columns == nil:
+			whole = described
+		case err == nil:
+			err = whole.add(&described)
+		}
+		if err != nil {
+			return whole, fmt.Errorf("its half %q: %w", name, err)
+		}
+	}
+	return whole, whole.Check()
+}
+
+func (t *Table) add(history *Table) error {
+	if own, other := t.folded(t.Time), history.folded(history.Time); own != other || t.Unit != history.Unit {
+		return fmt.Errorf("its time must have the live half's name, type and unit: %q, not %q",
+			[]string{own.Name, own.Type, string(t.Unit)}, []string{other.Name, other.Type, string(history.Unit)})
+	}
+	if t.folded(t.Key) != history.folded(history.Key) {
+		t.Key = ""
+	}
+	for _, column := range history.Columns {
+		if _, found := t.Column(column.Name); !found {
+			t.Columns = append(t.Columns, column)
+		}
+	}
+	return nil
+}
+
+func (t *Table) folded(name string) duck.Column {
+	column, _ := t.Column(name)
+	return duck.Column{Name: duck.Fold(column.Name), Type: column.Type}
+}

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/split"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// rig is an engine with no store or router.
+type rig struct {
+	*engine
+	t      *testing.T
+	losses chan uint64
+}
+
+func newRig(t *testing.T) *rig {
+	t.Parallel()
+	ctx, stop := context.WithCancel(context.Background())
+	r := &rig{engine: testkit.Must(open(ctx, t.TempDir(), 1<<30)), t: t, losses: make(chan uint64, 8)}
+	r.streams, r.logger, r.lost = t.TempDir(), slog.New(slog.DiscardHandler), func(ids ...uint64) { r.losses <- ids[0] }
+	t.Cleanup(func() {
+		stop()
+		r.following.Wait()
+		r.close()
+	})
+	return r
+}
+
+func unbounded(id uint64, uri string) client.SegmentInfo {
+	return client.SegmentInfo{ID: id, URI: uri, Start: placement.NoStart, End: placement.NoEnd, Partition: placement.NoPartition}
+}
+
+func (r *rig) parquet(rows string) []byte {
+	return testkit.Must(os.ReadFile(testkit.Must(r.writePiece(r.t.Context(), 0, rows)).path))
+}
+
+// loadFile gives the engine a file whose content is its true checksum.
+func (r *rig) loadFile(id uint64, rows int64, file []byte) error {
+	segment := unbounded(id, filepath.Join(r.streams, rand.Text()))
+	segment.Rows, segment.Content = rows, fmt.Sprintf("%x", sha256.Sum256(file))
+	testkit.Check(os.WriteFile(segment.URI, file, 0o600))
+	return r.loadSegment(segment)
+}
+
+func (r *rig) loadSegment(segment client.SegmentInfo) error {
+	return r.Load(r.t.Context(), []client.SegmentInfo{segment})
+}
+
+// orderOf asks for one value, of a table with the one column x.
+func orderOf(value, kind string) order.Order {
+	return order.Order{
+		DuckDB: duck.Version(), SQL: "SELECT (" + value + ")::VARCHAR FROM " + duck.Name(split.Share),
+		Share: schema.Table{Columns: []duck.Column{{Name: "x", Type: kind}}},
+	}
+}
+
+func (r *rig) send(o order.Order, request dataserver.Request) (value string, progress int64, _ error) {
+	ctx, result := r.t.Context(), new(dataserver.Result)
+	request.Payload = testkit.Must(json.Marshal(o))
+	if err := r.query(ctx, result, &request); err != nil {
+		return "", 0, err
+	}
+	var rows []byte
+	if err := json.Unmarshal(result.Body(), &rows); err != nil {
+		return "", 0, fmt.Errorf("it lacks %v: %w", result.Missing(), err)
+	}
+	conn := testkit.Must(r.checker.Connect())
+	defer conn.Close()
+	testkit.Check(conn.Exec(ctx, "CREATE TEMP TABLE answer (value VARCHAR)"))
+	testkit.Check(conn.Import(ctx, "answer", rows))
+	return testkit.Must(conn.Row(ctx, "FROM answer"))[0], result.Progress(), nil
+}
+
+func (r *rig) ask(value, kind string, ids ...uint64) (string, error) {
+	got, _, err := r.send(orderOf(value, kind), dataserver.Request{IDs: ids})
+	return got, err
+}
