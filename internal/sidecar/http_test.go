@@ -1,10 +1,11 @@
 package sidecar
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -29,16 +30,30 @@ func TestAnEndlessReplyIsCutShort(t *testing.T) {
 	}
 }
 
-func TestAKeptConnectionThatDiesCostsNoQuery(t *testing.T) {
-	seen := make(chan string, 3)
-	e := engineAt(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
-		if seen <- r.RemoteAddr; len(seen) == 2 {
-			panic(http.ErrAbortHandler)
+func TestARequestThatKillsItsWorkerIsSentOnce(t *testing.T) {
+	const idle = 8
+	for _, path := range []string{"/query", "/load"} {
+		var arrived, burst sync.WaitGroup
+		var killed atomic.Int32
+		arrived.Add(idle)
+		e := engineAt(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == path {
+				killed.Add(1)
+				hangUp(w, r)
+			}
+			arrived.Done()
+			arrived.Wait()
+		}))
+		for range idle {
+			burst.Go(func() {
+				if _, err := e.call(t.Context(), "/burst", []byte("{}")); err != nil {
+					t.Error(err)
+				}
+			})
 		}
-		fmt.Fprint(w, `{}`)
-	}))
-	for range 2 {
-		_, err := e.query(t.Context(), request(1))
-		must(t, err)
+		burst.Wait()
+		if _, err := e.call(t.Context(), path, []byte("{}")); err == nil || killed.Load() != 1 {
+			t.Errorf("%s killed %d workers, and got %v", path, killed.Load(), err)
+		}
 	}
 }
