@@ -218,6 +218,9 @@ def query(request, connection):
         try:
             rows = run(db, request["payload"])
         except (sqlite3.Error, sqlite3.Warning, AttributeError, KeyError, TypeError, ValueError) as error:
+            # A full disk, say, is no fault of the query's. Python names SQLite's errors from 3.11 on.
+            if not re.match("SQLITE_(ERROR|AUTH|CONSTRAINT|MISMATCH|RANGE|TOOBIG)", getattr(error, "sqlite_errorname", "SQLITE_ERROR")):
+                raise
             return 400, {"error": f"{error}; {SHAPES}"}
     return 200, {"result": rows, "missing": missing}
 
