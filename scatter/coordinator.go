@@ -144,6 +144,15 @@ func (c *Coordinator) Heard(now time.Time, id placement.ServerID, load *Load, en
 	}
 }
 
+// RoundTrip records that a request ended so long after it was sent, with this report. Call it even
+// for one that is no longer awaited: behind a slow link, most lose to their hedges.
+func (c *Coordinator) RoundTrip(now time.Time, id placement.ServerID, took time.Duration, report *Report) {
+	server, transit := c.servers.Of(id), took-report.Queued-report.Ran
+	if transit >= choice.LeastLag || !server.Quick() {
+		server.Travelled(c.instant(now), took, min(transit, took))
+	}
+}
+
 // Resting counts the servers that plans now avoid because they lately failed or were silent.
 func (c *Coordinator) Resting() int { return c.servers.Resting(c.instant(time.Now())) }
 

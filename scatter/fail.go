@@ -11,6 +11,25 @@ func (r *Run[R]) Fail(now time.Time, t Ticket) {
 	}
 }
 
+// Broke is Fail for a request on a connection that was open before it was sent. That says
+// little of the server, whose host may have lost power and returned since. So it stays
+// the last resort for these segments, once. Report a failed dial with Fail.
+func (r *Run[R]) Broke(now time.Time, t Ticket) {
+	i, ok := r.awaited(t)
+	if !ok {
+		return
+	}
+	c := &r.tree.calls[i]
+	c.broke = !r.tree.hasAncestor(i, func(earlier *call[R]) bool { return earlier.broke && earlier.server == c.server })
+	if c.broke && r.tree.strands(i) {
+		// Its hedges have run out of replicas, so the last resort is due.
+		r.tree.dropChildren(i)
+		c.spread = true
+		r.tree.add(i, Again, c.server, c.ids)
+	}
+	r.Fail(now, t)
+}
+
 // Erred reports that a server tried a request and failed. It may have done the work first, and
 // other replicas may do the same. So they are asked unless this Flow's queries of this Kind
 // have lately erred on those too. If one answers, the first rests for this table.

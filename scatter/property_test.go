@@ -132,7 +132,7 @@ func runAtRandom(t *rapid.T, l *layout, f *fleet) (_ scatter.Effort, pieces int)
 			out = append(out, request)
 		}
 		awaited := slices.DeleteFunc(slices.Clone(out), func(r scatter.Request) bool { return !f.Awaits(r.Ticket) })
-		event := rapid.IntRange(0, 19).Draw(t, "event")
+		event := rapid.IntRange(0, 20).Draw(t, "event")
 		if len(awaited) == 0 {
 			if f.Wake().Sub(f.now) > 100*ms {
 				t.Fatalf("nothing is under way, and nothing is due for %v", f.Wake().Sub(f.now))
@@ -167,6 +167,8 @@ func runAtRandom(t *rapid.T, l *layout, f *fleet) (_ scatter.Effort, pieces int)
 			f.reply(request, rapid.SliceOfDistinct(rapid.SampledFrom(request.IDs), rapid.ID).Draw(t, "lacks")...)
 		case 13:
 			f.Unsplit(f.now)
+		case 14:
+			f.Broke(f.now, request.Ticket)
 		default:
 			f.answer(request, linear(0, len(request.IDs)))
 		}
@@ -209,14 +211,19 @@ func (l *layout) checkAnswer(t *rapid.T, f *fleet) {
 
 // As TestOneWorkingReplicaMakesACompleteAnswer, with pieces and every way to let a query down.
 func TestOneWorkingReplicaMakesACompleteAnswerThroughEveryEvent(t *testing.T) {
-	behaviours := []string{"fails", "errs", "lacks", "is silent", "is stuck", "is full", "queues for ever"}
+	behaviours := []string{"fails", "breaks", "errs", "lacks", "is silent", "is stuck", "is full", "queues for ever"}
 	rapid.Check(t, func(t *rapid.T) {
 		l := drawLayout(t)
 		l.place(func() []placement.ServerID { return []placement.ServerID{0, 2, 4} })
 		cfg := scatter.Config{HedgeShare: rapid.SampledFrom([]float64{-1, 0}).Draw(t, "share")}
 		f := newFleet(t, l.memory, cfg).learn(l.count)
 		behaviour := rapid.SliceOfN(rapid.SampledFrom(behaviours), 3, 3).Draw(t, "behaviour")
-		behaviour[rapid.IntRange(0, 2).Draw(t, "good")] = "works"
+		good := &behaviour[rapid.IntRange(0, 2).Draw(t, "good")]
+		*good = "works"
+		// A queue may take two thirds of the timeout, which can leave none for a last resort.
+		if !slices.Contains(behaviour, "queues for ever") && rapid.Bool().Draw(t, "old connection") {
+			*good = "works on a new connection"
+		}
 		q := all
 		q.Timeout = rapid.SampledFrom([]time.Duration{300 * ms, 5 * time.Second}).Draw(t, "timeout")
 		for f.ask(q); !f.Done(); {
@@ -237,6 +244,11 @@ func TestOneWorkingReplicaMakesACompleteAnswerThroughEveryEvent(t *testing.T) {
 					f.answer(request, linear(0, len(request.IDs)))
 				case "fails":
 					f.Fail(f.now, request.Ticket)
+				case "breaks":
+					f.Broke(f.now, request.Ticket)
+				case "works on a new connection":
+					behaviour[request.Server/2] = "works"
+					f.Broke(f.now, request.Ticket)
 				case "errs":
 					f.Erred(f.now, request.Ticket)
 				case "lacks":

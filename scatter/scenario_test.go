@@ -25,6 +25,7 @@ import (
 //	> reply 1 2              these requests are answered in full
 //	> lacks 1 7 8            request 1 is answered without segments 7 and 8
 //	> fail 1, err 1, full 1  its connection is lost, its engine fails, or its server is full
+//	> broke 1                its connection is lost, which was open before it was sent
 //	> queued 1 50ms          its server says that it will wait so long
 //	> wait 1s [A B]          time passes, in which these servers beat
 type scenario struct {
@@ -85,6 +86,8 @@ func (s *scenario) do(t *testing.T, words []string) {
 		s.reply(end(1), lacks...)
 	case "fail":
 		s.Fail(s.now, end(1).Ticket)
+	case "broke":
+		s.Broke(s.now, end(1).Ticket)
 	case "err":
 		s.Erred(s.now, end(1).Ticket)
 	case "full":

@@ -32,9 +32,11 @@ type call[R any] struct {
 	stranded []placement.SegmentID
 
 	erred     bool // its server tried it and failed
+	broke     bool // it failed by its connection, and its server may be asked once more
 	full      bool // its server had no room for it
 	outlasted bool // hedging it has been found to be of no use
 	trial     bool // it is the first to its server after a rest
+	triesLink bool // it is the first to its server since a lag was last believed
 	misleads  bool // its time is not learnt from; see choice.Cost.Misleads
 	probe     bool // it is only to be timed, and is outside the forest
 
@@ -138,10 +140,11 @@ func (t *tree[R]) settle(i int, outrun func(*call[R])) {
 
 // lineage appends the servers of call i and its ancestors: every one that has
 // been asked for its ids on the way here, and was not just busy. Those that were
-// full are left out if askFull is set, since they may be the only sound replicas.
+// full are left out if askFull is set, since they may be the only sound replicas. A request
+// that broke may never have reached its server.
 func (t *tree[R]) lineage(servers []placement.ServerID, i int, askFull bool) []placement.ServerID {
 	for ; i != none; i = t.calls[i].parent {
-		if c := &t.calls[i]; c.state != moved && (!askFull || !c.full) {
+		if c := &t.calls[i]; c.state != moved && !c.broke && (!askFull || !c.full) {
 			servers = append(servers, c.server)
 		}
 	}
@@ -151,7 +154,26 @@ func (t *tree[R]) lineage(servers []placement.ServerID, i int, askFull bool) []p
 // isFirstTry reports whether call i is the first to have been asked for its ids, though
 // it may have been moved.
 func (t *tree[R]) isFirstTry(i int) bool {
-	return len(t.lineage(nil, t.calls[i].parent, false)) == 0
+	return !t.hasAncestor(i, func(c *call[R]) bool { return c.state != moved })
+}
+
+func (t *tree[R]) hasAncestor(i int, matches func(*call[R]) bool) bool {
+	for i = t.calls[i].parent; i != none; i = t.calls[i].parent {
+		if matches(&t.calls[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// strands reports whether call i, or one that descends from it, found no replica for some id.
+func (t *tree[R]) strands(i int) bool {
+	for j := t.calls[i].child; j != none; j = t.calls[j].sibling {
+		if t.strands(j) {
+			return true
+		}
+	}
+	return len(t.calls[i].stranded) > 0
 }
 
 // raced returns the nearest ancestor of call i that is still awaited, or none, and the

@@ -101,7 +101,7 @@ func (s *simServer) send(r *simRequest, kind datawire.Kind, report choice.Report
 func (s *simServer) admit(r *simRequest) {
 	now := s.world.now
 	if s.killed {
-		s.world.cross(&s.out[r.query.router], func() { r.query.lose(r) })
+		s.world.cross(&s.out[r.query.router], func() { r.query.lose(r, (*scatter.Run[struct{}]).Fail) })
 		return
 	}
 	wait, accepted := s.queue.Add(now, &r.item)
@@ -190,7 +190,7 @@ func (s *simServer) suffer(fault string, until time.Time) {
 		for _, r := range s.inHand {
 			s.machine.Stop(w.now, r)
 			s.queue.Remove(w.now, &r.item, false)
-			w.cross(&s.out[r.query.router], func() { r.query.lose(r) })
+			w.cross(&s.out[r.query.router], func() { r.query.lose(r, (*scatter.Run[struct{}]).Broke) })
 		}
 		s.inHand = nil
 	}

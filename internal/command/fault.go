@@ -37,6 +37,10 @@ KIND    kill    SIGKILL, then a restart
         delay   all that a member answers is 1.2 s late (drills only)
         slow-disk  each sync takes 0.6 s more (needs strace)
         starve  the node runs for 10 ms in each half second
+        lag     all that a server answers is 100 ms late (drills only)
+        forget  a server's connections are reset when next used (drills only)
+        crash   an engine's next query kills its worker (drills only)
+        fail    an engine fails every query (drills only)
 TARGET  router:N, server:N or store:N from 0; store:leader; store:all,
         router:all or server:all; balancer:0; or a node's name`,
 		Example: "  tidemark lab fault --dir trial kill store:leader --for 10s",

@@ -23,4 +23,6 @@ Its 300 queries took the router 24 s of CPU under the race detector, against 6 s
 
 The scenario for that first depended on which of two resting servers was picked, and failed a run of the whole suite. It now names them afresh.
 
-**Undone, so the bug is open again, with no test.** The narrower fix failed `TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd` on seeds 547 and 1361, whose p99 stayed over twice the usual. The wider one costs four times the CPU in an outage. Only an only replica gets a second try.
+**Undone.** The narrower fix failed `TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd` on seeds 547 and 1361, whose p99 stayed over twice the usual. The wider one costs four times the CPU in an outage. Only an only replica then got a second try.
+
+**Fixed anew.** The transport now [says whether the connection was an old one](../sick-servers.md), and only that earns a second try. `TestNoQueryIsRefusedOnConnectionsThatOutlivedTheirServersPower` had six of six such queries refused without it.

@@ -1,6 +1,7 @@
 package datawire
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -30,8 +31,10 @@ type path struct {
 type waiter struct {
 	to    Receiver // nil once answered or cancelled
 	token uint64
+	sent  time.Duration // by Pool.clock
 	asked uint32
 	owed  bool // the server has yet to end it
+	kept  bool // the connection was open already
 }
 
 func (c *path) send(request *Request, w waiter) (tag uint32) {
@@ -39,6 +42,7 @@ func (c *path) send(request *Request, w waiter) (tag uint32) {
 		c.heard = c.pool.loop.Now()
 	}
 	tag = c.first + uint32(len(c.waiting))
+	w.sent, w.kept = c.pool.clock(), c.conn != nil
 	c.waiting = append(c.waiting, w)
 	c.put(request.Append(c.output(request.Size()), tag))
 	return tag
@@ -104,11 +108,15 @@ func (c *path) deliver(kind Kind, tag uint32, body []byte) error {
 	if err := reply.Decode(kind, body); err != nil {
 		return err
 	}
+	owed := c.waiter(tag)
+	reply.Took = 0
+	if owed != nil && owed.kept && kind.Final() {
+		reply.Took = c.pool.clock() - owed.sent
+	}
 	c.pool.heard(c.peer.Slot, reply)
 	if kind == Beat {
 		return nil
 	}
-	owed := c.waiter(tag)
 	if owed == nil {
 		return fmt.Errorf("%w: no request has tag %d", ErrFrame, tag)
 	}
@@ -144,8 +152,13 @@ func (c *path) Ended(err error) {
 	c.pool.forget(c)
 	waiting := c.waiting
 	c.waiting = nil
+	broke := fmt.Errorf("%w: %w", ErrBroke, err)
 	for _, w := range waiting {
-		if w.to != nil {
+		switch {
+		case w.to == nil:
+		case w.kept && !errors.Is(err, ErrFrame):
+			w.to.Failed(w.token, broke)
+		default:
 			w.to.Failed(w.token, err)
 		}
 	}

@@ -23,6 +23,9 @@ const (
 // ErrSilent reports a connection given up under SilenceLimit.
 var ErrSilent = errors.New("the server has stopped replying")
 
+// ErrBroke reports the end of a connection that was open before the request was made. A new one may work.
+var ErrBroke = errors.New("the connection broke")
+
 // Peer names a server and where it should be.
 type Peer struct {
 	// Slot is a small number that is this server's alone. It saves a map lookup.
@@ -67,6 +70,7 @@ type Pool struct {
 	loop   *loop.Loop
 	dialer *Dialer
 	heard  func(slot int, reply *Reply)
+	began  time.Time
 
 	paths  map[Peer]*path
 	recent []*path      // by slot: the last one used
@@ -79,7 +83,7 @@ type Pool struct {
 // NewPool returns a Pool whose dials end with ctx, and its connections with the loop.
 // It calls heard with every frame, before any Receiver gets it.
 func NewPool(ctx context.Context, l *loop.Loop, dialer *Dialer, heard func(slot int, reply *Reply)) *Pool {
-	return &Pool{ctx: ctx, loop: l, dialer: dialer, heard: heard, paths: map[Peer]*path{}}
+	return &Pool{ctx: ctx, loop: l, dialer: dialer, heard: heard, began: time.Now(), paths: map[Peer]*path{}}
 }
 
 // Send queues a request. Unless it is cancelled, or the server stays silent for
@@ -96,6 +100,9 @@ func (p *Pool) Send(peer Peer, request *Request, to Receiver, token uint64) Sent
 	}
 	return Sent{c, tag}
 }
+
+// clock is the loop's time, in a third of the room.
+func (p *Pool) clock() time.Duration { return p.loop.Now().Sub(p.began) }
 
 // SharedCost is the price of a request that shares a write, where others cost 1.
 // It shares the system calls and the wake-up, which are most of a request's cost.

@@ -3,6 +3,7 @@ package datawire
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/idlist"
 	"github.com/tidemark/tidemark/internal/protocol/varint"
@@ -20,6 +21,9 @@ type Reply struct {
 	Total int
 	// Body is the next bytes of the result, or the message of a Rejected or a Failed.
 	Body []byte
+	// Took is not sent. A Pool sets it in a final frame to the time since the request
+	// was made, unless that had to wait for a dial.
+	Took time.Duration
 }
 
 // unit is 1 in the fixed-point form of a pace or a share.

@@ -26,11 +26,11 @@ type Servers struct {
 // Server is what is known of one server. It fills a cache line.
 type Server struct {
 	Standing
+	Link
 	heard, answered atomic.Int64 // Instants, or zero
 	wait            atomic.Int64
-	workers         atomic.Int64
+	workers         atomic.Int32
 	pace            atomic.Uint32 // a float32; zero if it never said
-	_               [20]byte
 }
 
 func (s *Servers) all() []*Server {
@@ -72,7 +72,7 @@ func (s *Server) Heard(now Instant, load *Load) {
 		return
 	}
 	s.wait.Store(int64(bounded(load.Wait)))
-	s.workers.Store(int64(min(load.Workers, math.MaxUint16)))
+	s.workers.Store(int32(min(max(load.Workers, 0), math.MaxUint16)))
 	s.pace.Store(math.Float32bits(boundedPace(load.Pace)))
 }
 
@@ -91,7 +91,7 @@ func (s *Server) Reports() bool { return s.pace.Load() != 0 }
 
 // Outlook is how a server would treat a request that was sent now.
 type Outlook struct {
-	// Wait is in nanoseconds. The others are as in Load.
+	// Wait is in nanoseconds, and includes the lag of the link. The others are as in Load.
 	Wait, Pace float32
 	Workers    int
 }
@@ -107,6 +107,6 @@ func (s *Server) Outlook(now Instant) Outlook {
 	trust := 1 - fading*fading
 	o.Pace += trust * (math.Float32frombits(s.pace.Load()) - 1)
 	// The queue that was reported may have drained, but whatever made it has probably made another.
-	o.Wait = trust * float32(s.wait.Load())
+	o.Wait = trust*float32(s.wait.Load()) + float32(s.Lag(now))
 	return o
 }
