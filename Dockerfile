@@ -1,15 +1,19 @@
 # docker build -t tidemark --build-arg VERSION=$(git describe --tags --always) .
-FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+# It builds on the image's own platform, since tidemark-sql links DuckDB with that platform's C++ compiler.
+FROM golang:1.26-bookworm AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG TARGETOS TARGETARCH VERSION=devel
-RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -ldflags="-s -X github.com/tidemark/tidemark/internal/build.release=$VERSION" -o bin/tidemark ./cmd/tidemark
+ARG VERSION=devel
+ARG LDFLAGS="-s -X github.com/tidemark/tidemark/internal/build.release=$VERSION"
+RUN CGO_ENABLED=0 go build -trimpath -ldflags="$LDFLAGS" -o bin/ ./cmd/tidemark
+RUN CGO_ENABLED=1 go build -trimpath -ldflags="$LDFLAGS" -o bin/ ./cmd/tidemark-sql
 
-# The program needs nothing from the base. Its tar and sleep are for copying a backup into a pod.
-FROM alpine:3.22
-COPY --from=build /src/bin/tidemark /usr/local/bin/tidemark
+# tidemark-sql needs the build's glibc and libstdc++, and certificates for S3. tar and sleep are for copying a backup into a pod.
+FROM debian:bookworm-slim
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /src/bin/ /usr/local/bin/
 RUN install -d -o 65532 -g 65532 /data
 USER 65532:65532
 WORKDIR /data

@@ -176,6 +176,8 @@ func TestTheChartRefusesUnsafeValues(t *testing.T) {
 		"image=x,insecure=true,tlsSecret=node":   "set either tlsSecret",
 		"image=x,insecure=true,store.replicas=3": "replicas",
 		"image=x,insecure=true,maintenance=5":    "maintenance",
+		"image=x,tlsSecret=node,sql.data=s3://a": "tokenKeysSecret",
+		"image=x,insecure=true,sql.data=/lake":   "sql.claim",
 	} {
 		if out, err := c.tryHelm("install", release, chart, "--set="+values); err == nil || !strings.Contains(out, want) {
 			t.Errorf("%s: %v, want an error with %q\n%s", values, err, want, out)

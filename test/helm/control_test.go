@@ -66,7 +66,7 @@ func startControl(t *testing.T) *control {
 	c := &control{t: t, dir: clustertest.Dir(t), token: rand.Text(), subnet: fmt.Sprintf("127.%d.%d.", claim>>8, claim&0xff)}
 	c.url = "https://" + c.address(1) + ":6443"
 	var hosts []string
-	for n := range 40 {
+	for n := range 60 {
 		hosts = append(hosts, c.address(n))
 	}
 	must(t, netx.WriteTrialCerts(c.path("certs"), hosts, time.Hour))

@@ -8,13 +8,13 @@ import (
 	"testing"
 )
 
-func TestTheImageIsBuiltFromEveryFolderThatTheProgramNeeds(t *testing.T) {
+func TestTheImageIsBuiltFromEveryFolderThatTheProgramsNeed(t *testing.T) {
 	read := func(name string) string {
 		text, err := os.ReadFile("../../" + name)
 		must(t, err)
 		return string(text)
 	}
-	packages, err := exec.Command("go", "list", "-deps", "../../cmd/tidemark").Output()
+	packages, err := exec.Command("go", "list", "-deps", "../../cmd/tidemark", "../../cmd/tidemark-sql").Output()
 	must(t, err)
 	folders := regexp.MustCompile(`(?m)^github.com/tidemark/tidemark/(\w+)`).FindAllSubmatch(packages, -1)
 	if len(folders) == 0 {
@@ -25,7 +25,7 @@ func TestTheImageIsBuiltFromEveryFolderThatTheProgramNeeds(t *testing.T) {
 			t.Errorf(".dockerignore leaves out %s", folder[1])
 		}
 	}
-	if version := regexp.MustCompile(`(?m)^go (\d+\.\d+)`).FindStringSubmatch(read("go.mod"))[1]; !strings.Contains(read("Dockerfile"), "golang:"+version+" ") {
+	if version := regexp.MustCompile(`(?m)^go (\d+\.\d+)`).FindStringSubmatch(read("go.mod"))[1]; !strings.Contains(read("Dockerfile"), "golang:"+version+"-") {
 		t.Errorf("the Dockerfile does not build with Go %s", version)
 	}
 }

@@ -41,6 +41,7 @@ type container struct {
 			ConfigMapKeyRef *struct{ Name, Key string }
 		}
 	}
+	EnvFrom      []struct{ SecretRef struct{ Name string } }
 	VolumeMounts []struct{ Name, MountPath string }
 	Ports        []struct {
 		Name          string
@@ -188,8 +189,8 @@ func (k *kubelet) passes(ctx context.Context, p pod, probe *probe) bool {
 }
 
 var (
-	ordinal = regexp.MustCompile(`-(store|router)-(\d)`)
-	podHost = regexp.MustCompile(release + `-(store|router)-\d\.` + release + `-(store|router)\.` + namespace + `\.svc\.cluster\.local`)
+	ordinal = regexp.MustCompile(`-(store|router|server|gateway)-(\d)`)
+	podHost = regexp.MustCompile(release + `-\w+-\d\.` + release + `-(store|router|server|gateway)\.` + namespace + `\.svc\.cluster\.local`)
 )
 
 func (k *kubelet) addressOf(name string) string {
@@ -198,7 +199,7 @@ func (k *kubelet) addressOf(name string) string {
 		return k.address(30) // Of the other pods, only the rollout listens.
 	}
 	n, _ := strconv.Atoi(found[2])
-	return k.address(map[string]int{"store": 10, "router": 20}[found[1]] + n)
+	return k.address(map[string]int{"store": 10, "router": 20, "server": 40, "gateway": 50}[found[1]] + n)
 }
 
 // command prepares a container's own command, or another in its place, as kubectl exec would.
@@ -228,13 +229,26 @@ func (k *kubelet) command(ctx context.Context, p pod, c container, instead []str
 	if words == nil {
 		words = append([]string{"tidemark"}, c.Args...) // The Dockerfile's entry point.
 	}
-	cmd := exec.CommandContext(ctx, strings.Replace(words[0], "tidemark", k.binary, 1))
+	program := strings.Replace(words[0], "tidemark", k.binary, 1)
+	if words[0] == "tidemark-sql" {
+		program = clustertest.SQLBinary(k.t)
+	}
+	cmd := exec.CommandContext(ctx, program)
 	for _, word := range words[1:] {
 		cmd.Args = append(cmd.Args, local(word))
 	}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 30 * time.Second
 	cmd.Env = []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0", local("TMPDIR=/tmp")} // The root is read-only.
+	for _, from := range c.EnvFrom {
+		data, err := k.secret(from.SecretRef.Name)
+		if err != nil {
+			return nil, err
+		}
+		for name, value := range data {
+			cmd.Env = append(cmd.Env, local(name+"="+string(value)))
+		}
+	}
 	for _, e := range c.Env {
 		switch from := e.ValueFrom; {
 		case from.FieldRef != nil && from.FieldRef.FieldPath == "metadata.name":

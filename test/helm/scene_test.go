@@ -169,6 +169,11 @@ func (s *scene) lose(disks bool, members ...int) {
 	for _, i := range members {
 		names = append(names, member(i))
 	}
+	s.losePods(disks, names...)
+}
+
+func (s *scene) losePods(disks bool, names ...string) {
+	s.t.Helper()
 	s.hold(names...)
 	defer s.hold()
 	for _, name := range names {

@@ -14,6 +14,12 @@ func (c *control) configMap(name string) (map[string]string, error) {
 	return found.Data, err
 }
 
+func (c *control) secret(name string) (map[string][]byte, error) {
+	var found struct{ Data map[string][]byte }
+	err := c.call(http.MethodGet, core+"/secrets/"+name, nil, &found)
+	return found.Data, err
+}
+
 type item struct{ Key, Path string }
 
 type volume struct {
@@ -64,10 +70,9 @@ func (k *kubelet) filesOf(p pod, v volume) (files map[string]string, err error) 
 		return files, nil
 	}
 	if v.Secret != nil {
-		var secret struct{ Data map[string][]byte }
-		err = k.call(http.MethodGet, core+"/secrets/"+v.Secret.SecretName, nil, &secret)
+		data, err := k.secret(v.Secret.SecretName)
 		for _, item := range v.Secret.Items {
-			files[item.Path] = string(secret.Data[item.Key])
+			files[item.Path] = string(data[item.Key])
 		}
 		return files, err
 	}

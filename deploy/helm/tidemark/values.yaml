@@ -54,3 +54,50 @@ balancer:
   podAnnotations: {}
   nodeSelector: {}
   tolerations: []
+
+# SQL on Parquet files. With data set, the chart also runs tidemark-sql's servers, gateways and sync.
+sql:
+  # s3://BUCKET/PREFIX, or a folder in /lake. It has a subfolder for each table.
+  data: ""
+  # A Secret of variables for servers and sync, such as AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
+  s3Secret: ""
+  # A PersistentVolumeClaim that servers and sync all mount at /lake, read-only.
+  claim: ""
+
+server:
+  replicas: 4
+  storage: 100Gi
+  storageClassName: ""
+  # Queries may take --memory, which is 4 GiB, and loads as much again.
+  resources:
+    requests: {cpu: "2", memory: 9Gi}
+  extraArgs: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+
+gateway:
+  replicas: 2
+  # Required, unless insecure is set: a Secret whose keys.pem has the public keys of clients' tokens.
+  tokenKeysSecret: ""
+  storage: 5Gi
+  storageClassName: ""
+  resources:
+    requests: {cpu: "2", memory: 6Gi}
+  # How long a stopping gateway takes statements while its Service drops it.
+  drainSeconds: 5
+  extraArgs: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+
+sync:
+  # As for the balancer.
+  tlsSecret: ""
+  resources:
+    requests: {cpu: 500m, memory: 1Gi}
+  # Such as --time=events=ts
+  extraArgs: []
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []

@@ -84,6 +84,21 @@ livenessProbe:
   failureThreshold: 6
 {{- end }}
 
+{{/* A Service that names each pod, ready or not. Its list has a port in the middle. */}}
+{{- define "tidemark.podNames" -}}
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ include "tidemark.name" . }}
+  labels: {{- include "tidemark.labels" . | nindent 4 }}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {{- include "tidemark.labels" . | nindent 4 }}
+  ports:
+    - {name: http, port: {{ index . 1 }}}
+{{- end }}
+
 {{- define "tidemark.budget" -}}
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -48,17 +48,7 @@ spec:
   {{- include "tidemark.claim" $router | nindent 2 }}
 ---
 # Names each router, so that they can fetch checkpoints from one another.
-apiVersion: v1
-kind: Service
-metadata:
-  name: {{ $name }}
-  labels: {{- include "tidemark.labels" $router | nindent 4 }}
-spec:
-  clusterIP: None
-  publishNotReadyAddresses: true
-  selector: {{- include "tidemark.labels" $router | nindent 4 }}
-  ports:
-    - {name: http, port: 7500}
+{{ include "tidemark.podNames" (list . 7500 "router") }}
 ---
 # For clients: the routers that are ready.
 apiVersion: v1

@@ -22,4 +22,9 @@ data:
             {{- range until (index . 1) }}
               - {{ include "tidemark.name" $component }}-{{ . }}.{{ include "tidemark.domain" $component }}:{{ $port }}
             {{- end }}
+            {{- if and ($.Values.sql).data (eq (first .) "router") }}
+            {{- range until (int $.Values.gateway.replicas) }}
+              - {{ include "tidemark.name" (list $ "gateway") }}-{{ . }}.{{ include "tidemark.domain" (list $ "gateway") }}:{{ $port }}
+            {{- end }}
+            {{- end }}
     {{- end }}
