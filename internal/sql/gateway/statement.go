@@ -133,11 +133,9 @@ func (a *attempt) run(ctx context.Context, do work) error {
 }
 
 func (a *attempt) rows(ctx context.Context, conn *duck.Conn, s split.Statement) error {
+	s.Gather = func(parts []*split.Part) error { return a.gather(ctx, conn, parts) }
 	plan, err := split.New(ctx, conn, a.functions, s)
 	if err != nil {
-		return err
-	}
-	if err := a.gather(ctx, conn, plan.Parts); err != nil {
 		return err
 	}
 	a.answer.Columns, a.answer.Parts = plan.Columns, len(plan.Parts)

@@ -1,11 +1,13 @@
 package split_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
 // cornersRig adds the table "odd", whose values are equal but not alike.
@@ -59,6 +61,67 @@ func TestSplittingGivesNoNameANewMeaning(t *testing.T) {
 	cornersRig(t).checkAll(
 		`SELECT sum(i) FROM odd GROUP BY "sum(i)" ORDER BY "sum(i)"`,
 		"SELECT concat(*COLUMNS('tenant')), t.tenant FROM events e LEFT JOIN tenants t USING (tenant)",
+		"SELECT (WITH a AS (SELECT tenant AS b) SELECT count(*) FROM events, a WHERE events.tenant = b) FROM tenants",
+		"SELECT (WITH a AS (SELECT tenant AS b) SELECT count(*) FROM events WHERE tenant IN (FROM a)) FROM tenants",
+		"SELECT to_json(t) FROM (SELECT (SELECT max(ms) FROM events), now() > '2020-01-01', current_date IS NULL, count(*) FROM events) t",
+		"SELECT * FROM (SELECT col0 + 1 AS col0 FROM (VALUES (1), (2)) valueslist WHERE col0 = 1) valueslist",
+	)
+}
+
+func TestRowidIsNoColumnOfATable(t *testing.T) {
+	r := cornersRig(t)
+	if got, _, _, err := r.run(sqltest.Query{SQL: "SELECT list(rowid) FROM events WHERE ms > 250"}, seeded()); err == nil {
+		t.Errorf("got %v", got.Rows)
+	}
+	got, _, _, err := r.run(sqltest.Query{SQL: "SELECT i % 2 AS rowid, mode(i % 2) FROM odd WHERE rowid = 1 GROUP BY 1 HAVING count(*) = 1250"}, seeded())
+	if err != nil || len(got.Rows) != 1 {
+		t.Errorf("got %v, %v", got.Rows, err)
+	}
+}
+
+func TestAParameterIsNeverTheNumberOfAnItem(t *testing.T) {
+	r := cornersRig(t)
+	for _, sql := range []string{"SELECT ms FROM events ORDER BY $1 LIMIT 1", "SELECT ms FROM events GROUP BY $1", "SELECT DISTINCT ON ($1) ms FROM events"} {
+		_, _, _, err := r.run(sqltest.Query{SQL: sql}, seeded(), syntax.Integer(1))
+		if _, ok := errors.AsType[*syntax.Invalid](err); !ok {
+			t.Errorf("%s: got %v", sql, err)
+		}
+	}
+}
+
+func TestSyntaxThatIsPrintedInAnotherFormIsAnswered(t *testing.T) {
+	cornersRig(t).checkAll(
+		"SELECT count(*) FROM events WHERE page LIKE '!/%' ESCAPE '!' AND page NOT ILIKE '/a!_' ESCAPE '!'",
+		"SELECT ok, tenant, count(*), grouping(tenant, ok) FROM events GROUP BY ROLLUP (tenant), ok",
+		"SELECT ok, tenant, page, count(*) FROM events GROUP BY ROLLUP (tenant), CUBE (page, 1)",
+		"SELECT lag(ms RESPECT NULLS) OVER (ORDER BY id) FROM events ORDER BY id",
+	)
+}
+
+func TestASubqueryOfWhereIsAnsweredFirstSoThatServersCanRunTheRest(t *testing.T) {
+	r := cornersRig(t)
+	for _, where := range []string{
+		"ms > (SELECT avg(ms) FROM events WHERE ms > (SELECT median(ms) FROM events))",
+		"score = (SELECT max(score) FROM events) OR score = (SELECT max(score) FROM events WHERE score < 100.1)",
+		"seen = (SELECT max(seen) FROM events) OR price = (SELECT min(price) FROM events) OR visitor = (SELECT max(visitor) FROM events)",
+		"ts > (SELECT max(ts) FROM events) - INTERVAL 1 DAY",
+		"page IN (SELECT page FROM events GROUP BY 1 ORDER BY count(*), 1 LIMIT 10)",
+		"page NOT IN (SELECT DISTINCT nullif(page, '/a') FROM events WHERE page < '/b')",
+		"ms > ALL (SELECT ms FROM events WHERE ms > 1000) AND (SELECT ms FROM events WHERE ms > 1000) IS NULL",
+		"EXISTS (SELECT max(ms) FROM events WHERE ms > 1000) AND ms < (SELECT avg(budget) FROM tenants)",
+	} {
+		sql := "SELECT ok, count(*), sum(id) FROM events WHERE " + where + " GROUP BY 1"
+		if valid, sent := r.check(sqltest.Query{SQL: sql, Zone: "Asia/Kathmandu"}, seeded()); !valid || sent > 4*(12+3) {
+			t.Errorf("%s: up to four servers sent %d rows", sql, sent)
+		}
+	}
+	r.checkAll(
+		"SELECT count(*) FROM odd WHERE i + 9 IN (SELECT i FROM odd)",
+		"SELECT count(*) FROM events e WHERE ms > (SELECT avg(ms) FROM events WHERE tenant = e.tenant)",
+		"SELECT count(*) FROM events WHERE page IN (SELECT DISTINCT page COLLATE nocase FROM events WHERE page = '/a')",
+		"SELECT count(*) FROM events WHERE page || chr(0) = (SELECT max(page) || chr(0) FROM events)",
+		"SELECT count(*) FROM events WHERE page || chr(160) = (SELECT max(page) || chr(160) FROM events)",
+		"WITH a AS (SELECT i % 7 AS k, sum(i / 7) AS s FROM odd GROUP BY 1) SELECT k FROM a WHERE s IN (SELECT s FROM a)",
 	)
 }
 
@@ -70,7 +133,7 @@ func TestDistinctValuesAndQuantilesTakeOneRowForEachGroup(t *testing.T) {
 		"SELECT percentile_disc(0.07) WITHIN GROUP (ORDER BY i DESC), percentile_cont([0.25, 1.0]) WITHIN GROUP (ORDER BY i DESC) FROM odd":         1,
 		"SELECT quantile_disc(i, 0.07), quantile_disc(i, [0.14, 0.55]), quantile_disc(i, 0.07::FLOAT), quantile(i, 7 / 100) FROM odd WHERE i < 100": 1,
 		"SELECT tenant, count(DISTINCT ms) FILTER (ms > 250) AS n, n + median(ms) FILTER (ok) FROM events GROUP BY ROLLUP (1) HAVING n < 9":         9,
-		"SELECT i % 2100, count(DISTINCT zero), median(i) FROM odd GROUP BY 1": 2100,
+		"SELECT i % 2100, count(DISTINCT zero), median(i) FROM odd GROUP BY 1":                                                                      2100,
 	} {
 		if valid, sent := r.check(sqltest.Query{SQL: sql}, seeded()); !valid || sent > 4*groups {
 			t.Errorf("%s: up to four servers sent %d rows for %d groups", sql, sent, groups)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -24,6 +25,8 @@ type named struct {
 	query   syntax.Node
 	columns any  // its new names for the query's columns
 	used    bool // by the last step
+	// standsAlone reports whether it takes nothing from a query around it. Otherwise it could mean something else where it is used.
+	standsAlone func() bool
 }
 
 // meaningField is one that DuckDB does not read.
@@ -37,6 +40,28 @@ var noMeaning = new(meaning)
 func meaningOf(n syntax.Node) *meaning {
 	m, _ := n[meaningField].(*meaning)
 	return cmp.Or(m, noMeaning)
+}
+
+// nameItems writes out the name of each inner column that is named for a text which splitting changes.
+func (p *planner) nameItems(n syntax.Node) syntax.Node {
+	written := n.Children("select_list")
+	if n = n.Map(p.nameItems); len(written) == 0 {
+		return n
+	}
+	items, used := n.Children("select_list"), namesIn(n)
+	changes := func(n syntax.Node) bool {
+		return n.Type() == "BASE_TABLE" || p.does(syntax.Unstable)(n) || syntax.IsKeyword(n)
+	}
+	for i, item := range written {
+		if item.Text("alias") != "" || hasStar(item) || syntax.IsKeyword(item) || !syntax.Has(item, changes) {
+			continue
+		}
+		name := strings.TrimPrefix(p.print(syntax.Select([]syntax.Node{item}, syntax.NoSource())), "SELECT ")
+		if !used[duck.Fold(name)] {
+			items[i] = items[i].As(name)
+		}
+	}
+	return n.With(syntax.Node{"select_list": syntax.List(items...)})
 }
 
 // resolve gives each table its true name and its meaning, and each source an alias.
@@ -136,7 +161,8 @@ func (p *planner) open(name string) *Table {
 			p.fail(syntax.Refuse("a name that begins with %q", own))
 		}
 	}
-	p.exec("CREATE TEMP TABLE " + duck.Name(t.Name) + " AS SELECT " + strings.Join(values, ", ") + " LIMIT 0")
+	// A table would also have a column "rowid", which no server can give.
+	p.exec("CREATE TEMP VIEW " + duck.Name(t.Name) + " AS SELECT " + strings.Join(values, ", ") + " LIMIT 0")
 	p.tables = append(p.tables, t)
 	return t
 }
@@ -167,6 +193,7 @@ func (p *planner) link(n syntax.Node, scope map[string]*named) syntax.Node {
 	for i, entry := range entries {
 		entry = entry.Map(within)
 		query := &named{query: entry.Child("value").Child("query_node"), columns: entry.Child("value")["aliases"]}
+		query.standsAlone = sync.OnceValue(func() bool { return p.alone(query.query) != nil })
 		entries[i] = entry.With(syntax.Node{meaningField: &meaning{named: query}})
 		scope[duck.Fold(entry.Text("key"))] = query
 	}

@@ -68,25 +68,28 @@ func (r *rig) run(q sqltest.Query, random *rand.Rand, parameters ...syntax.Node)
 	last, server := r.connect(r.last, q.Zone), r.connect(r.whole, q.Zone)
 	defer last.Close()
 	defer server.Close()
-	plan, err = split.New(ctx, last, r.functions, split.Statement{SQL: q.SQL, Parameters: parameters, Now: time.Now(), Find: r.find})
-	if err != nil {
-		return answer, nil, 0, err
-	}
-	for _, part := range plan.Parts {
-		servers, salt := 1+random.IntN(4), random.Uint32()
-		for i := range servers {
-			var rows bytes.Buffer
-			share := fmt.Sprintf("FROM %s WHERE hash(rowid + %d) %% %d = %d AND %s", part.Table.Name, salt, servers, i, unpruned(part))
-			if err := server.Export(ctx, "WITH "+duck.Name(split.Share)+" AS MATERIALIZED ("+share+") "+part.SQL, &rows); err != nil {
-				return answer, plan, 0, err
+	gather := func(parts []*split.Part) error {
+		for _, part := range parts {
+			servers, salt := 1+random.IntN(4), random.Uint32()
+			for i := range servers {
+				var rows bytes.Buffer
+				share := fmt.Sprintf("FROM %s WHERE hash(rowid + %d) %% %d = %d AND %s", part.Table.Name, salt, servers, i, unpruned(part))
+				if err := server.Export(ctx, "WITH "+duck.Name(split.Share)+" AS MATERIALIZED ("+share+") "+part.SQL, &rows); err != nil {
+					return err
+				}
+				if err := last.Import(ctx, part.Into, rows.Bytes()); err != nil {
+					return err
+				}
 			}
-			if err := last.Import(ctx, part.Into, rows.Bytes()); err != nil {
-				return answer, plan, 0, err
-			}
+			var rows int
+			testkit.Must(fmt.Sscan(testkit.Must(last.Row(ctx, "SELECT count(*)::VARCHAR FROM "+duck.Name(part.Into)))[0], &rows))
+			sent += rows
 		}
-		var rows int
-		testkit.Must(fmt.Sscan(testkit.Must(last.Row(ctx, "SELECT count(*)::VARCHAR FROM "+duck.Name(part.Into)))[0], &rows))
-		sent += rows
+		return nil
+	}
+	plan, err = split.New(ctx, last, r.functions, split.Statement{SQL: q.SQL, Parameters: parameters, Now: time.Now(), Find: r.find, Gather: gather})
+	if err != nil {
+		return answer, plan, 0, err
 	}
 	answer.Columns = plan.Columns
 	err = plan.Rows(ctx, last, answer.Add)

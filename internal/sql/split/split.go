@@ -47,6 +47,8 @@ type Statement struct {
 	Now        time.Time
 	// Find returns the table that a name in the SQL means. Its error is the plan's.
 	Find func(name string) (*Table, error)
+	// Gather fills the tables of some parts. [New] gives it each part once, and those first on which others' SQL depends.
+	Gather func(parts []*Part) error
 	// Adapt, if set, rewrites the query before its names are resolved. What it gives is vetted as the user's own would be.
 	Adapt func(query syntax.Node) (syntax.Node, error)
 }
@@ -69,7 +71,7 @@ type Part struct {
 type Plan struct {
 	Columns []duck.Column
 	Parts   []*Part
-	// Last gives the answer once the parts' tables are filled. Only the order of its columns counts, and not their names.
+	// Last gives the answer. Only the order of its columns counts, and not their names.
 	Last string
 }
 
@@ -81,15 +83,17 @@ type planner struct {
 	statement Statement
 	err       error
 
-	tables []*Table // Each has an empty temporary table of its name, to bind against.
-	parts  []*Part
-	made   int // temporary tables for parts, with those given up
+	tables   []*Table // Each has an empty temporary view of its name, to bind against.
+	parts    []*Part
+	gathered int                    // the first of those
+	made     int                    // temporary tables for parts, with those given up
+	settled  map[string]syntax.Node // by a subquery's key
 }
 
-// New plans a statement on a connection that has no temporary tables. Its error is Find's, the
-// context's, or a *syntax.Unsupported, *syntax.Invalid or *duck.Error.
+// New plans a statement on a connection that has no temporary tables, and gathers its parts. Its error is
+// Find's, Gather's, the context's, or a *syntax.Unsupported, *syntax.Invalid or *duck.Error.
 func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) (*Plan, error) {
-	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
+	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement, settled: map[string]syntax.Node{}}
 	query, columns := p.bind()
 	if p.err != nil {
 		return nil, p.err
@@ -99,7 +103,7 @@ func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, stat
 	last := p.rewrite(p.link(query, nil))
 	// A reference that was somehow missed must fail, and not read as empty.
 	for _, t := range p.tables {
-		p.exec("DROP TABLE temp." + duck.Name(t.Name))
+		p.exec("DROP VIEW temp." + duck.Name(t.Name))
 	}
 	plan.Parts, plan.Last = p.parts, p.print(last)
 	columns, err := conn.Describe(ctx, plan.Last)
@@ -107,7 +111,16 @@ func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, stat
 	if !sameTypes(columns, plan.Columns) {
 		p.fail(syntax.Refuse("a statement whose columns change when it is split"))
 	}
+	p.gather()
 	return plan, p.err
+}
+
+// gather fills the tables of the parts that are new.
+func (p *planner) gather() {
+	if p.err == nil {
+		p.err = p.statement.Gather(p.parts[p.gathered:])
+		p.gathered = len(p.parts)
+	}
 }
 
 // bind returns the statement as it is to be split, and its columns.
@@ -120,7 +133,7 @@ func (p *planner) bind() (query syntax.Node, columns []duck.Column) {
 		return nil, nil
 	}
 	written = p.adapt(written)
-	resolved := p.resolve(written)
+	resolved := p.resolve(written.Map(p.nameItems))
 	query = p.vetted(resolved)
 	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
 	if columns, err = p.describe(written); err != nil {
@@ -200,6 +213,11 @@ func (p *planner) describe(query syntax.Node) ([]duck.Column, error) {
 // alone returns the columns of a query if it binds with nothing around it, and otherwise nil.
 // Inner names hide outer ones, so it then means the same in its place.
 func (p *planner) alone(query syntax.Node) []duck.Column {
+	if syntax.Has(query, func(n syntax.Node) bool {
+		return n.IsSource() && meaningOf(n).named != nil && !meaningOf(n).named.standsAlone()
+	}) {
+		return nil
+	}
 	columns, err := p.describe(p.inline(query))
 	if !p.worked(err) {
 		return nil
@@ -247,6 +265,7 @@ func (p *planner) rewrite(n syntax.Node) syntax.Node {
 
 // replaceTables deals with one SELECT's own FROM.
 func (p *planner) replaceTables(query syntax.Node) syntax.Node {
+	query = p.settleWhere(query)
 	before := len(p.parts)
 	if pushed := p.push(query); pushed != nil {
 		return pushed

@@ -10,7 +10,8 @@ var keywords = []string{
 	"current_timestamp", "current_date", "current_time", "localtimestamp", "localtime",
 }
 
-func isKeyword(n Node) bool {
+// IsKeyword reports whether n is one of those, such as current_date.
+func IsKeyword(n Node) bool {
 	path := n.Names("column_names")
 	return n.Class() == "COLUMN_REF" && len(path) == 1 && slices.Contains(keywords, path[0])
 }
@@ -30,7 +31,7 @@ func StopClock(query Node, now time.Time, taken func(name string) bool) (_ Node,
 	stop = func(n Node) Node {
 		name, alias := n.Function(), n.Text("alias")
 		switch {
-		case isKeyword(n):
+		case IsKeyword(n):
 			name = n.Names("column_names")[0]
 			if clockTypes[name] == "" {
 				err = Refuse("%s", name)

@@ -82,7 +82,7 @@ func (f *Functions) learn(macros map[string]any) {
 			before := f.traits[name]
 			Walk(definition, func(n Node) bool {
 				f.traits[name] |= f.Of(n)
-				if n.IsSource() && n.Type() != "EMPTY" || isKeyword(n) {
+				if n.IsSource() && n.Type() != "EMPTY" || IsKeyword(n) {
 					f.traits[name] |= Unstable
 				}
 				return true

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 )
 
@@ -19,6 +20,9 @@ func Fill(query Node, values []Node) (_ Node, err error) {
 	var fill func(n Node) Node
 	fill = func(n Node) Node {
 		switch number := n.Parameter(); {
+		case n.IsQuery() && picksByParameter(n):
+			err = &Invalid{"a parameter cannot be a whole item of ORDER BY, GROUP BY or DISTINCT ON"}
+			return n
 		case n.Class() != "PARAMETER":
 			return plainIn(n, n.Map(fill))
 		case number == 0 || number > len(values):
@@ -32,6 +36,20 @@ func Fill(query Node, values []Node) (_ Node, err error) {
 		return nil, ErrSize
 	}
 	return query, err
+}
+
+// picksByParameter reports whether a query has a parameter where a literal would be the number of a selected item. DuckDB rejects that too.
+func picksByParameter(query Node) bool {
+	items := query.Children("group_expressions")
+	for _, modifier := range query.Children("modifiers") {
+		items = append(items, modifier.Children("distinct_on_targets")...)
+		for _, order := range modifier.Children("orders") {
+			items = append(items, order.Child("expression"))
+		}
+	}
+	return slices.ContainsFunc(items, func(item Node) bool {
+		return item.Parameter() > 0 || item.Class() == "COLLATE" && item.Child("child").Parameter() > 0
+	})
 }
 
 // plainIn turns `x = ANY($1)`, once it is filled with a list, into `x IN (...)`, by which segments can be pruned.

@@ -67,24 +67,13 @@ func adopt(value any) any {
 				value[field] = adopt(child)
 			}
 		}
-		return bareValues(bareMatch(value))
+		return asPrinted(bareMatch(value))
 	case []any:
 		for i, item := range value {
 			value[i] = adopt(item)
 		}
 	}
 	return value
-}
-
-// bareValues takes away the subquery that a VALUES list gains each time that it is printed and parsed.
-func bareValues(n Node) Node {
-	query := n.Subquery()
-	list := query.Child("from_table")
-	plain := n.Len("column_name_alias")+query.Len("modifiers")+query.Child("cte_map").Len("map") == 0 && n.Child("sample") == nil
-	if n.IsSource() && list.Type() == "EXPRESSION_LIST" && n.Text("alias") == list.Text("alias") && plain {
-		return list
-	}
-	return n
 }
 
 // bareMatch reads OPERATOR(pg_catalog.~), which psql writes, as DuckDB reads a plain ~.
@@ -103,6 +92,9 @@ func Print(ctx context.Context, conn *duck.Conn, query Node) (string, error) {
 	}
 	whole := Node{"error": false, "statements": List(Node{"node": query})}
 	row, err := conn.Row(ctx, "SELECT json_deserialize_sql($1::VARCHAR::JSON)", whole.Key())
+	if err != nil && strings.Contains(err.Error(), "exceeds the maximum nesting depth") {
+		return "", ErrSize
+	}
 	if err != nil {
 		return "", err
 	}
