@@ -89,6 +89,13 @@ func TestAParameterIsNeverTheNumberOfAnItem(t *testing.T) {
 	}
 }
 
+func TestAParameterIsNotCutAtAZeroByte(t *testing.T) {
+	got, _, _, err := cornersRig(t).run(sqltest.Query{SQL: "SELECT count(*) FROM events WHERE page = $1"}, seeded(), syntax.String("/a\x00b"))
+	if _, ok := errors.AsType[*syntax.Invalid](err); !ok {
+		t.Errorf("got %v, %v", got.Rows, err)
+	}
+}
+
 func TestSyntaxThatIsPrintedInAnotherFormIsAnswered(t *testing.T) {
 	cornersRig(t).checkAll(
 		"SELECT count(*) FROM events WHERE page LIKE '!/%' ESCAPE '!' AND page NOT ILIKE '/a!_' ESCAPE '!'",

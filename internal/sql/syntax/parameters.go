@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Parameter returns the number of a parameter such as $1, or 0 for any other Node.
@@ -17,6 +18,10 @@ func (n Node) Parameter() int {
 
 // Fill gives parameters their values, $1 first.
 func Fill(query Node, values []Node) (_ Node, err error) {
+	// DuckDB would print only what comes before it.
+	if Has(List(values...), func(n Node) bool { return strings.ContainsRune(n.Text("text"), 0) }) {
+		return nil, &Invalid{"a parameter cannot hold a zero byte"}
+	}
 	var fill func(n Node) Node
 	fill = func(n Node) Node {
 		switch number := n.Parameter(); {
