@@ -20,6 +20,7 @@ type process struct {
 	output  *os.File
 	exited  chan struct{}
 	killed  atomic.Pointer[Error] // why, if its parent did that
+	opened  bool                  // Until it has its database, no statement can be why it ends.
 
 	retirement *time.Timer // It runs while the worker is idle, and is guarded by the pool's lock
 }
@@ -85,7 +86,7 @@ func (p *process) cause(outputEnded bool) error {
 	switch why := p.killed.Load(); {
 	case why != nil:
 		return why
-	case p.cmd.ProcessState.Exited(): // as Go does after a fault in C
+	case p.opened && p.cmd.ProcessState.Exited(): // as Go does after a fault in C
 		return &Error{Message: "DuckDB crashed on the statement, as it does on very deeply nested values", kind: c.ErrorTypeInvalidInput}
 	}
 	return &Error{Message: "DuckDB's process ended with " + p.cmd.ProcessState.String()}
