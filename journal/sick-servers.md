@@ -38,7 +38,7 @@ An engine that fails every query rests, table by table, as it did before. It lea
 
 ## Figures
 
-All are from a 32-core host that was very busy with other work: its load average was 120 to 280. *Before* is the same build without the changes to the router and the sidecar, run at the same time.
+All are from a 32-core host that was very busy with other work: its load average was 105 to 280. *Before* is the same build without the changes to the router and the sidecar, run at the same time.
 
 | Measure | Before | After |
 | --- | --- | --- |
@@ -72,10 +72,24 @@ No run had a violation. **Bold** is a missed target.
 - All 37 refusals were for one segment. The workload had taken one of its replicas offline and another's server down, so the failing engine had the only one. To refuse was right.
 - The engine knew the fatal query by its bytes, and the workload often asks the same twice on one version. That is the likely cause of the sixth worker; it was not traced.
 
+So the two drills of engines were wrong, and were changed. They now take no server down for maintenance, and each query has its own timeout, of 3 to 5 s, by which the engine tells it from its twin.
+All four drills now count a partial answer as a miss too. These four runs went on at once:
+
+| Seed | `server-link` | The server's share | `servers-power` | `fatal-query` | `engine-fails` |
+| --- | --- | --- | --- | --- | --- |
+| 9505, before | **3.5%**, 5.5% | 4.9, 5.5, 5.3% | **43** | **41** | 0 |
+| 9505 | **2.9%**, 3.0% | 4.1, 0.2, 7.1% | 0 | 5 | 0 |
+| 9606 | 0.15%, 1.5% | 6.6, 0.5, 5.6% | 0 | 5 | 0 |
+| 9707 | 0.43%, 5.5% | 5.7, 0.4, 3.5% | 0 | 5 | 0 |
+
+The miss again has as many slow queries outside the lag as under it, and the server was avoided. That points to the host, but no quiet one has been tried.
+`engine-fails` passes without these changes too: routers already retried an engine's 500. What was wrong was engines that called their own fault the query's, which only their tests show.
+
 ## Limits
 
 - A link that gains under 20 ms is not avoided. Nor is one that a table's zone, tier or affinity chooses, since those outrank any price.
 - A server whose old connection broke is asked again only after the others. If those hold the request in their queues for the whole timeout, the query fails. A property test found that, and now leaves it out.
 - A narrow link is not mended. With 500 kB/s for results of 50 kB, one run still had a p99 of 1.7 s in its first 20 s. It had 0.5 s before the fault.
+- An SQL worker that crashes once it has opened its database still blames the statement, whatever the cause.
 - The SQLite example can tell its errors apart only from Python 3.11.
 - The first form of the slow link's test passed without the fix. With one query at a time, a server that loses to a hedge has also been silent, and rests. The fault needs other traffic.

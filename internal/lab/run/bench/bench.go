@@ -151,7 +151,11 @@ func (b *Bench) runAndRead(ctx context.Context, opts run.Options, traffic gen.Tr
 	if b.split != nil {
 		opts.Confine = b.withdraw
 	}
-	opts = Generated(opts, b.Fleet, traffic)
+	if slices.ContainsFunc(faults, ailsEngine) {
+		opts = generatedForSickEngine(opts, b.Fleet, traffic)
+	} else {
+		opts = Generated(opts, b.Fleet, traffic)
+	}
 	if opts.Operator == operator.All { // The balancer then repairs the fleet's tables, and follows their load.
 		for table := range b.Fleet.Tables() {
 			opts.Trace.Setup = append(opts.Trace.Setup, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{"replicas": "3"}})

@@ -1,10 +1,14 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/run"
+	"github.com/tidemark/tidemark/internal/lab/workload/gen"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
 )
 
@@ -24,15 +28,46 @@ func sickServerDrills(servers int) []Drill {
 	return []Drill{
 		{
 			Name: "server-link", Faults: []trace.Fault{{Kind: trace.Lag, Target: "server:0", For: 12_000}},
-			Settle: 2 * settle, Needs: fronts, Targets: []Target{lagAvoided, noneRefused},
+			Settle: 2 * settle, Needs: fronts, Targets: []Target{lagAvoided, allComplete},
 		},
-		{Name: "servers-power", Faults: boots, Settle: settle, Needs: fronts, Targets: []Target{noneRefused}},
-		{Name: "fatal-query", Faults: crashes, Settle: settle, Needs: engine, Targets: []Target{workersLost(times), noneRefused}},
+		{Name: "servers-power", Faults: boots, Settle: settle, Needs: fronts, Targets: []Target{allComplete}},
+		{Name: "fatal-query", Faults: crashes, Settle: settle, Needs: engine, Targets: []Target{workersLost(times), allComplete}},
 		{
 			Name: "engine-fails", Faults: []trace.Fault{{Kind: trace.Fail, Target: "engine:0", For: 12_000}},
-			Settle: settle, Needs: engine, Targets: []Target{noneRefused},
+			Settle: settle, Needs: engine, Targets: []Target{allComplete},
 		},
 	}
+}
+
+func ailsEngine(f trace.Fault) bool { return f.Kind == trace.Crash || f.Kind == trace.Fail }
+
+// generatedForSickEngine is [Generated] with what those drills' targets take for granted.
+func generatedForSickEngine(opts run.Options, fleet *gen.Fleet, traffic gen.Traffic) run.Options {
+	// With one replica offline and another's server down for maintenance, the sick engine could have the last.
+	if len(traffic.Kinds) == 0 {
+		traffic.Kinds = []client.OpKind{client.OpAdd, client.OpPut, client.OpMove, client.OpDrop, client.OpReplace, client.OpReplica}
+	}
+	opts = Generated(opts, fleet, traffic)
+	// An engine can tell two queries for the same rows from one that was sent twice only by their timeouts.
+	queries := opts.Trace.Queries
+	opts.Trace.Queries = func(yield func(trace.Query, error) bool) {
+		var serial int64
+		for q, err := range queries {
+			serial++
+			q.TimeoutMS = 3000 + serial*199%2000
+			if !yield(q, err) {
+				return
+			}
+		}
+	}
+	return opts
+}
+
+func allComplete(o Outcome) error {
+	if o.Partial > 0 {
+		return errors.Join(fmt.Errorf("%d answers were partial", o.Partial), noneRefused(o))
+	}
+	return noneRefused(o)
 }
 
 func lagAvoided(o Outcome) error {
