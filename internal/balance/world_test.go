@@ -172,6 +172,10 @@ func (w *world) apply(step Step, s placement.Segment) {
 		rules.Replicas = 0
 		for server := range w.head.Servers() {
 			rules.Replicas += ifSo(server.State() == placement.Up)
+			// The floor alone would let a draining server's replica stand in for this one.
+			if server.State() == placement.Up && slices.Contains(removed, server.ID) {
+				w.t.Fatalf("%+v took a replica from %s, which is up", step, server.Name)
+			}
 		}
 	}
 	whole := func() int { return w.usable(w.head.Table(step.Table).Holders(s.Partition, nil)) }
