@@ -102,18 +102,6 @@ func withFooter(file []byte, edit func(*format.FileMetaData)) []byte {
 	return slices.Concat(file[:start], edited, binary.LittleEndian.AppendUint32(nil, uint32(len(edited))), file[end+4:])
 }
 
-func TestAFalsePageIndexHidesNoRow(t *testing.T) {
-	s := newScene(t)
-	type row struct{ N int64 }
-	s.save("t/a.parquet", written([]row{{7}}, parquet.SkipPageBounds("N"))) // It still writes an index, with empty bounds.
-	if _, err := s.trySync(); err != nil {
-		t.Fatal("the file is refused now, so make this an ordinary test")
-	}
-	s.exec("CREATE TABLE t AS SELECT 7::BIGINT AS N")
-	q := sqltest.Query{SQL: "FROM t WHERE N > 3"}
-	testkit.KnownBug(t, "DuckDB skips pages by an index that no load checks", s.ask(q).differs(s.plain(q)) != nil)
-}
-
 func TestAFileWithNoStatisticsHasItsTimesRead(t *testing.T) {
 	s := newScene(t, "--time", "events=ts")
 	type spark struct {
@@ -144,15 +132,21 @@ func TestColumnsMayBeAddedWidenedAndTakenAway(t *testing.T) {
 	s.check("SELECT * EXCLUDE o FROM events")
 }
 
-func TestTimesWithNoZoneBesideZonedOnesAreUTCInEveryZone(t *testing.T) {
-	s := newScene(t, "--time", "events=ts")
-	s.write("events/a.parquet", "SELECT TIMESTAMP '2024-03-01 12:00:00' AS ts")
+func TestTimesWithNoZoneBesideZonedOnesAreInTheQuerysZoneAndGiveNoRanges(t *testing.T) {
+	s := newScene(t)
+	s.write("events/a.parquet", "SELECT unnest(['2024-03-01 12:00:00', '2024-03-10 02:30:00']::TIMESTAMP[]) AS ts") // New York skips the second.
 	s.write("events/b.parquet", "SELECT TIMESTAMPTZ '2024-03-01 13:00:00+00' AS ts")
-	s.sync("events")
-	q := sqltest.Query{SQL: "FROM events WHERE ts >= '2024-03-01 12:00:00+00'", Zone: "Asia/Tokyo"}
-	if err := s.ask(q).differs(s.plain(q)); err != nil {
-		t.Error(err)
+	s.write("events/c.parquet", "SELECT DATE '2024-03-02' AS ts")
+	s.sync()
+	s.exec("CREATE VIEW events AS FROM read_parquet('" + s.path("events/*") + "', union_by_name = true)") // A table would keep the zone that made it.
+	for _, zone := range []string{"UTC", "Asia/Tokyo", "America/New_York"} {
+		q := sqltest.Query{SQL: "SELECT epoch(ts) FROM events", Zone: zone}
+		if err := s.ask(q).differs(s.plain(q)); err != nil {
+			t.Error(zone, err)
+		}
 	}
+	s.flags = append(s.flags, "--time", "events=ts")
+	s.syncFails("a.parquet", "has no zone", "--time")
 }
 
 func TestOnlyParquetFilesAreDataAndTheOthersAreNamed(t *testing.T) {

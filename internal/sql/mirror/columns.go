@@ -81,6 +81,17 @@ func (c *column) widest(ctx context.Context, w *workshop, files []*file) (kind s
 	return cmp.Or(kind, "VARCHAR"), nil
 }
 
+// checkZones refuses a time that only some files give a zone.
+func (p *pass) checkZones() error {
+	described := &schema.Table{Columns: p.columns, Time: p.bounds.Time}
+	for _, f := range p.data {
+		if err := f.CheckZone(described); err != nil {
+			return fmt.Errorf("%q: %w; %w", p.folder.URI(f.Name), err, ErrBounds)
+		}
+	}
+	return nil
+}
+
 // describeTable gives columns the bounds that were asked for.
 func (b Bounds) describeTable(columns []duck.Column) (schema.Table, error) {
 	described := schema.Table{Columns: columns, Time: b.Time, Key: b.Key}

@@ -17,7 +17,7 @@ var (
 	// parquetName has the endings that pandas, Spark and others give.
 	parquetName = regexp.MustCompile(`(?i)\.(parquet|parq|pq|c\d{3})(\.(gz|gzip|snappy|zstd|zst|lz4|br))?$`)
 	// tableFormat marks Delta, Hudi and Iceberg, whose folders keep files that are no longer in the table.
-	tableFormat = regexp.MustCompile(`(^|/)(_delta_log|\.hoodie|metadata/[^/]*\.metadata\.json)(/|$)`)
+	tableFormat = regexp.MustCompile(`(^|/)(_delta_log|\.hoodie|metadata/[^/]*\.metadata\.json(\.gz)?)(/|$)`)
 )
 
 // errUnsettled means that files changed under a pass, so that another may succeed.
@@ -48,11 +48,47 @@ func (t *table) list(ctx context.Context) ([]source.Entry, error) {
 	return nil, why
 }
 
+// confirm finds each of a pass's files again, unchanged. That proves that they were all there at one moment.
+// A walk alone can find a moving file twice, or half of a folder and half of the one that was swapped for it.
+func (p *pass) confirm(ctx context.Context) error {
+	entries, err := p.folder.Walk(ctx)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errUnsettled, err)
+	} else if err != nil {
+		return err
+	}
+	w := &workshop{turns: p.reading}
+	defer w.close()
+	if _, err := p.read(ctx, w, slices.DeleteFunc(entries, func(e source.Entry) bool { return p.files[e.Name] == nil })); err != nil {
+		return err
+	}
+	for _, was := range p.data {
+		if now := p.files[was.Name]; now == nil || now.bytes != was.bytes {
+			return fmt.Errorf("%w, such as %q", errUnsettled, p.folder.URI(was.Name))
+		}
+	}
+	return nil
+}
+
 func byName(a, b source.Entry) int { return strings.Compare(a.Name, b.Name) }
 
 // mayBeData takes in names with no ending, as Hive and Trino write them. Their first bytes decide.
 func mayBeData(e source.Entry) bool {
 	return !e.Folder && !source.Hidden(e.Name) && (parquetName.MatchString(e.Name) || path.Ext(e.Name) == "")
+}
+
+// checkNotOneTable refuses data that is itself a Delta, Hudi or Iceberg table, whose subfolders would be taken for tables with no marks.
+func (cfg *Config) checkNotOneTable(ctx context.Context, children []source.Entry) error {
+	const icebergs = "metadata"
+	var inside []source.Entry
+	var err error
+	if slices.ContainsFunc(children, func(e source.Entry) bool { return e.Folder && e.Name == icebergs }) {
+		inside, err = cfg.Data.Sub(icebergs).Children(ctx)
+	}
+	for i := range inside {
+		inside[i].Name = path.Join(icebergs, inside[i].Name)
+	}
+	return errors.Join(err, checkFormat(slices.Concat(children, inside)))
 }
 
 func checkFormat(entries []source.Entry) error {

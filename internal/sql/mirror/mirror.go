@@ -1,6 +1,6 @@
 // Package mirror keeps tables equal to folders of Parquet files.
 //
-//	note the store's version ─▶ list ─▶ read new files' footers ─▶ one change, if the table is still as it was
+//	note the store's version ─▶ list ─▶ read new files' footers ─▶ find them all again ─▶ one change, if the table is still as it was
 //
 // That is a pass, and each table has its own. All that it must remember is in the table's segments and settings.
 package mirror
@@ -169,6 +169,9 @@ func (cfg *Config) folders(ctx context.Context) (tables, loose []string, _ error
 		return []string{cfg.Table}, nil, nil
 	}
 	children, err := cfg.Data.Children(ctx)
+	if err := errors.Join(err, cfg.checkNotOneTable(ctx, children)); err != nil {
+		return nil, nil, err
+	}
 	for _, child := range children {
 		switch {
 		case source.Hidden(child.Name):
@@ -178,7 +181,7 @@ func (cfg *Config) folders(ctx context.Context) (tables, loose []string, _ error
 			loose = append(loose, child.Name)
 		}
 	}
-	return tables, loose, err
+	return tables, loose, nil
 }
 
 // Check finds a mistaken folder or table before there is a store to ask.

@@ -91,6 +91,12 @@ func (p *pass) run(ctx context.Context) (_ Result, err error) {
 	if err != nil || len(change.Ops) == 0 {
 		return result, err
 	}
+	if err := checkChangeFits(change, result); err != nil {
+		return Result{}, err
+	}
+	if err := p.confirm(ctx); err != nil {
+		return Result{}, err
+	}
 	result.Version, err = p.cfg.Store.Apply(ctx, change)
 	if no := refusalIn(err); no.Problem != "" && no.Op != nil && *no.Op < len(change.Ops) {
 		err = p.blame(ctx, change.Ops[*no.Op].Name, no.Problem)
@@ -116,7 +122,7 @@ func (p *pass) examine(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing is dropped, since the listing failed: %w", err)
 	}
-	if err := checkFormat(entries); err != nil {
+	if err := cmp.Or(checkFormat(entries), p.checkListingFits(entries)); err != nil {
 		return err
 	}
 	if err := p.checkMounts(entries); err != nil {
@@ -139,8 +145,10 @@ func (p *pass) examine(ctx context.Context) error {
 	}
 	p.notices.leftOut("files are not Parquet by their names or first bytes, and are left out", p.folder, others)
 	p.data = slices.DeleteFunc(files, func(f *file) bool { return len(f.Stored) == 0 })
-	p.columns, err = unite(ctx, w, p.data)
-	return err
+	if p.columns, err = unite(ctx, w, p.data); err != nil {
+		return err
+	}
+	return p.checkZones()
 }
 
 // blame explains a file that no server could load. That is no fault of one that has changed since it was read.

@@ -123,3 +123,15 @@ func (f File) Measure(ctx context.Context, conn *duck.Conn, from, column string,
 	last, _ := new(big.Int).SetString(ends[1], 10)
 	return rangeOver(first, last), nil
 }
+
+// CheckZone refuses times with no zone where the table's time has one. DuckDB reads them in each query's zone, so no range holds them.
+func (f File) CheckZone(table *Table) error {
+	column, _ := table.Column(table.Time)
+	if !IsZoned(column.Type) {
+		return nil
+	}
+	if _, kind := f.Value(table.Time); kind != "" && !IsZoned(kind) {
+		return fmt.Errorf("its %q has no zone and the table's has one, so files cannot be skipped by that column", table.Time)
+	}
+	return nil
+}

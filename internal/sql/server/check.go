@@ -31,9 +31,8 @@ func (e *engine) check(ctx context.Context, r *replica) error {
 	return nil
 }
 
-// checkRows decodes every value. A checksum shows only that the file is as it was published, and a load lets older copies go.
 func (e *engine) checkRows(ctx context.Context, conn *duck.Conn, r *replica) error {
-	found, err := conn.Row(ctx, "SELECT count(*)::VARCHAR, max(hash(COLUMNS(*)))::VARCHAR "+e.fromFiles(r))
+	found, err := conn.Row(ctx, "SELECT count(*)::VARCHAR "+e.fromFiles(r))
 	if err == nil && found[0] != fmt.Sprint(r.Rows) {
 		return fmt.Errorf("it has %s rows, and the segment states %d", found[0], r.Rows)
 	}
@@ -85,6 +84,9 @@ func (r *replica) suits(table *schema.Table) error {
 	if !r.content.Suits(table, r.hasRange(), r.hasPartition()) {
 		// Tenants see this, and a segment's name can hold another tenant's.
 		return fmt.Errorf("the bounds of the segment with id %d are not of the time and key that table %q has now: run `tidemark-sql sync`", r.ID, r.Table)
+	}
+	if err := r.file.CheckZone(table); err != nil {
+		return fmt.Errorf("the segment with id %d: %w", r.ID, err)
 	}
 	return nil
 }

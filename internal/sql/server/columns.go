@@ -49,10 +49,18 @@ func (e *engine) fromFiles(replicas ...*replica) string {
 	var paths []string
 	for _, r := range replicas {
 		for _, p := range e.piecesOf(r) {
-			paths = append(paths, duck.Text(p.path))
+			paths = append(paths, p.path)
 		}
 	}
-	return "FROM read_parquet([" + strings.Join(paths, ", ") + "], hive_partitioning = false)"
+	return fromPaths(paths...)
+}
+
+func fromPaths(paths ...string) string {
+	texts := make([]string, len(paths))
+	for i, path := range paths {
+		texts[i] = duck.Text(path)
+	}
+	return "FROM read_parquet([" + strings.Join(texts, ", ") + "], hive_partitioning = false)"
 }
 
 // valuesIn selects a table's columns from a segment's. One that it lacks is NULL. To read a value that the table's type would change is an error.
@@ -77,10 +85,9 @@ func valuesIn(table *schema.Table, file schema.File) string {
 func converted(value, have string, want duck.Column) string {
 	cast := fmt.Sprintf("TRY_CAST(%s AS %s)", value, want.Type)
 	back := cast
-	if schema.IsZoned(want.Type) && schema.IsTemporal(have) && !schema.IsZoned(have) {
-		// A plain cast goes by the query's zone, and the segment's range was found in UTC.
-		instant := fmt.Sprintf("timezone('UTC', TRY_CAST(%s AS TIMESTAMP))", value)
-		cast, back = fmt.Sprintf("TRY_CAST(%s AS %s)", instant, want.Type), "timezone('UTC', "+instant+")"
+	if want.Type == "TIMESTAMP WITH TIME ZONE" && schema.IsTemporal(have) && !schema.IsZoned(have) {
+		// The cast goes by the query's zone, where some hours do not exist. Only lost digits count as a change.
+		back = fmt.Sprintf("TRY_CAST(%s AS TIMESTAMP)", value)
 	}
 	if schema.IsZoned(have) && schema.IsTemporal(want.Type) && !schema.IsZoned(want.Type) {
 		cast = fmt.Sprintf("TRY_CAST(timezone('UTC', %s) AS %s)", value, want.Type)

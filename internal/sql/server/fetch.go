@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 
-	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
-// fetch copies a segment's uri, if that has the bytes which its content names.
+// fetch copies the rows at a segment's uri, if that has the bytes which its content names.
 func (e *engine) fetch(ctx context.Context, r *replica) error {
 	content, err := schema.ParseContent(r.Content)
 	if err != nil {
@@ -22,15 +24,19 @@ func (e *engine) fetch(ctx context.Context, r *replica) error {
 		return err
 	}
 	defer file.Bytes.Close()
-	return durable.Replace(e.path(r.ID, ".parquet"), 0o600, func(w io.Writer) (err error) {
-		if r.SHA256, err = source.SHA256(io.TeeReader(file.Bytes, w)); err != nil {
-			return err
-		}
-		if content.Bytes != r.SHA256 && (file.ETag == "" || content.Bytes != schema.ETagPrefix+file.ETag) {
-			return errors.New("its SHA-256 or ETag is not the segment's content, so it may have been overwritten")
-		}
-		return nil
-	})
+	fetched, err := os.OpenFile(filepath.Join(e.dir, fmt.Sprint(".", r.ID, ".parquet")), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(fetched.Name()) //nolint:errcheck // A restart removes any name with a dot first.
+	r.Fetched, err = source.SHA256(io.TeeReader(file.Bytes, fetched))
+	if err := errors.Join(err, fetched.Close()); err != nil {
+		return err
+	}
+	if content.Bytes != r.Fetched && (file.ETag == "" || content.Bytes != schema.ETagPrefix+file.ETag) {
+		return errors.New("its SHA-256 or ETag is not the segment's content, so it may have been overwritten")
+	}
+	return e.rewrite(ctx, r, fetched.Name())
 }
 
 // checkBytes reads a replica's files whole.
@@ -46,7 +52,7 @@ func (e *engine) checkBytes(r *replica) error {
 // Digest implements client.Digester. An ETag is only S3's word that two replicas have the same bytes.
 func (e *engine) Digest(id uint64) string {
 	if r := e.replica(id); r != nil {
-		return r.SHA256
+		return r.Fetched
 	}
 	return ""
 }

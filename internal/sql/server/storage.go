@@ -21,8 +21,8 @@ import (
 
 type replica struct {
 	client.SegmentInfo
-	// SHA256 is that of the file as it was checked.
-	SHA256 string
+	// SHA256 is that of the server's own file, and Fetched that of the one which it was made from.
+	SHA256, Fetched string
 
 	content schema.Content
 	file    schema.File

@@ -1,0 +1,46 @@
+package server
+
+// DuckDB skips rows by a file's statistics, page index and Bloom filters, and has no switch for all of them.
+// They can be false, and most writers leave NaN out of them. So a server answers only from files that it wrote.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+// rewrite makes a replica's own file from the one at path. That decodes every value, so it also finds a file that was damaged before it was published.
+func (e *engine) rewrite(ctx context.Context, r *replica, path string) error {
+	conn, err := e.checker.Connect()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	fetched, own := fromPaths(path), e.path(r.ID, ".parquet")
+	// A row group is held in memory, so its size must not depend on how wide the rows are.
+	if err := conn.Exec(ctx, "COPY ("+fetched+") TO "+duck.Text(own)+" (ROW_GROUP_SIZE_BYTES '64MiB', USE_TMP_FILE false)"); err != nil {
+		return err
+	}
+	before, err := conn.Describe(ctx, fetched)
+	if err != nil {
+		return err
+	}
+	after, err := conn.Describe(ctx, fromPaths(own))
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(before, after) {
+		return fmt.Errorf("it has the columns %q, which DuckDB can save only as %q", before, after)
+	}
+	file, err := os.Open(own)
+	if err != nil {
+		return err
+	}
+	r.SHA256, err = source.SHA256(file)
+	return errors.Join(err, file.Chmod(0o600), file.Sync(), file.Close())
+}
