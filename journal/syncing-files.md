@@ -62,10 +62,55 @@ A walk is no snapshot either: it misses a file that moves to where it has been. 
 `replicas=all` could have been a number worked out from the fleet. But the balancer counts a server that is down and may return, so a new one would have stayed empty meanwhile. Its target is a set instead.
 A pass gives it only to tables with no time, since those with one grow.
 
+## An independent test
+
+A second model wrote 27 tables with pyarrow, pandas, Polars and delta-rs, and compared about 640 answers, in two time zones, with the same DuckDB over the files.
+INT96, nanoseconds, dictionaries, missing statistics, escaped and null partitions and widened nested types all agreed. So did a revert across a change of `--time`, and overwrites during a first pass of 1,500 files.
+
+### Statistics that hide rows
+
+A false page index was known, and thought rare. But the format tells writers to leave NaN out of a column's least and greatest value, and DuckDB believes those.
+On ordinary pyarrow files `WHERE isnan(x)` counted 0 rows of 40. Plain DuckDB is wrong there too, so comparing with it nearly hid this. The tests now compare with the rows that were written.
+
+| Option | Outcome |
+| --- | --- |
+| Set `parquet_use_page_index` and `parquet_can_have_nan` | Not built. No setting turns off a row group's bounds, its count of nulls or its Bloom filter. |
+| Check each statistic at load | Not built. It needs Parquet's order for every type, and would refuse files whose rows are sound. |
+| Cut the statistics from the copy's footer | Not built. No query could skip anything inside a file. |
+| Have the server's DuckDB write the rows again | Chosen. On 2 million rows in 67 MB it took 0.9 s of CPU, in place of 0.25 s to decode them (one run), and gave 65 MB. |
+
+Row groups are cut at 64 MiB, and a file of 3,000 values of 1 MB loaded under the default memory. A replica's digest is still that of the fetched bytes, since two versions of DuckDB may write differently.
+
+### States that the folder never had
+
+A walk that had every name of the one before could also have a moving file under both names. And files were opened after the walk, so the manual's own advice, to swap in a new folder, could publish half of each.
+Now a pass that has something to publish walks once more, and needs each of its files unchanged. New names do not count against it, so a steady writer starves nothing.
+
+About once a second for a minute, one table's file was moved and another's folder exchanged in one step. Each had 4,000 empty subfolders, to make walks slow.
+
+| Answers that matched no state of the folder | Before | After |
+| --- | --- | --- |
+| A moved file | 3 of 230 | 0 of 165 |
+| An exchanged folder | 70 of 230 | 0 of 165 |
+
+So a pass proves that its files were all there at one moment. It cannot prove that a job had ended: a merged file beside its parts is a true state, and looks like new rows.
+Nor can it prove that it missed nothing, if the same rows move behind two walks in a row. Demanding two equal walks would not prove that either, and would starve a busy folder.
+Waiting while Spark's `_temporary` exists was not built, since a failed job leaves it for ever.
+
+### Times with and without a zone
+
+Servers took a time with no zone as UTC, so that its range held. In Los Angeles a count was then 134 where DuckDB had 135. Servers now cast as DuckDB does, and such a column cannot be a table's time.
+Ranges a day wider would have kept it, but a row could then change sides of a hybrid table's boundary with the query's zone.
+
+### Smaller things
+
+- With `--data` at an Iceberg table itself, its `data` folder passed for a table, old files and all. The marks are now sought at that level too.
+- A pass over the limit was refused only by the store, after every file had been read. The listing now decides: 200,004 files were refused in 8 s on a busy machine.
+- The balancer's test world lets `replicas=all` fall to as many replicas as there are servers up. A draining server's could have stood in for a wrong removal, so it now also forbids any removal from a server that is up.
+
 ## Wrong guesses
 
 - I took `min` and `max` for a scan. DuckDB answers them from the footer, so the first check of ranges compared a footer with itself. A test with a falsified footer found that. Loads now use a database with that optimizer off.
 - To make a file with no statistics I used parquet-go's `SkipPageBounds`. DuckDB, reading that file directly, then found no row for a condition that its row met. By the writer's source, the page index is left with empty bounds.
-  Servers do as DuckDB does, and it is a known issue. To close it, a load would have to rewrite the file.
 - I expected `v=NULL` to be NULL, and `10%3A00` to be part of a timestamp. In DuckDB the first is text if its column is, and the second is judged before it is unescaped.
 - By its source, minio-go's iterator ends a cancelled listing just as it does a whole one. The context is checked afterwards.
