@@ -125,6 +125,7 @@ type Server struct {
 	Address  string `json:"address,omitempty"`
 	External bool   `json:"external,omitempty"`
 	Declared State  `json:"declared,omitempty"` // The operator's word, if not State.
+	Unheard  bool   `json:"unheard,omitempty"`  // It takes queries, but the sequencer has lost it.
 	Zone     string `json:"zone,omitempty"`
 	Tier     string `json:"tier,omitempty"`
 }

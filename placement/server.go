@@ -54,7 +54,7 @@ type Attrs map[string]string
 type Server struct {
 	ID            ServerID
 	Name, Address string
-	// Declared is what an operator said, and Alive what the store observes.
+	// Declared is what an operator said, and Alive what the store observes. See also [Server.Unheard].
 	Declared State
 	Alive    bool
 	// External servers never register, so Alive does not apply to them.

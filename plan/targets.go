@@ -48,7 +48,7 @@ func ReadTargets(settings placement.Attrs) (Targets, error) {
 
 // Hosts reports whether a table with AllReplicas and this requirement belongs on a server now.
 func Hosts(s placement.Server, required Requirement) bool {
-	return !s.External && s.State() == placement.Up && required.AllowsSome(s.Attrs)
+	return !s.External && !s.Unheard() && s.State() == placement.Up && required.AllowsSome(s.Attrs)
 }
 
 func readCount(settings placement.Attrs, key string, most int) (int, error) {

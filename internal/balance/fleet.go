@@ -156,6 +156,7 @@ func (s *server) follow(snapshot *placement.Snapshot, id serverID, elapsed time.
 	s.outsider = listing.External
 	s.site = site{listing.Attrs["tier"], listing.Attrs["zone"]}
 	s.capacity, _ = humanize.ParseBytes(listing.Attrs["capacity"]) // With an error it is zero.
+	listing.Alive = listing.Heard()                                // One that only routers reach loads nothing, and its copies count for nothing.
 	switch {
 	case listing.Declared == placement.Draining && listing.State() == placement.Down:
 		s.role = lost // The operator wants it empty, so there is nothing to wait for.

@@ -57,6 +57,9 @@ func Status(c client.Cluster) string {
 		if s.Orphans > 0 {
 			note += ", " + number(s.Orphans) + " kept from before a restore"
 		}
+		if s.Unheard {
+			note += ", unheard (it cannot reach the store's leader)"
+		}
 		if s.External {
 			note += ", external"
 		}

@@ -60,7 +60,7 @@ func (a *API) awaitAccount(ctx context.Context, name string) {
 	defer cancel()
 	for _, head := a.History.Head(); head != nil; _, head = a.History.Head() {
 		server, _ := head.ServerByName(name)
-		if !server.Alive || ledger.WithoutOrphans(head, server.ID) || !backoff.Sleep(ctx, 20*time.Millisecond) {
+		if !server.Heard() || ledger.WithoutOrphans(head, server.ID) || !backoff.Sleep(ctx, 20*time.Millisecond) {
 			return
 		}
 	}

@@ -55,7 +55,7 @@ func (r *rehearsal) write(_ context.Context, part intake.Part) (uint64, error) {
 	r.nextID += uint64(change.Lines)
 	delta, err := draft.Delta(func(id placement.ServerID, _ placement.SegmentID) bool {
 		server, _ := r.head.Server(id)
-		return server.Alive
+		return server.Heard()
 	})
 	if err != nil {
 		return 0, r.refuse(err)

@@ -133,7 +133,7 @@ func (d *Draft) addStages(delta *placement.Delta) error {
 func (d *Draft) judgeSwitch(t *table, shown *placement.Table) error {
 	running := make([]bool, d.head.NextServerID()) // Or external, and so taken to be.
 	for s := range d.head.Servers() {
-		running[s.ID] = s.External || s.Alive
+		running[s.ID] = s.External || s.Heard()
 	}
 	layout, _ := partition.ParseLayout(t.settings) // Evaluate has checked them.
 	allowsFormer := d.change.allowsFormer(t.name)

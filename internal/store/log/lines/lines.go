@@ -115,7 +115,7 @@ func writeNames(w *jx.Writer, opening string, ids []placement.ServerID, name Nam
 // Server returns s as a line of the server list.
 func Server(s placement.Server) client.Server {
 	line := client.Server{
-		Name: s.Name, State: client.State(s.State().String()), Address: s.Address, External: s.External,
+		Name: s.Name, State: client.State(s.State().String()), Address: s.Address, External: s.External, Unheard: s.Unheard(),
 		Zone: s.Attrs["zone"], Tier: s.Attrs["tier"],
 	}
 	if s.Declared != s.State() {

@@ -184,7 +184,7 @@ func (f Fleet) evidence(server placement.Server, online bool) evidence {
 	switch {
 	case f.Holds != nil && f.Holds(server.ID):
 		return confirmed
-	case f.Holds == nil && online && server.Alive:
+	case f.Holds == nil && online && server.Heard():
 		// A disabled replica is listed without waiting for its load, so the
 		// listing alone cannot confirm one.
 		return confirmed

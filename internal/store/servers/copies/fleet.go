@@ -34,6 +34,7 @@ func (f Fleet) Crediting(ids ...placement.ServerID) Fleet {
 	return Fleet{Server: func(id placement.ServerID) placement.Server {
 		server := f.Server(id)
 		if slices.Contains(ids, id) {
+			server = server.WithUnheard(false)
 			server.Alive = true
 			server.Declared = placement.Up
 		}

@@ -39,8 +39,8 @@ func (p *Picker) enlist() {
 	tier, _, _ := strings.Cut(p.Settings[plan.SettingPreferTier], ",")
 	preferred := plan.Requirement{Zone: p.Settings[plan.SettingPreferZone], Tiers: tier}
 	for _, s := range p.Servers {
-		// Nothing would load a replica on an external server.
-		if s.External || s.State() == placement.Down || !required.AllowsSome(s.Attrs) {
+		// Nothing would load a replica on an external or unheard server.
+		if s.External || s.Unheard() || s.State() == placement.Down || !required.AllowsSome(s.Attrs) {
 			continue
 		}
 		c := &candidate{id: s.ID, zone: s.Attrs["zone"], tier: s.Attrs["tier"], up: s.State() == placement.Up}

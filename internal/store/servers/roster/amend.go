@@ -90,7 +90,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 		// A server that returns must not be marked up with replicas that are online and behind,
 		// nor one that leaves marked down before the laggards that will answer for it are online.
 		unweighed := s.session != nil && r.listingOf(s).growing > 0 &&
-			(!s.record.Alive && !s.session.leaving && (!s.session.weighed || !even) || s.record.Alive && s.session.leaving && !even)
+			(!s.record.Heard() && !s.session.leaving && (!s.session.weighed || !even) || s.record.Alive && s.session.leaving && !even)
 		if a.review(s, l.cold, unweighed) {
 			delete(l.unsure, s)
 		} else {
@@ -136,8 +136,10 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	}
 	fitted := ses == nil || len(ses.suspects) == 0
 	switch {
-	case s.dead:
-		is.Alive = false
+	case s.lost:
+		// No witness brings back one that is down, since only a comparison shows what it has.
+		is.Alive = was.Alive && s.vouched > 0
+		is = is.WithUnheard(is.Alive)
 	case ses == nil:
 		// Between sessions nothing new is known. Only silence makes it dead.
 	case unweighed:
@@ -155,7 +157,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 		is.Address = peer.Address
 		is.Alive = true
 		is.External = false
-		is.Attrs = labels.Giving(was.Attrs, peer.Attrs)
+		is.Attrs = labels.Giving(was.WithUnheard(false).Attrs, peer.Attrs)
 		if !listed {
 			is.ID = a.nextID
 			a.nextID++

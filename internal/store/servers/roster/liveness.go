@@ -10,7 +10,7 @@ import (
 
 const (
 	tick = 250 * time.Millisecond
-	// deadAfter is the silence that makes a server dead, and deadAfterHangUp
+	// deadAfter is the silence that makes a server lost, and deadAfterHangUp
 	// the same when its link was closed, as it is when its process ends.
 	deadAfter       = 4 * holdings.BeatEvery
 	deadAfterHangUp = 3 * holdings.BeatEvery / 2
@@ -18,8 +18,6 @@ const (
 	proofLife = time.Second
 	// settleAfterOutage is longer than routers need to catch up with the head.
 	settleAfterOutage = 3 * time.Second
-	// A member that hears none of this many live servers doubts itself, not them.
-	crowd = 5
 )
 
 // liveness is the sequencer's evidence about one server.
@@ -28,17 +26,20 @@ type liveness struct {
 	// member was paused, starved or without a quorum says nothing of servers.
 	silent time.Duration
 	hungUp bool
-	dead   bool
+	// lost says that it has been silent for too long. Only a new session undoes that.
+	lost bool
+	// vouched is what is left of a witness's word that it runs, and askIn the time until the next question.
+	vouched, askIn time.Duration
 }
 
 // serving reports whether what the server confirms can be queried.
 func (s *server) serving() bool {
-	return s.session != nil && !s.session.leaving && s.listed && s.record.Alive
+	return s.session != nil && !s.session.leaving && s.listed && s.record.Heard()
 }
 
 // expected reports whether the server is serving, or is only between sessions.
 func (s *server) expected() bool {
-	return s.serving() || s.session == nil && s.listed && s.record.Alive && !s.dead
+	return s.serving() || s.session == nil && s.listed && s.record.Heard() && !s.lost
 }
 
 // reconsider follows any change in whether a server is there.
@@ -73,6 +74,8 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 				l.woke = time.Now()
 			}
 			r.count(l, r.proven() && !l.paused())
+			r.vouchForOldWitnesses()
+			r.inquire(l)
 			r.admit(l)
 			l.shared = new(ledger.Shared)
 			r.weighGrowing(l)
@@ -89,52 +92,38 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	if !unbroken {
 		l.steady = 0
 	}
-	var overdue []*server
-	alive, silent, lately := 0, 0, 0
 	for _, s := range r.servers {
 		r.noteCurrent(s)
 		s.session.reviewAwaited()
-		heard := s.link != nil && s.link.heard.Swap(false)
-		if heard || !unbroken {
-			s.silent = 0
-			s.hungUp = false
-		} else {
-			s.silent += tick
-		}
-		if s.silent < 2*holdings.BeatEvery {
-			lately++
-		}
-		if !s.listed || !s.record.Alive || s.dead {
-			continue
-		}
-		alive++
-		if s.silent >= deadAfter || s.hungUp && s.silent >= deadAfterHangUp {
-			overdue = append(overdue, s)
-		}
-		// A closed link is news from the server, so it is no sign of being deaf.
-		if !s.hungUp && s.silent >= deadAfter {
-			silent++
+		wasVouched := s.vouched > 0
+		s.pass(s.link != nil && s.link.heard.Swap(false), unbroken)
+		switch {
+		case !s.listed || !s.record.Alive:
+		case !s.lost && (s.silent >= deadAfter || s.hungUp && s.silent >= deadAfterHangUp):
+			r.cfg.Logger.Warn("a server is silent", "server", s.name, "for", s.silent, "others_reach_it", s.vouched > 0)
+			r.metrics.deaths.Inc()
+			s.lost = true
+			r.hangUp(s)
+		case s.lost && wasVouched && s.vouched == 0:
+			r.cfg.Logger.Warn("nobody reaches a silent server any more", "server", s.name)
+			r.reconsider(s)
 		}
 	}
-	// Routers may well reach servers that this member does not, and marking
-	// them all down would turn its own fault into an outage.
-	if deaf := alive >= crowd && lately == 0 && silent > 0; deaf {
-		if !l.deaf {
-			r.cfg.Logger.Warn("no server can be heard; marking none down, since the fault may be this member's")
-		}
-		l.deaf = true
-		return
+}
+
+// pass takes one tick.
+func (v *liveness) pass(heard, unbroken bool) {
+	v.silent += tick
+	if heard || !unbroken {
+		v.silent = 0
+		v.hungUp = false
 	}
-	// The silence so far was this member's own, so it counts against nobody.
-	if l.deaf {
-		l.deaf = false
-		r.count(l, false)
-		return
-	}
-	for _, s := range overdue {
-		r.cfg.Logger.Warn("a server is silent", "server", s.name, "for", s.silent)
-		r.metrics.deaths.Inc()
-		s.dead = true
-		r.hangUp(s)
+	switch {
+	case heard && !v.lost:
+		v.vouched = 0 // That word was of an earlier silence.
+	case v.vouched > 0 && !unbroken:
+		v.vouched = wordLife
+	case v.vouched > 0:
+		v.vouched -= tick
 	}
 }

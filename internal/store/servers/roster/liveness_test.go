@@ -56,21 +56,6 @@ func TestSilenceCountsOnlyWithAProvenQuorum(t *testing.T) {
 	})
 }
 
-func TestMemberThatHearsNobodyMarksNobodyDown(t *testing.T) {
-	run(t, crowd, func(t *testing.T, g *rig) {
-		before := g.version()
-		g.members[0].gate.set(true)
-		time.Sleep(time.Minute)
-		g.wantVersions(before, 0)
-		g.servers[0].kill()
-		g.members[0].gate.set(false)
-		time.Sleep(time.Minute)
-		if g.wantVersions(before, 1); g.alive(0) {
-			t.Error("the server that really died is still listed as alive")
-		}
-	})
-}
-
 func TestLeaderChangeMarksNobodyDownAndStallsNoLoad(t *testing.T) {
 	run(t, 3, func(t *testing.T, g *rig) {
 		g.put("a", 0, 1, 2)

@@ -38,6 +38,9 @@ func newMetrics(r *Roster) *metrics {
 	gauge("servers_dead", "Registered servers that are listed as not alive.", func(s *server) int {
 		return one(s.listed && !s.record.Alive && !s.record.External)
 	})
+	gauge("servers_unheard", "Servers that the sequencer has lost, and that stay up because others reach them.", func(s *server) int {
+		return one(s.listed && s.record.Unheard())
+	})
 	gauge("replicas_awaited", "Replicas that are offline until their server reports them.", func(s *server) int {
 		return r.listingOf(s).awaited
 	})
@@ -64,7 +67,7 @@ func newMetrics(r *Roster) *metrics {
 		confirmed:      counter("confirmations_total", "Loads that servers confirmed."),
 		unloads:        counter("unloads_total", "Unloads allowed after the grace period."),
 		unloadsRefused: counter("unloads_refused_total", "Unloads put off because the replica is wanted again or may be the only copy."),
-		deaths:         counter("deaths_total", "Servers marked down for silence."),
+		deaths:         counter("deaths_total", "Servers marked down or unheard for silence."),
 		audits:         counter("audits_total", "Servers compared in full with their listing, because the digests differed."),
 		scans: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "scan_seconds", Help: "Scans of the whole placement, each serving any number of audits.",

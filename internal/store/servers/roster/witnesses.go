@@ -1,0 +1,59 @@
+package roster
+
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// That the sequencer has lost a server does not show that routers have. So others are asked, and
+// their word decides one thing alone: whether routers are told to stop using it.
+
+const (
+	// lateAfter is the silence after which a beat has been missed. Asking from then on, and not
+	// only once the server is lost, has a dead one marked down no later than if nobody were asked.
+	lateAfter = 3 * holdings.BeatEvery / 2
+	askEvery  = 3 * tick
+	// wordLife is how long a server stays up after a witness has reached it.
+	wordLife = deadAfter
+)
+
+// inquire takes one tick. It asks about the servers that are late or lost, and not yet down.
+func (r *Roster) inquire(l *lead) {
+	var ids []placement.ServerID
+	for _, s := range r.servers {
+		s.askIn = max(0, s.askIn-tick)
+		if s.listed && s.record.Alive && s.askIn == 0 && (s.lost || s.hungUp || s.silent > lateAfter) {
+			s.askIn = askEvery
+			ids = append(ids, s.record.ID)
+		}
+	}
+	if len(ids) > 0 {
+		go r.cfg.Inquire(l.ctx, ids, func(reached []placement.ServerID) { r.takeWord(l, reached) })
+	}
+}
+
+func (r *Roster) takeWord(l *lead, reached []placement.ServerID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range reached {
+		if s := r.numbered(id); s != nil && r.lead == l {
+			s.vouched = wordLife
+		}
+	}
+}
+
+// Hears splits servers into those whose beats reach this member, from the address that routers use, and the rest.
+func (r *Roster) Hears(ids []placement.ServerID) (heard, rest []placement.ServerID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range ids {
+		if s := r.numbered(id); s != nil && s.link != nil && s.link.peer.Address == s.record.Address && time.Since(*s.link.heardAt.Load()) < lateAfter {
+			heard = append(heard, id)
+		} else {
+			rest = append(rest, id)
+		}
+	}
+	return heard, rest
+}
