@@ -39,7 +39,7 @@ func unreadyNodes(head *placement.Snapshot, reports []report, linked map[string]
 		switch format, isLinked := linked[s.Name]; {
 		case isLinked && format < build.Format:
 			add("server", s.Name, runsOldBuild)
-		case !isLinked && s.Alive && !s.External:
+		case !isLinked && s.Heard() && !s.External:
 			add("server", s.Name, "it is listed as running, and has yet to say on which build; ask again in a few seconds")
 		}
 	}
@@ -54,7 +54,7 @@ func absentNodes(head *placement.Snapshot, reports []report) (names []string) {
 		}
 	}
 	for s := range head.Servers() {
-		if !s.Alive && !s.External {
+		if !s.Heard() && !s.External {
 			names = append(names, s.Name)
 		}
 	}

@@ -35,8 +35,8 @@ func newMetrics(r *Roster) *metrics {
 		return 0
 	}
 	gauge("servers_connected", "Servers with a link to this member.", func(s *server) int { return one(s.link != nil) })
-	gauge("servers_dead", "Registered servers that are listed as not alive.", func(s *server) int {
-		return one(s.listed && !s.record.Alive && !s.record.External)
+	gauge("servers_dead", "Registered servers that are listed as not alive, or as unheard.", func(s *server) int {
+		return one(s.listed && !s.record.Heard() && !s.record.External)
 	})
 	gauge("servers_unheard", "Servers that the sequencer has lost, and that stay up because others reach them.", func(s *server) int {
 		return one(s.listed && s.record.Unheard())

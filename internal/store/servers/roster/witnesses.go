@@ -19,12 +19,14 @@ const (
 	wordLife = deadAfter
 )
 
-// inquire takes one tick. It asks about the servers that are late or lost, and not yet down.
+func (v *liveness) late() bool { return v.lost || v.hungUp || v.silent > lateAfter }
+
+// inquire takes one tick. It asks about the servers that are late, and not yet down.
 func (r *Roster) inquire(l *lead) {
 	var ids []placement.ServerID
 	for _, s := range r.servers {
 		s.askIn = max(0, s.askIn-tick)
-		if s.listed && s.record.Alive && s.askIn == 0 && (s.lost || s.hungUp || s.silent > lateAfter) {
+		if s.listed && s.record.Alive && s.askIn == 0 && s.late() {
 			s.askIn = askEvery
 			ids = append(ids, s.record.ID)
 		}

@@ -78,7 +78,9 @@ func TestMemberThatHearsNobodyMarksOnlyTheDeadDown(t *testing.T) {
 
 func TestBeforeTheUpgradeAMemberThatHearsNoneOfACrowdMarksNoneDown(t *testing.T) {
 	run(t, crowd, func(_ *testing.T, g *rig) {
-		g.write(func(*placement.Snapshot) *placement.Delta { return &placement.Delta{Facts: []placement.Fact{{Key: "format"}}} })
+		g.write(func(*placement.Snapshot) *placement.Delta {
+			return &placement.Delta{Facts: []placement.Fact{{Key: "format"}}}
+		})
 		for _, s := range g.servers {
 			s.gate.set(true)
 		}

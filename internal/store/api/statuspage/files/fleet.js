@@ -89,7 +89,7 @@ export function showLists(view, busiest, old) {
     { title: "Replicas", number: true, cell: (s) => count(s.replicas) },
     problemColumn("Offline", (s) => s.offline), buildColumn,
     noteColumn("Note", (s) => [s.failing && `${count(s.failing)} cannot be loaded`, s.loading && `loading ${count(s.loading)}`,
-      s.lagging && `${count(s.lagging)} lagging`, s.address, s.zone, s.tier, s.external && "external"].filter(Boolean).join(" · ")),
+      s.lagging && `${count(s.lagging)} lagging`, s.address, s.zone, s.tier, s.unheard && "unheard", s.external && "external"].filter(Boolean).join(" · ")),
   ], badness, old);
 }
 
