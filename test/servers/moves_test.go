@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
@@ -41,7 +42,8 @@ func TestTargetWipedAfterItConfirmsNeverCostsTheOnlyCopy(t *testing.T) {
 	s.keepQuerying()
 	// The second move holds the commit back while the first one's target is wiped.
 	s.delayLoads(2, 4*time.Second)
-	s.slowFromNextStart(1)
+	// It must never confirm again, since a change waits anew for a server that has lost its session.
+	s.server(1).Configure(func(o *cluster.NodeOptions) { o.Flags = []string{"--load-delay", "1h"} })
 	statuses := make(chan int, 1)
 	go func() {
 		status, _ := s.attempt(move(0, 0, 1), move(1, 0, 2))
