@@ -51,7 +51,16 @@ func (d *Draft) pickServers(s *slot, l *Line, next *placement.Segment) ([]placem
 	}
 	d.change.picked[l] = slices.Clone(ids)
 	d.sweeping = d.sweeping || t.picking.Blind
+	// A forced change would not be refused for what it loses by going on without a server.
+	s.picked = !t.picking.Everywhere() && !d.change.Force
 	return ids, nil
+}
+
+// Unpick has the next draft choose afresh wherever the last one chose one of these servers.
+func (c *Change) Unpick(servers []placement.ServerID) {
+	for l, ids := range c.picked {
+		c.picked[l] = slices.DeleteFunc(ids, func(id placement.ServerID) bool { return slices.Contains(servers, id) })
+	}
 }
 
 // outdatesPickers reports whether an op changes the tables that a picker was made from.

@@ -28,6 +28,7 @@ type candidate struct {
 	preferred  bool
 	hasTable   bool
 	failing    bool
+	overdue    bool
 	replicas   int
 	capacity   float64
 }
@@ -50,7 +51,8 @@ func (p *Picker) enlist() {
 			c.capacity = float64(bytes)
 		}
 		if int(s.ID) < len(p.Fills) {
-			c.replicas, c.failing = p.Fills[s.ID].Replicas, p.Fills[s.ID].Failing
+			fill := p.Fills[s.ID]
+			c.replicas, c.failing, c.overdue = fill.Replicas, fill.Failing, fill.Overdue
 		}
 		p.byID[s.ID] = c
 		if c.up {
@@ -105,7 +107,7 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool) (_ placeme
 	}
 	wantsPreferred := !slices.ContainsFunc(beside, func(c *candidate) bool { return c.preferred })
 	var best []*candidate
-	var bestRank [5]int
+	var bestRank [6]int
 	for _, c := range p.open {
 		if slices.Contains(beside, c) {
 			continue
@@ -115,7 +117,7 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool) (_ placeme
 			inZone += oneIf(other.zone == c.zone)
 		}
 		heavy := float64(c.replicas) > heavyOver*replicas*c.capacity/capacity+1
-		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(heavy), oneIf(c.hasTable == newShard)}
+		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue), oneIf(heavy), oneIf(c.hasTable == newShard)}
 		switch order := slices.Compare(rank[:], bestRank[:]); {
 		case len(best) == 0 || order < 0:
 			best, bestRank = append(best[:0], c), rank

@@ -33,6 +33,8 @@ type Fill struct {
 	Replicas int
 	// Failing says that it cannot load some of them.
 	Failing bool
+	// Overdue says that it has lately been far slower to load than others.
+	Overdue bool
 }
 
 // Table is what a [Picker] works from.
@@ -83,7 +85,7 @@ func New(t Table) *Picker {
 // come first from earlier, so that a change that is worked out again loads nothing twice.
 func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
 	if p.targets.Everywhere {
-		return p.everywhere()
+		return p.allOpen()
 	}
 	shard := p.shard(s)
 	ids := p.inherit(s, replaced, shard)
@@ -113,7 +115,10 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 	return ids
 }
 
-func (p *Picker) everywhere() (ids []placement.ServerID) {
+// Everywhere reports whether the table is on every server, so that there is nothing to choose.
+func (p *Picker) Everywhere() bool { return p.targets.Everywhere }
+
+func (p *Picker) allOpen() (ids []placement.ServerID) {
 	for _, c := range p.open[:min(len(p.open), p.targets.Replicas)] {
 		ids = append(ids, c.id)
 	}

@@ -1,6 +1,10 @@
 package roster
 
-import "github.com/tidemark/tidemark/internal/store/servers/pick"
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/store/servers/pick"
+)
 
 // Fills says, by id, how full each server is.
 func (r *Roster) Fills() []pick.Fill {
@@ -9,7 +13,11 @@ func (r *Roster) Fills() []pick.Fill {
 	fills := make([]pick.Fill, len(r.byID))
 	for id, s := range r.byID {
 		if s != nil {
-			fills[id] = pick.Fill{Replicas: int(r.listingOf(s).digest.Count) + len(s.pins), Failing: s.session != nil && len(s.session.problems) > 0}
+			fills[id] = pick.Fill{
+				Replicas: int(r.listingOf(s).digest.Count) + len(s.pins),
+				Failing:  s.session != nil && len(s.session.problems) > 0,
+				Overdue:  time.Since(s.overdueAt) < shunFor,
+			}
 		}
 	}
 	return fills

@@ -76,6 +76,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 			r.count(l, r.proven() && !l.paused())
 			r.vouchForOldWitnesses()
 			r.inquire(l)
+			r.passOverdue(l)
 			r.admit(l)
 			l.shared = new(ledger.Shared)
 			r.weighGrowing(l)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
@@ -20,11 +21,14 @@ type Load struct {
 	StandsFor []placement.SegmentID
 	// Settings are the table's, as the change leaves them.
 	Settings placement.Attrs
+	// Picked says that another server would do as well. See [Ticket.Overdue].
+	Picked bool
 }
 
 // Ticket is the loads for one change.
 type Ticket struct {
 	roster  *Roster
+	began   time.Time
 	waiters []*waiter
 	servers int // That the loads name; a waiter is kept only for one that is known.
 	bulk    bool
@@ -49,6 +53,8 @@ type waiter struct {
 	settled bool
 	// settledIn is the server's session at that time, if it had one.
 	settledIn *session
+	took      time.Duration // To confirm them all, or 0.
+	overdue   bool
 }
 
 func (w *waiter) order() holdings.Message {
@@ -68,7 +74,7 @@ func (w *waiter) order() holdings.Message {
 // Bulk loads take their turn with repairs, and the others go ahead of those.
 func (r *Roster) Load(loads []Load, bulk bool) *Ticket {
 	// One is pending from the start, or the ticket would be done when its first server is.
-	t := &Ticket{roster: r, bulk: bulk, done: make(chan struct{}), pending: 1}
+	t := &Ticket{roster: r, began: time.Now(), bulk: bulk, done: make(chan struct{}), pending: 1}
 	byServer := map[placement.ServerID]*waiter{}
 	var waiters []*waiter
 	for i := range loads {
@@ -137,11 +143,18 @@ func (w *waiter) check() {
 	}
 	// A server that is only between sessions may yet confirm, so it is waited for.
 	answered := w.next == len(w.loads) && s.serving()
-	if !w.settled && (answered || !s.expected()) {
-		w.settled = true
-		w.settledIn = s.session
-		w.ticket.settle()
+	if answered && !w.refused && w.took == 0 && !w.ticket.bulk {
+		w.noteLoaded()
 	}
+	if !w.settled && (answered || !s.expected()) {
+		w.settle()
+	}
+}
+
+func (w *waiter) settle() {
+	w.settled = true
+	w.settledIn = w.server.session
+	w.ticket.settle()
 }
 
 func (s *server) forgetConfirmations() {

@@ -12,6 +12,8 @@ import (
 
 func (*fakeTicket) Interrupted() bool { return false }
 
+func (*fakeTicket) Overdue() []placement.ServerID { return nil }
+
 // breakingLinks has a server's link close just after it has confirmed, so many times.
 type breakingLinks struct {
 	servers
