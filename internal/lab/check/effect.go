@@ -51,8 +51,11 @@ func (l *listing) String() string {
 // sameData ignores where the replicas are.
 func sameData(a, b *listing) bool { return a == b || a != nil && b != nil && a.Content == b.Content }
 
-// sameListing ignores which replicas are online, since reports decide that.
+// sameListing ignores which replicas are online, since reports decide that. If a names no servers, the store picks some.
 func sameListing(a, b *listing) bool {
+	if a != nil && len(a.online) == 0 {
+		return sameData(a, b) && len(b.online) > 0
+	}
 	return sameData(a, b) && (a == nil || maps.EqualFunc(a.online, b.online, func(bool, bool) bool { return true }))
 }
 

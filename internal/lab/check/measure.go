@@ -95,4 +95,5 @@ func (c *checker) measureWrites() {
 	}
 	slices.Sort(waits)
 	r.ChangeP50MS, r.ChangeP99MS = quantile(waits, 0.5).Millis(), quantile(waits, 0.99).Millis()
+	r.ChangeMaxMS = quantile(waits, 1).Millis()
 }

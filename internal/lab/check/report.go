@@ -46,6 +46,7 @@ type Report struct {
 	FirstRejection  string  `json:"first_rejection,omitempty"`
 	ChangeP50MS     float64 `json:"change_p50_ms"`
 	ChangeP99MS     float64 `json:"change_p99_ms"`
+	ChangeMaxMS     float64 `json:"change_max_ms"`
 	// Lag is from an acknowledgement until the last connected router showed the
 	// change in an answer, so it overstates by the gap between answers.
 	P99LagMS float64 `json:"p99_lag_ms"`

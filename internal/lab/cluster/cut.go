@@ -1,11 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -25,6 +27,20 @@ func (n *Node) Cut(classes ...string) error {
 // Heal ends all of the node's cuts.
 func (n *Node) Heal() error {
 	return n.editCuts(func(cuts map[string]int) { clear(cuts) })
+}
+
+// sever is one cut, and what ends it.
+func (n *Node) sever(class string) (undo func() error, err error) {
+	return func() error { return n.uncut(class) }, n.Cut(class)
+}
+
+func (n *Node) severLeader(ctx context.Context) (undo func() error, err error) {
+	leader, err := n.cluster.Leader(ctx)
+	if err != nil {
+		return nothingToCure, err
+	}
+	_, address, _ := strings.Cut(leader.URL, "://")
+	return n.sever(address)
 }
 
 // uncut ends one cut of a class, leaving any other that overlaps it.

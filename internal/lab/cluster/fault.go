@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/lab/stub"
 	"github.com/tidemark/tidemark/internal/netx"
 )
 
@@ -36,13 +37,17 @@ const (
 	Forget = "forget" // each connection to a server is reset at its next use
 	Crash  = "crash"  // an engine's next query kills each worker that runs it
 	Fail   = "fail"   // an engine fails every query
+
+	Sever       = "sever"        // the node loses the store, and nobody else
+	SeverLeader = "sever-leader" // it loses only the member that leads
+	HangLoads   = "hang-loads"   // the loads that a stub begins take as long as the fault
 )
 
 // LagBy is what a [Lag] adds.
 const LagBy = 100 * time.Millisecond
 
 // Kinds lists every kind of fault.
-var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall, Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail}
+var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall, Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail, Sever, SeverLeader, HangLoads}
 
 // rewindGap is how long a node runs on from a copy that had to be made for the rewind itself.
 const rewindGap = time.Second
@@ -91,8 +96,8 @@ func (c *Cluster) Inject(ctx context.Context, kind, target string, d time.Durati
 	switch {
 	case kind == Slow && slices.ContainsFunc(nodes, func(n *Node) bool { return n.link == nil }):
 		return Injected{}, errors.New("only a router's link can be slowed, in a cluster started by lab bench --faults")
-	case kind == Stall && nodes[0].Role != Server:
-		return Injected{}, errors.New("the target of a stall is a server")
+	case slices.Contains([]string{Stall, Sever, SeverLeader, HangLoads}, kind) && nodes[0].Role != Server:
+		return Injected{}, fmt.Errorf("the target of a %s is a server", kind)
 	case kind != Restore && kind != Swap:
 	case len(nodes) != 1 || nodes[0].Role != Store:
 		return Injected{}, fmt.Errorf("the target of a %s is one member, such as store:0", kind)
@@ -140,6 +145,13 @@ func (n *Node) begin(ctx context.Context, kind string, d time.Duration) (undo fu
 		return n.CrashWorker()
 	case Fail:
 		return n.FailQueries()
+	case Sever:
+		return n.sever(netx.Stores)
+	case SeverLeader:
+		return n.severLeader(ctx)
+	case HangLoads:
+		return func() error { return n.setDelays(context.WithoutCancel(ctx), stub.Delays{LoadMs: new(int64)}) },
+			n.setDelays(ctx, stub.Delays{LoadMs: new(d.Milliseconds())})
 	case Stall:
 		stalled := new(stall{length: d})
 		return func() error { return n.endStall(context.WithoutCancel(ctx), stalled) }, n.beginStall(ctx, stalled)

@@ -1,10 +1,11 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -57,18 +58,25 @@ func (n *Node) endStall(ctx context.Context, s *stall) error {
 
 // standStill has a stub's consumer stand still for d from now, in place of any earlier order.
 func (n *Node) standStill(ctx context.Context, d time.Duration) error {
+	return n.setDelays(ctx, stub.Delays{StallMs: new(d.Milliseconds())})
+}
+
+func (n *Node) setDelays(ctx context.Context, delays stub.Delays) error {
+	body, err := json.Marshal(delays)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	for {
-		body := strings.NewReader(fmt.Sprintf(`{"stall_ms":%d}`, d.Milliseconds()))
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.URL+stub.DelaysPath, body)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.URL+stub.DelaysPath, bytes.NewReader(body))
 		if err != nil {
 			return err
 		}
 		reply, err := n.cluster.http.Do(request)
 		if err == nil && reply.StatusCode != http.StatusOK {
 			_ = reply.Body.Close()
-			return fmt.Errorf("%s replied %s: only a stub's consumer can be stalled", n.Name, reply.Status)
+			return fmt.Errorf("%s replied %s: only a stub's consumer or loads can be stalled", n.Name, reply.Status)
 		}
 		if err == nil {
 			return reply.Body.Close()

@@ -29,7 +29,7 @@ func (r *runner) checkFaults() error {
 		if role, index := f.Target.Split(); index >= len(nodesOf(m, role)) {
 			return fmt.Errorf("fault %d: the cluster has no %s", i+1, f.Target)
 		}
-		if f.Kind == trace.Cut && !m.Faults {
+		if f.Kind.Cuts() && !m.Faults {
 			return fmt.Errorf("fault %d is a cut, which needs a cluster started with --faults", i+1)
 		}
 		if f.Kind == trace.Delay && !m.Fronts {

@@ -18,6 +18,8 @@ type Drill struct {
 	Settle time.Duration
 	// Needs, if set, adds to the cluster what the faults need.
 	Needs func(*cluster.Options)
+	// Shapes, if set, alters the traffic.
+	Shapes func(*gen.Traffic)
 	// Targets are what the run must meet, besides the promises.
 	Targets []Target
 }
@@ -28,23 +30,25 @@ type Round struct {
 	Drill
 }
 
+func every(role trace.Role, n int) (targets []trace.Target) {
+	for i := range n {
+		targets = append(targets, trace.NodeTarget(role, i))
+	}
+	return targets
+}
+
+func together(kind trace.FaultKind, length trace.Millis, targets []trace.Target) (faults []trace.Fault) {
+	for _, target := range targets {
+		faults = append(faults, trace.Fault{Kind: kind, Target: target, For: length})
+	}
+	return faults
+}
+
 func allDrills(stores, routers, servers int) []Drill {
 	// inTurn spaces faults so that each finds the cluster whole again.
 	inTurn := func(length trace.Millis, kinds []trace.FaultKind, targets ...trace.Target) (faults []trace.Fault) {
 		for i := range max(len(kinds), len(targets)) {
 			faults = append(faults, trace.Fault{At: trace.Millis(i) * (length + 4000), Kind: kinds[i%len(kinds)], Target: targets[i%len(targets)], For: length})
-		}
-		return faults
-	}
-	every := func(role trace.Role, n int) (targets []trace.Target) {
-		for i := range n {
-			targets = append(targets, trace.NodeTarget(role, i))
-		}
-		return targets
-	}
-	together := func(kind trace.FaultKind, length trace.Millis, targets []trace.Target) (faults []trace.Fault) {
-		for _, target := range targets {
-			faults = append(faults, trace.Fault{Kind: kind, Target: target, For: length})
 		}
 		return faults
 	}
@@ -64,7 +68,7 @@ func allDrills(stores, routers, servers int) []Drill {
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(), sickServerDrills(1)) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1)) {
 		names = append(names, d.Name)
 	}
 	return names
@@ -73,7 +77,7 @@ func DrillNames() (names []string) {
 // Drills returns the named drills for a cluster of this size. The name "all" is every one
 // in which nodes are lost, "sick" every one in which they are slow, and "sick-servers" those of links and engines.
 func Drills(names []string, stores, routers, servers int) (drills []Drill, err error) {
-	groups := map[string][]Drill{"all": allDrills(stores, routers, servers), "sick": sickDrills(), "sick-servers": sickServerDrills(servers)}
+	groups := map[string][]Drill{"all": allDrills(stores, routers, servers), "sick": sickDrills(servers), "sick-servers": sickServerDrills(servers)}
 	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"])
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
@@ -103,7 +107,11 @@ func Rounds(traffics []gen.Traffic, drills []Drill, warmup time.Duration) (round
 			}
 			traffic.Seed++
 			traffic.Duration = max(warmup, end.Duration()) + d.Settle
-			rounds = append(rounds, Round{traffic, d})
+			round := Round{traffic, d}
+			if d.Shapes != nil {
+				d.Shapes(&round.Traffic)
+			}
+			rounds = append(rounds, round)
 		}
 	}
 	return rounds

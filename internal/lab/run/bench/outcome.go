@@ -22,6 +22,8 @@ type Outcome struct {
 	Lag        *LagCost         `json:"lag,omitempty"`
 	// WorkersLost counts the times that engines were sent a fatal query.
 	WorkersLost int64 `json:"workers_lost,omitempty"`
+	// AllDownMS is how long after the start of the first fault every server was listed as down, if ever.
+	AllDownMS int64 `json:"all_down_ms,omitempty"`
 	// Missed says which of the drill's targets were not met.
 	Missed []string `json:"missed,omitempty"`
 }
@@ -76,7 +78,7 @@ func (b *Bench) Play(ctx context.Context, opts run.Options, round Round) (o Outc
 	return o, err
 }
 
-// runWatched is [Bench.Run] with a record of who leads.
+// runWatched is [Bench.Run] with a record of who leads, and of servers going down.
 func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (o Outcome, err error) {
 	reigns, err := b.WatchReigns(ctx)
 	if err != nil {
@@ -84,6 +86,9 @@ func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (
 	}
 	defer reigns.Stop()
 	faults := &timedInjector{Injector: b.Cluster}
+	watching, stop := context.WithCancel(ctx)
+	allDownAt := make(chan time.Time, 1)
+	go func() { allDownAt <- b.awaitAllDown(watching) }()
 	lag, lostBefore := &lagWatch{Injector: faults, bench: b}, b.workersLost()
 	opts.Cluster = lag
 	o.Result, err = b.runAndRead(ctx, opts, round.Traffic, round.Faults, func(history recording.Dir) (err error) {
@@ -91,6 +96,10 @@ func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (
 		return err
 	})
 	o.WorkersLost = b.workersLost() - lostBefore
+	stop()
+	if at, first := <-allDownAt, faults.first.Load(); first != nil && at.After(*first) {
+		o.AllDownMS = at.Sub(*first).Milliseconds()
+	}
 	for _, reign := range reigns.Seen() {
 		if first := faults.first.Load(); first != nil && reign.Began.After(*first) {
 			o.NewLeaders = append(o.NewLeaders, NewLeader{reign.Leader, reign.Began.Sub(*first).Milliseconds()})

@@ -4,18 +4,28 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/workload/gen"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
 )
 
 // Target says how an outcome falls short, or returns nil.
 type Target func(Outcome) error
 
-// sickDrills each make a node slow, and say what that may cost everybody else.
-func sickDrills() []Drill {
+// sickDrills each make some nodes slow or half connected, and say what that may cost everybody else.
+func sickDrills(servers int) []Drill {
+	const length = 12_000
 	ail := func(kind trace.FaultKind, target trace.Target) []trace.Fault {
-		return []trace.Fault{{Kind: kind, Target: target, For: 12_000}}
+		return []trace.Fault{{Kind: kind, Target: target, For: length}}
 	}
+	ailServers := func(kind trace.FaultKind, n int) []trace.Fault { return together(kind, length, every(trace.Server, n)) }
+	// The store may never pick some one server, so several take turns.
+	hangs := together(trace.HangLoads, 3000, every(trace.Server, min(servers, 6)))
+	for i := range hangs {
+		hangs[i].At = trace.Millis(i) * 2 * hangs[i].For
+	}
+	picks := func(t *gen.Traffic) { t.Picks, t.Kinds = true, []client.OpKind{client.OpAdd, client.OpDrop} }
 	const settle = 4 * time.Second
 	fronts := func(c *cluster.Options) { c.Fronts = true }
 	replaced := []Target{replacedWithin(3 * time.Second), newLeadersAtMost(1), noneRefused}
@@ -24,6 +34,10 @@ func sickDrills() []Drill {
 		{Name: "leader-disk", Faults: ail(trace.SlowDisk, "store:leader"), Settle: settle, Targets: replaced},
 		{Name: "leader-cpu", Faults: ail(trace.Starve, "store:leader"), Settle: settle, Targets: replaced},
 		{Name: "all-disks", Faults: ail(trace.SlowDisk, "store:all"), Settle: 3 * settle, Targets: []Target{newLeadersAtMost(0)}},
+		{Name: "servers-lose-store", Faults: ailServers(trace.Sever, max(1, servers-1)), Settle: settle, Targets: []Target{noneRefused}},
+		{Name: "servers-lose-leader", Faults: ailServers(trace.SeverLeader, max(1, servers-1)), Settle: settle, Targets: []Target{noneRefused}},
+		{Name: "loads-hang", Faults: hangs, Settle: settle, Shapes: picks, Targets: []Target{changesWithin(time.Second), noneRefused}},
+		{Name: "all-silent", Faults: ailServers(trace.Pause, servers), Settle: 2 * settle, Targets: []Target{allDownWithin(5 * time.Second)}},
 	}
 }
 
@@ -40,6 +54,24 @@ func newLeadersAtMost(limit int) Target {
 	return func(o Outcome) error {
 		if len(o.NewLeaders) > limit {
 			return fmt.Errorf("the lead moved %d times, where %d would do", len(o.NewLeaders), limit)
+		}
+		return nil
+	}
+}
+
+func changesWithin(limit time.Duration) Target {
+	return func(o Outcome) error {
+		if failed := o.ChangesRejected + o.ChangesUnknown; failed > 0 || o.ChangeMaxMS > float64(limit.Milliseconds()) {
+			return fmt.Errorf("%d changes failed, and the longest took %.0f ms, where %v would do", failed, o.ChangeMaxMS, limit)
+		}
+		return nil
+	}
+}
+
+func allDownWithin(limit time.Duration) Target {
+	return func(o Outcome) error {
+		if o.AllDownMS == 0 || o.AllDownMS > limit.Milliseconds() {
+			return fmt.Errorf("the servers were not all marked down within %v", limit)
 		}
 		return nil
 	}

@@ -26,6 +26,8 @@ type Churn struct {
 	// Routing adds keys, hybrid tables and affinity. It is off because the reference mix has
 	// none, and is for fault runs: see journal/hybrid-tables.md.
 	Routing bool
+	// Picks leaves the servers of each add to the store. Kinds must then have only adds and drops.
+	Picks bool
 }
 
 // weights is the mix of changes. Adds balance drops and compactions, and most

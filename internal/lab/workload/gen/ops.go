@@ -36,6 +36,9 @@ func (c *churner) add(p *pool) (client.Op, bool) {
 	}
 	s := c.fresh(p, c.r.IntN(p.partitions))
 	p.young.add(s)
+	if c.Picks {
+		s.Replicas = nil
+	}
 	return client.Op{Op: client.OpAdd, Segment: s}, true
 }
 

@@ -51,6 +51,11 @@ func (f *Fleet) Trace(t Traffic) trace.Trace {
 	if t.Routing {
 		setup, queries = f.routingSetup(), f.routed(t.Seed, queries)
 	}
+	if t.Picks {
+		for table := range f.Tables() {
+			setup = append(setup, settingsOp(table, map[string]string{"replicas": "3"}))
+		}
+	}
 	faults := Faults(t.Havoc)
 	if f.Spec.Growing > 0 {
 		queries = f.withReadings(t.Seed, queries)

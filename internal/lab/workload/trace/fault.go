@@ -35,6 +35,10 @@ const (
 	Forget FaultKind = "forget" // Each connection to a server is reset at its next use.
 	Crash  FaultKind = "crash"  // An engine's next query kills each worker that runs it.
 	Fail   FaultKind = "fail"   // An engine fails every query.
+
+	Sever       FaultKind = "sever"        // A server loses the store, and not the routers.
+	SeverLeader FaultKind = "sever-leader" // It loses only the member that leads.
+	HangLoads   FaultKind = "hang-loads"   // The loads that a stub begins take as long as the fault.
 )
 
 var (
@@ -46,8 +50,10 @@ var (
 	FaultKinds = append(slices.Clip(CombinedFaults), Stall)
 	// Ailments leave a node running and in reach, but slow or unreliable. Only a script has them.
 	Ailments = []FaultKind{Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail}
+	// LoadFaults leave a server answering queries, but loading nothing. Only a script has them.
+	LoadFaults = []FaultKind{Sever, SeverLeader, HangLoads}
 	// ScriptedKinds lists every kind.
-	ScriptedKinds = slices.Concat(FaultKinds, Ailments)
+	ScriptedKinds = slices.Concat(FaultKinds, Ailments, LoadFaults)
 )
 
 // IsUpkeep reports whether the kind is an operator's work on the store's members.
@@ -64,7 +70,7 @@ func (k FaultKind) Suits(t Target) bool {
 		return role == Engine
 	case slices.Contains(Ailments, k):
 		return role == Store
-	case k == Stall:
+	case k == Stall, slices.Contains(LoadFaults, k):
 		return role == Server
 	case k.IsUpkeep():
 		return role == Store && index >= 0
@@ -82,7 +88,12 @@ func (k FaultKind) Restarts() bool { return k == Kill || k.LosesDisk() || k.IsUp
 func (k FaultKind) Silences() bool { return k != Cut && !k.OnlySlows() }
 
 // OnlySlows reports whether the node stays connected all the while.
-func (k FaultKind) OnlySlows() bool { return k == Slow || slices.Contains(Ailments, k) }
+func (k FaultKind) OnlySlows() bool {
+	return k == Slow || k == HangLoads || slices.Contains(Ailments, k)
+}
+
+// Cuts reports whether the kind drops traffic.
+func (k FaultKind) Cuts() bool { return k == Cut || k == Sever || k == SeverLeader }
 
 // LosesDisk reports whether the node comes back without what it had written.
 func (k FaultKind) LosesDisk() bool { return k == Wipe || k == Rewind }
