@@ -15,7 +15,7 @@ gives every server its whole allowance again. The reader of a link notes a heart
 lock, so a large change cannot look like silence either.
 
 One more case has a quorum and is still the member's fault: it hears its peers and none of the servers.
-With five or more alive and none heard, it marks none down. Fewer than five may well have stopped together.
+With five or more alive and none heard, it used to mark none down. [Asking others](#asking-others) replaced that guess.
 
 ## A link to every member
 
@@ -42,3 +42,38 @@ My first version had a change wait for a server that was connected but still bei
 on the guess that this takes milliseconds. With a third of the fleet wiped it took up to 16 s (see
 [reconciling](reconciling.md)). Such a replica is now listed as offline at once, and goes online when it is
 reported. A move *to* such a server still gets 503 until it is up.
+
+## Asking others
+
+The sequencer's own hearing answered two questions: whether a server's word counts, and whether routers may use it. It is right only for the first.
+In model-run fault tests, three or eight of nine servers lost the store, and 2,746 or 4,932 queries were refused for data that routers could reach.
+The guess above had the opposite fault: a fleet that had really fallen silent stayed up for good.
+
+Now a lost server is *unheard* while another member or a router reaches it, and down otherwise. Only routers treat the two differently.
+
+| Question | Not built | Chosen |
+| --- | --- | --- |
+| Who knows? | Routers try down servers as a last resort. A refusal for a dead one would then take a timeout, and the rest would get all of a zone's load. | The store asks |
+| How do routers say? | Each reports whom its queries reached. That costs every query something, and says nothing of an idle server. | They probe on request, so a calm cluster sends nothing |
+| When is it asked? | Once the server is lost. Every death would take a second longer, or two versions. | From its first missed beat |
+| What is recorded? | Nothing. Drains and picks read the placement, so they would have counted on a server that reports nothing. | A mark in the server's record |
+| In what form? | A new field. No router of the last release could read it. | A label, which that release carries and also clears |
+| Does a member pass on orders? | That would keep loads going when only the leader is out of reach, but needs a second path for sessions. | No |
+
+`lab bench --scale 0.05 --routers 6 --rate 1500 --changes 60 --server-flags "--work reference" --drill NAME --seed N`, with 29 of 30 servers cut, or all paused, for 12 s.
+**The host was busy** with other work, on 32 cores. Each run has about 28,600 queries.
+
+| Seed | Load average | `servers-lose-store`: refused | `servers-lose-leader`: refused | `all-silent`: all down after |
+| --- | --- | --- | --- | --- |
+| 3711, before | 272 | **9,119** | **8,891** | **Never** |
+| 3701 | 241 | 0 | 0 | 4.1 s |
+| 3711 | 272 | 0 | 0 | 4.3 s |
+| 3722 | 156 | **5** | 0 | 4.2 s |
+| 3733 | 107 | 0 | 0 | 4.3 s |
+| 3744 | 118 | 0 | 0 | 4.1 s |
+
+No answer was wrong. The five refusals were not traced, since the run kept no history. Overload is the likely cause: its median query took 127 ms, and
+it had no partial answer, where lost servers gave one for every three refusals.
+
+A change that names only unheard servers still waits for the cut to end, as it did. A server stays up if any router that is asked reaches it, so the other routers rely on their retries.
+Where members cannot dial routers, only members are witnesses. An added member still takes seconds to stand in for a silent one, but routers now keep the server up meanwhile. That case was not run.

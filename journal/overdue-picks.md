@@ -1,0 +1,32 @@
+# Passing over a server whose loads hang
+
+**Problem.** With one of nine servers hung in its loads, a third of adds took 8 s in model-run fault tests. The server sent its heartbeats, so the store went on picking it, and waited it out each time.
+
+| Option | Outcome |
+| --- | --- |
+| Order a spare replica for every add | Not built. It wastes a copy each time. |
+| Pick again after a fixed time | Not built. When loads are all slow, it doubles them. |
+| Commit without the late replica | Alone, it leaves a third of new segments short. It is kept for when no other server qualifies. |
+| **Pick again when the segment's other replicas show that the load is quick** | Chosen. [The rule](../internal/store/servers/README.md#a-pick-that-is-overdue) has the details. |
+
+The figures 0.4 s, four times and 10 s are judgements. No others were measured. Most of the other replicas must have loaded, since one alone may have had the data already.
+A shunned server still goes before one in a zone that has a replica, so that a slow load never costs a segment a zone.
+The second pick is waited for in full, or each repeat of a large add would start on new servers. Only the last run below had that rule.
+
+`lab bench --scale 0.05 --routers 6 --rate 1500 --changes 60 --server-flags "--work reference" --drill loads-hang --seed N`. Six servers in turn take 3 s over a load. The target is 1 s.
+**The host was busy** with other work, on 32 cores.
+
+| Seed | Load average | Changes' p99 | Longest change |
+| --- | --- | --- | --- |
+| 3711, before | 272 | 3.4 s | **3.7 s** |
+| 3711 | 272 | 1.4 s | **2.8 s** |
+| 3722 | 156 | 0.16 s | 0.67 s |
+| 3733 | 107 | 0.09 s | 0.65 s |
+| 3744 | 118 | 0.06 s | 0.66 s |
+
+In the miss, the median query took 239 ms and the p99 1.8 s. Sound servers' loads were probably slow too, and the rule waits four times as long as those. That was not traced.
+
+**A wrong guess.** The first drill hung one server of 30 and judged the p99, which was 0.11 s (seed 3701). Under 1% of changes can have met the fault, so that showed nothing. It now judges the longest change.
+
+**What is missed.** An only replica has nothing to be compared with until its table has had a picked load in this term. With two of three picks hung, the loads look slow. Both wait for the confirm timeout.
+When all loads turn slow at once, a table with one replica wastes a copy for each add, until the first slow load ends.
