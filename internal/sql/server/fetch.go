@@ -28,7 +28,7 @@ func (e *engine) fetch(ctx context.Context, r *replica) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(fetched.Name()) //nolint:errcheck // A restart removes any name with a dot first.
+	defer os.Remove(fetched.Name()) // A restart removes any name with a dot first.
 	r.Fetched, err = source.SHA256(io.TeeReader(file.Bytes, fetched))
 	if err := errors.Join(err, fetched.Close()); err != nil {
 		return err
