@@ -98,7 +98,7 @@ func (f *epochFlags) run(cmd *cobra.Command, name, identity string, next func(ep
 	} else if err == nil {
 		fmt.Fprintf(out, "%s now holds a new epoch, from version %d, which keeps version %d. %s\n", name, report.Epoch, report.Using, next(report.Epoch))
 	}
-	if len(report.Founders) > 0 {
+	if len(report.Founders) > 0 && err == nil {
 		fmt.Fprintf(out, "The first start needs all of %s.\n", strings.Join(report.Founders, ", "))
 	}
 	return err
@@ -177,11 +177,13 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Start a new epoch of the store from one member's disk",
 		Long: "Start a new epoch of the store from one member's disk.\n\n" +
 			"Use it when members wait for another that will not return. Changes that only the lost\n" +
-			"members had are lost too, unless a router given with --routers has them.",
+			"members had are lost too, unless a router given with --routers has them. Every other\n" +
+			"member must be running, or be named in --lost.",
 		Args: cobra.NoArgs,
 	}
 	flags := addEpochFlags(cmd)
 	cmd.Flags().BoolVar(&flags.PreferRouter, "prefer-router", false, "where a router holds another history than this disk, keep the router's")
+	cmd.Flags().StringSliceVar(&flags.Lost, "lost", nil, "names of the members whose disks are gone for good")
 	cmd.MarkFlagsMutuallyExclusive("prefer-router", "no-roll-forward")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return flags.run(cmd, "", "", afterRecovery, func(at *consensus.Offline) (*backup.Report, error) {

@@ -42,7 +42,7 @@ func TestNoDryRunWritesToAMembersFolder(t *testing.T) {
 	join := []string{"restore", "--join=1000000", "--dir", member.Dir}
 	_, refusal := s.tidemark(append(join, "--dry-run")...)
 	for _, command := range [][]string{
-		{"recover", "--dir", member.Dir},
+		{"recover", "--dir", member.Dir, lost(s.membersBut(member)...)},
 		{"restore", file, "--dir", member.Dir},
 		{"restore", file, "--dir", filepath.Join(member.Dir, "absent"), "--name", member.Name},
 		append(join, discardAdvice(refusal.Error())...),

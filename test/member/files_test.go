@@ -74,7 +74,7 @@ func TestTheLastDiskRecoversAStoreWhoseCheckpointIsInFiles(t *testing.T) {
 	s.fails("copy another's etcd/checkpoint", "recover", "--dir", survivor.Dir)
 	s.must(os.Rename(away, checkpointOf(survivor)))
 
-	s.newEpoch("recover", "--dir", survivor.Dir, "--no-roll-forward")
+	s.recoverAlone(survivor, "--no-roll-forward")
 	s.start(s.members...)
 	s.add()
 	s.hasEverything()

@@ -84,13 +84,13 @@ func TestRecoveringALongerLogKeepsItsURIsBesideAnotherMembersSeed(t *testing.T) 
 	s.must(s.WaitVersion(s.patient(), s.latest))
 	s.wipe(rest...)
 	routers := s.Nodes(cluster.Router)
-	if report := s.newEpoch("recover", "--dir", shortest.Dir, "--routers", urls(routers), "--prefer-router"); !slices.Equal(report.Inexact, []string{"moved"}) {
+	if report := s.recoverAlone(shortest, "--routers", urls(routers), "--prefer-router"); !slices.Equal(report.Inexact, []string{"moved"}) {
 		t.Fatalf("the first run's report is %+v", report)
 	}
 	s.wipe(routers...)
 	s.start(shortest)
 	s.givesReason(shortest, "must be up to start the restored store")
-	if report := s.newEpoch("recover", "--dir", longer.Dir); report.Using < s.latest || len(report.Inexact) > 0 {
+	if report := s.recoverAlone(longer); report.Using < s.latest || len(report.Inexact) > 0 {
 		t.Errorf("after version %d, the report is %+v", s.latest, report)
 	}
 	s.start(longer) // First, or the others could start the first run's epoch.

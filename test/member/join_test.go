@@ -84,7 +84,7 @@ func TestALongerLogThatReturnsAfterARecoveryIsKeptAside(t *testing.T) {
 	log := filepath.Join(ahead.Dir, "etcd")
 	s.must(os.Rename(log, log+".recovered"))
 	s.must(os.Rename(log+".set-aside", log))
-	if report := s.newEpoch("recover", "--dir", ahead.Dir, "--dry-run"); report.From < onlyAhead || report.From >= s.latest {
+	if report := s.recoverAlone(ahead, "--dry-run"); report.From < onlyAhead || report.From >= s.latest {
 		t.Errorf("the log that was set aside ends at version %d, and it had %d", report.From, onlyAhead)
 	}
 }

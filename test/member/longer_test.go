@@ -24,12 +24,12 @@ func TestRecoveringALongerLogKeepsWhatAnotherMemberTookFromARouter(t *testing.T)
 	s := newScene(t, clustertest.Options{Stores: 5, TLS: true})
 	shortest, longer, longest := s.stagger()
 	s.wipe(longest)
-	s.newEpoch("recover", "--dir", shortest.Dir, "--routers", urls(s.Nodes(cluster.Router)))
+	s.recoverAlone(shortest, "--routers", urls(s.Nodes(cluster.Router)))
 	s.wipe(s.Nodes(cluster.Router)...)
 	s.start(shortest, longer)
 	s.givesReason(shortest, longer.Name+" has a longer log")
 	longer.Kill()
-	if report := s.newEpoch("recover", "--dir", longer.Dir); report.Using < s.latest {
+	if report := s.recoverAlone(longer); report.Using < s.latest {
 		t.Fatalf("after version %d, the report is %+v", s.latest, report)
 	}
 	s.start(s.All()...)
@@ -40,7 +40,7 @@ func TestRecoveringALongerLogKeepsWhatAnotherMemberTookFromARouter(t *testing.T)
 func TestMembersThatFollowedARecoveryDoNotStartItBesideALongerLog(t *testing.T) {
 	s := newScene(t, clustertest.Options{Stores: 5})
 	shortest, longer, _ := s.stagger()
-	s.newEpoch("recover", "--dir", shortest.Dir, "--no-roll-forward", founders(s.members[3:]...))
+	s.recoverAlone(shortest, "--no-roll-forward", founders(s.members[3:]...))
 	s.start(shortest)
 	followers := s.members[3:]
 	for _, member := range followers {
@@ -60,7 +60,7 @@ func TestMembersThatFollowedARecoveryDoNotStartItBesideALongerLog(t *testing.T) 
 func TestAdviceToRecoverAnotherMemberNamesTheLongestLog(t *testing.T) {
 	s := newScene(t, clustertest.Options{Stores: 5})
 	shortest, longer, longest := s.stagger()
-	s.newEpoch("recover", "--dir", shortest.Dir, "--no-roll-forward")
+	s.recoverAlone(shortest, "--no-roll-forward")
 	s.start(longer, longest)
 	s.givesReason(longer, "tidemark recover")
 	s.givesReason(longest, "tidemark recover")

@@ -11,7 +11,7 @@ func TestARecoveryStaysHeldBackWhileTheLongerLogIsStopped(t *testing.T) {
 	s := newScene(t, clustertest.Options{})
 	ahead, behind := s.leaveUnequal()
 	s.wipe(s.Nodes(cluster.Router)...)
-	s.newEpoch("recover", "--dir", behind.Dir, founders(s.membersBut(ahead)...))
+	s.recoverAlone(behind, founders(s.membersBut(ahead)...))
 	s.start(behind, ahead)
 	s.givesReason(behind, ahead.Name+" has a longer log")
 	kill(behind, ahead)
@@ -23,7 +23,7 @@ func TestARecoveryStaysHeldBackWhileTheLongerLogIsStopped(t *testing.T) {
 	}
 	s.start(waiting...)
 	s.refuses(ahead.Name+" has a longer log", waiting...)
-	s.newEpoch("recover", "--dir", ahead.Dir)
+	s.recoverAlone(ahead)
 	s.start(s.All()...)
 	s.add()
 	s.hasEverything()

@@ -45,12 +45,22 @@ func (s *scene) join(restored backup.Report) {
 // above is the flag for a restore that sees no router and no member.
 func (s *scene) above() string { return fmt.Sprint("--above=", s.latest) }
 
-func founders(members ...*cluster.Node) (flag string) {
+func founders(members ...*cluster.Node) (flag string) { return "--founders=" + nameList(members) }
+
+func lost(members ...*cluster.Node) (flag string) { return "--lost=" + nameList(members) }
+
+// recoverAlone recovers a member on the word, true or not, that every other is lost. Those that answer are still compared.
+func (s *scene) recoverAlone(member *cluster.Node, flags ...string) backup.Report {
+	s.t.Helper()
+	return s.newEpoch(append([]string{"recover", "--dir", member.Dir, lost(s.membersBut(member)...)}, flags...)...)
+}
+
+func nameList(members []*cluster.Node) string {
 	var names []string
 	for _, member := range members {
 		names = append(names, member.Name)
 	}
-	return "--founders=" + strings.Join(names, ",")
+	return strings.Join(names, ",")
 }
 
 func (s *scene) membersBut(some ...*cluster.Node) []*cluster.Node {
@@ -194,7 +204,7 @@ func TestRecoverGoesOnWithoutADeadMember(t *testing.T) {
 	s.fails(ahead.Name+" has a longer log", "recover", "--dir", behind.Dir)
 	ahead.Kill()
 	s.start(behind)
-	s.newEpoch("recover", "--dir", ahead.Dir, "--no-roll-forward") // No routers: the disk alone must have it all.
+	s.recoverAlone(ahead, "--no-roll-forward") // No routers: the disk alone must have it all.
 	s.start(ahead)
 	s.add(others...)
 	s.hasEverything()
@@ -215,7 +225,7 @@ func TestRunningMemberFollowsARecoveryFromTheLastDisk(t *testing.T) {
 	rest[0].Pause() // It runs on afterwards, in the old epoch.
 	survivor.Kill()
 	s.wipe(rest[1])
-	s.newEpoch("recover", "--dir", survivor.Dir, "--routers", urls(s.Nodes(cluster.Router)), founders(rest[1]))
+	s.recoverAlone(survivor, "--routers", urls(s.Nodes(cluster.Router)), founders(rest[1]))
 	s.start(survivor, rest[1])
 	s.add(survivor)
 	rest[0].Resume()
@@ -252,7 +262,7 @@ func TestRestoreGivesWayToChangesAcknowledgedAfterIt(t *testing.T) {
 	// A recovery of one of the others starts an epoch that has everything.
 	kill(s.members...)
 	s.start(restored)
-	s.newEpoch("recover", "--dir", others[0].Dir, "--no-roll-forward")
+	s.recoverAlone(others[0], "--no-roll-forward")
 	s.start(others[0])
 	s.refuses("must be up to start the restored store", others[0])
 	s.start(others[1:]...)

@@ -72,7 +72,7 @@ func TestRecoverAsksTheRoutersThatItsFolderKnows(t *testing.T) {
 	ahead, behind := s.leaveUnequal()
 	s.wipe(ahead)
 	s.must(s.WaitVersion(s.patient(), s.latest))
-	if report := s.newEpoch("recover", "--dir", behind.Dir); report.Using < s.latest {
+	if report := s.recoverAlone(behind); report.Using < s.latest {
 		t.Fatalf("after version %d, the report is %+v", s.latest, report)
 	}
 }

@@ -11,15 +11,15 @@ func TestRecoveringASecondMemberKeepsWhatAStoppedOneTookFromARouter(t *testing.T
 	s := newScene(t, clustertest.Options{Stores: 5})
 	first, second, longest := s.stagger()
 	s.wipe(longest)
-	s.newEpoch("recover", "--dir", first.Dir, "--routers", urls(s.Nodes(cluster.Router)))
+	s.recoverAlone(first, "--routers", urls(s.Nodes(cluster.Router)))
 	s.wipe(s.Nodes(cluster.Router)...)
-	if report := s.newEpoch("recover", "--dir", second.Dir); report.Using >= s.latest {
+	if report := s.recoverAlone(second); report.Using >= s.latest {
 		t.Fatalf("the second member had version %d after all", report.Using)
 	}
 	s.start(first, second)
 	s.givesReason(second, first.Name+" has later changes")
 	second.Kill()
-	if report := s.newEpoch("recover", "--dir", second.Dir); report.Using < s.latest {
+	if report := s.recoverAlone(second); report.Using < s.latest {
 		t.Fatalf("after version %d, the report is %+v", s.latest, report)
 	}
 	s.start(second)

@@ -49,7 +49,7 @@ func TestARecoveryIncludesNoLogOfAnotherEpoch(t *testing.T) {
 	s := newScene(t, clustertest.Options{})
 	stale := s.restoreTwice()
 	kill(s.members...)
-	s.newEpoch("recover", "--dir", stale.Dir, "--no-roll-forward")
+	s.recoverAlone(stale, "--no-roll-forward")
 	s.start(s.members...)
 	s.refuses("tidemark restore --join", s.members...)
 

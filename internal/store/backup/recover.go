@@ -23,7 +23,7 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 	if err := at.CheckBest(ctx, o.Network); err != nil {
 		return nil, err
 	}
-	unasked := at.Unasked
+	unasked, unstated := at.Unasked, at.CheckLost(o.Lost)
 	from, err := readDisk(ctx, at)
 	switch seed, seeded := at.OwnSeed(); {
 	case errors.Is(err, changelog.ErrNoLog) && seeded:
@@ -39,11 +39,13 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 	if err != nil {
 		return nil, err
 	}
+	// The comparison still runs, so that the operator sees what the routers have before giving a member up.
+	o.DryRun = o.DryRun || unstated != nil
 	r, err := startEpoch(ctx, at, from, o)
 	if r != nil {
 		maps.Copy(r.Unasked, unasked)
 	}
-	return r, err
+	return r, errors.Join(err, unstated)
 }
 
 func readDisk(ctx context.Context, at *consensus.Offline) (b base, _ error) {

@@ -25,6 +25,8 @@ type Options struct {
 	PreferRouter bool
 	// Overrule is for [consensus.Offline.Overrule]. It also goes on without a router's status or trail.
 	Overrule bool
+	// Lost is the operator's word, for a recovery, that these members' disks are gone for good.
+	Lost []string
 	// Above is the operator's word that no version above it has been issued.
 	Above uint64
 	// Founders is for [consensus.Offline.SetFounders].

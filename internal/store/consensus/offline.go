@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
@@ -33,6 +34,7 @@ type Offline struct {
 
 	othersSeeds    []EarlierSeed
 	othersWaiting  []string
+	othersSilent   []string
 	othersHaveLogs bool
 }
 
@@ -97,7 +99,7 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 	}
 	others := filter(all, func(r report) bool { return r.Name != o.Name })
 	o.Unasked, o.othersSeeds = map[string]string{}, seedsOf(others, peers)
-	o.othersWaiting, o.othersHaveLogs = nil, slices.ContainsFunc(others, report.hasBegun)
+	o.othersWaiting, o.othersSilent, o.othersHaveLogs = nil, nil, slices.ContainsFunc(others, report.hasBegun)
 	for _, r := range others {
 		if r.withheld && !o.overruled {
 			return nil, fmt.Errorf("%s may be up and know more, but does not say (%s). Under TLS, give a member's own --tls-dir. "+
@@ -105,6 +107,7 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 		}
 		if r.State == unreachable {
 			o.Unasked[peers[r.Name]] = fmt.Sprintf("member %s: %s", r.Name, r.Waiting)
+			o.othersSilent = append(o.othersSilent, r.Name)
 		}
 		if r.State == waiting {
 			o.othersWaiting = append(o.othersWaiting, r.Name)
@@ -163,6 +166,17 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 		}
 	}
 	return nil
+}
+
+// CheckLost fails if a member was silent when last asked, and is not among those that the operator says are lost.
+// It may be only stopped or cut off, with the one copy of an acknowledged change.
+func (o *Offline) CheckLost(lost []string) error {
+	silent := slices.DeleteFunc(slices.Clone(o.othersSilent), func(name string) bool { return slices.Contains(lost, name) })
+	if len(silent) == 0 || o.overruled {
+		return nil
+	}
+	return fmt.Errorf("no answer from %s, which may have acknowledged changes that this disk lacks. Start each that still has its disk, so that the logs can be compared. "+
+		"Name each whose disk is gone for good, as in --lost %s. To give up whatever only they have, give --overrule", strings.Join(silent, ", "), silent[0])
 }
 
 // Seed makes this member the start of a new epoch, with content as its

@@ -30,12 +30,14 @@ func (n *nemesis) recover() {
 			return
 		}
 		survivor := pick(n, n.Members)
+		var lost []string
 		for _, m := range n.Members {
 			if m != survivor {
 				m.Wipe()
+				lost = append(lost, m.Name)
 			}
 		}
-		n.startEpoch(survivor, func() (*backup.Report, error) { return survivor.Recover(backup.Options{}) })
+		n.startEpoch(survivor, func() (*backup.Report, error) { return survivor.Recover(backup.Options{Lost: lost}) })
 	})
 }
 
