@@ -99,12 +99,14 @@ func (l Layout) ContradictedBy(key string, partition int32) bool {
 	return stray && l.checked != ""
 }
 
+// Doubts reports whether l has a scheme, and no check of it.
+func (l Layout) Doubts(s Scheme) bool { return l.has(s) && l.unchecked(s) }
+
 // CheckedWith returns the checked schemes of a table that takes in segments of another
 // layout. A scheme that both have must be checked in both, since their producers may differ.
 func (l Layout) CheckedWith(other Layout) (checked Schemes) {
 	for _, s := range slices.Concat(l.Checked(), other.Checked()) {
-		doubted := l.has(s) && l.unchecked(s) || other.has(s) && other.unchecked(s)
-		if !doubted && !slices.Contains(checked, s) {
+		if !l.Doubts(s) && !other.Doubts(s) && !slices.Contains(checked, s) {
 			checked = append(checked, s)
 		}
 	}

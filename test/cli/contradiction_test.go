@@ -59,3 +59,25 @@ func TestAContradictionCountsWhileAFormerSchemeKeepsKeysFromPruning(t *testing.T
 	sh.run("table", "set", "t", "partition_former=", "--force")
 	sh.answers(16, "t", "--keys=42")
 }
+
+// In both, the table has lost the scheme by the time of the revert, so its settings no longer show the doubt.
+func TestARevertThatBringsBackAContradictedSchemeLeavesItUnchecked(t *testing.T) {
+	sh := pruning(t)
+	dropTable := func() { sh.piping(`{"op":"drop_table","table":"t"}`).run("apply", "--force") }
+	for _, loseScheme := range []func(){dropTable, func() {
+		sh.run("table", "set", "t", "partition_function=murmur2")
+		sh.run("table", "set", "t", "partition_former=", "--force")
+	}} {
+		sh.run("table", "set", "t", "quota_qps=1000")
+		from := sh.version()
+		sh.piping(`{"op":"add",`+strayKey).fails(`key "42"`, "apply")
+		loseScheme()
+		sh.run("revert", from+".."+sh.version())
+		sh.run("table", "set", "t", "partition_former=", "--force")
+		sh.answers(16, "t", "--keys=42")
+		sh.run("table", "set", "t", moduloSamples(t, 16))
+	}
+	dropTable()
+	sh.run("revert", sh.version())
+	sh.answers(1, "t", "--keys=42")
+}

@@ -49,7 +49,7 @@ func (m Member) Revert(ctx context.Context, request client.Revert) (client.Rever
 	if err != nil {
 		return client.Reverted{}, err
 	}
-	r.run.settings, err = settingsBefore(entries, head)
+	r.run.settings, r.run.layouts, err = settingsBefore(entries, head)
 	if err != nil {
 		return client.Reverted{}, err
 	}

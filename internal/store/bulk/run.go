@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -22,6 +23,8 @@ type run struct {
 	changed map[premise.Subject]bool                // All but segments.
 	// settings returns any table's, as they were before the run.
 	settings func(table string) placement.Attrs
+	// layouts has, by table, those that were replaced or dropped in the run or since.
+	layouts map[string][]partition.Layout
 	// tiedTo is a forest. The segments of one tree took each other's place, so to
 	// revert only some would lose rows or count them twice.
 	tiedTo map[history.Ref]history.Ref

@@ -68,18 +68,19 @@ func layoutOf(settings placement.Attrs) partition.Layout {
 	return layout
 }
 
-// settingsBefore returns what tables' settings were before entries, which end at head.
-func settingsBefore(entries []logentry.Entry, head *placement.Snapshot) (func(table string) placement.Attrs, error) {
-	changed := map[string]placement.Attrs{}
+// settingsBefore returns what tables' settings were before entries, which end at head, and each layout that those ended.
+func settingsBefore(entries []logentry.Entry, head *placement.Snapshot) (func(table string) placement.Attrs, map[string][]partition.Layout, error) {
+	changed, ended := map[string]placement.Attrs{}, map[string][]partition.Layout{}
 	for _, e := range slices.Backward(entries) {
 		e.Switches = nil
 		step, err := history.Decode(e)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, t := range step.Before.Tables {
 			if t.Drop || t.Settings != nil {
 				changed[t.Name] = t.Settings
+				ended[t.Name] = append(ended[t.Name], layoutOf(t.Settings))
 			}
 		}
 	}
@@ -88,7 +89,7 @@ func settingsBefore(entries []logentry.Entry, head *placement.Snapshot) (func(ta
 			return settings
 		}
 		return head.Table(table).Settings()
-	}, nil
+	}, ended, nil
 }
 
 func setting(table string, edits map[string]string) client.Op {
