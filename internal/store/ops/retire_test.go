@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
+	"github.com/tidemark/tidemark/internal/store/upgrade/steps"
+	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -105,13 +108,20 @@ func TestAServerIsNotRetiredUntilItHasAccountedForItsCopies(t *testing.T) {
 	}
 }
 
-// The restore has undone a move from x to a. An operator has released a's orphans.
+// The restore has undone a move from x to a. An operator has released a's orphans, and it has reported no copy.
 func TestAServerFromBeforeARestoreIsNotRetiredOverASegmentOnExternalServers(t *testing.T) {
 	s := newScenario()
 	s.must(t, declareX, addOn("s", `"x"`))
 	a, _ := s.head.ServerByName("a")
-	s.setServer(a, ledger.Entry{Ref: ledger.Ref{Table: "t", Name: "s", ID: 1}, Servers: []placement.ServerID{a.ID}}.Reported(a.ID))
+	const epoch = 100
+	s.head = testkit.Must(steps.Restored(s.head, epoch, time.Now()))
+	s.setServer(a, ledger.Account{Epoch: epoch}.Of(a.ID))
 	s.wantRetiring(t, "a", "s")
+
+	// By a true roll call it has run with its volume, and so has reported the copy.
+	s.setServer(a, ledger.NotDue.Fact(), ledger.Entry{Ref: ledger.Ref{Table: "t", Name: "s", ID: 1}, Servers: []placement.ServerID{a.ID}}.Reported(a.ID))
+	s.wantRetiring(t, "a", "s")
+	s.wantRetiring(t, "b", "")
 }
 
 func TestAnEmptyServerFromBeforeAnUpgradeIsRetiredBesideExternalSegments(t *testing.T) {

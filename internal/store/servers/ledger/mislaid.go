@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -98,14 +99,35 @@ func (s *Scales) WeakestOfMislaid(server placement.ServerID) Verdict {
 	return v
 }
 
-// WeakestOfAll returns the weakest segment of any table.
+// WeakestOfAll returns the weakest segment of any table. After a restore, those on
+// external servers alone count too: it may have undone a move from there, or forgotten a copy's entry.
 func (s *Scales) WeakestOfAll() Verdict {
 	for t := range s.snapshot.Tables() {
 		if v := s.weighRange(wholeOf(t.Name())); v.Reach == Nowhere {
 			return v
 		}
 	}
+	if RollCallOf(s.snapshot) == SinceRestore {
+		if examples := onlyExternal(s.snapshot); len(examples) > 0 {
+			return Verdict{Ref: examples[0], Reach: Nowhere}
+		}
+	}
 	return Verdict{Reach: Whole}
+}
+
+// onlyExternal returns, for each table that has any, a segment that is listed on external servers alone.
+func onlyExternal(head *placement.Snapshot) (examples []Ref) {
+	fleet := copies.FleetOf(head)
+	for t := range head.Tables() {
+		scan(t, func(b *placement.Batch, g placement.Group, i int) bool {
+			external := fleet.OnlyExternal(copies.OfGroup(b, g))
+			if external {
+				examples = append(examples, Ref{Table: t.Name(), Name: b.Name(i), ID: b.IDs[i]})
+			}
+			return !external
+		})
+	}
+	return examples
 }
 
 func wholeOf(table string) successor { return successor{Ref: Ref{Table: table, Last: math.MaxUint64}} }

@@ -83,7 +83,7 @@ func Open(head *placement.Snapshot, version placement.Version) (facts []placemen
 
 // Doubtful returns a segment of each table for which [Open] can miss a last copy. The labels do not name every copy
 // of a segment that was left to external servers, and a server whose volume is away does not report its own.
-func Doubtful(head *placement.Snapshot) (examples []Ref) {
+func Doubtful(head *placement.Snapshot) []Ref {
 	var someExternal, someRegistered bool
 	for s := range head.Servers() {
 		someExternal, someRegistered = someExternal || s.External, someRegistered || !s.External
@@ -91,17 +91,7 @@ func Doubtful(head *placement.Snapshot) (examples []Ref) {
 	if !someExternal || !someRegistered {
 		return nil
 	}
-	fleet := copies.FleetOf(head)
-	for t := range head.Tables() {
-		scan(t, func(b *placement.Batch, g placement.Group, i int) bool {
-			external := fleet.OnlyExternal(copies.OfGroup(b, g))
-			if external {
-				examples = append(examples, Ref{Table: t.Name(), Name: b.Name(i), ID: b.IDs[i]})
-			}
-			return !external
-		})
-	}
-	return examples
+	return onlyExternal(head)
 }
 
 // labelledIDs is one item of a label: an id, or two that include both ends.
