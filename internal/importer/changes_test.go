@@ -13,6 +13,7 @@ import (
 )
 
 var numberForms = map[string]string{
+	`{"op":"cover","table":"h","from":1799020800000,"to":1799107200000.0}`:                                              `{"ops":[{"op":"cover","table":"h","from":"1799020800000","to":"1799107200000"}]}`,
 	`{"op":"add","table":"t","segment":"52.0","start":9007199254740993.0,"partition":1.0,"rows":52.0,"replicas":["a"]}`: `{"ops":[{"op":"add","table":"t","segment":"52.0","start":9007199254740993,"partition":1,"rows":52,"replicas":["a"]}]}`,
 	`{"if_version":3.0,"ops":[{"op":"table","table":"t","settings":{"quota_qps":2.5,"x_a":null}}]}`:                     `{"ops":[{"op":"table","table":"t","settings":{"quota_qps":"2.5","x_a":""}}],"if_version":3}`,
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // unmarshalChange fits a change that the store accepts to the client's types.
-// The store takes 52.0 for an integer, and a number for a setting.
+// The store takes 52.0 for an integer, and a number for a setting or for the time in "from" or "to".
 func unmarshalChange(body []byte, c *client.Change) error {
 	if json.Unmarshal(body, c) == nil {
 		return nil
@@ -32,7 +32,7 @@ func plainValue(value any, isSetting bool) any {
 			return v.String()
 		}
 		if v == "-0" || v == "-0.0" { // Which no unsigned field takes.
-			return 0
+			return json.Number("0")
 		}
 		return json.Number(strings.TrimSuffix(v.String(), ".0"))
 	case []any:
@@ -40,8 +40,12 @@ func plainValue(value any, isSetting bool) any {
 			v[i] = plainValue(v[i], isSetting)
 		}
 	case map[string]any:
+		_, isOp := v["op"].(string) // Samples can have any keys, but only numbers for values.
 		for key := range v {
-			v[key] = plainValue(v[key], isSetting || key == "settings")
+			v[key] = plainValue(v[key], isSetting || isOp && key == "settings")
+			if millis, isNumber := v[key].(json.Number); isNumber && isOp && (key == "from" || key == "to") {
+				v[key] = millis.String()
+			}
 		}
 	}
 	return value
