@@ -30,5 +30,5 @@ func otherData(old, now line) bool {
 		return true
 	}
 	altered := func(old, now *int64) bool { return old != nil && !sameBound(old, now) }
-	return now.Content == "" && (altered(old.Start, now.Start) || altered(old.End, now.End) || altered(old.Partition, now.Partition) || old.URI != "" && old.URI != now.URI)
+	return now.Content == "" && (altered(old.Start, now.Start) || altered(old.End, now.End) || altered(old.Partition, now.Partition) || old.URI != now.URI)
 }

@@ -189,6 +189,8 @@ func (m *rowModel) importFile(t *rapid.T) {
 		t.Fatalf("the import of\n%s was refused: %v", f.text, err)
 	}
 	defer im.Close()
+	// A row that had gone by the check is not the file's to end. If a writer now brings it back, it must stay.
+	ends := without(f.ends, without(f.ends, rowsOf(m.listing())))
 	if rapid.Bool().Draw(t, "overtaken") {
 		rapid.SampledFrom([]func(*rapid.T){m.change, m.revert, m.importFile}).Draw(t, "by")(t)
 		m.check(t)
@@ -201,7 +203,7 @@ func (m *rowModel) importFile(t *rapid.T) {
 		t.Fatalf("the import ended with %+v", done)
 	}
 	m.owesNothing()
-	want := without(slices.Concat(before, without(f.brings, slices.Collect(maps.Keys(m.seen)))), f.ends)
+	want := without(slices.Concat(before, without(f.brings, slices.Collect(maps.Keys(m.seen)))), ends)
 	if got := rowsOf(m.listing()); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		t.Fatalf("the import of\n%s with %+v left rows %q, want %q", f.text, f.options, got, want)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tidemark/tidemark/internal/store/log/history"
+	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -39,4 +40,25 @@ func TestUntilTheUpgradeHasFinishedAnIDWithNoBaseHasItsOldGuard(t *testing.T) {
 		expect("earlier;after=0;attempt=1", "shared", "refused_before")
 		expect("later;after=4;attempt=1", "shared", "version")
 	})
+}
+
+func TestANewIDWithNoBaseFaresTheSameBeforeAndAfterATrim(t *testing.T) {
+	var before, after bool
+	synctest.Test(t, func(t *testing.T) {
+		s := &scenario{world: newWorld(), t: t, writers: map[string]*writer{}}
+		s.elect()
+		defer s.resign()
+		s.settle()
+		commits := func(id string) bool {
+			body := `{"id":"` + id + `","ops":[{"op":"server","server":"` + id + `","state":"up"}]}`
+			s.writers["w"] = &writer{body: body, request: Request{Cost: RequestCost}}
+			s.submit("w")
+			s.settle()
+			return strings.Contains(s.output(), "w: version")
+		}
+		before = commits("x")
+		s.run("trim")
+		after = commits("y")
+	})
+	testkit.KnownBug(t, "an id with no base works until the first trim, and then gets 410", before && !after)
 }
