@@ -106,6 +106,11 @@ These are for 400,000 short lines, on one member. Times are the median of three 
 A line that would change a stored table is parsed twice, the second time on one core, since any later line may give its base. Two exports now differ in every line, so compare versions with `tidemark diff`.
 Each version that changes a table's data carries one short fact.
 
+## A false alarm in the model of rows
+
+Once the model let a writer in between an import's check and its commit, it failed in a rare order. A file prunes a segment that a writer has already dropped, and a revert brings that back after the check.
+The store kept it, as it must, since the revert is later than the base. The model wanted it gone. It now expects an import to end only the rows that were there at its check.
+
 ## What the store cannot check
 
 - That a base is true. One that is too late undoes what came between. One that is too early makes a prune spare what it was meant to drop.

@@ -93,3 +93,7 @@ The roll call costs one command. If it is forgotten, only drains and some unload
 
 On real processes, steady commits and compactions, a switch of 6,000 segments and its revert, the balancer and a drop of 1,000 left no released copy on a running server, also beside a dead one.
 The ledger does grow while writers go on naming a dead server: 20,000 commits left 4.5 MB, which a revision read in 0.2 s. Retiring it empties that.
+
+A second test found a sixth loss, behind a test that had been weakened. A restore undoes a move from an external server to a registered one, whose volume is then away.
+The release before refused to retire that server. The rewritten test planted the entry that the server would have reported, and so missed that the roll call passed over segments on external servers alone.
+They now count until a restore's roll call. The upgrade needs no such rule, since it asks about each such table.

@@ -43,6 +43,9 @@ The first draft had two holes:
 - It acted only on a table that was pruning. One with an unchecked former scheme kept its contradicted check, and pruned once the former was cleared.
 - A revert across the removal put the check back. A revert now never checks a scheme that the table has unchecked.
 
+A second test broke that rule, since it looked only at the table's present settings. If the range also dropped the table, or changed its function and cleared `partition_former`, nothing showed the doubt.
+A revert now reads every setting that the table has had since the range began. The revert of a drop alone still brings the check back.
+
 ## What stays unchecked
 
 - Samples that are not the producer's, or too alike. The keys 0 to 19 cannot tell `modulo/32` from `modulo/64`.

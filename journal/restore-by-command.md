@@ -101,6 +101,16 @@ A table that does not add up still gets no `uri` for its segments that have a `c
 The sidecar was wiped 40 s before any restore. It reloaded 1,965 replicas at a steady rate for over 9 s, and the checker excuses 5 s. That is not new: side by side, with 2,000 replicas,
 the release before took 2.8, 6.4 and 7.0 s, and this build 3.1, 7.4 and 6.6 s. The checker's limit stays as it was.
 
+## Silence is not loss
+
+`recover` used to go on without any member that did not answer, and only named it in the report. So an operator who had forgotten to start a member gave up its changes without having said so.
+Now each silent member must be named in `--lost`, or be given up with `--overrule`. The refused command still prints its comparison, so the operator can see what the routers have before choosing.
+We did not make `--overrule` the only way on. Every recovery has a lost member, so it would always be given, and it also passes over routers that are up and cannot be asked.
+A member that is named and answers is compared like any other.
+
+The lower epoch above had been filed as a refusal. It is more: the second restore undoes the first one's changes without naming them, and a router of the first satisfies any `min_version` of the second. We reasoned that, and did not run it.
+To require every known router would not close it, since the backup may know none of those that served the first.
+
 ## What did not follow
 
 A dead router behind a proxy still gets a restore refused. No command can state for a router that it has nothing later.
