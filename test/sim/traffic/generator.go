@@ -47,6 +47,7 @@ var operations = map[string]operation{
 	"declare":      {1, (*caller).declareDown},
 	"drain":        {3, (*caller).drain},
 	"retire":       {3, (*caller).retire},
+	"roll-call":    {1, (*caller).rollCall},
 	"balance":      {1, (*caller).balance},
 	"import":       {3, (*caller).importFresh},
 	"stale-import": {2, (*caller).importStale},

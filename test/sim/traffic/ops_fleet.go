@@ -130,3 +130,12 @@ func (c *caller) balance() error {
 		return err
 	})
 }
+
+// rollCall vouches for every server's volume, if that is true. Its base keeps it from counting after a further restore.
+func (c *caller) rollCall() error {
+	if slices.ContainsFunc(c.servers, func(name string) bool { return !c.world.Server(name).Present() }) {
+		return errNoChoice
+	}
+	_, err := c.Apply(model.Intent{}, client.Op{Op: client.OpRollCall})
+	return err
+}

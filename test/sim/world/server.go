@@ -32,7 +32,7 @@ type Server struct {
 
 	holder  atomic.Pointer[client.Holder]
 	mounted atomic.Pointer[volume]
-	away    *volume
+	away    atomic.Pointer[volume]
 }
 
 // AddServer starts an empty server with the next name.
@@ -129,15 +129,20 @@ func (s *Server) Wipe() {
 func (s *Server) Unmount() {
 	s.Kill()
 	s.w.Model.Notef("%s has its volume taken away", s.Name)
-	s.away = s.mounted.Swap(s.newVolume())
+	s.away.Store(s.mounted.Swap(s.newVolume()))
 }
 
 // Remount kills the server, and gives it its own volume back. What it has loaded meanwhile is lost.
 func (s *Server) Remount() {
 	s.Kill()
 	s.w.Model.Notef("%s gets its volume back", s.Name)
-	s.mounted.Swap(s.away).each(s.w.Model.Destroy)
-	s.away = nil
+	s.mounted.Swap(s.away.Swap(nil)).each(s.w.Model.Destroy)
+}
+
+// Present reports whether it runs on its own volume, and takes the store's orders.
+func (s *Server) Present() bool {
+	stats := s.Holder().Stats()
+	return s.Running() && s.away.Load() == nil && stats.Ready && stats.Store != ""
 }
 
 // Lose destroys a running server's copies of some data, and tells its holder.

@@ -78,6 +78,9 @@ func (w *World) start() {
 	w.Await("every server is up", func() bool {
 		return !slices.ContainsFunc(w.Servers(), func(s *Server) bool { return !s.Holder().Stats().Ready })
 	})
+	w.Await("every router follows", func() bool {
+		return !slices.ContainsFunc(w.Routers, func(r *Router) bool { return r.Version() == 0 })
+	})
 }
 
 func (w *World) stop() {
