@@ -41,6 +41,7 @@ var operations = map[string]operation{
 	"refresh":      {2, sent((*caller).refreshing)},
 	"commit":       {4, sent((*caller).committing)},
 	"rebuild":      {1, (*caller).rebuild},
+	"collide":      {1, (*caller).collide},
 	"move":         {4, (*caller).move},
 	"place":        {2, (*caller).place},
 	"switch":       {1, (*caller).switchReplica},

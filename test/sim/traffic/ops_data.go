@@ -93,3 +93,13 @@ func (c *caller) rebuild() error {
 		return c.send(intent, op)
 	})
 }
+
+// collide adds under a name that is taken, and then frees it. A late attempt at the refused add must not commit.
+func (c *caller) collide() error {
+	return c.withOne(sealedIn(batch), func(s segment) error {
+		if _, err := c.Add(batch, s.Name, c.someServers()...); !refused(err) {
+			return err
+		}
+		return c.send(model.Intent{Deletes: s.data.Rows}, On(client.OpDrop, s.data))
+	})
+}
