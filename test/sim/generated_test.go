@@ -51,7 +51,7 @@ func TestGeneratedRunsKeepEveryRowAndReadItOnce(t *testing.T) {
 					time.Sleep(3 * time.Second) // The tables are made in peace.
 					faults.Run(ctx, w, seed, nodeFaults)
 				})
-				done, err := traffic.Generator{Seed: seed, Operations: operations, Proxy: faults.Proxy(w.Model, proxyFaults)}.Run(ctx, w)
+				done, err := traffic.Generator{Seed: seed, Operations: operations, Proxy: faults.Proxy(w.Model, proxyFaults, 2<<random.IntN(3))}.Run(ctx, w)
 				harming.Wait()
 				if err != nil || len(done) == 0 {
 					t.Fatalf("the store did no operation: %v", err)

@@ -25,14 +25,15 @@ const (
 // ProxyKinds names the faults of a [Proxy].
 func ProxyKinds() []string { return []string{lostReply, lateRequest, brokenUpload, lostHeader} }
 
-// Proxy returns what puts an unreliable proxy in front of a transport.
-func Proxy(m *model.Model, kinds []string) func(http.RoundTripper) http.RoundTripper {
-	return func(next http.RoundTripper) http.RoundTripper { return proxy{m, kinds, next} }
+// Proxy returns what puts an unreliable proxy in front of a transport. It harms one write in so many.
+func Proxy(m *model.Model, kinds []string, oneIn int) func(http.RoundTripper) http.RoundTripper {
+	return func(next http.RoundTripper) http.RoundTripper { return proxy{m, kinds, oneIn, next} }
 }
 
 type proxy struct {
 	model *model.Model
 	kinds []string
+	oneIn int
 	next  http.RoundTripper
 }
 
@@ -43,7 +44,7 @@ func (p proxy) RoundTrip(r *http.Request) (*http.Response, error) {
 		r = r.Clone(r.Context())
 		r.Header.Del("X-Request-Id")
 	}
-	if r.Body == nil || len(p.kinds) == 0 || rand.N(5) > 0 {
+	if r.Body == nil || len(p.kinds) == 0 || rand.N(p.oneIn) > 0 {
 		return p.next.RoundTrip(r)
 	}
 	defer r.Body.Close()
