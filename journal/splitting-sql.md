@@ -27,7 +27,7 @@ A tree does not say what a name means. `GROUP BY x` may be a column, an alias or
 
 A server runs the user's SELECT with more items added, and sends only those: each aggregate's state, and the raw columns of one row of each group. DuckDB drops the
 user's own items as unused. The gateway runs the user's SELECT again on those rows, with each aggregate replaced by a merge. Aliases, numbers, `ROLLUP`,
-`GROUP BY ALL`, windows and collations need almost no code. `count(DISTINCT x)` only adds `x` to the servers' groups.
+`GROUP BY ALL`, windows and collations need almost no code. At first `count(DISTINCT x)` only added `x` to the servers' groups, which [was too large](#dashboards-on-3-million-rows).
 
 Any other SELECT gets its tables' rows, filtered and cut to the columns that it mentions. That is right for all SQL, so `unsupported` is left for what
 servers could disagree on, such as `random()`. The price is that such a query meets the router's 64 MiB on a large table, and is refused there.
@@ -56,3 +56,74 @@ shares, with each row pruned as a segment of its own, all of those gave the same
 
 I then broke four rules in turn: the side of a join that may be shared out, the offset in a server's limit, the slack for time zones, and the `FILTER` of a `DISTINCT` aggregate.
 With 400 generated queries and the written cases, the tests caught the first three. The fourth now has a case of its own.
+
+## A second tester
+
+Another model read the code, and wrote about 270 statements against its arguments. It also tried the merging aggregates on 35 types, in 2,100 groups. These came back wrong:
+
+| Statement | What happened | Now |
+| --- | --- | --- |
+| `GROUP BY ALL HAVING ms > 3` | 7 rows for 319. DuckDB adds `ms` to the groups, and servers had no `HAVING`. | Servers keep it, as `true OR …`. |
+| `SELECT 1 … GROUP BY ALL` | A row for each server, where DuckDB does not group at all. | It gets the table's rows. |
+| `count(DISTINCT 1) … GROUP BY ALL` on no rows | 1 for 0 | Values travel as a list. |
+| `GROUP BY 1 / x` | `first` keeps a struct as a sort key, which made -0.0 into 0.0. | Each column has its own `first`. A nested one with floats is listed, which costs a server memory for each row. |
+| A `WITH` query that uses an outer column | 546 for 0. Once inlined, the name meant an inner column. | Only one that binds alone is inlined. |
+| `ORDER BY "sum(i)"`, a real column | The alias that kept an item's name took over. | It gets the table's rows. |
+| `COLUMNS(…)` beside `t.tenant`, after `USING` | The merged column came twice. | The same |
+| `rowid` | It was a row's place in a part. | It is no column, as with Parquet files. |
+| `POSITIONAL JOIN`, `alias()` | They showed the order of parts, and the rewritten text. | Refused |
+| `to_json(t)` of a subquery with no aliases | Its keys were the rewritten text. | Such items are named first. |
+| A subquery named `valueslist` | Its `WHERE` and items were dropped. | Only a bare `SELECT *` is taken away. |
+| A parameter with a zero byte | It was cut there. | Rejected |
+| `ORDER BY $1` | It became an item's number. | Rejected, as by DuckDB |
+
+The check of printing refused `LIKE … ESCAPE`, `RESPECT NULLS` and `ROLLUP (a), b`, whose trees change but mean the same. Both trees now get one form.
+Still rejected, though DuckDB answers: `main.events.ms`, `unnamed_subquery.ms`, and `ORDER BY sum(ms)` after a `UNION`. `(SELECT … LIMIT 5) ORDER BY id` is still refused.
+
+No state merged wrongly. Deviations and correlations of integers near 2^63 differed in the first digit, and a covariance with an infinity was NaN for infinity. Both come of the order of float arithmetic.
+Pruning, clocks, ASOF joins and a hybrid table gave no difference. Time grew no faster than the statement, up to 1,000 aggregates, 10,000 values in `IN` and 100 `WITH` queries.
+
+### Dashboards on 3 million rows
+
+The flights of `vega-datasets` were given a 64-bit id and a tenant, and cut into a folder for each day. Of 28 natural queries, 10 were refused as too large. Now all are right.
+
+| Option | Outcome |
+| --- | --- |
+| A group for each distinct value | Each value carried every column and every other state, and several counts multiplied their groups. |
+| A part for each distinct count | Not built. On a stream the parts would read different rows, so a distinct count could pass `count(*)`. |
+| A list of values for each group | Chosen. Quantiles of one column share it, where each state had its own copy. `list_distinct` tells 30 days from 720 hours, so intervals and variants get the table's rows. |
+
+A subquery of `WHERE` is now answered first, and replaced by a subquery of its values. A bare constant could change how DuckDB binds the functions around it.
+
+Times are in seconds, from one run each on 32 shared cores with a load average of over 100, so they may be off by a factor of two or more. Plain DuckDB has one thread.
+
+| Query | Before | After | Plain DuckDB |
+| --- | --- | --- | --- |
+| Count | 0.35 | 0.50 | 0.12 |
+| Hours of a week | 0.25 | 0.16 | 0.26 |
+| Top 3 by average; top 10 by sum | 0.87; 2.0 | 0.69; 0.77 | 0.26; 0.20 |
+| `HAVING`; one tenant; one id | 0.35; 0.49; 0.23 | 0.38; 0.36; 0.32 | 0.12; 0.23; 0.13 |
+| Join to airports | 0.69 | 0.88 | 0.17 |
+| Page at offset 5,000 | 0.51 | 2.7 | 0.09 |
+| Export of 1 million rows | 20 | 13 | 2.1 |
+| Distinct destinations | 0.59 | 0.78 | 0.21 |
+| 3 million distinct ids | 4.6 | 10 | 2.0 |
+| The same beside a count and an average | Refused | 8.5 | 0.79 |
+| Distinct ids of each day | Refused | 3.2 | 1.4 |
+| Four distinct counts | Refused | 1.3 | 0.18 |
+| p95 | 1.5 | 1.9 | 0.25 |
+| Four quantiles | Refused | 2.1 | 0.56 |
+| A `DESC` percentile for each airport | Refused | 3.3 | 0.39 |
+| Flights above the average delay, by airport | Refused | 1.8 | 0.62 |
+| `IN` the five busiest airports | Refused | 1.2 | 0.27 |
+
+One huge distinct count seems to have become slower. I did not look into why.
+
+### TPC-H
+
+The data and queries are from `github.com/pingcap/go-tpc` v1.0.7, a port of dbgen. It takes only whole scale factors, so for 0.1 I divided its tables' base sizes by ten. MySQL's `date_add` and
+`date_sub` became `+` and `-`, and query 15's view a `WITH` query. `lineitem` and `orders` had a file for each half year, and the others one file.
+[The counts](../docs/sql-queries.md#tpc-h) were the same before and after these changes. Query 18 has no rows at 0.1, so it shows little there.
+
+Each refused query makes servers send a large table's rows. Right answers took 0.1 to 3 s, and plain DuckDB up to 0.2 s.
+In one run at scale 1, queries 17 and 18 were refused as `overloaded`, for the router's `--query-memory`. Run again, they were too large like the rest.

@@ -62,7 +62,7 @@ func bareValues(source Node) Node {
 // saysOnly reports whether all of n's other fields are empty.
 func saysOnly(n Node, fields ...string) bool {
 	for field, value := range n {
-		empty := false
+		var empty bool
 		switch value := value.(type) {
 		case Node:
 			empty = saysOnly(value)
