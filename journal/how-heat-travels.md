@@ -59,5 +59,5 @@ Stubs at 1.25 times two servers' capacity, with the newest 8 segments on four mo
 | Before | 477 ms | 841 ms | 97 and 100% |
 | After | 34 ms | 82 ms | 39 and 47% |
 
-[On DuckDB](../examples/engine#a-hot-tenant), the balancer then ended all refusals with 12 or 13 copies, of a budget of 54. It copied only
+[On DuckDB](sql-streams.md#a-hot-tenant), the balancer then ended all refusals with 12 or 13 copies, of a budget of 54. It copied only
 the newest four days of the hot week, so the longer queries kept the tenant's own two servers 94 to 97% busy.

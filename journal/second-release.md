@@ -41,7 +41,7 @@ Most of the lead over Pinot and C3 comes from hedging past pauses and from cutti
 
 ### DuckDB
 
-[The flights example](../examples/engine), on a busy machine: six one-worker servers share four cores, and are full at 110 to 140 queries a second.
+[The flights example](sql-streams.md#what-the-example-measured), on a busy machine: six one-worker servers share four cores, and are full at 110 to 140 queries a second.
 Each rule ran for 25 s on each of three seeds, and every result was compared with one DuckDB's.
 
 | p99, ms | Tidemark | C3 | Pinot, hybrid |
@@ -51,7 +51,7 @@ Each rule ran for 25 s on each of three seeds, and every result was compared wit
 | 90 a second, replica groups | 760, 408 | 474, 633 | 351, 1,108 |
 
 *Refused* means that over 1% were. One rule's runs differ by 2x, so Tidemark leads in the second row and is **level** in the others.
-In `examples/engine`, that is `go run ./flights --rate 90 --for 25s --seed 1 --server-flag=--workers=1 --cpus server=2-5`, under `taskset -c 0-1`. For another rule, build
+In that release's `examples/engine`, that is `go run ./flights --rate 90 --for 25s --seed 1 --server-flag=--workers=1 --cpus server=2-5`, under `taskset -c 0-1`. For another rule, build
 `experiments/choice` and add `--router-binary PATH --router-flag=--routers=2 --router-flag=--rule=c3`.
 
 ### Overload and sick servers
