@@ -16,6 +16,9 @@ None of these was timed.
 | A hybrid table's columns | Worked out from its halves | Its own copy. That goes out of date with the folder, and could name another time than the one by which its halves are pruned. |
 | A stream and a folder | Two tables, joined as a hybrid. A pass keeps the boundary where it is. | One table. A file does not say which of a stream's rows it has, so a pass would drop or double some. |
 
+A server that followed a stream grew by 21 MB in two minutes, since DuckDB remembered each small file that it had checked. Over thousands of files, that was 8 to 9 KB each.
+With its two caches off for checks, it is about 1 KB. Queries' workers keep those caches, within `--memory`.
+
 Moving the example's tests found one wrong answer. A segment's zoned times, in a table whose type has no zone, were converted by the query's zone, though their range is in UTC.
 They also showed that `count(*)` is refused if any column has a value that the table's type would change. The example refused only a query that read that column.
 

@@ -57,14 +57,14 @@ func Open(cfg Config) (*DB, error) {
 	if c.OpenExt("", &db.db, config, &message) == c.StateError {
 		return nil, errors.New(message)
 	}
-	if err := db.lock(cfg.Dir); err != nil {
+	if err := db.lock(cfg); err != nil {
 		db.Close()
 		return nil, err
 	}
 	return db, nil
 }
 
-func (db *DB) lock(dir string) error {
+func (db *DB) lock(cfg Config) error {
 	conn, err := db.Connect()
 	if err != nil {
 		return err
@@ -72,11 +72,15 @@ func (db *DB) lock(dir string) error {
 	defer conn.Close()
 	// The zone and the calendar would be each machine's own.
 	settings := []string{
-		"TimeZone = 'UTC'", "Calendar = 'gregorian'", "temp_directory = ''", "parquet_metadata_cache = true",
+		"TimeZone = 'UTC'", "Calendar = 'gregorian'", "temp_directory = ''",
 		"autoinstall_known_extensions = false", "autoload_known_extensions = false", "allowed_configs = ['TimeZone']",
 	}
-	if dir != "" {
-		settings = append(settings, "allowed_directories = ["+Text(dir)+"]")
+	// A database that checks files reads each once, and would go on remembering those that are gone.
+	for _, cache := range []string{"parquet_metadata_cache", "enable_external_file_cache"} {
+		settings = append(settings, fmt.Sprint(cache, " = ", !cfg.IgnoreStatistics))
+	}
+	if cfg.Dir != "" {
+		settings = append(settings, "allowed_directories = ["+Text(cfg.Dir)+"]")
 	}
 	for _, setting := range append(settings, "enable_external_access = false", "lock_configuration = true") {
 		if err := conn.Exec(context.Background(), "SET GLOBAL "+setting); err != nil {
