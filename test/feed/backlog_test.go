@@ -20,10 +20,13 @@ func behindABacklog(t *testing.T, members int) *slowFollower {
 }
 
 // clog is [behindABacklog] in a cluster that is running.
-func (r *rig) clog() *slowFollower {
-	t, s := r.t, r.followSlowly(30_000)
+func (r *rig) clog() *slowFollower { return r.clogWith(9000, 30_000) }
+
+// clogWith sends one change of so many segments over a link of so many bytes a second.
+func (r *rig) clogWith(segments, bytesPerSecond int) *slowFollower {
+	t, s := r.t, r.followSlowly(bytesPerSecond)
 	before := s.status().Version
-	change := client.Change{Ops: s.segments(9000)}
+	change := client.Change{Ops: s.segments(segments)}
 	s.timing.Go(func() { _, _ = s.Store().Apply(t.Context(), change) }) // The test ends first.
 	t.Cleanup(s.timing.Wait)
 	clustertest.Eventually(t, patience, func() error {
@@ -67,6 +70,25 @@ func TestASlowFollowerAnswersBehindItsBacklogWhileTheQuorumIsLost(t *testing.T) 
 	}
 }
 
+func TestASlowFollowerAnswersBehindItsBacklogOnceNoMemberHearsIt(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*testing.T, *cluster.Node){
+		"cut":    func(t *testing.T, member *cluster.Node) { clustertest.Must(t, member.Cut(netx.Everything)) },
+		"paused": func(_ *testing.T, member *cluster.Node) { member.Pause() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := start(t, clustertest.Options{Binary: *binary}).clogWith(30_000, 400_000)
+			for _, member := range s.Nodes(cluster.Store) {
+				fault(t, member)
+			}
+			if s.heldLong() {
+				t.Error("queries are held, and no member is in reach")
+			}
+		})
+	}
+}
+
 func TestASlowFollowerAnswersBehindItsBacklogWhenTheMembersChange(t *testing.T) {
 	t.Parallel()
 	s := behindABacklog(t, 5)
@@ -87,4 +109,14 @@ func TestASlowFollowerAnswersBehindABacklogFromBeforeTheLeaderRestarted(t *testi
 	clustertest.Must(t, leader.Start())
 	clustertest.Must(t, leader.WaitReady(t.Context()))
 	testkit.KnownBug(t, "a slow router holds its queries for an unacknowledged change that a killed leader committed", s.heldLong())
+}
+
+func TestASlowFollowerAnswersWhileItsLinkEmptiesAfterEveryMemberHasStopped(t *testing.T) {
+	t.Parallel()
+	// The link is slowed after the follower's own socket, which so stands for a proxy with many seconds of buffer.
+	s := start(t, clustertest.Options{Binary: *binary}).clogWith(3000, 10_000)
+	for _, member := range s.Nodes(cluster.Store) {
+		member.Pause()
+	}
+	testkit.KnownBug(t, "a slow router takes a backlog that has already left the members for contact, and holds its queries", s.heldLong())
 }

@@ -10,12 +10,18 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
+	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/upgrade"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 )
 
-const helloTimeout = 5 * time.Second
+const (
+	helloTimeout = 5 * time.Second
+	// pieceBytes is how much of a frame is written at a time, and how much the kernel may have yet to send.
+	// A follower takes the log for contact, so it holds its queries while that comes from a member that cannot answer.
+	pieceBytes = 32 << 10
+)
 
 func (s *Server) serveSession(w http.ResponseWriter, r *http.Request) {
 	if !feedwire.CheckIdentity(w, r, s.cfg.Identity) || !s.checkFormat(w, r) || !upgrade.Asked(w, r, feedwire.Protocol) {
@@ -28,6 +34,9 @@ func (s *Server) serveSession(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer conn.Close()
+	if err := netx.LimitUnsent(conn, pieceBytes); err != nil {
+		s.cfg.Logger.Warn("cannot limit a feed session's unsent bytes", "from", r.RemoteAddr, "error", err)
+	}
 	defer context.AfterFunc(s.stopped, func() { conn.Close() })()
 	if err := s.converse(conn, bufio.NewReader(conn), feedwire.IsOnlooker(r.Header)); errors.Is(err, feedwire.ErrCorrupt) {
 		s.cfg.Logger.Warn("closed a feed session", "from", r.RemoteAddr, "error", err)
@@ -101,10 +110,30 @@ func (s *Server) send(ctx context.Context, conn net.Conn, session *hub.Session, 
 		s.sieve.Sift(msg, tables)
 		frame := feedwire.Encode(msg)
 		time.Sleep(s.spacing.delay(time.Now(), len(frame)))
-		n, err := conn.Write(frame)
-		s.metrics.sessionBytes.Add(float64(n))
-		if err != nil {
-			return
+		for len(frame) > 0 {
+			n, err := conn.Write(frame[:min(len(frame), pieceBytes)])
+			s.metrics.sessionBytes.Add(float64(n))
+			frame = frame[n:]
+			if err != nil || len(frame) > 0 && !s.awaitHeard(ctx, session, wake) {
+				return
+			}
+		}
+	}
+}
+
+// awaitHeard waits while a follower is unheard, and reports false if its session ends first.
+func (s *Server) awaitHeard(ctx context.Context, session *hub.Session, wake <-chan struct{}) bool {
+	for {
+		s.mu.Lock()
+		unheard := s.hub.Unheard(session)
+		s.mu.Unlock()
+		if !unheard {
+			return true
+		}
+		select {
+		case <-wake:
+		case <-ctx.Done():
+			return false
 		}
 	}
 }
