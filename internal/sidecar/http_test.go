@@ -57,3 +57,23 @@ func TestARequestThatKillsItsWorkerIsSentOnce(t *testing.T) {
 		}
 	}
 }
+
+// An only replica has two tries, and other queries leave their connections idle between those.
+func TestTheTryAfterABrokenConnectionHasANewOne(t *testing.T) {
+	var used sync.Map
+	e := engineAt(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if _, kept := used.LoadOrStore(r.RemoteAddr, true); kept {
+			hangUp(w, r) // Its idle time ran out just as the request came.
+		}
+	}))
+	ask := func() error {
+		_, err := e.call(t.Context(), "/query", []byte("{}"))
+		return err
+	}
+	must(t, ask())
+	if ask() == nil {
+		t.Fatal("no connection was kept")
+	}
+	must(t, ask()) // Another query.
+	must(t, ask())
+}
