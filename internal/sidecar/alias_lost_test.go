@@ -2,6 +2,7 @@ package sidecar
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"go.etcd.io/bbolt"
@@ -84,14 +85,21 @@ func TestACopyThatTheLastReleaseLoadedIsNotHiddenByAnAlias(t *testing.T) {
 }
 
 func TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy(t *testing.T) {
-	e := enginetest.Start(t, "s1")
-	r := start(t, e, t.TempDir())
-	must(t, r.load(t.Context(), 1, "a"))
-	running := r.leaveUnloadOpen(t, e, 1)
+	for _, next := range []string{"an empty folder", "an older copy"} {
+		t.Run(next, func(t *testing.T) {
+			e, dir := enginetest.Start(t, "s1"), t.TempDir()
+			r := start(t, e, t.TempDir())
+			must(t, r.load(t.Context(), 1, "a"))
+			if next == "an older copy" {
+				must(t, r.catalog.db.View(func(tx *bbolt.Tx) error { return tx.CopyFile(filepath.Join(dir, catalogFile), 0o600) }))
+			}
+			running := r.leaveUnloadOpen(t, e, 1)
 
-	r = start(t, e, t.TempDir())
-	r.expect(t, "resume")
-	must(t, r.load(t.Context(), 1, "a"))
-	e.Lose(running)
-	testkit.KnownBug(t, "an unload whose record was lost with the folder deletes the next copy", len(e.Held()) == 0)
+			r = start(t, e, dir)
+			r.watcher.check(t.Context())
+			must(t, r.load(t.Context(), 1, "a"))
+			e.Lose(running)
+			testkit.KnownBug(t, "an unload whose record was lost with the folder deletes the next copy", len(e.Held()) == 0)
+		})
+	}
 }
