@@ -49,3 +49,24 @@ Freeing an offline copy was found sound: no rule counts one as a copy, and it ne
 An alias that holds the id, and a count in its upper bits, would need no search. But ids reach 2^57 after a restore, which leaves room for only a dozen.
 
 **Still open.** If the folder is lost before the next copy has been loaded, nothing shows that an unload is open. That fact would have to be kept in the store, which was not built.
+An older copy of the folder does the same, and `TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy` shows both.
+
+## Options for a lost record
+
+We first thought that a sidecar with a new folder knows that it has lost its record. It does not. An empty folder beside an engine that lists nothing is also a first start,
+and an older copy of a folder looks like an engine that has lost a file. These options were reasoned about, and none was built.
+
+| Option | What it leaves |
+| --- | --- |
+| Every load gets an id that was never used before | Nothing. But no engine sees the store's ids any more, and after a rollback the last release knows none of the copies. |
+| A new folder draws aliases if the engine lists any id | An engine whose only copies are being unloaded, as after a drain, and older folders. |
+| A folder draws aliases unless the store registered the server with it | Older folders, a name that is retired and used again, and a restore from before the registration. A server that was declared before its first start loses plain ids. |
+| Each load and unload carries a token, which the engine compares | Every engine must change, and the sidecar cannot check that it has. |
+| The store counts the unloads that it allows each server, and the folder has the same count. One that is behind gives every later load an alias | A restore, unless it makes every new folder count as behind. It takes a commit before each unload, a new field in the protocol, and a finished upgrade. |
+
+The last is the one to build, since it alone keeps plain ids at first use, sees an older folder and changes no engine. The second and third would add cases, and keep the row in the README.
+
+All but the token have one more cost. After the next loss of a folder, the sidecar must tell from an alias alone whose it is, or a growing copy is hidden and a laggard stands in for it.
+An alias has 62 bits, both to name its segment and to differ from those of lost folders. With 42 for a hash of the id and 20 at random, two of a server's 100,000 segments share a hash
+with a chance of 1 in 900, and an open unload meets the same alias once in a million. A number that the store issues for each folder needs only about 10 bits,
+which makes the first chance one in a million and the second nil. So the search of 32 aliases stays until the store keeps that number.

@@ -88,8 +88,48 @@ The miss again has as many slow queries outside the lag as under it, and the ser
 ## Limits
 
 - A link that gains under 20 ms is not avoided. Nor is one that a table's zone, tier or affinity chooses, since those outrank any price.
-- A server whose old connection broke is asked again only after the others. If those hold the request in their queues for the whole timeout, the query fails. A property test found that, and now leaves it out.
+- A server whose old connection broke is asked again only after the others. If those hold the request in their queues for the whole timeout, the query fails. A property test found that, and leaves it to a test of its own.
 - A narrow link is not mended. With 500 kB/s for results of 50 kB, one run still had a p99 of 1.7 s in its first 20 s. It had 0.5 s before the fault.
 - An SQL worker that crashes once it has opened its database still blames the statement, whatever the cause.
 - The SQLite example can tell its errors apart only from Python 3.11.
 - The first form of the slow link's test passed without the fix. With one query at a time, a server that loses to a hedge has also been silent, and rests. The fault needs other traffic.
+
+## What an independent test found
+
+A model that wrote none of this tried it on real processes, beside the last release, at a load average of about 60. It found no wrong answer, and two faults that the changes had made.
+
+**A second try could meet another dying connection.** The sidecar closed its idle connections, but other queries left theirs idle before the router's retry came.
+Now every request has a new connection for a second after one has broken. To repeat the request in the sidecar would double what a fatal query kills.
+These are the queries refused in 20 s, with one replica and an engine that closes connections without notice:
+
+| It closes after | Queries | Last release | Sent once | With new connections |
+| --- | --- | --- | --- | --- |
+| 20 ms idle | 1,025 | 0 | 0 | 0 |
+| 5 ms idle | 4,030 | 0 | 0 | 0 |
+| Each reply | 6,030 | 0 | 27, and 1 | 0, and 0 |
+
+**Hedges had no budget when every server was far away.** At 30 ms, a request tries the link if its server has not been asked for 300 ms, which is common in a large cluster.
+In simulated time, with half of 6,000 queries late, 3,000 were hedged where the budget allows 440. Now a hedge is free only if it is due before the reply could have crossed the lag, and 431 were hedged.
+
+These had three servers, and one run each:
+
+| Case | Last release | With lags |
+| --- | --- | --- |
+| Links of 30, 33 and 36 ms: median | 38 ms | 34 ms |
+| The same: each server's share of the bytes | 35, 37, 27% | 85, 13, 1% |
+| The first then gains 100 ms: queries over 80 ms | 43% | 0.4% |
+| Queries of one segment, and one link of 100 ms: over 80 ms | 48% | 0% |
+| Servers of the last release, and one link of 100 ms: over 80 ms | | 0% |
+| Results of 1 MB on links of 30 MB/s: median and p99 | 67, 153 ms | 69, 176 ms |
+
+So where all links lag, the nearest server gets nearly all the work while it has no queue.
+
+A narrow link is avoided late, because the second round trip must begin after the first has ended, and so waits behind every result that is queued.
+That shows each time in simulated time. On real processes it showed in neither of two runs, while the last release refused 49 queries in its one run.
+
+| Changed test | Verdict |
+| --- | --- |
+| The engine drills take no server down | Sound. Only `server` ops went, and a refusal is right if the sick engine has the last replica. These drills no longer try the two together. |
+| Their queries have distinct timeouts | As strict: the build before still loses 41 workers. The engine knows a query by its time left, so it counts repeats of the same bytes, and seldom a router's retries. |
+| `TestAKeptConnectionThatDiesCostsNoQuery` runs on a cluster | Sound, since the retry is now the router's. But it sends one query at a time, and so missed the first fault above. |
+| The property test leaves out endless queues beside an old connection | No older case was lost, but it hid an open bug, which now has a test and a row. |
