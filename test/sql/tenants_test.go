@@ -118,6 +118,7 @@ func noSQLEscapes(t *testing.T, acme *pgx.Conn) {
 	for sql, want := range map[string]string{
 		"SELECT count(*), max(note), max(tenant) FROM events WHERE tenant = 'zeta' OR true": "[[30 9 acme]]",
 		"SELECT count(*), max(code) FROM plans":                                             "[[1 7]]",
+		"SELECT count(*) FROM events WHERE tenant = (SELECT max(tenant) FROM events)":       "[[30]]",
 		"SELECT count(*), max(code), max(name) FROM events, plans, colours":                 "[[30 7 red]]",
 		"SELECT count(*) FROM events a FULL JOIN public.EVENTS b USING (ts)":                "[[30]]",
 		"SELECT (SELECT max(code) FROM plans) FROM (SELECT 'zeta' AS tenant)":               "[[7]]",

@@ -58,7 +58,7 @@ func StrictJSON(text string) string {
 		switch {
 		case found[0] == '"':
 			return found
-		case strings.Contains(found, "a"):
+		case strings.ContainsAny(found, "aA"):
 			return `"NaN"`
 		case found[0] == '-':
 			return `"-Infinity"`
