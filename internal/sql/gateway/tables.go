@@ -38,7 +38,17 @@ func (a *attempt) find(name string) (*split.Table, error) {
 	if err != nil {
 		return nil, &Refusal{Reason: Rejected, Message: fmt.Sprintf("table %q cannot be read: %v", t.Name(), err)}
 	}
-	return &split.Table{Name: t.Name(), Table: columns, Everywhere: a.joinOnServers && a.isEverywhere(t)}, nil
+	return &split.Table{Name: t.Name(), Table: columns, Everywhere: a.joinOnServers && a.isEverywhere(t), Stream: a.streamOf(t)}, nil
+}
+
+func (a *attempt) streamOf(t *placement.Table) string {
+	history, live, _ := plan.HalvesOf(t.Settings())
+	for _, name := range []string{t.Name(), live, history} {
+		if a.snapshot.Table(name).HasGrowing() {
+			return name
+		}
+	}
+	return ""
 }
 
 func (a *attempt) mayRead(t *placement.Table) bool {

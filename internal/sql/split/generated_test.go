@@ -21,6 +21,9 @@ func TestGeneratedQueriesAnswerAsOneDuckDBDoes(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r, random := eventsRig(t, seed), rand.New(rand.NewPCG(seed, 0))
+			if seed%4 == 0 {
+				r.tables["events"].Stream = "events"
+			}
 			compared := 0
 			for range 100 {
 				r.tables["tenants"].Everywhere = random.IntN(5) > 0

@@ -42,7 +42,7 @@ type source struct {
 func (p *planner) push(query syntax.Node) syntax.Node {
 	s := &pushed{last: query, server: p.inline(query), names: map[string]string{}}
 	driver, conditions := p.driverOf(s.server)
-	if driver == nil {
+	if driver == nil || p.shared[meaningOf(driver).table] != "" {
 		return nil
 	}
 	if s.columns = p.alone(query); s.columns == nil {

@@ -37,6 +37,8 @@ type Table struct {
 	schema.Table
 	// Everywhere says that each server that is asked for another table's share will have all of this one.
 	Everywhere bool
+	// Stream names the table whose growing segments this one reads, if there are any: itself, or one of its halves.
+	Stream string
 }
 
 // Statement is a SELECT and all that it depends on, but for the time zone, which is the connection's.
@@ -88,19 +90,22 @@ type planner struct {
 	gathered int                    // the first of those
 	made     int                    // temporary tables for parts, with those given up
 	settled  map[string]syntax.Node // by a subquery's key
+	shared   map[*Table]string      // the one part's table, for a stream that is read in several places
 }
 
 // New plans a statement on a connection that has no temporary tables, and gathers its parts. Its error is
 // Find's, Gather's, the context's, or a *syntax.Unsupported, *syntax.Invalid or *duck.Error.
 func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) (*Plan, error) {
-	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement, settled: map[string]syntax.Node{}}
+	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement, settled: map[string]syntax.Node{}, shared: map[*Table]string{}}
 	query, columns := p.bind()
 	if p.err != nil {
 		return nil, p.err
 	}
 
 	plan := &Plan{Columns: columns}
-	last := p.rewrite(p.link(query, nil))
+	query = p.link(query, nil)
+	p.shareStreams(query)
+	last := p.rewrite(query)
 	// A reference that was somehow missed must fail, and not read as empty.
 	for _, t := range p.tables {
 		p.exec("DROP VIEW temp." + duck.Name(t.Name))
@@ -293,7 +298,7 @@ func (p *planner) ask(query, driver syntax.Node, conditions []syntax.Node) strin
 	}
 	part.SQL = p.print(share(query))
 	p.prune(part, duck.Fold(driver.Text("alias")), conditions)
-	// Equal parts share their rows, so that a sum of floats, or a stream, is the same in both.
+	// Equal parts share their rows, so that a sum of floats is the same in both.
 	for _, other := range p.parts {
 		if other.SQL == part.SQL && other.Table == part.Table {
 			return other.Into
