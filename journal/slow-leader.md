@@ -95,3 +95,12 @@ The host's load average was 100 to 300, and the relay, a Python script, added up
 Nothing had timed the link to an external etcd. The read of the claim now takes the place of the disk's sync.
 
 The script's first check took any answer without the last acknowledged change for a broken promise, and found some. Promise 3 allows 2 s. With that allowance, no later run had such an answer.
+
+## On a quiet machine
+
+`tidemark lab bench --scale 0.05 --rate 1500 --drill leader-link`, with each build's nodes in turn and a new seed for each run. A run has about 28,500 queries.
+
+| | Seeds | Refused | A query's p99, ms | New leader after, s | Longest change, s |
+| --- | --- | --- | --- | --- | --- |
+| 97b36fe6 | 9329, 25264, 1460 | 3,024, 2,890, 6,096 | Over 1% missed | Never | 14.5, 14.9, 14.5 |
+| 30000e61 | 19781, 13506, 12585 | 0, 0, 0 | 2.4, 1.8, 3.4 | 1.3, 1.5, 1.6 | 1.8, 3.3, 2.8 |
