@@ -117,7 +117,7 @@ Times are in seconds, from one run each on 32 shared cores with a load average o
 | Flights above the average delay, by airport | Refused | 1.8 | 0.62 |
 | `IN` the five busiest airports | Refused | 1.2 | 0.27 |
 
-One huge distinct count seems to have become slower. I did not look into why.
+One huge distinct count [did become slower](#the-cost-of-lists).
 
 ### TPC-H
 
@@ -127,3 +127,42 @@ The data and queries are from `github.com/pingcap/go-tpc` v1.0.7, a port of dbge
 
 Each refused query makes servers send a large table's rows. Right answers took 0.1 to 3 s, and plain DuckDB up to 0.2 s.
 In one run at scale 1, queries 17 and 18 were refused as `overloaded`, for the router's `--query-memory`. Run again, they were too large like the rest.
+
+## A third tester
+
+A third model aimed at subqueries that are answered first, and at lists of values. It compared 428 statements with one DuckDB, on 26 types and with NULLs, empty results,
+collations and outer names. None differed, and none was refused. It found two wrong answers elsewhere. A nested JSON value spelt `NAN`, which the second tester had noticed, was sent as infinity. The other was on streams.
+
+### A stream in two places
+
+A version does not fix a stream's rows. On real processes, with 600 rows arriving each second, `WHERE n > (SELECT max(n) FROM live)` matched 11 to 21 rows in 9 of 20 tries.
+Any two parts could differ so. Answering the subquery first leaves more time between them.
+
+| Option | Outcome |
+| --- | --- |
+| Hold later parts to the offsets that the first read | Not built, and the way to let servers aggregate again. Replies would have to carry offsets, and a replica that is behind would have to wait. |
+| Refuse such statements | Not built. It would refuse a comparison of this hour with the last. |
+| One part, with the rows and columns that any place needs | Chosen. Over a wide range it is refused as too large, even if that range has only sealed segments. |
+
+A hybrid table and its live half cannot share a part, so a statement that reads both is refused.
+
+### Variances
+
+The table gives the worst relative error against exact fractions, on 600 rows. One DuckDB read them as stored and in 20 shuffles, and the split had 20 random cuts into one to four shares.
+
+| Values, for `i` from 0 | `var_pop`: one DuckDB | Split | `covar_pop` with `i`: one DuckDB | Split |
+| --- | --- | --- | --- | --- |
+| 2^63 − 1 − i² | 1.1 | 1.1 | 0.44 | 0.44 |
+| 2^63 − 1 − 1,000,003 i | 8.9e-4 | 8.9e-4 | 4.4e-4 | 4.4e-4 |
+| 1.7e15 + i² mod 1,009 | 5.8e-4 | 3.7e-4 | 2.2e-3 | 9.5e-3 |
+| 1.7e12 + i² mod 1,009 | 5.8e-7 | 6.3e-7 | 1.5e-5 | 1.5e-5 |
+| 1.7e9 + i² mod 11 | 3.1e-8 | 1.9e-8 | 7.0e-5 | 7.0e-5 |
+
+One DuckDB gave an infinite covariance only when the infinity was the last row, and NaN otherwise. On one thread its covariance with a constant is exactly zero.
+The split gave up to 1.1e-16 for the constant 0.1, and 7e144 for 1e160. But one DuckDB on four threads also gave 7e147 for 1e160, in one of five runs on a million rows.
+So the split is about as exact as DuckDB itself, and these aggregates still merge.
+
+### The cost of lists
+
+Counting 3 million distinct ids over four shares, all in one process, took a median of 2.0 CPU seconds just before values travelled as lists (15 runs, 1.6 to 2.5).
+Just after, it took 5.5 (5 runs, 4.8 to 6.0). The plain query that ran between those also rose, from 0.3 to 1.1, which is unexplained and makes the factor uncertain. Nothing was changed for it.
