@@ -35,13 +35,10 @@ func (f Filter) Keys(table *schema.Table) []string {
 	return nil
 }
 
-// Apply returns SQL for those of some rows that the filter shows.
-//
-// DuckDB would merge the user's conditions with these, and promises no order among them. A cast that
-// failed on a hidden row would quote its value. It moves no condition past a LIMIT, however large.
-func (f Filter) Apply(rows string) string {
+// Where returns the clause that keeps the rows which the filter shows, or "". value gives SQL for a column.
+func (f Filter) Where(value func(name string) string) string {
 	if len(f) == 0 {
-		return rows
+		return ""
 	}
 	var conditions []string
 	for name, values := range f {
@@ -49,7 +46,18 @@ func (f Filter) Apply(rows string) string {
 		for i, value := range values {
 			texts[i] = duck.Text(value)
 		}
-		conditions = append(conditions, fmt.Sprintf("CAST(%s AS VARCHAR) IN (%s)", duck.Name(name), strings.Join(texts, ", ")))
+		conditions = append(conditions, fmt.Sprintf("CAST(%s AS VARCHAR) IN (%s)", value(name), strings.Join(texts, ", ")))
 	}
-	return fmt.Sprintf("FROM (%s) WHERE %s LIMIT %d", rows, strings.Join(conditions, " AND "), int64(1)<<61)
+	return " WHERE " + strings.Join(conditions, " AND ")
+}
+
+// Fence returns SQL for rows that have been through [Filter.Where], such that nothing else is worked out before that.
+//
+// DuckDB would merge the user's conditions with these, and promises no order among them. A cast that
+// failed on a hidden row would quote its value. It moves no condition past a LIMIT, however large.
+func (f Filter) Fence(rows string) string {
+	if len(f) == 0 {
+		return rows
+	}
+	return fmt.Sprintf("FROM (%s) LIMIT %d", rows, int64(1)<<61)
 }

@@ -24,7 +24,7 @@ func TestNoExpressionIsWorkedOutOnAHiddenRow(t *testing.T) {
 			run := func(rows string) error {
 				return conn.Exec(t.Context(), "WITH t AS NOT MATERIALIZED ("+rows+") SELECT code FROM t "+rest)
 			}
-			if err := run(filter.Apply("FROM " + file)); err != nil {
+			if err := run(filter.Fence("FROM " + file + filter.Where(duck.Name))); err != nil {
 				t.Errorf("%v, %s: %v", filter, rest, err)
 			}
 			if run("FROM "+file) == nil {

@@ -9,12 +9,13 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/placement"
 )
 
-// rowsOf returns SQL for some replicas' rows, with a table's columns.
-func (e *engine) rowsOf(table *schema.Table, replicas []*replica) string {
+// rowsOf returns SQL for those of some replicas' rows that a filter shows, with a table's columns.
+func (e *engine) rowsOf(table *schema.Table, filter order.Filter, replicas []*replica) string {
 	if len(replicas) == 0 {
 		return "SELECT " + valuesIn(table, schema.File{}) + " LIMIT 0"
 	}
@@ -30,9 +31,14 @@ func (e *engine) rowsOf(table *schema.Table, replicas []*replica) string {
 	}
 	selects := make([]string, len(alike))
 	for i, replicas := range alike {
-		selects[i] = "SELECT " + valuesIn(table, replicas[0].file) + " " + e.fromFiles(replicas...)
+		// The filter comes before the other columns' casts, which could fail on a hidden row.
+		where := filter.Where(func(name string) string {
+			column, _ := table.Column(name)
+			return valueIn(column, replicas[0].file)
+		})
+		selects[i] = "SELECT " + valuesIn(table, replicas[0].file) + " " + e.fromFiles(replicas...) + where
 	}
-	return union(selects)
+	return filter.Fence(union(selects))
 }
 
 // union makes a balanced tree, since each Hive folder has a SELECT and DuckDB limits a statement's depth.
@@ -63,22 +69,27 @@ func fromPaths(paths ...string) string {
 	return "FROM read_parquet([" + strings.Join(texts, ", ") + "], hive_partitioning = false)"
 }
 
-// valuesIn selects a table's columns from a segment's. One that it lacks is NULL. To read a value that the table's type would change is an error.
+// valuesIn selects a table's columns from a segment's.
 func valuesIn(table *schema.Table, file schema.File) string {
 	values := make([]string, len(table.Columns))
 	for i, want := range table.Columns {
-		value, have := file.Value(want.Name)
-		switch constant, inPath := file.Constant(want.Name); {
-		case inPath:
-			value = constant.As(want.Type)
-		case have == "":
-			value = "CAST(NULL AS " + want.Type + ")"
-		case have != want.Type:
-			value = converted(value, have, want)
-		}
-		values[i] = value + " AS " + duck.Name(want.Name)
+		values[i] = valueIn(want, file) + " AS " + duck.Name(want.Name)
 	}
 	return strings.Join(values, ", ")
+}
+
+// valueIn is NULL for a column that a segment lacks. To read a value that the table's type would change is an error.
+func valueIn(want duck.Column, file schema.File) string {
+	value, have := file.Value(want.Name)
+	switch constant, inPath := file.Constant(want.Name); {
+	case inPath && (have == "" || want.Type == "VARCHAR" || have == "TIMESTAMP" && want.Type == "TIMESTAMP WITH TIME ZONE"):
+		return constant.As(want.Type) // The folder's own text says more than its type does, such as a zone.
+	case have == "":
+		return "CAST(NULL AS " + want.Type + ")"
+	case have != want.Type:
+		return converted(value, have, want)
+	}
+	return value
 }
 
 // converted tries each cast, since one that failed would quote a value, perhaps of a row that the client may not see.

@@ -71,7 +71,7 @@ func (e *engine) statement(o *order.Order, request *dataserver.Request) (sql str
 				return "", nil, dataserver.Reject(err.Error())
 			}
 		}
-		rows := e.rowsOf(&table.Schema, read[first:])
+		rows := e.rowsOf(&table.Schema, table.Filter, read[first:])
 		if i > 0 {
 			sql += ", "
 		} else if request.Start > o.Start || request.End < o.End {
@@ -80,7 +80,7 @@ func (e *engine) statement(o *order.Order, request *dataserver.Request) (sql str
 			}
 			rows = within(&o.Share, rows, request.Start, request.End)
 		}
-		sql += duck.Name(table.Name) + " AS NOT MATERIALIZED (" + table.Filter.Apply(rows) + ")"
+		sql += duck.Name(table.Name) + " AS NOT MATERIALIZED (" + rows + ")"
 	}
 	return "WITH " + sql + " FROM (" + o.SQL + "\n)", read, nil
 }

@@ -51,8 +51,12 @@ func (r *rig) parquet(rows string) []byte {
 
 // loadFile gives the engine a file whose content is its true checksum.
 func (r *rig) loadFile(id uint64, rows int64, file []byte) error {
+	return r.loadNamed("", id, rows, file)
+}
+
+func (r *rig) loadNamed(name string, id uint64, rows int64, file []byte) error {
 	segment := unbounded(id, filepath.Join(r.streams, rand.Text()))
-	segment.Rows, segment.Content = rows, fmt.Sprintf("%x", sha256.Sum256(file))
+	segment.Name, segment.Rows, segment.Content = name, rows, fmt.Sprintf("%x", sha256.Sum256(file))
 	testkit.Check(os.WriteFile(segment.URI, file, 0o600))
 	return r.loadSegment(segment)
 }

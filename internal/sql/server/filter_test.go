@@ -1,0 +1,52 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+func orderOfTenant7(value, kind string) order.Order {
+	o := orderOf(value, kind)
+	o.Share.Columns = append(o.Share.Columns, duck.Column{Name: "tenant", Type: "BIGINT"})
+	o.Filter = order.Filter{"tenant": {"7"}}
+	return o
+}
+
+// A hybrid table has its live half's types, whatever its history's folders hold.
+func TestAFolderDoesNotBecomeAnotherTenants(t *testing.T) {
+	r := newRig(t)
+	for i, c := range [][2]string{{"7", "1"}, {"8", "0"}, {"007", refused}, {"6.9", refused}, {"0x7", refused}} {
+		id := uint64(i + 1)
+		testkit.Check(r.loadNamed("tenant="+c[0]+"/a.parquet", id, 1, r.parquet("SELECT 1 AS x")))
+		got, _, err := r.send(orderOfTenant7("count(*)", "INTEGER"), dataserver.Request{IDs: []uint64{id}})
+		if got != c[1] || isRejection(err) != (c[1] == refused) {
+			t.Errorf("tenant=%s: got %q, %v", c[0], got, err)
+		}
+	}
+}
+
+func TestAHiddenRowFailsNoStatement(t *testing.T) {
+	r := newRig(t)
+	for i, tenant := range []string{"7::BIGINT", "7::INTEGER"} {
+		id := uint64(i + 1)
+		testkit.Check(r.loadFile(id, 3, r.parquet("FROM (VALUES ("+tenant+", 5), (8, 9007199254740993), (8, NULL)) v(tenant, x)")))
+		widened, half := orderOfTenant7("sum(x)::INT", "DOUBLE"), orderOfTenant7("sum(x)", "BIGINT")
+		half.Share.Time, half.Share.Unit, half.End = "x", schema.Milliseconds, placement.NoEnd
+		for end, o := range map[int64]order.Order{0: widened, 9: half} {
+			request := dataserver.Request{IDs: []uint64{id}, End: end}
+			if got, _, err := r.send(o, request); got != "5" {
+				t.Errorf("%s: got %q, %v", tenant, got, err)
+			}
+			o.Filter = nil
+			if got, _, err := r.send(o, request); !isRejection(err) {
+				t.Errorf("%s, with no filter: got %q, %v", tenant, got, err)
+			}
+		}
+	}
+}
