@@ -80,6 +80,7 @@ func TestPostgreSQLsProtocol(t *testing.T) {
 	s.check("SELECT count(*) FROM events")
 	for name, test := range map[string]func(*testing.T, string){
 		"results keep every digit": resultsKeepEveryDigit, "parameters": parametersKeepTheirValues, "sessions": sessionsFollowPostgreSQL, "cancel": cancelStopsAStatement,
+		"no rounding": noParameterIsRounded, "implicit transactions": statementsSentTogetherAreOneTransaction,
 		"psql": withPsql, "psycopg": withPsycopg, "node-postgres": withNodePostgres, "JDBC": withJDBC,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })

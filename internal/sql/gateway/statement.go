@@ -51,6 +51,14 @@ func (g *Gateway) Infer(ctx context.Context, s Statement) Answer {
 	})
 }
 
+// InferPlaces gives as an answer's Parameters the types that one parameter's places imply, when the rest have their values.
+func (g *Gateway) InferPlaces(ctx context.Context, s Statement, number int) Answer {
+	return g.try(ctx, s, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
+		a.answer.Parameters, err = split.PlaceTypes(ctx, conn, a.functions, s, number)
+		return err
+	})
+}
+
 // work fills in an attempt's answer.
 type work func(*attempt, context.Context, *duck.Conn, split.Statement) error
 

@@ -4,7 +4,6 @@ package postgres
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"strings"
 )
@@ -74,7 +73,6 @@ func (s *session) begin(words []string) error {
 	}
 	if s.status == idle {
 		s.status = inTransaction
-		s.settings.onRollback = maps.Clone(s.settings.now)
 	}
 	return nil
 }
@@ -102,10 +100,7 @@ func (s *session) end(words []string, commit bool) (tag string, _ error) {
 	if !commit {
 		tag = "ROLLBACK"
 	}
-	if !commit && s.status != idle {
-		s.settings.onCommit = s.settings.onRollback
-	}
-	s.settings.now = maps.Clone(s.settings.onCommit)
+	s.settings.end(commit)
 	s.status = idle
 	return tag, nil
 }

@@ -65,11 +65,8 @@ func (s *session) list(item *catalog.Type, text []byte) (_ syntax.Node, err erro
 	return syntax.Call("list_value", values...), nil
 }
 
-var (
-	number = regexp.MustCompile(`^-?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$`)
-	// offset ends what JDBC and node-postgres send for any date or time. For a type with no zone, PostgreSQL ignores it, and DuckDB would apply it.
-	offset = regexp.MustCompile(`(:[\d.]+|\d )\s*[+-]\d\d(:?\d\d){0,2}$`)
-)
+// offset ends what JDBC and node-postgres send for any date or time. For a type with no zone, PostgreSQL ignores it, and DuckDB would apply it.
+var offset = regexp.MustCompile(`(:[\d.]+|\d )\s*[+-]\d\d(:?\d\d){0,2}$`)
 
 func (s *session) scalar(t *catalog.Type, text string) (syntax.Node, error) {
 	switch kind := t.DuckDB[0]; kind {
@@ -81,11 +78,9 @@ func (s *session) scalar(t *catalog.Type, text string) (syntax.Node, error) {
 			return nil, fmt.Errorf("%.100q is not of type %s", text, t.Spelling)
 		}
 	case "DECIMAL":
-		// A literal keeps its own scale, and a cast would round it.
-		if text = strings.TrimPrefix(text, "+"); number.MatchString(text) {
-			return syntax.Number(text), nil
-		}
-		return syntax.Cast(syntax.String(text), "DOUBLE"), nil
+		return numeric(text)
+	case "INTERVAL":
+		text = strings.ReplaceAll(text, " +", " ") // PostgreSQL writes that sign after a negative part.
 	case "BLOB":
 		var bytes []byte
 		err := s.codecs.Scan(pgtype.ByteaOID, asText, []byte(text), &bytes)

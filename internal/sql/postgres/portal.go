@@ -47,7 +47,7 @@ func (s *session) query(ctx context.Context, sql string) error {
 	return s.ready()
 }
 
-func (s *session) bind(message *pgproto3.Bind) error {
+func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 	delete(s.portals, "")
 	st, err := s.statement(message.PreparedStatement)
 	given, held := formats(message.ParameterFormatCodes), 0
@@ -74,6 +74,9 @@ func (s *session) bind(message *pgproto3.Bind) error {
 		if p.bytes += syntax.Size(value); p.bytes > syntax.MaxSize {
 			return fail(limitExceeded, "%v", syntax.ErrSize)
 		}
+	}
+	if err := s.typeFractions(ctx, p); err != nil {
+		return err
 	}
 	s.portals[message.DestinationPortal] = p
 	s.Send(&pgproto3.BindComplete{})
@@ -123,7 +126,6 @@ func (s *session) runSelect(ctx context.Context, p *portal) (err error) {
 	if p.answer, err = s.ask(ctx, s.server.gateway.Ask, p.sql, p.values); err != nil {
 		return err
 	}
-	s.version, _ = p.answer.View.Version()
 	if p.columns != nil {
 		return s.checkColumns(ctx, p.statement, p.answer.Columns)
 	}

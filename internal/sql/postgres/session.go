@@ -30,7 +30,7 @@ type session struct {
 
 	settings settings
 	status   status
-	// version is that of the last result. No later one is older.
+	// version is that of the last answer. No later one is older.
 	version uint64
 
 	statements map[string]*statement
@@ -64,7 +64,9 @@ func (s *session) next(ctx context.Context) error {
 		return err
 	}
 	s.Send(failure.response("ERROR"))
-	if s.status == inTransaction {
+	if s.status == idle {
+		s.settings.end(false)
+	} else {
 		s.status = failed
 	}
 	if _, simple := message.(*pgproto3.Query); simple {
@@ -88,7 +90,7 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 	case *pgproto3.Parse:
 		err = s.parse(ctx, message)
 	case *pgproto3.Bind:
-		err = s.bind(message)
+		err = s.bind(ctx, message)
 	case *pgproto3.Describe:
 		err = s.describe(ctx, message)
 	case *pgproto3.Execute:
@@ -110,6 +112,7 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 
 func (s *session) ready() error {
 	if s.status == idle {
+		s.settings.end(true) // With no BEGIN, statements that are sent together are one transaction.
 		clear(s.portals)
 	}
 	s.report()
@@ -132,6 +135,9 @@ func (s *session) ask(ctx context.Context, method func(context.Context, gateway.
 	answer := method(ctx, gateway.Statement{
 		SQL: sql, Parameters: values, Zone: s.settings.now[timeZone], MinVersion: max(least, s.version), Grant: s.grant, Settings: s.settings.now,
 	})
+	if answer.Refusal == nil {
+		s.version = answer.View.Snapshot.Version()
+	}
 	return answer, faultOf(answer)
 }
 

@@ -88,6 +88,14 @@ type settings struct {
 
 func (s *settings) reset() { s.now, s.onCommit = maps.Clone(s.initial), maps.Clone(s.initial) }
 
+// end ends a transaction.
+func (s *settings) end(commit bool) {
+	if !commit {
+		s.onCommit = s.onRollback
+	}
+	s.now, s.onRollback = maps.Clone(s.onCommit), maps.Clone(s.onCommit)
+}
+
 func (s *settings) show(name string) (string, error) {
 	if value, ok := s.now[name]; ok {
 		return value, nil
@@ -121,6 +129,7 @@ func (s *session) startSettings(ctx context.Context, given map[string]string) er
 		}
 	}
 	s.settings.initial = maps.Clone(s.settings.now)
+	s.settings.end(true)
 	return nil
 }
 
@@ -150,9 +159,7 @@ func (s *session) set(ctx context.Context, name, value string, local bool) error
 	if !local {
 		s.settings.onCommit[name] = value
 	}
-	if !local || s.status != idle {
-		s.settings.now[name] = value
-	}
+	s.settings.now[name] = value
 	return nil
 }
 

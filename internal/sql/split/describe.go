@@ -51,6 +51,44 @@ func ParameterTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Func
 	return types, p.err
 }
 
+// mostPlaces bounds those of one parameter that are tried, since each takes a statement.
+const mostPlaces = 256
+
+// PlaceTypes returns the types that a statement with values implies for one parameter: in all of its places, and then in each alone.
+// DuckDB gives no type to one whose places differ, as in `$1 IS NULL OR n > $1`.
+func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement, number int) (types []string, _ error) {
+	written, err := read(ctx, conn, statement.SQL)
+	if err != nil {
+		return nil, err
+	}
+	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
+	query := p.vetted(p.resolve(p.adapt(written)))
+	for place, places := 0, 0; place <= places && p.err == nil; place++ {
+		places = 0
+		var fill func(syntax.Node) syntax.Node
+		fill = func(n syntax.Node) syntax.Node {
+			if n.Parameter() == 0 {
+				return n.Map(fill)
+			}
+			if n.Parameter() == number {
+				if places++; place == 0 || place == places {
+					return n.With(syntax.Node{"identifier": "1"})
+				}
+			}
+			return statement.Parameters[n.Parameter()-1].As(n.Text("alias"))
+		}
+		switch filled := fill(query); {
+		case places > mostPlaces:
+			return nil, syntax.Refuse("a fraction of no known type in so many places")
+		case syntax.Size(filled) > syntax.MaxSize:
+			return nil, syntax.ErrSize
+		default:
+			types = append(types, p.parameterTypes(filled)["1"])
+		}
+	}
+	return types, p.err
+}
+
 // use is how a statement uses a parameter.
 type use struct {
 	parameter         syntax.Node
