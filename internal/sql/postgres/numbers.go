@@ -28,7 +28,7 @@ var (
 	number    = regexp.MustCompile(`^\s*[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d{1,3})?\s*$`)
 	notFinite = regexp.MustCompile(`^(?i:nan|[+-]?inf(inity)?)$`)
 
-	errNotNumeric = fmt.Errorf("a numeric must be an integer, or have at most %d digits: round it, or send it as a double", mostDigits)
+	errNotNumeric = fmt.Errorf("a numeric must be an integer, or have at most %d digits: round it, or send it as a double, as in $1::DOUBLE", mostDigits)
 )
 
 // numeric returns a literal, which keeps its own scale where a cast would round it.
