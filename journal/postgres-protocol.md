@@ -30,3 +30,17 @@ A timestamp in nanoseconds is sent as text. PostgreSQL's has microseconds, so th
 
 A column or a command tag for the version would break drivers. Parameter status suits programs, but psql does not show it. A notice suits people, but most drivers drop it. Both are sent.
 `REPEATABLE READ` is refused, since servers may unload a version's segments while a transaction is open.
+
+## What an independent test found
+
+A model that wrote none of this sent values through psycopg, pgx and JDBC to a cluster of real processes. Results in text and binary agreed. Parameters gave wrong answers:
+
+| Statement | What happened | Now |
+| --- | --- | --- |
+| `id = $1` with Python's `Decimal('1E+19')`, or with over 38 digits | DuckDB reads such a literal as a double, so 10 rows matched in place of 1. Python writes 0.00000001 in that form too. | The number is written out in full. A fraction that no `DECIMAL` holds is refused. |
+| `$1 IS NULL OR price > $1` with an untyped 9.249 | DuckDB gives no type to a parameter whose places differ. As a quoted literal it was rounded to 9.25. | Each place of an untyped fraction is tried alone, once the other values are known. If one is an integer or a decimal, the value is a number. |
+| `SET LOCAL timezone = …; SELECT …` in one message | The zone was ignored. A plain `SET` outlived a later error in its message. | Such statements are one transaction, as in PostgreSQL. |
+
+Typing each place as the statement is prepared was not built. The other parameters would be NULL then, and a statement may bind only with real values.
+
+One bug is open. Nested values are written by DuckDB's `to_json`, which parses a JSON value inside them again, and makes doubles of its fractions.

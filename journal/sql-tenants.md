@@ -27,3 +27,10 @@ The filter is in the payload, and runs are shared only between equal payloads, s
 ## A wrong guess
 
 I expected the plain `WHERE` to leak, and could not make it. So the tests pass without the `LIMIT` too. They do check that each statement fails on the hidden rows.
+
+## What an independent test found
+
+- **A tenant could read another's rows.** A stored value was checked as it took the table's type, but a folder's was only cast. A hybrid table has its live half's types.
+  So with an integer there, the history's `tenant=007` and `tenant=6.9` both became tenant 7. A folder's value now has the same check, and such a statement is refused.
+- **A hidden row could fail a statement.** Where the filter's column had another type in some file, DuckDB worked out every column before the filter.
+  Another tenant's value that a wider type would change then caused an error, which did not quote it. The filter is now the `WHERE` of each file's own `SELECT`, and the `LIMIT` is around them all.

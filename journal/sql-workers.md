@@ -30,3 +30,8 @@ The node's Go code still holds each statement's tree. A short statement can stan
 
 - I took memory for the whole problem, and finished the allocator before I tried deep values.
 - I meant to wrap jemalloc's functions with the linker. DuckDB is one object, so no call to them crosses a link.
+
+## What an independent test found
+
+For 25 s, 80 clients of three tenants and two time zones read a sealed and a growing table, with timeouts from 5 ms, while 120 workers were killed. All 2,436 answers were right.
+No worker was left 2 s after its parent was killed. Three statements whose worker died as it parsed them were refused as `unsupported`, which tells a client not to try again.
