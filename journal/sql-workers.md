@@ -34,4 +34,4 @@ The node's Go code still holds each statement's tree. A short statement can stan
 ## What an independent test found
 
 For 25 s, 80 clients of three tenants and two time zones read a sealed and a growing table, with timeouts from 5 ms, while 120 workers were killed. All 2,436 answers were right.
-No worker was left 2 s after its parent was killed. Three statements whose worker died as it parsed them were refused as `unsupported`, which tells a client not to try again.
+No worker was left 2 s after its parent was killed. Three statements whose worker died as it parsed them were refused as `unsupported`, which tells a client not to try again. They now get the worker's own failure.

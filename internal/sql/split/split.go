@@ -182,7 +182,11 @@ func read(ctx context.Context, conn *duck.Conn, sql string) (syntax.Node, error)
 	if err != nil {
 		return nil, err
 	}
-	if again, err := syntax.Parse(ctx, conn, printed); err != nil || again.Key() != query.Key() {
+	again, err := syntax.Parse(ctx, conn, printed)
+	if fault, ok := errors.AsType[*duck.Error](err); ok && !fault.BlamesStatement() {
+		return nil, err
+	}
+	if err != nil || again.Key() != query.Key() {
 		return nil, errors.Join(ctx.Err(), syntax.Refuse("syntax that DuckDB writes back as %.200q", printed))
 	}
 	return query, nil
