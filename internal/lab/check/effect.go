@@ -13,6 +13,7 @@ import (
 type listing struct {
 	model.Content
 	online map[string]bool // For every server listed.
+	picked bool            // An op has left its servers to the store.
 }
 
 func (c *checker) stateAt(ref client.SegmentRef, version uint64) *listing {
@@ -20,7 +21,7 @@ func (c *checker) stateAt(ref client.SegmentRef, version uint64) *listing {
 	if state == nil {
 		return nil
 	}
-	l := &listing{state.Content, map[string]bool{}}
+	l := &listing{Content: state.Content, online: map[string]bool{}}
 	for _, s := range state.Replicas {
 		l.online[s.Name] = true
 	}
@@ -31,7 +32,7 @@ func (c *checker) stateAt(ref client.SegmentRef, version uint64) *listing {
 }
 
 func listingOf(s client.Segment) *listing {
-	l := &listing{model.ContentOf(s), map[string]bool{}}
+	l := &listing{Content: model.ContentOf(s), online: map[string]bool{}}
 	for _, server := range s.Replicas {
 		l.online[server] = true
 	}
@@ -51,9 +52,9 @@ func (l *listing) String() string {
 // sameData ignores where the replicas are.
 func sameData(a, b *listing) bool { return a == b || a != nil && b != nil && a.Content == b.Content }
 
-// sameListing ignores which replicas are online, since reports decide that. If a names no servers, the store picks some.
+// sameListing ignores which replicas are online, since reports decide that.
 func sameListing(a, b *listing) bool {
-	if a != nil && len(a.online) == 0 {
+	if a != nil && a.picked {
 		return sameData(a, b) && len(b.online) > 0
 	}
 	return sameData(a, b) && (a == nil || maps.EqualFunc(a.online, b.online, func(bool, bool) bool { return true }))
@@ -155,6 +156,7 @@ func (e *effect) put(table string, s client.Segment) bool {
 	free := e.get(ref) == nil
 	e.askOffline(table, s.Name, s.Offline...)
 	e.segments[ref] = listingOf(s)
+	e.segments[ref].picked = len(s.Replicas)+len(s.Offline) == 0
 	return free
 }
 
