@@ -115,8 +115,11 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 	return ids
 }
 
-// Everywhere reports whether the table is on every server, so that there is nothing to choose.
-func (p *Picker) Everywhere() bool { return p.targets.Everywhere }
+// NeedsEach reports whether each of s's servers has a use that no other replica makes up for: the table
+// is on every server, it keeps a partition whole, or the routers of its zone may ask no other.
+func (p *Picker) NeedsEach(s *placement.Segment) bool {
+	return p.targets.Everywhere || p.strict && s.Partition != placement.NoPartition || plan.RequirementOf(p.Settings).Zone == plan.LocalZone
+}
 
 func (p *Picker) allOpen() (ids []placement.ServerID) {
 	for _, c := range p.open[:min(len(p.open), p.targets.Replicas)] {

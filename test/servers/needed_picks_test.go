@@ -1,0 +1,46 @@
+package servers
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+func setting(name, value string) client.Op {
+	return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{name: value}}
+}
+
+// Without its replica, a zone's routers would refuse every query that the new segment matches.
+func TestAZonesOnlyServerIsWaitedForIfItsRoutersMayAskNoOther(t *testing.T) {
+	s := startPicking(t, 2, 2)
+	for server, zone := range []string{"a", "b"} {
+		s.apply(client.Op{Op: client.OpServer, Server: name(server), Zone: &zone})
+	}
+	s.apply(setting("require_zone", "local"))
+	s.delayLoads(0, 2*time.Second)
+	s.must(is("online", s.add(0).Replicas, "[server-000 server-001]"))
+}
+
+// Were it passed over, the next segment would go elsewhere, and only one server would have the whole partition.
+func TestASlowServerKeepsItsStrictPartitionWhole(t *testing.T) {
+	s := startPicking(t, 3, 2)
+	add := func(n int, servers ...int) {
+		seg := segment(n, servers...)
+		seg.Partition = new(int32(0))
+		s.apply(client.Op{Op: client.OpAdd, Segment: seg})
+	}
+	s.apply(setting("policy", "strict_groups"))
+	add(0, 0, 1)
+	s.delayLoads(0, 2*time.Second)
+	add(1)
+	add(2)
+	all, _ := s.placement()
+	for _, seg := range slices.DeleteFunc(all, func(seg client.Segment) bool { return seg.Partition == nil }) {
+		if got := fmt.Sprint(seg.Replicas, seg.Offline); got != "[server-000 server-001] []" {
+			t.Errorf("%s is on %s", seg.Name, got)
+		}
+	}
+}
