@@ -236,6 +236,9 @@ func (h *Holder) beatMessage(l *holderLink) holdings.Message {
 	if h.session == l && l.verified && !h.state.Blank {
 		m.Term = h.term // Only then is the count of orphans whole.
 	}
+	if !closed(h.ready) {
+		m.Text = holdings.Uncompared
+	}
 	return m
 }
 

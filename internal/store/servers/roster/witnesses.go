@@ -21,6 +21,14 @@ const (
 
 func (v *liveness) late() bool { return v.lost || v.hungUp || v.silent > lateAfter }
 
+// answers reports whether the server is listed as alive, heard or not, and is not about to be marked down.
+func (s *server) answers() bool {
+	if s.lost {
+		return s.record.Alive && s.vouched > 0
+	}
+	return s.listed && s.record.Alive && (s.session == nil || !s.session.leaving)
+}
+
 // inquire takes one tick. It asks about the servers that are late, and not yet down.
 func (r *Roster) inquire(l *lead) {
 	var ids []placement.ServerID
@@ -46,12 +54,18 @@ func (r *Roster) takeWord(l *lead, reached []placement.ServerID) {
 	}
 }
 
-// Hears splits servers into those whose beats reach this member, from the address that routers use, and the rest.
+// beatsAsListed reports whether beats come from the address that routers use, and from a process whose disk has been compared.
+func (s *server) beatsAsListed() bool {
+	l := s.link
+	return l != nil && l.peer.Address == s.record.Address && l.compared.Load() && time.Since(*l.heardAt.Load()) < lateAfter
+}
+
+// Hears splits servers into those that this member can vouch for by their beats, and the rest.
 func (r *Roster) Hears(ids []placement.ServerID) (heard, rest []placement.ServerID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, id := range ids {
-		if s := r.numbered(id); s != nil && s.link != nil && s.link.peer.Address == s.record.Address && time.Since(*s.link.heardAt.Load()) < lateAfter {
+		if s := r.numbered(id); s != nil && s.beatsAsListed() {
 			heard = append(heard, id)
 		} else {
 			rest = append(rest, id)

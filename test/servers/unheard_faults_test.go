@@ -1,0 +1,42 @@
+package servers
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/netx"
+)
+
+func TestAnUnheardServerAnswersThroughAnElectionWithTLS(t *testing.T) {
+	t.Parallel()
+	only := segment(0, 0)
+	s := &scene{t: t, segments: []client.Segment{only}, Cluster: clustertest.Start(t, clustertest.Options{
+		Routers: 1, Servers: 2, Faults: true, TLS: true, Placement: clustertest.Placement(t, only),
+	})}
+	s.keepQuerying()
+	s.must(s.server(0).Cut(netx.Stores))
+	s.awaitUnheard("[server-000]")
+	leader, err := s.Leader(t.Context())
+	s.must(err)
+	leader.Kill()
+	time.Sleep(8 * time.Second) // The next sequencer must have lost it too.
+	s.awaitUnheard("[server-000]")
+	s.must(s.server(0).Heal())
+	s.awaitUnheard("[]")
+}
+
+func TestNoMemberVouchesForAnUnheardServerThatHasRestarted(t *testing.T) {
+	s := start(t, 1, 2, segment(0, 0, 1))
+	s.keepQuerying()
+	leader, err := s.Leader(t.Context())
+	s.must(err)
+	s.must(s.server(0).Cut(strings.TrimPrefix(leader.URL, "http://")))
+	s.awaitUnheard("[server-000]")
+	_, err = s.Inject(t.Context(), cluster.Wipe, "server:0", 0)
+	s.must(err)
+	s.eventually(func() error { return is("down", s.down(), "[server-000]") })
+}
