@@ -1,6 +1,7 @@
 package servers
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAnUnheardServerAnswersThroughAnElectionWithTLS(t *testing.T) {
@@ -39,4 +41,16 @@ func TestNoMemberVouchesForAnUnheardServerThatHasRestarted(t *testing.T) {
 	_, err = s.Inject(t.Context(), cluster.Wipe, "server:0", 0)
 	s.must(err)
 	s.eventually(func() error { return is("down", s.down(), "[server-000]") })
+}
+
+func TestAnAddGivesAReplicaToARequiredZoneWhoseServersAreUnheard(t *testing.T) {
+	s := start(t, 1, 2, segment(0, 0, 1))
+	for server, zone := range []string{"a", "b"} {
+		s.apply(client.Op{Op: client.OpServer, Server: name(server), Zone: &zone})
+	}
+	s.apply(setting("replicas", "2"), setting("require_zone", "local"))
+	s.must(s.server(0).Cut(netx.Stores))
+	s.awaitUnheard("[server-000]")
+	added := s.add(1)
+	testkit.KnownBug(t, "a pick leaves out a zone that still answers", !slices.Contains(append(added.Replicas, added.Offline...), name(0)))
 }
