@@ -77,3 +77,14 @@ it had no partial answer, where lost servers gave one for every three refusals.
 
 A change that names only unheard servers still waits for the cut to end, as it did. A server stays up if any router that is asked reaches it, so the other routers rely on their retries.
 Where members cannot dial routers, only members are witnesses. An added member still takes seconds to stand in for a silent one, but routers now keep the server up meanwhile. That case was not run.
+
+### What a second test found
+
+A model that had not written the design tested it, and found no loss. TLS, an election, a restore and a revert of the server's labels, each while a server with sealed segments was unheard, showed no fault.
+
+| Finding | Outcome |
+| --- | --- |
+| An unheard server's last report counted against it, but not for it. A replica two minutes behind came online beside it. | Fixed: that report counts toward the furthest, and its replica can be the last resort. |
+| A server that was wiped while it reached every member but the leader stayed up, and its replicas counted as available. Routers ask whether it is ready, and members did not. | Fixed: a beat says if its process has never been compared. Servers of the last release do not say so. |
+| A new sequencer has no last report, so a laggard takes the unheard replica's place. | Open. Progress is not in the log, so witnesses would have to pass it on. |
+| Picks leave out a required zone whose servers are all unheard. | Open. |

@@ -30,3 +30,7 @@ In the miss, the median query took 239 ms and the p99 1.8 s. Sound servers' load
 
 **What is missed.** An only replica has nothing to be compared with until its table has had a picked load in this term. With two of three picks hung, the loads look slow. Both wait for the confirm timeout.
 When all loads turn slow at once, a table with one replica wastes a copy for each add, until the first slow load ends.
+
+**What a second test found.** The rule took a segment's replicas to be interchangeable, and a model that tested it found two kinds that are not. One server took 2 s over each load.
+Under `require_zone=local` the add committed with no online replica in that server's zone. Under `strict_groups` the next add went to a third server, which left the partition whole on only one.
+Both now wait for the server, up to the confirm timeout.
