@@ -166,3 +166,8 @@ So the split is about as exact as DuckDB itself, and these aggregates still merg
 
 Counting 3 million distinct ids over four shares, all in one process, took a median of 2.0 CPU seconds just before values travelled as lists (15 runs, 1.6 to 2.5).
 Just after, it took 5.5 (5 runs, 4.8 to 6.0). The plain query that ran between those also rose, from 0.3 to 1.1, which is unexplained and makes the factor uncertain. Nothing was changed for it.
+
+### Generated queries
+
+After these changes, `go test ./internal/sql/split -run Generated -seeds 156 -seed 740000` made 15,600 queries. One DuckDB answered 15,409. The split gave the same answer to all of those, and refused none.
+So it did to 19,744 more, from 200 seeds at 730000, a few commits earlier. Every fourth seed marks its large table as a stream, though no rows arrive.
