@@ -79,6 +79,25 @@ So the few seeds in the suite show only that the harness works. After a change t
 The record lasts until the server is retired. A wiped disk leaves one, and so can a replica that never loaded or an election just after an unload.
 Such a server is not drained while a segment of that table has no confirmed copy, even one that it never held.
 
+### What an independent test found
+
+A model that wrote none of this aimed scenarios at the record. Each of these unloaded a last copy, and is now in [a test](../test/sim/mislaid_test.go).
+
+| The volume returned with | Cause | Fix |
+| --- | --- | --- |
+| A copy that its server had loaded anew on another volume, and then unloaded. Real processes showed this too. | The unload explained the absence of both. | A listed copy that a server lacks is mislaid at once. |
+| One segment of a range of 520 | One unload vouched for the whole range. | A range is always mislaid. |
+| A copy whose successor had been replaced in another table | The record's tables were fixed. | Each revision widens them by the ledger's entries. |
+| A committed growing copy, whose successor had lost what it had read | Only the entry said that it grew. | The server's word counts too. |
+
+A drain still passes that last copy, since it reads no progress.
+
+To count a range's unloads would spare the servers that unload it all. But a range has no count for each server, and spans other ids, so a failed load could stand in for a missing copy.
+The price is that any change which unlists over 512 segments marks their servers. A later drain is then refused while some segment of the table is unconfirmed, and passes once it is confirmed or dropped.
+
+Two of the checker's rules hid losses. The exemption for a copy that was loaded anew hid drains of the first kind, and now covers only growing copies.
+And a growing copy owed nothing of its last 7 s before it was unlisted. It now owes all that it had at its commit.
+
 ## Wrong guesses
 
 - We expected even odds to be enough. But a split that states no rows, with an external part, takes three rare choices in one write: 764 imports had none that lost a row.

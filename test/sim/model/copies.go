@@ -25,11 +25,14 @@ type Copy struct {
 	served    bool      // Its volume is in a running server.
 	servedTo  time.Time // When that last ended.
 	destroyed bool
+	committed int // How many of its rows it had when its stream was committed.
 
 	listed bool // On its server, in the newest placement.
-	// entrusted says that the store answers for it: it has been listed, and its server has not loaded it anew on another volume since.
+	// entrusted says that the store answers for it: it has been listed.
 	entrusted bool
-	forsaken  bool // See [Model.Forsake].
+	// doubled says that its server has loaded it anew on another volume. The store then knows only that one's progress.
+	doubled  bool
+	forsaken bool // See [Model.Forsake].
 }
 
 // rows returns those that entered by a time and have been read.
@@ -51,7 +54,7 @@ func (m *Model) Load(server string, id uint64, d *Data) *Copy {
 	}
 	if len(d.Rows) > 0 {
 		for _, earlier := range m.copies {
-			earlier.entrusted = earlier.entrusted && (earlier.Server != server || earlier.ID != id)
+			earlier.doubled = earlier.doubled || earlier.Server == server && earlier.ID == id
 		}
 		m.copies = append(m.copies, c)
 		m.notef("%s loads %v as %d", server, d, id)
@@ -85,6 +88,7 @@ func (c *Copy) serve(served bool) {
 		c.servedTo = time.Now()
 	}
 	c.served = served
+	c.doubled = c.doubled && !served
 }
 
 // Destroy loses a copy by a fault, for which the store is not to blame.
@@ -165,6 +169,7 @@ func (m *Model) Succeed(old, next *Data, since time.Time) {
 		if sameStream(c) && !c.destroyed && c.loaded.Before(since) {
 			// Its sealed rows are judged when it is unloaded.
 			past := c.rows(since.Add(-reported))
+			c.committed = max(c.committed, len(past))
 			past = past[min(len(past), len(c.Data.Rows)-len(next.Rows)):]
 			m.part("a commit", c, past, since, func(other *Copy) bool { return !sameStream(other) })
 		}
@@ -173,12 +178,13 @@ func (m *Model) Succeed(old, next *Data, since time.Time) {
 
 // owed returns the rows that others must have before a copy is given up, on a request that was sent at since.
 func (m *Model) owed(c *Copy, since time.Time) []*Row {
-	return c.rows(slices.MinFunc([]time.Time{since, m.listed[c.ID].Add(-changeTakes)}, time.Time.Compare))
+	early := c.rows(slices.MinFunc([]time.Time{since, m.listed[c.ID].Add(-changeTakes)}, time.Time.Compare))
+	return c.Data.Rows[:max(len(early), c.committed)]
 }
 
 // part records those of some rows of c for which no other copy has stood in since a time.
 func (m *Model) part(how string, c *Copy, rows []*Row, since time.Time, standsIn func(*Copy) bool) {
-	if c.forsaken || !c.entrusted {
+	if c.forsaken || !c.entrusted || c.doubled && c.Data.Growing {
 		return
 	}
 	unserved := map[*Row]bool{}

@@ -132,6 +132,19 @@ func (s *Server) Unmount() {
 	s.away.Store(s.mounted.Swap(s.newVolume()))
 }
 
+// UnmountPart is like [Server.Unmount], for a server with two disks. The one that goes has only some data.
+func (s *Server) UnmountPart(d *model.Data) {
+	s.Unmount()
+	stays, goes := s.mounted.Load(), s.away.Load()
+	stays.dir = goes.dir
+	for id, r := range goes.replicas {
+		if r.copy.Data != d {
+			stays.replicas[id] = r
+			delete(goes.replicas, id)
+		}
+	}
+}
+
 // Remount kills the server, and gives it its own volume back. What it has loaded meanwhile is lost.
 func (s *Server) Remount() {
 	s.Kill()

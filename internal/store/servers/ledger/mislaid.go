@@ -5,14 +5,15 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
-// A copy is mislaid if its entry ends although it was never unloaded: its server lacks it, but its volume may be away.
-// To keep such entries would let a wiped server's grow for ever. So a server has one record of them for each table,
+// A copy is mislaid if its server lacks it although it is not known to have been unloaded: its volume may be away.
+// To keep entries for them would let a wiped server's grow for ever. So a server has one record of them for each table,
 // which names no successors. Every segment of the tables that had some takes their place.
 
 const mislaidPrefix = Prefix + "mislaid/"
@@ -32,7 +33,7 @@ func mislaidKey(server placement.ServerID, table string) string {
 	return mislaidPrefix + strconv.FormatUint(uint64(server), 10) + "/" + table
 }
 
-// Mislaid gathers the copies that one revision finds to be mislaid.
+// Mislaid gathers the copies that one revision or amendment finds to be mislaid.
 type Mislaid map[shelf]mislaid
 
 type shelf struct {
@@ -40,10 +41,18 @@ type shelf struct {
 	table  string
 }
 
+func shelfOf(key string) shelf {
+	digits, table, _ := strings.Cut(strings.TrimPrefix(key, mislaidPrefix), "/")
+	server, err := strconv.ParseUint(digits, 10, 32)
+	must(err)
+	return shelf{placement.ServerID(server), table}
+}
+
 // Add takes a server's copy of an entry. One that was only dropped is of no use if it returns.
 func (all Mislaid) Add(s *Scales, e *Entry, server placement.ServerID) {
 	var tables []string
-	if _, named := s.snapshot.Table(e.Table).Lookup(e.Name); named || e.IsRange() {
+	own := s.snapshot.Table(e.Table)
+	if _, named := own.Lookup(e.Name); named || e.IsRange() && own != nil {
 		tables = append(tables, e.Table)
 	}
 	for _, later := range s.covering(e.Ref, e.Version) {
@@ -54,6 +63,58 @@ func (all Mislaid) Add(s *Scales, e *Entry, server placement.ServerID) {
 	if at := (shelf{server, e.Table}); len(tables) > 0 {
 		all[at] = all[at].with(mislaid{e.LastID(), tables})
 	}
+}
+
+// AddListed takes a listed copy that its server lacks. It will load another, whose unload says nothing of the first.
+func (all Mislaid) AddListed(server placement.ServerID, table string, id placement.SegmentID) {
+	at := shelf{server, table}
+	all[at] = all[at].with(mislaid{id, []string{table}})
+}
+
+// Follow widens each record, old or new, by the tables to which the ledger's entries lead from its own.
+// A successor may be replaced in another table, and that entry will not last as long as the record.
+func (all Mislaid) Follow(s *Scales) {
+	heirs := s.heirs()
+	if len(heirs) == 0 {
+		return
+	}
+	records := maps.Clone(all)
+	for key, value := range s.snapshot.Facts(mislaidPrefix) {
+		at := shelfOf(key)
+		records[at] = records[at].with(decode[mislaid](value))
+	}
+	for at, m := range records {
+		tables := slices.Clone(m.Tables)
+		for i := 0; i < len(tables); i++ {
+			for heir := range heirs[tables[i]] {
+				if !slices.Contains(tables, heir) {
+					tables = append(tables, heir)
+				}
+			}
+		}
+		if len(tables) > len(m.Tables) {
+			all[at] = m.with(mislaid{Tables: tables})
+		}
+	}
+}
+
+// heirs returns, for each table, the others that have successors of its entries.
+func (s *Scales) heirs() map[string]map[string]bool {
+	heirs := map[string]map[string]bool{}
+	for e := range All(s.snapshot) {
+		for _, end := range e.Ends {
+			for _, table := range s.tablesOf(end) {
+				if table == e.Table {
+					continue
+				}
+				if heirs[e.Table] == nil {
+					heirs[e.Table] = map[string]bool{}
+				}
+				heirs[e.Table][table] = true
+			}
+		}
+	}
+	return heirs
 }
 
 // tablesOf returns those of a version's successors.

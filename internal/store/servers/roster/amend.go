@@ -36,6 +36,7 @@ type amendment struct {
 	segments map[string]map[string]*placement.Segment // By table, then name.
 	room     int
 	cases    []reviewed
+	mislaid  ledger.Mislaid
 }
 
 // reviewed is what an amendment took from one server, to give back if it fails.
@@ -101,7 +102,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 }
 
 func newAmendment(head *placement.Snapshot) amendment {
-	return amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit}
+	return amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit, mislaid: ledger.Mislaid{}}
 }
 
 // finish returns the amendment's delta, or nil if it changes nothing.
@@ -112,6 +113,13 @@ func (a *amendment) finish() *placement.Delta {
 			t.Put = append(t.Put, *seg)
 		}
 		a.delta.Tables = append(a.delta.Tables, t)
+	}
+	if upgrade.Finished(a.head) {
+		for _, edit := range a.mislaid.Edits() {
+			if f := edit(a.head); f.Value != a.head.Fact(f.Key) {
+				a.delta.Facts = append(a.delta.Facts, f)
+			}
+		}
 	}
 	if len(a.delta.Servers)+len(a.delta.Tables)+len(a.delta.Facts) == 0 {
 		return nil
@@ -195,6 +203,9 @@ func (a *amendment) reviewSuspects(ses *session, server placement.ServerID, list
 func (a *amendment) reviewReplica(ses *session, server placement.ServerID, id placement.SegmentID) {
 	rep := ses.repairs[id]
 	seg, table := a.segment(rep.table, rep.name, id)
+	if rep.mislaid {
+		a.mislaid.AddListed(server, rep.table, id)
+	}
 	if rep.confirmed && !holdings.Agree(rep.digest, seg.DataDigest) {
 		// Another replica set the digest after this one was ordered.
 		rep.confirmed = false

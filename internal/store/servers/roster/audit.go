@@ -114,6 +114,12 @@ func (r *Roster) conclude(ses *session) {
 			if f.lacking {
 				lacking++
 			}
+			if f.lacking || f.standing == disabled {
+				ses.repairs[f.segment.ID].mislaid = true
+			}
+			if f.standing == disabled { // The others are suspects already.
+				r.suspect(ses, f.segment.ID)
+			}
 		}
 	}
 	for _, id := range a.unlisted {

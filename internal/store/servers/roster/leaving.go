@@ -66,6 +66,7 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 		return nil
 	}
 	edits := ledger.Revise(v.snapshot, v.judge)
+	v.mislaid.Follow(v.scales)
 	edits = append(v.mislaid.Edits(), edits...)
 	for _, st := range v.statements {
 		for _, f := range st.account(v.snapshot, l.offer.Epoch) {
@@ -131,13 +132,11 @@ func (v *revision) judge(e *ledger.Entry) {
 }
 
 // unloaded reports whether this term knows why a server lacks its copy.
+// A range does not say which copies the server had, so nothing shows that it has unloaded them all.
 func (v *revision) unloaded(e *ledger.Entry, s *server) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if e.IsRange() {
-		return v.lead.freedIn[holding{s.record.ID, e.Table}] >= e.Version
-	}
-	return v.lead.hasFreed(e, s.record.ID)
+	return !e.IsRange() && v.lead.hasFreed(e, s.record.ID)
 }
 
 // staged reports whether a next generation may have the segment. A server then counts its copy as listed, though that may come to nothing.
@@ -187,20 +186,11 @@ func (v *revision) judgeCommitted(e *ledger.Entry, s *server, reach ledger.Reach
 	}
 }
 
-// holding is what one server has of one table.
-type holding struct {
-	server placement.ServerID
-	table  string
-}
-
 // noteAllowed keeps a copy from counting as mislaid, and a growing one as up to date, just because it is gone.
 func (l *lead) noteAllowed(ses *session, q *question, version placement.Version) {
 	delete(ses.bars, q.ID)
 	if q.named || q.entry.Growing {
 		l.freed[replica{ses.server.record.ID, q.ID}] = version
-	}
-	if !q.named {
-		l.freedIn[holding{ses.server.record.ID, q.Table}] = version
 	}
 }
 
