@@ -22,6 +22,10 @@ With its two caches off for checks, it is about 1 KB. Queries' workers keep thos
 Moving the example's tests found one wrong answer. A segment's zoned times, in a table whose type has no zone, were converted by the query's zone, though their range is in UTC.
 They also showed that `count(*)` is refused if any column has a value that the table's type would change. The example refused only a query that read that column.
 
+At first the moved tests were weaker. The dashboard's had lost its compactions, its required zone, and its planted loss and double. The hybrid table's had no faults, and asked again until an answer was right.
+With those put back, they found no wrong answer. We meant to ask again only while `progress` was behind, but a SQL answer from both halves has none: a router gives it in `halves`, which a gateway does not pass on.
+So the hybrid tests reload the growing segments, and then accept no answer that lacks an earlier row.
+
 ## What the example measured
 
 It served 3 million US flights of 2001, on 32 cores of an AMD EPYC. It is in the tree of 97b36fe6. These runs have not been repeated on `tidemark-sql`.

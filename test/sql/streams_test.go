@@ -3,20 +3,22 @@ package sql
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sort"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -25,6 +27,9 @@ import (
 )
 
 const streamHeader = `{"n":"BIGINT","tenant":"INTEGER","ts":"TIMESTAMP"}` + "\n"
+
+// zones has each server's. The last has every segment of the feed, but is outside its required zone.
+var zones = []string{"east", "east", "east", "west"}
 
 // feed is the table "live", of a stream with a partition for each of two tenants. Each partition numbers its rows from 0.
 // Row n is of second n, but every tenth is a minute late.
@@ -36,6 +41,7 @@ type feed struct {
 	mu        sync.Mutex
 	entered   [2][]entry
 	committed [2]int
+	files     int
 }
 
 // entry says by when a row was in its stream, and where it ends.
@@ -44,15 +50,15 @@ type entry struct{ by, end int64 }
 func newFeed(t *testing.T, flags ...string) *feed {
 	t.Parallel()
 	f, nodes := &feed{links: t.TempDir()}, map[string]cluster.NodeOptions{}
-	for i := range 3 {
-		nodes[fmt.Sprint("server:", i)] = cluster.NodeOptions{Flags: []string{"--streams", f.link(i)}}
+	for i, zone := range zones {
+		nodes[fmt.Sprint("server:", i)] = cluster.NodeOptions{Flags: []string{"--streams", f.link(i), "--zone", zone}}
 	}
-	f.scene = sceneOn(t, cluster.Options{Nodes: nodes}, flags...)
-	for i := range 3 {
+	f.scene = sceneOn(t, cluster.Options{Stores: 3, Routers: 2, Servers: len(zones), Nodes: nodes}, flags...)
+	for i := range zones {
 		testkit.Check(os.Symlink(f.path("_streams"), f.link(i)))
 	}
 	ops := []client.Op{{Op: client.OpTable, Segment: client.Segment{Table: "live"}, FromRows: true,
-		Settings: map[string]string{"partition_function": "modulo", "partition_count": "2", "max_lag": "2s"}}}
+		Settings: map[string]string{"partition_function": "modulo", "partition_count": "2", "max_lag": "2s", "require_zone": "east"}}}
 	for part := range 2 {
 		f.save(fmt.Sprint("_streams/", part), []byte(streamHeader))
 		ops = slices.Insert(ops, 0, client.Op{Op: client.OpAdd, Segment: f.growing("live", part, 0)})
@@ -68,7 +74,7 @@ func (f *feed) growing(table string, part int, offset int64) client.Segment {
 	uri, servers := fmt.Sprint(part, "#", offset), f.cluster.Nodes(cluster.Server)
 	return client.Segment{
 		Table: table, Name: uri, URI: uri, Growing: true, Partition: new(int32(part)), Content: uri + "?key=tenant&scheme=modulo/2",
-		Replicas: []string{servers[part].Name, servers[2].Name},
+		Replicas: []string{servers[part].Name, servers[2].Name, servers[3].Name},
 	}
 }
 
@@ -115,15 +121,41 @@ func (f *feed) commit(part int) {
 	if from > 0 {
 		offset = entered[from-1].end
 	}
-	name := fmt.Sprintf("_sealed/%d-%d", part, to)
-	f.write(name, rowsBetween(part, from, to))
-	next := f.growing("", part, entered[to-1].end)
-	sealed := client.Segment{
-		Name: name, URI: f.path(name), Rows: int64(to - from), Partition: next.Partition, Replicas: next.Replicas,
-		Start: new(int64(from-60) * 1000), End: new(int64(to) * 1000), Content: fmt.Sprintf("%x?time=ts&key=tenant&scheme=modulo/2", sha256.Sum256(f.bytes(name))),
-	}
-	clustertest.Apply(f.t, f.cluster, client.Op{Op: client.OpReplace, Segment: client.Segment{Table: "live"}, Drop: []string{f.growing("", part, offset).Name}, Add: []client.Segment{sealed, next}})
+	f.replace([]string{f.growing("", part, offset).Name}, f.seal(part, from, to, rowsBetween(part, from, to)), f.growing("", part, entered[to-1].end))
 	f.committed[part] = to
+}
+
+func sealedName(part, from, to int) string { return fmt.Sprintf("%d-from-%d-to-%d", part, from, to) }
+
+// seal writes a segment to a file that no other has had, since routers on older versions still ask for those.
+func (f *feed) seal(part, from, to int, rows string) client.Segment {
+	f.files++
+	file, like := fmt.Sprint("_sealed/", f.files), f.growing("", part, 0)
+	f.write(file, rows)
+	return client.Segment{
+		Name: sealedName(part, from, to), URI: f.path(file), Rows: int64(len(f.plain(sqltest.Query{SQL: rows}).Rows)), Partition: like.Partition, Replicas: like.Replicas,
+		Start: new(int64(from-60) * 1000), End: new(int64(to) * 1000), Content: fmt.Sprintf("%x?time=ts&key=tenant&scheme=modulo/2", sha256.Sum256(f.bytes(file))),
+	}
+}
+
+func (f *feed) replace(drop []string, add ...client.Segment) {
+	f.t.Helper()
+	clustertest.Apply(f.t, f.cluster, client.Op{Op: client.OpReplace, Segment: client.Segment{Table: "live"}, Drop: drop, Add: add})
+}
+
+func (f *feed) sealed(part int) (names []string) {
+	for _, line := range f.lines("live") {
+		if !line.Growing && int(*line.Partition) == part {
+			names = append(names, line.Name)
+		}
+	}
+	return names
+}
+
+// compact makes one segment of a partition's sealed ones, with that many copies of row n. Any number but 1 plants a fault.
+func (f *feed) compact(part, n, copies int) {
+	rows := fmt.Sprintf("SELECT s.* FROM (%s) s, range(2) c(i) WHERE i < if(n = %d, %d, 1)", rowsBetween(part, 0, f.committed[part]), n, copies)
+	f.replace(f.sealed(part), f.seal(part, 0, f.committed[part], rows))
 }
 
 // judge wants each tenant's rows from 0 on, with none left out or doubled, and all that had entered by the answer's progress.
@@ -144,9 +176,22 @@ func (f *feed) judge(r reply, tenants ...int) error {
 	return nil
 }
 
-const tally = "SELECT tenant, count(*), count(DISTINCT n), max(n) + 1 FROM live WHERE tenant IN (%d, 1) GROUP BY tenant"
+// caughtUp asks again only while an answer's own progress says that it may lack the last row.
+func (f *feed) caughtUp(sql string) (r reply) {
+	f.t.Helper()
+	entered := f.entries(1)
+	clustertest.Eventually(f.t, clustertest.Patience, func() error {
+		if r = f.ask(sqltest.Query{SQL: sql}); r.Status == "complete" && r.Progress <= entered[len(entered)-1].by {
+			return fmt.Errorf("the progress is only %d", r.Progress)
+		}
+		return nil
+	})
+	return r
+}
 
-func TestADashboardOnAStreamIsRightThroughCommitsAStallAndAKill(t *testing.T) {
+const tally = "SELECT tenant, count(*), count(DISTINCT n), max(n) + 1 FROM %s WHERE tenant IN (%d, 1) GROUP BY tenant"
+
+func TestADashboardOnAStreamIsRightThroughCommitsCompactionsAStallAndAKill(t *testing.T) {
 	f := newFeed(t)
 	ctx, calm := context.WithCancel(t.Context())
 	var actors sync.WaitGroup
@@ -161,7 +206,7 @@ func TestADashboardOnAStreamIsRightThroughCommitsAStallAndAKill(t *testing.T) {
 	for tenant := range 2 {
 		actors.Go(func() {
 			for backoff.Sleep(ctx, 5*time.Millisecond) {
-				r, err := post(f.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": fmt.Sprintf(tally, tenant), "min_version": f.head()})
+				r, err := post(f.cluster.Manifest().Gateways[tenant].URL, map[string]any{"sql": fmt.Sprintf(tally, "live", tenant), "min_version": f.head()})
 				if err = errors.Join(err, f.judge(r, tenant, 1)); err != nil {
 					t.Errorf("%v: %+v", err, r)
 				}
@@ -186,17 +231,27 @@ func TestADashboardOnAStreamIsRightThroughCommitsAStallAndAKill(t *testing.T) {
 		f.commit(i % 2)
 		awaitOnline(i%2, true)
 	}
+	f.compact(0, 0, 1)
+	awaitOnline(0, true)
 
 	t.Log("one server's consumer stalls, and comes back")
 	testkit.Check(os.Remove(f.link(0)))
 	awaitOnline(0, false)
 	f.commit(1)
+	f.compact(1, 0, 1)
+	awaitOnline(0, false)
 	testkit.Check(os.Symlink(f.path("_streams"), f.link(0)))
 	awaitOnline(0, true)
 
 	t.Log("another server is killed, and reads its stream again")
-	testkit.Must(f.cluster.Inject(t.Context(), "kill", "server:1", 500*time.Millisecond))
-	f.commit(0)
+	killed := f.cluster.Nodes(cluster.Server)[1]
+	killed.Kill()
+	for part := range 2 {
+		f.commit(part)
+		f.compact(part, 0, 1)
+		awaitOnline(0, true)
+	}
+	testkit.Check(killed.Start())
 	clustertest.Settle(t, f.cluster)
 	awaitOnline(1, true)
 	calm()
@@ -205,50 +260,23 @@ func TestADashboardOnAStreamIsRightThroughCommitsAStallAndAKill(t *testing.T) {
 	f.commit(0)
 	f.commit(1)
 	f.exec("CREATE TABLE live AS " + both(0, f.committed[1]))
-	f.checkReads(4+1, "SELECT count(*), median(n), min(ts) FROM live WHERE tenant = 1")
+	f.checkReads(2+1, "SELECT count(*), median(n), min(ts) FROM live WHERE tenant = 1")
 	f.check("SELECT tenant, sum(n) FROM live WHERE ts < '1970-01-01' GROUP BY ALL")
-}
-
-func TestAFolderAndAStreamAreOneHybridTableAndNoPassDropsOrDoublesARow(t *testing.T) {
-	f := newFeed(t, "--time=history=ts")
-	f.exec("CREATE TABLE clicks AS SELECT *, NULL::VARCHAR AS note FROM (" + both(0, 300) + ")")
-	f.write("history/a.parquet", "FROM clicks WHERE epoch(ts) < 100")
-	f.sync()
-	f.set("clicks", map[string]string{"history_table": "history", "live_table": "live", "handover": "time", "boundary": "100000"})
-	f.produce(149)
-	f.commit(0)
-	f.produce(150)
-	whole := func() {
-		t.Helper()
-		// Another replica may be a poll behind, but never wrong.
-		for _, sql := range []string{"FROM clicks", "SELECT count(*), sum(n) FROM clicks WHERE tenant = 1 AND ts >= '1970-01-01 00:01:00'"} {
-			q := sqltest.Query{SQL: sql}
-			clustertest.Eventually(t, clustertest.Patience, func() error { return f.ask(q).differs(f.plain(q)) })
-		}
-	}
-	whole()
-
-	t.Log("a pass adds history that the stream has too, and then the boundary passes it")
-	f.write("history/b.parquet", "FROM clicks WHERE epoch(ts) >= 100 AND epoch(ts) < 200")
-	f.sync()
-	whole()
-	clustertest.Apply(t, f.cluster, client.Cover("clicks", 100_000, 200_000))
-	whole()
-
-	t.Log("columns are refused where they would outdate bounds, or belong to another")
-	for table, saying := range map[string]string{"live": "of other columns", "history": "a table of its own", "clicks": "its halves"} {
-		if out, err := f.command("columns", table, f.path("_streams/0"), "--time=n").CombinedOutput(); err == nil || !strings.Contains(string(out), saying) {
-			t.Errorf("%s: %v\n%s", table, err, out)
-		}
+	response := testkit.Must(http.Get(f.cluster.Manifest().Servers[3].URL + "/v1/status"))
+	defer response.Body.Close()
+	var west dataserver.Status
+	if testkit.Check(json.NewDecoder(response.Body).Decode(&west)); west.Name == "" || west.Requests > 0 {
+		t.Errorf("the server outside the required zone reports %+v", west)
 	}
 
-	t.Log("no pass takes a table that has a stream")
-	f.write("plain/a.parquet", both(0, 1))
-	f.sync()
-	stream := f.growing("plain", 0, 0)
-	stream.Partition = nil
-	clustertest.Apply(t, f.cluster, client.Op{Op: client.OpAdd, Segment: stream})
-	f.write("live/a.parquet", both(0, 1))
-	f.syncFails(`"live": it has a growing segment`, `"plain": it has a growing segment`)
-	whole()
+	t.Log("the judge catches a planted loss and a planted double; only the progress shows a loss of the last row")
+	for _, n := range []int{1, f.committed[1] - 1} {
+		for _, copies := range []int{0, 2, 1} {
+			f.compact(1, n, copies)
+			r := f.caughtUp(fmt.Sprintf(tally, "live", 1))
+			if err := f.judge(r, 1); r.Status != "complete" || (err == nil) != (copies == 1) {
+				t.Errorf("with %d copies of row %d, the verdict on %+v is %v", copies, n, r, err)
+			}
+		}
+	}
 }
