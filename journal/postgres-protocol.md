@@ -43,4 +43,4 @@ A model that wrote none of this sent values through psycopg, pgx and JDBC to a c
 
 Typing each place as the statement is prepared was not built. The other parameters would be NULL then, and a statement may bind only with real values.
 
-One bug is open. Nested values are written by DuckDB's `to_json`, which parses a JSON value inside them again, and makes doubles of its fractions.
+Nested values are written by DuckDB's `to_json`, which parses a JSON value inside them again, and makes doubles of its fractions. Such values are now cast to text first, so they arrive as strings.

@@ -4,15 +4,13 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestJSONInsideAListKeepsEveryDigit(t *testing.T) {
 	const long = "1.10000000000000000001"
-	status, reply := newRig(t).post(`{"sql":"SELECT ['` + long + `'::JSON] AS list"}`)
-	if status != http.StatusOK {
-		t.Fatal(reply)
+	status, reply := newRig(t).post(`{"sql":"SELECT [j], {'JSON)': j, 'JSON': MAP {1: j}} FROM (SELECT '` + long + `'::JSON AS j)"}`)
+	want := strings.ReplaceAll(`"rows":[[["N"],{"JSON)":"N","JSON":{"1":"N"}}]]`, `"N"`, `"`+long+`"`)
+	if status != http.StatusOK || !strings.Contains(reply, want) {
+		t.Error(reply)
 	}
-	testkit.KnownBug(t, "DuckDB's to_json reads the fractions of a nested JSON value as doubles", !strings.Contains(reply, long))
 }

@@ -35,7 +35,7 @@ func TestHTTPKeepsEveryDigitAndRefusesAsARouterDoes(t *testing.T) {
 	for body, want := range map[string]string{
 		`{"sql":"SELECT min(id) AS least, max(visitor) FROM events"}`:                                                            `200 "columns":["least","max(visitor)"],"types":["BIGINT","UBIGINT"],"rows":[[9007199254740993,18446744073709551615]]`,
 		`{"sql":"SELECT -0.5::DECIMAL(2,2), 0/0, -1/0, [1/0], ['NaN \" inf'], NULL, true"}`:                                      `200 "rows":[[-0.50,"NaN","-Infinity",["Infinity"],["NaN \" inf"],null,true]]`,
-		`{"sql":"SELECT ['NAN'::JSON, '-nAn'::JSON, '-INF'::JSON]"}`:                                                             `200 "rows":[[["NaN","NaN","-Infinity"]]]`,
+		`{"sql":"SELECT ['NAN'::JSON, '-nAn'::JSON, '-INF'::JSON]"}`:                                                             `200 "rows":[[["NAN","-nAn","-INF"]]]`,
 		`{"sql":"SELECT [12345678901234567890.123456789]"}`:                                                                      `200 "rows":[[[12345678901234567890.123456789]]]`,
 		`{"sql":"SELECT count(*) FROM events WHERE ts < '2001-01-01'"}`:                                                          `200 "segments":1,"columns":["count_star()"],"types":["BIGINT"],"rows":[[0]]`,
 		`{"sql":"SELECT 1 a FROM public.events WHERE ts >= $1 AND ts < $2 LIMIT $3","parameters":["2024-03-08","2024-03-10",0]}`: `200 "segments":2,"columns":["a"],"types":["INTEGER"],"rows":[]`,

@@ -3,6 +3,7 @@ package split
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
@@ -21,8 +22,25 @@ func (p *Plan) Rows(ctx context.Context, conn *duck.Conn, each func(row []*strin
 	for i, column := range p.Columns {
 		texts[i] = fmt.Sprintf("#%d::VARCHAR", i+1)
 		if IsNested(column.Type) {
-			texts[i] = fmt.Sprintf("to_json(#%d)::VARCHAR", i+1)
+			texts[i] = "to_json(" + jsonAsText(fmt.Sprint("#", i+1), column.Type) + ")::VARCHAR"
 		}
 	}
 	return conn.Texts(ctx, "SELECT "+strings.Join(texts, ", ")+" FROM ("+p.Last+")", nil, each)
+}
+
+// quotedOrJSON matches a name or a label in quotes, or else the type JSON inside another.
+var quotedOrJSON = regexp.MustCompile(`"[^"]*"|'[^']*'|\bJSON[\[,)]`)
+
+// jsonAsText makes strings of the JSON values inside a nested one. to_json would parse them again, and round their fractions.
+func jsonAsText(value, kind string) string {
+	plain := quotedOrJSON.ReplaceAllStringFunc(kind, func(found string) string {
+		if rest, ok := strings.CutPrefix(found, "JSON"); ok {
+			return "VARCHAR" + rest
+		}
+		return found
+	})
+	if plain == kind {
+		return value
+	}
+	return value + "::" + plain
 }
