@@ -22,3 +22,8 @@
 
 I guessed that the order alone would do. It cannot: in this schedule other servers stop 3, 7 and 13 s after the wiped one returns. A segment that had two other replicas then has none, and
 queries miss it before any load could end. Only a whole reload within 5 s is sure to pass. No run was made on a quiet host.
+
+## On a quiet machine
+
+At 19ee6d1f, which has none of the changes tried here, `tidemark lab bench --scale 0.02 --routers 4 --rate 300 --changes 300 --faults 30 --duration 60s` ran with seeds 23998, 22015 and 28827.
+Each had about 20,000 answers. The last two had no violation. The first had five unexplained misses, of which the one that I read was a segment with no online replica, on a server with no fault. It was not traced.

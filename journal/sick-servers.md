@@ -133,3 +133,8 @@ That shows each time in simulated time. On real processes it showed in neither o
 | Their queries have distinct timeouts | As strict: the build before still loses 41 workers. The engine knows a query by its time left, so it counts repeats of the same bytes, and seldom a router's retries. |
 | `TestAKeptConnectionThatDiesCostsNoQuery` runs on a cluster | Sound, since the retry is now the router's. But it sends one query at a time, and so missed the first fault above. |
 | The property test leaves out endless queues beside an old connection | No older case was lost, but it hid an open bug, which now has a test and a row. |
+
+## On a quiet machine
+
+At 19ee6d1f, `tidemark lab bench --scale 0.05 --rate 1500 --drill server-link` with seeds 23998, 22015 and 28827 had a p99 over the whole run of 1.9, 2.2 and 3.6 ms.
+`servers-power` had 2.4, 2.8 and 4.4 ms. No run had a refusal or a violation.

@@ -104,3 +104,11 @@ The script's first check took any answer without the last acknowledged change fo
 | --- | --- | --- | --- | --- | --- |
 | 97b36fe6 | 9329, 25264, 1460 | 3,024, 2,890, 6,096 | Over 1% missed | Never | 14.5, 14.9, 14.5 |
 | 30000e61 | 19781, 13506, 12585 | 0, 0, 0 | 2.4, 1.8, 3.4 | 1.3, 1.5, 1.6 | 1.8, 3.3, 2.8 |
+
+The other drills ran on 19ee6d1f alone, with seeds 23998, 22015 and 28827. None had a refusal or a violation.
+
+| Drill | New leader after, s | Longest change, s | A query's p99, ms |
+| --- | --- | --- | --- |
+| `leader-disk` | 1.3, 1.4, 1.2 | 1.9, 1.3, 1.2 | 1.7, 1.6, 1.7 |
+| `leader-cpu` | 1.3, 1.3, 1.3 | 2.9, 1.2, 2.1 | 1.6, 1.8, 1.7 |
+| `all-disks` | No election | 11.6, 11.5, 11.5 | 2.4, 2.0, 16.4 |
