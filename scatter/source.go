@@ -75,3 +75,11 @@ func (r *Run[R]) pinRetry() Reason {
 type feedView struct{ *feed.View }
 
 func (v feedView) Snapshot() *placement.Snapshot { return v.View.Snapshot }
+
+// includes reports whether a view with a snapshot has every change up to a version. Only a feed can find itself on another history than the store's.
+func includes(v View, version uint64) bool {
+	if v, ok := v.(feedView); ok {
+		return v.Includes(version)
+	}
+	return v.Snapshot().Version() >= version
+}

@@ -54,7 +54,8 @@ func addEpochFlags(cmd *cobra.Command) *epochFlags {
 	cmd.Flags().BoolVar(&f.NoRollForward, "no-roll-forward", false, "undo later changes even though a router still has them")
 	cmd.Flags().BoolVar(&f.Overrule, "overrule", false, "go on without a member's report, or a router's status or trail")
 	cmd.Flags().StringSliceVar(&f.Founders, "founders", nil, "names of a majority of members, all of which will be up for the first start")
-	cmd.Flags().Uint64Var(&f.Above, "above", 0, "the highest version that the store has issued, if no router or member can say")
+	cmd.Flags().Uint64Var(&f.Above, "above", 0, "the last version that the store is known to have issued; without it, the command refuses and names the highest in sight")
+	cmd.Flags().StringSliceVar(&f.LostRouters, "lost-routers", nil, "URLs of routers that are gone, though a proxy takes their connections")
 	cmd.Flags().BoolVar(&f.DryRun, "dry-run", false, "compare and report, but change nothing")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the whole report as JSON")
 	return f
@@ -145,7 +146,7 @@ func newRestoreCommand() *cobra.Command {
 	name := cmd.Flags().String("name", "", "the member's name, if its folder is empty")
 	join := cmd.Flags().Uint64("join", 0, "move this member to the epoch that a restore on another printed")
 	cmd.Flags().Uint64Var(&flags.discard, "discard", 0, "the last version of the log to give up: this member's with --join, or else an external etcd's")
-	for _, ofTheSeed := range []string{"routers", "servers", "no-roll-forward", "overrule", "founders", "above"} {
+	for _, ofTheSeed := range []string{"routers", "servers", "no-roll-forward", "overrule", "founders", "above", "lost-routers"} {
 		cmd.MarkFlagsMutuallyExclusive("join", ofTheSeed)
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

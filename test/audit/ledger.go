@@ -114,7 +114,8 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 	faults := make(chan error, 1)
 	go func() { faults <- c.injectFaults(plan, c.record) }()
 	time.Sleep(stop + 2*time.Second - c.now())
-	report, err := c.operator("restore", file, "--json", "--dir", filepath.Join(c.dir, "data", c.Stores[restored].Name), fmt.Sprint("--no-roll-forward=", mode == 2))
+	report, err := c.operator("restore", file, "--json", "--dir", filepath.Join(c.dir, "data", c.Stores[restored].Name),
+		fmt.Sprint("--no-roll-forward=", mode == 2), fmt.Sprint("--above=", max(c.record.Base, c.newest.Load(), c.epoch.Load())))
 	if err == nil {
 		err = c.join(report)
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -22,11 +21,12 @@ type scene struct {
 	*kubelet
 	scheme string
 	values string
+	epoch  uint64 // Of the last restore.
 }
 
 func newScene(t *testing.T, secure bool) *scene {
 	t.Parallel()
-	s := &scene{startKubelet(startControl(t)), "http", "image=tidemark:test,router.replicas=1,router.drainSeconds=0,insecure=true"}
+	s := &scene{kubelet: startKubelet(startControl(t)), scheme: "http", values: "image=tidemark:test,router.replicas=1,router.drainSeconds=0,insecure=true"}
 	if secure {
 		s.scheme, s.values = "https", strings.Replace(s.values, "insecure=true", "tlsSecret=node,balancer.tlsSecret=writer", 1)
 	}
@@ -214,7 +214,10 @@ func (s *scene) restore(backup string) {
 	s.t.Helper()
 	s.helm("upgrade", release, chart, "--reuse-values", "--set=maintenance=2")
 	s.awaitStopped(member(0), member(1), member(2), member(3), member(4))
-	_, err := s.exec(member(2)+"-maintenance", "tidemark", "restore", backup, "--dir=/data/store", "--name="+member(2), "--above="+fmt.Sprint(time.Now().UnixMicro()))
+	out, err := s.exec(member(2)+"-maintenance", "tidemark", "restore", backup, "--dir=/data/store", "--name="+member(2), fmt.Sprint("--above=", max(s.epoch, 1)))
+	must(s.t, err)
+	_, printed, _ := strings.Cut(out, "a new epoch, from version ")
+	_, err = fmt.Sscanf(printed, "%d", &s.epoch)
 	must(s.t, err)
 	s.helm("upgrade", release, chart, "--reuse-values", "--set=alone=true")
 	s.eventually(func() error {

@@ -42,9 +42,9 @@ func TestNoDryRunWritesToAMembersFolder(t *testing.T) {
 	join := []string{"restore", "--join=1000000", "--dir", member.Dir}
 	_, refusal := s.tidemark(append(join, "--dry-run")...)
 	for _, command := range [][]string{
-		{"recover", "--dir", member.Dir, lost(s.membersBut(member)...)},
-		{"restore", file, "--dir", member.Dir},
-		{"restore", file, "--dir", filepath.Join(member.Dir, "absent"), "--name", member.Name},
+		{"recover", "--dir", member.Dir, lost(s.membersBut(member)...), s.above()},
+		{"restore", file, "--dir", member.Dir, s.above()},
+		{"restore", file, "--dir", filepath.Join(member.Dir, "absent"), "--name", member.Name, s.above()},
 		append(join, discardAdvice(refusal.Error())...),
 	} {
 		_, err := s.tidemark(append(command, "--dry-run")...)

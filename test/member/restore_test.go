@@ -25,10 +25,10 @@ func (s *scene) backup() (file string) {
 	return file
 }
 
-// newEpoch runs restore or recover.
+// newEpoch runs restore or recover. Unless args say otherwise, it is given the last version acknowledged.
 func (s *scene) newEpoch(args ...string) (report backup.Report) {
 	s.t.Helper()
-	out, err := s.tidemark(append(args, "--json")...)
+	out, err := s.tidemark(slices.Concat(args[:1], []string{"--json", s.above()}, args[1:])...)
 	s.must(errors.Join(err, json.Unmarshal([]byte(out), &report)))
 	if report.Epoch <= s.latest {
 		s.t.Fatalf("the new epoch starts at %d, but %d was issued", report.Epoch, s.latest)
@@ -42,7 +42,7 @@ func (s *scene) join(restored backup.Report) {
 	s.must(s.Join(s.patient(), restored.Epoch, s.members...))
 }
 
-// above is the flag for a restore that sees no router and no member.
+// above is the flag that says how far versions have gone.
 func (s *scene) above() string { return fmt.Sprint("--above=", s.latest) }
 
 func founders(members ...*cluster.Node) (flag string) { return "--founders=" + nameList(members) }
@@ -99,7 +99,7 @@ func TestBackUpWriteRestoreAndWritePastTheOldHead(t *testing.T) {
 			s.wipe(s.members...)
 			kill(s.Nodes(cluster.Router)...)
 		}
-		report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name, "--no-roll-forward", s.above())
+		report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name, "--no-roll-forward")
 		s.join(report)
 		if want := []string{table + "/" + undone[0], table + "/" + undone[1]}; round == 0 &&
 			(report.Newer == nil || !slices.Equal(report.Newer.Added, want)) {
@@ -157,7 +157,7 @@ func TestServersKeepTheSegmentsThatARestoreCannotRollForward(t *testing.T) {
 		t.Fatalf("a dry run gave %v:\n%s", err, out)
 	}
 	s.fails("--above", "restore", file, "--dir", first.Dir, "--name", first.Name)
-	report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name, s.above())
+	report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name)
 	if len(report.Orphans) != 1 || report.Orphans[0].Name != later || len(report.Orphans[0].Replicas) != 2 {
 		t.Fatalf("the report names %+v, want %s on two servers", report.Orphans, later)
 	}
@@ -287,7 +287,7 @@ func TestRestoreNamesTheReplicasThatHaveMovedSinceTheBackup(t *testing.T) {
 		return nil
 	})
 	kill(s.members...)
-	out, err := s.tidemark("restore", file, "--dir", s.members[0].Dir, "--no-roll-forward", "--dry-run")
+	out, err := s.tidemark("restore", file, "--dir", s.members[0].Dir, "--no-roll-forward", "--dry-run", s.above())
 	if s.must(err); !strings.Contains(out, table+"/moved: server-001") {
 		t.Fatalf("the report does not say where the segment is:\n%s", out)
 	}
@@ -322,7 +322,7 @@ func TestARestoreNamesTheDropsThatItUndoesWhileServersStillHoldThem(t *testing.T
 	kill(s.members...)
 	named := func(want ...string) {
 		t.Helper()
-		out, err := s.tidemark("restore", file, "--dir", s.members[0].Dir, "--dry-run", "--json")
+		out, err := s.tidemark("restore", file, "--dir", s.members[0].Dir, "--dry-run", "--json", s.above())
 		var report struct{ Dropped, Released []string }
 		s.must(errors.Join(err, json.Unmarshal([]byte(out), &report)))
 		if got := []string{strings.Join(report.Dropped, " "), strings.Join(report.Released, " ")}; !slices.Equal(got, want) {

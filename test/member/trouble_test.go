@@ -198,7 +198,7 @@ func TestMemberStartsAsItsOwnUserAfterRootHasRecoveredIt(t *testing.T) {
 	advisesChown(initialise) // Before the folder is made.
 	testkit.Check(os.Mkdir(dir, 0o700))
 	testkit.Check(os.Chown(dir, user, user))
-	for _, args := range [][]string{initialise, {"recover"}} {
+	for _, args := range [][]string{initialise, {"recover", "--above=1"}} {
 		if out, err := command(0, args...).CombinedOutput(); err != nil {
 			t.Fatalf("%s: %v: %s", args[0], err, out)
 		}

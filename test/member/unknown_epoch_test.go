@@ -1,14 +1,18 @@
 package member_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"slices"
 	"testing"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
-// restoreTwice leaves two members serving a restore that knew nothing of an earlier one, whose
+// restoreTwice leaves two members serving a restore whose operator forgot an earlier one, whose
 // versions were higher. The member that it returns is stopped, and has the earlier one's only log.
 func (s *scene) restoreTwice() (stale *cluster.Node) {
 	file, routers, servers := s.backup(), s.Nodes(cluster.Router), s.Nodes(cluster.Server)
@@ -22,6 +26,7 @@ func (s *scene) restoreTwice() (stale *cluster.Node) {
 	stale.Kill()
 	s.wipe(both)
 
+	s.fails("--above", "restore", file, "--dir", missed.Dir, founders(both))
 	if second := s.newEpoch("restore", file, "--dir", missed.Dir, founders(both)); second.Epoch > first.Epoch {
 		s.t.Fatalf("the second restore knew of the first: %d is above %d", second.Epoch, first.Epoch)
 	}
@@ -49,7 +54,7 @@ func TestARecoveryIncludesNoLogOfAnotherEpoch(t *testing.T) {
 	s := newScene(t, clustertest.Options{})
 	stale := s.restoreTwice()
 	kill(s.members...)
-	s.recoverAlone(stale, "--no-roll-forward")
+	s.recoverAlone(stale, "--no-roll-forward", "--above=4100000000000000")
 	s.start(s.members...)
 	s.refuses("tidemark restore --join", s.members...)
 
@@ -77,4 +82,28 @@ func TestThreeFoundersOfFiveStartARestoreAndTheOthersFollowOnceAllHaveRestarted(
 	s.start(late...)
 	s.add(late[1])
 	s.hasEverything()
+}
+
+func TestARouterOfAForgottenRestorePassesNoMinVersionOfTheNextOne(t *testing.T) {
+	s := newScene(t, clustertest.Options{Stores: 1})
+	file, member, router := s.backup(), s.members[0], s.Node("router:0")
+	member.Kill()
+	s.newEpoch("restore", file, "--dir", member.Dir)
+	lower := member.Dir + ".lower"
+	s.must(os.Rename(member.Dir, lower))
+	higher := s.newEpoch("restore", file, "--dir", member.Dir, "--name", member.Name, "--above=4000000000000000")
+	s.start(member)
+	s.must(s.WaitVersion(s.patient(), higher.Epoch))
+
+	member.Kill()
+	s.must(errors.Join(os.RemoveAll(member.Dir), os.Rename(lower, member.Dir)))
+	s.start(member)
+	dropped := s.apply(nil, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "segment-1"}})
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		a, err := s.Router(0).Query(s.patient(), client.Query{Table: table, MinVersion: dropped, TimeoutMS: 100})
+		if a.Reason != "behind" {
+			return fmt.Errorf("%s gave %+v: %w", router.Name, a, err)
+		}
+		return nil
+	})
 }

@@ -193,7 +193,7 @@ func (s *scene) restore(changes []client.Op, flags ...string) (report backup.Rep
 	for _, member := range members {
 		s.must(member.Wipe())
 	}
-	s.must(json.Unmarshal(run(append(flags, "restore", file, "--dir", members[0].Dir, "--name", members[0].Name, "--json")...), &report))
+	s.must(json.Unmarshal(run(append(flags, "restore", file, "--dir", members[0].Dir, "--name", members[0].Name, "--above=1", "--json")...), &report))
 	s.restart(members...)
 	clustertest.Settle(s.t, s.Cluster)
 	return report

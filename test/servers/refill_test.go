@@ -71,7 +71,7 @@ func TestAServerThatWasAwayDuringARestoreGivesBackItsSegmentsSources(t *testing.
 		s.must(member.Wipe())
 	}
 	s.server(0).Kill()
-	s.mustRun("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
+	s.mustRun("restore", file, "--dir", members[0].Dir, "--name", members[0].Name, "--above=1")
 	s.restart(members...)
 	if listed, _ := s.placement(); listed[0].URI != "" {
 		t.Fatalf("the restore found the source after all: %+v", listed[0])

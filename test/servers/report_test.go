@@ -23,7 +23,7 @@ func backedUp(t *testing.T) (_ *scene, restore func() backup.Report) {
 	s.mustRun("backup", file, "--stores", member.URL)
 	return s, func() (report backup.Report) {
 		s.must(member.Wipe())
-		cmd := exec.CommandContext(t.Context(), s.Binary(), "restore", file, "--dir", member.Dir, "--name", member.Name, "--json")
+		cmd := exec.CommandContext(t.Context(), s.Binary(), "restore", file, "--dir", member.Dir, "--name", member.Name, "--above=1", "--json")
 		cmd.Stderr = t.Output()
 		out, err := cmd.Output()
 		s.must(err)

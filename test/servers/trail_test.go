@@ -21,7 +21,7 @@ func TestARestoreKeepsAURIThatWasCorrectedAfterTheBackup(t *testing.T) {
 	for _, member := range members {
 		s.must(member.Wipe())
 	}
-	s.mustRun("restore", file, "--dir", members[0].Dir, "--name", members[0].Name)
+	s.mustRun("restore", file, "--dir", members[0].Dir, "--name", members[0].Name, "--above=1")
 	s.restart(members...)
 	listed, _ := s.placement()
 	s.must(is("placement", encode(listed), encode([]client.Segment{corrected})))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -61,7 +62,12 @@ func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report 
 	}
 	if err = each(c.Nodes(Store), func(n *Node) error { return n.hold(Kill, 1) }); err == nil {
 		down()
-		report, err = c.tidemark(ctx, "restore", c.backupFile(), "--json", "--dir="+into.Dir, "--name="+into.Name, "--routers="+joinURLs(c.Nodes(Router)))
+		command := []string{"restore", c.backupFile(), "--json", "--dir=" + into.Dir, "--name=" + into.Name, "--routers=" + joinURLs(c.Nodes(Router))}
+		// Only the lab restores this store, and all on one machine, so it can vouch for the version in sight.
+		report, err = c.tidemark(ctx, append(command, "--above=1")...)
+		if advice := aboveAdvice.FindString(fmt.Sprint(err)); advice != "" {
+			report, err = c.tidemark(ctx, append(command, strings.Fields(advice)...)...)
+		}
 	}
 	var restored struct{ Epoch uint64 }
 	if err == nil {
@@ -72,6 +78,8 @@ func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report 
 	}
 	return report, errors.Join(err, each(c.Nodes(Store), func(n *Node) error { return n.hold(Kill, -1) }))
 }
+
+var aboveAdvice = regexp.MustCompile(`--above \d+`)
 
 // Join moves stopped members to a restore's epoch, whatever they have.
 func (c *Cluster) Join(ctx context.Context, epoch uint64, members ...*Node) error {

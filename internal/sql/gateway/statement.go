@@ -112,7 +112,7 @@ func (g *Gateway) pin(ctx context.Context, minVersion uint64) (*feed.View, error
 			if view.Held() == 0 {
 				return view, refusal
 			}
-		case view.Snapshot.Version() < minVersion:
+		case !view.Includes(minVersion):
 			refusal = &Refusal{Reason: Behind, Message: "min_version did not arrive within the timeout"}
 		default:
 			return view, nil

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -20,14 +21,50 @@ func restoreOn(t *testing.T, dir string, date time.Time, o Options) (*Report, er
 	return Restore(t.Context(), at, Backup{Header{Identity: "store", Version: 7, Taken: takenOn}, sample(t)}, o)
 }
 
-func TestARestoreThatSeesNoRouterRefusesADateBeforeItsBackups(t *testing.T) {
+func TestARestoreTakesNoMembersWordForHowFarVersionsWent(t *testing.T) {
 	dir := t.TempDir()
-	testkit.Must(restoreOn(t, dir, takenOn, Options{Above: 7}))
-	if _, err := restoreOn(t, dir, time.Unix(0, 0), Options{}); err == nil || !strings.Contains(err.Error(), "before the backup's") {
-		t.Errorf("on a date that is behind, it gave %v", err)
+	last := testkit.Must(restoreOn(t, dir, takenOn, Options{Above: 7}))
+	for _, date := range []time.Time{time.Unix(0, 0), takenOn, takenOn.AddDate(0, 0, 1)} {
+		if _, err := restoreOn(t, dir, date, Options{}); err == nil || !strings.Contains(err.Error(), "give --above 7.") {
+			t.Errorf("on %v, it gave %v", date, err)
+		}
+		next := testkit.Must(restoreOn(t, dir, date, Options{Above: 7}))
+		if next.Epoch <= last.Epoch {
+			t.Errorf("on %v, epoch %d follows %d", date, next.Epoch, last.Epoch)
+		}
+		last = next
 	}
-	testkit.Must(restoreOn(t, dir, time.Unix(0, 0), Options{Above: 7}))
-	testkit.Must(restoreOn(t, dir, takenOn.Add(-time.Second), Options{}))
+}
+
+func TestARestoreStartsAboveAnEarlierOneThatItsRouterMissed(t *testing.T) {
+	o := Options{Routers: []string{backedUp().router(t)}, Above: 7}
+	first := testkit.Must(restoreOn(t, t.TempDir(), takenOn.AddDate(0, 0, 1), o))
+	issued := first.Epoch + 5_000_000
+
+	// On the last of these, the date has passed the first one's epoch, but not its versions.
+	for _, date := range []time.Time{takenOn, takenOn.AddDate(0, 0, 1).Add(time.Second)} {
+		o.Above = 0
+		if second, err := restoreOn(t, t.TempDir(), date, o); err == nil || !strings.Contains(err.Error(), "--above") {
+			t.Errorf("on the router's word alone, it gave %+v, %v", second, err)
+		}
+		o.Above = first.Epoch
+		second := testkit.Must(restoreOn(t, t.TempDir(), date, o))
+		if second.Epoch <= issued {
+			t.Errorf("version %d follows %d", second.Epoch, issued)
+		}
+		var report strings.Builder
+		if second.Print(&report); !strings.Contains(report.String(), "Any change after version 7 is undone") {
+			t.Errorf("the report does not say what is undone:\n%s", &report)
+		}
+	}
+}
+
+func TestARestoreRefusesAnAboveFromBeforeARestoreThatARouterServed(t *testing.T) {
+	served := backedUp().restoredTo(backedUp())
+	_, err := restoreOn(t, t.TempDir(), takenOn, Options{Routers: []string{served.router(t)}, Above: 7})
+	if err == nil || !strings.Contains(err.Error(), fmt.Sprint("give --above ", served.Version())) {
+		t.Errorf("it gave %v", err)
+	}
 }
 
 func TestASecondRestoreOnAWrongDateAfterItsBackupsStartsAboveTheFirst(t *testing.T) {

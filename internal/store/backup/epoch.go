@@ -9,28 +9,32 @@ import (
 // dateSlack is how far two machines' dates may differ with neither being wrong.
 const dateSlack = time.Minute
 
-// checkVersionsKnown is for a restore that no router and no operator has told how far versions have gone. The date alone
-// cannot: if it is behind that of an earlier restore, the new versions would be lower.
-func checkVersionsKnown(memberKnows bool, now time.Time, b Header) error {
-	advice := fmt.Sprintf("Give --routers, or else --above with the highest version that this store has issued. "+
-		"If it has not been restored or recovered since the backup, --above %d will do", max(b.Version, 1))
+// aboveSlack is by how much [Options.Above] may fall short, since nobody need have seen a store's last versions.
+// It is 13 days at 60 changes a second.
+const aboveSlack = 1 << 26
+
+// checkAbove fails unless the operator has said how far versions have gone, and nothing in sight belies that.
+//
+// No node can say it. A restore takes only a backup and empty folders, so an earlier one may have left no trace on any that is in reach.
+func checkAbove(above, inSight uint64) error {
+	advice := fmt.Sprintf("If the store has not been restored or recovered since version %d, give --above %[1]d. "+
+		"Otherwise give the last version that it is known to have issued since, such as the epoch that was printed then, "+
+		"and name in --routers any router that served it, or its changes are undone", max(inSight, 1))
 	switch {
-	case !memberKnows:
-		return fmt.Errorf("no router or member shows how far versions have gone, so the new ones could be lower than an earlier restore's. %s", advice)
-	case b.Taken.Sub(now) > dateSlack: // The member may have missed that restore.
-		return fmt.Errorf("this machine's date, %s, is before the backup's, %s, and no router shows how far versions have gone. %s",
-			now.UTC().Format(time.RFC3339), b.Taken.Format(time.RFC3339), advice)
+	case above == 0:
+		return fmt.Errorf("every node in reach may have missed an earlier restore, so say how far versions have gone. %s", advice)
+	case inSight > above && inSight-above > aboveSlack:
+		return fmt.Errorf("versions have gone far past %d, so that number is out of date. %s", above, advice)
 	}
 	return nil
 }
 
-// newEpoch picks a first version and segment id above all issued before,
-// including those of an earlier restore that nothing in reach remembers.
+// newEpoch picks a first version and segment id above those seen.
 //
-// The date does that: a store issues far fewer than 1,000 versions or 65,536
-// ids a millisecond. If it is behind the backup's, or behind what was seen, it tells
-// nothing. The numbers then go on from those, by a margin for what was not seen. Part of
-// the margin is random, or two such restores of one backup would issue the same numbers.
+// They come from the date if that is high enough, which keeps restores apart even if the operator has forgotten one:
+// a store issues far fewer than 1,000 versions or 65,536 ids a millisecond. If it is behind the backup's, or behind
+// what was seen, the numbers go on from those, by a margin. Part of that is random, or two such
+// restores of one backup would issue the same numbers.
 func newEpoch(now, taken time.Time, seenVersion, seenID uint64) (version, firstID uint64) {
 	version, firstID = numbersAt(now)
 	// Servers know no versions, but an id from an earlier restore tells that restore's date.

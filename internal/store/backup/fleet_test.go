@@ -90,7 +90,7 @@ func (h history) router(t *testing.T) (url string) {
 func restoreIn(t *testing.T, dir string, from history, o Options) (*Report, map[string]string, error) {
 	at := testkit.Must(consensus.OpenOffline(dir, "member", "store"))
 	defer at.Close()
-	o.Network, o.Above = new(netx.Network), from.Version()
+	o.Network, o.Above = new(netx.Network), 1e12 // Above every history here.
 	r, err := Restore(t.Context(), at, from.backup(), o)
 	if err != nil {
 		return nil, nil, err

@@ -34,6 +34,9 @@ func (r *Report) Print(w io.Writer) {
 	if r.RoutersAsked == 0 {
 		fmt.Fprintln(w, "No router was compared, so later changes could not be rolled forward: see --routers.")
 	}
+	if r.Issued > r.Using && (r.Newer == nil || r.Issued > r.Newer.Version) {
+		fmt.Fprintf(w, "Version %d was issued, but is not in reach. Any change after version %d is undone, whether or not it is named here.\n", r.Issued, r.Using)
+	}
 	var unasked, moved []string
 	for _, url := range slices.Sorted(maps.Keys(r.Unasked)) {
 		unasked = append(unasked, url+": "+r.Unasked[url])

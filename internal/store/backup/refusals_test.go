@@ -63,12 +63,12 @@ func TestTheAdviceBesideADeadRouterKeepsWhatARestartedOneHas(t *testing.T) {
 	})
 	o := Options{Routers: []string{restarted, serve(t, gives(http.StatusServiceUnavailable))}}
 	_, _, err := restoreIn(t, t.TempDir(), backup, o)
-	if err == nil || !strings.Contains(err.Error(), "--overrule") || strings.Contains(err.Error(), "--no-roll-forward") {
-		t.Errorf("want a refusal that names --overrule, and not --no-roll-forward, got %v", err)
+	if err == nil || !strings.Contains(err.Error(), "--lost-routers") || strings.Contains(err.Error(), "--no-roll-forward") {
+		t.Errorf("want a refusal that names --lost-routers, and not --no-roll-forward, got %v", err)
 	}
-	o.Overrule = true
+	o.LostRouters = o.Routers[1:]
 	if _, uris, err := restoreIn(t, t.TempDir(), backup, o); err != nil || uris["x"] != "x1" {
-		t.Errorf("overruled: %v, %v", uris, err)
+		t.Errorf("as advised: %v, %v", uris, err)
 	}
 }
 
@@ -147,6 +147,26 @@ func TestARestoreIsRefusedBesideAMemberThatOnlyRoutersKnowAndThatTurnsItAway(t *
 	for _, gone := range []string{"http://127.0.0.1:0", serve(t, says(`{"identity":"other","ready":true}`))} {
 		if r, err := restoreBeside(gone, false); err != nil || len(r.Unasked) > 0 {
 			t.Errorf("beside %s: %+v, %v", gone, r, err)
+		}
+	}
+}
+
+func TestARestorePassesOverADeadRouterBehindAProxy(t *testing.T) {
+	backup := backedUp()
+	head := backup.put("x", "x1")
+	for _, proxy := range proxiesOfTheDead(t) {
+		o := Options{Routers: []string{head.router(t), proxy}}
+		if _, _, err := restoreIn(t, t.TempDir(), backup, o); err == nil || !strings.Contains(err.Error(), "--lost-routers "+proxy) {
+			t.Errorf("with no word that it is dead: %v", err)
+		}
+		o.LostRouters = []string{proxy + "/", o.Routers[0]} // One that is named and answers is compared like any other.
+		if r, uris, err := restoreIn(t, t.TempDir(), backup, o); err != nil || uris["x"] != "x1" || r.Unasked[proxy] == "" {
+			t.Errorf("with that word: %+v, %v, %v", r, uris, err)
+		}
+		full := serve(t, hangUp)
+		o.Routers = append(o.Routers, full)
+		if _, _, err := restoreIn(t, t.TempDir(), backup, o); err == nil || !strings.Contains(err.Error(), full) {
+			t.Errorf("beside another that is not named: %v", err)
 		}
 	}
 }

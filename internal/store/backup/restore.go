@@ -27,11 +27,13 @@ type Options struct {
 	Overrule bool
 	// Lost is the operator's word, for a recovery, that these members' disks are gone for good.
 	Lost []string
-	// Above is the operator's word that no version above it has been issued.
+	// LostRouters is the operator's word that the routers at these URLs are gone, whatever takes their connections.
+	LostRouters []string
+	// Above is the operator's word for the last version that the store issued, to within [aboveSlack]. It is required.
 	Above uint64
 	// Founders is for [consensus.Offline.SetFounders].
 	Founders []string
-	// DryRun compares and reports, and writes nothing. If the store is not idle, or Above is needed, the report comes with the refusal.
+	// DryRun compares and reports, and writes nothing. If the store is not idle, or Above is refused, the report comes with the refusal.
 	DryRun bool
 	// Now stands in for time.Now.
 	Now func() time.Time
@@ -42,6 +44,8 @@ type Report struct {
 	From  uint64 `json:"from"`  // The version of the backup or the disk.
 	Using uint64 `json:"using"` // The version whose placement the new epoch has.
 	Epoch uint64 `json:"epoch"` // The new epoch's first version.
+	// Issued is the highest version known, to the command or its operator. Those after Using are undone.
+	Issued uint64 `json:"issued"`
 
 	RoutersAsked int `json:"routers_asked"`
 	ServersAsked int `json:"servers_asked"`
@@ -82,7 +86,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if refusal != nil && !o.DryRun {
 		return nil, refusal
 	}
-	if err := checkAllAsked(refused); err != nil && !o.NoRollForward && !o.Overrule {
+	if err := checkAllAsked(refused, o.LostRouters); err != nil && !o.NoRollForward && !o.Overrule {
 		return nil, err
 	}
 	if err := from.keepRolledForward(ctx, at, routers, o); err != nil {
@@ -135,12 +139,11 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if o.Now == nil {
 		o.Now = time.Now
 	}
-	if seen.floor == 0 && o.Above == 0 {
-		refusal = cmp.Or(refusal, checkVersionsKnown(at.KnowsEpoch(), o.Now(), b.Header))
-	}
+	inSight := max(b.Version, seen.floor)
+	refusal = cmp.Or(refusal, checkAbove(o.Above, inSight))
 	var firstID uint64
-	r.Using = snapshot.Version()
-	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(b.Version, seen.floor, at.Epoch, o.Above), max(b.NextID, highestID))
+	r.Using, r.Issued = snapshot.Version(), max(inSight, o.Above)
+	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(r.Issued+aboveSlack, at.Epoch), max(b.NextID, highestID))
 	if max(r.Epoch, o.Above) >= consensus.EpochLimit {
 		return nil, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date, and any --above", r.Epoch)
 	}

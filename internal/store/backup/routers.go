@@ -171,7 +171,12 @@ func (r *Report) askRouters(ctx context.Context, c *http.Client, identity string
 
 // checkAllAsked fails if a router that may be up gave no status. Any other may be behind it, so their answers excuse nothing.
 // A proxy for a dead router looks the same as a router that is full, or as a proxy for one that is not ready.
-func checkAllAsked(refused refusals) error {
+// So only the operator can say that one is lost.
+func checkAllAsked(refused refusals, lost []string) error {
+	refused = maps.Clone(refused)
+	for _, url := range lost {
+		delete(refused, strings.TrimSuffix(url, "/"))
+	}
 	if len(refused) == 0 {
 		return nil
 	}
@@ -179,7 +184,7 @@ func checkAllAsked(refused refusals) error {
 	return fmt.Errorf("the router at %s may be up and have later changes, but cannot be asked: %w. Leave it running, and try again: "+
 		"if it is overloaded, keep its clients away; under TLS, give a member's own --tls-dir, with a certificate that is still valid; "+
 		"if that address is a proxy's, stop the proxy and give the router's own in --routers. "+
-		"Only if the router is gone, give --overrule, which keeps what the other routers have and gives up what it alone had", url, refused[url])
+		"Only if the router is gone, give --lost-routers %[1]s, which keeps what the other routers have and gives up what it alone had", url, refused[url])
 }
 
 // turnsAway reports whether a failure is a running node's refusal, or either side's of the other's certificate.

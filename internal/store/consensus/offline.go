@@ -32,10 +32,9 @@ type Offline struct {
 
 	overruled bool
 
-	othersSeeds    []EarlierSeed
-	othersWaiting  []string
-	othersSilent   []string
-	othersHaveLogs bool
+	othersSeeds   []EarlierSeed
+	othersWaiting []string
+	othersSilent  []string
 }
 
 // OpenOffline locks a member's folder. The name and identity may be empty
@@ -63,9 +62,6 @@ func offline(f *folder, err error) (*Offline, error) {
 
 // Overrule lets the checks pass over a member that will not give its report.
 func (o *Offline) Overrule() { o.overruled = true }
-
-// KnowsEpoch reports whether Epoch is the word of a member with data, and not just that of empty folders.
-func (o *Offline) KnowsEpoch() bool { return o.Epoch > 0 || o.folder.has(etcdDir) || o.othersHaveLogs }
 
 // Dir is the folder's path.
 func (o *Offline) Dir() string { return o.folder.dir }
@@ -99,7 +95,7 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 	}
 	others := filter(all, func(r report) bool { return r.Name != o.Name })
 	o.Unasked, o.othersSeeds = map[string]string{}, seedsOf(others, peers)
-	o.othersWaiting, o.othersSilent, o.othersHaveLogs = nil, nil, slices.ContainsFunc(others, report.hasBegun)
+	o.othersWaiting, o.othersSilent = nil, nil
 	for _, r := range others {
 		if r.withheld && !o.overruled {
 			return nil, fmt.Errorf("%s may be up and know more, but does not say (%s). Under TLS, give a member's own --tls-dir. "+

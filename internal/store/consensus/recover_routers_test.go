@@ -30,7 +30,7 @@ func commitAndStop(s *store, after, next version) {
 func tryRecovery(s *store, routers ...string) (*backup.Report, error) {
 	folder := testkit.Must(consensus.OpenOffline(s.configs[0].Dir, "", ""))
 	defer folder.Close()
-	return backup.Recover(s.t.Context(), folder, backup.Options{Network: new(netx.Network), Routers: routers, DryRun: true})
+	return backup.Recover(s.t.Context(), folder, backup.Options{Network: new(netx.Network), Routers: routers, Above: 1, DryRun: true})
 }
 
 func TestRecoverKeepsADisksLastChangeOnceARouterHasSeenTheStoreGoBack(t *testing.T) {

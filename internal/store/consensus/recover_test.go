@@ -103,7 +103,7 @@ func TestRecoverTellsARouterOfAnotherHistoryFromOneThatIsBehind(t *testing.T) {
 	recoverWith := func(routers ...string) (*backup.Report, error) {
 		folder := testkit.Must(consensus.OpenOffline(s.configs[0].Dir, "", ""))
 		defer folder.Close()
-		return backup.Recover(t.Context(), folder, backup.Options{Network: new(netx.Network), Routers: routers, PreferRouter: preferRouter, DryRun: true})
+		return backup.Recover(t.Context(), folder, backup.Options{Network: new(netx.Network), Routers: routers, PreferRouter: preferRouter, Above: 1, DryRun: true})
 	}
 
 	if _, err := recoverWith(other); err == nil || !strings.Contains(err.Error(), "another history") {

@@ -38,7 +38,11 @@ func (m *Member) newEpoch(options backup.Options, start func(context.Context, *c
 	for _, r := range m.w.Routers {
 		options.Routers = append(options.Routers, options.Network.URL(r.addr()))
 	}
+	options.Above = max(m.w.epoch.Load(), 1)
 	report, err := start(m.w.life, at, options)
+	if err == nil {
+		m.w.epoch.Store(report.Epoch)
+	}
 	m.w.Model.Notef("a new epoch on %s: %v, %+v", m.Name, err, report)
 	return report, errors.Join(err, at.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,8 @@ type World struct {
 	mu      sync.Mutex
 	servers []*Server
 	taken   []check.Violation
+
+	epoch atomic.Uint64 // Of the last restore or recovery.
 }
 
 func newWorld(t *testing.T, cfg Config) *World {
