@@ -85,7 +85,7 @@ A table that does not add up still gets no `uri` for its segments that have a `c
 - **Keep a `uri` whose segment has a data digest.** No other data could then go online. But a replaced `uri` would come back, which is the bug that this closed.
 - **Record for each table when a `uri` was last replaced.** Routers would have to carry it, and a dropped copy's id can be used again under another `uri`, which no delta shows.
 
-**Open.** The second restore above still gets the lower epoch, if every router and member in reach missed the first, and that one was ahead of the date. Only asking for `--above` in nearly every restore would close it.
+The second restore above still got the lower epoch, if every router and member in reach had missed the first, and that one was ahead of the date. That was [closed later](#every-restore-is-told-how-far-versions-went).
 
 **Routers.** One was killed 4,200 versions into a stint, and returned after an election and a trim: on the release before, then on this build, then on the release before again. It followed each time.
 
@@ -111,6 +111,30 @@ A member that is named and answers is compared like any other.
 The lower epoch above had been filed as a refusal. It is more: the second restore undoes the first one's changes without naming them, and a router of the first satisfies any `min_version` of the second. We reasoned that, and did not run it.
 To require every known router would not close it, since the backup may know none of those that served the first.
 
-## What did not follow
+## Every restore is told how far versions went
 
-A dead router behind a proxy still gets a restore refused. No command can state for a router that it has nothing later.
+Any router or any member's log had excused a restore from `--above`, and the date stood in for what they might have missed. We looked for a set of nodes that must overlap every earlier restore. These were reasoned, and not built.
+
+| Witnesses | Why they prove nothing |
+| --- | --- |
+| Every router or server that the backup knows | A restore needs none of them |
+| A majority of members with their logs, checked at the first start | One may have an old disk, and the other have missed the restore |
+| As many as a comparison of logs takes | A recovery is run just when there are fewer |
+| Every member | A restore takes its members from the flags. One at a standby site leaves no trace on any of them. |
+| A note beside the backup | Backups are copied, and there are several |
+
+So there is no such set, and the operator is always asked. That is one rule, and it deleted the cases. It costs every runbook a flag, and a fixed number in a script would soon be false.
+So a number that a router or the backup shows to be out of date is refused.
+
+Our first draft took the number as exact. But nobody knows the last version of a store whose routers are lost, and if the date has just passed that number, the new epoch lands among versions that were issued.
+So the epoch leaves room for 2^26 more. Room for 2^32 would put any restore within 71 minutes of another ahead of the date for good. From then on each takes a random leap of about 2^45, and 2^53 allows only some 160.
+With 2^26 that takes two restores within about a minute.
+
+The date and the random margins stay, for an operator who has forgotten a restore.
+
+A router of the forgotten restore learns that the store has gone back, yet it passed any lower `min_version`. So did one that had seen a fork. A number does not say which history it is from, so such a router now meets none.
+It still answers other queries, as one that is cut off. An SQL session passes on the version of its last answer, so its later statements are refused there too.
+
+## A dead router behind a proxy
+
+It gives the same bytes as a live one that is full, so [guessing lost changes](bugs/restore-is-refused-for-a-dead-router-behind-a-proxy.md). The operator now names it in `--lost-routers`, as `--lost` does for a member.

@@ -1,6 +1,6 @@
 # A restore is refused for a dead router behind a proxy
 
-**Found by** an independent, model-run test of the fixes to restores. **It is open.**
+**Found by** an independent, model-run test of the fixes to restores.
 
 **How it shows.** A router's `--advertise` address is a TCP proxy's, and the router has died. `restore` and `recover` are refused, though another router has every change.
 
@@ -14,8 +14,8 @@
 
 The last could be mended, but not the first two. A dead router's proxy gives the same bytes as these live ones, and no other router can show that it has the store's last change. The refusal loses nothing, so it is back.
 
-**What limits the harm.** The refusal names the address, and first gives the steps that let the router answer. Last comes `--overrule`, which keeps what other routers have. With `--dry-run` that shows which nodes would not be compared.
-It no longer advises stopping the router, which gave up its changes just as surely.
+**Fix.** Only the operator knows that the router is dead, and says so in `--lost-routers URL`. The refusal shows that flag last, after the steps that let a live router answer.
+Before, the only way on was `--overrule`, which also passed over every other router, member and trail that could not be read. A router that is named and answers is compared like any other.
 
-**Tests.** In `internal/store/backup`, `TestARestorePassesOverADeadRouterBehindAProxy` is expected to fail.
+**Tests.** `TestARestorePassesOverADeadRouterBehindAProxy`, in `internal/store/backup`.
 `TestARestorePassesOverNoRouterThatGivesNoStatusThoughAnotherAnswers` and `TestTheAdviceBesideADeadRouterKeepsWhatARestartedOneHas` fail with what was undone.
