@@ -20,7 +20,7 @@ func TestTheStatusPageFollowsTheClusterLive(t *testing.T) {
 	open := browser(t)
 	c, _ := start(t, clustertest.Options{Routers: 2, Faults: true})
 	page := open(c.Node("store:0").URL)
-	page.shows("#tiles", "Members ready 3 of 3 Routers fresh 2 of 2 Servers up 4 of 4 Slow servers 0 Segments 49 Unavailable 0")
+	page.shows("#tiles", "Members ready 3 of 3 Routers fresh 2 of 2 Servers up 4 of 4 Slow or full servers 0 Segments 49 Unavailable 0")
 	page.shows("#unavailable", "(hidden)")
 	page.screenshot("healthy")
 
@@ -236,12 +236,12 @@ func TestTheStatusPageShowsWhichServerIsSlow(t *testing.T) {
 	page := open(c.Node("store:1").URL)
 	keepAsking(t, c, "orders")
 	page.holds("the servers that are asked have a pace", `[...document.querySelectorAll('td[data-title="Pace"]')].filter(e => e.innerText).length === 3`)
-	page.shows("#tiles", "Slow servers 0")
+	page.shows("#tiles", "Slow or full servers 0")
 
 	slow := c.Node(server(1))
 	request(t, c.HTTP(), http.MethodPost, slow.URL+"/v1/delays", `{"reply_ms":300}`)
 	page.shows("#servers tbody tr", server(1)+" slow")
-	page.shows("#tiles", "Slow servers 1")
+	page.shows("#tiles", "Slow or full servers 1")
 	page.screenshot("slow")
 
 	// What a silent server last said is not shown as its load.

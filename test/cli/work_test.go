@@ -86,4 +86,31 @@ func TestTheStatusPageNamesTheTableThatOverloadsThreeServers(t *testing.T) {
 		page.shows("#work", want)
 	}
 	page.screenshot("work")
+	page.shows("#tiles", "Slow or full servers 3")
+
+	// The link goes with its line, and leaves the focus on the page.
+	page.focus("#refusals", "surge")
+	c.Node("router:0").Kill()
+	page.shows("#refusals", "(hidden)")
+	page.holds("the focus is kept", `document.activeElement === document.querySelector("main")`)
+}
+
+func TestThePageOfATableOrServerShowsItsOwnWork(t *testing.T) {
+	t.Parallel()
+	open := browser(t)
+	c, _ := overload(t)
+	page := open(c.Node("store:0").URL + "/#table=surge")
+	visit := func(place string) { evaluate[string](page, fmt.Sprintf("location.hash = %q", place)) }
+	page.shows("#servers", "Servers (3)")
+	page.shows("#work", "of 6 workers)")
+	for _, full := range []string{server(11), server(12), server(13)} {
+		visit("server=" + full)
+		page.shows("#scope", "Server "+full+" · Show")
+		page.shows("#work", "of 2 workers)")
+		page.shows("#work", "surge / 7")
+	}
+	visit("server=nobody")
+	page.shows("#scope", "There is no server nobody")
+	visit("table=nothing")
+	page.shows("#scope", "There is no table nothing")
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/top"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // Servers report their heat to the sequencing member alone. The others ask it at these paths.
@@ -76,7 +78,7 @@ func startHeat(c call) { c.ResponseWriter.Header().Set("Content-Type", "applicat
 func (a *API) top(c call) error {
 	return a.atSequencer(c, a.topHere, func(ctx context.Context, sequencer string) error {
 		var reply json.RawMessage
-		if err := a.Peers.Call(ctx, sequencer, http.MethodGet, topPath, nil, &reply); err != nil {
+		if err := a.Peers.Call(ctx, sequencer, http.MethodGet, topPath+"?"+c.query.Encode(), nil, &reply); err != nil {
 			return err
 		}
 		return c.reply(reply)
@@ -84,11 +86,19 @@ func (a *API) top(c call) error {
 }
 
 func (a *API) topHere(c call) error {
-	top, err := a.board.Read(time.Now(), &a.Roster.Heat)
+	only := top.Scope{Server: c.query.Get("server")}
+	if name := c.query.Get("table"); name != "" {
+		only.Tables = []string{name}
+		if _, head := a.History.Head(); head != nil && head.Table(name) != nil { // Servers know a hybrid table by its halves.
+			settings := head.Table(name).Settings()
+			only.Tables = append(only.Tables, settings[plan.SettingHistoryTable], settings[plan.SettingLiveTable])
+		}
+	}
+	sums, err := a.board.Read(time.Now(), &a.Roster.Heat, only)
 	if err != nil {
 		return err
 	}
-	return c.reply(top)
+	return c.reply(sums)
 }
 
 // readBalancer lets fields that it does not know pass, as they are a later balancer's.

@@ -20,7 +20,8 @@ const (
 // ready, and safe for concurrent use.
 type Board struct {
 	mu       sync.Mutex
-	sums     client.Top
+	seconds  []heat.Second
+	sums     client.Top // Of all the work in them.
 	summedAt time.Time
 	balancer client.BalancerStatus
 	postedAt time.Time
@@ -33,8 +34,8 @@ func (b *Board) Post(now time.Time, status client.BalancerStatus) {
 	b.balancer, b.postedAt = status, now
 }
 
-// Read sums the ring's last few seconds, at most once a second however many ask.
-func (b *Board) Read(now time.Time, ring *heat.Ring) (client.Top, error) {
+// Read sums the ring's last few seconds. It decodes them at most once a second, however many ask.
+func (b *Board) Read(now time.Time, ring *heat.Ring, only Scope) (client.Top, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if now.Sub(b.summedAt) >= time.Second {
@@ -43,9 +44,12 @@ func (b *Board) Read(now time.Time, ring *heat.Ring) (client.Top, error) {
 		if err != nil {
 			return client.Top{}, err
 		}
-		b.sums, b.summedAt = Sum(seconds), now
+		b.seconds, b.sums, b.summedAt = seconds, sum(seconds, Scope{}), now
 	}
 	top := b.sums
+	if only.Server != "" || only.Tables != nil {
+		top = sum(b.seconds, only)
+	}
 	if age := now.Sub(b.postedAt); age < statusStands {
 		top.Balancer = new(b.balancer)
 		top.Balancer.AgeMS = max(0, age.Milliseconds())

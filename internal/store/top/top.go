@@ -60,19 +60,32 @@ func newBreakdown() breakdown { return breakdown{list{}, list{}, list{}} }
 
 func (b breakdown) lists() [3]list { return [...]list{b.tables, b.partitions, b.clients} }
 
-// Sum adds up some seconds.
-func Sum(seconds []heat.Second) client.Top {
+// Scope narrows a sum to one server, to some tables, or to both. The zero value leaves nothing out.
+type Scope struct {
+	Server string
+	Tables []string
+}
+
+func (s Scope) hasTable(name string) bool { return s.Tables == nil || slices.Contains(s.Tables, name) }
+
+// sum adds up some seconds.
+func sum(seconds []heat.Second, only Scope) client.Top {
 	byServer := map[string][]heat.Report{}
 	for _, second := range seconds {
 		for _, r := range second.Reports {
-			byServer[r.Server] = append(byServer[r.Server], r)
+			if only.Server == "" || only.Server == r.Server {
+				byServer[r.Server] = append(byServer[r.Server], r)
+			}
 		}
 	}
 	var total line
 	fleet, servers := newBreakdown(), list{}
 	for name, reports := range byServer {
 		server := servers.at(key{server: name})
-		own := sumServer(server, reports)
+		own := sumServer(server, reports, only)
+		if only.Tables != nil && len(own.tables) == 0 {
+			continue
+		}
 		total.add(server)
 		total.Workers += server.Workers
 		for k, l := range own.tables {
@@ -80,9 +93,9 @@ func Sum(seconds []heat.Second) client.Top {
 		}
 		for i, ls := range own.lists() {
 			for k, l := range ls {
-				sum := fleet.lists()[i].at(k)
-				sum.add(l)
-				sum.weigh(name, l.asked()/float64(server.Workers))
+				all := fleet.lists()[i].at(k)
+				all.add(l)
+				all.weigh(name, l.asked()/float64(server.Workers))
 			}
 		}
 	}
@@ -93,7 +106,7 @@ func Sum(seconds []heat.Second) client.Top {
 }
 
 // sumServer takes the mean of one server's reports. Each covers a second, whichever one it arrived in.
-func sumServer(server *line, reports []heat.Report) breakdown {
+func sumServer(server *line, reports []heat.Report, only Scope) breakdown {
 	own, seconds := newBreakdown(), float64(len(reports))
 	for _, r := range reports {
 		refused := 0
@@ -106,6 +119,9 @@ func sumServer(server *line, reports []heat.Report) breakdown {
 		done.Work = r.Each.Seconds() / seconds
 		turnedAway.RefusedWork, turnedAway.Refusals = done.Work, float64(r.Refusals)/float64(max(refused, 1))/seconds
 		for _, s := range r.Samples {
+			if !only.hasTable(s.Table) {
+				continue
+			}
 			part := &done
 			if s.Refused {
 				part = &turnedAway
@@ -117,7 +133,7 @@ func sumServer(server *line, reports []heat.Report) breakdown {
 				own.partitions.at(key{table: s.Table, partition: s.Partition}).add(part)
 			}
 		}
-		if refused == 0 { // They were too small to be sampled, so it is not known whose they were.
+		if refused == 0 && only.Tables == nil { // They were too small to be sampled, so it is not known whose they were.
 			server.Refusals += turnedAway.Refusals
 		}
 		server.Workers = r.Workers

@@ -19,6 +19,7 @@ const isSlow = (s) => s.state !== "down" && slowness(s) >= 1;
 const memberState = (m) => (!m.reachable ? "unreachable" : !m.ready ? "not ready" : m.reason ? "troubled" : m.leader ? "leader" : "ready");
 const routerState = (r) => (!r.connected ? "disconnected" : !r.ready ? "not ready" : r.stale ? "stale" : "fresh");
 const isFull = (s) => s.load?.busy >= FULL_BUSY || s.work?.refusals > 0;
+const isStrained = (s) => isSlow(s) || (s.state !== "down" && isFull(s));
 const serverState = (s) => (s.state !== "up" ? s.state : isSlow(s) ? "slow" : isFull(s) ? "full" : "up");
 const TONES = { leader: "good", ready: "good", fresh: "good", up: "good", slow: "warn", full: "warn", draining: "warn", stale: "warn", troubled: "warn" };
 const tone = (state) => TONES[state] ?? "bad";
@@ -59,7 +60,13 @@ function list(id, title, rows, columns, badness, old) {
     rows.length ? table(columns, worst.slice(from(id), from(id) + pageSize())) : note("None yet."), pager);
 }
 
-// showLists also takes the lines of /v1/top for the busiest servers.
+// withWork gives each server its line of /v1/top, if it is among the busiest.
+function withWork(servers, busiest) {
+  const work = new Map(busiest.map((line) => [line.server, line]));
+  return servers.map((s) => ({ ...s, work: work.get(s.server) }));
+}
+
+// showLists takes the servers that work hardest for the chosen table or server, or for any if none is chosen.
 export function showLists(view, busiest, old) {
   const { q, table: onlyTable, server: onlyServer, segment } = place();
   // The table or server chosen narrows segments and changes. A name that is typed is found among all nodes and tables.
@@ -82,9 +89,8 @@ export function showLists(view, busiest, old) {
   ], (t) => (t.unavailable ? 1e9 + t.unavailable : t.short), old);
   // Sound servers keep their order, so that the rows do not shuffle each second.
   const badness = (s) => 4 * trouble(serverState(s)) + (isSlow(s) ? 2 - 1 / slowness(s) : 0) + Math.sign(s.offline) / 2;
-  const work = new Map(busiest.map((line) => [line.server, line]));
-  const servers = view.servers.map((s) => ({ ...s, work: work.get(s.server) }));
-  list("servers", "Servers", servers.filter((s) => wanted(s.server, onlyServer)), [
+  const strained = (s) => onlyTable && !segment && s.work && serverState(s) !== "up";
+  list("servers", "Servers", withWork(view.servers, busiest).filter((s) => wanted(s.server, onlyServer) || strained(s)), [
     nameColumn((s) => serverLink(s.server)), stateColumn("State", serverState, live), ...loadColumns, lagColumn,
     { title: "Replicas", number: true, cell: (s) => count(s.replicas) },
     problemColumn("Offline", (s) => s.offline), buildColumn,
@@ -93,7 +99,7 @@ export function showLists(view, busiest, old) {
   ], badness, old);
 }
 
-export function showTiles(view, old) {
+export function showTiles(view, busiest, old) {
   const tile = (section, title, text, style) =>
     withAttributes(element("button", "", element("span", "quiet", title), " ", element("strong", style, text)), { "data-jump": section });
   const share = (section, title, nodes, isWell) => {
@@ -110,8 +116,8 @@ export function showTiles(view, old) {
     share("routers", "Routers fresh", view.routers, (r) => routerState(r) === "fresh"),
     share("servers", "Servers up", view.servers, (s) => s.state === "up"),
     view.servers.some((s) => s.load)
-      ? problem("servers", "Slow servers", view.servers.filter(isSlow).length, "warn")
-      : tile("servers", "Slow servers", "unknown", "quiet"),
+      ? problem("servers", "Slow or full servers", withWork(view.servers, busiest).filter(isStrained).length, "warn")
+      : tile("servers", "Slow or full servers", "unknown", "quiet"),
     tile("tables", "Segments", count(view.tables.reduce((sum, t) => sum + t.segments, 0))),
     problem("unavailable", `Unavailable${counted}`, view.unavailable.count, "bad"),
     problem("short", "Short of replicas", view.short.count, "warn"),

@@ -8,7 +8,7 @@ import { keepsFocus, showSearch, urls } from "./searches.js";
 import { isHeld, phone, rewind, turn } from "./section.js";
 import { Source } from "./source.js";
 import { span } from "./text.js";
-import { showWork } from "./work.js";
+import { showRefusals, showWork } from "./work.js";
 
 // The page is drawn by the clock too, so that it is marked old even while a request hangs.
 const TICK_MS = 250;
@@ -16,6 +16,7 @@ const TYPING_MS = 200;
 
 const cluster = new Source(heard, { rests: false });
 const work = new Source(render, { rests: false });
+const chosenWork = new Source(render, { rests: false });
 const searches = Object.fromEntries(Object.keys(urls()).map((id) => [id, new Source(render, { rests: true, accepts: id === "changes" ? keepsFocus : undefined })]));
 
 function heard() {
@@ -51,19 +52,39 @@ function showBanner(text) {
   document.title = text ? "Not live · Tidemark" : "Tidemark";
 }
 
-function showScope() {
+function showScope(view) {
   const { table, server } = place();
   $("#scope").hidden = !table && !server;
   $("main").classList.toggle("narrowed", Object.values(place()).some(Boolean));
-  show($("#scope"), ...(table ? ["Table ", tableLink(table)] : server ? ["Server ", serverLink(server)] : []), " · ", link("Show everything", {}));
+  const chosen = table
+    ? [!view || view.tables.some((t) => t.table === table) ? "Table " : "There is no table ", tableLink(table)]
+    : [!view || view.servers.some((s) => s.server === server) ? "Server " : "There is no server ", serverLink(server)];
+  show($("#scope"), ...chosen, " · ", link("Show everything", {}));
 }
 
+// render keeps the focus on the page if what had it is hidden.
 function render() {
+  const focused = document.activeElement;
+  draw();
+  if (focused?.closest("[hidden]")) $("main").focus({ preventScroll: true });
+}
+
+// workHere gives the work of the chosen table or server, or else the cluster's.
+function workHere() {
+  const { table, server } = place();
+  chosenWork.aim(table || server ? `v1/top?${new URLSearchParams(server ? { server } : { table })}` : "");
+  return chosenWork.url ? chosenWork : work;
+}
+
+const busiest = (source) => (source.live ? source.data.servers : []);
+
+function draw() {
   const [view, text] = [cluster.data, warning()];
   // Without a quorum the view is old, but nobody knows by how much.
   const old = !text ? undefined : cluster.live ? 0 : Math.max(cluster.age, 0);
   showBanner(text);
-  showScope();
+  showScope(view);
+  const here = workHere();
   for (const [id, url] of Object.entries(urls(view))) {
     searches[id].aim(url);
     showSearch(id, searches[id], view, old);
@@ -71,9 +92,10 @@ function render() {
   if (!view) return;
   show($("#head"), `${text ? "Was at version" : "Live, version"} ${view.version}`);
   show($("footer"), `Store ${view.identity} · digest ${view.digest}`);
-  showTiles(view, old);
-  showLists(view, work.live ? work.data.servers : [], old);
-  showWork(work, old);
+  showTiles(view, busiest(work), old);
+  showRefusals(work, old);
+  showLists(view, busiest(here), old);
+  showWork(here, old);
   $("#lag").classList.toggle("old", Boolean(text));
   plot.draw($("#lag"), !text);
   returnToLink();
@@ -91,7 +113,7 @@ function returnToLink() {
 function tick() {
   render();
   cluster.poll();
-  if (!document.hidden) work.poll();
+  if (!document.hidden) for (const source of [work, chosenWork]) source.poll();
   // The view is cheap and feeds the plot. Searches wait until somebody looks.
   for (const [id, source] of Object.entries(searches)) {
     if (!document.hidden && (source.awaited || !isHeld(id))) source.poll();

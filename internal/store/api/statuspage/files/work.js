@@ -11,7 +11,8 @@ const BALANCER_SILENT_MS = 10e3;
 export const refusedColumn = (refusals) => ({ title: "Refused/s", number: true, cell: (row) => (refusals(row) ? rate(refusals(row)) : ""), style: "bad" });
 
 // showRefusals says under the tiles that servers are turning work away, and whose it is.
-function showRefusals(top, live) {
+export function showRefusals(source, viewAge) {
+  const [top, live] = [source.data, source.live && viewAge === undefined];
   const worst = top?.tables.toSorted((a, b) => b.refusals - a.refusals)[0];
   $("#refusals").hidden = !live || !top?.total.refusals;
   if ($("#refusals").hidden) return;
@@ -31,17 +32,16 @@ function describeBalancer(b) {
   ];
 }
 
-// showWork takes the source of /v1/top, and the age of the view if that is not live.
+// showWork takes the source of /v1/top for the chosen table or server, and the age of the view if that is not live.
 export function showWork(source, viewAge) {
   const top = source.data;
   const old = source.live ? viewAge : Math.max(source.age, 0);
-  showRefusals(top, old === undefined);
   if (!top) {
     fill("work", { title: "Work", hidden: true });
     return;
   }
   const { q, table: onlyTable, server: onlyServer, segment } = place();
-  const wanted = (l) => (onlyServer ? l.server === onlyServer : onlyTable ? l.table === onlyTable : matches(l.table) || matches(l.client ?? ""));
+  const wanted = (l) => onlyServer || onlyTable || matches(l.table) || matches(l.client ?? "");
   const breakdown = (title, lines, part) => {
     const rows = lines.filter(wanted).slice(0, MOST_LINES);
     return !rows.length ? "" : table([
