@@ -58,7 +58,7 @@ func newBenchCommand() *cobra.Command {
 	f.StringVar(&storeFlags, "store-flags", "", "more flags for each store member, parted by spaces")
 	f.StringVar(&routerFlags, "router-flags", "", "more flags for each router")
 	f.StringVar(&serverFlags, "server-flags", "", "more flags for each server")
-	f.StringSliceVar(&drillNames, "drill", nil, fmt.Sprint("scripted faults to run, a line for each: all, sick, or some of ", bench.DrillNames()))
+	f.StringSliceVar(&drillNames, "drill", nil, fmt.Sprint("scripted faults to run, a line for each: all, sick, zones, or some of ", bench.DrillNames()))
 	addPayloadFlags(cmd, &setup.Payload)
 	addReplayFlags(cmd, &opts, 2*time.Second)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -79,6 +79,9 @@ func newBenchCommand() *cobra.Command {
 		for _, d := range drills {
 			if d.Needs != nil {
 				d.Needs(c)
+			}
+			if d.Zoned {
+				setup.Zone()
 			}
 		}
 		c.Faults, c.Progress = w.traffic.Havoc.Count > 0 || len(drills) > 0, labProgress(cmd)

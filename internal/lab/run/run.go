@@ -31,6 +31,8 @@ const DefaultTimeout = 10 * time.Second
 
 // Options describes a run.
 type Options struct {
+	// DefaultPatience has writers wait for a member as a user's would. Otherwise they soon send a change again, to test repeats.
+	DefaultPatience bool
 	// Cluster is a local cluster. Without one, give the URLs of Stores and
 	// Routers; the trace can then have no faults.
 	Cluster         cluster.Injector
@@ -166,6 +168,9 @@ func (r *runner) prepare() error {
 	}
 	r.http = httpx.DialInTurn(r.Network.HTTPClient(netx.Stores))
 	r.store = &client.Store{URLs: r.Stores, HTTP: r.http, Patience: time.Second}
+	if r.DefaultPatience {
+		r.store.Patience = 0
+	}
 	r.header = recording.Header{Warmup: recording.ToMicros(r.Warmup), Timeout: recording.ToMicros(r.Timeout), Shard: r.Shard, Shards: r.Shards}
 	if r.History == "" {
 		dir, err := os.MkdirTemp("", "tidemark-history-")

@@ -14,8 +14,12 @@ import (
 type Drill struct {
 	Name   string
 	Faults []trace.Fault
-	// Settle is how long traffic goes on after the last fault.
-	Settle time.Duration
+	// Calm is how much longer than a second traffic runs before the first fault, and Settle how long it goes on after the last.
+	Calm, Settle time.Duration
+	// Zoned says that it needs [Options.Zone], and LosesZone that its faults are those of one zone.
+	Zoned, LosesZone bool
+	// Settings are given to every table.
+	Settings map[string]string
 	// Needs, if set, adds to the cluster what the faults need.
 	Needs func(*cluster.Options)
 	// Shapes, if set, alters the traffic.
@@ -68,17 +72,18 @@ func allDrills(stores, routers, servers int) []Drill {
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1)) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1)) {
 		names = append(names, d.Name)
 	}
 	return names
 }
 
 // Drills returns the named drills for a cluster of this size. The name "all" is every one
-// in which nodes are lost, "sick" every one in which they are slow, and "sick-servers" those of links and engines.
+// in which nodes are lost, "sick" every one in which they are slow, "sick-servers" those of links and engines,
+// and "zones" those on a fleet that lies across zones.
 func Drills(names []string, stores, routers, servers int) (drills []Drill, err error) {
-	groups := map[string][]Drill{"all": allDrills(stores, routers, servers), "sick": sickDrills(servers), "sick-servers": sickServerDrills(servers)}
-	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"])
+	groups := map[string][]Drill{"all": allDrills(stores, routers, servers), "sick": sickDrills(servers), "sick-servers": sickServerDrills(servers), "zones": zoneDrills(routers, servers)}
+	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"])
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
 			drills = append(drills, all[i])
@@ -102,12 +107,13 @@ func Rounds(traffics []gen.Traffic, drills []Drill, warmup time.Duration) (round
 			var end trace.Millis
 			d.Faults = slices.Clone(d.Faults)
 			for i := range d.Faults {
-				d.Faults[i].At += trace.ToMillis(warmup + time.Second)
+				d.Faults[i].At += trace.ToMillis(warmup + time.Second + d.Calm)
 				end = max(end, d.Faults[i].At+d.Faults[i].For)
 			}
 			traffic.Seed++
 			traffic.Duration = max(warmup, end.Duration()) + d.Settle
 			round := Round{traffic, d}
+			round.TableSettings = d.Settings
 			if d.Shapes != nil {
 				d.Shapes(&round.Traffic)
 			}

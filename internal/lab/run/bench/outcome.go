@@ -20,6 +20,7 @@ type Outcome struct {
 	Recoveries []check.Recovery `json:"recoveries,omitempty"`
 	NewLeaders []NewLeader      `json:"new_leaders,omitempty"`
 	Lag        *LagCost         `json:"lag,omitempty"`
+	Zone       *ZoneCost        `json:"zone,omitempty"`
 	// WorkersLost counts the times that engines were sent a fatal query.
 	WorkersLost int64 `json:"workers_lost,omitempty"`
 	// AllDownMS is how long after the start of the first fault every server was listed as down, if ever.
@@ -51,6 +52,10 @@ func (o Outcome) Print(w io.Writer) {
 	if lag := o.Lag; lag != nil {
 		fmt.Fprintf(w, "lag         %.2f%% of queries were slow, and %.2f%% outside it; its server had %.1f%% of the requests before, %.1f%% during and %.1f%% after\n",
 			100*lag.SlowDuring, 100*lag.SlowOutside, 100*lag.ShareBefore, 100*lag.ShareDuring, 100*lag.ShareAfter)
+	}
+	if z := o.Zone; z != nil {
+		fmt.Fprintf(w, "zone        changes took up to %.0f ms, but for %d that needed it; elsewhere the p99 was %.1f ms before, and %.1f ms in second %d of the loss\n",
+			z.ChangeMaxMS, z.Stranded, z.CalmP99MS, z.WorstP99MS, z.WorstSecond)
 	}
 	if o.WorkersLost > 0 {
 		fmt.Fprintf(w, "workers     %d were killed by fatal queries\n", o.WorkersLost)
@@ -91,8 +96,11 @@ func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (
 	go func() { allDownAt <- b.awaitAllDown(watching) }()
 	lag, lostBefore := &lagWatch{Injector: faults, bench: b}, b.workersLost()
 	opts.Cluster = lag
+	opts.DefaultPatience = round.LosesZone
 	o.Result, err = b.runAndRead(ctx, opts, round.Traffic, round.Faults, func(history recording.Dir) (err error) {
-		o.Lag, err = lag.cost(history)
+		if o.Lag, err = lag.cost(history); err == nil && round.LosesZone {
+			o.Zone, err = zoneCost(history, opts.Warmup)
+		}
 		return err
 	})
 	o.WorkersLost = b.workersLost() - lostBefore

@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
-	"github.com/tidemark/tidemark/internal/lab/workload/gen"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
 )
 
@@ -20,12 +18,6 @@ func sickDrills(servers int) []Drill {
 		return []trace.Fault{{Kind: kind, Target: target, For: length}}
 	}
 	ailServers := func(kind trace.FaultKind, n int) []trace.Fault { return together(kind, length, every(trace.Server, n)) }
-	// The store may never pick some one server, so several take turns.
-	hangs := together(trace.HangLoads, 3000, every(trace.Server, min(servers, 6)))
-	for i := range hangs {
-		hangs[i].At = trace.Millis(i) * 2 * hangs[i].For
-	}
-	picks := func(t *gen.Traffic) { t.Picks, t.Kinds = true, []client.OpKind{client.OpAdd, client.OpDrop} }
 	const settle = 4 * time.Second
 	fronts := func(c *cluster.Options) { c.Fronts = true }
 	replaced := []Target{replacedWithin(3 * time.Second), newLeadersAtMost(1), noneRefused}
@@ -36,7 +28,7 @@ func sickDrills(servers int) []Drill {
 		{Name: "all-disks", Faults: ail(trace.SlowDisk, "store:all"), Settle: 3 * settle, Targets: []Target{newLeadersAtMost(0)}},
 		{Name: "servers-lose-store", Faults: ailServers(trace.Sever, max(1, servers-1)), Settle: settle, Targets: []Target{noneRefused}},
 		{Name: "servers-lose-leader", Faults: ailServers(trace.SeverLeader, max(1, servers-1)), Settle: settle, Targets: []Target{noneRefused}},
-		{Name: "loads-hang", Faults: hangs, Settle: settle, Shapes: picks, Targets: []Target{changesWithin(time.Second), noneRefused}},
+		loadsHang(servers),
 		{Name: "all-silent", Faults: ailServers(trace.Pause, servers), Settle: 2 * settle, Targets: []Target{allDownWithin(5 * time.Second)}},
 	}
 }

@@ -3,6 +3,7 @@ package gen
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"sort"
 
 	"github.com/tidemark/tidemark/client"
@@ -93,12 +94,24 @@ func (f *Fleet) emptiest(t *table, held []int) []string {
 	}
 	order := source(t.seed).Perm(len(held))
 	sort.SliceStable(order, func(a, b int) bool { return held[order[a]] < held[order[b]] })
+	if f.Spec.Zoned {
+		order = zoneByZone(order, width/Zones)
+	}
 	names := make([]string, width)
 	for i, server := range order[:width] {
 		names[i] = f.servers[server]
 		held[server] += t.size/width + 1
 	}
 	return names
+}
+
+// zoneByZone returns the first few of these servers in each zone in turn.
+func zoneByZone(servers []int, each int) (chosen []int) {
+	for zone := range Zones {
+		own := slices.DeleteFunc(slices.Clone(servers), func(server int) bool { return server%Zones != zone })
+		chosen = append(chosen, own[:each]...)
+	}
+	return chosen
 }
 
 // Servers returns the names of all servers. Do not change the slice.

@@ -46,7 +46,12 @@ type Spec struct {
 	Servers  int    `json:"servers"`
 	// Growing is how many growing segments there are besides.
 	Growing int `json:"growing,omitempty"`
+	// Zoned keeps each replica group within one zone. Server i is in zone i modulo [Zones].
+	Zoned bool `json:"zoned,omitempty"`
 }
+
+// Zones is how many a zoned fleet has: one for each replica group.
+const Zones = 3
 
 // Reference returns the reference fleet at a scale: at 1 it has 2.2 million
 // segments in 150 tables on 600 servers. Above 1 only the segments grow.
@@ -87,6 +92,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("%d tables is not between 1 and 100,000", s.Tables)
 	case s.Servers < 1 || s.Servers > 100_000:
 		return fmt.Errorf("%d servers is not between 1 and 100,000", s.Servers)
+	case s.Zoned && (s.Servers < Zones || !s.Shape.grouped()):
+		return fmt.Errorf("zones need at least %d servers, and a shape with replica groups", Zones)
 	case s.Growing < 0 || s.Growing > 1_000_000:
 		return fmt.Errorf("%d growing segments is not between 0 and a million", s.Growing)
 	case s.Segments < s.Tables || s.Segments > 1_000_000_000:

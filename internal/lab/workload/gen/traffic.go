@@ -17,6 +17,8 @@ type Traffic struct {
 	Heat      Heat
 	// Havoc's seed and duration are those of the Churn.
 	Havoc Havoc
+	// TableSettings are given to every table, after any others.
+	TableSettings map[string]string
 }
 
 // Validate refuses traffic that cannot be generated.
@@ -54,6 +56,11 @@ func (f *Fleet) Trace(t Traffic) trace.Trace {
 	if t.Picks {
 		for table := range f.Tables() {
 			setup = append(setup, settingsOp(table, map[string]string{"replicas": "3"}))
+		}
+	}
+	if t.TableSettings != nil {
+		for table := range f.Tables() {
+			setup = append(setup, settingsOp(table, t.TableSettings))
 		}
 	}
 	faults := Faults(t.Havoc)
