@@ -51,7 +51,7 @@ func wantKept(t *testing.T, c *cluster.Cluster, n *cluster.Node, causes ...strin
 	}
 }
 
-// wantAsked checks that the upgrade cannot finish, nor a server be retired, until the operator speaks for the servers' volumes.
+// wantAsked checks that the upgrade cannot finish until the operator accepts the table, and that a server is not retired even then.
 func wantAsked(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
 	t.Helper()
 	awaitUnready(t, c)
@@ -65,6 +65,9 @@ func wantAsked(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
 		t.Fatalf("the finish gave %v; want a refusal over the copy", err)
 	}
 	wantKept(t, c, n, unfinished)
+	clustertest.FinishUpgrade(t, c)
+	runOnce(t, c, n)
+	wantKept(t, c, n, lastCopy)
 }
 
 func unmount(t *testing.T, stub *cluster.Node) {

@@ -14,7 +14,7 @@ func leavingCopies(snapshot *placement.Snapshot, ref history.Ref) (all []client.
 	scales := ledger.NewScales(snapshot, ledger.Listed(copies.FleetOf(snapshot)), nil)
 	for e := range ledger.Named(snapshot, ref.Table, ref.Name) {
 		leaving := client.LeavingCopy{ID: e.ID}
-		if v := scales.Weakest(e); v.Reach == ledger.Nowhere {
+		if v := scales.Weakest(e); !v.Safe() {
 			leaving.AwaitsTable, leaving.AwaitsSegment = v.Table, v.Name
 		}
 		for _, id := range e.Servers {

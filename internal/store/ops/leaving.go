@@ -12,42 +12,42 @@ import (
 const releaseOrphans = "DELETE " + client.HoldingsPath + "/orphans on that server"
 
 // checkLeaving refuses to give up a server whose leaving copy may be a last one. The others are as in fleet.
-func checkLeaving(snapshot *placement.Snapshot, server placement.Server, fleet copies.Fleet) error {
+func (d *Draft) checkLeaving(snapshot *placement.Snapshot, server placement.Server, fleet copies.Fleet) error {
 	if server.External {
 		return nil
 	}
-	scales := ledger.NewScales(snapshot, ledger.Listed(fleet), nil)
+	scales := ledger.NewScales(snapshot, ledger.Within(fleet, d.change.Evidence), nil)
 	for e := range ledger.On(snapshot, server.ID) {
 		if _, listed := e.In(snapshot); e.IsOrphan(server.ID) && !listed {
 			return fmt.Errorf("server %q keeps an orphan that no table lists, segment %q in table %q (id %d); "+
 				"add it again if it was lost, and not dropped or replaced; or release it with %s", server.Name, e.Name, e.Table, e.ID, releaseOrphans)
 		}
 		switch v := scales.Weakest(e); {
-		case v.Reach == ledger.Nowhere:
-			return errLastCopy(snapshot, server, e, v.Ref)
+		case !v.Safe():
+			return errLastCopy(snapshot, server, e, v)
 		case e.MayBeAhead(server.ID) && v.Growing != (ledger.Ref{}) && !v.NameGrows:
 			// Under its own name, the change waits for that; see [Draft.drainGrowing].
 			return fmt.Errorf("server %q may keep the furthest copy of segment %q in table %q, which its successor %q is not known to have caught up with",
 				server.Name, e.Name, e.Table, v.Growing.Name)
 		}
 	}
-	if v := scales.WeakestOfMislaid(server.ID); v.Reach == ledger.Nowhere {
-		return errUnconfirmed(snapshot, server, fmt.Sprintf("copies on a volume that it has run without, with the rows of segment %q in table %q", v.Name, v.Table), v.Ref)
+	if v := scales.WeakestHeir(server.ID); !v.Safe() {
+		return errUnconfirmed(snapshot, server, fmt.Sprintf("copies out of the store's sight, as on a volume that is away, with the rows of segment %q in table %q", v.Name, v.Table), v)
 	}
 	if !ledger.Accounted(snapshot, server.ID) {
 		return fmt.Errorf("server %q may keep orphans or any other copy, since it has not accounted for its copies after the store was restored or upgraded; "+
 			"try again once it has run for a grace period, or release orphans that it cannot list with %s", server.Name, releaseOrphans)
 	}
 	if ledger.RollCallOf(snapshot) != ledger.NotDue {
-		if v := scales.WeakestOfAll(); v.Reach == ledger.Nowhere {
-			return fmt.Errorf("until `tidemark roll-call` says that no volume is away, %w", errLastCopy(snapshot, server, ledger.Entry{Ref: v.Ref}, v.Ref))
+		if v := scales.WeakestOfAll(server.ID); !v.Safe() {
+			return fmt.Errorf("until `tidemark roll-call` says that no volume is away, %w", errLastCopy(snapshot, server, ledger.Entry{Ref: v.Ref}, v))
 		}
 	}
 	return nil
 }
 
 // errLastCopy names a copy, and the segment that cannot stand in for it.
-func errLastCopy(snapshot *placement.Snapshot, server placement.Server, e ledger.Entry, weak ledger.Ref) error {
+func errLastCopy(snapshot *placement.Snapshot, server placement.Server, e ledger.Entry, weak ledger.Verdict) error {
 	what := fmt.Sprintf("the last copy of segment %q in table %q", e.Name, e.Table)
 	switch {
 	case e.IsRange():
@@ -59,7 +59,10 @@ func errLastCopy(snapshot *placement.Snapshot, server placement.Server, e ledger
 }
 
 // errUnconfirmed says why a segment cannot stand in for what a server may keep.
-func errUnconfirmed(snapshot *placement.Snapshot, server placement.Server, what string, weak ledger.Ref) error {
+func errUnconfirmed(snapshot *placement.Snapshot, server placement.Server, what string, weak ledger.Verdict) error {
+	if weak.Behind {
+		return fmt.Errorf("server %q may keep %s, which has yet to read as far; try again once it has", server.Name, what)
+	}
 	s, _ := weak.In(snapshot)
 	lacks := "no running server has confirmed"
 	switch listed := copies.FleetOf(snapshot); {
@@ -89,7 +92,7 @@ func (j judge) checkRetired() (op int, _ error) {
 		if retire, ok := o.(*retireOp); ok {
 			// One that is not known was declared by the same change.
 			if server, known := j.head.ServerByName(retire.name); known {
-				if err := checkLeaving(after, server, j.after); err != nil {
+				if err := j.checkLeaving(after, server, j.after); err != nil {
 					return i, err
 				}
 			}

@@ -31,6 +31,8 @@ var kinds = map[string]func(*nemesis){
 	"server-cut":     onServer(func(n *nemesis, s *world.Server) { n.cut(s.Name) }),
 	"volume-wipe":    onServer((*nemesis).wipeVolume),
 	"volume-away":    onServer((*nemesis).takeVolumeAway),
+	"disk-away":      onServer((*nemesis).takeDiskAway),
+	"volume-late":    onServer((*nemesis).returnVolumeLate),
 	"copy-lost":      onServer((*nemesis).loseCopy),
 	"stall":          onServer(func(n *nemesis, s *world.Server) { n.set(&s.Stalled, s.Name+" reads no stream") }),
 	"failed-loads":   onServer(func(n *nemesis, s *world.Server) { n.set(&s.FailsLoads, s.Name+" fails its loads") }),

@@ -30,7 +30,7 @@ type Copy struct {
 	listed bool // On its server, in the newest placement.
 	// entrusted says that the store answers for it: it has been listed.
 	entrusted bool
-	// doubled says that its server has loaded it anew on another volume. The store then knows only that one's progress.
+	// doubled says that its server has loaded it anew on another volume. A commit then waits only for that one's progress.
 	doubled  bool
 	forsaken bool // See [Model.Forsake].
 }
@@ -171,7 +171,9 @@ func (m *Model) Succeed(old, next *Data, since time.Time) {
 			past := c.rows(since.Add(-reported))
 			c.committed = max(c.committed, len(past))
 			past = past[min(len(past), len(c.Data.Rows)-len(next.Rows)):]
-			m.part("a commit", c, past, since, func(other *Copy) bool { return !sameStream(other) })
+			if !c.doubled {
+				m.part("a commit", c, past, since, func(other *Copy) bool { return !sameStream(other) })
+			}
 		}
 	}
 }
@@ -184,7 +186,7 @@ func (m *Model) owed(c *Copy, since time.Time) []*Row {
 
 // part records those of some rows of c for which no other copy has stood in since a time.
 func (m *Model) part(how string, c *Copy, rows []*Row, since time.Time, standsIn func(*Copy) bool) {
-	if c.forsaken || !c.entrusted || c.doubled && c.Data.Growing {
+	if c.forsaken || !c.entrusted {
 		return
 	}
 	unserved := map[*Row]bool{}

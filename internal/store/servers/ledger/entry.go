@@ -7,6 +7,7 @@
 //
 // A copy's successors are its own segment while that is listed, and otherwise all that the version
 // which ended it brought. [Scales] finds the weakest, for an unload, a drain and a retirement alike.
+// If a copy's entry ends without an unload, its successors stay on record as the server's [Heirs].
 // The ledger is kept in the placement's facts. README.md has the format, and journal/ledger-of-copies.md the reasons.
 package ledger
 
@@ -69,6 +70,8 @@ type Entry struct {
 	reporter string
 	// unexplained is set by [Scales.Find] if no version has recorded the copy by name.
 	unexplained bool
+	// writtenOff is set by [Entry.WriteOff].
+	writtenOff []placement.ServerID
 	// Servers may still keep one. An entry with none only leads earlier ones to their successors, until [Revise] folds it into them.
 	Servers []placement.ServerID `json:"on,omitempty"`
 	// Ends has the versions that ended the segment and brought others, each of which has a list of successors.
@@ -79,6 +82,9 @@ type Entry struct {
 	Growing bool `json:"growing,omitempty"`
 	// Passed has those of Servers whose growing copy its successors have caught up with: at a commit, or after it fell silent.
 	Passed []placement.ServerID `json:"passed,omitempty"`
+	// ReadTo is how far along a growing copy may be, once its server has stopped reporting it. Growing successors
+	// count only while they are as far, since they can lose what they have read.
+	ReadTo Reach `json:"read_to,omitempty"`
 	// Orphans has those of Servers whose copy a restore forgot. What came of it is not known.
 	Orphans []placement.ServerID `json:"orphans,omitempty"`
 }
@@ -109,6 +115,12 @@ func (e *Entry) Remove(server placement.ServerID) {
 	e.Servers = marked(e.Servers, server, false)
 	e.SetPassed(server, false)
 	e.SetOrphan(server, false)
+}
+
+// WriteOff is [Entry.Remove] for a copy that was not unloaded, and so may return. [Revise] keeps its successors as the server's heirs.
+func (e *Entry) WriteOff(server placement.ServerID) {
+	e.Remove(server)
+	e.writtenOff = marked(e.writtenOff, server, true)
 }
 
 // marked returns a set with or without one server. It leaves the set alone, since copies of an entry share it.

@@ -143,14 +143,14 @@ func TestARevertLeavesNoCopyBothListedAndLeaving(t *testing.T) {
 
 func TestTheFirstEntriesCoverWhatThePreviousReleaseHadAtStake(t *testing.T) {
 	for name, c := range map[string]struct {
-		labels  placement.Attrs
-		segment placement.Segment
-		retires []bool
+		labels                 placement.Attrs
+		segment                placement.Segment
+		retires, afterRollCall []bool
 	}{
-		"a confirmed segment": {nil, placement.Segment{Online: []placement.ServerID{1}}, []bool{true, true}},
-		"an external one":     {nil, placement.Segment{Online: []placement.ServerID{2}}, []bool{true, true}},
-		"an unconfirmed one":  {nil, placement.Segment{Offline: []placement.ServerID{1}}, []bool{false, false}},
-		"a labelled one":      {placement.Attrs{lastLabel: "3 6-9"}, placement.Segment{Online: []placement.ServerID{2}}, []bool{false, true}},
+		"a confirmed segment": {nil, placement.Segment{Online: []placement.ServerID{1}}, []bool{true, true}, []bool{true, true}},
+		"an external one":     {nil, placement.Segment{Online: []placement.ServerID{2}}, []bool{false, false}, []bool{true, true}},
+		"an unconfirmed one":  {nil, placement.Segment{Offline: []placement.ServerID{1}}, []bool{false, false}, []bool{true, true}},
+		"a labelled one":      {placement.Attrs{lastLabel: "3 6-9"}, placement.Segment{Online: []placement.ServerID{2}}, []bool{false, false}, []bool{false, true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := &world{t: t, head: placement.Empty(0)}
@@ -162,6 +162,10 @@ func TestTheFirstEntriesCoverWhatThePreviousReleaseHadAtStake(t *testing.T) {
 			w.seal(&placement.Delta{Facts: append(Open(w.head, 2), SinceUpgrade.Fact())})
 			if got := []bool{w.mayRetire(0), w.mayRetire(1)}; !slices.Equal(got, c.retires) {
 				t.Fatalf("the entries let the servers retire: %v", got)
+			}
+			w.seal(&placement.Delta{Facts: []placement.Fact{NotDue.Fact()}})
+			if got := []bool{w.mayRetire(0), w.mayRetire(1)}; !slices.Equal(got, c.afterRollCall) {
+				t.Fatalf("after the roll call, the entries let the servers retire: %v", got)
 			}
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/placement"
@@ -118,7 +119,10 @@ func runModel(t *testing.T, reverts bool, compare func(t *testing.T, c modelCopy
 			for server := range placement.ServerID(registered) {
 				w.unload(m, server)
 			}
-			if left := w.facts(); len(m)+len(left) > 0 {
+			left := w.facts()
+			// No run is on record here, so each copy that was listed again has left heirs.
+			maps.DeleteFunc(left, func(key, _ string) bool { return strings.HasPrefix(key, heirsPrefix) })
+			if len(m)+len(left) > 0 {
 				t.Fatalf("with every segment confirmed, the model keeps %v and the ledger %v", m, left)
 			}
 		})

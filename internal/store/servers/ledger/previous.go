@@ -78,7 +78,17 @@ func Open(head *placement.Snapshot, version placement.Version) (facts []placemen
 			return true
 		})
 	}
+	if len(Doubtful(head)) > 0 {
+		facts = append(facts, placement.Fact{Key: doubtedKey, Value: encode(head.NextServerID())})
+	}
 	return facts
+}
+
+// doubtedKey has the first id that no server had at the upgrade, if some table was [Doubtful] then.
+const doubtedKey = Prefix + "doubted_below"
+
+func isDoubted(s *placement.Snapshot, server placement.ServerID) bool {
+	return server < decode[placement.ServerID](s.Fact(doubtedKey))
 }
 
 // Doubtful returns a segment of each table for which [Open] can miss a last copy. The labels do not name every copy

@@ -15,7 +15,7 @@ func Record(head *placement.Snapshot, d *placement.Delta, force bool) *placement
 	if !upgrade.Finished(head) {
 		return d
 	}
-	r := recorder{head: head, version: head.Version() + 1, force: force, fleet: fleetAfter(head, d)}
+	r := recorder{head: head, version: head.Version() + 1, force: force, fleet: fleetAfter(head, d), heirs: Heirs{}}
 	var turnovers []*turnover
 	for i := range d.Tables {
 		// No query has read a staged table, so its copies are at stake only from the switch on.
@@ -30,11 +30,13 @@ func Record(head *placement.Snapshot, d *placement.Delta, force bool) *placement
 		r.record(t)
 	}
 	if r.succeeded {
-		r.facts = append(r.facts, placement.Fact{Key: successorsKey(r.version), Value: encode(condensed(append(r.brought, r.moved...)))})
+		r.facts = append(r.facts, placement.Fact{Key: successorsKey(r.version), Value: encode(condensed(append(r.brought, r.moved...), maxNamed))})
 	}
 	for _, id := range d.Retire {
-		r.facts = append(r.facts, Doubt(id))
-		r.facts = append(r.facts, forgetMislaid(head, id)...)
+		r.facts = append(r.facts, forget(head, id)...)
+	}
+	for _, edit := range r.heirs.Edits() {
+		r.facts = append(r.facts, edit(head))
 	}
 	if len(r.facts) == 0 {
 		return d
@@ -55,6 +57,7 @@ type recorder struct {
 	moved     []successor // Ranges.
 	unproven  bool        // It brings a growing segment with no replica online, so none has shown how far along it is.
 	succeeded bool        // Some entry has brought for its successors.
+	heirs     Heirs
 	facts     []placement.Fact
 }
 
@@ -162,8 +165,13 @@ func (r *recorder) amend(old Entry, c change) {
 	e, listed := old, c.is
 	r.commit(&e, c)
 	for _, server := range old.Servers {
-		if listed != nil && listed.ID == e.ID && copies.Of(listed).Lists(server) {
-			e.Remove(server)
+		if listed == nil || listed.ID != e.ID || !copies.Of(listed).Lists(server) {
+			continue
+		}
+		e.Remove(server)
+		// Only a confirmation within the same run is sure to be of the same copy.
+		if !slices.Contains(listed.Online, server) || !RunOf(r.head, server).Saw(&e) {
+			r.heirs.add(server, e.Ref, e.ReadTo, successor{Ref: e.Ref, Growing: listed.Growing})
 		}
 	}
 	switch {

@@ -15,7 +15,7 @@ type Edit func(head *placement.Snapshot) placement.Fact
 // Fixed returns the edit whose fact does not depend on the head.
 func Fixed(f placement.Fact) Edit { return func(*placement.Snapshot) placement.Fact { return f } }
 
-// Revise has judge say what has become of each entry's copies, by [Entry.Remove], [Entry.SetPassed] and [Entry.SetOrphan].
+// Revise has judge say what has become of each entry's copies, by the methods of [Entry] and its ReadTo.
 // An entry with no copy left hands its successors to the earlier ones that lead to it, and goes. So a dead server's
 // entries keep no others on record.
 //
@@ -23,18 +23,26 @@ func Fixed(f placement.Fact) Edit { return func(*placement.Snapshot) placement.F
 // heads and in several versions, but in order, and not after those of a later revision.
 func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
 	r := revision{snapshot: snapshot, named: map[[2]string][]*revised{}, lists: map[placement.Version]*list{}, naming: map[Ref][]*list{}}
-	var spent []Entry
+	var all []*revised
 	for was := range All(snapshot) {
 		e := was
 		judge(&e)
+		changed := len(e.Servers) != len(was.Servers) || e.ReadTo != was.ReadTo || !slices.Equal(e.Passed, was.Passed) || !slices.Equal(e.Orphans, was.Orphans)
+		all = append(all, &revised{e, changed})
+	}
+	in := newInheritance(snapshot)
+	in.trim(all)
+	var spent []Entry
+	for _, e := range all {
+		in.bequeath(&e.Entry)
 		if len(e.Servers) == 0 {
-			spent = append(spent, e)
+			spent = append(spent, e.Entry)
 			continue
 		}
-		kept := &revised{e, len(e.Servers) != len(was.Servers) || !slices.Equal(e.Passed, was.Passed) || !slices.Equal(e.Orphans, was.Orphans)}
 		name := [2]string{e.Table, e.Name}
-		r.kept, r.named[name] = append(r.kept, kept), append(r.named[name], kept)
+		r.kept, r.named[name] = append(r.kept, e), append(r.named[name], e)
 	}
+	in.follow(spent)
 	r.readLists()
 	// The latest goes first, so that each list is complete before it is handed on.
 	slices.SortFunc(spent, func(a, b Entry) int { return cmp.Compare(b.Version, a.Version) })
@@ -45,7 +53,7 @@ func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
 	for _, e := range spent {
 		r.handToLists(e)
 	}
-	return r.edits(spent)
+	return append(in.heirs.Missing(snapshot), r.edits(spent)...)
 }
 
 type revision struct {
@@ -151,7 +159,7 @@ func (r *revision) handToList(spent Entry, l *list) {
 				l.successors = append(l.successors, s)
 			}
 		}
-		l.successors = condensed(l.successors)
+		l.successors = condensed(l.successors, maxNamed)
 	}
 }
 

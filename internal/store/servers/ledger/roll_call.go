@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/tidemark/tidemark/placement"
+import (
+	"math"
+
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/placement"
+)
 
 const rollCallKey = Prefix + "roll_call"
 
@@ -21,3 +26,36 @@ func RollCallOf(s *placement.Snapshot) RollCall { return RollCall(s.Fact(rollCal
 
 // Fact returns what records it.
 func (c RollCall) Fact() placement.Fact { return placement.Fact{Key: rollCallKey, Value: string(c)} }
+
+// WeakestOfAll returns the weakest segment of any table. Those on external servers alone count too, if the server
+// may have an unrecorded copy of one: a restore may have undone a move from there, and the previous format recorded none.
+func (s *Scales) WeakestOfAll(server placement.ServerID) Verdict {
+	for t := range s.snapshot.Tables() {
+		if v := s.weighRange(wholeOf(t.Name())); !v.Safe() {
+			return v
+		}
+	}
+	if RollCallOf(s.snapshot) == SinceRestore || isDoubted(s.snapshot, server) {
+		if examples := onlyExternal(s.snapshot); len(examples) > 0 {
+			return Verdict{Ref: examples[0], Reach: Nowhere}
+		}
+	}
+	return Verdict{Reach: Whole}
+}
+
+// onlyExternal returns, for each table that has any, a segment that is listed on external servers alone.
+func onlyExternal(head *placement.Snapshot) (examples []Ref) {
+	fleet := copies.FleetOf(head)
+	for t := range head.Tables() {
+		scan(t, func(b *placement.Batch, g placement.Group, i int) bool {
+			external := fleet.OnlyExternal(copies.OfGroup(b, g))
+			if external {
+				examples = append(examples, Ref{Table: t.Name(), Name: b.Name(i), ID: b.IDs[i]})
+			}
+			return !external
+		})
+	}
+	return examples
+}
+
+func wholeOf(table string) successor { return successor{Ref: Ref{Table: table, Last: math.MaxUint64}} }

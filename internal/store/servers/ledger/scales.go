@@ -32,19 +32,48 @@ func Listed(fleet copies.Fleet) Evidence {
 	}
 }
 
+// Within is the evidence of those replicas that a fleet confirms, with their progress as live gives it. If live is nil, none has any.
+func Within(fleet copies.Fleet, live Evidence) Evidence {
+	return func(id placement.SegmentID, growing bool, r copies.Replicas) Reach {
+		if !growing || !fleet.Confirms(r) {
+			return Listed(fleet)(id, growing, r)
+		}
+		var reach Reach
+		for _, server := range slices.Concat(r.Online, r.Disabled) {
+			if own := r.On(server); live != nil && fleet.Confirms(own) {
+				reach = max(reach, live(id, growing, own))
+			}
+		}
+		return reach
+	}
+}
+
 // Verdict is the successor with the least reach. For a copy that has none, it is Whole and names nothing.
 type Verdict struct {
 	Ref
 	Reach Reach
 	// Growing is some growing successor, if there is one and none is Nowhere.
 	Growing Ref
+	// Behind says that it is Nowhere only because it has not read as far as the copy may have.
+	Behind bool
 	// NameGrows says that a growing segment has the copy's own name.
 	NameGrows bool
 }
 
+// Safe reports whether the rows are all elsewhere. It is the one test of that, for an unload, a drain and a retirement.
+func (v Verdict) Safe() bool { return v.Reach != Nowhere }
+
+// reaching holds growing successors to a progress.
+func (v Verdict) reaching(readTo Reach) Verdict {
+	if v.Safe() && v.Reach < readTo {
+		v.Reach, v.Behind = Nowhere, true
+	}
+	return v
+}
+
 func (v Verdict) with(other Verdict) Verdict {
 	if other.Reach < v.Reach {
-		v.Ref, v.Reach = other.Ref, other.Reach
+		v.Ref, v.Reach, v.Behind = other.Ref, other.Reach, other.Behind
 	}
 	if v.Growing == (Ref{}) {
 		v.Growing = other.Growing
@@ -55,7 +84,7 @@ func (v Verdict) with(other Verdict) Verdict {
 // Shared lets the [Scales] of one moment share their verdicts on ranges, each of which reads a table.
 type Shared struct {
 	verdicts sync.Map // By version.
-	tables   sync.Map // By name.
+	ranges   sync.Map // By successor.
 }
 
 // once weighs what no other scales have, and waits for any that are doing so.
@@ -71,7 +100,7 @@ type Scales struct {
 	evidence Evidence
 	shared   *Shared
 	verdicts map[placement.Version]Verdict
-	tables   map[placement.Version][]string
+	estates  map[estate]weighedHeirs
 	pages    map[[2]string]*page
 	named    map[placement.SegmentID][]placement.ServerID
 }
@@ -84,7 +113,7 @@ type page struct {
 
 // NewScales returns scales for a snapshot. shared may be nil.
 func NewScales(snapshot *placement.Snapshot, evidence Evidence, shared *Shared) *Scales {
-	return &Scales{snapshot, copies.FleetOf(snapshot), evidence, cmp.Or(shared, new(Shared)), map[placement.Version]Verdict{}, map[placement.Version][]string{}, map[[2]string]*page{}, nil}
+	return &Scales{snapshot, copies.FleetOf(snapshot), evidence, cmp.Or(shared, new(Shared)), map[placement.Version]Verdict{}, map[estate]weighedHeirs{}, map[[2]string]*page{}, nil}
 }
 
 func (s *Scales) page(table, name string) *page {
@@ -144,6 +173,7 @@ func (s *Scales) Weakest(e Entry) Verdict {
 	if found && holder.ID != e.ID {
 		v = v.with(s.weigh(successor{Ref: RefOf(e.Table, &holder), Waived: e.Waived || s.succeedsOnWord(e, &holder)}, e.Version))
 	}
+	v = v.reaching(e.ReadTo)
 	if e.unexplained && holder.ID != e.ID {
 		v = v.with(s.weighReturned(e.Servers[0], e.Ref))
 	}
@@ -219,6 +249,10 @@ func (s *Scales) weighSuccessors(version placement.Version) Verdict {
 		s.verdicts[version] = weigh()
 	}
 	return s.verdicts[version]
+}
+
+func (s *Scales) weighOnce(of successor) Verdict {
+	return once(&s.shared.ranges, of, func() Verdict { return s.weighRange(of) })
 }
 
 func (s *Scales) weighRange(of successor) Verdict {

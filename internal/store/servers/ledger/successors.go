@@ -29,8 +29,8 @@ func successorsOf(s *placement.Snapshot, v placement.Version) []successor {
 	return decode[[]successor](s.Fact(successorsKey(v)))
 }
 
-// condensed returns a list in order, with each segment once, and with one range for a table that has too many or has a range already.
-func condensed(list []successor) (short []successor) {
+// condensed returns a list in order, with each segment once, and with one range for a table that has over limit or has a range already.
+func condensed(list []successor, limit int) (short []successor) {
 	byTable := map[string]map[Ref]successor{}
 	for _, s := range list {
 		if byTable[s.Table] == nil {
@@ -41,7 +41,7 @@ func condensed(list []successor) (short []successor) {
 	}
 	for _, table := range slices.Sorted(maps.Keys(byTable)) {
 		own := slices.SortedFunc(maps.Values(byTable[table]), func(a, b successor) int { return cmp.Compare(a.ID, b.ID) })
-		if len(own) <= maxNamed && !slices.ContainsFunc(own, successor.IsRange) {
+		if len(own) <= limit && !slices.ContainsFunc(own, successor.IsRange) {
 			short = append(short, own...)
 			continue
 		}

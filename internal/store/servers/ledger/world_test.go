@@ -96,7 +96,7 @@ func (w *world) mayRetire(server placement.ServerID) bool {
 			return false
 		}
 	}
-	return RollCallOf(w.head) == NotDue || scales.WeakestOfAll().Reach != Nowhere
+	return scales.WeakestHeir(server).Safe() && (RollCallOf(w.head) == NotDue || scales.WeakestOfAll(server).Safe())
 }
 
 // revise commits each edit by itself, since a revision may be cut anywhere.

@@ -18,11 +18,13 @@ const maxOrphans = 64
 
 // statement is what a server has said in its session, and what one revision has found of it in the ledger.
 type statement struct {
-	server    *server
-	id        placement.ServerID
-	inventory *inventory     // Nil until it has given one.
-	kept      []ledger.Entry // That it may not unload, and that the ledger did not name.
-	orphans   []ledger.Entry // Some of those that it has named.
+	server      *server
+	id          placement.ServerID
+	incarnation string
+	run         ledger.Run     // On record, if it is the session's.
+	inventory   *inventory     // Nil until it has given one.
+	kept        []ledger.Entry // That it may not unload, and that the ledger did not name.
+	orphans     []ledger.Entry // Some of those that it has named.
 	// count is of its orphans, and counted says that it knows of no others.
 	count   int
 	counted bool
@@ -45,8 +47,12 @@ func (ses *session) noteKept(q *question) {
 	ses.kept[q.ID] = q.entry
 }
 
-func (ses *session) statement() *statement {
+func (ses *session) statement(snapshot *placement.Snapshot) *statement {
 	st := &statement{server: ses.server, id: ses.server.record.ID, inventory: ses.inventory, explained: idset.Set{}, recorded: map[placement.SegmentID]bool{}}
+	st.incarnation = ses.link.peer.Incarnation
+	if run := ledger.RunOf(snapshot, st.id); run.Incarnation == st.incarnation {
+		st.run = run
+	}
 	// A server learns which copies are orphans only as it is told that it is verified.
 	st.counted = ses.link.verifiedIn.Load() == ses.term
 	st.count = max(int(ses.link.orphans.Load()), len(ses.orphans.byID)) // Those that a change has ordered are not in its beats.

@@ -36,7 +36,6 @@ type amendment struct {
 	segments map[string]map[string]*placement.Segment // By table, then name.
 	room     int
 	cases    []reviewed
-	mislaid  ledger.Mislaid
 }
 
 // reviewed is what an amendment took from one server, to give back if it fails.
@@ -102,7 +101,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 }
 
 func newAmendment(head *placement.Snapshot) amendment {
-	return amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit, mislaid: ledger.Mislaid{}}
+	return amendment{head: head, nextID: head.NextServerID(), segments: map[string]map[string]*placement.Segment{}, room: amendLimit}
 }
 
 // finish returns the amendment's delta, or nil if it changes nothing.
@@ -113,13 +112,6 @@ func (a *amendment) finish() *placement.Delta {
 			t.Put = append(t.Put, *seg)
 		}
 		a.delta.Tables = append(a.delta.Tables, t)
-	}
-	if upgrade.Finished(a.head) {
-		for _, edit := range a.mislaid.Edits() {
-			if f := edit(a.head); f.Value != a.head.Fact(f.Key) {
-				a.delta.Facts = append(a.delta.Facts, f)
-			}
-		}
 	}
 	if len(a.delta.Servers)+len(a.delta.Tables)+len(a.delta.Facts) == 0 {
 		return nil
@@ -171,6 +163,9 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 			a.nextID++
 		}
 	}
+	if c.up {
+		a.recordRun(is.ID, ses)
+	}
 	if c.up && c.registers {
 		a.welcome(is.ID, ses)
 	}
@@ -203,9 +198,6 @@ func (a *amendment) reviewSuspects(ses *session, server placement.ServerID, list
 func (a *amendment) reviewReplica(ses *session, server placement.ServerID, id placement.SegmentID) {
 	rep := ses.repairs[id]
 	seg, table := a.segment(rep.table, rep.name, id)
-	if rep.mislaid {
-		a.mislaid.AddListed(server, rep.table, id)
-	}
 	if rep.confirmed && !holdings.Agree(rep.digest, seg.DataDigest) {
 		// Another replica set the digest after this one was ordered.
 		rep.confirmed = false
@@ -268,6 +260,9 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 		}
 		for _, id := range c.suspects {
 			ses.finishRepair(r.snapshot, id)
+		}
+		if c.up {
+			r.settleEarly(l, c.server)
 		}
 		if c.up && !ses.verified {
 			ses.verified = true

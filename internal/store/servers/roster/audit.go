@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/idset"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -21,7 +22,9 @@ type audit struct {
 	changed map[placement.SegmentID]struct{}
 	// The sizes of the listing and of what the server keeps, when the session began.
 	expected, held int
-	asked          bool // For its report; see admit.
+	asked          bool      // For its report; see admit.
+	newRun         bool      // See [session.beginsRun].
+	unordered      idset.Set // The server's, when the session began.
 
 	// Once the report is complete, only the auditing goroutine uses the rest.
 	complete    bool
@@ -76,6 +79,10 @@ func (r *Roster) auditLoop(ctx context.Context, l *lead) {
 			compare(snapshot, byID)
 			r.metrics.scans.Observe(time.Since(began).Seconds())
 		}
+		// Once they have been loaded again, no later audit would miss them.
+		if !r.recordAbsent(ctx, l, byID) {
+			return
+		}
 		for _, ses := range sessions {
 			r.conclude(ses)
 		}
@@ -113,12 +120,6 @@ func (r *Roster) conclude(ses *session) {
 			r.startRepair(ses, f)
 			if f.lacking {
 				lacking++
-			}
-			if f.lacking || f.standing == disabled {
-				ses.repairs[f.segment.ID].mislaid = true
-			}
-			if f.standing == disabled { // The others are suspects already.
-				r.suspect(ses, f.segment.ID)
 			}
 		}
 	}

@@ -33,20 +33,27 @@ func (r *Roster) ledgerLoop(ctx context.Context, l *lead) {
 		began := time.Now()
 		edits := r.revise(l)
 		rest = max(gatherNews, reviseRest*time.Since(began))
-		for some := range slices.Chunk(edits, amendLimit) {
-			_, err := l.commit(ctx, Writer, func(head *placement.Snapshot) (*placement.Delta, error) {
-				delta := new(placement.Delta)
-				for _, edit := range some {
-					delta.Facts = append(delta.Facts, edit(head))
-				}
-				return delta, nil
-			})
-			if err != nil {
-				r.retry(ctx, "revising the ledger of copies", err)
-				break
-			}
+		if err := l.commitEdits(ctx, edits); err != nil {
+			r.retry(ctx, "revising the ledger of copies", err)
 		}
 	}
+}
+
+// commitEdits takes as many versions as the edits need.
+func (l *lead) commitEdits(ctx context.Context, edits []ledger.Edit) error {
+	for some := range slices.Chunk(edits, amendLimit) {
+		_, err := l.commit(ctx, Writer, func(head *placement.Snapshot) (*placement.Delta, error) {
+			delta := new(placement.Delta)
+			for _, edit := range some {
+				delta.Facts = append(delta.Facts, edit(head))
+			}
+			return delta, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // revision is one pass over the ledger. It holds the roster's lock for one entry at a time.
@@ -57,7 +64,6 @@ type revision struct {
 	scales     *ledger.Scales
 	statements map[placement.ServerID]*statement // Of the servers that are verified.
 	met        map[replica]bool
-	mislaid    ledger.Mislaid
 }
 
 func (r *Roster) revise(l *lead) []ledger.Edit {
@@ -66,9 +72,10 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 		return nil
 	}
 	edits := ledger.Revise(v.snapshot, v.judge)
-	v.mislaid.Follow(v.scales)
-	edits = append(v.mislaid.Edits(), edits...)
 	for _, st := range v.statements {
+		if st.run == (ledger.Run{}) { // It was verified before the upgrade finished.
+			edits = append(edits, ledger.BeginRun(st.id, st.incarnation))
+		}
 		for _, f := range st.account(v.snapshot, l.offer.Epoch) {
 			edits = append(edits, ledger.Fixed(f))
 		}
@@ -92,10 +99,10 @@ func (r *Roster) beginRevision(l *lead) *revision {
 	if r.lead != l || !upgrade.Finished(r.snapshot) {
 		return nil
 	}
-	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.evidence, nil), map[placement.ServerID]*statement{}, map[replica]bool{}, ledger.Mislaid{}}
+	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.Evidence, nil), map[placement.ServerID]*statement{}, map[replica]bool{}}
 	for _, s := range r.byID {
 		if s != nil && s.session != nil && s.session.verified {
-			v.statements[s.record.ID] = s.session.statement()
+			v.statements[s.record.ID] = s.session.statement(r.snapshot)
 		}
 	}
 	return v
@@ -113,17 +120,15 @@ func (v *revision) judge(e *ledger.Entry) {
 		v.met[replica{id, e.ID}] = true
 		st := v.statements[id]
 		lacks := st != nil && st.read(e, v.scales) && !v.staged(e)
-		if e.Growing && (st != nil || e.MayBeAhead(id)) { // A dead server's may be many, and stay passed.
+		unloaded := lacks && v.unloaded(e, st)
+		if e.Growing && (st != nil || e.MayBeAhead(id) || e.ReadTo == 0) { // A dead server's may be many, and stay passed.
 			v.judgeGrowing(e, id, lacks, weakest())
 		}
-		switch {
-		case lacks && v.lists(e, id):
+		switch ends := lacks && (v.lists(e, id) || !e.IsOrphan(id) && !e.MayBeAhead(id) && weakest().Safe()); {
+		case ends && unloaded:
 			e.Remove(id)
-		case lacks && !e.IsOrphan(id) && !e.MayBeAhead(id) && weakest().Reach != ledger.Nowhere:
-			if !v.unloaded(e, st.server) {
-				v.mislaid.Add(v.scales, e, id)
-			}
-			e.Remove(id)
+		case ends:
+			e.WriteOff(id)
 		}
 		if st != nil && e.IsOrphan(id) {
 			st.recorded[e.ID] = true
@@ -131,12 +136,12 @@ func (v *revision) judge(e *ledger.Entry) {
 	}
 }
 
-// unloaded reports whether this term knows why a server lacks its copy.
-// A range does not say which copies the server had, so nothing shows that it has unloaded them all.
-func (v *revision) unloaded(e *ledger.Entry, s *server) bool {
+// unloaded reports whether a copy that its server lacks is gone for good. Within one run only an unload takes a copy away.
+// One from an earlier run counts if this term allowed its unload, but a range does not say which copies the server had.
+func (v *revision) unloaded(e *ledger.Entry, st *statement) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return !e.IsRange() && v.lead.hasFreed(e, s.record.ID)
+	return st.run.Saw(e) || !e.IsRange() && v.lead.hasFreed(e, st.id)
 }
 
 // staged reports whether a next generation may have the segment. A server then counts its copy as listed, though that may come to nothing.
@@ -171,7 +176,12 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 	case e.MayBeAhead(id):
 		since := cmp.Or(v.lead.silentSince[key], time.Now().UnixMilli())
 		v.lead.silentSince[key] = since
-		e.SetPassed(id, weakest.Reach >= since)
+		if weakest.Reach >= since {
+			e.SetPassed(id, true)
+			e.ReadTo = max(e.ReadTo, since)
+		}
+	case e.ReadTo == 0: // It was passed at a commit, and owes no rows from after that.
+		e.ReadTo = cmp.Or(v.lead.committedAt[key], time.Now().UnixMilli())
 	}
 }
 
@@ -186,7 +196,7 @@ func (v *revision) judgeCommitted(e *ledger.Entry, s *server, reach ledger.Reach
 	}
 }
 
-// noteAllowed keeps a copy from counting as mislaid, and a growing one as up to date, just because it is gone.
+// noteAllowed keeps a copy from being written off, and a growing one as up to date, just because it is gone.
 func (l *lead) noteAllowed(ses *session, q *question, version placement.Version) {
 	delete(ses.bars, q.ID)
 	if q.named || q.entry.Growing {

@@ -203,5 +203,7 @@ func (r *Roster) replicaChanged(id placement.ServerID, table string, seg *placem
 	}
 	if s.session != nil {
 		r.follow(s.session, table, seg, to, p)
+	} else if r.lead != nil && r.lead.ctx.Err() == nil {
+		s.noteUnordered(seg.ID, from, to)
 	}
 }

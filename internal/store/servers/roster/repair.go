@@ -14,8 +14,6 @@ type repair struct {
 	// lacking is set if the server is not known to hold it, in which case it
 	// must not stay online while it loads.
 	lacking bool
-	// mislaid says that the server once had it, perhaps on a volume that is away. An amendment records that.
-	mislaid bool
 	// The segment's data digest, and the one that the server confirmed. Either may be 0.
 	wanted, digest uint64
 }

@@ -112,6 +112,7 @@ func (r *Roster) enlist(w *waiter, order holdings.Message) {
 	w.ticket.pending++
 	// Without a session the order goes out when one begins.
 	if s.session != nil {
+		r.noteEarly(s.session, w.loads)
 		order.Version = s.session.link.committed.Load()
 		s.session.link.Send(order)
 	}
