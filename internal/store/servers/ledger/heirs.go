@@ -90,6 +90,25 @@ func (all Heirs) AddAbsent(server placement.ServerID, ref Ref, readTo Reach) {
 	all.add(server, ref, readTo, successor{Ref: ref, Growing: readTo > 0})
 }
 
+// AddAll takes all that more has.
+func (all Heirs) AddAll(more Heirs) {
+	for at, other := range more {
+		h := all[at]
+		h.add(other)
+		all[at] = h
+	}
+}
+
+// keep takes in what some facts give the same records, so that edits which follow them in one version undo nothing.
+func (all Heirs) keep(facts []placement.Fact) {
+	for at := range all {
+		key := at.key()
+		if i := slices.IndexFunc(facts, func(f placement.Fact) bool { return f.Key == key }); i >= 0 {
+			all.AddAll(Heirs{at: decode[heirs](facts[i].Value)})
+		}
+	}
+}
+
 // Edits returns what records them.
 func (all Heirs) Edits() (edits []Edit) {
 	for at, more := range all {

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -19,23 +18,24 @@ func (ses *session) beginsRun(snapshot *placement.Snapshot, id placement.ServerI
 	return upgrade.Finished(snapshot) && ledger.RunOf(snapshot, id).Incarnation != ses.link.peer.Incarnation
 }
 
-// recordAbsent commits the heirs of the listed copies that some audits did not find. It reports false if the term ended first.
-func (r *Roster) recordAbsent(ctx context.Context, l *lead, byID []*audit) bool {
-	heirs := ledger.Heirs{}
-	for id, a := range byID {
-		if a == nil || !a.newRun {
-			continue
-		}
-		for i := range a.findings {
-			if seg := &a.findings[i].segment; a.misses(seg.ID) {
-				heirs.AddAbsent(placement.ServerID(id), ledger.Ref{Table: seg.Table, Name: seg.Name, ID: seg.ID}, mayHaveRead(seg.Growing))
-			}
+// findAbsent gathers the heirs of the listed copies that a new run lacks.
+func (a *audit) findAbsent(server placement.ServerID) {
+	a.absent = ledger.Heirs{}
+	for i := range a.findings {
+		if seg := &a.findings[i].segment; a.newRun && a.misses(seg.ID) {
+			a.absent.AddAbsent(server, ledger.Ref{Table: seg.Table, Name: seg.Name, ID: seg.ID}, mayHaveRead(seg.Growing))
 		}
 	}
-	for {
-		err := l.commitEdits(ctx, heirs.Edits())
-		if err == nil || !r.retry(ctx, "recording absent copies", err) {
-			return err == nil
+}
+
+// withholdReloads keeps back an audit's orders until its heirs are on record. Once the copies have been loaded again, no later audit would miss them.
+func (ses *session) withholdReloads() {
+	if absent := ses.audit.absent; len(absent) > 0 {
+		absent.AddAll(ses.server.absent)
+		ses.server.absent = absent
+		ses.reloads, ses.loads = ses.loads, nil
+		for i := range ses.reloads {
+			ses.repairs[ses.reloads[i].ID].withheld = true
 		}
 	}
 }
@@ -81,10 +81,10 @@ func (r *Roster) noteEarly(ses *session, loads []*Load) {
 		seg := find(r.snapshot, ref.Table, ref.Name, ref.ID)
 		_, leaving := scales.Find(s.record.ID, ref)
 		if leaving || ses.audit != nil && !ses.audit.unordered.Has(ref.ID) && standingOf(&seg, s.record.ID) != unlisted {
-			if s.early == nil {
-				s.early = ledger.Heirs{}
+			if s.absent == nil {
+				s.absent = ledger.Heirs{}
 			}
-			s.early.AddAbsent(s.record.ID, ref, mayHaveRead(l.Segment.Growing))
+			s.absent.AddAbsent(s.record.ID, ref, mayHaveRead(l.Segment.Growing))
 		}
 	}
 }
@@ -94,16 +94,27 @@ func (a *amendment) recordRun(id placement.ServerID, ses *session) {
 	if ses.beginsRun(a.head, id) {
 		a.delta.Facts = append(a.delta.Facts, ledger.BeginRun(id, ses.link.peer.Incarnation)(a.head))
 	}
-	for _, edit := range ses.server.early.Edits() {
+}
+
+func (a *amendment) recordAbsent(s *server) {
+	for _, edit := range s.absent.Missing(a.head) {
 		a.delta.Facts = append(a.delta.Facts, edit(a.head))
 	}
 }
 
-// settleEarly forgets a server's early loads once their heirs are on record, and otherwise asks for another amendment.
-func (r *Roster) settleEarly(l *lead, s *server) {
-	if len(s.early.Missing(r.snapshot)) == 0 {
-		s.early = nil
-	} else {
+// settleAbsent orders the reloads once the heirs are on record, and otherwise asks for another amendment.
+func (r *Roster) settleAbsent(l *lead, ses *session) {
+	s := ses.server
+	if len(s.absent.Missing(r.snapshot)) > 0 {
 		l.review(s)
+		return
 	}
+	s.absent = nil
+	for _, seg := range ses.reloads {
+		if rep := ses.repairs[seg.ID]; rep != nil && rep.withheld {
+			r.orderLoad(ses, seg)
+		}
+	}
+	ses.reloads = nil
+	r.sendOrders()
 }

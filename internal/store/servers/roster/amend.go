@@ -163,6 +163,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 			a.nextID++
 		}
 	}
+	a.recordAbsent(s)
 	if c.up {
 		a.recordRun(is.ID, ses)
 	}
@@ -261,9 +262,7 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 		for _, id := range c.suspects {
 			ses.finishRepair(r.snapshot, id)
 		}
-		if c.up {
-			r.settleEarly(l, c.server)
-		}
+		r.settleAbsent(l, ses)
 		if c.up && !ses.verified {
 			ses.verified = true
 			verified := holdings.Message{Kind: holdings.Verified}

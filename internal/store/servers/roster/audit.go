@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/store/idset"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -30,6 +31,7 @@ type audit struct {
 	complete    bool
 	kept, spare []placement.SegmentID
 	findings    []finding
+	absent      ledger.Heirs
 	unlisted    []placement.SegmentID // Kept all the same.
 }
 
@@ -79,9 +81,10 @@ func (r *Roster) auditLoop(ctx context.Context, l *lead) {
 			compare(snapshot, byID)
 			r.metrics.scans.Observe(time.Since(began).Seconds())
 		}
-		// Once they have been loaded again, no later audit would miss them.
-		if !r.recordAbsent(ctx, l, byID) {
-			return
+		for id, a := range byID {
+			if a != nil {
+				a.findAbsent(placement.ServerID(id))
+			}
 		}
 		for _, ses := range sessions {
 			r.conclude(ses)
@@ -130,6 +133,7 @@ func (r *Roster) conclude(ses *session) {
 			extra++
 		}
 	}
+	ses.withholdReloads()
 	ses.audit = nil
 	r.sendOrders()
 	r.reconsider(s)

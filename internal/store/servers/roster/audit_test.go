@@ -48,7 +48,7 @@ func TestReturningServerIsOfflineForWhatItLacksBeforeItIsUp(t *testing.T) {
 		s.delay.Store(int64(time.Second))
 		s.restartWith(disk)
 		<-s.holder.Ready()
-		g.wantVersions(before, 2) // The first records the absent copy.
+		g.wantVersions(before, 1)
 		g.wantPlaced("old", "[0 1] []")
 		if g.wantPlaced("new", "[1] [0]"); !g.alive(0) {
 			t.Error("it is not up")
@@ -73,7 +73,7 @@ func TestWipedServerStaysDownUntilAllThatItLacksIsOffline(t *testing.T) {
 		s.delay.Store(int64(time.Hour))
 		s.start()
 		<-s.holder.Ready()
-		g.wantVersions(before, 4) // The first records the absent copies.
+		g.wantVersions(before, 3)
 		for _, v := range g.logAfter(before) {
 			for seg := range v.after.Table(table).All() {
 				if v.after.ServerState(0) != placement.Down && len(seg.Online) > 0 {
@@ -181,9 +181,6 @@ func TestAddBetweenAReportAndItsAuditIsNotTakenOffline(t *testing.T) {
 		s.delay.Store(int64(time.Second))
 		time.Sleep(ample)
 		for _, v := range g.logAfter(before + 1) {
-			if len(v.delta.Tables) == 0 {
-				continue
-			}
 			for _, put := range v.delta.Tables[0].Put {
 				if put.Name == "new" {
 					t.Errorf("version %d lists it as %v %v", v.after.Version(), put.Online, put.Offline)

@@ -14,6 +14,8 @@ type repair struct {
 	// lacking is set if the server is not known to hold it, in which case it
 	// must not stay online while it loads.
 	lacking bool
+	// withheld says that no order for it has gone out; see [session.withholdReloads].
+	withheld bool
 	// The segment's data digest, and the one that the server confirmed. Either may be 0.
 	wanted, digest uint64
 }
