@@ -19,6 +19,10 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 			orders[i] = SegmentInfo(s)
 		}
 		h.load(ctx, orders, m.Urgency)
+	case holdings.Had:
+		if sidecar, ok := h.cfg.Storage.(interface{ Recognize([]uint64) }); ok {
+			sidecar.Recognize(m.IDs)
+		}
 	case holdings.Adopt:
 		h.ledger.adopt(m.IDs)
 	case holdings.Release:

@@ -7,6 +7,8 @@ package sidecar
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -41,10 +43,28 @@ func aliasAfter(last uint64, identity string) uint64 {
 	return spareBit | xxh3.HashString(fmt.Sprintf("%q after %d", identity, last))%spareBit
 }
 
+// mostAliases ends the count of an alias that is not this store's, as from another's sidecar.db.
+const mostAliases = 1 << 12
+
+// aliasCount returns how many aliases id has had.
+func (s *storage) aliasCount(id uint64) (n uint64) {
+	for last := s.engine.aliases.engineID(id); id != last && n < mostAliases; n++ {
+		id = aliasAfter(id, s.identity)
+	}
+	return n
+}
+
+// ids returns those that have an alias.
+func (a *aliases) ids() []uint64 {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return slices.Collect(maps.Keys(a.of))
+}
+
 // aliasesSought is how many of an id's aliases are looked for. Each took a failed unload of that segment on this server.
 const aliasesSought = 32
 
-// recoverAliases finds the aliases of replicas, and of their spares, that only a lost folder had.
+// recoverAliases finds the aliases of replicas, and of their spares, that only a lost folder had, as when the store has been restored too.
 // The copies under them are then strays like any others.
 func (s *storage) recoverAliases(replicas []client.SegmentInfo) {
 	s.mu.RLock()

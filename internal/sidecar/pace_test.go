@@ -1,6 +1,7 @@
 package sidecar
 
 import (
+	"context"
 	"maps"
 	"strconv"
 	"testing"
@@ -27,6 +28,22 @@ func TestStraysThatAreLoadedTogetherShareTheirCallsToTheEngine(t *testing.T) {
 	// Two loads and two unloads, and a listing after all but the last, and before the first.
 	if len(calls) != 8 || !maps.Equal(e.Held(), want) {
 		t.Errorf("after %d calls, where 8 would do, the engine has %v", len(calls), e.Held())
+	}
+}
+
+func TestASlowListingDoesNotShrinkTheNextLoad(t *testing.T) {
+	e := enginetest.Start(t, "s1")
+	e.Gain("1", "old")
+	r := start(t, e, t.TempDir())
+	r.expect(t, "resume")
+	r.pace.size.Store(8)
+	ctx, cancel := context.WithCancel(t.Context())
+	e.BeforeReply(func(string) {
+		cancel()
+		<-t.Context().Done()
+	})
+	if err := r.Load(ctx, []client.SegmentInfo{segment(1, "new")}); err == nil || r.pace.batch() != 8 {
+		t.Errorf("after %v, a call has %d segments", err, r.pace.batch())
 	}
 }
 

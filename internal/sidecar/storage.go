@@ -64,9 +64,10 @@ type storage struct {
 	// identity is the store's.
 	identity string
 	// stopping ends with the sidecar, which must not wait for an unload.
-	stopping context.Context
-	pace     loadPace
-	lister   lister
+	stopping     context.Context
+	pace         loadPace
+	lister       lister
+	recordUnload unloadRecorder
 	// relist asks the watcher for a listing soon. It may be nil.
 	relist chan<- struct{}
 
@@ -80,6 +81,8 @@ type storage struct {
 	unloads map[uint64]*unload
 	// found replicas were listed with no load under way, so the holder may not know of them.
 	found idSet
+	// recognized ids have no record, but the store has said that they were online here.
+	recognized idSet
 	// listed is the watcher's latest listing. Until the first, it has the strays seen before the start.
 	listed idSet
 	spares spares
@@ -95,7 +98,7 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	s := &storage{
 		engine: e, catalog: c, identity: identity, stopping: stopping, lister: lister{engine: e, stopping: stopping},
 		replicas: map[uint64]replica{}, loading: idSet{}, loaded: map[uint64]client.SegmentInfo{}, unloads: map[uint64]*unload{},
-		found: idSet{}, spares: spares{owners: map[uint64]uint64{}, of: map[uint64]spare{}},
+		found: idSet{}, recognized: idSet{}, spares: spares{owners: map[uint64]uint64{}, of: map[uint64]spare{}},
 	}
 	marks, err := c.marks()
 	if err != nil {
@@ -187,13 +190,12 @@ func (s *storage) isSound(r replica) bool {
 }
 
 // Load implements [client.Storage]. The replicas are not held until [storage.Record].
-func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) (err error) {
-	began, asked := time.Now(), len(replicas)
-	defer func() { s.pace.note(asked, time.Since(began), err) }()
+func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) error {
 	replicas = s.beginLoad(replicas)
 	defer s.endLoad(replicas)
 	s.recoverAliases(replicas)
-	err = s.clearStrays(ctx, replicas)
+	replicas = s.takeRecognized(replicas)
+	err := s.clearStrays(ctx, replicas)
 	if err != nil {
 		return err
 	}
@@ -260,7 +262,9 @@ func (s *storage) fetch(ctx context.Context, copies []client.SegmentInfo) error 
 	if len(copies) == 0 {
 		return nil
 	}
+	began := time.Now()
 	err := s.engine.load(ctx, copies)
+	s.pace.note(len(copies), time.Since(began), err)
 	if err != nil {
 		return err
 	}
@@ -323,6 +327,7 @@ func (s *storage) hold(replicas []client.SegmentInfo, seen *listing) error {
 			continue // It needed no load, or the engine has since shown another store's disk.
 		}
 		delete(s.loaded, r.ID)
+		delete(s.recognized, r.ID)
 		if r.Growing {
 			s.endHandover(r.ID, seen.progressOf(r.ID))
 		}

@@ -45,12 +45,9 @@ func (s *storage) Unload(ids []uint64) error {
 func (s *storage) unload(ctx context.Context, ids []uint64) error {
 	first := s.beginUnload(ids)
 	err := s.save(ids)
-	unsent := err != nil
+	open := false
 	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, unloadTimeout)
-		defer cancel()
-		err = s.engine.unload(ctx, ids)
-		unsent = isUnsent(err)
+		open, err = s.sendUnload(ctx, ids)
 	}
 
 	var unspared []uint64
@@ -59,6 +56,7 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 	for _, id := range ids {
 		u := s.unloads[id]
 		u.sending, u.ended = false, s.clock
+		u.open = u.open || open
 		r, recorded := s.replicas[id]
 		switch {
 		case err == nil:
@@ -69,8 +67,7 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 				unspared = append(unspared, owner)
 			}
 			continue
-		case !unsent:
-			u.open = true
+		case open:
 			r.mark = ordered
 			s.found.add(id)
 			delete(s.loaded, id)

@@ -150,7 +150,8 @@ func TestASidecarFollowsItsEngine(t *testing.T) {
 	expectResult(t, c, query, both)
 	e.FailLoads(false)
 
-	t.Log("the sidecar loses its folder")
+	t.Log("the sidecar loses its folder, and loads nothing again")
+	e.FailLoads(true)
 	node.Kill()
 	clustertest.Must(t, node.Wipe())
 	clustertest.Must(t, node.Start())

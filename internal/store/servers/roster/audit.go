@@ -117,6 +117,7 @@ func (r *Roster) conclude(ses *session) {
 	if s.session != ses {
 		return
 	}
+	ses.sendHad(a)
 	lacking, extra := 0, 0
 	for _, f := range a.findings {
 		if _, changed := a.changed[f.segment.ID]; !changed {

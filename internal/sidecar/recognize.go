@@ -1,0 +1,36 @@
+package sidecar
+
+// The store names the replicas that it has listed online here, and that the holder no longer knows. That is the fact
+// which a lost folder had: this engine was seen to load this id for this segment. So a listed copy counts as after a restart.
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+// Recognize takes those ids from the holder, ahead of their orders.
+func (s *storage) Recognize(ids []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		if !isAmbiguous(id) && !s.isRecorded(id) {
+			s.recognized.add(id)
+		}
+	}
+}
+
+// takeRecognized counts the recognized copies among replicas as loaded, and returns the other replicas.
+func (s *storage) takeRecognized(replicas []client.SegmentInfo) []client.SegmentInfo {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(replicas), func(r client.SegmentInfo) bool {
+		whole := s.recognized.has(r.ID) && s.wasListed(r.ID) && s.unloads[r.ID] == nil && !s.hasSpare(r)
+		if whole {
+			s.loaded[r.ID] = r
+		} else {
+			delete(s.recognized, r.ID) // What is listed after this load may be a part of it.
+		}
+		return whole
+	})
+}

@@ -1,0 +1,44 @@
+package sidecar
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
+	"github.com/tidemark/tidemark/placement"
+)
+
+func TestAStrayCountsWithoutALoadOnlyIfTheStoreHadItOnline(t *testing.T) {
+	const unique = placement.FirstUniqueID
+	for name, c := range map[string]struct {
+		id                              uint64
+		online, listed, unloading, want bool
+	}{
+		"online":                  {id: unique, online: true, listed: true, want: true},
+		"never confirmed":         {id: unique, listed: true},
+		"an earlier release's id": {id: 1, online: true, listed: true},
+		"lost by the engine":      {id: unique, online: true},
+		"with an open unload":     {id: unique, online: true, listed: true, unloading: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e, dir := enginetest.Start(t, "s1"), t.TempDir()
+			e.FailLoads(true)
+			if c.listed {
+				e.Gain(fmt.Sprint(c.id), "a")
+			}
+			r := start(t, e, dir)
+			r.expect(t, "resume")
+			if c.unloading {
+				r.LearnUnloads(holdings.OpenUnloads{c.id: 0})
+			}
+			if c.online {
+				r.Recognize([]uint64{c.id})
+			}
+			err := r.load(t.Context(), c.id, "a")
+			if got := r.restart(t, e, dir).vouches(c.id); got != c.want || (err == nil) != c.want {
+				t.Errorf("it counts: %v, after the error %v", got, err)
+			}
+		})
+	}
+}

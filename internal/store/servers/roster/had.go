@@ -1,0 +1,18 @@
+package roster
+
+import (
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// sendHad names the replicas that an audit found online, and that their server did not report.
+// A sidecar may have lost only its record of them.
+func (ses *session) sendHad(a *audit) {
+	var had []placement.SegmentID
+	for _, f := range a.findings {
+		if f.lacking && f.standing == online {
+			had = append(had, f.segment.ID)
+		}
+	}
+	ses.link.SendIDs(holdings.Had, had)
+}
