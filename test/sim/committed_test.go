@@ -41,3 +41,40 @@ func TestACommittedCopyStaysWhileItsSuccessorHasLostTheRowsThatItHadRead(t *test
 		})
 	}
 }
+
+// A writer that works off a backlog seals, in its second commit, only some of the rows that the first copy had read.
+func TestACommittedCopyStaysWhileTheSuccessorOfItsSuccessorHasLostItsRows(t *testing.T) {
+	for name, dies := range map[string]bool{"its server returns": false, "its server stays down": true} {
+		t.Run(name, func(t *testing.T) {
+			world.Run(t, shortGrace, func(t *testing.T, w *world.World) {
+				writer, source, target := traffic.NewWriter(w, "writer"), w.Server("a"), w.Server("b")
+				first := writer.NewStream("events", "first")
+				testkit.Must(writer.Apply(model.Intent{Brings: first.Rows}, client.Op{Op: client.OpAdd, Segment: traffic.Line(first, "a")}))
+				time.Sleep(20 * time.Second)
+				live := first
+				for _, ago := range []time.Duration{15 * time.Second, 10 * time.Second} {
+					sealed, next := writer.Cut(live, time.Now().Add(-ago))
+					commit := traffic.Replace([]*model.Data{live}, traffic.Line(sealed, "c"), traffic.Line(next, "b"))
+					testkit.Must(writer.Commit(live, client.Change{Ops: []client.Op{commit}})())
+					live = next
+				}
+				source.Kill()
+				w.Await("the first successor is unloaded", func() bool { return len(target.Holds()) == 1 })
+				time.Sleep(4 * time.Second)
+
+				target.Wipe()
+				target.Stalled.Store(true)
+				target.Start()
+				if !dies {
+					source.Start()
+				}
+				time.Sleep(3 * w.Config.Grace)
+				if len(source.Holds()) == 0 || writer.Drain("a") == nil {
+					t.Error("the furthest copy was unloaded, or its server drained")
+				}
+				target.Stalled.Store(false)
+				w.Await("the source is drained", func() bool { return writer.Drain("a") == nil })
+			})
+		})
+	}
+}

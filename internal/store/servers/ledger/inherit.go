@@ -7,8 +7,11 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// maxEnded is how many entries of segments that have ended a dead server keeps. Writers can make any number of those.
-const maxEnded = 512
+// Writers can add to a dead server's entries without end. These say when they give way to heirs.
+const (
+	maxEnded   = 512 // Entries of segments that have ended.
+	maxCommits = 16  // That one entry has followed.
+)
 
 // inheritance is the part of a revision that keeps the records of heirs.
 type inheritance struct {
@@ -21,7 +24,7 @@ func newInheritance(snapshot *placement.Snapshot) *inheritance {
 	return &inheritance{NewScales(snapshot, Listed(copies.FleetOf(snapshot)), nil), Heirs{}, map[placement.Version][]successor{}}
 }
 
-// trim writes off the ended copies of each dead server that has too many.
+// trim writes off the ended copies of dead servers whose entries have grown too many or too large.
 func (in *inheritance) trim(all []*revised) {
 	ended := map[placement.ServerID][]*revised{}
 	for _, e := range all {
@@ -36,12 +39,26 @@ func (in *inheritance) trim(all []*revised) {
 	}
 	for id, entries := range ended {
 		for _, e := range entries {
-			if len(entries) > maxEnded && in.Weakest(e.Entry).Safe() {
+			if (len(entries) > maxEnded || in.commitsFollowed(&e.Entry) > maxCommits) && in.Weakest(e.Entry).Safe() {
 				e.WriteOff(id)
 				e.changed = true
 			}
 		}
 	}
+}
+
+// commitsFollowed returns how many sealed successors a growing copy has for each growing one.
+func (in *inheritance) commitsFollowed(e *Entry) int {
+	if !e.Growing {
+		return 0
+	}
+	count := map[bool]int{}
+	for _, end := range e.Ends {
+		for _, s := range successorsOf(in.snapshot, end) {
+			count[s.Growing]++
+		}
+	}
+	return count[false] / max(1, count[true])
 }
 
 // bequeath makes heirs of the successors of an entry's copies that were written off. One that was only dropped has none.

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/placement"
@@ -121,12 +120,22 @@ func TestADeadServersGrowingCopyInheritsNoSuccessorsWithoutBound(t *testing.T) {
 		return s
 	}
 	w.commit(false, placement.TableDelta{Name: "t", Put: []placement.Segment{growing(0, 0)}})
+	w.seal(&placement.Delta{Servers: []placement.Server{{ID: 0, Name: "a"}}})
 	for n := range 100 {
 		w.commit(false, placement.TableDelta{Name: "t", Remove: []string{fmt.Sprint("growing", n)}, Put: []placement.Segment{w.fresh("t", fmt.Sprint("sealed", n), 1), growing(n+1, 1)}})
 		w.revise(func(e *Entry) { e.Remove(1) })
 	}
-	if left := fmt.Sprint(w.facts()); len(left) > 300 || !strings.Contains(left, `"sealed0"`) || !strings.Contains(left, `"sealed1"`) {
+	if left := fmt.Sprint(w.facts()); len(left) > 300 {
 		t.Fatalf("the ledger has %s", left)
+	}
+	for _, name := range []string{"sealed0", "sealed1", "sealed99"} {
+		s, _ := w.head.Table("t").Lookup(name)
+		for range 2 {
+			s.Online, s.Offline = s.Offline, s.Online
+			if w.commit(false, placement.TableDelta{Name: "t", Put: []placement.Segment{s}}); w.mayRetire(0) != (len(s.Online) > 0) {
+				t.Errorf("with %s online on %v, may the server be retired? %t", name, s.Online, w.mayRetire(0))
+			}
+		}
 	}
 }
 

@@ -75,7 +75,7 @@ type list struct {
 	successors []successor
 	touched    bool
 	needed     bool // By an entry that stays.
-	chased     bool // By a copy that may be ahead.
+	chased     bool // By a growing copy.
 }
 
 func (r *revision) readLists() {
@@ -119,7 +119,7 @@ func (r *revision) markLists() {
 		for _, end := range e.Ends {
 			l := r.lists[end]
 			l.needed = true
-			l.chased = l.chased || slices.ContainsFunc(e.Servers, e.MayBeAhead)
+			l.chased = l.chased || e.Growing
 		}
 	}
 }
@@ -154,7 +154,7 @@ func (r *revision) handToList(spent Entry, l *list) {
 	l.touched = true
 	for _, end := range spent.Ends {
 		for _, s := range r.lists[end].successors {
-			// A growing successor that had caught up leaves those rows in what it seals. The rest of the stream owes the copy nothing.
+			// A commit may seal only some of a growing copy's rows, so that one follows the stream. A sealed copy has none there.
 			if !s.Growing || hasSealed || l.chased {
 				l.successors = append(l.successors, s)
 			}
