@@ -46,7 +46,7 @@ The product grew by about 500 lines. A record for each server and table remains:
 
 ## What failed
 
-- Heirs were first committed in a version of their own, ahead of the reloads. A fault test counts versions, and took that one for an election. They now go in the version that takes the replicas offline, and the reloads wait for it.
+- Heirs were first committed in a version of their own, ahead of the reloads. A fault test counts versions, and took that one for an election. They now go in the version that takes the replicas offline, and the reloads wait for it. So does a change's load that could hide such a copy.
 - To count every awaited replica that a new run lacks would give heirs to each server that restarts across a commit. The sequencer leaves out those that it listed while the server had no session. An election forgets which, to the safe side.
 - We meant to drop heirs that lead nowhere. A revert can bring one back, and a removal can race with an addition, so records only widen.
 
@@ -58,5 +58,3 @@ Such segments now bar the servers of that time until the roll call. Servers that
 ## Open
 
 Nothing ends a running server's heirs, and over 64 become a range of ids. Such a server's drain still waits for unrelated segments within it. An operator's word that a volume is gone for good could end them.
-
-A change's own loads do not wait for the record. If one replaces an absent copy in a run's first moments, and the sequencer fails before its next version, that copy leaves no heirs.

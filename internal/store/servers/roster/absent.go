@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/store/idset"
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
@@ -23,7 +24,7 @@ func (a *audit) findAbsent(server placement.ServerID) {
 	a.absent = ledger.Heirs{}
 	for i := range a.findings {
 		if seg := &a.findings[i].segment; a.newRun && a.misses(seg.ID) {
-			a.absent.AddAbsent(server, ledger.Ref{Table: seg.Table, Name: seg.Name, ID: seg.ID}, mayHaveRead(seg.Growing))
+			a.absent.AddAbsent(server, refOf(seg), mayHaveRead(seg.Growing))
 		}
 	}
 }
@@ -33,10 +34,10 @@ func (ses *session) withholdReloads() {
 	if absent := ses.audit.absent; len(absent) > 0 {
 		absent.AddAll(ses.server.absent)
 		ses.server.absent = absent
-		ses.reloads, ses.loads = ses.loads, nil
-		for i := range ses.reloads {
-			ses.repairs[ses.reloads[i].ID].withheld = true
+		for i := range ses.loads {
+			ses.repairs[ses.loads[i].ID].withheld = true
 		}
+		ses.reloads, ses.loads = append(ses.loads, ses.reloads...), nil
 	}
 }
 
@@ -68,25 +69,48 @@ func (s *server) noteUnordered(id placement.SegmentID, from, to standing) {
 	}
 }
 
-// noteEarly takes the loads that a change orders before the session's run is on record.
-// They may hide that an earlier copy is absent: from the audit, or by ending its entry.
-func (r *Roster) noteEarly(ses *session, loads []*Load) {
+// withhold keeps back a change's order that could hide the absence of an earlier copy: from the audit, or by ending its entry.
+// That can only happen before the session's run is on record.
+func (r *Roster) withhold(ses *session, w *waiter) bool {
 	s := ses.server
+	w.withheld = false
 	if ses.verified || !ses.beginsRun(r.snapshot, s.record.ID) {
-		return
+		return false
 	}
 	scales := ledger.NewScales(r.snapshot, nil, nil)
-	for _, l := range loads {
+	for _, l := range w.loads {
 		ref := ledger.RefOf(l.Table, l.Segment)
 		seg := find(r.snapshot, ref.Table, ref.Name, ref.ID)
 		_, leaving := scales.Find(s.record.ID, ref)
 		if leaving || ses.audit != nil && !ses.audit.unordered.Has(ref.ID) && standingOf(&seg, s.record.ID) != unlisted {
-			if s.absent == nil {
-				s.absent = ledger.Heirs{}
-			}
-			s.absent.AddAbsent(s.record.ID, ref, mayHaveRead(l.Segment.Growing))
+			r.presumeAbsent(s, ref, l.Segment.Growing)
+			w.withheld = true
 		}
 	}
+	return w.withheld
+}
+
+// withholdRepair does the same for a repair, while the audit waits for its turn.
+func (r *Roster) withholdRepair(ses *session, seg holdings.Segment) bool {
+	if a := ses.audit; a == nil || !a.newRun || a.asked {
+		return false
+	}
+	r.presumeAbsent(ses.server, refOf(&seg), seg.Growing)
+	ses.repairs[seg.ID].withheld = true
+	ses.reloads = append(ses.reloads, seg)
+	return true
+}
+
+func (r *Roster) presumeAbsent(s *server, ref ledger.Ref, growing bool) {
+	if s.absent == nil {
+		s.absent = ledger.Heirs{}
+	}
+	s.absent.AddAbsent(s.record.ID, ref, mayHaveRead(growing))
+	r.lead.review(s)
+}
+
+func refOf(seg *holdings.Segment) ledger.Ref {
+	return ledger.Ref{Table: seg.Table, Name: seg.Name, ID: seg.ID}
 }
 
 // recordRun goes in the version that counts a server as up.
@@ -117,4 +141,10 @@ func (r *Roster) settleAbsent(l *lead, ses *session) {
 	}
 	ses.reloads = nil
 	r.sendOrders()
+	for _, w := range s.waiters {
+		if w.withheld {
+			w.withheld = false
+			ses.link.Send(w.order())
+		}
+	}
 }

@@ -77,7 +77,9 @@ func (r *Roster) startRepair(ses *session, f finding) {
 	if rep == nil {
 		rep = &repair{table: seg.Table, name: seg.Name}
 		ses.setRepair(seg.ID, rep)
-		r.orderLoad(ses, seg)
+		if !r.withholdRepair(ses, seg) {
+			r.orderLoad(ses, seg)
+		}
 	}
 	rep.awaited = f.standing == awaited
 	rep.wanted = seg.DataDigest

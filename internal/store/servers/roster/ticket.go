@@ -55,6 +55,7 @@ type waiter struct {
 	settledIn *session
 	took      time.Duration // To confirm them all, or 0.
 	overdue   bool
+	withheld  bool // See [Roster.withhold].
 }
 
 func (w *waiter) order() holdings.Message {
@@ -111,8 +112,7 @@ func (r *Roster) enlist(w *waiter, order holdings.Message) {
 	w.ticket.waiters = append(w.ticket.waiters, w)
 	w.ticket.pending++
 	// Without a session the order goes out when one begins.
-	if s.session != nil {
-		r.noteEarly(s.session, w.loads)
+	if s.session != nil && !r.withhold(s.session, w) {
 		order.Version = s.session.link.committed.Load()
 		s.session.link.Send(order)
 	}
