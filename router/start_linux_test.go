@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/router"
 )
@@ -76,11 +77,16 @@ func TestARouterThatWaitsForItsFolderCanBeStopped(t *testing.T) {
 
 func TestARouterThatWaitsForItsFloorAnswersProbes(t *testing.T) {
 	s := startOnAHungFolder(t)
-	resp, err := (&http.Client{Timeout: time.Second, Transport: new(http.Transport)}).Get(s.url + "/healthz")
-	if err == nil {
+	hc := &http.Client{Timeout: time.Minute, Transport: &http.Transport{DisableKeepAlives: true}}
+	for path, want := range map[string]int{"/healthz": 200, "/readyz": 503, "/v1/status": 503, "/feed/status": 503} {
+		resp := testkit.Must(hc.Get(s.url + path))
 		resp.Body.Close()
-	} else if !os.IsTimeout(err) {
-		t.Fatal(err)
+		if resp.StatusCode != want {
+			t.Errorf("%s gives %d, want %d", path, resp.StatusCode, want)
+		}
 	}
-	testkit.KnownBug(t, "a router that waits for its floor answers nothing on its port", err != nil)
+	answer, err := (&client.Router{URL: s.url, HTTP: hc}).Query(t.Context(), client.Query{Table: "t"})
+	if answer.Status != client.Refused || answer.Reason != "not_ready" || answer.Version != nil {
+		t.Errorf("a query gets %+v, %v", answer, err)
+	}
 }

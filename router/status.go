@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
@@ -29,13 +30,15 @@ func (r *Router) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	if version, ok := view.Version(); ok {
 		s.Version = version
 	}
-	switch {
+	switch outdone := r.outdone(); {
 	case view.Snapshot == nil:
 		s.Reason = view.Err().Error()
 	case r.front.Draining():
 		s.Reason = "draining"
 	case !r.warm():
 		s.Reason = "warming up"
+	case outdone != "":
+		s.Reason = outdone
 	default:
 		s.Ready = true
 	}
@@ -47,16 +50,33 @@ func (r *Router) serveStatus(w http.ResponseWriter, _ *http.Request) {
 
 func (r *Router) warm() bool { return r.indexed.Load() && r.front.Warm() }
 
-// notReady leaves a stale router ready, so that an outage of the store does
-// not empty the load balancer.
-func (r *Router) notReady() (reason string) {
-	switch view := r.feed.View(); {
-	case view.Snapshot == nil && (view.Held() == 0 || view.Held() > heldWhileReady):
+// NotReady says why /readyz fails, or is empty.
+//
+// It leaves a stale router ready, so that an outage of the store does not empty the load
+// balancer. So it does one that holds its queries, if most of its neighbours can do no better.
+func (r *Router) NotReady() (reason string) {
+	view := r.feed.View()
+	excused := view.Held() > 0 && (view.Held() <= heldWhileReady || r.panel.Standing(time.Now()).Needed)
+	if view.Snapshot == nil && !excused {
 		return "catching up"
+	}
+	return cmp.Or(r.startingOrStopping(), r.outdone())
+}
+
+func (r *Router) startingOrStopping() (reason string) {
+	switch {
 	case r.front.Draining():
 		return "stopping"
 	case !r.warm():
 		return "warming up"
+	}
+	return ""
+}
+
+// outdone says which check the router fails, if its neighbours should have its queries for that.
+func (r *Router) outdone() (reason string) {
+	if s := r.panel.Standing(time.Now()); s.Out {
+		return cmp.Or(s.Fault, "it cannot reach servers that other routers reach")
 	}
 	return ""
 }

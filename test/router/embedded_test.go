@@ -1,11 +1,9 @@
 package router_test
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"path/filepath"
 	"strconv"
@@ -13,7 +11,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
-	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/router"
 )
 
@@ -45,28 +42,11 @@ func countRows(dst []byte, query router.Query, results [][]byte) ([]byte, error)
 
 func TestAProgramOnPackageRouterMergesInItsOwnWay(t *testing.T) {
 	overThreeServers(t, func(t *testing.T, c *cluster.Cluster) {
-		cfg := router.Config{
-			Name: "embedded", Identity: c.Identity(), Stores: c.Store().URLs, Dir: t.TempDir(), Listen: "127.0.0.1:0",
-			Merge: countRows, Memory: 32 << 20, Loops: 1, DrainDelay: -1, Logger: slog.New(slog.DiscardHandler),
-		}
+		cfg := router.Config{Merge: countRows, Memory: 32 << 20}
 		if certs := c.Manifest().Certs; certs != "" {
 			cfg.TLSDir = filepath.Join(certs, "node")
 		}
-		r, err := router.New(cfg)
-		clustertest.Must(t, err)
-		ctx, stop := context.WithCancel(t.Context())
-		stopped := make(chan error)
-		go func() { stopped <- r.Run(ctx) }()
-		defer func() {
-			stop()
-			clustertest.Must(t, <-stopped)
-		}()
-		clustertest.Eventually(t, clustertest.Patience, func() error {
-			if code, body := get(t, c, r.URL()+"/readyz"); code != http.StatusOK {
-				return fmt.Errorf("%d %s", code, body)
-			}
-			return nil
-		})
+		r := embed(t, c, cfg)
 		askEmbedded := func(q client.Query) result {
 			answer, err := (&client.Router{URL: r.URL(), HTTP: c.HTTP()}).Query(t.Context(), q)
 			return result{answer, err}

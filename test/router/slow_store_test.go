@@ -35,3 +35,21 @@ func TestARouterWhoseProofsAllComeLateIsNotReady(t *testing.T) {
 	awaitReadiness(http.StatusOK)
 	ask(t, c, everything).covers(t, list)
 }
+
+func TestRoutersThatAllHoldTheirQueriesStayReady(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 2, Fronts: true, Placement: clustertest.Placement(t, segments("s", 1, "server-000")...)})
+	awaitNeighbours(t, c)
+	_, err := c.Node("store:0").Delay(2400 * time.Millisecond)
+	clustertest.Must(t, err)
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if got := ask(t, c, client.Query{Table: table, TimeoutMS: 2000}); got.Reason != "not_ready" {
+			return errors.New("no query has been held for 2 s")
+		}
+		code, body := get(t, c, c.Node("router:0").URL+"/readyz")
+		if code != http.StatusOK || ask(t, c, client.Query{Table: table, TimeoutMS: 1}).Reason != "not_ready" {
+			return errors.New("it is not both held and ready: " + body)
+		}
+		return nil
+	})
+}

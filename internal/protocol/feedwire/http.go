@@ -19,6 +19,9 @@ const (
 	SavedPath = "/feed/saved"
 	// StatusPath, on a follower, gives its name, its store and its feed's figures. It is for a restore.
 	StatusPath = "/feed/status"
+	// NeighboursPath, on a member, lists the URLs of the routers with which the one in NameParam compares itself.
+	NeighboursPath = "/feed/neighbours"
+	NameParam      = "name"
 	// FormatHeader, in a request, gives the [build.Format] of the caller.
 	FormatHeader = "Tidemark-Edition"
 	// OnlookerHeader, in a request for a session, says that the caller answers no queries and hands on no

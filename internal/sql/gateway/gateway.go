@@ -10,7 +10,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"net"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -45,7 +45,7 @@ type Config struct {
 type Gateway struct {
 	cfg       Config
 	network   *netx.Network
-	listener  net.Listener
+	listener  *httpx.Listener
 	router    *router.Router
 	toRouter  client.Router
 	db        *duck.DB
@@ -53,6 +53,7 @@ type Gateway struct {
 	catalog   *catalog.Catalog
 	places    chan struct{}
 	shares    shares
+	doubted   atomic.Bool // It may be to blame for a refusal, and has passed no check since.
 }
 
 // New listens, and opens the router's folder. The Gateway must then be Run, with the same context.
@@ -83,9 +84,13 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 	if g.catalog, err = catalog.New(ctx, g.db); err != nil {
 		return nil, err
 	}
-	if g.listener, err = g.network.Listen(cfg.Listen); err != nil {
+	listener, err := g.network.Listen(cfg.Listen)
+	if err != nil {
 		return nil, err
 	}
+	g.listener = httpx.Hold(listener)
+	defer g.listener.StandIn(httpx.Starting("the gateway is reading its folder"))()
+	cfg.Router.Front = router.Front{Kind: "gateway", Check: g.check}
 	if g.router, err = router.New(cfg.Router); err != nil {
 		return nil, errors.Join(err, g.listener.Close())
 	}

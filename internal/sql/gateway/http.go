@@ -43,23 +43,8 @@ func (g *Gateway) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST /v1/sql", g.guard(g.serveSQL))
 	mux.Handle(httpx.HealthPattern, httpx.Health())
-	mux.Handle(httpx.ReadyPattern, httpx.Ready(g.notReady))
+	mux.Handle(httpx.ReadyPattern, httpx.Ready(g.router.NotReady))
 	return mux
-}
-
-// notReady asks the router by the same way that parts take, so it also finds that way broken.
-func (g *Gateway) notReady() (reason string) {
-	probe := *g.toRouter.HTTP
-	probe.Timeout = 2 * time.Second
-	response, err := probe.Get(g.toRouter.URL + "/readyz")
-	if err != nil {
-		return "its router does not answer"
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return "its router is not ready"
-	}
-	return ""
 }
 
 func (g *Gateway) serveSQL(w http.ResponseWriter, r *http.Request, grant *tenant.Grant) {

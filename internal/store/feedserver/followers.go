@@ -16,6 +16,8 @@ type Follower struct {
 	Name, URL string
 	Build     string   `json:",omitempty"`
 	Format    uint64   `json:",omitempty"` // of its build
+	Kind      string   `json:",omitempty"` // see [feedwire.Hello]
+	Zone      string   `json:",omitempty"`
 	Tables    []string // empty for all
 	Version   uint64   // that it serves, or last served
 	Digest    uint64
@@ -36,7 +38,7 @@ func (s *Server) Followers() []Follower {
 	list := make([]Follower, len(known))
 	for i, f := range known {
 		list[i] = Follower{
-			Name: f.Name, URL: f.URL, Build: build.Heard(f.Build), Format: f.Format, Tables: f.Tables,
+			Name: f.Name, URL: f.URL, Build: build.Heard(f.Build), Format: f.Format, Kind: f.Kind, Zone: f.Zone, Tables: f.Tables,
 			Version: f.Position.Version, Digest: f.Digest, Floor: f.Floor,
 			Ready: f.Ready, Stale: f.Stale, Connected: f.Connected,
 			LastSeen: date.Add(f.HeardAt.Sub(now)),

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+// noteRefusal has the gateway check itself, if it may be to blame.
+func (g *Gateway) noteRefusal(r *Refusal) {
+	if r.Reason == BadResult || r.Reason == NotReady || r.Reason == Timeout {
+		g.doubted.Store(true)
+	}
+}
+
+// check tries what a statement needs beyond what the router checks, until that works again.
+func (g *Gateway) check(ctx context.Context) (fault string) {
+	if !g.doubted.Swap(false) {
+		return ""
+	}
+	if _, err := client.NodeStatus(ctx, g.toRouter.HTTP, g.toRouter.URL); err != nil {
+		fault = "its router does not answer"
+	} else if g.tryDatabase(ctx) != nil && ctx.Err() == nil { // To wait for a worker is only to be busy.
+		fault = "its DuckDB runs no statement"
+	}
+	if fault != "" {
+		g.doubted.Store(true)
+	}
+	return fault
+}
+
+func (g *Gateway) tryDatabase(ctx context.Context) error {
+	conn, err := g.db.Connect()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = conn.Row(ctx, "SELECT 1")
+	return err
+}

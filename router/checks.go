@@ -1,0 +1,84 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/readiness"
+)
+
+// A fault must show within 2 s of the first query that it holds. That is time
+// for heldAfter and for two rounds of checks, with the neighbours' word in between.
+const (
+	checkGap     = 150 * time.Millisecond
+	checkTimeout = 500 * time.Millisecond
+)
+
+// watch checks what a query needs of the router, round after round, for package readiness to judge.
+func (r *Router) watch() {
+	certificate := newCertificateCheck(r)
+	var told readiness.Word
+	var toldAt time.Time
+	for out := false; backoff.Sleep(r.running, checkGap); {
+		found := r.check(certificate)
+		r.panel.Checked(time.Now(), found)
+		if word := r.word(); !reflect.DeepEqual(word, told) || found.Failed() || time.Since(toldAt) > readiness.WordEvery-checkGap {
+			told, toldAt = word, time.Now()
+			r.tellNeighbours()
+		}
+		reason := r.outdone()
+		switch {
+		case reason != "" && !out:
+			r.cfg.Logger.Warn("other routers can answer what this one cannot", "reason", reason)
+		case reason == "" && out:
+			r.cfg.Logger.Info("this router does as well as the others again")
+		}
+		out = reason != ""
+	}
+}
+
+func (r *Router) check(certificate *certificateCheck) (found readiness.Findings) {
+	ctx, cancel := context.WithTimeout(r.running, checkTimeout)
+	defer cancel()
+	var ofLoops, ofCertificate, ofFront string
+	var checks sync.WaitGroup
+	checks.Go(func() { ofLoops = r.checkLoops(ctx) })
+	checks.Go(func() { ofCertificate = certificate.run(ctx) })
+	if r.cfg.Front.Check != nil {
+		checks.Go(func() { ofFront = r.cfg.Front.Check(ctx) })
+	}
+	checks.Wait()
+	found = r.checkServers()
+	found.Fault = cmp.Or(ofLoops, ofCertificate, ofFront)
+	return found
+}
+
+// checkLoops has each loop look for a held query, which also shows that it turns.
+func (r *Router) checkLoops(ctx context.Context) (fault string) {
+	for _, w := range r.workers {
+		if w.looked == nil && w.Wanted() {
+			looked := make(chan struct{})
+			w.looked = looked
+			w.Loop.Post(func() {
+				w.lookForHeld()
+				close(looked)
+			})
+		}
+	}
+	for _, w := range r.workers {
+		if w.looked == nil {
+			continue
+		}
+		select {
+		case <-w.looked:
+			w.looked = nil
+		case <-ctx.Done():
+			return "an event loop is stuck"
+		}
+	}
+	return ""
+}

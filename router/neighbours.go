@@ -1,0 +1,94 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/readiness"
+)
+
+const (
+	// wordPath takes a neighbour's word, and answers with this router's. So a link that works one way is enough.
+	wordPath      = "/neighbour"
+	wordTimeout   = 2 * time.Second
+	mostWordBytes = 1 << 20
+)
+
+// relist is quick at first, since routers often start together.
+var relist = backoff.Policy{First: 250 * time.Millisecond, Longest: 10 * time.Second}
+
+// neighbours are the routers that this one compares itself with. It keeps them through an outage of the store.
+type neighbours struct {
+	// client keeps its connections in use, for a fault under which no new one can be opened.
+	client  *http.Client
+	urls    atomic.Pointer[[]string]
+	calling sync.Map // of the URLs that have yet to answer
+}
+
+func (r *Router) listNeighbours() {
+	defer r.neighbours.client.CloseIdleConnections()
+	for lists := 1; backoff.Sleep(r.running, relist.Pause(lists)); {
+		ctx, cancel := context.WithTimeout(r.running, wordTimeout)
+		if urls, err := r.feed.Neighbours(ctx); err == nil {
+			r.neighbours.urls.Store(&urls)
+			lists++
+		}
+		cancel()
+	}
+}
+
+func (r *Router) word() readiness.Word {
+	s := r.panel.Standing(time.Now())
+	return readiness.Word{Name: r.cfg.Name, Findings: s.Findings, Blamed: s.Blamed, OffDuty: r.feed.View().Snapshot == nil || r.startingOrStopping() != ""}
+}
+
+func (r *Router) serveWord(w http.ResponseWriter, request *http.Request) {
+	var word readiness.Word
+	if httpx.Decode(w, request, mostWordBytes, &word) {
+		r.panel.Hear(time.Now(), word)
+		httpx.JSON(w, http.StatusOK, r.word())
+	}
+}
+
+// tellNeighbours waits for none of them.
+func (r *Router) tellNeighbours() {
+	for _, base := range *r.neighbours.urls.Load() {
+		if _, busy := r.neighbours.calling.LoadOrStore(base, nil); !busy {
+			go func() {
+				defer r.neighbours.calling.Delete(base)
+				r.exchangeWords(base)
+			}()
+		}
+	}
+}
+
+// exchangeWords ignores a failure: the neighbour's last word then runs out.
+func (r *Router) exchangeWords(base string) {
+	ctx, cancel := context.WithTimeout(r.running, wordTimeout)
+	defer cancel()
+	body, _ := json.Marshal(r.word()) // A word always encodes.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+wordPath+"?identity="+url.QueryEscape(r.cfg.Identity), bytes.NewReader(body))
+	if err != nil {
+		return
+	}
+	request.Header.Set("Content-Type", "application/json")
+	reply, err := r.neighbours.client.Do(request)
+	if err != nil {
+		return
+	}
+	defer reply.Body.Close()
+	var word readiness.Word
+	body, err = io.ReadAll(io.LimitReader(reply.Body, mostWordBytes))
+	if err == nil && reply.StatusCode == http.StatusOK && json.Unmarshal(body, &word) == nil {
+		r.panel.Hear(time.Now(), word)
+	}
+}
