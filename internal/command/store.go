@@ -36,6 +36,7 @@ func newStoreCommand() *cobra.Command {
 	flags.Uint64Var(&cfg.LogKeep, "log-keep", store.DefaultLogKeep, "versions that the log keeps")
 	flags.Int64Var(&cfg.LogKeepBytes, "log-keep-bytes", store.DefaultLogKeepBytes, "bytes of deltas that the log keeps, if those are reached first")
 	flags.DurationVar(&cfg.Grace, "grace", roster.DefaultGrace, "how long a replica keeps serving after it stops being listed")
+	flags.DurationVar(&cfg.EjectRoutersAfter, "eject-routers-after", 0, "have a router that holds up writers for longer refuse queries until it has caught up (default: writers wait)")
 	flags.DurationVar(&cfg.ConfirmTimeout, "confirm-timeout", store.DefaultConfirmTimeout, "how long a change waits for servers to load its replicas")
 	for _, name := range []string{"name", "dir", "identity", "members"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

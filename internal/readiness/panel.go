@@ -1,4 +1,4 @@
-// Package readiness decides when a router should leave its load balancer, and how many may be sent out of it.
+// Package readiness decides when a router should leave its load balancer.
 //
 // A router checks what a query needs of it, and exchanges the result with a few others, its neighbours.
 // It is out while it fails a check that at least half of those that it hears pass. A neighbour that may

@@ -41,7 +41,7 @@ func newSchedule(faults []recording.Fault, members []string, writes []recording.
 		for _, f := range faults {
 			trouble := []span{{f.Began, s.recovered(f.Ended)}}
 			n.troubled = union(n.troubled, trouble)
-			if f.Kind.Silences() {
+			if f.Kind.Silences() || f.Kind.Sickens() {
 				n.silent = union(n.silent, trouble)
 			}
 			if f.Kind.Restarts() && f.InForce <= f.Undoing {

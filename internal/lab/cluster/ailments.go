@@ -28,17 +28,24 @@ const (
 func nothingToCure() error { return nil }
 
 // Delay makes all that a member answers later by d, on top of any earlier delay. It needs [Options].Fronts.
+// For a router it delays all that comes from the store, and needs [Options].Links.
 // The delay takes d to build up, as a queue would. A sudden one would pass for silence, which raft notices by itself.
 func (n *Node) Delay(d time.Duration) (cure func() error, err error) {
-	if n.front == nil {
-		return nothingToCure, errors.New("only a member can be delayed, in a cluster started for a drill that does so")
+	var line *delayer
+	switch {
+	case n.front != nil:
+		line = &n.front.delayer
+	case n.link != nil:
+		line = &n.link.delayer
+	default:
+		return nothingToCure, errors.New("only a member or a router can be delayed, in a cluster started for a drill that does so")
 	}
 	for left := d; left > 0; left -= delayStep {
-		n.front.delay.Add(int64(min(left, delayStep)))
+		line.delay.Add(int64(min(left, delayStep)))
 		time.Sleep(delayStep)
 	}
 	return func() error {
-		n.front.delay.Add(-int64(d))
+		line.delay.Add(-int64(d))
 		return nil
 	}, nil
 }

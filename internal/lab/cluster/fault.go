@@ -38,6 +38,10 @@ const (
 	Crash  = "crash"  // an engine's next query kills each worker that runs it
 	Fail   = "fail"   // an engine fails every query
 
+	Strand = "strand" // a router loses the servers, and nobody else
+	Narrow = "narrow" // a router gets 4 kB a second from the store
+	Far    = "far"    // all that a router gets from the store is 2.6 s late
+
 	Sever       = "sever"        // the node loses the store, and nobody else
 	SeverLeader = "sever-leader" // it loses only the member that leads
 	HangLoads   = "hang-loads"   // the loads that a stub begins take as long as the fault
@@ -47,7 +51,7 @@ const (
 const LagBy = 100 * time.Millisecond
 
 // Kinds lists every kind of fault.
-var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall, Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail, Sever, SeverLeader, HangLoads}
+var Kinds = []string{Kill, Wipe, Rewind, Pause, Cut, Slow, Restore, Swap, Stall, Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail, Strand, Narrow, Far, Sever, SeverLeader, HangLoads}
 
 // rewindGap is how long a node runs on from a copy that had to be made for the rewind itself.
 const rewindGap = time.Second
@@ -145,6 +149,12 @@ func (n *Node) begin(ctx context.Context, kind string, d time.Duration) (undo fu
 		return n.CrashWorker()
 	case Fail:
 		return n.FailQueries()
+	case Strand:
+		return n.sever(netx.Servers)
+	case Narrow:
+		return n.Narrow(4000)
+	case Far:
+		return n.Delay(2600 * time.Millisecond)
 	case Sever:
 		return n.sever(netx.Stores)
 	case SeverLeader:

@@ -16,7 +16,12 @@ const frontChunks = 1024
 type front struct {
 	relays
 	behind slot
-	delay  atomic.Int64 // A time.Duration.
+	delayer
+}
+
+// delayer holds back what it carries.
+type delayer struct {
+	delay atomic.Int64 // A time.Duration.
 }
 
 // listens returns the ports that the node's own process takes.
@@ -57,7 +62,7 @@ func (f *front) cover(c *Cluster, port int) (behind int, err error) {
 }
 
 // carry delays bytes, keeps their order and loses none.
-func (f *front) carry(near, far net.Conn) {
+func (f *delayer) carry(near, far net.Conn) {
 	type chunk struct {
 		due  time.Time
 		data []byte

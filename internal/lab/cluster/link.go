@@ -2,7 +2,7 @@ package cluster
 
 import (
 	"context"
-	"io"
+	"errors"
 	"net"
 
 	"golang.org/x/time/rate"
@@ -19,6 +19,7 @@ const (
 // router, so that it slows any build, and the router cannot know of it.
 type link struct {
 	relays
+	delayer
 	urls []string // By member.
 	down *rate.Limiter
 }
@@ -49,16 +50,30 @@ func (k *link) slow(on bool) {
 	}
 }
 
-func (k *link) carry(near, far net.Conn) { _, _ = io.Copy(near, throttled{far, k.down}) }
+// Narrow lets a router have only so many bytes a second from the store. It needs [Options].Links.
+func (n *Node) Narrow(perSecond int) (cure func() error, err error) {
+	if n.link == nil {
+		return nothingToCure, errors.New("only a router's link can be narrowed, in a cluster started for a drill that does so")
+	}
+	before := n.link.down.Limit()
+	n.link.down.SetLimit(rate.Limit(perSecond))
+	return func() error {
+		n.link.down.SetLimit(before)
+		return nil
+	}, nil
+}
+
+func (k *link) carry(near, far net.Conn) { k.delayer.carry(near, throttled{far, k.down}) }
 
 // throttled hands over what it has read once the limit allows.
 type throttled struct {
-	from  io.Reader
+	net.Conn
 	limit *rate.Limiter
 }
 
 func (t throttled) Read(p []byte) (int, error) {
-	n, err := t.from.Read(p[:min(len(p), linkChunk)])
+	chunk := int(min(linkChunk, t.limit.Limit()/20)) // On a narrow link a whole one would pass for silence.
+	n, err := t.Conn.Read(p[:min(len(p), chunk)])
 	_ = t.limit.WaitN(context.Background(), n) // It fails only for more than a chunk.
 	return n, err
 }

@@ -35,7 +35,7 @@ func (r *runner) checkFaults() error {
 		if f.Kind == trace.Delay && !m.Fronts {
 			return fmt.Errorf("fault %d is a delay, which needs a cluster started for a drill that has one", i+1)
 		}
-		if f.Kind == trace.Slow && !m.Links {
+		if (f.Kind == trace.Slow || f.Kind == trace.Narrow || f.Kind == trace.Far) && !m.Links {
 			return fmt.Errorf("fault %d is a slow link, which needs a cluster started by lab bench", i+1)
 		}
 	}
@@ -117,6 +117,9 @@ func (in *injector) carryOut(ctx context.Context, f trace.Fault) (cluster.Inject
 	m := in.Cluster.Manifest()
 	if role == trace.Router && f.Kind.Silences() {
 		defer in.driver.Skip(m.Routers[index].Name)()
+	}
+	if role == trace.Router && f.Kind.Sickens() {
+		defer in.steerByReadiness(ctx, m.Routers[index])()
 	}
 	did, err := in.Cluster.Inject(ctx, string(f.Kind), string(f.Target), f.For.Duration())
 	if err != nil {

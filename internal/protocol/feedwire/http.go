@@ -22,6 +22,9 @@ const (
 	// NeighboursPath, on a member, lists the URLs of the routers with which the one in NameParam compares itself.
 	NeighboursPath = "/feed/neighbours"
 	NameParam      = "name"
+	// EjectPath, on a stock router, takes the order to begin again if it lacks the version in LacksParam.
+	EjectPath  = "/eject"
+	LacksParam = "lacks"
 	// FormatHeader, in a request, gives the [build.Format] of the caller.
 	FormatHeader = "Tidemark-Edition"
 	// OnlookerHeader, in a request for a session, says that the caller answers no queries and hands on no

@@ -36,6 +36,10 @@ const (
 	Crash  FaultKind = "crash"  // An engine's next query kills each worker that runs it.
 	Fail   FaultKind = "fail"   // An engine fails every query.
 
+	Strand FaultKind = "strand" // A router loses the servers, and nobody else.
+	Narrow FaultKind = "narrow" // A router gets too few bytes a second from the store to keep up.
+	Far    FaultKind = "far"    // A router's round trip to the store outlasts a lease.
+
 	Sever       FaultKind = "sever"        // A server loses the store, and not the routers.
 	SeverLeader FaultKind = "sever-leader" // It loses only the member that leads.
 	HangLoads   FaultKind = "hang-loads"   // The loads that a stub begins take as long as the fault.
@@ -49,7 +53,7 @@ var (
 	// FaultKinds lists every kind that random faults are drawn from.
 	FaultKinds = append(slices.Clip(CombinedFaults), Stall)
 	// Ailments leave a node running and in reach, but slow or unreliable. Only a script has them.
-	Ailments = []FaultKind{Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail}
+	Ailments = []FaultKind{Delay, SlowDisk, Starve, Lag, Forget, Crash, Fail, Strand, Narrow, Far}
 	// LoadFaults leave a server answering queries, but loading nothing. Only a script has them.
 	LoadFaults = []FaultKind{Sever, SeverLeader, HangLoads}
 	// ScriptedKinds lists every kind.
@@ -62,8 +66,10 @@ func (k FaultKind) IsUpkeep() bool { return k == Restore || k == Swap }
 // Suits reports whether a target can have this kind of fault.
 func (k FaultKind) Suits(t Target) bool {
 	switch role, index := t.Split(); {
-	case k == Slow:
+	case k == Slow || k == Strand || k == Narrow || k == Far:
 		return role == Router
+	case k == Starve:
+		return role == Store || role == Router
 	case k == Lag || k == Forget:
 		return role == Server
 	case k == Crash || k == Fail:
@@ -87,13 +93,16 @@ func (k FaultKind) Restarts() bool { return k == Kill || k.LosesDisk() || k.IsUp
 // Silences reports whether a router that has the fault cannot answer queries.
 func (k FaultKind) Silences() bool { return k != Cut && !k.OnlySlows() }
 
+// Sickens reports whether a router that has the fault may fail queries, though it runs and is connected.
+func (k FaultKind) Sickens() bool { return slices.Contains(Ailments, k) }
+
 // OnlySlows reports whether the node stays connected all the while.
 func (k FaultKind) OnlySlows() bool {
 	return k == Slow || k == HangLoads || slices.Contains(Ailments, k)
 }
 
 // Cuts reports whether the kind drops traffic.
-func (k FaultKind) Cuts() bool { return k == Cut || k == Sever || k == SeverLeader }
+func (k FaultKind) Cuts() bool { return k == Cut || k == Strand || k == Sever || k == SeverLeader }
 
 // LosesDisk reports whether the node comes back without what it had written.
 func (k FaultKind) LosesDisk() bool { return k == Wipe || k == Rewind }

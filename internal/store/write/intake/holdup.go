@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 )
 
-// Writers wait for a router for as long as it makes headway, so only an operator can end a long
+// Writers wait for a router for as long as it makes headway, so by default only an operator can end a long
 // wait. This file tells them which router to stop.
 
 // warnAfter is how long a router holds up writers before it is named, and spaces the log's lines.
@@ -30,7 +30,11 @@ func (in *Intake) timeHoldups(ctx context.Context) {
 	since := time.Now()
 	warn := rate.Sometimes{Interval: warnAfter}
 	for backoff.Sleep(ctx, lookEvery) {
-		switch router, waits := in.awaited(in.rears.all(), version); {
+		router, waits := in.awaited(in.rears.all(), version)
+		if waits && in.cfg.HeldUp != nil && in.cfg.Peers.Reign().Self {
+			in.cfg.HeldUp(ctx, router, version, time.Since(since))
+		}
+		switch {
 		case !waits:
 			version, _ = in.rears.wants()
 			since = time.Now()
