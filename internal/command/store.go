@@ -46,6 +46,9 @@ func newStoreCommand() *cobra.Command {
 		if cfg.LogKeep == 0 || cfg.LogKeepBytes <= 0 || cfg.Grace <= 0 || cfg.ConfirmTimeout <= 0 {
 			return errors.New("--log-keep, --log-keep-bytes, --grace and --confirm-timeout must be above 0")
 		}
+		if cfg.EjectRoutersAfter < 0 {
+			return errors.New("--eject-routers-after must not be negative")
+		}
 		own, err := url.Parse(m.Members[m.Name])
 		if err != nil || own.Host == "" {
 			return fmt.Errorf("--members must give a URL for %q", m.Name)

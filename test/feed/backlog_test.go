@@ -106,9 +106,15 @@ func TestASlowFollowerAnswersBehindABacklogFromBeforeTheLeaderRestarted(t *testi
 	s := behindABacklog(t, 3)
 	leader := s.leading()
 	leader.Kill()
+	s.leading()
+	if s.heldLong() {
+		t.Error("queries are held for a change that a dead leader never acknowledged")
+	}
 	clustertest.Must(t, leader.Start())
 	clustertest.Must(t, leader.WaitReady(t.Context()))
-	testkit.KnownBug(t, "a slow router holds its queries for an unacknowledged change that a killed leader committed", s.heldLong())
+	if s.heldLong() {
+		t.Error("queries are held for that change once the leader is back")
+	}
 }
 
 func TestASlowFollowerAnswersWhileItsLinkEmptiesAfterEveryMemberHasStopped(t *testing.T) {

@@ -68,3 +68,34 @@ func TestOneRequestCoversTheReportsOfManyBatches(t *testing.T) {
 		t.Error("it goes on reporting after the request has lapsed")
 	}
 }
+
+// Writers give up on a follower after 30 s in which it neither moves nor says that it is receiving.
+func TestAFollowerThatLosesAPartOfAChangeWithEachSessionDoesNotHoldWritersForEver(t *testing.T) {
+	s := newScript(t)
+	// session brings a part of a change for so long, and returns for how much of that the follower says so.
+	session := func(lasts time.Duration) (receiving time.Duration) {
+		s.Connected(s.now, 0, "store-0")
+		for range lasts / TickEvery {
+			s.Progress(s.now.Add(TickEvery), 0)
+			if s.describe(1).Receiving {
+				receiving += TickEvery
+			}
+		}
+		return receiving
+	}
+	if said := session(3 * time.Second); said != 3*time.Second {
+		t.Fatalf("it was receiving for %v of its first session", said)
+	}
+	for i := range 400 {
+		if said := session(2500*time.Millisecond + time.Duration(i%10)*TickEvery); said != 0 {
+			t.Fatalf("it was receiving for %v of session %d, which got no further", said, i)
+		}
+	}
+	if said := session(time.Minute); said < 55*time.Second {
+		t.Fatalf("it was receiving for only %v of a session that got further", said)
+	}
+	s.Receive(s.now, 0, s.write())
+	if said := session(time.Second); said != time.Second {
+		t.Errorf("it was receiving the next change for %v of a second", said)
+	}
+}

@@ -28,14 +28,14 @@ const (
 func nothingToCure() error { return nil }
 
 // Delay makes all that a member answers later by d, on top of any earlier delay. It needs [Options].Fronts.
-// For a router it delays all that comes from the store, and needs [Options].Links.
+// For a router it delays all that comes from the store, and needs [Options].Links too.
 // The delay takes d to build up, as a queue would. A sudden one would pass for silence, which raft notices by itself.
 func (n *Node) Delay(d time.Duration) (cure func() error, err error) {
 	var line *delayer
 	switch {
 	case n.front != nil:
 		line = &n.front.delayer
-	case n.link != nil:
+	case n.link != nil && n.cluster.opts.Fronts:
 		line = &n.link.delayer
 	default:
 		return nothingToCure, errors.New("only a member or a router can be delayed, in a cluster started for a drill that does so")

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 
 	"golang.org/x/time/rate"
@@ -31,8 +32,12 @@ func (c *Cluster) openLinks(context.Context) error {
 	}
 	for _, router := range c.Nodes(Router) {
 		router.link = &link{down: rate.NewLimiter(rate.Inf, linkChunk)}
+		carry := router.link.carry
+		if c.opts.Fronts {
+			carry = router.link.carryLate
+		}
 		for _, member := range c.Nodes(Store) {
-			address, err := router.link.open(c, 0, member.slot.Port, router.link.carry)
+			address, err := router.link.open(c, 0, member.slot.Port, carry)
 			if err != nil {
 				return err
 			}
@@ -63,7 +68,10 @@ func (n *Node) Narrow(perSecond int) (cure func() error, err error) {
 	}, nil
 }
 
-func (k *link) carry(near, far net.Conn) { k.delayer.carry(near, throttled{far, k.down}) }
+func (k *link) carry(near, far net.Conn) { _, _ = io.Copy(near, throttled{far, k.down}) }
+
+// carryLate also has a buffer, in which bytes can be delayed.
+func (k *link) carryLate(near, far net.Conn) { k.delayer.carry(near, throttled{far, k.down}) }
 
 // throttled hands over what it has read once the limit allows.
 type throttled struct {

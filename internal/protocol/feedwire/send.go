@@ -1,6 +1,7 @@
 package feedwire
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -14,6 +15,9 @@ import (
 // StallTimeout is how long either end of a transfer waits for the other to move.
 // A transfer that keeps moving may take any time.
 const StallTimeout = 5 * time.Second
+
+// OnlookerTurn is how long a member keeps its log, and a slot that another wants, for an onlooker's transfer.
+const OnlookerTurn = 2 * time.Minute
 
 // Fanout is how many checkpoints one follower is asked to send at once.
 const Fanout = 3
@@ -29,6 +33,7 @@ type Sender struct {
 	Active, Sent, Refused, Bytes atomic.Int64
 
 	onlookers atomic.Int64 // They are not in Active.
+	unseated  atomic.Int64 // Onlookers that have found no slot.
 }
 
 // CheckIdentity names this store in the reply. If the request is for another
@@ -59,11 +64,17 @@ func (s *Sender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer active.Add(-1)
 	if active.Add(1) > s.Limit {
 		s.Refused.Add(1)
+		if IsOnlooker(r.Header) {
+			s.unseated.Add(1)
+		}
 		http.Error(w, fmt.Sprintf("already sending %d checkpoints", s.Limit), http.StatusTooManyRequests)
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	out := &transfer{w: w, control: http.NewResponseController(w), bytes: &s.Bytes}
+	began, unseated := time.Now(), s.unseated.Load()
+	out := &transfer{w: w, control: http.NewResponseController(w), bytes: &s.Bytes, outstays: func() bool {
+		return IsOnlooker(r.Header) && time.Since(began) > OnlookerTurn && s.unseated.Load() > unseated
+	}}
 	err := WriteCheckpoint(pace.Writer(out), Label{Identity: s.Identity, Position: position, Tables: tables}, snapshot)
 	// The connection may be reused. A receiver notices a short checkpoint by itself.
 	_ = out.control.SetWriteDeadline(time.Time{})
@@ -74,12 +85,16 @@ func (s *Sender) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // transfer counts bytes, and frees the slot of a receiver that stops reading.
 type transfer struct {
-	w       http.ResponseWriter
-	control *http.ResponseController
-	bytes   *atomic.Int64
+	w        http.ResponseWriter
+	control  *http.ResponseController
+	bytes    *atomic.Int64
+	outstays func() bool
 }
 
 func (t *transfer) Write(p []byte) (int, error) {
+	if t.outstays() {
+		return 0, errors.New("another onlooker needs the slot")
+	}
 	// Socket buffers drain in large steps, so a slow receiver looks stalled for
 	// longer from this end. A front with no deadlines has timeouts of its own.
 	_ = t.control.SetWriteDeadline(time.Now().Add(4 * StallTimeout))

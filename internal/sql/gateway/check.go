@@ -6,14 +6,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// noteRefusal has the gateway check itself, if it may be to blame.
-func (g *Gateway) noteRefusal(r *Refusal) {
-	if r.Reason == BadResult || r.Reason == NotReady || r.Reason == Timeout {
-		g.doubted.Store(true)
-	}
-}
-
-// check tries what a statement needs beyond what the router checks, until that works again.
+// check tries what a statement needs beyond what the router checks, from any refusal until that works.
 func (g *Gateway) check(ctx context.Context) (fault string) {
 	if !g.doubted.Swap(false) {
 		return ""

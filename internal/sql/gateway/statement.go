@@ -97,6 +97,7 @@ func (g *Gateway) try(ctx context.Context, s Statement, do work) Answer {
 		case latest > a.snapshot.Version():
 			continue
 		}
+		g.doubted.Store(true)
 		return Answer{View: view, Refusal: refusal}
 	}
 }

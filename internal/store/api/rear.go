@@ -8,6 +8,13 @@ func (a *API) rear(c call) error {
 	if err != nil {
 		return err
 	}
+	notice, err := c.version(intake.NoticeParam)
+	if err != nil {
+		return err
+	}
+	if notice != nil {
+		a.Intake.TakeNotice(*notice)
+	}
 	return c.reply(a.Feed.Rear(c.query.Get("except"), wanted))
 }
 

@@ -151,17 +151,6 @@ func TestAStuckFollowerThatKeepsReconnectingHoldsWritersFor30sInAll(t *testing.T
 	}
 }
 
-func TestAFollowerThatLosesAPartOfAChangeWithEachSessionDoesNotHoldWritersForEver(t *testing.T) {
-	const watched = 20 * time.Minute
-	f := newFlapper(time.Second)
-	f.report.Receiving = true
-	held := f.run(watched)
-	if held < 30*time.Second {
-		t.Fatalf("it held writers for only %v", held)
-	}
-	testkit.KnownBug(t, "a follower whose sessions each bring only a part of a change holds writers without limit", held == watched)
-}
-
 // A slow follower tries the other members in turn, while one session carries the change.
 func TestWritersWaitForAFollowerThatReceivesFromOneMemberAndKeepsReconnectingToTheLeader(t *testing.T) {
 	leader, source := newFlapper(5*time.Second), newFlapper(time.Hour)

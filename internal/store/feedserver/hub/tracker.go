@@ -89,11 +89,12 @@ func (h *Hub) endTransfer(s *Session) {
 func (h *Hub) schedule() {
 	var sources, coming []*Session
 	seedWait := h.seedWait()
-	// An onlooker may keep its turn for ever, so it takes none that a router could have, here or at a peer.
+	// An onlooker may keep its turn for minutes, so it takes none that a router could have, here or at a peer.
 	slots := map[bool]int{false: StoreSlots, true: StoreSlots} // by whether they are for onlookers
 	for _, s := range h.sessions {
 		t := &s.transfer
-		if t.stage == landing && h.now.Sub(t.since) > landingLimit {
+		took := h.now.Sub(t.since)
+		if t.stage == landing && took > landingLimit || t.stage == fetching && s.hello.Onlooker() && took > feedwire.OnlookerTurn {
 			h.endTransfer(s)
 		}
 		if t.stage == fetching && t.peer == nil {

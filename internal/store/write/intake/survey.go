@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -8,21 +9,20 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 )
 
-// Acknowledged is one member's account of what it has told writers. A new leader does not
-// know what the old one acknowledged, so it takes all members' accounts to give the exact answer.
+// Acknowledged is one member's account of what writers may have been told.
 type Acknowledged struct {
-	// Highest is at least every version that this member has acknowledged, in this run
+	// Highest is at least every version that this member has acknowledged or had notice of, in this run
 	// or an earlier one, and every version acknowledged by one that has left.
 	Highest uint64 `json:"highest"`
 	// Members are the store's, in order, when the head was last counted as acknowledged.
 	Members []string `json:"members"`
+	// Noticed means that every leader since then has given notices.
+	Noticed bool `json:"noticed,omitempty"`
 	// ForAll marks the sequencer's account, whose Highest covers every member's.
 	ForAll bool `json:"for_all,omitempty"`
 }
@@ -45,11 +45,17 @@ func (l *ledger) enter(version uint64) {
 	l.entered = max(l.entered, version)
 }
 
-// open begins an account for a set of members, at a head that was read after they were known.
-func (l *ledger) open(members []string, head uint64) {
+func (l *ledger) cover(version uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.account = Acknowledged{Highest: max(l.account.Highest, head), Members: members}
+	l.account.Highest = max(l.account.Highest, version)
+}
+
+// open begins an account for a set of members, at a head that was read after they were known.
+func (l *ledger) open(members []string, noticed bool, head uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.account = Acknowledged{Highest: max(l.account.Highest, head), Members: members, Noticed: noticed}
 }
 
 func (l *ledger) read() (account Acknowledged, entered uint64) {
@@ -64,21 +70,21 @@ func (in *Intake) members() []string {
 	return slices.Sorted(slices.Values(append(in.cfg.Peers.Others(), in.cfg.Self)))
 }
 
-// keepLedger counts the whole log as acknowledged at the start, and whenever the members
-// change. What an earlier run or a former member told writers is known to nobody.
+// keepLedger counts the whole log as acknowledged at the start, at the upgrade, and whenever the members
+// change. What an earlier run, an earlier release or a former member told writers is known to nobody.
 func (in *Intake) keepLedger(ctx context.Context) {
-	var opened []string
+	var opened Acknowledged
 	for running := true; running; running = backoff.Sleep(ctx, lookEvery) {
-		members := in.members()
-		if slices.Equal(members, opened) {
+		members, noticed := in.members(), in.cfg.Upgraded != nil && in.cfg.Upgraded()
+		if slices.Equal(members, opened.Members) && noticed == opened.Noticed {
 			continue
 		}
 		reading, cancel := context.WithTimeout(ctx, hub.ReadTimeout)
 		head, err := in.cfg.QuorumHead(reading)
 		cancel()
 		if err == nil {
-			in.ledger.open(members, head.Version)
-			opened = members
+			in.ledger.open(members, noticed, head.Version)
+			opened = Acknowledged{Members: members, Noticed: noticed}
 		}
 	}
 }
@@ -95,7 +101,7 @@ func (in *Intake) AccountForAll(ctx context.Context) (Acknowledged, error) {
 	}
 	// What an earlier run or a former member acknowledged is from before this term.
 	_, entered := in.ledger.read()
-	return Acknowledged{Highest: max(inherited, entered), ForAll: true}, nil
+	return Acknowledged{Highest: max(inherited, entered), Members: in.members(), ForAll: true}, nil
 }
 
 // Account answers a call to [AccountPath].
@@ -111,31 +117,36 @@ func (in *Intake) Account() (Acknowledged, error) {
 // silentAfter is how long a survey waits for the other members once the sequencer has answered.
 const silentAfter = 250 * time.Millisecond
 
-// Survey returns a version above which none had been acknowledged when it was called. It asks
-// both the sequencer and all members, and takes the lower answer. Either is enough.
+// Survey returns a version above which none had been acknowledged when it was called. That is the lowest of what
+// the sequencer, all members, or any quorum of them can account for. The sequencer must say who makes a quorum.
 func (in *Intake) Survey(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var byAll uint64
-	allDone := make(chan error)
-	go func() {
-		var err error
-		byAll, err = in.surveyAll(ctx)
-		allDone <- err
-	}()
-	bySequencer, sequencerErr := in.surveySequencer(ctx)
+	members, gathered := in.members(), make(chan []Acknowledged)
+	go func() { gathered <- in.accountsOf(ctx, members) }()
+	sequencer, err := in.surveySequencer(ctx)
 	// After a failure too, since the next survey, which a new sequencer may answer, waits for this one.
 	defer time.AfterFunc(silentAfter, cancel).Stop()
-	switch allErr := <-allDone; {
-	case allErr != nil:
-		return bySequencer, sequencerErr
-	case sequencerErr != nil:
-		return byAll, nil
+	accounts := <-gathered
+
+	var bounds []uint64
+	if len(accounts) == len(members) {
+		bounds = append(bounds, accounts[len(accounts)-1].Highest)
 	}
-	return min(byAll, bySequencer), nil
+	if err == nil {
+		bounds = append(bounds, sequencer.Highest)
+		noticed := slices.DeleteFunc(accounts, func(a Acknowledged) bool { return !a.Noticed })
+		if quorum := len(members)/2 + 1; len(noticed) >= quorum && slices.Equal(sequencer.Members, members) {
+			bounds = append(bounds, noticed[quorum-1].Highest)
+		}
+	}
+	if len(bounds) == 0 {
+		return 0, err
+	}
+	return slices.Min(bounds), nil
 }
 
-func (in *Intake) surveySequencer(ctx context.Context) (uint64, error) {
+func (in *Intake) surveySequencer(ctx context.Context) (Acknowledged, error) {
 	reign := in.cfg.Peers.Reign()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -147,37 +158,27 @@ func (in *Intake) surveySequencer(ctx context.Context) (uint64, error) {
 	} else {
 		err = in.cfg.Peers.Call(ctx, reign.Leader, http.MethodGet, AccountPath+"?"+ForAllParam+"=true", nil, &account)
 	}
-	if err != nil {
-		return 0, err
+	if err == nil && !account.ForAll {
+		err = fmt.Errorf("member %q speaks only for itself", reign.Leader)
 	}
-	if !account.ForAll {
-		return 0, fmt.Errorf("member %q speaks only for itself", reign.Leader)
-	}
-	return account.Highest, nil
+	return account, err
 }
 
-// surveyAll fails unless every member answers before ctx ends.
-func (in *Intake) surveyAll(ctx context.Context) (uint64, error) {
-	members := in.members()
-	highest := make([]uint64, len(members))
-	calls, ctx := errgroup.WithContext(ctx)
+// accountsOf returns, lowest first, the accounts that come before ctx ends and count the same members.
+func (in *Intake) accountsOf(ctx context.Context, members []string) []Acknowledged {
+	accounts := make([]Acknowledged, len(members))
+	var calls sync.WaitGroup
 	for i, name := range members {
-		calls.Go(func() error {
-			account, err := in.accountOf(ctx, name)
-			if err != nil {
-				return fmt.Errorf("member %q: %w", name, err)
+		calls.Go(func() {
+			if account, err := in.accountOf(ctx, name); err == nil {
+				accounts[i] = account
 			}
-			if !slices.Equal(account.Members, members) {
-				return fmt.Errorf("member %q counts other members: %q", name, account.Members)
-			}
-			highest[i] = account.Highest
-			return nil
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		return 0, err
-	}
-	return slices.Max(highest), nil
+	calls.Wait()
+	accounts = slices.DeleteFunc(accounts, func(a Acknowledged) bool { return !slices.Equal(a.Members, members) })
+	slices.SortFunc(accounts, func(a, b Acknowledged) int { return cmp.Compare(a.Highest, b.Highest) })
+	return accounts
 }
 
 func (in *Intake) accountOf(ctx context.Context, member string) (account Acknowledged, err error) {

@@ -47,7 +47,8 @@ func TestASurveyCoversAllThatAnyMemberMayHaveAcknowledged(t *testing.T) {
 		o, three, heads := new(accounts), []string{"a", "b", "self"}, make(chan uint64)
 		p := peers.New(peers.Config{Self: "self", Members: three, Seats: o, HTTP: &http.Client{Transport: o}})
 		in := New(Config{
-			Self: "self", Peers: p, Rear: func(string, uint64) hub.Rear { return hub.Rear{} },
+			Upgraded: func() bool { return true },
+			Self:     "self", Peers: p, Rear: func(string, uint64) hub.Rear { return hub.Rear{} },
 			QuorumHead: func(ctx context.Context) (logentry.Position, error) {
 				select {
 				case version := <-heads:
@@ -90,6 +91,15 @@ func TestASurveyCoversAllThatAnyMemberMayHaveAcknowledged(t *testing.T) {
 		expect("with the sequencer's alone", 7)
 		o.of.Store("b", Acknowledged{Highest: 8, Members: three})
 		expect("with the sequencer's, where all members' are higher", 7)
+
+		o.of.Store("a", Acknowledged{Highest: 20, ForAll: true, Members: three, Noticed: true})
+		expect("with one account that may lack a notice", 20)
+		o.of.Store("b", Acknowledged{Highest: 2, Members: three, Noticed: true})
+		expect("with a quorum that has had no notice of what the sequencer inherited", othersHead)
+		in.TakeNotice(8)
+		expect("once one of those has had a notice", 8)
+		o.of.Store("a", Acknowledged{Highest: 20, ForAll: true, Members: []string{"a", "c", "d"}})
+		expect("with a quorum of members that the sequencer does not count", 20)
 
 		two := []string{"a", "self"}
 		p.SetMembers(two)

@@ -43,20 +43,18 @@ func TestOnlookersThatStallHoldNeitherTheBalancerNorTheLogForEver(t *testing.T) 
 	}
 	balancer := want()
 	p.commit()
-	for range forEver / time.Second {
+	hadTurn := false
+	for passed := range forEver / time.Second {
+		hadTurn = hadTurn || granted(balancer)
+		if passed == 60 && (hadTurn || trimmed()) {
+			t.Fatal("they lost their turns, or the log, within a minute")
+		}
 		for _, s := range append(stalled, balancer) {
 			p.Receive(p.now, s, &feedwire.Busy{})
 		}
 		p.wait(time.Second)
 	}
-	testkit.KnownBug(t, "onlookers that never end their transfers keep the balancer from a checkpoint", !granted(balancer))
-	testkit.KnownBug(t, "a member keeps its log for an onlooker that never ends its transfer", !trimmed())
-
-	for _, s := range stalled {
-		p.Leave(s)
-	}
-	p.wait(hub.TickEvery)
-	if !granted(balancer) || !trimmed() {
-		t.Fatal("something other than those onlookers holds the balancer or the log")
+	if !hadTurn || !trimmed() {
+		t.Errorf("the balancer has had its turn: %v; the log is trimmed: %v", hadTurn, trimmed())
 	}
 }

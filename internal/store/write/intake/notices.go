@@ -1,0 +1,82 @@
+package intake
+
+import (
+	"context"
+	"sync"
+)
+
+// A leader gives a quorum notice of a version before it acknowledges it. So any quorum's accounts cover
+// what a dead leader told writers, and a slow router need not wait for all that it had only committed.
+// Notices ride on looks, so a change that waits for no router waits for no further call.
+
+// NoticeParam, in a call to [RearPath], is for [Intake.TakeNotice].
+const NoticeParam = "notice"
+
+// notices tracks the versions that this member has given notice of.
+type notices struct {
+	mu      sync.Mutex
+	highest uint64
+	taken   map[string]uint64 // By member, this one too.
+	rose    chan struct{}     // Closed when one of those next does.
+}
+
+func newNotices() *notices { return &notices{taken: map[string]uint64{}, rose: make(chan struct{})} }
+
+// give has later looks carry a version, and reports whether earlier ones did not.
+func (n *notices) give(version uint64) (isNew bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	isNew = version > n.highest
+	n.highest = max(n.highest, version)
+	return isNew
+}
+
+func (n *notices) given() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.highest
+}
+
+func (n *notices) takenBy(member string, version uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if version > n.taken[member] {
+		n.taken[member] = version
+		close(n.rose)
+		n.rose = make(chan struct{})
+	}
+}
+
+// takers counts those of the members that have had notice of a version.
+func (n *notices) takers(members []string, version uint64) (count int, rose <-chan struct{}) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, member := range members {
+		if n.taken[member] >= version {
+			count++
+		}
+	}
+	return count, n.rose
+}
+
+// awaitNotice returns once a quorum has had notice of a version that is in this member's ledger.
+func (in *Intake) awaitNotice(ctx context.Context, version uint64) error {
+	if in.notices.give(version) {
+		in.looks.request()
+	}
+	for {
+		members := in.members()
+		count, rose := in.notices.takers(members, version)
+		if count > len(members)/2 {
+			return nil
+		}
+		select {
+		case <-rose:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// TakeNotice enters in this member's account a version that another is about to acknowledge.
+func (in *Intake) TakeNotice(version uint64) { in.ledger.cover(version) }
