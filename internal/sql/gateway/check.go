@@ -28,6 +28,6 @@ func (g *Gateway) tryDatabase(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	_, err = conn.Row(ctx, "SELECT 1")
+	_, err = conn.Row(ctx, "SELECT 'text'")
 	return err
 }
