@@ -21,6 +21,7 @@ type Outcome struct {
 	NewLeaders []NewLeader      `json:"new_leaders,omitempty"`
 	Lag        *LagCost         `json:"lag,omitempty"`
 	Zone       *ZoneCost        `json:"zone,omitempty"`
+	Absences   []Absence        `json:"absences,omitempty"`
 	// WorkersLost counts the times that engines were sent a fatal query.
 	WorkersLost int64 `json:"workers_lost,omitempty"`
 	// AllDownMS is how long after the start of the first fault every server was listed as down, if ever.
@@ -48,6 +49,9 @@ func (o Outcome) Print(w io.Writer) {
 	o.Result.Print(w)
 	for _, leader := range o.NewLeaders {
 		fmt.Fprintf(w, "new leader  %s, %d ms after the first fault began\n", leader.Name, leader.AfterMS)
+	}
+	for _, a := range o.Absences {
+		fmt.Fprintf(w, "not ready   %s, from %d to %d ms after the first fault began\n", a.Router, a.FromMS, a.ToMS)
 	}
 	if lag := o.Lag; lag != nil {
 		fmt.Fprintf(w, "lag         %.2f%% of queries were slow, and %.2f%% outside it; its server had %.1f%% of the requests before, %.1f%% during and %.1f%% after\n",
@@ -91,6 +95,8 @@ func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (
 	}
 	defer reigns.Stop()
 	faults := &timedInjector{Injector: b.Cluster}
+	absences := b.watchRouters(ctx)
+	defer func() { o.Absences = absences(faults.first.Load()) }()
 	watching, stop := context.WithCancel(ctx)
 	allDownAt := make(chan time.Time, 1)
 	go func() { allDownAt <- b.awaitAllDown(watching) }()
