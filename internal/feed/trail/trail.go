@@ -123,10 +123,7 @@ func (t *Trail) Applied(before *placement.Snapshot, d *placement.Delta, after *p
 	step := stepTo(after)
 	for i := range d.Tables {
 		td := &d.Tables[i]
-		table := placement.TableOf(td.Name) // A switch of generations changes it too.
-		if was, is := before.Table(table).OriginsDigest(), after.Table(table).OriginsDigest(); was != is {
-			step.Sums = append(step.Sums, feedwire.Sum{Table: table, Was: was, Is: is})
-		}
+		step.Sums = appendSums(step.Sums, before, td, after)
 		if before.Stored(td.Name).OriginsDigest() == after.Stored(td.Name).OriginsDigest() {
 			continue // Such as a move, which repeats its segments' origins.
 		}
@@ -138,6 +135,22 @@ func (t *Trail) Applied(before *placement.Snapshot, d *placement.Delta, after *p
 		}
 	}
 	t.unserved.add(step)
+}
+
+// appendSums adds those that td changes: its table's, and that of the table's next generation.
+func appendSums(sums []feedwire.Sum, before *placement.Snapshot, td *placement.TableDelta, after *placement.Snapshot) []feedwire.Sum {
+	table := placement.TableOf(td.Name)
+	if was, is := before.Table(table).OriginsDigest(), after.Table(table).OriginsDigest(); was != is {
+		sums = append(sums, feedwire.Sum{Table: table, Was: was, Is: is})
+	}
+	was, is := before.Staged(table).OriginsDigest(), after.Staged(table).OriginsDigest()
+	if td.Take && placement.IsStaged(td.Name) {
+		was = 0 // It begins anew, and has nothing of one that was abandoned.
+	}
+	if was != is {
+		sums = append(sums, feedwire.Sum{Table: placement.StagedName(table), Was: was, Is: is})
+	}
+	return sums
 }
 
 // Served makes the steps that led to s part of the trail.

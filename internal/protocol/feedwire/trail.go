@@ -19,6 +19,7 @@ type Step struct {
 }
 
 // Sum is a table's digest of origins, before a step and after it. They are equal where the follower came by a checkpoint.
+// A table's next generation has its own, under its staged name, from zero as it begins to zero as it ends.
 type Sum struct {
 	Table   string
 	Was, Is uint64

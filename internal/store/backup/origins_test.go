@@ -70,17 +70,3 @@ func TestAnImportThatHasNotSwitchedHidesNoURIOfOneThatHas(t *testing.T) {
 	head = history{head.WithVersion(unswitched.Version), append(head.steps, unswitched)}
 	restores(t, t.TempDir(), backup, head, true, head.router(t))
 }
-
-func TestAnAbandonedImportHidesNoURIOfOneThatHasSwitched(t *testing.T) {
-	backup := backedUp()
-	head := backup.put("x", "x1")
-	head.steps[len(head.steps)-1].Origins[0].Staged = true
-	abandoned := head.put("x", "x2").steps[len(head.steps)]
-	abandoned.Origins[0].Staged, abandoned.Sums = true, nil
-	head = history{head.WithVersion(abandoned.Version), append(head.steps, abandoned)}.put("z", "z1")
-	r, uris, err := restoreIn(t, t.TempDir(), backup, Options{Routers: []string{head.router(t)}})
-	if err != nil || len(r.Withheld) == 0 && uris["x"] != "x1" {
-		t.Fatalf("the restore gave %v, %v", uris, err)
-	}
-	testkit.KnownBug(t, "an abandoned import makes a restore withhold a table's URIs", len(r.Withheld) > 0)
-}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // trailed is the steps that set origins, from any routers' trails. Some may be of
@@ -45,6 +46,7 @@ func (t trailed) through(version uint64) []feedwire.Step {
 type tableStep struct {
 	stepKey
 	sum     feedwire.Sum      // Zero if it only staged segments.
+	staged  feedwire.Sum      // Zero unless it changed the table's next generation. An earlier release noted none.
 	origins []feedwire.Origin // Of those segments that the table still has.
 }
 
@@ -60,7 +62,11 @@ func byTable(steps []feedwire.Step, tableOf map[uint64]string) map[string][]tabl
 			return &split[table][len(split[table])-1]
 		}
 		for _, sum := range step.Sums {
-			partIn(sum.Table).sum = sum
+			if part := partIn(placement.TableOf(sum.Table)); placement.IsStaged(sum.Table) {
+				part.staged = sum
+			} else {
+				part.sum = sum
+			}
 		}
 		for _, o := range step.Origins {
 			if table, listed := tableOf[o.ID]; listed {
@@ -73,18 +79,29 @@ func byTable(steps []feedwire.Step, tableOf map[uint64]string) map[string][]tabl
 }
 
 func (s tableStep) frame() feedwire.Step {
-	return feedwire.Step{Version: s.version, Digest: s.digest, Origins: s.origins, Sums: []feedwire.Sum{s.sum}}
+	return feedwire.Step{Version: s.version, Digest: s.digest, Origins: s.origins, Sums: []feedwire.Sum{s.sum, s.staged}}
 }
 
 // chain follows a table's digest of origins back from one value toward another, by steps that come
 // newest first. So it leaves out those that a restore undid, and all before a gap.
+//
+// From a switch it also follows the generation that was switched in, and so leaves out those that were abandoned.
 func chain(steps []tableStep, from, to uint64) (linked []tableStep) {
+	var generation uint64 // Its digest, or zero outside one.
 	for _, step := range steps {
-		switch {
-		case step.sum.Table == "" && step.origins[0].Staged && len(linked) > 0: // Only a later step can have switched it in.
+		ofTable := step.sum.Table != "" && from != to && step.sum.Is == from
+		switches := ofTable && step.staged.Is == 0 && step.staged.Was != 0
+		fills := generation != 0 && step.staged.Is == generation
+		// An earlier release's trail shows only that a later step may have switched it in.
+		mayFill := step.sum.Table == "" && step.staged.Table == "" && step.origins[0].Staged && len(linked) > 0
+		if ofTable {
+			from = step.sum.Was
+		}
+		if switches || fills {
+			generation = step.staged.Was
+		}
+		if ofTable || fills || mayFill {
 			linked = append(linked, step)
-		case step.sum.Table != "" && from != to && step.sum.Is == from:
-			linked, from = append(linked, step), step.sum.Was
 		}
 	}
 	return linked
