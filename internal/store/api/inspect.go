@@ -22,11 +22,13 @@ func (a *API) segment(c call) error {
 	if ref.Table == "" || ref.Name == "" {
 		return refusal.New(refusal.Malformed, "parameters table and segment are both needed")
 	}
-	snapshot, err := a.snapshot(c, "version")
+	at, err := a.earlier(c, func(other history.Ref) bool { return other == ref })
 	if err != nil {
 		return err
 	}
-	found := client.Location{Version: snapshot.Version(), Leaving: leavingCopies(snapshot, ref)}
+	snapshot := at.Snapshot
+	entries, head := a.History.All()
+	found := client.Location{Version: snapshot.Version(), Leaving: leavingCopies(head, ref)} // The log gives no earlier ledger back.
 	if s, ok := snapshot.Table(ref.Table).Lookup(ref.Name); ok {
 		found.Segment = new(lines.Segment(ref.Table, &s, lines.NamesIn(snapshot)))
 		var problems map[string]string
@@ -45,7 +47,6 @@ func (a *API) segment(c call) error {
 			found.Replicas = append(found.Replicas, replica)
 		}
 	}
-	entries, head := a.History.All()
 	found.Changes, err = rewinding(a, c, func() ([]client.LogLine, error) {
 		return changesTo(ref, entries, snapshot.Version(), lines.LogNames(head, entries))
 	})
@@ -83,34 +84,39 @@ func (a *API) diff(c call) error {
 	if err != nil {
 		return err
 	}
-	to, err := a.snapshot(c, "to")
+	later, latest, err := a.after(c, "to")
 	if err != nil {
 		return err
 	}
-	if from > to.Version() {
-		return refusal.New(refusal.Invalid, "version %d is later than version %d", from, to.Version())
+	to := latest.Version() - uint64(len(later))
+	if from > to {
+		return refusal.New(refusal.Invalid, "version %d is later than version %d", from, to)
 	}
 	entries, head, err := a.since(from)
 	if err != nil {
 		return err
 	}
 	name := lines.LogNames(head, entries)
-	return c.stream(to.Version(), func(out *stream) (failed error) {
+	return c.stream(to, func(out *stream) (failed error) {
 		write := func(d client.Difference) bool {
 			failed = out.value(d)
 			return failed == nil
 		}
 		first := true
-		for page, err := range history.Pages(entries[:to.Version()-from]) {
+		for page, err := range history.Pages(entries[:to-from]) {
+			if err != nil {
+				return err
+			}
+			at, err := a.rewind(c, latest, later, page.Has) // One page's segments fit in another.
 			if err != nil {
 				return err
 			}
 			if first {
-				fleetDifferences(page, to, write)
+				fleetDifferences(page, at.Snapshot, write)
 				first = false
 			}
 			if failed == nil {
-				segmentDifferences(page, to, name, write)
+				segmentDifferences(page, at.Snapshot, name, write)
 			}
 			if failed != nil {
 				break

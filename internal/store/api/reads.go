@@ -3,12 +3,9 @@ package api
 import (
 	"fmt"
 
-	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
-	"github.com/tidemark/tidemark/internal/store/ops"
-	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -16,26 +13,39 @@ import (
 // takes memory in proportion to what has changed since its version.
 const maxRewinds = 2
 
-// snapshot returns the version that a parameter names, or else the true head.
-func (a *API) snapshot(c call, parameter string) (*placement.Snapshot, error) {
-	version, err := c.version(parameter)
+// earlier returns the version that the request names, or else the true head, as far as the wanted segments go.
+func (a *API) earlier(c call, wanted func(history.Ref) bool) (*history.Earlier, error) {
+	entries, head, err := a.after(c, "version")
 	if err != nil {
 		return nil, err
+	}
+	return a.rewind(c, head, entries, wanted)
+}
+
+// after returns a head, and its entries since the version that a parameter names. Without one, it is the true head.
+func (a *API) after(c call, parameter string) ([]logentry.Entry, *placement.Snapshot, error) {
+	version, err := c.version(parameter)
+	if err != nil {
+		return nil, nil, err
 	}
 	// A committed version is the same everywhere, so it needs no quorum.
 	if version == nil || *version > a.History.Extent().Head || a.Keeper.Err() != nil {
 		if err := a.sync(c.Context(), syncTimeout); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if _, head := a.History.Head(); version == nil || *version == head.Version() {
-		return head, nil
+		return nil, head, nil
 	}
-	entries, head, err := a.since(*version)
-	if err != nil {
-		return nil, err
+	return a.since(*version)
+}
+
+func (a *API) rewind(c call, head *placement.Snapshot, entries []logentry.Entry, wanted func(history.Ref) bool) (*history.Earlier, error) {
+	work := func() (*history.Earlier, error) { return history.Rewind(head, entries, wanted) }
+	if len(entries) == 0 {
+		return work()
 	}
-	return rewinding(a, c, func() (*placement.Snapshot, error) { return history.Rewind(head, entries) })
+	return rewinding(a, c, work)
 }
 
 func rewinding[T any](a *API, c call, work func() (T, error)) (none T, err error) {
@@ -55,52 +65,13 @@ func (a *API) since(version uint64) ([]logentry.Entry, *placement.Snapshot, erro
 	return entries, head, err
 }
 
-func (a *API) placement(c call) error {
-	snapshot, err := a.snapshot(c, "version")
-	if err != nil {
-		return err
-	}
-	only, name := c.query.Get("table"), lines.NamesIn(snapshot)
-	if c.query.Has("table") && snapshot.Table(only) == nil {
-		return refusal.New(refusal.NotFound, "unknown table %q", only)
-	}
-	exports := c.Request.Header.Get("Prefer") == client.PreferExport
-	if exports {
-		a.History.NoteExport(snapshot.Version())
-	}
-	identity := a.Status().Identity
-	return c.stream(snapshot.Version(), func(out *stream) error {
-		for t := range snapshot.Tables() {
-			if only != "" && t.Name() != only {
-				continue
-			}
-			fields := lines.ExportFields(ops.ReadingSettings(t.Settings()), snapshot.Version(), identity)
-			left := t.Len()
-			for s := range t.All() {
-				if exports {
-					lines.WriteExported(&out.Writer, t.Name(), s, name, fields)
-				} else {
-					lines.WriteSegment(&out.Writer, t.Name(), &s, name)
-				}
-				if left--; left > 0 {
-					lines.MarkMoreFollow(&out.Writer)
-				}
-				if err := out.endLine(); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-}
-
 func (a *API) servers(c call) error {
-	snapshot, err := a.snapshot(c, "version")
+	at, err := a.earlier(c, func(history.Ref) bool { return false })
 	if err != nil {
 		return err
 	}
-	return c.stream(snapshot.Version(), func(out *stream) error {
-		for s := range snapshot.Servers() {
+	return c.stream(at.Snapshot.Version(), func(out *stream) error {
+		for s := range at.Servers() {
 			if err := out.value(lines.Server(s)); err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/go-faster/jx"
@@ -87,7 +88,26 @@ func snapshotAt(h *history.History, version uint64) (*placement.Snapshot, error)
 	if err != nil {
 		return nil, err
 	}
-	return history.Rewind(head, entries)
+	at, err := history.Rewind(head, entries, func(history.Ref) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	whole := &placement.Delta{Servers: slices.Collect(at.Servers())}
+	for table := range at.Snapshot.Tables() {
+		td := placement.TableDelta{Name: table.Name(), Settings: table.Settings()}
+		for s, err := range at.Segments(td.Name) {
+			if err != nil {
+				return nil, err
+			}
+			td.Put = append(td.Put, s)
+		}
+		whole.Tables = append(whole.Tables, td)
+	}
+	s, err := placement.Empty(0).Seal(whole) // It refuses a segment that comes twice.
+	if err != nil {
+		return nil, err
+	}
+	return s.WithVersion(version), nil
 }
 
 func TestUndoingEntriesGivesEveryEarlierSnapshot(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 func TestPagesAreSmallAndTogetherHaveTheWholePastInOrder(t *testing.T) {
 	const most = 3
-	history.Shrink(t, most, 1<<20)
+	history.Shrink(t, most)
 	rapid.Check(t, func(t *rapid.T) {
 		h, _ := randomHistory(t)
 		entries, _ := h.All()
@@ -36,9 +36,9 @@ func TestPagesAreSmallAndTogetherHaveTheWholePastInOrder(t *testing.T) {
 	})
 }
 
-func TestUndoingEntriesInBatchesAndPagesGivesEveryEarlierSnapshot(t *testing.T) {
-	history.Shrink(t, 2, 1)
+func TestUndoingEntriesInPagesGivesEveryEarlierSnapshot(t *testing.T) {
+	history.Shrink(t, 2)
 	TestUndoingEntriesGivesEveryEarlierSnapshot(t)
-	history.Shrink(t, 100, 500)
+	history.Shrink(t, 5)
 	TestUndoingEntriesGivesEveryEarlierSnapshot(t)
 }

@@ -22,8 +22,18 @@ type Past struct {
 	through *Ref // The last segment of a page, if another page follows.
 }
 
+// Has reports whether a segment is among those that were touched.
+func (p *Past) Has(ref Ref) bool {
+	_, touched := p.Segments[ref]
+	return touched
+}
+
 // Before works out the past of a run of entries.
-func Before(entries []logentry.Entry) (*Past, error) { return pageAfter(entries, Ref{}, math.MaxInt) }
+func Before(entries []logentry.Entry) (*Past, error) {
+	return pageAfter(entries, anySegment, Ref{}, math.MaxInt)
+}
+
+func anySegment(Ref) bool { return true }
 
 // pageSegments keeps a page to about 100 MiB. Each costs a walk through all the entries.
 var pageSegments = 400_000
@@ -33,7 +43,7 @@ var pageSegments = 400_000
 func Pages(entries []logentry.Entry) iter.Seq2[*Past, error] {
 	return func(yield func(*Past, error) bool) {
 		for after := new(Ref); after != nil; {
-			page, err := pageAfter(entries, *after, pageSegments)
+			page, err := pageAfter(entries, anySegment, *after, pageSegments)
 			if err != nil {
 				yield(nil, err)
 				return
@@ -46,8 +56,8 @@ func Pages(entries []logentry.Entry) iter.Seq2[*Past, error] {
 	}
 }
 
-// pageAfter keeps only the first segments after a given one, and fewer than most.
-func pageAfter(entries []logentry.Entry, after Ref, most int) (*Past, error) {
+// pageAfter keeps only the first wanted segments after a given one, and fewer than most.
+func pageAfter(entries []logentry.Entry, wanted func(Ref) bool, after Ref, most int) (*Past, error) {
 	p := &Past{Segments: map[Ref]*placement.Segment{}, Servers: map[placement.ServerID]*placement.Server{}, Tables: map[string]placement.Attrs{}}
 	for _, e := range entries {
 		step, err := Scan(e)
@@ -55,7 +65,7 @@ func pageAfter(entries []logentry.Entry, after Ref, most int) (*Past, error) {
 			return nil, err
 		}
 		for ref, old := range step.Touched() {
-			if ref.Compare(after) <= 0 || p.through != nil && ref.Compare(*p.through) > 0 {
+			if !ref.within(after, p.through) || !wanted(ref) {
 				continue
 			}
 			p.keepSegment(ref, old)
@@ -106,43 +116,13 @@ func keepFirst[K comparable, V any](m map[K]V, key K, value V) {
 	}
 }
 
-// Rewind undoes entries, which must end at the snapshot's version. Its cost grows
-// with what they changed, not with the size of the tables.
-func Rewind(s *placement.Snapshot, entries []logentry.Entry) (*placement.Snapshot, error) {
-	if len(entries) == 0 {
-		return s, nil
-	}
-	version := entries[0].Version - 1
-	for len(entries) > 0 {
-		first := startOfLastBatch(entries)
-		for page, err := range Pages(entries[first:]) {
-			if err == nil {
-				s, err = s.Seal(page.from(s))
-			}
-			if err != nil {
-				return nil, fmt.Errorf("going back to version %d: %w", version, err)
-			}
-		}
-		entries = entries[:first]
-	}
-	return s.WithVersion(version), nil
+// within reports whether r is on a page, whose end may be open.
+func (r Ref) within(after Ref, through *Ref) bool {
+	return r.Compare(after) > 0 && (through == nil || r.Compare(*through) <= 0)
 }
 
-// batchBytes of entries touch less than a page of segments.
-var batchBytes = 2 << 20
-
-// startOfLastBatch returns the first of the last entries that are undone together. A
-// switch is short however much it touches, so it goes alone.
-func startOfLastBatch(entries []logentry.Entry) int {
-	first := len(entries) - 1
-	for bytes := entries[first].Size(); first > 0 && entries[first].Switches == nil; first-- {
-		bytes += entries[first-1].Size()
-		if bytes > batchBytes || entries[first-1].Switches != nil {
-			break
-		}
-	}
-	return first
-}
+// laterMark starts the name of a server that came later. Every writer's name is UTF-8, which has no such byte.
+const laterMark = "\xff"
 
 // from returns the delta that takes now back to p.
 func (p *Past) from(now *placement.Snapshot) *placement.Delta {
@@ -152,12 +132,9 @@ func (p *Past) from(now *placement.Snapshot) *placement.Delta {
 		switch later, listed := now.Server(id); {
 		case old != nil:
 			restored = append(restored, *old)
-		case listed && p.through == nil:
-			d.Retire = append(d.Retire, id)
 		case listed:
-			// Until the last page, segments may list it. But a server that comes back may
-			// need its name, so it takes one that is not UTF-8, as every writer's is.
-			later.Name = fmt.Sprint("\xff", id)
+			// Segments outside the page may list it. But a server that comes back may need its name.
+			later.Name = fmt.Sprint(laterMark, id)
 			d.Servers = append(d.Servers, later)
 		}
 	}

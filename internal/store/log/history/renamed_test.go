@@ -8,7 +8,7 @@ import (
 )
 
 func TestARewindInPagesBringsBackAServerWhoseNameWasTakenAgain(t *testing.T) {
-	history.Shrink(t, 2, 1<<20)
+	history.Shrink(t, 2)
 	on := func(server placement.ServerID) []placement.TableDelta {
 		table := placement.TableDelta{Name: "t"}
 		for i, name := range []string{"a", "b", "c", "d"} {
