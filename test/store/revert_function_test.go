@@ -38,3 +38,12 @@ func TestARevertThatBringsBackAColumnAllowsForLaterSegments(t *testing.T) {
 	f.revertVersions(changed, changed)
 	f.expectSettings("t", want)
 }
+
+func TestARevertOfAColumnAloneKeepsPruning(t *testing.T) {
+	f := start(t, clustertest.Options{Stores: 1})
+	f.apply(declare("x"), add(segment("t", "a", 1, "x")), settings("t", scheme("4", "")))
+	named := f.apply(settings("t", map[string]string{"x_pinot_partition_column": "customer"}))
+	f.apply(add(segment("other", "a", 1, "x")))
+	f.revertVersions(named, named)
+	f.expectSettings("t", scheme("4", ""))
+}

@@ -16,6 +16,7 @@ import (
 type undoer struct {
 	head    *placement.Snapshot
 	run     *run
+	from    uint64         // The run's first version.
 	later   *premise.Later // Read up to head.
 	name    lines.Names
 	partial bool

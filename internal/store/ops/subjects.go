@@ -22,6 +22,9 @@ func (c *Change) Subjects() iter.Seq2[int, premise.Subject] {
 		var subjects []premise.Subject
 		for i, o := range c.ops {
 			subjects = appendSubjects(subjects[:0], o)
+			if o, sets := o.(*tableOp); sets && c.OfJob && o.setsColumnAlone() {
+				subjects = append(subjects, premise.Contents(o.name))
+			}
 			for _, s := range subjects {
 				if !yield(i, s) {
 					return
@@ -29,6 +32,12 @@ func (c *Change) Subjects() iter.Seq2[int, premise.Subject] {
 			}
 		}
 	}
+}
+
+// setsColumnAlone reports whether the op makes no allowance for segments that follow the column it ends.
+func (o *tableOp) setsColumnAlone() bool {
+	_, sets := o.settings[SettingColumn]
+	return sets && len(o.settings) == 1
 }
 
 // Joins yields the halves that each op gives a hybrid table, with the op's index.
