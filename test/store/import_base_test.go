@@ -173,10 +173,13 @@ func TestABaseOlderThanTheLogIsJudgedByWhenItsTablesDataLastChanged(t *testing.T
 	f.same("segments that a prune would spare", f.importAsIs(onlyA("added"), client.ImportOptions{Base: options.Base, Prune: true, DryRun: true}).Newer, 1)
 	trimPast(options.Base, keep)
 
-	for _, table := range []string{"added", "pruned", "dropped"} {
+	for _, table := range []string{"pruned", "dropped"} {
 		f.expectStale(onlyA(table), options, "older than the log")
 	}
 	f.importAsIs(jsonLines([]client.Segment{segment("added", "c", 1, "x")}).Bytes(), client.ImportOptions{Base: options.Base})
+	pruned := f.importAsIs(onlyA("added"), options)
+	f.same("removed and spared", [2]int{pruned.Removed, pruned.Newer}, [2]int{1, 2})
+	f.same("the later segment's servers", f.head()["added/later"].Replicas, []string{"x"})
 	done := f.importAsIs(onlyA("moved"), options)
 	f.same("removed and kept", [2]int{done.Removed, done.Kept}, [2]int{1, 1})
 	f.same("servers", f.head()["moved/a"].Replicas, []string{"y"})

@@ -45,7 +45,7 @@ func (c *checker) checkTable(table string, takes bool) error {
 	}
 	data := premise.DataOf(c.head, table)
 	switch {
-	case data.Changed() <= base, data.Taken <= base && !takes:
+	case data.Changed() <= base, data.Taken <= base && !takes, c.since.onlyAdded[table]:
 		return nil
 	case base != 0:
 		return refusal.New(refusal.Changed, "the file's base, %d, is older than the log, and the data of table %q may have changed as late as version %d, "+

@@ -67,7 +67,7 @@ func (m *rowModel) write(_ context.Context, part intake.Part) (uint64, error) {
 	m.nextID += uint64(change.Lines)
 	delta := testkit.Must(draft.Delta(func(placement.ServerID, placement.SegmentID) bool { return true }))
 	draft.AddRecords(delta)
-	delta = premise.NoteData(head, delta)
+	delta = premise.NoteData(head, delta, part.Job)
 	delta.Version = at.Version + 1
 	next := testkit.Must(head.Seal(delta))
 	meta := history.Meta{Token: string(part.Job), Undo: testkit.Must(history.Undo(head, delta))}
@@ -241,10 +241,7 @@ func TestNoJobLosesARowOrBringsOneTwiceAndAddsAndMovesRefuseNone(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"change": m.change, "make a file": m.makeFile, "import": m.importFile, "revert": m.revert,
 			"trim": func(t *rapid.T) {
-				oldest := m.History.Extent().Oldest
-				if m.History.Trim(uint64(20-rapid.IntRange(0, 20).Draw(t, "short")), math.MaxInt64); m.History.Extent().Oldest > oldest {
-					m.owesNothing()
-				}
+				m.History.Trim(uint64(20-rapid.IntRange(0, 20).Draw(t, "short")), math.MaxInt64)
 			},
 			"": m.check,
 		})

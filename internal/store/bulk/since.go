@@ -15,9 +15,11 @@ import (
 // since is what the log shows to have become of a file's tables, from their bases up to one head.
 type since struct {
 	// bases has the tables whose bases the log reaches.
-	bases   map[string]uint64
-	fates   map[history.Ref]fate
-	dropped map[string]uint64 // Tables, with the last version that dropped each.
+	bases map[string]uint64
+	// onlyAdded has those of the others to which the store's record shows that segments were merely added.
+	onlyAdded map[string]bool
+	fates     map[history.Ref]fate
+	dropped   map[string]uint64 // Tables, with the last version that dropped each.
 	// lostUntil has, for each table, the latest end of any of the base's segments that has gone or changed.
 	lostUntil map[string]int64
 	name      lines.Names
@@ -41,12 +43,14 @@ type fate struct {
 
 // readSince reads the entries that lead to head.
 func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[string]uint64) (*since, error) {
-	s := &since{bases: map[string]uint64{}, fates: map[history.Ref]fate{}, dropped: map[string]uint64{}, lostUntil: map[string]int64{}}
+	s := &since{bases: map[string]uint64{}, onlyAdded: map[string]bool{}, fates: map[history.Ref]fate{}, dropped: map[string]uint64{}, lostUntil: map[string]int64{}}
 	oldest, first := head.Version()-uint64(len(entries)), head.Version()
 	for table, base := range bases {
 		if base >= oldest {
 			s.bases[table] = base
 			first = min(first, base)
+		} else {
+			s.readAdds(head, table, base)
 		}
 	}
 	entries = entries[first-oldest:]
@@ -59,6 +63,18 @@ func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[str
 		s.read(step)
 	}
 	return s, nil
+}
+
+func (s *since) readAdds(head *placement.Snapshot, table string, base uint64) {
+	adds, shown := premise.OnlyAddsSince(head, table, base)
+	if s.onlyAdded[table] = shown; len(adds) == 0 {
+		return
+	}
+	for segment := range head.Table(table).All() {
+		if add, later := adds[segment.ID]; later {
+			s.fates[history.Ref{Table: table, Name: segment.Name}] = fate{changed: add.Version, added: true, imported: add.Imported}
+		}
+	}
 }
 
 func (s *since) read(step history.Step) {

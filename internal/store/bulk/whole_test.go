@@ -101,7 +101,10 @@ func TestAnUnrelatedAddBarsNoPruneWhoseBaseHasLeftTheLog(t *testing.T) {
 	options := client.ImportOptions{Base: m.History.Extent().Head, Prune: true}
 	m.apply(putOn("x", "t", "later", "3"))
 	m.History.Trim(0, math.MaxInt64)
-	err := m.run(t, `{"table":"t","segment":"a","content":"1","replicas":["x"]}`, options)
-	testkit.KnownBug(t, "an add bars a prune whose base has left the log", refusal.Is(err, refusal.Changed))
-	m.expectRows(t, "1", "2", "3")
+	const a = `{"table":"t","segment":"a","content":"1 4","replicas":["x"]}` + "\n"
+	if err := m.run(t, a+`{"table":"t","segment":"later","content":"5","replicas":["x"]}`, options); !refusal.Is(err, refusal.Changed) {
+		t.Errorf("a file that overwrites the add gave %v", err)
+	}
+	testkit.Check(m.run(t, a, options))
+	m.expectRows(t, "1", "3", "4")
 }

@@ -18,7 +18,7 @@ func putting(name string, id placement.SegmentID) *placement.Delta {
 
 func TestNoBaseFromBeforeARestoreOrAnUpgradePassesForUnchanged(t *testing.T) {
 	next := func(s *placement.Snapshot, d *placement.Delta) *placement.Snapshot {
-		d = premise.NoteData(s, d)
+		d = premise.NoteData(s, d, "")
 		d.Version = s.Version() + 1
 		return testkit.Must(s.Seal(d))
 	}

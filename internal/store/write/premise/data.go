@@ -69,7 +69,7 @@ func DataOf(s *placement.Snapshot, table string) Data {
 }
 
 // NoteData returns d, which is to follow head, with the facts that keep the record true. It adds none until the record has started.
-func NoteData(head *placement.Snapshot, d *placement.Delta) *placement.Delta {
+func NoteData(head *placement.Snapshot, d *placement.Delta, by Job) *placement.Delta {
 	if head.Fact(factStart) == "" {
 		return d
 	}
@@ -82,6 +82,7 @@ func NoteData(head *placement.Snapshot, d *placement.Delta) *placement.Delta {
 		}
 		if td.Drop && td.Settings == nil && len(td.Put) == 0 {
 			facts = append(facts, placement.Fact{Key: factTable + td.Name}, placement.Fact{Key: factDropped(td.Name), Value: strconv.FormatUint(version, 10)})
+			facts = append(facts, forgetAdds(head, td.Name)...)
 			continue
 		}
 		table := head.Table(td.Name)
@@ -98,6 +99,11 @@ func NoteData(head *placement.Snapshot, d *placement.Delta) *placement.Delta {
 			data.Given = version
 		}
 		facts = append(facts, placement.Fact{Key: factTable + td.Name, Value: fmt.Sprint(data.Taken, data.Given)})
+		if takes || td.Take || td.Drop {
+			facts = append(facts, endAdds(head, td.Name)...)
+		} else if gives {
+			facts = append(facts, listAdds(head, td, by)...)
+		}
 	}
 	if len(facts) == 0 {
 		return d

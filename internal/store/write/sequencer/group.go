@@ -152,7 +152,7 @@ func (t *term) add(g *group, j *job) (uint64, error) {
 		return g.tip.Version, err
 	}
 	delta = stage.Mirror(g.snapshot, delta)
-	delta = premise.NoteData(g.snapshot, delta)
+	delta = premise.NoteData(g.snapshot, delta, premise.Job(j.meta.Token))
 	delta = ledger.Record(g.snapshot, delta, j.force)
 	v, err := t.seal(g.tip, g.snapshot, delta, j.meta)
 	if errors.Is(err, placement.ErrDigest) {
