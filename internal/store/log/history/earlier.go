@@ -68,7 +68,7 @@ func (e *Earlier) undo() error {
 	version := e.entries[0].Version - 1
 	page, err := pageAfter(e.entries, e.wanted, e.after, pageSegments)
 	if err == nil {
-		e.Snapshot, err = e.head.Seal(page.from(e.head))
+		e.Snapshot, err = page.drainInto(e.head)
 	}
 	if err != nil {
 		return fmt.Errorf("going back to version %d: %w", version, err)

@@ -124,8 +124,20 @@ func (r Ref) within(after Ref, through *Ref) bool {
 // laterMark starts the name of a server that came later. Every writer's name is UTF-8, which has no such byte.
 const laterMark = "\xff"
 
-// from returns the delta that takes now back to p.
-func (p *Past) from(now *placement.Snapshot) *placement.Delta {
+// sealSegments is how many go back in one delta. A whole page's would take as much memory again.
+const sealSegments = 32_000
+
+// drainInto takes s back to p, and empties p of segments as it goes.
+func (p *Past) drainInto(s *placement.Snapshot) (*placement.Snapshot, error) {
+	s, err := s.Seal(p.fleetFrom(s))
+	for err == nil && len(p.Segments) > 0 {
+		s, err = s.Seal(p.takeSegments(s))
+	}
+	return s, err
+}
+
+// fleetFrom returns the delta that takes now's servers and tables back to p.
+func (p *Past) fleetFrom(now *placement.Snapshot) *placement.Delta {
 	d := new(placement.Delta)
 	var restored []placement.Server
 	for id, old := range p.Servers {
@@ -139,30 +151,33 @@ func (p *Past) from(now *placement.Snapshot) *placement.Delta {
 		}
 	}
 	d.Servers = append(d.Servers, restored...)
-	tables := map[string]*placement.TableDelta{}
 	for name, settings := range p.Tables {
-		tables[name] = &placement.TableDelta{Name: name, Drop: settings == nil, Settings: settings}
-	}
-	for ref, old := range p.Segments {
-		t := tables[ref.Table]
-		if t == nil {
-			t = &placement.TableDelta{Name: ref.Table}
-			tables[ref.Table] = t
-		}
-		switch {
-		case t.Drop:
-		case old != nil:
-			t.Put = append(t.Put, *old)
-		default:
-			if _, ok := now.Table(ref.Table).Lookup(ref.Name); ok {
-				t.Remove = append(t.Remove, ref.Name)
-			}
-		}
-	}
-	for name, t := range tables {
-		if !t.Drop || now.Table(name) != nil {
-			d.Tables = append(d.Tables, *t)
+		if settings != nil || now.Table(name) != nil {
+			d.Tables = append(d.Tables, placement.TableDelta{Name: name, Drop: settings == nil, Settings: settings})
 		}
 	}
 	return d
+}
+
+// takeSegments moves some of p's segments into a delta for now, which has p's tables already.
+func (p *Past) takeSegments(now *placement.Snapshot) *placement.Delta {
+	tables := map[string]placement.TableDelta{}
+	stopAt := len(p.Segments) - sealSegments
+	for ref, old := range p.Segments {
+		if len(p.Segments) == stopAt {
+			break
+		}
+		delete(p.Segments, ref)
+		t := tables[ref.Table]
+		if old != nil {
+			t.Put = append(t.Put, *old)
+		} else if _, listed := now.Table(ref.Table).Lookup(ref.Name); listed {
+			t.Remove = append(t.Remove, ref.Name)
+		} else {
+			continue
+		}
+		t.Name = ref.Table
+		tables[ref.Table] = t
+	}
+	return &placement.Delta{Tables: slices.Collect(maps.Values(tables))}
 }
