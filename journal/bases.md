@@ -72,11 +72,18 @@ The revert's rule looks across tables, since rows may be archived by an add in o
 
 Two large reverts that overlap were right. With old and new members side by side, an old one refuses `base`, in a line or as a parameter, and does not ignore it.
 
-### Beyond the log, an add still bars a prune
+### Beyond the log, an add barred a prune
 
 Segment ids seemed to tell which segments came after a base, since they mostly rise. But a change gets its ids before its servers load, so a low id can commit late, and a revert brings back old ids.
 A prune that trusted them would drop an acknowledged segment. A few marks of version and id would not do either: under steady adds, some segments always lie between the two marks around the base.
-Only a record of each add is exact, and that is the option that lost above. This stays a known refusal.
+Only a record of each add is exact, and that is the option that lost above.
+
+It had lost as a field in every segment. But a base from before a table's last loss is refused anyway, so only the adds since that loss are needed, and only by the store.
+They are now a list of facts, in pages of 32, each add as its difference from the last. In `BenchmarkListingAdds`, 20,000 single adds cost 96 bytes a version, and keep 4.3 bytes a segment.
+A version that takes data lists nothing. A fact for each add would have been simpler, but a loss would then have to delete one for each segment.
+
+The model of rows used to excuse any refusal after a trim. It no longer does, and passed 2,000 runs.
+This does not help a table that has also lost a segment since the base, as by retention or a stream's commit. Nothing records which one went, so the file could bring it back.
 
 ## Evidence
 

@@ -33,14 +33,13 @@ Growth of the live heap with 50 clients that do not read, over 150,000 segments 
 
 A diff held every segment that its range touched, which for 4 million took over 1 GB. Refusing it would take away a read that
 the last release served. So it walks the entries once for each *page* of 300,000 to 400,000 segments, and keeps only that stretch of
-names. The lines keep their order, and the time grows with the square of the size. An earlier version is rebuilt backwards, 2 MiB of
-entries at a time, which stays linear. A switch is a few bytes that stand for a generation, so it is charged the most.
+names. The lines keep their order, and the time grows with the square of the size. An earlier version was rebuilt backwards, 2 MiB of
+entries at a time, which stayed linear but held all of it. It now [goes by pages too](bugs/read-across-a-dropped-table-passes-the-budget.md). A switch is a few bytes that stand for a generation, so it is charged the most.
 
 Across a staged import of 2 million segments, a diff raised the live heap by at most 85 MiB and the earlier version by 92 (one run, sampled every 2 s).
 
 ## What it does not bound
 
-- An earlier version itself takes what a snapshot does for each segment that differs from the head.
 - What one entry puts is decoded whole, which the limits on a change bound. What it removed is [not](bugs/read-across-a-dropped-table-passes-the-budget.md).
 - A stream of the head keeps that version's tables while they change. That grows with the changes made meanwhile, and streams of nearby versions share it.
 - Checkpoints for routers have their own queue. A revert is a write, and two run at a time.

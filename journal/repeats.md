@@ -34,6 +34,9 @@ To refuse all such ids would show the mistake at once, but would break writers i
 That needs no rule of its own, and works until the log is first trimmed or restored. The cost is that a new writer which forgets the base is refused late, by a 410 that shows what to send.
 So `tidemark apply` says so at once, and the leader logs the writer's name. A refusal at once would be plainer, and is the better rule once no supported release's client sends such ids.
 
+We looked again for a way to treat it alike before and after a trim, and found none that is right. To remember a hash of each such id grows without bound, and a filter of fixed size only puts the 410 off.
+Short-lived stores, as in tests and trials, never trim, and a refusal at once would break the scripts that work on them today. So it stays a known issue.
+
 ## What the first drafts got wrong
 
 - **A 410 read as a refusal.** The writer would make the change anew. It now has its own code, leaves no fence, and is `ErrOutcomeUnknown` in Go.

@@ -78,7 +78,7 @@ A model that wrote none of this tested it. Each fault was seen to fail first, th
 | **A wrong answer.** After a restore had withheld a table's URIs, a writer refreshed a segment that has no `content` by giving it a new `uri`. That was acknowledged, and the old data was still served. | Setting an absent `uri` counted as filling in a blank, and kept the id | With no `content`, any other `uri` is other data. So that `uri` never changes under an id: a restore never withholds it, and a returning server gives it back. |
 | **A loss.** A restore knew nothing of an earlier one, and got a lower epoch. The earlier one's last member returned. At their next restart the others followed it, set their logs aside, and advised recovering the stale one. | One log was taken as proof of a majority, and a higher number as proof of a later command | Members follow a begun epoch only if it has a leader, or a majority shows logs of it. A recovery includes only logs of its own epoch. |
 | **A loss.** On an external etcd, a restore replaced another history that had reached the same version number | Only the numbers were compared | The hash must match too, or the operator gives `--discard` |
-| A whole trail did not add up, if one import had changed URIs and another had yet to switch | Staged URIs counted all or none | Those that no step follows are left out. An abandoned import that other changes follow can still withhold a table's. |
+| A whole trail did not add up, if one import had changed URIs and another had yet to switch | Staged URIs counted all or none | Those that no step follows are left out. [Later](#which-staged-uris-count), the trail came to show which were switched in. |
 
 A table that does not add up still gets no `uri` for its segments that have a `content`. Importing the file of withheld lines, with the epoch as its base, gives them back with no reload. Two gentler rules were not built:
 
@@ -138,3 +138,11 @@ It still answers other queries, as one that is cut off. An SQL session passes on
 ## A dead router behind a proxy
 
 It gives the same bytes as a live one that is full, so [guessing lost changes](bugs/restore-is-refused-for-a-dead-router-behind-a-proxy.md). The operator now names it in `--lost-routers`, as `--lost` does for a member.
+
+## Which staged URIs count
+
+We had listed as a bug that an abandoned import hides the URIs of one that has switched. Its test wrote the trail by hand, and staged a new `uri` for an id that the table had. The store refuses that.
+So we replaced it with random histories of real deltas, seen by a real trail. With no earlier restore, none of 500 lacked a URI. With earlier restores 4 of 500 did: the walk back left out the steps that a restore had undone, but took in every staged one.
+
+The trail now has the digest of a table's next generation too, and the walk follows that from each switch back to where the generation began. None of the 1,000 fails.
+These are more entries in a list that each step had, so the format is the same, and the last release passes over them. Its own trails are read as before.

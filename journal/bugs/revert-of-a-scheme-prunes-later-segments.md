@@ -11,4 +11,7 @@ and no `partition_former`. A route for its key was complete without it.
 
 **Tests.** `TestARevertThatBringsBackAColumnAllowsForLaterSegments` and `TestARevertThatGivesAFunctionToACountAllowsForLaterSegments`.
 
-**Cost.** After such a revert, keys read every partition until `partition_former` is cleared, even if no later segment stays.
+**Cost.** After such a revert, keys read every partition until `partition_former` is cleared.
+
+At first that held even if no segment had come. The store's record of each table's data now shows that none has, and a revert of the column alone then adds nothing (`TestARevertOfAColumnAloneKeepsPruning`).
+Such an op is refused if anything in the table changes first, and is worked out again (`TestARevertOfAColumnAllowsForASegmentThatOvertakesIt`).
