@@ -22,7 +22,7 @@ import (
 type attemptScript []func(*http.Request) (*http.Response, error)
 
 func (s *attemptScript) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Path == "/v1/status" {
+	if r.URL.Path == "/v1/status" || r.URL.Path == "/healthz" {
 		return replying(http.StatusOK, readyAt(7))(r)
 	}
 	next := (*s)[0]

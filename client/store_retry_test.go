@@ -19,7 +19,9 @@ func TestApplyMovesOnAndKeepsItsID(t *testing.T) {
 			var c client.Change
 			body, _ := io.ReadAll(r.Body)
 			_ = json.Unmarshal(body, &c)
-			ids <- c.ID
+			if r.Method == http.MethodPost {
+				ids <- c.ID
+			}
 			reply(w, r)
 		}))
 		t.Cleanup(s.Close)

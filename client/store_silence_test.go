@@ -1,0 +1,70 @@
+package client_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+)
+
+// unevenMembers take so long over a change. The one named "silent" answers nothing.
+type unevenMembers struct {
+	change           time.Duration
+	sent, toTurnAway atomic.Int32
+}
+
+func (m *unevenMembers) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply := httptest.NewRecorder()
+	switch {
+	case r.URL.Host == "silent":
+		<-r.Context().Done()
+	case r.Method != http.MethodPost:
+	case m.toTurnAway.Add(-1) >= 0:
+		reply.WriteHeader(http.StatusServiceUnavailable)
+	default:
+		m.sent.Add(1)
+		backoff.Sleep(r.Context(), m.change)
+	}
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	_, _ = reply.WriteString(`{"version":1}`)
+	return reply.Result(), nil
+}
+
+func timeChange(t *testing.T, store *client.Store) time.Duration {
+	began := time.Now()
+	if _, err := store.Apply(t.Context(), client.Change{Base: new(uint64)}); err != nil {
+		t.Fatal(err)
+	}
+	return time.Since(began)
+}
+
+func TestASilentMemberIsSoonLeftAndThenAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := new(unevenMembers)
+		store := &client.Store{Identity: "test", URLs: []string{"http://silent", "http://b"}, HTTP: &http.Client{Transport: members}}
+		if took := timeChange(t, store); took > 1600*time.Millisecond {
+			t.Errorf("the first change took %v", took)
+		}
+		members.toTurnAway.Store(1)
+		if took := timeChange(t, store); took > 100*time.Millisecond {
+			t.Errorf("a change that was sent twice took %v", took)
+		}
+	})
+}
+
+func TestAMemberThatIsSlowOverAChangeKeepsAllItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := &unevenMembers{change: 2900 * time.Millisecond}
+		timeChange(t, &client.Store{Identity: "test", URLs: []string{"http://a", "http://b"}, HTTP: &http.Client{Transport: members}})
+		if sent := members.sent.Load(); sent != 1 {
+			t.Errorf("it was sent %d times", sent)
+		}
+	})
+}
