@@ -34,10 +34,16 @@ func zoneDrills(routers, servers int) []Drill {
 		maps.Copy(d.Settings, own)
 		return d
 	}
+	// Under strict_groups, the checker reads a whole partition for each segment of a plan.
+	fewQueries := loadsHang(servers)
+	fewQueries.Shapes = func(t *gen.Traffic) {
+		onlyPicks(t)
+		t.QueryRate = min(t.QueryRate, 10)
+	}
 	local := map[string]string{"prefer_zone": "local"}
 	return []Drill{
 		under("loads-hang-zone", loadsHang(servers), map[string]string{"require_zone": "local"}),
-		under("loads-hang-strict", loadsHang(servers), map[string]string{"policy": "strict_groups"}),
+		under("loads-hang-strict", fewQueries, map[string]string{"policy": "strict_groups"}),
 		under("zone-killed", lose(trace.Kill), nil),
 		under("zone-silent", lose(trace.Pause), nil),
 		under("zone-killed-local", lose(trace.Kill), local),
@@ -53,9 +59,10 @@ func loadsHang(servers int) Drill {
 	for i := range hangs {
 		hangs[i].At = trace.Millis(i) * 2 * hangs[i].For
 	}
-	picks := func(t *gen.Traffic) { t.Picks, t.Kinds = true, []client.OpKind{client.OpAdd, client.OpDrop} }
-	return Drill{Name: "loads-hang", Faults: hangs, Settle: 4 * time.Second, Shapes: picks, Targets: []Target{changesWithin(time.Second), noneRefused}}
+	return Drill{Name: "loads-hang", Faults: hangs, Settle: 4 * time.Second, Shapes: onlyPicks, Targets: []Target{changesWithin(time.Second), noneRefused}}
 }
+
+func onlyPicks(t *gen.Traffic) { t.Picks, t.Kinds = true, []client.OpKind{client.OpAdd, client.OpDrop} }
 
 // Zone deals the routers, the servers and each segment's replicas out among the zones.
 func (o *Options) Zone() {
