@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -46,12 +45,27 @@ func TestALaggardAnswersFromTheVersionThatMarksAnUnheardServerDown(t *testing.T)
 }
 
 func TestAnElectionPutsNoLaggardInAnUnheardServersPlace(t *testing.T) {
-	run(t, 2, func(t *testing.T, g *rig) {
-		g.loseTheFurthest()
+	run(t, 2, func(_ *testing.T, g *rig) {
+		before := g.loseTheFurthest()
 		g.wantPlaced(growing, "[0] [1]")
 		g.elect(1)
 		time.Sleep(time.Minute)
 		g.wantContact(0, "unheard")
-		testkit.KnownBug(t, "a new sequencer does not know how far an unheard server was", slices.Contains(g.segment(growing).Online, 1))
+		g.wantAlways(before, "[0] [1]")
+		g.servers[1].trail(0)
+		time.Sleep(2 * time.Second)
+		g.wantPlaced(growing, "[1] [0]")
+	})
+}
+
+func TestALaggardAnswersOnceAServerThatWasUnheardAtTheElectionIsDown(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.loseTheFurthest()
+		g.elect(1)
+		time.Sleep(time.Minute)
+		g.routed.Clear()
+		time.Sleep(time.Minute)
+		g.wantContact(0, "down")
+		g.wantPlaced(growing, "[1] [0]")
 	})
 }
