@@ -2,7 +2,6 @@ package servers
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +23,19 @@ func TestAZonesOnlyServerIsWaitedForIfItsRoutersMayAskNoOther(t *testing.T) {
 	s.must(is("online", s.add(0).Replicas, "[server-000 server-001]"))
 }
 
-// Were it passed over, the next segment would go elsewhere, and only one server would have the whole partition.
+func TestAHungPickGivesWayToAnotherServerOfItsRequiredZone(t *testing.T) {
+	s := startPicking(t, 3, 2)
+	for server, zone := range []string{"a", "a", "b"} {
+		s.apply(client.Op{Op: client.OpServer, Server: name(server), Zone: &zone})
+	}
+	s.apply(setting("require_zone", "local"))
+	s.delayLoads(0, time.Hour)
+	for n := range 8 {
+		s.must(is("online", s.add(n).Replicas, "[server-001 server-002]"))
+	}
+}
+
+// Were the next segment to go elsewhere, only one server would ever have the whole partition.
 func TestASlowServerKeepsItsStrictPartitionWhole(t *testing.T) {
 	s := startPicking(t, 3, 2)
 	add := func(n int, servers ...int) {
@@ -37,10 +48,22 @@ func TestASlowServerKeepsItsStrictPartitionWhole(t *testing.T) {
 	s.delayLoads(0, 2*time.Second)
 	add(1)
 	add(2)
-	all, _ := s.placement()
-	for _, seg := range slices.DeleteFunc(all, func(seg client.Segment) bool { return seg.Partition == nil }) {
-		if got := fmt.Sprint(seg.Replicas, seg.Offline); got != "[server-000 server-001] []" {
-			t.Errorf("%s is on %s", seg.Name, got)
+	s.awaitAllOn("[server-000 server-001]", func(seg client.Segment) bool { return seg.Partition != nil })
+
+	s.delayLoads(0, time.Hour)
+	add(3) // The other server has the whole partition meanwhile.
+}
+
+// awaitAllOn waits until the chosen segments are online on just these servers, and listed on no others.
+func (s *scene) awaitAllOn(servers string, chosen func(client.Segment) bool) {
+	s.t.Helper()
+	s.eventually(func() error {
+		all, _ := s.placement()
+		for _, seg := range all {
+			if got := fmt.Sprint(seg.Replicas, seg.Offline); chosen(seg) && got != servers+" []" {
+				return fmt.Errorf("%s is on %s", seg.Name, got)
+			}
 		}
-	}
+		return nil
+	})
 }

@@ -1,7 +1,6 @@
 package servers
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAnUnheardServerAnswersThroughAnElectionWithTLS(t *testing.T) {
@@ -51,6 +49,7 @@ func TestAnAddGivesAReplicaToARequiredZoneWhoseServersAreUnheard(t *testing.T) {
 	s.apply(setting("replicas", "2"), setting("require_zone", "local"))
 	s.must(s.server(0).Cut(netx.Stores))
 	s.awaitUnheard("[server-000]")
-	added := s.add(1)
-	testkit.KnownBug(t, "a pick leaves out a zone that still answers", !slices.Contains(append(added.Replicas, added.Offline...), name(0)))
+	s.must(is("offline", s.add(1).Offline, "[server-000]"))
+	s.must(s.server(0).Heal())
+	s.awaitAllOn("[server-000 server-001]", func(client.Segment) bool { return true })
 }

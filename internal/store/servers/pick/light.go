@@ -25,6 +25,7 @@ type candidate struct {
 	id         placement.ServerID
 	zone, tier string
 	up         bool
+	unheard    bool
 	preferred  bool
 	hasTable   bool
 	failing    bool
@@ -40,12 +41,14 @@ func (p *Picker) enlist() {
 	tier, _, _ := strings.Cut(p.Settings[plan.SettingPreferTier], ",")
 	preferred := plan.Requirement{Zone: p.Settings[plan.SettingPreferZone], Tiers: tier}
 	for _, s := range p.Servers {
-		// Nothing would load a replica on an external or unheard server.
-		if s.External || s.Unheard() || s.State() == placement.Down || !required.AllowsSome(s.Attrs) {
+		// Nothing would load a replica on an external server, or for now on an unheard one.
+		// But that may be all that a zone has, and its routers still run.
+		if s.External || s.Unheard() && required.Zone != plan.LocalZone || s.State() == placement.Down || !required.AllowsSome(s.Attrs) {
 			continue
 		}
 		c := &candidate{id: s.ID, zone: s.Attrs["zone"], tier: s.Attrs["tier"], up: s.State() == placement.Up}
-		c.preferred = preferred != plan.Requirement{} && preferred.AllowsSome(s.Attrs)
+		c.unheard = s.Unheard()
+		c.preferred = !c.unheard && preferred != plan.Requirement{} && preferred.AllowsSome(s.Attrs)
 		if label := s.Attrs["capacity"]; label != "" {
 			bytes, _ := humanize.ParseBytes(label) // With an error it is zero, as with no label.
 			c.capacity = float64(bytes)
@@ -61,7 +64,10 @@ func (p *Picker) enlist() {
 	}
 }
 
-func (p *Picker) takes(id placement.ServerID) bool { return p.byID[id] != nil && p.byID[id].up }
+func (p *Picker) takes(id placement.ServerID) bool {
+	c := p.byID[id]
+	return c != nil && c.up && !c.unheard
+}
 
 // survey keeps to the tiers that the table is in, since tiers keep tenants apart.
 func (p *Picker) survey() {
@@ -107,7 +113,7 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool) (_ placeme
 	}
 	wantsPreferred := !slices.ContainsFunc(beside, func(c *candidate) bool { return c.preferred })
 	var best []*candidate
-	var bestRank [6]int
+	var bestRank [7]int
 	for _, c := range p.open {
 		if slices.Contains(beside, c) {
 			continue
@@ -116,8 +122,11 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool) (_ placeme
 		for _, other := range beside {
 			inZone += oneIf(other.zone == c.zone)
 		}
+		if c.unheard && (inZone > 0 || len(beside) == 0) {
+			continue // It only keeps its zone's place, beside a replica that can be confirmed.
+		}
 		heavy := float64(c.replicas) > heavyOver*replicas*c.capacity/capacity+1
-		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue), oneIf(heavy), oneIf(c.hasTable == newShard)}
+		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.unheard), oneIf(c.overdue), oneIf(heavy), oneIf(c.hasTable == newShard)}
 		switch order := slices.Compare(rank[:], bestRank[:]); {
 		case len(best) == 0 || order < 0:
 			best, bestRank = append(best[:0], c), rank

@@ -33,7 +33,7 @@ type Fill struct {
 	Replicas int
 	// Failing says that it cannot load some of them.
 	Failing bool
-	// Overdue says that it has lately been far slower to load than others.
+	// Overdue says that it has lately been far slower to load than others, or has fallen quiet.
 	Overdue bool
 }
 
@@ -115,10 +115,11 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 	return ids
 }
 
-// NeedsEach reports whether each of s's servers has a use that no other replica makes up for: the table
-// is on every server, it keeps a partition whole, or the routers of its zone may ask no other.
-func (p *Picker) NeedsEach(s *placement.Segment) bool {
-	return p.targets.Everywhere || p.strict && s.Partition != placement.NoPartition || plan.RequirementOf(p.Settings).Zone == plan.LocalZone
+// NeedsEach reports whether each of a segment's replicas has a use that no other makes up
+// for: the table is on every server, or the routers of a zone may ask no other zone.
+func NeedsEach(settings placement.Attrs) bool {
+	targets, _ := plan.ReadTargets(settings)
+	return targets.Everywhere || plan.RequirementOf(settings).Zone == plan.LocalZone
 }
 
 func (p *Picker) allOpen() (ids []placement.ServerID) {
@@ -174,6 +175,9 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 		add(model.Online, p.targets.Replicas)
 		if model.Growing {
 			add(model.Offline, p.targets.Replicas)
+		} else if p.strict {
+			// A server that is still loading will have the whole partition again, and a new one never would.
+			add(slices.DeleteFunc(slices.Clone(model.Offline), func(id placement.ServerID) bool { return slices.Contains(model.Disabled, id) }), p.targets.Replicas)
 		}
 	}
 	if extra {

@@ -16,7 +16,7 @@ func (r *Roster) Fills() []pick.Fill {
 			fills[id] = pick.Fill{
 				Replicas: int(r.listingOf(s).digest.Count) + len(s.pins),
 				Failing:  s.session != nil && len(s.session.problems) > 0,
-				Overdue:  time.Since(s.overdueAt) < shunFor,
+				Overdue:  time.Since(s.overdueAt) < shunFor || s.quiet(),
 			}
 		}
 	}

@@ -1,16 +1,21 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
 )
 
-// A change does not wait out a server that the store picked, if its load takes far longer than
-// others like it. A time limit alone could not tell a server that hangs from data that is large.
+// A change does not wait out a server that has fallen quiet. Nor does it wait out one that the store
+// picked, unless loads like that one are slow too: a time limit alone would take large data for a hang.
+// Either way nothing is concluded of the server, and a change that cannot do without it waits again.
 
 const (
+	// quietAfter is well short of deadAfter, since to go on without a server costs far less than to mark it down.
+	quietAfter = 2 * holdings.BeatEvery
 	// A load is overdue after leastPatience, and overdueRatio times as long as its like took.
 	leastPatience = 400 * time.Millisecond
 	overdueRatio  = 4
@@ -41,20 +46,36 @@ func (r *Roster) passOverdue(l *lead) {
 	}
 	for _, s := range r.servers {
 		for _, w := range s.waiters {
-			if !w.settled && w.isOverdue(l) {
-				w.overdue = true
+			if w.settled || w.ticket.bulk {
+				continue
+			}
+			slow, shown := w.isSlow(l)
+			if shown {
 				s.overdueAt = time.Now()
+			}
+			if slow || s.quiet() {
+				w.overdue = true
 				w.settle()
 			}
 		}
 	}
 }
 
-// isOverdue reports whether every load that the waiter still needs is.
-func (w *waiter) isOverdue(l *lead) (overdue bool) {
+// quiet reports whether the server has missed a whole beat. A link is older than
+// the term, so a new sequencer knows that at once of the servers that went with the last.
+func (s *server) quiet() bool {
+	if s.link == nil {
+		return s.linked && s.silent > holdings.BeatEvery
+	}
+	return s.silent > 0 && time.Since(*s.link.heardAt.Load()) >= quietAfter
+}
+
+// isSlow reports whether every load that the waiter still needs is a pick that has taken
+// too long, and whether some other load has shown that the server is to blame.
+func (w *waiter) isSlow(l *lead) (slow, shown bool) {
 	waited := time.Since(w.ticket.began)
-	if w.ticket.bulk || waited < leastPatience {
-		return false
+	if waited < leastPatience {
+		return false, false
 	}
 	for i, load := range w.loads {
 		p := w.pins[i]
@@ -62,37 +83,32 @@ func (w *waiter) isOverdue(l *lead) (overdue bool) {
 			continue
 		}
 		if p.confirmed || !load.Picked { // It is catching up, or the writer chose its server.
-			return false
+			return false, false
 		}
-		if usual := w.usualTime(l, load); usual == 0 || float64(waited) < overdueRatio*usual {
-			return false
+		usual := w.usualTime(l, load, waited)
+		if float64(waited) < overdueRatio*usual {
+			return false, false
 		}
-		overdue = true
+		slow = true
+		shown = shown || usual > 0
 	}
-	return overdue
+	return slow, shown
 }
 
-// usualTime returns the nanoseconds in which most of the segment's other replicas loaded. If the
-// ticket has none, it goes by the table's last load. It returns 0 while nothing is known.
-func (w *waiter) usualTime(l *lead, load *Load) float64 {
+// usualTime returns the nanoseconds that the quickest of the segment's other replicas took, or has
+// taken so far. If the ticket has none, it goes by the table's last load, and without one it returns 0.
+func (w *waiter) usualTime(l *lead, load *Load, waited time.Duration) float64 {
 	var took []time.Duration
-	others := 0
 	for _, other := range w.ticket.waiters {
 		if other != w && slices.ContainsFunc(other.loads, func(o *Load) bool { return o.Segment.ID == load.Segment.ID }) {
-			others++
-			if other.took > 0 {
-				took = append(took, other.took)
-			}
+			took = append(took, cmp.Or(other.took, waited))
 		}
 	}
-	switch last := l.lastLoad[load.Table]; {
-	case others == 0:
-		return float64(last.took) * max(1, float64(load.Segment.Rows)/float64(max(last.rows, 1)))
-	case len(took) <= others/2:
-		return 0
+	if len(took) > 0 {
+		return float64(slices.Min(took))
 	}
-	slices.Sort(took)
-	return float64(took[others/2])
+	last := l.lastLoad[load.Table]
+	return float64(last.took) * max(1, float64(load.Segment.Rows)/float64(max(last.rows, 1)))
 }
 
 // Overdue returns the servers that [Ticket.Wait] has stopped waiting for, though they are there.

@@ -20,7 +20,7 @@ func TestAPickedServerIsOverdueOnlyIfOthersShowThatItIsSlow(t *testing.T) {
 		"one hangs":              {[]time.Duration{hung, 0, 0}, 1, "[0]", 700 * ms},
 		"one hangs, of slow":     {[]time.Duration{hung, 500 * ms, 500 * ms}, 1, "[0]", 2300 * ms},
 		"all are slow":           {[]time.Duration{1000 * ms, 2000 * ms, 3000 * ms}, 1, "[]", 3000 * ms},
-		"one has the data":       {[]time.Duration{0, 3000 * ms, 3000 * ms}, 1, "[]", 3000 * ms},
+		"one has the data":       {[]time.Duration{0, 3000 * ms, 3000 * ms}, 1, "[1 2]", 700 * ms},
 		"an only replica hangs":  {[]time.Duration{hung}, 1, "[0]", 700 * ms},
 		"an only replica is big": {[]time.Duration{3000 * ms}, 100, "[]", 3000 * ms},
 	} {
@@ -47,7 +47,7 @@ func TestAPickedServerIsOverdueOnlyIfOthersShowThatItIsSlow(t *testing.T) {
 				if got := fmt.Sprint(load(test.rows, test.delays...)); got != test.overdue {
 					t.Errorf("overdue are %s, want %s", got, test.overdue)
 				}
-				if shunned := leader.Fills()[0].Overdue; shunned != (test.overdue != "[]") {
+				if shunned := leader.Fills()[0].Overdue; shunned != (test.overdue == "[0]") {
 					t.Errorf("shunned is %v", shunned)
 				}
 				if time.Sleep(shunFor); leader.Fills()[0].Overdue {
