@@ -23,7 +23,7 @@ func zoneDrills(routers, servers int) []Drill {
 	}
 	lose := func(kind trace.FaultKind) Drill {
 		return Drill{
-			Faults: together(kind, 12_000, zone), Calm: 5 * time.Second, Settle: 8 * time.Second, LosesZone: true,
+			Faults: together(kind, 12_000, zone), Calm: 5 * time.Second, Settle: 8 * time.Second, LosesZone: true, Shapes: noMaintenance,
 			Targets: []Target{zoneDelaysChangesAtMost(3 * time.Second), zoneSlowsQueriesAtMost(2), otherZonesComplete},
 		}
 	}
@@ -60,6 +60,13 @@ func loadsHang(servers int) Drill {
 		hangs[i].At = trace.Millis(i) * 2 * hangs[i].For
 	}
 	return Drill{Name: "loads-hang", Faults: hangs, Settle: 4 * time.Second, Shapes: onlyPicks, Targets: []Target{changesWithin(time.Second), noneRefused}}
+}
+
+// noMaintenance takes no server down. Beside a replica that is offline or has moved, the drill's own fault could then take the last.
+func noMaintenance(t *gen.Traffic) {
+	if len(t.Kinds) == 0 {
+		t.Kinds = []client.OpKind{client.OpAdd, client.OpPut, client.OpMove, client.OpDrop, client.OpReplace, client.OpReplica}
+	}
 }
 
 func onlyPicks(t *gen.Traffic) { t.Picks, t.Kinds = true, []client.OpKind{client.OpAdd, client.OpDrop} }
