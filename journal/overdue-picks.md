@@ -28,9 +28,23 @@ In the miss, the median query took 239 ms and the p99 1.8 s. Sound servers' load
 
 **A wrong guess.** The first drill hung one server of 30 and judged the p99, which was 0.11 s (seed 3701). Under 1% of changes can have met the fault, so that showed nothing. It now judges the longest change.
 
-**What is missed.** An only replica has nothing to be compared with until its table has had a picked load in this term. With two of three picks hung, the loads look slow. Both wait for the confirm timeout.
+**What was missed.** An only replica had nothing to be compared with until its table had had a picked load in this term. With two of three picks hung, the loads looked slow. Both waited for the confirm timeout.
 When all loads turn slow at once, a table with one replica wastes a copy for each add, until the first slow load ends.
 
 **What a second test found.** The rule took a segment's replicas to be interchangeable, and a model that tested it found two kinds that are not. One server took 2 s over each load.
 Under `require_zone=local` the add committed with no online replica in that server's zone. Under `strict_groups` the next add went to a third server, which left the partition whole on only one.
-Both now wait for the server, up to the confirm timeout.
+Both were made to wait for the server, up to the confirm timeout.
+
+## Turning the burden round
+
+The rule asked for proof that the load is quick. It now asks for a sign that it is slow: a pick is overdue unless even the quickest load like it took a quarter as long. That closes both misses.
+
+- When one replica had the data already, the other two are now picked again in vain, and shunned for 10 s. That cannot be told from two that hang.
+- A table's first slow, only replica of a term wastes one copy. Its server is not shunned, since nothing speaks against it. Otherwise each repeat of a long add would start on new servers.
+- A segment whose picks all hang still looks like large data, and is waited for.
+
+The two kinds of table need less than a wait. Under `require_zone=local` another server of the same zone will do, and the change waits only if there is none.
+Under `strict_groups` the harm came from the next add, which left out the late server. It now lists that server too, so the partition is whole there again once the loads end.
+Before this, `loads-hang-zone` had a longest change of 3.06 s (seed 4101, load average 32). [Losing a zone](losing-a-zone.md) has the runs since.
+
+The first `loads-hang-strict` sent 60,000 queries, and its check was stopped after nine minutes: the checker reads a whole partition for each segment. It now sends ten a second.
