@@ -23,8 +23,11 @@ func (r *Router) watch() {
 	certificate := newCertificateCheck(r)
 	var told readiness.Word
 	var toldAt time.Time
-	for out := false; backoff.Sleep(r.running, checkGap); {
-		found := r.check(certificate)
+	for out, slept := false, time.Now(); backoff.Sleep(r.running, checkGap); slept = time.Now() {
+		found := readiness.Findings{Fault: "it gets too little CPU"}
+		if time.Since(slept) < checkGap+heldAfter { // Otherwise the checks themselves would take seconds.
+			found = r.check(certificate)
+		}
 		r.panel.Checked(time.Now(), found)
 		if word := r.word(); !reflect.DeepEqual(word, told) || found.Failed() || time.Since(toldAt) > readiness.WordEvery-checkGap {
 			told, toldAt = word, time.Now()

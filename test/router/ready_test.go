@@ -101,6 +101,20 @@ func awaitNeighbours(t *testing.T, c *cluster.Cluster) {
 	})
 }
 
+func TestARouterThatIsStarvedOfCPUIsOut(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 2, Servers: 1})
+	awaitNeighbours(t, c)
+	starved := c.Node("router:0")
+	cure, err := starved.Starve(490 * time.Millisecond)
+	clustertest.Must(t, err)
+	cure = sync.OnceValue(cure)
+	defer func() { clustertest.Must(t, cure()) }()
+	awaitProbe(t, c, starved.URL, "too little CPU")
+	clustertest.Must(t, cure())
+	awaitProbe(t, c, starved.URL, isReady)
+}
+
 func TestARouterWithAStuckLoopIsOut(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Placement: clustertest.Placement(t, segments("s", 1, "server-000")...)})
