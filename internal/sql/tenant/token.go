@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/order"
@@ -71,19 +74,29 @@ func (c *claims) Validate() error {
 
 // Verifier checks tokens.
 type Verifier struct {
-	parser *jwt.Parser
-	keys   jwt.VerificationKeySet
+	parser     *jwt.Parser
+	keysFile   string
+	complaints rate.Sometimes
 }
 
 // NewVerifier accepts tokens for an audience that are signed for any public key in a PEM file.
 func NewVerifier(keysFile, audience string) (*Verifier, error) {
-	keys, err := readPublicKeys(keysFile)
-	if err != nil {
+	if _, err := readPublicKeys(keysFile); err != nil {
 		return nil, err
 	}
 	methods := []string{"EdDSA", "ES256", "ES384", "ES512", "RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
 	parser := jwt.NewParser(jwt.WithValidMethods(methods), jwt.WithExpirationRequired(), jwt.WithAudience(audience))
-	return &Verifier{parser, jwt.VerificationKeySet{Keys: keys}}, nil
+	return &Verifier{parser: parser, keysFile: keysFile, complaints: rate.Sometimes{Interval: time.Minute}}, nil
+}
+
+// keys reads the file for each token. Keys that were kept in case it broke would outlive an attempt to remove them.
+func (v *Verifier) keys(*jwt.Token) (any, error) {
+	keys, err := readPublicKeys(v.keysFile)
+	if err != nil {
+		v.complaints.Do(func() { slog.Error("every token is refused until --token-keys is mended", "error", err) })
+		return nil, errors.New("the gateway cannot read its keys, and its log says why")
+	}
+	return jwt.VerificationKeySet{Keys: keys}, nil
 }
 
 // Verify returns what a token gives.
@@ -92,7 +105,7 @@ func (v *Verifier) Verify(token string) (*Grant, error) {
 		return nil, fmt.Errorf("the token is over the limit of %d KiB", MaxToken>>10)
 	}
 	var c claims
-	if _, err := v.parser.ParseWithClaims(strings.TrimSpace(token), &c, func(*jwt.Token) (any, error) { return v.keys, nil }); err != nil {
+	if _, err := v.parser.ParseWithClaims(strings.TrimSpace(token), &c, v.keys); err != nil {
 		return nil, err
 	}
 	tables := map[string]order.Filter{}
