@@ -11,22 +11,24 @@ import (
 	"sync"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// s3 is set up by the variables and the file that AWS's own tools read. With no credentials it is anonymous.
-var s3 = sync.OnceValues(func() (*minio.Client, error) {
+var s3 = sync.OnceValues(newS3)
+
+// newS3 goes by the variables that AWS's own tools read.
+func newS3() (*minio.Client, error) {
 	given := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
 	endpoint, err := url.Parse(given)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %q is not a URL such as https://host:9000", given)
 	}
-	return minio.New(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}),
-	})
-})
+	region := cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+	creds, err := credentialsIn(region)
+	if err != nil {
+		return nil, err
+	}
+	return minio.New(endpoint.Host, &minio.Options{Secure: endpoint.Scheme == "https", Region: region, Creds: creds})
+}
 
 // prefix has a key that is empty or ends in a slash.
 type prefix struct{ bucket, key string }
