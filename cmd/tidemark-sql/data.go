@@ -19,6 +19,7 @@ type dataFlags struct {
 	data, table string
 	times, keys []string
 	every       time.Duration
+	settle      time.Duration
 }
 
 func addDataFlags(cmd *cobra.Command) *dataFlags {
@@ -28,15 +29,19 @@ func addDataFlags(cmd *cobra.Command) *dataFlags {
 	flags.StringArrayVar(&d.times, "time", nil, "TABLE=COLUMN by which queries skip files; an integer may have a unit, as in events=ts:us")
 	flags.StringArrayVar(&d.keys, "key", nil, "TABLE=COLUMN by which queries skip folders such as COLUMN=VALUE")
 	flags.DurationVar(&d.every, "every", 2*time.Second, "how often to look for changes while watching")
+	flags.DurationVar(&d.settle, "settle", 3*time.Second, "how long files must hold still before they are published; set it above the time that a job takes to replace some")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	return d
 }
 
 // config lacks only the store.
 func (d *dataFlags) config() (cfg mirror.Config, err error) {
-	cfg = mirror.Config{Table: d.table, Bounds: map[string]mirror.Bounds{}, Logger: slog.Default()}
+	cfg = mirror.Config{Table: d.table, Bounds: map[string]mirror.Bounds{}, Settle: d.settle, Logger: slog.Default()}
 	if d.every <= 0 {
 		return cfg, errors.New("--every must be above zero")
+	}
+	if d.settle < 0 {
+		return cfg, errors.New("--settle must not be below zero")
 	}
 	if cfg.Data, err = source.At(d.data); err != nil {
 		return cfg, fmt.Errorf("--data: %w", err)

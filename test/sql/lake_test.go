@@ -114,7 +114,7 @@ func sceneOn(t *testing.T, opts cluster.Options, flags ...string) *scene {
 
 func (s *scene) command(name string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(s.t.Context(), s.cluster.Binary(), append([]string{name, "--dir", s.cluster.Dir()}, args...)...)
-	cmd.Env = append(os.Environ(), s.env...)
+	cmd.Env = append(append(os.Environ(), "TIDEMARK_SETTLE=0"), s.env...) // So passes race with every change.
 	return cmd
 }
 

@@ -48,28 +48,6 @@ func (t *table) list(ctx context.Context) ([]source.Entry, error) {
 	return nil, why
 }
 
-// confirm finds each of a pass's files again, unchanged. That proves that they were all there at one moment.
-// A walk alone can find a moving file twice, or half of a folder and half of the one that was swapped for it.
-func (p *pass) confirm(ctx context.Context) error {
-	entries, err := p.folder.Walk(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", errUnsettled, err)
-	} else if err != nil {
-		return err
-	}
-	w := &workshop{turns: p.reading}
-	defer w.close()
-	if _, err := p.read(ctx, w, slices.DeleteFunc(entries, func(e source.Entry) bool { return p.files[e.Name] == nil })); err != nil {
-		return err
-	}
-	for _, was := range p.data {
-		if now := p.files[was.Name]; now == nil || now.bytes != was.bytes {
-			return fmt.Errorf("%w, such as %q", errUnsettled, p.folder.URI(was.Name))
-		}
-	}
-	return nil
-}
-
 func byName(a, b source.Entry) int { return strings.Compare(a.Name, b.Name) }
 
 // mayBeData takes in names with no ending, as Hive and Trino write them. Their first bytes decide.

@@ -1,6 +1,6 @@
 // Package mirror keeps tables equal to folders of Parquet files.
 //
-//	note the store's version ─▶ list ─▶ read new files' footers ─▶ find them all again ─▶ one change, if the table is still as it was
+//	note the store's version ─▶ list ─▶ read new files' footers ─▶ wait ─▶ find them all again ─▶ one change, if the table is still as it was
 //
 // That is a pass, and each table has its own. All that it must remember is in the table's segments and settings.
 package mirror
@@ -32,6 +32,8 @@ type Config struct {
 	Table string
 	// Bounds are by table.
 	Bounds map[string]Bounds
+	// Settle is how long a pass waits for the rest of a job that is changing the files.
+	Settle time.Duration
 	// Moved lets it take over tables that were made from another folder.
 	Moved  bool
 	Logger *slog.Logger

@@ -40,17 +40,27 @@ type table struct {
 
 // update makes a pass, and another if that was overtaken. The result is empty while there is nothing to make a table from.
 func (t *table) update(ctx context.Context, v view) (Result, error) {
+	patient := 0
+	if t.cfg.Settle > 0 {
+		patient = patientTries
+	}
 	for try := 1; ; try++ {
 		p := pass{table: t, view: v, settings: v.settings[t.name]}
+		if try <= patient {
+			p.settle = t.cfg.Settle
+		}
 		result, err := p.run(ctx)
 		overtaken := errors.Is(err, errUnsettled) || refusalIn(err).Code == refusal.Changed
-		if overtaken && try < mostTries && backoff.Sleep(ctx, retryBackoff.Pause(try)) {
+		if overtaken && try < patient+mostTries && backoff.Sleep(ctx, retryBackoff.Pause(try)) {
 			if v, err = t.view(ctx); err == nil {
 				continue
 			}
 		}
 		if err != nil {
 			return Result{}, fmt.Errorf("table %q: %w", t.name, err)
+		}
+		if p.settle < t.cfg.Settle && result.Put+result.Dropped > 0 {
+			t.cfg.Logger.Warn("files were published before they had settled, since they or the table kept changing", "table", t.name, "version", result.Version)
 		}
 		return result, nil
 	}
@@ -62,6 +72,7 @@ type pass struct {
 	view     view
 	settings placement.Attrs
 	segments map[string]client.Segment
+	settle   time.Duration
 
 	inode   string
 	mounts  []string
@@ -94,7 +105,7 @@ func (p *pass) run(ctx context.Context) (_ Result, err error) {
 	if err := checkChangeFits(change, result); err != nil {
 		return Result{}, err
 	}
-	if err := p.confirm(ctx); err != nil {
+	if err := p.confirm(ctx, result.Dropped > 0); err != nil {
 		return Result{}, err
 	}
 	result.Version, err = p.cfg.Store.Apply(ctx, change)
