@@ -167,3 +167,11 @@ func TestDurationsNaNAndNullsAreMergedAsDuckDBOrdersThem(t *testing.T) {
 		"SELECT i, nullif(i % 3, 0) AS ms FROM odd WHERE i < 7 ORDER BY ms, i LIMIT 3",
 	)
 }
+
+func TestAListComprehensionMayHaveACondition(t *testing.T) {
+	cornersRig(t).checkAll(
+		"SELECT [x FOR x IN tags IF x > 'a'], count(*) FROM events GROUP BY 1",
+		"SELECT sum(len([[y || i FOR y IN tags IF y <> x] FOR x, i IN tags IF i > 1])) FROM events",
+		"SELECT struct_pack(ok, n := ms % 2), count(*) FROM events WHERE len([x FOR x IN tags IF x > 'a']) > 0 GROUP BY 1",
+	)
+}

@@ -15,12 +15,26 @@ func asPrinted(n Node) Node {
 		return n.With(Node{"is_operator": false})
 	case n.Is("has_ignore_nulls") && !n.Is("ignore_nulls"): // RESPECT NULLS
 		return n.With(Node{"has_ignore_nulls": false})
+	case n.Function() == "struct_pack" && n.Len("arguments") > 0:
+		return withFieldAliases(n)
 	case n.Len("group_sets") > 1:
 		return groupsInOrderOfUse(n)
 	case n.IsSource():
 		return bareValues(n)
 	}
 	return n
+}
+
+// withFieldAliases is for the struct that DuckDB makes of `[x FOR x IN list IF test]`. Once printed, its fields have their names as aliases too.
+func withFieldAliases(call Node) Node {
+	var fields []Node
+	for _, field := range call.Children("arguments") {
+		if value := field.Child("expression"); value.Text("alias") == "" {
+			field = field.With(Node{"expression": value.As(field.Text("name"))})
+		}
+		fields = append(fields, field)
+	}
+	return call.With(Node{"arguments": List(fields...)})
 }
 
 // groupsInOrderOfUse is for such as `ROLLUP (a), b`, which is printed as `GROUPING SETS ((b), (a, b))`.
