@@ -23,6 +23,7 @@ type reply struct {
 	Status, Reason, Error string
 	Version               uint64
 	Progress              int64
+	ProgressFrom          *int64 `json:"progress_from"`
 	Segments              int
 	Columns, Types        []string
 	Rows                  [][]any

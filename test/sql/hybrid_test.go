@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,6 @@ import (
 )
 
 // reload has every growing replica read its stream to the end, as a load does, and returns a progress that all have passed.
-// An answer from both halves has no progress of its own to say what it may lack.
 func (f *feed) reload() (progress int64) {
 	progress = time.Now().UnixMilli() - 1
 	for _, line := range f.lines("live") {
@@ -110,7 +110,9 @@ func TestAHybridTableCountsEachRowOnceUnderFaults(t *testing.T) {
 	for i := range judged {
 		actors.Go(func() {
 			for random := rand.New(rand.NewPCG(1, uint64(i))); backoff.Sleep(ctx, 5*time.Millisecond); {
-				sql, judge := fmt.Sprintf(tally, "clicks", 0), func(r reply) error { return f.judge(reply{Rows: r.Rows, Progress: progress}, 0, 1) }
+				sql, judge := fmt.Sprintf(tally, "clicks", 0), func(r reply) error {
+					return errors.Join(f.judge(r, 0, 1), f.judge(reply{Rows: r.Rows, Progress: progress}, 0, 1))
+				}
 				if from := random.IntN(rows) - 60; i >= 2 {
 					sql = fmt.Sprintf("FROM clicks WHERE ts >= epoch_ms(%d) AND ts < epoch_ms(%d)", 1000*from, 1000*min(from+random.IntN(rows/2), rows-60))
 					judge = func(r reply) error { return r.differs(f.plain(sqltest.Query{SQL: sql})) }

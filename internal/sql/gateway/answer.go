@@ -29,6 +29,8 @@ type Answer struct {
 	Segments int
 	// Progress is the least of the parts', or 0 if none read a growing segment.
 	Progress int64
+	// ProgressFrom, if set, limits Progress to rows whose time is this or later.
+	ProgressFrom *int64
 }
 
 // Refusal has a router's reasons, and three more: "unsupported", "unauthorized", and "timeout" for a statement that took too long here.

@@ -25,18 +25,19 @@ type request struct {
 }
 
 type reply struct {
-	Status   client.Outcome  `json:"status"`
-	Reason   string          `json:"reason,omitempty"`
-	Error    string          `json:"error,omitempty"`
-	Missing  *client.Missing `json:"missing,omitempty"`
-	Version  *uint64         `json:"version"`
-	Stale    bool            `json:"stale"`
-	AgeMS    int64           `json:"age_ms"`
-	Segments int             `json:"segments"`
-	Progress int64           `json:"progress,omitempty"`
-	Columns  []string        `json:"columns,omitempty"`
-	Types    []string        `json:"types,omitempty"`
-	Rows     json.RawMessage `json:"rows,omitempty"`
+	Status       client.Outcome  `json:"status"`
+	Reason       string          `json:"reason,omitempty"`
+	Error        string          `json:"error,omitempty"`
+	Missing      *client.Missing `json:"missing,omitempty"`
+	Version      *uint64         `json:"version"`
+	Stale        bool            `json:"stale"`
+	AgeMS        int64           `json:"age_ms"`
+	Segments     int             `json:"segments"`
+	Progress     int64           `json:"progress,omitempty"`
+	ProgressFrom *int64          `json:"progress_from,omitempty"`
+	Columns      []string        `json:"columns,omitempty"`
+	Types        []string        `json:"types,omitempty"`
+	Rows         json.RawMessage `json:"rows,omitempty"`
 }
 
 func (g *Gateway) handler() http.Handler {
@@ -85,7 +86,7 @@ func parameterOf(value json.RawMessage) syntax.Node {
 }
 
 func replyTo(a Answer) (status int, r reply) {
-	status, r = http.StatusOK, reply{Status: client.Complete, Segments: a.Segments, Progress: a.Progress}
+	status, r = http.StatusOK, reply{Status: client.Complete, Segments: a.Segments, Progress: a.Progress, ProgressFrom: a.ProgressFrom}
 	if a.Refusal != nil {
 		status = cmp.Or(statuses[a.Refusal.Reason], http.StatusServiceUnavailable)
 		r = reply{Status: client.Refused, Reason: a.Refusal.Reason, Error: a.Refusal.Message, Missing: a.Refusal.Missing}

@@ -95,9 +95,7 @@ func (a *attempt) send(ctx context.Context, part *split.Part) (answer client.Ans
 
 func (a *attempt) take(ctx context.Context, conn *duck.Conn, part *split.Part, answer client.Answer) error {
 	a.answer.Segments += answer.Segments
-	if p := answer.Progress; p != 0 && (a.answer.Progress == 0 || p < a.answer.Progress) {
-		a.answer.Progress = p
-	}
+	a.answer.noteProgress(answer)
 	for _, result := range answer.Results {
 		var rows []byte
 		if err := json.Unmarshal(result, &rows); err != nil || rows == nil {
