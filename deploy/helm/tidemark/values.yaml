@@ -61,6 +61,8 @@ sql:
   data: ""
   # A Secret of variables for servers and sync, such as AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.
   s3Secret: ""
+  # A ServiceAccount of your own for servers and sync, such as one that EKS gives a role.
+  serviceAccount: ""
   # A PersistentVolumeClaim that servers and sync all mount at /lake, read-only.
   claim: ""
 

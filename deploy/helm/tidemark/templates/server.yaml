@@ -19,6 +19,9 @@ spec:
       annotations: {{ toJson .Values.server.podAnnotations }}
     spec:
       {{- include "tidemark.pod" $server | nindent 6 }}
+      {{- with .Values.sql.serviceAccount }}
+      serviceAccountName: {{ quote . }}
+      {{- end }}
       {{- include "tidemark.spread" $server | nindent 6 }}
       terminationGracePeriodSeconds: 60
       containers:

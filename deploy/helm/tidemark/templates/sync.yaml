@@ -21,6 +21,9 @@ spec:
       annotations: {{ toJson .Values.sync.podAnnotations }}
     spec:
       {{- include "tidemark.pod" $sync | nindent 6 }}
+      {{- with .Values.sql.serviceAccount }}
+      serviceAccountName: {{ quote . }}
+      {{- end }}
       containers:
         - name: sync
           {{- include "tidemark.container" $sync | nindent 10 }}
