@@ -42,7 +42,10 @@ Only the last was built. The others were judged against the scenarios above, on 
 | The ledger after 3,072 compactions that name a dead server | An entry for each | Under 200 bytes |
 | Versions for a restart that is too quick to be marked down | 0 | 1 |
 
-The product grew by about 500 lines. A record for each server and table remains: it now has the true successors, where it had whole tables.
+The product grew by about 470 lines. A record for each server and table remains: it now has the true successors, where it had whole tables.
+
+The simulation gained two faults: one disk of two goes away, and a volume stays away until other servers have lost its rows. It now also judges growing copies that their server has loaded anew.
+Of two-minute seeds, 120 passed on the first draft, and 114 on the last. That shows little harm, but no gain: 35 seeds on the old code found none of the losses above, which only the scenarios show.
 
 ## What failed
 
@@ -58,3 +61,6 @@ Such segments now bar the servers of that time until the roll call. Servers that
 ## Open
 
 Nothing ends a running server's heirs, and over 64 become a range of ids. Such a server's drain still waits for unrelated segments within it. An operator's word that a volume is gone for good could end them.
+
+On the old code, seed 1003 once committed a stream 16 ms after its successor had loaded, with 12 rows unread. The writer had been sending it again across a member's restart. The old copy stayed for 36 s more.
+We did not find the cause, and nothing here changes what a commit waits for. One suspect is that the roster sets no goal for a segment that it does not list at that moment.
