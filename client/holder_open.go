@@ -103,6 +103,9 @@ func (h *Holder) recordUnload(ctx context.Context, unloads holdings.OpenUnloads,
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if closed && h.unloads != nil && h.unloads != record {
+		maps.DeleteFunc(h.unloads.open, unloads.Has) // Its offer came while they were on record.
+	}
 	if !closed && h.unloads != nil {
 		h.unloads.whole = false // A restore may have come in between.
 	}

@@ -69,12 +69,24 @@ const aliasesSought = 32
 func (s *storage) recoverAliases(replicas []client.SegmentInfo) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	if !s.listsMadeUp {
+		return
+	}
 	for _, r := range replicas {
 		if !s.isRecorded(r.ID) {
 			s.recoverAlias(r.ID)
 			s.recoverAlias(s.spareID(r))
 		}
 	}
+}
+
+func hasMadeUp(ids idSet) bool {
+	for id := range ids {
+		if id&spareBit != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *storage) recoverAlias(id uint64) {

@@ -29,6 +29,8 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 		return d, err
 	}
 
+	madeUp := hasMadeUp(listed)
+
 	// Queries only read, so the long part leaves them free to run.
 	s.mu.RLock()
 	var differing []uint64
@@ -82,7 +84,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	d.found = slices.Collect(maps.Keys(s.found))
 	s.addStrays(times, strayTimes)
 	s.keepNewer(times, asked)
-	s.listed = listed
+	s.listed, s.listsMadeUp = listed, madeUp
 	s.growing, s.progress, s.badProgress = len(times) > 0, times, badProgress
 	return d, nil
 }

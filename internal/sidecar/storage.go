@@ -85,7 +85,9 @@ type storage struct {
 	recognized idSet
 	// listed is the watcher's latest listing. Until the first, it has the strays seen before the start.
 	listed idSet
-	spares spares
+	// listsMadeUp says that listed has a spare, or an alias that is not known.
+	listsMadeUp bool
+	spares      spares
 	// growing is true if a growing replica was present at that listing. progress has what
 	// it said of them, and is replaced whole.
 	growing     bool

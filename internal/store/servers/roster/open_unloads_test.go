@@ -64,7 +64,11 @@ func TestAnUnloadIsOnRecordFromBeforeItIsSentUntilItSucceeds(t *testing.T) {
 				t.Errorf("%d gave %v, %v, and left %d records, want %d", id, closed, err, g.unloadFacts(), after)
 			}
 		}
-		unload(7, true, 2, 1, func() { g.elect(1) })
+		unload(7, true, 2, 1, func() {
+			g.elect(1)
+			time.Sleep(time.Second)
+		})
+		unload(7, true, 2, 1, func() {}) // The new term's offer named the last one.
 		unload(8, false, 2, 2, func() {})
 		unload(8, false, 2, 2, func() {})
 		unload(8, true, 2, 2, func() {}) // The earlier ones may still be at work.
