@@ -20,7 +20,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 		}
 		h.load(ctx, orders, m.Urgency)
 	case holdings.Had:
-		if sidecar, ok := h.cfg.Storage.(interface{ Recognize([]uint64) }); ok {
+		if sidecar, ok := h.cfg.Storage.(recognizer); ok {
 			sidecar.Recognize(m.IDs)
 		}
 	case holdings.Adopt:

@@ -18,7 +18,7 @@ since its source has gone, and the 80 s case succeeds and keeps its copy.
 
 **Cost.** One small record in `sidecar.db` for each id that ever had such an unload, kept for good. A copy whose unload got a plain 500 no longer counts again without its `uri`.
 The last release does not read aliases, so after a rollback the segment is loaded afresh under its own id, and one of the two copies is left in the engine.
-The record of an open unload is lost with the sidecar's folder. Only the engine then knows, so it must finish no load of an id that it is still unloading.
+At first the record of an open unload was lost with the sidecar's folder. [The store now has it too](#the-store-keeps-the-record-too).
 To alias every copy after a lost folder would strand them all at the next loss.
 
 ## Go storages
@@ -48,7 +48,7 @@ Freeing an offline copy was found sound: no rule counts one as a copy, and it ne
 
 An alias that holds the id, and a count in its upper bits, would need no search. But ids reach 2^57 after a restore, which leaves room for only a dozen.
 
-**Still open.** If the folder is lost before the next copy has been loaded, nothing shows that an unload is open. That fact would have to be kept in the store, which was not built.
+**Left open then.** If the folder is lost before the next copy has been loaded, nothing shows that an unload is open. That fact would have to be kept in the store, which was not built.
 An older copy of the folder does the same, and `TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy` shows both.
 
 ## Options for a lost record
@@ -64,9 +64,37 @@ and an older copy of a folder looks like an engine that has lost a file. These o
 | Each load and unload carries a token, which the engine compares | Every engine must change, and the sidecar cannot check that it has. |
 | The store counts the unloads that it allows each server, and the folder has the same count. One that is behind gives every later load an alias | A restore, unless it makes every new folder count as behind. It takes a commit before each unload, a new field in the protocol, and a finished upgrade. |
 
-The last is the one to build, since it alone keeps plain ids at first use, sees an older folder and changes no engine. The second and third would add cases, and keep the row in the README.
+The last seemed the one to build, since it alone keeps plain ids at first use, sees an older folder and changes no engine. The second and third would add cases, and keep the row in the README.
 
 All but the token have one more cost. After the next loss of a folder, the sidecar must tell from an alias alone whose it is, or a growing copy is hidden and a laggard stands in for it.
 An alias has 62 bits, both to name its segment and to differ from those of lost folders. With 42 for a hash of the id and 20 at random, two of a server's 100,000 segments share a hash
 with a chance of 1 in 900, and an open unload meets the same alias once in a million. A number that the store issues for each folder needs only about 10 bits,
 which makes the first chance one in a million and the second nil. So the search of 32 aliases stays until the store keeps that number.
+
+## The store keeps the record too
+
+Working through those options showed two of my guesses to be wrong.
+
+- **An id that was never used does leave something.** Say that a proxy holds the unload, so the engine still lists the copy, and an older folder is put back. A move back is then confirmed
+  with no load at all, so no choice of ids helps. Aliases everywhere would also hide every orphan and every growing copy from a sidecar that had lost its folder.
+- **A count says too little.** A folder that is behind would have to doubt every copy. A volume that was only away is behind too, and its copies may be the last, with no source left.
+
+So the store records the unloads themselves: each id, and which of its aliases was named. The sidecar has that committed before it sends the request, and deleted once the engine has succeeded.
+A sequencer sends what is left ahead of its offer, and the sidecar goes on as if it had seen those unloads fail. It also gives the store any that the store lacks, as after a restore or an upgrade.
+Engines keep the store's ids, and only a copy that an unload really named is doubted.
+
+**Cost.** Two versions for each request to unload, and one fact that stays for each that fails with new ids. A request whose record cannot be deleted within its minute counts as open.
+
+**A mistake on the way.** An election during an unload put it in the new term's offer. The holder then took the next unload of that id for recorded already.
+
+**Tests.** `TestTheStoreRemembersAnUnloadThatTheSidecarsFolderHasLost` on real processes, `TestAnUnloadIsOnRecordFromBeforeItIsSentUntilItSucceeds` in the roster,
+and `TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy`.
+
+**Still open.** Both records can go: the folder is lost or put back, and the store is restored from before the unload, or has not finished its upgrade.
+With an older folder, and the unload in a proxy, nothing that Tidemark can read differs from a sound restore. To doubt every copy after every restore would strand those whose source has gone.
+Only a token that each engine compares would close it. `TestAnUnloadThatBothTheFolderAndTheStoreForgetTakesNoConfirmedCopy` shows it.
+The search of 32 aliases stays for this case alone, since it finds a copy that was loaded before both records went.
+
+**Go servers** have no such record. Their unloads run in their own process, so a kill ends them, and a storage must not list what one left half deleted. `tidemark-sql` deletes a replica's description
+first, and checks each file's bytes as it starts. A storage that hands its unloads to another process is not covered, and the manual sends it to the sidecar. This was read, and not run.
+To record every Go unload would add up to two versions to each move, for a case that the sidecar already serves.

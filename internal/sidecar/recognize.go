@@ -20,12 +20,23 @@ func (s *storage) Recognize(ids []uint64) {
 	}
 }
 
+// Recognizes tells the holder that a load of r would fetch nothing.
+func (s *storage) Recognizes(r client.SegmentInfo) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.recognizes(r)
+}
+
+func (s *storage) recognizes(r client.SegmentInfo) bool {
+	return s.recognized.has(r.ID) && s.wasListed(r.ID) && s.unloads[r.ID] == nil && !s.hasSpare(r)
+}
+
 // takeRecognized counts the recognized copies among replicas as loaded, and returns the other replicas.
 func (s *storage) takeRecognized(replicas []client.SegmentInfo) []client.SegmentInfo {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(replicas), func(r client.SegmentInfo) bool {
-		whole := s.recognized.has(r.ID) && s.wasListed(r.ID) && s.unloads[r.ID] == nil && !s.hasSpare(r)
+		whole := s.recognizes(r)
 		if whole {
 			s.loaded[r.ID] = r
 		} else {

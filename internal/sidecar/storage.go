@@ -261,14 +261,14 @@ func (s *storage) fetch(ctx context.Context, copies []client.SegmentInfo) error 
 	s.mu.RLock()
 	copies = slices.DeleteFunc(slices.Clone(copies), func(r client.SegmentInfo) bool { return r.Growing && s.isLoaded(r) })
 	s.mu.RUnlock()
-	if len(copies) == 0 {
-		return nil
-	}
-	began := time.Now()
-	err := s.engine.load(ctx, copies)
-	s.pace.note(len(copies), time.Since(began), err)
-	if err != nil {
-		return err
+	// There are more only if the engine has just lost copies that were recognized.
+	for some := range slices.Chunk(copies, mostPerLoad) {
+		began := time.Now()
+		err := s.engine.load(ctx, some)
+		s.pace.note(len(some), time.Since(began), err)
+		if err != nil {
+			return err
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
