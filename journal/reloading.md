@@ -3,7 +3,9 @@
 **Problem.** A wiped server takes too long over 12,000 small replicas, so
 `lab bench --scale 0.02 --routers 4 --rate 300 --changes 300 --faults 30 --duration 60s --seed 7` fails. The checker gives a server 5 s to recover, and then excuses no missing segment that it lists.
 
-**This is still open.** Two changes were built, and neither is in the product, since the run does not pass with them.
+## The first trial
+
+Two changes were built, and the run did not pass with them.
 
 - **Sole replicas first.** Four times a second, the sequencer seeks the repairs whose segment no other server has online, and orders them again with more urgency. Sorting once is not enough, since other servers stop meanwhile.
 - **Larger batches in the sidecar.** The slow servers were sidecars that had lost their folder, so each replica needed a spare copy and four listings. The sidecar counted those waits as the engine's time,
@@ -26,4 +28,32 @@ queries miss it before any load could end. Only a whole reload within 5 s is sur
 ## On a quiet machine
 
 At 19ee6d1f, which has none of the changes tried here, `tidemark lab bench --scale 0.02 --routers 4 --rate 300 --changes 300 --faults 30 --duration 60s` ran with seeds 23998, 22015 and 28827.
-Each had about 20,000 answers. The last two had no violation. The first had five unexplained misses, of which the one that I read was a segment with no online replica, on a server with no fault. It was not traced.
+Each had about 20,000 answers. The last two had no violation. The first had five unexplained misses, of which the one that I read was a segment with no online replica, on a server with no fault. It was traced later, below.
+
+## Not loading at all
+
+The log of versions shows how many replicas each server has offline. With seed 7, the first wiped sidecar took 29 s, and the last over 130 s, at 60 to 100 replicas a second.
+Slow syncs had brought its batches down to one. Seed 23998 fails for the same reason: server-002 loses its folder at 43 s, and still has 9,400 replicas offline when a segment's other servers are both out.
+That segment came back at 127 s. This was a new run of the seed, with 15 misses, since the first one's history was not kept.
+
+A profile showed the sidecar 7% busy. It waited for syncs, to load twice what the engine already had. It lacked one fact, that this engine had loaded this id for this segment.
+The store has that fact, since it lists the replica online there. It now says so, and such a copy counts as it would after a restart. Ids below 2^40, replicas that were offline and copies with an open unload still go by a spare.
+To trust every id over 2^40 would be simpler, but a rewound store can issue an id twice.
+
+**The roofline** for 12,000 replicas is the stub's time, about 0.55 s: 0.2 s to start and be compared, and six versions of 4,096 replicas to take them offline and back. A sidecar adds two listings and a sync.
+The lab's engine adds 0.4 to 1.0 s to create its files, if they are gone.
+
+`go test ./test/engine -run - -bench Reload`, on 32 cores with a load average of 110 to 370. Each row has the ones above it, except the trial's.
+
+| Build | Stub | Engine's disk lost | Sidecar's folder lost |
+| --- | --- | --- | --- |
+| Before | 0.50 s | 4.0 s | Over 120 s |
+| The trial's batches of 256, not kept | | | 6.4 s |
+| Copies that were online count, and only the engine is timed | 0.73 s | 4.2 s | 2.6 s |
+| No search for aliases unless the engine lists one | 0.56 s | 5.2 s | 1.6 s |
+| The watcher rests by the listing's time without its sync, not kept | | 5.2 s | |
+
+With a lost engine, 0.4 to 4.6 s pass before the sidecar reports it, and the loads take 2 to 6 s. I guessed that a slow sync caused the first, and it did not. That gap is still there, and may be the host's.
+
+Two more changes are in the product. Sole replicas come first, as in the trial, since real loads take time. And copies that count take no turn: in a run of seed 23998,
+10,000 of them had waited 8 s behind 1,000 that needed a spare.
