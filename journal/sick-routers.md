@@ -38,3 +38,7 @@ By default writers wait for a slow router, however long it needs. `--eject-route
 | **An order to the router's own port** | Chosen. Writers go on only once its sessions have closed, so a lost order changes nothing, and the rule for acknowledging is untouched. |
 
 The order names the version that writers wait for, so one that comes late is void.
+
+## Results
+
+`only-routers-left` takes no router out, but fails the checker: a few wide queries also time out for segments of the one server that runs, or get 429. No answer is wrong. The cause was not traced.

@@ -9,7 +9,7 @@ import (
 // what a dead leader told writers, and a slow router need not wait for all that it had only committed.
 // Notices ride on looks, so a change that waits for no router waits for no further call.
 
-// NoticeParam, in a call to [RearPath], is for [Intake.TakeNotice].
+// NoticeParam gives a call to [RearPath] a version for [Intake.TakeNotice].
 const NoticeParam = "notice"
 
 // notices tracks the versions that this member has given notice of.
