@@ -30,8 +30,8 @@ func (s *Store) wasSilent(base string) bool {
 }
 
 // within makes one attempt, and gives it up unless its reply begins in time. A member
-// that answers nothing at all has only half of that time, if there is another to try.
-func (s *Store) within(ctx context.Context, patience time.Duration, try attempt, base string) (_ *http.Response, inTime bool, _ error) {
+// that answers nothing at all has only three times probeAfter, if there is another to try.
+func (s *Store) within(ctx context.Context, patience, probeAfter time.Duration, try attempt, base string) (_ *http.Response, inTime bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	waiting, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	giveUp := func(why error) {
@@ -42,8 +42,8 @@ func (s *Store) within(ctx context.Context, patience time.Duration, try attempt,
 	defer time.AfterFunc(patience, func() { giveUp(fmt.Errorf("no reply within %v", patience)) }).Stop()
 	if len(s.URLs) > 1 {
 		go func() {
-			for backoff.Sleep(waiting, patience/6) {
-				if s.isSilent(waiting, base, patience/3) {
+			for backoff.Sleep(waiting, probeAfter) {
+				if s.isSilent(waiting, base, 2*probeAfter) {
 					s.silent.Store(&silence{base, time.Now()})
 					giveUp(errSilent)
 				}

@@ -59,6 +59,16 @@ func TestASilentMemberIsSoonLeftAndThenAvoided(t *testing.T) {
 	})
 }
 
+func TestASlowChangeWaitsNoLongerForASilentMemberThanAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := &unevenMembers{change: 4 * time.Second}
+		store := &client.Store{Identity: "test", URLs: []string{"http://a", "http://silent"}, HTTP: &http.Client{Transport: members}}
+		if onSilent := timeChange(t, store) - 3*time.Second - members.change; onSilent > 1600*time.Millisecond {
+			t.Errorf("it spent %v there", onSilent)
+		}
+	})
+}
+
 func TestAMemberThatIsSlowOverAChangeKeepsAllItsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		members := &unevenMembers{change: 2900 * time.Millisecond}
