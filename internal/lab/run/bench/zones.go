@@ -42,8 +42,9 @@ func zoneDrills(routers, servers int) []Drill {
 	}
 	local := map[string]string{"prefer_zone": "local"}
 	return []Drill{
-		under("loads-hang-zone", loadsHang(servers), map[string]string{"require_zone": "local"}),
+		// This is first, since the others leave partitions whole on no server.
 		under("loads-hang-strict", fewQueries, map[string]string{"policy": "strict_groups"}),
+		under("loads-hang-zone", loadsHang(servers), map[string]string{"require_zone": "local"}),
 		under("zone-killed", lose(trace.Kill), nil),
 		under("zone-silent", lose(trace.Pause), nil),
 		under("zone-killed-local", lose(trace.Kill), local),
