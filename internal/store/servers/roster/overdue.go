@@ -21,20 +21,27 @@ const (
 	overdueRatio  = 4
 	// shunFor is how long its server is then picked only for want of another. Only a load can show that it has recovered.
 	shunFor = 10 * time.Second
+	// yardstickLife is how long the load that a table's others are compared with gives way only to a quicker one.
+	yardstickLife = 10 * time.Second
 )
 
 // loadTime is how long a server took over a change's loads, of which one had so many rows.
 type loadTime struct {
 	took time.Duration
 	rows int64
+	at   time.Time
 }
+
+func (t loadTime) perRow() float64 { return float64(t.took) / float64(max(t.rows, 1)) }
 
 // noteLoaded is told that the server has confirmed all of the waiter's loads.
 func (w *waiter) noteLoaded() {
 	w.took = max(time.Since(w.ticket.began), 1)
 	for _, l := range w.loads {
-		if l.Picked {
-			w.ticket.roster.lead.lastLoad[l.Table] = loadTime{w.took, l.Segment.Rows}
+		// A small load is mostly overhead, and a slow one may have hung. Scaled up, either would excuse any wait.
+		last, this := w.ticket.roster.lead.lastLoad[l.Table], loadTime{w.took, l.Segment.Rows, time.Now()}
+		if l.Picked && (this.perRow() < last.perRow() || time.Since(last.at) >= yardstickLife) {
+			w.ticket.roster.lead.lastLoad[l.Table] = this
 		}
 	}
 }
@@ -96,7 +103,7 @@ func (w *waiter) isSlow(l *lead) (slow, shown bool) {
 }
 
 // usualTime returns the nanoseconds that the quickest of the segment's other replicas took, or has
-// taken so far. If the ticket has none, it goes by the table's last load, and without one it returns 0.
+// taken so far. If the ticket has none, it goes by the table's yardstick, and without one it returns 0.
 func (w *waiter) usualTime(l *lead, load *Load, waited time.Duration) float64 {
 	var took []time.Duration
 	for _, other := range w.ticket.waiters {

@@ -46,6 +46,23 @@ func TestAHungPickWithNothingToCompareIsPassedOver(t *testing.T) {
 	})
 }
 
+func TestOneSlowLoadDoesNotExcuseTheNextHang(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.wantPassedOver("[]", time.Second, true, 0)
+		g.wantPassedOver("[]", 4*time.Second, true, 3*time.Second, 3*time.Second)
+		g.wantPassedOver("[0]", 700*time.Millisecond, true, time.Hour)
+	})
+}
+
+func TestAnOnlyReplicaIsWaitedForOnceItsTablesLoadsHaveTurnedSlow(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.wantPassedOver("[]", time.Second, true, 0)
+		time.Sleep(yardstickLife)
+		g.wantPassedOver("[]", 4*time.Second, true, 3*time.Second, 3*time.Second)
+		g.wantPassedOver("[]", 4*time.Second, true, 3*time.Second)
+	})
+}
+
 func TestANamedServerIsWaitedForOnlyWhileItBeats(t *testing.T) {
 	run(t, 2, func(_ *testing.T, g *rig) {
 		g.wantPassedOver("[]", 8*time.Second, false, 7*time.Second, 0)
