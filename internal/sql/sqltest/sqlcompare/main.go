@@ -12,11 +12,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
 func main() {
@@ -56,9 +58,13 @@ func run(ctx context.Context, gateway, data string, files []string) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", file, err)
 		}
+		ordered, err := isOrdered(ctx, db, sql)
+		if why == "" && err != nil {
+			return fmt.Errorf("%s: %w", file, err)
+		}
 		if why != "" {
 			verdict = "refused"
-		} else if err := sqltest.Compare(got, want, strings.Contains(strings.ToUpper(sql), "ORDER BY")); err != nil {
+		} else if err := sqltest.Compare(got, want, ordered); err != nil {
 			verdict, why = "wrong", err.Error()
 		}
 		counts[verdict]++
@@ -69,6 +75,17 @@ func run(ctx context.Context, gateway, data string, files []string) error {
 		return errors.New("some answers are wrong")
 	}
 	return nil
+}
+
+// isOrdered looks for the statement's own ORDER BY. That of a window or a subquery leaves the rows in any order.
+func isOrdered(ctx context.Context, db *duck.DB, sql string) (bool, error) {
+	conn, err := db.Connect()
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close()
+	query, err := syntax.Parse(ctx, conn, sql)
+	return slices.ContainsFunc(query.Children("modifiers"), func(n syntax.Node) bool { return n.Type() == "ORDER_MODIFIER" }), err
 }
 
 // defineTables makes a view of each subfolder.
