@@ -53,3 +53,8 @@ No query was refused, and 200 clients that asked one query at once caused at mos
 | Commits and compaction only | 63 to 75 ms | 393 to 643 ms | 707 to 761 ms |
 | A server killed | 94 to 109 ms | 357 to 525 ms | 661 to 753 ms |
 | A consumer stalled, with `max_lag=2s` | 65 to 70 ms | 137 to 2,080 ms | 651 to 2,232 ms |
+
+## A hybrid table's progress
+
+An answer from both halves had no `progress`, so a stalled stream did not show. The router gives it only for the live half's range, since a late row from before the boundary is not read.
+To copy it bare would promise those rows. The router's `halves` do not fit a statement of several parts, or PostgreSQL's settings. So the answer has one `progress`, and `progress_from` says where it starts to hold.

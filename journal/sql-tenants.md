@@ -34,3 +34,8 @@ I expected the plain `WHERE` to leak, and could not make it. So the tests pass w
   So with an integer there, the history's `tenant=007` and `tenant=6.9` both became tenant 7. A folder's value now has the same check, and such a statement is refused.
 - **A hidden row could fail a statement.** Where the filter's column had another type in some file, DuckDB worked out every column before the filter.
   Another tenant's value that a wider type would change then caused an error, which did not quote it. The filter is now the `WHERE` of each file's own `SELECT`, and the `LIMIT` is around them all.
+
+## Changing keys
+
+Keys were read at the start, so to change one restarted every gateway. The file is now read for each token, which needs no timer or signal. That cost was not measured.
+Keeping the last good keys would ride out a half-written file. But an operator who emptied the file to revoke a key would leave it in force, so a bad file refuses every token.

@@ -108,6 +108,33 @@ Ranges a day wider would have kept it, but a row could then change sides of a hy
 - A pass over the limit was refused only by the store, after every file had been read. The listing now decides: 200,004 files were refused in 8 s on a busy machine.
 - The balancer's test world lets `replicas=all` fall to as many replicas as there are servers up. A draining server's could have stood in for a wrong removal, so it now also forbids any removal from a server that is up.
 
+## Compactions under way
+
+A merged file beside its parts, or neither of them, is a true state of the folder. No fact says that a job is under way, unless it keeps a log, as Delta does.
+
+| Option | Outcome |
+| --- | --- |
+| Publish only a listing that has not changed for a while | Not built. A steady writer would starve its table. |
+| Wait only for files whose times are recent | Not built. A deleted file has no time, a renamed folder keeps its files' times, and S3's clock is another. |
+| Compare counts of rows | Not built. A job may remove duplicates, and a deletion looks like the first step. |
+| Wait, then look again. A new file counts against only a pass that drops one. | Chosen. It adds 3 s to each pass that changes something: `up` was ready after 7.4 s in place of 3.2 (one run each). |
+
+A table that gains and loses files all the time would never pass, so the fifth try does not wait. That table is as exposed as before, and about 12 s later.
+
+Four tables on real processes each had a file replaced by a copy, eight times, 10 to 12 s apart. These are the counts that were wrong, in one run at a load average of over 500:
+
+| The job | `--settle 0` | 3 s |
+| --- | --- | --- |
+| Writes, and deletes 1 s later | 9 of 132 | 0 of 148 |
+| Deletes, and writes 1 s later | 17 of 134 | 0 of 150 |
+| Writes, and deletes 6 s later | 65 of 222 | 78 of 240 |
+| Deletes, and writes 6 s later | 103 of 219 | 99 of 241 |
+
+## Roles in S3
+
+minio-go's `IAM` provider reads a web identity, but without one it asks the instance's metadata address. Its chain hides each provider's error, and goes on anonymously.
+So a role that the environment names has a provider of its own, outside the chain, and a denial is reported.
+
 ## Wrong guesses
 
 - I took `min` and `max` for a scan. DuckDB answers them from the footer, so the first check of ranges compared a footer with itself. A test with a falsified footer found that. Loads now use a database with that optimizer off.
