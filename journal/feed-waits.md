@@ -1,6 +1,6 @@
 # Waits of the feed that outlasted their faults
 
-**Problem.** Seven known issues were waits or refusals in the feed and the choice of a leader. Each had a test that showed it. Four are mended, and three are left.
+**Problem.** Eight known issues were waits or refusals in the feed and the choice of a leader. Each had a test that showed it. Four are mended, and four are left.
 
 ## The leader dies while a change crosses a slow link
 

@@ -27,6 +27,9 @@ The checks do not find a path that takes a handshake and loses large packets. Ov
 The first check of a gateway's DuckDB was `SELECT 1`, which the gateway's own reader refuses as not being text. So a gateway that had once refused a statement would have stayed out for good.
 The test's wait for its return found that.
 
+Neighbours at first called only the routers that a member had last named. So one that had lost the store as well was no longer called, heard nobody, and went back in.
+That showed in one run of three on a very busy machine. A router that says that it is cut off is now kept.
+
 ## Ejecting a slow router
 
 By default writers wait for a slow router, however long it needs. `--eject-routers-after` is the other design.
@@ -41,4 +44,42 @@ The order names the version that writers wait for, so one that comes late is voi
 
 ## Results
 
-`only-routers-left` takes no router out, but fails the checker: a few wide queries also time out for segments of the one server that runs, or get 429. No answer is wrong. The cause was not traced.
+`lab bench --scale 0.05 --routers 6 --rate 1500 --changes 60 --server-flags "--work reference" --drill sick-routers --seed N`. Each fault lasts 12 s, and a run has about 31,500 queries.
+**The host was very busy:** the drills ran at a high priority, but at a load average of 230 to 760 on 32 cores, and shared its disk. Even with no fault in their way, the longest change took 0.2 to 20 s.
+
+| Seed; load | `router-loses-servers`: out after, s | `routers-lose-servers`: out | `only-routers-left`: out; violations | `routers-far`: most out at once |
+| --- | --- | --- | --- | --- |
+| 4101; 379 | 1.69 | None | None; **11** | 2 of 6 |
+| 4201; 253 | 1.62 | Not run | Not run | Not run |
+| 4301; 391 | 1.51 | None | None; **4** | 3 |
+| 4302; 352 | 1.56 | None | None; **195** | 2 |
+| 4303; 739 | 1.44 | None | None; **54** | 3 |
+
+Under `routers-far` they were out only after the fault, for under 0.8 s, once the first had recovered.
+
+The two designs for one slow router follow. Ejection was after 2 s. Each cell has the median and the longest change in seconds, the incomplete queries, and the seconds until that router was out.
+
+| Design | Seed; load | `router-cpu` | `router-narrow` | `router-far` |
+| --- | --- | --- | --- | --- |
+| Wait, with no check of CPU | 4103; 366 | 0.7, 8.8; 580; **5.7** | 2.6, 13.1; 0; never | 2.9, 15.2; 478; 5.8; **247 violations** |
+| Wait, with that check after the others | 4201; 253 | 0.3, 5.7; 909; **5.7** | Not run | Not run |
+| **Wait** | 4301; 391 | 0.3, 3.1; 0; 1.6 | 2.4, 14.9; 0; never | 2.8, 14.6; 450; 5.7 |
+| | 4302; 352 | 0.2, 3.8; 105; 1.6 | 5.3, 41.0; 0; 9.6; **480 violations** | 2.9, 17.7; 800; 3.8, and from 5.7 |
+| | 4303; 739 | 0.2, 4.5; 152; 1.1 | 2.7, 12.6; 0; never | 2.8, 14.1; 498; 5.7 |
+| Eject, with no check of CPU | 4102; 226 | 0.8, 8.8; 693; 4.1 | 0.04, 2.8; 120; 3.3 | 0.06, 3.9; 172; 4.5 |
+| **Eject** | 4401; 753 | 0.7, 6.7; 1; 1.0 | 0.1, 2.9; 105; 3.6 | 0.2, 4.9; 460; 5.6 |
+| | 4402; 764 | 0.3, 4.8; 61; 1.0 | 0.09, 4.1; 118; 3.2 | 0.03, 3.4; 181; 4.4 |
+
+**When to turn it on.** On a narrow link, ejection cuts the longest change from the length of the fault to 3 or 4 s, and costs about 115 refusals where waiting has none.
+Behind a long round trip it gains as much and costs nothing, since that router refuses anyway. For a starved router it gains nothing.
+So turn it on where routers' links can be slow, and a load balancer has others to use. It stays off because it narrows promise 3, and no target counts as met with it.
+
+## What is missed
+
+- **A long round trip does not fail `/readyz` within 2 s of the first held query.** The delay takes 2.6 s to build up, and the first holds end by themselves. In the one log that was read, they began at 1.9 s.
+  The hold that lasted began at 4.0 s, and the router was out 1.7 s later.
+- **A held router answers without a due change if it is then cut off.** That is seed 4302's 480 violations of promise 3. A change was acknowledged that the narrow link had yet to bring, and the router rightly held its queries.
+  Then the whole store stalled, and every router's age passed 3.7 s. The slow one counted as cut off, and answered with an `age_ms` of 7 s, which was true. The lease has always ended so.
+  The likely fix is to go on holding once a survey has named a version that the router lacks. A survey can overstate that, so some routers would refuse through an outage in vain. It was not built, and has a test that shows it.
+- **`only-routers-left` fails the checker,** though it takes no router out. A few wide queries also time out for segments of the one server that runs, or get 429. No answer is wrong. The cause was not traced.
+- Seed 4103's violations, as far as they were read, were 429s on other routers after the fault had ended. They were not traced.

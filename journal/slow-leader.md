@@ -69,7 +69,7 @@ The heir's own delay was 93 ms, so the likely cause of the late election is that
 ## What is missed
 
 **When no member would lead better, routers still hold and refuse queries** once proofs take over 2 s. That takes slow links on most members, or one slow member that every quorum needs because another is dead.
-The members then say that the store is slow, and the routers fail `/readyz`. The store does not stop acknowledging. To let routers answer, it would have to promise that for a time to come, and bind
+The members then say that the store is slow, and the routers failed `/readyz`; they now [stay ready together](sick-routers.md). The store does not stop acknowledging. To let routers answer, it would have to promise that for a time to come, and bind
 every later leader to it, which was not built. Stopping the members has that effect: routers are then cut off, and answer.
 
 Members of 97b36fe6 time nobody, so they are no witnesses, and their disks count as quick. A slow leader of three is sure to be replaced only once both followers are upgraded. Until then the old

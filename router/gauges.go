@@ -68,7 +68,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("router_queries_in_flight", "Queries under way.", float64(g.inFlight.Used()))
 	gauge("router_query_memory_bytes", "Memory reserved for large queries.", float64(g.memory.Used()))
 	gauge("router_resting_servers", "Servers that plans avoid because they lately failed or were late.", float64(g.coordinator.Resting()))
-	gauge("router_neighbours", "Other routers that this one has lately compared itself with.", float64(g.panel.Standing(time.Now()).Neighbours))
+	gauge("router_neighbours", "Other routers that this one calls and hears, to compare itself with them.", float64(min(len(*g.neighbours.urls.Load()), g.panel.Standing(time.Now()).Neighbours)))
 	gauge("router_hedge_delay_seconds", "How long a small request waits before it is hedged.", g.coordinator.HedgeDelay().Seconds())
 }
 

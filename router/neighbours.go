@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/readiness"
 )
 
@@ -21,6 +22,9 @@ const (
 	wordPath      = "/neighbour"
 	wordTimeout   = 2 * time.Second
 	mostWordBytes = 1 << 20
+	// neighbourLasts is how long a router is still called once members no longer name it. They name none that has lost
+	// them, which may need to be called most of all. So one that says that it has is kept too.
+	neighbourLasts = time.Minute
 )
 
 // relist is quick at first, since routers often start together.
@@ -29,9 +33,26 @@ var relist = backoff.Policy{First: 250 * time.Millisecond, Longest: 10 * time.Se
 // neighbours are the routers that this one compares itself with. It keeps them through an outage of the store.
 type neighbours struct {
 	// client keeps its connections in use, for a fault under which no new one can be opened.
-	client  *http.Client
-	urls    atomic.Pointer[[]string]
-	calling sync.Map // of the URLs that have yet to answer
+	client   *http.Client
+	urls     atomic.Pointer[[]string]
+	wantedAt sync.Map // by URL: when it was last named, or said that it was cut off
+	calling  sync.Map // of the URLs that have yet to answer
+}
+
+// named takes a member's list.
+func (n *neighbours) named(urls []string) {
+	for _, base := range urls {
+		n.wantedAt.Store(base, time.Now())
+	}
+	var wanted []string
+	for base, at := range n.wantedAt.Range {
+		if time.Since(at.(time.Time)) < neighbourLasts {
+			wanted = append(wanted, base.(string))
+		} else {
+			n.wantedAt.Delete(base)
+		}
+	}
+	n.urls.Store(&wanted)
 }
 
 func (r *Router) listNeighbours() {
@@ -39,7 +60,7 @@ func (r *Router) listNeighbours() {
 	for lists := 1; backoff.Sleep(r.running, relist.Pause(lists)); {
 		ctx, cancel := context.WithTimeout(r.running, wordTimeout)
 		if urls, err := r.feed.Neighbours(ctx); err == nil {
-			r.neighbours.urls.Store(&urls)
+			r.neighbours.named(urls)
 			lists++
 		}
 		cancel()
@@ -47,8 +68,11 @@ func (r *Router) listNeighbours() {
 }
 
 func (r *Router) word() readiness.Word {
-	s := r.panel.Standing(time.Now())
-	return readiness.Word{Name: r.cfg.Name, Findings: s.Findings, Blamed: s.Blamed, OffDuty: r.feed.View().Snapshot == nil || r.startingOrStopping() != ""}
+	s, view := r.panel.Standing(time.Now()), r.feed.View()
+	return readiness.Word{
+		Name: r.cfg.Name, Findings: s.Findings, Blamed: s.Blamed,
+		OffDuty: view.Snapshot == nil || r.startingOrStopping() != "", CutOff: view.Age() > feedwire.CutOffAfter,
+	}
 }
 
 func (r *Router) serveWord(w http.ResponseWriter, request *http.Request) {
@@ -88,7 +112,11 @@ func (r *Router) exchangeWords(base string) {
 	defer reply.Body.Close()
 	var word readiness.Word
 	body, err = io.ReadAll(io.LimitReader(reply.Body, mostWordBytes))
-	if err == nil && reply.StatusCode == http.StatusOK && json.Unmarshal(body, &word) == nil {
-		r.panel.Hear(time.Now(), word)
+	if err != nil || reply.StatusCode != http.StatusOK || json.Unmarshal(body, &word) != nil {
+		return
+	}
+	r.panel.Hear(time.Now(), word)
+	if word.CutOff {
+		r.neighbours.wantedAt.Store(base, time.Now())
 	}
 }

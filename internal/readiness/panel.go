@@ -51,6 +51,8 @@ type Word struct {
 	Findings
 	// OffDuty means that it takes no queries now, as when it starts, stops or holds them.
 	OffDuty bool `json:"off_duty,omitempty"`
+	// CutOff means that it has no recent proof, so the store may no longer name it to its neighbours.
+	CutOff bool `json:"cut_off,omitempty"`
 	// Blamed means that some neighbour passes a check that it fails, so it may go out.
 	Blamed bool `json:"blamed,omitempty"`
 }
