@@ -26,6 +26,7 @@ func (a *API) segment(c call) error {
 	if err != nil {
 		return err
 	}
+	defer at.Close()
 	snapshot := at.Snapshot
 	entries, head := a.History.All()
 	found := client.Location{Version: snapshot.Version(), Leaving: leavingCopies(head, ref)} // The log gives no earlier ledger back.
@@ -96,38 +97,30 @@ func (a *API) diff(c call) error {
 	if err != nil {
 		return err
 	}
-	name := lines.LogNames(head, entries)
+	past, err := history.Sort(entries[:to-from], func(history.Ref) bool { return true }, a.Dir)
+	if err != nil {
+		return err
+	}
+	defer past.Close()
+	at, err := a.rewind(c, latest, later, past.MayHave)
+	if err != nil {
+		return err
+	}
+	defer at.Close()
 	return c.stream(to, func(out *stream) (failed error) {
-		write := func(d client.Difference) bool {
+		fleetDifferences(past, at.Snapshot, func(d client.Difference) bool {
 			failed = out.value(d)
 			return failed == nil
+		})
+		if failed != nil {
+			return failed
 		}
-		first := true
-		for page, err := range history.Pages(entries[:to-from]) {
-			if err != nil {
-				return err
-			}
-			at, err := a.rewind(c, latest, later, page.Has) // One page's segments fit in another.
-			if err != nil {
-				return err
-			}
-			if first {
-				fleetDifferences(page, at.Snapshot, write)
-				first = false
-			}
-			if failed == nil {
-				segmentDifferences(page, at.Snapshot, name, write)
-			}
-			if failed != nil {
-				break
-			}
-		}
-		return failed
+		return writeSegmentDifferences(out, past, at, lines.LogNames(head, entries))
 	})
 }
 
 // fleetDifferences yields those of servers and tables.
-func fleetDifferences(past *history.Past, now *placement.Snapshot, yield func(client.Difference) bool) {
+func fleetDifferences(past *history.Sorted, now *placement.Snapshot, yield func(client.Difference) bool) {
 	for _, id := range slices.Sorted(maps.Keys(past.Servers)) {
 		after, exists := now.Server(id)
 		pair := pairOf(past.Servers[id], &after, exists, func(s *placement.Server) client.Server { return lines.Server(*s) })
@@ -149,18 +142,25 @@ func fleetDifferences(past *history.Past, now *placement.Snapshot, yield func(cl
 	}
 }
 
-func segmentDifferences(past *history.Past, now *placement.Snapshot, name lines.Names, yield func(client.Difference) bool) {
-	for _, ref := range slices.SortedFunc(maps.Keys(past.Segments), history.Ref.Compare) {
-		after, exists := now.Table(ref.Table).Lookup(ref.Name)
-		before, show := past.Segments[ref], func(s *placement.Segment) client.Segment { return lines.Segment(ref.Table, s, name) }
+func writeSegmentDifferences(out *stream, past *history.Sorted, now *history.Earlier, name lines.Names) error {
+	for ref, before := range past.Segments() {
+		after, exists, err := now.Lookup(ref)
+		if err != nil {
+			return err
+		}
+		show := func(s *placement.Segment) client.Segment { return lines.Segment(ref.Table, s, name) }
 		d := client.Difference{Segment: pairOf(before, &after, exists, show), OtherData: before != nil && exists && before.ID != after.ID}
 		if d.Segment == nil && d.OtherData {
 			d.Segment = &client.Pair[client.Segment]{Before: new(show(before)), After: new(show(&after))}
 		}
-		if d.Segment != nil && !yield(d) {
-			return
+		if d.Segment == nil {
+			continue
+		}
+		if err := out.value(d); err != nil {
+			return err
 		}
 	}
+	return past.Err()
 }
 
 // pairOf shows a thing at two versions, or returns nil if it looks the same.

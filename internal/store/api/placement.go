@@ -15,6 +15,7 @@ func (a *API) placement(c call) error {
 	if err != nil {
 		return err
 	}
+	defer at.Close()
 	if c.query.Has("table") && at.Snapshot.Table(only) == nil {
 		return refusal.New(refusal.NotFound, "unknown table %q", only)
 	}

@@ -41,7 +41,7 @@ func (a *API) after(c call, parameter string) ([]logentry.Entry, *placement.Snap
 }
 
 func (a *API) rewind(c call, head *placement.Snapshot, entries []logentry.Entry, wanted func(history.Ref) bool) (*history.Earlier, error) {
-	work := func() (*history.Earlier, error) { return history.Rewind(head, entries, wanted) }
+	work := func() (*history.Earlier, error) { return history.Rewind(head, entries, wanted, a.Dir) }
 	if len(entries) == 0 {
 		return work()
 	}
@@ -70,6 +70,7 @@ func (a *API) servers(c call) error {
 	if err != nil {
 		return err
 	}
+	defer at.Close()
 	return c.stream(at.Snapshot.Version(), func(out *stream) error {
 		for s := range at.Servers() {
 			if err := out.value(lines.Server(s)); err != nil {

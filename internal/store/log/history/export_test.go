@@ -2,9 +2,9 @@ package history
 
 import "testing"
 
-// Shrink sets the size of a page, until the test ends.
+// Shrink sets how many segments a read holds before they go to disk, until the test ends.
 func Shrink(t *testing.T, segments int) {
-	old := pageSegments
-	t.Cleanup(func() { pageSegments = old })
-	pageSegments = segments
+	run, block := runSegments, blockSegments
+	t.Cleanup(func() { runSegments, blockSegments = run, block })
+	runSegments, blockSegments = segments, max(2, segments*block/run)
 }

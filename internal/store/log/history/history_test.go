@@ -88,10 +88,11 @@ func snapshotAt(h *history.History, version uint64) (*placement.Snapshot, error)
 	if err != nil {
 		return nil, err
 	}
-	at, err := history.Rewind(head, entries, func(history.Ref) bool { return true })
+	at, err := history.Rewind(head, entries, func(history.Ref) bool { return true }, "")
 	if err != nil {
 		return nil, err
 	}
+	defer at.Close()
 	whole := &placement.Delta{Servers: slices.Collect(at.Servers())}
 	for table := range at.Snapshot.Tables() {
 		td := placement.TableDelta{Name: table.Name(), Settings: table.Settings()}

@@ -2,9 +2,7 @@ package history
 
 import (
 	"fmt"
-	"iter"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -18,59 +16,31 @@ type Past struct {
 	Segments map[Ref]*placement.Segment
 	Servers  map[placement.ServerID]*placement.Server
 	Tables   map[string]placement.Attrs // The settings, empty if there were none.
-
-	through *Ref // The last segment of a page, if another page follows.
-}
-
-// Has reports whether a segment is among those that were touched.
-func (p *Past) Has(ref Ref) bool {
-	_, touched := p.Segments[ref]
-	return touched
 }
 
 // Before works out the past of a run of entries.
 func Before(entries []logentry.Entry) (*Past, error) {
-	return pageAfter(entries, anySegment, Ref{}, math.MaxInt)
+	p := newPast()
+	return p, p.read(entries, func(ref Ref, old *placement.Segment) error {
+		p.keepSegment(ref, old)
+		return nil
+	})
 }
 
-func anySegment(Ref) bool { return true }
-
-// pageSegments keeps a page to about 100 MiB. Each costs a walk through all the entries.
-var pageSegments = 400_000
-
-// Pages is [Before] in bounded memory. Each page has all the servers and tables, and
-// the next stretch of the segments in order of [Ref.Compare]. There is at least one.
-func Pages(entries []logentry.Entry) iter.Seq2[*Past, error] {
-	return func(yield func(*Past, error) bool) {
-		for after := new(Ref); after != nil; {
-			page, err := pageAfter(entries, anySegment, *after, pageSegments)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			after = page.through
-			if !yield(page, nil) {
-				return
-			}
-		}
-	}
+func newPast() *Past {
+	return &Past{Segments: map[Ref]*placement.Segment{}, Servers: map[placement.ServerID]*placement.Server{}, Tables: map[string]placement.Attrs{}}
 }
 
-// pageAfter keeps only the first wanted segments after a given one, and fewer than most.
-func pageAfter(entries []logentry.Entry, wanted func(Ref) bool, after Ref, most int) (*Past, error) {
-	p := &Past{Segments: map[Ref]*placement.Segment{}, Servers: map[placement.ServerID]*placement.Server{}, Tables: map[string]placement.Attrs{}}
+// read keeps the servers and tables of entries, and hands on what [Step.Touched] yields.
+func (p *Past) read(entries []logentry.Entry, touched func(Ref, *placement.Segment) error) error {
 	for _, e := range entries {
 		step, err := Scan(e)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for ref, old := range step.Touched() {
-			if !ref.within(after, p.through) || !wanted(ref) {
-				continue
-			}
-			p.keepSegment(ref, old)
-			if len(p.Segments) == most {
-				p.dropLastQuarter()
+			if err := touched(ref, old); err != nil {
+				return err
 			}
 		}
 		for _, old := range step.Before.Servers {
@@ -85,7 +55,7 @@ func pageAfter(entries []logentry.Entry, wanted func(Ref) bool, after Ref, most 
 			}
 		}
 	}
-	return p, nil
+	return nil
 }
 
 // keepSegment copies what it keeps, which would otherwise keep the whole decoded entry alive.
@@ -101,30 +71,16 @@ func (p *Past) keepSegment(ref Ref, old *placement.Segment) {
 	p.Segments[ref] = old
 }
 
-func (p *Past) dropLastQuarter() {
-	refs := slices.SortedFunc(maps.Keys(p.Segments), Ref.Compare)
-	kept := len(refs) * 3 / 4
-	for _, ref := range refs[kept:] {
-		delete(p.Segments, ref)
-	}
-	p.through = new(refs[kept-1])
-}
-
 func keepFirst[K comparable, V any](m map[K]V, key K, value V) {
 	if _, ok := m[key]; !ok {
 		m[key] = value
 	}
 }
 
-// within reports whether r is on a page, whose end may be open.
-func (r Ref) within(after Ref, through *Ref) bool {
-	return r.Compare(after) > 0 && (through == nil || r.Compare(*through) <= 0)
-}
-
 // laterMark starts the name of a server that came later. Every writer's name is UTF-8, which has no such byte.
 const laterMark = "\xff"
 
-// sealSegments is how many go back in one delta. A whole page's would take as much memory again.
+// sealSegments is how many go back in one delta. One of them all would take as much memory again.
 const sealSegments = 32_000
 
 // drainInto takes s back to p, and empties p of segments as it goes.
