@@ -107,3 +107,17 @@ func TestARouterOfAForgottenRestorePassesNoMinVersionOfTheNextOne(t *testing.T) 
 		return nil
 	})
 }
+
+func TestARestoreAdvisesNoVersionFromBeforeTheLogThatItSetsAside(t *testing.T) {
+	s := newScene(t, clustertest.Options{Stores: 1})
+	file, member, old := s.backup(), s.members[0], s.above()
+	member.Kill()
+	first := s.newEpoch("restore", file, "--dir", member.Dir)
+	s.start(member)
+	s.must(s.WaitVersion(s.patient(), first.Epoch))
+	kill(append(s.Nodes(cluster.Router), member)...)
+
+	advice := fmt.Sprint("give --above ", first.Epoch)
+	s.fails(advice, "restore", file, "--dir", member.Dir)
+	s.fails(advice, "restore", file, "--dir", member.Dir, old)
+}

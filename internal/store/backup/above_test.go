@@ -80,3 +80,26 @@ func TestASecondRestoreOnAWrongDateAfterItsBackupsStartsAboveTheFirst(t *testing
 		t.Errorf("version %d follows %d", second.Epoch, issued)
 	}
 }
+
+func TestRestoresInQuickSuccessionAreSoonPassedByTheDate(t *testing.T) {
+	dir, last := t.TempDir(), uint64(7)
+	for i := range 5 {
+		next := testkit.Must(restoreOn(t, dir, takenOn.Add(time.Duration(i)*time.Second), Options{Above: last})).Epoch
+		if next <= last+aboveSlack {
+			t.Fatalf("epoch %d follows %d", next, last)
+		}
+		last = next
+	}
+	// Its operator has forgotten the others.
+	if next := testkit.Must(restoreOn(t, t.TempDir(), takenOn.Add(time.Hour), Options{Above: 7})).Epoch; next <= last {
+		t.Errorf("an hour later, epoch %d follows %d", next, last)
+	}
+}
+
+func TestARestoreRefusesAnAboveThatLeavesNoRoomForLaterOnes(t *testing.T) {
+	for _, above := range []uint64{8_980_000_000_000_000, 1 << 53, 1<<64 - 1} {
+		if r, err := restoreOn(t, t.TempDir(), takenOn, Options{Above: above}); err == nil || !strings.Contains(err.Error(), "2^53") {
+			t.Errorf("above %d, it gave %+v, %v", above, r, err)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/consensus"
 )
 
 // dateSlack is how far two machines' dates may differ with neither being wrong.
@@ -12,6 +14,12 @@ const dateSlack = time.Minute
 // aboveSlack is by how much [Options.Above] may fall short, since nobody need have seen a store's last versions.
 // It is 13 days at 60 changes a second.
 const aboveSlack = 1 << 26
+
+// aboveLimit leaves room below 2^53 for over 60 more restores, however their margins fall.
+const aboveLimit = consensus.EpochLimit - 1<<50
+
+// nearVersions is an hour's worth. A date that is no further behind the versions has only been outrun by recent restores.
+const nearVersions = uint64(time.Hour / time.Microsecond)
 
 // checkAbove fails unless the operator has said how far versions have gone, and nothing in sight belies that.
 //
@@ -25,6 +33,8 @@ func checkAbove(above, inSight uint64) error {
 		return fmt.Errorf("every node in reach may have missed an earlier restore, so say how far versions have gone. %s", advice)
 	case inSight > above && inSight-above > aboveSlack:
 		return fmt.Errorf("versions have gone far past %d, so that number is out of date. %s", above, advice)
+	case above > max(aboveLimit, inSight+aboveSlack):
+		return fmt.Errorf("versions end at 2^53, so --above %d would leave too few for later restores. %s", above, advice)
 	}
 	return nil
 }
@@ -36,24 +46,28 @@ func checkAbove(above, inSight uint64) error {
 // what was seen, the numbers go on from those, by a margin. Part of that is random, or two such
 // restores of one backup would issue the same numbers.
 func newEpoch(now, taken time.Time, seenVersion, seenID uint64) (version, firstID uint64) {
-	version, firstID = numbersAt(now)
+	version, _ = numbersAt(now)
 	// Servers know no versions, but an id from an earlier restore tells that restore's date.
-	// Likewise a version tells of ids that only absent servers have.
-	seenVersion, seenID = max(seenVersion, seenID>>16*1000), max(seenID, seenVersion/1000<<16)
-	if taken.Sub(now) > dateSlack {
-		takenVersion, takenID := numbersAt(taken)
-		seenVersion, seenID = max(seenVersion, takenVersion), max(seenID, takenID)
+	seenVersion = max(seenVersion, seenID>>16*1000)
+	behind := taken.Sub(now) > dateSlack
+	if behind {
+		takenVersion, _ := numbersAt(taken)
+		seenVersion = max(seenVersion, takenVersion)
 	}
-	if version <= seenVersion {
+	switch {
+	case version > seenVersion:
+	case !behind && seenVersion-version < nearVersions:
+		version = seenVersion + aboveSlack + rand.Uint64N(aboveSlack) // The date soon passes that, and orders restores again.
+	default:
 		version = seenVersion + 1<<32 + rand.Uint64N(1<<44)
 	}
-	if firstID <= seenID {
-		firstID = seenID + 1<<38 + rand.Uint64N(1<<52)
-	}
-	return version, firstID
+	return version, idAt(version)
 }
 
+// idAt returns the first segment id of an epoch. Each tells the other, so neither runs ahead by itself.
+func idAt(epoch uint64) uint64 { return epoch / 1000 << 16 }
+
 func numbersAt(date time.Time) (version, id uint64) {
-	ms := uint64(max(date.UnixMilli(), 0))
-	return ms * 1000, ms << 16
+	version = uint64(max(date.UnixMilli(), 0)) * 1000
+	return version, idAt(version)
 }

@@ -41,6 +41,7 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 	}
 	// The comparison still runs, so that the operator sees what the routers have before giving a member up.
 	o.DryRun = o.DryRun || unstated != nil
+	o.logsCompared = true
 	r, err := startEpoch(ctx, at, from, o)
 	if r != nil {
 		maps.Copy(r.Unasked, unasked)

@@ -37,6 +37,9 @@ type Options struct {
 	DryRun bool
 	// Now stands in for time.Now.
 	Now func() time.Time
+
+	// logsCompared means that the base is the longest log in reach, which shows whether its epoch issued any version.
+	logsCompared bool
 }
 
 // Report says what a restore found and did.
@@ -140,12 +143,15 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		o.Now = time.Now
 	}
 	inSight := max(b.Version, seen.floor)
+	if !o.logsCompared {
+		inSight = max(inSight, at.LastBegun())
+	}
 	refusal = cmp.Or(refusal, checkAbove(o.Above, inSight))
 	var firstID uint64
 	r.Using, r.Issued = snapshot.Version(), max(inSight, o.Above)
 	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(r.Issued+aboveSlack, at.Epoch), max(b.NextID, highestID))
-	if max(r.Epoch, o.Above) >= consensus.EpochLimit {
-		return nil, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date, and any --above", r.Epoch)
+	if r.Epoch >= consensus.EpochLimit {
+		return nil, cmp.Or(refusal, fmt.Errorf("the new epoch, %d, would pass 2^53: check this machine's date", r.Epoch))
 	}
 	snapshot, err := retention.WithDateOf(snapshot, b.Snapshot) // A router's placement has none.
 	if err != nil {

@@ -35,6 +35,7 @@ type Offline struct {
 	othersSeeds   []EarlierSeed
 	othersWaiting []string
 	othersSilent  []string
+	othersBegun   uint64
 }
 
 // OpenOffline locks a member's folder. The name and identity may be empty
@@ -62,6 +63,15 @@ func offline(f *folder, err error) (*Offline, error) {
 
 // Overrule lets the checks pass over a member that will not give its report.
 func (o *Offline) Overrule() { o.overruled = true }
+
+// LastBegun returns the latest epoch of which this member has a log, or one that was asked. Unlike Epoch, it may have taken changes.
+func (o *Offline) LastBegun() uint64 {
+	_, own, _ := o.folder.lastLog() // One that cannot be read shows nothing, and must not bar a restore.
+	if own.Log.blank() {
+		return o.othersBegun
+	}
+	return max(own.Epoch, o.othersBegun)
+}
 
 // Dir is the folder's path.
 func (o *Offline) Dir() string { return o.folder.dir }
@@ -107,6 +117,9 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 		}
 		if r.State == waiting {
 			o.othersWaiting = append(o.othersWaiting, r.Name)
+		}
+		if last, _ := r.lastLog(); !last.Log.blank() {
+			o.othersBegun = max(o.othersBegun, last.Epoch)
 		}
 		o.Epoch = max(o.Epoch, r.Epoch)
 	}
@@ -172,7 +185,7 @@ func (o *Offline) CheckLost(lost []string) error {
 		return nil
 	}
 	return fmt.Errorf("no answer from %s, which may have acknowledged changes that this disk lacks. Start each that still has its disk, so that the logs can be compared. "+
-		"Name each whose disk is gone for good, as in --lost %s. To give up whatever only they have, give --overrule", strings.Join(silent, ", "), silent[0])
+		"Name in --lost each whose disk is gone for good. To give up whatever only they have, give --overrule", strings.Join(silent, ", "))
 }
 
 // Seed makes this member the start of a new epoch, with content as its
