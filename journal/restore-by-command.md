@@ -135,6 +135,22 @@ The date and the random margins stay, for an operator who has forgotten a restor
 A router of the forgotten restore learns that the store has gone back, yet it passed any lower `min_version`. So did one that had seen a fork. A number does not say which history it is from, so such a router now meets none.
 It still answers other queries, as one that is cut off. An SQL session passes on the version of its last answer, so its later statements are refused there too.
 
+### What a second test found
+
+A model that wrote none of this tested it, and saw each of the first three fail.
+
+| Fault | The rule now |
+| --- | --- |
+| With no router up, a restore advised the backup's version, though the member's own log was of a later epoch | The epoch of any log in reach counts as in sight. A seed that never started does not. A recovery goes by the log that it has read. |
+| Five restores a second apart ended two years ahead of the date. A later one whose operator forgot them started lower. | A date within an hour of the versions gets a margin of 2^26 to 2^27, which it passes in minutes. The first id follows from the epoch: its own margin, of up to 2.2 years, had pushed the next epoch on. |
+| The manual said that too high a number does no harm. `--above 8980000000000000` was taken, and left room for about one more restore. | A number within 2^50 of the end is refused, unless a node bears it out. |
+| The refusal's example for `--lost` was the first silent member. In our run that one had the only copy of a change. | It gives no example. |
+
+The small margin has a price. Two restores in that hour that get the same `--above`, the first of them forgotten, draw from 2^26 numbers and not from 2^44.
+
+`recover --lost` held on three real members, with a stopped member, a paused one, a misspelt name, and a named one that answered with a longer log.
+We looked again for a way to ask only when evidence is missing. But a store that was restored elsewhere, on a date that was ahead, leaves every node in reach just as one that was not.
+
 ## A dead router behind a proxy
 
 It gives the same bytes as a live one that is full, so [guessing lost changes](bugs/restore-is-refused-for-a-dead-router-behind-a-proxy.md). The operator now names it in `--lost-routers`, as `--lost` does for a member.

@@ -20,7 +20,7 @@ One run each, sampled every second or two after a collection. The other clients 
 
 **Cost.** A read decodes what an entry removed at least twice. The diff took 50 s where it had taken 118, and the earlier version 140 s where it had taken 100, on a busy machine.
 
-**The earlier version itself** was still a whole snapshot, so the third row grew with the table. It is now given a page of names at a time, each undone from the head and then let go.
+**The earlier version itself** was still a whole snapshot, so the third row grew with the table. It was then given a page of names at a time, each undone from the head and then let go.
 A read of one table, one segment or the servers undoes only what it wants. `TestReadingAVersionFromBeforeADropDoesNotHoldTheTable` holds it to a page.
 
 | 2 million segments with a `content` and a `uri` | Growth of the live heap, MiB | Time, s |
@@ -30,6 +30,6 @@ A read of one table, one segment or the servers undoes only what it wants. `Test
 
 One run each, with a collection forced about every second, at a load average of about 200 on 32 cores. Both gave the same lines, though pages give them in another order.
 A first version undid each page in one delta, which held its segments twice. By a cruder measure that grew by 312 MiB, against 372 for the release.
-The time now grows with the square of the segments changed, as a diff's does, where many small entries used to be undone in one pass.
+The time grew with the square of the segments changed, so [a sort on disk](../read-budget.md#one-pass-and-a-sort-on-disk) has replaced the pages.
 
 **Still not bounded.** Writes still hold the table whole: the drop itself took the member from 0.4 GB to 1.2 GB. So do a revert of it, and the check of a change with an earlier `if_version`.

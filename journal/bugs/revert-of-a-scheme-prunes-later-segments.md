@@ -15,3 +15,10 @@ and no `partition_former`. A route for its key was complete without it.
 
 At first that held even if no segment had come. The store's record of each table's data now shows that none has, and a revert of the column alone then adds nothing (`TestARevertOfAColumnAloneKeepsPruning`).
 Such an op is refused if anything in the table changes first, and is worked out again (`TestARevertOfAColumnAllowsForASegmentThatOvertakesIt`).
+
+An independent test found that too generous, in two ways. Each left a table pruning by one column while its rows followed another, so a key would miss rows.
+
+- An operator sets `partition_former`, renumbers the segments, names the new column, and clears `partition_former`. The segments then came *before* the version that is reverted.
+- A growing segment gains rows with no change on record.
+
+So the revert adds nothing only if the table ends as it was before: the same data, none of it growing, and the same settings for reading it.

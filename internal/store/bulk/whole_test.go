@@ -108,3 +108,14 @@ func TestAnUnrelatedAddBarsNoPruneWhoseBaseHasLeftTheLog(t *testing.T) {
 	testkit.Check(m.run(t, a, options))
 	m.expectRows(t, "1", "3", "4")
 }
+
+func TestRetentionBarsNoFileOfNewSegmentsWhoseBaseHasLeftTheLog(t *testing.T) {
+	m := newRowModel(t.TempDir())
+	m.apply(putOn("x", "t", "expired", "1"), putOn("x", "t", "kept", "2"))
+	options := client.ImportOptions{Base: m.History.Extent().Head}
+	m.apply(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: "t", Name: "expired"}})
+	testkit.Check(m.run(t, `{"table":"t","segment":"prompt","content":"3","replicas":["x"]}`, options))
+	m.History.Trim(0, math.MaxInt64)
+	err := m.run(t, `{"table":"t","segment":"slow","content":"4","replicas":["x"]}`, options)
+	testkit.KnownBug(t, "any drop bars a file whose base has left the log", refusal.Is(err, refusal.Changed))
+}

@@ -7,7 +7,7 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-func TestARewindInPagesBringsBackAServerWhoseNameWasTakenAgain(t *testing.T) {
+func TestARewindByWayOfTheDiskBringsBackAServerWhoseNameWasTakenAgain(t *testing.T) {
 	history.Shrink(t, 2)
 	on := func(server placement.ServerID) []placement.TableDelta {
 		table := placement.TableDelta{Name: "t"}
