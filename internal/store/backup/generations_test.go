@@ -28,7 +28,7 @@ func (w *watched) apply(tables ...placement.TableDelta) {
 	w.head = next
 }
 
-// change makes any step of a writer, an import or a revert, if the store would take it.
+// change makes any step of a writer, an import or a revert.
 func (w *watched) change(rng *rand.Rand) {
 	name, staged := string("xyz"[rng.IntN(3)]), placement.StagedName("t")
 	put := []placement.Segment{{ID: uint64(name[0]), Name: name, End: 1, Content: name, URI: fmt.Sprint("uri", w.head.Version())}}
@@ -44,7 +44,7 @@ func (w *watched) change(rng *rand.Rand) {
 		w.apply(stage.Discard("t"))
 	case kind < 7:
 		w.apply(placement.TableDelta{Name: "t", Take: true}, stage.Discard("t"))
-	case !shown:
+	default:
 		w.apply(placement.TableDelta{Name: staged, Put: put})
 	}
 }
