@@ -57,3 +57,22 @@ With a lost engine, 0.4 to 4.6 s pass before the sidecar reports it, and the loa
 
 Two more changes are in the product. Sole replicas come first, as in the trial, since real loads take time. And copies that count take no turn: in a run of seed 23998,
 10,000 of them had waited 8 s behind 1,000 that needed a spare.
+With that, a lost folder took 1.15 s, at a load average of 750.
+
+### The lab's runs
+
+**Seed 7 has not passed yet.** Every run was on an overloaded host, where changes had a p99 of 28 to 95 s in each run for which I noted it. They need repeating on a quiet one.
+
+| Build | Seed | Load average | Violations | What the first five showed |
+| --- | --- | --- | --- | --- |
+| Before | 7 | 24 to 48 | 83 | The slow reload |
+| Before | 23998 | 35 to 320 | 15 | The same |
+| The trial's batches | 7 | 290 | 405 | Replicas were still being taken offline 10 s after a return |
+| Copies count | 7 | 150 | 36 | A rewound stub was marked up only after 5 s |
+| Copies count | 23998 | 150 to 260 | 0 | |
+| Copies count | 7 | 130 to 230 | 678, of them 24 for old progress | The roster's versions came seconds apart |
+| Copies count | 23998 | 290 to 350 | 3 | Copies that count waited behind spares |
+| No search | 31417 | 260 to 300 | 0 | |
+| All | 7 | 430 to 680 | 42 | A version that listed a stub's replica online had not reached routers after 1.7 s. The three lost folders took 2 to 6 s each |
+| All | 23998 | 280 to 330 | 8 | Not traced |
+| All | 52093 | 300 to 330 | 45 | Not traced. One is a sidecar's growing replica that went offline with no fault, after a restore |
