@@ -171,3 +171,21 @@ Just after, it took 5.5 (5 runs, 4.8 to 6.0). The plain query that ran between t
 
 After these changes, `go test ./internal/sql/split -run Generated -seeds 156 -seed 740000` made 15,600 queries. One DuckDB answered 15,409. The split gave the same answer to all of those, and refused none.
 So it did to 19,744 more, from 200 seeds at 730000, a few commits earlier. Every fourth seed marks its large table as a stream, though no rows arrive.
+
+## A fourth tester
+
+A fourth model began as a new user, with files from Apache Arrow's Go writer. One command led to right answers in psql, from a folder and from a bucket on SeaweedFS.
+
+It then made 456 valid statements of its own, mostly by crossing lists of aggregates, conditions, joins and expressions. On real processes 453 now agree with plain DuckDB.
+In the other three DuckDB misses the files' 16 NaNs, for their statistics, and the gateway finds them. With a growing segment added to the large table, 347 of the statements showed no other difference.
+
+| Found | Now |
+| --- | --- |
+| `[x FOR x IN tags IF x > 'a']` was refused, since its tree gains aliases when printed. | Both trees get one form. |
+| `sqlcompare` took a window's `ORDER BY` for the statement's, and called a right answer wrong. | It parses the statement. |
+| With eight clients at a load average of about 300, 4 of 109 small statements were refused as `overloaded`. | Unchanged. The manual names `--max-wait`, whose 500 ms may be too short for SQL. |
+| TPC-H gave the same counts at both scales. But at scale 1, queries 17 and 21 were refused as `overloaded`, with no other client. | Open |
+
+After these changes, 215 new seeds from 910000 and 920000 made 21,500 queries. One DuckDB answered 21,205. The split gave the same answer to all of those, and refused none.
+The first of the two runs was stopped for time, after 143 of its 210 seeds.
+On real processes, all 301 answers matched their versions, under 409 refreshes, 36 moves and 207 kills.
