@@ -41,6 +41,10 @@ type Config struct {
 	// Workers is how many requests run at once. Others wait. The default is GOMAXPROCS.
 	// Set it to what the engine can run without slowing down: routers steer by the wait.
 	Workers int
+	// MeasureWorkers makes Workers only a first guess. Whenever all are busy, the server finds how many
+	// the engine can use, from 2 to 256. It is off because Query may rely on Workers as a bound.
+	// Turn it on if the engine's capacity is unknown. See journal/measured-workers.md.
+	MeasureWorkers bool
 	// MaxWait is about how long a table's requests wait for a worker before more are
 	// refused. The default is DefaultMaxWait. Two for each worker may always wait.
 	MaxWait time.Duration

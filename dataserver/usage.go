@@ -1,8 +1,6 @@
 package dataserver
 
 import (
-	"cmp"
-	"runtime"
 	"sync"
 	"time"
 
@@ -43,7 +41,7 @@ func (h *Handler) measure(now time.Time) {
 		}
 	}
 	// The running mean moves only when a request starts or ends.
-	load.Busy = max(load.Busy, min(float32(long)/float32(cmp.Or(h.cfg.Workers, runtime.GOMAXPROCS(0))), 1))
+	load.Busy = max(load.Busy, min(float32(long)/float32(load.Workers), 1))
 	h.usage.sample(now, h.askedAt, load)
 }
 
@@ -52,7 +50,7 @@ func (h *Handler) Usage() client.ServerLoad {
 	h.usage.mu.Lock()
 	defer h.usage.mu.Unlock()
 	load, age := h.usage.load, time.Since(h.usage.at)
-	out := client.ServerLoad{Workers: cmp.Or(h.cfg.Workers, runtime.GOMAXPROCS(0)), Requests: int(h.counters.inHand.Load())}
+	out := client.ServerLoad{Workers: load.Workers, Requests: int(h.counters.inHand.Load())}
 	if time.Since(h.usage.askedAt) < paceStands {
 		out.Pace = float64(load.Pace)
 	}

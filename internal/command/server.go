@@ -28,7 +28,7 @@ func newServerCommand() *cobra.Command {
 	flags := cmd.Flags()
 	AddServerFlags(cmd, &cfg.Config)
 	flags.StringVar(&engine, "engine", "", "URL of the engine that holds the data and runs the queries (default: none, so this is a stub)")
-	flags.IntVar(&cfg.Workers, "workers", 0, fmt.Sprint("requests to run at once (default with --engine: one for each core, and at least ", sidecar.FewestWorkers, ")"))
+	flags.IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default with --engine: as many as the engine is measured to use)")
 	flags.DurationVar(&cfg.LoadDelay, "load-delay", 0, "a stub waits this long before each load")
 	flags.DurationVar(&cfg.LoadEachDelay, "load-each", 0, "a stub takes this long to load each replica, one at a time")
 	flags.DurationVar(&cfg.ReplyDelay, "reply-delay", 0, "a stub waits this long before each reply")

@@ -8,7 +8,7 @@
 //
 //   - A free worker goes to the table, and then the client, that has had the least time.
 //     Among a client's requests, those of small queries go first.
-//   - A table of long requests leaves the last worker free while other tables are about.
+//   - Long requests leave a quarter of the workers free while other clients send quick ones.
 //   - A request is refused only if its table's earlier ones have been seen to wait long.
 package backlog
 
@@ -18,15 +18,13 @@ import (
 
 	"github.com/tidemark/tidemark/internal/query/choice"
 	"github.com/tidemark/tidemark/internal/query/fair"
+	"github.com/tidemark/tidemark/internal/query/slots"
 )
 
 const (
 	// mostWaiting bounds one table's waiting requests, and twice that all tables'. Nothing else bounds
 	// what piled up during a pause, since it all arrives before any of it is seen to wait.
 	mostWaiting = 2048
-	// A table whose requests usually run for longRequest leaves a worker to others, for
-	// leaveRoomFor after the last sign of them.
-	longRequest, leaveRoomFor = 100 * time.Millisecond, 10 * time.Second
 	// credit lets the whole of a quiet table's large query go ahead of a flood.
 	credit = 20 * time.Millisecond
 	// mostAdvance bounds what a request is charged as it starts, since that is only an estimate.
@@ -36,6 +34,8 @@ const (
 // Config describes a Queue.
 type Config struct {
 	Workers int
+	// Measure makes Workers only the first guess at what the engine can run at once.
+	Measure bool
 	// MaxWait is how long a table's requests may wait before more of them are refused.
 	MaxWait time.Duration
 	// MostYield bounds Terms.Yield.
@@ -51,6 +51,7 @@ type Item[T any] struct {
 	arrived, started time.Time
 	work             time.Duration // Expect, or a guess if that is unknown
 	running          bool
+	sample           *slots.Sample // which is owed its time, if any
 	client           *fair.Account[*Item[T], use]
 	waiter           *fair.Waiter[*Item[T], use]
 }
@@ -58,11 +59,18 @@ type Item[T any] struct {
 // Running reports whether the request has a worker.
 func (it *Item[T]) Running() bool { return it.running }
 
-// use is what is kept of each table.
+// use is what is kept of each table. A client has only usualRun.
 type use struct {
 	running     int           // its requests that have a worker
 	usualRun    time.Duration // of its requests
 	oldestsTurn bool
+}
+
+func (u *use) ran(took time.Duration, finished bool) {
+	// A request that was cut short gives only a lower bound.
+	if finished || took > u.usualRun {
+		u.usualRun += (took - u.usualRun) / 4
+	}
 }
 
 // Queue is for one goroutine.
@@ -73,15 +81,28 @@ type Queue[T any] struct {
 	queued  time.Duration // the work of all that wait
 	meter
 
-	lastTable uint64    // of the latest request
-	mixedAt   time.Time // when a request last followed one of another table
+	gauge       *slots.Gauge // nil without Config.Measure
+	bystanders  bystanders
+	slowClients []uint64 // scratch for mustLeaveRoom
 }
 
 // New returns an empty Queue.
 func New[T any](cfg Config) *Queue[T] {
 	// The clock of waits moves only as workers are handed out, and by a limited step. So to
 	// wait for one running request, however long, is no overload, and nor is a pause.
-	return &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1}}
+	q := &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1}}
+	if cfg.Measure {
+		q.gauge = slots.New(cfg.Workers)
+	}
+	return q
+}
+
+// Workers returns how many requests may run at once now.
+func (q *Queue[T]) Workers() int {
+	if q.gauge != nil {
+		return q.gauge.Workers()
+	}
+	return q.cfg.Workers
 }
 
 // Add takes a request, unless the server is too full for it, and returns how long
@@ -94,11 +115,7 @@ func (q *Queue[T]) Add(now time.Time, it *Item[T]) (wait time.Duration, accepted
 	if it.work == 0 {
 		it.work = max(table.State.usualRun, choice.Handling)
 	}
-	if q.lastTable != 0 && q.lastTable != it.Flow.Table {
-		q.mixedAt = now
-	}
-	q.lastTable = it.Flow.Table
-	if len(q.running) < q.cfg.Workers && q.waiting.Len() == 0 && table != q.mustLeaveRoom(now) {
+	if q.hasWorkerFor(now, it) {
 		q.start(now, it)
 		return 0, true
 	}
@@ -116,8 +133,7 @@ func (q *Queue[T]) Add(now time.Time, it *Item[T]) (wait time.Duration, accepted
 	if table.Len()+q.waiting.Len() >= 2*mostWaiting || q.overloads(now, it, ahead) {
 		return wait, false
 	}
-	it.waiter = q.waiting.Push(it.client, it, turn)
-	q.queued += it.work
+	q.enqueue(it, turn)
 	return wait, true
 }
 
@@ -127,7 +143,7 @@ func (q *Queue[T]) overloads(now time.Time, it *Item[T], ahead int) bool {
 	// Two rounds of the workers may always wait. Otherwise slow requests would have no queue at all.
 	// And a client with far less than its share of the table's queue is not the cause of it.
 	table := it.client.Table()
-	if ahead < 2*q.cfg.Workers || 2*(it.client.Len()+1)*table.Clients() < table.Len() {
+	if ahead < 2*q.Workers() || 2*(it.client.Len()+1)*table.Clients() < table.Len() {
 		return false
 	}
 	oldest := table.Oldest()
@@ -144,31 +160,29 @@ func (q *Queue[T]) overloads(now time.Time, it *Item[T], ahead int) bool {
 	return perPlace > longest/time.Duration(ahead+1)
 }
 
-// mustLeaveRoom returns the table, if any, that may not have the last free worker.
-func (q *Queue[T]) mustLeaveRoom(now time.Time) *fair.Account[*Item[T], use] {
-	if len(q.running) == 0 || len(q.running) != q.cfg.Workers-1 {
-		return nil
+// hasWorkerFor reports whether a worker is free that a new request may have, and none that waits may.
+func (q *Queue[T]) hasWorkerFor(now time.Time, it *Item[T]) bool {
+	if len(q.running) >= q.Workers() {
+		return false
 	}
-	table := q.running[0].client.Table()
-	if table.State.running == len(q.running) && table.State.usualRun > longRequest && now.Sub(q.mixedAt) < leaveRoomFor {
-		return table
-	}
-	return nil
+	barred := q.mustLeaveRoom(now)
+	return q.waiting.Next(barred) == nil && !barred.bars(it)
 }
 
 // Next gives a free worker to the request whose turn it is, and returns it, or nil.
 func (q *Queue[T]) Next(now time.Time) *Item[T] {
-	if q.waiting.Len() == 0 || len(q.running) >= q.cfg.Workers {
+	if q.waiting.Len() == 0 || len(q.running) >= q.Workers() {
 		return nil
 	}
-	next := q.waiting.Next(q.mustLeaveRoom(now))
+	barred := q.mustLeaveRoom(now)
+	next := q.waiting.Next(barred)
 	if next == nil {
 		return nil
 	}
 	// Among many clients, one could be passed over for seconds. So a request that is late has every other turn of its table's.
 	table := next.Account.Table()
 	table.State.oldestsTurn = !table.State.oldestsTurn
-	if oldest := table.Oldest(); table.State.oldestsTurn && q.waiting.Waited(oldest) > q.cfg.MaxWait {
+	if oldest := table.Oldest(); table.State.oldestsTurn && q.waiting.Waited(oldest) > q.cfg.MaxWait && !barred.bars(oldest.Value) {
 		next = oldest
 	}
 	q.waiting.Advance(now)
@@ -178,17 +192,25 @@ func (q *Queue[T]) Next(now time.Time) *Item[T] {
 }
 
 func (q *Queue[T]) start(now time.Time, it *Item[T]) {
-	q.occupied(now, len(q.running), q.cfg.Workers)
+	q.occupied(now, len(q.running), q.Workers())
 	q.running = append(q.running, it)
 	it.started, it.running = now, true
 	it.client.Table().State.running++
+	if q.gauge != nil && len(q.running) == q.Workers() {
+		it.sample = q.gauge.Started(now)
+	}
 	// Otherwise workers that come free together would all go to one table.
 	q.charge(it, min(it.work, mostAdvance))
 }
 
 // charge counts one worker's time as its part of the whole server's.
 func (q *Queue[T]) charge(it *Item[T], took time.Duration) {
-	it.client.Charge(took / time.Duration(q.cfg.Workers))
+	it.client.Charge(took / time.Duration(q.Workers()))
+}
+
+func (q *Queue[T]) enqueue(it *Item[T], turn time.Time) {
+	it.waiter = q.waiting.Push(it.client, it, turn)
+	q.queued += it.work
 }
 
 func (q *Queue[T]) unqueue(it *Item[T]) {
@@ -204,15 +226,20 @@ func (q *Queue[T]) Remove(now time.Time, it *Item[T], finished bool) choice.Repo
 		q.unqueue(it)
 		return choice.Report{Load: q.Load(now), Queued: now.Sub(it.arrived)}
 	}
-	q.occupied(now, len(q.running), q.cfg.Workers)
+	q.occupied(now, len(q.running), q.Workers())
 	q.running = slices.DeleteFunc(q.running, func(other *Item[T]) bool { return other == it })
 	it.running = false
 
 	ran, table := now.Sub(it.started), &it.client.Table().State
 	table.running--
-	// A request that was cut short gives only a lower bound.
-	if finished || ran > table.usualRun {
-		table.usualRun += (ran - table.usualRun) / 4
+	table.ran(ran, finished)
+	it.client.State.ran(ran, finished)
+	if finished && ran <= longRequest {
+		q.bystanders.note(now, it.Flow.Client)
+	}
+	if it.sample != nil {
+		it.sample.Add(ran, finished)
+		it.sample = nil
 	}
 	q.charge(it, max(ran-min(it.work, mostAdvance), 0))
 	q.ran(it.Expect, ran, finished)

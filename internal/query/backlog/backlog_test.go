@@ -1,6 +1,7 @@
 package backlog_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -108,6 +109,11 @@ func (s *server) run(d time.Duration, streams ...*stream) {
 				it.Value.longest = max(it.Value.longest, s.Remove(s.now, it, true).Queued)
 				s.running, s.due = slices.Delete(s.running, i, i+1), slices.Delete(s.due, i, i+1)
 			}
+		}
+		if it := s.Evict(s.now); it != nil {
+			i := slices.Index(s.running, it)
+			s.running, s.due = slices.Delete(s.running, i, i+1), slices.Delete(s.due, i, i+1)
+			s.Requeue(s.now, it)
 		}
 		for it := s.Next(s.now); it != nil; it = s.Next(s.now) {
 			start(it)
@@ -262,7 +268,8 @@ func TestNoRequestIsLostAndNoWorkerIdlesWhateverRoutersSay(t *testing.T) {
 		workers, now := rapid.IntRange(1, 4).Draw(t, "workers"), t0
 		q := backlog.New[string](backlog.Config{Workers: workers, MaxWait: 500 * ms})
 		var inHand []*item
-		tables, longest := map[uint64]bool{}, time.Duration(0) // of all requests so far
+		tables, hadLong := map[uint64]bool{}, map[uint64]bool{} // of all requests so far
+		started := map[*item]time.Time{}
 		t.Repeat(map[string]func(*rapid.T){
 			"add": func(t *rapid.T) {
 				it := request("", rapid.Uint32Range(0, 3).Draw(t, "flow"), anyTime.Draw(t, "expect"))
@@ -279,7 +286,7 @@ func TestNoRequestIsLostAndNoWorkerIdlesWhateverRoutersSay(t *testing.T) {
 					t.Skip()
 				}
 				i := rapid.IntRange(0, len(inHand)-1).Draw(t, "which")
-				longest = max(longest, q.Remove(now, inHand[i], rapid.Bool().Draw(t, "finished")).Ran)
+				q.Remove(now, inHand[i], rapid.Bool().Draw(t, "finished"))
 				inHand = slices.Delete(inHand, i, i+1)
 				for q.Next(now) != nil {
 				}
@@ -290,12 +297,15 @@ func TestNoRequestIsLostAndNoWorkerIdlesWhateverRoutersSay(t *testing.T) {
 				for _, it := range inHand {
 					if it.Running() {
 						running++
+						started[it] = cmp.Or(started[it], now)
+						hadLong[it.Flow.Table] = hadLong[it.Flow.Table] || now.Sub(started[it]) > 100*ms
 					}
 				}
 				sound := load.Wait >= 0 && load.UsualWait >= 0 && load.Pace > 0 && load.Busy >= 0 && load.Busy <= 1
-				// The last worker is left free only by a table of long requests, for another that has none in hand.
-				alone := !slices.ContainsFunc(inHand, func(it *item) bool { return it.Flow.Table != inHand[0].Flow.Table })
-				leavesRoom := running > 0 && running == workers-1 && alone && len(tables) > 1 && longest > 100*ms
+				// The last worker is left free only by long requests, and only if there has been another table.
+				leavesRoom := running > 0 && running == workers-1 && len(tables) > 1 && !slices.ContainsFunc(inHand, func(it *item) bool {
+					return !it.Running() && !hadLong[it.Flow.Table]
+				})
 				if !sound || load.Requests != len(inHand) || running != min(len(inHand), workers) && !leavesRoom {
 					t.Fatalf("%d of %d run: %+v", running, len(inHand), load)
 				}

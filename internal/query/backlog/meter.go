@@ -52,8 +52,8 @@ func (m *meter) ran(expect, took time.Duration, finished bool) {
 
 // Load describes the server now.
 func (q *Queue[T]) Load(now time.Time) choice.Load {
-	load := choice.Load{Pace: q.pace, Busy: q.busy, Workers: q.cfg.Workers, Requests: q.Len()}
-	if q.Len() >= q.cfg.Workers {
+	load := choice.Load{Pace: q.pace, Busy: q.busy, Workers: q.Workers(), Requests: q.Len()}
+	if q.Len() >= q.Workers() {
 		load.Wait = q.waitBehind(now, q.queued)
 	}
 	return load
@@ -61,7 +61,7 @@ func (q *Queue[T]) Load(now time.Time) choice.Load {
 
 // waitBehind estimates when a worker will be free, after so much more work has been started.
 func (q *Queue[T]) waitBehind(now time.Time, ahead time.Duration) time.Duration {
-	soonest, serving := choice.Longest, q.cfg.Workers
+	soonest, serving := choice.Longest, q.Workers()
 	for _, it := range q.running {
 		expect, elapsed := q.paced(it.work), now.Sub(it.started)
 		// A request that has overrun is likely to be one of the slow kind, so the
@@ -72,7 +72,7 @@ func (q *Queue[T]) waitBehind(now time.Time, ahead time.Duration) time.Duration 
 			serving-- // The queue cannot count on that worker.
 		}
 	}
-	if len(q.running) < q.cfg.Workers {
+	if len(q.running) < q.Workers() {
 		soonest = 0
 	}
 	return soonest + q.paced(ahead)/time.Duration(max(serving, 1))

@@ -134,12 +134,14 @@ func (q *Queue[T, S]) Remove(w *Waiter[T, S]) {
 // Tables returns the accounts of the tables that have waiters, until the Queue next changes.
 func (q *Queue[T, S]) Tables() []*Account[T, S] { return q.root.busy }
 
-// Next returns the waiter whose turn it is, leaving out those of one table, which may be
-// nil. It returns nil if there is none, and does not remove it.
-func (q *Queue[T, S]) Next(except *Account[T, S]) *Waiter[T, S] {
+// Next returns the waiter whose turn it is, or nil, and does not remove it. It passes over
+// each client whose first waiter is barred, unless that is nil.
+func (q *Queue[T, S]) Next(barred func(T) bool) *Waiter[T, S] {
 	for _, table := range q.root.busy {
-		if table != except {
-			return waiterAt[T, S](table.busy[0].waiters.Front())
+		for _, client := range table.busy {
+			if w := waiterAt[T, S](client.waiters.Front()); barred == nil || !barred(w.Value) {
+				return w
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,34 @@
+package backlog_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSlowTenantsLeaveRoomBeforeAnyOfTheirRequestsHasEnded(t *testing.T) {
+	for _, table := range []string{"shared", "own"} {
+		for _, workers := range []int{4, 16} {
+			for tenants := range uint32(2) {
+				dashboard := &stream{flow: of("shared", 0), takes: ms, every: 50 * ms}
+				streams := []*stream{dashboard}
+				for tenant := range tenants + 1 {
+					streams = append(streams, &stream{flow: of(table, tenant+1), takes: 20 * time.Second, every: 200 * ms})
+				}
+				s := newServer(workers)
+				s.run(10*time.Second, streams...)
+				// Two that come together both start before either is known to be long, so one must be evicted.
+				if dashboard.done != dashboard.sent || dashboard.longest > time.Duration(tenants)*100*ms || len(s.running) != 3*workers/4 {
+					t.Errorf("%d on the %s table have %d of %d workers: %+v", tenants+1, table, len(s.running), workers, dashboard)
+				}
+			}
+		}
+	}
+}
+
+func TestClientsThatAreAllSlowUseEveryWorker(t *testing.T) {
+	s := newServer(4)
+	s.run(5*time.Second, &stream{flow: of("t", 1), takes: time.Second, every: 200 * ms}, &stream{flow: of("t", 2), takes: time.Second, every: 200 * ms})
+	if len(s.running) != 4 || s.Evict(s.now.Add(200*ms)) != nil {
+		t.Errorf("%d run, or one is evicted", len(s.running))
+	}
+}

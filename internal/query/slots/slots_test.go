@@ -1,0 +1,97 @@
+package slots_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/query/slots"
+)
+
+// engine either shares its slots among all requests, as cores are, or keeps the excess waiting.
+type engine struct {
+	slots  int
+	shares bool
+	cost   func(*rand.Rand) float64 // in seconds
+}
+
+type request struct {
+	began, left float64
+	sample      *slots.Sample
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// saturate returns the share of the slots that was used, and the mean number of workers in the second half.
+func (e engine) saturate(g *slots.Gauge, requests int) (used, workers float64) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var running []request
+	var now, late float64
+	for n := range requests {
+		for len(running) < g.Workers() {
+			r := request{began: now, left: e.cost(random)}
+			if len(running)+1 == g.Workers() {
+				r.sample = g.Started(time.Unix(1, 0).Add(seconds(now)))
+			}
+			running = append(running, r)
+		}
+		busy := min(len(running), e.slots)
+		served, first := running[:busy], 0
+		if e.shares {
+			served = running
+		}
+		for i := range served {
+			if served[i].left < served[first].left {
+				first = i
+			}
+		}
+		ended := served[first]
+		for i := range served {
+			served[i].left -= ended.left
+		}
+		step := ended.left * float64(len(served)) / float64(busy)
+		now += step
+		used += step * float64(busy)
+		if n >= requests/2 {
+			late += step
+			workers += step * float64(len(running))
+		}
+		if ended.sample != nil {
+			ended.sample.Add(seconds(now-ended.began), true)
+		}
+		running = slices.Delete(running, first, first+1)
+	}
+	return used / now / float64(e.slots), workers / late
+}
+
+func TestAFullEngineIsKeptBusyAndHidesLittleOfItsQueue(t *testing.T) {
+	for name, cost := range map[string]func(*rand.Rand) float64{
+		"even":  func(*rand.Rand) float64 { return 0.02 },
+		"wide":  func(r *rand.Rand) float64 { return 0.01 * math.Exp(r.NormFloat64()) },
+		"mixed": func(r *rand.Rand) float64 { return 0.005 + 0.095*float64(r.IntN(10)/9) },
+	} {
+		for _, n := range []int{1, 2, 5, 8, 12, 64} {
+			for _, shares := range []bool{false, true} {
+				used, workers := engine{n, shares, cost}.saturate(slots.New(16), 100_000)
+				t.Logf("%s costs, %d slots, shared %v: %.3f used by %.1f workers", name, n, shares, used, workers)
+				if used < 0.9 || workers > max(1.5*float64(n)+2, 4) {
+					t.Error("that is too few or too many")
+				}
+			}
+		}
+	}
+}
+
+func TestAnEngineThatFinishesNothingGetsNoMoreWorkers(t *testing.T) {
+	g := slots.New(16)
+	for range 10_000 {
+		if sample := g.Started(time.Unix(1, 0)); sample != nil {
+			sample.Add(5*time.Second, false)
+		}
+		if n := g.Workers(); n != 8 && n != 16 {
+			t.Fatalf("it has %d", n)
+		}
+	}
+}
