@@ -23,6 +23,8 @@ var (
 	shortOfPlaces   = shortage{"in_flight", "the router has as many queries of this table or client under way as --max-in-flight allows"}
 	shortOfMemory   = shortage{"memory", "the router has no more of its --query-memory for this table or client"}
 
+	shortOfClientPlaces = shortage{shortOfPlaces.label, "this client has as many queries under way as the router's --max-client-in-flight allows"}
+
 	shortages = []shortage{shortOfTime, shortOfPlanners, shortOfPlaces, shortOfMemory}
 )
 

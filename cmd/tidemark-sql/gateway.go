@@ -24,10 +24,11 @@ func newGatewayCommand() *cobra.Command {
 	audience := flags.String("token-audience", tenant.DefaultAudience, "the aud claim that tokens must have")
 	flags.DurationVar(&cfg.Timeout, "statement-timeout", time.Minute, "longest that a statement may take")
 	flags.IntVar(&cfg.MaxStatements, "max-statements", 256, "most statements under way; more are refused")
+	connections := flags.Int("max-client-connections", 256, "most PostgreSQL connections for tokens that name one client")
 	addMemoryFlag(cmd, &cfg.Memory)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if cfg.Timeout <= 0 || cfg.MaxStatements <= 0 {
-			return errors.New("--statement-timeout and --max-statements must be above zero")
+		if cfg.Timeout <= 0 || cfg.MaxStatements <= 0 || *connections <= 0 {
+			return errors.New("--statement-timeout, --max-statements and --max-client-connections must be above zero")
 		}
 		if *keys != "" {
 			if cfg.Tokens, err = tenant.NewVerifier(*keys, *audience); err != nil {
@@ -41,7 +42,7 @@ func newGatewayCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		front, err := postgres.Listen(g, *postgresListen)
+		front, err := postgres.Listen(g, *postgresListen, *connections)
 		if err != nil {
 			return err
 		}

@@ -84,6 +84,10 @@ def owner():
     return (folder / "server").read_text("utf-8").rstrip("\n")
 
 def segments(request, connection):
+    # An engine that cannot run even this fails its listing, and so is marked down.
+    with scratch_database() as db:
+        db.execute("CREATE TABLE events AS SELECT 1 AS time")
+        run(db, {"max": ["time"]})
     # Unlike glob, listdir fails while the folder is away, so the replicas are not taken for lost.
     return 200, {"server": owner(), "ids": [name[:-3] for name in os.listdir(folder) if name.endswith(".db")]}
 

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -28,16 +29,20 @@ var (
 	binary = flag.String("binary", "tidemark", "the program")
 	slots  = flag.Int("slots", 2, "queries that an engine can run at once")
 	seed   = flag.Uint64("seed", 1, "of the queries' costs")
+	each   = flag.Int("clients", 0, "for each engine (default: enough to fill every worker)")
 	warmup = flag.Duration("warmup", 25*time.Second, "load before the measurement")
 	span   = flag.Duration("span", 15*time.Second, "of the measurement")
 )
 
 var servers = []string{"a", "b", "c"}
 
+// unitMS is what most queries take.
+func unitMS() int { return max(30, 3**slots/2) }
+
 func main() {
 	flag.Parse()
 	var cases errgroup.Group
-	for kind, slice := range map[string]time.Duration{"queues": time.Hour, "shares": 5 * time.Millisecond} {
+	for kind, slice := range map[string]time.Duration{"queues": time.Hour, "shares": time.Duration(unitMS()) * time.Millisecond} {
 		// The engine's own count is what asking it would give.
 		for _, workers := range []int{0, *slots, 2 * *slots, 32} {
 			cases.Go(func() error {
@@ -86,7 +91,7 @@ func measure(slice time.Duration, workers int) (string, error) {
 	return load(ctx, c.Router(0)), nil
 }
 
-// load has enough clients to fill every worker. A tenth of the queries take ten times as long.
+// load has clients that ask in turn. A tenth of the queries take ten times as long.
 func load(ctx context.Context, router *client.Router) string {
 	var (
 		clients sync.WaitGroup
@@ -96,11 +101,11 @@ func load(ctx context.Context, router *client.Router) string {
 		refused int
 	)
 	from := time.Now().Add(*warmup)
-	for n := range len(servers) * max(2**slots, 36) {
+	for n := range len(servers) * cmp.Or(*each, max(2**slots, 36)) {
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(*seed, uint64(n)))
 			for time.Since(from) < *span {
-				ms, began := max(5, *slots/2)*(1+9*(random.IntN(10)/9)), time.Now()
+				ms, began := unitMS()*(1+9*(random.IntN(10)/9)), time.Now()
 				answer, err := router.Query(ctx, client.Query{Table: "t", Payload: fmt.Appendf(nil, `{"ms":%d,"n":%d}`, ms, random.Uint32())})
 				mu.Lock()
 				switch at := time.Since(from); {
@@ -112,6 +117,9 @@ func load(ctx context.Context, router *client.Router) string {
 					work += time.Duration(ms) * time.Millisecond
 				}
 				mu.Unlock()
+				if answer.Status != client.Complete {
+					time.Sleep(100 * time.Millisecond)
+				}
 			}
 		})
 	}

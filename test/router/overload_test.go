@@ -191,6 +191,33 @@ func TestATableWhoseServersAreSlowCannotTakeEveryPlaceInFlight(t *testing.T) {
 	}
 }
 
+func TestAClientsQueriesUnderWayAreLimitedOverAllTables(t *testing.T) {
+	t.Parallel()
+	c, _ := withNeighbour(t, 1, "--max-client-in-flight", "1")
+	conn, _ := send(t, c, "/v1/query", `{"table":"events","client":"acme","min_version":999999}`)
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if n := metric(t, c, "tidemark_router_queries_in_flight"); n != 1 {
+			return fmt.Errorf("%v queries are under way", n)
+		}
+		return nil
+	})
+	own, other := neighbour, neighbour
+	own.Client, other.Client = "acme", "zeta"
+	for range 2 { // A refusal must free no place.
+		if answer, err := c.Router(0).Query(t.Context(), own); answer.Reason != "overloaded" {
+			t.Errorf("past its limit a client got %+v, %v", answer, err)
+		}
+		ask(t, c, other).counts(t, 1)
+	}
+	clustertest.Must(t, conn.Close())
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if answer, _ := c.Router(0).Query(t.Context(), own); answer.Status != client.Complete {
+			return fmt.Errorf("after hanging up it got %+v", answer)
+		}
+		return nil
+	})
+}
+
 func TestRoutesThatAreNeverReadFitTheBudgetAndStarveNobody(t *testing.T) {
 	t.Parallel()
 	// A route here is about 5 MB, which is more than a socket takes.

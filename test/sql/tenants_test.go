@@ -79,7 +79,7 @@ func TestATenantSeesOnlyWhatItsTokenGives(t *testing.T) {
 	t.Parallel()
 	s := &tenants{key: filepath.Join(t.TempDir(), "key")}
 	makeToken(t, s.key, "first", "--table", "*")
-	s.scene = sceneOn(t, cluster.Options{TLS: true, RouterFlags: []string{"--token-keys=" + s.key + ".pub", "--max-statements=12"}}, "--time", "events=ts")
+	s.scene = sceneOn(t, cluster.Options{TLS: true, RouterFlags: []string{"--token-keys=" + s.key + ".pub", "--max-statements=12", fmt.Sprint("--max-client-connections=", mostConnections)}}, "--time", "events=ts")
 	s.reader = netx.FilesIn(filepath.Join(s.cluster.Manifest().Certs, "reader"))
 	s.writeEvents()
 	s.write("plans/all.parquet", "FROM (VALUES ('zeta', 'secret'), ('acme', '7'), (NULL, 'secret'), ('ACME', 'secret')) v(tenant, code)")
@@ -95,6 +95,7 @@ func TestATenantSeesOnlyWhatItsTokenGives(t *testing.T) {
 	t.Run("equal statements share no run", s.equalStatementsShareNoRun)
 	t.Run("there is no way in without a token", s.noWayInWithoutAToken)
 	t.Run("one tenant leaves room for another", s.oneTenantLeavesRoom)
+	t.Run("a tenant's connections are limited", s.connectionsAreLimited)
 	t.Run("a token names the client", s.aTokenNamesTheClient)
 	t.Run("an open connection expires", func(t *testing.T) {
 		<-expired
@@ -189,6 +190,32 @@ func (s *tenants) oneTenantLeavesRoom(t *testing.T) {
 	}
 	conn := connect(t, address)
 	clustertest.Eventually(t, 30*time.Second, func() error { return conn.QueryRow(t.Context(), "SELECT 1").Scan(nil) })
+}
+
+const mostConnections = 24
+
+func (s *tenants) connectionsAreLimited(t *testing.T) {
+	address := s.url(s.token("hoarder"))
+	var last *pgx.Conn
+	for range mostConnections {
+		last = connect(t, address)
+	}
+	another := s.url(s.token("hoarder"))
+	visit := func() error {
+		conn, err := pgx.Connect(t.Context(), another)
+		if err != nil {
+			return err
+		}
+		return conn.Close(t.Context())
+	}
+	for range 2 { // A refusal must free no place.
+		if err := visit(); !strings.Contains(fmt.Sprint(err), "53300") {
+			t.Errorf("one connection too many got %v", err)
+		}
+	}
+	expect(t, connect(t, s.url(s.token("acme"))), "[[1]]", "SELECT 1")
+	testkit.Check(last.Close(t.Context()))
+	clustertest.Eventually(t, clustertest.Patience, visit)
 }
 
 func (s *tenants) aTokenNamesTheClient(t *testing.T) {

@@ -231,6 +231,18 @@ func TestLongRequestsLeaveAWorkerOnlyWhileAnotherTableIsAbout(t *testing.T) {
 	}
 }
 
+func TestAnEngineOfUnknownCapacityLooksBusierWithEachRequest(t *testing.T) {
+	q, last := backlog.New[string](backlog.Config{Workers: 16, Measure: true}), time.Duration(0)
+	for n := range 15 {
+		q.Add(t0, request("", 0, 10*ms))
+		wait := q.Load(t0).Wait
+		if wait <= last || wait > 10*ms {
+			t.Fatalf("request %d took the wait from %v to %v", n, last, wait)
+		}
+		last = wait
+	}
+}
+
 func TestTheWaitOfAStuckServerGrows(t *testing.T) {
 	q := backlog.New[string](backlog.Config{Workers: 1})
 	q.Add(t0, request("", 0, ms))

@@ -56,7 +56,20 @@ func (q *Queue[T]) Load(now time.Time) choice.Load {
 	if q.Len() >= q.Workers() {
 		load.Wait = q.waitBehind(now, q.queued)
 	}
+	if q.gauge != nil {
+		load.Wait += q.hiddenWait()
+	}
 	return load
+}
+
+// hiddenWait stands for a queue in an engine whose capacity nobody has stated. Without it, a server
+// with a free worker looks as good as an idle one, and routers may leave that idle. It is about a request's time at most.
+func (q *Queue[T]) hiddenWait() time.Duration {
+	var work time.Duration
+	for _, it := range q.running {
+		work += it.work
+	}
+	return q.paced(work) / time.Duration(max(q.Workers(), len(q.running)))
 }
 
 // waitBehind estimates when a worker will be free, after so much more work has been started.

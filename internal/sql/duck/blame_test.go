@@ -30,5 +30,7 @@ func TestNoStatementIsBlamedForAWorkerThatCrashesForALocalReason(t *testing.T) {
 	if !ok {
 		t.Fatal("a dead worker gave no error")
 	}
-	testkit.KnownBug(t, "a worker's crash is blamed on a sound statement", fault.BlamesStatement())
+	if fault.BlamesStatement() {
+		t.Errorf("a sound statement is blamed: %v", fault)
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	c "github.com/duckdb/duckdb-go-bindings"
 )
 
 // process is a worker, as its parent sees it.
@@ -20,7 +18,6 @@ type process struct {
 	output  *os.File
 	exited  chan struct{}
 	killed  atomic.Pointer[Error] // why, if its parent did that
-	opened  bool                  // Until it has its database, no statement can be why it ends.
 
 	retirement *time.Timer // It runs while the worker is idle, and is guarded by the pool's lock
 }
@@ -86,8 +83,9 @@ func (p *process) cause(outputEnded bool) error {
 	switch why := p.killed.Load(); {
 	case why != nil:
 		return why
-	case p.opened && p.cmd.ProcessState.Exited(): // as Go does after a fault in C
-		return &Error{Message: "DuckDB crashed on the statement, as it does on very deeply nested values", kind: c.ErrorTypeInvalidInput}
+	case p.cmd.ProcessState.Exited(): // as Go does after a fault in C
+		// A machine that is out of threads ends it in the same way, so only another machine can tell whose fault it is.
+		return &Error{Message: "DuckDB crashed, as it does on very deeply nested values, or when its machine is short of threads or memory"}
 	}
 	return &Error{Message: "DuckDB's process ended with " + p.cmd.ProcessState.String()}
 }

@@ -99,9 +99,6 @@ func (r *remote) receive(got *reply) error {
 	switch err := r.process.replies.Decode(got); {
 	case err != nil:
 		return r.process.cause(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
-	case got.Opened:
-		r.process.opened, got.Opened = true, false
-		return r.receive(got)
 	case got.Damaged:
 		return ErrRows
 	case got.Failure == "":

@@ -54,8 +54,6 @@ type reply struct {
 	Failure string
 	Kind    c.ErrorType
 	Damaged bool
-	// Opened comes alone, once, before the worker runs its first statement.
-	Opened bool
 }
 
 // A reply is sent once it has replyBytes. One that is over mostReplyBytes is refused, since the parent would have to hold it.
@@ -122,9 +120,7 @@ func (w *worker) answer(ctx context.Context, asked *call) {
 
 func (w *worker) run(ctx context.Context, asked *call) (err error) {
 	if w.db == nil {
-		if w.db, err = Open(w.cfg); err == nil {
-			err = w.out.Encode(&reply{Opened: true})
-		}
+		w.db, err = Open(w.cfg)
 	}
 	if w.conn == nil && err == nil {
 		w.conn, err = w.db.Connect()

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/query/admit"
 	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -52,7 +53,7 @@ type Gateway struct {
 	functions *syntax.Functions
 	catalog   *catalog.Catalog
 	places    chan struct{}
-	shares    shares
+	shares    admit.Cap   // keeps one tenant from taking every worker
 	doubted   atomic.Bool // It may be to blame for a refusal, and has passed no check since.
 }
 
@@ -63,7 +64,7 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 		cfg.Router.Secret = rand.Text()
 	}
 	g := &Gateway{cfg: cfg, places: make(chan struct{}, cfg.MaxStatements)}
-	g.shares = shares{most: max(1, min(cfg.MaxStatements, duck.Workers(cfg.Memory))/2), held: map[string]int{}}
+	g.shares.Most = max(1, min(cfg.MaxStatements, duck.Workers(cfg.Memory))/2)
 	if g.network, err = netx.New(ctx, netx.Config{TLSDir: cfg.Router.TLSDir, Insecure: cfg.Router.Insecure}); err != nil {
 		return nil, err
 	}

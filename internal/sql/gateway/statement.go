@@ -66,10 +66,10 @@ func (g *Gateway) try(ctx context.Context, s Statement, do work) Answer {
 	if s.Grant == nil || s.Grant.Expired() {
 		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Unauthorized, Message: "the token has expired"}}
 	}
-	if !g.shares.enter(s.Grant.Client) {
-		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Overloaded, Message: fmt.Sprintf("one client may have %d statements under way", g.shares.most)}}
+	if !g.shares.Take(s.Grant.Client) {
+		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Overloaded, Message: fmt.Sprintf("one client may have %d statements under way", g.shares.Most)}}
 	}
-	defer g.shares.leave(s.Grant.Client)
+	defer g.shares.Give(s.Grant.Client)
 	select {
 	case g.places <- struct{}{}:
 		defer func() { <-g.places }()

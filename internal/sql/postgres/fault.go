@@ -29,6 +29,7 @@ const (
 	unknownSetting     code = "42704"
 	duplicatePortal    code = "42P03"
 	duplicateStatement code = "42P05"
+	tooManyConnections code = "53300"
 	limitExceeded      code = "54000"
 	adminShutdown      code = "57P01"
 	systemError        code = "58000"

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/query/admit"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
 )
 
@@ -25,14 +26,16 @@ type Server struct {
 	gateway  *gateway.Gateway
 	listen   string
 	listener net.Listener
-	sessions sync.Map // From id to *session, for requests to cancel.
+	sessions sync.Map  // From id to *session, for requests to cancel.
+	clients  admit.Cap // of connections
 	lastID   atomic.Uint32
 }
 
 // Listen opens a host:port that has passed [gateway.Config.CheckListen].
-func Listen(g *gateway.Gateway, addr string) (*Server, error) {
+// Tokens with one `sub` may have so many connections together.
+func Listen(g *gateway.Gateway, addr string, maxClientConnections int) (*Server, error) {
 	listener, err := g.Network().ListenBeforeTLS(addr)
-	return &Server{gateway: g, listen: addr, listener: listener}, err
+	return &Server{gateway: g, listen: addr, listener: listener, clients: admit.Cap{Most: maxClientConnections}}, err
 }
 
 // Addr returns the host:port at which clients reach it.
@@ -60,6 +63,7 @@ func (s *Server) Serve(ctx context.Context) error {
 func (s *Server) serve(ctx context.Context, conn net.Conn) {
 	c := &session{server: s, wire: newWire(conn), status: idle, codecs: pgtype.NewMap(), statements: map[string]*statement{}, portals: map[string]*portal{}}
 	defer c.close()
+	defer c.leave()
 	// As in net/http, a message that a decoder trips on ends only its own connection.
 	defer func() {
 		if fault := recover(); fault != nil {

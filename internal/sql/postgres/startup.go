@@ -89,7 +89,7 @@ func (s *session) open(ctx context.Context, startup *pgproto3.StartupMessage) er
 	return s.ready()
 }
 
-func (s *session) admit(ctx context.Context) (err error) {
+func (s *session) admit(ctx context.Context) error {
 	g, secure, token := s.server.gateway, netx.TLSOf(s.conn), ""
 	// This comes before the token is asked for, so that it is never sent in the clear.
 	if g.Network().TLS() != nil && secure == nil {
@@ -108,10 +108,22 @@ func (s *session) admit(ctx context.Context) (err error) {
 			token = password.Password
 		}
 	}
-	if s.grant, err = g.Admit(secure, token); err != nil {
+	grant, err := g.Admit(secure, token)
+	if err != nil {
 		return fail(invalidPassword, "%v", err)
 	}
+	if clients := &s.server.clients; !clients.Take(grant.Client) {
+		return fail(tooManyConnections, "this client has %d connections, which is all that --max-client-connections allows", clients.Most)
+	}
+	s.grant = grant
 	return nil
+}
+
+// leave gives back what admit took.
+func (s *session) leave() {
+	if s.grant != nil {
+		s.server.clients.Give(s.grant.Client)
+	}
 }
 
 // cancel stops the statement that a connection is running, if any.

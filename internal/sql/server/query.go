@@ -49,6 +49,9 @@ func (e *engine) query(ctx context.Context, result *dataserver.Result, request *
 	case fault.BlamesStatement():
 		return dataserver.Reject(fault.Message)
 	}
+	if err != nil && ctx.Err() == nil {
+		e.doubtWorkers()
+	}
 	return err
 }
 

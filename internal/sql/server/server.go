@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -36,14 +37,19 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	// The database is left open, since a cancelled query may still be in it when the server returns.
 	cfg.Storage, cfg.Query = e, e.query
+	// Requests beyond DuckDB's workers would wait for one unseen by routers, and in no fair order.
+	cfg.Workers = min(cmp.Or(cfg.Workers, runtime.GOMAXPROCS(0)), duck.Workers(cfg.Memory))
 	server, err := dataserver.New(cfg.Config)
 	if err != nil {
 		return err
 	}
 	e.lost, e.broke = server.Holder().Lost, stop
 	e.streams, e.logger = cfg.Streams, cmp.Or(cfg.Logger, slog.Default())
+	var watching sync.WaitGroup
+	watching.Go(func() { e.watchWorkers(ctx, server.Holder()) })
 	err = server.Run(ctx)
 	stop(nil)
+	watching.Wait()
 	e.following.Wait()
 	if fatal, ok := errors.AsType[*duck.Error](context.Cause(ctx)); ok {
 		return fatal
@@ -68,10 +74,11 @@ type engine struct {
 	logger *slog.Logger
 	lost   func(ids ...uint64)
 	broke  func(error)
+	doubts chan struct{} // of its workers
 }
 
 func open(ctx context.Context, dir string, memory int64) (e *engine, err error) {
-	e = &engine{life: ctx}
+	e = &engine{life: ctx, doubts: make(chan struct{}, 1)}
 	if e.dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
