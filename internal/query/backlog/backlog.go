@@ -51,6 +51,7 @@ type Item[T any] struct {
 	arrived, started time.Time
 	work             time.Duration // Expect, or a guess if that is unknown
 	running          bool
+	company          int           // how many ran as it began, itself included
 	sample           *slots.Sample // which is owed its time, if any
 	client           *fair.Account[*Item[T], use]
 	waiter           *fair.Waiter[*Item[T], use]
@@ -90,7 +91,7 @@ type Queue[T any] struct {
 func New[T any](cfg Config) *Queue[T] {
 	// The clock of waits moves only as workers are handed out, and by a limited step. So to
 	// wait for one running request, however long, is no overload, and nor is a pause.
-	q := &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1}}
+	q := &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1, company: 1}}
 	if cfg.Measure {
 		q.gauge = slots.New(cfg.Workers)
 	}
@@ -195,6 +196,7 @@ func (q *Queue[T]) start(now time.Time, it *Item[T]) {
 	q.occupied(now, len(q.running), q.Workers())
 	q.running = append(q.running, it)
 	it.started, it.running = now, true
+	it.company = len(q.running)
 	it.client.Table().State.running++
 	if q.gauge != nil && len(q.running) == q.Workers() {
 		it.sample = q.gauge.Started(now)
@@ -242,7 +244,7 @@ func (q *Queue[T]) Remove(now time.Time, it *Item[T], finished bool) choice.Repo
 		it.sample = nil
 	}
 	q.charge(it, max(ran-min(it.work, mostAdvance), 0))
-	q.ran(it.Expect, ran, finished)
+	q.ran(it.Expect, ran, it.company, finished)
 	return choice.Report{Load: q.Load(now), Queued: it.started.Sub(it.arrived), Ran: ran}
 }
 

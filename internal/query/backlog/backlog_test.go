@@ -231,15 +231,20 @@ func TestLongRequestsLeaveAWorkerOnlyWhileAnotherTableIsAbout(t *testing.T) {
 	}
 }
 
-func TestAnEngineOfUnknownCapacityLooksBusierWithEachRequest(t *testing.T) {
-	q, last := backlog.New[string](backlog.Config{Workers: 16, Measure: true}), time.Duration(0)
-	for n := range 15 {
-		q.Add(t0, request("", 0, 10*ms))
-		wait := q.Load(t0).Wait
-		if wait <= last || wait > 10*ms {
-			t.Fatalf("request %d took the wait from %v to %v", n, last, wait)
-		}
-		last = wait
+func TestAQueueInsideAnEngineShowsInThePaceOnlyWhileItLasts(t *testing.T) {
+	q, now := backlog.New[string](backlog.Config{Workers: 16, Measure: true}), t0
+	var items []*item
+	for i := range 10 {
+		items = append(items, request("", 0, 10*ms))
+		q.Add(now, items[i])
+	}
+	filled := q.Load(now).Pace
+	for _, it := range items {
+		now = now.Add(10 * ms)
+		q.Remove(now, it, true)
+	}
+	if drained := q.Load(now).Pace; filled < 5 || drained > 1.2 {
+		t.Errorf("the pace was %v with ten requests, and %v once one slot had served them", filled, drained)
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 // meter keeps the running means that a server reports. They steer routers, and refuse nothing.
 type meter struct {
 	pace, busy float32
+	company    float32   // how many ran at once, as the requests that made the pace began
 	changed    time.Time // when the number of workers in use last did
 }
 
@@ -33,7 +34,7 @@ func (m *meter) occupied(now time.Time, inUse, workers int) {
 	m.changed = now
 }
 
-func (m *meter) ran(expect, took time.Duration, finished bool) {
+func (m *meter) ran(expect, took time.Duration, company int, finished bool) {
 	if expect == 0 {
 		return
 	}
@@ -46,9 +47,13 @@ func (m *meter) ran(expect, took time.Duration, finished bool) {
 	// A request that was cut short gives only a lower bound. It must count, or a
 	// server so slow that hedges always beat it would never look slow.
 	if finished || surprise > 0 {
+		m.company += paceWeight * (float32(company) - m.company)
 		m.pace = min(max(m.pace*(1+paceWeight*surprise), choice.LeastPace), choice.MostPace)
 	}
 }
+
+// Pace is Load.Pace over recent requests, however many run just now.
+func (q *Queue[T]) Pace() float32 { return q.pace }
 
 // Load describes the server now.
 func (q *Queue[T]) Load(now time.Time) choice.Load {
@@ -57,19 +62,12 @@ func (q *Queue[T]) Load(now time.Time) choice.Load {
 		load.Wait = q.waitBehind(now, q.queued)
 	}
 	if q.gauge != nil {
-		load.Wait += q.hiddenWait()
+		// Nobody has stated the engine's capacity, so the pace may be that of a queue inside it. Such a
+		// server would look slow long after it had fallen idle, and quick while routers filled it.
+		crowding := float32(min(len(q.running)+1, q.Workers())) / q.company
+		load.Pace = min(max(q.pace*crowding, choice.LeastPace), choice.MostPace)
 	}
 	return load
-}
-
-// hiddenWait stands for a queue in an engine whose capacity nobody has stated. Without it, a server
-// with a free worker looks as good as an idle one, and routers may leave that idle. It is about a request's time at most.
-func (q *Queue[T]) hiddenWait() time.Duration {
-	var work time.Duration
-	for _, it := range q.running {
-		work += it.work
-	}
-	return q.paced(work) / time.Duration(max(q.Workers(), len(q.running)))
 }
 
 // waitBehind estimates when a worker will be free, after so much more work has been started.
