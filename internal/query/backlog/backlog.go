@@ -47,6 +47,8 @@ type Item[T any] struct {
 	Value T
 	choice.Terms
 	Flow fair.Flow
+	// Client is the name that its query gave, if any.
+	Client string
 
 	arrived, started time.Time
 	work             time.Duration // Expect, or a guess if that is unknown
@@ -84,7 +86,7 @@ type Queue[T any] struct {
 
 	gauge       *slots.Gauge // nil without Config.Measure
 	bystanders  bystanders
-	slowClients []uint64 // scratch for mustLeaveRoom
+	slowClients []tenant // scratch for mustLeaveRoom
 }
 
 // New returns an empty Queue.
@@ -148,6 +150,12 @@ func (q *Queue[T]) overloads(now time.Time, it *Item[T], ahead int) bool {
 		return false
 	}
 	oldest := table.Oldest()
+	// A request that waits only to leave room says nothing of the waits of those that it is left for.
+	if barred := q.mustLeaveRoom(now); barred.bars(oldest.Value) && !barred.bars(it) {
+		if oldest = it.client.Oldest(); oldest == nil {
+			return false
+		}
+	}
 	// If the queue does not move at all, neither does its clock. The tables that hold workers are then at fault.
 	stalled := table.State.running > 0 && now.Sub(q.changed) > q.cfg.MaxWait
 	// The clock's step may include idle time from before the oldest came.
@@ -237,7 +245,7 @@ func (q *Queue[T]) Remove(now time.Time, it *Item[T], finished bool) choice.Repo
 	table.ran(ran, finished)
 	it.client.State.ran(ran, finished)
 	if finished && ran <= longRequest {
-		q.bystanders.note(now, it.Flow.Client)
+		q.bystanders.note(now, it.tenant())
 	}
 	if it.sample != nil {
 		it.sample.Add(ran, finished)

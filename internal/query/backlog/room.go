@@ -11,20 +11,33 @@ import (
 // A request is long once it has run for longRequest. A client whose request was quicker has room left for it for leaveRoomFor.
 const longRequest, leaveRoomFor = 100 * time.Millisecond, 10 * time.Second
 
+// tenant is a named client over all its tables and priorities, or else one flow.
+type tenant struct {
+	name string
+	flow uint64
+}
+
+func (it *Item[T]) tenant() tenant {
+	if it.Client != "" {
+		return tenant{name: it.Client}
+	}
+	return tenant{flow: it.Flow.Client}
+}
+
 // bystanders are the last two clients that wanted room, the latest first. With two, one is always somebody else.
 type bystanders [2]struct {
-	client uint64
+	client tenant
 	at     time.Time
 }
 
-func (b *bystanders) note(now time.Time, client uint64) {
+func (b *bystanders) note(now time.Time, client tenant) {
 	if b[0].client != client {
 		b[1] = b[0]
 	}
 	b[0].client, b[0].at = client, now
 }
 
-func (b *bystanders) beside(now time.Time, client uint64) bool {
+func (b *bystanders) beside(now time.Time, client tenant) bool {
 	other := b[0]
 	if other.client == client {
 		other = b[1]
@@ -55,14 +68,14 @@ func (q *Queue[T]) mustLeaveRoom(now time.Time) bar[T] {
 	q.slowClients = q.slowClients[:0]
 	for _, it := range q.running {
 		if it.ranLong(now) || it.usuallyLong() {
-			q.slowClients = append(q.slowClients, it.Flow.Client)
+			q.slowClients = append(q.slowClients, it.tenant())
 		}
 	}
 	if len(q.slowClients) < q.longShare() {
 		return nil
 	}
 	return func(it *Item[T]) bool {
-		return q.bystanders.beside(now, it.Flow.Client) && (it.usuallyLong() || slices.Contains(q.slowClients, it.Flow.Client))
+		return q.bystanders.beside(now, it.tenant()) && (it.usuallyLong() || slices.Contains(q.slowClients, it.tenant()))
 	}
 }
 
@@ -73,19 +86,19 @@ func (q *Queue[T]) Evict(now time.Time) *Item[T] {
 	if q.waiting.Len() == 0 || len(q.running) < q.Workers() || !q.running[len(q.running)-1].ranLong(now) {
 		return nil
 	}
-	held := map[uint64]int{}
+	held := map[tenant]int{}
 	for _, it := range q.running {
-		held[it.Flow.Client]++
+		held[it.tenant()]++
 	}
 	shutOut := q.waiting.Next(func(it *Item[T]) bool {
-		return held[it.Flow.Client] > 0 || it.usuallyLong() || it.Expect > longRequest
+		return held[it.tenant()] > 0 || it.usuallyLong() || it.Expect > longRequest
 	})
 	if shutOut == nil {
 		return nil
 	}
 	for _, it := range slices.Backward(q.running) {
-		if held[it.Flow.Client] > 1 {
-			q.bystanders.note(now, shutOut.Value.Flow.Client)
+		if held[it.tenant()] > 1 {
+			q.bystanders.note(now, shutOut.Value.tenant())
 			return it
 		}
 	}

@@ -1,8 +1,11 @@
 package backlog_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/query/backlog"
 )
 
 func TestSlowTenantsLeaveRoomBeforeAnyOfTheirRequestsHasEnded(t *testing.T) {
@@ -30,5 +33,26 @@ func TestClientsThatAreAllSlowUseEveryWorker(t *testing.T) {
 	s.run(5*time.Second, &stream{flow: of("t", 1), takes: time.Second, every: 200 * ms}, &stream{flow: of("t", 2), takes: time.Second, every: 200 * ms})
 	if len(s.running) != 4 || s.Evict(s.now.Add(200*ms)) != nil {
 		t.Errorf("%d run, or one is evicted", len(s.running))
+	}
+}
+
+func TestATenantGainsNoWorkerByAskingManyTables(t *testing.T) {
+	s := newServer(4)
+	s.run(time.Second, &stream{flow: of("dashboard", 0), takes: ms, every: 50 * ms})
+	for table := range uint32(6) {
+		it := &backlog.Item[*stream]{Client: "acme", Flow: of(fmt.Sprint(table), table)(0)}
+		if s.Add(s.now.Add(time.Duration(table)*200*ms), it); it.Running() != (table < 3) {
+			t.Errorf("request %d runs: %v", table, it.Running())
+		}
+	}
+}
+
+func TestASlowTenantsQueueGetsNoBurstOfAnothersRefused(t *testing.T) {
+	s, dashboard := newServer(4), &stream{flow: of("t", 0), takes: ms, every: 50 * ms}
+	s.run(5*time.Second, dashboard, &stream{flow: of("t", 1), takes: 2 * time.Second, every: 400 * ms})
+	for panel := range 12 {
+		if _, accepted := s.Add(s.now, &backlog.Item[*stream]{Flow: dashboard.flow(0)}); !accepted {
+			t.Fatalf("panel %d was refused", panel)
+		}
 	}
 }

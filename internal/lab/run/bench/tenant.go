@@ -15,34 +15,37 @@ import (
 const (
 	slowTenant = "slow-tenant"
 	// The tenant comes and goes, so that a busy host slows both measurements alike.
-	// In each cycle it sends from tenantStarts to tenantStops, and gives up at tenantLeaves.
-	tenantStarts, tenantStops, tenantLeaves, tenantCycle trace.Millis = 2500, 4500, 5500, 6000
-	tenantEvery, tenantTakes                             trace.Millis = 100, 900
+	// It sends enough to take every worker of three replicas, and too few to be refused.
+	tenantStarts, tenantStops, tenantCycle trace.Millis = 2500, 4500, 9000
+	tenantEvery, tenantTakes               trace.Millis = 125, 2000
 )
 
 func tenantDrills() []Drill {
 	// Stubs that take no time have no limit on workers either. A model from the command line comes later, and wins.
 	workers := func(c *cluster.Options) { c.ServerFlags = append([]string{"--work=reference"}, c.ServerFlags...) }
-	return []Drill{{Name: slowTenant, Settle: 4 * tenantCycle.Duration(), Needs: workers, Targets: []Target{tenantSlowsOthersAtMost(1.5)}}}
+	return []Drill{{Name: slowTenant, Settle: 3 * tenantCycle.Duration(), Needs: workers, Targets: []Target{tenantSlowsOthersAtMost(1.5)}}}
 }
 
-// withSlowTenant adds slow queries for the whole of the tables that others are reading.
+// withSlowTenant adds slow queries for one moment of a table that others are reading.
 func withSlowTenant(queries iter.Seq2[trace.Query, error]) iter.Seq2[trace.Query, error] {
 	return func(yield func(trace.Query, error) bool) {
 		var next trace.Millis
+		var slow client.Query
 		for q, err := range queries {
 			if !yield(q, err) {
 				return
 			}
 			phase := trace.ToMillis(q.At.Duration() % tenantCycle.Duration())
-			if err != nil || q.At < next || phase < tenantStarts || phase > tenantStops {
+			if err != nil || q.At < next || phase < tenantStarts || phase > tenantStops || q.Start == nil {
 				continue
 			}
-			next = q.At + tenantEvery
-			q.Query = client.Query{
-				Table: q.Table, Client: slowTenant, TimeoutMS: int64(tenantLeaves - phase),
-				Payload: fmt.Appendf(nil, `{"at":%v,"delay_ms":%d}`, float64(q.At), int(tenantTakes)),
+			if q.At > next+tenantStarts/2 { // A new cycle has begun.
+				slow = q.Query
+				slow.End, slow.Client, slow.TimeoutMS = new(*q.Start+1), slowTenant, int64(4*tenantTakes)
 			}
+			next = q.At + tenantEvery
+			q.Query = slow
+			q.Payload = fmt.Appendf(nil, `{"at":%d,"delay_ms":%d}`, int(q.At), int(tenantTakes))
 			if !yield(q, nil) {
 				return
 			}
