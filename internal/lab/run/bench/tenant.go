@@ -69,12 +69,12 @@ func tenantCost(history recording.Dir) (*TenantCost, error) {
 	if err != nil {
 		return nil, err
 	}
-	slow := slices.DeleteFunc(slices.Clone(all), func(x recording.Exchange) bool { return x.Query.Client != slowTenant })
+	slow := slices.DeleteFunc(slices.Clone(all), func(x recording.Exchange) bool { return x.Query.Client != slowTenant || x.Probe })
 	cost := &TenantCost{Sent: len(slow)}
 	var alone, beside []recording.Micros
 	for _, x := range all {
 		complete := x.Answer.Status == client.Complete
-		if x.Query.Client == slowTenant && complete {
+		if x.Query.Client == slowTenant && complete && !x.Probe {
 			cost.Answered++
 		}
 		if x.Query.Client == slowTenant || x.Probe || x.Route {
