@@ -84,16 +84,16 @@ type Queue[T any] struct {
 	queued  time.Duration // the work of all that wait
 	meter
 
-	gauge       *slots.Gauge // nil without Config.Measure
-	bystanders  bystanders
-	slowClients []tenant // scratch for mustLeaveRoom
+	gauge      *slots.Gauge // nil without Config.Measure
+	bystanders bystanders
+	longHeld   map[tenant]int // scratch for mustLeaveRoom
 }
 
 // New returns an empty Queue.
 func New[T any](cfg Config) *Queue[T] {
 	// The clock of waits moves only as workers are handed out, and by a limited step. So to
 	// wait for one running request, however long, is no overload, and nor is a pause.
-	q := &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1, company: 1}}
+	q := &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1, company: 1}, longHeld: map[tenant]int{}}
 	if cfg.Measure {
 		q.gauge = slots.New(cfg.Workers)
 	}

@@ -52,30 +52,32 @@ func (it *Item[T]) usuallyLong() bool {
 	return min(it.client.State.usualRun, it.client.Table().State.usualRun) > longRequest
 }
 
-// longShare is how many workers long requests may have beside quick ones.
-func (q *Queue[T]) longShare() int { return max(3*q.Workers()/4, 1) }
-
 // bar tells the requests that may not have a free worker. With a nil one, all may.
 type bar[T any] func(*Item[T]) bool
 
 func (b bar[T]) bars(it *Item[T]) bool { return b != nil && b(it) }
 
-// mustLeaveRoom bars the clients of long requests, once those have their share.
+// mustLeaveRoom bars the clients of long requests, once those have three quarters of the workers, and a named one once it has half.
 func (q *Queue[T]) mustLeaveRoom(now time.Time) bar[T] {
-	if len(q.running) < q.longShare() {
+	forOne, forAll := max(q.Workers()/2, 1), max(3*q.Workers()/4, 1)
+	if len(q.running) < forOne {
 		return nil
 	}
-	q.slowClients = q.slowClients[:0]
+	clear(q.longHeld)
+	long := 0
 	for _, it := range q.running {
 		if it.ranLong(now) || it.usuallyLong() {
-			q.slowClients = append(q.slowClients, it.tenant())
+			q.longHeld[it.tenant()]++
+			long++
 		}
 	}
-	if len(q.slowClients) < q.longShare() {
+	if long < forOne {
 		return nil
 	}
 	return func(it *Item[T]) bool {
-		return q.bystanders.beside(now, it.tenant()) && (it.usuallyLong() || slices.Contains(q.slowClients, it.tenant()))
+		own := q.longHeld[it.tenant()]
+		hasShare := it.Client != "" && own >= forOne || long >= forAll && (own > 0 || it.usuallyLong())
+		return hasShare && q.bystanders.beside(now, it.tenant())
 	}
 }
 

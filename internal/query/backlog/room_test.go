@@ -41,7 +41,7 @@ func TestATenantGainsNoWorkerByAskingManyTables(t *testing.T) {
 	s.run(time.Second, &stream{flow: of("dashboard", 0), takes: ms, every: 50 * ms})
 	for table := range uint32(6) {
 		it := &backlog.Item[*stream]{Client: "acme", Flow: of(fmt.Sprint(table), table)(0)}
-		if s.Add(s.now.Add(time.Duration(table)*200*ms), it); it.Running() != (table < 3) {
+		if s.Add(s.now.Add(time.Duration(table)*200*ms), it); it.Running() != (table < 2) {
 			t.Errorf("request %d runs: %v", table, it.Running())
 		}
 	}
