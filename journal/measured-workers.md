@@ -63,6 +63,13 @@ With enough clients to fill every worker, after 25 s:
 | 64, queues | **13**, **7**, **26** | 14, 25, 43 | 15, 9, 27 | 10, 6, 18 |
 | 64, shares | **5**, **4**, **17** | 9, 8, 20 | 20, 8, 21 | 5, 3, 12 |
 
+So 64 slots ran again by themselves, with 64 clients an engine and after 25 s, at a load of 320 to 350, on seeds 8404, 8505 and 8606. They did not run again at saturation.
+
+| Slots | No flag | Asked | Twice that | 32, as before |
+| --- | --- | --- | --- | --- |
+| 64, queues | 75, 75, 72 | 68, 62, 60 | 43, 32, 31 | 44, 43, 43 |
+| 64, shares | 75, 71, 69 | 67, 63, 62 | 50, 50, 45 | 43, 42, 41 |
+
 ## Limits
 
 - Measuring needs up to a few thousand requests on a full server. The small engines here had fewer, so at saturation they were mostly still near their first 32 workers.

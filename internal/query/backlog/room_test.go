@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/query/backlog"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestSlowTenantsLeaveRoomBeforeAnyOfTheirRequestsHasEnded(t *testing.T) {
@@ -55,4 +56,14 @@ func TestASlowTenantsQueueGetsNoBurstOfAnothersRefused(t *testing.T) {
 			t.Fatalf("panel %d was refused", panel)
 		}
 	}
+}
+
+func TestAsManySlowTenantsAsWorkersLeaveRoom(t *testing.T) {
+	dashboard := &stream{flow: of("t", 0), takes: ms, every: 50 * ms}
+	streams := []*stream{dashboard}
+	for tenant := range uint32(4) {
+		streams = append(streams, &stream{flow: of("t", tenant+1), takes: time.Minute, every: time.Minute})
+	}
+	newServer(4).run(5*time.Second, streams...)
+	testkit.KnownBug(t, "slow tenants with one worker each shut out a quick one", dashboard.done < dashboard.sent/2)
 }
