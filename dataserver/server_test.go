@@ -78,9 +78,12 @@ func TestARequestIsRefusedAtOnceIfEarlierOnesHaveWaitedTooLongAndNeverOnAnEstima
 	c := start(t, dataserver.Config{Workers: 1, MaxWait: maxWait}, g.query).connect()
 	long := request("long", 1)
 	long.Expect = time.Hour
+	// They go in one write, since the rest would rightly be refused after a pause of maxWait.
+	var burst []byte
 	for tag := range uint32(waiting) {
-		c.send(tag, long)
+		burst = long.Append(burst, tag)
 	}
+	testkit.Must(c.conn.Write(burst))
 	for tag := range uint32(4) {
 		time.Sleep(maxWait)
 		g.release <- struct{}{}
