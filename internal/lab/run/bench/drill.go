@@ -72,7 +72,7 @@ func allDrills(stores, routers, servers int) []Drill {
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1), tenantDrills()) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1)) {
 		names = append(names, d.Name)
 	}
 	return names
@@ -86,7 +86,7 @@ func Drills(names []string, stores, routers, servers int) (drills []Drill, err e
 		"all": allDrills(stores, routers, servers), "sick": sickDrills(servers), "sick-servers": sickServerDrills(servers),
 		"zones": zoneDrills(routers, servers), "sick-routers": sickRouterDrills(routers, servers),
 	}
-	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"], tenantDrills())
+	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"])
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
 			drills = append(drills, all[i])
