@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -34,7 +33,9 @@ func TestALinkThatIsTooNarrowForItsResultsIsAvoided(t *testing.T) {
 			asked++
 		}
 	}
-	testkit.KnownBug(t, "a link on which results queue up is still used", asked > 1)
+	if asked > 1 {
+		t.Errorf("%d queries of 100 used the link on which results queue up", asked)
+	}
 }
 
 func TestALastResortIsAskedThoughOtherReplicasQueueForEver(t *testing.T) {
@@ -66,7 +67,9 @@ func TestALastResortIsAskedThoughOtherReplicasQueueForEver(t *testing.T) {
 		}
 		refused = f.Outcome().Status != scatter.Complete
 	}
-	testkit.KnownBug(t, "queues on other replicas leave no time for a server whose old connection broke", refused)
+	if refused {
+		t.Error("queues on other replicas left no time for a server whose old connection broke")
+	}
 }
 
 // With many servers, each is asked so seldom that every request tries its link.

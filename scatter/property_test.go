@@ -220,9 +220,7 @@ func TestOneWorkingReplicaMakesACompleteAnswerThroughEveryEvent(t *testing.T) {
 		behaviour := rapid.SliceOfN(rapid.SampledFrom(behaviours), 3, 3).Draw(t, "behaviour")
 		good := &behaviour[rapid.IntRange(0, 2).Draw(t, "good")]
 		*good = "works"
-		// A queue may take two thirds of the timeout, which can leave none for a last resort:
-		// see TestALastResortIsAskedThoughOtherReplicasQueueForEver.
-		if !slices.Contains(behaviour, "queues for ever") && rapid.Bool().Draw(t, "old connection") {
+		if rapid.Bool().Draw(t, "old connection") {
 			*good = "works on a new connection"
 		}
 		q := all

@@ -16,8 +16,9 @@ const (
 )
 
 // Link is what a server cannot report: how long its requests and replies are on their way. It lags
-// by the lesser transit of two slow round trips, of which the second began after the first
-// had ended. So a pause at either end is no lag, however many replies it holds up.
+// by the lesser transit of two slow round trips, of which the second is slow even without the time before
+// the first ended. So a pause at either end is no lag, since the replies that it held up come together.
+// Results that queue on a narrow link come one by one, and are.
 // One quick round trip ends a lag.
 //
 // The zero value is a quick link. It is safe for concurrent use.
@@ -35,7 +36,8 @@ func (l *Link) Travelled(now Instant, took, transit time.Duration) {
 		return
 	}
 	micros := int32(min(transit, mostLag).Microseconds())
-	if last := l.last.Load(); last == 0 || now-took >= Instant(l.ended.Load()) {
+	overlap := max(Instant(l.ended.Load())-(now-took), 0)
+	if last := l.last.Load(); last == 0 || transit-overlap >= LeastLag {
 		l.lag.Store(min(last, micros))
 		l.last.Store(micros)
 		l.ended.Store(int64(now))
