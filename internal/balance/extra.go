@@ -205,7 +205,7 @@ func (p *Planner) bestCopyOn(pt *partition, id serverID, best copying) copying {
 			more, takes := s.gain(server, lacking)
 			gain += more
 			server.work += takes
-			c.size.add(s.part(lacking))
+			c.size.add(s.unlisted(id, lacking))
 			// Each copy is charged as if it were somewhat longer, so that it takes whole requests.
 			charged := c.size
 			charged.add(s.part(pt.firstLength))
@@ -226,7 +226,7 @@ func (pt *partition) readWithNewer(at int) bool {
 // copyStretch orders what a server lacks of a stretch.
 func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 	s := &pt.stretches[at]
-	p.extra.add(s.part(s.lacking(id)))
+	p.extra.add(s.unlisted(id, s.lacking(id)))
 	s.holdOf(id).planned = int32(s.count)
 	for _, r := range pt.segmentsOf(at, func(r run) bool { return !r.has(id) }) {
 		if o := p.orders[r]; !slices.Contains(o.add, id) {
@@ -249,7 +249,7 @@ func (p *Planner) keepWhole(pt *partition, at int) {
 		}
 		for i := from; i <= at; i++ {
 			s := &pt.stretches[i]
-			if lacking := s.count - int(s.holdOf(h.server).listed); lacking > 0 && p.fits(s.part(lacking)) {
+			if lacking := s.count - int(s.holdOf(h.server).listed); lacking > 0 && p.fits(s.unlisted(h.server, lacking)) {
 				p.copyStretch(pt, i, h.server)
 			}
 		}

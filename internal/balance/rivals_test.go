@@ -59,7 +59,7 @@ func TestFillingAServerCopiesLittleMoreThanItsShareAndThenStops(t *testing.T) {
 				t.Error("one balancer filled it badly")
 			}
 		})
-		// Two do so in about one run of 300, so twice in three runs is another bug.
+		// Two leave it uneven in about one run of 2,000, so twice in three runs is another bug.
 		t.Run(fmt.Sprint(2, d), func(t *testing.T) {
 			over := 0
 			for range 3 {
@@ -68,7 +68,7 @@ func TestFillingAServerCopiesLittleMoreThanItsShareAndThenStops(t *testing.T) {
 			if over > 1 {
 				t.Fatalf("two balancers filled it badly in %d runs of 3", over)
 			}
-			testkit.IntermittentBug(t, "two balancers now and then copy too much, or go on copying", over == 1)
+			testkit.IntermittentBug(t, "two balancers now and then leave the servers uneven", over == 1)
 		})
 	}
 }

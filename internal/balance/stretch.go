@@ -65,6 +65,7 @@ type hold struct {
 	server serverID
 	// listed counts its segments, and spare those of them that have extra replicas.
 	listed, spare int32
+	bytes         int64 // Of those that are listed.
 	// planned is listed, with what has been decided since it was counted.
 	planned int32
 	// flow is the stretch's work that it does, in workers.
@@ -151,6 +152,7 @@ func (pt *partition) count(s *stretch, l listing, segments amount) {
 		for _, id := range ids {
 			h := s.holdOf(id)
 			h.listed += int32(segments.count)
+			h.bytes += segments.bytes
 			h.spare += int32(segments.count * min(1, extra))
 		}
 	}
@@ -175,6 +177,19 @@ func (s *stretch) lacking(id serverID) int {
 		return s.count - int(s.holds[at].planned)
 	}
 	return s.count
+}
+
+// unlisted returns so many of the segments that a server is not listed for. Those may be far larger than the
+// stretch's mean. A copy that fitted the budget only by the mean would be given back, and made again, for ever.
+func (s *stretch) unlisted(id serverID, n int) amount {
+	at, found := s.search(id)
+	if !found {
+		return s.amount
+	}
+	if h := &s.holds[at]; n == s.count-int(h.listed) {
+		return amount{n, s.bytes - h.bytes}
+	}
+	return s.part(n) // This plan has already changed what it has.
 }
 
 func (s *stretch) isMostlyOn(id serverID) bool { return 2*s.lacking(id) < s.count }
