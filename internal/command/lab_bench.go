@@ -80,6 +80,7 @@ func newBenchCommand() *cobra.Command {
 			if d.Needs != nil {
 				d.Needs(c)
 			}
+			setup.Payload.Crowd = max(setup.Payload.Crowd, d.Crowd)
 			if d.Zoned {
 				setup.Zone()
 			}

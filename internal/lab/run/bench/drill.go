@@ -18,6 +18,8 @@ type Drill struct {
 	Calm, Settle time.Duration
 	// Zoned says that it needs [Options.Zone], and LosesZone that its faults are those of one zone.
 	Zoned, LosesZone bool
+	// Crowd is the least [Payload.Crowd] that it needs.
+	Crowd int
 	// Settings are given to every table.
 	Settings map[string]string
 	// Needs, if set, adds to the cluster what the faults need.
@@ -72,7 +74,7 @@ func allDrills(stores, routers, servers int) []Drill {
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1)) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1), heatDrills(), []Drill{stallsDrill(1)}) {
 		names = append(names, d.Name)
 	}
 	return names
@@ -80,13 +82,14 @@ func DrillNames() (names []string) {
 
 // Drills returns the named drills for a cluster of this size. The name "all" is every one
 // in which nodes are lost, "sick" every one in which they are slow, "sick-servers" those of links and engines,
-// "sick-routers" those of routers, and "zones" those on a fleet that lies across zones.
+// "sick-routers" those of routers, "heat" one for each kind of heat, and "zones" those on a fleet that lies across zones.
 func Drills(names []string, stores, routers, servers int) (drills []Drill, err error) {
 	groups := map[string][]Drill{
 		"all": allDrills(stores, routers, servers), "sick": sickDrills(servers), "sick-servers": sickServerDrills(servers),
 		"zones": zoneDrills(routers, servers), "sick-routers": sickRouterDrills(routers, servers),
+		"heat": heatDrills(),
 	}
-	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"])
+	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"], groups["heat"], []Drill{stallsDrill(servers)})
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
 			drills = append(drills, all[i])

@@ -46,17 +46,24 @@ type Heat struct {
 	Period time.Duration
 }
 
+// Usual returns the kind with its own parameters.
+func (k HeatKind) Usual() Heat {
+	h := Heat{Kind: k, Share: 0.2, Period: time.Minute}
+	if k == Spikes {
+		h.Period = 15 * time.Second
+	}
+	if k == Newest {
+		h.Share = 0.7
+	}
+	return h
+}
+
 // Set reads a kind, followed by any parameters that differ from its own.
 func (h *Heat) Set(text string) (err error) {
 	parts := strings.Split(text, ",")
-	*h = Heat{Kind: HeatKind(parts[0]), Share: 0.2, Period: time.Minute}
-	switch {
-	case !slices.Contains(HeatKinds, h.Kind):
+	*h = HeatKind(parts[0]).Usual()
+	if !slices.Contains(HeatKinds, h.Kind) {
 		return fmt.Errorf("%q is not one of %v", h.Kind, HeatKinds)
-	case h.Kind == Spikes:
-		h.Period = 15 * time.Second
-	case h.Kind == Newest:
-		h.Share = 0.7
 	}
 	for _, part := range parts[1:] {
 		switch key, value, _ := strings.Cut(part, "="); key {
