@@ -138,3 +138,11 @@ That shows each time in simulated time. On real processes it showed in neither o
 
 At 19ee6d1f, `tidemark lab bench --scale 0.05 --rate 1500 --drill server-link` with seeds 23998, 22015 and 28827 had a p99 over the whole run of 1.9, 2.2 and 3.6 ms.
 `servers-power` had 2.4, 2.8 and 4.4 ms. No run had a refusal or a violation.
+
+## Two limits that have gone
+
+**The narrow link.** The second slow round trip need no longer begin after the first has ended. It counts if it spent 20 ms in transit after that. Replies that a pause held up
+come together, so they still make no lag, while results on a narrow link come one by one. This was tested only in simulated time.
+
+**The last resort.** A request's announced wait counted as time that it was expected to take, so it was retried after two thirds of the timeout and not one. Two such queues
+in turn used all of it. A queue is one server's own, so it now puts off no retry. It does put off the blame. The property test no longer leaves the case out.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -102,12 +101,73 @@ func afterNarrowQueries(t *testing.T, share int, cheap time.Duration) (*fleet, s
 func TestAKindFirstSeenOnSingleSegmentsIsNotCutInVainForEver(t *testing.T) {
 	for _, share := range []int{12, 40} {
 		f, wide := afterNarrowQueries(t, share, 2*ms)
-		for range 100 {
-			f.run(wide)
+		for i := range 100 {
+			if took := f.run(wide); took > 60*ms {
+				t.Fatalf("with shares of %d, query %d took %v in %d requests", share, i, took, len(f.asked))
+			}
 			f.wantAll(3 * share)
 		}
-		testkit.KnownBug(t, "after narrow queries, wide ones stay cut in vain", f.run(wide) > 60*ms)
 	}
+}
+
+func costly(_ placement.ServerID, n int) time.Duration { return time.Duration(n) * 60 * ms }
+
+func flat(placement.ServerID, int) time.Duration { return 60 * ms }
+
+// A piece of one segment takes 60 ms both before and after, so no piece shows the change.
+func TestQueriesAreNoLongerCutOnceTheirSegmentsCostNothing(t *testing.T) {
+	for _, share := range []int{6, 12, 40} {
+		f := newFleet(t, eachOn(share, share, share), scatter.Config{})
+		f.takes = costly
+		f.learn(3 * share)
+		f.takes = flat
+		slow := 0
+		for range 100 {
+			if f.run(all) > 60*ms {
+				slow++
+			}
+			f.wantAll(3 * share)
+		}
+		if slow > 5 {
+			t.Errorf("with shares of %d, %d queries of 100 were slowed by cutting", share, slow)
+		}
+	}
+}
+
+func TestQueriesAreCutAgainOnceOnlyThatMeetsTheirTimeout(t *testing.T) {
+	const share = 12
+	f, q := newFleet(t, eachOn(share), scatter.Config{}), all
+	f.takes = costly
+	f.learn(share)
+	f.takes = flat
+	for range 10 {
+		f.run(q)
+	}
+	f.takes, q.Timeout = costly, 600*ms
+	f.run(q) // Nothing can foretell the change.
+	for range 50 {
+		f.run(q)
+		f.wantAll(share)
+	}
+}
+
+func TestALongQueryIsNotCutBecauseOneServerIsSlow(t *testing.T) {
+	const share = 26
+	f := newFleet(t, eachOn(share, share, share), scatter.Config{})
+	f.takes = func(placement.ServerID, int) time.Duration { return ms }
+	f.learn(3 * share)
+	f.takes = func(server placement.ServerID, _ int) time.Duration {
+		if server == 2 {
+			return 4500 * ms
+		}
+		return time.Second
+	}
+	q := all
+	q.Timeout = time.Minute
+	if took := f.run(q); took > 4500*ms {
+		t.Errorf("it took %v in %d requests", took, len(f.asked))
+	}
+	f.wantAll(3 * share)
 }
 
 func TestCostlySegmentsStayCutApartAtLittleCost(t *testing.T) {
@@ -127,5 +187,29 @@ func TestCostlySegmentsStayCutApartAtLittleCost(t *testing.T) {
 	}
 	if segments > queries*share*21/20 {
 		t.Errorf("%d queries of %d segments asked for %d", queries, share, segments)
+	}
+}
+
+// Server 0 falls silent. Server 1 has the first segments too, but no server has its last pieces.
+func TestAPieceWithNoOtherReplicaHoldsUpNoPieceThatHasOne(t *testing.T) {
+	const count, shared = 480, 400
+	f := newFleet(t, source(slices.Concat(replicated(shared, 0, 1), replicated(count, 0)[shared:])...), noHedges).learn(count)
+	f.c.Heard(f.now, 1, &scatter.Load{Wait: 50 * ms, Pace: 1, Workers: 4}, false)
+	q := all
+	q.AllowPartial = true
+	for f.ask(q); !f.Done(); {
+		requests := f.requests()
+		for _, request := range requests {
+			if request.Server == 1 {
+				f.answer(request, linear(1, len(request.IDs)))
+			}
+		}
+		if len(requests) == 0 {
+			f.now = f.Wake()
+			f.Tick(f.now)
+		}
+	}
+	if missing := f.Outcome().Missing.Count; missing != count-shared {
+		t.Errorf("%d segments are missing, and only %d have no sound replica", missing, count-shared)
 	}
 }

@@ -46,6 +46,9 @@ func (r *Run[R]) assign(parent int, kind Kind, p *plan.Plan) int {
 			pieces = max((len(ids)-1)/r.c.cfg.MaxSegments+1, worth)
 		}
 		r.cut(parent, kind, a.Server, ids, pieces, worth > 1)
+		if worth > 2 {
+			r.offerDouble(len(r.tree.calls)-pieces, ids)
+		}
 		if parent == none && pieces == 1 {
 			r.tree.calls[len(r.tree.calls)-1].misleads = r.prices.cost.Misleads(len(ids), most)
 		}
@@ -85,7 +88,7 @@ func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pi
 	}
 	// Behind a long queue, short pieces save little time, and add work just where there is too much.
 	piece = min(max(piece, r.prices.outlook(server).Wait/queueRatio), queueRatio*piece)
-	return max(int(min(work/piece+0.5, float32(min(r.mostPieces(), n)))), 1)
+	return max(int(min(work/piece+0.5, float32(min(r.mostPieces(), cost.MostPieces(n))))), 1)
 }
 
 // mostPieces bounds the pieces of one assignment.
@@ -129,7 +132,7 @@ func (r *Run[R]) release(now time.Time) {
 	for at, i := range slices.Backward(r.held) {
 		if c := &r.tree.calls[i]; (stuck == nil || stuck.server != c.server) && r.placeElsewhere(now, i) {
 			r.held = slices.Delete(r.held, at, at+1)
-		} else {
+		} else if !p.resting(c.server) { // Another piece of a resting server's may have a sound replica.
 			stuck = c
 		}
 	}

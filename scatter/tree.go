@@ -43,6 +43,7 @@ type call[R any] struct {
 	sentAt   time.Time
 	wait     time.Duration // for a worker, if its server has said that there is one
 	expected float32       // nanoseconds with a worker
+	took     time.Duration // with a worker, once it is answered
 	result   R
 	progress int64 // see Report
 }

@@ -52,6 +52,24 @@ var troubles = []struct {
 	{"errors", (*story).err},
 }
 
+func newStory(sc *scene, fleet *fleet, seed int) *story {
+	// Pauses of their own would hide what the trouble has left.
+	model := testkit.Must(work.Parse("reference,pause=0s,neighbour-chance=0"))
+	return &story{world: testkit.Must(newWorld(sc, fleet, &model, product, seed)), chance: rand.New(rand.NewPCG(uint64(seed), 1))}
+}
+
+// drawTroubles schedules one to three, and returns their names.
+func (s *story) drawTroubles(queries []trace.Query) string {
+	s.floods = queries
+	var names []string
+	for _, i := range s.chance.Perm(len(troubles))[:1+s.chance.IntN(3)] {
+		names = append(names, troubles[i].name)
+		from := troubleFrom + time.Duration(s.chance.Int64N(int64(troubleTo-troubleFrom)))
+		s.at(s.zero.Add(from), func() { troubles[i].begin(s) })
+	}
+	return strings.Join(names, ", ")
+}
+
 // between draws evenly on a logarithmic scale.
 func (s *story) between(least, most float64) float64 {
 	return least * math.Pow(most/least, s.chance.Float64())
@@ -188,14 +206,9 @@ func TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd(t *testing.T) {
 	}
 	sc := &scene{scale: 0.01, seed: 77, routers: 2, duration: troubleTo + recovery + judged}
 	fleet := testkit.Must(newFleet(sc.spec("groups"), 0))
-	begin := func(seed int) *story {
-		// Pauses of their own would hide what the trouble has left.
-		model := testkit.Must(work.Parse("reference,pause=0s,neighbour-chance=0"))
-		return &story{world: testkit.Must(newWorld(sc, fleet, &model, product, seed)), chance: rand.New(rand.NewPCG(uint64(seed), 1))}
-	}
 	var all [traffics]traffic
 	for i := range all {
-		s, tr := begin(i), &all[i]
+		s, tr := newStory(sc, fleet, i), &all[i]
 		tr.queries = sc.queries(fleet, i, calmRate)
 		tr.asked = testkit.Must(sc.demand(fleet, s.model, tr.queries))
 		tr.calm = judge(s.run(tr.queries, tr.asked))
@@ -205,19 +218,13 @@ func TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd(t *testing.T) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mu sync.Mutex
 	troubled, worst := 0, 0.0
-	for seed := range stories {
+	for seed := *firstStory; seed < *firstStory+stories; seed++ {
 		group.Go(func() error {
-			s, tr := begin(seed), &all[seed%traffics]
-			s.floods = tr.queries
-			var names []string
-			for _, i := range s.chance.Perm(len(troubles))[:1+s.chance.IntN(3)] {
-				names = append(names, troubles[i].name)
-				from := troubleFrom + time.Duration(s.chance.Int64N(int64(troubleTo-troubleFrom)))
-				s.at(s.zero.Add(from), func() { troubles[i].begin(s) })
-			}
+			s, tr := newStory(sc, fleet, seed), &all[seed%traffics]
+			names := s.drawTroubles(tr.queries)
 			after := judge(s.run(tr.queries, tr.asked))
 			if after.missed > 0 || after.p50 > 1.5*tr.calm.p50 || after.p95 > 2*tr.calm.p95 || after.p99 > 2*tr.calm.p99 {
-				t.Errorf("seed %d, %s: %v; with no trouble: %v", seed, strings.Join(names, ", "), after, tr.calm)
+				t.Errorf("seed %d, %s: %v; with no trouble: %v", seed, names, after, tr.calm)
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -54,6 +54,8 @@ type simServer struct {
 	slowdown     float64
 	stoppedUntil time.Time
 	killed       bool
+	// delays is what each request takes beyond the model, by kind of query.
+	delays map[uint64]time.Duration
 	// tamper, if set, changes each frame as it is sent.
 	tamper func(datawire.Kind, choice.Report) (datawire.Kind, choice.Report)
 }
@@ -122,7 +124,7 @@ func (s *simServer) admit(r *simRequest) {
 
 func (s *simServer) start(r *simRequest) {
 	q := &r.query.query
-	s.machine.Start(s.world.now, r, s.world.model.Mean(work.QueryOf(q.Table, q.Start, q.End), r.segments)/time.Duration(r.threads))
+	s.machine.Start(s.world.now, r, s.delays[q.Kind]+s.world.model.Mean(work.QueryOf(q.Table, q.Start, q.End), r.segments)/time.Duration(r.threads))
 }
 
 func (s *simServer) cancel(r *simRequest) {

@@ -1,6 +1,6 @@
 # After narrow queries, wide ones are cut into single segments and keep timing out
 
-**It is open.** Found by an independent, model-run check of clients' requests, with no fault. The release a98e576 has it too. Three servers had 40 segments each, and took 60 ms for a
+Found by an independent, model-run check of clients' requests, with no fault. The release a98e576 has it too. Three servers had 40 segments each, and took 60 ms for a
 request of any size. A table had queries of 2 ms, and then the slower kind for one segment a server. Asked for all segments, that kind was cut into
 120 requests, and missed its timeout of 500 ms from then on.
 
@@ -20,4 +20,6 @@ Those need less than the bug does, so the probe is gone. [Two attempts at an ear
 
 **Considered, and not built.** To forget a kind's cost when a cut query times out. After one pause, a query that meets a short timeout only when cut would run whole, never be answered, and teach nothing.
 
-**Test.** `TestAKindFirstSeenOnSingleSegmentsIsNotCutInVainForEver` in `scatter` is expected to fail.
+**Fix.** A kind whose first request takes four times its inherited cost starts afresh, so nothing is cut on the word of another kind. [Cutting in vain](../cutting-in-vain.md) has the rest.
+
+**Test.** `TestAKindFirstSeenOnSingleSegmentsIsNotCutInVainForEver` in `scatter`.

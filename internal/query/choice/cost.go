@@ -47,6 +47,7 @@ type Cost struct {
 	Proven bool
 
 	witness witness
+	verdict verdict
 
 	untilProbe uint8   // requests that may still pass without a small one
 	at         Instant // of the last request
@@ -80,7 +81,7 @@ func (c *Cost) sawSmall() {
 // guess starts afresh from one request.
 func (c *Cost) guess(n, took float32) {
 	segment := took / (n + guessedRatio)
-	*c = Cost{Request: guessedRatio * segment, Segment: segment, Usual: n, Result: c.Result, witness: c.witness, at: c.at}
+	*c = Cost{Request: guessedRatio * segment, Segment: segment, Usual: n, Result: c.Result, verdict: c.verdict, witness: c.witness, at: c.at}
 }
 
 // probed takes in a request of one segment that corrects a guess. It turns the line about the usual size, for
@@ -100,11 +101,17 @@ func (c *Cost) learn(now Instant, segments int, took float32) {
 	n := float32(segments)
 	c.witness.learn(n, took)
 	c.seen = int32(min(Instant(c.seen), fresh/max(now-c.at, 1)))
+	// What was inherited, its proof included, is of other queries. It says nothing of a kind that is far slower.
+	unlike := c.at == 0 && took > farOff*c.Of(n)
 	c.at = now
-	if !c.Known() {
+	if !c.Known() || unlike {
 		c.guess(n, took)
 	}
 	estimate := c.Request + n*c.Segment
+	// The first pieces are far slower than was hoped. What whole requests took is about to be forgotten, so compare them now.
+	if 2*n <= c.Usual && took > max(2*estimate, float32(mostFixed)) {
+		c.verdict.compare(Timed{segments, time.Duration(took)}, Timed{int(c.Usual), time.Duration(c.Of(c.Usual))})
+	}
 	switch isSmall := segments == 1 || smallRatio*n <= c.Usual; {
 	case segments == 1 && c.Usual >= smallRatio && c.WantsProbe() && (took > 2*estimate || 2*took < estimate || !c.Proven):
 		c.probed(took)
@@ -115,6 +122,11 @@ func (c *Cost) learn(now Instant, segments int, took float32) {
 		c.untilProbe--
 	}
 
+	// Under a verdict a kind learns a high fixed cost. If it is now far quicker, as after a trouble, that must not outlast the verdict.
+	if estimate > max(farOff*took, float32(mostFixed)) && c.verdict.together > 0 {
+		c.untilProbe = 0
+		c.Request = min(c.Request, took/2)
+	}
 	c.farRun++
 	if took <= farOff*estimate {
 		c.farRun = 0

@@ -58,7 +58,7 @@ func (t *Tables) Of(name string) *Table {
 }
 
 // Cost returns the best estimate for a kind of query: its own, or else that of its table's
-// commonest kind, or else that of all tables.
+// commonest kind, or else that of all tables. Call it once for each query.
 func (t *Table) Cost(kind uint64) Cost {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -68,6 +68,7 @@ func (t *Table) Cost(kind uint64) Cost {
 func (t *Table) cost(kind uint64) Cost {
 	for i := range t.kinds {
 		if t.kinds[i].kind == kind {
+			t.kinds[i].verdict.age()
 			return t.kinds[i].Cost
 		}
 	}

@@ -1,0 +1,68 @@
+package choice
+
+import "time"
+
+// These bound the harm of a wrong verdict, as from a trouble in which every request took as long.
+const (
+	// mostTogether is the most segments that it keeps in one piece. From there on, probes and the witness correct a Cost.
+	mostTogether = 32
+	// verdictLasts is the queries for which it holds, unless it is borne out again.
+	verdictLasts = 32
+)
+
+// Timed is a request that has been answered. Its time includes Handling.
+type Timed struct {
+	Segments int
+	Took     time.Duration
+}
+
+// verdict is how many segments have been seen to take no longer together than apart.
+type verdict struct{ together, queriesLeft int }
+
+// Compare takes in two requests of one query on one server, of which large has at least twice the segments.
+// Only such a pair shows what segments cost whatever the speed of the server, so it overrules the Cost's terms.
+func (t *Table) Compare(kind uint64, small, large Timed) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.use(kind).verdict.compare(small, large)
+}
+
+func (v *verdict) compare(small, large Timed) {
+	larger, longer := large.Segments/small.Segments, float32(large.Took)/float32(small.Took)
+	switch {
+	case large.Took <= mostFixed:
+		// The witness judges these. It may also be a quick server, which says nothing of the others.
+	case longer < 0.5:
+		// Something held the small one up.
+	case longer > farOff:
+		*v = verdict{}
+	case longer > min(1+float32(larger-1)/4, 2):
+		v.together = min(v.together, large.Segments/2)
+	default:
+		// They took about as long. The more unlike their sizes, the less that can be chance, and the further it is believed.
+		together := min(large.Segments*min(larger/2, 4), mostTogether)
+		*v = verdict{max(v.together, together), verdictLasts}
+	}
+}
+
+// age is told of a query. It does not wait for an answer, since a wrong verdict may keep any from coming in time.
+func (v *verdict) age() {
+	v.queriesLeft--
+	if v.queriesLeft < 0 {
+		*v = verdict{}
+	}
+}
+
+// MostPieces bounds the pieces of n segments, since smaller ones would be no quicker.
+func (c *Cost) MostPieces(n int) int {
+	together := c.verdict.together
+	if together == 0 || c.Of(float32(together)) <= float32(mostFixed) { // If the kind has become so quick, the witness judges it.
+		return n
+	}
+	return (n-1)/together + 1
+}
+
+// Unwitnessed reports whether pieces of n segments take too long for the witness, and are too like a probe to be compared with one.
+func (c *Cost) Unwitnessed(n int) bool {
+	return n <= fewSegments && c.Of(float32(n)) > float32(mostFixed)
+}
