@@ -123,7 +123,7 @@ func (c *Cost) learn(now Instant, segments int, took float32) {
 	}
 
 	// Under a verdict a kind learns a high fixed cost. If it is now far quicker, as after a trouble, that must not outlast the verdict.
-	if estimate > max(farOff*took, float32(mostFixed)) && c.verdict.together > 0 {
+	if estimate > max(farOff*took, float32(mostFixed)) && c.verdict.together > 0 && took < max(c.Request, float32(mostFixed)) {
 		c.untilProbe = 0
 		c.Request = min(c.Request, took/2)
 	}
