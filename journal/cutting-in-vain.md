@@ -1,0 +1,91 @@
+# Cutting in vain
+
+## The problem
+
+Three symptoms were open: wide queries that kept timing out, 429s from sound servers while heat moved, and one simulated query in 120,000 that made 81 requests and timed out.
+
+We had the routers log each refused query's requests and learnt cost, in two of [the runs under moving heat](runs-after-the-fixes.md). Of 93 refusals outside the operator's large tables,
+30 had a cost of over 20 ms a segment, and 30 more of over 1 ms. The truth is 5 µs. A typical one was 0.1 ms a request and 71 ms a segment, for a query of 23 segments that made 50 requests.
+Those fit the lab's crowds, which take a stub 67 ms at any size and an engine no time. So the first two symptoms share a cause, and the heat is not it.
+The host's load was about 200, which may explain the other third.
+
+[The plain means](unlike-servers.md) stop such a cost only where a request takes under 10 ms. Above that, single segments may really be worth cutting apart, and pieces of one size confirm whatever is believed.
+
+The long query had another cause. It took a second at any size, and one of its 38 requests had run for four times as long as the probe. That one was cut into pieces of a second each, with under 1.4 s left.
+The other replies had already shown that size did not matter.
+
+## The rules
+
+- **A pair.** A small and a large request of one query on one server show what segments cost, whatever that server's speed. If they take about as long, the kind gets a *verdict*: up to 32 segments stay together, for 32 queries.
+  The small request is the probe. Where pieces are too small for that and must wait anyway, two go as one, a *double*. Unlike [the larger probe that was undone](bugs/flat-queries-are-cut-after-narrow-ones.md), it takes no further worker.
+- **The first pieces.** A piece that takes about as long as whole requests did gives a verdict too.
+- **A new kind** whose first request takes four times its inherited cost starts afresh.
+- **A running request** is not cut if another of half its size took about as long as the probe.
+
+We looked for a mechanism to remove, and found none. These are four more.
+
+## What each gains
+
+`TestNoTroubleLeavesQueriesCutInVainUntilServersAreFull` gives every other query 60 ms more a request, and judges 200 stories from 2 s after their troubles.
+The rules were shaped on stories 0 to 199. These are 1,000 to 1,199, before the last safeguards below:
+
+| Alone | Stories with a miss | Queries missed | Mean p99, ms |
+| --- | --- | --- | --- |
+| None | 3 | 8 | 298 |
+| A new kind starts afresh | 3 | 5 | 280 |
+| The first pieces | 2 | 19 | 206 |
+| Pairs with a probe | 4 | 8 | 302 |
+| Pairs with a probe or a double | 4 | 23 | 298 |
+| All | 0 | 0 | 172 |
+
+Only the first pieces gain much alone. The double and the fresh start are kept for cases that these stories lack, and that tests in `scatter` show.
+A kind whose segments cease to cost anything had 100 of 100 queries slowed, and now has at most 5. A wide query after narrow ones took 240 ms for ever, and now takes 60 from the first.
+
+The rule for a running request takes its test from 13 s to 4.5. `mixed` on `spread` missed one query in four runs of 120,000, and now none in eight. With ten times the share of long queries (`mixed,long-share=0.005`), six runs missed 5, 7, 3, 1, 18 and 32 without it, and 8, 0, 1, 0, 51 and 1 with it. Those were not traced.
+
+## Recovery
+
+As with [every earlier attempt](bugs/flat-queries-are-cut-until-servers-refuse.md), the hard part was to forget. In a trouble all requests may take as long, and afterwards large queries run whole.
+The seeded troubles allow twice the usual p99 in each of 2,000 stories.
+
+| A verdict | Stories failed |
+| --- | --- |
+| Lasts until a pair contradicts it; the first pieces turn the cost itself | 22 of about 600 |
+| Lasts while the kind is about as slow | 1 of 400 |
+| Ends after 4, or 8, quick requests in a row. Quick servers then end it, and the mean p99 rose from 166 to 205, or 191 | None of 300 |
+| Covers 32 segments and 32 queries | 1; 3 with the count of pieces rounded up |
+| And is void once 32 segments take under 10 ms, or if the small request took twice as long | At least 1 |
+| And a request that is four times too quick makes a probe due | 2 |
+| Five variations of those two, such as 16 segments | At least 1 each |
+| And that request also caps the fixed cost | 2; 1 if all tables must agree |
+| The same, only under a verdict. It also halved a right fixed cost, which failed a test of `scatter`. The last real runs had this | None |
+| And only if the request took less than the fixed cost | At least 1 |
+| **And only if it took less than that, or than 10 ms** | None; the worst was 1.91 |
+
+The last row was chosen because it passed, so it was run on new stories. **Of 2,000 to 3,999 one failed, at 2.10**, where the earlier rule is recorded with none.
+So recovery is probably a little worse. On new stories of the slow kind (2,000 to 2,199), 1 had a miss where 3 had, and the mean p99 fell from 286 to 191 ms. **That is rarer, and not none.**
+
+## A piece behind another
+
+Drills of silent servers had timeouts for segments with a sound replica. Held pieces are offered to other replicas, and once one of a server's found no room, its others were skipped.
+So a piece with no sound replica held up those that had one. Each piece of a resting server is now tried. In its test 436 segments were missing, and now the right 80 are. Those drills were not run again.
+
+## Real processes
+
+`tidemark lab bench --segments 4000 --rate 100 --changes 20 --drill stalls --seed SEED`, five or six at once, with about 4,800 queries each. The host's load was 260 to over 500.
+
+| Seeds | Without the four rules | With them |
+| --- | --- | --- |
+| 41001 to 41003, an early form | Two runs had a 429 that no fault explains; p99 267 to 314 ms | None; 204 to 253 ms |
+| 52001 to 52010, before the last safeguards | Of five, none had a 429, and two had stale answers that were not traced; 202 to 300 ms | None in ten; 174 to 278 ms |
+| 55001 to 55010, with the safeguards | Not run | **Three of ten had one or two such 429s**, and none a timeout; 181 to 356 ms |
+
+So the target of none is missed. Those 429s were not traced. They came in the first 14 s, when many kinds still have no verdict, and the safeguards may have given back some of the gain.
+The random run under moving heat, on seed 31001, had 1,502 and 174 violations before and 160 after, at loads of 90 to 300. That says little.
+
+Calm traffic, at `--scale 0.02 --routers 3 --rate 1000` on `reference`, with both builds at once in each of three runs. The builds differ by other changes too.
+
+| | Before | After |
+| --- | --- | --- |
+| p99, ms | 65, 84, 43 | 61, 71, 35 |
+| The routers' cores | 0.42, 0.43, 0.43 | 0.43, 0.45, 0.44 |
