@@ -140,11 +140,12 @@ func Generated(opts run.Options, fleet *gen.Fleet, traffic gen.Traffic) run.Opti
 // Run sends traffic, under the given faults as well as its random ones. A
 // node that exits unasked is an error.
 func (b *Bench) Run(ctx context.Context, opts run.Options, traffic gen.Traffic, faults ...trace.Fault) (run.Result, error) {
-	return b.runAndRead(ctx, opts, traffic, faults, func(recording.Dir) error { return nil })
+	return b.runAndRead(ctx, opts, Round{traffic, Drill{Faults: faults}}, func(recording.Dir) error { return nil })
 }
 
 // runAndRead is [Bench.Run], and calls read before the history is removed.
-func (b *Bench) runAndRead(ctx context.Context, opts run.Options, traffic gen.Traffic, faults []trace.Fault, read func(recording.Dir) error) (run.Result, error) {
+func (b *Bench) runAndRead(ctx context.Context, opts run.Options, round Round, read func(recording.Dir) error) (run.Result, error) {
+	traffic, faults := round.Traffic, round.Faults
 	b.runs++
 	opts.Cluster, opts.Network, opts.Progress = cmp.Or[cluster.Injector](opts.Cluster, b.Cluster), b.Network(), b.progress
 	opts.History = filepath.Join(b.Dir(), fmt.Sprint("history-", b.runs))
@@ -162,6 +163,9 @@ func (b *Bench) runAndRead(ctx context.Context, opts run.Options, traffic gen.Tr
 		}
 	}
 	opts.Trace.Queries = b.payload.On(opts.Trace.Queries)
+	if round.Name == slowTenant {
+		opts.Trace.Queries = withSlowTenant(opts.Trace.Queries)
+	}
 	opts.Trace.Faults = append(opts.Trace.Faults, faults...)
 	result, err := run.Run(ctx, opts)
 	if err == nil {

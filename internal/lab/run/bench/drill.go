@@ -74,7 +74,7 @@ func allDrills(stores, routers, servers int) []Drill {
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1), heatDrills(), []Drill{stallsDrill(1)}) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1), heatDrills(), []Drill{stallsDrill(1)}, tenantDrills()) {
 		names = append(names, d.Name)
 	}
 	return names
@@ -89,7 +89,7 @@ func Drills(names []string, stores, routers, servers int) (drills []Drill, err e
 		"zones": zoneDrills(routers, servers), "sick-routers": sickRouterDrills(routers, servers),
 		"heat": heatDrills(),
 	}
-	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"], groups["heat"], []Drill{stallsDrill(servers)})
+	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"], groups["heat"], []Drill{stallsDrill(servers)}, tenantDrills())
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
 			drills = append(drills, all[i])

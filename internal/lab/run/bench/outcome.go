@@ -22,6 +22,7 @@ type Outcome struct {
 	Lag        *LagCost         `json:"lag,omitempty"`
 	Zone       *ZoneCost        `json:"zone,omitempty"`
 	Absences   []Absence        `json:"absences,omitempty"`
+	Tenant     *TenantCost      `json:"tenant,omitempty"`
 	// WorkersLost counts the times that engines were sent a fatal query.
 	WorkersLost int64 `json:"workers_lost,omitempty"`
 	// AllDownMS is how long after the start of the first fault every server was listed as down, if ever.
@@ -60,6 +61,9 @@ func (o Outcome) Print(w io.Writer) {
 	if z := o.Zone; z != nil {
 		fmt.Fprintf(w, "zone        changes took up to %.0f ms, but for %d that needed it; elsewhere the p99 was %.1f ms before, and %.1f ms in second %d of the loss\n",
 			z.ChangeMaxMS, z.Stranded, z.CalmP99MS, z.WorstP99MS, z.WorstSecond)
+	}
+	if t := o.Tenant; t != nil {
+		fmt.Fprintf(w, "tenant      %d of its %d slow queries were answered; others' p99 was %.1f ms alone and %.1f ms beside them\n", t.Answered, t.Sent, t.AloneP99MS, t.BesideP99MS)
 	}
 	if o.WorkersLost > 0 {
 		fmt.Fprintf(w, "workers     %d were killed by fatal queries\n", o.WorkersLost)
@@ -103,7 +107,11 @@ func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (
 	lag, lostBefore := &lagWatch{Injector: faults, bench: b}, b.workersLost()
 	opts.Cluster = lag
 	opts.DefaultPatience = round.LosesZone
-	o.Result, err = b.runAndRead(ctx, opts, round.Traffic, round.Faults, func(history recording.Dir) (err error) {
+	o.Result, err = b.runAndRead(ctx, opts, round, func(history recording.Dir) (err error) {
+		if round.Name == slowTenant {
+			o.Tenant, err = tenantCost(history)
+			return err
+		}
 		if o.Lag, err = lag.cost(history); err == nil && round.LosesZone {
 			o.Zone, err = zoneCost(history, opts.Warmup)
 		}

@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/check/recording"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/workload/trace"
+)
+
+const (
+	slowTenant = "slow-tenant"
+	// The tenant comes and goes, so that a busy host slows both measurements alike.
+	// It sends enough to take every worker of three replicas, and too few to be refused.
+	tenantStarts, tenantStops, tenantCycle trace.Millis = 2500, 4500, 9000
+	tenantEvery, tenantTakes               trace.Millis = 125, 2000
+)
+
+func tenantDrills() []Drill {
+	// Stubs that take no time have no limit on workers either. A model from the command line comes later, and wins.
+	workers := func(c *cluster.Options) { c.ServerFlags = append([]string{"--work=reference"}, c.ServerFlags...) }
+	return []Drill{{Name: slowTenant, Settle: 3 * tenantCycle.Duration(), Needs: workers, Targets: []Target{tenantSlowsOthersAtMost(1.5)}}}
+}
+
+// withSlowTenant adds slow queries for one moment of a table that others are reading.
+func withSlowTenant(queries iter.Seq2[trace.Query, error]) iter.Seq2[trace.Query, error] {
+	return func(yield func(trace.Query, error) bool) {
+		var next trace.Millis
+		var slow client.Query
+		for q, err := range queries {
+			if !yield(q, err) {
+				return
+			}
+			phase := trace.ToMillis(q.At.Duration() % tenantCycle.Duration())
+			if err != nil || q.At < next || phase < tenantStarts || phase > tenantStops || q.Start == nil {
+				continue
+			}
+			if q.At > next+tenantStarts/2 { // A new cycle has begun.
+				slow = q.Query
+				slow.End, slow.Client, slow.TimeoutMS = new(*q.Start+1), slowTenant, int64(4*tenantTakes)
+			}
+			next = q.At + tenantEvery
+			q.Query = slow
+			q.Payload = fmt.Appendf(nil, `{"at":%d,"delay_ms":%d}`, int(q.At), int(tenantTakes))
+			if !yield(q, nil) {
+				return
+			}
+		}
+	}
+}
+
+// TenantCost is what one tenant's slow queries did to everybody else's.
+type TenantCost struct {
+	// BesideP99MS is of the queries that were sent while a slow one was under way, and AloneP99MS of the rest.
+	AloneP99MS  float64 `json:"alone_p99_ms"`
+	BesideP99MS float64 `json:"beside_p99_ms"`
+	Incomplete  int     `json:"incomplete"`
+	// Of the tenant's own queries, Answered were complete.
+	Sent     int `json:"sent"`
+	Answered int `json:"answered"`
+}
+
+func tenantCost(history recording.Dir) (*TenantCost, error) {
+	all, err := recording.ReadAll[recording.Exchange](history, recording.Answers)
+	if err != nil {
+		return nil, err
+	}
+	slow := slices.DeleteFunc(slices.Clone(all), func(x recording.Exchange) bool { return x.Query.Client != slowTenant || x.Probe })
+	cost := &TenantCost{Sent: len(slow)}
+	var alone, beside []recording.Micros
+	for _, x := range all {
+		complete := x.Answer.Status == client.Complete
+		if x.Query.Client == slowTenant && complete && !x.Probe {
+			cost.Answered++
+		}
+		if x.Query.Client == slowTenant || x.Probe || x.Route {
+			continue
+		}
+		if !complete {
+			cost.Incomplete++
+		}
+		if slices.ContainsFunc(slow, func(s recording.Exchange) bool { return s.Sent <= x.Sent && x.Sent <= s.Done }) {
+			beside = append(beside, x.Done-x.Sent)
+		} else {
+			alone = append(alone, x.Done-x.Sent)
+		}
+	}
+	if len(alone) == 0 || len(beside) == 0 {
+		return nil, errors.New("no query was sent beside the slow tenant's, or none without them")
+	}
+	p99 := func(times []recording.Micros) float64 {
+		slices.Sort(times)
+		return float64(times[len(times)*99/100]) / 1000
+	}
+	cost.AloneP99MS, cost.BesideP99MS = p99(alone), p99(beside)
+	return cost, nil
+}
+
+func tenantSlowsOthersAtMost(factor float64) Target {
+	return func(o Outcome) error {
+		switch t := o.Tenant; {
+		case t == nil:
+			return errors.New("the cost of the slow tenant was not measured")
+		case t.Incomplete > 0:
+			return fmt.Errorf("%d queries of other clients got no complete answer", t.Incomplete)
+		case t.BesideP99MS > factor*t.AloneP99MS:
+			return fmt.Errorf("other clients' p99 was %.1f times as long as alone, where %v would do", t.BesideP99MS/t.AloneP99MS, factor)
+		}
+		return nil
+	}
+}
