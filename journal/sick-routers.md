@@ -80,6 +80,6 @@ So turn it on where routers' links can be slow, and a load balancer has others t
   The hold that lasted began at 4.0 s, and the router was out 1.7 s later.
 - **A held router answers without a due change if it is then cut off.** That is seed 4302's 480 violations of promise 3. A change was acknowledged that the narrow link had yet to bring, and the router rightly held its queries.
   Then the whole store stalled, and every router's age passed 3.7 s. The slow one counted as cut off, and answered with an `age_ms` of 7 s, which was true. The lease has always ended so.
-  The likely fix is to go on holding once a survey has named a version that the router lacks. A survey can overstate that, so some routers would refuse through an outage in vain. It was not built, and has a test that shows it.
+  It is [mended](held-through-an-outage.md).
 - **`only-routers-left` fails the checker,** though it takes no router out. A few wide queries also time out for segments of the one server that runs, or get 429. No answer is wrong. The cause was not traced.
 - Seed 4103's violations, as far as they were read, were 429s on other routers after the fault had ended. They were not traced.

@@ -1,0 +1,67 @@
+package follower
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/feed/bootclock"
+)
+
+// An outage frees a follower from its lease, but not from what it has been told. If the store went on answering
+// for long after it named a version that the follower lacks, that version may have come due: it is a debt, and
+// the lease binds until it is paid. If the outage came sooner, the follower answers, but as stale if a survey named the version.
+//
+// See journal/held-through-an-outage.md.
+
+// owedAfter is DueWithin, less the time for a question to name a change and for the last answer before a cut.
+// It is far longer than a sound follower lacks the head, so an outage finds none of those in debt.
+const owedAfter = 1200 * time.Millisecond
+
+// debt is a version that may be due. The zero value is none.
+type debt struct {
+	version uint64
+	askedAt bootclock.Instant // when the question was asked whose answer named it
+}
+
+// bound returns the version above which none had been acknowledged when the question was asked. It must have an answer.
+func (q *question) bound() uint64 {
+	switch {
+	case !q.surveyed:
+		return q.head.Version
+	case !q.answered:
+		return q.acknowledged
+	}
+	return min(q.head.Version, q.acknowledged)
+}
+
+// noteDebt follows a proof or a survey, either of which shows that a working store is still in reach.
+func (m *Machine) noteDebt(answered *question) {
+	if answered.namedAt == 0 {
+		answered.namedAt = m.now
+	}
+	if !m.copy.admitted {
+		return // Its view is refused or stale already, and no survey can speak for it.
+	}
+	for _, q := range m.proofs.asks {
+		if q.namedAt != 0 && m.now.Sub(q.namedAt) >= owedAfter {
+			m.debt = debt{q.bound(), q.at}
+		}
+	}
+}
+
+// payDebt forgets a debt that the view has reached, that a later survey has shown to be none, or that the store has lost.
+func (m *Machine) payDebt(v *View) {
+	if v.Position.Version >= m.debt.version || m.leasedAt(v) >= m.debt.askedAt || v.Superseded {
+		m.debt = debt{}
+	}
+}
+
+// lacksAcknowledged reports whether the newest survey named a version that the view lacks.
+func (m *Machine) lacksAcknowledged(v *View) bool {
+	for _, q := range slices.Backward(m.proofs.asks) {
+		if q.surveyed {
+			return q.bound() > v.Position.Version
+		}
+	}
+	return false
+}

@@ -1,0 +1,118 @@
+package follower
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+)
+
+// crawl lets time go by while a long frame arrives. At each tick a second session brings the answers.
+func (s *script) crawl(d time.Duration, answers ...func(*script) feedwire.Message) {
+	for range d / TickEvery {
+		s.Progress(s.now.Add(TickEvery), 0)
+		s.Tick(s.now)
+		for _, answer := range answers {
+			s.ReceiveAside(s.now, 0, answer(s))
+		}
+	}
+}
+
+func proofOfHead(s *script) feedwire.Message {
+	return &feedwire.Head{Proves: s.lastAsk, Quorum: s.log.Position}
+}
+
+func headAcknowledged(s *script) feedwire.Message {
+	return &feedwire.Acknowledged{Ask: s.lastAsk, Highest: s.log.Position.Version}
+}
+
+func writersWait(s *script) feedwire.Message {
+	return &feedwire.Acknowledged{Ask: s.lastAsk, Highest: s.view.Position.Version}
+}
+
+func noQuorum(s *script) feedwire.Message { return &feedwire.Head{Stranded: s.lastAsk} }
+
+// queriesGet says what a query would meet now.
+func (s *script) queriesGet() string {
+	switch {
+	case s.now >= s.view.HoldFrom:
+		return "held"
+	case s.view.StaleAt(s.now):
+		return "stale"
+	}
+	return "fresh"
+}
+
+// outages each let one tick of their kind go by.
+var outages = map[string]func(*script){
+	"cut off":  func(s *script) { s.Tick(s.now.Add(TickEvery)) },
+	"stranded": func(s *script) { s.crawl(TickEvery, noQuorum) },
+}
+
+func TestAnOutageGivesNoFreshAnswerWithoutAChangeThatIsKnownToBeAcknowledged(t *testing.T) {
+	type answers = []func(*script) feedwire.Message
+	for name, c := range map[string]struct {
+		lacked  time.Duration
+		answers answers
+		want    string
+	}{
+		"held for it":                    {2 * DueWithin, answers{headAcknowledged}, "held"},
+		"it has just come due":           {DueWithin - askEvery, answers{proofOfHead, headAcknowledged}, "held"},
+		"no survey says that it is not":  {2 * DueWithin, answers{proofOfHead}, "held"},
+		"it was acknowledged just now":   {askEvery, answers{proofOfHead, headAcknowledged}, "stale"},
+		"it was only committed just now": {askEvery, answers{proofOfHead}, "fresh"},
+		"its writer still waits":         {2 * DueWithin, answers{proofOfHead, writersWait}, "fresh"},
+	} {
+		for kind, tick := range outages {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				s := newScript(t)
+				s.write()
+				s.crawl(c.lacked, c.answers...)
+				for began := s.now; s.now.Sub(began) < 2*StaleAfter; tick(s) {
+					want := c.want
+					if want == "fresh" && s.now.Sub(s.view.ProvenAt) >= StaleAfter {
+						want = "stale"
+					}
+					if got := s.queriesGet(); got != want && (s.now.Sub(began) >= DueWithin || got == "held") {
+						t.Fatalf("%v into the outage queries are %s, want %s", s.now.Sub(began), got, want)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAHoldThatOutlastsTheQuorumEndsWithTheChange(t *testing.T) {
+	s := newScript(t)
+	change := s.write()
+	s.crawl(2*DueWithin, headAcknowledged)
+	s.crawl(2*StaleAfter, noQuorum)
+	s.Receive(s.now, 0, change)
+	if got := s.queriesGet(); got != "stale" {
+		t.Errorf("it has the change, and queries are %s", got)
+	}
+}
+
+func TestAFollowerThatMovesButStaysBehindIsHeldThroughAnOutage(t *testing.T) {
+	s := newScript(t)
+	first := s.write()
+	s.crawl(DueWithin, headAcknowledged)
+	s.write()
+	s.crawl(DueWithin, headAcknowledged)
+	s.Receive(s.now, 0, first)
+	s.crawl(DueWithin, noQuorum)
+	if got := s.queriesGet(); got != "held" {
+		t.Errorf("it lacks the second change, and queries are %s", got)
+	}
+}
+
+func TestASurveyThatOverstatedCostsNoQueryOnceAnotherHasSaidLess(t *testing.T) {
+	s := newScript(t)
+	s.write()
+	s.crawl(2*DueWithin, proofOfHead, headAcknowledged)
+	s.crawl(askEvery, proofOfHead, writersWait)
+	s.crawl(2*StaleAfter, noQuorum)
+	if got := s.queriesGet(); got != "stale" {
+		t.Errorf("it has all that was acknowledged, and queries are %s", got)
+	}
+}
