@@ -100,6 +100,9 @@ func (p *Peers) Quorum() int {
 	return p.quorum()
 }
 
+// QuorumsMeet reports whether any two quorums share a member. On an external etcd they need not.
+func (p *Peers) QuorumsMeet() bool { return !p.cfg.Seats.External() }
+
 func (p *Peers) quorum() int {
 	if p.cfg.Seats.External() {
 		return p.count((*peer).keepsUp)/2 + 1

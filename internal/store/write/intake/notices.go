@@ -3,6 +3,7 @@ package intake
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // A leader gives a quorum notice of a version before it acknowledges it. So any quorum's accounts cover
@@ -65,13 +66,13 @@ func (in *Intake) awaitNotice(ctx context.Context, version uint64) error {
 		in.looks.request()
 	}
 	for {
-		members := in.members()
-		count, rose := in.notices.takers(members, version)
-		if count > len(members)/2 {
+		count, rose := in.notices.takers(in.members(), version)
+		if count >= in.cfg.Peers.Quorum() {
 			return nil
 		}
 		select {
 		case <-rose:
+		case <-time.After(lookEvery): // The quorum may have become smaller.
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

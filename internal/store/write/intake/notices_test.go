@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/consensus/peers"
 	"github.com/tidemark/tidemark/internal/store/feedserver/hub"
 )
@@ -40,6 +41,36 @@ func TestAChangeIsAcknowledgedOnlyOnceAQuorumHasHadNotice(t *testing.T) {
 		defer time.AfterFunc(time.Second, func() { o.takes.Store(true) }).Stop()
 		if err := in.awaitServed(ctx, othersHead); err != nil || !o.takes.Load() {
 			t.Errorf("got %v; another member has had notice: %v", err, o.takes.Load())
+		}
+	})
+}
+
+// lone is members on an external etcd that have died.
+type lone struct{ accounts }
+
+func (*lone) External() bool { return true }
+
+func (*lone) RoundTrip(*http.Request) (*http.Response, error) { return nil, errors.New("refused") }
+
+func TestALoneMemberOnAnExternalEtcdNeedsNoOtherToTakeNotice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := new(lone)
+		p := peers.New(peers.Config{Self: "self", Members: []string{"a", "b", "self"}, Seats: o, HTTP: &http.Client{Transport: o}})
+		in := New(Config{
+			Self: "self", Peers: p, Rear: func(string, uint64) hub.Rear { return hub.Rear{} }, Upgraded: func() bool { return true },
+			QuorumHead: func(context.Context) (logentry.Position, error) { return logentry.Position{}, nil },
+		})
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+		defer func() { stop(); time.Sleep(time.Second) }()
+		go p.Run(ctx)
+		go in.Run(ctx)
+		time.Sleep(time.Second)
+		if err := in.awaitServed(ctx, othersHead); err != nil {
+			t.Error(err)
+		}
+		// Or a survey would believe the two that have had no notice.
+		if account, err := in.Account(); err != nil || account.Noticed {
+			t.Errorf("its account is %+v, %v", account, err)
 		}
 	})
 }

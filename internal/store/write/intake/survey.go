@@ -21,7 +21,7 @@ type Acknowledged struct {
 	Highest uint64 `json:"highest"`
 	// Members are the store's, in order, when the head was last counted as acknowledged.
 	Members []string `json:"members"`
-	// Noticed means that every leader since then has given notices.
+	// Noticed means that every leader since then has given notices to a majority.
 	Noticed bool `json:"noticed,omitempty"`
 	// ForAll marks the sequencer's account, whose Highest covers every member's.
 	ForAll bool `json:"for_all,omitempty"`
@@ -75,7 +75,7 @@ func (in *Intake) members() []string {
 func (in *Intake) keepLedger(ctx context.Context) {
 	var opened Acknowledged
 	for running := true; running; running = backoff.Sleep(ctx, lookEvery) {
-		members, noticed := in.members(), in.cfg.Upgraded != nil && in.cfg.Upgraded()
+		members, noticed := in.members(), in.cfg.Upgraded != nil && in.cfg.Upgraded() && in.cfg.Peers.QuorumsMeet()
 		if slices.Equal(members, opened.Members) && noticed == opened.Noticed {
 			continue
 		}
