@@ -58,12 +58,12 @@ The seeded troubles allow twice the usual p99 in each of 2,000 stories.
 | And a request that is four times too quick makes a probe due | 2 |
 | Five variations of those two, such as 16 segments | At least 1 each |
 | And that request also caps the fixed cost | 2; 1 if all tables must agree |
-| The same, only under a verdict. It also halved a right fixed cost, which failed a test of `scatter`. The last real runs had this | None |
+| The same, only under a verdict. It also halved a right fixed cost, which failed a test of `scatter`. Real seeds 55001 to 55010 had this | None |
 | And only if the request took less than the fixed cost | At least 1 |
 | **And only if it took less than that, or than 10 ms** | None; the worst was 1.91 |
 
 The last row was chosen because it passed, so it was run on new stories. **Of 2,000 to 3,999 one failed, at 2.10**, where the earlier rule is recorded with none.
-So recovery is probably a little worse. On new stories of the slow kind (2,000 to 2,199), 1 had a miss where 3 had, and the mean p99 fell from 286 to 191 ms. **That is rarer, and not none.**
+So recovery is probably a little worse. On new stories of the slow kind (2,000 to 2,199), **2 had a miss where 3 had**, though the mean p99 fell from 286 to 193 ms.
 
 ## A piece behind another
 
@@ -79,9 +79,11 @@ So a piece with no sound replica held up those that had one. Each piece of a res
 | 41001 to 41003, an early form | Two runs had a 429 that no fault explains; p99 267 to 314 ms | None; 204 to 253 ms |
 | 52001 to 52010, before the last safeguards | Of five, none had a 429, and two had stale answers that were not traced; 202 to 300 ms | None in ten; 174 to 278 ms |
 | 55001 to 55010, with the safeguards | Not run | **Three of ten had one or two such 429s**, and none a timeout; 181 to 356 ms |
+| 56001 to 56010, the final build, at a higher priority than the host's other work | Not run | None in ten; 121 to 169 ms |
 
-So the target of none is missed. Those 429s were not traced. They came in the first 14 s, when many kinds still have no verdict, and the safeguards may have given back some of the gain.
-The random run under moving heat, on seed 31001, had 1,502 and 174 violations before and 160 after, at loads of 90 to 300. That says little.
+In the last row the load was sent 3 ms late at p99, and in the others 21 to 69. So the target is met where the nodes get their CPU, though the earlier build was not tried so. It is missed where they do not.
+Those 429s were not traced. They came in the first 14 s, when many kinds still have no verdict, and the safeguards may have given back some of the gain.
+The random run under moving heat, on seed 31001, had 1,502 and 174 violations before and 160 after, at loads of 90 to 300. That says little. Seed 15015 had 991 and 7 before, and afterwards ended early on a restore that failed. Seeds 15014 and 11015 had 50 and 1,880 before, and were not run again.
 
 Calm traffic, at `--scale 0.02 --routers 3 --rate 1000` on `reference`, with both builds at once in each of three runs. The builds differ by other changes too.
 

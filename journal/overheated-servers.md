@@ -38,10 +38,19 @@ By the same arithmetic, a `--max-wait` of about 3 s would answer a spike late an
 ## Real processes
 
 `tidemark lab bench --scale 0.02 --routers 3 --rate 600 --drill heat-KIND --seed 53001` was run once for each kind, all eight at once. **All missed the p99, and all but `newest` the other target too.**
-The host's load was about 700 on 32 cores, and the load itself was sent 0.6 to 4.3 s late at p99. So these show only that the drills run. They still need a quiet machine.
+The host's load was about 700 on 32 cores, and the load itself was sent 0.6 to 4.3 s late at p99. So these show only that the drills run.
 
 | | `steady` | `drift` | `daily` | `step` | `surge` | `spikes` | `newest` | `backfill` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | Incomplete, of 49,000 (22,000 for `spikes`) | 190 | 129 | 107 | 65 | 25 | 54 | 2 | 533 |
 | Answers that no fault explains, not traced | 205 | 137 | 108 | 71 | 27 | 56 | 2 | 6,498 |
 | p99, s | 1.6 | 2.1 | 2.0 | 1.5 | 1.0 | 1.5 | 0.9 | A miss |
+
+Seed 57001 was run in the same way, at a higher priority than the host's other work, whose load was about 250. Every answer was complete, and there was no violation. **The p99 was still missed.**
+The load was sent 5 to 7 ms late at p99, and `steady` missed by as much as the others. So the cause is not the heat. It may be the host, or the small fleet.
+
+| | `steady` | `drift` | `daily` | `step` | `surge` | `spikes` | `newest` | `backfill` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99, ms | 28.5 | 26.8 | 26.6 | 25.4 | 25.5 | 32.9 | 21.2 | 27.2 |
+
+`spikes` by itself, on seed 58001, had a p99 of 11.9 ms and 0 incomplete answers, with the load sent 1.4 ms late.
