@@ -63,7 +63,6 @@ type Holder struct {
 	links      map[*holderLink]struct{}
 	dials      backoff.Queue // Of links that are down. It needs no lock.
 	session    *holderLink   // The one link whose orders are obeyed.
-	unloads    *unloadRecord // That session's, or nil.
 	term       uint64        // The highest ever obeyed.
 	grace      time.Duration // As that term gave it.
 	hint       string        // Who a member says sequences.
@@ -111,9 +110,6 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 	}
 	h.ledger.noteCommitted(h.state.Committed)
 	h.seen, h.rewound = h.state.Seen, h.state.Rewound
-	if storage, ok := cfg.Storage.(remoteUnloader); ok {
-		storage.RecordUnloadsWith(h.recordUnload)
-	}
 	return h, nil
 }
 
@@ -157,7 +153,6 @@ func (h *Holder) Run(ctx context.Context) {
 			h.beat()
 			h.reviewTurns(ctx)
 			h.repeatUnloads(ctx)
-			h.copyUnloads(ctx)
 		}
 	}
 }

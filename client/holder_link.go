@@ -33,8 +33,6 @@ type holderLink struct {
 	offer    holdings.Message // Its Term is zero unless the member says that it sequences.
 	verified bool             // In the session on this link.
 	heardAt  time.Time
-	// offeredOpen came with offer, and open is gathered for the next.
-	open, offeredOpen holdings.OpenUnloads
 }
 
 // keepLink keeps a link to whichever member store names, if it names one.
@@ -180,10 +178,6 @@ func (h *Holder) drop(l *holderLink) {
 func (h *Holder) endSession() {
 	h.session = nil
 	h.ledger.disown()
-	if h.unloads != nil {
-		h.unloads.end()
-		h.unloads = nil
-	}
 }
 
 func (h *Holder) receive(ctx context.Context, l *holderLink, m holdings.Message) {
@@ -196,16 +190,8 @@ func (h *Holder) receive(ctx context.Context, l *holderLink, m holdings.Message)
 		if h.session == l {
 			h.noteVersion(m.Version)
 		}
-	case holdings.Open:
-		h.hearOpen(l, m.Text)
-	case holdings.Noted:
-		if h.session == l {
-			h.unloads.hear(m)
-		}
 	case holdings.Offer, holdings.Withdraw:
 		l.offer = m
-		l.offeredOpen = l.open
-		l.open = nil
 		if h.session == l {
 			h.endSession()
 		}
@@ -235,10 +221,6 @@ func (h *Holder) choose() {
 	h.grace = best.offer.Grace
 	h.problem = nil
 	best.verified = false
-	h.learnUnloads()
-	if h.session == nil {
-		return // Replicas were lost, which ends every link.
-	}
 	h.ledger.extend(h.graceEnd())
 	h.settleEpoch()
 	best.Send(holdings.Message{Kind: holdings.Accept, Term: h.term, Digest: h.ledger.kept})

@@ -11,10 +11,6 @@ import (
 func (h *Holder) Lost(ids ...uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lose(ids)
-}
-
-func (h *Holder) lose(ids []uint64) {
 	if !h.ledger.lose(ids, time.Now()) {
 		return // As when they are being unloaded.
 	}

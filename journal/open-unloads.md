@@ -18,7 +18,7 @@ since its source has gone, and the 80 s case succeeds and keeps its copy.
 
 **Cost.** One small record in `sidecar.db` for each id that ever had such an unload, kept for good. A copy whose unload got a plain 500 no longer counts again without its `uri`.
 The last release does not read aliases, so after a rollback the segment is loaded afresh under its own id, and one of the two copies is left in the engine.
-At first the record of an open unload was lost with the sidecar's folder. [The store now has it too](#the-store-keeps-the-record-too).
+At first the record of an open unload was lost with the sidecar's folder. [A fence](#the-engine-keeps-a-fence) now covers that.
 To alias every copy after a lost folder would strand them all at the next loss.
 
 ## Go storages
@@ -73,7 +73,7 @@ which makes the first chance one in a million and the second nil. So the search 
 
 ## The store keeps the record too
 
-Working through those options showed two of my guesses to be wrong.
+This was built, and then replaced by the fence. Working through those options showed two of my guesses to be wrong.
 
 - **An id that was never used does leave something.** Say that a proxy holds the unload, so the engine still lists the copy, and an older folder is put back. A move back is then confirmed
   with no load at all, so no choice of ids helps. Aliases everywhere would also hide every orphan and every growing copy from a sidecar that had lost its folder.
@@ -87,14 +87,38 @@ Engines keep the store's ids, and only a copy that an unload really named is dou
 
 **A mistake on the way.** An election during an unload put it in the new term's offer. The holder then took the next unload of that id for recorded already.
 
-**Tests.** `TestTheStoreRemembersAnUnloadThatTheSidecarsFolderHasLost` on real processes, `TestAnUnloadIsOnRecordFromBeforeItIsSentUntilItSucceeds` in the roster,
-and `TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy`.
-
-**Still open.** Both records can go: the folder is lost or put back, and the store is restored from before the unload, or has not finished its upgrade.
+**What it left.** Both records can go: the folder is lost or put back, and the store is restored from before the unload, or has not finished its upgrade.
 With an older folder, and the unload in a proxy, nothing that Tidemark can read differs from a sound restore. To doubt every copy after every restore would strand those whose source has gone.
-Only a token that each engine compares would close it. `TestAnUnloadThatBothTheFolderAndTheStoreForgetTakesNoConfirmedCopy` shows it.
+Only a token that each engine compares would close it.
 The search of 32 aliases stays for this case alone, since it finds a copy that was loaded before both records went.
 
 **Go servers** have no such record. Their unloads run in their own process, so a kill ends them, and a storage must not list what one left half deleted. `tidemark-sql` deletes a replica's description
 first, and checks each file's bytes as it starts. A storage that hands its unloads to another process is not covered, and the manual sends it to the sidecar. This was read, and not run.
 To record every Go unload would add up to two versions to each move, for a case that the sidecar already serves.
+
+## The engine keeps a fence
+
+A second model, which wrote none of the above, was to close that last case. Any record that Tidemark keeps can be put back. The engine is the only party that a late unload must pass, so the guard has to be there.
+
+| Option | Result |
+| --- | --- |
+| After a restore, load old ids under an alias that the epoch gives. Unload nothing before `upgrade finish` | Not built. A copy that is still listed is confirmed with no load, so no alias helps it. |
+| Call what remains a failed disk | Not true. The request is Tidemark's own, and a drain sends it for every copy, so it need not be independent of the other replicas' fate. |
+| A fence in place of both the store's record and the aliases | Not built. It would delete about 200 more lines. But an engine that forks a worker for each request can compare the fence, and forget the lock. The 503 at the top of this page would then take the last copy again. |
+| A fence in place of the store's record | Chosen. The store has no part in it, so restores, elections, retirement and the upgrade cannot matter. |
+
+The table of options above says that the sidecar cannot check a token. That was half wrong. It learns the fence only by having a wrong one refused, so it never names an id to an engine that does not compare.
+At its start it also sees the fence change. Only the lock is taken on the engine's word, as it is for a Go storage. The other objection, that every engine must change, fell when they had to give a name.
+
+The engine chooses the fence. If the sidecar did, the request that set it could be late too, and bring an old one back.
+
+**Gain.** About 500 lines of product went, and 130 came. An unload takes no version, where it took two. **Cost.** One more request to the engine for each unload, and four at a start.
+A new engine refuses the last release's unloads, so copies linger until its sidecar is upgraded. A nameless engine has no fence, so its strays now wait for its name, as its released copies did.
+
+**Found on the way.** With an older folder and a restored store, a copy under an alias was hidden and loaded again, since aliases were sought only for ids with no record.
+A growing one would have started from nothing, and the hidden one stayed for good. They are now sought for every load.
+
+**Not covered.** An unload that the last release sent to an engine with no fence. The upgrade's steps therefore change the engine before its sidecar.
+
+**Tests.** `TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy` replays the held requests in 16 cases, of which 11 lose the copy without the sidecar's first unload.
+`TestAnUnloadThatTheSidecarsFolderHasForgottenIsRefused` does so on real processes, and `TestAnEngineWhoseFenceIsNotSeenToWorkStaysDown` tries five wrong engines.

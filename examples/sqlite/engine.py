@@ -20,7 +20,7 @@ if len(sys.argv) != 4:
     sys.exit(__doc__)
 folder, port, server = pathlib.Path(sys.argv[1]).resolve(), int(sys.argv[2]), sys.argv[3]
 folder.mkdir(parents=True, exist_ok=True)
-unloading = threading.Lock()
+unloading, fence = threading.Lock(), os.urandom(16).hex()
 GROUPS, ROWS = {"where", "by", "sum", "min", "max"}, {"where", "select", "order", "limit"}
 QUOTES_AND_COMMENTS = r"'[^']*'|`[^`]*`|\[[^]]*]|--.*|(?s:/\*.*?\*/)"
 SHAPES = ('a payload is like {"where": "ms > 5", "by": ["page"], "sum": {"views": "1"}, "min": ["ms"], "max": {"last": "time"}}, '
@@ -112,8 +112,6 @@ def fetch(segment):
         os.replace(path, file_of(segment["id"]))
 
 def load(request, connection):
-    with unloading:  # One that has outlived its sidecar must end first.
-        pass
     for segment in request["segments"]:
         if not file_of(segment["id"]).exists() or unfit(file_of(segment["id"])):
             fetch(segment)
@@ -122,7 +120,11 @@ def load(request, connection):
     return 200, {}
 
 def unload(request, connection):
-    with unloading:
+    global fence
+    with unloading:  # Held until the files have gone, so the next unload proves that this one has ended.
+        if request.get("fence") != fence:
+            return 409, {"fence": fence}
+        fence = os.urandom(16).hex()
         for id in request["ids"]:
             file_of(id).unlink(missing_ok=True)
             file_of(id).with_suffix(".damaged").unlink(missing_ok=True)

@@ -1,14 +1,12 @@
 package sidecar
 
-// Nothing can say when an unload that did not succeed has stopped. It may be in a proxy's queue, or
-// in a worker that outlived its reply. So nothing is ever loaded again under an id that such an unload
-// named. The engine knows the segment's next copy by an alias, and all the rest of the sidecar by its own id.
+// The sidecar cannot check that an engine runs its unloads one at a time, and one that failed may go on in a worker
+// that outlived its reply. So nothing is loaded again under an id that such an unload is known to have named.
+// The engine knows the segment's next copy by an alias, and all the rest of the sidecar by its own id.
 
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -43,29 +41,11 @@ func aliasAfter(last uint64, identity string) uint64 {
 	return spareBit | xxh3.HashString(fmt.Sprintf("%q after %d", identity, last))%spareBit
 }
 
-// mostAliases ends the count of an alias that is not this store's, as from another's sidecar.db.
-const mostAliases = 1 << 12
-
-// aliasCount returns how many aliases id has had.
-func (s *storage) aliasCount(id uint64) (n uint64) {
-	for last := s.engine.aliases.engineID(id); id != last && n < mostAliases; n++ {
-		id = aliasAfter(id, s.identity)
-	}
-	return n
-}
-
-// ids returns those that have an alias.
-func (a *aliases) ids() []uint64 {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return slices.Collect(maps.Keys(a.of))
-}
-
 // aliasesSought is how many of an id's aliases are looked for. Each took a failed unload of that segment on this server.
 const aliasesSought = 32
 
-// recoverAliases finds the aliases of replicas, and of their spares, that only a lost folder had, as when the store has been restored too.
-// The copies under them are then strays like any others.
+// recoverAliases finds the aliases of replicas, and of their spares, that a lost or an older folder lacks.
+// A copy under one is then treated as one under the id itself.
 func (s *storage) recoverAliases(replicas []client.SegmentInfo) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -73,10 +53,8 @@ func (s *storage) recoverAliases(replicas []client.SegmentInfo) {
 		return
 	}
 	for _, r := range replicas {
-		if !s.isRecorded(r.ID) {
-			s.recoverAlias(r.ID)
-			s.recoverAlias(s.spareID(r))
-		}
+		s.recoverAlias(r.ID)
+		s.recoverAlias(s.spareID(r))
 	}
 }
 

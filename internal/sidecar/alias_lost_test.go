@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // leaveUnloadOpen has an unload fail, with the engine still at work on a copy that it no longer lists.
@@ -85,49 +84,25 @@ func TestACopyThatTheLastReleaseLoadedIsNotHiddenByAnAlias(t *testing.T) {
 	}
 }
 
-// outliveFolder has the last of some failed unloads act after the folder has gone, and the
-// segment has been confirmed again. It reports whether that copy survives.
-func outliveFolder(t *testing.T, failures int, olderCopy, stillListed, restored bool) bool {
-	e, dir := enginetest.Start(t, "s1"), t.TempDir()
+func TestACopyUnderAnAliasIsFoundFromAnOlderFolder(t *testing.T) {
+	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
-	var running []string
-	for i := range failures {
-		must(t, r.load(t.Context(), 1, "a"))
-		if olderCopy && i == 0 {
-			must(t, r.catalog.db.View(func(tx *bbolt.Tx) error { return tx.CopyFile(filepath.Join(dir, catalogFile), 0o600) }))
-		}
-		running = append(running, r.leaveUnloadOpen(t, e, 1))
-	}
-	if stillListed {
-		e.Gain(running[failures-1], "a")
-	}
-
-	stored := r.stored
-	if !maps.Equal(stored, r.OpenUnloads()) {
-		t.Errorf("the store has %v, and the folder %v", stored, r.OpenUnloads())
-	}
-	r = start(t, e, dir)
-	r.watcher.check(t.Context())
-	if !restored {
-		r.LearnUnloads(stored)
-	}
 	must(t, r.load(t.Context(), 1, "a"))
-	e.Lose(running...)
-	return outcome(r.query(t.Context(), request(1))) == `[{"n":1,"segment":"a"}] []`
-}
+	older := r.copyFolder(t)
+	r.leaveUnloadOpen(t, e, 1)
+	must(t, r.load(t.Context(), 1, "a"))
+	aliased := e.Held()
 
-func TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy(t *testing.T) {
-	for _, failures := range []int{1, 3} {
-		for _, olderCopy := range []bool{false, true} {
-			for _, stillListed := range []bool{false, true} {
-				if !outliveFolder(t, failures, olderCopy, stillListed, false) {
-					t.Errorf("the copy is lost after %d failures; an older folder: %v; still listed: %v", failures, olderCopy, stillListed)
-				}
-			}
-		}
+	r = start(t, e, older)
+	r.expect(t, "lost[1] resume")
+	must(t, r.load(t.Context(), 1, "a"))
+	if !r.vouches(1) || !maps.Equal(e.Held(), aliased) {
+		t.Errorf("the engine had %v, and has %v", aliased, e.Held())
 	}
 }
 
-func TestAnUnloadThatBothTheFolderAndTheStoreForgetTakesNoConfirmedCopy(t *testing.T) {
-	testkit.KnownBug(t, "an unload whose two records are both lost deletes the next copy", !outliveFolder(t, 1, true, true, true))
+func (r *rig) copyFolder(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	must(t, r.catalog.db.View(func(tx *bbolt.Tx) error { return tx.CopyFile(filepath.Join(dir, catalogFile), 0o600) }))
+	return dir
 }

@@ -21,6 +21,10 @@ type difference struct {
 
 // compare asks the engine what it has, and brings memory into line with that.
 func (s *storage) compare(ctx context.Context) (d difference, err error) {
+	err = s.engine.endEarlierUnloads(ctx)
+	if err != nil {
+		return d, err
+	}
 	s.mu.RLock()
 	asked := s.clock
 	s.mu.RUnlock()

@@ -21,12 +21,22 @@ func (r *rig) vouches(id uint64) bool {
 	return held && !r.NeedsLoad(id)
 }
 
-// intercept has the rig's requests to one path go to handler, and not to the engine.
+// intercept has the rig's requests to one path go to handler, and not to the engine. Unloads of no ids still go there.
 func (r *rig) intercept(t *testing.T, e *enginetest.Engine, path string, handler http.HandlerFunc) {
-	mux := http.NewServeMux()
-	mux.Handle("/", httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(e.URL))))
-	mux.Handle(path, handler)
-	r.engine.http = engineAt(t, serve(t, mux.ServeHTTP)).http
+	r.interceptIf(t, e, handler, func(req *http.Request) bool {
+		return req.URL.Path == path && (path != unloadPath || enginetest.UnloadsIDs(req))
+	})
+}
+
+func (r *rig) interceptIf(t *testing.T, e *enginetest.Engine, handler http.HandlerFunc, takes func(*http.Request) bool) {
+	proxy := httputil.NewSingleHostReverseProxy(testkit.Must(url.Parse(e.URL)))
+	r.engine.http = engineAt(t, serve(t, func(w http.ResponseWriter, req *http.Request) {
+		if takes(req) {
+			handler(w, req)
+		} else {
+			proxy.ServeHTTP(w, req)
+		}
+	})).http
 }
 
 func (r *rig) restart(t *testing.T, e *enginetest.Engine, dir string) *rig {
@@ -39,7 +49,7 @@ func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 func TestAnOrderSucceedsOnlyWithAWholeObjectInReply(t *testing.T) {
 	for reply, succeeds := range map[string]bool{``: false, `{`: false, `<html>It works!</html>`: false, `{}{`: false, `{}`: true, `{"took":3}` + "\n": true} {
 		e := engineAt(t, replying(t, replyHead+reply))
-		for _, err := range []error{e.load(t.Context(), []client.SegmentInfo{{ID: 1}}), e.unload(t.Context(), []uint64{1})} {
+		for _, err := range []error{e.load(t.Context(), []client.SegmentInfo{{ID: 1}}), e.order(t.Context(), unloadPath, formatUnload([]uint64{1}, "f"))} {
 			if (err == nil) != succeeds {
 				t.Errorf("%q: got %v", reply, err)
 			}

@@ -32,7 +32,7 @@ func (p *previous) header(nameless bool) header {
 // EngineIsNameless is asked by the holder, as it dials the store.
 func (s *storage) EngineIsNameless() bool { return s.engine.nameless.Load() }
 
-// checkNamed keeps a nameless engine's copies, which may be another sidecar's too.
+// checkNamed keeps a nameless engine's copies, which may be another sidecar's too. It has no fence either.
 func (e *engine) checkNamed() error {
 	if e.nameless.Load() {
 		return errors.New("nothing is unloaded for now: " + holdings.WhyNameless(e.server))

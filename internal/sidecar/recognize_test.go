@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -30,7 +29,10 @@ func TestAStrayCountsWithoutALoadOnlyIfTheStoreHadItOnline(t *testing.T) {
 			r := start(t, e, dir)
 			r.expect(t, "resume")
 			if c.unloading {
-				r.LearnUnloads(holdings.OpenUnloads{c.id: 0})
+				r.intercept(t, e, unloadPath, hangUp)
+				if r.Unload([]uint64{c.id}) == nil {
+					t.Fatal("the unload succeeded")
+				}
 			}
 			if c.online {
 				r.Recognize([]uint64{c.id})

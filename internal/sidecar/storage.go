@@ -64,10 +64,9 @@ type storage struct {
 	// identity is the store's.
 	identity string
 	// stopping ends with the sidecar, which must not wait for an unload.
-	stopping     context.Context
-	pace         loadPace
-	lister       lister
-	recordUnload unloadRecorder
+	stopping context.Context
+	pace     loadPace
+	lister   lister
 	// relist asks the watcher for a listing soon. It may be nil.
 	relist chan<- struct{}
 

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
 )
 
@@ -20,8 +19,6 @@ type rig struct {
 	*storage
 	watcher *watcher
 	told    []string
-	// stored is the store's record.
-	stored holdings.OpenUnloads
 }
 
 func (r *rig) Suspend(error) { r.told = append(r.told, "suspend") }
@@ -40,17 +37,7 @@ func start(t *testing.T, e *enginetest.Engine, dir string) *rig {
 	t.Cleanup(func() { must(t, c.close()) })
 	s, err := newStorage(t.Context(), engineAt(t, e.URL), c, "store")
 	must(t, err)
-	r := &rig{storage: s, stored: holdings.OpenUnloads{}}
-	var mu sync.Mutex
-	s.RecordUnloadsWith(func(_ context.Context, unloads holdings.OpenUnloads, send func() bool) (bool, error) {
-		over := send()
-		mu.Lock()
-		defer mu.Unlock()
-		if !over {
-			r.stored.Add(unloads)
-		}
-		return over, nil
-	})
+	r := &rig{storage: s}
 	r.watcher = &watcher{storage: s, logger: slog.New(slog.DiscardHandler), holder: r}
 	return r
 }

@@ -4,15 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/client"
 )
-
-// A load has no deadline of its own, since only the engine knows how long one takes.
-const unloadTimeout = time.Minute
 
 // An unload is remembered from before it is sent until a listing lacks its id. Closing the
 // connection does not stop the engine, so until then the id is neither vouched for nor loaded.
@@ -47,7 +42,7 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 	err := s.save(ids)
 	open := false
 	if err == nil {
-		open, err = s.sendUnload(ctx, ids)
+		open, err = s.engine.unload(ctx, ids)
 	}
 
 	var unspared []uint64
@@ -101,12 +96,6 @@ func (s *storage) beginUnload(ids []uint64) (first idSet) {
 		s.unloads[id].marked = true
 	}
 	return first
-}
-
-// isUnsent reports whether no connection was made. No status shows that the engine has stopped.
-func isUnsent(err error) bool {
-	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "dial"
 }
 
 // forgetUnload frees id for another load, once a listing has lacked it. It needs the lock.

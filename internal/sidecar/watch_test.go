@@ -18,6 +18,8 @@ func TestASlowListingDoesNotMakeGrowingReplicasLookBehind(t *testing.T) {
 	must(t, r.Load(t.Context(), replicas))
 	must(t, r.Record(replicas))
 
+	r.expect(t, "resume")
+
 	listed := make(chan time.Time, 100)
 	e.BeforeReply(func(string) {
 		time.Sleep(listAtLeast / 10)

@@ -22,6 +22,7 @@ type engines struct {
 	mu      sync.Mutex
 	held    map[string]map[uint64]*segment // by server and id
 	stalled map[string]time.Time           // by server: since when
+	unloads map[string]int                 // by server: how many it has run, which is its fence
 }
 
 // receipt is one request that an engine got.
@@ -62,7 +63,7 @@ func orderIn(payload []byte) (o order) {
 func poisoned(s *segment) bool { return s.hash%16 == 0 }
 
 func startEngines(r *record) *engines {
-	e := &engines{record: r, held: map[string]map[uint64]*segment{}, stalled: map[string]time.Time{}}
+	e := &engines{record: r, held: map[string]map[uint64]*segment{}, stalled: map[string]time.Time{}, unloads: map[string]int{}}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{server}/segments", e.list)
 	mux.HandleFunc("POST /{server}/load", e.load)
@@ -138,15 +139,24 @@ func (e *engines) load(w http.ResponseWriter, r *http.Request) {
 }
 
 func (e *engines) unload(w http.ResponseWriter, r *http.Request) {
-	var body struct{ IDs []id }
+	var body struct {
+		IDs   []id
+		Fence string
+	}
 	if !receive(w, r, &body) {
 		return
 	}
+	server := r.PathValue("server")
 	e.mu.Lock()
-	for _, n := range body.IDs {
-		delete(e.held[r.PathValue("server")], uint64(n))
+	defer e.mu.Unlock()
+	if fence := strconv.Itoa(e.unloads[server]); body.Fence != fence {
+		respond(w, http.StatusConflict, map[string]any{"fence": fence})
+		return
 	}
-	e.mu.Unlock()
+	e.unloads[server]++
+	for _, n := range body.IDs {
+		delete(e.held[server], uint64(n))
+	}
 	respond(w, http.StatusOK, map[string]any{})
 }
 

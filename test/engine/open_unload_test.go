@@ -24,7 +24,7 @@ func holdFirstUnload(t *testing.T, address string, e *enginetest.Engine) *atomic
 	listener, err := testkit.Listen(new(netx.Network).Listen, address)
 	clustertest.Must(t, err)
 	proxy := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/unload" || held.Load() != nil {
+		if !enginetest.UnloadsIDs(r) || held.Load() != nil {
 			e.ServeHTTP(w, r)
 		} else if body, err := io.ReadAll(r.Body); err == nil {
 			held.Store(&body)
@@ -36,7 +36,7 @@ func holdFirstUnload(t *testing.T, address string, e *enginetest.Engine) *atomic
 	return held
 }
 
-func TestTheStoreRemembersAnUnloadThatTheSidecarsFolderHasLost(t *testing.T) {
+func TestAnUnloadThatTheSidecarsFolderHasForgottenIsRefused(t *testing.T) {
 	for _, folder := range []string{"empty", "older"} {
 		t.Run(folder, func(t *testing.T) {
 			t.Parallel()

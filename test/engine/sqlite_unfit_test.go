@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -8,6 +11,17 @@ import (
 
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
+
+// unload also checks that a repeat of the request is refused.
+func (e sqliteEngine) unload(id int) {
+	e.Helper()
+	_, reply, err := post(e.Context(), e.url+"/unload", `{"ids":[]}`)
+	var refusal struct{ Fence string }
+	clustertest.Must(e, errors.Join(err, json.Unmarshal([]byte(reply), &refusal)))
+	request := fmt.Sprintf(`{"ids":["%d"],"fence":%q}`, id, refusal.Fence)
+	e.expect("/unload", request, http.StatusOK, "{}")
+	e.expect("/unload", request, http.StatusConflict, "fence")
+}
 
 func TestTheSQLiteExampleRefusesASoundFileThatItsQueriesWouldFailOnOrMisread(t *testing.T) {
 	const rewrite = `PRAGMA writable_schema = ON; UPDATE sqlite_master SET sql = `
@@ -24,7 +38,7 @@ func TestTheSQLiteExampleRefusesASoundFileThatItsQueriesWouldFailOnOrMisread(t *
 	} {
 		e.load(1, sqliteFile(t, script), "", http.StatusInternalServerError, why)
 		e.expect("/segments", "", http.StatusOK, `"ids": []`)
-		e.expect("/unload", `{"ids":["1"]}`, http.StatusOK, "{}")
+		e.unload(1)
 	}
 
 	// Such a file that is in the folder already is fetched again.

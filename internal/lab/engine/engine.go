@@ -3,6 +3,7 @@
 package engine
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
@@ -33,6 +35,7 @@ type request struct {
 	IDs      []string        `json:"ids"`
 	Segments []segment       `json:"segments"`
 	Payload  json.RawMessage `json:"payload"`
+	Fence    string          `json:"fence"`
 	// These only tell one query from another.
 	Version   uint64 `json:"version"`
 	Start     int64  `json:"start"`
@@ -48,6 +51,24 @@ type segment struct {
 
 type reply map[string]any
 
+// errWrongFence comes with the reply that refuses an unload.
+var errWrongFence = errors.New("the unload has a wrong fence")
+
+// fenced runs one unload at a time, and only if it brings the current fence.
+func fenced(unload func(*request) (reply, error)) func(*request) (reply, error) {
+	var mu sync.Mutex
+	fence := rand.Text()
+	return func(r *request) (reply, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.Fence != fence {
+			return reply{"fence": fence}, errWrongFence
+		}
+		fence = rand.Text()
+		return unload(r)
+	}
+}
+
 // Handler serves the sidecar's four endpoints from the folder dir. A folder that is no server's yet becomes this one's.
 func Handler(dir, server string) (http.Handler, error) {
 	d, mux := disk(dir), http.NewServeMux()
@@ -59,13 +80,15 @@ func Handler(dir, server string) (http.Handler, error) {
 		return nil, err
 	}
 	for pattern, serve := range map[string]func(*request) (reply, error){
-		"GET /segments": d.list, "POST /load": d.load, "POST /unload": d.unload, "POST /query": d.query,
+		"GET /segments": d.list, "POST /load": d.load, "POST /unload": fenced(d.unload), "POST /query": d.query,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			asked, err := read(w, r)
 			if err != nil {
 				httpx.Error(w, http.StatusBadRequest, err)
-			} else if body, err := serve(asked); err != nil {
+			} else if body, err := serve(asked); errors.Is(err, errWrongFence) {
+				httpx.JSON(w, http.StatusConflict, body)
+			} else if err != nil {
 				httpx.Error(w, http.StatusInternalServerError, err)
 			} else {
 				httpx.JSON(w, http.StatusOK, body)

@@ -3,8 +3,11 @@
 package enginetest
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -28,6 +31,7 @@ type Engine struct {
 	growing     map[string]bool   // By id.
 	progress    func() time.Time
 	stalled     map[string]int64 // By id, the progress of those that do not follow progress.
+	fence       string
 	failLoads   bool
 	beforeReply func(path string)
 	queries     []Query
@@ -47,7 +51,7 @@ func Start(t testing.TB, server string) *Engine { return StartAt(t, server, test
 
 // StartAt is [Start] at an address that nothing else will take while the Engine is stopped.
 func StartAt(t testing.TB, server, address string) *Engine {
-	e := &Engine{URL: "http://" + address, name: server, held: map[string]string{}, growing: map[string]bool{}, stalled: map[string]int64{}, progress: time.Now}
+	e := &Engine{URL: "http://" + address, name: server, fence: rand.Text(), held: map[string]string{}, growing: map[string]bool{}, stalled: map[string]int64{}, progress: time.Now}
 	e.URL = e.listen(t)
 	t.Cleanup(e.Stop)
 	return e
@@ -110,7 +114,7 @@ func (e *Engine) Gain(id, name string) { e.with(func() { e.held[id] = name }) }
 // FailLoads makes loads fail, or work again.
 func (e *Engine) FailLoads(fail bool) { e.with(func() { e.failLoads = fail }) }
 
-// BeforeReply has do called after each request's work, and before its reply.
+// BeforeReply has do called after each request's work, and before its reply. It leaves out unloads of no ids.
 func (e *Engine) BeforeReply(do func(path string)) { e.with(func() { e.beforeReply = do }) }
 
 // Held returns the name of the segment under each id.
@@ -129,11 +133,20 @@ type request struct {
 	Table    string
 	Version  uint64
 	IDs      []string
+	Fence    string
 	Segments []struct {
 		ID, Segment string
 		Growing     bool
 	}
 	header http.Header
+}
+
+// UnloadsIDs reports whether r is an unload that names any id, and so not one that is only for the fence. The body can be read again.
+func UnloadsIDs(r *http.Request) bool {
+	text, _ := io.ReadAll(r.Body) // A part of one does not parse.
+	r.Body = io.NopCloser(bytes.NewReader(text))
+	var body request
+	return r.URL.Path == "/unload" && json.Unmarshal(text, &body) == nil && len(body.IDs) > 0
 }
 
 func (e *Engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -146,7 +159,7 @@ func (e *Engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	status, reply := e.handle(r.URL.Path, body)
 	beforeReply := e.beforeReply
 	e.mu.Unlock()
-	if beforeReply != nil {
+	if beforeReply != nil && (r.URL.Path != "/unload" || len(body.IDs) > 0) {
 		beforeReply(r.URL.Path)
 	}
 	w.WriteHeader(status)
@@ -174,6 +187,10 @@ func (e *Engine) handle(path string, r request) (status int, reply map[string]an
 			}
 		}
 	case "/unload":
+		if r.Fence != e.fence {
+			return http.StatusConflict, map[string]any{"fence": e.fence}
+		}
+		e.fence = rand.Text()
 		for _, id := range r.IDs {
 			delete(e.held, id)
 		}
