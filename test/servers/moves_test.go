@@ -42,7 +42,7 @@ func TestTargetWipedAfterItConfirmsNeverCostsTheOnlyCopy(t *testing.T) {
 	s.keepQuerying()
 	// The second move holds the commit back while the first one's target is wiped.
 	s.delayLoads(2, 4*time.Second)
-	// It must never confirm again, since a change waits anew for a server that has lost its session.
+	// It must never confirm again, since a change waits anew for a server that has lost its session. Package sim bounds that wait.
 	s.server(1).Configure(func(o *cluster.NodeOptions) { o.Flags = []string{"--load-delay", "1h"} })
 	statuses := make(chan int, 1)
 	go func() {

@@ -78,3 +78,41 @@ func TestACommittedCopyStaysWhileTheSuccessorOfItsSuccessorHasLostItsRows(t *tes
 		})
 	}
 }
+
+// The stream's new replica had caught up with the old one, and has since lost what it read.
+func TestACommitAwaitsASilentCopyThatWasOncePassed(t *testing.T) {
+	for name, c := range map[string]struct{ beforeMove, afterMove func(*world.Server) }{
+		"its server is down": {func(*world.Server) {}, absences["it is down"]},
+		"its volume is away": {func(*world.Server) {}, runWithoutVolume},
+		"its volume went before the move": {func(s *world.Server) {
+			s.FailsLoads.Store(true)
+			runWithoutVolume(s)
+		}, func(*world.Server) {}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world.Run(t, shortGrace, func(t *testing.T, w *world.World) {
+				writer, target := traffic.NewWriter(w, "writer"), w.Server("b")
+				old := writer.NewStream("events", "first")
+				testkit.Must(writer.Apply(model.Intent{Brings: old.Rows}, client.Op{Op: client.OpAdd, Segment: traffic.Line(old, "a")}))
+				time.Sleep(10 * time.Second)
+				sealed, next := writer.Cut(old, time.Now().Add(-8*time.Second))
+				c.beforeMove(w.Server("a"))
+				testkit.Must(writer.Apply(model.Intent{}, client.Op{Op: client.OpPut, Segment: traffic.Line(old, "b")}))
+				c.afterMove(w.Server("a"))
+				time.Sleep(4 * time.Second)
+
+				target.Wipe()
+				target.Stalled.Store(true)
+				target.Start()
+				time.Sleep(6 * time.Second)
+				commit := client.Change{Ops: []client.Op{traffic.Replace([]*model.Data{old}, traffic.Line(sealed, "c"), traffic.Line(next, "b"))}}
+				send := writer.Commit(old, commit)
+				if _, err := send(); err == nil {
+					t.Fatal("it was committed")
+				}
+				target.Stalled.Store(false)
+				testkit.Must(send())
+			})
+		})
+	}
+}

@@ -143,12 +143,17 @@ var dismissals = map[string]func(*traffic.Writer, *world.Server) error{
 	},
 }
 
-func TestAServerWithAMislaidFurthestCopyIsNotDrained(t *testing.T) {
-	stop := func(s *world.Server) {
+// absences are the ways in which a server's copies go out of the store's sight.
+var absences = map[string]func(*world.Server){
+	"its volume is away": runWithoutVolume,
+	"it is down": func(s *world.Server) {
 		s.Kill()
 		time.Sleep(5 * time.Second)
-	}
-	for absence, hide := range map[string]func(*world.Server){"its volume is away": runWithoutVolume, "it is down": stop} {
+	},
+}
+
+func TestAServerWithAMislaidFurthestCopyIsNotDrained(t *testing.T) {
+	for absence, hide := range absences {
 		for how, dismiss := range dismissals {
 			t.Run(absence+"/"+how, func(t *testing.T) {
 				world.Run(t, shortGrace, func(t *testing.T, w *world.World) {
@@ -220,6 +225,33 @@ func TestACopyThatIsListedAgainAsItsVolumeGoesStaysWhenThatReturns(t *testing.T)
 			})
 		})
 	}
+}
+
+// The store allows the unload of what the failed move loaded, which is not the copy that the entry speaks of.
+func TestACopyThatAFailedMoveLoadedAnewStaysWhenItsVolumeReturns(t *testing.T) {
+	world.Run(t, shortGrace, func(t *testing.T, w *world.World) {
+		writer, source := traffic.NewWriter(w, "writer"), w.Server("a")
+		old := testkit.Must(writer.Add("events", "s1", "a"))
+		other := testkit.Must(writer.Add("events", "other", "b"))
+		testkit.Must(writer.Apply(model.Intent{}, move(old, "a", "c")))
+		w.Server("c").Kill()
+		runWithoutVolume(source)
+		w.Server("d").FailsLoads.Store(true)
+		if _, err := writer.Apply(model.Intent{}, move(old, "c", "a"), move(other, "b", "d")); err == nil || len(source.Holds()) != 1 {
+			t.Fatalf("the move back gave %v, and loaded %v", err, source.Holds())
+		}
+		w.Server("c").Start()
+		w.Await("the source has unloaded that", func() bool { return len(source.Holds()) == 0 })
+		time.Sleep(4 * time.Second)
+		compact(w, writer, []*model.Data{old}, "s2", "b")
+		w.Await("the moved copy is unloaded", func() bool { return len(w.Server("c").Holds()) == 0 })
+		time.Sleep(4 * time.Second)
+
+		loseForGood(w.Server("b"))
+		if !keepsOnReturn(source, old) || writer.Drain("a") == nil {
+			t.Error("the last copy was unloaded, or its server drained")
+		}
+	})
 }
 
 func TestACopyStaysWhenItsServerReturnsAfterItsEntriesWereSummedUp(t *testing.T) {
@@ -329,9 +361,14 @@ func TestAServerThatLostManyCopiesIsDrainedWhileASegmentAmongTheirHeirsIsDown(t 
 		loseForGood(w.Server("a"))
 		compact(w, writer, old, "all", "b")
 		time.Sleep(4 * time.Second)
-		testkit.KnownBug(t, "an empty server is not drained, for a segment that it never held", drainBesideADownSegment(w, writer) != nil)
-
-		w.Server("c").Start()
-		w.Await("the server is drained", func() bool { return writer.Drain("a") == nil })
+		w.Server("b").Kill()
+		time.Sleep(6 * time.Second)
+		if writer.Drain("a") == nil {
+			t.Fatal("the server was drained while its heir was down")
+		}
+		w.Server("b").Start()
+		if err := drainBesideADownSegment(w, writer); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -27,8 +27,8 @@ type Server struct {
 	process
 	// Stalled stops its growing copies from reading their streams, and FailsLoads fails each load.
 	Stalled, FailsLoads atomic.Bool
-	// Slow makes each load and unload take 3 s.
-	Slow atomic.Bool
+	// Slow makes each load and unload take 3 s, and Hung an hour.
+	Slow, Hung atomic.Bool
 
 	holder  atomic.Pointer[client.Holder]
 	mounted atomic.Pointer[volume]

@@ -54,6 +54,9 @@ func (v *volume) remove(id uint64, record func(*model.Copy)) {
 }
 
 func (v *volume) delay() time.Duration {
+	if v.server.Hung.Load() {
+		return time.Hour
+	}
 	if v.server.Slow.Load() {
 		return 3 * time.Second
 	}

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -16,21 +18,33 @@ import (
 
 const heirsPrefix = Prefix + "heirs/"
 
-// maxHeirs is how many segments one record names. More become a range, so its size is bounded.
-const maxHeirs = 64
+// These bound a record. One with too many names keeps only their ids, and one with too many
+// spans of ids takes in those between the closest. That can delay a drain, and never allow one.
+var (
+	maxHeirs    = 64
+	maxSpans    = 1 << 10 // Each replacement of an heir rewrites these, so they take no more room than the names.
+	maxOwnSpans = 1 << 20
+)
 
 // estate says whose heirs a record has.
 type estate struct {
 	server placement.ServerID
 	from   string // The copies' table.
 	in     string // The heirs'.
+	// own says that they are the sealed segments that the server lost. Those may be very many, and only another loss adds to them.
+	own bool
 }
 
 func heirsKeys(server placement.ServerID) string {
 	return heirsPrefix + strconv.FormatUint(uint64(server), 10) + "/"
 }
 
-func (e estate) key() string { return heirsKeys(e.server) + field(e.from) + e.in }
+func (e estate) key() string {
+	if e.own {
+		return heirsKeys(e.server) + field(e.from)
+	}
+	return heirsKeys(e.server) + field(e.from) + e.in
+}
 
 // estates yields the records under a prefix, with their values still encoded.
 func estates(s *placement.Snapshot, prefix string) iter.Seq2[estate, string] {
@@ -42,7 +56,7 @@ func estates(s *placement.Snapshot, prefix string) iter.Seq2[estate, string] {
 			digits, rest, _ = strings.Cut(rest, ":")
 			n, err := strconv.Atoi(digits)
 			must(err)
-			if !yield(estate{placement.ServerID(server), rest[:n], rest[n:]}, value) {
+			if !yield(estate{placement.ServerID(server), rest[:n], cmp.Or(rest[n:], rest), n == len(rest)}, value) {
 				return
 			}
 		}
@@ -54,22 +68,55 @@ type heirs struct {
 	Last placement.SegmentID `json:"last"` // No copy has a higher id.
 	// ReadTo is the progress that a growing heir needs; see [Entry.ReadTo].
 	ReadTo   Reach       `json:"read_to,omitempty"`
-	Segments []successor `json:"segments"`
+	Segments []successor `json:"segments,omitempty"`
+	IDs      spans       `json:"ids,omitempty"`    // Of those that are not named.
+	Waived   bool        `json:"waived,omitempty"` // Some one of IDs is.
 }
 
+// add leaves the record for [heirs.condense] to put in order.
 func (h *heirs) add(other heirs) {
 	h.Last, h.ReadTo = max(h.Last, other.Last), max(h.ReadTo, other.ReadTo)
+	h.IDs, h.Waived = append(h.IDs, other.IDs...), h.Waived || other.Waived
 	if h.Segments = append(h.Segments, other.Segments...); len(h.Segments) > 2*maxHeirs {
-		h.condense()
+		h.limitNames()
 	}
 }
 
-func (h *heirs) condense() {
-	stream := slices.ContainsFunc(h.Segments, func(s successor) bool { return s.Growing })
-	h.Segments = condensed(h.Segments, maxHeirs)
-	if stream && h.Segments[0].IsRange() { // Otherwise each commit would rewrite it, for ever.
-		h.Segments[0].Last = math.MaxUint64
+func (h *heirs) condense(at estate) {
+	limit := maxSpans
+	if at.own {
+		limit = maxOwnSpans
 	}
+	h.limitNames()
+	h.IDs = joined(h.IDs, limit)
+	h.Segments = slices.DeleteFunc(h.Segments, func(s successor) bool { return h.IDs.overlaps(s.Ref) && (h.Waived || !s.Waived) })
+}
+
+// limitNames gives up the names of growing heirs last, since they count the commits that the record has followed.
+func (h *heirs) limitNames() {
+	h.unname(successor.IsRange)
+	if h.Segments = condensed(h.Segments, math.MaxInt); len(h.Segments) > maxHeirs {
+		h.unname(func(s successor) bool { return !s.Growing })
+	}
+	if len(h.Segments) > maxHeirs { // Otherwise each commit would rewrite it, for ever.
+		h.IDs = append(h.IDs, span{h.Segments[len(h.Segments)-1].ID, math.MaxUint64})
+		h.unname(func(successor) bool { return true })
+	}
+}
+
+// unname keeps only the ids of some heirs.
+func (h *heirs) unname(which func(successor) bool) {
+	for _, s := range h.Segments {
+		if which(s) {
+			h.IDs, h.Waived = append(h.IDs, span{s.ID, s.LastID()}), h.Waived || s.Waived
+		}
+	}
+	h.Segments = slices.DeleteFunc(h.Segments, which)
+}
+
+// has reports whether an entry of the heirs' table may speak of one of them, or of what has its name.
+func (h *heirs) has(e *Entry) bool {
+	return h.IDs.overlaps(e.Ref) || slices.ContainsFunc(h.Segments, func(s successor) bool { return s.overlaps(e.Ref) || s.Name == e.Name })
 }
 
 // Heirs gathers additions to the records.
@@ -77,25 +124,27 @@ type Heirs map[estate]heirs
 
 func (all Heirs) add(server placement.ServerID, copies Ref, readTo Reach, segments ...successor) {
 	for i, s := range segments {
-		at := estate{server, copies.Table, s.Table}
-		h := all[at]
-		h.add(heirs{copies.LastID(), readTo, segments[i : i+1]})
-		all[at] = h
+		all.addTo(estate{server: server, from: copies.Table, in: s.Table}, heirs{Last: copies.LastID(), ReadTo: readTo, Segments: segments[i : i+1]})
 	}
+}
+
+func (all Heirs) addTo(at estate, more heirs) {
+	h := all[at]
+	h.add(more)
+	all[at] = h
 }
 
 // AddAbsent takes a copy that a server may have on another volume than it runs with. It is about to load the
 // segment again, and the unload of that copy will say nothing of the first. readTo is 0 unless it is growing.
 func (all Heirs) AddAbsent(server placement.ServerID, ref Ref, readTo Reach) {
-	all.add(server, ref, readTo, successor{Ref: ref, Growing: readTo > 0})
+	at := estate{server: server, from: ref.Table, in: ref.Table, own: readTo == 0}
+	all.addTo(at, heirs{Last: ref.ID, ReadTo: readTo, Segments: []successor{{Ref: ref, Growing: readTo > 0}}})
 }
 
 // AddAll takes all that more has.
 func (all Heirs) AddAll(more Heirs) {
 	for at, other := range more {
-		h := all[at]
-		h.add(other)
-		all[at] = h
+		all.addTo(at, other)
 	}
 }
 
@@ -104,7 +153,7 @@ func (all Heirs) keep(facts []placement.Fact) {
 	for at := range all {
 		key := at.key()
 		if i := slices.IndexFunc(facts, func(f placement.Fact) bool { return f.Key == key }); i >= 0 {
-			all.AddAll(Heirs{at: decode[heirs](facts[i].Value)})
+			all.addTo(at, decode[heirs](facts[i].Value))
 		}
 	}
 }
@@ -117,7 +166,7 @@ func (all Heirs) Edits() (edits []Edit) {
 			if _, exists := head.Server(at.server); exists {
 				h := decode[heirs](head.Fact(fact.Key))
 				h.add(more)
-				h.condense()
+				h.condense(at)
 				fact.Value = encode(h)
 			}
 			return fact
@@ -164,11 +213,13 @@ func (s *Scales) weighHeirs(prefix string, id placement.SegmentID) Verdict {
 		w, known := s.estates[at]
 		if !known {
 			h := decode[heirs](value)
-			w = weighedHeirs{h.Last, s.weighSegments(h.Segments).reaching(h.ReadTo).with(s.weighHistories(at.in))}
+			w = weighedHeirs{h.Last, sync.OnceValue(func() Verdict {
+				return s.weighNamed(h.Segments).with(s.weighUnnamed(at.in, &h)).reaching(h.ReadTo).with(s.weighHistories(at.in))
+			})}
 			s.estates[at] = w
 		}
 		if id <= w.last {
-			v = v.with(w.verdict)
+			v = v.with(w.verdict())
 		}
 	}
 	return v
@@ -176,13 +227,13 @@ func (s *Scales) weighHeirs(prefix string, id placement.SegmentID) Verdict {
 
 type weighedHeirs struct {
 	last    placement.SegmentID
-	verdict Verdict
+	verdict func() Verdict // It may read the whole table.
 }
 
-func (s *Scales) weighSegments(heirs []successor) Verdict {
+func (s *Scales) weighNamed(heirs []successor) Verdict {
 	v := Verdict{Reach: Whole}
 	for _, heir := range heirs {
-		heir.Waived = !heir.IsRange() // Only force can have left it to external servers.
+		heir.Waived = true // Only force can have left it to external servers.
 		v = v.with(s.weigh(heir, sinceEver))
 		if holder, found := s.snapshot.Table(heir.Table).Lookup(heir.Name); found && holder.ID != heir.ID {
 			heir.ID = holder.ID
@@ -190,6 +241,27 @@ func (s *Scales) weighSegments(heirs []successor) Verdict {
 		}
 	}
 	return v
+}
+
+func (s *Scales) weighUnnamed(table string, h *heirs) Verdict {
+	if len(h.IDs) == 0 {
+		return Verdict{Reach: Whole}
+	}
+	v := s.weighIDs(table, h.IDs, h.Waived)
+	for _, e := range s.covering(wholeOf(table).Ref, sinceEver) {
+		for _, end := range e.Ends {
+			if h.IDs.overlaps(e.Ref) {
+				v = v.with(s.weighSuccessors(end))
+			}
+		}
+	}
+	return v
+}
+
+// MayHaveMislaid reports whether a server has heirs for a growing copy that may be this one.
+func MayHaveMislaid(s *placement.Snapshot, server placement.ServerID, ref Ref) bool {
+	h := decode[heirs](s.Fact(estate{server: server, from: ref.Table, in: ref.Table}.key()))
+	return h.ReadTo > 0 && ref.ID <= h.Last
 }
 
 // weighHistories takes the tables to which a live one hands its rows over. No entry need lead there.

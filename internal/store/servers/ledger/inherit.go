@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -92,7 +90,7 @@ func (in *inheritance) follow(spent []Entry) {
 		}
 		h, ends := decode[heirs](value), map[placement.Version]bool{}
 		for _, e := range replaced[at.in] {
-			if slices.ContainsFunc(h.Segments, func(s successor) bool { return s.overlaps(e.Ref) || !s.IsRange() && s.Name == e.Name }) {
+			if h.has(e) {
 				for _, end := range e.Ends {
 					ends[end] = true
 				}

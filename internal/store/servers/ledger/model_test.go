@@ -6,9 +6,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -92,9 +92,20 @@ func runModel(t *testing.T, reverts bool, compare func(t *testing.T, c modelCopy
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, m, random := newWorld(t), model{}, rand.New(rand.NewPCG(seed, 0))
+			relisted := map[placement.ServerID][]Ref{}
+			noteRelisted := func(was *placement.Snapshot) {
+				for e := range All(was) {
+					for _, server := range e.Servers {
+						if s, listed := e.In(w.head); listed && copies.Of(&s).Lists(server) {
+							relisted[server] = append(relisted[server], e.Ref)
+						}
+					}
+				}
+			}
 			for range 40 {
-				before := w.listed()
+				before, was := w.listed(), w.head
 				w.randomVersion(random, reverts)
+				noteRelisted(was)
 				after, scales := w.listed(), w.scales()
 				m.follow(before, after)
 				needed := map[placement.ServerID]modelCopy{}
@@ -120,8 +131,12 @@ func runModel(t *testing.T, reverts bool, compare func(t *testing.T, c modelCopy
 				w.unload(m, server)
 			}
 			left := w.facts()
-			// No run is on record here, so each copy that was listed again has left heirs.
-			maps.DeleteFunc(left, func(key, _ string) bool { return strings.HasPrefix(key, heirsPrefix) })
+			// No run is on record here, so each copy that was listed again has left heirs. No other may.
+			for at, value := range estates(w.head, heirsPrefix) {
+				if slices.ContainsFunc(relisted[at.server], func(r Ref) bool { return r.Table == at.from && r.ID == decode[heirs](value).Last }) {
+					delete(left, at.key())
+				}
+			}
 			if len(m)+len(left) > 0 {
 				t.Fatalf("with every segment confirmed, the model keeps %v and the ledger %v", m, left)
 			}

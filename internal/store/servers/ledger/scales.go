@@ -165,6 +165,9 @@ func (s *Scales) Find(server placement.ServerID, ref Ref) (found Entry, named bo
 	return found, named
 }
 
+// IsRecorded reports whether [Scales.Find] has found a version that unlisted the copy, by name or in a range.
+func (e *Entry) IsRecorded() bool { return e.Version > sinceEver }
+
 // Weakest returns the weakest of all that stand in for an entry's copies. Those are its successors,
 // and whatever has its name now: a segment that is dropped and added again may be the same data.
 func (s *Scales) Weakest(e Entry) Verdict {
@@ -256,16 +259,20 @@ func (s *Scales) weighOnce(of successor) Verdict {
 }
 
 func (s *Scales) weighRange(of successor) Verdict {
+	return s.weighIDs(of.Table, spans{{of.ID, of.Last}}, of.Waived)
+}
+
+func (s *Scales) weighIDs(table string, ids spans, waived bool) Verdict {
 	v := Verdict{Reach: Whole}
-	scan(s.snapshot.Table(of.Table), func(b *placement.Batch, g placement.Group, i int) bool {
+	scan(s.snapshot.Table(table), func(b *placement.Batch, g placement.Group, i int) bool {
 		id := b.IDs[i]
-		if id < of.ID || id > of.Last {
+		if !ids.overlaps(Ref{ID: id}) {
 			return true
 		}
-		ref := func() Ref { return Ref{Table: of.Table, Name: b.Name(i), ID: id} }
+		ref := func() Ref { return Ref{Table: table, Name: b.Name(i), ID: id} }
 		r := copies.OfGroup(b, g)
 		// Only force gives up a copy for a segment on external servers alone. Without it, such a one merely lies in the range.
-		if reach := s.reach(id, b.Growing(i), r, of.Waived); reach < v.Reach && (of.Waived || !s.fleet.OnlyExternal(r)) {
+		if reach := s.reach(id, b.Growing(i), r, waived); reach < v.Reach && (waived || !s.fleet.OnlyExternal(r)) {
 			v.Ref, v.Reach = ref(), reach
 		}
 		if b.Growing(i) && v.Growing == (Ref{}) {

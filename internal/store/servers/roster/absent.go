@@ -69,25 +69,36 @@ func (s *server) noteUnordered(id placement.SegmentID, from, to standing) {
 	}
 }
 
-// withhold keeps back a change's order that could hide the absence of an earlier copy: from the audit, or by ending its entry.
-// That can only happen before the session's run is on record.
+// withhold keeps back a change's order that could hide the absence of an earlier run's copy: from the audit, or by ending its entry.
 func (r *Roster) withhold(ses *session, w *waiter) bool {
-	s := ses.server
 	w.withheld = false
-	if ses.verified || !ses.beginsRun(r.snapshot, s.record.ID) {
+	if ses.sawAll || !upgrade.Finished(r.snapshot) {
 		return false
+	}
+	s := ses.server
+	var run ledger.Run
+	if !ses.beginsRun(r.snapshot, s.record.ID) {
+		run = ledger.RunOf(r.snapshot, s.record.ID)
 	}
 	scales := ledger.NewScales(r.snapshot, nil, nil)
 	for _, l := range w.loads {
 		ref := ledger.RefOf(l.Table, l.Segment)
-		seg := find(r.snapshot, ref.Table, ref.Name, ref.ID)
-		_, leaving := scales.Find(s.record.ID, ref)
-		if leaving || ses.audit != nil && !ses.audit.unordered.Has(ref.ID) && standingOf(&seg, s.record.ID) != unlisted {
+		if e, named := scales.Find(s.record.ID, ref); (named || e.IsRecorded()) && !run.Saw(&e) || r.mayMiss(ses, ref) {
 			r.presumeAbsent(s, ref, l.Segment.Growing)
 			w.withheld = true
 		}
 	}
 	return w.withheld
+}
+
+// mayMiss reports whether a new run's audit may yet miss a listed copy, or has missed it and awaits the record of that.
+func (r *Roster) mayMiss(ses *session, ref ledger.Ref) bool {
+	if a := ses.audit; a != nil && a.newRun {
+		seg := find(r.snapshot, ref.Table, ref.Name, ref.ID)
+		return !a.unordered.Has(ref.ID) && standingOf(&seg, ses.server.record.ID) != unlisted
+	}
+	rep := ses.repairs[ref.ID]
+	return rep != nil && rep.withheld
 }
 
 // withholdRepair does the same for a repair, while the audit waits for its turn.
@@ -134,10 +145,11 @@ func (r *Roster) settleAbsent(l *lead, ses *session) {
 		return
 	}
 	s.absent = nil
-	for _, seg := range ses.reloads {
-		if rep := ses.repairs[seg.ID]; rep != nil && rep.withheld {
-			r.orderLoad(ses, seg)
-		}
+	ended := func(seg holdings.Segment) bool { return ses.repairs[seg.ID] == nil || !ses.repairs[seg.ID].withheld }
+	// A segment that was described anew meanwhile is ordered twice, as it would have been.
+	for _, seg := range slices.DeleteFunc(ses.reloads, ended) {
+		ses.repairs[seg.ID].withheld = false
+		r.orderLoad(ses, seg)
 	}
 	ses.reloads = nil
 	r.sendOrders()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // Otherwise a sequencer that failed in between would leave the next one no sign of the first copy.
@@ -32,6 +33,42 @@ func TestAnAbsentCopyIsNotLoadedAgainBeforeItsHeirsAreOnRecord(t *testing.T) {
 				defer m.mu.Unlock()
 				if len(maps.Collect(m.snapshot.Facts(ledger.Prefix+"heirs/"))) == 0 {
 					t.Error("it was loaded first")
+				}
+			})
+		})
+	}
+}
+
+func TestNothingReloadsAnAbsentCopyWhileItsHeirsCannotBeCommitted(t *testing.T) {
+	for name, urge := range map[string]func(*rig){
+		"it is the only copy, and so is hurried": func(g *rig) { g.servers[1].kill() },
+		"a change wants it":                      func(g *rig) { g.begin("a", 0).wait().Release() },
+		"it gets a new uri": func(g *rig) {
+			seg := g.segment("a")
+			seg.URI = "elsewhere"
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			if _, err := g.seal(putDelta(seg)); err == nil { // It was on its way as the quorum went.
+				g.apply(g.members[0])
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, func(t *testing.T, g *rig) {
+				const absent placement.ServerID = 0
+				g.put("a", absent, 1)
+				time.Sleep(ample)
+				g.quorum(0, false)
+				g.servers[absent].restartWith(nil)
+				time.Sleep(3 * gatherReports)
+				urge(g)
+				time.Sleep(ample)
+				g.servers[absent].wantHolds("")
+
+				g.quorum(0, true)
+				time.Sleep(ample)
+				if seg := g.segment("a"); g.servers[absent].names() != "a" || g.servers[absent].copyDisk()[seg.ID].URI != seg.URI {
+					t.Errorf("in the end it holds %v", g.servers[absent].copyDisk())
 				}
 			})
 		})

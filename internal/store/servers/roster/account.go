@@ -19,6 +19,7 @@ const maxOrphans = 64
 // statement is what a server has said in its session, and what one revision has found of it in the ledger.
 type statement struct {
 	server      *server
+	session     *session
 	id          placement.ServerID
 	incarnation string
 	run         ledger.Run     // On record, if it is the session's.
@@ -30,6 +31,7 @@ type statement struct {
 	counted bool
 
 	leaving   bool                         // It has an entry.
+	sawAll    bool                         // Its run is on record, and began before each of them.
 	explained idset.Set                    // The ids in its inventory that have one.
 	recorded  map[placement.SegmentID]bool // Its orphans that have one.
 }
@@ -48,10 +50,11 @@ func (ses *session) noteKept(q *question) {
 }
 
 func (ses *session) statement(snapshot *placement.Snapshot) *statement {
-	st := &statement{server: ses.server, id: ses.server.record.ID, inventory: ses.inventory, explained: idset.Set{}, recorded: map[placement.SegmentID]bool{}}
+	st := &statement{server: ses.server, session: ses, id: ses.server.record.ID, inventory: ses.inventory, explained: idset.Set{}, recorded: map[placement.SegmentID]bool{}}
 	st.incarnation = ses.link.peer.Incarnation
 	if run := ledger.RunOf(snapshot, st.id); run.Incarnation == st.incarnation {
 		st.run = run
+		st.sawAll = true
 	}
 	// A server learns which copies are orphans only as it is told that it is verified.
 	st.counted = ses.link.verifiedIn.Load() == ses.term
@@ -73,6 +76,7 @@ func (ses *session) statement(snapshot *placement.Snapshot) *statement {
 // read takes one of the server's entries, and reports whether it is known to lack that copy.
 func (st *statement) read(e *ledger.Entry, scales *ledger.Scales) (lacks bool) {
 	st.leaving = true
+	st.sawAll = st.sawAll && st.run.Saw(e)
 	if st.counted && st.count == 0 {
 		e.SetOrphan(st.id, false) // An operator has released them.
 	}

@@ -68,7 +68,8 @@ func (r *Roster) furthestCopy(ids []placement.SegmentID) (furthest int64) {
 	unaccounted := slices.DeleteFunc(slices.Clone(r.byID), func(s *server) bool { return s == nil || ledger.Accounted(r.snapshot, s.record.ID) })
 	for _, id := range ids {
 		g := r.growing[id]
-		if g == nil {
+		if g == nil { // The change was worked out on another version, and a revert may bring the segment back.
+			furthest = max(furthest, now)
 			continue
 		}
 		for _, replica := range g.replicas {
@@ -77,7 +78,9 @@ func (r *Roster) furthestCopy(ids []placement.SegmentID) (furthest int64) {
 		for e := range ledger.Named(r.snapshot, g.table, g.name) {
 			for _, server := range e.Servers {
 				if e.Growing && !r.lead.hasFreed(&e, server) {
-					count(server, e.ID, e.MayBeAhead(server))
+					// The replicas that passed a silent copy may since have lost what they read.
+					furthest = max(furthest, e.ReadTo)
+					count(server, e.ID, e.MayBeAhead(server) || e.ReadTo == 0)
 				}
 			}
 		}

@@ -123,3 +123,22 @@ func (g *rig) wantCommitToAwaitTheLaggard(t *testing.T) {
 		t.Fatalf("once the successor kept up, the commit gave %v", err)
 	}
 }
+
+// A change is worked out on one version and orders its loads on a later one. A revert can then bring back what that lacks.
+func TestACommitAwaitsAStreamThatWasUnlistedJustAsItsLoadsWereOrdered(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put(growing, 0)
+		g.servers[1].stall()
+		time.Sleep(time.Minute)
+		old, successor := g.segment(growing), g.begin("growing on", 1)
+		successor.Release()
+
+		g.drop(growing)
+		load := Load{Server: 1, Table: table, Segment: new(successor.segment), StandsFor: []placement.SegmentID{old.ID}}
+		successor.Ticket = successor.member.Load([]Load{load}, false)
+		g.write(func(*placement.Snapshot) *placement.Delta { return putDelta(old) })
+		if err := successor.wait().commit(); !errors.Is(err, errUnconfirmed) {
+			t.Fatalf("the commit gave %v", err)
+		}
+	})
+}

@@ -62,7 +62,7 @@ func (r *Roster) repairing(l *lead) (sessions map[*session]bool, late map[placem
 		if s.listed && s.late() {
 			late[s.record.ID] = true
 		}
-		if ses := s.session; r.lead == l && ses != nil && ses.audit == nil && len(ses.repairs) > 0 {
+		if ses := s.session; r.lead == l && ses != nil && ses.audit == nil && len(ses.reloads) == 0 && len(ses.repairs) > 0 {
 			sessions[ses] = true
 		}
 	}

@@ -86,6 +86,7 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 	maps.DeleteFunc(l.committedAt, func(key replica, _ int64) bool { return !v.met[key] })
 	maps.DeleteFunc(l.freed, func(key replica, at placement.Version) bool { return !v.met[key] && at <= v.snapshot.Version() })
 	for id, st := range v.statements {
+		st.session.sawAll = st.sawAll
 		if st.leaving || !ledger.Accounted(v.snapshot, id) {
 			r.askInventory(st.server)
 		}
@@ -124,7 +125,7 @@ func (v *revision) judge(e *ledger.Entry) {
 		if e.Growing && (st != nil || e.MayBeAhead(id) || e.ReadTo == 0) { // A dead server's may be many, and stay passed.
 			v.judgeGrowing(e, id, lacks, weakest())
 		}
-		switch ends := lacks && (v.lists(e, id) || !e.IsOrphan(id) && !e.MayBeAhead(id) && weakest().Safe()); {
+		switch ends := lacks && (v.lists(e, id) || !e.IsOrphan(id) && !e.MayBeAhead(id) && weakest().Safe() && !v.setsGoal(e, st, weakest())); {
 		case ends && unloaded:
 			e.Remove(id)
 		case ends:
@@ -142,6 +143,16 @@ func (v *revision) unloaded(e *ledger.Entry, st *statement) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return st.run.Saw(e) || !e.IsRange() && v.lead.hasFreed(e, st.id)
+}
+
+// setsGoal reports whether the stream's next commit needs the entry, to learn how far a copy that was never unloaded may have read.
+func (v *revision) setsGoal(e *ledger.Entry, st *statement, weakest ledger.Verdict) bool {
+	if !e.Growing || !weakest.NameGrows || st.run.Saw(e) && !ledger.MayHaveMislaid(v.snapshot, st.id, e.Ref) {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.lead.hasFreed(e, st.id)
 }
 
 // staged reports whether a next generation may have the segment. A server then counts its copy as listed, though that may come to nothing.
