@@ -54,3 +54,19 @@ func TestAChangeThatNeedsAQuietServerIsNotRefusedBeforeThatIsLost(t *testing.T) 
 		}
 	})
 }
+
+// Force waives the refusals that tell an ordinary change when it cannot do without a server.
+func TestAForcedChangeWaitsForAQuietServer(t *testing.T) {
+	world.Run(t, world.Config{}, func(t *testing.T, w *world.World) {
+		writer := traffic.NewWriter(w, "writer")
+		testkit.Must(writer.Add("events", "s1", "b")) // So it was last heard just now.
+		const away = 2800 * time.Millisecond
+		time.AfterFunc(away, w.Net.Isolate("b"))
+		data, began := writer.NewData("events", "s2", 4), time.Now()
+		add := client.Op{Op: client.OpAdd, Segment: traffic.Line(data, "a", "b")}
+		testkit.Must(writer.Change(model.Intent{Brings: data.Rows}, client.Change{Force: true, Ops: []client.Op{add}})())
+		if took := time.Since(began); took < away {
+			t.Errorf("it went on without the server after %v", took)
+		}
+	})
+}

@@ -51,8 +51,7 @@ func (d *Draft) pickServers(s *slot, l *Line, next *placement.Segment) ([]placem
 	}
 	d.change.picked[l] = slices.Clone(ids)
 	d.sweeping = d.sweeping || t.picking.Blind
-	// A forced change would not be refused for what it loses by going on without a server.
-	s.picked = !d.change.Force
+	s.picked = true
 	return ids, nil
 }
 

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -40,7 +39,7 @@ func (w *waiter) noteLoaded() {
 	for _, l := range w.loads {
 		// A small load is mostly overhead, and a slow one may have hung. Scaled up, either would excuse any wait.
 		last, this := w.ticket.roster.lead.lastLoad[l.Table], loadTime{w.took, l.Segment.Rows, time.Now()}
-		if l.Picked && (this.perRow() < last.perRow() || time.Since(last.at) >= yardstickLife) {
+		if l.Picked && !l.Needed && (this.perRow() < last.perRow() || time.Since(last.at) >= yardstickLife) {
 			w.ticket.roster.lead.lastLoad[l.Table] = this
 		}
 	}
@@ -53,7 +52,7 @@ func (r *Roster) passOverdue(l *lead) {
 	}
 	for _, s := range r.servers {
 		for _, w := range s.waiters {
-			if w.settled || w.ticket.bulk {
+			if w.settled || w.ticket.bulk || slices.ContainsFunc(w.loads, func(l *Load) bool { return l.Needed }) {
 				continue
 			}
 			slow, shown := w.isSlow(l)
@@ -84,6 +83,7 @@ func (w *waiter) isSlow(l *lead) (slow, shown bool) {
 	if waited < leastPatience {
 		return false, false
 	}
+	waited += w.ticket.headStart
 	for i, load := range w.loads {
 		p := w.pins[i]
 		if p.refused || w.ticket.counts(w.server, p) {
@@ -108,7 +108,10 @@ func (w *waiter) usualTime(l *lead, load *Load, waited time.Duration) float64 {
 	var took []time.Duration
 	for _, other := range w.ticket.waiters {
 		if other != w && slices.ContainsFunc(other.loads, func(o *Load) bool { return o.Segment.ID == load.Segment.ID }) {
-			took = append(took, cmp.Or(other.took, waited))
+			took = append(took, waited)
+			if other.took > 0 {
+				took = append(took, w.ticket.headStart+other.took)
+			}
 		}
 	}
 	if len(took) > 0 {
@@ -116,6 +119,14 @@ func (w *waiter) usualTime(l *lead, load *Load, waited time.Duration) float64 {
 	}
 	last := l.lastLoad[load.Table]
 	return float64(last.took) * max(1, float64(load.Segment.Rows)/float64(max(last.rows, 1)))
+}
+
+// Resume says that an earlier attempt ordered the loads so long ago. One
+// that ends soon after this ticket began then does not pass for a quick one.
+func (t *Ticket) Resume(headStart time.Duration) {
+	t.roster.mu.Lock()
+	defer t.roster.mu.Unlock()
+	t.headStart = headStart
 }
 
 // Overdue returns the servers that [Ticket.Wait] has stopped waiting for, though they are there.

@@ -80,3 +80,23 @@ func TestAnElectionDoesNotBeginTheWaitForAQuietServerAgain(t *testing.T) {
 		g.wantPassedOver("[0]", time.Second, false, 0, 0)
 	})
 }
+
+func TestALoadThatEndsEarlyInARepeatDoesNotPassForAQuickOne(t *testing.T) {
+	run(t, 3, func(t *testing.T, g *rig) {
+		seg := &placement.Segment{ID: g.nextID.Add(1), Name: "a", Rows: 1}
+		var loads []Load
+		for i, delay := range []time.Duration{3100 * time.Millisecond, 4 * time.Second, time.Hour} {
+			g.servers[i].delay.Store(int64(delay))
+			loads = append(loads, Load{Server: g.servers[i].id, Table: table, Segment: seg, Picked: true})
+		}
+		first := g.leader.Load().Load(loads, false)
+		time.Sleep(3 * time.Second)
+		first.Release()
+		repeat := g.leader.Load().Load(loads, false)
+		defer repeat.Release()
+		repeat.Resume(3 * time.Second)
+		if err := repeat.Wait(t.Context()); err != nil || fmt.Sprint(repeat.Overdue()) != "[2]" {
+			t.Errorf("overdue are %v, want only the one that hangs: %v", repeat.Overdue(), err)
+		}
+	})
+}

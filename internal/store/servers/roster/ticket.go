@@ -23,6 +23,8 @@ type Load struct {
 	Settings placement.Attrs
 	// Picked says that another server would do as well. See [Ticket.Overdue].
 	Picked bool
+	// Needed says that its server is never overdue, however slow or quiet.
+	Needed bool
 }
 
 // Ticket is the loads for one change.
@@ -39,6 +41,8 @@ type Ticket struct {
 	goalOf  map[*pin]*goal
 	pending int // Waiters that are not settled.
 	done    chan struct{}
+	// headStart is how long the loads may have run before it began. See [Ticket.Resume].
+	headStart time.Duration
 }
 
 // waiter is a ticket's loads on one server.

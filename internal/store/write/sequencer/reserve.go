@@ -88,13 +88,14 @@ func (rs *reservations) keep(r *reservation) {
 	rs.newer[r.name] = r
 }
 
-// order notes that servers are being told of the ids.
-func (rs *reservations) order(r *reservation) {
+// order notes that servers are being told of the ids, and returns how long ago they first were.
+func (rs *reservations) order(r *reservation) time.Duration {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if r.ordered.IsZero() {
 		r.ordered = time.Now()
 	}
+	return time.Since(r.ordered)
 }
 
 // end ends an attempt. The ids are remembered only if a retry could gain by them.
