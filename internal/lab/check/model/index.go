@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +31,8 @@ type table struct {
 	// would wade through all that hour's dead segments.
 	lasting index
 	passing map[uint64]index
+
+	wholeness func() *wholeness
 }
 
 // index holds a tree for each partition.
@@ -53,6 +56,7 @@ func (m *Model) Index() {
 
 func (m *Model) indexTable(t *table) {
 	t.lasting, t.passing = index{}, map[uint64]index{}
+	t.wholeness = sync.OnceValue(func() *wholeness { return wholenessOf(t) })
 	for _, s := range t.segments {
 		for rest := s.States; len(rest) > 0; {
 			first := rest[0]

@@ -2,10 +2,7 @@ package model
 
 import (
 	"iter"
-	"slices"
 	"sort"
-
-	"github.com/tidemark/tidemark/client"
 )
 
 // settings is a table's settings from a version until its next ones.
@@ -39,21 +36,4 @@ func (m *Model) AllSettings(version uint64) iter.Seq2[string, map[string]string]
 func (m *Model) Strict(table string, version uint64) bool {
 	values, _ := m.Settings(table, version)
 	return values["policy"] == "strict_groups"
-}
-
-// Whole returns the servers that have every segment of a partition online at a
-// version. The model must have been indexed.
-func (m *Model) Whole(table string, partition int64, version uint64) (whole []*Server) {
-	first := true
-	for _, match := range m.Select(nil, client.Query{Table: table, Partitions: []int32{int32(partition)}}, version) {
-		if match.Partition != partition {
-			continue
-		}
-		if first {
-			whole = slices.Clone(match.Segment.At(version).Replicas)
-			first = false
-		}
-		whole = slices.DeleteFunc(whole, func(s *Server) bool { return !match.Segment.Serves(s, version) })
-	}
-	return whole
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/run"
 	"github.com/tidemark/tidemark/internal/lab/workload/gen"
@@ -42,7 +43,10 @@ func ailsEngine(f trace.Fault) bool { return f.Kind == trace.Crash || f.Kind == 
 
 // generatedForSickEngine is [Generated] with what those drills' targets take for granted.
 func generatedForSickEngine(opts run.Options, fleet *gen.Fleet, traffic gen.Traffic) run.Options {
-	noMaintenance(&traffic)
+	// With one replica offline and another's server down for maintenance, the sick engine could have the last.
+	if len(traffic.Kinds) == 0 {
+		traffic.Kinds = []client.OpKind{client.OpAdd, client.OpPut, client.OpMove, client.OpDrop, client.OpReplace, client.OpReplica}
+	}
 	opts = Generated(opts, fleet, traffic)
 	// An engine can tell two queries for the same rows from one that was sent twice only by their timeouts.
 	queries := opts.Trace.Queries

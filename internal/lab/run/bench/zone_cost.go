@@ -15,7 +15,7 @@ import (
 // ZoneCost is what the loss of a zone did to writers, and to the routers of the other zones.
 type ZoneCost struct {
 	// ChangeMaxMS is the longest that a change took from its first attempt. It leaves out the
-	// Stranded ones, which bring a replica online in the lost zone and so need it to return.
+	// Stranded ones, which move a replica into the lost zone and so need it to return.
 	ChangeMaxMS float64 `json:"change_max_ms"`
 	Stranded    int     `json:"stranded_changes"`
 	// CalmP99MS is of the queries before the loss, and WorstP99MS of those due in its WorstSecond, counted from 0.
@@ -51,8 +51,7 @@ func zoneCost(history recording.Dir, warmup time.Duration) (*ZoneCost, error) {
 }
 
 func (l zoneLoss) strands(op client.Op) bool {
-	return op.Op == client.OpMove && slices.Contains(l.nodes, op.To) ||
-		op.Op == client.OpReplica && op.State == client.Online && slices.Contains(l.nodes, op.Server)
+	return op.Op == client.OpMove && slices.Contains(l.nodes, op.To)
 }
 
 func (c *ZoneCost) readChanges(history recording.Dir, loss zoneLoss) error {

@@ -23,7 +23,7 @@ func zoneDrills(routers, servers int) []Drill {
 	}
 	lose := func(kind trace.FaultKind) Drill {
 		return Drill{
-			Faults: together(kind, 12_000, zone), Calm: 5 * time.Second, Settle: 8 * time.Second, LosesZone: true, Shapes: noMaintenance,
+			Faults: together(kind, 12_000, zone), Calm: 5 * time.Second, Settle: 8 * time.Second, LosesZone: true,
 			Targets: []Target{zoneDelaysChangesAtMost(3 * time.Second), zoneSlowsQueriesAtMost(2), otherZonesComplete},
 		}
 	}
@@ -34,16 +34,10 @@ func zoneDrills(routers, servers int) []Drill {
 		maps.Copy(d.Settings, own)
 		return d
 	}
-	// Under strict_groups, the checker reads a whole partition for each segment of a plan.
-	fewQueries := loadsHang(servers)
-	fewQueries.Shapes = func(t *gen.Traffic) {
-		onlyPicks(t)
-		t.QueryRate = min(t.QueryRate, 10)
-	}
 	local := map[string]string{"prefer_zone": "local"}
 	return []Drill{
 		// This is first, since the others leave partitions whole on no server.
-		under("loads-hang-strict", fewQueries, map[string]string{"policy": "strict_groups"}),
+		under("loads-hang-strict", loadsHang(servers), map[string]string{"policy": "strict_groups"}),
 		under("loads-hang-zone", loadsHang(servers), map[string]string{"require_zone": "local"}),
 		under("zone-killed", lose(trace.Kill), nil),
 		under("zone-silent", lose(trace.Pause), nil),
@@ -61,13 +55,6 @@ func loadsHang(servers int) Drill {
 		hangs[i].At = trace.Millis(i) * 2 * hangs[i].For
 	}
 	return Drill{Name: "loads-hang", Faults: hangs, Settle: 4 * time.Second, Shapes: onlyPicks, Targets: []Target{changesWithin(time.Second), noneRefused}}
-}
-
-// noMaintenance takes no server down. Beside a replica that is offline or has moved, the drill's own fault could then take the last.
-func noMaintenance(t *gen.Traffic) {
-	if len(t.Kinds) == 0 {
-		t.Kinds = []client.OpKind{client.OpAdd, client.OpPut, client.OpMove, client.OpDrop, client.OpReplace, client.OpReplica}
-	}
 }
 
 func onlyPicks(t *gen.Traffic) { t.Picks, t.Kinds = true, []client.OpKind{client.OpAdd, client.OpDrop} }

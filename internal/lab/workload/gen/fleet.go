@@ -29,7 +29,6 @@ type Fleet struct {
 type table struct {
 	name       string
 	shape      Shape
-	zoned      bool
 	seed       uint64
 	first      int // Segments in the tables before it.
 	size       int
@@ -54,7 +53,7 @@ func New(spec Spec) (*Fleet, error) {
 	held, first := make([]int, spec.Servers), 0
 	for i, size := range spec.tableSizes() {
 		t := &f.tables[i]
-		*t = table{shape: spec.Shape, zoned: spec.Zoned, seed: mix(spec.Seed, uint64(i)), first: first, size: size}
+		*t = table{shape: spec.Shape, seed: mix(spec.Seed, uint64(i)), first: first, size: size}
 		t.name = fmt.Sprintf("%s%03d", subjects[i%len(subjects)], i)
 		t.layOut()
 		t.servers = f.emptiest(t, held)
@@ -79,11 +78,6 @@ func (t *table) layOut() {
 	t.partitions = min(t.partitions, t.size)
 	t.slots = (t.size + t.partitions - 1) / t.partitions
 	t.popular = newZipf(t.partitions, 1)
-}
-
-// group returns the replica group of one of the table's servers.
-func (t *table) group(server string) int {
-	return slices.Index(t.servers, server) * Zones / len(t.servers)
 }
 
 // emptiest gives t the servers that hold least so far, as a rule three

@@ -77,9 +77,6 @@ func (c *churner) move(p *pool) (client.Op, bool) {
 		return client.Op{}, false
 	}
 	i := c.r.IntN(len(s.Replicas))
-	if p.zoned { // A segment keeps a replica in each zone that has one.
-		i = max(0, slices.IndexFunc(s.Replicas, func(server string) bool { return p.group(server) == p.group(to) }))
-	}
 	op := client.Op{Op: client.OpMove, Segment: ref(s), From: s.Replicas[i], To: to}
 	if p.shape.grouped() {
 		c.postpone(client.Op{Op: client.OpMove, Segment: ref(s), From: to, To: op.From}, func() { from.add(s) })
