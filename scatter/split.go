@@ -115,10 +115,17 @@ func (r *Run[R]) release(now time.Time) {
 	r.atOnce = 0
 	// A request that hedges are racing still counts, so that a stalled server is given no more.
 	for i := range r.tree.calls {
-		if c := &r.tree.calls[i]; c.state == queued || c.state == sent {
+		c := &r.tree.calls[i]
+		if c.state == queued || c.state == sent {
 			r.countRunning(c.server)
 		}
+		// A rest runs out by the clock, and a silent server would then pass for one that is only full.
+		if c.state == sent && c.spread && min(now.Sub(c.sentAt), r.quiet(now, c.server)) >= silence {
+			r.c.servers.Of(c.server).Failed(p.now)
+		}
 	}
+	// No event marks the end of a rest, and no reply may be due.
+	r.wakeBy(now.Add(silence))
 	r.held = slices.DeleteFunc(r.held, func(i int) bool {
 		c := &r.tree.calls[i]
 		if p.resting(c.server) || !p.hasRoom(c.server) && !r.shortOfTime(c) {
