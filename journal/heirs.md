@@ -58,9 +58,38 @@ Of two-minute seeds, 120 passed on the first draft, and 114 on the last. That sh
 Two tests had been weakened: a server whose volume was away, with an unrecorded last copy of a segment on external servers, could be retired once the table was accepted.
 Such segments now bar the servers of that time until the roll call. Servers that join later are free to go.
 
+## An independent test
+
+A model that wrote none of this found five gaps. Each has a test that failed first.
+
+| Case | Effect | Cause, and cure |
+| --- | --- | --- |
+| A move back fails, after loading anew a copy whose volume is away | The returning last copy is unloaded | The new copy's unload ended the old one's entry. Such orders waited for heirs only until the run was recorded, and now do while any entry is older than the run. |
+| A server dies while the store is down, and another is drained or retired just after | It goes with the last copy | The listing still called the dead one running. Such a change now waits until this term has heard or missed each server. |
+| A commit's segment is unlisted just as its loads are ordered, and a revert brings it back | The commit waits for nothing | An unknown segment gave a goal of 0. It now gives the present. |
+| A stream moves off a server that falls silent, and the new replica catches up and is then wiped | The commit is early | A passed copy was left out of the goal. Its entry now counts, and stays until the commit. |
+| A withheld reload is hurried, gets a new URI, or is wanted by a change | An election just then would leave no heirs | Those orders went around the wait. |
+
+On the old code, seed 1003 once committed a stream 16 ms after its successor had loaded, with 12 rows unread. The writer had been sending it again across a member's restart.
+Either gap in the commit would look so. But 40 more runs of that seed passed before the fixes, so we cannot show that it was one of them.
+Only the second case came from seeds: 2 of 291 that were narrowed to streams, moves, drains and reverts. Another 160 ordinary seeds passed. All ran before that case was cured.
+
+A commit still does not wait for a growing copy that its server has loaded anew. An engine that keeps rows in memory could otherwise commit nothing of a backlog after a restart. The copy's drain and unload do wait.
+
+### Exact heirs
+
+Over 64 heirs used to become one range, so after one lost disk an unrelated segment could bar that server's drain for ever. They are now spans of ids.
+The lost segments have a record of their own, which no compaction rewrites. A Bloom filter would be little smaller, and a dead server's thousands of segments would nearly always hit it.
+
+| 3,000 servers have each lost 1,000 copies (`BenchmarkACompactionAmongManyHeirs`) | One range | Spans |
+| --- | --- | --- |
+| Facts | 0.28 MB | 12 MB |
+| Logged for one compaction | 271 kB | 154 bytes |
+| Its revision, beside the sequencer, at load averages over 300 | 0.11 s | 0.36 to 0.48 s |
+
+In simulated time, 3,000 empty servers that restarted together took 3 versions, and their runs 218 kB. On real processes, ten quick restarts of one server took ten versions.
+
 ## Open
 
-Nothing ends a running server's heirs, and over 64 become a range of ids. Such a server's drain still waits for unrelated segments within it. An operator's word that a volume is gone for good could end them.
-
-On the old code, seed 1003 once committed a stream 16 ms after its successor had loaded, with 12 rows unread. The writer had been sending it again across a member's restart. The old copy stayed for 36 s more.
-We did not find the cause, and nothing here changes what a commit waits for. One suspect is that the roster sets no goal for a segment that it does not list at that moment.
+Nothing ends a running server's heirs. The store cannot tell when a stream's commits have sealed all of a lost copy's rows, so after 64 it counts every newer segment of the table.
+An operator's word that a volume is gone for good could end them, and would also spare each revision from reading them.

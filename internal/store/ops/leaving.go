@@ -2,6 +2,7 @@ package ops
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
@@ -10,6 +11,17 @@ import (
 )
 
 const releaseOrphans = "DELETE " + client.HoldingsPath + "/orphans on that server"
+
+// GivesUpAServer reports whether the change drains or retires one, on the strength of other servers' copies.
+func (c *Change) GivesUpAServer() bool {
+	return !c.Force && slices.ContainsFunc(c.ops, func(o op) bool {
+		switch o.(type) {
+		case *drainOp, *retireOp:
+			return true
+		}
+		return false
+	})
+}
 
 // checkLeaving refuses to give up a server whose leaving copy may be a last one. The others are as in fleet.
 func (d *Draft) checkLeaving(snapshot *placement.Snapshot, server placement.Server, fleet copies.Fleet) error {
