@@ -18,8 +18,8 @@ const (
 	listAtMost    = 200 * time.Millisecond
 	listTimeout   = 30 * time.Second
 	engineSilence = 3 * time.Second // with no request served, after which it is down
-	// listGrowing is the longest rest with growing replicas. The store takes the age of a listing for their lag.
-	listGrowing = 500 * time.Millisecond
+	// listUrgent is the longest rest in those cases. The store takes the age of a listing for a growing replica's lag.
+	listUrgent = 500 * time.Millisecond
 )
 
 // A holder is the part of [client.Holder] that a watcher drives.
@@ -65,21 +65,18 @@ func (w *watcher) run(ctx context.Context) {
 		began := time.Now()
 		w.check(ctx)
 		rest := min(max(10*time.Since(began), listAtMost), listAtLeast)
-		growing, _ := w.storage.growth()
-		if growing {
-			rest = min(rest, listGrowing)
-		}
-		if !backoff.Sleep(ctx, rest) {
+		least := min(rest, listUrgent)
+		if !backoff.Sleep(ctx, least) {
 			return
 		}
-		if growing || w.failures > 0 {
+		if growing, _ := w.storage.growth(); growing || w.failures > 0 {
 			continue
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.doubts:
-		case <-time.After(listEvery - rest):
+		case <-time.After(max(rest, listEvery) - least):
 		}
 	}
 }

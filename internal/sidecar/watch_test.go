@@ -18,6 +18,19 @@ func TestASlowListingDoesNotMakeGrowingReplicasLookBehind(t *testing.T) {
 	must(t, r.Load(t.Context(), replicas))
 	must(t, r.Record(replicas))
 
+	r.expectShortRest(t, e)
+}
+
+func TestASlowListingDoesNotDelayTheOneThatAMissingIDAsksFor(t *testing.T) {
+	e := enginetest.Start(t, "s1")
+	r := start(t, e, t.TempDir())
+	r.watcher.doubts = make(chan struct{}, 1)
+	r.watcher.doubt()
+	r.expectShortRest(t, e)
+}
+
+// expectShortRest makes listings so slow that the watcher would usually take its longest rest.
+func (r *rig) expectShortRest(t *testing.T, e *enginetest.Engine) {
 	r.expect(t, "resume")
 
 	listed := make(chan time.Time, 100)
@@ -31,6 +44,6 @@ func TestASlowListingDoesNotMakeGrowingReplicasLookBehind(t *testing.T) {
 	defer stop()
 	watching.Go(func() { r.watcher.run(ctx) })
 	if first, second := <-listed, <-listed; second.Sub(first) >= listAtLeast {
-		t.Errorf("progress went unread for %v", second.Sub(first))
+		t.Errorf("the engine went unasked for %v", second.Sub(first))
 	}
 }
