@@ -14,14 +14,10 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 	switch m.Kind {
 	case holdings.Load:
 		h.noteVersion(m.Version)
-		orders := make([]SegmentInfo, len(m.Segments))
-		for i, s := range m.Segments {
-			orders[i] = SegmentInfo(s)
-		}
-		h.load(ctx, orders, m.Urgency)
+		h.load(ctx, replicasOf(m), m.Urgency)
 	case holdings.Had:
 		if sidecar, ok := h.cfg.Storage.(recognizer); ok {
-			sidecar.Recognize(m.IDs)
+			sidecar.Recognize(replicasOf(m))
 		}
 	case holdings.Adopt:
 		h.ledger.adopt(m.IDs)
@@ -52,6 +48,14 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 			close(h.left)
 		}
 	}
+}
+
+func replicasOf(m holdings.Message) []SegmentInfo {
+	replicas := make([]SegmentInfo, len(m.Segments))
+	for i, s := range m.Segments {
+		replicas[i] = SegmentInfo(s)
+	}
+	return replicas
 }
 
 // sendListing answers a List. The store asks often for the spare replicas alone, so that reads no others.

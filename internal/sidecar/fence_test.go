@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -52,7 +53,7 @@ func outliveFolder(t *testing.T, failures int, olderCopy, stillListed, restored 
 	r = start(t, e, dir)
 	r.watcher.check(t.Context())
 	if restored {
-		r.Recognize([]uint64{id}) // The store is from when the replica was online.
+		r.Recognize([]client.SegmentInfo{segment(id, "a")}) // The store is from when the replica was online.
 	}
 	must(t, r.load(t.Context(), id, "a"))
 	for _, deliver := range late {

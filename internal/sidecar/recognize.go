@@ -9,13 +9,13 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// Recognize takes those ids from the holder, ahead of their orders.
-func (s *storage) Recognize(ids []uint64) {
+// Recognize takes those replicas from the holder, ahead of their orders.
+func (s *storage) Recognize(replicas []client.SegmentInfo) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, id := range ids {
-		if !isAmbiguous(id) && !s.isRecorded(id) {
-			s.recognized.add(id)
+	for _, r := range replicas {
+		if !isAmbiguous(r.ID) && !s.isRecorded(r.ID) {
+			s.recognized[r.ID] = r
 		}
 	}
 }
@@ -28,7 +28,8 @@ func (s *storage) Recognizes(r client.SegmentInfo) bool {
 }
 
 func (s *storage) recognizes(r client.SegmentInfo) bool {
-	return s.recognized.has(r.ID) && s.wasListed(r.ID) && s.unloads[r.ID] == nil && !s.hasSpare(r)
+	// A store that has been rewound since may order other data under the same id.
+	return sameSegment(s.recognized[r.ID], r) && s.wasListed(r.ID) && s.unloads[r.ID] == nil && !s.hasSpare(r)
 }
 
 // takeRecognized counts the recognized copies among replicas as loaded, and returns the other replicas.

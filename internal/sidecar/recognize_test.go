@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -35,12 +36,26 @@ func TestAStrayCountsWithoutALoadOnlyIfTheStoreHadItOnline(t *testing.T) {
 				}
 			}
 			if c.online {
-				r.Recognize([]uint64{c.id})
+				r.Recognize([]client.SegmentInfo{segment(c.id, "a")})
 			}
 			err := r.load(t.Context(), c.id, "a")
 			if got := r.restart(t, e, dir).vouches(c.id); got != c.want || (err == nil) != c.want {
 				t.Errorf("it counts: %v, after the error %v", got, err)
 			}
 		})
+	}
+}
+
+// A store that is rewound before it orders the replica can give its id to other data.
+func TestACopyIsNotRecognizedAsAnotherSegmentWithItsID(t *testing.T) {
+	const id = placement.FirstUniqueID
+	e := enginetest.Start(t, "s1")
+	e.Gain(fmt.Sprint(id), "old")
+	r := start(t, e, t.TempDir())
+	r.expect(t, "resume")
+	r.Recognize([]client.SegmentInfo{segment(id, "old")})
+	must(t, r.load(t.Context(), id, "new"))
+	if got := outcome(r.query(t.Context(), request(id))); got != `[{"n":1,"segment":"new"}] []` {
+		t.Errorf("a query gave %s", got)
 	}
 }

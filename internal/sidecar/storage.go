@@ -80,8 +80,8 @@ type storage struct {
 	unloads map[uint64]*unload
 	// found replicas were listed with no load under way, so the holder may not know of them.
 	found idSet
-	// recognized ids have no record, but the store has said that they were online here.
-	recognized idSet
+	// recognized replicas have no record, but the store has said that they were online here.
+	recognized map[uint64]client.SegmentInfo
 	// listed is the watcher's latest listing. Until the first, it has the strays seen before the start.
 	listed idSet
 	// listsMadeUp says that listed has a spare, or an alias that is not known.
@@ -99,7 +99,7 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	s := &storage{
 		engine: e, catalog: c, identity: identity, stopping: stopping, lister: lister{engine: e, stopping: stopping},
 		replicas: map[uint64]replica{}, loading: idSet{}, loaded: map[uint64]client.SegmentInfo{}, unloads: map[uint64]*unload{},
-		found: idSet{}, recognized: idSet{}, spares: spares{owners: map[uint64]uint64{}, of: map[uint64]spare{}},
+		found: idSet{}, recognized: map[uint64]client.SegmentInfo{}, spares: spares{owners: map[uint64]uint64{}, of: map[uint64]spare{}},
 	}
 	marks, err := c.marks()
 	if err != nil {

@@ -1,18 +1,17 @@
 package roster
 
-import (
-	"github.com/tidemark/tidemark/internal/protocol/holdings"
-	"github.com/tidemark/tidemark/placement"
-)
+import "github.com/tidemark/tidemark/internal/protocol/holdings"
 
 // sendHad names the replicas that an audit found online, and that their server did not report.
 // A sidecar may have lost only its record of them.
 func (ses *session) sendHad(a *audit) {
-	var had []placement.SegmentID
+	var had []holdings.Segment
 	for _, f := range a.findings {
 		if f.lacking && f.standing == online {
-			had = append(had, f.segment.ID)
+			had = append(had, f.segment)
 		}
 	}
-	ses.link.SendIDs(holdings.Had, had)
+	if len(had) > 0 {
+		ses.link.Send(holdings.Message{Kind: holdings.Had, Segments: had})
+	}
 }

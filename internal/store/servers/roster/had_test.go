@@ -17,9 +17,9 @@ type recognizing struct {
 	had sync.Map
 }
 
-func (s *recognizing) Recognize(ids []uint64) {
-	for _, id := range ids {
-		s.had.Store(id, true)
+func (s *recognizing) Recognize(replicas []client.SegmentInfo) {
+	for _, r := range replicas {
+		s.had.Store(r.ID, true)
 	}
 }
 
