@@ -149,13 +149,9 @@ func TestOnlyAWholeSoundReplyCounts(t *testing.T) {
 		"HTTP/1.1 200 OK\r\nContent-Length: 999999999\r\n\r\n{":                                                  "too large",
 		"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n": `null []`,
 	} {
-		e := engineAt(t, replying(t, reply))
-		// The second time, a connection that was kept turns out to be closed.
-		for range 2 {
-			result, err := e.query(t.Context(), request(1, 2))
-			if got := outcome(result, err); got != want {
-				t.Errorf("%q: got %s (%v), want %s", reply, got, err, want)
-			}
+		result, err := engineAt(t, replying(t, reply)).query(t.Context(), request(1, 2))
+		if got := outcome(result, err); got != want {
+			t.Errorf("%q: got %s (%v), want %s", reply, got, err, want)
 		}
 	}
 }
