@@ -20,7 +20,7 @@ func (r *rig) leaveUnloadOpen(t *testing.T, e *enginetest.Engine, id uint64) (en
 	}
 	r.engine.http = engineAt(t, e.URL).http
 	e.Lose(engineID)
-	r.watcher.check(t.Context())
+	r.check(t)
 	return engineID
 }
 
@@ -59,7 +59,7 @@ func TestNoLaggardStandsInForAGrowingCopyUnderALostAlias(t *testing.T) {
 	f.rig = start(t, f.e, t.TempDir())
 	f.expect(t, "resume")
 	err := f.reload(t)
-	f.watcher.check(t.Context())
+	f.check(t)
 	if err == nil || f.Progress()[1] != 1000 {
 		t.Errorf("a load that is behind gave %v, and the progress is %v", err, f.Progress())
 	}

@@ -40,7 +40,7 @@ func TestAnUnloadThatEndsAtAnyLaterTimeTakesNoConfirmedCopy(t *testing.T) {
 					case "the id is hidden":
 						e.Lose(running...)
 					}
-					r.watcher.check(t.Context())
+					r.check(t)
 					if r.vouches(1) {
 						t.Fatal("the copy counts, while the engine may be deleting it")
 					}

@@ -79,7 +79,7 @@ func TestAReloadWritesNoRecordAgain(t *testing.T) {
 	}
 	reloadWrites := func() bool {
 		e.Wipe()
-		r.watcher.check(t.Context())
+		r.check(t)
 		before := commits()
 		must(t, r.Load(t.Context(), replicas))
 		must(t, r.Record(replicas))

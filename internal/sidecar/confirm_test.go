@@ -150,7 +150,7 @@ func TestLoadsThatRestartsCutShortDoNotDisownTheEngine(t *testing.T) {
 			e.Gain("9", "unloaded") // A power loss undoes an unload.
 		}
 		r = r.restart(t, e, dir)
-		r.watcher.check(t.Context())
+		r.check(t)
 		if !r.vouches(1) {
 			t.Fatalf("the restart during load %d forgot a copy that the engine still has", id)
 		}

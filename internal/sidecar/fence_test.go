@@ -46,12 +46,12 @@ func outliveFolder(t *testing.T, failures int, olderCopy, stillListed, restored 
 		late = append(late, r.holdUnload(t, e, id))
 		if i < failures-1 || !stillListed {
 			e.Wipe()
-			r.watcher.check(t.Context())
+			r.check(t)
 		}
 	}
 
 	r = start(t, e, dir)
-	r.watcher.check(t.Context())
+	r.check(t)
 	if restored {
 		r.Recognize([]client.SegmentInfo{segment(id, "a")}) // The store is from when the replica was online.
 	}
@@ -121,7 +121,7 @@ func TestANamelessEngineIsSentNoUnloadOfAStray(t *testing.T) {
 
 	e.BeforeReply(nil)
 	e.SetName("s1")
-	r.watcher.check(t.Context())
+	r.check(t)
 	r.expect(t, "suspend resume")
 	must(t, r.load(t.Context(), 1, "a"))
 }

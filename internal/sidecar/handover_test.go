@@ -20,7 +20,7 @@ func TestAHandoverLeavesNoGapInAReplicasProgress(t *testing.T) {
 			t.Errorf("%s, progress is %v", when, got)
 		}
 	}
-	f.watcher.check(t.Context())
+	f.check(t)
 	want("before the handover")
 
 	// One of the watcher's listings spans the end of the handover.
@@ -36,7 +36,7 @@ func TestAHandoverLeavesNoGapInAReplicasProgress(t *testing.T) {
 		}
 	})
 	var listing sync.WaitGroup
-	listing.Go(func() { f.watcher.check(t.Context()) })
+	listing.Go(func() { f.check(t) })
 	<-asked
 	err := f.reload(t)
 	want("as it ends")

@@ -23,7 +23,7 @@ func TestAnUnloadWhoseConnectionBreaksIsNotTakenForRefused(t *testing.T) {
 	if r.Unload([]uint64{1}) == nil {
 		t.Fatal("the unload succeeded")
 	}
-	r.watcher.check(t.Context())
+	r.check(t)
 	if r.vouches(1) || unloads.Load() != 1 {
 		t.Fatalf("after %d requests, the copy counts: %t", unloads.Load(), r.vouches(1))
 	}

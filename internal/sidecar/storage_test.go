@@ -42,11 +42,17 @@ func start(t *testing.T, e *enginetest.Engine, dir string) *rig {
 	return r
 }
 
+// check has the watcher list once, and save what that shows.
+func (r *rig) check(t *testing.T) {
+	r.watcher.check(t.Context())
+	r.watcher.save()
+}
+
 // expect has the watcher check once, and compares what it told the holder.
 func (r *rig) expect(t *testing.T, want string) {
 	t.Helper()
 	r.told = nil
-	r.watcher.check(t.Context())
+	r.check(t)
 	if got := strings.Join(r.told, " "); got != want {
 		t.Errorf("the holder was told %q, want %q", got, want)
 	}

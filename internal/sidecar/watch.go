@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
@@ -46,8 +47,7 @@ type watcher struct {
 	failures int    // In a row.
 	logged   string // Why the engine is down, as last logged.
 	warned   bool   // Of progress that cannot be read, since it last could be.
-	// unsaved is the part of earlier differences that the catalog could not take.
-	unsaved difference
+	unsaved  unsaved
 }
 
 // doubt has the engine asked for its listing soon.
@@ -61,9 +61,21 @@ func signal(wake chan<- struct{}) {
 }
 
 func (w *watcher) run(ctx context.Context) {
+	// No listing waits for a sync, or a slow disk would make growing replicas look behind.
+	due := make(chan struct{}, 1)
+	var saving sync.WaitGroup
+	defer saving.Wait()
+	defer close(due)
+	saving.Go(func() {
+		for range due {
+			w.save()
+		}
+	})
+
 	for {
 		began := time.Now()
 		w.check(ctx)
+		signal(due)
 		rest := min(max(10*time.Since(began), listAtMost), listAtLeast)
 		least := min(rest, listUrgent)
 		if !backoff.Sleep(ctx, least) {
@@ -112,34 +124,14 @@ func (w *watcher) check(ctx context.Context) {
 		w.logger.Warn("the engine has ids that this folder has no record of; those that the store orders will be loaded afresh, and the rest left alone",
 			"ids", len(d.strays))
 	}
-	w.save(d)
+	w.unsaved.add(d)
 	if !w.up {
+		w.save()
 		w.logger.Info("the engine is up")
 		w.up = true
 		w.logged = ""
 		w.holder.Resume()
 	}
-}
-
-// save keeps a restart from taking what a listing showed for news. A
-// loss and a stray that are new together pass for another store's disk.
-func (w *watcher) save(d difference) {
-	d.changed = append(d.changed, w.unsaved.changed...)
-	if d.strays == nil {
-		d.strays = w.unsaved.strays
-	}
-	err := w.storage.save(d.changed)
-	if err == nil && d.strays != nil {
-		err = w.storage.catalog.setStrays(d.strays)
-	}
-	if err == nil {
-		w.unsaved = difference{}
-		return
-	}
-	if w.unsaved.changed == nil && w.unsaved.strays == nil {
-		w.logger.Warn("cannot save what the engine lists", "error", err)
-	}
-	w.unsaved = d
 }
 
 // compare is [storage.compare], and suspends the holder if the engine is silent meanwhile.
