@@ -22,29 +22,41 @@ func BenchmarkReload(b *testing.B) {
 				Routers: 1, Servers: 1, Engines: wiped.engines,
 				Nodes: map[string]cluster.NodeOptions{"engine": {Binary: clustertest.Binary(b)}},
 			})
-			ops := make([]client.Op, 12_000)
-			for i := range ops {
-				ops[i] = client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "t", Name: fmt.Sprint(i), Replicas: []string{c.Nodes(cluster.Server)[0].Name}}}
-			}
-			var version uint64
-			for some := range slices.Chunk(ops, 3000) {
-				version = clustertest.Apply(b, c, some...)
-			}
 			node := c.Node(wiped.node)
-			for b.Loop() {
-				b.StopTimer()
-				node.Kill()
-				clustertest.Must(b, node.Wipe())
-				b.StartTimer()
-				clustertest.Must(b, node.Start())
-				clustertest.Eventually(b, clustertest.Patience, func() error {
-					status, reply, err := post(b.Context(), c.Node("router:0").URL+"/v1/query", fmt.Sprintf(`{"table":"t","min_version":%d}`, version))
-					if err == nil && status != 200 {
-						err = fmt.Errorf("status %d: %.200s", status, reply)
-					}
-					return err
-				})
+			timeReloads(b, c, func() { clustertest.Must(b, node.Wipe()) }, func() { clustertest.Must(b, node.Start()) })
+		})
+	}
+	// The lab's engine spends most of its reload creating files. This one has none.
+	b.Run("memory", func(b *testing.B) {
+		c, engines := startSidecars(b, 1, 1, "30s")
+		e := engines[0]
+		timeReloads(b, c, e.Stop, func() {
+			e.Wipe()
+			e.Restart(b)
+		})
+	})
+}
+
+func timeReloads(b *testing.B, c *cluster.Cluster, stop, startEmpty func()) {
+	ops := make([]client.Op, 12_000)
+	for i := range ops {
+		ops[i] = addOnFirst(fmt.Sprint(i))
+	}
+	var version uint64
+	for some := range slices.Chunk(ops, 3000) {
+		version = clustertest.Apply(b, c, some...)
+	}
+	for b.Loop() {
+		b.StopTimer()
+		stop()
+		b.StartTimer()
+		startEmpty()
+		clustertest.Eventually(b, clustertest.Patience, func() error {
+			status, reply, err := post(b.Context(), c.Node("router:0").URL+"/v1/query", fmt.Sprintf(`{"table":"t","min_version":%d}`, version))
+			if err == nil && status != 200 {
+				err = fmt.Errorf("status %d: %.200s", status, reply)
 			}
+			return err
 		})
 	}
 }
