@@ -53,7 +53,7 @@ The lab's engine adds 0.4 to 1.0 s to create its files, if they are gone.
 | No search for aliases unless the engine lists one | 0.56 s | 5.2 s | 1.6 s |
 | The watcher rests by the listing's time without its sync, not kept | | 5.2 s | |
 
-With a lost engine, 0.4 to 4.6 s pass before the sidecar reports it, and the loads take 2 to 6 s. I guessed that a slow sync caused the first, and it did not. That gap is still there, and may be the host's.
+With a lost engine, 0.4 to 4.6 s pass before the sidecar reports it, and the loads take 2 to 6 s. I guessed that a slow sync caused the first, and it did not. [Both were traced later](#a-lost-engine).
 
 Two more changes are in the product. Sole replicas come first, as in the trial, since real loads take time. And copies that count take no turn: in a run of seed 23998,
 10,000 of them had waited 8 s behind 1,000 that needed a spare.
@@ -61,7 +61,7 @@ With that, a lost folder took 1.15 s, at a load average of 750.
 
 ### The lab's runs
 
-**Seed 7 has not passed yet.** Every run was on an overloaded host, where changes had a p99 of 28 to 95 s in each run for which I noted it. They need repeating on a quiet one.
+**Seed 7 did not pass in these.** Every run was on an overloaded host, where changes had a p99 of 28 to 95 s in each run for which I noted it.
 
 | Build | Seed | Load average | Violations | What the first five showed |
 | --- | --- | --- | --- | --- |
@@ -76,3 +76,49 @@ With that, a lost folder took 1.15 s, at a load average of 750.
 | All | 7 | 430 to 680 | 42 | A version that listed a stub's replica online had not reached routers after 1.7 s. The three lost folders took 2 to 6 s each |
 | All | 23998 | 280 to 330 | 8 | Not traced |
 | All | 52093 | 300 to 330 | 45 | Not traced. One is a sidecar's growing replica that went offline with no fault, after a restore |
+
+## An independent test
+
+A model that wrote none of the above tried to make a recognized copy give a wrong answer.
+
+| Case | Result |
+| --- | --- |
+| A growing copy, what a failed load left, and an engine's disk that lacks a newer copy | Right, on real processes: `TestAfterALostFolderOnlyCopiesThatWereOnlineAndAreListedCount`. |
+| The store names an id as online, is rewound before it orders it, and gives the id to other data | **The old copy was read as the new segment,** in a unit test. The store now names the segment too: `TestACopyIsNotRecognizedAsAnotherSegmentWithItsID`. |
+| Another server's engine, or another store's | Read, and not run. The first has another name, and the second has other ids. |
+| The store is rewound, an id is used again, and the engine's disk then goes back too | Read, and not run. The old data would be served, with or without the folder, since a listing has only ids. A rewound store is past the fault model. |
+
+### A lost engine
+
+The watcher rested for ten times as long as its last check took, up to 5 s, and nothing could cut that short. It now rests for 500 ms at most after a failure or a miss.
+That alone took the benchmark from 5.9 s to 2.7 s, over four runs each at a load average of 150 to 260. The loss is now reported within 0.15 s.
+
+The rest is near what the disk allows. A bare loop that creates 12,000 empty files there took 2.2 to 2.8 s of CPU, so the 0.4 to 1.0 s above was too low for this host.
+The benchmark's `memory` case has an engine with no files.
+
+### With the runs at a high priority
+
+The earlier runs had no priority over the host's other work, and nor had the first of these. Every run is listed, in order.
+
+| Build | Seed | Load average at the start | Violations | What they were |
+| --- | --- | --- | --- | --- |
+| As above | 7 | 186 | 1 | A 429: a sidecar was full under probes of a whole large table |
+| [With the fence](open-unloads.md#the-engine-keeps-a-fence) | 52093 | 155 | 0 | |
+| And the shorter rest | 7 | 144 | 0 | |
+| The same | 23998 | 180 | 0 | |
+| The same | 7 | 381 | 1 | Replicas offline with no fault |
+| The same | 52093 | 368 | 17 | A slow router held queries |
+| And listings that wait for no sync | 7 | 456 | 0 | |
+| The same | 52093 | 313 | 16 | The same router, in the same way |
+| The same | 23998 | 237 | 0 | |
+
+No run had a wrong answer, a laggard, or a miss from a slow reload.
+
+**Offline with no fault.** I expected a gap in one replica's progress. But all 12 growing replicas of one sidecar went offline in one version, for 0.7 s, with a `max_lag` of 3 s. So its listings had stopped.
+In those seconds the store's commits stalled too, and etcd's reads timed out, which points to the shared disk. The watcher saved what a listing showed before it asked for the next, so a slow sync stopped all progress.
+It now saves beside its listings: `TestASlowSyncDoesNotMakeGrowingReplicasLookBehind`.
+
+The README keeps the row, since the logs do not rule out two other causes. The lab's engine lists a folder on the same disk. And the holder syncs `holder.json` under its lock, which a report of progress needs.
+
+**The slow router.** Its link falls to 1 MB a second at 59 s, 2 to 3 s after a restore. One member is then killed and another swapped. The router changes member two or three times within a second,
+and stays at about one version for 10 s, while the store makes thousands. It is fresh again once the link is. Why it gains nothing meanwhile was not found, and the README lists it.
