@@ -2,18 +2,31 @@ package slots
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
+// keptTimes is more than a first turn has.
+const keptTimes = 4 * most
+
 // Sample has the times of the requests that ran with one number of workers.
 type Sample struct {
-	finished      float64
-	seconds, logs moments
+	begun, finished float64
+	first           []float64 // up to keptTimes, in seconds
+	seconds, logs   moments
+}
+
+func (s *Sample) begin() *Sample {
+	s.begun++
+	return s
 }
 
 // Add takes a request that [Gauge.Started] gave this Sample. One that was cut short used the engine, and gained nothing.
 func (s *Sample) Add(ran time.Duration, finished bool) {
 	seconds := max(ran, time.Microsecond).Seconds()
+	if len(s.first) < keptTimes {
+		s.first = append(s.first, seconds)
+	}
 	s.seconds.add(seconds)
 	s.logs.add(math.Log(seconds))
 	if finished {
@@ -40,6 +53,19 @@ func meanSlowdown(all, half *Sample) (slowdown float64, precise bool) {
 func seemsUnslowed(all, half *Sample) bool {
 	atMost := all.logs.mean() - half.logs.mean() + math.Hypot(all.logs.doubt(), half.logs.doubt())
 	return atMost < math.Log(unslowed) && all.finished > 0.8*all.logs.n
+}
+
+// seemsHalved compares medians, which a single turn gives roughly even if costs are mixed.
+func seemsHalved(all, half *Sample) bool { return all.median() > math.Sqrt2*half.median() }
+
+// median takes the requests that still run for the longest. To leave them out would favour the later turn.
+func (s *Sample) median() float64 {
+	middle := int(s.begun) / 2
+	if middle >= len(s.first) || s.begun > keptTimes {
+		return math.NaN()
+	}
+	slices.Sort(s.first)
+	return s.first[middle]
 }
 
 type moments struct{ n, sum, squares float64 }

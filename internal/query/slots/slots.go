@@ -3,6 +3,8 @@
 // A trial gives a busy engine some number of workers and half as many, in turns. By Little's law,
 // requests take twice as long with the larger number if the engine can use none of the extra
 // workers, and no longer if it can use all. The number is halved or doubled until that changes.
+// A small engine would need minutes for those trials, and time out meanwhile. So the first guess is halved
+// after each turn that seems to allow it, and trials then correct it either way.
 //
 // Only a request that takes the last free worker counts, so an engine with time to spare is left alone.
 package slots
@@ -31,6 +33,7 @@ type Gauge struct {
 	resumes   time.Time // when the next search begins; zero during one
 	moved     int       // how the last trial of this search changed workers
 	fromAbove int       // what that trial found, if it halved them
+	guessing  bool      // no trial has ended yet
 
 	turns, starts int // of this trial, and of this turn
 	all, half     *Sample
@@ -40,6 +43,7 @@ type Gauge struct {
 func New(workers int) *Gauge {
 	g := new(Gauge)
 	g.try(workers, 0)
+	g.guessing = true
 	return g
 }
 
@@ -72,14 +76,19 @@ func (g *Gauge) Started(now time.Time) *Sample {
 	case g.starts > counted: // It will still be running in the next turn.
 		return nil
 	case g.turns%2 == 1:
-		return g.half
+		return g.half.begin()
 	}
-	return g.all
+	return g.all.begin()
 }
 
 func (g *Gauge) endTurn(now time.Time) {
 	g.turns++
 	g.starts = 0
+	if g.guessing && g.turns%2 == 0 && g.workers/2 >= 2*fewest && seemsHalved(g.all, g.half) {
+		// The turn that has ended serves as the first of the next trial.
+		*g = Gauge{workers: g.workers / 2, guessing: true, turns: 1, all: g.half, half: new(Sample)}
+		return
+	}
 	if g.turns < leastTurns {
 		return
 	}

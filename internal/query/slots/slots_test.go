@@ -25,8 +25,8 @@ type request struct {
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 // saturate returns the share of the slots that was used, and the mean number of workers in the second half.
-func (e engine) saturate(g *slots.Gauge, requests int) (used, workers float64) {
-	random := rand.New(rand.NewPCG(1, 2))
+func (e engine) saturate(g *slots.Gauge, requests int, seed uint64) (used, workers float64) {
+	random := rand.New(rand.NewPCG(seed, 2))
 	var running []request
 	var now, late float64
 	for n := range requests {
@@ -66,15 +66,38 @@ func (e engine) saturate(g *slots.Gauge, requests int) (used, workers float64) {
 	return used / now / float64(e.slots), workers / late
 }
 
+var costs = map[string]func(*rand.Rand) float64{
+	"even":  func(*rand.Rand) float64 { return 0.02 },
+	"wide":  func(r *rand.Rand) float64 { return 0.01 * math.Exp(r.NormFloat64()) },
+	"mixed": func(r *rand.Rand) float64 { return 0.005 + 0.095*float64(r.IntN(10)/9) },
+}
+
+func TestASmallEngineIsRelievedSoonAndALargeOneIsNotStarvedForIt(t *testing.T) {
+	for name, cost := range costs {
+		for _, shares := range []bool{false, true} {
+			const seeds = 100
+			relieved, used := 0, 0.0
+			for seed := range uint64(seeds) {
+				g := slots.New(32)
+				if (engine{1 + int(seed%2), shares, cost}).saturate(g, 300, seed); g.Workers() <= 8 {
+					relieved++
+				}
+				share, _ := engine{32, shares, cost}.saturate(slots.New(32), 2000, seed)
+				used += share / seeds
+			}
+			t.Logf("%s costs, shared %v: %d small engines were relieved, and large ones were %.2f used", name, shares, relieved, used)
+			if relieved < seeds/2 || used < 0.88 {
+				t.Error("that is too little")
+			}
+		}
+	}
+}
+
 func TestAFullEngineIsKeptBusyAndHidesLittleOfItsQueue(t *testing.T) {
-	for name, cost := range map[string]func(*rand.Rand) float64{
-		"even":  func(*rand.Rand) float64 { return 0.02 },
-		"wide":  func(r *rand.Rand) float64 { return 0.01 * math.Exp(r.NormFloat64()) },
-		"mixed": func(r *rand.Rand) float64 { return 0.005 + 0.095*float64(r.IntN(10)/9) },
-	} {
+	for name, cost := range costs {
 		for _, n := range []int{1, 2, 5, 8, 12, 64} {
 			for _, shares := range []bool{false, true} {
-				used, workers := engine{n, shares, cost}.saturate(slots.New(16), 100_000)
+				used, workers := engine{n, shares, cost}.saturate(slots.New(16), 100_000, 1)
 				t.Logf("%s costs, %d slots, shared %v: %.3f used by %.1f workers", name, n, shares, used, workers)
 				if used < 0.9 || workers > max(1.5*float64(n)+2, 4) {
 					t.Error("that is too few or too many")
