@@ -52,6 +52,7 @@ type Item[T any] struct {
 
 	arrived, started time.Time
 	work             time.Duration // Expect, or a guess if that is unknown
+	evictedAfter     time.Duration // how long it had run, if it has been evicted
 	running          bool
 	company          int           // how many ran as it began, itself included
 	sample           *slots.Sample // which is owed its time, if any
@@ -86,14 +87,16 @@ type Queue[T any] struct {
 
 	gauge      *slots.Gauge // nil without Config.Measure
 	bystanders bystanders
-	longHeld   map[tenant]int // scratch for mustLeaveRoom
+	quickest   quickest
+	slow       map[tenant]bool // those whose last request was long
+	longHeld   map[tenant]int  // scratch for countLong
 }
 
 // New returns an empty Queue.
 func New[T any](cfg Config) *Queue[T] {
 	// The clock of waits moves only as workers are handed out, and by a limited step. So to
 	// wait for one running request, however long, is no overload, and nor is a pause.
-	q := &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1, company: 1}, longHeld: map[tenant]int{}}
+	q := &Queue[T]{cfg: cfg, waiting: fair.New[*Item[T], use](credit, cfg.MaxWait/4), meter: meter{pace: 1, company: 1}, slow: map[tenant]bool{}, longHeld: map[tenant]int{}}
 	if cfg.Measure {
 		q.gauge = slots.New(cfg.Workers)
 	}
@@ -244,9 +247,7 @@ func (q *Queue[T]) Remove(now time.Time, it *Item[T], finished bool) choice.Repo
 	table.running--
 	table.ran(ran, finished)
 	it.client.State.ran(ran, finished)
-	if finished && ran <= longRequest {
-		q.bystanders.note(now, it.tenant())
-	}
+	q.judgeTenant(now, it.tenant(), ran, finished)
 	if it.sample != nil {
 		it.sample.Add(ran, finished)
 		it.sample = nil

@@ -71,10 +71,11 @@ func TestTheOrderOfService(t *testing.T) {
 // stream is requests that come at a steady rate, and what came of them.
 type stream struct {
 	flow          func(n int) fair.Flow
+	client        string
 	every, takes  time.Duration
 	expect        time.Duration // what routers say that they take
 	sent, refused int
-	done          int
+	done, evicted int
 	longest       time.Duration // of their waits
 	next          time.Time
 }
@@ -114,6 +115,7 @@ func (s *server) run(d time.Duration, streams ...*stream) {
 			i := slices.Index(s.running, it)
 			s.running, s.due = slices.Delete(s.running, i, i+1), slices.Delete(s.due, i, i+1)
 			s.Requeue(s.now, it)
+			it.Value.evicted++
 		}
 		for it := s.Next(s.now); it != nil; it = s.Next(s.now) {
 			start(it)
@@ -121,7 +123,7 @@ func (s *server) run(d time.Duration, streams ...*stream) {
 		for _, from := range streams {
 			for ; !from.next.After(s.now); from.next = from.next.Add(from.every) {
 				from.sent++
-				it := &backlog.Item[*stream]{Value: from, Flow: from.flow(from.sent), Terms: choice.Terms{Expect: from.expect}}
+				it := &backlog.Item[*stream]{Value: from, Client: from.client, Flow: from.flow(from.sent), Terms: choice.Terms{Expect: from.expect}}
 				if _, accepted := s.Add(s.now, it); !accepted {
 					from.refused++
 				} else if it.Running() {
@@ -288,6 +290,19 @@ func TestNoRequestIsLostAndNoWorkerIdlesWhateverRoutersSay(t *testing.T) {
 		tables, hadLong := map[uint64]bool{}, map[uint64]bool{} // of all requests so far
 		started := map[*item]time.Time{}
 		t.Repeat(map[string]func(*rapid.T){
+			"evict": func(t *rapid.T) {
+				it := q.Evict(now)
+				if it == nil {
+					t.Skip()
+				}
+				if !slices.ContainsFunc(inHand, func(older *item) bool { return older != it && older.Running() && !started[older].After(started[it]) }) {
+					t.Fatal("the oldest request was evicted")
+				}
+				q.Requeue(now, it)
+				delete(started, it)
+				for q.Next(now) != nil {
+				}
+			},
 			"add": func(t *rapid.T) {
 				it := request("", rapid.Uint32Range(0, 3).Draw(t, "flow"), anyTime.Draw(t, "expect"))
 				it.Yield = anyTime.Draw(t, "yield")

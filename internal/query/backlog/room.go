@@ -3,13 +3,33 @@ package backlog
 // This file keeps long requests from taking every worker. A fair order alone
 // cannot, since it acts only when a worker comes free.
 
-import (
-	"slices"
-	"time"
+import "time"
+
+const (
+	// A request is long once it has run for leastLong, and for longRatio times as long as the quickest of late.
+	leastLong, longRatio = 100 * time.Millisecond, 4
+	// A client whose request was not long has room left for it for leaveRoomFor.
+	leaveRoomFor = 10 * time.Second
+	// mostSlow bounds the tenants that are remembered as slow, since clients choose the names.
+	mostSlow = 1024
 )
 
-// A request is long once it has run for longRequest. A client whose request was quicker has room left for it for leaveRoomFor.
-const longRequest, leaveRoomFor = 100 * time.Millisecond, 10 * time.Second
+func longBeside(quick time.Duration) time.Duration { return max(leastLong, longRatio*quick) }
+
+// quickest has the least time that a request took in this period of leaveRoomFor, and in the last that had any.
+type quickest struct {
+	since      time.Time
+	this, last time.Duration
+}
+
+func (q *quickest) note(now time.Time, took time.Duration) {
+	if now.Sub(q.since) > leaveRoomFor {
+		*q = quickest{since: now, this: took, last: q.this}
+	}
+	q.this = min(q.this, took)
+}
+
+func (q *quickest) long() time.Duration { return longBeside(min(q.this, q.last)) }
 
 // tenant is a named client over all its tables and priorities, or else one flow.
 type tenant struct {
@@ -45,11 +65,43 @@ func (b *bystanders) beside(now time.Time, client tenant) bool {
 	return now.Sub(other.at) < leaveRoomFor
 }
 
-func (it *Item[T]) ranLong(now time.Time) bool { return now.Sub(it.started) > longRequest }
+// usualRun asks the table too, since a client's first request is on an account that all new names share.
+func (it *Item[T]) usualRun() time.Duration {
+	return max(min(it.client.State.usualRun, it.client.Table().State.usualRun), it.evictedAfter)
+}
 
-// usuallyLong asks the table too, since a client's first request is on an account that all new names share.
-func (it *Item[T]) usuallyLong() bool {
-	return min(it.client.State.usualRun, it.client.Table().State.usualRun) > longRequest
+// judgeTenant learns from a request that has given up its worker.
+func (q *Queue[T]) judgeTenant(now time.Time, client tenant, ran time.Duration, finished bool) {
+	if finished {
+		q.quickest.note(now, ran)
+	}
+	switch {
+	case ran > q.quickest.long():
+		if len(q.slow) >= mostSlow {
+			clear(q.slow)
+		}
+		q.slow[client] = true
+	case finished:
+		delete(q.slow, client)
+		q.bystanders.note(now, client)
+	}
+}
+
+// shares returns how many workers one named client's long requests may have, and everybody's.
+func (q *Queue[T]) shares() (forOne, forAll int) {
+	return max(q.Workers()/2, 1), max(3*q.Workers()/4, 1)
+}
+
+// countLong fills longHeld, and returns its sum.
+func (q *Queue[T]) countLong(isLong func(*Item[T]) bool) (all int) {
+	clear(q.longHeld)
+	for _, it := range q.running {
+		if isLong(it) {
+			q.longHeld[it.tenant()]++
+			all++
+		}
+	}
+	return all
 }
 
 // bar tells the requests that may not have a free worker. With a nil one, all may.
@@ -59,57 +111,71 @@ func (b bar[T]) bars(it *Item[T]) bool { return b != nil && b(it) }
 
 // mustLeaveRoom bars the clients of long requests, once those have three quarters of the workers, and a named one once it has half.
 func (q *Queue[T]) mustLeaveRoom(now time.Time) bar[T] {
-	forOne, forAll := max(q.Workers()/2, 1), max(3*q.Workers()/4, 1)
+	forOne, forAll := q.shares()
 	if len(q.running) < forOne {
 		return nil
 	}
-	clear(q.longHeld)
-	long := 0
-	for _, it := range q.running {
-		if it.ranLong(now) || it.usuallyLong() {
-			q.longHeld[it.tenant()]++
-			long++
-		}
-	}
-	if long < forOne {
+	long := q.quickest.long()
+	all := q.countLong(func(it *Item[T]) bool { return max(now.Sub(it.started), it.usualRun()) > long || q.slow[it.tenant()] })
+	if all < forOne {
 		return nil
 	}
 	return func(it *Item[T]) bool {
 		own := q.longHeld[it.tenant()]
-		hasShare := it.Client != "" && own >= forOne || long >= forAll && (own > 0 || it.usuallyLong())
+		hasShare := it.Client != "" && own >= forOne || all >= forAll && (own > 0 || it.usualRun() > long)
 		return hasShare && q.bystanders.beside(now, it.tenant())
 	}
 }
 
-// Evict returns a request that should be stopped and given to Requeue, or nil. There is one if long requests took
-// every worker before they were known to be long, and a client that has none now waits. It is
-// the youngest that is not its client's only one, and stays the same until it is removed.
+// Evict returns a request that should be stopped and given to Requeue, or nil. There is one if long requests took more
+// than their share before they were known to be long, and another client's request now waits. It is the
+// youngest of the client that has most, so a server's oldest request always goes on.
 func (q *Queue[T]) Evict(now time.Time) *Item[T] {
-	if q.waiting.Len() == 0 || len(q.running) < q.Workers() || !q.running[len(q.running)-1].ranLong(now) {
+	forOne, forAll := q.shares()
+	if len(q.running) < max(q.Workers(), 2) || now.Sub(q.running[forOne].started) <= leastLong {
 		return nil
 	}
-	held := map[tenant]int{}
-	for _, it := range q.running {
-		held[it.tenant()]++
-	}
-	shutOut := q.waiting.Next(func(it *Item[T]) bool {
-		return held[it.tenant()] > 0 || it.usuallyLong() || it.Expect > longRequest
-	})
+	shutOut, takes := q.quickestShutOut(now)
 	if shutOut == nil {
 		return nil
 	}
-	for _, it := range slices.Backward(q.running) {
-		if held[it.tenant()] > 1 {
-			q.bystanders.note(now, shutOut.Value.tenant())
-			return it
+	isLong := func(it *Item[T]) bool { return now.Sub(it.started) > longBeside(takes) }
+	all := q.countLong(isLong)
+	var evicted *Item[T]
+	most := 0
+	for _, it := range q.running {
+		own := q.longHeld[it.tenant()]
+		if isLong(it) && own >= most && (all > forAll || it.Client != "" && own > forOne) {
+			evicted, most = it, own
 		}
 	}
-	return nil
+	if evicted != nil { // Otherwise it could take the worker back.
+		q.quickest.note(now, takes)
+		q.bystanders.note(now, shutOut.tenant())
+	}
+	return evicted
+}
+
+// quickestShutOut returns the waiting request that should take least, of the clients that have no long one here.
+func (q *Queue[T]) quickestShutOut(now time.Time) (quickest *Item[T], takes time.Duration) {
+	q.countLong(func(it *Item[T]) bool { return now.Sub(it.started) > leastLong })
+	for w := range q.waiting.Firsts() {
+		it := w.Value
+		expect := it.Expect
+		if q.slow[it.tenant()] { // A newcomer's usualRun is that of other newcomers.
+			expect = max(expect, it.usualRun())
+		}
+		if q.longHeld[it.tenant()] == 0 && it.evictedAfter == 0 && (quickest == nil || expect < takes) {
+			quickest, takes = it, expect
+		}
+	}
+	return quickest, takes
 }
 
 // Requeue takes an evicted request's worker, and makes it wait ahead of its client's later ones. Call Next afterwards.
 func (q *Queue[T]) Requeue(now time.Time, it *Item[T]) {
 	q.Remove(now, it, false)
+	it.evictedAfter = now.Sub(it.started)
 	it.client = q.waiting.Account(it.Flow)
 	q.enqueue(it, it.arrived)
 }

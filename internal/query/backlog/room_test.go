@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/query/backlog"
-	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/internal/query/fair"
 )
 
 func TestSlowTenantsLeaveRoomBeforeAnyOfTheirRequestsHasEnded(t *testing.T) {
@@ -64,6 +64,52 @@ func TestAsManySlowTenantsAsWorkersLeaveRoom(t *testing.T) {
 	for tenant := range uint32(4) {
 		streams = append(streams, &stream{flow: of("t", tenant+1), takes: time.Minute, every: time.Minute})
 	}
-	newServer(4).run(5*time.Second, streams...)
-	testkit.KnownBug(t, "slow tenants with one worker each shut out a quick one", dashboard.done < dashboard.sent/2)
+	s := newServer(4)
+	s.run(5*time.Second, streams...)
+	if dashboard.done != dashboard.sent || dashboard.longest > 100*ms {
+		t.Errorf("the dashboard: %+v", dashboard)
+	}
+	s.run(2*time.Minute, dashboard)
+	for _, tenant := range streams[1:] {
+		if tenant.done != 1 {
+			t.Errorf("a tenant: %+v", tenant)
+		}
+	}
+}
+
+func TestATenantsQueueTakesNoMoreWorkersAsItsRequestsEnd(t *testing.T) {
+	s, dashboard := newServer(4), &stream{flow: of("t", 0), takes: ms, every: 5 * ms}
+	tenant := &stream{flow: of("t", 1), client: "acme", takes: 300 * ms, every: 100 * ms}
+	s.run(time.Second, dashboard, tenant)
+	tenant.evicted = 0
+	s.run(10*time.Second, dashboard, tenant)
+	burst := &stream{flow: func(n int) fair.Flow { return of(fmt.Sprint(n), 1)(0) }, client: "acme", takes: 300 * ms, every: 10 * ms}
+	s.run(10*time.Second, dashboard, burst)
+	if dashboard.longest > 0 || tenant.evicted+burst.evicted > 0 || burst.done < 50 {
+		t.Errorf("the dashboard waited %v, beside %+v and %+v", dashboard.longest, tenant, burst)
+	}
+}
+
+func TestATenantThatTookEveryWorkerGivesUpAllBeyondItsShare(t *testing.T) {
+	s, dashboard := newServer(16), &stream{flow: of("t", 0), takes: 8 * ms, every: ms}
+	tenant := &stream{flow: of("t", 1), client: "acme", takes: 20 * time.Second, every: ms}
+	s.run(16*ms, tenant)
+	s.run(5*time.Second, dashboard)
+	if dashboard.refused > 0 || tenant.evicted != 8 {
+		t.Errorf("%+v beside %+v", dashboard, tenant)
+	}
+}
+
+func TestRoomIsLeftForRequestsThatAreOnlyQuickByComparison(t *testing.T) {
+	for _, workers := range []int{2, 4} {
+		for _, takes := range []time.Duration{150 * ms, 400 * ms} {
+			s, dashboard := newServer(workers), &stream{flow: of("t", 0), takes: takes, expect: takes, every: time.Second}
+			tenant := &stream{flow: of("t", 1), client: "acme", takes: 20 * time.Second, every: 200 * ms}
+			s.run(30*time.Second, tenant)
+			s.run(time.Minute, dashboard, tenant)
+			if dashboard.done < 59 || dashboard.longest > 10*ms || tenant.done < 3*workers/2 {
+				t.Errorf("%d workers: %+v beside %+v", workers, dashboard, tenant)
+			}
+		}
+	}
 }

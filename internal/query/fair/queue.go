@@ -10,6 +10,7 @@ package fair
 
 import (
 	"container/list"
+	"iter"
 	"maps"
 	"time"
 )
@@ -137,14 +138,25 @@ func (q *Queue[T, S]) Tables() []*Account[T, S] { return q.root.busy }
 // Next returns the waiter whose turn it is, or nil, and does not remove it. It passes over
 // each client whose first waiter is barred, unless that is nil.
 func (q *Queue[T, S]) Next(barred func(T) bool) *Waiter[T, S] {
-	for _, table := range q.root.busy {
-		for _, client := range table.busy {
-			if w := waiterAt[T, S](client.waiters.Front()); barred == nil || !barred(w.Value) {
-				return w
-			}
+	for w := range q.Firsts() {
+		if barred == nil || !barred(w.Value) {
+			return w
 		}
 	}
 	return nil
+}
+
+// Firsts yields the first waiter of each client, in the order of their turns.
+func (q *Queue[T, S]) Firsts() iter.Seq[*Waiter[T, S]] {
+	return func(yield func(*Waiter[T, S]) bool) {
+		for _, table := range q.root.busy {
+			for _, client := range table.busy {
+				if !yield(waiterAt[T, S](client.waiters.Front())) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Ahead returns the waiter of the same client that is served just before w, or nil.
