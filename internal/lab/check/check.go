@@ -33,6 +33,8 @@ type Options struct {
 	// Overload says that the load was meant to be too much. Refusals for load
 	// and timeouts are then misses, but not violations.
 	Overload bool
+	// Greedy, if set, names the one client of whose queries that is true.
+	Greedy string
 }
 
 // checker holds one history as it is being judged.

@@ -121,6 +121,7 @@ var broken = []edit{
 	{"the final placement differs", check.Durable, func(s *story) { s.final[0] = s.placement[0] }},
 
 	{"a router refuses for no reason", check.Unexplained, func(s *story) { s.ask(refusal(5, 503)) }},
+	{"a router refuses another client than the greedy one", check.Unexplained, func(s *story) { s.options.Greedy = "acme"; s.ask(refusal(5, 429)) }},
 	{"a router refuses for load at a normal load", check.Unexplained, func(s *story) { s.ask(refusal(5, 429)) }},
 	{"a router refuses for load though a replica is well", check.Unexplained, func(s *story) {
 		s.fault(trace.Pause, 4, 6, "x")
@@ -185,6 +186,11 @@ var excused = []edit{
 		s.ask(lacking(answer(40, 13, "a", "c"), "b"))
 	}},
 	{name: "a segment's only replica is paused, and so full", do: func(s *story) { s.fault(trace.Pause, 4, 6, "y"); s.ask(serverFull(5, "y")) }},
+	{name: "the greedy client is refused", do: func(s *story) {
+		x := refusal(5, 429)
+		s.options.Greedy, x.Query.Client = "acme", "acme"
+		s.ask(x)
+	}},
 	{name: "overload was meant", do: func(s *story) { s.options.Overload = true; s.ask(refusal(5, 429)) }},
 	{name: "two machines' requests may have overlapped", do: func(s *story) {
 		s.remote = []recording.Exchange{aged(answer(1.503-remoteBehind, 10, "a", "b"), 1, false)}

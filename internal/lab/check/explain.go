@@ -23,6 +23,7 @@ func (j *judge) explain() {
 	case s.outcome == complete, x.HTTP == http.StatusNotFound && s.versioned:
 	case router.silent.meets(s.due, s.done):
 	case j.Overload && (x.HTTP == 0 || x.HTTP == http.StatusTooManyRequests || timedOut(x.Answer)):
+	case j.Greedy != "" && x.Query.Client == j.Greedy && (x.HTTP == http.StatusTooManyRequests || timedOut(x.Answer)):
 	case x.Query.MaxAgeMS > 0 && s.outcome == refused && missing == nil && cutOff():
 	case x.HTTP == http.StatusTooManyRequests && slices.ContainsFunc(j.matches, j.needsFullServer):
 	case missing == nil || missing.Count == 0:

@@ -163,8 +163,8 @@ func (b *Bench) runAndRead(ctx context.Context, opts run.Options, round Round, r
 		}
 	}
 	opts.Trace.Queries = b.payload.On(opts.Trace.Queries)
-	if round.Name == slowTenant {
-		opts.Trace.Queries = withSlowTenant(opts.Trace.Queries)
+	if round.tenant != nil {
+		opts.Trace.Queries = round.tenant.joins(opts.Trace.Queries)
 	}
 	opts.Trace.Faults = append(opts.Trace.Faults, faults...)
 	result, err := run.Run(ctx, opts)

@@ -28,6 +28,10 @@ type Drill struct {
 	Shapes func(*gen.Traffic)
 	// Targets are what the run must meet, besides the promises.
 	Targets []Target
+	// Greedy is as in check.Options.
+	Greedy string
+
+	tenant *tenant // if any
 }
 
 // Round is one run on a cluster.

@@ -107,8 +107,9 @@ func (b *Bench) runWatched(ctx context.Context, opts run.Options, round Round) (
 	lag, lostBefore := &lagWatch{Injector: faults, bench: b}, b.workersLost()
 	opts.Cluster = lag
 	opts.DefaultPatience = round.LosesZone
+	opts.Check.Greedy = round.Greedy
 	o.Result, err = b.runAndRead(ctx, opts, round, func(history recording.Dir) (err error) {
-		if round.Name == slowTenant {
+		if round.tenant != nil {
 			o.Tenant, err = tenantCost(history)
 			return err
 		}

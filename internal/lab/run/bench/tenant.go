@@ -15,37 +15,55 @@ import (
 const (
 	slowTenant = "slow-tenant"
 	// The tenant comes and goes, so that a busy host slows both measurements alike.
-	// It sends enough to take every worker of three replicas, and too few to be refused.
-	tenantStarts, tenantStops, tenantCycle trace.Millis = 2500, 4500, 9000
-	tenantEvery, tenantTakes               trace.Millis = 125, 2000
+	// In each cycle it sends from tenantStarts to tenantStops.
+	tenantStarts, tenantStops trace.Millis = 2500, 4500
 )
 
-func tenantDrills() []Drill {
-	// Stubs that take no time have no limit on workers either. A model from the command line comes later, and wins.
-	workers := func(c *cluster.Options) { c.ServerFlags = append([]string{"--work=reference"}, c.ServerFlags...) }
-	return []Drill{{Name: slowTenant, Settle: 3 * tenantCycle.Duration(), Needs: workers, Targets: []Target{tenantSlowsOthersAtMost(1.5)}}}
+// tenant is a client that sends slow queries for what others are reading.
+type tenant struct {
+	cycle, every, takes trace.Millis
+	// asks is given the query that others sent as the tenant began this cycle, and their latest.
+	asks func(first, latest client.Query, phase trace.Millis) client.Query
 }
 
-// withSlowTenant adds slow queries for one moment of a table that others are reading.
-func withSlowTenant(queries iter.Seq2[trace.Query, error]) iter.Seq2[trace.Query, error] {
+func tenantDrills() []Drill {
+	// This one asks for whole tables, and for far more than the servers can do.
+	wide := tenant{cycle: 6000, every: 100, takes: 900, asks: func(_, latest client.Query, phase trace.Millis) client.Query {
+		return client.Query{Table: latest.Table, TimeoutMS: int64(tenantStops + 1000 - phase)}
+	}}
+	// This one asks for enough to take every worker of three replicas.
+	narrow := tenant{cycle: 9000, every: 125, takes: 2000, asks: func(first, _ client.Query, _ trace.Millis) client.Query {
+		first.End, first.TimeoutMS = new(*first.Start+1), 8000
+		return first
+	}}
+	// Stubs that take no time have no limit on workers either. A model from the command line comes later, and wins.
+	workers := func(c *cluster.Options) { c.ServerFlags = append([]string{"--work=reference"}, c.ServerFlags...) }
+	targets := []Target{tenantSlowsOthersAtMost(1.5)}
+	return []Drill{
+		{Name: slowTenant, Settle: 4 * wide.cycle.Duration(), Needs: workers, Targets: targets, tenant: &wide, Greedy: slowTenant},
+		{Name: slowTenant + "-narrow", Settle: 3 * narrow.cycle.Duration(), Needs: workers, Targets: targets, tenant: &narrow},
+	}
+}
+
+// joins adds the tenant's queries to others'.
+func (t *tenant) joins(queries iter.Seq2[trace.Query, error]) iter.Seq2[trace.Query, error] {
 	return func(yield func(trace.Query, error) bool) {
 		var next trace.Millis
-		var slow client.Query
+		var first client.Query
 		for q, err := range queries {
 			if !yield(q, err) {
 				return
 			}
-			phase := trace.ToMillis(q.At.Duration() % tenantCycle.Duration())
+			phase := trace.ToMillis(q.At.Duration() % t.cycle.Duration())
 			if err != nil || q.At < next || phase < tenantStarts || phase > tenantStops || q.Start == nil {
 				continue
 			}
 			if q.At > next+tenantStarts/2 { // A new cycle has begun.
-				slow = q.Query
-				slow.End, slow.Client, slow.TimeoutMS = new(*q.Start+1), slowTenant, int64(4*tenantTakes)
+				first = q.Query
 			}
-			next = q.At + tenantEvery
-			q.Query = slow
-			q.Payload = fmt.Appendf(nil, `{"at":%d,"delay_ms":%d}`, int(q.At), int(tenantTakes))
+			next = q.At + t.every
+			q.Query = t.asks(first, q.Query, phase)
+			q.Client, q.Payload = slowTenant, fmt.Appendf(nil, `{"at":%v,"delay_ms":%d}`, float64(q.At), int(t.takes))
 			if !yield(q, nil) {
 				return
 			}
