@@ -54,6 +54,7 @@ type Item[T any] struct {
 	work             time.Duration // Expect, or a guess if that is unknown
 	evictedAfter     time.Duration // how long it had run, if it has been evicted
 	running          bool
+	apart            bool          // as keptApart said when it came
 	company          int           // how many ran as it began, itself included
 	sample           *slots.Sample // which is owed its time, if any
 	client           *fair.Account[*Item[T], use]
@@ -83,6 +84,9 @@ type Queue[T any] struct {
 	waiting *fair.Queue[*Item[T], use]
 	running []*Item[T]
 	queued  time.Duration // the work of all that wait
+	// The part of that, and of the requests that wait, which is kept apart.
+	queuedApart  time.Duration
+	waitingApart int
 	meter
 
 	gauge      *slots.Gauge // nil without Config.Measure
@@ -121,6 +125,7 @@ func (q *Queue[T]) Add(now time.Time, it *Item[T]) (wait time.Duration, accepted
 	if it.work == 0 {
 		it.work = max(table.State.usualRun, choice.Handling)
 	}
+	it.apart = q.keptApart(now, it)
 	if q.hasWorkerFor(now, it) {
 		q.start(now, it)
 		return 0, true
@@ -133,7 +138,10 @@ func (q *Queue[T]) Add(now time.Time, it *Item[T]) (wait time.Duration, accepted
 		overtaken++
 		overtakenWork += w.Value.work
 	}
-	wait = q.waitBehind(now, q.queued-overtakenWork)
+	if !it.apart {
+		overtakenWork += q.queuedApart
+	}
+	wait = q.waitBehind(now, max(q.queued-overtakenWork, 0))
 	// Its table's other clients take turns with its own, so not all of their requests are ahead of it.
 	ahead := min(table.Len()-overtaken, it.client.Rank()+(it.client.Len()-overtaken)*table.Clients())
 	if table.Len()+q.waiting.Len() >= 2*mostWaiting || q.overloads(now, it, ahead) {
@@ -224,12 +232,20 @@ func (q *Queue[T]) charge(it *Item[T], took time.Duration) {
 func (q *Queue[T]) enqueue(it *Item[T], turn time.Time) {
 	it.waiter = q.waiting.Push(it.client, it, turn)
 	q.queued += it.work
+	if it.apart {
+		q.queuedApart += it.work
+		q.waitingApart++
+	}
 }
 
 func (q *Queue[T]) unqueue(it *Item[T]) {
 	q.waiting.Remove(it.waiter)
 	it.waiter = nil
 	q.queued -= it.work
+	if it.apart {
+		q.queuedApart -= it.work
+		q.waitingApart--
+	}
 }
 
 // Remove ends a request, which either finished its work or was cut short, and
@@ -253,7 +269,10 @@ func (q *Queue[T]) Remove(now time.Time, it *Item[T], finished bool) choice.Repo
 		it.sample = nil
 	}
 	q.charge(it, max(ran-min(it.work, mostAdvance), 0))
-	q.ran(it.Expect, ran, it.company, finished)
+	// If others were quick meanwhile, the time was the tenant's doing and not the server's.
+	if !q.keptApart(now, it) || !q.bystanders.last(it.tenant()).After(it.started) {
+		q.ran(it.Expect, ran, it.company, finished)
+	}
 	return choice.Report{Load: q.Load(now), Queued: it.started.Sub(it.arrived), Ran: ran}
 }
 

@@ -12,6 +12,8 @@ const (
 	paceWeight = 0.15
 	// A slow server has recovered if a request is so many times as quick as its pace.
 	recovered = 3
+	// mostSurcharge is more than sound servers differ by.
+	mostSurcharge = 3
 	// busyMemory is about how long a worker's time counts toward Load.Busy.
 	busyMemory = 250 * time.Millisecond
 )
@@ -58,16 +60,22 @@ func (q *Queue[T]) Pace() float32 { return q.pace }
 // Load describes the server now.
 func (q *Queue[T]) Load(now time.Time) choice.Load {
 	load := choice.Load{Pace: q.pace, Busy: q.busy, Workers: q.Workers(), Requests: q.Len()}
-	if q.Len() >= q.Workers() {
-		load.Wait = q.waitBehind(now, q.queued)
+	if q.Len()-q.waitingApart >= q.Workers() {
+		load.Wait = q.waitBehind(now, q.queued-q.queuedApart)
 	}
 	if q.gauge != nil {
 		// Nobody has stated the engine's capacity, so the pace may be that of a queue inside it. Such a
 		// server would look slow long after it had fallen idle, and quick while routers filled it.
-		crowding := float32(min(len(q.running)+1, q.Workers())) / q.company
-		load.Pace = min(max(q.pace*crowding, choice.LeastPace), choice.MostPace)
+		load.Pace *= float32(min(len(q.running)+1, q.Workers())) / q.company
 	}
+	load.Pace = min(max(load.Pace*q.surcharge(), choice.LeastPace), choice.MostPace)
 	return load
+}
+
+// surcharge raises the pace for the requests that are kept apart. Their wait is not reported, since
+// everybody would flee it, so nothing else keeps routers from sending them all to one server.
+func (q *Queue[T]) surcharge() float32 {
+	return min(1+float32(q.waitingApart)/float32(max(q.Workers()/2, 1)), mostSurcharge)
 }
 
 // waitBehind estimates when a worker will be free, after so much more work has been started.
@@ -79,7 +87,7 @@ func (q *Queue[T]) waitBehind(now time.Time, ahead time.Duration) time.Duration 
 		// longer it has taken, the longer it will.
 		left := max(expect-elapsed, expect/8, (elapsed-expect)/2)
 		soonest = min(soonest, left)
-		if left > expect {
+		if left > expect || it.apart {
 			serving-- // The queue cannot count on that worker.
 		}
 	}

@@ -10,8 +10,8 @@ const (
 	leastLong, longRatio = 100 * time.Millisecond, 4
 	// A client whose request was not long has room left for it for leaveRoomFor.
 	leaveRoomFor = 10 * time.Second
-	// mostSlow bounds the tenants that are remembered as slow, since clients choose the names.
-	mostSlow = 1024
+	// mostJudged bounds the tenants that are remembered, since clients choose the names.
+	mostJudged = 4096
 )
 
 func longBeside(quick time.Duration) time.Duration { return max(leastLong, longRatio*quick) }
@@ -57,12 +57,16 @@ func (b *bystanders) note(now time.Time, client tenant) {
 	b[0].client, b[0].at = client, now
 }
 
-func (b *bystanders) beside(now time.Time, client tenant) bool {
-	other := b[0]
-	if other.client == client {
-		other = b[1]
+// last returns when any other client last wanted room.
+func (b *bystanders) last(client tenant) time.Time {
+	if b[0].client == client {
+		return b[1].at
 	}
-	return now.Sub(other.at) < leaveRoomFor
+	return b[0].at
+}
+
+func (b *bystanders) beside(now time.Time, client tenant) bool {
+	return now.Sub(b.last(client)) < leaveRoomFor
 }
 
 // usualRun asks the table too, since a client's first request is on an account that all new names share.
@@ -75,16 +79,29 @@ func (q *Queue[T]) judgeTenant(now time.Time, client tenant, ran time.Duration, 
 	if finished {
 		q.quickest.note(now, ran)
 	}
-	switch {
-	case ran > q.quickest.long():
-		if len(q.slow) >= mostSlow {
-			clear(q.slow)
-		}
-		q.slow[client] = true
-	case finished:
-		delete(q.slow, client)
+	long := ran > q.quickest.long()
+	if !long && !finished {
+		return
+	}
+	if len(q.slow) >= mostJudged {
+		clear(q.slow)
+	}
+	q.slow[client] = long
+	if !long {
 		q.bystanders.note(now, client)
 	}
+}
+
+// mayBeSlow is true of a new name too, whose first requests could otherwise take every worker.
+func (q *Queue[T]) mayBeSlow(client tenant) bool {
+	slow, judged := q.slow[client]
+	return slow || !judged && client.name != ""
+}
+
+// keptApart reports whether a request is of a named client that is now held to its share. What
+// a server reports is for everybody else, who does not wait for such requests.
+func (q *Queue[T]) keptApart(now time.Time, it *Item[T]) bool {
+	return it.Client != "" && q.slow[it.tenant()] && q.bystanders.beside(now, it.tenant())
 }
 
 // shares returns how many workers one named client's long requests may have, and everybody's.
@@ -116,7 +133,9 @@ func (q *Queue[T]) mustLeaveRoom(now time.Time) bar[T] {
 		return nil
 	}
 	long := q.quickest.long()
-	all := q.countLong(func(it *Item[T]) bool { return max(now.Sub(it.started), it.usualRun()) > long || q.slow[it.tenant()] })
+	all := q.countLong(func(it *Item[T]) bool {
+		return max(now.Sub(it.started), it.usualRun()) > long || q.mayBeSlow(it.tenant())
+	})
 	if all < forOne {
 		return nil
 	}
@@ -177,5 +196,6 @@ func (q *Queue[T]) Requeue(now time.Time, it *Item[T]) {
 	q.Remove(now, it, false)
 	it.evictedAfter = now.Sub(it.started)
 	it.client = q.waiting.Account(it.Flow)
+	it.apart = q.keptApart(now, it)
 	q.enqueue(it, it.arrived)
 }

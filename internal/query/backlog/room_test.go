@@ -113,3 +113,22 @@ func TestRoomIsLeftForRequestsThatAreOnlyQuickByComparison(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowTenantsQueueIsNotReportedAsOthersWaitAndYetSteersRouters(t *testing.T) {
+	s, dashboard := newServer(4), &stream{flow: of("t", 0), takes: ms, expect: ms, every: 200 * ms}
+	s.run(5*time.Second, dashboard, &stream{flow: of("t", 1), client: "acme", takes: 500 * ms, expect: 20 * ms, every: 100 * ms})
+	if load := s.Load(s.now); load.Requests <= 4 || load.Wait > 0 || s.Pace() > 1.5 || load.Pace < 2*s.Pace() {
+		t.Errorf("it reports %+v", load)
+	}
+}
+
+func TestANewClientGetsEveryWorkerOnlyOnceItHasBeenQuick(t *testing.T) {
+	s := newServer(4)
+	s.run(time.Second, &stream{flow: of("t", 0), takes: ms, every: 50 * ms})
+	newcomer := &stream{flow: of("t", 1), client: "acme", takes: 20 * ms, every: ms}
+	for _, want := range []int{2, 4} {
+		if s.run(15*ms, newcomer); len(s.running) != want {
+			t.Errorf("it has %d workers, want %d", len(s.running), want)
+		}
+	}
+}
