@@ -2,17 +2,22 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"net/http"
+	"runtime"
+	"runtime/debug"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/lab/engine"
 )
 
-// slowEngine gives an engine so many slots. A query holds one for the milliseconds that its payload gives.
+// slowEngine works on each query for the milliseconds that its payload gives.
 type slowEngine struct {
 	http.Handler
-	slots chan struct{}
-	// slice is how long a query keeps a slot before it waits for another. A short one shares the slots as cores are shared.
-	slice time.Duration
+	work func(context.Context, time.Duration) error
 }
 
 func (e slowEngine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -22,8 +27,8 @@ func (e slowEngine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	var asked struct{ Payload struct{ MS int } }
 	err := json.NewDecoder(r.Body).Decode(&asked)
-	for left := time.Duration(asked.Payload.MS) * time.Millisecond; left > 0 && err == nil; left -= e.slice {
-		err = e.hold(r.Context(), min(left, e.slice))
+	if err == nil {
+		err = e.work(r.Context(), time.Duration(asked.Payload.MS)*time.Millisecond)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -32,10 +37,24 @@ func (e slowEngine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write([]byte(`{"result":[],"missing":[]}`)) // The sidecar may have hung up.
 }
 
-func (e slowEngine) hold(ctx context.Context, d time.Duration) error {
+// timers has a query hold one of so many slots, and uses no core.
+type timers struct {
+	slots chan struct{}
+	// slice is how long a query keeps a slot before it waits for another. A short one shares the slots as cores are shared.
+	slice time.Duration
+}
+
+func (t timers) work(ctx context.Context, d time.Duration) (err error) {
+	for left := d; left > 0 && err == nil; left -= t.slice {
+		err = t.hold(ctx, min(left, t.slice))
+	}
+	return err
+}
+
+func (t timers) hold(ctx context.Context, d time.Duration) error {
 	select {
-	case e.slots <- struct{}{}:
-		defer func() { <-e.slots }()
+	case t.slots <- struct{}{}:
+		defer func() { <-t.slots }()
 	case <-ctx.Done():
 	}
 	select {
@@ -43,4 +62,35 @@ func (e slowEngine) hold(ctx context.Context, d time.Duration) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// serveCommand makes this program an engine that computes.
+const serveCommand = "serve"
+
+// serve has a thread for each query, so that the kernel shares out the cores.
+func serve(disk, port, name string) error {
+	runtime.GOMAXPROCS(512)
+	debug.SetGCPercent(-1) // A collection would wait for every thread's turn.
+	handler, err := engine.Handler(disk, name)
+	if err != nil {
+		return err
+	}
+	server := http.Server{Addr: "127.0.0.1:" + port, Handler: slowEngine{handler, compute}, ReadHeaderTimeout: time.Minute}
+	return server.ListenAndServe()
+}
+
+// compute hashes until its thread has had d of a core.
+func compute(ctx context.Context, d time.Duration) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var began, now unix.Timespec
+	var block [32 << 10]byte
+	err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &began)
+	for err == nil && now.Nano()-began.Nano() < d.Nanoseconds() {
+		block[0] = sha256.Sum256(block[:])[0]
+		if err = ctx.Err(); err == nil {
+			err = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now)
+		}
+	}
+	return err
 }

@@ -1,5 +1,5 @@
 // Workers compares a sidecar that measures its engine with ones that are given --workers.
-// Each case has a cluster of its own, with three engines that take time by timers.
+// Each case has a cluster of its own, and all run at once.
 //
 //	go run -C experiments ./workers -binary TIDEMARK -slots 2 -seed 1
 package main
@@ -11,10 +11,11 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,7 +23,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
-	"github.com/tidemark/tidemark/internal/lab/engine"
 )
 
 var (
@@ -32,32 +32,43 @@ var (
 	each   = flag.Int("clients", 0, "for each engine (default: enough to fill every worker)")
 	warmup = flag.Duration("warmup", 25*time.Second, "load before the measurement")
 	span   = flag.Duration("span", 15*time.Second, "of the measurement")
+
+	kinds     = flag.String("kinds", "queues,shares", "of engine: those take time by timers, and computes and sqlite are pinned to -slots cores each")
+	flags     = flag.String("workers", "", "values of --workers to compare, with 0 for none (default: 0, -slots, twice that, and 32)")
+	engines   = flag.Int("engines", 3, "in each case")
+	firstCore = flag.Int("first-core", 0, "that an engine is pinned to")
 )
 
-var servers = []string{"a", "b", "c"}
+// processes are the engines that have their own.
+var processes sync.WaitGroup
 
 // unitMS is what most queries take.
 func unitMS() int { return max(30, 3**slots/2) }
 
 func main() {
 	flag.Parse()
+	if flag.Arg(0) == serveCommand {
+		log.Fatal(serve(flag.Arg(1), flag.Arg(2), flag.Arg(3)))
+	}
 	var cases errgroup.Group
-	for kind, slice := range map[string]time.Duration{"queues": time.Hour, "shares": time.Duration(unitMS()) * time.Millisecond} {
+	for kind := range strings.SplitSeq(*kinds, ",") {
 		// The engine's own count is what asking it would give.
-		for _, workers := range []int{0, *slots, 2 * *slots, 32} {
+		for workers := range strings.SplitSeq(cmp.Or(*flags, fmt.Sprintf("0,%d,%d,32", *slots, 2**slots)), ",") {
 			cases.Go(func() error {
-				line, err := measure(slice, workers)
-				fmt.Printf("seed %d, %d slots, %s, --workers %3d: %s\n", *seed, *slots, kind, workers, line)
+				line, err := measure(kind, workers)
+				fmt.Printf("seed %d, %d slots, %s, --workers %3s: %s\n", *seed, *slots, kind, workers, line)
 				return err
 			})
 		}
 	}
-	if err := cases.Wait(); err != nil {
+	err := cases.Wait()
+	processes.Wait()
+	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func measure(slice time.Duration, workers int) (string, error) {
+func measure(kind, workers string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), *warmup+*span+time.Minute)
 	defer cancel()
 	dir, err := os.MkdirTemp("", "tidemark-workers-")
@@ -66,21 +77,30 @@ func measure(slice time.Duration, workers int) (string, error) {
 	}
 	defer os.RemoveAll(dir)
 	opts := cluster.Options{Dir: filepath.Join(dir, "cluster"), Binary: *binary, Stores: 1, Routers: 1, Nodes: map[string]cluster.NodeOptions{}}
-	for i, name := range servers {
+	var servers []string
+	var pins pinned
+	for i := range *engines {
+		name := fmt.Sprint("engine-", i)
+		servers = append(servers, strconv.Quote(name))
 		disk, err := os.MkdirTemp(dir, name)
 		if err != nil {
 			return "", err
 		}
-		handler, err := engine.Handler(disk, name)
+		url, err := pins.startEngine(ctx, kind, disk, name)
 		if err != nil {
 			return "", err
 		}
-		e := httptest.NewServer(slowEngine{handler, make(chan struct{}, *slots), slice})
-		defer e.Close()
-		opts.Nodes[fmt.Sprint("server:", i)] = cluster.NodeOptions{Flags: []string{"--engine=" + e.URL, fmt.Sprint("--workers=", workers)}}
+		opts.Nodes[fmt.Sprint("server:", i)] = cluster.NodeOptions{Flags: []string{"--engine=" + url, "--workers=" + workers}}
+	}
+	segment := filepath.Join(dir, "segment.db")
+	if kind == "sqlite" {
+		if err := writeSegment(ctx, segment); err != nil {
+			return "", err
+		}
 	}
 	opts.Placement = filepath.Join(dir, "placement.jsonl")
-	if err := os.WriteFile(opts.Placement, []byte(`{"table":"t","segment":"s","uri":"none","content":"1","replicas":["a","b","c"]}`+"\n"), 0o600); err != nil {
+	line := fmt.Appendf(nil, `{"table":"t","segment":"s","uri":%q,"content":"1","replicas":[%s]}`+"\n", segment, strings.Join(servers, ","))
+	if err := os.WriteFile(opts.Placement, line, 0o600); err != nil {
 		return "", err
 	}
 	c, err := cluster.Start(ctx, opts)
@@ -88,11 +108,11 @@ func measure(slice time.Duration, workers int) (string, error) {
 		return "", err
 	}
 	defer c.Stop()
-	return load(ctx, c.Router(0)), nil
+	return load(ctx, kind, pins, c.Router(0)), nil
 }
 
 // load has clients that ask in turn. A tenth of the queries take ten times as long.
-func load(ctx context.Context, router *client.Router) string {
+func load(ctx context.Context, kind string, pins pinned, router *client.Router) string {
 	var (
 		clients sync.WaitGroup
 		mu      sync.Mutex
@@ -101,12 +121,12 @@ func load(ctx context.Context, router *client.Router) string {
 		refused int
 	)
 	from := time.Now().Add(*warmup)
-	for n := range len(servers) * cmp.Or(*each, max(2**slots, 36)) {
+	for n := range *engines * cmp.Or(*each, max(2**slots, 36)) {
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(*seed, uint64(n)))
 			for time.Since(from) < *span {
 				ms, began := unitMS()*(1+9*(random.IntN(10)/9)), time.Now()
-				answer, err := router.Query(ctx, client.Query{Table: "t", Payload: fmt.Appendf(nil, `{"ms":%d,"n":%d}`, ms, random.Uint32())})
+				answer, err := router.Query(ctx, client.Query{Table: "t", Payload: payload(kind, ms, random.Uint32())})
 				mu.Lock()
 				switch at := time.Since(from); {
 				case at < 0 || at > *span:
@@ -123,11 +143,16 @@ func load(ctx context.Context, router *client.Router) string {
 			}
 		})
 	}
+	time.Sleep(time.Until(from))
+	had := -pins.had()
+	time.Sleep(*span)
+	had += pins.had()
 	clients.Wait()
 	if len(times) == 0 {
 		return "no answers"
 	}
 	slices.Sort(times)
-	return fmt.Sprintf("%.0f%% of the slots' time was useful; %.0f answers a second; p99 %d ms; %d refused",
-		100*work.Seconds()/span.Seconds()/float64(len(servers)**slots), float64(len(times))/span.Seconds(), times[len(times)*99/100].Milliseconds(), refused)
+	percent := func(d time.Duration) float64 { return 100 * d.Seconds() / span.Seconds() / float64(*engines**slots) }
+	return fmt.Sprintf("%.0f%% of the slots' time was useful, and pinned engines had %.0f%%; %.0f answers a second; p99 %d ms; %d refused",
+		percent(work), percent(had), float64(len(times))/span.Seconds(), times[len(times)*99/100].Milliseconds(), refused)
 }
