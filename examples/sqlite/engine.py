@@ -250,5 +250,5 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         self.do_POST() if self.path == "/segments" else self.send_error(404)
 
-http.server.ThreadingHTTPServer.request_queue_size = 128  # The default, 5, is fewer than the sidecar opens at once.
+http.server.ThreadingHTTPServer.request_queue_size = 512  # The default, 5, is fewer than the sidecar opens at once.
 http.server.ThreadingHTTPServer(("127.0.0.1", port), Handler).serve_forever()
