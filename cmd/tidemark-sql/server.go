@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/command"
@@ -15,6 +17,8 @@ func newServerCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return server.Run(cmd.Context(), cfg) },
 	}
+	// As on other servers, that is about a tenth of the default timeout, which for a statement is a minute.
+	cfg.MaxWait = 5 * time.Second
 	command.AddServerFlags(cmd, &cfg.Config)
 	cmd.Flags().IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default: one for each core)")
 	cmd.Flags().StringVar(&cfg.Streams, "streams", "", "folder of the JSON Lines files that growing segments follow")

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ func newServerCommand() *cobra.Command {
 	return cmd
 }
 
-// AddServerFlags gives cmd the flags of every data server.
+// AddServerFlags gives cmd the flags of every data server. A MaxWait that cfg has already is the default.
 func AddServerFlags(cmd *cobra.Command, cfg *dataserver.Config) {
 	var zone, tier string
 	flags := cmd.Flags()
@@ -64,7 +65,7 @@ func AddServerFlags(cmd *cobra.Command, cfg *dataserver.Config) {
 	flags.StringVar(&zone, "zone", "", "zone label, for replica policies")
 	flags.StringVar(&tier, "tier", "", "tier label, for replica policies")
 	flags.StringToStringVar(&cfg.Attrs, "label", map[string]string{}, "other labels, as NAME=VALUE, which a query can prefer")
-	flags.DurationVar(&cfg.MaxWait, "max-wait", dataserver.DefaultMaxWait, "turn away a table's requests once they wait about this long for a worker")
+	flags.DurationVar(&cfg.MaxWait, "max-wait", cmp.Or(cfg.MaxWait, dataserver.DefaultMaxWait), "turn away a table's requests once they wait about this long for a worker")
 	for _, name := range []string{"name", "dir", "identity", "stores"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
