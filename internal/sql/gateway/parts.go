@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,23 +32,49 @@ type attempt struct {
 // partsAtOnce bounds the results that one statement holds outside DuckDB's memory.
 const partsAtOnce = 4
 
-// gather fills the parts' tables.
+// gather fills the parts' tables. They share the router's memory, so one may be refused for the others' sake, and would be
+// on every retry. It is sent again by itself, as are those that had not been sent.
 func (a *attempt) gather(ctx context.Context, conn *duck.Conn, parts []*split.Part) error {
+	left, err := a.gatherTogether(ctx, conn, parts)
+	if err != nil {
+		return err
+	}
+	for _, part := range left {
+		if _, err := a.gatherTogether(ctx, conn, []*split.Part{part}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gatherTogether returns the parts that it left for want of room, if it was given several.
+func (a *attempt) gatherTogether(ctx context.Context, conn *duck.Conn, parts []*split.Part) (left []*split.Part, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partsAtOnce)
-	var mu sync.Mutex // for conn and the answer
+	var mu sync.Mutex // for conn, the answer and left
+	var crowded atomic.Bool
+	left = slices.Clone(parts)
 	for _, part := range parts {
 		group.Go(func() error {
+			if crowded.Load() {
+				return nil
+			}
 			answer, err := a.send(ctx, part)
+			if answer.Reason == Overloaded && len(parts) > 1 {
+				crowded.Store(true)
+				return nil
+			}
 			if err != nil {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			left = slices.DeleteFunc(left, func(other *split.Part) bool { return other == part })
 			return a.take(ctx, conn, part, answer)
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	return left, err
 }
 
 // send returns only a complete answer.
