@@ -67,6 +67,17 @@ func TestASlowQueryAmongFastOnesRunsOnOneReplicaWithHedgingOff(t *testing.T) {
 	}
 }
 
+// completeOrTimedOut is for a short timeout, which a busy machine can use up. That
+// such queries are complete is held in simulated time, by TestRetriesAndHedgesStayWithinOneBudget.
+func (s *scene) completeOrTimedOut(q client.Query) {
+	answer, err := s.Router(0).Query(s.t.Context(), unshared(q))
+	timedOut := answer.Reason == "timeout" || answer.Missing != nil && answer.Missing.Count > 0 &&
+		!slices.ContainsFunc(answer.Missing.Segments, func(m client.MissingSegment) bool { return m.Reason != "timeout" })
+	if answer.Status != client.Complete && !timedOut {
+		s.t.Errorf("a query got %s %s %+v, %v", answer.Status, answer.Reason, answer.Missing, err)
+	}
+}
+
 // Half of the queries are late, and then overdue. Each would be sent to both other replicas.
 func TestRetriesAndHedgesShareOneBudget(t *testing.T) {
 	t.Parallel()
@@ -78,7 +89,7 @@ func TestRetriesAndHedgesShareOneBudget(t *testing.T) {
 			for i := range each {
 				q := taking("events", (client+i)%2*1200)
 				q.TimeoutMS = 3300
-				s.complete(q)
+				s.completeOrTimedOut(q)
 			}
 		})
 	}
