@@ -34,6 +34,8 @@ func (s *Sample) Add(ran time.Duration, finished bool) {
 	}
 }
 
+func (s *Sample) lostWork() bool { return s.finished < s.seconds.n }
+
 // unevenness is how many times as long as the mean are the requests that take most of the time, up to 8.
 func (s *Sample) unevenness() int {
 	if s.seconds.n == 0 {

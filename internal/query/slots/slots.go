@@ -3,8 +3,8 @@
 // A trial gives a busy engine some number of workers and half as many, in turns. By Little's law,
 // requests take twice as long with the larger number if the engine can use none of the extra
 // workers, and no longer if it can use all. The number is halved or doubled until that changes.
-// A small engine would need minutes for those trials, and time out meanwhile. So the first guess is halved
-// after each turn that seems to allow it, and trials then correct it either way.
+// A small engine would need minutes for those trials, and time out meanwhile. So while requests are cut short, the
+// first guess is halved after each turn that seems to allow it. Trials then correct it either way.
 //
 // Only a request that takes the last free worker counts, so an engine with time to spare is left alone.
 package slots
@@ -84,7 +84,7 @@ func (g *Gauge) Started(now time.Time) *Sample {
 func (g *Gauge) endTurn(now time.Time) {
 	g.turns++
 	g.starts = 0
-	if g.guessing && g.turns%2 == 0 && g.workers/2 >= 2*fewest && seemsHalved(g.all, g.half) {
+	if g.guessing && g.turns%2 == 0 && g.workers/2 >= 2*fewest && g.all.lostWork() && seemsHalved(g.all, g.half) {
 		// The turn that has ended serves as the first of the next trial.
 		*g = Gauge{workers: g.workers / 2, guessing: true, turns: 1, all: g.half, half: new(Sample)}
 		return
