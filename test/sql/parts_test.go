@@ -10,7 +10,7 @@ import (
 
 func TestPartsThatFitOnlyOneAtATimeAreAnswered(t *testing.T) {
 	t.Parallel()
-	s := sceneOn(t, cluster.Options{RouterFlags: []string{"--query-memory=16MiB"}})
+	s := sceneOn(t, cluster.Options{RouterFlags: []string{fmt.Sprint("--query-memory=", 16<<20)}})
 	s.write("t/a.parquet", "SELECT range AS n FROM range(60000)")
 	s.sync("t")
 	var parts []string
