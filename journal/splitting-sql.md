@@ -183,8 +183,8 @@ In the other three DuckDB misses the files' 16 NaNs, for their statistics, and t
 | --- | --- |
 | `[x FOR x IN tags IF x > 'a']` was refused, since its tree gains aliases when printed. | Both trees get one form. |
 | `sqlcompare` took a window's `ORDER BY` for the statement's, and called a right answer wrong. | It parses the statement. |
-| With eight clients at a load average of about 300, 4 of 109 small statements were refused as `overloaded`. | Unchanged. The manual names `--max-wait`, whose 500 ms may be too short for SQL. |
-| TPC-H gave the same counts at both scales. But at scale 1, queries 17 and 21 were refused as `overloaded`, with no other client. | Open |
+| With eight clients at a load average of about 300, 4 of 109 small statements were refused as `overloaded`. | `--max-wait` is [now 5 s](slow-tenants.md#through-a-gateway). |
+| TPC-H gave the same counts at both scales. But at scale 1, queries 17 and 21 were refused as `overloaded`, with no other client. | A refused part is [sent again by itself](slow-tenants.md#through-a-gateway). |
 
 After these changes, 215 new seeds from 910000 and 920000 made 21,500 queries. One DuckDB answered 21,205. The split gave the same answer to all of those, and refused none.
 The first of the two runs was stopped for time, after 143 of its 210 seeds.
