@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,5 +22,23 @@ func TestACopyOfADiskKeepsItsZeros(t *testing.T) {
 	}
 	if got, err := os.ReadFile(filepath.Join(to, "log")); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("the copy has %d bytes of %d, or other bytes: %v", len(got), len(want), err)
+	}
+}
+
+func TestARestoreOutlivesOneTrailThatIsCutShortButNotTwo(t *testing.T) {
+	for cuts := range 3 {
+		left := cuts
+		_, err := restoreAsAdvised(func(above string) ([]byte, error) {
+			if above != "7" {
+				return nil, errors.New("give --above 7")
+			}
+			if left--; left >= 0 {
+				return nil, errors.New("some uri was not found. Another try may do better, since a router did not hand over its trail")
+			}
+			return nil, nil
+		})
+		if (err == nil) != (cuts < 2) {
+			t.Errorf("after %d cuts: %v", cuts, err)
+		}
 	}
 }

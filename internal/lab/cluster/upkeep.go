@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -62,12 +63,9 @@ func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report 
 	}
 	if err = each(c.Nodes(Store), func(n *Node) error { return n.hold(Kill, 1) }); err == nil {
 		down()
-		command := []string{"restore", c.backupFile(), "--json", "--dir=" + into.Dir, "--name=" + into.Name, "--routers=" + joinURLs(c.Nodes(Router))}
-		// Only the lab restores this store, and all on one machine, so it can vouch for the version in sight.
-		report, err = c.tidemark(ctx, append(command, "--above=1")...)
-		if advice := aboveAdvice.FindString(fmt.Sprint(err)); advice != "" {
-			report, err = c.tidemark(ctx, append(command, strings.Fields(advice)...)...)
-		}
+		report, err = restoreAsAdvised(func(above string) ([]byte, error) {
+			return c.tidemark(ctx, "restore", c.backupFile(), "--json", "--dir="+into.Dir, "--name="+into.Name, "--routers="+joinURLs(c.Nodes(Router)), "--above="+above)
+		})
 	}
 	var restored struct{ Epoch uint64 }
 	if err == nil {
@@ -79,7 +77,26 @@ func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report 
 	return report, errors.Join(err, each(c.Nodes(Store), func(n *Node) error { return n.hold(Kill, -1) }))
 }
 
-var aboveAdvice = regexp.MustCompile(`--above \d+`)
+var aboveAdvice = regexp.MustCompile(`--above (\d+)`)
+
+// restoreAsAdvised runs a restore, and does what its refusals tell an operator to.
+func restoreAsAdvised(restore func(above string) ([]byte, error)) ([]byte, error) {
+	// Another fault may end a router as it hands over its trail. One more try gets past that, and hides no trail that always fails.
+	try := func(above string) ([]byte, error) {
+		report, err := restore(above)
+		if err != nil && strings.Contains(err.Error(), "Another try may do better") {
+			slog.Warn("trying a restore again", "refusal", err)
+			return restore(above)
+		}
+		return report, err
+	}
+	// Only the lab restores this store, and all on one machine, so it can vouch for the version in sight.
+	report, err := try("1")
+	if advice := aboveAdvice.FindStringSubmatch(fmt.Sprint(err)); advice != nil {
+		return try(advice[1])
+	}
+	return report, err
+}
 
 // Join moves stopped members to a restore's epoch, whatever they have.
 func (c *Cluster) Join(ctx context.Context, epoch uint64, members ...*Node) error {
