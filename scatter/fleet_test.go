@@ -24,7 +24,9 @@ type fleet struct {
 	c *scatter.Coordinator
 	// takes is how long a server runs a request of n segments for, after it has waited.
 	takes func(server placement.ServerID, n int) time.Duration
-	load  scatter.Load
+	// segmentTakes, if set, is what each segment adds to that.
+	segmentTakes func(placement.SegmentID) time.Duration
+	load         scatter.Load
 	// loadAfter, if set, gives the load that comes with a reply, in place of load.
 	loadAfter func(request scatter.Request, ran time.Duration) scatter.Load
 	mute      bool              // servers neither report nor beat, as under scatter.Do
@@ -95,6 +97,9 @@ func (f *fleet) run(q scatter.Query) time.Duration {
 	for f.ask(q); !f.Done(); {
 		for _, request := range f.requests() {
 			ran := f.takes(request.Server, len(request.IDs))
+			for i := 0; f.segmentTakes != nil && i < len(request.IDs); i++ {
+				ran += f.segmentTakes(request.IDs[i])
+			}
 			working = append(working, work{request, ran, f.now.Add(f.load.Wait + ran)})
 			f.asked = append(f.asked, request)
 		}

@@ -99,7 +99,11 @@ func TestEverySegmentIsCountedOnceOrNamedThroughEveryEvent(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := drawLayout(t)
 		l.place(func() []placement.ServerID { return []placement.ServerID{0, 2} })
-		f := newFleet(t, l.memory, scatter.Config{}).learn(l.count)
+		f := newFleet(t, l.memory, scatter.Config{})
+		if rapid.IntRange(0, 3).Draw(t, "costly") == 0 { // Its pieces are single segments.
+			f.takes = costly
+		}
+		f.learn(l.count)
 		if rapid.IntRange(0, 3).Draw(t, "debt") == 0 {
 			f.spend()
 		}

@@ -46,9 +46,6 @@ func (r *Run[R]) assign(parent int, kind Kind, p *plan.Plan) int {
 			pieces = max((len(ids)-1)/r.c.cfg.MaxSegments+1, worth)
 		}
 		r.cut(parent, kind, a.Server, ids, pieces, worth > 1)
-		if worth > 2 {
-			r.offerDouble(len(r.tree.calls)-pieces, ids)
-		}
 		if parent == none && pieces == 1 {
 			r.tree.calls[len(r.tree.calls)-1].misleads = r.prices.cost.Misleads(len(ids), most)
 		}

@@ -17,7 +17,11 @@ type Timed struct {
 }
 
 // verdict is how many segments have been seen to take no longer together than apart.
-type verdict struct{ together, queriesLeft int }
+type verdict struct {
+	together, queriesLeft int
+	// ifWrong is what a segment takes if the small request's time was all due to its segments.
+	ifWrong time.Duration
+}
 
 // Compare takes in two requests of one query on one server, of which large has at least twice the segments.
 // Only such a pair shows what segments cost whatever the speed of the server, so it overrules the Cost's terms.
@@ -41,7 +45,7 @@ func (v *verdict) compare(small, large Timed) {
 	default:
 		// They took about as long. The more unlike their sizes, the less that can be chance, and the further it is believed.
 		together := min(large.Segments*min(larger/2, 4), mostTogether)
-		*v = verdict{max(v.together, together), verdictLasts}
+		*v = verdict{max(v.together, together), verdictLasts, small.Took / time.Duration(small.Segments)}
 	}
 }
 
@@ -62,7 +66,10 @@ func (c *Cost) MostPieces(n int) int {
 	return (n-1)/together + 1
 }
 
-// Unwitnessed reports whether pieces of n segments take too long for the witness, and are too like a probe to be compared with one.
-func (c *Cost) Unwitnessed(n int) bool {
-	return n <= fewSegments && c.Of(float32(n)) > float32(mostFixed)
+// Within fits a query's copy of a Cost to the time that it has. Segments of unlike costs can give a wrong verdict,
+// so no more are kept together than would even then take half of that time.
+func (c *Cost) Within(left time.Duration) {
+	if v := &c.verdict; v.ifWrong > 0 {
+		v.together = min(v.together, max(int(left/2/v.ifWrong), 1))
+	}
 }

@@ -104,6 +104,8 @@ func (t *Table) AssumeLinear(kind uint64, segments int, one time.Duration) {
 	fixed := float32(one) / leastFixed
 	*own = Cost{Request: fixed, Segment: float32(one) - fixed, Usual: float32(segments), Result: own.Result, witness: own.witness}
 	own.sawSmall()
+	// The witness hears only of requests that end. If it kept these whole, and they timed out, it would never learn.
+	own.witness.bearOut(own.Segment)
 }
 
 // SawResult records the size of a result. The estimate rises at once and falls slowly,

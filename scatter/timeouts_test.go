@@ -1,0 +1,86 @@
+package scatter_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/scatter"
+)
+
+// In these tests one server has all the segments, and a query meets its timeout only if it is cut.
+
+// misses runs so many queries, and counts those that are not answered.
+func (f *fleet) misses(queries, segments int, timeout time.Duration) (missed int) {
+	f.t.Helper()
+	q := all
+	q.Timeout = timeout
+	for range queries {
+		if f.run(q); f.Outcome().Status == scatter.Complete {
+			f.wantAll(segments)
+		} else {
+			missed++
+		}
+	}
+	return missed
+}
+
+// Queries that differ only in their numbers are one kind, and a number may decide whether an index answers.
+func TestCheapQueriesCostNoCostlyOneOfTheirKindItsAnswer(t *testing.T) {
+	for _, share := range []int{12, 30} {
+		for _, cheapRun := range []int{1, 4, 10} {
+			f := newFleet(t, eachOn(share), scatter.Config{})
+			f.takes = costly
+			f.learn(share)
+			missed := 0
+			for range 10 {
+				f.takes = flat
+				missed += f.misses(cheapRun, share, scatter.DefaultTimeout)
+				f.takes = costly
+				missed += f.misses(5, share, 300*ms)
+			}
+			if missed > 0 {
+				t.Errorf("%d segments, %d cheap queries in a row: %d timed out", share, cheapRun, missed)
+			}
+		}
+	}
+}
+
+// The probe asks for the first segment, and the first piece adds only free ones to it.
+func TestSegmentsOfUnlikeCostsAreNotKeptTogetherPastATimeout(t *testing.T) {
+	const share = 100
+	f := newFleet(t, eachOn(share), scatter.Config{})
+	f.segmentTakes = func(id placement.SegmentID) time.Duration {
+		if id == 1 || id > share/2 {
+			return 60 * ms
+		}
+		return 0
+	}
+	missed := f.learn(share).misses(200, share, 300*ms)
+	if missed > 1 {
+		t.Errorf("%d queries of 200 timed out", missed)
+	}
+	testkit.KnownBug(t, "a wrong verdict costs a query its answer", missed > 0)
+}
+
+func TestAKindThatHasNeverBeenCostlyIsCutOnceItIs(t *testing.T) {
+	const share = 30
+	f := newFleet(t, eachOn(share), scatter.Config{})
+	f.takes = flat
+	f.learn(share)
+	f.takes = func(_ placement.ServerID, n int) time.Duration { return time.Duration(n) * 300 * ms }
+	if missed := f.misses(100, share, scatter.DefaultTimeout); missed > 0 {
+		t.Errorf("%d queries of 100 timed out", missed)
+	}
+}
+
+// A running request is cut only once it has taken four times as long as the probe, and a timeout teaches nothing.
+func TestAKindThatTurnsCostlyIsCutThoughItsTimeoutIsFiveSegmentsLong(t *testing.T) {
+	const share = 12
+	f := newFleet(t, eachOn(share), scatter.Config{})
+	f.takes = flat
+	f.learn(share)
+	f.takes = costly
+	testkit.KnownBug(t, "a kind that times out before it can be cut is never cut", f.misses(100, share, 300*ms) > 5)
+}
