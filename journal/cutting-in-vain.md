@@ -16,6 +16,8 @@ The other replies had already shown that size did not matter.
 
 ## The rules
 
+These are as first built. [A second look](#a-second-look) removed the double, and bounded verdicts by the timeout.
+
 - **A pair.** A small and a large request of one query on one server show what segments cost, whatever that server's speed. If they take about as long, the kind gets a *verdict*: up to 32 segments stay together, for 32 queries.
   The small request is the probe. Where pieces are too small for that and must wait anyway, two go as one, a *double*. Unlike [the larger probe that was undone](bugs/flat-queries-are-cut-after-narrow-ones.md), it takes no further worker.
 - **The first pieces.** A piece that takes about as long as whole requests did gives a verdict too.
@@ -62,7 +64,7 @@ The seeded troubles allow twice the usual p99 in each of 2,000 stories.
 | And only if the request took less than the fixed cost | At least 1 |
 | **And only if it took less than that, or than 10 ms** | None; the worst was 1.91 |
 
-The last row was chosen because it passed, so it was run on new stories. **Of 2,000 to 3,999 one failed, at 2.10**, where the earlier rule is recorded with none.
+The last row was chosen from about twenty variants because it passed, so it was run on new stories. **Of 2,000 to 3,999 one failed, at 2.10**, where the earlier rule is recorded with none.
 So recovery is probably a little worse. On new stories of the slow kind (2,000 to 2,199), **2 had a miss where 3 had**, though the mean p99 fell from 286 to 193 ms.
 
 ## A piece behind another
@@ -91,3 +93,47 @@ Calm traffic, at `--scale 0.02 --routers 3 --rate 1000` on `reference`, with bot
 | --- | --- | --- |
 | p99, ms | 65, 84, 43 | 61, 71, 35 |
 | The routers' cores | 0.42, 0.43, 0.43 | 0.43, 0.45, 0.44 |
+
+## A second look
+
+An independent, model-run test switched each rule on and off in one build, on stories that nobody had seen.
+
+| Stories 10,000 to 10,399 of the slow kind | With a miss | Mean of the finite p99s, ms (± 4 to 7) |
+| --- | --- | --- |
+| No rule | 5 | 251 |
+| Alone: a new kind starts afresh | 3 | 231 |
+| Alone: the first pieces | 3 | 207 |
+| Alone: pairs with a probe; with a double too | 3; 1 | 228; 211 |
+| All but the pairs | 3 | 195 |
+| All but the double | 4 | 190 |
+| All | 2 | 189 |
+
+**Recovery is no worse.** Of the seeded troubles 10,000 to 11,999, three failed with all the rules and three with none, at a mean of 1.06 times the usual p99.
+So 2,000 stories with no failure are luck, and to choose a variant by them shows nothing. Any change to the router or a server's queue draws again.
+
+**The double is removed.** Beside the other rules it gained nothing on those stories, and it caused timeouts. Its test had allowed one, in the only case that it tried.
+Below, one server has every segment, and a costly segment takes 60 ms unless stated. Cells are timeouts.
+
+| Case | No rule | All | Now |
+| --- | --- | --- | --- |
+| Ten cheap queries, then 100 costly ones of 12 segments, in 300 ms | 0 | 31 | 0 |
+| The same with 30 segments | 0 | 100 | 0 |
+| The same with 100 segments of 300 ms, in 5 s | 2 | 100 | 1 |
+| Every fifth of 200 is cheap; 12 segments in 300 ms | 0 | 156 | 0 |
+| Of 100 segments the first and the last 50 are costly; 200 queries in 300 ms | 0 | 200 | 1 |
+| A kind that was never costly has 100 queries of 30 segments of 300 ms, in 5 s | 99 | 99 | 0 |
+
+To bound verdicts by the timeout did not save the double: it mended only the first and fourth rows. The price of its removal is that a kind whose segments cease to cost anything stays cut, as before.
+The real runs above had the double, and were not repeated.
+
+- **A verdict allows for being wrong** (the fifth row). It keeps together only as many segments as would take half the timeout if each cost what the small request did. With a long timeout, such skewed queries are still 30 to 70% slower than with no rule.
+- **A probe's cut corrects the plain means** (the last row, an older bug). They hear only of requests that end, so they kept whole for ever a request that always timed out.
+- **A hung server took too much of a flood** (stories 1937 and 11465, with or without the rules). It queued up to 2,048 requests, which were over 2 s of work once it woke.
+  To refuse them once they are twice `--max-wait` of work takes those stories from 49 and 67 times the usual p99 to 0.9 and 1.1.
+- **Open:** a fixed cost that was learnt in a trouble can outlast it on a quiet table, whose next large query then runs whole. Story 899 showed it, at 2.3 times the usual p99.
+
+### The restore that failed
+
+Seed 15015 was run again, and both of its restores worked. No node panicked. It had one 429 that no fault explains. The failed run's logs are gone, so its cause is inferred.
+The schedule kills router 1 during each restore, and a trail there is 9 MB. A router that dies while it sends one leaves it cut short, and the restore is then [refused on purpose](bugs/restore-cannot-roll-forward-past-an-unreadable-trail.md), with advice to try again.
+The lab now does so, once.
