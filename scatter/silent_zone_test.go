@@ -61,3 +61,19 @@ func TestSegmentsThatOnlySilentServersHaveCostNoOthersTheirAnswer(t *testing.T) 
 		}
 	}
 }
+
+// Servers 0 and 2 are in one zone.
+func TestAHedgeThatMeetsASecondSilentServerOfAZoneIsHedgedInTurn(t *testing.T) {
+	hedges := 0
+	for range 20 { // Replicas are drawn at random.
+		f := newFleet(t, zoned().put(segment(1, 0, 1, 2), segment(2, 3)), scatter.Config{}).learn(2)
+		f.c.Heard(f.now, 1, &scatter.Load{Wait: 20 * ms, Pace: 1, Workers: 4}, false) // So it is mostly asked last.
+		if took := f.runOn(all, 0, 1, 3); took > 50*ms {
+			t.Errorf("it took %v", took)
+		}
+		hedges = max(hedges, f.want(scatter.Complete, "", 2, 1, 2).Effort.Hedges)
+	}
+	if hedges != 2 {
+		t.Errorf("the most hedges of a query were %d", hedges)
+	}
+}
