@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAnUnheardServerAnswersThroughAnElectionWithTLS(t *testing.T) {
@@ -43,13 +44,24 @@ func TestNoMemberVouchesForAnUnheardServerThatHasRestarted(t *testing.T) {
 
 func TestAnAddGivesAReplicaToARequiredZoneWhoseServersAreUnheard(t *testing.T) {
 	s := start(t, 1, 2, segment(0, 0, 1))
+	router := s.Node("router:0")
+	router.Kill()
+	router.Configure(func(o *cluster.NodeOptions) { o.Flags = []string{"--zone=a"} })
+	s.restart(router)
 	for server, zone := range []string{"a", "b"} {
 		s.apply(client.Op{Op: client.OpServer, Server: name(server), Zone: &zone})
 	}
 	s.apply(setting("replicas", "2"), setting("require_zone", "local"))
 	s.must(s.server(0).Cut(netx.Stores))
 	s.awaitUnheard("[server-000]")
+	askZoneA := func() error {
+		_, err := s.Router(0).Query(t.Context(), client.Query{Table: table, MinVersion: s.head()})
+		return err
+	}
+	s.eventually(askZoneA)
 	s.must(is("offline", s.add(1).Offline, "[server-000]"))
+	testkit.KnownBug(t, "an unheard zone's routers refuse queries of a new segment", askZoneA() != nil)
 	s.must(s.server(0).Heal())
 	s.awaitAllOn("[server-000 server-001]", func(client.Segment) bool { return true })
+	s.eventually(askZoneA)
 }
