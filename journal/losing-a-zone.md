@@ -24,7 +24,7 @@ A move into the lost zone still waits for it to return, or gets 503, since nothi
 A change of over 256 segments, or a staged one, still waits until the servers are lost.
 
 **Wrong guesses.** The lab's writers had a patience of 1 s, which would have hidden the client's share, so these drills use the default.
-The first drills also kept the workload's maintenance. With seed 4102, both builds then had 115 incomplete answers. Those that were read had no online replica, just after a server in a second zone was declared down. The drills now take none down.
+The first drills also kept the workload's maintenance. With seed 4102, both builds then had 115 incomplete answers. Those that were read had no online replica, just after a server in a second zone was declared down. The drills then took none down, which [was undone](#the-strict-drills).
 
 ## Results
 
@@ -48,7 +48,7 @@ The changes to the roster and the client were run only together. Only the last t
 
 - **7330:** both times the store had stalled 1.6 to 1.9 s before the fault, with etcd's reads timing out. In the second, some adds sent after the fault took over 3 s too.
   A likely cause, not proved, was that a call which had run out of patience once gave the silent member twice as long. It no longer does.
-- **6220 and 8440:** the workload's moves had put every online replica of some segments in the lost zone, so their queries timed out or were refused. A zoned fleet's moves now stay within a zone.
+- **6220 and 8440:** the workload's moves had put every online replica of some segments in the lost zone, so their queries timed out or were refused. A zoned fleet's moves were then kept within a zone, which was also undone.
   In 8440 the checker also found one segment that timed out although its third replica was sound. That was not traced. In 6220 it found 16 other violations. Those that it listed were 429s, 9 s after the zone returned.
 - **5110:** the host could not carry that load. Queries got 429, some of them before any fault, and the checker counted 12 violations.
 - **The p99 target is not shown to be met.** The worst second often came late in the loss, which points to the host's noise. That noise would also hide a real cost of some milliseconds, such as a hedge.
@@ -78,6 +78,59 @@ The drills of [liveness](liveness.md), again:
 | 7530 | 453 | 0 | 0 | 4.4 s |
 
 The refusals were not traced, since that run's history was not kept. The checker found a fault to explain each. At that load a witness may have missed its 1 s, so that a server was marked down.
+
+## What a second test found
+
+A model that had written none of this tested it on real processes. No copy was lost, and no answer was wrong.
+
+| Trial | Outcome |
+| --- | --- |
+| A move, a replace and a put that need a server which is paused for 2.8 s | Each waited. A picked add listed it offline, and online once it resumed. |
+| The same put with `force`, under `require_zone=local` | It went on after 1.7 s, and left a zone with no online replica: force waives the refusal that makes a change wait. **Fixed:** a forced change waits for a quiet server. |
+| Eight writers, while members are paused in turn for 2.5 s | None of 1,752 changes was committed twice. The longest took 3.2 to 5.1 s in four set-ups: direct, four connections a host, and proxies that give `/healthz` 404 or never answer it. |
+| An add under `require_zone=local`, with a zone cut off from the store alone | The zone has its replica, but offline, so its routers still refuse. **Open.** The other choice is to stop every zone's adds meanwhile. |
+| Seed 8440's timeout beside a sound replica | The like came in 64 of 9,000 simulated queries. A silent server's rest ran out, so it passed for a full one, and nothing woke the query to move its held pieces. **Fixed:** 0 of 9,000. |
+| The first second of `zone-silent-local` | With two replicas in the silent zone, a hedge could go to the second, and waited 150 ms. **Fixed:** it is hedged in turn. That took a simulated query from 160 ms to under 50, and that second's p99 from 154 to 25 ms. |
+
+The first form of that last rule hedged past any two silent servers. Three more stories of `experiments/choice` then failed, so it now asks that the two share a zone.
+
+## The strict drills
+
+The drills had been eased after their misses. Maintenance, moves between zones, the larger scale and the full rate of the strict drill are back. The checker now remembers who has a partition whole, so that drill takes it a second.
+Two things stay. A move into the lost zone cannot be made, so it is counted apart: with those, the longest change lasts about as long as the loss.
+And the drills of hung loads go first: after other drills' moves, `loads-hang-zone` refused 6,848 queries, from before its first fault, and the checker counted 9,984 violations (seed 11020; that run was then stopped).
+
+`lab bench --scale 0.05 --routers 6 --rate 1500 --changes 60 --server-flags "--work reference" --drill NAME,NAME... --seed N`, now at a high priority, on a host that was still busy. The cells are as above.
+
+| Seed; rule for hedges | Load average | `zone-killed` | `zone-silent` | `zone-killed-local` | `zone-silent-local` |
+| --- | --- | --- | --- | --- | --- |
+| 11010; before the fixes | 259 | 2.2; 13 to 22 | 1.7; 14 to 23 | 2.0; 22 to 37; **174 incomplete** | 1.8; 24 to **154** |
+| 11010; first form | 175 | 2.0; 13 to 24 | 1.6; 13 to 22 | 2.1; 22 to **67**; **171 incomplete** | 1.8; 24 to **71** |
+| 12010; first form | 403 | **16.4**; 14 to **299** | 2.98; 15 to 25 | 2.2; 23 to **69**; **58 incomplete** | 1.7; 26 to **66** |
+| 13010; first form | 275 | 2.1; 16 to 25 | 1.7; 17 to 22 | 2.6; 24 to **56**; **58 incomplete** | 2.0; 29 to 48; **51 incomplete** |
+| 14010; final | 236 | 2.1; 18 to 27 | 1.8; 18 to 25; **75 incomplete** | 2.0; 27 to **234** | 2.1; 30 to **70** |
+
+- **Incomplete answers.** Each missing segment had no online replica outside the lost zone, since the workload had just switched that one off or declared its server down. No router could have answered. The second run of 11010 was not read.
+- **16.4 s.** From 2.8 s into the loss, etcd committed nothing on the two members that were left. It went on just as the killed nodes, which took 2.6 s to start, came up, and then lost 3 s more. A stall of the shared disk is likely, and not proved.
+- **The p99 target is still not shown to be met under `prefer_zone=local`.** The worst second moves from run to run, so the fourth is nothing special. In a control that lost only the two routers, the ratios were 1.3 and 2.9, so noise can cause such a miss.
+  It does not explain 234 ms. There, queries of the largest table were slow for six seconds, mostly on one zone's routers, while the load average rose to 368. That was not traced further.
+
+| Seed | Load average | `loads-hang-strict` | `loads-hang-zone` | `loads-hang-single` |
+| --- | --- | --- | --- | --- |
+| 11030 | 143 | 0.65 | 0.59 | 0.66 |
+| 12030 | 253 to 403 | 0.66 | 0.66; **11 refused** | 0.66 |
+| 13030 | 279 | 0.63 | 0.67 | 0.65 |
+
+The checker counted 14 violations in that miss. Those that it listed were 429s for the largest table, within one second. The earlier misses with one replica did not come again, and were not traced.
+
+| Seed | Load average | `servers-lose-store`: refused | `servers-lose-leader`: refused |
+| --- | --- | --- | --- |
+| 6420 again, at its smaller scale | 246 | 0 | **8** |
+| 11020 | 290 | 0 | 0 |
+| 12020 | 229 | 0 | **1** |
+| 13020 | 225 | 0 | 0 |
+
+The guess about a late witness was wrong for these. A segment was added while two of its servers were cut off, and the workload then switched off its only loaded replica. The earlier 6 did not come again.
 
 ## Limits of the roster that stay
 

@@ -47,4 +47,11 @@ The two kinds of table need less than a wait. Under `require_zone=local` another
 Under `strict_groups` the harm came from the next add, which left out the late server. It now lists that server too, so the partition is whole there again once the loads end.
 Before this, `loads-hang-zone` had a longest change of 3.06 s (seed 4101, load average 32). [Losing a zone](losing-a-zone.md) has the runs since.
 
-The first `loads-hang-strict` sent 60,000 queries, and its check was stopped after nine minutes: the checker reads a whole partition for each segment. It now sends ten a second.
+The first `loads-hang-strict` sent 60,000 queries, and its check was stopped after nine minutes: the checker reads a whole partition for each segment. It then sent ten a second, until [the checker was mended](losing-a-zone.md#the-strict-drills).
+
+## Repeats
+
+A model that tested the turned rule gave three picks loads of 3.1, 3.9 and 4 s, and the other servers 8 s. The Go client sent the add again after 3 s, so the first load seemed to take 0.1 s, and the other two were thrown away.
+The add took 8.6 s, and had one online replica. Loads are now timed from the change's first attempt: 4.3 s, and three.
+
+When the two servers of a strict partition hang in turn for 3 s, every second add waits that out, since no server would have the partition whole. The query after each add was complete.
