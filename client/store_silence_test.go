@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -15,13 +16,14 @@ import (
 // unevenMembers take so long over a change. The one named "silent" answers nothing.
 type unevenMembers struct {
 	change           time.Duration
+	missProbes       bool
 	sent, toTurnAway atomic.Int32
 }
 
 func (m *unevenMembers) RoundTrip(r *http.Request) (*http.Response, error) {
 	reply := httptest.NewRecorder()
 	switch {
-	case r.URL.Host == "silent":
+	case r.URL.Host == "silent", m.missProbes && r.URL.Path == "/healthz":
 		<-r.Context().Done()
 	case r.Method != http.MethodPost:
 	case m.toTurnAway.Add(-1) >= 0:
@@ -75,6 +77,18 @@ func TestAMemberThatIsSlowOverAChangeKeepsAllItsTime(t *testing.T) {
 		timeChange(t, &client.Store{Identity: "test", URLs: []string{"http://a", "http://b"}, HTTP: &http.Client{Transport: members}})
 		if sent := members.sent.Load(); sent != 1 {
 			t.Errorf("it was sent %d times", sent)
+		}
+	})
+}
+
+func TestALongChangeEndsThoughNoMemberAnswersAProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := &unevenMembers{change: 20 * time.Second, missProbes: true}
+		store := &client.Store{Identity: "test", URLs: []string{"http://a", "http://b"}, HTTP: &http.Client{Transport: members}}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*members.change)
+		defer cancel()
+		if _, err := store.Apply(ctx, client.Change{Base: new(uint64)}); err != nil {
+			t.Error(err)
 		}
 	})
 }
