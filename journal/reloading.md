@@ -86,15 +86,15 @@ A model that wrote none of the above tried to make a recognized copy give a wron
 | A growing copy, what a failed load left, and an engine's disk that lacks a newer copy | Right, on real processes: `TestAfterALostFolderOnlyCopiesThatWereOnlineAndAreListedCount`. |
 | The store names an id as online, is rewound before it orders it, and gives the id to other data | **The old copy was read as the new segment,** in a unit test. The store now names the segment too: `TestACopyIsNotRecognizedAsAnotherSegmentWithItsID`. |
 | Another server's engine, or another store's | Read, and not run. The first has another name, and the second has other ids. |
-| The store is rewound, an id is used again, and the engine's disk then goes back too | Read, and not run. The old data would be served, with or without the folder, since a listing has only ids. A rewound store is past the fault model. |
+| The store is rewound, an id is used again, and the engine's disk then goes back too | **The old data is served,** on real processes, since a listing has only ids. Until the disk goes back, the answer is right. Recognition has no part in it. It is open; a random gap before each block of ids should close it, and was not tried. |
 
 ### A lost engine
 
 The watcher rested for ten times as long as its last check took, up to 5 s, and nothing could cut that short. It now rests for 500 ms at most after a failure or a miss.
 That alone took the benchmark from 5.9 s to 2.7 s, over four runs each at a load average of 150 to 260. The loss is now reported within 0.15 s.
 
-The rest is near what the disk allows. A bare loop that creates 12,000 empty files there took 2.2 to 2.8 s of CPU, so the 0.4 to 1.0 s above was too low for this host.
-The benchmark's `memory` case has an engine with no files.
+The rest is near what the disk allows. A bare loop that creates 12,000 empty files there took 2.2 to 2.8 s of CPU, so the 0.4 to 1.0 s above is too low while the host is busy.
+The benchmark's `memory` case has an engine with no files. With every change, and a load average of 200, it took 0.74 s, beside the stub's 0.46 s. A lost disk took 1.4 s, and a lost folder 0.77 s.
 
 ### With the runs at a high priority
 
