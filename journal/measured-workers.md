@@ -70,10 +70,43 @@ So 64 slots ran again by themselves, with 64 clients an engine and after 25 s, a
 | 64, queues | 75, 75, 72 | 68, 62, 60 | 43, 32, 31 | 44, 43, 43 |
 | 64, shares | 75, 71, 69 | 67, 63, 62 | 50, 50, 45 | 43, 42, 41 |
 
+## Small engines at saturation
+
+A tester added `-kinds computes,sqlite`: a process that hashes, and the SQLite example, each pinned to `-slots` cores. They confirmed the cause of the misses.
+With one core they were busy all the time, but 49% and 44% of it was useful: trials took minutes to leave 32 workers, and long queries timed out meanwhile.
+
+Now the first guess is halved after each single turn that seems to allow it, so long as requests are being cut short.
+
+| Test of one turn, in simulation with mixed costs | Engines of 1 or 2 slots down to 8 workers within 300 requests, of 100: sharing; queueing |
+| --- | --- |
+| None | 0; 0 |
+| Geometric means, less their error | 59; 73 |
+| Geometric means | 76; 71 |
+| **Medians** | 100; 53 |
+
+Only sharing loses work, so medians won. To start from few workers was not built, since a large engine of slow queries would refuse them for a minute.
+Haste with no loss of work was dropped: eight real cores were then 74% useful, against 93% without it.
+
+These are at saturation after 25 s, at a high priority and a load average of about 180. Cells are the useful share in %, for seeds 9363, 9474 and, on timers, 9585.
+SQLite's queries cost less than their nominal time, so its figures can pass 100.
+
+| Engine | No flag | `--workers` 2 | 4 | 16 |
+| --- | --- | --- | --- | --- |
+| Timers that share 1 slot | 94, 93, 90 | 95, 96, 97 | 92, 93, 93 | |
+| 2 slots | 97, 95, 96 | 96, 96, 95 | 97, 97, 98 | |
+| Hashing, 1 core | 82, 86 | | 85, 83 | |
+| 2 cores | 81, 87 | | 78, 93 | |
+| 8 cores | 76 | | | 69 |
+| SQLite, 1 core | **76**, 105 | | 110, 108 | |
+| 2 cores | 90, **105** | | 86, 119 | |
+| 8 cores | **55** | | | 70 |
+
+Other programs took up to half of the time of the engines with 2 and 8 cores, so those rows are rough. Two earlier rounds were dropped for that: engines with few threads got as little as 37% of their cores.
+SQLite's miss on one core is real, and an earlier build once gave 45. It was not traced. If a turn shows no halving, the next chance is some 200 requests later.
+
 ## Limits
 
-- Measuring needs up to a few thousand requests on a full server. The small engines here had fewer, so at saturation they were mostly still near their first 32 workers.
-  On shared slots the long queries then time out, and their work is lost. That is the likely cause of those misses.
+- A small engine still loses work for its first few hundred requests at saturation, and sometimes for longer.
 - Below saturation, queries still wait inside the engine, so the p99 can be twice that of the best flag, and a slow tenant can fill an engine whose slots are not yet known.
 - A search runs again each minute that a server is full, and can cost it a quarter of its rate while it lasts.
-- No real engine was measured, and no quiet host.
+- Neither ClickHouse nor OpenSearch was measured again, and no quiet host.
