@@ -171,7 +171,9 @@ func (q *Queue[T]) overloads(now time.Time, it *Item[T], ahead int) bool {
 	stalled := table.State.running > 0 && now.Sub(q.changed) > q.cfg.MaxWait
 	// The clock's step may include idle time from before the oldest came.
 	age := now.Sub(oldest.Value.arrived)
-	if min(q.waiting.Waited(oldest), age) <= q.cfg.MaxWait/2 && !stalled {
+	// Whoever holds the workers, a flood may not pile up more than all of them could soon do. It would outlast the stall.
+	piled := age > q.cfg.MaxWait/2 && time.Duration(ahead/q.Workers())*min(table.State.usualRun, leastLong) > 2*q.cfg.MaxWait
+	if min(q.waiting.Waited(oldest), age) <= q.cfg.MaxWait/2 && !stalled && !piled {
 		return false
 	}
 	// The largest queries are refused first, at a fifth of MaxWait, since one frees as much as hundreds of small ones.
