@@ -97,7 +97,7 @@ func (t *Table) Learn(now Instant, kind uint64, segments int, ran time.Duration)
 
 // AssumeLinear is for a request of so many segments that has taken far longer than one of
 // them alone, and is to be cut before its time is known.
-func (t *Table) AssumeLinear(kind uint64, segments int, one time.Duration) {
+func (t *Table) AssumeLinear(kind uint64, segments int, one, timeout time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	own := t.use(kind)
@@ -105,7 +105,9 @@ func (t *Table) AssumeLinear(kind uint64, segments int, one time.Duration) {
 	*own = Cost{Request: fixed, Segment: float32(one) - fixed, Usual: float32(segments), Result: own.Result, witness: own.witness}
 	own.sawSmall()
 	// The witness hears only of requests that end. If it kept these whole, and they timed out, it would never learn.
-	own.witness.bearOut(own.Segment)
+	if own.Of(own.Usual) > float32(timeout) {
+		own.witness.bearOut(own.Segment)
+	}
 }
 
 // SawResult records the size of a result. The estimate rises at once and falls slowly,
