@@ -195,8 +195,11 @@ func TestAClientsQueriesUnderWayAreLimitedOverAllTables(t *testing.T) {
 	t.Parallel()
 	c, _ := withNeighbour(t, 1, "--max-client-in-flight", "1")
 	conn, _ := send(t, c, "/v1/query", `{"table":"events","client":"acme","min_version":999999}`)
+	for range 2 { // Queries that name no client have no such limit.
+		send(t, c, "/v1/query", `{"table":"events","min_version":999999}`)
+	}
 	clustertest.Eventually(t, clustertest.Patience, func() error {
-		if n := metric(t, c, "tidemark_router_queries_in_flight"); n != 1 {
+		if n := metric(t, c, "tidemark_router_queries_in_flight"); n != 3 {
 			return fmt.Errorf("%v queries are under way", n)
 		}
 		return nil
