@@ -132,6 +132,7 @@ The real runs above had the double, and were not repeated.
 - **A hung server took too much of a flood** (stories 1937 and 11465, with or without the rules). It queued up to 2,048 requests, which were over 2 s of work once it woke.
   They are now refused once they are twice `--max-wait` of work, which took those stories from 49 and 67 times the usual p99 to 0.9 and 1.1.
 - **Open:** a fixed cost that was learnt in a trouble can outlast it on a quiet table, whose next large query then runs whole. Story 899 showed it, at 2.3 times the usual p99.
+  The final rules pass stories 0 to 1,999. Of 20,000 to 21,999, two fail and were not traced: 20783 (a flood, a hang and errors) at 60 times the usual p99, and 21142 at 2.1. Neither misses a query.
 
 ### The restore that failed
 
