@@ -74,3 +74,19 @@ func TestALoneMemberOnAnExternalEtcdNeedsNoOtherToTakeNotice(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeThatHasWaitedForARouterWaitsOneRoundTripForItsNotice(t *testing.T) {
+	const roundTrip = 3 * time.Millisecond
+	for phase := time.Duration(0); phase < 2*roundTrip; phase += roundTrip / 6 {
+		o := new(newcomer)
+		o.leading(t, func(ctx context.Context, in *Intake) {
+			o.first.Store(true)
+			time.Sleep(2 * lookEvery) // Or its first look would carry the notice.
+			freedAt := time.Now().Add(100*time.Millisecond + phase)
+			time.AfterFunc(time.Until(freedAt), func() { o.first.Store(false) })
+			if err := in.awaitServed(ctx, othersHead); err != nil || time.Since(freedAt) > hurryEvery+roundTrip {
+				t.Errorf("at %v: got %v, %v after the router had it", phase, err, time.Since(freedAt))
+			}
+		})
+	}
+}
