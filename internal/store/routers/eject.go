@@ -36,10 +36,11 @@ type Ejector struct {
 	spared    rate.Sometimes
 }
 
-// Consider takes word that writers have waited so long for a router to get a version.
+// Consider takes word that writers have waited so long for a router to get a version, and for how long this member has led.
 // They go on waiting until its sessions close, so an order that is lost changes nothing.
-func (e *Ejector) Consider(ctx context.Context, name string, version uint64, waited time.Duration) {
-	if e.After <= 0 || waited <= e.After || time.Since(e.orderedAt[name]) < orderEvery {
+func (e *Ejector) Consider(ctx context.Context, name string, version uint64, waited, led time.Duration) {
+	// An earlier leader's orders may still be on their way, and would go uncounted.
+	if e.After <= 0 || waited <= e.After || led < orderTimeout || time.Since(e.orderedAt[name]) < orderEvery {
 		return
 	}
 	all := Merge(e.Book.Sightings())

@@ -20,8 +20,34 @@ func (o *orders) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
 
+type fleet = []feedserver.Follower
+
+func ready(routers int) (all fleet) {
+	for i := range routers {
+		all = append(all, feedserver.Follower{Name: fmt.Sprint("r", i), URL: fmt.Sprint("http://r", i), Kind: "router", Connected: true, Ready: true, LastSeen: time.Now()})
+	}
+	return all
+}
+
+func ejector(t *testing.T, after time.Duration, all fleet, sent *orders) *Ejector {
+	logger := slog.New(slog.DiscardHandler)
+	return &Ejector{After: after, Book: Open(t.TempDir(), func() fleet { return all }, logger), Client: &http.Client{Transport: sent}, Logger: logger}
+}
+
+func TestANewLeaderEjectsNoRouterWhileTheLastOnesOrderMayBeOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var got orders
+		ejector(t, time.Second, ready(3), &got).Consider(t.Context(), "r0", 7, 2*time.Second, time.Hour)
+		time.Sleep(3 * time.Second)
+		ejector(t, time.Second, ready(3), &got).Consider(t.Context(), "r1", 7, 2*time.Second, 2*time.Second)
+		synctest.Wait()
+		if !slices.Equal(got, orders{"r0"}) {
+			t.Errorf("%v of three were ejected", got)
+		}
+	})
+}
+
 func TestOnlyRoutersThatCanBeSparedAreEjected(t *testing.T) {
-	type fleet = []feedserver.Follower
 	for name, c := range map[string]struct {
 		routers int
 		after   time.Duration
@@ -41,18 +67,14 @@ func TestOnlyRoutersThatCanBeSparedAreEjected(t *testing.T) {
 		"no router of stock": {5, time.Second, func(f fleet) { f[0].Kind = "" }, orders{"r1"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var all fleet
-			for i := range c.routers {
-				all = append(all, feedserver.Follower{Name: fmt.Sprint("r", i), URL: fmt.Sprint("http://r", i), Kind: "router", Connected: true, Ready: true, LastSeen: time.Now()})
-			}
+			all := ready(c.routers)
 			if c.alter != nil {
 				c.alter(all)
 			}
 			var got orders
-			logger := slog.New(slog.DiscardHandler)
-			e := Ejector{After: c.after, Book: Open(t.TempDir(), func() fleet { return all }, logger), Client: &http.Client{Transport: &got}, Logger: logger}
+			e := ejector(t, c.after, all, &got)
 			for _, slow := range all[:min(4, len(all))] {
-				e.Consider(t.Context(), slow.Name, 7, 2*time.Second)
+				e.Consider(t.Context(), slow.Name, 7, 2*time.Second, time.Hour)
 				synctest.Wait()
 			}
 			if !slices.Equal(got, c.want) {

@@ -27,12 +27,14 @@ type holdup struct {
 // timeHoldups follows one version until it may be acknowledged, and then the newest.
 func (in *Intake) timeHoldups(ctx context.Context) {
 	var version uint64
-	since := time.Now()
+	since, electedAt := time.Now(), time.Now()
 	warn := rate.Sometimes{Interval: warnAfter}
 	for backoff.Sleep(ctx, lookEvery) {
 		router, waits := in.awaited(in.rears.all(), version)
-		if waits && in.cfg.HeldUp != nil && in.cfg.Peers.Reign().Self {
-			in.cfg.HeldUp(ctx, router, version, time.Since(since))
+		if !in.cfg.Peers.Reign().Self {
+			electedAt = time.Now()
+		} else if waits && in.cfg.HeldUp != nil {
+			in.cfg.HeldUp(ctx, router, version, time.Since(since), time.Since(electedAt))
 		}
 		switch {
 		case !waits:
