@@ -21,11 +21,9 @@ func (r *Run[R]) Broke(now time.Time, t Ticket) {
 	}
 	c := &r.tree.calls[i]
 	c.broke = !r.tree.hasAncestor(i, func(earlier *call[R]) bool { return earlier.broke && earlier.server == c.server })
-	if c.broke && r.tree.strands(i) {
-		// Its hedges have run out of replicas, so the last resort is due.
-		r.tree.dropChildren(i)
-		c.spread = true
-		r.tree.add(i, Again, c.server, c.ids)
+	if c.broke {
+		// Where its hedges have run out of replicas, the last resort is due. What they have brought stays.
+		r.tree.reopen(i, c.server)
 	}
 	r.Fail(now, t)
 }

@@ -65,7 +65,7 @@ const (
 
 func (s callState) pending() bool { return s <= sent }
 
-// coverage is how a call and its descendants stand. Only open ever changes.
+// coverage is how a call and its descendants stand. A root's changes only from open.
 type coverage uint8
 
 const (
@@ -167,14 +167,21 @@ func (t *tree[R]) hasAncestor(i int, matches func(*call[R]) bool) bool {
 	return false
 }
 
-// strands reports whether call i, or one that descends from it, found no replica for some id.
-func (t *tree[R]) strands(i int) bool {
+// reopen asks a server for the ids that call i, or one that descends from it, found no replica for.
+// It reports whether there were any. The first i must be open.
+func (t *tree[R]) reopen(i int, server placement.ServerID) (asked bool) {
 	for j := t.calls[i].child; j != none; j = t.calls[j].sibling {
-		if t.strands(j) {
-			return true
-		}
+		asked = t.reopen(j, server) || asked
 	}
-	return len(t.calls[i].stranded) > 0
+	if ids := t.calls[i].stranded; len(ids) > 0 {
+		t.calls[i].stranded = nil
+		t.add(i, Again, server, ids)
+		asked = true
+	}
+	if asked {
+		t.calls[i].covered = open
+	}
+	return asked
 }
 
 // raced returns the nearest ancestor of call i that is still awaited, or none, and the
