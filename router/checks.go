@@ -21,12 +21,13 @@ const (
 // watch checks what a query needs of the router, round after round, for package readiness to judge.
 func (r *Router) watch() {
 	certificate := newCertificateCheck(r)
+	var holds spell
 	var told readiness.Word
 	var toldAt time.Time
 	for out, slept := false, time.Now(); backoff.Sleep(r.running, checkGap); slept = time.Now() {
 		found := readiness.Findings{Fault: "it gets too little CPU"}
 		if time.Since(slept) < checkGap+heldAfter { // Otherwise the checks themselves would take seconds.
-			found = r.check(certificate)
+			found = r.check(certificate, &holds)
 		}
 		r.panel.Checked(time.Now(), found)
 		if word := r.word(); !reflect.DeepEqual(word, told) || found.Failed() || time.Since(toldAt) > readiness.WordEvery-checkGap {
@@ -44,7 +45,7 @@ func (r *Router) watch() {
 	}
 }
 
-func (r *Router) check(certificate *certificateCheck) (found readiness.Findings) {
+func (r *Router) check(certificate *certificateCheck, holds *spell) (found readiness.Findings) {
 	ctx, cancel := context.WithTimeout(r.running, checkTimeout)
 	defer cancel()
 	var ofLoops, ofCertificate, ofFront string
@@ -56,7 +57,8 @@ func (r *Router) check(certificate *certificateCheck) (found readiness.Findings)
 	}
 	checks.Wait()
 	found = r.checkServers()
-	found.Fault = cmp.Or(ofLoops, ofCertificate, ofFront)
+	found.Fault = cmp.Or(ofLoops, ofCertificate, ofFront, holds.check(time.Now(), r.feed.View().Held()))
+	found.Outdated = r.checkOutdated()
 	return found
 }
 

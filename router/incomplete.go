@@ -41,6 +41,7 @@ func (r *Router) remember(id string, j *job, o scatter.Outcome, answer []byte) {
 		Answer: slices.Concat(answer, closing), id: id,
 	}
 	r.incompletes.add(latest)
+	r.noteOutdated(&o)
 	r.logIncomplete.Do(func() {
 		r.cfg.Logger.Warn("incomplete answer", "request_id", latest.id, "table", latest.Query.Table,
 			"status", o.Status, "reason", o.Reason, "version", o.Version, "missing", o.Missing.Count)

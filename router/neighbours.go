@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
-	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 	"github.com/tidemark/tidemark/internal/readiness"
 )
 
@@ -71,7 +70,7 @@ func (r *Router) word() readiness.Word {
 	s, view := r.panel.Standing(time.Now()), r.feed.View()
 	return readiness.Word{
 		Name: r.cfg.Name, Findings: s.Findings, Blamed: s.Blamed,
-		OffDuty: view.Snapshot == nil || r.startingOrStopping() != "", CutOff: view.Age() > feedwire.CutOffAfter,
+		OffDuty: view.Snapshot == nil || r.startingOrStopping() != "", CutOff: r.cutOff(),
 	}
 }
 

@@ -75,8 +75,12 @@ func (r *Router) startingOrStopping() (reason string) {
 
 // outdone says which check the router fails, if its neighbours should have its queries for that.
 func (r *Router) outdone() (reason string) {
-	if s := r.panel.Standing(time.Now()); s.Out {
+	switch s := r.panel.Standing(time.Now()); {
+	case !s.Out:
+		return ""
+	case s.Outdated:
+		return cmp.Or(s.Fault, "it is cut off from the store, and its version misplaces segments")
+	default:
 		return cmp.Or(s.Fault, "it cannot reach servers that other routers reach")
 	}
-	return ""
 }

@@ -22,6 +22,8 @@ const (
 	wordLasts = 2 * WordEvery
 	// settleFor lets the neighbours find a shared fault too, and the router find that one has ended.
 	settleFor = 300 * time.Millisecond
+	// rejoinWithin is how much later than its neighbours a sound router may find that the store has returned.
+	rejoinWithin = 1400 * time.Millisecond
 )
 
 // Replicas are the servers that a router may ask for one segment.
@@ -31,6 +33,8 @@ type Replicas []placement.ServerID
 type Findings struct {
 	// Fault says why it cannot answer, whichever servers a query needs.
 	Fault string `json:"fault,omitempty"`
+	// Outdated means that it is cut off, and that its version has listed no server that had some segment.
+	Outdated bool `json:"outdated,omitempty"`
 	// Unreached has the replicas of some segments for which it reaches no server.
 	Unreached []Replicas `json:"unreached,omitempty"`
 	// Reached lists the servers that it has tried and reached.
@@ -38,7 +42,7 @@ type Findings struct {
 }
 
 // Failed reports whether any check did.
-func (f Findings) Failed() bool { return f.Fault != "" || len(f.Unreached) > 0 }
+func (f Findings) Failed() bool { return f.Fault != "" || f.Outdated || len(f.Unreached) > 0 }
 
 // Reaches reports whether one of the replicas was reached.
 func (f Findings) Reaches(r Replicas) bool {
@@ -59,7 +63,7 @@ type Word struct {
 
 // passes reports whether its router can answer some query that one with the other findings cannot.
 func (w Word) passes(other Findings) bool {
-	return !w.OffDuty && w.Fault == "" && (other.Fault != "" || slices.ContainsFunc(other.Unreached, w.Reaches))
+	return !w.OffDuty && w.Fault == "" && (other.Fault != "" || other.Outdated && !w.CutOff || slices.ContainsFunc(other.Unreached, w.Reaches))
 }
 
 type heard struct {
@@ -94,7 +98,11 @@ func (p *Panel) Checked(now time.Time, own Findings) {
 	defer p.mu.Unlock()
 	p.own = own
 	p.review(now)
-	p.out = !p.outdoneAt.IsZero() && now.Sub(p.outdoneAt) >= settleFor
+	settle := settleFor
+	if own.Outdated {
+		settle = rejoinWithin
+	}
+	p.out = !p.outdoneAt.IsZero() && now.Sub(p.outdoneAt) >= settle
 }
 
 func (p *Panel) review(now time.Time) {

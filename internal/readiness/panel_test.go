@@ -109,3 +109,24 @@ func TestARouterReturnsOnceItsNeighboursFallSilent(t *testing.T) {
 		t.Errorf("%v were out, and then it stands so: %+v", out, later)
 	}
 }
+
+func TestAnOutdatedRouterIsOutOnlyIfTheOthersHaveHadTheStoreForAWhile(t *testing.T) {
+	var p readiness.Panel
+	now := time.Unix(1, 0)
+	outAfter := func(d time.Duration, neighbour readiness.Word) bool {
+		for end := now.Add(d); now.Before(end); now = now.Add(100 * time.Millisecond) {
+			p.Hear(now, neighbour)
+			p.Checked(now, readiness.Findings{Outdated: true})
+		}
+		return p.Standing(now).Out
+	}
+	if outAfter(time.Minute, readiness.Word{CutOff: true}) {
+		t.Error("it is out while the store is down")
+	}
+	if outAfter(1200*time.Millisecond, readiness.Word{}) {
+		t.Error("it is out before it could have found that the store is back")
+	}
+	if !outAfter(500*time.Millisecond, readiness.Word{}) {
+		t.Error("it stays in, though it alone is cut off")
+	}
+}

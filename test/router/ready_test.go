@@ -154,3 +154,26 @@ func TestARouterThatIsGivenAnotherAuthoritysCertificateIsOut(t *testing.T) {
 	use(c.Manifest().Certs)
 	await("")
 }
+
+func TestARouterWhoseSegmentsHaveMovedSinceItWasCutOffIsOut(t *testing.T) {
+	t.Parallel()
+	list := segments("s", 1, "server-000")
+	c := clustertest.Start(t, clustertest.Options{
+		Stores: 1, Routers: 2, Servers: 2, Faults: true, StoreFlags: []string{"--grace", "100ms"}, Placement: clustertest.Placement(t, list...),
+	})
+	awaitNeighbours(t, c)
+	sick := c.Node("router:0")
+	clustertest.Must(t, sick.Cut(netx.Stores))
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if got := ask(t, c, everything); got.AgeMS < 2000 {
+			return fmt.Errorf("its answer is only %v ms old", got.AgeMS)
+		}
+		return nil
+	})
+	clustertest.Apply(t, c, client.Op{Op: client.OpMove, Segment: client.Segment{Table: table, Name: list[0].Name}, From: "server-000", To: "server-001"})
+	keepAsking(t, c.Router(0), everything)
+	awaitProbe(t, c, sick.URL, "cut off from the store")
+
+	clustertest.Must(t, sick.Heal())
+	awaitProbe(t, c, sick.URL, isReady)
+}
