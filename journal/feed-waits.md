@@ -12,9 +12,29 @@ A slow router answers while it has all that was acknowledged. Only the dead lead
 | A key in etcd that bars acknowledgements above a version, written once a writer has waited a while | Not built. A leader that dies within that while leaves the same hold. Written with each change, it doubles etcd's writes. |
 | **The leader gives a quorum notice, in memory, before it acknowledges** | Chosen. Any quorum's accounts then cover what it told writers. A member that restarts already counts the head. |
 
-Each change already waits for a look at every member's routers, and the notice rides on that. A change that must also wait for a router costs one more look, which is 2 ms and a round trip between members (computed).
+Each change already waits for a look at every member's routers, and the notice rides on that. A change that must also wait for a router costs one more round trip between members.
 Leaders of the last release give no notices, so accounts are believed in this way only once the upgrade has finished.
 A router is still held if most members restart, or the members change and the leader then dies.
+
+### What a second tester found
+
+The tester was a model, and had written none of this.
+
+**A lone member on an external etcd acknowledged nothing,** [again](bugs/lone-member-on-external-etcd-acknowledges-nothing.md). Notices needed a majority of all members, and not `Peers.Quorum`. They now use that.
+Such quorums need not meet, so surveys there do not rest on notices.
+
+The cost was measured in simulated time, over 200 changes, with 20 ms between members. Each figure is the mean wait once a quorum and the routers have the change.
+
+| Notices | A change that waits for no router, ms | One that has waited, ms |
+| --- | --- | --- |
+| None | 24.3 | 1.0 |
+| On the next look | 23.6 | 30.9 |
+| **On a look, or else by a call of their own** | 23.3 | 21.1 |
+
+The last round trip cannot go. A notice that is given before the router has the change brings back the hold that notices are for.
+To make the first column's look during the wait for a quorum would save another, but would miss a router that connects during that wait.
+
+The hold after a change of members showed in a run with 30 random faults. A router at 1 MB a second held its queries for 10 s, for 5 MB that no writer had been told of. It has a test, and is open.
 
 ## The others that are mended
 

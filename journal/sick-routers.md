@@ -76,6 +76,8 @@ So turn it on where routers' links can be slow, and a load balancer has others t
 
 ## What is missed
 
+These were open at first. [The next section](#what-a-second-tester-found) says what became of them.
+
 - **A long round trip does not fail `/readyz` within 2 s of the first held query.** The delay takes 2.6 s to build up, and the first holds end by themselves. In the one log that was read, they began at 1.9 s.
   The hold that lasted began at 4.0 s, and the router was out 1.7 s later.
 - **A held router answers without a due change if it is then cut off.** That is seed 4302's 480 violations of promise 3. A change was acknowledged that the narrow link had yet to bring, and the router rightly held its queries.
@@ -83,3 +85,34 @@ So turn it on where routers' links can be slow, and a load balancer has others t
   It is [mended](held-through-an-outage.md).
 - **`only-routers-left` fails the checker,** though it takes no router out. A few wide queries also time out for segments of the one server that runs, or get 429. No answer is wrong. The cause was not traced.
 - Seed 4103's violations, as far as they were read, were 429s on other routers after the fault had ended. They were not traced.
+
+## What a second tester found
+
+The tester was a model, and had written none of this. The drills are those above, at load averages of 140 to 390.
+
+**`only-routers-left` had three causes.**
+
+| Build | Unexplained answers, by seed |
+| --- | --- |
+| As it was | 4302: 1. 4303: 0. 4101: 16. |
+| Each held piece of a resting server looks for a replica | 4302: 0. 4101: 8. 4501: 12, and 16. 4502: 12. |
+| **A broken connection also keeps its hedges' replies** | 4101: 0. 4502: 0. 4601: 0. 4501: **52**; those read were 429s. |
+
+1. One held piece that had no sound replica kept its server's other pieces from trying. In a model of eight servers, 159 of 300 queries missed a sound server's segments, and none after the fix. The guess that this was all was wrong.
+2. A router closes a connection that has been silent for 3 s, and then asks that server once more for segments with no other replica left. It did so for the whole request, and threw away what a sound replica had answered.
+   A dump of the queries' requests showed it. The last resort now gets only the segments that need it.
+3. **Open.** Each failing query keeps its connection for 5 s, so the load runs out of them and falls behind. In seed 4501 it then sent 2,492 queries in 250 ms, where 375 are due. The one server, which has its peers' work too, said that it was full.
+   The refusals are true, but the checker excuses only a full server that had a fault. Neither it nor the load was changed.
+
+Seed 4103's 429s under `router-far` did not return in eight runs, one of them of that seed. Their recording was not kept, so their cause is unknown.
+
+**A long round trip** now takes a router out in time. Holds under 0.5 s apart count as one, and 1 s of them is a failed check, which the neighbours judge like any other. So a slow store still takes none out.
+The router was out 5.0 to 5.2 s after the fault began in six runs, against 5.6 and 5.8 s. In the three that were read, that was 1.3 to 1.5 s after its first held query.
+To shorten the 1.8 s that apply with no neighbours would have taken out a lone router that still answers.
+
+**A router that alone was cut off from the store stayed in for good,** while its segments moved away and its queries failed. It reached every server, so it passed every check. That is now a check too.
+It allows 1.4 s for the neighbours' lead, or the last routers to find a returning store would go out.
+
+**A new leader did not count the last one's orders to eject.** An order can take 10 s over a slow link, so two routers of three could be out. A leader now ejects none for that long. To record each order in the log would cost a write while writers are stuck.
+
+A router that hears no neighbour still stays in when it loses its servers: a lone one, and one beside routers of the last release. `tidemark_router_neighbours` shows that.
