@@ -149,6 +149,13 @@ func TestARouterThatIsGivenAnotherAuthoritysCertificateIsOut(t *testing.T) {
 			return nil
 		})
 	}
+	// With that certificate it can meet no neighbour, so it must have one first.
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if n := clustertest.Metric(t, c, c.Node("router:0"), "tidemark_router_neighbours"); n != 1 {
+			return fmt.Errorf("the other router has %v neighbours", n)
+		}
+		return nil
+	})
 	use(foreign)
 	await("no member accepts its new certificate")
 	use(c.Manifest().Certs)
