@@ -18,3 +18,18 @@ A proof names the head, which may only be committed. It counts unless a survey s
 
 **What it costs.** A survey overstates after most members have restarted. A slow router that is held for that reason now stays held if the store then goes down. It fails `/readyz`, unless its neighbours can do no better.
 A router that is fetching a checkpoint takes on no debt, since its answers are stale already. Otherwise an outage just after a restore would stop every router.
+
+## What a second tester found
+
+The tester was a model, and had written none of this. The gap above does break promise 3. In scripts with proofs alone, a cut or a lost quorum 2 s after a change gave fresh answers without it
+at each round trip from 0.8 to 1.6 s, in steps of 0.2 s. That writers wait is no help if the link slows after the acknowledgement.
+
+| Option | Outcome |
+| --- | --- |
+| Count the 1.2 s from the question | Not built. A question that waited out a cut would make a debt at once, so a cut that heals for a moment would stop a sound router. |
+| Count parts of the log as answers | Not built. A backlog that is already past a cut, or comes from a stranded member, would hold a router through the outage for a change that never came due. |
+| **An answer counts as having come at most 0.3 s after its question, or after contact began** | Chosen. Every script from 0 to 1.6 s holds. Nothing changes under 0.3 s. |
+
+**What it costs.** Where answers take 1.5 s, a router is in debt as soon as it is told of a version that it lacks. An outage at that moment keeps it held.
+
+**Open.** A router that gets parts of the log, but no more proofs or surveys, takes on no debt. It cannot tell that from a backlog past a cut. `TestAFollowerThatIsHeldWithNoProofOrSurveyDoesNotAnswerOnceCutOff` shows it.

@@ -17,6 +17,9 @@ import (
 // It is far longer than a sound follower lacks the head, so an outage finds none of those in debt.
 const owedAfter = 1200 * time.Millisecond
 
+// namedWithin is the round trip that owedAfter allows for. A change comes due no later on a longer one.
+const namedWithin = DueWithin - owedAfter - 2*askEvery - TickEvery
+
 // debt is a version that may be due. The zero value is none.
 type debt struct {
 	version uint64
@@ -37,7 +40,7 @@ func (q *question) bound() uint64 {
 // noteDebt follows a proof or a survey, either of which shows that a working store is still in reach.
 func (m *Machine) noteDebt(answered *question) {
 	if answered.namedAt == 0 {
-		answered.namedAt = m.now
+		answered.namedAt = m.namingTime(answered)
 	}
 	if !m.copy.admitted {
 		return // Its view is refused or stale already, and no survey can speak for it.
@@ -47,6 +50,15 @@ func (m *Machine) noteDebt(answered *question) {
 			m.debt = debt{q.bound(), q.at}
 		}
 	}
+}
+
+// namingTime returns when an answer that has just arrived counts as having come: at most namedWithin
+// after its question. Time in a cut is left out, since nothing came due in it.
+func (m *Machine) namingTime(q *question) bootclock.Instant {
+	if !m.inContact() {
+		return m.now
+	}
+	return min(m.now, max(q.at, m.contact.since).Add(namedWithin))
 }
 
 // payDebt forgets a debt that the view has reached, that a later survey has shown to be none, or that the store has lost.

@@ -116,3 +116,53 @@ func TestASurveyThatOverstatedCostsNoQueryOnceAnotherHasSaidLess(t *testing.T) {
 		t.Errorf("it has all that was acknowledged, and queries are %s", got)
 	}
 }
+
+// crawlFar is crawl with proofs alone, each of which takes delay to come back.
+func (s *script) crawlFar(d, delay time.Duration, underWay *[]feedwire.Message) {
+	for range d / TickEvery {
+		s.crawl(TickEvery)
+		*underWay = append(*underWay, proofOfHead(s))
+		if len(*underWay) > int(delay/TickEvery) {
+			s.ReceiveAside(s.now, 0, (*underWay)[0])
+			*underWay = (*underWay)[1:]
+		}
+	}
+}
+
+func TestAChangeThatComesDueJustBeforeAnOutageHoldsAFarFollower(t *testing.T) {
+	for roundTrip := time.Duration(0); roundTrip <= DueWithin-2*askEvery; roundTrip += askEvery {
+		for kind, tick := range outages {
+			t.Run(roundTrip.String()+"/"+kind, func(t *testing.T) {
+				s := newScript(t)
+				var underWay []feedwire.Message
+				s.crawlFar(2*DueWithin, roundTrip, &underWay)
+				s.write()
+				s.crawlFar(DueWithin, roundTrip, &underWay)
+				for began := s.now; s.now.Sub(began) < 2*StaleAfter; tick(s) {
+					if got := s.queriesGet(); got != "held" {
+						t.Fatalf("%v into the outage queries are %s, and lack a change that is due", s.now.Sub(began), got)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAnOldQuestionThatIsAnsweredAsACutHealsForAMomentHoldsNoQuery(t *testing.T) {
+	s := newScript(t)
+	s.Tick(s.now.Add(askEvery))
+	queued := s.lastAsk
+	cut := func() {
+		for range 2 * DueWithin / TickEvery {
+			outages["cut off"](s)
+		}
+	}
+	cut()
+	s.write()
+	s.ReceiveAside(s.now, 0, &feedwire.Head{Proves: queued, Quorum: s.log.Position})
+	s.ReceiveAside(s.now, 0, &feedwire.Head{Proves: queued + 1, Quorum: s.log.Position})
+	cut()
+	if s.queriesGet() == "held" {
+		t.Error("queries are held for a change that never came due")
+	}
+}
