@@ -122,3 +122,13 @@ A growing one would have started from nothing, and the hidden one stayed for goo
 
 **Tests.** `TestAnUnloadThatOutlivesTheSidecarsFolderTakesNoConfirmedCopy` replays the held requests in 16 cases, of which 11 lose the copy without the sidecar's first unload.
 `TestAnUnloadThatTheSidecarsFolderHasForgottenIsRefused` does so on real processes, and `TestAnEngineWhoseFenceIsNotSeenToWorkStaysDown` tries five wrong engines.
+
+## What a test of the fence found
+
+A third model wrote an engine from the manual, and ran it on real processes. An unload was held in a proxy, repeated by it, or slow in the engine. Then nothing restarted, or the engine did,
+or the sidecar did with its own folder, none or an older one, or both did. The segment was moved back, and the unload sent again. All 18 cases kept the copy.
+
+- **Two worker processes lost the last copy.** They shared the lock, as the manual asked, but each chose a fence as it started. A sidecar with a new folder replaced one worker's, and the held unload reached the other.
+  The manual now asks for one fence too. A sidecar cannot choose which worker it reaches, so it cannot check that.
+- **An engine with a name and no fence** stays down, and its sidecar says what to do. `upgrade check` called that server "not running", and now points to its status. It does not delay the finish, and returns once it has a fence.
+- **An upgrade in the changelog's order** refused the old sidecar's held unloads. While only the engine is new, a segment that has moved away cannot move back: that change gets 503 until the sidecar is new too.

@@ -22,7 +22,7 @@ func Upgrade(u client.Upgrade) string {
 		p.more(u.More)
 	}
 	if len(u.Absent) > 0 {
-		p.line("\nThese are not running, and can return only on the new build: %s.", names(u.Absent, 20))
+		p.line("\nThese are down, and can return only on the new build: %s. If one is running, its /v1/status says why.", names(u.Absent, 20))
 	}
 	return p.text()
 }
