@@ -32,4 +32,6 @@ at each round trip from 0.8 to 1.6 s, in steps of 0.2 s. That writers wait is no
 
 **What it costs.** Where answers take 1.5 s, a router is in debt as soon as it is told of a version that it lacks. An outage at that moment keeps it held.
 
-**Open.** A router that gets parts of the log, but no more proofs or surveys, takes on no debt. It cannot tell that from a backlog past a cut. `TestAFollowerThatIsHeldWithNoProofOrSurveyDoesNotAnswerOnceCutOff` shows it.
+**With no proof or survey.** A router that gets only parts of the log takes on no debt, since it cannot tell that from a backlog past a cut. Once cut off, it gave fresh answers without a change that was due.
+To hold it would stop routers through every outage that finds a backlog on their link. It is no longer connected, so it may answer, but now does so as stale:
+`TestAFollowerThatIsHeldWithNoProofOrSurveyGivesNoFreshAnswerOnceCutOff`. The tester's first form of that test asked for a hold.

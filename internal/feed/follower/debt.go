@@ -77,3 +77,9 @@ func (m *Machine) lacksAcknowledged(v *View) bool {
 	}
 	return false
 }
+
+// lapsedInContact reports whether queries have been held while the follower heard the store, and no lease
+// has covered that time since. A change may have come due then, though nothing named it.
+func (m *Machine) lapsedInContact(v *View) bool {
+	return m.contact.heldAt >= m.leasedAt(v).Add(DueWithin)
+}

@@ -2,11 +2,9 @@ package follower
 
 import (
 	"testing"
-
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-func TestAFollowerThatIsHeldWithNoProofOrSurveyDoesNotAnswerOnceCutOff(t *testing.T) {
+func TestAFollowerThatIsHeldWithNoProofOrSurveyGivesNoFreshAnswerOnceCutOff(t *testing.T) {
 	s := newScript(t)
 	s.write() // It is acknowledged just before the link slows, and every answer queues behind it.
 	s.crawl(2 * DueWithin)
@@ -16,5 +14,7 @@ func TestAFollowerThatIsHeldWithNoProofOrSurveyDoesNotAnswerOnceCutOff(t *testin
 	for range DueWithin / TickEvery {
 		outages["cut off"](s)
 	}
-	testkit.KnownBug(t, "a follower that heard only the log, and is then cut off, answers without a change that was due", s.queriesGet() != "held")
+	if got := s.queriesGet(); got != "stale" {
+		t.Errorf("it lacks a change that was due, and its answers are %s", got)
+	}
 }
