@@ -34,3 +34,14 @@ Changes at a high rate are slower, and no profile has been taken. An earlier set
 We expected the product to shrink by about 1,700 lines, by counting the guesses that would go. Those did go, but `internal/store` grew from 33,148 lines to about 37,000,
 which includes the judging of slow leaders and unheard servers. The estimate left out the upgrade's checks and migrations, the commands by which callers state their facts,
 and the corners that independent tests then found. Import and revert are also still two engines.
+
+## With heirs, notices and the rules for sick nodes
+
+The same command, with f8ac67a9 and 97b36fe6 in turn, on 32 cores that ran nothing else. Times are in ms. The host took the most from f8ac67a9's first run. Changes are still slower, and have not been profiled.
+
+| | 97b36fe6 | f8ac67a9 |
+| --- | --- | --- |
+| A query's p99, at 60 changes a second | 2.30, 2.26, 2.06 | 2.63, 2.24, 2.17 |
+| The same, at 1,500 | 3.16, 3.10, 2.76 | 3.75, 3.04, 3.17 |
+| A change's median; p99, at 60 | 5.4, 5.4, 5.1; 9.8, 10.5, 9.5 | 6.2, 5.4, 5.5; 12.8, 12.1, 12.6 |
+| The same, at 1,500 | 7.7, 7.3, 6.8; 19, 19, 16 | 9.9, 8.5, 9.4; 32, 24, 26 |

@@ -122,3 +122,7 @@ The README keeps the row, since the logs do not rule out two other causes. The l
 
 **The slow router.** Its link falls to 1 MB a second at 59 s, 2 to 3 s after a restore. One member is then killed and another swapped. The router changes member two or three times within a second,
 and stays at about one version for 10 s, while the store makes thousands. It is fresh again once the link is. Why it gains nothing meanwhile was not found, and the README lists it.
+
+## Seed 7 on a machine of its own
+
+At f8ac67a9, the run at the top of this page passed three times of three, with no violation and its allowance unchanged.
