@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/sql/parquetfile"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
@@ -93,23 +94,23 @@ func (t *table) readFile(ctx context.Context, w *workshop, e source.Entry) (*fil
 			return nil, err
 		}
 	}
-	foot, err := readFooter(opened)
-	if err != nil || foot.isVoid() {
+	foot, err := parquetfile.ReadFooter(opened.Bytes, opened.Size)
+	if err != nil || foot.IsVoid() {
 		return f, err
 	}
-	f.rows = foot.rows()
+	f.rows = foot.Rows()
 	return f, t.describe(ctx, w, f, foot, opened)
 }
 
 // describe finds a file's columns and times.
-func (t *table) describe(ctx context.Context, w *workshop, f *file, foot *footer, opened source.File) (err error) {
+func (t *table) describe(ctx context.Context, w *workshop, f *file, foot *parquetfile.Footer, opened source.File) (err error) {
 	if f.Stored, err = w.columns(ctx, foot); err != nil || t.bounds.Time == "" || f.rows == 0 {
 		return err
 	}
 	column, unit := t.bounds.Time, t.bounds.unit()
 	_, kind := f.Value(column)
 	_, inPath := f.Constant(column)
-	switch stated, known := foot.times(column, kind, unit); {
+	switch stated, known := foot.Times(column, kind, unit); {
 	case !schema.IsInteger(kind) && !schema.IsTemporal(kind): // It has no times, or else the table's check will say so.
 	case inPath:
 		f.times, err = w.measure(ctx, f.File, nil, column, unit)
@@ -125,9 +126,6 @@ func isBlank(name string, opened source.File) (bool, error) {
 	if parquetName.MatchString(name) {
 		return opened.Size == 0, nil
 	}
-	if opened.Size < int64(len(magic)) {
-		return true, nil
-	}
-	first, err := readAt(opened, 0, int64(len(magic)))
-	return string(first) != magic, err
+	has, err := parquetfile.HasMagic(opened.Bytes, opened.Size)
+	return !has, err
 }

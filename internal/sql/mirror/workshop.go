@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/parquetfile"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 )
 
@@ -80,8 +81,8 @@ func (w *workshop) with(parquet io.Reader, use func(conn *duck.Conn, from string
 }
 
 // columns needs none of a file's rows.
-func (w *workshop) columns(ctx context.Context, foot *footer) (columns []duck.Column, err error) {
-	err = w.with(io.MultiReader(strings.NewReader(magic), bytes.NewReader(foot.raw)), func(conn *duck.Conn, from string) error {
+func (w *workshop) columns(ctx context.Context, foot *parquetfile.Footer) (columns []duck.Column, err error) {
+	err = w.with(io.MultiReader(strings.NewReader(parquetfile.Magic), bytes.NewReader(foot.Raw)), func(conn *duck.Conn, from string) error {
 		columns, err = conn.Describe(ctx, from)
 		return err
 	})

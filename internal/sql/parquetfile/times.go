@@ -1,81 +1,21 @@
-package mirror
+package parquetfile
 
 import (
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"io"
 	"math/big"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go/deprecated"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/schema"
-	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
-// A Parquet file is: magic, rows, metadata, the metadata's length, magic.
-const (
-	magic           = "PAR1"
-	trailerBytes    = 8
-	mostFooterBytes = 256 << 20
-)
-
-type footer struct {
-	format.FileMetaData
-	// raw is the file from its metadata on.
-	raw []byte
-}
-
-func readAt(f source.File, offset, length int64) ([]byte, error) {
-	b := make([]byte, length)
-	_, err := io.ReadFull(io.NewSectionReader(f.Bytes, offset, length), b)
-	return b, err
-}
-
-func readFooter(f source.File) (*footer, error) {
-	notWhole := errors.New("it does not end as a Parquet file does, so it is cut short, still being written, encrypted or something else")
-	if f.Size < trailerBytes {
-		return nil, notWhole
-	}
-	trailer, err := readAt(f, f.Size-trailerBytes, trailerBytes)
-	if err != nil {
-		return nil, err
-	}
-	length := int64(binary.LittleEndian.Uint32(trailer)) + trailerBytes
-	if string(trailer[4:]) != magic || length > f.Size {
-		return nil, notWhole
-	}
-	if length > mostFooterBytes {
-		return nil, fmt.Errorf("its footer is over the limit of %d MiB", mostFooterBytes>>20)
-	}
-	foot := new(footer)
-	if foot.raw, err = readAt(f, f.Size-length, length); err != nil {
-		return nil, err
-	}
-	if err := thrift.Unmarshal(new(thrift.CompactProtocol), foot.raw[:length-trailerBytes], &foot.FileMetaData); err != nil {
-		return nil, fmt.Errorf("its footer is damaged: %w", err)
-	}
-	return foot, nil
-}
-
-func (f *footer) rows() (n int64) {
-	for i := range f.RowGroups {
-		n += f.RowGroups[i].NumRows
-	}
-	return n
-}
-
-// isVoid reports whether it has neither rows nor columns, as an empty data frame is saved.
-func (f *footer) isVoid() bool { return f.NumRows == 0 && f.rows() == 0 && len(f.Schema) == 1 }
-
-// times returns the range that the statistics give a column of one of DuckDB's types, if each row group has them.
-func (f *footer) times(column, kind string, unit schema.Unit) (_ schema.Range, known bool) {
+// Times returns the range that the statistics give a column of one of DuckDB's types, if each row group has them.
+func (f *Footer) Times(column, kind string, unit schema.Unit) (_ schema.Range, known bool) {
 	if !schema.IsInteger(kind) {
 		unit = f.unitOf(column)
 	}
@@ -85,7 +25,7 @@ func (f *footer) times(column, kind string, unit schema.Unit) (_ schema.Range, k
 		if group.NumRows == 0 {
 			continue
 		}
-		at := slices.IndexFunc(group.Columns, func(c format.ColumnChunk) bool {
+		at := slices.IndexFunc(group.Columns, func(c columnChunk) bool {
 			return len(c.MetaData.PathInSchema) == 1 && duck.Fold(c.MetaData.PathInSchema[0]) == duck.Fold(column)
 		})
 		if at < 0 || unit == "" {
@@ -103,7 +43,7 @@ func (f *footer) times(column, kind string, unit schema.Unit) (_ schema.Range, k
 }
 
 // unitOf returns what a date or a timestamp counts, or nothing if it is stored in another way, such as INT96.
-func (f *footer) unitOf(column string) schema.Unit {
+func (f *Footer) unitOf(column string) schema.Unit {
 	nested := 0 // Elements to come that are inside a column.
 	for _, e := range f.Schema[min(1, len(f.Schema)):] {
 		top := nested == 0
