@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
@@ -39,6 +40,17 @@ type handedOver struct {
 	First uint64
 }
 
+// savedRecord is what etcd has.
+type savedRecord struct {
+	mu     sync.Mutex
+	list   []handedOver
+	unsure bool // The last write failed, and so may have been made or not.
+}
+
+func (r *reservation) isSlow(now time.Time) bool {
+	return !r.ordered.IsZero() && now.Sub(r.ordered) >= slowAfter
+}
+
 // slow returns the reservations that are worth handing over.
 func (rs *reservations) slow() (list []handedOver) {
 	type candidate struct {
@@ -50,7 +62,7 @@ func (rs *reservations) slow() (list []handedOver) {
 	rs.mu.Lock()
 	for _, generation := range [...]map[changeName]*reservation{rs.newer, rs.older} {
 		for _, r := range generation {
-			if !r.ordered.IsZero() && now.Sub(r.ordered) >= slowAfter && r.recent(now) && !r.spent.Load() {
+			if r.isSlow(now) && r.recent(now) && !r.spent.Load() {
 				candidates = append(candidates, candidate{handedOver{r.name, r.first}, r.ordered})
 			}
 		}
@@ -66,25 +78,31 @@ func (rs *reservations) slow() (list []handedOver) {
 }
 
 // keepRecord keeps the record up to date until the term ends.
-func (t *term) keepRecord(saved []handedOver) {
+func (t *term) keepRecord() {
 	for backoff.Sleep(t.ctx, saveEvery) {
-		// The version is read first, so all that it has spent is left out. It is not
-		// the history's head, which may be a successor's.
-		header := recordHeader{Format: recordFormat, UnspentAt: t.written.Load()}
-		list := t.reservations.slow()
-		if slices.Equal(list, saved) {
-			continue
-		}
-		// Neither can fail: the types have a fixed size.
-		record, _ := binary.Append(nil, binary.LittleEndian, header)
-		record, _ = binary.Append(record, binary.LittleEndian, list)
-		ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout)
-		err := t.cfg.Log.SaveReserved(ctx, record)
-		cancel()
-		if err == nil {
-			saved = list
-		}
+		_ = t.saveRecord() // The next turn tries again.
 	}
+}
+
+func (t *term) saveRecord() error {
+	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout)
+	defer cancel()
+	t.saved.mu.Lock()
+	defer t.saved.mu.Unlock()
+	// The version is read first, so all that it has spent is left out. It is not
+	// the history's head, which may be a successor's.
+	header := recordHeader{Format: recordFormat, UnspentAt: t.written.Load()}
+	list := t.reservations.slow()
+	if slices.Equal(list, t.saved.list) && !t.saved.unsure {
+		return nil
+	}
+	// Neither can fail: the types have a fixed size.
+	record, _ := binary.Append(nil, binary.LittleEndian, header)
+	record, _ = binary.Append(record, binary.LittleEndian, list)
+	err := t.cfg.Log.SaveReserved(ctx, record)
+	t.saved.list = list
+	t.saved.unsure = err != nil
+	return err
 }
 
 // takeOver adopts the reservations in the record that are still unspent, and

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/internal/store/ops"
+	"github.com/tidemark/tidemark/internal/store/refusal"
 )
 
 const (
@@ -22,11 +23,13 @@ const (
 type changeName struct {
 	ID    uint64 // A hash of the writer's, or 0.
 	Ops   uint64
-	Lines uint64
+	Lines uint32
+	// Source tells apart builds that are described alike. See [ops.Change.Source].
+	Source uint32
 }
 
 func nameOf(c *ops.Change) changeName {
-	name := changeName{Ops: c.Hash, Lines: uint64(c.Lines)}
+	name := changeName{Ops: c.Hash, Lines: uint32(c.Lines), Source: uint32(c.Source())}
 	// Each run of a job has other ids, and must still find the loads of the last.
 	if c.ID != "" && c.Stage == nil {
 		name.ID = xxh3.HashString(c.ID) | 1
@@ -110,9 +113,36 @@ func (rs *reservations) end(r *reservation) {
 	if !r.spent.Load() && (r.attempts > 0 || !r.ordered.IsZero()) {
 		return
 	}
+	rs.forget(r)
+}
+
+// cancel keeps the ids from any later attempt. It reports whether the record for the next leader may have them.
+func (rs *reservations) cancel(r *reservation) (recorded bool) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.forget(r)
+	return r.isSlow(time.Now())
+}
+
+// forget is called with the lock held.
+func (rs *reservations) forget(r *reservation) {
 	for _, generation := range [...]map[changeName]*reservation{rs.newer, rs.older} {
 		if generation[r.name] == r {
 			delete(generation, r.name)
 		}
 	}
+}
+
+// conclude returns an attempt's error. If that tells the writer to think again, it first gives up the
+// loads: the writer may well build other data, and describe it in the same words.
+func (p *pending) conclude(err error) error {
+	// A job that is overtaken sends the same data again, and its caller hears nothing.
+	overtaken := p.job != "" && refusal.Is(err, refusal.Changed)
+	if overtaken || !refusal.IsFinal(err) && !refusal.Is(err, refusal.RefusedBefore) {
+		return err
+	}
+	if p.term.reservations.cancel(p.ids) && p.term.saveRecord() != nil {
+		return errNoTerm
+	}
+	return err
 }
