@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"slices"
@@ -34,6 +35,9 @@ func TestAReadThatIsCutAtAnyByteIsNotPrunedFrom(t *testing.T) {
 
 	lines := bytes.SplitAfter(f.export(), []byte("\n"))
 	f.expectError(f.tryImport(lines[0], prune), http.StatusBadRequest, "cut short", `"t"`)
+	var compacted bytes.Buffer // As by jq -c.
+	f.must(json.Compact(&compacted, lines[0]))
+	f.expectError(f.tryImport(compacted.Bytes(), prune), http.StatusBadRequest, "cut short", `"t"`)
 	// A file may still be edited, and put in another order.
 	f.must(f.tryImport(slices.Concat(lines[2], lines[0]), prune))
 	f.same("segments", len(f.head()), len(all)-1)

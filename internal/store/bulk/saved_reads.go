@@ -15,13 +15,14 @@ func (c *checker) checkWhole(table string) error {
 	if c.ended[table] {
 		return nil
 	}
-	return refusal.New(refusal.Malformed, "the file lacks the last line of table %q, the only one that a read ends with no space before the brace, so it was cut short or filtered. "+
-		"If it was cut short, export it again. If you filtered it, and mean to prune all that it lacks, pass it through sed 's/ }$/}/'", table)
+	return refusal.New(refusal.Malformed, "the file lacks the last line of table %q, so it was cut short or filtered: each line says that more follow, "+
+		`by "more":true or by a space before its brace. If it was cut short, export it again. `+
+		"If you filtered a whole export, and mean to prune all that it lacks, pass it through jq -c 'del(.more)'", table)
 }
 
 // noteEnd notes a line that does not say that more follow. It need not come last, so a file may be sorted.
 func (c *checker) noteEnd(line *judged) {
-	if c.options.Prune && !lines.SaysMoreFollow(line.text) {
+	if c.options.Prune && !line.More && !lines.SaysMoreFollow(line.text) {
 		c.ended[line.Table] = true
 	}
 }

@@ -49,6 +49,7 @@ const (
 	fSamples
 	fFromRows
 	fUnchangedSince
+	fMore
 
 	lineOptional = fStart | fEnd | fPartition | fRows | fReplicas | fOffline | fContent | fURI | fBytes | fGrowing | fKey
 )
@@ -56,7 +57,7 @@ const (
 var fieldNames = [...]string{
 	"op", "table", "segment", "start", "end", "partition", "rows", "replicas", "offline",
 	"from", "to", "drop", "add", "server", "state", "address", "zone", "tier", "settings", "content", "uri", "bytes", "growing",
-	"switched_off", "base", "store", "key", "samples", "from_rows", "unchanged_since",
+	"switched_off", "base", "store", "key", "samples", "from_rows", "unchanged_since", "more",
 }
 
 func fieldNamed(key []byte) fieldSet {
@@ -84,6 +85,7 @@ type fields struct {
 	unchangedSince *uint64
 	base           int64
 	store          string
+	more           bool
 }
 
 // expect checks which fields were given.
@@ -152,6 +154,8 @@ func (p *Parser) readField(f *fields, field fieldSet) (err error) {
 		f.Growing, err = strictjson.Bool(&p.dec)
 	case fSwitchedOff:
 		f.SwitchedOff, err = strictjson.Bool(&p.dec)
+	case fMore:
+		f.more, err = strictjson.Bool(&p.dec)
 	case fBase:
 		f.base, err = p.integer(1, math.MaxInt64)
 	case fStore:
