@@ -36,6 +36,8 @@ func (l *Line) SameData(old *placement.Segment) bool {
 		return false
 	case l.Rows != old.Rows && !l.Growing: // A growing segment's are only an estimate.
 		return false
+	case l.Growing && l.URI != old.URI && l.URI != "" && old.URI != "": // It says which rows the segment has.
+		return false
 	case l.Content != "":
 		return true
 	}
