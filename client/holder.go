@@ -96,6 +96,7 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		links: map[*holderLink]struct{}{}, hinted: make(chan struct{}, 1), ready: make(chan struct{}), left: make(chan struct{}),
 		progressDue: make(chan struct{}, 1), turns: map[*turn]struct{}{}, cuts: cuts{},
 	}
+	h.peer.Backing = backingOf(cfg.Storage)
 	err := cmp.Or(h.peer.Validate(), cfg.validate())
 	if err == nil {
 		h.state, err = openHolderState(cfg)
@@ -197,6 +198,13 @@ type HolderStats struct {
 	Loading  int    `json:"loading"`
 	Released int    `json:"released"`
 	Orphans  int    `json:"orphans"`
+}
+
+// State returns "" for a replica that is not held, as while it loads.
+func (h *Holder) State(id uint64) HoldingState {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.ledger.state(id)
 }
 
 // Stats returns the holder's state.

@@ -29,6 +29,7 @@ func newServerCommand() *cobra.Command {
 	flags := cmd.Flags()
 	AddServerFlags(cmd, &cfg.Config)
 	flags.StringVar(&engine, "engine", "", "URL of the engine that holds the data and runs the queries (default: none, so this is a stub)")
+	wantsStub := flags.Bool("stub", false, "without --engine, join even a cluster that has had real engines; data that moves to a stub is lost")
 	flags.IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default with --engine: as many as the engine is measured to use)")
 	flags.DurationVar(&cfg.LoadDelay, "load-delay", 0, "a stub waits this long before each load")
 	flags.DurationVar(&cfg.LoadEachDelay, "load-each", 0, "a stub takes this long to load each replica, one at a time")
@@ -42,6 +43,7 @@ func newServerCommand() *cobra.Command {
 		}
 		// An empty --engine, as from a variable that is not set, must not start a stub in the engine's place.
 		if engine == "" && !flags.Changed("engine") {
+			cfg.ByDefault = !*wantsStub
 			return runStub(cmd.Context(), cfg, model)
 		}
 		if cfg.LoadDelay != 0 || cfg.LoadEachDelay != 0 || cfg.ReplyDelay != 0 || model != "" {

@@ -5,10 +5,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
 // MakesUpRows has the holder leave the folder unmarked. See [checkFolder].
 func (*shelf) MakesUpRows() {}
+
+// Backing is what the holder tells the store.
+func (s *shelf) Backing() holdings.Backing {
+	if s.byDefault {
+		return holdings.DefaultStub
+	}
+	return ""
+}
 
 // checkFolder refuses a folder that a real engine has used. In that engine's place, a stub
 // would confirm every load, so real copies would be unloaded, and it would make up the answers.

@@ -29,6 +29,7 @@ type shelf struct {
 	delay  atomic.Int64 // Before each load, as a time.Duration.
 	// delayEach is what each replica adds to that.
 	delayEach atomic.Int64
+	byDefault bool // See [Config.ByDefault].
 
 	index    atomic.Pointer[index]
 	consumer stream.Consumer

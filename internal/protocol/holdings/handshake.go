@@ -47,7 +47,19 @@ type Peer struct {
 	Build string
 	// Nameless marks a sidecar whose engine gives no name, as the last release allowed.
 	Nameless bool
+	Backing  Backing
 }
+
+// Backing says what is behind a server. It is empty for a stub that was asked for, and for a server of an earlier build.
+type Backing string
+
+// What can be behind a server.
+const (
+	// Engine holds real data.
+	Engine Backing = "engine"
+	// DefaultStub is a stub only because it was given no engine, which may be a slip.
+	DefaultStub Backing = "default-stub"
+)
 
 // Validate refuses a peer that could not be listed.
 func (p *Peer) Validate() error {
@@ -73,6 +85,7 @@ func Dial(ctx context.Context, hc *http.Client, base string, p Peer) (*Conn, err
 	query.Set("format", strconv.Itoa(build.Format))
 	query.Set("build", build.Name())
 	query.Set(previousMark, "true")
+	query.Set("backing", string(p.Backing))
 	if p.Nameless {
 		query.Set("nameless", "true")
 	}
@@ -112,7 +125,7 @@ func ReadPeer(r *http.Request) (Peer, error) {
 	p := Peer{
 		Identity: query.Get("identity"), Name: query.Get("server"), Address: query.Get("address"),
 		Incarnation: query.Get("incarnation"), Attrs: map[string]string{},
-		Build: build.Heard(query.Get("build")), Nameless: query.Has("nameless"),
+		Build: build.Heard(query.Get("build")), Nameless: query.Has("nameless"), Backing: Backing(query.Get("backing")),
 	}
 	p.Format, _ = strconv.ParseUint(query.Get("format"), 10, 32)
 	if query.Has(previousMark) {

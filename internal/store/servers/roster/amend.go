@@ -166,6 +166,7 @@ func (a *amendment) review(s *server, cold map[string]bool, unweighed bool) bool
 	a.recordAbsent(s)
 	if c.up {
 		a.recordRun(is.ID, ses)
+		a.recordEngine(ses.link.peer)
 	}
 	if c.up && c.registers {
 		a.welcome(is.ID, ses)

@@ -7,14 +7,17 @@ import (
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
 
-// checkFormat turns away a server whose build or engine is too old for the store. With no link it is soon listed as down.
+// checkFormat turns away a server whose build or engine does not suit the store. With no link it is soon listed as down.
 func (r *Roster) checkFormat(peer holdings.Peer) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.whyTooOld(peer)
+	return r.whyUnfit(peer)
 }
 
-func (r *Roster) whyTooOld(peer holdings.Peer) error {
+func (r *Roster) whyUnfit(peer holdings.Peer) error {
+	if r.isStrayStub(peer) {
+		return errStub
+	}
 	if peer.Nameless && r.snapshot != nil && upgrade.Finished(r.snapshot) {
 		return errors.New(holdings.WhyNameless(peer.Name))
 	}
@@ -26,7 +29,7 @@ func (r *Roster) DismissEarlier() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, s := range r.servers {
-		if s.link != nil && r.whyTooOld(s.link.peer) != nil {
+		if s.link != nil && r.whyUnfit(s.link.peer) != nil {
 			r.hangUp(s)
 		}
 	}

@@ -99,6 +99,7 @@ func (r *Roster) Reset(snapshot *placement.Snapshot) {
 	for record := range snapshot.Servers() {
 		r.bind(record)
 	}
+	r.dismissStubs()
 }
 
 // Applied tells the roster of a committed version. Every member calls it for
@@ -116,6 +117,9 @@ func (r *Roster) Applied(before, after *placement.Snapshot, d *placement.Delta) 
 	}
 	for _, record := range d.Servers {
 		r.bind(record)
+	}
+	if slices.Contains(d.Facts, hadEngine) {
+		r.dismissStubs()
 	}
 	r.tablesChanged(before, after, d)
 	r.sendOrders()
