@@ -32,7 +32,7 @@ func (e *engine) check(ctx context.Context, r *replica) error {
 }
 
 func (e *engine) checkRows(ctx context.Context, conn *duck.Conn, r *replica) error {
-	found, err := conn.Row(ctx, "SELECT count(*)::VARCHAR "+e.fromFiles(r))
+	found, err := conn.Row(ctx, "SELECT count(*)::VARCHAR "+fromFiles(r))
 	if err == nil && found[0] != fmt.Sprint(r.Rows) {
 		return fmt.Errorf("it has %s rows, and the segment states %d", found[0], r.Rows)
 	}
@@ -46,7 +46,7 @@ func (e *engine) checkRange(ctx context.Context, conn *duck.Conn, r *replica) er
 	if r.content.Time == "" {
 		return errors.New("its range cannot be checked: end its content with ?time=COLUMN, and for an integer &unit=UNIT")
 	}
-	found, err := r.file.Measure(ctx, conn, e.fromFiles(r), r.content.Time, r.content.Unit)
+	found, err := r.file.Measure(ctx, conn, fromFiles(r), r.content.Time, r.content.Unit)
 	if err == nil && !(schema.Range{Start: r.Start, End: r.End}).Holds(found) {
 		return fmt.Errorf("its times need the range from %d to %d, and the segment states %d to %d", found.Start, found.End, r.Start, r.End)
 	}
@@ -67,7 +67,7 @@ func (e *engine) checkPartition(ctx context.Context, conn *duck.Conn, r *replica
 	} else if kind == "" {
 		value = "NULL"
 	}
-	return conn.Texts(ctx, "SELECT DISTINCT "+value+"::VARCHAR "+e.fromFiles(r), nil, func(key []*string) error {
+	return conn.Texts(ctx, "SELECT DISTINCT "+value+"::VARCHAR "+fromFiles(r), nil, func(key []*string) error {
 		if key[0] == nil { // It equals no key.
 			return nil
 		}

@@ -36,7 +36,7 @@ func (e *engine) rowsOf(table *schema.Table, filter order.Filter, replicas []*re
 			column, _ := table.Column(name)
 			return valueIn(column, replicas[0].file)
 		})
-		selects[i] = "SELECT " + valuesIn(table, replicas[0].file) + " " + e.fromFiles(replicas...) + where
+		selects[i] = "SELECT " + valuesIn(table, replicas[0].file) + " " + fromFiles(replicas...) + where
 	}
 	return filter.Fence(union(selects))
 }
@@ -51,10 +51,10 @@ func union(selects []string) string {
 }
 
 // fromFiles is for files that have the same columns, since DuckDB gives them all the first one's.
-func (e *engine) fromFiles(replicas ...*replica) string {
+func fromFiles(replicas ...*replica) string {
 	var paths []string
 	for _, r := range replicas {
-		for _, p := range e.piecesOf(r) {
+		for _, p := range r.pieces {
 			paths = append(paths, p.path)
 		}
 	}

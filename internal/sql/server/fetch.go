@@ -1,20 +1,17 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
-// fetch copies the rows at a segment's uri, if that has the bytes which its content names.
-func (e *engine) fetch(ctx context.Context, r *replica) error {
+// fetch copies the rows at a segment's uri to own, if the uri has the bytes which its content names.
+func (e *engine) fetch(ctx context.Context, r *replica, own string) error {
 	content, err := schema.ParseContent(r.Content)
 	if err != nil {
 		return err
@@ -24,11 +21,11 @@ func (e *engine) fetch(ctx context.Context, r *replica) error {
 		return err
 	}
 	defer file.Bytes.Close()
-	fetched, err := os.OpenFile(filepath.Join(e.dir, fmt.Sprint(".", r.ID, ".parquet")), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	fetched, err := os.OpenFile(e.scratchPath(), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(fetched.Name()) // A restart removes any name with a dot first.
+	defer os.Remove(fetched.Name())
 	r.Fetched, err = source.SHA256(io.TeeReader(file.Bytes, fetched))
 	if err := errors.Join(err, fetched.Close()); err != nil {
 		return err
@@ -36,17 +33,7 @@ func (e *engine) fetch(ctx context.Context, r *replica) error {
 	if content.Bytes != r.Fetched && (file.ETag == "" || content.Bytes != schema.ETagPrefix+file.ETag) {
 		return errors.New("its SHA-256 or ETag is not the segment's content, so it may have been overwritten")
 	}
-	return e.rewrite(ctx, r, fetched.Name())
-}
-
-// checkBytes reads a replica's files whole.
-func (e *engine) checkBytes(r *replica) error {
-	for _, p := range e.piecesOf(r) {
-		if sum, err := checksumOf(p.path); err != nil || sum != p.sha256 {
-			return cmp.Or(err, errors.New("the copy has changed since it was loaded"))
-		}
-	}
-	return nil
+	return e.rewrite(ctx, r, fetched.Name(), own)
 }
 
 // Digest implements client.Digester. An ETag is only S3's word that two replicas have the same bytes.

@@ -9,12 +9,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/stream"
@@ -24,35 +25,73 @@ const pollEvery = 100 * time.Millisecond
 
 // growth is what only a growing replica has.
 type growth struct {
+	source   fs.FileInfo // Of the stream, as this load first opened it.
 	cursor   stream.Cursor
-	pieces   []piece
 	progress int64
 }
 
 // follow catches up with a segment's stream, and then polls it for as long as the replica is held.
-// It does not stop at a commit: a router on an older version still needs the later rows from this segment.
 func (e *engine) follow(ctx context.Context, r *replica) error {
-	r, err := e.poll(ctx, r)
+	file, start, err := e.openStream(r.URI)
 	if err != nil {
 		return err
 	}
-	e.growing.Store(r.ID, struct{}{})
+	if r, err = e.begin(ctx, r, file, start); err != nil {
+		return errors.Join(err, file.Close())
+	}
 	e.held.Store(r.ID, r)
 	e.following.Go(func() {
-		for stalled, held := false, true; held && backoff.Sleep(e.life, pollEvery); {
-			next, err := e.poll(e.life, r)
-			if err != nil && !stalled && e.life.Err() == nil {
-				e.logger.Error("a growing segment has stalled", "table", r.Table, "segment", r.Name, "uri", r.URI, "error", err)
-				e.checkDatabase(e.life)
-			}
-			stalled = err != nil
-			held = e.held.CompareAndSwap(r.ID, r, next)
-			e.sweeper.discard(r.pieces, next.pieces)
-			r = next
-		}
-		e.sweeper.discard(r.pieces, nil)
+		defer file.Close() // While it is open, no other file can get its inode.
+		e.keepUp(r)
 	})
 	return nil
+}
+
+// begin returns a replica with the rows that its stream has now.
+func (e *engine) begin(ctx context.Context, r *replica, file *os.File, start int64) (_ *replica, err error) {
+	if r.source, err = file.Stat(); err != nil {
+		return nil, err
+	}
+	if r.cursor, err = stream.At(file, start); err != nil {
+		return nil, err
+	}
+	if err := e.checkBookmark(r, file); err != nil {
+		return nil, err
+	}
+	if r, err = e.poll(ctx, r); err != nil {
+		return nil, err
+	}
+	e.growing.Store(r.ID, struct{}{})
+	if err := e.saveBookmark(r); err != nil {
+		e.sweeper.discard(r.pieces, nil)
+		return nil, err
+	}
+	return r, nil
+}
+
+func (e *engine) keepUp(r *replica) {
+	marked, markedAt := r.cursor.Offset, time.Time{}
+	for stalled, held := false, true; held && backoff.Sleep(e.life, pollEvery); {
+		next, err := e.poll(e.life, r)
+		// Routers on older versions still ask for a segment that a commit has ended. Its stream may go on in another file.
+		if err == nil && e.stateOf(r.ID) == client.Released {
+			next.progress = r.progress
+		}
+		held = e.held.CompareAndSwap(r.ID, r, next)
+		e.sweeper.discard(r.pieces, next.pieces)
+		r = next
+		if held && r.cursor.Offset != marked && time.Since(markedAt) >= bookmarkEvery {
+			if markedAt = time.Now(); e.saveBookmark(r) == nil { // Otherwise the last one stands, and it is tried again.
+				marked = r.cursor.Offset
+			}
+		}
+		if err != nil && !stalled && e.life.Err() == nil {
+			e.logger.Error("a growing segment has stalled", "table", r.Table, "segment", r.Name, "uri", r.URI, "error", err)
+			e.checkDatabase(e.life)
+		}
+		stalled = err != nil
+	}
+	e.sweeper.discard(r.pieces, nil)
 }
 
 // poll returns a replica with the stream's new rows, or after an error the old one. The order is what makes
@@ -69,15 +108,12 @@ func (e *engine) poll(ctx context.Context, old *replica) (*replica, error) {
 
 // catchUp discards each piece that it merges, unless that is one of those in use.
 func (e *engine) catchUp(ctx context.Context, r *replica, inUse []piece) error {
-	file, start, err := e.openStream(r.URI)
+	file, _, err := e.openStream(r.URI)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	if r.pieces == nil {
-		if r.cursor, err = stream.At(file, start); err != nil {
-			return err
-		}
 		if err := e.addPiece(ctx, r, nil); err != nil {
 			return err
 		}
@@ -85,6 +121,9 @@ func (e *engine) catchUp(ctx context.Context, r *replica, inUse []piece) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
+	}
+	if !os.SameFile(info, r.source) {
+		return errRotated
 	}
 	for {
 		rows, next, err := r.cursor.Next(file, info.Size())
@@ -101,19 +140,6 @@ func (e *engine) catchUp(ctx context.Context, r *replica, inUse []piece) error {
 		}
 		e.sweeper.discard(merged, inUse)
 	}
-}
-
-func (e *engine) openStream(uri string) (_ *os.File, start int64, _ error) {
-	name, offset, _ := strings.Cut(uri, "#")
-	start, err := strconv.ParseInt(offset, 10, 64)
-	switch {
-	case err != nil || start < 0:
-		return nil, 0, errors.New("a growing segment's uri must be FILE#OFFSET")
-	case e.streams == "":
-		return nil, 0, errors.New("a server needs --streams to take a growing segment")
-	}
-	file, err := os.OpenInRoot(e.streams, name)
-	return file, start, err
 }
 
 // addPiece stores rows, and holds them against the segment's bounds as a load would.

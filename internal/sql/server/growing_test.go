@@ -113,8 +113,7 @@ func TestProgressNeverPassesWhatAReplicaCannotTake(t *testing.T) {
 		segment.Partition, segment.Content = 0, "?key=x&scheme=modulo/2"
 		r.append(saying, header+`{"x":2}`+"\n")
 		testkit.Check(r.loadSegment(segment))
-		r.append("next", next)
-		testkit.Check(os.Rename(filepath.Join(r.streams, "next"), filepath.Join(r.streams, saying)))
+		overwrite(filepath.Join(r.streams, saying), []byte(next))
 		stalled := time.Now().UnixMilli()
 		if _, err := r.poll(t.Context(), r.replica(1)); err == nil || !strings.Contains(err.Error(), saying) {
 			t.Errorf("want %q, got %v", saying, err)
@@ -137,10 +136,10 @@ func TestPiecesStayFewAndOutlastTheQueriesThatReadThem(t *testing.T) {
 	for n := 1; n <= 12; n++ {
 		r.expect(r.append("s", "{}\n"), orderOf("count(*)", "BIGINT"), fmt.Sprint(n))
 	}
-	testkit.Check(r.checkBytes(read))
+	testkit.Check(read.checkBytes())
 	leave()
 	pieces := r.replica(1).pieces
-	if r.checkBytes(read) == nil || len(pieces) > 3 {
+	if read.checkBytes() == nil || len(pieces) > 3 {
 		t.Errorf("the old piece was kept, or there are too many: %v", pieces)
 	}
 

@@ -2,50 +2,40 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
-	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
 // piece is a Parquet file that never changes.
 type piece struct {
 	path, sha256 string
 	rows         int
+	// checked is its stamp when it last had that checksum.
+	checked *atomic.Pointer[stamp]
 }
 
-// piecesOf returns a replica's files. A sealed one has one.
-func (e *engine) piecesOf(r *replica) []piece {
-	if r.Growing {
-		return r.pieces
-	}
-	return []piece{{path: e.path(r.ID, ".parquet"), sha256: r.SHA256}}
+func pieceAt(path, sha256 string) piece {
+	return piece{path: path, sha256: sha256, checked: new(atomic.Pointer[stamp])}
 }
 
-func checksumOf(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	return source.SHA256(file)
-}
-
-// writePiece saves a SELECT's rows. The name is new, since DuckDB remembers footers by path, and has a dot, so that a restart removes it.
+// writePiece saves a SELECT's rows.
 func (e *engine) writePiece(ctx context.Context, rows int, sql string, args ...string) (piece, error) {
-	p := piece{path: filepath.Join(e.dir, "."+rand.Text()+".parquet"), rows: rows}
+	p := pieceAt(e.scratchPath(), "")
+	p.rows = rows
 	conn, err := e.checker.Connect()
 	if err != nil {
 		return p, err
 	}
 	defer conn.Close()
 	if err = conn.Exec(ctx, "COPY ("+sql+") TO "+duck.Text(p.path), args...); err == nil {
-		p.sha256, err = checksumOf(p.path)
+		var at stamp
+		p.sha256, at, err = checksumOf(p.path)
+		p.checked.Store(&at)
 	}
 	if err != nil {
 		return p, errors.Join(err, os.RemoveAll(p.path))
@@ -66,11 +56,10 @@ func (e *engine) merge(ctx context.Context, r *replica) ([]piece, error) {
 	if last.pieces = r.pieces[first:]; len(last.pieces) == 1 {
 		return nil, nil
 	}
-	if err := e.checkBytes(&last); err != nil { // A copy of a damaged piece would look sound.
-		e.giveUp(r)
+	if err := e.verify(ctx, (*replica).checkBytes, &last); err != nil { // A copy of a damaged piece would look sound.
 		return nil, err
 	}
-	p, err := e.writePiece(ctx, rows, e.fromFiles(&last))
+	p, err := e.writePiece(ctx, rows, fromFiles(&last))
 	if err != nil {
 		return nil, err
 	}

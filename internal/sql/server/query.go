@@ -41,11 +41,13 @@ func (e *engine) query(ctx context.Context, result *dataserver.Result, request *
 	result.SetProgress(leastProgress(read))
 	err = e.run(ctx, &o, sql, result)
 	switch fault, ok := errors.AsType[*duck.Error](err); {
+	case err == nil:
+		return e.verify(ctx, (*replica).checkIfTouched, read...)
 	case !ok:
 	case fault.Greedy():
 		return dataserver.Reject("the statement needs more than a server's --memory allows")
 	case fault.OutOfMemory(), fault.Fatal():
-	case e.dropDamaged(ctx, read): // That is this server's fault, however DuckDB words it.
+	case e.verify(ctx, (*replica).checkBytes, read...) != nil: // That is this server's fault, however DuckDB words it.
 	case fault.BlamesStatement():
 		return dataserver.Reject(fault.Message)
 	}
@@ -106,20 +108,6 @@ func (e *engine) run(ctx context.Context, o *order.Order, sql string, result io.
 	}
 	text := base64.NewEncoder(base64.StdEncoding, result)
 	return errors.Join(quote(), conn.Export(ctx, sql, text), text.Close(), quote())
-}
-
-// dropDamaged gives up the replicas whose files are gone or changed. It reports whether there were any, or it could not tell.
-func (e *engine) dropDamaged(ctx context.Context, replicas []*replica) (some bool) {
-	for _, r := range replicas {
-		if ctx.Err() != nil {
-			return true
-		}
-		if e.checkBytes(r) != nil {
-			some = true
-			e.giveUp(r)
-		}
-	}
-	return some
 }
 
 // checkDatabase stops the server if the DuckDB that checks loads now refuses everything.

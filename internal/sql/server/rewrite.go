@@ -15,13 +15,13 @@ import (
 )
 
 // rewrite makes a replica's own file from the one at path. That decodes every value, so it also finds a file that was damaged before it was published.
-func (e *engine) rewrite(ctx context.Context, r *replica, path string) error {
+func (e *engine) rewrite(ctx context.Context, r *replica, path, own string) error {
 	conn, err := e.checker.Connect()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	fetched, own := fromPaths(path), e.path(r.ID, ".parquet")
+	fetched := fromPaths(path)
 	// A row group is held in memory, so its size must not depend on how wide the rows are.
 	if err := conn.Exec(ctx, "COPY ("+fetched+") TO "+duck.Text(own)+" (ROW_GROUP_SIZE_BYTES '64MiB', USE_TMP_FILE false)"); err != nil {
 		return err

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -26,19 +28,41 @@ type rig struct {
 	*engine
 	t      *testing.T
 	losses chan uint64
+	// released says that the store lists none of its replicas.
+	released atomic.Bool
+	stop     func()
 }
+
+var quiet = slog.New(slog.DiscardHandler)
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
+	r := &rig{t: t, losses: make(chan uint64, 8)}
+	r.start(t.TempDir(), t.TempDir())
+	t.Cleanup(func() { r.stop() })
+	return r
+}
+
+func (r *rig) start(dir, streams string) {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &rig{engine: testkit.Must(open(ctx, t.TempDir(), 1<<30)), t: t, losses: make(chan uint64, 8)}
-	r.streams, r.logger, r.lost = t.TempDir(), slog.New(slog.DiscardHandler), func(ids ...uint64) { r.losses <- ids[0] }
-	t.Cleanup(func() {
+	r.engine = testkit.Must(open(ctx, dir, 1<<30, quiet))
+	r.streams, r.lost = streams, func(ids ...uint64) { r.losses <- ids[0] }
+	r.stateOf = func(uint64) client.HoldingState {
+		if r.released.Load() {
+			return client.Released
+		}
+		return client.Kept
+	}
+	r.stop = sync.OnceFunc(func() {
 		stop()
 		r.following.Wait()
 		r.close()
 	})
-	return r
+}
+
+func (r *rig) restart() {
+	r.stop()
+	r.start(r.dir, r.streams)
 }
 
 func unbounded(id uint64, uri string) client.SegmentInfo {

@@ -13,7 +13,9 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -31,7 +33,7 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	e, err := open(ctx, filepath.Join(cfg.Dir, "segments"), cfg.Memory)
+	e, err := open(ctx, filepath.Join(cfg.Dir, "segments"), cfg.Memory, cmp.Or(cfg.Logger, slog.Default()))
 	if err != nil {
 		return err
 	}
@@ -44,9 +46,14 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	e.lost, e.broke = server.Holder().Lost, stop
-	e.streams, e.logger = cfg.Streams, cmp.Or(cfg.Logger, slog.Default())
+	e.streams, e.stateOf = cfg.Streams, server.Holder().State
 	var watching sync.WaitGroup
 	watching.Go(func() { e.watchWorkers(ctx, server.Holder()) })
+	watching.Go(func() {
+		for backoff.Sleep(ctx, scrubPause) {
+			e.scrub(ctx)
+		}
+	})
 	err = server.Run(ctx)
 	stop(nil)
 	watching.Wait()
@@ -71,14 +78,15 @@ type engine struct {
 	following sync.WaitGroup
 	sweeper   sweeper
 
-	logger *slog.Logger
-	lost   func(ids ...uint64)
-	broke  func(error)
-	doubts chan struct{} // of its workers
+	logger  *slog.Logger
+	lost    func(ids ...uint64)
+	stateOf func(id uint64) client.HoldingState
+	broke   func(error)
+	doubts  chan struct{} // of its workers
 }
 
-func open(ctx context.Context, dir string, memory int64) (e *engine, err error) {
-	e = &engine{life: ctx, doubts: make(chan struct{}, 1)}
+func open(ctx context.Context, dir string, memory int64, logger *slog.Logger) (e *engine, err error) {
+	e = &engine{life: ctx, logger: logger, doubts: make(chan struct{}, 1)}
 	if e.dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}

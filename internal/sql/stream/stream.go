@@ -8,6 +8,7 @@ package stream
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,8 +27,9 @@ type Row []*string
 // Cursor is a place between two lines. It is a value, so a caller that fails to store rows can read them again.
 type Cursor struct {
 	Header
-	Offset int64
-	before []byte
+	Offset   int64
+	before   []byte
+	firstRow int64
 }
 
 // At returns a cursor at the line that starts at an offset. 0 stands for the first row.
@@ -39,9 +41,8 @@ func At(file io.ReaderAt, offset int64) (c Cursor, _ error) {
 	if err != nil {
 		return c, fmt.Errorf(`it must begin with a whole line of types in UTF-8, such as {"ts":"TIMESTAMP"}: %w`, err)
 	}
-	if c.Offset = offset; offset == 0 {
-		c.Offset = int64(len(line))
-	}
+	c.firstRow = int64(len(line))
+	c.Offset = cmp.Or(offset, c.firstRow)
 	c.before = make([]byte, min(c.Offset, memoBytes))
 	if _, err := file.ReadAt(c.before, c.Offset-int64(len(c.before))); err != nil || c.before[len(c.before)-1] != '\n' {
 		return c, errors.Join(fmt.Errorf("no line starts at byte %d", offset), err)

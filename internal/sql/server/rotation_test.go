@@ -1,0 +1,86 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+const one, two = `{"x":1}` + "\n", `{"x":2}` + "\n"
+
+// rotate gives the name of the stream s to a new file.
+func (r *rig) rotate(text string) {
+	testkit.Check(os.Rename(filepath.Join(r.streams, "s"), filepath.Join(r.streams, "s.1")))
+	r.append("s", text)
+}
+
+func TestARotatedStreamIsNotTakenForTheOldOne(t *testing.T) {
+	for name, rows := range map[string]string{"no rows": "", "fewer rows": one, "more rows": strings.Repeat(one, 300)} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.append("s", header)
+			testkit.Check(r.loadSegment(growing(1, "s#0")))
+			r.append("s", rows)
+			clustertest.Eventually(t, clustertest.Patience, func() error {
+				var saved bookmark
+				if testkit.Must(readSealed(r.path(1, bookmarkFile), &saved)); saved.Offset != int64(len(header+rows)) {
+					return fmt.Errorf("the bookmark is at %d", saved.Offset)
+				}
+				return nil
+			})
+			r.rotate(header + two + two)
+			if _, err := r.poll(t.Context(), r.replica(1)); !errors.Is(err, errRotated) {
+				t.Errorf("a poll gave %v", err)
+			}
+			r.restart()
+			for range 2 {
+				if r.loadSegment(growing(1, "s#0")) == nil {
+					t.Fatal("the new file was loaded after a restart")
+				}
+			}
+			testkit.Check(os.Rename(filepath.Join(r.streams, "s.1"), filepath.Join(r.streams, "s")))
+			testkit.Check(r.loadSegment(growing(1, "s#0")))
+			r.expect(r.append("s", one), orderOf("sum(x)", "BIGINT"), fmt.Sprint(len(rows)/len(one)+1))
+		})
+	}
+}
+
+func TestProgressStopsOnceACommitHasEndedTheSegment(t *testing.T) {
+	r := newRig(t)
+	r.append("s", header)
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+	progressWith := func(rows string) (progress int64) {
+		r.append("s", one)
+		clustertest.Eventually(t, clustertest.Patience, func() (err error) {
+			var got string
+			if got, progress, err = r.send(orderOf("count(*)", "BIGINT"), dataserver.Request{IDs: []uint64{1}}); got != rows {
+				return errors.Join(fmt.Errorf("it has %s rows", got), err)
+			}
+			return nil
+		})
+		return progress
+	}
+	r.released.Store(true)
+	if first, second := progressWith("1"), progressWith("2"); second != first {
+		t.Errorf("the progress went on by %d ms", second-first)
+	}
+	r.released.Store(false) // The commit is reverted.
+	r.expect(r.append("s", one), orderOf("count(*)", "BIGINT"), "3")
+}
+
+func TestAServerThatIsNewToARotatedStreamRefusesIt(t *testing.T) {
+	r := newRig(t)
+	r.append("s", header+one)
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+	r.rotate(header + two)
+	r.stop()
+	r.start(t.TempDir(), r.streams)
+	testkit.KnownBug(t, "a server that never read a stream takes a rotated file for it", r.loadSegment(growing(1, "s#0")) == nil)
+}

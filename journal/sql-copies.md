@@ -1,0 +1,27 @@
+# What a SQL server can know of its files
+
+**Problem.** A server answered from a copy with a flipped bit, and read a rotated stream as the old one. Each fix leaves a case open, for the reasons here.
+
+## A copy that goes bad
+
+| Option | Finding |
+| --- | --- |
+| Checksums on Parquet's pages | DuckDB 2.0.1 refused `WRITE_PAGE_CHECKSUM`, and none of its settings names one. |
+| Encrypted Parquet, whose pages are authenticated | The embedded build writes it only under a setting that it calls unsafe. The last release could not read such copies. Not timed. |
+| DuckDB's own format, whose blocks have checksums | A table of one row took 268 KiB, where a Parquet file takes under 1 KiB, and each worker would have to attach each file. It would close the gap, as a new stored format. Not built. |
+| Hash each file for each request | SHA-256 of a file of 120 MB took 114 ms, and a sum over two thirds of its bytes 128 ms. A statement that reads one column of fifty would pay for all of them. |
+| **Chosen:** hash after any write, and scrub | A write through the file system is always seen. A disk that silently returns other bytes is found within a round, which is about a minute for each GB. |
+
+`TestNoAnswerComesFromACopyThatHasRottedSinceItsScrub` shows what is left. A file system with checksums turns that case into `EIO`.
+
+We first meant to give up no replica for `EIO`. A bad sector would then never be mended. To give one up is safe once a reload deletes nothing.
+
+## A stream that is rotated
+
+A bookmark protects each server that has read the old file. One that is given the segment later, or has lost its folder, sees a well-formed file under the right name.
+`TestAServerThatIsNewToARotatedStreamRefusesIt` shows that.
+
+Only the store can carry the fact to it, as a digest of the first row. The store takes digests only as a load is confirmed, and a new stream has no row by then. So that needs a later message, which is not built.
+An inode is there from the start, but need not be the same on two machines.
+
+No reader can see rows that are written and then cut off between two polls, if the file is left with the bytes that it had before.
