@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/tidemark/tidemark/internal/sql/parquetfile"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
@@ -32,6 +33,9 @@ func (e *engine) fetch(ctx context.Context, r *replica, own string) error {
 	}
 	if content.Bytes != r.Fetched && (file.ETag == "" || content.Bytes != schema.ETagPrefix+file.ETag) {
 		return errors.New("its SHA-256 or ETag is not the segment's content, so it may have been overwritten")
+	}
+	if err := parquetfile.CheckPages(ctx, fetched.Name()); err != nil {
+		return err
 	}
 	return e.rewrite(ctx, r, fetched.Name(), own)
 }
