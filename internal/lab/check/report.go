@@ -116,6 +116,9 @@ func (r Report) Err() error {
 
 // Print writes the report for people to read.
 func (r Report) Print(w io.Writer) {
+	if err := r.Err(); err != nil {
+		fmt.Fprintln(w, err) // This comes first, since a long log may be cut short.
+	}
 	fmt.Fprintf(w, "queries     %d: %d complete, %d partial, %d refused, %d failed; %d stale\n", r.Queries, r.Complete, r.Partial, r.Refused, r.Failed, r.Stale)
 	fmt.Fprintf(w, "            %.0f a second, each on %.1f segments and %.1f servers\n", r.Rate, r.MeanSegments, r.MeanServers)
 	fmt.Fprintf(w, "wait        p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms; worst second's p99 %.2f ms\n", r.P50MS, r.P99MS, r.P999MS, r.WorstSecondP99MS)
