@@ -13,7 +13,8 @@ import (
 func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 	switch m.Kind {
 	case holdings.Load:
-		h.noteVersion(m.Version)
+		// A term begins with a version, so a store that forgets the term may have forgotten this order's commit.
+		h.noteVersion(max(m.Version, h.session.offer.Term))
 		h.load(ctx, replicasOf(m), m.Urgency)
 	case holdings.Had:
 		if sidecar, ok := h.cfg.Storage.(recognizer); ok {

@@ -48,7 +48,7 @@ type holderState struct {
 	Unfinished []uint64 `json:"unfinished,omitempty"`
 }
 
-// sighting is the latest version known to have listed a replica on this server.
+// sighting is the latest version known to have listed a replica on this server, or to have begun a term that ordered one.
 type sighting struct {
 	Term    string `json:"term"` // The Text of that term's offer.
 	Version uint64 `json:"version"`

@@ -1,8 +1,5 @@
 # Gaps between segment ids
 
-**This was built and tried, and is not in the product.** It costs routers up to a fifth more memory after ordinary elections, and lets a server unload a copy that it used to keep.
-The option that spares elections is the one to build next. The tests named here belong to the trial.
-
 **Problem.** The count of segment ids is kept in etcd. When most members returned with old disks, it went back, and the store gave a forgotten id to new data.
 An engine lists only ids. If its disk then went back too, a complete answer had the old segment's rows under the new one's name.
 `TestAnOlderEngineDiskIsNotReadAsASegmentThatARewoundStoreAdded` showed that on real processes.
@@ -13,7 +10,9 @@ So the count jumps at the first write after a change of leader or a leader's res
 | Option | Verdict |
 | --- | --- |
 | Jump only at a process's first reservation | Unsound. A member that was cut off keeps running while the others are rewound, and so does every member of an external etcd. |
-| Jump unless a majority has run without a restart since the count was written | Spares ordinary elections, and so most of the costs below. It needs a record of the members' runs and a question to each, and cannot serve an external etcd. Not built. |
+| Jump unless a majority has run without a restart since the count was written | We first held the chosen rule back for this one, which was a wrong guess: most elections come from rolling restarts, which must jump under either. It also needs a record of the members' runs and a question to each, and cannot serve an external etcd. Not built. |
+| Give engines an id hashed from the data | Needs no jump, but every engine and every broker that routes by id would see other ids than the store's. Not built. |
+| Servers report their highest id | A server whose folder is lost, or whose old disk is away, knows none. |
 | Jump before every block of 65,536 ids | A busy store would jump every minute. |
 | Take ids from the date | A machine that returns from a snapshot may bring its date back too. |
 | **Jump unless this process left the count** | Chosen. It trusts no disk, and changes no format. |
@@ -56,10 +55,21 @@ Gaps then shrink, so ids do not run out: `TestEndlessElectionsLeaveIDsBelowALate
 **Requests.** A block of ids that spans a gap has steps of 5 or 6 bytes, where irregular ids had about 2. That goes for requests and for [the blocks that routers keep](kept-ids.md).
 This is worked out from the format. Its effect on a query of a whole table was not measured.
 
+A right answer comes before a fifth of the memory, so we pay these.
+
+## A second check
+
+A model that had written none of this ran 24 elections on real processes, by kills, pauses and cuts, while segments were refreshed. In half of them a member, a router and a server were of the last release.
+All 2,259 answers were right, and no server kept an orphan or reported a rewind. Answers were also right through restores and recoveries in a row.
+Those did leave orphans. Each followed a change that had been loaded and then refused shortly before, whose copies a server must keep once the store is restored.
+
 ## What remains
 
 A repeated id was also a warning. A server that has not yet heard that the first forgotten change committed, which takes up to a second, cannot tell the rewind from a change that failed.
-It unloads that copy after the grace period. It used to keep it if the same id was ordered there first, and that luck is gone.
-The test of a rewound store leaned on it for one of its two servers, and failed. `TestARewoundStoreGivesFreshIDsAndServersKeepTheirData` tells both of the commit first.
+It used to keep that copy if the same id happened to be ordered there again, and gaps took that luck away: the test of a rewound store lost a copy.
+
+A server now also remembers the term that gave it an order. Each term begins with a version of its own, so a later sequencer whose term is no higher shows the rewind, whatever it orders.
+`TestACopyIsKeptIfTheStoreForgetsTheTermThatOrderedIt` failed without that. It covers disks that were copied while the store was stopped.
+A copy of a running store, from within the term, still hides a change that the server had not heard to be committed. A repeated id could show that only when that very change had reserved a new block.
 
 A leader of an earlier release leaves no gap. A snapshot of a machine's memory brings back the leader's own block of ids, which no rule of ours can see.

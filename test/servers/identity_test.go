@@ -240,7 +240,7 @@ func TestRollingForwardRecoversWhatRoutersDoNotHold(t *testing.T) {
 	}
 }
 
-func TestAfterAStoreIsRewoundServersRefuseOldIDsAndKeepTheirData(t *testing.T) {
+func TestARewoundStoreGivesFreshIDsAndServersKeepTheirData(t *testing.T) {
 	t.Parallel()
 	const grace = time.Second
 	s := &scene{t: t, Cluster: clustertest.Start(t, clustertest.Options{Routers: 1, Servers: 2, StoreFlags: []string{"--grace", grace.String()}})}
@@ -261,22 +261,22 @@ func TestAfterAStoreIsRewoundServersRefuseOldIDsAndKeepTheirData(t *testing.T) {
 	each((*cluster.Node).RestoreDisk)
 	s.restart(router)
 
-	// The store gives s0 the id that s10 had.
+	// The server would refuse s0 under the id that s10 had.
 	s.eventually(func() error {
 		status, reply := s.attempt(put(segment(0, 0)))
-		if status == http.StatusOK {
-			t.Fatalf("s0 was listed on a server that holds %v", s.account(0))
+		if strings.Contains(reply, "s10") {
+			t.Fatalf("s0 was given a forgotten id: %s", reply)
 		}
-		return is("the refusal "+reply+" names s10", strings.Contains(reply, "s10"), "true")
+		return is("the status of "+reply, status, "200")
 	})
 	s.apply(put(segment(1, 0)))
 	a, err := s.Router(0).Query(t.Context(), client.Query{Table: table, MinVersion: s.head()})
 	s.must(err)
-	s.must(covers(a, []client.Segment{segment(1)}))
+	s.must(covers(a, []client.Segment{segment(0), segment(1)}))
 
 	// Once a later release has run its course, so would any of theirs have.
 	s.apply(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "s1"}})
-	s.awaitHolds(0, "[s10]")
+	s.awaitHolds(0, "[s0 s10]")
 	s.must(is("the other server", s.holds(1), "[s11 s12]"))
 }
 

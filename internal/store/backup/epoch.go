@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/store/log/changelog"
 )
 
 // dateSlack is how far two machines' dates may differ with neither being wrong.
@@ -48,7 +49,7 @@ func checkAbove(above, inSight uint64) error {
 func newEpoch(now, taken time.Time, seenVersion, seenID uint64) (version, firstID uint64) {
 	version, _ = numbersAt(now)
 	// Servers know no versions, but an id from an earlier restore tells that restore's date.
-	seenVersion = max(seenVersion, seenID>>16*1000)
+	seenVersion = max(seenVersion, seenID/changelog.IDsPerMillisecond*1000)
 	behind := taken.Sub(now) > dateSlack
 	if behind {
 		takenVersion, _ := numbersAt(taken)
@@ -65,7 +66,7 @@ func newEpoch(now, taken time.Time, seenVersion, seenID uint64) (version, firstI
 }
 
 // idAt returns the first segment id of an epoch. Each tells the other, so neither runs ahead by itself.
-func idAt(epoch uint64) uint64 { return epoch / 1000 << 16 }
+func idAt(epoch uint64) uint64 { return epoch / 1000 * changelog.IDsPerMillisecond }
 
 func numbersAt(date time.Time) (version, id uint64) {
 	version = uint64(max(date.UnixMilli(), 0)) * 1000

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -20,6 +21,10 @@ func (l *Log) NextID(ctx context.Context) (uint64, error) {
 
 // ReserveIDs returns the first of n segment ids that no other call, in this
 // epoch or another, is given.
+//
+// If most members return with old disks, the count goes back, and nothing in etcd shows it. So only
+// the process that left a count goes on from it, and only once. Any other call first skips a random
+// gap, which makes it unlikely to meet the ids that a forgotten history gave out after that count.
 func (l *Log) ReserveIDs(ctx context.Context, n uint64) (uint64, error) {
 	for {
 		first, unchanged, err := l.readIDs(ctx)
@@ -29,11 +34,17 @@ func (l *Log) ReserveIDs(ctx context.Context, n uint64) (uint64, error) {
 		if first < placement.FirstUniqueID { // An earlier release began this count.
 			first = randomFirstID()
 		}
-		if n > math.MaxUint64-first {
+		var gap uint64
+		if !l.idsLeftAt.CompareAndSwap(first, 0) {
+			gap = rand.Uint64N(gapLimit(first, time.Now()))
+		}
+		if left := math.MaxUint64 - first; gap > left || n > left-gap {
 			return 0, fmt.Errorf("cannot reserve %d segment ids after %d", n, first)
 		}
+		first += gap
 		switch err := l.commit(ctx, when(unchanged), l.putIDs(first+n)...); {
 		case err == nil:
+			l.idsLeftAt.Store(first + n)
 			return first, nil
 		case !errors.Is(err, ErrConflict):
 			return 0, err

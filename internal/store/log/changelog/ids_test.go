@@ -28,7 +28,7 @@ func TestAFlippedBitInAMembersDatabaseRepeatsNoID(t *testing.T) {
 			member := membertest.Start(t, cfg)
 			membertest.WaitReady(t, member)
 			log := changelog.Open(member.Client(), membertest.Identity)
-			first := testkit.Must(log.NextID(t.Context()))
+			first := testkit.Must(log.ReserveIDs(t.Context(), 1)) + 1
 			next := (first/100_000+2)*100_000 + 77_777 // Its last digit is odd, so the lowest bit lowers it.
 			testkit.Must(log.ReserveIDs(t.Context(), next-first))
 			testkit.Check(member.Close())
@@ -47,10 +47,13 @@ func TestAFlippedBitInAMembersDatabaseRepeatsNoID(t *testing.T) {
 			member = membertest.Start(t, cfg)
 			membertest.WaitReady(t, member)
 			log = changelog.Open(member.Client(), membertest.Identity)
-			for _, want := range []uint64{next, next + 1} {
-				if got, err := log.ReserveIDs(t.Context(), 1); err != nil || got != want {
-					t.Fatalf("got id %d, %v; want %d", got, err, want)
-				}
+			// The gap before a reservation would hide a count that is a little low.
+			if got, err := log.NextID(t.Context()); err != nil || got != next {
+				t.Fatalf("the count is %d, %v; want %d", got, err, next)
+			}
+			a, b := testkit.Must(log.ReserveIDs(t.Context(), 1)), testkit.Must(log.ReserveIDs(t.Context(), 1))
+			if a < next || b != a+1 {
+				t.Fatalf("got ids %d and %d, after a count of %d", a, b, next)
 			}
 		})
 	}

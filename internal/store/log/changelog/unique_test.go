@@ -1,6 +1,7 @@
 package changelog_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -24,5 +25,25 @@ func TestTwoStoresDoNotIssueTheSameIDs(t *testing.T) {
 	}
 	if next := testkit.Must(earlier.ReserveIDs(t.Context(), 1)); next != b+1000 {
 		t.Errorf("%d follows 1,000 ids from %d", next, b)
+	}
+}
+
+// A process can outlive the rewind: a member that was cut off, or any member of an external etcd.
+func TestACountThatGoesBackRepeatsNoID(t *testing.T) {
+	t.Parallel()
+	etcd := membertest.Single(t).Client()
+	open := func() *changelog.Log { return changelog.Open(etcd, membertest.Identity) }
+	writer, other := open(), open()
+	count := testkit.Must(writer.ReserveIDs(t.Context(), 1)) + 1
+	issued := map[uint64]bool{}
+	for i, log := range []*changelog.Log{other, writer, writer, other, open()} {
+		id := testkit.Must(log.ReserveIDs(t.Context(), 1))
+		if id < count || issued[id] {
+			t.Fatalf("history %d gives id %d, after %v from a count of %d", i, id, issued, count)
+		}
+		issued[id] = true
+		for _, key := range []string{"ids", "ids-copy"} {
+			testkit.Must(etcd.Put(t.Context(), "/tidemark/"+membertest.Identity+"/"+key, fmt.Sprint(count)))
+		}
 	}
 }
