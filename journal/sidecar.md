@@ -107,3 +107,34 @@ Each endpoint of a data server and a router was read for what one request can ma
 | `GET /v1/holdings` | A copy of every id for each reader | Eight at once; others wait |
 | A refusal's words, in a router's last 1,024 | Whatever a server or a program's merge gave | 4 KiB |
 | Replies to a router that asks and never reads | We guessed unbounded. The loop already stops reading such a connection. | The same |
+
+## Naming a reply's request
+
+An engine that replied 200, and again once the next request had come on that connection, had its second reply taken for the next query's. That was a wrong answer, and a listing or a load could be misled in the same way.
+HTTP/1.1 pairs replies with requests by their order alone, so the fact that was lacking is which request a reply answers.
+
+Each request now has a random token in `Tidemark-Echo`. Connections are used again only while replies have their tokens. A reply with another token is never used, and one with none only as a connection's first.
+Every call to the engine passes through that one check. A refused reply counts as a broken connection, so the sidecar repeats no POST, and a query's retry is the router's, within its budget.
+
+| Option | Verdict |
+| --- | --- |
+| Look at a connection before it is used again | We already did. It misses a reply that comes after the look. |
+| Require the token | It would stop every engine written for 97b36fe6. |
+| A new connection for every request, to every engine | Right, but all engines would pay for it. |
+| **Keep connections only for engines that echo** | Chosen. The others pay, until they add one line. |
+
+These are three runs in turn of the sidecar's client alone, with 16 requests at once on two threads, over loopback, at load averages of 75 to 85. The queries did no work, and each reply was checked.
+They are from [a build that kept its own connections](shelved-work.md); the product leaves that to `http.Transport`.
+
+| Engine | Requests a second | CPU for each, µs |
+| --- | --- | --- |
+| Go, echoes | 38,765, 40,303, 40,077 | 48, 47, 47, at both ends |
+| Go, does not | 8,657, 9,058, 8,984 | 207, 197, 201, at both ends |
+| 97b36fe6's SQLite example, with the line added | 2,108, 2,419, 2,291 | 105, 96, 107, in the client |
+| That example as it was | 828, 925, 973 | 398, 380, 383, in the client |
+
+We had feared for the ports, and rightly: with an ordinary close, 1,000 requests left about as many sockets in `TIME_WAIT`. So the sidecar resets such a connection once it has read the reply.
+It sends `Connection: close` first, so that the engine is not reading when the reset comes. The old example then served 982 requests a second for 74 s, logged nothing, and left no socket in `TIME_WAIT`.
+The Go engine served 9,238 a second for 72 s. No request failed.
+
+No other hop has the hole: a data server's frames carry their request's tag, and the Go client speaks only to Tidemark's own routers and members, which write one reply to each request.

@@ -244,6 +244,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         with contextlib.suppress(ConnectionError):  # The query was cancelled.
             self.send_response_only(status)
             self.send_header("Content-Length", len(body))
+            self.send_header("Tidemark-Echo", self.headers.get("Tidemark-Echo", ""))
             self.end_headers()
             self.wfile.write(body)
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/lab/engine"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
 // slowEngine works on each query for the milliseconds that its payload gives.
@@ -25,6 +26,7 @@ func (e slowEngine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		e.Handler.ServeHTTP(w, r)
 		return
 	}
+	w.Header().Set(holdings.EchoHeader, r.Header.Get(holdings.EchoHeader))
 	var asked struct{ Payload struct{ MS int } }
 	err := json.NewDecoder(r.Body).Decode(&asked)
 	if err == nil {

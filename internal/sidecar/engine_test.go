@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -34,8 +35,12 @@ func engineAt(t testing.TB, url string) *engine {
 	return &engine{http: c, server: "s1"}
 }
 
+// serve echoes each request's token.
 func serve(t testing.TB, handler http.HandlerFunc) string {
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(holdings.EchoHeader, r.Header.Get(holdings.EchoHeader))
+		handler(w, r)
+	}))
 	t.Cleanup(server.Close)
 	return server.URL
 }

@@ -44,6 +44,7 @@ func TestARequestThatKillsItsWorkerIsSentOnce(t *testing.T) {
 			arrived.Done()
 			arrived.Wait()
 		}))
+		e.http.echoes.Store(true) // Or the burst would leave no idle connection.
 		for range idle {
 			burst.Go(func() {
 				if _, err := e.call(t.Context(), "/burst", []byte("{}")); err != nil {
@@ -70,6 +71,7 @@ func TestTheTryAfterABrokenConnectionHasANewOne(t *testing.T) {
 		_, err := e.call(t.Context(), "/query", []byte("{}"))
 		return err
 	}
+	must(t, ask()) // This shows that the engine echoes.
 	must(t, ask())
 	if ask() == nil {
 		t.Fatal("no connection was kept")

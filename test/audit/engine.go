@@ -69,7 +69,10 @@ func startEngines(r *record) *engines {
 	mux.HandleFunc("POST /{server}/load", e.load)
 	mux.HandleFunc("POST /{server}/unload", e.unload)
 	mux.HandleFunc("POST /{server}/query", e.query)
-	e.Server = httptest.NewServer(mux)
+	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set("Tidemark-Echo", request.Header.Get("Tidemark-Echo"))
+		mux.ServeHTTP(w, request)
+	}))
 	return e
 }
 

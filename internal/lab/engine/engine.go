@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/lab/stub/stream"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
 const maxRequest = 64 << 20
@@ -83,6 +84,7 @@ func Handler(dir, server string) (http.Handler, error) {
 		"GET /segments": d.list, "POST /load": d.load, "POST /unload": fenced(d.unload), "POST /query": d.query,
 	} {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(holdings.EchoHeader, r.Header.Get(holdings.EchoHeader))
 			asked, err := read(w, r)
 			if err != nil {
 				httpx.Error(w, http.StatusBadRequest, err)

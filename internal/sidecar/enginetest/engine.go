@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -150,6 +151,7 @@ func UnloadsIDs(r *http.Request) bool {
 }
 
 func (e *Engine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set(holdings.EchoHeader, r.Header.Get(holdings.EchoHeader))
 	body := request{header: r.Header}
 	if r.Method == http.MethodPost && json.NewDecoder(r.Body).Decode(&body) != nil {
 		http.Error(w, "bad JSON", http.StatusBadRequest)
