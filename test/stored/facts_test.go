@@ -36,6 +36,13 @@ type facts struct {
 	Answers         []sums
 }
 
+// recording is what an archive's cluster said of itself.
+type recording struct {
+	facts
+	// Base is that of the [repeated] change. The first releases had none.
+	Base *uint64
+}
+
 type sums struct {
 	Segments int
 	Rows     int64

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
@@ -20,10 +21,15 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
-var recorder = flag.String("record", "", "a released program, named for its commit, whose stored data to add to testdata")
+var (
+	recorder    = flag.String("record", "", "a released tidemark, named for its commit, whose stored data to add to testdata")
+	sqlRecorder = flag.String("record-sql", "", "as -record, for tidemark-sql")
+)
 
 // repeated is the last change that a recording commits.
-var repeated = client.Change{ID: "once", Ops: []client.Op{add("events", "last", "server-001")}}
+func repeated(base *uint64) client.Change {
+	return client.Change{ID: "once", Base: base, Ops: []client.Op{add("events", "last", "server-001")}}
+}
 
 func add(table, name string, replicas ...string) client.Op {
 	return client.Op{Op: client.OpAdd, Segment: client.Segment{Table: table, Name: name, Rows: 7, Replicas: replicas}}
@@ -60,6 +66,21 @@ func variety(t *testing.T, tag string) [][]client.Op {
 	}
 }
 
+// joinedTables is [clustertest.ReleasedTables], with what a writer must now declare.
+func joinedTables() [][]client.Op {
+	changes := clustertest.ReleasedTables("server-000", "server-001")
+	for _, ops := range changes {
+		for i, op := range ops {
+			if op.Settings["live_table"] != "" {
+				op.Settings["handover"] = "time"
+				op.Settings["boundary"] = fmt.Sprint((5 * 24 * time.Hour).Milliseconds())
+			}
+			ops[i].FromRows = op.Settings["partition_function"] != ""
+		}
+	}
+	return changes
+}
+
 // TestRecord has every kind of fact written twice: into the store's checkpoint,
 // behind a trimmed log, and into the log after it.
 func TestRecord(t *testing.T) {
@@ -70,7 +91,7 @@ func TestRecord(t *testing.T) {
 	opts.StoreFlags, opts.RouterFlags = []string{"--log-keep=5", "--grace=1s"}, []string{"--checkpoint-every=100ms"}
 	c := clustertest.Start(t, opts)
 	member, router := c.Node("store:0"), c.Node("router:0")
-	for _, ops := range append(variety(t, "first"), clustertest.ReleasedTables("server-000", "server-001")...) {
+	for _, ops := range append(variety(t, "first"), joinedTables()...) {
 		clustertest.Apply(t, c, ops...)
 	}
 	clustertest.Eventually(t, clustertest.Patience, func() error {
@@ -94,7 +115,8 @@ func TestRecord(t *testing.T) {
 	for _, ops := range append(variety(t, "second"), staged) {
 		clustertest.Apply(t, c, ops...)
 	}
-	head, err := c.Store().Apply(t.Context(), repeated)
+	base := new(observe(t, c).Version)
+	head, err := c.Store().Apply(t.Context(), repeated(base))
 	must(t, err)
 	clustertest.Eventually(t, clustertest.Patience, func() error {
 		data, _ := os.ReadFile(filepath.Join(router.Dir, "checkpoint"))
@@ -104,22 +126,26 @@ func TestRecord(t *testing.T) {
 		}
 		return nil
 	})
-	want, err := json.Marshal(observe(t, c))
+	want, err := json.Marshal(recording{observe(t, c), base})
 	must(t, err)
 	if out, err := exec.CommandContext(t.Context(), c.Binary(), "backup", filepath.Join(c.Dir(), backupFile), "--stores", member.URL).CombinedOutput(); err != nil {
 		t.Fatalf("backup: %v\n%s", err, out)
 	}
-	c.Kill()
-
 	must(t, os.WriteFile(filepath.Join(c.Dir(), wantFile), want, 0o600))
-	spare, _ := filepath.Glob(filepath.Join(member.Dir, "etcd/member/wal/*.tmp")) // 64 MB of zeros.
+	save(t, c, filepath.Join("testdata", filepath.Base(*recorder)+".zip"))
+}
+
+// save kills a cluster, and makes an archive of its folder.
+func save(t *testing.T, c *cluster.Cluster, path string) {
+	c.Kill()
+	spare, _ := filepath.Glob(filepath.Join(c.Node("store:0").Dir, "etcd/member/wal/*.tmp")) // 64 MB of zeros.
 	for _, name := range []string{"logs", "cuts", "saved", "lock", "control.json", cluster.ManifestFile} {
 		spare = append(spare, filepath.Join(c.Dir(), name))
 	}
 	for _, path := range spare {
 		must(t, os.RemoveAll(path))
 	}
-	out, err := os.Create(filepath.Join("testdata", filepath.Base(*recorder)+".zip"))
+	out, err := os.Create(path)
 	must(t, err)
 	archive := zip.NewWriter(out)
 	must(t, errors.Join(archive.AddFS(os.DirFS(c.Dir())), archive.Close(), out.Close()))

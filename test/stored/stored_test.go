@@ -21,26 +21,35 @@ import (
 	"github.com/tidemark/tidemark/internal/store/upgrade/steps"
 )
 
-func TestDataOfEachReleaseOpensWhole(t *testing.T) {
-	archives, _ := filepath.Glob("testdata/*.zip")
+func TestDataOfEachReleaseOpensWhole(t *testing.T) { eachArchive(t, "testdata", opensWhole) }
+
+func eachArchive(t *testing.T, folder string, test func(t *testing.T, archive string)) {
+	t.Parallel()
+	archives, _ := filepath.Glob(filepath.Join(folder, "*.zip"))
 	if len(archives) == 0 {
-		t.Fatal("testdata has no archive")
+		t.Fatal(folder, "has no archive")
 	}
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			t.Parallel()
-			opensWhole(t, archive)
+			test(t, archive)
 		})
 	}
+}
+
+// same leaves out of a comparison what no build stores: which replica answers, and whether a server has heard of a commit.
+func same(want facts) cmp.Option {
+	return cmp.Options{fromAnyReplica(want.Holdings), cmpopts.IgnoreFields(client.Holding{}, "Committed")}
 }
 
 // derived is what builds work out from the facts, and earlier ones did not.
 var derived = cmpopts.IgnoreFields(client.Table{}, "Short")
 
 func opensWhole(t *testing.T, archive string) {
-	dir, identity := unpack(t, archive)
-	var want facts
-	read(t, filepath.Join(dir, wantFile), &want)
+	dir, identity := unpack(t, archive, func(dir string) clustertest.Options { return shape(clustertest.Binary(t), "", enginesIn(dir)) })
+	var recorded recording
+	read(t, filepath.Join(dir, wantFile), &recorded)
+	want := recorded.facts
 	if floor := floorOf(filepath.Join(dir, "data", "router-0"), identity); floor != want.Version {
 		t.Errorf("the router's floor reads as %d, want %d", floor, want.Version)
 	}
@@ -53,10 +62,10 @@ func opensWhole(t *testing.T, archive string) {
 	// The servers' new addresses are later versions.
 	got := observe(t, c)
 	got.Log = got.Log[:min(len(got.Log), len(want.Log))]
-	if diff := cmp.Diff(want, got, derived, cmpopts.IgnoreFields(facts{}, "Version")); diff != "" {
+	if diff := cmp.Diff(want, got, same(want), derived, cmpopts.IgnoreFields(facts{}, "Version")); diff != "" {
 		t.Errorf("from the nodes' folders (-want +got):\n%.5000s", diff)
 	}
-	if version, err := c.Store().Apply(t.Context(), repeated); err != nil || version != want.Version {
+	if version, err := c.Store().Apply(t.Context(), repeated(recorded.Base)); err != nil || version != want.Version {
 		t.Errorf("a repeated change got version %d, %v; want %d", version, err, want.Version)
 	}
 	const loaded = "tidemark_feed_checkpoints_loaded_total"
@@ -73,7 +82,7 @@ func opensWhole(t *testing.T, archive string) {
 	must(t, store.Start())
 	awaitAddresses(t, c)
 	clustertest.Settle(t, c)
-	if diff := cmp.Diff(want, observe(t, c), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log", "Holdings")); diff != "" {
+	if diff := cmp.Diff(want, observe(t, c), same(want), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log", "Holdings")); diff != "" {
 		t.Errorf("from the backup (-want +got):\n%.5000s", diff)
 	}
 }
@@ -97,7 +106,7 @@ func movesToFiles(t *testing.T, c *cluster.Cluster, want facts) {
 		return nil
 	})
 	restart()
-	if diff := cmp.Diff(want, observe(t, c), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log")); diff != "" {
+	if diff := cmp.Diff(want, observe(t, c), same(want), derived, cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log")); diff != "" {
 		t.Errorf("from the checkpoint file (-want +got):\n%.5000s", diff)
 	}
 }
@@ -106,7 +115,7 @@ func movesToFiles(t *testing.T, c *cluster.Cluster, want facts) {
 func finishes(t *testing.T, c *cluster.Cluster, want facts) []client.Table {
 	clustertest.FinishUpgrade(t, c)
 	got := observe(t, c)
-	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(client.Table{}, "Short", "Settings"), cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log")); diff != "" {
+	if diff := cmp.Diff(want, got, same(want), cmpopts.IgnoreFields(client.Table{}, "Short", "Settings"), cmpopts.IgnoreFields(facts{}, "Version", "Oldest", "Log")); diff != "" {
 		t.Errorf("once the upgrade has finished (-want +got):\n%.5000s", diff)
 	}
 	return got.Tables
@@ -143,15 +152,15 @@ func restore(t *testing.T, store *cluster.Node, path string) {
 	must(t, folder.Seed(epoch, b.NextID, migrated))
 }
 
-// unpack returns a folder with the archive's cluster in it, moved to free ports.
-func unpack(t *testing.T, archive string) (dir, identity string) {
+// unpack returns a folder with the archive's cluster in it, moved to the free ports of a new cluster of like shape.
+func unpack(t *testing.T, archive string, like func(dir string) clustertest.Options) (dir, identity string) {
 	files, err := zip.OpenReader(archive)
 	must(t, err)
 	defer files.Close()
 	dir = clustertest.Dir(t)
 	must(t, os.CopyFS(dir, files))
 
-	lender := clustertest.Start(t, shape(clustertest.Binary(t), "", enginesIn(dir)))
+	lender := clustertest.Start(t, like(dir))
 	lender.Kill()
 	var layout, lent map[string]any
 	read(t, filepath.Join(dir, "layout.json"), &layout)
