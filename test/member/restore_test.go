@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,8 +146,10 @@ func TestServersKeepTheSegmentsThatARestoreCannotRollForward(t *testing.T) {
 	file, later := s.backup(), s.add()
 	s.apply(nil, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "segment-1"}})
 	clustertest.Eventually(t, clustertest.Patience, func() error {
-		if len(s.holdings(s.Node("server:0")))+len(s.holdings(s.Node("server:1"))) > 2 {
-			return errors.New("the dropped segment is still loaded")
+		for _, server := range s.Nodes(cluster.Server) {
+			if held := slices.Collect(maps.Values(s.holdings(server))); len(held) != 1 || held[0].Name != later {
+				return fmt.Errorf("%s holds %+v, want only %s", server.Name, held, later)
+			}
 		}
 		return nil
 	})

@@ -2,10 +2,12 @@ package proxy_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -26,10 +28,7 @@ var ways = []struct {
 		config, address := example(t, c, "nginx.conf")
 		return nginx(t, config, address)
 	}},
-	{"haproxy", true, func(t testing.TB, c *cluster.Cluster) string {
-		config, address := example(t, c, "haproxy.cfg")
-		return serve(t, address, "haproxy", "-db", "-f", save(t, "haproxy.cfg", "global\n maxconn 256\n nbthread 1\n"+config))
-	}},
+	{"haproxy", true, haproxy},
 }
 
 func routerAddress(c *cluster.Cluster, i int) string {
@@ -73,6 +72,31 @@ func nginx(t testing.TB, config, address string) string {
 	}
 	return serve(t, address, "nginx", "-e", "stderr", "-p", t.TempDir(), "-c", save(t, "nginx.conf", main+config+"\n}\n"))
 }
+
+// haproxy returns once both routers have passed their probes. It serves before
+// that, but takes a router out for a single probe that is late.
+func haproxy(t testing.TB, c *cluster.Cluster) string {
+	config, address := example(t, c, "haproxy.cfg")
+	stats := spareAddress(t, c)
+	config = "global\n maxconn 256\n nbthread 1\n" + config + "\nlisten stats\n bind " + stats + "\n stats uri /\n"
+	url := serve(t, address, "haproxy", "-db", "-f", save(t, "haproxy.cfg", config))
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		response, err := http.Get("http://" + stats + "/;csv")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		rows, err := io.ReadAll(response.Body)
+		if err == nil && len(fullyUp.FindAll(rows, -1)) != 2 {
+			err = fmt.Errorf("not both routers are up:\n%s", rows)
+		}
+		return err
+	})
+	return url
+}
+
+// fullyUp matches a router's row in HAProxy's statistics. One that a single failure would take out has "UP 1/2".
+var fullyUp = regexp.MustCompile(`(?m)^routers,r\d,.*,UP,.*L7OK,`)
 
 // serve runs a proxy until the test ends, and waits until a router answers through it.
 func serve(t testing.TB, address, program string, args ...string) string {

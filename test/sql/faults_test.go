@@ -73,7 +73,40 @@ func (s *storm) move(ctx context.Context, random *rand.Rand) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	op := client.Op{Op: client.OpMove, Segment: client.Segment{Table: line.Table, Name: line.Name}, From: line.Replicas[0], To: servers[random.IntN(len(servers))].Name}
+	return s.moveTo(ctx, line, servers[random.IntN(len(servers))])
+}
+
+// moveLoadable tries only moves that can be made, and for as long as they can. On a slow machine,
+// move spends nearly all its time on files that were overwritten since the last pass.
+func (s *storm) moveLoadable(ctx context.Context, random *rand.Rand) bool {
+	lines := slices.DeleteFunc(s.lines("events"), s.isOverwritten)
+	if len(lines) == 0 {
+		return false
+	}
+	line := lines[random.IntN(len(lines))]
+	free := slices.DeleteFunc(slices.Clone(s.cluster.Nodes(cluster.Server)), func(n *cluster.Node) bool { return slices.Contains(line.Replicas, n.Name) })
+	if len(line.Replicas) == 0 || len(free) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for backoff.Sleep(ctx, 50*time.Millisecond) {
+			if s.isOverwritten(line) {
+				cancel()
+			}
+		}
+	}()
+	return s.moveTo(ctx, line, free[random.IntN(len(free))])
+}
+
+func (s *storm) isOverwritten(line client.Segment) bool {
+	file, err := os.ReadFile(line.URI)
+	return err != nil || !strings.HasPrefix(line.Content, fmt.Sprintf("%x", sha256.Sum256(file)))
+}
+
+func (s *storm) moveTo(ctx context.Context, line client.Segment, to *cluster.Node) bool {
+	op := client.Op{Op: client.OpMove, Segment: client.Segment{Table: line.Table, Name: line.Name}, From: line.Replicas[0], To: to.Name}
 	_, err := s.cluster.Store().Apply(ctx, client.Change{Ops: []client.Op{op}})
 	return err == nil
 }
@@ -142,7 +175,10 @@ func TestEachAnswerIsThatOfItsVersionUnderMovesRefreshesAndKills(t *testing.T) {
 		name  string
 		act   func(context.Context, *rand.Rand) bool
 		pause time.Duration
-	}{{"refreshes", s.refresh, 300 * time.Millisecond}, {"moves", s.move, 50 * time.Millisecond}, {"kills", kill, 700 * time.Millisecond}, {"answers", s.query, time.Millisecond}, {"answers", s.query, time.Millisecond}} {
+	}{
+		{"refreshes", s.refresh, 300 * time.Millisecond}, {"moves", s.move, 50 * time.Millisecond}, {"kills", kill, 700 * time.Millisecond},
+		{"answers", s.query, time.Millisecond}, {"answers", s.query, time.Millisecond}, {"moves", s.moveLoadable, 300 * time.Millisecond},
+	} {
 		actors.Go(func() {
 			for random := rand.New(rand.NewPCG(1, uint64(i))); backoff.Sleep(ctx, a.pause); {
 				if a.act(ctx, random) {
