@@ -76,7 +76,11 @@ func mergeFollowers(reports []report) []feedserver.Follower {
 }
 
 func (a *API) cluster(c call) error {
-	quorum := a.sync(c.Context(), clusterTimeout) == nil
+	patience := clusterTimeout
+	if a.Status().Ready { // This is no outage, though the quorum may be slow.
+		patience = syncTimeout
+	}
+	quorum := a.sync(c.Context(), patience) == nil
 	_, head := a.History.Head()
 	status, reports, now := a.Status(), a.reports(c.Context()), time.Now().UnixMilli()
 	view := client.Cluster{

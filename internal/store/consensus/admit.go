@@ -42,7 +42,7 @@ type admission struct {
 }
 
 func (m *Member) askAdmission(ctx context.Context, leader, self report) (a admission, err error) {
-	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout+m.patienceAt(leader.At))
 	defer cancel()
 	req := admitRequest{self.Identity, self.Epoch, self.Name, m.cfg.Peers[self.Name], self.Log}
 	if err := call(ctx, m.clientOf(leader.Name), leader.At+admitPath, req, &a); err != nil {

@@ -39,6 +39,7 @@ type Member struct {
 	proxy  *proxy
 	client *clientv3.Client
 
+	life    context.Context // Ends at stop.
 	stop    context.CancelFunc
 	stopped sync.WaitGroup
 	ready   chan struct{}
@@ -48,8 +49,9 @@ type Member struct {
 	externalReads fitness.Stopwatch
 
 	mu            sync.Mutex
-	http          map[string]*http.Client // By peer.
-	addresses     map[string]Address      // Of the members, and always of this one.
+	http          map[string]*http.Client  // By peer.
+	addresses     map[string]Address       // Of the members, and always of this one.
+	answerTimes   map[string]time.Duration // Of the last report from each peer URL.
 	seatsChanged  chan struct{}
 	self          report
 	engine        *engine // Nil unless etcd is running.
@@ -67,7 +69,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	m := &Member{
-		cfg: cfg, log: cfg.Logger, proxy: new(proxy), addresses: cfg.addresses(), http: map[string]*http.Client{},
+		cfg: cfg, log: cfg.Logger, proxy: new(proxy), addresses: cfg.addresses(), http: map[string]*http.Client{}, answerTimes: map[string]time.Duration{},
 		ready: make(chan struct{}), leaderChanged: make(chan struct{}), seatsChanged: make(chan struct{}), troubles: map[cause]string{},
 		self: report{Protocol: protocol, Identity: cfg.Identity, Name: cfg.Name, State: opening, Waiting: "starting", Seats: new(seats)},
 	}
@@ -77,6 +79,7 @@ func Start(ctx context.Context, cfg Config) (_ *Member, err error) {
 		return nil, err
 	}
 	ctx, m.stop = context.WithCancel(ctx)
+	m.life = ctx
 	defer func() {
 		if err != nil {
 			_ = m.Close()

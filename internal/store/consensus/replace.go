@@ -56,37 +56,38 @@ func (m *Member) replace(ctx context.Context, req seatRequest) error {
 	if e == nil {
 		return ErrNoQuorum
 	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
 	id, err := m.reserve(ctx, e, req.Name)
 	if err != nil {
 		return err
 	}
 	seat := votingSeat(id, req.Name, req.Address)
-	// Raft drops a change of members that follows another too closely, so each
-	// step is judged by its effect.
-	for ; ; backoff.Sleep(ctx, heartbeat) {
-		step, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 4*slowestCall)
+	defer cancel()
+	// Raft may drop a change of voters, so each step is judged by its effect.
+	for limit := voterChangeLimit(); ; backoff.Sleep(ctx, heartbeat) {
 		current := e.member(req.Name)
 		switch seated := current != nil && current.ID == id; {
 		case seated && current.PeerURLs[0] == req.PeerURL:
-			cancel()
 			m.learn(map[string]Address{req.Name: req.Address})
 			return nil
 		case seated || e.IsIDRemoved(uint64(id)):
-			cancel()
 			return fmt.Errorf("another command has changed %s meanwhile: see `tidemark member list`", req.Name)
 		case ctx.Err() != nil:
-			cancel()
 			return fmt.Errorf("the replacement did not finish, and can be run again: %w", errors.Join(ctx.Err(), err))
 		case current != nil:
-			if err = e.LinearizableReadNotify(step); err == nil {
-				_, err = e.RemoveMember(step, uint64(current.ID))
+			if err = e.LinearizableReadNotify(ctx); err != nil {
+				continue
 			}
+			err = limit.Try(ctx, func(ctx context.Context) error {
+				_, err := e.RemoveMember(ctx, uint64(current.ID))
+				return err
+			})
 		default:
-			_, err = e.AddMember(step, seat)
+			err = limit.Try(ctx, func(ctx context.Context) error {
+				_, err := e.AddMember(ctx, seat)
+				return err
+			})
 		}
-		cancel()
 	}
 }
 
@@ -103,6 +104,8 @@ func votingSeat(id types.ID, name string, at Address) membership.Member {
 // reserve returns the id of the member's next seat. Commands that overlap get the same one, so raft seats only one.
 // It waits out an election, since the member that has just stopped may have led.
 func (m *Member) reserve(ctx context.Context, e *engine, name string) (types.ID, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*slowestCall)
+	defer cancel()
 	var err error
 	for ; ctx.Err() == nil; backoff.Sleep(ctx, heartbeat) {
 		var r roll

@@ -59,7 +59,7 @@ func (m *Member) findAtSeats(ctx context.Context, stopped []report) []report {
 	self, voters, stopped := m.report(), bestLog(known).Voters, slices.Clone(stopped)
 	for i, r := range stopped {
 		to, moved := movedTo(voters, r)
-		if moved && r.Name != self.Name && hasStay(survey(ctx, self, map[string]string{r.Name: to}, m.clientOf), r) {
+		if moved && r.Name != self.Name && hasStay(m.surveyAt(ctx, map[string]string{r.Name: to}), r) {
 			stopped[i].At = to
 		}
 	}
@@ -91,7 +91,7 @@ func (m *Member) askElsewhere(ctx context.Context, all []report, missing func(re
 				continue
 			}
 			asked = append(asked, url)
-			for _, r := range survey(ctx, self, map[string]string{name: url}, m.clientOf) {
+			for _, r := range m.surveyAt(ctx, map[string]string{name: url}) {
 				if r.Name == name && !missing(r) {
 					all[i] = r
 				}

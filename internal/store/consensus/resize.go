@@ -35,6 +35,11 @@ const (
 	resizeTimeout = 10 * time.Minute
 )
 
+// voterChangeLimit bounds the tries of a change of voters. Raft drops one that follows another too closely, without a word.
+func voterChangeLimit() *backoff.Limit {
+	return &backoff.Limit{Shortest: time.Second, Longest: slowestCall}
+}
+
 // readSeats returns the seats in etcd, and the revision that wrote them.
 func (m *Member) readSeats(ctx context.Context, options ...clientv3.OpOption) (s *seats, revision int64, err error) {
 	got, err := m.client.Get(ctx, seatsKey, options...)
@@ -70,7 +75,7 @@ func (m *Member) putIf(ctx context.Context, key, value string, unchanged ...clie
 // carries out their move. Whatever fails is tried again on the next round.
 func (m *Member) followSeats(e *engine) {
 	defer m.publish(func(r *report) { r.SeatsApplied = 0 })
-	for ; e.ctx.Err() == nil; backoff.Sleep(e.ctx, seatsEvery) {
+	for limit := voterChangeLimit(); e.ctx.Err() == nil; backoff.Sleep(e.ctx, seatsEvery) {
 		s, revision, err := m.readSeats(e.ctx, clientv3.WithSerializable())
 		if err != nil {
 			continue // There is no leader.
@@ -82,19 +87,16 @@ func (m *Member) followSeats(e *engine) {
 		}
 		m.publish(func(r *report) { r.SeatsApplied = s.Step })
 		if _, self := m.Leader(); self && s.Move != nil {
-			if err := m.carryOut(e, s, revision); err != nil {
+			behind := filter(m.survey(e.ctx), func(r report) bool { return r.Name != s.Move.Name && !r.hasApplied(e.epoch, s.Step) })
+			if err := limit.Try(e.ctx, func(ctx context.Context) error { return m.carryOut(ctx, e, s, revision, behind) }); err != nil {
 				m.log.Debug("the members have not changed yet", "move", s.Move, "cause", err)
 			}
 		}
 	}
 }
 
-// carryOut takes the next step of the move.
-func (m *Member) carryOut(e *engine, s *seats, revision int64) (err error) {
-	behind := filter(m.survey(e.ctx), func(r report) bool { return r.Name != s.Move.Name && !r.hasApplied(e.epoch, s.Step) })
-	// Raft drops a change of voters that follows another too closely, without a word.
-	ctx, cancel := context.WithTimeout(e.ctx, time.Second)
-	defer cancel()
+// carryOut takes the next step of the move. The members that are behind have not heard of it yet.
+func (m *Member) carryOut(ctx context.Context, e *engine, s *seats, revision int64, behind []report) (err error) {
 	switch seated := e.Cluster().Member(types.ID(s.Move.ID)) != nil; {
 	case seated == s.Move.Joins:
 		return m.writeSeats(ctx, s.after(), seatsAreOf(revision))
@@ -137,7 +139,7 @@ func (m *Member) resize(ctx context.Context, req seatRequest, joins bool) error 
 
 // announce writes the seats that begin the move, and returns the step that ends it.
 func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins bool) (step uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 3*slowestCall) // Two reads, then a survey and a write, which take half as long.
 	defer cancel()
 	roll, err := m.readRoll(ctx, e)
 	was := roll.seats
@@ -177,7 +179,11 @@ func (m *Member) announce(ctx context.Context, e *engine, req seatRequest, joins
 	if with := len(next.Members); with-1 < fewestSeats || with > mostSeats {
 		return 0, fmt.Errorf("a running store can only be changed between %d and %d members. For fewer, restore a backup with new flags", fewestSeats, mostSeats)
 	}
-	for _, r := range survey(ctx, m.report(), peerURLs(next.Members), m.clientOf) {
+	asked := peerURLs(next.Members)
+	if !joins {
+		delete(asked, req.Name) // It may be silent, and has no say.
+	}
+	for _, r := range surveyWithin(ctx, slowestCall, m.report(), asked, m.clientOf) {
 		if err := next.Move.allows(r, e.epoch); err != nil {
 			return 0, err
 		}

@@ -33,7 +33,9 @@ const (
 	// stallLimit is well above what the largest change takes to apply, and well
 	// below the 10 s after which routers are stale.
 	stallLimit = 4 * time.Second
-	probeEvery = 500 * time.Millisecond
+	// slowestCall outlasts any call to etcd or to a peer that a member makes without being stalled.
+	slowestCall = stallLimit + time.Second
+	probeEvery  = 500 * time.Millisecond
 	// shrinkRetry spaces rewrites of the database that fail, as on a full disk.
 	shrinkRetry = time.Minute
 )

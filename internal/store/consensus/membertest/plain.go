@@ -45,6 +45,16 @@ func PlainEtcdThatDenies(t testing.TB, method string) *Etcd {
 	return plainEtcd(t, 1, grpc.ChainUnaryInterceptor(deny))[0]
 }
 
+// PlainEtcdThatTakes starts one member, which answers each call so much later.
+func PlainEtcdThatTakes(t testing.TB, delay time.Duration) *Etcd {
+	t.Helper()
+	dawdle := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+		time.Sleep(delay)
+		return next(ctx, req)
+	}
+	return plainEtcd(t, 1, grpc.ChainUnaryInterceptor(dawdle))[0]
+}
+
 func plainEtcd(t testing.TB, size int, options ...grpc.ServerOption) []*Etcd {
 	t.Helper()
 	urls, cluster, peers := freeURLs(t, 2*size), make([]*Etcd, size), make([]string, size)

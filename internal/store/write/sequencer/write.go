@@ -52,18 +52,18 @@ func (t *term) writeGroups(last logentry.Position, full <-chan *group) error {
 // write commits the group. Either way that it succeeds, it has shown that the
 // group was built on the true head, which its refusals and repeats rely on.
 func (t *term) write(g *group) error {
-	began := time.Now()
-	mebibytes := (g.bytes[smallQueue] + g.bytes[largeQueue] + g.bytes[rosterQueue]) >> 20
-	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout+time.Duration(mebibytes)*timePerMiB)
-	defer cancel()
 	if len(g.entries()) == 0 {
-		// With nothing to compare and swap, only a quorum read can show that.
-		head, err := t.cfg.Keeper.Head(ctx)
+		// With nothing to compare and swap, only a quorum read can show that. It has its own time limit.
+		head, err := t.cfg.Keeper.Head(t.ctx)
 		if err == nil && head != g.after {
 			err = errOvertaken
 		}
 		return err
 	}
+	began := time.Now()
+	mebibytes := (g.bytes[smallQueue] + g.bytes[largeQueue] + g.bytes[rosterQueue]) >> 20
+	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout+time.Duration(mebibytes)*timePerMiB)
+	defer cancel()
 	// The entries may come back from the log before Append returns.
 	t.cfg.Keeper.Expect(g.versions)
 	defer t.cfg.Keeper.Expect(nil)
