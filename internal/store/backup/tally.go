@@ -17,17 +17,20 @@ type Holdings struct {
 	// Unknown are likewise, but no server knows that: their change may have been under way, or their servers have restarted since.
 	Unknown []client.Segment `json:"unknown,omitempty"`
 	// Doubtful are likewise, but may be unlisted on purpose: they are older than some listed segment,
-	// every server that has them has released them, an earlier restore left them, or their table was being staged.
+	// a server has released them, an earlier restore left them, or their table was being staged.
+	// Or they may share rows with a listed segment or a newer unlisted one: see [rivals].
 	Doubtful []client.Segment `json:"doubtful,omitempty"`
 	// Staged were loaded for an import or a revert that had not ended. Each is table/name.
 	Staged []string `json:"staged,omitempty"`
 	// Unheld are listed, but no server holds them, although all of their own
 	// servers answered. Each is table/name.
 	Unheld []string `json:"unheld,omitempty"`
-	// Dropped are listed, but the servers that answered have released or unloaded them.
+	// Dropped are listed, but the servers that answered have released them, or some have and the rest lack them.
 	// So a later change dropped or replaced them, or moved them to a server that did not answer.
 	Dropped []string `json:"dropped,omitempty"`
-	// Released are so on only some of their servers. A later change took those replicas
+	// Unfound are listed, and the servers that answered lack them, as after a drop or with a new disk. The others may have them.
+	Unfound []string `json:"unfound,omitempty"`
+	// Released are given up on only some of their servers. A later change took those replicas
 	// away, or dropped the segment while the other servers were out of touch.
 	Released []string `json:"released,omitempty"`
 	// Moved are held by servers that are not listed for them. Each has its table, its
@@ -63,6 +66,7 @@ type stray struct {
 	keptBy, releasedBy []string
 	orphan             bool // A server keeps it from an earlier restore.
 	committed          bool // A server was told that a version listed it.
+	rivalled           bool // Another segment may have its rows.
 }
 
 func newTally(s *placement.Snapshot) *tally {
@@ -127,8 +131,13 @@ func (t *tally) noteAnswered(server string) {
 
 // holdings must follow the last note.
 func (t *tally) holdings() (h Holdings) {
+	unlisted := maps.Clone(t.strays)
+	maps.DeleteFunc(unlisted, func(id uint64, _ *stray) bool { return id <= t.newestListed }) // The others are in doubt anyway.
+	rivals, err := newRivals(t.snapshot, unlisted)
 	for _, id := range slices.Sorted(maps.Keys(t.strays)) {
-		t.nameStray(&h, id, t.strays[id])
+		s := t.strays[id]
+		s.rivalled = unlisted[id] != nil && (err != nil || rivals.has(id, s)) // A server that describes no valid segment leaves all in doubt.
+		t.nameStray(&h, id, s)
 	}
 	for table := range t.snapshot.Tables() {
 		scan(table, func(b *placement.Batch) { t.nameListed(&h, table.Name(), b) })
@@ -145,7 +154,7 @@ func (t *tally) nameStray(h *Holdings, id uint64, s *stray) {
 	line.Replicas = slices.Sorted(slices.Values(holders))
 	i, listed := slices.BinarySearch(t.listed, id)
 	_, staged := slices.BinarySearch(t.staged, id)
-	newer := !s.orphan && len(s.keptBy) > 0 && id > t.newestListed && t.snapshot.Staged(s.Table) == nil
+	newer := !s.orphan && !s.rivalled && len(s.releasedBy) == 0 && id > t.newestListed && t.snapshot.Staged(s.Table) == nil
 	switch {
 	case listed:
 		t.nameMoved(h, i, line, len(s.keptBy) > 0)
@@ -208,8 +217,10 @@ func (h *Holdings) listFor(a account, heard, online int) *[]string {
 		return &h.Released
 	case a.kept:
 		return nil
-	case a.released || 0 < heard && heard < online:
+	case a.released:
 		return &h.Dropped
+	case 0 < heard && heard < online:
+		return &h.Unfound
 	case heard > 0:
 		return &h.Unheld
 	}

@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// tallyOfOne is of a placement with one segment, for the time from 0 to 1, on servers a and b.
+func tallyOfOne() *tally {
+	return newTally(testkit.Must(placement.Empty(0).Seal(&placement.Delta{
+		Servers: []placement.Server{{ID: 0, Name: "a"}, {ID: 1, Name: "b"}},
+		Tables:  []placement.TableDelta{{Name: "t", Put: []placement.Segment{listed(1, "listed", 0, 1)}}},
+	})))
+}
+
+func TestNoOrphanMayShareRowsWithAnotherOrWithAListedSegment(t *testing.T) {
+	timed := func(id uint64, name string, start, end int64, partition int32) client.Holding {
+		h := held(id, name, client.Kept)
+		h.Start, h.End, h.Partition = &start, &end, &partition
+		return h
+	}
+	growing := func(id uint64, name string) client.Holding {
+		h := held(id, name, client.Kept)
+		h.Growing = true
+		return h
+	}
+	for name, c := range map[string]struct {
+		held []client.Holding
+		want string // The orphans, then the doubtful.
+	}{
+		"one server released it":   {[]client.Holding{held(2, "x", client.Kept), held(2, "x", client.Released)}, "[] [t/x]"},
+		"it was compacted":         {[]client.Holding{timed(2, "am", 10, 20, 0), timed(3, "pm", 20, 30, 0), timed(4, "day", 10, 30, 0)}, "[t/day] [t/am t/pm]"},
+		"it replaced a listed one": {[]client.Holding{timed(2, "day", 0, 30, 0)}, "[] [t/day]"},
+		"it was put again":         {[]client.Holding{held(2, "x", client.Kept), held(3, "x", client.Kept)}, "[t/x] [t/x]"},
+		"its stream was committed": {[]client.Holding{growing(2, "old"), timed(3, "sealed", 10, 20, 0), growing(4, "next")}, "[t/sealed t/next] [t/old]"},
+		"none shares anything": {
+			[]client.Holding{timed(2, "am", 10, 20, 0), timed(3, "pm", 20, 30, 0), timed(4, "other", 0, 30, 1), held(5, "untimed", client.Kept)},
+			"[t/am t/pm t/other t/untimed] []",
+		},
+	} {
+		tally := tallyOfOne()
+		for i, h := range c.held {
+			tally.note(fmt.Sprint("server-", i), h, false, false)
+		}
+		if h := tally.holdings(); fmt.Sprint(names(h.Orphans), names(h.Doubtful)) != c.want {
+			t.Errorf("%s: orphans %v and doubtful %v, want %s", name, names(h.Orphans), names(h.Doubtful), c.want)
+		}
+	}
+}
+
+func TestAnEmptyServerBesideASilentOneShowsNoDrop(t *testing.T) {
+	tally := tallyOfOne()
+	tally.noteAnswered("a")
+	if h := tally.holdings(); len(h.Dropped) > 0 || fmt.Sprint(h.Unfound) != "[t/listed]" {
+		t.Errorf("the report is %+v", h)
+	}
+}
