@@ -41,7 +41,6 @@ func newBackupCommand() *cobra.Command {
 type epochFlags struct {
 	backup.Options
 	dir     string
-	discard uint64
 	json    bool
 	network *networkFlags
 }
@@ -51,7 +50,8 @@ func addEpochFlags(cmd *cobra.Command) *epochFlags {
 	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder of a stopped member")
 	cmd.Flags().StringSliceVar(&f.Routers, "routers", nil, "URLs of routers to compare with and roll forward from")
 	cmd.Flags().StringSliceVar(&f.Servers, "servers", nil, "URLs of servers to compare with, beside those in the placement")
-	cmd.Flags().BoolVar(&f.NoRollForward, "no-roll-forward", false, "undo later changes even though a router still has them")
+	cmd.Flags().BoolVar(&f.NoRollForward, "no-roll-forward", false, "undo later changes even though a router, or the log that a restore replaces, still has them")
+	cmd.Flags().Uint64Var(&f.Discard, "discard", 0, "the last version to give up, as a refusal names it: that of this member's log, a router or an external etcd")
 	cmd.Flags().BoolVar(&f.Overrule, "overrule", false, "go on without a member's report, or a router's status or trail")
 	cmd.Flags().StringSliceVar(&f.Founders, "founders", nil, "names of a majority of members, all of which will be up for the first start")
 	cmd.Flags().Uint64Var(&f.Above, "above", 0, "the last version that the store is known to have issued; without it, the command refuses and names the highest in sight")
@@ -84,7 +84,7 @@ func (f *epochFlags) run(cmd *cobra.Command, name, identity string, next func(ep
 		return err
 	}
 	report, err := inFolder(f, name, identity, func(at *consensus.Offline) (*backup.Report, error) {
-		name, at.Discard = at.Name, f.discard
+		name = at.Name
 		return start(at)
 	})
 	if report == nil {
@@ -108,7 +108,7 @@ func (f *epochFlags) run(cmd *cobra.Command, name, identity string, next func(ep
 // join moves a member to the epoch of a restore that was made on another.
 func (f *epochFlags) join(cmd *cobra.Command, name string, epoch uint64) error {
 	joining, err := inFolder(f, name, "", func(at *consensus.Offline) (*consensus.Joining, error) {
-		return at.Join(cmd.Context(), epoch, f.discard)
+		return at.Join(cmd.Context(), epoch, f.Discard)
 	})
 	outcome := fmt.Sprintf("The member has joined epoch %d, and any log from before is set aside. Start it, without init.", epoch)
 	if errors.Is(err, consensus.ErrUnused) {
@@ -145,7 +145,6 @@ func newRestoreCommand() *cobra.Command {
 	flags := addEpochFlags(cmd)
 	name := cmd.Flags().String("name", "", "the member's name, if its folder is empty")
 	join := cmd.Flags().Uint64("join", 0, "move this member to the epoch that a restore on another printed")
-	cmd.Flags().Uint64Var(&flags.discard, "discard", 0, "the last version of the log to give up: this member's with --join, or else an external etcd's")
 	for _, ofTheSeed := range []string{"routers", "servers", "no-roll-forward", "overrule", "founders", "above", "lost-routers"} {
 		cmd.MarkFlagsMutuallyExclusive("join", ofTheSeed)
 	}
@@ -179,7 +178,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: "Start a new epoch of the store from one member's disk.\n\n" +
 			"Use it when members wait for another that will not return. Changes that only the lost\n" +
 			"members had are lost too, unless a router given with --routers has them. Every other\n" +
-			"member must be running, or be named in --lost.",
+			"member must be running, or be named in --founders or --lost.",
 		Args: cobra.NoArgs,
 	}
 	flags := addEpochFlags(cmd)

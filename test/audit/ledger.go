@@ -114,7 +114,7 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 	faults := make(chan error, 1)
 	go func() { faults <- c.injectFaults(plan, c.record) }()
 	time.Sleep(stop + 2*time.Second - c.now())
-	report, err := c.operator("restore", file, "--json", "--dir", filepath.Join(c.dir, "data", c.Stores[restored].Name),
+	report, err := c.discarding("restore", file, "--json", "--dir", filepath.Join(c.dir, "data", c.Stores[restored].Name),
 		fmt.Sprint("--no-roll-forward=", mode == 2), fmt.Sprint("--above=", max(c.record.Base, c.newest.Load(), c.epoch.Load())))
 	if err == nil {
 		err = c.join(report)
@@ -123,6 +123,15 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 	done.To, done.Report = c.now(), string(report)
 	keep(c.record, &c.record.Restores, done)
 	return err
+}
+
+// discarding runs a command, and again with the version that its refusal says to give up.
+func (c *clients) discarding(command ...string) ([]byte, error) {
+	out, err := c.operator(command...)
+	if advice := discardAdvice.FindString(fmt.Sprint(err)); advice != "" {
+		return c.operator(append(command, strings.Fields(advice)...)...)
+	}
+	return out, err
 }
 
 // join gives every member the epoch in a restore's report. One that has a log refuses until its last version is repeated.
@@ -136,12 +145,7 @@ func (c *clients) join(report []byte) error {
 	failures := make([]error, len(c.Stores))
 	for i, member := range c.Stores {
 		joins.Go(func() {
-			join := []string{"restore", fmt.Sprint("--join=", restored.Epoch), "--dir", filepath.Join(c.dir, "data", member.Name)}
-			_, err := c.operator(join...)
-			if advice := discardAdvice.FindString(fmt.Sprint(err)); advice != "" {
-				_, err = c.operator(append(join, strings.Fields(advice)...)...)
-			}
-			failures[i] = err
+			_, failures[i] = c.discarding("restore", fmt.Sprint("--join=", restored.Epoch), "--dir", filepath.Join(c.dir, "data", member.Name))
 		})
 	}
 	joins.Wait()

@@ -47,7 +47,7 @@ func TestNoDryRunWritesToAMembersFolder(t *testing.T) {
 		{"restore", file, "--dir", filepath.Join(member.Dir, "absent"), "--name", member.Name, s.above()},
 		append(join, discardAdvice(refusal.Error())...),
 	} {
-		_, err := s.tidemark(append(command, "--dry-run")...)
+		_, err := s.discardingOwnLog(append(command, "--dry-run")...)
 		s.must(err)
 		if after := describeTree(member.Dir, map[string]string{}); !maps.Equal(before, after) {
 			t.Fatalf("%v changed the folder from\n%v\nto\n%v", command, before, after)

@@ -26,10 +26,19 @@ func (s *scene) backup() (file string) {
 	return file
 }
 
+// discardingOwnLog runs a command. If that asks whether to give up its own member's log, and nothing else, it says yes, as [scene.join] does for the others.
+func (s *scene) discardingOwnLog(args ...string) (string, error) {
+	out, err := s.tidemark(args...)
+	if err != nil && strings.Contains(err.Error(), "would undo changes. The log of") {
+		return s.tidemark(append(args, discardAdvice(err.Error())...)...)
+	}
+	return out, err
+}
+
 // newEpoch runs restore or recover. Unless args say otherwise, it is given the last version acknowledged.
 func (s *scene) newEpoch(args ...string) (report backup.Report) {
 	s.t.Helper()
-	out, err := s.tidemark(slices.Concat(args[:1], []string{"--json", s.above()}, args[1:])...)
+	out, err := s.discardingOwnLog(slices.Concat(args[:1], []string{"--json", s.above()}, args[1:])...)
 	s.must(errors.Join(err, json.Unmarshal([]byte(out), &report)))
 	if report.Epoch <= s.latest {
 		s.t.Fatalf("the new epoch starts at %d, but %d was issued", report.Epoch, s.latest)
@@ -325,7 +334,7 @@ func TestARestoreNamesTheDropsThatItUndoesWhileServersStillHoldThem(t *testing.T
 	kill(s.members...)
 	named := func(want ...string) {
 		t.Helper()
-		out, err := s.tidemark("restore", file, "--dir", s.members[0].Dir, "--dry-run", "--json", s.above())
+		out, err := s.discardingOwnLog("restore", file, "--dir", s.members[0].Dir, "--dry-run", "--json", s.above())
 		var report struct{ Dropped, Released []string }
 		s.must(errors.Join(err, json.Unmarshal([]byte(out), &report)))
 		if got := []string{strings.Join(report.Dropped, " "), strings.Join(report.Released, " ")}; !slices.Equal(got, want) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -117,7 +118,12 @@ func TestARestoreAdvisesNoVersionFromBeforeTheLogThatItSetsAside(t *testing.T) {
 	s.must(s.WaitVersion(s.patient(), first.Epoch))
 	kill(append(s.Nodes(cluster.Router), member)...)
 
-	advice := fmt.Sprint("give --above ", first.Epoch)
-	s.fails(advice, "restore", file, "--dir", member.Dir)
-	s.fails(advice, "restore", file, "--dir", member.Dir, old)
+	for _, flags := range [][]string{nil, {old}} {
+		_, refusal := s.tidemark(append([]string{"restore", file, "--dir", member.Dir}, flags...)...)
+		_, advice, _ := strings.Cut(fmt.Sprint(refusal), "give --above ")
+		var advised uint64
+		if _, err := fmt.Sscanf(advice, "%d", &advised); err != nil || advised < first.Epoch {
+			t.Errorf("with %v, beside a log from version %d: %v", flags, first.Epoch, refusal)
+		}
+	}
 }

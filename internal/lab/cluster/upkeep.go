@@ -64,7 +64,13 @@ func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report 
 	if err = each(c.Nodes(Store), func(n *Node) error { return n.hold(Kill, 1) }); err == nil {
 		down()
 		report, err = restoreAsAdvised(func(above string) ([]byte, error) {
-			return c.tidemark(ctx, "restore", c.backupFile(), "--json", "--dir="+into.Dir, "--name="+into.Name, "--routers="+joinURLs(c.Nodes(Router)), "--above="+above)
+			restore := []string{"restore", c.backupFile(), "--json", "--dir=" + into.Dir, "--name=" + into.Name, "--routers=" + joinURLs(c.Nodes(Router)), "--above=" + above}
+			out, err := c.tidemark(ctx, restore...)
+			// The lab gives up every member's log, and its checker judges what that lost.
+			if advice := discardAdvice.FindStringSubmatch(fmt.Sprint(err)); advice != nil {
+				return c.tidemark(ctx, append(restore, "--discard="+advice[1])...)
+			}
+			return out, err
 		})
 	}
 	var restored struct{ Epoch uint64 }
@@ -77,7 +83,10 @@ func (c *Cluster) restore(ctx context.Context, into *Node, down func()) (report 
 	return report, errors.Join(err, each(c.Nodes(Store), func(n *Node) error { return n.hold(Kill, -1) }))
 }
 
-var aboveAdvice = regexp.MustCompile(`--above (\d+)`)
+var (
+	aboveAdvice   = regexp.MustCompile(`--above (\d+)`)
+	discardAdvice = regexp.MustCompile(`--discard (\d+)`)
+)
 
 // restoreAsAdvised runs a restore, and does what its refusals tell an operator to.
 func restoreAsAdvised(restore func(above string) ([]byte, error)) ([]byte, error) {

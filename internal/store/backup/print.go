@@ -31,11 +31,14 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "Keeping version %d from an earlier run, which never started. What that run reported still applies.\n", r.From)
 	}
 	fmt.Fprintf(w, "Compared version %d with %d routers and %d servers.\n", r.From, r.RoutersAsked, r.ServersAsked)
+	if l := r.Log; l.Index > 0 {
+		fmt.Fprintf(w, "This disk's log ends at epoch %d, term %d, index %d. Of two logs, the first of those numbers that differs shows the longer.\n", l.Epoch, l.Term, l.Index)
+	}
 	if r.RoutersAsked == 0 {
 		fmt.Fprintln(w, "No router was compared, so later changes could not be rolled forward: see --routers.")
 	}
 	if r.Issued > r.Using && (r.Newer == nil || r.Issued > r.Newer.Version) {
-		fmt.Fprintf(w, "Version %d was issued, but is not in reach. Any change after version %d is undone, whether or not it is named here.\n", r.Issued, r.Using)
+		fmt.Fprintf(w, "Version %d was issued, but is not kept. Any change after version %d is undone, whether or not it is named here.\n", r.Issued, r.Using)
 	}
 	var unasked, moved []string
 	for _, url := range slices.Sorted(maps.Keys(r.Unasked)) {
@@ -66,13 +69,14 @@ func (r *Report) Print(w io.Writer) {
 	list("Segments of those tables that have neither a content nor a uri, until one of their servers returns; put them again", r.Sourceless)
 	list("Held by servers but not in the restored placement; the servers keep them", names(r.Orphans))
 	list("Likewise, but no server knows whether their change was acknowledged; ask their writer, and add them if it was", names(r.Unknown))
-	list("Likewise, but perhaps dropped, replaced or about to be staged; adding them again may count rows twice", names(r.Doubtful))
+	list("Likewise, but perhaps dropped, replaced, a replacement or about to be staged; adding them again may count rows twice", names(r.Doubtful))
 	list("Loaded for an import or a revert that had not ended; run that again, and do not add them", r.Staged)
 	for _, s := range r.Moved {
 		moved = append(moved, s.Table+"/"+s.Name+": "+strings.Join(s.Replicas, ", "))
 	}
 	list("Held by servers that the restored placement does not list for them; list those with a `replicas` op", moved)
 	list("Listed again, though their servers have given them up, as after a drop; drop them again if so", r.Dropped)
+	list("Missing from their servers that answered, as after a drop or with a new disk; do not drop them before the others have been asked", r.Unfound)
 	list("Given up by only some of their servers: a replica was removed, or the others missed a drop", r.Released)
 	list("In the restored placement but held by no server", r.Unheld)
 }

@@ -23,7 +23,7 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 	if err := at.CheckBest(ctx, o.Network); err != nil {
 		return nil, err
 	}
-	unasked, unstated := at.Unasked, at.CheckLost(o.Lost)
+	unasked, unstated := at.Unasked, at.CheckLost(o.Lost, o.Founders)
 	from, err := readDisk(ctx, at)
 	switch seed, seeded := at.OwnSeed(); {
 	case errors.Is(err, changelog.ErrNoLog) && seeded:
@@ -45,6 +45,7 @@ func Recover(ctx context.Context, at *consensus.Offline, o Options) (*Report, er
 	r, err := startEpoch(ctx, at, from, o)
 	if r != nil {
 		maps.Copy(r.Unasked, unasked)
+		r.Log = at.Salvaged()
 	}
 	return r, errors.Join(err, unstated)
 }

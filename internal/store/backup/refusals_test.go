@@ -67,6 +67,10 @@ func TestTheAdviceBesideADeadRouterKeepsWhatARestartedOneHas(t *testing.T) {
 		t.Errorf("want a refusal that names --lost-routers, and not --no-roll-forward, got %v", err)
 	}
 	o.LostRouters = o.Routers[1:]
+	if _, _, err := restoreIn(t, t.TempDir(), backup, o); err == nil || !strings.HasSuffix(err.Error(), "--discard 5") {
+		t.Errorf("with no word on the version that the restarted one served and did not save: %v", err)
+	}
+	o.Discard = saved.Version() + 1
 	if _, uris, err := restoreIn(t, t.TempDir(), backup, o); err != nil || uris["x"] != "x1" {
 		t.Errorf("as advised: %v, %v", uris, err)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -19,8 +20,10 @@ type Options struct {
 	Network *netx.Network
 	// Routers and Servers are URLs to compare with, beside those that the backup and the folder name.
 	Routers, Servers []string
-	// NoRollForward keeps to the backup even when a router has a later version.
+	// NoRollForward keeps to the backup even when a router or the folder's log has a later version.
 	NoRollForward bool
+	// Discard is the highest version in sight that the operator gives up. It is also for [consensus.Offline.Discard].
+	Discard uint64
 	// PreferRouter rolls forward even to another history than a disk's.
 	PreferRouter bool
 	// Overrule is for [consensus.Offline.Overrule]. It also goes on without a router's status or trail.
@@ -40,6 +43,9 @@ type Options struct {
 
 	// logsCompared means that the base is the longest log in reach, which shows whether its epoch issued any version.
 	logsCompared bool
+	// ownHead is the last version in the log that a restore sets aside, or ownUnread says why that is not known.
+	ownHead   uint64
+	ownUnread error
 }
 
 // Report says what a restore found and did.
@@ -49,6 +55,8 @@ type Report struct {
 	Epoch uint64 `json:"epoch"` // The new epoch's first version.
 	// Issued is the highest version known, to the command or its operator. Those after Using are undone.
 	Issued uint64 `json:"issued"`
+	// Log is how long the log is that a recovery read. From does not tell that.
+	Log consensus.LogLength `json:"log,omitzero"`
 
 	RoutersAsked int `json:"routers_asked"`
 	ServersAsked int `json:"servers_asked"`
@@ -77,6 +85,10 @@ func Restore(ctx context.Context, at *consensus.Offline, b Backup, o Options) (*
 		at.Overrule()
 	}
 	o.PreferRouter = true // A restore is how an operator chooses a router's history.
+	o.ownHead, o.ownUnread = at.LogHead(ctx)
+	if o.ownUnread != nil && !errors.Is(o.ownUnread, consensus.ErrDamaged) && !o.NoRollForward {
+		return nil, fmt.Errorf("cannot tell what %s would give up: %w. To give it up unseen, rename %s", at.Name, o.ownUnread, at.Dir())
+	}
 	return startEpoch(ctx, at, base{Backup: b, past: lineageAt(logentry.Position{Version: b.Version})}, o)
 }
 
@@ -84,6 +96,9 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	c := o.Network.HTTPClient(netx.Routers)
 	defer c.CloseIdleConnections()
 	r := &Report{Unasked: map[string]string{}}
+	if o.ownUnread != nil {
+		r.Unasked[at.LogDir()] = o.ownUnread.Error()
+	}
 	routers, refused := r.askRouters(ctx, c, from.Identity, slices.Concat(from.Routers, o.Routers, routersKnownIn(at.Dir())))
 	refusal := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Identity, routers, o.Overrule))
 	if refusal != nil && !o.DryRun {
@@ -101,7 +116,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	b, past := from.Backup, from.past
 	r.From, r.Kept, r.Founders = b.Version, from.kept, at.Founders
 	snapshot := b.Snapshot
-	at.Source = from.source()
+	at.Source, at.Discard = from.source(), o.Discard
 	seen := r.compareRouters(ctx, c, b, past, routers)
 	if err := seen.checkNoneWithheld(past); err != nil && !o.NoRollForward {
 		return nil, err
@@ -117,6 +132,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 				return nil, err
 			}
 			snapshot, r.Newer.Taken = seen.newest, true
+			past = lineageAt(seen.at)
 		}
 	} else if len(at.Source.Inexact) > 0 {
 		// A router that the earlier run did not reach may have what it lacked.
@@ -142,11 +158,15 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	if o.Now == nil {
 		o.Now = time.Now
 	}
-	inSight := max(b.Version, seen.floor)
+	inSight := max(b.Version, seen.floor, o.ownHead)
 	if !o.logsCompared {
 		inSight = max(inSight, at.LastBegun())
 	}
 	refusal = cmp.Or(refusal, checkAbove(o.Above, inSight))
+	if !o.NoRollForward {
+		routers = slices.DeleteFunc(routers, func(s nodeStatus) bool { return slices.Contains(seen.strangers, s.URL) })
+		refusal = cmp.Or(refusal, checkNamed(o.Discard, past.head, routersLoss(routers, past), logLoss(at.Name, o.ownHead, past.head)))
+	}
 	var firstID uint64
 	r.Using, r.Issued = snapshot.Version(), max(inSight, o.Above)
 	r.Epoch, firstID = newEpoch(o.Now(), b.Taken, max(r.Issued+aboveSlack, at.Epoch), max(b.NextID, highestID))

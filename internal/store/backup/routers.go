@@ -55,6 +55,10 @@ type nodeStatus struct {
 	}
 }
 
+func (s nodeStatus) mark() logentry.Mark {
+	return logentry.Mark{Version: s.Feed.MarkVersion, Stint: s.Feed.MarkStint}
+}
+
 // refusals gives, by URL, why nodes that may be up could not be asked. Only silence,
 // or another store's node at its address, may mean that a node is gone.
 type refusals map[string]error
@@ -243,6 +247,8 @@ type routersView struct {
 	router nodeStatus        // That gave it.
 	mark   logentry.Mark     // Of that router.
 	passed digests           // Of the history that led to it.
+	// strangers are the URLs of those whose placement turned out to be another store's.
+	strangers []string
 	// wentBack is set if any router has seen the store without a version that it had served.
 	wentBack bool
 	// withheld is the router of the highest version whose transfer failed, and withheldBy the cause.
@@ -263,6 +269,9 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 		if err != nil && !errors.Is(err, errNoPlacement) && !errors.Is(err, errOtherStore) && v.withheldBy == nil {
 			v.withheld, v.withheldBy = router, err
 		}
+		if errors.Is(err, errOtherStore) {
+			v.strangers = append(v.strangers, router.URL)
+		}
 		switch {
 		case err != nil:
 			r.Unasked[router.URL] = fmt.Sprintf("it has served version %d, but cannot hand it over whole: %v", router.Version, err)
@@ -275,7 +284,7 @@ func (r *Report) compareRouters(ctx context.Context, c *http.Client, b Backup, p
 		}
 		if err == nil && past.lacks(at) && at.Version > v.at.Version {
 			v.newest, v.at, v.router = snapshot, at, router
-			v.mark = logentry.Mark{Version: router.Feed.MarkVersion, Stint: router.Feed.MarkStint}
+			v.mark = router.mark()
 			r.Newer = &Newer{Router: router.Name, Version: at.Version}
 		}
 	}

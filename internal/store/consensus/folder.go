@@ -102,7 +102,7 @@ func openFolder(dir, name, identity string) (*folder, error) {
 		return nil, err
 	}
 	if err := f.finishEntering(); err != nil {
-		return nil, errors.Join(explainAccess(dir, err), f.close())
+		return nil, errors.Join(explainAccess(dir, err), f.leave())
 	}
 	return f, nil
 }
@@ -119,7 +119,7 @@ func readFolder(dir, name, identity string, inspected bool) (_ *folder, err erro
 	}
 	defer func() {
 		if err != nil {
-			_ = f.close()
+			err = errors.Join(err, f.handBack(lockFile), f.close()) // The rest may be no member's.
 		}
 	}()
 	if err := f.load(); err != nil {
@@ -190,6 +190,9 @@ func (f *folder) tidy() error {
 }
 
 func (f *folder) close() error { return f.lock.Close() }
+
+// leave is how a command closes the folder.
+func (f *folder) leave() error { return errors.Join(f.handBack("."), f.close()) }
 
 func (f *folder) path(name string) string { return filepath.Join(f.dir, name) }
 
@@ -279,10 +282,10 @@ func Init(dir, name, identity string) error {
 	if err != nil {
 		return err
 	}
-	defer f.close()
 	if r := f.read(); f.has(etcdDir) || r.Epoch > 0 {
-		return fmt.Errorf("%s: %w", dir, ErrInitialised)
+		err = fmt.Errorf("%s: %w", dir, ErrInitialised)
+	} else {
+		err = f.update(func(r *record) { r.Founder = true })
 	}
-	err = f.update(func(r *record) { r.Founder = true })
-	return errors.Join(err, f.handBack())
+	return errors.Join(err, f.leave())
 }

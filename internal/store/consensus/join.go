@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/store/log/changelog"
 )
@@ -41,17 +42,26 @@ func (o *Offline) Join(ctx context.Context, epoch, discard uint64) (*Joining, er
 	return joining, o.folder.enter(epoch, founding{}, nil)
 }
 
-func (o *Offline) lastVersion(ctx context.Context) (last uint64, _ error) {
-	if seed, found := o.OwnSeed(); found {
-		last = seed.From.Version
-	}
-	_, end, err := o.folder.lastLog()
-	if err != nil || end.Log.blank() {
-		return last, err
+func (o *Offline) lastVersion(ctx context.Context) (uint64, error) {
+	seed, _ := o.OwnSeed()
+	head, err := o.LogHead(ctx)
+	return max(seed.From.Version, head), err
+}
+
+// aloneTimeout is how long etcd, once it has loaded a copy of a log, may take to answer.
+const aloneTimeout = time.Minute
+
+// LogHead returns the last version in the folder's last log, or zero if it has none.
+func (o *Offline) LogHead(ctx context.Context) (last uint64, _ error) {
+	name, end, err := o.folder.lastLog()
+	if err != nil || end.Log.blank() || !o.folder.has(name) { // One that was set aside may have been deleted.
+		return 0, err
 	}
 	_, err = o.readCopy(ctx, func(log *changelog.Log) error {
+		ctx, cancel := context.WithTimeout(ctx, aloneTimeout)
+		defer cancel()
 		head, err := log.Head(ctx)
-		last = max(last, head.Version, end.Epoch)
+		last = max(head.Version, end.Epoch)
 		return err
 	})
 	if errors.Is(err, changelog.ErrNoLog) { // Its epoch had an election, and no placement yet.

@@ -80,12 +80,7 @@ func (o *Offline) Dir() string { return o.folder.dir }
 func (o *Offline) LogDir() string { return o.folder.path(etcdDir) }
 
 // Close leaves the folder to its owner, and unlocks it.
-func (o *Offline) Close() error {
-	if o.folder.inspected {
-		return o.folder.close()
-	}
-	return errors.Join(o.folder.handBack(), o.folder.close())
-}
+func (o *Offline) Close() error { return o.folder.leave() }
 
 const (
 	// offlineSurveyTimeout is longer than a running member's, which asks again and again.
@@ -179,12 +174,15 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 
 // CheckLost fails if a member was silent when last asked, and is not among those that the operator says are lost.
 // It may be only stopped or cut off, with the one copy of an acknowledged change.
-func (o *Offline) CheckLost(lost []string) error {
-	silent := slices.DeleteFunc(slices.Clone(o.othersSilent), func(name string) bool { return slices.Contains(lost, name) })
+//
+// A founder may be silent too. The epoch cannot begin without it, and it holds that back if its log is longer.
+func (o *Offline) CheckLost(lost, founders []string) error {
+	silent := slices.DeleteFunc(slices.Clone(o.othersSilent), func(name string) bool { return slices.Contains(lost, name) || slices.Contains(founders, name) })
 	if len(silent) == 0 || o.overruled {
 		return nil
 	}
-	return fmt.Errorf("no answer from %s, which may have acknowledged changes that this disk lacks. Start each that still has its disk, so that the logs can be compared. "+
+	return fmt.Errorf("no answer from %s, which may have acknowledged changes that this disk lacks. Start each that still has its disk, so that the logs can be compared, "+
+		"or name it in --founders, so that they are compared before the store starts. "+
 		"Name in --lost each whose disk is gone for good. To give up whatever only they have, give --overrule", strings.Join(silent, ", "))
 }
 

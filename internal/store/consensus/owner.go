@@ -19,10 +19,10 @@ func explainAccess(dir string, err error) error {
 	return fmt.Errorf("%w: %s and all in it must belong to the user who runs the member. As root, run: mkdir -p %[2]s && chown -R %d %[2]s", err, dir, os.Geteuid())
 }
 
-// handBack gives what root has written in the folder to the folder's owner. An
+// handBack gives what root has written at or below a path in the folder to the folder's owner. An
 // operator runs the offline commands with sudo, and the member as its own user.
-func (f *folder) handBack() error {
-	if os.Geteuid() != 0 {
+func (f *folder) handBack(from string) error {
+	if os.Geteuid() != 0 || f.inspected {
 		return nil
 	}
 	// The folder's owner decides what is in it, so no link may lead root outside.
@@ -39,7 +39,7 @@ func (f *folder) handBack() error {
 	if owner.Uid == 0 {
 		return nil
 	}
-	return fs.WalkDir(root.FS(), ".", func(path string, entry fs.DirEntry, err error) error {
+	return fs.WalkDir(root.FS(), from, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}

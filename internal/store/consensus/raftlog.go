@@ -49,10 +49,10 @@ type raftLog struct {
 	voterChanges []*raftpb.Entry // Since then.
 }
 
-// errDamaged means that a raft log was read, and is not what was written. Any
+// ErrDamaged means that a raft log or its database was read, and is not what was written. Any
 // other failure, such as of permission or for lack of descriptors, may pass, and
 // is no reason to give the log up.
-var errDamaged = errors.New("the raft log is damaged")
+var ErrDamaged = errors.New("the log is damaged")
 
 // openRaftLog reads the log as etcd would on starting, repairing a torn tail.
 func openRaftLog(dataDir string) (*raftLog, error) {
@@ -98,7 +98,7 @@ func judge(err error) error {
 	if _, system := errors.AsType[syscall.Errno](err); err == nil || system || errors.Is(err, fileutil.ErrLocked) {
 		return err
 	}
-	return fmt.Errorf("%w: %w", errDamaged, err)
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
 // repairRaftLog cuts off a torn tail. etcd tells only its log why it could not.

@@ -42,7 +42,7 @@ func FuzzRaftLog(f *testing.F) {
 		testkit.Check(os.MkdirAll(datadir.ToWALDir(dir), 0o700))
 		testkit.Check(os.WriteFile(filepath.Join(datadir.ToWALDir(dir), file), data, 0o600))
 		first, err := openRaftLog(dir)
-		if errors.Is(err, errDamaged) {
+		if errors.Is(err, ErrDamaged) {
 			return
 		} else if err != nil {
 			t.Fatalf("on a sound disk, the log is neither read nor damaged: %v", err)

@@ -23,6 +23,20 @@ func (o *Offline) Salvage(ctx context.Context, read func(*changelog.Log) error) 
 	return err
 }
 
+// LogLength orders members' logs, by each field in turn. Their last versions do not: a deposed
+// leader's log may end in versions that were never committed, and some entries make no version.
+type LogLength struct {
+	Epoch uint64 `json:"epoch"`
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// Salvaged returns the length of the log that [Offline.Salvage] read.
+func (o *Offline) Salvaged() LogLength {
+	last := o.how.Recovered
+	return LogLength{last.Epoch, last.Log.LastTerm, last.Log.LastIndex}
+}
+
 // CheckpointPath is where the member keeps the checkpoint that goes with [Offline.Salvage]'s log.
 func (o *Offline) CheckpointPath() (string, error) {
 	name, _, err := o.folder.lastLog()
@@ -62,6 +76,9 @@ func (o *Offline) readCopy(ctx context.Context, read func(*changelog.Log) error)
 		return last, errors.Join(fmt.Errorf("the log in %s is empty", o.folder.path(name)), log.close())
 	}
 	if err := errors.Join(log.advance(log.Term, log.LastIndex), log.close()); err != nil {
+		return last, err
+	}
+	if err := checkDatabase(log.databasePath(dir)); err != nil {
 		return last, err
 	}
 	return last, o.runAlone(ctx, dir, last.Epoch, read)

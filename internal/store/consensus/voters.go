@@ -5,17 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"runtime/debug"
 	"slices"
-	"time"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -55,11 +49,7 @@ func (l *raftLog) voters(dataDir, token string, n *netx.Network) ([]voter, error
 	if l.blank() {
 		return nil, nil
 	}
-	// A database from the leader has a name of its own, until after the log has recorded it.
-	path := filepath.Join(datadir.ToSnapDir(dataDir), fmt.Sprintf("%016x.snap.db", l.snapshot))
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		path = datadir.ToBackendFileName(dataDir)
-	}
+	path := l.databasePath(dataDir)
 	members := membersAt{voters: map[types.ID]voter{}, removed: map[types.ID]bool{}}
 	if err := members.load(path); err != nil {
 		return nil, fmt.Errorf("reading the members from %s: %w", path, err)
@@ -80,23 +70,8 @@ func (l *raftLog) voters(dataDir, token string, n *netx.Network) ([]voter, error
 }
 
 // load reads what etcd has applied to its database.
-func (m *membersAt) load(path string) (err error) {
-	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
-		return nil // etcd would begin a new one.
-	}
-	// bbolt panics over a damaged file, but its member must live to follow a restore.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("the file is damaged: %v", cause)
-		}
-	}()
-	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	return db.View(func(tx *bbolt.Tx) error {
+func (m *membersAt) load(path string) error {
+	return viewDatabase(path, func(tx *bbolt.Tx) error {
 		meta, members, removed := tx.Bucket(schema.Meta.Name()), tx.Bucket(schema.Members.Name()), tx.Bucket(schema.MembersRemoved.Name())
 		if meta == nil || members == nil || removed == nil {
 			return nil // It has applied nothing.

@@ -1,0 +1,59 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+)
+
+// This file reads the database of a stopped etcd.
+
+// databasePath is where the database that goes with the log is.
+func (l *raftLog) databasePath(dataDir string) string {
+	// A database from the leader has a name of its own, until after the log has recorded it.
+	path := filepath.Join(datadir.ToSnapDir(dataDir), fmt.Sprintf("%016x.snap.db", l.snapshot))
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return datadir.ToBackendFileName(dataDir)
+	}
+	return path
+}
+
+// viewDatabase calls read, unless there is no database yet.
+func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil // etcd would begin a new one.
+	}
+	// bbolt panics over a damaged file, but its member must live to follow a restore.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the file is damaged: %v", cause)
+		}
+	}()
+	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return db.View(read)
+}
+
+// checkDatabase returns [ErrDamaged] for a file whose pages do not fit together, over which etcd would end the process.
+func checkDatabase(path string) error {
+	return judge(viewDatabase(path, func(tx *bbolt.Tx) error {
+		// Check has a goroutine of its own, in which a page outside the file is fatal. So each is visited here first.
+		err := tx.ForEach(func(_ []byte, b *bbolt.Bucket) error { return b.ForEach(func(_, _ []byte) error { return nil }) })
+		for fault := range tx.Check() {
+			err = cmp.Or(err, fault)
+		}
+		return err
+	}))
+}

@@ -1,0 +1,115 @@
+package consensus_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/store/backup"
+	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/store/consensus/membertest"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func (s *store) recover(i int, o backup.Options) (*backup.Report, error) {
+	folder := testkit.Must(consensus.OpenOffline(s.configs[i].Dir, "", ""))
+	defer folder.Close()
+	o.Network, o.Above = new(netx.Network), 1
+	return backup.Recover(s.t.Context(), folder, o)
+}
+
+// restoreEmpty restores a backup of version 0 in the first member's folder.
+func (s *store) restoreEmpty(o backup.Options) (*backup.Report, error) {
+	folder := testkit.Must(consensus.OpenOffline(s.configs[0].Dir, "", ""))
+	defer folder.Close()
+	o.Network, o.Above = new(netx.Network), 1
+	return backup.Restore(s.t.Context(), folder, backup.Backup{Header: backup.Header{Identity: membertest.Identity}, Snapshot: genesis.snapshot}, o)
+}
+
+// needsDiscard checks that a command gives up a version only if that very one is named, or it is told not to roll forward.
+func needsDiscard(t *testing.T, version uint64, command func(backup.Options) (*backup.Report, error)) {
+	t.Helper()
+	for _, o := range []backup.Options{{}, {Overrule: true}, {Discard: version + 1}} {
+		if _, err := command(o); err == nil || !strings.HasSuffix(err.Error(), fmt.Sprint("--discard ", version)) {
+			t.Fatalf("with %+v: %v", o, err)
+		}
+	}
+	for _, o := range []backup.Options{{NoRollForward: true, DryRun: true}, {Discard: version}} {
+		if _, err := command(o); err != nil {
+			t.Fatalf("with %+v: %v", o, err)
+		}
+	}
+}
+
+func TestARestoreGivesUpItsOwnMembersLaterLogOnlyByName(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1)
+	commitAndStop(s, genesis, genesis.add(1, "first"))
+	needsDiscard(t, 1, s.restoreEmpty)
+}
+
+func TestADamagedDatabaseIsNamedAndBarsNoRestore(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 1)
+	commitAndStop(s, genesis, genesis.add(1, "first"))
+	path := s.configs[0].Dir + "/etcd/member/snap/db"
+	data := testkit.Must(os.ReadFile(path))
+	copy(data[2*os.Getpagesize():], bytes.Repeat([]byte{0xAB}, len(data)))
+	testkit.Check(os.WriteFile(path, data, 0o600))
+	if r, err := s.restoreEmpty(backup.Options{}); err != nil || !strings.Contains(fmt.Sprint(r.Unasked), "damaged") {
+		t.Errorf("got %+v, %v", r, err)
+	}
+}
+
+func TestARecoveryGivesUpWhatARouterCannotHandOverOnlyByName(t *testing.T) {
+	for name, router := range map[string]struct {
+		version uint64
+		status  string
+	}{
+		"it has some tables":          {5, `"version":5`},
+		"it was ejected or restarted": {5, `"feed":{"Floor":5}`},
+		"it is of another history":    {1, `"version":1,"feed":{"MarkVersion":1,"MarkStint":"7"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStore(t, 1)
+			commitAndStop(s, genesis, genesis.add(1, "first"))
+			mux := http.NewServeMux()
+			mux.HandleFunc(feedwire.StatusPath, func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprintf(w, `{"identity":%q,%s}`, membertest.Identity, router.status)
+			})
+			server := httptest.NewServer(mux)
+			defer server.Close()
+			needsDiscard(t, router.version, func(o backup.Options) (*backup.Report, error) {
+				o.Routers = []string{server.URL}
+				return s.recover(0, o)
+			})
+		})
+	}
+}
+
+func TestStoppedDisksAreOrderedByTheirLogsAndAWrongChoiceIsHeldBack(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.stop(0)
+	s.write(1) // It makes no version.
+	s.stop(1, 2)
+	s.wipe(2)
+	o := backup.Options{Lost: []string{"store-2"}, Founders: []string{"store-0", "store-1"}, DryRun: true}
+	behind, ahead := testkit.Must(s.recover(0, o)), testkit.Must(s.recover(1, o))
+	if behind.Using != ahead.Using || behind.Log.Term > ahead.Log.Term || behind.Log.Index >= ahead.Log.Index {
+		t.Fatalf("the shorter log shows %+v, and the longer %+v", behind, ahead)
+	}
+	o.DryRun = false
+	testkit.Must(s.recover(0, o))
+	s.start(0, 2)
+	s.says(0, "its founders")
+	s.start(1)
+	s.says(0, "store-1 has a longer log")
+}
