@@ -110,6 +110,8 @@ Ranges a day wider would have kept it, but a row could then change sides of a hy
 
 ## Compactions under way
 
+[Settling](settling.md) has since replaced the rule that was chosen here.
+
 A merged file beside its parts, or neither of them, is a true state of the folder. No fact says that a job is under way, unless it keeps a log, as Delta does.
 
 | Option | Outcome |

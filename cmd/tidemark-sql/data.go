@@ -29,7 +29,7 @@ func addDataFlags(cmd *cobra.Command) *dataFlags {
 	flags.StringArrayVar(&d.times, "time", nil, "TABLE=COLUMN by which queries skip files; an integer may have a unit, as in events=ts:us")
 	flags.StringArrayVar(&d.keys, "key", nil, "TABLE=COLUMN by which queries skip folders such as COLUMN=VALUE")
 	flags.DurationVar(&d.every, "every", 2*time.Second, "how often to look for changes while watching")
-	flags.DurationVar(&d.settle, "settle", 3*time.Second, "how long files must hold still before they are published; set it above the time that a job takes to replace some")
+	flags.DurationVar(&d.settle, "settle", 3*time.Second, "how long files must hold still before they are published, or ten times as long if rows have gone; set it above the longest pause of a job that replaces some")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	return d
 }

@@ -80,7 +80,7 @@ func firstPass(ctx context.Context, m *mirror.Mirror, cfg mirror.Config, progres
 		return err
 	case len(view.Tables) == 0 && failure == nil:
 		return fmt.Errorf("%s has no Parquet files in any table's folder", cfg.Data.URI(""))
-	case len(view.Tables) == 0, errors.Is(failure, mirror.ErrBounds):
+	case len(view.Tables) == 0, errors.As(failure, new(mirror.FlagsError)):
 		return failure
 	case failure != nil:
 		progress("NOT SYNCED, and tried again until it is: " + cli.Failure(failure))

@@ -15,12 +15,12 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// passesAfter counts the versions that passes have made.
+// passesAfter counts the versions that passes have made, but for those that only announce one.
 func (s *scene) passesAfter(version uint64) (n int) {
 	log := testkit.Must(s.cluster.Store().Log(s.t.Context(), version))
 	defer log.Close()
 	for line, err := range log.All() {
-		if strings.Contains(testkit.Must(line, err).Writer, "sync:") && len(line.Put)+len(line.Remove)+len(line.Settings) > 0 {
+		if strings.Contains(testkit.Must(line, err).Writer, "sync:") && (len(line.Put)+len(line.Remove) > 0 || len(line.Settings) > 0 && line.Settings["t"]["x_sync_pending"] == "") {
 			n++
 		}
 	}

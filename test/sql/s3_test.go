@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -74,9 +75,8 @@ func TestATableFollowsABucket(t *testing.T) {
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	env := []string{"AWS_ENDPOINT_URL_S3=" + proxy.URL, "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_SESSION_TOKEN=", "AWS_REGION=" + region}
-	s := sceneOn(t, cluster.Options{Nodes: map[string]cluster.NodeOptions{"server": {Env: env}}})
-	s.env, s.flags = env, []string{"--data", "s3://" + bucket + "/v1", "--time", "events=ts"}
+	s := sceneOnS3(t, proxy.URL, "--data", "s3://"+bucket+"/v1", "--time", "events=ts")
+	env := s.env
 	upload := func(key string, file []byte) {
 		testkit.Must(s3.PutObject(t.Context(), bucket, "v1/"+key, bytes.NewReader(file), int64(len(file)), minio.PutObjectOptions{PartSize: 5 << 20}))
 	}
@@ -141,4 +141,36 @@ func TestATableFollowsABucket(t *testing.T) {
 	if s.check(totals); len(s.lines("events2")) > 0 {
 		t.Error("a table whose last object is gone keeps its segment")
 	}
+}
+
+func TestAnObjectWithAPlaceholderForAnETagIsNamedByItsBytes(t *testing.T) {
+	t.Parallel()
+	const etag = `"00000000000000000000000000000000-1"`
+	var object atomic.Pointer[[]byte]
+	mock := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch query := r.URL.Query(); {
+		case query.Get("prefix") == "t/":
+			fmt.Fprintf(w, "<ListBucketResult><Contents><Key>t/a.parquet</Key><Size>%d</Size><ETag>%s</ETag></Contents></ListBucketResult>", len(*object.Load()), etag)
+		case query.Has("list-type"):
+			fmt.Fprint(w, "<ListBucketResult/>")
+		default:
+			w.Header().Set("ETag", etag)
+			http.ServeContent(w, r, "", time.Unix(1, 0), bytes.NewReader(*object.Load()))
+		}
+	}))
+	t.Cleanup(mock.Close)
+	s := sceneOnS3(t, mock.URL, "--data", "s3://"+bucket+"/t", "--table", "t")
+	for n := range 2 {
+		s.write("t/a.parquet", fmt.Sprint("SELECT ", n, " AS n"))
+		object.Store(new(s.bytes("t/a.parquet")))
+		s.sync("t")
+		s.check("FROM t")
+	}
+}
+
+func sceneOnS3(t *testing.T, url string, flags ...string) *scene {
+	env := []string{"AWS_ENDPOINT_URL_S3=" + url, "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_SESSION_TOKEN=", "AWS_REGION=" + region}
+	s := sceneOn(t, cluster.Options{Nodes: map[string]cluster.NodeOptions{"server": {Env: env}}})
+	s.env, s.flags = env, flags
+	return s
 }

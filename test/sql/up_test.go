@@ -74,12 +74,17 @@ func TestOneCommandServesAFolderFollowsItAndResumes(t *testing.T) {
 		t.Errorf("it resumed with %d servers", len(again.Servers))
 	}
 
-	l.remove("")
-	_, stop = up(t, dir, flags...)
-	clustertest.Must(t, differs(first))
-	if out := stop(); !strings.Contains(out, "NOT SYNCED") {
-		t.Errorf("with no folder it printed\n%s", out)
+	resumes := func(with string) {
+		_, stop := up(t, dir, flags...)
+		clustertest.Must(t, differs(first))
+		if out := stop(); !strings.Contains(out, "NOT SYNCED") {
+			t.Errorf("with %s it printed\n%s", with, out)
+		}
 	}
+	l.write("events/c.parquet", "SELECT TIMESTAMPTZ '2024-03-02' AS ts")
+	resumes("an odd file")
+	l.remove("")
+	resumes("no folder")
 }
 
 func TestUpNamesAMistakeInItsFlags(t *testing.T) {

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"reflect"
@@ -21,8 +22,10 @@ const (
 	settingSource = "x_sync_source"
 	// settingBase is the version that the last pass began from. Each pass sets it, so of two that overlap, if_version refuses one.
 	settingBase = "x_sync_base"
-	// settingInode is the folder's. Alone it is no reason for a version, since machines may number one folder differently.
-	settingInode = "x_sync_inode"
+	// settingPending is set before a pass makes its last listing, and removed by any that ends. So one that finds nothing to do still refuses an older one.
+	settingPending = "x_sync_pending"
+	// settingIdentity is the folder's.
+	settingIdentity = "x_sync_inode"
 	// settingMounts has a hash of the name of each subfolder that was a link or a mount point, and not empty.
 	settingMounts = "x_sync_mounts"
 	// settingReplicas is what a pass last set replicas to. While the two differ, replicas is an operator's.
@@ -40,6 +43,9 @@ func (p *pass) change() (c client.Change, r Result, _ error) {
 	described, err := p.bounds.describeTable(p.columns)
 	if err != nil {
 		return c, r, err
+	}
+	if err := p.view.checkHalves(p.name, &described); err != nil {
+		return c, r, p.blameTime(err)
 	}
 	settings, err := p.settingsFor(&described)
 	if err != nil {
@@ -69,7 +75,7 @@ func (p *pass) change() (c client.Change, r Result, _ error) {
 	if len(c.Ops) == 0 && !p.changesAny(settings) {
 		return c, r, nil
 	}
-	settings[settingInode] = p.inode
+	settings[settingIdentity], settings[settingPending] = p.identity, ""
 	settings[settingBase] = fmt.Sprint(p.view.version)
 	c.Ops = append(c.Ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings, FromRows: described.Key != ""})
 	c.Ops = append(c.Ops, p.view.keptBoundaries(p.name)...)
@@ -77,6 +83,26 @@ func (p *pass) change() (c client.Change, r Result, _ error) {
 	// The store takes a sharp shrink for a listing that broke off. This one is known to be whole.
 	c.Force = ops.CheckShrink(p.name, len(p.segments), len(p.data)) != nil && !p.view.isHalf(p.name)
 	return c, r, nil
+}
+
+// note changes settings that only passes read.
+func (p *pass) note(ctx context.Context, settings placement.Attrs) (version uint64, _ error) {
+	settings[settingBase] = fmt.Sprint(p.view.version)
+	op := client.Op{Op: client.OpTable, Segment: client.Segment{Table: p.name}, Settings: settings}
+	return p.apply(ctx, client.Change{Ops: []client.Op{op}, IfVersion: &p.view.version})
+}
+
+// conclude ends a pass that found the table equal to its folder.
+func (p *pass) conclude(ctx context.Context) (version uint64, _ error) {
+	settings := placement.Attrs{settingPending: ""}
+	// Machines may know one folder differently, so each watcher says so only once.
+	if p.identity != p.recorded {
+		settings[settingIdentity] = p.identity
+	}
+	if !p.changesAny(settings) {
+		return p.view.version, nil
+	}
+	return p.note(ctx, settings)
 }
 
 func (p *pass) changesAny(settings placement.Attrs) bool {

@@ -86,7 +86,7 @@ func (p *pass) checkZones() error {
 	described := &schema.Table{Columns: p.columns, Time: p.bounds.Time}
 	for _, f := range p.data {
 		if err := f.CheckZone(described); err != nil {
-			return fmt.Errorf("%q: %w; %w", p.folder.URI(f.Name), err, ErrBounds)
+			return fmt.Errorf("%q: %w; %w", p.folder.URI(f.Name), err, errBounds)
 		}
 	}
 	return nil
@@ -99,7 +99,7 @@ func (b Bounds) describeTable(columns []duck.Column) (schema.Table, error) {
 		described.Unit = b.unit()
 	}
 	if err := described.Check(); err != nil {
-		return described, fmt.Errorf("%w; %w", err, ErrBounds)
+		return described, fmt.Errorf("%w; %w", err, errBounds)
 	}
 	return described, nil
 }

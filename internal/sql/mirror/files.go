@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +31,9 @@ type file struct {
 	blank bool
 }
 
+// noETag takes in the placeholder that some servers give to each file that was not written through them.
+var noETag = regexp.MustCompile(`^0*(-\d+)?$`)
+
 // mostNamed bounds the unreadable files that an error names.
 const mostNamed = 10
 
@@ -39,12 +44,15 @@ func (t *table) read(ctx context.Context, w *workshop, entries []source.Entry) (
 	var readers errgroup.Group
 	readers.SetLimit(max(8, runtime.GOMAXPROCS(0)))
 	for i, e := range entries {
-		if known := t.files[e.Name]; known != nil && e.Stamp != "" && known.Stamp == e.Stamp {
+		if known := t.files[e.Name]; known != nil && !known.Fresh && known.Stamp == e.Stamp {
 			files[i] = known
 			continue
 		}
 		readers.Go(func() error {
 			files[i], errs[i] = t.readFile(ctx, w, e)
+			if err := errs[i]; errors.Is(err, fs.ErrNotExist) || errors.Is(err, source.ErrChanged) || err != nil && e.Fresh && t.cfg.Settle > 0 {
+				errs[i] = fmt.Errorf("%w: %w", errUnsettled, err)
+			}
 			return nil
 		})
 	}
@@ -70,17 +78,18 @@ func (t *table) read(ctx context.Context, w *workshop, entries []source.Entry) (
 }
 
 func (t *table) readFile(ctx context.Context, w *workshop, e source.Entry) (*file, error) {
+	w.enter()
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	opened, err := source.Open(ctx, t.folder.URI(e.Name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", errUnsettled, err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	defer opened.Bytes.Close()
-	e.Size = opened.Size
+	if !opened.Is(e) { // It would be remembered under the stamp of other bytes.
+		return nil, source.ErrChanged
+	}
 	f := &file{Entry: e, File: schema.File{Path: schema.InPath(e.Name)}, bytes: schema.ETagPrefix + opened.ETag, times: schema.NoTimes}
 	if f.blank, err = isBlank(e.Name, opened); f.blank || err != nil {
 		return f, err
@@ -89,7 +98,7 @@ func (t *table) readFile(ctx context.Context, w *workshop, e source.Entry) (*fil
 		return nil, errors.New("its path is not UTF-8")
 	}
 	// If it is overwritten after this, servers find other bytes. After the footer, they would find other columns.
-	if opened.ETag == "" {
+	if noETag.MatchString(opened.ETag) {
 		if f.bytes, err = source.SHA256(opened.Bytes); err != nil {
 			return nil, err
 		}
@@ -120,6 +129,16 @@ func (t *table) describe(ctx context.Context, w *workshop, f *file, foot *parque
 		f.times, err = w.measure(ctx, f.File, io.NewSectionReader(opened.Bytes, 0, opened.Size), column, unit)
 	}
 	return err
+}
+
+// checkETags refuses an object that has changed and kept its ETag. Servers would take their old copies for it.
+func (p *pass) checkETags() error {
+	for _, f := range p.data {
+		if line, had := p.segments[f.Name]; had && line.Bytes != 0 && line.Bytes != f.Size && strings.HasPrefix(f.bytes, schema.ETagPrefix) && !p.removes(f.Name) {
+			return fmt.Errorf("%q has another size and the same ETag, so its server's ETags do not name bytes: write it under a new name", p.folder.URI(f.Name))
+		}
+	}
+	return nil
 }
 
 func isBlank(name string, opened source.File) (bool, error) {

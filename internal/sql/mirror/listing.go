@@ -5,75 +5,88 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
-	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/source"
-)
-
-var (
-	// parquetName has the endings that pandas, Spark and others give.
-	parquetName = regexp.MustCompile(`(?i)\.(parquet|parq|pq|c\d{3})(\.(gz|gzip|snappy|zstd|zst|lz4|br))?$`)
-	// tableFormat marks Delta, Hudi and Iceberg, whose folders keep files that are no longer in the table.
-	tableFormat = regexp.MustCompile(`(^|/)(_delta_log|\.hoodie|metadata/[^/]*\.metadata\.json(\.gz)?)(/|$)`)
 )
 
 // errUnsettled means that files changed under a pass, so that another may succeed.
 var errUnsettled = errors.New("its files kept changing")
 
-// list walks the folder until a walk has every name that the one before it had. One walk is not
-// a snapshot: it misses a file that moves to where it has been, and that would drop the file's rows.
-func (t *table) list(ctx context.Context) ([]source.Entry, error) {
-	why := errUnsettled
-	for range mostTries {
-		entries, err := t.folder.Walk(ctx)
-		if errors.Is(err, fs.ErrNotExist) {
-			why = err
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		slices.SortFunc(entries, byName)
-		before, listed := t.entries, t.listed
-		t.entries, t.listed = entries, true
-		if listed && !slices.ContainsFunc(before, func(e source.Entry) bool {
-			_, still := slices.BinarySearchFunc(entries, e, byName)
-			return !still && mayBeData(e)
-		}) {
-			return entries, nil
-		}
+// listing is one walk of a folder. That is no snapshot: it can miss a file that moves, or find it twice.
+type listing struct {
+	began, ended time.Time
+	identity     string
+	entries      []source.Entry // By name.
+	jobs         []job
+}
+
+// look adds a listing to the table's activity.
+func (t *table) look(ctx context.Context) error {
+	defer t.asking.take()()
+	next, err := t.list(ctx)
+	for try := 1; errors.Is(err, fs.ErrNotExist) && try < mostTries; try++ { // Something may only have gone during the walk.
+		next, err = t.list(ctx)
 	}
-	return nil, why
+	if err != nil {
+		t.activity = activity{} // Time that was not watched is not quiet.
+		return fmt.Errorf("nothing is dropped, since the listing failed: %w", err)
+	}
+	t.activity.observe(next, func(e source.Entry) bool {
+		known := t.files[e.Name]
+		return known != nil && len(known.Stored) > 0
+	})
+	return nil
+}
+
+func (t *table) list(ctx context.Context) (_ *listing, err error) {
+	l := &listing{began: time.Now()}
+	// This comes first, so that the next listing shows a swap during the walk.
+	if l.identity, err = t.folder.Identity(); err != nil {
+		return nil, err
+	}
+	if l.entries, err = t.folder.Walk(ctx); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(l.entries, byName)
+	l.jobs, l.ended = jobsIn(l.entries), time.Now()
+	return l, nil
 }
 
 func byName(a, b source.Entry) int { return strings.Compare(a.Name, b.Name) }
 
-// mayBeData takes in names with no ending, as Hive and Trino write them. Their first bytes decide.
-func mayBeData(e source.Entry) bool {
-	return !e.Folder && !source.Hidden(e.Name) && (parquetName.MatchString(e.Name) || path.Ext(e.Name) == "")
-}
-
-// checkNotOneTable refuses data that is itself a Delta, Hudi or Iceberg table, whose subfolders would be taken for tables with no marks.
-func (cfg *Config) checkNotOneTable(ctx context.Context, children []source.Entry) error {
-	const icebergs = "metadata"
-	var inside []source.Entry
-	var err error
-	if slices.ContainsFunc(children, func(e source.Entry) bool { return e.Folder && e.Name == icebergs }) {
-		inside, err = cfg.Data.Sub(icebergs).Children(ctx)
-	}
-	for i := range inside {
-		inside[i].Name = path.Join(icebergs, inside[i].Name)
-	}
-	return errors.Join(err, checkFormat(slices.Concat(children, inside)))
-}
-
-func checkFormat(entries []source.Entry) error {
-	for _, e := range entries {
-		if tableFormat.MatchString(e.Name) {
-			return fmt.Errorf("%q shows that it is a Delta, Hudi or Iceberg table, whose files are not all current", e.Name)
+// find looks for the same kind of entry, since a bucket may have an object and a folder of one name.
+func (l *listing) find(like source.Entry) (_ source.Entry, found bool) {
+	i, _ := slices.BinarySearchFunc(l.entries, like, byName)
+	for ; i < len(l.entries) && l.entries[i].Name == like.Name; i++ {
+		if l.entries[i].Folder == like.Folder {
+			return l.entries[i], true
 		}
 	}
-	return nil
+	return source.Entry{}, false
+}
+
+// lostSince names a file that was read and is now gone or overwritten, or a folder whose place another has taken.
+func (l *listing) lostSince(before *listing, wasRead func(source.Entry) bool) (name string, found bool) {
+	for _, was := range before.entries {
+		now, still := l.find(was)
+		if now.Stamp != was.Stamp && (wasRead(was) || was.Folder && still) {
+			return was.Name, true
+		}
+	}
+	return "", l.identity != before.identity
+}
+
+// differenceFrom counts hidden files too, since rsync and others write under such names.
+func (l *listing) differenceFrom(before *listing) (name string, found bool) {
+	for _, pair := range [][2]*listing{{l, before}, {before, l}} {
+		for _, e := range pair[0].entries {
+			if other, has := pair[1].find(e); !has || other.Stamp != e.Stamp || other.Size != e.Size {
+				return e.Name, true
+			}
+		}
+	}
+	return "", false
 }

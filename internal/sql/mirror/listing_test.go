@@ -1,73 +1,169 @@
 package mirror
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/parquet-go/parquet-go"
-
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/source"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
-
-// raced is a folder in which something happens as a walk ends.
-type raced struct {
-	source.Folder
-	walks int
-	after func(walk int, seen []source.Entry) []source.Entry
-}
-
-func (r *raced) Walk(ctx context.Context) ([]source.Entry, error) {
-	seen, err := r.Folder.Walk(ctx)
-	r.walks++
-	return r.after(r.walks, seen), err
-}
-
-func (r *raced) write(name string, n int) {
-	testkit.Check(os.MkdirAll(filepath.Dir(r.URI(name)), 0o750))
-	testkit.Check(parquet.WriteFile(r.URI(name), []struct{ N int }{{n}}))
-}
-
-// newPass has no store, so a pass that got as far as publishing would panic.
-func newPass(t *testing.T) (*pass, *raced) {
-	folder := &raced{Folder: testkit.Must(source.At(t.TempDir()))}
-	m := &Mirror{reading: make(chan struct{}, 1)}
-	return &pass{table: &table{Mirror: m, name: "t", folder: folder, notices: notices{Logger: slog.Default()}}}, folder
-}
 
 func TestAFileThatMovesAheadOfAWalkIsNotPublishedTwice(t *testing.T) {
 	p, folder := newPass(t)
 	folder.write("a.parquet", 1)
 	folder.write("z.parquet", 1)
-	// The second walk finds it under both names. Both can still be opened, as they seem to be while they are remembered.
-	folder.after = func(walk int, seen []source.Entry) []source.Entry {
-		return [][]source.Entry{seen[:1], seen, seen[1:]}[walk-1]
-	}
+	// The first walk finds it under both names. Both can still be opened, as they seem to be while they are remembered.
+	folder.after = func(walk int, seen []source.Entry) []source.Entry { return seen[walk-1:] }
 	if _, err := p.run(t.Context()); !errors.Is(err, errUnsettled) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestAFileThatMovesBehindAWalkIsNotDropped(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("z.parquet", 1)
+	p.want(t, 1)
+	folder.move("z.parquet", "a.parquet")
+	missed := folder.walks + 1
+	folder.after = func(walk int, seen []source.Entry) []source.Entry {
+		if walk == missed {
+			return nil
+		}
+		return seen
+	}
+	p.want(t, 1)
 }
 
 func TestAFolderThatIsSwappedDuringAWalkIsNotPublishedHalfOld(t *testing.T) {
 	p, folder := newPass(t)
 	folder.write("a.parquet", 1)
 	folder.write("z.parquet", 1)
-	// The swap comes in the third walk, between the two names.
-	folder.after = func(walk int, seen []source.Entry) []source.Entry {
-		seen[0].Stamp, seen[1].Stamp = fmt.Sprint(walk > 3), fmt.Sprint(walk >= 3)
+	folder.after = func(_ int, seen []source.Entry) []source.Entry {
+		seen[0].Fresh = false // So it is remembered.
 		return seen
 	}
 	testkit.Check(p.examine(t.Context()))
 	folder.write("a.parquet", 2)
 	folder.write("z.parquet", 2)
+	// The swap comes in the second walk, between the two names.
+	folder.after = func(walk int, seen []source.Entry) []source.Entry {
+		if walk == 2 {
+			seen[0] = p.files["a.parquet"].Entry
+		}
+		return seen
+	}
 	if _, err := p.run(t.Context()); !errors.Is(err, errUnsettled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFolderThatIsSwappedInIsPublishedWithAllItsFiles(t *testing.T) {
+	for _, beforeStat := range []bool{false, true} {
+		for _, swapped := range []string{"", "dt=1"} {
+			p, folder := newPass(t)
+			folder.write(swapped+"/0.parquet", 10)
+			folder.write("../_new/0.parquet", 5)
+			folder.write("../_new/1.parquet", 5)
+			folder.after = func(walk int, seen []source.Entry) []source.Entry {
+				if walk > 1 {
+					return seen
+				}
+				folder.move(swapped, "../_old")
+				folder.move("../_new", swapped)
+				if last := len(seen) - 1; beforeStat { // The name came from the old folder, and its stamp from the new.
+					seen[last] = testkit.Must(folder.Folder.Walk(t.Context()))[last]
+				}
+				return seen
+			}
+			p.want(t, 10)
+		}
+	}
+}
+
+func TestBytesAreNotRememberedUnderTheStampOfOthers(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("d/a.parquet", 3)
+	folder.write("_other/a.parquet", 1)
+	folder.after = func(walk int, seen []source.Entry) []source.Entry {
+		if seen[len(seen)-1].Fresh = false; walk == 1 {
+			folder.move("d", "_own")
+			folder.move("_other", "d")
+		}
+		return seen
+	}
+	if err := p.examine(t.Context()); !errors.Is(err, errUnsettled) {
+		t.Errorf("got %v", err)
+	}
+	folder.move("d", "_other")
+	folder.move("_own", "d")
+	p.want(t, 3)
+}
+
+func TestASecondNameAddsNoRows(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("dt=1/a.parquet", 1)
+	folder.write("blob.bin", 10)
+	folder.write("../outside/a.parquet", 100)
+	for name, target := range map[string]string{
+		"current": "dt=1", "current.parquet": "dt=1/a.parquet", "self": "", "b.parquet": "blob.bin", "dt=2": "../outside", "latest": "dt=2",
+	} {
+		folder.link(name, target)
+	}
+	p.want(t, 111)
+	folder.link("dt=3", "dt=1")
+	p.wantHeld(t, "lead to the same rows")
+	folder.remove("dt=3")
+	folder.link("up", "..")
+	p.wantHeld(t, "one above it")
+}
+
+func TestANameThatBeginsWithAnUnderscoreIsSkippedThoughItLooksLikeAColumn(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("_dt=1/a.parquet", 1)
+	p.wantHeld(t, "_dt=1")
+	folder.write("dt=1/a.parquet", 1)
+	folder.write("dt=1/_old_h=1/a.parquet", 1)
+	p.want(t, 1)
+}
+
+func TestFoldersDoNotShowThatAVolumeIsThere(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("a.parquet", 1)
+	folder.write("../volume/2023/b.parquet", 1)
+	folder.link("old", "../volume")
+	p.want(t, 2)
+	for _, away := range []string{"../volume", ""} {
+		folder.move(away, "../away")
+		for _, empty := range []string{"/2023", "/lost+found"} {
+			testkit.Check(os.MkdirAll(folder.URI(away+empty), 0o750))
+		}
+		p.wantHeld(t, "may not be mounted")
+		folder.remove(away)
+		folder.move("../away", away)
+	}
+}
+
+func TestAFolderHasMovedOnlyIfItHasOneOfTheTablesFiles(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("a.parquet", 1)
+	p.want(t, 1)
+	p.settings[settingSource] = "s3://lake/events"
+	folder.write("a.parquet", 2)
+	p.wantHeld(t, settingSource)
+	folder.write("a.parquet", 1)
+	p.want(t, 1)
+}
+
+func TestAnObjectWithAnotherSizeAndTheSameETagIsRefused(t *testing.T) {
+	p, _ := newPass(t)
+	f := &file{Entry: source.Entry{Name: "a", Size: 2}, bytes: "etag:x"}
+	p.data, p.files, p.segments["a"] = []*file{f}, map[string]*file{"a": f}, client.Segment{Content: "etag:x", Bytes: 1}
+	if p.checkETags() == nil {
+		t.Error("it was accepted")
 	}
 }
 
@@ -85,13 +181,15 @@ func TestTooManyNewFilesAreRefusedBeforeAnyIsOpened(t *testing.T) {
 }
 
 func TestTheFoldersOfATableWithALogAreNotTables(t *testing.T) {
-	for _, marker := range []string{"_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json", "metadata/v1.metadata.json.gz", "metadata/a.parquet"} {
+	for _, marker := range []string{"_delta_log/0.json", ".hoodie/hoodie.properties", "_spark_metadata/0", "metadata/v1.metadata.json", "metadata/v1.metadata.json.gz", "metadata/a.parquet"} {
 		_, folder := newPass(t)
 		folder.write("data/old.parquet", 1)
 		folder.write(marker, 1)
-		err := (&Config{Data: folder.Folder}).Check(t.Context())
-		if refused := err != nil && strings.Contains(err.Error(), "Iceberg"); refused == strings.HasSuffix(marker, ".parquet") {
-			t.Errorf("with %s, got %v", marker, err)
+		for _, data := range []source.Folder{folder.Folder, folder.Sub("data")} {
+			err := (&Config{Data: data, Table: "t"}).Check(t.Context())
+			if refused := err != nil && strings.Contains(err.Error(), "Iceberg"); refused == strings.HasSuffix(marker, ".parquet") {
+				t.Errorf("%s, with %s: got %v", data.URI(""), marker, err)
+			}
 		}
 	}
 }

@@ -1,11 +1,12 @@
 // Package mirror keeps tables equal to folders of Parquet files.
 //
-//	note the store's version ─▶ list ─▶ read new files' footers ─▶ wait ─▶ find them all again ─▶ one change, if the table is still as it was
+//	note the store's version ─▶ list ─▶ read new files' footers ─▶ list until they have settled ─▶ one change, if the table is still as it was
 //
 // That is a pass, and each table has its own. All that it must remember is in the table's segments and settings.
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ type Config struct {
 	Table string
 	// Bounds are by table.
 	Bounds map[string]Bounds
-	// Settle is how long a pass waits for the rest of a job that is changing the files.
+	// Settle is how long a pass waits for the rest of a job that is changing the files. It waits longer in doubt: see settle.go.
 	Settle time.Duration
 	// Moved lets it take over tables that were made from another folder.
 	Moved  bool
@@ -62,26 +63,41 @@ func (r Result) String() string {
 	return fmt.Sprintf("table %q has %d files and %d rows at version %d (%d put, %d dropped)", r.Table, r.Files, r.Rows, r.Version, r.Put, r.Dropped)
 }
 
-// ErrBounds marks a table that lacks the columns which its [Bounds] name.
-var ErrBounds = errors.New("check --time and --key")
+// errBounds marks a table that lacks the columns which its [Bounds] name.
+var errBounds = errors.New("check --time and --key")
 
-// passesAtOnce bounds the tables whose files are being read.
-const passesAtOnce = 4
+// FlagsError is a failure that watching would not mend, since [Config.Bounds] is mistaken.
+type FlagsError struct{ error }
+
+// These bound the tables that are reading files, listing a folder or a table, and sending a change. So they bound descriptors.
+const readingAtOnce, askingAtOnce, sendingAtOnce = 4, 64, 128
+
+// turns has room for as many as may do something at once.
+type turns chan struct{}
+
+func (t turns) take() (giveBack func()) {
+	t <- struct{}{}
+	return func() { <-t }
+}
 
 // Mirror remembers the files that it has read. Its methods must not overlap.
 type Mirror struct {
 	cfg     Config
 	tables  map[string]*table
-	reading chan struct{}
 	notices notices
 	waiting rate.Sometimes
+	// checkedAbove is when the data was last found to be in no table that has a log.
+	checkedAbove time.Time
+
+	reading, asking, sending turns
 }
 
 // New returns a mirror that has read nothing.
 func New(cfg Config) *Mirror {
-	m := &Mirror{cfg: cfg, tables: map[string]*table{}, reading: make(chan struct{}, passesAtOnce), notices: notices{Logger: cfg.Logger}}
+	m := &Mirror{cfg: cfg, tables: map[string]*table{}, notices: notices{Logger: cfg.Logger}}
+	m.reading, m.asking, m.sending = make(turns, readingAtOnce), make(turns, askingAtOnce), make(turns, sendingAtOnce)
 	m.waiting.Interval = loadPatience
-	cfg.Store.Patience, cfg.Store.GiveUp = loadPatience, m.giveUp
+	cfg.Store.Patience, cfg.Store.GiveUp = loadPatience, isUnconfirmed
 	return m
 }
 
@@ -139,6 +155,12 @@ func (m *Mirror) survey(ctx context.Context) (tables []*table, _ view, _ error) 
 	if err != nil {
 		return nil, v, err
 	}
+	if time.Since(m.checkedAbove) > time.Minute {
+		if err := m.cfg.checkNotInATable(ctx); err != nil {
+			return nil, v, err
+		}
+		m.checkedAbove = time.Now()
+	}
 	m.notices.leftOut("files are in no table's subfolder, and are left out", m.cfg.Data, loose)
 	for name, settings := range v.settings {
 		if settings[settingSource] == m.cfg.folderOf(name).URI("") && (m.cfg.Table == "" || m.cfg.Table == name) {
@@ -171,12 +193,14 @@ func (cfg *Config) folders(ctx context.Context) (tables, loose []string, _ error
 		return []string{cfg.Table}, nil, nil
 	}
 	children, err := cfg.Data.Children(ctx)
-	if err := errors.Join(err, cfg.checkNotOneTable(ctx, children)); err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
 	for _, child := range children {
 		switch {
 		case source.Hidden(child.Name):
+		case child.Name == "": // Keys such as v1//events/a.parquet.
+			loose = append(loose, "/")
 		case child.Folder:
 			tables = append(tables, child.Name)
 		default:
@@ -192,7 +216,7 @@ func (cfg *Config) Check(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cfg.checkNames(tables)
+	return cmp.Or(cfg.checkNotInATable(ctx), cfg.checkNames(tables))
 }
 
 func (cfg *Config) checkNames(tables []string) error {
@@ -201,7 +225,7 @@ func (cfg *Config) checkNames(tables []string) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(cfg.Bounds)) {
 		if !slices.Contains(tables, name) {
-			return fmt.Errorf("%s has no table %q; %w", cfg.Data.URI(""), name, ErrBounds)
+			return FlagsError{fmt.Errorf("%s has no table %q; %w", cfg.Data.URI(""), name, errBounds)}
 		}
 	}
 	return nil

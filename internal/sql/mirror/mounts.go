@@ -13,22 +13,22 @@ import (
 )
 
 // checkMounts refuses a listing with an empty folder that may stand in for a full one, and notes what the next pass needs for that.
-func (p *pass) checkMounts(entries []source.Entry) (err error) {
+func (p *pass) checkMounts(entries []source.Entry) error {
 	unmounted := func(name string) error {
-		return fmt.Errorf("%q is empty, and may not be mounted; if it was emptied on purpose, put a file _SUCCESS in it", p.folder.URI(name))
+		return fmt.Errorf("%q has no files, and may not be mounted; if it was emptied on purpose, put a file _SUCCESS in it", p.folder.URI(name))
 	}
-	if p.inode, err = p.folder.Inode(); err != nil {
-		return err
-	}
-	if len(entries) == 0 && len(p.segments) > 0 && p.inode != p.settings[settingInode] {
-		return unmounted("")
-	}
+	// Folders are no proof: a new volume has lost+found, and a mount point may have any that were made before it was one.
 	filled := map[string]bool{}
 	for _, e := range entries {
-		filled[path.Dir(e.Name)] = true
+		for folder := path.Dir(e.Name); !e.Folder && !filled[folder]; folder = path.Dir(folder) {
+			filled[folder] = true
+		}
+	}
+	if !filled["."] && len(p.segments) > 0 && p.identity != p.settings[settingIdentity] {
+		return unmounted("")
 	}
 	for _, e := range entries {
-		if !e.Folder {
+		if !e.Folder || e.SameAs != "" {
 			continue
 		}
 		mark := fmt.Sprintf("%08x", uint32(xxh3.HashString(e.Name)))

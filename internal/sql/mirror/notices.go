@@ -18,6 +18,14 @@ type notices struct {
 	left     []string
 	failed   string
 	failedAt time.Time
+	heldAt   time.Time
+}
+
+func (n *notices) held(table, why string, wait time.Duration) {
+	if time.Since(n.heldAt) > remindEvery {
+		n.heldAt = time.Now()
+		n.Info("a table stays as it was until its files have settled", "table", table, "why", why, "wait", wait)
+	}
 }
 
 func (n *notices) leftOut(why string, folder source.Folder, names []string) {

@@ -20,7 +20,7 @@ import (
 )
 
 // mostTries bounds how often work begins again because files or the table changed under it.
-const mostTries = 8
+const mostTries = 10
 
 var retryBackoff = backoff.Policy{First: 20 * time.Millisecond, Longest: time.Second}
 
@@ -31,88 +31,94 @@ type table struct {
 	folder source.Folder
 	bounds Bounds
 
-	busy    sync.Mutex
-	listed  bool
-	entries []source.Entry // Of the last walk.
-	files   map[string]*file
-	notices notices
+	busy     sync.Mutex
+	activity activity
+	files    map[string]*file
+	// recorded is the folder's identity at the last pass that succeeded.
+	recorded string
+	notices  notices
 }
 
+// errAnnounced ends a try that has set [settingPending]. The next rests on that version.
+var errAnnounced = errors.New("other passes kept finding the table equal to its folder")
+
 // update makes a pass, and another if that was overtaken. The result is empty while there is nothing to make a table from.
+// When its patience ends it fails, and publishes nothing.
 func (t *table) update(ctx context.Context, v view) (Result, error) {
-	patient := 0
-	if t.cfg.Settle > 0 {
-		patient = patientTries
-	}
+	began := time.Now()
 	for try := 1; ; try++ {
-		p := pass{table: t, view: v, settings: v.settings[t.name]}
-		if try <= patient {
-			p.settle = t.cfg.Settle
-		}
+		p := pass{table: t, began: began, view: v, settings: v.settings[t.name]}
 		result, err := p.run(ctx)
-		overtaken := errors.Is(err, errUnsettled) || refusalIn(err).Code == refusal.Changed
-		if overtaken && try < patient+mostTries && backoff.Sleep(ctx, retryBackoff.Pause(try)) {
-			if v, err = t.view(ctx); err == nil {
+		if err == nil {
+			t.recorded = p.identity
+			return result, nil
+		}
+		code := refusalIn(err).Code
+		overtaken := errors.Is(err, errUnsettled) || errors.Is(err, errAnnounced) || code == refusal.Changed || code == refusal.Trimmed
+		patient := try < mostTries || time.Since(began) < 3*longWait*t.cfg.Settle // A busy folder needs two long waits.
+		if overtaken && patient && backoff.Sleep(ctx, retryBackoff.Pause(try)) {
+			done := t.asking.take()
+			v, err = t.view(ctx)
+			if done(); err == nil {
 				continue
 			}
 		}
-		if err != nil {
-			return Result{}, fmt.Errorf("table %q: %w", t.name, err)
-		}
-		if p.settle < t.cfg.Settle && result.Put+result.Dropped > 0 {
-			t.cfg.Logger.Warn("files were published before they had settled, since they or the table kept changing", "table", t.name, "version", result.Version)
-		}
-		return result, nil
+		return Result{}, fmt.Errorf("table %q: %w", t.name, p.judgeFlags(err))
 	}
 }
 
 // pass is one attempt to make a table equal to its folder.
 type pass struct {
 	*table
+	began    time.Time // When the first attempt did.
 	view     view
 	settings placement.Attrs
 	segments map[string]client.Segment
-	settle   time.Duration
 
-	inode   string
-	mounts  []string
-	data    []*file
-	columns []duck.Column
+	identity string
+	mounts   []string
+	data     []*file
+	columns  []duck.Column
 }
 
 func (p *pass) run(ctx context.Context) (_ Result, err error) {
-	if _, exists := p.view.settings[p.name]; exists {
-		if p.segments, err = p.segmentsOf(ctx, p.name, p.view.version); err != nil {
+	_, exists := p.view.settings[p.name]
+	if exists {
+		done := p.asking.take()
+		p.segments, err = p.segmentsOf(ctx, p.name, p.view.version)
+		if done(); err != nil {
 			return Result{}, err
 		}
 	}
 	if err := cmp.Or(p.checkNoStream(), p.checkOwner()); err != nil {
 		return Result{}, err
 	}
-	if err := p.examine(ctx); err != nil {
+	if err := p.examine(ctx); err != nil || len(p.columns) == 0 {
 		return Result{}, err
-	}
-	if len(p.data) == 0 {
-		last, _ := schema.Of(p.settings) // With an error it has no columns, or they are checked again.
-		if p.columns = last.Columns; len(p.columns) == 0 {
-			return Result{}, nil
-		}
 	}
 	change, result, err := p.change()
-	if err != nil || len(change.Ops) == 0 {
-		return result, err
-	}
-	if err := checkChangeFits(change, result); err != nil {
+	if err := cmp.Or(err, checkChangeFits(change, result)); err != nil {
 		return Result{}, err
 	}
-	if err := p.confirm(ctx, result.Dropped > 0); err != nil {
-		return Result{}, err
-	}
-	result.Version, err = p.cfg.Store.Apply(ctx, change)
-	if no := refusalIn(err); no.Problem != "" && no.Op != nil && *no.Op < len(change.Ops) {
-		err = p.blame(ctx, change.Ops[*no.Op].Name, no.Problem)
+	switch {
+	case len(change.Ops) == 0:
+		result.Version, err = p.conclude(ctx)
+	case exists && p.settings[settingPending] == "":
+		_, err = p.note(ctx, placement.Attrs{settingPending: "true"})
+		err = cmp.Or(err, errAnnounced)
+	default:
+		result.Version, err = p.publish(ctx, change)
 	}
 	return result, err
+}
+
+// judgeFlags marks a failure of bounds that the table has never had. Under those that it has, the fault is a file's.
+func (p *pass) judgeFlags(err error) error {
+	recorded, _ := schema.Of(p.settings) // With an error it has no bounds.
+	if errors.Is(err, errBounds) && (recorded.Time != p.bounds.Time || recorded.Key != p.bounds.Key) {
+		return FlagsError{err}
+	}
+	return err
 }
 
 // checkOwner refuses a table whose segments something else decides.
@@ -123,20 +129,35 @@ func (p *pass) checkOwner() error {
 	case from == own, from == "" && len(p.segments) == 0, from != "" && p.cfg.Moved:
 		return nil
 	default:
-		return fmt.Errorf("its segments were not made from %q; to replace them all, give the table that as its setting %s", own, settingSource)
+		return p.notOwn()
 	}
+}
+
+func (p *pass) notOwn() error {
+	return fmt.Errorf("its segments were not made from %q; to replace them all, give the table that as its setting %s", p.folder.URI(""), settingSource)
+}
+
+// checkMoved takes another folder for the table's own, moved, only if it has one of the table's files.
+// It goes by name, size and rows, since a disk and a bucket name the same bytes differently.
+func (p *pass) checkMoved() error {
+	isKept := func(f *file) bool {
+		line, had := p.segments[f.Name]
+		return had && line.Bytes == f.Size && line.Rows == f.rows
+	}
+	if p.settings[settingSource] == p.folder.URI("") || len(p.segments) == 0 || slices.ContainsFunc(p.data, isKept) {
+		return nil
+	}
+	return p.notOwn()
 }
 
 // examine finds what the folder has.
 func (p *pass) examine(ctx context.Context) error {
-	entries, err := p.list(ctx)
-	if err != nil {
-		return fmt.Errorf("nothing is dropped, since the listing failed: %w", err)
-	}
-	if err := cmp.Or(checkFormat(entries), p.checkListingFits(entries)); err != nil {
+	if err := p.look(ctx); err != nil {
 		return err
 	}
-	if err := p.checkMounts(entries); err != nil {
+	entries := p.activity.last.entries
+	p.identity = p.activity.last.identity
+	if err := cmp.Or(checkFormat(p.folder, entries), p.checkListingFits(entries), p.checkLinks(entries)); err != nil {
 		return err
 	}
 	w := &workshop{turns: p.reading}
@@ -145,32 +166,15 @@ func (p *pass) examine(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var others []string
-	for _, e := range entries {
-		if !e.Folder && !source.Hidden(e.Name) && (!mayBeData(e) || p.files[e.Name].blank) {
-			others = append(others, e.Name)
-			if _, had := p.segments[e.Name]; had && mayBeData(e) {
-				return fmt.Errorf("cannot read %q: it was Parquet and is not now, so it may be being overwritten", p.folder.URI(e.Name))
-			}
-		}
-	}
-	p.notices.leftOut("files are not Parquet by their names or first bytes, and are left out", p.folder, others)
 	p.data = slices.DeleteFunc(files, func(f *file) bool { return len(f.Stored) == 0 })
-	if p.columns, err = unite(ctx, w, p.data); err != nil {
+	if err := cmp.Or(p.checkMoved(), p.checkJobs(p.activity.last.jobs), p.checkLeftOut(entries), p.checkMounts(entries), p.checkETags()); err != nil {
+		return err
+	}
+	if len(p.data) == 0 {
+		last, _ := schema.Of(p.settings) // With an error it has no columns, or they are checked again.
+		p.columns = last.Columns
+	} else if p.columns, err = unite(ctx, w, p.data); err != nil {
 		return err
 	}
 	return p.checkZones()
-}
-
-// blame explains a file that no server could load. That is no fault of one that has changed since it was read.
-func (p *pass) blame(ctx context.Context, name, problem string) error {
-	err := fmt.Errorf("no server could load a file: %s", problem)
-	w := &workshop{turns: p.reading}
-	defer w.close()
-	if was := p.files[name]; was != nil {
-		if now, failure := p.readFile(ctx, w, was.Entry); failure != nil || now.bytes != was.bytes {
-			return fmt.Errorf("%w: %w", errUnsettled, err)
-		}
-	}
-	return err
 }

@@ -1,59 +1,94 @@
 package mirror
 
-// A job that merges files changes a folder in two steps, and between them the folder has rows twice or not at all.
-// Nothing in a folder says that a job is under way. So a pass waits before it publishes, and begins again if it sees a second step.
+// A job that merges files changes a folder in steps, and between them the folder has rows twice or not at all.
+// Little in a folder says that a job is under way. So a state is published only once later listings bear it out, in one of two ways:
+//
+//   - Nothing at all changes for --settle. If the state is doubtful, that must last for the long wait.
+//   - Files keep coming, but none goes or is overwritten for the long wait, both before the state and after it.
+//
+// Nothing here reads a folder or a clock. journal/settling.md has what no wait can show.
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"slices"
+	"time"
 
-	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
-// patientTries is how many of a pass's tries wait. Later ones do not, so that a folder which never rests is still followed.
-const patientTries = 4
+// longWait is in units of --settle.
+const longWait = 10
 
-// confirm waits, and then finds each of a pass's files again, unchanged. That proves that they were all there at one moment.
-// A walk alone can find a moving file twice, or half of a folder and half of the one that was swapped for it.
-func (p *pass) confirm(ctx context.Context, drops bool) error {
-	if !backoff.Sleep(ctx, p.settle) {
-		return ctx.Err()
-	}
-	entries, err := p.folder.Walk(ctx)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", errUnsettled, err)
-	} else if err != nil {
-		return err
-	}
-	// A new file may have the rows of a dropped one. It holds up no pass that only adds.
-	if drops && p.settle > 0 {
-		if i := slices.IndexFunc(entries, p.cameLater); i >= 0 {
-			return p.unsettledBy(entries[i].Name)
-		}
-	}
-	w := &workshop{turns: p.reading}
-	defer w.close()
-	if _, err := p.read(ctx, w, slices.DeleteFunc(entries, func(e source.Entry) bool { return p.files[e.Name] == nil })); err != nil {
-		return err
-	}
-	for _, was := range p.data {
-		if now := p.files[was.Name]; now == nil || now.bytes != was.bytes {
-			return p.unsettledBy(was.Name)
-		}
-	}
-	return nil
+// activity is what an unbroken run of a folder's listings has shown.
+type activity struct {
+	last *listing
+	// first is the earliest listing, changed the latest that differed from the one before it,
+	// and lost the latest, if any, in which a file that had been read was gone or overwritten.
+	first, changed, lost *listing
+	// example names what changed last.
+	example string
 }
 
-// cameLater reports whether a file has appeared or grown since the pass's listing.
-func (p *pass) cameLater(e source.Entry) bool {
-	i, listed := slices.BinarySearchFunc(p.entries, e, byName)
-	return mayBeData(e) && (!listed || p.entries[i].Size != e.Size)
+// observe takes the next listing. wasRead picks out the files that were whole: one that was still being written may grow.
+func (a *activity) observe(next *listing, wasRead func(source.Entry) bool) {
+	if a.last == nil {
+		a.first, a.changed = next, next
+	} else if name, found := next.lostSince(a.last, wasRead); found {
+		a.changed, a.lost, a.example = next, next, name
+	} else if name, found := next.differenceFrom(a.last); found {
+		a.changed, a.example = next, name
+	}
+	a.last = next
 }
 
-func (p *pass) unsettledBy(name string) error {
-	return fmt.Errorf("%w, such as %q", errUnsettled, p.folder.URI(name))
+// effect is what publishing a state would do to a table.
+type effect struct {
+	// removes says that a segment would be dropped or overwritten.
+	removes bool
+	// losesRows says that a file has gone or has fewer rows, and that the table's count of rows would change.
+	losesRows bool
+}
+
+// candidate is the state in an activity's last listing, while it waits to be published.
+type candidate struct {
+	activity
+	effect
+}
+
+type verdict int
+
+const (
+	wait verdict = iota
+	publish
+	beginAgain
+)
+
+func (c *candidate) judge(now *activity, settle time.Duration) verdict {
+	long := longWait * settle
+	rested := now.last.began.Sub(now.changed.ended) >= c.quietNeeded(now, settle) && now.last != now.changed
+	switch {
+	case now.changed == c.changed && rested:
+		return publish
+	case now.changed == c.changed:
+		return wait
+	case rested, now.lost != c.lost, !c.wasCalmFor(long): // If it has rested, there is a better state to publish.
+		return beginAgain
+	case now.last.began.Sub(c.last.ended) >= long:
+		return publish
+	}
+	return wait
+}
+
+func (c *candidate) quietNeeded(now *activity, settle time.Duration) time.Duration {
+	if c.losesRows || len(now.last.jobs) > 0 {
+		return longWait * settle
+	}
+	return settle
+}
+
+// wasCalmFor reports whether nothing was lost for so long before the state. If something was, the files that are coming may have its rows.
+func (c *candidate) wasCalmFor(d time.Duration) bool {
+	lost := c.lost
+	if lost == nil && c.removes {
+		lost = c.first // It may have been just before that.
+	}
+	return lost == nil || lost != c.last && c.last.began.Sub(lost.ended) >= d
 }

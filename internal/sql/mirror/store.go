@@ -76,14 +76,13 @@ func (m *Mirror) segmentsOf(ctx context.Context, table string, version uint64) (
 	return segments, nil
 }
 
-// giveUp waits for loads that are slow, however long they take, and not for one that has failed.
-func (m *Mirror) giveUp(reply *client.Error) bool {
-	no := refusalIn(reply)
-	if no.Code == refusal.Unconfirmed && no.Problem == "" {
-		m.waiting.Do(func() { m.cfg.Logger.Info("waiting for servers", "reply", no.Message) })
-	}
-	return no.Problem != ""
+// apply returns when loads have outlasted the store's wait. They go on, and count for a repeat.
+func (m *Mirror) apply(ctx context.Context, change client.Change) (uint64, error) {
+	defer m.sending.take()()
+	return m.cfg.Store.Apply(ctx, change)
 }
+
+func isUnconfirmed(reply *client.Error) bool { return refusalIn(reply).Code == refusal.Unconfirmed }
 
 // refusalIn returns the zero value unless the store refused.
 func refusalIn(err error) (no refusal.Error) {

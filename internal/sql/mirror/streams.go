@@ -3,6 +3,7 @@ package mirror
 // A stream has a table of its own, which no pass changes. A hybrid table joins it to a folder's.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,45 @@ func (m *Mirror) checkDeclared(ctx context.Context, v view, table string, descri
 	for name, line := range segments {
 		content, _ := schema.ParseContent(line.Content) // With an error it names no column.
 		if !content.Suits(described, line.Start != nil || line.End != nil, line.Partition != nil) {
-			return fmt.Errorf("the bounds of segment %q are of other columns; %w", name, ErrBounds)
+			return fmt.Errorf("the bounds of segment %q are of other columns; %w", name, errBounds)
+		}
+	}
+	return cmp.Or(err, v.checkHalves(table, described))
+}
+
+// checkHalves refuses a description under which a hybrid table could no longer be read.
+func (v view) checkHalves(table string, described *schema.Table) error {
+	for _, name := range slices.Sorted(maps.Keys(v.settings)) {
+		history, live, hybrid := plan.HalvesOf(v.settings[name])
+		if !hybrid || table != history && table != live {
+			continue
+		}
+		halves := map[string]*schema.Table{}
+		for _, half := range []string{history, live} {
+			if recorded, err := schema.Of(v.settings[half]); err == nil {
+				halves[half] = &recorded
+			}
+		}
+		if len(halves) == 2 && schema.CheckHalves(halves[history], halves[live]) != nil {
+			continue // It cannot be read now either, and this may be a step in mending it.
+		}
+		if halves[table] = described; len(halves) < 2 {
+			continue
+		}
+		if err := schema.CheckHalves(halves[history], halves[live]); err != nil {
+			return fmt.Errorf("the hybrid table %q could no longer be read, because of its half %q: %w; %w", name, history, err, errBounds)
+		}
+	}
+	return nil
+}
+
+// blameTime names a new file whose time is not of the table's type, if there is one.
+func (p *pass) blameTime(err error) error {
+	recorded, _ := schema.Of(p.settings) // With an error any type is new.
+	time, _ := recorded.Column(p.bounds.Time)
+	for _, f := range p.data {
+		if _, kind := f.Value(p.bounds.Time); kind != "" && kind != time.Type && p.removes(f.Name) {
+			return fmt.Errorf("%q: %w", p.folder.URI(f.Name), err)
 		}
 	}
 	return err

@@ -25,19 +25,21 @@ const (
 
 // workshop is a pass's DuckDB, opened at its first use. Types are asked of it, since servers must find the same ones.
 type workshop struct {
-	// turns is shared by all, and bounds how many are open.
-	turns   chan struct{}
-	hasTurn bool
+	// turns is shared by all, and bounds how many have files or a database open.
+	turns   turns
+	entered sync.Once
+	leave   func()
 	once    sync.Once
 	dir     string
 	db      *duck.DB
 	err     error
 }
 
+func (w *workshop) enter() { w.entered.Do(func() { w.leave = w.turns.take() }) }
+
 func (w *workshop) connect() (*duck.Conn, error) {
 	w.once.Do(func() {
-		w.turns <- struct{}{}
-		w.hasTurn = true
+		w.enter()
 		if w.dir, w.err = os.MkdirTemp("", "tidemark-sync-"); w.err == nil {
 			w.db, w.err = duck.Open(duck.Config{Memory: workshopMemory, Dir: w.dir, IgnoreStatistics: true})
 		}
@@ -53,8 +55,8 @@ func (w *workshop) close() {
 		w.db.Close()
 	}
 	_ = os.RemoveAll(w.dir) // Each file was removed after its use.
-	if w.hasTurn {
-		<-w.turns
+	if w.leave != nil {
+		w.leave()
 	}
 }
 

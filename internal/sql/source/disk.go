@@ -6,15 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// coarsestClock is how long two writes may get the same time from a file system.
-const coarsestClock = 2 * time.Second
 
 // directory is an absolute path.
 type directory string
@@ -35,40 +30,32 @@ func (d directory) Children(context.Context) (entries []Entry, _ error) {
 	return entries, nil
 }
 
-func (d directory) Walk(ctx context.Context) ([]Entry, error) {
-	top, err := d.stat("")
-	if err != nil {
-		return nil, err
+// Parents are those of the folder that links lead to.
+func (d directory) Parents() (parents []Folder) {
+	path, _ := filepath.EvalSymlinks(string(d)) // With an error it cannot be listed either.
+	for ; filepath.IsAbs(path) && path != filepath.Dir(path); path = filepath.Dir(path) {
+		parents = append(parents, directory(filepath.Dir(path)))
 	}
-	return d.walk(ctx, nil, "", top)
+	return parents
 }
 
-// walk follows links. The system refuses a path that goes round a loop of them.
-func (d directory) walk(ctx context.Context, entries []Entry, folder string, parent *unix.Stat_t) ([]Entry, error) {
-	children, err := os.ReadDir(d.URI(folder))
-	if err := errors.Join(err, ctx.Err()); err != nil {
-		return nil, err
+// Identity needs more than the inode's number, which is the same for the root of every volume, and is used again.
+func (d directory) Identity() (string, error) {
+	stat, err := d.stat("")
+	if err != nil {
+		return "", err
 	}
-	for _, child := range children {
-		name := path.Join(folder, child.Name())
-		if Hidden(child.Name()) {
-			entries = append(entries, Entry{Name: name})
-			continue
-		}
-		stat, err := d.stat(name)
-		if err != nil {
-			return nil, err
-		}
-		if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
-			entries = append(entries, Entry{Name: name, Size: stat.Size, Stamp: stampOf(stat)})
-			continue
-		}
-		entries = append(entries, Entry{Name: name, Folder: true, Mount: stat.Dev != parent.Dev || !child.IsDir()})
-		if entries, err = d.walk(ctx, entries, name, stat); err != nil {
-			return nil, err
-		}
+	var volume unix.Statfs_t
+	if err := unix.Statfs(string(d), &volume); err != nil {
+		return "", &fs.PathError{Op: "statfs", Path: string(d), Err: err}
 	}
-	return entries, nil
+	return fmt.Sprint(stat.Ino, volume.Fsid.Val, originOf(string(d)).born), nil
+}
+
+// origin is what only some systems say of a folder.
+type origin struct {
+	born      int64
+	mountRoot bool
 }
 
 func (d directory) stat(name string) (*unix.Stat_t, error) {
@@ -80,34 +67,21 @@ func (d directory) stat(name string) (*unix.Stat_t, error) {
 }
 
 // stampOf rests on the time of the last change, which `cp -p` and rsync cannot set as they do that of the last write.
-func stampOf(stat *unix.Stat_t) string {
-	if time.Since(time.Unix(stat.Ctim.Unix())).Abs() < coarsestClock {
-		return ""
-	}
-	return fmt.Sprint(stat.Ino, stat.Size, stat.Mtim, stat.Ctim)
-}
+func stampOf(stat *unix.Stat_t) string { return fmt.Sprint(stat.Ino, stat.Size, stat.Mtim, stat.Ctim) }
 
 func openPath(path string) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) // A pipe would wait for a writer.
 	if err != nil {
 		return File{}, err
 	}
-	info, err := file.Stat()
-	if err == nil && !info.Mode().IsRegular() {
+	var stat unix.Stat_t
+	if err = unix.Fstat(int(file.Fd()), &stat); err == nil && stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		err = errors.New("it is not a regular file")
 	}
 	if err != nil {
 		return File{}, errors.Join(err, file.Close())
 	}
-	return File{Bytes: file, Size: info.Size()}, nil
-}
-
-func (d directory) Inode() (string, error) {
-	stat, err := d.stat("")
-	if err != nil {
-		return "", err
-	}
-	return fmt.Sprint(stat.Ino), nil
+	return File{Bytes: file, Size: stat.Size, stamp: stampOf(&stat)}, nil
 }
 
 // Lists reports whether a walk of a folder would enter a path.

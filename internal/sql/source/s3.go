@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"path"
 	"strings"
 	"sync"
 
@@ -27,15 +28,28 @@ func newS3() (*minio.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return minio.New(endpoint.Host, &minio.Options{Secure: endpoint.Scheme == "https", Region: region, Creds: creds})
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	return minio.New(endpoint.Host, &minio.Options{Secure: secure, Region: region, Creds: creds, Transport: wary{transport}})
 }
 
 // prefix has a key that is empty or ends in a slash.
 type prefix struct{ bucket, key string }
 
-func (p prefix) URI(name string) string { return s3Scheme + p.bucket + "/" + p.key + name }
-func (p prefix) Sub(name string) Folder { return prefix{p.bucket, p.key + name + "/"} }
-func (prefix) Inode() (string, error)   { return "", nil }
+func (p prefix) URI(name string) string  { return s3Scheme + p.bucket + "/" + p.key + name }
+func (p prefix) Sub(name string) Folder  { return prefix{p.bucket, p.key + name + "/"} }
+func (prefix) Identity() (string, error) { return "", nil }
+
+func (p prefix) Parents() (parents []Folder) {
+	for p.key != "" {
+		p.key, _ = path.Split(strings.TrimSuffix(p.key, "/"))
+		parents = append(parents, p)
+	}
+	return parents
+}
 
 func (p prefix) Children(ctx context.Context) ([]Entry, error) { return p.list(ctx, false) }
 func (p prefix) Walk(ctx context.Context) ([]Entry, error)     { return p.list(ctx, true) }
@@ -45,13 +59,23 @@ func (p prefix) list(ctx context.Context, recursive bool) (entries []Entry, _ er
 	if err != nil {
 		return nil, err
 	}
+	seen := map[string]bool{}
 	for object := range client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key, Recursive: recursive}) {
+		if minio.ToErrorResponse(object.Err).Code == minio.AccessDenied {
+			object.Err = fmt.Errorf("%w: %w", fs.ErrPermission, object.Err)
+		}
 		if object.Err != nil {
 			return nil, fmt.Errorf("listing %s: %w", p.URI(""), object.Err)
 		}
-		if name, folder := strings.CutSuffix(strings.TrimPrefix(object.Key, p.key), "/"); name != "" {
-			entries = append(entries, Entry{Name: name, Folder: folder, Size: object.Size, Stamp: object.ETag})
+		below, asked := strings.CutPrefix(object.Key, p.key)
+		name, folder := strings.CutSuffix(below, "/")
+		if !asked || seen[below] && !folder { // A folder may be both an object and a prefix.
+			return nil, fmt.Errorf("listing %s: a page is not the one that was asked for, since it has %q", p.URI(""), object.Key)
 		}
+		if below != "" && !seen[below] {
+			entries = append(entries, entryOf(name, folder, &object))
+		}
+		seen[below] = true
 	}
 	// The library ends a listing that was cancelled just as it does a whole one.
 	if ctx.Err() != nil {
@@ -59,6 +83,16 @@ func (p prefix) list(ctx context.Context, recursive bool) (entries []Entry, _ er
 	}
 	return entries, nil
 }
+
+func entryOf(name string, folder bool, object *minio.ObjectInfo) Entry {
+	if folder {
+		return Entry{Name: name, Folder: true}
+	}
+	return Entry{Name: name, Size: object.Size, Stamp: fmt.Sprint(objectStamp(object), " ", object.LastModified.UnixMilli())}
+}
+
+// objectStamp lacks the time, which a listing gives more exactly than a header does.
+func objectStamp(object *minio.ObjectInfo) string { return fmt.Sprint(object.ETag, " ", object.Size) }
 
 // openObject makes every read fail once the object has been overwritten.
 func openObject(ctx context.Context, bucket, key string) (File, error) {
@@ -77,5 +111,18 @@ func openObject(ctx context.Context, bucket, key string) (File, error) {
 		return File{}, err
 	}
 	object, err := client.GetObject(ctx, bucket, key, same)
-	return File{Bytes: object, Size: info.Size, ETag: info.ETag}, err
+	return File{Bytes: objectBytes{object}, Size: info.Size, ETag: info.ETag, stamp: objectStamp(&info)}, err
+}
+
+// objectBytes fails with [ErrChanged] where that is the cause.
+type objectBytes struct{ *minio.Object }
+
+func (o objectBytes) Read(b []byte) (int, error)             { return changed(o.Object.Read(b)) }
+func (o objectBytes) ReadAt(b []byte, at int64) (int, error) { return changed(o.Object.ReadAt(b, at)) }
+
+func changed(n int, err error) (int, error) {
+	if code := minio.ToErrorResponse(err).Code; code == minio.PreconditionFailed || code == minio.NoSuchKey {
+		return n, fmt.Errorf("%w: %w", ErrChanged, err)
+	}
+	return n, err
 }

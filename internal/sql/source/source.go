@@ -17,8 +17,10 @@ type Folder interface {
 	URI(name string) string
 	// Sub returns a subfolder.
 	Sub(name string) Folder
-	// Inode tells a folder on disk from another that takes its place. A prefix has none.
-	Inode() (string, error)
+	// Parents returns the folders that it is in, nearest first.
+	Parents() []Folder
+	// Identity tells a folder on disk from another that takes its place. A prefix has none.
+	Identity() (string, error)
 	// Children lists what is directly in the folder.
 	Children(ctx context.Context) ([]Entry, error)
 	// Walk lists everything below the folder. It may leave out what is below a [Hidden] one.
@@ -30,11 +32,15 @@ type Entry struct {
 	// Name is relative to the folder that was listed, with slashes.
 	Name   string
 	Folder bool
-	// Mount says that a folder is a link, or on another file system than its parent.
+	// Mount says that a folder is a link or a mount point.
 	Mount bool
-	Size  int64
-	// Stamp changes whenever a file's bytes do. It is empty for a file too new for that to be sure.
+	// SameAs, for a link, is the name that its target has in the same walk. Nothing below such a link is listed.
+	SameAs string
+	Size   int64
+	// Stamp changes whenever a file's bytes do, or another folder takes a folder's place.
 	Stamp string
+	// Fresh says that a file is so new that another write may leave its stamp as it is.
+	Fresh bool
 }
 
 // File is one state of an object, or a file that may be written while it is read.
@@ -46,7 +52,15 @@ type File struct {
 	Size int64
 	// ETag is S3's name for the bytes. A file on disk has none.
 	ETag string
+	// stamp is as much of an [Entry]'s as an open file shows.
+	stamp string
 }
+
+// Is reports whether it was opened in the state that a listing saw.
+func (f File) Is(listed Entry) bool { return strings.HasPrefix(listed.Stamp+" ", f.stamp+" ") }
+
+// ErrChanged means that a file was overwritten or deleted under its reader.
+var ErrChanged = errors.New("it changed while it was read")
 
 const s3Scheme, fileScheme = "s3://", "file://"
 
@@ -79,8 +93,8 @@ func Open(ctx context.Context, uri string) (File, error) {
 // Hidden reports whether a name is, or is below, what Hadoop's tools take for no data, such as _SUCCESS and _temporary.
 func Hidden(name string) bool {
 	for part := range strings.SplitSeq(name, "/") {
-		marker := strings.HasPrefix(part, "_") && !strings.Contains(part, "=")
-		if marker || strings.HasPrefix(part, ".") || strings.HasSuffix(part, "_$folder$") || part == "lost+found" {
+		dotted := strings.HasPrefix(part, ".") && part != "." // S3 does not tidy a key such as events/./a.parquet.
+		if dotted || strings.HasPrefix(part, "_") || strings.HasSuffix(part, "_$folder$") || part == "lost+found" {
 			return true
 		}
 	}
