@@ -73,9 +73,16 @@ func (p *pool) takeIdle() *process {
 	return w
 }
 
+// put ends a worker that has stayed large. DuckDB keeps the footer of each file that it has read, even one that is gone,
+// and the next statement would be blamed for them.
 func (p *pool) put(w *process) {
+	kept := w.memory()
+	if kept > max(p.cfg.Memory/4, memoryForWorker) {
+		w.kill(errRetired)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	w.kept = kept
 	isIt := func(other *process) bool { return other == w }
 	p.busy = slices.DeleteFunc(p.busy, isIt)
 	p.idle = append(p.idle, w)
@@ -113,7 +120,7 @@ func (p *pool) watch() {
 	slices.SortFunc(p.busy, func(a, b *process) int { return cmp.Compare(sizes[b], sizes[a]) })
 	for _, w := range slices.Concat(p.idle, p.busy) {
 		if total > p.cfg.Memory {
-			w.kill(&Error{Message: "the statement needs more memory than is free", kind: c.ErrorTypeOutOfMemory, greedy: sizes[w] > p.cfg.Memory/2})
+			w.kill(&Error{Message: "the statement needs more memory than is free", kind: c.ErrorTypeOutOfMemory, greedy: sizes[w]-w.kept > p.cfg.Memory/2})
 			total -= sizes[w]
 		}
 	}

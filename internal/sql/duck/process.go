@@ -20,6 +20,7 @@ type process struct {
 	killed  atomic.Pointer[Error] // why, if its parent did that
 
 	retirement *time.Timer // It runs while the worker is idle, and is guarded by the pool's lock
+	kept       int64       // Its memory when it last became idle, under that lock too
 }
 
 func startProcess(cfg Config) (_ *process, err error) {
