@@ -1,6 +1,10 @@
 package duck
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/bounds"
+)
 
 // Text writes a string as SQL.
 func Text(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
@@ -9,11 +13,4 @@ func Text(text string) string { return "'" + strings.ReplaceAll(text, "'", "''")
 func Name(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
 // Fold spells a name as DuckDB compares it, which folds only ASCII.
-func Fold(name string) string {
-	return strings.Map(func(r rune) rune {
-		if 'A' <= r && r <= 'Z' {
-			return r + 'a' - 'A'
-		}
-		return r
-	}, name)
-}
+func Fold(name string) string { return bounds.Fold(name) }

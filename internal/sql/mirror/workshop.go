@@ -106,10 +106,7 @@ func (w *workshop) measure(ctx context.Context, f schema.File, rows io.Reader, c
 // widen returns the type that DuckDB gives a union of two.
 func (w *workshop) widen(ctx context.Context, a, b string) (kind string, err error) {
 	err = w.with(nil, func(conn *duck.Conn, _ string) error {
-		columns, err := conn.Describe(ctx, "SELECT CAST(NULL AS "+a+") UNION ALL SELECT CAST(NULL AS "+b+")")
-		if err == nil {
-			kind = columns[0].Type
-		}
+		kind, err = schema.Widen(ctx, conn, a, b)
 		return err
 	})
 	return kind, err

@@ -1,11 +1,10 @@
 package schema
 
 import (
-	"fmt"
 	"net/url"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/bounds"
 )
 
 // ETagPrefix begins the [Content.Bytes] of an object in S3.
@@ -44,24 +43,13 @@ func (c Content) String() string {
 
 // Suits reports whether those bounds that a segment has are of a table's time and key.
 func (c Content) Suits(t *Table, hasRange, hasPartition bool) bool {
-	sameTime := t.Time == "" || duck.Fold(t.Time) == duck.Fold(c.Time) && t.Unit == c.Unit
-	sameKey := t.Key == "" || duck.Fold(t.Key) == duck.Fold(c.Key)
-	return (sameTime || !hasRange) && (sameKey || !hasPartition)
+	own := bounds.Columns{Time: c.Time, Unit: string(c.Unit), Key: c.Key}
+	return own.Suit(bounds.Columns{Time: t.Time, Unit: string(t.Unit), Key: t.Key}, hasRange, hasPartition)
 }
 
 // ParseContent reads what [Content.String] wrote.
-func ParseContent(text string) (c Content, _ error) {
-	c.Bytes, text, _ = strings.Cut(text, "?")
-	query, err := url.ParseQuery(text)
-	if err != nil {
-		return c, fmt.Errorf("its content: %w", err)
-	}
-	fields := c.fields()
-	for name, values := range query {
-		if fields[name] == nil || len(values) > 1 {
-			return c, fmt.Errorf("its content has %q, and may have time, unit, key and scheme, once each", name)
-		}
-		*fields[name] = values[0]
-	}
-	return c, nil
+func ParseContent(text string) (Content, error) {
+	bytes, _, _ := strings.Cut(text, "?")
+	of, scheme, err := bounds.OfContent(text)
+	return Content{Bytes: bytes, Time: of.Time, Unit: Unit(of.Unit), Key: of.Key, Scheme: scheme}, err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -13,14 +14,14 @@ import (
 func In(snapshot *placement.Snapshot, t *placement.Table) (whole Table, _ error) {
 	history, live, hybrid := plan.HalvesOf(t.Settings())
 	if !hybrid {
-		return Of(t.Settings())
+		return prunedAs(t)
 	}
 	for _, name := range []string{live, history} {
 		half := snapshot.Table(name)
 		if half == nil {
 			return whole, fmt.Errorf("its half %q does not exist, or is not followed", name)
 		}
-		described, err := Of(half.Settings())
+		described, err := prunedAs(half)
 		switch {
 		case err != nil && half.Len() == 0:
 			continue
@@ -34,6 +35,15 @@ func In(snapshot *placement.Snapshot, t *placement.Table) (whole Table, _ error)
 		}
 	}
 	return whole, whole.Check()
+}
+
+// prunedAs leaves out a key that leads to no partition, since a router would refuse a query by it.
+func prunedAs(t *placement.Table) (Table, error) {
+	described, err := Of(t.Settings())
+	if layout, bad := partition.ParseLayout(t.Settings()); bad != nil || !layout.Places() {
+		described.Key = ""
+	}
+	return described, err
 }
 
 func (t *Table) add(history *Table) error {

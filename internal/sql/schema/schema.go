@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tidemark/tidemark/internal/bounds"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -35,13 +36,8 @@ func (t *Table) Column(name string) (duck.Column, bool) {
 	return t.Columns[i], true
 }
 
-// SettingPrefix begins the name of each setting that holds a piece of a Table. Its digit is the format.
-const SettingPrefix = "x_sql1_"
-
 // A setting holds 1,024 bytes, and a table 64 settings.
 const pieceBytes, mostPieces = 1024, 48
-
-func settingName(piece int) string { return fmt.Sprintf("%s%02d", SettingPrefix, piece) }
 
 // Settings returns the table as JSON, cut into settings.
 func (t *Table) Settings() (placement.Attrs, error) {
@@ -58,7 +54,7 @@ func (t *Table) Settings() (placement.Attrs, error) {
 		for cut < len(text) && !utf8.RuneStart(text[cut]) {
 			cut--
 		}
-		settings[settingName(len(settings))] = string(text[:cut])
+		settings[bounds.SettingName(len(settings))] = string(text[:cut])
 		text = text[cut:]
 	}
 	return settings, nil
@@ -71,7 +67,7 @@ func (t *Table) Replacing(old placement.Attrs) (placement.Attrs, error) {
 		return nil, err
 	}
 	for name := range old {
-		if _, kept := settings[name]; !kept && strings.HasPrefix(name, SettingPrefix) {
+		if _, kept := settings[name]; !kept && strings.HasPrefix(name, bounds.SettingPrefix) {
 			settings[name] = ""
 		}
 	}
@@ -83,16 +79,13 @@ var ErrNone = errors.New("it has no columns on record, which `tidemark-sql sync`
 
 // Of reads what [Table.Settings] wrote.
 func Of(settings placement.Attrs) (Table, error) {
-	var text strings.Builder
-	for piece := 0; settings[settingName(piece)] != ""; piece++ {
-		text.WriteString(settings[settingName(piece)])
-	}
-	if text.Len() == 0 {
+	text := bounds.Description(settings)
+	if text == nil {
 		return Table{}, ErrNone
 	}
 	var t Table
-	if err := json.Unmarshal([]byte(text.String()), &t); err != nil {
-		return Table{}, fmt.Errorf("its %s settings are damaged: %w", SettingPrefix, err)
+	if err := json.Unmarshal(text, &t); err != nil {
+		return Table{}, fmt.Errorf("its %s settings are damaged: %w", bounds.SettingPrefix, err)
 	}
 	return t, t.Check()
 }

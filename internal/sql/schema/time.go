@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
 )
 
 // Unit is what an integer time counts, from the start of 1970 in UTC.
@@ -28,8 +30,19 @@ func IsInteger(kind string) bool {
 	return slices.Contains([]string{"TINYINT", "SMALLINT", "INTEGER", "BIGINT"}, strings.TrimPrefix(kind, "U"))
 }
 
+// The types of instants, as DuckDB writes them.
+const (
+	Instant     = "TIMESTAMP WITH TIME ZONE"
+	NanoInstant = "TIMESTAMPTZ_NS"
+)
+
+// HasNanoInstants reports whether any column has a [NanoInstant] in it. Some of DuckDB's casts of that type ignore the time zone.
+func (t *Table) HasNanoInstants() bool {
+	return slices.ContainsFunc(t.Columns, func(c duck.Column) bool { return strings.Contains(c.Type, NanoInstant) })
+}
+
 // IsZoned reports whether a type is an instant, whose date depends on the time zone.
-func IsZoned(kind string) bool { return kind == "TIMESTAMP WITH TIME ZONE" || kind == "TIMESTAMPTZ_NS" }
+func IsZoned(kind string) bool { return kind == Instant || kind == NanoInstant }
 
 // IsTemporal reports whether a type is a date or a timestamp.
 func IsTemporal(kind string) bool {

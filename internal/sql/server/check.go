@@ -85,8 +85,5 @@ func (r *replica) suits(table *schema.Table) error {
 		// Tenants see this, and a segment's name can hold another tenant's.
 		return fmt.Errorf("the bounds of the segment with id %d are not of the time and key that table %q has now: run `tidemark-sql sync`", r.ID, r.Table)
 	}
-	if err := r.file.CheckZone(table); err != nil {
-		return fmt.Errorf("the segment with id %d: %w", r.ID, err)
-	}
 	return nil
 }

@@ -6,6 +6,7 @@ package server
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
@@ -34,11 +35,21 @@ func (e *engine) rowsOf(table *schema.Table, filter order.Filter, replicas []*re
 		// The filter comes before the other columns' casts, which could fail on a hidden row.
 		where := filter.Where(func(name string) string {
 			column, _ := table.Column(name)
-			return valueIn(column, replicas[0].file)
+			return valueIn(table, column, replicas[0].file)
 		})
 		selects[i] = "SELECT " + valuesIn(table, replicas[0].file) + " " + fromFiles(replicas...) + where
 	}
 	return filter.Fence(union(selects))
+}
+
+// unskipped keeps a statement's conditions from the statistics of files that have instants in nanoseconds.
+// DuckDB casts such a least or greatest value as in UTC, and then skips rows that match. It moves no condition past a LIMIT.
+func unskipped(rows string, table *schema.Table, replicas []*replica) string {
+	stores := func(r *replica) bool { return (&schema.Table{Columns: r.file.Stored}).HasNanoInstants() }
+	if table.HasNanoInstants() || slices.ContainsFunc(replicas, stores) {
+		return fmt.Sprintf("FROM (%s) LIMIT %d", rows, int64(1)<<61)
+	}
+	return rows
 }
 
 // union makes a balanced tree, since each Hive folder has a SELECT and DuckDB limits a statement's depth.
@@ -73,16 +84,20 @@ func fromPaths(paths ...string) string {
 func valuesIn(table *schema.Table, file schema.File) string {
 	values := make([]string, len(table.Columns))
 	for i, want := range table.Columns {
-		values[i] = valueIn(want, file) + " AS " + duck.Name(want.Name)
+		values[i] = valueIn(table, want, file) + " AS " + duck.Name(want.Name)
 	}
 	return strings.Join(values, ", ")
 }
 
 // valueIn is NULL for a column that a segment lacks. To read a value that the table's type would change is an error.
-func valueIn(want duck.Column, file schema.File) string {
+func valueIn(table *schema.Table, want duck.Column, file schema.File) string {
 	value, have := file.Value(want.Name)
 	switch constant, inPath := file.Constant(want.Name); {
-	case inPath && (have == "" || want.Type == "VARCHAR" || have == "TIMESTAMP" && want.Type == "TIMESTAMP WITH TIME ZONE"):
+	case duck.Fold(want.Name) == duck.Fold(table.Time) && schema.IsTemporal(have) && file.CheckZone(table) != nil:
+		// These times are in UTC, as a stream's are, since that is how the segment's range was checked.
+		plain := converted(value, have, duck.Column{Name: want.Name, Type: "TIMESTAMP"})
+		return converted("timezone('UTC', "+plain+")", schema.Instant, want)
+	case inPath && (have == "" || want.Type == "VARCHAR" || have == "TIMESTAMP" && schema.IsZoned(want.Type)):
 		return constant.As(want.Type) // The folder's own text says more than its type does, such as a zone.
 	case have == "":
 		return "CAST(NULL AS " + want.Type + ")"
@@ -96,11 +111,15 @@ func valueIn(want duck.Column, file schema.File) string {
 func converted(value, have string, want duck.Column) string {
 	cast := fmt.Sprintf("TRY_CAST(%s AS %s)", value, want.Type)
 	back := cast
-	if want.Type == "TIMESTAMP WITH TIME ZONE" && schema.IsTemporal(have) && !schema.IsZoned(have) {
-		// The cast goes by the query's zone, where some hours do not exist. Only lost digits count as a change.
+	// A cast to an instant goes by the query's zone, where some hours do not exist. So only lost digits count as a change.
+	switch {
+	case want.Type == schema.NanoInstant && have == "TIMESTAMP_NS":
+		back = value
+	case schema.IsZoned(want.Type) && schema.IsTemporal(have) && !schema.IsZoned(have):
+		// Straight to nanoseconds, it would go by UTC.
+		cast = fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS TIMESTAMPTZ) AS %s)", value, want.Type)
 		back = fmt.Sprintf("TRY_CAST(%s AS TIMESTAMP)", value)
-	}
-	if schema.IsZoned(have) && schema.IsTemporal(want.Type) && !schema.IsZoned(want.Type) {
+	case schema.IsZoned(have) && schema.IsTemporal(want.Type) && !schema.IsZoned(want.Type):
 		cast = fmt.Sprintf("TRY_CAST(timezone('UTC', %s) AS %s)", value, want.Type)
 		back = "timezone('UTC', TRY_CAST(" + cast + " AS TIMESTAMP))"
 	}
@@ -114,9 +133,13 @@ func converted(value, have string, want duck.Column) string {
 	return fmt.Sprintf("CASE WHEN %s THEN error(%s) ELSE %s END", changed, duck.Text(why), cast)
 }
 
-// within narrows rows to a range. A row with no time is on neither side of a hybrid table's
-// boundary: to leave it out could lose it, and to take it could count it twice.
-func within(table *schema.Table, rows string, start, end int64) string {
+// within narrows rows to a range. A row with no time is on neither side of a hybrid table's boundary.
+// It counts in the live half. In the history it is an error: to leave it out could lose it, and to take it could count it twice.
+func within(table *schema.Table, rows string, start, end int64, live bool) string {
+	timeless := "error('a row of a hybrid table''s history has no time')"
+	if live {
+		timeless = "true"
+	}
 	millis := table.Millis(duck.Name(table.Time))
 	condition := "true"
 	if start != placement.NoStart {
@@ -125,5 +148,5 @@ func within(table *schema.Table, rows string, start, end int64) string {
 	if end != placement.NoEnd {
 		condition += fmt.Sprintf(" AND %s < %d", millis, end)
 	}
-	return fmt.Sprintf("FROM (%s) WHERE CASE WHEN %s IS NULL THEN error('a row of a hybrid table has no time') ELSE %s END", rows, duck.Name(table.Time), condition)
+	return fmt.Sprintf("FROM (%s) WHERE CASE WHEN %s IS NULL THEN %s ELSE %s END", rows, duck.Name(table.Time), timeless, condition)
 }

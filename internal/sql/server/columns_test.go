@@ -64,7 +64,9 @@ func TestARowWithNoTimeIsNotLostAtABoundary(t *testing.T) {
 		if got, _, err := r.send(o, dataserver.Request{IDs: []uint64{1}, Start: half[0], End: half[1]}); got != "1" {
 			t.Errorf("%v, where each row has a time: got %q, %v", half, got, err)
 		}
-		if got, _, err := r.send(o, dataserver.Request{IDs: []uint64{1, 2}, Start: half[0], End: half[1]}); !isRejection(err) {
+		// The live half counts it, so the history must not.
+		got, _, err := r.send(o, dataserver.Request{IDs: []uint64{1, 2}, Start: half[0], End: half[1]})
+		if live := half[0] != placement.NoStart; live && got != "2" || !live && !isRejection(err) {
 			t.Errorf("%v: got %q, %v", half, got, err)
 		}
 	}

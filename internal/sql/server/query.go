@@ -77,13 +77,16 @@ func (e *engine) statement(o *order.Order, request *dataserver.Request) (sql str
 			}
 		}
 		rows := e.rowsOf(&table.Schema, table.Filter, read[first:])
+		if o.Zone != "" && o.Zone != "UTC" {
+			rows = unskipped(rows, &table.Schema, read[first:])
+		}
 		if i > 0 {
 			sql += ", "
 		} else if request.Start > o.Start || request.End < o.End {
 			if o.Share.Time == "" {
 				return "", nil, dataserver.Reject("a table needs a time column to be read on one side of a boundary")
 			}
-			rows = within(&o.Share, rows, request.Start, request.End)
+			rows = within(&o.Share, rows, request.Start, request.End, request.Start > o.Start)
 		}
 		sql += duck.Name(table.Name) + " AS NOT MATERIALIZED (" + rows + ")"
 	}

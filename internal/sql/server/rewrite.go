@@ -22,8 +22,12 @@ func (e *engine) rewrite(ctx context.Context, r *replica, path, own string) erro
 	}
 	defer conn.Close()
 	fetched := fromPaths(path)
+	if err := checkDecimals(ctx, conn, path); err != nil {
+		return err
+	}
 	// A row group is held in memory, so its size must not depend on how wide the rows are.
-	if err := conn.Exec(ctx, "COPY ("+fetched+") TO "+duck.Text(own)+" (ROW_GROUP_SIZE_BYTES '64MiB', USE_TMP_FILE false)"); err != nil {
+	// Under the first version of GeoParquet, a geometry's type would depend on its values.
+	if err := conn.Exec(ctx, "COPY ("+fetched+") TO "+duck.Text(own)+" (ROW_GROUP_SIZE_BYTES '64MiB', USE_TMP_FILE false, GEOPARQUET_VERSION 'V2')"); err != nil {
 		return err
 	}
 	before, err := conn.Describe(ctx, fetched)
@@ -43,4 +47,12 @@ func (e *engine) rewrite(ctx context.Context, r *replica, path, own string) erro
 	}
 	r.SHA256, err = source.SHA256(file)
 	return errors.Join(err, file.Chmod(0o600), file.Sync(), file.Close())
+}
+
+// checkDecimals refuses those that DuckDB would round to doubles.
+func checkDecimals(ctx context.Context, conn *duck.Conn, path string) error {
+	sql := "SELECT name FROM parquet_schema(" + duck.Text(path) + ") WHERE duckdb_type = 'DOUBLE' AND (converted_type = 'DECIMAL' OR logical_type LIKE 'Decimal%')"
+	return conn.Texts(ctx, sql, nil, func(row []*string) error {
+		return fmt.Errorf("its column or field %q is a decimal of over 38 digits, which could only be read rounded: save it with fewer, or as text", *row[0])
+	})
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/testkit"
@@ -22,5 +23,17 @@ func TestALoadKeepsEachValue(t *testing.T) {
 		if got, err := r.ask("x", want[1], id); got != want[0] {
 			t.Errorf("%s became %s, %v", want, got, err)
 		}
+	}
+}
+
+// pyarrow wrote these files of one row: a decimal(76,38) beside a list of decimal(40,0), and a GeoParquet point that is NULL.
+func TestALoadKeepsATypeOrNamesItsColumn(t *testing.T) {
+	r := newRig(t)
+	if err := r.loadFile(1, 1, testkit.Must(os.ReadFile("testdata/wide_decimal.parquet"))); err == nil || !strings.Contains(err.Error(), `"d" is a decimal`) {
+		t.Errorf("a wide decimal gave %v", err)
+	}
+	testkit.Check(r.loadFile(2, 1, testkit.Must(os.ReadFile("testdata/null_geometry.parquet"))))
+	if kind := r.replica(2).file.Stored[0].Type; kind != "GEOMETRY('OGC:CRS84')" {
+		t.Errorf("a geometry became %s", kind)
 	}
 }

@@ -154,6 +154,13 @@ func (p *planner) open(name string) *Table {
 	if i := slices.IndexFunc(p.tables, func(other *Table) bool { return other.Name == t.Name }); i >= 0 {
 		return p.tables[i]
 	}
+	t = new(*t) // The plan may narrow its types.
+	p.standIn(t)
+	p.tables = append(p.tables, t)
+	return t
+}
+
+func (p *planner) standIn(t *Table) {
 	values := make([]string, len(t.Columns))
 	for i, column := range t.Columns {
 		values[i] = "CAST(NULL AS " + column.Type + ") AS " + duck.Name(column.Name)
@@ -162,9 +169,7 @@ func (p *planner) open(name string) *Table {
 		}
 	}
 	// A table would also have a column "rowid", which no server can give.
-	p.exec("CREATE TEMP VIEW " + duck.Name(t.Name) + " AS SELECT " + strings.Join(values, ", ") + " LIMIT 0")
-	p.tables = append(p.tables, t)
-	return t
+	p.exec("CREATE OR REPLACE TEMP VIEW " + duck.Name(t.Name) + " AS SELECT " + strings.Join(values, ", ") + " LIMIT 0")
 }
 
 // isTaken reports whether a name could mean a column anywhere in the query.

@@ -140,6 +140,7 @@ func (p *planner) bind() (query syntax.Node, columns []duck.Column) {
 	written = p.adapt(written)
 	resolved := p.resolve(written.Map(p.nameItems))
 	query = p.vetted(resolved)
+	p.keepToZone(query)
 	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
 	if columns, err = p.describe(written); err != nil {
 		columns, err = p.describe(resolved)

@@ -1,0 +1,80 @@
+// Package bounds says which columns a segment's range and partition are of, and which its table's queries take them for.
+// It needs no engine, so that the store can keep the two alike.
+package bounds
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Columns are those that bounds are of. An empty one is none.
+type Columns struct {
+	// Time is the column of a range, and Unit is what it counts, if it is an integer.
+	Time, Unit string
+	// Key is the column of a partition.
+	Key string
+}
+
+// Suit reports whether those bounds that a segment has are of a table's columns.
+func (c Columns) Suit(table Columns, hasRange, hasPartition bool) bool {
+	sameTime := table.Time == "" || Fold(table.Time) == Fold(c.Time) && table.Unit == c.Unit
+	sameKey := table.Key == "" || Fold(table.Key) == Fold(c.Key)
+	return (sameTime || !hasRange) && (sameKey || !hasPartition)
+}
+
+// Fold spells a column's name as it is compared, which folds only ASCII.
+func Fold(name string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, name)
+}
+
+// OfContent reads the end of a segment's content, such as ?time=ts&unit=us&key=tenant&scheme=murmur2/4.
+func OfContent(content string) (c Columns, scheme string, _ error) {
+	_, text, _ := strings.Cut(content, "?")
+	query, err := url.ParseQuery(text)
+	if err != nil {
+		return Columns{}, "", fmt.Errorf("its content: %w", err)
+	}
+	fields := map[string]*string{"time": &c.Time, "unit": &c.Unit, "key": &c.Key, "scheme": &scheme}
+	for name, values := range query {
+		if fields[name] == nil || len(values) > 1 {
+			return Columns{}, "", fmt.Errorf("its content has %q, and may have time, unit, key and scheme, once each", name)
+		}
+		*fields[name] = values[0]
+	}
+	return c, scheme, nil
+}
+
+// SettingPrefix begins the name of each setting that holds a piece of a table's description. Its digit is the format.
+const SettingPrefix = "x_sql1_"
+
+// SettingName returns the name of one piece.
+func SettingName(piece int) string { return fmt.Sprintf("%s%02d", SettingPrefix, piece) }
+
+// Description returns the JSON that a table's settings hold in pieces, or nil.
+func Description(settings placement.Attrs) (text []byte) {
+	for piece := 0; settings[SettingName(piece)] != ""; piece++ {
+		text = append(text, settings[SettingName(piece)]...)
+	}
+	return text
+}
+
+// OfTable returns none unless the table has a whole description, without which no statement can read it.
+func OfTable(settings placement.Attrs) Columns {
+	if settings[SettingPrefix+"00"] == "" { // Every change asks, so this allocates nothing.
+		return Columns{}
+	}
+	var c Columns
+	if json.Unmarshal(Description(settings), &c) != nil {
+		return Columns{}
+	}
+	return c
+}
