@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/schema"
-	"github.com/tidemark/tidemark/internal/sql/sqltest"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -34,7 +33,8 @@ func TestAServerConfirmsNoSegmentThatMisdescribesItsFile(t *testing.T) {
 		{"not the segment's content", content("?", "0?")},
 	} {
 		line := s.lines("t")[0]
-		line.Name = "tenant=t07/by-hand"
+		// The store would refuse some of these itself, in a table that has a time and a key.
+		line.Table, line.Name = "undescribed", "tenant=t07/by-hand"
 		c.mistake(&line)
 		if _, err := store.Apply(t.Context(), client.Change{Ops: []client.Op{{Op: client.OpPut, Segment: line}}}); err == nil || !strings.Contains(err.Error(), c.saying) {
 			t.Errorf("want %q, got %v", c.saying, err)
@@ -56,10 +56,9 @@ func TestAnotherTimeColumnComesWithItsOwnBounds(t *testing.T) {
 		s.checkReads(1, "FROM t WHERE "+time[:4]+" = 1000")
 	}
 	byHand := schema.Table{Columns: []duck.Column{{Name: "seen", Type: "INTEGER"}}, Time: "seen", Unit: schema.Milliseconds}
-	s.set("t", testkit.Must(byHand.Settings()))
-	if r := s.ask(sqltest.Query{SQL: "FROM t WHERE seen = 1000"}); r.Status != "refused" {
-		t.Errorf("got %+v", r)
+	edit := client.Op{Op: client.OpTable, Segment: client.Segment{Table: "t"}, Settings: testkit.Must(byHand.Settings())}
+	if _, err := s.cluster.Store().Apply(t.Context(), client.Change{Ops: []client.Op{edit}}); err == nil || !strings.Contains(err.Error(), "would skip rows") {
+		t.Errorf("another time, with the old bounds, gave %v", err)
 	}
-	s.sync()
 	s.check("FROM t WHERE seen = 1000")
 }

@@ -85,3 +85,18 @@ func TestAFileThatWasPublishedDamagedIsNotHeld(t *testing.T) {
 	}
 	testkit.Check(r.loadFile(1, 10000, whole))
 }
+
+// A store of the last release let a table's time change alone.
+func TestASegmentWhoseRangeIsOfAnotherColumnIsNotRead(t *testing.T) {
+	r := newRig(t)
+	testkit.Check(r.loadFile(1, 1, r.parquet("SELECT 1 AS x, 5 AS sent")))
+	segment := r.replica(1).SegmentInfo
+	segment.ID, segment.Start, segment.End = 2, 5, 6
+	segment.Content += "?time=sent&unit=ms"
+	testkit.Check(r.loadSegment(segment))
+	o := orderOf("count(*)", "INTEGER")
+	o.Share.Time, o.Share.Unit = "x", schema.Milliseconds
+	if got, _, err := r.send(o, dataserver.Request{IDs: []uint64{2}}); !isRejection(err) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
