@@ -87,8 +87,10 @@ type Change struct {
 	Base *uint64 `json:"base,omitempty"`
 	// IfVersion refuses the change if a segment it touches has changed since.
 	IfVersion *uint64 `json:"if_version,omitempty"`
-	// Force allows a change that shrinks a table sharply.
+	// Force allows all that would be refused as needs_force, such as giving up a last copy.
 	Force bool `json:"force,omitempty"`
+	// Shrink allows only that a table shrinks sharply.
+	Shrink bool `json:"shrink,omitempty"`
 	// Background lists new replicas at once, offline until each has loaded. A replica
 	// that goes online or offline by itself is then no change for IfVersion.
 	Background bool `json:"background,omitempty"`

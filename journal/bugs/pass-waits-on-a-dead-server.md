@@ -8,6 +8,6 @@
 
 **Fix.** After each 503 the pass lists its folder, and begins again if one of its files has changed. The store's `problem` no longer waits for a server that is down.
 
-**Tests.** `TestAPassFollowsAnOverwriteThoughADeadServerNeverRefusesTheOldBytes`.
+**Tests.** `TestAPassFollowsAnOverwriteThoughADeadServerNeverRefusesTheOldBytes`, `TestAFileWhoseChecksumFailsReplacesNoSoundCopy`.
 
 **Cost.** A listing for each 503.

@@ -110,3 +110,18 @@ func TestALakeMayHaveMoreTablesThanSyncHasDescriptors(t *testing.T) {
 		t.Errorf("%d tables were read:\n%.1000s", n, out)
 	}
 }
+
+func TestAFileWhoseChecksumFailsReplacesNoSoundCopy(t *testing.T) {
+	s := newScene(t)
+	file := written([]struct{ Word string }{{"a"}, {"middle"}, {"z"}})
+	s.save("t/a.parquet", file)
+	s.sync("t")
+	s.save("t/a.parquet", bytes.Replace(file, []byte("middle"), []byte("muddle"), 1))
+	s.syncFails("t/a.parquet", "checksum")
+	s.check("FROM t")
+
+	t.Log("A dead server gives no reason, and the file is still named.")
+	s.cluster.Nodes(cluster.Server)[0].Kill()
+	s.save("t/a.parquet", bytes.Replace(file, []byte("middle"), []byte("meddle"), 1))
+	s.syncFails("t/a.parquet", "checksum")
+}
