@@ -26,7 +26,7 @@ The filter is in the payload, and runs are shared only between equal payloads, s
 
 ## A wrong guess
 
-I expected the plain `WHERE` to leak, and could not make it. So the tests pass without the `LIMIT` too. They do check that each statement fails on the hidden rows.
+I expected the plain `WHERE` to leak, and could not make it. So only a test of the plan fails without the `LIMIT`. The others check that each statement fails on the hidden rows.
 
 ## What an independent test found
 

@@ -22,6 +22,12 @@ const keptBuckets = 1 << 15
 // quotas are apart for tables and clients, so that made-up clients cannot push out a table's bucket.
 type quotas struct{ tables, clients buckets }
 
+// Meter takes one query from the quotas of a table that a payload reads beside its query's own.
+// It says which quota had none left, if any.
+func (r *Router) Meter(snapshot *placement.Snapshot, table, client string) (over string) {
+	return r.quotas.refusal(time.Now(), snapshot, snapshot.Table(table), client)
+}
+
 // refusal takes one query from each quota that applies, and says which had none left, if any.
 // A hybrid table's halves count too, so that the joint name is no way around them.
 func (q *quotas) refusal(now time.Time, snapshot *placement.Snapshot, table *placement.Table, client string) string {

@@ -59,6 +59,7 @@ func TestATenantReadsItsRowsBySQLThroughAnUpgradeAndALostDisk(t *testing.T) {
 	for name, data := range map[string]object{"keys": {"keys.pem": s.read(s.path("key.pub"))}, "s3": {"TIDEMARK_STREAMS": []byte("/lake")}} {
 		must(t, s.call(http.MethodPost, core+"/secrets", object{"metadata": object{"name": name}, "data": data}, nil))
 	}
+	s.values = strings.Replace(s.values, ",router.replicas=1", "", 1)
 	s.values += ",sql.data=/lake/tables,sql.claim=lake,sql.s3Secret=s3,server.replicas=2,gateway.replicas=1,gateway.tokenKeysSecret=keys,sync.tlsSecret=writer"
 	whole := func(want string) {
 		t.Helper()

@@ -31,7 +31,8 @@ store:
   tolerations: []
 
 router:
-  replicas: 3
+  # The default is 3. Routers ask for no token, so with gateway.tokenKeysSecret there are none unless extraArgs has --tables.
+  replicas: null
   storage: 5Gi
   storageClassName: ""
   resources:

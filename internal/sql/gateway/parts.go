@@ -82,16 +82,25 @@ func (a *attempt) send(ctx context.Context, part *split.Part) (answer client.Ans
 	o := order.Order{DuckDB: duck.Version(), SQL: part.SQL, Zone: a.Zone, Share: part.Table.Table, Start: part.Start, End: part.End}
 	q := client.RouteQuery{Query: client.Query{Table: part.Table.Name, Start: &part.Start, End: &part.End, Keys: part.Keys}, Version: new(a.snapshot.Version())}
 	q.Client, q.Priority = a.cfg.Router.Secret+a.Grant.Client, a.Grant.Priority
-	o.Filter, _ = a.Grant.Filter(part.Table.Name) // find gives only the token's tables.
+	filters, filtered := map[string]order.Filter{}, false
+	for _, t := range append([]*split.Table{part.Table}, part.Joined...) {
+		filter, given := a.filterOf(t.Name)
+		if !given {
+			return answer, noTable(t.Name)
+		}
+		filters[t.Name], filtered = filter, filtered || len(filter) > 0
+	}
+	o.Filter = filters[part.Table.Name]
 	if q.Keys == nil {
 		q.Keys = o.Filter.Keys(&o.Share)
 	}
-	filtered := len(o.Filter) > 0
 	for _, t := range part.Joined {
-		filter, _ := a.Grant.Filter(t.Name)
-		filtered = filtered || len(filter) > 0
+		// The router sees only the part's own table.
+		if over := a.router.Meter(a.snapshot, t.Name, a.Grant.Client); over != "" {
+			return answer, &Refusal{Reason: OverQuota, Message: fmt.Sprintf("table %q: %s", t.Name, over)}
+		}
 		ids, lacking := a.holding(a.snapshot.Table(t.Name))
-		o.Joined = append(o.Joined, order.Joined{Name: t.Name, Schema: t.Table, IDs: ids, Filter: filter})
+		o.Joined = append(o.Joined, order.Joined{Name: t.Name, Schema: t.Table, IDs: ids, Filter: filters[t.Name]})
 		for _, server := range lacking {
 			q.ExcludeServers = append(q.ExcludeServers, server.Name)
 			a.excluded.Store(true)

@@ -63,8 +63,8 @@ func (g *Gateway) InferPlaces(ctx context.Context, s Statement, number int) Answ
 type work func(*attempt, context.Context, *duck.Conn, split.Statement) error
 
 func (g *Gateway) try(ctx context.Context, s Statement, do work) Answer {
-	if s.Grant == nil || s.Grant.Expired() {
-		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Unauthorized, Message: "the token has expired"}}
+	if s.Grant == nil || s.Grant.Ended() {
+		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Unauthorized, Message: "the token has expired, or the gateway no longer has its key"}}
 	}
 	if !g.shares.Take(s.Grant.Client) {
 		return Answer{View: g.router.Feed().View(), Refusal: &Refusal{Reason: Overloaded, Message: fmt.Sprintf("one client may have %d statements under way", g.shares.Most)}}

@@ -32,13 +32,17 @@ func (a *attempt) find(name string) (*split.Table, error) {
 	case t == nil && !a.snapshot.Follows(name) && a.Grant.HasAll(name):
 		return nil, &Refusal{Reason: NotFollowed, Message: fmt.Sprintf("this gateway does not follow a table %.100q", name)}
 	case t == nil:
-		return nil, &Refusal{Reason: UnknownTable, Message: fmt.Sprintf("there is no table %.100q", name)}
+		return nil, noTable(name)
 	}
 	columns, err := schema.In(a.snapshot, t)
 	if err != nil {
 		return nil, &Refusal{Reason: Rejected, Message: fmt.Sprintf("table %q cannot be read: %v", t.Name(), err)}
 	}
 	return &split.Table{Name: t.Name(), Table: columns, Everywhere: a.joinOnServers && a.isEverywhere(t), Stream: a.streamOf(t)}, nil
+}
+
+func noTable(name string) error {
+	return &Refusal{Reason: UnknownTable, Message: fmt.Sprintf("there is no table %.100q", name)}
 }
 
 func (a *attempt) streamOf(t *placement.Table) string {
@@ -49,15 +53,6 @@ func (a *attempt) streamOf(t *placement.Table) string {
 		}
 	}
 	return ""
-}
-
-func (a *attempt) mayRead(t *placement.Table) bool {
-	if a.Grant.HasAll(t.Name()) {
-		return true
-	}
-	columns, err := schema.In(a.snapshot, t)
-	filter, given := a.Grant.Filter(t.Name())
-	return given && err == nil && filter.Check(&columns) == nil
 }
 
 // tables lists those that SQL can read, for the catalog.

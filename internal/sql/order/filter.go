@@ -3,6 +3,7 @@ package order
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,6 +24,19 @@ func (f Filter) Check(table *schema.Table) error {
 		}
 	}
 	return nil
+}
+
+// And returns a filter that shows the rows which both do.
+func (f Filter) And(other Filter) Filter {
+	both := Filter{}
+	maps.Copy(both, f)
+	for name, values := range other {
+		if own, ok := f[name]; ok {
+			values = slices.DeleteFunc(slices.Clone(values), func(value string) bool { return !slices.Contains(own, value) })
+		}
+		both[name] = values
+	}
+	return both
 }
 
 // Keys returns the only values of a table's key that the filter shows, or nil.
@@ -55,9 +69,22 @@ func (f Filter) Where(value func(name string) string) string {
 //
 // DuckDB would merge the user's conditions with these, and promises no order among them. A cast that
 // failed on a hidden row would quote its value. It moves no condition past a LIMIT, however large.
-func (f Filter) Fence(rows string) string {
+//
+// A filter only marks rows as left out, and their lists' items stay beside the others'. A cast or a
+// function may work on all of those items at once. A lambda's result is a copy, at every depth, of the rows that are left.
+func (f Filter) Fence(columns []duck.Column, rows string) string {
 	if len(f) == 0 {
 		return rows
 	}
-	return fmt.Sprintf("FROM (%s) LIMIT %d", rows, int64(1)<<61)
+	values := make([]string, len(columns))
+	for i, column := range columns {
+		values[i] = duck.Name(column.Name)
+		if holdsList.MatchString(column.Type) {
+			values[i] = fmt.Sprintf("list_transform([%s], lambda x: x)[1] AS %[1]s", values[i])
+		}
+	}
+	return fmt.Sprintf("SELECT %s FROM (%s) LIMIT %d", strings.Join(values, ", "), rows, int64(1)<<61)
 }
+
+// holdsList matches each type that DuckDB keeps in lists. A field's name can match too, which costs only a copy.
+var holdsList = regexp.MustCompile(`\[|\b(MAP|VARIANT)\b`)

@@ -50,8 +50,8 @@ func (s *session) next(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.grant.Expired() {
-		return fail(unauthorized, "the token has expired: connect again with a new one")
+	if s.grant.Ended() {
+		return fail(unauthorized, "the token has expired, or the gateway no longer has its key: connect again with a new one")
 	}
 	// A gateway that is stopping finishes the statements under way.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))

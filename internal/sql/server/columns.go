@@ -39,7 +39,7 @@ func (e *engine) rowsOf(table *schema.Table, filter order.Filter, replicas []*re
 		})
 		selects[i] = "SELECT " + valuesIn(table, replicas[0].file) + " " + fromFiles(replicas...) + where
 	}
-	return filter.Fence(union(selects))
+	return filter.Fence(table.Columns, union(selects))
 }
 
 // unskipped keeps a statement's conditions from the statistics of files that have instants in nanoseconds.

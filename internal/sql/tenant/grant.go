@@ -20,13 +20,17 @@ type Grant struct {
 	Tables map[string]order.Filter
 	// Expiry is zero only without a token.
 	Expiry time.Time
+	// keyIsGone is set if the grant is from a token.
+	keyIsGone func() bool
 }
 
 // Everything is for a gateway that takes no tokens.
 func Everything() *Grant { return &Grant{Tables: map[string]order.Filter{AnyTable: nil}} }
 
-// Expired reports whether the grant has ended.
-func (g *Grant) Expired() bool { return !g.Expiry.IsZero() && !time.Now().Before(g.Expiry) }
+// Ended reports whether the token has expired, or its key is no longer among the gateway's.
+func (g *Grant) Ended() bool {
+	return !g.Expiry.IsZero() && !time.Now().Before(g.Expiry) || g.keyIsGone != nil && g.keyIsGone()
+}
 
 // Filter returns the rows of a table that may be read, if any may.
 func (g *Grant) Filter(table string) (filter order.Filter, given bool) {

@@ -24,6 +24,7 @@ func TestATokenIsCheckedAgainstTheKeysThatTheFileHasNow(t *testing.T) {
 	newToken, newKey := issue("new")
 	path := filepath.Join(dir, "old.pub")
 	verifier := testkit.Must(NewVerifier(path, DefaultAudience))
+	open := testkit.Must(verifier.Verify(oldToken))
 	for _, step := range []struct {
 		name               string
 		file               []byte
@@ -35,6 +36,9 @@ func TestATokenIsCheckedAgainstTheKeysThatTheFileHasNow(t *testing.T) {
 		{"the new key", newKey, false, true},
 	} {
 		testkit.Check(os.WriteFile(path, step.file, 0o600))
+		if open.Ended() == step.takesOld {
+			t.Errorf("with %s: an open connection's grant has ended = %v", step.name, open.Ended())
+		}
 		for token, want := range map[string]bool{oldToken: step.takesOld, newToken: step.takesNew} {
 			if _, err := verifier.Verify(token); (err == nil) != want || err != nil && strings.Contains(err.Error(), dir) {
 				t.Errorf("with %s: got %v, want taken = %v and no path", step.name, err, want)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -30,6 +31,23 @@ type claims struct {
 	jwt.RegisteredClaims
 	Priority client.Priority               `json:"priority,omitempty"`
 	Tables   map[string]map[string][]value `json:"tables"`
+}
+
+// UnmarshalJSON takes claims by their exact names. encoding/json would take an unknown "Tables" for "tables".
+func (c *claims) UnmarshalJSON(text []byte) error {
+	var given map[string]json.RawMessage
+	if err := json.Unmarshal(text, &given); err != nil {
+		return err
+	}
+	known := map[string]any{"sub": &c.Subject, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore, "priority": &c.Priority, "tables": &c.Tables}
+	for name, field := range known {
+		if raw, ok := given[name]; ok {
+			if err := json.Unmarshal(raw, field); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // value is a JSON string, integer or boolean, as text.
@@ -89,14 +107,25 @@ func NewVerifier(keysFile, audience string) (*Verifier, error) {
 	return &Verifier{parser: parser, keysFile: keysFile, complaints: rate.Sometimes{Interval: time.Minute}}, nil
 }
 
-// keys reads the file for each token. Keys that were kept in case it broke would outlive an attempt to remove them.
-func (v *Verifier) keys(*jwt.Token) (any, error) {
+// keys reads the file each time. Keys that were kept in case it broke would outlive an attempt to remove them.
+func (v *Verifier) keys() ([]jwt.VerificationKey, error) {
 	keys, err := readPublicKeys(v.keysFile)
 	if err != nil {
 		v.complaints.Do(func() { slog.Error("every token is refused until --token-keys is mended", "error", err) })
 		return nil, errors.New("the gateway cannot read its keys, and its log says why")
 	}
-	return jwt.VerificationKeySet{Keys: keys}, nil
+	return keys, nil
+}
+
+// lacksKey reports whether the file has lost the key of a token that was good by the keys that it had before.
+func (v *Verifier) lacksKey(token *jwt.Token, before []jwt.VerificationKey) bool {
+	keys, err := v.keys()
+	if err != nil {
+		return true
+	}
+	signed := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
+	verifies := func(key jwt.VerificationKey) bool { return token.Method.Verify(signed, token.Signature, key) == nil }
+	return !reflect.DeepEqual(keys, before) && !slices.ContainsFunc(keys, verifies)
 }
 
 // Verify returns what a token gives.
@@ -105,14 +134,20 @@ func (v *Verifier) Verify(token string) (*Grant, error) {
 		return nil, fmt.Errorf("the token is over the limit of %d KiB", MaxToken>>10)
 	}
 	var c claims
-	if _, err := v.parser.ParseWithClaims(strings.TrimSpace(token), &c, v.keys); err != nil {
+	var keys []jwt.VerificationKey
+	parsed, err := v.parser.ParseWithClaims(strings.TrimSpace(token), &c, func(*jwt.Token) (_ any, err error) {
+		keys, err = v.keys()
+		return jwt.VerificationKeySet{Keys: keys}, err
+	})
+	if err != nil {
 		return nil, err
 	}
 	tables := map[string]order.Filter{}
 	for table, filter := range c.Tables {
 		tables[table] = convert[string](filter)
 	}
-	return &Grant{Client: c.Subject, Priority: c.Priority, Tables: tables, Expiry: c.ExpiresAt.Time}, nil
+	keyIsGone := func() bool { return v.lacksKey(parsed, keys) }
+	return &Grant{Client: c.Subject, Priority: c.Priority, Tables: tables, Expiry: c.ExpiresAt.Time, keyIsGone: keyIsGone}, nil
 }
 
 // Sign makes a token.

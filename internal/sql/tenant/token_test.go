@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -46,6 +47,26 @@ func TestATokenThatLacksAnythingGivesNothing(t *testing.T) {
 	for method, key := range map[jwt.SigningMethod]any{jwt.SigningMethodNone: jwt.UnsafeAllowNoneSignatureType, jwt.SigningMethodHS256: testkit.Must(os.ReadFile(path + ".pub"))} {
 		if _, err := verifier.Verify(testkit.Must(jwt.NewWithClaims(method, with("")).SignedString(key))); err == nil {
 			t.Errorf("it took a token signed with %s", method.Alg())
+		}
+	}
+}
+
+func TestAClaimInAnotherCaseIsAnotherClaim(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	key := testkit.Must(TrialKey(path))
+	verifier := testkit.Must(NewVerifier(path+".pub", DefaultAudience))
+	encode := base64.RawURLEncoding.EncodeToString
+	for rest, want := range map[string]string{
+		`"aud":"tidemark","exp":99999999999,"Tables":{"t":{}}`:           "map[t:map[n:[1]]]",
+		`"aud":"tidemark","exp":99999999999,"table\u017f":{"t":{}}`:      "map[t:map[n:[1]]]",
+		`"aud":"tidemark","exp":99999999999,"SUB":"b","Priority":"high"`: "{a  map",
+		`"aud":"tidemark","exp":1,"EXP":99999999999`:                     "expired",
+		`"aud":"other","exp":99999999999,"Aud":"tidemark"`:               "invalid audience",
+	} {
+		signed := encode([]byte(`{"alg":"EdDSA"}`)) + "." + encode([]byte(`{"sub":"a","tables":{"t":{"n":[1]}},`+rest+"}"))
+		token := signed + "." + encode(testkit.Must(jwt.SigningMethodEdDSA.Sign(signed, key)))
+		if got := fmt.Sprint(verifier.Verify(token)); !strings.Contains(got, want) {
+			t.Errorf("%s gave %s", rest, got)
 		}
 	}
 }

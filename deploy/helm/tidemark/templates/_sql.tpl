@@ -22,3 +22,16 @@ envFrom:
 - {name: lake, persistentVolumeClaim: {claimName: {{ quote . }}, readOnly: true}}
 {{- end }}
 {{- end }}
+
+{{/* A plain router asks for no token, so beside gateways that do, it may follow only the tables that it is given. */}}
+{{- define "tidemark.routerReplicas" -}}
+{{- $guarded := and (.Values.sql).data (.Values.gateway).tokenKeysSecret }}
+{{- $bypasses := and $guarded (not (regexMatch "(^| )--tables[= ][^ ]" (join " " .Values.router.extraArgs))) }}
+{{- if kindIs "invalid" .Values.router.replicas }}
+{{- if $bypasses }}0{{ else }}3{{ end }}
+{{- else if and $bypasses (int .Values.router.replicas) }}
+{{- fail "routers would give any reader's certificate every tenant's rows, with no token: set router.replicas=0, or name your other engine's tables with --tables in router.extraArgs" }}
+{{- else }}
+{{- int .Values.router.replicas }}
+{{- end }}
+{{- end }}

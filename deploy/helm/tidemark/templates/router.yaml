@@ -7,7 +7,7 @@ metadata:
   name: {{ $name }}
   labels: {{- include "tidemark.labels" $router | nindent 4 }}
 spec:
-  replicas: {{ .Values.router.replicas }}
+  replicas: {{ include "tidemark.routerReplicas" . }}
   serviceName: {{ $name }}
   podManagementPolicy: Parallel
   persistentVolumeClaimRetentionPolicy: {whenDeleted: Delete, whenScaled: Delete}

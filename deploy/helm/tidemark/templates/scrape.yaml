@@ -8,7 +8,7 @@ metadata:
 data:
   scrape.yml: |
     scrape_configs:
-    {{- range list (list "store" 5 7400) (list "router" (int .Values.router.replicas) 7500) }}
+    {{- range list (list "store" 5 7400) (list "router" (int (include "tidemark.routerReplicas" .)) 7500) }}
       {{- $component := list $ (first .) }}
       {{- $port := last . }}
       - job_name: tidemark-{{ first . }}
