@@ -117,8 +117,9 @@ func (m *Member) admit(ctx context.Context, req admitRequest) (admission, error)
 	if _, err := m.seatOf(e, req); err != nil {
 		return admission{}, err
 	}
-	// A delete goes through the raft log like any write, even over the quota.
-	if _, err := m.client.Delete(ctx, barrierKey); err != nil {
+	// A delete goes through the raft log like any write, even over the quota. It needs no sound
+	// database, and the member that asks may be the one that can settle a dispute.
+	if _, err := m.unguarded.client().Delete(ctx, barrierKey); err != nil {
 		return admission{}, errors.New("no quorum has committed a barrier")
 	}
 	// It may have been replaced before the barrier, which has now been applied here.

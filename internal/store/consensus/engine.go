@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/proxy/grpcproxy/adapter"
 	"go.etcd.io/raft/v3"
@@ -53,6 +54,10 @@ type engine struct {
 	backend   backend
 	hears     atomic.Pointer[[]uint64] // Nil for everybody.
 	heartbeat atomic.Bool              // One has reached raft since [engine.forgetSilentLeader] last looked.
+
+	database cindex.ConsistentIndexer // Says how many entries the database has applied.
+	loaded   time.Time
+	trust    atomic.Int32 // A [trust].
 
 	disk       fitness.Stopwatch // See [engine.timeDisk].
 	passedOver passedOver
@@ -121,7 +126,8 @@ func newEngine(ctx context.Context, cfg config.ServerConfig, epoch uint64) (*eng
 	}
 	e := &engine{EtcdServer: srv, epoch: epoch, raft: internal[raft.Node](srv, "Node"), transport: internal[*rafthttp.Transport](srv, "transport")}
 	e.entries = internal[*raft.MemoryStorage](srv, "raftStorage")
-	e.sender = &sparing{Transport: e.transport, unanswered: map[uint64]appendAt{}}
+	e.database, e.loaded = field[cindex.ConsistentIndexer](srv, "consistIndex"), time.Now()
+	e.sender = &sparing{Transport: e.transport, mayRefill: e.mayRefill, unanswered: map[uint64]appendAt{}}
 	reach(srv, "r", "transport").Set(reflect.ValueOf(e.sender))
 	e.releaseReaders = sync.OnceFunc(func() {
 		e.transport.Pause() // Those that were held drop whatever they read.

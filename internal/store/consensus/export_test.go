@@ -20,6 +20,9 @@ func (m *Member) FreezeDisk() (thaw func()) {
 	return tx.Unlock
 }
 
+// Corrupt changes a key in this member's database alone.
+func (m *Member) Corrupt(key, value string) { m.running().KV().Put([]byte(key), []byte(value), 0) }
+
 // Moving reports whether the member knows of a change of members that has not ended.
 func (m *Member) Moving() bool { return m.report().Seats.Move != nil }
 

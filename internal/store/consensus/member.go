@@ -38,6 +38,8 @@ type Member struct {
 	folder *folder
 	proxy  *proxy
 	client *clientv3.Client
+	// unguarded reaches the embedded etcd whether or not its database is trusted. See crosscheck.go.
+	unguarded proxy
 
 	life    context.Context // Ends at stop.
 	stop    context.CancelFunc
@@ -138,7 +140,7 @@ func (m *Member) Close() error {
 }
 
 // Client returns a client for keys and watches only, which lasts as long as the
-// member. Without a leader its calls fail at once, and calls in flight fail when
+// member. Its calls fail at once without a leader or a trusted database, and those in flight fail when
 // the leader changes, where etcd's own would wait out a timeout.
 func (m *Member) Client() *clientv3.Client { return m.client }
 

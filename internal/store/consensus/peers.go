@@ -28,6 +28,7 @@ func (m *Member) peerHandler() http.Handler {
 		}
 		httpx.JSON(w, http.StatusOK, m.report())
 	})
+	mux.HandleFunc("GET "+stampPath, m.serveStamp)
 	mux.HandleFunc("GET "+seedPath, m.serveSeed)
 	mux.HandleFunc("GET "+seedPath+detailPath, m.serveSeedDetail)
 	mux.HandleFunc("POST "+admitPath, m.handleAdmit)

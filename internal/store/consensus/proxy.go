@@ -40,6 +40,22 @@ func (p *proxy) client() *clientv3.Client {
 func (p *proxy) route(b *backend) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.reroute(b)
+}
+
+// routeIf routes to b if it is fit, and otherwise nowhere. Calls in flight go on unless that is a change.
+func (p *proxy) routeIf(fit bool, b *backend) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !fit {
+		b = nil
+	}
+	if p.to != b {
+		p.reroute(b)
+	}
+}
+
+func (p *proxy) reroute(b *backend) {
 	if p.to != nil {
 		p.cancel()
 	}

@@ -17,6 +17,7 @@ import (
 // log ends. If the entries were lost, the answer has raft send them again, and then they pass.
 type sparing struct {
 	*rafthttp.Transport // Not its interface, which lacks the Pause that etcd asks for.
+	mayRefill           func() bool
 
 	mu         sync.Mutex
 	unanswered map[uint64]appendAt // The last entries sent, by follower.

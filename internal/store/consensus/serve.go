@@ -40,6 +40,12 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 		ready.Store(m.becomeReady(e.ctx))
 		m.watchStall(e)
 	})
+	var fork error
+	helpers.Go(func() {
+		if fork = m.crossCheck(e); fork != nil {
+			e.cancel()
+		}
+	})
 	helpers.Go(e.hurry)
 	helpers.Go(e.forgetSilentLeader)
 	helpers.Go(e.unstick)
@@ -54,11 +60,17 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 	m.setEngine(nil)
 	m.setLeader("")
 	m.proxy.route(nil)
+	m.unguarded.route(nil)
 	e.cancel()
 	helpers.Wait()
 	m.proxy.drain()
+	m.unguarded.drain()
 	e.close()
 	m.publish(func(r *report) { r.State, r.Waiting = opening, "etcd is stopped" })
+	if fork != nil {
+		m.log.Error("setting this member's data aside, to be filled again by the others; check its disk and its memory", "cause", fork)
+		return m.folder.setAside()
+	}
 	return err
 }
 
@@ -92,12 +104,11 @@ func (m *Member) tend(e *engine) error {
 		if l, t := e.Lead(), e.raft.Status().GetTerm(); l != lead || l != 0 && t != term {
 			lead, term = l, t
 			// Routing afresh fails the calls in flight, which a new leader will never answer.
-			if lead == 0 {
-				m.proxy.route(nil)
-			} else {
-				m.proxy.route(&e.backend)
-			}
+			m.proxy.route(nil)
+			m.unguarded.route(nil)
 		}
+		m.unguarded.routeIf(lead != 0, &e.backend)
+		m.proxy.routeIf(lead != 0 && e.is(trusted), &e.backend)
 		leader, addresses := "", map[string]Address{}
 		for _, seat := range e.Cluster().Members() {
 			if uint64(seat.ID) == lead {

@@ -22,12 +22,13 @@ type cause string
 const (
 	full        cause = "full"        // etcd is over its quota. Reads go on.
 	refused     cause = "refused"     // An external etcd turns this member down.
+	diverged    cause = "diverged"    // This member's database differs from another's, and either may be wrong.
 	stalled     cause = "stalled"     // This member does not keep up with its leader.
 	uncompacted cause = "uncompacted" // Nothing is wrong yet, but etcd will fill up.
 )
 
 // causes lists the worst first.
-var causes = []cause{full, refused, stalled, uncompacted}
+var causes = []cause{full, refused, diverged, stalled, uncompacted}
 
 const (
 	// stallLimit is well above what the largest change takes to apply, and well

@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+)
+
+// This file is the rule by which a member trusts its database. It does no I/O.
+
+// finding is the outcome of comparing this member's database with another's.
+type finding int
+
+const (
+	unanswered finding = iota
+	cannotSay          // It is of a build that does not compare.
+	agrees
+	differs
+)
+
+// trust is what a member concludes from its findings.
+type trust int32
+
+const (
+	unchecked trust = iota // No member has been compared since etcd started.
+	trusted
+	disputed // One differs, and too few answer to show which of the two is wrong.
+	forked   // A quorum differs.
+)
+
+// findings are those of one run of etcd.
+type findings struct {
+	last map[string]finding
+	// against has the members that differ and have not been outvoted. Falling silent takes none out.
+	against  map[string]bool
+	compared bool
+}
+
+func newFindings() *findings {
+	return &findings{last: map[string]finding{}, against: map[string]bool{}}
+}
+
+func (f *findings) note(name string, found finding) {
+	f.last[name] = found
+	f.compared = f.compared || found != unanswered
+	if found == differs {
+		f.against[name] = true
+	}
+	if found == agrees {
+		delete(f.against, name)
+	}
+}
+
+// judge gives the trust of a member that has these others.
+func (f *findings) judge(others []string) trust {
+	maps.DeleteFunc(f.against, func(name string, _ bool) bool { return !slices.Contains(others, name) })
+	enough, alike := quorum(len(others)+1), 1
+	for _, name := range others {
+		if f.last[name] == agrees {
+			alike++
+		}
+	}
+	switch {
+	case alike >= enough:
+		clear(f.against)
+		return trusted
+	case len(f.against) >= enough:
+		return forked
+	case len(f.against) > 0:
+		return disputed
+	case f.compared:
+		return trusted
+	}
+	return unchecked
+}
