@@ -282,7 +282,7 @@ func (f *originFinder) nameLosses(lost *Sources, table *placement.Table, unprove
 	for s := range table.All() {
 		switch unproven(&s).setIn(&s); {
 		case s.URI != "" && s.Content != "":
-			lost.Withheld = append(lost.Withheld, lines.Segment(table.Name(), &s, servers))
+			lost.Withheld = append(lost.Withheld, lines.Asked(table.Name(), s, servers))
 		case !hasSource(s.Content, s.URI) && f.held[s.ID] != nil:
 			lost.Sourceless = append(lost.Sourceless, table.Name()+"/"+s.Name)
 		}

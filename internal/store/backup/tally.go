@@ -2,6 +2,7 @@ package backup
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -20,6 +21,9 @@ type Holdings struct {
 	// a server has released them, an earlier restore left them, or their table was being staged.
 	// Or they may share rows with a listed segment or a newer unlisted one: see [rivals].
 	Doubtful []client.Segment `json:"doubtful,omitempty"`
+	// AsLoaded has the whole lines of those above that have a content, as their servers loaded them. A writer may since have
+	// corrected the range, the partition or the URI, of which no server is told, so the lines above leave those out.
+	AsLoaded []client.Segment `json:"as_loaded,omitempty"`
 	// Staged were loaded for an import or a revert that had not ended. Each is table/name.
 	Staged []string `json:"staged,omitempty"`
 	// Unheld are listed, but no server holds them, although all of their own
@@ -161,14 +165,30 @@ func (t *tally) nameStray(h *Holdings, id uint64, s *stray) {
 	case staged:
 		h.Staged = append(h.Staged, s.Table+"/"+s.Name)
 	case newer && s.committed:
-		h.Orphans = append(h.Orphans, line)
+		h.Orphans = append(h.Orphans, h.certain(line))
 	case newer:
-		h.Unknown = append(h.Unknown, line)
+		h.Unknown = append(h.Unknown, h.certain(line))
 	default:
 		// A server forgets that it has released a copy when it restarts, and one that was down never heard.
 		// A job's next batch is loaded before it is staged. An earlier restore makes orphans of released copies too.
-		h.Doubtful = append(h.Doubtful, line)
+		h.Doubtful = append(h.Doubtful, h.certain(line))
 	}
+}
+
+// certain returns the part of a server's line that cannot have changed since its load. If that is not all, it notes the whole.
+func (h *Holdings) certain(line client.Segment) client.Segment {
+	if line.Content == "" { // Any other description would have been loaded afresh.
+		return line
+	}
+	sure := line
+	sure.Start, sure.End, sure.Partition = nil, nil, nil
+	if !line.Growing { // A stream's URI says which rows it has.
+		sure.URI = ""
+	}
+	if !reflect.DeepEqual(sure, line) {
+		h.AsLoaded = append(h.AsLoaded, line)
+	}
+	return sure
 }
 
 // nameMoved is given the unlisted copies of a listed segment, and whether their servers mean to keep them.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/durable"
 )
 
@@ -20,7 +21,11 @@ func (r *Report) saveWithheld(dir string) error {
 		w := bufio.NewWriter(file)
 		lines := json.NewEncoder(w)
 		for _, line := range r.Withheld {
-			if err := lines.Encode(line); err != nil {
+			// Its offline replicas are only those that a writer switched off, which an import does not take for granted.
+			if err := lines.Encode(struct {
+				client.Segment
+				SwitchedOff bool `json:"switched_off,omitempty"`
+			}{line, len(line.Offline) > 0}); err != nil {
 				return err
 			}
 		}

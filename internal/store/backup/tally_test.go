@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -58,4 +59,22 @@ func TestAnEmptyServerBesideASilentOneShowsNoDrop(t *testing.T) {
 	if h := tally.holdings(); len(h.Dropped) > 0 || fmt.Sprint(h.Unfound) != "[t/listed]" {
 		t.Errorf("the report is %+v", h)
 	}
+}
+
+func TestAnOrphansLineHasNothingThatAWriterMayHaveCorrected(t *testing.T) {
+	tally, loaded := tallyOfOne(), held(2, "day", client.Kept)
+	loaded.Content, loaded.URI, loaded.Start, loaded.End, loaded.Partition = "c", "staging", new(int64(10)), new(int64(20)), new(int32(1))
+	tally.note("a", loaded, false, false)
+	loaded.Replicas = []string{"a"}
+	want := Holdings{Orphans: []client.Segment{{Table: "t", Name: "day", Content: "c", Replicas: []string{"a"}}}, AsLoaded: []client.Segment{loaded.Segment}}
+	if got := tally.holdings(); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestNoOrphanIsAReplacedSegmentThatHasNoTimes(t *testing.T) {
+	tally := tallyOfOne()
+	tally.note("a", held(2, "input", client.Kept), false, false) // Its server has restarted since it released it.
+	tally.note("a", held(3, "output", client.Kept), false, false)
+	testkit.KnownBug(t, "a compaction's input is offered beside its output", len(tally.holdings().Orphans) == 2)
 }
