@@ -10,6 +10,6 @@ Of two disks at one version, the shorter log was recovered, and the store did no
 **Fix.** The report gives the log's epoch, term and index. A silent member needs no `--overrule` if it is in `--founders`: the epoch cannot begin without it, and it holds that back if its log is longer.
 The manual now says to do that, so a wrong choice costs only time.
 
-**Test.** `TestStoppedDisksAreOrderedByTheirLogsAndAWrongChoiceIsHeldBack`.
+**Test.** `TestStoppedDisksAreOrderedByTheirLogsAndAWrongChoiceIsHeldBack`. The first tester's script follows the old manual, so it was rerun with the new steps and the same check.
 
 **Cost.** The chart's recovered store needs all its members for its first start.

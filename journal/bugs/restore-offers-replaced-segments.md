@@ -11,6 +11,6 @@
 **What no fix can show.** If segments have no times, and every server that was told of the replacement has unloaded them, then what is left on a server that was down is
 exactly what a plain add would have left. The log that told them apart is gone. A server that was told and has only restarted could know, if it saved its releases, which it does not.
 
-**Test.** `TestNoOrphanMayShareRowsWithAnotherOrWithAListedSegment`.
+**Test.** `TestNoOrphanMayShareRowsWithAnotherOrWithAListedSegment`. `TestNoOrphanIsAReplacedSegmentThatHasNoTimes` shows what remains.
 
 **Cost.** Lost segments that were being moved, or that rightly overlap others, must be checked by hand.

@@ -199,6 +199,8 @@ func (m *Member) HandOver(ctx context.Context) error {
 	return nil
 }
 
+var errNoLog = errors.New(changelog.ErrNoLog.Error() + ": if no endpoint has one, run `tidemark init` for a new store, or `tidemark restore`")
+
 // prepare returns once the store's log exists, making it if that falls to this member.
 func (m *Member) prepare(ctx context.Context) error {
 	log, r := changelog.Open(m.client, m.cfg.Identity), m.folder.read()
@@ -215,7 +217,7 @@ func (m *Member) prepare(ctx context.Context) error {
 	case r.Founder || len(m.cfg.External) == 0: // Only founders can have started an embedded etcd.
 		err = log.Create(ctx)
 	default:
-		return errors.New(changelog.ErrNoLog.Error() + ": run `tidemark init` for a new store, or `tidemark restore`")
+		return errNoLog
 	}
 	if err != nil {
 		return err
@@ -232,7 +234,7 @@ func (m *Member) becomeReady(ctx context.Context) bool {
 			m.isReady()
 			return true
 		}
-		if ctx.Err() == nil && m.troubleOf(refused) == "" { // The election has said it better.
+		if ctx.Err() == nil && m.troubleOf(refused) == "" && !errors.Is(err, errNoLog) { // The election has said it better.
 			m.explain(err.Error())
 		}
 	}

@@ -163,6 +163,8 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 		case r.Epoch > epoch && (r.hasBegun() || r.offersSeed()):
 			return fmt.Errorf("%s has been restored or recovered since this member ran: start this one, and it will follow once a majority has. "+
 				"If none can, recover that one", r.Name)
+		case r.Now != 0:
+			return fmt.Errorf("%s runs an earlier build, which cannot start a store that this one has recovered: start it on this build, and try again", r.Name)
 		case r.State == opening:
 			return fmt.Errorf("%s has not read its disk yet, and may know more: try again, or stop it if it cannot", r.Name)
 		case r.State != waiting:

@@ -1,6 +1,8 @@
 package consensus_test
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -25,6 +27,27 @@ func TestAStoreThatHadAReplacementRestartsDuringAnother(t *testing.T) {
 	s.hasEverything(0, 2)
 	s.replace(0, "store-1", to)
 	s.hasEverything(1)
+}
+
+func TestAStoreRestartsDuringOneMembersSecondReplacement(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.replaceLast(0, 1)
+	s.write(0)
+	s.stop(0, 1, 2)
+	s.move(2, freeAddress(t))
+	for i := range s.configs {
+		s.configs[i].Members, s.configs[i].Peers = s.configs[2].Members, s.configs[2].Peers
+	}
+	s.start(0, 1, 2)
+	var why string
+	eventually(t, "a comparison of logs", func(context.Context) error {
+		if why = s.members[0].Waiting(); why != "" && !strings.Contains(why, "store-2 counts only at") {
+			return errors.New(why)
+		}
+		return nil
+	})
+	testkit.KnownBug(t, "three members that are all up wait for a machine that is gone", why != "")
 }
 
 // respell has member i call the named member's host by its name.

@@ -27,6 +27,11 @@ func (l *Log) Epoch(ctx context.Context) (uint64, error) {
 	return e.Version, err
 }
 
+// Exists is a condition that holds once the log has been created.
+func (l *Log) Exists() clientv3.Cmp {
+	return clientv3.Compare(clientv3.Version(l.prefix+epochKey), ">", 0)
+}
+
 // Create starts an empty log at version 0, unless there is a log already.
 func (l *Log) Create(ctx context.Context) error {
 	absent := clientv3.Compare(clientv3.Version(l.prefix+epochKey), "=", 0)
