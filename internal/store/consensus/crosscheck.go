@@ -61,6 +61,11 @@ func (m *Member) crossCheck(e *engine) error {
 	for {
 		peers := peerURLs(m.directory())
 		delete(peers, m.cfg.Name)
+		for name := range busy {
+			if time.Since(asked[name]) > surveyTimeout { // Its last word is too old to outvote anybody.
+				known.note(name, unanswered)
+			}
+		}
 		verdict := known.judge(slices.Collect(maps.Keys(peers)))
 		if err := m.setTrust(e, verdict, slices.Sorted(maps.Keys(known.against))); err != nil {
 			return err
@@ -102,6 +107,7 @@ func (m *Member) crossCheck(e *engine) error {
 // setTrust acts on a verdict. The named members differ from this one.
 func (m *Member) setTrust(e *engine, verdict trust, against []string) error {
 	e.trust.Store(int32(verdict))
+	m.proxy.bar(verdict != trusted)
 	if verdict == forked {
 		return fmt.Errorf("%w: it differs from those of %s", errForked, strings.Join(against, ", "))
 	}

@@ -25,6 +25,7 @@ type proxy struct {
 	mu      sync.Mutex
 	to      *backend        // Nil while there is no quorum.
 	current context.Context // Ends at the next route.
+	barred  bool            // No call is taken, whatever the route.
 	cancel  context.CancelFunc
 	calls   sync.WaitGroup
 }
@@ -43,16 +44,14 @@ func (p *proxy) route(b *backend) {
 	p.reroute(b)
 }
 
-// routeIf routes to b if it is fit, and otherwise nowhere. Calls in flight go on unless that is a change.
-func (p *proxy) routeIf(fit bool, b *backend) {
+// bar says whether to refuse all calls. Those in flight end when it begins to.
+func (p *proxy) bar(barred bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !fit {
-		b = nil
+	if barred && !p.barred {
+		p.reroute(p.to)
 	}
-	if p.to != b {
-		p.reroute(b)
-	}
+	p.barred = barred
 }
 
 func (p *proxy) reroute(b *backend) {
@@ -72,7 +71,7 @@ func (p *proxy) drain() { p.calls.Wait() }
 func (p *proxy) enter(ctx context.Context) (*backend, context.Context, context.CancelFunc) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.to == nil {
+	if p.to == nil || p.barred {
 		return nil, nil, nil
 	}
 	p.calls.Add(1)

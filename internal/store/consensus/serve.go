@@ -22,6 +22,7 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 	// The filters go on before raft can receive its first message.
 	e.screen(p, m.log)
 	m.applyCuts(e)
+	m.proxy.bar(true) // Until the database is trusted.
 	e.start()
 	m.setEngine(e)
 	m.explain("catching up with the other members")
@@ -104,11 +105,13 @@ func (m *Member) tend(e *engine) error {
 		if l, t := e.Lead(), e.raft.Status().GetTerm(); l != lead || l != 0 && t != term {
 			lead, term = l, t
 			// Routing afresh fails the calls in flight, which a new leader will never answer.
-			m.proxy.route(nil)
-			m.unguarded.route(nil)
+			to := &e.backend
+			if lead == 0 {
+				to = nil
+			}
+			m.proxy.route(to)
+			m.unguarded.route(to)
 		}
-		m.unguarded.routeIf(lead != 0, &e.backend)
-		m.proxy.routeIf(lead != 0 && e.is(trusted), &e.backend)
 		leader, addresses := "", map[string]Address{}
 		for _, seat := range e.Cluster().Members() {
 			if uint64(seat.ID) == lead {
