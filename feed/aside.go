@@ -17,6 +17,9 @@ import (
 // and only brings answers. An aside also shows whether a member whose session has fallen
 // silent is still in reach, and leaves that session whatever is on its way.
 
+// asideDials is how many attempts fill the time until a silent session is itself opened afresh.
+const asideDials = 3
+
 // askAside passes on a question that the member's session may not get answered.
 func (l *loop) askAside(i int, ask feedwire.Ask) {
 	if l.machine.Doubts(i) {
@@ -71,7 +74,7 @@ func (l *loop) keepAside(m *member) {
 
 // converseAside returns once answers have stopped coming, or stopped being asked for.
 func (l *loop) converseAside(m *member, ask feedwire.Ask, later <-chan feedwire.Ask) {
-	conn, _, err := l.dial(m.ctx, m.url)
+	conn, _, err := l.dialAfresh(m, asideDials, func(error) {})
 	if err != nil {
 		return
 	}

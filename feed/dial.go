@@ -7,6 +7,7 @@ import (
 	"net/http/httptrace"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/feed/follower"
 	"github.com/tidemark/tidemark/internal/netx/upgrade"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
@@ -16,16 +17,14 @@ const (
 	// A TLS handshake and the request then each have as long again, so that any link
 	// which can keep a session can open one.
 	dialTimeout = 2 * time.Second
-	// dialAgainAfter is how long an attempt's silence shows that its member is out of reach. A follower
-	// that is cut off answers, and a proxy may have accepted that connection and then forgotten it.
-	dialAgainAfter = time.Second
 	// maxDials bounds the attempts at one member, each of whose steps may be slow.
-	maxDials = 3
+	maxDials = int(dialTimeout/follower.DialEvery) + 1
 )
 
-// dialAfresh is dial, with a further attempt each second. It takes the first that
-// succeeds, and fails once all that are under way have.
-func (l *loop) dialAfresh(m *member) (io.ReadWriteCloser, string, error) {
+// dialAfresh is dial, with a further attempt every [follower.DialEvery] up to a limit, since a proxy may have
+// accepted a connection and then forgotten it. It takes the first that succeeds, and fails once all that are
+// under way have. Earlier failures go to failed.
+func (l *loop) dialAfresh(m *member, limit int, failed func(error)) (io.ReadWriteCloser, string, error) {
 	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	type outcome struct {
@@ -44,15 +43,16 @@ func (l *loop) dialAfresh(m *member) (io.ReadWriteCloser, string, error) {
 			}
 		}
 	}
-	again := time.NewTicker(dialAgainAfter)
+	again := time.NewTicker(follower.DialEvery)
 	defer again.Stop()
 	l.running.Go(attempt)
-	for underWay := 1; ; {
+	for begun, underWay := 1, 1; ; {
 		select {
 		case <-ctx.Done():
 			return nil, "", ctx.Err()
 		case <-again.C:
-			if underWay < maxDials {
+			if underWay < maxDials && begun < limit {
+				begun++
 				underWay++
 				l.running.Go(attempt)
 			}
@@ -61,7 +61,7 @@ func (l *loop) dialAfresh(m *member) (io.ReadWriteCloser, string, error) {
 			if o.err == nil || underWay == 0 {
 				return o.conn, o.name, o.err
 			}
-			l.disconnected(m, o.err)
+			failed(o.err)
 		}
 	}
 }

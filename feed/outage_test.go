@@ -49,16 +49,16 @@ func TestAFollowerWhoseDialDiesInAnOutageOffersNoViewThatLacksADueChange(t *test
 	}
 }
 
-// A dial that begins over 1.2 s after a cut has healed is too late on a long link. And all
+// A dial that begins over 0.5 s after a cut has healed may be too late on a long link. And all
 // that are under way reach a store that has stalled together, when it returns.
-func TestAFollowerWhoseDialsGetNoAnswerBeginsOneEachSecond(t *testing.T) {
+func TestAFollowerWhoseDialsGetNoAnswerBeginsTwoEachSecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute+time.Second/2)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute+time.Second/4)
 		defer cancel()
 		began := time.Now()
 		var dials atomic.Int64
 		dial := func(context.Context, string, string) (net.Conn, error) {
-			if at, want := time.Since(began), time.Duration(dials.Add(1)-1)*time.Second; at != want {
+			if at, want := time.Since(began), time.Duration(dials.Add(1)-1)*time.Second/2; at != want {
 				t.Errorf("a dial began after %v, want %v", at, want)
 			}
 			conn, _ := net.Pipe()
@@ -67,7 +67,7 @@ func TestAFollowerWhoseDialsGetNoAnswerBeginsOneEachSecond(t *testing.T) {
 		client := &http.Client{Transport: &http.Transport{DialContext: dial}}
 		f := testkit.Must(feed.New(feed.Config{Name: "r", Identity: "test", Stores: []string{"http://member"}, HTTPClient: client}))
 		testkit.Check(f.Run(ctx))
-		if n := dials.Load(); n != 61 {
+		if n := dials.Load(); n != 121 {
 			t.Errorf("%d dials in a minute", n)
 		}
 	})

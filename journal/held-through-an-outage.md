@@ -35,3 +35,28 @@ at each round trip from 0.8 to 1.6 s, in steps of 0.2 s. That writers wait is no
 **With no proof or survey.** A router that gets only parts of the log takes on no debt, since it cannot tell that from a backlog past a cut. Once cut off, it gave fresh answers without a change that was due.
 To hold it would stop routers through every outage that finds a backlog on their link. It is no longer connected, so it may answer, but now does so as stale:
 `TestAFollowerThatIsHeldWithNoProofOrSurveyGivesNoFreshAnswerOnceCutOff`. The tester's first form of that test asked for a hold.
+
+## A third tester
+
+That last choice weakened promise 3, so we took it back. The tester, again a model, also showed that short pauses hide a healed cut, and that a router which fetches a checkpoint owed nothing.
+
+**A backlog.** A router whose lease ran out while it heard the store cannot tell a slow link from a slow store, except that a slow link shows long frames.
+
+| Option | Outcome |
+| --- | --- |
+| Every such lapse binds | Not built. Under a slow store every router lapses, so that store's death would stop them all. |
+| A long frame that arrives after the lease's end binds | Failed four tests. Questions are forgotten after 10 s, so a lease that a survey had given seemed to end earlier. And a router that had been told what it owed stayed held once it had that. |
+| Put the highest acknowledged version before each part of the log | Not built. It changes the protocol, and a later acknowledgement still queues behind the part. |
+| **A long frame binds if it arrives 2 s after the last answered question. The next answer makes that a debt.** | Chosen. |
+
+A backlog that is already past a cut looks the same, so a proxy with seconds of the log in its buffer now holds its router for the whole outage.
+A link that delays short frames by over 2 s still looks like a slow store. Cut off, its router answers as stale.
+
+**Pauses.** A cut-off router's right to answer was renewed by each turn of its loop. It now ends 2 s after the start of the last 1.3 s in which the router ran, which is how long finding the store can take.
+
+| Option | Outcome |
+| --- | --- |
+| Add up the gaps, and hold once they pass 200 ms | Not built. The deadline was published 1.5 s ahead, and a query can read it before the feed wakes. |
+| Tell the machine of each dial and its failure | Not built. It gives the same deadline for silent members, with more state. |
+| Keep one dial a second | Finding the store then takes all of the 2 s, so any pause would hold queries. |
+| **Two dials a second, and a deadline from running time** | Chosen. Pauses of 0.7 s in all hold nothing, where 1.5 s did. An outage draws twice the dials. |

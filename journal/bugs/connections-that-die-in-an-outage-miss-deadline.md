@@ -16,6 +16,6 @@ The router gave complete, unmarked answers without a change for up to 2.2 s afte
 - Holding queries while a dial is unanswered would stop every router whose store has stalled behind a listening socket.
 - Marking answers stale from 2 s would not put the change in them, and would change what `stale` means to every client.
 
-**Tests.** `TestAFollowerWhoseDialDiesInAnOutageOffersNoViewThatLacksADueChange` in `feed`, and `TestAFollowerWhoseDialsGetNoAnswerBeginsOneEachSecond`, which times the dials on a simulated clock.
+**Tests.** `TestAFollowerWhoseDialDiesInAnOutageOffersNoViewThatLacksADueChange` in `feed`, and `TestAFollowerWhoseDialsGetNoAnswerBeginsTwoEachSecond`, which times the dials on a simulated clock.
 
 **Cost.** A router dials each member of a stalled store once a second, twice as often as before. It has at most three dials under way to one member, and closes the rest when one gets through.

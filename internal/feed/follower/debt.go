@@ -42,13 +42,18 @@ func (m *Machine) noteDebt(answered *question) {
 	if answered.namedAt == 0 {
 		answered.namedAt = m.namingTime(answered)
 	}
-	if !m.copy.admitted {
-		return // Its view is refused or stale already, and no survey can speak for it.
-	}
 	for _, q := range m.proofs.asks {
 		if q.namedAt != 0 && m.now.Sub(q.namedAt) >= owedAfter {
-			m.debt = debt{q.bound(), q.at}
+			m.owe(&q)
 		}
+	}
+	m.nameBacklogs(answered)
+}
+
+// owe makes a debt of what a question's answer named, unless a later one's is owed already.
+func (m *Machine) owe(q *question) {
+	if q.at >= m.debt.askedAt {
+		m.debt = debt{q.bound(), q.at}
 	}
 }
 

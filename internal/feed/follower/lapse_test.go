@@ -2,19 +2,73 @@ package follower
 
 import (
 	"testing"
+	"time"
 )
 
-func TestAFollowerThatIsHeldWithNoProofOrSurveyGivesNoFreshAnswerOnceCutOff(t *testing.T) {
+func (s *script) outage(kind string, d time.Duration) {
+	for range d / TickEvery {
+		outages[kind](s)
+	}
+}
+
+func TestAFollowerThatIsHeldWithNoProofOrSurveyDoesNotAnswerOnceCutOff(t *testing.T) {
+	for kind := range outages {
+		s := newScript(t)
+		s.write() // It is acknowledged just before the link slows, and every answer queues behind it.
+		s.crawl(2 * DueWithin)
+		for began := s.now; s.now.Sub(began) < 2*StaleAfter; s.outage(kind, TickEvery) {
+			if got := s.queriesGet(); got != "held" {
+				t.Fatalf("%s for %v: it lacks a change that was due, and its answers are %s", kind, s.now.Sub(began), got)
+			}
+		}
+	}
+}
+
+func TestABacklogThatCrossesACutWhichHealsForAMomentHoldsNoQueryAfterwards(t *testing.T) {
 	s := newScript(t)
-	s.write() // It is acknowledged just before the link slows, and every answer queues behind it.
-	s.crawl(2 * DueWithin)
-	if got := s.queriesGet(); got != "held" {
-		t.Fatalf("it lacks a change that is due, and queries are %s", got)
+	s.outage("cut off", 2*DueWithin)
+	s.write()
+	s.crawl(DueWithin / 4)
+	s.outage("cut off", DueWithin)
+	if s.queriesGet() == "held" {
+		t.Error("queries are held for a change that never came due")
 	}
-	for range DueWithin / TickEvery {
-		outages["cut off"](s)
+}
+
+func TestAFollowerThatFetchesACheckpointIsHeldThroughAnOutageForWhatIsDue(t *testing.T) {
+	s := newScript(t)
+	s.write()
+	s.copy = working{} // As when the log has been trimmed past it.
+	for range 2 * DueWithin / TickEvery {
+		s.Tick(s.now.Add(TickEvery))
+		s.ReceiveAside(s.now, 0, proofOfHead(s))
 	}
-	if got := s.queriesGet(); got != "stale" {
+	s.outage("cut off", StaleAfter)
+	if got := s.queriesGet(); got != "held" || !s.view.Overdue {
 		t.Errorf("it lacks a change that was due, and its answers are %s", got)
+	}
+}
+
+// After a cut has healed, a follower may have to run for all of findsWithin before it hears the store.
+func TestNoPausesHideAHealedCut(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for pause := 3 * TickEvery; pause <= 2*DueWithin; pause += TickEvery {
+		for run := 2 * TickEvery; run <= findsWithin; run += TickEvery {
+			s := newScript(t)
+			s.outage("cut off", 2*DueWithin)
+			due := s.now.Add(DueWithin) // The cut heals now, and a change is acknowledged.
+			for ran := TickEvery; ran < findsWithin; ran += TickEvery {
+				next := s.now.Add(TickEvery)
+				if ran%run == 0 {
+					next = next.Add(pause)
+					ran += TickEvery // Whatever was on its way has arrived meanwhile.
+				}
+				// A query may read the view before the feed wakes.
+				if at := next.Add(-step); at >= due && max(s.now, due) < s.view.HoldFrom {
+					t.Fatalf("paused for %v after each %v, it answers %v after the change came due", pause, run, s.view.HoldFrom.Sub(due))
+				}
+				s.Tick(next)
+			}
+		}
 	}
 }
