@@ -84,6 +84,11 @@ func (r *router) query(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	start, end := *cmp.Or(q.Start, new(int64(placement.NoStart))), *cmp.Or(q.End, new(int64(placement.NoEnd)))
+	// To a plan, two zeros would mean any time.
+	if start >= end {
+		replyError(w, http.StatusBadRequest, fmt.Errorf("start %d is not before end %d", start, end))
+		return
+	}
 	send := func(ctx context.Context, request scatter.Request) (result, []uint64, error) {
 		// On a hybrid table the request's range is one half's. With the query's, a row that both halves have would count twice.
 		return r.send(ctx, request, filter{request.Start, request.End, q.PagePrefix})

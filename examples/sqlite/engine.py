@@ -93,13 +93,14 @@ def segments(request, connection):
 
 def fetch(segment):
     uri, content = segment["uri"], segment.get("content", "").lower()
-    for beside in map(pathlib.Path, [uri + "-wal", uri + "-journal"]):
+    real = os.path.realpath(uri)  # SQLite keeps its log beside a link's target.
+    for beside in map(pathlib.Path, [real + "-wal", real + "-journal"]):
         if beside.exists() and any(beside.read_bytes()[:8]):
             raise ValueError(f"{beside} has changes that the file lacks: publish a copy made by VACUUM INTO")
     # A file gets its name only once it is whole and checked, so a crash never leaves half a segment.
     with tempfile.TemporaryDirectory(dir=folder) as scratch:
         path, digest = pathlib.Path(scratch, "copy"), hashlib.sha256()
-        with open(uri, "rb") as source, open(path, "wb") as copy:
+        with open(real, "rb") as source, open(path, "wb") as copy:
             while block := source.read(1 << 20):
                 digest.update(block)
                 copy.write(block)

@@ -55,7 +55,7 @@ func TestTheExampleBrokerCountsAHybridTablesRowsOnce(t *testing.T) {
 		t.Errorf("got %+v, want 3 views", answer)
 	}
 
-	for _, unheeded := range []string{`"keys":["7"]`, `"payload":{"sql":"SELECT avg(ms) FROM views"}`, `"merge":{"max":["ms"]}`} {
+	for _, unheeded := range []string{`"keys":["7"]`, `"payload":{"sql":"SELECT avg(ms) FROM views"}`, `"merge":{"max":["ms"]}`, `"start":0,"end":0`} {
 		status, reply, err := post(t.Context(), c.Nodes(cluster.Router)[0].URL+"/v1/query", `{"table":"views","page_prefix":"/",`+unheeded+`}`)
 		if err != nil || status != http.StatusBadRequest {
 			t.Errorf("%s: got %d %s, %v", unheeded, status, reply, err)

@@ -72,7 +72,10 @@ func TestTheSQLiteExampleHoldsOnlyFilesThatItCanQuery(t *testing.T) {
 	}
 	e.load(1, sqliteFile(t, `CREATE TABLE events (time)`), sum, http.StatusInternalServerError, "SHA-256")
 	e.load(1, sqliteFile(t, `CREATE TABLE events (page)`), "1", http.StatusInternalServerError, "time")
-	e.load(1, sqliteFile(t, rows+`PRAGMA journal_mode=WAL; INSERT INTO events VALUES (1)`), "1", http.StatusInternalServerError, "-wal")
+	unmerged, link := sqliteFile(t, rows+`PRAGMA journal_mode=WAL; INSERT INTO events VALUES (1)`), filepath.Join(t.TempDir(), "link.db")
+	clustertest.Must(t, os.Symlink(unmerged, link))
+	e.load(1, unmerged, "1", http.StatusInternalServerError, "-wal")
+	e.load(1, link, "1", http.StatusInternalServerError, "-wal")
 	if left := testkit.Must(os.ReadDir(e.dir)); len(left) != 1 || left[0].Name() != "server" {
 		t.Errorf("the failed loads left %v", left)
 	}
