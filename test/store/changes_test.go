@@ -143,6 +143,15 @@ func TestIDsVersionGuardsAndForce(t *testing.T) {
 		f.expect(f.change(members[0], change), http.StatusOK)
 		f.expect(f.change(members[0], ops(each(segments[1001:2001], dropOf)...)), http.StatusOK)
 	})
+
+	t.Run("shrink allows it without force", func(t *testing.T) {
+		f := f.in(t)
+		segments := many("merged", 1100, "x")
+		f.apply(each(segments, add)...)
+		change := ops(each(segments[1:], dropOf)...)
+		change.Shrink = true
+		f.expect(f.change(members[0], change), http.StatusOK)
+	})
 }
 
 func TestASlowServerHoldsUpOnlyItsOwnChanges(t *testing.T) {

@@ -81,7 +81,7 @@ func (p *pass) change() (c client.Change, r Result, _ error) {
 	c.Ops = append(c.Ops, p.view.keptBoundaries(p.name)...)
 	c.IfVersion = &p.view.version
 	// The store takes a sharp shrink for a listing that broke off. This one is known to be whole.
-	c.Force = ops.CheckShrink(p.name, len(p.segments), len(p.data)) != nil && !p.view.isHalf(p.name)
+	c.Shrink = ops.CheckShrink(p.name, len(p.segments), len(p.data)) != nil
 	return c, r, nil
 }
 

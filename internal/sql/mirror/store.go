@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/placement"
-	"github.com/tidemark/tidemark/plan"
 )
 
 // loadPatience is longer than the store waits for loads by default, so that its reply says which one failed.
@@ -46,16 +45,6 @@ func (m *Mirror) view(ctx context.Context) (view, error) {
 			return view{}, fmt.Errorf("no member that answers has version %d", head.Version)
 		}
 	}
-}
-
-// isHalf reports whether a table is part of a hybrid one, whose guards a pass never forces.
-func (v view) isHalf(table string) bool {
-	for _, settings := range v.settings {
-		if history, live, hybrid := plan.HalvesOf(settings); hybrid && (history == table || live == table) {
-			return true
-		}
-	}
-	return false
 }
 
 // segmentsOf returns a table's lines by name, without their servers.
