@@ -3,6 +3,7 @@ package hybrid
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -54,10 +55,49 @@ func (s Step) dropped() dropped {
 		d.recent = max(d.recent, end)
 		d.sum += hashOf(segment.ID)
 	}
+	if s.Restores {
+		back := Step{Table: s.Table, Before: s.After, After: s.Before}
+		for _, segment := range back.movedOn(came, gone, d.earlier) {
+			d.sum -= hashOf(segment.ID)
+		}
+	} else {
+		for _, segment := range s.movedOn(gone, came, d.earlier) {
+			d.recent = max(d.recent, Boundary(s.After, s.Table))
+			d.sum += hashOf(segment.ID)
+		}
+	}
 	if d.sum == 0 {
 		d.recent = placement.NoStart
 	}
 	return d
+}
+
+// movedOn returns the open segments that go, and whose successors may lack their rows from between a time and the boundary.
+// A stream shows that it kept those by a sealed segment: a new one that starts before the boundary, or an earlier one that reaches it.
+func (s Step) movedOn(gone, came []placement.Segment, from int64) (moved []placement.Segment) {
+	boundary := Boundary(s.After, s.Table)
+	if boundary <= from || !slices.ContainsFunc(gone, func(segment placement.Segment) bool { return isOpen(&segment) }) {
+		return nil
+	}
+	sealed := map[int32]bool{}
+	for _, segment := range came {
+		if !isOpen(&segment) && segment.Start < boundary {
+			sealed[segment.Partition] = true
+		}
+	}
+	heirs := s.heirsOf(came, from)
+	for _, segment := range gone {
+		reaching := placement.Filter{Start: boundary - 1, End: placement.NoEnd}
+		kept := len(sealed) > 0
+		if segment.Partition != placement.NoPartition {
+			reaching.Partitions = []int32{segment.Partition}
+			kept = sealed[segment.Partition] || sealed[placement.NoPartition]
+		}
+		if isOpen(&segment) && segment.Start < boundary && !kept && heirs.succeed(&segment) && !hasSealed(s.live().before, reaching) {
+			moved = append(moved, segment)
+		}
+	}
+	return moved
 }
 
 func hashOf(id placement.SegmentID) uint64 {

@@ -2,7 +2,6 @@ package hybrid
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/placement"
@@ -15,7 +14,7 @@ import (
 func (s Step) checkHandover() error {
 	liveGone, liveCame := s.live().exchange()
 	historyGone, historyCame := s.history().exchange()
-	if err := checkBuiltFrom(historyCame, slices.Concat(liveGone, historyGone), liveCame); err != nil && !s.Declares && !s.Restores {
+	if err := s.checkBuiltFrom(trade{historyGone, historyCame, liveGone, liveCame}); err != nil && !s.Declares && !s.Restores {
 		advice := fmt.Sprintf(`add {"op":"backfill","table":%q} to the change`, s.Table)
 		if s.Imports {
 			advice = "import it with --backfill"
@@ -24,9 +23,9 @@ func (s Step) checkHandover() error {
 			s.Table, err, s.live().name, advice)
 	}
 	return s.unlessForced(func() error {
-		var handedOver times
+		var handedOver Times
 		if !s.Declares { // A backfill has no row of the live half.
-			handedOver = timesOf(historyCame)
+			handedOver = TimesOf(historyCame)
 		}
 		for segment := range s.unsucceeded(liveGone, liveCame, placement.NoStart) {
 			if !handedOver.meets(spanOf(segment)) {
@@ -35,36 +34,6 @@ func (s Step) checkHandover() error {
 		}
 		return nil
 	})
-}
-
-// checkBuiltFrom says why new history cannot all come from the segments that go, whose other rows stay live.
-func checkBuiltFrom(history, gone, live []placement.Segment) error {
-	if len(history) == 0 {
-		return nil
-	}
-	sources := timesOf(gone)
-	for i := range history {
-		if !sources.meets(spanOf(&history[i])) {
-			return fmt.Errorf("history segment %q takes the place of no other", history[i].Name)
-		}
-	}
-	// A live segment of another time has new rows, and none of theirs.
-	live = slices.DeleteFunc(slices.Clone(live), func(s placement.Segment) bool { return !sources.meets(spanOf(&s)) })
-	uncounted := func(s placement.Segment) bool { return s.Rows == 0 || isOpen(&s) }
-	if had, has := rowsOf(gone), rowsOf(history)+rowsOf(live); has > had && !slices.ContainsFunc(gone, uncounted) {
-		return fmt.Errorf("the new history makes %d rows out of %d", has, had)
-	}
-	return nil
-}
-
-// rowsOf leaves out growing segments, whose rows are an estimate.
-func rowsOf(segments []placement.Segment) (rows int64) {
-	for i := range segments {
-		if !segments[i].Growing {
-			rows += segments[i].Rows
-		}
-	}
-	return rows
 }
 
 // checkApart refuses to read both halves whole if they share a time, as a batch and its stream do.

@@ -15,10 +15,11 @@ func spanOf(s *placement.Segment) span { return span{s.Start, s.End} }
 func (s span) empty() bool         { return s.start >= s.end }
 func (s span) has(other span) bool { return s.start <= other.start && other.end <= s.end }
 
-// times is a set of spans that are in order, and do not touch.
-type times []span
+// Times is a set of spans that are in order, and do not touch.
+type Times []span
 
-func timesOf(segments []placement.Segment) (set times) {
+// TimesOf returns the times that some segments span.
+func TimesOf(segments []placement.Segment) (set Times) {
 	spans := make([]span, len(segments))
 	for i := range segments {
 		spans[i] = spanOf(&segments[i])
@@ -35,17 +36,20 @@ func timesOf(segments []placement.Segment) (set times) {
 }
 
 // after returns the spans that end after a time.
-func (t times) after(at int64) times {
+func (t Times) after(at int64) Times {
 	i, _ := slices.BinarySearchFunc(t, at, func(s span, at int64) int { return cmp.Or(cmp.Compare(s.end, at), -1) })
 	return t[i:]
 }
 
-func (t times) has(s span) bool {
+func (t Times) has(s span) bool {
 	rest := t.after(s.start)
 	return len(rest) > 0 && rest[0].has(s)
 }
 
-func (t times) meets(s span) bool {
+func (t Times) meets(s span) bool {
 	rest := t.after(s.start)
 	return len(rest) > 0 && rest[0].start < s.end
 }
+
+// Meet reports whether a segment has any of the times.
+func (t Times) Meet(s *placement.Segment) bool { return t.meets(spanOf(s)) }

@@ -58,6 +58,21 @@ func (s Step) unlessForced(checks ...func() error) error {
 	return nil
 }
 
+// Settings are those that say how a hybrid table is read.
+var Settings = []string{plan.SettingHistoryTable, plan.SettingLiveTable, plan.SettingHandover, plan.SettingBoundary}
+
+// Covers returns the time for which the step newly says that the history is whole. It may be empty.
+func (s Step) Covers() (history string, start, end int64) {
+	if plan.HandoverOf(s.settings()) != plan.ByTime {
+		return "", 0, 0
+	}
+	start = placement.NoStart
+	if !s.joins() {
+		start = Boundary(s.Before, s.Table)
+	}
+	return s.history().name, start, Boundary(s.After, s.Table)
+}
+
 // Joins reports whether settings make a hybrid table of other halves, or of another kind, than earlier ones did.
 func Joins(was, is placement.Attrs) bool {
 	differs := func(key string) bool { return was[key] != is[key] }
@@ -79,6 +94,19 @@ func (s Step) half(setting string) half {
 // Over returns the hybrid tables that a table is a half of.
 func Over(s *placement.Snapshot, table string) []string {
 	return slices.Concat(s.TablesSetTo(plan.SettingHistoryTable, table), s.TablesSetTo(plan.SettingLiveTable, table))
+}
+
+// ReadWhole returns a table, and the other half of each table that hands over by segments to it or from it.
+// A row that is in two of them counts twice.
+func ReadWhole(s *placement.Snapshot, table string) []string {
+	tables := []string{table}
+	for _, name := range Over(s, table) {
+		if settings := s.Table(name).Settings(); plan.HandoverOf(settings) == plan.BySegments {
+			tables = append(tables, settings[plan.SettingHistoryTable], settings[plan.SettingLiveTable])
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
 }
 
 // Boundary returns a hybrid table's boundary. It is NoStart if the table has none.

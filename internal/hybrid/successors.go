@@ -62,7 +62,7 @@ type heirs struct {
 
 // inheritance is what heirs take over of one partition.
 type inheritance struct {
-	times times
+	times Times
 	open  bool // Its open segments.
 }
 
@@ -114,7 +114,7 @@ func (h *heirs) inherit(number int32) inheritance {
 		// A new segment with no start has only the stream's next rows. One that comes back has those that were committed from it.
 		own = slices.DeleteFunc(own, func(s placement.Segment) bool { return isOpen(&s) && s.Start == placement.NoStart })
 	}
-	return inheritance{timesOf(own), open}
+	return inheritance{TimesOf(own), open}
 }
 
 func hasSealed(t *placement.Table, f placement.Filter) bool {

@@ -46,15 +46,41 @@ func (s Step) checkPush() error {
 // checkWithdrawal is the like of checkPush for a writer who takes the history's last period away.
 func (s Step) checkWithdrawal() error {
 	history, boundary := s.history(), Boundary(s.After, s.Table)
-	if s.Declares || s.Restores || endOf(history.after) >= min(endOf(history.before), boundary) {
+	if s.Restores || endOf(history.after) >= min(endOf(history.before), boundary) {
 		return nil
 	}
 	gone, _ := history.exchange()
-	if !timesOf(gone).meets(span{placement.NoStart, boundary}) {
+	if s.Declares {
+		return s.checkStillCovered(gone)
+	}
+	if !TimesOf(gone).meets(span{placement.NoStart, boundary}) {
 		return nil
 	}
 	return fmt.Errorf("%q would give up its last period, and still be read up to %s: add %s to the change, to say where the boundary is then",
 		history.name, Date(boundary), CoverOp(s.Table, boundary))
+}
+
+// checkStillCovered refuses a cover that leaves the boundary past segments that go from the history's end. One that only gets shorter passes.
+func (s Step) checkStillCovered(gone []placement.Segment) error {
+	history, live, boundary := s.history(), s.live(), Boundary(s.After, s.Table)
+	end := endOf(history.after)
+	for _, segment := range gone {
+		if segment.Start >= end && live.mayHave(span{segment.Start, min(segment.End, boundary)}) {
+			return fmt.Errorf("%q would give up its last period, with segment %q, and the rows that %q has of it would stay hidden: take the boundary back to %s with a cover",
+				history.name, segment.Name, live.name, Date(segment.Start))
+		}
+	}
+	return nil
+}
+
+// mayHave reports whether a half has a segment, growing or not, that meets a time after the step.
+func (h half) mayHave(time span) bool {
+	if !time.empty() {
+		for range h.after.Select(placement.Filter{Start: time.start, End: time.end}) {
+			return true
+		}
+	}
+	return false
 }
 
 func endOf(t *placement.Table) int64 {
@@ -80,7 +106,15 @@ func (s Step) checkLiveStart() error {
 }
 
 func (s Step) checkAdvance() error {
-	return s.checkCovered(span{Boundary(s.Before, s.Table), Boundary(s.After, s.Table)})
+	covered := span{Boundary(s.Before, s.Table), Boundary(s.After, s.Table)}
+	if err := s.checkCovered(covered); err != nil {
+		return err
+	}
+	if history, live := s.history(), s.live(); live.mayHave(covered) && !history.mayHave(covered) {
+		return fmt.Errorf("the boundary would move to %s, over a time of which %q has nothing, and hide any rows that %q has of it: add that period first",
+			Date(covered.end), history.name, live.name)
+	}
+	return nil
 }
 
 // checkCovered refuses a declaration that the placement belies. Most false ones it cannot.

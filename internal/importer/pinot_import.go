@@ -27,6 +27,7 @@ type pinotImport struct {
 	spool   bytes.Buffer            // The view, as compressed JSON Lines. A container may have no folder to write in.
 	stored  map[string]client.Table // The store's tables, beforehand.
 	servers []client.ClusterServer
+	seen    uint64 // The version of those.
 	read    uint64 // The version whose segments were read, if any were.
 	// replaced has the stored segments that Pinot has replaced, and that the store's own prune must drop.
 	replaced []client.Segment
@@ -48,6 +49,7 @@ func (p *placement) convertAndImport(ctx context.Context, store *client.Store, o
 		im.stored[t.Name] = t
 	}
 	im.servers = cluster.Servers
+	im.seen = cluster.Version
 	return im.commit(ctx)
 }
 
@@ -75,10 +77,9 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 			return checked, err
 		}
 	}
-	if len(first) > 0 {
-		if _, err := im.store.Apply(ctx, client.Change{Ops: first, Force: im.options.Force}); err != nil {
-			return done, err
-		}
+	prepared, err := im.prepare(ctx, first)
+	if err != nil {
+		return done, err
 	}
 
 	done, err = im.store.Import(ctx, im.converted(), im.options)
@@ -98,12 +99,18 @@ func (im *pinotImport) commit(ctx context.Context) (done client.ImportProgress, 
 	im.notes = notes
 	// The store may refuse a join, and the halves need their settings all the same. A half is
 	// emptied only now, since the other may have just been given its rows.
-	for _, change := range []client.Change{{Ops: settings}, {Ops: emptying, IfVersion: &im.read}, {Ops: joins}} {
+	const late = "the segments are imported; as for the settings, emptying of tables and joins that follow them: %w"
+	for _, change := range []client.Change{{Ops: settings, IfVersion: &prepared}, {Ops: emptying, IfVersion: &im.read}} {
 		if change.Force = im.options.Force; len(change.Ops) == 0 {
 			continue
 		}
 		if done.Version, err = im.store.Apply(ctx, change); err != nil {
-			return done, fmt.Errorf("the segments are imported; as for the settings, emptying of tables and joins that follow them: %w", err)
+			return done, fmt.Errorf(late, err)
+		}
+	}
+	if len(joins) > 0 {
+		if done.Version, err = im.join(ctx, joins, emptying); err != nil {
+			return done, fmt.Errorf(late, err)
 		}
 	}
 	return done, nil
@@ -173,9 +180,8 @@ func (im *pinotImport) checkAsAtBase(ctx context.Context, going []client.Segment
 	if len(going) == 0 {
 		return nil
 	}
-	const advice = "note the store's version, fetch Pinot's files again, and give that version as --base"
 	if im.options.Base == 0 {
-		return fmt.Errorf("to empty table %q could undo a later change: %s", going[0].Table, advice)
+		return fmt.Errorf("to empty table %q could undo a later change: %s", going[0].Table, fetchAgain)
 	}
 	dataOf := func(s client.Segment) string {
 		s.Replicas, s.Offline = nil, nil
@@ -199,7 +205,7 @@ func (im *pinotImport) checkAsAtBase(ctx context.Context, going []client.Segment
 	}
 	for _, s := range going {
 		if later[dataOf(s)] {
-			return fmt.Errorf("segment %q of table %q is newer than base %d, and the import would drop it: %s", s.Name, s.Table, im.options.Base, advice)
+			return fmt.Errorf("segment %q of table %q is newer than base %d, and the import would drop it: %s", s.Name, s.Table, im.options.Base, fetchAgain)
 		}
 	}
 	return nil

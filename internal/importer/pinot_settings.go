@@ -64,7 +64,9 @@ func (im *pinotImport) opsAfterSegments(done client.ImportProgress) (settings []
 			edits[plan.SettingPartitionFormer] = append(old.Former, old.Scheme).String()
 		}
 		op := settingsOp(t.Name, edits)
-		op.FromRows = edits[plan.SettingPartitionFunction] != ""
+		// The files vouch for their own segments only. Others that stay follow the scheme that the table had.
+		differs := func(key string) bool { return edits[key] != im.stored[t.Name].Settings[key] }
+		op.FromRows = edits[plan.SettingPartitionFunction] != "" && (!othersStay || differs(plan.SettingPartitionFunction) || differs(plan.SettingPartitionCount))
 		settings = append(settings, op)
 	}
 	return settings

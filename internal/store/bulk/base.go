@@ -50,7 +50,7 @@ func (c *checker) checkTable(table string, takes bool) error {
 	case base != 0:
 		return refusal.New(refusal.Changed, "the file's base, %d, is older than the log, and the data of table %q may have changed as late as version %d, "+
 			"which the import could undo. %s", base, table, data.Changed(), c.advice())
-	case isNew(c.head.Table(table)) && !premise.MayHaveBeenDropped(c.head, table):
+	case isNew(c.head.Table(table)) && premise.LastDropped(c.head, table) == 0:
 		return nil
 	}
 	return c.needsBase(table)

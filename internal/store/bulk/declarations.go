@@ -21,14 +21,18 @@ type declaration struct {
 	backfill    bool
 }
 
-// ops returns the ops that say so, which go in the version that has the import's data.
-func (d declaration) ops(head *placement.Snapshot) (said []client.Op) {
-	var names []string
+// hybrids returns those tables, in order.
+func (d declaration) hybrids(head *placement.Snapshot) (names []string) {
 	for _, half := range d.halves {
 		names = append(names, hybrid.Over(head, half)...)
 	}
 	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
+	return slices.Compact(names)
+}
+
+// ops returns the ops that say so, which go in the version that has the import's data.
+func (d declaration) ops(head *placement.Snapshot) (said []client.Op) {
+	for _, name := range d.hybrids(head) {
 		switch bySegments := plan.HandoverOf(head.Table(name).Settings()) == plan.BySegments; {
 		case bySegments && d.backfill:
 			said = append(said, client.Op{Op: client.OpBackfill, Segment: client.Segment{Table: name}})
@@ -80,7 +84,7 @@ func (c *checker) checkCovers() error {
 // declare returns the declaration's ops, unless a writer has taken anything from its grounds since the check.
 func (r *importRun) declare(head *placement.Snapshot) (said [][]byte, _ error) {
 	for table, joined := range r.declared.grounds(head) {
-		if table != joined.Name() { // To name the history is to be overtaken if it loses anything while servers load.
+		if table != joined.Name() { // A leader of the last release guards the history only if an op names it.
 			said = append(said, encode(setting(joined.Name(), map[string]string{plan.SettingHistoryTable: table})))
 		}
 		// The record alone would also count the ranges that this import has corrected.

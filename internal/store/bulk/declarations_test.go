@@ -21,7 +21,12 @@ func (m *rowModel) overtake(rival func()) {
 	m.Write = func(ctx context.Context, part intake.Part) (uint64, error) {
 		rival()
 		change := testkit.Must(part.Parse())
-		if err := new(premise.Readings).NewGuard(change, change.IfVersion, part.Job).Check(m.History, nil); err != nil {
+		premises := change.Premises(m.History, new(premise.Readings), part.Job)
+		_, head := m.History.Head()
+		if err := premises.CheckOps(head, nil); err != nil {
+			return 0, err
+		}
+		if err := premises.CheckEffects(testkit.Must(change.Evaluate(head, m.nextID)), head, nil); err != nil {
 			return 0, err
 		}
 		return m.write(ctx, part)

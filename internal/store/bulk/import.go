@@ -28,6 +28,11 @@ type Import struct {
 	counts   client.ImportProgress
 	servers  []string
 	declared declaration
+	prunes   bool
+	// isAccount means that it prunes and brings data: its file stands for all of its tables' rows.
+	isAccount  bool
+	effects    map[string]*effect // For each of the file's tables.
+	boundaries map[string]int64   // See [checker.noteBoundaries].
 	// data has the ops that add, replace or drop data, in these tables. moves has the rest,
 	// but for those in strict tables, which may need widenings first.
 	data, moves, strictMoves, widenings *spool

@@ -54,7 +54,7 @@ func TestARefusalAfterAnUnansweredAttemptLeavesTheOutcomeOpen(t *testing.T) {
 		"a fill":          {&stage.Order{Step: stage.Fill}, []error{no(refusal.Unavailable), no(refusal.Invalid)}, refusal.Invalid},
 		"overtaken":       {nil, []error{no(refusal.Unavailable), no(refusal.Changed)}, refusal.Changed},
 	} {
-		job := scripted(t, nil, c.outcomes...).Start(premise.Import(), 1)
+		job := scripted(t, nil, c.outcomes...).Start(premise.Import(false), 1)
 		if _, err := job.send(t.Context(), part{stage: c.stage}); !refusal.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %s", name, err, c.want)
 		}

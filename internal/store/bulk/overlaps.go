@@ -3,6 +3,7 @@ package bulk
 import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // Say that version 1 splits A into B and C, and version 2 drops B. A revert of both brings back A, and has no need to
@@ -57,14 +58,14 @@ func (r *reversion) tiedTo(refs []history.Ref, other premise.Job) func(history.R
 	return func(ref history.Ref) bool { return roots[theirs.root(ref)] }
 }
 
-// read returns the version up to which the job knows what others have changed, unless another revert has overtaken it by then.
-func (r *reversion) read() (uint64, error) {
+// read returns the head up to which the job knows what others have changed, unless another revert has overtaken it by then.
+func (r *reversion) read() (*placement.Snapshot, error) {
 	head, err := r.job.later.Read()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if len(r.job.later.Overlaps()) > r.overlaps {
-		return 0, errOvertaken
+		return nil, errOvertaken
 	}
-	return head.Version(), nil
+	return head, nil
 }

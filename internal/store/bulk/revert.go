@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -128,7 +129,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 	u := &undoer{
 		head: head, run: r.run, from: r.request.From, later: r.job.later, name: r.name, partial: r.request.Partial,
 		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{},
-		early: map[string]undoOp{}, late: map[string]undoOp{},
+		early: map[string]undoOp{}, late: map[string]undoOp{}, returning: map[string][]iter.Seq[*placement.Segment]{},
 	}
 	u.undoServers()
 	u.undoSegments()

@@ -80,10 +80,16 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	staged.stage = r.job.step(stage.Switch)
 	if len(settings) == 0 {
 		// The stage itself knows if a writer has overtaken it.
-		if staged.preparedOn, err = r.read(); err != nil {
+		head, err := r.read()
+		if err == nil && !r.request.Force {
+			err = u.checkRivals(head)
+		}
+		if err != nil {
 			return err
 		}
+		staged.preparedOn = head.Version()
 	}
+	staged.stage.Returning = sortedKeys(u.returning)
 	version, err := r.job.send(ctx, staged.with(settings))
 	if err != nil {
 		return err
@@ -125,7 +131,7 @@ func (r *reversion) fill(ctx context.Context, p part) error {
 	if later.Any() && slices.ContainsFunc(p.ops, func(op []byte) bool { return later.Has(subjectOf(op)) }) {
 		return errOvertaken
 	}
-	p.preparedOn = read
+	p.preparedOn = read.Version()
 	_, err = r.job.send(ctx, p)
 	return err
 }

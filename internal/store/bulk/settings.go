@@ -109,15 +109,29 @@ func (c *checker) noteSettings(table string, settings placement.Attrs) error {
 func (im *Import) checkSettings(head *placement.Snapshot) error {
 	for _, name := range sortedKeys(im.settings) {
 		table, wanted := head.Table(name), im.settings[name]
-		if table == nil || !im.tables[name] || im.force || im.job.later.Has(premise.Table(name)) {
+		if table == nil || !im.tables[name] && !im.renumbered[name] || im.force || im.job.later.Has(premise.Table(name)) {
 			continue
 		}
-		if plan.IsStrict(wanted) && !plan.IsStrict(table.Settings()) {
+		e := im.effects[name]
+		if ofAnother := e.foreign || e.exported != 0 && e.exported < premise.LastDropped(head, name); ofAnother && keysMayDiffer(table.Settings(), wanted) {
+			return errOtherKeys(name)
+		}
+		if im.tables[name] && plan.IsStrict(wanted) && !plan.IsStrict(table.Settings()) {
 			return refusal.New(refusal.NeedsForce, "in the file, table %q has %s=%s, and in the store it does not; set that first, or force if it is meant",
 				name, plan.SettingPolicy, wanted[plan.SettingPolicy])
 		}
 	}
 	return nil
+}
+
+// keysMayDiffer reports whether two tables both prune by keys, and do not show whether those are of one column.
+func keysMayDiffer(a, b placement.Attrs) bool {
+	return layoutOf(a).Prunes() && layoutOf(b).Prunes() && (a[ops.SettingColumn] == "" || b[ops.SettingColumn] == "")
+}
+
+func errOtherKeys(table string) error {
+	return refusal.New(refusal.NeedsForce, "the segments were partitioned for an earlier table %q, or for one in another store. If its keys were of another column, queries by keys would skip their rows: "+
+		`import them with no "partition" and no "settings"; or set force if the column is the same`, table)
 }
 
 // suited returns a new table's settings, less a requirement that no server meets: the file is from another fleet.

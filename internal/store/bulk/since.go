@@ -3,6 +3,7 @@ package bulk
 import (
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
@@ -22,7 +23,25 @@ type since struct {
 	dropped   map[string]uint64 // Tables, with the last version that dropped each.
 	// lostUntil has, for each table, the latest end of any of the base's segments that has gone or changed.
 	lostUntil map[string]int64
-	name      lines.Names
+	// boundaries has, in order, each version that made a table or changed its settings.
+	boundaries map[string][]boundaryBefore
+	name       lines.Names
+}
+
+// boundaryBefore is where a boundary was until a version.
+type boundaryBefore struct {
+	version  uint64
+	boundary int64
+}
+
+// boundaryAt returns where a hybrid table's boundary was at one of the bases.
+func (s *since) boundaryAt(head *placement.Snapshot, table string, base uint64) int64 {
+	for _, b := range s.boundaries[table] {
+		if b.version > base {
+			return b.boundary
+		}
+	}
+	return hybrid.Boundary(head, table)
 }
 
 // fate is what has become of one segment's name. It is zero if nothing has.
@@ -44,6 +63,7 @@ type fate struct {
 // readSince reads the entries that lead to head.
 func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[string]uint64) (*since, error) {
 	s := &since{bases: map[string]uint64{}, onlyAdded: map[string]bool{}, fates: map[history.Ref]fate{}, dropped: map[string]uint64{}, lostUntil: map[string]int64{}}
+	s.boundaries = map[string][]boundaryBefore{}
 	oldest, first := head.Version()-uint64(len(entries)), head.Version()
 	for table, base := range bases {
 		if base >= oldest {
@@ -86,6 +106,11 @@ func (s *since) read(step history.Step) {
 	for _, td := range step.Delta.Tables {
 		if td.Drop && follows(td.Name) {
 			s.dropped[td.Name] = version
+		}
+	}
+	for _, was := range step.Before.Tables {
+		if was.Drop || was.Settings != nil {
+			s.boundaries[was.Name] = append(s.boundaries[was.Name], boundaryBefore{version, declaredIn(was.Settings)})
 		}
 	}
 	// The log has effects and not ops, so all that a version gives may have the rows of all that it takes.

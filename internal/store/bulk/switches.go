@@ -174,6 +174,11 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 		return
 	}
 	u.undone.add(free)
+	if !all.gave {
+		for _, back := range backs {
+			u.noteReturning(back.Table, back.taken)
+		}
+	}
 	u.segments = append(u.segments, moves...)
 	u.switches = append(u.switches, backs...)
 	maps.Copy(u.renumbered, renumbered)

@@ -37,11 +37,11 @@ func (u *undoer) undoHybrid(name string) (why string) {
 	setLater := func(key string) bool { return u.later.Has(premise.Setting(name, key)) }
 
 	switch rejoins := hybrid.Joins(then, now); {
-	case u.later.Has(premise.Table(name)) || slices.ContainsFunc(hybridSettings, setLater):
+	case u.later.Has(premise.Table(name)) || slices.ContainsFunc(hybrid.Settings, setLater):
 		if rejoins {
 			was = placement.NoStart
 		}
-		if slices.ContainsFunc(hybridSettings, func(key string) bool { return then[key] != now[key] && now != nil && then != nil && !setLater(key) }) {
+		if slices.ContainsFunc(hybrid.Settings, func(key string) bool { return then[key] != now[key] && now != nil && then != nil && !setLater(key) }) {
 			return "its halves or its boundary have been set since, and only some of those settings would go back: join the halves yourself"
 		}
 		_, setInRun := u.run.before.Tables[name]
@@ -74,8 +74,6 @@ func (u *undoer) undoHybrid(name string) (why string) {
 	}
 	return ""
 }
-
-var hybridSettings = []string{plan.SettingHistoryTable, plan.SettingLiveTable, plan.SettingHandover, plan.SettingBoundary}
 
 func declaredIn(settings placement.Attrs) int64 {
 	if boundary, err := plan.ParseTime(settings[plan.SettingBoundary]); err == nil {

@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
@@ -34,6 +36,8 @@ type undoer struct {
 	parted     error           // Why the revert needs force for a hybrid table, if it does.
 	kept       int
 	keptNames  []string
+	// returning is by table; see [undoer.noteReturning].
+	returning map[string][]iter.Seq[*placement.Segment]
 	// keptData and undone are what the run did to the segments that the revert keeps, and to the others.
 	keptData, undone trade
 }
@@ -53,7 +57,7 @@ func (u *undoer) needsForce() error {
 			return err
 		}
 	}
-	return u.parted
+	return cmp.Or(u.parted, u.checkRivals(u.head))
 }
 
 // undoServers leaves servers that the run declared, which do no harm. Of those
@@ -129,6 +133,10 @@ func (u *undoer) undoSegments() {
 				todo = append(todo, step)
 			}
 		}
+		var net trade
+		for _, ref := range group {
+			net.add(u.run.tradeOf(ref))
+		}
 		var together unit
 		for _, step := range todo {
 			if step.blocked || step.moved || (broken && !u.partial) {
@@ -138,6 +146,9 @@ func (u *undoer) undoSegments() {
 			}
 			u.undone.add(u.run.tradeOf(step.ref))
 			together = append(together, step.op)
+			if step.op.returns && !net.gave {
+				u.noteReturning(step.ref.Table, slices.Values([]*placement.Segment{u.run.before.Segments[step.ref]}))
+			}
 			u.sizes[step.ref.Table] += step.growth
 			if step.op.renumbers {
 				u.renumbered[step.ref.Table] = true

@@ -146,7 +146,12 @@ func (w *world) timeSteps() map[string]func() {
 	return map[string]func(){
 		"push": func() {
 			to := w.boundary + w.upTo(w.now+1-w.boundary, "hours")
-			w.must(nil, []piece{w.batch(0, to), w.batch(1, to)}, cover(w.boundary, to))
+			batches := []piece{w.batch(0, to), w.batch(1, to)}
+			if to == w.boundary || slices.ContainsFunc(w.happened, func(r row) bool { return w.boundary <= r.hour && r.hour < to }) {
+				w.must(nil, batches, cover(w.boundary, to))
+			} else if w.try(nil, batches, cover(w.boundary, to)) != nil {
+				return // A period with no rows looks like a push that failed, and waits for the next.
+			}
 			moveTo(to)
 		},
 		"push one partition": func() { w.must(nil, []piece{w.batch(w.upTo(1, "partition"), w.now)}, cover(w.boundary, w.boundary)) },

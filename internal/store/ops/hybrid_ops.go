@@ -24,7 +24,13 @@ func (*coverOp) kind() string            { return "cover" }
 func (*coverOp) touch(func(history.Ref)) {}
 
 func buildCover(f *fields) (_ op, err error) {
-	o := &coverOp{table: f.Table, from: placement.NoStart}
+	o := &coverOp{table: f.Table, from: placement.NoStart, to: placement.NoStart}
+	if f.given&(fFrom|fTo) == 0 { // It leaves a table without a boundary.
+		return o, nil
+	}
+	if err := f.expect(fOp|fTable|fTo, fFrom); err != nil {
+		return nil, err
+	}
 	if f.given&fFrom != 0 {
 		if o.from, err = plan.ParseTime(f.from); err != nil {
 			return nil, fmt.Errorf(`field "from": %w`, err)
@@ -55,7 +61,7 @@ func (o *coverOp) apply(d *Draft) error {
 		return refusal.New(refusal.Changed, `"from" is not the boundary of hybrid table %q: an earlier period may be missing, or this one covered already. The next op would be %s`,
 			o.table, hybrid.CoverOp(o.table, present))
 	}
-	if text := t.settings[plan.SettingBoundary]; o.to != o.from || text == "" {
+	if text := t.settings[plan.SettingBoundary]; o.to != o.from || text == "" && o.to != placement.NoStart {
 		t.settings = merged(t.settings, map[string]string{plan.SettingBoundary: strconv.FormatInt(o.to, 10)})
 	}
 	t.op = d.op

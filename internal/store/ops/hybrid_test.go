@@ -152,6 +152,8 @@ func TestAJoinSaysHowItsHalvesMeet(t *testing.T) {
 func TestATableWithNoHistoryYetNeedsNoBoundary(t *testing.T) {
 	s := after(t, together(hours("new", 0, 48), joined(`,"handover":"time"`)))
 	expectRefusal(t, s.sequence(hours("old", 0, 24)), refusal.Invalid, `{"op":"cover","table":"h","to":TIME}`)
+	testkit.Check(s.sequence(together(hours("old", 1, 24), `{"op":"cover","table":"h"}`)))
+	expectRefusal(t, s.sequence(`{"op":"cover","table":"h","from":1}`), refusal.Malformed, `"to" is missing`)
 	testkit.Check(s.sequence(together(hours("old", 0, 24), `{"op":"cover","table":"h","to":"`+hybrid.Date(atHour(24))+`"}`)))
 	s.expectBoundary(t, 24)
 }

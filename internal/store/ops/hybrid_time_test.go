@@ -43,6 +43,15 @@ func TestOnlyACoverMovesTheBoundary(t *testing.T) {
 	})
 }
 
+func TestACoverHidesNoTimeOfAStreamThatTheHistoryLacks(t *testing.T) {
+	runHybridCases(t, twoDays(consumer("g")), map[string]hybridCase{
+		"a day that was not pushed": {nil, cover(48, 72), refusal.NeedsForce, "has nothing"},
+		"a day that was":            {[]string{together(hours("old", 50, 60), cover(48, 48))}, cover(48, 72), "", ""},
+		"the last day goes":         {nil, together(dropHours("old", 24), cover(48, 48)), refusal.NeedsForce, "take the boundary back"},
+		"the last day is trimmed":   {change: together(dropHours("old", 24), hours("old", 25, 47), cover(48, 48))},
+	})
+}
+
 func TestLiveRowsPastTheBoundaryGoOnlyToSuccessorsThatSpanThem(t *testing.T) {
 	const why = "nothing takes its place"
 	gone := dropHours("new", 40, in0)
@@ -76,13 +85,16 @@ func TestTheBoundaryDoesNotGoBackOverDroppedLiveRows(t *testing.T) {
 	const why = "cannot go back"
 	s := together(hours("new", 48, 60), hours("new", 60, 72), hours("new", 72, 96))
 	runHybridCases(t, twoDays(s), map[string]hybridCase{
-		"none was dropped":   {[]string{push(48, 72)}, together(dropHours("old", 48), cover(72, 48)), "", ""},
-		"some were":          {[]string{push(48, 72), dropHours("new", 48)}, cover(72, 48), refusal.NeedsForce, why},
-		"as far as those":    {[]string{push(48, 72), dropHours("new", 48)}, cover(72, 60), "", ""},
-		"before a push":      {[]string{push(48, 72), dropHours("new", 48), push(72, 96)}, cover(96, 48), refusal.NeedsForce, why},
-		"in the same change": {[]string{push(48, 72)}, together(dropHours("new", 48), cover(72, 48)), refusal.NeedsForce, why},
-		"they are compacted": {[]string{push(48, 72), together(dropHours("new", 48), dropHours("new", 60), hours("new", 47, 72))}, cover(72, 48), "", ""},
-		"to before the join": {nil, cover(48, 24), refusal.NeedsForce, why},
+		"none was dropped":      {[]string{push(48, 72)}, together(dropHours("old", 48), cover(72, 48)), "", ""},
+		"some were":             {[]string{push(48, 72), dropHours("new", 48)}, cover(72, 48), refusal.NeedsForce, why},
+		"as far as those":       {[]string{push(48, 72), dropHours("new", 48)}, cover(72, 60), "", ""},
+		"before a push":         {[]string{push(48, 72), dropHours("new", 48), push(72, 96)}, cover(96, 48), refusal.NeedsForce, why},
+		"in the same change":    {[]string{push(48, 72)}, together(dropHours("new", 48), cover(72, 48)), refusal.NeedsForce, why},
+		"they are compacted":    {[]string{push(48, 72), together(dropHours("new", 48), dropHours("new", 60), hours("new", 47, 72))}, cover(72, 48), "", ""},
+		"a stream is moved on":  {[]string{push(48, 96), consumer("g"), push(96, 120), together(dropConsumer, consumer("g2"))}, cover(120, 96), refusal.NeedsForce, why},
+		"a stream is committed": {[]string{push(48, 96), consumer("g"), push(96, 120), together(dropConsumer, hours("new", 97, 125), consumer("g2"))}, cover(120, 96), "", ""},
+		"past the boundary":     {[]string{push(48, 72), consumer("g"), together(dropConsumer, hours("new", 97, 125), consumer("g2"))}, cover(72, 48), "", ""},
+		"to before the join":    {nil, cover(48, 24), refusal.NeedsForce, why},
 	})
 }
 

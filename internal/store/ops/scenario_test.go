@@ -132,6 +132,7 @@ func (s *scenario) commit(body []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	draft.AddRecords(delta)
 	next, err := s.head.Seal(ledger.Record(s.head, delta, change.Force))
 	if err != nil {
 		return "", err

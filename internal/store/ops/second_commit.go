@@ -2,74 +2,142 @@ package ops
 
 import (
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/placement"
 )
 
 // Two writers may commit one growing segment. The second is refused for dropping a name that
-// is gone, unless the first has used that name again. Its rows would then count twice.
+// is gone, unless the first has used that name again: for the sealed segment, or for the successor.
+// This file refuses those by their effect, whichever ops spell it.
 
-// checkSecondCommits refuses each replace that may be a second commit. Force does not waive that, since a commit may need it for a server that is down.
-func (d *Draft) checkSecondCommits() error {
-	for i, o := range d.change.ops {
-		if replace, ok := o.(*replaceOp); ok && d.byName[replace.table].base.HasGrowing() {
-			if err := d.checkSecondCommit(replace); err != nil {
-				return d.blame(i, refusal.Invalid, err)
+// checkSecondCommits refuses what may be a second commit. Force does not waive that, since a commit may need it for a server that is down.
+func (d *Draft) checkSecondCommits(head *placement.Snapshot) error {
+	if d.change.OfJob { // Its base shows whether another writer has been there.
+		return nil
+	}
+	seals := sync.OnceValue(d.seals)
+	for _, s := range d.slots {
+		if !d.endsGrowing(s) || !seals() || d.isGuarded(s) {
+			continue
+		}
+		if s.exists && s.now.Growing {
+			return d.blame(s.op, refusal.Invalid, fmt.Errorf("the successor of growing segment %q has its name, so a second commit could not be told from the next one; "+
+				"give it a new name, or set if_version", s.now.Name))
+		}
+		if head.Fact(factKeptName(s.table.name, s.before.Name)) != "" {
+			return d.blame(s.op, refusal.Invalid, fmt.Errorf("growing segment %q has the name of one that was committed, so this may be a second commit of that one; "+
+				"set if_version to the version that you read", s.before.Name))
+		}
+	}
+	mayCommit := d.change.IfVersion == nil && slices.ContainsFunc(d.slots, func(s *slot) bool { return s.exists && s.put && !s.now.Growing })
+	for _, t := range d.tables {
+		if shown := head.Table(t.name); shown.HasGrowing() && !t.dropped {
+			if err := d.checkExtraStreams(t, shown, mayCommit); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-func (d *Draft) checkSecondCommit(o *replaceOp) error {
-	t := d.byName[o.table]
+func (s *slot) bringsSealed() bool { return s.exists && !s.now.Growing && !s.sameContent() }
+
+// seals looks in every table, since a commit may go straight to a history.
+func (d *Draft) seals() bool { return slices.ContainsFunc(d.slots, (*slot).bringsSealed) }
+
+// endsGrowing reports whether the change drops or replaces a growing segment.
+func (d *Draft) endsGrowing(s *slot) bool {
+	_, puts := d.change.ops[s.op].(*putOp)
+	return s.existed && s.before.Growing && (!s.exists || !s.sameContent() || s.put && !puts)
+}
+
+// isGuarded reports whether the change is refused anyway if the segment is not the one that its writer read.
+func (d *Draft) isGuarded(s *slot) bool {
+	replace, replaces := d.change.ops[s.op].(*replaceOp)
+	return d.change.IfVersion != nil || replaces && replace.unchangedSince != nil && slices.Contains(replace.drop, s.before.Name)
+}
+
+// checkExtraStreams refuses to drop or set a sealed segment, and give a partition one more growing segment beside another.
+// Outside a replace, that counts only in an unguarded change that spells out a sealed segment, and so may be a commit.
+func (d *Draft) checkExtraStreams(t *table, shown *placement.Table, mayCommit bool) error {
 	growth := map[int32]int{} // Growing segments begun, less those ended, by partition.
-	ended := map[string]bool{}
-	var droppedSealed string
-	for _, name := range o.drop {
-		if s := t.slots[name]; s.before.Growing {
+	var sealed string
+	var begun []*slot
+	for name, s := range t.slots {
+		wasGrowing := s.existed && s.before.Growing
+		if wasGrowing {
 			growth[s.before.Partition]--
-			ended[name] = true
-		} else if s.existed {
-			droppedSealed = name
+		} else if _, replaces := d.change.ops[s.op].(*replaceOp); s.existed && (!s.exists || s.put) && (replaces || mayCommit) {
+			sealed = max(sealed, name)
+		}
+		if s.exists && s.now.Growing {
+			growth[s.now.Partition]++
+			if !wasGrowing {
+				begun = append(begun, s)
+			}
 		}
 	}
-	var addsSealed bool
-	for _, l := range o.add {
-		if l.Growing {
-			growth[l.Partition]++
-		} else {
-			addsSealed = true
-		}
-	}
-	for _, l := range o.add {
-		if !l.Growing || l.Was != nil { // A revert brings back what stood side by side before.
+	slices.SortFunc(begun, func(a, b *slot) int { return strings.Compare(a.now.Name, b.now.Name) })
+	for _, s := range begun {
+		if sealed == "" || growth[s.now.Partition] <= 0 {
 			continue
 		}
-		if ended[l.Name] && addsSealed && d.change.IfVersion == nil {
-			return fmt.Errorf("the successor of growing segment %q has its name, so a second commit could not be told from the next one; "+
-				"give it a new name, or set if_version", l.Name)
-		}
-		if growth[l.Partition] <= 0 || droppedSealed == "" {
-			continue
-		}
-		if other, found := t.keepsGrowing(l.Partition); found {
-			return fmt.Errorf("segment %q is not growing, so another writer may have committed it already, "+
-				"and %q would read the stream beside %q; if that is meant, add it by an op of its own", droppedSealed, l.Name, other)
+		if other, found := t.keepsGrowing(shown, s.now.Partition); found {
+			return d.blame(s.op, refusal.Invalid, fmt.Errorf("segment %q is not growing, so another writer may have committed it already, "+
+				"and %q would read the stream beside %q; if that is meant, add it by a change of its own", sealed, s.now.Name, other))
 		}
 	}
 	return nil
 }
 
 // keepsGrowing returns a growing segment of a partition that outlasts the change.
-func (t *table) keepsGrowing(partition int32) (name string, found bool) {
-	if t.dropped {
-		return "", false
-	}
-	for g := range t.base.Select(openEnded) {
+func (t *table) keepsGrowing(shown *placement.Table, partition int32) (name string, found bool) {
+	for g := range shown.Select(openEnded) {
 		if s := t.slots[g.Name]; g.Growing && g.Partition == partition && (s == nil || s.exists && s.now.Growing) {
 			return g.Name, true
 		}
 	}
 	return "", false
+}
+
+// factKeptName is the key of the record that a growing segment has the name of one that was committed.
+func factKeptName(table, segment string) string {
+	return fmt.Sprintf("kept-name/%q/%s", table, segment)
+}
+
+// keptNames returns the facts that keep that record true. It lasts for as long as the name is a growing segment's.
+func (d *Draft) keptNames(head *placement.Snapshot) (facts []placement.Fact) {
+	record := func(table, segment, value string) {
+		if key := factKeptName(table, segment); head.Fact(key) != value {
+			facts = append(facts, placement.Fact{Key: key, Value: value})
+		}
+	}
+	seals := sync.OnceValue(d.seals)
+	for _, s := range d.slots {
+		switch {
+		case !d.endsGrowing(s):
+		case !s.exists || !s.now.Growing:
+			record(s.table.name, s.before.Name, "")
+		case seals():
+			record(s.table.name, s.before.Name, "true")
+		}
+	}
+	for _, t := range d.tables {
+		if !t.dropped && !t.switches {
+			continue
+		}
+		for old := range head.Table(t.name).Select(openEnded) {
+			if !old.Growing {
+				continue
+			}
+			if next, _ := t.base.Lookup(old.Name); t.dropped || !next.Growing {
+				record(t.name, old.Name, "")
+			}
+		}
+	}
+	return facts
 }

@@ -3,9 +3,11 @@ package ops
 import (
 	"iter"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -24,6 +26,11 @@ func (c *Change) Subjects() iter.Seq2[int, premise.Subject] {
 			subjects = appendSubjects(subjects[:0], o)
 			if o, sets := o.(*tableOp); sets && c.OfJob && o.setsColumnAlone() {
 				subjects = append(subjects, premise.Contents(o.name))
+			}
+			if _, switches := o.(switchOp); switches {
+				for _, table := range c.Stage.Tables {
+					subjects = append(subjects, premise.Table(table))
+				}
 			}
 			for _, s := range subjects {
 				if !yield(i, s) {
@@ -76,7 +83,14 @@ func appendSubjects(subjects []premise.Subject, o op) []premise.Subject {
 		for key := range o.settings {
 			subjects = append(subjects, premise.Setting(o.name, key))
 		}
+		if o.samples != nil || o.fromRows { // It speaks of the scheme that was read, and knows of no later refutation.
+			subjects = appendSettings(subjects, o.name, partition.SettingFunction, partition.SettingCount, partition.SettingChecked)
+		}
 		return subjects
+	case *coverOp:
+		return appendSettings(subjects, o.table, hybrid.Settings...)
+	case *backfillOp:
+		return appendSettings(subjects, o.table, hybrid.Settings...)
 	}
 	o.touch(func(ref history.Ref) {
 		subjects = append(subjects, premise.Segment(ref.Table, ref.Name))
@@ -86,6 +100,13 @@ func appendSubjects(subjects []premise.Subject, o op) []premise.Subject {
 			subjects = append(subjects, premise.Server(name))
 		}
 	})
+	return subjects
+}
+
+func appendSettings(subjects []premise.Subject, table string, keys ...string) []premise.Subject {
+	for _, key := range keys {
+		subjects = append(subjects, premise.Setting(table, key))
+	}
 	return subjects
 }
 

@@ -45,7 +45,7 @@ func TestOnlyWritersWhoseImportsWillNeedABaseAreListed(t *testing.T) {
 		{Writer: "made the table", Token: "import-ABCDEFGHIJKL-0-"},
 		{Writer: "refreshed it", Token: "import-ABCDEFGHIJKL-1-"},
 		{Writer: "refreshed it", Token: "import-ABCDEFGHIJKL-2-"},
-		{Writer: "gave a base", Token: string(premise.Import())},
+		{Writer: "gave a base", Token: string(premise.Import(false))},
 		{Writer: "made a change"},
 	} {
 		at, head := h.Head()

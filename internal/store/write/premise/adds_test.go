@@ -43,7 +43,7 @@ func TestTheRecordHasExactlyTheAddsSinceAnyBaseThatOnlyAddsHaveFollowed(t *testi
 				s = noted(s, "", placement.TableDelta{Name: "t", Put: segments(1)})
 				s = noted(s, "", placement.TableDelta{Name: "t", Remove: []string{fmt.Sprint(made)}})
 			default:
-				by, put := rapid.SampledFrom([]Job{"", Import()}).Draw(t, "by"), segments(rapid.IntRange(1, 2*addsPerPage).Draw(t, "adds"))
+				by, put := rapid.SampledFrom([]Job{"", Import(false)}).Draw(t, "by"), segments(rapid.IntRange(1, 2*addsPerPage).Draw(t, "adds"))
 				s = noted(s, by, placement.TableDelta{Name: "t", Put: put})
 				for _, segment := range put {
 					adds = append(adds, Add{segment.ID, s.Version(), by != ""})

@@ -27,9 +27,10 @@ func factDropped(table string) string {
 	return fmt.Sprintf("data-dropped/%04x", uint16(crc32.ChecksumIEEE([]byte(table))))
 }
 
-// MayHaveBeenDropped reports whether the record has a drop of a table with this name, or with one that shares its key.
-func MayHaveBeenDropped(s *placement.Snapshot, table string) bool {
-	return s.Fact(factDropped(table)) != ""
+// LastDropped returns the last version on record that dropped a table with this name, or with one that shares its key, or else 0.
+func LastDropped(s *placement.Snapshot, table string) uint64 {
+	version, _ := strconv.ParseUint(s.Fact(factDropped(table)), 10, 64)
+	return version
 }
 
 // Data says when a table's data last changed. Each version may be later than the true one, and is never earlier.
@@ -83,6 +84,7 @@ func NoteData(head *placement.Snapshot, d *placement.Delta, by Job) *placement.D
 		if td.Drop && td.Settings == nil && len(td.Put) == 0 {
 			facts = append(facts, placement.Fact{Key: factTable + td.Name}, placement.Fact{Key: factDropped(td.Name), Value: strconv.FormatUint(version, 10)})
 			facts = append(facts, forgetAdds(head, td.Name)...)
+			facts = append(facts, forgetRebuilds(head, td.Name)...)
 			continue
 		}
 		table := head.Table(td.Name)
@@ -116,7 +118,8 @@ func NoteData(head *placement.Snapshot, d *placement.Delta, by Job) *placement.D
 // effectOn reports whether td takes data from a table, which may be nil, and whether it gives any.
 func effectOn(table *placement.Table, td *placement.TableDelta) (takes, gives bool) {
 	if td.Take || td.Drop {
-		return table.Len() > 0, true // To compare two generations would take time in proportion to them.
+		// To compare two generations would take time in proportion to them.
+		return table.Len() > 0 || td.Drop && uncovers(table.Settings(), td.Settings), true
 	}
 	takes = len(td.Remove) > 0 || td.Settings != nil && uncovers(table.Settings(), td.Settings)
 	for i := range td.Put {

@@ -123,7 +123,11 @@ func (g *Guard) switched(e logentry.Entry) (changed []Subject, _ error) {
 		return nil, nil
 	}
 	switches, err := e.Switches()
+	meta, _ := history.DecodeMeta(e.Meta) // Whoever decodes the whole entry meets the error.
 	for _, w := range switches {
+		if g.job.prunes() && Job(meta.Token).IsImport() {
+			changed = append(changed, Imported(w.Table)) // The job will see whether it gave any.
+		}
 		for _, s := range g.change.Subjects() {
 			if s.kind == segment && s.table == w.Table && w.Changes(s.name) {
 				changed = append(changed, s)
@@ -159,12 +163,16 @@ func (g *Guard) index() {
 		if table, ok := s.Within(); ok && g.job != "" {
 			note(op, table)
 		}
-	}
-	for op, half := range g.change.Joins() {
 		switch {
-		case g.job.IsImport(): // It says that the history is whole.
-			note(op, Losses(half))
-		case g.job.IsRevert() && !g.change.Forced(): // It repeats what a writer once said of those tables as they were.
+		case s.kind != segment && s.kind != table:
+		case g.job.prunes(): // Its file is a whole account of the table, and so is the other's.
+			note(op, Imported(s.table))
+		case g.job.IsRevert():
+			note(op, Joined(s.table))
+		}
+	}
+	if g.job.IsRevert() && !g.change.Forced() {
+		for op, half := range g.change.Joins() { // It repeats what a writer once said of those tables as they were.
 			note(op, Contents(half))
 		}
 	}

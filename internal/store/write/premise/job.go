@@ -15,14 +15,25 @@ import (
 // itself: servers that came or went, and replicas that they lack or have loaded.
 const observer = "roster"
 
-const importPrefix = "import-"
+const (
+	importPrefix = "import-"
+	prunePrefix  = importPrefix + "prune-"
+)
 
 // Job names an import or a revert. Each of its changes has the name as its
 // [history.Meta.Token]. A plain change belongs to no job, which is the empty one.
 type Job string
 
 // Import returns the name of one run of an import.
-func Import() Job { return Job(importPrefix + rand.Text()[:12] + "-") }
+func Import(prunes bool) Job {
+	prefix := importPrefix
+	if prunes {
+		prefix = prunePrefix
+	}
+	return Job(prefix + rand.Text()[:12] + "-")
+}
+
+func (j Job) prunes() bool { return strings.HasPrefix(string(j), prunePrefix) }
 
 // IsImport reports whether j names an import.
 func (j Job) IsImport() bool { return strings.HasPrefix(string(j), importPrefix) }
@@ -85,11 +96,13 @@ func (j Job) Changed(step history.Step) iter.Seq[Subject] {
 			if !yield(subject) {
 				return
 			}
-			tablewide := Losses(edit.Table)
+			tablewide := last
 			if subject.kind == replicas {
 				tablewide = Moves(edit.Table)
+			} else if j != "" && edit.Before == nil && Job(step.Token).IsImport() {
+				tablewide = Imported(edit.Table)
 			}
-			if j != "" && edit.Before != nil && tablewide != last {
+			if tablewide != last {
 				last = tablewide
 				if !yield(tablewide) {
 					return

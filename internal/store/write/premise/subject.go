@@ -17,8 +17,10 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 type kind uint8
@@ -27,7 +29,8 @@ const (
 	segment kind = iota
 	replicas
 	moves
-	losses
+	imported
+	joined
 	setting
 	server
 	table
@@ -52,8 +55,11 @@ func Replicas(table, name string, id placement.SegmentID) Subject {
 // Moves changes, for a job, with the replicas of any segment of a table.
 func Moves(table string) Subject { return Subject{kind: moves, table: table} }
 
-// Losses changes, for a job, when any segment of a table is dropped, or changed other than by a move.
-func Losses(table string) Subject { return Subject{kind: losses, table: table} }
+// Imported changes, for a job, when an import gives a table a new segment.
+func Imported(table string) Subject { return Subject{kind: imported, table: table} }
+
+// Joined changes when a table is joined as a half of a hybrid table, anew or in another way.
+func Joined(half string) Subject { return Subject{kind: joined, table: half} }
 
 // Setting is one setting of a table.
 func Setting(table, key string) Subject { return Subject{kind: setting, table: table, name: key} }
@@ -150,6 +156,9 @@ func BesidesSegments(step history.Step) (changed []Subject) {
 			for _, key := range DifferingKeys(before[t.Name], t.Settings) {
 				changed = append(changed, Setting(t.Name, key))
 			}
+		}
+		if history, live, isHybrid := plan.HalvesOf(t.Settings); isHybrid && hybrid.Joins(before[t.Name], t.Settings) {
+			changed = append(changed, Joined(history), Joined(live))
 		}
 		changed = append(changed, Contents(t.Name))
 	}

@@ -46,6 +46,8 @@ type Order struct {
 	// Following is for Switch. It names the tables in which staged segments are to be on the
 	// servers of those that they replace, so that a move after the change's if_version refuses it.
 	Following []string `json:"following,omitempty"`
+	// Returning is for a revert's Switch. It names the tables that get back data which nothing had replaced.
+	Returning []string `json:"returning,omitempty"`
 }
 
 // The notes on a stage, kept as the settings of its table.

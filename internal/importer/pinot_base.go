@@ -1,0 +1,88 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/importer/pinot"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/partition"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// The store holds an import's lines to its base. This file holds the settings and the joins that go with them.
+
+const fetchAgain = "note the store's version, fetch Pinot's files again, and give that version as --base"
+
+// base is the version that the files were made from. With none given, only the import's own time is guarded.
+func (im *pinotImport) base() uint64 { return cmp.Or(im.options.Base, im.seen) }
+
+// prepare commits the ops that precede the segments, unless a writer has changed, since
+// the base, any setting that the import would. It returns a version up to which none has.
+func (im *pinotImport) prepare(ctx context.Context, first []client.Op) (uint64, error) {
+	var restated []client.Op // To name a setting is to bring it under if_version.
+	for _, t := range im.tables {
+		if present := im.settingsAtStake(t); len(present) > 0 {
+			restated = append(restated, settingsOp(t.Name, present))
+		}
+	}
+	if len(restated)+len(first) == 0 {
+		return im.seen, nil
+	}
+	return im.applySince(ctx, im.base(), append(restated, first...)...)
+}
+
+// settingsAtStake returns the present values of the settings that the import may change in a table that exists.
+func (im *pinotImport) settingsAtStake(t pinot.Table) map[string]string {
+	stored, exists := im.stored[t.Name]
+	if !exists || t.Segments == 0 {
+		return nil
+	}
+	present := map[string]string{}
+	for key, value := range t.Settings {
+		if stored.Settings[key] != value {
+			present[key] = stored.Settings[key]
+		}
+	}
+	layout, _ := partition.ParseLayout(stored.Settings) // The store has checked them.
+	if t.Settings[partition.SettingFunction] != "" && layout.Doubts(layout.Scheme) {
+		present[partition.SettingChecked] = stored.Settings[partition.SettingChecked]
+	}
+	return present
+}
+
+// join commits each join, unless its history has lost data since the base that the import has not replaced.
+func (im *pinotImport) join(ctx context.Context, joins, emptying []client.Op) (version uint64, err error) {
+	// A dry run is refused if a writer has undone any of the lines.
+	o := im.options
+	o.DryRun, o.Progress = true, nil
+	intact, err := im.store.Import(ctx, im.converted(), o)
+	if err != nil {
+		return 0, err
+	}
+	for _, op := range joins {
+		history, since := op.Settings[plan.SettingHistoryTable], im.base()
+		fills := func(t pinot.Table) bool { return t.Name == history && t.Segments > 0 }
+		if slices.ContainsFunc(im.tables, fills) || slices.ContainsFunc(emptying, func(drop client.Op) bool { return drop.Table == history }) {
+			since = intact.Version
+		}
+		if version, err = im.applySince(ctx, since, op); err != nil {
+			return 0, err
+		}
+	}
+	return version, nil
+}
+
+func (im *pinotImport) applySince(ctx context.Context, since uint64, ops ...client.Op) (uint64, error) {
+	version, err := im.store.Apply(ctx, client.Change{Ops: ops, IfVersion: &since, Force: im.options.Force})
+	var body struct{ Code refusal.Code }
+	if no, refused := errors.AsType[*client.Error](err); refused && json.Unmarshal(no.Body, &body) == nil && body.Code == refusal.Changed {
+		return 0, fmt.Errorf("%w: %s", err, fetchAgain)
+	}
+	return version, err
+}

@@ -1,0 +1,151 @@
+package bulk
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+// A later writer can bring a file's rows, or build on those that it takes, and touch none of its names.
+
+// effect is what an import does to one table.
+type effect struct {
+	added reach // By new names.
+	taken reach // From the names that go, or get other data.
+	// exported is the version of this store's that its lines have, or 0. A request's base does not override it.
+	exported  uint64
+	rollsBack bool // The request's base is later than that.
+	foreign   bool // Its lines are another store's.
+}
+
+// reach runs from the earliest start to the latest end of some segments.
+type reach struct{ start, end int64 }
+
+var nowhere = reach{placement.NoEnd, placement.NoStart}
+
+func (r *reach) extend(start, end int64) { *r = reach{min(r.start, start), max(r.end, end)} }
+
+func (r reach) meets(start, end int64) bool { return max(r.start, start) < min(r.end, end) }
+
+// noteOrigin starts the effect on a line's table, with where the line is from.
+func (c *checker) noteOrigin(line *judged) {
+	e := c.effects[line.Table]
+	if e == nil {
+		e = &effect{added: nowhere, taken: nowhere}
+		c.effects[line.Table] = e
+	}
+	if line.Store != "" && line.Store != c.job.Identity {
+		e.foreign = true
+	} else if line.Base != 0 {
+		e.exported = min(line.Base, cmp.Or(e.exported, line.Base))
+		e.rollsBack = c.options.Base > e.exported
+	}
+}
+
+// noteBoundaries keeps where each boundary over the file's tables was at its base.
+func (c *checker) noteBoundaries() {
+	for _, name := range c.declared.hybrids(c.head) {
+		settings := c.head.Table(name).Settings()
+		history := settings[plan.SettingHistoryTable]
+		e, base := c.effects[history], c.bases[history]
+		_, logged := c.since.bases[history]
+		switch {
+		case e == nil:
+		case logged:
+			c.boundaries[name] = c.since.boundaryAt(c.head, name, base)
+		case c.declared.wholeBefore == nil, premise.DataOf(c.head, history).Given <= base, e.added == nowhere, !c.head.Table(history).Overlaps(e.added.start, e.added.end):
+			// The log does not show where it was, but no other push of that time can have moved it.
+			c.boundaries[name] = hybrid.Boundary(c.head, name)
+		}
+	}
+}
+
+// pushedSince returns a hybrid table whose boundary has passed history that the file adds, since the file's base.
+// Another writer has then said that the history has every row of that time.
+func (im *Import) pushedSince(head *placement.Snapshot) (name string, found bool) {
+	for _, name := range im.declared.hybrids(head) {
+		was, known := im.boundaries[name]
+		if !known {
+			was = placement.NoStart
+		}
+		settings := head.Table(name).Settings()
+		if e := im.effects[settings[plan.SettingHistoryTable]]; e != nil && e.added.meets(was, declaredIn(settings)) {
+			return name, true
+		}
+	}
+	return "", false
+}
+
+// checkEffects judges the whole file against the versions since its base.
+func (c *checker) checkEffects() error {
+	c.noteBoundaries()
+	if name, found := c.pushedSince(c.head); found {
+		return refusal.New(refusal.Changed, "the file adds history at a time that hybrid table %q may have covered since the file's base, so its rows could count twice. "+
+			"Nothing was changed. If the history lacks them, give the present version as the base: --base %d, or base=%[2]d", name, c.head.Version())
+	}
+	return c.checkHalves(c.head)
+}
+
+// checkRivals judges it again, against the versions up to head.
+func (r *importRun) checkRivals(head *placement.Snapshot) error {
+	if name, found := r.pushedSince(head); found {
+		return r.outOfDate(premise.Setting(name, plan.SettingBoundary))
+	}
+	for _, table := range r.declared.halves {
+		if subject := premise.Imported(table); r.isAccount && r.job.later.Has(subject) { // See [checker.spares].
+			return r.outOfDate(subject)
+		}
+	}
+	return cmp.Or(r.checkSettings(head), r.checkHalves(head))
+}
+
+// checkHalves asks for force if the import would leave a hybrid table's halves at odds, in a way that only its file and options show.
+func (im *Import) checkHalves(head *placement.Snapshot) error {
+	if im.force {
+		return nil
+	}
+	for _, name := range im.declared.hybrids(head) {
+		settings := head.Table(name).Settings()
+		history, live, _ := plan.HalvesOf(settings)
+		var why string
+		if plan.HandoverOf(settings) == plan.BySegments {
+			why = im.partsHandover(head, history, live)
+		} else {
+			why = im.leavesCovered(history, declaredIn(settings))
+		}
+		if why != "" {
+			return refusal.New(refusal.NeedsForce, "hybrid table %q: %s; or set force if that is meant", name, why)
+		}
+	}
+	return nil
+}
+
+// leavesCovered says if the import takes history from before the boundary, at a time for which its caller does not call that whole.
+func (im *Import) leavesCovered(history string, boundary int64) (why string) {
+	e, whole := im.effects[history], im.declared.wholeBefore
+	if e == nil || whole == nil || !e.taken.meets(*whole, boundary) {
+		return ""
+	}
+	return fmt.Sprintf("%q would give up data after %s, before which alone it is said to be whole, and still be read up to %s: "+
+		"first take the boundary back with `tidemark table cover`, or, if it stays whole, give the boundary to --history-whole-before", history, hybrid.Date(*whole), hybrid.Date(boundary))
+}
+
+// partsHandover says if an export would take one half back over a handover, and leave the other.
+func (im *Import) partsHandover(head *placement.Snapshot, history, live string) (why string) {
+	inHistory, inLive := im.effects[history], im.effects[live]
+	lastHandover := min(premise.DataOf(head, history).Changed(), premise.DataOf(head, live).Taken) // At the latest.
+	predates := func(e *effect) bool { return e != nil && e.rollsBack && e.exported < lastHandover }
+	const advice = "revert the handovers instead, or import an export of both halves with --prune"
+	switch {
+	case predates(inLive) && (inLive.added != nowhere || inLive.taken != nowhere) && (inHistory == nil || !im.prunes):
+		return fmt.Sprintf("%q would get back rows that %q may have taken over since the export, so they would count twice: %s", live, history, advice)
+	case predates(inHistory) && inHistory.taken != nowhere && inLive == nil:
+		return fmt.Sprintf("%q would give up rows that it may have taken over from %q since the export: %s", history, live, advice)
+	}
+	return ""
+}

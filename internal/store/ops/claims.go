@@ -1,0 +1,184 @@
+package ops
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
+	"github.com/tidemark/tidemark/internal/store/log/history"
+	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Premises judges one change against all that was committed after its writer read the store. What its
+// ops name, it checks beforehand. What it claims by its effect, it checks on the draft.
+type Premises struct {
+	change  *Change
+	job     premise.Job
+	history *history.History
+	names   *premise.Guard
+	claims  map[claimKey]*premise.ClaimGuard
+}
+
+type claimKey struct {
+	op    int
+	need  premise.Need
+	table string
+}
+
+// opClaim is a claim, with the op to blame for it.
+type opClaim struct {
+	op int
+	premise.Claim
+}
+
+// Premises starts to judge the change, which may be part of a job.
+func (c *Change) Premises(h *history.History, readings *premise.Readings, job premise.Job) *Premises {
+	p := &Premises{change: c, job: job, history: h, names: readings.NewGuard(c, c.IfVersion, job)}
+	if c.Background {
+		p.names.HeedWritersOnly()
+	}
+	return p
+}
+
+// CheckOps refuses the change unless its if_version, and each op's unchanged_since, hold
+// for what the ops name. The history reaches tip with the recent entries.
+func (p *Premises) CheckOps(tip *placement.Snapshot, recent []logentry.Entry) error {
+	if err := p.names.Check(p.history, recent); err != nil {
+		return err
+	}
+	for op, claim := range p.change.rebuilds(tip) {
+		if err := p.check(opClaim{op, claim}, tip, recent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckEffects refuses the change unless the claims of its draft hold at tip.
+func (p *Premises) CheckEffects(d *Draft, tip *placement.Snapshot, recent []logentry.Entry) error {
+	for _, claim := range slices.Concat(d.coverClaims, d.dataClaims) {
+		if err := p.check(claim, tip, recent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Premises) check(c opClaim, tip *placement.Snapshot, recent []logentry.Entry) error {
+	key := claimKey{c.op, c.Need, c.Table}
+	if p.claims == nil {
+		p.claims = map[claimKey]*premise.ClaimGuard{}
+	}
+	if p.claims[key] == nil {
+		p.claims[key] = &premise.ClaimGuard{Job: p.job}
+	}
+	if err := p.claims[key].Check(c.Claim, p.history, recent, tip); err != nil {
+		return p.change.Blame(c.op, refusal.Changed, err)
+	}
+	return nil
+}
+
+// claimCovered notes that a step says the history is whole for some time, by a cover or a join.
+// That was said of the history as it was at if_version.
+func (d *Draft) claimCovered(step hybrid.Step) {
+	if table, start, end := step.Covers(); start < end && d.change.IfVersion != nil {
+		claim := premise.Claim{Need: premise.Kept, Table: table, Start: start, End: end, Since: *d.change.IfVersion}
+		d.coverClaims = append(d.coverClaims, opClaim{d.byName[step.Table].op, claim})
+	}
+}
+
+// claimNewData notes that the rows which the change brings were not listed at its if_version, and must not have come since.
+func (d *Draft) claimNewData() {
+	c := d.change
+	if c.IfVersion == nil || c.OfJob && !c.restores() { // An import's is not the version that its file was made from.
+		return
+	}
+	for _, t := range d.tables {
+		if c.OfJob {
+			d.claimReturning(t)
+		} else {
+			d.claimAdded(t)
+		}
+	}
+}
+
+func (d *Draft) claimAdded(t *table) {
+	claim := premise.Claim{Need: premise.NotRebuilt, Table: t.name, Start: placement.NoEnd, End: placement.NoStart, Since: *d.change.IfVersion}
+	for _, s := range t.slots {
+		if s.bringsSealed() {
+			claim.Start, claim.End = min(claim.Start, s.now.Start), max(claim.End, s.now.End)
+		}
+	}
+	if claim.Start < claim.End {
+		d.dataClaims = append(d.dataClaims, opClaim{t.op, claim})
+	}
+}
+
+func (d *Draft) claimReturning(t *table) {
+	resembles := d.resemblesReturning(t)
+	if resembles == nil || d.change.Force {
+		return
+	}
+	for _, name := range hybrid.ReadWhole(d.head, t.name) {
+		claim := premise.Claim{Need: premise.NotReloaded, Table: name, Since: *d.change.IfVersion, Resembles: resembles}
+		d.dataClaims = append(d.dataClaims, opClaim{t.op, claim})
+	}
+}
+
+// resemblesReturning returns a [premise.Claim.Resembles] for the names that a revert gives back to a table, or nil if there are none.
+func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
+	var returning []placement.Segment
+	if t.switches && slices.Contains(d.change.Stage.Returning, t.name) {
+		// There may be millions, so only those of the other's time are read.
+		return func(other *placement.Segment) bool {
+			resembles := premise.Resembling([]placement.Segment{*other})
+			for s := range t.base.Select(placement.Filter{Start: other.Start, End: other.End}) {
+				if resembles(&s) && !d.head.Table(t.name).Has(&s) {
+					return true
+				}
+			}
+			return false
+		}
+	}
+	for _, s := range t.slots {
+		if _, replaces := d.change.ops[s.op].(*replaceOp); s.exists && !s.existed && !replaces {
+			returning = append(returning, s.now)
+		}
+	}
+	if len(returning) == 0 {
+		return nil
+	}
+	return premise.Resembling(returning)
+}
+
+// rebuilds yields, with its index, the span of each replace that has unchanged_since.
+func (c *Change) rebuilds(head *placement.Snapshot) iter.Seq2[int, premise.Claim] {
+	return func(yield func(int, premise.Claim) bool) {
+		for i, o := range c.ops {
+			if o, is := o.(*replaceOp); is && o.unchangedSince != nil && !yield(i, o.span(head.Table(o.table))) {
+				return
+			}
+		}
+	}
+}
+
+// span runs from the earliest start to the latest end of the sealed segments that o drops or adds.
+func (o *replaceOp) span(t *placement.Table) premise.Claim {
+	span := premise.Claim{Need: premise.Unchanged, Table: o.table, Start: placement.NoEnd, End: placement.NoStart, Since: *o.unchangedSince}
+	for _, name := range o.drop {
+		if s, found := t.Lookup(name); s.Growing {
+			span.Growing = append(span.Growing, name)
+		} else if found {
+			span.Start, span.End = min(span.Start, s.Start), max(span.End, s.End)
+		}
+	}
+	for _, l := range o.add {
+		if !l.Growing {
+			span.Start, span.End = min(span.Start, l.Start), max(span.End, l.End)
+		}
+	}
+	return span
+}

@@ -1,0 +1,60 @@
+package premise
+
+import (
+	"encoding/binary"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/protocol/varint"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// The log has effects and not ops, so a guarded rebuild leaves a fact: its version, and the ranges that it took.
+
+func factRebuilt(table string) string { return "rebuilt/" + table }
+
+// RebuildFacts returns the record of the [Unchanged] claims of a version.
+func RebuildFacts(version uint64, claims iter.Seq2[int, Claim]) (facts []placement.Fact) {
+	values := map[string][]byte{}
+	for _, c := range claims {
+		if values[c.Table] == nil {
+			values[c.Table] = binary.AppendUvarint(nil, version)
+		}
+		values[c.Table] = binary.AppendVarint(binary.AppendVarint(values[c.Table], c.Start), c.End)
+	}
+	for _, table := range slices.Sorted(maps.Keys(values)) {
+		facts = append(facts, placement.Fact{Key: factRebuilt(table), Value: string(values[table])})
+	}
+	return facts
+}
+
+// forgetRebuilds returns the fact that ends the record of a table that is dropped, if it has one.
+func forgetRebuilds(head *placement.Snapshot, table string) []placement.Fact {
+	if lastRebuild(head, table) == 0 {
+		return nil
+	}
+	return []placement.Fact{{Key: factRebuilt(table)}}
+}
+
+func lastRebuild(s *placement.Snapshot, table string) uint64 {
+	in := varint.NewCursor([]byte(s.Fact(factRebuilt(table))))
+	return in.Uint()
+}
+
+// rebuilds reports whether a delta has a guarded rebuild of any of a claim's range.
+func rebuilds(d *placement.Delta, c *Claim) bool {
+	key := factRebuilt(c.Table)
+	for _, fact := range d.Facts {
+		if fact.Key != key {
+			continue
+		}
+		in := varint.NewCursor([]byte(fact.Value))
+		for in.Uint(); in.Len() > 0; {
+			if start, end := in.Int(), in.Int(); start < c.End && c.Start < end {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,213 @@
+package sequencer_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/store/bulk"
+	"github.com/tidemark/tidemark/internal/store/write/intake"
+	"github.com/tidemark/tidemark/internal/store/write/sequencer"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+// store is a real sequencer, with real imports and reverts. Its writers have all read one version.
+type store struct {
+	bulk.Member
+	t    *testing.T
+	base uint64
+}
+
+// A write is a change, an import or a revert. Its new segments go to a server.
+type write func(s *store, server string) error
+
+func newStore(t *testing.T, earlier ...write) *store {
+	rig := sequencer.NewRig(t)
+	s := &store{t: t}
+	s.Member = bulk.Member{History: rig.History(), Sync: func(context.Context) error { return nil }, Write: func(ctx context.Context, part intake.Part) (uint64, error) {
+		return rig.Sequencer().Submit(ctx, testkit.Must(part.Parse()), sequencer.Request{Job: part.Job})
+	}}
+	for _, w := range earlier {
+		testkit.Check(w(s, "a"))
+		s.base = s.History.Extent().Head
+	}
+	return s
+}
+
+func (s *store) fill(text, server string) string {
+	return strings.NewReplacer("BASE", fmt.Sprint(s.base), "SERVER", server).Replace(text)
+}
+
+// state describes all that a query could tell.
+func (s *store) state() string {
+	_, head := s.History.Head()
+	var lines []string
+	for table := range head.Tables() {
+		lines = append(lines, fmt.Sprint(table.Name(), table.Settings()))
+		for segment := range table.All() {
+			lines = append(lines, fmt.Sprint(table.Name(), "/", segment.Name, " ", segment.Rows))
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "\n")
+}
+
+func changeWith(fields string, ops ...string) write {
+	return func(s *store, server string) error {
+		_, err := s.Write(s.t.Context(), intake.Part{Body: []byte(s.fill(`{`+fields+`"ops":[`+strings.Join(ops, ",")+`]}`, server))})
+		return err
+	}
+}
+
+func change(ops ...string) write  { return changeWith("", ops...) }
+func guarded(ops ...string) write { return changeWith(`"if_version":BASE,`, ops...) }
+
+func importOf(options client.ImportOptions, lines ...string) write {
+	return func(s *store, server string) error {
+		options := options
+		options.Base = s.base
+		im, err := s.Import(s.t.Context(), strings.NewReader(s.fill(strings.Join(lines, "\n"), server)), options, s.t.TempDir())
+		if err != nil {
+			return err
+		}
+		defer im.Close()
+		if last := im.Commit(s.t.Context(), func(client.ImportProgress) {}); !last.Done {
+			return errors.New(last.Error)
+		}
+		return nil
+	}
+}
+
+// revert undoes the version that is so many before the base.
+func revert(back uint64) write {
+	return func(s *store, _ string) error {
+		_, err := s.Revert(s.t.Context(), client.Revert{From: s.base - back, To: s.base - back})
+		return err
+	}
+}
+
+// line is a segment of a day. Day n starts at 100n.
+func line(table, name string, day int) string {
+	return fmt.Sprintf(`{"table":%q,"segment":%q,"start":%d,"end":%d,"rows":50,"replicas":["SERVER"]}`, table, name, 100*day, 100*day+100)
+}
+
+func with(fields, line string) string { return "{" + fields + "," + line[1:] }
+
+// large pads a line, so that its import is staged.
+func large(line string) string { return with(`"bytes":1`+strings.Repeat(" ", 1<<20), line) }
+
+func add(table, name string, day int) string { return with(`"op":"add"`, line(table, name, day)) }
+
+func drop(table, name string) string {
+	return fmt.Sprintf(`{"op":"drop","table":%q,"segment":%q}`, table, name)
+}
+
+func cover(from, to int) string {
+	return fmt.Sprintf(`{"op":"cover","table":"h","from":%d,"to":%d}`, 100*from, 100*to)
+}
+
+func set(table, settings string) string {
+	return fmt.Sprintf(`{"op":"table","table":%q,"settings":{%s}}`, table, settings)
+}
+
+func join(settings string) string {
+	return set("h", `"history_table":"old","live_table":"new",`+settings)
+}
+
+func joinAt(day int) string { return join(fmt.Sprintf(`"handover":"time","boundary":%d`, 100*day)) }
+
+func rebuild(name, dropped string) string {
+	return `{"op":"replace","table":"t","unchanged_since":BASE,"drop":[` + dropped + `],"add":[{"segment":"` + name + `","start":100,"end":200,"replicas":["SERVER"]}]}`
+}
+
+func wholeBefore(day int64) client.ImportOptions {
+	return client.ImportOptions{HistoryWholeBefore: new(100 * day)}
+}
+
+var prune = client.ImportOptions{Prune: true}
+
+const (
+	stream     = `{"op":"add","table":"new","segment":"stream","growing":true,"replicas":["SERVER"]}`
+	bySegments = `"handover":"segments","boundary":""`
+	scheme     = `"partition_function":"murmur2","partition_count":"4"`
+	fromRows   = `{"op":"table","table":"t","from_rows":true}`
+)
+
+// The last write of each case is true of the base, and is accepted there. After its rival it would lose rows, or count them twice.
+func TestAWriteIsRefusedOnceARivalHasMadeItFalse(t *testing.T) {
+	byTime := change(add("old", "day-1", 1), add("new", "part-2", 2), add("new", "part-3", 3), joinAt(2))
+	pushed := change(add("old", "day-2", 2), cover(2, 3))
+	push := importOf(wholeBefore(3), line("old", "day-2", 2))
+	part := change(add("old", "am", 2), cover(2, 2))
+	keyed := func(name string) write {
+		return change(with(`"partition":1`, add("t", name, 1)), set("t", scheme), fromRows)
+	}
+	rollBack := func(options client.ImportOptions, line string) write {
+		return func(s *store, server string) error {
+			now := *s
+			now.base = s.History.Extent().Head
+			return importOf(options, s.fill(with(`"base":BASE`, line), server))(&now, server)
+		}
+	}
+	for name, c := range map[string]struct {
+		earlier     []write
+		rival, last write
+		why         string
+	}{
+		"a cover, after the boundary went there and back": {[]write{byTime, part}, inTurn(change(cover(2, 3)), change(cover(3, 2))), guarded(cover(2, 3)), `setting "boundary"`},
+		"a cover, after a part was reverted":              {[]write{byTime, part}, revert(0), guarded(add("old", "pm", 2), cover(2, 3)), `segment "am"`},
+		"a join, after a part was dropped":                {[]write{change(add("old", "am", 2), add("old", "pm", 2), stream)}, change(drop("old", "am")), guarded(joinAt(3)), `segment "am"`},
+		"a push, after another":                           {[]write{byTime}, importOf(wholeBefore(3), line("old", "other", 2)), push, "covered since"},
+		"a push, after another that has left the log":     {[]write{byTime}, inTurn(importOf(wholeBefore(3), line("old", "other", 2)), trim), push, "covered since"},
+		"a push, after a join took it back":               {[]write{byTime}, inTurn(push, change(`{"op":"drop_table","table":"h"}`, joinAt(2))), push, "lost data or a cover"},
+		"a prune of a part, after it was covered":         {[]write{byTime, part}, change(cover(2, 3)), importOf(client.ImportOptions{Prune: true, HistoryWholeBefore: new(int64(200))}, line("old", "day-1", 1)), "said to be whole"},
+		"a push's revert, after a new handover":           {[]write{byTime, pushed}, inTurn(change(drop("new", "part-2")), change(join(bySegments))), revert(0), "has joined"},
+		"a live drop's revert, after a new handover":      {[]write{byTime, pushed, change(drop("new", "part-2"))}, change(join(bySegments)), revert(0), "has joined"},
+		"a drop's revert, after a reload":                 {[]write{change(add("t", "day", 1)), change(drop("t", "day"))}, change(add("t", "again", 1)), revert(0), "count twice"},
+		"an add, after a rebuild":                         {[]write{change(add("t", "am", 1))}, change(rebuild("day", `"am"`)), guarded(add("t", "pm", 1)), "rebuilt that time"},
+		"from_rows, after a new count":                    {[]write{keyed("day")}, change(set("t", `"partition_count":"8"`)), guarded(fromRows), `setting "partition_`},
+		"an export, after a handover": {
+			[]write{change(add("new", "part-2", 2), join(bySegments))}, change(drop("new", "part-2"), add("old", "day-2", 2)),
+			rollBack(prune, line("new", "part-2", 2)), "count twice",
+		},
+		"an export, after its table was made anew": {
+			[]write{keyed("day")}, inTurn(change(`{"op":"drop_table","table":"t"}`), keyed("other")),
+			rollBack(client.ImportOptions{}, with(`"partition":1,"settings":{`+scheme+`,"partition_checked":"murmur2/4"}`, line("t", "day", 1))), "another column",
+		},
+		"a table's return, after it was made anew": {
+			[]write{keyed("day"), change(`{"op":"drop_table","table":"t"}`)}, change(add("t", "later", 2), set("t", scheme), fromRows), revert(0), "another column",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if err := inTurn(change(add("t", "unrelated", 9)), c.last)(newStore(t, c.earlier...), "a"); err != nil {
+					t.Errorf("with no rival: %v", err)
+				}
+				s := newStore(t, c.earlier...)
+				testkit.Check(c.rival(s, "a"))
+				if err := c.last(s, "a"); err == nil || !strings.Contains(err.Error(), c.why) {
+					t.Errorf("got %v, want a refusal with %q", err, c.why)
+				}
+			})
+		})
+	}
+}
+
+func trim(s *store, _ string) error {
+	s.History.Trim(0, 0)
+	return nil
+}
+
+func inTurn(first, second write) write {
+	return func(s *store, server string) error {
+		if err := first(s, server); err != nil {
+			return err
+		}
+		return second(s, server)
+	}
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+)
+
+func TestAPinotImportsSettingsAndJoinAreHeldToItsBase(t *testing.T) {
+	t.Parallel()
+	c, _ := start(t, clustertest.Options{Stores: 1, Routers: 1})
+
+	t.Run("a check that was withdrawn", func(t *testing.T) {
+		sh := in(t, c.Dir())
+		expectChecked := func(want bool) {
+			t.Helper()
+			if got := strings.Contains(sh.run("export"), "partition_checked"); got != want {
+				t.Fatalf("whether the scheme is checked is %t", got)
+			}
+		}
+		files := append([]string{"import"}, pinotFiles(t, "", 4, "w:0", "x:1")...)
+		again := slices.Concat(files, []string{"--base", sh.version()})
+		sh.run(again...)
+		sh.run(again...)
+		expectChecked(true)
+		sh.run("table", "set", "t_OFFLINE", "partition_checked=")
+		sh.fails("fetch Pinot's files again", again...)
+		expectChecked(false)
+
+		// New files still say nothing of a segment that they lack.
+		sh.piping(`{"op":"add","table":"t_OFFLINE","segment":"other","partition":2,"replicas":["Server_a_8098"]}`).run("apply")
+		sh.run(files...)
+		expectChecked(false)
+	})
+
+	t.Run("a history that has lost a day", func(t *testing.T) {
+		sh := in(t, c.Dir())
+		sh.run(importOf(t, "u", map[string]half{"OFFLINE": {segments: map[string]pinotSegment{"h0": {days: 1}, "h1": {from: 1, days: 1}}}})...)
+		base := sh.version()
+		sh.piping(`{"op":"drop","table":"u_OFFLINE","segment":"h1"}`).run("apply")
+		live := map[string]half{"REALTIME": {segments: map[string]pinotSegment{"u__0__0__x": {days: 4}}}}
+		sh.fails("fetch Pinot's files again", importOf(t, "u", live, "--base", base, wholeBefore(2))...)
+		sh.fails("unknown table", "query", "u")
+		sh.run(importOf(t, "u", live, wholeBefore(1))...)
+		sh.answers(2, "u")
+	})
+}
