@@ -71,6 +71,8 @@ func (c *checker) checkSegment(ref history.Ref) error {
 	return nil
 }
 
+const noteNoMoves = "the file's base is older than the log, so no segment whose data stays was moved"
+
 // rebase judges a line that differs from the head, and takes out of it the servers that it merely repeats from the base.
 // It reports whether the line must be left alone, since all that it would do is undo a later choice of servers.
 func (c *checker) rebase(line *judged) (kept bool, _ error) {
@@ -79,11 +81,16 @@ func (c *checker) rebase(line *judged) (kept bool, _ error) {
 	bare := *line
 	bare.Replicas, bare.Offline, bare.SwitchedOff = nil, nil, false
 	bare.compare(c.head)
-	if fate.hadServersOf(&line.Line) {
+	_, logged := c.since.bases[line.Table]
+	// Without the log, any other choice of servers may be a later writer's.
+	mayUndoMove := !logged && line.loaded && !bare.unchanged && !line.LeavesServers()
+	if mayUndoMove {
+		c.counts.Note = noteNoMoves
+	}
+	if mayUndoMove || fate.hadServersOf(&line.Line) {
 		*line = bare
 		line.text = strictjson.Without(line.text, "replicas", "offline", "switched_off")
 	}
-	_, logged := c.since.bases[line.Table]
 	switch onlyMoves := bare.unchanged; {
 	case !onlyMoves:
 		return false, c.checkSegment(ref)
@@ -92,7 +99,7 @@ func (c *checker) rebase(line *judged) (kept bool, _ error) {
 	case c.bases[line.Table] == 0:
 		return false, c.needsBase(line.Table)
 	case !logged:
-		c.counts.Note = "the file's base is older than the log, so no segment whose data stays was moved"
+		c.counts.Note = noteNoMoves
 		return true, nil
 	}
 	return fate.moved || fate.changed != 0, nil

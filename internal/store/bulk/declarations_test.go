@@ -21,7 +21,7 @@ func (m *rowModel) overtake(rival func()) {
 	m.Write = func(ctx context.Context, part intake.Part) (uint64, error) {
 		rival()
 		change := testkit.Must(part.Parse())
-		premises := change.Premises(m.History, new(premise.Readings), part.Job)
+		premises := change.Premises(m.History, new(premise.Readings), part.Job, part.Watch)
 		_, head := m.History.Head()
 		if err := premises.CheckOps(head, nil); err != nil {
 			return 0, err

@@ -130,6 +130,7 @@ type part struct {
 	preparedOn uint64
 	force      bool
 	stage      *stage.Order
+	watch      premise.Watch
 }
 
 // send commits a part, through outages and slow loads. If the error is a
@@ -138,7 +139,7 @@ func (j *Job) send(ctx context.Context, p part) (uint64, error) {
 	body := p.body(string(j.name) + rand.Text()[:12])
 	giveUp := time.Now().Add(outageTimeout)
 	for unconfirmed, open := 0, false; ; {
-		version, err := j.Write(ctx, intake.Part{Body: body, Job: j.name, Was: p.was})
+		version, err := j.Write(ctx, intake.Part{Body: body, Job: j.name, Was: p.was, Watch: p.watch})
 		no, refused := errors.AsType[*refusal.Error](err)
 		open = open || refusal.Is(err, refusal.Unavailable)
 		switch {

@@ -178,6 +178,7 @@ func (r *reversion) commitAll(ctx context.Context, u *undoer, all []unit) error 
 	if u.isLarge(all) {
 		return r.commitStaged(ctx, u, p)
 	}
+	p.watch = u.watch()
 	return r.commit(ctx, all, p)
 }
 

@@ -81,8 +81,8 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 	if len(settings) == 0 {
 		// The stage itself knows if a writer has overtaken it.
 		head, err := r.read()
-		if err == nil && !r.request.Force {
-			err = u.checkRivals(head)
+		if err == nil {
+			err = u.checkAgain(head, r.request.Force)
 		}
 		if err != nil {
 			return err
@@ -90,6 +90,7 @@ func (r *reversion) commitStaged(ctx context.Context, u *undoer, p part) error {
 		staged.preparedOn = head.Version()
 	}
 	staged.stage.Returning = sortedKeys(u.returning)
+	staged.watch = u.watch()
 	version, err := r.job.send(ctx, staged.with(settings))
 	if err != nil {
 		return err

@@ -1,6 +1,10 @@
 package bulk
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/store/log/history"
+)
 
 // Say that one version drops A, and the next loads its rows again as B. Nothing ties the two, yet to undo
 // only the first counts the rows twice, and to undo only the second loses them.
@@ -22,4 +26,13 @@ func (u *undoer) checkTrades() error {
 	}
 	return fmt.Errorf("%w: %d of its changes must be kept, such as that of %s, and what it took and gave may hold the same rows. "+
 		"No data was changed. Revert one at a time, latest first, the versions whose rows are their own", errHalved, u.kept, u.keptNames[0])
+}
+
+// keptTrade is [run.tradeOf] for a name that the revert keeps. Data that the run gave and took again counts as given, if it is back.
+func (u *undoer) keptTrade(ref history.Ref) trade {
+	t := u.run.tradeOf(ref)
+	_, changed := u.run.filled[ref]
+	_, exists := u.head.Table(ref.Table).Lookup(ref.Name)
+	t.gave = t.gave || changed && exists && !t.took
+	return t
 }

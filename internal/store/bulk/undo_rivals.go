@@ -3,8 +3,10 @@ package bulk
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/partition"
@@ -16,6 +18,26 @@ import (
 // checkRivals asks for force if one may have. The job has read up to head.
 func (u *undoer) checkRivals(head *placement.Snapshot) error {
 	return cmp.Or(u.checkJoins(head), u.checkReloads(head), u.checkRemade(head))
+}
+
+// watch has the names that the revert counts on staying as they are, if it changes any data.
+func (u *undoer) watch() premise.Watch {
+	if u.partial || u.undone == (trade{}) {
+		return nil
+	}
+	return premise.WatchOver(u.settled)
+}
+
+// checkAgain judges what a stage does not notice, on a head that is later than the undoer's.
+func (u *undoer) checkAgain(head *placement.Snapshot, force bool) error {
+	changed := func(ref history.Ref) bool { return u.later.Has(premise.Segment(ref.Table, ref.Name)) }
+	switch {
+	case slices.ContainsFunc(u.settled, changed):
+		return errOvertaken
+	case force:
+		return nil
+	}
+	return u.checkRivals(head)
 }
 
 // checkJoins refuses to change the data of a half that has been joined since. The join spoke of both halves as they were then.

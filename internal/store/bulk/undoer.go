@@ -38,6 +38,8 @@ type undoer struct {
 	keptNames  []string
 	// returning is by table; see [undoer.noteReturning].
 	returning map[string][]iter.Seq[*placement.Segment]
+	// settled has the names whose data the run changed, and that need no op. A writer who changes one blocks others.
+	settled []history.Ref
 	// keptData and undone are what the run did to the segments that the revert keeps, and to the others.
 	keptData, undone trade
 }
@@ -85,6 +87,7 @@ func (u *undoer) undoServers() {
 // registered since may have brought other labels, which are not the run's doing.
 func (u *undoer) serverOp(old, now placement.Server, exists bool) (op client.Op, needed bool) {
 	left, edited := u.run.servers[old.ID]
+	edited = edited && now.ID == old.ID // One that was declared again has nothing of the first.
 	undo := func(field func(placement.Server) string) *string {
 		if exists && (field(now) == field(old) || (edited && field(left) == field(old))) {
 			return nil
@@ -131,6 +134,8 @@ func (u *undoer) undoSegments() {
 			broken = broken || step.blocked
 			if needed {
 				todo = append(todo, step)
+			} else if _, changed := u.run.filled[ref]; changed && !step.blocked {
+				u.settled = append(u.settled, ref)
 			}
 		}
 		var net trade
@@ -141,7 +146,7 @@ func (u *undoer) undoSegments() {
 		for _, step := range todo {
 			if step.blocked || step.moved || (broken && !u.partial) {
 				u.keep(step.ref.Table + "/" + step.ref.Name)
-				u.keptData.add(u.run.tradeOf(step.ref))
+				u.keptData.add(u.keptTrade(step.ref))
 				continue
 			}
 			u.undone.add(u.run.tradeOf(step.ref))
@@ -174,8 +179,8 @@ func (u *undoer) undoSegment(ref history.Ref, old *placement.Segment) (step undo
 	if exists && want.Holds(u.head, &now) {
 		return step, false
 	}
-	if len(line.Replicas)+len(line.Offline) == 0 {
-		step.blocked = true // Every server that it had is gone.
+	if len(line.Replicas)+len(line.Offline) == 0 || len(line.Replicas) == 0 && len(old.Online)+len(old.Offline) > len(old.Disabled) {
+		step.blocked = true // Every server that it could be read on is gone.
 	}
 	step.op = undoWith(client.Op{Op: client.OpPut, Segment: line})
 	step.op.was = want.Was

@@ -35,8 +35,9 @@ type opClaim struct {
 }
 
 // Premises starts to judge the change, which may be part of a job.
-func (c *Change) Premises(h *history.History, readings *premise.Readings, job premise.Job) *Premises {
+func (c *Change) Premises(h *history.History, readings *premise.Readings, job premise.Job, watch premise.Watch) *Premises {
 	p := &Premises{change: c, job: job, history: h, names: readings.NewGuard(c, c.IfVersion, job)}
+	p.names.Watch(watch)
 	if c.Background {
 		p.names.HeedWritersOnly()
 	}

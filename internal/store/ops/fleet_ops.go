@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // maxSettings bounds the settings of one table.
@@ -179,6 +180,18 @@ func (o *tableOp) apply(d *Draft) error {
 	}
 	if len(t.settings) > maxSettings {
 		return fmt.Errorf("table %q would have over %d settings", o.name, maxSettings)
+	}
+	return nil
+}
+
+// checkTargets refuses settings that do not go together. A table that has such already can still be changed.
+func (d *Draft) checkTargets() error {
+	for _, t := range d.tables {
+		if _, err := plan.ReadTargets(t.settings); err != nil {
+			if _, already := plan.ReadTargets(t.base.Settings()); already == nil {
+				return d.blame(t.op, refusal.Invalid, fmt.Errorf("table %q: %w", t.name, err))
+			}
+		}
 	}
 	return nil
 }

@@ -85,6 +85,9 @@ func (t *table) setChecked(checked partition.Schemes) {
 
 // settleChecked forgets the check of a scheme that no segment follows. Were it set again, it might be for another producer.
 func (t *table) settleChecked(layout partition.Layout) error {
+	if t.settings[partition.SettingChecked] != "" && !layout.Places() { // Any key passes now, so none could refute it.
+		t.setChecked(nil)
+	}
 	if text := t.settings[partition.SettingChecked]; text != "" && text != layout.Checked().String() {
 		t.setChecked(layout.Checked())
 	}
@@ -101,8 +104,12 @@ func (d *Draft) checkKeys(layouts []partition.Layout) error {
 			if l.Key == "" {
 				continue
 			}
-			if err := l.CheckKey(layouts[d.byName[l.Table].index]); err != nil {
+			t := d.byName[l.Table]
+			if err := l.CheckKey(layouts[t.index]); err != nil {
 				return d.blame(i, refusal.Invalid, err)
+			}
+			if !layouts[t.index].Places() && l.Partition != placement.NoPartition && len(t.earlyKeys) < maxEarlyKeys {
+				t.earlyKeys = append(t.earlyKeys, l)
 			}
 		}
 	}

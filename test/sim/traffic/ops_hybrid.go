@@ -39,13 +39,7 @@ func (c *caller) pushing() *edit {
 	e := &edit{wholeBefore: new(c.sales.start(n + 1))}
 	e.Brings = c.sales.missed(n)
 	for part, rows := range c.sales.batches[n] {
-		there := c.pushed(n, part)
-		for _, s := range there { // The cover is true only if these are still there, so the change names them.
-			restate := On(client.OpReplicas, s.data)
-			restate.Replicas = s.listed()
-			e.also = append(e.also, restate)
-		}
-		if len(there) > 0 {
+		if len(c.pushed(n, part)) > 0 {
 			continue
 		}
 		if len(e.lines) > 0 && c.oneIn(2) {

@@ -33,6 +33,7 @@ type Guard struct {
 	read     uint64
 	// writersOnly passes over the versions in which the store says what it has observed.
 	writersOnly bool
+	watch       Watch
 	// firstOp has the first op to rest on each subject. It is made when needed:
 	// a job's changes are large, and most meet no rival.
 	firstOp map[Subject]int
@@ -51,6 +52,13 @@ func (r *Readings) NewGuard(c Change, ifVersion *uint64, job Job) *Guard {
 func (g *Guard) HeedWritersOnly() {
 	if g != nil {
 		g.writersOnly = true
+	}
+}
+
+// Watch has the change rest on more names.
+func (g *Guard) Watch(w Watch) {
+	if g != nil {
+		g.watch = w
 	}
 }
 
@@ -87,6 +95,9 @@ func (g *Guard) checkEach(entries []logentry.Entry) error {
 		}
 		if g.job.overlaps(e) { // See [Later.Overlaps].
 			return refusal.New(refusal.Changed, "another revert of some of these versions made version %d", e.Version)
+		}
+		if len(g.watch) > 0 && e.Switches != nil { // Those can be asked only about whole names.
+			return refusal.New(refusal.Changed, "a large import or revert made version %d", e.Version)
 		}
 		switched, err := g.switched(e)
 		if err != nil {
@@ -147,7 +158,7 @@ func (g *Guard) opOn(changed Subject) (op int, found bool) {
 		// This is a drop_table, which is thus told of the very thing that changed.
 		op, found = g.firstOp[Contents(changed.table)]
 	}
-	return op, found
+	return op, found || g.watch.has(changed)
 }
 
 func (g *Guard) index() {

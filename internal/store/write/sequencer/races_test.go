@@ -60,6 +60,10 @@ func TestTwoWritesAtOnceEndAsTheyWouldInSomeOrder(t *testing.T) {
 			"import": importOf(client.ImportOptions{}, line("old", "more", 2)),
 			"drop":   change(drop("old", "day-2")),
 		}},
+		"a swap and a slip": {[]write{change(add("t", "am", 1)), change(drop("t", "am"), add("t", "day", 2)), change(drop("t", "day"))}, map[string]write{
+			"revert": revertLast(2),
+			"mend":   change(add("t", "day", 2)),
+		}},
 		"an empty history": {[]write{change(add("old", "made", 1), drop("old", "made"))}, map[string]write{
 			"join": change(stream, join(`"handover":"time"`)),
 			"add":  change(add("old", "day-1", 1)),

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/bulk"
 	"github.com/tidemark/tidemark/internal/store/write/intake"
+	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/internal/store/write/sequencer"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -30,7 +31,7 @@ func newStore(t *testing.T, earlier ...write) *store {
 	rig := sequencer.NewRig(t)
 	s := &store{t: t}
 	s.Member = bulk.Member{History: rig.History(), Sync: func(context.Context) error { return nil }, Write: func(ctx context.Context, part intake.Part) (uint64, error) {
-		return rig.Sequencer().Submit(ctx, testkit.Must(part.Parse()), sequencer.Request{Job: part.Job})
+		return rig.Sequencer().Submit(ctx, testkit.Must(part.Parse()), sequencer.Request{Job: part.Job, Watch: testkit.Must(premise.ParseWatch(part.Watch.String()))})
 	}}
 	for _, w := range earlier {
 		testkit.Check(w(s, "a"))
@@ -84,9 +85,14 @@ func importOf(options client.ImportOptions, lines ...string) write {
 }
 
 // revert undoes the version that is so many before the base.
-func revert(back uint64) write {
+func revert(back uint64) write { return revertBetween(back, back) }
+
+// revertLast undoes so many versions, up to the base.
+func revertLast(n uint64) write { return revertBetween(n-1, 0) }
+
+func revertBetween(first, last uint64) write {
 	return func(s *store, _ string) error {
-		_, err := s.Revert(s.t.Context(), client.Revert{From: s.base - back, To: s.base - back})
+		_, err := s.Revert(s.t.Context(), client.Revert{From: s.base - first, To: s.base - last})
 		return err
 	}
 }
@@ -169,8 +175,16 @@ func TestAWriteIsRefusedOnceARivalHasMadeItFalse(t *testing.T) {
 		"a push's revert, after a new handover":           {[]write{byTime, pushed}, inTurn(change(drop("new", "part-2")), change(join(bySegments))), revert(0), "has joined"},
 		"a live drop's revert, after a new handover":      {[]write{byTime, pushed, change(drop("new", "part-2"))}, change(join(bySegments)), revert(0), "has joined"},
 		"a drop's revert, after a reload":                 {[]write{change(add("t", "day", 1)), change(drop("t", "day"))}, change(add("t", "again", 1)), revert(0), "count twice"},
-		"an add, after a rebuild":                         {[]write{change(add("t", "am", 1))}, change(rebuild("day", `"am"`)), guarded(add("t", "pm", 1)), "rebuilt that time"},
-		"from_rows, after a new count":                    {[]write{keyed("day")}, change(set("t", `"partition_count":"8"`)), guarded(fromRows), `setting "partition_`},
+		"a reload's revert, after its half came back": {
+			[]write{change(add("t", "old", 1)), change(drop("t", "old")), change(add("t", "new", 2)), change(drop("t", "new"))}, revert(0), revertLast(3), "must be kept",
+		},
+		"a first check, after a key that refutes it": {
+			[]write{change(with(`"partition":1,"key":"1"`, add("t", "a", 1)))}, change(with(`"partition":1,"key":"5"`, add("t", "b", 1))),
+			change(set("t", `"partition_function":"modulo","partition_count":"8"`), fromRows), "earlier scheme",
+		},
+		"all replicas, after strict groups": {[]write{change(add("t", "a", 1))}, change(set("t", `"policy":"strict_groups"`)), change(set("t", `"replicas":"all"`)), "goes with neither"},
+		"an add, after a rebuild":           {[]write{change(add("t", "am", 1))}, change(rebuild("day", `"am"`)), guarded(add("t", "pm", 1)), "rebuilt that time"},
+		"from_rows, after a new count":      {[]write{keyed("day")}, change(set("t", `"partition_count":"8"`)), guarded(fromRows), `setting "partition_`},
 		"an export, after a handover": {
 			[]write{change(add("new", "part-2", 2), join(bySegments))}, change(drop("new", "part-2"), add("old", "day-2", 2)),
 			rollBack(prune, line("new", "part-2", 2)), "count twice",
