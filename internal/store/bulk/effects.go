@@ -47,6 +47,27 @@ func (c *checker) noteOrigin(line *judged) {
 	}
 }
 
+// checkReturn refuses to bring back an old export's segment beside one that the export lacks, and that may have its rows.
+func (c *checker) checkReturn(line *judged) error {
+	if line.exists || !c.effects[line.Table].rollsBack || c.prunes || c.force {
+		return nil
+	}
+	if c.resembles[line.Table] == nil {
+		var others []placement.Segment
+		for s := range c.head.Table(line.Table).All() {
+			if !c.named.Has(s.ID) {
+				others = append(others, s)
+			}
+		}
+		c.resembles[line.Table] = premise.Resembling(others)
+	}
+	if c.resembles[line.Table](&placement.Segment{Start: line.Start, End: line.End, Partition: line.Partition, Content: line.Content, URI: line.URI}) {
+		return refusal.New(refusal.NeedsForce, "segment %q would come back beside data of its time that the file lacks, such as its compaction, so its rows may count twice: "+
+			"leave the line out; or set force if they are other rows", line.Name)
+	}
+	return nil
+}
+
 // noteBoundaries keeps where each boundary over the file's tables was at its base.
 func (c *checker) noteBoundaries() {
 	for _, name := range c.declared.hybrids(c.head) {
@@ -99,6 +120,11 @@ func (r *importRun) checkRivals(head *placement.Snapshot) error {
 	for _, table := range r.declared.halves {
 		if subject := premise.Imported(table); r.isAccount && r.job.later.Has(subject) { // See [checker.spares].
 			return r.outOfDate(subject)
+		}
+		for _, s := range r.job.later.RebuiltAway(table) { // Each of the two may count on what the other takes.
+			if r.effects[table].taken.meets(s.Start, s.End) {
+				return r.outOfDate(premise.Segment(table, s.Name))
+			}
 		}
 	}
 	return cmp.Or(r.checkSettings(head), r.checkHalves(head))

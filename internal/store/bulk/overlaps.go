@@ -8,7 +8,8 @@ import (
 
 // Say that version 1 splits A into B and C, and version 2 drops B. A revert of both brings back A, and has no need to
 // touch B. A later revert of version 2 alone would then bring back B, whose rows are in A.
-// So a revert that brings back a segment counts as a change of every name that its run ties to that one.
+// So a revert that brings back a segment counts as a change of every name that its run ties to that one,
+// or added: that may have been a reload. See [trade].
 
 // heedOverlaps counts those names as changed, for the other reverts that the job has newly read of.
 func (r *reversion) heedOverlaps() {
@@ -55,7 +56,10 @@ func (r *reversion) tiedTo(refs []history.Ref, other premise.Job) func(history.R
 	for _, ref := range refs {
 		roots[theirs.root(ref)] = true
 	}
-	return func(ref history.Ref) bool { return roots[theirs.root(ref)] }
+	return func(ref history.Ref) bool {
+		_, changed := theirs.filled[ref]
+		return roots[theirs.root(ref)] || changed && theirs.before.Segments[ref] == nil
+	}
 }
 
 // read returns the head up to which the job knows what others have changed, unless another revert has overtaken it by then.

@@ -91,18 +91,35 @@ func (d *Draft) claimCovered(step hybrid.Step) {
 	}
 }
 
-// claimNewData notes that the rows which the change brings were not listed at its if_version, and must not have come since.
+// claimNewData notes what the change needs of the times in which it brings or takes data.
 func (d *Draft) claimNewData() {
-	c := d.change
-	if c.IfVersion == nil || c.OfJob && !c.restores() { // An import's is not the version that its file was made from.
+	if d.change.IfVersion == nil {
 		return
 	}
+	claim := d.claimAdded
+	if d.change.OfJob && d.change.restores() {
+		claim = d.claimReturning
+	} else if d.change.OfJob {
+		claim = d.claimTaken
+	}
 	for _, t := range d.tables {
-		if c.OfJob {
-			d.claimReturning(t)
-		} else {
-			d.claimAdded(t)
+		claim(t)
+	}
+}
+
+// claimTaken is for an import, which may take rows because a segment that it leaves alone has them too.
+func (d *Draft) claimTaken(t *table) {
+	claim := premise.Claim{Need: premise.NotRebuilt, Table: t.name, Start: placement.NoEnd, End: placement.NoStart, Since: *d.change.IfVersion}
+	if t.switches {
+		claim.Start, claim.End = placement.NoStart, placement.NoEnd
+	}
+	for _, s := range t.slots {
+		if s.existed && (!s.exists || !s.sameContent()) {
+			claim.Start, claim.End = min(claim.Start, s.before.Start), max(claim.End, s.before.End)
 		}
+	}
+	if claim.Start < claim.End {
+		d.dataClaims = append(d.dataClaims, opClaim{t.op, claim})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/protocol/varint"
 	"github.com/tidemark/tidemark/placement"
@@ -40,6 +41,10 @@ func forgetRebuilds(head *placement.Snapshot, table string) []placement.Fact {
 func lastRebuild(s *placement.Snapshot, table string) uint64 {
 	in := varint.NewCursor([]byte(s.Fact(factRebuilt(table))))
 	return in.Uint()
+}
+
+func isRebuild(d *placement.Delta) bool {
+	return slices.ContainsFunc(d.Facts, func(f placement.Fact) bool { return f.Value != "" && strings.HasPrefix(f.Key, factRebuilt("")) })
 }
 
 // rebuilds reports whether a delta has a guarded rebuild of any of a claim's range.

@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -63,6 +64,11 @@ func TestTwoWritesAtOnceEndAsTheyWouldInSomeOrder(t *testing.T) {
 		"a swap and a slip": {[]write{change(add("t", "am", 1)), change(drop("t", "am"), add("t", "day", 2)), change(drop("t", "day"))}, map[string]write{
 			"revert": revertLast(2),
 			"mend":   change(add("t", "day", 2)),
+		}},
+		"half of a compaction": {[]write{change(add("t", "am", 1), add("t", "day", 1))}, map[string]write{
+			"prune":       importOf(prune, strings.Replace(line("t", "day", 1), "SERVER", "a", 1), line("t", "next", 2)),
+			"large prune": importOf(prune, strings.Replace(line("t", "day", 1), "SERVER", "a", 1), large(line("t", "next", 2))),
+			"roll back":   change(`{"op":"replace","table":"t","unchanged_since":BASE,"drop":["day"]}`),
 		}},
 		"an empty history": {[]write{change(add("old", "made", 1), drop("old", "made"))}, map[string]write{
 			"join": change(stream, join(`"handover":"time"`)),

@@ -178,6 +178,12 @@ func TestAWriteIsRefusedOnceARivalHasMadeItFalse(t *testing.T) {
 		"a reload's revert, after its half came back": {
 			[]write{change(add("t", "old", 1)), change(drop("t", "old")), change(add("t", "new", 2)), change(drop("t", "new"))}, revert(0), revertLast(3), "must be kept",
 		},
+		"a reload's return, after its original came back": {
+			[]write{change(add("t", "old", 1)), change(drop("t", "old")), change(add("t", "new", 2)), change(drop("t", "new"))}, revertLast(3), inTurn(revert(0), lists("t/new")), "not listed",
+		},
+		"an old export's return, after a compaction": {
+			[]write{change(add("t", "am", 1))}, change(drop("t", "am"), add("t", "day", 1)), rollBack(client.ImportOptions{}, line("t", "am", 1)), "count twice",
+		},
 		"a first check, after a key that refutes it": {
 			[]write{change(with(`"partition":1,"key":"1"`, add("t", "a", 1)))}, change(with(`"partition":1,"key":"5"`, add("t", "b", 1))),
 			change(set("t", `"partition_function":"modulo","partition_count":"8"`), fromRows), "earlier scheme",
@@ -190,7 +196,7 @@ func TestAWriteIsRefusedOnceARivalHasMadeItFalse(t *testing.T) {
 			rollBack(prune, line("new", "part-2", 2)), "count twice",
 		},
 		"an export, after its table was made anew": {
-			[]write{keyed("day")}, inTurn(change(`{"op":"drop_table","table":"t"}`), keyed("other")),
+			[]write{keyed("day")}, inTurn(change(`{"op":"drop_table","table":"t"}`), change(add("t", "later", 2), set("t", scheme), fromRows)),
 			rollBack(client.ImportOptions{}, with(`"partition":1,"settings":{`+scheme+`,"partition_checked":"murmur2/4"}`, line("t", "day", 1))), "another column",
 		},
 		"a table's return, after it was made anew": {
@@ -209,6 +215,15 @@ func TestAWriteIsRefusedOnceARivalHasMadeItFalse(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func lists(name string) write {
+	return func(s *store, _ string) error {
+		if !strings.Contains(s.state(), name) {
+			return fmt.Errorf("%s is not listed", name)
+		}
+		return nil
 	}
 }
 
