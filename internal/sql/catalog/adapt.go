@@ -14,22 +14,19 @@ import (
 type adapter struct {
 	*Catalog
 	Session
-	rows func() []syntax.Node
-	own  map[string]bool // the names that the statement gives to WITH queries
-	// hasNoColumns is set if the statement has no FROM and no alias that a keyword could mean.
-	hasNoColumns bool
-	added        int // in the units of syntax.Size
-	err          error
+	rows          func() []syntax.Node
+	own           map[string]bool // the names that the statement gives to WITH queries
+	readsPolicies bool
+	added         int // in the units of syntax.Size
+	err           error
 }
 
 // Adapt returns a query with the definitions of PostgreSQL's tables and functions in place of their names.
 func (c *Catalog) Adapt(query syntax.Node, s Session) (syntax.Node, error) {
-	a := &adapter{Catalog: c, Session: s, rows: sync.OnceValue(s.rows), own: map[string]bool{}, hasNoColumns: true}
+	a := &adapter{Catalog: c, Session: s, rows: sync.OnceValue(s.rows), own: map[string]bool{}}
 	syntax.Walk(query, func(n syntax.Node) bool {
 		a.own[duck.Fold(n.Text("key"))] = true
-		if n.IsSource() && n.Type() != "EMPTY" || slices.Contains(keywords, duck.Fold(n.Text("alias"))) {
-			a.hasNoColumns = false
-		}
+		a.readsPolicies = a.readsPolicies || duck.Fold(n.Text("table_name")) == "pg_policy"
 		return true
 	})
 	query = a.adapt(query)
@@ -50,20 +47,20 @@ func (a *adapter) adapt(written syntax.Node) syntax.Node {
 	return n
 }
 
-// keywords are functions that need no brackets.
-var keywords = []string{"current_user", "session_user", "current_role", "current_catalog", "current_schema"}
-
-// nameItems names a selected call for its function, as PostgreSQL does. With no FROM, a keyword is a call.
+// nameItems names a selected call for its function, as PostgreSQL does.
 func (a *adapter) nameItems(query syntax.Node) syntax.Node {
 	items := query.Children("select_list")
 	if len(items) == 0 {
 		return query
 	}
+	aliases := map[string]bool{}
 	for i, item := range items {
-		if path := item.Names("column_names"); len(path) == 1 && slices.Contains(keywords, path[0]) && a.hasNoColumns {
-			item = syntax.Call(path[0]).As(item.Text("alias"))
+		// With no FROM a keyword is a call. DuckDB would take it for the name that a later call is given here.
+		if name := syntax.SessionKeyword(item); name != "" && !aliases[name] && query.Child("from_table").Type() == "EMPTY" {
+			item = syntax.Call(name).As(item.Text("alias"))
 		}
-		if name := item.Function(); a.functions[name] != nil || slices.Contains(keywords, name) || name == "current_setting" {
+		aliases[duck.Fold(item.Text("alias"))] = true
+		if name := item.Function(); a.functions[name] != nil || slices.Contains(syntax.SessionKeywords, name) || name == "current_setting" {
 			items[i] = item.As(cmp.Or(item.Text("alias"), name))
 		}
 	}
@@ -89,13 +86,13 @@ func (a *adapter) value(n syntax.Node) syntax.Node {
 		return a.cast(n)
 	case n.Text("collation") == "pg_catalog.default":
 		return n.Child("child")
-	case n.Type() == "COMPARE_EQUAL" && slices.Equal(n.Child("left").Names("column_names"), []string{"pol", "polroles"}):
+	case a.readsPolicies && n.Type() == "COMPARE_EQUAL" && slices.Equal(n.Child("left").Names("column_names"), []string{"pol", "polroles"}):
 		// psql compares this list with '{0}', which DuckDB cannot read. There are no policies.
 		return syntax.Null()
 	case n.Class() != "FUNCTION":
 	case a.functions[name] != nil:
 		return a.expand(a.functions[name], n.Arguments())
-	case slices.Contains(keywords, name):
+	case slices.Contains(syntax.SessionKeywords, name):
 		return text(cmp.Or(a.User, Name))
 	case name == "current_setting" && n.Len("arguments") == 1:
 		setting, _ := n.Arguments()[0].Literal("STRING")

@@ -4,9 +4,10 @@ package postgres
 // statements apart, and for those that the connection answers by itself.
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
 // command is one statement.
@@ -17,11 +18,6 @@ type command struct {
 }
 
 const mostWords = 64
-
-var (
-	token     = regexp.MustCompile(`^(?s:\s+|--[^\n\r]*|[eE]'(?:[^'\\]|\\.|'')*'?|'(?:[^']|'')*'?|"(?:[^"]|"")*"?|-?[\w[:^ascii:]][\w$.[:^ascii:]]*|.)`)
-	dollarTag = regexp.MustCompile(`^\$(?:[A-Za-z_[:^ascii:]][\w[:^ascii:]]*)?\$`)
-)
 
 // commandsIn leaves out empty statements.
 func commandsIn(sql string) (commands []command) {
@@ -34,7 +30,7 @@ func commandsIn(sql string) (commands []command) {
 		start, words = at+1, nil
 	}
 	for at := 0; at < len(sql); {
-		word := sql[at : at+tokenLength(sql[at:])]
+		word := sql[at : at+syntax.TokenLength(sql[at:])]
 		switch {
 		case word == ";":
 			end(at)
@@ -48,28 +44,6 @@ func commandsIn(sql string) (commands []command) {
 	}
 	end(len(sql))
 	return commands
-}
-
-// tokenLength takes all the rest for one that is never closed.
-func tokenLength(sql string) int {
-	if tag := dollarTag.FindString(sql); tag != "" {
-		_, after, _ := strings.Cut(sql[len(tag):], tag)
-		return len(sql) - len(after)
-	}
-	if !strings.HasPrefix(sql, "/*") {
-		return len(token.FindString(sql))
-	}
-	at := 2
-	for depth := 1; depth > 0 && at < len(sql); at++ {
-		if strings.HasPrefix(sql[at:], "/*") {
-			depth++
-			at++
-		} else if strings.HasPrefix(sql[at:], "*/") {
-			depth--
-			at++
-		}
-	}
-	return at
 }
 
 // cut removes a phrase from the start of words, if it is there.

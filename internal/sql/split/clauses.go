@@ -105,6 +105,42 @@ func usingColumns(from syntax.Node) []string {
 	return slices.Concat(from.Names("using_columns"), usingColumns(from.Child("left")), usingColumns(from.Child("right")))
 }
 
+// mayMerge reports whether a bare name could mean a column that one of a FROM's joins merges, whichever other source has it too.
+func mayMerge(from syntax.Node, name string) bool {
+	if from.Type() != "JOIN" {
+		return false
+	}
+	mayHave := func(source syntax.Node) bool {
+		if t := meaningOf(source).table; t != nil {
+			_, ok := t.Column(name)
+			return ok
+		}
+		return true
+	}
+	left, right := from.Child("left"), from.Child("right")
+	return slices.Contains(from.Names("using_columns"), name) || mayMerge(left, name) || mayMerge(right, name) ||
+		from.Text("ref_type") == "NATURAL" && slices.ContainsFunc(leaves(left), mayHave) && slices.ContainsFunc(leaves(right), mayHave)
+}
+
+// merges counts the joins that make one column of two that a FROM would give.
+func merges(from syntax.Node, name string) int {
+	switch {
+	case from.Type() != "JOIN":
+		return 0
+	case hidesRight(from):
+		return merges(from.Child("left"), name)
+	}
+	count := merges(from.Child("left"), name) + merges(from.Child("right"), name)
+	if slices.Contains(from.Names("using_columns"), name) {
+		count++
+	}
+	return count
+}
+
+func hidesRight(join syntax.Node) bool {
+	return join.Text("join_type") == "SEMI" || join.Text("join_type") == "ANTI"
+}
+
 // keeps reports whether each row of a join comes from just one row of a side, whatever that side's other rows are.
 // Such a side may be shared out among servers, or filtered before the join.
 func keeps(join syntax.Node, side string) bool {
@@ -140,7 +176,7 @@ func ownConditions(query, table syntax.Node) []syntax.Node {
 			aliases = append(aliases, duck.Fold(aliasOf(source)))
 		}
 	}
-	alias, merged := duck.Fold(aliasOf(table)), usingColumns(from)
+	alias := duck.Fold(aliasOf(table))
 	if slices.Contains(aliases, alias) || !slices.ContainsFunc(keptSources(from), func(n syntax.Node) bool { return meaningOf(n) == m }) {
 		return nil
 	}
@@ -148,14 +184,20 @@ func ownConditions(query, table syntax.Node) []syntax.Node {
 		_, ok := m.table.Column(name)
 		return ok
 	}
+	hasFields := func(name string) bool {
+		column, _ := m.table.Column(name)
+		return IsNested(column.Type) || column.Type == "JSON"
+	}
 	foreign := func(n syntax.Node) bool {
 		switch path := n.Names("column_names"); {
 		case len(path) == 0:
 			return isClass("SUBQUERY", "STAR", "POSITIONAL_REFERENCE", "LAMBDA")(n)
 		case len(path) > 1 && path[0] == alias && isColumn(path[1]):
 			return false
+		case len(path) > 1 && (slices.Contains(aliases, path[0]) || !hasFields(path[0])):
+			return true
 		default:
-			return !isColumn(path[0]) || slices.Contains(merged, path[0]) || len(path) > 1 && slices.Contains(aliases, path[0])
+			return !isColumn(path[0]) || mayMerge(from, path[0])
 		}
 	}
 	return slices.DeleteFunc(syntax.Conditions(query.Child("where_clause")), func(condition syntax.Node) bool { return syntax.Has(condition, foreign) })

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 6, "sets of data to generate, each with 100 queries")
+	seeds     = flag.Uint64("seeds", 6, "sets of data to generate, each with about 100 valid queries")
 	firstSeed = flag.Uint64("seed", 1, "the first of those")
 )
 
@@ -32,6 +32,24 @@ func TestGeneratedQueriesAnswerAsOneDuckDBDoes(t *testing.T) {
 				}
 			}
 			if t.Logf("compared %d", compared); compared < 80 {
+				t.Error("too few of the queries are valid")
+			}
+		})
+	}
+}
+
+func TestGeneratedQueriesWithCollidingNamesAnswerAsOneDuckDBDoes(t *testing.T) {
+	testkit.Slow(t)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, random := collidingRig(t, seed), rand.New(rand.NewPCG(seed, 0))
+			compared := 0
+			for range 200 {
+				if valid, _ := r.check(sqltest.Collide(random), random); valid {
+					compared++
+				}
+			}
+			if t.Logf("compared %d", compared); compared < 60 {
 				t.Error("too few of the queries are valid")
 			}
 		})

@@ -24,9 +24,16 @@ type meaning struct {
 type named struct {
 	query   syntax.Node
 	columns any  // its new names for the query's columns
+	uses    int  // in the statement
 	used    bool // by the last step
 	// standsAlone reports whether it takes nothing from a query around it. Otherwise it could mean something else where it is used.
 	standsAlone func() bool
+}
+
+// source gives its query those names directly. A SELECT * between them would first rename a column that has a twin.
+func (w *named) source(query syntax.Node, alias string) syntax.Node {
+	names, _ := w.columns.([]any)
+	return syntax.Derived(query, alias).With(syntax.Node{"column_name_alias": syntax.List(names...)})
 }
 
 // meaningField is one that DuckDB does not read.
@@ -50,10 +57,10 @@ func (p *planner) nameItems(n syntax.Node) syntax.Node {
 	}
 	items, used := n.Children("select_list"), namesIn(n)
 	changes := func(n syntax.Node) bool {
-		return n.Type() == "BASE_TABLE" || p.does(syntax.Unstable)(n) || syntax.IsKeyword(n)
+		return n.Type() == "BASE_TABLE" || p.does(syntax.Unstable)(n) || syntax.IsKeyword(n) || syntax.SessionKeyword(n) != ""
 	}
 	for i, item := range written {
-		if item.Text("alias") != "" || hasStar(item) || syntax.IsKeyword(item) || !syntax.Has(item, changes) {
+		if item.Text("alias") != "" || hasStar(item) || item.Class() == "COLUMN_REF" || !syntax.Has(item, changes) {
 			continue
 		}
 		name := strings.TrimPrefix(p.print(syntax.Select([]syntax.Node{item}, syntax.NoSource())), "SELECT ")
@@ -64,7 +71,7 @@ func (p *planner) nameItems(n syntax.Node) syntax.Node {
 	return n.With(syntax.Node{"select_list": syntax.List(items...)})
 }
 
-// resolve gives each table its true name and its meaning, and each source an alias.
+// resolve gives each table its true name and its meaning, each source an alias, and each keyword of the session its value.
 func (p *planner) resolve(query syntax.Node) syntax.Node {
 	unnamed := 0
 	// A name in scope is true once its query has been defined.
@@ -103,7 +110,7 @@ func (p *planner) resolve(query syntax.Node) syntax.Node {
 		}
 		return n
 	}
-	return resolve(query, map[string]bool{})
+	return p.fillKeywords(resolve(query, map[string]bool{}))
 }
 
 func (p *planner) resolveName(source syntax.Node, scope map[string]bool) syntax.Node {
@@ -187,7 +194,9 @@ func (p *planner) isTaken(query syntax.Node, name string) bool {
 // link gives each WITH query, and each name of one, its meaning.
 func (p *planner) link(n syntax.Node, scope map[string]*named) syntax.Node {
 	if n.Type() == "BASE_TABLE" && meaningOf(n).table == nil {
-		return n.With(syntax.Node{meaningField: &meaning{named: scope[duck.Fold(n.Text("table_name"))]}})
+		query := scope[duck.Fold(n.Text("table_name"))]
+		query.uses++
+		return n.With(syntax.Node{meaningField: &meaning{named: query}})
 	}
 	within := func(child syntax.Node) syntax.Node { return p.link(child, scope) }
 	entries := n.Child("cte_map").Children("map")
@@ -225,7 +234,7 @@ func (p *planner) inline(n syntax.Node) syntax.Node {
 			if size += syntax.Size(m.named.query); size > syntax.MaxSize {
 				p.fail(syntax.ErrSize)
 			}
-			return rename(rename(syntax.Derived(inline(m.named.query), n.Text("alias")), m.named.columns), n["column_name_alias"])
+			return rename(m.named.source(inline(m.named.query), n.Text("alias")), n["column_name_alias"])
 		case n.IsQuery():
 			n = n.With(syntax.Node{"cte_map": syntax.Node{}})
 		}

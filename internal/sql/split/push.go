@@ -67,10 +67,12 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	for _, from := range sources {
 		for _, column := range from.columns {
 			value := syntax.Column(from.alias, column.Name)
+			var output syntax.Node
 			if grouped {
-				value = ofFirstRow(value, column.Type)
+				output = syntax.Column(s.send(ofFirstRow(value, column.Type)))
+			} else {
+				output = p.sendColumn(s, value, column.Type)
 			}
-			output := syntax.Column(s.send(value))
 			outputs = append(outputs, output)
 			views[from.alias] = append(views[from.alias], output.As(column.Name))
 		}
@@ -93,11 +95,15 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 
 // ofFirstRow returns the aggregate that gives a column of a group's first row, unchanged.
 func ofFirstRow(column syntax.Node, kind string) syntax.Node {
-	// first keeps a nested value as a sort key, in which -0.0 is 0.0.
-	if IsNested(kind) && holdsType(kind, "FLOAT", "DOUBLE", "VARIANT") {
+	if firstChanges(kind) {
 		return syntax.Call("list_extract", syntax.Call("list", column), syntax.Integer(1))
 	}
 	return syntax.Call("first", column)
+}
+
+// firstChanges reports whether the aggregate first can change a value. It keeps a nested one as a sort key, in which -0.0 is 0.0.
+func firstChanges(kind string) bool {
+	return IsNested(kind) && holdsType(kind, "FLOAT", "DOUBLE", "VARIANT")
 }
 
 // holdsType errs toward true, since a field's name can match too.
@@ -125,7 +131,7 @@ func present(part string, sources []source, views map[string][]syntax.Node) (fro
 
 // sourcesOf returns nil if a FROM's sources cannot be told apart by name.
 func (p *planner) sourcesOf(from, clauses syntax.Node) (sources []source) {
-	merged, seen := usingColumns(from), map[string]bool{}
+	merged, seen, holders := usingColumns(from), map[string]bool{}, map[string]int{}
 	// Then a merged column is not simply the first source's.
 	if len(merged) > 0 && ownHas(from, func(n syntax.Node) bool { return n.Type() == "JOIN" && !keeps(n, "left") }) {
 		return nil
@@ -140,6 +146,9 @@ func (p *planner) sourcesOf(from, clauses syntax.Node) (sources []source) {
 		}
 		if columns == nil || slices.ContainsFunc(sources, func(s source) bool { return duck.Fold(s.alias) == duck.Fold(alias) }) {
 			return nil
+		}
+		for _, column := range columns {
+			holders[duck.Fold(column.Name)]++
 		}
 		s := source{alias: alias}
 		for _, column := range mentioned(clauses, alias, columns) {
@@ -157,7 +166,18 @@ func (p *planner) sourcesOf(from, clauses syntax.Node) (sources []source) {
 		}
 		sources = append(sources, s)
 	}
+	// A bare name is the first source's only if the joins make one column of all that have its name.
+	for _, name := range merged {
+		if holders[name] > merges(from, name)+1 && namesBare(clauses, name) {
+			return nil
+		}
+	}
 	return sources
+}
+
+// namesBare reports whether clauses could mean a column without saying whose.
+func namesBare(clauses syntax.Node, name string) bool {
+	return hasStar(clauses) || syntax.Has(clauses, func(n syntax.Node) bool { return slices.Index(n.Names("column_names"), name) == 0 })
 }
 
 // reachesInto reports whether clauses could mean one source's own column of a name that a join has merged.
@@ -175,7 +195,7 @@ func visible(from syntax.Node) []syntax.Node {
 	switch {
 	case from.Type() != "JOIN":
 		return []syntax.Node{from}
-	case from.Text("join_type") == "SEMI" || from.Text("join_type") == "ANTI":
+	case hidesRight(from):
 		return visible(from.Child("left"))
 	}
 	return append(visible(from.Child("left")), visible(from.Child("right"))...)

@@ -87,13 +87,23 @@ func (r *rig) run(q sqltest.Query, random *rand.Rand, parameters ...syntax.Node)
 		}
 		return nil
 	}
-	plan, err = split.New(ctx, last, r.functions, split.Statement{SQL: q.SQL, Parameters: parameters, Now: time.Now(), Find: r.find, Gather: gather})
+	plan, err = split.New(ctx, last, r.functions, split.Statement{SQL: q.SQL, Parameters: parameters, Now: time.Now(), Find: r.find, Gather: gather, Adapt: asDuckDBsUser})
 	if err != nil {
 		return answer, plan, 0, err
 	}
 	answer.Columns = plan.Columns
 	err = plan.Rows(ctx, last, answer.Add)
 	return answer, plan, sent, err
+}
+
+// asDuckDBsUser gives a statement the user that one DuckDB has.
+func asDuckDBsUser(query syntax.Node) (syntax.Node, error) {
+	return query.Map(func(n syntax.Node) syntax.Node {
+		if n.Function() == "user" || n.Function() == "current_role" {
+			return syntax.Cast(syntax.String("duckdb"), "VARCHAR")
+		}
+		return n
+	}), nil
 }
 
 // unpruned is the hardest pruning that a router could do: each row is a segment, and each key a partition.

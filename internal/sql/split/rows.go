@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -16,10 +17,43 @@ func (p *planner) sendRows(s *pushed) {
 		s.server = s.server.With(syntax.Node{"modifiers": syntax.List(p.thin(s)...)})
 		return
 	}
-	// The other items stay, since WHERE may use their aliases.
-	items := slices.DeleteFunc(s.server.Children("select_list"), func(item syntax.Node) bool { return syntax.Has(item, needsOtherRows) })
-	items = append(items, syntax.Null().As(own+"item"))
+	// The other items stay, since WHERE may use their aliases. These keep only their aliases, on something
+	// that WHERE cannot take. If it means one, the part fails to bind, where it could have found another meaning.
+	items, used := s.server.Children("select_list"), namesIn([]any{s.server["select_list"], s.server["where_clause"]})
+	for i, item := range items {
+		switch alias := item.Text("alias"); {
+		case !syntax.Has(item, needsOtherRows):
+		case used[duck.Fold(alias)]:
+			items[i] = syntax.Call("unnest", syntax.Call("list_value", syntax.Null())).As(alias)
+		default:
+			items[i] = syntax.Null().As(own + "item")
+		}
+	}
 	s.server = s.server.With(syntax.Node{"select_list": syntax.List(items...), "qualify": nil, "modifiers": []any{}})
+}
+
+// sendColumn returns what the part selects for a column of the server's rows. DISTINCT takes those by first,
+// so nested floats pass through it as text.
+func (p *planner) sendColumn(s *pushed, column syntax.Node, kind string) syntax.Node {
+	isDistinct := func(modifier syntax.Node) bool { return modifier.Type() == "DISTINCT_MODIFIER" }
+	switch {
+	case !firstChanges(kind) || !slices.ContainsFunc(s.server.Children("modifiers"), isDistinct):
+	case holdsType(kind, "VARIANT"):
+		s.server = s.server.With(syntax.Node{"modifiers": []any{}})
+	default:
+		name := s.send(p.cast(column, retype(retype(kind, "FLOAT", "VARCHAR"), "DOUBLE", "VARCHAR")))
+		return p.cast(syntax.Column(name), kind).As(name)
+	}
+	return syntax.Column(s.send(column))
+}
+
+// cast converts to any type.
+func (p *planner) cast(value syntax.Node, kind string) syntax.Node {
+	query, err := syntax.Parse(p.ctx, p.conn, "SELECT CAST(NULL AS "+kind+")")
+	if p.fail(err); err != nil {
+		return value
+	}
+	return query.Children("select_list")[0].With(syntax.Node{"child": value})
 }
 
 // thin returns the DISTINCT, ORDER BY and LIMIT that a server may apply.

@@ -34,17 +34,18 @@ func (p *planner) settleWhere(query syntax.Node) syntax.Node {
 // settle returns a query that gives the same rows and reads no table, or nil.
 func (p *planner) settle(subquery syntax.Node) syntax.Node {
 	whole := p.inline(subquery)
-	readsTable := func(n syntax.Node) bool { return meaningOf(n).table != nil }
+	readsTable := func(n syntax.Node) bool { return meaningOf(n).table != nil || isStored(n) }
 	stopsServers := func(n syntax.Node) bool {
-		return readsTable(n) && !meaningOf(n).table.Everywhere || n.IsQuery() && !p.isRowByRow(n)
+		return isStored(n) || readsTable(n) && !meaningOf(n).table.Everywhere || n.IsQuery() && !p.isRowByRow(n)
 	}
 	if !syntax.Has(whole, readsTable) || !syntax.Has(whole, stopsServers) || syntax.Has(whole, collates) {
 		return nil
 	}
 	columns := p.alone(subquery)
-	if len(columns) != 1 || !survivesAsText(columns[0].Type) {
+	if len(columns) != 1 || !survivesAsText(columns[0].Type) || !p.storeShared(subquery) {
 		return nil
 	}
+	whole = p.inline(subquery)
 	key := whole.Key()
 	if _, tried := p.settled[key]; !tried {
 		p.settled[key] = p.writeOut(p.rewrite(whole), columns[0].Type)

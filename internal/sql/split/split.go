@@ -138,12 +138,11 @@ func (p *planner) bind() (query syntax.Node, columns []duck.Column) {
 		return nil, nil
 	}
 	written = p.adapt(written)
-	resolved := p.resolve(written.Map(p.nameItems))
-	query = p.vetted(resolved)
+	query = p.vetted(p.resolve(written.Map(p.nameItems)))
 	p.keepToZone(query)
-	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
+	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public", or current_user.
 	if columns, err = p.describe(written); err != nil {
-		columns, err = p.describe(resolved)
+		columns, err = p.describe(p.resolve(p.nameItems(written)))
 	}
 	p.fail(err)
 	return query, columns
@@ -266,7 +265,8 @@ func (p *planner) rewrite(n syntax.Node) syntax.Node {
 	// A WITH query that went whole into parts is not asked for again. Each can use only those before it.
 	var kept []syntax.Node
 	for _, entry := range slices.Backward(entries) {
-		if meaningOf(entry).named.used {
+		if with := meaningOf(entry).named; with.used {
+			entry = entry.With(syntax.Node{"value": entry.Child("value").With(syntax.Node{"query_node": with.query})})
 			kept = slices.Insert(kept, 0, entry.Map(p.rewrite))
 		}
 	}

@@ -13,7 +13,10 @@ import (
 // The conditions are some that each of the driver's rows must meet to count.
 func (p *planner) driverOf(query syntax.Node) (driver syntax.Node, conditions []syntax.Node) {
 	input := syntax.List(query.Child("from_table"), query.Child("where_clause"))
-	if syntax.Has(input, func(n syntax.Node) bool { return n.IsQuery() && !p.isRowByRow(n) || cannotTravel(n) }) {
+	// An aggregate in a subquery's WHERE or FROM groups a query around it.
+	if syntax.Has(input, func(n syntax.Node) bool {
+		return n.IsQuery() && !p.isRowByRow(n) || p.does(syntax.Aggregates)(n) || cannotTravel(n) || isStored(n)
+	}) {
 		return nil, nil
 	}
 	var tables, spread []syntax.Node

@@ -72,7 +72,8 @@ var symbol = regexp.MustCompile(`<[a-z]+>`)
 
 type generator struct {
 	*rand.Rand
-	joined bool // whether "tenants" is in the FROM
+	grammar map[string][]string
+	joined  bool // whether "tenants" is in the FROM
 }
 
 func (g *generator) oneIn(n int) bool { return g.IntN(n) == 0 }
@@ -88,7 +89,7 @@ func (g *generator) expand(text string, depth int) string {
 			return "e.tenant"
 		}
 		var choices []string
-		for _, choice := range grammar[strings.Trim(name, "<>")] {
+		for _, choice := range g.grammar[strings.Trim(name, "<>")] {
 			if choice != "" {
 				choices = append(choices, choice)
 			} else if depth > 3 {
@@ -97,7 +98,7 @@ func (g *generator) expand(text string, depth int) string {
 		}
 		choice := choices[g.IntN(len(choices))]
 		if strings.HasPrefix(choice, "arg_max") { // A join repeats ids, with different values beside them.
-			return (&generator{Rand: g.Rand}).expand(choice, depth+1)
+			return (&generator{Rand: g.Rand, grammar: g.grammar}).expand(choice, depth+1)
 		}
 		return g.expand(choice, depth+1)
 	})
@@ -105,7 +106,7 @@ func (g *generator) expand(text string, depth int) string {
 
 // Generate returns a query of [Tables]. A few are not valid SQL.
 func Generate(random *rand.Rand) Query {
-	g := &generator{Rand: random, joined: random.IntN(4) == 0}
+	g := &generator{Rand: random, grammar: grammar, joined: random.IntN(4) == 0}
 	from := g.pick(" FROM <alone> WHERE <where>")
 	if g.joined {
 		from = g.pick(" FROM <join> WHERE <where>")

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// keywords are parsed as columns, and call a function of the clock or the session if no column has that name.
+// keywords are parsed as columns, and call a function of the clock if no column has that name.
 var keywords = []string{
 	"current_timestamp", "current_date", "current_time", "localtimestamp", "localtime",
 }
@@ -14,6 +14,31 @@ var keywords = []string{
 func IsKeyword(n Node) bool {
 	path := n.Names("column_names")
 	return n.Class() == "COLUMN_REF" && len(path) == 1 && slices.Contains(keywords, path[0])
+}
+
+// SessionKeywords are like those, for functions of the session.
+var SessionKeywords = []string{"user", "current_user", "session_user", "current_role", "current_catalog", "current_schema"}
+
+// SessionKeyword returns the one that n is spelt as, or "".
+func SessionKeyword(n Node) string {
+	if path := n.Names("column_names"); n.Class() == "COLUMN_REF" && len(path) == 1 && slices.Contains(SessionKeywords, path[0]) {
+		return path[0]
+	}
+	return ""
+}
+
+// KeepBareNames takes a query before and after its keywords were replaced. It gives each that was selected its name as an alias.
+func KeepBareNames(before, after Node) Node {
+	selected := after.Children("select_list")
+	if len(selected) == 0 {
+		return after
+	}
+	for i, item := range before.Children("select_list") {
+		if path := items[string](item["column_names"]); len(path) == 1 && item.Text("alias") == "" && selected[i].Class() != "COLUMN_REF" {
+			selected[i] = selected[i].As(path[0])
+		}
+	}
+	return after.With(Node{"select_list": List(selected...)})
 }
 
 // clockTypes gives the type of each function and keyword that tells the time.
@@ -46,7 +71,7 @@ func StopClock(query Node, now time.Time, taken func(name string) bool) (_ Node,
 		case name == "ago" && n.Len("arguments") == 1:
 			return Call("-", instant, Cast(stop(n.Arguments()[0]).As(""), "INTERVAL")).With(Node{"is_operator": true, "alias": alias})
 		}
-		return n.Map(stop)
+		return KeepBareNames(n, n.Map(stop))
 	}
 	query = stop(query)
 	return query, err

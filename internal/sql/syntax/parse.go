@@ -27,7 +27,7 @@ func (e *Invalid) Error() string { return e.Message }
 
 // Parse returns the query of one SELECT.
 func Parse(ctx context.Context, conn *duck.Conn, sql string) (Node, error) {
-	row, err := conn.Row(ctx, "SELECT json_serialize_sql($1::VARCHAR)::VARCHAR", sql)
+	row, err := conn.Row(ctx, "SELECT json_serialize_sql($1::VARCHAR)::VARCHAR", withPlainQuotes(sql))
 	if err != nil {
 		return nil, err
 	}
