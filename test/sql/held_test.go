@@ -125,3 +125,15 @@ func TestAFileWhoseChecksumFailsReplacesNoSoundCopy(t *testing.T) {
 	s.save("t/a.parquet", bytes.Replace(file, []byte("middle"), []byte("meddle"), 1))
 	s.syncFails("t/a.parquet", "checksum")
 }
+
+func TestAHistoryThatWasJoinedWhileEmptyIsSynced(t *testing.T) {
+	f := newFeed(t, "--time=history=ts")
+	f.write("history/a.parquet", both(0, 1))
+	f.sync()
+	f.remove("history/a.parquet")
+	f.sync()
+	f.set("clicks", map[string]string{"history_table": "history", "live_table": "live", "handover": "time"})
+	f.write("history/b.parquet", both(0, 100))
+	f.sync("history")
+	f.check("FROM history")
+}

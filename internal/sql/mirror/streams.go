@@ -114,7 +114,8 @@ func (p *pass) checkNoStream() error {
 func (v view) keptBoundaries(table string) (covers []client.Op) {
 	for _, name := range slices.Sorted(maps.Keys(v.settings)) {
 		history, _, hybrid := plan.HalvesOf(v.settings[name])
-		if boundary := v.settings[name][plan.SettingBoundary]; hybrid && boundary != "" && history == table {
+		boundary := v.settings[name][plan.SettingBoundary] // There may be none yet, if the history was empty at the join.
+		if hybrid && history == table && (boundary != "" || plan.HandoverOf(v.settings[name]) == plan.ByTime) {
 			covers = append(covers, client.Op{Op: client.OpCover, Segment: client.Segment{Table: name}, From: boundary, To: boundary})
 		}
 	}
