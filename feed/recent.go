@@ -41,6 +41,7 @@ type recent struct {
 	views     []*View // oldest first; the last is current
 	steps     []step  // oldest first; they lead back from the current view
 	stepsSize int
+	kept      []*View // by Keep, once for each call
 }
 
 // step leads back to one version.
@@ -66,6 +67,22 @@ func (r *recent) setBudget(bytes int) {
 // come is also [ErrAhead]: call [Feed.WaitVersion] first.
 func (f *Feed) At(version placement.Version, tables ...string) (*View, error) {
 	return f.AtWithin(math.MaxInt, version, tables...)
+}
+
+// Keep lets [Feed.At] give a view's version, however old it grows, until release is called.
+// Servers may by then have unloaded its replicas, and queries then find segments missing.
+func (f *Feed) Keep(view *View) (release func()) {
+	r := &f.recent
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.kept = append(r.kept, view)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if i := slices.Index(r.kept, view); i >= 0 {
+			r.kept = slices.Delete(r.kept, i, i+1)
+		}
+	}
 }
 
 // AtWithin is [Feed.At] for a caller that must not be held up. It returns [ErrCostly]
@@ -122,6 +139,9 @@ func (r *recent) find(work int, version placement.Version) (from *View, undos []
 	case i == len(r.views):
 		return nil, nil, 0, ErrAhead
 	case len(r.steps) == 0 || version < r.steps[0].undo.Version():
+		if i := slices.IndexFunc(r.kept, func(v *View) bool { return v.state.Position.Version == version }); i >= 0 {
+			return r.kept[i], nil, 0, nil
+		}
 		return nil, nil, 0, ErrGone
 	}
 	from = r.views[i]
@@ -150,7 +170,7 @@ func (r *recent) add(now bootclock.Instant, v *View) {
 	defer r.mu.Unlock()
 	if v.Snapshot == nil || v.state.Overdue {
 		// The next copy will share nothing with these, or they are in doubt.
-		r.views, r.steps, r.stepsSize = nil, nil, 0
+		r.views, r.kept, r.steps, r.stepsSize = nil, nil, nil, 0
 		return
 	}
 	if len(r.views) > 0 {
