@@ -81,6 +81,9 @@ func TestPostgreSQLsProtocol(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, string){
 		"results keep every digit": resultsKeepEveryDigit, "parameters": parametersKeepTheirValues, "sessions": sessionsFollowPostgreSQL, "cancel": cancelStopsAStatement,
 		"no rounding": noParameterIsRounded, "implicit transactions": statementsSentTogetherAreOneTransaction,
+		"times": timesAreReadAsPostgreSQLReadsThem, "arrays": arraysAreReadAsPostgreSQLReadsThem, "fractions": fractionsKeepTheirDigits,
+		"bytes and patterns": bytesAndPatternsMeanWhatDriversMean, "forms of results": resultsAreInFormsThatClientsRead,
+		"prepared": eachRunHasItsOwnColumns, "described": aDescribedStatementKeepsItsColumns,
 		"psql": withPsql, "psycopg": withPsycopg, "node-postgres": withNodePostgres, "JDBC": withJDBC,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })

@@ -14,6 +14,7 @@ var parameterTypes = map[c.Type]string{
 	c.TypeFloat: "FLOAT", c.TypeDouble: "DOUBLE", c.TypeVarchar: "VARCHAR", c.TypeBlob: "BLOB", c.TypeUUID: "UUID",
 	c.TypeDate: "DATE", c.TypeTime: "TIME", c.TypeInterval: "INTERVAL", c.TypeTimestampTZ: "TIMESTAMPTZ",
 	c.TypeTimestamp: "TIMESTAMP", c.TypeTimestampS: "TIMESTAMP", c.TypeTimestampMS: "TIMESTAMP",
+	c.TypeTimestampNS: "TIMESTAMP_NS", c.TypeTimestampTZNS: "TIMESTAMPTZ_NS",
 }
 
 func (conn *local) ParameterTypes(ctx context.Context, sql string) (map[string]string, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/split"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -19,6 +20,8 @@ type Answer struct {
 	Columns []duck.Column
 	// Parameters are as split.ParameterTypes gives them.
 	Parameters []string
+	// Casts are as split.Casts gives them.
+	Casts []split.Cast
 	// Rows are as split.Plan.Rows gives them.
 	Rows [][]*string
 	// Bytes is about the memory that they take.
@@ -33,7 +36,7 @@ type Answer struct {
 	ProgressFrom *int64
 }
 
-// Refusal has a router's reasons, and three more: "unsupported", "unauthorized", and "timeout" for a statement that took too long here.
+// Refusal has a router's reasons, and three more: "unsupported", "unauthorized", and "timeout" for a statement that took too long.
 type Refusal struct {
 	Reason, Message string
 	Missing         *client.Missing

@@ -12,10 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/protocol/datawire"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/split"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/router"
 )
 
 // attempt is a statement on one version.
@@ -109,10 +112,16 @@ func (a *attempt) send(ctx context.Context, part *split.Part) (answer client.Ans
 	if q.Payload, err = json.Marshal(o); err != nil {
 		return answer, err
 	}
+	if len(q.Payload) > datawire.MaxPayload {
+		return answer, syntax.Refuse("a statement that sends over %d MiB of SQL and values to each server", datawire.MaxPayload>>20)
+	}
 	// The router gives up first, so that its refusal, which names what is missing, arrives in time.
 	deadline, _ := ctx.Deadline()
-	q.TimeoutMS = max(1, time.Until(deadline).Milliseconds()*19/20)
+	q.TimeoutMS = min(max(1, time.Until(deadline).Milliseconds()*19/20), router.MaxTimeout.Milliseconds())
 	answer, err = a.toRouter.QueryVersion(ctx, q)
+	if ranOutOfTime(answer) {
+		answer.Reason, answer.Error = Timeout, "servers did not finish the statement within its timeout"
+	}
 	switch {
 	case err == nil && answer.Status == client.Complete:
 		return answer, nil
@@ -127,6 +136,12 @@ func (a *attempt) send(ctx context.Context, part *split.Part) (answer client.Ans
 		return answer, ctx.Err()
 	}
 	return answer, &Refusal{Reason: NotReady, Message: fmt.Sprint("the gateway's own router gave no answer: ", err)}
+}
+
+// ranOutOfTime reports whether an answer lacks segments for no other reason.
+func ranOutOfTime(answer client.Answer) bool {
+	return answer.Reason == Incomplete && answer.Missing != nil && len(answer.Missing.Segments) > 0 &&
+		!slices.ContainsFunc(answer.Missing.Segments, func(s client.MissingSegment) bool { return s.Reason != Timeout })
 }
 
 func (a *attempt) take(ctx context.Context, conn *duck.Conn, part *split.Part, answer client.Answer) error {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,12 +34,27 @@ const mostAnswerBytes, valueOverhead = 256 << 20, 24
 const mostTries = 3
 
 // Ask answers a statement within ctx and Config.Timeout.
-func (g *Gateway) Ask(ctx context.Context, s Statement) Answer { return g.try(ctx, s, (*attempt).rows) }
+func (g *Gateway) Ask(ctx context.Context, s Statement) Answer {
+	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
+	defer cancel()
+	if checked := g.checkFractions(ctx, s); checked.Refusal != nil {
+		return checked
+	}
+	return g.try(ctx, s, (*attempt).rows)
+}
 
 // Describe gives only an answer's Columns, and asks no server.
 func (g *Gateway) Describe(ctx context.Context, s Statement) Answer {
 	return g.try(ctx, s, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
 		a.answer.Columns, err = split.Columns(ctx, conn, a.functions, s)
+		return err
+	})
+}
+
+// SteadyNames is [Gateway.Describe], with no name for a column whose name has a parameter's value in it.
+func (g *Gateway) SteadyNames(ctx context.Context, s Statement) Answer {
+	return g.try(ctx, s, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
+		a.answer.Columns, err = split.SteadyNames(ctx, conn, a.functions, s)
 		return err
 	})
 }
@@ -83,7 +99,9 @@ func (g *Gateway) try(ctx context.Context, s Statement, do work) Answer {
 		view, err := g.pin(ctx, s.MinVersion)
 		a := attempt{Gateway: g, Statement: s, answer: Answer{View: view}, snapshot: view.Snapshot, joinOnServers: joinOnServers}
 		if err == nil {
+			release := g.router.Feed().Keep(view) // Its last part may be sent long after its first.
 			err = a.run(ctx, do)
+			release()
 		}
 		refusal := refusalOf(err)
 		switch latest, _ := g.router.Feed().View().Version(); {
@@ -121,12 +139,18 @@ func (g *Gateway) pin(ctx context.Context, minVersion uint64) (*feed.View, error
 		select {
 		case <-view.Replaced():
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return view, ctx.Err()
+			}
 			return view, refusal
 		}
 	}
 }
 
 func (a *attempt) run(ctx context.Context, do work) error {
+	if err := checkZone(a.Zone); err != nil {
+		return err
+	}
 	conn, err := a.db.Connect()
 	if err != nil {
 		return err
@@ -136,6 +160,9 @@ func (a *attempt) run(ctx context.Context, do work) error {
 		return err
 	}
 	adapt := func(query syntax.Node) (syntax.Node, error) {
+		if a.Settings != nil {
+			query = a.catalog.Literals(query)
+		}
 		return a.catalog.Adapt(query, catalog.Session{User: a.Grant.Client, Settings: a.Settings, Tables: a.tables})
 	}
 	return do(a, ctx, conn, split.Statement{SQL: a.SQL, Parameters: a.Parameters, Now: time.Now(), Find: a.find, Adapt: adapt})

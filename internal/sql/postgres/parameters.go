@@ -5,7 +5,7 @@ package postgres
 import (
 	"errors"
 	"fmt"
-	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -18,10 +18,12 @@ import (
 
 func (s *session) literal(t *catalog.Type, format int16, value []byte) (_ syntax.Node, err error) {
 	switch {
+	case value == nil && t != nil && t.OID == pgtype.NumericOID:
+		return syntax.Null(), nil // Any DECIMAL has whole digits, which could cost its neighbours their last places.
 	case value == nil:
 		return null(t), nil
 	case format == asText:
-	case t == nil:
+	case t == nil || t.OID == 0:
 		return nil, errors.New("a binary value needs a type: add a cast, such as $1::BIGINT")
 	default:
 		if value, err = s.recode(t, asBinary, asText, value); err != nil {
@@ -34,41 +36,45 @@ func (s *session) literal(t *catalog.Type, format int16, value []byte) (_ syntax
 	case t == nil:
 		return syntax.String(text), nil
 	case t.Item != nil:
-		return s.list(t.Item, value)
+		return s.list(t.Item, text)
 	default:
 		return s.scalar(t, text)
 	}
 }
 
-// mostItems is about what syntax.MaxSize allows.
-const mostItems = 100_000
-
-func (s *session) list(item *catalog.Type, text []byte) (_ syntax.Node, err error) {
-	var array pgtype.Array[*string]
-	if err := s.codecs.Scan(pgtype.TextArrayOID, asText, text, &array); err != nil {
+func (s *session) list(item *catalog.Type, text string) (syntax.Node, error) {
+	items, err := itemsOf(text)
+	if err != nil {
 		return nil, err
 	}
-	if len(array.Dims) > 1 || len(array.Elements) > mostItems {
-		return nil, fmt.Errorf("an array may have one dimension, and %d items", mostItems)
-	}
-	if len(array.Elements) == 0 {
-		return syntax.CastToList(syntax.Call("list_value"), item.DuckDB[0]), nil
-	}
-	values := make([]syntax.Node, len(array.Elements))
-	for i, element := range array.Elements {
-		if element == nil {
-			values[i] = null(item)
-		} else if values[i], err = s.scalar(item, *element); err != nil {
+	values := make([]syntax.Node, len(items))
+	for i, text := range items {
+		if text == nil {
+			values[i] = syntax.Null()
+		} else if values[i], err = s.scalar(item, *text); err != nil {
 			return nil, err
 		}
 	}
-	return syntax.Call("list_value", values...), nil
+	list := syntax.Call("list_value", values...)
+	if !slices.ContainsFunc(items, func(text *string) bool { return text != nil }) {
+		return syntax.ExactCast(syntax.CastToList(list, item.DuckDB[0])), nil
+	}
+	return list, nil
 }
 
-// offset ends what JDBC and node-postgres send for any date or time. For a type with no zone, PostgreSQL ignores it, and DuckDB would apply it.
-var offset = regexp.MustCompile(`(:[\d.]+|\d )\s*[+-]\d\d(:?\d\d){0,2}$`)
+// parameterType is catalog.TypeOf, but for times in nanoseconds. PostgreSQL has no such type, so the client is told of none.
+func parameterType(kind string) *catalog.Type {
+	item, isList := strings.CutSuffix(kind, "[]")
+	switch {
+	case !strings.HasSuffix(item, "_NS"):
+		return catalog.TypeOf(kind)
+	case isList:
+		return &catalog.Type{DuckDB: []string{kind}, Item: parameterType(item)}
+	}
+	return &catalog.Type{DuckDB: []string{kind}}
+}
 
-func (s *session) scalar(t *catalog.Type, text string) (syntax.Node, error) {
+func (s *session) scalar(t *catalog.Type, text string) (_ syntax.Node, err error) {
 	switch kind := t.DuckDB[0]; kind {
 	case "VARCHAR":
 		return syntax.String(text), nil
@@ -80,22 +86,15 @@ func (s *session) scalar(t *catalog.Type, text string) (syntax.Node, error) {
 	case "DECIMAL":
 		return numeric(text)
 	case "INTERVAL":
-		text = strings.ReplaceAll(text, " +", " ") // PostgreSQL writes that sign after a negative part.
+		text, err = intervalText(text)
 	case "BLOB":
 		var bytes []byte
 		err := s.codecs.Scan(pgtype.ByteaOID, asText, []byte(text), &bytes)
 		return syntax.Call("unhex", syntax.String(fmt.Sprintf("%x", bytes))), err
-	case "DATE", "TIME", "TIMESTAMP", "TIMESTAMPTZ":
-		var early bool
-		if text, early = strings.CutSuffix(text, " BC"); kind != "TIMESTAMPTZ" {
-			text = offset.ReplaceAllString(text, "$1")
-		}
-		if date, clock, _ := strings.Cut(strings.Replace(text, "T", " ", 1), " "); early {
-			text = date + " (BC) " + clock
-		}
-		text = strings.TrimSpace(text)
+	case "DATE", "TIME", "TIMESTAMP", "TIMESTAMPTZ", "TIMESTAMP_NS", "TIMESTAMPTZ_NS":
+		text, err = timeText(kind, text)
 	}
-	return syntax.Cast(syntax.String(text), t.DuckDB[0]), nil
+	return syntax.Cast(syntax.String(text), t.DuckDB[0]), err
 }
 
 func null(t *catalog.Type) syntax.Node {
@@ -103,7 +102,7 @@ func null(t *catalog.Type) syntax.Node {
 	case t == nil:
 		return syntax.Null()
 	case t.Item != nil:
-		return syntax.CastToList(syntax.Null(), t.Item.DuckDB[0])
+		return syntax.ExactCast(syntax.CastToList(syntax.Null(), t.Item.DuckDB[0]))
 	}
 	return syntax.Cast(syntax.Null(), t.DuckDB[0])
 }

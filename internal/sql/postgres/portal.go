@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -21,9 +22,11 @@ type portal struct {
 	formats formats
 	bytes   int // of the values
 
-	ran    bool
-	tag    string // of a local command
-	answer gateway.Answer
+	asked   bool // The client has asked for its columns.
+	columns []duck.Column
+	ran     bool
+	tag     string // of a local command
+	answer  gateway.Answer
 }
 
 // query serves a simple query.
@@ -48,7 +51,9 @@ func (s *session) query(ctx context.Context, sql string) error {
 }
 
 func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
-	delete(s.portals, "")
+	if message.DestinationPortal == "" {
+		delete(s.portals, "")
+	}
 	st, err := s.statement(message.PreparedStatement)
 	given, held := formats(message.ParameterFormatCodes), 0
 	for _, other := range s.portals {
@@ -75,7 +80,7 @@ func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 			return fail(limitExceeded, "%v", syntax.ErrSize)
 		}
 	}
-	if err := s.typeFractions(ctx, p); err != nil {
+	if err := s.typeValues(ctx, p); err != nil {
 		return err
 	}
 	s.portals[message.DestinationPortal] = p
@@ -83,16 +88,18 @@ func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 	return nil
 }
 
-// portal returns one that has run.
-func (s *session) portal(ctx context.Context, name string) (*portal, error) {
+func (s *session) portal(name string) (*portal, error) {
 	if p := s.portals[name]; p != nil {
-		return p, s.run(ctx, p)
+		return p, nil
 	}
 	return nil, fail(unknownPortal, "portal %.100q does not exist", name)
 }
 
 func (s *session) execute(ctx context.Context, message *pgproto3.Execute) error {
-	p, err := s.portal(ctx, message.Portal)
+	p, err := s.portal(message.Portal)
+	if err == nil {
+		err = s.run(ctx, p)
+	}
 	if err != nil {
 		return err
 	}
@@ -123,18 +130,17 @@ func (s *session) run(ctx context.Context, p *portal) (err error) {
 }
 
 func (s *session) runSelect(ctx context.Context, p *portal) (err error) {
+	if err := s.checkBytes(ctx, p); err != nil {
+		return err
+	}
 	if p.answer, err = s.ask(ctx, s.server.gateway.Ask, p.sql, p.values); err != nil {
 		return err
 	}
-	if p.columns != nil {
-		return s.checkColumns(ctx, p.statement, p.answer.Columns)
+	if p.told == nil || p.asked && !p.described {
+		p.tell()
+		return nil
 	}
-	if err := s.checkRoom(0, p.bytes); err != nil {
-		return err
-	}
-	p.columns, p.described = p.answer.Columns, p.values
-	p.size += p.bytes
-	return nil
+	return s.fitColumns(ctx, p)
 }
 
 // deliver sends up to most rows, or all for 0.

@@ -5,6 +5,7 @@ package postgres
 import (
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/split"
 )
 
 const asText, asBinary = pgtype.TextFormatCode, pgtype.BinaryFormatCode
@@ -47,24 +49,22 @@ func description(columns []duck.Column, f formats) pgproto3.BackendMessage {
 	return &pgproto3.RowDescription{Fields: fields}
 }
 
-// holds reports whether every value of one type can be sent as another.
-func holds(told, t *catalog.Type) bool {
-	widening := []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID}
-	place := slices.Index(widening, t.OID)
-	return told == t || place >= 0 && place < slices.Index(widening, told.OID)
-}
-
 // sendRows encodes them all first, so that a value which cannot be sent leaves the client with none.
 func (s *session) sendRows(columns []duck.Column, f formats, rows [][]*string) (err error) {
-	types := make([]*catalog.Type, len(columns))
+	types, nested := make([]*catalog.Type, len(columns)), make([]bool, len(columns))
 	for i, column := range columns {
-		types[i] = catalog.TypeOf(column.Type)
+		types[i], nested[i] = catalog.TypeOf(column.Type), split.IsNested(column.Type)
 	}
 	var encoded []byte
 	message := pgproto3.DataRow{Values: make([][]byte, len(columns))}
 	for _, row := range rows {
 		for i, value := range row {
-			if message.Values[i], err = s.encode(types[i], f.of(i), value); err != nil {
+			if value != nil && nested[i] {
+				value = new(gateway.StrictJSON(*value))
+			}
+			if message.Values[i], err = s.encode(types[i], f.of(i), value); errors.Is(err, errZeroByte) {
+				return fail(invalidValue, "column %.100q: %v", columns[i].Name, err)
+			} else if err != nil {
 				return fail(invalidValue, "column %.100q has a value that cannot be sent as %s, so cast it to text: %.200v", columns[i].Name, types[i].Spelling, err)
 			}
 		}
@@ -75,11 +75,17 @@ func (s *session) sendRows(columns []duck.Column, f formats, rows [][]*string) (
 	return s.write(encoded)
 }
 
+// errZeroByte is for the text format, whose values libpq's users read as C strings.
+var errZeroByte = errors.New("clients would cut its text short at a zero byte: select encode(x), or replace(x, chr(0), '')")
+
 func (s *session) encode(t *catalog.Type, format int16, value *string) ([]byte, error) {
 	if value == nil {
 		return nil, nil
 	}
 	text, err := textOf(t, *value)
+	if format == asText && strings.ContainsRune(text, 0) {
+		return nil, errZeroByte
+	}
 	if err != nil || format == asText {
 		return []byte(text), err
 	}
@@ -113,12 +119,14 @@ var inQuotes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 func arrayOf(item *catalog.Type, list string) (string, error) {
 	var values []json.RawMessage
-	err := json.Unmarshal([]byte(gateway.StrictJSON(list)), &values)
+	err := json.Unmarshal([]byte(list), &values)
 	texts := make([]string, len(values))
 	for i := 0; i < len(values) && err == nil; i++ {
 		switch text := string(values[i]); {
 		case text == "null":
 			texts[i] = "NULL"
+		case item.OID == pgtype.NumericOID && strings.ContainsAny(text, "eE"):
+			texts[i], _ = numberAs(item, text) // DuckDB's JSON has 1e-7, which pgtype cannot read.
 		case text[0] != '"':
 			texts[i], err = textOf(item, text)
 		default:

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/duck"
-	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
 // The most that a connection may keep prepared.
@@ -23,16 +22,26 @@ type statement struct {
 	command
 	// parameters has nil for one of no known type. Its value is then read as a quoted literal would be.
 	parameters []*catalog.Type
-	// columns are those that the client has been told, and may rely on from then on.
-	columns []duck.Column
-	// described are the values with which they were found.
-	described []syntax.Node
+	// stated are the types that the client gave.
+	stated []uint32
+	// told are the columns that the client was last told, and may rely on.
+	told []duck.Column
+	// described says that it asked for those of the statement itself, which hold for all of its runs.
+	described bool
+	named     bool
 	size      int
 }
 
+// isStated reports whether the client gave a parameter's type.
+func (st *statement) isStated(i int) bool {
+	return i < len(st.stated) && st.stated[i] != 0 && st.stated[i] != pgtype.UnknownOID
+}
+
 func (s *session) parse(ctx context.Context, message *pgproto3.Parse) error {
-	delete(s.statements, "")
-	st := &statement{size: len(message.Name) + len(message.Query)}
+	if message.Name == "" {
+		delete(s.statements, "")
+	}
+	st := &statement{stated: slices.Clone(message.ParameterOIDs), named: message.Name != "", size: len(message.Name) + len(message.Query)}
 	switch commands := commandsIn(message.Query); {
 	case len(commands) > 1:
 		return fail(syntaxError, "cannot insert multiple commands into a prepared statement")
@@ -44,11 +53,11 @@ func (s *session) parse(ctx context.Context, message *pgproto3.Parse) error {
 	if err := s.mayRun(st.command); err != nil {
 		return err
 	}
-	if err := s.findParameters(ctx, st, message.ParameterOIDs); err != nil {
+	if err := s.findParameters(ctx, st); err != nil {
 		return err
 	}
 	st.size += sampleBytes * len(st.parameters)
-	if err := s.checkRoom(1, st.size); err != nil {
+	if err := s.checkRoom(st.size); err != nil {
 		return err
 	}
 	s.statements[message.Name] = st
@@ -56,19 +65,19 @@ func (s *session) parse(ctx context.Context, message *pgproto3.Parse) error {
 	return nil
 }
 
-// checkRoom refuses to keep so many more statements and bytes, if that is past the limits.
-func (s *session) checkRoom(statements, size int) error {
+// checkRoom refuses to keep one more statement, if that is past the limits.
+func (s *session) checkRoom(size int) error {
 	for _, other := range s.statements {
 		size += other.size
 	}
-	if len(s.statements)+statements > mostStatements || size > mostStatementBytes {
+	if len(s.statements) >= mostStatements || size > mostStatementBytes {
 		return fail(limitExceeded, "a connection may keep %d prepared statements, of %d MiB in all", mostStatements, mostStatementBytes>>20)
 	}
 	return nil
 }
 
 // findParameters prefers the types that the client gives to those that the statement implies.
-func (s *session) findParameters(ctx context.Context, st *statement, given []uint32) error {
+func (s *session) findParameters(ctx context.Context, st *statement) error {
 	if st.isLocal() {
 		return nil
 	}
@@ -76,14 +85,14 @@ func (s *session) findParameters(ctx context.Context, st *statement, given []uin
 	if err != nil {
 		return err
 	}
-	st.parameters = make([]*catalog.Type, max(len(given), len(answer.Parameters)))
+	st.parameters = make([]*catalog.Type, max(len(st.stated), len(answer.Parameters)))
 	for i, kind := range answer.Parameters {
 		if kind != "" {
-			st.parameters[i] = catalog.TypeOf(kind)
+			st.parameters[i] = parameterType(kind)
 		}
 	}
-	for i, oid := range given {
-		if oid == 0 || oid == pgtype.UnknownOID {
+	for i, oid := range st.stated {
+		if !st.isStated(i) {
 			continue
 		}
 		if st.parameters[i] = catalog.TypeByOID(oid); st.parameters[i] == nil {
@@ -102,19 +111,24 @@ func (s *session) statement(name string) (*statement, error) {
 
 func (s *session) describe(ctx context.Context, message *pgproto3.Describe) error {
 	if message.ObjectType == 'P' {
-		p, err := s.portal(ctx, message.Name)
+		p, err := s.portal(message.Name)
+		if err == nil {
+			p.asked = true
+			err = s.run(ctx, p)
+		}
 		if err == nil {
 			s.Send(description(p.columns, p.formats))
 		}
 		return err
 	}
 	st, err := s.statement(message.Name)
-	if err == nil && st.columns == nil {
+	if err == nil && st.told == nil {
 		err = s.findColumns(ctx, st)
 	}
 	if err != nil {
 		return err
 	}
+	st.described = true
 	oids := make([]uint32, len(st.parameters))
 	for i, t := range st.parameters {
 		if t != nil {
@@ -122,28 +136,8 @@ func (s *session) describe(ctx context.Context, message *pgproto3.Describe) erro
 		}
 	}
 	s.Send(&pgproto3.ParameterDescription{ParameterOIDs: oids})
-	s.Send(description(st.columns, nil))
+	s.Send(description(st.told, nil))
 	return nil
-}
-
-// findColumns makes up values. NULL comes second, since DuckDB forgets the type of some calls on it.
-func (s *session) findColumns(ctx context.Context, st *statement) error {
-	if st.isLocal() {
-		st.columns = st.shown()
-		return nil
-	}
-	var samples, nulls []syntax.Node
-	for _, t := range st.parameters {
-		samples, nulls = append(samples, sample(t)), append(nulls, null(t))
-	}
-	st.described = samples
-	answer, err := s.ask(ctx, s.server.gateway.Describe, st.sql, samples)
-	if err != nil && len(nulls) > 0 {
-		st.described = nulls
-		answer, err = s.ask(ctx, s.server.gateway.Describe, st.sql, nulls)
-	}
-	st.columns = answer.Columns
-	return err
 }
 
 // shown returns the column of a SHOW, and nil for another local command.
@@ -152,25 +146,6 @@ func (c command) shown() []duck.Column {
 		return nil
 	}
 	return []duck.Column{{Name: settingIn(c.words[1:]), Type: "VARCHAR"}}
-}
-
-// checkColumns refuses rows that the client would misread, since it has been told of other columns.
-func (s *session) checkColumns(ctx context.Context, st *statement, columns []duck.Column) error {
-	same := slices.EqualFunc(st.columns, columns, func(told, c duck.Column) bool { return holds(catalog.TypeOf(told.Type), catalog.TypeOf(c.Type)) })
-	sameName := func(told, c duck.Column) bool { return told.Name == c.Name }
-	// A column with no alias is named for its text, values and all.
-	if same && !slices.EqualFunc(st.columns, columns, sameName) {
-		answer, err := s.ask(ctx, s.server.gateway.Describe, st.sql, st.described)
-		if err != nil {
-			return err
-		}
-		same = slices.EqualFunc(st.columns, answer.Columns, sameName)
-	}
-	if !same {
-		// Drivers know these words, and this routine, and prepare the statement again.
-		return &fault{code: notSupported, message: "cached plan must not change result type", routine: "RevalidateCachedQuery"}
-	}
-	return nil
 }
 
 func (s *session) forget(message *pgproto3.Close) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -16,6 +17,48 @@ func Columns(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, 
 	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
 	_, columns := p.bind()
 	return columns, p.err
+}
+
+// SteadyNames is [Columns], with no name for a column that is named for the text of an expression with a parameter in it.
+func SteadyNames(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) ([]duck.Column, error) {
+	const unnamed = "?column?"
+	var name func(syntax.Node) syntax.Node
+	name = func(n syntax.Node) syntax.Node {
+		n = n.Map(name)
+		items := n.Children("select_list")
+		for i, item := range items {
+			if item.Text("alias") == "" && syntax.Has(item, isClass("PARAMETER")) && !expands(item) {
+				items[i] = item.As(unnamed)
+			}
+		}
+		if items == nil {
+			return n
+		}
+		return n.With(syntax.Node{"select_list": syntax.List(items...)})
+	}
+	written, err := read(ctx, conn, statement.SQL)
+	if err == nil {
+		statement.SQL, err = syntax.Print(ctx, conn, name(written))
+	}
+	if err != nil {
+		return nil, err
+	}
+	columns, err := Columns(ctx, conn, functions, statement)
+	for i, column := range columns {
+		if strings.HasPrefix(column.Name, unnamed) {
+			columns[i].Name = ""
+		}
+	}
+	return columns, err
+}
+
+// expands reports whether a selected item has a * or COLUMNS of its own, and so takes its names from other columns.
+func expands(item syntax.Node) (found bool) {
+	syntax.Walk(item, func(n syntax.Node) bool {
+		found = found || n.Class() == "STAR"
+		return !n.IsQuery()
+	})
+	return found
 }
 
 // mostGuesses bounds the parameters that are tried one at a time, since each takes a statement.
@@ -54,8 +97,8 @@ func ParameterTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Func
 // mostPlaces bounds those of one parameter that are tried, since each takes a statement.
 const mostPlaces = 256
 
-// PlaceTypes returns the types that a statement with values implies for one parameter: in all of its places, and then in each alone.
-// DuckDB gives no type to one whose places differ, as in `$1 IS NULL OR n > $1`.
+// PlaceTypes returns the type that a statement with values implies for each place of one parameter, or "" where it implies none.
+// DuckDB gives no type to one whose places differ, as in `$1 IS NULL OR n > $1`. Places where any type would do are left out.
 func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement, number int) (types []string, _ error) {
 	written, err := read(ctx, conn, statement.SQL)
 	if err != nil {
@@ -63,30 +106,70 @@ func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Function
 	}
 	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
 	query := p.vetted(p.resolve(p.adapt(written)))
-	for place, places := 0, 0; place <= places && p.err == nil; place++ {
+	for place, places := 1, 1; place <= places && p.err == nil; place++ {
 		places = 0
+		var isList bool
 		var fill func(syntax.Node) syntax.Node
 		fill = func(n syntax.Node) syntax.Node {
-			if n.Parameter() == 0 {
-				return n.Map(fill)
-			}
 			if n.Parameter() == number {
-				if places++; place == 0 || place == places {
+				if places++; place == places {
 					return n.With(syntax.Node{"identifier": "1"})
 				}
 			}
-			return statement.Parameters[n.Parameter()-1].As(n.Text("alias"))
+			if n.Parameter() > 0 {
+				return statement.Parameters[n.Parameter()-1].As(n.Text("alias"))
+			}
+			n = n.Map(fill)
+			if item, list := membership(n); list.Parameter() > 0 {
+				isList = true
+				return syntax.In(item, list).As(n.Text("alias"))
+			}
+			return n
 		}
-		switch filled := fill(query); {
-		case places > mostPlaces:
-			return nil, syntax.Refuse("a fraction of no known type in so many places")
-		case syntax.Size(filled) > syntax.MaxSize:
-			return nil, syntax.ErrSize
-		default:
-			types = append(types, p.parameterTypes(filled)["1"])
+		filled := fill(query)
+		if places > mostPlaces {
+			return nil, syntax.Refuse("a value of no known type in so many places")
+		}
+		kind := p.parameterTypes(filled)["1"]
+		if isList && kind != "" {
+			kind += "[]"
+		}
+		types = append(types, kind)
+	}
+	for range idlePlaces(query, number) {
+		if i := slices.Index(types, ""); i >= 0 {
+			types = slices.Delete(types, i, i+1)
 		}
 	}
 	return types, p.err
+}
+
+// membership returns the sides of `item = ANY(list)`, or of `item IN list`, which DuckDB parses as a call. It finds no type in either.
+func membership(n syntax.Node) (item, list syntax.Node) {
+	if sides := n.Arguments(); n.Function() == "contains" && len(sides) == 2 {
+		return sides[1], sides[0]
+	}
+	return n.Child("child"), n.AnyOf()
+}
+
+// idlePlaces counts those where a parameter is only tested for NULL, or sent back under a name that nothing else uses.
+func idlePlaces(query syntax.Node, number int) (count int) {
+	used := map[string]bool{}
+	syntax.Walk(query, func(n syntax.Node) bool {
+		if (n.Type() == "OPERATOR_IS_NULL" || n.Type() == "OPERATOR_IS_NOT_NULL") && n.Children("children")[0].Parameter() == number {
+			count++
+		}
+		for _, name := range n.Names("column_names") {
+			used[name] = true
+		}
+		return true
+	})
+	for _, item := range query.Children("select_list") {
+		if item.Parameter() == number && !used[duck.Fold(item.Text("alias"))] {
+			count++
+		}
+	}
+	return count
 }
 
 // use is how a statement uses a parameter.

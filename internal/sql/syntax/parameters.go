@@ -28,6 +28,8 @@ func Fill(query Node, values []Node) (_ Node, err error) {
 		case n.IsQuery() && picksByParameter(n):
 			err = &Invalid{"a parameter cannot be a whole item of ORDER BY, GROUP BY or DISTINCT ON"}
 			return n
+		case n.Class() == "CAST" && n.Child("child").Parameter() > 0:
+			return ExactCast(n.Map(fill))
 		case n.Class() != "PARAMETER":
 			return plainIn(n, n.Map(fill))
 		case number == 0 || number > len(values):

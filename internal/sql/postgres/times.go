@@ -1,0 +1,70 @@
+package postgres
+
+// This file takes only the dates and times that PostgreSQL and DuckDB read alike. DuckDB has another grammar, and fails on little:
+// it takes PM for a zone and drops it, 03/04/24 for the year 3, and BST for Bangladesh.
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+var (
+	timeForm = regexp.MustCompile(`^(?i)(\d{4,}[-/]\d\d?[-/]\d\d?)?(?:(?:^|T| +)(\d\d?:\d\d?(?::\d\d?(?:\.\d+)?)?))?( BC)?` +
+		`(?: *(Z|UTC|GMT)| *([+-]\d\d(?:\d\d|:\d\d(?::\d\d)?)?)| +([a-z]+/[\w/+-]+))?( BC)?$`)
+	timeWord = regexp.MustCompile(`^(?i:-?infinity|epoch)$`)
+	// DuckDB ignores whatever follows an interval's clock.
+	intervalForm = regexp.MustCompile(`^(?i)(-?\d+(\.\d+)?|@?( *-?\d+(\.\d+)? *[a-z]+)*( *-?\d+:\d\d?(:\d\d?(\.\d+)?)?| +ago)?)$`)
+)
+
+// timeText returns DuckDB's text for a date, a time or a timestamp of some type.
+func timeText(kind, text string) (string, error) {
+	text = strings.TrimSpace(text)
+	if timeWord.MatchString(text) {
+		return text, nil
+	}
+	match := timeForm.FindStringSubmatch(text)
+	if match == nil {
+		return "", fmt.Errorf("%.100q must have the year first, a 24-hour clock, and as its zone an offset or a name such as Europe/Berlin", text)
+	}
+	date, clock, utc, offset, place := match[1], match[2], match[4], match[5], match[6]
+	if match[3]+match[7] != "" {
+		date += " (BC)"
+	}
+	// JDBC and node-postgres send a zone with any date or time. For a type that has none, PostgreSQL ignores it.
+	if !isZoned(kind) {
+		return strings.TrimSpace(date + " " + clock), nil
+	}
+	if utc != "" {
+		offset = "+00"
+	}
+	return strings.TrimSpace(date + " " + cmp.Or(clock, "00:00:00") + offset + " " + place), nil
+}
+
+func intervalText(text string) (string, error) {
+	text = strings.TrimSpace(strings.ReplaceAll(text, " +", " ")) // PostgreSQL writes that sign after a negative part.
+	if !intervalForm.MatchString(text) {
+		return "", fmt.Errorf("%.100q must have its clock last, as in 3 days 01:00:00", text)
+	}
+	return text, nil
+}
+
+// timeLiteral returns a quoted literal that DuckDB reads rightly as each of some types.
+func timeLiteral(kinds []string, text string) (_ syntax.Node, err error) {
+	switch {
+	case slices.Contains(kinds, "INTERVAL"):
+		text, err = intervalText(text)
+	case slices.ContainsFunc(kinds, isZoned):
+		text, err = timeText("TIMESTAMPTZ", text)
+	default:
+		text, err = timeText("TIMESTAMP", text)
+	}
+	return syntax.String(text), err
+}
+
+func isZoned(kind string) bool { return kind == "TIMESTAMPTZ" || schema.IsZoned(kind) }

@@ -1,0 +1,221 @@
+package postgres
+
+// This file finds the type of a value that came with none, as psycopg sends strings and their lists, and node-postgres everything.
+// Most can stay quoted literals. But DuckDB would round a fraction, search an array as text, and misread bytes and some times.
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/catalog"
+	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/split"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// mostUntyped bounds a statement's values whose type is sought, since each takes statements of its own.
+const mostUntyped = 256
+
+var (
+	someTime  = regexp.MustCompile(`^\s*\d+[-/\\ ]\d+[-/\\ ]\d|^[\w @.-]*\d:\d`)
+	plainTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)?[ T]?(\d\d:[\d:.]+)?$`)
+
+	// These match the names of DuckDB's types.
+	listTypes  = regexp.MustCompile(`\]$`)
+	exactTypes = regexp.MustCompile(`^(DECIMAL|\w*INT|U?INTEGER)$`)
+	bytesTypes = regexp.MustCompile(`^BLOB$`)
+	timeTypes  = regexp.MustCompile(`^(DATE|TIME|TIMESTAMP[\w ]*|INTERVAL)$`)
+)
+
+// misreadAs returns the types as which DuckDB could misread a quoted literal, or nil if there are none.
+func misreadAs(text string) *regexp.Regexp {
+	switch {
+	case number.MatchString(text) && strings.ContainsAny(text, ".eE"):
+		return exactTypes
+	case mayBeArray(text):
+		return listTypes
+	case catalog.HexBytes.MatchString(text):
+		return bytesTypes
+	case someTime.MatchString(text) && !plainTime.MatchString(text):
+		return timeTypes
+	}
+	return nil
+}
+
+// doubt is a value that DuckDB could misread as some types.
+type doubt struct {
+	index int
+	text  string
+	types *regexp.Regexp
+}
+
+// typeValues gives each such value the type that the statement would convert it to.
+// It needs the other values, since a statement such as quantile(x, $2) binds only with those.
+func (s *session) typeValues(ctx context.Context, p *portal) error {
+	var arrays, untyped, texts []doubt
+	for i, value := range p.values {
+		text, quoted := value.Literal("STRING")
+		if !quoted || p.isStated(i) {
+			continue
+		}
+		switch types := misreadAs(text); {
+		case types == listTypes && p.parameters[i] == nil:
+			arrays = append(arrays, doubt{i, text, types})
+			p.values[i] = syntax.Null() // As text, it could keep the statement from binding.
+		case types == listTypes || types == nil:
+		case p.parameters[i] == nil:
+			untyped = append(untyped, doubt{i, text, types})
+		default:
+			texts = append(texts, doubt{i, text, types})
+		}
+	}
+	if err := s.typeEach(ctx, p, append(arrays, untyped...)); err != nil || texts == nil {
+		return err
+	}
+	// Those whose places imply text are seldom converted, and one look clears them all.
+	answer, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.values)
+	if err != nil {
+		return unlessRejected(answer, err)
+	}
+	return s.typeEach(ctx, p, slices.DeleteFunc(texts, func(d doubt) bool { return !slices.ContainsFunc(answer.Casts, d.mayChangeIn) }))
+}
+
+func (s *session) typeEach(ctx context.Context, p *portal, doubts []doubt) (err error) {
+	if len(doubts) > mostUntyped {
+		return fail(limitExceeded, "over %d parameters are fractions, arrays, bytes or times of no known type: give their types in the driver", mostUntyped)
+	}
+	for _, d := range doubts {
+		if p.values[d.index], err = s.typeValue(ctx, p, d); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) typeValue(ctx context.Context, p *portal, d doubt) (syntax.Node, error) {
+	if p.parameters[d.index] != nil {
+		return s.followText(ctx, p, d)
+	}
+	answer, err := s.ask(ctx, func(ctx context.Context, st gateway.Statement) gateway.Answer {
+		return s.server.gateway.InferPlaces(ctx, st, d.index+1)
+	}, p.sql, p.values)
+	places := answer.Parameters
+	kinds := slices.DeleteFunc(slices.Clone(places), func(kind string) bool { return !d.types.MatchString(kind) })
+	switch {
+	case err != nil:
+		return nil, err
+	case len(kinds) > 0 && slices.Contains(places, "VARCHAR") && d.types != timeTypes:
+		return nil, fail(invalidText, "parameter $%d stands both for text and for %s: use two parameters", d.index+1, kinds[0])
+	case len(kinds) > 0:
+		return s.readAs(d, kinds)
+	case d.types != listTypes:
+		return s.followText(ctx, p, d)
+	case slices.Contains(places, ""):
+		// A call such as len takes either, and nothing tells which the client meant.
+		asList, err := s.ask(ctx, s.server.gateway.Describe, p.sql, p.valuesWith(d, syntax.Call("list_value", syntax.String(""))))
+		if err == nil {
+			return nil, fail(invalidText, "parameter $%[1]d could be text or an array: write $%[1]d::TEXT or $%[1]d::TEXT[]", d.index+1)
+		}
+		if asList.Refusal.Reason != gateway.Rejected {
+			return nil, err
+		}
+	}
+	return syntax.String(d.text), nil
+}
+
+// followText is for a value that is text in its own place, but may be converted further on, as in `n = (SELECT $1)`.
+// It takes the type that it is converted to, if the statement then converts less text.
+func (s *session) followText(ctx context.Context, p *portal, d doubt) (syntax.Node, error) {
+	converted := func(casts []split.Cast) (kinds []string) {
+		for _, c := range casts {
+			if d.mayChangeIn(c) {
+				kinds = append(kinds, c.To)
+			}
+		}
+		return kinds
+	}
+	asText, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.values)
+	kinds := converted(asText.Casts)
+	if len(kinds) == 0 {
+		return p.values[d.index], unlessRejected(asText, err)
+	}
+	value, misread := s.readAs(d, kinds)
+	trial := value
+	if d.types == timeTypes || misread != nil {
+		trial = sample(parameterType(kinds[0]))
+	}
+	typed, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.valuesWith(d, trial))
+	backToText := func(casts []split.Cast) int {
+		return len(slices.DeleteFunc(casts, func(c split.Cast) bool { return c.To != "VARCHAR" || !d.types.MatchString(c.From) }))
+	}
+	switch {
+	case unlessRejected(typed, err) != nil:
+		return nil, err
+	case err == nil && len(converted(typed.Casts)) < len(kinds):
+		return value, misread
+	case err != nil, backToText(typed.Casts) > backToText(asText.Casts): // as in VALUES or a UNION with other text
+		return nil, fail(invalidText, "parameter $%d is text here, which DuckDB could change as it converts it: add a cast", d.index+1)
+	}
+	return p.values[d.index], nil
+}
+
+// mayChangeIn reports whether a cast could be of this value, and would then risk changing it.
+func (d doubt) mayChangeIn(c split.Cast) bool {
+	if c.From != "VARCHAR" || !d.types.MatchString(c.To) || c.OfConstant && c.Text != d.text {
+		return false
+	}
+	_, places, _ := strings.Cut(strings.TrimRight(d.text, "0"), ".")
+	return d.types != exactTypes || len(places) > c.Scale || strings.ContainsAny(d.text, "eE")
+}
+
+// unlessRejected is for a statement that was only tried. If it is wrong as it stands, it will say so when it runs.
+func unlessRejected(answer gateway.Answer, err error) error {
+	if err != nil && answer.Refusal.Reason == gateway.Rejected {
+		return nil
+	}
+	return err
+}
+
+// readAs returns a literal that keeps its value in places of several types.
+func (s *session) readAs(d doubt, kinds []string) (value syntax.Node, err error) {
+	isExact := func(kind string) bool { return exactTypes.MatchString(strings.TrimSuffix(kind, "[]")) }
+	switch {
+	case d.types == timeTypes:
+		value, err = timeLiteral(kinds, d.text)
+	case d.types == exactTypes:
+		value, err = numeric(d.text)
+	case slices.ContainsFunc(kinds, isExact):
+		value, err = s.list(catalog.TypeOf("DECIMAL"), d.text)
+	default:
+		value, err = s.literal(parameterType(kinds[0]), asText, []byte(d.text))
+	}
+	if err != nil {
+		return nil, fail(invalidText, "parameter $%d: %.300v", d.index+1, err)
+	}
+	return value, nil
+}
+
+func (p *portal) valuesWith(d doubt, value syntax.Node) []syntax.Node {
+	values := slices.Clone(p.values)
+	values[d.index] = value
+	return values
+}
+
+var hexLiteral = regexp.MustCompile(`\\x[[:xdigit:]]{4}`)
+
+// checkBytes refuses `id = '\xdeadbeef'`, as it is copied from a result. DuckDB would read one byte and six letters.
+func (s *session) checkBytes(ctx context.Context, p *portal) error {
+	inValue := func(n syntax.Node) bool { return hexLiteral.MatchString(n.Text("text")) }
+	if !hexLiteral.MatchString(p.sql) && !syntax.Has(syntax.List(p.values...), inValue) {
+		return nil
+	}
+	answer, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.values)
+	for _, c := range answer.Casts {
+		if c.To == "BLOB" && hexLiteral.MatchString(c.Text) && catalog.HexBytes.MatchString(c.Text) {
+			return fail(invalidText, "PostgreSQL and DuckDB read other bytes in '%.100s': add ::bytea for the first, or ::BLOB for the second", c.Text)
+		}
+	}
+	return err
+}

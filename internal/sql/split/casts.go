@@ -1,0 +1,134 @@
+package split
+
+// This file lists the conversions that DuckDB adds to a statement as it binds it. Only its plan shows them.
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// Cast is a conversion that a statement implies, and does not write.
+type Cast struct {
+	// From and To name types without their sizes. Between two lists, they are those of the items.
+	From, To string
+	// Scale is that of To, if it is a DECIMAL.
+	Scale      int
+	OfConstant bool
+	// Text is that of a quoted constant.
+	Text string
+	// Rounds says that it may take digits from a DECIMAL.
+	Rounds bool
+}
+
+// Casts returns those of a statement that has its values.
+func Casts(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) ([]Cast, error) {
+	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
+	query, _ := p.bind()
+	if p.err != nil {
+		return nil, p.err
+	}
+	sql := p.print(forCasts(query))
+	if p.err != nil {
+		return nil, p.err
+	}
+	text, err := conn.Row(ctx, "SELECT json_serialize_plan("+duck.Text(sql)+", optimize := false, skip_null := true, skip_empty := true)::VARCHAR")
+	if err != nil {
+		return nil, err
+	}
+	in := json.NewDecoder(strings.NewReader(text[0]))
+	in.UseNumber()
+	var plan any
+	if err := in.Decode(&plan); err != nil || field(plan, "error") != false {
+		return nil, syntax.Refuse("a value that could be changed, in a statement whose plan DuckDB cannot show (%.200v),", field(plan, "error_message"))
+	}
+	return appendCasts(nil, plan), nil
+}
+
+// forCasts makes each written cast a TRY_CAST, which tells it from the others. It also thins out long lists, whose plans are huge.
+func forCasts(n syntax.Node) syntax.Node {
+	switch {
+	case n.Class() == "CAST":
+		n = n.With(syntax.Node{"try_cast": true})
+	case n.Type() == "COMPARE_IN":
+		n = n.With(syntax.Node{"children": syntax.List(thinned(n.Children("children"))...)})
+	case n.Function() == "list_value":
+		n = syntax.Call("list_value", thinned(n.Arguments())...).As(n.Text("alias"))
+	}
+	return n.Map(forCasts)
+}
+
+// thinned keeps a list's first items, and after those, one literal with each count of digits.
+func thinned(items []syntax.Node) (kept []syntax.Node) {
+	const first = 64
+	seen := map[[3]int]bool{}
+	for i, item := range items {
+		literal := item.Child("literal")
+		if item.Class() == "CAST" {
+			literal = item.Child("child").Child("literal")
+		}
+		text := literal.Text("text")
+		digits := [3]int{len(text), strings.Index(text, "."), len(strings.TrimRight(text, "0"))}
+		if i < first || literal == nil || !seen[digits] {
+			kept = append(kept, item)
+		}
+		seen[digits] = true
+	}
+	return kept
+}
+
+func appendCasts(casts []Cast, node any) []Cast {
+	switch node := node.(type) {
+	case []any:
+		for _, item := range node {
+			casts = appendCasts(casts, item)
+		}
+	case map[string]any:
+		if node["type"] == "OPERATOR_CAST" && field(node, "function_data", "try_cast") != true {
+			casts = append(casts, castOf(node))
+		}
+		for _, name := range slices.Sorted(maps.Keys(node)) {
+			casts = appendCasts(casts, node[name])
+		}
+	}
+	return casts
+}
+
+func castOf(node any) (c Cast) {
+	from, to, constant := field(node, "arguments"), field(node, "return_type"), field(node, "children", "value")
+	for field(from, "id") == "LIST" && field(to, "id") == "LIST" {
+		from, to = field(from, "type_info", "child_type"), field(to, "type_info", "child_type")
+	}
+	c.From, _ = field(from, "id").(string)
+	c.To, _ = field(to, "id").(string)
+	c.Text, _ = field(constant, "value").(string)
+	c.Scale, c.OfConstant = scaleOf(to), constant != nil
+	// A constant is given without its point, and can spare the zeros at its end.
+	digits, _ := field(constant, "value").(json.Number)
+	spare := len(digits) - len(strings.TrimRight(string(digits), "0"))
+	c.Rounds = c.From == "DECIMAL" && c.To == "DECIMAL" && digits != "0" && scaleOf(from)-spare > c.Scale
+	return c
+}
+
+func scaleOf(kind any) int {
+	text, _ := field(kind, "type_info", "scale").(json.Number)
+	scale, _ := text.Int64() // A scale of 0 is left out.
+	return int(scale)
+}
+
+// field follows a path through a plan. Of a list it takes the first item.
+func field(node any, path ...string) any {
+	for _, name := range path {
+		fields, _ := node.(map[string]any)
+		node = fields[name]
+		if list, _ := node.([]any); len(list) > 0 {
+			node = list[0]
+		}
+	}
+	return node
+}

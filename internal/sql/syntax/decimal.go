@@ -1,0 +1,73 @@
+package syntax
+
+import (
+	"math/big"
+	"regexp"
+	"strings"
+)
+
+// MostDigits is what a DECIMAL holds.
+const MostDigits = 38
+
+// A DECIMAL of no stated size has so many digits before and after its point.
+const bareWhole, bareScale = 15, 3
+
+var shortNumber = regexp.MustCompile(`^[+-]?[\d.]{1,1000}([eE][+-]?\d{1,3})?$`)
+
+// ExactCast gives the cast in `1.2504::NUMERIC` the size that its constant needs, where DuckDB would round to three places.
+// Past MostDigits, DuckDB then refuses it. Any other Node is returned as it is.
+func ExactCast(n Node) Node {
+	kind := n.Child("type_expr")
+	item := kind
+	isList := kind.Text("type_name") == "list" && kind.Len("children") == 1
+	if isList {
+		item = kind.Children("children")[0]
+	}
+	if name := strings.ToUpper(item.Text("type_name")); name != "DECIMAL" && name != "NUMERIC" || item.Len("children") > 0 {
+		return n
+	}
+	whole, scale, ok := digitsOf(n.Child("child"))
+	switch {
+	case !ok:
+		return n
+	case whole+scale == 0:
+		whole = 1 // NULL must not take whole digits from the type that it shares with its neighbours.
+	case whole <= bareWhole && scale <= bareScale:
+		return n
+	default:
+		whole = max(whole, bareWhole+bareScale-scale, min(1, MostDigits-scale))
+	}
+	sized := item.With(Node{"children": List(Integer(int64(whole+scale)), Integer(int64(scale)))})
+	if isList {
+		sized = kind.With(Node{"children": List(sized)})
+	}
+	return n.With(Node{"type_expr": sized})
+}
+
+// digitsOf returns how many a constant, or a list of them, needs on each side of the point. Only NULL needs none.
+func digitsOf(n Node) (whole, scale int, ok bool) {
+	if n.Class() == "CAST" {
+		return digitsOf(n.Child("child"))
+	}
+	if _, null := n.Literal("NULL_LITERAL"); null || n.Function() == "list_value" {
+		for _, item := range n.Arguments() {
+			w, s, ok := digitsOf(item)
+			if !ok {
+				return 0, 0, false
+			}
+			whole, scale = max(whole, w), max(scale, s)
+		}
+		return whole, scale, true
+	}
+	text := strings.TrimSpace(n.Child("literal").Text("text"))
+	if !shortNumber.MatchString(text) {
+		return 0, 0, false
+	}
+	value, ok := new(big.Rat).SetString(text)
+	if !ok || value.Sign() == 0 {
+		return 1, 0, ok
+	}
+	scale, _ = value.FloatPrec()
+	before, _, _ := strings.Cut(strings.TrimLeft(value.FloatString(scale), "-0"), ".")
+	return len(before), scale, true
+}

@@ -1,0 +1,166 @@
+package sql
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// inText prints a result's rows as they were sent, or its error's code.
+func inText(result *pgconn.Result) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](result.Err); ok {
+		return failure.Code
+	} else if result.Err != nil {
+		return result.Err.Error()
+	}
+	return strings.TrimSuffix(strings.TrimPrefix(fmt.Sprintf("%s", result.Rows), "[["), "]]")
+}
+
+// sent is a statement with values in text. A | parts them, and ∅ is NULL.
+type sent struct {
+	sql, values string
+	oid         uint32
+	want        string
+}
+
+func send(t *testing.T, url string, cases []sent) {
+	t.Helper()
+	conn := connect(t, url).PgConn()
+	for _, c := range cases {
+		var values [][]byte
+		var oids []uint32
+		for value := range strings.FieldsFuncSeq(c.values, func(r rune) bool { return r == '|' }) {
+			if values, oids = append(values, []byte(value)), append(oids, c.oid); value == "∅" {
+				values[len(values)-1] = nil
+			}
+		}
+		if result := conn.ExecParams(t.Context(), c.sql, values, oids, nil, nil).Read(); inText(result) != c.want {
+			t.Errorf("%s, with %.80s: got %s %v, want %s", c.sql, c.values, inText(result), result.Err, c.want)
+		}
+	}
+}
+
+const countWhere = "SELECT count(*) FROM events WHERE "
+
+func timesAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
+	const date, local, zoned, interval = pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.IntervalOID
+	send(t, url, []sent{
+		{"SELECT $1", "2024-07-04 10:00:00 PM", local, "22P02"},
+		{"SELECT $1", "03/04/24", date, "22P02"},
+		{"SELECT $1", "2024-07-04 10:00:00 BST", zoned, "22P02"},
+		{"SELECT $1", "2024-07-04 10:00:00 UTC+2", zoned, "22P02"},
+		{"SELECT $1", "01:00:00 3 days", interval, "22P02"},
+		{"SELECT $1", "3 days 01:00:00 ago", interval, "22P02"},
+		{"SELECT $1", "0 years 0 mons 1 days 0 hours 0 mins 0.5 secs", interval, "1 day 00:00:00.5"},
+		{"SELECT $1", "2024-07-04T10:00:00.5Z", zoned, "2024-07-04 10:00:00.5+00"},
+		{"SELECT $1", "2024-07-04 10:00 Europe/Berlin", zoned, "2024-07-04 08:00:00+00"},
+		{"SELECT $1", "2024-07-04 +01", zoned, "2024-07-03 23:00:00+00"},
+		{"SELECT $1", "0044-03-15 BC +01", date, "0044-03-15 BC"},
+		{"SELECT $1", "10:00:00+01", pgtype.TimeOID, "10:00:00"},
+		{"SELECT $1", "-infinity", local, "-infinity"},
+		{"SELECT $1", "2024-07-04 10:00:00 PM", 0, "2024-07-04 10:00:00 PM"},
+		{countWhere + "$1 IS NULL OR ts < $1", "2024-03-01 05:00:00 PM", 0, "22P02"},
+		{countWhere + "ts = (SELECT $1)", "2024-03-01 05:00:00 PM", 0, "22P02"},
+		{countWhere + "$1 IS NULL OR ts < $1", "2024-03-02 +01", 0, "20"},
+		{countWhere + "ts::TIMESTAMP_NS < $1", "2024-03-02 +01", 0, "20"},
+		{countWhere + "ts::TIMESTAMP_NS < $1", "2024-03-01 00:00:00.000000001", 0, "2"},
+		{countWhere + "ts::TIMESTAMP_NS = ANY($1)", "{2024-03-02}", 0, "2"},
+		{"SET timezone = 'BST'", "", 0, "42000"},
+		{"SET timezone = 'CET'", "", 0, "[]"},
+	})
+}
+
+func arraysAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
+	const texts = pgtype.TextArrayOID
+	send(t, url, []sent{
+		{"SELECT $1", ` { a b , " c",null,"null",n\ull,d\,e,f\ ,""} `, texts, `{"a b"," c",NULL,"null","null","d,e","f ",""}`},
+		{"SELECT $1", "[0:1]={a,b}", texts, `{"a","b"}`},
+		{"SELECT $1", "{ }", texts, "{}"},
+		{"SELECT $1", "{NULL}", texts, "{NULL}"},
+		{"SELECT $1", "{a,}", texts, "22P02"},
+		{"SELECT $1", "{a}b", texts, "22P02"},
+		{"SELECT $1", "{{a}}", texts, "22P02"},
+		{countWhere + "tenant IN $1", "{acme,zetas}", 0, "30"},
+		{countWhere + "tenant NOT IN $1", "{acme,zetas}", 0, "30"},
+		{countWhere + "tenant IN $1", "{}", 0, "0"},
+		{countWhere + "tenant IN $1", "{{acme}}", 0, "22P02"},
+		{countWhere + "hour(ts) IN $1", "{1,2.4}", 0, "6"},
+		{countWhere + "$1::text[] IS NULL OR tenant = ANY($1)", "{acme}", 0, "30"},
+		{countWhere + "$1::text[] IS NULL OR tenant = ANY($1)", "∅", 0, "60"},
+		{countWhere + "($1 IS NULL OR tenant = ANY($1)) AND ($2 IS NULL OR hour(ts) = ANY($2))", "{acme}|{1,2}", 0, "6"},
+		{"WITH p AS (SELECT $1 AS v) SELECT count(*) FROM events, p WHERE tenant IN v", "{acmes}", 0, "22P02"},
+		{"SELECT len($1)", "{a,b}", 0, "22P02"},
+		{"SELECT len($1::TEXT[])", "{a,b}", 0, "2"},
+		{"SELECT len($1)", `{"a":1}`, 0, "7"},
+		{"SELECT $1, $1 IS NULL", "{a}", 0, "{a} f"},
+		{"SELECT '%' || $1", "{a}", 0, "%{a}"},
+	})
+}
+
+func fractionsKeepTheirDigits(t *testing.T, url string) {
+	const numeric, numerics, third = pgtype.NumericOID, pgtype.NumericArrayOID, "0.3333333333333333333333333333"
+	send(t, url, []sent{
+		{"WITH p AS (SELECT $1 AS v) SELECT count(*) FROM events, p WHERE hour(ts) = v", "1.4", 0, "0"},
+		{"SELECT count(*) FROM events JOIN (VALUES ($1), ($2)) v(x) ON price = x", "1.254|7.25", 0, "6"},
+		{"SELECT count(*) FROM events JOIN (VALUES ($1), ($2)) v(x) ON price = x", "1.2|7.25", 0, "6"},
+		{"SELECT count(*) FROM events JOIN (SELECT $1 UNION ALL SELECT $2) v(x) ON price = x", "1.254|7.25", 0, "22P02"},
+		{"SELECT count(*) FROM events JOIN (SELECT $1 UNION ALL SELECT $2) v(x) ON hour(ts) = x", "1.4|7", 0, "22P02"},
+		{"SELECT count(*) FROM events JOIN (VALUES ($1), ($2)) v(x) ON hour(ts) = x", "7|1.4", 0, "22P02"},
+		{countWhere + "hour(ts) = coalesce($1, $2)", "1.4|∅", 0, "0"},
+		{countWhere + "hour(ts) = nullif($1, '0')", "1.4", 0, "0"},
+		{countWhere + "note IN (?" + strings.Repeat(", ?", 300) + ")", strings.Repeat("1.5|", 300) + "1", 0, "3"},
+		{countWhere + "price = (SELECT $1)", "9.254", 0, "0"},
+		{countWhere + "note || '.50' = (SELECT $1) AND hour(ts) = (SELECT '1')", "1.50", 0, "3"},
+		{countWhere + "note || '.50' = (SELECT $1)", "1.5", 0, "0"},
+
+		{"SELECT coalesce($1, " + third + ")", "∅", numeric, third},
+		{"SELECT coalesce($1::numeric, " + third + ")", "∅", 0, third},
+		{"SELECT ($1)[1]", "{" + third + ",NULL}", numerics, third},
+		{"SELECT list_append($1, " + third + ")[1]", "{}", numerics, third},
+
+		{"SELECT $1::numeric", "1.2504", 0, "1.2504"},
+		{"SELECT $1::numeric", "1.2504", pgtype.Float8OID, "1.2504"},
+		{"SELECT '1.2504'::numeric, '-1e-20'::numeric", "", 0, "1.2504 -0.00000000000000000001"},
+		{countWhere + "price = ANY($1::numeric[])", "{1.2504,2.25}", 0, "6"},
+
+		{"SELECT greatest(sum(price), $1) FROM events", "700.125", numeric, "42000"},
+		{"SELECT greatest(sum(price), (SELECT $1)) FROM events", "700.125", numeric, "42000"},
+		{"SELECT greatest(sum(price), $1) FROM events", "700.120", numeric, "700.12"},
+		{"SELECT greatest(sum(price)::DECIMAL(38, 3), $1) FROM events", "700.125", numeric, "700.125"},
+		{"SELECT sum(price) > $1, sum(price) IN ($1, 3), sum(price) BETWEEN $1 AND 300 FROM events", "284.999", numeric, "t f t"},
+		{"SELECT greatest(sum(price), 0.001) FROM events WHERE price > $1", "9.249", numeric, "55.50"},
+	})
+}
+
+func bytesAndPatternsMeanWhatDriversMean(t *testing.T, url string) {
+	const acme = `\x61636d65`
+	send(t, url, []sent{
+		{countWhere + "encode(tenant) = '" + acme + "'::bytea", "", 0, "30"},
+		{countWhere + "encode(tenant) = '" + acme + "'", "", 0, "22P02"},
+		{countWhere + `encode(tenant) = '\x61cme'`, "", 0, "30"},
+		{countWhere + "tenant = '" + acme + "'", "", 0, "0"},
+		{countWhere + "$1 IS NULL OR encode(tenant) = $1", acme, 0, "30"},
+		{countWhere + "encode(tenant) = (SELECT $1)", acme, 0, "30"},
+		{countWhere + "encode(tenant) = ANY($1)", `{\` + acme + "}", 0, "30"},
+		{`SELECT relname FROM pg_catalog.pg_class WHERE relname || '_' LIKE 'events\_'`, "", 0, "events"},
+	})
+}
+
+func resultsAreInFormsThatClientsRead(t *testing.T, url string) {
+	send(t, url, []sent{
+		{"SELECT 'a' || chr(0) || 'b'", "", 0, "22023"},
+		{"SELECT ['a' || chr(0) || 'b']", "", 0, "22023"},
+		{"SELECT {'score': 0/0, 'name': 'NaN'}, [[1/0]], [0/0]", "", 0, `{"score":"NaN","name":"NaN"} [["Infinity"]] {"NaN"}`},
+	})
+	conn, binary := connect(t, url), pgx.QueryResultFormats{pgx.BinaryFormatCode}
+	expect(t, conn, "[[a\x00b]]", "SELECT 'a' || chr(0) || 'b'", binary)
+	var fees []float64
+	if err := conn.QueryRow(t.Context(), "SELECT [0.0000001::DECIMAL(12,8)]", binary).Scan(&fees); fmt.Sprint(fees) != "[1e-07]" {
+		t.Error(fees, err)
+	}
+}
