@@ -66,7 +66,7 @@ func (im *pinotImport) opsAfterSegments(done client.ImportProgress) (settings []
 		op := settingsOp(t.Name, edits)
 		// The files vouch for their own segments only. Others that stay follow the scheme that the table had.
 		differs := func(key string) bool { return edits[key] != im.stored[t.Name].Settings[key] }
-		op.FromRows = edits[plan.SettingPartitionFunction] != "" && (!othersStay || differs(plan.SettingPartitionFunction) || differs(plan.SettingPartitionCount))
+		op.FromRows = t.FromRows && edits[plan.SettingPartitionFunction] != "" && (!othersStay || differs(plan.SettingPartitionFunction) || differs(plan.SettingPartitionCount))
 		settings = append(settings, op)
 	}
 	return settings

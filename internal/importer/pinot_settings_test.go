@@ -27,3 +27,13 @@ func TestATableWithOnlyACountGetsItsFunctionAfterItsSegments(t *testing.T) {
 		t.Errorf("the settings before the segments are %v", before)
 	}
 }
+
+func TestAFunctionIsVouchedForOnlyIfItWasAppliedToRows(t *testing.T) {
+	for _, applied := range []bool{false, true} {
+		settings := map[string]string{"partition_function": "murmur2", "partition_count": "4"}
+		im := pinotImport{placement: &placement{tables: []pinot.Table{{Name: "t", Segments: 1, Settings: settings, FromRows: applied}}}}
+		if ops := im.opsAfterSegments(client.ImportProgress{}); len(ops) != 1 || ops[0].FromRows != applied {
+			t.Errorf("applied is %t, and the ops are %+v", applied, ops)
+		}
+	}
+}

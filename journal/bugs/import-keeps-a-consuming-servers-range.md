@@ -10,6 +10,6 @@
 
 **Test.** `TestAServersRangeOfASegmentThatItStillConsumesIsNotKept`.
 
-**Limit.** The servers' metadata must be fetched after the view. One from before a commit, beside a view from after it, shows no sign of that.
+**Later.** [Metadata from before a commit](pinot-metadata-from-before-a-commit.md) is caught beside a view from after it, too.
 
 **Cost.** Such a segment matches every query until the next import.

@@ -15,6 +15,6 @@ counts, if it is longer than the guess from the segment alone. The steps tried a
 
 **Not chosen.** Judging each segment alone: every segment of one day would last a week. Reading the schema: a sixth file, whose granularity need not describe the values.
 
-**Limit.** Other steps, such as seven minutes or ten days, are not tried. Pinot's own pruner (`TimeSegmentPruner`) ends every range at the last value.
+**Later.** [Other steps](pinot-stream-with-an-odd-step.md) are tried too. Pinot's own pruner (`TimeSegmentPruner`) ends every range at the last value.
 
 **Cost.** While a stream shows few distinct values, its ranges are too long, and a later import shortens them. That reloads nothing where segments have a checksum.

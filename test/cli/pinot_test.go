@@ -86,8 +86,10 @@ func TestPinotsImportKeepsAnswersRight(t *testing.T) {
 		sh.answers(2, "blind_REALTIME")
 
 		fromController := file(t, "zk.json", `{"a":{"segment.realtime.status":"DONE"}}`)
-		sh.fails("/segments/blind/lineage", "import", view(""), "--table=blind", "--metadata", history, "--metadata", fromController)
-		sh.run(append(short, "--metadata", fromController)...)
+		sh.fails("/segments/blind/lineage", "import", view(""), "--table=blind", "--ideal-state", view(""), "--metadata", history, "--metadata", fromController)
+		// The controller's metadata lists every segment, but also the output of a merge that began after the lineage was fetched.
+		sh.fails("/tables/blind/idealstate", append(short, "--metadata", fromController)...)
+		sh.run(append(short, "--metadata", fromController, "--ideal-state", view(""))...)
 		sh.answers(1, "blind_REALTIME")
 	})
 

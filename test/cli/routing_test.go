@@ -35,7 +35,7 @@ func TestAPinotImportJoinsItsHalvesAndNeedsNoTemporaryFolder(t *testing.T) {
 	metadata := file(t, "zk.json", `{"old":{`+times+`:"1388620800000"},"new":{`+times+`:"1388793600000","segment.realtime.status":"DONE"}}`)
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
 	lineage := file(t, "lineage.json", noLineage)
-	sh.run("import", view, "--table=t", "--history-whole-before=2014-01-01T23:00:00Z", "--metadata", metadata, "--lineage", lineage, "--lineage", lineage)
+	sh.run("import", view, "--table=t", "--ideal-state", view, "--history-whole-before=2014-01-01T23:00:00Z", "--metadata", metadata, "--lineage", lineage, "--lineage", lineage)
 	contains(t, sh.run("query", "t", "--plan"), "Reads t_REALTIME from 2014-01-01T23:00:00")
 }
 

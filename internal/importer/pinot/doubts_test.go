@@ -64,6 +64,12 @@ func TestAConsumingSegmentIsPrunedByKeyOnlyIfTheStreamIsKeyed(t *testing.T) {
 	realtime(pruner, streamed{1, "[0]", "a"}, streamed{1, "[1]", "a"}).numbers(t, "0 -", "murmur2")
 }
 
+func TestAStreamIsNotTakenAsKeyedUntilItHasCommitted(t *testing.T) {
+	realtime(pruner, streamed{0, "[0]", "a"}, streamed{1, "[1]", "a"}).numbers(t, "- -", "murmur2")
+	// One partition speaks for the others of its stream, and not for a second stream, which has its own producer.
+	realtime(pruner, streamed{0, "[0]", "a"}, streamed{0, "[0]", "a"}, streamed{1, "[1]", "a"}, streamed{10001, "[1]", "a"}).numbers(t, "0 0 1 -", "murmur2")
+}
+
 func TestAnUpsertSegmentStaysWithItsStream(t *testing.T) {
 	realtime(pruner+upserts, streamed{0, "[0]", "a"}, streamed{0, "[0]", "a"}).numbers(t, "0 0", "murmur2")
 	realtime(pruner+upserts, streamed{0, "[1]", "a"}, streamed{0, "[0]", "a"}).numbers(t, "0 0", "")

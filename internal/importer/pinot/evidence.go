@@ -14,8 +14,8 @@ const SettingLineage = "x_pinot_has_lineage"
 func CheckEvidence(imported []Table, stored map[string]client.Table) error {
 	for _, t := range imported {
 		switch {
-		case !t.exhaustive:
-			return fmt.Errorf("a view lacks any segment whose servers are all down, and no file lists every segment of table %q: fetch %s", t.Name, idealStateRequest(t.Name))
+		case !t.hasIdeal:
+			return fmt.Errorf("the view of table %q lacks any segment whose servers are all down, and may have a replacement that is newer than the lineage: fetch %s", t.Name, idealStateRequest(t.Name))
 		case t.hasLineage:
 		case stored[t.Name].Settings[SettingLineage] != "":
 			// An empty reply names no table, so even its headers cannot show whose it is.

@@ -45,7 +45,7 @@ func (b *broker) finish() ([]Table, error) {
 		if err := b.emitPending(t); err != nil {
 			return nil, err
 		}
-		t.exhaustive = t.ideal != nil || t.fromController > 0 && t.Undescribed == 0 && t.fromController == t.described
+		t.hasIdeal = t.ideal != nil
 		t.Settings, t.OptionsLost = b.settings(t), t.scheme.optionsLost
 		tables = append(tables, t.Table)
 	}

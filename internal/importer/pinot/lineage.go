@@ -151,10 +151,12 @@ func readStoredEntry(d *decoder) (replacement, error) {
 // of segments, if the two together would leave rows in no queried segment.
 func (t *table) checkMoment() error {
 	listed := func(name string) bool { return t.listed[name] }
+	descendants := t.descendantsOfListed()
+	hasListedRows := func(name string) bool { return t.listed[name] || descendants[name] }
 	for _, r := range t.lineage {
 		queried, skipped := r.sides()
 		// Retention may delete either side of a replacement that was given up.
-		if r.state == reverted || !slices.ContainsFunc(skipped, listed) {
+		if r.state == reverted || !slices.ContainsFunc(skipped, hasListedRows) {
 			continue
 		}
 		// It may delete an input of one that is still open, too. Had that ended since, Pinot would
@@ -175,6 +177,36 @@ func (t *table) checkMoment() error {
 		}
 	}
 	return nil
+}
+
+// descendantsOfListed returns the segments to which listed ones have passed their rows, through any number of replacements.
+func (t *table) descendantsOfListed() map[string]bool {
+	takenBy := map[string][]int{}
+	var next []int
+	for i, r := range t.lineage {
+		if r.state != completed {
+			continue
+		}
+		for _, name := range r.from {
+			takenBy[name] = append(takenBy[name], i)
+			if t.listed[name] {
+				next = append(next, i)
+			}
+		}
+	}
+	descendants, followed := map[string]bool{}, map[int]bool{}
+	for ; len(next) > 0; next = next[1:] {
+		if followed[next[0]] {
+			continue
+		}
+		followed[next[0]] = true
+		for _, name := range t.lineage[next[0]].to {
+			descendants[name] = true
+			next = append(next, takenBy[name]...)
+			delete(takenBy, name)
+		}
+	}
+	return descendants
 }
 
 func lineageRequest(table string) string {

@@ -28,9 +28,10 @@ func (t *table) settlePartitions() error {
 	// Pinot labels a consuming segment with its stream's partition before it has any row.
 	keyed := t.config.prunesByPartition() && !t.unkeyed
 	for _, s := range t.pending {
-		if s.growing && !keyed {
+		if stream, _ := streamOf(s.Name); s.growing && (!keyed || !t.hasCommitted[stream/streamsApart]) {
 			s.Partition = nil
 		}
+		t.FromRows = t.FromRows || !s.growing && s.Partition != nil
 	}
 	if !t.config.needsWholePartitions() {
 		return nil
@@ -53,9 +54,14 @@ func (t *table) settlePartitions() error {
 	return nil
 }
 
-// noteCommitted looks for a sign that the stream is not keyed by the partitioned column.
+// noteCommitted takes in what a segment's rows show of whether its stream is keyed by the partitioned column.
 func (t *table) noteCommitted(s *client.Segment) {
-	if stream, named := streamOf(s.Name); named && (s.Partition == nil || *s.Partition != stream%streamsApart) {
+	stream, named := streamOf(s.Name)
+	if !named {
+		return
+	}
+	t.hasCommitted[stream/streamsApart] = true
+	if s.Partition == nil || *s.Partition != stream%streamsApart {
 		t.unkeyed = true
 	}
 }

@@ -12,7 +12,7 @@ import (
 // zoneStep divides every time zone's distance from UTC.
 const zoneStep = 15 * minute
 
-// coarsestStep returns the longest step on which all of a column's values can fall, in milliseconds, or 0.
+// coarsestStep returns the longest step of the calendar or the clock on which all of a column's values can fall, in milliseconds, or 0.
 func coarsestStep(values []int64) int64 {
 	all := func(fits func(int64) bool) bool {
 		return len(values) > 0 && !slices.ContainsFunc(values, func(v int64) bool { return !fits(v) })
@@ -40,6 +40,50 @@ func coarsestStep(values []int64) int64 {
 		}
 	}
 	return 0
+}
+
+// oddStep is like [coarsestStep] for steps of any fixed length, such as seven minutes or ten days.
+// Such a step divides the distance between any two values.
+func oddStep(values []int64) int64 {
+	first := values[0]
+	var step, days int64
+	wholeDays := first%zoneStep == 0
+	for _, v := range values {
+		distance := max(v-first, first-v)
+		step = gcd(step, distance)
+		days = gcd(days, (distance+hour)/day)
+		wholeDays = wholeDays && v%zoneStep == 0 && apart(v, first, day, hour)
+	}
+	switch {
+	case step == 0:
+		return stepOfOne(first)
+	case wholeDays && (first%day != 0 || step%day != 0): // Outside UTC, clocks may change.
+		return days*day + hour
+	case first%second != 0 || step%second != 0:
+		// Parts of a second count from 1970. Otherwise any two instants would pass for one step.
+		return gcd(step, first)
+	}
+	return step
+}
+
+// stepOfOne is for a column that shows one value, and so no distance. It returns the longest step
+// that reaches v from 1970, of up to a month in days, a day in minutes, or a minute in seconds.
+func stepOfOne(v int64) (longest int64) {
+	for _, unit := range [...]struct{ length, most int64 }{{day, 31}, {minute, 1440}, {second, 59}, {1, 999}} {
+		for n := unit.most; n > 0; n-- {
+			if v%(n*unit.length) == 0 {
+				longest = max(longest, n*unit.length)
+			}
+		}
+	}
+	return longest
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // apart reports whether a and b are a whole number of steps apart, give or take slack. Two values of one step are equal.
@@ -76,7 +120,7 @@ func (s *streamSteps) add(stream string, span timeSpan) {
 
 func (s *streamSteps) step(stream string) int64 {
 	if _, known := s.steps[stream]; !known {
-		s.steps[stream] = coarsestStep(s.values[stream])
+		s.steps[stream] = max(coarsestStep(s.values[stream]), oddStep(s.values[stream]))
 	}
 	return s.steps[stream]
 }

@@ -67,3 +67,22 @@ func TestValuesAnHourApartAreNotTakenForOneWeeks(t *testing.T) {
 		t.Errorf("the range is %d hours long", long/hour)
 	}
 }
+
+func TestAStreamSegmentCoversTheLastStepOfAnOddColumn(t *testing.T) {
+	for _, step := range []int64{250, 7000, 45_000, 7 * 60_000, 90 * 60_000, 5 * hourMillis, 2 * dayMillis, 10 * dayMillis, 14 * dayMillis} {
+		first := (midnight + 40*dayMillis) / step * step
+		cases := map[string][2]int64{"one value": {first, first}, "two values": {first, first + step}}
+		if step%dayMillis == 0 {
+			cases["a change of clocks"] = [2]int64{first + 8*hourMillis, first + step + 7*hourMillis}
+		}
+		for name, span := range cases {
+			segments, _, err := files{view: `{"REALTIME":{"t__0__0__x":{"a":"ONLINE"}}}`, table: "t", metadata: `{"t__0__0__x":` + spanning(span[0], span[1], "") + `}`}.read()
+			if err != nil || len(segments) != 1 {
+				t.Fatalf("got %+v, %v", segments, err)
+			}
+			if covered := *segments[0].End - span[1]; covered < step {
+				t.Errorf("%s: the range covers %d ms of a step of %d", name, covered, step)
+			}
+		}
+	}
+}

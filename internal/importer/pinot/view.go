@@ -46,6 +46,8 @@ type Table struct {
 	BlankLineage, noLineage bool
 	// OptionsLost says that no file gives the options of its partition function, so none is set.
 	OptionsLost bool
+	// FromRows says that some segment has its partition from its rows, which a consuming one has not.
+	FromRows bool
 	// MayUpsert says that it is a real-time table with a choice of replicas, and no config was given.
 	MayUpsert bool
 	// Segments counts those emitted.
@@ -54,7 +56,7 @@ type Table struct {
 	// Absent those that the view lacks, and Undescribed those with no metadata.
 	Ignored, Absent, Undescribed int
 
-	exhaustive bool // Some file lists all of its segments.
+	hasIdeal   bool
 	hasLineage bool
 	rowless    int // Those of Ignored that are replaced or have no rows.
 }
@@ -65,20 +67,20 @@ func (t Table) Emptied() bool { return t.Segments == 0 && t.rowless > 0 && t.row
 // table is a [Table] while the view is read.
 type table struct {
 	Table
-	ideal          map[string][]replica // Nil if there is no ideal state.
-	lineage        []replacement
-	listed         map[string]bool // The segments met so far. Nil for a view alone.
-	scheme         scheme
-	config         tableConfig
-	described      int
-	fromController int // Those of described that are from the controller's records, which lack no segment.
-	pending        []*pending
-	unkeyed        bool                 // A committed segment has keys of other partitions than its stream's.
-	byStream       bool                 // Some segment has its partition from its name.
-	stopped        []assignment         // Consuming segments with every replica OFFLINE.
-	latest         map[string]int       // The last sequence number of each stream.
-	levels         map[string]nameRange // By merge level, which is empty for segments as they were pushed.
-	merged         string               // A segment that was made from others.
+	ideal        map[string][]replica // Nil if there is no ideal state.
+	lineage      []replacement
+	listed       map[string]bool // The segments met so far. Nil for a view alone.
+	scheme       scheme
+	config       tableConfig
+	described    int
+	pending      []*pending
+	hasCommitted map[int32]bool       // By stream, counted from 0.
+	unkeyed      bool                 // A committed segment has keys of other partitions than its stream's.
+	byStream     bool                 // Some segment has its partition from its name.
+	stopped      []assignment         // Consuming segments with every replica OFFLINE.
+	latest       map[string]int       // The last sequence number of each stream.
+	levels       map[string]nameRange // By merge level, which is empty for segments as they were pushed.
+	merged       string               // A segment that was made from others.
 }
 
 type broker struct {
@@ -105,7 +107,7 @@ func (b *broker) addTable(name string) error {
 	if b.byName[name] != nil {
 		return nil
 	}
-	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}}, latest: map[string]int{}, levels: map[string]nameRange{}}
+	t := &table{Table: Table{Name: name, Skipped: map[string]bool{}}, latest: map[string]int{}, levels: map[string]nameRange{}, hasCommitted: map[int32]bool{}}
 	b.tables, b.byName[name] = append(b.tables, t), t
 	if b.Ideal != nil || b.Lineage != nil || b.Metadata != nil {
 		t.listed = map[string]bool{}
@@ -153,9 +155,6 @@ func (b *broker) viewed(a assignment) error {
 	}
 	if known != nil {
 		t.described++
-		if !known.fromServers {
-			t.fromController++
-		}
 	}
 	if t.Skipped[a.name] {
 		t.rowless++
@@ -186,9 +185,10 @@ func (b *broker) viewed(a assignment) error {
 		s.Offline = []string{Unassigned}
 	}
 
-	// A server that has yet to see the commit describes only the rows that it has read.
+	// A server that had yet to see the commit described only the rows that it had read, and gave no checksum.
 	consumes := func(r replica) bool { return r.state == consuming }
-	serversLag := known != nil && known.fromServers && slices.ContainsFunc(a.replicas, consumes)
+	_, streamed := streamTable(a.name)
+	serversLag := known != nil && known.fromServers && (streamed && known.crc == "" || slices.ContainsFunc(a.replicas, consumes))
 	growing := known.uncommitted(serversLag || slices.ContainsFunc(wanted, consumes))
 	empty, err := b.Metadata.describe(t, &s, growing)
 	if err != nil {
