@@ -32,11 +32,12 @@ type report struct {
 	Followers []routers.Sighting `json:"followers"`
 	Servers   []roster.Status    `json:"servers"`
 	Reads     uint64             `json:"reads"` // The format of its build. The last release gives none.
+	Date      time.Time          `json:"date"`  // By the clock that dates its Followers. Earlier builds give none.
 	reached   bool
 }
 
 func (a *API) ownReport() report {
-	r := report{Status: a.Status(), Followers: a.Routers.Sightings(), Reads: build.Format, reached: true}
+	r := report{Status: a.Status(), Followers: a.Routers.Sightings(), Reads: build.Format, Date: time.Now(), reached: true}
 	if r.Status.Leader {
 		r.Servers = a.Roster.Servers()
 	}

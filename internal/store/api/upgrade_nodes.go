@@ -1,11 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/build"
+	"github.com/tidemark/tidemark/internal/feed/follower"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -17,7 +20,10 @@ func unreadyNodes(head *placement.Snapshot, reports []report, linked map[string]
 	add := func(kind, name, why string) {
 		unready = append(unready, client.Unready{Kind: kind, Name: name, Why: why})
 	}
-	oldRouters := map[string]bool{}
+	oldRouters, upgraded := map[string]bool{}, map[string]bool{}
+	for _, f := range mergeFollowers(reports) {
+		upgraded[f.Name] = f.Connected && f.Format >= build.Format
+	}
 	for _, r := range reports {
 		switch {
 		case !r.reached:
@@ -26,7 +32,9 @@ func unreadyNodes(head *placement.Snapshot, reports []report, linked map[string]
 			add("member", r.Status.Name, runsOldBuild) // It does not say what its routers run.
 		default:
 			for _, f := range r.Followers {
-				if f.Connected && f.Format < build.Format {
+				// Once turned away it takes itself for cut off, and gives fresh answers until it is stale.
+				lately := !f.Retired && cmp.Or(r.Date, time.Now()).Sub(f.LastSeen) < follower.StaleAfter
+				if f.Format < build.Format && (f.Connected || lately && !upgraded[f.Name]) {
 					oldRouters[f.Name] = true
 				}
 			}
