@@ -20,7 +20,7 @@ The generator had missed them all, since its two tables share one name.
 
 The planner hides DuckDB's function behind a temporary macro that needs an argument. Reading the name as a keyword is then an error that can be recognized.
 If a statement gives that error, each place is tried alone, and those that give it get the client's value.
-The macro stays while the statement is split, so a part that has lost a column named `user` fails to bind.
+The macro is then dropped. Keeping it failed the statement as written, from which the answer's names come, and so misnamed two of 9,440 generated answers.
 The statement is vetted before the first try, since binding can run a table function.
 
 A wrong guess: that a subquery's `user` means an outer query's column. DuckDB prefers the keyword, so the gateway does too.

@@ -7,7 +7,7 @@
 **Cause.** Items with subqueries were left out of the servers' query, on the belief that a use of their aliases would then fail to bind.
 The name found another meaning: a keyword, or an earlier alias.
 
-**Fix.** An alias that is used stays, on an expression that WHERE cannot take. [Keywords of the session no longer bind](../names-in-split-sql.md) while a statement is planned.
+**Fix.** An alias that is used stays, on an expression that WHERE cannot take.
 
 **Test.** `TestAnAliasThatServersLackKeepsItsMeaningInWhere`. `TestGeneratedQueriesWithCollidingNamesAnswerAsOneDuckDBDoes` covers the kind.
 

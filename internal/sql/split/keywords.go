@@ -1,8 +1,7 @@
 package split
 
 // DuckDB reads a bare name such as "user" as a column if it finds one, and otherwise as a fact of its own session, such as 'duckdb'.
-// That is never the client's, and it lets a query bind that has lost such a column. So this file makes that reading an error,
-// and uses the error to find the places where the statement does mean the client's session.
+// That is never the client's. So this file makes that reading an error for a while, and uses the error to find its places.
 
 import (
 	"slices"
@@ -25,11 +24,6 @@ func (p *planner) fillKeywords(query syntax.Node) syntax.Node {
 		places[syntax.SessionKeyword(n)]++
 		return true
 	})
-	delete(places, "")
-	// Only the name in hand may give the error, and an earlier call has left its macros.
-	for name := range places {
-		p.exec("DROP MACRO IF EXISTS temp.main." + duck.Name(name))
-	}
 	for _, name := range syntax.SessionKeywords {
 		if places[name] > 0 {
 			query = p.fillKeyword(query, name, places[name])
@@ -43,7 +37,8 @@ func (p *planner) fillKeyword(query syntax.Node, name string, places int) syntax
 	if p.vetted(query); p.err != nil {
 		return query
 	}
-	p.exec("CREATE OR REPLACE TEMP MACRO " + duck.Name(name) + "(" + duck.Name(keywordMark) + ") AS NULL")
+	p.exec("CREATE TEMP MACRO " + duck.Name(name) + "(" + duck.Name(keywordMark) + ") AS NULL")
+	defer p.exec("DROP MACRO temp.main." + duck.Name(name))
 	if !readsKeyword(p.prepare(query)) {
 		return query
 	}

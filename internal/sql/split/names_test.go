@@ -105,3 +105,11 @@ func TestALiteralKeepsItsWideSpaces(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOuterTableMayHaveAnInnerColumnsName(t *testing.T) {
+	collidingRig(t, 1).checkAll("SELECT (SELECT count(*) FROM tiny WHERE x.b = 'p') FROM large x")
+}
+
+func TestACallThatIsNeverBoundMayLackItsArguments(t *testing.T) {
+	collidingRig(t, 1).checkAll("SELECT has_table_privilege(median(), 'x') FROM large")
+}

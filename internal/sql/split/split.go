@@ -140,7 +140,7 @@ func (p *planner) bind() (query syntax.Node, columns []duck.Column) {
 	written = p.adapt(written)
 	query = p.vetted(p.resolve(written.Map(p.nameItems)))
 	p.keepToZone(query)
-	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public", or current_user.
+	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
 	if columns, err = p.describe(written); err != nil {
 		columns, err = p.describe(p.resolve(p.nameItems(written)))
 	}

@@ -16,7 +16,7 @@ var exactQuantiles = []string{"median", "quantile", "quantile_cont", "quantile_d
 // takesValues reports whether a call is such an aggregate, of its first argument. Any other argument is then a constant.
 func takesValues(call syntax.Node) bool {
 	byName := slices.ContainsFunc(call.Children("arguments"), func(argument syntax.Node) bool { return argument.Text("name") != "" })
-	return !byName && (slices.Contains(exactQuantiles, call.Function()) || call.Is("distinct") && call.Len("arguments") == 1)
+	return !byName && call.Len("arguments") > 0 && (slices.Contains(exactQuantiles, call.Function()) || call.Is("distinct") && call.Len("arguments") == 1)
 }
 
 // valuesOf returns the aggregate that lists them. No aggregate in [merging] takes notice of a NULL.
