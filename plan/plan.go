@@ -8,6 +8,7 @@ package plan
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tidemark/tidemark/placement"
 )
@@ -106,7 +107,11 @@ type Plan struct {
 	work       workspace
 	halves     *hybridMemory
 	partitions []int32 // Room for the partitions to read.
+	read       []int32 // Those of the last plan.
 }
+
+// Partitions returns the partitions that the query's own and its keys come to. None means all. For a hybrid table, ask each half's Plan.
+func (p *Plan) Partitions() []int32 { return slices.Clone(p.read) }
 
 // Seed makes the chance in the next plans repeatable, for simulations. Zero is no seed.
 func (p *Plan) Seed(seed uint64) { p.work.seed = seed }

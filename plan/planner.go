@@ -34,6 +34,7 @@ func (p *Planner) planTable(s *placement.Snapshot, q *Query, table *placement.Ta
 		return err
 	}
 	filter.IDs = ids
+	out.read = append(out.read[:0], filter.Partitions...)
 	yield := p.Yield
 	if yield == nil {
 		yield = runtime.Gosched

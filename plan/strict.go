@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/tidemark/tidemark/placement"
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/placement"
+)
 
 // IsStrict reports whether a table with these settings is planned as [StrictGroups].
 func IsStrict(settings placement.Attrs) bool { return readSettings(settings).strict }
@@ -38,6 +42,7 @@ func (w *workspace) closePartition() {
 	w.common = w.table.Holders(w.partition, w.common)
 	if best := w.cheapest(w.common); best < unusable {
 		to := w.sendWhole(best, w.pending)
+		w.bound = append(w.bound, boundMatches{w.partition, w.spans[len(w.spans)-1].end - w.pending, w.pending})
 		for i := w.firstSpan; i < len(w.spans); i++ {
 			if w.spans[i].to == toSplitPartition {
 				w.spans[i].to = to
@@ -45,4 +50,60 @@ func (w *workspace) closePartition() {
 		}
 	}
 	w.pending = 0
+}
+
+// boundMatches says where in the batch one partition's matches are.
+type boundMatches struct{ partition, from, count int32 }
+
+// Needs has, for each partition that a strict plan reads only in part, the segments that it does
+// not read. A server that has lost one of those may show rows that it replaced, so it must not answer.
+type Needs struct {
+	// A partition's matches stay together, so any one of them can stand for it.
+	byMatch map[placement.SegmentID][]placement.SegmentID
+}
+
+// Of returns what a server must hold besides ids, which are an assignment of the plan or of a retry.
+func (n Needs) Of(ids []placement.SegmentID) (needs []placement.SegmentID) {
+	if len(n.byMatch) == 0 {
+		return nil
+	}
+	for _, id := range ids {
+		needs = append(needs, n.byMatch[id]...)
+	}
+	return needs
+}
+
+// Needs takes the table that was planned; for a hybrid one, ask each half's Plan. Its time follows the size of the partitions read.
+func (p *Plan) Needs(table *placement.Table) Needs {
+	w := &p.work
+	if !p.Strict || len(w.bound) == 0 || p.Matched == table.Len() {
+		return Needs{}
+	}
+	var partitions []int32
+	matches := make(map[int32][]placement.SegmentID, len(w.bound))
+	for _, bound := range w.bound {
+		ids := make([]placement.SegmentID, bound.count)
+		w.batch.CopyIDs(ids, int(bound.from))
+		slices.Sort(ids)
+		matches[bound.partition] = ids
+		partitions = append(partitions, bound.partition)
+	}
+	needs := Needs{map[placement.SegmentID][]placement.SegmentID{}}
+	table.Scan(placement.Filter{Partitions: partitions}, new(placement.Batch), func(b *placement.Batch) bool {
+		for _, g := range b.Groups {
+			if g.Partition == placement.NoPartition {
+				continue
+			}
+			read := matches[g.Partition]
+			unread := needs.byMatch[read[0]]
+			for _, id := range b.IDs[g.From:g.To] {
+				if _, found := slices.BinarySearch(read, id); !found {
+					unread = append(unread, id)
+				}
+			}
+			needs.byMatch[read[0]] = unread
+		}
+		return true
+	})
+	return needs
 }

@@ -54,6 +54,7 @@ type workspace struct {
 	firstSpan int
 	pending   int32 // segments
 	common    []placement.ServerID
+	bound     []boundMatches // of the partitions that have been assigned
 }
 
 func (w *workspace) begin(p *Planner, s *placement.Snapshot, q *Query, table *placement.Table, exclude []placement.ServerID) {
@@ -84,7 +85,7 @@ func (w *workspace) begin(p *Planner, s *placement.Snapshot, q *Query, table *pl
 		w.servers[id] = server{}
 	}
 	w.met, w.spans, w.owners, w.origins, w.pending = w.met[:0], w.spans[:0], w.owners[:0], w.origins[:0], 0
-	w.subsets = w.subsets[:0]
+	w.subsets, w.bound = w.subsets[:0], w.bound[:0]
 	if n := int(s.NextServerID()); n > len(w.servers) {
 		w.servers = make([]server, n+n/8)
 	}

@@ -13,16 +13,24 @@ import (
 // is hybrid. A call belongs to one part, and so do the retries and hedges under it.
 type part struct {
 	plan.Half
-	table    *placement.Table
-	strict   bool
-	unplaced []plan.Missing
+	table      *placement.Table
+	strict     bool
+	unplaced   []plan.Missing
+	needs      plan.Needs
+	partitions []int32 // that are read, if the table has growing segments; none means all
 }
 
 // addPart keeps the first plan of one part, and queues its requests if send is set.
 func (r *Run[R]) addPart(half plan.Half, send bool) {
-	r.parts = append(r.parts, part{half, r.snapshot.Table(half.Table), half.Plan.Strict, slices.Clone(half.Plan.Missing)})
+	table := r.snapshot.Table(half.Table)
+	r.parts = append(r.parts, part{Half: half, table: table, strict: half.Plan.Strict, unplaced: slices.Clone(half.Plan.Missing)})
 	if !send {
 		return
+	}
+	part := &r.parts[len(r.parts)-1]
+	part.needs = half.Plan.Needs(table)
+	if table.HasGrowing() {
+		part.partitions = half.Plan.Partitions()
 	}
 	added := r.assign(none, First, half.Plan)
 	for i := len(r.tree.calls) - added; i < len(r.tree.calls); i++ {

@@ -132,8 +132,9 @@ type script func(version uint64, ids []uint64, reply *scriptedReply)
 
 type scriptedReply struct {
 	dataserver.Sums
-	Missing []uint64
-	Body    []byte
+	Missing  []uint64
+	Body     []byte
+	Progress int64
 	// Silent holds the reply back until the router gives the request up.
 	Silent bool
 }
@@ -144,6 +145,7 @@ func (s *scripted) Start(_ time.Time, call *dataserver.Call) {
 	var reply scriptedReply
 	if s.script(call.Version, call.IDs, &reply); !reply.Silent {
 		call.Result.SetSums(reply.Sums)
+		call.Result.SetProgress(reply.Progress)
 		call.Result.Lack(reply.Missing...)
 		_, err := call.Result.Write(reply.Body)
 		call.Finish(err)

@@ -31,13 +31,15 @@ type Request struct {
 	// Timeout counts from the request's arrival, since clocks are never compared.
 	Timeout time.Duration
 	IDs     []uint64
+	// Needs must be held too, and are not read.
+	Needs []uint64
 	// Packed is only for sending.
 	Packed idlist.Packed
 }
 
 // Size is room enough for the frame of most requests.
 func (r *Request) Size() int {
-	return 74 + len(r.Client) + len(r.Table) + len(r.RequestID) + len(r.TraceParent) + len(r.Payload) + r.Packed.Size(len(r.IDs))
+	return 74 + len(r.Client) + len(r.Table) + len(r.RequestID) + len(r.TraceParent) + len(r.Payload) + r.Packed.Size(len(r.IDs)) + 4*len(r.Needs)
 }
 
 // Append appends the request as an Ask frame. It takes at most MaxIDs ids.
@@ -56,8 +58,11 @@ func (r *Request) Append(dst []byte, tag uint32) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(r.IDs)))
 	dst = r.Packed.Append(dst, r.IDs)
-	if len(r.Client) > 0 {
+	if len(r.Client)+len(r.Needs) > 0 {
 		dst = append(binary.AppendUvarint(dst, uint64(len(r.Client))), r.Client...)
+	}
+	if len(r.Needs) > 0 {
+		dst = idlist.Append(binary.AppendUvarint(dst, uint64(len(r.Needs))), r.Needs)
 	}
 	return seal(dst, start)
 }
@@ -83,6 +88,12 @@ func (r *Request) Decode(body []byte) error {
 	r.Client = nil
 	if c.Len() > 0 {
 		r.Client = c.Bytes()
+	}
+	r.Needs = nil
+	if c.Len() > 0 {
+		if r.Needs, err = readIDs(nil, &c); err != nil {
+			return err
+		}
 	}
 	if c.Err() != nil || len(r.Payload) > MaxPayload || max(len(r.Table), len(r.Client), len(r.RequestID), len(r.TraceParent)) > maxName {
 		return ErrFrame

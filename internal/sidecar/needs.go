@@ -1,0 +1,37 @@
+package sidecar
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidemark/tidemark/dataserver"
+)
+
+// queryWhole is query, but lacks every id unless the engine had the request's Needs throughout. An engine names
+// only what it was asked to read as missing, so it takes a listing from after its reply to show that.
+func (s *storage) queryWhole(ctx context.Context, r *dataserver.Request) (answer, error) {
+	if len(r.Needs) == 0 {
+		return s.query(ctx, r)
+	}
+	asked := slices.Clone(r.IDs)
+	s.mu.RLock()
+	began := s.clock
+	s.mu.RUnlock()
+	reply, err := s.query(ctx, r)
+	if err != nil {
+		return reply, err
+	}
+	after, err := s.lister.next(ctx)
+	if err != nil {
+		return answer{}, err
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, id := range r.Needs {
+		// One that has been loaded meanwhile is listed, and may have come too late.
+		if held := s.replicas[id]; !after.ids.has(id) || !held.present || held.since > began {
+			return answer{Missing: asked}, nil
+		}
+	}
+	return reply, nil
+}
