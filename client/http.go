@@ -57,12 +57,17 @@ func newRequest(ctx context.Context, method, base, path string, in any) (*http.R
 
 // do runs req. Any status but 200 is an [*Error]; otherwise the caller closes the body.
 func do(hc *http.Client, req *http.Request) (*http.Response, error) {
+	return doKeeping(hc, req, maxErrorBody)
+}
+
+// doKeeping is do, and keeps so many bytes of an error's body.
+func doKeeping(hc *http.Client, req *http.Request, most int64) (*http.Response, error) {
 	resp, err := cmp.Or(hc, http.DefaultClient).Do(req)
 	if err != nil || resp.StatusCode == http.StatusOK {
 		return resp, err
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, maxErrorBody))
+	body, err := io.ReadAll(io.LimitReader(resp.Body, most))
 	if err != nil {
 		return nil, err
 	}

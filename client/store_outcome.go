@@ -120,8 +120,9 @@ func settle[T any](ctx context.Context, d delivery) (reply T, err error) {
 	}
 	reply, err = decodeReply[T](d.store.retry(ctx, d.try))
 	last, answered := errors.AsType[*Error](err)
-	// A 503 leaves no fence, so it cannot speak for another call's attempts.
-	othersOpen := !d.fresh && answered && last.StatusCode >= http.StatusInternalServerError
+	// A 503 leaves no fence, so it cannot speak for another call's attempts. Nor can attempts that reached no member.
+	gaveUp := ctx.Err() != nil && worthRetrying(err)
+	othersOpen := !d.fresh && (gaveUp || answered && last.StatusCode >= http.StatusInternalServerError)
 	if err == nil || !d.open && !othersOpen {
 		return reply, err
 	}
@@ -130,7 +131,7 @@ func settle[T any](ctx context.Context, d delivery) (reply T, err error) {
 	}
 	// Any other refusal is not wrapped, since a caller would take it for the outcome.
 	cause := ctx.Err()
-	if answered && last.refusal().Code == "unavailable" {
+	if !answered && !d.open || answered && last.refusal().Code == "unavailable" {
 		cause = err
 	}
 	why := strings.NewReplacer(", so nothing was changed", "", ErrOutcomeUnknown.Error()+"; send it again with the same id: ", "").Replace(err.Error())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -154,3 +155,13 @@ func TestABaseComesOnlyFromACurrentNodeOfTheStore(t *testing.T) {
 type roundTripper func(*http.Request) (*http.Response, error)
 
 func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestARepeatThatReachesNoMemberHasAnUnknownOutcome(t *testing.T) {
+	refused := func(*http.Request) (*http.Response, error) { return nil, &net.OpError{Op: "dial", Err: io.EOF} }
+	for id, unknown := range map[string]bool{"mine": true, "": false} {
+		_, err := attemptScript{refused}.apply(t, client.Change{ID: id})
+		if errors.Is(err, client.ErrOutcomeUnknown) != unknown || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("id %q: %v", id, err)
+		}
+	}
+}
