@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,7 +34,7 @@ type Ejector struct {
 	Logger   *slog.Logger
 
 	orderedAt map[string]time.Time
-	spared    rate.Sometimes
+	spared    *rate.Sometimes
 }
 
 // Consider takes word that writers have waited so long for a router to get a version, and for how long this member has led.
@@ -51,19 +52,48 @@ func (e *Ejector) Consider(ctx context.Context, name string, version uint64, wai
 			ordered[r.Name] = at
 		}
 	}
-	router, err := spare(all, name)
-	if err != nil {
-		e.spared.Interval = orderTimeout
-		e.spared.Do(func() { e.Logger.Warn("a slow router cannot be ejected", "router", name, "cause", err) })
+	if e.spared == nil {
+		e.spared = &rate.Sometimes{Interval: orderTimeout}
+	}
+	if _, ok := e.canSpare(all, name); !ok {
 		return
 	}
 	e.orderedAt = ordered
-	e.Logger.Warn("ejecting a slow router", "router", name, "waited", waited)
 	go func() {
+		ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+		defer cancel()
+		e.askReadiness(ctx, all, name)
+		router, ok := e.canSpare(all, name)
+		if !ok {
+			return
+		}
+		e.Logger.Warn("ejecting a slow router", "router", name, "waited", waited)
 		if err := e.order(ctx, router.URL, version); err != nil {
 			e.Logger.Warn("a slow router has not taken its order", "router", name, "cause", err)
 		}
 	}()
+}
+
+func (e *Ejector) canSpare(all []feedserver.Follower, name string) (feedserver.Follower, bool) {
+	router, err := spare(all, name)
+	if err != nil {
+		e.spared.Do(func() { e.Logger.Warn("a slow router cannot be ejected", "router", name, "cause", err) })
+	}
+	return router, err == nil
+}
+
+// askReadiness leaves Ready only those other routers that pass /readyz. A feed that has a
+// snapshot says that it is ready, though its router is stopping, warming up or out.
+func (e *Ejector) askReadiness(ctx context.Context, all []feedserver.Follower, name string) {
+	ctx, cancel := context.WithTimeout(ctx, orderEvery)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i, r := range all {
+		if r.Name != name && r.Kind != "" && r.Connected && r.Ready {
+			asking.Go(func() { all[i].Ready = e.call(ctx, http.MethodGet, r.URL+"/readyz") == nil })
+		}
+	}
+	asking.Wait()
 }
 
 // spare returns the named router, if the others can do without it. Those that are out for any reason count against that.
@@ -94,10 +124,12 @@ func spare(all []feedserver.Follower, name string) (feedserver.Follower, error) 
 }
 
 func (e *Ejector) order(ctx context.Context, base string, version uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
 	query := url.Values{"identity": {e.Identity}, feedwire.LacksParam: {strconv.FormatUint(version, 10)}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+feedwire.EjectPath+"?"+query.Encode(), nil)
+	return e.call(ctx, http.MethodPost, base+feedwire.EjectPath+"?"+query.Encode())
+}
+
+func (e *Ejector) call(ctx context.Context, method, target string) error {
+	request, err := http.NewRequestWithContext(ctx, method, target, nil)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,12 @@ import (
 type orders []string
 
 func (o *orders) RoundTrip(r *http.Request) (*http.Response, error) {
-	*o = append(*o, r.URL.Host)
+	if r.URL.Host == "stopping" {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	}
+	if r.URL.Path != "/readyz" {
+		*o = append(*o, r.URL.Host)
+	}
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
 
@@ -54,17 +59,19 @@ func TestOnlyRoutersThatCanBeSparedAreEjected(t *testing.T) {
 		alter   func(fleet)
 		want    orders
 	}{
-		"by default":         {3, 0, nil, nil},
-		"before its time":    {3, time.Minute, nil, nil},
-		"of two":             {2, time.Second, nil, nil},
-		"of three":           {3, time.Second, nil, orders{"r0"}},
-		"of nineteen":        {19, time.Second, nil, orders{"r0"}},
-		"of thirty":          {30, time.Second, nil, orders{"r0", "r1", "r2"}},
-		"another is dead":    {5, time.Second, func(f fleet) { f[4].Connected = false }, nil},
-		"one is returning":   {5, time.Second, func(f fleet) { f[2].Ready = false }, orders{"r2"}},
-		"a zone of two":      {30, time.Second, func(f fleet) { f[0].Zone, f[1].Zone = "a", "a" }, orders{"r0", "r2", "r3"}},
-		"the only gateway":   {5, time.Second, func(f fleet) { f[0].Kind = "gateway" }, orders{"r1"}},
-		"no router of stock": {5, time.Second, func(f fleet) { f[0].Kind = "" }, orders{"r1"}},
+		"by default":               {3, 0, nil, nil},
+		"before its time":          {3, time.Minute, nil, nil},
+		"of two":                   {2, time.Second, nil, nil},
+		"of three":                 {3, time.Second, nil, orders{"r0"}},
+		"of nineteen":              {19, time.Second, nil, orders{"r0"}},
+		"of thirty":                {30, time.Second, nil, orders{"r0", "r1", "r2"}},
+		"another is dead":          {5, time.Second, func(f fleet) { f[4].Connected = false }, nil},
+		"another is stopping":      {5, time.Second, func(f fleet) { f[4].URL = "http://stopping" }, nil},
+		"its stand-in is stopping": {40, time.Second, func(f fleet) { f[3].Zone, f[9].Zone, f[9].URL, f[0].Kind = "a", "a", "http://stopping", "gateway" }, orders{"r1", "r2"}},
+		"one is returning":         {5, time.Second, func(f fleet) { f[2].Ready = false }, orders{"r2"}},
+		"a zone of two":            {30, time.Second, func(f fleet) { f[0].Zone, f[1].Zone = "a", "a" }, orders{"r0", "r2", "r3"}},
+		"the only gateway":         {5, time.Second, func(f fleet) { f[0].Kind = "gateway" }, orders{"r1"}},
+		"no router of stock":       {5, time.Second, func(f fleet) { f[0].Kind = "" }, orders{"r1"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			all := ready(c.routers)
