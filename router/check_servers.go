@@ -43,36 +43,54 @@ func (w *worker) noteLack(j *job) {
 	}
 }
 
-// checkServers tries the replicas of segments that queries have lacked, here or at a neighbour.
+// checkServers tries the current replicas of segments that queries have lacked, here or at a neighbour.
 // A router that is out gets no more queries, so it keeps to the segments that put it out.
 func (r *Router) checkServers() (found readiness.Findings) {
 	standing, snapshot := r.panel.Standing(time.Now()), r.feed.View().Snapshot
 	if snapshot == nil {
+		found.Unreached, found.Segments.Lacked = standing.Unreached, standing.Segments.Lacked
 		return found
 	}
-	segments := slices.Clone(standing.Unreached)
+	own := r.locate(snapshot, r.unreached...)
 	if lack := r.lack.Swap(nil); lack != nil && !standing.Out {
-		replicas := replicasOf(lack, r.cfg.Scatter.Zone)
-		segments = slices.DeleteFunc(segments, func(known readiness.Replicas) bool { return slices.Equal(known, replicas) })
-		segments = append(segments[max(0, len(segments)+1-mostUnreached):], replicas)
+		for _, latest := range r.locate(snapshot, segmentOf(lack)) {
+			own = slices.DeleteFunc(own, func(known located) bool { return slices.Equal(known.replicas, latest.replicas) })
+			own = append(own[max(0, len(own)+1-mostUnreached):], latest)
+		}
 	}
+	others := r.locate(snapshot, standing.WantedSegments...)
+	ids := standing.Wanted
+	for _, s := range slices.Concat(own, others) {
+		ids = append(ids, s.replicas...)
+	}
+	slices.Sort(ids)
 	listed := func(id placement.ServerID) bool {
 		server, ok := snapshot.Server(id)
 		return ok && server.State() != placement.Down
 	}
-	ids := append(standing.Wanted, slices.Concat(segments...)...)
-	slices.Sort(ids)
 	found.Reached = witness.Gather(slices.Compact(ids), func(id placement.ServerID) []placement.ServerID {
 		if server, _ := snapshot.Server(id); listed(id) && r.reaches(server) {
 			return []placement.ServerID{id}
 		}
 		return nil
 	})
-	for _, replicas := range segments {
-		if slices.ContainsFunc(replicas, listed) && !found.Reaches(replicas) {
-			found.Unreached = append(found.Unreached, replicas)
+
+	r.unreached = nil
+	for _, s := range own {
+		if slices.ContainsFunc(s.replicas, listed) && !found.Reaches(s.replicas) {
+			r.unreached = append(r.unreached, s.Segment)
+			found.Unreached = append(found.Unreached, s.replicas)
 		}
 	}
+	if r.cutOff() { // Otherwise it is about to have the neighbours' version.
+		found.Segments.Lacked = r.unreached
+	}
+	for _, s := range others {
+		if s.gone || found.Reaches(s.replicas) {
+			found.Segments.Served = append(found.Segments.Served, s.ID)
+		}
+	}
+	slices.Sort(found.Segments.Served)
 	return found
 }
 
@@ -88,15 +106,35 @@ func (r *Router) reaches(s placement.Server) bool {
 	return datawire.Upgrade(ctx, conn, s.Name, r.cfg.Identity) == nil
 }
 
-// replicasOf returns the servers that a router in this zone may ask for a segment.
-func replicasOf(lack *scatter.Lack, zone string) (replicas readiness.Replicas) {
-	required := plan.RequirementOf(lack.Table.Settings())
-	for segment := range lack.Table.Select(placement.Filter{Start: lack.Start, End: lack.End, IDs: []placement.SegmentID{lack.Segment}}) {
-		for _, id := range segment.Online {
-			if server, _ := lack.Snapshot.Server(id); required.Allows(server.Attrs, zone) {
-				replicas = append(replicas, id)
+func segmentOf(lack *scatter.Lack) readiness.Segment {
+	found := readiness.Segment{ID: lack.Segment, Version: lack.Snapshot.Version(), Table: lack.Table.Name()}
+	for s := range lack.Table.Select(placement.Filter{Start: lack.Start, End: lack.End, IDs: []placement.SegmentID{lack.Segment}}) {
+		found.Partition, found.Start, found.End = s.Partition, s.Start, s.End
+	}
+	return found
+}
+
+// located is a segment with the servers that this router may now ask for it.
+type located struct {
+	readiness.Segment
+	replicas readiness.Replicas
+	gone     bool // it has been dropped or replaced
+}
+
+func (r *Router) locate(snapshot *placement.Snapshot, segments ...readiness.Segment) (all []located) {
+	for _, s := range segments {
+		table := snapshot.Table(s.Table)
+		required := plan.RequirementOf(table.Settings())
+		at := located{Segment: s, gone: snapshot.Version() > s.Version && snapshot.Follows(s.Table)}
+		for listed := range table.Select(placement.Filter{Start: s.Start, End: s.End, Partitions: []int32{s.Partition}, IDs: []placement.SegmentID{s.ID}}) {
+			at.gone = false
+			for _, id := range listed.Online {
+				if server, _ := snapshot.Server(id); required.Allows(server.Attrs, r.cfg.Scatter.Zone) {
+					at.replicas = append(at.replicas, id)
+				}
 			}
 		}
+		all = append(all, at)
 	}
-	return replicas
+	return all
 }

@@ -64,7 +64,9 @@ func (r *Router) check(certificate *certificateCheck, holds *spell) (found readi
 
 // checkLoops has each loop look for a held query, which also shows that it turns.
 func (r *Router) checkLoops(ctx context.Context) (fault string) {
-	for _, w := range r.workers {
+	written := make([]uint64, len(r.workers))
+	for i, w := range r.workers {
+		written[i] = w.written.Load()
 		if w.looked == nil && w.Wanted() {
 			looked := make(chan struct{})
 			w.looked = looked
@@ -74,15 +76,21 @@ func (r *Router) checkLoops(ctx context.Context) (fault string) {
 			})
 		}
 	}
-	for _, w := range r.workers {
+	for i, w := range r.workers {
 		if w.looked == nil {
 			continue
 		}
 		select {
 		case <-w.looked:
-			w.looked = nil
 		case <-ctx.Done():
-			return "an event loop is stuck"
+		}
+		select { // A busy loop may have used up the time, while this one has long since looked.
+		case <-w.looked:
+			w.looked = nil
+		default:
+			if w.written.Load() == written[i] {
+				return "an event loop is stuck"
+			}
 		}
 	}
 	return ""

@@ -18,9 +18,11 @@ import (
 
 const (
 	// wordPath takes a neighbour's word, and answers with this router's. So a link that works one way is enough.
-	wordPath      = "/neighbour"
-	wordTimeout   = 2 * time.Second
-	mostWordBytes = 1 << 20
+	wordPath = "/neighbour"
+	// segmentsHeader has a word's Segments, as JSON.
+	segmentsHeader = "Tidemark-Segments"
+	wordTimeout    = 2 * time.Second
+	mostWordBytes  = 1 << 20
 	// neighbourLasts is how long a router is still called once members no longer name it. They name none that has lost
 	// them, which may need to be called most of all. So one that says that it has is kept too.
 	neighbourLasts = time.Minute
@@ -77,9 +79,21 @@ func (r *Router) word() readiness.Word {
 func (r *Router) serveWord(w http.ResponseWriter, request *http.Request) {
 	var word readiness.Word
 	if httpx.Decode(w, request, mostWordBytes, &word) {
-		r.panel.Hear(time.Now(), word)
-		httpx.JSON(w, http.StatusOK, r.word())
+		r.hear(word, request.Header)
+		own := r.word()
+		setSegments(w.Header(), own)
+		httpx.JSON(w, http.StatusOK, own)
 	}
+}
+
+func setSegments(h http.Header, word readiness.Word) {
+	text, _ := json.Marshal(word.Segments) // They always encode.
+	h.Set(segmentsHeader, string(text))
+}
+
+func (r *Router) hear(word readiness.Word, h http.Header) {
+	_ = json.Unmarshal([]byte(h.Get(segmentsHeader)), &word.Segments) // An earlier release sends none.
+	r.panel.Hear(time.Now(), word)
 }
 
 // tellNeighbours waits for none of them.
@@ -98,12 +112,14 @@ func (r *Router) tellNeighbours() {
 func (r *Router) exchangeWords(base string) {
 	ctx, cancel := context.WithTimeout(r.running, wordTimeout)
 	defer cancel()
-	body, _ := json.Marshal(r.word()) // A word always encodes.
+	own := r.word()
+	body, _ := json.Marshal(own) // A word always encodes.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, base+wordPath+"?identity="+url.QueryEscape(r.cfg.Identity), bytes.NewReader(body))
 	if err != nil {
 		return
 	}
 	request.Header.Set("Content-Type", "application/json")
+	setSegments(request.Header, own)
 	reply, err := r.neighbours.client.Do(request)
 	if err != nil {
 		return
@@ -114,7 +130,7 @@ func (r *Router) exchangeWords(base string) {
 	if err != nil || reply.StatusCode != http.StatusOK || json.Unmarshal(body, &word) != nil {
 		return
 	}
-	r.panel.Hear(time.Now(), word)
+	r.hear(word, reply.Header)
 	if word.CutOff {
 		r.neighbours.wantedAt.Store(base, time.Now())
 	}

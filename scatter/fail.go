@@ -28,6 +28,21 @@ func (r *Run[R]) Broke(now time.Time, t Ticket) {
 	r.Fail(now, t)
 }
 
+// Stalled reports that a request's connection has long been silent, and that its server has taken a new one.
+// The request is still awaited. Its server is asked again, once, for what no other replica is left for.
+func (r *Run[R]) Stalled(now time.Time, t Ticket) {
+	i, ok := r.awaited(t)
+	if !ok {
+		return
+	}
+	server := r.tree.calls[i].server
+	if r.tree.hasAncestor(i, func(earlier *call[R]) bool { return earlier.state == sent && earlier.server == server }) {
+		return
+	}
+	r.effort.AfterSilence += r.spread(now, i, Again, r.tree.calls[i].ids)
+	r.tree.reopen(i, server)
+}
+
 // Erred reports that a server tried a request and failed. It may have done the work first, and
 // other replicas may do the same. So they are asked unless this Flow's queries of this Kind
 // have lately erred on those too. If one answers, the first rests for this table.

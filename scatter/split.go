@@ -189,3 +189,28 @@ func (r *Run[R]) splitInVain(now time.Time) bool {
 	left := float32(r.deadline.Sub(now))
 	return round < left && float32(len(r.held))*round > float32(r.atOnce)*left
 }
+
+// joinHeld sends the held pieces in as few requests as it can. The other pieces, and their replies, stay as they are.
+func (r *Run[R]) joinHeld() {
+	type origin struct {
+		parent int
+		part   uint8
+		server placement.ServerID
+	}
+	joined := map[origin]*call[R]{}
+	for _, i := range r.held {
+		c := &r.tree.calls[i]
+		from := origin{c.parent, c.part, c.server}
+		if first := joined[from]; first != nil && len(first.ids)+len(c.ids) <= r.c.cfg.MaxSegments {
+			first.ids = append(first.ids, r.kept.Unpack(c.ids)...)
+			c.state = dropped
+			r.tree.settle(i, nil) // It can outrun no parent, since first is open.
+			continue
+		}
+		c.ids = slices.Clone(r.kept.Unpack(c.ids))
+		c.state, c.joined = queued, true
+		r.unsent = min(r.unsent, i)
+		joined[from] = c
+	}
+	r.held = r.held[:0]
+}

@@ -40,12 +40,22 @@ func TestAKindThatGainsNothingFromSplittingSoonStops(t *testing.T) {
 }
 
 // Nothing tells it from the quick queries of its kind, so it is split like them.
-func TestASlowQueryThatIsAsSlowForEachPieceBeginsAgainWhole(t *testing.T) {
+func TestASlowQueryThatIsAsSlowForEachPieceHasTheRestJoined(t *testing.T) {
 	f := newFleet(t, source(replicated(1000, 0, 1)...), noHedges).learn(1000)
 	f.takes = func(server placement.ServerID, n int) time.Duration { return time.Second + linear(server, n) }
 	f.run(all)
-	if effort := f.wantAll(1000); effort.Restarts != 1 || effort.Requests > 10 {
+	if effort := f.wantAll(1000); effort.Restarts != 0 || effort.Requests > 10 {
 		t.Fatalf("effort %+v", effort)
+	}
+}
+
+func TestAPartialAnswerKeepsThePiecesOfAQueryThatIsTooSlowForItsTimeout(t *testing.T) {
+	f, q := newFleet(t, source(replicated(1000, 0, 1)...), noHedges).learn(1000), all
+	q.AllowPartial, q.Timeout = true, 2*time.Second
+	f.takes = func(_ placement.ServerID, n int) time.Duration { return time.Duration(n) * 30 * ms }
+	f.run(q)
+	if covered := len(f.covered()); covered < len(f.asked[1].IDs) || covered+f.Outcome().Missing.Count != 1000 {
+		t.Fatalf("%d segments are covered, and %d missing", covered, f.Outcome().Missing.Count)
 	}
 }
 

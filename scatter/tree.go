@@ -38,6 +38,7 @@ type call[R any] struct {
 	trial     bool // it is the first to its server after a rest
 	triesLink bool // it is the first to its server since a lag was last believed
 	misleads  bool // its time is not learnt from; see choice.Cost.Misleads
+	joined    bool // it is pieces that were cut in vain
 	probe     bool // it is only to be timed, and is outside the forest
 
 	sentAt   time.Time

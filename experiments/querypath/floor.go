@@ -177,3 +177,5 @@ func (g *gather) Replied(_ uint64, reply *datawire.Reply) {
 	r.body, r.idle = append(b, "\"}\n"...), append(r.idle, g)
 	g.client.Reply(http.StatusOK, r.body)
 }
+
+func (*gather) Stalled(uint64) {}

@@ -39,6 +39,26 @@ type Findings struct {
 	Unreached []Replicas `json:"unreached,omitempty"`
 	// Reached lists the servers that it has tried and reached.
 	Reached []placement.ServerID `json:"reached,omitempty"`
+	// Segments travel apart from the rest, since routers of earlier releases refuse a field that they do not know.
+	Segments Segments `json:"-"`
+}
+
+// Segments let routers compare themselves though their versions list other servers.
+type Segments struct {
+	// Lacked are those for which a router that is cut off reaches no server.
+	Lacked []Segment `json:"lacked,omitempty"`
+	// Served are those of its neighbours' for which this router's version needs no server that it does not reach.
+	Served []placement.SegmentID `json:"served,omitempty"`
+}
+
+// Segment says where a version lists a segment.
+type Segment struct {
+	ID        placement.SegmentID `json:"id"`
+	Version   uint64              `json:"version"`
+	Table     string              `json:"table"`
+	Partition int32               `json:"partition"`
+	Start     int64               `json:"start"`
+	End       int64               `json:"end"`
 }
 
 // Failed reports whether any check did.
@@ -63,7 +83,12 @@ type Word struct {
 
 // passes reports whether its router can answer some query that one with the other findings cannot.
 func (w Word) passes(other Findings) bool {
-	return !w.OffDuty && w.Fault == "" && (other.Fault != "" || other.Outdated && !w.CutOff || slices.ContainsFunc(other.Unreached, w.Reaches))
+	if w.OffDuty || w.Fault != "" {
+		return false
+	}
+	serves := func(s Segment) bool { return slices.Contains(w.Segments.Served, s.ID) }
+	return other.Fault != "" || other.Outdated && !w.CutOff ||
+		slices.ContainsFunc(other.Unreached, w.Reaches) || slices.ContainsFunc(other.Segments.Lacked, serves)
 }
 
 type heard struct {
@@ -137,6 +162,8 @@ type Standing struct {
 	Needed bool
 	// Wanted lists the servers that neighbours do not reach, which it should try too.
 	Wanted []placement.ServerID
+	// WantedSegments lists those that neighbours lack, whose replicas in its own version it should try.
+	WantedSegments []Segment
 }
 
 // Standing judges the router as of now.
@@ -148,6 +175,7 @@ func (p *Panel) Standing(now time.Time) Standing {
 	for _, w := range p.words {
 		s.Blamed = s.Blamed || w.passes(p.own)
 		s.Wanted = append(s.Wanted, slices.Concat(w.Unreached...)...)
+		s.WantedSegments = append(s.WantedSegments, w.Segments.Lacked...)
 	}
 	return s
 }

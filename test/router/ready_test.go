@@ -184,3 +184,55 @@ func TestARouterWhoseSegmentsHaveMovedSinceItWasCutOffIsOut(t *testing.T) {
 	clustertest.Must(t, sick.Heal())
 	awaitProbe(t, c, sick.URL, isReady)
 }
+
+// farServer starts two routers and one segment on an external server, with another server that has nothing.
+func farServer(t *testing.T) (c *cluster.Cluster, far *scripted) {
+	c = clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 2, Faults: true})
+	far = declare(t, c, "far", holdsAll)
+	declare(t, c, "near", holdsAll)
+	add(t, c, segments("s", 1, "far"))
+	awaitNeighbours(t, c)
+	return c, far
+}
+
+func TestARouterIsOutForASegmentThroughAPauseButNotOnceThatHasGone(t *testing.T) {
+	t.Parallel()
+	c, _ := farServer(t)
+	sick := c.Node("router:0")
+	clustertest.Must(t, sick.Cut(netx.Servers))
+	if got := ask(t, c, client.Query{Table: table, TimeoutMS: 1000}); got.err == nil {
+		t.Fatal("the query was answered")
+	}
+	awaitProbe(t, c, sick.URL, "cannot reach servers")
+
+	cure, err := sick.Starve(490 * time.Millisecond)
+	clustertest.Must(t, err)
+	cure = sync.OnceValue(cure)
+	defer func() { clustertest.Must(t, cure()) }()
+	awaitProbe(t, c, sick.URL, "too little CPU")
+	clustertest.Must(t, cure())
+	awaitProbe(t, c, sick.URL, "cannot reach servers")
+
+	commit(t, c, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "s-0"}})
+	awaitProbe(t, c, sick.URL, isReady)
+}
+
+func TestARouterWhoseServerWasReplacedSinceItWasCutOffIsOut(t *testing.T) {
+	t.Parallel()
+	c, far := farServer(t)
+	sick := c.Node("router:0")
+	clustertest.Must(t, sick.Cut(netx.Stores))
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if got := ask(t, c, everything); got.AgeMS < 2000 {
+			return fmt.Errorf("its answer is only %v ms old", got.AgeMS)
+		}
+		return nil
+	})
+	clustertest.Apply(t, c, client.Op{Op: client.OpMove, Segment: client.Segment{Table: table, Name: "s-0"}, From: "far", To: "near"})
+	far.stop()
+	keepAsking(t, c.Router(0), everything)
+	awaitProbe(t, c, sick.URL, "cannot reach servers")
+
+	clustertest.Must(t, sick.Heal())
+	awaitProbe(t, c, sick.URL, isReady)
+}

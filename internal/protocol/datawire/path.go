@@ -17,6 +17,8 @@ type path struct {
 	conn   *loop.Conn // nil while dialling
 	early  []byte     // frames made meanwhile
 	frames Splitter
+	// redialling is set while another connection is being opened to replace it.
+	redialling bool
 
 	// Tags count up, so waiting[i] has the tag first+i. Those before head have
 	// been answered, and waiting[head], if there is one, has not.
@@ -84,7 +86,7 @@ func (c *path) abandoned(now time.Time) bool {
 	if len(c.waiting) == 0 || c.conn == nil || c.waiting[c.head].to != nil {
 		return false
 	}
-	return now.Sub(c.heard) >= SilenceLimit || len(c.waiting) >= mostWaiting || c.conn.Backlog() > mostUnsent
+	return c.silent(now) || len(c.waiting) >= mostWaiting || c.conn.Backlog() > mostUnsent
 }
 
 func (c *path) connected(socket *netx.Detached) {

@@ -11,8 +11,8 @@ import (
 const (
 	// DialTimeout bounds the opening of a connection, handshakes included.
 	DialTimeout = 5 * time.Second
-	// SilenceLimit is how long a connection may be silent once its oldest
-	// request has been given up. After a partition TCP's own retries can be
+	// SilenceLimit is how long a connection may be silent while it owes
+	// a reply. After a partition TCP's own retries can be
 	// minutes apart, so a new connection recovers sooner than the old one.
 	SilenceLimit = 3 * time.Second
 	// mostWaiting bounds the requests kept behind one that has been given up, and
@@ -40,6 +40,9 @@ type Receiver interface {
 	// call. A Result accounts for as many segments as were asked.
 	Replied(token uint64, reply *Reply)
 	Failed(token uint64, err error)
+	// Stalled says that the request's connection has long been silent, and that a new one to
+	// its server has opened. The request has not ended.
+	Stalled(token uint64)
 }
 
 // Sent names a request, so that it can be cancelled. The zero value names none.
@@ -78,6 +81,8 @@ type Pool struct {
 	reply  Reply
 
 	dialling int
+	replaced []*path   // silent connections, which some request may still want
+	lookAt   time.Time // zero while no request is wanted
 }
 
 // NewPool returns a Pool whose dials end with ctx, and its connections with the loop.
@@ -91,9 +96,13 @@ func NewPool(ctx context.Context, l *loop.Loop, dialer *Dialer, heard func(slot 
 func (p *Pool) Send(peer Peer, request *Request, to Receiver, token uint64) Sent {
 	c := p.path(peer)
 	if c.abandoned(p.loop.Now()) {
-		c.conn.Abort(ErrSilent)
+		// Its end calls Receivers, and the caller may be one, in the middle of this request.
+		old := c
+		p.forget(old)
+		p.loop.Post(func() { old.conn.Abort(ErrSilent) })
 		c = p.path(peer)
 	}
+	p.lookSoon()
 	tag := c.send(request, waiter{to: to, token: token, asked: uint32(len(request.IDs)), owed: true})
 	if c.conn != nil {
 		p.places[peer.Slot] = c.conn.Place()
@@ -134,8 +143,7 @@ func (p *Pool) path(peer Peer) *path {
 	// Queries on two versions can disagree about an address, so both stay open.
 	c := p.paths[peer]
 	if c == nil {
-		c = &path{pool: p, peer: peer}
-		c.waiting, p.paths[peer] = c.room[:0], c
+		c = p.newPath(peer)
 		p.dialling++
 		go p.connect(c)
 	}
@@ -143,8 +151,16 @@ func (p *Pool) path(peer Peer) *path {
 	return c
 }
 
+func (p *Pool) newPath(peer Peer) *path {
+	c := &path{pool: p, peer: peer}
+	c.waiting, p.paths[peer] = c.room[:0], c
+	return c
+}
+
 func (p *Pool) forget(c *path) {
-	delete(p.paths, c.peer)
+	if p.paths[c.peer] == c {
+		delete(p.paths, c.peer)
+	}
 	if p.recent[c.peer.Slot] == c {
 		p.recent[c.peer.Slot] = nil
 	}
