@@ -121,7 +121,7 @@ func newTurnstile(t *testing.T, growing bool) *turnstile {
 		data.Close()
 	})
 	commit(t, c, client.Op{Op: client.OpServer, Server: "x", State: client.Up, Address: listener.Addr().String()})
-	add(t, c, []client.Segment{{Table: table, Name: "a", Growing: growing, Replicas: []string{"x"}}})
+	add(t, c, []client.Segment{{Table: table, Name: "a", Growing: growing, Rows: 1, Replicas: []string{"x"}}})
 	return s
 }
 
