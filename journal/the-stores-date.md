@@ -21,4 +21,16 @@ The cost: an election loses the time since the last recorded date. That is under
 An idle leader now makes a version each hour, and one more when it is told to stop. A rolling restart then loses nothing, and a crash an hour at most.
 Followers could count the time instead, with no versions, but a rolling restart ends their counts too.
 
-A clock that is wrong at the store's first start, or at the end of the upgrade, is not caught.
+## A date that begins ahead
+
+[Any leader with a right clock mends it](bugs/date-that-began-ahead-stays-ahead.md). What is left needs every leader since the first start to be ahead, the balancer too, and some data dated as far ahead.
+
+No rule can catch that. Take a store that really starts in 2028, and is given last year's data and one new segment. Take another that starts in 2027 with every clock a year ahead, and is given the same segments.
+Each node reads the same clocks and messages in both. The manual promises that the first drops the old data, so the second drops it too.
+
+| Option | Against it |
+| --- | --- |
+| Drop nothing until `date set` | It gives up that promise: each new cluster that is set up by the manual of the last release would fill its disks. A script would pass it one more machine's clock. |
+| Keep each segment for the period after it was added | It gives up the same promise for every import of old data. |
+
+`TestRetentionKeepsLiveDataWhenEveryClockWasAlwaysAhead` shows it, and is expected to fail.

@@ -27,3 +27,10 @@ func TestRetentionKeepsLiveDataWhenClocksAndSomeDataAreAhead(t *testing.T) {
 		t.Error("clocks that are a year ahead drop live data")
 	}
 }
+
+func TestRetentionKeepsLiveDataWhenEveryClockWasAlwaysAhead(t *testing.T) {
+	clocks := today.AddDate(1, 0, 0)
+	store := testkit.Must(upgrade.Empty(0).Seal(&placement.Delta{Facts: []placement.Fact{retention.DateFact(clocks)}}))
+	left, _ := expire(t, retention.Now(store, clocks), false, during("live", ago(1), ago(0)), during("misdated", ago(-99), ago(-100)))
+	testkit.KnownBug(t, "with no right clock ever, and misdated data, retention drops live data", !slices.Contains(left, "live"))
+}

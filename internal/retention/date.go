@@ -11,6 +11,7 @@ import (
 
 // The store keeps a date of its own, so that no machine's wrong date can age data. It starts from the first
 // leader's, and then gains only the time for which some member has led, or what an operator gives it.
+// It is never later than its leader's, so one right clock mends a date that began ahead.
 
 const (
 	dateKey = "date"
@@ -53,7 +54,7 @@ func Now(s *placement.Snapshot, machine time.Time) time.Time {
 	return time.UnixMilli(min(date.Add(DateEvery).UnixMilli(), machine.UnixMilli()))
 }
 
-// Calendar carries the store's date through one leader's term. It reads only the monotonic clock.
+// Calendar carries the store's date through one leader's term. Only the monotonic clock advances it.
 type Calendar struct {
 	mu    sync.Mutex
 	known bool
@@ -76,17 +77,25 @@ func (c *Calendar) Behind() time.Duration {
 	return time.Since(c.today())
 }
 
-// Unrecorded returns the time that the store's date would lose if the term ended now.
+// Unrecorded returns how far off the store's date would be if the term ended now.
 func (c *Calendar) Unrecorded() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.known {
 		return 0
 	}
-	return c.today().Sub(c.recorded)
+	return c.today().Sub(c.recorded).Abs()
 }
 
-func (c *Calendar) today() time.Time { return c.date.Add(time.Since(c.since)) }
+// today goes on from the earlier of the store's date and this machine's, since to err that way only keeps data longer.
+func (c *Calendar) today() time.Time {
+	now := time.Now()
+	// Without its monotonic reading, a time is compared by its date.
+	if machine := now.Round(0); c.date.Add(now.Sub(c.since)).After(machine) {
+		c.date, c.since = machine, now
+	}
+	return c.date.Add(now.Sub(c.since))
+}
 
 // Stamp adds the date to the delta that follows tip, if that is due. So a busy store's date needs no
 // version of its own. If the delta sets the date itself, the calendar goes on from there.
@@ -101,7 +110,7 @@ func (c *Calendar) Stamp(tip *placement.Snapshot, d *placement.Delta) {
 			c.recorded = c.date
 		}
 	}
-	if today := c.today(); c.known && today.Sub(c.recorded) >= DateEvery {
+	if today := c.today(); c.known && today.Sub(c.recorded).Abs() >= DateEvery {
 		c.recorded = today
 		d.Facts = append(d.Facts, DateFact(today))
 	}
