@@ -62,12 +62,14 @@ def unfit(path):
             # Generated columns and views can fail at any row, so every value is read.
             found = columns(db)
             db.execute(f"SELECT {', '.join(f'count({name})' for name in found)} FROM segment.events").fetchall()
-            # A view may join columns of two types, and a query's copy would then turn '007' into 7.
+            # A view may join columns of two types, and a query's copy would then turn '007' or 7.0 into 7.
             for name, kind in found.items():
-                converted = {"": "0", "TEXT": f"typeof({name}) IN ('integer', 'real')"}.get(
-                    kind.partition(" ")[0], f"typeof({name}) = 'text' AND CAST({name} AS NUMERIC) = +{name}")
+                numeral = f"typeof({name}) = 'text' AND CAST({name} AS NUMERIC) = +{name}"
+                whole = f"typeof({name}) = 'real' AND CAST({name} AS INT) = +{name} AND {name} > -9223372036854775808"
+                converted = {"": "0", "TEXT": f"typeof({name}) IN ('integer', 'real')", "REAL": numeral}.get(
+                    kind.partition(" ")[0], f"{numeral} OR {whole}")
                 if db.execute(f"SELECT max({converted}) FROM segment.events").fetchone()[0]:
-                    return f"column {name} mixes text and numbers: cast it to one type"
+                    return f"column {name} mixes text and numbers, or integers and floats: cast it to one type"
             # Text is compared with a range letter by letter, or counts as above every number.
             odd = db.execute("SELECT 1 FROM segment.events WHERE typeof(time) IN ('text', 'blob')").fetchone()
         except sqlite3.Error as error:

@@ -8,6 +8,6 @@
 
 **Test.** `TestTheSQLiteExampleRefusesASoundFileThatItsQueriesWouldFailOnOrMisread`.
 
-**Limit.** An integer in a view's REAL column still becomes a float.
+**Later.** [Floats beside integers](sqlite-example-turns-a-views-float-into-an-integer.md) are checked too.
 
 **Cost.** A load reads each typed column once more.

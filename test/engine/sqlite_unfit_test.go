@@ -35,6 +35,7 @@ func TestTheSQLiteExampleRefusesASoundFileThatItsQueriesWouldFailOnOrMisread(t *
 		`CREATE TABLE events (time); INSERT INTO events VALUES (1), (x'01')`:                              "not a number",
 		`CREATE TABLE a (time, n INT); CREATE VIEW events AS SELECT * FROM a UNION ALL SELECT 1, '007'`:   "one type",
 		`CREATE TABLE a (time, n TEXT); CREATE VIEW events AS SELECT * FROM a UNION ALL SELECT 1, 7`:      "one type",
+		`CREATE TABLE a (time, n INT); CREATE VIEW events AS SELECT * FROM a UNION ALL SELECT 1, 7.0`:     "one type",
 	} {
 		e.load(1, sqliteFile(t, script), "", http.StatusInternalServerError, why)
 		e.expect("/segments", "", http.StatusOK, `"ids": []`)
