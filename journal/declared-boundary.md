@@ -46,4 +46,18 @@ The store keeps only [the checks](../internal/hybrid/README.md) that catch a mis
 
 A split into tight ranges still needs `force` or a wider range. Equal `rows` could excuse it, but a stream that seals at a fixed count makes those equal by chance.
 
-**What stays unknown.** A late row below a declared boundary is not read, and a false `cover` hides rows. Both are stated limits.
+**What stays unknown.** A false `cover` hides rows, and a late row makes a `cover` false.
+
+## A late row
+
+With `handover=time` the history is built apart from the stream, and may filter, merge or correct its rows. Take a live row from before the boundary that the history does not have.
+If the history's job saw it and left it out, the right answer lacks it. If the job never saw it, the right answer has it. Every file, change and arrival is the same in both, so no rule is right in both.
+
+| Option | Against it |
+| --- | --- |
+| Read, or count, the rows that arrive after the `cover` | A stream that lags the batch would count rows twice. A row that comes between the job's reading and its `cover` is missed, so a count of 0 would be false. A restart or a commit loses the times of arrival. |
+| Count the rows that follow a later one across the boundary | Nearly every stream has some, which the history has too. An idle partition's late row follows none. |
+| Refuse while the live half has rows before the boundary | It does after every push. |
+| Name the boundary in each answer that reaches before it | Chosen. It is always true, and a query of the live table shows the rows that were not read. |
+
+`TestAnAnswerThatMayLackALateRowNamesTheBoundary` holds that, and shows the unread row as an expected failure.

@@ -24,6 +24,7 @@ type reply struct {
 	Version               uint64
 	Progress              int64
 	ProgressFrom          *int64 `json:"progress_from"`
+	Boundary              *int64
 	Segments              int
 	Columns, Types        []string
 	Rows                  [][]any

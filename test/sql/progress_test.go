@@ -35,3 +35,31 @@ func TestAnAnswerFromBothHalvesHasTheStreamsProgressAndSaysFromWhen(t *testing.T
 		}
 	}
 }
+
+func TestAnAnswerThatMayLackALateRowNamesTheBoundary(t *testing.T) {
+	f := newFeed(t, "--time=history=ts")
+	f.write("history/a.parquet", both(1, 2))
+	f.sync()
+	f.set("clicks", map[string]string{"history_table": "history", "live_table": "live", "handover": "time", "boundary": "2000"})
+	f.produce(11) // Row 10 is a minute late.
+	f.reload()
+	const late = " WHERE n = 10 AND ts < '1970-01-01'"
+	if r := f.ask(sqltest.Query{SQL: "SELECT n FROM live" + late}); len(r.Rows) != 2 || r.Boundary != nil {
+		t.Fatalf("the stream gave %+v", r)
+	}
+	r := f.ask(sqltest.Query{SQL: "SELECT n FROM clicks" + late})
+	testkit.KnownBug(t, "a late row from before the boundary is not read", r.Status == "complete" && len(r.Rows) == 0)
+
+	conn := testkit.Must(pgconn.Connect(t.Context(), f.cluster.Manifest().Gateways[0].Postgres))
+	defer conn.Close(t.Context())
+	for where, want := range map[string]string{"": "2000", late: "2000", " WHERE ts >= '1970-01-03'": ""} {
+		sql, overHTTP := "SELECT n FROM clicks"+where, ""
+		if boundary := f.ask(sqltest.Query{SQL: sql}).Boundary; boundary != nil {
+			overHTTP = strconv.FormatInt(*boundary, 10)
+		}
+		testkit.Must(conn.Exec(t.Context(), sql).ReadAll())
+		if reported := conn.ParameterStatus("tidemark.boundary"); overHTTP != want || reported != want {
+			t.Errorf("%s: the boundary is %q over HTTP and %q for a driver, want %q", sql, overHTTP, reported, want)
+		}
+	}
+}

@@ -34,6 +34,8 @@ type Answer struct {
 	Progress int64
 	// ProgressFrom, if set, limits Progress to rows whose time is this or later.
 	ProgressFrom *int64
+	// Boundary is set if a hybrid table's live rows from before that time were left unread. Of several, it is the latest.
+	Boundary *int64
 }
 
 // Refusal has a router's reasons, and three more: "unsupported", "unauthorized", and "timeout" for a statement that took too long.

@@ -1,10 +1,14 @@
 package gateway
 
-import "github.com/tidemark/tidemark/client"
+import (
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/placement"
+)
 
 // noteProgress takes in a part's progress. A hybrid table reads no live row from before its boundary,
 // so the router gives a part that starts before it only the live half's, which is for that half's range.
 func (a *Answer) noteProgress(part client.Answer) {
+	a.noteBoundary(part)
 	a.lowerProgress(part.Progress)
 	if part.Progress != 0 {
 		return
@@ -14,6 +18,20 @@ func (a *Answer) noteProgress(part client.Answer) {
 		if half.Progress != 0 && half.Start != nil && (a.ProgressFrom == nil || *half.Start > *a.ProgressFrom) {
 			a.ProgressFrom = half.Start
 		}
+	}
+}
+
+// noteBoundary records that a part reached before its table's boundary, where a row that only the live half has is left out.
+func (a *Answer) noteBoundary(part client.Answer) {
+	if part.Boundary == nil || len(part.Halves) == 0 {
+		return
+	}
+	start := int64(placement.NoStart)
+	if first := part.Halves[0]; first.Start != nil {
+		start = *first.Start
+	}
+	if start < *part.Boundary && (a.Boundary == nil || *part.Boundary > *a.Boundary) {
+		a.Boundary = part.Boundary
 	}
 }
 

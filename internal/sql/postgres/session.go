@@ -147,13 +147,17 @@ func (s *session) stamp(a *gateway.Answer) {
 	age, stale := a.View.Age().Milliseconds(), a.View.Stale()
 	s.settings.result = map[string]string{
 		"tidemark.version": fmt.Sprint(version), "tidemark.stale": fmt.Sprint(stale), "tidemark.age_ms": fmt.Sprint(age), "tidemark.progress": fmt.Sprint(a.Progress),
-		"tidemark.progress_from": "",
+		"tidemark.progress_from": "", "tidemark.boundary": "",
 	}
 	if a.ProgressFrom != nil {
 		s.settings.result["tidemark.progress_from"] = fmt.Sprint(*a.ProgressFrom)
 	}
-	s.report()
 	message := fmt.Sprintf("version=%d stale=%t age_ms=%d segments=%d", version, stale, age, a.Segments)
+	if a.Boundary != nil {
+		s.settings.result["tidemark.boundary"] = fmt.Sprint(*a.Boundary)
+		message += fmt.Sprint(" boundary=", *a.Boundary)
+	}
+	s.report()
 	if stale {
 		s.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: "01000", Message: message})
 	} else if a.Parts > 0 && s.wantsNotices() {
