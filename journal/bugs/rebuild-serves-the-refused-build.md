@@ -14,4 +14,6 @@ and takes it out of the record for the next leader before the writer is told. Bo
 
 **Cost.** A reload in those cases. A writer with no `content` whose loads outlast the confirm timeout must keep its `if_version` between tries. The refusal of a slow change waits for one write to etcd.
 
+**A wrong turn.** The record was first guarded by a mutex, held across that write. A wait for it heeded no timeout, and stopped the simulation's clock in one long run of eight. See `TestARefusalIsWithheldWhileTheRecordMayHaveItsLoads`.
+
 **Limit.** The same request, with the same versions, still resumes its loads after a 503, and the same file and base its stage. Nothing tells that from a retry.

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/backoff"
@@ -42,7 +41,7 @@ type handedOver struct {
 
 // savedRecord is what etcd has.
 type savedRecord struct {
-	mu     sync.Mutex
+	turn   chan struct{} // A lock that a context can give up on.
 	list   []handedOver
 	unsure bool // The last write failed, and so may have been made or not.
 }
@@ -87,8 +86,12 @@ func (t *term) keepRecord() {
 func (t *term) saveRecord() error {
 	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout)
 	defer cancel()
-	t.saved.mu.Lock()
-	defer t.saved.mu.Unlock()
+	select {
+	case t.saved.turn <- struct{}{}:
+		defer func() { <-t.saved.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	// The version is read first, so all that it has spent is left out. It is not
 	// the history's head, which may be a successor's.
 	header := recordHeader{Format: recordFormat, UnspentAt: t.written.Load()}
