@@ -4,7 +4,7 @@
 The type that DuckDB infers for a parameter's own place shows neither, since the conversion comes further on.
 
 **Decision.** Ask for the conversions. `json_serialize_plan`, with no optimizer, shows each cast that binding adds (`split.Casts`). The statement's own casts are first made `TRY_CAST`, which tells them apart.
-A cast is blamed on a parameter if it goes away when the parameter is given another type, or NULL. Only values at risk pay for this: fractions, arrays, bytes, and times that are not in plain ISO form.
+A cast is blamed on a parameter if it goes away when the parameter is given another type, or NULL. Only values at risk pay for this: fractions, arrays, bytes and times.
 The plan could be shown for every one of 2,000 generated queries that bound. A statement whose plan cannot be shown is refused if it has such a value.
 
 | Other option | Why not |

@@ -83,7 +83,7 @@ func TestPostgreSQLsProtocol(t *testing.T) {
 		"no rounding": noParameterIsRounded, "implicit transactions": statementsSentTogetherAreOneTransaction,
 		"times": timesAreReadAsPostgreSQLReadsThem, "arrays": arraysAreReadAsPostgreSQLReadsThem, "fractions": fractionsKeepTheirDigits,
 		"bytes and patterns": bytesAndPatternsMeanWhatDriversMean, "forms of results": resultsAreInFormsThatClientsRead,
-		"prepared": eachRunHasItsOwnColumns, "described": aDescribedStatementKeepsItsColumns,
+		"prepared": eachRunHasItsOwnColumns, "described": aDescribedStatementKeepsItsColumns, "every place": anUntypedValueMeansWhatItsLiteralDoes,
 		"psql": withPsql, "psycopg": withPsycopg, "node-postgres": withNodePostgres, "JDBC": withJDBC,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })

@@ -70,6 +70,8 @@ func timesAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
 		{countWhere + "ts::TIMESTAMP_NS < $1", "2024-03-02 +01", 0, "20"},
 		{countWhere + "ts::TIMESTAMP_NS < $1", "2024-03-01 00:00:00.000000001", 0, "2"},
 		{countWhere + "ts::TIMESTAMP_NS = ANY($1)", "{2024-03-02}", 0, "2"},
+		{countWhere + "(ts, tenant) = ($1, $2)", "2024-03-02|acme", 0, "1"},
+		{countWhere + "(ts::DATE, price) IN (($1, $2), ($3, $4))", "2024-03-02|1.25|2024-03-03|2.25", 0, "4"},
 		{"SET timezone = 'BST'", "", 0, "42000"},
 		{"SET timezone = 'CET'", "", 0, "[]"},
 	})
@@ -162,5 +164,37 @@ func resultsAreInFormsThatClientsRead(t *testing.T, url string) {
 	var fees []float64
 	if err := conn.QueryRow(t.Context(), "SELECT [0.0000001::DECIMAL(12,8)]", binary).Scan(&fees); fmt.Sprint(fees) != "[1e-07]" {
 		t.Error(fees, err)
+	}
+}
+
+// anUntypedValueMeansWhatItsLiteralDoes puts each value that DuckDB could misread in each kind of place.
+func anUntypedValueMeansWhatItsLiteralDoes(t *testing.T, url string) {
+	conn, answered := connect(t, url).PgConn(), 0
+	count := func(where string, values ...[]byte) *pgconn.Result {
+		return conn.ExecParams(t.Context(), countWhere+where, values, nil, nil, nil).Read()
+	}
+	for _, place := range []string{
+		"@ = $1", "@ <> $1", "@ < $1 OR $1 IS NULL", "@ IN ($1, NULL)", "@ = (SELECT $1)", "@ IN (SELECT $1)", "@ = ANY([$1])", "@ IN [$1]",
+		"[@] = [$1]", "(@, 1) = ($1, 1)", "{'a': @} = {'a': $1}", "@ = CASE WHEN id > 0 THEN $1 END", "@ = greatest($1, NULL)",
+		"CASE @ WHEN $1 THEN true END", "@ IS NOT DISTINCT FROM (SELECT max(v) FROM (VALUES ($1)) p(v))", "nullif(@, (SELECT $1)) IS NULL",
+		"(@, 1) IN (($1, 1), ($1, 2))", "MAP {1: @} = MAP {1: $1}",
+	} {
+		for _, c := range [][3]string{
+			{"hour(ts)", "1.4", "1.4"}, {"price", "1.254", "1.254"}, {"price", "1.25", "1.25"}, {"encode(tenant)", `\x61636d65`, "'acme'::BLOB"},
+			{"ts", "2024-03-01 05:00:00 PM", "TIMESTAMP '2024-03-01 17:00:00'"}, {"ts", "2024-03-02", "DATE '2024-03-02'"},
+			{"ts", "2024-03-01T05:00:00.000+00:00", "TIMESTAMP '2024-03-01 05:00:00'"}, {"price", "1.250", "1.25"}, {"hour(ts)", "1.0", "1"},
+		} {
+			where := strings.ReplaceAll(place, "@", c[0])
+			got, want := count(where, []byte(c[1])), count(strings.ReplaceAll(where, "$1", c[2]))
+			if got.Err != nil {
+				continue
+			}
+			if answered++; inText(got) != inText(want) {
+				t.Errorf("%s, with %s: got %s, want %s", where, c[1], inText(got), inText(want))
+			}
+		}
+	}
+	if answered < 100 {
+		t.Errorf("only %d were answered", answered)
 	}
 }

@@ -4,10 +4,13 @@ package postgres
 // Most can stay quoted literals. But DuckDB would round a fraction, search an array as text, and misread bytes and some times.
 
 import (
+	"cmp"
 	"context"
+	"math/big"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
@@ -64,6 +67,8 @@ func (s *session) typeValues(ctx context.Context, p *portal) error {
 		case types == listTypes && p.parameters[i] == nil:
 			arrays = append(arrays, doubt{i, text, types})
 			p.values[i] = syntax.Null() // As text, it could keep the statement from binding.
+		case types == nil && p.parameters[i] == nil && someTime.MatchString(text):
+			texts = append(texts, doubt{i, text, timeTypes})
 		case types == listTypes || types == nil:
 		case p.parameters[i] == nil:
 			untyped = append(untyped, doubt{i, text, types})
@@ -74,7 +79,7 @@ func (s *session) typeValues(ctx context.Context, p *portal) error {
 	if err := s.typeEach(ctx, p, append(arrays, untyped...)); err != nil || texts == nil {
 		return err
 	}
-	// Those whose places imply text are seldom converted, and one look clears them all.
+	// Plain times, and values whose places imply text, are seldom at risk, and one look clears them all.
 	answer, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.values)
 	if err != nil {
 		return unlessRejected(answer, err)
@@ -131,7 +136,7 @@ func (s *session) followText(ctx context.Context, p *portal, d doubt) (syntax.No
 	converted := func(casts []split.Cast) (kinds []string) {
 		for _, c := range casts {
 			if d.mayChangeIn(c) {
-				kinds = append(kinds, c.To)
+				kinds = append(kinds, cmp.Or(d.types.FindString(c.To), c.From))
 			}
 		}
 		return kinds
@@ -142,8 +147,11 @@ func (s *session) followText(ctx context.Context, p *portal, d doubt) (syntax.No
 		return p.values[d.index], unlessRejected(asText, err)
 	}
 	value, misread := s.readAs(d, kinds)
+	if misread == nil && d.types == timeTypes && len(slices.Compact(slices.Clone(kinds))) == 1 {
+		value = syntax.Cast(value, parameterType(kinds[0]).DuckDB[0])
+	}
 	trial := value
-	if d.types == timeTypes || misread != nil {
+	if misread != nil {
 		trial = sample(parameterType(kinds[0]))
 	}
 	typed, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.valuesWith(d, trial))
@@ -163,11 +171,26 @@ func (s *session) followText(ctx context.Context, p *portal, d doubt) (syntax.No
 
 // mayChangeIn reports whether a cast could be of this value, and would then risk changing it.
 func (d doubt) mayChangeIn(c split.Cast) bool {
+	// In `(ts, id) = ($1, $2)`, DuckDB makes text of the columns.
+	if c.Inner && c.To == "VARCHAR" {
+		return d.types.MatchString(c.From) && !isAsPrinted(d.text, c)
+	}
 	if c.From != "VARCHAR" || !d.types.MatchString(c.To) || c.OfConstant && c.Text != d.text {
 		return false
 	}
 	_, places, _ := strings.Cut(strings.TrimRight(d.text, "0"), ".")
 	return d.types != exactTypes || len(places) > c.Scale || strings.ContainsAny(d.text, "eE")
+}
+
+// isAsPrinted reports whether text is surely what a cast gives for the value that it stands for.
+func isAsPrinted(text string, c split.Cast) bool {
+	if c.From == "DECIMAL" && len(text) <= longestNumber {
+		value, ok := new(big.Rat).SetString(text)
+		return ok && value.FloatString(c.FromScale) == text
+	}
+	layout := map[string]string{"DATE": time.DateOnly, "TIME": time.TimeOnly, "TIMESTAMP": time.DateTime}[c.From]
+	value, err := time.Parse(layout, text)
+	return err == nil && value.Format(layout) == text
 }
 
 // unlessRejected is for a statement that was only tried. If it is wrong as it stands, it will say so when it runs.

@@ -15,11 +15,13 @@ import (
 
 // Cast is a conversion that a statement implies, and does not write.
 type Cast struct {
-	// From and To name types without their sizes. Between two lists, they are those of the items.
+	// From and To name types without their sizes.
 	From, To string
-	// Scale is that of To, if it is a DECIMAL.
-	Scale      int
-	OfConstant bool
+	// These are 0 but for a DECIMAL.
+	FromScale, Scale int
+	OfConstant       bool
+	// Inner says that it is of the items of a list, or of a field, in a cast of the whole.
+	Inner bool
 	// Text is that of a quoted constant.
 	Text string
 	// Rounds says that it may take digits from a DECIMAL.
@@ -90,7 +92,7 @@ func appendCasts(casts []Cast, node any) []Cast {
 		}
 	case map[string]any:
 		if node["type"] == "OPERATOR_CAST" && field(node, "function_data", "try_cast") != true {
-			casts = append(casts, castOf(node))
+			casts = append(casts, castsBetween(field(node, "arguments"), field(node, "return_type"), field(node, "children", "value"))...)
 		}
 		for _, name := range slices.Sorted(maps.Keys(node)) {
 			casts = appendCasts(casts, node[name])
@@ -99,15 +101,38 @@ func appendCasts(casts []Cast, node any) []Cast {
 	return casts
 }
 
-func castOf(node any) (c Cast) {
-	from, to, constant := field(node, "arguments"), field(node, "return_type"), field(node, "children", "value")
-	for field(from, "id") == "LIST" && field(to, "id") == "LIST" {
-		from, to = field(from, "type_info", "child_type"), field(to, "type_info", "child_type")
+func castsBetween(from, to, constant any) (casts []Cast) {
+	if from, to := field(from, "type_info", "child_type"), field(to, "type_info", "child_type"); from != nil && to != nil {
+		casts = castsBetween(from, to, constant)
 	}
+	targets := fieldsOf(to)
+	for i, source := range fieldsOf(from) {
+		// Fields go by name, or else by place.
+		name := field(source, "first")
+		if named := slices.IndexFunc(targets, func(target any) bool { return field(target, "first") == name }); named >= 0 && name != "" && name != nil {
+			i = named
+		}
+		if i < len(targets) {
+			casts = append(casts, castsBetween(field(source, "second"), field(targets[i], "second"), nil)...)
+		}
+	}
+	for i := range casts {
+		casts[i].Inner = true
+	}
+	return append(casts, castOf(from, to, constant))
+}
+
+func fieldsOf(kind any) []any {
+	info, _ := field(kind, "type_info").(map[string]any)
+	fields, _ := info["child_types"].([]any)
+	return fields
+}
+
+func castOf(from, to, constant any) (c Cast) {
 	c.From, _ = field(from, "id").(string)
 	c.To, _ = field(to, "id").(string)
 	c.Text, _ = field(constant, "value").(string)
-	c.Scale, c.OfConstant = scaleOf(to), constant != nil
+	c.FromScale, c.Scale, c.OfConstant = scaleOf(from), scaleOf(to), constant != nil
 	// A constant is given without its point, and can spare the zeros at its end.
 	digits, _ := field(constant, "value").(json.Number)
 	spare := len(digits) - len(strings.TrimRight(string(digits), "0"))
