@@ -14,7 +14,7 @@ The missing fact is whose data this is, and only the engine's disk can say.
 The header had to go, or engines would echo it. Loads were already confirmed only by a listing. An unload now takes one first, since another engine may have taken the port.
 
 The name leaves out the store's identity, so an engine can be set up before its cluster. Two clusters that share an engine under one name are not caught.
-Each counts its ids from a random number, so neither confirms or unloads the other's copies, unless both still have ids from the first releases.
+Each counts its ids from a random number, so neither confirms or unloads the other's copies, and an id from the first releases that is in use [gets an alias](bugs/cluster-that-shares-an-engine-replaces-the-others-copy.md).
 
 ## Engines of the last release
 

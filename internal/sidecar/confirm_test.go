@@ -173,6 +173,7 @@ func TestAGrowingCopyGoesOnlyForOneThatHasCaughtUp(t *testing.T) {
 	must(t, load(start(t, e, t.TempDir())))
 	r := start(t, e, t.TempDir()) // The first folder is lost.
 	r.expect(t, "resume")
+	r.Recognize(growing)
 	spare := fmt.Sprint(r.spareID(growing[0]))
 	e.Stall("1", 1000)
 	e.Stall(spare, 1)

@@ -110,6 +110,7 @@ func TestANamelessEngineIsSentNoUnloadOfAStray(t *testing.T) {
 	e.Gain("1", "a")
 	r := start(t, e, t.TempDir())
 	r.expect(t, "suspend resume")
+	r.Recognize([]client.SegmentInfo{segment(1, "a")})
 	e.BeforeReply(func(path string) {
 		if path != "/segments" {
 			t.Errorf("it was sent %s", path)

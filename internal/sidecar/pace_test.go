@@ -21,6 +21,7 @@ func TestStraysThatAreLoadedTogetherShareTheirCallsToTheEngine(t *testing.T) {
 	}
 	r := start(t, e, t.TempDir()) // The first folder is lost.
 	r.expect(t, "resume")
+	r.Recognize(replicas)
 	calls := make(chan string, 100)
 	e.BeforeReply(func(path string) { calls <- path })
 	must(t, r.Load(t.Context(), replicas))
@@ -36,6 +37,7 @@ func TestASlowListingDoesNotShrinkTheNextLoad(t *testing.T) {
 	e.Gain("1", "old")
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
+	r.Recognize([]client.SegmentInfo{segment(1, "new")})
 	r.pace.size.Store(8)
 	ctx, cancel := context.WithCancel(t.Context())
 	e.BeforeReply(func(string) {

@@ -14,7 +14,7 @@ func (s *storage) Recognize(replicas []client.SegmentInfo) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, r := range replicas {
-		if !isAmbiguous(r.ID) && !s.isRecorded(r.ID) {
+		if !s.isRecorded(r.ID) {
 			s.recognized[r.ID] = r
 		}
 	}
@@ -29,7 +29,7 @@ func (s *storage) Recognizes(r client.SegmentInfo) bool {
 
 func (s *storage) recognizes(r client.SegmentInfo) bool {
 	// A store that has been rewound since may order other data under the same id.
-	return sameSegment(s.recognized[r.ID], r) && s.wasListed(r.ID) && s.unloads[r.ID] == nil && !s.hasSpare(r)
+	return !isAmbiguous(r.ID) && sameSegment(s.recognized[r.ID], r) && s.wasListed(r.ID) && s.unloads[r.ID] == nil && !s.hasSpare(r)
 }
 
 // takeRecognized counts the recognized copies among replicas as loaded, and returns the other replicas.
@@ -40,7 +40,7 @@ func (s *storage) takeRecognized(replicas []client.SegmentInfo) []client.Segment
 		whole := s.recognizes(r)
 		if whole {
 			s.loaded[r.ID] = r
-		} else {
+		} else if !isAmbiguous(r.ID) { // An ambiguous one never counts as loaded, and stays to show whose the stray is.
 			delete(s.recognized, r.ID) // What is listed after this load may be a part of it.
 		}
 		return whole

@@ -142,6 +142,7 @@ func TestAnIDFromAnotherStoreIsNeverServedAndNeverDestroyedInVain(t *testing.T) 
 	must(t, start(t, e, t.TempDir()).load(t.Context(), 1, "old"))
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
+	r.Recognize([]client.SegmentInfo{segment(1, "new")})
 	if _, held := r.Lookup(1); held {
 		t.Error("a new folder holds an id that it did not load")
 	}
@@ -170,7 +171,7 @@ func TestAnotherStoresEngineBehindAFolderInUseIsNotTrusted(t *testing.T) {
 	r.expect(t, "lost[1 2] resume")
 	must(t, r.load(t.Context(), 2, "ours"))
 	r.expect(t, "")
-	if !maps.Equal(theirs.Held(), map[string]string{"2": "ours", "3": "theirs"}) {
+	if !maps.Equal(theirs.Held(), map[string]string{"2": "theirs", "3": "theirs", fmt.Sprint(aliasAfter(2, r.identity)): "ours"}) {
 		t.Errorf("the engine has %v", theirs.Held())
 	}
 }
@@ -205,6 +206,7 @@ func TestACopyExistsAtEveryMomentOfReplacingAStray(t *testing.T) {
 	dir := t.TempDir() // The first folder is lost.
 	r := start(t, e, dir)
 	r.expect(t, "resume")
+	r.Recognize([]client.SegmentInfo{segment(1, "a")})
 
 	var sourceFails sync.Once
 	e.BeforeReply(func(path string) {
@@ -234,6 +236,7 @@ func TestOnlyAStrayIsLoadedAheadOfItsRecord(t *testing.T) {
 	must(t, start(t, e, t.TempDir()).load(t.Context(), 1, "a"))
 	r := start(t, e, t.TempDir())
 	r.expect(t, "resume")
+	r.Recognize([]client.SegmentInfo{segment(1, "a")})
 	stray, fresh := segment(1, "a"), segment(2, "b")
 	must(t, r.Load(t.Context(), []client.SegmentInfo{stray, fresh}))
 	if r.catalog.has(stray) || !r.catalog.has(fresh) {

@@ -99,7 +99,7 @@ func (s *storage) mayBeStray(r client.SegmentInfo) bool {
 
 // clearStrays puts a spare copy of each replica in the place of a stray with its id, if there is one.
 func (s *storage) clearStrays(ctx context.Context, replicas []client.SegmentInfo) error {
-	suspects := slices.DeleteFunc(slices.Clone(replicas), func(r client.SegmentInfo) bool { return !s.mayBeStray(r) })
+	suspects := slices.DeleteFunc(slices.Clone(replicas), func(r client.SegmentInfo) bool { return !s.mayBeStray(r) || s.avoidForeign(r) })
 	if len(suspects) == 0 {
 		return nil
 	}
