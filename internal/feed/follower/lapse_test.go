@@ -72,3 +72,31 @@ func TestNoPausesHideAHealedCut(t *testing.T) {
 		}
 	}
 }
+
+// Any frame that takes two reads looks long at first, if nothing has been read for a while.
+func TestAFrameThatCrossesAnIdleLinkAtOnceHoldsNoQueryThroughAnOutage(t *testing.T) {
+	for takes, want := range map[time.Duration]string{time.Millisecond: "stale", 2 * TickEvery: "held"} {
+		s := newScript(t)
+		s.Heard(s.now.Add(time.Millisecond), 0)
+		change := s.write()
+		s.Heard(s.now.Add(2*DueWithin), 0) // It was paused.
+		s.Progress(s.now, 0)
+		s.Receive(s.now.Add(takes), 0, change)
+		s.outage("cut off", 2*DueWithin)
+		if got := s.queriesGet(); got != want {
+			t.Errorf("after a frame that took %v, queries are %s, want %s", takes, got, want)
+		}
+	}
+}
+
+func TestQuickFramesWithNoGapBetweenThemAreABacklog(t *testing.T) {
+	s := newScript(t)
+	for range 2 * DueWithin / TickEvery {
+		s.crawl(TickEvery)
+		s.Receive(s.now, 0, s.write())
+	}
+	s.outage("cut off", 2*DueWithin)
+	if got := s.queriesGet(); got != "held" {
+		t.Errorf("more may have been on its way, and queries are %s", got)
+	}
+}
