@@ -26,3 +26,23 @@ func TestAQueryThatBreaksOffAtItsDeadlineGivesNoResult(t *testing.T) {
 		})
 	}
 }
+
+// punctual is an engine that breaks off at each call's deadline, with no error.
+type punctual struct{}
+
+func (punctual) Start(_ time.Time, call *dataserver.Call) {
+	time.Sleep(time.Until(call.Deadline))
+	call.Result.SetSums(dataserver.Sums{Segments: 1})
+	call.Finish(nil)
+}
+
+func (punctual) Stop(time.Time, *dataserver.Call) {}
+func (punctual) Turn(time.Time) time.Time         { return time.Time{} }
+
+func TestAnEngineThatBreaksOffAtItsDeadlineGivesNoResult(t *testing.T) {
+	c := start(t, dataserver.Config{Engine: punctual{}}, nil).connect()
+	brief := request("q", 1)
+	brief.Timeout = 20 * time.Millisecond
+	c.send(1, brief)
+	c.expect(1, datawire.Cancelled)
+}

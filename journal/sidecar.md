@@ -136,5 +136,6 @@ They are from [a build that kept its own connections](shelved-work.md); the prod
 We had feared for the ports, and rightly: with an ordinary close, 1,000 requests left about as many sockets in `TIME_WAIT`. So the sidecar resets such a connection once it has read the reply.
 It sends `Connection: close` first, so that the engine is not reading when the reset comes. The old example then served 982 requests a second for 74 s, logged nothing, and left no socket in `TIME_WAIT`.
 The Go engine served 9,238 a second for 72 s. No request failed.
+A threaded Python engine that does not echo, with 5 ms queries from 32 clients, answered 5,549 in 20 s against 24,794 before. With Python's default listen backlog of 5, its p99 rose from 0.09 to 1.26 s. No query failed in these single runs.
 
 No other hop has the hole: a data server's frames carry their request's tag, and the Go client speaks only to Tidemark's own routers and members, which write one reply to each request.

@@ -6,8 +6,8 @@
 
 **Cause.** A server threw away a result after a cancel, but after the deadline only an error.
 
-**Fix.** Whatever a query returns at or after its deadline is thrown away.
+**Fix.** Whatever a query returns at or after its deadline is thrown away. Our first fix covered only a `QueryFunc`; a second tester found the same in an `Engine`.
 
-**Test.** `TestAQueryThatBreaksOffAtItsDeadlineGivesNoResult`.
+**Tests.** `TestAQueryThatBreaksOffAtItsDeadlineGivesNoResult`, `TestAnEngineThatBreaksOffAtItsDeadlineGivesNoResult`.
 
 **Cost.** One reading of the clock for each request.
