@@ -105,6 +105,10 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		return nil, fmt.Errorf("server %q: %w", cfg.Name, err)
 	}
 	h.ledger = newLedger(cfg.Storage.IDs(), h.state.Orphans)
+	for _, r := range h.state.Parting {
+		h.ledger.parting[r.ID] = r
+		h.ledger.keep(r.ID)
+	}
 	for _, id := range h.state.Unfinished {
 		h.ledger.failUnload(id)
 		h.ledger.release(id, time.Time{}) // The first session starts its grace period.

@@ -30,6 +30,11 @@ type ledger struct {
 	// unfinished replicas have had an unload fail, and none succeed since. They may be held, but are never
 	// kept. An order for one waits here.
 	unfinished map[uint64]*SegmentInfo
+	// parting describes the replicas that the store has given up, until an unload of them succeeds. A storage
+	// may stop finding one before it deletes anything, and the store must be asked about it all the same.
+	parting map[uint64]SegmentInfo
+	// leaves has the store's latest for each of unloading.
+	leaves map[uint64]leave
 	// claimed replicas are orphans that a change has ordered and not yet listed, or that the
 	// storage has lost. If the change fails, or the storage finds them, they are orphans again.
 	claimed map[uint64]struct{}
@@ -37,6 +42,8 @@ type ledger struct {
 	lost map[uint64]time.Time
 	// growing has the growing replicas among all these, and some that have gone since the last report of progress.
 	growing map[uint64]struct{}
+	// justGone has those that have gone since the storage was last asked for its progress.
+	justGone []uint64
 	// fetched replicas were loaded while a forgetful store's first comparison was
 	// under way. It ordered them, so they are not something that it has forgotten.
 	fetched []uint64
@@ -69,6 +76,7 @@ func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
 		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
 		revised: map[uint64]SegmentInfo{}, unloading: map[uint64]*SegmentInfo{}, claimed: map[uint64]struct{}{},
 		lost: map[uint64]time.Time{}, growing: map[uint64]struct{}{}, unfinished: map[uint64]*SegmentInfo{},
+		parting: map[uint64]SegmentInfo{}, leaves: map[uint64]leave{},
 	}
 	for id := range held {
 		l.keep(id)
@@ -113,6 +121,9 @@ func (l *ledger) order(r SegmentInfo) duty {
 	}
 	if _, ok := l.unloading[r.ID]; ok {
 		l.unloading[r.ID] = new(r)
+		given := l.leaves[r.ID]
+		given.last = true
+		l.leaves[r.ID] = given
 		return mustWait
 	}
 	if _, ok := l.unfinished[r.ID]; ok {
@@ -255,6 +266,10 @@ func (l *ledger) endUnload(ids, left []uint64, due time.Time) (waiting []Segment
 			waiting = append(waiting, *r)
 		}
 		delete(l.unloading, id)
+		delete(l.leaves, id)
+		if _, unfinished := l.unfinished[id]; !unfinished {
+			delete(l.parting, id)
+		}
 	}
 	for _, id := range left {
 		l.keep(id)
@@ -391,4 +406,16 @@ func (l *ledger) list() (kept, spare []uint64) {
 		}
 	}
 	return kept, spare
+}
+
+// spare returns all that the server may have and the store does not want: from the start of its load until an unload has succeeded.
+func (l *ledger) spare() []uint64 {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(l.released)), maps.Keys(l.orphans))
+	ids = slices.AppendSeq(ids, maps.Keys(l.unloading))
+	for id, wanted := range l.loading {
+		if !wanted {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

@@ -33,6 +33,17 @@ type holderLink struct {
 	offer    holdings.Message // Its Term is zero unless the member says that it sequences.
 	verified bool             // In the session on this link.
 	heardAt  time.Time
+	// stamp is the member's last, and stampRead when that was read, by the link's own clock.
+	stamp, stampRead holdings.Stamp
+	reported         progressReport
+}
+
+// dated returns a time that the member's clock had reached, at a moment by the link's own.
+func (l *holderLink) dated(at holdings.Stamp) holdings.Stamp {
+	if l.stamp == 0 {
+		return holdings.LongAgo
+	}
+	return l.stamp.Add(at.Sub(l.stampRead))
 }
 
 // keepLink keeps a link to whichever member store names, if it names one.
@@ -182,6 +193,9 @@ func (h *Holder) endSession() {
 
 func (h *Holder) receive(ctx context.Context, l *holderLink, m holdings.Message) {
 	l.heardAt = time.Now()
+	if m.Kind == holdings.Echo || m.Kind == holdings.Offer {
+		l.stamp, l.stampRead = m.Stamp, l.Now()
+	}
 	switch m.Kind {
 	case holdings.Echo:
 		if m.Text != "" {
@@ -233,6 +247,10 @@ func (h *Holder) choose() {
 
 func (h *Holder) beatMessage(l *holderLink) holdings.Message {
 	m := holdings.Message{Kind: holdings.Beat, Digest: h.ledger.kept, Orphans: uint64(len(h.ledger.orphans) + h.ledger.missingOrphans()), Usage: h.usage()}
+	m.Stamp = l.dated(l.Now())
+	if storage, ok := h.cfg.Storage.(secondHand); ok && !storage.Vouches() {
+		m.Stamp = holdings.LongAgo
+	}
 	if h.session == l && l.verified && !h.state.Blank {
 		m.Term = h.term // Only then is the count of orphans whole.
 	}

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
@@ -28,7 +26,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 			h.ledger.release(id, due)
 		}
 	case holdings.Unload:
-		h.unload(ctx, m.IDs)
+		h.unload(ctx, m)
 	case holdings.List:
 		h.sendListing(m.Text == holdings.SpareOnly)
 	case holdings.Awaited:
@@ -63,7 +61,7 @@ func replicasOf(m holdings.Message) []SegmentInfo {
 func (h *Holder) sendListing(spareOnly bool) {
 	var kept, spare []uint64
 	if spareOnly {
-		spare = slices.AppendSeq(slices.Collect(maps.Keys(h.ledger.released)), maps.Keys(h.ledger.orphans))
+		spare = h.ledger.spare()
 	} else {
 		kept, spare = h.ledger.list()
 	}

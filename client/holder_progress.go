@@ -42,6 +42,8 @@ func (h *Holder) reportProgress(ctx context.Context) {
 		// Lost ends the session, so no later one hears the progress of data that has gone.
 		h.mu.Lock()
 		session := h.session
+		h.ledger.justGone = nil
+		at := h.progressStamp()
 		h.mu.Unlock()
 		times := map[uint64]int64{}
 		if storage, ok := h.cfg.Storage.(Grower); ok {
@@ -52,19 +54,62 @@ func (h *Holder) reportProgress(ctx context.Context) {
 		if session != nil && session.verified { // So the store has ordered again whatever it lists.
 			goneBefore = time.Now().Add(-h.grace)
 		}
+		for _, id := range h.ledger.justGone {
+			delete(times, id)
+		}
 		h.ledger.addUnreported(times, goneBefore)
-		h.mu.Unlock()
 		if len(times) > 0 {
 			idle = 0
 		} else {
 			idle++
 		}
-		report := holdings.ProgressOf(times)
-		h.mu.Lock()
 		if session != nil && session == h.session && idle <= 1 {
-			session.Send(report)
+			session.sendProgress(progressReport{times, at})
 		}
 		h.mu.Unlock()
+	}
+}
+
+// progressStamp dates the progress that the storage is about to be asked for, under the lock.
+func (h *Holder) progressStamp() holdings.Stamp {
+	if h.session == nil {
+		return holdings.LongAgo
+	}
+	at := h.session.Now()
+	if storage, ok := h.cfg.Storage.(secondHand); ok {
+		at = at.Add(-storage.ProgressAge())
+	}
+	return h.session.dated(at)
+}
+
+type progressReport struct {
+	times map[uint64]int64
+	at    holdings.Stamp
+}
+
+func (l *holderLink) sendProgress(report progressReport) {
+	l.reported = report
+	m := holdings.ProgressOf(report.times)
+	m.Stamp = report.at
+	l.Send(m)
+}
+
+// withdrawProgress takes back what has been reported of copies that have gone, under the lock.
+// Their ids may be loaded and confirmed again before the next report, and a new copy has read nothing.
+func (h *Holder) withdrawProgress(gone []uint64) {
+	var last progressReport
+	if h.session != nil {
+		last = h.session.reported
+	}
+	before := len(last.times)
+	for _, id := range gone {
+		if _, growing := h.ledger.growing[id]; growing {
+			h.ledger.justGone = append(h.ledger.justGone, id)
+			delete(last.times, id)
+		}
+	}
+	if len(last.times) < before {
+		h.session.sendProgress(last)
 	}
 }
 
@@ -89,11 +134,12 @@ func (l *ledger) addUnreported(times map[uint64]int64, goneBefore time.Time) {
 		lostAt, lost := l.lost[id]
 		_, loading := l.loading[id]
 		_, unloading := l.unloading[id]
+		_, unfinished := l.unfinished[id]
 		if lost && lostAt.Before(goneBefore) {
 			times[id] = max(times[id], lostAt.UnixMilli())
-		} else if l.state(id) != "" || lost {
+		} else if l.state(id) != "" || lost || unloading || unfinished {
 			times[id] = max(times[id], 0)
-		} else if !loading && !unloading {
+		} else if !loading {
 			delete(l.growing, id)
 		}
 	}

@@ -46,6 +46,8 @@ type holderState struct {
 	Committed []uint64 `json:"committed,omitempty"`
 	// Unfinished are the replicas whose last unload failed.
 	Unfinished []uint64 `json:"unfinished,omitempty"`
+	// Parting describes those of them that the store had given up.
+	Parting []SegmentInfo `json:"parting,omitempty"`
 }
 
 // sighting is the latest version known to have listed a replica on this server, or to have begun a term that ordered one.
@@ -154,6 +156,7 @@ func (h *Holder) orphansSaved() bool {
 func (h *Holder) save(next holderState) bool {
 	next.Orphans, next.Committed = h.ledger.unadopted(), h.ledger.committed
 	next.Unfinished = slices.Sorted(maps.Keys(h.ledger.unfinished))
+	next.Parting = h.ledger.described(next.Unfinished)
 	next.Rewound = h.rewound && len(next.Orphans) > 0
 	if err := next.save(h.cfg.Dir); err != nil {
 		h.cfg.Logger.Error("nothing is unloaded until the holder's state can be saved", "error", err)

@@ -47,6 +47,16 @@ func (l *ledger) failUnload(id uint64) {
 	}
 }
 
+// described returns what is known of those of ids that the store has given up.
+func (l *ledger) described(ids []uint64) (replicas []SegmentInfo) {
+	for _, id := range ids {
+		if r, ok := l.parting[id]; ok {
+			replicas = append(replicas, r)
+		}
+	}
+	return replicas
+}
+
 // putOff tells the store of an order that waits for an unfinished unload.
 func (h *Holder) putOff(id uint64) {
 	kind := holdings.Failed
@@ -57,7 +67,8 @@ func (h *Holder) putOff(id uint64) {
 	h.tell(holdings.Message{Kind: kind, IDs: []uint64{id}, Text: whyUnfinished})
 }
 
-// repeatUnloads goes on with the unfinished unloads that the store cannot be asked about, since the storage describes no replica.
+// repeatUnloads goes on with the unfinished unloads that the store cannot be asked about, since nothing describes the replica.
+// Those are of wrong data, or were recorded by the last release.
 func (h *Holder) repeatUnloads(ctx context.Context) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -77,7 +88,7 @@ func (h *Holder) repeatUnloads(ctx context.Context) {
 		h.endUnload(ctx, back, back)
 		h.mu.Unlock()
 		if len(gone) > 0 {
-			h.runUnload(ctx, gone)
+			h.finishUnload(ctx, gone, h.cfg.Storage.Unload(slices.Clone(gone)))
 		}
 	})
 }

@@ -46,10 +46,8 @@ func TestAReplicaWhoseUnloadFailedIsNotConfirmedUntilOneSucceeds(t *testing.T) {
 			s.order(seg)
 			s.wantNoConfirmation()
 			storage.mended.Store(true)
-			if !hides {
-				s.await(holdings.Ask) // It may have become the last copy, so it takes the store's word again.
-				s.link.SendIDs(holdings.Unload, []uint64{1})
-			}
+			s.await(holdings.Ask) // It may have become the last copy, so it takes the store's word again.
+			s.link.SendIDs(holdings.Unload, []uint64{1})
 			s.await(holdings.Confirm)
 			if held, _ := storage.Lookup(1); held.URI != "second" {
 				t.Errorf("confirmed %+v, which was not loaded afresh", held)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/ops"
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -51,7 +52,7 @@ func (p *Planner) Expire(now time.Time, force bool) {
 			if of != t.now {
 				cutoff, of = retention.Cutoff(t.now, t.Retention, now), t.now
 			}
-			return !retention.EndedBy(s, cutoff) || retention.AwaitsHistory(p.snapshot, t.now.Name(), s, now)
+			return !retention.EndedBy(s, cutoff) || retention.AwaitsHistory(p.snapshot, copies.FleetOf(p.snapshot), t.now.Name(), s, now)
 		}
 		var names []string
 		for s := range t.now.Select(placement.Filter{Start: retention.Earliest, End: t.expiry.cutoff}) {

@@ -18,8 +18,8 @@ const Earliest int64 = 315_532_800_000
 func EndedBy(s *placement.Segment, cutoff int64) bool { return Earliest < s.End && s.End <= cutoff }
 
 // AwaitsHistory reports whether s is in the live half of a hybrid table whose history
-// has not taken over its rows.
-func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segment, now time.Time) bool {
+// has not taken over its rows, on the servers of fleet.
+func AwaitsHistory(snapshot *placement.Snapshot, fleet copies.Fleet, table string, s *placement.Segment, now time.Time) bool {
 	for _, name := range snapshot.TablesSetTo(plan.SettingLiveTable, table) {
 		history := snapshot.Table(snapshot.Table(name).Settings()[plan.SettingHistoryTable])
 		boundary, err := plan.Boundary(snapshot, name)
@@ -28,7 +28,7 @@ func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segm
 		}
 		// A period that the history skipped may yet be built from these rows, unless
 		// the history would not keep it either.
-		if !hasTakenOver(snapshot, history, s) && !isPastRetention(history, s, now) {
+		if !hasTakenOver(fleet, history, s) && !isPastRetention(history, s, now) {
 			return true
 		}
 	}
@@ -36,8 +36,7 @@ func AwaitsHistory(snapshot *placement.Snapshot, table string, s *placement.Segm
 }
 
 // hasTakenOver reports whether a history has segments of a live segment's time, all in copies that may stand in for it.
-func hasTakenOver(snapshot *placement.Snapshot, history *placement.Table, s *placement.Segment) (found bool) {
-	fleet := copies.FleetOf(snapshot)
+func hasTakenOver(fleet copies.Fleet, history *placement.Table, s *placement.Segment) (found bool) {
 	for successor := range history.Select(placement.Filter{Start: s.Start, End: s.End}) {
 		if successor.Growing {
 			continue
@@ -52,7 +51,8 @@ func hasTakenOver(snapshot *placement.Snapshot, history *placement.Table, s *pla
 
 // standsIn reports whether routers can read a successor, and giving s up for it loses nothing.
 func standsIn(fleet copies.Fleet, successor, s *placement.Segment) bool {
-	return fleet.AnyUsable(successor.Online) && copies.Trade{Before: fleet, After: fleet}.Loss(copies.Of(s), copies.Of(successor)) == 0
+	trade, was, is := copies.Trade{Before: fleet, After: fleet}, copies.Of(s), copies.Of(successor)
+	return fleet.AnyUsable(successor.Online) && trade.Loss(was, is)|trade.Dropping(was).Loss(is) == 0
 }
 
 func isPastRetention(t *placement.Table, s *placement.Segment, now time.Time) bool {

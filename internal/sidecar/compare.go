@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -28,6 +29,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	s.mu.RLock()
 	asked := s.clock
 	s.mu.RUnlock()
+	askedAt := bootclock.Now()
 	listed, progress, err := s.engine.segments(ctx)
 	if err != nil {
 		return d, err
@@ -47,7 +49,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 		if has && r.info.Growing && r.mark != ordered && r.since <= asked {
 			growing.add(id)
 		}
-		if has != r.present || has && r.mark == absent {
+		if has != r.present || r.unseen || has && r.mark == absent {
 			differing = append(differing, id)
 		}
 	}
@@ -90,6 +92,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	s.keepNewer(times, asked)
 	s.listed, s.listsMadeUp = listed, madeUp
 	s.growing, s.progress, s.badProgress = len(times) > 0, times, badProgress
+	s.progressAt = askedAt
 	return d, nil
 }
 
@@ -104,7 +107,7 @@ func (s *storage) follow(d *difference, id uint64, listed bool, asked uint64) (u
 	switch {
 	case r.present && !listed:
 		d.lost = append(d.lost, id)
-	case listed && !r.present:
+	case listed && (!r.present || r.unseen):
 		s.found.add(id)
 	}
 	if r.mark == unmarked && !listed || r.mark == absent && listed {
@@ -116,6 +119,7 @@ func (s *storage) follow(d *difference, id uint64, listed bool, asked uint64) (u
 		d.changed = append(d.changed, id)
 	}
 	r.present = listed
+	r.unseen = false
 	s.replicas[id] = r
 	return unasked && !s.isLoaded(r.info)
 }

@@ -54,13 +54,16 @@ func (e *engine) endEarlierUnloads(ctx context.Context) error {
 }
 
 // unload has the engine unload ids. open says that it failed, and that the engine may yet act on it.
-func (e *engine) unload(ctx context.Context, ids []uint64) (open bool, err error) {
+func (e *engine) unload(ctx context.Context, ids []uint64, allowed func() error) (open bool, err error) {
 	e.unloading.Lock()
 	defer e.unloading.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, unloadTimeout)
 	defer cancel()
 	fence, err := e.readFence(ctx)
 	if err != nil {
+		return false, err
+	}
+	if err := allowed(); err != nil { // This comes after every wait.
 		return false, err
 	}
 	ids, _ = e.aliases.engineIDs(ids)

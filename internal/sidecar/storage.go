@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/feed/bootclock"
 )
 
 type idSet map[uint64]struct{}
@@ -48,6 +49,8 @@ type replica struct {
 	mark mark
 	// present says that the engine has it, as far as is known. The holder is shown no other.
 	present bool
+	// unseen says that a request about it has failed, and no listing has shown it since.
+	unseen bool
 	// since is the clock when a request last changed it. A listing asked for earlier says nothing of it.
 	since uint64
 }
@@ -64,9 +67,10 @@ type storage struct {
 	// identity is the store's.
 	identity string
 	// stopping ends with the sidecar, which must not wait for an unload.
-	stopping context.Context
-	pace     loadPace
-	lister   lister
+	stopping  context.Context
+	pace      loadPace
+	lister    lister
+	assurance assurance
 	// relist asks the watcher for a listing soon. It may be nil.
 	relist chan<- struct{}
 
@@ -92,6 +96,7 @@ type storage struct {
 	growing     bool
 	progress    map[uint64]int64
 	badProgress error
+	progressAt  bootclock.Instant // When it was asked for.
 }
 
 // newStorage takes all that was ever loaded as present, until the first listing says otherwise.
@@ -187,7 +192,7 @@ func (s *storage) NeedsLoad(id uint64) bool {
 }
 
 func (s *storage) isSound(r replica) bool {
-	return r.present && r.mark != ordered && s.unloads[r.info.ID] == nil
+	return r.present && !r.unseen && r.mark != ordered && s.unloads[r.info.ID] == nil
 }
 
 // Load implements [client.Storage]. The replicas are not held until [storage.Record].

@@ -21,8 +21,13 @@ type unload struct {
 	marked bool
 }
 
-// Unload implements [client.Storage]. It takes along any spare copies of them.
-func (s *storage) Unload(ids []uint64) error {
+// Unload implements [client.Storage].
+func (s *storage) Unload(ids []uint64) error { return s.UnloadIf(ids, always) }
+
+func always() error { return nil }
+
+// UnloadIf implements [client.WaitingUnloader]. It takes along any spare copies of them.
+func (s *storage) UnloadIf(ids []uint64, allowed func() error) error {
 	// Another server's engine may have taken the address since the last listing.
 	_, err := s.lister.next(s.stopping)
 	if err = cmp.Or(s.engine.checkNamed(), err); err != nil {
@@ -34,15 +39,24 @@ func (s *storage) Unload(ids []uint64) error {
 			replicas = append(replicas, r)
 		}
 	}
-	return s.unload(s.stopping, slices.Concat(ids, s.sparesOf(replicas)))
+	return s.unloadIf(s.stopping, slices.Concat(ids, s.sparesOf(replicas)), allowed)
 }
 
+// unload needs no leave, since it is for a copy that the same engine has another of.
 func (s *storage) unload(ctx context.Context, ids []uint64) error {
+	return s.unloadIf(ctx, ids, always)
+}
+
+func (s *storage) unloadIf(ctx context.Context, ids []uint64, allowed func() error) error {
 	first := s.beginUnload(ids)
 	err := s.save(ids)
-	open := false
+	open, refused := false, false
 	if err == nil {
-		open, err = s.engine.unload(ctx, ids)
+		open, err = s.engine.unload(ctx, ids, func() error {
+			err := allowed()
+			refused = err != nil
+			return err
+		})
 	}
 
 	var unspared []uint64
@@ -67,12 +81,10 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 			s.found.add(id)
 			delete(s.loaded, id)
 		case first.has(id):
-			// The engine never heard of it. The copy counts again once it is listed.
+			// The engine never heard of it. Were the copy hidden even for a moment, the store would take it for unloaded.
 			delete(s.unloads, id)
-			r.present, r.since = false, s.clock
-			if r.mark == unmarked {
-				r.mark = absent
-			}
+			r.unseen = !refused
+			r.since = s.clock
 		}
 		if recorded {
 			s.replicas[id] = r

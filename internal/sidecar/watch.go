@@ -94,11 +94,13 @@ func (w *watcher) run(ctx context.Context) {
 }
 
 func (w *watcher) check(ctx context.Context) {
+	inquiry := w.storage.assurance.inquire()
 	d, err := w.compareAnyEngine(ctx)
 	if ctx.Err() != nil {
 		return
 	}
 	if err != nil {
+		w.storage.assurance.doubt()
 		// One failure may be a full accept queue, and being marked down costs more than a short wait.
 		w.failures++
 		if w.failures > 1 || !w.up {
@@ -117,6 +119,7 @@ func (w *watcher) check(ctx context.Context) {
 		w.logger.Warn("the engine lacks replicas, which will be loaded again", "replicas", len(d.lost))
 		w.holder.Lost(d.lost...)
 	}
+	w.storage.assurance.settle(inquiry)
 	if len(d.found) > 0 {
 		w.holder.Found(d.found...)
 	}
@@ -154,6 +157,7 @@ func (w *watcher) suspendIfSilent(ask func()) {
 		case <-done:
 			return
 		case <-time.After(engineSilence):
+			w.storage.assurance.lapse()
 			if w.storage.engine.answers.Load() == answers {
 				w.suspend(fmt.Errorf("the engine has answered nothing for %v", engineSilence))
 			}

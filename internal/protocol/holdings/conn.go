@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/feed/bootclock"
 )
 
 const (
@@ -25,8 +27,9 @@ const (
 
 // Conn is one link between a server and a member.
 type Conn struct {
-	rw io.ReadWriteCloser
-	in *bufio.Reader
+	rw     io.ReadWriteCloser
+	in     *bufio.Reader
+	opened bootclock.Instant
 
 	mu      sync.Mutex
 	out     []byte
@@ -36,7 +39,7 @@ type Conn struct {
 
 // NewConn speaks the protocol on an upgraded connection.
 func NewConn(rw io.ReadWriteCloser) *Conn {
-	return &Conn{rw: rw, in: bufio.NewReaderSize(rw, 2048)}
+	return &Conn{rw: rw, in: bufio.NewReaderSize(rw, 2048), opened: bootclock.Now()}
 }
 
 // Send queues m, split into as many frames as its IDs and Segments need. It

@@ -11,7 +11,7 @@ import (
 
 // leavingCopies returns what the ledger has under a name.
 func leavingCopies(snapshot *placement.Snapshot, ref history.Ref) (all []client.LeavingCopy) {
-	scales := ledger.NewScales(snapshot, ledger.Listed(copies.FleetOf(snapshot)), nil)
+	scales := ledger.NewScales(snapshot, ledger.Listed(copies.FleetOf(snapshot)))
 	for e := range ledger.Named(snapshot, ref.Table, ref.Name) {
 		leaving := client.LeavingCopy{ID: e.ID}
 		if v := scales.Weakest(e); !v.Safe() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -16,6 +17,7 @@ import (
 func (d *Draft) checkExpiries(head *placement.Snapshot) error {
 	now := retention.Now(head, time.Now())
 	for _, name := range d.expiring() {
+		fleet := d.witnessed(copies.FleetOf(head))
 		targets, _ := plan.ReadTargets(head.Table(name).Settings()) // They were checked when they were set.
 		cutoff := retention.Cutoff(head.Table(name), targets.Retention, now)
 		for _, s := range d.byName[name].slots {
@@ -23,7 +25,7 @@ func (d *Draft) checkExpiries(head *placement.Snapshot) error {
 			case !s.existed || s.exists:
 			case !retention.EndedBy(&s.before, cutoff):
 				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is not past its table's retention", s.before.Name))
-			case retention.AwaitsHistory(head, name, &s.before, now):
+			case retention.AwaitsHistory(head, fleet, name, &s.before, now):
 				return d.blame(s.op, refusal.Changed, fmt.Errorf("segment %q is in the live half of a hybrid table whose history has not taken over its time", s.before.Name))
 			}
 		}

@@ -23,12 +23,33 @@ func (c *Change) GivesUpAServer() bool {
 	})
 }
 
+// witnessed returns a fleet in which a server is heard only if it vouches for its copies at this moment.
+// The listing may call one running that died long ago, if the store has been paused.
+func (d *Draft) witnessed(listed copies.Fleet) copies.Fleet {
+	if d.change.Evidence == nil {
+		return listed
+	}
+	asked := map[placement.ServerID]placement.Server{}
+	return copies.Fleet{Server: func(id placement.ServerID) placement.Server {
+		server, known := asked[id]
+		if !known {
+			server = listed.Server(id)
+			// No segment has the id 0, so the answer is of the server alone.
+			if !server.External && server.Heard() && d.change.Evidence(0, false, copies.Replicas{Online: []placement.ServerID{id}}) == ledger.Nowhere {
+				server = server.WithUnheard(true)
+			}
+			asked[id] = server
+		}
+		return server
+	}}
+}
+
 // checkLeaving refuses to give up a server whose leaving copy may be a last one. The others are as in fleet.
 func (d *Draft) checkLeaving(snapshot *placement.Snapshot, server placement.Server, fleet copies.Fleet) error {
 	if server.External {
 		return nil
 	}
-	scales := ledger.NewScales(snapshot, ledger.Within(fleet, d.change.Evidence), nil)
+	scales := ledger.NewScales(snapshot, ledger.Within(fleet, d.change.Evidence))
 	for e := range ledger.On(snapshot, server.ID) {
 		if _, listed := e.In(snapshot); e.IsOrphan(server.ID) && !listed {
 			return fmt.Errorf("server %q keeps an orphan that no table lists, segment %q in table %q (id %d); "+
@@ -80,6 +101,8 @@ func errUnconfirmed(snapshot *placement.Snapshot, server placement.Server, what 
 	switch listed := copies.FleetOf(snapshot); {
 	case listed.OnlyExternal(copies.Of(&s)):
 		lacks = "is listed on external servers alone"
+	case listed.Drained(server.ID).Confirms(copies.Of(&s)):
+		lacks = "no running server has confirmed in the last few seconds"
 	case listed.Confirms(copies.Of(&s)):
 		lacks = "only draining servers have confirmed"
 	}
@@ -104,7 +127,7 @@ func (j judge) checkRetired() (op int, _ error) {
 		if retire, ok := o.(*retireOp); ok {
 			// One that is not known was declared by the same change.
 			if server, known := j.head.ServerByName(retire.name); known {
-				if err := j.checkLeaving(after, server, j.after); err != nil {
+				if err := j.checkLeaving(after, server, j.witnessed(j.after)); err != nil {
 					return i, err
 				}
 			}

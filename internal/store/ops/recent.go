@@ -98,6 +98,9 @@ func (r *Recent) touchedAfter(version uint64, t thing) bool {
 // that it was made on. It is then right for the latest version too, once
 // [Draft.CheckTables] has passed on that.
 func (r *Recent) Spares(d *Draft) bool {
+	if d.change.GivesUpAServer() { // It rests on evidence, which ages with no version to show it.
+		return false
+	}
 	since := d.head.Version()
 	if since < r.covers || (d.sweeping && r.segments > since) || (r.servers > since && !r.sparesServers(d)) {
 		return false

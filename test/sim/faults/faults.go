@@ -36,6 +36,11 @@ var kinds = map[string]func(*nemesis){
 	"copy-lost":      onServer((*nemesis).loseCopy),
 	"stall":          onServer(func(n *nemesis, s *world.Server) { n.set(&s.Stalled, s.Name+" reads no stream") }),
 	"failed-loads":   onServer(func(n *nemesis, s *world.Server) { n.set(&s.FailsLoads, s.Name+" fails its loads") }),
+	"store-pause":    (*nemesis).pauseStore,
+	"server-pause":   onServer((*nemesis).pauseServer),
+	"held-unloads":   onServer(func(n *nemesis, s *world.Server) { n.set(&s.HoldsUnloads, s.Name+" holds its unloads") }),
+	"failed-unloads": onServer(func(n *nemesis, s *world.Server) { n.set(&s.FailsUnloads, s.Name+" fails its unloads") }),
+	"held-reports":   onServer(func(n *nemesis, s *world.Server) { n.set(&s.HoldsReports, s.Name+" holds its reports of progress") }),
 	"slow-disk":      onServer(func(n *nemesis, s *world.Server) { n.set(&s.Slow, s.Name+" is slow") }),
 }
 

@@ -76,3 +76,19 @@ func (n *nemesis) restartRouter() {
 }
 
 func (n *nemesis) cutRouter() { n.cut(pick(n, n.Routers[1:]).Name) }
+
+// pauseStore holds up every member's messages for a moment, a few times in a row.
+func (n *nemesis) pauseStore() {
+	n.withStore(func(*world.Member) {
+		for range 1 + n.IntN(5) {
+			n.Model.Notef("the store is paused")
+			resume := n.Net.Cut(func(from, to string) bool {
+				return slices.ContainsFunc(n.Members, func(m *world.Member) bool { return m.Name == from || m.Name == to })
+			})
+			n.wait(3 * time.Second)
+			resume()
+			n.Model.Notef("the store goes on")
+			n.wait(4 * time.Second)
+		}
+	})
+}

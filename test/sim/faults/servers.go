@@ -123,3 +123,11 @@ func (n *nemesis) loseCopy(s *world.Server) {
 		n.withoutReloading(s, func() { s.Lose(pick(n, held)) })
 	}
 }
+
+// pauseServer is what others see of a paused sidecar: its messages and its unloads wait, while its streams read on.
+func (n *nemesis) pauseServer(s *world.Server) {
+	defer n.Net.Isolate(s.Name)()
+	s.HoldsReports.Store(true)
+	defer s.HoldsReports.Store(false)
+	n.set(&s.HoldsUnloads, s.Name+" is paused")
+}

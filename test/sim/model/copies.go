@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// blind is how long the store may take a copy to be there after it has gone: a server is marked down after 4 s of silence.
+// blind is how long the store may take a copy to be there after it has gone: a server's word counts for 3 s, and a leave to unload for 2 s.
+// No design has none, since a disk can fail just after its last message.
 const blind = 5 * time.Second
 
 // changeTakes bounds the time from a change's start to when routers have it. A growing copy reads on
@@ -30,9 +31,7 @@ type Copy struct {
 	listed bool // On its server, in the newest placement.
 	// entrusted says that the store answers for it: it has been listed.
 	entrusted bool
-	// doubled says that its server has loaded it anew on another volume. A commit then waits only for that one's progress.
-	doubled  bool
-	forsaken bool // See [Model.Forsake].
+	forsaken  bool // See [Model.Forsake].
 }
 
 // rows returns those that entered by a time and have been read.
@@ -53,9 +52,6 @@ func (m *Model) Load(server string, id uint64, d *Data) *Copy {
 		c.readTo = d.Rows[0].Entered.Add(-time.Millisecond)
 	}
 	if len(d.Rows) > 0 {
-		for _, earlier := range m.copies {
-			earlier.doubled = earlier.doubled || earlier.Server == server && earlier.ID == id
-		}
 		m.copies = append(m.copies, c)
 		m.notef("%s loads %v as %d", server, d, id)
 	}
@@ -88,7 +84,6 @@ func (c *Copy) serve(served bool) {
 		c.servedTo = time.Now()
 	}
 	c.served = served
-	c.doubled = c.doubled && !served
 }
 
 // Destroy loses a copy by a fault, for which the store is not to blame.
@@ -171,9 +166,7 @@ func (m *Model) Succeed(old, next *Data, since time.Time) {
 			past := c.rows(since.Add(-reported))
 			c.committed = max(c.committed, len(past))
 			past = past[min(len(past), len(c.Data.Rows)-len(next.Rows)):]
-			if !c.doubled {
-				m.part("a commit", c, past, since, func(other *Copy) bool { return !sameStream(other) })
-			}
+			m.part("a commit", c, past, since, func(other *Copy) bool { return !sameStream(other) })
 		}
 	}
 }

@@ -29,6 +29,10 @@ type Server struct {
 	Stalled, FailsLoads atomic.Bool
 	// Slow makes each load and unload take 3 s, and Hung an hour.
 	Slow, Hung atomic.Bool
+	// HoldsUnloads has each unload wait before it deletes. FailsUnloads has it hide the copy until a restart, and then fail.
+	HoldsUnloads, FailsUnloads atomic.Bool
+	// SlowReports makes its storage take 100 ms to tell the progress that it has read, and HoldsReports for as long as it is set.
+	SlowReports, HoldsReports atomic.Bool
 
 	holder  atomic.Pointer[client.Holder]
 	mounted atomic.Pointer[volume]
@@ -75,6 +79,7 @@ func (s *Server) newVolume() *volume {
 func (s *Server) Start() {
 	s.start(func(life context.Context, network *netx.Network) func() {
 		v, m, addr := s.mounted.Load(), s.w.Model, s.Name+":70000"
+		v.mount(life)
 		listener := testkit.Must(network.Listen(addr))
 		holder := testkit.Must(client.NewHolder(client.HolderConfig{
 			Name: s.Name, Address: addr, Identity: identity, Stores: s.w.urls(),

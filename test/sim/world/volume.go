@@ -1,12 +1,14 @@
 package world
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -21,6 +23,19 @@ type volume struct {
 
 	mu       sync.Mutex
 	replicas map[uint64]replica
+	hidden   sync.Map        // The ids that an unload has failed to delete.
+	life     context.Context // Of the process that has it mounted.
+}
+
+func (v *volume) mount(life context.Context) {
+	v.life = life
+	v.hidden.Clear()
+}
+
+// await returns once a fault is over, or the process is.
+func (v *volume) await(fault *atomic.Bool) {
+	for fault.Load() && backoff.Sleep(v.life, 100*time.Millisecond) {
+	}
 }
 
 type replica struct {
@@ -71,7 +86,8 @@ func (v *volume) IDs() iter.Seq[uint64] {
 
 func (v *volume) Lookup(id uint64) (client.SegmentInfo, bool) {
 	r, ok := v.get(id)
-	return r.info, ok
+	_, hidden := v.hidden.Load(id)
+	return r.info, ok && !hidden
 }
 
 func (v *volume) Load(ctx context.Context, replicas []client.SegmentInfo) error {
@@ -92,8 +108,21 @@ func (v *volume) Load(ctx context.Context, replicas []client.SegmentInfo) error 
 	return nil
 }
 
-func (v *volume) Unload(ids []uint64) error {
+func (v *volume) Unload(ids []uint64) error { return v.UnloadIf(ids, func() error { return nil }) }
+
+func (v *volume) UnloadIf(ids []uint64, allowed func() error) error {
+	v.await(&v.server.HoldsUnloads)
+	if err := cmp.Or(allowed(), v.life.Err()); err != nil {
+		return err
+	}
+	if v.server.FailsUnloads.Load() {
+		for _, id := range ids {
+			v.hidden.Store(id, true)
+		}
+		return errors.New("the disk is read-only")
+	}
 	for _, id := range ids {
+		v.hidden.Delete(id)
 		v.remove(id, v.server.w.Model.Unload)
 	}
 	time.Sleep(v.delay())
@@ -108,5 +137,9 @@ func (v *volume) Progress() map[uint64]int64 {
 			progress[c.ID] = readTo.UnixMilli()
 		}
 	})
+	if v.server.SlowReports.Load() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	v.await(&v.server.HoldsReports)
 	return progress
 }

@@ -76,6 +76,8 @@ type Entry struct {
 	Servers []placement.ServerID `json:"on,omitempty"`
 	// Ends has the versions that ended the segment and brought others, each of which has a list of successors.
 	Ends []placement.Version `json:"ends,omitempty"`
+	// NameEnds has the same for the other segments that have had its name since, once their own entries have gone.
+	NameEnds []placement.Version `json:"name_ends,omitempty"`
 	// Waived says that force has taken an external server's word for this name. No range has it.
 	Waived bool `json:"waived,omitempty"`
 	// Growing says that the copies may have rows which a growing successor has yet to read.

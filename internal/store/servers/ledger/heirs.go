@@ -26,10 +26,14 @@ var (
 	maxOwnSpans = 1 << 20
 )
 
+// anyTable stands for the copies' table if their heirs are in many. Otherwise one
+// version across many tables would leave a record for each pair of them.
+const anyTable = ""
+
 // estate says whose heirs a record has.
 type estate struct {
 	server placement.ServerID
-	from   string // The copies' table.
+	from   string // The copies' table, or [anyTable].
 	in     string // The heirs'.
 	// own says that they are the sealed segments that the server lost. Those may be very many, and only another loss adds to them.
 	own bool
@@ -95,7 +99,7 @@ func (h *heirs) condense(at estate) {
 // limitNames gives up the names of growing heirs last, since they count the commits that the record has followed.
 func (h *heirs) limitNames() {
 	h.unname(successor.IsRange)
-	if h.Segments = condensed(h.Segments, math.MaxInt); len(h.Segments) > maxHeirs {
+	if h.Segments = condensed(h.Segments, len(h.Segments)); len(h.Segments) > maxHeirs {
 		h.unname(func(s successor) bool { return !s.Growing })
 	}
 	if len(h.Segments) > maxHeirs { // Otherwise each commit would rewrite it, for ever.
@@ -123,8 +127,11 @@ func (h *heirs) has(e *Entry) bool {
 type Heirs map[estate]heirs
 
 func (all Heirs) add(server placement.ServerID, copies Ref, readTo Reach, segments ...successor) {
-	for i, s := range segments {
-		all.addTo(estate{server: server, from: copies.Table, in: s.Table}, heirs{Last: copies.LastID(), ReadTo: readTo, Segments: segments[i : i+1]})
+	for _, s := range segments {
+		more := heirs{Last: copies.LastID(), ReadTo: max(readTo, s.ReadTo)}
+		s.ReadTo = 0 // The record has it, which outlasts names.
+		more.Segments = []successor{s}
+		all.addTo(estate{server: server, from: copies.Table, in: s.Table}, more)
 	}
 }
 
@@ -198,26 +205,34 @@ func (s *Scales) WeakestHeir(server placement.ServerID) Verdict {
 }
 
 // weighReturned is for a copy that no version's entry names. Its volume may have been away.
-func (s *Scales) weighReturned(server placement.ServerID, ref Ref) Verdict {
-	v := s.weighHeirs(heirsKeys(server)+field(ref.Table), ref.ID)
-	if !Accounted(s.snapshot, server) || RollCallOf(s.snapshot) != NotDue { // It may be from before the ledger.
-		v = v.with(s.weighOnce(wholeOf(ref.Table))).with(s.weighHistories(ref.Table))
+func (s *Scales) weighReturned(e *Entry) Verdict {
+	server := e.Servers[0]
+	v := s.weighHeirs(heirsKeys(server)+field(e.Table), e.ID).with(s.weighHeirs(heirsKeys(server)+field(anyTable), e.ID))
+	if Accounted(s.snapshot, server) && RollCallOf(s.snapshot) == NotDue {
+		return v
+	}
+	// It may be from before the ledger.
+	v = v.with(s.weighRange(wholeOf(e.Table))).with(s.weighHistories(e.Table))
+	if !e.IsRecorded() { // So any segment may be its successor.
+		v = v.with(s.weighEveryTable())
 	}
 	return v
 }
 
 // weighHeirs takes the records under a prefix that may speak of a copy with this id, or a higher one.
 func (s *Scales) weighHeirs(prefix string, id placement.SegmentID) Verdict {
-	v := Verdict{Reach: Whole}
-	for at, value := range estates(s.snapshot, prefix) {
-		w, known := s.estates[at]
-		if !known {
+	records, known := s.estates[prefix]
+	if !known {
+		for at, value := range estates(s.snapshot, prefix) {
 			h := decode[heirs](value)
-			w = weighedHeirs{h.Last, sync.OnceValue(func() Verdict {
+			records = append(records, weighedHeirs{h.Last, sync.OnceValue(func() Verdict {
 				return s.weighNamed(h.Segments).with(s.weighUnnamed(at.in, &h)).reaching(h.ReadTo).with(s.weighHistories(at.in))
-			})}
-			s.estates[at] = w
+			})})
 		}
+		s.estates[prefix] = records
+	}
+	v := Verdict{Reach: Whole}
+	for _, w := range records {
 		if id <= w.last {
 			v = v.with(w.verdict())
 		}
@@ -234,7 +249,7 @@ func (s *Scales) weighNamed(heirs []successor) Verdict {
 	v := Verdict{Reach: Whole}
 	for _, heir := range heirs {
 		heir.Waived = true // Only force can have left it to external servers.
-		v = v.with(s.weigh(heir, sinceEver))
+		v = v.with(s.weigh(heir, sinceEver)).with(s.weighEnds(s.namesakeEnds(heir.Ref, sinceEver)))
 		if holder, found := s.snapshot.Table(heir.Table).Lookup(heir.Name); found && holder.ID != heir.ID {
 			heir.ID = holder.ID
 			v = v.with(s.weigh(heir, sinceEver))
@@ -248,20 +263,21 @@ func (s *Scales) weighUnnamed(table string, h *heirs) Verdict {
 		return Verdict{Reach: Whole}
 	}
 	v := s.weighIDs(table, h.IDs, h.Waived)
-	for _, e := range s.covering(wholeOf(table).Ref, sinceEver) {
-		for _, end := range e.Ends {
-			if h.IDs.overlaps(e.Ref) {
-				v = v.with(s.weighSuccessors(end))
-			}
+	for _, e := range s.ended(table) {
+		if h.IDs.overlaps(e.Ref) {
+			v = v.with(s.weighEnds(e.Ends))
 		}
 	}
 	return v
 }
 
-// MayHaveMislaid reports whether a server has heirs for a growing copy that may be this one.
-func MayHaveMislaid(s *placement.Snapshot, server placement.ServerID, ref Ref) bool {
+// Mislaid returns how far along a growing copy may be, if a server's heirs say that it may have one on a volume that is away. Otherwise it returns 0.
+func Mislaid(s *placement.Snapshot, server placement.ServerID, ref Ref) Reach {
 	h := decode[heirs](s.Fact(estate{server: server, from: ref.Table, in: ref.Table}.key()))
-	return h.ReadTo > 0 && ref.ID <= h.Last
+	if ref.ID > h.Last {
+		return 0
+	}
+	return h.ReadTo
 }
 
 // weighHistories takes the tables to which a live one hands its rows over. No entry need lead there.
@@ -269,7 +285,7 @@ func (s *Scales) weighHistories(live string) Verdict {
 	v := Verdict{Reach: Whole}
 	for _, hybrid := range s.snapshot.TablesSetTo(plan.SettingLiveTable, live) {
 		history, _, _ := plan.HalvesOf(s.snapshot.Table(hybrid).Settings())
-		v = v.with(s.weighOnce(wholeOf(history)))
+		v = v.with(s.weighRange(wholeOf(history)))
 	}
 	return v
 }

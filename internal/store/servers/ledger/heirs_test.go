@@ -136,7 +136,7 @@ func TestTheHeirsOfAStreamStopChanging(t *testing.T) {
 	}
 	for progress, safe := range map[Reach]bool{999: false, 1000: true} {
 		reported := func(placement.SegmentID, bool, copies.Replicas) Reach { return progress }
-		if v := NewScales(w.head, Within(copies.FleetOf(w.head), reported), nil).WeakestHeir(away); v.Safe() != safe {
+		if v := NewScales(w.head, Within(copies.FleetOf(w.head), reported)).WeakestHeir(away); v.Safe() != safe {
 			t.Errorf("at a progress of %d, the verdict is %+v", progress, v)
 		}
 	}
@@ -177,7 +177,7 @@ func TestOnlyItsOwnRowsBarAServerThatLostADisk(t *testing.T) {
 		allBut := func(id placement.SegmentID, _ bool, _ copies.Replicas) Reach {
 			return map[bool]Reach{true: Nowhere, false: Whole}[id == s.ID]
 		}
-		if v := NewScales(w.head, allBut, nil).WeakestHeir(wiped); v.Safe() == own[s.Name] {
+		if v := NewScales(w.head, allBut).WeakestHeir(wiped); v.Safe() == own[s.Name] {
 			t.Fatalf("while %q is down, the verdict is %+v", s.Name, v)
 		}
 	}

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -16,10 +19,29 @@ type inheritance struct {
 	*Scales
 	heirs   Heirs
 	lineage map[placement.Version][]successor
+	// bequests has only Last and ReadTo. Many entries lead to one version, whose successors are added once.
+	bequests map[bequest]heirs
+	commits  map[placement.Version]commits
+}
+
+// bequest says that a version's successors are heirs of a server's copies in a table.
+type bequest struct {
+	server placement.ServerID
+	from   string
+	end    placement.Version
+}
+
+// commits sums up a list of successors.
+type commits struct {
+	sealed, growing int
+	chased          bool // Some one has a ReadTo.
 }
 
 func newInheritance(snapshot *placement.Snapshot) *inheritance {
-	return &inheritance{NewScales(snapshot, Listed(copies.FleetOf(snapshot)), nil), Heirs{}, map[placement.Version][]successor{}}
+	return &inheritance{
+		Scales: NewScales(snapshot, Listed(copies.FleetOf(snapshot))), heirs: Heirs{},
+		lineage: map[placement.Version][]successor{}, bequests: map[bequest]heirs{}, commits: map[placement.Version]commits{},
+	}
 }
 
 // trim writes off the ended copies of dead servers whose entries have grown too many or too large.
@@ -45,18 +67,34 @@ func (in *inheritance) trim(all []*revised) {
 	}
 }
 
-// commitsFollowed returns how many sealed successors a growing copy has for each growing one.
+// commitsFollowed returns how many sealed successors a copy that follows a stream has for each growing one.
 func (in *inheritance) commitsFollowed(e *Entry) int {
-	if !e.Growing {
+	all := commits{chased: e.Growing}
+	for _, end := range slices.Concat(e.Ends, e.NameEnds) {
+		c := in.commitsOf(end)
+		all = commits{all.sealed + c.sealed, all.growing + c.growing, all.chased || c.chased}
+	}
+	if !all.chased {
 		return 0
 	}
-	count := map[bool]int{}
-	for _, end := range e.Ends {
-		for _, s := range successorsOf(in.snapshot, end) {
-			count[s.Growing]++
+	return all.sealed / max(1, all.growing)
+}
+
+func (in *inheritance) commitsOf(version placement.Version) commits {
+	c, known := in.commits[version]
+	if known {
+		return c
+	}
+	for _, s := range successorsOf(in.snapshot, version) {
+		c.chased = c.chased || s.ReadTo > 0
+		if s.Growing {
+			c.growing++
+		} else {
+			c.sealed++
 		}
 	}
-	return count[false] / max(1, count[true])
+	in.commits[version] = c
+	return c
 }
 
 // bequeath makes heirs of the successors of an entry's copies that were written off. One that was only dropped has none.
@@ -64,13 +102,41 @@ func (in *inheritance) bequeath(e *Entry) {
 	if len(e.writtenOff) == 0 {
 		return
 	}
-	segments := in.descendants(e.Ref, e.Version)
-	if holder, found := in.snapshot.Table(e.Table).Lookup(e.Name); found {
-		segments = append(segments, successor{Ref: RefOf(e.Table, &holder), Growing: holder.Growing})
-	}
+	ends := append(in.ends(e.Ref, e.Version), in.namesakeEnds(e.Ref, e.Version)...)
+	holder, held := in.snapshot.Table(e.Table).Lookup(e.Name)
 	for _, server := range e.writtenOff {
-		in.heirs.add(server, e.Ref, e.ReadTo, segments...)
+		if held {
+			in.heirs.add(server, e.Ref, e.ReadTo, successor{Ref: RefOf(e.Table, &holder), Growing: holder.Growing})
+		}
+		for _, end := range ends {
+			in.note(bequest{server, e.Table, end}, e.LastID(), e.ReadTo)
+		}
 	}
+}
+
+func (in *inheritance) note(b bequest, last placement.SegmentID, readTo Reach) {
+	if isWide(in.broughtSince(b.end)) {
+		b.from = anyTable
+	}
+	h := in.bequests[b]
+	h.add(heirs{Last: last, ReadTo: readTo})
+	in.bequests[b] = h
+}
+
+// isWide reports whether a [condensed] list has over namedTables tables.
+func isWide(list []successor) bool {
+	for range namedTables {
+		list = list[sort.Search(len(list), func(i int) bool { return list[i].Table != list[0].Table }):]
+	}
+	return len(list) > 0
+}
+
+// edits returns what records all that has been bequeathed.
+func (in *inheritance) edits() []Edit {
+	for b, h := range in.bequests {
+		in.heirs.add(b.server, Ref{Table: b.from, ID: h.Last}, h.ReadTo, in.broughtSince(b.end)...)
+	}
+	return in.heirs.Missing(in.snapshot)
 }
 
 // follow makes heirs of what has replaced heirs, since the entries that say so are about to go.
@@ -97,27 +163,25 @@ func (in *inheritance) follow(spent []Entry) {
 			}
 		}
 		for end := range ends {
-			in.heirs.add(at.server, Ref{Table: at.from, ID: h.Last}, h.ReadTo, in.broughtSince(end)...)
+			in.note(bequest{at.server, at.from, end}, h.Last, h.ReadTo)
 		}
 	}
 }
 
-// descendants returns all that the versions from since on have put in a segment's place. It walks as [Scales.weigh] does.
-func (in *inheritance) descendants(of Ref, since placement.Version) (all []successor) {
-	for _, e := range in.covering(of, since) {
-		for _, end := range e.Ends {
-			all = append(all, in.broughtSince(end)...)
-		}
-	}
-	return all
-}
-
-// broughtSince returns a version's successors, and their descendants.
+// broughtSince returns a version's successors, and their descendants. It walks as [Scales.weigh] does.
 func (in *inheritance) broughtSince(version placement.Version) []successor {
 	if _, known := in.lineage[version]; !known {
 		all := successorsOf(in.snapshot, version)
+		later := map[placement.Version]Reach{}
 		for _, s := range all {
-			all = append(all, in.descendants(s.Ref, version+1)...)
+			for _, end := range in.ends(s.Ref, version+1) {
+				later[end] = max(later[end], s.ReadTo)
+			}
+		}
+		for end, readTo := range later {
+			for _, s := range in.broughtSince(end) {
+				all = append(all, s.owing(readTo))
+			}
 		}
 		in.lineage[version] = condensed(all, maxHeirs)
 	}

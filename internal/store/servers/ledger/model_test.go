@@ -35,6 +35,11 @@ func (m model) follow(before, after map[placement.SegmentID]located) {
 		if now := after[c.ID]; slices.Contains(slices.Concat(now.Online, now.Offline), c.server) {
 			delete(m, c)
 		}
+		for id, old := range before { // Whatever replaces a namesake may have the copy's rows.
+			if _, stays := after[id]; !stays && old.table == c.Table && old.Name == c.Name {
+				successors[id] = true
+			}
+		}
 		for _, id := range slices.Collect(maps.Keys(successors)) {
 			if _, stays := after[id]; stays {
 				continue

@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
@@ -26,8 +27,18 @@ func Record(head *placement.Snapshot, d *placement.Delta, force bool) *placement
 	for _, t := range turnovers {
 		r.bring(t)
 	}
+	r.holdToSealedRows(turnovers)
 	for _, t := range turnovers {
-		r.record(t)
+		r.bringHistories(t)
+	}
+	made, counts := make([][]Entry, len(turnovers)), make([]int, len(turnovers))
+	for i, t := range turnovers {
+		made[i] = r.entries(t)
+		counts[i] = len(made[i])
+	}
+	limit := fairLimit(counts, maxNamed)
+	for i, t := range turnovers {
+		r.record(t, made[i], limit)
 	}
 	if r.succeeded {
 		r.facts = append(r.facts, placement.Fact{Key: successorsKey(r.version), Value: encode(condensed(append(r.brought, r.moved...), maxNamed))})
@@ -56,6 +67,7 @@ type recorder struct {
 
 	brought   []successor
 	moved     []successor // Ranges.
+	grows     bool        // It brings a growing segment.
 	unproven  bool        // It brings a growing segment with no replica online, so none has shown how far along it is.
 	succeeded bool        // Some entry has brought for its successors.
 	heirs     Heirs
@@ -82,12 +94,27 @@ func fleetAfter(head *placement.Snapshot, d *placement.Delta) copies.Fleet {
 func (r *recorder) bring(t *turnover) {
 	for _, c := range t.named {
 		if c.is != nil && !c.stays() {
-			r.brought = append(r.brought, successor{RefOf(t.table, c.is), c.is.Growing, r.waives(c)})
+			r.brought = append(r.brought, successor{Ref: RefOf(t.table, c.is), Growing: c.is.Growing, Waived: r.waives(c)})
+			t.grows = t.grows || c.is.Growing
+			r.grows = r.grows || c.is.Growing
 			r.unproven = r.unproven || c.is.Growing && len(c.is.Online) == 0
 		}
 	}
 	if t.come.count > 0 {
 		r.brought = append(r.brought, successor{Ref: t.come.Ref, Waived: r.force})
+	}
+}
+
+// holdToSealedRows gives a ReadTo to the growing segments that a version brings, if it ends a sealed one.
+// They are confirmed before they have read a row.
+func (r *recorder) holdToSealedRows(turnovers []*turnover) {
+	if r.grows && slices.ContainsFunc(turnovers, (*turnover).endsSealed) {
+		now := time.Now().UnixMilli()
+		for i, s := range r.brought {
+			if s.Growing {
+				r.brought[i].ReadTo = now
+			}
+		}
 	}
 }
 
@@ -97,21 +124,26 @@ func (r *recorder) waives(c change) bool {
 	return r.force && r.fleet.OnlyExternal(is) && (c.was == nil || r.fleet.OnlyClaimed(is))
 }
 
-func (r *recorder) record(t *turnover) {
-	var made []Entry
+// entries records those of a table's entries that need their names, and returns the rest.
+func (r *recorder) entries(t *turnover) (made []Entry) {
 	for _, c := range t.named {
-		switch e, needed := r.follow(t.table, c); {
+		switch e, needed, namesake := r.follow(t, c); {
 		case !needed:
-		case e.Growing, c.is != nil && r.fleet.OnlyExternal(copies.Of(c.is)):
-			// These are always named. Progress is known by id, and a range's waiver would reach other segments.
+		case e.Growing, namesake && e.Ends != nil, c.is != nil && r.fleet.OnlyExternal(copies.Of(c.is)):
+			// These are always named. Progress is known by id, an earlier copy finds its namesake by name, and a range's waiver would reach other segments.
 			r.add(e)
 		default:
 			made = append(made, e)
 		}
 	}
+	return made
+}
+
+// record names the entries if they are within limit, and otherwise sums them up.
+func (r *recorder) record(t *turnover, made []Entry, limit int) {
 	lot := t.gone
 	for _, e := range made {
-		if len(made) <= maxNamed {
+		if len(made) <= limit {
 			r.add(e)
 			continue
 		}
@@ -129,42 +161,44 @@ func (r *recorder) record(t *turnover) {
 	}
 }
 
-// follow amends the entries that a name has, and returns the one that it would gain.
-func (r *recorder) follow(table string, c change) (e Entry, needed bool) {
-	e = Entry{Ref: RefOf(table, c.either()), Version: r.version, Servers: r.registered(c.unlisted())}
+// follow amends the entries that a name has, and returns the one that it would gain. namesake says that one of them is of another segment.
+func (r *recorder) follow(t *turnover, c change) (e Entry, needed, namesake bool) {
+	e = Entry{Ref: RefOf(t.table, c.either()), Version: r.version, Servers: r.registered(c.unlisted())}
 	e.Waived = r.force && c.is != nil && r.fleet.OnlyClaimed(copies.Of(c.is))
 	ends := c.was != nil && !c.stays()
 	if ends {
 		e.Ends = r.ends()
 	}
 	e.Growing = c.was != nil && c.was.Growing
-	r.commit(&e, c)
+	r.commit(&e, t, c)
 
 	earlier := false
-	for old := range Named(r.head, table, e.Name) {
+	for old := range Named(r.head, t.table, e.Name) {
+		namesake = namesake || old.ID != e.ID
 		earlier = true
-		r.amend(old, c)
+		r.amend(old, t, c)
 	}
 	// With no server left, as when the last is retired, it may still have news for earlier entries.
 	hadCopy := c.was != nil && copies.FleetOf(r.head).AnyRegistered(copies.Of(c.was))
-	return e, len(e.Servers) > 0 || (hadCopy || earlier) && (e.Ends != nil || e.Waived)
+	return e, len(e.Servers) > 0 || (hadCopy || earlier) && (e.Ends != nil || e.Waived), namesake
 }
 
 // commit tells an entry if its name's growing segment ends.
-func (r *recorder) commit(e *Entry, c change) {
+func (r *recorder) commit(e *Entry, t *turnover, c change) {
 	switch {
 	case !e.Growing || c.was == nil || !c.was.Growing || c.stays():
 	case r.force: // It gives up what the successors lack.
 		e.Growing = false
+	case r.grows && (!t.grows || t.dropped): // Nothing says that it has waited for those successors.
 	case !r.unproven && (c.is == nil || !c.is.Growing): // It has waited until they were as far along as every copy.
 		e.Passed = e.Servers
 	}
 }
 
 // amend takes off an earlier entry the copies that are listed again.
-func (r *recorder) amend(old Entry, c change) {
+func (r *recorder) amend(old Entry, t *turnover, c change) {
 	e, listed := old, c.is
-	r.commit(&e, c)
+	r.commit(&e, t, c)
 	for _, server := range old.Servers {
 		if listed == nil || listed.ID != e.ID || !copies.Of(listed).Lists(server) {
 			continue

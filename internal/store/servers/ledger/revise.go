@@ -23,6 +23,7 @@ func Fixed(f placement.Fact) Edit { return func(*placement.Snapshot) placement.F
 // heads and in several versions, but in order, and not after those of a later revision.
 func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
 	r := revision{snapshot: snapshot, named: map[[2]string][]*revised{}, lists: map[placement.Version]*list{}, naming: map[Ref][]*list{}}
+	r.keptIn, r.listsIn = map[string][]*revised{}, map[string][]*list{}
 	var all []*revised
 	for was := range All(snapshot) {
 		e := was
@@ -41,6 +42,7 @@ func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
 		}
 		name := [2]string{e.Table, e.Name}
 		r.kept, r.named[name] = append(r.kept, e), append(r.named[name], e)
+		r.keptIn[e.Table] = append(r.keptIn[e.Table], e)
 	}
 	in.follow(spent)
 	r.readLists()
@@ -53,20 +55,29 @@ func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
 	for _, e := range spent {
 		r.handToLists(e)
 	}
-	return append(in.heirs.Missing(snapshot), r.edits(spent)...)
+	return append(in.edits(), r.edits(spent)...)
 }
 
 type revision struct {
 	snapshot *placement.Snapshot
 	kept     []*revised
 	named    map[[2]string][]*revised // The same, by table and name.
+	keptIn   map[string][]*revised    // The same, by table.
 	lists    map[placement.Version]*list
-	naming   map[Ref][]*list // The lists that have a segment, or under its table alone a range.
+	listsIn  map[string][]*list // Those that have any segment of a table.
+	naming   map[Ref][]*list    // The lists that have a segment, or under its table alone a range.
 }
 
 type revised struct {
 	Entry
 	changed bool
+}
+
+func (e *revised) take(ends *[]placement.Version, end placement.Version) {
+	if !slices.Contains(*ends, end) {
+		*ends = append(*ends, end)
+		e.changed = true
+	}
 }
 
 // list is one version's successors.
@@ -76,15 +87,26 @@ type list struct {
 	touched    bool
 	needed     bool // By an entry that stays.
 	chased     bool // By a growing copy.
+	taken      map[handing]bool
+}
+
+// handing is a later list, and the terms on which an earlier one takes it in. Many spent entries lead to the same.
+type handing struct {
+	end     placement.Version
+	growing bool
+	readTo  Reach
 }
 
 func (r *revision) readLists() {
 	for key, value := range r.snapshot.Facts(successorsPrefix) {
 		version, err := strconv.ParseUint(strings.TrimPrefix(key, successorsPrefix), 10, 64)
 		must(err)
-		l := &list{version: version, successors: decode[[]successor](value)}
+		l := &list{version: version, successors: decode[[]successor](value), taken: map[handing]bool{}}
 		r.lists[version] = l
-		for _, s := range l.successors {
+		for i, s := range l.successors {
+			if i == 0 || l.successors[i-1].Table != s.Table {
+				r.listsIn[s.Table] = append(r.listsIn[s.Table], l)
+			}
 			if s.IsRange() {
 				s.Ref = Ref{Table: s.Table}
 			}
@@ -93,22 +115,25 @@ func (r *revision) readLists() {
 	}
 }
 
-// handToEntries tells the earlier entries of the same segment how it ended.
+// handToEntries tells the earlier entries of the same segment, or of its name, how it ended.
 func (r *revision) handToEntries(spent Entry) {
 	earlier := r.named[[2]string{spent.Table, spent.Name}]
 	if spent.IsRange() {
-		earlier = r.kept
+		earlier = r.keptIn[spent.Table]
 	}
 	for _, e := range earlier {
-		if e.Table != spent.Table || e.Version >= spent.Version {
+		// A copy that its server has named out of a range has that range's version.
+		if e.Version > spent.Version || e.Version == spent.Version && e.reporter == "" {
 			continue
 		}
 		if spent.Waived && !e.Waived {
 			e.Waived, e.changed = true, true
 		}
 		for _, end := range spent.Ends {
-			if e.overlaps(spent.Ref) && !slices.Contains(e.Ends, end) {
-				e.Ends, e.changed = append(e.Ends, end), true
+			if e.overlaps(spent.Ref) {
+				e.take(&e.Ends, end)
+			} else if !spent.IsRange() {
+				e.take(&e.NameEnds, end)
 			}
 		}
 	}
@@ -116,8 +141,11 @@ func (r *revision) handToEntries(spent Entry) {
 
 func (r *revision) markLists() {
 	for _, e := range r.kept {
-		for _, end := range e.Ends {
+		for _, end := range slices.Concat(e.Ends, e.NameEnds) {
 			l := r.lists[end]
+			if l == nil { // The last release keeps no list for NameEnds.
+				continue
+			}
 			l.needed = true
 			l.chased = l.chased || e.Growing
 		}
@@ -128,10 +156,7 @@ func (r *revision) markLists() {
 func (r *revision) handToLists(spent Entry) {
 	earlier := slices.Concat(r.naming[spent.Ref], r.naming[Ref{Table: spent.Table}])
 	if spent.IsRange() {
-		earlier = nil
-		for _, l := range r.lists {
-			earlier = append(earlier, l)
-		}
+		earlier = r.listsIn[spent.Table]
 	}
 	for _, l := range earlier {
 		if l.version < spent.Version {
@@ -142,9 +167,11 @@ func (r *revision) handToLists(spent Entry) {
 
 func (r *revision) handToList(spent Entry, l *list) {
 	has, hasSealed := false, false
+	var readTo Reach
 	for i := range l.successors {
 		if s := &l.successors[i]; s.overlaps(spent.Ref) {
 			has, hasSealed = true, hasSealed || !s.Growing
+			readTo = max(readTo, s.ReadTo)
 			s.Waived = s.Waived || spent.Waived && !s.IsRange()
 		}
 	}
@@ -153,10 +180,15 @@ func (r *revision) handToList(spent Entry, l *list) {
 	}
 	l.touched = true
 	for _, end := range spent.Ends {
+		// A commit may seal only some of a copy's rows, so one that has rows in the stream follows it.
+		h := handing{end, hasSealed || l.chased || readTo > 0, readTo}
+		if l.taken[h] {
+			continue
+		}
+		l.taken[h] = true
 		for _, s := range r.lists[end].successors {
-			// A commit may seal only some of a growing copy's rows, so that one follows the stream. A sealed copy has none there.
-			if !s.Growing || hasSealed || l.chased {
-				l.successors = append(l.successors, s)
+			if !s.Growing || h.growing {
+				l.successors = append(l.successors, s.owing(readTo))
 			}
 		}
 		l.successors = condensed(l.successors, maxNamed)

@@ -30,10 +30,8 @@ func (c RollCall) Fact() placement.Fact { return placement.Fact{Key: rollCallKey
 // WeakestOfAll returns the weakest segment of any table. Those on external servers alone count too, if the server
 // may have an unrecorded copy of one: a restore may have undone a move from there, and the previous format recorded none.
 func (s *Scales) WeakestOfAll(server placement.ServerID) Verdict {
-	for t := range s.snapshot.Tables() {
-		if v := s.weighRange(wholeOf(t.Name())); !v.Safe() {
-			return v
-		}
+	if v := s.weighEveryTable(); !v.Safe() {
+		return v
 	}
 	if RollCallOf(s.snapshot) == SinceRestore || isDoubted(s.snapshot, server) {
 		if examples := onlyExternal(s.snapshot); len(examples) > 0 {
@@ -41,6 +39,19 @@ func (s *Scales) WeakestOfAll(server placement.ServerID) Verdict {
 		}
 	}
 	return Verdict{Reach: Whole}
+}
+
+func (s *Scales) weighEveryTable() Verdict {
+	if s.everyTable == nil {
+		v := Verdict{Reach: Whole}
+		for t := range s.snapshot.Tables() {
+			if v.Safe() {
+				v = v.with(s.weighRange(wholeOf(t.Name())))
+			}
+		}
+		s.everyTable = &v
+	}
+	return *s.everyTable
 }
 
 // onlyExternal returns, for each table that has any, a segment that is listed on external servers alone.

@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"cmp"
+	"iter"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
@@ -81,28 +80,19 @@ func (v Verdict) with(other Verdict) Verdict {
 	return v
 }
 
-// Shared lets the [Scales] of one moment share their verdicts on ranges, each of which reads a table.
-type Shared struct {
-	verdicts sync.Map // By version.
-	ranges   sync.Map // By successor.
-}
-
-// once weighs what no other scales have, and waits for any that are doing so.
-func once[K comparable](verdicts *sync.Map, key K, weigh func() Verdict) Verdict {
-	first, _ := verdicts.LoadOrStore(key, sync.OnceValue(weigh))
-	return first.(func() Verdict)()
-}
-
 // Scales weighs the successors of any number of copies in one snapshot. It is not safe for concurrent use.
 type Scales struct {
 	snapshot *placement.Snapshot
 	fleet    copies.Fleet
 	evidence Evidence
-	shared   *Shared
+	surveys  map[string][]weakness
+	endings  map[string][]Entry
 	verdicts map[placement.Version]Verdict
-	estates  map[estate]weighedHeirs
+	estates  map[string][]weighedHeirs
 	pages    map[[2]string]*page
 	named    map[placement.SegmentID][]placement.ServerID
+
+	everyTable *Verdict
 }
 
 // page is the entries under one name, or a table's ranges.
@@ -111,9 +101,12 @@ type page struct {
 	waived placement.Version               // Of the latest entry that is.
 }
 
-// NewScales returns scales for a snapshot. shared may be nil.
-func NewScales(snapshot *placement.Snapshot, evidence Evidence, shared *Shared) *Scales {
-	return &Scales{snapshot, copies.FleetOf(snapshot), evidence, cmp.Or(shared, new(Shared)), map[placement.Version]Verdict{}, map[estate]weighedHeirs{}, map[[2]string]*page{}, nil}
+// NewScales returns scales for a snapshot. They read each table and each list of successors once at most.
+func NewScales(snapshot *placement.Snapshot, evidence Evidence) *Scales {
+	return &Scales{
+		snapshot: snapshot, fleet: copies.FleetOf(snapshot), evidence: evidence, surveys: map[string][]weakness{}, endings: map[string][]Entry{},
+		verdicts: map[placement.Version]Verdict{}, estates: map[string][]weighedHeirs{}, pages: map[[2]string]*page{},
+	}
 }
 
 func (s *Scales) page(table, name string) *page {
@@ -136,22 +129,66 @@ func (s *Scales) page(table, name string) *page {
 	return p
 }
 
-// covering returns the entries, from some version on, that may speak of what ref does.
-func (s *Scales) covering(ref Ref, since placement.Version) []Entry {
-	var all []Entry
-	if ref.IsRange() {
-		all = slices.Collect(entries(s.snapshot, entryPrefix+field(ref.Table)))
-	} else {
-		all = slices.Concat(s.page(ref.Table, ref.Name).byID[ref.ID], s.page(ref.Table, "").byID[0])
+// covering yields the entries, from some version on, that may speak of what ref does. For a range, it yields only those with Ends.
+func (s *Scales) covering(ref Ref, since placement.Version) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		var own, wide []Entry
+		if ref.IsRange() {
+			wide = s.ended(ref.Table)
+		} else {
+			own, wide = s.page(ref.Table, ref.Name).byID[ref.ID], s.page(ref.Table, "").byID[0]
+		}
+		for _, some := range [...][]Entry{own, wide} {
+			for i := range some {
+				if e := &some[i]; e.Version >= since && e.overlaps(ref) && !yield(e) {
+					return
+				}
+			}
+		}
 	}
-	return slices.DeleteFunc(all, func(e Entry) bool { return e.Version < since || !e.overlaps(ref) })
+}
+
+// ended returns a table's entries that have Ends.
+func (s *Scales) ended(table string) []Entry {
+	all, known := s.endings[table]
+	if !known {
+		all = slices.DeleteFunc(slices.Collect(entries(s.snapshot, entryPrefix+field(table))), func(e Entry) bool { return e.Ends == nil })
+		s.endings[table] = all
+	}
+	return all
+}
+
+// ends returns the versions, from since on, that have put other segments in ref's place.
+func (s *Scales) ends(ref Ref, since placement.Version) (ends []placement.Version) {
+	for e := range s.covering(ref, since) {
+		ends = append(ends, e.Ends...)
+	}
+	slices.Sort(ends)
+	return slices.Compact(ends)
+}
+
+// namesakeEnds is [Scales.ends] for the other segments that have had ref's name, any of which may have been the same data.
+func (s *Scales) namesakeEnds(ref Ref, since placement.Version) (ends []placement.Version) {
+	if ref.IsRange() {
+		return nil
+	}
+	for e := range s.covering(ref, since) {
+		ends = append(ends, e.NameEnds...)
+	}
+	for id := range s.page(ref.Table, ref.Name).byID {
+		if id != ref.ID {
+			ends = append(ends, s.ends(Ref{Table: ref.Table, Name: ref.Name, ID: id}, since)...)
+		}
+	}
+	slices.Sort(ends)
+	return ends
 }
 
 // Find returns an entry to weigh one server's copy by, and whether the ledger names that copy.
 // It may only be in a range, or not be on record at all, as after a load for a change that failed.
 func (s *Scales) Find(server placement.ServerID, ref Ref) (found Entry, named bool) {
 	found = Entry{Ref: ref, Version: math.MaxUint64, Servers: []placement.ServerID{server}, unexplained: true}
-	for _, e := range s.covering(ref, 0) {
+	for e := range s.covering(ref, 0) {
 		if e.Has(server) {
 			found.Version = min(found.Version, e.Version)
 			found.Growing = found.Growing || e.Growing
@@ -169,16 +206,16 @@ func (s *Scales) Find(server placement.ServerID, ref Ref) (found Entry, named bo
 func (e *Entry) IsRecorded() bool { return e.Version > sinceEver }
 
 // Weakest returns the weakest of all that stand in for an entry's copies. Those are its successors,
-// and whatever has its name now: a segment that is dropped and added again may be the same data.
+// and whatever has had its name since: a segment that is dropped and added again may be the same data.
 func (s *Scales) Weakest(e Entry) Verdict {
 	v := s.weigh(successor{Ref: e.Ref, Waived: e.Waived}, e.Version)
 	holder, found := s.snapshot.Table(e.Table).Lookup(e.Name)
 	if found && holder.ID != e.ID {
 		v = v.with(s.weigh(successor{Ref: RefOf(e.Table, &holder), Waived: e.Waived || s.succeedsOnWord(e, &holder)}, e.Version))
 	}
-	v = v.reaching(e.ReadTo)
+	v = v.with(s.weighEnds(s.namesakeEnds(e.Ref, e.Version))).reaching(e.ReadTo)
 	if e.unexplained && holder.ID != e.ID {
-		v = v.with(s.weighReturned(e.Servers[0], e.Ref))
+		v = v.with(s.weighReturned(&e))
 	}
 	v.NameGrows = holder.Growing
 	return v
@@ -190,14 +227,9 @@ func (s *Scales) succeedsOnWord(e Entry, seg *placement.Segment) bool {
 		return false
 	}
 	waived := func(of successor) bool { return of.Waived && of.overlaps(RefOf(e.Table, seg)) }
-	for _, later := range s.covering(e.Ref, e.Version) {
-		for _, end := range later.Ends {
-			if slices.ContainsFunc(successorsOf(s.snapshot, end), waived) {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(s.ends(e.Ref, e.Version), func(end placement.Version) bool {
+		return slices.ContainsFunc(successorsOf(s.snapshot, end), waived)
+	})
 }
 
 // Names reports whether an entry that is no range has a server's copy. The first call reads the whole ledger.
@@ -225,10 +257,13 @@ func (s *Scales) weigh(of successor, since placement.Version) Verdict {
 			v.Growing = of.Ref
 		}
 	}
-	for _, e := range s.covering(of.Ref, since) {
-		for _, end := range e.Ends {
-			v = v.with(s.weighSuccessors(end))
-		}
+	return v.with(s.weighEnds(s.ends(of.Ref, since))).reaching(of.ReadTo)
+}
+
+func (s *Scales) weighEnds(ends []placement.Version) Verdict {
+	v := Verdict{Reach: Whole}
+	for _, end := range ends {
+		v = v.with(s.weighSuccessors(end))
 	}
 	return v
 }
@@ -238,48 +273,11 @@ func (s *Scales) weighSuccessors(version placement.Version) Verdict {
 	if v, known := s.verdicts[version]; known {
 		return v
 	}
-	list := successorsOf(s.snapshot, version)
-	weigh := func() Verdict {
-		v := Verdict{Reach: Whole}
-		for _, of := range list {
-			v = v.with(s.weigh(of, version+1))
-		}
-		return v
-	}
-	if slices.ContainsFunc(list, successor.IsRange) {
-		s.verdicts[version] = once(&s.shared.verdicts, version, weigh)
-	} else {
-		s.verdicts[version] = weigh()
-	}
-	return s.verdicts[version]
-}
-
-func (s *Scales) weighOnce(of successor) Verdict {
-	return once(&s.shared.ranges, of, func() Verdict { return s.weighRange(of) })
-}
-
-func (s *Scales) weighRange(of successor) Verdict {
-	return s.weighIDs(of.Table, spans{{of.ID, of.Last}}, of.Waived)
-}
-
-func (s *Scales) weighIDs(table string, ids spans, waived bool) Verdict {
 	v := Verdict{Reach: Whole}
-	scan(s.snapshot.Table(table), func(b *placement.Batch, g placement.Group, i int) bool {
-		id := b.IDs[i]
-		if !ids.overlaps(Ref{ID: id}) {
-			return true
-		}
-		ref := func() Ref { return Ref{Table: table, Name: b.Name(i), ID: id} }
-		r := copies.OfGroup(b, g)
-		// Only force gives up a copy for a segment on external servers alone. Without it, such a one merely lies in the range.
-		if reach := s.reach(id, b.Growing(i), r, waived); reach < v.Reach && (waived || !s.fleet.OnlyExternal(r)) {
-			v.Ref, v.Reach = ref(), reach
-		}
-		if b.Growing(i) && v.Growing == (Ref{}) {
-			v.Growing = ref()
-		}
-		return v.Reach != Nowhere
-	})
+	for _, of := range successorsOf(s.snapshot, version) {
+		v = v.with(s.weigh(of, version+1))
+	}
+	s.verdicts[version] = v
 	return v
 }
 

@@ -15,6 +15,12 @@ type turnover struct {
 	named []change
 	// gone and come are what a switch or a table's drop ends and brings, if that is too much to name.
 	gone, come lot
+	dropped    bool // The whole table is.
+	grows      bool // A growing segment comes.
+}
+
+func (t *turnover) endsSealed() bool {
+	return t.gone.count > 0 || slices.ContainsFunc(t.named, change.endsSealed)
 }
 
 // change is the segment that a name stood for, and the one that it stands for now. One may be nil.
@@ -23,6 +29,8 @@ type change struct{ was, is *placement.Segment }
 func (c change) either() *placement.Segment { return cmp.Or(c.was, c.is) }
 
 func (c change) stays() bool { return c.was != nil && c.is != nil && c.was.ID == c.is.ID }
+
+func (c change) endsSealed() bool { return c.was != nil && !c.was.Growing && !c.stays() }
 
 // unlisted returns the servers that lose their replica. One that was offline counts, since its volume may only be away.
 func (c change) unlisted() []placement.ServerID {
@@ -54,7 +62,7 @@ func (l *lot) add(ref Ref, servers ...[]placement.ServerID) {
 }
 
 func turnoverOf(head *placement.Snapshot, td *placement.TableDelta) *turnover {
-	t, old := &turnover{table: td.Name}, head.Table(td.Name)
+	t, old := &turnover{table: td.Name, dropped: td.Drop}, head.Table(td.Name)
 	switch {
 	case td.Take:
 		next := head.Staged(td.Name)

@@ -81,7 +81,7 @@ func (w *world) listed() map[placement.SegmentID]located {
 	return all
 }
 
-func (w *world) scales() *Scales { return NewScales(w.head, Listed(copies.FleetOf(w.head)), nil) }
+func (w *world) scales() *Scales { return NewScales(w.head, Listed(copies.FleetOf(w.head))) }
 
 func (w *world) mayUnload(server placement.ServerID, ref Ref) bool {
 	scales := w.scales()

@@ -80,7 +80,7 @@ func (r *Roster) withhold(ses *session, w *waiter) bool {
 	if !ses.beginsRun(r.snapshot, s.record.ID) {
 		run = ledger.RunOf(r.snapshot, s.record.ID)
 	}
-	scales := ledger.NewScales(r.snapshot, nil, nil)
+	scales := ledger.NewScales(r.snapshot, nil)
 	for _, l := range w.loads {
 		ref := ledger.RefOf(l.Table, l.Segment)
 		if e, named := scales.Find(s.record.ID, ref); (named || e.IsRecorded()) && !run.Saw(&e) || r.mayMiss(ses, ref) {

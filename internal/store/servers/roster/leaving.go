@@ -84,7 +84,7 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 	defer r.mu.Unlock()
 	maps.DeleteFunc(l.silentSince, func(key replica, _ int64) bool { return !v.met[key] })
 	maps.DeleteFunc(l.committedAt, func(key replica, _ int64) bool { return !v.met[key] })
-	maps.DeleteFunc(l.freed, func(key replica, at placement.Version) bool { return !v.met[key] && at <= v.snapshot.Version() })
+	maps.DeleteFunc(l.freed, func(key replica, given leave) bool { return !v.met[key] && given.version <= v.snapshot.Version() })
 	for id, st := range v.statements {
 		st.session.sawAll = st.sawAll
 		if st.leaving || !ledger.Accounted(v.snapshot, id) {
@@ -100,7 +100,7 @@ func (r *Roster) beginRevision(l *lead) *revision {
 	if r.lead != l || !upgrade.Finished(r.snapshot) {
 		return nil
 	}
-	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.Evidence, nil), map[placement.ServerID]*statement{}, map[replica]bool{}}
+	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.Evidence), map[placement.ServerID]*statement{}, map[replica]bool{}}
 	for _, s := range r.byID {
 		if s != nil && s.session != nil && s.session.verified {
 			v.statements[s.record.ID] = s.session.statement(r.snapshot)
@@ -138,21 +138,21 @@ func (v *revision) judge(e *ledger.Entry) {
 }
 
 // unloaded reports whether a copy that its server lacks is gone for good. Within one run only an unload takes a copy away.
-// One from an earlier run counts if this term allowed its unload, but a range does not say which copies the server had.
+// One from an earlier run counts if this term allowed its unload in this run, but a range does not say which copies the server had.
 func (v *revision) unloaded(e *ledger.Entry, st *statement) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return st.run.Saw(e) || !e.IsRange() && v.lead.hasFreed(e, st.id)
+	return st.run.Saw(e) || !e.IsRange() && v.lead.allowed(e, st.id, st.incarnation)
 }
 
 // setsGoal reports whether the stream's next commit needs the entry, to learn how far a copy that was never unloaded may have read.
 func (v *revision) setsGoal(e *ledger.Entry, st *statement, weakest ledger.Verdict) bool {
-	if !e.Growing || !weakest.NameGrows || st.run.Saw(e) && !ledger.MayHaveMislaid(v.snapshot, st.id, e.Ref) {
+	if !e.Growing || !weakest.NameGrows || st.run.Saw(e) && ledger.Mislaid(v.snapshot, st.id, e.Ref) == 0 {
 		return false
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return !v.lead.hasFreed(e, st.id)
+	return !v.hasFreed(e, st.id)
 }
 
 // staged reports whether a next generation may have the segment. A server then counts its copy as listed, though that may come to nothing.
@@ -175,7 +175,7 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 	defer v.mu.Unlock()
 	s, key := v.numbered(id), replica{id, e.ID}
 	switch {
-	case v.lead.hasFreed(e, id):
+	case v.hasFreed(e, id):
 		e.SetPassed(id, true)
 	case s != nil && s.running() && !lacks:
 		delete(v.lead.silentSince, key)
@@ -201,7 +201,10 @@ func (v *revision) judgeGrowing(e *ledger.Entry, id placement.ServerID, lacks bo
 func (v *revision) judgeCommitted(e *ledger.Entry, s *server, reach ledger.Reach) {
 	key := replica{s.record.ID, e.ID}
 	if bar := v.lead.committedAt[key]; bar == 0 {
-		v.lead.committedAt[key] = cmp.Or(s.progress[e.ID], time.Now().UnixMilli())
+		v.lead.committedAt[key] = time.Now().UnixMilli()
+		if s.knowsProgress(e.ID, progressLife) {
+			v.lead.committedAt[key] = s.progress[e.ID]
+		}
 	} else if reach != ledger.Nowhere {
 		e.SetPassed(s.record.ID, reach >= bar)
 	}
@@ -209,13 +212,29 @@ func (v *revision) judgeCommitted(e *ledger.Entry, s *server, reach ledger.Reach
 
 // noteAllowed keeps a copy from being written off, and a growing one as up to date, just because it is gone.
 func (l *lead) noteAllowed(ses *session, q *question, version placement.Version) {
-	delete(ses.bars, q.ID)
 	if q.named || q.entry.Growing {
-		l.freed[replica{ses.server.record.ID, q.ID}] = version
+		l.freed[replica{ses.server.record.ID, q.ID}] = leave{version, ses.link.peer.Incarnation}
 	}
 }
 
-// hasFreed reports whether this term has allowed the unload of a copy.
-func (l *lead) hasFreed(e *ledger.Entry, server placement.ServerID) bool {
-	return l != nil && l.freed[replica{server, e.ID}] >= e.Version
+// leave says at which version, and in which run of its server, a copy's unload was allowed.
+type leave struct {
+	version     placement.Version
+	incarnation string
+}
+
+// allowed reports whether this term has allowed the unload of a copy, in one run of its server. It may never have been done.
+func (l *lead) allowed(e *ledger.Entry, server placement.ServerID, incarnation string) bool {
+	given := l.freed[replica{server, e.ID}]
+	return given.version >= e.Version && given.incarnation == incarnation
+}
+
+// hasFreed reports whether a growing copy has been unloaded: that was allowed, and the same run has since stopped reporting it.
+func (r *Roster) hasFreed(e *ledger.Entry, server placement.ServerID) bool {
+	s := r.numbered(server)
+	if r.lead == nil || s == nil || !r.lead.allowed(e, server, s.incarnation) {
+		return false
+	}
+	_, keeps := s.progress[e.ID]
+	return s.reported() && !keeps
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
-	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 )
 
 const (
@@ -26,6 +25,8 @@ type liveness struct {
 	// member was paused, starved or without a quorum says nothing of servers.
 	silent time.Duration
 	hungUp bool
+	// excused says that a break has started its allowance again, which happens once in a silence.
+	excused bool
 	// lost says that it has been silent for too long. Only a new session undoes that.
 	lost bool
 	// vouched is what is left of a witness's word that it runs, and askIn the time until the next question.
@@ -78,7 +79,6 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 			r.inquire(l)
 			r.passOverdue(l)
 			r.admit(l)
-			l.shared = new(ledger.Shared)
 			r.weighGrowing(l)
 		}
 		l.ticked = time.Now()
@@ -87,7 +87,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 }
 
 // count takes one tick. After a break in running or in the proof of quorum,
-// every server gets its full allowance again.
+// every server gets its full allowance again, to dial in. Further breaks only stop the count.
 func (r *Roster) count(l *lead, unbroken bool) {
 	l.steady += tick
 	if !unbroken {
@@ -96,6 +96,7 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	for _, s := range r.servers {
 		r.noteCurrent(s)
 		s.session.reviewAwaited()
+		s.session.forgetBars(r.barLife())
 		wasVouched := s.vouched > 0
 		s.pass(s.link != nil && s.link.heard.Swap(false), unbroken)
 		switch {
@@ -114,10 +115,13 @@ func (r *Roster) count(l *lead, unbroken bool) {
 
 // pass takes one tick.
 func (v *liveness) pass(heard, unbroken bool) {
-	v.silent += tick
-	if heard || !unbroken {
+	switch {
+	case heard || !unbroken && !v.excused:
 		v.silent = 0
 		v.hungUp = false
+		v.excused = !heard
+	case unbroken:
+		v.silent += tick
 	}
 	switch {
 	case heard && !v.lost:

@@ -1,0 +1,65 @@
+package sidecar
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
+)
+
+func TestAnUnloadChecksItsLeaveAfterItsLastWait(t *testing.T) {
+	e := enginetest.Start(t, "s1")
+	r := start(t, e, t.TempDir())
+	must(t, r.load(t.Context(), 1, "a"))
+	lapsed := errors.New("lapsed")
+	err := r.UnloadIf([]uint64{1}, func() error {
+		if r.engine.unloading.TryLock() {
+			r.engine.unloading.Unlock()
+			t.Error("it has yet to wait for other unloads")
+		}
+		return lapsed
+	})
+	if !errors.Is(err, lapsed) || e.Held()["1"] != "a" || !r.vouches(1) {
+		t.Errorf("the unload gave %v, and left %v, which counts: %t", err, e.Held(), r.vouches(1))
+	}
+}
+
+func TestAnIDThatAQueryFindsMissingPutsTheListingInDoubt(t *testing.T) {
+	e := enginetest.Start(t, "s1")
+	r := start(t, e, t.TempDir())
+	must(t, r.load(t.Context(), 1, "a"))
+	r.expect(t, "resume")
+	for _, held := range []bool{true, false} {
+		_, err := r.query(t.Context(), &dataserver.Request{IDs: []uint64{1}})
+		if must(t, err); r.Vouches() != held {
+			t.Errorf("the engine has the id: %t, and the sidecar vouches: %t", held, r.Vouches())
+		}
+		e.Lose("1")
+	}
+	if r.expect(t, "lost[1]"); !r.Vouches() {
+		t.Error("a new listing did not end the doubt")
+	}
+}
+
+func TestAnEngineWhoseListingHangsStandsInForNone(t *testing.T) {
+	t.Parallel()
+	e := enginetest.Start(t, "s1")
+	r := start(t, e, t.TempDir())
+	r.expect(t, "resume")
+	hung, release := context.WithTimeout(t.Context(), time.Minute)
+	e.BeforeReply(func(string) { <-hung.Done() })
+	var listing sync.WaitGroup
+	defer listing.Wait()
+	defer release()
+	listing.Go(func() { r.check(t) })
+	for r.Vouches() {
+		if !backoff.Sleep(hung, 10*time.Millisecond) {
+			t.Fatal("the sidecar still vouches for it")
+		}
+	}
+}

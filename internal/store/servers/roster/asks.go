@@ -1,0 +1,122 @@
+package roster
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Requests to unload are answered in rounds, by one goroutine. A round reads a table once, however many
+// servers ask about it, and no server's confirmations wait behind that.
+
+// maxWaiting bounds the replicas whose requests wait. Their servers ask again for any more.
+const maxWaiting = 1 << 18
+
+// asks are those that wait for the next round.
+type asks struct {
+	waiting  []ask
+	replicas int
+	wake     chan struct{}
+}
+
+// ask is one request to unload.
+type ask struct {
+	session  *session
+	segments []holdings.Segment
+	// sent is by the server's clock, and read by the member's.
+	sent, read holdings.Stamp
+}
+
+// round is a snapshot with its verdicts, which hold for as long as the term has had no more doubts.
+type round struct {
+	snapshot *placement.Snapshot
+	scales   *ledger.Scales
+	doubts   uint64
+}
+
+func (r *Roster) takeAsk(s *server, l *link, m holdings.Message) {
+	read := l.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ses := s.session
+	if ses == nil || ses.link != l || len(r.lead.cold) > 0 { // A successor may be in any table.
+		return
+	}
+	if q := &r.lead.asks; q.replicas < maxWaiting {
+		q.waiting = append(q.waiting, ask{ses, m.Segments, m.Stamp, read})
+		q.replicas += len(m.Segments)
+		signal(q.wake)
+	}
+}
+
+func (r *Roster) askLoop(ctx context.Context, l *lead) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.asks.wake:
+		}
+		r.mu.Lock()
+		waiting := l.asks.waiting
+		l.asks.waiting = nil
+		l.asks.replicas = 0
+		r.mu.Unlock()
+
+		var current round
+		for _, a := range waiting {
+			if r.prepareRound(&current, a) {
+				// In a large table a look-up takes microseconds, and servers ask about whole generations. So this takes no lock.
+				r.answer(&current, a, r.weighAsked(&current, a))
+			}
+		}
+	}
+}
+
+// prepareRound starts a round afresh if its verdicts are in doubt, and reports whether a request still wants an answer.
+func (r *Roster) prepareRound(current *round, a ask) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a.session != a.session.server.session {
+		return false
+	}
+	r.expireEvidence()
+	if current.scales == nil || current.doubts != r.lead.doubts {
+		*current = round{r.snapshot, ledger.NewScales(r.snapshot, r.Evidence), r.lead.doubts}
+	}
+	return true
+}
+
+// answer allows those unloads that are safe now. The server asks again later for the rest.
+//
+// If a replica is listed there again meanwhile, a load order is ahead of this answer, and the server
+// then ignores the answer. No other member can list one unseen: to have it confirmed, that
+// member would have to end this session first.
+func (r *Roster) answer(current *round, a ask, questions []question) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ses := a.session
+	decided := ses.link.Now() // Read first, so that a pause from here on is taken from the leave's life.
+	r.expireEvidence()
+	// Routers that an outage left behind need a moment to catch up.
+	if ses != ses.server.session || r.lead.doubts != current.doubts || !r.proven() || r.lead.steady < min(r.cfg.Grace, settleAfterOutage) {
+		return
+	}
+	allowed := holdings.Message{Kind: holdings.Unload, Stamp: a.sent.Add(decided.Sub(a.read))}
+	for i := range questions {
+		if q := &questions[i]; r.mayUnload(ses.server, q) {
+			allowed.IDs = append(allowed.IDs, q.ID)
+			r.lead.noteAllowed(ses, q, current.snapshot.Version())
+		} else {
+			ses.noteKept(q)
+		}
+	}
+	r.metrics.unloads.Add(float64(len(allowed.IDs)))
+	r.metrics.unloadsRefused.Add(float64(len(a.segments) - len(allowed.IDs)))
+	if len(allowed.IDs) > 0 {
+		slices.Sort(allowed.IDs)
+		ses.link.Send(allowed)
+	}
+}

@@ -1,0 +1,66 @@
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+)
+
+func TestABreakInTheStoreDoesNotRenewASilentServersWord(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		g.put("a", 0)
+		confirmed := func() bool {
+			seg := g.segment("a")
+			return g.members[0].Evidence(seg.ID, false, copies.Of(&seg)) == ledger.Whole
+		}
+		if !confirmed() {
+			t.Fatal("the copy of a running server does not count")
+		}
+		g.servers[0].gate.set(true)
+		g.quorum(0, false)
+		time.Sleep(evidenceLife)
+		g.quorum(0, true)
+		time.Sleep(time.Second)
+		if !g.alive(0) || confirmed() {
+			t.Errorf("the server is listed as alive: %t, and its copy counts: %t", g.alive(0), confirmed())
+		}
+	})
+}
+
+func TestAStoreThatStallsOftenStillMissesAKilledServer(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		for range 3 {
+			g.quorum(0, false)
+			time.Sleep(1500 * time.Millisecond)
+			g.servers[0].kill()
+			g.quorum(0, true)
+			time.Sleep(2 * time.Second)
+		}
+		if g.alive(0) {
+			t.Error("it is still listed as alive")
+		}
+	})
+}
+
+func TestAGrowingCopyIsNotUnloadedForWhereItWasBeforeItsSuccessorsOutage(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		source, target := g.servers[0], g.servers[1]
+		g.put(growing, 0)
+		g.put(growing, 1)
+		stopAt := func(at int64) { target.consumer.Store(new(consumer(func(int64) int64 { return at }))) }
+		stopAt(time.Now().UnixMilli())
+		time.Sleep(grace + 2*time.Second)
+		target.kill()
+		stopAt(time.Now().UnixMilli())
+		time.Sleep(40 * time.Second)
+		target.start()
+		time.Sleep(ample)
+		source.wantHolds(growing)
+
+		target.consumer.Store(nil)
+		time.Sleep(ample)
+		source.wantHolds("")
+	})
+}
