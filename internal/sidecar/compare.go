@@ -78,7 +78,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	// An engine that has both lost and gained ids by itself has another disk, perhaps
 	// another store's. Without records, the ids that do match count as strays too.
 	if gained && swapped {
-		s.disown(&d)
+		s.disown(&d, listed)
 		maps.DeleteFunc(times, func(id uint64, _ int64) bool { return isAmbiguous(id) })
 	}
 	s.forgetUnloads(&d, listed, asked)
@@ -127,8 +127,8 @@ func (s *storage) follow(d *difference, id uint64, listed bool, asked uint64) (u
 // isAmbiguous reports whether another store may have given an id to other data.
 func isAmbiguous(id uint64) bool { return id < placement.FirstUniqueID }
 
-// disown forgets what every ambiguous id stands for.
-func (s *storage) disown(d *difference) {
+// disown forgets what every ambiguous id stands for, and leaves alone those that are listed.
+func (s *storage) disown(d *difference, listed idSet) {
 	for id, r := range s.replicas {
 		if !isAmbiguous(id) {
 			continue
@@ -138,6 +138,9 @@ func (s *storage) disown(d *difference) {
 		}
 		d.changed = append(d.changed, id)
 		delete(s.replicas, id)
+		if listed.has(id) {
+			s.leaveAlone(id)
+		}
 	}
 	maps.DeleteFunc(s.loaded, func(id uint64, _ client.SegmentInfo) bool { return isAmbiguous(id) })
 	// The engine may skip those loads, for ids that it has.

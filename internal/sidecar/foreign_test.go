@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sidecar/enginetest"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAClusterThatSharesAnEngineLeavesTheOthersCopies(t *testing.T) {
@@ -32,10 +31,6 @@ func TestAClusterThatSharesAnEngineLeavesTheOthersCopies(t *testing.T) {
 			r.check(t)
 			r.Recognize(online)
 			must(t, r.load(t.Context(), 2, "ours"))
-			if hadEngine {
-				testkit.KnownBug(t, "a sidecar that is sent to another cluster's engine replaces its copy", shared.Held()["2"] != "theirs")
-				return
-			}
 			other.expect(t, "")
 
 			must(t, r.catalog.close())

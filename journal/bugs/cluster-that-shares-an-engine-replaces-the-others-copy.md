@@ -6,11 +6,11 @@
 
 **Cause.** A sidecar took any listed id that it had no record of for a leftover of its own.
 
-**Fix.** It replaces a copy under such an id only if the store had that replica online here. Otherwise it loads the segment under an alias, which depends on the store's identity.
+**Fix.** It replaces a copy under such an id only if the store had that replica online here, and the engine has shown no sign of another disk. Otherwise it loads the segment under an alias, which depends on the store's identity.
 
 **Tried first.** An alias for every such id. After a lost folder, that gave up a growing copy for an empty one, and stored each segment twice. To have engines store the store's identity would protect none of those already written.
 
-**Limit.** Both clusters may first load one id within the same listing's interval. And a server that had the id online, and is then sent to the other's engine, still replaces that copy.
+**Limit.** Both clusters may first load one id within the same listing's interval. And a disk with every id of ours, or no other, [shows no sign](sidecar-trusts-another-clusters-engine.md).
 
 **Test.** `TestAClusterThatSharesAnEngineLeavesTheOthersCopies`.
 
