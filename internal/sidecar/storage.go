@@ -210,7 +210,7 @@ func (s *storage) Load(ctx context.Context, replicas []client.SegmentInfo) error
 	if err != nil {
 		return err
 	}
-	return s.fetch(ctx, replicas)
+	return s.fetchUnlessReturned(ctx, replicas)
 }
 
 // beginLoad returns those of replicas that need a load. The others have come back by themselves.
