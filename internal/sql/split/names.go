@@ -52,7 +52,7 @@ func meaningOf(n syntax.Node) *meaning {
 // nameItems writes out the name of each inner column that is named for a text which splitting changes.
 func (p *planner) nameItems(n syntax.Node) syntax.Node {
 	written := n.Children("select_list")
-	if n = n.Map(p.nameItems); len(written) == 0 {
+	if n = n.Map(p.nameItems); len(written) == 0 || p.stopped() {
 		return n
 	}
 	items, used := n.Children("select_list"), namesIn(n)
@@ -77,6 +77,10 @@ func (p *planner) resolve(query syntax.Node) syntax.Node {
 	// A name in scope is true once its query has been defined.
 	var resolve func(n syntax.Node, scope map[string]bool) syntax.Node
 	resolve = func(n syntax.Node, scope map[string]bool) syntax.Node {
+		if err := p.ctx.Err(); err != nil {
+			p.fail(err)
+			return n
+		}
 		if isOwn(n.Text("alias")) || isOwn(n.Text("key")) || slices.ContainsFunc(n.Names("column_names"), isOwn) || n.Is("export_state") {
 			p.fail(syntax.Refuse("EXPORT_STATE, or a name that begins with %q,", own))
 		}
@@ -193,9 +197,15 @@ func (p *planner) isTaken(query syntax.Node, name string) bool {
 
 // link gives each WITH query, and each name of one, its meaning.
 func (p *planner) link(n syntax.Node, scope map[string]*named) syntax.Node {
+	if p.stopped() {
+		return n
+	}
 	if n.Type() == "BASE_TABLE" && meaningOf(n).table == nil {
 		query := scope[duck.Fold(n.Text("table_name"))]
 		query.uses++
+		if p.linked += syntax.Size(query.query); p.linked > syntax.MaxSize {
+			p.fail(syntax.ErrSize)
+		}
 		return n.With(syntax.Node{meaningField: &meaning{named: query}})
 	}
 	within := func(child syntax.Node) syntax.Node { return p.link(child, scope) }
@@ -223,7 +233,7 @@ func (p *planner) inline(n syntax.Node) syntax.Node {
 	var inline func(n syntax.Node) syntax.Node
 	inline = func(n syntax.Node) syntax.Node {
 		switch m := meaningOf(n); {
-		case p.err != nil:
+		case p.stopped():
 			return n
 		case m.table != nil:
 			return n.With(syntax.Node{meaningField: &meaning{table: m.table}})

@@ -4,6 +4,7 @@ package split
 // first, and puts its values in its place. It stays a subquery, so DuckDB binds the rest as before.
 
 import (
+	"crypto/sha256"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,9 @@ import (
 
 // These bound what is written into a part for one subquery.
 const mostSettledValues, mostSettledBytes = 1000, 64 << 10
+
+// digest stands for a query's key, which can take tens of megabytes at each level of nesting.
+type digest [sha256.Size]byte
 
 // settleWhere returns a query with values for those subqueries of its WHERE that stand alone and give few enough.
 func (p *planner) settleWhere(query syntax.Node) syntax.Node {
@@ -46,7 +50,10 @@ func (p *planner) settle(subquery syntax.Node) syntax.Node {
 		return nil
 	}
 	whole = p.inline(subquery)
-	key := whole.Key()
+	key := digest(sha256.Sum256([]byte(whole.Key())))
+	if !syntax.Has(subquery, func(n syntax.Node) bool { return meaningOf(n).named != nil }) {
+		whole = subquery // Otherwise each level of nesting would hold a copy of all below it.
+	}
 	if _, tried := p.settled[key]; !tried {
 		p.settled[key] = p.writeOut(p.rewrite(whole), columns[0].Type)
 	}

@@ -89,14 +89,15 @@ type planner struct {
 	parts    []*Part
 	gathered int                    // the first of those
 	made     int                    // temporary tables for parts, with those given up
-	settled  map[string]syntax.Node // by a subquery's key
+	linked   int                    // the size of WITH queries, once for each use
+	settled  map[digest]syntax.Node // by the subquery
 	shared   map[*Table]string      // the one part's table, for a stream that is read in several places
 }
 
 // New plans a statement on a connection that has no temporary tables, and gathers its parts. Its error is
 // Find's, Gather's, the context's, or a *syntax.Unsupported, *syntax.Invalid or *duck.Error.
 func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) (*Plan, error) {
-	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement, settled: map[string]syntax.Node{}, shared: map[*Table]string{}}
+	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement, settled: map[digest]syntax.Node{}, shared: map[*Table]string{}}
 	query, columns := p.bind()
 	if p.err != nil {
 		return nil, p.err
@@ -198,6 +199,13 @@ func (p *planner) fail(err error) {
 	}
 }
 
+// stopped reports whether the plan has failed, as it has once its context ends. Each pass
+// over the tree asks, since a large one can take long between two calls to DuckDB.
+func (p *planner) stopped() bool {
+	p.fail(p.ctx.Err())
+	return p.err != nil
+}
+
 func (p *planner) exec(sql string) {
 	if p.err == nil {
 		p.err = p.conn.Exec(p.ctx, sql)
@@ -205,7 +213,7 @@ func (p *planner) exec(sql string) {
 }
 
 func (p *planner) print(query syntax.Node) (sql string) {
-	if p.err == nil {
+	if !p.stopped() {
 		sql, p.err = syntax.Print(p.ctx, p.conn, query)
 	}
 	return sql
@@ -248,7 +256,7 @@ func sameTypes(a, b []duck.Column) bool {
 
 // rewrite returns n with parts in place of tables.
 func (p *planner) rewrite(n syntax.Node) syntax.Node {
-	if p.err != nil {
+	if p.stopped() {
 		return n
 	}
 	if named := meaningOf(n).named; named != nil {

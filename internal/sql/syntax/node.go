@@ -4,6 +4,7 @@ package syntax
 import (
 	"encoding/json"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -137,29 +138,41 @@ func Has(value any, match func(Node) bool) (found bool) {
 	return found
 }
 
-// Map returns a copy in which each Node that is nearest below n has been through change.
+// Map returns n with each Node that is nearest below it put through change.
+// Only what changes is copied, so the many rewritings of a large statement share its memory.
 func (n Node) Map(change func(Node) Node) Node {
-	var apply func(value any) any
-	apply = func(value any) any {
-		switch value := value.(type) {
-		case Node:
-			if value != nil {
-				return change(value)
-			}
-		case []any:
-			list := make([]any, len(value))
-			for i, item := range value {
-				list[i] = apply(item)
-			}
-			return list
-		}
-		return value
-	}
-	changed := maps.Clone(n)
+	fields := Node{}
 	for _, field := range n.branches() {
-		changed[field] = apply(n[field])
+		if value, changed := mapValue(n[field], change); changed {
+			fields[field] = value
+		}
 	}
-	return changed
+	if len(fields) == 0 {
+		return n
+	}
+	return n.With(fields)
+}
+
+func mapValue(value any, change func(Node) Node) (_ any, changed bool) {
+	switch value := value.(type) {
+	case Node:
+		if value != nil {
+			after := change(value)
+			return after, reflect.ValueOf(after).Pointer() != reflect.ValueOf(value).Pointer()
+		}
+	case []any:
+		var list []any
+		for i, item := range value {
+			if after, changed := mapValue(item, change); changed {
+				if list == nil {
+					list = slices.Clone(value)
+				}
+				list[i] = after
+			}
+		}
+		return list, list != nil
+	}
+	return nil, false
 }
 
 // branches returns the fields that may hold Nodes. They are sorted, so that one statement always gives one plan.

@@ -22,9 +22,12 @@ func Fill(query Node, values []Node) (_ Node, err error) {
 	if Has(List(values...), func(n Node) bool { return strings.ContainsRune(n.Text("text"), 0) }) {
 		return nil, &Invalid{"a parameter cannot hold a zero byte"}
 	}
+	added := 0 // It is counted first, since each place may copy its value.
 	var fill func(n Node) Node
 	fill = func(n Node) Node {
 		switch number := n.Parameter(); {
+		case added > MaxSize:
+			return n
 		case n.IsQuery() && picksByParameter(n):
 			err = &Invalid{"a parameter cannot be a whole item of ORDER BY, GROUP BY or DISTINCT ON"}
 			return n
@@ -36,10 +39,11 @@ func Fill(query Node, values []Node) (_ Node, err error) {
 			err = &Invalid{fmt.Sprintf("parameter $%s has no value", n.Text("identifier"))}
 			return n
 		default:
+			added += Size(values[number-1])
 			return values[number-1].As(n.Text("alias"))
 		}
 	}
-	if query = fill(query); Size(query) > MaxSize {
+	if query = fill(query); added > MaxSize || Size(query) > MaxSize {
 		return nil, ErrSize
 	}
 	return query, err
