@@ -48,6 +48,10 @@ func (r *Router) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	httpx.JSON(w, http.StatusOK, s)
 }
 
+// Drain fails the router's readiness for good, while it goes on answering. It is for
+// a program that has queries of its own to finish before it ends [Router.Run].
+func (r *Router) Drain() { r.front.Drain() }
+
 func (r *Router) warm() bool { return r.indexed.Load() && r.front.Warm() }
 
 // NotReady says why /readyz fails, or is empty.

@@ -43,7 +43,7 @@ var (
 // admit reports whether a connection that has just been accepted may stay, with
 // so many descriptors left free. Those idle for longest give way to it.
 func admit(keepFree int) bool {
-	for hasNoRoom(Reserve()) {
+	for hasNoRoom(max(Reserve(), keepFree)) {
 		warnOfRoom.Do(func() {
 			slog.Warn("short of file descriptors: closing idle connections, then refusing new ones", "limit", descriptorLimit())
 		})
@@ -59,6 +59,10 @@ func admit(keepFree int) bool {
 	}
 	return true
 }
+
+// AdmitLasting reports whether a connection may stay that will never give way to another, however idle
+// it is. Those stop short of the reserve by half its size, so that probes and requests still fit.
+func AdmitLasting() bool { return admit(Reserve() * 3 / 2) }
 
 func hasNoRoom(keepFree int) bool {
 	lowest, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 0)

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -55,6 +56,7 @@ type Gateway struct {
 	places    chan struct{}
 	shares    admit.Cap   // keeps one tenant from taking every worker
 	doubted   atomic.Bool // It may be to blame for a refusal, and has passed no check since.
+	draining  atomic.Bool
 }
 
 // New listens, and opens the router's folder. The Gateway must then be Run, with the same context.
@@ -92,6 +94,7 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 	g.listener = httpx.Hold(listener)
 	defer g.listener.StandIn(httpx.Starting("the gateway is reading its folder"))()
 	cfg.Router.Front = router.Front{Kind: "gateway", Check: g.check}
+	cfg.Router.DrainDelay = -1 // Run has spent it by the time that the router stops.
 	if g.router, err = router.New(cfg.Router); err != nil {
 		return nil, errors.Join(err, g.listener.Close())
 	}
@@ -102,17 +105,27 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 // URL returns where SQL is taken over HTTP.
 func (g *Gateway) URL() string { return g.network.URL(netx.Advertised(g.cfg.Listen, g.listener)) }
 
-// Run answers until ctx ends. It then finishes the statements under way.
+// Timeout returns the longest that a statement may take.
+func (g *Gateway) Timeout() time.Duration { return g.cfg.Timeout }
+
+// Run answers until ctx ends. It then fails its readiness, waits for the router's DrainDelay, and finishes the statements under way.
 // Each front serves another protocol beside HTTP, until its context ends.
 func (g *Gateway) Run(ctx context.Context, fronts ...func(context.Context) error) error {
 	defer g.closeDatabase()
 	group, ctx := errgroup.WithContext(ctx)
 	routing, stopRouting := context.WithCancel(context.WithoutCancel(ctx))
+	listening, stopListening := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopListening()
+	context.AfterFunc(ctx, func() {
+		g.draining.Store(true)
+		g.router.Drain()
+		time.AfterFunc(cmp.Or(g.cfg.Router.DrainDelay, router.DefaultDrainDelay), stopListening)
+	})
 	group.Go(func() error { return g.router.Run(routing) })
 	group.Go(func() error {
 		defer stopRouting()
 		defer g.toRouter.HTTP.CloseIdleConnections()
-		serving, ctx := errgroup.WithContext(ctx)
+		serving, ctx := errgroup.WithContext(listening)
 		serving.Go(func() error { return httpx.Serve(ctx, g.listener, g.handler(), g.cfg.Timeout) })
 		for _, serve := range fronts {
 			serving.Go(func() error { return serve(ctx) })

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/go-faster/jx"
+
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -24,6 +26,7 @@ type request struct {
 	TimeoutMS  uint32            `json:"timeout_ms"`
 }
 
+// reply is all of an answer but its rows.
 type reply struct {
 	Status       client.Outcome  `json:"status"`
 	Reason       string          `json:"reason,omitempty"`
@@ -38,7 +41,6 @@ type reply struct {
 	Boundary     *int64          `json:"boundary,omitempty"`
 	Columns      []string        `json:"columns,omitempty"`
 	Types        []string        `json:"types,omitempty"`
-	Rows         json.RawMessage `json:"rows,omitempty"`
 }
 
 func (g *Gateway) handler() http.Handler {
@@ -65,8 +67,32 @@ func (g *Gateway) serveSQL(w http.ResponseWriter, r *http.Request, grant *tenant
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), cmp.Or(time.Duration(asked.TimeoutMS)*time.Millisecond, g.cfg.Timeout))
 	defer cancel()
-	status, body := replyTo(g.Ask(ctx, s))
-	httpx.JSON(w, status, body)
+	answer := g.Ask(ctx, s)
+	if g.draining.Load() {
+		w.Header().Set("Connection", "close") // The client's next statement could cross the port's closing.
+	}
+	writeAnswer(w, answer)
+}
+
+// writeAnswer encodes rows as it sends them, since JSON can take six times their memory.
+func writeAnswer(w http.ResponseWriter, a Answer) {
+	if err := checkJSON(a.Columns, a.Rows); err != nil {
+		httpx.Error(w, http.StatusInternalServerError, err)
+		return
+	}
+	status, body := replyTo(a)
+	if a.Refusal != nil {
+		httpx.JSON(w, status, body)
+		return
+	}
+	head, _ := json.Marshal(body) // Strings and integers cannot fail.
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	e := jx.NewStreamingEncoder(w, 32<<10)
+	e.Raw(append(head[:len(head)-1], `,"rows":`...))
+	writeRows(e, a.Columns, a.Rows)
+	e.RawStr("}\n")
+	_ = e.Close() // It fails only when the client has gone.
 }
 
 // parameterOf returns the literal that is written as a JSON value is.
@@ -91,8 +117,6 @@ func replyTo(a Answer) (status int, r reply) {
 	if a.Refusal != nil {
 		status = cmp.Or(statuses[a.Refusal.Reason], http.StatusServiceUnavailable)
 		r = reply{Status: client.Refused, Reason: a.Refusal.Reason, Error: a.Refusal.Message, Missing: a.Refusal.Missing}
-	} else {
-		r.Rows = jsonRows(a.Columns, a.Rows)
 	}
 	for _, column := range a.Columns {
 		r.Columns = append(r.Columns, column.Name)

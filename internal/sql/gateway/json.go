@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,12 +20,29 @@ func isJSON(kind string) bool {
 		slices.Contains([]string{"BOOLEAN", "HUGEINT", "UHUGEINT", "BIGNUM", "FLOAT", "DOUBLE"}, kind)
 }
 
-func jsonRows(columns []duck.Column, rows [][]*string) []byte {
+func jsonColumns(columns []duck.Column) []bool {
 	bare := make([]bool, len(columns))
 	for i, column := range columns {
 		bare[i] = isJSON(column.Type)
 	}
-	var e jx.Encoder
+	return bare
+}
+
+// checkJSON finds any value that would spoil a reply, before its first byte is sent.
+func checkJSON(columns []duck.Column, rows [][]*string) error {
+	bare := jsonColumns(columns)
+	for _, row := range rows {
+		for i, value := range row {
+			if value != nil && bare[i] && !json.Valid([]byte(StrictJSON(*value))) {
+				return fmt.Errorf("column %.100q has a value that cannot be sent as JSON, so cast it to text", columns[i].Name)
+			}
+		}
+	}
+	return nil
+}
+
+func writeRows(e *jx.Encoder, columns []duck.Column, rows [][]*string) {
+	bare := jsonColumns(columns)
 	e.ArrStart()
 	for _, row := range rows {
 		e.ArrStart()
@@ -34,13 +53,12 @@ func jsonRows(columns []duck.Column, rows [][]*string) []byte {
 			case bare[i]:
 				e.RawStr(StrictJSON(*value))
 			default:
-				e.Str(*value)
+				e.StrEscape(*value)
 			}
 		}
 		e.ArrEnd()
 	}
 	e.ArrEnd()
-	return e.Bytes()
 }
 
 var stringOrWord = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|(?i:-?nan|-?inf(?:inity)?)`)

@@ -47,6 +47,11 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
+	return newSerialRig(t)
+}
+
+// newSerialRig is for a test that measures the whole process.
+func newSerialRig(t *testing.T) *rig {
 	c := clustertest.Start(t, clustertest.Options{Stores: 1})
 	r := &rig{t: t, cluster: c, dir: t.TempDir(), stop: map[string]func(){}}
 	stores, quiet := cluster.URLs(c.Manifest().Stores), slog.New(slog.DiscardHandler)

@@ -31,6 +31,7 @@ const (
 	duplicateStatement code = "42P05"
 	tooManyConnections code = "53300"
 	limitExceeded      code = "54000"
+	queryCanceled      code = "57014"
 	adminShutdown      code = "57P01"
 	systemError        code = "58000"
 )
@@ -38,7 +39,7 @@ const (
 // codes has those of refusals that are not systemError.
 var codes = map[string]code{
 	gateway.Unsupported: notSupported, gateway.Rejected: "42000", gateway.UnknownTable: "42P01", gateway.TooLarge: limitExceeded,
-	gateway.Timeout: "57014", gateway.Overloaded: "53000", gateway.OverQuota: "53000", gateway.Unauthorized: unauthorized,
+	gateway.Timeout: queryCanceled, gateway.Overloaded: "53000", gateway.OverQuota: "53000", gateway.Unauthorized: unauthorized,
 }
 
 // fault is an error for the client. Any other error means that the connection has broken.

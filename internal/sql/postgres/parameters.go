@@ -26,6 +26,9 @@ func (s *session) literal(t *catalog.Type, format int16, value []byte) (_ syntax
 	case t == nil || t.OID == 0:
 		return nil, errors.New("a binary value needs a type: add a cast, such as $1::BIGINT")
 	default:
+		if err := s.checkDigits(t, value); err != nil {
+			return nil, err
+		}
 		if value, err = s.recode(t, asBinary, asText, value); err != nil {
 			return nil, err
 		}
@@ -47,12 +50,15 @@ func (s *session) list(item *catalog.Type, text string) (syntax.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	values := make([]syntax.Node, len(items))
+	values, size := make([]syntax.Node, len(items)), 0
 	for i, text := range items {
 		if text == nil {
 			values[i] = syntax.Null()
 		} else if values[i], err = s.scalar(item, *text); err != nil {
 			return nil, err
+		}
+		if size += syntax.Size(values[i]); size > syntax.MaxSize {
+			return nil, syntax.ErrSize
 		}
 	}
 	list := syntax.Call("list_value", values...)

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,12 +16,15 @@ import (
 // A connection that has this much open may open no more.
 const mostPortals, mostPortalBytes = 1024, 64 << 20
 
+var errPortals = fail(limitExceeded, "this connection has %d results open, or %d MiB of them: read or close some", mostPortals, mostPortalBytes>>20)
+
 // portal is a statement with its values, and once it has run, the rows that have yet to be sent.
 type portal struct {
 	*statement
 	values  []syntax.Node
 	formats formats
-	bytes   int // of the values
+	bytes   int  // of the values
+	bound   bool // Its result may stay open, as a simple query's cannot.
 
 	asked   bool // The client has asked for its columns.
 	columns []duck.Column
@@ -55,10 +59,7 @@ func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 		delete(s.portals, "")
 	}
 	st, err := s.statement(message.PreparedStatement)
-	given, held := formats(message.ParameterFormatCodes), 0
-	for _, other := range s.portals {
-		held += other.bytes + other.answer.Bytes
-	}
+	given := formats(message.ParameterFormatCodes)
 	switch {
 	case err != nil:
 		return err
@@ -66,19 +67,27 @@ func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 		return fail(invalidValue, "the statement has %d parameters, and was given %d values in %d formats", len(st.parameters), len(message.Parameters), len(given))
 	case s.portals[message.DestinationPortal] != nil:
 		return fail(duplicatePortal, "portal %.100q already exists", message.DestinationPortal)
-	case (len(s.portals) >= mostPortals || held > mostPortalBytes) && (message.DestinationPortal != "" || !st.isLocal()):
-		return fail(limitExceeded, "this connection has %d results open, or %d MiB of them: read or close some", mostPortals, mostPortalBytes>>20)
+	case (len(s.portals) >= mostPortals || s.heldBeside(nil) > mostPortalBytes) && (message.DestinationPortal != "" || !st.isLocal()):
+		return errPortals
 	}
-	p := &portal{statement: st, formats: slices.Clone(message.ResultFormatCodes), bytes: len(message.DestinationPortal) + len(st.sql)}
+	// Reading the values and finding their types take many steps, which share one statement's time.
+	ctx, cancel := context.WithTimeout(ctx, s.server.gateway.Timeout())
+	defer cancel()
+	ctx, stop := s.withTimeout(ctx)
+	defer stop()
+	p := &portal{statement: st, bound: true, formats: slices.Clone(message.ResultFormatCodes), bytes: len(message.DestinationPortal) + len(st.sql)}
 	for i, sent := range message.Parameters {
+		if ctx.Err() != nil {
+			return fail(queryCanceled, "the statement was cancelled, or its parameters were not read within its timeout")
+		}
 		value, err := s.literal(st.parameters[i], given.of(i), sent)
+		if p.bytes += syntax.Size(value); p.bytes > syntax.MaxSize || errors.Is(err, syntax.ErrSize) {
+			return fail(limitExceeded, "%v", syntax.ErrSize)
+		}
 		if err != nil {
 			return fail(invalidText, "parameter $%d: %.300v", i+1, err)
 		}
 		p.values = append(p.values, value)
-		if p.bytes += syntax.Size(value); p.bytes > syntax.MaxSize {
-			return fail(limitExceeded, "%v", syntax.ErrSize)
-		}
 	}
 	if err := s.typeValues(ctx, p); err != nil {
 		return err
@@ -86,6 +95,16 @@ func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 	s.portals[message.DestinationPortal] = p
 	s.Send(&pgproto3.BindComplete{})
 	return nil
+}
+
+// heldBeside returns the bytes of the open portals other than p.
+func (s *session) heldBeside(p *portal) (bytes int) {
+	for _, other := range s.portals {
+		if other != p {
+			bytes += other.bytes + other.answer.Bytes
+		}
+	}
+	return bytes
 }
 
 func (s *session) portal(name string) (*portal, error) {
@@ -130,6 +149,9 @@ func (s *session) run(ctx context.Context, p *portal) (err error) {
 }
 
 func (s *session) runSelect(ctx context.Context, p *portal) (err error) {
+	if p.bound && s.heldBeside(p) > mostPortalBytes {
+		return errPortals
+	}
 	if err := s.checkBytes(ctx, p); err != nil {
 		return err
 	}

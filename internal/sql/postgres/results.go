@@ -3,6 +3,7 @@ package postgres
 // This file turns DuckDB's text of a value into PostgreSQL's, and that into binary if it is asked for.
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/go-faster/jx"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -49,15 +51,40 @@ func description(columns []duck.Column, f formats) pgproto3.BackendMessage {
 	return &pgproto3.RowDescription{Fields: fields}
 }
 
+// Rows are encoded in chunks of about chunkBytes, of which mostKeptBytes may wait to be sent.
+const chunkBytes, mostKeptBytes = 256 << 10, 32 << 20
+
 // sendRows encodes them all first, so that a value which cannot be sent leaves the client with none.
-func (s *session) sendRows(columns []duck.Column, f formats, rows [][]*string) (err error) {
+// That can take many times their memory, so those past mostKeptBytes are dropped, and encoded again as they are sent.
+func (s *session) sendRows(columns []duck.Column, f formats, rows [][]*string) error {
+	var kept [][]byte
+	size, rest := 0, rows
+	err := s.encodeRows(columns, f, rows, func(chunk []byte, count int) error {
+		if size < mostKeptBytes {
+			kept, rest = append(kept, slices.Clone(chunk)), rest[count:]
+			size += len(chunk)
+		}
+		return nil
+	})
+	for i := 0; i < len(kept) && err == nil; i++ {
+		err = s.write(kept[i])
+	}
+	if err != nil || len(rest) == 0 {
+		return err
+	}
+	return s.encodeRows(columns, f, rest, func(chunk []byte, _ int) error { return s.write(chunk) })
+}
+
+// encodeRows calls take with each chunk, which lasts until the next, and its count of rows.
+func (s *session) encodeRows(columns []duck.Column, f formats, rows [][]*string, take func(chunk []byte, count int) error) (err error) {
 	types, nested := make([]*catalog.Type, len(columns)), make([]bool, len(columns))
 	for i, column := range columns {
 		types[i], nested[i] = catalog.TypeOf(column.Type), split.IsNested(column.Type)
 	}
 	var encoded []byte
+	count := 0
 	message := pgproto3.DataRow{Values: make([][]byte, len(columns))}
-	for _, row := range rows {
+	for at, row := range rows {
 		for i, value := range row {
 			if value != nil && nested[i] {
 				value = new(gateway.StrictJSON(*value))
@@ -71,8 +98,14 @@ func (s *session) sendRows(columns []duck.Column, f formats, rows [][]*string) (
 		if encoded, err = message.Encode(encoded); err != nil {
 			return fail(limitExceeded, "%v", err)
 		}
+		if count++; len(encoded) >= chunkBytes || at == len(rows)-1 {
+			if err := take(encoded, count); err != nil {
+				return err
+			}
+			encoded, count = encoded[:0], 0
+		}
 	}
-	return s.write(encoded)
+	return nil
 }
 
 // errZeroByte is for the text format, whose values libpq's users read as C strings.
@@ -118,22 +151,33 @@ func textOf(t *catalog.Type, value string) (string, error) {
 var inQuotes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 func arrayOf(item *catalog.Type, list string) (string, error) {
-	var values []json.RawMessage
-	err := json.Unmarshal([]byte(list), &values)
-	texts := make([]string, len(values))
-	for i := 0; i < len(values) && err == nil; i++ {
-		switch text := string(values[i]); {
-		case text == "null":
-			texts[i] = "NULL"
-		case item.OID == pgtype.NumericOID && strings.ContainsAny(text, "eE"):
-			texts[i], _ = numberAs(item, text) // DuckDB's JSON has 1e-7, which pgtype cannot read.
-		case text[0] != '"':
-			texts[i], err = textOf(item, text)
-		default:
-			_ = json.Unmarshal(values[i], &text) // It was decoded as part of the list.
-			text, err = textOf(item, text)
-			texts[i] = `"` + inQuotes.Replace(text) + `"`
+	var items strings.Builder
+	err := jx.DecodeStr(list).Arr(func(d *jx.Decoder) error {
+		value, err := d.Raw()
+		if err != nil {
+			return err
 		}
+		text, err := itemOf(item, bytes.TrimSpace(value))
+		items.WriteString(text)
+		items.WriteByte(',')
+		return err
+	})
+	return "{" + strings.TrimSuffix(items.String(), ",") + "}", err
+}
+
+// itemOf writes a JSON value as an item of an array.
+func itemOf(item *catalog.Type, value []byte) (string, error) {
+	switch text := string(value); {
+	case text == "null":
+		return "NULL", nil
+	case item.OID == pgtype.NumericOID && strings.ContainsAny(text, "eE"):
+		text, _ = numberAs(item, text) // DuckDB's JSON has 1e-7, which pgtype cannot read.
+		return text, nil
+	case text[0] != '"':
+		return textOf(item, text)
 	}
-	return "{" + strings.Join(texts, ",") + "}", err
+	var text string
+	_ = json.Unmarshal(value, &text) // It was decoded as part of the list.
+	text, err := textOf(item, text)
+	return `"` + inQuotes.Replace(text) + `"`, err
 }

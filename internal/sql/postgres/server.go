@@ -41,8 +41,12 @@ func Listen(g *gateway.Gateway, addr string, maxClientConnections int) (*Server,
 // Addr returns the host:port at which clients reach it.
 func (s *Server) Addr() string { return netx.Advertised(s.listen, s.listener) }
 
-// Serve is a front for [gateway.Gateway.Run]. Once ctx ends, it closes each connection as it falls idle.
+// Serve is a front for [gateway.Gateway.Run]. Once ctx ends, it closes each connection as it falls idle,
+// and the rest when the time for one statement has passed.
 func (s *Server) Serve(ctx context.Context) error {
+	finishing, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	context.AfterFunc(ctx, func() { time.AfterFunc(s.gateway.Timeout(), giveUp) })
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	listener := httpx.Hold(s.listener)
@@ -50,7 +54,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	for {
 		switch conn, err := listener.Accept(); {
 		case err == nil:
-			sessions.Go(func() { s.serve(ctx, conn) })
+			sessions.Go(func() { s.serve(ctx, finishing, conn) })
 		case ctx.Err() != nil:
 			return nil
 		default: // Such as a lack of descriptors, which passes.
@@ -60,7 +64,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	}
 }
 
-func (s *Server) serve(ctx context.Context, conn net.Conn) {
+func (s *Server) serve(ctx, finishing context.Context, conn net.Conn) {
 	c := &session{server: s, wire: newWire(conn), status: idle, codecs: pgtype.NewMap(), statements: map[string]*statement{}, portals: map[string]*portal{}}
 	defer c.close()
 	defer c.leave()
@@ -72,7 +76,7 @@ func (s *Server) serve(ctx context.Context, conn net.Conn) {
 	}()
 	err := c.start(ctx)
 	for err == nil {
-		err = c.next(ctx)
+		err = c.next(ctx, finishing)
 	}
 	if last, ok := errors.AsType[*fault](err); ok {
 		c.Send(last.response("FATAL"))

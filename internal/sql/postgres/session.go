@@ -37,6 +37,8 @@ type session struct {
 	portals    map[string]*portal
 	// skipping is set from an error in an extended query until its Sync.
 	skipping bool
+	// busy is set from any message until ReadyForQuery. A driver's statement is several messages.
+	busy bool
 }
 
 func (s *session) close() {
@@ -45,16 +47,20 @@ func (s *session) close() {
 }
 
 // next serves one message. Its error ends the connection.
-func (s *session) next(ctx context.Context) error {
+// A statement may begin until ctx ends, and go on until finishing does.
+func (s *session) next(ctx, finishing context.Context) error {
+	if s.busy {
+		ctx = finishing
+	}
 	message, err := s.receive(ctx, s.Receive)
 	if err != nil {
 		return err
 	}
+	s.busy = true
 	if s.grant.Ended() {
 		return fail(unauthorized, "the token has expired, or the gateway no longer has its key: connect again with a new one")
 	}
-	// A gateway that is stopping finishes the statements under way.
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, cancel := context.WithCancel(finishing)
 	defer cancel()
 	s.running.Store(&cancel)
 
@@ -111,6 +117,7 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 }
 
 func (s *session) ready() error {
+	s.busy = false
 	if s.status == idle {
 		s.settings.end(true) // With no BEGIN, statements that are sent together are one transaction.
 		clear(s.portals)
@@ -120,18 +127,20 @@ func (s *session) ready() error {
 	return s.flush()
 }
 
+// withTimeout applies the connection's statement_timeout, if it has one.
+func (s *session) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if timeout, _ := parseTimeout(s.settings.now[statementTimeout]); timeout > 0 { // It was checked as it was set.
+		return context.WithTimeout(ctx, timeout)
+	}
+	return context.WithCancel(ctx)
+}
+
 // ask calls one of the gateway's methods, with this connection's settings.
 func (s *session) ask(ctx context.Context, method func(context.Context, gateway.Statement) gateway.Answer, sql string, values []syntax.Node) (gateway.Answer, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := s.withTimeout(ctx)
 	defer cancel()
 	defer s.watch(cancel)()
-	// These were checked as they were set.
-	least, _ := strconv.ParseUint(s.settings.now[minVersion], 10, 64)
-	if timeout, _ := parseTimeout(s.settings.now[statementTimeout]); timeout > 0 {
-		var stop context.CancelFunc
-		ctx, stop = context.WithTimeout(ctx, timeout)
-		defer stop()
-	}
+	least, _ := strconv.ParseUint(s.settings.now[minVersion], 10, 64) // It was checked as it was set.
 	answer := method(ctx, gateway.Statement{
 		SQL: sql, Parameters: values, Zone: s.settings.now[timeZone], MinVersion: max(least, s.version), Grant: s.grant, Settings: s.settings.now,
 	})

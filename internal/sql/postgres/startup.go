@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 )
 
 // startupTimeout is how long a client has to be admitted.
@@ -111,6 +112,9 @@ func (s *session) admit(ctx context.Context) error {
 	grant, err := g.Admit(secure, token)
 	if err != nil {
 		return fail(invalidPassword, "%v", err)
+	}
+	if !httpx.AdmitLasting() {
+		return fail(tooManyConnections, "the gateway has all the connections that its limit of open files allows")
 	}
 	if clients := &s.server.clients; !clients.Take(grant.Client) {
 		return fail(tooManyConnections, "this client has %d connections, which is all that --max-client-connections allows", clients.Most)

@@ -35,12 +35,12 @@ func newWire(conn net.Conn) wire {
 // receive returns a message that lasts until the next.
 func (w *wire) receive(ctx context.Context, read func() (pgproto3.FrontendMessage, error)) (message pgproto3.FrontendMessage, err error) {
 	conn := w.conn
-	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })()
+	stop := context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Now()) })
 	if ctx.Err() == nil {
 		message, err = read()
 	}
 	switch {
-	case ctx.Err() != nil:
+	case !stop() || ctx.Err() != nil:
 		return nil, fail(adminShutdown, "the gateway is stopping")
 	case err != nil:
 		return nil, fail(protocolViolation, "%v", err)
