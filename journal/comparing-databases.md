@@ -10,7 +10,7 @@ Raft keeps the members' logs alike, and assumes that alike logs make alike datab
 | Compare revisions at equal raft indexes | Under load, members are seldom at the same index. |
 | **Check that another's quorum read lies between two of one's own** | Chosen. It needs no index and no clock, and a skipped write to any key shows in the revision. |
 
-A difference counts only if it shows twice in a row. A member gives up its data only when a quorum differs from it, since one that differs may be the damaged one.
+A difference counts only if it shows twice in a row. A member gives up its data only when a quorum that is itself alike differs from it, since any others may be the damaged ones.
 Until then neither of the two serves or sends its database. A dispute does not end when the other falls silent, or the damaged member could fill a third and outvote the sound one.
 So if the third needs a whole database, only the operator can settle it.
 

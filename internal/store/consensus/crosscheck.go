@@ -34,13 +34,19 @@ const (
 
 var errForked = errors.New("this member's database has parted from the store's")
 
+type stampReply struct {
+	changelog.Stamp
+	Backed bool `json:"backed,omitempty"` // See [findings.backed].
+}
+
 func (m *Member) serveStamp(w http.ResponseWriter, r *http.Request) {
 	stamp, err := changelog.Open(m.unguarded.client(), m.cfg.Identity).Stamp(r.Context())
 	if err != nil {
 		httpx.Error(w, http.StatusServiceUnavailable, err)
 		return
 	}
-	httpx.JSON(w, http.StatusOK, stamp)
+	e := m.running()
+	httpx.JSON(w, http.StatusOK, stampReply{stamp, e != nil && e.backed.Load()})
 }
 
 // crossCheck keeps the engine's trust up to date until it stops, or the database is found to have forked.
@@ -66,7 +72,9 @@ func (m *Member) crossCheck(e *engine) error {
 				known.note(name, unanswered)
 			}
 		}
-		verdict := known.judge(slices.Collect(maps.Keys(peers)))
+		others := slices.Collect(maps.Keys(peers))
+		verdict := known.judge(others)
+		e.backed.Store(known.backed(others))
 		if err := m.setTrust(e, verdict, slices.Sorted(maps.Keys(known.against))); err != nil {
 			return err
 		}
@@ -81,7 +89,7 @@ func (m *Member) crossCheck(e *engine) error {
 			busy[name], asked[name] = true, time.Now()
 			asking.Go(func() {
 				found, err := m.compareWith(ctx, e, name, url)
-				if found == differs { // A fork lasts, and much hangs on this.
+				if found == differs || found == outvotes { // A fork lasts, and much hangs on this.
 					found, err = m.compareWith(ctx, e, name, url)
 				}
 				select {
@@ -113,7 +121,7 @@ func (m *Member) setTrust(e *engine, verdict trust, against []string) error {
 	}
 	var why string
 	if verdict == disputed {
-		why = fmt.Sprintf("this member's database differs from that of %s, so one of them is damaged. Start the other members, which will show which", strings.Join(against, ", "))
+		why = fmt.Sprintf("this member's database differs from that of %s, so one of them is damaged. Start the other members, on this build, and they will show which", strings.Join(against, ", "))
 	}
 	m.setTrouble(diverged, why)
 	return nil
@@ -127,7 +135,7 @@ func (m *Member) compareWith(ctx context.Context, e *engine, name, url string) (
 	if err != nil {
 		return unanswered, err
 	}
-	var theirs changelog.Stamp
+	var theirs stampReply
 	refusal := call(ctx, m.clientOf(name), url+stampPath, nil, &theirs)
 	if refusal != nil && !errors.Is(refusal, errUnknownCall) {
 		return unanswered, refusal
@@ -144,8 +152,10 @@ func (m *Member) compareWith(ctx context.Context, e *engine, name, url string) (
 		return cannotSay, nil
 	case theirs.Cluster != after.Cluster:
 		return unanswered, fmt.Errorf("%s is of another store or epoch", url)
-	case before.MayPrecede(theirs) && theirs.MayPrecede(after):
+	case before.MayPrecede(theirs.Stamp) && theirs.MayPrecede(after):
 		return agrees, nil
+	case theirs.Backed:
+		return outvotes, nil
 	}
 	return differs, nil
 }

@@ -28,11 +28,13 @@ func skipEntries(n uint64) func(*bbolt.Tx) error {
 	}
 }
 
-func flipHead(tx *bbolt.Tx) error {
+func flipHead(tx *bbolt.Tx) error { return setHeadVersion(tx, "1") }
+
+func setHeadVersion(tx *bbolt.Tx, digit string) error {
 	keys := tx.Bucket(schema.Key.Name()).Cursor()
 	for revision, record := keys.Last(); revision != nil; revision, record = keys.Prev() {
 		if bytes.Contains(record, []byte("/head")) {
-			return keys.Bucket().Put(revision, bytes.Replace(record, []byte(`"version":0`), []byte(`"version":1`), 1))
+			return keys.Bucket().Put(revision, bytes.Replace(record, []byte(`"version":0`), []byte(`"version":`+digit), 1))
 		}
 	}
 	return errors.New("the database has no head")
@@ -122,4 +124,18 @@ func TestTwoMembersThatDifferServeNothingAndRefillNobody(t *testing.T) {
 	s.wipe(bad)
 	s.start(s.all()...)
 	s.hasEverything(s.all()...)
+}
+
+func TestMembersThatAgreeWithNobodyOutvoteNobody(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.stop(s.all()...)
+	s.damage(1, flipHead)
+	s.damage(2, func(tx *bbolt.Tx) error { return setHeadVersion(tx, "2") })
+	s.start(s.all()...)
+	s.says(0, "differs from that of store-1, store-2")
+	s.refuses(s.all()...)
+	if _, err := os.Stat(s.configs[0].Dir + "/etcd.set-aside"); err == nil {
+		t.Error("the one sound member gave up its data")
+	}
 }

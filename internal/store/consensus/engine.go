@@ -58,6 +58,7 @@ type engine struct {
 	database cindex.ConsistentIndexer // Says how many entries the database has applied.
 	loaded   time.Time
 	trust    atomic.Int32 // A [trust].
+	backed   atomic.Bool  // See [findings.backed].
 
 	disk       fitness.Stopwatch // See [engine.timeDisk].
 	passedOver passedOver

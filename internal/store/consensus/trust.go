@@ -15,6 +15,7 @@ const (
 	cannotSay          // It is of a build that does not compare.
 	agrees
 	differs
+	outvotes // It differs, and a quorum is like it.
 )
 
 // trust is what a member concludes from its findings.
@@ -24,7 +25,7 @@ const (
 	unchecked trust = iota // No member has been compared since etcd started.
 	trusted
 	disputed // One differs, and too few answer to show which of the two is wrong.
-	forked   // A quorum differs.
+	forked   // A quorum differs, and is alike.
 )
 
 // findings are those of one run of etcd.
@@ -42,7 +43,7 @@ func newFindings() *findings {
 func (f *findings) note(name string, found finding) {
 	f.last[name] = found
 	f.compared = f.compared || found != unanswered
-	if found == differs {
+	if found == differs || found == outvotes {
 		f.against[name] = true
 	}
 	if found == agrees {
@@ -50,20 +51,29 @@ func (f *findings) note(name string, found finding) {
 	}
 }
 
+// count returns how many of the others were last found so.
+func (f *findings) count(others []string, found finding) (n int) {
+	for _, name := range others {
+		if f.last[name] == found {
+			n++
+		}
+	}
+	return n
+}
+
+// backed reports whether a quorum is like this member, itself included.
+func (f *findings) backed(others []string) bool {
+	return f.count(others, agrees)+1 >= quorum(len(others)+1)
+}
+
 // judge gives the trust of a member that has these others.
 func (f *findings) judge(others []string) trust {
 	maps.DeleteFunc(f.against, func(name string, _ bool) bool { return !slices.Contains(others, name) })
-	enough, alike := quorum(len(others)+1), 1
-	for _, name := range others {
-		if f.last[name] == agrees {
-			alike++
-		}
-	}
 	switch {
-	case alike >= enough:
+	case f.backed(others):
 		clear(f.against)
 		return trusted
-	case len(f.against) >= enough:
+	case len(f.against) >= quorum(len(others)+1) && f.count(others, outvotes) > 0: // Or they may be the damaged ones.
 		return forked
 	case len(f.against) > 0:
 		return disputed
