@@ -3,6 +3,7 @@ package member_test
 import (
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/internal/store/consensus/membertest"
@@ -21,4 +22,14 @@ func TestMembersCutOffFromAnExternalEtcdHoldUpNoChange(t *testing.T) {
 	s.must(others[1].Heal())
 	s.add()
 	s.hasEverything()
+}
+
+func TestARestoreRefusesWhileMembersServeThoughNoRouterNamesThem(t *testing.T) {
+	etcd := membertest.PlainEtcd(t, 1)
+	s := newScene(t, clustertest.Options{StoreFlags: []string{"--etcd=" + etcd[0].URL}})
+	file := s.backup()
+	_, others := s.leader()
+	kill(append(s.Nodes(cluster.Router), others[0])...)
+	s.add(others[1])
+	s.fails("the store still has a quorum", "restore", file, "--dir", others[0].Dir, "--name", others[0].Name, s.above())
 }

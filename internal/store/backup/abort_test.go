@@ -29,6 +29,7 @@ func (w *failsMidway) Write(p []byte) (int, error) {
 
 func TestABackupThatIsCutShortDoesNotEndAsAWholeReply(t *testing.T) {
 	handler := Handler(Source{
+		Members:  func() []string { return nil },
 		Identity: "store", Routers: func() []string { return nil },
 		Head:   func(context.Context) (*placement.Snapshot, error) { return sample(t), nil },
 		NextID: func(context.Context) (uint64, error) { return 2, nil },

@@ -37,6 +37,7 @@ type Header struct {
 	NextID   uint64    `json:"next_id,string"` // Above every segment id issued by then.
 	Taken    time.Time `json:"taken"`
 	Routers  []string  `json:"routers,omitempty"` // URLs, for a restore to compare with.
+	Members  []string  `json:"members,omitempty"` // URLs, for a restore to see that they have stopped.
 }
 
 // Backup is the whole store at one version, without its log.
@@ -100,6 +101,7 @@ type Source struct {
 	Head    func(context.Context) (*placement.Snapshot, error)
 	NextID  func(context.Context) (uint64, error)
 	Routers func() []string
+	Members func() []string
 }
 
 // Handler streams a backup, or replies 503 without a quorum.
@@ -110,7 +112,7 @@ func Handler(s Source) http.Handler {
 		defer cancel()
 		var err error
 		if b.Snapshot, err = s.Head(ctx); err == nil {
-			b.Version = b.Snapshot.Version()
+			b.Version, b.Members = b.Snapshot.Version(), s.Members()
 			b.NextID, err = s.NextID(ctx)
 		}
 		if err != nil {

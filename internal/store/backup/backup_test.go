@@ -49,6 +49,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 func TestFailedBackupLeavesTheEarlierOne(t *testing.T) {
 	var trouble error
 	member := httptest.NewServer(Handler(Source{
+		Members:  func() []string { return nil },
 		Identity: "store", Routers: func() []string { return nil },
 		Head:   func(context.Context) (*placement.Snapshot, error) { return sample(t), trouble },
 		NextID: func(context.Context) (uint64, error) { return 2, nil },

@@ -34,9 +34,10 @@ func logLoss(member string, head, kept uint64) loss {
 }
 
 // checkNamed fails unless the operator has repeated the highest version lost, so that no change is given up unseen.
-func checkNamed(discard, kept uint64, losses ...loss) error {
+// With orLater, a later one will do.
+func checkNamed(discard uint64, orLater bool, kept uint64, losses ...loss) error {
 	highest := slices.MaxFunc(losses, func(a, b loss) int { return cmp.Compare(a.version, b.version) }).version
-	if highest == 0 || discard == highest {
+	if highest == 0 || discard == highest || orLater && discard > highest {
 		return nil
 	}
 	var said []string

@@ -106,7 +106,7 @@ func TestUnderTLSOnlyAMemberThatRejectsTheCertificateStopsARestore(t *testing.T)
 		var router nodeStatus
 		router.Feed.Members = []struct{ URL string }{{node.URL}}
 		r := &Report{Unasked: map[string]string{}}
-		err := r.checkIdle(t.Context(), node.Client(), "store", []nodeStatus{router}, false)
+		err := r.checkIdle(t.Context(), node.Client(), Header{Identity: "store"}, []nodeStatus{router}, false)
 		if r.Unasked[node.URL] == "" {
 			t.Errorf("the member is not named: %+v", r)
 		}
@@ -171,6 +171,23 @@ func TestARestorePassesOverADeadRouterBehindAProxy(t *testing.T) {
 		o.Routers = append(o.Routers, full)
 		if _, _, err := restoreIn(t, t.TempDir(), backup, o); err == nil || !strings.Contains(err.Error(), full) {
 			t.Errorf("beside another that is not named: %v", err)
+		}
+	}
+}
+
+// The member names the last version of an external etcd's log, which the command cannot see.
+func TestARepeatMayDiscardALaterVersionThanARouterHas(t *testing.T) {
+	backup, dir := backedUp(), t.TempDir()
+	served := backup.Version() + 1
+	restarted := altered(t, backup.router(t), map[string]http.HandlerFunc{
+		feedwire.StatusPath: says(`{"identity":"store","feed":{"Floor":%d,"SavedVersion":%d}}`, served, backup.Version()),
+	})
+	for i, run := range []struct {
+		discard uint64
+		taken   bool
+	}{{served + 1, false}, {served, true}, {served - 1, false}, {served + 1, true}} {
+		if _, _, err := restoreIn(t, dir, backup, Options{Routers: []string{restarted}, Discard: run.discard}); (err == nil) != run.taken {
+			t.Errorf("run %d, with --discard %d beside version %d: %v", i, run.discard, served, err)
 		}
 	}
 }

@@ -100,7 +100,7 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		r.Unasked[at.LogDir()] = o.ownUnread.Error()
 	}
 	routers, refused := r.askRouters(ctx, c, from.Identity, slices.Concat(from.Routers, o.Routers, routersKnownIn(at.Dir())))
-	refusal := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Identity, routers, o.Overrule))
+	refusal := cmp.Or(at.CheckIdle(ctx, o.Network), r.checkIdle(ctx, c, from.Header, routers, o.Overrule))
 	if refusal != nil && !o.DryRun {
 		return nil, refusal
 	}
@@ -165,7 +165,10 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	refusal = cmp.Or(refusal, checkAbove(o.Above, inSight))
 	if !o.NoRollForward {
 		routers = slices.DeleteFunc(routers, func(s nodeStatus) bool { return slices.Contains(seen.strangers, s.URL) })
-		refusal = cmp.Or(refusal, checkNamed(o.Discard, past.head, routersLoss(routers, past), logLoss(at.Name, o.ownHead, past.head)))
+		// After a first run, the member may have named the end of an external etcd's log, which is out of sight here.
+		_, repeated := at.OwnSeed()
+		unseenLog := repeated && !o.logsCompared && o.ownHead == 0
+		refusal = cmp.Or(refusal, checkNamed(o.Discard, unseenLog, past.head, routersLoss(routers, past), logLoss(at.Name, o.ownHead, past.head)))
 	}
 	var firstID uint64
 	r.Using, r.Issued = snapshot.Version(), max(inSight, o.Above)

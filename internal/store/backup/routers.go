@@ -202,19 +202,19 @@ func turnsAway(err error) bool {
 	return unverified || op != nil && op.Op == "remote error" && strings.Contains(op.Err.Error(), "certificate")
 }
 
-// checkIdle fails if a member that the routers know of is serving, or turns the command away. An empty
+// checkIdle fails if a member that the backup or a router knows of is serving, or turns the command away. An empty
 // folder knows of none, and the changes that it took from now on would be lost unnamed.
 //
 // Any other failure is only named. Routers may reach members through a proxy, which answers in its own way for those that are stopped.
-func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string, routers []nodeStatus, overruled bool) error {
-	var members []string
+func (r *Report) checkIdle(ctx context.Context, c *http.Client, store Header, routers []nodeStatus, overruled bool) error {
+	members := slices.Clone(store.Members)
 	for _, router := range routers {
 		for _, m := range router.Feed.Members {
 			members = append(members, m.URL)
 		}
 	}
 	var serving atomic.Int64
-	_, refused := (&Report{Unasked: map[string]string{}}).askAll(ctx, c, identity, members, getStatus, func(s nodeStatus) error {
+	_, refused := (&Report{Unasked: map[string]string{}}).askAll(ctx, c, store.Identity, members, getStatus, func(s nodeStatus) error {
 		if s.Ready {
 			serving.Add(1)
 		}
@@ -228,7 +228,7 @@ func (r *Report) checkIdle(ctx context.Context, c *http.Client, identity string,
 	}
 	for _, url := range slices.Sorted(maps.Keys(refused)) {
 		if turnsAway(refused[url]) && !overruled {
-			return fmt.Errorf("the member that routers reach at %s may be serving, but cannot be asked: %w. Stop it. "+
+			return fmt.Errorf("the member at %s may be serving, but cannot be asked: %w. Stop it. "+
 				"If it is stopped and something else has its address, give --overrule", url, refused[url])
 		}
 	}
