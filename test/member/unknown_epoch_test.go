@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
+	"strconv"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/store/consensus"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // restoreTwice leaves two members serving a restore whose operator forgot an earlier one, whose
@@ -118,12 +120,13 @@ func TestARestoreAdvisesNoVersionFromBeforeTheLogThatItSetsAside(t *testing.T) {
 	s.must(s.WaitVersion(s.patient(), first.Epoch))
 	kill(append(s.Nodes(cluster.Router), member)...)
 
-	for _, flags := range [][]string{nil, {old}} {
-		_, refusal := s.tidemark(append([]string{"restore", file, "--dir", member.Dir}, flags...)...)
-		_, advice, _ := strings.Cut(fmt.Sprint(refusal), "give --above ")
-		var advised uint64
-		if _, err := fmt.Sscanf(advice, "%d", &advised); err != nil || advised < first.Epoch {
-			t.Errorf("with %v, beside a log from version %d: %v", flags, first.Epoch, refusal)
-		}
+	// A join names the log's last version.
+	_, refusal := s.tidemark("restore", "--dry-run", "--join", fmt.Sprint(consensus.EpochLimit-1), "--dir", member.Dir)
+	last := discardAdvice(fmt.Sprint(refusal))[1]
+	if testkit.Must(strconv.ParseUint(last, 10, 64)) < first.Epoch {
+		t.Fatalf("a log from version %d ends at %s", first.Epoch, last)
 	}
+	advice := "give --above " + last
+	s.fails(advice, "restore", file, "--dir", member.Dir)
+	s.fails(advice, "restore", file, "--dir", member.Dir, old)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -44,6 +45,14 @@ func LeaveOnlyATerm(dir string, id, cluster, term uint64) {
 	testkit.Check(errors.Join(os.RemoveAll(dir), createRaftLog(dir, id, cluster)))
 	log := testkit.Must(openRaftLog(dir))
 	testkit.Check(errors.Join(log.advance(term, 0), log.close()))
+}
+
+// LogOwnRemoval ends a stopped member's log with its own removal. A member that is really removed may miss that entry.
+func LogOwnRemoval(dir string) {
+	log := testkit.Must(openRaftLog(filepath.Join(dir, etcdDir)))
+	change := testkit.Must(proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &log.ID}))
+	entry := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &log.LastTerm, Index: new(log.LastIndex + 1), Data: change}
+	testkit.Check(errors.Join(log.wal.Save(&raftpb.HardState{Term: &log.Term, Commit: &log.commit}, []*raftpb.Entry{entry}), log.close()))
 }
 
 // Term is raft's, or zero while etcd is stopped.

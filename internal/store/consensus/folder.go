@@ -61,6 +61,8 @@ type seedRecord struct {
 	FirstID uint64 `json:"first_id"`
 	// Founders, if any, are the members that start the epoch. See founders.go.
 	Founders []string `json:"founders,omitempty"`
+	// Uncompared are the founders that were silent during a recovery, and whose logs were not given up.
+	Uncompared []string `json:"uncompared,omitempty"`
 	// Discard is the last version of a log in an external etcd that the operator has given up.
 	Discard uint64 `json:"discard,omitempty"`
 	SeedSource

@@ -24,5 +24,5 @@ func holdReaders(lg *zap.Logger, released <-chan struct{}) *zap.Logger {
 		}
 		return nil
 	})
-	return zap.New(zapcore.NewTee(lg.Core(), hold))
+	return lg.WithOptions(zap.WrapCore(func(core zapcore.Core) zapcore.Core { return zapcore.NewTee(core, hold) }))
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -55,16 +56,76 @@ func TestARestoreGivesUpItsOwnMembersLaterLogOnlyByName(t *testing.T) {
 }
 
 func TestADamagedDatabaseIsNamedAndBarsNoRestore(t *testing.T) {
-	t.Parallel()
-	s := newStore(t, 1)
-	commitAndStop(s, genesis, genesis.add(1, "first"))
-	path := s.configs[0].Dir + "/etcd/member/snap/db"
-	data := testkit.Must(os.ReadFile(path))
-	copy(data[2*os.Getpagesize():], bytes.Repeat([]byte{0xAB}, len(data)))
-	testkit.Check(os.WriteFile(path, data, 0o600))
-	if r, err := s.restoreEmpty(backup.Options{}); err != nil || !strings.Contains(fmt.Sprint(r.Unasked), "damaged") {
-		t.Errorf("got %+v, %v", r, err)
+	const head = "/tidemark/" + membertest.Identity + "/head"
+	replace := func(old, with string) func([]byte) []byte {
+		return func(data []byte) []byte { return bytes.ReplaceAll(data, []byte(old), []byte(with)) }
 	}
+	for name, damage := range map[string]func([]byte) []byte{
+		"its pages are overwritten": func(data []byte) []byte {
+			copy(data[2*os.Getpagesize():], bytes.Repeat([]byte{0xAB}, len(data)))
+			return data
+		},
+		"its members are garbled":  replace(`"peerURLs":`, `"peerURLs";`),
+		"etcd exits over a record": replace(string(rune(len(head)))+head, "\xff"+head),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStore(t, 1)
+			commitAndStop(s, genesis, genesis.add(1, "first"))
+			path := s.configs[0].Dir + "/etcd/member/snap/db"
+			testkit.Check(os.WriteFile(path, damage(testkit.Must(os.ReadFile(path))), 0o600))
+			if r, err := s.restoreEmpty(backup.Options{}); err != nil || !strings.Contains(fmt.Sprint(r.Unasked), "the log is damaged") {
+				t.Errorf("got %+v, %v", r, err)
+			}
+		})
+	}
+}
+
+func TestARestoreInARemovedMembersFolderSaysWhatToDo(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.stop(s.all()...)
+	consensus.LogOwnRemoval(s.configs[0].Dir)
+	if _, err := s.restoreEmpty(backup.Options{}); err == nil || !strings.Contains(err.Error(), "has been removed") || !strings.Contains(err.Error(), "rename") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// loseOneAndDamageAnother stops a store in which store-0 lacks a write, store-1 has it in a damaged raft log, and store-2 is empty.
+func loseOneAndDamageAnother(t *testing.T) *store {
+	s := newStore(t, 3)
+	s.stop(0)
+	s.write(1)
+	s.stop(1, 2)
+	s.wipe(2)
+	path := testkit.Must(filepath.Glob(s.configs[1].Dir + "/etcd/member/wal/*.wal"))[0]
+	testkit.Check(os.WriteFile(path, bytes.Replace(testkit.Must(os.ReadFile(path)), []byte("/head"), []byte(".head"), 1), 0o600))
+	return s
+}
+
+func TestARecoveryGivesUpADamagedLogOnlyByName(t *testing.T) {
+	t.Parallel()
+	s := loseOneAndDamageAnother(t)
+	s.start(1)
+	s.says(1, "cannot reach")
+	if _, err := s.recover(0, backup.Options{Lost: []string{"store-2"}, Founders: []string{"store-1"}}); err == nil || !strings.Contains(err.Error(), "log of store-1 is damaged") {
+		t.Fatalf("got %v", err)
+	}
+	testkit.Must(s.recover(0, backup.Options{Lost: []string{"store-1", "store-2"}}))
+	s.start(0)
+	membertest.WaitReady(t, s.members[0])
+}
+
+func TestAFounderWhoseLogTurnsOutDamagedHoldsBackARecovery(t *testing.T) {
+	t.Parallel()
+	s := loseOneAndDamageAnother(t)
+	testkit.Must(s.recover(0, backup.Options{Lost: []string{"store-2"}, Founders: []string{"store-1"}}))
+	s.start(0, 1)
+	s.says(0, "log of store-1 is damaged")
+	s.stop(1)
+	s.wipe(1)
+	s.start(1)
+	membertest.WaitReady(t, s.members[0])
 }
 
 func TestARecoveryGivesUpWhatARouterCannotHandOverOnlyByName(t *testing.T) {

@@ -30,11 +30,13 @@ type Offline struct {
 	folder *folder
 	how    founding
 
-	overruled bool
+	overruled  bool
+	uncompared []string // For [seedRecord.Uncompared].
 
 	othersSeeds   []EarlierSeed
 	othersWaiting []string
 	othersSilent  []string
+	othersDamaged []string
 	othersBegun   uint64
 }
 
@@ -100,7 +102,7 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 	}
 	others := filter(all, func(r report) bool { return r.Name != o.Name })
 	o.Unasked, o.othersSeeds = map[string]string{}, seedsOf(others, peers)
-	o.othersWaiting, o.othersSilent = nil, nil
+	o.othersWaiting, o.othersSilent, o.othersDamaged = nil, nil, nil
 	for _, r := range others {
 		if r.withheld && !o.overruled {
 			return nil, fmt.Errorf("%s may be up and know more, but does not say (%s). Under TLS, give a member's own --tls-dir. "+
@@ -112,6 +114,10 @@ func (o *Offline) others(ctx context.Context, network *netx.Network) ([]report, 
 		}
 		if r.State == waiting {
 			o.othersWaiting = append(o.othersWaiting, r.Name)
+		}
+		if r.State == waiting && r.Damaged {
+			o.Unasked[peers[r.Name]] = fmt.Sprintf("member %s: %v", r.Name, ErrDamaged)
+			o.othersDamaged = append(o.othersDamaged, r.Name)
 		}
 		if last, _ := r.lastLog(); !last.Log.blank() {
 			o.othersBegun = max(o.othersBegun, last.Epoch)
@@ -174,18 +180,30 @@ func (o *Offline) CheckBest(ctx context.Context, network *netx.Network) error {
 	return nil
 }
 
-// CheckLost fails if a member was silent when last asked, and is not among those that the operator says are lost.
+// CheckLost fails if a member was silent or had a damaged log when last asked, and is not among those that the operator says are lost.
 // It may be only stopped or cut off, with the one copy of an acknowledged change.
 //
-// A founder may be silent too. The epoch cannot begin without it, and it holds that back if its log is longer.
+// A founder may be silent too. The epoch cannot begin without it, and it holds that back if its log is longer or damaged.
 func (o *Offline) CheckLost(lost, founders []string) error {
-	silent := slices.DeleteFunc(slices.Clone(o.othersSilent), func(name string) bool { return slices.Contains(lost, name) || slices.Contains(founders, name) })
-	if len(silent) == 0 || o.overruled {
+	if o.overruled {
+		return nil
+	}
+	if damaged := except(o.othersDamaged, lost); len(damaged) > 0 {
+		return fmt.Errorf("the log of %s is damaged, and may have had acknowledged changes that this disk lacks. "+
+			"Name in --routers each router that may have them. To give up the rest, add that member to --lost", strings.Join(damaged, ", "))
+	}
+	o.uncompared = except(o.othersSilent, lost)
+	silent := except(o.uncompared, founders)
+	if len(silent) == 0 {
 		return nil
 	}
 	return fmt.Errorf("no answer from %s, which may have acknowledged changes that this disk lacks. Start each that still has its disk, so that the logs can be compared, "+
 		"or name it in --founders, so that they are compared before the store starts. "+
 		"Name in --lost each whose disk is gone for good. To give up whatever only they have, give --overrule", strings.Join(silent, ", "))
+}
+
+func except(names, left []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(left, name) })
 }
 
 // Seed makes this member the start of a new epoch, with content as its
@@ -206,5 +224,5 @@ func (o *Offline) Seed(epoch, firstID uint64, content io.WriterTo) error {
 	}); err != nil {
 		return err
 	}
-	return o.folder.enter(epoch, o.how, &seedRecord{FirstID: firstID, Founders: o.Founders, Discard: o.Discard, SeedSource: o.Source})
+	return o.folder.enter(epoch, o.how, &seedRecord{FirstID: firstID, Founders: o.Founders, Uncompared: o.uncompared, Discard: o.Discard, SeedSource: o.Source})
 }

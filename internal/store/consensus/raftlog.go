@@ -109,11 +109,7 @@ func repairRaftLog(dir string) error {
 	}
 	err := errors.New("its torn tail could not be cut off")
 	for _, entry := range logged.All() {
-		for _, field := range entry.Context {
-			if cause, ok := field.Interface.(error); ok {
-				err = fmt.Errorf("%w: %w", err, cause)
-			}
-		}
+		err = withCauses(err, entry.Context)
 	}
 	return err
 }

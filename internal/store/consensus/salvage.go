@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.uber.org/zap"
 
 	"github.com/tidemark/tidemark/internal/store/log/changelog"
 )
@@ -81,7 +83,18 @@ func (o *Offline) readCopy(ctx context.Context, read func(*changelog.Log) error)
 	if err := checkDatabase(log.databasePath(dir)); err != nil {
 		return last, err
 	}
-	return last, o.runAlone(ctx, dir, last.Epoch, read)
+	members, err := log.members(dir)
+	if err != nil {
+		return last, judge(err)
+	}
+	if members.removed[types.ID(log.ID)] { // Raft would panic, with no voter left.
+		return last, fmt.Errorf("%s has been removed or replaced, so its log cannot be read", o.Name)
+	}
+	cfg := etcdConfig(dir, o.Name, slog.Default())
+	return last, surviving(cfg.Logger, func(lg *zap.Logger) error {
+		cfg.Logger = lg
+		return o.runAlone(ctx, cfg, last.Epoch, read)
+	})
 }
 
 // scratch returns an unused path for a copy of the log. It is in the folder, unless that is only inspected.
@@ -92,8 +105,7 @@ func (f *folder) scratch() (string, error) {
 	return f.path(salvageDir), os.RemoveAll(f.path(salvageDir))
 }
 
-func (o *Offline) runAlone(ctx context.Context, dir string, epoch uint64, read func(*changelog.Log) error) (err error) {
-	cfg := etcdConfig(dir, o.Name, slog.Default())
+func (o *Offline) runAlone(ctx context.Context, cfg config.ServerConfig, epoch uint64, read func(*changelog.Log) error) (err error) {
 	cfg.ForceNewCluster = true
 	if cfg.PeerURLs, err = types.NewURLs([]string{o.folder.read().Peers[o.Name]}); err != nil {
 		return err

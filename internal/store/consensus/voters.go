@@ -49,24 +49,30 @@ func (l *raftLog) voters(dataDir, token string, n *netx.Network) ([]voter, error
 	if l.blank() {
 		return nil, nil
 	}
-	path := l.databasePath(dataDir)
-	members := membersAt{voters: map[types.ID]voter{}, removed: map[types.ID]bool{}}
-	if err := members.load(path); err != nil {
-		return nil, fmt.Errorf("reading the members from %s: %w", path, err)
-	}
-	for _, entry := range l.voterChanges {
-		if err := members.apply(entry); err != nil {
-			return nil, fmt.Errorf("reading the members from entry %d of the raft log: %w", entry.GetIndex(), err)
-		}
-	}
-	if len(members.removed) == 0 {
-		return nil, nil
+	members, err := l.members(dataDir)
+	if err != nil || len(members.removed) == 0 {
+		return nil, err
 	}
 	var all []voter
 	for _, v := range members.voters {
 		all = append(all, voter{v.Name, urlOn(n, v.PeerURL), v.ID, v.isOriginal(token)})
 	}
 	return all, nil
+}
+
+// members returns etcd's list as of the log's last entry.
+func (l *raftLog) members(dataDir string) (membersAt, error) {
+	path := l.databasePath(dataDir)
+	members := membersAt{voters: map[types.ID]voter{}, removed: map[types.ID]bool{}}
+	if err := members.load(path); err != nil {
+		return members, fmt.Errorf("reading the members from %s: %w", path, err)
+	}
+	for _, entry := range l.voterChanges {
+		if err := members.apply(entry); err != nil {
+			return members, fmt.Errorf("reading the members from entry %d of the raft log: %w", entry.GetIndex(), err)
+		}
+	}
+	return members, nil
 }
 
 // load reads what etcd has applied to its database.

@@ -1,0 +1,13 @@
+# A recovery took a damaged log for an empty one
+
+**Found by** an independent, model-run tester of the fixes to members and restores.
+
+**How it showed.** One member was lost, and the only other with an acknowledged change had a wrong byte in its raft log. `recover` on the third exited 0 without naming that member.
+
+**Cause.** A member with a damaged log reported a blank one, which is shorter than any.
+
+**Fix.** Its report says that the log is damaged. `recover` then needs it in `--lost`. If it was stopped and named only in `--founders`, it holds the new epoch back.
+
+**Tests.** `TestARecoveryGivesUpADamagedLogOnlyByName`, `TestAFounderWhoseLogTurnsOutDamagedHoldsBackARecovery`.
+
+**Cost.** None. A member of 31564537 still reports a blank log.
