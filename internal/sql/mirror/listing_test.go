@@ -121,6 +121,23 @@ func TestASecondNameAddsNoRows(t *testing.T) {
 	p.wantHeld(t, "one above it")
 }
 
+// DVC and git-annex keep each file as a link to a cache, where equal files are one.
+func TestLinksToOneFileOutsideATableAreFilesOfTheirOwn(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("../cache/blob", 10)
+	folder.write("dt=1/own.parquet", 1)
+	folder.write("../outside/own.parquet", 1)
+	folder.link("dt=2", "../outside")
+	for name, target := range map[string]string{
+		"dt=1/a.parquet": "../../cache/blob", "dt=1/b.parquet": folder.URI("../cache/blob"), "dt=2/a.parquet": "../cache/blob",
+		// These are second names.
+		"a.parquet": "b.parquet", "b.parquet": "dt=2/a.parquet", "c.parquet": "dt=2/../outside/own.parquet",
+	} {
+		testkit.Check(os.Symlink(target, folder.URI(name)))
+	}
+	p.want(t, 32)
+}
+
 func TestANameThatBeginsWithAnUnderscoreIsSkippedThoughItLooksLikeAColumn(t *testing.T) {
 	p, folder := newPass(t)
 	folder.write("_dt=1/a.parquet", 1)
@@ -185,10 +202,10 @@ func TestTheFoldersOfATableWithALogAreNotTables(t *testing.T) {
 		_, folder := newPass(t)
 		folder.write("data/old.parquet", 1)
 		folder.write(marker, 1)
-		for _, data := range []source.Folder{folder.Folder, folder.Sub("data")} {
-			err := (&Config{Data: data, Table: "t"}).Check(t.Context())
+		for _, cfg := range []Config{{Data: folder.Folder}, {Data: folder.Folder, Table: "t"}, {Data: folder.Sub("data"), Table: "t"}} {
+			err := cfg.Check(t.Context())
 			if refused := err != nil && strings.Contains(err.Error(), "Iceberg"); refused == strings.HasSuffix(marker, ".parquet") {
-				t.Errorf("%s, with %s: got %v", data.URI(""), marker, err)
+				t.Errorf("%s, with %s: got %v", cfg.Data.URI(""), marker, err)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -165,6 +166,19 @@ func TestAHiddenFileThatGrowsShowsAJobAtWork(t *testing.T) {
 	}
 }
 
+func TestAnEmptyFileThatFillsAfterADropIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	if !watch(t, func(w *watched) {
+		testkit.Check(os.WriteFile(w.URI("empty.parquet"), nil, 0o600))
+		w.remove(part(0))
+		time.Sleep(2 * time.Second)
+		w.write("empty.parquet", partRows)
+		time.Sleep(2 * long)
+	}) {
+		t.Error("half of the job was published")
+	}
+}
+
 func TestNothingIsRemovedBesideAJobsMarker(t *testing.T) {
 	for _, marker := range []string{"_temporary", "dt=1/_temporary", ".spark-staging-5d1c", "dt=1/.hive-staging_hive_1", "__magic_job-1"} {
 		p, folder := newPass(t)
@@ -186,4 +200,17 @@ func TestKnownAMergeThatPausesBeforeItDeletesLooksLikeAnAppend(t *testing.T) {
 		time.Sleep(3 * settle)
 		w.remove(part(0))
 	}))
+}
+
+func TestKnownAFolderThatKeepsLosingItsOldestFileIsFollowed(t *testing.T) {
+	t.Parallel()
+	var rows int64
+	watch(t, func(w *watched) {
+		each(long*2/3, func(i int) {
+			w.write(part(parts+i), appendRows)
+			w.remove(part(i))
+		})
+		rows = w.rows.Load()
+	})
+	testkit.KnownBug(t, "a table that loses a file more often than the long wait is never synced", rows < appendRows)
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,30 +17,65 @@ import (
 // coarsestClock is how long two writes may get the same time from a file system.
 const coarsestClock = 2 * time.Second
 
+// mostLinks is how many Linux follows in one path.
+const mostLinks = 40
+
 // walk lists a directory. It follows links last, so that whatever has a name of its own is listed under that.
 type walk struct {
 	directory
 	entries []Entry
-	// names has the first name of each path that was reached, spelt with no link.
-	names map[string]string
-	links []string
+	// names has the first name of each path that was reached, spelt with no link to a folder.
+	names       map[string]string
+	folderLinks []string
+	// fileLinks has the path of each entry that is a link to a file, by its index.
+	fileLinks map[int]string
 }
 
 func (d directory) Walk(ctx context.Context) ([]Entry, error) {
-	w := walk{directory: d, names: map[string]string{}, links: []string{"."}}
-	for i := 0; i < len(w.links); i++ {
-		target, err := filepath.EvalSymlinks(d.URI(w.links[i]))
+	w := walk{directory: d, names: map[string]string{}, folderLinks: []string{"."}, fileLinks: map[int]string{}}
+	for i := 0; i < len(w.folderLinks); i++ {
+		name := w.folderLinks[i]
+		target, err := filepath.EvalSymlinks(d.URI(name))
 		if err != nil {
-			return nil, fmt.Errorf("following %s: %w", d.URI(w.links[i]), err)
+			return nil, fmt.Errorf("following %s: %w", d.URI(name), err)
 		}
-		if err := w.add(ctx, w.links[i], target, nil); err != nil {
+		if err := w.add(ctx, name, target, nil); err != nil {
 			return nil, err
+		}
+	}
+	for i, link := range w.fileLinks {
+		var err error
+		if w.entries[i].SameAs, err = w.nameBehind(link); err != nil {
+			return nil, fmt.Errorf("following %s: %w", link, err)
 		}
 	}
 	return w.entries[1:], nil
 }
 
-// add lists a name and all below it. A link has no parent.
+// nameBehind returns the last of the walk's names that a link leads through, if any.
+// Links that only share a target are files of their own, since a cache such as DVC's keeps equal files once.
+func (w *walk) nameBehind(link string) (name string, _ error) {
+	for range mostLinks {
+		next, err := os.Readlink(link)
+		if errors.Is(err, unix.EINVAL) { // It is no link.
+			return name, nil
+		} else if err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(next) {
+			next = filepath.Dir(link) + "/" + next // Join would cancel a link against the .. after it.
+		}
+		folder, base := filepath.Split(next)
+		if folder, err = filepath.EvalSymlinks(folder); err != nil {
+			return "", err
+		}
+		link = filepath.Join(folder, base)
+		name = cmp.Or(w.names[link], name)
+	}
+	return "", unix.ELOOP
+}
+
+// add lists a name and all below it. A link to a folder has no parent.
 func (w *walk) add(ctx context.Context, name, target string, parent *unix.Stat_t) error {
 	stat, err := w.stat(name)
 	if err != nil {
@@ -70,18 +106,27 @@ func (w *walk) addChildren(ctx context.Context, folder, target string, stat *uni
 		return err
 	}
 	for _, child := range children {
-		switch name := path.Join(folder, child.Name()); {
+		name, own := path.Join(folder, child.Name()), filepath.Join(target, child.Name())
+		switch isLink := child.Type()&fs.ModeSymlink != 0; {
 		case Hidden(child.Name()):
 			w.entries = append(w.entries, Entry{Name: name, Folder: child.IsDir(), Size: sizeOf(child)})
-		case child.Type()&fs.ModeSymlink != 0:
-			w.links = append(w.links, name)
+		case isLink && !isFile(own):
+			w.folderLinks = append(w.folderLinks, name)
 		default:
-			if err := w.add(ctx, name, filepath.Join(target, child.Name()), stat); err != nil {
+			if isLink {
+				w.fileLinks[len(w.entries)] = own
+			}
+			if err := w.add(ctx, name, own, stat); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.IsDir()
 }
 
 // sizeOf lets a hidden file that grows show that its writer is at work. Such a file may go at any time, and that is no error.
