@@ -71,7 +71,10 @@ func (e *engine) begin(ctx context.Context, r *replica, file *os.File, start int
 
 func (e *engine) keepUp(r *replica) {
 	marked, markedAt := r.cursor.Offset, time.Time{}
-	for stalled, held := false, true; held && backoff.Sleep(e.life, pollEvery); {
+	for stalled, held := false, true; held; {
+		if !backoff.Sleep(e.life, pollEvery) {
+			return // A server that is stopping still answers. Its next start removes the pieces.
+		}
 		next, err := e.poll(e.life, r)
 		// Routers on older versions still ask for a segment that a commit has ended. Its stream may go on in another file.
 		if err == nil && e.stateOf(r.ID) == client.Released {

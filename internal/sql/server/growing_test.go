@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -146,5 +147,18 @@ func TestPiecesStayFewAndOutlastTheQueriesThatReadThem(t *testing.T) {
 	testkit.Check(os.Truncate(pieces[0].path, 10))
 	if got, err := r.ask("list(x)", "BIGINT", 1); err == nil || isRejection(err) || len(r.losses) != 1 || r.replica(1) != nil {
 		t.Errorf("a damaged piece gave %q, %v, and %d losses", got, err, len(r.losses))
+	}
+}
+
+func TestAServerThatIsStoppingStillAnswersFromItsStreams(t *testing.T) {
+	r := newRig(t)
+	life, signal := context.WithCancel(r.life)
+	r.life = life
+	r.append("s", header+one)
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+	signal()
+	r.following.Wait()
+	if got, err := r.ask("sum(x)", "BIGINT", 1); got != "1" || len(r.losses) > 0 {
+		t.Errorf("got %q, %v, and %d losses", got, err, len(r.losses))
 	}
 }

@@ -51,17 +51,22 @@ func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino 
 func (e *engine) checkBookmark(r *replica, file *os.File) error {
 	var saved bookmark
 	path := e.path(r.ID, bookmarkFile)
-	switch _, err := readSealed(path, &saved); {
+	_, err := readSealed(path, &saved)
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case err != nil:
-		return fmt.Errorf("%s cannot be read (%w); if the stream has only been appended to, delete that file", path, err)
+		err = fmt.Errorf("its bookmark cannot be read: %w", err)
 	case saved.URI != r.URI:
-		return nil
 	case saved.BeforeRows && saved.Inode != inodeOf(r.source):
-		return errRotated
+		err = errRotated
+	default:
+		err = saved.Check(file)
 	}
-	return saved.Check(file)
+	if err != nil {
+		return fmt.Errorf("%w; if it has every row of the stream, as a whole copy does, delete %s", err, path)
+	}
+	return nil
 }
 
 // saveBookmark leaves none behind for a replica that has been unloaded meanwhile.

@@ -52,6 +52,20 @@ func TestARotatedStreamIsNotTakenForTheOldOne(t *testing.T) {
 	}
 }
 
+func TestTheRefusalOfACopiedStreamWithNoRowsNamesTheWayOut(t *testing.T) {
+	r := newRig(t)
+	r.append("s", header)
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+	r.rotate(header)
+	r.restart()
+	path := r.path(1, bookmarkFile)
+	if err := r.loadSegment(growing(1, "s#0")); err == nil || !strings.Contains(err.Error(), "delete "+path) {
+		t.Errorf("got %v", err)
+	}
+	testkit.Check(os.Remove(path))
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+}
+
 func TestProgressStopsOnceACommitHasEndedTheSegment(t *testing.T) {
 	r := newRig(t)
 	r.append("s", header)
