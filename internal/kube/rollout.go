@@ -40,20 +40,6 @@ type statefulSet struct {
 	}
 }
 
-type pod struct {
-	Metadata struct {
-		Name, UID, ResourceVersion, DeletionTimestamp string
-		Labels                                        map[string]string
-	}
-	Status struct{ Conditions []condition }
-}
-
-type condition struct{ Type, Status string }
-
-func (p pod) ready() bool {
-	return p.Metadata.DeletionTimestamp == "" && slices.Contains(p.Status.Conditions, condition{"Ready", "True"})
-}
-
 // Roll replaces the members' pods that are out of date, until ctx ends.
 //
 // Kubernetes' own rollout of pods that start in parallel looks only at those that
@@ -96,24 +82,23 @@ func (r Rollout) step(ctx context.Context) (state string, err error) {
 		return "", err
 	}
 	defer api.http.CloseIdleConnections()
-	outdated, down, err := r.survey(ctx, api)
+	m, err := r.survey(ctx, api)
 	if err != nil {
 		return "", err
 	}
-	if len(outdated)+len(down) == 0 {
+	if len(m.outdated)+len(m.down) == 0 {
 		return finished, nil
 	}
-	// One that is not ready costs nothing to replace, and the update may be what mends it.
-	if i := slices.IndexFunc(outdated, func(p pod) bool { return !p.ready() }); i >= 0 {
-		meta := outdated[i].Metadata
+	if i := slices.IndexFunc(m.outdated, m.canSpare); i >= 0 {
+		meta := m.outdated[i].Metadata
 		unchanged := object{"preconditions": object{"resourceVersion": meta.ResourceVersion}}
 		return "replacing " + meta.Name, api.call(ctx, http.MethodDelete, core, "pods/"+meta.Name, unchanged, nil)
 	}
-	if len(down) > 0 {
-		return fmt.Sprintf("waiting for %v to be ready", down), nil
+	if len(m.down) > 0 {
+		return fmt.Sprintf("waiting for %v to be ready", m.down), nil
 	}
 	// An eviction counts against the disruption budget, so it cannot coincide with a node's drain.
-	meta := outdated[len(outdated)-1].Metadata
+	meta := m.outdated[len(m.outdated)-1].Metadata
 	eviction := object{
 		"apiVersion": "policy/v1", "kind": "Eviction", "metadata": object{"name": meta.Name},
 		"deleteOptions": object{"preconditions": object{"uid": meta.UID}},
@@ -123,29 +108,33 @@ func (r Rollout) step(ctx context.Context) (state string, err error) {
 
 type object = map[string]any
 
-// survey returns the pods that are still to be replaced, and names the members that are not ready.
-func (r Rollout) survey(ctx context.Context, api *apiServer) (outdated []pod, down []string, err error) {
+func (r Rollout) survey(ctx context.Context, api *apiServer) (m members, err error) {
 	var set statefulSet
 	name := url.PathEscape(r.Set)
 	if err := api.call(ctx, http.MethodGet, apps, "statefulsets/"+name, nil, &set); err != nil {
-		return nil, nil, fmt.Errorf("StatefulSet %s: %w", r.Set, err)
+		return m, fmt.Errorf("StatefulSet %s: %w", r.Set, err)
 	}
 	if set.Status.ObservedGeneration != set.Metadata.Generation {
-		return nil, []string{r.Set}, nil // Its revision is not known yet.
+		return members{down: []string{r.Set}}, nil // Its revision is not known yet.
 	}
 	for i := range set.Spec.Replicas {
 		var p pod
 		member := fmt.Sprint(name, "-", set.Spec.Ordinals.Start+i)
 		err := api.call(ctx, http.MethodGet, core, "pods/"+member, nil, &p)
 		if err != nil && !errors.Is(err, errAbsent) {
-			return nil, nil, fmt.Errorf("pod %s: %w", member, err)
+			return m, fmt.Errorf("pod %s: %w", member, err)
 		}
 		if !p.ready() {
-			down = append(down, member)
+			m.down = append(m.down, member)
 		}
-		if err == nil && p.Metadata.DeletionTimestamp == "" && p.Metadata.Labels["controller-revision-hash"] != set.Status.UpdateRevision {
-			outdated = append(outdated, p)
+		switch {
+		case err != nil || p.Metadata.DeletionTimestamp != "":
+			m.updated = append(m.updated, pod{})
+		case p.Metadata.Labels["controller-revision-hash"] == set.Status.UpdateRevision:
+			m.updated = append(m.updated, p)
+		default:
+			m.outdated = append(m.outdated, p)
 		}
 	}
-	return outdated, down, nil
+	return m, nil
 }
