@@ -3,6 +3,7 @@ package ops
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
@@ -59,8 +60,43 @@ func (j judge) checkBarred(name string) error {
 		server.Attrs = j.serverByID(id).Attrs
 		return server
 	}}
-	was := copies.FleetOf(j.head).Askable(t.base.Settings(), j.head.NextServerID())
-	is := relabelled.Askable(t.settings, j.nextServer)
+	fleet := copies.FleetOf(j.head)
+	was, is := fleet.Askable(t.base.Settings(), j.head.NextServerID()), relabelled.Askable(t.settings, j.nextServer)
+	if err := j.checkStranded(name, t, was, is, "a zone or tier that it requires"); err != nil || plan.RequirementOf(t.settings).Zone != plan.LocalZone {
+		return err
+	}
+	// Each zone's routers are on their own.
+	for _, zone := range zonesOf(t.base, fleet, was) {
+		was, is := fleet.AskableFrom(zone, t.base.Settings(), j.head.NextServerID()), relabelled.AskableFrom(zone, t.settings, j.nextServer)
+		if err := j.checkStranded(name, t, was, is, fmt.Sprintf("zone %q, whose routers may ask no other", zone)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// zonesOf lists the zones that have a usable replica of a table. The store takes each to have a router.
+func zonesOf(t *placement.Table, fleet copies.Fleet, askable copies.Askable) []string {
+	holds := make([]bool, len(askable))
+	t.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
+		for _, g := range b.Groups {
+			for _, id := range b.Online(g) {
+				holds[id] = askable[id]
+			}
+		}
+		return true
+	})
+	zones := map[string]bool{}
+	for id, held := range holds {
+		if zone := fleet.Server(placement.ServerID(id)).Attrs["zone"]; held && zone != "" {
+			zones[zone] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(zones))
+}
+
+// checkStranded refuses to leave segments, which have a replica among the servers in was, none among those in is.
+func (j judge) checkStranded(name string, t *table, was, is copies.Askable, where string) error {
 	stranded, example := 0, ""
 	t.base.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
 		for _, g := range b.Groups {
@@ -81,8 +117,8 @@ func (j judge) checkBarred(name string) error {
 		return true
 	})
 	if stranded > 0 {
-		return fmt.Errorf("%d segments of table %q, such as %q, would have no usable replica in a zone or tier that it requires, so their queries would be refused; "+
-			"give them one there first, or let `tidemark balance` do that afterwards", stranded, name, example)
+		return fmt.Errorf("%d segments of table %q, such as %q, would have no usable replica in %s, so their queries would be refused; "+
+			"give them one there first, or let `tidemark balance` do that afterwards", stranded, name, example, where)
 	}
 	return nil
 }

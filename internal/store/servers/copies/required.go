@@ -108,10 +108,20 @@ type Askable []bool
 
 // Askable works that out for a table's settings, and the ids below next.
 func (f Fleet) Askable(settings placement.Attrs, next placement.ServerID) Askable {
-	required, askable := plan.RequirementOf(settings), make(Askable, next)
+	return f.askable(next, plan.RequirementOf(settings).AllowsSome)
+}
+
+// AskableFrom is [Fleet.Askable] for the routers of one zone.
+func (f Fleet) AskableFrom(zone string, settings placement.Attrs, next placement.ServerID) Askable {
+	required := plan.RequirementOf(settings)
+	return f.askable(next, func(labels placement.Attrs) bool { return required.Allows(labels, zone) })
+}
+
+func (f Fleet) askable(next placement.ServerID, allows func(labels placement.Attrs) bool) Askable {
+	askable := make(Askable, next)
 	for id := range next {
 		server := f.Server(id)
-		askable[id] = server.State() != placement.Down && required.AllowsSome(server.Attrs)
+		askable[id] = server.State() != placement.Down && allows(server.Attrs)
 	}
 	return askable
 }
