@@ -1,4 +1,4 @@
-# Six tests failed now and then, through their own fault
+# Seven tests failed now and then, through their own fault
 
 **Found by** CI, and by runs of the whole suite under load. An independent, model-run test traced the first two.
 
@@ -10,5 +10,6 @@
 | The tests behind HAProxy | They began once it answered. Until a router has passed two probes, one late probe takes it out. | They wait until both routers are fully up. |
 | `TestEachAnswerIsThatOfItsVersionUnderMovesRefreshesAndKills` | On a slow machine its mover spent nearly all its time on files that had been overwritten, and made too few moves. | A second mover tries only moves that can be made. |
 | `TestServersKeepTheSegmentsThatARestoreCannotRollForward` | It counted two servers' copies in all, which could be right while one still had the dropped segment. | It waits until each has just the later one. |
+| `TestTheLogIsTrimmedAndMembersRestartFromItsCheckpoint` | It sent a change with no id just after every member had restarted. If the first attempt came before the leader sequenced, the member could not rule that one out, and rightly gave 503 in place of 409. Seen once, and traced by reading. | It commits another change first. |
 
 **Cost.** None to the product.

@@ -178,6 +178,7 @@ func TestTheLogIsTrimmedAndMembersRestartFromItsCheckpoint(t *testing.T) {
 		_, _, err := collect(f.member(n).Placement(f.ctx, new(uint64(5))))
 		f.expectError(err, http.StatusGone)
 	}
+	f.apply(declare("y")) // A change with no id that meets an election can get no final refusal.
 	f.expect(f.change(others[0], client.Change{IfVersion: new(uint64(5)), Ops: []client.Op{drop("t", "s0")}}), http.StatusConflict, "older than the log")
 }
 
