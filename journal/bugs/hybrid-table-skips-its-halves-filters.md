@@ -13,4 +13,3 @@ The catalog, the lookup of a name and `send` all use it, and `send` refuses a ta
 **Test.** `TestAFilterHoldsUnderEachNameOfItsRows`.
 
 **Cost.** One request may read both halves, so both filters apply to both. Halves with different filters show fewer rows together than apart.
-A gateway learns of a join from the hybrid table, so one whose `--tables` has a half but not the whole goes by `*` for that half.

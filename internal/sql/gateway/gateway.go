@@ -57,6 +57,8 @@ type Gateway struct {
 	shares    admit.Cap   // keeps one tenant from taking every worker
 	doubted   atomic.Bool // It may be to blame for a refusal, and has passed no check since.
 	draining  atomic.Bool
+
+	unfollowed unfollowed
 }
 
 // New listens, and opens the router's folder. The Gateway must then be Run, with the same context.
@@ -98,6 +100,7 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 	if g.router, err = router.New(cfg.Router); err != nil {
 		return nil, errors.Join(err, g.listener.Close())
 	}
+	g.unfollowed.store = g.router.Store()
 	g.toRouter = client.Router{URL: g.router.URL(), HTTP: g.network.HTTPClient(netx.Routers)}
 	return g, nil
 }

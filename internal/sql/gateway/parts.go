@@ -28,6 +28,10 @@ type attempt struct {
 	snapshot      *placement.Snapshot
 	joinOnServers bool
 
+	// otherHalves gives those of hybrid tables that the snapshot may lack, or else sets rightsErr.
+	otherHalves func() map[string][]string
+	rightsErr   error
+
 	answer   Answer
 	excluded atomic.Bool // Some server was passed over, since it lacks a joined table.
 }

@@ -1,12 +1,20 @@
 package gateway_test
 
 import (
+	"context"
+	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
 	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/sqltest"
 	"github.com/tidemark/tidemark/internal/sql/tenant"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/router"
 )
 
 // valueFor returns a statement's one value, or the reason for its refusal.
@@ -22,10 +30,17 @@ func setTable(table string, settings map[string]string) client.Op {
 	return client.Op{Op: "table", Segment: client.Segment{Table: table}, Settings: settings}
 }
 
-func TestAFilterHoldsUnderEachNameOfItsRows(t *testing.T) {
+// hybridRig has two hybrid tables, "visits" and "again", of the halves "events" and "clicks".
+func hybridRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.apply(r.put("clicks", "all", "FROM events LIMIT 50", servers...), setTable("clicks", r.describe("events", "ts").Settings))
-	r.apply(setTable("visits", map[string]string{"history_table": "events", "live_table": "clicks", "handover": "segments"}))
+	halves := map[string]string{"history_table": "events", "live_table": "clicks", "handover": "segments"}
+	r.apply(setTable("visits", halves), setTable("again", halves))
+	return r
+}
+
+func TestAFilterHoldsUnderEachNameOfItsRows(t *testing.T) {
+	r := hybridRig(t)
 	type tables = map[string]order.Filter
 	only := func(tenants ...string) order.Filter { return order.Filter{"tenant": tenants} }
 	for _, c := range []struct {
@@ -41,10 +56,34 @@ func TestAFilterHoldsUnderEachNameOfItsRows(t *testing.T) {
 		{tables{"visits": only("t1")}, "events", gateway.UnknownTable},
 		{tables{"visits": only("t1"), "*": {}}, "events", "t1"},
 		{tables{"visits": only("t1"), "events": only("t2")}, "events", "t2"},
+		{tables{"visits": only("t1"), "*": {}}, "again", "t1"},
+		{tables{"visits": only("t1"), "again": only("t2")}, "again", "t2"},
 	} {
 		sql := "SELECT string_agg(DISTINCT tenant ORDER BY tenant) FROM " + c.read
 		if got := r.valueFor(&tenant.Grant{Client: "a", Tables: c.token}, sql); got != c.want {
 			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+func TestAFilterHoldsOnAGatewayThatFollowsOnlyAHalf(t *testing.T) {
+	r := hybridRig(t)
+	r.gateway = testkit.Must(gateway.New(t.Context(), gateway.Config{
+		Router: router.Config{
+			Name: "narrow", Identity: r.cluster.Identity(), Stores: cluster.URLs(r.cluster.Manifest().Stores), Tables: []string{"events", "tenants"},
+			Listen: "127.0.0.1:0", Loops: 1, DrainDelay: -1, Logger: slog.New(slog.DiscardHandler),
+		},
+		Listen: "127.0.0.1:0", Memory: 1 << 30, Timeout: time.Minute, MaxStatements: 8,
+	}))
+	r.start(func(ctx context.Context) error { return r.gateway.Run(ctx) })
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		_, err := r.ask(sqltest.Query{SQL: "SELECT count(*) FROM events, tenants"})
+		return err
+	})
+	grant := &tenant.Grant{Client: "a", Tables: map[string]order.Filter{"visits": {"tenant": {"t1"}}, "*": {}}}
+	for table, want := range map[string]string{"events": "false", "tenants": "true"} {
+		if got := r.valueFor(grant, "SELECT bool_or(tenant <> 't1') FROM "+table); got != want {
+			t.Errorf("whether %s shows other tenants: %s", table, got)
 		}
 	}
 }

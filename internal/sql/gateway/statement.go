@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/feed"
@@ -165,7 +167,12 @@ func (a *attempt) run(ctx context.Context, do work) error {
 		}
 		return a.catalog.Adapt(query, catalog.Session{User: a.Grant.Client, Settings: a.Settings, Tables: a.tables})
 	}
-	return do(a, ctx, conn, split.Statement{SQL: a.SQL, Parameters: a.Parameters, Now: time.Now(), Find: a.find, Adapt: adapt})
+	a.otherHalves = sync.OnceValue(func() (halves map[string][]string) {
+		halves, a.rightsErr = a.unfollowed.halves(ctx, a.snapshot.Version(), a.MinVersion)
+		return halves
+	})
+	err = do(a, ctx, conn, split.Statement{SQL: a.SQL, Parameters: a.Parameters, Now: time.Now(), Find: a.find, Adapt: adapt})
+	return cmp.Or(a.rightsErr, err)
 }
 
 func (a *attempt) rows(ctx context.Context, conn *duck.Conn, s split.Statement) error {
