@@ -6,7 +6,7 @@
 
 **Cause.** It was a `DECIMAL(18,3)`, whose 15 whole digits left 23 for the common type's fraction.
 
-**Fix.** It has no type. Where a cast or an empty list needs one, that is `DECIMAL(1,0)`.
+**Fix.** It has no type. Where a cast or an empty list needs one, that is `DECIMAL(4,3)`.
 
 **Test.** `TestPostgreSQLsProtocol/fractions`.
 

@@ -3,12 +3,15 @@ package sql
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // inText prints a result's rows as they were sent, or its error's code.
@@ -59,6 +62,8 @@ func timesAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
 		{"SELECT $1", "0 years 0 mons 1 days 0 hours 0 mins 0.5 secs", interval, "1 day 00:00:00.5"},
 		{"SELECT $1", "2024-07-04T10:00:00.5Z", zoned, "2024-07-04 10:00:00.5+00"},
 		{"SELECT $1", "2024-07-04 10:00 Europe/Berlin", zoned, "2024-07-04 08:00:00+00"},
+		{"SELECT $1, $2", "2024-01-04 10:00:00 CET|2024-07-04 10:00:00 PST", zoned, "2024-01-04 09:00:00+00 2024-07-04 18:00:00+00"},
+		{"SELECT $1", "2024-07-04 10:00:00 EST", local, "2024-07-04 10:00:00"},
 		{"SELECT $1", "2024-07-04 +01", zoned, "2024-07-03 23:00:00+00"},
 		{"SELECT $1", "0044-03-15 BC +01", date, "0044-03-15 BC"},
 		{"SELECT $1", "10:00:00+01", pgtype.TimeOID, "10:00:00"},
@@ -96,6 +101,11 @@ func arraysAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
 		{countWhere + "$1::text[] IS NULL OR tenant = ANY($1)", "∅", 0, "60"},
 		{countWhere + "($1 IS NULL OR tenant = ANY($1)) AND ($2 IS NULL OR hour(ts) = ANY($2))", "{acme}|{1,2}", 0, "6"},
 		{"WITH p AS (SELECT $1 AS v) SELECT count(*) FROM events, p WHERE tenant IN v", "{acmes}", 0, "22P02"},
+		{countWhere + "contains($1, tenant)", "{acmes}", 0, "22P02"},
+		{countWhere + "contains($1::TEXT, tenant)", "{acmes}", 0, "30"},
+		{countWhere + "contains(tenant, $2) AND tenant IN $1", "{acme,zetas}|a", 0, "30"},
+		{countWhere + "'{' || tenant || '}' = (SELECT $1)", "{acme}", 0, "30"},
+		{"SELECT max(v) FROM (SELECT $1 AS v UNION ALL SELECT 'a')", "{}", 0, "{}"},
 		{"SELECT len($1)", "{a,b}", 0, "22P02"},
 		{"SELECT len($1::TEXT[])", "{a,b}", 0, "2"},
 		{"SELECT len($1)", `{"a":1}`, 0, "7"},
@@ -122,6 +132,9 @@ func fractionsKeepTheirDigits(t *testing.T, url string) {
 
 		{"SELECT coalesce($1, " + third + ")", "∅", numeric, third},
 		{"SELECT coalesce($1::numeric, " + third + ")", "∅", 0, third},
+		{"SELECT coalesce($1::numeric, '1.5'), coalesce(-$1::numeric, '12.5')", "∅", 0, "1.500 12.500"},
+		{"SELECT coalesce($1, '12.5') + 1", "∅", numeric, "13.500"},
+		{"SELECT CASE WHEN false THEN NULL::numeric ELSE '12.5' END, coalesce(v, '1.5') FROM (SELECT NULL::numeric AS v)", "", 0, "12.500 1.500"},
 		{"SELECT ($1)[1]", "{" + third + ",NULL}", numerics, third},
 		{"SELECT list_append($1, " + third + ")[1]", "{}", numerics, third},
 
@@ -137,6 +150,18 @@ func fractionsKeepTheirDigits(t *testing.T, url string) {
 		{"SELECT sum(price) > $1, sum(price) IN ($1, 3), sum(price) BETWEEN $1 AND 300 FROM events", "284.999", numeric, "t f t"},
 		{"SELECT greatest(sum(price), 0.001) FROM events WHERE price > $1", "9.249", numeric, "55.50"},
 	})
+}
+
+func someSoundValuesNeedTheirTypes(t *testing.T, url string) {
+	conn := connect(t, url).PgConn()
+	for where, code := range map[string]string{
+		"ts IN (VALUES (?)" + strings.Repeat(", (?)", 256) + ")": "54000",
+		"(ts::TIMESTAMPTZ, 1) IN ((?, 1), (?, 2))":               "22P02",
+	} {
+		values := slices.Repeat([][]byte{[]byte("2024-03-02 00:00:00+00")}, strings.Count(where, "?"))
+		got := inText(conn.ExecParams(t.Context(), countWhere+where, values, nil, nil, nil).Read())
+		testkit.KnownBug(t, "times with no type are refused in a long VALUES, and in several rows of IN: "+got, got == code)
+	}
 }
 
 func bytesAndPatternsMeanWhatDriversMean(t *testing.T, url string) {

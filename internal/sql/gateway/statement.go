@@ -165,7 +165,7 @@ func (a *attempt) run(ctx context.Context, do work) error {
 		if a.Settings != nil {
 			query = a.catalog.Literals(query)
 		}
-		return a.catalog.Adapt(query, catalog.Session{User: a.Grant.Client, Settings: a.Settings, Tables: a.tables})
+		return a.catalog.Adapt(syntax.RoomForQuoted(query), catalog.Session{User: a.Grant.Client, Settings: a.Settings, Tables: a.tables})
 	}
 	a.otherHalves = sync.OnceValue(func() (halves map[string][]string) {
 		halves, a.rightsErr = a.unfollowed.halves(ctx, a.snapshot.Version(), a.MinVersion)

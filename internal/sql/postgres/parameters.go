@@ -19,7 +19,7 @@ import (
 func (s *session) literal(t *catalog.Type, format int16, value []byte) (_ syntax.Node, err error) {
 	switch {
 	case value == nil && t != nil && t.OID == pgtype.NumericOID:
-		return syntax.Null(), nil // Any DECIMAL has whole digits, which could cost its neighbours their last places.
+		return syntax.NumericNull(), nil
 	case value == nil:
 		return null(t), nil
 	case format == asText:

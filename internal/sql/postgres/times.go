@@ -16,11 +16,17 @@ import (
 
 var (
 	timeForm = regexp.MustCompile(`^(?i)(\d{4,}[-/]\d\d?[-/]\d\d?)?(?:(?:^|T| +)(\d\d?:\d\d?(?::\d\d?(?:\.\d+)?)?))?( BC)?` +
-		`(?: *(Z|UTC|GMT)| *([+-]\d\d(?:\d\d|:\d\d(?::\d\d)?)?)| +([a-z]+/[\w/+-]+))?( BC)?$`)
+		`(?: *(Z|UTC|GMT|[CEHJMP]ST|[CEMW]ET)| *([+-]\d\d(?:\d\d|:\d\d(?::\d\d)?)?)| +([a-z]+/[\w/+-]+))?( BC)?$`)
 	timeWord = regexp.MustCompile(`^(?i:-?infinity|epoch)$`)
 	// DuckDB ignores whatever follows an interval's clock.
 	intervalForm = regexp.MustCompile(`^(?i)(-?\d+(\.\d+)?|@?( *-?\d+(\.\d+)? *[a-z]+)*( *-?\d+:\d\d?(:\d\d?(\.\d+)?)?| +ago)?)$`)
 )
+
+// shortZones are those that both know. PostgreSQL gives each one offset, where DuckDB would give some a summer time.
+var shortZones = map[string]string{
+	"Z": "+00", "UTC": "+00", "GMT": "+00", "WET": "+00", "CET": "+01", "MET": "+01", "EET": "+02", "JST": "+09",
+	"EST": "-05", "CST": "-06", "MST": "-07", "PST": "-08", "HST": "-10",
+}
 
 // timeText returns DuckDB's text for a date, a time or a timestamp of some type.
 func timeText(kind, text string) (string, error) {
@@ -32,7 +38,7 @@ func timeText(kind, text string) (string, error) {
 	if match == nil {
 		return "", fmt.Errorf("%.100q must have the year first, a 24-hour clock, and as its zone an offset or a name such as Europe/Berlin", text)
 	}
-	date, clock, utc, offset, place := match[1], match[2], match[4], match[5], match[6]
+	date, clock, short, offset, place := match[1], match[2], match[4], match[5], match[6]
 	if match[3]+match[7] != "" {
 		date += " (BC)"
 	}
@@ -40,8 +46,8 @@ func timeText(kind, text string) (string, error) {
 	if !isZoned(kind) {
 		return strings.TrimSpace(date + " " + clock), nil
 	}
-	if utc != "" {
-		offset = "+00"
+	if short != "" {
+		offset = shortZones[strings.ToUpper(short)]
 	}
 	return strings.TrimSpace(date + " " + cmp.Or(clock, "00:00:00") + offset + " " + place), nil
 }

@@ -118,16 +118,38 @@ func (s *session) typeValue(ctx context.Context, p *portal, d doubt) (syntax.Nod
 	case d.types != listTypes:
 		return s.followText(ctx, p, d)
 	case slices.Contains(places, ""):
-		// A call such as len takes either, and nothing tells which the client meant.
-		asList, err := s.ask(ctx, s.server.gateway.Describe, p.sql, p.valuesWith(d, syntax.Call("list_value", syntax.String(""))))
+		asList, err := s.ask(ctx, s.server.gateway.Describe, p.sql, p.valuesWith(d, someList))
 		if err == nil {
-			return nil, fail(invalidText, "parameter $%[1]d could be text or an array: write $%[1]d::TEXT or $%[1]d::TEXT[]", d.index+1)
+			return syntax.String(d.text), s.checkWantsText(ctx, p, d)
 		}
 		if asList.Refusal.Reason != gateway.Rejected {
 			return nil, err
 		}
 	}
 	return syntax.String(d.text), nil
+}
+
+var someList = syntax.Call("list_value", syntax.String(""))
+
+// checkWantsText is for a value that binds both as text and as a list. It is text if the list would meet text, as in `name = (SELECT $1)`.
+// A call such as len takes either, and nothing tells which the client meant.
+func (s *session) checkWantsText(ctx context.Context, p *portal, d doubt) error {
+	var meetings [2]int
+	for i, value := range []syntax.Node{syntax.String(d.text), someList} {
+		answer, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.valuesWith(d, value))
+		if unlessRejected(answer, err) != nil {
+			return err
+		}
+		for _, c := range answer.Casts {
+			if c.From == "LIST" && c.To == "VARCHAR" || c.From == "VARCHAR" && c.To == "LIST" {
+				meetings[i]++
+			}
+		}
+	}
+	if meetings[1] > meetings[0] {
+		return nil
+	}
+	return fail(invalidText, "parameter $%[1]d could be text or an array: write $%[1]d::TEXT or $%[1]d::TEXT[]", d.index+1)
 }
 
 // followText is for a value that is text in its own place, but may be converted further on, as in `n = (SELECT $1)`.

@@ -4,6 +4,7 @@ package split
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -106,6 +107,7 @@ func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Function
 	}
 	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
 	query := p.vetted(p.resolve(p.adapt(written)))
+	callsContains := containsOfParameter.MatchString(statement.SQL)
 	for place, places := 1, 1; place <= places && p.err == nil; place++ {
 		places = 0
 		var isList bool
@@ -120,7 +122,7 @@ func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Function
 				return statement.Parameters[n.Parameter()-1].As(n.Text("alias"))
 			}
 			n = n.Map(fill)
-			if item, list := membership(n); list.Parameter() > 0 {
+			if item, list := membership(n, callsContains); list.Parameter() > 0 {
 				isList = true
 				return syntax.In(item, list).As(n.Text("alias"))
 			}
@@ -144,9 +146,12 @@ func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Function
 	return types, p.err
 }
 
+// containsOfParameter matches contains($1, x), which may search text. Its tree is that of `x IN $1`.
+var containsOfParameter = regexp.MustCompile(`(?i)\bcontains"?[\s(]+[$?]|\.contains\b`)
+
 // membership returns the sides of `item = ANY(list)`, or of `item IN list`, which DuckDB parses as a call. It finds no type in either.
-func membership(n syntax.Node) (item, list syntax.Node) {
-	if sides := n.Arguments(); n.Function() == "contains" && len(sides) == 2 {
+func membership(n syntax.Node, callsContains bool) (item, list syntax.Node) {
+	if sides := n.Arguments(); n.Function() == "contains" && len(sides) == 2 && !callsContains {
 		return sides[1], sides[0]
 	}
 	return n.Child("child"), n.AnyOf()

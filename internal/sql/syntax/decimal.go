@@ -3,6 +3,7 @@ package syntax
 import (
 	"math/big"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -31,7 +32,8 @@ func ExactCast(n Node) Node {
 	case !ok:
 		return n
 	case whole+scale == 0:
-		whole = 1 // NULL must not take whole digits from the type that it shares with its neighbours.
+		whole, scale = 1, bareScale // NULL must not take whole digits from the type that it shares with its neighbours.
+		n = n.With(Node{narrowField: !isList})
 	case whole <= bareWhole && scale <= bareScale:
 		return n
 	default:
@@ -42,6 +44,37 @@ func ExactCast(n Node) Node {
 		sized = kind.With(Node{"children": List(sized)})
 	}
 	return n.With(Node{"type_expr": sized})
+}
+
+// narrowField marks a numeric NULL that has less room than a bare DECIMAL. DuckDB does not read it.
+const narrowField = "tidemark_narrow"
+
+// NumericNull takes the type of its neighbours. Any DECIMAL has whole digits, which could cost them their last places.
+func NumericNull() Node { return Null().With(Node{narrowField: true}) }
+
+// RoomForQuoted makes each such NULL a bare DECIMAL again, where a quoted number would take its type, as in coalesce($1, '12.5').
+func RoomForQuoted(n Node) Node {
+	operands := slices.Concat(n.Children("children"), n.Arguments(), []Node{n.Child("else_expr")})
+	for _, field := range []string{"left", "right", "input", "lower", "upper"} {
+		operands = append(operands, n.Child(field))
+	}
+	for _, check := range n.Children("case_checks") {
+		operands = append(operands, check.Child("when_expr"), check.Child("then_expr"))
+	}
+	if slices.ContainsFunc(operands, func(operand Node) bool {
+		text, quoted := operand.Literal("STRING")
+		return quoted && shortNumber.MatchString(text)
+	}) {
+		return widened(n)
+	}
+	return n.Map(RoomForQuoted)
+}
+
+func widened(n Node) Node {
+	if n.Is(narrowField) {
+		return Cast(Null(), "DECIMAL").As(n.Text("alias"))
+	}
+	return n.Map(widened)
 }
 
 // digitsOf returns how many a constant, or a list of them, needs on each side of the point. Only NULL needs none.
