@@ -26,8 +26,12 @@ func (im *pinotImport) base() uint64 { return cmp.Or(im.options.Base, im.seen) }
 // the base, any setting that the import would. It returns a version up to which none has.
 func (im *pinotImport) prepare(ctx context.Context, first []client.Op) (uint64, error) {
 	var restated []client.Op // To name a setting is to bring it under if_version.
+	withdrawn, err := im.checksWithdrawn(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("reading the versions since the base: %w: %s", err, fetchAgain)
+	}
 	for _, t := range im.tables {
-		if present := im.settingsAtStake(t); len(present) > 0 {
+		if present := im.settingsAtStake(t, withdrawn[t.Name]); len(present) > 0 {
 			restated = append(restated, settingsOp(t.Name, present))
 		}
 	}
@@ -38,7 +42,7 @@ func (im *pinotImport) prepare(ctx context.Context, first []client.Op) (uint64, 
 }
 
 // settingsAtStake returns the present values of the settings that the import may change in a table that exists.
-func (im *pinotImport) settingsAtStake(t pinot.Table) map[string]string {
+func (im *pinotImport) settingsAtStake(t pinot.Table, checkWithdrawn bool) map[string]string {
 	stored, exists := im.stored[t.Name]
 	if !exists || t.Segments == 0 {
 		return nil
@@ -49,11 +53,62 @@ func (im *pinotImport) settingsAtStake(t pinot.Table) map[string]string {
 			present[key] = stored.Settings[key]
 		}
 	}
-	layout, _ := partition.ParseLayout(stored.Settings) // The store has checked them.
-	if t.Settings[partition.SettingFunction] != "" && layout.Doubts(layout.Scheme) {
+	if checkWithdrawn {
 		present[partition.SettingChecked] = stored.Settings[partition.SettingChecked]
 	}
 	return present
+}
+
+// checksWithdrawn returns the tables whose scheme the import may vouch for, and that have lost its check since the base.
+// To ask whether that setting has changed would not do: a run that set a new count, and was then cut short, has changed it.
+func (im *pinotImport) checksWithdrawn(ctx context.Context) (map[string]bool, error) {
+	doubted, withdrawn := map[string]partition.Scheme{}, map[string]bool{}
+	for _, t := range im.tables {
+		layout, _ := partition.ParseLayout(im.stored[t.Name].Settings) // The store has checked them.
+		if t.Settings[partition.SettingFunction] != "" && layout.Doubts(layout.Scheme) {
+			doubted[t.Name] = layout.Scheme
+		}
+	}
+	if len(doubted) == 0 {
+		return withdrawn, nil
+	}
+	return withdrawn, im.eachSettingsSinceBase(ctx, func(table string, settings map[string]string) {
+		layout, _ := partition.ParseLayout(settings)
+		if scheme, is := doubted[table]; is && slices.Contains(layout.Checked(), scheme) {
+			withdrawn[table] = true
+		}
+	})
+}
+
+// eachSettingsSinceBase gives all the settings that a table has had from the base on, but for those that it has had throughout.
+func (im *pinotImport) eachSettingsSinceBase(ctx context.Context, use func(table string, settings map[string]string)) error {
+	differences, err := im.store.Diff(ctx, im.base(), &im.seen)
+	if err != nil {
+		return err
+	}
+	defer differences.Close()
+	for d, err := range differences.All() {
+		if err != nil {
+			return err
+		}
+		if d.Table != nil && d.Table.Before != nil {
+			use(d.Table.Before.Name, d.Table.Before.Settings)
+		}
+	}
+	log, err := im.store.Log(ctx, im.base())
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	for line, err := range log.All() {
+		if err != nil {
+			return err
+		}
+		for table, settings := range line.Settings {
+			use(table, settings)
+		}
+	}
+	return nil
 }
 
 // join commits each join, unless its history has lost data since the base that the import has not replaced.

@@ -33,6 +33,16 @@ func TestAPinotImportsSettingsAndJoinAreHeldToItsBase(t *testing.T) {
 		sh.piping(`{"op":"add","table":"t_OFFLINE","segment":"other","partition":2,"replicas":["Server_a_8098"]}`).run("apply")
 		sh.run(files...)
 		expectChecked(false)
+
+		// A run that is cut short leaves its new count, which has no check yet. That is no withdrawal.
+		sh.run(slices.Concat(files, []string{"--prune", "--base", sh.version()})...)
+		expectChecked(true)
+		again = slices.Concat([]string{"import", "--prune", "--base", sh.version()}, pinotFiles(t, "", 8, "w:0", "x:1"))
+		sh.run("table", "set", "t_OFFLINE", "partition_count=8")
+		sh.run(again...)
+		expectChecked(true)
+		sh.run("table", "set", "t_OFFLINE", "partition_checked=")
+		sh.fails("fetch Pinot's files again", again...)
 	})
 
 	t.Run("a history that has lost a day", func(t *testing.T) {
