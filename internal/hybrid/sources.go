@@ -69,7 +69,7 @@ func (t *trade) periods() (periods []trade) {
 // checkReach refuses history that is built from history alone, yet reaches past that into a time of the live half.
 func (s Step) checkReach(period trade) error {
 	had := TimesOf(period.historyGone)
-	if len(period.liveGone) > 0 || len(had) == 0 {
+	if len(period.liveGone) > 0 || len(had) == 0 || s.compactsWithin(period) {
 		return nil
 	}
 	live := s.live()
@@ -79,6 +79,15 @@ func (s Step) checkReach(period trade) error {
 		}
 	}
 	return nil
+}
+
+// compactsWithin reports whether new history has just the rows that go, and all their times, and ends no later than the history did.
+// Its range was then only rounded, as to the whole of its day. A window that rolls on gives up its first times.
+func (s Step) compactsWithin(period trade) bool {
+	has := TimesOf(period.historyCame)
+	unkept := func(gone placement.Segment) bool { return gone.Rows == 0 || !has.has(spanOf(&gone)) }
+	return !slices.ContainsFunc(period.historyGone, unkept) && rowsOf(period.historyCame) == rowsOf(period.historyGone) &&
+		has[len(has)-1].end <= endOf(s.history().before)
 }
 
 func (t *trade) checkRows() error {

@@ -19,11 +19,22 @@ func (s span) has(other span) bool { return s.start <= other.start && other.end 
 type Times []span
 
 // TimesOf returns the times that some segments span.
-func TimesOf(segments []placement.Segment) (set Times) {
-	spans := make([]span, len(segments))
+func TimesOf(segments []placement.Segment) Times {
+	spans := make(Spans, 0, len(segments))
 	for i := range segments {
-		spans[i] = spanOf(&segments[i])
+		spans = spans.With(&segments[i])
 	}
+	return spans.Times()
+}
+
+// Spans gathers the ranges of segments that are too many to keep.
+type Spans []span
+
+// With appends a segment's range.
+func (spans Spans) With(s *placement.Segment) Spans { return append(spans, spanOf(s)) }
+
+// Times sorts the ranges, and returns the times that they span.
+func (spans Spans) Times() (set Times) {
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	for _, next := range spans {
 		if last := len(set) - 1; last >= 0 && next.start <= set[last].end {

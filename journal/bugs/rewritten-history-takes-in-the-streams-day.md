@@ -10,4 +10,4 @@
 
 **Test.** `TestRowsEnterTheHistoryAsTheyLeaveTheLiveHalf`.
 
-**Cost.** A compaction that widens its range needs `backfill`.
+**Cost.** A compaction that widens its range needs `backfill`, [unless it only rounds an old period](sound-compactions-are-refused.md).

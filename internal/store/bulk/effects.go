@@ -53,13 +53,13 @@ func (c *checker) checkReturn(line *judged) error {
 		return nil
 	}
 	if c.resembles[line.Table] == nil {
-		var others []placement.Segment
-		for s := range c.head.Table(line.Table).All() {
-			if !c.named.Has(s.ID) {
-				others = append(others, s)
+		c.resembles[line.Table] = premise.Resembling(func(yield func(placement.Segment) bool) {
+			for s := range c.head.Table(line.Table).All() {
+				if !c.named.Has(s.ID) && !yield(s) {
+					return
+				}
 			}
-		}
-		c.resembles[line.Table] = premise.Resembling(others)
+		})
 	}
 	if c.resembles[line.Table](&placement.Segment{Start: line.Start, End: line.End, Partition: line.Partition, Content: line.Content, URI: line.URI}) {
 		return refusal.New(refusal.NeedsForce, "segment %q would come back beside data of its time that the file lacks, such as its compaction, so its rows may count twice: "+
@@ -121,8 +121,8 @@ func (r *importRun) checkRivals(head *placement.Snapshot) error {
 		if subject := premise.Imported(table); r.isAccount && r.job.later.Has(subject) { // See [checker.spares].
 			return r.outOfDate(subject)
 		}
-		for _, s := range r.job.later.RebuiltAway(table) { // Each of the two may count on what the other takes.
-			if r.effects[table].taken.meets(s.Start, s.End) {
+		for _, s := range r.job.later.RebuiltAway(table) { // The import may take rows because its file has them in that segment too.
+			if r.named.Has(s.ID) && r.effects[table].taken.meets(s.Start, s.End) {
 				return r.outOfDate(premise.Segment(table, s.Name))
 			}
 		}

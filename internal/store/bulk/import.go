@@ -29,6 +29,7 @@ type Import struct {
 	servers  []string
 	declared declaration
 	prunes   bool
+	named    idset.Set // The store's segments that the file names.
 	// isAccount means that it prunes and brings data: its file stands for all of its tables' rows.
 	isAccount  bool
 	effects    map[string]*effect // For each of the file's tables.

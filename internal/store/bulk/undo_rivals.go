@@ -72,7 +72,7 @@ func (u *undoer) checkReloads(head *placement.Snapshot) error {
 		if len(arrivals) == 0 || u.partial {
 			continue
 		}
-		resembles := premise.Resembling(arrivals)
+		resembles := premise.Resembling(slices.Values(arrivals))
 		for _, some := range u.returning[table] {
 			for s := range some {
 				if resembles(s) {

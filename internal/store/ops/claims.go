@@ -3,6 +3,7 @@ package ops
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -150,16 +151,9 @@ func (d *Draft) claimReturning(t *table) {
 func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
 	var returning []placement.Segment
 	if t.switches && slices.Contains(d.change.Stage.Returning, t.name) {
-		// There may be millions, so only those of the other's time are read.
-		return func(other *placement.Segment) bool {
-			resembles := premise.Resembling([]placement.Segment{*other})
-			for s := range t.base.Select(placement.Filter{Start: other.Start, End: other.End}) {
-				if resembles(&s) && !d.head.Table(t.name).Has(&s) {
-					return true
-				}
-			}
-			return false
-		}
+		// There may be millions, so they are read once, and only if other data has come.
+		resembles := sync.OnceValue(func() func(*placement.Segment) bool { return premise.Resembling(d.switchedIn(t)) })
+		return func(other *placement.Segment) bool { return resembles()(other) }
 	}
 	for _, s := range t.slots {
 		if _, replaces := d.change.ops[s.op].(*replaceOp); s.exists && !s.existed && !replaces {
@@ -169,7 +163,19 @@ func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
 	if len(returning) == 0 {
 		return nil
 	}
-	return premise.Resembling(returning)
+	return premise.Resembling(slices.Values(returning))
+}
+
+// switchedIn yields the segments that a switch brings.
+func (d *Draft) switchedIn(t *table) iter.Seq[placement.Segment] {
+	return func(yield func(placement.Segment) bool) {
+		shown := d.head.Table(t.name)
+		for s := range t.base.All() {
+			if !shown.Has(&s) && !yield(s) {
+				return
+			}
+		}
+	}
 }
 
 // rebuilds yields, with its index, the span of each replace that has unchanged_since.

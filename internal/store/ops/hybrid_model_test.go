@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -149,7 +151,10 @@ func (w *world) timeSteps() map[string]func() {
 			batches := []piece{w.batch(0, to), w.batch(1, to)}
 			if to == w.boundary || slices.ContainsFunc(w.happened, func(r row) bool { return w.boundary <= r.hour && r.hour < to }) {
 				w.must(nil, batches, cover(w.boundary, to))
-			} else if w.try(nil, batches, cover(w.boundary, to)) != nil {
+			} else if err := w.try(nil, batches, cover(w.boundary, to)); err != nil {
+				if !refusal.Is(err, refusal.NeedsForce) || !strings.Contains(err.Error(), `over a time of which "old" has nothing`) {
+					w.Fatal(err)
+				}
 				return // A period with no rows looks like a push that failed, and waits for the next.
 			}
 			moveTo(to)

@@ -6,6 +6,18 @@ import (
 	"github.com/tidemark/tidemark/internal/store/refusal"
 )
 
+func TestACompactionOfAnOldDayMayRoundItsRange(t *testing.T) {
+	rows := func(n string) string { return `"rows":` + n + `,"replicas":["a"]` }
+	s := together(hours("old", 1, 11, rows("5")), hours("old", 13, 23, rows("5")), hours("old", 49, 71, rows("5")), consumer("g"), joined(`,"handover":"segments"`))
+	day := together(dropHours("old", 1, rows("5")), dropHours("old", 13, rows("5")))
+	runHybridCases(t, s, map[string]hybridCase{
+		"the same rows":          {change: together(day, hours("old", 0, 24, rows("10")))},
+		"other rows":             {nil, together(day, hours("old", 0, 24, rows("9"))), refusal.Invalid, "reaches past"},
+		"a window that rolls on": {nil, together(day, hours("old", 12, 36, rows("10"))), refusal.Invalid, "so rows may count twice"},
+		"past the history's end": {nil, together(dropHours("old", 49, rows("5")), hours("old", 48, 96, rows("5"))), refusal.Invalid, "reaches past"},
+	})
+}
+
 func TestRowsEnterTheHistoryAsTheyLeaveTheLiveHalf(t *testing.T) {
 	const backfill = `{"op":"backfill","table":"h"}`
 	rows := func(n string) string { return `"rows":` + n + `,"replicas":["a"]` }

@@ -69,14 +69,15 @@ func (d *Draft) checkExtraStreams(t *table, shown *placement.Table, mayCommit bo
 	var begun []*slot
 	for name, s := range t.slots {
 		wasGrowing := s.existed && s.before.Growing
+		_, replaces := d.change.ops[s.op].(*replaceOp)
 		if wasGrowing {
 			growth[s.before.Partition]--
-		} else if _, replaces := d.change.ops[s.op].(*replaceOp); s.existed && (!s.exists || s.put) && (replaces || mayCommit) {
+		} else if s.existed && (!s.exists || s.put) && (replaces || mayCommit) {
 			sealed = max(sealed, name)
 		}
 		if s.exists && s.now.Growing {
 			growth[s.now.Partition]++
-			if !wasGrowing {
+			if !wasGrowing && (replaces || d.change.IfVersion == nil) {
 				begun = append(begun, s)
 			}
 		}

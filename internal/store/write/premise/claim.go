@@ -111,6 +111,9 @@ func (g *ClaimGuard) Check(c Claim, h *history.History, recent []logentry.Entry,
 	if g.read < c.Since || c.Start != g.claim.Start || c.End != g.claim.End || !slices.Equal(c.Growing, g.claim.Growing) {
 		g.read = c.Since
 	}
+	if g.claim.Resembles != nil { // Every draft of a change brings back the same data, and the first has read it already.
+		c.Resembles = g.claim.Resembles
+	}
 	g.claim = c
 	if c.lastThreat(tip) <= g.read {
 		g.read = max(g.read, min(tip.Version(), h.Extent().Head))

@@ -1,8 +1,9 @@
 package premise
 
 import (
-	"maps"
-	"slices"
+	"iter"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/placement"
@@ -12,21 +13,23 @@ import (
 //
 // Two that have ranges may be, if those meet in one partition. One with no range meets
 // every other, which shows nothing. So it must have the other's content or uri.
-func Resembling(segments []placement.Segment) func(*placement.Segment) bool {
-	ranged := map[int32][]placement.Segment{}
+func Resembling(segments iter.Seq[placement.Segment]) func(*placement.Segment) bool {
+	var all hybrid.Spans
+	ranged := map[int32]hybrid.Spans{}
 	origins, unrangedOrigins := originSet{}, originSet{}
-	for _, s := range segments {
+	for s := range segments {
 		origins.add(&s)
 		if hasRange(&s) {
-			ranged[s.Partition] = append(ranged[s.Partition], s)
+			all = all.With(&s)
+			ranged[s.Partition] = ranged[s.Partition].With(&s)
 		} else {
 			unrangedOrigins.add(&s)
 		}
 	}
-	anywhere := hybrid.TimesOf(slices.Concat(slices.Collect(maps.Values(ranged))...))
+	anywhere := all.Times()
 	times := map[int32]hybrid.Times{}
 	for number, some := range ranged {
-		times[number] = hybrid.TimesOf(some)
+		times[number] = some.Times()
 	}
 	return func(s *placement.Segment) bool {
 		switch {
@@ -45,12 +48,14 @@ func hasRange(s *placement.Segment) bool {
 	return s.Start != placement.NoStart && s.End != placement.NoEnd
 }
 
-// originSet has segments' contents and uris.
-type originSet map[string]bool
+// originSet has hashes of segments' contents and uris.
+type originSet map[uint64]bool
 
 func (o originSet) add(s *placement.Segment) {
-	o[s.Content] = s.Content != ""
-	o[s.URI] = s.URI != ""
+	o[xxh3.HashString(s.Content)] = s.Content != ""
+	o[xxh3.HashString(s.URI)] = s.URI != ""
 }
 
-func (o originSet) has(s *placement.Segment) bool { return o[s.Content] || o[s.URI] }
+func (o originSet) has(s *placement.Segment) bool {
+	return o[xxh3.HashString(s.Content)] || o[xxh3.HashString(s.URI)]
+}

@@ -1,0 +1,68 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func growing(name string) string {
+	return fmt.Sprintf(`{"op":"add","table":"t","segment":%q,"growing":true,"uri":%[1]q,"replicas":["SERVER"]}`, name)
+}
+
+func TestAnImportPassesARebuildOfSegmentsThatItsFileLacks(t *testing.T) {
+	corrected := func(name string, day int) string { return with(`"content":"2"`, line("t", name, day)) }
+	for name, run := range map[string]race{"while it loads": whileItLoads, "on its way": onItsWay} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStore(t, change(add("t", "first", 0), add("t", "am", 1), add("t", "last", 2)))
+				err, rebuildErr := run(s, importOf(client.ImportOptions{}, corrected("first", 0), corrected("last", 2)), change(rebuild("day", `"am"`)))
+				if err != nil || rebuildErr != nil {
+					t.Errorf("the import got %v, and the rebuild %v", err, rebuildErr)
+				}
+			})
+		})
+	}
+}
+
+func TestAGuardedCompactionMayAddASecondStreamByAnOpOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(add("t", "am", 1), growing("first")))
+		ops := []string{`{"op":"replace","table":"t","drop":["am"],"add":[{"segment":"day","replicas":["SERVER"]}]}`, growing("second")}
+		if change(ops...)(s, "a") == nil {
+			t.Fatal("it passed with no if_version")
+		}
+		if err := guarded(ops...)(s, "a"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestALargeRevertDoesNotReadItsTableForEachCommitOfAStream(t *testing.T) {
+	const segments, commits = 1000, 200
+	var adds, drops []string
+	for i := range segments {
+		name := fmt.Sprint("s", i)
+		// The uris are long, so that the revert is staged.
+		adds, drops = append(adds, with(fmt.Sprintf(`"uri":"%01000d"`, i), add("t", name, i))), append(drops, drop("t", name))
+	}
+	allocations := func(commits int) float64 {
+		var successors []string
+		for i := range commits {
+			successors = append(successors, growing(fmt.Sprint("g", i)))
+		}
+		return testing.AllocsPerRun(1, func() {
+			synctest.Test(t, func(t *testing.T) {
+				err, commitErr := onItsWay(newStore(t, change(adds...), change(drops...)), revert(0), change(successors...))
+				testkit.Check(err)
+				testkit.Check(commitErr)
+			})
+		})
+	}
+	if each := (allocations(commits) - allocations(1)) / commits; each > segments/2 {
+		t.Errorf("each commit cost %.0f allocations", each)
+	}
+}
