@@ -43,6 +43,8 @@ type Query struct {
 	// Limit, if positive, makes planning stop early with ErrTooLarge when more
 	// segments than this match.
 	Limit int
+	// LimitNeeds counts a strict plan's [Needs] toward Limit, for a caller that will ask for them.
+	LimitNeeds bool
 }
 
 // Avoid is a cost that keeps a server for the segments that no other usable

@@ -62,6 +62,9 @@ func (p *Planner) planTable(s *placement.Snapshot, q *Query, table *placement.Ta
 		return err
 	}
 	w.closePartition()
+	if q.LimitNeeds && q.Limit > 0 && w.bindsOver(q.Limit) {
+		return ErrTooLarge
+	}
 	if exact && w.batch.Len() < len(ids) {
 		if err := checkFound(ids, &w.batch); err != nil {
 			return err

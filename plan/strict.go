@@ -55,11 +55,44 @@ func (w *workspace) closePartition() {
 // boundMatches says where in the batch one partition's matches are.
 type boundMatches struct{ partition, from, count int32 }
 
+func (w *workspace) boundPartitions() []int32 {
+	partitions := make([]int32, len(w.bound))
+	for i, bound := range w.bound {
+		partitions[i] = bound.partition
+	}
+	return partitions
+}
+
+// bindsOver reports whether the partitions that have been assigned have more than limit segments.
+func (w *workspace) bindsOver(limit int) bool {
+	if len(w.bound) == 0 || w.table.Len() <= limit {
+		return false
+	}
+	w.table.Scan(placement.Filter{Partitions: w.boundPartitions()}, new(placement.Batch), func(b *placement.Batch) bool {
+		limit -= len(b.IDs)
+		return limit >= 0
+	})
+	return limit < 0
+}
+
 // Needs has, for each partition that a strict plan reads only in part, the segments that it does
 // not read. A server that has lost one of those may show rows that it replaced, so it must not answer.
 type Needs struct {
 	// A partition's matches stay together, so any one of them can stand for it.
-	byMatch map[placement.SegmentID][]placement.SegmentID
+	byMatch    map[placement.SegmentID][]placement.SegmentID
+	partitions []int32
+}
+
+// Names has the name of each segment that [Needs.Of] may return. It takes the table that was planned.
+func (n Needs) Names(table *placement.Table) map[placement.SegmentID]string {
+	if len(n.byMatch) == 0 {
+		return nil
+	}
+	names := map[placement.SegmentID]string{}
+	for s := range table.Select(placement.Filter{Partitions: n.partitions}) {
+		names[s.ID] = s.Name
+	}
+	return names
 }
 
 // Of returns what a server must hold besides ids, which are an assignment of the plan or of a retry.
@@ -79,17 +112,15 @@ func (p *Plan) Needs(table *placement.Table) Needs {
 	if !p.Strict || len(w.bound) == 0 || p.Matched == table.Len() {
 		return Needs{}
 	}
-	var partitions []int32
 	matches := make(map[int32][]placement.SegmentID, len(w.bound))
 	for _, bound := range w.bound {
 		ids := make([]placement.SegmentID, bound.count)
 		w.batch.CopyIDs(ids, int(bound.from))
 		slices.Sort(ids)
 		matches[bound.partition] = ids
-		partitions = append(partitions, bound.partition)
 	}
-	needs := Needs{map[placement.SegmentID][]placement.SegmentID{}}
-	table.Scan(placement.Filter{Partitions: partitions}, new(placement.Batch), func(b *placement.Batch) bool {
+	needs := Needs{map[placement.SegmentID][]placement.SegmentID{}, w.boundPartitions()}
+	table.Scan(placement.Filter{Partitions: needs.partitions}, new(placement.Batch), func(b *placement.Batch) bool {
 		for _, g := range b.Groups {
 			if g.Partition == placement.NoPartition {
 				continue

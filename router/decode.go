@@ -18,11 +18,11 @@ import (
 var fields = []string{
 	"table", "start", "end", "partitions", "allow_partial", "explain", "min_version", "max_age_ms", "timeout_ms",
 	"payload", "merge", "keys", "priority", "client", "affinity", "prefer",
-	"version", "exclude_servers", "segments", "by_id",
+	"version", "exclude_servers", "segments", "by_id", "needs",
 }
 
 // versionedFields are the first of those, which Config.Versioned gives to queries too.
-const routeFields, versionedFields = 4, 2
+const routeFields, versionedFields = 5, 2
 
 // decode reads a body. It is stricter than encoding/json, which would take a
 // repeated field, a field in another case, or null for a number in a list.
@@ -120,6 +120,8 @@ func (q *request) decodeField(d *jx.Decoder, name string) (err error) {
 		q.Prefer, err = labels(d)
 	case "by_id":
 		q.ByID, err = strictjson.Bool(d)
+	case "needs":
+		q.Needs, err = strictjson.Bool(d)
 	case "version":
 		q.Version = new(uint64)
 		*q.Version, err = integer[uint64](d)

@@ -30,7 +30,7 @@ func (j *job) sendUpTo(work int) (left int) {
 			break
 		}
 		j.send(&request)
-		work -= perRequest + request.Packed.Size(len(request.IDs))/bytesPerID + len(j.shared.Payload)/perPayloadByte
+		work -= perRequest + request.Packed.Size(len(request.IDs))/bytesPerID + len(request.Needs) + len(j.shared.Payload)/perPayloadByte
 	}
 	return work
 }

@@ -36,6 +36,7 @@ func (j *job) writeHalves(w *jx.Writer) bool {
 		}
 		if j.request.route {
 			j.writeAssignments(w, half.Plan)
+			j.writeNeeds(w, half.Table, half.Plan)
 		}
 		w.ObjEnd()
 	}

@@ -19,6 +19,7 @@ func (j *job) writeRoute(w *jx.Writer) {
 	prefetchServers(p, snapshot)
 	if !j.writeHalves(w) {
 		j.writeAssignments(w, p)
+		j.writeNeeds(w, j.request.Table, p)
 	}
 	w.RawStr(`,"addresses":{`)
 	for a, assignment := range p.Assignments {
@@ -45,6 +46,40 @@ func (j *job) writeAssignments(w *jx.Writer, p *plan.Plan) {
 			writeIDs(w, assignment.IDs)
 		} else {
 			writeNames(w, p, a)
+		}
+		j.run.Yield()
+		if !j.spill() {
+			return
+		}
+	}
+	w.ObjEnd()
+}
+
+// writeNeeds writes what each server must hold besides its assignment, if the route asks for that.
+func (j *job) writeNeeds(w *jx.Writer, table string, p *plan.Plan) {
+	if !j.request.Needs || !p.Strict {
+		return
+	}
+	snapshot := j.run.Snapshot()
+	needs := p.Needs(snapshot.Table(table))
+	var names map[placement.SegmentID]string
+	if !j.request.ByID {
+		names = needs.Names(snapshot.Table(table))
+	}
+	w.RawStr(`,"needs":{`)
+	for a, assignment := range p.Assignments {
+		server, _ := snapshot.Server(assignment.Server)
+		comma(w, a)
+		w.FieldStart(server.Name)
+		if ids := needs.Of(assignment.IDs); j.request.ByID {
+			writeIDs(w, ids)
+		} else {
+			w.ArrStart()
+			for i, id := range ids {
+				comma(w, i)
+				w.Str(names[id])
+			}
+			w.ArrEnd()
 		}
 		j.run.Yield()
 		if !j.spill() {

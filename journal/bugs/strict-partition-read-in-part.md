@@ -17,3 +17,4 @@ that had been replaced: for a second, or for as long as the router was cut off.
 
 **Cost.** Only for queries that read part of a strict partition. Their planning and requests now follow the partition's size, and behind a sidecar they wait for
 a listing, which those under way share. A `dataserver.Engine` must check the needs itself, as it does the ids.
+With an engine that takes 0.1 s to list, the median query took 0.22 s. At 0.6 s it took 1.15 s, where it had taken 3 ms.

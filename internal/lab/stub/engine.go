@@ -2,6 +2,7 @@ package stub
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/dataserver"
@@ -53,10 +54,21 @@ func (s *stub) Turn(now time.Time) time.Time {
 func (s *stub) finish(call *dataserver.Call) {
 	asked := readPayload(call.Payload)
 	delay := time.Duration(s.replyDelay.Load()) + asked.delay
-	err := s.answer(&s.scratch, &call.Result, call.IDs, asked)
+	err := s.answerWhole(call, asked)
 	if delay > 0 {
 		call.State = time.AfterFunc(delay, func() { call.FinishAsync(err) })
 	} else {
 		call.Finish(err)
 	}
+}
+
+// answerWhole is answer, but lacks every id unless the stub has the call's Needs.
+func (s *stub) answerWhole(call *dataserver.Call, asked payload) error {
+	x := s.shelf.index.Load()
+	if slices.ContainsFunc(call.Needs, func(id uint64) bool { return x.held(id) == nil }) {
+		call.Result.Lack(call.IDs...)
+		call.Result.SetSums(dataserver.Sums{})
+		return nil
+	}
+	return s.answer(&s.scratch, &call.Result, call.IDs, asked)
 }
