@@ -22,8 +22,8 @@ type leave struct {
 
 var errNoLeave = errors.New("the store's leave to unload has lapsed, and it has given no other")
 
-// A refusal has no message, so an unload waits for renewalWait to hear of a new leave.
-const renewalWait, renewalPoll = 3 * time.Second, 10 * time.Millisecond
+// A refusal has no message, and a stand-in's word may lapse for a moment, so an unload goes on asking for renewalWait.
+const renewalWait, renewalPoll = 5 * time.Second, 10 * time.Millisecond
 
 // leaveIn reads an Unload. The last release stamps none.
 func (h *Holder) leaveIn(m holdings.Message) leave {
@@ -33,20 +33,32 @@ func (h *Holder) leaveIn(m holdings.Message) leave {
 // checkLeave returns nil if the replicas may be deleted now. If their leave has
 // lapsed it asks for another, so that a storage gets to delete however long it has waited.
 func (h *Holder) checkLeave(ctx context.Context, ids []uint64) error {
-	if h.hasLeave(ids) {
-		return nil
-	}
-	h.mu.Lock()
-	if h.session != nil && h.settleEpoch() {
-		h.describe(holdings.Ask, ids, func() {})
-	}
-	h.mu.Unlock()
-	for began := time.Now(); time.Since(began) < renewalWait && backoff.Sleep(ctx, renewalPoll); {
-		if h.hasLeave(ids) {
-			return nil
+	var asked time.Time
+	for began := time.Now(); !h.hasLeave(ids); {
+		if time.Since(asked) >= holdings.BeatEvery {
+			asked = time.Now()
+			if time.Since(began) >= renewalWait || !h.askToRenew(ids) {
+				return errNoLeave
+			}
+		}
+		if !backoff.Sleep(ctx, renewalPoll) {
+			return errNoLeave
 		}
 	}
-	return errNoLeave
+	return nil
+}
+
+// askToRenew returns false if no answer could help.
+func (h *Holder) askToRenew(ids []uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.session == nil || !h.areRenewable(ids) {
+		return false
+	}
+	if h.settleEpoch() {
+		h.describe(holdings.Ask, ids, func() {})
+	}
+	return true
 }
 
 func (h *Holder) hasLeave(ids []uint64) bool {
@@ -66,3 +78,7 @@ func (h *Holder) isCurrent(l leave) bool { return l.link == h.session && l.term 
 
 // isRenewable reports whether another leave may follow. After an order, or in another session, a replica is owed a new grace period.
 func (h *Holder) isRenewable(l leave) bool { return h.isCurrent(l) && !l.last }
+
+func (h *Holder) areRenewable(ids []uint64) bool {
+	return !slices.ContainsFunc(ids, func(id uint64) bool { return !h.isRenewable(h.ledger.leaves[id]) })
+}

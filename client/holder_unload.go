@@ -112,7 +112,7 @@ func (h *Holder) finishUnload(ctx context.Context, ids []uint64, err error) {
 
 func (h *Holder) endUnload(ctx context.Context, ids, left []uint64) {
 	due := time.Now().Add(h.grace / 4)
-	if slices.ContainsFunc(left, func(id uint64) bool { return !h.isRenewable(h.ledger.leaves[id]) }) {
+	if !h.areRenewable(left) {
 		due = h.graceEnd() // See [ledger.extend].
 	}
 	h.load(ctx, h.ledger.endUnload(ids, left, due), 0)

@@ -17,6 +17,7 @@ type assurance struct {
 	mu     sync.Mutex
 	doubts uint64
 	listed *inquiry // The last whose outcome the holder has been told.
+	slow   bool     // That one was late.
 }
 
 // inquiry is the asking for a listing.
@@ -32,11 +33,13 @@ func (a *assurance) doubt() {
 	a.doubts++
 }
 
-// lapse notes that the next listing is late. It will count when it comes.
+// lapse notes that the next listing is late, which is a bad sign unless the last was too. It will count when it comes.
 func (a *assurance) lapse() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.listed = nil
+	if !a.slow {
+		a.listed = nil
+	}
 }
 
 func (a *assurance) inquire() inquiry {
@@ -45,10 +48,13 @@ func (a *assurance) inquire() inquiry {
 	return inquiry{bootclock.Now(), a.doubts}
 }
 
-func (a *assurance) settle(by inquiry) {
+// settle returns how long the listing took.
+func (a *assurance) settle(by inquiry) time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.listed = &by
+	took := bootclock.Now().Sub(by.at)
+	a.listed, a.slow = &by, took >= engineSilence
+	return took
 }
 
 // Vouches tells the holder whether the last listing is recent, and not in doubt.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/dataserver"
@@ -62,4 +63,19 @@ func TestAnEngineWhoseListingHangsStandsInForNone(t *testing.T) {
 			t.Fatal("the sidecar still vouches for it")
 		}
 	}
+}
+
+func TestAnEngineThatIsAlwaysSlowStandsInUntilItsListingIsTooOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s storage
+		asked := s.assurance.inquire()
+		time.Sleep(5 * time.Second)
+		s.assurance.settle(asked)
+		for _, want := range []bool{true, false} {
+			time.Sleep(engineSilence)
+			if s.assurance.lapse(); s.Vouches() != want {
+				t.Errorf("it vouches: %t", !want)
+			}
+		}
+	})
 }

@@ -57,7 +57,7 @@ func TestNothingIsGivenUpForAServerThatIsOnlyListedAsRunning(t *testing.T) {
 			t.Fatalf("%s was refused, though the other server vouches: %v", name, err)
 		}
 		reach = ledger.Nowhere
-		if err := commit(); !strings.Contains(fmt.Sprint(err), `"s"`) {
+		if err := commit(); !strings.Contains(fmt.Sprint(err), `"s"`) || change.GivesUpAServer() && !strings.Contains(err.Error(), "last few seconds") {
 			t.Errorf("%s got %v", name, err)
 		}
 	}

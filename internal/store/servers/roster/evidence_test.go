@@ -64,3 +64,29 @@ func TestAGrowingCopyIsNotUnloadedForWhereItWasBeforeItsSuccessorsOutage(t *test
 		source.wantHolds("")
 	})
 }
+
+func TestASlowUnloadOfAGrowingCopyEndsThoughItsSuccessorLags(t *testing.T) {
+	for _, wait := range []time.Duration{3 * time.Second, 5 * time.Second, 20 * time.Second} {
+		run(t, 2, func(_ *testing.T, g *rig) {
+			source := g.servers[0]
+			source.unloadWait.Store(int64(wait))
+			g.put(growing, 0)
+			g.put(growing, 1)
+			g.servers[1].trail(2500 * time.Millisecond)
+			time.Sleep(ample + wait)
+			source.wantHolds("")
+		})
+	}
+}
+
+func TestAGrowingCopyWithSlowReportsIsUnloadedForOneThatKeepsPace(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		source := g.servers[0]
+		g.put(growing, 0)
+		g.put(growing, 1)
+		source.reportWait.Store(int64(2 * time.Second))
+		g.servers[1].trail(6500 * time.Millisecond)
+		time.Sleep(2 * ample)
+		source.wantHolds("")
+	})
+}

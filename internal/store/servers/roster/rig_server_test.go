@@ -32,6 +32,8 @@ type dataServer struct {
 	broken       atomic.Bool // Loads fail.
 	failsUnloads atomic.Bool
 	digest       atomic.Pointer[string]   // Of every replica.
+	unloadWait   atomic.Int64             // A duration, before each unload deletes.
+	reportWait   atomic.Int64             // A duration, which each report of progress takes.
 	consumer     atomic.Pointer[consumer] // Of every growing replica. Nil keeps up.
 	earlier      bool                     // It is of a build that reports no progress.
 	holder       *client.Holder
@@ -153,6 +155,7 @@ func (s *dataServer) Progress() map[uint64]int64 {
 	if c := s.consumer.Load(); c != nil {
 		at = (*c)(at)
 	}
+	time.Sleep(time.Duration(s.reportWait.Load()))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	times := map[uint64]int64{}
@@ -179,6 +182,14 @@ func (s *dataServer) Load(ctx context.Context, segments []client.SegmentInfo) er
 		s.loads++
 	}
 	return nil
+}
+
+func (s *dataServer) UnloadIf(ids []uint64, allowed func() error) error {
+	time.Sleep(time.Duration(s.unloadWait.Load()))
+	if err := allowed(); err != nil {
+		return err
+	}
+	return s.Unload(ids)
 }
 
 func (s *dataServer) Unload(ids []uint64) error {
