@@ -6,7 +6,7 @@
 
 **Cause.** Moves are judged zone by zone, but a requirement or a label only by whether some router could ask a replica.
 
-**Fix.** Each zone that has a usable replica of the table is judged apart. `status` still counts a segment as unavailable only if no zone has it.
+**Fix.** Each zone that has a usable replica of the table is judged apart, even if the old requirement barred it. `status` still counts a segment as unavailable only if no zone has it.
 
 **Test.** `local_requirement.txt` in the scenarios of `internal/store/ops`.
 

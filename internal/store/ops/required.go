@@ -66,7 +66,7 @@ func (j judge) checkBarred(name string) error {
 		return err
 	}
 	// Each zone's routers are on their own.
-	for _, zone := range zonesOf(t.base, fleet, was) {
+	for _, zone := range zonesOf(t.base, fleet, fleet.Askable(nil, j.head.NextServerID())) {
 		was, is := fleet.AskableFrom(zone, t.base.Settings(), j.head.NextServerID()), relabelled.AskableFrom(zone, t.settings, j.nextServer)
 		if err := j.checkStranded(name, t, was, is, fmt.Sprintf("zone %q, whose routers may ask no other", zone)); err != nil {
 			return err
