@@ -1,0 +1,41 @@
+package load_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/run/load"
+	"github.com/tidemark/tidemark/internal/lab/workload/trace"
+	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+// An engine knows a fatal query by its bytes, so it takes such a probe for a router's repeat.
+func TestAProbeCanBeToldFromTheWorkloadsQuery(t *testing.T) {
+	bodies := make(chan string, 1)
+	router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, err := io.ReadAll(r.Body); err == nil && len(body) > 0 {
+			select {
+			case bodies <- string(body):
+			default:
+			}
+		}
+		answer(w, r)
+	}))
+	defer router.Close()
+	script := testkit.Must(load.NewScript(func(yield func(trace.Query, error) bool) {
+		yield(trace.Query{Query: client.Query{Table: "t", Payload: []byte(`"fatal"`)}}, nil)
+	}))
+	cfg := load.Config{Network: new(netx.Network), Timeout: time.Minute, Out: io.Discard, Routers: []load.Router{{Name: "a", URL: router.URL}}}
+	d := testkit.Must(load.Connect(t.Context(), cfg, script))
+	testkit.Check(d.Start(t.Context(), time.Now())())
+	<-bodies // The one query has been answered, so all after this are probes.
+	probe := <-bodies
+	testkit.Check(d.Close())
+	testkit.KnownBug(t, "a probe repeats the latest query, however fatal or costly", strings.Contains(probe, `"fatal"`))
+}
