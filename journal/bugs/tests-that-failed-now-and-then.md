@@ -1,4 +1,4 @@
-# Seven tests failed now and then, through their own fault
+# Eight tests failed now and then, through their own fault
 
 **Found by** CI, and by runs of the whole suite under load. An independent, model-run test traced the first two.
 
@@ -11,5 +11,6 @@
 | `TestEachAnswerIsThatOfItsVersionUnderMovesRefreshesAndKills` | On a slow machine its mover spent nearly all its time on files that had been overwritten, and made too few moves. | A second mover tries only moves that can be made. |
 | `TestServersKeepTheSegmentsThatARestoreCannotRollForward` | It counted two servers' copies in all, which could be right while one still had the dropped segment. | It waits until each has just the later one. |
 | `TestTheLogIsTrimmedAndMembersRestartFromItsCheckpoint` | It sent a change with no id just after every member had restarted. If the first attempt came before the leader sequenced, the member could not rule that one out, and rightly gave 503 in place of 409. Seen once, and traced by reading. | It commits another change first. |
+| `TestARestoreNamesEveryChangeThatItUndoes` | It stopped the members for a fixed 7 and 9 s, in which four commands had to run in turn. At a load average of 160, one found its member running again. | Each member stays stopped for as long, and until the commands have ended. |
 
 **Cost.** None to the product.

@@ -78,7 +78,9 @@ func (c *cluster) injectFaults(plan []planned, r *record) error {
 	return errors.Join(failures...)
 }
 
-func (c *cluster) inject(p planned, r *record) error {
+func (c *cluster) inject(p planned, r *record) error { return c.injectBy(c.labFault, p, r) }
+
+func (c *cluster) injectBy(cause func(kind, target string, lasts time.Duration) error, p planned, r *record) error {
 	nodes := c.Stores
 	if p.target != "store:all" {
 		nodes = []node{c.resolve(p.target)}
@@ -86,7 +88,7 @@ func (c *cluster) inject(p planned, r *record) error {
 	}
 	f := &fault{Kind: p.kind, For: p.lasts}
 	f.From = c.now()
-	err := c.labFault(p.kind, p.target, p.lasts)
+	err := cause(p.kind, p.target, p.lasts)
 	f.To = c.now()
 	for _, n := range nodes {
 		f.Nodes = append(f.Nodes, n.Name)

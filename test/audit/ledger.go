@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -101,25 +102,34 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 		return err
 	}
 	stop, restored := c.now()+4*time.Second, rng.IntN(len(c.Stores))
-	var plan []planned
+	// On a slow machine the commands outlast these times, and they need the members stopped.
+	restoring, finish := context.WithCancel(context.Background())
+	faults := make(chan error, len(c.Stores)+1)
 	for n := range c.Stores {
-		plan = append(plan, planned{stop, 9 * time.Second, "kill", fmt.Sprint("store:", n)})
+		kill := planned{stop, 9 * time.Second, "kill", fmt.Sprint("store:", n)}
+		if n == restored {
+			kill.lasts = 7 * time.Second
+		}
+		go func() { faults <- c.killUntil(restoring, kill, c.record) }()
 	}
-	plan[restored].lasts = 7 * time.Second
+	var plan []planned
 	if mode == 1 {
 		for n := range c.Routers {
 			plan = append(plan, planned{stop - 3*time.Second, 8 * time.Second, "cut", fmt.Sprint("router:", n)})
 		}
 	}
-	faults := make(chan error, 1)
 	go func() { faults <- c.injectFaults(plan, c.record) }()
 	time.Sleep(stop + 2*time.Second - c.now())
+	eventually(time.Minute, func() bool { return !slices.ContainsFunc(c.Stores, listens) }) // If one still does, the restore says so.
 	report, err := c.discarding("restore", file, "--json", "--dir", filepath.Join(c.dir, "data", c.Stores[restored].Name),
 		fmt.Sprint("--no-roll-forward=", mode == 2), fmt.Sprint("--above=", max(c.record.Base, c.newest.Load(), c.epoch.Load())))
 	if err == nil {
 		err = c.join(report)
 	}
-	err = errors.Join(err, <-faults)
+	finish()
+	for range cap(faults) {
+		err = errors.Join(err, <-faults)
+	}
 	done.To, done.Report = c.now(), string(report)
 	keep(c.record, &c.record.Restores, done)
 	return err
