@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 func TestAStatementSeesTheSameRowsOfAStreamWhereverItReadsIt(t *testing.T) {
@@ -41,5 +43,17 @@ func TestAStatementSeesTheSameRowsOfAStreamWhereverItReadsIt(t *testing.T) {
 	}
 	if r := f.ask(sqltest.Query{SQL: "SELECT n FROM live EXCEPT SELECT n FROM clicks"}); r.Reason != "unsupported" {
 		t.Errorf("a hybrid table beside its live half: got %+v", r)
+	}
+}
+
+func TestAHybridTableIsNotReadBesideItsHistoryWhileBothHalvesGrow(t *testing.T) {
+	f := newFeed(t)
+	history := f.growing("history", 0, 0)
+	history.Partition, history.Content = nil, ""
+	clustertest.Apply(t, f.cluster, client.Op{Op: client.OpAdd, Segment: history})
+	testkit.Must(f.command("columns", "history", f.path("_streams/0"), "--time=ts").Output())
+	f.set("clicks", map[string]string{"history_table": "history", "live_table": "live", "handover": "time", "boundary": "2000"})
+	if r := f.ask(sqltest.Query{SQL: "SELECT n FROM history EXCEPT SELECT n FROM clicks"}); r.Reason != "unsupported" {
+		t.Errorf("got %+v", r)
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/schema"
@@ -38,21 +39,16 @@ func (a *attempt) find(name string) (*split.Table, error) {
 	if err != nil {
 		return nil, &Refusal{Reason: Rejected, Message: fmt.Sprintf("table %q cannot be read: %v", t.Name(), err)}
 	}
-	return &split.Table{Name: t.Name(), Table: columns, Everywhere: a.joinOnServers && a.isEverywhere(t), Stream: a.streamOf(t)}, nil
+	return &split.Table{Name: t.Name(), Table: columns, Everywhere: a.joinOnServers && a.isEverywhere(t), Streams: a.streamsOf(t)}, nil
 }
 
 func noTable(name string) error {
 	return &Refusal{Reason: UnknownTable, Message: fmt.Sprintf("there is no table %.100q", name)}
 }
 
-func (a *attempt) streamOf(t *placement.Table) string {
+func (a *attempt) streamsOf(t *placement.Table) []string {
 	history, live, _ := plan.HalvesOf(t.Settings())
-	for _, name := range []string{t.Name(), live, history} {
-		if a.snapshot.Table(name).HasGrowing() {
-			return name
-		}
-	}
-	return ""
+	return slices.DeleteFunc([]string{t.Name(), live, history}, func(name string) bool { return !a.snapshot.Table(name).HasGrowing() })
 }
 
 // tables lists those that SQL can read, for the catalog.

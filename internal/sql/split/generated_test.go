@@ -22,7 +22,7 @@ func TestGeneratedQueriesAnswerAsOneDuckDBDoes(t *testing.T) {
 			t.Parallel()
 			r, random := eventsRig(t, seed), rand.New(rand.NewPCG(seed, 0))
 			if seed%4 == 0 {
-				r.tables["events"].Stream = "events"
+				r.tables["events"].Streams = []string{"events"}
 			}
 			compared := 0
 			for range 100 {

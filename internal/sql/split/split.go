@@ -37,8 +37,8 @@ type Table struct {
 	schema.Table
 	// Everywhere says that each server that is asked for another table's share will have all of this one.
 	Everywhere bool
-	// Stream names the table whose growing segments this one reads, if there are any: itself, or one of its halves.
-	Stream string
+	// Streams names the tables whose growing segments this one reads: itself, or its halves.
+	Streams []string
 }
 
 // Statement is a SELECT and all that it depends on, but for the time zone, which is the connection's.

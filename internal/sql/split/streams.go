@@ -20,16 +20,20 @@ type place struct {
 // shareStreams makes those parts. It must run before any other part is made.
 func (p *planner) shareStreams(query syntax.Node) {
 	for i, t := range p.tables {
-		if t.Stream == "" {
+		if len(t.Streams) == 0 {
 			continue
 		}
-		if j := slices.IndexFunc(p.tables[:i], func(other *Table) bool { return other.Stream == t.Stream }); j >= 0 {
+		if j := slices.IndexFunc(p.tables[:i], t.sharesStream); j >= 0 {
 			p.fail(syntax.Refuse("a statement that reads one stream as both %q and %q", p.tables[j].Name, t.Name))
 		}
 		if places := p.placesOf(t, p.inline(query)); len(places) > 1 {
 			p.shared[t] = p.askForAll(t, places)
 		}
 	}
+}
+
+func (t *Table) sharesStream(other *Table) bool {
+	return slices.ContainsFunc(t.Streams, func(name string) bool { return slices.Contains(other.Streams, name) })
 }
 
 // placesOf takes a query with no WITH queries.

@@ -11,7 +11,7 @@ import (
 func TestAStreamIsReadByOnePartThatHasWhatEachPlaceNeeds(t *testing.T) {
 	t.Parallel()
 	r := eventsRig(t, 1)
-	r.tables["events"].Stream = "events"
+	r.tables["events"].Streams = []string{"events"}
 	for _, sql := range []string{
 		"SELECT count(*) FROM events WHERE ms > (SELECT avg(ms) FROM events WHERE tenant = 't1' AND ts < '2024-03-09')",
 		"SELECT count(*), max(b.page) FROM events a JOIN events B USING (ms) WHERE a.tenant = 't1' AND a.ok AND b.tenant = 't2'",
@@ -25,7 +25,7 @@ func TestAStreamIsReadByOnePartThatHasWhatEachPlaceNeeds(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, part := range plan.Parts[1:] {
-			if part.Table.Stream != "" {
+			if len(part.Table.Streams) > 0 {
 				t.Errorf("%s reads the stream twice\n%s", sql, explain(plan))
 			}
 		}
