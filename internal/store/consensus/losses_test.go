@@ -92,33 +92,46 @@ func TestARestoreInARemovedMembersFolderSaysWhatToDo(t *testing.T) {
 }
 
 // loseOneAndDamageAnother stops a store in which store-0 lacks a write, store-1 has it in a damaged raft log, and store-2 is empty.
-func loseOneAndDamageAnother(t *testing.T) *store {
+func loseOneAndDamageAnother(t *testing.T, damage func(path string) error) *store {
 	s := newStore(t, 3)
 	s.stop(0)
 	s.write(1)
 	s.stop(1, 2)
 	s.wipe(2)
-	path := testkit.Must(filepath.Glob(s.configs[1].Dir + "/etcd/member/wal/*.wal"))[0]
-	testkit.Check(os.WriteFile(path, bytes.Replace(testkit.Must(os.ReadFile(path)), []byte("/head"), []byte(".head"), 1), 0o600))
+	testkit.Check(damage(testkit.Must(filepath.Glob(s.configs[1].Dir + "/etcd/member/wal/*.wal"))[0]))
 	return s
+}
+
+func garbleARecord(path string) error {
+	return os.WriteFile(path, bytes.Replace(testkit.Must(os.ReadFile(path)), []byte("/head"), []byte(".head"), 1), 0o600)
+}
+
+// cutAtTheFirstWrite leaves a raft log that reads as if a crash had torn its tail.
+func cutAtTheFirstWrite(path string) error {
+	return os.Truncate(path, int64(bytes.Index(testkit.Must(os.ReadFile(path)), []byte("/head"))))
 }
 
 func TestARecoveryGivesUpADamagedLogOnlyByName(t *testing.T) {
 	t.Parallel()
-	s := loseOneAndDamageAnother(t)
-	s.start(1)
-	s.says(1, "cannot reach")
-	if _, err := s.recover(0, backup.Options{Lost: []string{"store-2"}, Founders: []string{"store-1"}}); err == nil || !strings.Contains(err.Error(), "log of store-1 is damaged") {
-		t.Fatalf("got %v", err)
+	for name, damage := range map[string]func(string) error{"garbled": garbleARecord, "cut short": cutAtTheFirstWrite, "gone": os.Remove} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := loseOneAndDamageAnother(t, damage)
+			s.start(1)
+			s.says(1, "cannot reach")
+			if _, err := s.recover(0, backup.Options{Lost: []string{"store-2"}, Founders: []string{"store-1"}}); err == nil || !strings.Contains(err.Error(), "log of store-1 is damaged") {
+				t.Fatalf("got %v", err)
+			}
+			testkit.Must(s.recover(0, backup.Options{Lost: []string{"store-1", "store-2"}}))
+			s.start(0)
+			membertest.WaitReady(t, s.members[0])
+		})
 	}
-	testkit.Must(s.recover(0, backup.Options{Lost: []string{"store-1", "store-2"}}))
-	s.start(0)
-	membertest.WaitReady(t, s.members[0])
 }
 
 func TestAFounderWhoseLogTurnsOutDamagedHoldsBackARecovery(t *testing.T) {
 	t.Parallel()
-	s := loseOneAndDamageAnother(t)
+	s := loseOneAndDamageAnother(t, garbleARecord)
 	testkit.Must(s.recover(0, backup.Options{Lost: []string{"store-2"}, Founders: []string{"store-1"}}))
 	s.start(0, 1)
 	s.says(0, "log of store-1 is damaged")
