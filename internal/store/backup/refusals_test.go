@@ -191,3 +191,13 @@ func TestARepeatMayDiscardALaterVersionThanARouterHas(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterOrAServerAtAFormerMembersAddressBarsNoRestore(t *testing.T) {
+	for _, rest := range []string{`"feed":{"Members":[{"URL":"http://127.0.0.1:0"}]}`, `"held":0`} {
+		heir := serve(t, says(`{"identity":"store","ready":true,%s}`, rest))
+		r := &Report{Unasked: map[string]string{}}
+		if err := r.checkIdle(t.Context(), http.DefaultClient, Header{Identity: "store", Members: []string{heir}}, nil, false); err != nil {
+			t.Errorf("beside a node that says %s: %v", rest, err)
+		}
+	}
+}

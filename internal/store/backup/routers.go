@@ -46,6 +46,7 @@ type nodeStatus struct {
 	Identity string
 	Version  uint64
 	Ready    bool
+	Held     json.RawMessage // Only servers give it.
 	Feed     struct {
 		Floor, SavedVersion uint64
 		Members             []struct{ URL string }
@@ -54,6 +55,9 @@ type nodeStatus struct {
 		MarkStint           uint64 `json:",string"`
 	}
 }
+
+// isMember is false for a router or a server, which may have the address that a backup gives for a member.
+func (s nodeStatus) isMember() bool { return s.Held == nil && len(s.Feed.Members) == 0 }
 
 func (s nodeStatus) mark() logentry.Mark {
 	return logentry.Mark{Version: s.Feed.MarkVersion, Stint: s.Feed.MarkStint}
@@ -215,7 +219,7 @@ func (r *Report) checkIdle(ctx context.Context, c *http.Client, store Header, ro
 	}
 	var serving atomic.Int64
 	_, refused := (&Report{Unasked: map[string]string{}}).askAll(ctx, c, store.Identity, members, getStatus, func(s nodeStatus) error {
-		if s.Ready {
+		if s.Ready && s.isMember() {
 			serving.Add(1)
 		}
 		return nil
