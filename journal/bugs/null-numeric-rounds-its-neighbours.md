@@ -6,8 +6,8 @@
 
 **Cause.** It was a `DECIMAL(18,3)`, whose 15 whole digits left 23 for the common type's fraction.
 
-**Fix.** It has no type. Where a cast or an empty list needs one, that is `DECIMAL(4,3)`.
+**Fix.** It is a `DECIMAL(4,3)`, as are the items of an empty list.
 
 **Test.** `TestPostgreSQLsProtocol/fractions`.
 
-**Cost.** None. The one whole digit of `$1::numeric` can still cost a `DECIMAL(38,38)` its last place.
+**Cost.** Its one whole digit can still cost a `DECIMAL(38,38)` its last place. A larger value that must take its type, as in `lag($1, 1, 12.5)`, is refused.

@@ -10,4 +10,4 @@
 
 **Test.** `TestPostgreSQLsProtocol/times`.
 
-**Cost.** Some forms that happened to be read rightly, such as `10:00 AM` or `EST`, are refused.
+**Cost.** Some forms that happened to be read rightly, such as `10:00 AM`, are refused.

@@ -18,8 +18,6 @@ import (
 
 func (s *session) literal(t *catalog.Type, format int16, value []byte) (_ syntax.Node, err error) {
 	switch {
-	case value == nil && t != nil && t.OID == pgtype.NumericOID:
-		return syntax.NumericNull(), nil
 	case value == nil:
 		return null(t), nil
 	case format == asText:
@@ -110,7 +108,7 @@ func null(t *catalog.Type) syntax.Node {
 	case t.Item != nil:
 		return syntax.ExactCast(syntax.CastToList(syntax.Null(), t.Item.DuckDB[0]))
 	}
-	return syntax.Cast(syntax.Null(), t.DuckDB[0])
+	return syntax.ExactCast(syntax.Cast(syntax.Null(), t.DuckDB[0]))
 }
 
 // sample returns some value of a type. It is only bound, and never compared with a row.

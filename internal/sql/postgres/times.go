@@ -14,9 +14,13 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
+// zoneName matches the tz database's names. Those with no slash are listed, since another word may be no zone, or one that the two read differently.
+const zoneName = `[a-z]+/[\w/+-]+|EST5EDT|CST6CDT|MST7MDT|PST8PDT|GMT[+-]?0|Greenwich|UCT|Universal|Zulu|Cuba|Egypt|Eire|GB|GB-Eire|Hongkong|Iceland|` +
+	`Iran|Israel|Jamaica|Japan|Kwajalein|Libya|Navajo|NZ|NZ-CHAT|Poland|Portugal|PRC|ROC|ROK|Singapore|Turkey|W-SU`
+
 var (
 	timeForm = regexp.MustCompile(`^(?i)(\d{4,}[-/]\d\d?[-/]\d\d?)?(?:(?:^|T| +)(\d\d?:\d\d?(?::\d\d?(?:\.\d+)?)?))?( BC)?` +
-		`(?: *(Z|UTC|GMT|[CEHJMP]ST|[CEMW]ET)| *([+-]\d\d(?:\d\d|:\d\d(?::\d\d)?)?)| +([a-z]+/[\w/+-]+))?( BC)?$`)
+		`(?: *(Z|UTC|GMT|[CEHJMP]ST|[CEMW]ET|EAT)| *([+-]\d\d(?:\d\d|:\d\d(?::\d\d)?)?)| +(` + zoneName + `))?( BC)?$`)
 	timeWord = regexp.MustCompile(`^(?i:-?infinity|epoch)$`)
 	// DuckDB ignores whatever follows an interval's clock.
 	intervalForm = regexp.MustCompile(`^(?i)(-?\d+(\.\d+)?|@?( *-?\d+(\.\d+)? *[a-z]+)*( *-?\d+:\d\d?(:\d\d?(\.\d+)?)?| +ago)?)$`)
@@ -24,7 +28,7 @@ var (
 
 // shortZones are those that both know. PostgreSQL gives each one offset, where DuckDB would give some a summer time.
 var shortZones = map[string]string{
-	"Z": "+00", "UTC": "+00", "GMT": "+00", "WET": "+00", "CET": "+01", "MET": "+01", "EET": "+02", "JST": "+09",
+	"Z": "+00", "UTC": "+00", "GMT": "+00", "WET": "+00", "CET": "+01", "MET": "+01", "EET": "+02", "EAT": "+03", "JST": "+09",
 	"EST": "-05", "CST": "-06", "MST": "-07", "PST": "-08", "HST": "-10",
 }
 

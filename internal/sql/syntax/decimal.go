@@ -49,9 +49,6 @@ func ExactCast(n Node) Node {
 // narrowField marks a numeric NULL that has less room than a bare DECIMAL. DuckDB does not read it.
 const narrowField = "tidemark_narrow"
 
-// NumericNull takes the type of its neighbours. Any DECIMAL has whole digits, which could cost them their last places.
-func NumericNull() Node { return Null().With(Node{narrowField: true}) }
-
 // RoomForQuoted makes each such NULL a bare DECIMAL again, where a quoted number would take its type, as in coalesce($1, '12.5').
 func RoomForQuoted(n Node) Node {
 	operands := slices.Concat(n.Children("children"), n.Arguments(), []Node{n.Child("else_expr")})
