@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 )
 
 // This file reads the database of a stopped etcd.
@@ -56,8 +59,16 @@ func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 // checkDatabase returns [ErrDamaged] for a file whose pages do not fit together, over which etcd would end the process.
 func checkDatabase(path string) error {
 	return judge(viewDatabase(path, func(tx *bbolt.Tx) error {
-		// Check has a goroutine of its own, in which a page outside the file is fatal. So each is visited here first.
-		err := tx.ForEach(func(_ []byte, b *bbolt.Bucket) error { return b.ForEach(func(_, _ []byte) error { return nil }) })
+		// Check and etcd's index have goroutines of their own, in which a key outside the file,
+		// or one that is no revision, is fatal. So each is read here first.
+		err := tx.ForEach(func(name []byte, b *bbolt.Bucket) error {
+			return b.ForEach(func(key, _ []byte) error {
+				if key = bytes.Clone(key); bytes.Equal(name, schema.Key.Name()) {
+					mvcc.BytesToRev(key)
+				}
+				return nil
+			})
+		})
 		for fault := range tx.Check() {
 			err = cmp.Or(err, fault)
 		}

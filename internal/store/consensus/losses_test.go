@@ -65,6 +65,7 @@ func TestADamagedDatabaseIsNamedAndBarsNoRestore(t *testing.T) {
 			copy(data[2*os.Getpagesize():], bytes.Repeat([]byte{0xAB}, len(data)))
 			return data
 		},
+		"a revision is garbled":    replace("\x02_\x00", "\x02O\x00"),
 		"its members are garbled":  replace(`"peerURLs":`, `"peerURLs";`),
 		"etcd exits over a record": replace(string(rune(len(head)))+head, "\xff"+head),
 	} {
