@@ -1,0 +1,28 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
+)
+
+func TestASegmentThatOneZoneCannotReadCountsAsUnavailable(t *testing.T) {
+	unavailable := func(required string) int {
+		return countReplicas(testkit.Must(placement.Empty(0).Seal(&placement.Delta{
+			Servers: []placement.Server{
+				{ID: 0, Name: "a", Alive: true, Attrs: placement.Attrs{"zone": "east"}},
+				{ID: 1, Name: "b", Attrs: placement.Attrs{"zone": "west"}},
+			},
+			Tables: []placement.TableDelta{{
+				Name: "t", Settings: placement.Attrs{plan.SettingRequireZone: required},
+				Put: []placement.Segment{{ID: 1, Name: "s", End: 1, Online: []placement.ServerID{0, 1}}},
+			}},
+		}))).unavailable.Count
+	}
+	if n := unavailable("west"); n != 1 {
+		t.Fatalf("%d segments are unavailable in the zone whose server is down", n)
+	}
+	testkit.KnownBug(t, "under require_zone=local, a segment that one zone lacks is not counted as unavailable", unavailable(plan.LocalZone) == 0)
+}
