@@ -6,6 +6,6 @@
 
 **Cause.** An import may take rows because another of its lines has them too, so it gives way to a rebuild that drops that segment. It gave way to the drop of any segment between its first time and its last.
 
-**Fix.** Only the file's own segments count.
+**Fix.** Only the file's own segments count, and [those of the very times that it takes from](import-and-rebuild-take-the-same-rows.md).
 
 **Test.** `TestAnImportPassesARebuildOfSegmentsThatItsFileLacks`.

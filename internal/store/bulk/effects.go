@@ -17,10 +17,20 @@ import (
 type effect struct {
 	added reach // By new names.
 	taken reach // From the names that go, or get other data.
+	// takenRanges are those segments' own, and become takenTimes once the file is read.
+	takenRanges hybrid.Spans
+	takenTimes  hybrid.Times
 	// exported is the version of this store's that its lines have, or 0. A request's base does not override it.
 	exported  uint64
 	rollsBack bool // The request's base is later than that.
 	foreign   bool // Its lines are another store's.
+}
+
+func (e *effect) take(s *placement.Segment) {
+	e.taken.extend(s.Start, s.End)
+	if premise.HasRange(s) {
+		e.takenRanges = e.takenRanges.With(s)
+	}
 }
 
 // reach runs from the earliest start to the latest end of some segments.
@@ -104,6 +114,9 @@ func (im *Import) pushedSince(head *placement.Snapshot) (name string, found bool
 
 // checkEffects judges the whole file against the versions since its base.
 func (c *checker) checkEffects() error {
+	for _, e := range c.effects {
+		e.takenTimes, e.takenRanges = e.takenRanges.Times(), nil
+	}
 	c.noteBoundaries()
 	if name, found := c.pushedSince(c.head); found {
 		return refusal.New(refusal.Changed, "the file adds history at a time that hybrid table %q may have covered since the file's base, so its rows could count twice. "+
@@ -121,8 +134,8 @@ func (r *importRun) checkRivals(head *placement.Snapshot) error {
 		if subject := premise.Imported(table); r.isAccount && r.job.later.Has(subject) { // See [checker.spares].
 			return r.outOfDate(subject)
 		}
-		for _, s := range r.job.later.RebuiltAway(table) { // The import may take rows because its file has them in that segment too.
-			if r.named.Has(s.ID) && r.effects[table].taken.meets(s.Start, s.End) {
+		for _, s := range r.job.later.RebuiltAway(table) { // The import may take rows because that segment has them too.
+			if e := r.effects[table]; r.named.Has(s.ID) && e.taken.meets(s.Start, s.End) || premise.HasRange(&s) && e.takenTimes.Meet(&s) {
 				return r.outOfDate(premise.Segment(table, s.Name))
 			}
 		}

@@ -30,7 +30,7 @@ func (c *checker) prune() error {
 			}
 			c.noteWork(client.OpDrop, &ops.Line{Table: name, Name: s.Name})
 			c.counts.Removed++
-			c.effects[name].taken.extend(s.Start, s.End)
+			c.effects[name].take(&s)
 			c.tables[name] = true
 			if err := c.data.add(encode(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: name, Name: s.Name}})); err != nil {
 				return err

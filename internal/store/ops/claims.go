@@ -27,6 +27,7 @@ type claimKey struct {
 	op    int
 	need  premise.Need
 	table string
+	half  string
 }
 
 // opClaim is a claim, with the op to blame for it.
@@ -70,7 +71,7 @@ func (p *Premises) CheckEffects(d *Draft, tip *placement.Snapshot, recent []loge
 }
 
 func (p *Premises) check(c opClaim, tip *placement.Snapshot, recent []logentry.Entry) error {
-	key := claimKey{c.op, c.Need, c.Table}
+	key := claimKey{c.op, c.Need, c.Table, c.ReturnsTo}
 	if p.claims == nil {
 		p.claims = map[claimKey]*premise.ClaimGuard{}
 	}
@@ -142,7 +143,7 @@ func (d *Draft) claimReturning(t *table) {
 		return
 	}
 	for _, name := range hybrid.ReadWhole(d.head, t.name) {
-		claim := premise.Claim{Need: premise.NotReloaded, Table: name, Since: *d.change.IfVersion, Resembles: resembles}
+		claim := premise.Claim{Need: premise.NotReloaded, Table: name, Since: *d.change.IfVersion, Resembles: resembles, ReturnsTo: t.name}
 		d.dataClaims = append(d.dataClaims, opClaim{t.op, claim})
 	}
 }

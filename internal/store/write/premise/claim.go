@@ -20,6 +20,8 @@ type Claim struct {
 	Growing []string
 	// Resembles is for [NotReloaded]. It reports whether a segment may have rows that the change brings back.
 	Resembles func(*placement.Segment) bool
+	// ReturnsTo is the table that gets those rows. Each half of a hybrid table has its own claim on both.
+	ReturnsTo string
 }
 
 // Need is what a [Claim] asks for.

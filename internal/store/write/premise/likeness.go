@@ -19,7 +19,7 @@ func Resembling(segments iter.Seq[placement.Segment]) func(*placement.Segment) b
 	origins, unrangedOrigins := originSet{}, originSet{}
 	for s := range segments {
 		origins.add(&s)
-		if hasRange(&s) {
+		if HasRange(&s) {
 			all = all.With(&s)
 			ranged[s.Partition] = ranged[s.Partition].With(&s)
 		} else {
@@ -33,7 +33,7 @@ func Resembling(segments iter.Seq[placement.Segment]) func(*placement.Segment) b
 	}
 	return func(s *placement.Segment) bool {
 		switch {
-		case !hasRange(s):
+		case !HasRange(s):
 			return origins.has(s)
 		case unrangedOrigins.has(s):
 			return true
@@ -44,7 +44,8 @@ func Resembling(segments iter.Seq[placement.Segment]) func(*placement.Segment) b
 	}
 }
 
-func hasRange(s *placement.Segment) bool {
+// HasRange reports whether a segment states both its start and its end.
+func HasRange(s *placement.Segment) bool {
 	return s.Start != placement.NoStart && s.End != placement.NoEnd
 }
 

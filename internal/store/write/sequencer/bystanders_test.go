@@ -2,6 +2,7 @@ package sequencer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -64,5 +65,37 @@ func TestALargeRevertDoesNotReadItsTableForEachCommitOfAStream(t *testing.T) {
 	}
 	if each := (allocations(commits) - allocations(1)) / commits; each > segments/2 {
 		t.Errorf("each commit cost %.0f allocations", each)
+	}
+}
+
+func TestAnImportGivesWayToARebuildOfTheVeryTimeThatItTakesFrom(t *testing.T) {
+	for name, run := range map[string]race{"while it loads": whileItLoads, "on its way": onItsWay} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStore(t, change(add("t", "am", 1), add("t", "pm", 1)))
+				err, rebuildErr := run(s, importOf(client.ImportOptions{}, with(`"content":"2"`, line("t", "pm", 1))), change(rebuild("day", `"am"`)))
+				if !strings.Contains(fmt.Sprint(err), "out of date") || rebuildErr != nil {
+					t.Errorf("the import got %v, and the rebuild %v", err, rebuildErr)
+				}
+			})
+		})
+	}
+}
+
+func TestALargeRevertOfBothHalvesNoticesAReloadOfEither(t *testing.T) {
+	ops := []string{add("old", "kept", 5000), add("new", "kept", 5001)}
+	var drops []string
+	for i := range 2000 {
+		table, name := []string{"old", "new"}[i/1000], fmt.Sprint("s", i)
+		ops, drops = append(ops, with(fmt.Sprintf(`"uri":"%01000d"`, i), add(table, name, i))), append(drops, drop(table, name))
+	}
+	for _, day := range []int{1, 1001} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t, change(ops...), change(join(bySegments)), changeWith(`"force":true,`, drops...))
+			err, reloadErr := onItsWay(s, revert(0), change(add("new", "again", day)))
+			if !strings.Contains(fmt.Sprint(err), "would come back") || reloadErr != nil {
+				t.Errorf("day %d: the revert got %v, and the reload %v", day, err, reloadErr)
+			}
+		})
 	}
 }
