@@ -108,6 +108,8 @@ func arraysAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
 		{"WITH p AS (SELECT $1 AS v) SELECT count(*) FROM events, p WHERE tenant IN v", "{acmes}", 0, "22P02"},
 		{countWhere + "contains($1, tenant)", "{acmes}", 0, "22P02"},
 		{countWhere + "contains(/* all */ -- of them\n$1, tenant)", "{acmes}", 0, "22P02"},
+		{countWhere + "contains(-- all\r$1, tenant)", "{acmes}", 0, "22P02"},
+		{countWhere + "($1). /* all */ \"contains\"(tenant)", "{acmes}", 0, "22P02"},
 		{countWhere + "contains($1::TEXT, tenant)", "{acmes}", 0, "30"},
 		{countWhere + "contains(tenant, $2) AND tenant IN $1", "{acme,zetas}|a", 0, "30"},
 		{countWhere + "'{' || tenant || '}' = (SELECT $1)", "{acme}", 0, "30"},

@@ -147,7 +147,10 @@ func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Function
 }
 
 // containsOfParameter matches contains($1, x), which may search text. Its tree is that of `x IN $1`.
-var containsOfParameter = regexp.MustCompile(`(?i)\bcontains"?([\s(]|(?s:/\*.*\*/)|--.*\n)+[$?]|\.contains\b`)
+var containsOfParameter = regexp.MustCompile(`(?i)\bcontains"?(\(|` + gap + `)+[$?]|\.(` + gap + `)*"?contains\b`)
+
+// gap matches at least whatever may stand between two tokens: any kind of space, or a comment.
+const gap = `[^[:graph:]]|(?s:/\*.*\*/)|--.*[\r\n]`
 
 // membership returns the sides of `item = ANY(list)`, or of `item IN list`, which DuckDB parses as a call. It finds no type in either.
 func membership(n syntax.Node, callsContains bool) (item, list syntax.Node) {
