@@ -73,8 +73,9 @@ type Holder struct {
 	turns      map[*turn]struct{}
 	cuts       cuts
 	pace       pace
-	asking     bool     // An Ask is being put together.
-	seen       sighting // Ahead of the one in state, which is saved only now and then.
+	asking     bool             // An Ask is being put together.
+	seen       sighting         // Ahead of the one in state, which is saved only now and then.
+	summary    holdings.Summary // Likewise.
 	savedAt    time.Time
 	repeatedAt time.Time // By [Holder.repeatUnloads].
 	rewound    bool      // See [holderState.Rewound].
@@ -117,6 +118,7 @@ func NewHolder(cfg HolderConfig) (*Holder, error) {
 		h.ledger.release(id, time.Time{}) // The first session starts its grace period.
 	}
 	h.ledger.noteCommitted(h.state.Committed)
+	h.summary = h.state.Summary
 	h.seen, h.rewound = h.state.Seen, h.state.Rewound
 	return h, nil
 }

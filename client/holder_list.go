@@ -86,6 +86,7 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	h.mu.Lock()
 	ids, suspended := slices.Collect(maps.Keys(h.ledger.held)), h.suspended
 	partial := h.state.Blank || h.ledger.missingOrphans() > 0
+	summary, _ := json.Marshal(h.summary) // It has only numbers.
 	h.mu.Unlock()
 	if suspended != nil { // The storage may have lost any of them.
 		httpx.Error(w, http.StatusServiceUnavailable, fmt.Errorf("what this server holds is not known: %w", suspended))
@@ -94,6 +95,7 @@ func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	slices.Sort(ids)
 	w.Header().Set("Content-Type", "application/jsonl")
 	w.Header().Set(holdings.ServerHeader, holdings.ServerTag(h.cfg.Identity, h.cfg.Name))
+	w.Header().Set(holdings.SummaryHeader, string(summary))
 	if partial {
 		w.Header().Set(holdings.PartialHeader, "true")
 	}

@@ -20,6 +20,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 		}
 	case holdings.Adopt:
 		h.ledger.adopt(m.IDs)
+		h.summary = holdings.Summary{Version: m.Version, Shown: m.Digest}
 	case holdings.Release:
 		due := h.graceEnd()
 		for _, id := range m.IDs {
@@ -44,6 +45,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 			close(h.ready)
 		}
 	case holdings.Left:
+		h.summary.Shown = holdings.Digest{} // The store goes on without this server.
 		if !closed(h.left) {
 			close(h.left)
 		}

@@ -73,8 +73,9 @@ func (h *Holder) writeState() (ok bool) {
 // saveLast writes what has waited for its turn, as the holder stops.
 func (h *Holder) saveLast() {
 	h.mu.Lock()
-	if next := h.state; !h.sightingsSaved() || !h.orphansSaved() || !h.unfinishedSaved() {
+	if next := h.state; !h.sightingsSaved() || !h.orphansSaved() || !h.unfinishedSaved() || h.summary != next.Summary {
 		next.Seen = h.seen
+		next.Summary = h.summary
 		h.save(next)
 	}
 	h.mu.Unlock()

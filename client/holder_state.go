@@ -41,6 +41,8 @@ type holderState struct {
 	// so that they must not be listed again.
 	Rewound bool     `json:"rewound,omitempty"`
 	Seen    sighting `json:"seen,omitzero"`
+	// Summary is the store's last. It is whole only if it was saved as the holder stopped.
+	Summary holdings.Summary `json:"summary,omitzero"`
 	// Committed are the last replicas that versions were known to list.
 	Committed []uint64 `json:"committed,omitempty"`
 	// Unfinished are the replicas whose last unload failed.
@@ -120,6 +122,7 @@ func (h *Holder) noteVersion(version uint64) {
 func (h *Holder) settleEpoch() bool {
 	next := h.state
 	next.Seen = h.seen
+	next.Summary = holdings.Summary{Version: h.summary.Version} // A crash forgets the releases that follow.
 	if restored, rewound := h.forgetful(); restored || rewound {
 		unseen := h.unseen()
 		if !h.session.verified && len(h.ledger.held)+len(unseen) > 0 {

@@ -10,4 +10,9 @@
 
 **Test.** `TestNoOrphanIsTheSuccessorOfAListedStream`.
 
-**Cost.** It does not help while a server that missed the commit keeps the listed one. A compaction's output with no times, or in a new partition, is still offered, with its input under `dropped` or `unheld`. To doubt those was tried, and also hid a plain add beside a plain drop. `TestNoOrphanWithNoTimesHasReplacedAListedSegment` is expected to fail.
+**What that left.** It did not help while a server that missed the commit kept the listed one. A compaction's output with no times, or in a new partition, was still offered beside its input.
+
+**Second fix.** A segment is an orphan only if a [current server](restore-offers-replaced-segments.md) keeps every listed segment that shares a time with it, in any partition. One with no times shares them all.
+The last version then had both. See `TestNoOrphanWithNoTimesHasReplacedAListedSegment` and `TestADropPutsInDoubtWhatSharesItsTimesInAnyPartition`.
+
+**Cost.** A plain add with no times is `doubtful` beside a plain drop. We had once declined the fix for that, but a writer may compact by just those two changes.

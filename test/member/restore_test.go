@@ -170,8 +170,9 @@ func TestServersKeepTheSegmentsThatARestoreCannotRollForward(t *testing.T) {
 	}
 	s.fails("--above", "restore", file, "--dir", first.Dir, "--name", first.Name)
 	report := s.newEpoch("restore", file, "--dir", first.Dir, "--name", first.Name)
-	if len(report.Orphans) != 1 || report.Orphans[0].Name != later || len(report.Orphans[0].Replicas) != 2 {
-		t.Fatalf("the report names %+v, want %s on two servers", report.Orphans, later)
+	// With no times, it may have the rows of the one that was dropped.
+	if len(report.Orphans) > 0 || len(report.Doubtful) != 1 || report.Doubtful[0].Name != later || len(report.Doubtful[0].Replicas) != 2 {
+		t.Fatalf("the report names %+v, want %s on two servers", report.Holdings, later)
 	}
 	if !slices.Equal(report.Unheld, []string{table + "/segment-1"}) {
 		t.Fatalf("the report gives %v as held by no server", report.Unheld)
@@ -195,7 +196,7 @@ func TestServersKeepTheSegmentsThatARestoreCannotRollForward(t *testing.T) {
 	if n, err := client.ReleaseOrphans(s.patient(), s.HTTP(), s.Node("server:0").URL); n != 1 || err != nil {
 		t.Fatalf("released %d orphans: %v", n, err)
 	}
-	s.apply(nil, client.Op{Op: client.OpAdd, Segment: report.Orphans[0]})
+	s.apply(nil, client.Op{Op: client.OpAdd, Segment: report.Doubtful[0]})
 	s.segments[later] = true
 	s.hasEverything()
 }

@@ -68,13 +68,7 @@ func missedByTheRouter(t *testing.T, stop func(server *cluster.Node)) backup.Rep
 	})
 	s.Node("store:0").Kill()
 	stop(s.server(0))
-	for _, n := range []*cluster.Node{router, s.server(0)} {
-		s.must(n.Start())
-		s.eventually(func() error { // Neither gets ready without a store.
-			status, _ := s.post(n.URL+"/healthz", nil)
-			return is(n.Name+" answers", status != 0, "true")
-		})
-	}
+	s.startWithoutAStore(router, s.server(0))
 	return restore()
 }
 
@@ -89,5 +83,28 @@ func TestARestoreDoesNotAdviseAgainstWhatTheRouterMissedThoughItsServerCrashed(t
 	report := missedByTheRouter(t, (*cluster.Node).Kill)
 	if named := append(report.Orphans, report.Unknown...); report.RoutersAsked != 1 || len(named) != 1 || named[0].Name != "s2" {
 		t.Errorf("the report is %+v", report)
+	}
+}
+
+func TestARestoreOffersNoSegmentThatWasDroppedWhileItsServerWasStopped(t *testing.T) {
+	s, restore := backedUp(t)
+	s.Node("router:0").Kill()
+	s.apply(put(segment(2, 0)))
+	s.must(s.server(0).Terminate(t.Context()))
+	s.apply(client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "s2"}})
+	s.Node("store:0").Kill()
+	s.startWithoutAStore(s.server(0))
+	if report := restore(); len(report.Orphans) != 0 || len(report.Unknown) != 1 || len(report.OnceListed) != 1 {
+		t.Errorf("the report is %+v", report.Holdings)
+	}
+}
+
+func (s *scene) startWithoutAStore(nodes ...*cluster.Node) {
+	for _, n := range nodes {
+		s.must(n.Start())
+		s.eventually(func() error { // It does not get ready.
+			status, _ := s.post(n.URL+"/healthz", nil)
+			return is(n.Name+" answers", status != 0, "true")
+		})
 	}
 }

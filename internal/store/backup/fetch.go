@@ -36,7 +36,7 @@ func refusedWith(err error, status int) bool {
 }
 
 // get returns the body of a 200 reply.
-func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadCloser, error) {
+func get(ctx context.Context, c *http.Client, url, identity string) (*watchedBody, error) {
 	ctx, alive, stop := watchdog(ctx)
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
@@ -50,7 +50,7 @@ func get(ctx context.Context, c *http.Client, url, identity string) (io.ReadClos
 		stop()
 		return nil, err
 	}
-	body := watchedBody{resp.Body, alive, stop}
+	body := &watchedBody{resp.Body, resp.Header, alive, stop}
 	own := resp.Header.Get(feedwire.IdentityHeader)
 	if own != "" && identity != "" && own != identity {
 		return nil, errors.Join(fmt.Errorf("%w %q", errOtherStore, own), body.Close())
@@ -72,6 +72,7 @@ func watchdog(ctx context.Context) (_ context.Context, alive, stop func()) {
 
 type watchedBody struct {
 	body        io.ReadCloser
+	header      http.Header
 	alive, stop func()
 }
 

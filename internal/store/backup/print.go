@@ -68,7 +68,8 @@ func (r *Report) Print(w io.Writer) {
 	}
 	list("Segments of those tables that have neither a content nor a uri, until one of their servers returns; put them again", r.Sourceless)
 	list("Held by servers but not in the restored placement; the servers keep them", names(r.Orphans))
-	list("Likewise, but no server knows whether their change was acknowledged; ask their writer, and add them if it was", names(r.Unknown))
+	list("Likewise, but nothing shows that the last version had them; before you add them, ask their writer whether they stand and what they replaced", names(r.Unknown))
+	list("Of those, the ones whose change was committed, though a later one may have dropped them", r.OnceListed)
 	list("Likewise, but perhaps dropped, replaced, a replacement or about to be staged; adding them again may count rows twice", names(r.Doubtful))
 	list("Of those, the ones whose range, partition and uri a writer may have corrected; check their lines under as_loaded, and put those", names(r.AsLoaded))
 	list("Loaded for an import or a revert that had not ended; run that again, and do not add them", r.Staged)

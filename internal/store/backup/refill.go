@@ -146,7 +146,7 @@ func (f Refill) ask(ctx context.Context, c *http.Client, server placement.Server
 		return fmt.Errorf("%q has its address", status.Name)
 	}
 	var found []client.Holding
-	err = eachHolding(ctx, c, f.Identity, url, func(h client.Holding) {
+	_, err = eachHolding(ctx, c, f.Identity, url, func(h client.Holding) {
 		if _, wanted := slices.BinarySearch(ids, h.ID); wanted && hasSource(h.Content, h.URI) {
 			found = append(found, h)
 		}

@@ -139,7 +139,13 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 		snapshot = snapshot.AwaitingOrigins(at.Source.Inexact)
 		origins = newOriginFinder(snapshot, &from)
 	}
-	highestID := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
+	inSight := max(b.Version, seen.floor, o.ownHead)
+	if !o.logsCompared {
+		inSight = max(inSight, at.LastBegun())
+	}
+	r.Issued = max(inSight, o.Above)
+	highestID, heard := r.askServers(ctx, o.Network, b.Identity, snapshot, servers, origins)
+	inSight = max(inSight, heard)
 	snapshot = snapshot.WithoutStaged() // No job outlives a restore.
 	if origins != nil {
 		found := origins.find(ctx, trails, routers)
@@ -157,10 +163,6 @@ func startEpoch(ctx context.Context, at *consensus.Offline, from base, o Options
 	}
 	if o.Now == nil {
 		o.Now = time.Now
-	}
-	inSight := max(b.Version, seen.floor, o.ownHead)
-	if !o.logsCompared {
-		inSight = max(inSight, at.LastBegun())
 	}
 	refusal = cmp.Or(refusal, checkAbove(o.Above, inSight))
 	if !o.NoRollForward {

@@ -52,13 +52,13 @@ func (s *stray) extent() (_ placement.Segment, known bool) {
 }
 
 // has reports whether a newer unlisted segment may have replaced this one, or this one a listed one.
-// It is followed if a server that keeps it would have been told to release it.
-func (r rivals) has(id uint64, s *stray, followed bool) bool {
+// It is current if the last version showed it.
+func (r rivals) has(id uint64, s *stray, current bool) bool {
 	if r.newest[[2]string{s.Table, s.Name}] > id {
 		return true
 	}
 	extent, timed := s.extent()
-	if !timed && !followed && r.latest[s.Table] > id {
+	if !timed && !current && r.latest[s.Table] > id {
 		return true // Any of its table's segments may have its rows.
 	}
 	newer := func(b *placement.Batch, i int) bool { return b.IDs[i] > id }

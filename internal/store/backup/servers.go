@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -35,41 +36,44 @@ func addressOf(network *netx.Network, server placement.Server) string {
 	return network.URL(server.Address)
 }
 
-func eachHolding(ctx context.Context, c *http.Client, identity, url string, visit func(client.Holding)) error {
+// eachHolding also returns the server's summary. An earlier release has none.
+func eachHolding(ctx context.Context, c *http.Client, identity, url string, visit func(client.Holding)) (summary holdings.Summary, _ error) {
 	body, err := get(ctx, c, url+client.HoldingsPath, identity)
 	if err != nil {
-		return err
+		return summary, err
 	}
 	defer body.Close()
+	if text := body.header.Get(holdings.SummaryHeader); text != "" {
+		if err := json.Unmarshal([]byte(text), &summary); err != nil {
+			return summary, err
+		}
+	}
 	for lines := json.NewDecoder(body); ; {
 		var h client.Holding
 		if err := lines.Decode(&h); errors.Is(err, io.EOF) {
-			return nil
+			return summary, nil
 		} else if err != nil {
-			return err
+			return summary, err
 		}
 		visit(h)
 	}
 }
 
-// askServers fills in r.Holdings, and tells origins what servers hold. It
-// returns the highest segment id seen.
-func (r *Report) askServers(ctx context.Context, network *netx.Network, identity string, s *placement.Snapshot, urls []string, origins *originFinder) (highest uint64) {
+// askServers fills in r.Holdings, and tells origins what servers hold. It takes r.Issued as far as that is
+// known, and returns the highest segment id and version that they have seen.
+func (r *Report) askServers(ctx context.Context, network *netx.Network, identity string, s *placement.Snapshot, urls []string, origins *originFinder) (highestID, version uint64) {
 	c := network.HTTPClient(netx.Servers)
 	defer c.CloseIdleConnections()
 	t := newTally(s)
 	// A server that refuses is only named. Its address need not speak HTTP, it keeps what it holds, and the store asks it again.
 	r.ServersAsked, _ = r.askAll(ctx, c, identity, urls, getStatus, func(server nodeStatus) error {
-		err := eachHolding(ctx, c, identity, server.URL, func(h client.Holding) {
+		summary, err := eachHolding(ctx, c, identity, server.URL, func(h client.Holding) {
 			online, offline := listing(s, server.Name, h)
 			origins.note(h, online)
 			t.note(server.Name, h, online, offline)
 		})
-		if server.Ready {
-			t.noteFollowing(server.Name)
-		}
 		if err == nil {
-			t.noteAnswered(server.Name)
+			t.noteAnswered(server.Name, summary)
 		}
 		return err
 	})
@@ -78,6 +82,6 @@ func (r *Report) askServers(ctx context.Context, network *netx.Network, identity
 			r.Unasked[url] = fmt.Sprintf("another server has the address of %q", server.Name)
 		}
 	}
-	r.Holdings = t.holdings()
-	return t.highest
+	r.Holdings = t.holdings(r.Issued)
+	return t.highest, t.version
 }

@@ -11,17 +11,23 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // holder serves a data server's status and holdings, and returns its URL.
 func holder(t *testing.T, name string, held ...client.Holding) string {
+	return holderAt(t, lastVersion, name, held...)
+}
+
+func holderAt(t *testing.T, version uint64, name string, held ...client.Holding) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != client.HoldingsPath {
 			fmt.Fprintf(w, `{"name":%q,"identity":"store","ready":true}`, name)
 			return
 		}
+		w.Header().Set(holdings.SummaryHeader, string(testkit.Must(json.Marshal(summaryOf(version, held...)))))
 		for _, h := range held {
 			_ = json.NewEncoder(w).Encode(h)
 		}
@@ -42,9 +48,11 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 	const a, b, c, away = 0, 1, 2, 3
 	staged := held(30, "staged", client.Kept)
 	staged.Table = "next"
+	lost := held(20, "lost", client.Kept)
+	lost.Table = "other" // In t, it might have replaced the one that nobody keeps.
 	urls := []string{
 		holder(t, "a", held(10, "untouched", client.Kept), held(5, "compacted", client.Kept), staged, held(21, "source", client.Released)),
-		holder(t, "b", held(10, "untouched", client.Kept), held(11, "moved", client.Kept), held(12, "dropped", client.Kept), held(20, "lost", client.Kept)),
+		holder(t, "b", held(10, "untouched", client.Kept), held(11, "moved", client.Kept), held(12, "dropped", client.Kept), lost),
 		holder(t, "c", held(11, "moved", client.Kept), held(13, "last", client.Released), held(10, "untouched", client.Released), held(4, "earlier", client.Orphan)),
 	}
 	s := testkit.Must(placement.Empty(0).Seal(&placement.Delta{
@@ -66,7 +74,7 @@ func TestReportNamesEveryDisagreementAndOffersOnlyLostSegmentsAsOrphans(t *testi
 		return string(testkit.Must(json.Marshal(client.Segment{Table: "t", Name: name, Replicas: replicas})))
 	}
 	for list, want := range map[string][]string{
-		"orphans":  {line("lost", "b")},
+		"orphans":  {strings.Replace(line("lost", "b"), `"t"`, `"other"`, 1)},
 		"doubtful": {line("earlier", "c"), line("compacted", "a"), line("source", "a")},
 		"staged":   {`"next/staged"`},
 		"moved":    {line("moved", "away", "b", "c"), line("last", "c")},
@@ -100,5 +108,14 @@ func TestReportNamesTheTablesWhoseSettingsHaveChanged(t *testing.T) {
 	var n Newer
 	if n.compare(before, set(set(before, "changed", "strict_groups"), "t", "balanced")); fmt.Sprint(n.Settings) != "[changed t]" {
 		t.Errorf("it names %v", n.Settings)
+	}
+}
+
+func TestAServerThatSawAnEarlierRestoreShowsThatAboveIsOutOfDate(t *testing.T) {
+	first, _, err := restoreIn(t, t.TempDir(), backedUp(), Options{})
+	testkit.Check(err)
+	_, _, err = restoreIn(t, t.TempDir(), backedUp(), Options{Servers: []string{holderAt(t, first.Epoch, "a")}})
+	if err == nil || !strings.Contains(err.Error(), fmt.Sprint("give --above ", first.Epoch)) {
+		t.Errorf("the second restore gave %v", err)
 	}
 }

@@ -7,16 +7,20 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // Holdings is how what the servers hold differs from the restored placement.
 type Holdings struct {
-	// Orphans are held but not listed, though a server was told that their change committed. So the restore has lost them.
+	// Orphans are held but not listed, though the last version known to be issued showed them, beside every listed segment
+	// that shares a time with them. So the restore has lost them.
 	// They are placement lines. Servers keep them.
 	Orphans []client.Segment `json:"orphans,omitempty"`
-	// Unknown are likewise, but no server knows that: their change may have been under way, or their servers have restarted since.
+	// Unknown are likewise, but the servers cannot show that. Their change may have been under way, or a later one may have dropped them.
 	Unknown []client.Segment `json:"unknown,omitempty"`
+	// OnceListed are those of Unknown whose change is known to have committed. Each is table/name.
+	OnceListed []string `json:"once_listed,omitempty"`
 	// Doubtful are likewise, but may be unlisted on purpose: they are older than some listed segment,
 	// a server has released them, an earlier restore left them, or their table was being staged.
 	// Or they may share rows with a listed segment or a newer unlisted one: see [rivals].
@@ -55,8 +59,10 @@ type tally struct {
 	keeps    map[string][]uint32 // By server, the places in listed of those that it keeps as listed.
 	strays   map[uint64]*stray
 	answered map[string]bool
-	// following are the servers that have been compared with the store since they started.
-	following map[string]bool
+	kept     map[string]holdings.Digest // By server, of all that it keeps.
+	// exactAt has, by server, a version that showed on it just what it keeps.
+	exactAt map[string]uint64
+	version uint64 // The latest that any server has heard of.
 }
 
 // account is what the servers that are listed for one segment have said of it.
@@ -64,6 +70,7 @@ type account struct {
 	kept, released bool
 	keptOnline     uint16 // So many of those that keep it are listed online.
 	moved          bool
+	current        bool // The last version showed it.
 }
 
 // stray is the copies of one segment that are not listed.
@@ -73,10 +80,14 @@ type stray struct {
 	orphan             bool // A server keeps it from an earlier restore.
 	committed          bool // A server was told that a version listed it.
 	rivalled           bool // Another segment may have its rows.
+	safe               bool // The last version showed it, and every listed segment that shares a time with it.
 }
 
 func newTally(s *placement.Snapshot) *tally {
-	t := &tally{snapshot: s, keeps: map[string][]uint32{}, strays: map[uint64]*stray{}, answered: map[string]bool{}, following: map[string]bool{}}
+	t := &tally{
+		snapshot: s, keeps: map[string][]uint32{}, strays: map[uint64]*stray{}, answered: map[string]bool{},
+		kept: map[string]holdings.Digest{}, exactAt: map[string]uint64{},
+	}
 	for table := range s.Tables() {
 		scan(table, func(b *placement.Batch) { t.listed = append(t.listed, b.IDs...) })
 	}
@@ -98,6 +109,10 @@ func (t *tally) note(server string, h client.Holding, online, offline bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.highest = max(t.highest, h.ID)
+	if kept := t.kept[server]; h.State == client.Kept {
+		kept.Add(h.ID)
+		t.kept[server] = kept
+	}
 	switch {
 	case !found || !online && !offline:
 		t.noteStray(server, h)
@@ -128,32 +143,62 @@ func (t *tally) noteStray(server string, h client.Holding) {
 }
 
 // noteAnswered says that the server has given all of its holdings.
-func (t *tally) noteAnswered(server string) {
+func (t *tally) noteAnswered(server string, summary holdings.Summary) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.answered[server] = true
 	slices.Sort(t.keeps[server])
+	t.version = max(t.version, summary.Version)
+	if summary.Shown == t.kept[server] {
+		t.exactAt[server] = summary.Version
+	}
 }
 
-// noteFollowing says that the server has not restarted since it last heard from the store.
-func (t *tally) noteFollowing(server string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.following[server] = true
+// account returns nil for a segment that is not listed.
+func (t *tally) account(id uint64) *account {
+	if i, listed := slices.BinarySearch(t.listed, id); listed {
+		return &t.accounts[i]
+	}
+	return nil
 }
 
-// holdings must follow the last note.
-func (t *tally) holdings() (h Holdings) {
+// markCurrent marks the listed segments that a current server keeps, whether or not it is listed for them.
+func (t *tally) markCurrent(isCurrent func(server string) bool) {
+	for server, places := range t.keeps {
+		if isCurrent(server) {
+			for _, i := range places {
+				t.accounts[i].current = true
+			}
+		}
+	}
+	for id, s := range t.strays {
+		if a := t.account(id); a != nil && slices.ContainsFunc(s.keptBy, isCurrent) {
+			a.current = true
+		}
+	}
+}
+
+// holdings must follow the last note. It takes the last version that others than servers know of.
+func (t *tally) holdings(issued uint64) (h Holdings) {
+	// Any other server may keep what was dropped while it was down or cut off, or before it restarted.
+	isCurrent := func(server string) bool { return t.exactAt[server] >= max(issued, t.version, 1) }
+	t.markCurrent(isCurrent)
+	unproven := spansOf(t.snapshot, func(id uint64) bool { return !t.account(id).current })
+	givenUp := spansOf(t.snapshot, func(id uint64) bool {
+		a := t.account(id)
+		return !a.current && (a.released || !a.kept)
+	})
 	unlisted := maps.Clone(t.strays)
 	maps.DeleteFunc(unlisted, func(id uint64, _ *stray) bool { return id <= t.newestListed }) // The others are in doubt anyway.
 	ended := t.endedStreams()
 	rivals, err := newRivals(t.snapshot, unlisted)
 	for _, id := range slices.Sorted(maps.Keys(t.strays)) {
 		s := t.strays[id]
-		followed := slices.ContainsFunc(s.keptBy, func(server string) bool { return t.following[server] })
+		current := slices.ContainsFunc(s.keptBy, isCurrent)
+		s.safe = current && !unproven.meet(s)
 		_, timed := s.extent()
 		ofStream := ended[s.Table] && (s.Growing || !timed)
-		s.rivalled = unlisted[id] != nil && (err != nil || rivals.has(id, s, followed) || ofStream) // A server that describes no valid segment leaves all in doubt.
+		s.rivalled = unlisted[id] != nil && (err != nil || rivals.has(id, s, current) || ofStream || givenUp.meet(s)) // A server that describes no valid segment leaves all in doubt.
 		t.nameStray(&h, id, s)
 	}
 	for table := range t.snapshot.Tables() {
@@ -169,7 +214,7 @@ func (t *tally) endedStreams() map[string]bool {
 	for table := range t.snapshot.Tables() {
 		scan(table, func(b *placement.Batch) {
 			for row, id := range b.IDs {
-				if i, _ := slices.BinarySearch(t.listed, id); b.Growing(row) && !t.accounts[i].kept {
+				if b.Growing(row) && !t.account(id).kept {
 					ended[table.Name()] = true
 				}
 			}
@@ -193,10 +238,13 @@ func (t *tally) nameStray(h *Holdings, id uint64, s *stray) {
 		t.nameMoved(h, i, line, len(s.keptBy) > 0)
 	case staged:
 		h.Staged = append(h.Staged, s.Table+"/"+s.Name)
-	case newer && s.committed:
+	case newer && s.safe:
 		h.Orphans = append(h.Orphans, h.certain(line))
 	case newer:
 		h.Unknown = append(h.Unknown, h.certain(line))
+		if s.committed {
+			h.OnceListed = append(h.OnceListed, s.Table+"/"+s.Name)
+		}
 	default:
 		// A server forgets that it has released a copy when it restarts, and one that was down never heard.
 		// A job's next batch is loaded before it is staged. An earlier restore makes orphans of released copies too.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -16,6 +17,34 @@ func tallyOfOne() *tally {
 		Servers: []placement.Server{{ID: 0, Name: "a"}, {ID: 1, Name: "b"}},
 		Tables:  []placement.TableDelta{{Name: "t", Put: []placement.Segment{listed(1, "listed", 0, 1)}}},
 	})))
+}
+
+// lastVersion is the last that the store issued.
+const lastVersion = 100
+
+// summaryOf is of a version that showed those which are kept.
+func summaryOf(version uint64, held ...client.Holding) holdings.Summary {
+	summary := holdings.Summary{Version: version}
+	for _, h := range held {
+		if h.State == client.Kept {
+			summary.Shown.Add(h.ID)
+		}
+	}
+	return summary
+}
+
+// answer is that of a server which has followed the store up to a version. It is listed for segment 1 alone.
+func (t *tally) answer(server string, version uint64, held ...client.Holding) {
+	for _, h := range held {
+		t.note(server, h, h.ID == 1, false)
+	}
+	t.noteAnswered(server, summaryOf(version, held...))
+}
+
+// offers gives the orphans, the unknown and the doubtful.
+func (t *tally) offers() string {
+	h := t.holdings(lastVersion)
+	return fmt.Sprint(names(h.Orphans), names(h.Unknown), names(h.Doubtful))
 }
 
 func TestNoOrphanMayShareRowsWithAnotherOrWithAListedSegment(t *testing.T) {
@@ -44,10 +73,11 @@ func TestNoOrphanMayShareRowsWithAnotherOrWithAListedSegment(t *testing.T) {
 		},
 	} {
 		tally := tallyOfOne()
+		tally.answer("a", lastVersion, held(1, "listed", client.Kept))
 		for i, h := range c.held {
-			tally.note(fmt.Sprint("server-", i), h, false, false)
+			tally.answer(fmt.Sprint("server-", i), lastVersion, h)
 		}
-		if h := tally.holdings(); fmt.Sprint(names(h.Orphans), names(h.Doubtful)) != c.want {
+		if h := tally.holdings(lastVersion); fmt.Sprint(names(h.Orphans), names(h.Doubtful)) != c.want {
 			t.Errorf("%s: orphans %v and doubtful %v, want %s", name, names(h.Orphans), names(h.Doubtful), c.want)
 		}
 	}
@@ -55,8 +85,8 @@ func TestNoOrphanMayShareRowsWithAnotherOrWithAListedSegment(t *testing.T) {
 
 func TestAnEmptyServerBesideASilentOneShowsNoDrop(t *testing.T) {
 	tally := tallyOfOne()
-	tally.noteAnswered("a")
-	if h := tally.holdings(); len(h.Dropped) > 0 || fmt.Sprint(h.Unfound) != "[t/listed]" {
+	tally.answer("a", lastVersion)
+	if h := tally.holdings(lastVersion); len(h.Dropped) > 0 || fmt.Sprint(h.Unfound) != "[t/listed]" {
 		t.Errorf("the report is %+v", h)
 	}
 }
@@ -64,31 +94,44 @@ func TestAnEmptyServerBesideASilentOneShowsNoDrop(t *testing.T) {
 func TestAnOrphansLineHasNothingThatAWriterMayHaveCorrected(t *testing.T) {
 	tally, loaded := tallyOfOne(), held(2, "day", client.Kept)
 	loaded.Content, loaded.URI, loaded.Start, loaded.End, loaded.Partition = "c", "staging", new(int64(10)), new(int64(20)), new(int32(1))
-	tally.note("a", loaded, false, false)
+	tally.answer("a", lastVersion, held(1, "listed", client.Kept), loaded)
 	loaded.Replicas = []string{"a"}
 	want := Holdings{Orphans: []client.Segment{{Table: "t", Name: "day", Content: "c", Replicas: []string{"a"}}}, AsLoaded: []client.Segment{loaded.Segment}}
-	if got := tally.holdings(); !reflect.DeepEqual(got, want) {
+	if got := tally.holdings(lastVersion); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 
 func TestNoOrphanIsAReplacedSegmentThatHasNoTimes(t *testing.T) {
-	tally := tallyOfOne()
-	tally.note("a", held(2, "input", client.Kept), false, false) // Its server has restarted since it released it.
-	tally.note("a", held(3, "output", client.Kept), false, false)
-	if h := tally.holdings(); fmt.Sprint(names(h.Orphans), names(h.Doubtful)) != "[t/output] [t/input]" {
-		t.Errorf("the report is %+v", h)
-	}
-	tally.noteFollowing("a") // Then it would have released an input.
-	if h := tally.holdings(); len(h.Orphans) != 2 {
-		t.Errorf("from a server that has not restarted, the report is %+v", h)
+	for heard, want := range map[uint64]string{lastVersion - 1: "[t/second] [] [t/first]", lastVersion: "[t/first t/second] [] []"} {
+		tally := tallyOfOne()
+		tally.answer("a", heard, held(2, "first", client.Kept))
+		tally.answer("b", lastVersion, held(1, "listed", client.Kept), held(3, "second", client.Kept))
+		if got := tally.offers(); got != want {
+			t.Errorf("from a server that heard of version %d: got %s, want %s", heard, got, want)
+		}
 	}
 }
 
 func TestNoOrphanIsASegmentThatWasDroppedWhileItsServerWasDown(t *testing.T) {
-	tally := tallyOfOne()
-	tally.note("a", held(2, "dropped", client.Kept), false, false)
-	testkit.KnownBug(t, "a dropped segment is offered as lost", len(tally.holdings().Orphans) == 1)
+	dropped := held(2, "dropped", client.Kept)
+	for name, c := range map[string]struct {
+		summary    holdings.Summary
+		otherHeard uint64
+	}{
+		"it missed the last version":           {summaryOf(lastVersion-1, dropped), lastVersion},
+		"only another server knows of that":    {summaryOf(lastVersion, dropped), lastVersion + 1},
+		"it restarted, and forgot the release": {summaryOf(lastVersion), lastVersion},
+		"it runs an earlier release":           {holdings.Summary{}, lastVersion},
+	} {
+		tally := tallyOfOne()
+		tally.note("a", dropped, false, false)
+		tally.noteAnswered("a", c.summary)
+		tally.answer("b", c.otherHeard, held(1, "listed", client.Kept))
+		if h := tally.holdings(lastVersion); fmt.Sprint(names(h.Orphans), names(h.Unknown), h.OnceListed) != "[] [t/dropped] [t/dropped]" {
+			t.Errorf("%s: the report is %+v", name, h)
+		}
+	}
 }
 
 func tallyOfAStream() *tally {
@@ -100,27 +143,53 @@ func TestNoOrphanIsTheSuccessorOfAListedStream(t *testing.T) {
 	tally := tallyOfAStream()
 	next := held(2, "next", client.Kept)
 	next.Growing = true
-	tally.note("a", next, false, false)
-	if h := tally.holdings(); len(h.Doubtful) != 1 {
-		t.Errorf("the report is %+v", h)
+	tally.answer("a", lastVersion, next)
+	if got := tally.offers(); got != "[] [] [t/next]" {
+		t.Errorf("got %s", got)
 	}
-	tally.note("a", held(1, "stream", client.Kept), true, false)
-	if h := tally.holdings(); len(h.Orphans) != 1 {
-		t.Errorf("beside a stream that goes on, the report is %+v", h)
+	tally.answer("b", lastVersion-1, held(1, "stream", client.Kept))
+	if got := tally.offers(); got != "[] [t/next] []" {
+		t.Errorf("beside a server that may have missed the commit, got %s", got)
+	}
+	tally.answer("c", lastVersion, held(1, "stream", client.Kept))
+	if got := tally.offers(); got != "[t/next] [] []" {
+		t.Errorf("beside a stream that goes on, got %s", got)
 	}
 }
 
 func TestNoOrphanIsAnUntimedPartOfAListedStream(t *testing.T) {
 	tally := tallyOfAStream()
 	tally.note("a", held(2, "sealed", client.Kept), false, false)
-	if h := tally.holdings(); len(h.Doubtful) != 1 {
+	if h := tally.holdings(lastVersion); len(h.Doubtful) != 1 {
 		t.Errorf("the report is %+v", h)
 	}
 }
 
 func TestNoOrphanWithNoTimesHasReplacedAListedSegment(t *testing.T) {
-	tally := tallyOfOne()
-	tally.note("a", held(1, "listed", client.Released), true, false)
-	tally.note("a", held(2, "output", client.Kept), false, false)
-	testkit.KnownBug(t, "a compaction's output is offered though its input is listed again", len(tally.holdings().Orphans) == 1)
+	for name, c := range map[string]struct {
+		heard uint64
+		input []client.Holding
+		want  string
+	}{
+		"the input is released":            {lastVersion, []client.Holding{held(1, "listed", client.Released)}, "[] [] [t/output]"},
+		"it is unloaded":                   {lastVersion, nil, "[] [] [t/output]"},
+		"its server has missed the change": {lastVersion - 1, []client.Holding{held(1, "listed", client.Kept)}, "[] [t/output] []"},
+	} {
+		tally := tallyOfOne()
+		tally.answer("a", c.heard, c.input...)
+		tally.answer("c", lastVersion, held(2, "output", client.Kept))
+		if got := tally.offers(); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestADropPutsInDoubtWhatSharesItsTimesInAnyPartition(t *testing.T) {
+	tally, output, later := tallyOfOne(), held(2, "output", client.Kept), held(3, "later", client.Kept)
+	output.Start, output.End, output.Partition = new(int64(0)), new(int64(1)), new(int32(1))
+	later.Start, later.End = new(int64(1)), new(int64(2))
+	tally.answer("a", lastVersion, output, later)
+	if got := tally.offers(); got != "[t/later] [] [t/output]" {
+		t.Errorf("got %s", got)
+	}
 }

@@ -82,6 +82,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 			r.passOverdue(l)
 			r.admit(l)
 			r.weighGrowing(l)
+			r.renewSummaries()
 		}
 		l.ticked = time.Now()
 		r.mu.Unlock()
