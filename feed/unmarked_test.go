@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/internal/feed/feedtest"
@@ -56,38 +56,43 @@ func TestAFollowerWhoseMarkIsFromBeforeALossFollowsNoOtherHistoryAfterATrim(t *t
 	}
 }
 
-// Nothing tells the cases past the opening from a loss of as many versions, which is refused.
+// Members never read the election's stint while the follower is there, so it takes what they give it with an old mark.
 func TestAFollowerWhoseMarkIsFromBeforeAnElectionFollowsItsOwnHistoryAfterATrim(t *testing.T) {
 	t.Parallel()
-	for _, served := range []int{1, 10, logentry.OpeningLength, logentry.OpeningLength + 1, 3 * logentry.OpeningLength} {
-		t.Run(fmt.Sprint(served, " served since"), func(t *testing.T) {
+	for _, made := range []int{1, 10, logentry.OpeningLength, logentry.OpeningLength + 1, 3 * logentry.OpeningLength} {
+		t.Run(fmt.Sprint(made, " made since"), func(t *testing.T) {
 			t.Parallel()
 			f := newForked(t, true)
+			f.elect()
+			f.store.NoAncestry.Store(true)
+			f.store.Reset(f.store.Head())
+			f.putMany(min(made, logentry.OpeningLength), "elected")
+			f.reach(f.store)
+			f.putMany(made-logentry.OpeningLength, "past the prints")
+			time.Sleep(time.Second) // In which it would get those too.
 			f.stop()
-			f.store.Reset(f.lost)
-			f.putMany(served, "elected")
-			f.stopUnmarked()
-			if served <= logentry.OpeningLength {
-				f.followsAfterATrim()
-				return
-			}
-			f.returnAfterATrim()
-			refuses := func(s feed.Stats) bool { return strings.Contains(s.Trouble, "nothing shows that it had it") }
-			stats := f.until("decided", func(s feed.Stats) bool { return refuses(s) || s.Version == f.store.Head().Position.Version })
-			testkit.KnownBug(t, "a follower whose mark is over 4,096 versions behind an election's stint refuses a sound store", refuses(stats))
+			f.store.NoAncestry.Store(false)
+			f.store.Reset(f.store.Head()) // That trims what members keep for the follower too.
+			f.followsAfterATrim()
 		})
 	}
 }
 
-func (f *forked) returnAfterATrim() {
+func TestVersionsThatWaitForAMarkFollowTheNextReadOfTheStints(t *testing.T) {
+	t.Parallel()
+	f := newForked(t, true)
+	f.elect()
+	f.store.NoAncestry.Store(true)
+	f.putMany(2*logentry.OpeningLength, "unmarked")
+	f.store.NoAncestry.Store(false)
+	f.reach(f.store)
+}
+
+func (f *forked) followsAfterATrim() {
 	f.stop()
 	f.putMany(3, "later")
 	f.store.Trim()
 	f.restart()
-}
-
-func (f *forked) followsAfterATrim() {
-	f.returnAfterATrim()
 	f.reach(f.store)
 }
 
@@ -190,6 +195,46 @@ func TestAFollowerWithAnEarlierReleasesFloorFollowsItsOwnHistoryAfterATrim(t *te
 	saved := f.until("saved", func(s feed.Stats) bool { return s.Saved == 1 }).SavedVersion
 	f.stopAt(feedwire.Floor{Position: logentry.Position{Version: saved}})
 	f.followsAfterATrim()
+}
+
+func TestAFollowerWithAnEarlierReleasesFloorPastItsCheckpointFollowsItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	for name, follows := range map[string]func(*forked){
+		"at once":      func(f *forked) { f.restart(); f.reach(f.store) },
+		"after a trim": (*forked).followsAfterATrim,
+	} {
+		for _, refused := range []bool{false, true} { // As 31564537 has left it.
+			t.Run(fmt.Sprint(name, ", once refused: ", refused), func(t *testing.T) {
+				t.Parallel()
+				f := newForked(t, false)
+				f.stopAt(feedwire.Floor{Position: logentry.Position{Version: f.lost.Position.Version}, Lost: refused})
+				f.store.ForgetStints()
+				follows(f)
+			})
+		}
+	}
+}
+
+func TestAFloorWithNoHashStillGuardsAgainstALoss(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*forked){
+		"a later build issues the version again": func(f *forked) {
+			f.store.ForgetStints()
+			f.store.Reset(f.lost)
+			f.putMany(3, "other")
+		},
+		"the checkpoint shows it": func(f *forked) { f.rewind(); f.store.ForgetStints() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForked(t, true)
+			f.stop()
+			f.stopAt(feedwire.Floor{Position: logentry.Position{Version: f.store.Put("clicks", "served")}})
+			lose(f)
+			f.restart()
+			f.staysBehind()
+		})
+	}
 }
 
 func TestAFollowerWithAnEarlierReleasesFloorFollowsNoOtherHistoryAfterATrim(t *testing.T) {

@@ -6,6 +6,9 @@
 
 **Cause.** That floor is only a number, which any history may have reached. Only a checkpoint that is as new can lend it a hash.
 
-**Not fixed.** To trust the number would give up the guard against a store that lost changes. Nothing else was tried.
+**Fix.** No release that wrote such a floor recorded stints, and every later one does. So if the version is in a stint, it was lost and issued again. Otherwise a member vouches for it, unless its log has another hash at the router's checkpoint.
 
-**Test.** `TestAFollowerWithAnEarlierReleasesFloorPastItsCheckpointFollowsItsOwnHistory`, which is expected to fail.
+**Tests.** `TestAFollowerWithAnEarlierReleasesFloorPastItsCheckpointFollowsItsOwnHistory` and `TestAFloorWithNoHashStillGuardsAgainstALoss`.
+The first had a store that recorded a stint under the floor, which no such release did. That is just how a loss looks, and had made a fix seem impossible.
+
+**Cost.** If that early release itself lost the version and issued it again while the router was down, only the checkpoint can show it. That release would have followed too.

@@ -17,4 +17,10 @@ A power cut, a kill or an exit just after a catch-up left the same floor on disk
 The refusal came back once [a catch-up moved the mark too](router-caught-up-without-a-quorum-follows-another-history.md).
 
 `TestAFollowerThatReturnsBrieflyAfterAnElectionFollowsItsOwnHistoryAfterATrim` has every case, with a follower that is cut off, catches up and leaves with no mark from any answer.
-The first test writes the floor by hand. Its two cases past the prints are expected to fail: a member cannot tell them from a loss, and they now take 4,096 versions within 200 ms of an election.
+
+**What that left.** Over 4,096 versions between an election and a member's next read of the stints still gave a floor that nothing could judge. A member now serves no more than that many past its last read (`hub/unmarked.go`).
+To wait until a read covers the head could last for ever on a fast store, so the head that first had to wait is served as soon as a read covers it. More prints would only have moved the limit.
+
+The first test wrote such a floor by hand. It now stops the members' reads, and the follower keeps whatever it is given. Its two cases past the prints failed before this fix.
+
+Above 20,000 versions a second, or when a member has just caught up by over 4,096, deltas wait for the next read, up to 200 ms. A member that loses its quorum just then holds them until it has one again.

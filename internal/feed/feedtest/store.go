@@ -25,6 +25,8 @@ type Store struct {
 	Members  []*Member
 	// NoQuorum makes members prove nothing. They still serve their logs.
 	NoQuorum atomic.Bool
+	// NoAncestry makes their reads of the stints fail.
+	NoAncestry atomic.Bool
 	// Listed are the URLs that members give for the store, and Awaited says that a node waits for them to change.
 	Listed  atomic.Pointer[[]string]
 	Awaited atomic.Bool
@@ -154,6 +156,13 @@ func (s *Store) Reset(l Log) {
 	}
 }
 
+// ForgetStints makes the log so far that of a release which recorded none.
+func (s *Store) ForgetStints() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stints, s.pages, s.stint = nil, nil, logentry.Stint{}
+}
+
 // Restore is Reset to the start of a new epoch.
 func (s *Store) Restore(l Log) {
 	s.Reset(l)
@@ -170,6 +179,9 @@ func (s *Store) quorumHead(context.Context) (logentry.Position, error) {
 }
 
 func (s *Store) readAncestry(context.Context, logentry.Ancestry) (logentry.Ancestry, error) {
+	if s.NoAncestry.Load() {
+		return logentry.Ancestry{}, errors.New("no ancestry")
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return logentry.Ancestry{Epoch: s.epoch, Through: s.log.Position.Version, Stints: slices.Clone(s.stints), Pages: slices.Clone(s.pages)}, nil

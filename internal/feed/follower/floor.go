@@ -47,7 +47,7 @@ func (m *Machine) restoreFloor(saved feedwire.Label) {
 	if saved.Mark.Version > m.floor.Mark.Version {
 		m.floor.Mark = saved.Mark
 	}
-	// A floor of the first format is only a number, which any history may have reached.
+	// A floor of the first format is only a number, which any history may have reached. A member must vouch for it.
 	if m.floor.Version > 0 && m.floor.Hash == (logentry.Hash{}) {
 		m.floor.Lost, m.unproven = true, true
 	}

@@ -57,7 +57,7 @@ const (
 	Forked                       // It has another change at that version.
 	Restored                     // It is of a later epoch.
 	Behind                       // It has yet to reach that version.
-	Untold                       // The floor has no hash, or is trimmed away and its mark shows no fork.
+	Untold                       // The floor has no hash and is not in doubt, or is trimmed away and its mark shows no fork.
 	Unchecked                    // It is trimmed past that version, and the member cannot check the mark yet.
-	Unproven                     // It is trimmed past that version, and the mark is too old to show that it had it.
+	Unproven                     // It is trimmed past that version, and the mark is too old to show that it had it. Or a floor with no hash stays in doubt.
 )

@@ -8,7 +8,7 @@ import (
 
 const (
 	// OpeningLength is how many versions open a stint. The store keeps a print of each for good.
-	// A follower's mark is about a fifth of a second behind its floor, which is fewer on a busy store too.
+	// A member serves no more than these past its last read of the stints, which is about a fifth of a second old.
 	OpeningLength = 4096
 	// printSize is the bytes of a hash that make its print.
 	printSize = 4
@@ -63,6 +63,12 @@ func (a *Ancestry) print(version uint64) []byte {
 	}
 	return page.Prints[at*printSize:][:printSize]
 }
+
+// Covers reports whether a floor at this version, with a mark from a, can be judged whatever stint has begun since.
+func (a *Ancestry) Covers(version uint64) bool { return version <= a.Through+OpeningLength }
+
+// InAStint reports whether a version of this epoch was issued by a build that records stints.
+func (a *Ancestry) InAStint(version uint64) bool { return a.stintOf(version).Version > a.Epoch }
 
 // Verdict is what an [Ancestry] shows of a position.
 type Verdict int

@@ -13,7 +13,7 @@ import (
 // Advance releases the source's newest versions to the followers. It returns how
 // many versions that was, and how many followers are to be sent them.
 func (h *Hub) Advance() (versions uint64, subscribers int) {
-	position, snapshot := h.source.Head()
+	position, snapshot := h.servable()
 	if snapshot == nil || h.loaded && position == h.served {
 		return 0, 0
 	}

@@ -15,6 +15,9 @@ func (h *Hub) SetAncestry(began bootclock.Instant, a logentry.Ancestry) {
 		h.ancestry = a
 		h.ancestryAt = began
 	}
+	if h.unmarked != nil {
+		h.Advance()
+	}
 }
 
 // Ancestry returns the latest that was set.
@@ -30,10 +33,12 @@ func (h *Hub) lineage(s *Session) feedwire.Lineage {
 	switch {
 	case floor.Version < h.ancestry.Epoch:
 		return feedwire.Restored
-	case floor.Hash == logentry.Hash{}:
+	case floor.Hash == logentry.Hash{} && !report.Lost:
 		return feedwire.Untold
 	case !h.loaded:
 		return feedwire.Behind
+	case floor.Hash == logentry.Hash{}:
+		return h.checkNumber(s, floor.Version)
 	}
 	switch _, err := h.source.After(floor, 1); {
 	case err == nil:
@@ -47,9 +52,28 @@ func (h *Hub) lineage(s *Session) feedwire.Lineage {
 	}
 }
 
+// canJudge reports whether the ancestry reaches a version, and is from after the session began. The store may have gone back before that.
+func (h *Hub) canJudge(s *Session, version uint64) bool {
+	return version <= h.ancestry.Through && h.ancestryAt > s.joinedAt
+}
+
+// checkNumber judges a floor that has no hash. The releases that wrote those recorded no stints,
+// so if the version is in one, it has been lost and issued again.
+func (h *Hub) checkNumber(s *Session, floor uint64) feedwire.Lineage {
+	if !h.canJudge(s, floor) {
+		return feedwire.Unchecked
+	}
+	checkpoint := s.report.Held
+	_, err := h.source.After(checkpoint, 1)
+	if h.ancestry.InAStint(floor) || checkpoint != (logentry.Position{}) && errors.Is(err, history.ErrDiverged) {
+		return feedwire.Unproven
+	}
+	return feedwire.Continued
+}
+
 // checkMark stands in for a hash that has been trimmed away.
 func (h *Hub) checkMark(s *Session, floor logentry.Position) feedwire.Lineage {
-	if floor.Version > h.ancestry.Through || h.ancestryAt <= s.joinedAt { // The store may have gone back since that read.
+	if !h.canJudge(s, floor.Version) {
 		return feedwire.Unchecked
 	}
 	switch h.ancestry.Judge(floor, s.report.Mark) {
