@@ -8,6 +8,6 @@
 
 **Fix.** A member whose id differs from its key is damage. Whatever else keeps the copy from leading ends the command after 30 s without progress. A copy that fails the check is left open, and every value is read before etcd starts.
 
-**Test.** `TestADamagedDatabaseIsNamedAndBarsNoRestore` has the flipped id. Only the random runs showed the crashes.
+**Test.** `TestADamagedDatabaseIsNamedAndBarsNoRestore` has the flipped id. `TestARecoveryWaitsForItsCopyOnlyWhileThatMakesProgress` has the 30 s. The crashes have [tests of their own](flipped-bit-crashes-the-check-of-a-database.md), which showed that leaving the copy open was not enough.
 
-**Cost.** None. A key that lies outside the file can still crash the command inside bbolt's check, as one later random run showed. The member's own data is not touched.
+**Cost.** None.

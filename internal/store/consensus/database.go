@@ -41,9 +41,6 @@ func rewindDatabase(path string, index uint64) error {
 	}), db.Close())
 }
 
-// errUnfitPages leaves the database open. bbolt's check may go on reading after it has failed, and would fault on a closed one.
-var errUnfitPages = errors.New("the database's pages do not fit together")
-
 // viewDatabase calls read, unless there is no database yet.
 func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
@@ -60,19 +57,18 @@ func viewDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if !errors.Is(err, errUnfitPages) {
-			_ = db.Close()
-		}
-	}()
+	defer db.Close()
 	return db.View(read)
 }
 
 // checkDatabase returns [ErrDamaged] for a file whose pages do not fit together, over which etcd would end the process.
 func checkDatabase(path string) error {
 	return judge(viewDatabase(path, func(tx *bbolt.Tx) error {
-		// Check and etcd's index have goroutines of their own, in which a key or a value outside the file,
-		// or a key that is no revision, is fatal. So each is read here first.
+		if err := checkPages(tx); err != nil {
+			return err
+		}
+		// etcd's index has a goroutine of its own, in which a key that is no revision is fatal. So is a key or
+		// a value outside the file, which a bucket that has no page of its own may still have.
 		err := tx.ForEach(func(name []byte, b *bbolt.Bucket) error {
 			return b.ForEach(func(key, value []byte) error {
 				_ = crc32.ChecksumIEEE(value)
@@ -83,7 +79,7 @@ func checkDatabase(path string) error {
 			})
 		})
 		for fault := range tx.Check() {
-			err = fmt.Errorf("%w: %w", errUnfitPages, fault)
+			err = fmt.Errorf("the database's pages do not fit together: %w", fault)
 		}
 		return err
 	}))

@@ -125,7 +125,7 @@ func (o *Offline) runAlone(ctx context.Context, cfg config.ServerConfig, epoch u
 	e.PauseSending() // The copy must not speak for the member.
 	e.start()
 	defer e.close()
-	if err := e.awaitLead(ctx); err != nil {
+	if err := awaitLead(ctx, e); err != nil {
 		return err
 	}
 	p := new(proxy)
@@ -138,9 +138,15 @@ func (o *Offline) runAlone(ctx context.Context, cfg config.ServerConfig, epoch u
 // stuckAlone is how long an etcd with no peers may go without leading or applying an entry.
 const stuckAlone = 30 * time.Second
 
+// replaying is an etcd that works through its log.
+type replaying interface {
+	AppliedIndex() uint64
+	Lead() uint64
+}
+
 // awaitLead fails for a copy that will never answer, as when damage keeps it from removing the other voters.
 // A stalled disk looks the same, so that is not [ErrDamaged].
-func (e *engine) awaitLead(ctx context.Context) error {
+func awaitLead(ctx context.Context, e replaying) error {
 	applied, since := e.AppliedIndex(), time.Now()
 	for e.Lead() == 0 && backoff.Sleep(ctx, heartbeat/5) {
 		if now := e.AppliedIndex(); now != applied {
