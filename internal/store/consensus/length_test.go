@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"os"
 	"strings"
 	"testing"
 
@@ -32,6 +33,21 @@ func TestTheRecordedLengthIsNeverPastASoundLog(t *testing.T) {
 		if got, _, _ := recordedLength(dir); got != step.want || !errors.Is(err, step.err) {
 			t.Errorf("%+v recorded %d, and gave %v", step, got, err)
 		}
+	}
+}
+
+func TestALossOfPowerLeavesNoAcknowledgedEntryUnrecorded(t *testing.T) {
+	dir := t.TempDir()
+	log := testkit.Must(openMeasuredLog(dir))
+	defer log.file.Close()
+	var onDisk uint64
+	log.Storage = savesWith{}
+	log.sync = func(*os.File) (err error) {
+		onDisk, _, err = recordedLength(dir)
+		return err
+	}
+	if err := log.Save(nil, []*raftpb.Entry{{Index: new(uint64(9))}}); err != nil || onDisk != 9 {
+		t.Errorf("the disk has %d, and the save gave %v", onDisk, err)
 	}
 }
 

@@ -95,3 +95,35 @@ func TestADatabaseThatIsAheadOfItsLogIsRecovered(t *testing.T) {
 		t.Errorf("got %+v, %v", r, err)
 	}
 }
+
+func TestAShortenedLogIsNoticedThoughItsLengthWasNotRecorded(t *testing.T) {
+	t.Parallel()
+	s := shortenBeforeASave(t)
+	s.forgetLengths(1)
+	s.start(s.all()...)
+	s.says(0, "did not record how long that of store-1 was")
+	s.says(1, "did not record how long that of store-1 was")
+	s.stop(1)
+	testkit.Must(s.recover(1, backup.Options{}))
+	s.start(1)
+	s.ready(1, 2)
+}
+
+func TestAStoreWithEveryLogStartsThoughNoLengthWasRecorded(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		s := newStore(t, size)
+		s.write(0)
+		s.stop(s.all()...)
+		s.forgetLengths(s.all()...)
+		s.start(s.all()...)
+		s.hasEverything(s.all()...)
+	}
+}
+
+// forgetLengths leaves folders as 31564537 did.
+func (s *store) forgetLengths(members ...int) {
+	for _, i := range members {
+		testkit.Check(os.Remove(s.configs[i].Dir + "/etcd/log-length"))
+	}
+}
