@@ -13,3 +13,6 @@
 **Cost.** An update that mends running members without a quorum takes a minute longer.
 
 **Open.** `TestARevisionThatCrashesAfterItsTrialReachesOneMemberWhileTheQuorumIsLost` shows what remains, and is expected to fail.
+
+We tried two rules in code: to wait until an updated pod is ready, and to keep back only the last running outdated pod. Each stops the spread, and each fails `TestAnUnreadyMemberIsNotReplacedByARevisionThatHasNeverRun`.
+A store with no quorum may need the update on all three members before any is ready. Until it crashes, a bad revision shows just what that update does, so any rule that completes the one in a bounded time spreads the other.

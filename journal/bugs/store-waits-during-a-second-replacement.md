@@ -11,3 +11,6 @@
 **Test.** `TestAStoreRestartsDuringOneMembersSecondReplacement`. The tests of replaced machines are unchanged.
 
 **Cost.** The members wait as before if none of those saw every removed voter, as when an earlier release removed one, or if the new machine has such a voter's address.
+
+**Open.** `TestAStoreRestartsDuringASecondReplacementThoughAnEarlierReleaseMadeTheFirst` is expected to fail. We tried reading the missing addresses from the raft log. That passes the test, but only since its log is short:
+a member takes a snapshot every 2,500 entries, and the addresses are before that. So we did not keep it. A founder's id is a hash of its URL, but that cannot rule out another spelling of the same address, and later ids are random.
