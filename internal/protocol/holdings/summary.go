@@ -1,6 +1,6 @@
 package holdings
 
-// SummaryHeader, on a listing, has the server's last [Summary] as JSON.
+// SummaryHeader goes with a listing, and has the server's last [Summary] as JSON.
 const SummaryHeader = "Tidemark-Summary"
 
 // Summary says which replicas one version shows on a server. A restore can tell from it
