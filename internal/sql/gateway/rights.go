@@ -3,6 +3,7 @@ package gateway
 // A hybrid table and its halves are names for the same rows, so a token's filter on one must hold under the others.
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/sql/order"
@@ -17,7 +18,7 @@ func (a *attempt) filterOf(table string) (filter order.Filter, given bool) {
 	if filter, given = a.Grant.Filter(table); !given {
 		return nil, false
 	}
-	holders := a.halvesOf(table)
+	holders, _ := a.halvesOf(table)
 	for _, half := range holders {
 		filter = filter.And(a.Grant.Tables[half])
 	}
@@ -25,23 +26,53 @@ func (a *attempt) filterOf(table string) (filter order.Filter, given bool) {
 		return filter, true
 	}
 	holders = append(holders, table)
+	var absent []string
 	for whole, ofWhole := range a.Grant.Tables {
-		if whole != tenant.AnyTable && len(ofWhole) > 0 && slices.ContainsFunc(a.halvesOf(whole), func(half string) bool { return slices.Contains(holders, half) }) {
+		if whole == tenant.AnyTable || len(ofWhole) == 0 {
+			continue
+		}
+		if halves, exists := a.halvesOf(whole); !exists {
+			absent = append(absent, whole)
+		} else if slices.ContainsFunc(halves, func(half string) bool { return slices.Contains(holders, half) }) {
 			filter = filter.And(ofWhole)
+		}
+	}
+	// Nothing says which halves an absent table had, or will have. To apply its filter to an unrelated table would hide rows in silence.
+	for _, whole := range absent {
+		if a.rightsErr == nil && a.showsMore(table, filter, a.Grant.Tables[whole]) {
+			a.rightsErr = &Refusal{Reason: NotReady, Message: fmt.Sprintf(
+				"the token filters table %.100q, which does not exist: a table that only * gives may share its rows, so the token must name that one", whole)}
 		}
 	}
 	return filter, a.rightsErr == nil
 }
 
-// halvesOf returns those of a hybrid table, and nil for any other.
-func (a *attempt) halvesOf(table string) []string {
+// showsMore reports whether, in some column of a table, a filter lets a value pass that another does not.
+func (a *attempt) showsMore(table string, filter, other order.Filter) bool {
+	columns, err := schema.In(a.snapshot, a.snapshot.Table(table))
+	if err != nil {
+		return false // SQL cannot read it at all.
+	}
+	both := other.And(filter)
+	for name := range other {
+		if _, has := columns.Column(name); has && (filter[name] == nil || len(filter[name]) > len(both[name])) {
+			return true
+		}
+	}
+	return false
+}
+
+// halvesOf returns those of a hybrid table, and none for any other.
+func (a *attempt) halvesOf(table string) (halves []string, exists bool) {
 	if !a.snapshot.Follows(table) {
-		return a.otherHalves()[table]
+		halves, exists = a.otherHalves()[table]
+		return halves, exists
 	}
-	if history, live, hybrid := plan.HalvesOf(a.snapshot.Table(table).Settings()); hybrid {
-		return []string{history, live}
+	t := a.snapshot.Table(table)
+	if history, live, hybrid := plan.HalvesOf(t.Settings()); hybrid {
+		halves = []string{history, live}
 	}
-	return nil
+	return halves, t != nil
 }
 
 func (a *attempt) mayRead(t *placement.Table) bool {

@@ -66,6 +66,29 @@ func TestAFilterHoldsUnderEachNameOfItsRows(t *testing.T) {
 	}
 }
 
+func TestAFilterHoldsWhileItsHybridTableIsDropped(t *testing.T) {
+	r := hybridRig(t)
+	r.apply(client.Op{Op: "drop_table", Segment: client.Segment{Table: "visits"}})
+	type tables = map[string]order.Filter
+	only := func(tenants ...string) order.Filter { return order.Filter{"tenant": tenants} }
+	for _, c := range []struct {
+		token      tables
+		read, want string
+	}{
+		{tables{"visits": only("t1"), "*": {}}, "events", gateway.NotReady},
+		{tables{"visits": only("t1"), "*": {}}, "again", gateway.NotReady},
+		{tables{"visits": only("t1"), "*": only("t1", "t2")}, "events", gateway.NotReady},
+		{tables{"visits": only("t1", "t2"), "*": only("t1")}, "events", "false"},
+		{tables{"visits": only("t1"), "again": only("t1"), "*": {}}, "events", "false"},
+		{tables{"visits": only("t1"), "events": {}, "*": {}}, "events", "true"},
+		{tables{"visits": {"shop": {"s1"}}, "*": {}}, "events", "true"},
+	} {
+		if got := r.valueFor(&tenant.Grant{Client: "a", Tables: c.token}, "SELECT bool_or(tenant <> 't1') FROM "+c.read); got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
 func TestAFilterHoldsOnAGatewayThatFollowsOnlyAHalf(t *testing.T) {
 	r := hybridRig(t)
 	r.gateway = testkit.Must(gateway.New(t.Context(), gateway.Config{
@@ -84,6 +107,13 @@ func TestAFilterHoldsOnAGatewayThatFollowsOnlyAHalf(t *testing.T) {
 	for table, want := range map[string]string{"events": "false", "tenants": "true"} {
 		if got := r.valueFor(grant, "SELECT bool_or(tenant <> 't1') FROM "+table); got != want {
 			t.Errorf("whether %s shows other tenants: %s", table, got)
+		}
+	}
+	r.apply(client.Op{Op: "drop_table", Segment: client.Segment{Table: "visits"}})
+	for filtered, want := range map[string]string{"visits": gateway.NotReady, "clicks": "true"} {
+		grant.Tables = map[string]order.Filter{filtered: {"tenant": {"t1"}}, "*": {}}
+		if got := r.valueFor(grant, "SELECT bool_or(tenant <> 't1') FROM events"); got != want {
+			t.Errorf("after the drop, with a filter on %s: got %s, want %s", filtered, got, want)
 		}
 	}
 }

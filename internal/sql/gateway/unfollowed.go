@@ -34,7 +34,7 @@ type hybrids struct {
 	expiry  bootclock.Instant // It is zero if the store had no quorum.
 }
 
-// halves returns those of each hybrid table, as of a version, or else as of very lately and of minVersion.
+// halves lists every table, with its halves if it is hybrid, as of a version, or else as of very lately and of minVersion.
 func (u *unfollowed) halves(ctx context.Context, version, minVersion uint64) (map[string][]string, error) {
 	for asked := 0; ; asked++ {
 		if h := u.last.Load(); h != nil && (h.version >= version || h.version >= minVersion && bootclock.Now() < h.expiry) {
@@ -71,6 +71,7 @@ func (u *unfollowed) ask(ctx context.Context) error {
 		h.expiry = began.Add(halvesLife)
 	}
 	for _, t := range cluster.Tables {
+		h.halves[t.Name] = nil
 		if history, live, hybrid := plan.HalvesOf(t.Settings); hybrid {
 			h.halves[t.Name] = []string{history, live}
 		}
