@@ -12,4 +12,5 @@
 
 **Cost.** A count makes a second pass over such a table.
 
-**Open.** `TestASegmentIsUnavailableIfAZoneHasNoReplicaOfItsTable` shows what remains, and is expected to fail.
+**Later.** A zone with no replica at all is judged too, if the book of routers has one there that follows the table. `TestASegmentIsUnavailableIfAZoneHasNoReplicaOfItsTable` shows it.
+A router that is not meant to serve such a table must now leave it out of those that it follows.

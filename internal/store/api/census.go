@@ -1,7 +1,6 @@
 package api
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -51,7 +50,7 @@ func (c *census) of(head *placement.Snapshot, routed standing.Routed) *count {
 	defer c.mu.Unlock()
 	began := time.Now()
 	switch {
-	case c.last != nil && c.digest == head.Digest() && slices.Equal(c.routed, routed):
+	case c.last != nil && c.digest == head.Digest() && c.routed.Equal(routed):
 		// The same content under another version has the same counts.
 		same := *c.last
 		same.version = head.Version()

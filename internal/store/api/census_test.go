@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/store/api/standing"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -25,7 +26,7 @@ func BenchmarkCensus(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		if c := countReplicas(head, nil); c.short.Count < 10_990 || c.short.Count > 11_010 {
+		if c := countReplicas(head, standing.Routed{}); c.short.Count < 10_990 || c.short.Count > 11_010 {
 			b.Fatalf("%d segments are short, want about 11,000", c.short.Count)
 		}
 	}

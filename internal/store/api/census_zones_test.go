@@ -24,7 +24,7 @@ func TestASegmentThatOneZoneCannotReadCountsAsUnavailable(t *testing.T) {
 				Name: "t", Settings: placement.Attrs{plan.SettingRequireZone: required},
 				Put: []placement.Segment{{ID: 1, Name: "s", End: 1, Online: []placement.ServerID{0, 1}}},
 			}},
-		})), nil).unavailable.Count
+		})), standing.Routed{}).unavailable.Count
 	}
 	if n := unavailable("west"); n != 1 {
 		t.Fatalf("%d segments are unavailable in the zone whose server is down", n)

@@ -2,7 +2,6 @@
 package standing
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 
@@ -41,14 +40,14 @@ func Of(head *placement.Snapshot, table *placement.Table, routed Routed) Table {
 	}
 }
 
-// zonesOf judges each zone that may have a router and in which the table has a replica, unless
-// a writer has set those replicas offline or an operator has declared their servers down.
+// zonesOf judges each zone that has a router for the table, or that has a replica of it and may have a router.
+// It leaves out one that was given up: a writer has set its replicas offline, or an operator has declared its servers down.
 func zonesOf(head *placement.Snapshot, table *placement.Table, routed Routed) []copies.Askable {
 	required := plan.RequirementOf(table.Settings())
 	if required.Zone != plan.LocalZone {
 		return nil
 	}
-	holds := make([]bool, head.NextServerID())
+	holds, off := make([]bool, head.NextServerID()), make([]bool, head.NextServerID())
 	var disabled []placement.ServerID
 	table.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
 		for _, g := range b.Groups {
@@ -57,18 +56,38 @@ func zonesOf(head *placement.Snapshot, table *placement.Table, routed Routed) []
 			}
 			disabled = b.Disabled(disabled[:0], g)
 			for _, id := range b.Offline(g) {
-				holds[id] = holds[id] || !slices.Contains(disabled, id)
+				if slices.Contains(disabled, id) {
+					off[id] = true
+				} else {
+					holds[id] = true
+				}
 			}
 		}
 		return true
 	})
-	zones := map[string]copies.Askable{}
+	judged := map[string]bool{}
+	givenUp := map[string]bool{}
+	allDown := map[string]bool{}
 	for s := range head.Servers() {
-		if zone := s.Attrs["zone"]; holds[s.ID] && routed.mayHave(zone) && s.Declared != placement.Down && required.AllowsSome(s.Attrs) && zones[zone] == nil {
-			zones[zone] = copies.FleetOf(head).AskableFrom(zone, table.Settings(), head.NextServerID())
+		zone, down := s.Attrs["zone"], s.Declared == placement.Down
+		if holds[s.ID] && routed.mayHave(zone) && !down && required.AllowsSome(s.Attrs) {
+			judged[zone] = true
+		}
+		givenUp[zone] = givenUp[zone] || off[s.ID] || holds[s.ID] && down
+		if _, seen := allDown[zone]; !seen || !down {
+			allDown[zone] = down
 		}
 	}
-	return slices.Collect(maps.Values(zones))
+	for zone := range routed.reading(head, table.Name()) {
+		if !givenUp[zone] && !allDown[zone] {
+			judged[zone] = true
+		}
+	}
+	var zones []copies.Askable
+	for zone := range judged {
+		zones = append(zones, copies.FleetOf(head).AskableFrom(zone, table.Settings(), head.NextServerID()))
+	}
+	return zones
 }
 
 // Unavailable reports whether some routers may ask no replica of a group's segments.
