@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/internal/store/log/lines"
 )
 
 func init() { register("", newExportCommand) }
@@ -34,10 +35,11 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		defer stream.Close()
+		export := lines.Remarked(stream) // The member may be of the last release, whose marks jq removes.
 		if *path == "" || *path == "-" {
-			return copyExport(cmd.OutOrStdout(), stream)
+			return copyExport(cmd.OutOrStdout(), export)
 		}
-		if err := writeWhole(*path, stream); err != nil {
+		if err := writeWhole(*path, export); err != nil {
 			return err
 		}
 		return s.print(map[string]any{"version": stream.Version, "file": *path}, fmt.Sprintf("Wrote version %d to %s.\n", stream.Version, *path))
@@ -76,9 +78,9 @@ const atomicWrite = 4096
 // copyExport copies lines so that each write but the last ends within one. However the
 // export stops, even by a kill, an import then refuses what it has left.
 func copyExport(w io.Writer, r io.Reader) error {
-	lines := bufio.NewReaderSize(r, 64<<10)
+	in := bufio.NewReaderSize(r, 64<<10)
 	for {
-		next, err := lines.Peek(atomicWrite + 1)
+		next, err := in.Peek(atomicWrite + 1)
 		if errors.Is(err, io.EOF) {
 			_, err = w.Write(next)
 			return err
@@ -92,6 +94,6 @@ func copyExport(w io.Writer, r io.Reader) error {
 		if _, err := w.Write(next[:n]); err != nil {
 			return err
 		}
-		_, _ = lines.Discard(n) // They are in its buffer.
+		_, _ = in.Discard(n) // They are in its buffer.
 	}
 }

@@ -14,4 +14,7 @@
 
 **Limit.** What a member of 31564537 wrote has only the space. After `jq`, it is byte for byte a whole file of fewer segments. So is a read whose nulls a tool has removed.
 
-**Open.** `TestACutReadFromTheLastReleasePrunesNothingAfterItIsCompacted` shows what remains, and is expected to fail.
+**A second fix.** This build's `tidemark export` adds the null wherever such a member wrote only the space (`TestAnExportFromTheLastReleaseGetsAMarkThatOutlastsJQ`).
+
+**Open.** With `curl` or that release's command, no code of this build runs before `jq`. And that release's manual says to prune by a filtered export by passing it through `jq -c`.
+A filter that leaves the first lines gives the same bytes as a cut, so the store must prune by both or by neither. `TestACutReadFromTheLastReleasePrunesNothingAfterItIsCompacted` is expected to fail.

@@ -1,7 +1,9 @@
 package lines
 
 import (
+	"bufio"
 	"bytes"
+	"io"
 
 	"github.com/go-faster/jx"
 )
@@ -25,4 +27,42 @@ func MarkMoreFollow(w *jx.Writer) {
 // SaysMoreFollow reports whether a line has the mark's space. One that is spaced throughout does not.
 func SaysMoreFollow(line []byte) bool {
 	return bytes.HasSuffix(line, []byte(spacedBrace)) && bytes.HasPrefix(line, []byte(`{"table":"`))
+}
+
+// Remarked returns a read of the placement, with the whole mark on each line that has only its space.
+func Remarked(read io.Reader) io.Reader { return &remarker{lines: bufio.NewReaderSize(read, 64<<10)} }
+
+type remarker struct {
+	lines *bufio.Reader
+	line  jx.Writer // What is left of the one in hand.
+	err   error     // It comes after that.
+}
+
+func (r *remarker) Read(p []byte) (int, error) {
+	n := 0
+	for n < len(p) {
+		if len(r.line.Buf) == 0 && r.err != nil {
+			return n, r.err
+		}
+		if len(r.line.Buf) == 0 {
+			r.next()
+		}
+		copied := copy(p[n:], r.line.Buf)
+		r.line.Buf = r.line.Buf[copied:]
+		n += copied
+	}
+	return n, nil
+}
+
+func (r *remarker) next() {
+	r.line.Buf, r.err = r.lines.ReadBytes('\n')
+	text, ended := bytes.CutSuffix(r.line.Buf, []byte("\n"))
+	if !SaysMoreFollow(text) || bytes.HasSuffix(text, []byte(nullTo+spacedBrace)) {
+		return
+	}
+	r.line.Buf = text
+	MarkMoreFollow(&r.line)
+	if ended {
+		r.line.Buf = append(r.line.Buf, '\n')
+	}
 }
