@@ -6,7 +6,8 @@
 
 **Cause.** With no ranges or partitions, any two segments [may share rows](../rows-in-common.md).
 
-**Not fixed.** The store gets the same requests as when [an import and a rebuild each remove rows that they share](import-misses-a-rebuild-before-its-start.md), which loses them. These options were reasoned, and not built.
+**Not fixed.** The store gets the same requests as when [an import and a rebuild each remove rows that they share](import-misses-a-rebuild-before-its-start.md), which loses them. We built a rule that spares rebuilds with no range. This test's import then passed, and so did the one that loses rows in `TestAnImportAndARebuildBothCommitOnlyIfWhatTheyTakeCanShareNoRow/no_ranges`.
+The two tests' requests differ only in their segments' names, so no rule passes both. These options were reasoned, and not built.
 
 - *Spare a rebuild that keeps its count of rows.* It may have removed ten shared rows and taken in ten late ones.
 - *Refuse the compactor instead.* It has committed before the store hears of the file.

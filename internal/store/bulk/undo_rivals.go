@@ -82,7 +82,7 @@ func (u *undoer) checkReloads(head *placement.Snapshot) error {
 		repeats := premise.Repeating(slices.Values(arrivals))
 		for s := range u.returning.in(table) {
 			if repeats(s) {
-				return refusal.New(refusal.NeedsForce, "segment %q of table %q would come back, but a writer has since added one with its uri or content, "+
+				return refusal.New(refusal.NeedsForce, "segment %q of table %q would come back, but a writer has since added one that looks like the same data, "+
 					"so its rows may count twice: revert that version too; or set force if they are other rows", s.Name, table)
 			}
 		}

@@ -42,20 +42,30 @@ func Resembling(settings placement.Attrs, segments iter.Seq[placement.Segment]) 
 }
 
 // Unreplaced yields those of the segments that a revert brings back whose time is not spanned by
-// those of their kind that it takes away. Their rows were missing, so a writer may have loaded them again.
+// those of their kind that it takes away, and every sealed one if those state fewer rows in all.
+// Rows were missing then, so a writer may have loaded them again.
 func Unreplaced(settings placement.Attrs, returning, leaving iter.Seq[*placement.Segment]) iter.Seq[*placement.Segment] {
 	var sealed, growing Extent
+	missing, counted := 0.0, true // A sum of counts may not fit in an integer.
 	for s := range leaving {
 		if s.Growing {
 			growing.Add(s)
-		} else {
-			sealed.Add(s)
+			continue
+		}
+		sealed.Add(s)
+		missing -= float64(s.Rows)
+		counted = counted && s.Rows > 0
+	}
+	for s := range returning {
+		if !s.Growing {
+			missing += float64(s.Rows)
 		}
 	}
+	short := counted && missing > 0
 	bySealed, byGrowing := sealed.Spanning(settings), growing.Spanning(settings)
 	return func(yield func(*placement.Segment) bool) {
 		for s := range returning {
-			replaced := s.Growing && byGrowing(s) || !s.Growing && bySealed(s)
+			replaced := s.Growing && byGrowing(s) || !s.Growing && !short && bySealed(s)
 			if !replaced && !yield(s) {
 				return
 			}
@@ -63,12 +73,15 @@ func Unreplaced(settings placement.Attrs, returning, leaving iter.Seq[*placement
 	}
 }
 
-// Repeating returns a test of whether a segment names the very data of any of some others.
+// Repeating returns a test of whether a segment names the very data of any of some others, or states nothing that tells it from one.
 // Unlike [Resembling], it tells a reload from late rows of a time that was compacted.
 func Repeating(segments iter.Seq[placement.Segment]) func(*placement.Segment) bool {
 	known := sync.OnceValue(func() map[uint64]bool {
 		all := map[uint64]bool{}
 		for s := range segments {
+			if !s.Growing {
+				all[shapeOf(&s, s.URI != "", s.Content != "")] = true
+			}
 			for _, mark := range marksOf(&s) {
 				all[mark] = true
 			}
@@ -76,7 +89,7 @@ func Repeating(segments iter.Seq[placement.Segment]) func(*placement.Segment) bo
 		return all
 	})
 	return func(s *placement.Segment) bool {
-		return slices.ContainsFunc(marksOf(s), func(mark uint64) bool { return known()[mark] })
+		return slices.ContainsFunc(append(marksOf(s), shapesLike(s)...), func(mark uint64) bool { return known()[mark] })
 	}
 }
 
@@ -99,6 +112,25 @@ func marksOf(s *placement.Segment) (marks []uint64) {
 		marks = append(marks, maphash.Comparable(markSeed, mark{content: s.Content, start: s.Start, end: s.End, partition: s.Partition, rows: s.Rows}))
 	}
 	return marks
+}
+
+// shapeOf returns a hash of a sealed segment's range, partition and rows, and of whether it has a uri and a content.
+func shapeOf(s *placement.Segment, uri, content bool) uint64 {
+	type shape struct {
+		start, end, rows int64
+		partition        int32
+		uri, content     bool
+	}
+	return maphash.Comparable(markSeed, shape{s.Start, s.End, s.Rows, s.Partition, uri, content})
+}
+
+// shapesLike returns those of the segments that cannot be told from s, since no uri or content is stated by both.
+func shapesLike(s *placement.Segment) []uint64 {
+	if s.Growing {
+		return nil
+	}
+	uri, content := s.URI == "", s.Content == ""
+	return []uint64{shapeOf(s, false, false), shapeOf(s, uri, false), shapeOf(s, false, content), shapeOf(s, uri, content)}
 }
 
 var markSeed = maphash.MakeSeed()

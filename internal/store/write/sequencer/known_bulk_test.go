@@ -36,13 +36,16 @@ func TestARevertDoublesNoReloadOfASegmentThatAnUnrelatedOneSpanned(t *testing.T)
 		first, later string
 		reload       bool
 	}{
-		"the same file":     {file, with(file, add("t", "later", 1)), true},
-		"a range put right": {file, with(file, add("t", "later", 2)), true},
-		"the same uri":      {`"uri":"/am"`, with(`"uri":"/am"`, add("t", "later", 1)), true},
-		"a copy":            {file, with(`"uri":"/copy","content":"1"`, add("t", "later", 1)), true},
-		"another file":      {file, with(`"uri":"/pm","content":"3"`, add("t", "later", 1)), false},
-		"a shared uri":      {`"uri":"/all"`, with(`"uri":"/all"`, add("t", "later", 2)), false},
-		"a shared content":  {file, with(`"uri":"/pm","content":"1"`, strings.Replace(add("t", "later", 1), `"rows":50`, `"rows":7`, 1)), false},
+		"the same file":      {file, with(file, add("t", "later", 1)), true},
+		"a range put right":  {file, with(file, add("t", "later", 2)), true},
+		"the same uri":       {`"uri":"/am"`, with(`"uri":"/am"`, add("t", "later", 1)), true},
+		"a copy":             {file, with(`"uri":"/copy","content":"1"`, add("t", "later", 1)), true},
+		"neither is named":   {`"uri":null`, add("t", "later", 1), true},
+		"the first is named": {file, add("t", "later", 1), true},
+		"each by one field":  {`"content":"1"`, with(`"uri":"/am"`, add("t", "later", 1)), true},
+		"another file":       {file, with(`"uri":"/pm","content":"3"`, add("t", "later", 1)), false},
+		"a shared uri":       {`"uri":"/all"`, with(`"uri":"/all"`, add("t", "later", 2)), false},
+		"a shared content":   {file, with(`"uri":"/pm","content":"1"`, strings.Replace(add("t", "later", 1), `"rows":50`, `"rows":7`, 1)), false},
 	} {
 		for _, mistake := range []string{other, large(other)} {
 			for i, run := range []race{beforeItStarts, onItsWay} {
@@ -58,16 +61,37 @@ func TestARevertDoublesNoReloadOfASegmentThatAnUnrelatedOneSpanned(t *testing.T)
 	}
 }
 
+// revertsBeside reports whether the swap of "first" for another segment is reverted after a later add, with no force.
+func revertsBeside(t *testing.T, first, other, later string) (reverted bool) {
+	synctest.Test(t, func(t *testing.T) {
+		err := revert(1)(newStore(t, change(first), change(drop("t", "first"), other), change(later)), "a")
+		if reverted = err == nil; !reverted && !refusal.Is(err, refusal.NeedsForce) {
+			t.Fatal(err)
+		}
+	})
+	return reverted
+}
+
 func TestARevertDoublesNoReloadOfASpannedSegmentThatHasNoURIOrContent(t *testing.T) {
-	doubles := func(dayOfOther int) (twice bool) {
-		synctest.Test(t, func(t *testing.T) {
-			s := newStore(t, change(add("t", "first", 1)), change(drop("t", "first"), add("t", "other", dayOfOther)), change(add("t", "again", 1)))
-			twice = inTurn(revert(1), inTurn(lists("t/first"), lists("t/again")))(s, "a") == nil
-		})
-		return twice
+	if revertsBeside(t, add("t", "first", 1), add("t", "other", 1), add("t", "again", 1)) {
+		t.Error("the rows are listed twice")
 	}
-	if doubles(2) {
-		t.Fatal("the rows are listed twice, though the other segment was of another day")
+}
+
+func addFile(name string, rows int) string {
+	return with(`"uri":"/`+name+`","content":"`+name+`"`, strings.Replace(add("t", name, 1), `"rows":50`, fmt.Sprint(`"rows":`, rows), 1))
+}
+
+func TestARevertDoublesNoRowsThatACompactionLeftOutAndAWriterLoadedAgain(t *testing.T) {
+	if revertsBeside(t, addFile("first", 50), addFile("compacted", 43), addFile("rest", 7)) {
+		t.Error("the rows are listed twice")
 	}
-	testkit.KnownBug(t, "a revert lists rows with no uri or content twice, if its version added others of the same time", doubles(1))
+	if !revertsBeside(t, addFile("first", 50), addFile("compacted", 50), addFile("late", 7)) {
+		t.Error("late rows bar the revert of a compaction that kept every row")
+	}
+}
+
+func TestARevertDoublesNoReloadThatLooksLikeLateRowsAfterACompaction(t *testing.T) {
+	testkit.KnownBug(t, "a revert lists rows twice, if as many others took their place and they were loaded again as other data",
+		revertsBeside(t, addFile("first", 50), addFile("other", 50), addFile("again", 50)))
 }

@@ -99,7 +99,7 @@ func TestARevertNoticesAReloadOfWhatItsVersionDroppedAndDidNotReplace(t *testing
 	} {
 		for _, run := range []race{beforeItStarts, onItsWay} {
 			synctest.Test(t, func(t *testing.T) {
-				err, addErr := run(newStore(t, change(add("t", "am", 1)), c.mistake), revert(0), change(add("t", "later", 1)))
+				err, addErr := run(newStore(t, change(add("t", "am", 1)), c.mistake), revert(0), change(addFile("later", 7)))
 				if addErr != nil || (err == nil) != c.replaces || err != nil && !refusal.Is(err, refusal.NeedsForce) {
 					t.Errorf("%s: the revert got %v, and the add %v", name, err, addErr)
 				}
