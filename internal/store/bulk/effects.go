@@ -100,11 +100,12 @@ func (c *checker) noteBoundaries() {
 		history := settings[plan.SettingHistoryTable]
 		e, base := c.effects[history], c.bases[history]
 		_, logged := c.since.bases[history]
+		data := premise.DataOf(c.head, history)
 		switch {
 		case e == nil:
 		case logged:
 			c.boundaries[name] = c.since.boundaryAt(c.head, name, base)
-		case c.declared.wholeBefore == nil, premise.DataOf(c.head, history).Given <= base, e.added == nowhere, !c.head.Table(history).Overlaps(e.added.start, e.added.end):
+		case c.declared.wholeBefore == nil && data.Taken <= base, data.Given <= base, e.added == nowhere, !c.head.Table(history).Overlaps(e.added.start, e.added.end):
 			// The log does not show where it was, but no other push of that time can have moved it.
 			c.boundaries[name] = hybrid.Boundary(c.head, name)
 		}

@@ -19,8 +19,10 @@ type since struct {
 	bases map[string]uint64
 	// onlyAdded has those of the others to which the store's record shows that segments were merely added.
 	onlyAdded map[string]bool
-	fates     map[history.Ref]fate
-	dropped   map[string]uint64 // Tables, with the last version that dropped each.
+	// changedNames has the rest, if the store's list of names reaches their bases.
+	changedNames map[string]premise.ChangedNames
+	fates        map[history.Ref]fate
+	dropped      map[string]uint64 // Tables, with the last version that dropped each.
 	// rebuiltAway is by table; see [premise.RebuiltAway].
 	rebuiltAway map[string][]placement.Segment
 	// lostUntil has, for each table, the latest end of any of the base's segments that has gone or changed.
@@ -67,6 +69,7 @@ func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[str
 	s := &since{bases: map[string]uint64{}, onlyAdded: map[string]bool{}, fates: map[history.Ref]fate{}, dropped: map[string]uint64{}, lostUntil: map[string]int64{}}
 	s.boundaries = map[string][]boundaryBefore{}
 	s.rebuiltAway = map[string][]placement.Segment{}
+	s.changedNames = map[string]premise.ChangedNames{}
 	oldest, first := head.Version()-uint64(len(entries)), head.Version()
 	for table, base := range bases {
 		if base >= oldest {
@@ -74,6 +77,7 @@ func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[str
 			first = min(first, base)
 		} else {
 			s.readAdds(head, table, base)
+			s.readNames(head, table, base)
 		}
 	}
 	entries = entries[first-oldest:]
@@ -97,6 +101,15 @@ func (s *since) readAdds(head *placement.Snapshot, table string, base uint64) {
 		if add, later := adds[segment.ID]; later {
 			s.fates[history.Ref{Table: table, Name: segment.Name}] = fate{changed: add.Version, added: true, imported: add.Imported}
 		}
+	}
+}
+
+func (s *since) readNames(head *placement.Snapshot, table string, base uint64) {
+	if base == 0 || s.onlyAdded[table] {
+		return
+	}
+	if names, shown := premise.NamesChangedSince(head, table, base); shown {
+		s.changedNames[table] = names
 	}
 }
 

@@ -93,7 +93,7 @@ func (c *Claim) lastThreat(tip *placement.Snapshot) uint64 {
 	case Kept:
 		return DataOf(tip, c.Table).Taken
 	case NotRebuilt:
-		return max(lastRebuild(tip, c.Table), LastDropped(tip, c.Table)) // A drop ends the record of rebuilds.
+		return max(LastRebuild(tip, c.Table), LastDropped(tip, c.Table)) // A drop ends the record of rebuilds.
 	}
 	return DataOf(tip, c.Table).Changed()
 }

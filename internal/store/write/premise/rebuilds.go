@@ -33,13 +33,14 @@ func RebuildFacts(version uint64, claims iter.Seq2[int, Claim]) (facts []placeme
 
 // forgetRebuilds returns the fact that ends the record of a table that is dropped, if it has one.
 func forgetRebuilds(head *placement.Snapshot, table string) []placement.Fact {
-	if lastRebuild(head, table) == 0 {
+	if LastRebuild(head, table) == 0 {
 		return nil
 	}
 	return []placement.Fact{{Key: factRebuilt(table)}}
 }
 
-func lastRebuild(s *placement.Snapshot, table string) uint64 {
+// LastRebuild returns the last version that had a guarded rebuild of a table, or 0.
+func LastRebuild(s *placement.Snapshot, table string) uint64 {
 	in := varint.NewCursor([]byte(s.Fact(factRebuilt(table))))
 	return in.Uint()
 }

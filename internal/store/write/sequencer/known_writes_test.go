@@ -18,20 +18,6 @@ func TestAnAddThatIsSentAfterARebuildReadItsFileDoesNotDoubleIt(t *testing.T) {
 	})
 }
 
-func TestAShardSplitByUnguardedPutsIsAccepted(t *testing.T) {
-	put := with(`"op":"put"`, line("t", "sealed", 1))
-	split := func(send func(...string) write, sealing string) (err error) {
-		synctest.Test(t, func(t *testing.T) {
-			s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")))
-			err = send(drop("t", "g"), sealing, putGrowing("left", "left#0"), putGrowing("right", "right#0"))(s, "a")
-		})
-		return err
-	}
-	testkit.Check(split(guarded, put))
-	testkit.Check(split(change, add("t", "sealed", 1)))
-	testkit.KnownBug(t, "a shard split by puts with no if_version is taken for a second commit", refusal.Is(split(change, put), refusal.Invalid))
-}
-
 func TestAnImportInATableWithNoRangesOutlastsACompactionOfOtherRows(t *testing.T) {
 	segment := func(name, content string) string {
 		return fmt.Sprintf(`{"segment":%q,"content":%q,"replicas":["SERVER"]}`, name, content)
@@ -43,5 +29,22 @@ func TestAnImportInATableWithNoRangesOutlastsACompactionOfOtherRows(t *testing.T
 			change(`{"op":"replace","table":"t","unchanged_since":BASE,"drop":["other"],"add":[`+segment("compacted", "4")+`]}`))
 		testkit.Check(compactErr)
 		testkit.KnownBug(t, "in a table with no ranges, any guarded compaction refuses an import that replaces a segment", strings.Contains(fmt.Sprint(err), "was rebuilt"))
+	})
+}
+
+func TestAShardThatBeganBeforeALargeImportIsSplitByUnguardedPuts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")), importOf(client.ImportOptions{}, large(line("t", "past", 0))))
+		err := change(splitOf("g", putSealed("sealed"))...)(s, "a")
+		testkit.KnownBug(t, "a split by puts is taken for a second commit, if the shard is older than its table's list of names", refusal.Is(err, refusal.Invalid))
+	})
+}
+
+func TestASecondCommitThatMergesShardsIsRefusedAfterALargeImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")), change(drop("t", "h"), putSealed("h-0"), putGrowing("next", "h#100")),
+			importOf(client.ImportOptions{}, large(line("t", "past", 0))))
+		err := change(putSealed("h"), putSealed("g"), putGrowing("merged", "merged#0"))(s, "a")
+		testkit.KnownBug(t, "a second commit that merges shards passes, if the first is older than its table's list of names", err == nil)
 	})
 }
