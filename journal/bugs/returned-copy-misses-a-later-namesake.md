@@ -3,14 +3,18 @@
 **Found by** a model's reading of the code, for over 512 segments. A test of the ledger shows it for one, too.
 
 **How it shows.** A segment is dropped, and its server runs without its volume. The name is added again elsewhere and compacted, and the compacted segment is lost. When the volume returns, the ledger lets its copy be unloaded, though it may be the last with those rows.
+While the volume is still away, the server can be drained or retired. So it can if the volume went first, with over 64 segments, and the drop came later.
 
 **Cause.** A copy that was only dropped has no successors. So when it is written off it leaves no heirs, and nothing keeps its name.
 
-**Fix.** The server's heirs keep the highest id of the copies that were written off while no segment had their names. An unrecorded copy up to that id is kept while any segment lacks a confirmed one, as after a retirement. To keep the names would take unbounded room, and a range has none. A first try with a record for each table doubled the ledger after a version across many tables, so the id shares the heirs' own record.
+**First fix, since removed.** The heirs kept the highest id of such copies, and one that returned was kept while any segment lacked a confirmed copy. We guessed that names would take too much room.
+That rule was too wide for drains, so they went without it. It also knew no progress, so a growing segment that had replaced the namesake counted before it had read a row.
 
-**Test.** `TestACopyWaitsForWhatReplacedANamesakeThatCameWhileItsVolumeWasAway` and `TestADroppedCopyThatReturnsGoesOnceEverySegmentIsConfirmed`.
+**Fix.** The heirs keep a 32-bit hash of each vanished copy's name. Whatever has such a name is an heir, and is followed like any other, with the progress that it owes. Unloads, drains and retirements go by that one record.
+Where names are not known, as for a range, or number over 1,000 written-off entries of a table, the whole table is an heir. A namesake that had no registered server used to be replaced with no entry, so while any server has heirs, every replacement gets one.
 
-**Cost.** One optional field. An unrelated segment with no confirmed copy delays the unload of such a copy, and so its server's drain.
+**Tests.** `TestAServerWhoseVolumeIsAwayIsNotRetiredWhileALaterNamesakeIsLost`, `TestAServerWhoseVolumeIsAwayIsNotRetiredWhileWhatReplacedALaterNamesakeIsLost`, `TestACopyThatReturnsWaitsUntilTheStreamThatReplacedItsNamesakeHasCaughtUp`
+and `TestACopyThatVanishedWaitsForNoSegmentOfAnotherName` all failed before. The model test of written-off copies now goes by names too, and passed 300 seeds.
 
-**Open.** While the volume is still away, the server can be drained or retired: `TestAServerWhoseVolumeIsAwayIsNotRetiredWhileWhatReplacedALaterNamesakeIsLost`, which is expected to fail. The retirement keeps the id, so a copy that returns later is still held. The same rule for drains would let any lost segment bar every server that ever lost such a copy.
-By a reading of the code, a growing segment that replaced the namesake counts once it is confirmed, however little it has read. No test shows that.
+**Cost.** About 6 bytes for each vanished copy, until its server is retired. In the two inexact cases, any segment of that table with no confirmed copy delays the server's drain. So does one that a change of over 512 segments in that table has brought.
+A lost segment of another table no longer delays the unload. A leader of the last release drops the names from a record that it rewrites.

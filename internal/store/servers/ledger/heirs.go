@@ -15,16 +15,21 @@ import (
 
 // An entry may end though its copy was never unloaded: its volume may be away, or its server long dead.
 // The copy's successors then stay on record as the server's heirs, and so does whatever replaces them.
+// So does the copy's name, since a segment that is dropped and added again may be the same data.
 
 const heirsPrefix = Prefix + "heirs/"
 
 // These bound a record. One with too many names keeps only their ids, and one with too many
-// spans of ids takes in those between the closest. That can delay a drain, and never allow one.
+// spans of ids takes in those between the closest. One of too many copies takes in their whole table.
+// That can delay a drain, and never allow one.
 var (
 	maxHeirs    = 64
 	maxSpans    = 1 << 10 // Each replacement of an heir rewrites these, so they take no more room than the names.
+	maxCopies   = 1000
 	maxOwnSpans = 1 << 20
 )
+
+var everyID = span{0, math.MaxUint64}
 
 // anyTable stands for the copies' table if their heirs are in many. Otherwise one
 // version across many tables would leave a record for each pair of them.
@@ -75,14 +80,14 @@ type heirs struct {
 	Segments []successor `json:"segments,omitempty"`
 	IDs      spans       `json:"ids,omitempty"`    // Of those that are not named.
 	Waived   bool        `json:"waived,omitempty"` // Some one of IDs is.
-	// Forgotten is the highest id of the copies whose names no heir has. Such a name may be added again and replaced unseen.
-	Forgotten placement.SegmentID `json:"forgotten,omitempty"`
+	// Names are those of the copies, if they are in the heirs' table. Whatever has one of them is an heir.
+	Names nameSet `json:"names,omitzero"`
 }
 
 // add leaves the record for [heirs.condense] to put in order.
 func (h *heirs) add(other heirs) {
 	h.Last, h.ReadTo = max(h.Last, other.Last), max(h.ReadTo, other.ReadTo)
-	h.Forgotten = max(h.Forgotten, other.Forgotten)
+	h.Names.spans = append(h.Names.spans, other.Names.spans...)
 	h.IDs, h.Waived = append(h.IDs, other.IDs...), h.Waived || other.Waived
 	if h.Segments = append(h.Segments, other.Segments...); len(h.Segments) > 2*maxHeirs {
 		h.limitNames()
@@ -90,13 +95,23 @@ func (h *heirs) add(other heirs) {
 }
 
 func (h *heirs) condense(at estate) {
-	limit := maxSpans
+	limit, copyLimit := maxSpans, maxCopies
 	if at.own {
-		limit = maxOwnSpans
+		limit, copyLimit = maxOwnSpans, maxOwnSpans
 	}
+	h.limitCopies(copyLimit)
 	h.limitNames()
 	h.IDs = joined(h.IDs, limit)
 	h.Segments = slices.DeleteFunc(h.Segments, func(s successor) bool { return h.IDs.overlaps(s.Ref) && (h.Waived || !s.Waived) })
+}
+
+// limitCopies gives up the copies' names if they are too many. Any segment of the table may then have one.
+func (h *heirs) limitCopies(limit int) {
+	h.Names.spans = joined(h.Names.spans, h.Names.len())
+	if h.Names.len() > limit || slices.Contains(h.IDs, everyID) {
+		h.IDs = spans{everyID}
+		h.Names = nameSet{}
+	}
 }
 
 // limitNames gives up the names of growing heirs last, since they count the commits that the record has followed.
@@ -123,7 +138,16 @@ func (h *heirs) unname(which func(successor) bool) {
 
 // has reports whether an entry of the heirs' table may speak of one of them, or of what has its name.
 func (h *heirs) has(e *Entry) bool {
-	return h.IDs.overlaps(e.Ref) || slices.ContainsFunc(h.Segments, func(s successor) bool { return s.overlaps(e.Ref) || s.Name == e.Name })
+	return h.IDs.overlaps(e.Ref) || h.Names.mayHave(e.Ref) ||
+		slices.ContainsFunc(h.Segments, func(s successor) bool { return s.overlaps(e.Ref) || s.Name == e.Name })
+}
+
+// namesakesOf returns the record by which whatever takes the names of some copies is their heir.
+func namesakesOf(copies Ref) heirs {
+	if copies.IsRange() { // It has no names, so any segment may have one.
+		return heirs{Last: copies.Last, IDs: spans{everyID}}
+	}
+	return heirs{Last: copies.ID, Names: nameSetOf(copies.Name)}
 }
 
 // Heirs gathers additions to the records.
@@ -149,6 +173,7 @@ func (all Heirs) addTo(at estate, more heirs) {
 func (all Heirs) AddAbsent(server placement.ServerID, ref Ref, readTo Reach) {
 	at := estate{server: server, from: ref.Table, in: ref.Table, own: readTo == 0}
 	all.addTo(at, heirs{Last: ref.ID, ReadTo: readTo, Segments: []successor{{Ref: ref, Growing: readTo > 0}}})
+	all.addTo(at, namesakesOf(ref))
 }
 
 // AddAll takes all that more has.
@@ -214,9 +239,6 @@ func (s *Scales) weighReturned(e *Entry) Verdict {
 	if was := retirementOf(s.snapshot, server); e.ID <= was.Last && !e.IsRecorded() {
 		v = v.with(s.weighEveryTable().reaching(was.ReadTo))
 	}
-	if !e.IsRecorded() && s.mayBeForgotten(server, e.Ref) {
-		v = v.with(s.weighEveryTable()) // Any segment may have replaced a namesake.
-	}
 	if Accounted(s.snapshot, server) && RollCallOf(s.snapshot) == NotDue {
 		return v
 	}
@@ -226,12 +248,6 @@ func (s *Scales) weighReturned(e *Entry) Verdict {
 		v = v.with(s.weighEveryTable())
 	}
 	return v
-}
-
-// mayBeForgotten reports whether a copy may have been written off while no segment had its name.
-func (s *Scales) mayBeForgotten(server placement.ServerID, ref Ref) bool {
-	records := slices.Concat(s.heirsUnder(heirsKeys(server)+field(ref.Table)), s.heirsUnder(heirsKeys(server)+field(anyTable)))
-	return slices.ContainsFunc(records, func(w weighedHeirs) bool { return ref.ID <= w.forgotten })
 }
 
 // weighHeirs takes the records under a prefix that may speak of a copy with this id, or a higher one.
@@ -250,7 +266,7 @@ func (s *Scales) heirsUnder(prefix string) []weighedHeirs {
 	if !known {
 		for at, value := range estates(s.snapshot, prefix) {
 			h := decode[heirs](value)
-			records = append(records, weighedHeirs{h.Last, h.Forgotten, sync.OnceValue(func() Verdict {
+			records = append(records, weighedHeirs{h.Last, sync.OnceValue(func() Verdict {
 				return s.weighNamed(h.Segments).with(s.weighUnnamed(at.in, &h)).reaching(h.ReadTo).with(s.weighHistories(at.in))
 			})})
 		}
@@ -260,8 +276,8 @@ func (s *Scales) heirsUnder(prefix string) []weighedHeirs {
 }
 
 type weighedHeirs struct {
-	last, forgotten placement.SegmentID
-	verdict         func() Verdict // It may read the whole table.
+	last    placement.SegmentID
+	verdict func() Verdict // It may read the whole table.
 }
 
 func (s *Scales) weighNamed(heirs []successor) Verdict {
@@ -278,12 +294,13 @@ func (s *Scales) weighNamed(heirs []successor) Verdict {
 }
 
 func (s *Scales) weighUnnamed(table string, h *heirs) Verdict {
-	if len(h.IDs) == 0 {
+	if len(h.IDs)+h.Names.len() == 0 {
 		return Verdict{Reach: Whole}
 	}
-	v := s.weighIDs(table, h.IDs, h.Waived)
+	isHeir := func(ref Ref) bool { return h.IDs.overlaps(ref) || h.Names.mayHave(ref) }
+	v := weakestOf(table, s.survey(table), isHeir, h.Waived)
 	for _, e := range s.ended(table) {
-		if h.IDs.overlaps(e.Ref) {
+		if isHeir(e.Ref) {
 			v = v.with(s.weighEnds(e.Ends))
 		}
 	}

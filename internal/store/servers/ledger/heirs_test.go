@@ -68,7 +68,7 @@ func TestACopyThatIsWrittenOffStaysWheneverThePlainModelKeepsIt(t *testing.T) {
 				})
 				w.unload(m, placement.ServerID(1+random.IntN(registered-1)))
 				for c := range m {
-					if c.server != away || m.mayGo(after, c, false) {
+					if c.server != away || m.mayGo(after, c, true) {
 						continue
 					}
 					// Its own segment, brought back and confirmed, has all its rows.

@@ -111,22 +111,21 @@ func (in *inheritance) bequeath(e *Entry) {
 		in.heirs.add(server, e.Ref, e.ReadTo, e.laterSuccessors()...)
 		if held {
 			in.heirs.add(server, e.Ref, e.ReadTo, successor{Ref: RefOf(e.Table, &holder), Growing: holder.Growing})
-		} else {
-			in.forgetName(server, e.Ref, ends)
 		}
+		in.keepName(server, e.Ref, ends)
 		for _, end := range ends {
 			in.note(bequest{server, e.Table, end}, e.LastID(), e.ReadTo)
 		}
 	}
 }
 
-// forgetName raises [heirs.Forgotten], in the record that has the copy's heirs in its own table.
-func (in *inheritance) forgetName(server placement.ServerID, ref Ref, ends []placement.Version) {
+// keepName adds to [heirs.Names], in the record that has the copy's heirs in its own table.
+func (in *inheritance) keepName(server placement.ServerID, ref Ref, ends []placement.Version) {
 	at := estate{server: server, from: ref.Table, in: ref.Table}
 	if slices.ContainsFunc(ends, func(end placement.Version) bool { return isWide(in.broughtSince(end)) }) {
 		at.from = anyTable
 	}
-	in.heirs.addTo(at, heirs{Forgotten: ref.LastID()})
+	in.heirs.addTo(at, namesakesOf(ref))
 }
 
 func (in *inheritance) note(b bequest, last placement.SegmentID, readTo Reach) {

@@ -9,11 +9,12 @@ import (
 )
 
 // A range has no names. So any sealed segment of its table that is replaced later may have been one of its own, added again.
+// Its id says nothing, since a revert brings back old ones.
 
 // mayHaveBeen reports whether a later entry may be of a range's data.
 func (e *Entry) mayHaveBeen(later *Entry) bool {
 	from, followed := e.Later[later.Table]
-	return later.Version > e.Version && (later.Table == e.Table && !later.Growing && later.LastID() >= e.ID || followed && later.LastID() >= from)
+	return later.Version > e.Version && (later.Table == e.Table && !later.Growing || followed && later.LastID() >= from)
 }
 
 // handToRanges keeps in [Entry.Later] what a spent entry's successors were. A list of their versions would grow for as long as a server is dead.

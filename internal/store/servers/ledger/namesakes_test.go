@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -104,12 +107,130 @@ func TestADroppedCopyThatReturnsGoesOnceEverySegmentIsConfirmed(t *testing.T) {
 	}
 }
 
+// vanishings are the ways in which server 0's copies leave the record without an unload. Each ends with their segments dropped.
+var vanishings = map[string]func(w *world, n int) Ref{
+	"dropped, then away": func(w *world, n int) Ref {
+		first := w.dropParts(n)
+		w.runWithoutVolume()
+		return first
+	},
+	"away, then dropped": func(w *world, n int) Ref {
+		parts, absent := w.partsOn(0, n), Heirs{}
+		for i := range parts {
+			absent.AddAbsent(0, RefOf("t", &parts[i]), 0)
+		}
+		w.record(absent)
+		w.put("t", namesOf(parts))
+		w.revise(func(e *Entry) { e.Remove(0) })
+		return RefOf("t", &parts[0])
+	},
+}
+
+func afterEachVanishing(t *testing.T, test func(t *testing.T, w *world, first Ref)) {
+	for name, vanish := range vanishings {
+		for _, n := range []int{1, maxHeirs + 1, maxNamed + 1} {
+			t.Run(fmt.Sprint(n, " ", name), func(t *testing.T) {
+				w := newAccountedWorld(t)
+				test(t, w, vanish(w, n))
+			})
+		}
+	}
+}
+
+func (w *world) wantFree(first Ref, want bool, when string) {
+	w.t.Helper()
+	if unloads, retires := w.mayUnload(0, first), w.mayRetire(0); unloads != want || retires != want {
+		w.t.Errorf("%s, the copy may be unloaded: %t, and its server retired: %t", when, unloads, retires)
+	}
+}
+
+func TestAServerWhoseVolumeIsAwayIsNotRetiredWhileALaterNamesakeIsLost(t *testing.T) {
+	afterEachVanishing(t, func(_ *testing.T, w *world, first Ref) {
+		again := w.partsOn(1, 1)[0]
+		w.wantFree(first, true, "with the namesake confirmed")
+		w.putOffline(again)
+		w.wantFree(first, false, "with the namesake lost")
+	})
+}
+
 func TestAServerWhoseVolumeIsAwayIsNotRetiredWhileWhatReplacedALaterNamesakeIsLost(t *testing.T) {
+	for _, n := range []int{1, maxNamed + 1} {
+		for _, on := range []placement.ServerID{1, external} {
+			afterEachVanishing(t, func(t *testing.T, w *world, first Ref) {
+				t.Logf("%d are added again on server %d", n, on)
+				parts := w.partsOn(on, n)
+				day := w.fresh("u", "day", 1)
+				w.commit(false, placement.TableDelta{Name: "t", Remove: namesOf(parts)}, placement.TableDelta{Name: "u", Put: []placement.Segment{day}})
+				for _, when := range []string{"while the namesakes have entries", "once those have gone"} {
+					w.put("u", nil, placement.Segment{ID: day.ID, Name: day.Name, Start: day.Start, End: day.End, Offline: day.Online})
+					w.wantFree(first, false, when+", with the compacted segment lost")
+					w.put("u", nil, day)
+					w.wantFree(first, true, when+", with it confirmed")
+					w.revise(func(e *Entry) { e.Remove(1) })
+				}
+			})
+		}
+	}
+}
+
+func TestACopyThatReturnsWaitsUntilTheStreamThatReplacedItsNamesakeHasCaughtUp(t *testing.T) {
+	afterEachVanishing(t, func(t *testing.T, w *world, first Ref) {
+		parts := w.partsOn(1, 1)
+		live := w.fresh("t", "live", 1)
+		live.Growing = true
+		before := time.Now().UnixMilli()
+		w.put("t", namesOf(parts), live)
+		for range 2 {
+			for progress, want := range map[Reach]bool{before - 1: false, time.Now().UnixMilli(): true} {
+				scales := NewScales(w.head, func(placement.SegmentID, bool, copies.Replicas) Reach { return progress })
+				e, _ := scales.Find(0, first)
+				if unloads, retires := scales.Weakest(e).Safe(), scales.WeakestHeir(0).Safe(); unloads != want || retires != want {
+					t.Errorf("the stream has caught up: %t, the copy may be unloaded: %t, and its server retired: %t", want, unloads, retires)
+				}
+			}
+			w.revise(func(e *Entry) { e.Remove(1) })
+		}
+	})
+}
+
+func TestACopyThatVanishedWaitsForNoSegmentOfAnotherName(t *testing.T) {
+	for name, vanish := range vanishings {
+		w := newAccountedWorld(t)
+		first := vanish(w, maxNamed)
+		w.put("t", nil, w.fresh("t", "other", 1))
+		next := w.fresh("t", "next", 1)
+		w.put("t", []string{"other"}, next)
+		w.revise(func(e *Entry) { e.Remove(1) })
+		w.putOffline(next)
+		w.wantFree(first, true, name)
+	}
+}
+
+func TestADroppedCopyWaitsForWhatALargeSwitchPutInItsNamesakesPlace(t *testing.T) {
 	w := newAccountedWorld(t)
-	w.dropParts(1)
-	w.runWithoutVolume()
-	w.putOffline(w.compactParts(1))
-	testkit.KnownBug(t, "a server is retired, though its absent volume may have the last copy of rows that were added again", w.mayRetire(0))
+	first := w.dropParts(1)
+	parts := w.partsOn(1, maxNamed+1)
+	day := w.fresh("t", "day", 1)
+	w.commit(false, w.stage(placement.TableDelta{Name: "t", Remove: namesOf(parts), Put: []placement.Segment{day}}))
+	w.putOffline(day)
+	w.wantFree(first, false, "with the switch's segment lost")
+	w.revise(func(e *Entry) { e.Remove(1) })
+	w.wantFree(first, false, "once the switch's entries have gone")
+	w.put("t", nil, day)
+	w.wantFree(first, true, "with it confirmed")
+}
+
+func TestARangeWaitsForWhatReplacedAnOlderNamesakeThatWasBroughtBack(t *testing.T) {
+	w := newAccountedWorld(t)
+	older := w.partsOn(1, 1)
+	w.put("t", namesOf(older))
+	first := w.dropParts(maxNamed + 1)
+	w.put("t", nil, older...)
+	day := w.fresh("t", "day", 1)
+	w.put("t", namesOf(older), day)
+	w.revise(func(e *Entry) { e.Remove(1) })
+	w.putOffline(day)
+	w.wantFree(first, false, "with the compacted segment lost")
 }
 
 func TestARangeWaitsForNoSegmentThatReplacedNothing(t *testing.T) {

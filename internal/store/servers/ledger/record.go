@@ -39,6 +39,7 @@ func Record(head *placement.Snapshot, d *placement.Delta, force bool) *placement
 	limit := fairLimit(counts, maxNamed)
 	for i, t := range turnovers {
 		r.record(t, made[i], limit)
+		r.nameNamesakes(t)
 	}
 	if r.succeeded {
 		r.facts = append(r.facts, placement.Fact{Key: successorsKey(r.version), Value: encode(condensed(append(r.brought, r.moved...), maxNamed))})
@@ -157,8 +158,26 @@ func (r *recorder) record(t *turnover, made []Entry, limit int) {
 		e.Ends = []placement.Version{r.version}
 		r.moved = append(r.moved, successor{Ref: lot.Ref})
 	}
-	if len(e.Servers) > 0 || summed {
+	if len(e.Servers) > 0 || summed || lot.count > 0 && r.concernsHeirs(&e) {
 		r.add(e)
+	}
+}
+
+// nameNamesakes gives an entry to each segment that is gone unnamed, and has an earlier entry's name. The range has its servers.
+func (r *recorder) nameNamesakes(t *turnover) {
+	if t.gone.count == 0 || r.ends() == nil {
+		return
+	}
+	var last string
+	for old := range entries(r.head, entryPrefix+field(t.table)) {
+		holder, held := r.head.Table(t.table).Lookup(old.Name)
+		if !held || holder.Growing || holder.ID == old.ID || old.Name == last {
+			continue
+		}
+		last = old.Name
+		if next, _ := r.head.Staged(t.table).Lookup(old.Name); t.dropped || next.ID != holder.ID {
+			r.add(Entry{Ref: RefOf(t.table, &holder), Version: r.version, Ends: r.ends()})
+		}
 	}
 }
 
@@ -179,9 +198,19 @@ func (r *recorder) follow(t *turnover, c change) (e Entry, needed, namesake bool
 		earlier = true
 		r.amend(old, t, c)
 	}
-	// With no server left, as when the last is retired, it may still have news for earlier entries.
+	// With no server left, as when the last is retired, it may still have news for earlier entries, or for heirs.
 	hadCopy := c.was != nil && copies.FleetOf(r.head).AnyRegistered(copies.Of(c.was))
-	return e, len(e.Servers) > 0 || (hadCopy || earlier) && (e.Ends != nil || e.Waived), namesake
+	return e, len(e.Servers) > 0 || (hadCopy || earlier) && (e.Ends != nil || e.Waived) || r.concernsHeirs(&e), namesake
+}
+
+// concernsHeirs reports whether an entry may say what has replaced an heir. To read every record would hold up the version, so [Revise] does that.
+func (r *recorder) concernsHeirs(e *Entry) bool {
+	if e.Ends != nil {
+		for range r.head.Facts(heirsPrefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // commit tells an entry if its name's growing segment ends.
@@ -208,6 +237,7 @@ func (r *recorder) amend(old Entry, t *turnover, c change) {
 		// Only a confirmation within the same run is sure to be of the same copy.
 		if !slices.Contains(listed.Online, server) || !RunOf(r.head, server).Saw(&e) {
 			r.heirs.add(server, e.Ref, e.ReadTo, successor{Ref: e.Ref, Growing: listed.Growing})
+			r.heirs.addTo(estate{server: server, from: e.Table, in: e.Table}, namesakesOf(e.Ref))
 		}
 	}
 	switch {

@@ -32,8 +32,7 @@ func retire(head *placement.Snapshot, d *placement.Delta, server placement.Serve
 		last = max(last, e.LastID())
 	}
 	for _, value := range estates(head, heirsKeys(server)) {
-		h := decode[heirs](value)
-		last = max(last, h.Last, h.Forgotten)
+		last = max(last, decode[heirs](value).Last)
 	}
 	for i := range d.Tables {
 		for s := range d.Tables[i].Overwritten(head.Table(d.Tables[i].Name)) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
@@ -46,14 +47,22 @@ func (s *Scales) weighRange(of successor) Verdict {
 
 // weighIDs needs at least one span.
 func (s *Scales) weighIDs(table string, ids spans, waived bool) Verdict {
-	v, all := Verdict{Reach: Whole}, s.survey(table)
-	from, _ := slices.BinarySearchFunc(all, ids[0].first, func(w weakness, id placement.SegmentID) int { return cmp.Compare(w.id, id) })
-	for _, w := range all[from:] {
-		if w.id > ids[len(ids)-1].last || !v.Safe() {
+	all := s.survey(table)
+	from := sort.Search(len(all), func(i int) bool { return all[i].id >= ids[0].first })
+	all = all[from:]
+	to := sort.Search(len(all), func(i int) bool { return all[i].id > ids[len(ids)-1].last })
+	return weakestOf(table, all[:to], ids.overlaps, waived)
+}
+
+// weakestOf weighs those of a table's weaknesses that count.
+func weakestOf(table string, all []weakness, counts func(Ref) bool, waived bool) Verdict {
+	v := Verdict{Reach: Whole}
+	for _, w := range all {
+		if !v.Safe() {
 			break
 		}
 		ref := Ref{Table: table, Name: w.name, ID: w.id}
-		if !ids.overlaps(ref) {
+		if !counts(ref) {
 			continue
 		}
 		if w.reach < v.Reach && (waived || !w.external) {
