@@ -21,3 +21,6 @@ They follow the last release's manual, and must keep working. To refuse their un
 That overtakes an order in a proxy, or in one worker's queue. Without the renewal, an engine that always waits 3 s would never unload.
 
 It cannot overtake one in a paused process or a single queue, and nothing can. Such an engine reads the order before anything that was sent later, and the order has nothing that it checks against time.
+
+So no sidecar can close this. Take a run in which such an engine unloads a copy, and pause the engine just before it deletes. The sidecar has sent the same bytes in both runs, and the engine deletes as it resumes, however late.
+Only a sidecar that never unloads is safe. We tried that one: it kept the copy in `TestAPausedEngineWithNoClockDeletesNothingOnceItsLeaveHasLapsed`, and refused every other unload of such an engine too. So that test is expected to fail.

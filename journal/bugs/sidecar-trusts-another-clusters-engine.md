@@ -19,3 +19,9 @@ store that repeats its ids would show nothing.
 **Cost.** An id that is not written as a distance from its neighbour takes 8 bytes, or 16 digits, as after any restore. Two stores that each issue a billion ids overlap once in two million pairs.
 
 **Open.** `TestAnotherClustersDiskIsNotReadThoughItsEngineKeepsNoIdentity` shows what remains, and is expected to fail.
+
+No sidecar can tell the two disks apart. Such an engine gives only its name, its ids and a fence that is new at each start, and the sidecar cannot read the results of queries. So a restart on its own disk and one on the other's give the same replies.
+It can only distrust both. We tried that, by forgetting the records of small ids at each start. The other cluster's rows were no longer read, but a plain restart then held none of those copies, and needed their sources, which may be gone.
+`TestARestartHoldsWhatBothTheCatalogAndTheEngineHave` and others failed, so it was undone.
+
+What is left is to mark the disk beforehand, by loading each such segment again under an alias. That too needs the sources, so it cannot cover a copy that has outlived its own. Not built.

@@ -18,3 +18,4 @@ Shorter probes would not have helped beside a member that is cut off, and would 
 
 A data server still waits for a stand-in, so it can be marked down for a second or two. Answers then name what is missing.
 Its second link to a member ends its first, so it cannot simply have both. `TestAnAddedMemberStandsInBeforeADataServerIsMarkedDown` is expected to fail.
+A lasting link to each added member, as the feed has, was not built. If a given URL is a proxy or another name for an added member, the two links would end each other for ever. A member would first have to name itself on a link.
