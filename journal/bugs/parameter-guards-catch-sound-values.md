@@ -13,7 +13,6 @@
 
 **Test.** `TestPostgreSQLsProtocol`: `fractions`, `arrays` and `times`.
 
-**Still open** (`no types`). Untyped times in `VALUES` each take statements of their own: 250 took 19 s on a busy machine, against 0.3 s before, and over 256 are refused.
-So are those in several rows of `(ts, id) IN (...)`. Types from the driver avoid both.
+Untyped times in `VALUES` each took statements of their own: 250 took 19 s on a busy machine, and over 256 were refused. [Now a column is typed as one](time-through-a-call-loses-its-pm.md) (`each use`).
 
 **Cost.** One more walk of each statement's tree.

@@ -6,8 +6,8 @@
 
 **Cause.** Only implied casts were checked, and one value served all of a parameter's places.
 
-**Fix.** The value stays text, with a mark. Each cast to a time reads it by itself, also through `::text` and `nullif($1, '')`. Other calls, and a parameter that is also text, have [a page of their own](time-through-a-call-loses-its-pm.md).
+**Fix.** The value stays text, and [each cast to a time reads it by itself](time-through-a-call-loses-its-pm.md).
 
-**Test.** `TestPostgreSQLsProtocol/varchar`. `TestPostgreSQLsProtocol/no_types` shows what is left.
+**Test.** `TestPostgreSQLsProtocol/varchar`.
 
-**Cost.** Forms that the manual does not list, such as `10:00 AM`, are refused under a cast, `TRY_CAST` included.
+**Cost.** Forms that the manual does not list, such as `11/04/24`, are refused under a cast, `TRY_CAST` included.

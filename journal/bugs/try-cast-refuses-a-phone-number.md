@@ -8,7 +8,7 @@
 
 **Fix.** Groups that are too long for a date in any order are left to DuckDB. Text that may be a date, such as `12-25-2024`, is still refused. So is a parameter with no type, which the cast makes a date.
 
-**Still open.** Text that resembles a clock, such as `host1:8080`, is refused. To ask DuckDB whether it reads the text at all was not tried.
+Text that resembles a clock, such as `host1:8080`, was refused too. Now a cast refuses only text that DuckDB would read as a time.
 
 **Test.** `TestPostgreSQLsProtocol/varchar`.
 

@@ -84,7 +84,7 @@ func TestPostgreSQLsProtocol(t *testing.T) {
 		"times": timesAreReadAsPostgreSQLReadsThem, "arrays": arraysAreReadAsPostgreSQLReadsThem, "fractions": fractionsKeepTheirDigits,
 		"bytes and patterns": bytesAndPatternsMeanWhatDriversMean, "forms of results": resultsAreInFormsThatClientsRead,
 		"prepared": eachRunHasItsOwnColumns, "described": aDescribedStatementKeepsItsColumns, "every place": anUntypedValueMeansWhatItsLiteralDoes,
-		"no types": someSoundValuesNeedTheirTypes, "generated": aGeneratedParameterMeansItsValueOrIsRefused, "varchar": textKeepsItsValue,
+		"each use": eachUseOfATimeReadsItByItself, "generated": aGeneratedParameterMeansItsValueOrIsRefused, "varchar": textKeepsItsValue,
 		"comparisons": eachComparisonGivesItsOwnType, "psql": withPsql, "psycopg": withPsycopg, "node-postgres": withNodePostgres, "JDBC": withJDBC,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })

@@ -3,15 +3,12 @@ package sql
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
-
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // inText prints a result's rows as they were sent, or its error's code.
@@ -53,7 +50,9 @@ const countWhere = "SELECT count(*) FROM events WHERE "
 func timesAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
 	const date, local, zoned, interval = pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.IntervalOID
 	send(t, url, []sent{
-		{"SELECT $1", "2024-07-04 10:00:00 PM", local, "22P02"},
+		{"SELECT $1", "2024-07-04 10:00:00 PM", local, "2024-07-04 22:00:00"},
+		{"SELECT $1, $2", "12:30 am|12:30PM", pgtype.TimeOID, "00:30:00 12:30:00"},
+		{"SELECT $1", "2024-07-04 13:00:00 PM", local, "22P02"},
 		{"SELECT $1", "03/04/24", date, "22P02"},
 		{"SELECT $1", "2024-07-04 10:00:00 BST", zoned, "22P02"},
 		{"SELECT $1", "2024-07-04 10:00:00 UTC+2", zoned, "22P02"},
@@ -74,8 +73,8 @@ func timesAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
 		{"SELECT $1", "10:00:00+01", pgtype.TimeOID, "10:00:00"},
 		{"SELECT $1", "-infinity", local, "-infinity"},
 		{"SELECT $1", "2024-07-04 10:00:00 PM", 0, "2024-07-04 10:00:00 PM"},
-		{countWhere + "$1 IS NULL OR ts < $1", "2024-03-01 05:00:00 PM", 0, "22P02"},
-		{countWhere + "ts = (SELECT $1)", "2024-03-01 05:00:00 PM", 0, "22P02"},
+		{countWhere + "$1 IS NULL OR ts < $1", "2024-03-01 05:00:00 PM", 0, "20"},
+		{countWhere + "ts = (SELECT $1)", "2024-03-01 05:00:00 PM", 0, "0"},
 		{countWhere + "$1 IS NULL OR ts < $1", "2024-03-02 +01", 0, "20"},
 		{countWhere + "ts::TIMESTAMP_NS < $1", "2024-03-02 +01", 0, "20"},
 		{countWhere + "ts::TIMESTAMP_NS < $1", "2024-03-01 00:00:00.000000001", 0, "2"},
@@ -195,9 +194,9 @@ func eachComparisonGivesItsOwnType(t *testing.T, url string) {
 func textKeepsItsValue(t *testing.T, url string) {
 	const varchar, nanos = pgtype.VarcharOID, "2024-03-02T02:59:59.999999900Z"
 	send(t, url, []sent{
-		{countWhere + "ts >= $1::timestamp", "2024-03-03 03:00:00 PM", varchar, "42000"},
+		{countWhere + "ts >= $1::timestamp", "2024-03-03 03:00:00 PM", varchar, "0"},
 		{countWhere + "ts >= CAST($1 AS date)", "03/03/24", varchar, "42000"},
-		{countWhere + "ts >= nullif($1::text, '')::timestamp", "2024-03-03 03:00:00 PM", varchar, "42000"},
+		{countWhere + "ts >= nullif($1::text, '')::timestamp", "2024-03-03 03:00:00 PM", varchar, "0"},
 		{countWhere + "ts = nullif($1, '')::timestamp", nanos, varchar, "2"},
 		{countWhere + "ts >= strptime($1, '%m/%d/%y')::date", "03/03/24", varchar, "20"},
 		{"SELECT $1::date, $1, count(*) FROM events WHERE ts >= $1", "2024-03-03T08:00:00+09:00", varchar, "2024-03-03 2024-03-03T08:00:00+09:00 4"},
@@ -216,44 +215,58 @@ func textKeepsItsValue(t *testing.T, url string) {
 		{countWhere + "note IN (?" + strings.Repeat(", ?", 300) + ")", strings.Repeat(nanos+"|", 300) + "1", varchar, "3"},
 		{countWhere + "ts IN (?::timestamp" + strings.Repeat(", ?::timestamp", 300) + ")", strings.Repeat(nanos+"|", 301), varchar, "2"},
 		{countWhere + "(hour(ts), price - 0.25) IN ((?, ?)" + strings.Repeat(", (?, ?)", 150) + ")", strings.Repeat("5|5|", 151), varchar, "6"},
-		{"SELECT hour(coalesce($1, '2024-01-01')::timestamp)", "2024-03-02 03:00:00 PM", varchar, "42000"},
+		{"SELECT hour(coalesce($1, '2024-01-01')::timestamp)", "2024-03-02 03:00:00 PM", varchar, "15"},
 		{"SELECT hour(coalesce($1, '2024-01-01')::timestamp)", "2024-03-02 03:12:00 AM", varchar, "3"},
-		{"SELECT hour(trim($1)::timestamp)", "2024-03-02 12:30:00 AM", varchar, "42000"},
-		{"SELECT hour(('2024-03-02 ' || $1)::timestamp)", "03:00:00 PM", varchar, "42000"},
-		{"SELECT hour((CASE WHEN true THEN $1 END)::timestamp)", "2024-03-02 03:00:00 PM", varchar, "42000"},
+		{"SELECT hour(trim($1)::timestamp)", "2024-03-02 12:30:00 AM", varchar, "0"},
+		{"SELECT hour(('2024-03-02 ' || $1)::timestamp)", "03:00:00 PM", varchar, "15"},
+		{"SELECT hour((CASE WHEN true THEN $1 END)::timestamp)", "2024-03-02 03:00:00 PM", varchar, "15"},
 		{"SELECT hour(strptime(trim($1), '%Y-%m-%d %I:%M:%S %p')::timestamp)", "2024-03-02 03:00:00 PM", varchar, "15"},
 		{countWhere + "$1::text IS NULL OR ts >= $1", "2024-03-03T03:00Z", 0, "14"},
 		{countWhere + "$1::text IS NULL OR ts >= $1", "2024-03-03T03:00Z", varchar, "14"},
 		{"SELECT count(TRY_CAST($1 AS date))", "555-123-4567", varchar, "0"},
 		{"SELECT count(TRY_CAST($1 AS date))", "555-123-4567", 0, "22P02"}, // With no type, it is a date.
 		{"SELECT count(TRY_CAST($1 AS timestamp))", "123-11-1234", varchar, "0"},
+		{"SELECT count(TRY_CAST($1 AS timestamp))", "host1:8080", varchar, "0"},
 		{"SELECT count(TRY_CAST($1 AS time))", "1-800-555-1234", varchar, "0"},
 		{"SELECT count(TRY_CAST($1 AS interval))", "555 123 4567", varchar, "0"},
-		{"SELECT hour(coalesce($1, '2024-01-01')::timestamp)", "2024-03-02 03:00:00 PM", 0, "42000"},
+		{"SELECT hour(coalesce($1, '2024-01-01')::timestamp)", "2024-03-02 03:00:00 PM", 0, "15"},
 	})
 }
 
-func someSoundValuesNeedTheirTypes(t *testing.T, url string) {
-	conn := connect(t, url).PgConn()
-	values := slices.Repeat([][]byte{[]byte("2024-03-02 00:00:00+00")}, 257)
-	got := inText(conn.ExecParams(t.Context(), countWhere+"ts IN (VALUES (?)"+strings.Repeat(", (?)", 256)+")", values, nil, nil, nil).Read())
-	testkit.KnownBug(t, "times with no type are refused in a long VALUES: "+got, got == "54000")
+func eachUseOfATimeReadsItByItself(t *testing.T, url string) {
+	const join = "SELECT count(*) FROM events SEMI JOIN (%s) p(v) ON ts = v"
+	const utc, pm, midnight = "2024-03-02 03:00:00 UTC", "2024-03-02 03:00:00 PM", "2024-03-02 12:00:00 AM"
+	for _, oid := range []uint32{0, pgtype.VarcharOID} {
+		send(t, url, []sent{
+			{"SELECT DISTINCT $1::text FROM events WHERE ts = $1", utc, oid, utc},
+			{"SELECT $1::text, count(*) FROM events WHERE ts >= $1", pm, oid, pm + " 20"},
+			{"SELECT $1 || '!', count(*) FROM events WHERE ts >= $1", pm, oid, pm + "! 20"},
+			{"SELECT $1::text, count(*) FROM events WHERE ts = (SELECT $1)", midnight, oid, midnight + " 2"},
+			{"SELECT v::text FROM events, (SELECT $1 AS v) WHERE ts = v", midnight, oid, "22P02"},
+			{"SELECT e.ts >= $1, count(*) FROM events e WHERE $1 <> '' GROUP BY ts >= $1 ORDER BY 1", pm, oid, "f 40] [t 20"},
+			{countWhere + "$1 = '' OR ts >= $1", utc, oid, "34"},
+			{countWhere + "$1 = '' OR (ts, 1) = ($1, 1)", "2024-03-02T03:00:00.000Z", oid, "2"},
+			{countWhere + "$1 IS NULL OR ts = $1", "2024-03-02 02:59:59.9999999", oid, "2"},
+			{countWhere + "TRY_CAST($1::text AS timestamp) IS NULL", "02:59:59.9999999", oid, "60"},
+			{countWhere + "length($1) = 22 AND ts >= $1", pm, oid, "20"},
+			{countWhere + "$1 = '' OR ts BETWEEN $1 AND now()", "2024-03-03T08:00:00+09:00", oid, "4"},
+			{fmt.Sprintf(join, "SELECT $1 UNION ALL SELECT $1"), midnight, oid, "2"},
+			{fmt.Sprintf(join, "VALUES (?)"+strings.Repeat(", (?)", 300)), strings.Repeat("2024-03-02 00:00:00+00|", 301), oid, "2"},
+			{fmt.Sprintf(join, "VALUES (?)"+strings.Repeat(", (?)", 300)), strings.Repeat(utc+"|", 300) + midnight, oid, "4"},
 
-	values = [][]byte{[]byte("2024-03-02 03:00:00 UTC")}
-	got = inText(conn.ExecParams(t.Context(), "SELECT DISTINCT $1::text FROM events WHERE ts = $1", values, nil, nil, nil).Read())
-	testkit.KnownBug(t, "a time that also stands for text is rewritten there: "+got, got == "2024-03-02 03:00:00")
-
-	values = [][]byte{[]byte("11/04/24")}
-	got = inText(conn.ExecParams(t.Context(), "SELECT year(trim($1)::date)", values, []uint32{pgtype.VarcharOID}, nil, nil).Read())
-	testkit.KnownBug(t, "a date that reaches its cast through a call has its month taken for the year: "+got, got == "11")
-
-	values = [][]byte{[]byte("2024-03-02 03:00:00 PM")}
-	got = inText(conn.ExecParams(t.Context(), "SELECT hour(replace($1, '/', '-')::timestamp)", values, []uint32{pgtype.VarcharOID}, nil, nil).Read())
-	testkit.KnownBug(t, "a time that is edited before its cast loses its PM: "+got, got == "3")
-
-	for where, value := range map[string]string{"TRY_CAST($1 AS timestamp) IS NULL": "host1:8080", "$1 = '' OR ts >= $1": "2024-03-02 03:00:00 UTC"} {
-		got = inText(conn.ExecParams(t.Context(), countWhere+where, [][]byte{[]byte(value)}, []uint32{pgtype.VarcharOID}, nil, nil).Read())
-		testkit.KnownBug(t, where+" refuses "+value+": "+got, got == "22P02" || got == "42000")
+			{"SELECT hour(replace($1, '/', '-')::timestamp)", "2024/03/02 03:00:00 PM", oid, "15"},
+			{"SELECT hour(($1 || ' ' || $2)::timestamp)", "2024-03-02 03:00:00|PM", oid, "15"},
+			{"SELECT year(trim($1)::date)", "11/04/24", oid, "42000"},
+			{"SELECT year(('20' || $1)::date)", "11/04/24", oid, "2011"},
+			{"SELECT year(CASE WHEN $1 LIKE '%/%' THEN strptime($1, '%m/%d/%y') ELSE $1::text::date END)", "11/04/24", oid, "2024"},
+			{"SELECT $1::text::date", pm, oid, "2024-03-02"},
+			{"SELECT hour(v::timestamp), v FROM (SELECT $1 AS v)", pm, oid, "15 " + pm},
+			{"SELECT hour((string_split($1, ',')::timestamp[])[1])", pm, oid, "15"},
+			{countWhere + "ts = (CASE WHEN id > 0 THEN $1 ELSE note END)::timestamp", midnight, oid, "2"},
+			{countWhere + "ts >= (ts::date || ' ' || $1)::timestamp", "03:00:00 PM", oid, "42000"},
+			{countWhere + "ts >= (ts::date || ' ' || $1)::timestamp", "03:00:00 AM", oid, "42"},
+			{countWhere + "TRY_CAST($1::text AS timestamp) IS NULL", "host1:8080", oid, "60"},
+		})
 	}
 }
 
@@ -315,4 +328,20 @@ func anUntypedValueMeansWhatItsLiteralDoes(t *testing.T, url string) {
 	if answered < 100 {
 		t.Errorf("only %d were answered", answered)
 	}
+}
+
+func TestAParameterInAnUnusualPlaceOrFormIsAccepted(t *testing.T) {
+	s := newScene(t, "--time", "events=ts")
+	s.writeEvents()
+	s.sync("events")
+	s.check("SELECT count(*) FROM events")
+	const lag = "SELECT max(p) FROM (SELECT lag($1, 1, %s) OVER (ORDER BY ts) AS p FROM events)"
+	send(t, s.postgres(), []sent{
+		{"SELECT $1", "2024 03 02", pgtype.DateOID, "2024-03-02"},
+		{fmt.Sprintf(lag, "12.5"), "∅", pgtype.NumericOID, "12.500"},
+		{fmt.Sprintf(lag, "1.23456"), "∅", pgtype.NumericOID, "1.23456"},
+		{fmt.Sprintf(lag, "'12.5'"), "∅", pgtype.NumericOID, "12.500"},
+		{countWhere + "contains($1::TEXT, tenant) AND tenant IN $2", "acmes|{acme}", 0, "30"},
+		{countWhere + "contains(?::TEXT, tenant) AND tenant IN ?", "acmes|{acmes}", 0, "0"},
+	})
 }

@@ -22,6 +22,8 @@ type Answer struct {
 	Parameters []string
 	// Casts are as split.Casts gives them.
 	Casts []split.Cast
+	// Separated is as split.Separate gives it.
+	Separated *split.Separated
 	// Rows are as split.Plan.Rows gives them.
 	Rows [][]*string
 	// Bytes is about the memory that they take.

@@ -77,6 +77,14 @@ func (g *Gateway) InferPlaces(ctx context.Context, s Statement, number int) Answ
 	})
 }
 
+// Separate gives only an answer's Separated.
+func (g *Gateway) Separate(ctx context.Context, s Statement, chosen map[int]bool) Answer {
+	return g.try(ctx, s, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
+		a.answer.Separated, err = split.Separate(ctx, conn, s, chosen)
+		return err
+	})
+}
+
 // work fills in an attempt's answer.
 type work func(*attempt, context.Context, *duck.Conn, split.Statement) error
 
@@ -171,7 +179,7 @@ func (a *attempt) run(ctx context.Context, do work) error {
 		halves, a.rightsErr = a.unfollowed.halves(ctx, a.snapshot.Version(), a.MinVersion)
 		return halves
 	})
-	err = do(a, ctx, conn, split.Statement{SQL: a.SQL, Parameters: a.Parameters, Now: time.Now(), Find: a.find, Adapt: adapt})
+	err = do(a, ctx, conn, split.Statement{SQL: a.SQL, Parameters: a.Parameters, PostgreSQLTimes: a.Settings != nil, Now: time.Now(), Find: a.find, Adapt: adapt})
 	return cmp.Or(a.rightsErr, err)
 }
 

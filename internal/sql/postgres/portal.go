@@ -21,6 +21,8 @@ var errPortals = fail(limitExceeded, "this connection has %d results open, or %d
 // portal is a statement with its values, and once it has run, the rows that have yet to be sent.
 type portal struct {
 	*statement
+	// sql is the statement's, but that some uses of a parameter may have values of their own.
+	sql     string
 	values  []syntax.Node
 	formats formats
 	bytes   int  // of the values
@@ -40,7 +42,7 @@ func (s *session) query(ctx context.Context, sql string) error {
 		s.Send(&pgproto3.EmptyQueryResponse{})
 	}
 	for _, c := range commands {
-		p := &portal{statement: &statement{command: c}}
+		p := &portal{statement: &statement{command: c}, sql: c.sql}
 		if err := s.run(ctx, p); err != nil {
 			return err
 		}
@@ -75,7 +77,7 @@ func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 	defer cancel()
 	ctx, stop := s.withTimeout(ctx)
 	defer stop()
-	p := &portal{statement: st, bound: true, formats: slices.Clone(message.ResultFormatCodes), bytes: len(message.DestinationPortal) + len(st.sql)}
+	p := &portal{statement: st, sql: st.sql, bound: true, formats: slices.Clone(message.ResultFormatCodes), bytes: len(message.DestinationPortal) + len(st.sql)}
 	for i, sent := range message.Parameters {
 		if ctx.Err() != nil {
 			return fail(queryCanceled, "the statement was cancelled, or its parameters were not read within its timeout")

@@ -1,6 +1,8 @@
 package postgres
 
 import (
+	"cmp"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
@@ -55,5 +57,41 @@ func TestATimeThatItsPlacesWouldRoundDifferentlyIsRefused(t *testing.T) {
 	testkit.Must(syntax.TimeLiteral(kinds, "2024-03-01 00:00:00.0000011"))
 	if _, err := syntax.TimeLiteral(kinds, "2024-03-01 00:00:00.0000019"); err == nil {
 		t.Error("one value was taken for both")
+	}
+}
+
+func TestTextThatIsLeftToDuckDBIsReadAsAParameterWouldBe(t *testing.T) {
+	db := testkit.Must(duck.Open(duck.Config{Memory: 1 << 28}))
+	defer db.Close()
+	conn := testkit.Must(db.Connect())
+	defer conn.Close()
+	if err := conn.SetZone(t.Context(), "America/New_York"); err != nil {
+		t.Fatal(err)
+	}
+	var texts []string
+	for _, date := range []string{"", "2024-07-04 ", " 2024/7/4T", "2024 07 04 ", "2024-07-04t"} {
+		for _, clock := range []string{"", "3:04", "00:04:05", "12:4:5.25", "23:59:59.9999994", "23:59:59.9999996"} {
+			for _, end := range []string{"", "Z", "z", "+00", "+09", "-0930", " +0900", " -09:30", "+09:30:15", " ", " Z", " UTC ", " GMT+02", " AM", " pm", " utc", " EST", " JST", " PST", " PDT", " CET", " Japan", " europe/Berlin"} {
+				texts = append(texts, strings.TrimRight(date+clock, " Tt")+end)
+			}
+		}
+	}
+	for kind, as := range map[string]string{
+		"DATE": "", "TIME": "", "TIMESTAMP": "", "TIMESTAMPTZ": "", "TIMESTAMP_NS": "", "TIMESTAMPTZ_NS": "", "TIMESTAMP_MS": "TIMESTAMP", "TIMESTAMP_S": "TIMESTAMP",
+	} {
+		var left []string
+		var same []syntax.Node
+		for _, text := range texts {
+			if value, err := syntax.TimeValue(cmp.Or(as, kind), text); err == nil && syntax.ReadAlike(kind).MatchString(text) {
+				own := syntax.Cast(syntax.String(text), kind).With(syntax.Node{"try_cast": true})
+				left, same = append(left, text), append(same, syntax.Call("concat", syntax.In(own, syntax.Cast(value, kind))))
+			}
+		}
+		got := testkit.Must(conn.Row(t.Context(), testkit.Must(syntax.Print(t.Context(), conn, syntax.Select(same, syntax.NoSource())))))
+		for i, text := range left {
+			if got[i] != "true" {
+				t.Errorf("as a %s, DuckDB does not read %q alike: %q", kind, text, got[i])
+			}
+		}
 	}
 }

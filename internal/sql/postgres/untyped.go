@@ -5,7 +5,6 @@ package postgres
 // Most can stay quoted literals. But DuckDB would round a fraction, search an array as text, and misread bytes and some times.
 
 import (
-	"cmp"
 	"context"
 	"math/big"
 	"regexp"
@@ -26,7 +25,6 @@ var (
 	someTime  = regexp.MustCompile(`^\s*\d+[-/\\ ]\d+[-/\\ ]\d|^[\w @.-]*\d:\d`)
 	someUnit  = regexp.MustCompile(`(?i)\d *(year|mon|week|day|hour|min|sec|ago)`)
 	plainTime = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)?[ T]?(\d\d:[\d:.]+)?$`)
-	isoTime   = regexp.MustCompile(`^\d{4}-\d\d-\d\d([ T]\d\d:\d\d(:\d\d(\.\d{1,6})?(Z|[+-]\d\d(:\d\d)?)?)?)?$`)
 
 	// serialNumber matches such as 555-123-4567 and 123-45-6789, whose groups are too long for a date in any order.
 	serialNumber = regexp.MustCompile(`^(\d+[-/ ]\d{3,}|\d{3,}[-/ ]\d+)[-/ ]\d{3}[\d/ -]*$`)
@@ -58,9 +56,10 @@ func misreadAs(text string) *regexp.Regexp {
 
 // doubt is a value that DuckDB could misread as some types.
 type doubt struct {
-	index int
-	text  string
-	types *regexp.Regexp
+	// index is that of the client's parameter, and slot that of this use of it among the portal's values.
+	index, slot int
+	text        string
+	types       *regexp.Regexp
 }
 
 // typeValues gives each such value the type that the statement would convert it to.
@@ -74,25 +73,31 @@ func (s *session) typeValues(ctx context.Context, p *portal) error {
 			continue
 		}
 		types := misreadAs(text)
-		if types == timeTypes && (p.isStated(i) || syntax.HalfDayClock.MatchString(text)) {
-			p.values[i] = syntax.DoubtfulTime(p.values[i], text)
-		}
 		switch {
 		case types == listTypes && p.parameters[i] == nil:
-			arrays = append(arrays, doubt{i, text, types})
+			arrays = append(arrays, doubt{i, i, text, types})
 			p.values[i] = syntax.Null() // As text, it could keep the statement from binding.
 		case types == nil && (someTime.MatchString(text) || someUnit.MatchString(text)):
-			texts = append(texts, doubt{i, text, timeTypes})
+			texts = append(texts, doubt{i, i, text, timeTypes})
 		case types == nil && mayBeInRow && number.MatchString(text):
-			texts = append(texts, doubt{i, text, exactTypes})
+			texts = append(texts, doubt{i, i, text, exactTypes})
 		case types == nil && mayBeInRow && p.implied[i] != nil && wordTypes.MatchString(p.implied[i].DuckDB[0]):
-			texts = append(texts, doubt{i, text, wordTypes})
+			texts = append(texts, doubt{i, i, text, wordTypes})
 		case types == listTypes || types == nil:
 		case p.mustAskPlaces(i, text):
-			untyped = append(untyped, doubt{i, text, types})
+			untyped = append(untyped, doubt{i, i, text, types})
 		default:
-			texts = append(texts, doubt{i, text, types})
+			texts = append(texts, doubt{i, i, text, types})
 		}
+	}
+	// A plain time may share a column of VALUES with another, and they can take a type only together.
+	if slices.ContainsFunc(untyped, func(d doubt) bool { return d.types == timeTypes && !d.isReadAlike("TIMESTAMPTZ") }) {
+		for _, d := range texts {
+			if d.types == timeTypes && p.parameters[d.index] == nil {
+				untyped = append(untyped, d)
+			}
+		}
+		texts = slices.DeleteFunc(texts, func(d doubt) bool { return slices.Contains(untyped, d) })
 	}
 	if err := s.typeEach(ctx, p, append(arrays, untyped...)); err != nil {
 		return err
@@ -129,41 +134,86 @@ func (p *portal) mustAskPlaces(i int, text string) bool {
 	return p.parameters[i] == nil || p.isStated(i) && (someUnit.MatchString(text) || notInterval == nil && syntax.RoundsUp(text))
 }
 
-func (s *session) typeEach(ctx context.Context, p *portal, doubts []doubt) (err error) {
-	if len(doubts) > mostUntyped {
-		return fail(limitExceeded, "over %d parameters are fractions, arrays, bytes or times of no known type: give their types in the driver", mostUntyped)
-	}
+// typeEach types the times last, and each use of one by itself: where it is not converted, it must stay the text that came.
+func (s *session) typeEach(ctx context.Context, p *portal, doubts []doubt) error {
+	var times []doubt
+	var others [][]doubt
 	for _, d := range doubts {
-		if p.values[d.index], err = s.typeValue(ctx, p, d); err != nil {
-			return err
-		}
-		if d.types == timeTypes && p.isStated(d.index) { // That type may lack the clock or the zone that a cast needs.
-			p.values[d.index] = syntax.DoubtfulTime(p.values[d.index], d.text)
+		if d.types == timeTypes {
+			times = append(times, d)
+		} else {
+			others = append(others, []doubt{d})
 		}
 	}
-	return nil
+	if err := s.typeGroups(ctx, p, others); err != nil {
+		return err
+	}
+	uses, err := s.separate(ctx, p, times)
+	if err != nil {
+		return err
+	}
+	return s.typeGroups(ctx, p, uses)
 }
 
-func (s *session) typeValue(ctx context.Context, p *portal, d doubt) (syntax.Node, error) {
-	if !p.mustAskPlaces(d.index, d.text) {
-		return s.followText(ctx, p, d)
+// typeGroups gives one type to all the values of a group.
+func (s *session) typeGroups(ctx context.Context, p *portal, groups [][]doubt) error {
+	if len(groups) > mostUntyped {
+		return fail(limitExceeded, "over %d parameters are fractions, arrays, bytes or times of no known type: give their types in the driver", mostUntyped)
+	}
+	var texts [][]doubt
+	for _, group := range groups {
+		rest, err := s.typeByPlaces(ctx, p, group)
+		if err != nil {
+			return err
+		}
+		if len(rest) > 0 {
+			texts = append(texts, rest)
+		}
+	}
+	return s.followTexts(ctx, p, texts)
+}
+
+// typeByPlaces returns those of a group that may still be converted further on.
+func (s *session) typeByPlaces(ctx context.Context, p *portal, group []doubt) (rest []doubt, _ error) {
+	if !slices.ContainsFunc(group, func(d doubt) bool { return p.mustAskPlaces(d.index, d.text) || misreadAs(d.text) == timeTypes }) {
+		return group, nil
 	}
 	answer, err := s.ask(ctx, func(ctx context.Context, st gateway.Statement) gateway.Answer {
-		return s.server.gateway.InferPlaces(ctx, st, d.index+1)
+		return s.server.gateway.InferPlaces(ctx, st, group[0].slot+1)
 	}, p.sql, p.values)
-	places := answer.Parameters
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range group {
+		value, err := s.valueIn(ctx, p, d, answer.Parameters)
+		if err != nil {
+			return nil, err
+		}
+		if value == nil {
+			rest = append(rest, d)
+			continue
+		}
+		p.values[d.slot] = value
+		if text, quoted := value.Literal("STRING"); quoted && d.types == timeTypes { // In a row, it would be compared as text.
+			d.text = text
+			rest = append(rest, d)
+		}
+	}
+	return rest, nil
+}
+
+// valueIn returns nil if the types of a value's own places do not settle it.
+func (s *session) valueIn(ctx context.Context, p *portal, d doubt, places []string) (syntax.Node, error) {
 	kinds := slices.DeleteFunc(slices.Clone(places), func(kind string) bool { return !d.types.MatchString(kind) })
 	switch {
-	case err != nil:
-		return nil, err
-	case len(kinds) > 0 && slices.Contains(places, "VARCHAR") && d.types != timeTypes:
+	case len(kinds) > 0 && slices.Contains(places, "VARCHAR") && d.isReadAlike(kinds...):
+		return p.values[d.slot], nil
+	case len(kinds) > 0 && slices.Contains(places, "VARCHAR"):
 		return nil, fail(invalidText, "parameter $%d stands both for text and for %s: use two parameters", d.index+1, kinds[0])
-	case len(kinds) > 0 && slices.Contains(places, "VARCHAR") && isoTime.MatchString(d.text):
-		return p.values[d.index], nil
 	case len(kinds) > 0:
 		return s.readAs(d, kinds)
 	case d.types != listTypes:
-		return s.followText(ctx, p, d)
+		return nil, nil
 	case slices.Contains(places, ""):
 		asList, err := s.ask(ctx, s.server.gateway.Describe, p.sql, p.valuesWith(d, someList))
 		if err == nil {
@@ -174,6 +224,11 @@ func (s *session) typeValue(ctx context.Context, p *portal, d doubt) (syntax.Nod
 		}
 	}
 	return syntax.String(d.text), nil
+}
+
+// isReadAlike reports whether the value is a time that DuckDB reads rightly as each of some types.
+func (d doubt) isReadAlike(kinds ...string) bool {
+	return d.types == timeTypes && !slices.ContainsFunc(kinds, func(kind string) bool { return !syntax.ReadAlike(kind).MatchString(d.text) })
 }
 
 var someList = syntax.Call("list_value", syntax.String(""))
@@ -197,47 +252,6 @@ func (s *session) checkWantsText(ctx context.Context, p *portal, d doubt) error 
 		return nil
 	}
 	return fail(invalidText, "parameter $%[1]d could be text or an array: write $%[1]d::TEXT or $%[1]d::TEXT[]", d.index+1)
-}
-
-// followText is for a value that is text in its own place, but may be converted further on, as in `n = (SELECT $1)`.
-// It takes the type that it is converted to, if the statement then converts less text.
-func (s *session) followText(ctx context.Context, p *portal, d doubt) (syntax.Node, error) {
-	converted := func(casts []split.Cast) (kinds []string) {
-		for _, c := range casts {
-			// Text that DuckDB reads rightly stays as it came, for the sake of its other places.
-			isSound := p.isStated(d.index) && c.From == "VARCHAR" && isoTime.MatchString(d.text)
-			if d.mayChangeIn(c) && !isSound {
-				kinds = append(kinds, cmp.Or(d.types.FindString(c.To), c.From))
-			}
-		}
-		return kinds
-	}
-	asText, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.values)
-	kinds := converted(asText.Casts)
-	if len(kinds) == 0 {
-		return p.values[d.index], unlessRejected(asText, err)
-	}
-	value, misread := s.readAs(d, kinds)
-	if misread == nil && d.types == timeTypes && len(slices.Compact(slices.Clone(kinds))) == 1 {
-		value = syntax.Cast(value, parameterType(kinds[0]).DuckDB[0])
-	}
-	trial := value
-	if misread != nil {
-		trial = sample(parameterType(kinds[0]))
-	}
-	typed, err := s.ask(ctx, s.server.gateway.Casts, p.sql, p.valuesWith(d, trial))
-	backToText := func(casts []split.Cast) int {
-		return len(slices.DeleteFunc(casts, func(c split.Cast) bool { return c.To != "VARCHAR" || !d.types.MatchString(c.From) }))
-	}
-	switch {
-	case unlessRejected(typed, err) != nil:
-		return nil, err
-	case err == nil && len(converted(typed.Casts)) < len(kinds):
-		return value, misread
-	case err != nil, backToText(typed.Casts) > backToText(asText.Casts): // as in VALUES or a UNION with other text
-		return nil, fail(invalidText, "parameter $%d is text here, which DuckDB could change as it converts it: add a cast", d.index+1)
-	}
-	return p.values[d.index], nil
 }
 
 // mayChangeIn reports whether a cast could be of this value, and would then risk changing it.
@@ -294,7 +308,7 @@ func (s *session) readAs(d doubt, kinds []string) (value syntax.Node, err error)
 
 func (p *portal) valuesWith(d doubt, value syntax.Node) []syntax.Node {
 	values := slices.Clone(p.values)
-	values[d.index] = value
+	values[d.slot] = value
 	return values
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
-// Cast is a conversion that a statement implies, and does not write.
+// Cast is a conversion that a statement implies, and does not write, or any to text.
 type Cast struct {
 	// From and To name types without their sizes.
 	From, To string
@@ -32,7 +32,7 @@ type Cast struct {
 
 // Casts returns those of a statement that has its values.
 func Casts(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) ([]Cast, error) {
-	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
+	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement, unchecked: true}
 	query, _ := p.bind()
 	if p.err != nil {
 		return nil, p.err
@@ -57,7 +57,7 @@ func Casts(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, st
 // notFinite matches a number that DuckDB writes into a plan, and JSON lacks. In a string, the quote would follow a backslash.
 var notFinite = regexp.MustCompile(`(\w":)-?(?i:infinity|nan)`)
 
-// forCasts makes each written cast a TRY_CAST, which tells it from the others. It also thins out long lists, whose plans are huge.
+// forCasts makes each written cast a TRY_CAST, unless it is to text, which tells it from the others. It also thins out long lists, whose plans are huge.
 func forCasts(n syntax.Node) syntax.Node {
 	literal := n.Child("literal")
 	switch text := literal.Text("text"); {
@@ -67,7 +67,7 @@ func forCasts(n syntax.Node) syntax.Node {
 		return forCasts(syntax.Cast(syntax.String(text), "BIGNUM").As(n.Text("alias")))
 	case rawTypes.MatchString(n.Child("type_expr").Text("type_name")) && !syntax.Has(n, isClass("COLUMN_REF")):
 		n = n.With(syntax.Node{"try_cast": true, "child": unfolded(n.Child("child"))})
-	case n.Class() == "CAST":
+	case n.Class() == "CAST" && !textTypes.MatchString(n.Child("type_expr").Text("type_name")):
 		n = n.With(syntax.Node{"try_cast": true})
 	case n.Type() == "COMPARE_IN":
 		n = n.With(syntax.Node{"children": syntax.List(thinned(n.Children("children"))...)})
@@ -76,6 +76,8 @@ func forCasts(n syntax.Node) syntax.Node {
 	}
 	return n.Map(forCasts)
 }
+
+var textTypes = regexp.MustCompile(`^(?i:TEXT|VARCHAR)$`)
 
 // rawTypes matches those whose constants DuckDB puts into a plan as their bytes. Unless those are UTF-8, the plan comes back empty.
 var rawTypes = regexp.MustCompile(`^(?i:BIT|BITSTRING|BIGNUM|VARINT)$`)

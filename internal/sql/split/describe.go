@@ -62,6 +62,26 @@ func expands(item syntax.Node) (found bool) {
 	return found
 }
 
+// Separated is a statement after [syntax.Separate].
+type Separated struct {
+	SQL        string
+	Parameters []syntax.Node
+	Groups     [][]syntax.Place
+}
+
+// Separate gives each use of some parameters a number of its own.
+func Separate(ctx context.Context, conn *duck.Conn, statement Statement, chosen map[int]bool) (*Separated, error) {
+	query, err := read(ctx, conn, statement.SQL)
+	if err != nil {
+		return nil, err
+	}
+	s := &Separated{SQL: statement.SQL}
+	if query, s.Parameters, s.Groups = syntax.Separate(query, statement.Parameters, chosen); len(s.Parameters) > len(statement.Parameters) {
+		s.SQL, err = syntax.Print(ctx, conn, query)
+	}
+	return s, err
+}
+
 // mostGuesses bounds the parameters that are tried one at a time, since each takes a statement.
 const mostGuesses = 32
 
@@ -80,7 +100,9 @@ func ParameterTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Func
 		return nil, nil
 	}
 	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
-	query := withFirstCasts(p.vetted(p.resolve(p.adapt(written))), written)
+	first := map[int]syntax.Node{}
+	firstPlaces(written, first)
+	query := withFirstCasts(p.vetted(p.resolve(p.adapt(written))), first)
 	types := p.impliedTypes(pairwise(query), count)
 	// In `n BETWEEN $1 AND 4.5` a fraction is sound, though PostgreSQL takes none.
 	if slices.ContainsFunc(types, integerType.MatchString) && syntax.Has(query, isClass("BETWEEN")) {
@@ -90,10 +112,19 @@ func ParameterTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Func
 			}
 		}
 	}
+	// DuckDB joins any type to text. One that is text in its first place must not be rewritten there as a time.
+	for i, kind := range types {
+		if timeType.MatchString(kind) && joinsText(first[i+1]) {
+			types[i] = ""
+		}
+	}
 	return types, p.err
 }
 
-var integerType = regexp.MustCompile(`INT(EGER)?$`)
+var (
+	integerType = regexp.MustCompile(`INT(EGER)?$`)
+	timeType    = regexp.MustCompile(`^(DATE|TIME\w*|INTERVAL)$`)
+)
 
 func (p *planner) impliedTypes(query syntax.Node, count int) []string {
 	uses := map[int]use{}
@@ -123,15 +154,12 @@ func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Function
 	}
 	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement}
 	query := pairwise(p.vetted(p.resolve(p.adapt(written))))
-	callsContains := containsOfParameter.MatchString(statement.SQL)
+	callsContains := p.callsContains(number)
 	for place, places := 1, 1; place <= places && p.err == nil; place++ {
 		places = 0
 		var isList bool
 		var fill func(syntax.Node) syntax.Node
 		fill = func(n syntax.Node) syntax.Node {
-			if n.Child("child").Parameter() == number && n.ReadsAsTime(statement.Parameters[number-1]) {
-				return n.With(syntax.Node{"child": syntax.Null()}) // This place reads the value by itself.
-			}
 			if n.Parameter() == number {
 				if places++; place == places {
 					return n.With(syntax.Node{"identifier": "1"})
@@ -165,11 +193,21 @@ func PlaceTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Function
 	return types, p.err
 }
 
-// containsOfParameter matches contains($1, x), which may search text. Its tree is that of `x IN $1`.
-var containsOfParameter = regexp.MustCompile(`(?i)\bcontains"?(\(|` + gap + `)+[$?]|\.(` + gap + `)*"?contains\b`)
+var containsWord = regexp.MustCompile(`(?i)contains`)
 
-// gap matches at least whatever may stand between two tokens: any kind of space, or a comment.
-const gap = `[^[:graph:]]|(?s:/\*.*\*/)|--.*[\r\n]`
+// callsContains reports whether the statement has contains($1, x) for some parameter, which may search text.
+// Its tree is that of `x IN $1`, so the statement is parsed again with that word changed.
+func (p *planner) callsContains(number int) bool {
+	const renamed = "contains_as_written"
+	if !containsWord.MatchString(p.statement.SQL) {
+		return false
+	}
+	query, err := syntax.Parse(p.ctx, p.conn, containsWord.ReplaceAllString(p.statement.SQL, renamed))
+	p.fail(err)
+	return syntax.Has(query, func(n syntax.Node) bool {
+		return n.Function() == renamed && n.Len("arguments") > 0 && n.Arguments()[0].Parameter() == number
+	})
+}
 
 // membership returns the sides of `item = ANY(list)`, or of `item IN list`, which DuckDB parses as a call. It finds no type in either.
 func membership(n syntax.Node, callsContains bool) (item, list syntax.Node) {

@@ -58,7 +58,7 @@ var readFirst = []string{
 	"cte_map", "from_table", "left", "right", "condition", "select_list", "where_clause", "having", "modifiers", "subquery", "when_expr",
 }
 
-// firstPlaces notes that of each parameter: the cast around it, or else itself.
+// firstPlaces notes that of each parameter: the cast or the joining of text around it, or else itself.
 func firstPlaces(value any, places map[int]syntax.Node) {
 	syntax.Walk(value, func(n syntax.Node) bool {
 		number := n.Parameter()
@@ -68,6 +68,11 @@ func firstPlaces(value any, places map[int]syntax.Node) {
 		if number > 0 && places[number] == nil {
 			places[number] = n
 		}
+		for _, operand := range n.Arguments() {
+			if number := operand.Parameter(); number > 0 && places[number] == nil && joinsText(n) {
+				places[number] = n
+			}
+		}
 		fields := slices.DeleteFunc(slices.Sorted(maps.Keys(n)), func(field string) bool { return slices.Contains(readFirst, field) })
 		for _, field := range slices.Concat(readFirst, fields) {
 			firstPlaces(n[field], places)
@@ -76,10 +81,12 @@ func firstPlaces(value any, places map[int]syntax.Node) {
 	})
 }
 
+func joinsText(n syntax.Node) bool {
+	return slices.Contains([]string{"||", "concat", "concat_ws"}, n.Function())
+}
+
 // withFirstCasts makes a parameter a date in all its places if its first, as it was written, is $1::DATE, and likewise for times.
-func withFirstCasts(query, written syntax.Node) syntax.Node {
-	places := map[int]syntax.Node{}
-	firstPlaces(written, places)
+func withFirstCasts(query syntax.Node, places map[int]syntax.Node) syntax.Node {
 	var cast func(syntax.Node) syntax.Node
 	cast = func(n syntax.Node) syntax.Node {
 		switch first := places[n.Parameter()]; {

@@ -46,7 +46,9 @@ type Statement struct {
 	SQL string
 	// Parameters are the values of $1 and so on.
 	Parameters []syntax.Node
-	Now        time.Time
+	// PostgreSQLTimes says that a parameter's text, if it is cast to a time, means what it does in PostgreSQL.
+	PostgreSQLTimes bool
+	Now             time.Time
 	// Find returns the table that a name in the SQL means. Its error is the plan's.
 	Find func(name string) (*Table, error)
 	// Gather fills the tables of some parts. [New] gives it each part once, and those first on which others' SQL depends.
@@ -84,6 +86,8 @@ type planner struct {
 	functions *syntax.Functions
 	statement Statement
 	err       error
+	// unchecked leaves out the checks of times that are made as a statement runs, whose own casts would show in its plan.
+	unchecked bool
 
 	tables   []*Table // Each has an empty temporary view of its name, to bind against.
 	parts    []*Part
@@ -139,11 +143,11 @@ func (p *planner) bind() (query syntax.Node, columns []duck.Column) {
 		return nil, nil
 	}
 	written = p.adapt(written)
-	query = p.vetted(p.resolve(written.Map(p.nameItems)))
+	query = p.readTimes(p.vetted(p.resolve(written.Map(p.nameItems))))
 	p.keepToZone(query)
 	// Columns with no alias are named for their text. As it is written, though, a query may name the schema "public".
 	if columns, err = p.describe(written); err != nil {
-		columns, err = p.describe(p.resolve(p.nameItems(written)))
+		columns, err = p.describe(p.readTimes(p.resolve(p.nameItems(written))))
 	}
 	p.fail(err)
 	return query, columns

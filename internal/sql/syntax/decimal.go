@@ -50,7 +50,13 @@ func ExactCast(n Node) Node {
 const narrowField = "tidemark_narrow"
 
 // RoomForQuoted makes each such NULL a bare DECIMAL again, where a quoted number would take its type, as in coalesce($1, '12.5').
+// In lag($1, 1, 12.5), whose default would take its type too, it gets a type that holds the default.
 func RoomForQuoted(n Node) Node {
+	if sides := n.Arguments(); (n.Function() == "lag" || n.Function() == "lead") && len(sides) == 3 && sides[0].Is(narrowField) {
+		arguments := n.Children("arguments")
+		arguments[0] = arguments[0].With(Node{"expression": Call("if", Null(), sides[2].As(""), sides[0].As(""))})
+		n = n.With(Node{"arguments": List(arguments...)})
+	}
 	operands := slices.Concat(n.Children("children"), n.Arguments(), []Node{n.Child("else_expr")})
 	for _, field := range []string{"left", "right", "input", "lower", "upper"} {
 		operands = append(operands, n.Child(field))

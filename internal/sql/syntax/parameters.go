@@ -31,13 +31,6 @@ func Fill(query Node, values []Node) (_ Node, err error) {
 		case n.IsQuery() && picksByParameter(n):
 			err = &Invalid{"a parameter cannot be a whole item of ORDER BY, GROUP BY or DISTINCT ON"}
 			return n
-		case n.TimeCast() != "":
-			child, misread := readDoubtful(n.TimeCast(), fill(n.Child("child")))
-			if misread != nil {
-				err = &Invalid{"the parameter " + misread.Error()}
-				return n
-			}
-			return n.With(Node{"child": child})
 		case n.Class() == "CAST" && n.Child("child").Parameter() > 0:
 			return ExactCast(n.Map(fill))
 		case n.Class() != "PARAMETER":

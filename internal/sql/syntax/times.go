@@ -1,6 +1,6 @@
 package syntax
 
-// This file takes only the dates and times that PostgreSQL and DuckDB read alike. DuckDB has another grammar, and fails on little:
+// This file reads dates and times as PostgreSQL does, or refuses them. DuckDB has another grammar, and fails on little:
 // it takes PM for a zone and drops it, 03/04/24 for the year 3, and BST for Bangladesh.
 
 import (
@@ -17,9 +17,16 @@ import (
 const zoneName = `[a-z]+/[\w/+-]+|EST5EDT|CST6CDT|MST7MDT|PST8PDT|GMT[+-]?0|Greenwich|UCT|Universal|Zulu|Cuba|Egypt|Eire|GB|GB-Eire|Hongkong|Iceland|` +
 	`Iran|Israel|Jamaica|Japan|Kwajalein|Libya|Navajo|NZ|NZ-CHAT|Poland|Portugal|PRC|ROC|ROK|Singapore|Turkey|W-SU`
 
+const (
+	zoneOffset = `[+-]\d\d(?:\d\d|:\d\d(?::\d\d)?)?`
+	// zoneLetters matches such as PDT, which will do only for a type that ignores the zone.
+	zoneLetters = `[a-z]{2,4}T|MSK`
+)
+
 var (
-	timeForm = regexp.MustCompile(`^(?i)(\d{4,}[-/]\d\d?[-/]\d\d?)?(?:(?:^|T| +)(\d\d?:\d\d?(?::\d\d?(?:\.\d+)?)?))?( BC)?` +
-		`(?: *(Z|UTC|GMT|[CEHJMP]ST|[CEMW]ET|EAT)| *([+-]\d\d(?:\d\d|:\d\d(?::\d\d)?)?)| +(` + zoneName + `))?( BC)?$`)
+	timeForm = regexp.MustCompile(`^(?i)(\d{3,}[-/ ]\d\d?[-/ ]\d\d?)?(?:(?:^|T| +)(\d\d?:\d\d?(?::\d\d?(?:\.\d+)?)?)(?: *([AP]M))?)?( BC)?` +
+		`(?: *(Z|UTC|` + zoneLetters + `|(?:UTC|GMT)[+-](?:[1-9]|\d\d)(?::?\d\d)?)| *(` + zoneOffset + `)| +(` + zoneName + `))?( BC)?$`)
+	dateGaps = strings.NewReplacer(" ", "-", "/", "-")
 	timeWord = regexp.MustCompile(`^(?i:-?infinity|epoch)$`)
 	// DuckDB ignores whatever follows an interval's clock.
 	intervalForm = regexp.MustCompile(`^(?i)(-?\d+(\.\d+)?|@?( *-?\d+(\.\d+)? *[a-z]+)*( *-?\d+:\d\d?(:\d\d?(\.\d+)?)?| +ago)?)$`)
@@ -37,12 +44,19 @@ func timeText(kind, text string) (string, error) {
 	if timeWord.MatchString(text) {
 		return text, nil
 	}
+	if before, after, found := strings.Cut(text, " (BC)"); found { // It has been read already.
+		text = before + after + " BC"
+	}
 	match := timeForm.FindStringSubmatch(text)
 	if match == nil {
-		return "", fmt.Errorf("%.100q must have the year first, a 24-hour clock, and as its zone an offset or a name such as Europe/Berlin", text)
+		return "", errTimeForm(text)
 	}
-	date, clock, short, offset, place := match[1], match[2], match[4], match[5], match[6]
-	if match[3]+match[7] != "" {
+	date, short, offset, place := dateGaps.Replace(match[1]), match[5], match[6], match[7]
+	clock, ok := fullDayClock(match[2], strings.ToUpper(match[3]))
+	if !ok {
+		return "", fmt.Errorf("%.100q has an hour past 12 before %s", text, match[3])
+	}
+	if match[4]+match[8] != "" {
 		date += " (BC)"
 	}
 	// JDBC and node-postgres send a zone with any date or time. For a type that has none, PostgreSQL ignores it.
@@ -50,9 +64,32 @@ func timeText(kind, text string) (string, error) {
 		return strings.TrimSpace(date + " " + clock), nil
 	}
 	if short != "" {
-		offset = shortZones[strings.ToUpper(short)]
+		if offset = shortZones[strings.ToUpper(short)]; offset == "" {
+			return "", errTimeForm(text)
+		}
 	}
 	return strings.TrimSpace(date + " " + cmp.Or(clock, "00:00:00") + offset + " " + place), nil
+}
+
+func errTimeForm(text string) error {
+	return fmt.Errorf("%.100q must have the year first, and as its zone an offset or a name such as Europe/Berlin", text)
+}
+
+// fullDayClock returns a clock of 24 hours for one that AM, PM or nothing follows. It has seconds, without which DuckDB takes no zone.
+func fullDayClock(clock, half string) (_ string, ok bool) {
+	if strings.Count(clock, ":") == 1 {
+		clock += ":00"
+	}
+	if half == "" {
+		return clock, true
+	}
+	digits, rest, _ := strings.Cut(clock, ":")
+	written, _ := strconv.Atoi(digits) // These are only digits.
+	hour := written % 12
+	if half == "PM" {
+		hour += 12
+	}
+	return fmt.Sprintf("%02d:%s", hour, rest), written <= 12
 }
 
 // IntervalText returns DuckDB's text for an interval.
@@ -63,7 +100,7 @@ func IntervalText(text string) (string, error) {
 	}
 	if RoundsUp(text) {
 		sign := longClock.FindStringSubmatch(text)[1]
-		return sign + "1 microsecond " + strings.TrimPrefix(text, "@"), nil
+		return sign + "1 microsecond " + strings.TrimPrefix(roundedDown(text), "@"), nil
 	}
 	return text, nil
 }
@@ -71,15 +108,14 @@ func IntervalText(text string) (string, error) {
 // TimeValue returns a date, a time or a timestamp of some type.
 func TimeValue(kind, text string) (Node, error) {
 	text, err := timeText(kind, text)
-	value := Cast(String(text), kind)
 	switch {
 	case !hasMicroseconds(kind) || !RoundsUp(text):
-		return value, err
+		return Cast(String(text), kind), err
 	case kind == "TIME" && strings.Contains(text, "23:59:59.999999"): // The sum would be 00:00.
 		return Cast(String("24:00:00"), kind), nil
 	}
 	// To round the text instead could give a local time that comes twice.
-	return Call("+", value, Call("to_microseconds", Integer(1))), nil
+	return Call("+", Cast(String(roundedDown(text)), kind), Call("to_microseconds", Integer(1))), nil
 }
 
 // TimeLiteral returns a value that DuckDB reads rightly as each of some types.
@@ -103,6 +139,11 @@ func TimeLiteral(kinds []string, text string) (_ Node, err error) {
 // longClock matches a clock with digits past the microsecond: its sign, its fraction, and its microseconds.
 var longClock = regexp.MustCompile(`(-?)\d+:\d+:\d+(\.(\d{6})\d+)`)
 
+var pastMicroseconds = regexp.MustCompile(`(:\d+\.\d{6})\d+`)
+
+// roundedDown drops such digits, so that a value which is read again is not rounded up twice.
+func roundedDown(text string) string { return pastMicroseconds.ReplaceAllString(text, "$1") }
+
 // RoundsUp reports whether PostgreSQL, which rounds such digits, reads a microsecond more than DuckDB, which drops them.
 func RoundsUp(text string) bool {
 	match := longClock.FindStringSubmatch(text)
@@ -117,6 +158,19 @@ func RoundsUp(text string) bool {
 func hasMicroseconds(kind string) bool { return kind != "DATE" && !strings.HasSuffix(kind, "_NS") }
 
 func isZoned(kind string) bool { return strings.HasPrefix(timeKinds[kind], "TIMESTAMPTZ") }
+
+// TimeCast returns the type as which a cast to a date or a time reads a parameter, and "" for any other Node.
+func (n Node) TimeCast() string { return timeKind(n.Child("type_expr")) }
+
+// TimeListCast is [Node.TimeCast] for a cast to a list of those.
+func (n Node) TimeListCast() string {
+	if kind := n.Child("type_expr"); kind.Text("type_name") == "list" && kind.Len("children") == 1 {
+		return timeKind(kind.Children("children")[0])
+	}
+	return ""
+}
+
+func timeKind(kind Node) string { return timeKinds[strings.ToUpper(kind.Text("type_name"))] }
 
 // timeKinds gives, for each name of a date or time type, the type as which a parameter is read.
 var timeKinds = map[string]string{

@@ -1,0 +1,180 @@
+package split
+
+// This file has each cast to a time read the text that reaches it from a PostgreSQL client. The parameter itself stays as it came.
+// If the cast's operand is a constant, it is worked out here, and read as a parameter of that type would be.
+// Any other operand is looked at as the statement runs. A parameter that arrives whole is read alike, and other text that DuckDB would misread is an error.
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// partOfTime matches text that calls could make into a time.
+var partOfTime = regexp.MustCompile(`(?i)\d[^\w]\d+[^\w]\d|\d:\d|(\b|\d)[AP]M\b`)
+
+var splitsText = regexp.MustCompile(`split(_regex)?$|_to_array$`)
+
+// timeReader rewrites one statement.
+type timeReader struct {
+	*planner
+	sent   map[string]bool        // the parameters that are text
+	checks map[string]syntax.Node // by type
+	added  int                    // the size of their copies
+	// inColumns says that a doubtful text is in an inner query or a source, so that a column could hold it.
+	inColumns bool
+}
+
+// readTimes is for a query that has been vetted, since it runs parts of it.
+func (p *planner) readTimes(query syntax.Node) syntax.Node {
+	r := timeReader{planner: p, sent: map[string]bool{}, checks: map[string]syntax.Node{}}
+	for _, value := range p.statement.Parameters {
+		for _, item := range append(value.Arguments(), value) {
+			if text, quoted := item.Literal("STRING"); quoted {
+				r.sent[text] = true
+			}
+		}
+	}
+	if !p.statement.PostgreSQLTimes || len(r.sent) == 0 {
+		return query
+	}
+	query.Map(func(clause syntax.Node) syntax.Node {
+		syntax.Walk(clause, func(n syntax.Node) bool {
+			inner := n.IsQuery() || n.IsSource()
+			r.inColumns = r.inColumns || inner && syntax.Has(n, r.isDoubtful)
+			return !inner
+		})
+		return clause
+	})
+	return r.read(query)
+}
+
+func (r *timeReader) isSent(n syntax.Node) bool {
+	text, quoted := n.Literal("STRING")
+	return quoted && r.sent[text]
+}
+
+func (r *timeReader) isDoubtful(n syntax.Node) bool {
+	text, _ := n.Literal("STRING")
+	return r.isSent(n) && isDoubtful(text)
+}
+
+func isDoubtful(text string) bool {
+	return partOfTime.MatchString(text) && !syntax.ReadAlike("TIMESTAMPTZ").MatchString(text)
+}
+
+func (r *timeReader) read(n syntax.Node) syntax.Node {
+	if r.stopped() {
+		return n
+	}
+	n = n.Map(r.read)
+	switch kind, item, operand := n.TimeCast(), n.TimeListCast(), n.Child("child"); {
+	case kind != "":
+		return n.With(syntax.Node{"child": r.operand(kind, operand)})
+	case item != "" && (operand.Function() == "list_value" || operand.Type() == "ARRAY_CONSTRUCTOR"):
+		items := append(operand.Arguments(), operand.Children("children")...)
+		for i := range items {
+			items[i] = n.With(syntax.Node{"child": r.operand(item, items[i]), "type_expr": n.Child("type_expr").Children("children")[0], "alias": ""})
+		}
+		return n.With(syntax.Node{"child": syntax.Call("list_value", items...)})
+	case item != "" && !r.unchecked && splitsText.MatchString(operand.Function()) && syntax.Has(operand, r.isDoubtful):
+		return n.With(syntax.Node{"child": syntax.Call("list_transform", operand, r.check(item))})
+	}
+	return n
+}
+
+// textOfValue tells whether v is text, and which. One that is too long for a time stays in the worker.
+const textOfValue = "(typeof(v) = 'VARCHAR' AND v IS NOT NULL)::VARCHAR, if(strlen(v::VARCHAR) < 1000, v::VARCHAR, ':')"
+
+// operand returns what a cast to some type is to convert in place of n.
+func (r *timeReader) operand(kind string, n syntax.Node) syntax.Node {
+	if syntax.Has(n, r.varies) {
+		if syntax.Has(n, r.isDoubtful) || r.inColumns {
+			return r.checked(kind, n)
+		}
+		return n
+	}
+	if !syntax.Has(n, r.isSent) {
+		return n
+	}
+	text, isText := n.Literal("STRING")
+	if !isText {
+		if found := r.evaluate(n, textOfValue); found != nil {
+			text, isText = found[1], found[0] == "true"
+		}
+	}
+	if !isText || syntax.ReadAlike(kind).MatchString(text) {
+		return n
+	}
+	if reading := readingOf(kind, text); reading != nil {
+		return reading
+	}
+	// It is not refused yet: a CASE may never come to it, and TRY_CAST gives NULL for what is no time at all.
+	return r.checked(kind, n)
+}
+
+// readingOf returns text that DuckDB reads as PostgreSQL reads this, or nil. It cannot fail, so that is left to the cast.
+func readingOf(kind, text string) syntax.Node {
+	value, err := syntax.TimeLiteral([]string{kind}, text)
+	switch {
+	case err != nil:
+		return nil
+	case value.Class() == "CONSTANT":
+		return value
+	}
+	return syntax.Call("ifnull", syntax.Cast(tried(value), "VARCHAR"), syntax.String(text))
+}
+
+func tried(n syntax.Node) syntax.Node {
+	if n.Class() == "CAST" {
+		n = n.With(syntax.Node{"try_cast": true})
+	}
+	return n.Map(tried)
+}
+
+func (r *timeReader) varies(n syntax.Node) bool {
+	return isClass("COLUMN_REF", "SUBQUERY", "STAR", "POSITIONAL_REFERENCE", "WINDOW")(n) || r.functions.Of(n) != 0
+}
+
+// checked returns an expression of n's own type, whatever that is. A lambda lets it name n only once.
+func (r *timeReader) checked(kind string, n syntax.Node) syntax.Node {
+	if r.unchecked {
+		return n
+	}
+	return syntax.Call("list_extract", syntax.Call("list_transform", syntax.Call("list_value", n), r.check(kind)), syntax.Integer(1))
+}
+
+// checkSQL fails by a cast, since DuckDB takes no call of error inside TRY.
+const checkSQL = `SELECT list_transform([], lambda v: CASE
+	WHEN typeof(v) <> 'VARCHAR' OR regexp_matches(trim(v::VARCHAR), $1) THEN v
+	WHEN list_contains($2, v::VARCHAR) THEN cast_to_type(list_extract($3, list_position($2, v::VARCHAR)), v)
+	WHEN TRY_CAST(v::VARCHAR AS %s) IS NULL THEN v
+	WHEN ('this time could be misread, so write it in ISO form: ' || v::VARCHAR)::BOOLEAN THEN v END)`
+
+// check returns the lambda for a type.
+func (r *timeReader) check(kind string) syntax.Node {
+	if r.checks[kind] == nil {
+		texts, readings := []syntax.Node{syntax.String("")}, []syntax.Node{syntax.String("")} // An empty list would have no type.
+		for _, text := range slices.Sorted(maps.Keys(r.sent)) {
+			if reading := readingOf(kind, text); reading != nil && isDoubtful(text) {
+				texts, readings = append(texts, syntax.String(text)), append(readings, reading)
+			}
+		}
+		query, err := syntax.Parse(r.ctx, r.conn, fmt.Sprintf(checkSQL, kind))
+		if err == nil {
+			form := syntax.String(syntax.ReadAlike(kind).String())
+			query, err = syntax.Fill(query, []syntax.Node{form, syntax.Call("list_value", texts...), syntax.Call("list_value", readings...)})
+		}
+		if r.fail(err); err != nil {
+			return syntax.Null()
+		}
+		r.checks[kind] = query.Children("select_list")[0].Arguments()[1]
+	}
+	if r.added += syntax.Size(r.checks[kind]); r.added > syntax.MaxSize {
+		r.fail(syntax.ErrSize)
+	}
+	return r.checks[kind]
+}
