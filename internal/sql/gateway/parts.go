@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/protocol/datawire"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/order"
@@ -129,10 +131,7 @@ func (a *attempt) sendOrder(ctx context.Context, part *split.Part, o order.Order
 	if len(q.Payload) > datawire.MaxPayload {
 		return answer, syntax.Refuse("a statement that sends over %d MiB of SQL and values to each server", datawire.MaxPayload>>20)
 	}
-	// The router gives up first, so that its refusal, which names what is missing, arrives in time.
-	deadline, _ := ctx.Deadline()
-	q.TimeoutMS = min(max(1, time.Until(deadline).Milliseconds()*19/20), router.MaxTimeout.Milliseconds())
-	answer, err = a.toRouter.QueryVersion(ctx, q)
+	answer, err = a.query(ctx, q)
 	if ranOutOfTime(answer) {
 		answer.Reason, answer.Error = Timeout, "servers did not finish the statement within its timeout"
 	}
@@ -150,6 +149,29 @@ func (a *attempt) sendOrder(ctx context.Context, part *split.Part, o order.Order
 		return answer, ctx.Err()
 	}
 	return answer, &Refusal{Reason: NotReady, Message: fmt.Sprint("the gateway's own router gave no answer: ", err)}
+}
+
+// query asks the gateway's own router. A process that is short of open files closes quiet connections, and so perhaps this one.
+// A part only reads, so it is then sent again.
+func (a *attempt) query(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
+	const mostSends = 12
+	pauses := backoff.Policy{First: 10 * time.Millisecond, Longest: 500 * time.Millisecond}
+	for sends := 1; ; sends++ {
+		// The router gives up first, so that its refusal, which names what is missing, arrives in time.
+		deadline, _ := ctx.Deadline()
+		q.TimeoutMS = min(max(1, time.Until(deadline).Milliseconds()*19/20), router.MaxTimeout.Milliseconds())
+		closed := httpx.TurnedAway()
+		answer, err := a.toRouter.QueryVersion(ctx, q)
+		switch {
+		case err == nil || answer.Status == client.Refused || httpx.TurnedAway() == closed:
+			return answer, err
+		case sends == mostSends:
+			answer.Status, answer.Reason, answer.Error = client.Refused, Overloaded, "the gateway is short of open files"
+			return answer, err
+		case !backoff.Sleep(ctx, pauses.Pause(sends)):
+			return answer, err
+		}
+	}
 }
 
 // ranOutOfTime reports whether an answer lacks segments for no other reason.
