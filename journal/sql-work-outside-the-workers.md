@@ -15,4 +15,4 @@ If more such statements are found, build the first.
 **What is not enough.** Sharing nodes in `Node.Map` leaves a key of the whole subtree at each level, and `inline` must copy the path to every table. So `settle` drops both.
 Counting an answer by its encoded bytes would refuse answers that are given today, so rows are encoded as they are sent.
 
-**Still unbounded.** Each answer is limited, but no budget covers all those that wait for slow clients.
+**Since.** Answers that wait for slow clients [have a budget](bugs/answers-for-slow-clients-have-no-budget.md).

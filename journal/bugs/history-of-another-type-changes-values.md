@@ -10,4 +10,4 @@
 
 **Test.** `TestARowKeepsItsValuesWhenItPassesToAHistoryOfOtherTypes`, `TestARowKeepsItsValuesInAHistoryWhoseFilesDifferInType`.
 
-**Cost.** A statement that reads such a double is refused.
+**Cost.** A statement that reads such a double is refused, though 31564537 answered it. No answer is right for all files: the texts `42` and `42.0` are stored as the same double, and nothing records which the row had.

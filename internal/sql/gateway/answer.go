@@ -38,6 +38,8 @@ type Answer struct {
 	ProgressFrom *int64
 	// Boundary is set if a hybrid table's live rows from before that time were left unread. Of several, it is the latest.
 	Boundary *int64
+
+	release func()
 }
 
 // Refusal has a router's reasons, and three more: "unsupported", "unauthorized", and "timeout" for a statement that took too long.

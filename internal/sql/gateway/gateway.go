@@ -33,7 +33,7 @@ type Config struct {
 	Router router.Config
 	// Listen is the host:port for SQL over HTTP.
 	Listen string
-	// Memory is the most bytes that DuckDB may use, for all statements together.
+	// Memory is the most bytes that DuckDB may use, for all statements together. Answers that wait for their clients may take as many again.
 	Memory int64
 	// Timeout bounds a statement.
 	Timeout time.Duration
@@ -54,7 +54,8 @@ type Gateway struct {
 	functions *syntax.Functions
 	catalog   *catalog.Catalog
 	places    chan struct{}
-	shares    admit.Cap   // keeps one tenant from taking every worker
+	shares    admit.Cap // keeps one tenant from taking every worker
+	room      *room
 	doubted   atomic.Bool // It may be to blame for a refusal, and has passed no check since.
 	draining  atomic.Bool
 
@@ -67,7 +68,7 @@ func New(ctx context.Context, cfg Config) (_ *Gateway, err error) {
 	if cfg.Tokens != nil {
 		cfg.Router.Secret = rand.Text()
 	}
-	g := &Gateway{cfg: cfg, places: make(chan struct{}, cfg.MaxStatements)}
+	g := &Gateway{cfg: cfg, places: make(chan struct{}, cfg.MaxStatements), room: newRoom(int(cfg.Memory))}
 	g.shares.Most = max(1, min(cfg.MaxStatements, duck.Workers(cfg.Memory))/2)
 	if g.network, err = netx.New(ctx, netx.Config{TLSDir: cfg.Router.TLSDir, Insecure: cfg.Router.Insecure}); err != nil {
 		return nil, err

@@ -68,6 +68,7 @@ func (g *Gateway) serveSQL(w http.ResponseWriter, r *http.Request, grant *tenant
 	ctx, cancel := context.WithTimeout(r.Context(), cmp.Or(time.Duration(asked.TimeoutMS)*time.Millisecond, g.cfg.Timeout))
 	defer cancel()
 	answer := g.Ask(ctx, s)
+	defer answer.Release()
 	if g.draining.Load() {
 		w.Header().Set("Connection", "close") // The client's next statement could cross the port's closing.
 	}

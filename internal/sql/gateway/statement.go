@@ -35,7 +35,7 @@ const mostAnswerBytes, valueOverhead = 256 << 20, 24
 // mostTries bounds how often a statement begins again.
 const mostTries = 3
 
-// Ask answers a statement within ctx and Config.Timeout.
+// Ask answers a statement within ctx and Config.Timeout. The caller must [Answer.Release] the answer.
 func (g *Gateway) Ask(ctx context.Context, s Statement) Answer {
 	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
 	defer cancel()
@@ -116,7 +116,7 @@ func (g *Gateway) try(ctx context.Context, s Statement, do work) Answer {
 		refusal := refusalOf(err)
 		switch latest, _ := g.router.Feed().View().Version(); {
 		case refusal == nil:
-			return a.answer
+			return g.room.hold(s.Grant.Client, a.answer)
 		case try == mostTries || refusal.Reason != Incomplete && refusal.Reason != VersionGone:
 		case a.excluded.Load() && (try > 1 || latest == a.snapshot.Version()):
 			// The missing segments may be on servers that lack a joined table.

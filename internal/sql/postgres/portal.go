@@ -42,23 +42,28 @@ func (s *session) query(ctx context.Context, sql string) error {
 		s.Send(&pgproto3.EmptyQueryResponse{})
 	}
 	for _, c := range commands {
-		p := &portal{statement: &statement{command: c}, sql: c.sql}
-		if err := s.run(ctx, p); err != nil {
-			return err
-		}
-		if p.columns != nil {
-			s.Send(description(p.columns, nil))
-		}
-		if err := s.deliver(p, 0); err != nil {
+		if err := s.runWhole(ctx, c); err != nil {
 			return err
 		}
 	}
 	return s.ready()
 }
 
+func (s *session) runWhole(ctx context.Context, c command) error {
+	p := &portal{statement: &statement{command: c}, sql: c.sql}
+	defer p.dropAnswer()
+	if err := s.run(ctx, p); err != nil {
+		return err
+	}
+	if p.columns != nil {
+		s.Send(description(p.columns, nil))
+	}
+	return s.deliver(p, 0)
+}
+
 func (s *session) bind(ctx context.Context, message *pgproto3.Bind) error {
 	if message.DestinationPortal == "" {
-		delete(s.portals, "")
+		s.closePortal("")
 	}
 	st, err := s.statement(message.PreparedStatement)
 	given := formats(message.ParameterFormatCodes)
@@ -116,6 +121,24 @@ func (s *session) portal(name string) (*portal, error) {
 	return nil, fail(unknownPortal, "portal %.100q does not exist", name)
 }
 
+func (s *session) closePortal(name string) {
+	if p := s.portals[name]; p != nil {
+		p.dropAnswer()
+		delete(s.portals, name)
+	}
+}
+
+func (s *session) closePortals() {
+	for name := range s.portals {
+		s.closePortal(name)
+	}
+}
+
+func (p *portal) dropAnswer() {
+	p.answer.Release()
+	p.answer = gateway.Answer{}
+}
+
 func (s *session) execute(ctx context.Context, message *pgproto3.Execute) error {
 	p, err := s.portal(message.Portal)
 	if err == nil {
@@ -146,7 +169,9 @@ func (s *session) run(ctx context.Context, p *portal) (err error) {
 	if err == nil && !p.formats.suit(len(p.columns)) {
 		err = fail(invalidValue, "the statement has %d columns, and was given the formats %.100v", len(p.columns), fmt.Sprint(p.formats))
 	}
-	p.ran = err == nil
+	if p.ran = err == nil; !p.ran {
+		p.dropAnswer()
+	}
 	return err
 }
 
@@ -189,7 +214,7 @@ func (s *session) deliver(p *portal, most int) error {
 	case p.isLocal():
 		s.Send(&pgproto3.CommandComplete{CommandTag: []byte(p.tag)})
 	default:
-		p.answer = gateway.Answer{}
+		p.dropAnswer()
 		s.Send(&pgproto3.CommandComplete{CommandTag: fmt.Append(nil, "SELECT ", len(rows))})
 	}
 	return nil

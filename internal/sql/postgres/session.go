@@ -43,6 +43,7 @@ type session struct {
 
 func (s *session) close() {
 	s.server.sessions.CompareAndDelete(s.id, s)
+	s.closePortals()
 	_ = s.conn.Close()
 }
 
@@ -120,7 +121,7 @@ func (s *session) ready() error {
 	s.busy = false
 	if s.status == idle {
 		s.settings.end(true) // With no BEGIN, statements that are sent together are one transaction.
-		clear(s.portals)
+		s.closePortals()
 	}
 	s.report()
 	s.Send(&pgproto3.ReadyForQuery{TxStatus: byte(s.status)})

@@ -153,7 +153,7 @@ func (c command) shown() []duck.Column {
 
 func (s *session) forget(message *pgproto3.Close) {
 	if message.ObjectType == 'P' {
-		delete(s.portals, message.Name)
+		s.closePortal(message.Name)
 	} else {
 		delete(s.statements, message.Name)
 	}
