@@ -98,6 +98,16 @@ The price is that any change which unlists over 512 segments marks their servers
 Two of the checker's rules hid losses. The exemption for a copy that was loaded anew hid drains of the first kind, and now covers only growing copies.
 And a growing copy owed nothing of its last 7 s before it was unlisted. It now owes all that it had at its commit.
 
+## The two exemptions
+
+**A stand-in counts for 5 s after it has gone.** A disk can fail just after its last message, so no design does without such a window.
+This one is the sum of the two times in [the guarantee](../docs/guarantees.md#the-last-copy): a server's word counts for 3 s, and a leave to unload for 2 s.
+
+**The store is not held to a copy that it never listed.** The guarantee covers listed and leaving copies, and a load for a change that failed is neither. Without this exemption, 4 seeds of 40 failed, over five copies.
+Each had been loaded for a `replace` that then got a final 409. No version says what rows such a copy has, so to keep those, the store would have to keep every failed load.
+
+The exemption also takes in a copy that was listed only while no running server had it, since that may be a failed load on a volume that is away. With that part removed, 40 seeds of 40 passed, which is too few to show that it is needless.
+
 ## Wrong guesses
 
 - We expected even odds to be enough. But a split that states no rows, with an external part, takes three rare choices in one write: 764 imports had none that lost a row.
