@@ -176,7 +176,7 @@ func (u *undoer) undoSwitches(switches []*loneSwitch) {
 	u.undone.add(free)
 	returning, leaving := segmentsByTable{}, segmentsByTable{}
 	for _, back := range backs {
-		returning.add(back.Table, back.dropped(u.head.Table(back.Table)))
+		returning.add(back.Table, back.taken(u.head.Table(back.Table)))
 		leaving.add(back.Table, back.given)
 	}
 	u.noteUnreplaced(returning, leaving)

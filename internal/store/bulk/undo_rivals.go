@@ -62,7 +62,7 @@ func (u *undoer) checkJoins(head *placement.Snapshot) error {
 	return nil
 }
 
-// checkReloads refuses to bring back data that the run dropped, beside what may be the same rows under another name.
+// checkReloads refuses to bring back data that the run took, beside what may be the same rows under another name.
 func (u *undoer) checkReloads(head *placement.Snapshot) error {
 	for _, table := range sortedKeys(u.returning) {
 		var arrivals []placement.Segment
@@ -126,7 +126,7 @@ func (b segmentsByTable) in(tables ...string) iter.Seq[*placement.Segment] {
 	}
 }
 
-// noteUnreplaced is given segments that are undone together: those that come back under free names, and those whose data goes.
+// noteUnreplaced is given segments that are undone together: those whose data comes back, and those whose data goes.
 func (u *undoer) noteUnreplaced(returning, leaving segmentsByTable) {
 	for table := range returning {
 		u.returning[table] = append(u.returning[table], returning[table]...)
@@ -142,14 +142,14 @@ func (u *undoer) noteUnreplaced(returning, leaving segmentsByTable) {
 	}
 }
 
-// dropped yields the segments whose names the switch freed, and that are still free in its table.
-func (w *loneSwitch) dropped(now *placement.Table) iter.Seq[*placement.Segment] {
+// taken yields the segments whose data the switch took, and whose names are still as it left them.
+func (w *loneSwitch) taken(now *placement.Table) iter.Seq[*placement.Segment] {
 	return func(yield func(*placement.Segment) bool) {
 		for before, after := range w.Edits() {
-			if after != nil {
+			if before == nil || after != nil && after.ID == before.ID {
 				continue
 			}
-			if _, taken := now.Lookup(before.Name); !taken && !yield(before) {
+			if s, inUse := now.Lookup(before.Name); (!inUse || after != nil && s.ID == after.ID) && !yield(before) {
 				return
 			}
 		}

@@ -35,7 +35,7 @@ type undoer struct {
 	parted     error           // Why the revert needs force for a hybrid table, if it does.
 	kept       int
 	keptNames  []string
-	returning  segmentsByTable // All that come back under free names.
+	returning  segmentsByTable // All whose data comes back.
 	unreplaced segmentsByTable // See [premise.Unreplaced].
 	// settled has the names whose data the run changed, and that need no op. A writer who changes one blocks others.
 	settled []history.Ref
@@ -147,10 +147,11 @@ func (u *undoer) undoSegments() {
 			}
 			u.undone.add(u.run.tradeOf(step.ref))
 			together = append(together, step.op)
-			if table := step.ref.Table; step.op.returns {
-				returning.addOne(table, u.run.before.Segments[step.ref])
-			} else if now, exists := u.head.Table(table).Lookup(step.ref.Name); exists && !step.op.moves {
-				leaving.addOne(table, &now)
+			if old := u.run.before.Segments[step.ref]; old != nil && !step.op.moves {
+				returning.addOne(step.ref.Table, old)
+			}
+			if now, exists := u.head.Table(step.ref.Table).Lookup(step.ref.Name); exists && !step.op.moves {
+				leaving.addOne(step.ref.Table, &now)
 			}
 			u.sizes[step.ref.Table] += step.growth
 			if step.op.renumbers {

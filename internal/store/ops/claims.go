@@ -150,7 +150,7 @@ func (d *Draft) claimReturning(t *table) {
 	}
 }
 
-// resemblesReturning returns a [premise.Claim.Resembles] for the names that a revert gives back to a table, or nil if there are none.
+// resemblesReturning returns a [premise.Claim.Resembles] for the segments that a revert gives back to a table, or nil if there are none.
 func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
 	settings := d.head.Table(t.name).Settings()
 	if t.switches && slices.Contains(d.change.Stage.Returning, t.name) {
@@ -170,12 +170,13 @@ func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
 		}
 		for _, s := range half.slots {
 			_, replaces := d.change.ops[s.op].(*replaceOp)
-			switch returns := half == t && s.exists && !s.existed; {
-			case returns && replaces:
+			switch returns := half == t && s.exists && !s.sameContent(); {
+			case returns && (replaces || s.existed):
 				returning, swapped = append(returning, &s.now), append(swapped, s.now)
 			case returns:
 				unreplaced = append(unreplaced, s.now)
-			case s.existed && (!s.exists || !s.sameContent()):
+			}
+			if s.existed && (!s.exists || !s.sameContent()) {
 				leaving = append(leaving, &s.before)
 			}
 		}

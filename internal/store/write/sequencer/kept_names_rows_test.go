@@ -1,0 +1,36 @@
+package sequencer_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark/tidemark/internal/store/refusal"
+)
+
+// piece is a line of table t that starts at 100.
+func piece(name string, rows, end int) string {
+	return fmt.Sprintf(`{"table":"t","segment":%q,"start":100,"end":%d,"rows":%d,"content":"%[2]d/%[3]d","replicas":["SERVER"]}`, name, end, rows)
+}
+
+func TestARevertDoublesNoReloadOfWhatASegmentLostUnderItsOwnName(t *testing.T) {
+	for name, c := range map[string]struct {
+		line string
+		lost bool
+	}{
+		"less time":  {piece("day", 0, 140), true},
+		"fewer rows": {piece("day", 4, 200), true},
+		"a refresh":  {piece("day", 11, 200), false},
+	} {
+		for i, mistake := range []write{change(with(`"op":"put"`, c.line)), importOf(prune, large(c.line))} {
+			for j, run := range []race{beforeItStarts, onItsWay} {
+				synctest.Test(t, func(t *testing.T) {
+					err, addErr := run(newStore(t, change(with(`"op":"add"`, piece("day", 10, 200))), mistake), revert(0), change(addFile("rest", 6)))
+					if addErr != nil || (err != nil) != c.lost || err != nil && !refusal.Is(err, refusal.NeedsForce) {
+						t.Errorf("%s, mistake %d, race %d: the revert got %v, and the add %v", name, i, j, err, addErr)
+					}
+				})
+			}
+		}
+	}
+}
