@@ -5,6 +5,7 @@ package ops
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -77,15 +78,50 @@ func (p pruning) check(s *placement.Segment) error {
 	of, scheme, _ := bounds.OfContent(s.Content) // With an error it names no column.
 	hasPartition := s.Partition != placement.NoPartition
 	switch {
-	case !of.Suit(p.Columns, s.Start != placement.NoStart || s.End != placement.NoEnd, false):
+	case !of.Suit(p.Columns, hasRange(s), false):
 		return fmt.Errorf("its time and unit are %q and %q, and the content of segment %q has %q and %q", p.Time, p.Unit, s.Name, of.Time, of.Unit)
 	case !of.Suit(p.Columns, false, hasPartition):
 		return fmt.Errorf("its key is %q, and the content of segment %q has %q", p.Key, s.Name, of.Key)
-	case !hasPartition || p.schemes == nil:
-		return nil
-	}
-	if own, err := partition.ParseSchemes(scheme); err != nil || len(own) != 1 || !slices.Contains(p.schemes, own[0]) {
+	case hasPartition && !p.allows(scheme):
 		return fmt.Errorf("it is partitioned by %v, and the content of segment %q has the scheme %q", p.schemes, s.Name, scheme)
 	}
 	return nil
+}
+
+// allows reports whether a key finds its rows in a segment of some scheme.
+func (p pruning) allows(scheme string) bool {
+	if p.schemes == nil {
+		return true
+	}
+	own, err := partition.ParseSchemes(scheme)
+	return err == nil && len(own) == 1 && slices.Contains(p.schemes, own[0])
+}
+
+// Unbounded yields each of a table's segments that [Draft.checkBounds] would have refused, without the bounds that queries misread.
+// It leaves one whose content names no column: a restore may have lost that content, and its bounds are then true.
+func Unbounded(t *placement.Table, segments iter.Seq[placement.Segment]) iter.Seq[placement.Segment] {
+	return func(yield func(placement.Segment) bool) {
+		p := pruningOf(t.Settings())
+		if p.Time == "" && p.Key == "" {
+			return
+		}
+		for s := range segments {
+			of, scheme, _ := bounds.OfContent(s.Content)
+			otherTime := of.Time != "" && !of.Suit(p.Columns, hasRange(&s), false)
+			otherKey := of.Key != "" && s.Partition != placement.NoPartition && (!of.Suit(p.Columns, false, true) || !p.allows(scheme))
+			if otherTime {
+				s.Start, s.End = placement.NoStart, placement.NoEnd
+			}
+			if otherKey {
+				s.Partition = placement.NoPartition
+			}
+			if (otherTime || otherKey) && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+func hasRange(s *placement.Segment) bool {
+	return s.Start != placement.NoStart || s.End != placement.NoEnd
 }
