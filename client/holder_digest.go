@@ -19,6 +19,14 @@ type Digester interface {
 	Digest(id uint64) string
 }
 
+// StreamDigester is a [Grower] that can say which stream a growing replica reads. The store records
+// the first answer that it hears as the segment's digest, so a later replica cannot take another stream for it.
+type StreamDigester interface {
+	// FirstRow summarises the segment's first row, or returns "" until there is one. It must be the same on every
+	// server and in every build, and is called a few times a second.
+	FirstRow(id uint64) string
+}
+
 // ErrOtherData is the error of a replica whose digest is not its segment's.
 var ErrOtherData = errors.New(holdings.OtherData)
 
@@ -66,12 +74,28 @@ func errorOf(id uint64, err error) error {
 	return err
 }
 
-// digestOf gives a growing replica none, since its data differs from moment to moment.
+// digestOf goes by a growing replica's first row, since the rest differs from moment to moment.
 func (h *Holder) digestOf(r SegmentInfo) string {
+	if d, ok := h.cfg.Storage.(StreamDigester); ok && r.Growing {
+		return d.FirstRow(r.ID)
+	}
 	if d, ok := h.cfg.Storage.(Digester); ok && !r.Growing {
 		return d.Digest(r.ID)
 	}
 	return ""
+}
+
+// firstRows calls the storage, without the lock, for each replica that has a progress.
+func (h *Holder) firstRows(progress map[uint64]int64) map[uint64]string {
+	storage, ok := h.cfg.Storage.(StreamDigester)
+	if !ok {
+		return nil
+	}
+	digests := make(map[uint64]string, len(progress))
+	for id := range progress {
+		digests[id] = storage.FirstRow(id)
+	}
+	return digests
 }
 
 // clash says why the replica held under an id is not the one ordered, if it is

@@ -49,6 +49,7 @@ func (h *Holder) reportProgress(ctx context.Context) {
 		if storage, ok := h.cfg.Storage.(Grower); ok {
 			maps.Copy(times, storage.Progress())
 		}
+		firstRows := h.firstRows(times)
 		h.mu.Lock()
 		var goneBefore time.Time
 		if session != nil && session.verified { // So the store has ordered again whatever it lists.
@@ -68,7 +69,7 @@ func (h *Holder) reportProgress(ctx context.Context) {
 			if session.unvouched && h.vouches() { // A drain that waits for this progress is judged as soon as it comes.
 				session.Send(h.beatMessage(session))
 			}
-			session.sendProgress(progressReport{times, at})
+			session.sendProgress(progressReport{times, firstRows, at})
 		}
 		h.mu.Unlock()
 	}
@@ -87,13 +88,15 @@ func (h *Holder) progressStamp() holdings.Stamp {
 }
 
 type progressReport struct {
-	times map[uint64]int64
-	at    holdings.Stamp
+	times     map[uint64]int64
+	firstRows map[uint64]string
+	at        holdings.Stamp
 }
 
 func (l *holderLink) sendProgress(report progressReport) {
 	l.reported = report
 	m := holdings.ProgressOf(report.times)
+	m.AddFirstRows(report.firstRows)
 	m.Stamp = report.at
 	l.Send(m)
 }

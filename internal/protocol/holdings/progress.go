@@ -23,6 +23,24 @@ func ProgressOf(times map[uint64]int64) Message {
 	return Message{Kind: Progress, Text: string(text)}
 }
 
+// AddFirstRows adds to a Progress the digests of replicas' first rows, by id. It takes no more than one frame holds.
+func (m *Message) AddFirstRows(digests map[uint64]string) {
+	for id, digest := range digests {
+		if digest != "" && len(m.IDs) < frameIDs {
+			m.AddConfirmed(id, digest)
+		}
+	}
+}
+
+// FirstRows returns the [HashData] of each digest that [Message.AddFirstRows] added.
+func (m *Message) FirstRows() map[uint64]uint64 {
+	digests := make(map[uint64]uint64, len(m.DataDigests))
+	for i, digest := range m.DataDigests {
+		digests[m.IDs[i]] = digest
+	}
+	return digests
+}
+
 // ReadProgress reads what [ProgressOf] wrote. A time after now counts as now, and one before 1970 as 0.
 func ReadProgress(m Message, now time.Time) (map[uint64]int64, error) {
 	c := varint.NewCursor([]byte(m.Text))

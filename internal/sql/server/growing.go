@@ -42,7 +42,7 @@ func (e *engine) follow(ctx context.Context, r *replica) error {
 	e.held.Store(r.ID, r)
 	e.following.Go(func() {
 		defer file.Close() // While it is open, no other file can get its inode.
-		e.keepUp(r)
+		e.keepUp(r, file)
 	})
 	return nil
 }
@@ -61,6 +61,10 @@ func (e *engine) begin(ctx context.Context, r *replica, file *os.File, start int
 	if r, err = e.poll(ctx, r); err != nil {
 		return nil, e.nameBadLine(ctx, r, err)
 	}
+	if err := r.checkFirstRow(); err != nil {
+		e.sweeper.discard(r.pieces, nil)
+		return nil, err
+	}
 	e.growing.Store(r.ID, struct{}{})
 	if err := e.saveBookmark(r); err != nil {
 		e.sweeper.discard(r.pieces, nil)
@@ -69,7 +73,7 @@ func (e *engine) begin(ctx context.Context, r *replica, file *os.File, start int
 	return r, nil
 }
 
-func (e *engine) keepUp(r *replica) {
+func (e *engine) keepUp(r *replica, opened *os.File) {
 	marked, markedAt := r.cursor.Offset, time.Time{}
 	for stalled, held := false, true; held; {
 		if !backoff.Sleep(e.life, pollEvery) {
@@ -79,6 +83,9 @@ func (e *engine) keepUp(r *replica) {
 		// Routers on older versions still ask for a segment that a commit has ended. Its stream may go on in another file.
 		if err == nil && e.stateOf(r.ID) == client.Released {
 			next.progress = r.progress
+		}
+		if errors.Is(err, errRotated) || errors.Is(err, fs.ErrNotExist) {
+			next = withFirstRowOf(opened, next)
 		}
 		held = e.held.CompareAndSwap(r.ID, r, next)
 		e.sweeper.discard(r.pieces, next.pieces)

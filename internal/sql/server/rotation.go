@@ -3,8 +3,10 @@ package server
 // A stream's name can pass to another file, as when a logger rotates it. To read on there would give a fresh
 // progress to a replica that lacks rows. So a replica keeps to the file that it first opened, and saves a bookmark
 // in ID.stream, by which it knows that file after a restart. It leaves a copy beside the streams, for servers that are given the segment later.
+// They may be unable to write there, so the store also keeps a digest of the segment's first row.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -50,6 +52,35 @@ func (e *engine) openStream(uri string) (_ *os.File, start int64, _ error) {
 }
 
 func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
+
+// FirstRow implements client.StreamDigester.
+func (e *engine) FirstRow(id uint64) string {
+	if r := e.replica(id); r != nil {
+		return r.cursor.First
+	}
+	return ""
+}
+
+// checkFirstRow refuses a file that has been read to its end, and lacks the first row that the store has on record.
+func (r *replica) checkFirstRow() error {
+	if err := r.CheckDigest(cmp.Or(r.cursor.First, "no row")); err != nil {
+		return fmt.Errorf("%w: %w; put the old file back, or commit its rows", err, errRotated)
+	}
+	return nil
+}
+
+// withFirstRowOf looks for the first row in a file that has lost its name before one was read. A producer
+// may still have it open. The row is not stored, since the replica has stalled.
+func withFirstRowOf(opened *os.File, old *replica) *replica {
+	info, err := opened.Stat()
+	if err != nil || old.cursor.First != "" {
+		return old
+	}
+	r := *old
+	_, next, _ := r.cursor.Next(opened, info.Size()) // With an error it has no row.
+	r.cursor.First = next.First
+	return &r
+}
 
 // checkBookmark refuses a file that lacks what an earlier load of the replica had read.
 func (e *engine) checkBookmark(r *replica, file *os.File) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -115,8 +116,45 @@ func TestAServerThatIsNewToARotatedStreamRefusesItThoughNoneCanWriteBesideIt(t *
 	testkit.Check(os.Symlink("nowhere", filepath.Join(r.streams, sharedFolder))) // Modes would not stop root.
 	r.append("s", header+one)
 	testkit.Check(r.loadSegment(growing(1, "s#0")))
-	r.rotate(header + two)
+	recorded := growing(1, "s#0")
+	recorded.DataDigest = holdings.HashData(r.FirstRow(1))
+	r.rotate("")
 	r.stop()
 	r.start(t.TempDir(), r.streams)
-	testkit.KnownBug(t, "where servers can only read their streams, a new one takes a rotated file for the old", r.loadSegment(growing(1, "s#0")) == nil)
+	for _, line := range []string{header, two} {
+		r.append("s", line)
+		if err := r.loadSegment(recorded); err == nil || !strings.Contains(err.Error(), holdings.OtherData) {
+			t.Errorf("the new file, up to %q: got %v", line, err)
+		}
+	}
+	testkit.Check(os.Rename(filepath.Join(r.streams, "s.1"), filepath.Join(r.streams, "s")))
+	testkit.Check(r.loadSegment(recorded))
+}
+
+func TestAFirstRowThatIsWrittenAfterTheRotationIsReported(t *testing.T) {
+	r := newRig(t)
+	r.append("s", header)
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+	r.rotate(header + two)
+	r.append("s.1", one)
+	testkit.Check(r.loadSegment(growing(2, "s.1#0")))
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if got := r.FirstRow(1); got == "" || got != r.FirstRow(2) {
+			return fmt.Errorf("the digest is %q", got)
+		}
+		return nil
+	})
+}
+
+func TestANewServerRefusesAStreamThatWasRotatedBeforeAnyServerSawARow(t *testing.T) {
+	r := newRig(t)
+	r.append("s", header)
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+	recorded := growing(1, "s#0")
+	recorded.DataDigest = holdings.HashData(r.FirstRow(1))
+	r.stop()
+	r.append("s", one)
+	r.rotate(header + two)
+	r.start(t.TempDir(), r.streams)
+	testkit.KnownBug(t, "a file that got its rows and was rotated while no server ran is not missed", r.loadSegment(recorded) == nil)
 }

@@ -9,6 +9,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -27,7 +28,9 @@ type Row []*string
 // Cursor is a place between two lines. It is a value, so a caller that fails to store rows can read them again.
 type Cursor struct {
 	Header
-	Offset   int64
+	Offset int64
+	// First is a digest of the first row that it read, or empty.
+	First    string
 	before   []byte
 	firstRow int64
 }
@@ -75,6 +78,9 @@ func (c Cursor) Next(file io.ReaderAt, size int64) (rows []Row, _ Cursor, _ erro
 				return nil, c, fmt.Errorf("the line at byte %d: %w", next.Offset, err)
 			}
 			rows = append(rows, row)
+			if next.First == "" {
+				next.First = fmt.Sprintf("%x", sha256.Sum256(line))
+			}
 		}
 		next.Offset += int64(len(line))
 		if len(rows)*len(c.Columns) > batchBytes { // Short lines can stand for many NULLs.

@@ -173,6 +173,7 @@ func (r *Roster) tableChanged(before *placement.Table, t *placement.TableDelta, 
 func (r *Roster) segmentChanged(table string, old, now *placement.Segment) {
 	if now.Growing && r.growing[now.ID] != nil {
 		r.growing[now.ID].partition = now.Partition // A put can change it and leave every replica as it is.
+		r.growing[now.ID].firstRow = now.DataDigest
 	}
 	for _, servers := range [...][]placement.ServerID{old.Online, old.Offline} {
 		for _, id := range servers {

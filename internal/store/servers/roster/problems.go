@@ -110,7 +110,7 @@ func (r *Roster) describedAnew(table string, old, now *placement.Segment) {
 			// Its load may be failing for want of the new URI.
 			rep.wanted = now.DataDigest
 			r.orderLoad(ses, describe(table, now))
-		case old.DataDigest != now.DataDigest:
+		case old.DataDigest != now.DataDigest && !now.Growing: // See compareFirstRows for the others.
 			// It was loaded before any replica gave a digest, and may give one now.
 			r.startRepair(ses, finding{describe(table, now), standing, false})
 		}

@@ -33,6 +33,7 @@ type dataServer struct {
 	advances     atomic.Bool // Its slow loads say so.
 	failsUnloads atomic.Bool
 	digest       atomic.Pointer[string]   // Of every replica.
+	firstRow     atomic.Pointer[string]   // Of every growing replica.
 	unloadWait   atomic.Int64             // A duration, before each unload deletes.
 	reportWait   atomic.Int64             // A duration, which each report of progress takes.
 	consumer     atomic.Pointer[consumer] // Of every growing replica. Nil keeps up.
@@ -148,6 +149,8 @@ func (s *dataServer) Lookup(id uint64) (client.SegmentInfo, bool) {
 
 func (s *dataServer) Digest(uint64) string { return *cmp.Or(s.digest.Load(), new("")) }
 
+func (s *dataServer) FirstRow(uint64) string { return *cmp.Or(s.firstRow.Load(), new("")) }
+
 // consumer gives a replica's progress at some time. Both are in epoch milliseconds.
 type consumer func(now int64) int64
 
@@ -183,6 +186,9 @@ func (s *dataServer) Load(ctx context.Context, segments []client.SegmentInfo) er
 		s.disk = map[uint64]client.SegmentInfo{}
 	}
 	for _, seg := range segments {
+		if err := seg.CheckDigest(s.FirstRow(seg.ID)); err != nil {
+			return err
+		}
 		s.disk[seg.ID] = seg
 		s.loads++
 	}
