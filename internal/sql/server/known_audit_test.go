@@ -43,4 +43,9 @@ func TestDecimalsThatTheLastReleaseRoundedAreNotReadOnceTheirFileHasGone(t *test
 	}
 	got, err := askAfterUpgrade(2, false)
 	testkit.KnownBug(t, "a wide decimal whose file has gone stays rounded", err == nil && got == "9007199254740992.0")
+
+	testkit.Check(r.loadFile(3, 1, r.parquet("SELECT 9007199254740992::DOUBLE AS x")))
+	if r.replica(3).SHA256 != r.replica(2).SHA256 {
+		t.Error("the copy of a true double has other bytes, so the rounding could be found")
+	}
 }

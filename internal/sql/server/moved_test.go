@@ -24,3 +24,11 @@ func TestProgressDoesNotPassARowInTheFileThatAStreamHasMovedTo(t *testing.T) {
 	})
 	testkit.KnownBug(t, "a stream that has moved claims fresh progress until its server hears of the commit", rows == "1")
 }
+
+// These are the files of the test above, but "next" is another partition's, and "s" is only idle.
+func TestAnIdleStreamsProgressGoesOnBesideANewFile(t *testing.T) {
+	r := newRig(t)
+	r.append("s", header+one)
+	testkit.Check(r.loadSegment(growing(1, "s#0")))
+	r.expect(r.append("next", header+two), orderOf("count(*)", "BIGINT"), "1")
+}

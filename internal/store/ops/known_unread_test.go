@@ -3,7 +3,9 @@ package ops_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/plan"
@@ -30,4 +32,13 @@ func TestAJoinHidesNoHistoryPastTheBoundaryThatTheLiveHalfLacks(t *testing.T) {
 	testkit.Check(s.sequence(hours("new", 23, 73)))
 	hidden := s.sequence(joinedAt(24)) == nil && s.skips(t, plan.Query{Table: "h"}, "old", "24")
 	testkit.KnownBug(t, "a join hides history past its boundary, once a live range starts early enough", hidden)
+}
+
+func TestRetentionKeepsALiveSegmentWithARowThatTheHistoryLacks(t *testing.T) {
+	const period = `{"op":"table","table":"new","settings":{"retention":"3d"}}`
+	// The live segment's third row came late, or has no time.
+	const two, three = `"rows":2,"replicas":["a"]`, `"rows":3,"replicas":["a"]`
+	s := after(t, dated(time.Now()), together(hours("old", 0, 24, two), hours("new", 0, 24, three), hours("new", 200, 210), period, joinedAt(24)))
+	err := s.sequence(together(dropHours("new", 0, three), period), func(c *ops.Change) { c.IfVersion = new(s.head.Version()) })
+	testkit.KnownBug(t, "retention drops a live segment behind the boundary, though the history lacks one of its rows", err == nil)
 }
