@@ -65,3 +65,14 @@ If the history's job saw it and left it out, the right answer lacks it. If the j
 `TestAnAnswerThatMayLackALateRowNamesTheBoundary` holds that, and shows the unread row as an expected failure.
 
 A live row with no time is such a row once the boundary has passed its sealed segment, since routers know only the range of the others. `TestASealedLiveRowWithNoTimeCountsAfterTheBoundaryHasPassedItsSegment` shows that.
+We built the other choice, in which a query of both halves asks every live segment for such rows. It was right only in the first of these cases, and the first and last have the same ranges and the same rows with no time.
+
+| The history | The count, which should be 3 |
+| --- | --- |
+| Lacks the row | 3 |
+| Has it, as the manual asks | Refused, for as long as the live segment stays |
+| Has it, with a time that its job filled in | 4 |
+
+Retention drops a live segment that the boundary has passed, with any such row, and servers then delete their copies. The file at its `uri` stays. `TestRetentionKeepsALiveSegmentWithARowThatTheHistoryLacks` is expected to fail.
+We tried keeping a live segment that has more `rows` than the history of its time. That passed the test. But a history that leaves out one duplicate sends the same changes, so its live half would never expire.
+And a day of history outnumbers any one hour of the stream, so the usual late row would still go.

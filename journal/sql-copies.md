@@ -32,8 +32,8 @@ A bookmark protects each server that has read the old file. One that is given th
 
 | Option | Finding |
 | --- | --- |
-| A digest of the first row, kept by the store | The store takes digests only as a load is confirmed, and a new stream has no row by then. It needs a later message, and another contract for engines. Not built. |
+| **Added later:** a digest of the first row, kept by the store | A new stream has no row when its load is confirmed, so [the digest goes with progress](bugs/new-server-takes-a-rotated-stream.md). |
 | The inode | It is there from the start, but need not be the same on two machines. |
-| **Chosen:** each server copies its bookmark to the streams' folder | They all see that already. It fails where they can only read it: `TestAServerThatIsNewToARotatedStreamRefusesItThoughNoneCanWriteBesideIt`. |
+| **Chosen:** each server copies its bookmark to the streams' folder | They all see that already. It fails where they can only read it. It stays, since it also shows a file that was cut short. |
 
 No reader can see rows that are written and then cut off between two polls, if the file is left with the bytes that it had before.

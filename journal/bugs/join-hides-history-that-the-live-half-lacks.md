@@ -6,6 +6,14 @@
 
 **Cause.** The store sees ranges and not rows, and takes the live half to be whole from where its earliest range starts.
 
-**Open.** A live segment that really has the second day has the same range. To refuse every join with history past its boundary would also refuse one made during a push in parts. No fix was tried.
+**Open.** Two rules were built, and taken out again. Each let a join pass with `force`, or with a `cover` that leaves the boundary where it is.
+
+| Refuse a join if | True joins that it also refused, in a sample of the suite |
+| --- | --- |
+| Any history reaches past the boundary | Those of seven tests, with the example broker's and three of Pinot's tables |
+| A whole history segment lies past it | Two of Pinot's tables. It also misses a segment that spans the boundary. |
+
+No finer rule exists. Take two live segments from hour 23 to 73, with as many rows. One has every row of the second day, and the other only one late row of the first. Their `add`s and joins are the same bytes, and the store sees no rows.
+31564537's manual promises the first join, and only a refusal would help the second. A live half that is all growing shows even less, since it has no range.
 
 **Test.** `TestAJoinHidesNoHistoryPastTheBoundaryThatTheLiveHalfLacks`, which is expected to fail.

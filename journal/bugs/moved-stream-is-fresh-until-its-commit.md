@@ -10,4 +10,7 @@
 Until a commit, every server and the store see the same in both. In the second, progress must go on, or its age raises false alerts, and a commit that waits for the present never passes. So it goes on in the first too.
 Only the producer can tell them apart, by renaming the old file, or by committing before it writes.
 
+**Tried.** A replica held its progress while the folder had a newer file. That ended the wrong answer, and stopped an idle partition's progress for good.
+`TestAnIdleStreamsProgressGoesOnBesideANewFile` is that second history: it writes the very files of the test below.
+
 **Test.** `TestProgressDoesNotPassARowInTheFileThatAStreamHasMovedTo`, which is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** One footer for each such copy, once. Until that is read, or if the source is gone, the copy is served as it is: nothing in it shows the rounding.
 
 **Open.** `TestDecimalsThatTheLastReleaseRoundedAreNotReadOnceTheirFileHasGone` shows what remains, and is expected to fail.
+It also shows that the copy of the decimal 9007199254740993 has the very bytes of the copy of the double 9007199254740992. That release described both as `DOUBLE`, and kept only a hash of the source.
+So both are served or neither. We tried neither: it refused a true double whose copy was the last, and what a release has stored must stay readable.

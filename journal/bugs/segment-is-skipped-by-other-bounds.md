@@ -11,6 +11,6 @@ A gateway could not do that, since routers hold no contents. A new setting for t
 
 **Tests.** `ops/testdata/bounds.txt`.
 
-**Cost.** A change to a SQL table parses its description, and each content that it puts. A mismatch that was committed before the upgrade stays until the next pass.
+**Cost.** A change to a SQL table parses its description, and each content that it puts.
 
-**Open.** `TestASegmentThatTheLastReleaseCommittedIsNotSkippedByAnotherColumnsRange` shows what remains, and is expected to fail.
+What 31564537 had committed needed [a second fix](old-segment-is-skipped-by-other-bounds.md).

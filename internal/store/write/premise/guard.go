@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
@@ -107,9 +108,10 @@ func (g *Guard) checkEach(entries []logentry.Entry) error {
 		if err != nil {
 			return err
 		}
+		digested := sync.OnceValue(func() map[Subject]bool { return onlyDigested(e) })
 		for _, subjects := range [...][]Subject{switched, changed} {
 			for _, subject := range subjects {
-				if op, rests := g.opOn(subject); rests {
+				if op, rests := g.opOn(subject); rests && !digested()[subject] {
 					return g.change.Blame(op, refusal.Changed, fmt.Errorf("%v changed in version %d, after if_version %d", subject, e.Version, g.since))
 				}
 			}
