@@ -1,8 +1,11 @@
 package sql
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
-	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -10,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
-	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -33,8 +35,11 @@ func TestAStreamIsNotMovedToAServerThatSeesAnotherFileAndNoBookmark(t *testing.T
 	servers, segment := f.cluster.Nodes(cluster.Server), f.growing("live", 0, 0)
 	move := client.Op{Op: client.OpMove, Segment: client.Segment{Table: "live", Name: segment.Name}, From: servers[0].Name, To: servers[1].Name}
 	// The record is no change that a guarded writer must hear of.
-	_, err := f.cluster.Store().Apply(t.Context(), client.Change{Ops: []client.Op{move}, IfVersion: &read})
-	if !strings.Contains(fmt.Sprint(err), holdings.OtherData) {
-		t.Errorf("got %v", err)
+	change := testkit.Must(json.Marshal(client.Change{Ops: []client.Op{move}, IfVersion: &read}))
+	// The Go client would repeat it for as long as the load fails.
+	resp := testkit.Must(http.Post(f.cluster.Store().URLs[0]+"/v1/changes", "application/json", bytes.NewReader(change)))
+	defer resp.Body.Close()
+	if body := string(testkit.Must(io.ReadAll(resp.Body))); !strings.Contains(body, "it loaded other data") {
+		t.Errorf("got %s", body)
 	}
 }
