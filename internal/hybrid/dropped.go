@@ -55,7 +55,7 @@ func (s Step) dropped() dropped {
 		d.recent = max(d.recent, end)
 		d.sum += hashOf(segment.ID)
 	}
-	if s.Restores {
+	if s.Restores && newestOpen(came) < newestOpen(gone) { // Otherwise it undoes a revert, and moves the stream on again.
 		back := Step{Table: s.Table, Before: s.After, After: s.Before}
 		for _, segment := range back.movedOn(came, gone, d.earlier) {
 			d.sum -= hashOf(segment.ID)
@@ -100,14 +100,29 @@ func (s Step) movedOn(gone, came []placement.Segment, from int64) (moved []place
 	return moved
 }
 
+func newestOpen(segments []placement.Segment) (id placement.SegmentID) {
+	for i := range segments {
+		if isOpen(&segments[i]) {
+			id = max(id, segments[i].ID)
+		}
+	}
+	return id
+}
+
 func hashOf(id placement.SegmentID) uint64 {
 	return xxh3.Hash(binary.LittleEndian.AppendUint64(nil, id))
+}
+
+// keepsLiveHalf reports whether the table hands over by time from one live half, before and after. The record is of that half, so it outlasts a history.
+func (s Step) keepsLiveHalf() bool {
+	was, is := s.Before.Table(s.Table).Settings(), s.settings()
+	return plan.HandoverOf(was) == plan.ByTime && plan.HandoverOf(is) == plan.ByTime && was[plan.SettingLiveTable] == is[plan.SettingLiveTable]
 }
 
 // Record returns the fact that must be committed with a step, if its record changes. The table need not be hybrid afterwards.
 func (s Step) Record() (_ placement.Fact, changes bool) {
 	fact := placement.Fact{Key: FactPrefix + s.Table}
-	if !s.joins() && plan.HandoverOf(s.settings()) == plan.ByTime {
+	if s.keepsLiveHalf() {
 		d := s.dropped()
 		fact.Value = fmt.Sprintf(droppedFormat, d.earlier, d.recent, d.sum)
 	}

@@ -28,6 +28,8 @@ type Step struct {
 	Imports bool
 	// Restores is set if it brings back earlier segments, as a revert does.
 	Restores bool
+	// Discards is set if the rows that go from the history are meant to go from answers too, as by its retention.
+	Discards bool
 	Force    bool
 }
 
@@ -38,6 +40,8 @@ func (s Step) Check() error {
 		return cmp.Or(s.checkNoRetention(), s.unlessForced(s.checkApart))
 	case bySegments:
 		return cmp.Or(s.checkNoRetention(), s.checkHandover())
+	case s.joins() && s.keepsLiveHalf():
+		return s.unlessForced(s.checkFirstBoundary, s.checkLiveStart, s.checkRetreat)
 	case s.joins():
 		return s.unlessForced(s.checkFirstBoundary, s.checkLiveStart)
 	}

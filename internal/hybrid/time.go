@@ -1,7 +1,9 @@
 package hybrid
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
@@ -43,44 +45,43 @@ func (s Step) checkPush() error {
 	return nil
 }
 
-// checkWithdrawal is the like of checkPush for a writer who takes the history's last period away.
-func (s Step) checkWithdrawal() error {
-	history, boundary := s.history(), Boundary(s.After, s.Table)
-	if s.Restores || endOf(history.after) >= min(endOf(history.before), boundary) {
-		return nil
+// Withdraws returns a time that spans all the covered history which the step takes away. It may be empty.
+func (s Step) Withdraws() (history string, start, end int64) {
+	boundary := Stated(s.settings())
+	start, end = placement.NoEnd, placement.NoStart
+	gone, _ := s.history().exchange()
+	for _, segment := range gone {
+		if segment.Start < boundary {
+			start, end = min(start, segment.Start), max(end, min(segment.End, boundary))
+		}
 	}
-	gone, _ := history.exchange()
-	if s.Declares {
-		return s.checkStillCovered(gone)
-	}
-	if !TimesOf(gone).meets(span{placement.NoStart, boundary}) {
-		return nil
-	}
-	return fmt.Errorf("%q would give up its last period, and still be read up to %s: add %s to the change, to say where the boundary is then",
-		history.name, Date(boundary), CoverOp(s.Table, boundary))
+	return s.history().name, start, end
 }
 
-// checkStillCovered refuses a cover that leaves the boundary past segments that go from the history's end. One that only gets shorter passes.
-func (s Step) checkStillCovered(gone []placement.Segment) error {
+// checkWithdrawal is the like of checkPush for a writer who takes the history's last covered period away.
+// What lies past the boundary is not read, so it stands in for nothing.
+func (s Step) checkWithdrawal() error {
+	if s.Restores || s.Discards {
+		return nil
+	}
 	history, live, boundary := s.history(), s.live(), Boundary(s.After, s.Table)
-	end := endOf(history.after)
+	gone, _ := history.exchange()
+	gone = slices.DeleteFunc(gone, func(segment placement.Segment) bool { return isOpen(&segment) || segment.Start >= boundary })
+	slices.SortFunc(gone, func(a, b placement.Segment) int { return cmp.Compare(b.End, a.End) })
 	for _, segment := range gone {
-		if segment.Start >= end && live.mayHave(span{segment.Start, min(segment.End, boundary)}) {
-			return fmt.Errorf("%q would give up its last period, with segment %q, and the rows that %q has of it would stay hidden: take the boundary back to %s with a cover",
-				history.name, segment.Name, live.name, Date(segment.Start))
+		end := min(segment.End, boundary)
+		switch {
+		case history.reaches(span{end - 1, boundary}):
+			return nil
+		case !s.Declares:
+			return fmt.Errorf("%q would give up its last period, and still be read up to %s: add %s to the change, to say where the boundary is then",
+				history.name, Date(boundary), CoverOp(s.Table, boundary))
+		case !history.reaches(span{segment.Start, boundary}) && live.mayHave(span{segment.Start, end}): // With a cover, it may get shorter.
+			return fmt.Errorf("%q would give up its last period, with segment %q, and the rows that %q has of it would stay hidden: take the boundary back to %s with a cover, "+
+				"or set shrink to delete that period", history.name, segment.Name, live.name, Date(segment.Start))
 		}
 	}
 	return nil
-}
-
-// mayHave reports whether a half has a segment, growing or not, that meets a time after the step.
-func (h half) mayHave(time span) bool {
-	if !time.empty() {
-		for range h.after.Select(placement.Filter{Start: time.start, End: time.end}) {
-			return true
-		}
-	}
-	return false
 }
 
 func endOf(t *placement.Table) int64 {
@@ -110,7 +111,7 @@ func (s Step) checkAdvance() error {
 	if err := s.checkCovered(covered); err != nil {
 		return err
 	}
-	if history, live := s.history(), s.live(); live.mayHave(covered) && !history.mayHave(covered) {
+	if history, live := s.history(), s.live(); live.mayHave(covered) && !history.hasAt(covered, history.mayBePushed) {
 		return fmt.Errorf("the boundary would move to %s, over a time of which %q has nothing, and hide any rows that %q has of it: add that period first",
 			Date(covered.end), history.name, live.name)
 	}
@@ -127,7 +128,7 @@ func (s Step) checkCovered(covered span) error {
 		return fmt.Errorf("the boundary would move to %s, and hide every row of %q until then: give a time in milliseconds that has come", Date(covered.end), live.name)
 	}
 	for segment := range live.after.Select(placement.Filter{Start: covered.start, End: covered.end}) {
-		if covered.has(spanOf(&segment)) && !history.after.Overlaps(segment.Start, segment.End) {
+		if covered.has(spanOf(&segment)) && !history.hasAt(spanOf(&segment), history.shows) {
 			return fmt.Errorf("the boundary would move to %s, past segment %q of %q, at whose time %q has nothing: add that period first",
 				Date(covered.end), segment.Name, live.name, history.name)
 		}

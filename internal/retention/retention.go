@@ -5,6 +5,7 @@ package retention
 import (
 	"time"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -44,7 +45,7 @@ func hasTakenOver(fleet copies.Fleet, history *placement.Table, s *placement.Seg
 		if !standsIn(fleet, &successor, s) {
 			return false
 		}
-		found = true
+		found = found || hybrid.ShowsItsTime(history, &successor)
 	}
 	return found
 }

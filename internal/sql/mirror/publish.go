@@ -33,6 +33,9 @@ func (p *pass) publish(ctx context.Context, change client.Change) (version uint6
 			return 0, p.blame(ctx, change.Ops[*no.Op].Name, no.Problem)
 		case no.Code == refusal.Unconfirmed && no.Problem == "":
 			p.waiting.Do(func() { p.cfg.Logger.Info("waiting for servers", "reply", no.Message) })
+		case no.Code == refusal.NeedsForce && !change.Shrink:
+			// A history may have lost its last covered file. The last release refuses the field, so it is sent only when needed.
+			change.Shrink = true
 		case errors.Is(err, client.ErrOutcomeUnknown): // If it was made, if_version refuses the repeat.
 		default:
 			return version, err

@@ -121,7 +121,7 @@ func (im *Import) pushedSince(head *placement.Snapshot) (name string, found bool
 			was = placement.NoStart
 		}
 		settings := head.Table(name).Settings()
-		if e := im.effects[settings[plan.SettingHistoryTable]]; e != nil && e.added.meets(was, declaredIn(settings)) {
+		if e := im.effects[settings[plan.SettingHistoryTable]]; e != nil && e.added.meets(was, hybrid.Stated(settings)) {
 			return name, true
 		}
 	}
@@ -174,7 +174,7 @@ func (im *Import) checkHalves(head *placement.Snapshot) error {
 		if plan.HandoverOf(settings) == plan.BySegments {
 			why = im.partsHandover(head, history, live)
 		} else {
-			why = im.leavesCovered(history, declaredIn(settings))
+			why = im.leavesCovered(history, hybrid.Stated(settings))
 		}
 		if why != "" {
 			return refusal.New(refusal.NeedsForce, "hybrid table %q: %s; or set force if that is meant", name, why)

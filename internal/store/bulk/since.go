@@ -126,7 +126,7 @@ func (s *since) read(step history.Step) {
 	}
 	for _, was := range step.Before.Tables {
 		if was.Drop || was.Settings != nil {
-			s.boundaries[was.Name] = append(s.boundaries[was.Name], boundaryBefore{version, declaredIn(was.Settings)})
+			s.boundaries[was.Name] = append(s.boundaries[was.Name], boundaryBefore{version, hybrid.Stated(was.Settings)})
 		}
 	}
 	for table, segment := range premise.RebuiltAway(step) {

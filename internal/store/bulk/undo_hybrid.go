@@ -33,7 +33,7 @@ func (u *undoer) undoHybrids() error {
 func (u *undoer) undoHybrid(name string) (why string) {
 	then, now := u.run.settings(name), u.head.Table(name).Settings()
 	history, live, wasHybrid := plan.HalvesOf(then)
-	was, is := declaredIn(then), declaredIn(now)
+	was, is := hybrid.Stated(then), hybrid.Stated(now)
 	setLater := func(key string) bool { return u.later.Has(premise.Setting(name, key)) }
 
 	switch rejoins := hybrid.Joins(then, now); {
@@ -73,13 +73,6 @@ func (u *undoer) undoHybrid(name string) (why string) {
 		u.restOn(name, map[string]string{plan.SettingBoundary: now[plan.SettingBoundary]})
 	}
 	return ""
-}
-
-func declaredIn(settings placement.Attrs) int64 {
-	if boundary, err := plan.ParseTime(settings[plan.SettingBoundary]); err == nil {
-		return boundary
-	}
-	return placement.NoStart
 }
 
 // restOn sets settings to what the revert leaves them anyway, so that a writer who gets in first stops it.

@@ -37,6 +37,8 @@ const (
 	NotRebuilt
 	// NotReloaded is that of a drop's revert: nothing like the dropped data has come.
 	NotReloaded
+	// NotCovered is that of history which goes: no boundary has passed the range. Its table is the hybrid one.
+	NotCovered
 )
 
 func (c *Claim) holds(segment *placement.Segment) bool {
@@ -64,6 +66,9 @@ func (c *Claim) brokenBy(e Edit) bool {
 
 // check says how a version breaks the claim, if it does.
 func (c *Claim) check(step history.Step) error {
+	if c.Need == NotCovered {
+		return c.checkNotCovered(step)
+	}
 	if c.Need == NotRebuilt {
 		if rebuilds(step.Delta, c) {
 			return fmt.Errorf("version %d, which is after %s, rebuilt that time of table %q, and may have these rows already", step.Delta.Version, c.since(), c.Table)
@@ -92,6 +97,8 @@ func (c *Claim) lastThreat(tip *placement.Snapshot) uint64 {
 	switch c.Need {
 	case Kept:
 		return DataOf(tip, c.Table).Taken
+	case NotCovered:
+		return tip.Version()
 	case NotRebuilt:
 		return max(LastRebuild(tip, c.Table), LastDropped(tip, c.Table)) // A drop ends the record of rebuilds.
 	}

@@ -1,0 +1,49 @@
+package sequencer_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+var nextStream = strings.Replace(stream, "stream", "next", 1)
+
+func TestNoTimeIsHandedToALiveHalfThatHasDroppedIt(t *testing.T) {
+	halves := change(add("old", "day-0", 0), add("new", "day-0", 0), add("new", "day-1", 1), add("new", "day-2", 2))
+	switched := inTurn(change(joinAt(1)), change(add("rebuilt", "day-0", 0), add("rebuilt", "day-1", 1), set("h", `"history_table":"rebuilt","boundary":200`)))
+	dropped := change(drop("new", "day-1"))
+	streaming := change(add("old", "day-0", 0), stream, joinAt(1))
+	pushed, movedOn := change(add("old", "day-1", 1), cover(1, 2)), change(drop("new", "stream"), nextStream)
+	for name, c := range map[string]struct {
+		earlier []write
+		last    write
+		why     string
+	}{
+		"a guarded join":                 {[]write{halves}, inTurn(dropped, guarded(joinAt(1))), `segment "day-1"`},
+		"one after an earlier day went":  {[]write{halves}, inTurn(change(drop("new", "day-0")), guarded(joinAt(1))), ""},
+		"one after a commit":             {[]write{halves, change(stream)}, inTurn(change(drop("new", "stream"), add("new", "day-3", 3), nextStream), guarded(joinAt(1))), ""},
+		"a switch back":                  {[]write{halves, switched, dropped}, change(joinAt(1)), "cannot go back"},
+		"one before any drop":            {[]write{halves, switched}, change(joinAt(1)), ""},
+		"a stream's move that is undone": {[]write{streaming, pushed, movedOn, revert(0)}, change(cover(2, 1)), ""},
+		"one that is redone":             {[]write{streaming, pushed, movedOn, revert(0), revert(0)}, change(cover(2, 1)), "cannot go back"},
+		"and undone again":               {[]write{streaming, pushed, movedOn, revert(0), revert(0), revert(0)}, change(cover(2, 1)), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if err := c.last(newStore(t, c.earlier...), "a"); (err != nil) != (c.why != "") || err != nil && !strings.Contains(err.Error(), c.why) {
+					t.Errorf("got %v, want %q", err, c.why)
+				}
+			})
+		})
+	}
+}
+
+func TestARevertOfACommitTakesNoOtherLiveSegmentWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		commit := change(drop("new", "stream"), add("new", "day-2", 2), nextStream)
+		s := newStore(t, change(add("old", "day-0", 0), stream, joinAt(1)), change(add("new", "day-1", 1)), commit)
+		testkit.KnownBug(t, "a revert that undoes a commit drops any live segment past the boundary with no force", revertLast(2)(s, "a") == nil)
+	})
+}
