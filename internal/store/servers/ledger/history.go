@@ -3,32 +3,65 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
-// bringHistories counts among a version's successors the history of what it drops from behind a hybrid table's
-// boundary. Those rows are still wanted, though the segments that took them over came in earlier versions.
-func (r *recorder) bringHistories(t *turnover, d *placement.Delta) {
+// bringOtherHalves counts among a version's successors the half of a hybrid table that is read for the time which it drops from
+// the other. Those rows are still wanted, though the segments that have them came in earlier versions.
+func (r *recorder) bringOtherHalves(t *turnover, d *placement.Delta) {
 	boundaries := r.boundaries(t.table, d)
 	for _, history := range slices.Sorted(maps.Keys(boundaries)) {
 		period := t.droppedPeriod()
 		period.End = min(period.End, boundaries[history])
-		if period.Start >= period.End {
-			continue
-		}
-		var all []successor
-		for s := range r.head.Table(history).Select(period) {
-			// No copy is left to an external server here: the history was there already.
-			all = append(all, successor{Ref: RefOf(history, &s), Growing: s.Growing, Waived: true})
-			if len(all) > maxNamed { // Every change waits meanwhile, so the rest are not read.
-				all = []successor{{Ref: wholeOf(history).Ref, Waived: true}}
-				break
-			}
-		}
-		r.brought = append(r.brought, all...)
+		r.bringListed(history, period, 0)
 	}
+	for _, whole := range r.head.TablesSetTo(plan.SettingHistoryTable, t.table) {
+		r.bringLiveHalf(whole, t, d)
+	}
+}
+
+// bringLiveHalf is for what a history drops from past the boundary, as when a push is taken back.
+func (r *recorder) bringLiveHalf(whole string, t *turnover, d *placement.Delta) {
+	before := r.head.Table(whole).Settings()
+	after := before
+	for i := range d.Tables {
+		if td := &d.Tables[i]; td.Name == whole && td.Settings != nil {
+			after = td.Settings
+		}
+	}
+	boundary := hybrid.Stated(after)
+	replaces := t.brings() && boundary >= hybrid.Stated(before)
+	if replaces || plan.HandoverOf(after) != plan.ByTime {
+		return
+	}
+	period := t.droppedPeriod()
+	period.Start = max(period.Start, boundary)
+	r.bringListed(after[plan.SettingLiveTable], period, time.Now().UnixMilli())
+}
+
+// bringListed takes a table's segments of a period. Growing ones must have read up to readTo.
+func (r *recorder) bringListed(table string, period placement.Filter, readTo Reach) {
+	if period.Start >= period.End {
+		return
+	}
+	var all []successor
+	for s := range r.head.Table(table).Select(period) {
+		// No copy is left to an external server here: the segment was there already.
+		all = append(all, successor{Ref: RefOf(table, &s), Growing: s.Growing, Waived: true}.owing(readTo))
+		if len(all) > maxNamed { // Every change waits meanwhile, so the rest are not read.
+			all = []successor{successor{Ref: wholeOf(table).Ref, Waived: true}.owing(readTo)}
+			break
+		}
+	}
+	r.brought = append(r.brought, all...)
+}
+
+func (t *turnover) brings() bool {
+	return t.come.count > 0 || slices.ContainsFunc(t.named, func(c change) bool { return c.is != nil && !c.stays() })
 }
 
 // boundaries returns a live table's histories, each with the later of its boundaries before and after d.
@@ -46,9 +79,9 @@ func (r *recorder) boundaries(live string, d *placement.Delta) map[string]int64 
 			all[history] = boundary
 		}
 	}
-	for _, hybrid := range r.head.TablesSetTo(plan.SettingLiveTable, live) {
-		boundary, err := plan.Boundary(r.head, hybrid)
-		note(r.head.Table(hybrid).Settings(), boundary, err)
+	for _, whole := range r.head.TablesSetTo(plan.SettingLiveTable, live) {
+		boundary, err := plan.Boundary(r.head, whole)
+		note(r.head.Table(whole).Settings(), boundary, err)
 	}
 	for i := range d.Tables {
 		if settings := d.Tables[i].Settings; settings[plan.SettingLiveTable] == live && settings[plan.SettingBoundary] != "" {

@@ -29,7 +29,7 @@ func Record(head *placement.Snapshot, d *placement.Delta, force bool) *placement
 	}
 	r.holdToSealedRows(turnovers)
 	for _, t := range turnovers {
-		r.bringHistories(t, d)
+		r.bringOtherHalves(t, d)
 	}
 	made, counts := make([][]Entry, len(turnovers)), make([]int, len(turnovers))
 	for i, t := range turnovers {
