@@ -10,4 +10,4 @@
 
 **Test.** `TestAnImportAndARebuildBothCommitOnlyIfWhatTheyTakeCanShareNoRow`.
 
-**Cost.** In a table with no ranges or partitions, any guarded rebuild since its base refuses an import that replaces or prunes. One that only adds is not refused.
+**Cost.** In a table with no ranges or partitions, any guarded rebuild since its base refuses an import that replaces or prunes.

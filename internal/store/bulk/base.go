@@ -63,8 +63,8 @@ func (c *checker) checkSegment(ref history.Ref) error {
 		return nil
 	}
 	base, version := c.bases[ref.Table], c.since.fates[ref].changed
-	// Names do not show whether a rebuild took rows that this segment shares.
-	if names, listed := c.since.changedNames[ref.Table]; listed && (!exists || premise.LastRebuild(c.head, ref.Table) <= base) {
+	// Names do not show whether a rebuild shared rows with this segment.
+	if names, listed := c.since.changedNames[ref.Table]; listed && premise.LastRebuild(c.head, ref.Table) <= base {
 		version = names.Last(ref.Name)
 	} else if err := c.checkTable(ref.Table, exists); err != nil {
 		return err

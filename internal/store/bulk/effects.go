@@ -20,6 +20,9 @@ type effect struct {
 	// takenExtent is those segments', and becomes sharesTaken once the file is read.
 	takenExtent premise.Extent
 	sharesTaken func(*placement.Segment) bool
+	// addedExtent and sharesAdded are the same for the sealed segments that have new names.
+	addedExtent premise.Extent
+	sharesAdded func(*placement.Segment) bool
 	// exported is the version of this store's that its lines have, or 0. A request's base does not override it.
 	exported  uint64
 	rollsBack bool // The request's base is later than that.
@@ -31,12 +34,28 @@ func (e *effect) take(s *placement.Segment) {
 	e.takenExtent.Add(s)
 }
 
+func (e *effect) add(line *judged) {
+	e.added.extend(line.Start, line.End)
+	if !line.Growing {
+		e.addedExtent.Add(&placement.Segment{Start: line.Start, End: line.End, Partition: line.Partition})
+	}
+}
+
+// holder returns the name of one of the segments that rebuilds gave, if it may already have rows that the import adds.
+func (e *effect) holder(rebuiltInto []placement.Segment) (name string, found bool) {
+	return firstName(rebuiltInto, e.sharesAdded)
+}
+
 // sharer returns the name of one of the segments that rebuilds took, if it may share rows with one that the import takes.
 // Each writer may have left those rows out because the other's segment had them.
 func (e *effect) sharer(rebuiltAway []placement.Segment) (name string, found bool) {
-	for i := range rebuiltAway {
-		if e.sharesTaken(&rebuiltAway[i]) {
-			return rebuiltAway[i].Name, true
+	return firstName(rebuiltAway, e.sharesTaken)
+}
+
+func firstName(segments []placement.Segment, matches func(*placement.Segment) bool) (name string, found bool) {
+	for i := range segments {
+		if matches(&segments[i]) {
+			return segments[i].Name, true
 		}
 	}
 	return "", false
@@ -71,8 +90,10 @@ func (c *checker) checkReturn(line *judged) error {
 	if line.loaded || !c.effects[line.Table].rollsBack || c.prunes || c.force {
 		return nil
 	}
-	if now, exists := c.head.Table(line.Table).Lookup(line.Name); exists && now.Start <= line.Start && line.End <= now.End && !line.Growing {
-		return nil // Its name has given no time to another, as by a split or a commit.
+	now, exists := c.head.Table(line.Table).Lookup(line.Name)
+	keptTime := exists && now.Start <= line.Start && line.End <= now.End && !line.Growing
+	if keptTime && 0 < line.Rows && line.Rows <= now.Rows {
+		return nil // Its name has given no time or rows to another, as by a split or a commit.
 	}
 	if c.resembles[line.Table] == nil {
 		c.resembles[line.Table] = premise.Resembling(c.head.Table(line.Table).Settings(), func(yield func(placement.Segment) bool) {
@@ -133,6 +154,11 @@ func (c *checker) checkEffects() error {
 	for _, table := range sortedKeys(c.effects) {
 		e := c.effects[table]
 		e.sharesTaken = e.takenExtent.Sharing(c.head.Table(table).Settings())
+		e.sharesAdded = e.addedExtent.Sharing(c.head.Table(table).Settings())
+		if name, found := e.holder(c.since.rebuiltInto[table]); found {
+			return refusal.New(refusal.Changed, "the time of %v was rebuilt after the file's base, %d, so it may already have rows that the import adds. %s",
+				premise.Segment(table, name), c.bases[table], c.advice())
+		}
 		if name, found := e.sharer(c.since.rebuiltAway[table]); found {
 			return refusal.New(refusal.Changed, "%v was rebuilt after the file's base, %d, and may have shared rows with a segment that the import replaces or prunes, "+
 				"so those could be lost. %s", premise.Segment(table, name), c.bases[table], c.advice())
@@ -154,6 +180,9 @@ func (r *importRun) checkRivals(head *placement.Snapshot) error {
 	for _, table := range r.declared.halves {
 		if subject := premise.Imported(table); r.isAccount && r.job.later.Has(subject) { // See [checker.spares].
 			return r.outOfDate(subject)
+		}
+		if name, found := r.effects[table].holder(r.job.later.RebuiltInto(table)); found {
+			return r.outOfDate(premise.Segment(table, name))
 		}
 		if name, found := r.effects[table].sharer(r.job.later.RebuiltAway(table)); found {
 			return r.outOfDate(premise.Segment(table, name))

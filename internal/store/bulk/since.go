@@ -23,8 +23,8 @@ type since struct {
 	changedNames map[string]premise.ChangedNames
 	fates        map[history.Ref]fate
 	dropped      map[string]uint64 // Tables, with the last version that dropped each.
-	// rebuiltAway is by table; see [premise.RebuiltAway].
-	rebuiltAway map[string][]placement.Segment
+	// These are by table; see [premise.RebuiltAway] and [premise.RebuiltInto].
+	rebuiltAway, rebuiltInto map[string][]placement.Segment
 	// lostUntil has, for each table, the latest end of any of the base's segments that has gone or changed.
 	lostUntil map[string]int64
 	// boundaries has, in order, each version that made a table or changed its settings.
@@ -69,6 +69,7 @@ func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[str
 	s := &since{bases: map[string]uint64{}, onlyAdded: map[string]bool{}, fates: map[history.Ref]fate{}, dropped: map[string]uint64{}, lostUntil: map[string]int64{}}
 	s.boundaries = map[string][]boundaryBefore{}
 	s.rebuiltAway = map[string][]placement.Segment{}
+	s.rebuiltInto = map[string][]placement.Segment{}
 	s.changedNames = map[string]premise.ChangedNames{}
 	oldest, first := head.Version()-uint64(len(entries)), head.Version()
 	for table, base := range bases {
@@ -132,6 +133,11 @@ func (s *since) read(step history.Step) {
 	for table, segment := range premise.RebuiltAway(step) {
 		if follows(table) {
 			s.rebuiltAway[table] = append(s.rebuiltAway[table], *segment)
+		}
+	}
+	for table, segment := range premise.RebuiltInto(step) {
+		if follows(table) {
+			s.rebuiltInto[table] = append(s.rebuiltInto[table], *segment)
 		}
 	}
 	// The log has effects and not ops, so all that a version gives may have the rows of all that it takes.

@@ -111,7 +111,8 @@ func (d *Draft) claimNewData() {
 	}
 }
 
-// claimTaken is for an import, which may take rows because a segment that it leaves alone has them too.
+// claimTaken is for an import, which may take rows because a segment that it leaves alone has them too,
+// or add a file that a rebuild has read.
 func (d *Draft) claimTaken(t *table) {
 	claim := premise.Claim{Need: premise.NotRebuilt, Table: t.name, Start: placement.NoEnd, End: placement.NoStart, Since: *d.change.IfVersion}
 	if t.switches {
@@ -120,6 +121,9 @@ func (d *Draft) claimTaken(t *table) {
 	for _, s := range t.slots {
 		if s.existed && (!s.exists || !s.sameContent()) {
 			claim.Start, claim.End = min(claim.Start, s.before.Start), max(claim.End, s.before.End)
+		}
+		if s.bringsSealed() && !s.existed && d.change.Stage == nil { // A stage is judged at its switch.
+			claim.Start, claim.End = min(claim.Start, s.now.Start), max(claim.End, s.now.End)
 		}
 	}
 	if claim.Start < claim.End {

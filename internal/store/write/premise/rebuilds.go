@@ -63,6 +63,33 @@ func RebuiltAway(step history.Step) iter.Seq2[string, *placement.Segment] {
 	}
 }
 
+// RebuiltInto yields, with their tables, the sealed segments that a version gave in place of all that their time had.
+// A guarded rebuild does that, and so does a prune that takes data.
+func RebuiltInto(step history.Step) iter.Seq2[string, *placement.Segment] {
+	return func(yield func(string, *placement.Segment) bool) {
+		if !isRebuild(step.Delta) && !prunesData(step) {
+			return
+		}
+		for edit := range Edits(step) {
+			if edit.After != nil && !edit.After.Growing && !edit.SameData() && !yield(edit.Table, edit.After) {
+				return
+			}
+		}
+	}
+}
+
+func prunesData(step history.Step) bool {
+	if !Job(step.Token).prunes() {
+		return false
+	}
+	for edit := range Edits(step) {
+		if edit.Before != nil && !edit.SameData() {
+			return true
+		}
+	}
+	return false
+}
+
 // rebuilds reports whether a delta has a guarded rebuild of any of a claim's range.
 func rebuilds(d *placement.Delta, c *Claim) bool {
 	key := factRebuilt(c.Table)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 )
 
@@ -32,5 +33,24 @@ func TestARevertDoublesNoReloadOfWhatASegmentLostUnderItsOwnName(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestAnOldExportDoublesNoSplitThatKeptItsName(t *testing.T) {
+	for name, c := range map[string]struct {
+		was, is int
+		split   bool
+	}{"fewer rows": {30, 10, true}, "no count": {0, 10, true}, "a refresh": {30, 31, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t, change(with(`"op":"add"`, piece("part-0", c.was, 200))))
+			exported := s.fill(with(`"base":BASE`, piece("part-0", c.was, 200)), "a")
+			if err := change(with(`"op":"put"`, piece("part-0", c.is, 200)), addFile("part-1", 20))(s, "a"); err != nil {
+				t.Fatal(err)
+			}
+			s.base = s.History.Extent().Head
+			if err := importOf(client.ImportOptions{}, exported)(s, "a"); (err != nil) != c.split || err != nil && !refusal.Is(err, refusal.NeedsForce) {
+				t.Errorf("%s: it got %v", name, err)
+			}
+		})
 	}
 }

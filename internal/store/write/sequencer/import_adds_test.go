@@ -1,0 +1,51 @@
+package sequencer_test
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+// addsBeside reports whether an import of a line passes, though a rival has rebuilt day 1 since its base.
+func addsBeside(t *testing.T, run race, rival write, line string) (added bool) {
+	synctest.Test(t, func(t *testing.T) {
+		err, rivalErr := run(newStore(t, change(add("t", "am", 1))), importOf(client.ImportOptions{}, line), rival)
+		if added = err == nil; rivalErr != nil || !added && !strings.Contains(err.Error(), "Make the file again") {
+			t.Fatalf("the import got %v, and its rival %v", err, rivalErr)
+		}
+	})
+	return added
+}
+
+func TestAnImportAddsNoFileThatARebuildMayHaveRead(t *testing.T) {
+	rebuilding := change(rebuild("day", `"am"`))
+	for name, c := range map[string]struct {
+		run   race
+		rival write
+	}{
+		"before it starts": {beforeItStarts, rebuilding},
+		"while it loads":   {whileItLoads, rebuilding},
+		"on its way":       {onItsWay, rebuilding},
+		"by a prune":       {beforeItStarts, importOf(prune, line("t", "day", 1))},
+	} {
+		for day, passes := range map[int]bool{1: false, 2: true} {
+			for _, file := range []string{line("t", "pm", day), large(line("t", "pm", day))} {
+				if addsBeside(t, c.run, c.rival, file) != passes {
+					t.Errorf("%s, day %d, %d bytes: passed is %t", name, day, len(file), !passes)
+				}
+			}
+		}
+	}
+	if addsBeside(t, beforeItStarts, inTurn(rebuilding, trim), line("t", "pm", 1)) {
+		t.Error("it passed once the rebuild had left the log")
+	}
+}
+
+func TestAnImportAddsNoFileThatAnUnseenPruneHasRead(t *testing.T) {
+	pruning := importOf(prune, line("t", "day", 1))
+	testkit.KnownBug(t, "an import adds a file beside a prune's rebuild that commits during its last change, or has left the log",
+		addsBeside(t, onItsWay, pruning, line("t", "pm", 1)) && addsBeside(t, beforeItStarts, inTurn(pruning, trim), line("t", "pm", 1)))
+}
