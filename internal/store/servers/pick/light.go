@@ -20,12 +20,12 @@ const (
 	heavyOver = 1.1
 )
 
-// candidate is a running server that the table's queries may be sent to.
+// candidate is a server that the table's queries may be sent to.
 type candidate struct {
 	id         placement.ServerID
 	zone, tier string
-	up         bool
-	unheard    bool
+	up         bool // As an operator has declared it.
+	away       bool // Stopped or unheard.
 	preferred  bool
 	hasTable   bool
 	failing    bool
@@ -40,15 +40,14 @@ func (p *Picker) enlist() {
 	required := plan.RequirementOf(p.Settings)
 	tier, _, _ := strings.Cut(p.Settings[plan.SettingPreferTier], ",")
 	preferred := plan.Requirement{Zone: p.Settings[plan.SettingPreferZone], Tiers: tier}
+	p.eachZone = required.Zone == plan.LocalZone
 	for _, s := range p.Servers {
-		// Nothing would load a replica on an external server, or for now on an unheard one.
-		// But that may be all that a zone has, and its routers still run.
-		if s.External || s.Unheard() && required.Zone != plan.LocalZone || s.State() == placement.Down || !required.AllowsSome(s.Attrs) {
+		// Nothing would load a replica on an external server, and one that is declared down is not expected back.
+		if s.External || s.Declared == placement.Down || !required.AllowsSome(s.Attrs) {
 			continue
 		}
-		c := &candidate{id: s.ID, zone: s.Attrs["zone"], tier: s.Attrs["tier"], up: s.State() == placement.Up}
-		c.unheard = s.Unheard()
-		c.preferred = !c.unheard && preferred != plan.Requirement{} && preferred.AllowsSome(s.Attrs)
+		c := &candidate{id: s.ID, zone: s.Attrs["zone"], tier: s.Attrs["tier"], up: s.Declared == placement.Up, away: !s.Heard()}
+		c.preferred = preferred != plan.Requirement{} && preferred.AllowsSome(s.Attrs)
 		if label := s.Attrs["capacity"]; label != "" {
 			bytes, _ := humanize.ParseBytes(label) // With an error it is zero, as with no label.
 			c.capacity = float64(bytes)
@@ -66,7 +65,7 @@ func (p *Picker) enlist() {
 
 func (p *Picker) takes(id placement.ServerID) bool {
 	c := p.byID[id]
-	return c != nil && c.up && !c.unheard
+	return c != nil && c.up && !c.away
 }
 
 // survey keeps to the tiers that the table is in, since tiers keep tenants apart.
@@ -97,15 +96,17 @@ func (p *Picker) survey() {
 	}
 }
 
-// lightest returns a server to go beside those chosen. A shard's first segment
+// lightest returns an eligible server to go beside those chosen. A shard's first segment
 // goes where the table is not, and any other where it is, so that queries reach no more servers.
-func (p *Picker) lightest(chosen []placement.ServerID, newShard bool) (_ placement.ServerID, found bool) {
+func (p *Picker) lightest(chosen []placement.ServerID, newShard bool, eligible func(*candidate) bool) (_ placement.ServerID, found bool) {
 	if !p.surveyed {
 		p.survey()
 	}
 	var replicas, capacity float64
 	for _, c := range p.open {
-		replicas, capacity = replicas+float64(c.replicas), capacity+c.capacity
+		if eligible(c) {
+			replicas, capacity = replicas+float64(c.replicas), capacity+c.capacity
+		}
 	}
 	beside := make([]*candidate, len(chosen))
 	for i, id := range chosen {
@@ -113,20 +114,17 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool) (_ placeme
 	}
 	wantsPreferred := !slices.ContainsFunc(beside, func(c *candidate) bool { return c.preferred })
 	var best []*candidate
-	var bestRank [7]int
+	var bestRank [6]int
 	for _, c := range p.open {
-		if slices.Contains(beside, c) {
+		if !eligible(c) || slices.Contains(beside, c) {
 			continue
 		}
 		inZone := 0
 		for _, other := range beside {
 			inZone += oneIf(other.zone == c.zone)
 		}
-		if c.unheard && (inZone > 0 || len(beside) == 0) {
-			continue // It only keeps its zone's place, beside a replica that can be confirmed.
-		}
 		heavy := float64(c.replicas) > heavyOver*replicas*c.capacity/capacity+1
-		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.unheard), oneIf(c.overdue), oneIf(heavy), oneIf(c.hasTable == newShard)}
+		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue), oneIf(heavy), oneIf(c.hasTable == newShard)}
 		switch order := slices.Compare(rank[:], bestRank[:]); {
 		case len(best) == 0 || order < 0:
 			best, bestRank = append(best[:0], c), rank

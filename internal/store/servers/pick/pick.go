@@ -2,6 +2,7 @@
 //
 //	what it replaces, or the segment before it ─▶ inherit   in a replica group, or with extra copies
 //	the table's tiers ──────────────────────────▶ top up    to the table's replicas
+//	the servers that are away ──────────────────▶ keep      the places that no other can take
 //
 // It reads a few of the table's segments, whatever their number. So a choice is good and
 // not the best, and the balancer mends the rest.
@@ -52,15 +53,17 @@ type Table struct {
 // Picker chooses for the new segments that one change gives one table.
 type Picker struct {
 	Table
-	targets plan.Targets
-	strict  bool
-	random  *rand.Rand
-	byID    map[placement.ServerID]*candidate
-	// open has the servers that can take a replica.
+	targets  plan.Targets
+	strict   bool
+	eachZone bool // The table requires the local zone.
+	random   *rand.Rand
+	byID     map[placement.ServerID]*candidate
+	// open has the servers that can take a replica, now or once they are back.
 	open     []*candidate
 	surveyed bool
 	shards   map[int32][]placement.ServerID // As this change has placed them.
 	heirs    map[int32]int                  // By partition.
+	owners   map[int32][]placement.ServerID // See ownsPartition.
 
 	// Blind says that a choice holds only while no segment of the table changes.
 	Blind bool
@@ -75,17 +78,18 @@ func New(t Table) *Picker {
 	p := &Picker{
 		Table: t, targets: targets, strict: copies.NeedsWholePartitions(t.Settings), random: rand.New(rand.NewPCG(t.Seed, 0)),
 		byID: map[placement.ServerID]*candidate{}, shards: map[int32][]placement.ServerID{}, heirs: map[int32]int{},
+		owners: map[int32][]placement.ServerID{},
 	}
 	p.enlist()
 	return p
 }
 
 // For returns, ascending, the servers for s: fewer than the table asks for if no
-// more are usable. It follows replaced, if that is not nil. Any that it must choose
+// more qualify, and none unless one of them runs. It follows replaced, if that is not nil. Any that it must choose
 // come first from earlier, so that a change that is worked out again loads nothing twice.
 func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
 	if p.targets.Everywhere {
-		return p.allOpen()
+		return p.allOpen(s, replaced)
 	}
 	shard := p.shard(s)
 	ids := p.inherit(s, replaced, shard)
@@ -98,27 +102,42 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 		}
 	}
 	for len(ids) < p.targets.Replicas {
-		id, found := p.lightest(ids, fresh)
+		id, found := p.lightest(ids, fresh, func(c *candidate) bool { return !c.away })
 		if !found {
 			break
 		}
 		ids = append(ids, id)
 	}
+	if len(ids) == 0 {
+		return nil
+	}
+	ids = p.keepPlaces(ids, s, replaced, earlier)
+	if shard != copies.NoShard {
+		p.shards[shard] = slices.Clone(ids)
+	}
 	for _, id := range ids {
 		p.byID[id].replicas++
 		p.byID[id].hasTable = true
-	}
-	if shard != copies.NoShard {
-		p.shards[shard] = slices.Clone(ids[:min(len(ids), p.targets.Replicas)])
 	}
 	slices.Sort(ids)
 	return ids
 }
 
-func (p *Picker) allOpen() (ids []placement.ServerID) {
-	for _, c := range p.open[:min(len(p.open), p.targets.Replicas)] {
-		ids = append(ids, c.id)
+func (p *Picker) allOpen(s, replaced *placement.Segment) (ids []placement.ServerID) {
+	for _, c := range p.open {
+		if !c.away {
+			ids = append(ids, c.id)
+		}
 	}
+	if len(ids) == 0 {
+		return nil
+	}
+	for _, c := range p.open {
+		if c.away && (mayAwait(s, replaced, c.id) || p.opensZone(ids, c)) {
+			ids = append(ids, c.id)
+		}
+	}
+	ids = ids[:min(len(ids), p.targets.Replicas)]
 	slices.Sort(ids)
 	return ids
 }
@@ -138,7 +157,7 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 	}
 	if p.strict && s.Partition != placement.NoPartition {
 		// A server that lacked s would no longer have all of the partition, so even one that drains gets it.
-		ids = slices.DeleteFunc(p.Segments.Holders(s.Partition, nil), func(id placement.ServerID) bool { return p.byID[id] == nil })
+		ids = slices.DeleteFunc(p.Segments.Holders(s.Partition, nil), func(id placement.ServerID) bool { return p.byID[id] == nil || p.byID[id].away })
 	}
 	model := replaced
 	// A growing segment is no guide to a commit: it has no extra copies, and may be offline for its lag.

@@ -1,0 +1,88 @@
+package pick
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// A server that is stopped or unheard is away. It can confirm nothing, so it never takes a running
+// server's place. But it is listed as well wherever no pick makes up for it. It then loads the
+// segment on its return, before it is ready, and so before a rolling restart stops the next server.
+
+// keepPlaces adds to ids, the running servers that are picked for s, those that they do not make up for.
+func (p *Picker) keepPlaces(ids []placement.ServerID, s, replaced *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
+	shard := p.shard(s)
+	var newest *placement.Segment
+	if shard != copies.NoShard {
+		newest = p.ofShard(s.Partition, shard)
+	}
+	topsUp := func(c *candidate) bool { return c.away && len(ids) < p.targets.Replicas && mayAwait(s, replaced, c.id) }
+	if newest != nil {
+		// A shard's servers are known by what they list, since one that is back may have yet to load what it missed.
+		for _, id := range copies.Of(newest).Loaded() {
+			c := p.byID[id]
+			if c == nil || slices.Contains(ids, id) {
+				continue
+			}
+			if p.ownsPartition(id, s.Partition) || c.up && (topsUp(c) || p.opensZone(ids, c)) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	// A running server's zone may be left out too, if s has inherited from a segment that it has yet to load.
+	wanted := func(c *candidate) bool {
+		return topsUp(c) || newest == nil && (c.away || !c.failing) && p.opensZone(ids, c)
+	}
+	for _, id := range slices.Concat(p.shards[shard], earlier) {
+		if c := p.byID[id]; c != nil && c.up && wanted(c) && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	for slices.ContainsFunc(p.open, wanted) {
+		id, found := p.lightest(ids, false, wanted)
+		if !found {
+			break
+		}
+		ids = append(ids, id)
+	}
+	return ids[:min(len(ids), placement.MaxReplicas)]
+}
+
+// mayAwait reports whether s may be listed on a server that is away, only to make up its number. While a growing
+// replica's server is away, a commit must read up to the present. A new stream may be far behind that.
+func mayAwait(s, replaced *placement.Segment, id placement.ServerID) bool {
+	return !s.Growing || replaced != nil && copies.Of(replaced).Lists(id)
+}
+
+// ownsPartition tells a strict partition's own server from one that only stood in for it, or that is giving it up.
+// Neither of those lists its oldest segment, which the balancer takes first.
+func (p *Picker) ownsPartition(id placement.ServerID, partition int32) bool {
+	if !p.strict || partition == placement.NoPartition {
+		return false
+	}
+	owners, known := p.owners[partition]
+	if !known {
+		for s := range p.Segments.Select(placement.Filter{Partitions: []int32{partition}}) {
+			if s.Partition == partition {
+				owners = copies.Of(&s).Loaded()
+				break
+			}
+		}
+		p.owners[partition] = owners
+	}
+	return slices.Contains(owners, id)
+}
+
+// opensZone reports whether c's routers may ask none of ids, though the table has a replica to spare for their zone.
+func (p *Picker) opensZone(ids []placement.ServerID, c *candidate) bool {
+	if !p.eachZone {
+		return false
+	}
+	zones := map[string]bool{}
+	for _, id := range ids {
+		zones[p.byID[id].zone] = true
+	}
+	return !zones[c.zone] && len(zones) < p.targets.Replicas
+}
