@@ -87,4 +87,4 @@ A model that had not written the design tested it, and found no loss. TLS, an el
 | An unheard server's last report counted against it, but not for it. A replica two minutes behind came online beside it. | Fixed: that report counts toward the furthest, and its replica can be the last resort. |
 | A server that was wiped while it reached every member but the leader stayed up, and its replicas counted as available. Routers ask whether it is ready, and members did not. | Fixed: a beat says if its process has never been compared. Servers of the last release do not say so. |
 | A new sequencer has no last report, so a laggard takes the unheard replica's place. | Fixed, with no word from witnesses. Its last report was no later than the election, so a laggard comes online once it has read up to that time, or the server is down. On a stream that is far behind the clock, a replica that has overtaken the unheard one waits too. |
-| Picks leave out a required zone whose servers are all unheard. | Fixed: one of them is listed, offline. That zone's routers miss the segment until the server is heard again, since no order reaches it. |
+| Picks leave out a required zone whose servers are all unheard. | Fixed: one of them is listed, offline. That zone's routers miss the segment until the server is heard again, since no order reaches it. That stays open: it takes orders passed on by routers, or no new segments for any zone while one is cut off. Neither was built. |

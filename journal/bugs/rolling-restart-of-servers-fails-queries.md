@@ -11,7 +11,7 @@ until the first had loaded the segment. Under `strict_groups` it showed as `spli
 It sends their count, and again as that falls. `/readyz` fails until the count is 0, and `/v1/status` gives it as `catching_up`. The same holds when an engine returns behind its sidecar, and after [any loss of replicas](sidecar-stays-ready-after-a-quick-restart.md).
 The server's own queue of loads would not do: only the store knows whether a replica lags, or is listed online yet.
 
-A load that has failed is not counted, nor is a later order. The server stops waiting after a minute in which the count has not fallen, which covers a hung load, a stalled stream and a store that is down.
+A later order is not counted. Nor, [at first](server-is-ready-after-a-failed-load.md), was a load that had failed. The server stops waiting after a minute in which the count has not fallen, which covers a hung load, a stalled stream and a store that is down.
 
 **Tests.** `TestRollingRestartOfServersBesideAWriterFailsNoQuery`, the three `TestServerCatchesUp…` and `TestNothingKeepsAServerCatchingUpForGood`.
 

@@ -33,13 +33,14 @@ func (ses *session) reviewAwaited() {
 	}
 }
 
-// settled reports whether a replica is online, will be as its change commits, is no longer wanted, or has failed to load.
+// settled reports whether a replica is online, will be as its change commits, or is no longer wanted.
+// A load that has failed is tried again, or its segment may be put anew. The server limits its own wait for that.
 func (ses *session) settled(id placement.SegmentID) bool {
 	if ses.repairs[id] != nil {
-		return ses.problems[id] != ""
+		return false
 	}
 	p := ses.server.pins[id]
-	return p == nil || p.confirmed || p.Problem != ""
+	return p == nil || p.confirmed
 }
 
 func (ses *session) tellAwaited(named []placement.SegmentID) {

@@ -77,11 +77,24 @@ func TestServerCatchesUpUntilItsGrowingReplicaHas(t *testing.T) {
 	})
 }
 
+func TestServerCatchesUpThroughALoadThatFailsAtFirst(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.servers[1].broken.Store(true)
+		s := g.miss("a", 0)
+		time.Sleep(5 * time.Second)
+		s.wantCatchingUp("while its load fails", true)
+		s.broken.Store(false)
+		time.Sleep(20 * time.Second)
+		g.wantPlaced("a", "[0 1] []")
+		s.wantCatchingUp("once online", false)
+	})
+}
+
 func TestNothingKeepsAServerCatchingUpForGood(t *testing.T) {
 	run(t, 2, func(_ *testing.T, g *rig) {
 		g.servers[1].broken.Store(true)
 		s := g.miss("fails", 0)
-		time.Sleep(time.Second)
+		time.Sleep(time.Minute + time.Second)
 		s.wantCatchingUp("with a load that fails", false)
 
 		s.broken.Store(false)
