@@ -131,6 +131,15 @@ func TestNoZoneLosesTheReplicaThatItsRoutersNeed(t *testing.T) {
 	w.want("+0 -0 [10 10 10]")
 }
 
+func TestNoZoneIsLeftWithOnlyItsDrainingServer(t *testing.T) {
+	w := newWorld(t, "a", "b", "b")
+	w.fill("t", 10, on(0, 1, 2))
+	w.set("t", "replicas=1 require_zone=local")
+	w.edit(func(s *placement.Server) { s.Declared = placement.Draining }, 2)
+	w.says(w.settle(), "")
+	w.want("+0 -10 [10 10 0]")
+}
+
 func TestALostServersReplicasAreReplacedAndItsZoneKeepsOne(t *testing.T) {
 	w := newWorld(t, "a", "b", "b")
 	w.fill("t", 10, on(0, 1))

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // This file puts a draft to the rule of package copies. It looks only at each
@@ -179,12 +180,15 @@ func (j judge) segmentLoss(loss copies.Loss, t *table, next *placement.Segment) 
 	case loss.Has(copies.Barred):
 		return fmt.Errorf("segment %q would lose its last usable replica in a zone or tier that table %q requires", next.Name, t.name)
 	case loss.Has(copies.OnlyDraining):
-		return errOnlyDraining(next.Name)
+		return errOnlyDraining(t, next.Name)
 	}
 	return nil
 }
 
-func errOnlyDraining(name string) error {
+func errOnlyDraining(t *table, name string) error {
+	if plan.RequirementOf(t.settings) != (plan.Requirement{}) {
+		return fmt.Errorf("in a zone or tier that table %q requires, segment %q would be confirmed only on servers that are draining", t.name, name)
+	}
 	return fmt.Errorf("segment %q would be confirmed only on servers that are draining", name)
 }
 
@@ -202,17 +206,15 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 	})
 }
 
-// checkStoppedPartitions keeps a move from splitting what a required zone or tier will read once its servers are back.
-// Like a successor, a new segment owes nothing to a zone that is down.
+// checkStoppedPartitions keeps a move from splitting what a required zone or tier will read once its servers are back,
+// or what any router will once the draining ones have gone. Like a successor, a new segment owes nothing to a zone that is down.
 func (j judge) checkStoppedPartitions(t *table) (op int, _ error) {
 	moves := func(s *slot) bool { return s.exists && s.givesUp() && s.sameContent() }
-	loaded := func(s *slot) []placement.ServerID {
-		next := j.outcome(s)
-		listed := slices.Sorted(slices.Values(slices.Concat(next.Online, next.Offline)))
-		return slices.DeleteFunc(listed, func(id placement.ServerID) bool { return slices.Contains(next.Disabled, id) })
-	}
+	loaded := func(s *slot) []placement.ServerID { return copies.Of(new(j.outcome(s))).Loaded() }
+	before, after := j.before.Restarted(), j.after.Restarted()
 	return j.findSplit(t, moves, loaded, func(e copies.Edit) bool {
-		return j.before.Restarted().SplitsAllowed(j.after.Restarted(), t.settings, e)
+		return before.SplitsAllowed(after, t.settings, e) ||
+			before.Staying().SplitsAllowed(after.Staying(), t.settings, e) || j.before.Staying().Splits(j.after.Staying(), e)
 	})
 }
 

@@ -44,14 +44,21 @@ func (d *Draft) barrable() (names []string) {
 	return names
 }
 
-// checkBarred refuses to leave segments with no replica that routers may ask.
+// moment is a time at which a change may not bar replicas.
+type moment struct {
+	before, after copies.Fleet
+	// online returns the replicas that are online then.
+	online func(copies.Replicas) []placement.ServerID
+}
+
+// checkBarred refuses to leave segments with no replica that routers may ask: now, or once every server runs and has loaded.
 func (j judge) checkBarred(name string) error {
 	t := j.byName[name]
 	if t == nil {
 		base := j.head.Table(name)
-		t = &table{base: base, settings: base.Settings()}
+		t = &table{name: name, base: base, settings: base.Settings()}
 	}
-	// Whether a server is down is not this check's concern.
+	// That the change declares a server down is not this check's concern.
 	relabelled := copies.Fleet{Server: func(id placement.ServerID) placement.Server {
 		server, _ := j.head.Server(id)
 		if server.Name == "" {
@@ -61,52 +68,74 @@ func (j judge) checkBarred(name string) error {
 		return server
 	}}
 	fleet := copies.FleetOf(j.head)
-	was, is := fleet.Askable(t.base.Settings(), j.head.NextServerID()), relabelled.Askable(t.settings, j.nextServer)
-	if err := j.checkStranded(name, t, was, is, "a zone or tier that it requires"); err != nil || plan.RequirementOf(t.settings).Zone != plan.LocalZone {
+	now := moment{fleet, relabelled, func(r copies.Replicas) []placement.ServerID { return r.Online }}
+	if err := j.checkBarredAt(now, t); err != nil {
+		return err
+	}
+	if err := j.checkBarredAt(moment{fleet.Restarted(), relabelled.Restarted(), copies.Replicas.Loaded}, t); err != nil {
+		return fmt.Errorf("once every server that is not declared down runs and has loaded, %w", err)
+	}
+	return nil
+}
+
+func (j judge) checkBarredAt(m moment, t *table) error {
+	was, is := m.before.Askable(t.base.Settings(), j.head.NextServerID()), m.after.Askable(t.settings, j.nextServer)
+	if err := j.checkStranded(m, t, was, is, "a zone or tier that it requires"); err != nil || plan.RequirementOf(t.settings).Zone != plan.LocalZone {
 		return err
 	}
 	// Each zone's routers are on their own.
-	for _, zone := range zonesOf(t.base, fleet, fleet.Askable(nil, j.head.NextServerID())) {
-		was, is := fleet.AskableFrom(zone, t.base.Settings(), j.head.NextServerID()), relabelled.AskableFrom(zone, t.settings, j.nextServer)
-		if err := j.checkStranded(name, t, was, is, fmt.Sprintf("zone %q, whose routers may ask no other", zone)); err != nil {
+	for _, zone := range j.zonesOf(m, t) {
+		was, is := m.before.AskableFrom(zone, t.base.Settings(), j.head.NextServerID()), m.after.AskableFrom(zone, t.settings, j.nextServer)
+		if err := j.checkStranded(m, t, was, is, fmt.Sprintf("zone %q, whose routers may ask no other", zone)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// zonesOf lists the zones that have a usable replica of a table. The store takes each to have a router.
-func zonesOf(t *placement.Table, fleet copies.Fleet, askable copies.Askable) []string {
-	holds := make([]bool, len(askable))
-	t.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
+// zonesOf lists the zones that have a usable replica of a table, before the change or after. The store takes each to have a router.
+func (j judge) zonesOf(m moment, t *table) []string {
+	holds := make([]bool, j.nextServer)
+	note := func(r copies.Replicas) {
+		for _, id := range m.online(r) {
+			holds[id] = true
+		}
+	}
+	t.base.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
 		for _, g := range b.Groups {
-			for _, id := range b.Online(g) {
-				holds[id] = askable[id]
-			}
+			note(copies.OfGroup(b, g))
 		}
 		return true
 	})
-	zones := map[string]bool{}
-	for id, held := range holds {
-		if zone := fleet.Server(placement.ServerID(id)).Attrs["zone"]; held && zone != "" {
-			zones[zone] = true
+	for _, s := range t.slots {
+		if s.exists {
+			note(copies.Of(new(j.outcome(s))))
 		}
 	}
+	zones := map[string]bool{}
+	for id, held := range holds {
+		for _, fleet := range [...]copies.Fleet{m.before, m.after} {
+			if server := fleet.Server(placement.ServerID(id)); held && server.State() != placement.Down {
+				zones[server.Attrs["zone"]] = true
+			}
+		}
+	}
+	delete(zones, "")
 	return slices.Sorted(maps.Keys(zones))
 }
 
 // checkStranded refuses to leave segments, which have a replica among the servers in was, none among those in is.
-func (j judge) checkStranded(name string, t *table, was, is copies.Askable, where string) error {
+func (j judge) checkStranded(m moment, t *table, was, is copies.Askable, where string) error {
 	stranded, example := 0, ""
 	t.base.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
 		for _, g := range b.Groups {
-			if was.Count(b.Online(g)) == 0 || is.Count(b.Online(g)) > 0 {
+			if online := m.online(copies.OfGroup(b, g)); was.Count(online) == 0 || is.Count(online) > 0 {
 				continue
 			}
 			for i := int(g.From); i < int(g.To); i++ {
 				if len(t.slots) > 0 || example == "" {
 					segment := b.Name(i)
-					if s := t.slots[segment]; s != nil && (!s.exists || is.Count(j.outcome(s).Online) > 0) {
+					if s := t.slots[segment]; s != nil && (!s.exists || is.Count(m.online(copies.Of(new(j.outcome(s))))) > 0) {
 						continue
 					}
 					example = cmp.Or(example, segment)
@@ -118,7 +147,7 @@ func (j judge) checkStranded(name string, t *table, was, is copies.Askable, wher
 	})
 	if stranded > 0 {
 		return fmt.Errorf("%d segments of table %q, such as %q, would have no usable replica in %s, so their queries would be refused; "+
-			"give them one there first, or let `tidemark balance` do that afterwards", stranded, name, example, where)
+			"give them one there first, or let `tidemark balance` do that afterwards", stranded, t.name, example, where)
 	}
 	return nil
 }

@@ -14,16 +14,16 @@ import (
 // are confirmed. This file refuses what waiting cannot mend: a successor that cannot be read, or that nobody will ever confirm.
 
 // successorLoss says why a segment cannot succeed those that lose this much by it.
-func successorLoss(loss copies.Loss, table, name string) error {
+func successorLoss(loss copies.Loss, t *table, name string) error {
 	switch {
 	case loss.Has(copies.Unconfirmed | copies.OnlyWord):
 		return fmt.Errorf("segment %q would replace confirmed copies, and no server has confirmed it", name)
 	case loss.Has(copies.Unusable):
 		return fmt.Errorf("segment %q would replace data that can be queried, and has no usable replica", name)
 	case loss.Has(copies.Barred):
-		return fmt.Errorf("segment %q would have no usable replica in a zone or tier that table %q requires", name, table)
+		return fmt.Errorf("segment %q would have no usable replica in a zone or tier that table %q requires", name, t.name)
 	case loss.Has(copies.OnlyDraining):
-		return errOnlyDraining(name)
+		return errOnlyDraining(t, name)
 	}
 	return nil
 }
@@ -58,7 +58,7 @@ func (j judge) checkReplaces() (op int, _ error) {
 			if j.after.Bars(j.after, t.settings, s.now.Online, is.Online) {
 				loss |= copies.Barred
 			}
-			if err := successorLoss(loss, t.name, line.Name); err != nil {
+			if err := successorLoss(loss, t, line.Name); err != nil {
 				return i, err
 			}
 		}
@@ -162,7 +162,7 @@ func (j judge) arrivalLoss(loss copies.Loss, t *table, s *placement.Segment) err
 	if len(s.Online) == 0 && j.hasLedger {
 		loss &= copies.OnlyWord
 	}
-	return successorLoss(loss, t.name, s.Name)
+	return successorLoss(loss, t, s.Name)
 }
 
 // checkGeneration judges what a switch brings. In one that is whole, each segment succeeds all

@@ -26,7 +26,7 @@ const (
 	Unusable
 	// Barred: some routers would have no usable replica in the zone or tier that the table requires.
 	Barred
-	// OnlyDraining: every confirmed copy would be on a server that may be taken away.
+	// OnlyDraining: every confirmed copy, or every one that some routers may ask, would be on a server that may be taken away.
 	OnlyDraining
 	// Unconfirmed: a server was given the data, and no running server would have reported it.
 	Unconfirmed
@@ -47,24 +47,24 @@ func (t Trade) Loss(was, is Replicas) Loss { return t.Stake(was).Loss(is) }
 
 // Stake is some replicas that are given up, weighed once for any number of stand-ins.
 type Stake struct {
-	after  Fleet
-	was    Replicas
-	had    safety
-	served []Audience
-	// expecting also has the audiences whose servers are down for now, or have yet to load.
-	expecting []Audience
+	after Fleet
+	was   Replicas
+	had   safety
+	// all are those that read the replicas, and staying those that would without the draining servers.
+	all, staying readers
 }
 
 // Stake weighs the replicas that are given up.
 func (t Trade) Stake(was Replicas) Stake {
-	return Stake{t.After, was, t.Before.safety(was), t.Before.served(t.Settings, was.Online), t.Before.expecting(t.Settings, was)}
+	return Stake{t.After, was, t.Before.safety(was), t.Before.readers(t.Settings, was), t.Before.Staying().readers(t.Settings, was)}
 }
 
 // Succeeding weighs replicas for a successor, which owes nothing to a zone that is down.
 // A stream must be able to commit then, on servers that the store picks.
 func (t Trade) Succeeding(was Replicas) Stake {
 	s := t.Stake(was)
-	s.expecting = nil
+	s.all.expecting = nil
+	s.staying.expecting = nil
 	return s
 }
 
@@ -88,8 +88,11 @@ func (s Stake) Loss(is Replicas) (loss Loss) {
 	if had.usable && !has.usable {
 		loss |= Unusable
 	}
-	if s.after.failsSome(s.served, is.Online) || s.after.desertsSome(s.expecting, is) {
+	if s.after.fails(s.all, is) {
 		loss |= Barred
+	}
+	if s.after.Staying().fails(s.staying, is) {
+		loss |= OnlyDraining
 	}
 	newcomer := func(id placement.ServerID) bool { return !s.was.Lists(id) }
 	if has.best == confirmed && (has.staying < had.staying || has.staying == none && !has.claimed && slices.ContainsFunc(is.Online, newcomer)) {

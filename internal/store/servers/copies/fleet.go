@@ -46,7 +46,17 @@ func (f Fleet) Crediting(ids ...placement.ServerID) Fleet {
 // draining, has been stopped for good.
 func (f Fleet) Drained(drained placement.ServerID) Fleet {
 	return Fleet{Server: func(id placement.ServerID) placement.Server {
-		if server := f.Server(id); id != drained && server.Declared != placement.Draining {
+		if id == drained {
+			return placement.Server{}
+		}
+		return f.Server(id)
+	}}.Staying()
+}
+
+// Staying returns the fleet without the servers that are draining.
+func (f Fleet) Staying() Fleet {
+	return Fleet{Server: func(id placement.ServerID) placement.Server {
+		if server := f.Server(id); server.Declared != placement.Draining {
 			return server
 		}
 		return placement.Server{}

@@ -24,6 +24,15 @@ func (r Replicas) Lists(id placement.ServerID) bool {
 	return slices.Contains(r.Online, id) || slices.Contains(r.Offline, id)
 }
 
+// Loaded returns, ascending, those that will be online once every server has loaded what it awaits.
+func (r Replicas) Loaded() []placement.ServerID {
+	if len(r.Offline) == len(r.Disabled) {
+		return r.Online
+	}
+	listed := slices.Sorted(slices.Values(slices.Concat(r.Online, r.Offline)))
+	return slices.DeleteFunc(listed, func(id placement.ServerID) bool { return slices.Contains(r.Disabled, id) })
+}
+
 // On returns the one server's part of them.
 func (r Replicas) On(id placement.ServerID) Replicas {
 	only := func(ids []placement.ServerID) []placement.ServerID {

@@ -53,10 +53,21 @@ func (f Fleet) Bars(after Fleet, settings placement.Attrs, was, is []placement.S
 	return after.failsSome(f.served(settings, was), is)
 }
 
-// Deserts reports whether some routers have a replica among was that they may ask, if only once its server
-// is back, and is would list none for them. A server that an operator has declared down is not expected back.
-func (f Fleet) Deserts(after Fleet, settings placement.Attrs, was, is Replicas) bool {
-	return after.desertsSome(f.expecting(settings, was), is)
+// readers are the audiences of some replicas.
+type readers struct {
+	served []Audience
+	// expecting also has those whose servers are down for now, or have yet to load.
+	// A server that an operator has declared down is not expected back.
+	expecting []Audience
+}
+
+func (f Fleet) readers(settings placement.Attrs, r Replicas) readers {
+	return readers{f.served(settings, r.Online), f.expecting(settings, r)}
+}
+
+// fails reports whether some readers would be worse off with these replicas.
+func (f Fleet) fails(some readers, r Replicas) bool {
+	return f.failsSome(some.served, r.Online) || f.desertsSome(some.expecting, r)
 }
 
 // expecting returns the audiences that can read from one of these replicas, or will when its server is back and has loaded it.
