@@ -1,11 +1,13 @@
 package bulk
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strconv"
 
 	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/placement"
@@ -23,7 +25,7 @@ func (u *undoer) undoHybrids() error {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if why := u.undoHybrid(name); why != "" {
+		if why := cmp.Or(u.undoHybrid(name), u.undoLiveAdds(name)); why != "" {
 			return refusal.New(refusal.NeedsForce, "hybrid table %q: %s; or set force if that is meant", name, why)
 		}
 	}
@@ -71,6 +73,46 @@ func (u *undoer) undoHybrid(name string) (why string) {
 	}
 	if _, undone := u.sizes[now[plan.SettingHistoryTable]]; undone {
 		u.restOn(name, map[string]string{plan.SettingBoundary: now[plan.SettingBoundary]})
+	}
+	return ""
+}
+
+// undoLiveAdds says why the revert needs force, if it drops live rows that no commit brought. The store would take a growing
+// segment that comes back for their successor, since it has no range. Only the run shows which segments took its place.
+func (u *undoer) undoLiveAdds(name string) (why string) {
+	then, now := u.run.settings(name), u.head.Table(name).Settings()
+	_, live, isHybrid := plan.HalvesOf(now)
+	if !isHybrid || hybrid.Joins(then, now) {
+		return ""
+	}
+	boundary := hybrid.Stated(then)
+	if u.later.Has(premise.Setting(name, plan.SettingBoundary)) {
+		boundary = hybrid.Stated(now)
+	}
+	var sealed hybrid.Spans
+	regrows, replaces := false, map[history.Ref]bool{}
+	for ref, was := range u.run.before.Segments {
+		if !u.run.tradeOf(ref).took {
+			continue
+		}
+		replaces[u.run.root(ref)] = true
+		if ref.Table == live && was.End == placement.NoEnd {
+			regrows = true
+		} else if ref.Table == live {
+			sealed = sealed.With(was)
+		}
+	}
+	if !regrows {
+		return ""
+	}
+	returning := sealed.Times()
+	for _, ref := range sortedRefs(u.run.before.Segments) {
+		if ref.Table != live || !u.run.tradeOf(ref).gave || replaces[u.run.root(ref)] || u.later.Has(premise.Segment(live, ref.Name)) {
+			continue
+		}
+		if s, listed := u.head.Table(live).Lookup(ref.Name); listed && s.End > boundary && !returning.Span(&s) {
+			return "segment " + strconv.Quote(s.Name) + " came with no commit that is undone, so nothing takes its place: revert the commits apart from its version"
+		}
 	}
 	return ""
 }

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 var nextStream = strings.Replace(stream, "stream", "next", 1)
@@ -41,9 +39,24 @@ func TestNoTimeIsHandedToALiveHalfThatHasDroppedIt(t *testing.T) {
 }
 
 func TestARevertOfACommitTakesNoOtherLiveSegmentWithIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		commit := change(drop("new", "stream"), add("new", "day-2", 2), nextStream)
-		s := newStore(t, change(add("old", "day-0", 0), stream, joinAt(1)), change(add("new", "day-1", 1)), commit)
-		testkit.KnownBug(t, "a revert that undoes a commit drops any live segment past the boundary with no force", revertLast(2)(s, "a") == nil)
-	})
+	byTime := change(add("old", "day-0", 0), stream, joinAt(1))
+	commit := change(drop("new", "stream"), add("new", "day-2", 2), nextStream)
+	for name, c := range map[string]struct {
+		earlier []write
+		refused bool
+	}{
+		"an add":                  {[]write{byTime, change(add("new", "day-1", 1)), commit}, true},
+		"one by segments":         {[]write{change(add("old", "day-0", 0), stream, join(bySegments)), change(add("new", "day-1", 1)), commit}, true},
+		"one behind the boundary": {[]write{byTime, change(add("new", "day-0", 0)), commit}, false},
+		"its compaction":          {[]write{byTime, commit, change(drop("new", "day-2"), add("new", "merged", 2))}, false},
+		"another commit":          {[]write{byTime, commit, change(drop("new", "next"), add("new", "day-3", 3))}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if err := revertLast(2)(newStore(t, c.earlier...), "a"); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "no commit") {
+					t.Errorf("got %v, want refused %v", err, c.refused)
+				}
+			})
+		})
+	}
 }
