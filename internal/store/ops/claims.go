@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // Premises judges one change against all that was committed after its writer read the store. What its
@@ -211,11 +212,33 @@ func (d *Draft) switchedIn(t *table) iter.Seq[placement.Segment] {
 func (c *Change) rebuilds(head *placement.Snapshot) iter.Seq2[int, premise.Claim] {
 	return func(yield func(int, premise.Claim) bool) {
 		for i, o := range c.ops {
-			if o, is := o.(*replaceOp); is && o.unchangedSince != nil && !yield(i, o.span(head.Table(o.table))) {
+			o, is := o.(*replaceOp)
+			if !is || o.unchangedSince == nil {
+				continue
+			}
+			claim := o.span(head.Table(o.table))
+			if !yield(i, claim) {
 				return
+			}
+			for _, live := range c.backfilledBeside(head, o.table) {
+				claim.Table, claim.Growing = live, nil
+				if !yield(i, claim) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// backfilledBeside returns the live halves of which the change says that they have no row of its new history.
+// Such history is built from other sources than segments, so it may have read a file that a live half has gained since.
+func (c *Change) backfilledBeside(head *placement.Snapshot, history string) (live []string) {
+	for _, name := range head.TablesSetTo(plan.SettingHistoryTable, history) {
+		if settings := head.Table(name).Settings(); plan.HandoverOf(settings) == plan.BySegments && c.declares(name) {
+			live = append(live, settings[plan.SettingLiveTable])
+		}
+	}
+	return live
 }
 
 // span runs from the earliest start to the latest end of the sealed segments that o drops or adds.

@@ -34,3 +34,28 @@ func TestAGuardedDropIsRefusedOnlyIfItsTimeWasCoveredSince(t *testing.T) {
 		})
 	}
 }
+
+func TestARebuildWithABackfillIsGuardedAgainstTheLiveHalfToo(t *testing.T) {
+	const backfill = `{"op":"backfill","table":"h"}`
+	joined := change(add("t", "day", 1), add("new", "part", 2), set("h", `"history_table":"t","live_table":"new",`+bySegments))
+	rebuilt, late := change(rebuild("again", `"day"`), backfill), guarded(add("new", "late", 1))
+	for name, c := range map[string]struct {
+		rival, last write
+		why         string
+	}{
+		"after a late file":           {late, rebuilt, `segment "late"`},
+		"before one":                  {rebuilt, late, "rebuilt that time"},
+		"after a file of another day": {change(add("new", "next", 3)), rebuilt, ""},
+		"a compaction":                {late, change(rebuild("again", `"day"`)), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStore(t, joined)
+				testkit.Check(c.rival(s, "a"))
+				if err := c.last(s, "a"); (err != nil) != (c.why != "") || err != nil && !strings.Contains(err.Error(), c.why) {
+					t.Errorf("got %v, want %q", err, c.why)
+				}
+			})
+		})
+	}
+}
