@@ -39,17 +39,36 @@ type Order struct {
 	Joined []Joined `json:"joined,omitempty"`
 }
 
-// unlikeMark begins a comment before the SQL, with the places of the share's unlike columns. Servers of 31564537 pass over
-// that, but would refuse a new field, and so every statement on a hybrid table during an upgrade.
+// unlikeMark begins a comment before the SQL, with the places of the unlike columns among [Order.columns]. Servers of 31564537
+// pass over that, but would refuse a new field, and so every statement on a stream during an upgrade.
 const unlikeMark = "-- unlike "
 
 type fields Order
 
+type column struct {
+	table *schema.Table
+	name  string
+}
+
+// columns returns the share's, and then each joined table's.
+func (o *Order) columns() (all []column) {
+	tables := []*schema.Table{&o.Share}
+	for i := range o.Joined {
+		tables = append(tables, &o.Joined[i].Schema)
+	}
+	for _, table := range tables {
+		for _, c := range table.Columns {
+			all = append(all, column{table, duck.Fold(c.Name)})
+		}
+	}
+	return all
+}
+
 // MarshalJSON writes what [Parse] reads.
 func (o Order) MarshalJSON() ([]byte, error) {
 	var places []int
-	for i, column := range o.Share.Columns {
-		if slices.Contains(o.Share.Unlike, duck.Fold(column.Name)) {
+	for i, c := range o.columns() {
+		if slices.Contains(c.table.Unlike, c.name) {
 			places = append(places, i)
 		}
 	}
@@ -72,11 +91,13 @@ func Parse(payload []byte) (o Order, _ error) {
 	if err := json.Unmarshal([]byte(list), &places); err != nil {
 		return o, err
 	}
+	columns := o.columns()
 	for _, i := range places {
-		if i >= uint(len(o.Share.Columns)) {
-			return o, fmt.Errorf("its table has no column %d", i)
+		if i >= uint(len(columns)) {
+			return o, fmt.Errorf("its tables have no column %d", i)
 		}
-		o.Share.Unlike = append(o.Share.Unlike, duck.Fold(o.Share.Columns[i].Name))
+		c := columns[i]
+		c.table.Unlike = append(c.table.Unlike, c.name)
 	}
 	o.SQL = sql
 	return o, nil

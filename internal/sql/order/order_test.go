@@ -2,6 +2,7 @@ package order
 
 import (
 	"encoding/json"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -28,5 +29,15 @@ func TestAnOrderWithAnUnlikeColumnThatItLacksIsRefused(t *testing.T) {
 		if _, err := Parse([]byte(`{"part":"-- unlike ` + places + `\nSELECT 1"}`)); err == nil {
 			t.Errorf("%s was accepted", places)
 		}
+	}
+}
+
+func TestAJoinedTableKeepsItsUnlikeColumns(t *testing.T) {
+	columns := []duck.Column{{Name: "a", Type: schema.Instant}, {Name: "b", Type: schema.Instant}}
+	sent := Order{Share: schema.Table{Columns: columns, Unlike: []string{"b"}}, Joined: []Joined{
+		{Schema: schema.Table{Columns: columns}}, {Schema: schema.Table{Columns: columns, Unlike: []string{"a"}}},
+	}}
+	if got, err := Parse(testkit.Must(json.Marshal(sent))); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

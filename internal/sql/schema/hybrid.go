@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/partition"
@@ -14,14 +15,14 @@ import (
 func In(snapshot *placement.Snapshot, t *placement.Table) (whole Table, _ error) {
 	history, live, hybrid := plan.HalvesOf(t.Settings())
 	if !hybrid {
-		return prunedAs(t)
+		return readAs(t)
 	}
 	for _, name := range []string{live, history} {
 		half := snapshot.Table(name)
 		if half == nil {
 			return whole, fmt.Errorf("its half %q does not exist, or is not followed", name)
 		}
-		described, err := prunedAs(half)
+		described, err := readAs(half)
 		switch {
 		case err != nil && half.Len() == 0:
 			continue
@@ -37,11 +38,18 @@ func In(snapshot *placement.Snapshot, t *placement.Table) (whole Table, _ error)
 	return whole, whole.Check()
 }
 
-// prunedAs leaves out a key that leads to no partition, since a router would refuse a query by it.
-func prunedAs(t *placement.Table) (Table, error) {
+// readAs describes a table that is not hybrid.
+func readAs(t *placement.Table) (Table, error) {
 	described, err := Of(t.Settings())
+	// A router would refuse a query by a key that leads to no partition.
 	if layout, bad := partition.ParseLayout(t.Settings()); bad != nil || !layout.Places() {
 		described.Key = ""
+	}
+	// Only a folder's table has its types from its files.
+	for _, column := range described.Columns {
+		if IsZoned(column.Type) && t.Settings()[SettingSource] == "" {
+			described.Unlike = append(described.Unlike, duck.Fold(column.Name))
+		}
 	}
 	return described, err
 }
@@ -58,6 +66,9 @@ func (t *Table) add(history *Table) error {
 		switch live, found := t.Column(column.Name); {
 		case !found:
 			t.Columns = append(t.Columns, column)
+			if name := duck.Fold(column.Name); slices.Contains(history.Unlike, name) {
+				t.Unlike = append(t.Unlike, name)
+			}
 		case live.Type == "VARCHAR" && (IsFloat(column.Type) || column.Type == "VARCHAR"), IsZoned(live.Type) && IsTemporal(column.Type):
 			t.Unlike = append(t.Unlike, duck.Fold(column.Name))
 		}

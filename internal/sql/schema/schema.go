@@ -24,8 +24,8 @@ type Table struct {
 	Unit Unit `json:"unit,omitempty"`
 	// Key, if set, names the column whose text the table's partition function takes.
 	Key string `json:"key,omitempty"`
-	// Unlike are the folded names of a hybrid table's columns that are text or have a zone in its live half, while a file of its
-	// history may have floats or no zone. A plain cast would give a row another value once the boundary had passed it.
+	// Unlike are the folded names of columns that are text or have a zone in a stream, while a file of the same rows may have floats
+	// or no zone. A plain cast would give a row another value once it was committed, or a hybrid table's boundary had passed it.
 	Unlike []string `json:"-"`
 }
 
@@ -38,6 +38,9 @@ func (t *Table) Column(name string) (duck.Column, bool) {
 	}
 	return t.Columns[i], true
 }
+
+// SettingSource names the folder that a table is made from, if there is one.
+const SettingSource = "x_sync_source"
 
 // A setting holds 1,024 bytes, and a table 64 settings.
 const pieceBytes, mostPieces = 1024, 48
