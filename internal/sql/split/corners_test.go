@@ -101,6 +101,9 @@ func TestSyntaxThatIsPrintedInAnotherFormIsAnswered(t *testing.T) {
 		"SELECT count(*) FROM events WHERE page LIKE '!/%' ESCAPE '!' AND page NOT ILIKE '/a!_' ESCAPE '!'",
 		"SELECT ok, tenant, count(*), grouping(tenant, ok) FROM events GROUP BY ROLLUP (tenant), ok",
 		"SELECT ok, tenant, page, count(*) FROM events GROUP BY ROLLUP (tenant), CUBE (page, 1)",
+		"SELECT * REPLACE (ms + 1 AS ms, -id AS ID, NOT ok AS ok) FROM events",
+		"SELECT * RENAME (ms AS id, e.id AS ms, ok AS fine) FROM events e",
+		"SELECT * EXCLUDE (ok, page, tags, e.seen, e.ts, t.tenant) REPLACE (id AS ms, ms AS id) FROM events e JOIN tenants t ON e.tenant = t.tenant",
 		"SELECT lag(ms RESPECT NULLS) OVER (ORDER BY id) FROM events ORDER BY id",
 	)
 }

@@ -19,10 +19,29 @@ func asPrinted(n Node) Node {
 		return withFieldAliases(n)
 	case n.Len("group_sets") > 1:
 		return groupsInOrderOfUse(n)
+	case n.Class() == "STAR":
+		return withSortedLists(n)
 	case n.IsSource():
 		return bareValues(n)
 	}
 	return n
+}
+
+// withSortedLists is for the EXCLUDE, REPLACE and RENAME of a star, which DuckDB keeps in no order.
+func withSortedLists(star Node) Node {
+	key := func(item any) string {
+		if pair, _ := item.(Node); pair["key"] != nil {
+			item = pair["key"]
+		}
+		return Node{"key": item}.Key()
+	}
+	for _, field := range []string{"exclude_list", "qualified_exclude_list", "replace_list", "rename_list"} {
+		if list, _ := star[field].([]any); len(list) > 1 {
+			sorted := slices.SortedFunc(slices.Values(list), func(a, b any) int { return strings.Compare(key(a), key(b)) })
+			star = star.With(Node{field: sorted})
+		}
+	}
+	return star
 }
 
 // withFieldAliases is for the struct that DuckDB makes of `[x FOR x IN list IF test]`. Once printed, its fields have their names as aliases too.
