@@ -37,11 +37,19 @@ func Casts(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, st
 	if p.err != nil {
 		return nil, p.err
 	}
+	plan, err := p.boundPlan(query)
+	var casts []Cast
+	walkPlan(plan, func(node map[string]any) { casts = append(casts, castsAt(node)...) })
+	return casts, err
+}
+
+// boundPlan returns DuckDB's, as JSON, before it is optimized.
+func (p *planner) boundPlan(query syntax.Node) (any, error) {
 	sql := p.print(forCasts(query))
 	if p.err != nil {
 		return nil, p.err
 	}
-	text, err := conn.Row(ctx, "SELECT json_serialize_plan("+duck.Text(sql)+", optimize := false, skip_null := true, skip_empty := true)::VARCHAR")
+	text, err := p.conn.Row(p.ctx, "SELECT json_serialize_plan("+duck.Text(sql)+", optimize := false, skip_null := true, skip_empty := true)::VARCHAR")
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +59,7 @@ func Casts(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, st
 	if err := in.Decode(&plan); err != nil || field(plan, "error") != false {
 		return nil, syntax.Refuse("a value that could be changed, in a statement whose plan DuckDB cannot show (%.200v),", field(plan, "error_message"))
 	}
-	return appendCasts(nil, plan), nil
+	return plan, nil
 }
 
 // notFinite matches a number that DuckDB writes into a plan, and JSON lacks. In a string, the quote would follow a backslash.
@@ -114,21 +122,25 @@ func thinned(items []syntax.Node) (kept []syntax.Node) {
 	return kept
 }
 
-func appendCasts(casts []Cast, node any) []Cast {
+func walkPlan(node any, visit func(map[string]any)) {
 	switch node := node.(type) {
 	case []any:
 		for _, item := range node {
-			casts = appendCasts(casts, item)
+			walkPlan(item, visit)
 		}
 	case map[string]any:
-		if node["type"] == "OPERATOR_CAST" && field(node, "function_data", "try_cast") != true {
-			casts = append(casts, castsBetween(field(node, "arguments"), field(node, "return_type"), field(node, "children", "value"))...)
-		}
+		visit(node)
 		for _, name := range slices.Sorted(maps.Keys(node)) {
-			casts = appendCasts(casts, node[name])
+			walkPlan(node[name], visit)
 		}
 	}
-	return casts
+}
+
+func castsAt(node map[string]any) []Cast {
+	if node["type"] != "OPERATOR_CAST" || field(node, "function_data", "try_cast") == true {
+		return nil
+	}
+	return castsBetween(field(node, "arguments"), field(node, "return_type"), field(node, "children", "value"))
 }
 
 func castsBetween(from, to, constant any) (casts []Cast) {

@@ -85,33 +85,54 @@ func (p *planner) span(t *schema.Table, test test) (start, end int64, ok bool) {
 	column, _ := t.Column(t.Time)
 	start, end = placement.NoEnd, placement.NoStart
 	var slack int64
-	for _, value := range test.values {
-		if _, bare := value.Literal("STRING"); bare {
-			value = syntax.Cast(value, strings.Replace(column.Type, " WITH TIME ZONE", "TZ", 1))
-		}
-		cast := "TRY_CAST(v AS " + column.Type + ")"
-		// "Before midnight" must not reach the next day's segment.
-		beginsMilli := "false"
-		if schema.IsTemporal(column.Type) {
-			beginsMilli = "TRY(epoch_ns(" + cast + ") % 1000000 = 0 AND " + cast + " = v)"
-		}
-		found := p.evaluate(value, fmt.Sprintf("typeof(v), (%s)::VARCHAR, (%s)::VARCHAR", t.Millis(cast), beginsMilli))
-		if found == nil {
-			return 0, 0, false
-		}
-		millis, err := strconv.ParseInt(found[1], 10, 62)
-		needed, comparable := slackBetween(column.Type, found[0])
-		if err != nil || !comparable {
-			return 0, 0, false
+	// DuckDB gives the column and all the values one type, and reads a quoted value as that. So it is read as each that could be it.
+	kinds := []string{column.Type}
+	include := func(value syntax.Node) bool {
+		kind, millis, beginsMilli, ok := p.timeOf(t, value)
+		needed, comparable := slackBetween(column.Type, kind)
+		if schema.IsTemporal(kind) && kind != "DATE" && !slices.Contains(kinds, kind) {
+			kinds = append(kinds, kind)
 		}
 		slack = max(slack, needed)
 		start = min(start, millis)
-		if test.operator != "<" || found[2] != "true" {
+		// "Before midnight" must not reach the next day's segment.
+		if test.operator != "<" || !beginsMilli {
 			millis++
 		}
 		end = max(end, millis)
+		return ok && comparable
+	}
+	var quoted []syntax.Node
+	for _, value := range test.values {
+		if _, bare := value.Literal("STRING"); bare {
+			quoted = append(quoted, value)
+		} else if !include(value) {
+			return 0, 0, false
+		}
+	}
+	for _, kind := range kinds {
+		for _, value := range quoted {
+			if !include(syntax.Cast(value, strings.Replace(kind, " WITH TIME ZONE", "TZ", 1))) {
+				return 0, 0, false
+			}
+		}
 	}
 	return start - slack, end + slack, true
+}
+
+// timeOf returns a constant's type, and its millisecond as a value of a table's time.
+func (p *planner) timeOf(t *schema.Table, value syntax.Node) (kind string, millis int64, beginsMilli, ok bool) {
+	column, _ := t.Column(t.Time)
+	cast, begins := "TRY_CAST(v AS "+column.Type+")", "false"
+	if schema.IsTemporal(column.Type) {
+		begins = "TRY(epoch_ns(" + cast + ") % 1000000 = 0 AND " + cast + " = v)"
+	}
+	found := p.evaluate(value, fmt.Sprintf("typeof(v), (%s)::VARCHAR, (%s)::VARCHAR", t.Millis(cast), begins))
+	if found == nil {
+		return "", 0, false, false
+	}
+	millis, err := strconv.ParseInt(found[1], 10, 62)
+	return found[0], millis, found[2] == "true", err == nil
 }
 
 // slackBetween returns how many milliseconds a column's value can move when DuckDB converts it to compare it with another type.
@@ -120,7 +141,7 @@ func slackBetween(column, value string) (slack int64, comparable bool) {
 	case schema.IsInteger(column):
 		// As a float, it could move by any amount.
 		return 0, schema.IsInteger(value) || strings.HasPrefix(value, "DECIMAL")
-	case schema.IsZoned(value) && !schema.IsZoned(column):
+	case schema.IsZoned(value) && !schema.IsZoned(column), schema.IsZoned(column) && value == "TIMESTAMP_NS":
 		// Where clocks change, local times are not in the order of their instants. Some zones have skipped a whole day.
 		return (25 * time.Hour).Milliseconds(), true
 	case column != value && strings.HasSuffix(column, "_NS"):

@@ -103,6 +103,7 @@ type planner struct {
 func New(ctx context.Context, conn *duck.Conn, functions *syntax.Functions, statement Statement) (*Plan, error) {
 	p := &planner{ctx: ctx, conn: conn, functions: functions, statement: statement, settled: map[digest]syntax.Node{}, shared: map[*Table]string{}}
 	query, columns := p.bind()
+	query = p.zoneSubqueries(query)
 	if p.err != nil {
 		return nil, p.err
 	}

@@ -32,16 +32,18 @@ func (p *planner) keepToZone(query syntax.Node) {
 // mayIgnoreZone asks for the bound plan, since only that has the casts which the query implies.
 func (p *planner) mayIgnoreZone(query syntax.Node) bool {
 	sql := p.print(query)
-	if p.err != nil {
-		return false
-	}
-	zone, err := p.conn.Row(p.ctx, "SELECT current_setting('TimeZone')")
-	if p.fail(err); err != nil || zone[0] == "UTC" || zone[0] == "Etc/UTC" {
+	if p.err != nil || p.isInUTC() {
 		return false
 	}
 	text, err := p.conn.Row(p.ctx, "SELECT json_serialize_plan("+duck.Text(sql)+", optimize := false)::VARCHAR")
 	var plan map[string]any
 	return !p.worked(err) || json.Unmarshal([]byte(text[0]), &plan) != nil || plan["error"] != false || hasZonelessCast(plan)
+}
+
+func (p *planner) isInUTC() bool {
+	zone, err := p.conn.Row(p.ctx, "SELECT current_setting('TimeZone')")
+	p.fail(err)
+	return err == nil && (zone[0] == "UTC" || zone[0] == "Etc/UTC")
 }
 
 var (
