@@ -19,7 +19,7 @@ import (
 // The settings in which a pass leaves word for the next.
 const (
 	// settingSource is the folder.
-	settingSource = "x_sync_source"
+	settingSource = schema.SettingSource
 	// settingBase is the version that the last pass began from. Each pass sets it, so of two that overlap, if_version refuses one.
 	settingBase = "x_sync_base"
 	// settingPending is set before a pass makes its last listing, and removed by any that ends. So one that finds nothing to do still refuses an older one.
