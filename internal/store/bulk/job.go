@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,8 @@ const (
 	// bound, few large ones beat many small: each costs every server that it touches a sync.
 	partBytes = 768 << 10
 	// outageTimeout is how long one change is sent again while the store says 503.
-	outageTimeout  = time.Minute
+	outageTimeout = time.Minute
+	// maxUnconfirmed is how often in a row it is sent again while none of the job's loads ends.
 	maxUnconfirmed = 3
 	// switchPause is a server's time to come back, since a switch waits for no load.
 	switchPause = 2 * time.Second
@@ -56,6 +58,8 @@ type Job struct {
 	order stage.Order // Of its latest stage.
 	// wrote is the version of a change that it has had acknowledged, or 0. That is newer than the version that it compared with.
 	wrote atomic.Uint64
+	// advances counts the attempts that awaited fewer loads than any earlier one at their part. One part's loads may queue behind another's.
+	advances atomic.Uint64
 }
 
 // Start begins a job that gives way to what writers change after a version.
@@ -138,10 +142,19 @@ type part struct {
 func (j *Job) send(ctx context.Context, p part) (uint64, error) {
 	body := p.body(string(j.name) + rand.Text()[:12])
 	giveUp := time.Now().Add(outageTimeout)
+	awaited, advances := math.MaxInt, j.advances.Load()
 	for unconfirmed, open := 0, false; ; {
 		version, err := j.Write(ctx, intake.Part{Body: body, Job: j.name, Was: p.was, Watch: p.watch})
 		no, refused := errors.AsType[*refusal.Error](err)
 		open = open || refusal.Is(err, refusal.Unavailable)
+		if refused && 0 < no.Awaited && no.Awaited < awaited {
+			awaited = no.Awaited
+			j.advances.Add(1)
+		}
+		if now := j.advances.Load(); now != advances {
+			advances = now
+			unconfirmed = 0
+		}
 		switch {
 		case err == nil:
 			j.wrote.Store(version)
