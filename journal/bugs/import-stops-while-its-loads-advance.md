@@ -8,6 +8,6 @@
 
 **Fix.** The refusal says how many replicas are `awaited`. The count of attempts starts again whenever that falls, for any part of the job.
 
-**Test.** `TestAJobWaitsForAsLongAsItsLoadsAdvance`.
+**Test.** `TestAJobWaitsForAsLongAsItsLoadsAdvance`. With six copies of the script on one core, none passed before and all do now. With eleven, the import outlasts the script's two minutes.
 
 **Cost.** A segment that cannot load is reported only once the others have stopped. A leader of 31564537 gives no count.
