@@ -11,6 +11,9 @@
 We weighed three other rules. To remember former halves misses the time before the first join. To apply the filter to each such table would hide an unrelated table's rows in silence.
 To refuse all that `*` gives would take every tenant's lookup tables away when one table is dropped. So a half with none of the filter's columns is given, as `*` says.
 
+A second model showed that `*` also gives a history table once another has replaced it, and agreed that no promise is broken. That table shares no rows with the filtered one, like any copy of it, and the token grants it in so many words.
+To hide every table with a filtered column would refuse what 31564537 documents. The manual now says so.
+
 **Test.** `TestAFilterHoldsWhileItsHybridTableIsDropped`, and the end of `TestAFilterHoldsOnAGatewayThatFollowsOnlyAHalf`.
 
 **Cost.** A token that filters an absent table must name the other tables that have its columns.
