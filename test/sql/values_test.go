@@ -177,6 +177,11 @@ func eachComparisonGivesItsOwnType(t *testing.T, url string) {
 		{countWhere + "$1 IS NULL OR ts BETWEEN $1 AND now()", "2024-03-03T08:00:00+09:00", 0, "4"},
 		{countWhere + "$1::date IS NULL OR ts >= $1", "2024-03-03T08:00:00+09:00", 0, "20"},
 		{countWhere + "ts >= $1 OR $1::date IS NULL", "2024-03-03T08:00:00+09:00", 0, "4"},
+		{countWhere + "ts::TIMESTAMPTZ >= $1 AND $1::date = '2024-03-02'", "2024-03-03T08:00:00+09:00", 0, "20"},
+		{countWhere + "ts::TIMESTAMPTZ BETWEEN $1 AND $2 AND hour($1::timestamp) = 23 AND $2::date = '2024-03-08'", "2024-03-03T08:00:00+09:00|2024-03-09T08:00:00+09:00", 0, "20"},
+		{countWhere + "$1::date = '2024-03-03' AND ts::TIMESTAMPTZ >= $1", "2024-03-03T08:00:00+09:00", 0, "20"},
+		{"SELECT $1::timestamptz, $1::date", "2024-03-03T08:00:00+09:00", 0, "2024-03-02 23:00:00+00 2024-03-02"},
+		{"SELECT $1::timestamptz, $1::time", "2024-03-02T23:00:00Z", 0, "2024-03-02 23:00:00+00 23:00:00"},
 		{countWhere + "($1)::date IS NULL OR ts >= $1", "2024-03-03T08:00:00+09:00", 0, "20"},
 		{"SELECT $1::date, count(*) FROM (FROM events WHERE ts >= $1)", "2024-03-03T08:00:00+09:00", 0, "2024-03-03 4"},
 		{countWhere + "TRY_CAST($1 AS date) IS NULL AND tenant = $1", "acme", 0, "30"},
@@ -288,6 +293,7 @@ func resultsAreInFormsThatClientsRead(t *testing.T, url string) {
 	send(t, url, []sent{
 		{"SELECT 'a' || chr(0) || 'b'", "", 0, "22023"},
 		{"SELECT ['a' || chr(0) || 'b']", "", 0, "22023"},
+		{"SELECT 0.1::REAL, [0.1, 1234567, 1e-30, 'NaN', NULL]::REAL[]", "", 0, `0.1 {0.1,1.234567e+06,1e-30,"NaN",NULL}`},
 		{"SELECT {'score': 0/0, 'name': 'NaN'}, [[1/0]], [0/0]", "", 0, `{"score":"NaN","name":"NaN"} [["Infinity"]] {"NaN"}`},
 	})
 	conn, binary := connect(t, url), pgx.QueryResultFormats{pgx.BinaryFormatCode}

@@ -112,6 +112,15 @@ func ParameterTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Func
 			}
 		}
 	}
+	// In `tz >= $1 AND day >= $1::DATE`, the cast is of an instant, and so gives its date in the session's zone.
+	if rest, numbers := withoutLaterCasts(query, first); slices.ContainsFunc(numbers, func(n int) bool { return types[n-1] == "" }) {
+		others := p.impliedTypes(pairwise(rest), count)
+		for _, n := range numbers {
+			if others[n-1] == "TIMESTAMPTZ" {
+				types[n-1] = others[n-1]
+			}
+		}
+	}
 	// DuckDB joins any type to text. One that is text in its first place must not be rewritten there as a time.
 	for i, kind := range types {
 		if timeType.MatchString(kind) && joinsText(first[i+1]) {

@@ -99,3 +99,20 @@ func withFirstCasts(query syntax.Node, places map[int]syntax.Node) syntax.Node {
 	}
 	return cast(query)
 }
+
+// withoutLaterCasts takes each parameter out of its casts to a type with no zone, unless its first place is one. It returns their numbers.
+func withoutLaterCasts(query syntax.Node, places map[int]syntax.Node) (_ syntax.Node, numbers []int) {
+	dropsZone := func(n syntax.Node) bool {
+		return n.TimeCast() == "DATE" || n.TimeCast() == "TIMESTAMP" // DuckDB cannot cast an instant to a TIME.
+	}
+	var take func(syntax.Node) syntax.Node
+	take = func(n syntax.Node) syntax.Node {
+		if number := n.Child("child").Parameter(); number > 0 && dropsZone(n) && !dropsZone(places[number]) && !places[number].Is("try_cast") {
+			numbers = append(numbers, number)
+			return n.With(syntax.Node{"child": syntax.Null()})
+		}
+		return n.Map(take)
+	}
+	query = take(query)
+	return query, numbers
+}
