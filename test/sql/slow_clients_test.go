@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -16,22 +18,60 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
+const largeAnswer = "SELECT repeat('x', 1000) FROM range(200000)" // Two fit in 512 MiB, and three do not.
+
+// openLarge fetches one row in a new transaction, and returns the last reply.
+func openLarge(t *testing.T, conn *pgx.Conn) string {
+	testkit.Must(conn.Exec(t.Context(), "BEGIN"))
+	wire := conn.PgConn().Frontend()
+	got := exchange(wire, "PortalSuspended", &pgproto3.Parse{Query: largeAnswer}, &pgproto3.Bind{DestinationPortal: "a"}, &pgproto3.Execute{Portal: "a", MaxRows: 1})
+	exchange(wire, "ReadyForQuery", &pgproto3.Sync{})
+	return got[len(got)-1]
+}
+
+func TestAResultThatCanNoLongerBeReadGivesBackItsRoom(t *testing.T) {
+	t.Parallel()
+	key := filepath.Join(t.TempDir(), "key")
+	makeToken(t, key, "first", "--table", "*")
+	flags := []string{"--memory=512MiB", "--token-keys=" + key + ".pub"}
+	gateway := start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1, RouterFlags: flags}).Manifest().Gateways[0]
+	as := func(client, life string) *pgx.Conn {
+		address := testkit.Must(url.Parse(gateway.Postgres))
+		address.User = url.UserPassword(client, makeToken(t, key, client, "--table", "*", "--valid-for", life))
+		return connect(t, address.String())
+	}
+	mustOpen := func(conn *pgx.Conn, when string) {
+		if got := openLarge(t, conn); got != "PortalSuspended" {
+			t.Fatalf("%s: %s", when, got)
+		}
+	}
+	// A tenant has room for one.
+	conn := as("a", "1h")
+	mustOpen(conn, "at first")
+	for _, sql := range []string{"SELECT no_such_column", "COMMIT; BEGIN"} {
+		_, _ = conn.PgConn().Exec(t.Context(), sql).ReadAll()
+		conn = as("a", "1h")
+		mustOpen(conn, "after "+sql)
+	}
+	brief, last := as("b", "15s"), as("c", "1h")
+	mustOpen(brief, "for a second tenant")
+	for end := time.Now().Add(time.Minute); openLarge(t, last) != "PortalSuspended"; time.Sleep(time.Second) {
+		if testkit.Must(last.Exec(t.Context(), "ROLLBACK")); time.Now().After(end) {
+			t.Fatal("an expired token keeps its room")
+		}
+	}
+	expect(t, brief, "28000", "SELECT 1", pgx.QueryExecModeSimpleProtocol)
+}
+
 func TestAnswersThatWaitForSlowClientsKeepToABudget(t *testing.T) {
 	t.Parallel()
 	gateway := start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1, RouterFlags: []string{"--memory=512MiB"}}).Manifest().Gateways[0]
-	const large = "SELECT repeat('x', 1000) FROM range(200000)" // Two fit, and three do not.
 	unread := func() *http.Response {
-		response := testkit.Must(http.Post(gateway.URL+"/v1/sql", "application/json", strings.NewReader(`{"sql":"`+large+`"}`)))
+		response := testkit.Must(http.Post(gateway.URL+"/v1/sql", "application/json", strings.NewReader(`{"sql":"`+largeAnswer+`"}`)))
 		t.Cleanup(func() { _ = response.Body.Close() })
 		return response
 	}
-	open := func(conn *pgx.Conn) string {
-		testkit.Must(conn.Exec(t.Context(), "BEGIN"))
-		wire := conn.PgConn().Frontend()
-		got := exchange(wire, "PortalSuspended", &pgproto3.Parse{Query: large}, &pgproto3.Bind{DestinationPortal: "a"}, &pgproto3.Execute{Portal: "a", MaxRows: 1})
-		exchange(wire, "ReadyForQuery", &pgproto3.Sync{})
-		return got[len(got)-1]
-	}
+	open := func(conn *pgx.Conn) string { return openLarge(t, conn) }
 	first, second, third := connect(t, gateway.Postgres), connect(t, gateway.Postgres), connect(t, gateway.Postgres)
 	if a, b := open(first), open(second); a != "PortalSuspended" || b != a {
 		t.Fatal(a, b)

@@ -102,6 +102,7 @@ func (s *session) end(words []string, commit bool) (tag string, _ error) {
 	}
 	s.settings.end(commit)
 	s.status = idle
+	s.closeResults()
 	return tag, nil
 }
 

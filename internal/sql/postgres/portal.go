@@ -134,6 +134,22 @@ func (s *session) closePortals() {
 	}
 }
 
+// dropAnswers is for a failed transaction, whose portals give only errors from now on.
+func (s *session) dropAnswers() {
+	for _, p := range s.portals {
+		p.dropAnswer()
+	}
+}
+
+// closeResults is for the end of a transaction, which another may follow before the next Sync.
+func (s *session) closeResults() {
+	for name, p := range s.portals {
+		if p.ran {
+			s.closePortal(name)
+		}
+	}
+}
+
 func (p *portal) dropAnswer() {
 	p.answer.Release()
 	p.answer = gateway.Answer{}

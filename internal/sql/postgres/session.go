@@ -7,10 +7,12 @@ import (
 	"io"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 	"github.com/tidemark/tidemark/internal/sql/tenant"
@@ -53,12 +55,14 @@ func (s *session) next(ctx, finishing context.Context) error {
 	if s.busy {
 		ctx = finishing
 	}
+	stop := s.watchGrant()
 	message, err := s.receive(ctx, s.Receive)
+	ended := stop()
 	if err != nil {
 		return err
 	}
 	s.busy = true
-	if s.grant.Ended() {
+	if ended || s.grant.Ended() {
 		return fail(unauthorized, "the token has expired, or the gateway no longer has its key: connect again with a new one")
 	}
 	ctx, cancel := context.WithCancel(finishing)
@@ -75,12 +79,41 @@ func (s *session) next(ctx, finishing context.Context) error {
 		s.settings.end(false)
 	} else {
 		s.status = failed
+		s.dropAnswers()
 	}
 	if _, simple := message.(*pgproto3.Query); simple {
 		return s.ready()
 	}
 	s.skipping = true
 	return s.flush()
+}
+
+// watchGrant gives up the open results if the token ends before stop is called, since the client can never get their rows.
+// Until then nothing else may touch the portals.
+func (s *session) watchGrant() (stop func() (ended bool)) {
+	if s.heldBeside(nil) <= httpx.SmallReply {
+		return func() bool { return false }
+	}
+	stopped, ended := make(chan struct{}), make(chan bool, 1)
+	go func() {
+		defer close(ended)
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(time.Second):
+			}
+			if s.grant.Ended() {
+				s.closePortals()
+				ended <- true
+				return
+			}
+		}
+	}()
+	return func() bool {
+		close(stopped)
+		return <-ended
+	}
 }
 
 func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) (err error) {
