@@ -16,16 +16,14 @@ import (
 // partOfTime matches text that calls could make into a time.
 var partOfTime = regexp.MustCompile(`(?i)\d[^\w]\d+[^\w]\d|\d:\d|(\b|\d)[AP]M\b`)
 
-var splitsText = regexp.MustCompile(`split(_regex)?$|_to_array$`)
-
 // timeReader rewrites one statement.
 type timeReader struct {
 	*planner
 	sent   map[string]bool        // the parameters that are text
 	checks map[string]syntax.Node // by type
 	added  int                    // the size of their copies
-	// inColumns says that a doubtful text is in an inner query or a source, so that a column could hold it.
-	inColumns bool
+	// doubts tells where a text that DuckDB could misread may arrive.
+	doubts *reach
 }
 
 // readTimes is for a query that has been vetted, since it runs parts of it.
@@ -41,14 +39,7 @@ func (p *planner) readTimes(query syntax.Node) syntax.Node {
 	if !p.statement.PostgreSQLTimes || len(r.sent) == 0 {
 		return query
 	}
-	query.Map(func(clause syntax.Node) syntax.Node {
-		syntax.Walk(clause, func(n syntax.Node) bool {
-			inner := n.IsQuery() || n.IsSource()
-			r.inColumns = r.inColumns || inner && syntax.Has(n, r.isDoubtful)
-			return !inner
-		})
-		return clause
-	})
+	r.doubts = p.reachOf(query, r.isDoubtful)
 	return r.read(query)
 }
 
@@ -80,8 +71,8 @@ func (r *timeReader) read(n syntax.Node) syntax.Node {
 			items[i] = n.With(syntax.Node{"child": r.operand(item, items[i]), "type_expr": n.Child("type_expr").Children("children")[0], "alias": ""})
 		}
 		return n.With(syntax.Node{"child": syntax.Call("list_value", items...)})
-	case item != "" && !r.unchecked && splitsText.MatchString(operand.Function()) && syntax.Has(operand, r.isDoubtful):
-		return n.With(syntax.Node{"child": syntax.Call("list_transform", operand, r.check(item))})
+	case item != "" && !r.unchecked && r.doubts.has(operand):
+		return n.With(syntax.Node{"child": apply(r.lambda(eachSQL, r.check(item)), operand)})
 	}
 	return n
 }
@@ -92,7 +83,7 @@ const textOfValue = "(typeof(v) = 'VARCHAR' AND v IS NOT NULL)::VARCHAR, if(strl
 // operand returns what a cast to some type is to convert in place of n.
 func (r *timeReader) operand(kind string, n syntax.Node) syntax.Node {
 	if syntax.Has(n, r.varies) {
-		if syntax.Has(n, r.isDoubtful) || r.inColumns {
+		if r.doubts.has(n) {
 			return r.checked(kind, n)
 		}
 		return n
@@ -139,13 +130,22 @@ func (r *timeReader) varies(n syntax.Node) bool {
 	return isClass("COLUMN_REF", "SUBQUERY", "STAR", "POSITIONAL_REFERENCE", "WINDOW")(n) || r.functions.Of(n) != 0
 }
 
-// checked returns an expression of n's own type, whatever that is. A lambda lets it name n only once.
+// checked returns an expression of n's own type, whatever that is.
 func (r *timeReader) checked(kind string, n syntax.Node) syntax.Node {
 	if r.unchecked {
 		return n
 	}
-	return syntax.Call("list_extract", syntax.Call("list_transform", syntax.Call("list_value", n), r.check(kind)), syntax.Integer(1))
+	return apply(r.check(kind), n)
 }
+
+// apply uses a lambda so as to name n only once.
+func apply(lambda, n syntax.Node) syntax.Node {
+	return syntax.Call("list_extract", syntax.Call("list_transform", syntax.Call("list_value", n), lambda), syntax.Integer(1))
+}
+
+// eachSQL checks the items of a list, if it is text or has text.
+const eachSQL = `SELECT list_transform([], lambda l: CASE
+	WHEN starts_with(typeof(l), 'VARCHAR') THEN cast_to_type(list_transform(l::VARCHAR[], $1), l) ELSE l END)`
 
 // checkSQL fails by a cast, since DuckDB takes no call of error inside TRY.
 const checkSQL = `SELECT list_transform([], lambda v: CASE
@@ -163,18 +163,23 @@ func (r *timeReader) check(kind string) syntax.Node {
 				texts, readings = append(texts, syntax.String(text)), append(readings, reading)
 			}
 		}
-		query, err := syntax.Parse(r.ctx, r.conn, fmt.Sprintf(checkSQL, kind))
-		if err == nil {
-			form := syntax.String(syntax.ReadAlike(kind).String())
-			query, err = syntax.Fill(query, []syntax.Node{form, syntax.Call("list_value", texts...), syntax.Call("list_value", readings...)})
-		}
-		if r.fail(err); err != nil {
-			return syntax.Null()
-		}
-		r.checks[kind] = query.Children("select_list")[0].Arguments()[1]
+		form := syntax.String(syntax.ReadAlike(kind).String())
+		r.checks[kind] = r.lambda(fmt.Sprintf(checkSQL, kind), form, syntax.Call("list_value", texts...), syntax.Call("list_value", readings...))
 	}
 	if r.added += syntax.Size(r.checks[kind]); r.added > syntax.MaxSize {
 		r.fail(syntax.ErrSize)
 	}
 	return r.checks[kind]
+}
+
+// lambda returns the one in checkSQL or eachSQL.
+func (r *timeReader) lambda(sql string, values ...syntax.Node) syntax.Node {
+	query, err := syntax.Parse(r.ctx, r.conn, sql)
+	if err == nil {
+		query, err = syntax.Fill(query, values)
+	}
+	if r.fail(err); err != nil {
+		return syntax.Null()
+	}
+	return query.Children("select_list")[0].Arguments()[1]
 }
