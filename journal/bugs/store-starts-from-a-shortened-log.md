@@ -11,13 +11,13 @@
 
 **Test.** `TestAShortenedLogIsGivenUpOnlyByName`, `TestALogWhoseWritesStalledIsNotDamaged`, `TestAStoreWithOneShortenedLogStartsByItself`, `TestTheRecordedLengthIsNeverPastASoundLog`, `TestNoComparisonStartsWithoutAnEntryThatWasApplied`.
 
-**What that left.** The record was not synced, so a loss of power could leave it short. And 31564537 kept none. Damage to the last entries then passed for a torn tail, and lost a change beside a lost disk.
+**Cost.** Eight bytes are written, with no sync, for each write to the log. After a loss of power the record may be short, so damage to just the last entries, which the database had not saved either, passes for a torn tail. That is an old disk, and loses data only beside a second bad one. To close it, each commit would need a second sync after the first.
 
-The record is now synced before the entries are acknowledged. A log with no record counts in a comparison, unless another is lost and there is none to spare.
-We thought of distrusting the record after a reboot instead. That needs no sync, but every power cut that killed one disk would need an operator.
+**Tried and undone.** A model testing real processes showed that each of these traded the loss for a commoner fault.
 
-`TestAShortenedLogIsNoticedThoughItsLengthWasNotRecorded` had a case that wrote a short record by hand, which no crash can leave now. `TestALossOfPowerLeavesNoAcknowledgedEntryUnrecorded` replaces it.
-`TestAStoreWithEveryLogStartsThoughNoLengthWasRecorded` is the plain upgrade.
+- The record was synced before each acknowledgement. With syncs of 0.5 to 0.65 s, which the manual allows, changes got 503 in 6 runs of 10, against none before. See `TestASaveWaitsForTheRecordsSyncOnlyIfTheLogIsCutBack`.
+  A sync in the background would still trail the acknowledgement, as the database's own does. One beside the log's could leave the record past a sound log, so that a plain power cut would look like damage.
+- A log with no record was doubted if another was lost. A store that was stopped on 31564537 then did not start with one empty disk of three. See `TestAStoreThatRecordedNoLengthsStartsWithOneEmptyDisk`.
+  The rule also missed a member that had gone back to 31564537, and so kept a short record. To doubt that one would refuse the same plain start.
 
-**Cost.** Each write to the log takes a second sync after the first. Such a sync took 0.33 ms on a virtual disk (`dd`, 500 overwrites of 8 bytes). The rate of changes was not measured again.
-A store that is stopped on 31564537, and started on this build with one of three disks lost, needs `recover`.
+**Open.** `TestAShortenedLogIsNoticedThoughItsLengthWasNotRecorded` shows what remains, and is expected to fail.

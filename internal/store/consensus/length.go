@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -15,7 +14,7 @@ import (
 // Damage can make a raft log read as a sound one that ends early. So a member records beside the log how far it goes.
 //
 // The record rises only once the log is on disk, and falls before the log does. It is therefore never past a sound log's
-// end. It is synced before the entries are acknowledged, so only a run of an earlier build can leave it short.
+// end, and needs no sync to rise. A loss of power, or a run of an earlier build, can only leave it short.
 
 // lengthFile is in etcd's folder, so that it goes wherever the log does.
 const lengthFile = "log-length"
@@ -36,7 +35,6 @@ func recordedLength(dataDir string) (index uint64, recorded bool, _ error) {
 type measuredLog struct {
 	storage.Storage
 	file   *os.File
-	sync   func(*os.File) error
 	length uint64
 }
 
@@ -47,7 +45,7 @@ func openMeasuredLog(dataDir string) (*measuredLog, error) {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(dataDir, lengthFile), os.O_CREATE|os.O_WRONLY, 0o600)
-	return &measuredLog{file: file, sync: fileutil.Fdatasync, length: length}, err
+	return &measuredLog{file: file, length: length}, err
 }
 
 // Save returns before etcd acknowledges the entries.
@@ -56,7 +54,7 @@ func (l *measuredLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) err
 		return l.Storage.Save(state, nil)
 	}
 	if kept := entries[0].GetIndex() - 1; kept < l.length { // A new leader overwrites the tail.
-		if err := l.record(kept); err != nil {
+		if err := errors.Join(l.record(kept), l.file.Sync()); err != nil {
 			return err
 		}
 	}
@@ -69,11 +67,11 @@ func (l *measuredLog) Save(state *raftpb.HardState, entries []*raftpb.Entry) err
 func (l *measuredLog) record(length uint64) error {
 	l.length = length
 	_, err := l.file.WriteAt(binary.BigEndian.AppendUint64(nil, length), 0)
-	return errors.Join(err, l.sync(l.file))
+	return err
 }
 
 func (l *measuredLog) Close() error {
-	return errors.Join(l.Storage.Close(), l.file.Close())
+	return errors.Join(l.Storage.Close(), l.file.Sync(), l.file.Close())
 }
 
 // shortfall says whether the log has lost entries. If the database has applied entries past its end, it also gives the last.

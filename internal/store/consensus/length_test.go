@@ -36,18 +36,19 @@ func TestTheRecordedLengthIsNeverPastASoundLog(t *testing.T) {
 	}
 }
 
-func TestALossOfPowerLeavesNoAcknowledgedEntryUnrecorded(t *testing.T) {
-	dir := t.TempDir()
-	log := testkit.Must(openMeasuredLog(dir))
-	defer log.file.Close()
-	var onDisk uint64
-	log.Storage = savesWith{}
-	log.sync = func(*os.File) (err error) {
-		onDisk, _, err = recordedLength(dir)
-		return err
+// Raft waits for each save, so a second sync would halve the delay that a disk may have.
+func TestASaveWaitsForTheRecordsSyncOnlyIfTheLogIsCutBack(t *testing.T) {
+	unsyncable := testkit.Must(os.OpenFile(os.DevNull, os.O_WRONLY, 0))
+	defer unsyncable.Close()
+	if unsyncable.Sync() == nil {
+		t.Skip("this system syncs its null device")
 	}
-	if err := log.Save(nil, []*raftpb.Entry{{Index: new(uint64(9))}}); err != nil || onDisk != 9 {
-		t.Errorf("the disk has %d, and the save gave %v", onDisk, err)
+	log := measuredLog{Storage: savesWith{}, file: unsyncable}
+	if err := log.Save(nil, []*raftpb.Entry{{Index: new(uint64(9))}}); err != nil {
+		t.Errorf("an append gave %v", err)
+	}
+	if err := log.Save(nil, []*raftpb.Entry{{Index: new(uint64(6))}}); err == nil {
+		t.Error("the log was cut back with no sync of the record")
 	}
 }
 

@@ -83,7 +83,6 @@ func firstHand(compared, all []report) []report {
 		if j := slices.IndexFunc(all, func(own report) bool { return own.Stay == r.Stay }); j >= 0 {
 			compared[i].At, compared[i].Voters, compared[i].Former = all[j].At, all[j].Voters, all[j].Former
 			compared[i].Damaged, compared[i].Unlogged = all[j].Damaged, all[j].Unlogged // An earlier build does not pass these on.
-			compared[i].Unmeasured = all[j].Unmeasured
 		}
 	}
 	return compared

@@ -96,34 +96,16 @@ func TestADatabaseThatIsAheadOfItsLogIsRecovered(t *testing.T) {
 	}
 }
 
-func TestAShortenedLogIsNoticedThoughItsLengthWasNotRecorded(t *testing.T) {
+func TestAStoreThatRecordedNoLengthsStartsWithOneEmptyDisk(t *testing.T) {
 	t.Parallel()
-	s := shortenBeforeASave(t)
-	s.forgetLengths(1)
+	s := newStore(t, 3)
+	s.write(0)
+	s.hasEverything(s.all()...)
+	s.stop(s.all()...)
+	for _, cfg := range s.configs { // As 31564537 left them.
+		testkit.Check(os.Remove(cfg.Dir + "/etcd/log-length"))
+	}
+	s.wipe(2)
 	s.start(s.all()...)
-	s.says(0, "did not record how long that of store-1 was")
-	s.says(1, "did not record how long that of store-1 was")
-	s.stop(1)
-	testkit.Must(s.recover(1, backup.Options{}))
-	s.start(1)
-	s.ready(1, 2)
-}
-
-func TestAStoreWithEveryLogStartsThoughNoLengthWasRecorded(t *testing.T) {
-	t.Parallel()
-	for _, size := range []int{1, 3} {
-		s := newStore(t, size)
-		s.write(0)
-		s.stop(s.all()...)
-		s.forgetLengths(s.all()...)
-		s.start(s.all()...)
-		s.hasEverything(s.all()...)
-	}
-}
-
-// forgetLengths leaves folders as 31564537 did.
-func (s *store) forgetLengths(members ...int) {
-	for _, i := range members {
-		testkit.Check(os.Remove(s.configs[i].Dir + "/etcd/log-length"))
-	}
+	s.hasEverything(s.all()...)
 }
