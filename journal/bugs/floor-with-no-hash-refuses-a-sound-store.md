@@ -6,9 +6,12 @@
 
 **Cause.** That floor is only a number, which any history may have reached. Only a checkpoint that is as new can lend it a hash.
 
-**Fix.** No release that wrote such a floor recorded stints, and every later one does. So if the version is in a stint, it was lost and issued again. Otherwise a member vouches for it, unless its log has another hash at the router's checkpoint.
+**Fix.** No release that wrote such a floor recorded stints, and every later one does. So if the version is in a stint, it may have been lost and issued again. Otherwise a member vouches for it, unless its log has another hash at the router's checkpoint.
 
 **Tests.** `TestAFollowerWithAnEarlierReleasesFloorPastItsCheckpointFollowsItsOwnHistory` and `TestAFloorWithNoHashStillGuardsAgainstALoss`.
-The first had a store that recorded a stint under the floor, which no such release did. That is just how a loss looks, and had made a fix seem impossible.
+
+**Open.** We had thought that no sound store has a stint under such a floor. But the router writes the floor, and the members, which are upgraded first, write the stints. A model showed that on real processes.
+Such a router is still refused. It sends the same number and checkpoint as after a loss, to a store with the same stints, so to accept it would be to accept the loss.
+`TestAFollowerWithAnEarlierReleasesFloorInAStintFollowsItsOwnHistory` is expected to fail.
 
 **Cost.** If that early release itself lost the version and issued it again while the router was down, only the checkpoint can show it. That release would have followed too.

@@ -58,7 +58,7 @@ func (h *Hub) canJudge(s *Session, version uint64) bool {
 }
 
 // checkNumber judges a floor that has no hash. The releases that wrote those recorded no stints,
-// so if the version is in one, it has been lost and issued again.
+// so if the version is in one, it may have been lost and issued again. Nothing tells that from members that were upgraded first.
 func (h *Hub) checkNumber(s *Session, floor uint64) feedwire.Lineage {
 	if !h.canJudge(s, floor) {
 		return feedwire.Unchecked
