@@ -15,6 +15,7 @@ the first segment that it misses. So the picker takes those that list both the o
 since its commit would then have to read up to the present.
 
 **A wrong guess.** This was taken for the only cause of the SQL servers' refusals. [A failed load](server-is-ready-after-a-failed-load.md) was another.
+The first fix also made up a number with unheard servers, which failed `TestAServerThatOnlyRoutersReachAnswersAndConfirmsNothing`. Only stopped ones do so now.
 
 **Test.** `picks_away.txt` in `internal/store/ops`.
 

@@ -18,7 +18,7 @@ func (p *Picker) keepPlaces(ids []placement.ServerID, s, replaced *placement.Seg
 	if shard != copies.NoShard {
 		newest = p.ofShard(s.Partition, shard)
 	}
-	topsUp := func(c *candidate) bool { return c.away && len(ids) < p.targets.Replicas && mayAwait(s, replaced, c.id) }
+	topsUp := func(c *candidate) bool { return c.away && len(ids) < p.targets.Replicas && mayAwait(s, replaced, c) }
 	if newest != nil {
 		// A shard's servers are known by what they list, since one that is back may have yet to load what it missed.
 		for _, id := range copies.Of(newest).Loaded() {
@@ -52,8 +52,9 @@ func (p *Picker) keepPlaces(ids []placement.ServerID, s, replaced *placement.Seg
 
 // mayAwait reports whether s may be listed on a server that is away, only to make up its number. While a growing
 // replica's server is away, a commit must read up to the present. A new stream may be far behind that.
-func mayAwait(s, replaced *placement.Segment, id placement.ServerID) bool {
-	return !s.Growing || replaced != nil && copies.Of(replaced).Lists(id)
+// An unheard server still runs, so it is no step of a rolling restart.
+func mayAwait(s, replaced *placement.Segment, c *candidate) bool {
+	return !c.unheard && (!s.Growing || replaced != nil && copies.Of(replaced).Lists(c.id))
 }
 
 // ownsPartition tells a strict partition's own server from one that only stood in for it, or that is giving it up.

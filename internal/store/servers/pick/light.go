@@ -26,6 +26,7 @@ type candidate struct {
 	zone, tier string
 	up         bool // As an operator has declared it.
 	away       bool // Stopped or unheard.
+	unheard    bool
 	preferred  bool
 	hasTable   bool
 	failing    bool
@@ -46,7 +47,7 @@ func (p *Picker) enlist() {
 		if s.External || s.Declared == placement.Down || !required.AllowsSome(s.Attrs) {
 			continue
 		}
-		c := &candidate{id: s.ID, zone: s.Attrs["zone"], tier: s.Attrs["tier"], up: s.Declared == placement.Up, away: !s.Heard()}
+		c := &candidate{id: s.ID, zone: s.Attrs["zone"], tier: s.Attrs["tier"], up: s.Declared == placement.Up, away: !s.Heard(), unheard: s.Unheard()}
 		c.preferred = preferred != plan.Requirement{} && preferred.AllowsSome(s.Attrs)
 		if label := s.Attrs["capacity"]; label != "" {
 			bytes, _ := humanize.ParseBytes(label) // With an error it is zero, as with no label.

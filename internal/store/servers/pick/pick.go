@@ -133,7 +133,7 @@ func (p *Picker) allOpen(s, replaced *placement.Segment) (ids []placement.Server
 		return nil
 	}
 	for _, c := range p.open {
-		if c.away && (mayAwait(s, replaced, c.id) || p.opensZone(ids, c)) {
+		if c.away && (mayAwait(s, replaced, c) || p.opensZone(ids, c)) {
 			ids = append(ids, c.id)
 		}
 	}
