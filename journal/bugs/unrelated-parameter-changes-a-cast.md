@@ -7,9 +7,11 @@
 **Cause.** Any parameter that resembled a time, anywhere in an inner query, had every cast of a column checked.
 
 **Fix.** `split/reach.go` follows the text through calls and the names of columns. Conditions and orderings pass nothing on.
-Only a cast that it reaches is checked. A narrower pattern for times would not do, since a real time in a filter had the same effect.
+Only a cast that it reaches is checked. If no call can have edited the text, the check touches only that very text.
+A narrower pattern for times would not do, since a real time in a filter had the same effect.
 
 **Test.** `TestAParameterChangesOnlyTheCastsThatItReaches`.
 
 **Cost.** A few walks of a statement that has such a parameter. The statement is not yet bound, so columns are known only by name.
-A stored column is still checked if the parameter is selected under the same name, or gets its name from a star: in a `UNION`, `RENAME` or `COLUMNS`.
+A stored column is still checked if a call on the parameter is selected under the same name, or gets its name from a star: in a `UNION`, `RENAME` or `COLUMNS`.
+`TestATimeParameterInARarePlaceIsRead` shows that, and two older refusals: `tz = trim($1)` with `CET`, and a date BC in a column that is used as text and as a time.

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 const (
@@ -25,6 +26,9 @@ func TestAParameterChangesOnlyTheCastsThatItReaches(t *testing.T) {
 			"SELECT hour(logged::timestamp) FROM logs WHERE ip IN (SELECT unnest([$1]))",
 			"SELECT hour(logs.logged::timestamp) FROM logs, (SELECT $1 AS logged) p",
 			", e(ts) AS (SELECT timestamp '2024-03-02 15:00') SELECT hour(e.ts::time) FROM e WHERE EXISTS (SELECT $1 AS ts) GROUP BY ts::time",
+			"SELECT hour(max(logged::timestamp)) FROM (FROM logs UNION SELECT $1, NULL)",
+			"SELECT hour(TRY(logged::timestamp)) FROM logs WHERE ip IN (SELECT $1 AS logged)",
+			"SELECT hour(coalesce(logged, $1)::timestamp) FROM logs",
 			"SELECT hour(b::timestamp) FROM (SELECT $1, logged FROM logs) p(a, b)",
 			"SELECT hour(logged::timestamp) FROM (SELECT ip, logged FROM logs UNION SELECT $1, logged FROM logs)",
 			"SELECT hour((CASE WHEN ip = $1 THEN logged END)::timestamp) FROM logs",
@@ -48,6 +52,7 @@ func TestAParameterChangesOnlyTheCastsThatItReaches(t *testing.T) {
 			"SELECT hour((ARRAY[$1]::text[]::timestamp[])[1])",
 			"SELECT hour((coalesce(string_to_array($1, ','), ['2024-01-01'])::timestamp[])[1])",
 			"SELECT hour((('[' || $1 || ']')::timestamp[])[1])",
+			"SELECT hour(([string_split($1, ',')]::timestamp[][])[1][1])",
 			"SELECT hour((l::timestamp[])[1]) FROM (SELECT [$1] AS l)",
 			"SELECT hour((list_sort([strptime($1, '%Y-%m-%d %I:%M:%S %p')])::timestamp[])[1])",
 		},
@@ -58,5 +63,44 @@ func TestAParameterChangesOnlyTheCastsThatItReaches(t *testing.T) {
 	}
 	for _, oid := range []uint32{0, pgtype.TextArrayOID} {
 		send(t, url, []sent{{"SELECT hour(($1::text[]::timestamp[])[1])", `{"` + afternoon + `",NULL}`, oid, "15"}})
+	}
+}
+
+func TestATimeKeepsItsClockAndOffsetInEachType(t *testing.T) {
+	t.Parallel()
+	url := start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres
+	const hours = "SELECT count(*) FROM range(timestamp '2024-03-02', timestamp '2024-03-03', INTERVAL 1 HOUR) e(ts) WHERE "
+	for _, oid := range []uint32{0, pgtype.VarcharOID} {
+		send(t, url, []sent{
+			{"SELECT $1::timetz", "2024-07-02 15:00 UTC", oid, "15:00:00+00"},
+			{"SELECT trim($1)::time with time zone", "2024-07-02 03:00 PM CET", oid, "15:00:00+01"},
+			{"SELECT $1::timetz", "15:00:00 +0930", oid, "15:00:00+09:30"},
+			{"SELECT $1::timetz", "14:59:59.9999999+02", oid, "15:00:00+02"},
+			{"SELECT $1::timetz", "23:59:59.9999999+02", oid, "24:00:00+02"},
+			{"SELECT v = $1 FROM (SELECT timetz '15:00:00+09' AS v)", "2024-07-02 15:00 JST", oid, "t"},
+			{"SELECT hour(([$1]::timestamp[1])[1])", afternoon, oid, "15"},
+			{"SELECT hour((string_split($1, ',')::timestamp[1])[1])", afternoon, oid, "15"},
+			{"SELECT v::date FROM (SELECT $1::text AS v)", "03/02/24", oid, "42000"},
+			{hours + "ts::date >= $1 AND ts >= $1", afternoon, oid, "9"},
+			{hours + "ts >= $1 AND ts::date >= $1", afternoon, oid, "9"},
+		})
+	}
+}
+
+func TestATimeParameterInARarePlaceIsRead(t *testing.T) {
+	t.Parallel()
+	conn := connect(t, start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres).PgConn()
+	for name, c := range map[string]struct{ sql, value, wrong string }{
+		"CET through a call with no cast":  {"SELECT tz = trim($1) FROM (SELECT timestamptz '2024-07-02 14:00:00+00' AS tz)", "2024-07-02 15:00:00 CET", "22P02"},
+		"a column that is text and a time": {"WITH p AS (SELECT $1 AS v) SELECT v || '', d = v FROM p, (SELECT date '2024-03-02' AS d)", "0044-03-15 BC", "22P02"},
+		"a stored time beside a star":      {withLogs + "SELECT max(logged::timestamp) FROM (FROM logs UNION SELECT trim($1), NULL)", "10.0.0.1", "42000"},
+		"a stored time of the same name":   {withLogs + "SELECT logged::timestamp FROM logs WHERE ip IN (SELECT trim($1) AS logged)", "10.0.0.1", "42000"},
+		"the same inside TRY":              {withLogs + "SELECT count(TRY(logged::timestamp)) FROM logs WHERE ip IN (SELECT trim($1) AS logged)", "10.0.0.1", "0"},
+		"a cast to a struct":               {"SELECT hour(({'v': $1}::STRUCT(v timestamp)).v)", afternoon, "3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			got := inText(conn.ExecParams(t.Context(), c.sql, [][]byte{[]byte(c.value)}, []uint32{pgtype.VarcharOID}, nil, nil).Read())
+			testkit.KnownBug(t, name+" gets "+got, got == c.wrong)
+		})
 	}
 }

@@ -77,7 +77,7 @@ func TestTextThatIsLeftToDuckDBIsReadAsAParameterWouldBe(t *testing.T) {
 		}
 	}
 	for kind, as := range map[string]string{
-		"DATE": "", "TIME": "", "TIMESTAMP": "", "TIMESTAMPTZ": "", "TIMESTAMP_NS": "", "TIMESTAMPTZ_NS": "", "TIMESTAMP_MS": "TIMESTAMP", "TIMESTAMP_S": "TIMESTAMP",
+		"DATE": "", "TIME": "", "TIMETZ": "", "TIMESTAMP": "", "TIMESTAMPTZ": "", "TIMESTAMP_NS": "", "TIMESTAMPTZ_NS": "", "TIMESTAMP_MS": "TIMESTAMP", "TIMESTAMP_S": "TIMESTAMP",
 	} {
 		var left []string
 		var same []syntax.Node

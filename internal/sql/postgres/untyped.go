@@ -36,7 +36,7 @@ var (
 	exactTypes = regexp.MustCompile(`^(DECIMAL|\w*INT|U?INTEGER)$`)
 	bytesTypes = regexp.MustCompile(`^BLOB$`)
 	wordTypes  = regexp.MustCompile(`^(UUID|BOOLEAN)$`)
-	timeTypes  = regexp.MustCompile(`^(DATE|TIME|TIMESTAMP[\w ]*|INTERVAL)$`)
+	timeTypes  = regexp.MustCompile(`^(DATE|TIME|TIMETZ|TIME WITH TIME ZONE|TIMESTAMP[\w ]*|INTERVAL)$`)
 )
 
 // misreadAs returns the types as which DuckDB could misread a quoted literal, or nil if there are none.

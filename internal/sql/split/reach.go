@@ -19,12 +19,14 @@ type reach struct {
 	sources map[string]bool // for the name of each, whether any of its columns is
 	bare    map[string]bool // the names that are cast to a time with no source's name before them
 	unnamed bool            // Only binding would tell a reached column's name, so it could be any.
+	present bool            // The statement has such a text.
 	grew    bool
 }
 
 func (p *planner) reachOf(query syntax.Node, isText func(syntax.Node) bool) *reach {
 	r := &reach{isText: isText, columns: map[string]bool{}, sources: map[string]bool{}, bare: map[string]bool{}}
-	for r.grew = syntax.Has(query, isText); r.grew; {
+	r.present = syntax.Has(query, isText)
+	for r.grew = r.present; r.grew; {
 		r.grew = false
 		syntax.Walk(query, func(n syntax.Node) bool {
 			r.learn(n)
@@ -37,6 +39,8 @@ func (p *planner) reachOf(query syntax.Node, isText func(syntax.Node) bool) *rea
 // has reports whether a text can be in the value of an expression, or in a column of a query or a source.
 func (r *reach) has(n syntax.Node) (found bool) {
 	switch {
+	case !r.present:
+		return false
 	case r.isText(n):
 		return true
 	case n == nil, givesNoText(n):
@@ -66,7 +70,12 @@ func (r *reach) has(n syntax.Node) (found bool) {
 var steering = []string{"when_expr", "filter", "filter_expr", "order_bys", "orders", "partitions", "condition", "modifiers", "cte_map"}
 
 func givesNoText(n syntax.Node) bool {
-	return isClass("COMPARISON", "CONJUNCTION", "BETWEEN")(n) || n.TimeCast() != "" || n.TimeListCast() != ""
+	return isClass("COMPARISON", "CONJUNCTION", "BETWEEN")(n) || castsToTimes(n)
+}
+
+func castsToTimes(n syntax.Node) bool {
+	_, depth := n.TimeListCast()
+	return depth > 0 || n.TimeCast() != ""
 }
 
 func (r *reach) hasColumn(path []string) bool {
@@ -138,7 +147,7 @@ func (r *reach) learn(n syntax.Node) {
 				r.noteColumn(n.Text(field))
 			}
 		}
-		if n.TimeCast()+n.TimeListCast() != "" {
+		if castsToTimes(n) {
 			syntax.Walk(n, r.noteBare)
 		}
 		for _, argument := range n.Arguments() {

@@ -19,16 +19,22 @@ var partOfTime = regexp.MustCompile(`(?i)\d[^\w]\d+[^\w]\d|\d:\d|(\b|\d)[AP]M\b`
 // timeReader rewrites one statement.
 type timeReader struct {
 	*planner
-	sent   map[string]bool        // the parameters that are text
-	checks map[string]syntax.Node // by type
-	added  int                    // the size of their copies
-	// doubts tells where a text that DuckDB could misread may arrive.
-	doubts *reach
+	sent   map[string]bool // the parameters that are text
+	checks map[timeCheck]syntax.Node
+	added  int // the size of their copies
+	// doubts tells where a text that DuckDB could misread may arrive, and edits where what calls make of it may.
+	doubts, edits *reach
+}
+
+// timeCheck is a type to read, and whether the parameter may have been edited. If not, any other text is left alone.
+type timeCheck struct {
+	kind   string
+	edited bool
 }
 
 // readTimes is for a query that has been vetted, since it runs parts of it.
 func (p *planner) readTimes(query syntax.Node) syntax.Node {
-	r := timeReader{planner: p, sent: map[string]bool{}, checks: map[string]syntax.Node{}}
+	r := timeReader{planner: p, sent: map[string]bool{}, checks: map[timeCheck]syntax.Node{}}
 	for _, value := range p.statement.Parameters {
 		for _, item := range append(value.Arguments(), value) {
 			if text, quoted := item.Literal("STRING"); quoted {
@@ -40,7 +46,18 @@ func (p *planner) readTimes(query syntax.Node) syntax.Node {
 		return query
 	}
 	r.doubts = p.reachOf(query, r.isDoubtful)
+	r.edits = p.reachOf(query, func(n syntax.Node) bool { return mayEdit(n) && r.doubts.has(n) })
 	return r.read(query)
+}
+
+func mayEdit(n syntax.Node) bool {
+	switch n.Class() {
+	case "CAST":
+		return n.Child("type_expr").Len("children") > 0 // It takes text apart.
+	case "FUNCTION", "WINDOW", "OPERATOR":
+		return n.Type() != "OPERATOR_COALESCE"
+	}
+	return false
 }
 
 func (r *timeReader) isSent(n syntax.Node) bool {
@@ -62,17 +79,22 @@ func (r *timeReader) read(n syntax.Node) syntax.Node {
 		return n
 	}
 	n = n.Map(r.read)
-	switch kind, item, operand := n.TimeCast(), n.TimeListCast(), n.Child("child"); {
+	item, depth := n.TimeListCast()
+	switch kind, operand := n.TimeCast(), n.Child("child"); {
 	case kind != "":
 		return n.With(syntax.Node{"child": r.operand(kind, operand)})
-	case item != "" && (operand.Function() == "list_value" || operand.Type() == "ARRAY_CONSTRUCTOR"):
+	case depth == 1 && (operand.Function() == "list_value" || operand.Type() == "ARRAY_CONSTRUCTOR"):
 		items := append(operand.Arguments(), operand.Children("children")...)
 		for i := range items {
 			items[i] = n.With(syntax.Node{"child": r.operand(item, items[i]), "type_expr": n.Child("type_expr").Children("children")[0], "alias": ""})
 		}
 		return n.With(syntax.Node{"child": syntax.Call("list_value", items...)})
-	case item != "" && !r.unchecked && r.doubts.has(operand):
-		return n.With(syntax.Node{"child": apply(r.lambda(eachSQL, r.check(item)), operand)})
+	case depth > 0 && !r.unchecked && r.doubts.has(operand):
+		check := r.check(item, true) // The cast itself may take text apart.
+		for range depth {
+			check = r.lambda(eachSQL, check)
+		}
+		return n.With(syntax.Node{"child": apply(check, operand)})
 	}
 	return n
 }
@@ -135,7 +157,7 @@ func (r *timeReader) checked(kind string, n syntax.Node) syntax.Node {
 	if r.unchecked {
 		return n
 	}
-	return apply(r.check(kind), n)
+	return apply(r.check(kind, r.edits.has(n)), n)
 }
 
 // apply uses a lambda so as to name n only once.
@@ -151,25 +173,31 @@ const eachSQL = `SELECT list_transform([], lambda l: CASE
 const checkSQL = `SELECT list_transform([], lambda v: CASE
 	WHEN typeof(v) <> 'VARCHAR' OR regexp_matches(trim(v::VARCHAR), $1) THEN v
 	WHEN list_contains($2, v::VARCHAR) THEN cast_to_type(list_extract($3, list_position($2, v::VARCHAR)), v)
-	WHEN TRY_CAST(v::VARCHAR AS %s) IS NULL THEN v
+	WHEN TRY_CAST(v::VARCHAR AS %s) IS NULL OR NOT (%t OR list_contains($4, v::VARCHAR)) THEN v
 	WHEN ('this time could be misread, so write it in ISO form: ' || v::VARCHAR)::BOOLEAN THEN v END)`
 
 // check returns the lambda for a type.
-func (r *timeReader) check(kind string) syntax.Node {
-	if r.checks[kind] == nil {
-		texts, readings := []syntax.Node{syntax.String("")}, []syntax.Node{syntax.String("")} // An empty list would have no type.
+func (r *timeReader) check(kind string, edited bool) syntax.Node {
+	key := timeCheck{kind, edited}
+	if r.checks[key] == nil {
+		none := []syntax.Node{syntax.String("")} // An empty list would have no type.
+		texts, readings, unread := slices.Clone(none), slices.Clone(none), none
 		for _, text := range slices.Sorted(maps.Keys(r.sent)) {
-			if reading := readingOf(kind, text); reading != nil && isDoubtful(text) {
+			switch reading := readingOf(kind, text); {
+			case !isDoubtful(text):
+			case reading == nil:
+				unread = append(unread, syntax.String(text))
+			default:
 				texts, readings = append(texts, syntax.String(text)), append(readings, reading)
 			}
 		}
-		form := syntax.String(syntax.ReadAlike(kind).String())
-		r.checks[kind] = r.lambda(fmt.Sprintf(checkSQL, kind), form, syntax.Call("list_value", texts...), syntax.Call("list_value", readings...))
+		r.checks[key] = r.lambda(fmt.Sprintf(checkSQL, kind, edited), syntax.String(syntax.ReadAlike(kind).String()),
+			syntax.Call("list_value", texts...), syntax.Call("list_value", readings...), syntax.Call("list_value", unread...))
 	}
-	if r.added += syntax.Size(r.checks[kind]); r.added > syntax.MaxSize {
+	if r.added += syntax.Size(r.checks[key]); r.added > syntax.MaxSize {
 		r.fail(syntax.ErrSize)
 	}
-	return r.checks[kind]
+	return r.checks[key]
 }
 
 // lambda returns the one in checkSQL or eachSQL.

@@ -28,6 +28,7 @@ var (
 	alikeForms = map[string]*regexp.Regexp{
 		"DATE":        wholeTime(alikeDate + `([ T](` + alikeLocal + `|\d\d?:\d\d:\d\d(\.\d+)?((?i: [AP]M)|Z|` + zoneOffset + `)?))?`),
 		"TIME":        wholeTime(alikeClock + `|` + alikeDate + `[ T]` + alikeLocal),
+		"TIMETZ":      regexp.MustCompile(`^ *` + alikeClock + `$`),
 		"TIMESTAMP":   wholeTime(alikeDate + `([ T]` + alikeLocal + `)?`),
 		"TIMESTAMPTZ": wholeTime(alikeDate + `([ T]` + alikeZoned + `)?`),
 		"INTERVAL":    regexp.MustCompile(`^[^:+]*(:\d\d|` + alikeSeconds + `)?$`),

@@ -60,13 +60,20 @@ func timeText(kind, text string) (string, error) {
 		date += " (BC)"
 	}
 	// JDBC and node-postgres send a zone with any date or time. For a type that has none, PostgreSQL ignores it.
-	if !isZoned(kind) {
+	if !isZoned(kind) && !isZonedClock(kind) {
 		return strings.TrimSpace(date + " " + clock), nil
 	}
 	if short != "" {
 		if offset = shortZones[strings.ToUpper(short)]; offset == "" {
 			return "", errTimeForm(text)
 		}
+	}
+	if isZonedClock(kind) {
+		// PostgreSQL would take the offset that the zone has on that date, and DuckDB today's.
+		if clock == "" || offset == "" && date+place != "" {
+			return "", fmt.Errorf("%.100q must be a clock and an offset, as in 15:00:00+01", text)
+		}
+		return clock + offset, nil
 	}
 	return strings.TrimSpace(date + " " + cmp.Or(clock, "00:00:00") + offset + " " + place), nil
 }
@@ -107,12 +114,15 @@ func IntervalText(text string) (string, error) {
 
 // TimeValue returns a date, a time or a timestamp of some type.
 func TimeValue(kind, text string) (Node, error) {
+	const lastClock = "23:59:59.999999"
 	text, err := timeText(kind, text)
 	switch {
 	case !hasMicroseconds(kind) || !RoundsUp(text):
 		return Cast(String(text), kind), err
-	case kind == "TIME" && strings.Contains(text, "23:59:59.999999"): // The sum would be 00:00.
+	case kind == "TIME" && strings.Contains(text, lastClock): // The sum would be 00:00.
 		return Cast(String("24:00:00"), kind), nil
+	case isZonedClock(kind) && strings.HasPrefix(text, lastClock):
+		return Cast(String("24:00:00"+strings.TrimPrefix(roundedDown(text), lastClock)), kind), nil
 	}
 	// To round the text instead could give a local time that comes twice.
 	return Call("+", Cast(String(roundedDown(text)), kind), Call("to_microseconds", Integer(1))), nil
@@ -130,6 +140,8 @@ func TimeLiteral(kinds []string, text string) (_ Node, err error) {
 		return TimeValue(timeKinds[kinds[0]], text)
 	case slices.ContainsFunc(kinds, isZoned):
 		text, err = timeText("TIMESTAMPTZ", text)
+	case slices.ContainsFunc(kinds, isZonedClock):
+		text, err = timeText("TIMETZ", text)
 	default:
 		text, err = timeText("TIMESTAMP", text)
 	}
@@ -159,15 +171,22 @@ func hasMicroseconds(kind string) bool { return kind != "DATE" && !strings.HasSu
 
 func isZoned(kind string) bool { return strings.HasPrefix(timeKinds[kind], "TIMESTAMPTZ") }
 
+func isZonedClock(kind string) bool { return timeKinds[kind] == "TIMETZ" }
+
 // TimeCast returns the type as which a cast to a date or a time reads a parameter, and "" for any other Node.
 func (n Node) TimeCast() string { return timeKind(n.Child("type_expr")) }
 
-// TimeListCast is [Node.TimeCast] for a cast to a list of those.
-func (n Node) TimeListCast() string {
-	if kind := n.Child("type_expr"); kind.Text("type_name") == "list" && kind.Len("children") == 1 {
-		return timeKind(kind.Children("children")[0])
+// TimeListCast is [Node.TimeCast] for a cast to a list of those. A list of lists has a depth of 2, and any other Node 0.
+func (n Node) TimeListCast() (item string, depth int) {
+	kind := n.Child("type_expr")
+	for slices.Contains([]string{"list", "array"}, strings.ToLower(kind.Text("type_name"))) && kind.Len("children") > 0 {
+		kind = kind.Children("children")[0]
+		depth++
+		if item = timeKind(kind); item != "" {
+			return item, depth
+		}
 	}
-	return ""
+	return "", 0
 }
 
 func timeKind(kind Node) string { return timeKinds[strings.ToUpper(kind.Text("type_name"))] }
@@ -176,5 +195,5 @@ func timeKind(kind Node) string { return timeKinds[strings.ToUpper(kind.Text("ty
 var timeKinds = map[string]string{
 	"DATE": "DATE", "TIME": "TIME", "INTERVAL": "INTERVAL", "TIMESTAMP_NS": "TIMESTAMP_NS", "TIMESTAMPTZ_NS": "TIMESTAMPTZ_NS",
 	"TIMESTAMP": "TIMESTAMP", "DATETIME": "TIMESTAMP", "TIMESTAMP_S": "TIMESTAMP", "TIMESTAMP_MS": "TIMESTAMP", "TIMESTAMP_US": "TIMESTAMP",
-	"TIMESTAMPTZ": "TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE": "TIMESTAMPTZ",
+	"TIMESTAMPTZ": "TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE": "TIMESTAMPTZ", "TIMETZ": "TIMETZ", "TIME WITH TIME ZONE": "TIMETZ",
 }
