@@ -41,3 +41,12 @@ func (all spans) meet(s *stray) bool {
 	begun := sort.Search(len(list), func(i int) bool { return list[i].start >= extent.End })
 	return begun > 0 && list[begun-1].end > extent.Start
 }
+
+// mayMeet is [spans.meet], allowing for corrections. A writer may change the range of a segment that has a content,
+// and no server is told. A router's placement says only whether some of a table's segments may have one.
+func (all spans) mayMeet(s *stray, listed *placement.Table) bool {
+	if s.Content != "" || listed.OriginsDigest() != 0 {
+		return len(all[s.Table]) > 0
+	}
+	return all.meet(s)
+}

@@ -195,7 +195,7 @@ func (t *tally) holdings(issued uint64) (h Holdings) {
 	for _, id := range slices.Sorted(maps.Keys(t.strays)) {
 		s := t.strays[id]
 		current := slices.ContainsFunc(s.keptBy, isCurrent)
-		s.safe = current && !unproven.meet(s)
+		s.safe = current && !unproven.mayMeet(s, t.snapshot.Table(s.Table))
 		_, timed := s.extent()
 		ofStream := ended[s.Table] && (s.Growing || !timed)
 		s.rivalled = unlisted[id] != nil && (err != nil || rivals.has(id, s, current) || ofStream || givenUp.meet(s)) // A server that describes no valid segment leaves all in doubt.

@@ -193,3 +193,22 @@ func TestADropPutsInDoubtWhatSharesItsTimesInAnyPartition(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestNoOrphanRestsOnARangeThatAWriterMayHaveCorrected(t *testing.T) {
+	for name, contents := range map[string][2]string{"its own": {"", "c"}, "that of what it may have replaced": {"c", ""}} {
+		input, output := listed(1, "input", 0), held(2, "output", client.Kept)
+		input.Content, output.Content = contents[0], contents[1]
+		output.Start, output.End = new(int64(100)), new(int64(120))
+		s := testkit.Must(placement.Empty(0).Seal(&placement.Delta{
+			Servers: []placement.Server{{Name: "a"}},
+			Tables:  []placement.TableDelta{{Name: "t", Put: []placement.Segment{input}}},
+		}))
+		for _, restored := range []*placement.Snapshot{s, s.WithoutOrigins()} {
+			tally := newTally(restored)
+			tally.answer("a", lastVersion, output)
+			if got := tally.offers(); got != "[] [t/output] []" {
+				t.Errorf("%s: got %s", name, got)
+			}
+		}
+	}
+}
