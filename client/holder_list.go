@@ -82,11 +82,19 @@ func (h *Holder) ReleaseOrphans() int {
 	return n
 }
 
+// lastSummary is never from before the epoch, whose number is its first version. A crash may have kept only that.
+func (h *Holder) lastSummary() holdings.Summary {
+	if epoch := h.state.Epoch; epoch != nil && *epoch > h.summary.Version {
+		return holdings.Summary{Version: *epoch}
+	}
+	return h.summary
+}
+
 func (h *Holder) serveHoldings(w http.ResponseWriter) {
 	h.mu.Lock()
 	ids, suspended := slices.Collect(maps.Keys(h.ledger.held)), h.suspended
 	partial := h.state.Blank || h.ledger.missingOrphans() > 0
-	summary, _ := json.Marshal(h.summary) // It has only numbers.
+	summary, _ := json.Marshal(h.lastSummary()) // It has only numbers.
 	h.mu.Unlock()
 	if suspended != nil { // The storage may have lost any of them.
 		httpx.Error(w, http.StatusServiceUnavailable, fmt.Errorf("what this server holds is not known: %w", suspended))

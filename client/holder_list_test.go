@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
 // stalledReader takes nothing of a reply until it is let go.
@@ -75,5 +78,22 @@ func TestASuspendedServerDoesNotClaimToHoldAnything(t *testing.T) {
 	holder.Resume()
 	if reply := list(); !strings.Contains(reply.Body.String(), `"id":7`) {
 		t.Errorf("afterwards: %d %s", reply.Code, reply.Body)
+	}
+}
+
+// A restore takes that as word of an earlier one.
+func TestAServerThatCrashedStillGivesTheEpochThatItRanUnder(t *testing.T) {
+	dir := t.TempDir()
+	check(os.WriteFile(dir+"/holder.json", []byte(`{"format":1,"identity":"prod","server":"b","epoch":900,"summary":{"Version":5}}`), 0o600))
+	holder, err := client.NewHolder(client.HolderConfig{
+		Name: "b", Address: "127.0.0.1:1", Identity: "prod", Stores: []string{"http://127.0.0.1:1"}, Storage: new(memory), Dir: dir,
+	})
+	check(err)
+	reply := httptest.NewRecorder()
+	holder.Handler().ServeHTTP(reply, httptest.NewRequest(http.MethodGet, client.HoldingsPath, nil))
+	var got holdings.Summary
+	check(json.Unmarshal([]byte(reply.Header().Get(holdings.SummaryHeader)), &got))
+	if got != (holdings.Summary{Version: 900}) {
+		t.Errorf("its summary is %+v", got)
 	}
 }
