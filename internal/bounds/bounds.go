@@ -5,8 +5,10 @@ package bounds
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/url"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidemark/tidemark/placement"
 )
@@ -65,6 +67,43 @@ func Description(settings placement.Attrs) (text []byte) {
 		text = append(text, settings[SettingName(piece)]...)
 	}
 	return text
+}
+
+// PieceBytes is the most that a setting holds.
+const PieceBytes = 1024
+
+// Pieces cuts a description into settings.
+func Pieces(text []byte) placement.Attrs {
+	settings := placement.Attrs{}
+	for len(text) > 0 {
+		cut := min(len(text), PieceBytes)
+		for cut < len(text) && !utf8.RuneStart(text[cut]) {
+			cut--
+		}
+		settings[SettingName(len(settings))] = string(text[:cut])
+		text = text[cut:]
+	}
+	return settings
+}
+
+// WithoutTime returns all of a table's settings, with no time in its description. Statements then skip no segment by its range.
+func WithoutTime(settings placement.Attrs) (placement.Attrs, error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(Description(settings), &fields); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return Fold(name) == "time" || Fold(name) == "unit" })
+	text, err := json.Marshal(fields)
+	if err != nil {
+		return nil, err
+	}
+	next := Pieces(text)
+	for name, value := range settings {
+		if !strings.HasPrefix(name, SettingPrefix) {
+			next[name] = value
+		}
+	}
+	return next, nil
 }
 
 // OfTable returns none unless the table has a whole description, without which no statement can read it.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/tidemark/tidemark/internal/bounds"
 	"github.com/tidemark/tidemark/internal/sql/duck"
@@ -42,8 +41,8 @@ func (t *Table) Column(name string) (duck.Column, bool) {
 // SettingSource names the folder that a table is made from, if there is one.
 const SettingSource = "x_sync_source"
 
-// A setting holds 1,024 bytes, and a table 64 settings.
-const pieceBytes, mostPieces = 1024, 48
+// A table holds 64 settings.
+const mostPieces = 48
 
 // Settings returns the table as JSON, cut into settings.
 func (t *Table) Settings() (placement.Attrs, error) {
@@ -51,17 +50,9 @@ func (t *Table) Settings() (placement.Attrs, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := placement.Attrs{}
-	for len(text) > 0 {
-		if len(settings) == mostPieces {
-			return nil, fmt.Errorf("the names and types of its %d columns are over the limit of %d KiB", len(t.Columns), mostPieces*pieceBytes>>10)
-		}
-		cut := min(len(text), pieceBytes)
-		for cut < len(text) && !utf8.RuneStart(text[cut]) {
-			cut--
-		}
-		settings[bounds.SettingName(len(settings))] = string(text[:cut])
-		text = text[cut:]
+	settings := bounds.Pieces(text)
+	if len(settings) > mostPieces {
+		return nil, fmt.Errorf("the names and types of its %d columns are over the limit of %d KiB", len(t.Columns), mostPieces*bounds.PieceBytes>>10)
 	}
 	return settings, nil
 }

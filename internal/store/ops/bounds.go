@@ -97,25 +97,35 @@ func (p pruning) allows(scheme string) bool {
 	return err == nil && len(own) == 1 && slices.Contains(p.schemes, own[0])
 }
 
-// Unbounded yields each of a table's segments that [Draft.checkBounds] would have refused, without the bounds that queries misread.
-// It leaves one whose content names no column: a restore may have lost that content, and its bounds are then true.
-func Unbounded(t *placement.Table, segments iter.Seq[placement.Segment]) iter.Seq[placement.Segment] {
+// Mistimed finds a segment whose range [Draft.checkBounds] would have refused.
+// It passes over one whose content names no column: a restore may have lost that content, and its bounds are then true.
+func Mistimed(t *placement.Table) (name string, found bool) {
+	columns := bounds.OfTable(t.Settings())
+	if columns.Time == "" {
+		return "", false
+	}
+	for s := range t.All() {
+		if of, _, _ := bounds.OfContent(s.Content); of.Time != "" && !of.Suit(columns, hasRange(&s), false) {
+			return s.Name, true
+		}
+	}
+	return "", false
+}
+
+// Unpartitioned is [Mistimed] for partitions. It yields each such segment without its own.
+func Unpartitioned(t *placement.Table, segments iter.Seq[placement.Segment]) iter.Seq[placement.Segment] {
 	return func(yield func(placement.Segment) bool) {
 		p := pruningOf(t.Settings())
-		if p.Time == "" && p.Key == "" {
+		if p.Key == "" {
 			return
 		}
 		for s := range segments {
 			of, scheme, _ := bounds.OfContent(s.Content)
-			otherTime := of.Time != "" && !of.Suit(p.Columns, hasRange(&s), false)
-			otherKey := of.Key != "" && s.Partition != placement.NoPartition && (!of.Suit(p.Columns, false, true) || !p.allows(scheme))
-			if otherTime {
-				s.Start, s.End = placement.NoStart, placement.NoEnd
+			if of.Key == "" || s.Partition == placement.NoPartition || of.Suit(p.Columns, false, true) && p.allows(scheme) {
+				continue
 			}
-			if otherKey {
-				s.Partition = placement.NoPartition
-			}
-			if (otherTime || otherKey) && !yield(s) {
+			s.Partition = placement.NoPartition
+			if !yield(s) {
 				return
 			}
 		}

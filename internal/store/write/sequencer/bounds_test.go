@@ -45,9 +45,11 @@ func TestASegmentThatTheLastReleaseCommittedIsNotSkippedByAnotherColumnsRange(t 
 				anyKey = append(anyKey, segment.Name)
 			}
 		}
-		slices.Sort(anyTime)
+		if settings := head.Table("t").Settings(); settings["x_sql1_00"] != `{"key":"k"}` || len(settings) != len(unchecked.Settings) {
+			t.Errorf("the table should have lost only its time, and has %v", settings)
+		}
 		slices.Sort(anyKey)
-		if !slices.Equal(anyTime, []string{"time", "unit"}) || !slices.Equal(anyKey, []string{"key", "scheme"}) {
+		if len(anyTime) > 0 || !slices.Equal(anyKey, []string{"key", "scheme"}) {
 			t.Errorf("%q match every time, and %q every key", anyTime, anyKey)
 		}
 	})
