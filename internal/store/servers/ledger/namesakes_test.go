@@ -206,6 +206,41 @@ func TestACopyThatVanishedWaitsForNoSegmentOfAnotherName(t *testing.T) {
 	}
 }
 
+func TestACopyThatIsListedAgainUnconfirmedStillWaitsForALaterNamesake(t *testing.T) {
+	w := newAccountedWorld(t)
+	parts := w.partsOn(0, maxHeirs+1) // So the record keeps only their ids.
+	w.put("t", namesOf(parts))
+	for _, part := range parts {
+		w.putOffline(part)
+	}
+	w.put("t", namesOf(parts))
+	w.revise(func(e *Entry) { e.Remove(0) })
+	first, again := RefOf("t", &parts[0]), w.partsOn(1, 1)[0]
+	w.wantFree(first, true, "with the namesake confirmed")
+	w.putOffline(again)
+	w.wantFree(first, false, "with the namesake lost")
+}
+
+func TestCopiesTooManyToNameWaitForTheirWholeTable(t *testing.T) {
+	w := newAccountedWorld(t)
+	first := w.dropParts(1)
+	for batch := range maxCopies/maxNamed + 1 {
+		parts := w.many(fmt.Sprint(batch, "-"), maxNamed)
+		w.put("t", nil, parts...)
+		w.put("t", namesOf(parts))
+	}
+	w.runWithoutVolume()
+	for key, value := range w.head.Facts(heirsPrefix) {
+		if len(value) > maxCopies {
+			t.Errorf("%s takes %d bytes", key, len(value))
+		}
+	}
+	again := w.partsOn(1, 1)[0]
+	w.wantFree(first, true, "with the namesake confirmed")
+	w.putOffline(again)
+	w.wantFree(first, false, "with the namesake lost")
+}
+
 func TestADroppedCopyWaitsForWhatALargeSwitchPutInItsNamesakesPlace(t *testing.T) {
 	w := newAccountedWorld(t)
 	first := w.dropParts(1)

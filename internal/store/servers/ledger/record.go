@@ -151,14 +151,21 @@ func (r *recorder) record(t *turnover, made []Entry, limit int) {
 		}
 		lot.add(e.Ref, e.Servers)
 	}
+	if lot.count == 0 {
+		return
+	}
 	e := Entry{Ref: lot.Ref, Version: r.version, Servers: r.registered(slices.Collect(maps.Keys(lot.servers))), Ends: r.ends()}
+	e.Digests = map[placement.ServerID]uint32{}
+	for _, id := range e.Servers {
+		e.Digests[id] = uint32(lot.servers[id].Sum)
+	}
 	summed := lot.count > t.gone.count
 	// A range that moves is among its own successors, so that it is told of whatever replaces a part of it.
 	if summed && slices.ContainsFunc(t.named, change.stays) {
 		e.Ends = []placement.Version{r.version}
 		r.moved = append(r.moved, successor{Ref: lot.Ref})
 	}
-	if len(e.Servers) > 0 || summed || lot.count > 0 && r.concernsHeirs(&e) {
+	if len(e.Servers) > 0 || summed || r.concernsHeirs(&e) {
 		r.add(e)
 	}
 }

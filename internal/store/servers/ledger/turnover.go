@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/store/idset"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
@@ -46,17 +47,19 @@ func (c change) unlisted() []placement.ServerID {
 type lot struct {
 	Ref
 	count   int
-	servers map[placement.ServerID]struct{}
+	servers map[placement.ServerID]holdings.Digest
 }
 
 func (l *lot) add(ref Ref, servers ...[]placement.ServerID) {
 	if l.count++; l.servers == nil {
-		l.servers = map[placement.ServerID]struct{}{}
+		l.servers = map[placement.ServerID]holdings.Digest{}
 	}
 	l.Ref = l.spanning(ref)
 	for _, ids := range servers {
 		for _, id := range ids {
-			l.servers[id] = struct{}{}
+			digest := l.servers[id]
+			digest.Add(ref.ID)
+			l.servers[id] = digest
 		}
 	}
 }

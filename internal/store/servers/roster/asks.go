@@ -105,10 +105,12 @@ func (r *Roster) answer(current *round, a ask, questions []question) {
 		return
 	}
 	allowed := holdings.Message{Kind: holdings.Unload, Stamp: a.sent.Add(decided.Sub(a.read))}
+	run := ledger.RunOf(current.snapshot, ses.server.record.ID)
 	for i := range questions {
 		if q := &questions[i]; r.mayUnload(ses.server, q) {
 			allowed.IDs = append(allowed.IDs, q.ID)
 			r.lead.noteAllowed(ses, q, current.snapshot.Version())
+			ses.tally(q, run)
 		} else {
 			ses.noteKept(q)
 		}

@@ -87,6 +87,9 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 	maps.DeleteFunc(l.freed, func(key replica, given leave) bool { return !v.met[key] && given.version <= v.snapshot.Version() })
 	for id, st := range v.statements {
 		st.session.sawAll = st.sawAll
+		if st.sawAll {
+			st.session.tallies = nil
+		}
 		if st.leaving || !ledger.Accounted(v.snapshot, id) {
 			r.askInventory(st.server)
 		}
@@ -138,11 +141,14 @@ func (v *revision) judge(e *ledger.Entry) {
 }
 
 // unloaded reports whether a copy that its server lacks is gone for good. Within one run only an unload takes a copy away.
-// One from an earlier run counts if this term allowed its unload in this run, but a range does not say which copies the server had.
+// One from an earlier run counts if this term allowed its unload in this run. For a range, it must have allowed them all.
 func (v *revision) unloaded(e *ledger.Entry, st *statement) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return st.run.Saw(e) || !e.IsRange() && v.lead.allowed(e, st.id, st.incarnation)
+	if e.IsRange() {
+		return st.run.Saw(e) || st.session.wasAllowedAll(e)
+	}
+	return st.run.Saw(e) || v.lead.allowed(e, st.id, st.incarnation)
 }
 
 // setsGoal reports whether the stream's next commit needs the entry, to learn how far a copy that was never unloaded may have read.
