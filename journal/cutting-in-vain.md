@@ -139,3 +139,23 @@ The real runs above had the double, and were not repeated.
 Seed 15015 was run again, and both of its restores worked. No node panicked. It had one 429 that no fault explains. The failed run's logs are gone, so its cause is inferred.
 The schedule kills router 1 during each restore, and a trail there is 9 MB. A router that dies while it sends one leaves it cut short, and the restore is then [refused on purpose](bugs/restore-cannot-roll-forward-past-an-unreadable-trail.md), with advice to try again.
 The lab now does so, once, and only if the router that the refusal names was killed or paused during that try. Any other such refusal fails the run, so the inference is checked each time.
+
+## A third look
+
+Two more rules were built, for a kind whose segments cease to cost anything, and for one that turns costly under a short timeout. Each passed its strict test and the rest of `scatter`. **Neither was kept.**
+
+- **Bundles.** A double is tried only if the whole share, at its believed cost, fits in half the timeout. If it takes as long as one segment, pieces double in size with each query until one takes longer. The cost learns nothing from those that take as long, so a query with a short timeout is still cut.
+- **A run of timeouts.** A kind is taken for costly after five timeouts in a row, in each of which a probe overtook a request. One stalled request then misleads nothing.
+
+The seeded troubles hardly reach these rules. With a first form of them and without, the same four of stories 70,000 to 71,999 failed, at up to 2.58 times the usual p99, and 200 of the slow kind had a mean p99 of 195 ms.
+So each row below is 21 seeds of 200 simulated queries, on two servers with 8, 12 or 40 segments each. A costly segment takes 60 ms.
+
+| Case | Timeout | Without | With both |
+| --- | --- | --- | --- |
+| Nine queries in ten take as long at any size | 5 s | Mean 300 ms, worst 600 | Mean 166, worst 1,021 |
+| A third of the segments are free | 500 ms | 398 timeouts | **598**; 596 if no double is learnt from |
+| One segment of each server is free | 500 ms | 378 timeouts | 392 |
+| 2% or 20% of requests stall | 300 ms | 146 and 1,486 timeouts | The same |
+| The kind turns costly | 300 ms | All time out | **All time out** |
+
+So there were more timeouts where segments are unlike, probably from the bundles. The run of timeouts mended its test's one server, but not two, with either of two measures of being overtaken. Neither result was traced.
