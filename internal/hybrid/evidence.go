@@ -16,10 +16,20 @@ func Stated(settings placement.Attrs) int64 {
 }
 
 // ShowsItsTime reports whether a history's segment is a sign that the times in its range were pushed. One with no end meets every
-// later time, as the segment of an empty file does. So it counts only in a history whose writer gives no ends at all.
+// later time, as the segment of an empty file does. So it counts only in a history whose writer gives no ends at all, and if it has rows.
 func ShowsItsTime(history *placement.Table, s *placement.Segment) bool {
 	_, hasEnds := history.LatestEnd()
-	return !s.Growing && (!isOpen(s) || !hasEnds)
+	return !s.Growing && !IsBlank(s) && (!isOpen(s) || !hasEnds)
+}
+
+// IsBlank reports whether a segment states neither an end nor any rows, like that of an empty file.
+func IsBlank(s *placement.Segment) bool { return isOpen(s) && s.Rows == 0 }
+
+// orStartsIn also counts a sealed segment with rows that starts in a time, though it may state no end.
+func orStartsIn(time span, counts func(*placement.Segment) bool) func(*placement.Segment) bool {
+	return func(s *placement.Segment) bool {
+		return counts(s) || !s.Growing && s.Rows > 0 && s.Start != placement.NoStart && time.start <= s.Start && s.Start < time.end
+	}
 }
 
 // hasAt reports whether, after the step, a half has a segment of some kind that meets a time.
@@ -50,8 +60,7 @@ func (h half) shows(s *placement.Segment) bool {
 	return ShowsItsTime(h.after, s) || !s.Growing && !h.before.Has(s)
 }
 
-// mayBePushed is [half.shows] for a cover of a stream. It allows for a history that grows, and for one that has only had empty files.
+// mayBePushed is [half.shows] for a cover of a stream. It allows for a history that grows.
 func (h half) mayBePushed(s *placement.Segment) bool {
-	blank := isOpen(s) && s.Rows == 0 && h.before.Has(s)
-	return s.Growing || h.shows(s) && !blank
+	return s.Growing || h.shows(s)
 }

@@ -111,7 +111,7 @@ func (s Step) checkAdvance() error {
 	if err := s.checkCovered(covered); err != nil {
 		return err
 	}
-	if history, live := s.history(), s.live(); live.mayHave(covered) && !history.hasAt(covered, history.mayBePushed) {
+	if history, live := s.history(), s.live(); live.mayHave(covered) && !history.hasAt(covered, orStartsIn(covered, history.mayBePushed)) {
 		return fmt.Errorf("the boundary would move to %s, over a time of which %q has nothing, and hide any rows that %q has of it: add that period first",
 			Date(covered.end), history.name, live.name)
 	}
@@ -128,7 +128,7 @@ func (s Step) checkCovered(covered span) error {
 		return fmt.Errorf("the boundary would move to %s, and hide every row of %q until then: give a time in milliseconds that has come", Date(covered.end), live.name)
 	}
 	for segment := range live.after.Select(placement.Filter{Start: covered.start, End: covered.end}) {
-		if covered.has(spanOf(&segment)) && !history.hasAt(spanOf(&segment), history.shows) {
+		if covered.has(spanOf(&segment)) && !history.hasAt(spanOf(&segment), orStartsIn(covered, history.shows)) {
 			return fmt.Errorf("the boundary would move to %s, past segment %q of %q, at whose time %q has nothing: add that period first",
 				Date(covered.end), segment.Name, live.name, history.name)
 		}

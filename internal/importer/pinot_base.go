@@ -8,9 +8,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/importer/pinot"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/partition"
@@ -131,7 +133,7 @@ func (im *pinotImport) checkJoins(ctx context.Context, joins []client.Op) error 
 	return nil
 }
 
-// join commits each join, unless its history has lost data since the base that the import has not replaced.
+// join commits each join, unless a half has lost data since the base that the import has not replaced.
 func (im *pinotImport) join(ctx context.Context, joins, emptying []client.Op) (version uint64, err error) {
 	// A dry run is refused if a writer has undone any of the lines.
 	o := im.options
@@ -144,22 +146,70 @@ func (im *pinotImport) join(ctx context.Context, joins, emptying []client.Op) (v
 		return 0, err
 	}
 	for _, op := range joins {
-		history, since := op.Settings[plan.SettingHistoryTable], im.base()
-		fills := func(t pinot.Table) bool { return t.Name == history && t.Segments > 0 }
-		if slices.ContainsFunc(im.tables, fills) || slices.ContainsFunc(emptying, func(drop client.Op) bool { return drop.Table == history }) {
-			since = intact.Version
+		if version, err = im.applySince(ctx, im.base(), op); isChanged(err) { // The import itself may be what has changed a half.
+			if err = im.checkOtherHalf(ctx, op, emptying, intact.Version, err); err == nil {
+				version, err = im.applySince(ctx, intact.Version, op)
+			}
 		}
-		if version, err = im.applySince(ctx, since, op); err != nil {
+		if err != nil {
 			return 0, err
 		}
 	}
 	return version, nil
 }
 
+// checkOtherHalf upholds the refusal of a join, unless the import wrote a half, and any other has kept its side of the boundary up to a version.
+func (im *pinotImport) checkOtherHalf(ctx context.Context, join client.Op, emptying []client.Op, version uint64, refused error) error {
+	history, live, _ := plan.HalvesOf(join.Settings)
+	others := slices.DeleteFunc([]string{history, live}, func(half string) bool {
+		return slices.ContainsFunc(im.tables, func(t pinot.Table) bool { return t.Name == half && t.Segments > 0 }) ||
+			slices.ContainsFunc(emptying, func(drop client.Op) bool { return drop.Table == half })
+	})
+	switch len(others) {
+	case 0:
+		return nil
+	case 2:
+		return refused
+	}
+	differences, err := im.store.Diff(ctx, im.base(), &version)
+	if err != nil {
+		return fmt.Errorf("reading the versions since the base: %w: %s", err, fetchAgain)
+	}
+	defer differences.Close()
+	boundary := hybrid.Stated(join.Settings)
+	for d, err := range differences.All() {
+		if err != nil {
+			return err
+		}
+		// Only an import that writes the history may have moved the boundary itself.
+		if d.Table != nil && cmp.Or(d.Table.Before, d.Table.After).Name == join.Table && others[0] == history {
+			return refused
+		}
+		if d.Segment == nil || d.Segment.Before == nil {
+			continue
+		}
+		was, is := d.Segment.Before, d.Segment.After
+		read := was.End == nil || *was.End > boundary
+		if was.Table == history {
+			read = was.Start == nil || *was.Start < boundary
+		}
+		lost := is == nil || d.OtherData || !reflect.DeepEqual(was.Start, is.Start) || !reflect.DeepEqual(was.End, is.End)
+		if was.Table == others[0] && read && !was.Growing && lost {
+			return fmt.Errorf("segment %q of table %q has gone or changed since the base: %s", was.Name, was.Table, fetchAgain)
+		}
+	}
+	return nil
+}
+
+func isChanged(err error) bool {
+	var body struct{ Code refusal.Code }
+	no, refused := errors.AsType[*client.Error](err)
+	return refused && json.Unmarshal(no.Body, &body) == nil && body.Code == refusal.Changed
+}
+
 func (im *pinotImport) applySince(ctx context.Context, since uint64, ops ...client.Op) (uint64, error) {
 	version, err := im.store.Apply(ctx, client.Change{Ops: ops, IfVersion: &since, Force: im.options.Force})
-	var body struct{ Code refusal.Code }
-	if no, refused := errors.AsType[*client.Error](err); refused && json.Unmarshal(no.Body, &body) == nil && body.Code == refusal.Changed {
+	if isChanged(err) {
 		return 0, fmt.Errorf("%w: %s", err, fetchAgain)
 	}
 	return version, err

@@ -11,3 +11,5 @@
 **Test.** `TestAHistoryFollowsItsFolderWhenTheLastCoveredFileIsDeleted` and `TestTheLastCoveredDayGoesWhenItsRowsAreMeantTo`.
 
 **Cost.** The last covered file is like any other: once it is deleted, the hybrid table lacks its rows, though the stream may have them.
+
+A tester showed that cost with a job that deletes the last file and writes it again 45 s later. It stays: 31564537 does the same, a pass cannot tell a long pause from a deletion, and to keep the old file brings back the stopped sync.

@@ -133,7 +133,7 @@ func (c *checker) noteBoundaries() {
 	}
 }
 
-// pushedSince returns a hybrid table whose boundary has passed history that the file adds, since the file's base.
+// pushedSince returns a hybrid table whose boundary has passed history that the file adds or takes, since the file's base.
 // Another writer has then said that the history has every row of that time.
 func (im *Import) pushedSince(head *placement.Snapshot) (name string, found bool) {
 	for _, name := range im.declared.hybrids(head) {
@@ -142,7 +142,8 @@ func (im *Import) pushedSince(head *placement.Snapshot) (name string, found bool
 			was = placement.NoStart
 		}
 		settings := head.Table(name).Settings()
-		if e := im.effects[settings[plan.SettingHistoryTable]]; e != nil && e.added.meets(was, hybrid.Stated(settings)) {
+		is := hybrid.Stated(settings)
+		if e := im.effects[settings[plan.SettingHistoryTable]]; e != nil && (e.added.meets(was, is) || known && e.taken.meets(was, is)) {
 			return name, true
 		}
 	}
@@ -164,12 +165,15 @@ func (c *checker) checkEffects() error {
 				"so those could be lost. %s", premise.Segment(table, name), c.bases[table], c.advice())
 		}
 	}
+	if err := c.checkHalves(c.head); err != nil {
+		return err
+	}
 	c.noteBoundaries()
 	if name, found := c.pushedSince(c.head); found {
-		return refusal.New(refusal.Changed, "the file adds history at a time that hybrid table %q may have covered since the file's base, so its rows could count twice. "+
-			"Nothing was changed. If the history lacks them, give the present version as the base: --base %d, or base=%[2]d", name, c.head.Version())
+		return refusal.New(refusal.Changed, "the file adds or takes history at a time that hybrid table %q may have covered since the file's base, so its rows could count twice or be lost. "+
+			"Nothing was changed. If the file is still right, give the present version as the base: --base %d, or base=%[2]d", name, c.head.Version())
 	}
-	return c.checkHalves(c.head)
+	return nil
 }
 
 // checkRivals judges it again, against the versions up to head.

@@ -90,27 +90,35 @@ func (u *undoer) undoLiveAdds(name string) (why string) {
 		boundary = hybrid.Stated(now)
 	}
 	var sealed hybrid.Spans
-	regrows, replaces := false, map[history.Ref]bool{}
+	regrows := map[int32]bool{} // By partition.
+	// These are by root. A tree absorbs a segment that came and went within the run, which nothing brings back.
+	commits, replaces, absorbs := map[history.Ref]bool{}, map[history.Ref]bool{}, map[history.Ref]bool{}
 	for ref, was := range u.run.before.Segments {
+		if filled, changed := u.run.filled[ref]; changed && !filled && was == nil {
+			absorbs[u.run.root(ref)] = true
+		}
 		if !u.run.tradeOf(ref).took {
 			continue
 		}
 		replaces[u.run.root(ref)] = true
 		if ref.Table == live && was.End == placement.NoEnd {
-			regrows = true
+			regrows[was.Partition] = true
+			commits[u.run.root(ref)] = true
 		} else if ref.Table == live {
 			sealed = sealed.With(was)
 		}
 	}
-	if !regrows {
+	if len(regrows) == 0 {
 		return ""
 	}
 	returning := sealed.Times()
 	for _, ref := range sortedRefs(u.run.before.Segments) {
-		if ref.Table != live || !u.run.tradeOf(ref).gave || replaces[u.run.root(ref)] || u.later.Has(premise.Segment(live, ref.Name)) {
+		root := u.run.root(ref)
+		succeeded := commits[root] || replaces[root] && !absorbs[root]
+		if ref.Table != live || !u.run.tradeOf(ref).gave || succeeded || u.later.Has(premise.Segment(live, ref.Name)) {
 			continue
 		}
-		if s, listed := u.head.Table(live).Lookup(ref.Name); listed && s.End > boundary && !returning.Span(&s) {
+		if s, listed := u.head.Table(live).Lookup(ref.Name); listed && s.End > boundary && !returning.Span(&s) && (!s.Growing || !regrows[s.Partition]) {
 			return "segment " + strconv.Quote(s.Name) + " came with no commit that is undone, so nothing takes its place: revert the commits apart from its version"
 		}
 	}

@@ -1,6 +1,7 @@
 package ops_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,11 +27,14 @@ func TestHistoryPastTheBoundaryDoesNotStandInForTheLastCoveredDay(t *testing.T) 
 
 func TestASegmentWithNoRangeIsNoSignThatADayWasPushed(t *testing.T) {
 	const why = "has nothing"
+	endless := fmt.Sprintf(`{"op":"add","table":"old","segment":"open","start":%d,"rows":5,"replicas":["a"]}`, atHour(48))
 	runHybridCases(t, consumer("g"), map[string]hybridCase{
 		"an empty file":            {[]string{twoDays(emptyFile)}, cover(48, 72), refusal.NeedsForce, why},
 		"rows with no time":        {[]string{twoDays(timeless)}, cover(48, 72), refusal.NeedsForce, why},
 		"an empty file alone":      {[]string{together(emptyFile, joinedAt(48))}, cover(48, 72), refusal.NeedsForce, why},
 		"a day is skipped":         {[]string{twoDays(emptyFile, hours("new", 48, 72))}, together(hours("old", 72, 96), cover(48, 96)), refusal.NeedsForce, why},
+		"a join over one alone":    {[]string{together(emptyFile, hours("new", 24, 48))}, joinedAt(48), refusal.NeedsForce, why},
+		"a push with only a start": {[]string{twoDays(endless)}, cover(48, 72), "", ""},
 		"a push beside one":        {[]string{twoDays(emptyFile)}, push(48, 72), "", ""},
 		"it comes with its cover":  {[]string{twoDays(hours("new", 48, 72))}, together(emptyFile, cover(48, 72)), "", ""},
 		"a history with no ranges": {[]string{together(timeless, hours("new", 48, 72), joinedAt(48))}, cover(48, 72), "", ""},

@@ -34,12 +34,18 @@ func (r *recorder) bringLiveHalf(whole string, t *turnover, d *placement.Delta) 
 		}
 	}
 	boundary := hybrid.Stated(after)
-	replaces := t.brings() && boundary >= hybrid.Stated(before)
-	if replaces || plan.HandoverOf(after) != plan.ByTime {
+	if plan.HandoverOf(after) != plan.ByTime {
 		return
+	}
+	retreats := boundary < hybrid.Stated(before)
+	if !retreats {
+		t = t.withoutBlankDrops()
 	}
 	period := t.droppedPeriod()
 	period.Start = max(period.Start, boundary)
+	if !retreats && t.brings(period) { // A compaction.
+		return
+	}
 	r.bringListed(after[plan.SettingLiveTable], period, time.Now().UnixMilli())
 }
 
@@ -60,8 +66,24 @@ func (r *recorder) bringListed(table string, period placement.Filter, readTo Rea
 	r.brought = append(r.brought, all...)
 }
 
-func (t *turnover) brings() bool {
-	return t.come.count > 0 || slices.ContainsFunc(t.named, func(c change) bool { return c.is != nil && !c.stays() })
+func (t *turnover) brings(period placement.Filter) bool {
+	return t.come.count > 0 || slices.ContainsFunc(t.named, func(c change) bool {
+		return c.is != nil && !c.stays() && c.is.Start < period.End && period.Start < c.is.End
+	})
+}
+
+// withoutBlankDrops leaves out the empty files that go, whose open ranges would pass for all time.
+func (t *turnover) withoutBlankDrops() *turnover {
+	rest := *t
+	rest.named = nil
+	for _, c := range t.named {
+		if !c.endsSealed() || !hybrid.IsBlank(c.was) {
+			rest.named = append(rest.named, c)
+		} else if c.is != nil {
+			rest.named = append(rest.named, change{is: c.is})
+		}
+	}
+	return &rest
 }
 
 // boundaries returns a live table's histories, each with the later of its boundaries before and after d.

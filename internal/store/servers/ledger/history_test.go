@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
+	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -76,4 +77,45 @@ func TestAHistoryCopyThatExpiresOrIsCompactedDoesNotWaitForTheLiveHalf(t *testin
 			t.Errorf("compacted %v: the copy is kept: %v", compacted, w.facts())
 		}
 	}
+}
+
+func TestALateFileOfAnotherDayDoesNotStandInForAPushThatIsTakenBack(t *testing.T) {
+	w := newAccountedWorld(t)
+	history, live := w.pushDay(false)
+	w.commit(false, salesFrom("10"))
+	late := w.fresh("history", "late", 2)
+	late.Start, late.End = 5, 10
+	w.put("history", []string{"day"}, late)
+	if w.unloadsWithout(live, history) {
+		t.Error("the last copy may go")
+	}
+}
+
+func TestACopyOfAnEmptyFileDoesNotWaitForTheLiveHalf(t *testing.T) {
+	w := newAccountedWorld(t)
+	_, live := w.pushDay(true)
+	empty := w.fresh("history", "empty", 0)
+	empty.Start, empty.End, empty.Rows = placement.NoStart, placement.NoEnd, 0
+	w.put("history", nil, empty)
+	w.put("history", []string{"empty"})
+	if !w.unloadsWithout(live, empty) {
+		t.Errorf("the copy is kept: %v", w.facts())
+	}
+}
+
+func TestACopyOfAFormerHistoryWaitsForTheLiveHalf(t *testing.T) {
+	w := newAccountedWorld(t)
+	history, live := w.pushDay(false)
+	back := salesFrom("10")
+	back.Settings["history_table"] = "earlier"
+	w.commit(false, back)
+	w.commit(false, dropDay)
+	testkit.KnownBug(t, "a history that is switched away and then dropped unloads the last copy of a day", w.unloadsWithout(live, history))
+}
+
+// unloadsWithout reports whether server 0 may unload a history's segment once a live one is lost.
+func (w *world) unloadsWithout(live, history placement.Segment) bool {
+	live.Online, live.Offline = nil, live.Online
+	w.put("live", nil, live)
+	return w.mayUnload(0, RefOf("history", &history))
 }

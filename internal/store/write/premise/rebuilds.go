@@ -70,12 +70,40 @@ func RebuiltInto(step history.Step) iter.Seq2[string, *placement.Segment] {
 		if !isRebuild(step.Delta) && !prunesData(step) {
 			return
 		}
+		sources := rebuiltElsewhere(step)
 		for edit := range Edits(step) {
-			if edit.After != nil && !edit.After.Growing && !edit.SameData() && !yield(edit.Table, edit.After) {
+			if !edit.givesSealed() {
+				continue
+			}
+			if !yield(edit.Table, edit.After) {
 				return
+			}
+			for _, table := range sources {
+				holder := *edit.After
+				holder.Partition = placement.NoPartition // The tables need not share a scheme.
+				if !yield(table, &holder) {
+					return
+				}
 			}
 		}
 	}
+}
+
+func (e Edit) givesSealed() bool { return e.After != nil && !e.After.Growing && !e.SameData() }
+
+// rebuiltElsewhere returns the tables that a version's rebuild read and gave nothing, such as the live half beside a backfill.
+func rebuiltElsewhere(step history.Step) (tables []string) {
+	for _, fact := range step.Delta.Facts {
+		if table, is := strings.CutPrefix(fact.Key, factRebuilt("")); is && fact.Value != "" {
+			tables = append(tables, table)
+		}
+	}
+	for edit := range Edits(step) {
+		if edit.givesSealed() {
+			tables = slices.DeleteFunc(tables, func(table string) bool { return table == edit.Table })
+		}
+	}
+	return tables
 }
 
 func prunesData(step history.Step) bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -44,6 +45,8 @@ func TestARebuildWithABackfillIsGuardedAgainstTheLiveHalfToo(t *testing.T) {
 		why         string
 	}{
 		"after a late file":           {late, rebuilt, `segment "late"`},
+		"before an import":            {rebuilt, importOf(client.ImportOptions{}, line("new", "late", 1)), "was rebuilt"},
+		"before one of another day":   {rebuilt, importOf(client.ImportOptions{}, line("new", "next", 3)), ""},
 		"before one":                  {rebuilt, late, "rebuilt that time"},
 		"after a file of another day": {change(add("new", "next", 3)), rebuilt, ""},
 		"a compaction":                {late, change(rebuild("again", `"day"`)), ""},
@@ -57,5 +60,29 @@ func TestARebuildWithABackfillIsGuardedAgainstTheLiveHalfToo(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// takesCoveredPart reports whether a write passes, though a cover has passed segment "am" since its base.
+func takesCoveredPart(t *testing.T, last write) (passed bool) {
+	synctest.Test(t, func(t *testing.T) {
+		earlier := []write{change(add("old", "day-1", 1), stream, joinAt(2)), change(strings.Replace(add("old", "am", 2), "300", "250", 1), cover(2, 2))}
+		testkit.Check(last(newStore(t, earlier...), "a"))
+		s := newStore(t, earlier...)
+		testkit.Check(change(strings.Replace(add("old", "pm", 2), "200", "250", 1), cover(2, 3))(s, "a"))
+		passed = last(s, "a") == nil
+	})
+	return passed
+}
+
+func TestAPruneTakesNoPartThatWasCoveredSinceItsBase(t *testing.T) {
+	if takesCoveredPart(t, importOf(prune, line("old", "day-1", 1))) {
+		t.Error("the prune passed")
+	}
+}
+
+func TestAReplaceTakesNoPartThatWasCoveredSinceItWasRead(t *testing.T) {
+	if takesCoveredPart(t, change(`{"op":"replace","table":"old","unchanged_since":BASE,"drop":["am"],"add":[]}`)) {
+		t.Error("the replace passed")
 	}
 }

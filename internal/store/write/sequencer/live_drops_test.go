@@ -45,11 +45,12 @@ func TestARevertOfACommitTakesNoOtherLiveSegmentWithIt(t *testing.T) {
 		earlier []write
 		refused bool
 	}{
-		"an add":                  {[]write{byTime, change(add("new", "day-1", 1)), commit}, true},
-		"one by segments":         {[]write{change(add("old", "day-0", 0), stream, join(bySegments)), change(add("new", "day-1", 1)), commit}, true},
-		"one behind the boundary": {[]write{byTime, change(add("new", "day-0", 0)), commit}, false},
-		"its compaction":          {[]write{byTime, commit, change(drop("new", "day-2"), add("new", "merged", 2))}, false},
-		"another commit":          {[]write{byTime, commit, change(drop("new", "next"), add("new", "day-3", 3))}, false},
+		"an add":                     {[]write{byTime, change(add("new", "day-1", 1)), commit}, true},
+		"one by segments":            {[]write{change(add("old", "day-0", 0), stream, join(bySegments)), change(add("new", "day-1", 1)), commit}, true},
+		"one behind the boundary":    {[]write{byTime, change(add("new", "day-0", 0)), commit}, false},
+		"its successor, added later": {[]write{byTime, change(drop("new", "stream"), add("new", "day-2", 2)), change(nextStream)}, false},
+		"its compaction":             {[]write{byTime, commit, change(drop("new", "day-2"), add("new", "merged", 2))}, false},
+		"another commit":             {[]write{byTime, commit, change(drop("new", "next"), add("new", "day-3", 3))}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -59,4 +60,18 @@ func TestARevertOfACommitTakesNoOtherLiveSegmentWithIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARevertOfACommitTakesNoCompactedLiveFileWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(add("old", "day-0", 0), add("new", "day-1", 1), stream, joinAt(1)), change(add("new", "file", 2)),
+			change(drop("new", "file"), drop("new", "day-1"), strings.Replace(add("new", "merged", 1), "200", "300", 1)),
+			change(drop("new", "stream"), add("new", "day-3", 3), nextStream))
+		if err := revertLast(3)(s, "a"); err == nil || !strings.Contains(err.Error(), "no commit") {
+			t.Errorf("with the file's add, got %v", err)
+		}
+		if err := revertLast(2)(s, "a"); err != nil {
+			t.Errorf("without it, got %v", err)
+		}
+	})
 }
