@@ -86,3 +86,23 @@ func TestAReplaceTakesNoPartThatWasCoveredSinceItWasRead(t *testing.T) {
 		t.Error("the replace passed")
 	}
 }
+
+func TestTheLastCoveredSegmentIsGuardedThoughItHasNoEnd(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		endless := strings.Replace(add("old", "open", 2), `"end":300,`, "", 1)
+		s := newStore(t, change(add("old", "day-1", 1), stream, joinAt(2)), change(endless, cover(2, 3)))
+		err = change(drop("old", "open"))(s, "a")
+	})
+	testkit.KnownBug(t, "a last covered segment with no end is dropped with no cover and no force", err == nil)
+}
+
+func TestAGuardedAddWithABackfillIsGuardedAgainstTheLiveHalf(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(add("old", "day-0", 0), add("new", "part", 2), join(bySegments)))
+		testkit.Check(guarded(add("new", "late", 1))(s, "a"))
+		err = guarded(add("old", "late", 1), `{"op":"backfill","table":"h"}`)(s, "a")
+	})
+	testkit.KnownBug(t, "a guarded add with a backfill passes a later add of its file to the live half", err == nil)
+}
