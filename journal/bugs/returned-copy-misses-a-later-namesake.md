@@ -17,4 +17,4 @@ Where names are not known, as for a range, or number over 1,000 written-off entr
 and `TestACopyThatVanishedWaitsForNoSegmentOfAnotherName` all failed before. The model test of written-off copies now goes by names too, and passed 300 seeds.
 
 **Cost.** About 6 bytes for each vanished copy, until its server is retired. In the two inexact cases, any segment of that table with no confirmed copy delays the server's drain. So does one that a change of over 512 segments in that table has brought.
-A lost segment of another table no longer delays the unload. A leader of the last release drops the names from a record that it rewrites.
+A leader of the last release drops the names from a record that it rewrites.

@@ -282,3 +282,13 @@ func TestARangeWaitsForNoSegmentThatReplacedNothing(t *testing.T) {
 	}
 	testkit.KnownBug(t, "the copies of a range wait for an unrelated, newer segment", waits(maxNamed+1))
 }
+
+func TestAServerWhoseCopyTheLastReleaseWroteOffIsNotRetiredWhileItsNamesakesSuccessorIsLost(t *testing.T) {
+	w := newAccountedWorld(t)
+	w.dropParts(1)
+	w.revise(func(e *Entry) { e.Remove(0) }) // That release's write-off of a dropped copy leaves no more.
+	day := w.compactParts(1)
+	w.revise(func(e *Entry) { e.Remove(1) })
+	w.putOffline(day)
+	testkit.KnownBug(t, "a server is retired, though its absent volume may have the last copy of rows that were added again", w.mayRetire(0))
+}

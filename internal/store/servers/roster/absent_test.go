@@ -74,3 +74,23 @@ func TestNothingReloadsAnAbsentCopyWhileItsHeirsCannotBeCommitted(t *testing.T) 
 		})
 	}
 }
+
+func TestACopyThatTheLastReleaseWroteOffIsKeptWhileAnySegmentIsLost(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.put("part", 0)
+		volume := g.servers[0].copyDisk()
+		g.drop("part")
+		time.Sleep(5 * time.Minute) // The unload leaves as little on record as that release's write-off did.
+		g.put("day", 1)
+		g.servers[1].kill()
+		g.servers[0].restartWith(volume)
+		time.Sleep(ample)
+		g.begin("failed", 0).wait().Release()
+		time.Sleep(5 * time.Minute)
+		g.servers[0].wantHolds("part")
+
+		g.servers[1].start()
+		time.Sleep(5 * time.Minute)
+		g.servers[0].wantHolds("")
+	})
+}

@@ -111,6 +111,7 @@ func (r *Roster) answer(current *round, a ask, questions []question) {
 			allowed.IDs = append(allowed.IDs, q.ID)
 			r.lead.noteAllowed(ses, q, current.snapshot.Version())
 			ses.tally(q, run)
+			ses.released.Remove(q.ID)
 		} else {
 			ses.noteKept(q)
 		}

@@ -131,7 +131,7 @@ func (r *Roster) conclude(ses *session) {
 	for _, id := range a.unlisted {
 		// A pinned replica is unlisted only until its change commits.
 		if _, changed := a.changed[id]; !changed && s.pinOf(id) == nil {
-			r.orderRelease(ses, id)
+			r.releaseFound(ses, id)
 			extra++
 		}
 	}
