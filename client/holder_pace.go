@@ -23,7 +23,7 @@ type loaderKey struct{}
 // loader is what a load's context has under [loaderKey].
 type loader struct {
 	holder *Holder
-	batch  []SegmentInfo
+	turn   *turn
 }
 
 // LoadAdvanced tells the holder that the call of [Storage.Load] which was given ctx has done more of its work. A load that can
@@ -37,8 +37,8 @@ func LoadAdvanced(ctx context.Context) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.pace.movedAt = time.Now()
-	for _, r := range l.batch {
-		h.comeback.renew(r.ID)
+	for _, r := range l.turn.batch {
+		h.comeback.noteAdvance(r.ID, l.turn.number)
 	}
 }
 

@@ -3,12 +3,16 @@ package client
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
 // returnPatience is how long a server that returns waits for a sign that it is catching up. A load may
 // hang, a stream may stall and the store may stop, and none of those may hold up a rolling restart for good.
 const returnPatience = time.Minute
+
+// returnTries is how many tries of one load may show progress. A load that reads and then fails advances anew at each.
+const returnTries = 3
 
 // comeback follows a server, from its start, [Holder.Resume] or [Holder.Lost], until it has
 // online what the store wanted of it when it was marked up.
@@ -19,6 +23,8 @@ type comeback struct {
 	// lags has the awaited replicas, each with the least by which it has been behind the clock, in milliseconds.
 	// Work on any other is no sign of catching up, and may never end.
 	lags map[uint64]int64
+	// tries has, for an awaited replica, the numbers of the turns in which its load has advanced.
+	tries map[uint64][]uint64
 }
 
 // noLag stands for a replica that has given no progress.
@@ -45,7 +51,7 @@ func (c *comeback) hear(awaited uint64) {
 // await takes the ids of awaited replicas. The last release's store gives none.
 func (c *comeback) await(ids []uint64) {
 	if c.lags == nil {
-		c.lags = map[uint64]int64{}
+		c.lags, c.tries = map[uint64]int64{}, map[uint64][]uint64{}
 	}
 	for _, id := range ids {
 		c.lags[id] = noLag
@@ -59,10 +65,24 @@ func (c *comeback) renew(id uint64) {
 	}
 }
 
+// noteAdvance renews the wait if an awaited load has advanced, in one of the first tries that did.
+func (c *comeback) noteAdvance(id, turn uint64) {
+	if _, awaited := c.lags[id]; !awaited {
+		return
+	}
+	if tries := c.tries[id]; !slices.Contains(tries, turn) {
+		if len(tries) == returnTries {
+			return
+		}
+		c.tries[id] = append(tries, turn)
+	}
+	c.renew(id)
+}
+
 // noteProgress renews the wait if an awaited growing copy has gained a second on the clock, which none can do for ever.
 func (c *comeback) noteProgress(times map[uint64]int64) {
 	if !c.waits() {
-		c.lags = nil
+		c.lags, c.tries = nil, nil
 		return
 	}
 	for id, progress := range times {

@@ -45,7 +45,7 @@ func (h *Holder) beginTurn(ctx context.Context, batch []SegmentInfo, failures in
 	}
 	t := &turn{batch: batch, patience: loadPatience << min(failures, 16), currentAt: time.Now(), began: time.Now(), number: h.pace.turns}
 	h.pace.turns++
-	ctx, t.cancel = context.WithCancel(context.WithValue(ctx, loaderKey{}, loader{h, batch}))
+	ctx, t.cancel = context.WithCancel(context.WithValue(ctx, loaderKey{}, loader{h, t}))
 	h.turns[t] = struct{}{}
 	return ctx, t
 }

@@ -180,3 +180,30 @@ func TestLaterWorkDoesNotKeepAServerCatchingUp(t *testing.T) {
 		s.wantCatchingUp("with a hung load, and a later stream that gains", false)
 	})
 }
+
+func TestALoadThatAdvancesAndFailsDoesNotKeepAServerCatchingUp(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.servers[1].advances.Store(true)
+		g.servers[1].broken.Store(true)
+		s := g.miss("a", 2*time.Second)
+		time.Sleep(30 * time.Second)
+		s.wantCatchingUp("at first", true)
+		time.Sleep(time.Minute)
+		s.wantCatchingUp("after many tries", false)
+	})
+}
+
+func TestAServerCatchesUpThroughALongLoadThatFailedOnce(t *testing.T) {
+	run(t, 2, func(_ *testing.T, g *rig) {
+		g.servers[1].advances.Store(true)
+		g.servers[1].broken.Store(true)
+		s := g.miss("a", 90*time.Second)
+		time.Sleep(100 * time.Second)
+		s.broken.Store(false)
+		time.Sleep(70 * time.Second)
+		s.wantCatchingUp("while the second try advances", true)
+		time.Sleep(30 * time.Second)
+		g.wantPlaced("a", "[0 1] []")
+		s.wantCatchingUp("once online", false)
+	})
+}
