@@ -11,8 +11,7 @@ With two SQL servers and `sync --watch`, up to 3 of about 170 statements got `no
 in its strict partition, its required zone, or a table with too few servers.
 
 **Not chosen.** To list it in a running server's place, as an unheard one was, leaves a confirmed copy fewer. `Table.Holders` cannot say whose a partition is, since a server drops out of it with
-the first segment that it misses. So the picker takes those that list both the oldest and the newest segment. A stream's first segment is not listed only to make up its number,
-since its commit would then have to read up to the present.
+the first segment that it misses. So the picker takes those that list both the oldest and the newest segment.
 
 **A wrong guess.** This was taken for the only cause of the SQL servers' refusals. [A failed load](server-is-ready-after-a-failed-load.md) was another.
 The first fix also made up a number with unheard servers, which failed `TestAServerThatOnlyRoutersReachAnswersAndConfirmsNothing`. Only stopped ones do so now.
@@ -20,4 +19,5 @@ The first fix also made up a number with unheard servers, which failed `TestASer
 **Test.** `picks_away.txt` in `internal/store/ops`.
 
 **Cost.** The server that stood in keeps an extra copy, which later segments inherit, until a balancer takes it back or 256 have. A dead server gains offline replicas until it is retired or declared `down`.
-Where it keeps its place in a stream, each commit must meanwhile read up to the present, and not only the first.
+
+**Open** for streams: `TestAStoppedServerKeepsItsPlaceInAStream`. To list a stopped server on growing segments [barred commits](dead-server-bars-a-lagging-streams-commits.md), and was undone.

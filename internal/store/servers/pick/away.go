@@ -12,18 +12,18 @@ import (
 // segment on its return, before it is ready, and so before a rolling restart stops the next server.
 
 // keepPlaces adds to ids, the running servers that are picked for s, those that they do not make up for.
-func (p *Picker) keepPlaces(ids []placement.ServerID, s, replaced *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
+func (p *Picker) keepPlaces(ids []placement.ServerID, s *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
 	shard := p.shard(s)
 	var newest *placement.Segment
 	if shard != copies.NoShard {
 		newest = p.ofShard(s.Partition, shard)
 	}
-	topsUp := func(c *candidate) bool { return c.away && len(ids) < p.targets.Replicas && mayAwait(s, replaced, c) }
+	topsUp := func(c *candidate) bool { return c.stopped() && len(ids) < p.targets.Replicas }
 	if newest != nil {
 		// A shard's servers are known by what they list, since one that is back may have yet to load what it missed.
 		for _, id := range copies.Of(newest).Loaded() {
 			c := p.byID[id]
-			if c == nil || slices.Contains(ids, id) {
+			if c == nil || slices.Contains(ids, id) || !p.mayList(s, ids, c) {
 				continue
 			}
 			if p.ownsPartition(id, s.Partition) || c.up && (topsUp(c) || p.opensZone(ids, c)) {
@@ -33,7 +33,7 @@ func (p *Picker) keepPlaces(ids []placement.ServerID, s, replaced *placement.Seg
 	}
 	// A running server's zone may be left out too, if s has inherited from a segment that it has yet to load.
 	wanted := func(c *candidate) bool {
-		return topsUp(c) || newest == nil && (c.away || !c.failing) && p.opensZone(ids, c)
+		return p.mayList(s, ids, c) && (topsUp(c) || newest == nil && (c.away || !c.failing) && p.opensZone(ids, c))
 	}
 	for _, id := range slices.Concat(p.shards[shard], earlier) {
 		if c := p.byID[id]; c != nil && c.up && wanted(c) && !slices.Contains(ids, id) {
@@ -50,11 +50,13 @@ func (p *Picker) keepPlaces(ids []placement.ServerID, s, replaced *placement.Seg
 	return ids[:min(len(ids), placement.MaxReplicas)]
 }
 
-// mayAwait reports whether s may be listed on a server that is away, only to make up its number. While a growing
-// replica's server is away, a commit must read up to the present. A new stream may be far behind that.
-// An unheard server still runs, so it is no step of a rolling restart.
-func mayAwait(s, replaced *placement.Segment, c *candidate) bool {
-	return !c.unheard && (!s.Growing || replaced != nil && copies.Of(replaced).Lists(c.id))
+// stopped tells a server that may be restarting from an unheard one, which still runs.
+func (c *candidate) stopped() bool { return c.away && !c.unheard }
+
+// mayList reports whether s may be listed on c, beside ids. While a growing replica's server is away, a commit must
+// read up to the present, which a stream that lags never does. Only an unheard zone, whose routers still run, is worth that.
+func (p *Picker) mayList(s *placement.Segment, ids []placement.ServerID, c *candidate) bool {
+	return !s.Growing || !c.away || c.unheard && p.opensZone(ids, c)
 }
 
 // ownsPartition tells a strict partition's own server from one that only stood in for it, or that is giving it up.

@@ -89,7 +89,7 @@ func New(t Table) *Picker {
 // come first from earlier, so that a change that is worked out again loads nothing twice.
 func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
 	if p.targets.Everywhere {
-		return p.allOpen(s, replaced)
+		return p.allOpen(s)
 	}
 	shard := p.shard(s)
 	ids := p.inherit(s, replaced, shard)
@@ -111,7 +111,7 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 	if len(ids) == 0 {
 		return nil
 	}
-	ids = p.keepPlaces(ids, s, replaced, earlier)
+	ids = p.keepPlaces(ids, s, earlier)
 	if shard != copies.NoShard {
 		p.shards[shard] = slices.Clone(ids)
 	}
@@ -123,7 +123,7 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 	return ids
 }
 
-func (p *Picker) allOpen(s, replaced *placement.Segment) (ids []placement.ServerID) {
+func (p *Picker) allOpen(s *placement.Segment) (ids []placement.ServerID) {
 	for _, c := range p.open {
 		if !c.away {
 			ids = append(ids, c.id)
@@ -133,7 +133,7 @@ func (p *Picker) allOpen(s, replaced *placement.Segment) (ids []placement.Server
 		return nil
 	}
 	for _, c := range p.open {
-		if c.away && (mayAwait(s, replaced, c) || p.opensZone(ids, c)) {
+		if c.away && p.mayList(s, ids, c) && (c.stopped() || p.opensZone(ids, c)) {
 			ids = append(ids, c.id)
 		}
 	}
