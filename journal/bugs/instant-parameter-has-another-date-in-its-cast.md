@@ -6,7 +6,7 @@
 
 **Cause.** DuckDB gives no type to a parameter whose places differ, so each place read the text.
 
-**Fix.** Such a parameter's type is sought again without its later casts to `DATE` or `TIMESTAMP`. If it is then an instant, it is one everywhere.
+**Fix.** Such a parameter's type is sought again without its later casts to `DATE` or `TIMESTAMP`. If it is then an instant, it is one everywhere. [Some cases stay open](instant-parameter-keeps-its-written-date.md).
 `$1::time` is still open, and gives the clock as written. The same rule was tried for it, but DuckDB has no cast from an instant to `TIME`, so statements with no offset failed too.
 
 **Test.** `TestPostgreSQLsProtocol/comparisons`.

@@ -15,3 +15,4 @@ A narrower pattern for times would not do, since a real time in a filter had the
 **Cost.** A few walks of a statement that has such a parameter. The statement is not yet bound, so columns are known only by name.
 A stored column is still checked if a call on the parameter is selected under the same name, or gets its name from a star: in a `UNION`, `RENAME` or `COLUMNS`.
 `TestATimeParameterInARarePlaceIsRead` shows that, and two older refusals: `tz = trim($1)` with `CET`, and a date BC in a column that is used as text and as a time.
+A stored column in one call with the parameter, as in `nullif(logged, $1)::timestamp`, is checked too. To let nanoseconds pass would drop the digits of an edited parameter, which must be rounded.

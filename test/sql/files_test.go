@@ -171,3 +171,18 @@ func TestOnlyParquetFilesAreDataAndTheOthersAreNamed(t *testing.T) {
 	s.save("t/_delta_log/0.json", nil)
 	s.syncFails("Delta")
 }
+
+func TestAFolderWithAnOffsetOrInfinityIsATime(t *testing.T) {
+	s := newScene(t)
+	for table, value := range map[string]string{"offsets": "2024-03-01T10:00:00+02:00", "endless": "infinity"} {
+		s.write(table+"/v="+value+"/a.parquet", "SELECT 1 AS n")
+		s.read(table)
+	}
+	s.sync()
+	for _, table := range []string{"offsets", "endless"} {
+		s.check("SELECT n FROM " + table)
+		q := sqltest.Query{SQL: "SELECT typeof(v) FROM " + table}
+		err := s.ask(q).differs(s.plain(q))
+		testkit.KnownBug(t, fmt.Sprint(table, " has text: ", err), err != nil && strings.Contains(err.Error(), "VARCHAR"))
+	}
+}

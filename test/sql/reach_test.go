@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -29,6 +30,8 @@ func TestAParameterChangesOnlyTheCastsThatItReaches(t *testing.T) {
 			"SELECT hour(max(logged::timestamp)) FROM (FROM logs UNION SELECT $1, NULL)",
 			"SELECT hour(TRY(logged::timestamp)) FROM logs WHERE ip IN (SELECT $1 AS logged)",
 			"SELECT hour(coalesce(logged, $1)::timestamp) FROM logs",
+			"SELECT hour(b::timestamp) FROM (VALUES (trim($1), '2024-03-02T15:00:00.123456789Z')) p(a, b)",
+			"SELECT hour(TRY(b::timestamp)) FROM (VALUES (trim($1), '2024-03-02T15:00:00.123456789Z')) p(a, b)",
 			"SELECT hour(b::timestamp) FROM (SELECT $1, logged FROM logs) p(a, b)",
 			"SELECT hour(logged::timestamp) FROM (SELECT ip, logged FROM logs UNION SELECT $1, logged FROM logs)",
 			"SELECT hour((CASE WHEN ip = $1 THEN logged END)::timestamp) FROM logs",
@@ -39,6 +42,7 @@ func TestAParameterChangesOnlyTheCastsThatItReaches(t *testing.T) {
 			", a AS (SELECT $1 AS v), b(w) AS (SELECT trim(v) FROM a) SELECT hour(x::timestamp) FROM b c(x)",
 			", a AS (SELECT $1 AS v) SELECT hour(a.v::timestamp) FROM a",
 			"SELECT hour(p.v::timestamp) FROM (FROM (SELECT $1 AS v)) p",
+			"SELECT hour(max(b::timestamp)) FROM (VALUES (1, NULL), (2, trim($1))) p(a, b)",
 			"SELECT hour(col0::timestamp) FROM (VALUES ($1))",
 			"SELECT hour(v::timestamp) FROM unnest([$1]) p(v)",
 			"SELECT hour(unnest::timestamp) FROM unnest([$1])",
@@ -87,6 +91,25 @@ func TestATimeKeepsItsClockAndOffsetInEachType(t *testing.T) {
 	}
 }
 
+const withInstant = "WITH e AS (SELECT timestamptz '2024-07-02 23:30:00+00' AS tz, date '2024-07-02' AS day, 'dt=2024-07-02' AS path) "
+
+func TestADateStaysAsItCameWhereItIsJoinedToText(t *testing.T) {
+	t.Parallel()
+	url := start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres
+	for _, instant := range []string{"tz >= $1", "tz >= $1::timestamptz"} {
+		for _, text := range []string{"path = 'dt=' || $1", "path = concat('dt=', $1)", "path = format('dt={}', $1)", "tz <= ($1 || ' 23:59:59')::timestamptz"} {
+			send(t, url, []sent{{withInstant + "SELECT count(*) FROM e WHERE " + instant + " AND day = $1::date AND " + text, "2024-07-02", 0, "1"}})
+		}
+	}
+}
+
+func TestALongListOfNanosecondTimesIsRounded(t *testing.T) {
+	t.Parallel()
+	url := start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres
+	times := "{" + strings.Repeat("2024-03-02T15:00:00.000009789Z,", 12000) + "NULL}"
+	send(t, url, []sent{{"SELECT list_max($1::timestamptz[]) AS last", times, pgtype.TextArrayOID, "2024-03-02 15:00:00.00001+00"}})
+}
+
 func TestATimeParameterInARarePlaceIsRead(t *testing.T) {
 	t.Parallel()
 	conn := connect(t, start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres).PgConn()
@@ -96,11 +119,37 @@ func TestATimeParameterInARarePlaceIsRead(t *testing.T) {
 		"a stored time beside a star":      {withLogs + "SELECT max(logged::timestamp) FROM (FROM logs UNION SELECT trim($1), NULL)", "10.0.0.1", "42000"},
 		"a stored time of the same name":   {withLogs + "SELECT logged::timestamp FROM logs WHERE ip IN (SELECT trim($1) AS logged)", "10.0.0.1", "42000"},
 		"the same inside TRY":              {withLogs + "SELECT count(TRY(logged::timestamp)) FROM logs WHERE ip IN (SELECT trim($1) AS logged)", "10.0.0.1", "0"},
+		"a stored time in a call with it":  {withLogs + "SELECT nullif(logged, $1)::timestamp FROM logs", "10.0.0.1", "42000"},
 		"a cast to a struct":               {"SELECT hour(({'v': $1}::STRUCT(v timestamp)).v)", afternoon, "3"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			got := inText(conn.ExecParams(t.Context(), c.sql, [][]byte{[]byte(c.value)}, []uint32{pgtype.VarcharOID}, nil, nil).Read())
 			testkit.KnownBug(t, name+" gets "+got, got == c.wrong)
 		})
+	}
+}
+
+func TestAnInstantsParameterIsInTheSessionsZoneEverywhere(t *testing.T) {
+	t.Parallel()
+	conn := connect(t, start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres).PgConn()
+	for name, c := range map[string]struct{ sql, wrong string }{
+		"an optional filter":  {"SELECT count(*) FROM e WHERE ($1 IS NULL OR tz >= $1) AND day >= $1::date", "0"},
+		"nanoseconds":         {"SELECT count(*) FROM e WHERE '2024-07-02 23:30:00+00'::TIMESTAMPTZ_NS >= $1 AND day >= $1::date", "0"},
+		"a date with no cast": {"SELECT count(*) FROM e WHERE tz >= $1 AND day >= $1", "0"},
+		"a cast to a clock":   {"SELECT $1::timestamptz IS NULL, $1::time", "f 08:00:00"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			got := inText(conn.ExecParams(t.Context(), withInstant+c.sql, [][]byte{[]byte("2024-07-03T08:00:00+09:00")}, nil, nil, nil).Read())
+			testkit.KnownBug(t, name+" gets "+got, got == c.wrong)
+		})
+	}
+}
+
+func TestANestedRealHasAFloatsDigits(t *testing.T) {
+	t.Parallel()
+	conn := connect(t, start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres).PgConn()
+	for _, value := range []string{"[[0.1]]::REAL[][]", "[0.1, 0.2]::REAL[2]", "{'a': 0.1::REAL}"} {
+		got := inText(conn.ExecParams(t.Context(), "SELECT "+value, nil, nil, nil, nil).Read())
+		testkit.KnownBug(t, value+" gets "+got, strings.Contains(got, "0.10000000149011612"))
 	}
 }

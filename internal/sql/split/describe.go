@@ -113,7 +113,7 @@ func ParameterTypes(ctx context.Context, conn *duck.Conn, functions *syntax.Func
 		}
 	}
 	// In `tz >= $1 AND day >= $1::DATE`, the cast is of an instant, and so gives its date in the session's zone.
-	if rest, numbers := withoutLaterCasts(query, first); slices.ContainsFunc(numbers, func(n int) bool { return types[n-1] == "" }) {
+	if rest, numbers := withoutLaterCasts(query, written, first); slices.ContainsFunc(numbers, func(n int) bool { return types[n-1] == "" }) {
 		others := p.impliedTypes(pairwise(rest), count)
 		for _, n := range numbers {
 			if others[n-1] == "TIMESTAMPTZ" {

@@ -101,13 +101,23 @@ func withFirstCasts(query syntax.Node, places map[int]syntax.Node) syntax.Node {
 }
 
 // withoutLaterCasts takes each parameter out of its casts to a type with no zone, unless its first place is one. It returns their numbers.
-func withoutLaterCasts(query syntax.Node, places map[int]syntax.Node) (_ syntax.Node, numbers []int) {
+// One that is joined to text anywhere is left, since it must stay there as it came.
+func withoutLaterCasts(query, written syntax.Node, places map[int]syntax.Node) (_ syntax.Node, numbers []int) {
 	dropsZone := func(n syntax.Node) bool {
 		return n.TimeCast() == "DATE" || n.TimeCast() == "TIMESTAMP" // DuckDB cannot cast an instant to a TIME.
 	}
+	joined := map[int]bool{}
+	syntax.Walk(written, func(n syntax.Node) bool {
+		if joinsText(n) || n.Function() == "format" || n.Function() == "printf" {
+			for _, operand := range n.Arguments() {
+				joined[operand.Parameter()] = true
+			}
+		}
+		return true
+	})
 	var take func(syntax.Node) syntax.Node
 	take = func(n syntax.Node) syntax.Node {
-		if number := n.Child("child").Parameter(); number > 0 && dropsZone(n) && !dropsZone(places[number]) && !places[number].Is("try_cast") {
+		if number := n.Child("child").Parameter(); number > 0 && !joined[number] && dropsZone(n) && !dropsZone(places[number]) && !places[number].Is("try_cast") {
 			numbers = append(numbers, number)
 			return n.With(syntax.Node{"child": syntax.Null()})
 		}

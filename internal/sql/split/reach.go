@@ -97,8 +97,21 @@ func (r *reach) hasAt(n syntax.Node, i int) bool {
 		return slices.ContainsFunc(selectsOf(n), func(side syntax.Node) bool { return r.hasAt(side, i) })
 	case i < len(items) && !slices.ContainsFunc(items[:i+1], mayBeSeveral):
 		return r.has(items[i])
+	case len(items) == 1 && isWholeStar(items[0]):
+		return r.hasAt(n.Child("from_table"), i)
+	case n.Type() == "EXPRESSION_LIST":
+		rows, _ := n["values"].([]any)
+		return slices.ContainsFunc(rows, func(row any) bool {
+			cells := syntax.Node{"row": row}.Children("row")
+			return i < len(cells) && r.has(cells[i])
+		})
 	}
 	return r.has(n)
+}
+
+func isWholeStar(item syntax.Node) bool {
+	return item.Class() == "STAR" && !item.Is("columns") && item.Text("relation_name") == "" &&
+		item.Len("exclude_list")+item.Len("qualified_exclude_list")+item.Len("replace_list") == 0
 }
 
 func mayBeSeveral(item syntax.Node) bool { return hasStar(item) || item.Function() == "unnest" }

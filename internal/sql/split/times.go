@@ -137,6 +137,8 @@ func readingOf(kind, text string) syntax.Node {
 		return nil
 	case value.Class() == "CONSTANT":
 		return value
+	case value.Class() == "CAST":
+		return value.Child("child")
 	}
 	return syntax.Call("ifnull", syntax.Cast(tried(value), "VARCHAR"), syntax.String(text))
 }

@@ -124,7 +124,11 @@ func TimeValue(kind, text string) (Node, error) {
 	case isZonedClock(kind) && strings.HasPrefix(text, lastClock):
 		return Cast(String("24:00:00"+strings.TrimPrefix(roundedDown(text), lastClock)), kind), nil
 	}
-	// To round the text instead could give a local time that comes twice.
+	at := longClock.FindStringSubmatchIndex(text)
+	if microseconds, _ := strconv.Atoi(text[at[6]:at[7]]); microseconds < 999999 { // These are only digits.
+		return Cast(String(fmt.Sprintf("%s%06d%s", text[:at[6]], microseconds+1, text[at[1]:])), kind), nil
+	}
+	// To carry into the seconds instead could give a local time that comes twice.
 	return Call("+", Cast(String(roundedDown(text)), kind), Call("to_microseconds", Integer(1))), nil
 }
 
