@@ -84,7 +84,7 @@ A version that takes data lists nothing. A fact for each add would have been sim
 
 The model of rows used to excuse any refusal after a trim. It no longer does, and passed 2,000 runs.
 This does not help a table that has also lost a segment since the base, as by retention or a stream's commit. Nothing records which one went, so the file could bring it back.
-That is plain use, since a backfill can take longer than the log lasts, so [a list of names](changed-names.md) was added later. A record of the latest time that was lost would pass most such files, but a file may give a dropped name another range.
+That is plain use, since a backfill can take longer than the log lasts, so it is a known issue. [A list of names](changed-names.md) was tried, and undone. A record of the latest time that was lost would pass most such files, but a file may give a dropped name another range.
 
 An independent test tried the list on a real member, across a kill, page edges, and a restore. It spared just the later adds, and refused a base from before the restore.
 

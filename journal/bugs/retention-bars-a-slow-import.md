@@ -6,8 +6,6 @@
 
 **Cause.** The store recorded when a table last lost data, and not which name did.
 
-**Fix.** It [lists the names](../changed-names.md), and judges each line by its own.
+**Not fixed.** [A list of the names that changed](../changed-names.md) was built, to judge each line by its own name. It passed a file whose rows a prune had rebuilt under another name, so it was undone.
 
-**Test.** `TestRetentionBarsNoFileOfNewSegmentsWhoseBaseHasLeftTheLog` and `TestTheListOfNamesIsExactForEveryBaseThatItVouchesFor`.
-
-**Cost.** That of the list. A base that it does not reach is refused as before.
+**Test.** `TestRetentionBarsNoFileOfNewSegmentsWhoseBaseHasLeftTheLog`, which is expected to fail.

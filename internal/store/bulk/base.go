@@ -62,15 +62,11 @@ func (c *checker) checkSegment(ref history.Ref) error {
 	if old.Content == client.StandIn {
 		return nil
 	}
-	base, version := c.bases[ref.Table], c.since.fates[ref].changed
-	// Names do not show whether a rebuild shared rows with this segment.
-	if names, listed := c.since.changedNames[ref.Table]; listed && premise.LastRebuild(c.head, ref.Table) <= base {
-		version = names.Last(ref.Name)
-	} else if err := c.checkTable(ref.Table, exists); err != nil {
+	if err := c.checkTable(ref.Table, exists); err != nil {
 		return err
 	}
-	if version != 0 {
-		return c.wouldUndo(premise.Segment(ref.Table, ref.Name), version, base)
+	if version := c.since.fates[ref].changed; version != 0 {
+		return c.wouldUndo(premise.Segment(ref.Table, ref.Name), version, c.bases[ref.Table])
 	}
 	return nil
 }

@@ -19,10 +19,8 @@ type since struct {
 	bases map[string]uint64
 	// onlyAdded has those of the others to which the store's record shows that segments were merely added.
 	onlyAdded map[string]bool
-	// changedNames has the rest, if the store's list of names reaches their bases.
-	changedNames map[string]premise.ChangedNames
-	fates        map[history.Ref]fate
-	dropped      map[string]uint64 // Tables, with the last version that dropped each.
+	fates     map[history.Ref]fate
+	dropped   map[string]uint64 // Tables, with the last version that dropped each.
 	// These are by table; see [premise.RebuiltAway] and [premise.RebuiltInto].
 	rebuiltAway, rebuiltInto map[string][]placement.Segment
 	// lostUntil has, for each table, the latest end of any of the base's segments that has gone or changed.
@@ -70,7 +68,6 @@ func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[str
 	s.boundaries = map[string][]boundaryBefore{}
 	s.rebuiltAway = map[string][]placement.Segment{}
 	s.rebuiltInto = map[string][]placement.Segment{}
-	s.changedNames = map[string]premise.ChangedNames{}
 	oldest, first := head.Version()-uint64(len(entries)), head.Version()
 	for table, base := range bases {
 		if base >= oldest {
@@ -78,7 +75,6 @@ func readSince(entries []logentry.Entry, head *placement.Snapshot, bases map[str
 			first = min(first, base)
 		} else {
 			s.readAdds(head, table, base)
-			s.readNames(head, table, base)
 		}
 	}
 	entries = entries[first-oldest:]
@@ -102,15 +98,6 @@ func (s *since) readAdds(head *placement.Snapshot, table string, base uint64) {
 		if add, later := adds[segment.ID]; later {
 			s.fates[history.Ref{Table: table, Name: segment.Name}] = fate{changed: add.Version, added: true, imported: add.Imported}
 		}
-	}
-}
-
-func (s *since) readNames(head *placement.Snapshot, table string, base uint64) {
-	if base == 0 || s.onlyAdded[table] {
-		return
-	}
-	if names, shown := premise.NamesChangedSince(head, table, base); shown {
-		s.changedNames[table] = names
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
-	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -37,8 +36,8 @@ func (d *Draft) checkSecondCommits(head *placement.Snapshot) error {
 	}
 	mayCommit := d.change.IfVersion == nil && slices.ContainsFunc(d.slots, func(s *slot) bool { return s.exists && s.put && !s.now.Growing })
 	for _, t := range d.tables {
-		if head.Table(t.name).HasGrowing() && !t.dropped {
-			if err := d.checkExtraStreams(t, head, mayCommit); err != nil {
+		if shown := head.Table(t.name); shown.HasGrowing() && !t.dropped {
+			if err := d.checkExtraStreams(t, shown, mayCommit); err != nil {
 				return err
 			}
 		}
@@ -65,30 +64,18 @@ func (d *Draft) isGuarded(s *slot) bool {
 
 // checkExtraStreams refuses to drop or set a sealed segment, and give a partition one more growing segment beside another.
 // Outside a replace, that counts only in an unguarded change that spells out a sealed segment, and so may be a commit.
-func (d *Draft) checkExtraStreams(t *table, head *placement.Snapshot, mayCommit bool) error {
+func (d *Draft) checkExtraStreams(t *table, shown *placement.Table, mayCommit bool) error {
 	growth := map[int32]int{} // Growing segments begun, less those ended, by partition.
 	var sealed string
 	var begun []*slot
-	var ended, put []string // Growing segments that end, and other names that a put gives sealed data.
-	var fresh string        // One of the latter that is not in use.
 	for name, s := range t.slots {
 		wasGrowing := s.existed && s.before.Growing
 		_, replaces := d.change.ops[s.op].(*replaceOp)
 		_, puts := d.change.ops[s.op].(*putOp) // Unlike a drop, it passes once the name has gone.
 		if wasGrowing {
 			growth[s.before.Partition]--
-		}
-		switch {
-		case wasGrowing && (!s.exists || !s.now.Growing):
-			ended = append(ended, name)
-		case wasGrowing, !replaces && !mayCommit:
-		case s.existed && (!s.exists || s.put):
+		} else if (s.existed && (!s.exists || s.put) || puts && s.bringsSealed()) && (replaces || mayCommit) {
 			sealed = max(sealed, name)
-		case puts && s.bringsSealed():
-			fresh = max(fresh, name)
-		}
-		if mayCommit && puts && !wasGrowing && s.bringsSealed() {
-			put = append(put, name)
 		}
 		if s.exists && s.now.Growing {
 			growth[s.now.Partition]++
@@ -98,29 +85,13 @@ func (d *Draft) checkExtraStreams(t *table, head *placement.Snapshot, mayCommit 
 		}
 	}
 	slices.SortFunc(begun, func(a, b *slot) int { return strings.Compare(a.now.Name, b.now.Name) })
-	// The writer saw the segments that it ends. A name that has not grown beside those is not one that it means to commit.
-	committed := sync.OnceValues(func() (string, bool) {
-		if len(put) == 0 || len(ended) == 0 {
-			return "", false
-		}
-		return premise.GrewBeside(head, t.name, put, ended)
-	})
-	// One that it ends may have begun twice, as by a revert, so one more stream takes more proof.
-	neverGrew := sync.OnceValue(func() bool {
-		name, _ := premise.GrewBeside(head, t.name, put, nil)
-		return name == ""
-	})
 	for _, s := range begun {
-		suspect, known := committed()
-		if suspect == "" && growth[s.now.Partition] > 0 && (sealed != "" || !known || !neverGrew()) {
-			suspect = max(sealed, fresh)
-		}
-		if suspect == "" {
+		if sealed == "" || growth[s.now.Partition] <= 0 {
 			continue
 		}
-		if other, found := t.keepsGrowing(head.Table(t.name), s.now.Partition); found {
+		if other, found := t.keepsGrowing(shown, s.now.Partition); found {
 			return d.blame(s.op, refusal.Invalid, fmt.Errorf("segment %q is not growing, so another writer may have committed it already, "+
-				"and %q would read the stream beside %q; if that is meant, add it by a change of its own", suspect, s.now.Name, other))
+				"and %q would read the stream beside %q; if that is meant, add it by a change of its own", sealed, s.now.Name, other))
 		}
 	}
 	return nil

@@ -84,7 +84,6 @@ func NoteData(head *placement.Snapshot, d *placement.Delta, by Job) *placement.D
 		if td.Drop && td.Settings == nil && len(td.Put) == 0 {
 			facts = append(facts, placement.Fact{Key: factTable + td.Name}, placement.Fact{Key: factDropped(td.Name), Value: strconv.FormatUint(version, 10)})
 			facts = append(facts, forgetAdds(head, td.Name)...)
-			facts = append(facts, forgetNames(head, td.Name)...)
 			facts = append(facts, forgetRebuilds(head, td.Name)...)
 			continue
 		}
@@ -102,9 +101,6 @@ func NoteData(head *placement.Snapshot, d *placement.Delta, by Job) *placement.D
 			data.Given = version
 		}
 		facts = append(facts, placement.Fact{Key: factTable + td.Name, Value: fmt.Sprint(data.Taken, data.Given)})
-		if takes || gives {
-			facts = append(facts, listNames(head, td)...)
-		}
 		if takes || td.Take || td.Drop {
 			facts = append(facts, endAdds(head, td.Name)...)
 		} else if gives {
@@ -130,15 +126,12 @@ func effectOn(table *placement.Table, td *placement.TableDelta) (takes, gives bo
 		switch old, existed := table.Lookup(td.Put[i].Name); {
 		case !existed:
 			gives = true
-		case !sameData(&old, &td.Put[i]):
+		case old.ID != td.Put[i].ID || !stage.SameDescription(&old, &td.Put[i]):
 			takes = true
 		}
 	}
 	return takes, gives
 }
-
-// sameData reports whether two segments differ at most in their servers.
-func sameData(a, b *placement.Segment) bool { return a.ID == b.ID && stage.SameDescription(a, b) }
 
 // uncovers reports whether new settings withdraw any of what was declared of a hybrid table's history.
 func uncovers(was, is placement.Attrs) bool {

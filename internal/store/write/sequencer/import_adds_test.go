@@ -46,6 +46,12 @@ func TestAnImportAddsNoFileThatARebuildMayHaveRead(t *testing.T) {
 
 func TestAnImportAddsNoFileThatAnUnseenPruneHasRead(t *testing.T) {
 	pruning := importOf(prune, line("t", "day", 1))
-	testkit.KnownBug(t, "an import adds a file beside a prune's rebuild that commits during its last change, or has left the log",
-		addsBeside(t, onItsWay, pruning, line("t", "pm", 1)) && addsBeside(t, beforeItStarts, inTurn(pruning, trim), line("t", "pm", 1)))
+	testkit.KnownBug(t, "an import adds a file beside a prune's rebuild that commits during its last change",
+		addsBeside(t, onItsWay, pruning, line("t", "pm", 1)))
+}
+
+func TestAnImportAddsNoFileThatAPruneBeyondTheLogHasRead(t *testing.T) {
+	if addsBeside(t, beforeItStarts, inTurn(importOf(prune, line("t", "day", 1)), trim), line("t", "pm", 1)) {
+		t.Error("it passed")
+	}
 }

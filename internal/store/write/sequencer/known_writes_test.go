@@ -18,6 +18,20 @@ func TestAnAddThatIsSentAfterARebuildReadItsFileDoesNotDoubleIt(t *testing.T) {
 	})
 }
 
+func TestAShardSplitByUnguardedPutsIsAccepted(t *testing.T) {
+	put := putSealed("sealed")
+	split := func(send func(...string) write, sealing string) (err error) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")))
+			err = send(drop("t", "g"), sealing, putGrowing("left", "left#0"), putGrowing("right", "right#0"))(s, "a")
+		})
+		return err
+	}
+	testkit.Check(split(guarded, put))
+	testkit.Check(split(change, add("t", "sealed", 1)))
+	testkit.KnownBug(t, "a shard split by puts with no if_version is taken for a second commit", refusal.Is(split(change, put), refusal.Invalid))
+}
+
 func TestAnImportInATableWithNoRangesOutlastsACompactionOfOtherRows(t *testing.T) {
 	segment := func(name, content string) string {
 		return fmt.Sprintf(`{"segment":%q,"content":%q,"replicas":["SERVER"]}`, name, content)
@@ -32,19 +46,10 @@ func TestAnImportInATableWithNoRangesOutlastsACompactionOfOtherRows(t *testing.T
 	})
 }
 
-func TestAShardThatBeganBeforeALargeImportIsSplitByUnguardedPuts(t *testing.T) {
+func TestASecondCommitIsRefusedThoughItMergesShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")), importOf(client.ImportOptions{}, large(line("t", "past", 0))))
-		err := change(splitOf("g", putSealed("sealed"))...)(s, "a")
-		testkit.KnownBug(t, "a split by puts is taken for a second commit, if the shard is older than its table's list of names", refusal.Is(err, refusal.Invalid))
-	})
-}
-
-func TestASecondCommitThatMergesShardsIsRefusedAfterALargeImport(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")), change(drop("t", "h"), putSealed("h-0"), putGrowing("next", "h#100")),
-			importOf(client.ImportOptions{}, large(line("t", "past", 0))))
+		s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")), change(drop("t", "h"), putSealed("h-0"), putGrowing("next", "h#100")))
 		err := change(putSealed("h"), putSealed("g"), putGrowing("merged", "merged#0"))(s, "a")
-		testkit.KnownBug(t, "a second commit that merges shards passes, if the first is older than its table's list of names", err == nil)
+		testkit.KnownBug(t, "a second commit by puts passes if it also merges shards", err == nil)
 	})
 }

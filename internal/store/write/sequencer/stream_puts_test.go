@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -73,45 +74,15 @@ func TestASecondCommitWithTheOpsOfAShardSplitIsRefused(t *testing.T) {
 
 func putSealed(name string) string { return with(`"op":"put"`, line("t", name, 1)) }
 
-func splitOf(shard, sealing string) []string {
-	return []string{drop("t", shard), sealing, putGrowing("left", "left#0"), putGrowing("right", "right#0")}
-}
-
-func TestAShardSplitByUnguardedPutsIsAccepted(t *testing.T) {
-	for name, split := range map[string]write{
-		"guarded":        guarded(splitOf("g", putSealed("sealed"))...),
-		"by an add":      change(splitOf("g", add("t", "sealed", 1))...),
-		"by puts":        change(splitOf("g", putSealed("sealed"))...),
-		"under its name": change(splitOf("g", putSealed("g"))...),
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")), change(drop("t", "h"), putSealed("h-0"), putGrowing("next", "h#100")))
-			if err := split(s, "a"); err != nil {
-				t.Errorf("%s: it got %v", name, err)
-			}
-		})
-	}
-}
-
-func TestASecondCommitIsRefusedThoughItMergesShards(t *testing.T) {
-	shards := change(putGrowing("g", "g#0"), putGrowing("h", "h#0"), putGrowing("other", "other#0"))
-	merge := change(with(`"content":"to 120"`, putSealed("h")), putSealed("g"), putGrowing("merged", "merged#0"))
-	synctest.Test(t, func(t *testing.T) { newStore(t, shards, merge) })
-	for _, sealed := range []string{"h", "h-0"} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newStore(t, shards, change(drop("t", "h"), putSealed(sealed), putGrowing("next", "h#100")))
-			if err := merge(s, "a"); !refusal.Is(err, refusal.Invalid) || !strings.Contains(err.Error(), "committed") {
-				t.Errorf("after a commit as %q, it got %v", sealed, err)
-			}
-		})
-	}
-}
-
-func TestASecondCommitIsNoSplitOfAShardThatBeganAgain(t *testing.T) {
+func TestASecondCommitIsRefusedInABatchWithAYoungerStreamsCommit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")), change(drop("t", "h"), putSealed("h-0"), putGrowing("next", "h#100")),
-			change(drop("t", "g")), revert(0))
-		if err := change(splitOf("g", putSealed("h"))...)(s, "a"); !refusal.Is(err, refusal.Invalid) || !strings.Contains(err.Error(), "committed") {
+		s := newStore(t, change(putGrowing("g", "g#0"), putGrowing("h", "h#0")),
+			change(putSealed("h"), putGrowing("h-from-100", "h#100")),
+			change(drop("t", "h"), add("t", "compacted", 1)),
+			importOf(client.ImportOptions{}, large(line("t", "past", 0))),
+			change(putSealed("g"), putGrowing("g2", "g#10")))
+		err := change(putSealed("h"), putGrowing("h-from-120", "h#120"), putSealed("g2"), putGrowing("g3", "g#20"))(s, "a")
+		if !refusal.Is(err, refusal.Invalid) || !strings.Contains(err.Error(), "committed") {
 			t.Errorf("it got %v", err)
 		}
 	})
