@@ -6,14 +6,13 @@
 
 **Cause.** A busy folder's state needed [a long wait](../settling.md) with no loss before it, and another after it. Losses that come one to two long waits apart leave room for only one.
 
-**Fix.** The wait before a state is for a job that has yet to write what it deleted. Once two runs of losses have passed with no state settled between them, `--time` may show that instead:
+**Tried.** The wait before a state is for a job that has yet to write what it deleted. Once two runs of losses have passed with no state settled between them, `--time` may show that instead:
 the state's new files of the lost times have at least the lost count of rows, and no file of those times comes in the wait after it.
 
 **Wrong guesses.** Ranges alone would pass a job that gives its rows other times, hence the count. To count every unpublished file failed a test, since an earlier job's files made up the number.
 The rule waits for a second run, or a lone job that rewrites one file and then adds others would be published in two steps.
 
-**Test.** `TestABusyFolderIsFollowedBetweenTheRunsOfItsCompactor`, `TestHalfOfAJobIsNotTakenForAMergeThatHasEnded`, `TestALoneJobThatRewritesAFileAndAddsOthersIsPublishedWhole`.
+**Undone.** Another model showed on real processes that this published half of a job: 150 rows for 200, since appended files within the lost span made up the count. A slow backfill was also published in steps.
+An old table is the lesser harm, so the bug is open.
 
-**Cost.** A job that recurs so often, and adds files of new times after each rewrite, looks like a compactor beside an appender. Its new files may show in two steps, where the table used to stand still.
-
-**Open.** Such a table still stands still if it has no `--time` (`TestABusyFolderWithNoTimeIsFollowedBetweenTheRunsOfItsCompactor`), if its merges remove rows, or if new files keep having the merged times.
+**Test.** `TestABusyFolderIsFollowedBetweenTheRunsOfItsCompactor`, which is expected to fail.

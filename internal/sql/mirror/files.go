@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"runtime"
 	"slices"
-	"time"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -31,8 +30,6 @@ type file struct {
 	times  schema.Range
 	// blank says that it does not begin as Parquet does. It has no bytes yet, or is something else with no ending.
 	blank bool
-	// came is when a listing first had these bytes.
-	came time.Time
 }
 
 // mostNamed bounds the unreadable files that an error names.
@@ -59,7 +56,6 @@ func (p *pass) read(ctx context.Context, w *workshop, entries []source.Entry) ([
 	}
 	_ = readers.Wait() // Each has kept its error.
 
-	before := p.files
 	p.files = make(map[string]*file, len(files))
 	var failures []error
 	var last *file
@@ -70,11 +66,6 @@ func (p *pass) read(ctx context.Context, w *workshop, entries []source.Entry) ([
 		}
 		if last != nil && slices.Equal(f.Stored, last.Stored) { // Files are many, and their schemas few.
 			f.Stored = last.Stored
-		}
-		if known := before[f.Name]; known != nil && known.bytes == f.bytes {
-			f.came = known.came
-		} else {
-			f.came = p.activity.last.began
 		}
 		p.files[f.Name], last = f, f
 	}

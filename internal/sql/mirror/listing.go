@@ -36,16 +36,11 @@ func (t *table) look(ctx context.Context) error {
 		return fmt.Errorf("nothing is dropped, since the listing failed: %w", err)
 	}
 	bodies := sync.OnceValue(next.bodies)
-	wasRead := func(e source.Entry) bool {
+	t.activity.observe(next, func(e source.Entry) bool {
 		known := t.files[e.Name]
 		// A file that no pass has taken may only have had a temporary name.
 		return known != nil && len(known.Stored) > 0 && (t.examined[e.Name] != nil || !bodies()[e.Body])
-	}
-	for _, e := range t.activity.observe(next, wasRead) {
-		if wasRead(e) { // The others are folders.
-			t.activity.losses.add(t.files[e.Name], next.began, t.cfg.Settle)
-		}
-	}
+	})
 	return nil
 }
 
@@ -86,15 +81,15 @@ func (l *listing) find(like source.Entry) (_ source.Entry, found bool) {
 	return source.Entry{}, false
 }
 
-// lostSince returns each file that was read and is now gone or overwritten, and each folder whose place another has taken.
-func (l *listing) lostSince(before *listing, wasRead func(source.Entry) bool) (lost []source.Entry) {
+// lostSince names a file that was read and is now gone or overwritten, or a folder whose place another has taken.
+func (l *listing) lostSince(before *listing, wasRead func(source.Entry) bool) (name string, found bool) {
 	for _, was := range before.entries {
 		now, still := l.find(was)
 		if now.Stamp != was.Stamp && (wasRead(was) || was.Folder && still) {
-			lost = append(lost, was)
+			return was.Name, true
 		}
 	}
-	return lost
+	return "", l.identity != before.identity
 }
 
 // differenceFrom counts hidden files too, since rsync and others write under such names.

@@ -83,16 +83,9 @@ type pass struct {
 	columns  []duck.Column
 	// rolled says that [pass.awaitRoll] has settled the state.
 	rolled bool
-	// merged says that the state is spared the long wait before it.
-	merged bool
 }
 
-func (p *pass) succeeded() {
-	p.recorded, p.turnover.behind = p.identity, time.Time{}
-	if !p.merged {
-		p.activity.losses = losses{}
-	}
-}
+func (p *pass) succeeded() { p.recorded, p.turnover.behind = p.identity, time.Time{} }
 
 func (p *pass) run(ctx context.Context) (_ Result, err error) {
 	_, exists := p.view.settings[p.name]

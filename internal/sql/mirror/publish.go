@@ -18,7 +18,7 @@ const looksPerSettle = 3
 
 // publish sends a change once later listings have borne out the one that it was made from.
 func (p *pass) publish(ctx context.Context, change client.Change) (version uint64, err error) {
-	c := p.propose()
+	c := candidate{p.activity, p.effect()}
 	if err := p.await(ctx, &c); err != nil {
 		return 0, err
 	}
@@ -49,11 +49,6 @@ func (p *pass) publish(ctx context.Context, change client.Change) (version uint6
 	}
 }
 
-func (p *pass) propose() candidate {
-	p.merged = !p.rolled && p.seemsMerged()
-	return candidate{p.activity, p.effect(), p.merged}
-}
-
 func (p *pass) await(ctx context.Context, c *candidate) error {
 	for !p.rolled && backoff.Sleep(ctx, p.cfg.Settle/looksPerSettle) {
 		if err := p.look(ctx); err != nil {
@@ -61,9 +56,6 @@ func (p *pass) await(ctx context.Context, c *candidate) error {
 		}
 		switch c.judge(&p.activity, p.cfg.Settle) {
 		case publish:
-			if p.merged {
-				return p.checkMerged(ctx)
-			}
 			return nil
 		case beginAgain:
 			return p.unsettledBy(p.activity.example)

@@ -70,7 +70,7 @@ func (p *pass) try(ctx context.Context) (rows int64, err error) {
 			p.succeeded()
 		}
 	}()
-	p.mounts, p.rolled, p.merged = nil, false, false
+	p.mounts, p.rolled = nil, false
 	if err := p.examine(ctx); err != nil {
 		return 0, err
 	}
@@ -81,7 +81,7 @@ func (p *pass) try(ctx context.Context) (rows int64, err error) {
 	if err != nil || len(change.Ops) == 0 {
 		return result.Rows, err
 	}
-	c := p.propose()
+	c := candidate{p.activity, p.effect()}
 	if err := p.await(ctx, &c); err != nil {
 		return 0, err
 	}

@@ -4,7 +4,7 @@ package mirror
 // Little in a folder says that a job is under way. So a state is published only once later listings bear it out, in one of two ways:
 //
 //   - Nothing at all changes for --settle. If the state is doubtful, that must last for the long wait.
-//   - Files keep coming, but none goes or is overwritten for the long wait, both before the state and after it. merges.go may spare it the first.
+//   - Files keep coming, but none goes or is overwritten for the long wait, both before the state and after it.
 //
 // Nothing here reads a folder or a clock. journal/settling.md has what no wait can show.
 
@@ -25,22 +25,18 @@ type activity struct {
 	first, changed, lost *listing
 	// example names what changed last.
 	example string
-	losses  losses
 }
 
-// observe takes the next listing, and returns what that has lost. wasRead picks out the files that were whole: one that was still being written may grow.
-func (a *activity) observe(next *listing, wasRead func(source.Entry) bool) (lost []source.Entry) {
+// observe takes the next listing. wasRead picks out the files that were whole: one that was still being written may grow.
+func (a *activity) observe(next *listing, wasRead func(source.Entry) bool) {
 	if a.last == nil {
 		a.first, a.changed = next, next
-	} else if lost = next.lostSince(a.last, wasRead); len(lost) > 0 {
-		a.changed, a.lost, a.example = next, next, lost[0].Name
-	} else if next.identity != a.last.identity {
-		a.changed, a.lost, a.example = next, next, ""
+	} else if name, found := next.lostSince(a.last, wasRead); found {
+		a.changed, a.lost, a.example = next, next, name
 	} else if name, found := next.differenceFrom(a.last); found {
 		a.changed, a.example = next, name
 	}
 	a.last = next
-	return lost
 }
 
 // effect is what publishing a state would do to a table.
@@ -55,8 +51,6 @@ type effect struct {
 type candidate struct {
 	activity
 	effect
-	// merged stands in for the long wait before the state. See [pass.seemsMerged].
-	merged bool
 }
 
 type verdict int
@@ -75,7 +69,7 @@ func (c *candidate) judge(now *activity, settle time.Duration) verdict {
 		return publish
 	case now.changed == c.changed:
 		return wait
-	case rested, now.lost != c.lost, !c.merged && !c.wasCalmFor(long): // If it has rested, there is a better state to publish.
+	case rested, now.lost != c.lost, !c.wasCalmFor(long): // If it has rested, there is a better state to publish.
 		return beginAgain
 	case now.last.began.Sub(c.last.ended) >= long:
 		return publish

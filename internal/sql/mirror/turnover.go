@@ -68,11 +68,11 @@ func (t *turnover) rolls(settle time.Duration, rested bool) bool {
 			if came.times == schema.NoTimes || went.times == schema.NoTimes {
 				return false
 			}
-			if gap := cameAt.Sub(wentAt); gap > settle && gap <= longWait*settle && came.meets(went.times) {
+			if gap := cameAt.Sub(wentAt); gap > settle && gap <= longWait*settle && came.mayShareRowsWith(went) {
 				return false
 			}
 			itself := came.Name == went.Name && came.bytes == went.bytes && cameAt.Before(wentAt)
-			if !itself && came.meets(went.times) {
+			if !itself && came.mayShareRowsWith(went) {
 				rows += went.rows
 			}
 		}
@@ -83,8 +83,8 @@ func (t *turnover) rolls(settle time.Duration, rested bool) bool {
 	return len(t.came) > 0 && len(t.went) > 0
 }
 
-func (f *file) meets(times schema.Range) bool {
-	return f.times.Start < times.End && times.Start < f.times.End
+func (f *file) mayShareRowsWith(other *file) bool {
+	return f.times.Start < other.times.End && other.times.Start < f.times.End
 }
 
 // awaitRoll settles the state of a folder that only rolls. It leaves any other to [pass.await].
