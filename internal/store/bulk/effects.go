@@ -23,6 +23,8 @@ type effect struct {
 	// addedExtent and sharesAdded are the same for the sealed segments that have new names.
 	addedExtent premise.Extent
 	sharesAdded func(*placement.Segment) bool
+	// takenRows is taken without the empty files, whose open ranges would pass for all time.
+	takenRows reach
 	// exported is the version of this store's that its lines have, or 0. A request's base does not override it.
 	exported  uint64
 	rollsBack bool // The request's base is later than that.
@@ -32,6 +34,9 @@ type effect struct {
 func (e *effect) take(s *placement.Segment) {
 	e.taken.extend(s.Start, s.End)
 	e.takenExtent.Add(s)
+	if !hybrid.IsBlank(s) {
+		e.takenRows.extend(s.Start, s.End)
+	}
 }
 
 func (e *effect) add(line *judged) {
@@ -74,7 +79,7 @@ func (r reach) meets(start, end int64) bool { return max(r.start, start) < min(r
 func (c *checker) noteOrigin(line *judged) {
 	e := c.effects[line.Table]
 	if e == nil {
-		e = &effect{added: nowhere, taken: nowhere}
+		e = &effect{added: nowhere, taken: nowhere, takenRows: nowhere}
 		c.effects[line.Table] = e
 	}
 	if line.Store != "" && line.Store != c.job.Identity {
@@ -143,7 +148,7 @@ func (im *Import) pushedSince(head *placement.Snapshot) (name string, found bool
 		}
 		settings := head.Table(name).Settings()
 		is := hybrid.Stated(settings)
-		if e := im.effects[settings[plan.SettingHistoryTable]]; e != nil && (e.added.meets(was, is) || known && e.taken.meets(was, is)) {
+		if e := im.effects[settings[plan.SettingHistoryTable]]; e != nil && (e.added.meets(was, is) || known && e.takenRows.meets(was, is)) {
 			return name, true
 		}
 	}

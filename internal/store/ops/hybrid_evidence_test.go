@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 const (
@@ -59,4 +60,10 @@ func TestTheLastCoveredDayGoesWhenItsRowsAreMeantTo(t *testing.T) {
 	s = after(t, dated(time.Now()), twoDays(consumer("g"), hours("old", 200, 210), period))
 	err := s.sequence(together(dropHours("old", 24), period), func(c *ops.Change) { c.IfVersion = new(s.head.Version()) })
 	expectRefusal(t, err, "", "")
+}
+
+func TestASegmentWithOnlyAStartIsNoSignThatLaterDaysWerePushed(t *testing.T) {
+	endless := fmt.Sprintf(`{"op":"add","table":"old","segment":"open","start":%d,"rows":5,"replicas":["a"]}`, atHour(48))
+	s := after(t, twoDays(endless, hours("new", 48, 72), hours("new", 72, 96)))
+	testkit.KnownBug(t, "a segment with no end lets a cover pass a day that was never pushed", s.sequence(cover(48, 96), func(*ops.Change) {}) == nil)
 }

@@ -106,3 +106,13 @@ func TestAGuardedAddWithABackfillIsGuardedAgainstTheLiveHalf(t *testing.T) {
 	})
 	testkit.KnownBug(t, "a guarded add with a backfill passes a later add of its file to the live half", err == nil)
 }
+
+func TestAPruneTakesAnEmptyFileAfterALaterCover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(add("old", "day-1", 1), stream, joinAt(2)), change(`{"op":"add","table":"old","segment":"empty","replicas":["SERVER"]}`, cover(2, 2)))
+		testkit.Check(change(add("old", "day-2", 2), cover(2, 3))(s, "a"))
+		if err := importOf(prune, line("old", "day-1", 1))(s, "a"); err != nil {
+			t.Error(err)
+		}
+	})
+}

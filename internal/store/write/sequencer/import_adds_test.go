@@ -55,3 +55,30 @@ func TestAnImportAddsNoFileThatAPruneBeyondTheLogHasRead(t *testing.T) {
 		t.Error("it passed")
 	}
 }
+
+func TestAnImportAddsNoFileThatARebuildOfAnEmptyDayHasReadBeyondTheLog(t *testing.T) {
+	rebuilding := change(rebuild("day", ""))
+	for day, passes := range map[int]bool{1: false, 2: true} {
+		if addsBeside(t, beforeItStarts, inTurn(rebuilding, inTurn(change(add("t", "late", 2)), trim)), line("t", "pm", day)) != passes {
+			t.Errorf("day %d: passed is %t", day, !passes)
+		}
+	}
+	if addsBeside(t, beforeItStarts, inTurn(rebuilding, inTurn(importOf(client.ImportOptions{}, large(line("t", "past", 0))), trim)), line("t", "pm", 1)) {
+		t.Error("it passed after a large import")
+	}
+}
+
+func TestARebuildBarsNoImportBesideWhatItsVersionMerelyAdded(t *testing.T) {
+	for name, rival := range map[string]write{
+		"at another time":  change(rebuild("day", `"am"`), add("t", "late", 2)),
+		"in another table": change(strings.Replace(rebuild("day", `"am"`), `"t"`, `"u"`, 1), add("t", "late", 2)),
+		"by a prune":       importOf(prune, line("u", "day", 2), line("t", "am", 1), line("t", "late", 2)),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t, change(add("t", "am", 1), add("u", "am", 2)))
+			err, rivalErr := beforeItStarts(s, importOf(client.ImportOptions{}, line("t", "pm", 2)), rival)
+			testkit.Check(rivalErr)
+			testkit.KnownBug(t, "an import is refused for a rebuild "+name, err != nil && strings.Contains(err.Error(), "was rebuilt"))
+		})
+	}
+}

@@ -2,11 +2,13 @@ package sequencer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // piece is a line of table t that starts at 100.
@@ -52,5 +54,39 @@ func TestAnOldExportDoublesNoSplitThatKeptItsName(t *testing.T) {
 				t.Errorf("%s: it got %v", name, err)
 			}
 		})
+	}
+}
+
+func TestAnOldExportDoublesNoSplitThatKeptItsNameAndSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old := piece("part-0", 30, 200)
+		s := newStore(t, change(with(`"op":"add"`, old)))
+		exported := s.fill(with(`"base":BASE`, old), "a")
+		testkit.Check(change(with(`"op":"put"`, strings.Replace(old, `"content":"`, `"content":"sorted `, 1)), addFile("part-1", 20))(s, "a"))
+		s.base = s.History.Extent().Head
+		testkit.KnownBug(t, "an old export returns beside rows that its segment gave away for as many others", importOf(client.ImportOptions{}, exported)(s, "a") == nil)
+	})
+}
+
+func TestTheRevertOfARevisionTakesNoOtherFileOfThatRevisionForItsReload(t *testing.T) {
+	file := func(name, uri, revision string) write {
+		return change(fmt.Sprintf(`{"op":"put","table":"t","segment":%q,"uri":%q,"content":%q,"replicas":["SERVER"]}`, name, uri, revision))
+	}
+	for name, c := range map[string]struct {
+		mistake, later write
+		reload         bool
+	}{
+		"another file":          {file("p", "/p", "2"), file("q", "/q", "1"), false},
+		"the same file":         {file("p", "/p", "2"), file("q", "/p", "1"), true},
+		"a swapped file's copy": {file("p", "/wrong", "2"), file("q", "/q", "1"), true},
+	} {
+		for i, run := range []race{beforeItStarts, onItsWay} {
+			synctest.Test(t, func(t *testing.T) {
+				err, addErr := run(newStore(t, file("p", "/p", "1"), c.mistake), revert(0), c.later)
+				if addErr != nil || (err != nil) != c.reload || err != nil && !refusal.Is(err, refusal.NeedsForce) {
+					t.Errorf("%s, race %d: the revert got %v, and the add %v", name, i, err, addErr)
+				}
+			})
+		}
 	}
 }

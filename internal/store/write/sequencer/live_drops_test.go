@@ -46,6 +46,7 @@ func TestARevertOfACommitTakesNoOtherLiveSegmentWithIt(t *testing.T) {
 		refused bool
 	}{
 		"an add":                     {[]write{byTime, change(add("new", "day-1", 1)), commit}, true},
+		"another stream":             {[]write{byTime, change(strings.ReplaceAll(nextStream, "next", "other")), commit}, true},
 		"one by segments":            {[]write{change(add("old", "day-0", 0), stream, join(bySegments)), change(add("new", "day-1", 1)), commit}, true},
 		"one behind the boundary":    {[]write{byTime, change(add("new", "day-0", 0)), commit}, false},
 		"its successor, added later": {[]write{byTime, change(drop("new", "stream"), add("new", "day-2", 2)), change(nextStream)}, false},

@@ -1,0 +1,13 @@
+# The revert of a file's revision needed force beside an unrelated file
+
+**Found by** an independent, model-run tester. It came with [the check of names that stay in use](revert-of-a-put-doubles-a-reload.md).
+
+**How it showed.** In a table with no ranges or rows, `content` counted each file's revisions. One file went from 1 to 2, and another was added at 1. The revert needed `force`.
+
+**Cause.** One `content` and two unstated counts were taken for the same data.
+
+**Fix.** If the segment kept its `uri` and stated no rows, only a segment with that `uri` repeats it. Lost time is judged as before.
+
+**Test.** `TestTheRevertOfARevisionTakesNoOtherFileOfThatRevisionForItsReload`.
+
+**Cost.** If such a file's old bytes are loaded from another `uri`, the revert does not notice. The store is told the very same things in both cases.
