@@ -1,6 +1,6 @@
 # What the fixes after 31564537 cost
 
-Each bug's entry has its own cost. This has the runs of them all together, at 4d403eb7 and at a40533bb. We tuned nothing.
+Each bug's entry has its own cost. This has the runs of them all together, at 4d403eb7, a40533bb and f8bd9557. We tuned nothing.
 
 ## The main job
 
@@ -46,6 +46,22 @@ The runs were as above, with seed 5207, and 600 statements with a new connection
 
 Every answer was complete. The figures again follow the host's waits, and rule out only a large cost. The members used 4.3 to 4.6 cores before, and 4.1 to 5.0 after.
 
+## With the fixes of parameters, picks and hybrid guards
+
+The runs were as above, with seed 6113, only 1,500 changes a second, and 400 statements.
+
+| ms | 31564537 | f8bd9557 |
+| --- | --- | --- |
+| A query's median | 1.3, 1.5, 4.5 | 1.4, 2.4, 2.0 |
+| Its p99 | 4.8, 6.6, 25 | 5.0, 18, 8.8 |
+| A change's median | 9.9, 11, 22 | 10, 15, 14 |
+| Its p99 | 36, 39, 129 | 35, 91, 56 |
+| A statement's median | 36, 36, 42 | 40, 45, 46 |
+| Its p99 | 55, 55, 63 | 64, 70, 70 |
+| The cores' wait for their host, in seconds | 1, 19, 102 | 4, 69, 35 |
+
+Every query was complete. Statements were slower in each pair, by 4 ms (11%) in the calmest. There, queries were 8% slower and changes 3%. A whole run took 3% more CPU.
+
 ## Special cases
 
 Model-run testers measured these in single runs, on a busy machine.
@@ -56,6 +72,6 @@ Model-run testers measured these in single runs, on a busy machine.
 | Such a query behind a sidecar, whose engine takes 0.6 s to list | 3 ms | 1.15 s |
 | The p99 behind a Python engine that does not echo, with a listen backlog of 5 | 0.09 s | 1.26 s |
 | Writers' wait for an import of 100,000 SQL segments | | 0.6 s more |
-| A statement with 250 untyped times in `VALUES` | 0.3 s | 19 s |
+| A statement with 250 untyped times in `VALUES` | 0.3 s | 19 s, until a later fix |
 | A SQL server's request that reads almost nothing, without and with the check of blocks | 3.5 ms | 5.5 ms |
 | One that reads 48 MB | 18 ms | 31 ms |

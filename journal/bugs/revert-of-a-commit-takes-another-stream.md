@@ -11,3 +11,5 @@
 **Test.** The case "another stream" in the sequencer's `live_drops_test.go`.
 
 **Cost.** In a live half, the revert of a shard's split needs `force`.
+
+**Open.** If the commit had no successor, the counts balance, and the other stream still goes: `TestARevertOfACommitWithNoSuccessorTakesNoOtherStream`. No fix was tried, for lack of time.

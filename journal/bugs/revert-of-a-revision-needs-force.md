@@ -6,8 +6,8 @@
 
 **Cause.** One `content` and two unstated counts were taken for the same data.
 
-**Fix.** If the segment kept its `uri` and stated no rows, only a segment with that `uri` repeats it. Lost time is judged as before.
+**Tried.** If the segment kept its `uri` and stated no rows, only a segment with that `uri` repeats it. Lost time is judged as before.
 
-**Test.** `TestTheRevertOfARevisionTakesNoOtherFileOfThatRevisionForItsReload`.
+**Undone.** Another model showed that a revert then listed an overwritten file beside its backup from another `uri`. A refusal is the lesser harm.
 
-**Cost.** If such a file's old bytes are loaded from another `uri`, the revert does not notice. The store is told the very same things in both cases.
+**Test.** `TestTheRevertOfARevisionTakesNoOtherFileOfThatRevisionForItsReload`, which is expected to fail.

@@ -79,12 +79,8 @@ func (u *undoer) checkReloads(head *placement.Snapshot) error {
 					"so its rows may count twice: revert that version too; or set force if they are other rows", s.Name, table)
 			}
 		}
-		repeatsData, repeatsFile := premise.Repeating(slices.Values(arrivals)), premise.RepeatingFile(slices.Values(arrivals))
+		repeats := premise.Repeating(slices.Values(arrivals))
 		for s := range u.returning.in(table) {
-			repeats := repeatsData
-			if now, _ := u.head.Table(table).Lookup(s.Name); premise.Revises(&now, s) {
-				repeats = repeatsFile
-			}
 			if repeats(s) {
 				return refusal.New(refusal.NeedsForce, "segment %q of table %q would come back, but a writer has since added one that looks like the same data, "+
 					"so its rows may count twice: revert that version too; or set force if they are other rows", s.Name, table)

@@ -166,7 +166,7 @@ func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
 	if t.switches {
 		return premise.Repeating(d.switchedIn(t))
 	}
-	var unreplaced, swapped, revised []placement.Segment
+	var unreplaced, swapped []placement.Segment
 	var returning, leaving []*placement.Segment
 	for _, name := range hybrid.ReadWhole(d.head, t.name) {
 		half := d.byName[name]
@@ -176,8 +176,6 @@ func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
 		for _, s := range half.slots {
 			_, replaces := d.change.ops[s.op].(*replaceOp)
 			switch returns := half == t && s.exists && !s.sameContent(); {
-			case returns && s.existed && premise.Revises(&s.before, &s.now):
-				returning, revised = append(returning, &s.now), append(revised, s.now)
 			case returns && (replaces || s.existed):
 				returning, swapped = append(returning, &s.now), append(swapped, s.now)
 			case returns:
@@ -191,12 +189,11 @@ func (d *Draft) resemblesReturning(t *table) func(*placement.Segment) bool {
 	for s := range premise.Unreplaced(settings, slices.Values(returning), slices.Values(leaving)) {
 		unreplaced = append(unreplaced, *s)
 	}
-	if len(unreplaced)+len(returning) == 0 {
+	if len(unreplaced)+len(swapped) == 0 {
 		return nil
 	}
 	resembles, repeats := premise.Resembling(settings, slices.Values(unreplaced)), premise.Repeating(slices.Values(swapped))
-	repeatsFile := premise.RepeatingFile(slices.Values(revised))
-	return func(other *placement.Segment) bool { return resembles(other) || repeats(other) || repeatsFile(other) }
+	return func(other *placement.Segment) bool { return resembles(other) || repeats(other) }
 }
 
 // switchedIn yields the segments that a switch brings.

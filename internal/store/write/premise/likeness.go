@@ -76,66 +76,40 @@ func Unreplaced(settings placement.Attrs, returning, leaving iter.Seq[*placement
 // Repeating returns a test of whether a segment names the very data of any of some others, or states nothing that tells it from one.
 // Unlike [Resembling], it tells a reload from late rows of a time that was compacted.
 func Repeating(segments iter.Seq[placement.Segment]) func(*placement.Segment) bool {
-	has := func(s *placement.Segment) []uint64 {
-		if s.Growing {
-			return marksOf(s)
-		}
-		return append(marksOf(s), shapeOf(s, s.URI != "", s.Content != ""))
-	}
-	return matching(segments, has, func(s *placement.Segment) []uint64 { return append(marksOf(s), shapesLike(s)...) })
-}
-
-// Revises reports whether a segment is another revision of an old one's file, and the old one states no rows.
-// Its content may then be a mere count of revisions, which other files have too, so [RepeatingFile] stands in for [Repeating].
-func Revises(s, old *placement.Segment) bool {
-	return old.URI != "" && s.URI == old.URI && old.Rows == 0
-}
-
-// RepeatingFile returns a test of whether a segment names, by its uri, the very data of any of some others.
-func RepeatingFile(segments iter.Seq[placement.Segment]) func(*placement.Segment) bool {
-	return matching(segments, fileMarksOf, fileMarksOf)
-}
-
-// matching returns a test of whether a segment seeks a hash that any of some others has.
-func matching(segments iter.Seq[placement.Segment], has, seeks func(*placement.Segment) []uint64) func(*placement.Segment) bool {
 	known := sync.OnceValue(func() map[uint64]bool {
 		all := map[uint64]bool{}
 		for s := range segments {
-			for _, mark := range has(&s) {
+			if !s.Growing {
+				all[shapeOf(&s, s.URI != "", s.Content != "")] = true
+			}
+			for _, mark := range marksOf(&s) {
 				all[mark] = true
 			}
 		}
 		return all
 	})
 	return func(s *placement.Segment) bool {
-		return slices.ContainsFunc(seeks(s), func(mark uint64) bool { return known()[mark] })
+		return slices.ContainsFunc(append(marksOf(s), shapesLike(s)...), func(mark uint64) bool { return known()[mark] })
 	}
-}
-
-type dataMark struct {
-	uri, content string
-	start, end   int64
-	partition    int32
-	rows         int64
 }
 
 // marksOf returns hashes that each identify a segment's data. A uri alone
 // does not, since one file may hold many segments, nor a content, which may be a version.
-func marksOf(s *placement.Segment) []uint64 {
-	marks := fileMarksOf(s)
-	if s.Content != "" && !s.Growing {
-		marks = append(marks, maphash.Comparable(markSeed, dataMark{content: s.Content, start: s.Start, end: s.End, partition: s.Partition, rows: s.Rows}))
+func marksOf(s *placement.Segment) (marks []uint64) {
+	type mark struct {
+		uri, content string
+		start, end   int64
+		partition    int32
+		rows         int64
 	}
-	return marks
-}
-
-// fileMarksOf returns those that rest on its uri.
-func fileMarksOf(s *placement.Segment) (marks []uint64) {
 	if s.URI != "" && s.Content != "" {
 		marks = append(marks, fileHash(s))
 	}
 	if s.URI != "" {
-		marks = append(marks, maphash.Comparable(markSeed, dataMark{uri: s.URI, start: s.Start, end: s.End, partition: s.Partition}))
+		marks = append(marks, maphash.Comparable(markSeed, mark{uri: s.URI, start: s.Start, end: s.End, partition: s.Partition}))
+	}
+	if s.Content != "" && !s.Growing {
+		marks = append(marks, maphash.Comparable(markSeed, mark{content: s.Content, start: s.Start, end: s.End, partition: s.Partition, rows: s.Rows}))
 	}
 	return marks
 }

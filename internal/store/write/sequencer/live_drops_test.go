@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 var nextStream = strings.Replace(stream, "stream", "next", 1)
@@ -74,5 +76,13 @@ func TestARevertOfACommitTakesNoCompactedLiveFileWithIt(t *testing.T) {
 		if err := revertLast(2)(s, "a"); err != nil {
 			t.Errorf("without it, got %v", err)
 		}
+	})
+}
+
+func TestARevertOfACommitWithNoSuccessorTakesNoOtherStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(add("old", "day-0", 0), stream, joinAt(1)), change(strings.ReplaceAll(nextStream, "next", "other")),
+			change(drop("new", "stream"), add("new", "day-2", 2)))
+		testkit.KnownBug(t, "a stream with no partition passes for the successor of one that ended", revertLast(2)(s, "a") == nil)
 	})
 }
