@@ -6,8 +6,8 @@
 
 **Cause.** Any new history passed for a compaction. A former history is no table's half.
 
-**Fix.** Only new history that meets the dropped time is a compaction. The former history is still open, and no fix was tried in code: the store would have to record which live half took over from it.
+**Fix.** Only new history that meets the dropped time is a compaction. The former history has [a fix of its own](former-half-loses-its-last-copy.md).
 
-**Test.** `TestALateFileOfAnotherDayDoesNotStandInForAPushThatIsTakenBack`, and the known bug `TestACopyOfAFormerHistoryWaitsForTheLiveHalf`.
+**Test.** `TestALateFileOfAnotherDayDoesNotStandInForAPushThatIsTakenBack`.
 
 **Cost.** None known.

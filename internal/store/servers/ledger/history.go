@@ -26,12 +26,9 @@ func (r *recorder) bringOtherHalves(t *turnover, d *placement.Delta) {
 
 // bringLiveHalf is for what a history drops from past the boundary, as when a push is taken back.
 func (r *recorder) bringLiveHalf(whole string, t *turnover, d *placement.Delta) {
-	before := r.head.Table(whole).Settings()
-	after := before
-	for i := range d.Tables {
-		if td := &d.Tables[i]; td.Name == whole && td.Settings != nil {
-			after = td.Settings
-		}
+	before, after := r.head.Table(whole).Settings(), r.settingsAfter(whole, d)
+	if after == nil { // The hybrid table goes too, but its live half can still be read.
+		after = before
 	}
 	boundary := hybrid.Stated(after)
 	if plan.HandoverOf(after) != plan.ByTime {

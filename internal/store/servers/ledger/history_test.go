@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
-	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -103,14 +103,80 @@ func TestACopyOfAnEmptyFileDoesNotWaitForTheLiveHalf(t *testing.T) {
 	}
 }
 
+// salesWith is [salesFrom] with another table for one half.
+func salesWith(half, table, boundary string) placement.TableDelta {
+	td := salesFrom(boundary)
+	td.Settings[half] = table
+	return td
+}
+
 func TestACopyOfAFormerHistoryWaitsForTheLiveHalf(t *testing.T) {
+	back, dropTable := salesWith("history_table", "earlier", "10"), placement.TableDelta{Name: "history", Drop: true}
+	for name, versions := range map[string][][]placement.TableDelta{
+		"its day is dropped":     {{back}, {dropDay}},
+		"it is dropped":          {{back}, {dropTable}},
+		"in one version":         {{back, dropTable}},
+		"after another switch":   {{salesWith("history_table", "other", "20")}, {back}, {dropTable}},
+		"the table is made anew": {{{Name: "sales", Drop: true}}, {back}, {dropTable}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newAccountedWorld(t)
+			history, live := w.pushDay(false)
+			for _, tables := range versions {
+				w.commit(false, tables...)
+			}
+			w.wantGuarded(0, RefOf("history", &history), "live", live)
+		})
+	}
+}
+
+func TestACopyOfAFormerHalfWaitsForTheTableThatTookItsPlace(t *testing.T) {
+	for table, boundary := range map[string]string{"history": "20", "live": "10"} {
+		for _, together := range []bool{false, true} {
+			t.Run(fmt.Sprint(table, " in one version: ", together), func(t *testing.T) {
+				w := newAccountedWorld(t)
+				old, next := w.fresh(table, "day", 0), w.fresh("next", "day", 2)
+				old.Start, old.End = 10, 20
+				w.put(table, nil, old)
+				w.put("next", nil, next)
+				w.commit(false, salesFrom(boundary))
+				switchTo, drop := salesWith(table+"_table", "next", boundary), placement.TableDelta{Name: table, Drop: true}
+				if together {
+					w.commit(false, switchTo, drop)
+				} else {
+					w.commit(false, switchTo)
+					w.commit(false, drop)
+				}
+				w.wantGuarded(0, RefOf(table, &old), "next", next)
+				if w.revise(func(e *Entry) { e.Remove(0) }); len(w.facts()) != len(newAccountedWorld(t).facts()) {
+					t.Errorf("the dropped table leaves %v", w.facts())
+				}
+			})
+		}
+	}
+}
+
+func TestACopyOfAFormerHistoryWaitsForNoHalfThatIsNotReadForItsTime(t *testing.T) {
 	w := newAccountedWorld(t)
 	history, live := w.pushDay(false)
-	back := salesFrom("10")
-	back.Settings["history_table"] = "earlier"
-	w.commit(false, back)
-	w.commit(false, dropDay)
-	testkit.KnownBug(t, "a history that is switched away and then dropped unloads the last copy of a day", w.unloadsWithout(live, history))
+	w.commit(false, salesWith("history_table", "rebuilt", "20"))
+	if w.commit(false, dropDay); !w.unloadsWithout(live, history) {
+		t.Errorf("the copy is kept: %v", w.facts())
+	}
+}
+
+// A drop that brings nothing gives those rows up, and is what a refused drain advises.
+func TestALiveCopyWaitsForALostHistorySegmentUntilItsRowsAreDropped(t *testing.T) {
+	w := newAccountedWorld(t)
+	history, live := w.pushDay(false)
+	w.put("live", []string{"day"})
+	w.wantGuarded(1, RefOf("live", &live), "history", history)
+	rewritten := w.fresh("history", "rewritten", 2)
+	w.put("history", []string{"day"}, rewritten)
+	w.wantGuarded(1, RefOf("live", &live), "history", rewritten)
+	if w.put("history", []string{"rewritten"}); !w.mayUnload(1, RefOf("live", &live)) {
+		t.Errorf("the copy is kept: %v", w.facts())
+	}
 }
 
 // unloadsWithout reports whether server 0 may unload a history's segment once a live one is lost.

@@ -28,8 +28,10 @@ func Record(head *placement.Snapshot, d *placement.Delta, force bool) *placement
 		r.bring(t)
 	}
 	r.holdToSealedRows(turnovers)
+	parted := r.notePartings(d)
 	for _, t := range turnovers {
 		r.bringOtherHalves(t, d)
+		r.bringPresentHalves(t, d, parted)
 	}
 	made, counts := make([][]Entry, len(turnovers)), make([]int, len(turnovers))
 	for i, t := range turnovers {
