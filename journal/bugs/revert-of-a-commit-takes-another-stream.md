@@ -6,10 +6,11 @@
 
 **Cause.** Any growing segment of the commit's partition passed for its successor.
 
-**Fix.** In each partition, as many growing segments must return as go.
+**Fix.** A growing segment is a commit's successor if it came in the commit's version, or began later in the same numbered partition, one for each stream that ended.
 
-**Test.** The case "another stream" in the sequencer's `live_drops_test.go`.
+The first fix only counted, in each partition, the growing segments that return and go. If the commit had no successor, the counts balanced, and the other stream still went.
+Order alone is not enough either: with no partitions, another stream may as well begin after the commit.
 
-**Cost.** In a live half, the revert of a shard's split needs `force`.
+**Test.** `TestARevertOfACommitWithNoSuccessorTakesNoOtherStream`, and the case "another stream" beside it.
 
-**Open.** If the commit had no successor, the counts balance, and the other stream still goes: `TestARevertOfACommitWithNoSuccessorTakesNoOtherStream`. No fix was tried, for lack of time.
+**Cost.** In a live half with no partitions, the revert of a commit whose successor came by a later change needs `force`.

@@ -30,6 +30,15 @@ type run struct {
 	tiedTo map[history.Ref]history.Ref
 	// filled has the names whose data the run changed, and says whether it left any under each.
 	filled map[history.Ref]bool
+	// resumes has the growing segments that began in a numbered partition after one of its streams had ended.
+	resumes map[history.Ref]bool
+	// vacant counts the streams that have ended, and that nothing has resumed.
+	vacant map[tablePartition]int
+}
+
+type tablePartition struct {
+	table  string
+	number int32
 }
 
 // maxListed bounds the segments of switches that a revert lists, at about a kilobyte each.
@@ -71,6 +80,7 @@ func readRunWithin(entries []logentry.Entry, limit int) (*run, error) {
 	r := &run{
 		before: before, lone: lone, servers: map[placement.ServerID]placement.Server{},
 		changed: map[premise.Subject]bool{}, tiedTo: map[history.Ref]history.Ref{}, filled: map[history.Ref]bool{},
+		resumes: map[history.Ref]bool{}, vacant: map[tablePartition]int{},
 	}
 	for _, e := range entries {
 		step, err := history.Decode(e)
@@ -84,6 +94,7 @@ func readRunWithin(entries []logentry.Entry, limit int) (*run, error) {
 			r.changed[subject] = true
 		}
 		r.tie(step)
+		r.followStreams(step)
 	}
 	return r, nil
 }
@@ -145,6 +156,31 @@ func (r *run) tie(step history.Step) {
 	root := r.root(refs[0])
 	for _, ref := range refs {
 		r.tiedTo[r.root(ref)] = root
+	}
+}
+
+// followStreams notes which growing segments carry on the streams that the run began with.
+func (r *run) followStreams(step history.Step) {
+	var begun []premise.Edit
+	for edit := range premise.Edits(step) {
+		if edit.SameData() {
+			continue
+		}
+		if was := edit.Before; was != nil && was.End == placement.NoEnd {
+			if first := r.before.Segments[edit.Ref]; r.resumes[edit.Ref] || first != nil && first.ID == was.ID {
+				r.vacant[tablePartition{edit.Table, was.Partition}]++
+			}
+			delete(r.resumes, edit.Ref)
+		}
+		if is := edit.After; is != nil && is.Growing && is.Partition != placement.NoPartition {
+			begun = append(begun, edit)
+		}
+	}
+	for _, edit := range begun {
+		if place := (tablePartition{edit.Table, edit.After.Partition}); r.vacant[place] > 0 {
+			r.vacant[place]--
+			r.resumes[edit.Ref] = true
+		}
 	}
 }
 

@@ -90,7 +90,6 @@ func (u *undoer) undoLiveAdds(name string) (why string) {
 		boundary = hybrid.Stated(now)
 	}
 	var sealed hybrid.Spans
-	regrows := map[int32]int{} // By partition, how many more growing segments return than go.
 	// These are by root. A tree absorbs a segment that came and went within the run, which nothing brings back.
 	commits, replaces, absorbs := map[history.Ref]bool{}, map[history.Ref]bool{}, map[history.Ref]bool{}
 	for ref, was := range u.run.before.Segments {
@@ -102,28 +101,22 @@ func (u *undoer) undoLiveAdds(name string) (why string) {
 		}
 		replaces[u.run.root(ref)] = true
 		if ref.Table == live && was.End == placement.NoEnd {
-			regrows[was.Partition]++
 			commits[u.run.root(ref)] = true
 		} else if ref.Table == live {
 			sealed = sealed.With(was)
 		}
 	}
-	if len(regrows) == 0 {
+	if len(commits) == 0 {
 		return ""
-	}
-	for ref := range u.run.before.Segments {
-		if s, listed := u.head.Table(live).Lookup(ref.Name); ref.Table == live && listed && s.Growing && u.run.tradeOf(ref).gave {
-			regrows[s.Partition]--
-		}
 	}
 	returning := sealed.Times()
 	for _, ref := range sortedRefs(u.run.before.Segments) {
 		root := u.run.root(ref)
-		succeeded := commits[root] || replaces[root] && !absorbs[root]
+		succeeded := commits[root] || replaces[root] && !absorbs[root] || u.run.resumes[ref]
 		if ref.Table != live || !u.run.tradeOf(ref).gave || succeeded || u.later.Has(premise.Segment(live, ref.Name)) {
 			continue
 		}
-		if s, listed := u.head.Table(live).Lookup(ref.Name); listed && s.End > boundary && !returning.Span(&s) && (!s.Growing || regrows[s.Partition] < 0) {
+		if s, listed := u.head.Table(live).Lookup(ref.Name); listed && s.End > boundary && !returning.Span(&s) {
 			return "segment " + strconv.Quote(s.Name) + " came with no commit that is undone, so nothing takes its place: revert the commits apart from its version"
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 var nextStream = strings.Replace(stream, "stream", "next", 1)
@@ -47,13 +45,12 @@ func TestARevertOfACommitTakesNoOtherLiveSegmentWithIt(t *testing.T) {
 		earlier []write
 		refused bool
 	}{
-		"an add":                     {[]write{byTime, change(add("new", "day-1", 1)), commit}, true},
-		"another stream":             {[]write{byTime, change(strings.ReplaceAll(nextStream, "next", "other")), commit}, true},
-		"one by segments":            {[]write{change(add("old", "day-0", 0), stream, join(bySegments)), change(add("new", "day-1", 1)), commit}, true},
-		"one behind the boundary":    {[]write{byTime, change(add("new", "day-0", 0)), commit}, false},
-		"its successor, added later": {[]write{byTime, change(drop("new", "stream"), add("new", "day-2", 2)), change(nextStream)}, false},
-		"its compaction":             {[]write{byTime, commit, change(drop("new", "day-2"), add("new", "merged", 2))}, false},
-		"another commit":             {[]write{byTime, commit, change(drop("new", "next"), add("new", "day-3", 3))}, false},
+		"an add":                  {[]write{byTime, change(add("new", "day-1", 1)), commit}, true},
+		"another stream":          {[]write{byTime, change(strings.ReplaceAll(nextStream, "next", "other")), commit}, true},
+		"one by segments":         {[]write{change(add("old", "day-0", 0), stream, join(bySegments)), change(add("new", "day-1", 1)), commit}, true},
+		"one behind the boundary": {[]write{byTime, change(add("new", "day-0", 0)), commit}, false},
+		"its compaction":          {[]write{byTime, commit, change(drop("new", "day-2"), add("new", "merged", 2))}, false},
+		"another commit":          {[]write{byTime, commit, change(drop("new", "next"), add("new", "day-3", 3))}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -80,9 +77,27 @@ func TestARevertOfACommitTakesNoCompactedLiveFileWithIt(t *testing.T) {
 }
 
 func TestARevertOfACommitWithNoSuccessorTakesNoOtherStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t, change(add("old", "day-0", 0), stream, joinAt(1)), change(strings.ReplaceAll(nextStream, "next", "other")),
-			change(drop("new", "stream"), add("new", "day-2", 2)))
-		testkit.KnownBug(t, "a stream with no partition passes for the successor of one that ended", revertLast(2)(s, "a") == nil)
-	})
+	const none, zero, one = ``, `"partition":0,`, `"partition":1,`
+	in := func(partition, op string) string { return "{" + partition + op[1:] }
+	for name, c := range map[string]struct {
+		ended, begun         string
+		beginsFirst, refused bool
+	}{
+		"one that began before":             {none, none, true, true},
+		"one that began after":              {none, none, false, true},
+		"one of its partition, from before": {zero, zero, true, true},
+		"one of another partition":          {zero, one, false, true},
+		"its successor, added later":        {zero, zero, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := change(drop("new", "stream"), in(c.ended, add("new", "day-2", 2))), change(in(c.begun, nextStream))
+			if c.beginsFirst {
+				first, second = second, first
+			}
+			s := newStore(t, change(add("old", "day-0", 0), in(c.ended, stream), joinAt(1)), first, second)
+			if err := revertLast(2)(s, "a"); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "no commit") {
+				t.Errorf("%s: got %v, want refused %v", name, err, c.refused)
+			}
+		})
+	}
 }
