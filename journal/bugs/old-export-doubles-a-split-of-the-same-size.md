@@ -6,6 +6,9 @@
 
 **Cause.** A segment with no fewer rows under the same name is taken for a refresh.
 
-**Open.** No fix was tried, for lack of time. To drop that exception would ask for `force` after each refresh that has a late file beside it.
+**Fix.** Such a line needs `force` beside any segment of its time that the file lacks, unless the log shows that one to be as it was at the export.
+To ask only if both changed in one version would miss a writer that puts each part by a change of its own.
 
-**Test.** `TestAnOldExportDoublesNoSplitThatKeptItsNameAndSize`, which is expected to fail.
+**Test.** `TestAnOldExportDoublesNoSplitThatKeptItsNameAndSize`. A case of the earlier test called a split into 31 and 20 rows a refresh, and now expects the refusal.
+
+**Cost.** To roll back a refresh by an export needs `force` once a late file of its time has come, since that has the effects of a split. A revert of the refresh needs none.

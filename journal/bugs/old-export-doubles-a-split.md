@@ -10,4 +10,4 @@
 
 **Test.** `TestAnOldExportDoublesNoSplitThatKeptItsName`.
 
-**Cost.** So does the rollback of a refresh that shrank a segment. A name that gave rows away and gained as many still passes.
+**Cost.** So does the rollback of a refresh that shrank a segment. A name that gave rows away and gained as many was [mended later](old-export-doubles-a-split-of-the-same-size.md).

@@ -90,35 +90,6 @@ func (c *checker) noteOrigin(line *judged) {
 	}
 }
 
-// checkReturn refuses to bring back an old export's segment beside one that the export lacks, and that may have its rows.
-func (c *checker) checkReturn(line *judged) error {
-	if line.loaded || !c.effects[line.Table].rollsBack || c.prunes || c.force {
-		return nil
-	}
-	now, exists := c.head.Table(line.Table).Lookup(line.Name)
-	keptTime := exists && now.Start <= line.Start && line.End <= now.End && !line.Growing
-	if keptTime && 0 < line.Rows && line.Rows <= now.Rows {
-		return nil // Its name has given no time or rows to another, as by a split or a commit.
-	}
-	if c.resembles[line.Table] == nil {
-		c.resembles[line.Table] = premise.Resembling(c.head.Table(line.Table).Settings(), func(yield func(placement.Segment) bool) {
-			for s := range c.head.Table(line.Table).All() {
-				if !c.named.Has(s.ID) && !yield(s) {
-					return
-				}
-			}
-		})
-	}
-	resembles := func(growing bool) bool {
-		return c.resembles[line.Table](&placement.Segment{Start: line.Start, End: line.End, Partition: line.Partition, Growing: growing, Content: line.Content, URI: line.URI})
-	}
-	if resembles(false) || line.Growing && resembles(true) { // A growing one may have been sealed since.
-		return refusal.New(refusal.NeedsForce, "segment %q would come back beside data of its time that the file lacks, such as its compaction, so its rows may count twice: "+
-			"leave the line out; or set force if they are other rows", line.Name)
-	}
-	return nil
-}
-
 // noteBoundaries keeps where each boundary over the file's tables was at its base.
 func (c *checker) noteBoundaries() {
 	for _, name := range c.declared.hybrids(c.head) {

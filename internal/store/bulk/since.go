@@ -170,6 +170,12 @@ func (s *since) read(step history.Step) {
 	}
 }
 
+// showsUnchanged reports whether the data under a name is known to be as it was at the base.
+func (s *since) showsUnchanged(ref history.Ref) bool {
+	_, logged := s.bases[ref.Table]
+	return logged && s.fates[ref].changed == 0
+}
+
 // keptFrom reports whether the log shows that a table has lost nothing of the time from start on.
 func (s *since) keptFrom(table string, start int64) bool {
 	_, logged := s.bases[table]

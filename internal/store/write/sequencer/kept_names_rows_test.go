@@ -41,8 +41,7 @@ func TestARevertDoublesNoReloadOfWhatASegmentLostUnderItsOwnName(t *testing.T) {
 func TestAnOldExportDoublesNoSplitThatKeptItsName(t *testing.T) {
 	for name, c := range map[string]struct {
 		was, is int
-		split   bool
-	}{"fewer rows": {30, 10, true}, "no count": {0, 10, true}, "a refresh": {30, 31, false}} {
+	}{"fewer rows": {30, 10}, "no count": {0, 10}, "more rows": {30, 31}} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newStore(t, change(with(`"op":"add"`, piece("part-0", c.was, 200))))
 			exported := s.fill(with(`"base":BASE`, piece("part-0", c.was, 200)), "a")
@@ -50,7 +49,7 @@ func TestAnOldExportDoublesNoSplitThatKeptItsName(t *testing.T) {
 				t.Fatal(err)
 			}
 			s.base = s.History.Extent().Head
-			if err := importOf(client.ImportOptions{}, exported)(s, "a"); (err != nil) != c.split || err != nil && !refusal.Is(err, refusal.NeedsForce) {
+			if err := importOf(client.ImportOptions{}, exported)(s, "a"); !refusal.Is(err, refusal.NeedsForce) {
 				t.Errorf("%s: it got %v", name, err)
 			}
 		})
@@ -58,14 +57,28 @@ func TestAnOldExportDoublesNoSplitThatKeptItsName(t *testing.T) {
 }
 
 func TestAnOldExportDoublesNoSplitThatKeptItsNameAndSize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		old := piece("part-0", 30, 200)
-		s := newStore(t, change(with(`"op":"add"`, old)))
-		exported := s.fill(with(`"base":BASE`, old), "a")
-		testkit.Check(change(with(`"op":"put"`, strings.Replace(old, `"content":"`, `"content":"sorted `, 1)), addFile("part-1", 20))(s, "a"))
-		s.base = s.History.Extent().Head
-		testkit.KnownBug(t, "an old export returns beside rows that its segment gave away for as many others", importOf(client.ImportOptions{}, exported)(s, "a") == nil)
-	})
+	old := piece("part-0", 30, 200)
+	rewrite, part := with(`"op":"put"`, strings.Replace(old, `"content":"`, `"content":"sorted `, 1)), addFile("part-1", 20)
+	for name, c := range map[string]struct {
+		since   write
+		refused bool
+	}{
+		"a split":                      {change(rewrite, part), true},
+		"one in two versions":          {inTurn(change(rewrite), change(part)), true},
+		"one that has left the log":    {inTurn(change(rewrite, part), trim), true},
+		"a refresh":                    {change(rewrite), false},
+		"a refresh beside another day": {change(rewrite, add("t", "next", 2)), false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t, change(with(`"op":"add"`, old), addFile("filtered out", 5)))
+			exported := s.fill(with(`"base":BASE`, old), "a")
+			testkit.Check(c.since(s, "a"))
+			s.base = s.History.Extent().Head
+			if err := importOf(client.ImportOptions{}, exported)(s, "a"); (err != nil) != c.refused || err != nil && !refusal.Is(err, refusal.NeedsForce) {
+				t.Errorf("%s: it got %v", name, err)
+			}
+		})
+	}
 }
 
 func TestTheRevertOfARevisionTakesNoOtherFileOfThatRevisionForItsReload(t *testing.T) {
