@@ -6,6 +6,9 @@
 
 **Cause.** `RebuiltInto` takes every sealed segment that such a version gives for part of the rebuild.
 
-**Open.** No fix was tried, for lack of time. It should judge each table and range by itself. The rule stays, since the bug that it closed doubled rows.
+**Fix.** A segment counts only if it lies in a range that the version rebuilt in its table, or in one that got nothing in its own table, as when a backfill reads a live half.
+A prune counts for all the time of each table from which it takes data. To limit that by time would miss a new day that it built from another loader's file.
 
-**Test.** `TestARebuildBarsNoImportBesideWhatItsVersionMerelyAdded`, which is expected to fail.
+**Test.** `TestARebuildBarsNoImportBesideWhatItsVersionMerelyAdded`, and `TestAnImportAddsNoFileThatWasRebuiltIntoAnotherTable` for the other side.
+
+**Cost.** None.

@@ -44,9 +44,8 @@ func (c *checker) checkTable(table string, takes bool) error {
 		return nil
 	}
 	data := premise.DataOf(c.head, table)
-	remade := max(data.Taken, premise.LastRebuild(c.head, table))
 	switch {
-	case data.Changed() <= base, remade <= base && !takes, c.since.onlyAdded[table]:
+	case data.Changed() <= base, data.Taken <= base && !takes, c.since.onlyAdded[table]:
 		return nil
 	case base != 0:
 		return refusal.New(refusal.Changed, "the file's base, %d, is older than the log, and the data of table %q may have changed as late as version %d, "+

@@ -132,9 +132,8 @@ func (c *checker) checkEffects() error {
 		e := c.effects[table]
 		e.sharesTaken = e.takenExtent.Sharing(c.head.Table(table).Settings())
 		e.sharesAdded = e.addedExtent.Sharing(c.head.Table(table).Settings())
-		if name, found := e.holder(c.since.rebuiltInto[table]); found {
-			return refusal.New(refusal.Changed, "the time of %v was rebuilt after the file's base, %d, so it may already have rows that the import adds. %s",
-				premise.Segment(table, name), c.bases[table], c.advice())
+		if err := c.checkNotRebuilt(table); err != nil {
+			return err
 		}
 		if name, found := e.sharer(c.since.rebuiltAway[table]); found {
 			return refusal.New(refusal.Changed, "%v was rebuilt after the file's base, %d, and may have shared rows with a segment that the import replaces or prunes, "+
@@ -150,6 +149,26 @@ func (c *checker) checkEffects() error {
 			"Nothing was changed. If the file is still right, give the present version as the base: --base %d, or base=%[2]d", name, c.head.Version())
 	}
 	return nil
+}
+
+// checkNotRebuilt refuses to add a file that a rebuild may have read since the base.
+func (c *checker) checkNotRebuilt(table string) error {
+	base, holders := c.bases[table], c.since.rebuiltInto[table]
+	if _, logged := c.since.bases[table]; !logged {
+		holders = premise.RebuiltSince(c.head, table, base)
+	}
+	switch name, found := c.effects[table].holder(holders); {
+	case !found:
+		return nil
+	case base == 0:
+		return c.needsBase(table)
+	case name == "":
+		return refusal.New(refusal.Changed, "the file's base, %d, is older than the log, and table %q may have been rebuilt since at a time in which the import adds rows, "+
+			"so it may have those already. %s", base, table, c.advice())
+	default:
+		return refusal.New(refusal.Changed, "the time of %v was rebuilt after the file's base, %d, so it may already have rows that the import adds. %s",
+			premise.Segment(table, name), base, c.advice())
+	}
 }
 
 // checkRivals judges it again, against the versions up to head.

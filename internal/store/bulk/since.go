@@ -94,17 +94,12 @@ func (s *since) readAdds(head *placement.Snapshot, table string, base uint64) {
 	if s.onlyAdded[table] = shown; len(adds) == 0 {
 		return
 	}
-	rebuilt := premise.LastRebuild(head, table)
 	for segment := range head.Table(table).All() {
 		add, later := adds[segment.ID]
 		if !later {
 			continue
 		}
 		s.fates[history.Ref{Table: table, Name: segment.Name}] = fate{changed: add.Version, added: true, imported: add.Imported}
-		// A rebuild of an empty time only adds. The record has just the last one, so an earlier add may be one too.
-		if add.Version <= rebuilt && !add.Imported && !segment.Growing {
-			s.rebuiltInto[table] = append(s.rebuiltInto[table], segment)
-		}
 	}
 }
 

@@ -119,3 +119,14 @@ func TestRetentionBarsNoFileOfNewSegmentsWhoseBaseHasLeftTheLog(t *testing.T) {
 	err := m.run(t, `{"table":"t","segment":"slow","content":"4","replicas":["x"]}`, options)
 	testkit.KnownBug(t, "any drop bars a file whose base has left the log", refusal.Is(err, refusal.Changed))
 }
+
+func TestARebuildBarsAFileWithNoBaseOnlyAtItsOwnTime(t *testing.T) {
+	m := newRowModel(t.TempDir())
+	m.apply(client.Op{Op: client.OpReplace, Segment: client.Segment{Table: "t"}, UnchangedSince: new(m.History.Extent().Head),
+		Add: []client.Segment{{Name: "day", Content: "1", Start: new(int64(10)), End: new(int64(20)), Replicas: []string{"x"}}}})
+	if err := m.run(t, `{"table":"t","segment":"same","start":10,"end":20,"content":"1","replicas":["x"]}`, client.ImportOptions{}); !refusal.Is(err, refusal.Changed) {
+		t.Errorf("a file of that time gave %v", err)
+	}
+	testkit.Check(m.run(t, `{"table":"t","segment":"next","start":20,"end":30,"content":"2","replicas":["x"]}`, client.ImportOptions{}))
+	m.expectRows(t, "1", "2")
+}

@@ -75,7 +75,7 @@ func NoteData(head *placement.Snapshot, d *placement.Delta, by Job) *placement.D
 		return d
 	}
 	version := head.Version() + 1
-	var facts []placement.Fact
+	facts := listRebuilds(head, d)
 	for i := range d.Tables {
 		td := &d.Tables[i]
 		if placement.IsStaged(td.Name) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/hybrid"
 	"github.com/tidemark/tidemark/internal/protocol/varint"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/placement"
@@ -36,7 +37,7 @@ func forgetRebuilds(head *placement.Snapshot, table string) []placement.Fact {
 	if LastRebuild(head, table) == 0 {
 		return nil
 	}
-	return []placement.Fact{{Key: factRebuilt(table)}}
+	return []placement.Fact{{Key: factRebuilt(table)}, {Key: factRebuildList(table)}}
 }
 
 // LastRebuild returns the last version that had a guarded rebuild of a table, or 0.
@@ -63,27 +64,81 @@ func RebuiltAway(step history.Step) iter.Seq2[string, *placement.Segment] {
 	}
 }
 
+// timeRange runs from start up to end.
+type timeRange struct{ start, end int64 }
+
+var allTime = timeRange{placement.NoStart, placement.NoEnd}
+
+func (r timeRange) meets(start, end int64) bool { return r.start < end && start < r.end }
+
+// orAllTime widens the empty range of a rebuild that names only growing segments, whose rows may be of any time.
+func (r timeRange) orAllTime() timeRange {
+	if r.start < r.end {
+		return r
+	}
+	return allTime
+}
+
+// claimedRanges returns, by table, those of a delta's guarded rebuilds.
+func claimedRanges(d *placement.Delta) map[string][]timeRange {
+	ranges := map[string][]timeRange{}
+	for _, fact := range d.Facts {
+		table, is := strings.CutPrefix(fact.Key, factRebuilt(""))
+		if !is {
+			continue
+		}
+		in := varint.NewCursor([]byte(fact.Value))
+		for in.Uint(); in.Len() > 0; {
+			ranges[table] = append(ranges[table], timeRange{in.Int(), in.Int()})
+		}
+	}
+	return ranges
+}
+
+// rebuiltRanges adds all the time of each table from which a prune took data.
+func rebuiltRanges(step history.Step) map[string][]timeRange {
+	ranges := claimedRanges(step.Delta)
+	if !Job(step.Token).prunes() {
+		return ranges
+	}
+	for edit := range Edits(step) {
+		if edit.Before != nil && !edit.SameData() && ranges[edit.Table] == nil {
+			ranges[edit.Table] = []timeRange{allTime}
+		}
+	}
+	return ranges
+}
+
 // RebuiltInto yields, with their tables, the sealed segments that a version gave in place of all that their time had.
-// A guarded rebuild does that, and so does a prune that takes data.
+// A guarded rebuild does that within its range, and so does a prune in each table from which it takes data.
+//
+// A range that got nothing in its own table, such as a live half's beside a backfill, was rebuilt into another.
+// What any table got at that time then counts for both.
 func RebuiltInto(step history.Step) iter.Seq2[string, *placement.Segment] {
 	return func(yield func(string, *placement.Segment) bool) {
-		if !isRebuild(step.Delta) && !prunesData(step) {
+		ranges := rebuiltRanges(step)
+		if len(ranges) == 0 {
 			return
 		}
-		sources := rebuiltElsewhere(step)
+		inPlace, elsewhere := sortRebuilt(step, ranges)
 		for edit := range Edits(step) {
 			if !edit.givesSealed() {
 				continue
 			}
-			if !yield(edit.Table, edit.After) {
-				return
-			}
-			for _, table := range sources {
+			counts := inPlace[edit.Table].Meet(edit.After)
+			for source, times := range elsewhere {
+				if !times.Meet(edit.After) {
+					continue
+				}
+				counts = true
 				holder := *edit.After
 				holder.Partition = placement.NoPartition // The tables need not share a scheme.
-				if !yield(table, &holder) {
+				if !yield(source, &holder) {
 					return
 				}
+			}
+			if counts && !yield(edit.Table, edit.After) {
+				return
 			}
 		}
 	}
@@ -91,46 +146,36 @@ func RebuiltInto(step history.Step) iter.Seq2[string, *placement.Segment] {
 
 func (e Edit) givesSealed() bool { return e.After != nil && !e.After.Growing && !e.SameData() }
 
-// rebuiltElsewhere returns the tables that a version's rebuild read and gave nothing, such as the live half beside a backfill.
-func rebuiltElsewhere(step history.Step) (tables []string) {
-	for _, fact := range step.Delta.Facts {
-		if table, is := strings.CutPrefix(fact.Key, factRebuilt("")); is && fact.Value != "" {
-			tables = append(tables, table)
-		}
-	}
+// sortRebuilt parts each table's ranges by whether the version gave that table anything in them.
+func sortRebuilt(step history.Step, ranges map[string][]timeRange) (inPlace, elsewhere map[string]hybrid.Times) {
+	given := map[string]hybrid.Spans{}
 	for edit := range Edits(step) {
 		if edit.givesSealed() {
-			tables = slices.DeleteFunc(tables, func(table string) bool { return table == edit.Table })
+			given[edit.Table] = given[edit.Table].With(edit.After)
 		}
 	}
-	return tables
+	inPlace, elsewhere = map[string]hybrid.Times{}, map[string]hybrid.Times{}
+	for table := range ranges {
+		var filled, unfilled hybrid.Spans
+		got := given[table].Times()
+		for _, r := range ranges[table] {
+			if whole := r.orAllTime().segment(); got.Meet(&whole) {
+				filled = filled.With(&whole)
+			} else {
+				unfilled = unfilled.With(&whole)
+			}
+		}
+		inPlace[table], elsewhere[table] = filled.Times(), unfilled.Times()
+	}
+	return inPlace, elsewhere
 }
 
-func prunesData(step history.Step) bool {
-	if !Job(step.Token).prunes() {
-		return false
-	}
-	for edit := range Edits(step) {
-		if edit.Before != nil && !edit.SameData() {
-			return true
-		}
-	}
-	return false
+// segment returns one with no name that stands for every row of the range.
+func (r timeRange) segment() placement.Segment {
+	return placement.Segment{Start: r.start, End: r.end, Partition: placement.NoPartition}
 }
 
 // rebuilds reports whether a delta has a guarded rebuild of any of a claim's range.
 func rebuilds(d *placement.Delta, c *Claim) bool {
-	key := factRebuilt(c.Table)
-	for _, fact := range d.Facts {
-		if fact.Key != key {
-			continue
-		}
-		in := varint.NewCursor([]byte(fact.Value))
-		for in.Uint(); in.Len() > 0; {
-			if start, end := in.Int(), in.Int(); start < c.End && c.Start < end {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(claimedRanges(d)[c.Table], func(r timeRange) bool { return r.meets(c.Start, c.End) })
 }

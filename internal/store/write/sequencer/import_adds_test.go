@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -78,7 +79,53 @@ func TestARebuildBarsNoImportBesideWhatItsVersionMerelyAdded(t *testing.T) {
 			s := newStore(t, change(add("t", "am", 1), add("u", "am", 2)))
 			err, rivalErr := beforeItStarts(s, importOf(client.ImportOptions{}, line("t", "pm", 2)), rival)
 			testkit.Check(rivalErr)
-			testkit.KnownBug(t, "an import is refused for a rebuild "+name, err != nil && strings.Contains(err.Error(), "was rebuilt"))
+			if err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
+
+func TestAnImportAddsNoFileThatWasRebuiltIntoAnotherTable(t *testing.T) {
+	moving := change(`{"op":"replace","table":"t","unchanged_since":BASE,"drop":["am"],"add":[]}`, add("u", "day", 1))
+	for _, table := range []string{"t", "u"} {
+		for day, passes := range map[int]bool{1: false, 2: true} {
+			if addsBeside(t, beforeItStarts, moving, line(table, "pm", day)) != passes {
+				t.Errorf("table %s, day %d: passed is %t", table, day, !passes)
+			}
+		}
+	}
+}
+
+// guardedDay adds a day to table t, as a rebuild of it.
+func guardedDay(day int) write {
+	segment := strings.Replace(line("t", fmt.Sprint("day-", day), day), `"table":"t",`, "", 1)
+	return change(`{"op":"replace","table":"t","unchanged_since":BASE,"drop":[],"add":[` + segment + `]}`)
+}
+
+func TestARebuildBeyondTheLogBarsOnlyItsOwnTime(t *testing.T) {
+	for _, days := range []int{1, 20} {
+		rival := change(add("t", "late", 2))
+		for day := range days {
+			rival = inTurn(rival, guardedDay(10+2*day))
+		}
+		for day, passes := range map[int]bool{2: true, 10: false, 11: true, 8 + 2*days: false, 90: true} {
+			if addsBeside(t, beforeItStarts, inTurn(rival, trim), line("t", "pm", day)) != passes {
+				t.Errorf("%d rebuilds, day %d: passed is %t", days, day, !passes)
+			}
+		}
+	}
+}
+
+func TestARebuildIntoAnotherTableIsRememberedBeyondTheLog(t *testing.T) {
+	backfill := change(strings.Replace(rebuild("day", ""), `"t"`, `"old"`, 1), `{"op":"backfill","table":"h"}`)
+	for day, passes := range map[int]bool{1: false, 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStore(t, change(add("old", "day-0", 0), add("new", "day-3", 3), join(bySegments)))
+			err, rivalErr := beforeItStarts(s, importOf(client.ImportOptions{}, line("new", "file", day)), inTurn(backfill, trim))
+			if rivalErr != nil || (err == nil) != passes {
+				t.Errorf("day %d: the import got %v, and the backfill %v", day, err, rivalErr)
+			}
 		})
 	}
 }

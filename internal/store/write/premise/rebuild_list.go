@@ -1,0 +1,113 @@
+package premise
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/hybrid"
+	"github.com/tidemark/tidemark/internal/protocol/varint"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// The store lists each table's rebuilds, so that an import whose base has left the log can tell which times they took.
+// The list is short. Once it is full its two oldest entries become one, which can only bar more.
+
+const maxListedRebuilds = 8
+
+func factRebuildList(table string) string { return "rebuild-list/" + table }
+
+// listedRebuild says that versions from first to last rebuilt nothing outside a range. The last did rebuild.
+type listedRebuild struct {
+	first, last uint64
+	// elsewhere is the last of them that gave the table nothing in its range, or 0. Its rows may be in another table.
+	elsewhere uint64
+	timeRange
+}
+
+func (r timeRange) with(other timeRange) timeRange {
+	return timeRange{min(r.start, other.start), max(r.end, other.end)}
+}
+
+// rebuildList returns a table's, oldest first.
+func rebuildList(s *placement.Snapshot, table string) (list []listedRebuild) {
+	var last uint64
+	for in := varint.NewCursor([]byte(s.Fact(factRebuildList(table)))); in.Len() > 0; {
+		first := last + in.Uint()
+		last = first + in.Uint()
+		list = append(list, listedRebuild{first, last, in.Uint(), timeRange{in.Int(), in.Int()}})
+	}
+	if unlisted := LastRebuild(s, table); unlisted > last { // An earlier build made it.
+		list = append(list, listedRebuild{first: last, last: unlisted, timeRange: allTime})
+	}
+	return list
+}
+
+// listRebuilds returns the facts that list those of d, which is to follow head.
+func listRebuilds(head *placement.Snapshot, d *placement.Delta) (facts []placement.Fact) {
+	version, ranges := head.Version()+1, claimedRanges(d)
+	for _, table := range slices.Sorted(maps.Keys(ranges)) {
+		list, given := rebuildList(head, table), sealedTimes(d, table)
+		for _, r := range ranges[table] {
+			entry := listedRebuild{first: version, last: version, timeRange: r.orAllTime()}
+			if !given.Meet(new(entry.segment())) {
+				entry.elsewhere = version
+			}
+			list = append(list, entry)
+		}
+		for ; len(list) > maxListedRebuilds; list = list[1:] {
+			a, b := list[0], list[1]
+			list[1] = listedRebuild{a.first, b.last, max(a.elsewhere, b.elsewhere), a.with(b.timeRange)}
+		}
+		var value []byte
+		var last uint64
+		for _, r := range list {
+			value = binary.AppendUvarint(binary.AppendUvarint(value, r.first-last), r.last-r.first)
+			value = binary.AppendUvarint(value, r.elsewhere)
+			value = binary.AppendVarint(binary.AppendVarint(value, r.start), r.end)
+			last = r.last
+		}
+		facts = append(facts, placement.Fact{Key: factRebuildList(table), Value: string(value)})
+	}
+	return facts
+}
+
+// sealedTimes returns those of the sealed segments that a delta puts in a table.
+func sealedTimes(d *placement.Delta, table string) hybrid.Times {
+	var spans hybrid.Spans
+	for _, td := range d.Tables {
+		if td.Name != table {
+			continue
+		}
+		for i := range td.Put {
+			if !td.Put[i].Growing {
+				spans = spans.With(&td.Put[i])
+			}
+		}
+	}
+	return spans.Times()
+}
+
+// RebuiltSince is [RebuiltInto] for all versions after a base, from the record and not the log.
+// Where that does not show which segments a rebuild gave, one with no name stands for its whole range.
+func RebuiltSince(s *placement.Snapshot, table string, base uint64) (holders []placement.Segment) {
+	list := slices.DeleteFunc(rebuildList(s, table), func(r listedRebuild) bool { return r.last <= base })
+	if len(list) == 0 {
+		return nil
+	}
+	adds, _ := OnlyAddsSince(s, table, base)
+	for _, r := range list {
+		before := len(holders)
+		if len(adds) > 0 && r.elsewhere <= base {
+			for segment := range s.Table(table).All() {
+				if add, later := adds[segment.ID]; later && r.first <= add.Version && add.Version <= r.last && !add.Imported && !segment.Growing && r.meets(segment.Start, segment.End) {
+					holders = append(holders, segment)
+				}
+			}
+		}
+		if len(holders) == before {
+			holders = append(holders, r.segment())
+		}
+	}
+	return holders
+}
