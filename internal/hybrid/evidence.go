@@ -1,6 +1,8 @@
 package hybrid
 
 import (
+	"time"
+
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -25,19 +27,47 @@ func ShowsItsTime(history *placement.Table, s *placement.Segment) bool {
 // IsBlank reports whether a segment states neither an end nor any rows, like that of an empty file.
 func IsBlank(s *placement.Segment) bool { return isOpen(s) && s.Rows == 0 }
 
-// orStartsIn also counts a sealed segment with rows that starts in a time, though it may state no end.
-func orStartsIn(time span, counts func(*placement.Segment) bool) func(*placement.Segment) bool {
-	return func(s *placement.Segment) bool {
-		return counts(s) || !s.Growing && s.Rows > 0 && s.Start != placement.NoStart && time.start <= s.Start && s.Start < time.end
+// hasOnlyStart reports whether a sealed segment states a start and no end.
+func hasOnlyStart(s *placement.Segment) bool {
+	return !s.Growing && isOpen(s) && s.Start != placement.NoStart
+}
+
+// longestDay is one on which the clocks go back.
+const longestDay = 25 * time.Hour
+
+// pushes are the signs that a history has times which a step covers.
+type pushes struct {
+	ranges Times
+	starts Times // Of the segments that state no more, and came before the step.
+}
+
+// pushesIn gathers the segments that count, and those with rows that start in the covered time.
+func (h half) pushesIn(covered span, counts func(*placement.Segment) bool) pushes {
+	var ranges, starts Spans
+	for s := range h.after.Select(placement.Filter{Start: covered.start, End: covered.end}) {
+		if hasOnlyStart(&s) && h.before.Has(&s) {
+			if counts(&s) || s.Rows > 0 && s.Start >= covered.start {
+				starts = append(starts, span{s.Start, s.Start + 1})
+			}
+		} else if counts(&s) {
+			ranges = ranges.With(&s)
+		}
 	}
+	return pushes{ranges.Times(), starts.Times()}
+}
+
+// show reports whether any of a period was pushed. A start shows its own day, and no later one.
+func (p pushes) show(period span) bool {
+	lastDay := span{period.end - longestDay.Milliseconds(), period.end}
+	return p.ranges.meets(period) || p.starts.meets(period) || p.starts.meets(lastDay)
 }
 
 // hasAt reports whether, after the step, a half has a segment of some kind that meets a time.
-func (h half) hasAt(time span, counts func(*placement.Segment) bool) bool {
-	if time.empty() {
+func (h half) hasAt(period span, counts func(*placement.Segment) bool) bool {
+	if period.empty() {
 		return false
 	}
-	for segment := range h.after.Select(placement.Filter{Start: time.start, End: time.end}) {
+	for segment := range h.after.Select(placement.Filter{Start: period.start, End: period.end}) {
 		if counts(&segment) {
 			return true
 		}
@@ -46,13 +76,24 @@ func (h half) hasAt(time span, counts func(*placement.Segment) bool) bool {
 }
 
 // mayHave counts every segment, growing or not.
-func (h half) mayHave(time span) bool {
-	return h.hasAt(time, func(*placement.Segment) bool { return true })
+func (h half) mayHave(period span) bool {
+	return h.hasAt(period, func(*placement.Segment) bool { return true })
 }
 
 // reaches counts the segments that have an end.
-func (h half) reaches(time span) bool {
-	return h.hasAt(time, func(s *placement.Segment) bool { return !isOpen(s) })
+func (h half) reaches(period span) bool {
+	return h.hasAt(period, func(s *placement.Segment) bool { return !isOpen(s) })
+}
+
+// outlasts reports whether the history shows that a segment with only a start, which goes, was not its last before the boundary.
+// Another must start no earlier, or end no earlier than the boundary, or come in its place.
+func (h half) outlasts(gone *placement.Segment, boundary int64) bool {
+	return h.hasAt(span{gone.Start, boundary}, func(s *placement.Segment) bool {
+		if s.Growing || IsBlank(s) && !hasOnlyStart(s) {
+			return false
+		}
+		return s.Start >= gone.Start || !isOpen(s) && s.End >= boundary || !h.before.Has(s)
+	})
 }
 
 // shows is [ShowsItsTime], but takes a writer's word for a sealed segment that comes with its cover.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
@@ -66,17 +67,25 @@ func (s Step) checkWithdrawal() error {
 	}
 	history, live, boundary := s.history(), s.live(), Boundary(s.After, s.Table)
 	gone, _ := history.exchange()
-	gone = slices.DeleteFunc(gone, func(segment placement.Segment) bool { return isOpen(&segment) || segment.Start >= boundary })
-	slices.SortFunc(gone, func(a, b placement.Segment) int { return cmp.Compare(b.End, a.End) })
+	gone = slices.DeleteFunc(gone, func(segment placement.Segment) bool {
+		return isOpen(&segment) && !hasOnlyStart(&segment) || segment.Start >= boundary
+	})
+	slices.SortFunc(gone, func(a, b placement.Segment) int {
+		return cmp.Or(cmp.Compare(b.End, a.End), cmp.Compare(b.Start, a.Start))
+	})
+	if len(gone) > 0 && isOpen(&gone[0]) && history.outlasts(&gone[0], boundary) { // Then it outlasts those that start earlier too.
+		gone = slices.DeleteFunc(gone, func(segment placement.Segment) bool { return isOpen(&segment) })
+	}
 	for _, segment := range gone {
 		end := min(segment.End, boundary)
+		getsShorter := !isOpen(&segment) && history.reaches(span{segment.Start, boundary})
 		switch {
 		case history.reaches(span{end - 1, boundary}):
 			return nil
 		case !s.Declares:
 			return fmt.Errorf("%q would give up its last period, and still be read up to %s: add %s to the change, to say where the boundary is then",
 				history.name, Date(boundary), CoverOp(s.Table, boundary))
-		case !history.reaches(span{segment.Start, boundary}) && live.mayHave(span{segment.Start, end}): // With a cover, it may get shorter.
+		case !getsShorter && live.mayHave(span{segment.Start, end}):
 			return fmt.Errorf("%q would give up its last period, with segment %q, and the rows that %q has of it would stay hidden: take the boundary back to %s with a cover, "+
 				"or set shrink to delete that period", history.name, segment.Name, live.name, Date(segment.Start))
 		}
@@ -111,8 +120,8 @@ func (s Step) checkAdvance() error {
 	if err := s.checkCovered(covered); err != nil {
 		return err
 	}
-	if history, live := s.history(), s.live(); live.mayHave(covered) && !history.hasAt(covered, orStartsIn(covered, history.mayBePushed)) {
-		return fmt.Errorf("the boundary would move to %s, over a time of which %q has nothing, and hide any rows that %q has of it: add that period first",
+	if history, live := s.history(), s.live(); live.mayHave(covered) && !history.pushesIn(covered, history.mayBePushed).show(covered) {
+		return fmt.Errorf("the boundary would move to %s, over a time of which %q has nothing, and hide any rows that %q has of it: add that period first, with its start and end",
 			Date(covered.end), history.name, live.name)
 	}
 	return nil
@@ -127,9 +136,10 @@ func (s Step) checkCovered(covered span) error {
 	if covered.end > max(endOf(live.after), s.Now.Add(aheadOfClock).UnixMilli()) {
 		return fmt.Errorf("the boundary would move to %s, and hide every row of %q until then: give a time in milliseconds that has come", Date(covered.end), live.name)
 	}
+	pushed := sync.OnceValue(func() pushes { return history.pushesIn(covered, history.shows) })
 	for segment := range live.after.Select(placement.Filter{Start: covered.start, End: covered.end}) {
-		if covered.has(spanOf(&segment)) && !history.hasAt(spanOf(&segment), orStartsIn(covered, history.shows)) {
-			return fmt.Errorf("the boundary would move to %s, past segment %q of %q, at whose time %q has nothing: add that period first",
+		if covered.has(spanOf(&segment)) && !pushed().show(spanOf(&segment)) {
+			return fmt.Errorf("the boundary would move to %s, past segment %q of %q, at whose time %q has nothing: add that period first, with its start and end",
 				Date(covered.end), segment.Name, live.name, history.name)
 		}
 	}

@@ -1,11 +1,14 @@
-# A history segment with only a start lets a cover pass later days
+# A history segment with only a start let a cover pass later days
 
 **Found by** a model that tested fixes on real processes. 31564537 has it too.
 
-**How it shows.** A false cover passes days that were never pushed, with no `force`. A complete answer had 300 rows for 500.
+**How it showed.** A false cover passed days that were never pushed, with no `force`. A complete answer had 300 rows for 500.
 
-**Cause.** A segment with a start and no end counts for all of the covered time.
+**Cause.** A segment with a start and no end counted for all of the covered time.
 
-**Open.** We first counted such a segment for no time, which refused true pushes that state no end. To count it only for the live segment in which it starts would refuse a day's push over hourly segments.
+**Fix.** A start shows the live segment in which it lies, and those that end within 25 hours of it, which is the longest day. For more, the writer states an end, or sends the segment with its cover.
+To count it for no time refused true pushes, and to count it for one live segment refused a day's push over hourly ones. To give it a range of a day let a first row at 09:00 vouch for the next day.
 
-**Test.** `TestASegmentWithOnlyAStartIsNoSignThatLaterDaysWerePushed`, which is expected to fail.
+**Test.** `TestASegmentWithOnlyAStartIsNoSignThatLaterDaysWerePushed`.
+
+**Cost.** A later cover or join over a segment that holds several days, and states no end, needs that end or `force`.

@@ -107,6 +107,13 @@ func (c *Change) declares(table string) bool {
 	})
 }
 
+// mirrors reports whether the change is a pass of sync over a table, which drops a segment only once its file is deleted.
+// That of 31564537 cannot say so with shrink, but each of its passes sets this. An import or a revert only copies it.
+func (c *Change) mirrors(table string) bool {
+	base, _ := c.states(table, "x_sync_base")
+	return base != "" && !c.OfJob
+}
+
 // states returns the last value that a table op of the change gives a setting.
 func (c *Change) states(table, key string) (value string, stated bool) {
 	for _, o := range slices.Backward(c.ops) {

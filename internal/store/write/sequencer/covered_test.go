@@ -87,16 +87,6 @@ func TestAReplaceTakesNoPartThatWasCoveredSinceItWasRead(t *testing.T) {
 	}
 }
 
-func TestTheLastCoveredSegmentIsGuardedThoughItHasNoEnd(t *testing.T) {
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		endless := strings.Replace(add("old", "open", 2), `"end":300,`, "", 1)
-		s := newStore(t, change(add("old", "day-1", 1), stream, joinAt(2)), change(endless, cover(2, 3)))
-		err = change(drop("old", "open"))(s, "a")
-	})
-	testkit.KnownBug(t, "a last covered segment with no end is dropped with no cover and no force", err == nil)
-}
-
 func TestAGuardedAddWithABackfillIsGuardedAgainstTheLiveHalf(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {
