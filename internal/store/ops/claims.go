@@ -208,10 +208,15 @@ func (d *Draft) switchedIn(t *table) iter.Seq[placement.Segment] {
 	}
 }
 
-// rebuilds yields, with its index, the span of each replace that has unchanged_since.
+// rebuilds yields, with its index, the span of each replace that has unchanged_since, and of each guarded backfill.
 func (c *Change) rebuilds(head *placement.Snapshot) iter.Seq2[int, premise.Claim] {
 	return func(yield func(int, premise.Claim) bool) {
 		for i, o := range c.ops {
+			if o, is := o.(*backfillOp); is && c.IfVersion != nil && !c.OfJob {
+				if claim := c.backfilled(head, o.table); claim.Start < claim.End && !yield(i, claim) {
+					return
+				}
+			}
 			o, is := o.(*replaceOp)
 			if !is || o.unchangedSince == nil {
 				continue
@@ -228,6 +233,21 @@ func (c *Change) rebuilds(head *placement.Snapshot) iter.Seq2[int, premise.Claim
 			}
 		}
 	}
+}
+
+// backfilled claims, of a hybrid table's live half, the time of the history that the change adds.
+// Its writer saw that the live half had none of those rows at if_version.
+func (c *Change) backfilled(head *placement.Snapshot, whole string) premise.Claim {
+	history, live, _ := plan.HalvesOf(head.Table(whole).Settings())
+	claim := premise.Claim{Need: premise.NoneGained, Table: live, Start: placement.NoEnd, End: placement.NoStart, Since: *c.IfVersion}
+	for _, o := range c.ops {
+		for _, l := range linesOf(o) {
+			if l.Table == history && !l.Growing {
+				claim.Start, claim.End = min(claim.Start, l.Start), max(claim.End, l.End)
+			}
+		}
+	}
+	return claim
 }
 
 // backfilledBeside returns the live halves of which the change says that they have no row of its new history.

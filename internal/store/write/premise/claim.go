@@ -39,6 +39,8 @@ const (
 	NotReloaded
 	// NotCovered is that of history which goes: no boundary has passed the range. Its table is the hybrid one.
 	NotCovered
+	// NoneGained is a guarded backfill's, of the live half: no data has come.
+	NoneGained
 )
 
 func (c *Claim) holds(segment *placement.Segment) bool {
@@ -58,6 +60,8 @@ func (c *Claim) brokenBy(e Edit) bool {
 	switch c.Need {
 	case Kept:
 		return c.holds(e.Before)
+	case NoneGained:
+		return c.holds(e.After)
 	case NotReloaded:
 		return e.After != nil && c.Resembles(e.After)
 	}

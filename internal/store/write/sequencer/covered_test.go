@@ -88,13 +88,29 @@ func TestAReplaceTakesNoPartThatWasCoveredSinceItWasRead(t *testing.T) {
 }
 
 func TestAGuardedAddWithABackfillIsGuardedAgainstTheLiveHalf(t *testing.T) {
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		s := newStore(t, change(add("old", "day-0", 0), add("new", "part", 2), join(bySegments)))
-		testkit.Check(guarded(add("new", "late", 1))(s, "a"))
-		err = guarded(add("old", "late", 1), `{"op":"backfill","table":"h"}`)(s, "a")
-	})
-	testkit.KnownBug(t, "a guarded add with a backfill passes a later add of its file to the live half", err == nil)
+	const backfill = `{"op":"backfill","table":"h"}`
+	filled, late := guarded(add("old", "late", 1), backfill), guarded(add("new", "late", 1))
+	for name, c := range map[string]struct {
+		rival, last write
+		why         string
+	}{
+		"after a late file":           {late, filled, "after if_version"},
+		"before one":                  {filled, late, "rebuilt that time"},
+		"before an import":            {filled, importOf(client.ImportOptions{}, line("new", "late", 1)), "was rebuilt"},
+		"after a file of another day": {change(add("new", "next", 3)), filled, ""},
+		"before one of another day":   {filled, guarded(add("new", "next", 3)), ""},
+		"after another backfill":      {guarded(add("old", "other", 1), backfill), filled, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStore(t, change(add("old", "day-0", 0), add("new", "part", 2), join(bySegments)))
+				testkit.Check(c.rival(s, "a"))
+				if err := c.last(s, "a"); (err != nil) != (c.why != "") || err != nil && !strings.Contains(err.Error(), c.why) {
+					t.Errorf("got %v, want %q", err, c.why)
+				}
+			})
+		})
+	}
 }
 
 func TestAPruneTakesAnEmptyFileAfterALaterCover(t *testing.T) {
@@ -105,4 +121,14 @@ func TestAPruneTakesAnEmptyFileAfterALaterCover(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestAnImportedBackfillIsGuardedAgainstTheLiveHalf(t *testing.T) {
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, change(add("old", "day-0", 0), add("new", "part", 2), join(bySegments)))
+		testkit.Check(guarded(add("new", "late", 1))(s, "a"))
+		err = importOf(client.ImportOptions{Backfill: true}, line("old", "late", 1))(s, "a")
+	})
+	testkit.KnownBug(t, "an import with --backfill passes a later add of its file to the live half", err == nil)
 }
