@@ -8,11 +8,10 @@ So it is if that release leads only for the compaction.
 **Cause.** That release keeps no names of vanished copies, and this one took no record for no doubt.
 
 **Fix.** A copy with no entry and no segment is kept while any segment is lost. One that its session saw become unwanted, as after a failed change, goes as before.
-A mark made at the upgrade would not do, since that release may lead again and leaves no sign of it.
+We guessed, wrongly, that no mark made at the upgrade would do, since that release may lead again.
 
 **Test.** `TestACopyThatTheLastReleaseWroteOffIsKeptWhileAnySegmentIsLost`.
 
 **Cost.** An unrelated lost segment delays the unloads from a volume that returns. It also delays those of a failed change, if the server or the leader restarts first. A session keeps the ids that it has released, until they are unloaded.
 
-**Open.** While the volume is away, its server can be retired: `TestAServerWhoseCopyTheLastReleaseWroteOffIsNotRetiredWhileItsNamesakesSuccessorIsLost` is expected to fail.
-The record is that of a server that lost nothing, so a rule for it would let any lost segment bar every older server's drain. Nor is there a progress on record, so a growing replacement counts once it is confirmed.
+**Later.** Drains and growing replacements got [a fix of their own](server-written-off-by-the-last-release-is-retired.md).

@@ -46,12 +46,12 @@ func (a Account) Of(server placement.ServerID) placement.Fact {
 // Doubt returns the fact that takes a server's account away.
 func Doubt(server placement.ServerID) placement.Fact { return placement.Fact{Key: accountKey(server)} }
 
-// EnterEpoch returns the facts that void the accounts of every other epoch.
+// EnterEpoch returns the facts with which a term begins. They void the accounts of every other epoch.
 func EnterEpoch(s *placement.Snapshot, epoch uint64) (facts []placement.Fact) {
 	for key, value := range s.Facts(accountPrefix) {
-		if decode[Account](value).Epoch != epoch {
+		if key != takeoverKey && decode[Account](value).Epoch != epoch {
 			facts = append(facts, placement.Fact{Key: key})
 		}
 	}
-	return facts
+	return append(facts, takeOver(s)...)
 }

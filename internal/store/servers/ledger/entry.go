@@ -82,6 +82,8 @@ type Entry struct {
 	NameEnds []placement.Version `json:"name_ends,omitempty"`
 	// Later is a range's NameEnds: in each of these tables, every segment from that id on.
 	Later map[string]placement.SegmentID `json:"later,omitempty"`
+	// LaterReadTo is the progress that the growing ones of those need; see [successor.ReadTo].
+	LaterReadTo Reach `json:"later_read_to,omitempty"`
 	// Waived says that force has taken an external server's word for this name. No range has it.
 	Waived bool `json:"waived,omitempty"`
 	// Growing says that the copies may have rows which a growing successor has yet to read.

@@ -33,6 +33,10 @@ func (r *revision) handToRanges(spent Entry) {
 					e.Later[s.Table] = s.ID
 					e.changed = true
 				}
+				if e.LaterReadTo == 0 && s.ReadTo > 0 { // Any one will do, since each is of a time after the range's last row.
+					e.LaterReadTo = s.ReadTo
+					e.changed = true
+				}
 			}
 		}
 	}
@@ -77,7 +81,7 @@ func (s *Scales) weighAfter(e *Entry) Verdict {
 // laterSuccessors spells out [Entry.Later].
 func (e *Entry) laterSuccessors() (all []successor) {
 	for _, table := range slices.Sorted(maps.Keys(e.Later)) {
-		all = append(all, successor{Ref: Ref{Table: table, ID: e.Later[table], Last: math.MaxUint64}})
+		all = append(all, successor{Ref: Ref{Table: table, ID: e.Later[table], Last: math.MaxUint64}, ReadTo: e.LaterReadTo})
 	}
 	return all
 }

@@ -174,20 +174,14 @@ func TestAServerWhoseVolumeIsAwayIsNotRetiredWhileWhatReplacedALaterNamesakeIsLo
 }
 
 func TestACopyThatReturnsWaitsUntilTheStreamThatReplacedItsNamesakeHasCaughtUp(t *testing.T) {
-	afterEachVanishing(t, func(t *testing.T, w *world, first Ref) {
+	afterEachVanishing(t, func(_ *testing.T, w *world, first Ref) {
 		parts := w.partsOn(1, 1)
 		live := w.fresh("t", "live", 1)
 		live.Growing = true
 		before := time.Now().UnixMilli()
 		w.put("t", namesOf(parts), live)
 		for range 2 {
-			for progress, want := range map[Reach]bool{before - 1: false, time.Now().UnixMilli(): true} {
-				scales := NewScales(w.head, func(placement.SegmentID, bool, copies.Replicas) Reach { return progress })
-				e, _ := scales.Find(0, first)
-				if unloads, retires := scales.Weakest(e).Safe(), scales.WeakestHeir(0).Safe(); unloads != want || retires != want {
-					t.Errorf("the stream has caught up: %t, the copy may be unloaded: %t, and its server retired: %t", want, unloads, retires)
-				}
-			}
+			w.wantFreeOnceCaughtUp(first, before)
 			w.revise(func(e *Entry) { e.Remove(1) })
 		}
 	})
@@ -283,12 +277,31 @@ func TestARangeWaitsForNoSegmentThatReplacedNothing(t *testing.T) {
 	testkit.KnownBug(t, "the copies of a range wait for an unrelated, newer segment", waits(maxNamed+1))
 }
 
-func TestAServerWhoseCopyTheLastReleaseWroteOffIsNotRetiredWhileItsNamesakesSuccessorIsLost(t *testing.T) {
-	w := newAccountedWorld(t)
-	w.dropParts(1)
-	w.revise(func(e *Entry) { e.Remove(0) }) // That release's write-off of a dropped copy leaves no more.
-	day := w.compactParts(1)
-	w.revise(func(e *Entry) { e.Remove(1) })
-	w.putOffline(day)
-	testkit.KnownBug(t, "a server is retired, though its absent volume may have the last copy of rows that were added again", w.mayRetire(0))
+func TestACopyWaitsForTheStreamThatReplacedItsNamesakeOnceThatEntryHasGone(t *testing.T) {
+	for _, n := range []int{1, maxNamed + 1} {
+		w := newAccountedWorld(t)
+		first := w.dropParts(n)
+		before := time.Now().UnixMilli()
+		w.put("t", namesOf(w.partsOn(1, 1)), w.freshGrowing("t", "live", 1))
+		w.revise(func(e *Entry) { e.Remove(1) })
+		w.wantFreeOnceCaughtUp(first, before)
+		w.runWithoutVolume()
+		w.wantFreeOnceCaughtUp(first, before)
+	}
+}
+
+// wantFreeOnceCaughtUp checks that server 0's copy is held while streams are behind a time, and not when they are up to date.
+func (w *world) wantFreeOnceCaughtUp(first Ref, behind Reach) {
+	w.t.Helper()
+	for progress, want := range map[Reach]bool{behind - 1: false, time.Now().UnixMilli(): true} {
+		scales := NewScales(w.head, func(placement.SegmentID, bool, copies.Replicas) Reach { return progress })
+		e, _ := scales.Find(0, first)
+		unloads, retires := scales.Weakest(e).Safe(), scales.WeakestHeir(0).Safe()
+		for e := range On(w.head, 0) {
+			retires = retires && scales.Weakest(e).Safe()
+		}
+		if unloads != want || retires != want {
+			w.t.Errorf("the stream has caught up: %t, the copy may be unloaded: %t, and its server retired: %t", want, unloads, retires)
+		}
+	}
 }

@@ -47,11 +47,13 @@ func retire(head *placement.Snapshot, d *placement.Delta, server placement.Serve
 	return []placement.Fact{{Key: retiredPrefix + record.Name, Value: encode(retirement{last, time.Now().UnixMilli()})}}
 }
 
-// MayPredate reports whether any of some copies that a server keeps unlisted may be from before its name was retired.
+// MayPredate reports whether any of some copies that a server keeps unlisted may be from before its name was retired,
+// or from before an upgrade whose roll call is due.
 func MayPredate(s *placement.Snapshot, server placement.ServerID, unlisted []placement.SegmentID) bool {
 	last, scales := retirementOf(s, server).Last, NewScales(s, nil)
+	upgraded := RollCallOf(s) == SinceUpgrade
 	for _, id := range unlisted {
-		if id <= last && !scales.Names(server, id) {
+		if (upgraded || id <= last) && !scales.Names(server, id) {
 			return true
 		}
 	}

@@ -41,16 +41,6 @@ func (s *Scales) WeakestOfAll(server placement.ServerID) Verdict {
 	return Verdict{Reach: Whole}
 }
 
-// MayHaveLostHeir reports whether a copy has no entry and no segment, while some segment has no confirmed copy.
-// The last release wrote copies off without their names, and left no sign of that. So any segment may have replaced a namesake.
-func (s *Scales) MayHaveLostHeir(e *Entry) bool {
-	if e.IsRecorded() {
-		return false
-	}
-	_, listed := e.In(s.snapshot)
-	return !listed && !s.weighEveryTable().Safe()
-}
-
 func (s *Scales) weighEveryTable() Verdict {
 	if s.everyTable == nil {
 		v := Verdict{Reach: Whole}

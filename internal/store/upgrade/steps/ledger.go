@@ -12,7 +12,7 @@ import (
 // Whatever the labels name is recorded, and each server counts as keeping anything until
 // it has reported. So neither a dead server nor a segment that nobody has confirmed holds up the upgrade.
 var ledgerStep = step{check: doubtfulTables, migrate: func(m *Migration) {
-	for _, f := range ledger.Open(m.Head, m.Version) {
+	for _, f := range append(ledger.Open(m.Head, m.Version), ledger.Takeover(m.Head, m.Now)) {
 		m.SetFact(f.Key, f.Value)
 	}
 	if f := rollCallAfter(m).Fact(); f.Value != "" {
