@@ -37,8 +37,13 @@ func LoadAdvanced(ctx context.Context) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.pace.movedAt = time.Now()
+	if len(l.turn.batch) == 1 {
+		h.comeback.noteAdvance(l.turn.batch[0].ID, l.turn.number)
+		return
+	}
+	// A shared try counts against no replica, since another may fail it. Halving soon leaves each bad one alone.
 	for _, r := range l.turn.batch {
-		h.comeback.noteAdvance(r.ID, l.turn.number)
+		h.comeback.renew(r.ID)
 	}
 }
 
