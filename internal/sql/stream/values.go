@@ -103,8 +103,9 @@ func numbersOf(scale int) reader {
 func timesOf(step time.Duration) reader {
 	return func(d *jx.Decoder) (string, error) {
 		text, err := readText(d)
+		text = strings.Replace(strings.ToUpper(text), " ", "T", 1) // RFC 3339 allows t, z and a space, and Go does not.
 		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05Z0700", time.DateOnly} {
-			switch value, bad := time.Parse(layout, strings.Replace(text, " ", "T", 1)); {
+			switch value, bad := time.Parse(layout, text); {
 			case bad != nil:
 			case !value.Truncate(step).Equal(value) || belowNanosecond.MatchString(text):
 				return "", errChanged
