@@ -54,7 +54,8 @@ func ListFunctions(ctx context.Context, db *duck.DB) (*Functions, error) {
 		case "aggregate":
 			f.traits[name] |= Aggregates
 		}
-		if stability == "VOLATILE" {
+		// DuckDB marks error so only to keep it from being raised early. Macros such as json_group_object call it.
+		if stability == "VOLATILE" && name != "error" {
 			f.traits[name] |= Unstable
 		}
 		return nil
