@@ -32,6 +32,9 @@ func (s *pushed) send(value syntax.Node) string {
 	return s.names[key]
 }
 
+// sendFirst is send for a value of each group's first row.
+func (s *pushed) sendFirst(value syntax.Node) string { return s.send(syntax.Call("first", value)) }
+
 // source is one of a FROM's, with the columns that the last step may need.
 type source struct {
 	alias   string
@@ -69,7 +72,7 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 			value := syntax.Column(from.alias, column.Name)
 			var output syntax.Node
 			if grouped {
-				output = syntax.Column(s.send(ofFirstRow(value, column.Type)))
+				output = p.throughFirst(value, column.Type, s.sendFirst)
 			} else {
 				output = p.sendColumn(s, value, column.Type)
 			}
@@ -93,17 +96,15 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	return last
 }
 
-// ofFirstRow returns the aggregate that gives a column of a group's first row, unchanged.
-func ofFirstRow(column syntax.Node, kind string) syntax.Node {
-	if firstChanges(kind) {
-		return syntax.Call("list_extract", syntax.Call("list", column), syntax.Integer(1))
+// throughFirst returns what the part selects for a column that send passes through the aggregate first.
+// That keeps a nested value as a sort key, in which -0.0 is 0.0, so nested floats pass as their bits.
+func (p *planner) throughFirst(column syntax.Node, kind string, send func(syntax.Node) string) syntax.Node {
+	bits := retype(retype(kind, "FLOAT", "BIT"), "DOUBLE", "BIT")
+	if bits == kind {
+		return syntax.Column(send(column))
 	}
-	return syntax.Call("first", column)
-}
-
-// firstChanges reports whether the aggregate first can change a value. It keeps a nested one as a sort key, in which -0.0 is 0.0.
-func firstChanges(kind string) bool {
-	return IsNested(kind) && holdsType(kind, "FLOAT", "DOUBLE", "VARIANT")
+	name := send(p.cast(column, bits))
+	return p.cast(syntax.Column(name), kind).As(name)
 }
 
 // holdsType errs toward true, since a field's name can match too.

@@ -32,17 +32,11 @@ func (p *planner) sendRows(s *pushed) {
 	s.server = s.server.With(syntax.Node{"select_list": syntax.List(items...), "qualify": nil, "modifiers": []any{}})
 }
 
-// sendColumn returns what the part selects for a column of the server's rows. DISTINCT takes those by first,
-// so nested floats pass through it as text.
+// sendColumn returns what the part selects for a column of the server's rows. DISTINCT takes those by first.
 func (p *planner) sendColumn(s *pushed, column syntax.Node, kind string) syntax.Node {
 	isDistinct := func(modifier syntax.Node) bool { return modifier.Type() == "DISTINCT_MODIFIER" }
-	switch {
-	case !firstChanges(kind) || !slices.ContainsFunc(s.server.Children("modifiers"), isDistinct):
-	case holdsType(kind, "VARIANT"):
-		s.server = s.server.With(syntax.Node{"modifiers": []any{}})
-	default:
-		name := s.send(p.cast(column, retype(retype(kind, "FLOAT", "VARCHAR"), "DOUBLE", "VARCHAR")))
-		return p.cast(syntax.Column(name), kind).As(name)
+	if slices.ContainsFunc(s.server.Children("modifiers"), isDistinct) {
+		return p.throughFirst(column, kind, s.send)
 	}
 	return syntax.Column(s.send(column))
 }
