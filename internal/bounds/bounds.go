@@ -19,6 +19,8 @@ type Columns struct {
 	Time, Unit string
 	// Key is the column of a partition.
 	Key string
+	// Rename, if set, is a column of the segment's file that goes by the name As, in Time and Key as in its table.
+	Rename, As string
 }
 
 // Suit reports whether those bounds that a segment has are of a table's columns.
@@ -45,10 +47,10 @@ func OfContent(content string) (c Columns, scheme string, _ error) {
 	if err != nil {
 		return Columns{}, "", fmt.Errorf("its content: %w", err)
 	}
-	fields := map[string]*string{"time": &c.Time, "unit": &c.Unit, "key": &c.Key, "scheme": &scheme}
+	fields := map[string]*string{"time": &c.Time, "unit": &c.Unit, "key": &c.Key, "scheme": &scheme, "rename": &c.Rename, "as": &c.As}
 	for name, values := range query {
 		if fields[name] == nil || len(values) > 1 {
-			return Columns{}, "", fmt.Errorf("its content has %q, and may have time, unit, key and scheme, once each", name)
+			return Columns{}, "", fmt.Errorf("its content has %q, and may have time, unit, key, scheme, rename and as, once each", name)
 		}
 		*fields[name] = values[0]
 	}

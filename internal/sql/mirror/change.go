@@ -118,7 +118,7 @@ func (p *pass) changesAny(settings placement.Attrs) bool {
 
 // lineOf returns a file's segment, and leaves its servers to the store.
 func (p *pass) lineOf(f *file, described *schema.Table, scheme partition.Scheme) (_ client.Segment, err error) {
-	content := schema.Content{Bytes: f.bytes}
+	content := schema.Content{Bytes: f.bytes, Renamed: f.Renamed}
 	info := client.SegmentInfo{
 		Table: p.name, Name: f.Name, URI: p.folder.URI(f.Name), Rows: f.rows,
 		Start: placement.NoStart, End: placement.NoEnd, Partition: placement.NoPartition,

@@ -37,7 +37,7 @@ func unite(ctx context.Context, w *workshop, files []*file) ([]duck.Column, erro
 	}
 	for _, f := range files {
 		for _, c := range f.Stored {
-			note(&find(c.Name).stored, c.Type)
+			note(&find(f.Renamed.Of(c.Name)).stored, c.Type)
 		}
 	}
 	for _, f := range files {

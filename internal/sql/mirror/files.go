@@ -28,6 +28,8 @@ type file struct {
 	hashed bool
 	rows   int64
 	times  schema.Range
+	// unnamed is DuckDB's name, in this file alone, for a column that was saved with none.
+	unnamed string
 	// blank says that it does not begin as Parquet does. It has no bytes yet, or is something else with no ending.
 	blank bool
 }
@@ -111,8 +113,14 @@ func (p *pass) readFile(ctx context.Context, w *workshop, e source.Entry) (*file
 
 // describe finds a file's columns and times.
 func (t *table) describe(ctx context.Context, w *workshop, f *file, foot *parquetfile.Footer, opened source.File) (err error) {
-	if f.Stored, err = w.columns(ctx, foot); err != nil || t.bounds.Time == "" || f.rows == 0 {
+	if f.Stored, err = w.columns(ctx, foot); err != nil {
 		return err
+	}
+	if i := foot.Unnamed(); i >= 0 && i < len(f.Stored) {
+		f.unnamed = f.Stored[i].Name
+	}
+	if t.bounds.Time == "" || f.rows == 0 {
+		return nil
 	}
 	column, unit := t.bounds.Time, t.bounds.unit()
 	_, kind := f.Value(column)

@@ -180,6 +180,7 @@ func (p *pass) examine(ctx context.Context) error {
 	if err := cmp.Or(p.checkMoved(), p.checkJobs(p.activity.last.jobs), p.checkLeftOut(entries), p.checkMounts(entries)); err != nil {
 		return err
 	}
+	p.renameUnnamed()
 	if len(p.data) == 0 {
 		last, _ := schema.Of(p.settings) // With an error it has no columns, or they are checked again.
 		p.columns = last.Columns

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -102,3 +103,20 @@ func (f *Footer) Rows() (n int64) {
 
 // IsVoid reports whether it has neither rows nor columns, as an empty data frame is saved.
 func (f *Footer) IsVoid() bool { return f.NumRows == 0 && f.Rows() == 0 && len(f.Schema) == 1 }
+
+// columns returns the schema's elements that are not inside another.
+func (f *Footer) columns() (top []*format.SchemaElement) {
+	nested := 0 // Elements to come that are inside a column.
+	for i := 1; i < len(f.Schema); i++ {
+		if nested == 0 {
+			top = append(top, &f.Schema[i])
+		}
+		nested = max(0, nested-1) + int(f.Schema[i].NumChildren.V)
+	}
+	return top
+}
+
+// Unnamed returns the position of the first column whose name is empty, or -1.
+func (f *Footer) Unnamed() int {
+	return slices.IndexFunc(f.columns(), func(e *format.SchemaElement) bool { return e.Name == "" })
+}

@@ -44,11 +44,8 @@ func (f *Footer) Times(column, kind string, unit schema.Unit) (_ schema.Range, k
 
 // unitOf returns what a date or a timestamp counts, or nothing if it is stored in another way, such as INT96.
 func (f *Footer) unitOf(column string) schema.Unit {
-	nested := 0 // Elements to come that are inside a column.
-	for _, e := range f.Schema[min(1, len(f.Schema)):] {
-		top := nested == 0
-		nested = max(0, nested-1) + int(e.NumChildren.V)
-		if !top || duck.Fold(e.Name) != duck.Fold(column) {
+	for _, e := range f.columns() {
+		if duck.Fold(e.Name) != duck.Fold(column) {
 			continue
 		}
 		if stamp, is := e.LogicalType.Value.(*format.TimestampType); is && stamp.Unit.Value != nil {

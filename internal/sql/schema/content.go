@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"net/url"
 	"strings"
 
@@ -22,10 +23,12 @@ type Content struct {
 	Unit Unit
 	// Key is as in [Table], and Scheme is FUNCTION/COUNT. A segment with a partition needs them.
 	Key, Scheme string
+	// Renamed is as in [File].
+	Renamed Renaming
 }
 
 func (c *Content) fields() map[string]*string {
-	return map[string]*string{"time": &c.Time, "unit": (*string)(&c.Unit), "key": &c.Key, "scheme": &c.Scheme}
+	return map[string]*string{"time": &c.Time, "unit": (*string)(&c.Unit), "key": &c.Key, "scheme": &c.Scheme, "rename": &c.Renamed.From, "as": &c.Renamed.To}
 }
 
 func (c Content) String() string {
@@ -51,5 +54,8 @@ func (c Content) Suits(t *Table, hasRange, hasPartition bool) bool {
 func ParseContent(text string) (Content, error) {
 	bytes, _, _ := strings.Cut(text, "?")
 	of, scheme, err := bounds.OfContent(text)
-	return Content{Bytes: bytes, Time: of.Time, Unit: Unit(of.Unit), Key: of.Key, Scheme: scheme}, err
+	if (of.Rename == "") != (of.As == "") {
+		err = errors.New("its content must have both rename and as, or neither")
+	}
+	return Content{Bytes: bytes, Time: of.Time, Unit: Unit(of.Unit), Key: of.Key, Scheme: scheme, Renamed: Renaming{of.Rename, of.As}}, err
 }

@@ -21,6 +21,30 @@ type File struct {
 	Path []Constant
 	// Rounded are stored columns that have lost digits, and must not be read.
 	Rounded []string
+	// Renamed is for a column that was saved with no name. DuckDB names it for its place, which may be another in the table.
+	Renamed Renaming
+}
+
+// Renaming gives one stored column another name. The zero value gives none.
+type Renaming struct{ From, To string }
+
+// Of returns the table's name for a stored column.
+func (r Renaming) Of(stored string) string {
+	if r.From != "" && duck.Fold(stored) == duck.Fold(r.From) {
+		return r.To
+	}
+	return stored
+}
+
+// StoredAs returns the stored column that the table knows by a name. It is empty if there is none.
+func (f File) StoredAs(name string) duck.Column {
+	name = duck.Fold(name)
+	for _, c := range f.Stored {
+		if duck.Fold(f.Renamed.Of(c.Name)) == name {
+			return c
+		}
+	}
+	return duck.Column{}
 }
 
 // Constant is a column that has one value in all of a file's rows.
@@ -95,7 +119,7 @@ func (f File) Value(name string) (sql, kind string) {
 	if c, found := f.Constant(name); found {
 		return c.As(c.Type), c.Type
 	}
-	stored, _ := (&Table{Columns: f.Stored}).Column(name)
+	stored := f.StoredAs(name)
 	if stored.Type == NullType {
 		stored.Type = ""
 	}

@@ -93,7 +93,7 @@ func valueIn(table *schema.Table, want duck.Column, file schema.File) string {
 	value, have := file.Value(want.Name)
 	unlike := slices.Contains(table.Unlike, duck.Fold(want.Name))
 	switch constant, inPath := file.Constant(want.Name); {
-	case !inPath && slices.Contains(file.Rounded, duck.Fold(want.Name)):
+	case !inPath && len(file.Rounded) > 0 && slices.Contains(file.Rounded, duck.Fold(file.StoredAs(want.Name).Name)):
 		why := fmt.Sprintf("column %q has decimals of over 38 digits, which could only be read rounded: save it with fewer, or as text", want.Name)
 		return "CAST(error(" + duck.Text(why) + ") AS " + want.Type + ")"
 	case unlike && schema.IsFloat(have) && want.Type == "VARCHAR":

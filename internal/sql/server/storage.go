@@ -46,6 +46,7 @@ func (e *engine) describe(ctx context.Context, r *replica) error {
 		return err
 	}
 	r.file.Path = schema.InPath(r.Name)
+	r.file.Renamed = r.content.Renamed
 	r.file.Stored, err = conn.Describe(ctx, fromFiles(r))
 	r.setShape()
 	return err
