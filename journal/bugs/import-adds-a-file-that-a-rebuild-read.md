@@ -12,5 +12,6 @@
 
 **Cost.** In a table with no ranges or partitions, [a guarded compactor](import-with-no-ranges-starves-beside-a-compactor.md) now bars imports that only add, too.
 
-**Open.** A prune leaves no record of its own, so it is missed if it commits during the import's last change, or has left the log. No fix was tried.
-`TestAnImportAddsNoFileThatAnUnseenPruneHasRead` is expected to fail.
+**A gap, since closed.** A prune left no record of its own, so it was missed if it committed during the import's last change. The store now records each table's last prune,
+and the sequencer holds any change that has `if_version` against what later prunes gave. So an `add` gets 409 after a prune of its time, as after a guarded rebuild.
+`TestAnImportAddsNoFileThatAnUnseenPruneHasRead` holds both. A prune that the last release's leader commits leaves no such record.

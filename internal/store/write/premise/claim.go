@@ -74,7 +74,7 @@ func (c *Claim) check(step history.Step) error {
 		return c.checkNotCovered(step)
 	}
 	if c.Need == NotRebuilt {
-		if rebuilds(step.Delta, c) {
+		if rebuilds(step, c) {
 			return fmt.Errorf("version %d, which is after %s, rebuilt that time of table %q, and may have these rows already", step.Delta.Version, c.since(), c.Table)
 		}
 		return nil
@@ -104,7 +104,7 @@ func (c *Claim) lastThreat(tip *placement.Snapshot) uint64 {
 	case NotCovered:
 		return tip.Version()
 	case NotRebuilt:
-		return max(LastRebuild(tip, c.Table), LastDropped(tip, c.Table)) // A drop ends the record of rebuilds.
+		return max(LastRebuild(tip, c.Table), LastPrune(tip, c.Table), LastDropped(tip, c.Table)) // A drop ends the record of rebuilds.
 	}
 	return DataOf(tip, c.Table).Changed()
 }

@@ -101,6 +101,9 @@ func NoteData(head *placement.Snapshot, d *placement.Delta, by Job) *placement.D
 			data.Given = version
 		}
 		facts = append(facts, placement.Fact{Key: factTable + td.Name, Value: fmt.Sprint(data.Taken, data.Given)})
+		if takes && by.prunes() {
+			facts = append(facts, pruneFact(td.Name, version))
+		}
 		if takes || td.Take || td.Drop {
 			facts = append(facts, endAdds(head, td.Name)...)
 		} else if gives {

@@ -32,12 +32,26 @@ func RebuildFacts(version uint64, claims iter.Seq2[int, Claim]) (facts []placeme
 	return facts
 }
 
-// forgetRebuilds returns the fact that ends the record of a table that is dropped, if it has one.
-func forgetRebuilds(head *placement.Snapshot, table string) []placement.Fact {
-	if LastRebuild(head, table) == 0 {
-		return nil
+// forgetRebuilds returns the facts that end the record of a table that is dropped, if it has one.
+func forgetRebuilds(head *placement.Snapshot, table string) (facts []placement.Fact) {
+	for _, key := range [...]string{factRebuilt(table), factRebuildList(table), factPruned(table)} {
+		if head.Fact(key) != "" {
+			facts = append(facts, placement.Fact{Key: key})
+		}
 	}
-	return []placement.Fact{{Key: factRebuilt(table)}, {Key: factRebuildList(table)}}
+	return facts
+}
+
+func factPruned(table string) string { return "pruned/" + table }
+
+// LastPrune returns the last version in which a pruning import took data from a table, or 0.
+func LastPrune(s *placement.Snapshot, table string) uint64 {
+	in := varint.NewCursor([]byte(s.Fact(factPruned(table))))
+	return in.Uint()
+}
+
+func pruneFact(table string, version uint64) placement.Fact {
+	return placement.Fact{Key: factPruned(table), Value: string(binary.AppendUvarint(nil, version))}
 }
 
 // LastRebuild returns the last version that had a guarded rebuild of a table, or 0.
@@ -175,7 +189,14 @@ func (r timeRange) segment() placement.Segment {
 	return placement.Segment{Start: r.start, End: r.end, Partition: placement.NoPartition}
 }
 
-// rebuilds reports whether a delta has a guarded rebuild of any of a claim's range.
-func rebuilds(d *placement.Delta, c *Claim) bool {
-	return slices.ContainsFunc(claimedRanges(d)[c.Table], func(r timeRange) bool { return r.meets(c.Start, c.End) })
+// rebuilds reports whether a version rebuilt any of a claim's range, under a guard or by a prune.
+func rebuilds(step history.Step, c *Claim) bool {
+	if Job(step.Token).prunes() {
+		for table, segment := range RebuiltInto(step) {
+			if table == c.Table && c.holds(segment) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(claimedRanges(step.Delta)[c.Table], func(r timeRange) bool { return r.meets(c.Start, c.End) })
 }

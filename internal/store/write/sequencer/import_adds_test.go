@@ -46,9 +46,24 @@ func TestAnImportAddsNoFileThatARebuildMayHaveRead(t *testing.T) {
 }
 
 func TestAnImportAddsNoFileThatAnUnseenPruneHasRead(t *testing.T) {
-	pruning := importOf(prune, line("t", "day", 1))
-	testkit.KnownBug(t, "an import adds a file beside a prune's rebuild that commits during its last change",
-		addsBeside(t, onItsWay, pruning, line("t", "pm", 1)))
+	for staged, pruning := range map[bool]write{false: importOf(prune, line("t", "day", 1)), true: importOf(prune, large(line("t", "day", 1)))} {
+		for day, passes := range map[int]bool{1: false, 2: true} {
+			for _, file := range []string{line("t", "pm", day), large(line("t", "pm", day))} {
+				if staged && file != line("t", "pm", day) {
+					continue // A table has one stage, which the prune would take over.
+				}
+				if addsBeside(t, onItsWay, pruning, file) != passes {
+					t.Errorf("day %d, %d bytes: passed is %t", day, len(file), !passes)
+				}
+			}
+			synctest.Test(t, func(t *testing.T) {
+				err, pruneErr := beforeItStarts(newStore(t, change(add("t", "am", 1))), guarded(add("t", "pm", day)), pruning)
+				if pruneErr != nil || (err == nil) != passes {
+					t.Errorf("day %d: a guarded add got %v, and the prune %v", day, err, pruneErr)
+				}
+			})
+		}
+	}
 }
 
 func TestAnImportAddsNoFileThatAPruneBeyondTheLogHasRead(t *testing.T) {
