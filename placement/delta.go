@@ -60,6 +60,7 @@ type TableDelta struct {
 	gone       []key
 	digest     uint64
 	originsSum uint64 // of the table that it makes
+	recorded   *Table // See [TableDelta.RecordAll].
 }
 
 // Digest returns the digest of the snapshot that a sealed delta makes.

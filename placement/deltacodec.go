@@ -59,14 +59,17 @@ func (td *TableDelta) appendBinary(b []byte) []byte {
 	for _, k := range td.gone {
 		b = appendKey(b, k)
 	}
-	b = appendCount(b, len(td.Put))
-	for i := range td.Put {
-		s := &td.Put[i]
-		b = appendString(appendKey(b, s.key()), s.Name)
-		b = binary.AppendUvarint(binary.AppendUvarint(b, lengthOf(s.Start, s.End)), uint64(s.packedRows()))
-		b = appendServerIDs(appendServerIDs(appendServerIDs(b, s.Online), s.Offline), s.Disabled)
+	b = appendCount(b, td.putCount())
+	for s := range td.eachPut {
+		b = appendPut(b, s)
 	}
 	return b
+}
+
+func appendPut(b []byte, s *Segment) []byte {
+	b = appendString(appendKey(b, s.key()), s.Name)
+	b = binary.AppendUvarint(binary.AppendUvarint(b, lengthOf(s.Start, s.End)), uint64(s.packedRows()))
+	return appendServerIDs(appendServerIDs(appendServerIDs(b, s.Online), s.Offline), s.Disabled)
 }
 
 func appendKey(b []byte, k key) []byte {

@@ -142,8 +142,8 @@ func lastOfEach(edits []originEdit) []originEdit {
 
 // hasOrigins reports whether td needs [formatOrigins].
 func (td *TableDelta) hasOrigins() bool {
-	for i := range td.Put {
-		if td.Put[i].hasOrigin() {
+	for s := range td.eachPut {
+		if s.hasOrigin() {
 			return true
 		}
 	}
@@ -155,8 +155,8 @@ func (td *TableDelta) hasOrigins() bool {
 func (td *TableDelta) appendOrigins(b []byte) []byte {
 	b = le.AppendUint64(b, td.originsSum)
 	var before, packed []byte
-	for i := range td.Put {
-		packed = appendOrigin(packed[:0], &td.Put[i])
+	for s := range td.eachPut {
+		packed = appendOrigin(packed[:0], s)
 		b = appendShared(b, before, packed)
 		before, packed = packed, before
 	}

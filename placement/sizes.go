@@ -27,8 +27,8 @@ func (t *Table) hasSizes() bool {
 
 // hasSizes reports whether td needs [formatSizes].
 func (td *TableDelta) hasSizes() bool {
-	for i := range td.Put {
-		if td.Put[i].Bytes != 0 || td.Put[i].Growing {
+	for s := range td.eachPut {
+		if s.Bytes != 0 || s.Growing {
 			return true
 		}
 	}
@@ -37,11 +37,13 @@ func (td *TableDelta) hasSizes() bool {
 
 // appendSizes appends what [formatSizes] adds to a table's delta.
 func (td *TableDelta) appendSizes(b []byte) []byte {
-	for i := range td.Put {
-		b = binary.AppendUvarint(b, uint64(td.Put[i].Bytes))
+	for s := range td.eachPut {
+		b = appendSize(b, s)
 	}
 	return b
 }
+
+func appendSize(b []byte, s *Segment) []byte { return binary.AppendUvarint(b, uint64(s.Bytes)) }
 
 func (d *decoder) sizes(td *TableDelta) {
 	for i := range td.Put {

@@ -59,10 +59,11 @@ func undoTable(old *placement.Table, d *placement.TableDelta) placement.TableDel
 	if d.Drop && placement.IsStaged(d.Name) {
 		return undo // Nothing in it was ever shown.
 	}
-	most := old.Len()
-	if !d.Drop {
-		most = min(most, len(d.Remove)+len(d.Put))
+	if d.Drop {
+		undo.RecordAll(old)
+		return undo
 	}
+	most := min(old.Len(), len(d.Remove)+len(d.Put))
 	for s := range d.Overwritten(old) {
 		if undo.Put == nil {
 			undo.Put = make([]placement.Segment, 0, most)
@@ -81,10 +82,10 @@ type Step struct {
 	// Those are in neither delta.
 	Switches []placement.Switch
 
-	unread iter.Seq2[string, *placement.Segment] // Before's puts, if it was opened by [Scan].
+	unread iter.Seq2[string, *placement.Segment] // Before's puts, if it comes without them.
 }
 
-// Decode opens an entry, and leaves out what it staged.
+// Decode opens an entry, and leaves out what it staged. One that drops a table is opened as by [Scan].
 func Decode(e logentry.Entry) (Step, error) {
 	s, err := decodeWhole(e)
 	if err != nil {
@@ -96,7 +97,7 @@ func Decode(e logentry.Entry) (Step, error) {
 // Scan is [Decode] for a read, whose memory is bounded. Before comes without any Put, since
 // for a table that was dropped those are the whole table. [Step.Overwritten] yields them.
 func Scan(e logentry.Entry) (Step, error) {
-	s, err := decode(e, placement.ScanDelta)
+	s, err := decode(e, func(*placement.Delta) bool { return true })
 	if err != nil {
 		return Step{}, err
 	}
@@ -114,20 +115,24 @@ func (s Step) shown(e logentry.Entry) (_ Step, err error) {
 	return s, err
 }
 
-func decodeWhole(e logentry.Entry) (Step, error) {
-	return decode(e, func(undo []byte) (*placement.Delta, iter.Seq2[string, *placement.Segment], error) {
-		before, err := placement.DecodeDelta(undo)
-		return before, nil, err
-	})
+func decodeWhole(e logentry.Entry) (Step, error) { return decode(e, dropsATable) }
+
+func dropsATable(d *placement.Delta) bool {
+	return slices.ContainsFunc(d.Tables, func(td placement.TableDelta) bool { return td.Drop })
 }
 
-func decode(e logentry.Entry, readUndo func([]byte) (*placement.Delta, iter.Seq2[string, *placement.Segment], error)) (s Step, err error) {
+// decode leaves Before's puts unread if scans says so of the entry's delta.
+func decode(e logentry.Entry, scans func(*placement.Delta) bool) (s Step, err error) {
 	s.Before = new(placement.Delta)
 	if s.Meta, err = DecodeMeta(e.Meta); err == nil {
 		s.Delta, err = placement.DecodeDelta(e.Delta)
 	}
-	if err == nil && len(s.Undo) > 0 {
-		s.Before, s.unread, err = readUndo(s.Undo)
+	switch {
+	case err != nil || len(s.Undo) == 0:
+	case scans(s.Delta):
+		s.Before, s.unread, err = placement.ScanDelta(s.Undo)
+	default:
+		s.Before, err = placement.DecodeDelta(s.Undo)
 	}
 	if err != nil {
 		return Step{}, fmt.Errorf("version %d: %w", e.Version, err)

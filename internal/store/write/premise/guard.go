@@ -109,7 +109,7 @@ func (g *Guard) checkEach(entries []logentry.Entry) error {
 			return err
 		}
 		digested := sync.OnceValue(func() map[Subject]bool { return onlyDigested(e) })
-		for _, subjects := range [...][]Subject{switched, changed} {
+		for _, subjects := range [...][]Subject{switched, changed.dropped.under(g.change, g.watch), changed.listed} {
 			for _, subject := range subjects {
 				if op, rests := g.opOn(subject); rests && !digested()[subject] {
 					return g.change.Blame(op, refusal.Changed, fmt.Errorf("%v changed in version %d, after if_version %d", subject, e.Version, g.since))

@@ -84,12 +84,13 @@ func (j Job) Heeds(e logentry.Entry) bool {
 	return !Observed(meta) && meta.Token != string(j)
 }
 
-// Changed yields what a rival version takes out of the job's hands.
+// Changed yields what a rival version takes out of the job's hands. A dropped [Table] stands for the segments that went with it.
 func (j Job) Changed(step history.Step) iter.Seq[Subject] {
 	return func(yield func(Subject) bool) {
 		var last Subject // Edits come by table, so this spares most repeats.
+		dropped := droppedTables(step)
 		for edit := range Edits(step) {
-			if j != "" && edit.isLastResort() {
+			if edit.After == nil && dropped[edit.Table] || j != "" && edit.isLastResort() {
 				continue
 			}
 			subject := j.subjectOf(edit)

@@ -22,9 +22,26 @@ const (
 // The zero value is ready, and it is safe for concurrent use.
 type Readings struct {
 	mu       sync.Mutex
-	byKey    map[readingKey]func() ([]Subject, error)
+	byKey    map[readingKey]func() (reading, error)
 	kept     []keptReading // Oldest first.
 	subjects int
+}
+
+// reading is what an entry changed, apart from its switches.
+type reading struct {
+	listed  []Subject // By [Job.Changed].
+	dropped *dropped
+}
+
+// subjectBytes is about what a listed subject takes.
+const subjectBytes = 64
+
+// weight is how much the reading of e keeps in memory, counted in subjects.
+func (r reading) weight(e logentry.Entry) int {
+	if r.dropped != nil {
+		return 1 + len(r.listed) + e.Size()/subjectBytes
+	}
+	return 1 + len(r.listed)
 }
 
 // readingKey has the hash too, since a version that failed to commit gives up its number.
@@ -38,8 +55,8 @@ type keptReading struct {
 	subjects int
 }
 
-// changed returns [Job.Changed] for an entry, apart from its switches. The caller must not modify it.
-func (r *Readings) changed(e logentry.Entry, job Job) ([]Subject, error) {
+// changed returns an entry's reading. The caller must not modify it.
+func (r *Readings) changed(e logentry.Entry, job Job) (reading, error) {
 	if e.Size() < sharedFrom {
 		return readChanged(e, job)
 	}
@@ -47,13 +64,13 @@ func (r *Readings) changed(e logentry.Entry, job Job) ([]Subject, error) {
 	r.mu.Lock()
 	read := r.byKey[key]
 	if read == nil {
-		read = sync.OnceValues(func() ([]Subject, error) {
+		read = sync.OnceValues(func() (reading, error) {
 			changed, err := readChanged(e, job)
-			r.keep(keptReading{key, 1 + len(changed)})
+			r.keep(keptReading{key, changed.weight(e)})
 			return changed, err
 		})
 		if r.byKey == nil {
-			r.byKey = map[readingKey]func() ([]Subject, error){}
+			r.byKey = map[readingKey]func() (reading, error){}
 		}
 		r.byKey[key] = read
 	}
@@ -74,11 +91,11 @@ func (r *Readings) keep(k keptReading) {
 	r.kept = append(r.kept, k)
 }
 
-func readChanged(e logentry.Entry, job Job) ([]Subject, error) {
+func readChanged(e logentry.Entry, job Job) (reading, error) {
 	e.Switches = nil
 	step, err := history.Decode(e)
 	if err != nil {
-		return nil, err
+		return reading{}, err
 	}
-	return slices.Collect(job.Changed(step)), nil
+	return reading{slices.Collect(job.Changed(step)), droppedBy(step)}, nil
 }

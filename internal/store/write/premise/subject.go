@@ -117,14 +117,11 @@ func Edits(step history.Step) iter.Seq[Edit] {
 				put[history.Ref{Table: t.Name, Name: t.Put[i].Name}] = &t.Put[i]
 			}
 		}
-		for _, t := range step.Before.Tables {
-			for i := range t.Put {
-				ref := history.Ref{Table: t.Name, Name: t.Put[i].Name}
-				if !yield(Edit{ref, &t.Put[i], put[ref]}) {
-					return
-				}
-				delete(put, ref)
+		for ref, old := range step.Overwritten() {
+			if !yield(Edit{ref, old, put[ref]}) {
+				return
 			}
+			delete(put, ref)
 		}
 		for ref, added := range put {
 			if !yield(Edit{ref, nil, added}) {
