@@ -12,4 +12,14 @@
 
 **Cost.** Such a drop counts toward a revert's limit of 1,000,000 names, if other versions in the range change the same segments.
 
-**Still open.** The drop itself takes as much as before. So does whatever else decodes it, such as the check of an earlier `if_version`, and the revert of a change that also puts or drops single segments. No test measures that.
+## The drop
+
+**Fix.** The undo record is encoded straight from the table, with the same bytes as before, and readers scan it. The check of an earlier `if_version` keeps only a hash of each name.
+On one real member, the drop's peak fell from 1.3 GiB to 771 MiB with 2.2 million segments, and from 5.0 GiB to 2,232 MiB with 10 million.
+
+**Tests.** `TestADroppedTableIsRecordedAndGuardedWithNoListOfItsSegments` and `TestARecordOfAWholeTableIsThatOfItsSegments`.
+
+**Cost.** The table is scanned several times for its record, and a reader decodes that at each pass. The time was not measured.
+
+**Still open**, known from reading. These keep something for each dropped segment: an import into that table with a base before the drop, a revert that is running as it commits,
+and the revert of a drop that also puts or drops single segments. No test measures them.
