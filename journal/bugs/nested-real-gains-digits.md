@@ -6,8 +6,9 @@
 
 **Cause.** These are sent as DuckDB's JSON, which widens each float to a double.
 
-**Fix.** Open, and not tried. [The fix for `real[]`](real-in-an-array-gains-digits.md) rewrites single items. These need a walk of the JSON by its type.
+**Fix.** `nestedJSON` casts each `REAL` in a value to text, and that to a double, which then prints with the float's digits. Both protocols get their rows from there.
+The first guess was that this needed a walk of the JSON by its type. DuckDB's casts do that walk.
 
 **Test.** `TestANestedRealHasAFloatsDigits`.
 
-**Cost.** A client must narrow the number to a float to get the stored value.
+**Cost.** Two more casts of each such value in an answer. A statement's own `to_json` still widens, as in DuckDB.

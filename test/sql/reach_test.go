@@ -147,9 +147,13 @@ func TestAnInstantsParameterIsInTheSessionsZoneEverywhere(t *testing.T) {
 
 func TestANestedRealHasAFloatsDigits(t *testing.T) {
 	t.Parallel()
-	conn := connect(t, start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres).PgConn()
-	for _, value := range []string{"[[0.1]]::REAL[][]", "[0.1, 0.2]::REAL[2]", "{'a': 0.1::REAL}"} {
-		got := inText(conn.ExecParams(t.Context(), "SELECT "+value, nil, nil, nil, nil).Read())
-		testkit.KnownBug(t, value+" gets "+got, strings.Contains(got, "0.10000000149011612"))
-	}
+	send(t, start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 1}).Manifest().Gateways[0].Postgres, []sent{
+		{"SELECT [[0.1, NULL], NULL]::REAL[][]", "", 0, "[[0.1,null],null]"},
+		{"SELECT [0.1, 0.2]::REAL[2]", "", 0, "[0.1,0.2]"},
+		{"SELECT [['nan', '-inf', '1e-45']]::REAL[][]", "", 0, `[["NaN","-Infinity",1e-45]]`},
+		{"SELECT {'FLOAT': 0.1::REAL, 'b': 0.1::REAL::DOUBLE}", "", 0, `{"FLOAT":0.1,"b":0.10000000149011612}`},
+		{"SELECT MAP {0.1::REAL: 0.2::REAL}", "", 0, `{"0.1":0.2}`},
+		{"SELECT [0.1::REAL::UNION(f REAL, d DOUBLE, s VARCHAR)]", "", 0, `[{"f":0.1}]`},
+		{"SELECT {'a': 0.1::REAL, 'v': 1::VARIANT}", "", 0, `{"a":0.1,"v":1}`},
+	})
 }

@@ -174,8 +174,8 @@ func itemOf(item *catalog.Type, value []byte) (string, error) {
 		text, _ = numberAs(item, text) // DuckDB's JSON has 1e-7, which pgtype cannot read.
 		return text, nil
 	case item.OID == pgtype.Float4OID && text[0] != '"':
-		wide, err := strconv.ParseFloat(text, 64) // DuckDB's JSON has a double's digits.
-		return strconv.FormatFloat(wide, 'g', -1, 32), err
+		number, err := strconv.ParseFloat(text, 32) // DuckDB's JSON has 1.0 where PostgreSQL has 1.
+		return strconv.FormatFloat(number, 'g', -1, 32), err
 	case text[0] != '"':
 		return textOf(item, text)
 	}

@@ -48,6 +48,11 @@ func (p *Plan) Rows(ctx context.Context, conn *duck.Conn, each func(row []*strin
 // nestedJSON works around to_json, which rounds the fractions of a JSON or a VARIANT inside another value.
 // It makes strings of both. A VARIANT's is wrapped in an object, for [unwrapVariants] to find.
 func nestedJSON(value, kind string) (_ string, wrapped bool) {
+	// to_json widens a float, so 0.1 would be 0.10000000149011612. By way of text, the double has the float's own digits.
+	if wide := retype(kind, "FLOAT", "DOUBLE"); wide != kind {
+		value += "::" + retype(kind, "FLOAT", "VARCHAR") + "::" + wide
+		kind = wide
+	}
 	plain := retype(kind, "JSON", "VARCHAR")
 	if plain != kind {
 		value += "::" + plain
