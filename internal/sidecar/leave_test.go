@@ -88,3 +88,28 @@ func TestAPausedEngineWithNoClockDeletesNothingOnceItsLeaveHasLapsed(t *testing.
 	}))
 	testkit.KnownBug(t, "an engine that checks no deadline deletes a copy after its leave has lapsed", len(e.Held()) == 0)
 }
+
+func TestAnEngineThatAlwaysChecksAnUnloadLateStillUnloads(t *testing.T) {
+	const life = 20 * time.Millisecond
+	e := enginetest.Start(t, "s1")
+	r := start(t, e, t.TempDir())
+	must(t, r.load(t.Context(), 1, "a"))
+	var sent atomic.Int32
+	r.interceptIf(t, e, func(w http.ResponseWriter, req *http.Request) {
+		if enginetest.UnloadsIDs(req) {
+			sent.Add(1)
+			time.Sleep(2 * life)
+		}
+		e.ServeHTTP(w, req)
+	}, func(req *http.Request) bool { return req.URL.Path == unloadPath })
+	t.Log(r.UnloadWithin([]uint64{1}, func() (bootclock.Instant, error) {
+		if sent.Load() >= 5 {
+			return 0, errors.New("five leaves have lapsed")
+		}
+		return bootclock.Now().Add(life), nil
+	}))
+	if sent.Load() == 0 {
+		t.Fatal("no unload was sent")
+	}
+	testkit.KnownBug(t, "an engine that outwaits every leave never unloads", len(e.Held()) == 1)
+}

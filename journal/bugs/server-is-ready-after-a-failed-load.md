@@ -12,3 +12,7 @@ So the other server, with the only copy, was stopped before `sync` had put the n
 **Tests.** `TestServerCatchesUpThroughALoadThatFailsAtFirst`. `TestNothingKeepsAServerCatchingUpForGood` had demanded readiness a second after the failure, which was the bug. It now gives that case the minute of its others.
 
 **Cost.** A server with a replica that it can never load takes a minute to pass `/readyz`, after each start or loss. It answers meanwhile.
+
+**Still open.** A load that fails, or is silent, for over a minute: `TestAServerCatchesUpThroughALoadThatFailsForOverAMinute`.
+We built a rule under which the server stays unready while exactly one other running server has the segment, told by a new message of the holdings protocol. It passed the roster's tests of readiness,
+but only once three of them had a third replica: with two, a load that never succeeds holds up a rolling restart until that replica is moved. There was no time to try it on real processes, so it is not in.

@@ -5,20 +5,30 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-func TestALinkThatStretchesShortFramesAndIsThenCutHidesADueChange(t *testing.T) {
-	s := newScript(t)
+func proofsUnderWay(s *script) []feedwire.Message {
 	var underWay []feedwire.Message
 	for range 4 {
 		s.outage("cut off", askEvery)
 		underWay = append(underWay, proofOfHead(s))
 	}
-	s.write()
-	for _, proof := range underWay {
+	return underWay
+}
+
+func deliverSlowly(s *script, frames []feedwire.Message) {
+	for _, frame := range frames {
 		s.outage("cut off", 700*time.Millisecond)
-		s.Receive(s.now, 0, proof)
+		s.Receive(s.now, 0, frame)
 	}
+}
+
+func TestALinkThatStretchesShortFramesAndIsThenCutHidesADueChange(t *testing.T) {
+	s := newScript(t)
+	underWay := proofsUnderWay(s)
+	s.write()
+	deliverSlowly(s, underWay)
 	if got := s.queriesGet(); got != "held" {
 		t.Fatalf("it hears the store and lacks a change that is due, and queries are %s", got)
 	}
@@ -159,4 +169,11 @@ func TestOneMembersLateProofsHoldNoQueryThroughAnOutage(t *testing.T) {
 	if got := s.queriesGet(); got != "stale" {
 		t.Errorf("it has every change, and queries are %s", got)
 	}
+}
+
+func TestALinkThatSlowsAsTheStoreStopsHoldsNoQuery(t *testing.T) {
+	s := newScript(t)
+	deliverSlowly(s, proofsUnderWay(s))
+	s.outage("cut off", StaleAfter)
+	testkit.KnownBug(t, "a router that has every change holds queries through an outage", s.queriesGet() == "held")
 }

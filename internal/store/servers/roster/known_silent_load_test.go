@@ -20,3 +20,15 @@ func TestAServerCatchesUpDuringALongLoadThatNeverSaysThatItAdvances(t *testing.T
 		g.wantPlaced(growing, "[0 1] []")
 	})
 }
+
+func TestAServerCatchesUpThroughALoadThatFailsForOverAMinute(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.servers[1].broken.Store(true)
+		s := g.miss("a", 0)
+		time.Sleep(5 * time.Second)
+		s.wantCatchingUp("while its load fails", true)
+		time.Sleep(75 * time.Second)
+		g.wantPlaced("a", "[0] [1]")
+		testkit.KnownBug(t, "a server is ready without a segment that has only one other replica", s.holder.Stats().CatchingUp == "")
+	})
+}
