@@ -116,6 +116,14 @@ func TestAFinishThatIsInterruptedCanBeRepeated(t *testing.T) {
 		finished = state.Finished
 	}
 	clustertest.Settle(t, c)
+	// A member is ready before its term's first version, which must not pass for the repeat's.
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		status, err := member.Status(t.Context())
+		if err == nil && !status.Leader {
+			err = fmt.Errorf("%s has not begun its term", member.Name)
+		}
+		return err
+	})
 	first, err := c.Store().FinishUpgrade(t.Context(), client.Finish{})
 	must(t, err)
 	if again, err := c.Store().FinishUpgrade(t.Context(), client.Finish{}); err != nil || !again.Finished || again.Version != first.Version {
