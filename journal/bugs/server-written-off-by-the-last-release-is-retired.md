@@ -15,3 +15,6 @@ The first moved from the ledger to the roster, since it needs a change of leader
 
 **Cost.** The upgrade gains a step, `tidemark roll-call`. Until then any segment with no confirmed copy bars every drain, and delays the unloads of its table's ranges. A fleet with none drains as before.
 A stream that is behind the upgrade delays the unload of every unrecorded copy, such as that of a change which an election cut off.
+
+**Still open.** A model that tested the fix let the volume return while 31564537 still led, and upgraded within the copy's grace. After a roll call the server was retired, in three runs of three.
+By reading, `recordRun` doubts a server only when its session begins a run, and the old leader had recorded that run. No fix was tried.

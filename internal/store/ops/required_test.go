@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 const (
@@ -73,4 +74,10 @@ func TestADrainedServerStandsInForNoOtherWithAWholePartition(t *testing.T) {
 	s.must(t, strict, drainC)
 	expectRefusal(t, s.sequence(trimXToAAndC), refusal.NeedsForce, "all of partition 0")
 	s.must(t, trimXToAAndC+`,{"op":"move","table":"t","segment":"y","from":"b","to":"a"}`)
+}
+
+func TestARequirementLeavesAStrictPartitionAServerWithAllOfIt(t *testing.T) {
+	s := labelled(t, `"a","b"`, `"a","c"`)
+	s.must(t, `{"op":"table","table":"t","settings":{"policy":"strict_groups"}}`)
+	testkit.KnownBug(t, "a requirement bars the only server with all of a strict partition", s.sequence(requireHot) == nil)
 }

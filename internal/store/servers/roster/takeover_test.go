@@ -111,3 +111,18 @@ func TestACopyThatTheLastReleaseWroteOffIsKeptWhileAStreamIsBehindTheUpgrade(t *
 		g.servers[0].wantHolds("")
 	})
 }
+
+func TestAServerWhoseWrittenOffCopyReturnsJustBeforeTheUpgradeIsNotDrained(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		keeper, volume := g.servers[0], g.writeOffAsTheLastRelease()
+		g.put("day", 1)
+		g.servers[1].kill()
+		keeper.restartWith(volume)
+		time.Sleep(3 * time.Second)
+		g.elect(0)
+		time.Sleep(ample)
+		testkit.Check(g.operate(`{"op":"roll_call"}`))
+		keeper.wantHolds("part")
+		testkit.KnownBug(t, "a server is drained with a copy whose successor may be lost", g.drainOp(keeper) == nil)
+	})
+}
