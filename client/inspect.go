@@ -11,6 +11,8 @@ import (
 type Location struct {
 	Version uint64   `json:"version"`
 	Segment *Segment `json:"segment"` // Nil if the table has no such segment now.
+	// Bounds has what servers measured of the columns that its table names.
+	Bounds []ColumnBounds `json:"bounds,omitempty"`
 	// Available says that a replica is online on a server that is not down.
 	Available bool      `json:"available"`
 	Replicas  []Replica `json:"replicas,omitempty"`
@@ -19,6 +21,16 @@ type Location struct {
 	// Changes lists the latest kept versions that touched it, newest first,
 	// each cut down to this segment.
 	Changes []LogLine `json:"changes,omitempty"`
+}
+
+// ColumnBounds holds every value of one of a segment's columns, but null.
+type ColumnBounds struct {
+	Column string `json:"column"`
+	// Kind is "number" or "text"; or "empty" if it has only nulls, or "unknown" if servers could not tell.
+	Kind string `json:"kind"`
+	// Min and Max are as they are kept: a number rounded to a float64 and written out, or the first bytes of a text.
+	Min string `json:"min"`
+	Max string `json:"max"`
 }
 
 // Replica is one listed copy of a segment.
@@ -45,6 +57,8 @@ type LeavingCopy struct {
 	AwaitsSegment string `json:"awaits_segment,omitempty"`
 	// Growing says that it also stays until its successors have read as far.
 	Growing bool `json:"growing,omitempty"`
+	// Leased says that it also stays until a [Lease] ends.
+	Leased bool `json:"leased,omitempty"`
 }
 
 // Locate looks a segment up at a version, or at the head if at is nil. A name

@@ -17,7 +17,8 @@ type Config struct {
 	Name, Identity string
 	// Stores are the URLs of the store's members.
 	Stores []string
-	// Dir is a folder on the same disk as the replicas. The server keeps a few small files there.
+	// Dir is a folder on the same disk as the replicas. The server keeps a few small files there,
+	// and the long results of streamed queries until they are read.
 	Dir     string
 	Storage client.Storage
 	Query   QueryFunc

@@ -9,12 +9,14 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/datawire"
 )
 
-// MaxResult is the most bytes that may be written to a Result.
+// MaxResult is the most bytes that may be written to a Result, unless its Request is Streamed.
 const MaxResult = datawire.MaxResult
 
-// ErrTooLarge is the error of a write that would pass MaxResult. The router tries no other
-// replica, and refuses the query as result_too_large. An engine that knows sooner may return it too.
-var ErrTooLarge = fmt.Errorf("a server's result is over the limit of %d bytes", MaxResult)
+// ErrTooLarge is the error of a write that would pass the request's limit. The router refuses the query as result_too_large,
+// or if that is streamed, asks for fewer segments at a time. An engine that knows sooner may return it too.
+var ErrTooLarge = fmt.Errorf(overLimit, MaxResult)
+
+const overLimit = "a server's result is over the limit of %d bytes"
 
 // ErrAnswered is the error of a write that comes after its [QueryFunc] has returned.
 var ErrAnswered = errors.New("the request has been answered")
@@ -35,8 +37,12 @@ type Result struct {
 }
 
 type contents struct {
+	delivery datawire.Delivery
+	spool    *spool
+	file     *spoolFile // what came before body, if that has been spooled
 	body     []byte
-	tooLarge bool
+	// err is that of a write. It is remembered, since an engine that ignores it would send a body with a hole.
+	err      error
 	missing  []uint64
 	sums     Sums
 	hasSums  bool
@@ -51,14 +57,48 @@ func (r *Result) Write(p []byte) (int, error) {
 	if r.answered {
 		return 0, ErrAnswered
 	}
-	if r.tooLarge || len(r.body)+len(p) > MaxResult {
-		// It is remembered, since an engine that ignores the error would send a body with a hole.
-		r.tooLarge = true
-		r.body = nil
-		return 0, ErrTooLarge
+	switch {
+	case r.err != nil:
+	case r.size()+len(p) > r.delivery.Limit():
+		r.err = ErrTooLarge
+	case r.delivery.Streamed() && len(r.body)+len(p) > datawire.MaxInline:
+		r.err = r.spill(p)
+	default:
+		r.body = append(r.body, p...)
 	}
-	r.body = append(r.body, p...)
+	if r.err != nil {
+		r.body = nil
+		return 0, r.err
+	}
 	return len(p), nil
+}
+
+func (c *contents) size() int {
+	if c.file == nil {
+		return len(c.body)
+	}
+	return c.file.size + len(c.body)
+}
+
+// spill moves the body to the file, followed by p.
+func (c *contents) spill(p []byte) (err error) {
+	if c.file == nil {
+		if c.file, err = c.spool.create(); err != nil {
+			return err
+		}
+	}
+	if err := c.file.add(c.body); err != nil {
+		return err
+	}
+	c.body = c.body[:0]
+	return c.file.add(p)
+}
+
+// seal leaves the whole result in the file, if there is one.
+func (c *contents) seal() {
+	if c.file != nil && c.err == nil && len(c.body) > 0 {
+		c.err = c.spill(nil)
+	}
 }
 
 // Lack names ids asked that the engine does not have. The router asks other replicas
@@ -85,7 +125,7 @@ func (r *Result) SetProgress(ms int64) {
 	r.progress = ms
 }
 
-// Body returns a copy of what has been written.
+// Body returns a copy of what has been written. It is for tests, and lacks what a Streamed request has spooled.
 func (r *Result) Body() []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -134,5 +174,6 @@ func (c *contents) reset() {
 	if cap(c.body) > datawire.MaxPart {
 		c.body = nil
 	}
+	c.file.discard()
 	*c = contents{body: c.body[:0]}
 }

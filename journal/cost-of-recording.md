@@ -45,3 +45,27 @@ The same command, with f8ac67a9 and 97b36fe6 in turn, on 32 cores that ran nothi
 | The same, at 1,500 | 3.16, 3.10, 2.76 | 3.75, 3.04, 3.17 |
 | A change's median; p99, at 60 | 5.4, 5.4, 5.1; 9.8, 10.5, 9.5 | 6.2, 5.4, 5.5; 12.8, 12.1, 12.6 |
 | The same, at 1,500 | 7.7, 7.3, 6.8; 19, 19, 16 | 9.9, 8.5, 9.4; 32, 24, 26 |
+
+## After the work on speed
+
+The same command for 10 s, at d680573c, on seeds 921 to 923. A query's p99 in milliseconds; a star marks a run in which the host stole 3 to 13 cores.
+
+| Changes a second | 97b36fe6 | d680573c |
+| --- | --- | --- |
+| 60 | 57*, 2.6, 2.1 | 2.8, 2.6, 25* |
+| 1,500 | 32*, 3.2, 2.9 | 3.7, 3.3, 3.6 |
+
+So small queries are about a tenth slower at p99. Routers now get their batches closer together, which is the likely cost at 1,500, but we took no profile at that rate. [Small queries](small-queries.md) has profiles at 60.
+
+## Merges on an idle machine
+
+`experiments/shapes` at c95b1dd7, on seeds 41 to 43. The router's CPU for an answer is a share of 97b36fe6's. A busy machine had flattered the largest merge, at 0.15 and 0.115, and had cost the overload its target, at 86%.
+
+| Servers and groups | JSON | Arrow |
+| --- | --- | --- |
+| 6 and 10 | 0.88, 0.99, 0.87 | 1.02, 0.99, 0.97 |
+| 6 and 1,000 | 0.091, 0.067, 0.068 | 0.049, 0.038, 0.053 |
+| 100 and 1,000 | 0.222, 0.228, 0.212 | 0.110, 0.125, 0.135 |
+| 6 and 100,000 | 0.278, 0.219, 0.215 | 0.130, 0.157, 0.130 |
+
+Under overload it kept 95, 102 and 98% of its peak, and 97b36fe6 kept 74, 89 and 80%. Small queries beside large ones had a p99 of 21.6, 4.9 and 6.0 ms, against 70, 71 and 70.

@@ -134,6 +134,39 @@ The real runs above had the double, and were not repeated.
 - **Open:** a fixed cost that was learnt in a trouble can outlast it on a quiet table, whose next large query then runs whole. Story 899 showed it, at 2.3 times the usual p99.
   The final rules pass stories 0 to 1,999. Of 20,000 to 21,999, two fail and were not traced: 20783 (a flood, a hang and errors) at 60 times the usual p99, and 21142 at 2.1. Neither misses a query.
 
+### A last look at the timeout
+
+A kind that turned costly was never cut if its timeout was about five times what a segment takes. We had blamed the rule that a request must run four times as long as its probe.
+But a sweep showed the fault up to nearly nine times. Looks at a late request grow ever rarer, and the first after that moment often fell past the timeout.
+
+Cells are timeouts in 100 simulated queries of 12 segments, which have just come to take 60 ms each.
+
+| Timeout, ms | 250 | 300 | 400 | 500 | 550 | Worst of the seeded troubles 0 to 1,999; twice the usual p99 is allowed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 100 | 100 | 100 | 100 | 0 | 1.88 |
+| Wake the query at that moment | 100 | 1 | 1 | 0 | 0 | **2.15**, in story 123 |
+| **Look once more at the timeout, only to learn** | Not run | At most 1 | At most 1 | At most 1 | At most 1 | Passed |
+
+The wake cuts more requests while they run, in any trouble. Its one failed story may be luck, as above, and was not traced. The last look changes nothing for a query that is answered in time, so it was chosen.
+
+**Open:** a timeout that ends before the request has run four times as long as its probe, or before a probe sent after 150 ms has ended and been outlasted. To cut on less evidence could multiply the work of servers that are only overloaded.
+
+A second model then measured what the last look costs. Its simulated server takes 60 ms for a request of any size, and stalls some requests at random for 2 s.
+Each row is ten seeds of 100 queries of 12 segments. Arrows lead from the figure without the last look to the one with it.
+
+| Timeout, ms | Requests that stall | Timeouts in 1,000 queries | Requests a query, 3,000 queries after the last stall |
+| --- | --- | --- | --- |
+| 300 | 2% | 18 → 50 | 1.06 → 4.34 |
+| 300 | 20% | 185 → 771 | 1.06 → 10.91 |
+| 500 | 2% | 73 → 90 | 7.63 → 8.72 |
+| 500 | 20% | 806 → 870 | 12 → 12 |
+| 1,000 | 20% | 357 → 357 | 1.06 → 1.06 |
+| Each of these | All | 1,000 → 1,000 | 1.06 → 1.06 |
+
+A server that is slow for every request causes no cut, since its probe is slow too. But one stalled request looks like a costly one, and a kind whose whole request then seems unable to meet its timeout stays cut.
+That fault was there before, and the last look extends it to shorter timeouts. We kept the look, since without it a kind that has turned costly gets no answer at all.
+**Open**, and not tried: to send such a kind's whole request now and then, beside its pieces and only to be timed.
+
 ### The restore that failed
 
 Seed 15015 was run again, and both of its restores worked. No node panicked. It had one 429 that no fault explains. The failed run's logs are gone, so its cause is inferred.

@@ -38,3 +38,6 @@ Seeds were drawn at random: 71011, 91186 and 61840 down to `all-silent`, and 671
 to the checker's probes, after the traffic had ended. None of the traffic's queries was refused. Why that table's servers were full was not traced, nor were the other runs' violations.
 
 **What changed our minds.** We had blamed the host for the misses under `prefer_zone=local`, and for `only-routers-left`. Both remain without it.
+
+**The sixth worker.** In a later run of `fatal-query` that lost six, the engine logged each crash. One request came twice, 0.7 ms apart, which is too soon for a hedge.
+That fits the router's second try of a segment's only replica, which counts against the retry budget and which the drill does not allow for. The router's side was not logged, so this is inferred.

@@ -35,6 +35,8 @@ when both signs show: a named column that no row has, and a column in some row t
 
 ## Speed
 
+This section is of the first, row-at-a-time merge. [Batches of cells](merging-columns.md) have replaced its loop.
+
 `BenchmarkMerge`: rows of four columns, with one string key, an integer sum, a decimal sum and a maximum. The machine was
 shared, with about twice as many threads ready to run as cores, so each cell has the best and the median of 40 runs, in µs.
 

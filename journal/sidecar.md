@@ -82,7 +82,29 @@ result of many megabytes delays other queries, by the runtime's 10 ms at a time;
 The last four rows are of a client of the sidecar's own, in abcc96d. It gained 77 µs a request on one core, and about 250 across
 cores, which is under 3% of the reference query's 11 ms of work. But it had to repeat every limit of `net/http`, and missed one: an
 engine's header of 300 MiB took the sidecar to 1.3 GB. The sidecar now uses `net/http`'s transport, with headers and the bodies of
-errors limited to 1 MiB. The raw system calls and the single thread stay. That combination has not been timed.
+errors limited to 1 MiB. The raw system calls and the single thread stay. That combination was not timed then.
+
+## The hop, a second time
+
+On an idle machine that combination added 235 to 312 µs. In a profile of one query at a time, the runtime's monitor thread was back, with a fifth of
+the samples. Reads and writes were raw, but the `setsockopt` for [Python's sake](#40-ms-from-python) was an ordinary call, and one is enough to wake it.
+
+| Build | The sidecar's CPU for a query, µs | Added to the median, µs |
+| --- | --- | --- |
+| Before | 250, 226, 251 | 231, 209, 250 |
+| That call made raw, alone | 176, 196, 195 | 219, 246, 248 |
+| **And no `http.Transport`; the call only when a reply comes in pieces** | **156, 152, 199** | 205, 202, 263 |
+| A C program that only copies bytes, between C programs | | 67, 74, 83 |
+
+These are three runs of 3,000 queries, in turn, at load averages of 34 to 53. The processor time fell by 30%. **The wait did not measurably fall, and still misses 150 µs.**
+We had expected it to follow, but the monitor runs on another core, beside the query. What remains is flat: 20% in two sends, 13% in waiting on sockets,
+7% in allocation and 6% in growing a new goroutine's stack. Keeping the goroutines would save that last share, and was not built.
+
+This is not the old client again. `net/http` still writes each request and parses each reply, with its chunks and lengths. The sidecar keeps only the idle connections, the
+limit on headers, and a look at each connection before it is used again, which the transport had a goroutine for.
+
+A model tried thirteen odd ways to reply, on this build and on 97b36fe6: chunks with trailers, HTTP/1.0, early closes and the like. One gave wrong answers, on both: a second reply, 20 ms after the first, is taken for the next query's.
+The likely form is a watchdog's error followed by the handler's result, so a connection is now kept only after a 200. To catch two 200s, engines would have to repeat something of the request, and those written for 97b36fe6 do not. [That came later](#naming-a-replys-request).
 
 ## Another cluster's engine
 
@@ -94,7 +116,7 @@ durable, so a power cut would take every replica offline. An engine with exactly
 
 Python's `http.server` writes a reply's head and body apart. On a connection that is kept open, the kernel holds the body
 until the head is acknowledged, and the other end delays that. Python's own client took 43 ms for each request to the example
-engine. The sidecar asks its kernel, after each write, to acknowledge at once, and a whole query through a router took 4 to 10 ms.
+engine. The sidecar asks its kernel, when it has read only a part of a reply, to acknowledge at once, and a whole query through a router took 4 to 10 ms.
 
 ## Memory, at the other endpoints
 
@@ -139,3 +161,6 @@ The Go engine served 9,238 a second for 72 s. No request failed.
 A threaded Python engine that does not echo, with 5 ms queries from 32 clients, answered 5,549 in 20 s against 24,794 before. With Python's default listen backlog of 5, its p99 rose from 0.09 to 1.26 s. No query failed in these single runs.
 
 No other hop has the hole: a data server's frames carry their request's tag, and the Go client speaks only to Tidemark's own routers and members, which write one reply to each request.
+Each request now has a random token in `Tidemark-Echo`. A connection is kept only after a reply with its token. A reply with another token is never used, and one with none only as a connection's first.
+`go test ./internal/sidecar -run '^$' -bench Echo -cpu 2` repeats the Go rows.
+No other hop has the hole: a data server's frames carry their request's tag and its parked results their key, and the Go client speaks only to Tidemark's own routers and members, which write one reply to each request.

@@ -189,3 +189,8 @@ In the other three DuckDB misses the files' 16 NaNs, for their statistics, and t
 After these changes, 215 new seeds from 910000 and 920000 made 21,500 queries. One DuckDB answered 21,205. The split gave the same answer to all of those, and refused none.
 The first of the two runs was stopped for time, after 143 of its 210 seeds.
 On real processes, all 301 answers matched their versions, under 409 refreshes, 36 moves and 207 kills.
+
+## After the fast paths
+
+With kept plans in place, seeds 1 to 215 made 21,500 queries. One DuckDB answered 21,195. The split gave the same answer to all of those, and refused none.
+Nor did any of 4,300 queries for first rows differ. TPC-H, made afresh as above, gave the same counts at both scales, and the same queries were refused.

@@ -22,7 +22,7 @@ With a limit of 256 MiB and 2 s, single statements did this:
 ## What it costs
 
 A call to DuckDB now crosses two pipes. `SELECT 'a'` took 0.17 to 0.21 ms in the process, and 0.51 to 0.69 ms in a worker (`BenchmarkCall`, on 32 cores at a load of over 200, which makes each wake-up slow).
-The planner makes many calls for a statement, and each worker caches Parquet footers for itself. Planning inside the worker, or once for each shape, would cut the calls. Neither is built.
+The planner makes many calls for a statement, and each worker caches Parquet footers for itself. [Planning once for each shape](duckdbs-fixed-cost.md) has since cut the calls.
 
 The node's Go code still holds each statement's tree. A short statement can stand for a huge one, by using a large parameter or a WITH query many times, so trees have a limit of 32 MiB and one on depth.
 

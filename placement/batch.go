@@ -17,16 +17,17 @@ type Batch struct {
 	Deferred, Mixed bool
 	Willing         func(ServerID) bool
 
-	homes   bool // the caller takes homed groups
-	homed   []homedRun
-	count   int
-	servers []ServerID
-	last    uint64 // the slots of the last group, if more rows may join it
-	runs    []run
-	lastRun int
-	reader  cursor
-	arena   arena
-	origins origins // of the table scanned
+	homes    bool // the caller takes homed groups
+	homed    []homedRun
+	count    int
+	ruledOut int
+	servers  []ServerID
+	last     uint64 // the slots of the last group, if more rows may join it
+	runs     []run
+	lastRun  int
+	reader   cursor
+	arena    arena
+	origins  origins // of the table scanned
 
 	twigs       [touchAhead / 2]visit
 	queue       [touchAhead]visit
@@ -230,16 +231,16 @@ func (b *Batch) reset() {
 	b.dropHomed()
 	b.IDs, b.runs, b.Groups, b.servers, b.reader = b.IDs[:0], b.runs[:0], b.Groups[:0], b.servers[:0], cursor{}
 	b.count, b.lastRun, b.touchedRuns, b.last, b.unpackedOf = 0, 0, 0, 0, nil
-	b.origins = origins{}
+	b.origins, b.ruledOut = origins{}, 0
 }
 
 // advance makes room for the next matches.
 func (b *Batch) advance() {
 	b.dropHomed()
 	if b.Groups, b.servers, b.last = b.Groups[:0], b.servers[:0], 0; !b.Keep {
-		origins := b.origins // The scan goes on in the same table.
+		origins, ruledOut := b.origins, b.ruledOut // The scan goes on in the same table.
 		b.reset()
-		b.origins = origins
+		b.origins, b.ruledOut = origins, ruledOut
 	}
 }
 

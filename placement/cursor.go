@@ -57,7 +57,10 @@ func (c *cursor) read(i int, r *row, a *arena) (ok bool) {
 	a.text, ok = c.expand(a.text, i, v[colTemplate], v[colNameSize])
 	a.slots = l.appendSlots(a.slots, i)
 	r.partition, r.start, r.id, r.rows = int32(v[colPartition]), int64(v[colStart]), v[colID], int64(v[colRows])
-	r.bytes = int64(v[colBytes])
+	r.bytes, r.bounds = int64(v[colBytes]), ""
+	if l.hasBounds() {
+		r.bounds = l.bounds().At(i)
+	}
 	r.end, r.name, r.slots = endOf(r.start, v[colLength]), a.text[text:], a.slots[slots:]
 	return ok && v[colPartition] == uint64(r.partition) // searches read all 64 bits
 }

@@ -63,6 +63,17 @@ type TableDelta struct {
 	recorded   *Table // See [TableDelta.RecordAll].
 }
 
+// PriorIn is for the store. It returns the segment that t, the table which td changes, has under a name in td, or nil.
+func (td *TableDelta) PriorIn(t *Table, name string) *Segment {
+	if td.Prior != nil && t != nil {
+		return td.Prior(name)
+	}
+	if s, found := t.Lookup(name); found {
+		return &s
+	}
+	return nil
+}
+
 // Digest returns the digest of the snapshot that a sealed delta makes.
 func (d *Delta) Digest() uint64 { return d.digest }
 

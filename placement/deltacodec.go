@@ -21,11 +21,14 @@ func (d *Delta) AppendBinary(b []byte) ([]byte, error) {
 			format = max(format, formatOrigins)
 		}
 		if d.Tables[i].hasSizes() || d.Tables[i].Take {
-			format = formatSizes
+			format = max(format, formatSizes)
+		}
+		if d.Tables[i].hasBounds() {
+			format = formatBounds
 		}
 	}
 	if len(d.Facts) > 0 {
-		format = formatFacts
+		format = max(format, formatFacts)
 	}
 	b = binary.AppendUvarint(append(b, format), d.Version)
 	b = appendCount(le.AppendUint64(b, d.digest), len(d.Servers))
@@ -40,6 +43,9 @@ func (d *Delta) AppendBinary(b []byte) ([]byte, error) {
 		}
 		if format >= formatSizes {
 			b = d.Tables[i].appendSizes(b)
+		}
+		if format >= formatBounds {
+			b = d.Tables[i].appendBounds(b)
 		}
 	}
 	if format >= formatFacts {
@@ -113,6 +119,9 @@ func (d *decoder) wholeTable(td *TableDelta, format uint64) {
 	}
 	if format >= formatSizes {
 		d.sizes(td)
+	}
+	if format >= formatBounds {
+		d.allBounds(td)
 	}
 }
 

@@ -24,12 +24,12 @@ func ScanDelta(b []byte) (rest *Delta, puts iter.Seq2[string, *Segment], err err
 	}, nil
 }
 
-// putColumns is where the three lists that make up one table's puts begin.
+// putColumns is where the lists that make up one table's puts begin.
 type putColumns struct {
-	table                    string
-	count                    int
-	format                   uint64
-	segments, origins, sizes decoder
+	table                            string
+	count                            int
+	format                           uint64
+	segments, origins, sizes, bounds decoder
 }
 
 // passPuts checks one table's puts, and keeps none of them.
@@ -56,6 +56,12 @@ func (d *decoder) passPuts(table string, format uint64) putColumns {
 			d.size(&s)
 		}
 	}
+	if format >= formatBounds {
+		c.bounds = newDecoder(d.Rest())
+		for range c.count {
+			d.bounds(&s)
+		}
+	}
 	return c
 }
 
@@ -70,6 +76,9 @@ func (c putColumns) each(yield func(string, *Segment) bool) bool {
 		}
 		if c.format >= formatSizes {
 			c.sizes.size(s)
+		}
+		if c.format >= formatBounds {
+			c.bounds.bounds(s)
 		}
 		if !yield(c.table, s) {
 			return false

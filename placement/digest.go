@@ -30,7 +30,11 @@ func (a *arena) hashRow(r *row) uint64 {
 		le.PutUint32(b[fixed+4*i:], uint32(v))
 	}
 	copy(b[name:], r.name)
-	return xxh3.HashSeed(b, uint64(r.bytes)) // A seed of 0 is none, so a row with no size hashes as in formatPlain.
+	hash := xxh3.HashSeed(b, uint64(r.bytes)) // A seed of 0 is none, so a row with no size hashes as in formatPlain.
+	if r.bounds != "" {
+		hash = xxh3.HashStringSeed(string(r.bounds), hash)
+	}
+	return hash
 }
 
 func hashServer(s *Server) uint64 { return xxh3.Hash(appendServer(nil, s)) }

@@ -60,7 +60,7 @@ func (o *offsets) width(c int) int { return int(o[c+1] - o[c]) }
 // leaf holds a run of rows as pointer-free columns.
 //
 //	data:     partition×n | start×n | id×n | length×n | rows×n | template×n | size×n | bytes×n | name records
-//	replicas: n × (stride slots)
+//	replicas: n × (stride slots) | any bounds
 //
 // A value is stored as its distance from the column's base, in the 0 to 8 bytes
 // that the column needs. Replicas are apart so that a move copies only them.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/bounds"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -43,7 +44,7 @@ func (m model) matches(table string, f Filter) []Segment {
 	for _, s := range m[table] {
 		inRange := f.Start == 0 && f.End == 0 || s.Start < f.End && f.Start < s.End
 		inPartition := len(f.Partitions) == 0 || s.Partition == NoPartition || slices.Contains(f.Partitions, s.Partition)
-		if inRange && inPartition && (f.IDs == nil || slices.Contains(f.IDs, s.ID)) {
+		if inRange && inPartition && !s.Bounds.RulesOut(f.Where) && (f.IDs == nil || slices.Contains(f.IDs, s.ID)) {
 			found = append(found, s)
 		}
 	}
@@ -60,6 +61,7 @@ type world struct {
 	nextID                             SegmentID
 	servers                            []ServerID
 	names, partitions, times, replicas int
+	bounded                            bool
 }
 
 func newWorld(seed uint64) *world {
@@ -67,7 +69,7 @@ func newWorld(seed uint64) *world {
 	w := &world{
 		Rand: r, names: r.IntN(7), partitions: []int{1, 4, 300, math.MaxInt32}[r.IntN(4)],
 		times: []int{3, 1000, 1 << 40}[r.IntN(3)], replicas: []int{1, 3, 12}[r.IntN(3)],
-		nextID: []SegmentID{0, 1 << 40, 1<<63 - 200}[r.IntN(3)],
+		nextID: []SegmentID{0, 1 << 40, 1<<63 - 200}[r.IntN(3)], bounded: seed%4 == 3,
 	}
 	for id := range ServerID(12) {
 		w.servers = append(w.servers, id)
@@ -144,7 +146,22 @@ func (w *world) segment(name string) Segment {
 	if s.ID%16 == 0 {
 		s.Growing, s.Start, s.End = true, NoStart, NoEnd
 	}
+	if !s.Growing && w.bounded {
+		s.Bounds = boundsOf(s.ID)
+	}
 	return w.place(s)
+}
+
+// boundsOf gives some segments none, and some other columns than their neighbours have.
+func boundsOf(id SegmentID) bounds.Set {
+	n := bounds.Numbers(float64(id%1000), float64(id%1000+id%7))
+	switch id % 41 {
+	case 0:
+		return ""
+	case 1:
+		return testkit.Must(bounds.NewSet("n", []bounds.Range{n}))
+	}
+	return testkit.Must(bounds.NewSet("s,n", []bounds.Range{bounds.Texts("a", fmt.Sprint("a", id)), n}))
 }
 
 func (w *world) delta(m model) *Delta {
@@ -217,6 +234,10 @@ func (w *world) filter(held []Segment) (f Filter) {
 		if f.Partitions = append(f.Partitions, int32(w.IntN(w.partitions))); len(held) > 0 {
 			f.Partitions = append(f.Partitions, held[w.IntN(len(held))].Partition)
 		}
+	}
+	if w.bounded && w.IntN(2) == 0 {
+		least := float64(w.IntN(1000))
+		f.Where = []bounds.Condition{bounds.Where("n", bounds.Numbers(least, least+float64(w.IntN(300))))}
 	}
 	if w.IntN(5) == 0 {
 		f.IDs = []SegmentID{}

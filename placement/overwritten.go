@@ -54,6 +54,7 @@ func (l *leaf) segment(i int, name string) Segment {
 	var slots [8]slot
 	r := row{key: l.key(i), rows: int64(l.value(colRows, i)), slots: l.appendSlots(slots[:0], i)}
 	r.end, r.bytes = endOf(r.start, l.value(colLength, i)), int64(l.column(colBytes).at(i))
+	r.bounds = l.bounds().At(i)
 	s := Segment{Name: name}
 	r.view(&s)
 	return s

@@ -54,6 +54,7 @@ func (e *editor) pack(rows []row) {
 	l := &leaf{shape: shape{capacity: int16(capacity), n: int16(len(rows))}}
 	e.packData(l, rows)
 	packReplicas(l, rows)
+	e.packBounds(l, rows)
 	if afterBuild != nil {
 		afterBuild(l)
 	}

@@ -59,7 +59,7 @@ func (td *TableDelta) recordedSize() (size int) {
 		packed = appendOrigin(packed[:0], s)
 		b = appendSize(appendShared(appendPut(b[:0], s), before, packed), s)
 		before, packed = packed, before
-		size += len(b)
+		size += len(b) + 1 + len(s.Bounds)
 	}
 	return size + size/64 // For the rest of the record.
 }

@@ -24,7 +24,7 @@ func (e *editor) spliceRefitted(old *leaf, edits []edit) *leaf {
 // schemaFor returns a schema for both old and the edits, or false if there is none
 // or if a schema is not what the edits lack.
 func (e *editor) schemaFor(old *leaf, edits []edit) (s schema, offset offsets, _ bool) {
-	if len(edits) > mostSpliced() {
+	if len(edits) > mostSpliced() || old.hasBounds() {
 		return s, offset, false
 	}
 	s = old.schema

@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/tidemark/tidemark/bounds"
 )
 
 // key orders a tree. Partition comes first because the segments that a query
@@ -59,6 +61,7 @@ type row struct {
 	end, rows, bytes int64
 	name             []byte
 	slots            []slot
+	bounds           bounds.Set
 }
 
 func (r *row) equal(o *row) bool {
@@ -74,7 +77,7 @@ type arena struct {
 
 func (a *arena) reset() { a.text, a.slots = a.text[:0], a.slots[:0] }
 
-// fill gives r the name and replicas of s.
+// fill gives r the name, replicas and bounds of s.
 func (a *arena) fill(r *row, s *Segment) {
 	text, slots := len(a.text), len(a.slots)
 	a.text = append(a.text, s.Name...)
@@ -90,12 +93,14 @@ func (a *arena) fill(r *row, s *Segment) {
 		a.slots = append(a.slots, slotOf(id, state))
 	}
 	r.name, r.slots = a.text[text:], a.slots[slots:]
+	r.bounds = s.Bounds
 }
 
 // view points s at the row's content, all but the name.
 func (r *row) view(s *Segment) {
 	s.ID, s.Start, s.End, s.Partition, s.Bytes = r.id, r.start, r.end, r.partition, r.bytes
 	s.Rows, s.Growing = unpackRows(r.rows)
+	s.Bounds = r.bounds
 	ids := slices.Grow([]ServerID(nil), len(r.slots))
 	online := 0
 	for _, v := range r.slots {

@@ -3,6 +3,8 @@ package placement
 import (
 	"iter"
 	"slices"
+
+	"github.com/tidemark/tidemark/bounds"
 )
 
 // Filter selects the segments that meet all of its conditions. The zero value
@@ -16,6 +18,8 @@ type Filter struct {
 	// IDs, unless nil, must have the segment's id. No index helps with this, but
 	// ruling a segment out takes only a few nanoseconds.
 	IDs []SegmentID
+	// Where leaves out the segments whose bounds show that no row meets all of these.
+	Where []bounds.Condition
 }
 
 // All yields every segment, in order of partition, start and id.
@@ -40,9 +44,11 @@ func (t *Table) Select(f Filter) iter.Seq[Segment] {
 // at a cost of about log n plus the matches. It fills b with a few thousand at
 // a time and calls each, until that returns false. A batch may be empty when
 // the search is long, so that each is a good place to yield to other work.
-func (t *Table) Scan(f Filter, b *Batch, each func(*Batch) bool) {
+func (t *Table) Scan(f Filter, b *Batch, each func(*Batch) bool) { t.scan(f, b, nil, each) }
+
+func (t *Table) scan(f Filter, b *Batch, survey *Survey, each func(*Batch) bool) {
 	b.reset()
-	s := scan{Batch: b, when: span{f.Start, f.End}, byID: f.IDs != nil}
+	s := scan{Batch: b, when: span{f.Start, f.End}, where: f.Where, survey: survey, byID: f.IDs != nil}
 	if s.when == (span{}) {
 		s.when = allTime
 	}

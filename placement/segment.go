@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/tidemark/tidemark/bounds"
 )
 
 // Version numbers the snapshots of one store. Each delta adds one.
@@ -52,6 +54,8 @@ type Segment struct {
 	// are empty in a snapshot from [Snapshot.WithoutOrigins], such as a router's.
 	Content, URI string
 	DataDigest   uint64
+	// Bounds are what a server measured of some columns as it loaded the data. A growing segment has none.
+	Bounds bounds.Set
 	// Online lists the replicas reported as loaded, and Offline the others.
 	// Both ascend, and no server is in both. A replica can be queried when it
 	// is in Online and its server is not Down.
@@ -78,6 +82,8 @@ func (s *Segment) check(servers *serverList) error {
 		return fmt.Errorf("start %d is not before end %d", s.Start, s.End)
 	case s.Growing && (s.Start != NoStart || s.End != NoEnd):
 		return errors.New("it is growing, so it can have no start or end")
+	case s.Bounds != "" && (s.Growing || !s.Bounds.Valid()):
+		return errors.New("its bounds are damaged, or it is growing and so can have none")
 	case s.Partition < NoPartition:
 		return fmt.Errorf("partition %d is negative", s.Partition)
 	case s.Rows < 0:

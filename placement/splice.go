@@ -29,7 +29,7 @@ func (c *cut) rows() (out, in int) {
 // cheaper than repack, but returns nil, having done nothing, if a row or the
 // number of rows does not fit the schema.
 func (e *editor) splice(old *leaf, edits []edit) *leaf {
-	if len(edits) > mostSpliced() {
+	if len(edits) > mostSpliced() || old.hasBounds() {
 		return nil
 	}
 	rows := old.n
@@ -95,7 +95,7 @@ func goodTemplate(templates, name []byte, usual int) (template, uint64, bool) {
 }
 
 func sameButReplicas(a, b *row) bool {
-	return a.end == b.end && a.rows == b.rows && a.bytes == b.bytes && bytes.Equal(a.name, b.name)
+	return a.end == b.end && a.rows == b.rows && a.bytes == b.bytes && a.bounds == b.bounds && bytes.Equal(a.name, b.name)
 }
 
 // place fills in c, and reports whether the edit fits the reader's leaf, whose
@@ -113,7 +113,7 @@ func (e *editor) place(c *cut, ed *edit, reader *cursor, usual int) bool {
 		return true
 	}
 	ed.toRow(&c.now, &e.arena)
-	if len(c.now.slots) > int(l.stride) || slotWidthFor(c.now.slots) > l.slotWidth {
+	if len(c.now.slots) > int(l.stride) || slotWidthFor(c.now.slots) > l.slotWidth || c.now.bounds != "" {
 		return false
 	}
 	c.values.setNumbers(&c.now)

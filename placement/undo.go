@@ -83,7 +83,9 @@ func (td *TableDelta) reverse(before *Table, yield func()) (encoded []byte, rows
 	}
 	var scratch [256]byte
 	b := back.appendBinary(scratch[:0])
-	if back.hasSizes() {
+	if back.hasBounds() {
+		b = back.appendBounds(back.appendSizes(b))
+	} else if back.hasSizes() {
 		b = back.appendSizes(b)
 	}
 	return bytes.Clone(b), len(back.gone) + len(back.Put)
@@ -237,6 +239,9 @@ func mergeUndos(t *Table, undos []*tableUndo, yield func()) (*TableDelta, error)
 		d := newDecoder(tu.reverse)
 		if d.tableDelta(&back); d.Len() > 0 {
 			d.sizes(&back)
+		}
+		if d.Len() > 0 {
+			d.allBounds(&back)
 		}
 		if err := d.finish(); err != nil {
 			return nil, err

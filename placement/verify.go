@@ -125,9 +125,9 @@ func (c *leafChecker) check(l *leaf) (uint64, error) {
 		c.last, c.started = r.key, true
 		c.growing += r.growing()
 		return ordered && r.start < r.end && (r.rows >= 0 || r.start == NoStart && r.end == NoEnd) && r.bytes >= 0 && r.partition >= NoPartition &&
-			len(r.name) > 0 && len(r.name) <= MaxNameBytes && c.validSlots(r.slots)
+			len(r.name) > 0 && len(r.name) <= MaxNameBytes && c.validSlots(r.slots) && (r.bounds == "" || r.rows >= 0 && r.bounds.Valid())
 	})
-	if !ok {
+	if !ok || !l.soundBounds() {
 		return 0, errors.New("a leaf has a row that is damaged or out of order")
 	}
 	return sum, nil

@@ -3,6 +3,9 @@ package placement
 import (
 	"math"
 	"math/bits"
+	"slices"
+
+	"github.com/tidemark/tidemark/bounds"
 )
 
 // scanStep is about how many rows a scan looks at for each batch.
@@ -13,6 +16,8 @@ const scanStep = 4096
 type scan struct {
 	*Batch
 	when    span
+	where   []bounds.Condition
+	survey  *Survey // if set, it gets the matches in place of the batch
 	byID    bool
 	twigged int // branches over leaves, in Batch.twigs
 	queued  int // leaves in Batch.queue
@@ -85,7 +90,7 @@ func (s *scan) flushTwigs(each func(*Batch) bool) bool {
 }
 
 func (s *scan) inTwig(v *visit, each func(*Batch) bool) bool {
-	if v.inside && v.noLower && v.noHigher {
+	if v.inside && v.noLower && v.noHigher && s.takesWhole(v.branch) {
 		if f := s.fragmentOf(v.branch); f != nil {
 			if !s.flushLeaves(each) {
 				return false
@@ -103,6 +108,11 @@ func (s *scan) inTwig(v *visit, each func(*Batch) bool) bool {
 		}
 	}
 	return true
+}
+
+// takesWhole reports whether all of a branch's leaves go into the batch, given that their rows are in range.
+func (s *scan) takesWhole(b *branch) bool {
+	return s.survey == nil && (len(s.where) == 0 || !slices.ContainsFunc(b.leaves, (*leaf).hasBounds))
 }
 
 // flushLeaves takes the matches in the queued leaves.
@@ -204,7 +214,21 @@ func (s *scan) take(l *leaf, p int32, lo, hi int) {
 	if lo == hi {
 		return
 	}
-	if s.taken++; s.byID {
+	s.taken++
+	if len(s.where) > 0 && l.hasBounds() {
+		s.sift(l, p, lo, hi)
+	} else {
+		s.keep(l, p, lo, hi)
+	}
+}
+
+// keep adds some rows that match, unless the filter has ids and they are not among those.
+func (s *scan) keep(l *leaf, p int32, lo, hi int) {
+	if s.survey != nil {
+		s.survey.add(l, lo, hi)
+		return
+	}
+	if s.byID {
 		ids := l.column(colID)
 		for i := lo; i < hi; i++ {
 			if !s.wanted.has(ids.at(i)) {

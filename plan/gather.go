@@ -12,7 +12,7 @@ const gatherStep = 1 << 15
 // gather turns spans into assignments. Loads are known by now, so ids go from
 // the snapshot straight to their places.
 func (w *workspace) gather(out *Plan, yield func()) {
-	out.Matched, out.Strict = w.batch.Len(), w.strict
+	out.Matched, out.RuledOut, out.Strict = w.batch.Len(), w.batch.RuledOut(), w.strict
 	w.ids = slices.Grow(w.ids[:0], out.Matched)[:out.Matched]
 	packs := w.packs && out.Matched >= leastPacked
 	// A plan of few, large spans leaves nearly all of them packed, and writes little.

@@ -23,6 +23,11 @@ func (p *Plan) AppendName(dst []byte, a, i int) []byte {
 // AppendNames appends the names of all of Assignments[a].IDs, with the separator
 // between them. It is much quicker than [Plan.AppendName] for each.
 func (p *Plan) AppendNames(dst []byte, a int, separator string) []byte {
+	return p.AppendSomeNames(dst, a, 0, len(p.Assignments[a].IDs), separator)
+}
+
+// AppendSomeNames is [Plan.AppendNames] for Assignments[a].IDs[from:to].
+func (p *Plan) AppendSomeNames(dst []byte, a, from, to int, separator string) []byte {
 	p, a = p.ownerOf(a)
 	w := &p.work
 	if len(w.origins) == 0 {
@@ -30,7 +35,7 @@ func (p *Plan) AppendNames(dst []byte, a int, separator string) []byte {
 		w.trace()
 	}
 	s := &w.servers[p.Assignments[a].Server]
-	return w.batch.AppendNames(dst, w.origins[s.next-s.load:s.next], separator)
+	return w.batch.AppendNames(dst, w.origins[s.next-s.load : s.next][from:to], separator)
 }
 
 // AppendMissingName is like [Plan.AppendName] for the segment Missing[i].
@@ -73,24 +78,11 @@ func (w *workspace) trace() {
 
 // Names returns the name of each of ids, which must match q.
 func Names(s *placement.Snapshot, q Query, ids []placement.SegmentID) ([]string, error) {
-	table, err := q.resolve(s)
-	if err != nil || len(ids) == 0 {
+	if _, err := q.resolve(s); err != nil || len(ids) == 0 {
 		return nil, err
 	}
-	parts := []Query{q}
-	if _, _, hybrid := HalvesOf(table.Settings()); hybrid {
-		parts, err = q.split(s, table, new([2]Query))
-		if err != nil {
-			return nil, err
-		}
-	}
 	found := make(map[placement.SegmentID]string, len(ids))
-	for _, part := range parts {
-		table := s.Table(part.Table)
-		filter, err := part.filter(table, new([]int32))
-		if err != nil {
-			return nil, err
-		}
+	err := q.eachTable(s, func(table *placement.Table, filter placement.Filter) error {
 		filter.IDs = ids
 		table.Scan(filter, new(placement.Batch), func(b *placement.Batch) bool {
 			for i, id := range b.IDs {
@@ -98,6 +90,10 @@ func Names(s *placement.Snapshot, q Query, ids []placement.SegmentID) ([]string,
 			}
 			return len(found) < len(ids)
 		})
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	return inOrder(ids, found)
 }

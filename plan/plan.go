@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidemark/tidemark/bounds"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -35,13 +36,15 @@ type Query struct {
 	Partitions []int32
 	// Keys prunes to their partitions, by the table's partition function.
 	Keys []string
+	// Where prunes to the segments whose bounds allow a row that meets all of these.
+	Where []bounds.Condition
 	// Affinity, unless empty, makes the choice of replica a function of this key and
 	// of which servers are usable, and not of their cost or of chance.
 	Affinity string
 	// Prefer puts servers that have all these labels ahead of a table's own preferences.
 	Prefer placement.Attrs
 	// Limit, if positive, makes planning stop early with ErrTooLarge when more
-	// segments than this match.
+	// segments than this match, with those that Where rules out.
 	Limit int
 	// LimitNeeds counts a strict plan's [Needs] toward Limit, for a caller that will ask for them.
 	LimitNeeds bool
@@ -99,6 +102,8 @@ type Plan struct {
 	Missing     []Missing
 	// Matched counts the segments assigned and missing.
 	Matched int
+	// RuledOut counts the others in the query's range and partitions, which its Where left out.
+	RuledOut int
 	// Strict is set when the table reads each partition from one server. A
 	// retry must then cover a whole assignment and discard its partial reply.
 	Strict bool

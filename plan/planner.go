@@ -45,7 +45,7 @@ func (p *Planner) planTable(s *placement.Snapshot, q *Query, table *placement.Ta
 	w.again, w.packs = ids != nil, ids == nil && p.Kept != nil && p.Kept.packs
 	batches := 0
 	choose := func(b *placement.Batch) bool {
-		if q.Limit > 0 && b.Len() > q.Limit {
+		if q.Limit > 0 && b.Len()+b.RuledOut() > q.Limit {
 			err = ErrTooLarge
 			return false
 		}
@@ -93,7 +93,7 @@ func (q *Query) resolve(s *placement.Snapshot) (*placement.Table, error) {
 
 func (q *Query) filter(table *placement.Table, scratch *[]int32) (placement.Filter, error) {
 	partitions, err := partitionsToRead(table.Settings(), q.Keys, q.Partitions, scratch)
-	return placement.Filter{Start: q.Start, End: q.End, Partitions: partitions}, err
+	return placement.Filter{Start: q.Start, End: q.End, Partitions: partitions, Where: q.Where}, err
 }
 
 // checkFound tells an id that was not found from one that was listed twice.

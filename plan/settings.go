@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/bounds"
 	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -32,6 +33,8 @@ const (
 	SettingGroupSize = "group_size"
 	// SettingRetention is how long a segment is kept after its end, as 36h or 90d.
 	SettingRetention = "retention"
+	// SettingBounds lists the columns whose least and greatest value is kept for each segment.
+	SettingBounds = bounds.Setting
 
 	// LocalZone stands for each planner's own [Planner.Zone].
 	LocalZone = "local"
@@ -67,6 +70,9 @@ func CheckSettings(settings placement.Attrs) error {
 		return err
 	}
 	if _, err := ReadTargets(settings); err != nil {
+		return err
+	}
+	if _, err := bounds.ParseColumns(settings[SettingBounds]); err != nil {
 		return err
 	}
 	if _, err := MaxLag(settings); err != nil {

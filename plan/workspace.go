@@ -125,6 +125,7 @@ func (p *Plan) reset() {
 	w.stretches, w.assigned = w.stretches[:0], 0
 	clear(p.Assignments)
 	p.Assignments, p.Missing, p.Matched, p.Strict = p.Assignments[:0], p.Missing[:0], 0, false
+	p.RuledOut = 0
 }
 
 func (w *workspace) random() uint32 { return cover.Random(&w.seed) }

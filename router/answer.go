@@ -31,7 +31,7 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 	}
 	o, total := j.outcome(), j.total
 	// Merging takes time, in which the view may have grown too old for the results.
-	if o.Reason == scatter.TooOld && !j.request.route {
+	if o.Reason == scatter.TooOld && !j.body.route {
 		j.dropFields()
 	}
 	code, id := http.StatusOK, r.requestID(j)
@@ -47,9 +47,12 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 	} else {
 		w.Null()
 	}
+	if o.Named {
+		w.RawStr(`,"named":true`)
+	}
 	w.RawStr(`,"stale":`)
 	w.Bool(o.Stale)
-	if o.Status != scatter.Refused && !j.request.route {
+	if o.Status != scatter.Refused && !j.body.route {
 		w.RawStr(`,"segments":`)
 		w.UInt64(total.Segments)
 		w.RawStr(`,"rows":`)
@@ -63,6 +66,9 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 			w.Int64(o.Progress)
 		}
 	}
+	if o.Status != scatter.Refused {
+		writeRuledOut(w, o.RuledOut, j.query.First)
+	}
 	if j.taken != nil {
 		w.RawStr(`,"shared":true`)
 	}
@@ -72,12 +78,12 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 	w.Str(r.cfg.Name)
 	w.RawStr(`,"request_id":`)
 	w.ByteStr(id)
-	if o.Status != scatter.Complete || j.request.route {
+	if o.Status != scatter.Complete || j.body.route {
 		writeMissing(w, o.Missing, j.failures)
 	}
 
-	took := time.Since(j.began)
-	r.metrics.answered(j.request.route, &o, took)
+	took := cmp.Or(j.firstByte, time.Since(j.began)) // The rest of a stream takes as long as its client likes.
+	r.metrics.answered(j.body.route, &o, took)
 	r.countByTable(j.query.Table, &o, code == http.StatusTooManyRequests, took)
 	j.trace.judged(j, &o, id)
 	// Refusals for load would push out the records that someone may ask about.
@@ -102,7 +108,7 @@ func (r *Router) overloadedAnswer() any {
 	var w jx.Writer
 	j := r.newJob()
 	j.began = time.Now()
-	j.run.Refuse(overloaded, "")
+	j.scatter.Refuse(overloaded, "")
 	r.judge(&w, j)
 	return json.RawMessage(append(w.Buf, closing...))
 }
@@ -167,14 +173,14 @@ func comma(w *jx.Writer, i int) {
 // writePlan writes the fields that list segments by name, if the job wants any.
 func (j *job) writePlan(w *jx.Writer) {
 	switch {
-	case j.run.Snapshot() == nil || j.run.Refusal() != "":
-	case j.request.route:
+	case j.scatter.Snapshot() == nil || j.scatter.Refusal() != "":
+	case j.body.route:
 		j.writeRoute(w)
-	case !j.request.Explain:
+	case !j.body.Explain:
 		j.writeHalves(w)
 	case j.reserve(perExplained * j.asked):
 		j.writeHalves(w)
-		asked := j.run.Explain()
+		asked := j.scatter.Explain()
 		w.RawStr(`,"plan":{`)
 		for i, server := range slices.Sorted(maps.Keys(asked)) {
 			comma(w, i)
@@ -185,7 +191,7 @@ func (j *job) writePlan(w *jx.Writer) {
 				w.Str(name)
 			}
 			w.ArrEnd()
-			j.run.Yield()
+			j.scatter.Yield()
 			if !j.spill() {
 				return
 			}

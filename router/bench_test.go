@@ -12,7 +12,7 @@ import (
 
 func BenchmarkDecode(b *testing.B) {
 	body := []byte(`{"table":"table-003","start":1799146800000,"end":1799150400000,"partitions":[3,17]}`)
-	var q request
+	var q requestBody
 	for name, decode := range map[string]func() bool{
 		"jx":            func() bool { return q.decode(body, false) == nil },
 		"encoding-json": func() bool { return httpx.Strict(bytes.NewReader(body), new(client.Query)) == nil },
@@ -33,7 +33,7 @@ func BenchmarkLeadAlone(b *testing.B) {
 	b.ReportAllocs()
 	b.RunParallel(func(pb *testing.PB) {
 		j := new(job)
-		j.request.Table, j.request.Payload = "table-003", make([]byte, 256)
+		j.body.Table, j.body.Payload = "table-003", make([]byte, 256)
 		for j.query.Start = rand.Int64(); pb.Next(); j.query.Start++ {
 			j.key = j.crowdKey()
 			shard := &all[j.key%uint64(len(all))]

@@ -38,7 +38,7 @@ func (w *worker) noteLack(j *job) {
 	silent := func(id placement.ServerID) bool {
 		return int(id) >= len(w.heardAt) || w.Loop.Now().Sub(w.heardAt[id]) >= heldAfter
 	}
-	if lack, found := j.run.Lacks(silent); found {
+	if lack, found := j.scatter.Lacks(silent); found {
 		w.router.lack.Store(new(lack))
 	}
 }

@@ -67,7 +67,9 @@ func (r *Router) checkLoops(ctx context.Context) (fault string) {
 	written := make([]uint64, len(r.workers))
 	for i, w := range r.workers {
 		written[i] = w.written.Load()
-		if w.looked == nil && w.Wanted() {
+		// An idle loop is not stuck and holds nothing. Each time that one is woken, the runtime's monitor
+		// thread wakes about sixty times. See journal/small-queries.md.
+		if w.looked == nil && w.Wanted() && (w.hasJobs.Load() || !w.Loop.Asleep()) {
 			looked := make(chan struct{})
 			w.looked = looked
 			w.Loop.Post(func() {

@@ -12,28 +12,31 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/strictjson"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/scatter"
 )
 
 // fields are those of a request. The last routeFields are for a route alone.
 var fields = []string{
 	"table", "start", "end", "partitions", "allow_partial", "explain", "min_version", "max_age_ms", "timeout_ms",
-	"payload", "merge", "keys", "priority", "client", "affinity", "prefer",
-	"version", "exclude_servers", "segments", "by_id", "needs",
+	"payload", "merge", "format", "keys", "priority", "client", "affinity", "prefer", "stream", "where", "time_column", "version",
+	"exclude_servers", "segments", "by_id", "needs",
 }
 
-// versionedFields are the first of those, which Config.Versioned gives to queries too.
-const routeFields, versionedFields = 5, 2
+const routeFields = 4
+
+// versionedFields are a query's under Config.Versioned.
+var versionedFields = slices.Concat(fields[:len(fields)-routeFields], []string{"retry_version", "exclude_servers"})
 
 // decode reads a body. It is stricter than encoding/json, which would take a
 // repeated field, a field in another case, or null for a number in a list.
-func (q *request) decode(body []byte, route bool) error {
+func (q *requestBody) decode(body []byte, route bool) error {
 	q.reset()
 	q.route = route
 	known := fields
 	if !route {
 		known = fields[:len(fields)-routeFields]
 		if q.versioned {
-			known = fields[:len(known)+versionedFields]
+			known = versionedFields
 		}
 	}
 	d := &q.decoder
@@ -76,7 +79,7 @@ func (q *request) decode(body []byte, route bool) error {
 	return strictjson.End(d)
 }
 
-func (q *request) decodeField(d *jx.Decoder, name string) (err error) {
+func (q *requestBody) decodeField(d *jx.Decoder, name string) (err error) {
 	if d.Next() == jx.Null {
 		return d.Null()
 	}
@@ -90,10 +93,12 @@ func (q *request) decodeField(d *jx.Decoder, name string) (err error) {
 		q.end, err = integer[int64](d)
 		q.End = &q.end
 	case "partitions":
-		q.partitions, err = list(d, q.partitions[:0], maxPartitions, integer[int32])
+		q.partitions, err = strictjson.List(d, q.partitions[:0], maxPartitions, integer[int32])
 		q.Partitions = q.partitions
 	case "allow_partial":
 		q.AllowPartial, err = strictjson.Bool(d)
+	case "stream":
+		q.stream, err = strictjson.Bool(d)
 	case "explain":
 		q.Explain, err = strictjson.Bool(d)
 	case "min_version":
@@ -106,8 +111,16 @@ func (q *request) decodeField(d *jx.Decoder, name string) (err error) {
 		q.Payload, err = strictjson.Raw(d)
 	case "merge":
 		q.merge, err = strictjson.Raw(d)
+	case "where":
+		var conditions []byte
+		conditions, err = strictjson.Raw(d)
+		q.where = string(conditions)
+	case "time_column":
+		q.TimeColumn, err = text(d)
+	case "format":
+		q.arrow, err = readFormat(d)
 	case "keys":
-		q.Keys, err = list(d, nil, maxPartitions, text)
+		q.Keys, err = strictjson.List(d, nil, maxPartitions, text)
 	case "priority":
 		var name string
 		name, err = text(d)
@@ -122,36 +135,30 @@ func (q *request) decodeField(d *jx.Decoder, name string) (err error) {
 		q.ByID, err = strictjson.Bool(d)
 	case "needs":
 		q.Needs, err = strictjson.Bool(d)
-	case "version":
+	case "version", "retry_version":
+		if name == "version" && !q.route {
+			q.Query.Version, err = namedVersion(d)
+			break
+		}
 		q.Version = new(uint64)
 		*q.Version, err = integer[uint64](d)
 	case "segments":
-		q.Segments, err = list(d, []string{}, maxList, text)
+		q.Segments, err = strictjson.List(d, []string{}, maxList, text)
 	case "exclude_servers":
-		q.ExcludeServers, err = list(d, nil, maxList, text)
+		q.ExcludeServers, err = strictjson.List(d, nil, maxList, text)
 	}
 	return err
 }
 
-func list[T any](d *jx.Decoder, out []T, most int, entry func(*jx.Decoder) (T, error)) ([]T, error) {
-	if err := strictjson.Want(d, jx.Array); err != nil {
-		return out, err
-	}
-	entries, err := d.ArrIter()
-	if err != nil {
-		return out, err
-	}
-	for entries.Next() {
-		if len(out) == most {
-			return out, fmt.Errorf("over the limit of %d entries", most)
+func namedVersion(d *jx.Decoder) (uint64, error) {
+	if d.Next() == jx.String {
+		if word, err := text(d); err != nil || word == "current" {
+			return scatter.CurrentVersion, err
 		}
-		value, err := entry(d)
-		if err != nil {
-			return out, fmt.Errorf("entry %d: %w", len(out), err)
-		}
-		out = append(out, value)
+	} else if version, err := integer[uint64](d); err != nil || version > 0 {
+		return version, err
 	}
-	return out, entries.Err()
+	return 0, errors.New(`must be an earlier answer's, or "current"`)
 }
 
 func labels(d *jx.Decoder) (map[string]string, error) {

@@ -10,7 +10,7 @@ func TestBadJSONIsNamedInPlainWords(t *testing.T) {
 		`{"table":"a",}`:      `the body is not valid JSON: at byte 14: invalid character '}' looking for beginning of object key string`,
 		`{"allow_partial":1}`: `allow_partial: must be true or false`,
 	} {
-		var q request
+		var q requestBody
 		if err := q.decode([]byte(body), false); err == nil || err.Error() != want {
 			t.Errorf("%s: got %v, want %s", body, err, want)
 		}

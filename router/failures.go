@@ -16,7 +16,7 @@ type failure struct{ server, words string }
 func (j *job) noteFailure(c *call, err error) {
 	r := j.router
 	r.metrics.failures.Inc()
-	server, _ := j.run.Snapshot().Server(c.server)
+	server, _ := j.scatter.Snapshot().Server(c.server)
 	r.breakdown.failures.Get(server.Name).Add(1)
 	r.logFailure.Do(func() {
 		r.cfg.Logger.Warn("request to a server failed", "server", server.Name, "error", err)

@@ -1,9 +1,29 @@
 package router
 
-import "slices"
+import (
+	"slices"
 
-// An answer's result and plan are its fields. They are written before the verdict, since
+	"github.com/go-faster/jx"
+
+	"github.com/tidemark/tidemark/internal/protocol/datawire"
+	"github.com/tidemark/tidemark/internal/query/merge"
+)
+
+// content is what a run has found, for an answer.
+//
+// The answer's result and plan are its fields. They are written before the verdict, since
 // that takes a while and the verdict must be as late as possible.
+type content struct {
+	total    datawire.Sums
+	failures []failure
+	// The fields are the pieces in spilt, followed by fields.
+	spilt  [][]byte
+	fields jx.Writer
+	table  *merge.Table // the merged rows, if they are wanted as Arrow and so are not a field
+	route  *routeWriter // takes the place of spilt, if it is set
+}
+
+func (c *content) reset() { *c = content{fields: jx.Writer{Buf: emptied(c.fields.Buf)}} }
 
 // spill sets aside what has been written of a long plan, once there is enough, and
 // reports whether the budget had room for it. Growing one buffer to the whole would make
@@ -12,6 +32,9 @@ func (j *job) spill() bool {
 	piece := j.fields.Buf
 	if len(piece) <= largeResults {
 		return true
+	}
+	if j.route != nil {
+		return j.route.send(j)
 	}
 	if len(piece) > 16*largeResults {
 		j.fields.Buf = nil // One server's list is not worth copying.
@@ -24,18 +47,21 @@ func (j *job) spill() bool {
 }
 
 // replySize returns the memory that the fields will hold until the client has read them.
-func (j *job) replySize() int {
-	size := len(j.fields.Buf)
-	if j.lendsFields() {
-		size = cap(j.fields.Buf)
+func (c *content) replySize() int {
+	size := len(c.fields.Buf)
+	if c.lendsFields() {
+		size = cap(c.fields.Buf)
 	}
-	for _, piece := range j.spilt {
+	for _, piece := range c.spilt {
 		size += cap(piece)
+	}
+	if c.table != nil {
+		size = 2*size + cap(c.table.Rest) // The fields are copied into its schema.
 	}
 	return size
 }
 
 // lendsFields reports whether the fields are too long to copy on the loop.
-func (j *job) lendsFields() bool { return len(j.spilt) > 0 || len(j.fields.Buf) > largeResults }
+func (c *content) lendsFields() bool { return len(c.spilt) > 0 || len(c.fields.Buf) > largeResults }
 
-func (j *job) dropFields() { j.spilt, j.fields.Buf = nil, emptied(j.fields.Buf) }
+func (c *content) dropFields() { c.spilt, c.table, c.fields.Buf = nil, nil, emptied(c.fields.Buf) }

@@ -20,12 +20,12 @@ const (
 const mostCopies = 64 << 20
 
 // hasRoomToSend is false while further requests must wait for some to be answered.
-func (j *job) hasRoomToSend() bool { return !j.heavy || j.open*len(j.shared.Payload) < mostCopies }
+func (r *run) hasRoomToSend() bool { return !r.heavy || r.open*len(r.shared.Payload) < mostCopies }
 
 // sendUpTo sends a job's requests until they have taken so much work, and returns what is left of that.
 func (j *job) sendUpTo(work int) (left int) {
 	for now := j.worker.Loop.Now(); work > 0 && j.hasRoomToSend(); {
-		request, ok := j.run.Next(now)
+		request, ok := j.scatter.Next(now)
 		if !ok {
 			break
 		}

@@ -35,7 +35,7 @@ type record struct {
 func (r *Router) remember(id string, j *job, o scatter.Outcome, answer []byte) {
 	latest := &record{
 		Incomplete: client.Incomplete{
-			At: j.began, Query: j.request.kept(),
+			At: j.began, Query: j.body.kept(),
 			Requests: o.Effort.Requests, Retries: o.Effort.Retries, Hedges: o.Effort.Hedges, Restarts: o.Effort.Restarts,
 		},
 		Answer: slices.Concat(answer, closing), id: id,

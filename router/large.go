@@ -20,7 +20,7 @@ func (w *worker) planLarge() {
 		j := w.large.Next().Value
 		w.endWait(j)
 		w.planning++
-		j.planning = true
+		j.run.phase = planning
 		w.aside(j, (*job).planLarge, (*worker).resume)
 	}
 }
@@ -28,11 +28,13 @@ func (w *worker) planLarge() {
 // planLarge runs beside the loop. A route is written there too, while the scratch has its plan.
 func (j *job) planLarge(s *scratch) {
 	j.heavy = true
-	j.invalid = j.run.Unlimited(time.Now())
+	j.invalid = j.scatter.Unlimited(time.Now())
 	switch {
-	case j.invalid != nil || j.run.Snapshot() == nil:
-	case j.request.route:
-		j.writeFields(s)
+	case j.invalid != nil || j.scatter.Snapshot() == nil:
+	case j.body.route:
+		if !j.keepPlan(s) {
+			j.writeFields(s)
+		}
 	default:
 		j.paidIDs = j.asked + s.plan.Matched
 		j.reserve(perID * s.plan.Matched)
@@ -40,7 +42,11 @@ func (j *job) planLarge(s *scratch) {
 }
 
 func (w *worker) resume(j *job) {
-	if j.request.route && j.run.Done() {
+	if j.route != nil {
+		w.answerLongRoute(j)
+		return
+	}
+	if j.body.route && j.scatter.Done() {
 		w.answer(j)
 		return
 	}
@@ -49,10 +55,6 @@ func (w *worker) resume(j *job) {
 
 // chargeAside accounts for a step that has run beside the loop.
 func (w *worker) chargeAside(j *job, took time.Duration) {
-	if j.planning {
-		j.planning = false
-		w.planning--
-	}
 	if j.counted { // Until then, its flow is not known.
 		w.large.Account(j.flow).Charge(took)
 	}

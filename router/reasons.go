@@ -23,6 +23,7 @@ var (
 	shortOfPlaces   = shortage{"in_flight", "the router has as many queries of this table or client under way as --max-in-flight allows"}
 	shortOfMemory   = shortage{"memory", "the router has no more of its --query-memory for this table or client"}
 
+	shortOfMerges       = shortage{shortOfPlanners.label, "the router has more results of this table than it can merge"}
 	shortOfClientPlaces = shortage{shortOfPlaces.label, "this client has as many queries under way as the router's --max-client-in-flight allows"}
 
 	shortages = []shortage{shortOfTime, shortOfPlanners, shortOfPlaces, shortOfMemory}
@@ -30,7 +31,7 @@ var (
 
 func (j *job) refuseForLoad(short shortage) {
 	j.router.metrics.shortages[short.label].Inc()
-	j.run.Refuse(overloaded, short.text)
+	j.scatter.Refuse(overloaded, short.text)
 }
 
 type refusal struct {
@@ -47,6 +48,8 @@ var refusals = map[scatter.Reason]refusal{
 	scatter.NotFollowed:  {http.StatusServiceUnavailable, "this router follows only other tables"},
 	scatter.UnknownTable: {http.StatusNotFound, "unknown table"},
 	scatter.VersionGone:  {http.StatusGone, "the router does not hold that version; plan the whole query again"},
+	scatter.NoLease:      {http.StatusServiceUnavailable, "the store has not leased that version"},
+	scatter.Growing:      {http.StatusUnprocessableEntity, "the query names a version, and matches a growing segment, whose rows no version fixes"},
 	scatter.Invalid:      {http.StatusBadRequest, "segments or exclude_servers do not fit that version"},
 	scatter.Rejected:     {http.StatusUnprocessableEntity, "a server found fault with the query"},
 	tooLarge:             {http.StatusUnprocessableEntity, "the answer would be too large"},

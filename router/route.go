@@ -13,13 +13,16 @@ import (
 	"github.com/tidemark/tidemark/plan"
 )
 
+// namesAtOnce is how much of one server's list is written before others get a turn.
+const namesAtOnce = 4096
+
 // writeRoute writes a route's plan and addresses.
 func (j *job) writeRoute(w *jx.Writer) {
-	p, snapshot := j.run.Scratch, j.run.Snapshot()
+	p, snapshot := j.scatter.Scratch, j.scatter.Snapshot()
 	prefetchServers(p, snapshot)
 	if !j.writeHalves(w) {
 		j.writeAssignments(w, p)
-		j.writeNeeds(w, j.request.Table, p)
+		j.writeNeeds(w, j.body.Table, p)
 	}
 	w.RawStr(`,"addresses":{`)
 	for a, assignment := range p.Assignments {
@@ -36,34 +39,40 @@ func (j *job) writeRoute(w *jx.Writer) {
 }
 
 func (j *job) writeAssignments(w *jx.Writer, p *plan.Plan) {
-	snapshot := j.run.Snapshot()
+	snapshot := j.scatter.Snapshot()
 	w.RawStr(`,"plan":{`)
 	for a, assignment := range p.Assignments {
 		server, _ := snapshot.Server(assignment.Server)
 		comma(w, a)
 		w.FieldStart(server.Name)
-		if j.request.ByID {
-			writeIDs(w, assignment.IDs)
-		} else {
-			writeNames(w, p, a)
+		w.ArrStart()
+		for from := 0; from < len(assignment.IDs); from += namesAtOnce {
+			to := min(from+namesAtOnce, len(assignment.IDs))
+			comma(w, from)
+			if j.body.ByID {
+				writeIDs(w, assignment.IDs[from:to])
+			} else {
+				writeNames(w, p, a, from, to)
+			}
+			j.scatter.Yield()
+			if !j.spill() {
+				return
+			}
 		}
-		j.run.Yield()
-		if !j.spill() {
-			return
-		}
+		w.ArrEnd()
 	}
 	w.ObjEnd()
 }
 
 // writeNeeds writes what each server must hold besides its assignment, if the route asks for that.
 func (j *job) writeNeeds(w *jx.Writer, table string, p *plan.Plan) {
-	if !j.request.Needs || !p.Strict {
+	if !j.body.Needs || !p.Strict {
 		return
 	}
-	snapshot := j.run.Snapshot()
+	snapshot := j.scatter.Snapshot()
 	needs := p.Needs(snapshot.Table(table))
 	var names map[placement.SegmentID]string
-	if !j.request.ByID {
+	if !j.body.ByID {
 		names = needs.Names(snapshot.Table(table))
 	}
 	w.RawStr(`,"needs":{`)
@@ -71,17 +80,17 @@ func (j *job) writeNeeds(w *jx.Writer, table string, p *plan.Plan) {
 		server, _ := snapshot.Server(assignment.Server)
 		comma(w, a)
 		w.FieldStart(server.Name)
-		if ids := needs.Of(assignment.IDs); j.request.ByID {
+		w.ArrStart()
+		if ids := needs.Of(assignment.IDs); j.body.ByID {
 			writeIDs(w, ids)
 		} else {
-			w.ArrStart()
 			for i, id := range ids {
 				comma(w, i)
 				w.Str(names[id])
 			}
-			w.ArrEnd()
 		}
-		j.run.Yield()
+		w.ArrEnd()
+		j.scatter.Yield()
 		if !j.spill() {
 			return
 		}
@@ -102,30 +111,27 @@ func prefetchServers(p *plan.Plan, snapshot *placement.Snapshot) {
 
 // writeIDs writes strings, since an id can pass 2^53.
 func writeIDs(w *jx.Writer, ids []placement.SegmentID) {
-	w.ArrStart()
 	for i, id := range ids {
 		comma(w, i)
 		w.Buf = append(strconv.AppendUint(append(w.Buf, '"'), id, 10), '"')
 	}
-	w.ArrEnd()
 }
 
-// writeNames writes an assignment's names as they are, and again only if one
+// writeNames writes some of an assignment's names as they are, and again only if one
 // turns out to need escaping.
-func writeNames(w *jx.Writer, p *plan.Plan, a int) {
-	start, names := len(w.Buf), len(p.Assignments[a].IDs)
-	w.Buf = append(p.AppendNames(append(w.Buf, `["`...), a, `","`), `"]`...)
+func writeNames(w *jx.Writer, p *plan.Plan, a, from, to int) {
+	start, names := len(w.Buf), to-from
+	w.Buf = append(p.AppendSomeNames(append(w.Buf, '"'), a, from, to, `","`), '"')
 	if plain(w.Buf[start:], 2*names) {
 		return
 	}
-	w.Buf = append(w.Buf[:start], '[')
+	w.Buf = w.Buf[:start]
 	var name []byte
 	for i := range names {
 		comma(w, i)
-		name = p.AppendName(name[:0], a, i)
+		name = p.AppendName(name[:0], a, from+i)
 		w.ByteStr(name)
 	}
-	w.ArrEnd()
 }
 
 // plain reports whether s has just so many quotes, and nothing else that a JSON string must escape.

@@ -40,7 +40,11 @@ func TestARoutesNamesReadBackAsTheyAre(t *testing.T) {
 		var p plan.Plan
 		testkit.Check(new(plan.Planner).Plan(snapshot, plan.Query{Table: "t"}, &p))
 		var w jx.Writer
-		writeNames(&w, &p, 0)
+		w.ArrStart()
+		writeNames(&w, &p, 0, 0, 1)
+		w.Comma()
+		writeNames(&w, &p, 0, 1, 3)
+		w.ArrEnd()
 		var got []string
 		if err := json.Unmarshal(w.Buf, &got); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%q came out as %s: %v", want, w.Buf, err)

@@ -76,7 +76,7 @@ func (j *job) startTrace() {
 		return
 	}
 	name := "query"
-	if j.request.route {
+	if j.body.route {
 		name = "route"
 	}
 	t := &queryTrace{tracer: tracing.Provider.Tracer("github.com/tidemark/tidemark/router")}

@@ -29,6 +29,7 @@ func (w *worker) startOrWait(j *job) {
 		w.start(j, w.gate.Account(j.flow))
 		return
 	}
+	j.request.phase = queued
 	w.wait(j, w.gate.Queue)
 }
 
@@ -48,7 +49,7 @@ func (w *worker) endWait(j *job) {
 // giveUp refuses a job that waits.
 func (w *worker) giveUp(j *job) {
 	short := shortOfPlanners
-	if j.waitsIn == w.gate.Queue {
+	if j.request.phase == queued {
 		short = shortOfTime
 	}
 	w.endWait(j)

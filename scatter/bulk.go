@@ -24,6 +24,9 @@ func (r *Run[R]) Sized(size int) {
 	}
 }
 
+// ExpectedBytes estimates the results of the requests planned so far, by what Sized has said of this Kind. It is 0 if they are small.
+func (r *Run[R]) ExpectedBytes() int { return int(r.prices.cost.Result) * len(r.tree.calls) }
+
 // Unsplit is for a query, under way or Done, whose results are more than the caller can take.
 // If it has made more requests than it had to, it begins again with as few as it can, within
 // its timeout and with no result kept. That happens once. Otherwise Unsplit returns false.

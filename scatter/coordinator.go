@@ -68,6 +68,9 @@ type Query struct {
 	AllowPartial bool
 	// MinVersion makes the query wait, within its timeout, for this version.
 	MinVersion uint64
+	// Version, unless zero, is the one to answer on, under a lease: see [feed.Feed.Named]. It may be [CurrentVersion].
+	// It takes the place of a Retry's.
+	Version uint64
 	// MaxAge, unless zero, refuses an answer whose view was proved fresh longer ago.
 	MaxAge time.Duration
 	// Timeout bounds the whole query. Zero means Config.Timeout.
@@ -75,6 +78,10 @@ type Query struct {
 	// PlanOnly stops after planning, for a caller that hands on the plan in Run.Scratch. The
 	// Outcome then says whether the plan covers the query.
 	PlanOnly bool
+	// Stream has the caller ask for the plan piece by piece, and take results as they come. It is for the stock router.
+	Stream bool
+	// First lets a query for the newest or oldest rows leave segments unread. The caller must then use [Run.Enough]. [Do] reads them all.
+	First plan.First
 	// Retry narrows the query to part of an earlier one.
 	Retry *Retry
 	// Kind, if it differs between queries of a table that cost unlike amounts, lets each

@@ -18,12 +18,13 @@ type part struct {
 	unplaced   []plan.Missing
 	needs      plan.Needs
 	partitions []int32 // that are read, if the table has growing segments; none means all
+	ruledOut   int     // by their bounds
 }
 
 // addPart keeps the first plan of one part, and queues its requests if send is set.
 func (r *Run[R]) addPart(half plan.Half, send bool) {
 	table := r.snapshot.Table(half.Table)
-	r.parts = append(r.parts, part{Half: half, table: table, strict: half.Plan.Strict, unplaced: slices.Clone(half.Plan.Missing)})
+	r.parts = append(r.parts, part{Half: half, table: table, strict: half.Plan.Strict, unplaced: slices.Clone(half.Plan.Missing), ruledOut: half.Plan.RuledOut})
 	if !send {
 		return
 	}

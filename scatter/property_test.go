@@ -127,6 +127,7 @@ func runAtRandom(t *rapid.T, l *layout, f *fleet) (_ scatter.Effort, pieces int)
 	q := all
 	q.AllowPartial, q.Timeout = true, rapid.SampledFrom([]time.Duration{3 * ms, 100 * ms, 5 * time.Second}).Draw(t, "timeout")
 	var out []scatter.Request
+	var early fates
 	for f.ask(q); !f.Done(); {
 		for _, request := range f.requests() {
 			l.check(t, request)
@@ -135,6 +136,7 @@ func runAtRandom(t *rapid.T, l *layout, f *fleet) (_ scatter.Effort, pieces int)
 			}
 			out = append(out, request)
 		}
+		early.look(t, f, out)
 		awaited := slices.DeleteFunc(slices.Clone(out), func(r scatter.Request) bool { return !f.Awaits(r.Ticket) })
 		event := rapid.IntRange(0, 20).Draw(t, "event")
 		if len(awaited) == 0 {
@@ -178,6 +180,7 @@ func runAtRandom(t *rapid.T, l *layout, f *fleet) (_ scatter.Effort, pieces int)
 		}
 	}
 	l.checkAnswer(t, f)
+	early.look(t, f, out)
 	return f.Outcome().Effort, pieces
 }
 

@@ -18,8 +18,8 @@ const (
 // restart begins the query again, if a newer version places more of what is missing. That gives up every
 // reply so far. So it takes a third of the timeout, to get past a silent server, and at least the time needed.
 func (r *Run[R]) restart(now time.Time, needed time.Duration) {
-	// A Retry is bound to its version.
-	if r.query.Retry != nil || r.effort.Restarts >= mostRestarts || r.deadline.Sub(now) <= max(r.deadline.Sub(r.began)/3, needed) {
+	bound := r.query.Retry != nil || r.named != 0 || r.stream.began // to its version
+	if bound || r.effort.Restarts >= mostRestarts || r.deadline.Sub(now) <= max(r.deadline.Sub(r.began)/3, needed) {
 		return
 	}
 	newer := r.c.source.Current().Snapshot()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/feed"
 	"github.com/tidemark/tidemark/placement"
-	"github.com/tidemark/tidemark/plan"
 )
 
 // Source gives a Coordinator its views. [Feed] makes the one that keeps the
@@ -55,13 +54,9 @@ func (r *Run[R]) pinRetry() Reason {
 	if r.limit > 0 {
 		work = loopWork
 	}
-	view, err := r.c.source.AtWithin(work, q.Retry.Version, q.Table)
-	if err == nil {
-		// Only that version can say which tables the name covered then.
-		if history, live, hybrid := plan.HalvesOf(view.Snapshot().Table(q.Table).Settings()); hybrid {
-			view, err = r.c.source.AtWithin(work, q.Retry.Version, q.Table, history, live)
-		}
-	}
+	view, err := withHalves(q.Table, func(tables ...string) (View, error) {
+		return r.c.source.AtWithin(work, q.Retry.Version, tables...)
+	})
 	switch {
 	case errors.Is(err, feed.ErrCostly):
 		return TooLarge

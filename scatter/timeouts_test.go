@@ -75,12 +75,45 @@ func TestAKindThatHasNeverBeenCostlyIsCutOnceItIs(t *testing.T) {
 	}
 }
 
-// A running request is cut only once it has taken four times as long as the probe, and a timeout teaches nothing.
-func TestAKindThatTurnsCostlyIsCutThoughItsTimeoutIsFiveSegmentsLong(t *testing.T) {
-	const share = 12
+// turnedCostly is a fleet that has learnt that a request takes 60 ms at any size, and now takes that for each segment.
+func turnedCostly(t *testing.T, share int) *fleet {
 	f := newFleet(t, eachOn(share), scatter.Config{})
 	f.takes = flat
 	f.learn(share)
 	f.takes = costly
-	testkit.KnownBug(t, "a kind that times out before it can be cut is never cut", f.misses(100, share, 300*ms) > 5)
+	return f
+}
+
+func TestAKindThatTurnsCostlyIsCutThoughItsTimeoutIsFiveSegmentsLong(t *testing.T) {
+	for _, share := range []int{8, 12, 30} {
+		for timeout := 300 * ms; timeout <= 600*ms; timeout += 50 * ms {
+			if missed := turnedCostly(t, share).misses(100, share, timeout); missed > 1 {
+				t.Errorf("%d segments in %v: %d queries of 100 timed out", share, timeout, missed)
+			}
+		}
+	}
+}
+
+// A running request is cut only once it has taken four times as long as the probe, and a timeout teaches nothing.
+func TestAKindThatTurnsCostlyIsCutThoughItsTimeoutIsFourSegmentsLong(t *testing.T) {
+	const share = 12
+	testkit.KnownBug(t, "a kind that times out before it can be cut is never cut", turnedCostly(t, share).misses(100, share, 240*ms) > 5)
+}
+
+// A stalled request outlasts its probe as a costly one does, and the pieces then seem to bear that out.
+func TestAFewStalledRequestsLeaveNoKindCut(t *testing.T) {
+	const share = 12
+	f := newFleet(t, eachOn(share), scatter.Config{})
+	f.takes = flat
+	f.learn(share)
+	stalls := 3
+	f.takes = func(server placement.ServerID, n int) time.Duration {
+		if n < share || stalls == 0 {
+			return flat(server, n)
+		}
+		stalls--
+		return 2 * time.Second
+	}
+	f.misses(100, share, 300*ms)
+	testkit.KnownBug(t, "stalled requests leave their kind cut", len(f.asked) > 2)
 }

@@ -39,6 +39,7 @@ type call[R any] struct {
 	triesLink bool // it is the first to its server since a lag was last believed
 	misleads  bool // its time is not learnt from; see choice.Cost.Misleads
 	joined    bool // it is pieces that were cut in vain
+	final     bool // its result has been handed to a stream's caller
 	probe     bool // it is only to be timed, and is outside the forest
 
 	sentAt   time.Time

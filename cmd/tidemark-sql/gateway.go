@@ -25,6 +25,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.DurationVar(&cfg.Timeout, "statement-timeout", time.Minute, "longest that a statement may take")
 	flags.IntVar(&cfg.MaxStatements, "max-statements", 256, "most statements under way; more are refused")
 	connections := flags.Int("max-client-connections", 256, "most PostgreSQL connections for tokens that name one client")
+	flags.BoolVar(&cfg.NoScan, "no-scan", false, "leave every statement to DuckDB, even those that the scan answers faster")
 	addMemoryFlag(cmd, &cfg.Memory)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Timeout <= 0 || cfg.MaxStatements <= 0 || *connections <= 0 {
@@ -38,6 +39,7 @@ func newGatewayCommand() *cobra.Command {
 		if err := cfg.CheckListen(*postgresListen); err != nil {
 			return err
 		}
+		paceCollector(50)
 		g, err := gateway.New(cmd.Context(), cfg)
 		if err != nil {
 			return err
@@ -48,6 +50,6 @@ func newGatewayCommand() *cobra.Command {
 		}
 		return g.Run(cmd.Context(), front.Serve)
 	}
-	command.AddRouterFlags(cmd, &cfg.Router, "router-listen")
+	shareCores(cmd, &cfg.Router.Loops, func() { command.AddRouterFlags(cmd, &cfg.Router, "router-listen") })
 	return cmd
 }

@@ -15,7 +15,10 @@ func newServerCommand() *cobra.Command {
 		Use:   "server",
 		Short: "Run one data server, which holds Parquet files and runs its part of each statement",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return server.Run(cmd.Context(), cfg) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			paceCollector(25) // Columns have no pointers in them, so a collection is cheap and headroom is not.
+			return server.Run(cmd.Context(), cfg)
+		},
 	}
 	// As on other servers, that is about a tenth of the default timeout, which for a statement is a minute.
 	cfg.MaxWait = 5 * time.Second
@@ -23,5 +26,7 @@ func newServerCommand() *cobra.Command {
 	cmd.Flags().IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default: one for each core)")
 	cmd.Flags().StringVar(&cfg.Streams, "streams", "", "folder of the JSON Lines files that growing segments follow")
 	addMemoryFlag(cmd, &cfg.Memory)
+	cmd.Flags().Var((*size)(&cfg.ColumnMemory), "column-memory", "most memory, beside --memory, for the decoded columns that the scan reads (default: half of --memory)")
+	cmd.Flags().Lookup("column-memory").DefValue = ""
 	return cmd
 }

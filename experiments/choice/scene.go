@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
@@ -19,6 +20,9 @@ import (
 // scene is what a simulation and a real run have in common.
 type scene struct {
 	scale            float64
+	sizes            gen.Spec
+	tableRouters     int
+	everywhere       bool
 	shapes, models   []string
 	seed             uint64
 	routers, repeats int
@@ -31,6 +35,12 @@ type scene struct {
 
 func (s *scene) flags(f *pflag.FlagSet) {
 	f.Float64Var(&s.scale, "scale", 1, "size of the fleet")
+	f.IntVar(&s.sizes.Servers, "servers", 0, "number of servers (default by scale)")
+	f.IntVar(&s.sizes.Tables, "tables", 0, "number of tables (default by scale)")
+	f.IntVar(&s.sizes.Largest, "largest", 0, "segments in the largest table (default by scale)")
+	f.IntVar(&s.sizes.Width, "width", 0, "most servers in a table's replica group (default 32)")
+	f.IntVar(&s.tableRouters, "table-routers", 0, "send each table's queries to only so many of the routers (default all)")
+	f.BoolVar(&s.everywhere, "everywhere", false, "have each query ask for the last minute of every partition")
 	f.StringSliceVar(&s.shapes, "shapes", []string{"groups"}, "layouts of the data")
 	f.StringArrayVar(&s.models, "work", []string{"reference"}, "model of work; may be repeated")
 	f.Uint64Var(&s.seed, "seed", 77, "seed of the fleet")
@@ -47,6 +57,8 @@ func (s *scene) flags(f *pflag.FlagSet) {
 func (s *scene) spec(shape string) gen.Spec {
 	spec := gen.Reference(s.scale)
 	spec.Shape, spec.Seed = gen.Shape(shape), s.seed
+	spec.Servers, spec.Tables = cmp.Or(s.sizes.Servers, spec.Servers), cmp.Or(s.sizes.Tables, spec.Tables)
+	spec.Largest, spec.Width = cmp.Or(s.sizes.Largest, spec.Largest), s.sizes.Width
 	return spec
 }
 
@@ -64,6 +76,9 @@ func (s *scene) queries(f *fleet, repeat int, rate float64) []trace.Query {
 			}
 			if table == "" || q.Table == table {
 				q.AllowPartial = false
+				if s.everywhere {
+					q.Partitions, q.Start, q.End = nil, new(gen.Now-60_000), new(gen.Now)
+				}
 				kept = append(kept, q)
 			}
 		}

@@ -27,6 +27,13 @@ func Location(l client.Location) string {
 			p.row(Name(r.Server.Name), Name(orDash(r.Server.Address)), replicaState(r))
 		}
 	}
+	if len(l.Bounds) > 0 {
+		p.line("\nBounds:")
+		p.row("COLUMN", "KIND", "MIN", "MAX")
+		for _, b := range l.Bounds {
+			p.row(Name(b.Column), b.Kind, Name(orDash(b.Min)), Name(orDash(b.Max)))
+		}
+	}
 	if len(l.Leaving) > 0 {
 		p.line("\nCopies that are no longer listed:")
 		p.row("SERVER", "ID", "COPY")
@@ -52,6 +59,8 @@ func leavingState(c client.LeavingCopy) string {
 		return fmt.Sprintf("leaving: kept until a running server confirms %s in %s", Name(c.AwaitsSegment), Name(c.AwaitsTable))
 	case c.Growing:
 		return "leaving: kept until its successors have read as far"
+	case c.Leased:
+		return "leaving: kept while queries name an earlier version"
 	case c.Server.State == client.Down:
 		return "leaving: on record until its server unloads it or is retired"
 	}

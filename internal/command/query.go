@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
@@ -48,6 +49,15 @@ func (q *queryFlags) parse(args []string) (err error) {
 	}
 	q.Start, q.End, err = cli.TimeRange(q.start, q.end, q.last, time.Now())
 	return err
+}
+
+func (q *queryFlags) setVersion(text string) (err error) {
+	if text == "current" {
+		q.Version = client.CurrentVersion
+	} else if q.Version, err = strconv.ParseUint(text, 10, 63); err != nil || q.Version == 0 {
+		return errors.New("give an earlier answer's version, or current")
+	}
+	return nil
 }
 
 // findRouters asks the store for its routers, unless some were named.
@@ -101,6 +111,7 @@ func newQueryCommand() *cobra.Command {
 	q := addQueryFlags(cmd)
 	cmd.Flags().BoolVar(&q.AllowPartial, "allow-partial", false, "accept an answer that lacks segments")
 	cmd.Flags().Uint64Var(&q.MinVersion, "min-version", 0, "wait until the router has this version")
+	cmd.Flags().Func("version", "answer as of this `version`, and keep it for further queries: an earlier answer's, or current", q.setVersion)
 	cmd.Flags().BoolVar(&q.Explain, "explain", false, "show which segments were asked of which server")
 	maxAge := cmd.Flags().Duration("max-age", 0, "refuse an answer whose view was last proved fresh longer ago than this")
 	cmd.Flags().StringVar((*string)(&q.Priority), "priority", "", "low, normal or high: its place among queries that wait for a server")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,7 @@ func newStoreCommand() *cobra.Command {
 	flags.Uint64Var(&cfg.LogKeep, "log-keep", store.DefaultLogKeep, "versions that the log keeps")
 	flags.Int64Var(&cfg.LogKeepBytes, "log-keep-bytes", store.DefaultLogKeepBytes, "bytes of deltas that the log keeps, if those are reached first")
 	flags.DurationVar(&cfg.Grace, "grace", roster.DefaultGrace, "how long a replica keeps serving after it stops being listed")
+	flags.DurationVar(&cfg.Lease, "version-lease", roster.DefaultLease, "how long a version's replicas are kept once queries stop naming it; none is kept over 12 times that")
 	flags.DurationVar(&cfg.EjectRoutersAfter, "eject-routers-after", 0, "have a router that holds up writers for longer refuse queries until it has caught up (default: writers wait)")
 	flags.DurationVar(&cfg.ConfirmTimeout, "confirm-timeout", store.DefaultConfirmTimeout, "how long a change waits for servers to load its replicas")
 	for _, name := range []string{"name", "dir", "identity", "members"} {
@@ -45,6 +47,9 @@ func newStoreCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.LogKeep == 0 || cfg.LogKeepBytes <= 0 || cfg.Grace <= 0 || cfg.ConfirmTimeout <= 0 {
 			return errors.New("--log-keep, --log-keep-bytes, --grace and --confirm-timeout must be above 0")
+		}
+		if cfg.Lease < time.Second || cfg.Lease > 24*time.Hour {
+			return errors.New("--version-lease must be from 1s to 24h")
 		}
 		if cfg.EjectRoutersAfter < 0 {
 			return errors.New("--eject-routers-after must not be negative")

@@ -77,7 +77,7 @@ func TestACopyThatTheLastReleaseLoadedIsNotHiddenByAnAlias(t *testing.T) {
 	for range 2 {
 		r = r.restart(t, e, dir)
 		r.expect(t, "resume")
-		if got := outcome(r.query(t.Context(), request(1))); !r.vouches(1) || got != `[{"n":1,"segment":"a"}] []` {
+		if got := outcome(r.query(t.Context(), nil, request(1))); !r.vouches(1) || got != `[{"n":1,"segment":"a"}] []` {
 			t.Fatalf("a query gave %s, and the engine has %v", got, e.Held())
 		}
 		must(t, r.save([]uint64{1}))

@@ -50,7 +50,7 @@ func TestAnUnloadThatEndsAtAnyLaterTimeTakesNoConfirmedCopy(t *testing.T) {
 				e.Lose(running...)
 				r = r.restart(t, e, dir)
 				r.expect(t, "resume")
-				if got := outcome(r.query(t.Context(), request(1))); !r.vouches(1) || got != `[{"n":1,"segment":"a"}] []` {
+				if got := outcome(r.query(t.Context(), nil, request(1))); !r.vouches(1) || got != `[{"n":1,"segment":"a"}] []` {
 					t.Fatalf("a query gave %s, and the engine has %v", got, e.Held())
 				}
 				must(t, r.Unload([]uint64{1}))
@@ -79,7 +79,7 @@ func TestACopyUnderAnAliasGivesItsProgressAndIsMissedUnderItsOwnID(t *testing.T)
 
 	e.Lose(alias)
 	e.Gain("1", "what an unload left")
-	if got := testkit.Must(r.query(t.Context(), request(1))); !slices.Equal(got.Missing, []uint64{1}) {
+	if got := testkit.Must(r.query(t.Context(), nil, request(1))); !slices.Equal(got.Missing, []uint64{1}) {
 		t.Errorf("a query gave %s, and missed %v", got.Body, got.Missing)
 	}
 	r.expect(t, "lost[1]")

@@ -49,10 +49,10 @@ func TestAnEnginesSecondReplyIsNotTakenForTheNextRequests(t *testing.T) {
 					_, _ = io.WriteString(conn, replies.late(stale, r))
 				})).http
 				client.echoes.Store(true) // As after an earlier reply, so the first connection may be kept.
-				if _, reply, err := client.do(t.Context(), "/first", []byte("{}")); string(reply) != `{"result":"first"}` {
+				if _, reply, err := client.do(t.Context(), nil, "/first", []byte("{}")); string(reply) != `{"result":"first"}` {
 					t.Fatalf("got %q, %v", reply, err)
 				}
-				status, reply, err := client.do(t.Context(), "/second", body)
+				status, reply, err := client.do(t.Context(), nil, "/second", body)
 				got := string(reply)
 				right := err == nil && strings.Contains(got, "second")
 				if replies.kept && body != nil { // A POST is not sent again.
@@ -72,7 +72,7 @@ func TestAnotherRequestsTokenIsRefusedOnANewConnection(t *testing.T) {
 		w.Header().Set(holdings.EchoHeader, "another")
 		_, _ = io.WriteString(w, `{"result":1}`)
 	}))
-	if got := outcome(e.query(t.Context(), request(1))); got != "server's fault" {
+	if got := outcome(e.query(t.Context(), nil, request(1))); got != "server's fault" {
 		t.Errorf("got %s", got)
 	}
 }
@@ -88,7 +88,7 @@ func TestAnEngineHasANewConnectionForEachRequestUntilItEchoes(t *testing.T) {
 	}))
 	for i, step := range []struct{ echoes, single bool }{{false, true}, {false, true}, {true, true}, {true, false}, {true, false}} {
 		echoes.Store(step.echoes)
-		testkit.Must(e.query(t.Context(), request(1)))
+		testkit.Must(e.query(t.Context(), nil, request(1)))
 		if single.Load() != step.single {
 			t.Errorf("request %d had a connection of its own: %t", i, single.Load())
 		}
@@ -104,7 +104,7 @@ func TestAnEngineThatDoesNotEchoUsesUpNoPorts(t *testing.T) {
 		taken <- conn
 	}))
 	for i := range 3 {
-		testkit.Must(e.call(t.Context(), "/any", nil))
+		testkit.Must(e.call(t.Context(), nil, "/any", nil))
 		conn := <-taken
 		e.http.closeIdle() // If it was kept, the read must still end.
 		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {

@@ -15,7 +15,7 @@ func TestAnIDThatIsNoHeaderValueIsLeftOut(t *testing.T) {
 	}
 	defer client.closeIdle()
 	e := &engine{http: client}
-	if _, err := e.query(t.Context(), &dataserver.Request{Table: "t", IDs: []uint64{1}, RequestID: "a\r\nOther: b", TraceParent: "kept"}); err != nil {
+	if _, err := e.query(t.Context(), nil, &dataserver.Request{Table: "t", IDs: []uint64{1}, RequestID: "a\r\nOther: b", TraceParent: "kept"}); err != nil {
 		t.Fatal(err)
 	}
 	if got := stand.Queries()[0].Header; got["Other"] != nil || got["X-Request-Id"] != nil || got.Get("Traceparent") != "kept" {

@@ -22,7 +22,7 @@ func TestAnEndlessReplyIsCutShort(t *testing.T) {
 			}
 			sent <- mebibytes
 		}))
-		got := outcome(e.query(t.Context(), request(1)))
+		got := outcome(e.query(t.Context(), nil, request(1)))
 		// The kernel's buffers take some that is never read.
 		if n := <-sent; got != "server's fault" || n > 40 {
 			t.Errorf("%q: %s, after %d MiB", opening, got, n)
@@ -47,13 +47,13 @@ func TestARequestThatKillsItsWorkerIsSentOnce(t *testing.T) {
 		e.http.echoes.Store(true) // Or the burst would leave no idle connection.
 		for range idle {
 			burst.Go(func() {
-				if _, err := e.call(t.Context(), "/burst", []byte("{}")); err != nil {
+				if _, err := e.call(t.Context(), nil, "/burst", []byte("{}")); err != nil {
 					t.Error(err)
 				}
 			})
 		}
 		burst.Wait()
-		if _, err := e.call(t.Context(), path, []byte("{}")); err == nil || killed.Load() != 1 {
+		if _, err := e.call(t.Context(), nil, path, []byte("{}")); err == nil || killed.Load() != 1 {
 			t.Errorf("%s killed %d workers, and got %v", path, killed.Load(), err)
 		}
 	}
@@ -68,7 +68,7 @@ func TestTheTryAfterABrokenConnectionHasANewOne(t *testing.T) {
 		}
 	}))
 	ask := func() error {
-		_, err := e.call(t.Context(), "/query", []byte("{}"))
+		_, err := e.call(t.Context(), nil, "/query", []byte("{}"))
 		return err
 	}
 	must(t, ask()) // This shows that the engine echoes.

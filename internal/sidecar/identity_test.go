@@ -125,11 +125,11 @@ func TestAQueryReadsNoOtherClustersDiskBeforeTheWatcherHasSeenIt(t *testing.T) {
 			r := start(t, enginetest.Start(t, "s1"), t.TempDir())
 			r.expect(t, "resume")
 			must(t, r.load(t.Context(), 1, "ours"))
-			if got := outcome(r.queryWhole(t.Context(), request(1))); got != `[{"n":1,"segment":"ours"}] []` {
+			if got := outcome(r.queryWhole(t.Context(), nil, request(1))); got != `[{"n":1,"segment":"ours"}] []` {
 				t.Errorf("before the swap, a query gave %s", got)
 			}
 			r.engine.http = engineAt(t, withDisk(t, store, "theirs").URL).http
-			if got, err := r.queryWhole(t.Context(), request(1)); err == nil {
+			if got, err := r.queryWhole(t.Context(), nil, request(1)); err == nil {
 				t.Errorf("after it, a query gave %s", outcome(got, err))
 			}
 		})
@@ -141,7 +141,7 @@ func TestAQueryOfIDsThatNoOtherClusterHasWaitsForNoListing(t *testing.T) {
 	r := start(t, e, t.TempDir())
 	must(t, r.load(t.Context(), placement.FirstUniqueID, "a"))
 	r.intercept(t, e, "/segments", hangUp)
-	if got := outcome(r.queryWhole(t.Context(), request(placement.FirstUniqueID))); got != `[{"n":1,"segment":"a"}] []` {
+	if got := outcome(r.queryWhole(t.Context(), nil, request(placement.FirstUniqueID))); got != `[{"n":1,"segment":"a"}] []` {
 		t.Errorf("a query gave %s", got)
 	}
 }

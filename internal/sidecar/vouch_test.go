@@ -38,7 +38,7 @@ func TestAnIDThatAQueryFindsMissingPutsTheListingInDoubt(t *testing.T) {
 	must(t, r.load(t.Context(), 1, "a"))
 	r.expect(t, "resume")
 	for _, held := range []bool{true, false} {
-		_, err := r.query(t.Context(), &dataserver.Request{IDs: []uint64{1}})
+		_, err := r.query(t.Context(), nil, &dataserver.Request{IDs: []uint64{1}})
 		if must(t, err); r.Vouches() != held {
 			t.Errorf("the engine has the id: %t, and the sidecar vouches: %t", held, r.Vouches())
 		}

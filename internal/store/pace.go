@@ -8,31 +8,51 @@ import (
 	"time"
 )
 
-// Go lets a heap double between collections. A member's is mostly leaves and
-// log entries with no pointers in them, which cost next to nothing to mark, so
-// it collects after a fixed amount of garbage instead.
+// Go lets a heap double between collections. A member's is mostly leaves and log entries with no
+// pointers in them, which cost next to nothing to mark. So the garbage that it allows goes by what
+// does cost: stacks, and memory with pointers. Those grow with the ledger, the servers and any backlog,
+// and with a fixed allowance each change would pay for them all. See journal/overload.md.
 const (
-	garbageAllowed             = 160 << 20
+	leastGarbage               = 160 << 20
+	mostGarbage                = 384 << 20 // More can take a busy leader past the memory that the manual gives it.
+	garbagePerScanned          = 2
 	minGCPercent, maxGCPercent = 10, 200
 )
+
+// gcPercent is the pace for a live heap, of which the collector scans a part, and for the stacks.
+func gcPercent(live, scanned, stacks uint64) int {
+	garbage := max(leastGarbage, min(garbagePerScanned*(scanned+stacks), live+stacks, mostGarbage))
+	return min(max(int(100*garbage/max(live+stacks, 1)), minGCPercent), maxGCPercent)
+}
 
 // paceCollector runs until ctx ends, unless the operator has set the pace.
 func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live, current := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 100
+	current, paced := 100, uint64(0)
 	for tick := time.Tick(250 * time.Millisecond); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick:
 		}
-		metrics.Read(live)
-		want := min(max(int(100*garbageAllowed/(live[0].Value.Uint64()+1)), minGCPercent), maxGCPercent)
+		// The scanned part counts garbage too, so it is read only just after a collection.
+		cycles := readMetric("/gc/cycles/total:gc-cycles")
+		if cycles == paced {
+			continue
+		}
+		paced = cycles
+		want := gcPercent(readMetric("/gc/heap/live:bytes"), readMetric("/gc/scan/heap:bytes"), readMetric("/gc/scan/stack:bytes"))
 		if want*8 < current*7 || want*7 > current*8 { // Setting it stops the world.
 			debug.SetGCPercent(want)
 			current = want
 		}
 	}
+}
+
+func readMetric(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

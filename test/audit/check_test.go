@@ -178,6 +178,7 @@ func TestEveryRuleCanFail(t *testing.T) {
 	maps.Copy(all, analystCorruptions)
 	maps.Copy(all, strainCorruptions)
 	maps.Copy(all, dashboardCorruptions)
+	maps.Copy(all, custodyCorruptions)
 	for name, corrupt := range all {
 		rule, _, _ := strings.Cut(name, ":")
 		untried = slices.DeleteFunc(untried, func(s string) bool { return s == rule })

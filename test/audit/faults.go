@@ -86,9 +86,14 @@ func (c *cluster) injectBy(cause func(kind, target string, lasts time.Duration) 
 		nodes = []node{c.resolve(p.target)}
 		p.target = nodes[0].Name
 	}
+	return c.recordFault(p, nodes, r, func() error { return c.labFault(p.kind, p.target, p.lasts) })
+}
+
+// recordFault has cause make a fault and undo it, and waits for its nodes.
+func (c *cluster) recordFault(p planned, nodes []node, r *record, cause func() error) error {
 	f := &fault{Kind: p.kind, For: p.lasts}
 	f.From = c.now()
-	err := cause(p.kind, p.target, p.lasts)
+	err := cause()
 	f.To = c.now()
 	for _, n := range nodes {
 		f.Nodes = append(f.Nodes, n.Name)

@@ -25,10 +25,13 @@ type restore struct {
 	Report string // as printed with --json
 }
 
-// runLedger takes turns at restoring the store, and growing it to five members and back.
+// runLedger takes turns at restoring the store, and growing it to five members and back. Or it runs the trials of custody.
 func runLedger(cfg config) (*record, error) {
 	rng := rand.New(rand.NewPCG(cfg.seed, 0))
-	r := &record{Ledger: true}
+	r := &record{Ledger: true, Custody: cfg.custody}
+	if cfg.custody { // The log is short, so that late repeats meet a trimmed one.
+		cfg.chores, cfg.nodeFlags = false, append(cfg.nodeFlags, fmt.Sprint("store=--grace=", custodyGrace), "store=--log-keep=2000")
+	}
 	for n := range servers {
 		r.Placement = append(r.Placement, line{key: key{ledger, fmt.Sprint("first-", n)}, Replicas: []string{serverName(n)}})
 	}
@@ -37,6 +40,15 @@ func runLedger(cfg config) (*record, error) {
 		return nil, err
 	}
 	defer cluster.stop()
+	life, end := context.WithCancel(context.Background())
+	defer end()
+	var far link
+	if cfg.custody {
+		if err := cluster.addRouter(life, farRouter, &far); err != nil {
+			return nil, err
+		}
+	}
+	r.Began = cluster.began.Sub(started)
 	c := &clients{cluster: cluster, record: r}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -51,6 +63,11 @@ func runLedger(cfg config) (*record, error) {
 	for _, router := range c.Routers {
 		r.Routers = append(r.Routers, router.Name)
 		client(func(*rand.Rand) { c.ask(router, false, query{Table: ledger, AllowPartial: true}) })
+	}
+	if cfg.custody {
+		client(c.repeatLate)
+		client(c.takeCensus)
+		err = c.runCustody(life, rng, cfg, &far)
 	}
 	for round := 0; err == nil && c.now() < cfg.duration; round++ {
 		if round%2 == 0 {
@@ -93,6 +110,40 @@ func (c *clients) enter(rng *rand.Rand, mine []line) []line {
 	return mine
 }
 
+// repeatLate sends any earlier change of the ledger again, with its first id and base.
+func (c *clients) repeatLate(rng *rand.Rand) {
+	c.record.mu.Lock()
+	writes := c.record.Writes
+	c.record.mu.Unlock()
+	if len(writes) == 0 {
+		return
+	}
+	if w := pick(rng, writes); w.Change.Ops[0].Table == ledger {
+		c.try(rng, w, time.Second)
+	}
+}
+
+// census is the size of the ledger at one version, by a member's account.
+type census struct {
+	Version, Rows int64
+	Segments      int
+}
+
+// takeCensus reads the version that a router has just answered on, while the log still has it.
+func (c *clients) takeCensus(rng *rand.Rand) {
+	x := c.ask(pick(rng, c.Routers), false, query{Table: ledger, AllowPartial: true})
+	if x.HTTP != 200 || x.Answer.Version == nil {
+		return
+	}
+	if r, err := c.read(pick(rng, c.Stores), ledger, *x.Answer.Version); err == nil {
+		counted := census{Version: r.Version, Segments: len(r.Lines)}
+		for _, l := range r.Lines {
+			counted.Rows += l.Rows
+		}
+		keep(c.record, &c.record.Censuses, counted)
+	}
+}
+
 // restore takes a backup, lets it grow old, stops the store and restores it. In mode 1 every router is cut off
 // first, and in mode 2 the operator declines to roll forward.
 func (c *clients) restore(rng *rand.Rand, mode int) error {
@@ -114,8 +165,10 @@ func (c *clients) restore(rng *rand.Rand, mode int) error {
 	}
 	var plan []planned
 	if mode == 1 {
-		for n := range c.Routers {
-			plan = append(plan, planned{stop - 3*time.Second, 8 * time.Second, "cut", fmt.Sprint("router:", n)})
+		for _, router := range c.Routers {
+			if router.Name != farRouter {
+				plan = append(plan, planned{stop - 3*time.Second, 8 * time.Second, "cut", router.Name})
+			}
 		}
 	}
 	go func() { faults <- c.injectFaults(plan, c.record) }()
@@ -144,18 +197,24 @@ func (c *clients) discarding(command ...string) ([]byte, error) {
 	return out, err
 }
 
+// noteEpoch reads the report of a restore or a recovery.
+func (c *clients) noteEpoch(report []byte) error {
+	var restored struct{ Epoch int64 }
+	err := json.Unmarshal(report, &restored)
+	c.epoch.Store(restored.Epoch)
+	return err
+}
+
 // join gives every member the epoch in a restore's report. One that has a log refuses until its last version is repeated.
 func (c *clients) join(report []byte) error {
-	var restored struct{ Epoch int64 }
-	if err := json.Unmarshal(report, &restored); err != nil {
+	if err := c.noteEpoch(report); err != nil {
 		return err
 	}
-	c.epoch.Store(restored.Epoch)
 	var joins sync.WaitGroup
 	failures := make([]error, len(c.Stores))
 	for i, member := range c.Stores {
 		joins.Go(func() {
-			_, failures[i] = c.discarding("restore", fmt.Sprint("--join=", restored.Epoch), "--dir", filepath.Join(c.dir, "data", member.Name))
+			_, failures[i] = c.discarding("restore", fmt.Sprint("--join=", c.epoch.Load()), "--dir", filepath.Join(c.dir, "data", member.Name))
 		})
 	}
 	joins.Wait()
@@ -167,15 +226,8 @@ var discardAdvice = regexp.MustCompile(`--discard \d+`)
 // regroup adds two members, kills the leader, and removes them again. It ends by killing all the rest, so that
 // only what they have on disk is left.
 func (c *clients) regroup(rng *rand.Rand) error {
-	output, err := c.operator("member", "list", "--json", "--dir", c.dir)
+	list, err := c.members()
 	if err != nil {
-		return err
-	}
-	var list []struct {
-		Name, URL string
-		Peer      string `json:"peer_url"`
-	}
-	if err := json.Unmarshal(output, &list); err != nil {
 		return err
 	}
 	var members, peers, added []string
@@ -210,6 +262,19 @@ func (c *clients) regroup(rng *rand.Rand) error {
 	kill()
 	c.record.Regroups++
 	return c.inject(planned{lasts: time.Second, kind: "kill", target: "store:all"}, c.record)
+}
+
+type member struct {
+	Name, URL string
+	Peer      string `json:"peer_url"`
+}
+
+func (c *cluster) members() (list []member, err error) {
+	output, err := c.operator("member", "list", "--json", "--dir", c.dir)
+	if err == nil {
+		err = json.Unmarshal(output, &list)
+	}
+	return list, err
 }
 
 // changeMembers runs the command again if it fails, as the manual says to.

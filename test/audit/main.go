@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 )
 
@@ -31,15 +33,37 @@ func main() {
 	flag.Float64Var(&cfg.extra, "extra", 0.05, "the balancers' --extra; at 0.005 the hot partition wants more than it allows")
 	flag.BoolVar(&cfg.tls, "tls", false, "run under TLS, and try each role")
 	flag.BoolVar(&cfg.restores, "restores", false, "in place of the usual workload and faults, restore the store and change its members")
+	flag.BoolVar(&cfg.custody, "custody", false, "in place of them, try to make the store give up last copies, and then recover and restore it")
+	all := flag.Bool("all", false, "with this seed, make four runs at once, in under 4 minutes: the engine, swaps and balancers, restores, and custody")
 	flag.StringVar(&cfg.binary, "binary", "", "the program to check (default: build this repository's)")
 	flag.Func("node-flag", "passed to `tidemark up`; may be repeated", func(s string) error { cfg.nodeFlags = append(cfg.nodeFlags, s); return nil })
 	saved := flag.String("check", "", "check this record.json, and run nothing")
 	flag.Parse()
 
-	r, err := obtain(&cfg, *saved)
+	runs := []config{cfg}
+	if *all {
+		cfg.duration = 2 * time.Minute
+		runs = []config{cfg, cfg, cfg, cfg}
+		runs[0].analysts = "engine"
+		runs[1].swaps, runs[1].balancer = true, true
+		runs[2].restores = true
+		runs[3].custody = true
+	}
+	codes := make([]int, len(runs))
+	var group sync.WaitGroup
+	for i, cfg := range runs {
+		group.Go(func() { codes[i] = judge(cfg, *saved) })
+	}
+	group.Wait()
+	os.Exit(slices.Max(codes))
+}
+
+// judge makes or loads a record, reports on it, and returns an exit code.
+func judge(cfg config, saved string) int {
+	r, err := obtain(&cfg, saved)
 	if err != nil {
 		fmt.Printf("audit seed=%d ERROR %v\n", cfg.seed, err)
-		os.Exit(2)
+		return 2
 	}
 	v := check(r)
 	if len(v.violations) == 0 {
@@ -51,9 +75,7 @@ func main() {
 		fmt.Println("the record and the nodes' logs are in", cfg.dir)
 	}
 	report(os.Stdout, cfg.seed, r, v)
-	if len(v.violations) > 0 {
-		os.Exit(1)
-	}
+	return min(len(v.violations), 1)
 }
 
 // obtain loads a saved record, or makes a new one.

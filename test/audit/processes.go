@@ -33,20 +33,37 @@ func (c *cluster) operator(args ...string) ([]byte, error) {
 	return output, nil
 }
 
-// spawn runs a process that `up` does not know of, until ctx ends. Its log goes with the others.
-func (c *cluster) spawn(ctx context.Context, name string, args ...string) error {
+// process is one that `up` does not know of.
+type process struct {
+	*os.Process
+	exited chan struct{}
+}
+
+func (p *process) kill() {
+	_ = p.Kill() // It may have been killed before.
+	<-p.exited
+}
+
+// spawn runs a process until ctx ends. Its log goes with the others.
+func (c *cluster) spawn(ctx context.Context, name string, args ...string) (*process, error) {
 	log, err := os.OpenFile(filepath.Join(c.dir, "logs", name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer log.Close()
 	command := c.command(ctx, args...)
 	command.Stdout, command.Stderr = log, log
 	if err := command.Start(); err != nil {
-		return err
+		return nil, err
 	}
-	c.spawned.Go(func() { _ = command.Wait() })
-	return nil
+	p := &process{command.Process, make(chan struct{})}
+	c.spawned.Go(func() { _ = command.Wait(); close(p.exited) })
+	return p, nil
+}
+
+func (c *cluster) spawnNode(ctx context.Context, n node, args ...string) (*process, error) {
+	_, address, _ := strings.Cut(n.URL, "://")
+	return c.spawn(ctx, n.Name, append(args, "--name", n.Name, "--identity", c.Identity, "--listen", address)...)
 }
 
 // newNode finds a free port.
@@ -62,8 +79,7 @@ func (c *cluster) newNode(name string) (node, error) {
 
 // startNode spawns a node, and waits until it is ready. A new member is not, until it has been added.
 func (c *cluster) startNode(ctx context.Context, n node, args ...string) error {
-	_, address, _ := strings.Cut(n.URL, "://")
-	if err := c.spawn(ctx, n.Name, append(args, "--name", n.Name, "--identity", c.Identity, "--listen", address)...); err != nil {
+	if _, err := c.spawnNode(ctx, n, args...); err != nil {
 		return err
 	}
 	if !isStore(n.Name) && !eventually(time.Minute, func() bool { return c.ready(n) }) {

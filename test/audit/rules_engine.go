@@ -2,8 +2,8 @@ package main
 
 import "slices"
 
-// checkReceipts holds what engines were really sent to the versions that the requests name, and to clients' queries.
-func (c *checker) checkReceipts() {
+// checkIDs returns what each id stood for in the engines' load orders.
+func (c *checker) checkIDs() map[uint64]line {
 	meaning := map[uint64]line{}
 	for _, l := range c.Loads {
 		if first, known := meaning[l.ID]; !known {
@@ -12,6 +12,12 @@ func (c *checker) checkReceipts() {
 			c.fail("ids", "id %d stood for %s, and then for %s", l.ID, brief(first), brief(l))
 		}
 	}
+	return meaning
+}
+
+// checkReceipts holds what engines were really sent to the versions that the requests name, and to clients' queries.
+func (c *checker) checkReceipts() {
+	meaning := c.checkIDs()
 	type request struct {
 		serial int64
 		id     string

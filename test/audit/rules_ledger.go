@@ -8,7 +8,7 @@ import (
 // checkLedger judges a run with restores. It has no log, so it holds the last placement to the acknowledgements.
 func checkLedger(r *record) verdict {
 	c, t := &checker{record: r}, newTimes(r)
-	v := verdict{kinds: map[string]int{"restores": len(r.Restores), "regroups": r.Regroups}}
+	v := verdict{kinds: map[string]int{"restores": len(r.Restores), "regroups": r.Regroups, "recoveries": r.Recoveries}}
 	final := map[key]bool{}
 	for _, l := range r.Reads[0].Lines {
 		final[l.key] = true
@@ -24,7 +24,9 @@ func checkLedger(r *record) verdict {
 		if w.Impostor {
 			continue
 		}
-		last[w.Change.Ops[0].key] = w
+		if !r.Custody || w.Change.Ops[0].Table == ledger {
+			last[w.Change.Ops[0].key] = w
+		}
 		a, acknowledged := w.acknowledged()
 		if !acknowledged {
 			v.refusedChanges++
@@ -35,6 +37,7 @@ func checkLedger(r *record) verdict {
 			c.fail("order", "%s got version %d, which was issued before, or is not after %d", w.Change.ID, a.Version, seen)
 		}
 		given[a.Version] = w
+		c.checkRepeats(w, a, v.kinds)
 	}
 	for k, w := range last {
 		a, acknowledged := w.acknowledged()
@@ -52,16 +55,42 @@ func checkLedger(r *record) verdict {
 			v.kinds["undone_though_rolled"]++ // The store may stop before a router has what it last acknowledged.
 		}
 	}
+	censuses := map[int64]census{}
+	for _, counted := range r.Censuses {
+		censuses[counted.Version] = counted
+	}
 	for _, x := range r.Answers {
-		if x.Answer.Version != nil {
+		if a := &x.Answer; a.Version != nil {
 			c.checkTiming(x, t)
+			if want, taken := censuses[*a.Version]; taken && x.HTTP == 200 {
+				v.kinds["counted"]++
+				if whole := a.Missing.Count == 0; a.Segments+a.Missing.Count != want.Segments || whole != (a.Status == "complete") || whole && a.Rows != want.Rows {
+					c.blame("covers", x, "its version has %s", brief(want))
+				}
+			}
 		}
 		if x.From >= r.Healed && (x.Answer.Status != "complete" || x.Answer.Segments != len(final)) {
 			c.blame("heals", x, "want all %d segments after the last restore", len(final))
 		}
 		v.count(x, t)
 	}
+	c.checkCustody(v.kinds)
+	c.checkIDs()
 	c.checkProgress(&v, t)
 	v.violations = c.violations
 	return v
+}
+
+// checkRepeats holds every attempt at a change to the one that was acknowledged first.
+func (c *checker) checkRepeats(w *write, first attempt, kinds map[string]int) {
+	for _, a := range w.Attempts {
+		switch {
+		case a.HTTP == 200 && a.Version != first.Version, a.final():
+			c.fail("once", "attempts at one change had different outcomes: %s", brief(w))
+		case a.HTTP == 200 && a.From > first.To:
+			kinds["repeats_found"]++
+		case a.Code == "unknown_base":
+			kinds["repeats_forgotten"]++
+		}
+	}
 }

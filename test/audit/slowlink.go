@@ -19,8 +19,11 @@ const (
 	heavy      = "heavy"   // one change of it takes the slow link about 4 s
 )
 
-// link carries a router's traffic with the store. The audit owns it, so the router cannot know of it.
+// link carries a node's traffic with the store. The audit owns it, so the node cannot know of it.
 type link struct {
+	slow            bool
+	toNode, toStore valve
+
 	mu   sync.Mutex
 	free time.Time // when what has been let through so far is paid for
 }
@@ -66,34 +69,48 @@ func (k *link) carry(router net.Conn, address string) {
 	if err != nil {
 		return
 	}
-	go func() { _, _ = io.Copy(member, router); member.Close() }()
+	go func() {
+		_, _ = io.Copy(io.MultiWriter(&k.toStore, member), router)
+		_, _ = k.toStore.Write(nil) // A cut holds back the news of a close too.
+		member.Close()
+	}()
 	for buffer := make([]byte, 8<<10); err == nil; {
 		var n int
 		n, err = member.Read(buffer)
-		k.pace(n)
-		if _, failure := router.Write(buffer[:n]); failure != nil {
+		if k.slow {
+			k.pace(n)
+		}
+		if _, failure := io.MultiWriter(&k.toNode, router).Write(buffer[:n]); failure != nil {
 			return
 		}
 	}
 }
 
-// addSlowRouter starts one more router, behind a slow link. No fault strikes it, so it is always connected.
-func (c *cluster) addSlowRouter(ctx context.Context) error {
-	var k link
+// relays returns a node's --stores.
+func (k *link) relays(ctx context.Context, members []node) (string, error) {
 	var relays []string
-	for _, member := range c.Stores {
+	for _, member := range members {
 		relay, err := k.relay(ctx, member)
 		if err != nil {
-			return err
+			return "", err
 		}
 		relays = append(relays, relay)
 	}
-	router, err := c.newNode(slowRouter)
+	return strings.Join(relays, ","), nil
+}
+
+// addRouter starts one more router, behind a link. No fault of the lab's strikes it.
+func (c *cluster) addRouter(ctx context.Context, name string, k *link) error {
+	stores, err := k.relays(ctx, c.Stores)
+	if err != nil {
+		return err
+	}
+	router, err := c.newNode(name)
 	if err != nil {
 		return err
 	}
 	c.Routers = append(c.Routers, router)
-	return c.startNode(ctx, router, "router", "--dir", filepath.Join(c.dir, "data", slowRouter), "--stores", strings.Join(relays, ","))
+	return c.startNode(ctx, router, "router", "--dir", filepath.Join(c.dir, "data", name), "--stores", stores)
 }
 
 // noise is text that does not compress.

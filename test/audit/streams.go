@@ -83,13 +83,9 @@ func (e *engines) readStream(server string, found []*segment, start, end *int64)
 // stall stops one server's consumers, often for long enough that its replicas must go offline.
 func (c *clients) stall(rng *rand.Rand, e *engines, server string) {
 	s := stall{span{From: c.now()}, server}
-	e.mu.Lock()
-	e.stalled[server] = time.Now()
-	e.mu.Unlock()
+	resume := e.halt(server)
 	time.Sleep(pick(rng, []time.Duration{maxLag / 4, 2 * maxLag, 4 * maxLag}))
-	e.mu.Lock()
-	delete(e.stalled, server)
-	e.mu.Unlock()
+	resume()
 	s.To = c.now()
 	keep(c.record, &c.record.Stalls, s)
 }

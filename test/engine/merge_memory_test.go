@@ -23,13 +23,13 @@ func sparse(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestAMergeIsRefusedForTheMemoryThatItReallyNeeds(t *testing.T) {
-	c, version := startAnswering(t, sparse, "--query-memory", fmt.Sprint(32<<20))
+	c, version := startAnswering(t, sparse, "--query-memory", fmt.Sprint(12<<20))
 
 	var sums []string
 	for i := range 200 {
 		sums = append(sums, fmt.Sprintf(`"s%d"`, i))
 	}
-	// Each row needs 8 KB of sums. 5,000 of them are a result of 55 KB, and 10,000 one of 110 KB.
+	// Each row needs 3 KB of sums. 5,000 of them are a result of 55 KB, and 10,000 one of 110 KB.
 	for rows, reason := range map[int]string{500: "", 5_000: "result_too_large", 10_000: "result_too_large"} {
 		_, reply, err := post(t.Context(), c.Node("router:0").URL+"/v1/query", fmt.Sprintf(
 			`{"table":"t","min_version":%d,"timeout_ms":60000,"payload":%d,"merge":{"by":["k"],"sum":[%s]}}`, version, rows, strings.Join(sums, ",")))

@@ -8,6 +8,9 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/lab/run/follow"
+	"github.com/tidemark/tidemark/internal/lab/run/scrape"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/test/sim/world"
 )
 
 // crowd runs followers in this process against the rig's store.
@@ -24,16 +27,39 @@ func (r *rig) crowd(o follow.Options) follow.Report {
 const quorumReads = "tidemark_feedserver_quorum_reads_total"
 
 func TestFollowersAddNoQuorumReads(t *testing.T) {
+	world.Run(t, world.Config{Servers: 1}, func(t *testing.T, w *world.World) {
+		w.Routers[0].Kill() // The model knows nothing of the crowd's table.
+		countReads := func() (total float64) {
+			for _, url := range w.Store.URLs {
+				reads, _ := testkit.Must(scrape.Get(t.Context(), w.Store.HTTP, url)).Sum(quorumReads) // A total of 0 fails below.
+				total += reads
+			}
+			return total
+		}
+		const address = "crowd:70000"
+		network := w.Network("crowd")
+		began, reads := time.Now(), countReads()
+		report := testkit.Must(follow.Run(t.Context(), follow.Options{
+			Store: w.Store, Network: network, Listener: testkit.Must(network.Listen(address)), Advertise: network.URL(address),
+			Followers: 20, Rate: 20, Duration: 3 * time.Second,
+		}))
+		if report.Violations > 0 || report.Changes != 60 || report.FromStore+report.FromPeers != 20 {
+			t.Error(report)
+		}
+		// Each of the three members reads at most once in a tick of 50 ms.
+		if reads = countReads() - reads; reads == 0 || reads > 3*(20*time.Since(began).Seconds()+2) {
+			t.Errorf("%v quorum reads in %v", reads, time.Since(began))
+		}
+	})
+}
+
+// A run ends only when every follower has its last change.
+func TestACrowdFollowsOverTLS(t *testing.T) {
 	t.Parallel()
 	r := &rig{Cluster: clustertest.Start(t, clustertest.Options{TLS: true}), t: t}
-	began, reads := time.Now(), r.storeCounter(quorumReads)
 	report := r.crowd(follow.Options{Followers: 20, Rate: 20, Duration: 3 * time.Second})
-	if report.Violations > 0 || report.Changes != 60 || report.FromStore+report.FromPeers != 20 {
+	if report.Wrong > 0 || report.Changes != 60 || report.FromStore+report.FromPeers != 20 {
 		t.Error(report)
-	}
-	// Each of the three members reads at most once in a tick of 50 ms.
-	if reads = r.storeCounter(quorumReads) - reads; reads == 0 || reads > 3*(20*time.Since(began).Seconds()+2) {
-		t.Errorf("%v quorum reads in %v", reads, time.Since(began))
 	}
 }
 

@@ -81,6 +81,7 @@ func (r *rig) status() client.Status {
 type slowFollower struct {
 	*rig
 	*feed.Feed
+	store  *client.Store
 	link   *narrowLink
 	timing sync.WaitGroup
 	names  atomic.Int64
@@ -97,21 +98,27 @@ func (r *rig) followSlowlyAs(cfg feed.Config, bytesPerSecond int, members ...*cl
 	if len(members) == 0 {
 		members = r.Nodes(cluster.Store)
 	}
-	s := &slowFollower{rig: r, link: newNarrowLink(bytesPerSecond)}
-	cfg.Name, cfg.Identity = "slow", r.Identity()
-	cfg.HTTPClient = &http.Client{Transport: &http.Transport{DialContext: s.link.dial}}
+	s := &slowFollower{rig: r, store: r.Store(), link: newNarrowLink(bytesPerSecond)}
+	cfg.Identity = r.Identity()
 	for _, member := range members {
 		cfg.Stores = append(cfg.Stores, member.URL)
 	}
+	s.followTo(r.t.Context(), r.status().Version, cfg, &http.Transport{DialContext: s.link.dial})
+	return s
+}
+
+// followTo starts the feed, which runs until ctx ends, and waits until it has a version.
+func (s *slowFollower) followTo(ctx context.Context, version uint64, cfg feed.Config, transport *http.Transport) {
+	s.t.Helper()
+	cfg.Name, cfg.HTTPClient = "slow", &http.Client{Transport: transport}
 	var err error
 	s.Feed, err = feed.New(cfg)
-	clustertest.Must(r.t, err)
+	clustertest.Must(s.t, err)
 	var running sync.WaitGroup
-	running.Go(func() { _ = s.Run(r.t.Context()) })
-	r.t.Cleanup(running.Wait)
-	_, err = s.WaitVersion(r.t.Context(), r.status().Version)
-	clustertest.Must(r.t, err)
-	return s
+	running.Go(func() { _ = s.Run(ctx) })
+	s.t.Cleanup(running.Wait)
+	_, err = s.WaitVersion(ctx, version)
+	clustertest.Must(s.t, err)
 }
 
 // segments returns ops that take about 250 bytes of the log each, and do not compress.
@@ -129,7 +136,7 @@ func (s *slowFollower) segments(n int) (ops []client.Op) {
 // write commits a change in the background, and holds its acknowledgement to the promise.
 func (s *slowFollower) write(change client.Change) {
 	s.timing.Go(func() {
-		version, err := s.Store().Apply(s.t.Context(), change)
+		version, err := s.store.Apply(s.t.Context(), change)
 		if err != nil {
 			s.t.Error(err)
 			return

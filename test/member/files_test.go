@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster"
@@ -85,16 +86,30 @@ func TestTheLastDiskRecoversAStoreWhoseCheckpointIsInFiles(t *testing.T) {
 	s.hasEverything()
 }
 
+// notAllReady matches the refusals of a change of members during an election, or while one is slow to answer.
+var notAllReady = regexp.MustCompile("every other member must be ready|not part of a working quorum")
+
+// onceAllAreReady repeats a command while it gets such a refusal. Any other error ends the test.
+func (s *scene) onceAllAreReady(args ...string) {
+	s.t.Helper()
+	clustertest.Eventually(s.t, clustertest.Patience, func() error {
+		_, err := s.tidemark(args...)
+		if err != nil && !notAllReady.MatchString(err.Error()) {
+			s.t.Fatal(err)
+		}
+		return err
+	})
+}
+
 func TestNewMembersTakeOverACheckpointInFilesFromAllTheOld(t *testing.T) {
 	s := newScene(t, clustertest.Options{StoreFlags: shortLog})
 	s.trimToFiles()
 	added := s.startNewcomers("store-3", "store-4", "store-5")
 	for _, n := range added {
-		s.member("add", n.name, "--url", n.url, "--peer-url", n.peerURL)
+		s.onceAllAreReady("member", "add", n.name, "--url", n.url, "--peer-url", n.peerURL, "--stores", s.members[0].URL)
 	}
 	for _, m := range s.members {
-		_, err := s.tidemark("member", "remove", m.Name, "--stores", added[0].url)
-		s.must(err)
+		s.onceAllAreReady("member", "remove", m.Name, "--stores", added[0].url)
 		s.must(m.Wipe())
 	}
 	for _, n := range added {

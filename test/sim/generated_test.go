@@ -37,7 +37,11 @@ func TestGeneratedRunsKeepEveryRowAndReadItOnce(t *testing.T) {
 		if len(mix(random, []string{"short-log"})) > 0 {
 			cfg.LogKeep = 16 << random.IntN(3)
 		}
-		operations, nodeFaults, proxyFaults := mix(random, traffic.Operations()), mix(random, faults.Kinds()), mix(random, faults.ProxyKinds())
+		writes := slices.DeleteFunc(traffic.Operations(), func(name string) bool { return name == traffic.Paging })
+		operations, nodeFaults, proxyFaults := mix(random, writes), mix(random, faults.Kinds()), mix(random, faults.ProxyKinds())
+		if random.IntN(2) == 0 { // Leases put off the unloads that other checks need, so most seeds have none.
+			operations, cfg.Lease = append(operations, mix(random, []string{traffic.Paging})...), cfg.Grace*time.Duration(1+random.IntN(3))/2
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			world.Run(t, cfg, func(t *testing.T, w *world.World) {
 				if len(operations) == 0 {

@@ -66,5 +66,5 @@ func withJDBC(t *testing.T, address string) {
 	need(t, "test", "-f", driver)
 	prints(t, []string{"java", "-cp", driver, "testdata/Client.java", "jdbc:postgresql://" + testkit.Must(url.Parse(address)).Host + "/tidemark"},
 		"public.events TABLE", "ts timestamp 29 id int8 19 price numeric 10 note text",
-		strings.Repeat("2 9007199254740993 0.50 2024-03-03 00:00:00.0 ", 7)+"60 rows 0A000")
+		strings.Repeat("2 9007199254740993 0.50 2024-03-03 00:00:00.0 ", 7)+"60 rows 60 true")
 }

@@ -24,7 +24,7 @@ const largeAnswer = "SELECT repeat('x', 1000) FROM range(200000)" // Two fit in 
 func openLarge(t *testing.T, conn *pgx.Conn) string {
 	testkit.Must(conn.Exec(t.Context(), "BEGIN"))
 	wire := conn.PgConn().Frontend()
-	got := exchange(wire, "PortalSuspended", &pgproto3.Parse{Query: largeAnswer}, &pgproto3.Bind{DestinationPortal: "a"}, &pgproto3.Execute{Portal: "a", MaxRows: 1})
+	got := exchange(wire, "PortalSuspended", &pgproto3.Parse{Query: largeAnswer}, &pgproto3.Bind{DestinationPortal: "a"}, &pgproto3.Execute{Portal: "a", MaxRows: 1}, &pgproto3.Flush{})
 	exchange(wire, "ReadyForQuery", &pgproto3.Sync{})
 	return got[len(got)-1]
 }

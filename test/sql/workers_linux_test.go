@@ -35,7 +35,8 @@ func TestAServerThatCanStartNoWorkerCostsNoAnswerAndIsDownUntilItCan(t *testing.
 	testkit.Check(unix.Prlimit(server.PID(), unix.RLIMIT_STACK, &unix.Rlimit{Cur: 1, Max: usual.Max}, nil))
 	clustertest.Eventually(t, clustertest.Patience, func() error {
 		killChildren(server.PID())
-		s.check("SELECT sum(n) FROM t")
+		s.check("SELECT sum(n) FROM t") // The scan needs no worker once it has the column.
+		s.check("SELECT median(n) FROM t")
 		return probeGives(http.StatusServiceUnavailable)
 	})
 	testkit.Check(unix.Prlimit(server.PID(), unix.RLIMIT_STACK, &usual, nil))

@@ -122,6 +122,7 @@ func (j *judge) judge(x *recording.Exchange, shard int) {
 		j.s.version = *a.Version
 	}
 	if j.model != nil && j.checkForm() {
+		j.checkOrder()
 		j.checkContent()
 		j.checkProgress()
 		j.checkGeneration()

@@ -38,6 +38,7 @@ func (j *judge) checkContent() {
 	if !j.s.versioned || !j.selectMatches() {
 		return
 	}
+	certain := j.checkBounds()
 	if j.x.HTTP == http.StatusNotFound && len(j.matches) > 0 {
 		j.complain(Covers, "the table was not found, yet %d of its segments match", len(j.matches))
 	}
@@ -69,6 +70,7 @@ func (j *judge) checkContent() {
 		j.s.segments = int32(len(j.matches) - count)
 	case a.Segments+count != len(j.matches):
 		j.complain(Covers, "%d segments covered and %d missing, but %d match %s", a.Segments, count, len(j.matches), describe(j.x.Query))
+	case !certain: // The sums depend on which segments were ruled out.
 	case len(lacking) == count && a.Rows == rows && j.sourced() && a.Segments > 0:
 		j.checkEdition()
 	case len(lacking) == count && (a.Rows != rows || a.Checksum != want):

@@ -81,7 +81,7 @@ type Report struct {
 	// Repeats is the answers that were compared with another of the same version.
 	Repeats int `json:"repeats,omitempty"`
 
-	// Judged counts the answers that [Generation] and [Gap] applied to.
+	// Judged counts the answers that [Generation], [Gap] and [Needless] applied to.
 	Judged map[Rule]int `json:"judged,omitempty"`
 	// Balanced and Expired count the segments that the balancer moved and dropped.
 	Balanced int `json:"balanced,omitempty"`

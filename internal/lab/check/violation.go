@@ -29,6 +29,7 @@ const (
 	Import      Rule = "import"      // An import makes its table what the file says.
 	Generation  Rule = "generation"  // A table that is swapped whole shows one generation, and all of it.
 	Gap         Rule = "gap"         // No row falls between a hybrid table's halves.
+	Needless    Rule = "ruled_out"   // An answer rules out only segments that cannot matter, and counts them.
 	Balancer    Rule = "balancer"    // The balancer only moves replicas, and drops what has expired.
 	Restore     Rule = "restore"     // A restore that can roll forward loses nothing.
 )

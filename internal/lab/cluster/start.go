@@ -96,7 +96,7 @@ func (c *Cluster) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	c.http = httpx.DialInTurn(c.network.HTTPClient(netx.Stores))
-	c.group, err = newGroup(filepath.Join(c.opts.Dir, ManifestFile))
+	c.group, err = NewGroup(filepath.Join(c.opts.Dir, ManifestFile))
 	return err
 }
 

@@ -78,6 +78,11 @@ func WriteFile[T any](path string, values iter.Seq[T]) error {
 	if err != nil {
 		return err
 	}
+	return errors.Join(Write(w, values), w.Close())
+}
+
+// Write writes values to w, in order.
+func Write[T any](w io.Writer, values iter.Seq[T]) (err error) {
 	ahead := make(chan chan block[byte], runtime.GOMAXPROCS(0))
 	go func() {
 		defer close(ahead)
@@ -97,12 +102,14 @@ func WriteFile[T any](path string, values iter.Seq[T]) error {
 	}()
 	for done := range ahead {
 		b := <-done
-		_, _ = w.Write(b.values) // Close reports a failure.
 		if err == nil {
 			err = b.err
 		}
+		if err == nil {
+			_, err = w.Write(b.values)
+		}
 	}
-	return errors.Join(err, w.Close())
+	return err
 }
 
 func encode[T any](values []T) block[byte] {

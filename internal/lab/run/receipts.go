@@ -26,17 +26,21 @@ import (
 // receiptDelay is how long after the last query its receipts have surely arrived.
 const receiptDelay = 2 * receipt.Interval
 
-// watchReceipts copies what the stubs say they were asked, unparsed, until ctx
-// ends. It returns once every stub has been tried.
 func (r *runner) watchReceipts(ctx context.Context, watchers *errgroup.Group) error {
-	dir := string(r.dir.Sub(recording.StubReceipts))
+	return WatchReceipts(ctx, watchers, r.Network, r.servers, r.Unwatched, r.dir)
+}
+
+// WatchReceipts copies what the stubs say they were asked, unparsed, until ctx ends. Servers
+// has their addresses by name, and a share of them is left unwatched. It returns once every stub has been tried.
+func WatchReceipts(ctx context.Context, watchers *errgroup.Group, network *netx.Network, servers map[string]string, unwatched float64, to recording.Dir) error {
+	dir := string(to.Sub(recording.StubReceipts))
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return err
 	}
-	hc := r.Network.HTTPClient(netx.Servers)
+	hc := network.HTTPClient(netx.Servers)
 	var tried sync.WaitGroup
-	for i, name := range slices.Sorted(maps.Keys(r.servers)) {
-		if share := 1 - r.Unwatched; math.Ceil(float64(i+1)*share) == math.Ceil(float64(i)*share) {
+	for i, name := range slices.Sorted(maps.Keys(servers)) {
+		if share := 1 - unwatched; math.Ceil(float64(i+1)*share) == math.Ceil(float64(i)*share) {
 			continue
 		}
 		tried.Add(1)
@@ -47,11 +51,11 @@ func (r *runner) watchReceipts(ctx context.Context, watchers *errgroup.Group) er
 			defer began()
 			// A stub sends its batches in step with the start of its stream. Started
 			// together, all of them would wake at once, four times a second.
-			backoff.Sleep(ctx, receipt.Interval*time.Duration(i)/time.Duration(len(r.servers)))
+			backoff.Sleep(ctx, receipt.Interval*time.Duration(i)/time.Duration(len(servers)))
 			// Each life of the stub is a stream of its own.
 			for n := 0; ; n++ {
 				path := filepath.Join(dir, fmt.Sprintf("%s#%d", url.PathEscape(name), n))
-				again, err := copyReceipts(ctx, hc, r.Network.URL(r.servers[name])+receipt.Path, path, began)
+				again, err := copyReceipts(ctx, hc, network.URL(servers[name])+receipt.Path, path, began)
 				if began(); err != nil || !again || !backoff.Sleep(ctx, 50*time.Millisecond) {
 					return err
 				}

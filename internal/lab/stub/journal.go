@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
 
@@ -40,6 +42,27 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type journal struct {
 	file *os.File
 	end  int64 // Of the last record.
+
+	syncing sync.Mutex
+	// begun counts the syncs, and done is the number of the last that succeeded.
+	begun atomic.Uint64
+	done  uint64
+}
+
+// sync makes what has been written durable. Loads that wait together share one, and one thread.
+func (j *journal) sync() error {
+	before := j.begun.Load()
+	j.syncing.Lock()
+	defer j.syncing.Unlock()
+	if j.done > before {
+		return nil
+	}
+	own := j.begun.Add(1)
+	if err := j.file.Sync(); err != nil {
+		return err
+	}
+	j.done = own
+	return nil
 }
 
 // appendRecord frames the body that fill appends.

@@ -24,9 +24,10 @@ const compactAfter = 1024
 // shelf is a stub's [client.Storage]. Memory holds only what a query needs;
 // names stay in the journal.
 type shelf struct {
-	dir    string
-	logger *slog.Logger
-	delay  atomic.Int64 // Before each load, as a time.Duration.
+	dir      string
+	logger   *slog.Logger
+	unsynced bool         // See [Config].
+	delay    atomic.Int64 // Before each load, as a time.Duration.
 	// delayEach is what each replica adds to that.
 	delayEach atomic.Int64
 	byDefault bool // See [Config.ByDefault].
@@ -206,8 +207,8 @@ func (s *shelf) store(replicas []replica) error {
 	s.mu.Lock()
 	place, err := s.journal.write(records)
 	s.mu.Unlock()
-	if err == nil {
-		err = s.journal.file.Sync()
+	if err == nil && !s.unsynced {
+		err = s.journal.sync()
 	}
 	if err != nil {
 		return err

@@ -11,7 +11,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+
+	"github.com/tidemark/tidemark/internal/query/slab"
 )
 
 // The protocol's limits.
@@ -20,8 +21,14 @@ const (
 	MaxIDs = 1 << 22
 	// MaxPayload is the most bytes in a query's payload.
 	MaxPayload = 1 << 20
-	// MaxResult is the most bytes in one result, and in all of a query's together.
+	// MaxResult is the most bytes in one result, and in all of a query's together, unless that is streamed.
 	MaxResult = 64 << 20
+	// MaxPiece takes its place for one request of a streamed query.
+	MaxPiece = 8 << 20
+	// MaxLeastPiece does so if that cannot be cut any smaller.
+	MaxLeastPiece = 16 << 30
+	// MaxInline is the longest result that is never parked.
+	MaxInline = 256 << 10
 	// MaxPart is the most bytes of a result in one frame. Other replies go between
 	// the parts of a longer one.
 	MaxPart = 64 << 10
@@ -56,6 +63,8 @@ const (
 	Full
 	// Cancelled ends a request that was cancelled, or that passed its deadline.
 	Cancelled
+	// parkedResult is how a Result that has a Key is sent.
+	parkedResult
 )
 
 // Final reports whether a frame of this kind ends its request.
@@ -72,34 +81,49 @@ type Splitter struct{ partial []byte }
 // Feed calls frame for each whole frame that data completes. The body is valid
 // only during the call.
 func (s *Splitter) Feed(data []byte, frame func(kind Kind, tag uint32, body []byte) error) error {
-	buffered := len(s.partial) > 0
-	if buffered {
-		s.partial = append(s.partial, data...)
-		data = s.partial
-	}
-	for len(data) >= headerSize {
-		size := binary.LittleEndian.Uint32(data)
+	for len(data) > 0 {
+		next, buffered := data, len(s.partial) > 0
+		if buffered {
+			data = s.fill(data, headerSize)
+			next = s.partial
+		}
+		if len(next) < headerSize {
+			s.fill(data, headerSize)
+			return nil
+		}
+		size := binary.LittleEndian.Uint32(next)
 		if size > maxBody {
 			return fmt.Errorf("%w: %d bytes is over the limit of %d", ErrFrame, size, maxBody)
 		}
 		end := headerSize + int(size)
-		if len(data) < end {
-			break
+		if buffered || len(data) < end {
+			data = s.fill(data, end)
+			next = s.partial
+		} else {
+			data = data[end:]
 		}
-		if err := frame(Kind(data[8]), binary.LittleEndian.Uint32(data[4:]), data[headerSize:end]); err != nil {
+		if len(next) < end {
+			return nil
+		}
+		err := frame(Kind(next[8]), binary.LittleEndian.Uint32(next[4:]), next[headerSize:end])
+		slab.Put(s.partial)
+		s.partial = nil
+		if err != nil {
 			return err
 		}
-		data = data[end:]
-	}
-	switch {
-	case len(data) == 0:
-		s.partial = nil
-	case buffered:
-		s.partial = data
-	default:
-		s.partial = slices.Clone(data)
 	}
 	return nil
+}
+
+// fill moves bytes from data until partial has so many, and returns the rest of data. A
+// frame's header is believed only as far as the size of a Part.
+func (s *Splitter) fill(data []byte, size int) []byte {
+	if room := min(size, MaxPart+MaxPart/4); cap(s.partial) < room {
+		s.partial = append(slab.Get(room)[:0], s.partial...)
+	}
+	n := min(max(size-len(s.partial), 0), len(data))
+	s.partial = append(s.partial, data[:n]...)
+	return data[n:]
 }
 
 // appendHeader begins a frame, whose length seal fills in.

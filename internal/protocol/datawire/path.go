@@ -3,6 +3,7 @@ package datawire
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ type path struct {
 	frames Splitter
 	// redialling is set while another connection is being opened to replace it.
 	redialling bool
+	ended      bool
+	// fetches has the connections for parked results, once there has been one.
+	fetches *http.Transport
 
 	// Tags count up, so waiting[i] has the tag first+i. Those before head have
 	// been answered, and waiting[head], if there is one, has not.
@@ -53,6 +57,13 @@ func (c *path) send(request *Request, w waiter) (tag uint32) {
 func (c *path) cancel(tag uint32) {
 	if w := c.waiter(tag); w != nil && w.to != nil {
 		w.to = nil
+		c.withdraw(tag)
+	}
+}
+
+// withdraw has the server stop a request, or drop its parked result.
+func (c *path) withdraw(tag uint32) {
+	if !c.ended {
 		c.put(AppendCancel(c.output(headerSize), tag))
 	}
 }
@@ -130,9 +141,15 @@ func (c *path) deliver(kind Kind, tag uint32, body []byte) error {
 
 	switch asked, lacks := uint64(w.asked), uint64(len(reply.Missing)); {
 	case w.to == nil:
-	case kind == Result && (lacks > asked || reply.Segments != asked-lacks):
+	case reply.Kind == Result && (lacks > asked || reply.Segments != asked-lacks):
+		if reply.Key != 0 {
+			c.withdraw(tag)
+		}
 		w.to.Failed(w.token, fmt.Errorf("asked for %d segments, but the reply covers %d and lacks %d", asked, reply.Segments, lacks))
 	default:
+		if reply.Key != 0 {
+			reply.Parked = c.parked(tag, reply.Key)
+		}
 		w.to.Replied(w.token, reply)
 	}
 	return nil
@@ -151,7 +168,11 @@ func (c *path) dropAnswered() {
 
 // Ended implements loop.Handler.
 func (c *path) Ended(err error) {
+	c.ended = true
 	c.pool.forget(c)
+	if c.fetches != nil { // They are likely to be as dead. Under TLS a close can block.
+		go c.fetches.CloseIdleConnections()
+	}
 	waiting := c.waiting
 	c.waiting = nil
 	broke := fmt.Errorf("%w: %w", ErrBroke, err)

@@ -21,6 +21,10 @@ type Reply struct {
 	Total int
 	// Body is the next bytes of the result, or the message of a Rejected or a Failed.
 	Body []byte
+	// Key, unless it is 0, says that a Result has no Body, and is parked on its server under this key.
+	Key uint64
+	// Parked is not sent. A Pool sets it where there is a Key, and the Receiver must Drop it.
+	Parked *Parked
 	// Took is not sent. A Pool sets it in a final frame to the time since the request
 	// was made, unless that had to wait for a dial.
 	Took time.Duration
@@ -35,7 +39,11 @@ func (r *Reply) Size() int { return 80 + 4*len(r.Missing) + len(r.Body) }
 // Append appends the reply as a frame.
 func (r *Reply) Append(dst []byte, tag uint32) []byte {
 	start := len(dst)
-	dst = appendHeader(dst, r.Kind, tag)
+	if r.Key == 0 {
+		dst = appendHeader(dst, r.Kind, tag)
+	} else {
+		dst = binary.AppendUvarint(appendHeader(dst, parkedResult, tag), r.Key)
+	}
 	dst = appendMicros(appendMicros(dst, r.Wait), r.UsualWait)
 	for _, n := range [...]int{int(r.Pace*unit + 0.5), int(r.Busy*unit + 0.5), r.Workers, r.Requests} {
 		dst = binary.AppendUvarint(dst, uint64(n))
@@ -59,11 +67,19 @@ func (r *Reply) Append(dst []byte, tag uint32) []byte {
 func (r *Reply) Decode(kind Kind, body []byte) error {
 	c := varint.NewCursor(body)
 	small := func() int { return int(min(c.Uint(), 1<<30)) }
+	limit := MaxResult
+	r.Key, r.Parked = 0, nil
+	if kind == parkedResult {
+		kind, limit, r.Key = Result, MaxLeastPiece, c.Uint()
+		if r.Key == 0 {
+			return ErrFrame
+		}
+	}
 	r.Kind, r.Wait, r.UsualWait = kind, micros(&c), micros(&c)
 	r.Pace, r.Busy = float32(max(small(), 1))/unit, min(float32(small())/unit, 1)
 	r.Workers, r.Requests = small(), small()
 	r.Queued, r.Ran = micros(&c), micros(&c)
-	r.Total, r.Body = small(), c.Bytes()
+	r.Total, r.Body = int(min(c.Uint(), math.MaxInt)), c.Bytes()
 	r.Sums, r.Missing, r.Progress = Sums{}, r.Missing[:0], 0
 	if kind == Result {
 		r.Segments, r.Rows = c.Uint(), c.Uint()
@@ -79,7 +95,7 @@ func (r *Reply) Decode(kind Kind, body []byte) error {
 			r.Progress = int64(min(c.Uint(), math.MaxInt64))
 		}
 	}
-	if c.Err() != nil || kind < Beat || kind > Cancelled || r.Total > MaxResult {
+	if c.Err() != nil || kind < Beat || kind > Cancelled || r.Total > limit {
 		return ErrFrame
 	}
 	return nil

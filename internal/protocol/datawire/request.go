@@ -32,7 +32,8 @@ type Request struct {
 	Timeout time.Duration
 	IDs     []uint64
 	// Needs must be held too, and are not read.
-	Needs []uint64
+	Needs    []uint64
+	Delivery Delivery
 	// Packed is only for sending.
 	Packed idlist.Packed
 }
@@ -49,7 +50,7 @@ func (r *Request) Append(dst []byte, tag uint32) []byte {
 	for _, d := range [...]time.Duration{r.Timeout, r.Expect, r.Yield, r.Patience} {
 		dst = appendMicros(dst, d)
 	}
-	flags := byte(r.Priority-choice.Low) << 1
+	flags := byte(r.Priority-choice.Low)<<1 | byte(r.Delivery)<<3
 	dst = binary.LittleEndian.AppendUint32(append(dst, flags), r.Flow)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(r.Start))
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(r.End))
@@ -78,6 +79,7 @@ func (r *Request) Decode(body []byte) error {
 		return ErrFrame
 	}
 	r.Priority = min(choice.Priority(fixed[0]>>1&3)+choice.Low, choice.High)
+	r.Delivery = Delivery(fixed[0] >> 3 & 3)
 	r.Flow = binary.LittleEndian.Uint32(fixed[1:])
 	r.Start, r.End = int64(binary.LittleEndian.Uint64(fixed[5:])), int64(binary.LittleEndian.Uint64(fixed[13:]))
 	r.Table, r.RequestID, r.TraceParent, r.Payload = c.Bytes(), c.Bytes(), c.Bytes(), c.Bytes()

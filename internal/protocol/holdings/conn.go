@@ -53,8 +53,12 @@ func (c *Conn) Send(m Message) {
 		return
 	}
 	ids, segments, digests := m.IDs, m.Segments, m.DataDigests
+	mostIDs := frameIDs
+	if m.Bounds != nil { // An id can then take as much room as a segment.
+		mostIDs = frameSegments
+	}
 	for first := true; first || len(ids)+len(segments) > 0; first = false {
-		m.IDs, m.Segments = ids[:min(len(ids), frameIDs)], segments[:min(len(segments), frameSegments)]
+		m.IDs, m.Segments = ids[:min(len(ids), mostIDs)], segments[:min(len(segments), frameSegments)]
 		ids, segments = ids[len(m.IDs):], segments[len(m.Segments):]
 		if len(digests) > 0 {
 			m.DataDigests, digests = digests[:len(m.IDs)], digests[len(m.IDs):]

@@ -1,11 +1,17 @@
 package holdings
 
-import "github.com/zeebo/xxh3"
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/bounds"
+)
 
 // Report is what a server has said of one load, beyond whether it is done.
 type Report struct {
 	// DataDigest is the [HashData] of what it loaded.
 	DataDigest uint64
+	// Bounds are what it measured, if it was asked to and could.
+	Bounds bounds.Set
 	// Problem says why it could not load it, or would not.
 	Problem string
 }

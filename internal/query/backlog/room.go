@@ -83,13 +83,17 @@ func (q *Queue[T]) judgeTenant(now time.Time, client tenant, ran time.Duration, 
 	if !long && !finished {
 		return
 	}
+	if !long {
+		q.bystanders.note(now, client)
+	}
+	if !long && client.name == "" { // It is taken for quick anyway, and an empty map costs a request nothing.
+		delete(q.slow, client)
+		return
+	}
 	if len(q.slow) >= mostJudged {
 		clear(q.slow)
 	}
 	q.slow[client] = long
-	if !long {
-		q.bystanders.note(now, client)
-	}
 }
 
 // mayBeSlow is true of a new name too, whose first requests could otherwise take every worker.

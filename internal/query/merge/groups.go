@@ -3,115 +3,144 @@ package merge
 import (
 	"bytes"
 	"hash/maphash"
-	"slices"
+	"runtime"
 	"unsafe"
 )
 
-// A span is a sortable value, or several in a row, in groups.values. An empty one is no value yet.
-type span struct{ start, end uint32 }
-
 // groups holds the merged rows, in flat arrays with no pointers for the collector to follow.
-// Group g has keys[g], and the g'th run of sums and of extremes.
+//
+// A group is a run of cells, and is known by where that starts. The first is its key: the sortable
+// forms of its by columns, end to end. Its sums and extremes follow, so that one cache miss brings most of it.
 type groups struct {
-	seed     maphash.Seed
-	table    []uint32 // open addressing by key; a group's number plus one, or 0 for a free place
-	keys     []span
-	sums     []sum
-	wide     [][wideLimbs]int64
-	extremes []span
-	values   []byte
-	order    []uint32
+	seed   maphash.Seed
+	table  []entry // open addressing by key
+	spare  []entry // the table before, to grow into in the next merge
+	count  int
+	width  int // the cells of a group
+	cells  []cell
+	values []byte // what those of formSortable point into
+	long   []longSum
+	wide   [][wideLimbs]int64
 }
 
-const smallestTable = 128
+// An entry has a key's hash, so that a search seldom reads another key, and growth reads none.
+type entry struct {
+	hash  uint32 // never 0, except in a free place
+	group uint32
+}
 
-func (g *groups) reset() {
+const (
+	smallestTable = 128
+	cellSize      = int(unsafe.Sizeof(cell{}))
+	// cachedGroups is about as many as the processor's nearer caches hold.
+	cachedGroups = 8192
+)
+
+func (g *groups) reset(width int) {
 	if g.table == nil {
 		g.seed = maphash.MakeSeed()
-		g.table = make([]uint32, smallestTable)
+		g.table = make([]entry, smallestTable)
 	}
 	g.table = g.table[:smallestTable]
 	clear(g.table)
-	g.keys = g.keys[:0]
-	g.sums = g.sums[:0]
-	g.wide = g.wide[:0]
-	g.extremes = g.extremes[:0]
-	g.values = g.values[:0]
+	g.count, g.width = 0, width
+	g.cells, g.values, g.long, g.wide = g.cells[:0], g.values[:0], g.long[:0], g.wide[:0]
 }
 
-// size is the bytes in use, with the order that sorted will need.
+// size is the bytes in use, with those that sorting will need.
 func (g *groups) size() int {
-	return 4*len(g.table) + 12*len(g.keys) + int(unsafe.Sizeof(sum{}))*len(g.sums) +
-		8*wideLimbs*len(g.wide) + 8*len(g.extremes) + len(g.values)
+	return 8*len(g.table) + (cellSize*g.width+sortBytes)*g.count + len(g.values) +
+		int(unsafe.Sizeof(longSum{}))*len(g.long) + 8*wideLimbs*len(g.wide)
 }
 
-func (g *groups) value(s span) []byte { return g.values[s.start:s.end] }
+func (g *groups) key(group uint32) []byte { return g.cells[group].in(g.values) }
 
-func (g *groups) keep(value []byte, p *pacer) span {
+func (g *groups) keep(value []byte, p *pacer) cell {
 	start := len(g.values)
 	g.values = append(reserve(g.values, len(value), p), value...)
-	return span{uint32(start), uint32(len(g.values))}
+	return placed(formSortable, start, len(g.values))
 }
 
-// find returns the number of the group with this key, which it adds if there is none.
-func (g *groups) find(key []byte, spec *Spec, p *pacer) int {
-	place := g.place(key)
-	if g.table[place] != 0 {
-		return int(g.table[place] - 1)
-	}
-	g.keys = append(reserve(g.keys, 1, p), g.keep(key, p))
-	g.sums = extend(g.sums, spec.sums, p)
-	g.extremes = extend(g.extremes, spec.extremes, p)
-	g.table[place] = uint32(len(g.keys))
+func (g *groups) hash(key []byte) uint32 { return uint32(maphash.Bytes(g.seed, key)) | 1<<31 }
 
-	// A table that is at most half full keeps searches short.
-	if 2*len(g.keys) > len(g.table) {
-		g.table = extend(g.table[:0], 2*len(g.table), p)
-		for i, key := range g.keys {
-			g.table[g.place(g.value(key))] = uint32(i + 1)
-			p.did(lookupCost)
+// find returns the group with this key, which it adds if there is none.
+func (g *groups) find(key []byte, hash uint32, p *pacer) uint32 {
+	mask := uint32(len(g.table) - 1)
+	for place := hash & mask; ; place = (place + 1) & mask {
+		switch e := g.table[place]; {
+		case e.hash == hash && bytes.Equal(g.key(e.group), key):
+			return e.group
+		case e.hash == 0:
+			group := uint32(len(g.cells))
+			g.table[place] = entry{hash, group}
+			g.add(key, p)
+			return group
 		}
 	}
-	return len(g.keys) - 1
 }
 
-// place returns where key is in the table, or the free place where it belongs.
-func (g *groups) place(key []byte) uint64 {
-	mask := uint64(len(g.table) - 1)
-	i := maphash.Bytes(g.seed, key) & mask
-	for g.table[i] != 0 && !bytes.Equal(g.value(g.keys[g.table[i]-1]), key) {
-		i = (i + 1) & mask
+func (g *groups) add(key []byte, p *pacer) {
+	g.cells = append(reserve(g.cells, g.width, p), g.keep(key, p))
+	for range g.width - 1 {
+		g.cells = append(g.cells, cell{})
 	}
-	return i
+	// A search that goes past its first place is a branch mispredicted. While the table is in
+	// the cache that is most of its cost, so it is kept emptier then.
+	switch g.count++; {
+	case len(g.table) < cachedGroups && 8*g.count > len(g.table):
+		g.grow(4, p)
+	case 2*g.count > len(g.table):
+		g.grow(2, p)
+	}
 }
 
-// limbs returns where s keeps its total.
-func (g *groups) limbs(s *sum) []int64 {
-	if s.wide != 0 {
-		return g.wide[s.wide-1][:]
-	}
-	return s.narrow[:]
-}
-
-func (g *groups) add(s *sum, n number, p *pacer) {
-	if s.wide == 0 && !fitsNarrow(n) {
-		g.wide = extend(g.wide, 1, p)
-		s.wide = uint32(len(g.wide))
-		copy(g.limbs(s)[(wideLimbs-narrowLimbs)/2:], s.narrow[:])
-	}
-	addNumber(g.limbs(s), n)
-}
-
-// sorted returns the groups' numbers in the order of their keys.
-func (g *groups) sorted(p *pacer) []uint32 {
-	g.order = extend(g.order[:0], len(g.keys), p)
-	for i := range g.order {
-		g.order[i] = uint32(i)
-		p.did(1)
-	}
-	slices.SortFunc(g.order, func(a, b uint32) int {
+func (g *groups) grow(times int, p *pacer) {
+	table := extend(g.spare[:0], times*len(g.table), p)
+	mask := uint32(len(table) - 1)
+	for _, e := range g.table {
+		if e.hash == 0 {
+			continue
+		}
+		place := e.hash & mask
+		for table[place].hash != 0 {
+			place = (place + 1) & mask
+		}
+		table[place] = e
 		p.did(lookupCost)
-		return bytes.Compare(g.value(g.keys[a]), g.value(g.keys[b]))
-	})
-	return g.order
+	}
+	g.table, g.spare = table, g.table
+}
+
+// prefetchHashes brings what a search for each hash will read into the cache. A search is three
+// misses, of which each waits for the last. Here each kind is taken for all the searches at once.
+func (g *groups) prefetchHashes(hashes []uint32) {
+	var sum uint32
+	mask := uint32(len(g.table) - 1)
+	for _, hash := range hashes {
+		sum += g.table[hash&mask].hash
+	}
+	runtime.KeepAlive(sum)
+	var likely [batchRows]uint32
+	for i, hash := range hashes {
+		place := hash & mask
+		for g.table[place].hash != hash && g.table[place].hash != 0 {
+			place = (place + 1) & mask
+		}
+		likely[i] = g.table[place].group
+	}
+	g.prefetch(likely[:len(hashes)])
+}
+
+// prefetch brings some groups and their keys into the cache.
+func (g *groups) prefetch(some []uint32) {
+	var sum byte
+	for _, group := range some {
+		sum += g.cells[group].scale + g.cells[int(group)+g.width-1].scale
+	}
+	for _, group := range some {
+		if key := g.key(group); len(key) > 0 {
+			sum += key[0] + key[len(key)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
 }

@@ -4,78 +4,68 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 )
 
 var errRowUnicode = errors.New("merge: a row is not valid UTF-8")
 
-// rankRow offers the current row, whose JSON is text, to the ranking.
-func (m *Merger) rankRow(text []byte) error {
-	if !utf8.Valid(text) { // It is passed on as it is, and jx lets any bytes through inside a string.
-		return errRowUnicode
-	}
-	for _, by := range m.spec.order {
-		var err error
-		m.sortable, err = appendSortable(m.sortable[:0], m.row[by.column], &m.digits)
-		if err != nil {
-			return m.spec.columns[by.column].blame(err)
+// rankRows offers the batch's rows to the ranking. text returns the JSON of one.
+func (m *Merger) rankRows(rows int, text func(row int) []byte) {
+	order := m.spec.order
+	for row, first := range m.batch[order[0].column].cells[:rows] {
+		if m.ranking.rulesOut(first, order[0].downward) {
+			continue
 		}
-		m.ranking.addValue(m.sortable, by.downward)
+		m.sortable = m.sortable[:0]
+		for _, by := range order {
+			v := &m.batch[by.column]
+			m.addToKey(v, v.cells[row], by.downward)
+		}
+		if m.ranking.mayKeep(m.sortable) {
+			m.ranking.offer(first, m.sortable, text(row), 0)
+		}
 	}
-	m.ranking.next.text = text
-	return m.offer()
+}
+
+// addToKey appends a value to m.sortable. No value's form is the start of another's, so flipping its bits reverses its order.
+func (m *Merger) addToKey(v *vector, c cell, downward bool) {
+	start := len(m.sortable)
+	m.sortable = v.appendSortable(m.sortable, c)
+	if downward {
+		flip(m.sortable[start:])
+	}
 }
 
 // rankGroups offers every group to the ranking. None can be left out sooner, since any row may add to any group.
 func (m *Merger) rankGroups() error {
-	for group, key := range m.groups.keys {
-		for _, by := range m.spec.order {
-			m.ranking.addValue(m.groupValue(group, &m.spec.columns[by.column]), by.downward)
+	g, order, kept := &m.groups, m.spec.order, len(m.groups.values)
+	for group := uint32(0); int(group) < len(g.cells); group += uint32(g.width) {
+		m.pacer.did(lookupCost)
+		g.values = g.values[:kept]
+		first, _ := m.groupCell(group, &m.spec.columns[order[0].column])
+		if m.ranking.rulesOut(first, order[0].downward) {
+			continue
 		}
-		m.ranking.addValue(m.groups.value(key), false)
-		m.ranking.next.group = uint32(group)
-		m.pacer.did(len(m.ranking.next.key))
-		if err := m.offer(); err != nil {
-			return err
+		m.sortable = m.sortable[:0]
+		for _, by := range order {
+			value, _ := m.groupCell(group, &m.spec.columns[by.column])
+			m.addToKey(&vector{sortable: g.values}, value, by.downward)
+		}
+		m.sortable = append(m.sortable, g.key(group)...)
+		m.pacer.did(len(m.sortable))
+		if m.ranking.mayKeep(m.sortable) {
+			m.ranking.offer(first, m.sortable, nil, group)
+		}
+		if m.size() > MaxMemory {
+			return ErrTooLarge
 		}
 	}
 	return nil
 }
 
-func (m *Merger) offer() error {
-	m.ranking.offer()
-	if m.size() > MaxMemory {
-		return ErrTooLarge
-	}
-	return nil
-}
-
-var sortableNull = []byte{tagNull}
-
-// groupValue returns the sortable form of one column of a group. It is valid until the next call.
-func (m *Merger) groupValue(group int, c *column) []byte {
-	g := &m.groups
-	switch c.role {
-	case roleBy:
-		key := g.value(g.keys[group])
-		for range c.slot {
-			key = key[sortableLength(key):]
-		}
-		return key[:sortableLength(key)]
-	case roleSum:
-		if s := &g.sums[group*m.spec.sums+c.slot]; s.started {
-			m.sortable = total(g.limbs(s), &m.total).appendSortable(m.sortable[:0])
-			return m.sortable
-		}
-	default:
-		if best := g.value(g.extremes[group*m.spec.extremes+c.slot]); len(best) > 0 {
-			return best
-		}
-	}
-	return sortableNull
-}
+// A span is a part of some buffer.
+type span struct{ start, end uint32 }
 
 // otherColumns breaks ties between whole rows. It takes their columns in the order of their names,
 // since two engines need not write them in the same order. The order's own columns do no harm, as they are equal.
@@ -95,13 +85,7 @@ func (o *otherColumns) size() int { return 8*cap(o.columns) + cap(o.values) }
 // therefore flipped.
 func (o *otherColumns) sortable(row []byte, p *pacer) []byte {
 	o.columns, o.values = o.columns[:0], o.values[:0]
-	row, _ = take(row, '{')
-	row, empty := take(row, '}')
-	for more := !empty; more; row, more = take(row, ',') {
-		var name, value []byte
-		name, row = o.cutValue(row)
-		row, _ = take(row, ':')
-		value, row = o.cutValue(row)
+	for name, value := range members(row, &o.decoder) {
 		p.did(len(name) + len(value))
 		if value[0] == 'n' {
 			continue
@@ -112,7 +96,6 @@ func (o *otherColumns) sortable(row []byte, p *pacer) []byte {
 		o.add(value, p)
 		o.columns = append(reserve(o.columns, 1, p), span{uint32(start), uint32(len(o.values))})
 	}
-	o.decoder.ResetBytes(nil)
 
 	slices.SortFunc(o.columns, func(a, b span) int {
 		p.did(lookupCost)
@@ -127,16 +110,9 @@ func (o *otherColumns) sortable(row []byte, p *pacer) []byte {
 	return o.values[unsorted:]
 }
 
-func (o *otherColumns) cutValue(text []byte) (value, rest []byte) {
-	text = skipSpace(text)
-	length := valueLength(text, &o.decoder)
-	return text[:length], text[length:]
-}
-
 // add appends a value's sortable form. One that has none, such as an array, goes last, by its text.
 func (o *otherColumns) add(text []byte, p *pacer) {
-	const mostAdded = 4 // a number's tag, point and end
-	o.values = reserve(o.values, len(text)+mostAdded, p)
+	o.values = reserve(o.values, len(text)+numberOverhead, p)
 	values, err := appendSortable(o.values, text, &o.digits)
 	if err != nil {
 		values = append(append(append(o.values, tagString+1), text...), 0)

@@ -11,23 +11,26 @@ import (
 
 // A candidate is a group or a whole row that may be in the result.
 type candidate struct {
-	// key starts with the sortable values of the order's columns, which end at ordered. A whole
-	// row's other columns follow, but only once it has tied with another row.
-	key     []byte
-	ordered uint32
+	// bytes has the sortable values of the order's columns, up to ordered, and then a whole row's JSON, up
+	// to written. Its other columns follow, but only once it has tied with another row.
+	bytes            []byte
+	ordered, written uint32
 
+	first cell // the first of those values, which is of use only if it is short
 	group uint32
-	text  []byte // a whole row, where it stands in its result
 }
+
+func (c *candidate) key() []byte  { return c.bytes[:c.ordered] }
+func (c *candidate) text() []byte { return c.bytes[c.ordered:c.written] }
 
 // A ranking keeps the first limit of the candidates that it is offered. Once it has that many they
 // are a heap with the last on top, so most others cost one comparison and no memory.
 type ranking struct {
 	kept  []candidate
-	next  candidate // the one to be offered, whose key is written in place
+	next  candidate // the one that is offered, in the memory of the last to be dropped
 	limit int
 
-	keyBytes int // the capacity of all keys, with those past the end of kept, which are reused
+	keyBytes int // the capacity of all their bytes, with those past the end of kept, which are reused
 	pacer    *pacer
 	others   otherColumns
 }
@@ -36,33 +39,31 @@ func (r *ranking) size() int {
 	return cap(r.kept)*int(unsafe.Sizeof(candidate{})) + r.keyBytes + r.others.size()
 }
 
-// release lets go of the results.
-func (r *ranking) release() {
-	for i := range r.kept {
-		r.kept[i].text = nil
+// rulesOut reports whether a row is too late to be kept, if that shows quickly from its first value.
+func (r *ranking) rulesOut(first cell, downward bool) bool {
+	if len(r.kept) < r.limit {
+		return false
 	}
-	r.kept = r.kept[:0]
-	r.next.key, r.next.text = r.next.key[:0], nil
+	order, known := compareShort(first, r.kept[0].first)
+	return known && order != 0 && (order < 0) == downward
 }
 
-// addValue adds a sortable value to the next candidate's key. No value's form is the start of
-// another's, so flipping its bits reverses its order.
-func (r *ranking) addValue(value []byte, downward bool) {
-	r.addToKey(&r.next, value)
-	if downward {
-		flip(r.next.key[len(r.next.key)-len(value):])
-	}
+// mayKeep reports whether a row with this key is worth offering.
+func (r *ranking) mayKeep(key []byte) bool {
+	return len(r.kept) < r.limit || bytes.Compare(key, r.kept[0].key()) <= 0
 }
 
-func (r *ranking) addToKey(c *candidate, more []byte) {
-	before := cap(c.key)
-	c.key = append(reserve(c.key, len(more), r.pacer), more...)
-	r.keyBytes += cap(c.key) - before
+func (r *ranking) addBytes(c *candidate, some, more []byte) {
+	before := cap(c.bytes)
+	c.bytes = append(append(reserve(c.bytes, len(some)+len(more), r.pacer), some...), more...)
+	r.keyBytes += cap(c.bytes) - before
 }
 
-// offer keeps the next candidate or drops it. Either way, next is then ready for another key.
-func (r *ranking) offer() {
-	r.next.ordered = uint32(len(r.next.key))
+// offer keeps a copy of a group's key or of a whole row, unless the limit's worth come before it.
+func (r *ranking) offer(first cell, key, text []byte, group uint32) {
+	r.next = candidate{r.next.bytes[:0], uint32(len(key)), uint32(len(key) + len(text)), first, group}
+	r.addBytes(&r.next, key, text)
+	r.pacer.did(len(text))
 	switch n := len(r.kept); {
 	case n < r.limit:
 		r.kept = reserve(r.kept, 1, r.pacer)[:n+1]
@@ -74,7 +75,6 @@ func (r *ranking) offer() {
 		r.kept[0], r.next = r.next, r.kept[0]
 		heap.Fix(r, 0)
 	}
-	r.next.key = r.next.key[:0]
 }
 
 // sorted returns those that were kept, first to last.
@@ -86,19 +86,19 @@ func (r *ranking) sorted() []candidate {
 
 func (r *ranking) compare(a, b *candidate) int {
 	r.pacer.did(lookupCost)
-	if order := bytes.Compare(a.key[:a.ordered], b.key[:b.ordered]); order != 0 {
+	if order := bytes.Compare(a.key(), b.key()); order != 0 {
 		return order
 	}
 	// Only whole rows tie. Their spelling comes last, so that the order of replies never decides.
-	r.pacer.did(min(len(a.text), len(b.text)))
-	return cmp.Or(bytes.Compare(r.tieBreak(a), r.tieBreak(b)), bytes.Compare(a.text, b.text))
+	r.pacer.did(min(len(a.text()), len(b.text())))
+	return cmp.Or(bytes.Compare(r.tieBreak(a), r.tieBreak(b)), bytes.Compare(a.text(), b.text()))
 }
 
 func (r *ranking) tieBreak(c *candidate) []byte {
-	if len(c.key) == int(c.ordered) {
-		r.addToKey(c, r.others.sortable(c.text, r.pacer))
+	if len(c.bytes) == int(c.written) {
+		r.addBytes(c, r.others.sortable(c.text(), r.pacer), nil)
 	}
-	return c.key[c.ordered:]
+	return c.bytes[c.written:]
 }
 
 // These serve packages heap and sort, which put the last candidate first. Init and Fix neither push nor pop.

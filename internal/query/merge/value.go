@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
 )
@@ -13,7 +14,7 @@ import (
 // spelled, and bytes.Compare puts values in order. So one form serves to hash, to sort and to find a
 // minimum. A value is a tag, then for
 //
-//	a string:           its bytes, each raised by one (UTF-8 never uses 0xff), then 0
+//	a string:           its bytes, with 0 written as 1 1 and 1 as 1 2, then 0
 //	a positive number:  its point in two bytes, its digits, then 0
 //	a negative number:  the same with every bit flipped, so that the larger size comes first
 const (
@@ -28,6 +29,11 @@ const (
 
 // pointBias makes any point positive. That of a sum may be lower than that of any number in it.
 const pointBias = wideLimbs / 2 * limbDigits
+
+// numberOverhead is what a number's sortable form has besides its digits: a tag, a point and an end.
+const numberOverhead = 4
+
+func isNumber(tag byte) bool { return tagNegative <= tag && tag <= tagPositive }
 
 var tagKinds = [...]string{"null", "a boolean", "a boolean", "a number", "a number", "a number", "a string"}
 
@@ -99,10 +105,46 @@ func appendSortableString(dst, escaped []byte) ([]byte, error) {
 	if !ok || !utf8.Valid(dst[start:]) {
 		return dst, errUnicode
 	}
-	for i := start; i < len(dst); i++ {
-		dst[i]++
+	return endString(dst, start), nil
+}
+
+var (
+	escaper   = strings.NewReplacer("\x00", "\x01\x01", "\x01", "\x01\x02")
+	unescaper = strings.NewReplacer("\x01\x01", "\x00", "\x01\x02", "\x01")
+)
+
+// isPlain reports whether text is as its sortable form has it.
+func isPlain(text []byte) bool { return bytes.IndexByte(text, 0) < 0 && bytes.IndexByte(text, 1) < 0 }
+
+// endString completes a sortable string whose bytes, not yet escaped, are dst[start:].
+func endString(dst []byte, start int) []byte {
+	if !isPlain(dst[start:]) {
+		dst = append(dst[:start], escaper.Replace(string(dst[start:]))...)
 	}
-	return append(dst, 0), nil
+	return append(dst, 0)
+}
+
+// readString returns the bytes of a sortable string.
+func readString(sortable []byte) []byte {
+	text := sortable[1 : len(sortable)-1]
+	if bytes.IndexByte(text, 1) >= 0 {
+		return []byte(unescaper.Replace(string(text)))
+	}
+	return text
+}
+
+// readNumber returns a sortable number, whose digits are part of that or of scratch.
+func readNumber(sortable []byte, scratch *digits) number {
+	tag, rest := sortable[0], sortable[1:]
+	if tag == tagZero {
+		return number{}
+	}
+	point, digits := binary.BigEndian.Uint16(rest), rest[2:len(rest)-1]
+	if tag == tagNegative {
+		point, digits = ^point, scratch[:copy(scratch[:], digits)]
+		flip(digits)
+	}
+	return number{negative: tag == tagNegative, digits: digits, point: int(point) - pointBias}
 }
 
 // appendUnescaped decodes the inside of a valid JSON string. It fails on half a surrogate pair.
@@ -142,49 +184,40 @@ func hexRune(text []byte) rune {
 	return rune(binary.BigEndian.Uint16(code[:]))
 }
 
-// appendJSON writes the first sortable value of src as JSON, and returns the rest of src.
-// It decodes in place, which spoils that value.
-func appendJSON(dst, src []byte) (out, rest []byte) {
-	end := sortableLength(src)
-	tag, src, rest := src[0], src[1:end], src[end:]
-	switch tag {
+// appendJSON writes a sortable value as JSON.
+func appendJSON(dst, sortable []byte) []byte {
+	switch sortable[0] {
 	case tagNull:
-		return append(dst, "null"...), rest
+		return append(dst, "null"...)
 	case tagFalse:
-		return append(dst, "false"...), rest
+		return append(dst, "false"...)
 	case tagTrue:
-		return append(dst, "true"...), rest
-	case tagZero:
-		return append(dst, '0'), rest
+		return append(dst, "true"...)
 	case tagString:
-		text := src[:len(src)-1]
-		for i := range text {
-			text[i]--
-		}
-		return appendQuoted(dst, text), rest
+		return appendQuoted(dst, readString(sortable))
+	case tagNegative:
+		return readNumber(sortable, new(digits)).appendJSON(dst)
 	}
-	if tag == tagNegative {
-		flip(src)
-	}
-	n := number{negative: tag == tagNegative, digits: src[2 : len(src)-1], point: int(binary.BigEndian.Uint16(src)) - pointBias}
-	return n.appendJSON(dst), rest
+	return readNumber(sortable, nil).appendJSON(dst)
 }
 
 // appendQuoted writes UTF-8 as a JSON string. jx's writer allocates on each call.
 func appendQuoted(dst, text []byte) []byte {
 	const hexDigits = "0123456789abcdef"
 	dst = append(dst, '"')
-	for _, c := range text {
-		switch {
-		case c == '"' || c == '\\':
-			dst = append(dst, '\\', c)
-		case c < ' ':
-			dst = append(dst, '\\', 'u', '0', '0', hexDigits[c>>4], hexDigits[c&15])
-		default:
-			dst = append(dst, c)
+	for {
+		plain, _ := skipPlain(text, 0)
+		dst = append(dst, text[:plain]...)
+		if plain == len(text) {
+			return append(dst, '"')
 		}
+		if c := text[plain]; c < ' ' {
+			dst = append(dst, '\\', 'u', '0', '0', hexDigits[c>>4], hexDigits[c&15])
+		} else {
+			dst = append(dst, '\\', c)
+		}
+		text = text[plain+1:]
 	}
-	return append(dst, '"')
 }
 
 func flip(b []byte) {

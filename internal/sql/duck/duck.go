@@ -138,9 +138,9 @@ func (db *DB) Connect() (*Conn, error) {
 	return &Conn{conn}, nil
 }
 
-// SetZone sets the connection's time zone, unless zone is empty.
+// SetZone sets a new connection's time zone. For none, or UTC, it takes no worker.
 func (conn *Conn) SetZone(ctx context.Context, zone string) error {
-	if zone == "" {
+	if zone == "" || zone == "UTC" {
 		return nil
 	}
 	return conn.Exec(ctx, "SET SESSION TimeZone = "+Text(zone))

@@ -1,11 +1,14 @@
 package duck
 
 import (
+	"bufio"
 	"encoding/gob"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -15,6 +18,7 @@ type process struct {
 	cmd     *exec.Cmd
 	calls   *gob.Encoder
 	replies *gob.Decoder
+	unread  *bufio.Reader // of output. Given such a reader, gob takes no byte past a message.
 	output  *os.File
 	exited  chan struct{}
 	killed  atomic.Pointer[Error] // why, if its parent did that
@@ -47,7 +51,8 @@ func startProcess(cfg Config) (_ *process, err error) {
 		_ = output.Close()
 		return nil, fmt.Errorf("start a worker for DuckDB: %w", err)
 	}
-	p := &process{cmd: cmd, calls: gob.NewEncoder(input), replies: gob.NewDecoder(output), output: output, exited: make(chan struct{})}
+	unread := bufio.NewReader(output)
+	p := &process{cmd: cmd, calls: gob.NewEncoder(input), replies: gob.NewDecoder(unread), unread: unread, output: output, exited: make(chan struct{})}
 	go func() {
 		defer close(p.exited)
 		_ = cmd.Wait() // cause reads the state.
@@ -59,6 +64,20 @@ func startProcess(cfg Config) (_ *process, err error) {
 
 // send fails only if the worker has gone, which the next read finds.
 func (p *process) send(message any) { _ = p.calls.Encode(message) }
+
+// receive overwrites got, and the memory of its rows.
+func (p *process) receive(got *reply) error {
+	*got = reply{rows: got.rows[:0]}
+	if err := p.replies.Decode(got); err != nil {
+		return err
+	}
+	if got.Size < 0 || got.Size > mostReplyBytes {
+		return ErrRows
+	}
+	got.rows = slices.Grow(got.rows, got.Size)[:got.Size]
+	_, err := io.ReadFull(p.unread, got.rows)
+	return err
+}
 
 func (p *process) kill(why *Error) {
 	p.killed.CompareAndSwap(nil, why)

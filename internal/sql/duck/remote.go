@@ -21,7 +21,7 @@ func (r *remote) Exec(ctx context.Context, sql string, args ...string) error {
 
 func (r *remote) Texts(ctx context.Context, sql string, args []string, each func(row []*string) error) error {
 	return r.call(ctx, &call{Method: callTexts, Text: sql, Args: args}, func(got *reply) (err error) {
-		for in := varint.NewCursor(got.Rows); in.Len() > 0 && err == nil; {
+		for in := varint.NewCursor(got.rows); in.Len() > 0 && err == nil; {
 			row := make([]*string, in.Uint())
 			for i := range row {
 				if in.Uint() != 0 {
@@ -36,7 +36,7 @@ func (r *remote) Texts(ctx context.Context, sql string, args []string, each func
 
 func (r *remote) Export(ctx context.Context, sql string, w io.Writer) error {
 	return r.call(ctx, &call{Method: callExport, Text: sql}, func(got *reply) error {
-		_, err := w.Write(got.Rows)
+		_, err := w.Write(got.rows)
 		return err
 	})
 }
@@ -75,8 +75,8 @@ func (r *remote) call(ctx context.Context, asked *call, take func(*reply) error)
 	wanted, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	defer r.interruptOn(wanted)()
+	var got reply
 	for last := false; !last; {
-		var got reply
 		failure := r.receive(&got)
 		last = got.Last || failure != nil
 		if err != nil {
@@ -96,7 +96,7 @@ func (r *remote) call(ctx context.Context, asked *call, take func(*reply) error)
 }
 
 func (r *remote) receive(got *reply) error {
-	switch err := r.process.replies.Decode(got); {
+	switch err := r.process.receive(got); {
 	case err != nil:
 		return r.process.cause(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
 	case got.Damaged:

@@ -3,6 +3,7 @@ package duck
 // This file is a worker process. It reads calls from its input, and writes replies to its output.
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"encoding/gob"
@@ -47,7 +48,9 @@ type call struct {
 
 // reply is some rows, and perhaps a call's end.
 type reply struct {
-	Rows  []byte
+	// Size bytes of rows follow the reply. Inside it, gob would allocate and copy them twice.
+	Size  int
+	rows  []byte
 	Last  bool
 	Types map[string]string
 	// Failure is the message of an *Error of this Kind, unless Damaged says that it is ErrRows.
@@ -62,7 +65,8 @@ const replyBytes, mostReplyBytes = 64 << 10, 256 << 20
 // serve returns when the parent has gone, whatever DuckDB is doing.
 func serve() {
 	signal.Ignore(os.Interrupt, syscall.SIGTERM) // A parent that is told to stop first finishes its statements.
-	in, w := gob.NewDecoder(os.Stdin), &worker{out: gob.NewEncoder(os.Stdout)}
+	in, out := gob.NewDecoder(os.Stdin), bufio.NewWriter(os.Stdout)
+	w := &worker{out: out, replies: gob.NewEncoder(out)}
 	if in.Decode(&w.cfg) != nil {
 		return
 	}
@@ -91,11 +95,12 @@ func serve() {
 }
 
 type worker struct {
-	cfg   Config
-	out   *gob.Encoder
-	db    *DB
-	conn  *Conn
-	reply reply
+	cfg     Config
+	out     *bufio.Writer
+	replies *gob.Encoder
+	db      *DB
+	conn    *Conn
+	reply   reply
 }
 
 func (w *worker) answer(ctx context.Context, asked *call) {
@@ -115,7 +120,7 @@ func (w *worker) answer(ctx context.Context, asked *call) {
 		w.reply.Kind = fault.kind
 	}
 	w.reply.Last = true
-	_ = w.out.Encode(&w.reply) // If the parent has gone, serve finds that too.
+	_ = w.send() // If the parent has gone, serve finds that too.
 }
 
 func (w *worker) run(ctx context.Context, asked *call) (err error) {
@@ -143,7 +148,7 @@ func (w *worker) run(ctx context.Context, asked *call) (err error) {
 
 // writeRow writes the count of values, and for each 0 if it is NULL, or else 1 and its text.
 func (w *worker) writeRow(row []*string) error {
-	b := binary.AppendUvarint(w.reply.Rows, uint64(len(row)))
+	b := binary.AppendUvarint(w.reply.rows, uint64(len(row)))
 	for _, value := range row {
 		if value == nil {
 			b = append(b, 0)
@@ -151,22 +156,31 @@ func (w *worker) writeRow(row []*string) error {
 			b = append(binary.AppendUvarint(append(b, 1), uint64(len(*value))), *value...)
 		}
 	}
-	w.reply.Rows = b
+	w.reply.rows = b
 	return w.sendIfFull()
 }
 
 func (w *worker) Write(rows []byte) (int, error) {
-	w.reply.Rows = append(w.reply.Rows, rows...)
+	w.reply.rows = append(w.reply.rows, rows...)
 	return len(rows), w.sendIfFull()
 }
 
 func (w *worker) sendIfFull() (err error) {
-	switch size := len(w.reply.Rows); {
+	switch size := len(w.reply.rows); {
 	case size > mostReplyBytes:
 		err = &Error{Message: "a few of the rows take over 256 MiB", kind: c.ErrorTypeOutOfRange}
 	case size >= replyBytes:
-		err = w.out.Encode(&w.reply)
-		w.reply.Rows = w.reply.Rows[:0]
+		err = w.send()
 	}
 	return err
+}
+
+func (w *worker) send() error {
+	w.reply.Size = len(w.reply.rows)
+	if err := w.replies.Encode(&w.reply); err != nil {
+		return err
+	}
+	_, _ = w.out.Write(w.reply.rows) // Flush repeats its error.
+	w.reply.rows = w.reply.rows[:0]
+	return w.out.Flush()
 }

@@ -5,7 +5,9 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -116,6 +118,7 @@ func (a *attempt) inDialect(ctx context.Context, conn *duck.Conn, s split.Statem
 		return nil // Planning will say why.
 	}}
 	with := func(numerics dialect.Numerics) split.Statement {
+		s.Dialect = fmt.Sprint(chosen, " ", numerics)
 		s.Adapt = func(query syntax.Node) (syntax.Node, error) {
 			query, err := a.postgres.Rewrite(ctx, conn, query, names, numerics)
 			if err != nil {
@@ -131,7 +134,9 @@ func (a *attempt) inDialect(ctx context.Context, conn *duck.Conn, s split.Statem
 	}
 	if err == nil {
 		err = do(a, ctx, conn, with(a.numerics))
-		a.answer.keepNumerics(described)
+	}
+	if err == nil {
+		err = a.answer.keepNumerics(described)
 	}
 	if err != nil {
 		a.needsDoubles = dialect.NeedsDoubles(err.Error())
@@ -146,21 +151,30 @@ func (a *attempt) inDialect(ctx context.Context, conn *duck.Conn, s split.Statem
 }
 
 // keepNumerics gives an answer in doubles the numeric columns that it was described with, since a client reads it by those.
-func (a *Answer) keepNumerics(described []duck.Column) {
+func (a *Answer) keepNumerics(described []duck.Column) error {
+	var changed []int
+	a.Columns = slices.Clone(a.Columns) // A kept plan has them too.
 	for i, column := range described[:min(len(described), len(a.Columns))] {
-		if !strings.HasPrefix(column.Type, "DECIMAL") || !strings.HasPrefix(a.Columns[i].Type, "DOUBLE") {
-			continue
-		}
-		a.Columns[i].Type = column.Type
-		for _, row := range a.Rows {
-			if row[i] == nil {
-				continue
-			}
-			if number, err := strconv.ParseFloat(*row[i], 64); err == nil && !math.IsInf(number, 0) && !math.IsNaN(number) {
-				row[i] = new(strconv.FormatFloat(number+0, 'f', -1, 64)) // A numeric has no exponent, and no -0.
-			}
+		if strings.HasPrefix(column.Type, "DECIMAL") && strings.HasPrefix(a.Columns[i].Type, "DOUBLE") {
+			a.Columns[i].Type, changed = column.Type, append(changed, i)
 		}
 	}
+	if changed == nil {
+		return nil
+	}
+	var rows duck.Rows
+	for row := range a.Rows.All() {
+		for _, i := range changed {
+			if number, err := strconv.ParseFloat(string(row[i]), 64); err == nil && !math.IsInf(number, 0) && !math.IsNaN(number) {
+				row[i] = strconv.AppendFloat(nil, number+0, 'f', -1, 64) // A numeric has no exponent, and no -0.
+			}
+		}
+		if err := rows.Add(row...); err != nil {
+			return err
+		}
+	}
+	a.Rows = rows
+	return nil
 }
 
 // DialectSetting is the one among [Statement.Settings] by which a connection chooses for itself.

@@ -97,9 +97,9 @@ func TestAllPartsOfAStatementReadTheVersionThatItNames(t *testing.T) {
 				want = 1000 + n
 			}
 		}
-		for i, value := range a.Rows[0] {
-			if *value != fmt.Sprint(want) {
-				t.Errorf("at version %d, column %d is %s, and should be %d", a.View.Snapshot.Version(), i+1, *value, want)
+		for i, value := range sqltest.AnswerOf(a.Columns, a.Rows).Rows[0] {
+			if value != fmt.Sprint(want) {
+				t.Errorf("at version %d, column %d is %s, and should be %d", a.View.Snapshot.Version(), i+1, value, want)
 			}
 		}
 	}

@@ -3,8 +3,11 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-faster/jx"
@@ -20,20 +23,14 @@ func isJSON(kind string) bool {
 		slices.Contains([]string{"BOOLEAN", "HUGEINT", "UHUGEINT", "BIGNUM", "FLOAT", "DOUBLE"}, kind)
 }
 
-func jsonColumns(columns []duck.Column) []bool {
-	bare := make([]bool, len(columns))
-	for i, column := range columns {
-		bare[i] = isJSON(column.Type)
+// checkJSON finds any value that would spoil a reply, before its first byte is sent. Only a nested one can.
+func checkJSON(columns []duck.Column, rows duck.Rows) error {
+	if !slices.ContainsFunc(columns, func(c duck.Column) bool { return split.IsNested(c.Type) }) {
+		return nil
 	}
-	return bare
-}
-
-// checkJSON finds any value that would spoil a reply, before its first byte is sent.
-func checkJSON(columns []duck.Column, rows [][]*string) error {
-	bare := jsonColumns(columns)
-	for _, row := range rows {
+	for row := range rows.All() {
 		for i, value := range row {
-			if value != nil && bare[i] && !json.Valid([]byte(StrictJSON(*value))) {
+			if value != nil && isJSON(columns[i].Type) && !json.Valid([]byte(StrictJSON(string(value)))) {
 				return fmt.Errorf("column %.100q has a value that cannot be sent as JSON, so cast it to text", columns[i].Name)
 			}
 		}
@@ -41,24 +38,102 @@ func checkJSON(columns []duck.Column, rows [][]*string) error {
 	return nil
 }
 
-func writeRows(e *jx.Encoder, columns []duck.Column, rows [][]*string) {
-	bare := jsonColumns(columns)
-	e.ArrStart()
-	for _, row := range rows {
-		e.ArrStart()
+// A long answer is written in pieces of about pieceRows, of which piecesAtOnce are made side by side.
+const pieceRows, piecesAtOnce = 8192, 4
+
+// writeRows appends an answer's rows to text, with commas between them. It writes all but the last piece, and returns that.
+func writeRows(w io.Writer, text []byte, a *Answer) (rest []byte, _ error) {
+	appenders := make([]duck.Appender, len(a.Columns))
+	for i, column := range a.Columns {
+		appenders[i] = appenderOf(column.Type)
+	}
+	if a.Rows.Bytes() > wideRow*max(a.Rows.Len(), pieceRows/8) {
+		return writeWideRows(w, text, &a.Rows, appenders)
+	}
+	if a.Rows.Len() <= pieceRows {
+		return a.Rows.AppendArrays(text, appenders), nil
+	}
+	var making []chan []byte
+	begin := func(text []byte) {
+		rows, made := a.Rows.Cut(pieceRows), make(chan []byte, 1)
+		making = append(making, made)
+		go func() { made <- rows.AppendArrays(text, appenders) }()
+	}
+	begin(text)
+	for spare := []byte(nil); ; spare = text[:0] {
+		for ; a.Rows.Len() > 0 && len(making) < piecesAtOnce; spare = nil {
+			begin(append(spare, ','))
+		}
+		if text, making = <-making[0], making[1:]; len(making) == 0 {
+			return text, nil
+		}
+		if _, err := w.Write(text); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Pieces of rows that are wider than this would be large, since JSON can take six times their memory.
+const wideRow = 1 << 10
+
+// writeWideRows is writeRows, with pieces that go by their bytes.
+func writeWideRows(w io.Writer, text []byte, rows *duck.Rows, appenders []duck.Appender) (rest []byte, _ error) {
+	opener := "["
+	for row := range rows.Take(rows.Len()) {
+		text, opener = append(text, opener...), ",["
 		for i, value := range row {
-			switch {
-			case value == nil:
-				e.Null()
-			case bare[i]:
-				e.RawStr(StrictJSON(*value))
-			default:
-				e.StrEscape(*value)
+			if i > 0 {
+				text = append(text, ',')
+			}
+			if value == nil {
+				text = append(text, "null"...)
+			} else {
+				text = appenders[i](text, value)
 			}
 		}
-		e.ArrEnd()
+		if text = append(text, ']'); len(text) >= 256<<10 {
+			if _, err := w.Write(text); err != nil {
+				return nil, err
+			}
+			text = text[:0]
+		}
 	}
-	e.ArrEnd()
+	return text, nil
+}
+
+func appenderOf(kind string) duck.Appender {
+	switch {
+	case schema.IsInteger(kind), kind == "HUGEINT":
+		return func(text, value []byte) []byte { return append(text, value...) }
+	case isJSON(kind):
+		return func(text, value []byte) []byte { return append(text, StrictJSON(string(value))...) }
+	}
+	return appendString
+}
+
+func appendString(text, value []byte) []byte {
+	for _, c := range value {
+		if c < ' ' || c == '"' || c == '\\' {
+			w := jx.Writer{Buf: text} // It is allocated, so plain texts do without.
+			w.ByteStr(value)
+			return w.Buf
+		}
+	}
+	return append(append(append(text, '"'), value...), '"')
+}
+
+// writeAnswer sends a complete answer. The rows are not made into one text first, so the client reads while they are written.
+func writeAnswer(w http.ResponseWriter, head reply, a *Answer) {
+	text, _ := json.Marshal(head) // It has only texts and integers.
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	text, err := writeRows(w, append(text[:len(text)-1], `,"rows":[`...), a)
+	if err != nil {
+		return // The client has gone.
+	}
+	text = append(text, "]}\n"...)
+	w.Header().Set("Content-Length", strconv.Itoa(len(text))) // It counts only if nothing has been written yet.
+	_, _ = w.Write(text)
 }
 
 var stringOrWord = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|(?i:-?nan|-?inf(?:inity)?)`)

@@ -59,3 +59,14 @@ func TestAPartThatIsRefusedBesideOthersIsSentOnceMoreAndCountedOnce(t *testing.T
 		}
 	}
 }
+
+func TestARefusalForSizeKeepsItsCauseAndAdvisesOnlyWhatSQLCanDo(t *testing.T) {
+	a := attempt{Gateway: &Gateway{}, Statement: Statement{Grant: tenant.Everything()}, snapshot: new(placement.Snapshot)}
+	_, err := a.sendBy(t.Context(), &split.Part{Table: &split.Table{Name: "t"}}, nil, func(context.Context, client.RouteQuery) (answer client.Answer, _ error) {
+		answer.Status, answer.Reason, answer.Error = client.Refused, TooLarge, `they are over 9 bytes; one with no merge may have "stream":true`
+		return answer, nil
+	})
+	if got := refusalOf(err); got.Reason != TooLarge || got.Message != "they are over 9 bytes; read fewer rows or columns, such as with a narrower range" {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -136,15 +136,14 @@ func (r *rig) describe(table, time string) client.Op {
 }
 
 func (r *rig) ask(q sqltest.Query) (sqltest.Answer, error) {
-	a := r.gateway.Ask(r.t.Context(), gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version, Grant: tenant.Everything()})
+	return answerOf(r.gateway.Ask(r.t.Context(), gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version, Grant: tenant.Everything()}))
+}
+
+func answerOf(a gateway.Answer) (sqltest.Answer, error) {
 	if a.Refusal != nil {
 		return sqltest.Answer{}, a.Refusal
 	}
-	got := sqltest.Answer{Columns: a.Columns}
-	for _, row := range a.Rows {
-		testkit.Check(got.Add(row))
-	}
-	return got, nil
+	return sqltest.AnswerOf(a.Columns, a.Rows), nil
 }
 
 func (r *rig) check(sql string) {

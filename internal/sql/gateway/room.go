@@ -19,7 +19,7 @@ func newRoom(bytes int) *room {
 // hold charges an answer until it is released, or else returns a refusal. Small ones are free.
 func (r *room) hold(client string, a Answer) Answer {
 	const everyone = "everyone"
-	bytes := a.Bytes
+	bytes := a.Rows.Bytes()
 	if bytes <= httpx.SmallReply {
 		return a
 	}

@@ -6,7 +6,11 @@ func TestOneTenantsAnswersLeaveRoomForAnothers(t *testing.T) {
 	r := newRoom(10 << 20)
 	hold := func(client string, mebibytes int, fits bool) Answer {
 		t.Helper()
-		a := r.hold(client, Answer{Bytes: mebibytes << 20})
+		var a Answer
+		if err := a.Rows.Add(make([]byte, mebibytes<<20-4)); err != nil { // A value counts 4 bytes more.
+			t.Fatal(err)
+		}
+		a = r.hold(client, a)
 		if (a.Refusal == nil) != fits {
 			t.Fatalf("%d MiB for %s got the refusal %v", mebibytes, client, a.Refusal)
 		}

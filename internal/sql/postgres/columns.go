@@ -75,7 +75,7 @@ func (s *session) fitColumns(ctx context.Context, p *portal) error {
 		return errColumnsChanged
 	}
 	for i, column := range p.answer.Columns {
-		if !fitColumn(p.told[i].Type, column.Type, p.answer.Rows, i) {
+		if !fitColumn(p.told[i].Type, column.Type, &p.answer, i) {
 			return errColumnsChanged
 		}
 	}
@@ -89,8 +89,8 @@ func (s *session) fitColumns(ctx context.Context, p *portal) error {
 	return err
 }
 
-// fitColumn reports whether each value in one column of some rows is exactly one of the type that was told, and writes it so.
-func fitColumn(toldKind, kind string, rows [][]*string, column int) bool {
+// fitColumn reports whether each value in one column of an answer is exactly one of the type that was told, and writes it so.
+func fitColumn(toldKind, kind string, a *gateway.Answer, column int) bool {
 	told, t := catalog.TypeOf(toldKind), catalog.TypeOf(kind)
 	if modifier := catalog.Modifier(toldKind); modifier >= 0 {
 		return toldKind == kind
@@ -98,16 +98,23 @@ func fitColumn(toldKind, kind string, rows [][]*string, column int) bool {
 	if holds(told, t) {
 		return true
 	}
-	for _, row := range rows {
-		if row[column] == nil {
-			continue
+	if a.More() { // Its later rows could not be judged before the first are sent.
+		return false
+	}
+	var fitted duck.Rows
+	for row := range a.Rows.All() {
+		if row[column] != nil {
+			text, exact := numberAs(told, string(row[column]))
+			if !exact || !isNumber(t) {
+				return false
+			}
+			row[column] = []byte(text)
 		}
-		text, exact := numberAs(told, *row[column])
-		if !exact || !isNumber(t) {
+		if fitted.Add(row...) != nil {
 			return false
 		}
-		row[column] = &text
 	}
+	a.Rows = fitted
 	return true
 }
 

@@ -40,7 +40,7 @@ func (s *session) mayRun(c command) error {
 func (s *session) runLocal(ctx context.Context, c command) (tag string, _ error) {
 	switch words := c.words; {
 	case cut(&words, "begin"), cut(&words, "start transaction"):
-		return "BEGIN", s.begin(words)
+		return "BEGIN", s.begin(ctx, words)
 	case cut(&words, "commit"), cut(&words, "end"):
 		return s.end(words, s.status != failed)
 	case cut(&words, "rollback"), cut(&words, "abort"):
@@ -66,28 +66,13 @@ func (s *session) runLocal(ctx context.Context, c command) (tag string, _ error)
 	return "", fail(notSupported, "%.100s is not supported", strings.TrimSpace(c.sql))
 }
 
-func (s *session) begin(words []string) error {
+func (s *session) begin(ctx context.Context, words []string) error {
 	_ = cut(&words, "work") || cut(&words, "transaction")
-	if err := checkModes(words); err != nil {
+	if err := s.setModes(ctx, words, isolation); err != nil {
 		return err
 	}
 	if s.status == idle {
 		s.status = inTransaction
-	}
-	return nil
-}
-
-// checkModes accepts those under which each statement may read its own version.
-func checkModes(words []string) error {
-	modes := []string{"isolation level read committed", "isolation level read uncommitted", "read only", "read write", "not deferrable", "deferrable", ","}
-	for len(words) > 0 {
-		if slices.ContainsFunc(modes, func(mode string) bool { return cut(&words, mode) }) {
-			continue
-		}
-		if words[0] == "isolation" {
-			return fail(notSupported, "REPEATABLE READ and SERIALIZABLE are not supported: each statement reads its own version, as under READ COMMITTED")
-		}
-		return fail(syntaxError, "syntax error at or near %.100q", words[0])
 	}
 	return nil
 }
@@ -107,8 +92,11 @@ func (s *session) end(words []string, commit bool) (tag string, _ error) {
 }
 
 func (s *session) setCommand(ctx context.Context, words []string) error {
-	if cut(&words, "transaction") || cut(&words, "session characteristics as transaction") {
-		return checkModes(words)
+	if cut(&words, "transaction") {
+		return s.setModes(ctx, words, isolation)
+	}
+	if cut(&words, "session characteristics as transaction") {
+		return s.setModes(ctx, words, defaultIsolation)
 	}
 	local := !cut(&words, "session") && cut(&words, "local")
 	var name string

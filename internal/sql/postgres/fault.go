@@ -20,11 +20,13 @@ const (
 	notSupported       code = "0A000"
 	invalidValue       code = "22023"
 	invalidText        code = "22P02"
+	activeTransaction  code = "25001"
 	failedTransaction  code = "25P02"
 	unknownStatement   code = "26000"
 	unauthorized       code = "28000"
 	invalidPassword    code = "28P01"
 	unknownPortal      code = "34000"
+	cannotSerialize    code = "40001"
 	syntaxError        code = "42601"
 	unknownSetting     code = "42704"
 	duplicatePortal    code = "42P03"
@@ -40,6 +42,7 @@ const (
 var codes = map[string]code{
 	gateway.Unsupported: notSupported, gateway.Rejected: "42000", gateway.UnknownTable: "42P01", gateway.TooLarge: limitExceeded,
 	gateway.Timeout: queryCanceled, gateway.Overloaded: "53000", gateway.OverQuota: "53000", gateway.Unauthorized: unauthorized,
+	gateway.Growing: notSupported,
 }
 
 // fault is an error for the client. Any other error means that the connection has broken.
@@ -65,7 +68,11 @@ func faultOf(a gateway.Answer) error {
 		Version uint64          `json:"version"`
 		Missing *client.Missing `json:"missing,omitempty"`
 	}{a.Refusal.Reason, version, a.Refusal.Missing})
-	return &fault{code: cmp.Or(codes[a.Refusal.Reason], systemError), message: cmp.Or(a.Refusal.Message, "the answer is "+a.Refusal.Reason), detail: string(detail)}
+	code := cmp.Or(codes[a.Refusal.Reason], systemError)
+	if a.Named && a.Refusal.Reason == gateway.VersionGone {
+		code = cannotSerialize // Drivers then begin the transaction again.
+	}
+	return &fault{code: code, message: cmp.Or(a.Refusal.Message, "the answer is "+a.Refusal.Reason), detail: string(detail)}
 }
 
 func (f *fault) response(severity string) *pgproto3.ErrorResponse {

@@ -43,26 +43,29 @@ func TestALargeResultIsSentWholeWithNoWholeCopy(t *testing.T) {
 	near, far := net.Pipe()
 	defer far.Close()
 	filler := strings.Repeat("x", 100_000)
-	rows := make([][]*string, 1500)
-	for i := range rows {
-		rows[i] = []*string{new(fmt.Sprint(i)), &filler}
+	const sound = 1500
+	var rows duck.Rows
+	for i := range sound {
+		testkit.Check(rows.Add(fmt.Append(nil, i), []byte(filler)))
 	}
+	testkit.Check(rows.Add(nil, []byte{0}))
+	before := testkit.Held()
 	s, columns := &session{wire: newWire(near)}, []duck.Column{{Type: "INTEGER"}, {Type: "VARCHAR"}}
-	if err := s.sendRows(columns, nil, append(rows, []*string{nil, new("\x00")})); !strings.Contains(fmt.Sprint(err), "zero byte") {
+	if err := s.sendRows(columns, nil, new(rows.Clone()), sound+1); !strings.Contains(fmt.Sprint(err), "zero byte") {
 		t.Fatalf("a bad last row must be found before any is sent: %v", err)
 	}
 	sent := make(chan error, 1)
-	go func() { sent <- errors.Join(s.sendRows(columns, nil, rows), near.Close()) }()
+	go func() { sent <- errors.Join(s.sendRows(columns, nil, new(rows.Clone()), sound), near.Close()) }()
 	client, count := pgproto3.NewFrontend(far, far), 0
 	for message, err := client.Receive(); err == nil; message, err = client.Receive() {
 		if got := string(message.(*pgproto3.DataRow).Values[0]); got != fmt.Sprint(count) {
 			t.Fatalf("row %d is %s", count, got)
 		}
-		if count++; count == 1 && testkit.Held() > 64<<20 {
+		if count++; count == 1 && testkit.Held() > before+64<<20 {
 			t.Errorf("%d MiB wait to be sent", testkit.Held()>>20)
 		}
 	}
-	if err := <-sent; err != nil || count != len(rows) {
+	if err := <-sent; err != nil || count != sound {
 		t.Errorf("got %d rows: %v", count, err)
 	}
 }

@@ -4,9 +4,11 @@ package postgres
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/split"
 )
 
@@ -54,68 +57,90 @@ func description(columns []duck.Column, f formats) pgproto3.BackendMessage {
 // Rows are encoded in chunks of about chunkBytes, of which mostKeptBytes may wait to be sent.
 const chunkBytes, mostKeptBytes = 256 << 10, 32 << 20
 
-// sendRows encodes them all first, so that a value which cannot be sent leaves the client with none.
+// sendRows takes count of the rows. It encodes them all first, so that a value which cannot be sent leaves the client with none.
 // That can take many times their memory, so those past mostKeptBytes are dropped, and encoded again as they are sent.
-func (s *session) sendRows(columns []duck.Column, f formats, rows [][]*string) error {
+func (s *session) sendRows(columns []duck.Column, f formats, rows *duck.Rows, count int) error {
 	var kept [][]byte
-	size, rest := 0, rows
-	err := s.encodeRows(columns, f, rows, func(chunk []byte, count int) error {
+	size, rest, again := 0, count, rows.Clone()
+	err := s.encodeRows(columns, f, rows.Take(count), func(chunk []byte, count int) error {
 		if size < mostKeptBytes {
-			kept, rest = append(kept, slices.Clone(chunk)), rest[count:]
+			kept, rest = append(kept, slices.Clone(chunk)), rest-count
 			size += len(chunk)
 		}
 		return nil
 	})
-	for i := 0; i < len(kept) && err == nil; i++ {
-		err = s.write(kept[i])
+	if err == nil {
+		err = s.write(kept...)
 	}
-	if err != nil || len(rest) == 0 {
+	if err != nil || rest == 0 {
 		return err
 	}
-	return s.encodeRows(columns, f, rest, func(chunk []byte, _ int) error { return s.write(chunk) })
+	for range again.Take(count - rest) {
+	}
+	return s.encodeRows(columns, f, again.Take(rest), func(chunk []byte, _ int) error { return s.write(chunk) })
 }
 
 // encodeRows calls take with each chunk, which lasts until the next, and its count of rows.
-func (s *session) encodeRows(columns []duck.Column, f formats, rows [][]*string, take func(chunk []byte, count int) error) (err error) {
+func (s *session) encodeRows(columns []duck.Column, f formats, rows iter.Seq[[][]byte], take func(chunk []byte, count int) error) (err error) {
 	types, nested := make([]*catalog.Type, len(columns)), make([]bool, len(columns))
+	var changing []int
 	for i, column := range columns {
 		types[i], nested[i] = catalog.TypeOf(column.Type), split.IsNested(column.Type)
+		if !isSentAsItIs(column.Type, f.of(i)) {
+			changing = append(changing, i)
+		}
 	}
 	var encoded []byte
-	count := 0
-	message := pgproto3.DataRow{Values: make([][]byte, len(columns))}
-	for at, row := range rows {
-		for i, value := range row {
-			if value != nil && nested[i] {
-				value = new(gateway.StrictJSON(*value))
+	count, rooms := 0, make([][8]byte, len(columns))
+	for row := range rows {
+		for _, i := range changing {
+			if row[i] != nil && nested[i] {
+				row[i] = []byte(gateway.StrictJSON(string(row[i])))
 			}
-			if message.Values[i], err = s.encode(types[i], f.of(i), value); errors.Is(err, errZeroByte) {
+			if row[i], err = s.encode(types[i], f.of(i), row[i], &rooms[i]); errors.Is(err, errZeroByte) {
 				return fail(invalidValue, "column %.100q: %v", columns[i].Name, err)
 			} else if err != nil {
 				return fail(invalidValue, "column %.100q has a value that cannot be sent as %s, so cast it to text: %.200v", columns[i].Name, types[i].Spelling, err)
 			}
 		}
-		if encoded, err = message.Encode(encoded); err != nil {
-			return fail(limitExceeded, "%v", err)
-		}
-		if count++; len(encoded) >= chunkBytes || at == len(rows)-1 {
+		// No row of an answer is too long for a message.
+		encoded, _ = (&pgproto3.DataRow{Values: row}).Encode(encoded)
+		if count++; len(encoded) >= chunkBytes {
 			if err := take(encoded, count); err != nil {
 				return err
 			}
 			encoded, count = encoded[:0], 0
 		}
 	}
-	return nil
+	if count == 0 {
+		return nil
+	}
+	return take(encoded, count)
+}
+
+// isSentAsItIs reports whether DuckDB's text of a type is always the value in a format.
+func isSentAsItIs(kind string, format int16) bool {
+	if format == asText {
+		return schema.IsInteger(kind) || kind == "HUGEINT"
+	}
+	return kind == "VARCHAR"
 }
 
 // errZeroByte is for the text format, whose values libpq's users read as C strings.
 var errZeroByte = errors.New("clients would cut its text short at a zero byte: select encode(x), or replace(x, chr(0), '')")
 
-func (s *session) encode(t *catalog.Type, format int16, value *string) ([]byte, error) {
+// encode may return part of room.
+func (s *session) encode(t *catalog.Type, format int16, value []byte, room *[8]byte) ([]byte, error) {
 	if value == nil {
 		return nil, nil
 	}
-	text, err := textOf(t, *value)
+	// Drivers ask for integers in binary, and recode would look for two codecs for each one.
+	if format == asBinary && (t.OID == pgtype.Int2OID || t.OID == pgtype.Int4OID || t.OID == pgtype.Int8OID) {
+		n, err := strconv.ParseInt(string(value), 10, 8*int(t.Size))
+		binary.BigEndian.PutUint64(room[:], uint64(n))
+		return room[8-t.Size:], err
+	}
+	text, err := textOf(t, string(value))
 	if format == asText && strings.ContainsRune(text, 0) {
 		return nil, errZeroByte
 	}

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -17,7 +18,7 @@ const mostStatements, mostStatementBytes = 4096, 32 << 20
 // sampleBytes is about the size of a value that is made up for a parameter.
 const sampleBytes = 400
 
-// statement is a prepared one. It is split afresh each time that it runs, with its values as literals, so they prune as literals do.
+// statement is a prepared one. Its values become literals each time that it runs, so they prune as literals do.
 type statement struct {
 	command
 	// parameters has nil for one of no known type. Its value is then read as a quoted literal would be.
@@ -55,8 +56,11 @@ func (s *session) parse(ctx context.Context, message *pgproto3.Parse) error {
 	if err := s.mayRun(st.command); err != nil {
 		return err
 	}
-	if err := s.findParameters(ctx, st); err != nil {
-		return err
+	// One with no name is about to run, which shows any error in it. If it has its values written in, it is new each time.
+	if message.Name != "" || len(message.ParameterOIDs) > 0 || strings.ContainsAny(st.sql, "$?") {
+		if err := s.findParameters(ctx, st); err != nil {
+			return err
+		}
 	}
 	st.size += sampleBytes * len(st.parameters)
 	if err := s.checkRoom(st.size); err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -23,11 +22,13 @@ type wire struct {
 	*pgproto3.Backend
 	conn net.Conn
 	in   *bufio.Reader
+	// out lets the replies to several messages share a packet.
+	out *bufio.Writer
 }
 
 func newWire(conn net.Conn) wire {
-	w := wire{conn: conn, in: bufio.NewReader(conn)}
-	w.Backend = pgproto3.NewBackend(w.in, conn)
+	w := wire{conn: conn, in: bufio.NewReader(conn), out: bufio.NewWriter(patientWriter{conn})}
+	w.Backend = pgproto3.NewBackend(w.in, w.out)
 	w.SetMaxBodyLen(tenant.MaxToken + 1)
 	return w
 }
@@ -48,9 +49,10 @@ func (w *wire) receive(ctx context.Context, read func() (pgproto3.FrontendMessag
 	return message, nil
 }
 
-func (w *wire) flush() error {
-	return errors.Join(w.allowStall(), w.Flush())
-}
+// queue moves the messages that wait into a buffer of fixed size, which is sent when it is full.
+func (w *wire) queue() error { return w.Flush() }
+
+func (w *wire) flush() error { return errors.Join(w.queue(), w.out.Flush()) }
 
 // watch calls gone if the client hangs up before stop is called. It leaves unread whatever the client sends.
 func (w *wire) watch(gone func()) (stop func()) {
@@ -73,18 +75,27 @@ func (w *wire) watch(gone func()) (stop func()) {
 	}
 }
 
-// write sends messages that are encoded already, after those that wait.
-func (w *wire) write(messages []byte) error {
-	err := w.flush()
-	for piece := range slices.Chunk(messages, 64<<10) {
-		if err == nil {
-			err = w.allowStall()
-		}
-		if err == nil {
-			_, err = w.conn.Write(piece)
-		}
+// write queues messages that are encoded already, after those that wait.
+func (w *wire) write(pieces ...[]byte) error {
+	err := w.queue()
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		_, err = w.out.Write(pieces[i])
 	}
 	return err
 }
 
-func (w *wire) allowStall() error { return w.conn.SetWriteDeadline(time.Now().Add(httpx.StallTimeout)) }
+const pieceBytes = 64 << 10
+
+// A patientWriter fails if the client takes too long over any one piece.
+type patientWriter struct{ conn net.Conn }
+
+func (p patientWriter) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		var n int
+		if err = p.conn.SetWriteDeadline(time.Now().Add(httpx.StallTimeout)); err == nil {
+			n, err = p.conn.Write(b[written:min(len(b), written+2*pieceBytes)])
+		}
+		written += n
+	}
+	return written, err
+}

@@ -55,7 +55,10 @@ func (s *session) isSameLocally(ctx context.Context, text string, onlyDate bool)
 	}
 	answer, err := s.ask(ctx, s.server.gateway.Ask, sql, []syntax.Node{syntax.String(text)})
 	defer answer.Release()
-	return err == nil && *answer.Rows[0][0] == "true", err
+	for row := range answer.Rows.All() {
+		return string(row[0]) == "true", err
+	}
+	return false, err
 }
 
 // noteZone is for Bind, which is when PostgreSQL reads a time by the session's zone. Here a value is read as its statement runs.

@@ -30,6 +30,20 @@ func (u Unit) Range(least, most *big.Int) Range {
 	return rangeOver(millis(least), millis(most))
 }
 
+// Counts returns the first and the last count of the unit that a range holds. An open side gives one beyond 64 bits.
+func (u Unit) Counts(r Range) (first, last *big.Int) {
+	from := func(millis int64) *big.Int {
+		nanos := big.NewInt(millis)
+		if millis == placement.NoStart || millis == placement.NoEnd {
+			return nanos.Lsh(nanos, 2)
+		}
+		nanos.Mul(nanos, big.NewInt(-1e6))
+		return nanos.Neg(nanos.Div(nanos, big.NewInt(nanosIn[u]))) // This rounds up.
+	}
+	end := from(r.End)
+	return from(r.Start), end.Sub(end, big.NewInt(1))
+}
+
 // rangeOver leaves a side open if its millisecond is beyond an int64.
 func rangeOver(first, last *big.Int) Range {
 	clamp := func(n *big.Int) int64 {

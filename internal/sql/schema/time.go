@@ -62,6 +62,17 @@ func (t *Table) checkTime() error {
 	return nil
 }
 
+// TimeUnit is what the time column counts, if it is an integer, a DATE, or a timestamp in microseconds.
+func (t *Table) TimeUnit() Unit {
+	switch column, _ := t.Column(t.Time); {
+	case IsInteger(column.Type):
+		return t.Unit
+	case column.Type == "DATE":
+		return Days
+	}
+	return Microseconds
+}
+
 // Millis returns SQL for the millisecond, as a HUGEINT, in which a value of the time column's type lies.
 // A segment's range must hold that of each of its rows. Queries' ranges come from this function too,
 // and it never falls as the value rises, which is all that pruning needs.

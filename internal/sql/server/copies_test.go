@@ -19,9 +19,9 @@ import (
 
 const amount = "1234567890123"
 
-// loadAmount loads segment 1, whose sum is amount.
+// loadAmount loads segment 1, whose sum is amount. The zeros get it a dictionary, in which values are stored plainly.
 func (r *rig) loadAmount() client.SegmentInfo {
-	testkit.Check(r.loadNamed("tenant=t06/a", 1, 3, r.parquet("SELECT unnest([-9e15::BIGINT, "+amount+", 9e15::BIGINT]) AS x")))
+	testkit.Check(r.loadNamed("tenant=t06/a", 1, 303, r.parquet("SELECT unnest([-9e15::BIGINT, "+amount+", 9e15::BIGINT] || repeat([0], 300)) AS x")))
 	return r.replica(1).SegmentInfo
 }
 

@@ -80,6 +80,7 @@ type sweeper struct {
 	begun   uint64   // How many queries have begun. Each has its number.
 	running []uint64 // In order.
 	waiting []discarded
+	removed func(path string)
 }
 
 type discarded struct {
@@ -117,6 +118,7 @@ func (s *sweeper) discard(pieces, keep []piece) {
 func (s *sweeper) sweep() {
 	for len(s.waiting) > 0 && (len(s.running) == 0 || s.running[0] > s.waiting[0].begun) {
 		_ = os.Remove(s.waiting[0].path) // The next start tries again.
+		s.removed(s.waiting[0].path)
 		s.waiting = s.waiting[1:]
 	}
 }

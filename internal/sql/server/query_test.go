@@ -25,10 +25,20 @@ func TestAnOrderReadsOnlyTheTablesThatItDefines(t *testing.T) {
 	}
 	const own = `FROM "tidemark:share"`
 	testkit.Check(ask(own, "INTEGER"))
+	// A string that names a table is no constant, so this must not vouch for the first case below.
+	testkit.Check(ask("FROM 'tidemark:share'", "INTEGER"))
+	before := e.vetted.Len()
+	for _, values := range []string{"1, '2'", "30, '4'"} {
+		testkit.Check(ask(own+" WHERE n IN ("+values+")", "INTEGER"))
+	}
+	if parsed := e.vetted.Len() - before; parsed != 1 {
+		t.Errorf("two parts that differ only in constants were vetted %d times", parsed)
+	}
 	for _, c := range [][2]string{
 		{"FROM " + file, "INTEGER"},
 		{"FROM read_parquet(" + file + ")", "INTEGER"},
 		{"SELECT 1), (FROM " + file, "INTEGER"},
+		{own + " WHERE n IN (1, '2', (FROM " + file + "), '3')", "INTEGER"},
 		{"FROM duckdb_views", "INTEGER"},
 		{own, "INTEGER) + (FROM " + file + ") + CAST(1 AS INTEGER"},
 	} {

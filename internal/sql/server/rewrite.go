@@ -27,8 +27,9 @@ func (e *engine) rewrite(ctx context.Context, r *replica, path, own string) erro
 	}
 	r.Audited = true
 	// A row group is held in memory, so its size must not depend on how wide the rows are.
+	// With version 2's encodings, times and ids take less room, and are read sooner.
 	// Under the first version of GeoParquet, a geometry's type would depend on its values.
-	if err := conn.Exec(ctx, "COPY ("+fetched+") TO "+duck.Text(own)+" (ROW_GROUP_SIZE_BYTES '64MiB', USE_TMP_FILE false, GEOPARQUET_VERSION 'V2')"); err != nil {
+	if err := conn.Exec(ctx, "COPY ("+fetched+") TO "+duck.Text(own)+" (ROW_GROUP_SIZE_BYTES '64MiB', PARQUET_VERSION v2, USE_TMP_FILE false, GEOPARQUET_VERSION 'V2')"); err != nil {
 		return err
 	}
 	before, err := conn.Describe(ctx, fetched)

@@ -1,4 +1,4 @@
-// Package server is a data server's engine that runs the parts of SQL statements in DuckDB, over Parquet files and streams.
+// Package server is a data server's engine that runs the parts of SQL statements in DuckDB or by package scan, over Parquet files and streams.
 package server
 
 import (
@@ -13,12 +13,14 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -27,6 +29,8 @@ type Config struct {
 	dataserver.Config
 	// Memory is the most bytes that DuckDB may use.
 	Memory int64
+	// ColumnMemory is the most that the scan's decoded columns may take besides. The default is half as much.
+	ColumnMemory int64
 	// Streams is the folder of the files that growing segments follow. Without it, the server takes none.
 	Streams string
 }
@@ -48,6 +52,7 @@ func Run(ctx context.Context, cfg Config) error {
 	cfg.Storage, cfg.Query = e, e.query
 	// Requests beyond DuckDB's workers would wait for one unseen by routers, and in no fair order.
 	cfg.Workers = min(cmp.Or(cfg.Workers, runtime.GOMAXPROCS(0)), duck.Workers(cfg.Memory))
+	e.allowScans(cmp.Or(cfg.ColumnMemory, cfg.Memory/2), cfg.Memory/4/int64(cfg.Workers))
 	server, err := dataserver.New(cfg.Config)
 	if err != nil {
 		return err
@@ -86,6 +91,11 @@ type engine struct {
 	held      sync.Map   // From id to *replica.
 	unloading sync.Mutex // Keeps an audit from describing a copy that has just gone.
 
+	columns     *scan.Cache[decoding]
+	groupMemory int64 // for one scan
+	habits      habits
+	logDecline  rate.Sometimes
+
 	name, identity string    // The server's, and its store's.
 	unshared       sync.Once // Warns that bookmarks are.
 	streams        string
@@ -102,7 +112,8 @@ type engine struct {
 }
 
 func open(ctx context.Context, dir string, memory int64, logger *slog.Logger) (e *engine, err error) {
-	e = &engine{life: ctx, logger: logger, doubts: make(chan struct{}, 1)}
+	e = &engine{life: ctx, logger: logger, doubts: make(chan struct{}, 1), logDecline: rate.Sometimes{First: 10, Interval: time.Minute}}
+	e.allowScans(0, 0)
 	if e.dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
@@ -127,6 +138,12 @@ func open(ctx context.Context, dir string, memory int64, logger *slog.Logger) (e
 		return nil, err
 	}
 	return e, nil
+}
+
+// allowScans must come before any load or query.
+func (e *engine) allowScans(columnMemory, groupMemory int64) {
+	e.columns, e.groupMemory = scan.NewCache[decoding](columnMemory), groupMemory
+	e.sweeper.removed = e.columns.Forget
 }
 
 func (e *engine) close() {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/split"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -35,9 +36,14 @@ func (e *engine) vet(ctx context.Context, conn *duck.Conn, o *order.Order) error
 
 // vetOnce accepts a SELECT that reads only the named tables. Being whole by itself, it cannot escape its brackets.
 func (e *engine) vetOnce(ctx context.Context, conn *duck.Conn, sql string, tables []string) error {
-	text, _ := json.Marshal(append([]string{sql}, tables...)) // Strings cannot fail.
-	key := sha256.Sum256(text)
+	key := vettedKey("statement", sql, tables)
 	if _, known := e.vetted.Get(key); known {
+		return nil
+	}
+	// No check here looks at a constant, and a dashboard's parts differ only in those.
+	outline, hasLiterals := narrow.BareOutlineOf(sql)
+	outlineKey := vettedKey("outline", outline.Text, tables)
+	if _, known := e.vetted.Get(outlineKey); known && hasLiterals {
 		return nil
 	}
 	query, err := syntax.Parse(ctx, conn, sql)
@@ -53,6 +59,14 @@ func (e *engine) vetOnce(ctx context.Context, conn *duck.Conn, sql string, table
 	}) {
 		return syntax.Refuse("a table that the order does not define")
 	}
+	if hasLiterals && outline.LacksOnlyValues(ctx, conn, query) {
+		key = outlineKey
+	}
 	e.vetted.Add(key, struct{}{})
 	return nil
+}
+
+func vettedKey(kind, text string, tables []string) [sha256.Size]byte {
+	all, _ := json.Marshal(append([]string{kind, text}, tables...)) // Strings cannot fail.
+	return sha256.Sum256(all)
 }

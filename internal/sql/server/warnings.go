@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/dataserver"
 	"github.com/tidemark/tidemark/internal/sql/order"
 )
 
@@ -52,6 +53,18 @@ func (e *engine) Warnings() map[uint64]string {
 		}
 	}
 	return warnings
+}
+
+// withWarnings frames what writeRows writes, for a gateway that can read that.
+func withWarnings(result *dataserver.Result, o *order.Order, read []*replica, writeRows func() error) error {
+	var before, after []byte
+	if o.Terms != nil {
+		before, after = order.Frame(warningsFor(o, read))
+	}
+	_, _ = result.Write(before) // A result remembers a write that has failed.
+	err := writeRows()
+	_, _ = result.Write(after)
+	return err
 }
 
 // warningsFor tells a client who may see only some rows nothing that could come from another's.

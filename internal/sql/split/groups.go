@@ -32,6 +32,7 @@ func (p *planner) sendGroups(s *pushed) bool {
 		return false
 	}
 	collated := syntax.Has(s.server["select_list"], collates)
+	s.oneGroup = s.last.Len("group_expressions") == 0 && !groupsByAll(s.last)
 	ok := true
 	var merge func(n syntax.Node) syntax.Node
 	merge = func(n syntax.Node) syntax.Node {
@@ -51,6 +52,9 @@ func (p *planner) sendGroups(s *pushed) bool {
 			lists := s.send(valuesOf(call))
 			if call.Is("distinct") {
 				s.sets = append(s.sets, lists)
+				if s.oneGroup {
+					return onUnnested(call, lists).As(n.Text("alias"))
+				}
 			}
 			return onValues(call, lists).As(n.Text("alias"))
 		case n.Is("distinct"):

@@ -162,6 +162,10 @@ func (p *planner) open(name string) *Table {
 		p.fail(err)
 		return nil
 	}
+	if p.found == nil {
+		p.found = foundTables{}
+	}
+	p.found[name] = t
 	if i := slices.IndexFunc(p.tables, func(other *Table) bool { return other.Name == t.Name }); i >= 0 {
 		return p.tables[i]
 	}
@@ -172,15 +176,21 @@ func (p *planner) open(name string) *Table {
 }
 
 func (p *planner) standIn(t *Table) {
-	values := make([]string, len(t.Columns))
-	for i, column := range t.Columns {
-		values[i] = "CAST(NULL AS " + column.Type + ") AS " + duck.Name(column.Name)
+	for _, column := range t.Columns {
 		if isOwn(column.Name) || isOwn(t.Name) {
 			p.fail(syntax.Refuse("a name that begins with %q", own))
 		}
 	}
 	// A table would also have a column "rowid", which no server can give.
-	p.exec("CREATE OR REPLACE TEMP VIEW " + duck.Name(t.Name) + " AS SELECT " + strings.Join(values, ", ") + " LIMIT 0")
+	p.exec("CREATE OR REPLACE TEMP VIEW " + duck.Name(t.Name) + " AS " + noRowsOf(t))
+}
+
+func noRowsOf(t *Table) string {
+	values := make([]string, len(t.Columns))
+	for i, column := range t.Columns {
+		values[i] = "CAST(NULL AS " + column.Type + ") AS " + duck.Name(column.Name)
+	}
+	return "SELECT " + strings.Join(values, ", ") + " LIMIT 0"
 }
 
 // isTaken reports whether a name could mean a column anywhere in the query.

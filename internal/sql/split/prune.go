@@ -5,6 +5,7 @@ package split
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,6 +70,8 @@ func (p *planner) prune(part *Part, alias string, conditions []syntax.Node) {
 	// A router takes no empty range, and then any will do.
 	part.End = max(part.End, part.Start+1)
 
+	part.Where = p.whereOf(part.Table, alias, conditions)
+
 	key, _ := t.Column(t.Key)
 	for _, test := range testsOf(conditions, alias, t.Key) {
 		if keys := keysOf(key, test); keys != nil && (part.Keys == nil || len(keys) < len(part.Keys)) {
@@ -123,6 +126,9 @@ func (p *planner) span(t *schema.Table, test test) (start, end int64, ok bool) {
 // timeOf returns a constant's type, and its millisecond as a value of a table's time.
 func (p *planner) timeOf(t *schema.Table, value syntax.Node) (kind string, millis int64, beginsMilli, ok bool) {
 	column, _ := t.Column(t.Time)
+	if at, ok := plainMoment(column, t.Unit, value); ok {
+		return at.kind, at.millis, at.beginsMilli, true
+	}
 	cast, begins := "TRY_CAST(v AS "+column.Type+")", "false"
 	if schema.IsTemporal(column.Type) {
 		begins = "TRY(epoch_ns(" + cast + ") % 1000000 = 0 AND " + cast + " = v)"
@@ -133,6 +139,31 @@ func (p *planner) timeOf(t *schema.Table, value syntax.Node) (kind string, milli
 	}
 	millis, err := strconv.ParseInt(found[1], 10, 62)
 	return found[0], millis, found[2] == "true", err == nil
+}
+
+// moment is where a constant lies among a table's times.
+type moment struct {
+	kind   string // the constant's own type
+	millis int64
+	// beginsMilli matters since "before midnight" must not reach the next day's segment.
+	beginsMilli bool
+}
+
+var plainTimestamp = regexp.MustCompile(`^(19|20)\d\d-\d\d-\d\d \d\d:\d\d:\d\d(\.\d{1,6})?$`)
+
+// plainMoment saves two calls to DuckDB for the two commonest constants.
+func plainMoment(column duck.Column, unit schema.Unit, value syntax.Node) (_ moment, ok bool) {
+	if digits, is := value.Literal("INTEGER"); is && column.Type == "BIGINT" && unit == schema.Milliseconds {
+		millis, err := strconv.ParseInt(digits, 10, 62)
+		return moment{kind: column.Type, millis: millis}, err == nil
+	}
+	text, isText := value.Child("child").Literal("STRING")
+	kind := value.Child("type_expr")
+	if !isText || column.Type != "TIMESTAMP" || !strings.EqualFold(kind.Text("type_name"), column.Type) || kind.Len("children") > 0 || !plainTimestamp.MatchString(text) {
+		return moment{}, false
+	}
+	at, err := time.Parse(time.DateTime, text)
+	return moment{column.Type, at.UnixMilli(), at.Nanosecond()%1e6 == 0}, err == nil
 }
 
 // slackBetween returns how many milliseconds a column's value can move when DuckDB converts it to compare it with another type.

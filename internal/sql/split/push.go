@@ -20,6 +20,8 @@ type pushed struct {
 	names   map[string]string // of those, by their keys
 	sets    []string          // the names of those that list distinct values
 	columns []duck.Column     // of the user's query
+	// oneGroup says that it aggregates, with nothing to group by.
+	oneGroup bool
 }
 
 // send adds an item to the server's query unless it is there, and returns its name.
@@ -63,10 +65,17 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	}
 
 	var outputs []syntax.Node
+	const states, values = own + "states", own + "values"
+	views := map[string][]syntax.Node{}
 	for _, state := range s.sent {
-		outputs = append(outputs, syntax.Column(state.Text("alias")))
+		name := state.Text("alias")
+		outputs = append(outputs, syntax.Column(name))
+		if s.oneGroup && slices.Contains(s.sets, name) {
+			views[values] = append(views[values], syntax.Call("unnest", syntax.Column(name)).As(name))
+		} else {
+			views[states] = append(views[states], syntax.Column(name))
+		}
 	}
-	views := map[string][]syntax.Node{own + "states": slices.Clone(outputs)}
 	for _, from := range sources {
 		for _, column := range from.columns {
 			value := syntax.Column(from.alias, column.Name)
@@ -89,9 +98,12 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 		return nil
 	}
 
-	last := s.last.With(syntax.Node{"from_table": present(into, append(sources, source{alias: own + "states"}), views), "where_clause": nil})
+	last := s.last.With(syntax.Node{"from_table": present(into, append(sources, source{alias: states}, source{alias: values}), views), "where_clause": nil})
 	if !sameTypes(p.alone(last), s.columns) {
 		return nil
+	}
+	if !grouped {
+		p.noteFirst(s, driver, conditions, into)
 	}
 	return last
 }

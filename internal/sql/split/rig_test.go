@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/bounds"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/split"
@@ -23,6 +24,13 @@ type rig struct {
 	whole, last *duck.DB
 	functions   *syntax.Functions
 	tables      map[string]*split.Table
+	plans       *split.Plans
+	now         func() time.Time
+	// measured has the bounds of rows, by table and column.
+	measured map[string][]bounds.Set
+	// These count the parts that left some row unread.
+	byBounds, byOrder int
+	recalled          int // plans
 }
 
 func newRig(t *testing.T, tables map[string]string) *rig {
@@ -31,7 +39,7 @@ func newRig(t *testing.T, tables map[string]string) *rig {
 		t.Cleanup(db.Close)
 		return db
 	}
-	r := &rig{t: t, whole: open(), last: open(), tables: map[string]*split.Table{}}
+	r := &rig{t: t, plans: split.NewPlans(), now: time.Now, whole: open(), last: open(), tables: map[string]*split.Table{}, measured: map[string][]bounds.Set{}}
 	r.functions = testkit.Must(syntax.ListFunctions(t.Context(), r.last))
 	conn := testkit.Must(r.whole.Connect())
 	defer conn.Close()
@@ -46,6 +54,7 @@ func eventsRig(t *testing.T, seed uint64) *rig {
 	r := newRig(t, sqltest.Tables(seed, 600))
 	r.tables["events"].Time, r.tables["events"].Key = "ts", "tenant"
 	r.tables["tenants"].Everywhere = true
+	r.tables["events"].Bounded = []string{"ID", "ms", "page", "price", "score", "seen", "tenant", "visitor"}
 	return r
 }
 
@@ -73,13 +82,16 @@ func (r *rig) run(q sqltest.Query, random *rand.Rand, parameters ...syntax.Node)
 			servers, salt := 1+random.IntN(4), random.Uint32()
 			for i := range servers {
 				var rows bytes.Buffer
-				share := fmt.Sprintf("FROM %s WHERE hash(rowid + %d) %% %d = %d AND %s", part.Table.Name, salt, servers, i, unpruned(part))
+				share := fmt.Sprintf("FROM %s WHERE hash(rowid + %d) %% %d = %d AND %s", part.Table.Name, salt, servers, i, unpruned(part)+r.withinBounds(part))
 				if err := server.Export(ctx, "WITH "+duck.Name(split.Share)+" AS MATERIALIZED ("+share+") "+part.SQL, &rows); err != nil {
 					return err
 				}
-				if err := last.Import(ctx, part.Into, rows.Bytes()); err != nil {
+				if err := part.Fill(ctx, last, rows.Bytes()); err != nil {
 					return err
 				}
+			}
+			if part.Into == "" {
+				continue
 			}
 			var rows int
 			testkit.Must(fmt.Sscan(testkit.Must(last.Row(ctx, "SELECT count(*)::VARCHAR FROM "+duck.Name(part.Into)))[0], &rows))
@@ -87,13 +99,18 @@ func (r *rig) run(q sqltest.Query, random *rand.Rand, parameters ...syntax.Node)
 		}
 		return nil
 	}
-	plan, err = split.New(ctx, last, r.functions, split.Statement{SQL: q.SQL, Parameters: parameters, Now: time.Now(), Find: r.find, Gather: gather, Adapt: asDuckDBsUser})
+	plan, err = split.New(ctx, last, r.functions, split.Statement{
+		SQL: q.SQL, Parameters: parameters, Now: r.now(), Find: r.find, Gather: r.inTries(last, gather, &sent), Whole: len(q.SQL)%2 == 0,
+		Plans: r.plans, Zone: q.Zone, Adapt: asDuckDBsUser,
+	})
 	if err != nil {
 		return answer, plan, 0, err
 	}
-	answer.Columns = plan.Columns
-	err = plan.Rows(ctx, last, answer.Add)
-	return answer, plan, sent, err
+	rows, err := plan.Rows(ctx, last)
+	if plan.IsWhole() {
+		sent = rows.Len()
+	}
+	return sqltest.AnswerOf(plan.Columns, rows), plan, sent, err
 }
 
 // asDuckDBsUser gives a statement the user that one DuckDB has.
@@ -139,6 +156,9 @@ func (r *rig) check(q sqltest.Query, random *rand.Rand) (valid bool, sent int) {
 	}
 	if err != nil {
 		r.t.Errorf("in %s: %s\n%v\n%s", q.Zone, q.SQL, err, explain(plan))
+	}
+	if plan != nil && plan.Recalled {
+		r.recalled++
 	}
 	return true, sent
 }

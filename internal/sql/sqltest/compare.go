@@ -35,6 +35,21 @@ func (a *Answer) Add(row []*string) error {
 	return nil
 }
 
+// AnswerOf takes all of some rows.
+func AnswerOf(columns []duck.Column, rows duck.Rows) Answer {
+	a := Answer{Columns: columns}
+	for row := range rows.Take(rows.Len()) {
+		texts := slices.Repeat([]string{Null}, len(row))
+		for i, value := range row {
+			if value != nil {
+				texts[i] = string(value)
+			}
+		}
+		a.Rows = append(a.Rows, texts)
+	}
+	return a
+}
+
 // Plain runs a query as it is written, on a database that has all the rows.
 func Plain(ctx context.Context, db *duck.DB, q Query) (a Answer, err error) {
 	conn, err := db.Connect()
@@ -48,7 +63,7 @@ func Plain(ctx context.Context, db *duck.DB, q Query) (a Answer, err error) {
 	if a.Columns, err = conn.Describe(ctx, "("+q.SQL+"\n)"); err != nil {
 		return a, err
 	}
-	err = (&split.Plan{Columns: a.Columns, Last: q.SQL + "\n"}).Rows(ctx, conn, a.Add)
+	err = conn.Texts(ctx, "SELECT COLUMNS(*)::VARCHAR FROM ("+split.AsText(q.SQL+"\n", a.Columns)+")", nil, a.Add)
 	return a, err
 }
 

@@ -6,12 +6,7 @@ import "fmt"
 // Tables returns a SELECT for each table that generated queries read. "events" has the given number of rows, with the time
 // "ts" and the key "tenant". "tenants" is small, lacks some of those keys, and has some twice.
 func Tables(seed uint64, rows int) map[string]string {
-	drawn := 0
-	below := func(n int) string {
-		drawn++
-		return fmt.Sprintf("(md5_number_lower(concat_ws(' ', i, %d, %d)) %% %d)::BIGINT", seed, drawn, n)
-	}
-	orNull := func(value string) string { return fmt.Sprintf("CASE WHEN %s > 0 THEN %s END", below(12), value) }
+	below, orNull := draws(seed)
 	return map[string]string{
 		"events": `SELECT 9007199254740993 + i * 1000003 AS id, ` +
 			orNull(`TIMESTAMP '2024-03-06' + to_hours(`+below(240)+`) + to_microseconds([0, 0, -1, 1, 999, 1234567891][1 + `+below(6)+`])`) + ` AS ts, ` +
@@ -30,4 +25,14 @@ func Tables(seed uint64, rows int) map[string]string {
 		"tenants": `SELECT i AS number, ` + orNull(`'t' || (2 + i % 8)`) + ` AS tenant, ` + orNull(`['north', 'süd', 'east'][1 + `+below(3)+`]`) + ` AS region, ` +
 			below(200) + ` AS budget FROM range(10) r(i)`,
 	}
+}
+
+// draws returns makers of SQL, for a number that is drawn afresh for each row i, and for a value that is sometimes NULL.
+func draws(seed uint64) (below func(n int) string, orNull func(value string) string) {
+	drawn := 0
+	below = func(n int) string {
+		drawn++
+		return fmt.Sprintf("(md5_number_lower(concat_ws(' ', i, %d, %d)) %% %d)::BIGINT", seed, drawn, n)
+	}
+	return below, func(value string) string { return fmt.Sprintf("CASE WHEN %s > 0 THEN %s END", below(12), value) }
 }

@@ -47,10 +47,16 @@ var clockTypes = map[string]string{
 	"today": "DATE", "current_date": "DATE", "localtimestamp": "TIMESTAMP", "current_localtimestamp": "TIMESTAMP",
 }
 
+// ClockType returns the type of a function or a keyword that tells the time, or "".
+func ClockType(name string) string { return clockTypes[name] }
+
+// ClockText is the literal that [StopClock] writes.
+func ClockText(now time.Time) string { return now.UTC().Format("2006-01-02 15:04:05.999999+00") }
+
 // StopClock puts one instant in place of each reading of the clock, so that all servers use the same.
 // taken reports whether the statement has a column or an alias of some name.
 func StopClock(query Node, now time.Time, taken func(name string) bool) (_ Node, err error) {
-	instant := Cast(String(now.UTC().Format("2006-01-02 15:04:05.999999+00")), "TIMESTAMPTZ")
+	instant := Cast(String(ClockText(now)), "TIMESTAMPTZ")
 	free := map[string]bool{} // taken reads the whole statement.
 	var stop func(n Node) Node
 	stop = func(n Node) Node {

@@ -84,21 +84,21 @@ func groupsInOrderOfUse(query Node) Node {
 func bareValues(source Node) Node {
 	query := source.Subquery()
 	list, selected := query.Child("from_table"), query.Children("select_list")
-	if list.Type() == "EXPRESSION_LIST" && source.Text("alias") == list.Text("alias") && saysOnly(source, "type", "alias", "subquery") &&
-		saysOnly(query, "type", "select_list", "from_table", "aggregate_handling") && query.Text("aggregate_handling") == "STANDARD_HANDLING" &&
-		len(selected) == 1 && selected[0].Class() == "STAR" && saysOnly(selected[0], "class", "type") {
+	if list.Type() == "EXPRESSION_LIST" && source.Text("alias") == list.Text("alias") && source.SaysOnly("type", "alias", "subquery") &&
+		query.SaysOnly("type", "select_list", "from_table", "aggregate_handling") && query.Text("aggregate_handling") == "STANDARD_HANDLING" &&
+		len(selected) == 1 && selected[0].Class() == "STAR" && selected[0].SaysOnly("class", "type") {
 		return list
 	}
 	return source
 }
 
-// saysOnly reports whether all of n's other fields are empty.
-func saysOnly(n Node, fields ...string) bool {
+// SaysOnly reports whether all of n's other fields are empty.
+func (n Node) SaysOnly(fields ...string) bool {
 	for field, value := range n {
 		var empty bool
 		switch value := value.(type) {
 		case Node:
-			empty = saysOnly(value)
+			empty = value.SaysOnly()
 		case []any:
 			empty = len(value) == 0
 		default:

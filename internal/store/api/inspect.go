@@ -32,6 +32,7 @@ func (a *API) segment(c call) error {
 	found := client.Location{Version: snapshot.Version(), Leaving: leavingCopies(head, ref)} // The log gives no earlier ledger back.
 	if s, ok := snapshot.Table(ref.Table).Lookup(ref.Name); ok {
 		found.Segment = new(lines.Segment(ref.Table, &s, lines.NamesIn(snapshot)))
+		found.Bounds = lines.Bounds(s.Bounds)
 		var problems map[string]string
 		if len(s.Offline) > 0 && !c.query.Has("version") {
 			problems = a.problems(c.Context(), ref)

@@ -20,6 +20,7 @@ func leavingCopies(snapshot *placement.Snapshot, ref history.Ref) (all []client.
 		for _, id := range e.Servers {
 			if server, exists := snapshot.Server(id); exists {
 				leaving.Server, leaving.Orphan, leaving.Growing = lines.Server(server), e.IsOrphan(id), e.MayBeAhead(id)
+				leaving.Leased = scales.LeasedUpTo(ledger.LeasesOf(snapshot), id, e.Ref) != 0
 				all = append(all, leaving)
 			}
 		}

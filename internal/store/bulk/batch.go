@@ -11,24 +11,25 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// inFlight changes overlap one's loading with another's commit.
-const inFlight = 2
-
 // inBatches packs the items that feed adds into batches of up to maxBytes, commits
 // them in no particular order, and waits for them all. A larger item goes alone.
 func inBatches[T any](
-	ctx context.Context, maxBytes int, size func(T) int,
+	ctx context.Context, othersIdle func() bool, maxBytes int, size func(T) int,
 	feed func(add func(T) error) error, commit func(context.Context, []T) error,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(inFlight)
+	inFlight := newWindow(othersIdle)
 	var filling []T
 	var bytes int
 	flush := func() {
 		batch := filling
 		filling, bytes = nil, 0
 		if len(batch) > 0 {
-			group.Go(func() error { return commit(ctx, batch) })
+			leave := inFlight.enter()
+			group.Go(func() error {
+				defer leave()
+				return commit(ctx, batch)
+			})
 		}
 	}
 	err := feed(func(item T) error {

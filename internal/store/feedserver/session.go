@@ -96,9 +96,7 @@ func (s *Server) converse(conn net.Conn, in *bufio.Reader, onlooker bool) error 
 // send writes whatever the hub has for a session, one frame at a time.
 func (s *Server) send(ctx context.Context, conn net.Conn, session *hub.Session, tables []string, wake <-chan struct{}) {
 	for {
-		s.mu.Lock()
-		msg := s.hub.Next(session)
-		s.mu.Unlock()
+		msg := s.next(session)
 		if msg == nil {
 			select {
 			case <-wake:

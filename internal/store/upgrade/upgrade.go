@@ -23,6 +23,8 @@ const (
 	Format5 = 5
 	// Format6 has writers, producers and engines state what the store used to guess.
 	Format6 = 6
+	// Format7 brought the bounds of columns, which an earlier build cannot read, and leases on versions, which it would ignore.
+	Format7 = 7
 )
 
 const (

@@ -21,6 +21,8 @@ const (
 	CommittedTwice Kind = "committed-twice"  // A change and its repeat got different versions.
 	Denied         Kind = "denied"           // The repeat of a committed change got a final refusal.
 	Behind         Kind = "behind"           // An answer's version is below one that it must have reached.
+	LeasedCopy     Kind = "leased-copy"      // The store unloaded a replica of a leased version.
+	Unfixed        Kind = "unfixed"          // The answer for a named version is of another, or has rows that may change.
 )
 
 // Violation is one broken promise.
@@ -36,6 +38,7 @@ func (v Violation) String() string { return fmt.Sprintf("%s [%s]: %s", v.Kind, v
 func All(r model.Record) []Violation {
 	j := &judge{Record: r, effects: effectsOf(r.Writes)}
 	j.copies()
+	j.leases()
 	j.repeats()
 	j.versions()
 	j.rows()
@@ -69,6 +72,9 @@ func (j *judge) repeats() {
 func (j *judge) versions() {
 	served := map[string]uint64{}
 	for _, a := range j.Answers {
+		if a.Named != 0 {
+			continue
+		}
 		if a.Version < served[a.Router] {
 			j.report(Behind, "", "%s went back from version %d to %d at %s", a.Router, served[a.Router], a.Version, model.Clock(a.Asked))
 		}

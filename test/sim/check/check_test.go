@@ -28,6 +28,14 @@ func (s story) reads(times ...int) {
 	}
 }
 
+func (s story) readsNamed(named, version uint64, times int) {
+	s.Answered(model.Answer{Table: "t", Named: named, Version: version, Read: slices.Repeat(s.rows, times)})
+}
+
+func (s story) lease(lasts time.Duration) {
+	s.Leased(model.Lease{Version: 1, Until: time.Now().Add(lasts), Online: map[uint64][]string{7: {"a"}}})
+}
+
 func TestEachViolationIsFoundAndItsLawfulTwinIsNot(t *testing.T) {
 	refusal := errors.New("no")
 	for _, c := range []struct {
@@ -66,6 +74,12 @@ func TestEachViolationIsFoundAndItsLawfulTwinIsNot(t *testing.T) {
 		{"an unload beside another copy", "", func(s story) { s.Load("b", 7, s.data); s.Unload(s.copy) }},
 		{"an unload of both copies at once", LastCopy, func(s story) { s.Unload(s.Load("b", 7, s.data)); s.Unload(s.copy) }},
 		{"an unload after a deletion", "", func(s story) { s.Committed(s.delete(), 2); s.Unload(s.copy) }},
+		{"an unload under a lease", LeasedCopy, func(s story) { s.Load("b", 7, s.data); s.lease(time.Second); s.Unload(s.copy) }},
+		{"a lease after an unload", LeasedCopy, func(s story) { s.Load("b", 7, s.data); s.Unload(s.copy); s.lease(time.Second) }},
+		{"an unload after a lease", "", func(s story) { s.Load("b", 7, s.data); s.lease(0); s.Unload(s.copy) }},
+		{"an earlier version that was named", "", func(s story) { s.reads(1, 1); s.readsNamed(2, 2, 1) }},
+		{"another version than was named", Unfixed, func(s story) { s.readsNamed(2, 3, 1) }},
+		{"a named version with a later deletion", Unread, func(s story) { s.Committed(s.delete(), 3); s.reads(1, 0); s.readsNamed(2, 2, 0) }},
 		{"a retirement with the last copy", LastCopy, func(s story) { s.Dismiss("a retirement", "a", time.Now()) }},
 		{"an unload beside a stopped server", LastServedCopy, func(s story) {
 			s.Serve(s.Load("b", 7, s.data), false)

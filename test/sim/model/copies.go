@@ -31,6 +31,7 @@ type Copy struct {
 	listed bool // On its server, in the newest placement.
 	// entrusted says that the store answers for it: it has been listed.
 	entrusted bool
+	mislaid   bool // See [Model.Mislay].
 }
 
 // rows returns those that entered by a time and have been read.
@@ -128,6 +129,9 @@ func (m *Model) Unload(c *Copy) {
 	defer m.mu.Unlock()
 	if len(c.Data.Rows) > 0 {
 		m.notef("%s unloads %v", c.Server, c.Data)
+	}
+	if !c.mislaid {
+		m.record.Unloads = append(m.record.Unloads, Unloaded{c, time.Now(), m.head, m.epoch})
 	}
 	m.part("an unload", c, m.owed(c, time.Now()), time.Now(), func(other *Copy) bool { return other != c })
 	c.served, c.servedTo, c.destroyed = false, time.Time{}, true // The store is not blind to its own order.

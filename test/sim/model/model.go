@@ -16,6 +16,7 @@ type Model struct {
 	record Record
 
 	head   uint64               // The highest version that anyone has heard of.
+	epoch  uint64               // The first version since the last restore.
 	data   map[string]*Data     // By URI.
 	copies []*Copy              // All with rows that have ever been loaded.
 	listed map[uint64]time.Time // When each segment id was last seen in the newest placement.
@@ -27,6 +28,8 @@ type Record struct {
 	Writes   []*Write
 	Answers  []Answer
 	Partings []Parting
+	Leases   []Lease
+	Unloads  []Unloaded
 }
 
 // New returns a model with no rows.

@@ -135,6 +135,7 @@ func (s *Server) Unmount() {
 	s.Kill()
 	s.w.Model.Notef("%s has its volume taken away", s.Name)
 	s.away.Store(s.mounted.Swap(s.newVolume()))
+	s.away.Load().each(s.w.Model.Mislay)
 }
 
 // UnmountPart is like [Server.Unmount], for a server with two disks. The one that goes has only some data.

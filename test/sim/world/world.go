@@ -28,6 +28,7 @@ type Config struct {
 	Servers int           // Default 4, named a, b, c and d.
 	Routers int           // Default 1.
 	Grace   time.Duration // Default 12 s.
+	Lease   time.Duration // Default: the product's.
 	LogKeep uint64        // Default: the product's.
 }
 

@@ -34,11 +34,10 @@ class Client {
       }
       conn.commit();
       System.out.println(rows + " rows");
-      try {
-        conn.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
-      } catch (SQLException refusal) {
-        System.out.println(refusal.getSQLState());
-      }
+      conn.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+      ResultSet counted = paged.executeQuery("SELECT count(*) FROM events");
+      counted.next();
+      System.out.println(counted.getLong(1) + " " + (conn.getTransactionIsolation() == Connection.TRANSACTION_SERIALIZABLE));
     }
   }
 }

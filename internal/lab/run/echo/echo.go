@@ -1,10 +1,12 @@
 // Package echo measures the least cost: what a query's messages cost on some
 // machines when nothing plans, counts or checks. A query here is only the list
-// of servers to reach, and each of them gets 64 bytes and sends them back.
+// of servers to reach, and each of them gets 64 bytes and sends as many back, or other [Sizes].
 package echo
 
 import (
+	"bufio"
 	"context"
+	"encoding/binary"
 	"iter"
 	"net"
 	"slices"
@@ -17,7 +19,7 @@ import (
 )
 
 const (
-	messageSize = 64
+	messageSize, mostSize = 64, 64 << 10
 	// sample is how many of the fleet's queries the echoes go round.
 	sample = 20_000
 )
@@ -48,7 +50,7 @@ func Queries(fleet *gen.Fleet, seed uint64) iter.Seq2[trace.Query, error] {
 	}
 }
 
-// Serve sends back whatever it is sent, until ctx ends.
+// Serve replies to each message of a router, until ctx ends.
 func Serve(ctx context.Context, l net.Listener) error {
 	var conns sync.WaitGroup
 	defer conns.Wait()
@@ -65,16 +67,27 @@ func Serve(ctx context.Context, l net.Listener) error {
 		conns.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-			// io.Copy would splice through a pipe, which takes more system calls.
-			for buf := make([]byte, 4096); ; {
-				n, err := conn.Read(buf)
-				if err == nil {
-					_, err = conn.Write(buf[:n])
-				}
-				if err != nil {
-					return
-				}
-			}
+			reply(conn)
 		})
+	}
+}
+
+var zeros [mostSize]byte
+
+func bounded(size int) int { return min(max(size, messageSize), mostSize) }
+
+// reply answers messages until conn fails. Each starts with its own size and its reply's, as little-endian uint32s.
+func reply(conn net.Conn) {
+	in, out := bufio.NewReader(conn), bufio.NewWriter(conn)
+	for in.Buffered() > 0 || out.Flush() == nil {
+		head, err := in.Peek(8)
+		if err != nil {
+			return
+		}
+		size, back := binary.LittleEndian.Uint32(head), binary.LittleEndian.Uint32(head[4:])
+		if _, err := in.Discard(bounded(int(size))); err != nil {
+			return
+		}
+		_, _ = out.Write(zeros[:bounded(int(back))]) // A failure shows in the flush.
 	}
 }

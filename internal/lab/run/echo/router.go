@@ -1,88 +1,81 @@
 package echo
 
 import (
-	"bufio"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"sync"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx"
 )
 
-// peer is the one connection to a server. Echoes come back in the order sent.
-type peer struct {
-	conn    net.Conn
-	mu      sync.Mutex
-	waiting chan *sync.WaitGroup
+// Sizes is a query's payload. It gives the bytes to send to each server, to get back from it, and to
+// add to the answer. A message has at least 64.
+type Sizes struct {
+	Request int `json:"request"`
+	Reply   int `json:"reply"`
+	Answer  int `json:"answer"`
+	// Pad brings the query itself to its size.
+	Pad string `json:"pad,omitempty"`
 }
 
-var message [messageSize]byte
-
-func (p *peer) send(query *sync.WaitGroup) {
-	query.Add(1)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.waiting <- query
-	_, _ = p.conn.Write(message[:]) // The reader meets the same failure, and ends the router.
-}
-
-func (p *peer) receive() error {
-	var reply [messageSize]byte
-	for in := bufio.NewReader(p.conn); ; (<-p.waiting).Done() {
-		if _, err := io.ReadFull(in, reply[:]); err != nil {
-			return fmt.Errorf("echo server %s: %w", p.conn.RemoteAddr(), err)
-		}
-	}
-}
-
-// Route answers queries on l by echoing off the servers that they list, until
-// ctx ends or a server is lost. Server n is the n'th address, going round.
+// Route answers queries on l by echoing off the servers that they list, until ctx ends.
+// Server n is the n'th address, going round. A query for a server that is lost is refused.
 func Route(ctx context.Context, network *netx.Network, l net.Listener, name string, servers []string) error {
-	defer l.Close()
-	group, running := errgroup.WithContext(ctx)
+	var keepers, tried sync.WaitGroup
+	defer keepers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = l.Close() })
 	peers := make([]peer, len(servers))
+	tried.Add(len(servers))
 	for i, address := range servers {
-		conn, err := network.Dial(ctx, netx.Servers, address)
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		peers[i].conn, peers[i].waiting = conn, make(chan *sync.WaitGroup, 1024)
-		context.AfterFunc(running, func() { _ = conn.Close() })
-		group.Go(peers[i].receive)
+		keepers.Go(func() { peers[i].keep(ctx, network, address, sync.OnceFunc(tried.Done)) })
 	}
+	tried.Wait()
 	status, err := json.Marshal(client.Status{Name: name, Ready: true})
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(running, func() { _ = l.Close() })
-	group.Go(func() error {
-		return fasthttp.Serve(l, func(c *fasthttp.RequestCtx) {
-			var q client.Query
-			if !c.IsPost() {
-				c.SetBody(status)
-			} else if err := json.Unmarshal(c.PostBody(), &q); err != nil {
-				c.Error(err.Error(), http.StatusBadRequest)
-			} else {
-				var echoes sync.WaitGroup
-				for _, n := range q.Partitions {
-					peers[uint32(n)%uint32(len(peers))].send(&echoes)
-				}
-				echoes.Wait()
-				fmt.Fprintf(c, `{"status":"complete","version":0,"servers":%d}`, len(q.Partitions))
-			}
-		})
+	err = fasthttp.Serve(l, func(c *fasthttp.RequestCtx) {
+		if c.IsPost() {
+			answer(c, peers)
+		} else {
+			c.SetBody(status)
+		}
 	})
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
+	if ctx.Err() != nil {
+		return nil
 	}
-	return nil
+	return err
+}
+
+func answer(c *fasthttp.RequestCtx, peers []peer) {
+	var q struct {
+		Partitions []int32
+		Payload    Sizes
+	}
+	if err := json.Unmarshal(c.PostBody(), &q); err != nil {
+		c.Error(err.Error(), http.StatusBadRequest)
+		return
+	}
+	g := &gathering{sizes: Sizes{Request: bounded(q.Payload.Request), Reply: bounded(q.Payload.Reply)}}
+	message := make([]byte, g.sizes.Request)
+	binary.LittleEndian.PutUint32(message, uint32(g.sizes.Request))
+	binary.LittleEndian.PutUint32(message[4:], uint32(g.sizes.Reply))
+	for _, n := range q.Partitions {
+		peers[uint32(n)%uint32(len(peers))].send(g, message)
+	}
+	if g.Wait(); g.lost.Load() {
+		c.SetStatusCode(http.StatusServiceUnavailable)
+		c.SetBodyString(`{"status":"refused","reason":"incomplete","version":0}`)
+		return
+	}
+	fmt.Fprintf(c, `{"status":"complete","version":0,%*s"servers":%d}`, min(q.Payload.Answer, mostSize), "", len(q.Partitions))
 }

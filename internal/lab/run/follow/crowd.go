@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/feed"
@@ -18,6 +19,8 @@ const catchUpLimit = 3 * time.Minute
 type crowd struct {
 	feeds []*feed.Feed
 	mux   *http.ServeMux
+
+	backwards atomic.Int64 // views that were older than the one before
 
 	mu         sync.Mutex
 	arrivals   [][]arrival // of each follower that has finished, in order
@@ -77,7 +80,9 @@ func (c *crowd) watch(ctx context.Context, f *feed.Feed) {
 		last = ctx.Err() != nil
 		v := f.View()
 		switch version, _ := v.Version(); {
-		case v.Snapshot == nil || v.Stale() || version < highest:
+		case v.Snapshot != nil && version < highest:
+			c.backwards.Add(1)
+		case v.Snapshot == nil || v.Stale():
 			violations++
 		case version > highest:
 			highest, arrivals = version, append(arrivals, arrival{version, time.Now()})

@@ -56,6 +56,8 @@ type Report struct {
 	// Violations counts changes that took over 2 s, repairs, and views that were
 	// stale, refused or older than the one before.
 	Violations int `json:"violations"`
+	// Wrong counts those of them that no delay explains: repairs, and views older than the one before.
+	Wrong int `json:"-"`
 }
 
 // Run starts the followers together, writes for the duration, and stops them.
@@ -141,9 +143,11 @@ func (c *crowd) summarise(r *Report, acks []ack, took time.Duration) {
 	for _, f := range c.feeds {
 		s := f.Stats()
 		r.FromStore, r.FromPeers, r.Switches = r.FromStore+s.FromStore, r.FromPeers+s.FromPeers, r.Switches+s.Switches
-		r.Violations += int(s.Repairs + s.Rejected)
+		r.Wrong += int(s.Repairs + s.Rejected)
 		r.ApplyShare += s.ApplyTime.Seconds() / took.Seconds() / float64(len(c.feeds))
 	}
+	r.Wrong += int(c.backwards.Load())
+	r.Violations += r.Wrong
 }
 
 func (r Report) String() string {

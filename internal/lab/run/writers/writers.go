@@ -35,7 +35,7 @@ type Options struct {
 	Every  time.Duration
 }
 
-// Run sends adds, moves and drops, open loop, spread over the members. Waits are
+// Run sends adds, moves and drops, open loop, to the leader once a member has named it. Waits are
 // timed from when each change was due. The error says what was wrong, if anything.
 func Run(ctx context.Context, o Options) (Stretch, error) {
 	if o.Rate <= 0 || o.Writers <= 0 || o.Duration <= 0 || o.Every <= 0 {

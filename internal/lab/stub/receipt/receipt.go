@@ -137,3 +137,14 @@ func (r *Reader) fill(size int) error {
 	_, err := io.ReadFull(r.in, r.batch)
 	return err
 }
+
+// Names reads a whole stream, and returns every id that it names.
+func Names(stream io.Reader) (map[uint64]Name, error) {
+	for r := NewReader(stream); ; {
+		if err := r.nextBatch(); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return r.names, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package gen
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -83,7 +84,7 @@ func (t *table) layOut() {
 // emptiest gives t the servers that hold least so far, as a rule three
 // for each partition up to 96.
 func (f *Fleet) emptiest(t *table, held []int) []string {
-	width := 3 * min(32, t.partitions)
+	width := 3 * min(cmp.Or(f.Spec.Width, 32), t.partitions)
 	if t.shape == Flat {
 		width = 48
 	} else if !t.shape.grouped() {

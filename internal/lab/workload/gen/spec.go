@@ -46,6 +46,8 @@ type Spec struct {
 	Servers  int    `json:"servers"`
 	// Growing is how many growing segments there are besides.
 	Growing int `json:"growing,omitempty"`
+	// Width is the most servers in a table's replica group. The default is 32.
+	Width int `json:"width,omitempty"`
 	// Zoned keeps each replica group within one zone. Server i is in zone i modulo [Zones].
 	Zoned bool `json:"zoned,omitempty"`
 }
@@ -94,6 +96,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("%d servers is not between 1 and 100,000", s.Servers)
 	case s.Zoned && (s.Servers < Zones || !s.Shape.grouped()):
 		return fmt.Errorf("zones need at least %d servers, and a shape with replica groups", Zones)
+	case s.Width < 0:
+		return fmt.Errorf("the width %d is negative", s.Width)
 	case s.Growing < 0 || s.Growing > 1_000_000:
 		return fmt.Errorf("%d growing segments is not between 0 and a million", s.Growing)
 	case s.Segments < s.Tables || s.Segments > 1_000_000_000:

@@ -30,6 +30,7 @@ type batch struct {
 
 	release bool              // it may be packed
 	excerpt *feedwire.Excerpt // once somebody has wanted it so
+	sorted  *sorted           // likewise
 }
 
 // batches cuts the log into frames.

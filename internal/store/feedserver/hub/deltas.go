@@ -32,11 +32,16 @@ func (h *Hub) Advance() (versions uint64, subscribers int) {
 	for _, s := range h.sessions {
 		if s.subscribed {
 			subscribers++
+			s.woken = true
 			s.conn.Wake()
 		}
 	}
+	h.unreached = subscribers - subscribers/10
 	return versions, subscribers
 }
+
+// Released reports whether Next has been called for most subscribers since the last Advance. The others' sockets may be full.
+func (h *Hub) Released() bool { return h.unreached <= 0 }
 
 // dismissIfEarlier ends a session that must not be sent the served version, as its build could misread that.
 func (h *Hub) dismissIfEarlier(s *Session) {

@@ -46,14 +46,7 @@ func (h *Hub) nextExcerpt(s *Session) feedwire.Message {
 	}
 	x := &feedwire.Excerpt{After: s.excerpts.told, Through: s.cursor, Mark: h.markFor(s.cursor.Version)}
 	if b != nil {
-		for i := range b.entries.List {
-			delta := b.entries.List[i].Delta
-			heading := placement.PeekDelta(delta)
-			s.excerpts.digest = heading.Digest
-			if heading.Mixed || slices.ContainsFunc(s.hello.Tables, func(t string) bool { return t == string(heading.Table) }) {
-				x.Deltas = append(x.Deltas, delta)
-			}
-		}
+		x.Deltas, s.excerpts.digest = b.deltasOf(s.hello.Tables)
 	}
 	// A backlog is reported batch by batch, so that the follower sees it moving.
 	backlog := b != nil && s.cursor != h.served
@@ -67,6 +60,39 @@ func (h *Hub) nextExcerpt(s *Session) feedwire.Message {
 	s.excerpts.told = s.cursor
 	s.excerpts.toldAt = h.now
 	return x
+}
+
+// sorted says where each table's deltas are in a batch, so that a crowd need not each look through it.
+type sorted struct {
+	byTable map[string][]int
+	mixed   []int
+	digest  uint64 // after the last
+}
+
+// deltasOf returns the deltas that may concern some tables, and the digest that the batch leads to.
+func (b *batch) deltasOf(tables []string) (deltas [][]byte, digest uint64) {
+	list := b.entries.List
+	if b.sorted == nil {
+		b.sorted = &sorted{byTable: map[string][]int{}}
+		for i := range list {
+			heading := placement.PeekDelta(list[i].Delta)
+			b.sorted.digest = heading.Digest
+			if table := string(heading.Table); heading.Mixed {
+				b.sorted.mixed = append(b.sorted.mixed, i)
+			} else {
+				b.sorted.byTable[table] = append(b.sorted.byTable[table], i)
+			}
+		}
+	}
+	places := slices.Clone(b.sorted.mixed)
+	for _, table := range tables {
+		places = append(places, b.sorted.byTable[table]...)
+	}
+	slices.Sort(places)
+	for _, i := range slices.Compact(places) {
+		deltas = append(deltas, list[i].Delta)
+	}
+	return deltas, b.sorted.digest
 }
 
 // partFor returns the digest of what a follower should hold at the served version.

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -146,7 +147,7 @@ func decode(from io.Reader, accept Accept) (c Checkpoint, err error) {
 func Decode(at logentry.Position, content io.Reader) (Checkpoint, error) {
 	var size byteCount
 	content = io.TeeReader(content, &size)
-	snapshot, err := placement.Read(content, nil)
+	snapshot, err := placement.ReadOn(runtime.GOMAXPROCS(0), content, nil)
 	if err == nil {
 		_, err = io.Copy(io.Discard, content)
 	}
@@ -165,7 +166,7 @@ func (c *byteCount) Write(p []byte) (int, error) {
 
 // open calls use with a file's header and the content that follows it.
 func open(file io.Reader, use func(header, io.Reader) error) error {
-	z, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(window))
+	z, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(4), zstd.WithDecoderMaxWindow(window))
 	if err != nil {
 		return err
 	}

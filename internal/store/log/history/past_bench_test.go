@@ -82,5 +82,6 @@ func BenchmarkReachingBackAnHour(b *testing.B) {
 	b.ReportMetric(float64(undo)/1e6, "undo-records-MB")
 	b.ReportMetric(float64(h.Extent().Bytes)/1e6, "deltas-MB")
 	b.ReportMetric(float64(len(entries)), "versions")
+	reportWaysBack(b, h)
 	b.ReportMetric(0, "ns/op")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/changelog"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/placement"
 )
 
 const (
@@ -20,9 +23,8 @@ const (
 	longestTendPause = 30 * time.Second
 	// A checkpoint is due after this much log, however few versions it holds.
 	checkpointBytes = 16 << 20
-	// An entry of bulkBytes is taken for part of an import. A checkpoint waits
-	// for bulkQuiet without one, for at most maxBulkDelay, as it would be out of
-	// date at once.
+	// A checkpoint waits for bulkQuiet without a [Version.isBulk], for at most
+	// maxBulkDelay, as it would be out of date at once.
 	bulkBytes    = 256 << 10
 	bulkQuiet    = 2 * time.Second
 	maxBulkDelay = time.Minute
@@ -37,9 +39,15 @@ type growth struct {
 	bulk       atomic.Pointer[time.Time]
 }
 
-func (g *growth) add(e logentry.Entry) {
-	g.since.Add(int64(e.Size()))
-	if e.Size() >= bulkBytes {
+// isBulk reports whether v only fills a job's stage, or is a large change of any writer's.
+func (v Version) isBulk() bool {
+	shows := func(t placement.TableDelta) bool { return !placement.IsStaged(t.Name) }
+	return v.Entry.Size() >= bulkBytes || len(v.Delta.Tables) > 0 && !slices.ContainsFunc(v.Delta.Tables, shows)
+}
+
+func (g *growth) add(v Version) {
+	g.since.Add(int64(v.Entry.Size()))
+	if v.isBulk() {
 		g.bulk.Store(new(time.Now()))
 	}
 }
@@ -81,9 +89,20 @@ func (k *Keeper) trimHistory(ctx context.Context) {
 			release()
 			return
 		}
-		h.Trim(k.cfg.KeepVersions, k.cfg.KeepBytes)
+		_, head := h.Head()
+		h.Trim(k.versionsKept(head), k.cfg.KeepBytes)
 		release()
 	}
+}
+
+// versionsKept reaches back to every leased version, which a router may have to rebuild. The limit on bytes still holds.
+func (k *Keeper) versionsKept(head *placement.Snapshot) uint64 {
+	if head != nil {
+		if leases := ledger.LeasesOf(head); len(leases) > 0 {
+			return max(k.cfg.KeepVersions, head.Version()-leases[0].Version)
+		}
+	}
+	return k.cfg.KeepVersions
 }
 
 // repeat runs a chore every second until ctx ends, and less often while it fails.

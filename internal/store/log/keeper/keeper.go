@@ -190,7 +190,7 @@ func (k *Keeper) Apply(entries []logentry.Entry) error {
 		}
 		published[i] = history.WithSwitches(e, snapshot, v.Delta, v.Snapshot)
 		k.cfg.Applied(snapshot, v)
-		k.growth.add(e)
+		k.growth.add(v)
 		k.unindexed.note(v, began)
 		head, snapshot = e.Position(), v.Snapshot
 	}

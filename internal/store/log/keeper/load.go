@@ -49,12 +49,14 @@ func (k *Keeper) load(ctx context.Context) error {
 			}
 			deltas, grown = append(deltas, d), grown+int64(e.Size())
 		}
-		for uint64(len(kept)) > k.cfg.KeepVersions || keptBytes > k.cfg.KeepBytes {
+		if snapshot, err = snapshot.Apply(deltas...); err != nil {
+			return err
+		}
+		for most := k.versionsKept(snapshot); uint64(len(kept)) > most || keptBytes > k.cfg.KeepBytes; {
 			base, keptBytes = kept[0].Position(), keptBytes-history.Weight(kept[0])
 			kept[0], kept = logentry.Entry{}, kept[1:]
 		}
-		snapshot, err = snapshot.Apply(deltas...)
-		return err
+		return nil
 	})
 	if err != nil {
 		return err

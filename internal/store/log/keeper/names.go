@@ -23,9 +23,10 @@ const (
 type unindexed map[string]time.Time
 
 func (u unindexed) note(v Version, now time.Time) {
+	bulk := v.isBulk()
 	for i := range v.Delta.Tables {
 		name := v.Delta.Tables[i].Name
-		if _, noted := u[name]; v.Entry.Size() >= bulkBytes {
+		if _, noted := u[name]; bulk {
 			u[name] = now.Add(indexQuiet)
 		} else if !noted {
 			u[name] = now

@@ -45,3 +45,48 @@ func BenchmarkACompactionAmongManyHeirs(b *testing.B) {
 	b.ReportMetric(float64(written)/float64(b.N), "logged-B/op")
 	b.ReportMetric(float64(len(fmt.Sprint(w.facts()))), "kept-B")
 }
+
+// A lease has kept ten refreshes of a table, of 500 segments to a change. The copies then go in four waves.
+func BenchmarkTheEndOfALongLease(b *testing.B) {
+	for _, names := range []int{1000, 4000, 20_000} {
+		b.Run(fmt.Sprint("copies=", 10*names), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				w := newWorld(b)
+				w.refreshAll(names, 500, 11)
+				b.StartTimer()
+				for wave := range placement.SegmentID(4) {
+					w.unloadAll(func(id placement.SegmentID) bool { return id%4 == wave })
+				}
+				if left := len(w.facts()); left > 0 {
+					b.Fatalf("%d facts are left", left)
+				}
+			}
+		})
+	}
+}
+
+// refreshAll gives each of so many names other data, so many times.
+func (w *world) refreshAll(names, aChange, times int) {
+	for first := 0; first < names*times; first += aChange {
+		change := placement.TableDelta{Name: "t"}
+		for i := range aChange {
+			change.Put = append(change.Put, w.fresh("t", fmt.Sprint("s", (first+i)%names), 0))
+		}
+		w.commit(false, change)
+	}
+}
+
+// unloadAll weighs some of server 0's copies, and commits one revision without those that are safe.
+func (w *world) unloadAll(chosen func(placement.SegmentID) bool) {
+	scales := w.scales()
+	var revision placement.Delta
+	for _, edit := range Revise(w.head, func(e *Entry) {
+		if chosen(e.ID) && scales.Weakest(*e).Safe() {
+			e.Remove(0)
+		}
+	}) {
+		revision.Facts = append(revision.Facts, edit(w.head))
+	}
+	w.seal(&revision)
+}

@@ -46,8 +46,11 @@ func newInheritance(snapshot *placement.Snapshot) *inheritance {
 
 // trim writes off the ended copies of dead servers whose entries have grown too many or too large.
 func (in *inheritance) trim(all []*revised) {
-	ended := map[placement.ServerID][]*revised{}
+	ended, leases := map[placement.ServerID][]*revised{}, LeasesOf(in.snapshot)
 	for _, e := range all {
+		if leases.keep(&e.Entry) { // Its server may only be restarting, and would unload a copy that has no entry.
+			continue
+		}
 		for _, id := range e.Servers {
 			if in.fleet.Server(id).Heard() || e.IsOrphan(id) || e.MayBeAhead(id) {
 				continue

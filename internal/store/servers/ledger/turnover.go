@@ -79,23 +79,14 @@ func turnoverOf(head *placement.Snapshot, td *placement.TableDelta) *turnover {
 }
 
 func (t *turnover) edit(old *placement.Table, td *placement.TableDelta) {
-	prior := td.Prior
-	if prior == nil {
-		prior = func(name string) *placement.Segment {
-			if s, found := old.Lookup(name); found {
-				return &s
-			}
-			return nil
-		}
-	}
 	t.named = make([]change, 0, len(td.Remove)+len(td.Put))
 	for _, name := range td.Remove {
-		if was := prior(name); was != nil { // Otherwise the delta will not seal.
+		if was := td.PriorIn(old, name); was != nil { // Otherwise the delta will not seal.
 			t.named = append(t.named, change{was: was})
 		}
 	}
 	for i := range td.Put {
-		t.named = append(t.named, change{prior(td.Put[i].Name), &td.Put[i]})
+		t.named = append(t.named, change{td.PriorIn(old, td.Put[i].Name), &td.Put[i]})
 	}
 }
 

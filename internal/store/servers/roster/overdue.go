@@ -124,19 +124,17 @@ func (w *waiter) usualTime(l *lead, load *Load, waited time.Duration) float64 {
 // Resume says that an earlier attempt ordered the loads so long ago. One
 // that ends soon after this ticket began then does not pass for a quick one.
 func (t *Ticket) Resume(headStart time.Duration) {
-	t.roster.mu.Lock()
-	defer t.roster.mu.Unlock()
-	t.headStart = headStart
+	t.roster.inTurn(func() { t.headStart = headStart })
 }
 
 // Overdue returns the servers that [Ticket.Wait] has stopped waiting for, though they are there.
 func (t *Ticket) Overdue() (servers []placement.ServerID) {
-	t.roster.mu.Lock()
-	defer t.roster.mu.Unlock()
-	for _, w := range t.waiters {
-		if w.overdue {
-			servers = append(servers, w.id)
+	t.roster.inTurn(func() {
+		for _, w := range t.waiters {
+			if w.overdue {
+				servers = append(servers, w.id)
+			}
 		}
-	}
+	})
 	return servers
 }

@@ -8,8 +8,9 @@ import (
 // pin keeps a replica from being released or unloaded while tickets want it.
 type pin struct {
 	id        placement.SegmentID
-	next      *pin  // The one that its ticket made after it for this server, if any.
-	tickets   int32 // Once this is 0 the pin is out of the server's map, for good.
+	next      *pin    // The one that its ticket made after it for this server, if any.
+	sole      *waiter // The only one that has ever claimed it, or nil.
+	tickets   int32   // Once this is 0 the pin is out of the server's map, for good.
 	confirmed bool
 	listed    bool // Known to be; false may also mean not known.
 	refused   bool // The server has said that waiting for it will not help.
@@ -39,8 +40,9 @@ func (s *pinSet) pinOf(id placement.SegmentID) *pin {
 	return p
 }
 
-// pinAll adds one ticket's claim to each load, and returns their pins in order.
-func (s *pinSet) pinAll(loads []*Load) []*pin {
+// pinAll adds a waiter's claim to each of its loads, and returns their pins in order.
+func (s *pinSet) pinAll(w *waiter) []*pin {
+	loads := w.loads
 	if s.pins == nil {
 		s.pins = make(map[placement.SegmentID]*pin, len(loads))
 	}
@@ -51,12 +53,14 @@ func (s *pinSet) pinAll(loads []*Load) []*pin {
 		p := s.pins[l.Segment.ID]
 		if p == nil {
 			p = &fresh[i]
-			p.id = l.Segment.ID
+			p.id, p.sole = l.Segment.ID, w
 			s.pins[p.id] = p
 			if last != nil {
 				last.next = p
 			}
 			last = p
+		} else {
+			p.sole = nil
 		}
 		p.tickets++
 		p.refused = false // It answers this order afresh.

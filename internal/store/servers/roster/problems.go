@@ -22,6 +22,10 @@ type Problem struct {
 func (r *Roster) Report(server placement.ServerID, id placement.SegmentID) holdings.Report {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.reportOf(server, id)
+}
+
+func (r *Roster) reportOf(server placement.ServerID, id placement.SegmentID) holdings.Report {
 	if s := r.numbered(server); s != nil {
 		if p := s.pinOf(id); p != nil {
 			report := p.Report

@@ -7,12 +7,19 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/servers/roster"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
 
-// toFormat6 has the steps of this build's upgrade, in the order in which they migrate.
+// toFormat7 has the steps that follow those of [toFormat6]. One finish may run both lists.
+var toFormat7 = []step{
+	leasesStep,
+}
+
+// toFormat6 has the steps from format 5, in the order in which they migrate.
 var toFormat6 = []step{
 	accountsStep,
 	formerHalvesStep,
@@ -47,9 +54,19 @@ type State struct {
 	Roster  *roster.Roster
 }
 
+// due returns the steps that bring a store to some format.
+func due(head *placement.Snapshot, format uint64) (list []step) {
+	for i, steps := range [][]step{toFormat5, toFormat6, toFormat7} {
+		if to := upgrade.Format5 + uint64(i); to <= format && !upgrade.Has(head, to) {
+			list = append(list, steps...)
+		}
+	}
+	return list
+}
+
 // Check returns all that any step finds not ready, by kind and name.
 func Check(s State) (unready []client.Unready) {
-	for _, each := range toFormat6 {
+	for _, each := range due(s.Head, build.Format) {
 		if each.check != nil {
 			unready = append(unready, each.check(s)...)
 		}

@@ -73,14 +73,7 @@ func Migrate(head *placement.Snapshot, format uint64, now time.Time) *placement.
 	if head.Version() > 0 {
 		m.facts = append(m.facts, upgrade.FinishedIn(m.Version))
 	}
-	var due []step
-	if !upgrade.Has(head, upgrade.Format5) {
-		due = append(due, toFormat5...)
-	}
-	if format >= upgrade.Format6 {
-		due = append(due, toFormat6...)
-	}
-	return m.run(format, due)
+	return m.run(format, due(head, format))
 }
 
 // Restored returns a placement in this build's format, as the first version of a new epoch.
@@ -88,7 +81,7 @@ func Restored(s *placement.Snapshot, epoch placement.Version, now time.Time) (*p
 	if format := upgrade.Format(s); format > build.Format {
 		return nil, fmt.Errorf("the placement has format %d, but this build reads up to %d", format, build.Format)
 	}
-	migrated, err := s.Seal((&Migration{Head: s, Version: epoch, Restoring: true, Now: now}).run(build.Format, slices.Concat(toFormat5, toFormat6)))
+	migrated, err := s.Seal((&Migration{Head: s, Version: epoch, Restoring: true, Now: now}).run(build.Format, slices.Concat(toFormat5, toFormat6, toFormat7)))
 	if err != nil {
 		return nil, fmt.Errorf("bringing the placement to format %d: %w", build.Format, err)
 	}

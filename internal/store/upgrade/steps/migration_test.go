@@ -17,7 +17,7 @@ func TestARestoreFinishesAnUpgradeButLowersNoFormat(t *testing.T) {
 			t.Errorf("format %d was restored as format %d, in version %d", upgrade.Format(s), upgrade.Format(got), got.Version())
 		}
 	}
-	later := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Facts: []placement.Fact{{Key: "format", Value: "7"}}}))
+	later := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Facts: []placement.Fact{upgrade.FactOf(build.Format + 1)}}))
 	if _, err := Restored(later, 99, time.Now()); err == nil {
 		t.Error("a later format was restored")
 	}
@@ -51,5 +51,21 @@ func TestOnlyANewStoreIsKnownToHaveARecordOfEveryFormerHalf(t *testing.T) {
 		if s.Fact(all.Key) != "" {
 			t.Errorf("%s store is too", name)
 		}
+	}
+}
+
+func TestOneFinishRunsTheStepsOfEachFormatThatTheStoreLacks(t *testing.T) {
+	for from, want := range map[uint64]int{upgrade.Format5: len(toFormat6) + len(toFormat7), upgrade.Format6: len(toFormat7), upgrade.Format7: 0} {
+		if got := len(due(upgrade.EmptyIn(from, 7), upgrade.Format7)); got != want {
+			t.Errorf("format %d has %d steps due, want %d", from, got, want)
+		}
+	}
+}
+
+func TestARestoreEndsEveryLease(t *testing.T) {
+	leases := ledger.Leases{}.With(ledger.Lease{Version: 7, Granted: 8})
+	backup := testkit.Must(upgrade.Empty(7).Seal(&placement.Delta{Facts: []placement.Fact{leases.Fact()}}))
+	if before, after := ledger.LeasesOf(backup), ledger.LeasesOf(testkit.Must(Restored(backup, 99, time.Now()))); len(before) != 1 || len(after) != 0 {
+		t.Errorf("%v was restored as %v", before, after)
 	}
 }

@@ -62,18 +62,33 @@ type job struct {
 // must not release its loads while they may yet be listed.
 func (t *term) commit(ctx context.Context, j *job) (uint64, error) {
 	j.done = make(chan struct{})
-	if ctx.Err() != nil {
-		return 0, context.Cause(ctx)
-	}
-	select {
-	case t.queues[j.queue] <- j:
-	case <-t.ctx.Done():
-		return 0, errNoTerm
-	case <-ctx.Done():
-		return 0, context.Cause(ctx)
+	if err := t.enqueue(ctx, j); err != nil {
+		return 0, err
 	}
 	<-j.done
 	return j.version, j.err
+}
+
+// enqueue returns nil once the builder has taken j.
+func (t *term) enqueue(ctx context.Context, j *job) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if j.queue == smallQueue {
+		// As the term ends, those in the line leave it, so this wait ends too.
+		if t.door.line.Acquire(ctx, 1) != nil {
+			return context.Cause(ctx)
+		}
+		defer t.door.line.Release(1)
+	}
+	select {
+	case t.queues[j.queue] <- j:
+		return nil
+	case <-t.ctx.Done():
+		return errNoTerm
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // group is the versions that one append will commit.
@@ -212,6 +227,9 @@ func roughSize(d *placement.Delta) (size int) {
 	for i := range d.Tables {
 		for j := range d.Tables[i].Put {
 			size += 32 + len(d.Tables[i].Put[j].Name)
+		}
+		for _, name := range d.Tables[i].Remove {
+			size += 20 + len(name)
 		}
 	}
 	return size

@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Times changes under builds of tidemark, in turns: run.sh OLD NEW. The last build's lab makes the load for all.
+#
+#   median  lab bench, at 60 and 1,500 changes a second
+#   crowd   6,000 a second, spread over the members, beside 1,000 followers
+#   large   60 a second beside one change of 60 MiB, with three followers at 5 MB/s
+#   busy    the same, in a table that the small changes touch; not run by default
+#
+# ROWS, TURNS and SEED choose what runs. CORES is for the last two rows. A turn of two builds takes about 3 minutes.
+set -euo pipefail
+work=$(mktemp -d)
+lab=${!#} cores=${CORES:-0-5} load=${LOAD:-$work/changes} started=()
+stop() {
+	for pid in "${started[@]}"; do kill "$pid" && wait "$pid" || true; done 2>/dev/null
+	started=()
+	rm -rf "$work/cluster"
+}
+trap 'stop; rm -rf "$work"' EXIT
+[ -x "$load" ] || go build -C "$(dirname "$0")" -o "$load" .
+"$lab" lab gen --out "$work/fleet" --seed "${SEED:-1}" --scale "${SCALE:-0.1}" --servers 12 --duration 1s --rate 300 --stats=false >/dev/null 2>&1
+awk 'NR%40==0' "$work/fleet/placement.jsonl" >"$work/sample"
+
+# start runs a store and three routers. The servers are external, so no load is confirmed.
+start() {
+	taskset -c "$cores" "$1" up --dir "$work/cluster" --servers 0 --routers 3 >/dev/null 2>&1 &
+	started=($!)
+	until [ -f "$work/cluster/cluster.json" ]; do kill -0 $!; sleep 0.1; done
+	stores=$(jq -r '[.stores[].url] | join(",")' "$work/cluster/cluster.json")
+	"$1" import --external --stores "$stores" "$work/fleet/placement.jsonl" >/dev/null 2>&1
+}
+write() { taskset -c "$cores" "$load" -stores "$stores" -sample "$work/sample" "$@"; }
+# total sums a metric over the members.
+total() { for url in ${stores//,/ }; do curl -s "$url/metrics"; done | awk -v name="$1" '$1 == name {sum += $2} END {print sum + 0}'; }
+
+median() {
+	"$lab" lab bench --binary "$1" --seed "${SEED:-1}" --scale 0.1 --routers 4 --rate 10000 --changes 60,1500 --duration 15s 2>/dev/null |
+		jq -j '"at \(.change_rate), ms: p50 \(.change_p50_ms)  p99 \(.change_p99_ms)  violations \(.violations)  stolen cores \(.stolen_cores);  "'
+}
+crowd() {
+	start "$1"
+	taskset -c "$cores" "$lab" lab follow --stores "$stores" --followers 1000 --tables quiet --rate 0.2 --for 600s >/dev/null 2>&1 &
+	started=($! "${started[@]}")
+	until [ "$(total tidemark_feedserver_subscribers)" -ge 1003 ]; do kill -0 $!; sleep 0.5; done
+	sleep 2
+	local before
+	before=$(total process_cpu_seconds_total)
+	write -rate 6000 | tr -d '\n'
+	echo "  members' CPU $(jq -n "$(total process_cpu_seconds_total) - $before | round") s"
+}
+large() {
+	start "$1"
+	write -rate 60 -writers 600 -for 10s -large 60 -links 0,5000000,5000000,5000000 "${@:2}"
+}
+busy() { large "$1" -busy; }
+
+for _ in $(seq "${TURNS:-1}"); do
+	for row in ${ROWS:-median crowd large}; do
+		for build in "$@"; do
+			"$row" "$build" >"$work/line"
+			echo "$row $(basename "$build") (load $(cut -d' ' -f1 /proc/loadavg)): $(cat "$work/line")"
+			stop
+		done
+	done
+done

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/go-faster/jx"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+)
+
+// tidemark is a cluster that `up` runs.
+type tidemark struct {
+	cluster.Manifest
+	name, dir string
+}
+
+func startTidemark(build, program string, cores []int, flags ...string) *tidemark {
+	dir := folder(program)
+	t := &tidemark{name: "Tidemark", dir: filepath.Join(dir, "cluster")}
+	if len(*builds) > 1 {
+		t.name += " " + filepath.Base(build)
+	}
+	spawn(dir, cores, append([]string{filepath.Join(build, program), "up", "--dir", t.dir}, flags...)...)
+	until(func() (err error) {
+		t.Manifest, err = cluster.ReadManifest(t.dir)
+		return err
+	})
+	return t
+}
+
+// startPinnedSQL serves the small table, with default settings.
+func startPinnedSQL(build, lake string) *tidemark {
+	flags := []string{"--data", lake, "--time", "events=time", "--cpus", "router=" + commas(routerCores())}
+	for i := range shards {
+		flags = append(flags, "--cpus", fmt.Sprintf("server:%d=%s", i, commas(serverCore(i))))
+	}
+	return startTidemark(build, "tidemark-sql", loadCores(), flags...)
+}
+
+// balance has a query use every server, as the peers' do. By default it uses as few as it can, which is two.
+func (t *tidemark) balance() {
+	t.name += ", policy=balanced"
+	must(t.store().Apply(context.Background(), client.Change{Ops: []client.Op{
+		{Op: client.OpTable, Segment: client.Segment{Table: "events"}, Settings: map[string]string{"policy": "balanced"}},
+	}}))
+}
+
+func (t *tidemark) store() *client.Store {
+	return &client.Store{URLs: cluster.URLs(t.Stores), Identity: t.Identity}
+}
+
+func (t *tidemark) roles() roles {
+	r := roles{}
+	for role, nodes := range map[string][]cluster.NodeInfo{"store": t.Stores, "router": t.Routers, "servers": t.Servers} {
+		for _, node := range nodes {
+			r[role] = append(r[role], node.PID)
+		}
+	}
+	return r
+}
+
+func (t *tidemark) overHTTP(questions func(n int) question) system {
+	read := rowsIn("rows")
+	return system{t.name + ", HTTP", t.roles(), func(n int) (func() error, error) {
+		q := questions(n)
+		var body jx.Encoder
+		body.Obj(func(e *jx.Encoder) { e.Field("sql", func(e *jx.Encoder) { e.Str(q.sql) }) })
+		return askHTTP(t.Gateways[n%len(t.Gateways)].URL+"/v1/sql", body.Bytes(), read, q.check)
+	}}
+}
+
+func (t *tidemark) overPostgres(questions func(n int) question) system {
+	var clients []postgresClient
+	for _, gateway := range t.Gateways {
+		clients = append(clients, connect(gateway.Postgres))
+	}
+	name := t.name + ", Postgres"
+	if questions(0).values != nil {
+		name += ", prepared"
+	}
+	return system{name, t.roles(), func(n int) (func() error, error) { return clients[n%len(clients)].ask(questions(n)) }}
+}

@@ -1,0 +1,7 @@
+//go:build !invariants
+
+package slab
+
+func spoil([]byte) {}
+
+func checkUntouched([]byte) {}

@@ -1,0 +1,114 @@
+package gateway_test
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/sqltest"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func (r *rig) exec(sql string) { testkit.Check(r.conn.Exec(r.t.Context(), sql)) }
+
+func readingsRig(t *testing.T) *rig {
+	r := newRig(t)
+	r.exec("CREATE TABLE readings AS " + sqltest.Readings(1, 3000))
+	r.apply(r.put("readings", "first", "FROM readings WHERE id < 1100", "a", "b"), r.put("readings", "rest", "FROM readings WHERE id >= 1100", "c"),
+		r.put("readings", "empty", "FROM readings WHERE false", "c"), r.describe("readings", ""))
+	return r
+}
+
+// expect asks a statement with a grant. One DuckDB must give the same for plain.
+func (r *rig) expect(scanned bool, grant *tenant.Grant, sql, plain string) {
+	r.t.Helper()
+	a := r.gateway.Ask(r.t.Context(), gateway.Statement{SQL: sql, MinVersion: r.version, Grant: grant})
+	got, err := answerOf(a)
+	if err == nil {
+		err = sqltest.Compare(got, testkit.Must(sqltest.Plain(r.t.Context(), r.whole, sqltest.Query{SQL: plain})), false)
+	}
+	if err != nil || a.Scanned != scanned {
+		r.t.Errorf("%s\nscanned: %v, error: %v", plain, a.Scanned, err)
+	}
+}
+
+func TestGeneratedStatementsAreScannedFromParquetFilesAsOneDuckDBAnswersThem(t *testing.T) {
+	r, random, scanned := readingsRig(t), rand.New(rand.NewPCG(7, 7)), 0
+	for range 40 {
+		for _, q := range sqltest.NarrowFamily(random, 3) {
+			a := r.gateway.Ask(t.Context(), gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version, Grant: tenant.Everything()})
+			if !a.Scanned {
+				continue
+			}
+			scanned++
+			if err := sqltest.Compare(testkit.Must(answerOf(a)), testkit.Must(sqltest.Plain(t.Context(), r.whole, q)), q.Ordered); err != nil {
+				t.Errorf("%s\n%v", q.SQL, err)
+			}
+		}
+	}
+	if scanned < 50 {
+		t.Errorf("the scan took only %d", scanned)
+	}
+	if _, reply := r.post(`{"sql":"SELECT count(*) FROM readings WHERE id < $1","parameters":[7]}`); !strings.Contains(reply, `"scanned":true`) || !strings.Contains(reply, "[[7]]") {
+		t.Error(reply)
+	}
+}
+
+func TestAShapeThatOneClientTaughtShowsAnotherOnlyItsOwnRows(t *testing.T) {
+	r := readingsRig(t)
+	const sql = "SELECT batch, count(*), sum(price) FROM readings WHERE (id > 5 OR id < 3) GROUP BY 1"
+	r.expect(true, tenant.Everything(), sql, sql)
+	for rows, filter := range map[string]order.Filter{
+		"site = 1":                           {"SITE": {"1", "02", "+3", "4.0", "", "x"}},
+		"page IN ('', 'it''s') AND ok":       {"page": {"", "it's"}, "ok": {"true", "FALSE", "0"}},
+		"huge = 18446744073709551615":        {"huge": {"18446744073709551615", "-3"}},
+		"tiny IN (-1, -2) AND NOT ok":        {"tiny": {"-1", "-2", "255"}, "ok": {"false"}},
+		"big = 9223372036854775808::HUGEINT": {"big": {"9223372036854775808"}},
+	} {
+		r.expect(true, &tenant.Grant{Tables: map[string]order.Filter{"readings": filter}}, sql, strings.Replace(sql, "WHERE", "WHERE "+rows+" AND", 1))
+	}
+	for _, tables := range []map[string]order.Filter{{"events": nil}, {"readings": {"absent": {"1"}}}} {
+		a := r.gateway.Ask(t.Context(), gateway.Statement{SQL: sql, Grant: &tenant.Grant{Tables: tables}})
+		if a.Refusal == nil || a.Refusal.Reason != gateway.UnknownTable {
+			t.Errorf("%v got %+v", tables, a)
+		}
+	}
+}
+
+func TestAShapeFollowsChangesToItsTablesColumns(t *testing.T) {
+	r := readingsRig(t)
+	const sql = "SELECT site AS extra, sum(price), max(price), count(*) FROM readings WHERE site = '1' GROUP BY site, extra"
+	r.expect(true, tenant.Everything(), sql, sql)
+	for _, step := range []struct {
+		change  string
+		scanned bool
+	}{
+		{"ALTER price TYPE DECIMAL(12, 4)", true}, {"ALTER price TYPE DECIMAL(30, 4)", false}, {"ALTER price TYPE DOUBLE", true},
+		{"ALTER site TYPE VARCHAR", true}, {"ADD extra INTEGER", true},
+	} {
+		r.exec("ALTER TABLE readings " + step.change)
+		r.apply(r.describe("readings", ""))
+		r.expect(step.scanned, tenant.Everything(), sql, sql)
+	}
+	r.exec("INSERT INTO readings (site, extra) VALUES ('1', 5)")
+	r.apply(r.put("readings", "new", "FROM readings WHERE extra = 5", "c"))
+	r.expect(true, tenant.Everything(), sql, sql)
+
+	r.exec("ALTER TABLE readings ALTER price TYPE INTEGER")
+	r.apply(r.describe("readings", ""))
+	if _, err := r.ask(sqltest.Query{SQL: sql}); err == nil || !strings.Contains(err.Error(), "INTEGER would change") {
+		t.Errorf("a type that loses digits got %v", err)
+	}
+}
+
+func TestDuckDBAnswersForAllServersIfOneDeclines(t *testing.T) {
+	r := readingsRig(t)
+	const sql = "SELECT max(ts), count(*) FROM readings"
+	r.expect(true, tenant.Everything(), sql, sql)
+	r.exec("INSERT INTO readings (ts) VALUES ('infinity')")
+	r.apply(r.put("readings", "new", "FROM readings WHERE id IS NULL", "b"))
+	r.expect(false, tenant.Everything(), sql, sql)
+}

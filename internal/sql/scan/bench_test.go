@@ -1,0 +1,62 @@
+package scan
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+// BenchmarkScan gives the time for a row, on more of them than the caches hold. "roofline" only reads a byte for each.
+func BenchmarkScan(b *testing.B) {
+	const rows, tenant, page, ms, ts, device = 1 << 25, 0, 1, 2, 3, 4
+	random, integer := rand.New(rand.NewPCG(1, 1)), TypeOf("BIGINT")
+	pages := rand.NewZipf(random, 1.05, 3, 49)
+	types := []Type{integer, integer, integer, TypeOf("TIMESTAMP"), integer}
+	columns := []*Column{
+		tenant: columnOf(integer, rows, func(int) int { return random.IntN(200) }),
+		page:   columnOf(integer, rows, func(int) int { return int(pages.Uint64()) }),
+		ms:     columnOf(integer, rows, func(int) int { return random.IntN(1000) }),
+		ts:     columnOf(types[ts], rows, func(row int) int { return row * Second / 10 }),
+		device: columnOf(integer, rows, func(int) int { return random.IntN(3) }),
+	}
+	tenants := func(count int64) Test { return Test{Op: In, Column: tenant, Ranges: []Range{{OfInt(1), OfInt(count)}}} }
+	views, totals := []Measure{{Function: Rows}}, []Measure{{Function: Rows}, {Function: Sum, Column: ms}}
+	run := func(name string, pass func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				pass()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rows, "ns/row")
+		})
+	}
+	scan := func(name string, plan Plan) {
+		run(name, func() { testkit.Check(NewGroups(&plan, types, MostBytes).Scan(b.Context(), columns, rows)) })
+	}
+	memory := bytes.Repeat([]byte{1}, 8*rows)
+	run("roofline", func() { bytes.Count(memory[random.IntN(8)*rows:][:rows], []byte{0}) })
+	scan("count of 1 in 200", Plan{Where: tenants(1), Measures: views})
+	scan("pages of 1 in 200", Plan{Where: tenants(1), Keys: []Key{{Column: page}}, Measures: totals})
+	scan("pages of 1 in 2", Plan{Where: tenants(100), Keys: []Key{{Column: page}}, Measures: totals})
+	scan("pages", Plan{Keys: []Key{{Column: page}}, Measures: totals})
+	scan("devices", Plan{Keys: []Key{{Column: device}}, Measures: views})
+	scan("sum", Plan{Measures: totals})
+	scan("hours", Plan{Keys: []Key{{Column: ts, Width: Hour, Form: Start}}, Measures: totals})
+	scan("days and devices", Plan{Keys: []Key{{Column: ts, Width: Day, Form: Start}, {Column: device}}, Measures: views})
+	scan("last", Plan{Measures: []Measure{{Function: Max, Column: ts}}})
+}
+
+// BenchmarkManyGroups is one of four servers' part of a million groups.
+func BenchmarkManyGroups(b *testing.B) {
+	const rows = 250_000
+	random, plan := rand.New(rand.NewPCG(1, 1)), &Plan{Keys: []Key{{}}, Measures: []Measure{{Function: Sum, Column: 1}}}
+	types := []Type{TypeOf("BIGINT"), TypeOf("BIGINT")}
+	columns := []*Column{columnOf(types[0], rows, func(int) int { return random.IntN(1e9) }), columnOf(types[1], rows, func(int) int { return random.IntN(1000) })}
+	b.ReportAllocs()
+	for b.Loop() {
+		groups := NewGroups(plan, types, MostBytes)
+		testkit.Check(groups.Scan(b.Context(), columns, rows))
+		groups.Append(nil)
+	}
+}

@@ -1,0 +1,188 @@
+package scan
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"unsafe"
+)
+
+// Builder makes a [Column] of values that it is given in order.
+type Builder struct {
+	kind Type
+	// values has ordinals, or for text the order in which each was first seen.
+	values    []uint64
+	isNull    []bool
+	seen      map[string]uint64
+	textBytes int64
+}
+
+// A builder takes up to buildingRow bytes for a row, with its code, and buildingText beside each text's own. A column keeps keptText.
+const buildingRow, buildingText, keptText = 18, 96, 24
+
+// BytesToBuild is the memory that a builder needs for so many rows, apart from [Builder.TextBytes].
+func BytesToBuild(rows int) int64 { return int64(rows+blockRows) * buildingRow }
+
+// NewBuilder has room for so many rows.
+func NewBuilder(kind Type, rows int) *Builder {
+	return &Builder{kind: kind, values: make([]uint64, 0, rows), isNull: make([]bool, 0, rows), seen: map[string]uint64{}}
+}
+
+// Len counts the values so far.
+func (b *Builder) Len() int { return len(b.values) }
+
+// TextBytes is about the memory that the different texts so far take.
+func (b *Builder) TextBytes() int64 { return b.textBytes + buildingText*int64(len(b.seen)) }
+
+// Add takes a value as DuckDB holds it: a text's bytes, a little-endian number of up to 8, or nil for NULL.
+func (b *Builder) Add(value []byte) {
+	var n uint64
+	switch {
+	case value == nil:
+	case b.kind.Class == Text:
+		n = b.place(value)
+	case b.kind.Class == Double:
+		n = OfFloat(math.Float64frombits(binary.LittleEndian.Uint64(value)))
+	default:
+		n = littleEndian(value)
+		if spare := 64 - 8*len(value); !b.kind.Unsigned {
+			n = uint64(int64(n<<spare) >> spare)
+		}
+		n += b.kind.Zero()
+	}
+	b.values, b.isNull = append(b.values, n), append(b.isNull, value == nil)
+}
+
+func littleEndian(value []byte) uint64 {
+	switch len(value) {
+	case 8:
+		return binary.LittleEndian.Uint64(value)
+	case 4:
+		return uint64(binary.LittleEndian.Uint32(value))
+	case 2:
+		return uint64(binary.LittleEndian.Uint16(value))
+	}
+	return uint64(value[0])
+}
+
+func (b *Builder) place(text []byte) uint64 {
+	n, found := b.seen[string(text)]
+	if !found {
+		n = uint64(len(b.seen))
+		b.seen[string(text)] = n
+		b.textBytes += int64(len(text))
+	}
+	return n
+}
+
+// Column ends the builder, which must have had a value.
+func (b *Builder) Column() (*Column, error) {
+	c := &Column{kind: b.kind}
+	if b.kind.Class == Text {
+		b.codeTexts(c)
+	} else if err := b.codeOrdinals(c); err != nil {
+		return nil, err
+	}
+	for i, isNull := range b.isNull {
+		if isNull {
+			b.values[i] = null
+		}
+	}
+	switch {
+	case c.most <= math.MaxUint8:
+		pack[uint8](c, b.values)
+	case c.most <= math.MaxUint16:
+		pack[uint16](c, b.values)
+	case c.most <= math.MaxUint32:
+		pack[uint32](c, b.values)
+	default:
+		pack[uint64](c, b.values)
+	}
+	c.bound(b.values)
+	c.bytes += int64(unsafe.Sizeof(*c))
+	return c, nil
+}
+
+func (b *Builder) codeTexts(c *Column) {
+	c.texts = slices.Sorted(maps.Keys(b.seen))
+	c.most = uint64(len(c.texts))
+	c.bytes += b.textBytes + keptText*int64(len(c.texts))
+	codes := make([]uint64, len(c.texts)+1)
+	for i, text := range c.texts {
+		codes[b.seen[text]] = uint64(i) + 1
+	}
+	for i, place := range b.values {
+		b.values[i] = codes[place]
+	}
+}
+
+func (b *Builder) codeOrdinals(c *Column) error {
+	least, most := uint64(math.MaxUint64), uint64(0)
+	for i, ordinal := range b.values {
+		if !b.isNull[i] {
+			least, most = min(least, ordinal), max(most, ordinal)
+		}
+	}
+	if least > most {
+		return nil
+	}
+	if usual := b.kind.usual(); least < usual[0] || most > usual[1] || most-least >= math.MaxUint64-1 {
+		return fmt.Errorf("%w: a column has an unusual value", ErrDeclined)
+	}
+	c.base, c.most = least-1, most-least+1
+	for i := range b.values {
+		b.values[i] -= c.base
+	}
+	return nil
+}
+
+// usual returns the ordinals that the scan treats as DuckDB does.
+func (t Type) usual() Range {
+	switch t.Class {
+	case Double: // A NaN with a sign would sort first, and DuckDB sorts it last.
+		return Range{OfFloat(math.Inf(-1)), math.MaxUint64}
+	case Date:
+		return Range{OfInt(FirstDay), OfInt(EndDay - 1)}
+	case Timestamp, Instant:
+		return Range{OfInt(FirstDay * Day), OfInt(EndDay*Day - 1)}
+	}
+	return Range{0, math.MaxUint64}
+}
+
+func pack[T code](c *Column, codes []uint64) {
+	p := make(packed[T], (len(codes)+63)&^63)
+	for i, code := range codes {
+		p[i] = T(code)
+	}
+	c.codes = p
+	c.bytes += int64(len(p)) * int64(unsafe.Sizeof(T(0)))
+}
+
+func (c *Column) bound(codes []uint64) {
+	var level []bounds
+	for block := range slices.Chunk(codes, blockRows) {
+		b := bounds{least: math.MaxUint64}
+		for _, code := range block {
+			if code == null {
+				b.hasNull = true
+			} else {
+				b.least, b.most = min(b.least, code), max(b.most, code)
+			}
+		}
+		level = append(level, b)
+	}
+	c.bytes += 2 * int64(len(level)) * int64(unsafe.Sizeof(bounds{}))
+	for c.levels = [][]bounds{level}; len(level) > 1; c.levels = append(c.levels, level) {
+		below := level
+		level = nil
+		for some := range slices.Chunk(below, fanOut) {
+			all := some[0]
+			for _, b := range some {
+				all = bounds{min(all.least, b.least), max(all.most, b.most), all.hasNull || b.hasNull}
+			}
+			level = append(level, all)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package scan
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestColumnsStayWithinTheirMemoryAndOnlyIdleOnesGiveWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, builds := NewCache[int](100), 0
+		expect := func(file string, want error, wantBuilds int, wantBytes int64) {
+			t.Helper()
+			_, err := c.Get(file, 0, func(hold func(int64) error) (*Column, error) {
+				builds++
+				return &Column{bytes: 30}, hold(60)
+			})
+			if !errors.Is(err, want) || builds != wantBuilds || c.Bytes() != wantBytes {
+				t.Fatalf("%s: %v, after %d builds and with %d bytes", file, err, builds, c.Bytes())
+			}
+		}
+		expect("a", nil, 1, 30)
+		expect("b", nil, 2, 60)
+		expect("c", ErrDeclined, 3, 60)
+		expect("c", ErrDeclined, 3, 60)
+		time.Sleep(inUse)
+		expect("a", nil, 3, 60)
+		expect("c", nil, 4, 60)
+		expect("a", nil, 4, 60)
+		c.Forget("a")
+		expect("b", nil, 5, 60)
+	})
+}
+
+func TestAColumnIsBuiltOnceAndNotKeptIfItsFileWentMeanwhile(t *testing.T) {
+	c, builds := NewCache[int](100), 0
+	var all sync.WaitGroup
+	for range 8 {
+		all.Go(func() {
+			_, _ = c.Get("a", 0, func(func(int64) error) (*Column, error) { builds++; return &Column{bytes: 1}, nil })
+		})
+	}
+	all.Wait()
+	column, _ := c.Get("b", 0, func(hold func(int64) error) (*Column, error) {
+		c.Forget("b")
+		return &Column{bytes: 30}, hold(60)
+	})
+	if builds != 1 || column == nil || c.Bytes() != 1 {
+		t.Errorf("got %v, after %d builds and with %d bytes", column, builds, c.Bytes())
+	}
+}

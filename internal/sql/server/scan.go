@@ -1,0 +1,141 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/scan"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+)
+
+// scan answers an order that has a plan in place of SQL.
+func (e *engine) scan(ctx context.Context, o *order.Order, result *dataserver.Result, request *dataserver.Request) error {
+	read := make([]*replica, len(request.IDs))
+	for i, id := range request.IDs {
+		if read[i] = e.replica(id); read[i] == nil {
+			result.Lack(request.IDs...)
+			return nil
+		}
+	}
+	result.SetProgress(leastProgress(read))
+	groups, err := e.groupsOf(ctx, o, request, read)
+	switch {
+	case errors.Is(err, scan.ErrDeclined):
+		return order.WriteResult(result, nil)
+	case err != nil:
+		return err
+	}
+	return withWarnings(result, o, read, func() error { return order.WriteResult(result, groups.Append(nil)) })
+}
+
+func (e *engine) groupsOf(ctx context.Context, o *order.Order, request *dataserver.Request, read []*replica) (*scan.Groups, error) {
+	table, plan := &o.Share, o.Scan
+	types := make([]scan.Type, len(table.Columns))
+	for i, column := range table.Columns {
+		types[i] = scan.TypeOf(column.Type)
+	}
+	if table.Check() != nil || slices.ContainsFunc(read, func(r *replica) bool { return r.suits(table) != nil }) {
+		return nil, scan.ErrDeclined
+	}
+	for name, texts := range o.Filter {
+		at := table.Place(name)
+		shown, ok := showing(texts, at, types)
+		if !ok {
+			return nil, scan.ErrDeclined
+		}
+		plan.Where = plan.Where.And(shown)
+	}
+	time, halved := table.Place(table.Time), request.Start > o.Start || request.End < o.End
+	if halved {
+		if time < 0 {
+			return nil, scan.ErrDeclined
+		}
+		plan.Where = plan.Where.And(scan.Test{Op: scan.In, Column: time, Ranges: during(table, types[time], request)})
+	}
+	if plan.Check(types) != nil {
+		return nil, scan.ErrDeclined
+	}
+
+	groups, columns, needed := scan.NewGroups(plan, types, e.groupMemory), make([]*scan.Column, len(types)), plan.Columns()
+	e.habits.note(request.Table, table.Columns, needed)
+	for _, r := range read {
+		if slices.ContainsFunc(needed, func(at int) bool { return r.whyBarred(table.Columns[at].Name, o.Terms) != "" }) {
+			return nil, scan.ErrDeclined // DuckDB's way says why.
+		}
+		for _, p := range r.pieces {
+			if p.rows == 0 {
+				continue
+			}
+			for _, at := range needed {
+				var err error
+				unlike := slices.Contains(table.Unlike, duck.Fold(table.Columns[at].Name))
+				if columns[at], err = e.column(r, p, table.Columns[at], unlike); err != nil || ctx.Err() != nil {
+					return nil, errors.Join(err, ctx.Err())
+				}
+			}
+			if halved && columns[time].HasNull() { // See within.
+				return nil, scan.ErrDeclined
+			}
+			if err := groups.Scan(ctx, columns, p.rows); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return groups, nil
+}
+
+// showing is one column of an [order.Filter]. A text that is not just as DuckDB writes a value shows no row.
+func showing(texts []string, at int, types []scan.Type) (t scan.Test, ok bool) {
+	if at < 0 {
+		return t, false
+	}
+	t = scan.Test{Op: scan.In, Column: at}
+	kind := types[at]
+	if kind.Class == scan.Text {
+		t.Texts = texts
+		return t, true
+	}
+	for _, text := range texts {
+		var n uint64
+		var written string
+		switch {
+		case kind.Class == scan.Boolean:
+			n, written = uint64(slices.Index([]string{"false", "true"}, text)), strconv.FormatBool(text == "true")
+		case kind.Zero() == 0:
+			n, _ = strconv.ParseUint(text, 10, 64)
+			written = strconv.FormatUint(n, 10)
+		default:
+			signed, _ := strconv.ParseInt(text, 10, 64)
+			n, written = uint64(signed), strconv.FormatInt(signed, 10)
+		}
+		if written == text {
+			t.Ranges = append(t.Ranges, scan.Range{n + kind.Zero(), n + kind.Zero()})
+		}
+	}
+	return t, kind.Class == scan.Integer || kind.Class == scan.Boolean
+}
+
+// during returns the times whose milliseconds are in a request's range.
+func during(table *schema.Table, kind scan.Type, request *dataserver.Request) []scan.Range {
+	first, last := table.TimeUnit().Counts(schema.Range{Start: request.Start, End: request.End})
+	zero := scan.Int128{Low: kind.Zero()}.Big()
+	first.Add(first, zero)
+	last.Add(last, zero)
+	r := scan.Range{0, math.MaxUint64}
+	if last.Sign() < 0 || first.Sign() > 0 && !first.IsUint64() {
+		return nil
+	}
+	if first.IsUint64() {
+		r[0] = first.Uint64()
+	}
+	if last.IsUint64() {
+		r[1] = last.Uint64()
+	}
+	return []scan.Range{r}
+}

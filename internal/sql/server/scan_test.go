@@ -1,0 +1,95 @@
+package server
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/scan"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
+)
+
+const declined = "declined"
+
+// countByScan sends the scan's count(x) in place of an order's SQL.
+func (r *rig) countByScan(o order.Order, request dataserver.Request) (count string) {
+	o.Scan = &scan.Plan{Measures: []scan.Measure{{Function: scan.Count}}}
+	request.Payload = testkit.Must(json.Marshal(o))
+	result := new(dataserver.Result)
+	testkit.Check(r.query(r.t.Context(), result, &request))
+	data, _ := order.ReadResult(result.Body())
+	if len(data) == 0 {
+		return declined
+	}
+	take := func(g *scan.Groups) (bool, error) {
+		count = scan.Int128{Low: g.Totals(0)[0].Count}.String()
+		return false, nil
+	}
+	testkit.Check(o.Scan.Merge(r.t.Context(), nil, [][]byte{data}, func() scan.Taker { return take }))
+	return count
+}
+
+func TestAScanOfOneSideOfABoundaryHasTheRowsThatDuckDBFindsThere(t *testing.T) {
+	r := newRig(t)
+	r.allowScans(1<<20, 1<<20)
+	for i, c := range []struct {
+		value, kind string
+		unit        schema.Unit
+	}{
+		{"make_timestamp((range - 20) * 250)", "TIMESTAMP", ""}, {"DATE '1970-01-01' + (range - 20)::INTEGER", "DATE", ""},
+		{"range - 20", "BIGINT", schema.Seconds}, {"(range * 500000)::UBIGINT", "UBIGINT", schema.Nanoseconds},
+		{"9223372036854775807 - range", "BIGINT", schema.Milliseconds},
+	} {
+		id, o := uint64(i+1), orderOf("count(x)", c.kind)
+		testkit.Check(r.loadFile(id, 40, r.parquet("SELECT "+c.value+" AS x FROM range(40)")))
+		o.Share.Time, o.Share.Unit, o.Start, o.End = "x", c.unit, placement.NoStart, placement.NoEnd
+		for _, side := range [][2]int64{{o.Start, -1}, {-1, o.End}, {o.Start, 0}, {1, o.End}, {-1000, 1001}} {
+			request := dataserver.Request{IDs: []uint64{id}, Start: side[0], End: side[1]}
+			if want, _, err := r.send(o, request); err != nil || r.countByScan(o, request) != want {
+				t.Errorf("%s in %d: got %s, want %s, %v", c.value, side, r.countByScan(o, request), want, err)
+			}
+		}
+	}
+}
+
+func TestAScanIsDeclinedWhereOnlyDuckDBCanBeRight(t *testing.T) {
+	r := newRig(t)
+	r.allowScans(100_000, 1<<20)
+	for i, c := range []struct{ why, value, kind string }{
+		{"the column does not fit", "repeat('x', 9000) || range", "VARCHAR"},
+		{"its values depend on the zone", "TIMESTAMP '2024-01-01'", "TIMESTAMP WITH TIME ZONE"},
+		{"its type would change a value", "range / 2", "BIGINT"},
+		{"its type is not just a name", "range", "BIGINT) FROM 'file' --"},
+		{"a row beside a boundary has no time", "make_timestamp(nullif(range, 3))", "TIMESTAMP"},
+	} {
+		id, o := uint64(i+1), orderOf("", c.kind)
+		if c.kind == "TIMESTAMP" {
+			o.Share.Time, o.End = "x", placement.NoEnd
+		}
+		testkit.Check(r.loadFile(id, 40, r.parquet("SELECT "+c.value+" AS x FROM range(40)")))
+		if got := r.countByScan(o, dataserver.Request{IDs: []uint64{id}, End: 5}); got != declined {
+			t.Errorf("got %s, though %s", got, c.why)
+		}
+	}
+}
+
+func TestALoadDecodesTheColumnsInUseAndAnUnloadFreesThem(t *testing.T) {
+	r := newRig(t)
+	r.allowScans(1<<24, 1<<20)
+	file := r.parquet(fmt.Sprintf("SELECT range AS x, range AS y FROM range(%d)", rowsToWarm))
+	testkit.Check(r.loadFile(1, rowsToWarm, file))
+	unread := r.columns.Bytes()
+	r.countByScan(orderOf("", "BIGINT"), dataserver.Request{IDs: []uint64{1}})
+	one := r.columns.Bytes()
+	testkit.Check(r.loadFile(2, rowsToWarm, file))
+	two := r.columns.Bytes()
+	testkit.Check(r.Unload([]uint64{1}))
+	r.giveUp(r.replica(2), errChanged)
+	if unread != 0 || one == 0 || two != 2*one || r.columns.Bytes() != 0 {
+		t.Errorf("columns took %d, %d, %d and %d bytes", unread, one, two, r.columns.Bytes())
+	}
+}

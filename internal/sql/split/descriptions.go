@@ -1,0 +1,57 @@
+package split
+
+// Many of PostgreSQL's drivers ask what a statement takes and gives each time that they run it. This file keeps the answers.
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// mostDescribedBytes bounds the SQL, the parameters and the result of a description that is kept.
+const mostDescribedBytes = 16 << 10
+
+type description struct {
+	tables foundTables
+	result any
+}
+
+// foundTables has tables by the names that found them.
+type foundTables map[string]*Table
+
+// again returns the tables that the names now find, or nil if any would be planned for in another way.
+func (found foundTables) again(find func(name string) (*Table, error)) foundTables {
+	current := foundTables{}
+	for name, was := range found {
+		now, err := find(name)
+		if err != nil || now.Name != was.Name || !now.Equal(&was.Table) || now.Everywhere != was.Everywhere || !slices.Equal(now.Streams, was.Streams) {
+			return nil
+		}
+		current[name] = now
+	}
+	return current
+}
+
+// describeOnce calls describe, unless it has done so for the same statement and tables.
+func describeOnce[T any](p *planner, describe func() []T) ([]T, error) {
+	s := p.statement
+	parameters := syntax.Node{"all": syntax.List(s.Parameters...)}
+	if s.Plans == nil || len(s.SQL)+syntax.Size(parameters) > mostDescribedBytes {
+		result := describe()
+		return result, p.err
+	}
+	key := sha256.Sum256(fmt.Appendf(nil, "%T %q %s %s", describe, s.SQL, s.reading(), parameters.Key()))
+	if known, ok := s.Plans.descriptions.Get(key); ok && known.tables.again(s.Find) != nil {
+		return slices.Clone(known.result.([]T)), nil
+	}
+	result := describe()
+	// What Adapt puts in depends on the session.
+	if p.err == nil && !p.wasAdapted() && len(fmt.Sprint(result)) <= mostDescribedBytes {
+		s.Plans.descriptions.Add(key, description{p.found, slices.Clone(result)})
+	}
+	return result, p.err
+}
+
+func (p *planner) wasAdapted() bool { return p.unadapted.Key() != p.adapted.Key() }

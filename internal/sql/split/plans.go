@@ -1,0 +1,214 @@
+package split
+
+// Planning takes some twenty calls to DuckDB, and a dashboard sends the same statements again with other values.
+// A literal in a WHERE decides no name and no type, so this file keeps a plan with a hole in each one's place.
+// The part is still bound and pruned afresh, with its own values. No row is ever kept.
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+// Plans keeps the plans of statements that read one table in one place, and what statements take and give.
+// It is safe for concurrent use.
+type Plans struct {
+	templates    *lru.Cache[[sha256.Size]byte, *template]
+	descriptions *lru.Cache[[sha256.Size]byte, description]
+}
+
+// These bound its memory. A tree's JSON is about fifteen times as long as its SQL.
+const mostTemplates, mostTreeBytes = 512, 64 << 10
+
+// NewPlans returns an empty one.
+func NewPlans() *Plans {
+	templates, _ := lru.New[[sha256.Size]byte, *template](mostTemplates) // That is above zero.
+	descriptions, _ := lru.New[[sha256.Size]byte, description](mostTemplates)
+	return &Plans{templates, descriptions}
+}
+
+// holeField numbers a literal that the next statement may have another value for. DuckDB does not read it.
+const holeField = own + "hole"
+
+// A mark stands for a hole in a template's SQL. Hole 0 is the time at which the clock was stopped.
+func mark(hole int) string { return fmt.Sprint(holeField, hole) }
+
+// shape is a statement's tree, less the values of its holes.
+type shape struct {
+	key    [sha256.Size]byte
+	values []syntax.Node
+}
+
+// template is never changed.
+type template struct {
+	tables  foundTables // all one
+	columns []duck.Column
+	part    Part
+	last    string
+}
+
+// origin is what a part was made from.
+type origin struct {
+	query      syntax.Node
+	alias      string
+	conditions []syntax.Node
+}
+
+var plainNumber = regexp.MustCompile(`^\d+(\.\d+)?$`)
+
+// sqlOf returns a literal as DuckDB prints it, or "" if it is of a kind that is left in place.
+func sqlOf(n syntax.Node) string {
+	switch text, isString := n.Literal("STRING"); {
+	case isString && !strings.ContainsRune(text, 0):
+		return duck.Text(text)
+	case slices.Contains([]string{"INTEGER", "NUMERIC"}, n.Child("literal").Text("kind")) && plainNumber.MatchString(text):
+		return text
+	}
+	return ""
+}
+
+// findShape returns the query with its holes numbered, if its plan may be kept.
+func (p *planner) findShape(query syntax.Node) (syntax.Node, *shape) {
+	if p.statement.Plans == nil || p.err != nil || syntax.Size(query) > mostTreeBytes || p.mayReadTimes(query) {
+		return query, nil
+	}
+	now := syntax.ClockText(p.statement.Now)
+	s := &shape{values: []syntax.Node{syntax.String(now)}}
+	numbered := atHoles(query, false, func(n syntax.Node) syntax.Node {
+		s.values = append(s.values, n)
+		return n.With(syntax.Node{holeField: len(s.values) - 1})
+	})
+	rest := atHoles(query, false, func(n syntax.Node) syntax.Node {
+		return n.With(syntax.Node{"literal": n.Child("literal").Text("kind")})
+	}).Key()
+	// No text that stays may pass for a mark, or for the clock's.
+	if strings.Contains(rest, holeField) || strings.Contains(rest, now) {
+		return query, nil
+	}
+	s.key = sha256.Sum256(fmt.Append(nil, rest, p.statement.Whole, p.statement.reading()))
+	return numbered, s
+}
+
+// mayReadTimes reports whether [planner.readTimes] or [planner.readLooseTexts] could go by a text's value, which a kept plan would skip.
+func (p *planner) mayReadTimes(query syntax.Node) bool {
+	return syntax.Has(query, func(n syntax.Node) bool {
+		if text, quoted := n.Literal("STRING"); quoted {
+			return p.judges(text) && syntax.NeedsReading(text)
+		}
+		operand := n.Child("child")
+		if text, quoted := operand.Literal("STRING"); quoted && n.TimeCast() != "" {
+			return p.judges(text) && !syntax.ReadAlike(n.TimeCast()).MatchString(text)
+		}
+		return n.Class() == "CAST" && len(n.TimesInCast()) > 0 && p.hasJudgedText(operand)
+	})
+}
+
+// atHoles changes the plain literals of each WHERE. It passes over subqueries in expressions, whose text can name a column.
+func atHoles(n syntax.Node, inWhere bool, change func(syntax.Node) syntax.Node) syntax.Node {
+	switch where := n.Child("where_clause"); {
+	case n.Class() == "SUBQUERY", n.Class() == "TYPE", n.Class() != "" && !inWhere:
+		return n
+	case sqlOf(n) != "":
+		return change(n)
+	case where != nil:
+		n = n.With(syntax.Node{"where_clause": atHoles(where, true, change)})
+	}
+	return n.Map(func(child syntax.Node) syntax.Node { return atHoles(child, inWhere, change) })
+}
+
+// fill gives each hole the literal of another node.
+func fill(n syntax.Node, value func(hole int) syntax.Node) syntax.Node {
+	if hole, is := n[holeField].(int); is {
+		return n.With(syntax.Node{"literal": value(hole)["literal"]})
+	}
+	return n.Map(func(child syntax.Node) syntax.Node { return fill(child, value) })
+}
+
+// marked returns n with a mark in each hole, and in place of the clock's time.
+func (s *shape) marked(n syntax.Node) syntax.Node {
+	now, _ := s.values[0].Literal("STRING")
+	var findClock func(n syntax.Node) syntax.Node
+	findClock = func(n syntax.Node) syntax.Node {
+		if text, _ := n.Literal("STRING"); text == now && n[holeField] == nil {
+			return n.With(syntax.Node{holeField: 0})
+		}
+		return n.Map(findClock)
+	}
+	return fill(findClock(n), func(hole int) syntax.Node { return syntax.String(mark(hole)) })
+}
+
+// writer puts the values in place of the marks. It takes one pass, so no value is itself read as a mark.
+func (s *shape) writer() *strings.Replacer {
+	var pairs []string
+	for hole, value := range s.values {
+		pairs = append(pairs, duck.Text(mark(hole)), sqlOf(value))
+	}
+	return strings.NewReplacer(pairs...)
+}
+
+// remember keeps a plan, unless it could depend on a hole's value, or on rows.
+func (p *planner) remember(s *shape, plan *Plan, last syntax.Node) {
+	if s == nil || p.err != nil || p.tried != 1 || len(p.parts) != 1 || len(p.tables) != 1 || len(p.parts[0].Joined)+len(p.settled) > 0 {
+		return
+	}
+	for _, found := range p.found {
+		if !found.Equal(&p.tables[0].Table) { // The plan has narrowed its types.
+			return
+		}
+	}
+	t := &template{tables: p.found, columns: plan.Columns, part: *p.parts[0], last: p.print(s.marked(last))}
+	from := t.part.origin
+	t.part.SQL, t.part.origin = p.print(s.marked(from.query)), origin{alias: from.alias}
+	t.part.Keys, t.part.Where = nil, nil
+	for _, condition := range from.conditions {
+		t.part.origin.conditions = append(t.part.origin.conditions, s.marked(condition))
+	}
+	// A pass that has made a new literal of a hole's value would leave that value in the plan for good.
+	for hole := 1; hole < len(s.values); hole++ {
+		if !strings.Contains(t.part.SQL+t.last, duck.Text(mark(hole))) {
+			return
+		}
+	}
+	// Outside the part, the clock could have decided a LIMIT or a name.
+	usesClock := strings.Contains(t.last, duck.Text(mark(0))) || strings.Contains(t.last+t.part.SQL, syntax.ClockText(p.statement.Now))
+	if write := s.writer().Replace; p.err == nil && !usesClock && write(t.part.SQL) == p.parts[0].SQL && write(t.last) == plan.Last {
+		p.statement.Plans.templates.Add(s.key, t)
+	}
+}
+
+// recall returns nil unless it has a plan for the shape, and for the table as this statement finds it.
+func (p *planner) recall(s *shape) *Plan {
+	if s == nil {
+		return nil
+	}
+	t, known := p.statement.Plans.templates.Get(s.key)
+	if !known {
+		return nil
+	}
+	part, tables := t.part, t.tables.again(p.statement.Find)
+	if tables == nil {
+		return nil
+	}
+	for _, table := range tables {
+		part.Table = table // This client's grant decides its Bounded.
+	}
+	write := s.writer().Replace
+	// If these values do not bind, the planner says why in the user's own terms.
+	if part.SQL = write(part.SQL); !p.makeTable(&part) {
+		return nil
+	}
+	var conditions []syntax.Node
+	for _, condition := range part.origin.conditions {
+		conditions = append(conditions, fill(condition, func(hole int) syntax.Node { return s.values[hole] }))
+	}
+	p.prune(&part, part.origin.alias, conditions)
+	p.parts = []*Part{&part}
+	return &Plan{Columns: t.columns, Parts: p.parts, Last: write(t.last), Recalled: true}
+}

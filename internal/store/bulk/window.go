@@ -1,0 +1,38 @@
+package bulk
+
+import "time"
+
+const (
+	// fewestInFlight parts overlap one's loading with another's commit.
+	fewestInFlight = 2
+	// mostInFlight keep every step of a part's way busy.
+	mostInFlight = 8
+	// quickPart bounds what the parts in flight cost a writer that arrives among them.
+	quickPart = 250 * time.Millisecond
+)
+
+// window bounds a job's parts in flight. Each quick one makes room for one more, while no other writer is
+// at work, and any other halves the room. One goroutine enters it.
+type window struct {
+	othersIdle     func() bool
+	size, inFlight int
+	took           chan time.Duration // By the parts that have left, and are still counted.
+}
+
+func newWindow(othersIdle func() bool) *window {
+	return &window{othersIdle: othersIdle, size: fewestInFlight, took: make(chan time.Duration, mostInFlight)}
+}
+
+// enter waits for room. Any goroutine may leave.
+func (w *window) enter() (leave func()) {
+	for ; w.inFlight >= w.size; w.inFlight-- {
+		if <-w.took < quickPart && w.othersIdle() {
+			w.size = min(w.size+1, mostInFlight)
+		} else {
+			w.size = max(w.size/2, fewestInFlight)
+		}
+	}
+	w.inFlight++
+	began := time.Now()
+	return func() { w.took <- time.Since(began) }
+}

@@ -1,0 +1,39 @@
+package bulk
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAJobSendsMorePartsAtOnceOnlyWhileTheyAreQuickAndOthersIdle(t *testing.T) {
+	for _, trouble := range []string{"slow parts", "a writer"} {
+		synctest.Test(t, func(t *testing.T) {
+			const calm, all = 50, 70
+			parts := make([]int, all)
+			for i := range parts {
+				parts[i] = i
+			}
+			var now atomic.Int32
+			var writing atomic.Bool
+			var inFlightAt [all]int32
+			idle := func() bool { return !writing.Load() }
+			err := inBatches(t.Context(), idle, 1, func(int) int { return 1 }, feedOf(parts), func(_ context.Context, part []int) error {
+				inFlightAt[part[0]] = now.Add(1)
+				defer now.Add(-1)
+				time.Sleep(quickPart/2 + time.Duration(part[0]))
+				if part[0] >= calm && trouble == "a writer" {
+					writing.Store(true)
+				} else if part[0] >= calm {
+					time.Sleep(quickPart)
+				}
+				return nil
+			})
+			if err != nil || inFlightAt[calm-1] != mostInFlight || inFlightAt[all-1] != fewestInFlight {
+				t.Errorf("in flight, before and with %s: %v; %v", trouble, inFlightAt, err)
+			}
+		})
+	}
+}

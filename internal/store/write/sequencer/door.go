@@ -1,0 +1,41 @@
+package sequencer
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// doorTurns is how many small changes order their first loads at once.
+	doorTurns = 64
+	// lineLength is how many may be ready for the builder before new ones wait. It is several groups of heavy changes.
+	lineLength = 256
+)
+
+// door keeps a backlog of small changes where it costs nothing: before their loads are ordered.
+//
+// Further in, a change has pins and waiters, stands in the roster's line ahead of the confirmations that
+// would finish others, and wastes its loads if its writer gives up. No change holds the door while it waits
+// for a server. See journal/overload.md.
+type door struct {
+	turns *semaphore.Weighted
+	line  *semaphore.Weighted // Held by a change that waits for the builder.
+}
+
+func newDoor() door {
+	return door{semaphore.NewWeighted(doorTurns), semaphore.NewWeighted(lineLength)}
+}
+
+// enter waits until the builder's line has room. The caller then orders its loads, and calls passed.
+func (d door) enter(ctx context.Context) (passed func(), err error) {
+	if err := d.turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	if err := d.line.Acquire(ctx, 1); err != nil {
+		d.turns.Release(1)
+		return nil, err
+	}
+	d.line.Release(1)
+	return func() { d.turns.Release(1) }, nil
+}

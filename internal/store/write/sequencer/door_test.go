@@ -1,0 +1,31 @@
+package sequencer
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestNewChangesWaitAtTheDoorWhileTheBuildersLineIsFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		term := &term{ctx: t.Context(), door: newDoor(), queues: [queueCount]chan *job{make(chan *job)}}
+		for range lineLength {
+			go func() { _ = term.enqueue(t.Context(), &job{queue: smallQueue}) }()
+		}
+		synctest.Wait()
+		for range 2 * doorTurns { // Each that gives up must leave its turn.
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if _, err := term.door.enter(ctx); err == nil {
+				t.Fatal("a change passed a full line")
+			}
+			cancel()
+		}
+		<-term.queues[smallQueue]
+		for range 2 * doorTurns {
+			testkit.Must(term.door.enter(t.Context()))()
+		}
+	})
+}

@@ -1,0 +1,44 @@
+package world
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/feed"
+	"github.com/tidemark/tidemark/scatter"
+	"github.com/tidemark/tidemark/test/sim/model"
+)
+
+const namedPatience = 5 * time.Second
+
+// ReadVersion reads a table whole, as of a named version, and gives the model the answer.
+func (r *Router) ReadVersion(table string, version uint64) scatter.Outcome {
+	return r.ask(r.w.life, r.Coordinator(), table, version)
+}
+
+// Coordinator returns a new one on the router's feed.
+func (r *Router) Coordinator() *scatter.Coordinator {
+	return scatter.New(scatter.Feed(r.feed.Load()), scatter.Config{Timeout: namedPatience})
+}
+
+// Pin has the router serve a version. It tells the model that this is leased until now, or until a later time that the store has given.
+func (r *Router) Pin(version uint64, until time.Time) (*feed.View, error) {
+	ctx, cancel := context.WithTimeout(r.w.life, namedPatience)
+	defer cancel()
+	view, err := r.feed.Load().WaitNamed(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	lease := model.Lease{Version: version, Until: time.Now().Add(max(0, time.Until(until))), Online: map[uint64][]string{}}
+	for table := range view.Snapshot.Tables() {
+		for segment := range table.All() {
+			for _, id := range segment.Online {
+				if server, _ := view.Snapshot.Server(id); !segment.Growing {
+					lease.Online[segment.ID] = append(lease.Online[segment.ID], server.Name)
+				}
+			}
+		}
+	}
+	r.w.Model.Leased(lease)
+	return view, nil
+}
