@@ -7,7 +7,7 @@ Meanwhile model-run testers showed nearly 200 bugs in 31564537, 30 of which lose
 | --- | --- |
 | Mend the later work, and fix the bugs on top | Every find would have to be shown again, on code that no tester has tried. Its leases and previews change the very rules for unloads and commits that lose data. |
 | Throw it away | Its designs and measurements took long to get. |
-| **Build on 31564537, port the fixes, and keep the rest as a patch** | Chosen. [The patch](../experiments/unfinished/shelved.patch) has since been merged with today's code, and has its own journal entries. [Its page](../experiments/unfinished/shelved.md) says what is left. |
+| **Build on 31564537, port the fixes, and keep the rest as a patch** | Chosen. The patch has since [been merged](merging-the-shelved-work.md), and has its own journal entries. |
 
 ## What it holds
 
