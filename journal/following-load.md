@@ -131,7 +131,7 @@ after the spike ends. The rule made `TestASpikeOfThreeSecondsCopiesNothing` fail
 ## Not solved
 
 - **Workers that share cores** look idle until they are overloaded. With 64 workers on 4 cores and 50,000 a second, 1,083 queries were refused in the first 10 s and none later.
-- **A spike under 3 s** is refused as before, by design.
+- **A spike under 3 s** was refused as before, by design. [Balancing through an outage](balancing-through-an-outage.md) dropped that rule.
 - **One machine** cannot show the higher rates. The routers and stubs take about 2.3 ms of CPU for each query there, so 32 cores are full at about 12,000 real queries a second.
   Stubs that wait for a core then look hot, the balancer copies more, and that takes more CPU. At 15,000 real queries a second abcc96d refused 3%, and this build 3 to 9% with the load two seconds late.
 

@@ -157,7 +157,7 @@ func (f *fleet) targetOf(t *table, l listing, size int64, unwanted []serverID) [
 	c := choice{table: t, listed: l.all()}
 	for _, id := range c.listed {
 		if s := &f.servers[id]; !s.role.leaving() {
-			idle := 2*ifSo(l.awaits(id)) + ifSo(s.role != open || slices.Contains(l.disabled, id))
+			idle := 2*ifSo(l.awaits(id)) + ifSo(!f.countsAsOpen(s) || slices.Contains(l.disabled, id))
 			c.holders = append(c.holders, holder{id, s.suspect && l.awaits(id), idle, ifSo(slices.Contains(unwanted, id))})
 		}
 	}

@@ -38,7 +38,8 @@ type copying struct {
 
 // budget is how many extra replicas there may be.
 func (p *Planner) budget() amount {
-	return amount{int(p.fleet.Extra * float64(p.replicas.count-p.extra.count)), int64(p.fleet.Extra * float64(p.replicas.bytes-p.extra.bytes))}
+	share := p.fleet.extraShare()
+	return amount{int(share * float64(p.replicas.count-p.extra.count)), int64(share * float64(p.replicas.bytes-p.extra.bytes))}
 }
 
 // shareOf returns the part of the budget that some replicas take, by count or by size.
@@ -61,6 +62,9 @@ func (p *Planner) leastPrice() float64 { return basePrice * max(1, p.fleet.worke
 
 // spacePrice is what a copy must be worth to be made.
 func (p *Planner) spacePrice() float64 {
+	if p.fleet.windingDown() {
+		return p.windDownPrice()
+	}
 	left := max(1-p.shareOf(p.extra), 0.01)
 	return p.leastPrice() / (left * left)
 }
@@ -91,7 +95,7 @@ func (p *Planner) addCopies(mostSegments int) {
 	for i := range p.fleet.servers {
 		// A copy helps only once it is loaded, so it goes where it can start soon.
 		s := &p.fleet.servers[i]
-		if s.role == open && !s.suspect && s.reported > 0 && p.fleet.room(serverID(i), optional) > 0 && s.fullness(0) < 1.1+mostOwnShares*p.fleet.Extra {
+		if s.role == open && !s.suspect && s.reported > 0 && p.fleet.room(serverID(i), optional) > 0 && s.fullness(0) < p.fleet.mostFullness() {
 			takers = append(takers, serverID(i))
 		}
 	}
@@ -130,7 +134,8 @@ func (p *Planner) affords(c copying) bool {
 	if c.worth > p.spacePrice() && p.fits(c.size) {
 		return true
 	}
-	if c.worth > p.turnedDown.worth {
+	// A rise that may be a spike pushes no copy out.
+	if c.worth > p.turnedDown.worth && !c.partition.rising {
 		p.turnedDown = c
 	}
 	return false

@@ -12,14 +12,14 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// demand keeps so many workers busy on the newest segments of partition 0 of table t.
+// demand keeps so many workers busy on the newest segments of one partition of table t.
 type demand struct {
 	workers float64
 	newest  int
 }
 
 func (w *world) newest(n int) []placement.Segment {
-	all := slices.Collect(w.head.Table("t").Select(placement.Filter{Partitions: []int32{0}}))
+	all := slices.Collect(w.head.Table("t").Select(placement.Filter{Partitions: []int32{w.hot}}))
 	return all[max(0, len(all)-n):]
 }
 
@@ -61,8 +61,9 @@ func grouped(t *testing.T, settings string, sites ...string) *world {
 }
 
 func (w *world) extra() (n int) {
+	target := rulesOf(w.head.Table("t")).Replicas
 	for s := range w.head.Table("t").All() {
-		n += len(listingOf(&s).all()) - 2
+		n += len(listingOf(&s).all()) - target
 	}
 	return n
 }
@@ -133,13 +134,46 @@ func TestTheBudgetHoldsBySizeToo(t *testing.T) {
 	}
 }
 
-func TestASpikeOfThreeSecondsCopiesNothing(t *testing.T) {
+func TestASharpRiseIsCopiedAfterOneSecond(t *testing.T) {
 	w, p := grouped(t, "", plain(12)...), newPlanner()
-	for range 5 {
-		w.endure(demand{workers: 0.1, newest: 16}, 15, p)
-		w.endure(demand{workers: 40, newest: 16}, 4, p) // Three seconds touch four reports.
-	}
+	w.endure(demand{workers: 0.1, newest: 16}, 15, p)
+	w.endure(demand{workers: 1, newest: 16}, 1, p)
 	w.says(fmt.Sprint("+", w.added), "+0")
+	w.endure(demand{workers: 16, newest: 16}, 1, p)
+	w.finishLoads()
+	if w.fewest(16) < 5 {
+		t.Errorf("a hot segment has %d replicas", w.fewest(16))
+	}
+}
+
+func TestSpikesThatKeepComingAreNotCopiedOverAndOver(t *testing.T) {
+	// The spikes take turns on three partitions, and together want far more than the budget.
+	for _, steady := range []demand{{}, {workers: 6, newest: 60}, {workers: 20, newest: 60}} {
+		w, p := grouped(t, "", plain(12)...), newPlanner()
+		spike := func(partition int32, seconds int) {
+			w.heat = func() heat.Second {
+				w.hot = 0
+				second := w.reports(steady)
+				w.hot = partition
+				second.Reports = append(second.Reports, w.reports(demand{workers: 40 * float64(min(1, partition)), newest: 30}).Reports...)
+				return second
+			}
+			for range seconds {
+				w.round(500, p)
+			}
+		}
+		early := 0
+		for i := range int32(30) {
+			if i == 6 {
+				early = w.added
+			}
+			spike(0, 15)
+			spike(1+i%3, 4) // Three seconds touch four reports.
+		}
+		if w.added != early {
+			t.Errorf("beside %+v it added %d replicas in two turns of the spikes, and %d more in eight", steady, early, w.added-early)
+		}
+	}
 }
 
 func TestACopyReachesBackAsFarAsTheQueriesDo(t *testing.T) {

@@ -66,8 +66,10 @@ func (p *Planner) Feel(second heat.Second) {
 		s := &p.fleet.servers[i]
 		s.other += (other[i] - s.other) / float64(min(p.felt, heat.Kept))
 	}
+	workers := p.fleet.usualWorkers()
 	for _, pt := range p.warm {
 		pt.estimate(min(p.felt, heat.Kept))
+		pt.believeRise(slot, workers)
 		p.coolDown(pt)
 	}
 	p.pruneWarm()
@@ -129,7 +131,9 @@ func (p *Planner) coolDown(pt *partition) {
 	if pt.heat > warmHeat/4 {
 		pt.cold = 0
 	}
-	if pt.cold > keepFor {
+	// In an outage some may have to stay, and only those of a warm partition count against the budget.
+	pinned := p.fleet.outage && slices.ContainsFunc(pt.stretches, func(s stretch) bool { return s.extra.count > 0 })
+	if pt.cold > keepFor && !pinned {
 		delete(pt.table.warm, pt.number)
 		for i := range pt.stretches {
 			if pt.stretches[i].extra.count == 0 {
@@ -144,7 +148,7 @@ func (p *Planner) coolDown(pt *partition) {
 
 // estimate works out the heat from the last so many seconds. No second counts for much more
 // or less than the partition's median one, so a spike that is shorter than half of them
-// copies nothing. The median alone would not do for a stretch, which may be read rarely.
+// leaves no trace. The median alone would not do for a stretch, which may be read rarely.
 func (pt *partition) estimate(seconds int) {
 	const (
 		band = 1.5

@@ -38,6 +38,8 @@ type standing struct {
 	capacity uint64
 	// suspect says that it has let loads stall. It is chosen only as a last resort.
 	suspect bool
+	// lingering says that it is draining, and still has data besides the tables that are everywhere.
+	lingering bool
 }
 
 type server struct {
@@ -48,7 +50,8 @@ type server struct {
 
 	listed  amount // Replicas, in all tables.
 	managed int    // Those in tables that have a target.
-	loading int    // Those of them that it has yet to report.
+	shared  int    // Those of them in tables with replicas=all.
+	loading int    // Those of managed that it has yet to report.
 	failing int    // Those of them that it says have failed.
 	// pace is about how many loads it finished in the last second.
 	pace float64
@@ -86,12 +89,14 @@ const (
 type fleet struct {
 	Limits
 	servers []server
-	// sites has the open servers of each site, and tiers those of each tier.
-	sites       map[site][]serverID
-	tiers       map[string][]serverID
-	absent      []serverID // Of those that have replicas.
-	expected    []serverID // The absent servers that will be open if they return, with replicas or not.
-	tooManyDown bool
+	// sites has each site's servers that count as open, and tiers each tier's.
+	sites    map[site][]serverID
+	tiers    map[string][]serverID
+	absent   []serverID // Of those that have replicas.
+	expected []serverID // The absent servers that will be open if they return, with replicas or not.
+	// outage says that more than MaxDown are absent. strainedFor is how long its budget has left.
+	outage      bool
+	strainedFor time.Duration
 	workers     float64  // Of the open servers.
 	vessels     []vessel // Scratch.
 }
@@ -124,11 +129,16 @@ func (f *fleet) update(snapshot *placement.Snapshot, elapsed time.Duration) (cha
 		f.servers[i].follow(snapshot, serverID(i), elapsed)
 		f.servers[i].timeLoads(elapsed, f.LoadTimeout)
 	}
+	wasOutage := f.outage
 	f.judgeAbsent()
+	f.strainedFor -= min(f.strainedFor, elapsed)
+	if f.outage {
+		f.strainedFor = outageLingers
+	}
 
 	sitesBefore := f.sites
 	f.group()
-	if !maps.EqualFunc(sitesBefore, f.sites, func(_, _ []serverID) bool { return true }) {
+	if f.outage != wasOutage || !maps.EqualFunc(sitesBefore, f.sites, func(_, _ []serverID) bool { return true }) {
 		return reshaped
 	}
 	for i, was := range before {
@@ -173,6 +183,7 @@ func (s *server) follow(snapshot *placement.Snapshot, id serverID, elapsed time.
 		s.role = absent
 		s.down = 0
 	}
+	s.lingering = s.role == draining && s.listed.count > s.shared
 }
 
 // timeLoads suspects a server that has had loads in hand for long, and finished none.
@@ -180,7 +191,7 @@ func (s *server) timeLoads(elapsed, timeout time.Duration) {
 	s.suspectLeft = max(0, s.suspectLeft-elapsed)
 	s.pace *= math.Exp(-elapsed.Seconds())
 	switch {
-	case s.role != open:
+	case !s.loads():
 		// A restart may well have mended it.
 		s.stalled = 0
 		s.suspectLeft = 0
@@ -198,9 +209,7 @@ func (s *server) timeLoads(elapsed, timeout time.Duration) {
 	s.suspect = s.suspectLeft > 0
 }
 
-// judgeAbsent gives up on the servers whose time is over, unless too many are down.
-// That is more likely a fault of the network or of a zone, and copying everything
-// onto the rest would only add to it.
+// judgeAbsent gives up on the servers whose time is over, unless they make an outage.
 func (f *fleet) judgeAbsent() {
 	f.absent = f.absent[:0]
 	inUse := 0
@@ -213,11 +222,11 @@ func (f *fleet) judgeAbsent() {
 			f.absent = append(f.absent, serverID(i))
 		}
 	}
-	f.tooManyDown = len(f.absent) > cmp.Or(f.MaxDown, max(1, inUse/10))
+	f.outage = len(f.absent) > cmp.Or(f.MaxDown, max(1, inUse/10))
 	for i := range f.servers {
 		switch s := &f.servers[i]; {
 		case s.role != absent:
-		case f.tooManyDown:
+		case f.outage:
 			s.down = 0 // The last to return must not be given up at once.
 		case s.down >= f.LostAfter:
 			s.role = lost
@@ -236,11 +245,11 @@ func (f *fleet) group() {
 		if s.role == absent && !s.outsider {
 			f.expected = append(f.expected, serverID(i))
 		}
-		if s.role == open {
+		if f.countsAsOpen(s) {
 			f.sites[s.site] = append(f.sites[s.site], serverID(i))
 			f.tiers[s.tier] = append(f.tiers[s.tier], serverID(i))
 		}
-		if s.role == open || s.role.leaving() {
+		if f.countsAsOpen(s) || s.role.leaving() {
 			weights[s.tier] += float64(s.listed.bytes)
 		}
 	}

@@ -30,20 +30,25 @@ const sweeps = 3
 // busy is the share of its workers that a server is predicted to use.
 func (s *server) busy() float64 { return s.work / s.workers }
 
-// shareOut predicts every server's work, from the placement as it is listed.
-func (p *Planner) shareOut() {
-	f := &p.fleet
+// usualWorkers is the median of what servers report.
+func (f *fleet) usualWorkers() int {
 	var reported []int
 	for i := range f.servers {
 		if f.servers[i].reported > 0 {
 			reported = append(reported, f.servers[i].reported)
 		}
 	}
-	slices.Sort(reported)
-	usual := 1
-	if len(reported) > 0 {
-		usual = reported[len(reported)/2]
+	if len(reported) == 0 {
+		return 1
 	}
+	slices.Sort(reported)
+	return reported[len(reported)/2]
+}
+
+// shareOut predicts every server's work, from the placement as it is listed.
+func (p *Planner) shareOut() {
+	f := &p.fleet
+	usual := f.usualWorkers()
 	f.workers = 0
 	for i := range f.servers {
 		s := &f.servers[i]

@@ -47,11 +47,20 @@ func (p *Planner) giveBack(mostSegments int) {
 			}
 		}
 	}
+	if p.fleet.windingDown() {
+		p.windDown(settled, busy)
+	}
 	// This goes by the copy that was turned down, and not by the price of space. That swings
 	// with each copy where the budget is small, and would undo one second what it did the last.
 	if wanted := p.turnedDown; wanted.worth > p.leastPrice() && (p.shareOf(listed) > shortOfRoom || !p.fits(wanted.size)) {
 		goal := p.shareOf(listed) - max(mostSwapped, 2*p.shareOf(wanted.size))
+		settled = p.awayFromRises(settled)
 		p.releaseBelow(settled, keepShare*wanted.worth, func() bool { return busy() || p.shareOf(p.extra) <= goal })
+		for _, pt := range settled {
+			if slices.ContainsFunc(pt.stretches, func(s stretch) bool { return s.freed > 0 }) {
+				pt.doubted = keepFor
+			}
+		}
 	}
 	p.turnedDown = copying{}
 	within := func() bool { return busy() || p.shareOf(p.extra) <= 1 }
@@ -123,7 +132,7 @@ func (p *Planner) worthLess(pt *partition, at int, worth float64) (id serverID, 
 		// The largest goes first, since it is the likeliest to have been added. Chance keeps
 		// one that cannot go, as for its zone, from standing in the way of the others.
 		size := float64(h.spare) * (1 + rand.Float64())
-		if size > most && !h.released && p.worthOf(s, h) < worth && !pt.needs(at, h.server) {
+		if size > most && !h.released && p.fleet.servers[h.server].role != absent && p.worthOf(s, h) < worth && !pt.needs(at, h.server) {
 			id, found, most = h.server, true, size
 		}
 	}

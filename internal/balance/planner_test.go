@@ -110,7 +110,9 @@ func TestTheZoneOrTierThatQueriesGoToKeepsAReplica(t *testing.T) {
 		w.set("t", "replicas=1 "+setting)
 		w.settle()
 		w.edit(drain, 0)
-		w.says(w.settle(), "")
+		if got := w.settle(); got != "server \"s0\" is draining, but keeps its part of tables that have no `replicas` setting; set it, or move those yourself" {
+			t.Errorf("it says %q", got)
+		}
 		w.says(fmt.Sprint(w.weights()), "[200 0 0 240]")
 	}
 	w := newWorld(t, "/hot", "/cold")

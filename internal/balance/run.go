@@ -79,8 +79,10 @@ type runner struct {
 // Run brings every table to its targets. What could not be done is in the result's
 // Problems. An error means that the run was cut short.
 func Run(ctx context.Context, opts Options) (Result, error) {
-	cluster, err := opts.Store.Cluster(ctx)
-	if err != nil {
+	cluster, err := reach(ctx, opts)
+	if opts.Watch && errors.Is(err, context.Canceled) {
+		return Result{}, nil
+	} else if err != nil {
 		return Result{}, err
 	}
 	ctx, stop := context.WithCancel(ctx)
@@ -108,6 +110,20 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 		err = nil
 	}
 	return r.result, err
+}
+
+// reach asks the store who it is. A watching balancer waits for that as it would in any later outage.
+func reach(ctx context.Context, opts Options) (client.Cluster, error) {
+	if opts.Watch {
+		first, cancel := context.WithTimeout(ctx, feed.StaleAfter)
+		defer cancel()
+		cluster, err := opts.Store.Cluster(first)
+		if err == nil || first.Err() == nil || ctx.Err() != nil {
+			return cluster, err
+		}
+		slog.Warn("balance: waiting for the store", "reason", err)
+	}
+	return opts.Store.Cluster(ctx)
 }
 
 func (r *runner) loop(ctx context.Context) error {

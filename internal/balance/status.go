@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/cli"
@@ -39,12 +38,6 @@ var problems = map[reason]string{
 // Status sums the worklist up. It is meant for after [Planner.Next].
 func (p *Planner) Status() (status Status) {
 	f := &p.fleet
-	if f.tooManyDown {
-		names := f.names(f.absent)
-		status.Problems = []string{fmt.Sprintf("%d servers are down together (%s), so nothing is changed; start or retire them, or raise --max-down",
-			len(names), strings.Join(names[:min(10, len(names))], ", "))}
-		return status
-	}
 	for _, id := range f.absent {
 		if f.servers[id].managed > 0 {
 			status.Down = append(status.Down, f.servers[id].name)
@@ -58,6 +51,7 @@ func (p *Planner) Status() (status Status) {
 			status.Down = append(status.Down, f.servers[c.server].name)
 		}
 		switch {
+		case f.outage && (c.reason == awaitsServer || c.reason == awaitsReturn):
 		case (c.reason == awaitsRoom || c.reason == awaitsTurn) && f.servers[c.server].suspect:
 			stuck[cannotLoad] += len(refs)
 		case c.reason == notWhole && p.filling(c.shard), problems[c.reason] == "":
@@ -65,6 +59,11 @@ func (p *Planner) Status() (status Status) {
 		default:
 			stuck[c.reason] += len(refs)
 		}
+	}
+	if f.outage {
+		// No wait of the balancer's ends it.
+		status.Down = nil
+		status.Problems = append(status.Problems, f.describeOutage())
 	}
 	for r, n := range stuck {
 		text := cli.Count(n, "segment") + ": " + problems[r]
@@ -76,6 +75,10 @@ func (p *Planner) Status() (status Status) {
 	for i := range f.servers {
 		if f.servers[i].suspect {
 			status.Problems = append(status.Problems, fmt.Sprintf("server %q does not load what it is given, and is passed over; see its log", f.servers[i].name))
+		}
+		// A single run is asked only for targets, and these replicas have none.
+		if s := &f.servers[i]; s.role == draining && s.listed.count > s.managed && !f.Once {
+			status.Problems = append(status.Problems, fmt.Sprintf("server %q is draining, but keeps its part of tables that have no `replicas` setting; set it, or move those yourself", s.name))
 		}
 	}
 	for name, t := range p.tables {
@@ -109,6 +112,7 @@ func (p *Planner) Copies() client.BalancerStatus {
 // filling reports whether a shard may yet become whole on its target.
 func (p *Planner) filling(sh *shard) bool {
 	return p.worklist.waiting+len(p.issued) > 0 || slices.ContainsFunc(sh.target, func(id serverID) bool {
-		return p.fleet.servers[id].loading > 0 && !p.fleet.servers[id].suspect
+		s := &p.fleet.servers[id]
+		return s.loading > 0 && !s.suspect && (s.role != absent || !p.fleet.outage)
 	})
 }

@@ -32,6 +32,10 @@ type partition struct {
 	loading                int // Replicas.
 
 	heat float64
+	// rising says that the heat rests on the last second alone. doubted is how long it must
+	// go without a sharp rise before one is believed again.
+	rising  bool
+	doubted time.Duration
 	// cold is how long it has had next to no heat, and idle how long some copy has been needless.
 	cold, idle time.Duration
 }

@@ -159,6 +159,7 @@ func (p *Planner) count(t *table, number int32, l listing, segments amount) {
 				continue
 			}
 			s.managed += n
+			s.shared += n * ifSo(t.Everywhere)
 			if sh == nil && !t.Everywhere {
 				s.single += segments.bytes
 			}

@@ -24,7 +24,11 @@ type world struct {
 	failing                 bool
 	added, removed, dropped int
 	// heat, if set, gives each round's reports.
-	heat   func() heat.Second
+	heat func() heat.Second
+	// hot is the partition that a demand is on.
+	hot int32
+	// away are the servers of an outage. Their replicas count towards a target, beside two that run.
+	away   []serverID
 	lastID placement.SegmentID
 }
 
@@ -119,6 +123,14 @@ func (w *world) usable(ids []serverID) int {
 	return count(ids, func(id serverID) bool { return w.head.ServerState(id) != placement.Down })
 }
 
+// standing counts the replicas that meet a target.
+func (w *world) standing(ids []serverID) int {
+	if w.usable(ids) < 2 {
+		return w.usable(ids)
+	}
+	return w.usable(ids) + len(ids) - len(without(ids, w.away))
+}
+
 // round has every planner plan on the same version. As with if_version, the first to write wins.
 func (w *world) round(budget int, planners ...*Planner) (busy bool) {
 	w.t.Helper()
@@ -178,12 +190,12 @@ func (w *world) apply(step Step, s placement.Segment) {
 			}
 		}
 	}
-	whole := func() int { return w.usable(w.head.Table(step.Table).Holders(s.Partition, nil)) }
-	hadWhole, had := whole(), w.usable(s.Online)
+	whole := func() int { return w.standing(w.head.Table(step.Table).Holders(s.Partition, nil)) }
+	hadWhole, had := whole(), w.standing(s.Online)
 	s.Online, s.Disabled = without(s.Online, removed), without(s.Disabled, removed)
 	s.Offline = append(without(s.Offline, removed), added...)
 	w.put(step.Table, s)
-	if w.usable(s.Online) < min(had, rules.Replicas-len(s.Disabled)) || len(s.Online) == 0 && had > 0 {
+	if w.standing(s.Online) < min(had, rules.Replicas-len(s.Disabled)) || len(s.Online) == 0 && had > 0 {
 		w.t.Fatalf("%+v left %+v, which had %d usable replicas", step, s, had)
 	}
 	if rules.strict && whole() < min(hadWhole, rules.Replicas) {

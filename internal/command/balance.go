@@ -24,17 +24,18 @@ func newBalanceCommand() *cobra.Command {
 			"give busy data extra replicas, and take them back when it cools.\n\n" +
 			"It can be killed at any time, and several can run at once. Under TLS it needs a\n" +
 			"writer's certificate.",
-		Example: "  tidemark table set --dir trial orders replicas=3\n  tidemark balance --dir trial --dry-run\n  tidemark balance --dir trial --watch",
-		Args:    cobra.NoArgs,
+		Example:     "  tidemark table set --dir trial orders replicas=3\n  tidemark balance --dir trial --dry-run\n  tidemark balance --dir trial --watch",
+		Args:        cobra.NoArgs,
+		Annotations: map[string]string{waitsUnder: "watch"},
 	}
 	o := balance.Defaults
 	flags := cmd.Flags()
 	flags.BoolVar(&o.DryRun, "dry-run", false, "print the plan, and change nothing")
 	flags.BoolVar(&o.Watch, "watch", false, "keep going until stopped")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "most segments changed in a second")
-	flags.Float64Var(&o.Extra, "extra", o.Extra, "most that extra replicas of busy data may add, as a share of the count and of the size of all; 0 turns them off")
+	flags.Float64Var(&o.Extra, "extra", o.Extra, "most that extra replicas of busy data may add, as a share of the count and of the size of all; it triples past --max-down, and 0 turns them off")
 	flags.DurationVar(&o.LostAfter, "lost-after", o.LostAfter, "how long a server must be down before its replicas are replaced")
-	flags.IntVar(&o.MaxDown, "max-down", 0, "change nothing while more servers than this are down together (default: a tenth, and at least 1)")
+	flags.IntVar(&o.MaxDown, "max-down", 0, "replace no replicas of servers that are down while more than this are down together (default: a tenth, and at least 1)")
 	flags.IntVar(&o.MaxLoading, "max-loading", o.MaxLoading, "give a server no more replicas while it is loading this many")
 	flags.DurationVar(&o.LoadTimeout, "load-timeout", o.LoadTimeout, "how long a server may finish none of its loads before they go elsewhere")
 	flags.BoolVar(&o.Force, "force", false, "let retention drop over 10% and over 1,000 segments of a table")

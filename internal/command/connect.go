@@ -65,7 +65,7 @@ func clientCommand(cmd *cobra.Command, need netx.Role, timeout time.Duration, ru
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, s.timeout)
 			defer cancel()
-		} else if !cmd.Flags().Changed("timeout") {
+		} else if !cmd.Flags().Changed("timeout") && !waitsForStore(cmd) {
 			err = cli.Reach(ctx, s.store)
 		}
 		if err == nil {
@@ -88,6 +88,14 @@ const untimed = 0
 
 // usesRouters is the annotation of a command that takes --routers.
 const usesRouters = "routers"
+
+// waitsUnder is the annotation that names a flag under which a command waits for the store, however long it is away.
+const waitsUnder = "waits-under"
+
+func waitsForStore(cmd *cobra.Command) bool {
+	waits, _ := cmd.Flags().GetBool(cmd.Annotations[waitsUnder]) // With no such flag it is false.
+	return waits
+}
 
 func (s *session) connect(ctx context.Context, need netx.Role) error {
 	if s.dir != "" {

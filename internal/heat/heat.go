@@ -14,7 +14,7 @@ import (
 const (
 	// MaxSamples bounds the samples of one report.
 	MaxSamples = 128
-	// Kept is how many seconds the store keeps. Their median ignores a spike of three.
+	// Kept is how many seconds the store keeps. Their median tells a spike of three from lasting heat.
 	Kept = 9
 )
 
