@@ -83,6 +83,9 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 	}
 
 	took := cmp.Or(j.firstByte, time.Since(j.began)) // The rest of a stream takes as long as its client likes.
+	if j.body.Timings {
+		j.writeTimings(w, took)
+	}
 	r.metrics.answered(j.body.route, &o, took)
 	r.countByTable(j.query.Table, &o, code == http.StatusTooManyRequests, took)
 	j.trace.judged(j, &o, id)

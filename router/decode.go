@@ -18,7 +18,7 @@ import (
 // fields are those of a request. The last routeFields are for a route alone.
 var fields = []string{
 	"table", "start", "end", "partitions", "allow_partial", "explain", "min_version", "max_age_ms", "timeout_ms",
-	"payload", "merge", "format", "keys", "priority", "client", "affinity", "prefer", "stream", "where", "time_column", "version",
+	"payload", "merge", "format", "keys", "priority", "client", "affinity", "prefer", "stream", "where", "time_column", "version", "timings",
 	"exclude_servers", "segments", "by_id", "needs",
 }
 
@@ -101,6 +101,8 @@ func (q *requestBody) decodeField(d *jx.Decoder, name string) (err error) {
 		q.stream, err = strictjson.Bool(d)
 	case "explain":
 		q.Explain, err = strictjson.Bool(d)
+	case "timings":
+		q.Timings, err = strictjson.Bool(d)
 	case "min_version":
 		q.MinVersion, err = integer[uint64](d)
 	case "max_age_ms":

@@ -62,6 +62,7 @@ type run struct {
 	unmergedBytes int
 	early         *earlyMerge // nil until there have been enough of those
 
+	last  lastResult
 	first firstRows // of its last merge, if its query has a First
 
 	lead      lead

@@ -147,10 +147,13 @@ func (p *play) checkAnswers(ctx context.Context, files []string) error {
 	}
 	var mu sync.Mutex
 	var troubles troubles
+	machines := p.machinesOfNodes()
+	p.summary.Shares = map[int]*tally.Share{}
 	p.summary.Found, err = apart.Answers(files, acks, p.summary.Doubt, func(x *recording.Exchange, overdue bool) {
 		mu.Lock()
 		defer mu.Unlock()
 		p.tallyAnswer(x, overdue, &troubles)
+		p.tallyShares(x, machines)
 	})
 	p.summary.Troubles = troubles.list()
 	return err
@@ -180,7 +183,27 @@ func (p *play) tallyAnswer(x *recording.Exchange, overdue bool, troubles *troubl
 		return
 	}
 	second.Waits.Add(x.Done-x.Due, 1)
+	second.Paths.Add(tally.PathOf(x))
 	second.Servers += a.Servers
+}
+
+// tallyShares counts a complete answer from before any event for its router's machine, and its last server's.
+func (p *play) tallyShares(x *recording.Exchange, machines map[string]scene.Machine) {
+	end := p.Run.Length
+	if len(p.Run.Events) > 0 {
+		end = p.Run.Events[0].At
+	}
+	if x.Probe || x.Answer.Status != client.Complete || x.Due < p.Run.Warmup.Micros() || x.Done >= end.Micros() {
+		return
+	}
+	for _, node := range []string{x.Router, x.Answer.Timings.Server} {
+		if m, ok := machines[node]; ok {
+			share := cmp.Or(p.summary.Shares[m.Index], new(tally.Share))
+			share.Waits.Add(x.Done-x.Due, 1)
+			share.Links.Add(recording.Micros(x.Answer.Timings.Link), 1)
+			p.summary.Shares[m.Index] = share
+		}
+	}
 }
 
 func gist(x *recording.Exchange) string {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"time"
@@ -22,7 +23,7 @@ func (p *play) meter(ctx context.Context) error {
 	if p.Zone == scene.NoZone {
 		own = p.Role
 	}
-	var before procfs.CPUStat
+	var before tally.Host
 	spent := map[int]float64{}
 	for first := true; p.sleepUntil(ctx, (time.Since(p.zero) + 3*time.Second/4).Round(time.Second)); first = false {
 		n := note{At: p.now() - recording.Second/2, Used: &tally.Second{CPU: map[scene.Role]float64{}}, MiB: map[scene.Role]int{}}
@@ -37,12 +38,12 @@ func (p *play) meter(ctx context.Context) error {
 		for _, node := range nodes {
 			add(node.role, p.pid(node))
 		}
-		stat, err := fs.Stat()
+		host, err := readHost(fs)
 		if err != nil {
 			return err
 		}
-		n.Used.Busy, n.Used.Stolen = busy(stat.CPUTotal)-busy(before), stat.CPUTotal.Steal-before.Steal
-		if before = stat.CPUTotal; !first {
+		n.Used.Host = host.Plus(-1, before)
+		if before = host; !first {
 			if err := p.note(n); err != nil {
 				return err
 			}
@@ -51,7 +52,26 @@ func (p *play) meter(ctx context.Context) error {
 	return nil
 }
 
-func busy(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
+// readHost returns the machine's totals since it started.
+func readHost(fs procfs.FS) (host tally.Host, err error) {
+	stat, err := fs.Stat()
+	if err != nil {
+		return host, err
+	}
+	cpu := stat.CPUTotal
+	host.Kernel, host.Disk, host.Stolen = cpu.System+cpu.IRQ+cpu.SoftIRQ, cpu.Iowait, cpu.Steal
+	host.Busy = cpu.User + cpu.Nice + host.Kernel
+	if pressure, err := fs.PSIStatsForResource("cpu"); err == nil { // Kernels may be built without it.
+		host.Crowded = (time.Duration(pressure.Some.Total) * time.Microsecond).Seconds()
+	}
+	self, err := fs.Self()
+	if err != nil {
+		return host, err
+	}
+	tcp, err := self.Snmp()
+	host.Packets, host.Resent = *cmp.Or(tcp.OutSegs, new(0.0)), *cmp.Or(tcp.RetransSegs, new(0.0))
+	return host, err
+}
 
 func statOf(fs procfs.FS, pid int) (procfs.ProcStat, error) {
 	process, err := fs.Proc(pid)

@@ -25,7 +25,7 @@ const (
 	queryPadding          = 300 // An echo's query has this beside its list of servers.
 	requestBytes, idBytes = 340, 2
 	replyBytes            = 170
-	answerPadding         = 290
+	answerPadding         = 440
 )
 
 // firstShare is the share of the rate at which a warm-up starts. It has all of it for its last quarter.
@@ -51,6 +51,7 @@ func (p *play) traffic(stream uint64, rate float64) iter.Seq2[trace.Query, error
 				continue
 			}
 			payload.Attach(&q.Query, r.IntN(1<<50))
+			q.Timings = true
 			if !yield(q, nil) {
 				return
 			}
@@ -61,12 +62,7 @@ func (p *play) traffic(stream uint64, rate float64) iter.Seq2[trace.Query, error
 // echoes yields queries that reach the machines which real ones would on the placement as it was made.
 // An echo has no retries, so it keeps out of a zone about the time of its faults.
 func (p *play) echoes(stream uint64, rate float64) iter.Seq2[trace.Query, error] {
-	machineOf := map[string]int32{}
-	for _, m := range p.scene.Of(scene.Server) {
-		for _, s := range slices.Concat(p.scene.StubsOn(m)...) {
-			machineOf[p.fleet.Servers()[s]] = int32(m.Rank)
-		}
-	}
+	machineOf := p.machinesOfNodes()
 	padding := strings.Repeat("x", queryPadding)
 	return func(yield func(trace.Query, error) bool) {
 		zone := 0
@@ -80,13 +76,29 @@ func (p *play) echoes(stream uint64, rate float64) iter.Seq2[trace.Query, error]
 			sizes, _ := json.Marshal(echo.Sizes{Request: requestBytes + idBytes*segments, Reply: replyBytes, Answer: answerPadding, Pad: padding}) // It always encodes.
 			q.Query = client.Query{Table: "echo", Payload: sizes}
 			for _, name := range servers {
-				q.Partitions = append(q.Partitions, machineOf[name])
+				q.Partitions = append(q.Partitions, int32(machineOf[name].Rank))
 			}
 			if !yield(q, err) {
 				return
 			}
 		}
 	}
+}
+
+// machinesOfNodes returns each router's and server's machine, by its name.
+func (p *play) machinesOfNodes() map[string]scene.Machine {
+	machines := map[string]scene.Machine{}
+	for _, m := range p.scene.Of(scene.Server) {
+		for _, s := range slices.Concat(p.scene.StubsOn(m)...) {
+			machines[p.fleet.Servers()[s]] = m
+		}
+	}
+	for _, m := range p.scene.Of(scene.Router) {
+		for _, r := range p.scene.RoutersOn(m) {
+			machines[scene.Name(scene.Router, r)] = m
+		}
+	}
+	return machines
 }
 
 // atRisk reports whether an event may have the machine away at that time.

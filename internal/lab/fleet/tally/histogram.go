@@ -16,8 +16,10 @@ const (
 )
 
 // Add counts a wait so many times.
-func (h *Histogram) Add(wait recording.Micros, times int) {
-	h.add(int(math.Ceil(math.Log(float64(max(wait, leastWait))/leastWait)/math.Log(widening))), times)
+func (h *Histogram) Add(wait recording.Micros, times int) { h.add(bucketOf(wait), times) }
+
+func bucketOf(wait recording.Micros) int {
+	return int(math.Ceil(math.Log(float64(max(wait, leastWait))/leastWait) / math.Log(widening)))
 }
 
 func (h *Histogram) add(bucket, times int) {

@@ -23,7 +23,10 @@ func (w *Whole) Print(to io.Writer, eachSecond bool) error {
 	fmt.Fprintf(out, "%d servers, %d routers, %d members; %d segments and %d growing in %d tables; %d machines\n\n",
 		sc.Fleet.Servers, sc.Routers, sc.Machines.Members, sc.Fleet.Segments, sc.Fleet.Growing, sc.Fleet.Tables, len(w.all))
 	w.printWaits(out, eachSecond)
+	w.printPaths(out)
 	w.printUsage(out)
+	w.printMachines(out)
+	w.printStragglers(out)
 	w.printFindings(out)
 	for _, v := range w.Verdicts() {
 		word := "MISSED"
@@ -83,11 +86,6 @@ func (w *Whole) printUsage(out io.Writer) {
 	row("MiB, most in a process", processRoles, func(role scene.Role) string {
 		return fmt.Sprint(slices.MaxFunc(w.all, func(a, b Summary) int { return a.PeakMiB[role] - b.PeakMiB[role] }).PeakMiB[role])
 	})
-	row("Machines: % busy, busiest, stolen", machineRoles, func(role scene.Role) string {
-		u := w.usage(role)
-		return fmt.Sprintf("%.0f, %.0f, %.1f", 100*u.busy, 100*u.busiest, 100*u.stolen)
-	})
-	fmt.Fprintln(out)
 }
 
 func (w *Whole) printFindings(out io.Writer) {

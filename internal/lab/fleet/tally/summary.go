@@ -32,6 +32,8 @@ type Summary struct {
 	// Restarts run from each node's signal until it was ready again.
 	Restarts map[string]Span `json:"restarts,omitempty"`
 	Troubles []Trouble       `json:"troubles,omitempty"`
+	// Shares is by the machine's index.
+	Shares map[int]*Share `json:"shares,omitempty"`
 	check.Found
 	// Counts has totals that are only reported, by what they count.
 	Counts map[string]int `json:"counts,omitempty"`
@@ -48,16 +50,38 @@ type Second struct {
 	Late    Histogram `json:"late,omitempty"`   // For queries to leave.
 	Changes Histogram `json:"changes,omitempty"`
 	Views   Histogram `json:"views,omitempty"` // For the status page's view of the cluster.
+	Paths   Paths     `json:"paths,omitempty"` // Of complete answers.
 	// Servers and EchoServers add up the fan-outs.
 	Servers     int `json:"servers,omitempty"`
 	EchoServers int `json:"echo_servers,omitempty"`
 	// Fresh and Acks count the answers not marked stale, and the acknowledgements, that arrived in it.
 	Fresh int `json:"fresh,omitempty"`
 	Acks  int `json:"acks,omitempty"`
-	// These are in seconds of a core. Busy and Stolen are the whole machine's.
-	CPU    map[scene.Role]float64 `json:"cpu,omitempty"`
-	Busy   float64                `json:"busy,omitempty"`
-	Stolen float64                `json:"stolen,omitempty"`
+	// CPU is in seconds of a core.
+	CPU map[scene.Role]float64 `json:"cpu,omitempty"`
+	Host
+}
+
+// Host is what a whole machine did.
+type Host struct {
+	// These are in seconds of a core. Kernel is part of Busy, and Disk is idle while a disk is awaited.
+	Busy   float64 `json:"busy,omitempty"`
+	Kernel float64 `json:"kernel,omitempty"`
+	Disk   float64 `json:"disk,omitempty"`
+	Stolen float64 `json:"stolen,omitempty"`
+	// Crowded is the seconds in which some thread waited for a core.
+	Crowded float64 `json:"crowded,omitempty"`
+	// Packets counts TCP's segments that it sent, and Resent those that it sent again.
+	Packets float64 `json:"packets,omitempty"`
+	Resent  float64 `json:"resent,omitempty"`
+}
+
+// Plus returns h with so many times o added.
+func (h Host) Plus(times float64, o Host) Host {
+	return Host{
+		h.Busy + times*o.Busy, h.Kernel + times*o.Kernel, h.Disk + times*o.Disk, h.Stolen + times*o.Stolen,
+		h.Crowded + times*o.Crowded, h.Packets + times*o.Packets, h.Resent + times*o.Resent,
+	}
 }
 
 // Merge adds other to s.
@@ -71,8 +95,8 @@ func (s *Second) Merge(other Second) {
 	s.EchoServers += other.EchoServers
 	s.Fresh += other.Fresh
 	s.Acks += other.Acks
-	s.Busy += other.Busy
-	s.Stolen += other.Stolen
+	s.Paths.Merge(other.Paths)
+	s.Host = s.Plus(1, other.Host)
 	if s.CPU == nil {
 		s.CPU = map[scene.Role]float64{}
 	}
