@@ -183,23 +183,28 @@ func accounts(q client.Query, a *client.Answer, terms []term) error {
 		return nil // The sums cannot be known.
 	}
 
-	var asked stubPayload
-	if err := json.Unmarshal(q.Payload, &asked); err != nil || asked.Buckets < 1 {
-		return errors.New("the query asks for no buckets")
-	}
 	var sum term
-	got, want := make([]bucket, asked.Buckets), make([]bucket, asked.Buckets)
 	for _, t := range terms {
 		sum = term{sum.checksum + t.checksum, sum.rows + t.rows, sum.growing || t.growing}
-		b := &want[t.checksum%uint64(asked.Buckets)]
-		b.segments++
-		b.rows += t.rows
 	}
 	if a.Rows != sum.rows || a.Checksum != fmt.Sprintf("%016x", sum.checksum) {
 		return fmt.Errorf("it should have %d rows and the checksum %016x", sum.rows, sum.checksum)
 	}
 	if (a.Progress != 0) != sum.growing {
 		return errors.New("it should have progress exactly if it read a growing segment")
+	}
+	if q.Payload == nil { // As a probe, which asks for no rows.
+		return nil
+	}
+	var asked stubPayload
+	if err := json.Unmarshal(q.Payload, &asked); err != nil || asked.Buckets < 1 {
+		return errors.New("the query asks for no buckets")
+	}
+	got, want := make([]bucket, asked.Buckets), make([]bucket, asked.Buckets)
+	for _, t := range terms {
+		b := &want[t.checksum%uint64(asked.Buckets)]
+		b.segments++
+		b.rows += t.rows
 	}
 	if _, err := (stubPayload{}).add(got, a.Result, nil); err != nil {
 		return err
