@@ -10,7 +10,7 @@ import (
 )
 
 // lastResult is the latest result that a run awaited. An answer waits for all, so this one's path is the answer's.
-// Its times are the loop's, which costs no reading of the clock, and count from the request's arrival.
+// Its times count from the request's arrival.
 type lastResult struct {
 	server      string // empty until there is one
 	kind        scatter.Kind
@@ -22,8 +22,8 @@ func (j *job) noteResult(c *call, reply *datawire.Reply) {
 	j.last = lastResult{c.serverName, c.kind, c.made, j.age(), reply.Queued, reply.Ran}
 }
 
-// age is how long the request had been here when the loop's turn began.
-func (j *job) age() time.Duration { return max(j.worker.Loop.Now().Sub(j.began), 0) }
+// age is how long the request has been here. The loop's clock would hide its planning, as that stands still during a turn.
+func (j *job) age() time.Duration { return time.Since(j.began) }
 
 // writeTimings divides took along the path of the last result, as [client.Timings]. The parts add up to it.
 func (j *job) writeTimings(w *jx.Writer, took time.Duration) {
