@@ -27,3 +27,27 @@ A change may be worked out again after its loads are ordered. It then takes the 
 loaded twice. Under `strict_groups`, or for a shard's first segment, the pick rests on other segments, and is made again on the true head.
 
 `BenchmarkOneSegment`, among 600 servers and on a busy machine: 0.36 ms in a table of 4,000, and 0.42 ms in one of 400,000.
+
+## Servers that join
+
+**Problem.** The draw of three was meant to keep new servers from getting every new segment, and did not. Beside empty servers every other was a tenth over the mean, which outranked the draw.
+When two joined eight, 60 of 60 new segments were on those two alone, and over 40% of their queries were refused for 5 s.
+
+| Option | Outcome |
+| --- | --- |
+| Compare with the median | 6 to 9 of 60. But it does nothing once the fleet more than doubles. |
+| Cap each server's part of a partition's newest segments | Not built. The cap would be filled by the very newest, in a row. |
+| Ignore most large gaps between any two servers | Not built. A new table would keep growing on its first three servers. |
+| **Servers under 95% of their share draw lots, at odds of 1.5 to 1, and the others are compared among themselves** | Below |
+
+The most that one server got, where an even share is 100 replicas. Old servers list 5,000, and new ones 100:
+
+| Old and new servers | Before | Now | The least on an old server: before; now |
+| --- | --- | --- | --- |
+| 9 and 3 | 400 | 134 | 0; 91 |
+| 6 and 6 | 200 | 128 | 0; 80 |
+| 6 and 12 | 151 | 125 | 0; 77 |
+| 30 and 3 | 299 | 145 | 79; 95 |
+
+`TestServersThatJoinGetMoreThanTheirShareOfNewSegmentsButUnderTwice` holds that, at four stages of filling.
+**Cost.** With no balancer, a new server catches up more slowly. Between 95% of its share and all of it, it can still get three times an even share.

@@ -31,6 +31,10 @@ const (
 	SettingReplicas = "replicas"
 	// SettingGroupSize is how many servers make one replica group.
 	SettingGroupSize = "group_size"
+	// SettingGroupBand is the length of a table's [Bands], as 6h or 1d, or NoBands.
+	SettingGroupBand = "group_band"
+	// SettingGroupBandFrom is when the first of them begins, as 2027-01-04T00:00:00Z.
+	SettingGroupBandFrom = "group_band_from"
 	// SettingRetention is how long a segment is kept after its end, as 36h or 90d.
 	SettingRetention = "retention"
 	// SettingBounds lists the columns whose least and greatest value is kept for each segment.

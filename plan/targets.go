@@ -25,6 +25,7 @@ type Targets struct {
 	Retention time.Duration
 	// Everywhere stands for AllReplicas. Replicas is then the most that a segment can have.
 	Everywhere bool
+	Bands      Bands
 }
 
 // ReadTargets reads those settings. With an error it returns no targets, so a
@@ -32,7 +33,8 @@ type Targets struct {
 func ReadTargets(settings placement.Attrs) (Targets, error) {
 	replicas, badReplicas := readCount(settings, SettingReplicas, placement.MaxReplicas)
 	groupSize, badGroupSize := readCount(settings, SettingGroupSize, maxGroupSize)
-	retention, badRetention := readRetention(settings)
+	retention, badRetention := readPeriod(settings, SettingRetention)
+	bands, badBands := readBands(settings)
 	everywhere := settings[SettingReplicas] == AllReplicas
 	if everywhere {
 		replicas, badReplicas = placement.MaxReplicas, nil
@@ -40,10 +42,10 @@ func ReadTargets(settings placement.Attrs) (Targets, error) {
 	if everywhere && (groupSize > 0 || IsStrict(settings)) {
 		badReplicas = fmt.Errorf("%s=%s goes with neither %s nor %s", SettingReplicas, AllReplicas, SettingGroupSize, StrictGroups)
 	}
-	if err := cmp.Or(badReplicas, badGroupSize, badRetention); err != nil {
+	if err := cmp.Or(badReplicas, badGroupSize, badRetention, badBands); err != nil {
 		return Targets{}, err
 	}
-	return Targets{replicas, groupSize, retention, everywhere}, nil
+	return Targets{replicas, groupSize, retention, everywhere, bands}, nil
 }
 
 // Hosts reports whether a table with AllReplicas and this requirement belongs on a server now.
@@ -63,10 +65,10 @@ func readCount(settings placement.Attrs, key string, most int) (int, error) {
 	return n, nil
 }
 
-// readRetention takes only hours and days. A bare number, or 6m meant as six
+// readPeriod takes only hours and days. A bare number, or 6m meant as six
 // months, would otherwise delete nearly everything.
-func readRetention(settings placement.Attrs) (time.Duration, error) {
-	text, set := settings[SettingRetention]
+func readPeriod(settings placement.Attrs, key string) (time.Duration, error) {
+	text, set := settings[key]
 	if !set {
 		return 0, nil
 	}
@@ -74,7 +76,7 @@ func readRetention(settings placement.Attrs) (time.Duration, error) {
 	unit := map[string]time.Duration{"h": time.Hour, "d": day}[text[split:]]
 	n, err := strconv.ParseUint(text[:split], 10, 32)
 	if err != nil || unit == 0 || n < 1 || n > uint64(maxRetention/unit) {
-		return 0, fmt.Errorf("%s %q is not a whole number of hours or days, such as 36h or 90d, up to %dd", SettingRetention, text, maxRetention/day)
+		return 0, fmt.Errorf("%s %q is not a whole number of hours or days, such as 36h or 90d, up to %dd", key, text, maxRetention/day)
 	}
 	return time.Duration(n) * unit, nil
 }

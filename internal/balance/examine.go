@@ -36,7 +36,7 @@ func (p *Planner) examine(t *table, s *placement.Segment) {
 	switch {
 	case t.expiry.covers(s):
 		p.worklist.push(r, freeing)
-	case shifting || t.Replicas > 0 && !p.settled(t, t.shardNumber(s.Partition, s.Name), t.warmOf(s.Partition, s.Growing), l):
+	case shifting || t.vacated[s.Name] != nil || t.Replicas > 0 && !p.settled(t, t.shardNumber(s.Partition, s.Start, s.Name), t.warmOf(s.Partition, s.Growing), l):
 		p.worklist.push(r, p.urgencyOf(t, l))
 	}
 	if ordered {

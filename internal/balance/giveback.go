@@ -105,8 +105,8 @@ func (p *Planner) worthOf(s *stretch, h *hold) float64 {
 // whole stretch, since each server of a group has a part of it.
 func (pt *partition) needs(at int, id serverID) bool {
 	t := pt.table
-	goesOn := at+1 < len(pt.stretches) && pt.stretches[at+1].isMostlyOn(id)
-	return !t.shardsByName(pt.number) && (goesOn || t.isTarget(t.shardNumber(pt.number, ""), id))
+	goesOn := at+1 < len(pt.stretches) && pt.stretches[at+1].isMostlyOn(id) && !pt.ownsBand(at+1, id)
+	return !t.shardsByName(pt.number) && (goesOn || t.isTarget(t.shardNumber(pt.number, pt.stretches[at].from.Start, ""), id))
 }
 
 func (p *Planner) markUseful(pt *partition, worth float64) {
@@ -114,7 +114,8 @@ func (p *Planner) markUseful(pt *partition, worth float64) {
 		s := &pt.stretches[i]
 		for j := range s.holds {
 			h := &s.holds[j]
-			h.useful = 2*s.extra.count > s.count && h.spare > 0 && s.isMostlyOn(h.server) && (pt.needs(i, h.server) || p.worthOf(s, h) > worth)
+			h.useful = 2*s.extra.count > s.count && h.spare > 0 && s.isMostlyOn(h.server) && !pt.isVacating(h.server) &&
+				(pt.needs(i, h.server) || p.worthOf(s, h) > worth)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type table struct {
 	shards               map[int32]*shard
 	warm                 map[int32]*partition
 	expiry               expiry
+	// vacated has, by segment, the servers that it is leaving for its shard's.
+	vacated map[string][]serverID
 }
 
 // rules is what a table's settings ask of the balancer.
@@ -53,11 +55,11 @@ func (l listing) awaits(id serverID) bool {
 const alone = copies.NoShard
 
 // shardNumber says which segments this one must share its servers with.
-func (r rules) shardNumber(partition int32, name string) int32 {
+func (r rules) shardNumber(partition int32, start int64, name string) int32 {
 	if r.Replicas == 0 {
 		return alone
 	}
-	return copies.Shard(r.GroupSize, r.strict, partition, name)
+	return copies.Shard(r.Targets, r.strict, partition, start, name)
 }
 
 func (r rules) shardsByName(partition int32) bool {
@@ -118,7 +120,7 @@ func (t *table) runs(f placement.Filter) iter.Seq[run] {
 					if t.now.HasGrowing() {
 						r.cutAtGrowing()
 					}
-					r.shard = t.shardNumber(g.Partition, name)
+					r.shard = t.shardNumber(g.Partition, r.cutAtBand(t.Bands), name)
 					r.bytes = 0
 					for i := r.from; i < r.to; i++ {
 						r.bytes += t.size(b.Size(i))

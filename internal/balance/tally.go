@@ -97,18 +97,19 @@ func (p *Planner) countEdits(t *table, now *placement.Table, edits []edit) []edi
 		p.churn++
 		// Adding comes first, so that a shard of one segment does not vanish in between.
 		if after != nil {
-			p.count(t, t.shardNumber(after.Partition, after.Name), listingOf(after), amount{1, t.sizeOf(after)})
+			p.count(t, t.shardNumber(after.Partition, after.Start, after.Name), listingOf(after), amount{1, t.sizeOf(after)})
 			p.countWarm(t, after, +1)
 			edits = append(edits, edit{t, after})
 		}
 		if before == nil {
 			continue
 		}
-		p.count(t, t.shardNumber(before.Partition, before.Name), listingOf(before), amount{-1, -t.sizeOf(before)})
+		p.count(t, t.shardNumber(before.Partition, before.Start, before.Name), listingOf(before), amount{-1, -t.sizeOf(before)})
 		p.countWarm(t, before, -1)
 		r := ref{now.Name(), before.Name}
 		p.worklist.forget(r)
 		delete(p.strikes, r)
+		t.forgetMove(before.Name, after)
 		if after == nil {
 			delete(p.shifts, r)
 		} else {
@@ -131,7 +132,7 @@ func (p *Planner) noteEdit(t *table, before, after *placement.Segment) {
 	}
 	// Another balancer may have chosen other servers for the shard. Each would undo
 	// the other's work for ever, unless both chose again from what is there now.
-	if sh := t.shards[t.shardNumber(after.Partition, after.Name)]; sh != nil {
+	if sh := t.shards[t.shardNumber(after.Partition, after.Start, after.Name)]; sh != nil {
 		added, removed := without(is.all(), was.all()), without(was.all(), is.all())
 		if len(without(added, sh.target)) > 0 || len(without(removed, sh.target)) < len(removed) {
 			p.surprises++

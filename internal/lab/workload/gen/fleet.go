@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/stub/stream"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // Now is when every fleet's newest data ends: 2027-01-05T12:00Z.
@@ -38,6 +39,7 @@ type table struct {
 	span       int64    // The length of a slot.
 	servers    []string // Its tenant; replica group g is the g'th third.
 	popular    zipf     // Ranks the partitions.
+	bands      plan.Bands
 }
 
 var subjects = []string{"adClicks", "pageViews", "orders", "trips", "metrics", "payments", "sessions", "searches", "impressions", "auditLog"}
@@ -57,6 +59,7 @@ func New(spec Spec) (*Fleet, error) {
 		*t = table{shape: spec.Shape, seed: mix(spec.Seed, uint64(i)), first: first, size: size}
 		t.name = fmt.Sprintf("%s%03d", subjects[i%len(subjects)], i)
 		t.layOut()
+		t.bands = spec.Bands.bandsOf(t)
 		t.servers = f.emptiest(t, held)
 		f.byName[t.name] = t
 		first += size

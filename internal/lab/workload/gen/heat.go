@@ -31,12 +31,14 @@ const (
 	Spikes HeatKind = "spikes"
 	// Newest has the share ask for a table's last hours, and whatever arrives later.
 	Newest HeatKind = "newest"
+	// Tip is Step on only the last hours of the partition.
+	Tip HeatKind = "tip"
 	// Backfill is Surge on some old days of a whole table.
 	Backfill HeatKind = "backfill"
 )
 
 // HeatKinds lists every kind, the reference one first.
-var HeatKinds = []HeatKind{Steady, Drift, Daily, Step, Surge, Spikes, Newest, Backfill}
+var HeatKinds = []HeatKind{Steady, Drift, Daily, Step, Surge, Spikes, Newest, Tip, Backfill}
 
 // Heat says how the popular data changes. The zero value is steady. It is a flag's value,
 // such as "surge" or "surge,share=0.3,period=2m".
@@ -114,18 +116,25 @@ func (h Heat) query(f *Fleet, r *rand.Rand, at time.Duration) client.Query {
 		}
 	case h.Kind == Step && turn > 0 && chance < h.Share:
 		return f.tables[len(f.tables)/5].queryOn(r, 0)
+	case h.Kind == Tip && turn > 0 && chance < h.Share:
+		t := &f.tables[len(f.tables)/5]
+		return t.lastHours(r, t.queryOn(r, 0))
 	case h.Kind == Surge && chance < h.Share*hump,
 		h.Kind == Spikes && at%h.Period >= h.Period-2500*time.Millisecond && chance < h.Share:
 		return cold.queryOn(r, turn)
 	case h.Kind == Newest && chance < h.Share:
-		q := f.tables[rank].query(r)
-		q.Start, q.End = new(Now-int64(float64(f.tables[rank].span)*(1+3*r.Float64()))), nil
-		return q
+		return f.tables[rank].lastHours(r, f.tables[rank].query(r))
 	case h.Kind == Backfill && chance < h.Share*hump:
 		start := Now - int64(cold.slots/2)*cold.span + r.Int64N(48*cold.span)
 		return client.Query{Table: cold.name, Start: &start, End: new(start + 8*cold.span)}
 	}
 	return f.tables[rank%len(f.tables)].query(r)
+}
+
+// lastHours has a query ask for the table's last one to four slots, and whatever arrives later.
+func (t *table) lastHours(r *rand.Rand, q client.Query) client.Query {
+	q.Start, q.End = new(Now-int64(float64(t.span)*(1+3*r.Float64()))), nil
+	return q
 }
 
 // queryOn draws one of the table's usual queries, but of one tenant: its n'th least popular partition.

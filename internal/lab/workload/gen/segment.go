@@ -48,7 +48,7 @@ func (t *table) build(h uint64, partition, sequence int, start, end int64) clien
 		Start:    &numbers.start,
 		End:      &numbers.end,
 		Rows:     50_000 + int64(h%950_000),
-		Replicas: t.place(h, partition),
+		Replicas: t.place(h, partition+int(t.bands.Of(start))),
 	}
 	if t.shape != Flat {
 		s.Partition = &numbers.partition
@@ -68,8 +68,8 @@ func (t *table) segmentName(h uint64, partition, sequence int, start int64) stri
 	return string(append(time.UnixMilli(start).UTC().AppendFormat(b, "20060102T1504"), 'Z'))
 }
 
-// place chooses a segment's replicas among the table's servers.
-func (t *table) place(h uint64, partition int) []string {
+// place chooses a segment's replicas among the table's servers. In a replica group it takes the turn'th, counting round.
+func (t *table) place(h uint64, turn int) []string {
 	count := 3
 	if t.shape == Uneven {
 		count = 1 + int(mix(h, 4)%7)
@@ -78,7 +78,7 @@ func (t *table) place(h uint64, partition int) []string {
 	replicas := make([]string, 0, count)
 	if width := len(t.servers) / count; t.shape.grouped() {
 		for group := range count {
-			replicas = append(replicas, t.servers[group*width+partition%width])
+			replicas = append(replicas, t.servers[group*width+turn%width])
 		}
 	}
 	for len(replicas) < count {

@@ -50,6 +50,8 @@ type Spec struct {
 	Width int `json:"width,omitempty"`
 	// Zoned keeps each replica group within one zone. Server i is in zone i modulo [Zones].
 	Zoned bool `json:"zoned,omitempty"`
+	// Bands applies to the shapes that have replica groups.
+	Bands Banding `json:"bands,omitzero"`
 }
 
 // Zones is how many a zoned fleet has: one for each replica group.
@@ -98,6 +100,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("zones need at least %d servers, and a shape with replica groups", Zones)
 	case s.Width < 0:
 		return fmt.Errorf("the width %d is negative", s.Width)
+	case min(s.Bands.Hours, s.Bands.Last) < 0 || max(s.Bands.Hours, s.Bands.Last) > 100_000:
+		return fmt.Errorf("bands of %d hours over the last %d: each must be between 0 and 100,000", s.Bands.Hours, s.Bands.Last)
 	case s.Growing < 0 || s.Growing > 1_000_000:
 		return fmt.Errorf("%d growing segments is not between 0 and a million", s.Growing)
 	case s.Segments < s.Tables || s.Segments > 1_000_000_000:

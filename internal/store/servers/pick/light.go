@@ -13,8 +13,8 @@ import (
 const (
 	// sampled segments show which servers and tiers a table is on.
 	sampled = 256
-	// The lightest of a few is taken, and not of all. Otherwise a new server would
-	// get every new segment, and those are the ones that queries read most.
+	// The lightest of a few is taken, and not of all. Otherwise one server would get
+	// many new segments in a row, and those are the ones that queries read most.
 	rivals = 3
 	// A server is heavy with this much over its share.
 	heavyOver = 1.1
@@ -36,6 +36,10 @@ type candidate struct {
 }
 
 func (c *candidate) fill() float64 { return float64(c.replicas) / c.capacity }
+
+func (c *candidate) heavy(usual float64) bool {
+	return float64(c.replicas) > heavyOver*usual*c.capacity+1
+}
 
 func (p *Picker) enlist() {
 	required := plan.RequirementOf(p.Settings)
@@ -103,39 +107,22 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool, eligible f
 	if !p.surveyed {
 		p.survey()
 	}
-	var replicas, capacity float64
-	for _, c := range p.open {
-		if eligible(c) {
-			replicas, capacity = replicas+float64(c.replicas), capacity+c.capacity
-		}
-	}
-	beside := make([]*candidate, len(chosen))
-	for i, id := range chosen {
-		beside[i] = p.byID[id]
-	}
-	wantsPreferred := !slices.ContainsFunc(beside, func(c *candidate) bool { return c.preferred })
-	var best []*candidate
-	var bestRank [6]int
-	for _, c := range p.open {
-		if !eligible(c) || slices.Contains(beside, c) {
-			continue
-		}
-		inZone := 0
-		for _, other := range beside {
-			inZone += oneIf(other.zone == c.zone)
-		}
-		heavy := float64(c.replicas) > heavyOver*replicas*c.capacity/capacity+1
-		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue), oneIf(heavy), oneIf(c.hasTable == newShard)}
-		switch order := slices.Compare(rank[:], bestRank[:]); {
-		case len(best) == 0 || order < 0:
-			best, bestRank = append(best[:0], c), rank
-		case order == 0:
-			best = append(best, c)
-		}
-	}
+	all := only(p.open, eligible)
+	best, usual := p.safest(all, chosen), meanFill(all)
 	if len(best) == 0 {
 		return 0, false
 	}
+	suits := func(c *candidate) bool { return c.hasTable != newShard }
+	caughtUp := func(c *candidate) bool { return !c.behind(usual) }
+	if others := only(best, caughtUp); 0 < len(others) && len(others) < len(best) {
+		if c := p.turnOfNewcomer(best, usual, suits); c != nil {
+			return c.id, true
+		}
+		// Beside empty servers, every other would be heavy.
+		best, usual = others, meanFill(others)
+	}
+	best = preferring(best, func(c *candidate) bool { return !c.heavy(usual) })
+	best = preferring(best, suits)
 	var winner *candidate
 	for i := range min(rivals, len(best)) {
 		drawn := i + p.random.IntN(len(best)-i)
@@ -145,6 +132,54 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool, eligible f
 		}
 	}
 	return winner.id, true
+}
+
+// safest returns those of candidates that are best beside the chosen servers, however full they are.
+func (p *Picker) safest(candidates []*candidate, chosen []placement.ServerID) (best []*candidate) {
+	beside := make([]*candidate, len(chosen))
+	for i, id := range chosen {
+		beside[i] = p.byID[id]
+	}
+	wantsPreferred := !slices.ContainsFunc(beside, func(c *candidate) bool { return c.preferred })
+	var bestRank [4]int
+	for _, c := range candidates {
+		if slices.Contains(beside, c) {
+			continue
+		}
+		inZone := 0
+		for _, other := range beside {
+			inZone += oneIf(other.zone == c.zone)
+		}
+		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue)}
+		switch order := slices.Compare(rank[:], bestRank[:]); {
+		case len(best) == 0 || order < 0:
+			best, bestRank = append(best[:0], c), rank
+		case order == 0:
+			best = append(best, c)
+		}
+	}
+	return best
+}
+
+func meanFill(candidates []*candidate) float64 {
+	var replicas, capacity float64
+	for _, c := range candidates {
+		replicas, capacity = replicas+float64(c.replicas), capacity+c.capacity
+	}
+	return replicas / capacity
+}
+
+// only returns a new slice of the candidates that are wanted.
+func only(candidates []*candidate, wanted func(*candidate) bool) []*candidate {
+	return slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return !wanted(c) })
+}
+
+// preferring returns the candidates that are wanted, or all if none is.
+func preferring(candidates []*candidate, wanted func(*candidate) bool) []*candidate {
+	if some := only(candidates, wanted); len(some) > 0 {
+		return some
+	}
+	return candidates
 }
 
 func oneIf(b bool) int {

@@ -143,7 +143,7 @@ func (p *Picker) allOpen(s *placement.Segment) (ids []placement.ServerID) {
 }
 
 func (p *Picker) shard(s *placement.Segment) int32 {
-	return copies.Shard(p.targets.GroupSize, p.strict, s.Partition, s.Name)
+	return copies.Shard(p.targets, p.strict, s.Partition, s.Start, s.Name)
 }
 
 // inherit returns the servers that s takes over from other segments, the shard's own first.
@@ -177,6 +177,13 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 		return ids
 	}
 	add(p.shards[shard], p.targets.Replicas)
+	if p.banded(s.Partition) {
+		add(p.serversOfShard(s.Partition, shard), p.targets.Replicas)
+		if extra {
+			add(p.extrasOf(model), placement.MaxReplicas)
+		}
+		return ids
+	}
 	if model == nil {
 		model = p.ofShard(s.Partition, shard)
 	}
@@ -210,14 +217,15 @@ func (p *Picker) endsLongLine(s *placement.Segment) bool {
 }
 
 // before returns the shard's segment that a new one follows in its partition, or nil. For
-// new data that is the newest. A segment with no start is taken for new data.
+// new data that is the newest. A segment with no start is taken for new data. Under
+// bands it may be of another shard, since heat stays with the partition.
 func (p *Picker) before(partition int32, start int64, shard int32) *placement.Segment {
 	if start == placement.NoStart {
 		start = placement.NoEnd
 	}
 	left := lookBack * max(1, p.targets.GroupSize)
 	for s := range p.Segments.Backward(partition, start) {
-		if p.shard(&s) == shard {
+		if p.shard(&s) == shard || p.banded(partition) {
 			return &s
 		}
 		if left--; left == 0 {
@@ -229,6 +237,12 @@ func (p *Picker) before(partition int32, start int64, shard int32) *placement.Se
 
 // ofShard returns any segment of a shard, for one that is the first of its partition, or nil.
 func (p *Picker) ofShard(partition, shard int32) *placement.Segment {
+	if p.banded(partition) {
+		for s := range p.shardmates(partition, shard) {
+			return s
+		}
+		return nil
+	}
 	found := p.before(partition, placement.NoEnd, shard)
 	step := int32(p.targets.GroupSize)
 	if step == 0 || partition == placement.NoPartition {

@@ -17,6 +17,7 @@ import (
 // toFormat7 has the steps that follow those of [toFormat6]. One finish may run both lists.
 var toFormat7 = []step{
 	leasesStep,
+	bandsStep,
 }
 
 // toFormat6 has the steps from format 5, in the order in which they migrate.

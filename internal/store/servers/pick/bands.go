@@ -1,0 +1,89 @@
+package pick
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+// Under bands a partition's earlier segments are mostly of other shards. So a shard's servers
+// are learned from the partitions that were in it during earlier bands.
+
+// mostBands is how many are searched. That matters only to a table with fewer partitions than shards.
+const mostBands = 64
+
+func (p *Picker) banded(partition int32) bool {
+	return p.targets.Bands.Length > 0 && partition != placement.NoPartition
+}
+
+// serversOfShard returns those that a shard's segments have in common. Extra copies drop out, as each partition has its own.
+func (p *Picker) serversOfShard(partition, shard int32) (ids []placement.ServerID) {
+	for s := range p.shardmates(partition, shard) {
+		has := s.Online
+		if s.Growing { // One that is offline only lags.
+			has = slices.Sorted(slices.Values(slices.Concat(s.Online, s.Offline)))
+		}
+		if common := placement.Intersect(ids, has); len(ids) == 0 {
+			ids = has
+		} else if len(common) >= p.targets.Replicas {
+			ids = common
+		}
+		if 0 < len(ids) && len(ids) <= p.targets.Replicas {
+			break
+		}
+	}
+	return ids
+}
+
+// extrasOf returns the servers that have s beyond its shard's own.
+func (p *Picker) extrasOf(s *placement.Segment) []placement.ServerID {
+	own := p.serversOfShard(s.Partition, p.shard(s))
+	if len(own) > p.targets.Replicas {
+		return s.Online[min(len(s.Online), p.targets.Replicas):] // They cannot be told apart, so as many are kept.
+	}
+	return slices.DeleteFunc(slices.Clone(s.Online), func(id placement.ServerID) bool { return slices.Contains(own, id) })
+}
+
+// shardmates yields a few segments of a shard, one from each band in which it finds any. It looks near a partition.
+func (p *Picker) shardmates(partition, shard int32) iter.Seq[*placement.Segment] {
+	size, bands := int64(p.targets.GroupSize), p.targets.Bands
+	return func(yield func(*placement.Segment) bool) {
+		// Partitions are mostly numbered from 0, or else one after another.
+		for _, near := range slices.Compact([]int64{int64(partition), int64(partition) - 1, 0}) {
+			for band := range p.bandsOf(near) {
+				turn := (int64(shard) - band%size + size) % size
+				for _, other := range slices.Compact([]int64{near - near%size + turn, turn}) {
+					if s := p.newestBy(other, bands.Start(band+1)-1); s != nil && p.shard(s) == shard && !yield(s) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// bandsOf yields the bands in which a partition has segments, the newest first.
+func (p *Picker) bandsOf(partition int64) iter.Seq[int64] {
+	bands := p.targets.Bands
+	return func(yield func(int64) bool) {
+		by := int64(placement.NoEnd)
+		for range mostBands {
+			s := p.newestBy(partition, by)
+			if s == nil || !yield(bands.Of(s.Start)) || bands.Of(s.Start) == 0 {
+				return
+			}
+			by = bands.Start(bands.Of(s.Start)) - 1
+		}
+	}
+}
+
+// newestBy returns the last segment of a partition that starts by then, or nil. The number need not be a valid one.
+func (p *Picker) newestBy(partition, start int64) *placement.Segment {
+	if partition >= 0 && partition == int64(int32(partition)) {
+		for s := range p.Segments.Backward(int32(partition), start) {
+			return &s
+		}
+	}
+	return nil
+}
