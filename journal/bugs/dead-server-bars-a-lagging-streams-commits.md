@@ -10,4 +10,4 @@
 
 **Test.** `TestAGrowingSegmentIsNotListedOnAStoppedServer`.
 
-**Cost.** As in 31564537, a commit during a rolling restart can leave one server with the only whole partition, or the only growing replica. Queries are refused while that one restarts.
+**Cost.** As in 31564537, a commit during a rolling restart can leave one server with the only whole partition, or the only growing replica. Queries were refused while that one restarted, until [a later fix](a-commit-left-out-a-restarting-server.md).

@@ -20,4 +20,4 @@ The first fix also made up a number with unheard servers, which failed `TestASer
 
 **Cost.** The server that stood in keeps an extra copy, which later segments inherit, until a balancer takes it back or 256 have. A dead server gains offline replicas until it is retired or declared `down`.
 
-**Open** for streams: `TestAStoppedServerKeepsItsPlaceInAStream`. To list a stopped server on growing segments [barred commits](dead-server-bars-a-lagging-streams-commits.md), and was undone.
+**Streams** needed [another fix](a-commit-left-out-a-restarting-server.md). To list a stopped server on growing segments [barred commits](dead-server-bars-a-lagging-streams-commits.md), and was undone.

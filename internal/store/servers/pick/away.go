@@ -55,12 +55,14 @@ func (c *candidate) stopped() bool { return c.away && !c.unheard }
 
 // mayList reports whether s may be listed on c, beside ids. While a growing replica's server is away, a commit must
 // read up to the present, which a stream that lags never does. Only an unheard zone, whose routers still run, is worth that.
+// Any other server [Picker.Rejoins] when it returns.
 func (p *Picker) mayList(s *placement.Segment, ids []placement.ServerID, c *candidate) bool {
 	return !s.Growing || !c.away || c.unheard && p.opensZone(ids, c)
 }
 
 // ownsPartition tells a strict partition's own server from one that only stood in for it, or that is giving it up.
-// Neither of those lists its oldest segment, which the balancer takes first.
+// Neither of those lists its oldest segment, which the balancer takes first. A growing one sorts before that, and
+// is no guide, since it leaves out a server that has stopped.
 func (p *Picker) ownsPartition(id placement.ServerID, partition int32) bool {
 	if !p.strict || partition == placement.NoPartition {
 		return false
@@ -68,8 +70,11 @@ func (p *Picker) ownsPartition(id placement.ServerID, partition int32) bool {
 	owners, known := p.owners[partition]
 	if !known {
 		for s := range p.Segments.Select(placement.Filter{Partitions: []int32{partition}}) {
-			if s.Partition == partition {
-				owners = copies.Of(&s).Loaded()
+			if s.Partition != partition {
+				continue
+			}
+			owners = copies.Of(&s).Loaded()
+			if !s.Growing {
 				break
 			}
 		}
@@ -85,7 +90,9 @@ func (p *Picker) opensZone(ids []placement.ServerID, c *candidate) bool {
 	}
 	zones := map[string]bool{}
 	for _, id := range ids {
-		zones[p.byID[id].zone] = true
+		if listed := p.byID[id]; listed != nil {
+			zones[listed.zone] = true
+		}
 	}
 	return !zones[c.zone] && len(zones) < p.targets.Replicas
 }

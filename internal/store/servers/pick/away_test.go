@@ -38,8 +38,3 @@ func TestAGrowingSegmentIsNotListedOnAStoppedServer(t *testing.T) {
 		}
 	}
 }
-
-func TestAStoppedServerKeepsItsPlaceInAStream(t *testing.T) {
-	ids := successorWhileStopped(t, 4, placement.Attrs{"replicas": "2", "policy": "strict_groups"})
-	testkit.KnownBug(t, "a commit leaves out a restarting server, so the next to stop has the only whole partition", !slices.Contains(ids, 1))
-}

@@ -47,14 +47,14 @@ func (p *Picker) extrasOf(s *placement.Segment) []placement.ServerID {
 
 // shardmates yields a few segments of a shard, one from each band in which it finds any. It looks near a partition.
 func (p *Picker) shardmates(partition, shard int32) iter.Seq[*placement.Segment] {
-	size, bands := int64(p.targets.GroupSize), p.targets.Bands
+	size, bands := int32(p.targets.GroupSize), p.targets.Bands
 	return func(yield func(*placement.Segment) bool) {
 		// Partitions are mostly numbered from 0, or else one after another.
-		for _, near := range slices.Compact([]int64{int64(partition), int64(partition) - 1, 0}) {
+		for _, near := range slices.Compact([]int32{partition, max(0, partition-1), 0}) {
 			for band := range p.bandsOf(near) {
-				turn := (int64(shard) - band%size + size) % size
-				for _, other := range slices.Compact([]int64{near - near%size + turn, turn}) {
-					if s := p.newestBy(other, bands.Start(band+1)-1); s != nil && p.shard(s) == shard && !yield(s) {
+				turn := (shard - int32(band%int64(size)) + size) % size
+				for _, other := range slices.Compact([]int32{near - near%size + turn, turn}) {
+					if s := newestBy(p.Segments, other, bands.Start(band+1)-1); s != nil && p.shard(s) == shard && !yield(s) {
 						return
 					}
 				}
@@ -64,12 +64,12 @@ func (p *Picker) shardmates(partition, shard int32) iter.Seq[*placement.Segment]
 }
 
 // bandsOf yields the bands in which a partition has segments, the newest first.
-func (p *Picker) bandsOf(partition int64) iter.Seq[int64] {
+func (p *Picker) bandsOf(partition int32) iter.Seq[int64] {
 	bands := p.targets.Bands
 	return func(yield func(int64) bool) {
 		by := int64(placement.NoEnd)
 		for range mostBands {
-			s := p.newestBy(partition, by)
+			s := newestBy(p.Segments, partition, by)
 			if s == nil || !yield(bands.Of(s.Start)) || bands.Of(s.Start) == 0 {
 				return
 			}
@@ -78,12 +78,10 @@ func (p *Picker) bandsOf(partition int64) iter.Seq[int64] {
 	}
 }
 
-// newestBy returns the last segment of a partition that starts by then, or nil. The number need not be a valid one.
-func (p *Picker) newestBy(partition, start int64) *placement.Segment {
-	if partition >= 0 && partition == int64(int32(partition)) {
-		for s := range p.Segments.Backward(int32(partition), start) {
-			return &s
-		}
+// newestBy returns the last segment of a partition that starts by then, or nil.
+func newestBy(table *placement.Table, partition int32, start int64) *placement.Segment {
+	for s := range table.Backward(partition, start) {
+		return &s
 	}
 	return nil
 }

@@ -96,6 +96,7 @@ func (r *Roster) amend(l *lead, a *amendment, head *placement.Snapshot) *placeme
 			signal(l.wakeAmend) // The rest goes in the next one.
 		}
 	}
+	r.rejoinStreams(l, a)
 	return a.finish()
 }
 
