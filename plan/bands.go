@@ -11,8 +11,8 @@ import (
 const (
 	// NoBands is the SettingGroupBand that keeps each partition in one shard.
 	NoBands = "off"
-	// defaultBand is 24 hourly segments. Shorter bands cost a query more servers, and far longer ones spread too little.
-	defaultBand = "1d"
+	// DefaultBand is 24 hourly segments. Shorter bands cost a query more servers, and far longer ones spread too little.
+	DefaultBand = day
 )
 
 // Bands cuts a table's time into periods. In each, every partition is one shard further on, so a busy partition
@@ -75,7 +75,7 @@ func MissingBands(settings placement.Attrs, latestEnd int64) placement.Attrs {
 	}
 	missing := placement.Attrs{}
 	if settings[SettingGroupBand] == "" {
-		missing[SettingGroupBand] = defaultBand
+		missing[SettingGroupBand] = fmt.Sprintf("%dd", DefaultBand/day)
 	}
 	if settings[SettingGroupBandFrom] == "" {
 		lastSecond := time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC).Unix()

@@ -12,12 +12,16 @@ import (
 	"github.com/tidemark/tidemark/plan"
 )
 
-// benchTable has 400,000 segments in 32 partitions, with replica groups or without.
+// benchTable has 400,000 segments in 32 partitions, in replica groups, in their bands of 24, or in none.
 func benchTable(b *testing.B, layout string) *placement.Snapshot {
 	const partitions = 32
 	all := segments(400_000, func(i int) []serverID {
-		if layout == "groups" {
-			return []serverID{serverID(i % partitions), serverID(32 + i%partitions), serverID(64 + i%partitions)}
+		if layout != "spread" {
+			shard := serverID(i % partitions)
+			if layout == "bands" {
+				shard = (shard + serverID(i/partitions/24)) % partitions
+			}
+			return []serverID{shard, 32 + shard, 64 + shard}
 		}
 		return []serverID{rand.N[serverID](32), 32 + rand.N[serverID](32), 64 + rand.N[serverID](32)}
 	}, func(i int, s *placement.Segment) { s.Partition = int32(i % partitions) })
@@ -26,7 +30,7 @@ func benchTable(b *testing.B, layout string) *placement.Snapshot {
 
 // BenchmarkPlan is for profiling. experiments/snapshots has the comparisons.
 func BenchmarkPlan(b *testing.B) {
-	for _, layout := range []string{"groups", "spread"} {
+	for _, layout := range []string{"groups", "bands", "spread"} {
 		s := benchTable(b, layout)
 		for _, q := range []plan.Query{
 			{Table: "t", Start: 399_200, End: 400_000, Partitions: []int32{7}},
@@ -51,7 +55,7 @@ func BenchmarkPlan(b *testing.B) {
 // BenchmarkReplan plans 100 of a query's ids again: by searching its matches, from a
 // Kept for the first time, and from a Kept once more. Each figure is the best round's.
 func BenchmarkReplan(b *testing.B) {
-	for _, layout := range []string{"groups", "spread"} {
+	for _, layout := range []string{"groups", "bands", "spread"} {
 		s := benchTable(b, layout)
 		for _, matches := range []int64{4000, 12_000, 400_000} {
 			b.Run(fmt.Sprintf("%s/matches=%d", layout, matches), func(b *testing.B) {

@@ -19,7 +19,7 @@ type placing struct {
 	changes, aged           float64
 	settings                map[string]string
 	choice                  string
-	bands                   banding
+	groups                  grouping
 }
 
 // place simulates every rule for placement in every scene, under the product's router.
@@ -27,7 +27,7 @@ func place(_ context.Context, args []string) error {
 	var s placing
 	f := pflag.NewFlagSet("place", pflag.ContinueOnError)
 	s.flags(f)
-	s.bands.flags(f)
+	s.groups.flags(f)
 	heats := f.StringArray("heat", []string{string(gen.Steady)}, "how the popular data changes; may be repeated")
 	f.DurationVar(&s.settle, "settle", 0, "time before the warm-up, in which servers report their work but no queue is simulated")
 	f.DurationVar(&s.loadTime, "load-each", 40*time.Millisecond, "time to copy a replica")
@@ -42,7 +42,7 @@ func place(_ context.Context, args []string) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, shape := range s.shapes {
-		fleet, err := newFleet(s.bands.of(s.spec(shape)), s.aged)
+		fleet, err := newFleet(s.spec(shape), s.aged)
 		if err != nil {
 			return err
 		}

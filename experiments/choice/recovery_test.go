@@ -1,6 +1,7 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/lab/stub/work"
+	"github.com/tidemark/tidemark/internal/lab/workload/gen"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
 	"github.com/tidemark/tidemark/internal/protocol/datawire"
 	"github.com/tidemark/tidemark/internal/query/choice"
@@ -27,6 +29,13 @@ const (
 	longestFlood           = 1500 * time.Millisecond
 	calmRate, traffics     = 100, 8
 )
+
+var storyBand = flag.Int("story-band", gen.NoBands, "the stories' "+gen.BandUsage)
+
+// storyScene has no bands, as when the stories' limits were set. journal/bands.md has the stories that fail with them.
+func storyScene() *scene {
+	return &scene{scale: 0.01, seed: 77, routers: 2, duration: troubleTo + recovery + judged, sizes: gen.Spec{Bands: gen.Banding{Hours: *storyBand}}}
+}
 
 // raceDetector makes a story take ten times as long, and has nothing to find in one.
 var raceDetector bool
@@ -204,7 +213,7 @@ func TestEverySeededTroubleIsOverWithinTwoSecondsOfItsEnd(t *testing.T) {
 	if testing.Short() || raceDetector {
 		stories = 100
 	}
-	sc := &scene{scale: 0.01, seed: 77, routers: 2, duration: troubleTo + recovery + judged}
+	sc := storyScene()
 	fleet := testkit.Must(newFleet(sc.spec("groups"), 0))
 	var all [traffics]traffic
 	for i := range all {

@@ -39,6 +39,8 @@ func (s *scene) flags(f *pflag.FlagSet) {
 	f.IntVar(&s.sizes.Tables, "tables", 0, "number of tables (default by scale)")
 	f.IntVar(&s.sizes.Largest, "largest", 0, "segments in the largest table (default by scale)")
 	f.IntVar(&s.sizes.Width, "width", 0, "most servers in a table's replica group (default 32)")
+	f.IntVar(&s.sizes.Bands.Hours, "band", 0, gen.BandUsage)
+	f.IntVar(&s.sizes.Bands.Last, "band-last", 0, "band only about so many of each partition's newest segments (default all)")
 	f.IntVar(&s.tableRouters, "table-routers", 0, "send each table's queries to only so many of the routers (default all)")
 	f.BoolVar(&s.everywhere, "everywhere", false, "have each query ask for the last minute of every partition")
 	f.StringSliceVar(&s.shapes, "shapes", []string{"groups"}, "layouts of the data")
@@ -59,6 +61,7 @@ func (s *scene) spec(shape string) gen.Spec {
 	spec.Shape, spec.Seed = gen.Shape(shape), s.seed
 	spec.Servers, spec.Tables = cmp.Or(s.sizes.Servers, spec.Servers), cmp.Or(s.sizes.Tables, spec.Tables)
 	spec.Largest, spec.Width = cmp.Or(s.sizes.Largest, spec.Largest), s.sizes.Width
+	spec.Bands = s.sizes.Bands
 	return spec
 }
 

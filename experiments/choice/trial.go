@@ -63,7 +63,7 @@ func newTrial(s *placing, own fleet, modelName, heatName string, rate float64, r
 	t.starts, t.busy = make([]heat.Place, t.store.nextID), make([]time.Duration, len(t.servers))
 	var settings placement.Delta
 	for table := range own.snapshot.Tables() {
-		settings.Tables = append(settings.Tables, placement.TableDelta{Name: table.Name(), Settings: s.bands.settingsOf(own.Fleet, table.Name(), s.settings)})
+		settings.Tables = append(settings.Tables, placement.TableDelta{Name: table.Name(), Settings: s.groups.settingsOf(own.Fleet, table.Name(), s.settings)})
 		for segment := range table.All() {
 			t.starts[segment.ID] = heat.Place{Partition: segment.Partition, Start: segment.Start, ID: segment.ID}
 		}

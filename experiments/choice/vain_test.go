@@ -24,7 +24,7 @@ func TestNoTroubleLeavesQueriesCutInVainUntilServersAreFull(t *testing.T) {
 	if testing.Short() || raceDetector {
 		stories = 20
 	}
-	sc := &scene{scale: 0.01, seed: 77, routers: 2, duration: troubleTo + recovery + judged}
+	sc := storyScene()
 	fleet, flat := testkit.Must(newFleet(sc.spec("groups"), 0)), []byte(`"flat"`)
 
 	var group errgroup.Group

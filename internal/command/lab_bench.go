@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/run/operator"
 	"github.com/tidemark/tidemark/internal/lab/workload/gen"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
+	"github.com/tidemark/tidemark/plan"
 )
 
 func init() { register("lab", newBenchCommand) }
@@ -83,6 +84,9 @@ func newBenchCommand() *cobra.Command {
 			setup.Payload.Crowd = max(setup.Payload.Crowd, d.Crowd)
 			if d.Zoned {
 				setup.Zone()
+			}
+			if plan.IsStrict(d.Settings) {
+				setup.Fleet.Bands.Hours = gen.NoBands // The product gives such a table none.
 			}
 		}
 		c.Faults, c.Progress = w.traffic.Havoc.Count > 0 || len(drills) > 0, labProgress(cmd)

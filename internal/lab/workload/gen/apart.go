@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/stub/stream"
@@ -73,8 +74,13 @@ func (f *Fleet) Reach(q client.Query, zone int) (servers []string, segments int)
 	if len(q.Partitions) == 0 {
 		return group, segments
 	}
+	first, last := t.bands.Of(max(*q.Start, Now-int64(t.slots)*t.span)), t.bands.Of(end)
 	for _, partition := range q.Partitions {
-		servers = append(servers, group[int(partition)%width])
+		for band := first; band <= min(last, first+int64(width)-1); band++ {
+			servers = append(servers, group[(int64(partition)+band)%int64(width)])
+		}
 	}
-	return servers, segments
+	slices.Sort(servers)
+	servers = slices.Compact(servers)
+	return servers, max(1, segments*len(q.Partitions)/max(1, len(servers)))
 }

@@ -100,8 +100,8 @@ func (s Spec) Validate() error {
 		return fmt.Errorf("zones need at least %d servers, and a shape with replica groups", Zones)
 	case s.Width < 0:
 		return fmt.Errorf("the width %d is negative", s.Width)
-	case min(s.Bands.Hours, s.Bands.Last) < 0 || max(s.Bands.Hours, s.Bands.Last) > 100_000:
-		return fmt.Errorf("bands of %d hours over the last %d: each must be between 0 and 100,000", s.Bands.Hours, s.Bands.Last)
+	case s.Bands.Hours < NoBands || s.Bands.Last < 0 || max(s.Bands.Hours, s.Bands.Last) > 100_000:
+		return fmt.Errorf("bands of %d hours over the last %d: each is at most 100,000, and a band of -1 is none", s.Bands.Hours, s.Bands.Last)
 	case s.Growing < 0 || s.Growing > 1_000_000:
 		return fmt.Errorf("%d growing segments is not between 0 and a million", s.Growing)
 	case s.Segments < s.Tables || s.Segments > 1_000_000_000:

@@ -40,10 +40,12 @@ func (f *Fleet) home(id int64) (*table, int) {
 
 func (f *Fleet) streamSegment(span stream.Span) client.Segment {
 	t, partition := f.home(span.Stream)
-	s := t.build(mix(t.seed, uint64(span.Stream), 'g'), partition, 0, sealedStart, sealedEnd)
+	h := mix(t.seed, uint64(span.Stream), 'g')
+	s := t.build(h, partition, 0, sealedStart, sealedEnd)
 	s.Name, s.Rows = span.Name(), span.To-span.From
 	if span.To == 0 {
 		s.Growing, s.Start, s.End, s.Rows = true, nil, nil, 0
+		s.Replicas = t.place(h, partition) // With no start it is in no band.
 	}
 	return s
 }
