@@ -40,6 +40,9 @@ func (s *Snapshot) Version() Version { return s.version }
 // some tables has the digest of the whole.
 func (s *Snapshot) Digest() uint64 { return s.servers.sum + s.tables.sum }
 
+// ServersDigest summarises the servers alone: their ids, addresses, states and labels.
+func (s *Snapshot) ServersDigest() uint64 { return s.servers.sum }
+
 // Table returns the named table, or nil if the snapshot holds none.
 func (s *Snapshot) Table(name string) *Table {
 	if t := s.tables.get(name); t != nil && !t.skipped && !IsStaged(name) {

@@ -130,6 +130,9 @@ type Planner struct {
 	Health Health
 	// Zone is where the caller runs, for tables that prefer or require the local zone.
 	Zone string
+	// ZonePrice is added to the Health's Cost of a server outside a table's preferred zone. So a server
+	// inside it is passed over only once it costs more than that. With zero, no cost outweighs the preference.
+	ZonePrice float32
 	// Share is how many segments one server takes before FewestServers would rather
 	// ask another replica too. Raise it for servers that spend little on a segment.
 	Share int

@@ -30,8 +30,8 @@ const (
 	rankDown
 )
 
-// notPreferred adds to the rank of a server that lacks a label which the query prefers.
-const notPreferred = 32
+// These add to the rank of a server that is outside its table's preferred zone, or lacks a label which the query prefers.
+const outsideZone, notPreferred = 1, 32
 
 const (
 	unusable  price = rankUnusable << rankShift
@@ -67,6 +67,8 @@ type server struct {
 	next  int32 // where its next id goes
 	// stretches counts those of its ids, and later says where the next one goes.
 	stretches int32
+	// dear is set if it is in the preferred zone, and has lost that rank by its cost.
+	dear bool
 }
 
 // priceOf looks at a server the first time that the plan meets it.
@@ -99,7 +101,16 @@ func (w *workspace) meet(id placement.ServerID) price {
 		}
 		if w.labelled {
 			labels := w.labels(id)
-			rank += w.preference(labels)
+			rank += w.tierRank(labels)
+			// The zone is a price. But while a server inside costs less than the price alone, none outside can be
+			// cheaper, and the rank keeps the search for few servers from leaving the zone to save a request.
+			switch {
+			case w.zone == "":
+			case w.zone != labels["zone"]:
+				rank, cost = rank+outsideZone, cost+w.zonePrice
+			case w.zonePrice > 0 && cost > w.zonePrice:
+				rank, w.servers[id].dear = rank+outsideZone, true
+			}
 			if !hasLabels(labels, w.prefer) {
 				rank += notPreferred
 			}
@@ -126,8 +137,12 @@ func (w *workspace) labels(id placement.ServerID) placement.Attrs {
 	return server.Attrs
 }
 
-// isFirstRank reports whether no replica could outrank the server.
-func (w *workspace) isFirstRank(id placement.ServerID) bool { return w.priceOf(id).rank() == rankUp }
+// isFirstRank reports whether no replica could outrank the server, but for its load. The
+// choices that follow from this are kept, and load changes too often for that.
+func (w *workspace) isFirstRank(id placement.ServerID) bool {
+	rank := w.priceOf(id).rank()
+	return rank == rankUp || rank == rankUp+outsideZone && w.servers[id].dear
+}
 
 // cheapest returns the lowest price among replicas.
 func (w *workspace) cheapest(replicas []placement.ServerID) price {

@@ -104,9 +104,8 @@ func readSettings(attrs placement.Attrs) settings {
 	return settings{policy == Balanced, strict, attrs[SettingPreferZone], attrs[SettingPreferTier]}
 }
 
-// preference ranks a server by its labels, from 0, the best, to below 32.
-// Tier comes before zone.
-func (s *settings) preference(labels placement.Attrs) (rank uint64) {
+// tierRank ranks a server by its tier, from 0, the best, to below 32. It is even, since tier comes before zone.
+func (s *settings) tierRank(labels placement.Attrs) (rank uint64) {
 	if s.tiers != "" {
 		for tier := range strings.SplitSeq(s.tiers, ",") {
 			if tier == labels["tier"] || rank == 2*maxTiers {
@@ -114,9 +113,6 @@ func (s *settings) preference(labels placement.Attrs) (rank uint64) {
 			}
 			rank += 2
 		}
-	}
-	if s.zone != "" && s.zone != labels["zone"] {
-		rank++
 	}
 	return rank
 }

@@ -17,16 +17,17 @@ type workspace struct {
 	table    *placement.Table
 	health   Health
 	settings
-	required Requirement
-	from     string          // the planner's zone
-	prefer   placement.Attrs // the query's
-	labelled bool            // servers' labels matter
-	stable   bool            // the query has an affinity key
-	key      uint64          // its hash
-	source   source
-	spill    float32
-	again    bool // only some ids are planned
-	packs    bool // ids may be left packed
+	required  Requirement
+	from      string          // the planner's zone
+	zonePrice float32         // zero if the preferred zone is a rank alone
+	prefer    placement.Attrs // the query's
+	labelled  bool            // servers' labels matter
+	stable    bool            // the query has an affinity key
+	key       uint64          // its hash
+	source    source
+	spill     float32
+	again     bool // only some ids are planned
+	packs     bool // ids may be left packed
 
 	batch   placement.Batch // every match, in the table's order
 	servers []server        // by id; zero but for those in met
@@ -67,8 +68,9 @@ func (w *workspace) begin(p *Planner, s *placement.Snapshot, q *Query, table *pl
 	w.required, w.from, w.prefer = RequirementOf(table.Settings()), p.Zone, q.Prefer
 	w.labelled = set.zone != "" || set.tiers != "" || w.required != Requirement{} || len(q.Prefer) > 0
 	w.stable = q.Affinity != ""
+	w.zonePrice = p.ZonePrice
 	if w.stable {
-		w.key = xxh3.HashString(q.Affinity)
+		w.key, w.zonePrice = xxh3.HashString(q.Affinity), 0 // The key replaces the choice by load.
 	}
 	w.batch.Keep, w.batch.Deferred, w.batch.Mixed = true, true, !set.strict && !w.stable
 	w.batch.TakeHomes()

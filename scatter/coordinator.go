@@ -117,6 +117,7 @@ type Coordinator struct {
 	setEpoch sync.Once
 	reported atomic.Bool // some server has said how busy it is
 	servers  choice.Servers
+	zones    choice.Zones
 	tables   choice.Tables
 }
 
@@ -143,6 +144,7 @@ func (c *Coordinator) instant(now time.Time) choice.Instant {
 func (c *Coordinator) Heard(now time.Time, id placement.ServerID, load *Load, ended bool) {
 	server := c.servers.Of(id)
 	server.Heard(c.instant(now), load)
+	c.zones.Of(id).Heard(c.instant(now))
 	if load != nil && !c.reported.Load() {
 		c.reported.Store(true)
 	}

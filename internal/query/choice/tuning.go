@@ -23,6 +23,9 @@ type Tuning struct {
 	Late float32
 	// Yield is how long a query lets later ones go first, in multiples of its largest part's work.
 	Yield float32
+	// A request leaves its table's preferred zone only to gain ZoneWork times its own work, and ZoneWait more.
+	ZoneWork float32
+	ZoneWait time.Duration
 	// Plan chooses the replicas. It must be safe for concurrent use.
 	Plan func(Question, *plan.Plan) error
 }
@@ -30,7 +33,7 @@ type Tuning struct {
 // Default is the product's Tuning.
 var Default = Tuning{
 	Piece: 3.5, LeastPiece: 2 * time.Millisecond, Pieces: 48, Window: 4,
-	Patience: time.Millisecond, Late: 2, Yield: 10, Plan: Question.Plan,
+	Patience: time.Millisecond, Late: 2, Yield: 10, ZoneWork: 2, ZoneWait: 2 * time.Millisecond, Plan: Question.Plan,
 }
 
 // Question is the arguments of one call of plan.Planner.Replan, with what its Health goes by.
