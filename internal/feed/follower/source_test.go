@@ -170,3 +170,19 @@ func TestAPauseIsNotHeldAgainstATricklingMember(t *testing.T) {
 		t.Fatalf("%d hangups: %+v", s.hangups, s.Status())
 	}
 }
+
+// A router returns from a zone's outage together with its own member, which is as far behind.
+func TestAFollowerThatHoldsQueriesDoesNotWaitForAMemberThatIsBehind(t *testing.T) {
+	s := newScript(t)
+	behind := &feedwire.Head{Served: s.log.Position, Digest: s.log.Snapshot.Digest()}
+	s.write()
+	s.Tick(s.now.Add(12 * time.Second))
+	s.Tick(s.now.Add(TickEvery))
+	s.Receive(s.now, 0, behind)
+	if s.answer(1); s.source.member != 1 {
+		t.Fatalf("it stays with member %d", s.source.member)
+	}
+	if s.answer(2); s.source.member != 1 {
+		t.Fatalf("it went on to member %d, though its source has all that it lacks", s.source.member)
+	}
+}
