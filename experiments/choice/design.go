@@ -70,6 +70,8 @@ func configure(text string, routers int, world truth) (design, error) {
 	f.IntVar(&tuning.Window, "window", tuning.Window, "")
 	f.DurationVar(&tuning.Patience, "patience", tuning.Patience, "")
 	f.Float32Var(&tuning.Yield, "yield", tuning.Yield, "")
+	f.Float32Var(&tuning.ZoneWork, "zone-work", tuning.ZoneWork, "")
+	f.DurationVar(&tuning.ZoneWait, "zone-wait", tuning.ZoneWait, "")
 	f.IntVar(&d.threads, "threads", 1, "")
 	f.Float64Var(&d.HedgeShare, "hedges", d.HedgeShare, "")
 	f.DurationVar(&d.HedgeAfter, "hedge-after", 0, "")

@@ -36,6 +36,8 @@ func simulateOutage(_ context.Context, args []string) error {
 	f.DurationVar(&s.loadTime, "load-each", 40*time.Millisecond, "time to copy a replica")
 	f.Float64Var(&s.load, "load", 0.45, "the rate, as a share of the whole fleet's roofline")
 	f.BoolVar(&s.ownTime, "own-time", false, "let the rule's CPU time pass in the simulation")
+	f.StringToStringVar(&s.settings, "set", s.settings, "settings of every table")
+	f.StringVar(&s.choice, "choice", product, "the routers' rule, as for simulate")
 	if err := f.Parse(args); err != nil {
 		return err
 	}
@@ -73,12 +75,15 @@ func (s *outage) zonedFleet(shape string) (*fleet, error) {
 	}
 	var labels placement.Delta
 	for server := range f.snapshot.Servers() {
-		server.Attrs = placement.Attrs{"zone": fmt.Sprint("zone-", int(server.ID)%gen.Zones)}
+		server.Attrs = placement.Attrs{"zone": zoneOf(int(server.ID))}
 		labels.Servers = append(labels.Servers, server)
 	}
 	f.snapshot, err = f.snapshot.Seal(&labels)
 	return f, err
 }
+
+// zoneOf names the zone of the nth server, or router.
+func zoneOf(n int) string { return fmt.Sprint("zone-", n%gen.Zones) }
 
 // try prints one line for a rule, with a part each for before, during and after the outage.
 func (s *outage) try(own fleet, model, heat string, repeat int, rule string) error {
@@ -117,6 +122,7 @@ func (s *outage) try(own fleet, model, heat string, repeat int, rule string) err
 	}
 	line := fmt.Sprintf("%s %s %s %s %.0f/s: %s; %s; %s; copied %v", own.Spec.Shape, model, heat, rule, t.rate,
 		part("before", s.warmup, from), part("during", from, to), part("after", to, end), t.store.copied)
+	line += fmt.Sprintf("; local %.1f%%", 100*float64(t.tally.local)/float64(max(t.tally.requests, 1)))
 	if slow, timed := t.placer.(*thinker); timed {
 		line += fmt.Sprintf("; thought %.2f cores", slow.spent.Seconds()/t.elapsed.Seconds())
 	}

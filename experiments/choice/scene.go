@@ -29,7 +29,7 @@ type scene struct {
 	rates            []float64
 	warmup, duration time.Duration
 	fault            string
-	flood            float64
+	flood, tenant    float64
 	seconds          bool
 }
 
@@ -53,6 +53,7 @@ func (s *scene) flags(f *pflag.FlagSet) {
 	f.DurationVar(&s.duration, "duration", 15*time.Second, "time that is measured")
 	f.StringVar(&s.fault, "fault", "", "kill, pause or slow (10 times) the busiest server for the middle third")
 	f.Float64Var(&s.flood, "flood", 0, "more queries a second of the busiest table, for the middle third")
+	f.Float64Var(&s.tenant, "tenant", 0, "in a simulation, one client's slow queries of whole tables a second, for the middle third")
 	f.BoolVar(&s.seconds, "seconds", false, "also print each second's p99 and complete answers")
 }
 
@@ -98,6 +99,9 @@ func (s *scene) queries(f *fleet, repeat int, rate float64) []trace.Query {
 		from, to := s.trouble()
 		queries = append(queries, during(f.Queries(uint64(repeat)+1<<20, s.flood*float64(len(queries))/float64(own)), from, to, f.hottest())...)
 		slices.SortStableFunc(queries, func(a, b trace.Query) int { return int(math.Copysign(1, float64(a.At-b.At))) })
+	}
+	if s.tenant > 0 {
+		queries = s.withTenant(queries)
 	}
 	return queries
 }

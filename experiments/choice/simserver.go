@@ -124,7 +124,11 @@ func (s *simServer) admit(r *simRequest) {
 
 func (s *simServer) start(r *simRequest) {
 	q := &r.query.query
-	s.machine.Start(s.world.now, r, s.delays[q.Kind]+s.world.model.Mean(work.QueryOf(q.Table, q.Start, q.End), r.segments)/time.Duration(r.threads))
+	delay := s.delays[q.Kind]
+	if r.query.client == slowTenant {
+		delay = tenantTakes
+	}
+	s.machine.Start(s.world.now, r, delay+s.world.model.Mean(work.QueryOf(q.Table, q.Start, q.End), r.segments)/time.Duration(r.threads))
 }
 
 func (s *simServer) cancel(r *simRequest) {
@@ -170,6 +174,10 @@ func (s *simServer) turn() {
 
 func (s *simServer) beat() {
 	s.beating = false
+	if item := s.queue.Evict(s.world.now); item != nil {
+		s.machine.Stop(s.world.now, item.Value)
+		s.queue.Requeue(s.world.now, item)
+	}
 	told := make([]bool, len(s.out))
 	for _, r := range s.inHand {
 		if !told[r.query.router] {

@@ -71,6 +71,9 @@ func heading(shape, model string, rate float64, repeat int, asked demand) string
 
 func (s *scene) line(rule string, rate float64, t *tally, note string) string {
 	line := fmt.Sprintf("%-32s %6.0f/s %v%s", rule, rate, t, note)
+	if s.flood > 0 || s.tenant > 0 {
+		line += "\n# " + s.neighbours(t)
+	}
 	if s.seconds {
 		line += "\n#" + t.bySecond(s.warmup, s.warmup+s.duration)
 	}

@@ -24,6 +24,7 @@ type tally struct {
 	// fewest servers would take, both at full speed.
 	work, needed                     float64
 	requests, hedges, moves, queries int
+	local                            int // the requests that stayed in their router's zone
 	servers                          int // whose replies made up the complete answers
 }
 
