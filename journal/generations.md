@@ -31,7 +31,7 @@ audited, repaired and kept through an election like any others.
 
 A table has one stage, and the job that began last owns it. With a queue instead, a dead job would block its table until it timed out.
 A second run of the same work takes the stage as it is, and sends everything again. What is there already makes an empty delta and no load, so
-resuming needs no record of progress. Only the parts that were in flight can load twice: 118 of 5,000 segments in one run of the test.
+resuming needs no record of progress. Only the parts that were in flight can load twice, and [those are bounded](bugs/interrupted-import-loads-too-many-twice.md): 118 of 5,000 segments in one run of the test.
 
 ## The log
 

@@ -11,7 +11,7 @@ import (
 func TestAJobSendsMorePartsAtOnceOnlyWhileTheyAreQuickAndOthersIdle(t *testing.T) {
 	for _, trouble := range []string{"slow parts", "a writer"} {
 		synctest.Test(t, func(t *testing.T) {
-			const calm, all = 50, 70
+			const calm, all = 80, 100
 			parts := make([]int, all)
 			for i := range parts {
 				parts[i] = i
@@ -33,6 +33,11 @@ func TestAJobSendsMorePartsAtOnceOnlyWhileTheyAreQuickAndOthersIdle(t *testing.T
 			})
 			if err != nil || inFlightAt[calm-1] != mostInFlight || inFlightAt[all-1] != fewestInFlight {
 				t.Errorf("in flight, before and with %s: %v; %v", trouble, inFlightAt, err)
+			}
+			for part, inFlight := range inFlightAt {
+				if int(inFlight) > max(2, part/8) {
+					t.Fatalf("an election at part %d would waste the loads of %d", part, inFlight)
+				}
 			}
 		})
 	}
