@@ -130,8 +130,17 @@ const pendingGrace = 2 * time.Second
 
 // Judge returns a table's trouble. It calls leaseIn only if the mark's own lease has lapsed.
 func Judge(settings map[string]string, now time.Time, leaseIn func(table string) Lease) Trouble {
-	mark := MarkIn(settings)
-	return cmp.Or(mark.Trouble, mark.unwatched(now, leaseIn), pending(settings[SettingPending], now))
+	return JudgeEarlier(settings, settings, now, leaseIn)
+}
+
+// JudgeEarlier is [Judge] for an earlier version of a table. Every lease in that lapses in time, so the watcher is judged by the latest settings.
+func JudgeEarlier(earlier, latest map[string]string, now time.Time, leaseIn func(table string) Lease) Trouble {
+	mark := MarkIn(earlier)
+	trouble := mark.Trouble
+	if latest[SettingMark] != earlier[SettingMark] {
+		mark = MarkIn(latest)
+	}
+	return cmp.Or(trouble, mark.unwatched(now, leaseIn), pending(earlier[SettingPending], now))
 }
 
 // Watcher returns the mark's watcher, unless its lease has lapsed.

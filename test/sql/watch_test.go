@@ -218,17 +218,28 @@ func TestAnIdleWatcherRenewsOneLeaseAndADeadOneShows(t *testing.T) {
 		return nil
 	})
 	idle := settings(1)
+	onVersion := func(version any) reply {
+		return testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": "FROM b", "version": version}))
+	}
+	named := onVersion("current").Version
+	lapses := max(synced.MarkIn(idle).Lease.Until, synced.LeaseIn(settings(0)).Until)
 	clustertest.Eventually(t, 2*clustertest.Patience, func() error {
-		if kept := synced.LeaseIn(settings(0)); kept.From < synced.MarkIn(idle).Lease.Until {
+		if kept := synced.LeaseIn(settings(0)); kept.From < lapses {
 			return fmt.Errorf("the lease is still %v", kept)
 		}
 		return nil
 	})
+	if r := onVersion(named); r.Status != "complete" || len(r.Sync) > 0 {
+		t.Errorf("a version whose own leases have lapsed: %+v", r)
+	}
 	if s.says("b", "", ""); fmt.Sprint(settings(1)) != fmt.Sprint(idle) {
 		t.Errorf("an idle table went from %v to %v", idle, settings(1))
 	}
 	kill()
 	s.says("b", synced.Unwatched, "--unwatch")
+	if r := onVersion(named); len(r.Sync) != 1 {
+		t.Errorf("that version, once its watcher is dead: %+v", r)
+	}
 
 	t.Log("A run does not stand in for the watcher, unless it says so.")
 	s.sync()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ func (a *attempt) noteSync(t *placement.Table) error {
 		holders = []string{history, live}
 	}
 	for _, holder := range holders {
-		report := synced.Report{Table: t.Name(), Trouble: synced.Judge(a.snapshot.Table(holder).Settings(), time.Now(), a.leaseIn)}
+		report := synced.Report{Table: t.Name(), Trouble: synced.JudgeEarlier(a.snapshot.Table(holder).Settings(), a.latest().Table(holder).Settings(), time.Now(), a.leaseIn)}
 		if report.State == "" {
 			continue
 		}
@@ -48,9 +49,17 @@ func (a *Answer) AllWarnings() []string {
 	return warnings
 }
 
+// latest returns the statement's own snapshot, unless that is a named one and the gateway has a later.
+func (a *attempt) latest() *placement.Snapshot {
+	if !a.answer.Named {
+		return a.snapshot
+	}
+	return cmp.Or(a.router.Feed().View().Snapshot, a.snapshot)
+}
+
 func (a *attempt) leaseIn(table string) synced.Lease {
-	if a.snapshot.Follows(table) {
-		return synced.LeaseIn(a.snapshot.Table(table).Settings())
+	if latest := a.latest(); latest.Follows(table) {
+		return synced.LeaseIn(latest.Table(table).Settings())
 	}
 	return a.unfollowed.leaseIn(table)
 }
