@@ -56,3 +56,17 @@ func TestTheFailureOfALaterChangeLeavesACopyInDoubt(t *testing.T) {
 		t.Error("it goes")
 	}
 }
+
+// The store orders a listed copy again to have its bounds measured.
+func TestAnOrderForACopyThatIsKeptLeavesItInNoDoubt(t *testing.T) {
+	const id = 7
+	now, l := time.Now(), newLedger(slices.Values([]uint64{}), nil)
+	l.order(SegmentInfo{ID: id})
+	l.loaded(id, now)
+	l.settleShown([]uint64{id}, l.kept)
+	l.order(SegmentInfo{ID: id})
+	l.fates.beginTerm("second")
+	if l.release(id, now); l.setAside(id, now) {
+		t.Error("it is kept for a day")
+	}
+}

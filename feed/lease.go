@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -17,82 +16,93 @@ import (
 const (
 	// leasePatience outlasts an election or two.
 	leasePatience = 10 * time.Second
-	// errorLasts is how long a failure stands, so that the queries which wait see it, and the store is not pressed.
+	// errorLasts is how long a reply stands, so that the queries which wait see it, and the store is not pressed.
 	errorLasts = 500 * time.Millisecond
+	// recheckAfter is how soon a follower in use asks again, since the store may end a lease early.
+	recheckAfter = time.Second
+	// recheckWait is the most that the first query after a lull waits for that.
+	recheckWait = 100 * time.Millisecond
 )
 
-// lease is the store's word that it keeps the replicas of a version, and of every later one.
-type lease struct {
-	version        placement.Version
-	renewAt, endAt bootclock.Instant
-}
-
-// leases is what a follower knows of the store's. It asks for one at a time, since each serves many versions.
+// leases is what a follower knows of the store's. It asks for one at a time, since each reply has them all.
 type leases struct {
-	held   []lease // rising in version and in end
+	held client.Leases
+	// The times of held run from between these two.
+	asked, heard bootclock.Instant
+
 	asking bool
-	// The last failure holds for the versions up to one.
-	failure    error
-	failedUpTo placement.Version
-	failedAt   bootclock.Instant
+	// waitUntil is set by the first request after a lull, until one succeeds. So an outage delays queries only once.
+	waitUntil bootclock.Instant
+	replies   []reply // Those that still stand.
 }
 
-// serving returns the lease that keeps a version for longest, or the zero one.
-func (ls *leases) serving(version placement.Version) lease {
-	for _, l := range slices.Backward(ls.held) {
-		if l.version <= version {
-			return l
+// reply is how a request ended.
+type reply struct {
+	client.LeaseRequest
+	err error
+	at  bootclock.Instant
+}
+
+// settles reports whether a request would end in the same way.
+func (r *reply) settles(request client.LeaseRequest) bool {
+	switch {
+	case r.err == nil:
+		return request.Version == r.Version && slices.Equal(request.Tables, r.Tables)
+	case errors.Is(r.err, ErrGone):
+		return request.Version <= r.Version && slices.Equal(request.Tables, r.Tables)
+	}
+	return true
+}
+
+// checkLease says why some tables of a version have no lease, if so, and asks for one that is due. The caller holds n.mu.
+func (n *named) checkLease(now bootclock.Instant, version placement.Version, tables []string) error {
+	ls, request := n.leases, client.LeaseRequest{Version: version, Tables: tables}
+	ls.replies = slices.DeleteFunc(ls.replies, func(r reply) bool { return now.Sub(r.at) >= errorLasts })
+	var last *reply
+	for i := range ls.replies {
+		if ls.replies[i].settles(request) {
+			last = &ls.replies[i]
 		}
 	}
-	return lease{}
-}
-
-func (ls *leases) add(now bootclock.Instant, next lease) {
-	if ls.serving(next.version).endAt >= next.endAt {
-		return
-	}
-	ls.held = slices.DeleteFunc(ls.held, func(l lease) bool { return l.endAt <= now || l.version >= next.version && l.endAt <= next.endAt })
-	at := slices.IndexFunc(ls.held, func(l lease) bool { return l.version > next.version })
-	if at < 0 {
-		at = len(ls.held)
-	}
-	ls.held = slices.Insert(ls.held, at, next)
-}
-
-// checkLease says why a version has no lease, if so, and asks for one that is due. The caller holds n.mu.
-func (n *named) checkLease(now bootclock.Instant, version placement.Version) error {
-	ls := n.leases
-	l, failed := ls.serving(version), version <= ls.failedUpTo && ls.failure != nil && now.Sub(ls.failedAt) < errorLasts
-	if now >= l.renewAt && !ls.asking && !failed {
+	lease, served := ls.held.Serving(request)
+	served = served && now.Sub(ls.asked) < time.Duration(lease.LastsMS)*time.Millisecond
+	due := !served || now.Sub(ls.heard) > min(recheckAfter, time.Duration(lease.RenewMS)*time.Millisecond)
+	if due && !ls.asking && last == nil {
+		if now.Sub(ls.heard) > 2*recheckAfter && ls.waitUntil == 0 {
+			ls.waitUntil = now.Add(recheckWait)
+		}
 		ls.asking = true
-		n.begin(func(ctx context.Context) { n.askLease(ctx, ls, version) })
+		asked := client.LeaseRequest{Version: version, Tables: slices.Clone(tables)}
+		n.begin(func(ctx context.Context) { n.askLease(ctx, ls, asked) })
 	}
 	switch {
-	case now < l.endAt:
-		return nil
-	case failed:
-		return ls.failure
+	case last != nil && last.err != nil && (!served || errors.Is(last.err, ErrGone)):
+		return last.err
+	case !served:
+		return ErrPending
 	}
-	return ErrPending
+	return nil
 }
 
-func (n *named) askLease(ctx context.Context, ls *leases, version placement.Version) {
+// rechecking reports whether held is old, and a reply is worth a short wait.
+func (ls *leases) rechecking(now bootclock.Instant) bool { return ls.asking && now < ls.waitUntil }
+
+func (n *named) askLease(ctx context.Context, ls *leases, request client.LeaseRequest) {
 	ctx, cancel := context.WithTimeout(ctx, leasePatience)
 	defer cancel()
 	asked := bootclock.Now()
-	granted, err := n.store.Lease(ctx, version)
+	held, err := n.store.Lease(ctx, request)
 	now := bootclock.Now()
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	ls.asking = false
-	switch err = fromStore(err); {
-	case err == nil:
-		ls.add(now, lease{version, now.Add(time.Duration(granted.RenewMS+1) * time.Millisecond), asked.Add(time.Duration(granted.LastsMS) * time.Millisecond)})
-	case errors.Is(err, ErrGone):
-		ls.failure, ls.failedUpTo, ls.failedAt = err, version, now
-	default:
-		ls.failure, ls.failedUpTo, ls.failedAt = err, math.MaxUint64, now
+	err = fromStore(err)
+	ls.replies = append(ls.replies, reply{request, err, now})
+	if err == nil {
+		ls.held, ls.asked, ls.heard, ls.waitUntil = held, asked, now, 0
+	} else if _, served := ls.held.Serving(request); served && errors.Is(err, ErrGone) { // So some have ended early.
+		ls.held = client.Leases{}
 	}
 }
 

@@ -40,7 +40,7 @@ type named struct {
 }
 
 // Named returns a view of one version, whose replicas the store keeps under a lease. Each call prolongs that.
-// With tables, the view may hold only those. Its servers have their present addresses, and are down if they are now.
+// With tables, only those are kept, and the view may hold only those. With none, the lease of an old version is not prolonged. Its servers have their present addresses, and are down if they are now.
 //
 // The view lacks later changes on purpose, so its age and staleness are those of the current view. Its growing
 // segments go on taking rows, so do not read them.
@@ -50,6 +50,11 @@ type named struct {
 // Named never blocks. It returns [ErrPending] while it works, [ErrAhead] if the current view does not include the version,
 // [ErrGone] once the store no longer keeps it, and [ErrNoLease] if the store cannot say.
 func (f *Feed) Named(version placement.Version, tables ...string) (*View, error) {
+	return f.leased(version, tables, tables)
+}
+
+// leased takes a lease on some tables, and returns a view of others.
+func (f *Feed) leased(version placement.Version, leased, tables []string) (*View, error) {
 	n, current, now := &f.named, f.View(), bootclock.Now()
 	if latest, known := current.Version(); known && version == client.CurrentVersion {
 		version = latest
@@ -59,7 +64,7 @@ func (f *Feed) Named(version placement.Version, tables ...string) (*View, error)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	switch err := n.checkLease(now, version); {
+	switch err := n.checkLease(now, version, leased); {
 	case errors.Is(err, ErrPending) && current.Stale(): // Queries would only pile up.
 		return nil, errCutOff
 	case err != nil:
@@ -67,6 +72,9 @@ func (f *Feed) Named(version placement.Version, tables ...string) (*View, error)
 	}
 	if version == current.Snapshot.Version() {
 		return current, nil
+	}
+	if n.leases.rechecking(now) && !current.Stale() {
+		return nil, ErrPending
 	}
 	kept := n.shelf.find(now, version, tables)
 	switch {
@@ -81,19 +89,32 @@ func (f *Feed) Named(version placement.Version, tables ...string) (*View, error)
 	return &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: current.replaced}, nil
 }
 
-// Prolong keeps up the lease on a version that [Feed.Named] has given, for a caller that goes on reading it. It never blocks.
-// If the lease lapses all the same, servers say which segments they lack.
-func (f *Feed) Prolong(version placement.Version) {
+// Prolong keeps up the lease on what [Feed.Named] has given, for a caller that goes on reading it. It never blocks.
+// It returns [ErrGone] once the store has said that the lease has ended. Servers also say which segments they lack.
+func (f *Feed) Prolong(version placement.Version, tables ...string) error {
 	f.named.mu.Lock()
 	defer f.named.mu.Unlock()
-	_ = f.named.checkLease(bootclock.Now(), version)
+	if err := f.named.checkLease(bootclock.Now(), version, tables); errors.Is(err, ErrGone) {
+		return err
+	}
+	return nil
 }
 
 // WaitNamed is [Feed.Named] for a caller that can wait. It returns [ErrPending] or [ErrAhead] only once ctx has ended.
 func (f *Feed) WaitNamed(ctx context.Context, version placement.Version, tables ...string) (*View, error) {
+	return f.waitLeased(ctx, version, tables, tables)
+}
+
+// WaitListing is [Feed.WaitNamed] for a caller that has yet to learn which tables it reads. The view has them all,
+// but the caller must give [Feed.Named] each one whose replicas it needs.
+func (f *Feed) WaitListing(ctx context.Context, version placement.Version) (*View, error) {
+	return f.waitLeased(ctx, version, []string{client.NoTable}, nil)
+}
+
+func (f *Feed) waitLeased(ctx context.Context, version placement.Version, leased, tables []string) (*View, error) {
 	poll := backoff.Policy{First: time.Millisecond, Longest: 20 * time.Millisecond}
 	for tries := 1; ; tries++ {
-		view, err := f.Named(version, tables...)
+		view, err := f.leased(version, leased, tables)
 		if !errors.Is(err, ErrPending) && !errors.Is(err, ErrAhead) || !backoff.Sleep(ctx, poll.Pause(tries)) {
 			return view, err
 		}

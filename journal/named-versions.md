@@ -19,7 +19,7 @@ That needs a limit, and so a refusal that one tenant could cause for all.
 But a lease on V keeps all that a lease on any later version would. So the store grants nothing new while a lease at or below the version is under a minute old, and a new lease replaces those above it.
 The record has about five entries under any load, and needs no limit. In the simulation, 20 named queries a second for 12 lengths of a lease make under 140 versions. A router reasons alike, so most named queries never reach the store.
 
-The price is disk. A lease keeps copies of every table, also those that were both listed and unlisted after its version. A lease for each table would keep fewer, but a transaction or a page of panels does not say beforehand which tables it will read.
+The price is disk. A lease keeps copies of every table, also those that were both listed and unlisted after its version. [So it is capped, and narrows with age](what-leases-keep.md).
 
 ### The grace period closes the race with the first answer
 

@@ -22,6 +22,7 @@ func (r *Run[R]) pinNamed(now time.Time) bool {
 	}
 	r.named = r.query.Version
 	view, err := withHalves(r.query.Table, func(tables ...string) (View, error) {
+		r.leased = tables
 		view, err := source.feed.Named(r.named, tables...)
 		return feedView{view}, err
 	})
@@ -53,9 +54,17 @@ const prolongEvery = 250 * time.Millisecond
 // prolong keeps a named version for as long as the query runs. It goes by the clock, since a stream's client may take minutes over one result.
 func (r *Run[R]) prolong(now time.Time) {
 	if r.named != 0 {
-		r.c.source.(feedSource).feed.Prolong(r.named)
+		_ = r.c.source.(feedSource).feed.Prolong(r.named, r.leased...) // The servers may have its copies all the same.
 		r.wakeBy(now.Add(prolongEvery))
 	}
+}
+
+// leaseEnded returns the store's reason, if that is why a named version's segments are missing.
+func (r *Run[R]) leaseEnded(o *Outcome) error {
+	if r.named == 0 || o.Missing.Count == 0 {
+		return nil
+	}
+	return r.c.source.(feedSource).feed.Prolong(r.named, r.leased...)
 }
 
 // withHalves returns an earlier version of every table that a query reads.

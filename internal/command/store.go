@@ -38,6 +38,7 @@ func newStoreCommand() *cobra.Command {
 	flags.Int64Var(&cfg.LogKeepBytes, "log-keep-bytes", store.DefaultLogKeepBytes, "bytes of deltas that the log keeps, if those are reached first")
 	flags.DurationVar(&cfg.Grace, "grace", roster.DefaultGrace, "how long a replica keeps serving after it stops being listed")
 	flags.DurationVar(&cfg.Lease, "version-lease", roster.DefaultLease, "how long a version's replicas are kept once queries stop naming it; none is kept over 12 times that")
+	flags.Int64Var(&cfg.LeaseBytes, "version-lease-bytes", roster.DefaultLeaseBytes, "most bytes of old replicas that named versions keep on one server; past that, the oldest are refused")
 	flags.DurationVar(&cfg.EjectRoutersAfter, "eject-routers-after", 0, "have a router that holds up writers for longer refuse queries until it has caught up (default: writers wait)")
 	flags.DurationVar(&cfg.ConfirmTimeout, "confirm-timeout", store.DefaultConfirmTimeout, "how long a change waits for servers to load its replicas")
 	for _, name := range []string{"name", "dir", "identity", "members"} {
@@ -45,8 +46,8 @@ func newStoreCommand() *cobra.Command {
 	}
 	nf := addNetworkFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if cfg.LogKeep == 0 || cfg.LogKeepBytes <= 0 || cfg.Grace <= 0 || cfg.ConfirmTimeout <= 0 {
-			return errors.New("--log-keep, --log-keep-bytes, --grace and --confirm-timeout must be above 0")
+		if cfg.LogKeep == 0 || cfg.LogKeepBytes <= 0 || cfg.LeaseBytes <= 0 || cfg.Grace <= 0 || cfg.ConfirmTimeout <= 0 {
+			return errors.New("--log-keep, --log-keep-bytes, --version-lease-bytes, --grace and --confirm-timeout must be above 0")
 		}
 		if cfg.Lease < time.Second || cfg.Lease > 24*time.Hour {
 			return errors.New("--version-lease must be from 1s to 24h")

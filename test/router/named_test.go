@@ -90,7 +90,7 @@ func TestPagesOfANamedVersionAgreeOnEveryRouterUnderReplacesAndMoves(t *testing.
 func TestANamedVersionHasItsOwnHybridTableAndReadsNoGrowingSegment(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Servers: 1})
-	growing := client.Segment{Table: "live", Name: "g", Growing: true, Replicas: []string{"server-000"}}
+	growing := client.Segment{Table: "live", Name: "g", Growing: true, Partition: new(int32(1)), Replicas: []string{"server-000"}}
 	commit(t, c, span("history", 0, 100, "server-000"), span("live", 100, 200, "server-000"))
 	commit(t, c, setTable("both", map[string]string{"history_table": "history", "live_table": "live", "handover": "segments"}))
 	sealed := nameCurrent(t, c)
@@ -107,6 +107,13 @@ func TestANamedVersionHasItsOwnHybridTableAndReadsNoGrowingSegment(t *testing.T)
 		}
 		answer, err = c.Router(i).Query(t.Context(), at(version, client.Query{Table: "both", AllowPartial: true}))
 		result{answer, err}.refused(t, http.StatusUnprocessableEntity, "growing")
+		// A late row can have any time, so only a partition rules a stream out.
+		answer, err = c.Router(i).Query(t.Context(), at(version, client.Query{Table: "both", End: new(int64(50))}))
+		result{answer, err}.refused(t, http.StatusUnprocessableEntity, "growing")
+		answer, err = c.Router(i).Query(t.Context(), at(version, client.Query{Table: "both", Partitions: []int32{0}}))
+		if err != nil || answer.Segments != 2 || !answer.Named {
+			t.Errorf("router %d read the partition with no stream as %+v, %v", i, answer, err)
+		}
 	}
 }
 
@@ -128,5 +135,28 @@ func TestQueriesShareARunOnlyWithThoseThatNameTheSameVersion(t *testing.T) {
 	}
 	if r := s.from(2, plain); r.Named || *r.Version < later {
 		t.Errorf("a plain query after version %d: %+v", later, r.Answer)
+	}
+}
+
+func TestAVersionPastTheCapOnDiskIsRefusedAndItsCopiesGo(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Servers: 1, StoreFlags: []string{"--grace=500ms", "--version-lease-bytes=1000000"}})
+	large, small := span("large", 0, 1, "server-000"), span("small", 0, 1, "server-000")
+	large.Bytes = 2_000_000
+	commit(t, c, large, small, span("large", 1, 2, "server-000"), span("small", 1, 2, "server-000"))
+	version := nameCurrent(t, c)
+	drop := func(table string) client.Op {
+		return client.Op{Op: client.OpDrop, Segment: client.Segment{Table: table, Name: "s0"}}
+	}
+	commit(t, c, drop("large"), drop("small"))
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		unloads := clustertest.Metric(t, c, c.Node("store:0"), "tidemark_roster_unloads_total")
+		if r := ask(t, c, at(version, client.Query{Table: "large", AllowPartial: true})); r.Reason != "version_gone" || unloads != 1 {
+			return fmt.Errorf("after %v unloads: %+v", unloads, r)
+		}
+		return nil
+	})
+	if r := ask(t, c, at(version, client.Query{Table: "small"})); r.Status != client.Complete || r.Segments != 2 {
+		t.Errorf("the table within the cap: %+v", r)
 	}
 }

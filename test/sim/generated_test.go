@@ -37,10 +37,13 @@ func TestGeneratedRunsKeepEveryRowAndReadItOnce(t *testing.T) {
 		if len(mix(random, []string{"short-log"})) > 0 {
 			cfg.LogKeep = 16 << random.IntN(3)
 		}
-		writes := slices.DeleteFunc(traffic.Operations(), func(name string) bool { return name == traffic.Paging })
+		writes := slices.DeleteFunc(traffic.Operations(), func(name string) bool { return name == traffic.Paging || name == traffic.Measuring })
 		operations, nodeFaults, proxyFaults := mix(random, writes), mix(random, faults.Kinds()), mix(random, faults.ProxyKinds())
 		if random.IntN(2) == 0 { // Leases put off the unloads that other checks need, so most seeds have none.
 			operations, cfg.Lease = append(operations, mix(random, []string{traffic.Paging})...), cfg.Grace*time.Duration(1+random.IntN(3))/2
+		}
+		if seed%2 == 1 && len(operations) > 0 && !slices.Contains(strings.Split(*without, ","), traffic.Measuring) {
+			operations = append(operations, traffic.Measuring)
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			world.Run(t, cfg, func(t *testing.T, w *world.World) {

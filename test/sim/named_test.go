@@ -254,18 +254,13 @@ func TestAnOperatorEndsALeaseThatAClientKeepsRenewing(t *testing.T) {
 		wantVersion(t, w, "events", version, "")
 
 		testkit.Must(writer.Apply(model.Intent{}, client.Op{Op: client.OpEndLeases}))
-		keepNaming := func(lasting time.Duration) (last scatter.Outcome) {
-			for until := time.Now().Add(lasting); time.Now().Before(until); time.Sleep(time.Second) {
-				last = router.ReadVersion("events", version)
-			}
-			return last
+		for until := time.Now().Add(w.Config.Grace); time.Now().Before(until); time.Sleep(time.Second) {
+			router.ReadVersion("events", version)
 		}
-		if o, held := keepNaming(w.Config.Grace), w.Server("a").Holds(); len(held) > 0 || o.Status == scatter.Complete {
-			t.Errorf("the server has %v, and the answer is %+v", held, o)
+		if held := w.Server("a").Holds(); len(held) > 0 {
+			t.Errorf("the server has %v", held)
 		}
-		if o := keepNaming(w.Config.Lease); o.Reason != scatter.VersionGone {
-			t.Errorf("once the router's lease would have ended: %+v", o)
-		}
+		wantVersion(t, w, "events", version, scatter.VersionGone) // The second router has been idle, with a lease that it thinks good.
 		if o := router.ReadVersion("events", scatter.CurrentVersion); o.Status != scatter.Complete {
 			t.Errorf("beginning again: %+v", o)
 		}

@@ -69,3 +69,34 @@ func TestARepeatableReadRefusesAStream(t *testing.T) {
 		return nil
 	})
 }
+
+func TestATransactionWhoseLeaseHasEndedIsToldToBeginAgain(t *testing.T) {
+	t.Parallel()
+	s := sceneOn(t, cluster.Options{StoreFlags: []string{"--grace=500ms", "--version-lease-bytes=1"}})
+	s.write("t/1.parquet", "SELECT 1 AS n")
+	s.write("other/1.parquet", "SELECT 3 AS n")
+	s.sync()
+	conn := connect(t, fmt.Sprint(s.postgres(), "&tidemark.min_version=", s.head()))
+	expect(t, conn, "[]", "BEGIN ISOLATION LEVEL REPEATABLE READ")
+	expect(t, conn, "[[1]]", "SELECT n FROM t")
+	version := testkit.Must(strconv.ParseUint(conn.PgConn().ParameterStatus("tidemark.version"), 10, 64))
+	s.write("t/1.parquet", "SELECT 2 AS n")
+	s.sync()
+	read := func(table string) reply {
+		return testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": "SELECT n FROM " + table, "version": version}))
+	}
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		r := read("t")
+		if r.Status != "refused" && fmt.Sprint(r.Rows) != "[[1]]" {
+			t.Fatalf("got %+v", r)
+		}
+		if r.Reason != "version_gone" || !strings.Contains(r.Error, "--version-lease-bytes") {
+			return fmt.Errorf("got %+v", r)
+		}
+		return nil
+	})
+	if r := read("other"); fmt.Sprint(r.Rows) != "[[3]]" {
+		t.Errorf("the table that kept nothing: %+v", r)
+	}
+	expect(t, conn, "40001", "SELECT n FROM t")
+}

@@ -65,12 +65,15 @@ func upgrade(t *testing.T, old string, order []cluster.Role) {
 		}
 	}
 	convert(t, c)
+	refusesBoundsAndLeases(t, c)
 	t.Logf("the finish accepted %q", clustertest.FinishUpgrade(t, c))
 	if out, err := command(t, c, "revert", fmt.Sprint(special.commits[0])); err == nil || !strings.Contains(out, "finished the upgrade") {
 		t.Errorf("a revert across the finish gave %q", out)
 	}
 	startOn(t, balancer, current)
+	stillReads := useBoundsAndLeases(t, c)
 	balanceTo(t, c, 4)
+	stillReads()
 	endTraffic()
 	goBack(t, c, old, backup)
 }

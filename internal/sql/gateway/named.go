@@ -17,7 +17,7 @@ func (g *Gateway) pinNamed(ctx context.Context, current *feed.View, s Statement)
 	if version < s.MinVersion {
 		return current, &Refusal{Reason: Rejected, Message: fmt.Sprintf("version %d is below min_version %d", version, s.MinVersion)}
 	}
-	view, err := g.router.Feed().WaitNamed(ctx, version)
+	view, err := g.router.Feed().WaitListing(ctx, version)
 	reason := NoLease
 	switch {
 	case err == nil:

@@ -10,14 +10,20 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/internal/store/servers/roster"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // leasePath is where a member asks the sequencing one, which alone times leases.
 const leasePath = "/lease"
+
+// mostLeasedTables is well above a hybrid table and its halves.
+const mostLeasedTables = 16
 
 func (a *API) lease(c call) error {
 	reign := a.Peers.Reign()
@@ -29,7 +35,7 @@ func (a *API) lease(c call) error {
 		return err
 	}
 	body, _ := json.Marshal(request) // It always encodes.
-	var lease client.Lease
+	var lease client.Leases
 	err := a.Peers.Call(c.Context(), reign.Leader, http.MethodPost, leasePath, bytes.NewReader(body), &lease)
 	switch {
 	case refusal.IsFinal(err):
@@ -48,6 +54,9 @@ func (a *API) leaseHere(c call) error {
 	if request.Version == 0 {
 		return refusal.New(refusal.Malformed, `field "version" is missing`)
 	}
+	if len(request.Tables) > mostLeasedTables {
+		return refusal.New(refusal.Malformed, "one request leases at most %d tables", mostLeasedTables)
+	}
 	if err := a.sync(c.Context(), syncTimeout); err != nil {
 		return err
 	}
@@ -58,17 +67,46 @@ func (a *API) leaseHere(c call) error {
 	if err != nil {
 		return err
 	}
-	replaced := time.Now()
-	if len(later) > 0 {
-		replaced = time.UnixMilli(a.History.TimeOf(later[0].Version))
+	replaced, err := a.replaced(c, request, later, head)
+	if err != nil {
+		return err
 	}
-	lease, err := a.Roster.Lease(c.Context(), request.Version, replaced)
+	lease, err := a.Roster.Lease(c.Context(), request, replaced)
 	if refusal.Is(err, refusal.NotLeader) {
 		return refusal.New(refusal.Unavailable, "%v", err)
 	} else if err != nil {
 		return err
 	}
 	return c.reply(lease)
+}
+
+// replaced dates the end of a version, from the entries after it. It reads them only for a table that has no lease, or that the head lacks.
+func (a *API) replaced(c call, request client.LeaseRequest, later []logentry.Entry, head *placement.Snapshot) (roster.Replaced, error) {
+	now := time.Now() // A table may change while the log is read.
+	dateOf := func(entries []logentry.Entry) time.Time {
+		if len(entries) == 0 {
+			return now
+		}
+		return time.UnixMilli(a.History.TimeOf(entries[0].Version))
+	}
+	replaced := roster.Replaced{At: dateOf(later), Tables: map[string]time.Time{}}
+	leases := ledger.LeasesOf(head)
+	for _, table := range request.Tables {
+		listed := head.Table(table) != nil
+		if table == client.NoTable || listed && leases.Serve(request.Version, table) || a.Roster.IsRecent(replaced.At) {
+			continue
+		}
+		rest, err := rewinding(a, c, func() ([]logentry.Entry, error) { return history.FromFirstChange(later, table) })
+		if err != nil {
+			return replaced, fmt.Errorf("reading the log: %w", err)
+		}
+		if listed || len(rest) > 0 {
+			replaced.Tables[table] = dateOf(rest)
+		} else {
+			replaced.Absent = append(replaced.Absent, table)
+		}
+	}
+	return replaced, nil
 }
 
 // wayBack lets a follower rebuild a version that it never had, or no longer has.

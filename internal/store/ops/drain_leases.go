@@ -28,8 +28,9 @@ func (c *Change) RecallLeased(h *history.History) error {
 	server, _ := head.ServerByName(drain.name)
 	entries, _ := h.All() // A version from before these is gone.
 	seen := map[string]int{}
+	oldest := leases.Oldest()
 	for _, e := range entries {
-		if e.Version <= leases[0].Version {
+		if e.Version <= oldest {
 			continue
 		}
 		step, err := history.Scan(e)
@@ -57,7 +58,7 @@ func (d *Draft) checkLeased(server placement.Server) error {
 	after := fleet.Drained(server.ID)
 	for _, l := range d.change.leased {
 		stranded := !after.AnyUsable(l.online) || fleet.Bars(after, d.head.Table(l.Table).Settings(), l.online, l.online)
-		if _, leased := leases.Serving(l.version); leased && server.State() != placement.Down && stranded {
+		if leases.Serve(l.version, l.Table) && server.State() != placement.Down && stranded {
 			return fmt.Errorf("server %q has the last usable replica of segment %q in table %q as of version %d, which is under a lease; try again once that has ended",
 				server.Name, l.Name, l.Table, l.version)
 		}

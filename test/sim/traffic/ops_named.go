@@ -23,21 +23,27 @@ func (c *caller) page() error {
 }
 
 func (c *caller) readPage() error {
-	until := time.Now()
+	until, request := time.Now(), client.LeaseRequest{Version: c.paged}
+	if c.oneIn(2) { // An old version is then leased for that table alone.
+		request.Tables = c.world.Routers[0].SomeTable(c.IntN)
+	}
 	if c.oneIn(2) { // Otherwise that is left to the router.
-		lease, err := patiently(func(ctx context.Context) (client.Lease, error) { return c.Store.Lease(ctx, c.paged) })
+		leases, err := patiently(func(ctx context.Context) (client.Leases, error) { return c.Store.Lease(ctx, request) })
 		if err != nil {
 			return err
 		}
+		lease, _ := leases.Serving(request)
 		until = until.Add(time.Duration(lease.LastsMS) * time.Millisecond)
 	}
 	router := pick(c, c.world.Routers)
-	view, err := router.Pin(c.paged, until)
+	view, err := router.Pin(c.paged, until, request.Tables...)
 	if err != nil {
 		return err
 	}
 	for table := range view.Snapshot.Tables() {
-		router.ReadVersion(table.Name(), c.paged)
+		if request.Tables == nil || table.Name() == request.Tables[0] {
+			router.ReadVersion(table.Name(), c.paged)
+		}
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (m *Member) Start() {
 				Members: map[string]string{}, Peers: map[string]string{},
 			},
 			LogKeep: m.w.Config.LogKeep, LogKeepBytes: store.DefaultLogKeepBytes,
-			Grace: m.w.Config.Grace, Lease: m.w.Config.Lease, ConfirmTimeout: store.DefaultConfirmTimeout,
+			Grace: m.w.Config.Grace, Lease: m.w.Config.Lease, LeaseBytes: m.w.Config.LeaseBytes, ConfirmTimeout: store.DefaultConfirmTimeout,
 		}
 		for _, other := range m.w.Members {
 			cfg.Member.Members[other.Name] = network.URL(other.addr)

@@ -24,12 +24,13 @@ const identity = "simulated"
 
 // Config sizes a world. The zero value is the default.
 type Config struct {
-	Members int           // Default 3.
-	Servers int           // Default 4, named a, b, c and d.
-	Routers int           // Default 1.
-	Grace   time.Duration // Default 12 s.
-	Lease   time.Duration // Default: the product's.
-	LogKeep uint64        // Default: the product's.
+	Members    int           // Default 3.
+	Servers    int           // Default 4, named a, b, c and d.
+	Routers    int           // Default 1.
+	Grace      time.Duration // Default 12 s.
+	Lease      time.Duration // Default: the product's.
+	LeaseBytes int64         // Likewise.
+	LogKeep    uint64        // Default: the product's.
 }
 
 // World is a cluster and its model. Its methods are safe for concurrent use.

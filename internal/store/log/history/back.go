@@ -20,6 +20,23 @@ func SortTables(entries []logentry.Entry, tables []string, scratchDir string) (*
 	return Sort(concerned, func(ref Ref) bool { return wanted(ref.Table) }, scratchDir)
 }
 
+// FromFirstChange returns the entries from the first that changes a table.
+func FromFirstChange(entries []logentry.Entry, table string) ([]logentry.Entry, error) {
+	for i, e := range entries {
+		if heading := placement.PeekDelta(e.Delta); !heading.Mixed && string(heading.Table) != table {
+			continue
+		}
+		step, err := Scan(switchingOnly(e, func(name string) bool { return name == table }))
+		if err != nil {
+			return nil, err
+		}
+		if len(step.Switches) > 0 || slices.ContainsFunc(step.Delta.Tables, func(td placement.TableDelta) bool { return td.Name == table }) {
+			return entries[i:], nil
+		}
+	}
+	return nil, nil
+}
+
 // switchingOnly hides an entry's switches of other tables. The entry is a few bytes, but a switch takes as long to read as its table.
 func switchingOnly(e logentry.Entry, wanted func(table string) bool) logentry.Entry {
 	if all := e.Switches; all != nil {

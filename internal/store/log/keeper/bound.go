@@ -99,7 +99,7 @@ func (k *Keeper) trimHistory(ctx context.Context) {
 func (k *Keeper) versionsKept(head *placement.Snapshot) uint64 {
 	if head != nil {
 		if leases := ledger.LeasesOf(head); len(leases) > 0 {
-			return max(k.cfg.KeepVersions, head.Version()-leases[0].Version)
+			return max(k.cfg.KeepVersions, head.Version()-leases.Oldest())
 		}
 	}
 	return k.cfg.KeepVersions

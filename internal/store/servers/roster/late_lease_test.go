@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
@@ -28,7 +29,7 @@ func TestALateAnswerDoesNotUnloadACopyThatWasLeasedMeanwhile(t *testing.T) {
 		held := g.holdBack(describe(table, new(g.segment("a"))))
 		early := g.begunRound()
 
-		testkit.Must(r.Lease(t.Context(), listing, time.Now()))
+		testkit.Must(r.Lease(t.Context(), client.LeaseRequest{Version: listing}, Replaced{At: time.Now()}))
 		time.Sleep(ample)
 		g.servers[0].wantHolds("a")
 		r.answerIn(early, held)

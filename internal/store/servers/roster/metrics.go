@@ -9,6 +9,7 @@ const metricPrefix = "tidemark_roster_"
 
 type metrics struct {
 	confirmed, unloads, unloadsRefused, deaths, audits prometheus.Counter
+	leasedBytes                                        prometheus.Gauge
 	scans                                              prometheus.Histogram
 }
 
@@ -75,6 +76,7 @@ func newMetrics(r *Roster) *metrics {
 		unloadsRefused: counter("unloads_refused_total", "Unloads put off because the replica is wanted again or may be the only copy."),
 		deaths:         counter("deaths_total", "Servers marked down or unheard for silence."),
 		audits:         counter("audits_total", "Servers compared in full with their listing, because the digests differed."),
+		leasedBytes:    factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "leased_bytes", Help: "Bytes of old replicas that leases keep on the server that has most."}),
 		scans: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "scan_seconds", Help: "Scans of the whole placement, each serving any number of audits.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -61,7 +62,7 @@ func TestALateAnswerDoesNotUnloadACopyThatWasListedMeanwhile(t *testing.T) {
 		held := g.holdBack(replica)
 
 		g.put("a", 0)
-		testkit.Must(r.Lease(t.Context(), g.version(), time.Now()))
+		testkit.Must(r.Lease(t.Context(), client.LeaseRequest{Version: g.version()}, Replaced{At: time.Now()}))
 		g.put("a", 1)
 		time.Sleep(ample)
 		r.answerIn(&early, held)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/build"
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
@@ -63,7 +64,7 @@ func TestOneFinishRunsTheStepsOfEachFormatThatTheStoreLacks(t *testing.T) {
 }
 
 func TestARestoreEndsEveryLease(t *testing.T) {
-	leases := ledger.Leases{}.With(ledger.Lease{Version: 7, Granted: 8})
+	leases := ledger.Leases{}.With(ledger.Lease{LeaseScope: client.LeaseScope{Version: 7, All: true}, Granted: 8})
 	backup := testkit.Must(upgrade.Empty(7).Seal(&placement.Delta{Facts: []placement.Fact{leases.Fact()}}))
 	if before, after := ledger.LeasesOf(backup), ledger.LeasesOf(testkit.Must(Restored(backup, 99, time.Now()))); len(before) != 1 || len(after) != 0 {
 		t.Errorf("%v was restored as %v", before, after)
