@@ -14,27 +14,26 @@ func TestAStoppedServerKeepsItsPlaceInAStream(t *testing.T) {
 	s := &scene{t: t, Cluster: clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1, Servers: 3})}
 	// The strict table has a spare server, which lacks its partition. The other has none in its tier.
 	tables := map[string]map[string]string{
-		"strict": {"replicas": "2", "policy": "strict_groups"},
+		"strict": {"replicas": "2", "policy": "strict_groups", "require_tier": "own,spare"},
 		"narrow": {"replicas": "2", "require_tier": "own"},
 	}
 	for server := range 2 {
 		s.apply(client.Op{Op: client.OpServer, Server: name(server), Tier: new("own")})
 	}
 	s.apply(client.Op{Op: client.OpServer, Server: name(2), Tier: new("spare")})
-	live := func(table string, n int) client.Segment {
-		return client.Segment{Table: table, Name: fmt.Sprint("live", n), Partition: new(int32(0)), Growing: true}
+	live := func(n int) client.Segment {
+		return client.Segment{Name: fmt.Sprint("live", n), Partition: new(int32(0)), Growing: true}
 	}
-	sealed := func(table string, n int, servers ...int) client.Segment {
-		seg := segment(n, servers...)
-		seg.Table, seg.Partition = table, new(int32(0))
-		return seg
+	sealed := func(n int) client.Segment {
+		return client.Segment{Name: fmt.Sprint("sealed", n), Partition: new(int32(0)), Start: new(int64(n)), End: new(int64(n + 1)), Rows: 1}
 	}
-	tables["strict"]["require_tier"] = "own,spare"
 	for table, settings := range tables {
-		first := live(table, 0)
-		first.Replicas = []string{name(0), name(1)}
-		s.apply(client.Op{Op: client.OpAdd, Segment: sealed(table, 0, 0, 1)}, client.Op{Op: client.OpAdd, Segment: first},
-			client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings})
+		var ops []client.Op
+		for _, first := range []client.Segment{sealed(0), live(0)} {
+			first.Table, first.Replicas = table, []string{name(0), name(1)}
+			ops = append(ops, client.Op{Op: client.OpAdd, Segment: first})
+		}
+		s.apply(append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings})...)
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -52,7 +51,7 @@ func TestAStoppedServerKeepsItsPlaceInAStream(t *testing.T) {
 			for table := range tables {
 				s.apply(client.Op{
 					Op: client.OpReplace, Segment: client.Segment{Table: table},
-					Drop: []string{live(table, commits).Name}, Add: []client.Segment{sealed(table, commits+1), live(table, commits+1)},
+					Drop: []string{live(commits).Name}, Add: []client.Segment{sealed(commits + 1), live(commits + 1)},
 				})
 			}
 			commits++
