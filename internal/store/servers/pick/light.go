@@ -107,8 +107,10 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool, eligible f
 	if !p.surveyed {
 		p.survey()
 	}
-	all := only(p.open, eligible)
-	best, usual := p.safest(all, chosen), meanFill(all)
+	p.scratch = append(p.scratch[:0], p.open...)
+	all := only(p.scratch, eligible)
+	usual := meanFill(all)
+	best := p.safest(all, chosen)
 	if len(best) == 0 {
 		return 0, false
 	}
@@ -119,7 +121,8 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool, eligible f
 			return c.id, true
 		}
 		// Beside empty servers, every other would be heavy.
-		best, usual = others, meanFill(others)
+		best = only(best, caughtUp)
+		usual = meanFill(best)
 	}
 	best = preferring(best, func(c *candidate) bool { return !c.heavy(usual) })
 	best = preferring(best, suits)
@@ -134,8 +137,9 @@ func (p *Picker) lightest(chosen []placement.ServerID, newShard bool, eligible f
 	return winner.id, true
 }
 
-// safest returns those of candidates that are best beside the chosen servers, however full they are.
-func (p *Picker) safest(candidates []*candidate, chosen []placement.ServerID) (best []*candidate) {
+// safest returns those of candidates that are best beside the chosen servers, however full they are. It overwrites candidates.
+func (p *Picker) safest(candidates []*candidate, chosen []placement.ServerID) []*candidate {
+	best := candidates[:0]
 	beside := make([]*candidate, len(chosen))
 	for i, id := range chosen {
 		beside[i] = p.byID[id]
@@ -169,9 +173,17 @@ func meanFill(candidates []*candidate) float64 {
 	return replicas / capacity
 }
 
-// only returns a new slice of the candidates that are wanted.
+// only moves the candidates that are wanted to the front, and returns those. An import picks for
+// every replica among every server, so it allocates nothing.
 func only(candidates []*candidate, wanted func(*candidate) bool) []*candidate {
-	return slices.DeleteFunc(slices.Clone(candidates), func(c *candidate) bool { return !wanted(c) })
+	n := 0
+	for i, c := range candidates {
+		if wanted(c) {
+			candidates[n], candidates[i] = c, candidates[n]
+			n++
+		}
+	}
+	return candidates[:n]
 }
 
 // preferring returns the candidates that are wanted, or all if none is.

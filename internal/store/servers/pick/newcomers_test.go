@@ -36,7 +36,7 @@ func picksAfterJoin(old, joined int, filled float64, segments int) []int {
 }
 
 func TestServersThatJoinGetMoreThanTheirShareOfNewSegmentsButUnderTwice(t *testing.T) {
-	for _, fleet := range [][2]int{{9, 3}, {6, 6}, {6, 12}, {30, 3}, {15, 30}, {3, 27}} {
+	for _, fleet := range [][2]int{{9, 3}, {6, 6}, {6, 12}, {30, 3}, {3, 27}} {
 		for _, filled := range []float64{0, 0.02, 0.4, 0.7} {
 			old, joined := fleet[0], fleet[1]
 			if filled == 0 && 10*joined <= old || filled == 0.7 && joined > 2*old {

@@ -60,6 +60,7 @@ type Picker struct {
 	byID     map[placement.ServerID]*candidate
 	// open has the servers that can take a replica, now or once they are back.
 	open     []*candidate
+	scratch  []*candidate // See lightest.
 	surveyed bool
 	shards   map[int32][]placement.ServerID // As this change has placed them.
 	heirs    map[int32]int                  // By partition.
@@ -178,7 +179,9 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 	}
 	add(p.shards[shard], p.targets.Replicas)
 	if p.banded(s.Partition) {
-		add(p.serversOfShard(s.Partition, shard), p.targets.Replicas)
+		if len(ids) < p.targets.Replicas {
+			add(p.serversOfShard(s.Partition, shard), p.targets.Replicas)
+		}
 		if extra {
 			add(p.extrasOf(model), placement.MaxReplicas)
 		}

@@ -69,6 +69,14 @@ func BenchmarkOneSegment(b *testing.B) {
 	}
 }
 
+// BenchmarkImport is one more segment of a change that has many.
+func BenchmarkImport(b *testing.B) {
+	p := New(tableOf(4000, 600, placement.Attrs{"replicas": "3"}))
+	for b.Loop() {
+		p.For(next(0), nil, nil)
+	}
+}
+
 func TestWithNoBalancerExtraCopiesAreNotHandedOnForEver(t *testing.T) {
 	table := tableOf(0, 9, placement.Attrs{"replicas": "3"})
 	head := testkit.Must(placement.Empty(0).Seal(&placement.Delta{Servers: table.Servers}))
