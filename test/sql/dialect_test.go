@@ -23,7 +23,6 @@ func TestPostgreSQLsDialect(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, string){
 		"each expression alone": eachExpressionIsJudgedAlone, "parameters": parametersHavePostgreSQLsMeaning, "refusals": aRefusalSaysWhatToDo,
 		"setting": aConnectionChoosesItsDialect, "pruning": rewrittenConditionsStillPrune, "digits": noMatchRestsOnDigitsThatDiffer,
-		"known differences": lastDigitsArePostgreSQLs,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })
 	}
@@ -109,11 +108,19 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 			"format('%s', CASE WHEN x > 1.5 THEN x ELSE price END) = '2.0'", "(-coalesce(price, 1) * 10000000000000000)::text = '-10000000000000000'",
 			"(SELECT max(n)::text FROM (SELECT 1.5 AS n UNION ALL SELECT 2) u) = '2'", "array_to_string(ARRAY[1.5, 2], ' ') = '1.5 2'",
 		},
-		"round both sides": {
-			"x ^ 2 = 1.21", "1.21 <> power(x, 2)", "x ^ 2 IN (0, 1.21)", "x ^ 2 = ANY('{1.21}')", "1.21 IN (SELECT 1.1 ^ 2)", "nullif(x ^ 2, 1.21) IS NULL",
-			"CASE x ^ 2 WHEN 1.21 THEN true END", "x ^ 2 IS DISTINCT FROM 1.21", "EXISTS (SELECT 1 FROM (SELECT 1.1 ^ 2 AS n) a JOIN (SELECT 1.21 AS n) b USING (n))",
+		"round it first": {
+			"sqrt(x) * sqrt(x) >= 1.1", "sqrt(x) * sqrt(x) BETWEEN 1 AND 1.1", "sqrt(x) * sqrt(x) IN (0, 1.1)", "sqrt(x) * sqrt(x) = ANY('{1.1}')", "sqrt(x) * sqrt(x) - x = 0",
+			"nullif(exp(ln(x)), x) IS NULL", "CASE exp(ln(x)) WHEN x THEN true END", "sign(exp(ln(x)) + -x) = 0", "floor(sqrt(x) * sqrt(x)) = 2", "ln(exp(ln(x)) / x) > 0",
+			"sqrt(x) >= 1.4142135623731", "sqrt(x * 2) < 2.00000000000000000001", "1.1 IN (SELECT sqrt(1.21))", "1.1 >= ALL (SELECT sqrt(1.21))", "(1.1, 1) IN (SELECT sqrt(1.21), 1)",
+			"ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
+			"x / 7 * 7 >= x", "floor(x / 3 * 3) = 2", "x / 3 = 0.66666666666666666667", "x / 3e12 >= 0 AND x / 3 * 3 >= x",
+			"(SELECT sum(n) FROM (VALUES (sqrt(2.0)), (sqrt(8.0)), (-sqrt(18.0))) v(n)) = 0",
+			"true GROUP BY sqrt(x) + 1", "true GROUP BY x ORDER BY sqrt(x) + 1, 1", "true HAVING count(DISTINCT sqrt(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY sqrt(x) + 1)",
+			"EXISTS (SELECT DISTINCT sqrt(2.0) + 1)", "EXISTS (SELECT sqrt(2.0) + 1 INTERSECT SELECT 2)", "EXISTS (SELECT sqrt(2.0) + 1 AS n GROUP BY 1)",
+			"EXISTS (SELECT sqrt(2.0) + 1 AS x ORDER BY x, 1)",
 		},
-		"cast it to numeric": {"j ->> 'm' = '19.990'", "'19.99' <> (j ->> 'm')", "json_extract_path_text(j, 'm') IN ('a', '19.990')"},
+		"work in float8": {"true GROUP BY x ORDER BY sqrt(x + 100000000000000000)", "true HAVING stddev(x + 100000000000000000) > 0"},
+		"json_extract":   {"(repeat('[', 30) || repeat(']', 30))::json ->> 0 LIKE '[%'"},
 	} {
 		for _, condition := range conditions {
 			if got := show(conn, rows+condition); !strings.HasPrefix(got, "0A000") || !strings.Contains(got, advice) {
@@ -123,8 +130,8 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 	}
 	for _, condition := range []string{
 		"round(coalesce(price, 0), 2)::text = '0.00'", "coalesce(price, 0.00)::text = '0.00'", "coalesce(price, 0)::numeric(9, 1) || '' = '0.0'",
-		"coalesce(price, 0) = 0", "round(x ^ 2, 6) = 1.21", "x ^ 2 > 2", "sqrt(x - 1.1) = 0", "x::float8 ^ 2 = 4", "x / 3e12 * 0 + x / 4 = 0.5",
-		"j ->> 'v' = '1.10'", "(j ->> 'm')::numeric = 19.99",
+		"coalesce(price, 0) = 0", "round(x ^ 2, 6) = 1.21", "x ^ 2 > 2", "sqrt(x - 1.1) = 0", "x::float8 ^ 2 = 4", "x / 3e12 > 0 AND x / 4 = 0.5",
+		"j ->> 'v' = '1.10'", "(j ->> 'm')::numeric = 19.99", "j ->> 'm' LIKE '%.990'", "x ^ 2 <= 1.21", "x ^ 2 - 1.21 = 0", "sqrt(x * x) <= 1.1",
 	} {
 		expect(t, conn, "[[1]]", rows+condition)
 	}
@@ -132,18 +139,6 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 	expect(t, conn, "[[1]]", rows+"coalesce(price, $1)::text = '0.25'", "0.25")
 	expect(t, conn, "[[true]]", "SELECT avg(price) / nullif(stddev(price), 0) > 0 FROM events")
 	expect(t, conn, "0A000 the text of a numeric", "SELECT count(*) FROM events WHERE coalesce(price, 0)::text = '0'")
-}
-
-// PostgreSQL counts one row for each condition.
-func lastDigitsArePostgreSQLs(t *testing.T, url string) {
-	conn := connect(t, url)
-	for bug, condition := range map[string]string{
-		"a numeric's power is compared as a double": "x ^ 2 <= 1.21",
-		"a JSON fraction loses its last zero":       "j ->> 'm' LIKE '%.990'",
-	} {
-		got := show(conn, `SELECT count(*) FROM (VALUES (1.1, '{"m": 19.990}'::json)) t(x, j) WHERE `+condition)
-		testkit.KnownBug(t, bug, got == "[[0]]")
-	}
 }
 
 func aConnectionChoosesItsDialect(t *testing.T, url string) {

@@ -3,6 +3,7 @@ package dialect
 // An aggregate is rewritten only as others whose states merge, so that servers still send a row for each group.
 
 import (
+	"fmt"
 	"math/big"
 	"strings"
 
@@ -12,9 +13,9 @@ import (
 var aggregateRules = []rule{
 	{"sum", takes(int2 | int4), gives(bigintKind)},
 	{"sum", takes(float4), gives(realKind)},
-	{"sum", takes(numeric), (*call).keepsRounding},
+	{"sum", takes(numeric), (*call).total},
 	{"avg", takes(integer | exact), (*call).average},
-	{"avg min max", takes(inexact), (*call).keepsRounding},
+	{"avg", takes(inexact), (*call).total},
 	{"min max first_value last_value", takes(numeric), (*call).keepsRounding},
 	{"nth_value", takes(numeric, integer), (*call).keepsRounding},
 	{"lag lead", takes(anything, integer, anything), (*call).neighbour},
@@ -45,28 +46,78 @@ var aggregateRules = []rule{
 // keepsRounding is for a call that gives its first argument's sort of numeric.
 func (c *call) keepsRounding() value {
 	v := c.plain()
-	return v.as(v.kind().roundedIf(c.args[0].kind().rounded))
+	return v.as(v.kind().roundedIf(c.args[0].kind().rounded).driftingIf(c.args[0].kind().drifts))
+}
+
+// total is a sum of numerics, or an average of those that are doubles.
+func (c *call) total() value {
+	v, item := c.keepsRounding(), c.args[0]
+	v = v.as(v.kind().driftingIf(item.is(inexact) || item.kind().isCut()))
+	if !item.is(inexact) || !c.careful {
+		return v
+	}
+	gains := c.with("sum", c.sql("greatest($1, 0)", item)).as(inexactKind)
+	losses := c.sql("-$1", c.with("sum", c.sql("least($1, 0)", item))).as(inexactKind)
+	return c.unlessCancelled(gains, losses, v)
 }
 
 func (c *call) average() value {
 	if c.args[0].is(untyped | null) {
 		return c.plain()
 	}
-	return c.quotient(c.with("sum", c.args...), c.with("count", c.args...))
+	v := c.quotient(c.with("sum", c.args...), c.with("count", c.args...))
+	return v.as(v.kind().driftingIf(v.kind().drifts || c.args[0].kind().isCut()))
 }
 
-// deviation works in doubles, which lose the last digits of a long number. It refuses values that differ only in those.
+// deviation is steady, unless it is of values that are rounded themselves.
 func (c *call) deviation() value {
-	v := c.to(inexactKind, c.plain())
+	item := c.args[0]
+	_, scale := item.kind().digits()
+	steady := item.is(integer|exact) && scale <= 6 && !c.node.Is("distinct")
+	if steady && c.careful {
+		return c.snapped(c.deviationBySums(scale))
+	}
+	return c.approximated(c.deviationInDoubles(), steady)
+}
+
+// deviationBySums does not depend on the order of the rows, so groups with equal deviations tie. It is slower.
+func (c *call) deviationBySums(scale int) value {
+	item := c.args[0]
+	units := c.to(hugeintKind, item)
+	if scale > 0 {
+		units = c.sql(fmt.Sprintf("CAST(CAST($1 AS DECIMAL(38, %d)) * 1%s AS HUGEINT)", scale, strings.Repeat("0", scale)), item)
+	}
+	if whole, _ := item.kind().digits(); whole+scale > 14 {
+		units = c.unless(c.sql("abs($1) >= 100000000000000", units), "sorting or testing a deviation of numbers of over 14 digits", "subtract a constant from them, or work in float8", units)
+	}
+	pairs := "$1::DOUBLE * ($1 - 1)"
+	if strings.HasSuffix(c.name, "_pop") {
+		pairs = "$1::DOUBLE * $1"
+	}
+	exact := fmt.Sprintf("($1 * $3 - $2 * $2)::DOUBLE / nullif(%s * 1e%d, 0)", pairs, 2*scale)
+	if strings.HasPrefix(c.name, "stddev") {
+		exact = "sqrt(" + exact + ")"
+	}
+	return c.sql("CASE WHEN $1::DOUBLE * $3::DOUBLE < 1e38 THEN "+exact+" ELSE $4 END",
+		c.with("count", item), c.with("sum", units), c.with("sum", c.sql("$1 * $1", units)), c.deviationInDoubles())
+}
+
+// deviationInDoubles loses the last digits of a long number. It refuses values that differ only in those.
+func (c *call) deviationInDoubles() value {
+	v := c.to(doubleKind, c.plain())
 	if whole, scale := c.args[0].kind().digits(); whole+scale <= 10 || c.args[0].is(untyped|null) {
 		return v
 	}
 	least, most := c.with("min", c.args...), c.with("max", c.args...)
-	near := c.sql("$2::DOUBLE - $1::DOUBLE < 1e-10 * abs($2::DOUBLE)", least, most)
-	if !c.args[0].is(inexact) { // Its own last digits are noise.
-		v = c.unless(near, c.name+" of numbers whose first ten digits are all the same", "subtract a constant from them", v)
+	share, digits := "1e-10", "ten"
+	if c.careful {
+		share, digits = mostCancelled, "six"
 	}
-	return c.sql("CASE WHEN $1 = $2 THEN 0 * $3 ELSE $4 END", least, most, c.plain(), v).as(inexactKind)
+	near := c.sql("$2::DOUBLE - $1::DOUBLE < "+share+" * abs($2::DOUBLE)", least, most)
+	if !c.args[0].is(inexact) || c.careful { // Otherwise its own last digits are noise.
+		v = c.unless(near, c.name+" of numbers whose first "+digits+" digits are all the same", "subtract a constant from them", v)
+	}
+	return c.sql("CASE WHEN $1 = $2 THEN 0 * $3 ELSE $4 END", least, most, c.plain(), v)
 }
 
 // ofIntervals sums months, days and clocks apart.
@@ -141,6 +192,9 @@ func (c *call) isOrderedSet() bool {
 func (c *call) orderedSet() value {
 	order := c.node.Child("order_bys").Children("orders")[0]
 	sorted := c.expression(order.Child("expression"), c.scope)
+	if c.name == "mode" {
+		c.mustTie(sorted)
+	}
 	if c.name == "quantile_cont" && sorted.is(number) {
 		sorted = c.to(doubleKind, sorted)
 	}
@@ -159,7 +213,7 @@ func (c *call) orderedSet() value {
 	c.node = c.node.With(syntax.Node{"order_bys": c.node.Child("order_bys").With(syntax.Node{"orders": syntax.List(order.With(syntax.Node{"expression": sorted.node}))})})
 	v := c.plain()
 	v.kind = c.call(c.name, append([]value{sorted}, c.args...)...).kind
-	return v.as(v.kind().roundedIf(sorted.kind().rounded))
+	return v.as(v.kind().roundedIf(sorted.kind().rounded).driftingIf(sorted.kind().drifts))
 }
 
 // overshoots reports whether a percentile's fraction, as a double, can give a product just above a whole number, as 0.07 * 100 does.

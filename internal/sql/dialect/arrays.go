@@ -15,9 +15,9 @@ var arrayRules = []rule{
 	}},
 	{"|| array_append", takes(array, anything), func(c *call) value { return c.call("list_concat", c.lists([]value{c.args[0], c.single(1, 0)})...) }},
 	{"|| array_prepend", takes(anything, array), func(c *call) value { return c.call("list_concat", c.lists([]value{c.single(0, 1), c.args[1]})...) }},
-	{"@>", takes(array, array), func(c *call) value { return c.sql(containsSQL, c.lists(c.args)...) }},
-	{"<@", takes(array, array), func(c *call) value { return c.sql(containsSQL, c.lists([]value{c.args[1], c.args[0]})...) }},
-	{"&&", takes(array, array), func(c *call) value { return c.with("&&", c.lists(c.args)...) }},
+	{"@>", takes(array, array), func(c *call) value { return c.sql(containsSQL, c.searched(c.args)...) }},
+	{"<@", takes(array, array), func(c *call) value { return c.sql(containsSQL, c.searched([]value{c.args[1], c.args[0]})...) }},
+	{"&&", takes(array, array), func(c *call) value { return c.with("&&", c.searched(c.args)...) }},
 	{"cardinality", takes(array), means("len($1)::INTEGER")},
 	{"array_length", takes(array, int2|int4), means("CASE WHEN $2 = 1 THEN nullif(len($1), 0)::INTEGER END")},
 	{"generate_subscripts", takes(array, int2|int4), means("unnest(generate_series(1, CASE WHEN $2 = 1 THEN len($1) END))::INTEGER")},
@@ -44,6 +44,13 @@ func (r *rewriter) lists(both []value) []value {
 	}
 	common := r.common(items).list()
 	return each(both, func(v value) value { return r.to(common, v) })
+}
+
+// searched is lists, for two whose items are compared.
+func (r *rewriter) searched(both []value) []value {
+	both = r.lists(both)
+	r.mustMatchUnseen(typed(syntax.Column("item"), both[0].kind().item()), both[1].kind().item())
+	return both
 }
 
 // single returns a list of one argument, for joining to another.
@@ -149,9 +156,9 @@ func (r *rewriter) anyOf(n syntax.Node, left, list value) value {
 		left = r.to(doubleKind, left)
 	}
 	if len(list.items) > 0 {
-		left = r.matchable(n.Text("comparison_type"), left, list.items...)
+		left = r.matchable(left, list.items...)
 	} else {
-		left = r.matchable(n.Text("comparison_type"), left, item)
+		r.mustMatchUnseen(left, item.kind())
 	}
 	if n.Text("comparison_type") == "COMPARE_EQUAL" && len(list.items) > 0 && list.node.Class() != "CAST" {
 		return r.operator(syntax.In(nil), append([]value{left}, list.items...)).as(booleanKind) // This prunes.

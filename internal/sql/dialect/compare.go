@@ -49,7 +49,10 @@ func (r *rewriter) compare(operator string, a, b value) value {
 		return r.refuse("a row that is compared with a subquery", "use IN, or compare each column")
 	}
 	a, b = r.comparable(a, b)
-	a = r.matchable(operator, a, b)
+	if operator == "COMPARE_EQUAL" || operator == "COMPARE_NOTEQUAL" {
+		a, b = sought(a, b), sought(b, a)
+	}
+	a = r.matchable(a, b)
 	return r.build(func(sides []syntax.Node) syntax.Node {
 		return syntax.Node{"class": "COMPARISON", "type": operator, "left": sides[0], "right": sides[1]}
 	}, a, b).as(booleanKind)
@@ -87,11 +90,12 @@ func (r *rewriter) conjoin(word string, conditions []value) value {
 
 func (r *rewriter) between(n syntax.Node, operands []value) value {
 	input, lower, upper := operands[0], operands[1], operands[2]
-	if areRows(operands...) || classOf(operands...)&float4 != 0 || mixesTimes(operands) {
+	if areRows(operands...) || classOf(operands...)&(float4|inexact) != 0 || mixesTimes(operands) {
 		return r.conjoin("AND", []value{r.compare("COMPARE_GREATERTHANOREQUALTO", input, lower), r.compare("COMPARE_LESSTHANOREQUALTO", input, upper)})
 	}
 	input, lower = r.comparable(input, lower)
 	input, upper = r.comparable(input, upper)
+	input = r.matchable(input, lower, upper)
 	return r.build(func(nodes []syntax.Node) syntax.Node {
 		return n.With(syntax.Node{"input": nodes[0], "lower": nodes[1], "upper": nodes[2]})
 	}, input, lower, upper).as(booleanKind)
@@ -112,7 +116,7 @@ func (r *rewriter) in(n syntax.Node, operands []value) value {
 	default:
 		operands = each(operands, func(v value) value { return r.adopt(v, left.kind()) })
 	}
-	operands[0] = r.matchable(n.Type(), operands[0], operands[1:]...)
+	operands[0] = r.matchable(sought(operands[0], operands[1:]...), operands[1:]...)
 	return r.operator(n, operands).as(booleanKind)
 }
 

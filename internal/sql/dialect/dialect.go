@@ -50,17 +50,26 @@ type rewriter struct {
 	numerics Numerics
 	// grouped is as [groupedSorts] gives it, for the queries around an expression.
 	grouped []string
+
+	// approximates says that some numeric so far is a double, and cuts that one is a quotient in a DECIMAL.
+	approximates, cuts bool
+	// decides says that the statement sorts, groups or tests such a double. It is then rewritten again, with careful set.
+	decides, careful bool
 }
 
 // Rewrite takes a query whose text went through [Spell]. One with parameters that have no values is fit only for finding their types.
 // Its error is the context's, or a *syntax.Unsupported or *duck.Error.
 func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.Node, names Names, numerics Numerics) (syntax.Node, error) {
 	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics}
-	query, _ = r.query(query, nil)
-	if syntax.Size(query) > syntax.MaxSize {
+	rewritten, _ := r.query(query, nil)
+	if r.decides {
+		r.careful = true
+		rewritten, _ = r.query(query, nil)
+	}
+	if syntax.Size(rewritten) > syntax.MaxSize {
 		r.fail(syntax.ErrSize)
 	}
-	return query, r.err
+	return rewritten, r.err
 }
 
 func (r *rewriter) fail(err error) {

@@ -153,7 +153,12 @@ func (r *rewriter) subquery(n syntax.Node, s *scope) value {
 		if first().is(float4) && left.is(integer|numeric) {
 			left = r.to(doubleKind, left)
 		}
-		left = r.matchable(n.Text("comparison_type"), left, value{node: syntax.Column("item"), kind: first})
+		r.mustMatchUnseen(left, first())
+		for i, item := range left.items {
+			if left.isRow() && i < len(rel.columns) {
+				r.mustMatchUnseen(item, rel.columns[i].kind())
+			}
+		}
 		v.node = v.node.With(syntax.Node{"child": left.node})
 	}
 	v.size = syntax.Size(v.node)

@@ -3,35 +3,23 @@ package dialect
 import (
 	"cmp"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
 // writtenAlike has the types whose JSON is the same in both.
-const writtenAlike = integer | boolean | text | json
+const writtenAlike = integer | boolean | text
 
 var jsonRules = []rule{
-	{"->>", takes(json, text|int2|int4), func(c *call) value {
-		object, key := c.args[0], c.args[1]
-		v := c.lastMember("json_extract_string", object, key, c.with("->>", object, c.member(key)))
-		v.asJSON = func() value {
-			return c.lastMember("json_extract", object, key, c.call("json_extract", object, c.member(key)))
-		}
-		return v
-	}},
-	{"json_extract_path json_extract_path_text", takes(json, text, more), func(c *call) value {
-		if c.name == "json_extract_path" {
-			return c.followPath("json_extract")
-		}
-		v := c.followPath("json_extract_string")
-		v.asJSON = func() value { return c.followPath("json_extract") }
-		return v
-	}},
+	{"->>", takes(json, text|int2|int4), func(c *call) value { return c.step(c.args[0], c.args[1], c.member(c.args[1]), false, true) }},
+	{"json_extract_path json_extract_path_text", takes(json, text, more), (*call).followPath},
 	{"json_array_length", takes(json), gives(integerKind)},
 	{"json_object", takes(array, more), refused("give keys and values in turn")},
 	{"to_json array_to_json", takes(anything), func(c *call) value {
+		if c.args[0].is(json) {
+			return c.args[0]
+		}
 		if k := c.args[0].kind(); k.is(writtenAlike|untyped|null|other) || k.item().is(writtenAlike) || k.is(record) && !c.args[0].isRecord() {
 			return c.plain()
 		}
@@ -43,23 +31,15 @@ var jsonRules = []rule{
 
 var pointerEscapes = strings.NewReplacer("~", "~0", "/", "~1")
 
-// followPath uses JSON pointers, whose steps are keys or indexes just as PostgreSQL's are. It takes the last step with some function.
-func (c *call) followPath(last string) value {
-	v, take := c.args[0], "json_extract"
+// followPath uses JSON pointers, whose steps are keys or indexes just as PostgreSQL's are.
+func (c *call) followPath() value {
+	v := c.args[0]
 	for i, step := range c.args[1:] {
 		name, ok := c.constant(step)
 		if !ok || strings.HasPrefix(name, "-") {
 			return c.refuse("a JSON path that varies or counts from the end", "use -> and ->>")
 		}
-		if i == len(c.args)-2 {
-			take = last
-		}
-		first := c.call(take, v, quoted("/"+pointerEscapes.Replace(name)))
-		if _, err := strconv.Atoi(name); err == nil {
-			v = first
-		} else {
-			v = c.lastMember(take, v, quoted(name), first)
-		}
+		v = c.step(v, quoted(name), quoted("/"+pointerEscapes.Replace(name)), true, i == len(c.args)-2 && c.name == "json_extract_path_text")
 	}
 	return v
 }
@@ -105,8 +85,8 @@ func (r *rewriter) arrow(n syntax.Node, s *scope) value {
 	if right.is(boolean) {
 		return r.refuse("a test of the result of -> with no brackets", "write (a -> 'b') IS NULL")
 	}
-	if left.is(json) {
-		return r.lastMember("json_extract", left, right, r.call("json_extract", left, r.member(right)))
+	if left.is(json) && right.is(text|integer|untyped) {
+		return r.step(left, right, r.member(right), false, false)
 	}
 	return r.call("json_extract", left, right)
 }

@@ -12,6 +12,8 @@ type kind struct {
 	rounded bool
 	// padded marks a DECIMAL, or an array of them, that may end in zeros which PostgreSQL's value lacks, as coalesce(price, 0) does.
 	padded bool
+	// drifts marks a rounded one whose error may have grown by arithmetic, so that equal values differ.
+	drifts bool
 }
 
 var (
@@ -29,7 +31,7 @@ var (
 	hugeintKind   = kind{duck: "HUGEINT"}
 	realKind      = kind{duck: "FLOAT"}
 	doubleKind    = kind{duck: "DOUBLE"}
-	inexactKind   = kind{duck: "DOUBLE", rounded: true}
+	inexactKind   = kind{duck: "DOUBLE", rounded: true, drifts: true}
 	textKind      = kind{duck: "VARCHAR"}
 	bytesKind     = kind{duck: "BLOB"}
 	dateKind      = kind{duck: "DATE"}
@@ -45,7 +47,18 @@ func decimalKind(width, scale int) kind {
 	return kind{duck: fmt.Sprintf("DECIMAL(%d,%d)", width, scale)}
 }
 
-func (k kind) roundedIf(rounded bool) kind { return kind{k.duck, rounded, k.padded} }
+func (k kind) roundedIf(rounded bool) kind { return kind{k.duck, rounded, k.padded, k.drifts} }
+
+func (k kind) driftingIf(drifts bool) kind { return kind{k.duck, k.rounded, k.padded, drifts} }
+
+// isCut reports whether it is a DECIMAL that may hold only the first places of a quotient.
+func (k kind) isCut() bool {
+	if !k.rounded || !k.isDecimal() {
+		return false
+	}
+	_, scale := k.digits()
+	return scale >= places
+}
 
 // paddedIf leaves any other type than a DECIMAL or an array of them as it is.
 func (k kind) paddedIf(padded bool) kind {
@@ -102,7 +115,7 @@ var classes = map[string]class{
 func (k kind) class() class {
 	name, _, _ := strings.Cut(k.duck, "(")
 	switch {
-	case k == inexactKind:
+	case k.duck == inexactKind.duck && k.rounded:
 		return inexact
 	case strings.HasSuffix(k.duck, "]"):
 		return array
@@ -119,10 +132,10 @@ func (k kind) item() kind {
 	if !k.is(array) {
 		return unknownKind
 	}
-	return kind{k.duck[:strings.LastIndex(k.duck, "[")], k.rounded, k.padded}
+	return kind{k.duck[:strings.LastIndex(k.duck, "[")], k.rounded, k.padded, k.drifts}
 }
 
-func (k kind) list() kind { return kind{k.duck + "[]", k.rounded, k.padded} }
+func (k kind) list() kind { return kind{k.duck + "[]", k.rounded, k.padded, k.drifts} }
 
 // digits returns how many an integer or an exact numeric may have on each side of its point.
 func (k kind) digits() (whole, scale int) {

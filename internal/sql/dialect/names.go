@@ -119,3 +119,40 @@ func sortByInputs(query syntax.Node, names []string, s *scope) any {
 	}
 	return syntax.Node{"modifiers": syntax.List(query.Children("modifiers")...)}.Map(mend)["modifiers"]
 }
+
+// preferItems puts an item's position in place of its name in GROUP BY and ORDER BY, where an outer query has a column of that name too.
+func preferItems(query syntax.Node, names []string, s *scope) syntax.Node {
+	var mend func(syntax.Node) syntax.Node
+	mend = func(n syntax.Node) syntax.Node {
+		path := spelling(n, "column_names")
+		if n.Class() == "" && n.Type() != "LIMIT_MODIFIER" {
+			return n.Map(mend)
+		}
+		if len(path) != 1 || !slices.Contains(names, path[0]) || s.all.find(duck.Fold(path[0])) >= 0 {
+			return n
+		}
+		for outer := s.outer; outer != nil; outer = outer.outer {
+			if outer.all.find(duck.Fold(path[0])) >= 0 {
+				return s.position(slices.Index(names, path[0]), query, n)
+			}
+		}
+		return n
+	}
+	return query.With(syntax.Node{"modifiers": query["modifiers"], "group_expressions": query["group_expressions"]}.Map(mend))
+}
+
+// position returns that of a selected item, counting the columns of each * before it. It returns otherwise if those are not known.
+func (s *scope) position(item int, query, otherwise syntax.Node) syntax.Node {
+	at := item + 1
+	for _, before := range query.Children("select_list")[:item] {
+		if !expands(before) {
+			continue
+		}
+		all := s.star(before)
+		if before.Class() != "STAR" || all.open {
+			return otherwise
+		}
+		at += len(all.columns) - 1
+	}
+	return syntax.Integer(int64(at))
+}

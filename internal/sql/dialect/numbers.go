@@ -1,6 +1,7 @@
 package dialect
 
 import (
+	"math/big"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -17,10 +18,12 @@ var numberRules = []rule{
 	{"round trunc ceil ceiling floor", takes(numeric), (*call).roundNumeric},
 	{"round trunc", takes(integer|numeric, int2|int4), (*call).roundNumeric},
 	{"sign", takes(integer | float), gives(doubleKind)},
-	{"sign", takes(numeric), gives(decimalKind(1, 0))},
+	{"sign", takes(numeric), func(c *call) value {
+		return c.to(decimalKind(1, 0), c.with(c.name, c.matchable(c.args[0], whole(0))))
+	}},
 	{"sqrt exp ln log log10", takes(number), (*call).transcendental},
 	{"^ pow power", takes(number, number), (*call).transcendental},
-	{"log", takes(integer|numeric, integer|numeric), gives(inexactKind)},
+	{"log", takes(integer|numeric, integer|numeric), (*call).transcendental},
 	{"greatest least", takes(anything, more), (*call).extreme},
 	{"nullif", takes(anything, anything), (*call).nullIf},
 	{"pg_size_pretty", takes(integer | numeric), func(c *call) value {
@@ -69,7 +72,7 @@ func (c *call) arithmetic() value {
 	case all&float != 0:
 		return c.ofFloats(doubleKind, a, b)
 	case all&inexact != 0:
-		return c.ofFloats(inexactKind, a, b)
+		return c.ofDoubles(a, b)
 	}
 	return c.ofNumerics(a, b)
 }
@@ -82,10 +85,30 @@ func (r *rewriter) widen(k kind, v value) value {
 	return r.to(k, v)
 }
 
-func (c *call) ofFloats(k kind, a, b value) value {
-	if k == inexactKind && (c.name == "%" || c.name == "mod") {
+// ofDoubles is for numerics that only a double can hold.
+func (c *call) ofDoubles(a, b value) value {
+	if c.name == "%" || c.name == "mod" {
+		c.mustTie(a, b)
 		return c.ofNumerics(c.exactly(a), c.exactly(b))
 	}
+	v := c.ofFloats(doubleKind, c.asDouble(a), c.asDouble(b))
+	switch {
+	case c.name == "-":
+		v = c.unlessCancelled(a, b, v)
+	case c.name == "+":
+		v = c.unlessCancelled(c.sql("-$1", c.to(doubleKind, a)).as(inexactKind.driftingIf(a.kind().drifts)), b, v)
+	case c.onlyScales(a, b):
+		return c.snapped(v)
+	}
+	return c.approximated(v, false)
+}
+
+// onlyScales reports whether a product or a quotient is as steady as its other operand was.
+func (c *call) onlyScales(a, b value) bool {
+	return !a.kind().drifts && !b.kind().drifts && (c.name == "*" && keepsSteady(a) || (c.name == "*" || c.name == "/") && keepsSteady(b))
+}
+
+func (c *call) ofFloats(k kind, a, b value) value {
 	a, b = c.to(k, a), c.to(k, b)
 	if c.name == "/" {
 		return c.floatQuotient(a, b).as(k)
@@ -109,14 +132,16 @@ func (c *call) ofNumerics(a, b value) value {
 	aWhole, aScale := a.kind().digits()
 	bWhole, bScale := b.kind().digits()
 	rounded := anyRounded(a, b)
+	drifts := (a.kind().isCut() || b.kind().isCut()) && !c.onlyScales(a, b)
 	var v value
 	switch {
 	case c.name == "/":
-		return c.quotient(a, b)
+		v = c.quotient(a, b)
+		return v.as(v.kind().driftingIf(v.kind().drifts || drifts))
 	case aScale+bScale == 0:
 		return c.with(c.name, c.to(hugeintKind, a), c.to(hugeintKind, b)).as(hugeintKind.roundedIf(rounded))
 	case c.name == "*" && rounded && aScale+bScale > places+6: // Too few whole digits would be left.
-		return c.ofFloats(inexactKind, a, b)
+		return c.ofDoubles(a, b)
 	case c.name == "*":
 		v = c.product(a, b)
 	case c.name == "%" || c.name == "mod": // Past 38 digits, DuckDB would take doubles.
@@ -127,7 +152,7 @@ func (c *call) ofNumerics(a, b value) value {
 	default:
 		v = c.with(c.name, a, b)
 	}
-	return v.as(v.kind().roundedIf(rounded).paddedIf(anyPadded(a, b)))
+	return v.as(v.kind().roundedIf(rounded).paddedIf(anyPadded(a, b)).driftingIf(drifts))
 }
 
 func (r *rewriter) product(a, b value) value {
@@ -209,6 +234,9 @@ func (c *call) roundNumeric() value {
 	if scale > mostDigits {
 		return c.refuseLater("a numeric of over 38 places", "round to fewer", v)
 	}
+	if c.name != "round" && v.kind().drifts {
+		v = c.offTheStep(v, scale)
+	}
 	if v = v.toBeRounded(c.name, scale); v.is(inexact) {
 		v = c.to(decimalKind(mostDigits, max(scale, places)), c.digitsOf(v))
 	}
@@ -235,15 +263,51 @@ func (c *call) roundNumeric() value {
 // transcendental works in doubles. In PostgreSQL the result is a numeric if an argument is and none is a float.
 func (c *call) transcendental() value {
 	all := classOf(c.args...)
-	v := c.with(c.name, each(c.args, func(v value) value { return c.to(doubleKind, v) })...)
-	if all&numeric == 0 || all&float != 0 {
-		return v.as(doubleKind)
+	if (all&numeric == 0 || all&float != 0) && (c.name != "log" || len(c.args) == 1) {
+		return c.with(c.name, each(c.args, func(v value) value { return c.to(doubleKind, v) })...).as(doubleKind)
 	}
-	if !strings.HasPrefix(c.name, "l") && c.name != "sqrt" {
+	if v, ok := c.wholePower(); ok {
+		return v
+	}
+	v := c.with(c.name, each(c.args, c.asDouble)...)
+	if strings.HasPrefix(c.name, "l") {
+		for _, arg := range c.args { // A logarithm is about the difference from 1.
+			if _, scale := arg.kind().digits(); arg.is(inexact) || scale > 6 {
+				v = c.unlessCancelled(c.to(inexactKind.driftingIf(arg.kind().drifts), arg), whole(1), v)
+			}
+		}
+	} else if c.name != "sqrt" {
 		lost := c.sql("isinf($1) OR abs($2) > 9007199254740992", v, c.to(doubleKind, c.args[len(c.args)-1]))
 		v = c.unless(lost, "a numeric of over 308 digits, or with so large an exponent,", "use its logarithm", v)
 	}
-	return v.as(inexactKind)
+	varying := 0
+	for _, arg := range c.args {
+		if whole, scale := arg.kind().digits(); !arg.is(integer|exact) || whole+scale > steadyDigits {
+			return c.approximated(v, false)
+		}
+		if !c.isConstant(arg.node) {
+			varying++
+		}
+	}
+	if varying > 1 {
+		return c.approximated(v, false)
+	}
+	return c.snapped(v)
+}
+
+// wholePower multiplies out a square, a cube or a fourth power. PostgreSQL keeps 16 places of those.
+func (c *call) wholePower() (_ value, ok bool) {
+	if len(c.args) != 2 || c.name == "log" || c.numerics == InDoubles || !c.args[0].is(integer|exact) {
+		return value{}, false
+	}
+	base, exponent := c.args[0], positiveLiteral(c.args[1])
+	_, scale := base.kind().digits()
+	if exponent == nil || !exponent.IsInt() || exponent.Cmp(big.NewRat(4, 1)) > 0 || int(exponent.Num().Int64())*scale > 16 {
+		return value{}, false
+	}
+	times := int(exponent.Num().Int64())
+	v := c.sql("$1"+strings.Repeat(" * $1", times-1), c.to(decimalKind(mostDigits, scale), base))
+	return v.as(decimalKind(mostDigits, times*scale).roundedIf(true)), true
 }
 
 func (c *call) extreme() value {
@@ -271,7 +335,7 @@ func (c *call) nullIf() value {
 	case a.is(float4) && b.is(integer|numeric):
 		b = c.to(doubleKind, b)
 	}
-	v := c.with(c.name, c.matchable("COMPARE_EQUAL", a, b), b)
+	v := c.with(c.name, c.matchable(a, b), b)
 	if a.is(number) {
 		return v.as(a.kind())
 	}

@@ -79,6 +79,7 @@ func (r *rewriter) quotient(a, b value) value {
 
 // decimalQuotient is exact to its last place, unless the dividend has more whole digits than there is room for.
 func (r *rewriter) decimalQuotient(a, b value, room int) value {
+	r.cuts = true
 	aWhole, aScale := a.kind().digits()
 	if !b.kind().isDecimal() {
 		b = r.to(decimalKind(mostDigits, 0), b)
@@ -94,12 +95,15 @@ func (r *rewriter) decimalQuotient(a, b value, room int) value {
 func (r *rewriter) doubleQuotient(a, b value) value {
 	_, aScale := a.kind().digits()
 	_, bScale := b.kind().digits()
-	a, b = r.to(doubleKind, a), r.to(doubleKind, b)
+	a, b = r.asDouble(a), r.asDouble(b)
 	if scale := max(aScale, bScale); scale > 0 && scale < places {
 		whole := fmt.Sprintf("round($1 * 1e%d)", scale)
 		a, b = r.sql(whole, a), r.sql(whole, b)
 	}
-	return r.floatQuotient(a, b).as(inexactKind)
+	if max(aScale, bScale) >= places {
+		return r.approximated(r.floatQuotient(a, b), false)
+	}
+	return r.snapped(r.floatQuotient(a, b))
 }
 
 // positiveLiteral returns nil for anything else.
@@ -156,7 +160,7 @@ func (r *rewriter) floatAsNumeric(float value) value {
 	decimal := r.exactly(float)
 	v := r.unlessSmall(r.isSmall(float), decimal)
 	if r.numerics == InDoubles {
-		v = r.to(inexactKind, r.digitsOf(float))
+		v = r.approximated(r.to(doubleKind, r.digitsOf(float)), true)
 	}
 	v.forRounding = func(how string, scale int) value {
 		if how != "round" || scale < 0 || !float.is(float8) {
@@ -175,8 +179,12 @@ func (r *rewriter) textAsNumeric(text value) value {
 	decimal := r.to(roundedKind, text)
 	v := r.unlessSmall(r.sql(`$1 AND regexp_matches($2, '[eE]-|\.\d{19}')`, r.isSmall(r.sql("TRY_CAST($1 AS DOUBLE)", text)), text), decimal)
 	if r.numerics == InDoubles {
-		v = r.to(inexactKind, text)
-		v = r.unless(r.sql("abs($1) >= 1e15", v), "a cast to numeric of text with so many digits", "give a precision and a scale", v)
+		v = r.approximated(r.to(doubleKind, text), true)
+		long := r.sql("abs($1) >= 1e15", v)
+		if r.careful {
+			long = r.sql(`$1 OR regexp_matches(replace($2, '.', ''), '[1-9]\d{14,}[1-9]')`, long, r.to(textKind, text))
+		}
+		v = r.unless(long, "a cast to numeric of text with so many digits", "give a precision and a scale", v)
 	}
 	v.forRounding = func(string, int) value { return decimal }
 	return v

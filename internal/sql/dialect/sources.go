@@ -104,9 +104,7 @@ func (r *rewriter) merge(n syntax.Node, left, right relation) relation {
 		if all := classOf(sides...); all&float4 != 0 && all&(integer|numeric) != 0 {
 			r.refuse("USING on a real and another type of number", "write the condition with ON")
 		}
-		if r.differInLastDigits(sides[0], sides[1]) {
-			r.refuse(inexactMatch, roundBothSides)
-		}
+		r.mustMatchUnseen(sides[0], sides[1].kind())
 		common := r.common(sides)
 		joined.columns = append(joined.columns, column{name: left.columns[l].name, kind: func() kind { return common }})
 		joined.reordered = joined.reordered || l != at

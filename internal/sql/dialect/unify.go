@@ -72,7 +72,10 @@ func (r *rewriter) commonType(values []value) kind {
 	case typed&float4 != 0:
 		return realKind
 	case typed&inexact != 0:
-		return inexactKind
+		return inexactKind.driftingIf(slices.ContainsFunc(kinds, func(k kind) bool {
+			whole, scale := k.digits()
+			return k.drifts || !k.is(inexact) && whole+scale > doubleDigits
+		}))
 	case !slices.ContainsFunc(kinds, kind.isDecimal):
 		return hugeintKind
 	}
@@ -81,7 +84,7 @@ func (r *rewriter) commonType(values []value) kind {
 		w, s := k.digits()
 		whole, scale = max(whole, w), max(scale, s)
 	}
-	return decimalKind(min(whole+scale, mostDigits), scale).roundedIf(anyRounded(values...))
+	return decimalKind(min(whole+scale, mostDigits), scale).roundedIf(anyRounded(values...)).driftingIf(slices.ContainsFunc(kinds, func(k kind) bool { return k.drifts }))
 }
 
 var numberText = regexp.MustCompile(`^[+-]?(\d{1,100}\.?\d{0,100}|\.\d{1,100})([eE][+-]?\d{1,3})?$`)

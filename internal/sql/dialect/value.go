@@ -30,8 +30,8 @@ type value struct {
 	unscaled *value
 	// document, if set, is the whole text from which this JSON was taken.
 	document *value
-	// asJSON, if set, gives the JSON of which this is the text.
-	asJSON func() value
+	// parsed, if set, is this part of some JSON as DuckDB writes it, which is faster to get.
+	parsed *value
 }
 
 // nodeSize is about that of a node with no operands.

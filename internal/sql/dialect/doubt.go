@@ -1,0 +1,232 @@
+package dialect
+
+// This file refuses to decide by last digits that may not be PostgreSQL's.
+//
+// A numeric root, power, logarithm or deviation is a double here, and a quotient has other places than there.
+// One that comes straight from short, exact numbers is steady: equal values are equal here too. Further arithmetic makes it drift.
+// A comparison is refused at a row where its sides are too near to call, and a double that drifts is refused as a key whose ties count.
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
+)
+
+const (
+	approximate  = "a numeric root, power, logarithm, deviation or quotient"
+	roundOrFloat = "round it first, as in round(x, 6), or work in float8"
+
+	// doubleDigits are those that a double keeps, and steadyDigits those of a number whose root or logarithm still tells it from the next.
+	doubleDigits, steadyDigits = 15, 12
+	// A difference may cancel six of a double's digits. Eight can still be compared, which is all that PostgreSQL keeps of a large deviation.
+	mostCancelled, tooNear = "1e-6", "1e-8"
+)
+
+// approximated notes that the statement has a numeric which is a double.
+func (r *rewriter) approximated(v value, steady bool) value {
+	r.approximates = true
+	return v.as(inexactKind.driftingIf(!steady))
+}
+
+// snapped drops a double's noise, so that sqrt(1.21) is the double 1.1.
+func (r *rewriter) snapped(v value) value {
+	if r.careful {
+		v = r.sql("CAST(printf('%.15g', $1) AS DOUBLE)", v)
+	}
+	return r.approximated(v, true)
+}
+
+// isLong is true where an exact number has over so many digits, the zeros at its ends aside.
+func (r *rewriter) isLong(v value, digits int) value {
+	whole, scale := v.kind().digits()
+	if whole+scale <= digits {
+		return r.sql("false")
+	}
+	return r.sql(fmt.Sprintf("CASE WHEN abs($1::DOUBLE) >= 1e%d THEN TRY_CAST(printf('%%.%dg', $1::DOUBLE) AS %s) IS DISTINCT FROM $1 END",
+		digits-scale, digits, decimalKind(mostDigits, scale).duck), v)
+}
+
+// asDouble converts an operand of a numeric that is computed as a double.
+func (r *rewriter) asDouble(v value) value {
+	double := r.to(doubleKind, v)
+	if whole, scale := v.kind().digits(); !r.careful || !v.is(integer|exact) || v.kind().isCut() || whole+scale <= doubleDigits {
+		return double
+	}
+	return r.unless(r.isLong(v, doubleDigits), "sorting or testing "+approximate+" of a number of over 15 digits", "work in float8", double)
+}
+
+// keepsSteady reports whether it is a literal such as 100 or 0.5, by which a fraction that ends still does, and no other.
+func keepsSteady(factor value) bool {
+	number := positiveLiteral(factor)
+	if number == nil {
+		return false
+	}
+	_, ends := new(big.Rat).Inv(number).FloatPrec()
+	return ends
+}
+
+// isDoubtful reports whether a value's last digits may decide a comparison otherwise than in PostgreSQL.
+func isDoubtful(v, other value) bool {
+	_, scale := other.kind().digits()
+	switch k := v.kind(); {
+	case !other.is(integer | numeric):
+		return false
+	case k.is(inexact):
+		return v.node.Class() != "CONSTANT" || k != other.kind()
+	case k.is(exact):
+		return k.drifts || k.isCut() && scale > doubleDigits && !other.kind().rounded
+	}
+	return false
+}
+
+// tooNearToCall is true where two numerics agree to some share of their size, and are not surely equal.
+func (r *rewriter) tooNearToCall(a, b value, share string) value {
+	x, y := r.to(doubleKind, a), r.to(doubleKind, b)
+	if classOf(a, b)&inexact == 0 { // A quotient's places do not shrink with a difference.
+		return r.sql("$1 <> $2 AND abs($3 - $4) < 1e-14 * greatest(abs($3), 1)", a, b, x, y)
+	}
+	near := r.sql("abs($1 - $2) < "+share+" * abs($1)", x, y)
+	if a.kind().drifts || b.kind().drifts {
+		return near
+	}
+	unsure := r.sql("$1 <> $2", x, y)
+	for _, v := range []value{a, b} {
+		if !v.is(inexact) { // A long number may be only the first digits of the other.
+			unsure = r.sql("$1 OR $2", unsure, r.isLong(v, steadyDigits))
+		}
+	}
+	return r.sql("CASE WHEN $1 THEN $2 END", near, unsure)
+}
+
+// matchable returns the left side of a comparison with some others.
+func (r *rewriter) matchable(left value, others ...value) value {
+	if !r.approximates && !r.cuts || left.isOpen() {
+		return left
+	}
+	var doubts []value
+	for _, other := range others {
+		switch {
+		case other.isOpen():
+		case left.kind().item().is(inexact), other.kind().item().is(inexact):
+			return r.refuse("a comparison of arrays of "+approximate, roundOrFloat)
+		case isDoubtful(left, other), isDoubtful(other, left):
+			r.decides = r.decides || classOf(left, other)&inexact != 0
+			doubts = append(doubts, r.tooNearToCall(left, other, tooNear))
+		}
+	}
+	if doubts == nil {
+		return left
+	}
+	return r.unless(r.conjoin("OR", doubts), "a comparison that rests on the last digits of "+approximate, roundOrFloat, left)
+}
+
+// mustMatchUnseen is for a comparison with values that no expression can name, such as those of a subquery.
+func (r *rewriter) mustMatchUnseen(left value, items kind) {
+	item := typed(syntax.Column("item"), items)
+	if !r.approximates || left.isOpen() || classOf(left, item)&inexact == 0 || !isDoubtful(left, item) && !isDoubtful(item, left) {
+		return
+	}
+	// The first run has refused all but quotients.
+	if r.decides = true; r.numerics == InDecimals || left.kind().drifts || items.drifts {
+		r.refuse("a search among values of "+approximate, roundOrFloat)
+	}
+}
+
+// unlessCancelled returns a sum or a difference, in which a and b may cancel.
+func (r *rewriter) unlessCancelled(a, b, result value) value {
+	if !r.careful {
+		return result
+	}
+	return r.unless(r.tooNearToCall(a, b, mostCancelled), "sorting or testing a difference that cancels the digits of "+approximate, roundOrFloat, result)
+}
+
+// offTheStep returns a numeric that is about to be cut to some places, unless it is too near to a step to call.
+func (r *rewriter) offTheStep(v value, scale int) value {
+	step := r.sql("round($1, $2)", v, whole(scale)).as(v.kind().driftingIf(false))
+	return r.matchable(v, step)
+}
+
+// mustTie is for keys whose ties decide an answer, as those of groups do.
+func (r *rewriter) mustTie(keys ...value) {
+	for _, key := range keys {
+		if r.sorts(key) && key.kind().drifts {
+			r.refuse("grouping, ranking or a further sort key after arithmetic on "+approximate, roundOrFloat)
+		}
+	}
+}
+
+// mustSort lets the last key drift, since its ties may come in any order.
+func (r *rewriter) mustSort(keys ...value) {
+	if len(keys) > 0 {
+		r.mustTie(keys[:len(keys)-1]...)
+		r.sorts(keys[len(keys)-1])
+	}
+}
+
+// sorts notes a key, and reports whether it is a numeric that is computed as a double.
+func (r *rewriter) sorts(key value) bool {
+	double := r.approximates && (key.is(inexact) || key.kind().item().is(inexact))
+	r.decides = r.decides || double
+	return double
+}
+
+// keys returns the columns of a query's result in place of those keys that give their positions or names.
+func (rel relation) keys(keys []value) []value {
+	return each(keys, func(key value) value {
+		digits, _ := key.node.Literal("INTEGER")
+		at, err := strconv.Atoi(digits)
+		if at--; err != nil {
+			at = rel.find(duck.Fold(strings.Join(key.node.Names("column_names"), ".")))
+		}
+		if at < 0 || at >= len(rel.columns) || err != nil && key.node.Class() != "COLUMN_REF" {
+			return key
+		}
+		return value{kind: rel.columns[at].kind}
+	})
+}
+
+func (rel relation) values() []value {
+	values := make([]value, len(rel.columns))
+	for i, c := range rel.columns {
+		values[i] = value{kind: c.kind}
+	}
+	return values
+}
+
+// modifiers rewrites a query's ORDER BY, DISTINCT and LIMIT. rel is its result.
+func (r *rewriter) modifiers(query syntax.Node, s *scope, rel relation) syntax.Node {
+	modifiers := query.Children("modifiers")
+	for i, modifier := range modifiers {
+		rewritten, keys := r.keyed(syntax.Node{"modifier": modifier}, s, "modifier")
+		switch modifiers[i] = rewritten.Child("modifier"); {
+		case modifier.Type() == "ORDER_MODIFIER":
+			r.mustSort(rel.keys(keys)...)
+		case modifier.Type() != "DISTINCT_MODIFIER":
+		case len(keys) == 0:
+			r.mustTie(rel.values()...)
+		default:
+			r.mustTie(rel.keys(keys)...)
+		}
+	}
+	return query.With(syntax.Node{"modifiers": syntax.List(modifiers...)})
+}
+
+// byRow has the window functions that tell tied rows apart.
+var byRow = []string{"row_number", "lag", "lead", "ntile"}
+
+// window rewrites a call's PARTITION BY and the ORDER BY beside it.
+func (c *call) window() {
+	var partitions, orders []value
+	c.node, partitions = c.keyed(c.node, c.scope, "partitions")
+	c.node, orders = c.keyed(c.node, c.scope, "orders")
+	if c.mustTie(partitions...); slices.Contains(byRow, c.name) {
+		c.mustSort(orders...)
+	} else {
+		c.mustTie(orders...)
+	}
+}
