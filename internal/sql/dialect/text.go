@@ -25,7 +25,9 @@ var textRules = []rule{
 	{"substr substring", takes(text, int2|int4), (*call).substring},
 	{"substr substring", takes(text, int2|int4, int2|int4), (*call).substring},
 	{"overlay", takes(text, text, int2|int4, int2|int4), means("left($1, $3 - 1) || $2 || substr($1, CASE WHEN $3::BIGINT + $4 < 1 THEN 1 ELSE $3::BIGINT + $4 END)")},
-	{"right", takes(text, int4), means("right($1, CASE WHEN $2 = -2147483648 THEN 2147483647 ELSE $2 END)")},
+	{"right", takes(text, int4), func(c *call) value { // PostgreSQL 15's releases differ on this count.
+		return c.unless(c.sql("$1 = -2147483648", c.to(integerKind, c.args[1])), "right with the least integer", "give a greater count", c.plain())
+	}},
 	{"lpad rpad", takes(text, int2|int4), func(c *call) value { return c.with(c.name, c.args[0], c.args[1], quoted(" ")) }},
 	{"trim ltrim rtrim", takes(text), func(c *call) value { return c.with(c.name, c.args[0], quoted(" ")) }}, // DuckDB also takes wide spaces.
 	{"reverse", takes(text), means("array_to_string(list_reverse(string_split($1, '')), '')")},               // DuckDB keeps an accent after its letter.
