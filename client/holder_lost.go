@@ -15,7 +15,7 @@ func (h *Holder) Lost(ids ...uint64) {
 		return // As when they are being unloaded.
 	}
 	h.peer.Incarnation = rand.Text() // Voids confirmations that are not yet committed.
-	if !h.comeback.waits() {
+	if !h.comeback.patient() {
 		h.comeBack()
 	}
 	for l := range h.links {

@@ -39,7 +39,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 	case holdings.List:
 		h.sendListing(m.Text == holdings.SpareOnly)
 	case holdings.Awaited:
-		h.comeback.hear(m.Digest.Count)
+		h.comeback.hear(m.Digest.Count, m.Text)
 		h.comeback.await(m.IDs)
 	case holdings.Verified:
 		h.comeback.verified()

@@ -27,7 +27,8 @@ type loader struct {
 }
 
 // LoadAdvanced tells the holder that the call of [Storage.Load] which was given ctx has done more of its work. A load that can
-// take over a minute should call it as it reads. Otherwise it counts as hung, and a server that is catching up becomes ready without it.
+// take over a minute should call it as it reads. Otherwise it counts as hung, and a server that is catching up becomes ready without it,
+// if other servers can spare a copy.
 func LoadAdvanced(ctx context.Context) {
 	l, ok := ctx.Value(loaderKey{}).(loader)
 	if !ok || ctx.Err() != nil {

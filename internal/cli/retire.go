@@ -16,27 +16,48 @@ const recountEvery = 200 * time.Millisecond
 
 // Retired is what retiring a server has left.
 type Retired struct {
-	Server      string `json:"server"`
-	Version     uint64 `json:"version"`
-	Unavailable int    `json:"unavailable"`
-	Short       int    `json:"short"`
-	Single      int    `json:"single"`
+	Server string `json:"server,omitempty"`
+	// Zone, if a whole one was retired, had these Servers.
+	Zone        string   `json:"zone,omitempty"`
+	Servers     []string `json:"servers,omitempty"`
+	Version     uint64   `json:"version"`
+	Unavailable int      `json:"unavailable"`
+	Short       int      `json:"short"`
+	Single      int      `json:"single"`
 }
 
 // RetireServer retires a server, and then counts the segments at risk.
 func RetireServer(ctx context.Context, store *client.Store, name string, force bool) (Retired, error) {
-	version, err := store.Apply(ctx, client.Change{Ops: []client.Op{{Op: client.OpRetireServer, Server: name}}, Force: force})
+	version, err := retire(ctx, store, name, force)
 	if err != nil {
 		return Retired{}, err
 	}
+	return Retired{Server: name, Version: version}.counted(ctx, store)
+}
+
+func retire(ctx context.Context, store *client.Store, server string, force bool) (version uint64, err error) {
+	return store.Apply(ctx, client.Change{Ops: []client.Op{{Op: client.OpRetireServer, Server: server}}, Force: force})
+}
+
+// subject names what was retired.
+func (r Retired) subject() string {
+	if r.Zone != "" {
+		return "zone " + Name(r.Zone)
+	}
+	return Name(r.Server)
+}
+
+// counted adds the segments at risk.
+func (r Retired) counted(ctx context.Context, store *client.Store) (Retired, error) {
 	for {
 		// A large store counts only every few seconds.
 		view, err := store.Cluster(ctx)
-		if err == nil && view.Counted >= version {
-			return Retired{name, version, view.Unavailable.Count, view.Short.Count, view.Single}, nil
+		if err == nil && view.Counted >= r.Version {
+			r.Unavailable, r.Short, r.Single = view.Unavailable.Count, view.Short.Count, view.Single
+			return r, nil
 		}
 		if err != nil || !backoff.Sleep(ctx, recountEvery) {
-			return Retired{}, fmt.Errorf("%s was retired at version %d, but its segments' replicas were not counted: %w", Name(name), version, errors.Join(err, ctx.Err()))
+			return Retired{}, fmt.Errorf("%s was retired at version %d, but its segments' replicas were not counted: %w", r.subject(), r.Version, errors.Join(err, ctx.Err()))
 		}
 	}
 }
@@ -44,7 +65,7 @@ func RetireServer(ctx context.Context, store *client.Store, name string, force b
 // String words the result.
 func (r Retired) String() string {
 	var p page
-	p.line("Retired %s at version %d.", Name(r.Server), r.Version)
+	p.line("Retired %s at version %d.", r.subject(), r.Version)
 	p.line("Segments now: %s unavailable, %s short of replicas, %s on one copy.", number(r.Unavailable), number(r.Short), number(r.Single))
 	if r.Short+r.Single > 0 {
 		p.line("Retiring makes no new replicas. A `replicas` op gives a segment more.")

@@ -15,22 +15,30 @@ func init() { register("", newRetireCommand) }
 func newRetireCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retire SERVER",
-		Short: "Remove a server, or a router, from the cluster for good",
+		Short: "Remove a server, a lost zone or a router from the cluster for good",
 		Long: "Forget a stopped server and its replicas, and say how many segments are then short of\n" +
-			"replicas. With --router, take a router that will not return off the list in `status`.",
+			"replicas. With --zone, do so for every server of a zone that is gone for good.\n" +
+			"With --router, take a router that will not return off the list in `status`.",
 		Args: arguments("SERVER"),
 	}
 	force := cmd.Flags().Bool("force", false, "go ahead where the store asks for force")
 	router := cmd.Flags().Bool("router", false, "the name is a router's")
-	cmd.MarkFlagsMutuallyExclusive("force", "router")
-	return clientCommand(cmd, netx.Write, time.Minute, func(ctx context.Context, s *session, args []string) error {
+	zone := cmd.Flags().Bool("zone", false, "the name is a zone's: declare its servers down, and retire each")
+	cmd.MarkFlagsMutuallyExclusive("force", "router", "zone")
+	return clientCommand(cmd, netx.Write, 10*time.Minute, func(ctx context.Context, s *session, args []string) error {
 		if *router {
 			if err := cli.RetireRouter(ctx, s.store, args[0]); err != nil {
 				return err
 			}
 			return s.print(map[string]string{"router": args[0]}, "Retired router "+cli.Name(args[0])+".\n")
 		}
-		done, err := cli.RetireServer(ctx, s.store, args[0], *force)
+		var done cli.Retired
+		var err error
+		if *zone {
+			done, err = cli.RetireZone(ctx, s.store, args[0])
+		} else {
+			done, err = cli.RetireServer(ctx, s.store, args[0], *force)
+		}
 		if err != nil {
 			return err
 		}

@@ -48,9 +48,9 @@ func (a *api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(configMap{map[string]any{"resourceVersion": fmt.Sprint(a.version)}, a.data})
 }
 
-// start returns a function that gives a member with an empty disk.
-func (a *api) start(t *testing.T) func(name string) Member {
-	server, account := httptest.NewTLSServer(a), t.TempDir()
+// serve starts an API server, and returns its URL and an account's folder.
+func serve(t *testing.T, h http.Handler) (url, account string) {
+	server, account := httptest.NewTLSServer(h), t.TempDir()
 	t.Cleanup(server.Close)
 	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	for name, content := range map[string]string{"token": "t", "namespace": "n", "ca.crt": string(authority)} {
@@ -58,8 +58,14 @@ func (a *api) start(t *testing.T) func(name string) Member {
 			t.Fatal(err)
 		}
 	}
+	return server.URL, account
+}
+
+// start returns a function that gives a member with an empty disk.
+func (a *api) start(t *testing.T) func(name string) Member {
+	url, account := serve(t, a)
 	return func(name string) Member {
-		return Member{Name: name, Dir: t.TempDir(), API: server.URL, Account: account, Record: "r"}
+		return Member{Name: name, Dir: t.TempDir(), API: url, Account: account, Record: "r"}
 	}
 }
 

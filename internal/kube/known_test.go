@@ -17,7 +17,7 @@ func TestARevisionThatCrashesAfterItsTrialReachesOneMemberWhileTheQuorumIsLost(t
 			return unready
 		}
 		reachedBefore := func(crash time.Duration) int {
-			var m members
+			m := members{idleWhileUnready: true}
 			outdated := start()
 			for began := time.Now(); time.Since(began) < crash; time.Sleep(rollEvery) {
 				if len(m.updated) < 3 && m.canSpare(outdated) {

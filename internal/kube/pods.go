@@ -56,6 +56,11 @@ func (p pod) stopped() bool {
 	return p.Status.Phase == "Pending" || slices.ContainsFunc(p.Status.ContainerStatuses, func(c container) bool { return c.State.Running == nil })
 }
 
+// silent reports whether none of the pod's containers runs, as far as that is known.
+func (p pod) silent() bool {
+	return p.stopped() && !slices.ContainsFunc(p.Status.ContainerStatuses, func(c container) bool { return c.State.Running != nil })
+}
+
 // works reports whether the pod is ready, or is known to keep running, as one does that waits for a quorum.
 func (p pod) works() bool {
 	return p.ready() || len(p.Status.ContainerStatuses) > 0 && !slices.ContainsFunc(p.Status.ContainerStatuses, container.onTrial)
@@ -75,13 +80,29 @@ type members struct {
 	outdated, updated []pod
 	// down names those that are not ready.
 	down []string
+	// idleWhileUnready is the set's word that nothing depends on a pod that is not ready. It is
+	// false of data servers: one that is catching up answers, and may have a segment's last replica.
+	idleWhileUnready bool
+}
+
+// mayAnswer reports whether stopping a pod could cost anything.
+func (m members) mayAnswer(p pod) bool { return p.ready() || !m.idleWhileUnready && !p.silent() }
+
+// nextInTurn returns an outdated pod whose whole set is ready, but for itself.
+func (m members) nextInTurn() (pod, bool) {
+	for _, p := range slices.Backward(m.outdated) {
+		if len(m.down) == 0 || len(m.down) == 1 && m.down[0] == p.Metadata.Name {
+			return p, true
+		}
+	}
+	return pod{}, false
 }
 
 // canSpare reports whether an outdated pod may be replaced though members are down. The update may be what
 // mends it. But a sound member is unready without a quorum too, so once the new revision has been tried, it must work.
 // A broken pod need not wait for the trial's end, so long as no pod of the new revision falters.
 func (m members) canSpare(p pod) bool {
-	if p.ready() {
+	if m.mayAnswer(p) {
 		return false
 	}
 	if len(m.updated) == 0 || slices.ContainsFunc(m.updated, pod.works) {

@@ -18,6 +18,8 @@ import (
 const (
 	rollEvery = time.Second
 	finished  = "every pod is up to date and ready"
+	// idleAnnotation is "true" on a StatefulSet whose pods may be stopped while they are not ready.
+	idleAnnotation = "tidemark/idle-while-unready"
 )
 
 // Rollout names some StatefulSets, whose update strategy must be OnDelete.
@@ -30,8 +32,11 @@ type Rollout struct {
 }
 
 type statefulSet struct {
-	Metadata struct{ Generation int64 }
-	Spec     struct {
+	Metadata struct {
+		Generation  int64
+		Annotations map[string]string
+	}
+	Spec struct {
 		Replicas int
 		Ordinals struct{ Start int }
 	}
@@ -45,7 +50,7 @@ type statefulSet struct {
 //
 // Kubernetes' own rollout of pods that start in parallel looks only at those that
 // it has replaced, so with two members down it would stop a third. This one stops
-// a ready pod only while its whole set is ready. It keeps no state, and may run twice.
+// a pod that may answer only while the rest of its set is ready. It keeps no state, and may run twice.
 //
 // Its /readyz passes while every pod is up to date and ready, for Helm to wait on.
 func Roll(ctx context.Context, r Rollout, log *slog.Logger) error {
@@ -99,11 +104,12 @@ func (r Rollout) step(ctx context.Context, set string) (state string, err error)
 		unchanged := object{"preconditions": object{"resourceVersion": meta.ResourceVersion}}
 		return "replacing " + meta.Name, api.call(ctx, http.MethodDelete, core, "pods/"+meta.Name, unchanged, nil)
 	}
-	if len(m.down) > 0 {
+	next, found := m.nextInTurn()
+	if !found {
 		return fmt.Sprintf("waiting for %v to be ready", m.down), nil
 	}
 	// An eviction counts against the disruption budget, so it cannot coincide with a node's drain.
-	meta := m.outdated[len(m.outdated)-1].Metadata
+	meta := next.Metadata
 	eviction := object{
 		"apiVersion": "policy/v1", "kind": "Eviction", "metadata": object{"name": meta.Name},
 		"deleteOptions": object{"preconditions": object{"uid": meta.UID}},
@@ -122,6 +128,7 @@ func survey(ctx context.Context, api *apiServer, setName string) (m members, err
 	if set.Status.ObservedGeneration != set.Metadata.Generation {
 		return members{down: []string{setName}}, nil // Its revision is not known yet.
 	}
+	m.idleWhileUnready = set.Metadata.Annotations[idleAnnotation] == "true"
 	for i := range set.Spec.Replicas {
 		var p pod
 		member := fmt.Sprint(name, "-", set.Spec.Ordinals.Start+i)

@@ -41,7 +41,7 @@ func TestAnUnreadyMemberIsNotReplacedByARevisionThatHasNeverRun(t *testing.T) {
 		"a rollback to one that once crashed": {crashed, []pod{mended}, true},
 		"it is ready":                         {ready, []pod{ready}, false},
 	} {
-		if got := (members{updated: c.updated}).canSpare(c.outdated); got != c.replaced {
+		if got := (members{updated: c.updated, idleWhileUnready: true}).canSpare(c.outdated); got != c.replaced {
 			t.Errorf("%s: replaced is %t", name, got)
 		}
 	}
@@ -56,7 +56,7 @@ func TestARevisionThatCrashesLateReachesOneMemberWhileTheQuorumIsLost(t *testing
 			p.Status.Phase, p.Status.ContainerStatuses = "Running", []container{c}
 			return p
 		}
-		var m members
+		m := members{idleWhileUnready: true}
 		for len(m.updated) < 3 && m.canSpare(started(0)) {
 			m.updated = append(m.updated, started(restarts))
 		}

@@ -9,10 +9,8 @@ So the other server, with the only copy, was stopped before `sync` had put the n
 
 **Fix.** A failed load counts until its replica is online or no longer wanted. The server still stops waiting after a minute without progress.
 
-**Tests.** `TestServerCatchesUpThroughALoadThatFailsAtFirst`. `TestNothingKeepsAServerCatchingUpForGood` had demanded readiness a second after the failure, which was the bug. It now gives that case the minute of its others.
+**Tests.** `TestServerCatchesUpThroughALoadThatFailsAtFirst`. `TestNothingKeepsAServerCatchingUpForGoodWhileACopyCanBeSpared` had demanded readiness a second after the failure, which was the bug. It now gives that case the minute of its others.
 
 **Cost.** A server with a replica that it can never load takes a minute to pass `/readyz`, after each start or loss. It answers meanwhile.
 
-**Still open.** A load that fails, or is silent, for over a minute: `TestAServerCatchesUpThroughALoadThatFailsForOverAMinute`.
-We built a rule under which the server stays unready while exactly one other running server has the segment, told by a new message of the holdings protocol. It passed the roster's tests of readiness,
-but only once three of them had a third replica: with two, a load that never succeeds holds up a rolling restart until that replica is moved. There was no time to try it on real processes, so it is not in.
+**Later.** A load that failed for over a minute still let it pass. Now [the minute does not end](../ready-means-spare.md) while the segment has no copy to spare: `TestAServerCatchesUpThroughALoadThatFailsForOverAMinute`.

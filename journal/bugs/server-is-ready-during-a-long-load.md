@@ -12,6 +12,4 @@
 
 **Cost.** A load that says nothing for a minute still looks like one that hangs.
 
-**Open.** `TestAServerCatchesUpDuringALongLoadThatNeverSaysThatItAdvances` shows what remains, and is expected to fail.
-We tried renewing the wait for as long as any awaited load runs. That kept this server unready, but a load that hangs then holds up a rolling restart for good: `TestNothingKeepsAServerCatchingUpForGood` failed.
-Until it ends, a silent load looks just like one that hangs, so any limit only moves the line between the two.
+**Later.** [The minute does not end](../ready-means-spare.md) while the segment has no copy to spare: `TestAServerCatchesUpDuringALongLoadThatNeverSaysThatItAdvances`.

@@ -109,6 +109,9 @@ func TestNoSetIsRolledWithoutRegardToItsPodsThatAreDown(t *testing.T) {
 		if err != nil || !strings.Contains(text, "kind: StatefulSet") {
 			t.Fatalf("%s: %v\n%s", set, err, text)
 		}
+		if idle := strings.Contains(text, `tidemark/idle-while-unready: "true"`); idle == (set == "server") {
+			t.Errorf("that a %s is idle while it is unready is %t", set, idle)
+		}
 		return strings.Contains(text, "podManagementPolicy: Parallel") && !strings.Contains(text, "type: OnDelete")
 	}
 	if heedless("store") {

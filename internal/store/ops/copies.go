@@ -63,8 +63,13 @@ func (d *Draft) judgeCopies(confirmed func(placement.ServerID, placement.Segment
 		return d.blame(op, refusal.Unconfirmed, fmt.Errorf("a server did not confirm in time, so nothing was changed; without it, %w", err))
 	}
 	advice := "set force if that is meant"
-	if _, retiring := d.change.ops[op].(*retireOp); retiring {
+	switch d.change.ops[op].(type) {
+	case *retireOp, *shedOp:
 		advice = "set force to retire it anyway"
+		settled.forgone = d.parting
+		if _, still := settled.objection(); still == nil {
+			advice = "give it another there; or, if no router needs one, declare the server down first, as `tidemark retire --zone` does"
+		}
 	}
 	return d.blame(op, refusal.NeedsForce, fmt.Errorf("%w; %s", err, advice))
 }
@@ -73,11 +78,18 @@ func (d *Draft) judgeCopies(confirmed func(placement.ServerID, placement.Segment
 type judge struct {
 	*Draft
 	before, after copies.Fleet
+	forgone       []placement.ServerID // See [copies.Trade].
 	outcome       func(*slot) placement.Segment
 }
 
 func (d *Draft) judge(outcome func(*slot) placement.Segment) judge {
-	return judge{d, copies.FleetOf(d.head).Crediting(d.retired...), copies.Fleet{Server: d.serverByID}, outcome}
+	listed := copies.FleetOf(d.head)
+	forgone := slices.DeleteFunc(slices.Clone(d.parting), func(id placement.ServerID) bool { return listed.Server(id).Declared != placement.Down })
+	after := copies.Fleet{Server: d.serverByID}
+	if len(d.parting) > len(d.retired) {
+		after = d.witnessed(after) // A shed counts only the copies that its retirement would.
+	}
+	return judge{d, listed.Crediting(d.parting...), after, forgone, outcome}
 }
 
 // objection returns the first loss, and the op to blame for it.
@@ -116,7 +128,7 @@ func (j judge) objection() (op int, _ error) {
 }
 
 func (j judge) trade(t *table) copies.Trade {
-	return copies.Trade{Before: j.before, After: j.after, Settings: t.settings}
+	return copies.Trade{Before: j.before, After: j.after, Settings: t.settings, Forgone: j.forgone}
 }
 
 // loss returns what a segment that is listed after the change would lose, and how it ends up.
@@ -153,7 +165,7 @@ func (j judge) checkSegment(s *slot) error {
 	if len(next.Online) > 0 && loss.Has(copies.OnlyWord) {
 		return j.segmentLoss(loss, s.table, &next)
 	}
-	for _, id := range j.retired {
+	for _, id := range j.parting {
 		if lists(&s.before, id) && loss.Has(copies.Unusable|copies.Unconfirmed) {
 			return fmt.Errorf("server %q has the last online replica of segment %q in table %q", j.before.Server(id).Name, next.Name, s.table.name)
 		}
@@ -199,7 +211,7 @@ func (j judge) firstExternal(s *placement.Segment) string {
 func (j judge) checkPartitions(t *table) (op int, _ error) {
 	online := func(s *slot) []placement.ServerID { return j.outcome(s).Online }
 	return j.findSplit(t, (*slot).maySplit, online, func(e copies.Edit) bool {
-		return j.before.Splits(j.after, e) || j.before.SplitsAllowed(j.after, t.settings, e)
+		return j.before.Splits(j.after, e) || j.before.Forgoing(j.forgone...).SplitsAllowed(j.after, t.settings, e)
 	})
 }
 
@@ -208,7 +220,7 @@ func (j judge) checkPartitions(t *table) (op int, _ error) {
 func (j judge) checkStoppedPartitions(t *table) (op int, _ error) {
 	moves := func(s *slot) bool { return s.exists && s.givesUp() && s.sameContent() }
 	loaded := func(s *slot) []placement.ServerID { return copies.Of(new(j.outcome(s))).Loaded() }
-	before, after := j.before.Restarted(), j.after.Restarted()
+	before, after := j.before.Forgoing(j.forgone...).Restarted(), j.after.Restarted()
 	return j.findSplit(t, moves, loaded, func(e copies.Edit) bool {
 		return before.SplitsAllowed(after, t.settings, e) ||
 			before.Staying().SplitsAllowed(after.Staying(), t.settings, e) || j.before.Staying().Splits(j.after.Staying(), e)

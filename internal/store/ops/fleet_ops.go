@@ -117,24 +117,39 @@ func (*retireOp) kind() string            { return "retire_server" }
 func (*retireOp) touch(func(history.Ref)) {}
 
 func (o *retireOp) apply(d *Draft) error {
-	server, known := d.server(o.name)
-	switch {
-	case !known:
-		return fmt.Errorf("unknown server %q", o.name)
-	case server.Alive && !server.External:
-		return fmt.Errorf("server %q is running and would register again; drain and stop it first", o.name)
+	server, err := d.stoppedServer(o.name)
+	if err != nil {
+		return err
 	}
 	d.sweeping = true
 	if !d.change.Force {
 		d.drainGrowing(server)
 	}
 	for t := range d.head.Tables() {
-		for s := range Where(t, func(online, offline []placement.ServerID) bool {
-			return slices.Contains(online, server.ID) || slices.Contains(offline, server.ID)
-		}) {
-			d.slot(history.Ref{Table: t.Name(), Name: s.Name})
+		for _, ref := range listing(t, server.ID) {
+			d.slot(ref)
 		}
 	}
+	if err := d.unlistAll(server); err != nil {
+		return err
+	}
+	d.retireServer(server)
+	return nil
+}
+
+func (d *Draft) stoppedServer(name string) (placement.Server, error) {
+	server, known := d.server(name)
+	switch {
+	case !known:
+		return server, fmt.Errorf("unknown server %q", name)
+	case server.Alive && !server.External:
+		return server, fmt.Errorf("server %q is running and would register again; drain and stop it first", name)
+	}
+	return server, nil
+}
+
+// unlistAll takes a server off every segment that the draft has.
+func (d *Draft) unlistAll(server placement.Server) error {
 	for _, s := range d.slots {
 		if !s.exists || !lists(&s.now, server.ID) {
 			continue
@@ -142,10 +157,9 @@ func (o *retireOp) apply(d *Draft) error {
 		// Whether the other replicas can stand in is judged with the whole change.
 		unlist(&s.now, server.ID)
 		if len(s.now.Online)+len(s.now.Offline) == 0 {
-			return fmt.Errorf("server %q has the only replica of segment %q in table %q; move or drop that first", o.name, s.now.Name, s.table.name)
+			return fmt.Errorf("server %q has the only replica of segment %q in table %q; move or drop that first", server.Name, s.now.Name, s.table.name)
 		}
 	}
-	d.retireServer(server)
 	return nil
 }
 

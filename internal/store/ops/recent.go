@@ -148,7 +148,7 @@ func (r *Recent) sparesServers(d *Draft) bool {
 func (c *Change) namesServers() bool {
 	return slices.ContainsFunc(c.ops, func(o op) bool {
 		switch o.(type) {
-		case *serverOp, *drainOp, *retireOp:
+		case *serverOp, *drainOp, *retireOp, *shedOp:
 			return true
 		}
 		return false

@@ -11,6 +11,8 @@ kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "tidemark.labels" $gateway | nindent 4 }}
+  # No query reaches one that is not ready, so kube-roll may replace several.
+  annotations: {tidemark/idle-while-unready: "true"}
 spec:
   replicas: {{ .Values.gateway.replicas }}
   serviceName: {{ $name }}

@@ -6,6 +6,8 @@ kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "tidemark.labels" $router | nindent 4 }}
+  # No query reaches one that is not ready, so kube-roll may replace several.
+  annotations: {tidemark/idle-while-unready: "true"}
 spec:
   replicas: {{ include "tidemark.routerReplicas" . }}
   serviceName: {{ $name }}

@@ -5,6 +5,8 @@ kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "tidemark.labels" $store | nindent 4 }}
+  # A member that is not ready may need the update to get a quorum, so kube-roll may replace several.
+  annotations: {tidemark/idle-while-unready: "true"}
 spec:
   # Five is not a value, since only `tidemark member` can change the members safely.
   {{- if lt (int .Values.maintenance) 0 }}

@@ -39,6 +39,9 @@ func (l Loss) Has(some Loss) bool { return l&some != 0 }
 type Trade struct {
 	Before, After Fleet
 	Settings      placement.Attrs // The table's.
+	// Forgone are servers that Before credits, though an operator has declared them down.
+	// Their copies count, but no zone's or tier's routers are waiting for them.
+	Forgone []placement.ServerID
 }
 
 // Loss says what is lost if the replicas in is stand in for those in was.
@@ -56,7 +59,8 @@ type Stake struct {
 
 // Stake weighs the replicas that are given up.
 func (t Trade) Stake(was Replicas) Stake {
-	return Stake{t.After, was, t.Before.safety(was), t.Before.readers(t.Settings, was), t.Before.Staying().readers(t.Settings, was)}
+	asked := t.Before.Forgoing(t.Forgone...)
+	return Stake{t.After, was, t.Before.safety(was), asked.readers(t.Settings, was), asked.Staying().readers(t.Settings, was)}
 }
 
 // Succeeding weighs replicas for a successor, which owes nothing to a zone that is down.

@@ -42,6 +42,20 @@ func (f Fleet) Crediting(ids ...placement.ServerID) Fleet {
 	}}
 }
 
+// Forgoing returns the fleet with some servers declared down.
+func (f Fleet) Forgoing(ids ...placement.ServerID) Fleet {
+	if len(ids) == 0 {
+		return f
+	}
+	return Fleet{Server: func(id placement.ServerID) placement.Server {
+		server := f.Server(id)
+		if slices.Contains(ids, id) {
+			server.Declared = placement.Down
+		}
+		return server
+	}}
+}
+
 // Drained returns the fleet as it will be once a server, and every other that is
 // draining, has been stopped for good.
 func (f Fleet) Drained(drained placement.ServerID) Fleet {

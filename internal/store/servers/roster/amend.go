@@ -273,7 +273,7 @@ func (r *Roster) amended(l *lead, a *amendment, committed bool) (leavers []*link
 			if c.registers {
 				verified.Version = r.snapshot.Version()
 			}
-			ses.beginAwaiting()
+			ses.beginAwaiting(r.snapshot)
 			ses.link.Send(verified)
 			if !ledger.WithoutOrphans(r.snapshot, c.server.record.ID) {
 				r.askInventory(c.server)

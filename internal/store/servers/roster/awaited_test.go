@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/placement"
 )
 
 func (s *dataServer) wantCatchingUp(when string, want bool) {
@@ -13,16 +15,23 @@ func (s *dataServer) wantCatchingUp(when string, want bool) {
 	}
 }
 
-// miss adds a segment while server 1 is down, and starts that again with loads that take so long.
+// miss adds a segment to every server while server 1 is down, and starts that again with loads that take so long.
 func (g *rig) miss(name string, load time.Duration) *dataServer {
 	s := g.servers[1]
 	s.kill()
 	time.Sleep(2 * deadAfter)
-	g.put(name, 0, 1)
+	g.put(name, g.everyServer()...)
 	s.delay.Store(int64(load))
 	s.start()
 	<-s.holder.Ready()
 	return s
+}
+
+func (g *rig) everyServer() (ids []placement.ServerID) {
+	for _, s := range g.servers {
+		ids = append(ids, s.id)
+	}
+	return ids
 }
 
 func TestServerCatchesUpUntilWhatItMissedIsOnline(t *testing.T) {
@@ -90,8 +99,9 @@ func TestServerCatchesUpThroughALoadThatFailsAtFirst(t *testing.T) {
 	})
 }
 
-func TestNothingKeepsAServerCatchingUpForGood(t *testing.T) {
-	run(t, 2, func(_ *testing.T, g *rig) {
+// The tests of patience have three servers. With two it would never run out.
+func TestNothingKeepsAServerCatchingUpForGoodWhileACopyCanBeSpared(t *testing.T) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		g.servers[1].broken.Store(true)
 		s := g.miss("fails", 0)
 		time.Sleep(time.Minute + time.Second)
@@ -129,20 +139,20 @@ func TestServerCatchesUpAgainAfterItLosesAReplica(t *testing.T) {
 }
 
 func TestAServerCatchesUpForAsLongAsASoundLoadTakes(t *testing.T) {
-	run(t, 2, func(_ *testing.T, g *rig) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		g.servers[1].advances.Store(true)
 		s := g.miss(growing, 90*time.Second)
 		time.Sleep(80 * time.Second)
-		g.wantPlaced(growing, "[0] [1]")
+		g.wantPlaced(growing, "[0 2] [1]")
 		s.wantCatchingUp("while its load advances", true)
 		time.Sleep(20 * time.Second)
-		g.wantPlaced(growing, "[0 1] []")
+		g.wantPlaced(growing, "[0 1 2] []")
 		s.wantCatchingUp("once online", false)
 	})
 }
 
 func TestAServerCatchesUpForAsLongAsItsGrowingReplicaGains(t *testing.T) {
-	run(t, 2, func(_ *testing.T, g *rig) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		g.servers[1].trail(time.Hour)
 		s := g.miss(growing, 0)
 		for lag := 50 * time.Minute; lag > 0; lag -= 10 * time.Minute {
@@ -156,7 +166,7 @@ func TestAServerCatchesUpForAsLongAsItsGrowingReplicaGains(t *testing.T) {
 }
 
 func TestLaterWorkDoesNotKeepAServerCatchingUp(t *testing.T) {
-	run(t, 2, func(_ *testing.T, g *rig) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		g.servers[1].trail(time.Hour)
 		s := g.miss(growing, 0)
 		time.Sleep(time.Second)
@@ -167,7 +177,7 @@ func TestLaterWorkDoesNotKeepAServerCatchingUp(t *testing.T) {
 		time.Sleep(time.Minute + time.Second)
 		s.wantCatchingUp("with a stalled stream, and a later load that advances", false)
 	})
-	run(t, 2, func(_ *testing.T, g *rig) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		s := g.miss("hangs", time.Hour)
 		time.Sleep(time.Second)
 		s.delay.Store(0)
@@ -182,7 +192,7 @@ func TestLaterWorkDoesNotKeepAServerCatchingUp(t *testing.T) {
 }
 
 func TestALoadThatAdvancesAndFailsDoesNotKeepAServerCatchingUp(t *testing.T) {
-	run(t, 2, func(_ *testing.T, g *rig) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		g.servers[1].advances.Store(true)
 		g.servers[1].broken.Store(true)
 		s := g.miss("a", 2*time.Second)
@@ -194,7 +204,7 @@ func TestALoadThatAdvancesAndFailsDoesNotKeepAServerCatchingUp(t *testing.T) {
 }
 
 func TestAServerCatchesUpThroughALongLoadThatFailedOnce(t *testing.T) {
-	run(t, 2, func(_ *testing.T, g *rig) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		g.servers[1].advances.Store(true)
 		g.servers[1].broken.Store(true)
 		s := g.miss("a", 90*time.Second)
@@ -203,7 +213,7 @@ func TestAServerCatchesUpThroughALongLoadThatFailedOnce(t *testing.T) {
 		time.Sleep(70 * time.Second)
 		s.wantCatchingUp("while the second try advances", true)
 		time.Sleep(30 * time.Second)
-		g.wantPlaced("a", "[0 1] []")
+		g.wantPlaced("a", "[0 1 2] []")
 		s.wantCatchingUp("once online", false)
 	})
 }

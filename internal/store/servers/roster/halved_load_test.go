@@ -27,13 +27,13 @@ func (d pickyDisk) Load(ctx context.Context, batch []client.SegmentInfo) error {
 }
 
 func TestAServerCatchesUpThroughASoundLoadThatSharedItsBatchWithBadOnes(t *testing.T) {
-	run(t, 2, func(_ *testing.T, g *rig) {
+	run(t, 3, func(_ *testing.T, g *rig) {
 		s := g.servers[1]
 		s.kill()
 		time.Sleep(2 * deadAfter)
 		cfg := s.config()
 		for i := range cfg.Batch {
-			g.put(fmt.Sprint(i), 0, 1)
+			g.put(fmt.Sprint(i), 0, 1, 2)
 		}
 		s.advances.Store(true)
 		s.delay.Store(int64(5 * time.Minute))
@@ -41,11 +41,11 @@ func TestAServerCatchesUpThroughASoundLoadThatSharedItsBatchWithBadOnes(t *testi
 		s.holder, s.stop = g.runHolder(cfg)
 		s.stopped = false
 		time.Sleep(4 * time.Minute)
-		g.wantPlaced("0", "[0] [1]")
+		g.wantPlaced("0", "[0 2] [1]")
 		s.wantCatchingUp("while the sound load advances", true)
 
 		time.Sleep(3 * time.Minute)
-		g.wantPlaced("0", "[0 1] []")
+		g.wantPlaced("0", "[0 1 2] []")
 		s.wantCatchingUp("with only bad loads left", false)
 		s.kill()
 	})

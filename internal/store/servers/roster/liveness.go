@@ -95,7 +95,7 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	}
 	for _, s := range r.servers {
 		r.noteCurrent(s)
-		s.session.reviewAwaited()
+		s.session.reviewAwaited(r.snapshot)
 		s.session.extendTrails(r.barLife())
 		wasVouched := s.vouched > 0
 		s.pass(s.link != nil && s.link.heard.Swap(false), unbroken)
