@@ -155,13 +155,14 @@ func (h *Holder) Run(ctx context.Context) {
 	}
 	h.tasks.Go(func() { h.reportProgress(ctx) })
 	h.tasks.Go(func() { h.keepWritten(ctx) })
-	ticker := time.NewTicker(holdings.BeatEvery)
-	defer ticker.Stop()
+	beats := time.NewTimer(holdings.UntilBeat(time.Now()))
+	defer beats.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-beats.C:
+			beats.Reset(holdings.UntilBeat(time.Now()))
 			h.beat()
 			h.reviewTurns(ctx)
 			h.repeatUnloads(ctx)

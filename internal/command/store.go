@@ -65,7 +65,7 @@ func newStoreCommand() *cobra.Command {
 		if m.Network, err = nf.open(cmd.Context()); err != nil {
 			return err
 		}
-		listener, err := m.Network.Listen(listen)
+		listener, err := m.Network.ListenQuietly(listen)
 		if err != nil {
 			return err
 		}

@@ -90,11 +90,16 @@ func (n *Network) CheckListen(addr string) error {
 }
 
 // Listen opens a listener on addr (host:port).
-func (n *Network) Listen(addr string) (net.Listener, error) {
+func (n *Network) Listen(addr string) (net.Listener, error) { return n.listen(addr, false) }
+
+// ListenQuietly is Listen for a port that takes thousands of heartbeats. Its connections are [Quiet], and cannot be detached.
+func (n *Network) ListenQuietly(addr string) (net.Listener, error) { return n.listen(addr, true) }
+
+func (n *Network) listen(addr string, quiet bool) (net.Listener, error) {
 	if n.wires != nil {
 		return n.wires.Listen(addr)
 	}
-	l, err := n.ListenBeforeTLS(addr)
+	l, err := n.listenTCP(addr, quiet)
 	if err == nil && n.tls != nil {
 		l = tls.NewListener(detachableListener{l}, n.tls)
 	}
@@ -102,7 +107,9 @@ func (n *Network) Listen(addr string) (net.Listener, error) {
 }
 
 // ListenBeforeTLS is Listen for a protocol that begins in the clear. The caller must go on to [Network.TLS], if that is on.
-func (n *Network) ListenBeforeTLS(addr string) (net.Listener, error) {
+func (n *Network) ListenBeforeTLS(addr string) (net.Listener, error) { return n.listenTCP(addr, false) }
+
+func (n *Network) listenTCP(addr string, quiet bool) (net.Listener, error) {
 	if err := n.CheckListen(addr); err != nil {
 		return nil, err
 	}
@@ -110,10 +117,23 @@ func (n *Network) ListenBeforeTLS(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	if quiet {
+		l = quietListener{l.(*net.TCPListener)}
+	}
 	if n.gate != nil {
 		l = gatedListener{l, n.gate}
 	}
 	return l, nil
+}
+
+type quietListener struct{ *net.TCPListener }
+
+func (l quietListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return Quiet(conn), nil
 }
 
 // Dial connects to addr (host:port), finishing the TLS handshake if there is one.

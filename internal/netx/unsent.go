@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -23,7 +24,7 @@ func LimitUnsent(conn net.Conn, bytes int) error {
 		return LimitUnsent(c.Conn, bytes)
 	case *gatedConn:
 		return LimitUnsent(c.Conn, bytes)
-	case *net.TCPConn:
+	case syscall.Conn:
 		raw, _ := c.SyscallConn() // It fails only for a nil connection.
 		var refused error
 		err := raw.Control(func(fd uintptr) {

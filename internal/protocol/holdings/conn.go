@@ -23,12 +23,16 @@ const (
 	frameIDs      = 1 << 15
 	frameSegments = 1 << 10
 	maxFrame      = 16 << 20
+
+	// smallWrite fits any socket's buffer, and a link can afford to keep so much room.
+	smallWrite = 2 << 10
 )
 
 // Conn is one link between a server and a member.
 type Conn struct {
 	rw     io.ReadWriteCloser
 	in     *bufio.Reader
+	header [4]byte // Of the frame that is being read.
 	opened bootclock.Instant
 
 	mu      sync.Mutex
@@ -49,6 +53,34 @@ func NewConn(rw io.ReadWriteCloser) *Conn {
 func (c *Conn) Send(m Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.queue(m)
+	c.flush()
+}
+
+// SendLater queues m to go out in front of the next message that is sent, which saves a write and the far end's wake-up.
+// A member answers each beat, so on its end that is within [BeatEvery].
+func (c *Conn) SendLater(m Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue(m)
+}
+
+// Reply is [Conn.Send] for the goroutine that receives. It makes the write itself, since to start another
+// goroutine costs more than that. So it may block until the link is closed, and only a member's end may use it.
+func (c *Conn) Reply(m Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue(m)
+	if !c.writing && len(c.out) <= smallWrite {
+		c.writing = true
+		c.writeOut()
+		c.writing = false
+	}
+	c.flush()
+}
+
+// queue is called with the lock held, as are flush and writeOut.
+func (c *Conn) queue(m Message) {
 	if c.closed {
 		return
 	}
@@ -67,7 +99,10 @@ func (c *Conn) Send(m Message) {
 		c.out = m.append(append(slices.Grow(c.out, m.roughSize()), 0, 0, 0, 0))
 		binary.LittleEndian.PutUint32(c.out[start:], uint32(len(c.out)-start-4))
 	}
-	if !c.writing {
+}
+
+func (c *Conn) flush() {
+	if !c.writing && len(c.out) > 0 {
 		c.writing = true
 		go c.write()
 	}
@@ -83,27 +118,34 @@ func (c *Conn) SendIDs(kind Kind, ids []uint64) {
 }
 
 func (c *Conn) write() {
-	for {
-		c.mu.Lock()
-		out := c.out
-		c.out, c.writing = nil, len(out) > 0
-		c.mu.Unlock()
-		if len(out) == 0 {
-			return
-		}
-		if _, err := c.rw.Write(out); err != nil {
-			c.Close()
-		}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.out) > 0 {
+		c.writeOut()
+	}
+	c.writing = false
+}
+
+// writeOut writes what is queued. It lets go of the lock meanwhile.
+func (c *Conn) writeOut() {
+	out := c.out
+	c.out = nil
+	c.mu.Unlock()
+	if _, err := c.rw.Write(out); err != nil {
+		c.Close()
+	}
+	c.mu.Lock()
+	if c.out == nil && cap(out) <= smallWrite {
+		c.out = out[:0]
 	}
 }
 
 // Receive waits for the next message. Only one goroutine may call it.
 func (c *Conn) Receive() (Message, error) {
-	var header [4]byte
-	if _, err := io.ReadFull(c.in, header[:]); err != nil {
+	if _, err := io.ReadFull(c.in, c.header[:]); err != nil {
 		return Message{}, err
 	}
-	size := binary.LittleEndian.Uint32(header[:])
+	size := binary.LittleEndian.Uint32(c.header[:])
 	if size > maxFrame {
 		return Message{}, fmt.Errorf("holdings: a frame of %d bytes is over the limit of %d", size, maxFrame)
 	}

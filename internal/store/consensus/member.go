@@ -183,7 +183,11 @@ func (m *Member) LeaderChanged() <-chan struct{} {
 }
 
 // URL returns the named member's base URL, which a replacement may change.
-func (m *Member) URL(name string) string { return m.directory()[name].URL }
+func (m *Member) URL(name string) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.addresses[name].URL
+}
 
 // HandOver makes another member the leader, if this one is and another can be.
 func (m *Member) HandOver(ctx context.Context) error {
