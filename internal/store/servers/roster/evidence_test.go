@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 )
@@ -89,4 +90,35 @@ func TestAGrowingCopyWithSlowReportsIsUnloadedForOneThatKeepsPace(t *testing.T) 
 		time.Sleep(2 * ample)
 		source.wantHolds("")
 	})
+}
+
+func TestEvidenceThatWasGivenIsVoidedOnceItIsOldOrTakenBack(t *testing.T) {
+	for name, spoil := range map[string]func(*rig, *link){
+		"old": func(g *rig, l *link) {
+			g.servers[0].gate.set(true)
+			time.Sleep(evidenceLife - l.Now().Sub(holdings.Stamp(l.vouchedAt.Load())))
+		},
+		"taken back": func(g *rig, l *link) { g.members[0].noteBeat(l, holdings.Message{Stamp: holdings.LongAgo}) },
+	} {
+		run(t, 1, func(t *testing.T, g *rig) {
+			g.put("a", 0)
+			r, seg := g.members[0], g.segment("a")
+			review := func() (doubts uint64, l *link) {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				r.expireEvidence()
+				return r.lead.doubts, r.numbered(0).link
+			}
+			time.Sleep(holdings.BeatEvery / 2)
+			before, l := review()
+			r.Evidence(seg.ID, false, copies.Of(&seg))
+			if doubts, _ := review(); doubts != before {
+				t.Errorf("%s: fresh evidence was voided", name)
+			}
+			spoil(g, l)
+			if doubts, _ := review(); doubts == before || !g.alive(0) {
+				t.Errorf("%s: it stands, or its server is down", name)
+			}
+		})
+	}
 }

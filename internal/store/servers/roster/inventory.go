@@ -24,7 +24,7 @@ func (r *Roster) askInventory(s *server) {
 		return
 	}
 	ses.gathering = &inventory{version: r.snapshot.Version(), pinned: slices.Sorted(maps.Keys(s.pins))}
-	ses.link.Send(holdings.Message{Kind: holdings.List, Text: holdings.SpareOnly})
+	ses.link.sendUnhurried(r.lead.routine, holdings.Message{Kind: holdings.List, Text: holdings.SpareOnly})
 }
 
 // gather takes a part of the answer.

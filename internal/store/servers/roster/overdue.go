@@ -61,6 +61,7 @@ func (r *Roster) passOverdue(l *lead) {
 			}
 			if slow || s.quiet() {
 				w.overdue = true
+				w.ticket.someOverdue.Store(true)
 				w.settle()
 			}
 		}
@@ -83,7 +84,7 @@ func (w *waiter) isSlow(l *lead) (slow, shown bool) {
 	if waited < leastPatience {
 		return false, false
 	}
-	waited += w.ticket.headStart
+	waited += time.Duration(w.ticket.headStart.Load())
 	for i, load := range w.loads {
 		p := w.pins[i]
 		if p.refused || w.ticket.counts(w.server, p) {
@@ -110,7 +111,7 @@ func (w *waiter) usualTime(l *lead, load *Load, waited time.Duration) float64 {
 		if other != w && slices.ContainsFunc(other.loads, func(o *Load) bool { return o.Segment.ID == load.Segment.ID }) {
 			took = append(took, waited)
 			if other.took > 0 {
-				took = append(took, w.ticket.headStart+other.took)
+				took = append(took, time.Duration(w.ticket.headStart.Load())+other.took)
 			}
 		}
 	}
@@ -124,11 +125,14 @@ func (w *waiter) usualTime(l *lead, load *Load, waited time.Duration) float64 {
 // Resume says that an earlier attempt ordered the loads so long ago. One
 // that ends soon after this ticket began then does not pass for a quick one.
 func (t *Ticket) Resume(headStart time.Duration) {
-	t.roster.inTurn(func() { t.headStart = headStart })
+	t.headStart.Store(int64(headStart))
 }
 
 // Overdue returns the servers that [Ticket.Wait] has stopped waiting for, though they are there.
 func (t *Ticket) Overdue() (servers []placement.ServerID) {
+	if !t.someOverdue.Load() {
+		return nil
+	}
 	t.roster.inTurn(func() {
 		for _, w := range t.waiters {
 			if w.overdue {

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // sendAdopted sends a session's adoptions, with a summary of the head.
-func (r *Roster) sendAdopted(ses *session) {
+func (r *Roster) sendAdopted(ses *session, allowance *rate.Limiter) {
 	m := holdings.Message{Kind: holdings.Adopt, IDs: ses.adopted, Version: r.snapshot.Version()}
 	// The store goes on after a server has left, and may drop anything then.
 	if r.listingsAreShown() && !ses.leaving {
@@ -17,7 +19,7 @@ func (r *Roster) sendAdopted(ses *session) {
 	}
 	if summary := (holdings.Summary{Version: m.Version, Shown: m.Digest}); len(m.IDs) > 0 || summary != ses.summary {
 		ses.summary = summary
-		ses.link.Send(m)
+		ses.link.sendUnhurried(allowance, m)
 	}
 	ses.adopted = nil
 	ses.summarisedAt = time.Now()
@@ -43,7 +45,7 @@ func (r *Roster) renewSummaries() {
 	r.lead.stages = nil
 	for _, s := range r.servers {
 		if ses := s.session; ses != nil && ses.verified && time.Since(ses.summarisedAt) >= holdings.BeatEvery {
-			r.sendAdopted(ses)
+			r.sendAdopted(ses, r.lead.routine)
 		}
 	}
 }

@@ -19,8 +19,15 @@ type batchOfTurns struct {
 	done  chan struct{}
 }
 
-// inTurn returns once do has run under the roster's lock, on another goroutine.
+// inTurn returns once do has run under the roster's lock, perhaps on another goroutine.
 func (r *Roster) inTurn(do func()) {
+	if r.turns.serving.TryLock() { // The place is free, and two hand-overs would cost more than most turns.
+		defer r.turns.serving.Unlock()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		do()
+		return
+	}
 	b, first := r.turns.join(do)
 	if first {
 		go r.takeTurns(b) // An HTTP handler would survive a panic in another's turn, and skip the rest.
