@@ -2,8 +2,11 @@ package sequencer
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark/tidemark/internal/store/refusal"
 )
 
 const (
@@ -11,7 +14,12 @@ const (
 	doorTurns = 64
 	// lineLength is how many may be ready for the builder before new ones wait. It is several groups of heavy changes.
 	lineLength = 256
+	// doorPatience is how long one waits there. Writers give an attempt up after a few seconds. If the backlog
+	// grew to that, each change would order its loads just in time to be abandoned, and none would commit.
+	doorPatience = time.Second
 )
+
+var errBacklog = refusal.New(refusal.Busy, "too many changes are waiting, so nothing was changed")
 
 // door keeps a backlog of small changes where it costs nothing: before their loads are ordered.
 //
@@ -29,12 +37,14 @@ func newDoor() door {
 
 // enter waits until the builder's line has room. The caller then orders its loads, and calls passed.
 func (d door) enter(ctx context.Context) (passed func(), err error) {
-	if err := d.turns.Acquire(ctx, 1); err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeoutCause(ctx, doorPatience, errBacklog)
+	defer cancel()
+	if d.turns.Acquire(ctx, 1) != nil {
+		return nil, context.Cause(ctx)
 	}
-	if err := d.line.Acquire(ctx, 1); err != nil {
+	if d.line.Acquire(ctx, 1) != nil {
 		d.turns.Release(1)
-		return nil, err
+		return nil, context.Cause(ctx)
 	}
 	d.line.Release(1)
 	return func() { d.turns.Release(1) }, nil

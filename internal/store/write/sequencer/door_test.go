@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -17,11 +18,15 @@ func TestNewChangesWaitAtTheDoorWhileTheBuildersLineIsFull(t *testing.T) {
 		}
 		synctest.Wait()
 		for range 2 * doorTurns { // Each that gives up must leave its turn.
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), doorPatience/2)
 			if _, err := term.door.enter(ctx); err == nil {
 				t.Fatal("a change passed a full line")
 			}
 			cancel()
+		}
+		began := time.Now()
+		if _, err := term.door.enter(t.Context()); !refusal.Is(err, refusal.Busy) || time.Since(began) != doorPatience {
+			t.Fatalf("a change whose writer would wait for ever got %v after %v", err, time.Since(began))
 		}
 		<-term.queues[smallQueue]
 		for range 2 * doorTurns {
