@@ -67,12 +67,44 @@ func (s *Store) within(ctx context.Context, patience, probeAfter time.Duration, 
 	return nil, inTime, err
 }
 
-// isSilent reports whether a member leaves a probe unanswered for so long. Calls that wait together share a probe.
+// isSilent reports whether a member leaves a probe unanswered for so long.
 func (s *Store) isSilent(ctx context.Context, base string, limit time.Duration) bool {
+	return errors.Is(s.probe(ctx, base, limit), context.DeadlineExceeded)
+}
+
+// probe asks after a member's health. Calls that wait together share one.
+func (s *Store) probe(ctx context.Context, base string, limit time.Duration) error {
 	_, err, _ := s.probes.Do(fmt.Sprint(base, " ", limit), func() (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		return decodeReply[any](send(ctx, s.HTTP, http.MethodGet, base, "/healthz", nil))
 	})
-	return errors.Is(err, context.DeadlineExceeded)
+	return err
+}
+
+// leaveSilent ends a turn in which the member at place was silent. Later calls go to the first other that answers a probe
+// within the limit. Members fall silent together, as with their zone, and to find that out of each in turn would take seconds.
+func (s *Store) leaveSilent(ctx context.Context, turn uint32, place int, limit time.Duration) {
+	if s.current.Load() != turn {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	members := uint32(len(s.URLs))
+	answered := make(chan uint32, members)
+	for step := range members {
+		if at := int((turn + 1 + step) % members); at != place {
+			go func() {
+				if s.probe(ctx, s.URLs[at], limit) == nil {
+					answered <- turn + 1 + step
+				}
+			}()
+		}
+	}
+	next := turn + 1
+	select {
+	case next = <-answered:
+	case <-ctx.Done():
+	}
+	s.current.CompareAndSwap(turn, next)
 }

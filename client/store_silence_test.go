@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 )
 
-// unevenMembers take so long over a change. The one named "silent" answers nothing.
+// unevenMembers take so long over a change. One whose name begins with "silent" answers nothing.
 type unevenMembers struct {
 	change           time.Duration
 	missProbes       bool
@@ -23,7 +24,7 @@ type unevenMembers struct {
 func (m *unevenMembers) RoundTrip(r *http.Request) (*http.Response, error) {
 	reply := httptest.NewRecorder()
 	switch {
-	case r.URL.Host == "silent", m.missProbes && r.URL.Path == "/healthz":
+	case strings.HasPrefix(r.URL.Host, "silent"), m.missProbes && r.URL.Path == "/healthz":
 		<-r.Context().Done()
 	case r.Method != http.MethodPost:
 	case m.toTurnAway.Add(-1) >= 0:
@@ -57,6 +58,16 @@ func TestASilentMemberIsSoonLeftAndThenAvoided(t *testing.T) {
 		members.toTurnAway.Store(1)
 		if took := timeChange(t, store); took > 100*time.Millisecond {
 			t.Errorf("a change that was sent twice took %v", took)
+		}
+	})
+}
+
+func TestTwoSilentMembersCostNoMoreThanOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		urls := []string{"http://silent-1", "http://silent-2", "http://c", "http://d", "http://e"}
+		store := &client.Store{Identity: "test", URLs: urls, HTTP: &http.Client{Transport: new(unevenMembers)}}
+		if took := timeChange(t, store); took > 1600*time.Millisecond {
+			t.Errorf("the change took %v", took)
 		}
 	})
 }
