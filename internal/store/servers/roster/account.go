@@ -48,13 +48,17 @@ func (ses *session) noteKept(q *question) {
 	ses.kept[q.ID] = q.entry
 }
 
-func (ses *session) statement(snapshot *placement.Snapshot) *statement {
-	st := &statement{server: ses.server, session: ses, id: ses.server.record.ID, inventory: ses.inventory, explained: idset.Set{}, recorded: map[placement.SegmentID]bool{}}
-	st.incarnation = ses.link.peer.Incarnation
+// readRun needs no lock, and so is apart from [session.statement].
+func (st *statement) readRun(snapshot *placement.Snapshot) {
 	if run := ledger.RunOf(snapshot, st.id); run.Incarnation == st.incarnation {
 		st.run = run
 		st.sawAll = true
 	}
+}
+
+func (ses *session) statement() *statement {
+	st := &statement{server: ses.server, session: ses, id: ses.server.record.ID, inventory: ses.inventory, explained: idset.Set{}, recorded: map[placement.SegmentID]bool{}}
+	st.incarnation = ses.link.peer.Incarnation
 	// A server learns which copies are orphans only as it is told that it is verified.
 	st.counted = ses.link.verifiedIn.Load() == ses.term
 	st.count = max(int(ses.link.orphans.Load()), len(ses.orphans.byID)) // Those that a change has ordered are not in its beats.

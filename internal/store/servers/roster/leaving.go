@@ -70,6 +70,9 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 	if v == nil {
 		return nil
 	}
+	for _, st := range v.statements {
+		st.readRun(v.snapshot)
+	}
 	edits := ledger.Revise(v.snapshot, v.judge)
 	for _, st := range v.statements {
 		if st.run == (ledger.Run{}) { // It was verified before the upgrade finished.
@@ -105,7 +108,7 @@ func (r *Roster) beginRevision(l *lead) *revision {
 	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.Evidence), map[placement.ServerID]*statement{}, map[replica]bool{}}
 	for _, s := range r.byID {
 		if s != nil && s.session != nil && s.session.verified {
-			v.statements[s.record.ID] = s.session.statement(r.snapshot)
+			v.statements[s.record.ID] = s.session.statement()
 		}
 	}
 	return v

@@ -47,24 +47,25 @@ func (w *waiter) noteLoaded() {
 
 // passOverdue takes one tick.
 func (r *Roster) passOverdue(l *lead) {
-	if l.waking() {
-		return
-	}
 	for _, s := range r.servers {
 		for _, w := range s.waiters {
-			if w.settled || w.ticket.bulk || slices.ContainsFunc(w.loads, func(l *Load) bool { return l.Needed }) {
-				continue
-			}
-			slow, shown := w.isSlow(l)
-			if shown {
-				s.overdueAt = time.Now()
-			}
-			if slow || s.quiet() {
-				w.overdue = true
-				w.ticket.someOverdue.Store(true)
-				w.settle()
-			}
+			w.passIfOverdue(l)
 		}
+	}
+}
+
+func (w *waiter) passIfOverdue(l *lead) {
+	if w.settled || w.ticket.bulk || slices.ContainsFunc(w.loads, func(l *Load) bool { return l.Needed }) || l.waking() {
+		return
+	}
+	slow, shown := w.isSlow(l)
+	if shown {
+		w.server.overdueAt = time.Now()
+	}
+	if slow || w.server.quiet() {
+		w.overdue = true
+		w.ticket.someOverdue.Store(true)
+		w.settle()
 	}
 }
 

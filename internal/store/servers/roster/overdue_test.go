@@ -57,3 +57,16 @@ func TestAPickedServerIsOverdueOnlyIfOthersShowThatItIsSlow(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeDoesNotWaitAtAllForAServerThatIsQuietAlready(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		g.servers[0].gate.set(true)
+		time.Sleep(quietAfter + tick + tick/2)
+		began := time.Now()
+		ticket := g.leader.Load().Load([]Load{{Table: table, Segment: &placement.Segment{ID: g.nextID.Add(1), Name: "a"}}}, false)
+		defer ticket.Release()
+		if err := ticket.Wait(t.Context()); err != nil || time.Since(began) > 0 || len(ticket.Overdue()) != 1 {
+			t.Errorf("after %v it has %v, and these are overdue: %v", time.Since(began), err, ticket.Overdue())
+		}
+	})
+}
