@@ -4,7 +4,8 @@
 #   median  lab bench, at 60 and 1,500 changes a second
 #   crowd   6,000 a second, spread over the members, beside 1,000 followers
 #   large   60 a second beside one change of 60 MiB, with three followers at 5 MB/s
-#   busy    the same, in a table that the small changes touch; not run by default
+#   idle    each member's cores with 3,000 stubs, on the ports from FIRST_PORT (11000), and no work; not run by default
+#   busy    large, in a table that the small changes touch; not run by default
 #
 # ROWS, TURNS and SEED choose what runs. CORES is for the last two rows. A turn of two builds takes about 3 minutes.
 set -euo pipefail
@@ -46,6 +47,24 @@ crowd() {
 	before=$(total process_cpu_seconds_total)
 	write -rate 6000 | tr -d '\n'
 	echo "  members' CPU $(jq -n "$(total process_cpu_seconds_total) - $before | round") s"
+}
+idle() {
+	GOMAXPROCS=8 "$1" up --dir "$work/cluster" --servers 0 --routers 1 >/dev/null 2>&1 &
+	started=($!)
+	until [ -f "$work/cluster/cluster.json" ]; do kill -0 $!; sleep 0.1; done
+	stores=$(jq -r '[.stores[].url] | join(",")' "$work/cluster/cluster.json")
+	for first in $(seq "${FIRST_PORT:-11000}" 125 $((${FIRST_PORT:-11000} + 2999))); do
+		GOMAXPROCS=1 "$1" lab stubs --dir "$work/cluster/$first" --unsynced --stores "$stores" --identity "$(jq -r .identity "$work/cluster/cluster.json")" \
+			$(seq "$first" $((first + 124)) | sed 's/.*/s&=127.0.0.1:&/') >/dev/null 2>&1 &
+		started=($! "${started[@]}")
+		sleep 0.04
+	done
+	until [ "$(curl -s "${stores%%,*}/v1/servers" | grep -o '"up"' | wc -l)" -ge 3000 ]; do kill -0 $!; sleep 0.5; done
+	sleep 3
+	local before
+	before=$(total process_cpu_seconds_total)
+	sleep 10
+	echo "cores a member $(jq -n "($(total process_cpu_seconds_total) - $before) / 30 * 1000 | round / 1000")"
 }
 large() {
 	start "$1"
