@@ -77,8 +77,9 @@ type Holder struct {
 	seen       sighting         // Ahead of the one in state, which is saved only now and then.
 	summary    holdings.Summary // Likewise.
 	savedAt    time.Time
-	repeatedAt time.Time // By [Holder.repeatUnloads].
-	rewound    bool      // See [holderState.Rewound].
+	saveAfter  time.Duration // See [saveSeenEvery].
+	repeatedAt time.Time     // By [Holder.repeatUnloads].
+	rewound    bool          // See [holderState.Rewound].
 	tasks      sync.WaitGroup
 	// progressDue has room for one signal, that a session has begun or a growing replica is confirmed.
 	progressDue chan struct{}

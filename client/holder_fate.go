@@ -189,7 +189,7 @@ func (l *ledger) readFates(saved *savedFates, now time.Time) {
 // fatesDue reports whether the file is far enough behind to be worth a sync.
 func (h *Holder) fatesDue() bool {
 	f, saved, age := &h.ledger.fates, h.state.Fates, time.Since(h.savedAt)
-	return saved == nil || saved.Term != f.term || f.unsaved && age >= saveSeenEvery || len(saved.InDoubt) > 0 && age >= saveDoubtsEvery
+	return saved == nil || saved.Term != f.term || f.unsaved && age >= h.saveAfter || len(saved.InDoubt) > 0 && age >= saveDoubtsEvery
 }
 
 // idList is written in base64, in order, as distances. That takes a few bytes an id, where JSON would take 17.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,7 @@ func (h *Holder) saveInPassing(next holderState) {
 	next.Parting = h.ledger.described(next.Unfinished)
 	next.Rewound = h.rewound && len(next.Orphans) > 0
 	h.state, h.savedAt = next, time.Now()
+	h.saveAfter = saveSeenEvery - rand.N(saveSeenEvery/2) // Or servers that once saved together would always do so.
 	h.seen, h.rewound = next.Seen, next.Rewound
 	h.file.saved++
 	select {

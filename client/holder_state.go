@@ -17,7 +17,7 @@ import (
 const (
 	holderFile   = "holder.json"
 	holderFormat = 1
-	// saveSeenEvery spaces the syncs that only guard against a rewound store.
+	// saveSeenEvery is the most between the syncs that only guard against a rewound store.
 	saveSeenEvery = time.Minute
 )
 
@@ -141,7 +141,7 @@ func (h *Holder) settleEpoch() bool {
 		}
 		next.Blank = next.Blank || next.Substitute
 		next.Epoch, next.Seen = new(h.session.offer.Epoch), sighting{}
-	} else if h.orphansSaved() && (h.sightingsSaved() || time.Since(h.savedAt) < saveSeenEvery) {
+	} else if h.orphansSaved() && (h.sightingsSaved() || time.Since(h.savedAt) < h.saveAfter) {
 		if h.fatesDue() {
 			h.saveInPassing(next)
 		}
