@@ -81,7 +81,7 @@ func (p *play) connect(ctx context.Context, s *sender) error {
 	ctx, cancel := context.WithTimeout(ctx, writerPatience)
 	defer cancel()
 	return p.until(ctx, "connect to the routers", func() (err error) {
-		s.driver, err = load.Connect(ctx, load.Config{Network: p.network, Routers: s.routers, Timeout: tally.Timeout.Duration(), Out: s.out}, script)
+		s.driver, err = load.Connect(ctx, load.Config{Network: p.network, Routers: s.routers, LeastOpen: true, Timeout: tally.Timeout.Duration(), Out: s.out}, script)
 		return err
 	})
 }

@@ -27,6 +27,10 @@ type Config struct {
 	// Route asks for plans rather than answers.
 	Route   bool
 	Timeout time.Duration
+	// LeastOpen sends each query to the router with the fewest unanswered, as the manual tells load balancers to.
+	// Without it each gets an even share, so that a run on one machine tries them all alike, and a slow one shows.
+	// See journal/choosing-a-router.md.
+	LeastOpen bool
 	// Out gets a [recording.Exchange] a line.
 	Out io.Writer
 }
@@ -118,14 +122,19 @@ func (d *Driver) pace(ctx context.Context, pacer, pacers int) error {
 		}
 		d.latest.Store(int64(i))
 		d.open.Add(1)
-		d.choose().send(job{body: d.script.body(i), due: due})
+		p := d.choose()
+		p.open.Add(1)
+		p.send(job{body: d.script.body(i), due: due})
 	}
 	return nil
 }
 
-// choose picks at random among the routers not known to be faulted, or among all if all are.
+// choose picks among the routers not known to be faulted, or among all if all are.
 func (d *Driver) choose() *pool {
 	first := rand.IntN(len(d.pools))
+	if d.LeastOpen {
+		return d.leastOpen(first)
+	}
 	for try := range 2 * len(d.pools) {
 		i := (first + try) % len(d.pools)
 		if 0 < try && try <= len(d.pools) { // Not the neighbour, which would get a double share.
@@ -136,6 +145,17 @@ func (d *Driver) choose() *pool {
 		}
 	}
 	return d.pools[first]
+}
+
+// leastOpen settles a tie by the order from the pool at first.
+func (d *Driver) leastOpen(first int) *pool {
+	best := d.pools[first]
+	for i := range d.pools {
+		if p := d.pools[(first+i)%len(d.pools)]; p.healthy() && (!best.healthy() || p.open.Load() < best.open.Load()) {
+			best = p
+		}
+	}
+	return best
 }
 
 // Skip steers queries away from a router until resume is called and the router

@@ -105,3 +105,33 @@ func TestASkippedRouterGetsOnlyProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestARouterThatDoesNotAnswerGetsFewQueriesByTheRuleOfLeastOpen(t *testing.T) {
+	var arrived atomic.Int32
+	all := make(chan struct{})
+	count := func(r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !bytes.Contains(body, []byte(`"start"`)) && arrived.Add(1) == queries {
+			close(all)
+		}
+	}
+	stuck := func(w http.ResponseWriter, r *http.Request) { count(r); <-all; answer(w, r) }
+	sound := func(w http.ResponseWriter, r *http.Request) { count(r); answer(w, r) }
+	sent := drive(t, time.Minute, func(d *load.Driver) { d.LeastOpen = true }, stuck, sound)
+	// However slow the host, the stuck one gets a query only while the other has as many open.
+	var stuckGot, mostOpen int
+	for _, x := range sent {
+		if x.Router == "a" {
+			stuckGot++
+		}
+		open := 0
+		for _, other := range sent {
+			if other.Router == "b" && other.Due <= x.Due && x.Due <= other.Done {
+				open++
+			}
+		}
+		mostOpen = max(mostOpen, open)
+	}
+	if stuckGot == 0 || stuckGot > 2*mostOpen+2 {
+		t.Fatalf("the stuck router got %d queries, while the sound one had at most %d open", stuckGot, mostOpen)
+	}
+}

@@ -44,6 +44,7 @@ type pool struct {
 	limit   int
 
 	skipped  atomic.Int32
+	open     atomic.Int32 // Queries, less probes.
 	probes   atomic.Int32 // Those open.
 	failing  atomic.Bool
 	answered atomic.Int64 // When it last did.
@@ -208,6 +209,7 @@ func (p *pool) finish(j job, done recording.Micros, status int, body []byte, err
 	if j.probe {
 		p.probes.Add(-1)
 	} else {
+		p.open.Add(-1)
 		p.driver.open.Done()
 	}
 }
