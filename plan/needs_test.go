@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/protocol/idlist"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -28,4 +29,18 @@ func TestTheRestOfAStrictPartitionCountsTowardTheLimit(t *testing.T) {
 			t.Errorf("a limit of %d gave %v, want %v", limit, err, want)
 		}
 	}
+}
+
+// BenchmarkNeeds is a router's work for a narrow query of a large strict partition, up to the bytes of its request.
+func BenchmarkNeeds(b *testing.B) {
+	all := segments(200_000, func(int) []serverID { return []serverID{0, 1, 2} }, func(_ int, s *placement.Segment) { s.Partition = 7 })
+	snapshot := build(b, upServers(3), placement.Attrs{plan.SettingPolicy: plan.StrictGroups}, all)
+	q := plan.Query{Table: "t", Start: 199_000, End: 199_025, Partitions: []int32{7}, Limit: 1_000_000, LimitNeeds: true}
+	var p plan.Plan
+	var request []byte
+	for b.Loop() {
+		testkit.Check(new(plan.Planner).Plan(snapshot, q, &p))
+		request = idlist.Append(request[:0], p.Needs(snapshot.Table("t")).Of(p.Assignments[0].IDs))
+	}
+	b.ReportMetric(float64(len(request)), "bytes")
 }

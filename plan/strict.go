@@ -95,13 +95,17 @@ func (n Needs) Names(table *placement.Table) map[placement.SegmentID]string {
 	return names
 }
 
-// Of returns what a server must hold besides ids, which are an assignment of the plan or of a retry.
+// Of returns what a server must hold besides ids, which are an assignment of the plan or of a retry. Do not modify it.
 func (n Needs) Of(ids []placement.SegmentID) (needs []placement.SegmentID) {
 	if len(n.byMatch) == 0 {
 		return nil
 	}
 	for _, id := range ids {
-		needs = append(needs, n.byMatch[id]...)
+		if unread := n.byMatch[id]; len(needs) == 0 && len(unread) > 0 {
+			needs = slices.Clip(unread) // Most requests are of one partition, whose list is then not copied.
+		} else {
+			needs = append(needs, unread...)
+		}
 	}
 	return needs
 }
@@ -120,21 +124,42 @@ func (p *Plan) Needs(table *placement.Table) Needs {
 		matches[bound.partition] = ids
 	}
 	needs := Needs{map[placement.SegmentID][]placement.SegmentID{}, w.boundPartitions()}
-	table.Scan(placement.Filter{Partitions: needs.partitions}, new(placement.Batch), func(b *placement.Batch) bool {
+	// To count them first costs far less than to let the lists grow.
+	batch, sizes := new(placement.Batch), make(map[int32]int, len(matches))
+	eachRun(table, needs.partitions, batch, func(partition int32, ids []placement.SegmentID) { sizes[partition] += len(ids) })
+	for partition, read := range matches {
+		needs.byMatch[read[0]] = make([]placement.SegmentID, 0, sizes[partition])
+	}
+	eachRun(table, needs.partitions, batch, func(partition int32, ids []placement.SegmentID) {
+		read := matches[partition]
+		needs.byMatch[read[0]] = appendUnread(needs.byMatch[read[0]], ids, read)
+	})
+	return needs
+}
+
+// eachRun passes on the ids of some partitions, many at a time.
+func eachRun(table *placement.Table, partitions []int32, batch *placement.Batch, each func(partition int32, ids []placement.SegmentID)) {
+	table.Scan(placement.Filter{Partitions: partitions}, batch, func(b *placement.Batch) bool {
 		for _, g := range b.Groups {
-			if g.Partition == placement.NoPartition {
-				continue
+			if g.Partition != placement.NoPartition {
+				each(g.Partition, b.IDs[g.From:g.To])
 			}
-			read := matches[g.Partition]
-			unread := needs.byMatch[read[0]]
-			for _, id := range b.IDs[g.From:g.To] {
-				if _, found := slices.BinarySearch(read, id); !found {
-					unread = append(unread, id)
-				}
-			}
-			needs.byMatch[read[0]] = unread
 		}
 		return true
 	})
-	return needs
+}
+
+// appendUnread appends the ids that are not in read, which ascends. Few are within its bounds, so the rest are copied in stretches.
+func appendUnread(unread, ids, read []placement.SegmentID) []placement.SegmentID {
+	least, most, from := read[0], read[len(read)-1], 0
+	for i, id := range ids {
+		if id < least || id > most {
+			continue
+		}
+		if _, found := slices.BinarySearch(read, id); found {
+			unread = append(unread, ids[from:i]...)
+			from = i + 1
+		}
+	}
+	return append(unread, ids[from:]...)
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestTheRestOfAStrictPartitionCountsTowardTheLimit`.
 
-**Cost.** Such queries wait their turn with large ones. Each still takes 10 ms of a router's CPU, where it took 0.3 ms without needs.
+**Cost.** Such queries wait their turn with large ones. Each took 10 ms of a router's CPU, where it took 0.3 ms without needs. Listing and packing them has since fallen from 4.9 ms of CPU to between 2.0 and 2.8 (`BenchmarkNeeds` in `plan`), by sizing the list first and copying it in stretches. It still follows the partition, here and on the server. To end that, a request would have to carry a digest of the partition, and each server keep one for every version in use.
