@@ -82,7 +82,7 @@ func allDrills(stores, routers, servers int) []Drill {
 
 // DrillNames lists the drills.
 func DrillNames() (names []string) {
-	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1), heatDrills(), []Drill{stallsDrill(1)}, tenantDrills()) {
+	for _, d := range slices.Concat(allDrills(1, 1, 1), sickDrills(1), sickServerDrills(1), zoneDrills(1, 1), sickRouterDrills(1, 1), heatDrills(), outageDrills(1, 1), []Drill{stallsDrill(1)}, tenantDrills()) {
 		names = append(names, d.Name)
 	}
 	return names
@@ -90,14 +90,15 @@ func DrillNames() (names []string) {
 
 // Drills returns the named drills for a cluster of this size. The name "all" is every one
 // in which nodes are lost, "sick" every one in which they are slow, "sick-servers" those of links and engines,
-// "sick-routers" those of routers, "heat" one for each kind of heat, and "zones" those on a fleet that lies across zones.
+// "sick-routers" those of routers, "heat" one for each kind of heat, "zones" those on a fleet that lies across zones,
+// and "outages" those that lose a zone while the heat moves.
 func Drills(names []string, stores, routers, servers int) (drills []Drill, err error) {
 	groups := map[string][]Drill{
 		"all": allDrills(stores, routers, servers), "sick": sickDrills(servers), "sick-servers": sickServerDrills(servers),
 		"zones": zoneDrills(routers, servers), "sick-routers": sickRouterDrills(routers, servers),
-		"heat": heatDrills(),
+		"heat": heatDrills(), "outages": outageDrills(routers, servers),
 	}
-	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"], groups["heat"], []Drill{stallsDrill(servers)}, tenantDrills())
+	all := slices.Concat(groups["all"], groups["sick"], groups["sick-servers"], groups["zones"], groups["sick-routers"], groups["heat"], groups["outages"], []Drill{stallsDrill(servers)}, tenantDrills())
 	for _, name := range names {
 		if i := slices.Index(DrillNames(), name); i >= 0 {
 			drills = append(drills, all[i])

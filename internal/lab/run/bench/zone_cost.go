@@ -26,6 +26,11 @@ type ZoneCost struct {
 	P99MS []float64 `json:"p99_ms"`
 	// Incomplete counts the queries of those seconds that were partial, refused or unanswered.
 	Incomplete int `json:"incomplete"`
+	// LossP99MS is of all those seconds together.
+	LossP99MS float64 `json:"loss_p99_ms"`
+	// AfterWorstP99MS and AfterIncomplete are as WorstP99MS and Incomplete, from the zone's return on.
+	AfterWorstP99MS float64 `json:"after_worst_p99_ms"`
+	AfterIncomplete int     `json:"after_incomplete"`
 }
 
 // zoneLoss is all of a run's faults taken together.
@@ -75,15 +80,24 @@ func (c *ZoneCost) readQueries(history recording.Dir, loss zoneLoss, warmup time
 	p99 := func(h *hdrhistogram.Histogram) float64 { return float64(h.ValueAtPercentile(99)) / 1000 }
 	// A last part of a second has too few queries for a p99 of its own.
 	last := max(0, int((loss.ended-loss.began).Duration()/time.Second)-1)
-	calm := latencies()
-	var seconds []*hdrhistogram.Histogram
+	calm, whole := latencies(), latencies()
+	var seconds, after []*hdrhistogram.Histogram
 	for x, err := range recording.Read[recording.Exchange](history, recording.Answers) {
 		into := calm
 		switch {
 		case err != nil:
 			return err
-		case x.Probe || x.Route || x.Due.Duration() < warmup || x.Due > loss.ended || slices.Contains(loss.nodes, x.Router):
+		case x.Probe || x.Route || x.Due.Duration() < warmup || slices.Contains(loss.nodes, x.Router):
 			continue
+		case x.Due > loss.ended:
+			second := int((x.Due - loss.ended).Duration() / time.Second)
+			for len(after) <= second {
+				after = append(after, latencies())
+			}
+			into = after[second]
+			if x.Answer.Status != client.Complete {
+				c.AfterIncomplete++
+			}
 		case x.Done >= loss.began:
 			second := min(last, int(max(0, x.Due-loss.began).Duration()/time.Second))
 			for len(seconds) <= second {
@@ -103,7 +117,12 @@ func (c *ZoneCost) readQueries(history recording.Dir, loss zoneLoss, warmup time
 	}
 	for _, h := range seconds {
 		c.P99MS = append(c.P99MS, p99(h))
+		whole.Merge(h)
 	}
+	for _, h := range after[:max(0, len(after)-1)] {
+		c.AfterWorstP99MS = max(c.AfterWorstP99MS, p99(h))
+	}
+	c.LossP99MS = p99(whole)
 	c.CalmP99MS, c.WorstP99MS = p99(calm), slices.Max(c.P99MS)
 	c.WorstSecond = slices.Index(c.P99MS, c.WorstP99MS)
 	return nil

@@ -14,8 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
 )
 
-// zoneDrills need a fleet that lies across zones. They lose a zone, or hang loads under tables that cannot take just any server.
-func zoneDrills(routers, servers int) []Drill {
+// firstZone is its routers and servers, with the member that leads.
+func firstZone(routers, servers int) []trace.Target {
 	zone := []trace.Target{"store:leader"}
 	for i := 0; i < routers; i += gen.Zones {
 		zone = append(zone, trace.NodeTarget(trace.Router, i))
@@ -23,6 +23,12 @@ func zoneDrills(routers, servers int) []Drill {
 	for i := 0; i < servers; i += gen.Zones {
 		zone = append(zone, trace.NodeTarget(trace.Server, i))
 	}
+	return zone
+}
+
+// zoneDrills need a fleet that lies across zones. They lose a zone, or hang loads under tables that cannot take just any server.
+func zoneDrills(routers, servers int) []Drill {
+	zone := firstZone(routers, servers)
 	lose := func(kind trace.FaultKind) Drill {
 		return Drill{
 			Faults: together(kind, 12_000, zone), Calm: 5 * time.Second, Settle: 8 * time.Second, LosesZone: true,
