@@ -35,7 +35,17 @@ func (h *Holder) reportHeat(ctx context.Context) {
 // first. A number that the store does not know, such as 0, gets the few seconds that it keeps.
 // It is for the balancer. [Store.Top] has the sums.
 func (s *Store) Heat(ctx context.Context, after int64) ([]heat.Second, error) {
-	resp, err := s.send(ctx, http.MethodGet, fmt.Sprint("/v1/heat?after=", after), nil)
+	return s.heat(ctx, fmt.Sprint("/v1/heat?after=", after))
+}
+
+// LatestHeat is [Store.Heat], followed by the open second if a server has reported strain in it.
+// A member of an older build refuses it.
+func (s *Store) LatestHeat(ctx context.Context, after int64) ([]heat.Second, error) {
+	return s.heat(ctx, fmt.Sprint("/v1/heat?open=true&after=", after))
+}
+
+func (s *Store) heat(ctx context.Context, path string) ([]heat.Second, error) {
+	resp, err := s.send(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}

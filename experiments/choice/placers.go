@@ -19,6 +19,9 @@ type placer interface {
 	Next(budget int) []balance.Step
 }
 
+// glimpser is a placer that also takes the reports of strained servers as they come.
+type glimpser interface{ Glimpse([]heat.Report) }
+
 // replicasEach is every rule's target.
 const replicasEach = 3
 
@@ -34,7 +37,13 @@ var placers = map[string]func(t *trial, parameters *pflag.FlagSet) func() placer
 		limits := balance.Defaults.Limits
 		parameters.Float64Var(&limits.Extra, "extra", limits.Extra, "")
 		parameters.DurationVar(&limits.LostAfter, "lost-after", limits.LostAfter, "")
-		return func() placer { return balance.NewPlanner(limits) }
+		glimpse := parameters.Bool("glimpse", true, "")
+		return func() placer {
+			if !*glimpse {
+				return struct{ placer }{balance.NewPlanner(limits)}
+			}
+			return balance.NewPlanner(limits)
+		}
 	},
 }
 

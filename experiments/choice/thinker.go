@@ -19,8 +19,9 @@ type thinker struct {
 	rule  placer
 	fleet *fleet
 
-	unseen time.Duration // Since it last observed.
-	unfelt []heat.Second
+	unseen   time.Duration // Since it last observed.
+	unfelt   []heat.Second
+	strained []heat.Report // Since the last of those.
 	// steps were planned on base, and come when left has passed.
 	steps       []balance.Step
 	base        *placement.Snapshot
@@ -31,7 +32,10 @@ func (t *thinker) Observe(_ *placement.Snapshot, elapsed time.Duration) { t.unse
 
 func (t *thinker) Feel(second heat.Second) {
 	t.unfelt = append(t.unfelt[max(0, len(t.unfelt)+1-heat.Kept):], second)
+	t.strained = nil
 }
+
+func (t *thinker) Glimpse(reports []heat.Report) { t.strained = append(t.strained, reports...) }
 
 func (t *thinker) Next(budget int) []balance.Step {
 	if t.left <= 0 {
@@ -56,8 +60,11 @@ func (t *thinker) think(budget int) {
 	for _, second := range t.unfelt {
 		t.rule.Feel(second)
 	}
+	if quick, can := t.rule.(glimpser); can {
+		quick.Glimpse(t.strained)
+	}
 	t.steps = t.rule.Next(budget * int(min(t.unseen, time.Second)/round))
-	t.unseen, t.unfelt = 0, nil
+	t.unseen, t.unfelt, t.strained = 0, nil, nil
 }
 
 // cpuTime is the time for which do ran, however busy the machine is.

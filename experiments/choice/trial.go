@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/balance"
 	"github.com/tidemark/tidemark/internal/heat"
@@ -45,6 +47,7 @@ type trial struct {
 	elapsed      time.Duration
 	changes      []trace.Change
 	busy         []time.Duration // by server, in the last second
+	reports      []heat.Report   // in this second
 	copiedBefore int
 	thought      time.Duration // by the placer, on the real clock
 	log          strings.Builder
@@ -193,10 +196,14 @@ func (t *trial) tick() {
 			}
 		}
 	}
+	strained := t.takeReports()
 	began := time.Now()
 	t.placer.Observe(t.fleet.snapshot, round)
 	if t.elapsed%time.Second == 0 {
-		t.placer.Feel(t.takeReports())
+		t.placer.Feel(heat.Second{Number: int64(t.elapsed / time.Second), Reports: t.reports})
+		t.reports = nil
+	} else if quick, can := t.placer.(glimpser); can && len(strained) > 0 {
+		quick.Glimpse(strained)
 	}
 	var steps []balance.Step
 	if t.elapsed >= balance.FirstHeat {
@@ -219,17 +226,25 @@ func (t *trial) locate(_ string, id placement.SegmentID) (heat.Place, bool) {
 	return t.starts[id], true
 }
 
-func (t *trial) takeReports() heat.Second {
-	second := heat.Second{Number: int64(t.elapsed / time.Second)}
+// takeReports has the servers report whose turn it is. Each does so once a second, at a moment of its own.
+func (t *trial) takeReports() (strained []heat.Report) {
+	const rounds = uint64(time.Second / round)
 	for _, server := range t.servers {
+		name := t.fleet.Servers()[server.id]
+		if xxh3.HashStringSeed(name, t.seed)%rounds != uint64(t.elapsed/round)%rounds {
+			continue
+		}
 		report := server.meter.Take(t.model.Workers, t.locate)
-		report.Server = t.fleet.Servers()[server.id]
+		report.Server = name
 		t.busy[server.id] = report.Each * time.Duration(len(report.Samples))
 		if server.stoppedUntil.Before(t.now) {
-			second.Reports = append(second.Reports, report)
+			t.reports = append(t.reports, report)
+			if report.Strained() {
+				strained = append(strained, report)
+			}
 		}
 	}
-	return second
+	return strained
 }
 
 // note describes the period that ended a second ago, since its queries have been answered.

@@ -145,11 +145,13 @@ func (f *fleet) crowded(ids []serverID) bool {
 // canSwap reports whether one of ids can give way to another server without crowding
 // a zone more, or taking from a locality what it must keep.
 func (f *fleet) canSwap(h locality, ids []serverID, from, to serverID) bool {
-	if slices.Contains(ids, to) || f.leavesLocality(h, ids, f.servers[from].site, f.servers[to].site) {
-		return false
-	}
-	fromZone, toZone := f.servers[from].zone, f.servers[to].zone
-	return fromZone == toZone || f.inZone(ids, toZone) < f.inZone(ids, fromZone)
+	return !slices.Contains(ids, to) && f.canMove(h, ids, from, f.servers[to].site)
+}
+
+// canMove is [fleet.canSwap] for any server of a site that is not among ids.
+func (f *fleet) canMove(h locality, ids []serverID, from serverID, to site) bool {
+	at := f.servers[from].site
+	return !f.leavesLocality(h, ids, at, to) && (at.zone == to.zone || f.inZone(ids, to.zone) < f.inZone(ids, at.zone))
 }
 
 // targetOf returns where a segment belongs that is placed by itself.

@@ -85,20 +85,13 @@ func (p *Planner) followLoad(mostSegments int) {
 	}
 	p.copying = slices.DeleteFunc(p.copying, func(c copying) bool { return c.partition.loading == 0 })
 	if !p.fleet.Once {
-		p.addCopies(mostSegments)
+		p.addCopies(p.warm, mostSegments)
 	}
 }
 
-// addCopies makes the worthiest copy, over and over.
-func (p *Planner) addCopies(mostSegments int) {
-	var takers []serverID
-	for i := range p.fleet.servers {
-		// A copy helps only once it is loaded, so it goes where it can start soon.
-		s := &p.fleet.servers[i]
-		if s.role == open && !s.suspect && s.reported > 0 && p.fleet.room(serverID(i), optional) > 0 && s.fullness(0) < p.fleet.mostFullness() {
-			takers = append(takers, serverID(i))
-		}
-	}
+// addCopies makes the worthiest copy of some partitions, over and over.
+func (p *Planner) addCopies(of []*partition, mostSegments int) {
+	takers := p.fleet.takers()
 	var offers []copying // The worthiest last.
 	offer := func(c copying) {
 		if p.affords(c) {
@@ -106,7 +99,7 @@ func (p *Planner) addCopies(mostSegments int) {
 			offers = slices.Insert(offers, at, c)
 		}
 	}
-	for _, pt := range p.warm {
+	for _, pt := range of {
 		offer(p.bestCopy(pt, takers))
 	}
 	for len(offers) > 0 && len(p.orders) < mostSegments {
@@ -122,7 +115,7 @@ func (p *Planner) addCopies(mostSegments int) {
 			}
 			pt.idle = 0
 			p.copying = append(p.copying[max(0, len(p.copying)-1000):], c)
-			takers = slices.DeleteFunc(takers, func(id serverID) bool { return id == c.server })
+			takers.remove(c.server)
 			p.fleet.shareOutPartition(pt)
 		}
 		offer(c)
@@ -142,24 +135,19 @@ func (p *Planner) affords(c copying) bool {
 }
 
 // bestCopy tries the cheapest server, and those that could go further back than they do.
-func (p *Planner) bestCopy(pt *partition, takers []serverID) (best copying) {
+func (p *Planner) bestCopy(pt *partition, takers *takers) (best copying) {
 	f, t := &p.fleet, pt.table
 	if pt.heat < warmHeat {
 		return best
 	}
-	var cheapest pick
 	sites, holders := pt.sites(f), pt.holders()
-	for _, id := range takers {
-		if s := &f.servers[id]; slices.Contains(sites, s.site) {
-			if slices.Contains(holders, id) {
-				best = p.bestCopyOn(pt, id, best)
-			} else {
-				cheapest.consider(id, faults{}, f.price(t, id, 0)+busyPrice*s.busy())
-			}
+	for _, id := range holders {
+		if takers.may[id] && slices.Contains(sites, f.servers[id].site) {
+			best = p.bestCopyOn(pt, id, best)
 		}
 	}
-	if cheapest.found {
-		best = p.bestCopyOn(pt, cheapest.id, best)
+	if id, found := takers.cheapest(t, sites, holders); found {
+		best = p.bestCopyOn(pt, id, best)
 	}
 	return best
 }

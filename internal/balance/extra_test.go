@@ -20,6 +20,7 @@ type demand struct {
 
 func (w *world) newest(n int) []placement.Segment {
 	all := slices.Collect(w.head.Table("t").Select(placement.Filter{Partitions: []int32{w.hot}}))
+	all = all[:len(all)-w.behind]
 	return all[max(0, len(all)-n):]
 }
 

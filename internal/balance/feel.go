@@ -35,7 +35,7 @@ func (p *Planner) Feel(second heat.Second) {
 	if p.fleet.Extra == 0 {
 		return
 	}
-	p.warmUp(second)
+	p.warmUp(second.Reports)
 	slot := p.felt % heat.Kept
 	p.felt++
 	p.planDue = true
@@ -46,19 +46,18 @@ func (p *Planner) Feel(second heat.Second) {
 	}
 
 	other := make([]float64, len(p.fleet.servers))
+	clear(p.reports)
 	for _, report := range second.Reports {
-		listing, known := p.snapshot.ServerByName(report.Server)
+		id, known := p.keepReport(report)
 		if !known {
 			continue
 		}
-		p.fleet.servers[listing.ID].reported = report.Workers
 		each := eachOf(report)
 		for _, sample := range report.Samples {
-			if t := p.tables[sample.Table]; t != nil && t.canRelieve(sample) && t.warm[sample.Partition] != nil {
-				pt := t.warm[sample.Partition]
+			if pt := p.warmFor(sample); pt != nil {
 				pt.stretches[pt.index(sample.Place)].seconds[slot] += float32(each)
 			} else {
-				other[listing.ID] += each
+				other[id] += each
 			}
 		}
 	}
@@ -66,13 +65,32 @@ func (p *Planner) Feel(second heat.Second) {
 		s := &p.fleet.servers[i]
 		s.other += (other[i] - s.other) / float64(min(p.felt, heat.Kept))
 	}
-	workers := p.fleet.usualWorkers()
+	p.fleet.usualWorkers = p.fleet.medianWorkers()
 	for _, pt := range p.warm {
 		pt.estimate(min(p.felt, heat.Kept))
-		pt.believeRise(slot, workers)
+		p.weighSecond(pt, slot)
+		p.findSpots(pt)
 		p.coolDown(pt)
 	}
 	p.pruneWarm()
+}
+
+// keepReport notes a report as its server's last.
+func (p *Planner) keepReport(report heat.Report) (_ serverID, known bool) {
+	listing, known := p.snapshot.ServerByName(report.Server)
+	if known {
+		p.fleet.servers[listing.ID].reported = report.Workers
+		p.reports[listing.ID] = report
+	}
+	return listing.ID, known
+}
+
+// warmFor returns the warm partition that a sample counts for, or nil.
+func (p *Planner) warmFor(sample heat.Sample) *partition {
+	if t := p.tables[sample.Table]; t != nil && t.canRelieve(sample) {
+		return t.warm[sample.Partition]
+	}
+	return nil
 }
 
 // canRelieve reports whether a copy could take some of a sample's work. A growing segment has
@@ -87,13 +105,13 @@ func eachOf(r heat.Report) float64 {
 }
 
 // warmUp starts to tally the partitions that have become warm, the hottest first.
-func (p *Planner) warmUp(second heat.Second) {
+func (p *Planner) warmUp(reports []heat.Report) {
 	type seen struct {
 		samples int
 		heat    float64
 	}
 	found := map[partitionRef]seen{}
-	for _, report := range second.Reports {
+	for _, report := range reports {
 		for _, sample := range report.Samples {
 			if t := p.tables[sample.Table]; t != nil && t.Replicas > 0 && !t.Everywhere && t.canRelieve(sample) && t.warm[sample.Partition] == nil {
 				at := partitionRef{t, sample.Partition}

@@ -95,10 +95,11 @@ type fleet struct {
 	absent   []serverID // Of those that have replicas.
 	expected []serverID // The absent servers that will be open if they return, with replicas or not.
 	// outage says that more than MaxDown are absent. strainedFor is how long its budget has left.
-	outage      bool
-	strainedFor time.Duration
-	workers     float64  // Of the open servers.
-	vessels     []vessel // Scratch.
+	outage       bool
+	strainedFor  time.Duration
+	workers      float64  // Of the open servers.
+	usualWorkers int      // Of one server.
+	vessels      []vessel // Scratch.
 }
 
 // fleetChange says how much has to be looked at again.

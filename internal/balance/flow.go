@@ -30,8 +30,8 @@ const sweeps = 3
 // busy is the share of its workers that a server is predicted to use.
 func (s *server) busy() float64 { return s.work / s.workers }
 
-// usualWorkers is the median of what servers report.
-func (f *fleet) usualWorkers() int {
+// medianWorkers is the median of what servers report.
+func (f *fleet) medianWorkers() int {
 	var reported []int
 	for i := range f.servers {
 		if f.servers[i].reported > 0 {
@@ -48,7 +48,7 @@ func (f *fleet) usualWorkers() int {
 // shareOut predicts every server's work, from the placement as it is listed.
 func (p *Planner) shareOut() {
 	f := &p.fleet
-	usual := f.usualWorkers()
+	usual := f.usualWorkers
 	f.workers = 0
 	for i := range f.servers {
 		s := &f.servers[i]

@@ -12,8 +12,8 @@ import (
 // is over a tenth away from its due, and then brings that one to its due, so ordinary
 // ingestion sets nothing moving.
 
-// mostShifts bounds the moves that are chosen at once, and so the memory for them.
-const mostShifts = 100_000
+// mostShifts bounds the moves that are chosen at once, and so the time for which heat goes unanswered.
+const mostShifts = 30_000
 
 // pool is some open servers that should be equally full.
 type pool struct {
@@ -23,7 +23,9 @@ type pool struct {
 	// outlier marks the members that were far from their due, and have not reached it.
 	outlier  []bool
 	outliers int
-	light    []serverID // Those under their due.
+	// light has those that were under their due, by site and the emptiest first. They are sorted again after some moves.
+	light    [][]taker
+	unsorted int
 }
 
 // eachUnevenPool visits each tier that has an outlier, and then each such zone of a
@@ -46,6 +48,7 @@ func (f *fleet) eachUnevenPool(visit func(*pool)) {
 func (f *fleet) newPool(ids []serverID) *pool {
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id serverID) bool { return f.servers[id].suspect })
 	p := &pool{fleet: f, due: make([]float64, len(f.servers)), outlier: make([]bool, len(f.servers))}
+	light := map[site][]taker{}
 	var weight, due float64
 	for _, id := range ids {
 		weight += float64(f.servers[id].weight - f.servers[id].extra)
@@ -57,11 +60,23 @@ func (f *fleet) newPool(ids []serverID) *pool {
 			p.outlier[id] = true
 			p.outliers++
 		}
-		if p.over(id) < 0 {
-			p.light = append(p.light, id)
+		if at := f.servers[id].site; p.over(id) < 0 {
+			light[at] = append(light[at], taker{id: id})
 		}
 	}
+	p.light = slices.Collect(maps.Values(light))
+	p.sortLight()
 	return p
+}
+
+func (p *pool) sortLight() {
+	for _, some := range p.light {
+		for i := range some {
+			some[i].price = p.fleet.servers[some[i].id].fullness(0)
+		}
+		slices.SortFunc(some, compareTakers)
+	}
+	p.unsorted = 0
 }
 
 // over is how far a server is above its due. Nothing says which of a segment's replicas are
@@ -89,11 +104,36 @@ func (s shift) gains(f *fleet, size int64) bool {
 
 // find looks for the cheapest server to take something that is on ids from one of them.
 func (p *pool) find(t *table, ids []serverID, from serverID, size int64) (_ shift, found bool) {
+	f := p.fleet
+	if p.due[from] == 0 {
+		return shift{}, false
+	}
 	var best pick
-	for _, to := range p.light {
+	try := func(to serverID) {
 		s := shift{from: from, to: to, fromDue: p.due[from], toDue: p.due[to]}
-		if p.due[from] > 0 && (p.outlier[from] || p.outlier[to]) && s.gains(p.fleet, size) && p.fleet.canSwap(t.locality, ids, from, to) {
-			best.consider(to, faults{}, p.fleet.price(t, to, size))
+		cheaper := !best.found || f.servers[to].fullness(size) <= best.price
+		if (p.outlier[from] || p.outlier[to]) && cheaper && s.gains(f, size) && f.canSwap(t.locality, ids, from, to) {
+			best.consider(to, faults{}, f.price(t, to, size))
+		}
+	}
+	// Once a table's own few servers have been tried, the rest are known to pay for a new table.
+	premium := 0.0
+	if len(t.replicasOn) < len(f.servers)/8 {
+		premium = newTablePrice
+		for id := range t.replicasOn {
+			try(id)
+		}
+	}
+	for _, some := range p.light {
+		if !f.canMove(t.locality, ids, from, f.servers[some[0].id].site) {
+			continue
+		}
+		for _, to := range some {
+			// A light server only fills, so its price has not fallen since they were sorted.
+			if best.found && to.price+premium*min(1, to.price) > best.price {
+				break
+			}
+			try(to.id)
 		}
 	}
 	return shift{from: from, to: best.id, fromDue: p.due[from], toDue: p.due[best.id]}, best.found
@@ -101,6 +141,9 @@ func (p *pool) find(t *table, ids []serverID, from serverID, size int64) (_ shif
 
 // moved is told of a shift, once the weights include it.
 func (p *pool) moved(s shift) {
+	if p.unsorted++; p.unsorted > len(p.due)/8 {
+		p.sortLight()
+	}
 	for id, reached := range map[serverID]bool{s.from: p.over(s.from) <= 0, s.to: p.over(s.to) >= 0} {
 		if reached && p.outlier[id] {
 			p.outlier[id] = false

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/heat"
 )
 
 // This file is what a run hears from the store besides the feed, and tells it. All of
@@ -15,22 +16,30 @@ import (
 
 // listener is the state of that.
 type listener struct {
-	listened time.Time
-	// lastSecond numbers the last second of heat, and heard is how long the heat has been known.
+	listened, openRefused time.Time
+	// lastSecond numbers the last second of heat.
 	lastSecond int64
-	heard      time.Duration
+	// felt is how much heat has come. A store whose servers report nothing gives none, so asked is for how long it has answered.
+	felt, asked time.Duration
+	// glimpsed counts the reports of the open second that the planner has had.
+	glimpsed int
+	// deaf says that the store did not give the heat when it was last asked.
+	deaf bool
 }
 
-// listen does its work once a second.
+// listen asks for the heat in each round, and does the rest once a second.
 func (r *runner) listen(ctx context.Context) {
-	if time.Since(r.listened) < time.Second {
-		return
-	}
-	r.listened = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	if r.Extra > 0 {
-		r.hearHeat(ctx)
+	due := time.Since(r.listened) >= time.Second
+	if due {
+		r.listened = time.Now()
+	}
+	if r.Extra > 0 && (due || r.Watch && !r.deaf) {
+		r.hearHeat(ctx, due)
+	}
+	if !due {
+		return
 	}
 	if r.planner.Stalled() {
 		cluster, _ := r.Store.Cluster(ctx) // With no word, the loads count as slow and not as failing.
@@ -47,19 +56,39 @@ func (r *runner) listen(ctx context.Context) {
 	}
 }
 
-func (r *runner) hearHeat(ctx context.Context) {
-	seconds, err := r.Store.Heat(ctx, r.lastSecond)
+func (r *runner) hearHeat(ctx context.Context, due bool) {
+	seconds, err := r.askHeat(ctx)
+	r.deaf = err != nil
 	if reply, answered := errors.AsType[*client.Error](err); err != nil && (!answered || reply.StatusCode >= http.StatusInternalServerError) {
 		slog.Debug("balance: no heat", "error", err)
 		return
 	}
 	for _, second := range seconds {
+		if second.Number == heat.Open {
+			r.planner.Glimpse(second.Reports[min(r.glimpsed, len(second.Reports)):])
+			r.glimpsed = len(second.Reports)
+			continue
+		}
 		r.planner.Feel(second)
-		r.lastSecond = second.Number
+		r.lastSecond, r.glimpsed = second.Number, 0
+		r.felt += time.Second
 	}
-	// A store whose servers report nothing has been heard as well.
-	r.heard += time.Second * time.Duration(max(1, len(seconds)))
+	if due {
+		r.asked += time.Second
+	}
+}
+
+// askHeat does without the open second for a minute after a member of an older build has refused it.
+func (r *runner) askHeat(ctx context.Context) ([]heat.Second, error) {
+	if time.Since(r.openRefused) > time.Minute {
+		seconds, err := r.Store.LatestHeat(ctx, r.lastSecond)
+		if reply, answered := errors.AsType[*client.Error](err); !answered || reply.StatusCode != http.StatusBadRequest {
+			return seconds, err
+		}
+		r.openRefused = time.Now()
+	}
+	return r.Store.Heat(ctx, r.lastSecond)
 }
 
 // mayStep reports whether enough heat is known to tell useful replicas from surplus ones.
-func (r *runner) mayStep() bool { return r.Extra == 0 || r.heard >= FirstHeat }
+func (r *runner) mayStep() bool { return r.Extra == 0 || max(r.felt, r.asked) >= FirstHeat }

@@ -1,36 +1,121 @@
 package balance
 
 import (
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/heat"
 )
 
-// This file believes a sharp rise in heat after one second. The median would wait five, while
+// This file believes a sharp rise in heat as soon as a server reports it. The median would wait five seconds, while
 // queries are refused. A spike looks the same, so until the median agrees, a rise takes only room
 // that is free. If its copies then have to make room themselves, the next rise is not believed.
 
 // A rise is sharp if it is to so many times the heat, and by such a share of one server's workers.
 const sharpRise, leastRise = 1.5, 0.5
 
-// believeRise takes one second for the heat, if that is a sharp rise on servers with so many workers.
-func (pt *partition) believeRise(second, workers int) {
+// believeRise takes some work on each stretch for the heat, if that is a sharp rise.
+func (p *Planner) believeRise(pt *partition, workOn func(stretch int) float64) (believed bool) {
 	total := 0.0
 	for i := range pt.stretches {
-		total += float64(pt.stretches[i].seconds[second])
+		total += workOn(i)
 	}
-	sharp := total > sharpRise*pt.heat && total > pt.heat+leastRise*float64(workers)
-	pt.doubted = max(0, pt.doubted-time.Second)
-	if sharp && pt.doubted > 0 {
+	if total <= sharpRise*pt.heat || total <= pt.heat+p.fleet.muchWork() {
+		return false
+	}
+	if pt.doubted > 0 {
 		pt.doubted = keepFor
+		return false
 	}
-	pt.rising = sharp && pt.doubted == 0
-	if !pt.rising {
+	pt.heat, pt.rising = total, true
+	for i := range pt.stretches {
+		pt.stretches[i].read = workOn(i)
+	}
+	return true
+}
+
+// muchWork is the least that makes a rise, in workers.
+func (f *fleet) muchWork() float64 { return leastRise * float64(f.usualWorkers) }
+
+// weighSecond looks for a rise in a second that has just been counted.
+func (p *Planner) weighSecond(pt *partition, slot int) {
+	pt.doubted = max(0, pt.doubted-time.Second)
+	pt.rising = false
+	p.believeRise(pt, func(i int) float64 { return float64(pt.stretches[i].seconds[slot]) })
+}
+
+// Glimpse takes in reports of strained servers from the second that has yet to end. They only hasten
+// the copies for a rise, and count towards the heat when [Planner.Feel] is given them again.
+func (p *Planner) Glimpse(reports []heat.Report) {
+	if p.felt == 0 || p.fleet.Once {
 		return
 	}
-	pt.heat = total
-	for i := range pt.stretches {
-		pt.stretches[i].read = float64(pt.stretches[i].seconds[second])
+	p.warmUp(reports)
+	var straining []*partition
+	for _, report := range reports {
+		if _, known := p.keepReport(report); !known {
+			continue
+		}
+		work := map[*partition]float64{}
+		for _, sample := range report.Samples {
+			if pt := p.warmFor(sample); pt != nil {
+				if work[pt] += eachOf(report); work[pt] > p.fleet.muchWork() && !slices.Contains(straining, pt) {
+					straining = append(straining, pt)
+				}
+			}
+		}
 	}
+	for _, pt := range straining {
+		work := make([]float64, len(pt.stretches))
+		for at, each := range p.lastSamples(pt) {
+			work[pt.index(at)] += each
+		}
+		if p.believeRise(pt, func(i int) float64 { return work[i] }) {
+			p.findSpots(pt)
+			p.glimpsed = append(p.glimpsed, pt)
+		}
+	}
+}
+
+// lastSamples yields a partition's samples in the last report of each of its servers, with the work of each.
+func (p *Planner) lastSamples(pt *partition) iter.Seq2[heat.Place, float64] {
+	var ids []serverID
+	for i := range pt.stretches {
+		for _, h := range pt.stretches[i].holds {
+			ids = append(ids, h.server)
+		}
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	return func(yield func(heat.Place, float64) bool) {
+		for _, id := range ids {
+			report := p.reports[id]
+			for _, sample := range report.Samples {
+				if sample.Partition == pt.number && p.warmFor(sample) == pt && !yield(sample.Place, eachOf(report)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// followGlimpses adds to the last plan the copies for rises that have been glimpsed since.
+func (p *Planner) followGlimpses(mostSegments int) {
+	for _, pt := range p.glimpsed {
+		pt.bindRequests()
+		for i := range pt.stretches {
+			for j := range pt.stretches[i].holds {
+				if h := &pt.stretches[i].holds[j]; !h.released {
+					h.planned = max(h.planned, h.listed)
+				}
+			}
+		}
+		for range sweeps {
+			p.fleet.shareOutPartition(pt)
+		}
+	}
+	p.addCopies(p.glimpsed, len(p.orders)+mostSegments)
 }
 
 // awayFromRises drops the partitions that share a server with one that is rising.

@@ -29,7 +29,8 @@ type partition struct {
 	stretches []stretch // The newest first.
 	// firstLength is what the first stretch had when it was cut, and cutLength what all had.
 	firstLength, cutLength int
-	loading                int // Replicas.
+	loading                int    // Replicas.
+	spots                  []spot // The latest last.
 
 	heat float64
 	// rising says that the heat rests on the last second alone. doubted is how long it must
@@ -48,14 +49,22 @@ type stretch struct {
 	freed int    // How many of those this plan gives back.
 	holds []hold // By server.
 
-	// seconds has the work asked of it lately, and read the estimate that follows, in workers.
-	seconds [heat.Kept]float32
-	read    float64
+	// rank is its number if spots are left out. inSpot says that it is in one.
+	rank   int
+	inSpot bool
+	warmth
 	// heat is the work of the requests that reach back to it and no further.
 	heat float64
 	// level is how busy its servers are once its work is shared out. slope is the workers
 	// that they would take on for each unit by which the level rose.
 	level, slope float64
+}
+
+// warmth is what is known of the work on a stretch.
+type warmth struct {
+	// seconds has the work asked of it lately, and read the estimate that follows, in workers.
+	seconds [heat.Kept]float32
+	read    float64
 }
 
 // stretchRef names a stretch until its partition is cut again.
@@ -99,7 +108,7 @@ func (pt *partition) index(at heat.Place) int {
 	return i
 }
 
-// cut divides the partition into stretches afresh. Each keeps the heat of its number.
+// cut divides the partition into stretches afresh.
 func (pt *partition) cut() {
 	t, n := pt.table, 0
 	for r := range t.runsOf(pt.number, placement.Filter{}) {
@@ -115,23 +124,63 @@ func (pt *partition) cut() {
 	}
 
 	old := pt.stretches
-	pt.stretches, pt.loading = make([]stretch, len(ends)), 0
-	for i := range min(len(old), len(ends)) {
-		pt.stretches[i].seconds, pt.stretches[i].read = old[i].seconds, old[i].read
-	}
-	at := len(ends) - 1
-	pt.stretches[at].from = heat.Place{Start: math.MinInt64}
+	pt.stretches, pt.loading = make([]stretch, 0, len(ends)), 0
+	pt.tally(n, ends)
+	pt.inherit(old)
+}
+
+// tally counts the partition's n segments into stretches, which end at the edges of spots and so far from the newest.
+func (pt *partition) tally(n int, ends []int) {
+	t, rank := pt.table, len(ends)-1
+	pt.stretches = append(pt.stretches, stretch{from: heat.Place{Start: math.MinInt64}, rank: rank})
+	s := &pt.stretches[0]
+	var last heat.Place
 	for r := range t.runsOf(pt.number, placement.Filter{}) {
-		for i := r.from; i < r.to; {
-			if at > 0 && n <= ends[at-1] {
-				at--
-				pt.stretches[at].from = r.place(i)
+		var some amount
+		for i := r.from; i < r.to; i, n = i+1, n-1 {
+			next, begins := stretch{rank: rank}, false
+			if len(pt.spots) > 0 {
+				next.inSpot = pt.inSpot(r.place(i))
+				if s.count+some.count == 0 {
+					s.inSpot = next.inSpot
+				} else {
+					next.from, begins = pt.edgeBetween(last, r.place(i))
+				}
+				last = r.place(i)
 			}
-			var some amount
-			for ; i < r.to && (at == 0 || n > ends[at-1]); i, n = i+1, n-1 {
-				some.add(amount{1, t.size(r.batch.Size(i))})
+			if rank > 0 && n <= ends[rank-1] {
+				rank--
+				next.rank = rank
+				if !begins && !next.inSpot {
+					next.from, begins = r.place(i), true
+				}
 			}
-			pt.count(&pt.stretches[at], r.listing, some)
+			if begins {
+				pt.count(s, r.listing, some)
+				pt.stretches, some = append(pt.stretches, next), amount{}
+				s = &pt.stretches[len(pt.stretches)-1]
+			}
+			some.add(amount{1, t.size(r.batch.Size(i))})
+		}
+		pt.count(s, r.listing, some)
+	}
+	slices.Reverse(pt.stretches)
+}
+
+// inherit gives the stretches the heat of those that they replace. A spot's goes by its place, and the rest by rank.
+func (pt *partition) inherit(old []stretch) {
+	for _, was := range old {
+		at := pt.index(was.from)
+		if s := &pt.stretches[at]; !was.inSpot && (s.inSpot || s.rank != was.rank) {
+			at = slices.IndexFunc(pt.stretches, func(s stretch) bool { return s.rank == was.rank && !s.inSpot })
+		}
+		if at < 0 {
+			continue
+		}
+		s := &pt.stretches[at]
+		s.read += was.read
+		for i, work := range was.seconds {
+			s.seconds[i] += work
 		}
 	}
 }
@@ -148,6 +197,9 @@ func (pt *partition) outgrown() bool {
 
 // count adds segments that are listed alike to a stretch, or takes them off.
 func (pt *partition) count(s *stretch, l listing, segments amount) {
+	if segments.count == 0 {
+		return
+	}
 	extra := max(0, len(l.online)+len(l.offline)-pt.table.Replicas)
 	s.add(segments)
 	s.extra.add(segments.times(extra))

@@ -27,6 +27,8 @@ type world struct {
 	heat func() heat.Second
 	// hot is the partition that a demand is on.
 	hot int32
+	// behind is how many of its newest segments the demand passes over.
+	behind int
 	// away are the servers of an outage. Their replicas count towards a target, beside two that run.
 	away   []serverID
 	lastID placement.SegmentID

@@ -49,6 +49,14 @@ type Report struct {
 	Refusals int
 }
 
+// Strained reports whether the server was asked for about all that it can do, or more.
+func (r Report) Strained() bool {
+	return r.Refusals > 0 || r.Each.Seconds()*float64(len(r.Samples)) >= 0.9*float64(r.Workers)
+}
+
+// Open is the number of a [Second] that has yet to end, and has only the strained reports so far.
+const Open = 0
+
 // Second is the reports that reached the store in one second.
 type Second struct {
 	// Number rises by one each second. It may start afresh when another member takes over.

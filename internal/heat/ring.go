@@ -14,6 +14,8 @@ const (
 	reportsInASecond = 2
 	// maxSecondBytes has room for the usual reports of 5,000 servers.
 	maxSecondBytes = 8 << 20
+	// maxStrainedBytes has room for about 300. They are read several times a second.
+	maxStrainedBytes = 512 << 10
 )
 
 // Ring keeps the last [Kept] seconds of reports, as they were encoded. So it holds few
@@ -25,9 +27,11 @@ type Ring struct {
 	origin time.Time
 	closed []closedSecond
 
-	number  int64 // of the open second
-	open    []byte
-	reports map[string]int // in the open second, by server
+	number int64 // of the open second
+	open   []byte
+	// strained has those of the open second again that tell of strain.
+	strained []byte
+	reports  map[string]int // in the open second, by server
 }
 
 type closedSecond struct {
@@ -37,7 +41,8 @@ type closedSecond struct {
 
 // Add keeps a server's encoded report. It drops one that is malformed or over a bound, and reports false.
 func (r *Ring) Add(now time.Time, server string, report []byte) bool {
-	if _, err := DecodeReport(report); err != nil {
+	decoded, err := DecodeReport(report)
+	if err != nil {
 		return false
 	}
 	r.mu.Lock()
@@ -47,7 +52,11 @@ func (r *Ring) Add(now time.Time, server string, report []byte) bool {
 		return false
 	}
 	r.reports[server]++
+	before := len(r.open)
 	r.open = append(binary.AppendUvarint(varint.AppendText(r.open, server), uint64(len(report))), report...)
+	if decoded.Strained() && len(r.strained) < maxStrainedBytes {
+		r.strained = append(r.strained, r.open[before:]...)
+	}
 	return true
 }
 
@@ -57,6 +66,25 @@ func (r *Ring) Add(now time.Time, server string, report []byte) bool {
 func (r *Ring) After(now time.Time, number int64) (encoded [][]byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.after(now, number)
+}
+
+// Latest is [Ring.After], followed by the [Open] second if a server has reported strain in it.
+func (r *Ring) Latest(now time.Time, number int64) (encoded [][]byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	encoded = r.after(now, number)
+	if len(r.strained) > 0 {
+		encoded = append(encoded, encodeSecond(Open, r.strained))
+	}
+	return encoded
+}
+
+func encodeSecond(number int64, reports []byte) []byte {
+	return slices.Concat(binary.AppendUvarint(binary.AppendVarint(nil, number), uint64(len(reports))), reports)
+}
+
+func (r *Ring) after(now time.Time, number int64) (encoded [][]byte) {
 	r.advance(now)
 	for _, s := range r.closed {
 		if s.number > number || number >= r.number {
@@ -75,10 +103,9 @@ func (r *Ring) advance(now time.Time) {
 		return
 	}
 	if len(r.open) > 0 {
-		heading := binary.AppendUvarint(binary.AppendVarint(nil, r.number), uint64(len(r.open)))
-		r.closed = append(r.closed, closedSecond{r.number, slices.Concat(heading, r.open)})
+		r.closed = append(r.closed, closedSecond{r.number, encodeSecond(r.number, r.open)})
 	}
-	r.number, r.open = number, r.open[:0]
+	r.number, r.open, r.strained = number, r.open[:0], r.strained[:0]
 	clear(r.reports)
 	r.closed = slices.DeleteFunc(r.closed, func(s closedSecond) bool { return s.number < number-Kept })
 }

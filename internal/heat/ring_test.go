@@ -138,3 +138,23 @@ func BenchmarkFleetSecond(b *testing.B) {
 		}
 	})
 }
+
+func TestTheOpenSecondShowsOnlyStrainedServersAndOnlyUntilItEnds(t *testing.T) {
+	var ring Ring
+	now, samples := time.Unix(1000, 0), make([]Sample, 100)
+	ring.Add(now, "calm", Report{Workers: 4, Each: 20 * time.Millisecond, Samples: samples}.Encode())
+	ring.Add(now, "busy", Report{Workers: 4, Each: 39 * time.Millisecond, Samples: samples}.Encode())
+	ring.Add(now, "refusing", Report{Workers: 4, Each: 1, Refusals: 1}.Encode())
+	latest := func(now time.Time) (text string) {
+		for _, second := range testkit.Must(DecodeSeconds(bytes.Join(ring.Latest(now, 0), nil))) {
+			text += fmt.Sprint(second.Number, ":")
+			for _, r := range second.Reports {
+				text += " " + r.Server
+			}
+		}
+		return text
+	}
+	if open, closed := latest(now), latest(now.Add(time.Second)); open != "0: busy refusing" || closed != "1000: calm busy refusing" {
+		t.Errorf("it gave %q, and then %q", open, closed)
+	}
+}

@@ -66,8 +66,12 @@ func (a *API) heatHere(c call) error {
 			return refusal.New(refusal.Malformed, "parameter after: %.100q is not a whole number", c.query.Get("after"))
 		}
 	}
+	read := a.Roster.Heat.After
+	if c.query.Get("open") == "true" {
+		read = a.Roster.Heat.Latest
+	}
 	startHeat(c)
-	for _, second := range a.Roster.Heat.After(time.Now(), after) {
+	for _, second := range read(time.Now(), after) {
 		_, _ = c.ResponseWriter.Write(second) // A client that has gone needs no answer.
 	}
 	return nil
