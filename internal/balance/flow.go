@@ -78,9 +78,14 @@ func (p *Planner) shareOut() {
 			}
 		}
 	}
-	for range sweeps {
+	for sweep := range sweeps {
 		for _, pt := range p.warm {
-			f.shareOutPartition(pt)
+			for i := range pt.stretches {
+				// Most stretches are too little read to move any server's level, so once is enough for them.
+				if s := &pt.stretches[i]; sweep == 0 || s.heat > warmHeat {
+					f.pour(pt.table.locality, s)
+				}
+			}
 		}
 	}
 }
@@ -127,18 +132,19 @@ func vesselOf(server *server, s *stretch, segments int) vessel {
 // pour shares out one stretch's work again, given that of all the others.
 func (f *fleet) pour(h locality, s *stretch) {
 	// Routers use a server outside a preferred locality only if there is none in it.
-	serves := func(hold hold, inLocality bool) bool {
+	anywhere := h.anywhere()
+	serves := func(hold *hold, inLocality bool) bool {
 		server := &f.servers[hold.server]
-		return hold.planned > 0 && server.role >= external && h.allows(server.site) && (!inLocality || h.has(server.site))
+		return hold.planned > 0 && server.role >= external && (anywhere || h.allows(server.site) && (!inLocality || h.has(server.site)))
 	}
-	inLocality := slices.ContainsFunc(s.holds, func(hold hold) bool { return serves(hold, true) })
+	inLocality := !anywhere && slices.ContainsFunc(s.holds, func(hold hold) bool { return serves(&hold, true) })
 	low, high := math.Inf(1), 0.0
 	f.vessels = f.vessels[:0]
 	for i := range s.holds {
 		hold, v := &s.holds[i], vessel{}
 		f.servers[hold.server].work -= float64(hold.flow)
 		hold.flow = 0
-		if s.heat > 1e-6 && s.count > 0 && serves(*hold, inLocality) {
+		if s.heat > 1e-6 && s.count > 0 && serves(hold, inLocality) {
 			v = vesselOf(&f.servers[hold.server], s, int(hold.planned))
 			low, high = min(low, v.floor), max(high, v.floor+v.most/v.slope)
 		}

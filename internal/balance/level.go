@@ -111,8 +111,10 @@ func (p *pool) find(t *table, ids []serverID, from serverID, size int64) (_ shif
 	var best pick
 	try := func(to serverID) {
 		s := shift{from: from, to: to, fromDue: p.due[from], toDue: p.due[to]}
-		cheaper := !best.found || f.servers[to].fullness(size) <= best.price
-		if (p.outlier[from] || p.outlier[to]) && cheaper && s.gains(f, size) && f.canSwap(t.locality, ids, from, to) {
+		if !p.outlier[from] && !p.outlier[to] || best.found && f.servers[to].fullness(size) > best.price {
+			return
+		}
+		if s.gains(f, size) && f.canSwap(t.locality, ids, from, to) {
 			best.consider(to, faults{}, f.price(t, to, size))
 		}
 	}

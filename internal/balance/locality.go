@@ -39,6 +39,11 @@ func (at site) meets(r plan.Requirement) bool {
 	return r == plan.Requirement{} || r.Allows(placement.Attrs{"zone": at.zone, "tier": at.tier}, "")
 }
 
+// anywhere reports whether every site is as good as another.
+func (h *locality) anywhere() bool {
+	return h.required == plan.Requirement{} && h.preferred == plan.Requirement{}
+}
+
 // allows reports whether routers may read from a site, and has whether it is also their first choice.
 func (h locality) allows(at site) bool { return at.meets(h.required) }
 func (h locality) has(at site) bool    { return h.allows(at) && at.meets(h.preferred) }
@@ -65,5 +70,5 @@ func (f *fleet) leavesLocality(h locality, ids []serverID, from, to site) bool {
 	if h.eachZone && from.zone != to.zone && f.inZone(ids, from.zone) == 1 {
 		return true
 	}
-	return h.allows(from) && !h.allows(to) || h.has(from) && !h.has(to) && f.inLocality(h, ids) == 1
+	return !h.anywhere() && (h.allows(from) && !h.allows(to) || h.has(from) && !h.has(to) && f.inLocality(h, ids) == 1)
 }

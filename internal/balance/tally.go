@@ -33,7 +33,7 @@ type edit struct {
 func (p *Planner) countChanges() (edits []edit, fresh []*table) {
 	recounted := map[string]*table{}
 	for name, t := range p.tables {
-		if now := p.snapshot.Table(name); now == nil || rulesOf(now) != t.rules || t.outgrownBy(now) {
+		if now := p.snapshot.Table(name); now != t.now && (now == nil || rulesOf(now) != t.rules || t.outgrownBy(now)) {
 			p.countTable(t, -1)
 			p.forgetTable(name)
 			recounted[name] = t
