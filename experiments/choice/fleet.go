@@ -15,7 +15,8 @@ import (
 // fleet is a generated placement that never changes, as a scatter.Source.
 type fleet struct {
 	*gen.Fleet
-	snapshot *placement.Snapshot
+	snapshot    *placement.Snapshot
+	withJoiners []string // nil unless servers are to join
 }
 
 // newFleet builds a fleet in which a share of the segments have had one replica moved.
@@ -46,7 +47,7 @@ func newFleet(spec gen.Spec, aged float64) (*fleet, error) {
 		delta.Tables = append(delta.Tables, placement.TableDelta{Name: name, Put: tables[name]})
 	}
 	snapshot, err := placement.Empty(0).Seal(delta)
-	return &fleet{generated, snapshot}, err
+	return &fleet{Fleet: generated, snapshot: snapshot}, err
 }
 
 func age(segments []placement.Segment, share float64, random *rand.Rand) {

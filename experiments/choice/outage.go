@@ -41,8 +41,8 @@ func simulateOutage(_ context.Context, args []string) error {
 	if err := f.Parse(args); err != nil {
 		return err
 	}
-	if s.fault != "" && markedDownAfter[s.fault] == 0 {
-		return fmt.Errorf("a zone's fault is kill or pause, not %q", s.fault)
+	if s.fault != "" && markedDownAfter[s.fault] == 0 && resizings[s.fault] == nil {
+		return fmt.Errorf("the fault is kill, pause, drain or join, not %q", s.fault)
 	}
 	s.changes = changesASecond * s.scale
 	var group errgroup.Group
@@ -79,6 +79,9 @@ func (s *outage) zonedFleet(shape string) (*fleet, error) {
 		labels.Servers = append(labels.Servers, server)
 	}
 	f.snapshot, err = f.snapshot.Seal(&labels)
+	if err == nil && s.fault == "join" {
+		err = f.addJoiners()
+	}
 	return f, err
 }
 
@@ -93,12 +96,14 @@ func (s *outage) try(own fleet, model, heat string, repeat int, rule string) err
 	if err != nil {
 		return err
 	}
-	t.rate = s.load * t.roofline()
+	t.rate = s.load * t.roofline() * float64(own.Spec.Servers) / float64(len(t.servers))
 	if s.ownTime {
 		t.placer = &thinker{rule: t.placer, fleet: t.fleet}
 	}
 	from, to := s.trouble()
-	if s.fault != "" {
+	if event := resizings[s.fault]; event != nil {
+		resize(t, event, from)
+	} else if s.fault != "" {
 		takeZoneAway(t, s.fault, from, to)
 	}
 	first, end := float64(t.store.replicas()), s.warmup+s.duration
