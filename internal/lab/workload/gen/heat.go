@@ -33,12 +33,14 @@ const (
 	Newest HeatKind = "newest"
 	// Tip is Step on only the last hours of the partition.
 	Tip HeatKind = "tip"
+	// Single is Step on one old segment of the partition.
+	Single HeatKind = "single"
 	// Backfill is Surge on some old days of a whole table.
 	Backfill HeatKind = "backfill"
 )
 
 // HeatKinds lists every kind, the reference one first.
-var HeatKinds = []HeatKind{Steady, Drift, Daily, Step, Surge, Spikes, Newest, Tip, Backfill}
+var HeatKinds = []HeatKind{Steady, Drift, Daily, Step, Surge, Spikes, Newest, Tip, Single, Backfill}
 
 // Heat says how the popular data changes. The zero value is steady. It is a flag's value,
 // such as "surge" or "surge,share=0.3,period=2m".
@@ -119,6 +121,11 @@ func (h Heat) query(f *Fleet, r *rand.Rand, at time.Duration) client.Query {
 	case h.Kind == Tip && turn > 0 && chance < h.Share:
 		t := &f.tables[len(f.tables)/5]
 		return t.lastHours(r, t.queryOn(r, 0))
+	case h.Kind == Single && turn > 0 && chance < h.Share:
+		t := &f.tables[len(f.tables)/5]
+		q, start := t.queryOn(r, 0), Now-int64(t.slots/2)*t.span+t.span/2
+		q.Start, q.End = &start, new(start+1)
+		return q
 	case h.Kind == Surge && chance < h.Share*hump,
 		h.Kind == Spikes && at%h.Period >= h.Period-2500*time.Millisecond && chance < h.Share:
 		return cold.queryOn(r, turn)

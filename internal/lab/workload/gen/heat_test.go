@@ -33,7 +33,7 @@ func TestEachKindOfHeatMovesTheTrafficAsItSays(t *testing.T) {
 		hot, calm time.Duration
 	}{
 		{"drift", 59 * time.Second, time.Second}, {"daily", 30 * time.Second, 60 * time.Second}, {"step", 61 * time.Second, 58 * time.Second},
-		{"tip", 61 * time.Second, 58 * time.Second},
+		{"tip", 61 * time.Second, 58 * time.Second}, {"single", 61 * time.Second, 58 * time.Second},
 		{"surge", 30 * time.Second, 59 * time.Second}, {"spikes", 13 * time.Second, 15 * time.Second}, {"backfill,period=20s", 10 * time.Second, 19 * time.Second},
 	} {
 		var h Heat
