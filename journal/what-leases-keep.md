@@ -28,6 +28,11 @@ A writer need not give `bytes`. The stand-in of 100 bytes a row is a guess, so s
 
 To end the oldest lease would refuse every table's readers for one table's import, and also those whose later version that lease serves. So the lease stays, and gains a floor for that table.
 
+## The end of a long lease
+
+`BenchmarkTheEndOfALongLease` with 200,000 copies took 52 s of CPU, set-up included. A quarter went on sorting lists that then became one range. Without that it takes 26 s, in one run of each, side by side.
+The rest still grows faster than the copies, since each list that is a range meets every later entry. That runs beside the sequencer and without the roster's lock, so writes go on. But the next revision, and so a drain, can wait minutes.
+
 ## Telling the routers
 
 A router used to trust its lease for five minutes. After `end-leases` it answered `incomplete`, which tells a client to try again. Now each reply has every lease, and a router in use asks once a second.

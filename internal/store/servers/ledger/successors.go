@@ -57,6 +57,10 @@ func successorsOf(s *placement.Snapshot, v placement.Version) []successor {
 
 // condensed returns a list in order, with each segment once, and with one range for a table that is over the [fairLimit] or has a range already.
 func condensed(list []successor, limit int) (short []successor) {
+	// At the end of a long lease most lists are one range, and each takes in hundreds of others.
+	if slices.ContainsFunc(list, successor.IsRange) && !slices.ContainsFunc(list, func(s successor) bool { return s.Table != list[0].Table }) {
+		return []successor{rangeOf(list)}
+	}
 	byTable := map[string]map[Ref]successor{}
 	for _, s := range list {
 		if byTable[s.Table] == nil {
@@ -77,11 +81,15 @@ func condensed(list []successor, limit int) (short []successor) {
 			short = append(short, own...)
 			continue
 		}
-		var all successor
-		for _, s := range own {
-			all = successor{Ref: all.spanning(s.Ref), Waived: all.Waived || s.Waived, ReadTo: max(all.ReadTo, s.ReadTo)}
-		}
-		short = append(short, all)
+		short = append(short, rangeOf(own))
 	}
 	return short
+}
+
+// rangeOf returns the one successor that stands for some of one table.
+func rangeOf(some []successor) (all successor) {
+	for _, s := range some {
+		all = successor{Ref: all.spanning(s.Ref), Waived: all.Waived || s.Waived, ReadTo: max(all.ReadTo, s.ReadTo)}
+	}
+	return all
 }
