@@ -33,6 +33,9 @@ func (r *rewriter) expression(n syntax.Node, s *scope) value {
 	v := r.bare(n, s)
 	if slices.Contains(r.grouped, sortOf(n)) {
 		v.forRounding, v.unscaled = nil, nil
+		if v.parsed != nil && v.is(text) {
+			v.parsed = nil
+		}
 	}
 	return v
 }

@@ -25,14 +25,15 @@ var jsonValue = sync.OnceValue(func() string {
 })
 
 // writtenSQL lists an array's items, or an object's keys and values in turn, and takes that of the key $2 or the index $3.
-const writtenSQL = `list_transform([CAST($1 AS VARCHAR)], lambda "its text": CASE WHEN $5 THEN
-	regexp_extract_all(regexp_replace("its text", '^\s*.', ''), $4)[CASE json_type("its text")
-		WHEN 'OBJECT' THEN 1 - 2 * list_position(list_reverse(json_keys("its text")), CAST($2 AS VARCHAR))
-		WHEN 'ARRAY' THEN CAST($3 AS BIGINT) + (CAST($3 AS BIGINT) >= 0)::INTEGER END] END)[1]`
+// The operands stay outside the lambda, which may have no subquery.
+const writtenSQL = `list_transform([{'text': CAST($1 AS VARCHAR), 'key': CAST($2 AS VARCHAR), 'index': CAST($3 AS BIGINT)}], lambda "its step": CASE WHEN $5 THEN
+	regexp_extract_all(regexp_replace("its step"['text'], '^\s*.', ''), $4)[CASE json_type("its step"['text'])
+		WHEN 'OBJECT' THEN 1 - 2 * list_position(list_reverse(json_keys("its step"['text'])), "its step"['key'])
+		WHEN 'ARRAY' THEN "its step"['index'] + ("its step"['index'] >= 0)::INTEGER END] END)[1]`
 
 // written returns the text of a member or an item. Either of key and index may be NULL.
 func (r *rewriter) written(object, key, index value) value {
-	tooDeep := r.sql(`NOT regexp_full_match("its text", $1)`, quoted(`\s*(?:`+jsonValue()+`)\s*`))
+	tooDeep := r.sql(`NOT regexp_full_match("its step"['text'], $1)`, quoted(`\s*(?:`+jsonValue()+`)\s*`))
 	shallow := r.unless(tooDeep, fmt.Sprint("a part of JSON that is nested over ", mostNesting, " deep"), "use json_extract", r.sql("true"))
 	return r.sql(writtenSQL, object, key, index, quoted(jsonValue()), shallow).as(textKind)
 }
