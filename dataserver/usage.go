@@ -31,7 +31,7 @@ func (u *usage) sample(now, askedAt time.Time, load scatter.Load) {
 
 // measure hands on what the loop knows of its load and its work, at each beat.
 func (h *Handler) measure(now time.Time) {
-	load, long := h.queue.Load(now), 0
+	load, long := h.wholeLoad(now), 0
 	for s := range h.sessions {
 		for _, call := range s.calls {
 			if !call.began.IsZero() && now.Sub(call.began) >= longCall {
@@ -64,4 +64,11 @@ func (h *Handler) Usage() client.ServerLoad {
 		out.Busy = 1
 	}
 	return out
+}
+
+// wholeLoad counts every worker. Routers are told only of those that no slow client holds.
+func (h *Handler) wholeLoad(now time.Time) scatter.Load {
+	load := h.queue.Load(now)
+	load.Workers = h.queue.Workers()
+	return load
 }

@@ -18,9 +18,16 @@ func (r *Run[R]) Queued(now time.Time, t Ticket, wait time.Duration) {
 	}
 	c := &r.tree.calls[i]
 	c.wait = min(max(wait, 0), choice.Longest)
+	r.noteWait(now, c.wait)
 	if !c.spread && c.kind != Moved && r.matched <= mostMovable && r.soonerElsewhere(now, i) {
 		r.move(i, Moved)
 	}
+}
+
+// noteWait learns from a server's word whether this query's flow is one that waits in long queues.
+func (r *Run[R]) noteWait(now time.Time, wait time.Duration) {
+	r.table.Queued(r.c.instant(now), r.query.Flow, wait)
+	r.prices.floods = r.prices.floods || wait > choice.FloodWait
 }
 
 // soonerElsewhere plans call i again into the scratch, and reports whether that is worth doing.
@@ -61,6 +68,7 @@ func (r *Run[R]) Full(now time.Time, t Ticket) {
 	}
 	c := &r.tree.calls[i]
 	c.state, c.full = failed, true
+	r.noteWait(now, choice.Longest)
 	r.spread(now, i, Again, c.ids)
 	c = &r.tree.calls[i]
 	switch raced, _ := r.tree.raced(i); {

@@ -24,8 +24,9 @@ const (
 	fewPieces = 8
 	// farSlower is how many times their estimate pieces must take to call a split into doubt.
 	farSlower = 8
-	// A piece is at least its server's wait over queueRatio, up to queueRatio times its usual size.
-	queueRatio = 4
+	// A piece is at least its server's wait over queueRatio, up to mostGrowth times its usual size.
+	// Other tables' requests wait for such pieces to end.
+	queueRatio, mostGrowth = 4, 2
 )
 
 // assign queues a plan's requests under parent, and counts them.
@@ -84,7 +85,7 @@ func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pi
 		return 1
 	}
 	// Behind a long queue, short pieces save little time, and add work just where there is too much.
-	piece = min(max(piece, r.prices.outlook(server).Wait/queueRatio), queueRatio*piece)
+	piece = min(max(piece, r.prices.outlook(server).Wait/queueRatio), mostGrowth*piece)
 	return max(int(min(work/piece+0.5, float32(min(r.mostPieces(), cost.MostPieces(n))))), 1)
 }
 

@@ -29,6 +29,15 @@ func (s *scene) withTenant(others []trace.Query) (all []trace.Query) {
 	return all
 }
 
+// floods reports whether a query is of the flow that causes the scene's trouble.
+func (q *simQuery) floods() bool {
+	s := q.world.scene
+	if s.flooder != "" {
+		return q.client == s.flooder
+	}
+	return q.client == slowTenant || s.flood > 0 && q.query.Table == q.world.fleet.hottest()
+}
+
 // neighbours says what a flood or a slow tenant cost everybody else, and what it got itself.
 func (s *scene) neighbours(t *tally) string {
 	from, to := s.trouble()

@@ -28,7 +28,7 @@ type scene struct {
 	routers, repeats int
 	rates            []float64
 	warmup, duration time.Duration
-	fault            string
+	fault, flooder   string
 	flood, tenant    float64
 	seconds          bool
 }
@@ -53,6 +53,7 @@ func (s *scene) flags(f *pflag.FlagSet) {
 	f.DurationVar(&s.duration, "duration", 15*time.Second, "time that is measured")
 	f.StringVar(&s.fault, "fault", "", "kill, pause or slow (10 times) the busiest server for the middle third")
 	f.Float64Var(&s.flood, "flood", 0, "more queries a second of the busiest table, for the middle third")
+	f.StringVar(&s.flooder, "flooder", "", "in a simulation, the client that sends the flood, so that its table's other queries count as others'")
 	f.Float64Var(&s.tenant, "tenant", 0, "in a simulation, one client's slow queries of whole tables a second, for the middle third")
 	f.BoolVar(&s.seconds, "seconds", false, "also print each second's p99 and complete answers")
 }
@@ -80,6 +81,9 @@ func (s *scene) queries(f *fleet, repeat int, rate float64) []trace.Query {
 			}
 			if table == "" || q.Table == table {
 				q.AllowPartial = false
+				if table != "" {
+					q.Client = cmp.Or(s.flooder, q.Client)
+				}
 				if s.everywhere {
 					q.Partitions, q.Start, q.End = nil, new(gen.Now-60_000), new(gen.Now)
 				}

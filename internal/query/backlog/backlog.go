@@ -54,7 +54,7 @@ type Item[T any] struct {
 	work             time.Duration // Expect, or a guess if that is unknown
 	evictedAfter     time.Duration // how long it had run, if it has been evicted
 	running          bool
-	apart            bool          // as keptApart said when it came
+	apart            bool          // as keptApart said when it came, or when its client was found slow
 	company          int           // how many ran as it began, itself included
 	sample           *slots.Sample // which is owed its time, if any
 	client           *fair.Account[*Item[T], use]
@@ -64,10 +64,11 @@ type Item[T any] struct {
 // Running reports whether the request has a worker.
 func (it *Item[T]) Running() bool { return it.running }
 
-// use is what is kept of each table. A client has only usualRun.
+// use is what is kept of each table. A client has only usualRun and queued.
 type use struct {
 	running     int           // its requests that have a worker
 	usualRun    time.Duration // of its requests
+	queued      time.Duration // the work of those that wait, and are not kept apart
 	oldestsTurn bool
 }
 
@@ -87,6 +88,7 @@ type Queue[T any] struct {
 	// The part of that, and of the requests that wait, which is kept apart.
 	queuedApart  time.Duration
 	waitingApart int
+	runningApart int
 	meter
 
 	gauge      *slots.Gauge // nil without Config.Measure
@@ -138,6 +140,7 @@ func (q *Queue[T]) Add(now time.Time, it *Item[T]) (wait time.Duration, accepted
 		overtaken++
 		overtakenWork += w.Value.work
 	}
+	overtakenWork += q.passedFloods(it, overtakenWork)
 	if !it.apart {
 		overtakenWork += q.queuedApart
 	}
@@ -217,6 +220,9 @@ func (q *Queue[T]) start(now time.Time, it *Item[T]) {
 	q.occupied(now, len(q.running), q.Workers())
 	q.running = append(q.running, it)
 	it.started, it.running = now, true
+	if it.apart {
+		q.runningApart++
+	}
 	it.company = len(q.running)
 	it.client.Table().State.running++
 	if q.gauge != nil && len(q.running) == q.Workers() {
@@ -233,21 +239,26 @@ func (q *Queue[T]) charge(it *Item[T], took time.Duration) {
 
 func (q *Queue[T]) enqueue(it *Item[T], turn time.Time) {
 	it.waiter = q.waiting.Push(it.client, it, turn)
-	q.queued += it.work
-	if it.apart {
-		q.queuedApart += it.work
-		q.waitingApart++
-	}
+	q.count(it, 1)
 }
 
 func (q *Queue[T]) unqueue(it *Item[T]) {
 	q.waiting.Remove(it.waiter)
 	it.waiter = nil
-	q.queued -= it.work
+	q.count(it, -1)
+}
+
+// count adds a request to the sums of those that wait, or with a sign of -1 takes it out.
+func (q *Queue[T]) count(it *Item[T], sign int) {
+	work := time.Duration(sign) * it.work
+	q.queued += work
 	if it.apart {
-		q.queuedApart -= it.work
-		q.waitingApart--
+		q.queuedApart += work
+		q.waitingApart += sign
+		return
 	}
+	it.client.State.queued += work
+	it.client.Table().State.queued += work
 }
 
 // Remove ends a request, which either finished its work or was cut short, and
@@ -260,6 +271,9 @@ func (q *Queue[T]) Remove(now time.Time, it *Item[T], finished bool) choice.Repo
 	q.occupied(now, len(q.running), q.Workers())
 	q.running = slices.DeleteFunc(q.running, func(other *Item[T]) bool { return other == it })
 	it.running = false
+	if it.apart {
+		q.runningApart--
+	}
 
 	ran, table := now.Sub(it.started), &it.client.Table().State
 	table.running--

@@ -12,8 +12,8 @@ const (
 	paceWeight = 0.15
 	// A slow server has recovered if a request is so many times as quick as its pace.
 	recovered = 3
-	// mostSurcharge is more than sound servers differ by.
-	mostSurcharge = 3
+	// mostSurcharge is more than sound servers differ by. It misleads everybody else, so it is no higher.
+	mostSurcharge = 2
 	// busyMemory is about how long a worker's time counts toward Load.Busy.
 	busyMemory = 250 * time.Millisecond
 )
@@ -57,12 +57,13 @@ func (m *meter) ran(expect, took time.Duration, company int, finished bool) {
 // Pace is Load.Pace over recent requests, however many run just now.
 func (q *Queue[T]) Pace() float32 { return q.pace }
 
-// Load describes the server now.
+// Load describes the server now, to routers. Its Workers leave out those that requests which are kept apart now hold.
 func (q *Queue[T]) Load(now time.Time) choice.Load {
 	load := choice.Load{Pace: q.pace, Busy: q.busy, Workers: q.Workers(), Requests: q.Len()}
 	if q.Len()-q.waitingApart >= q.Workers() {
 		load.Wait = q.waitBehind(now, q.queued-q.queuedApart)
 	}
+	load.Workers = max(load.Workers-q.runningApart, 1)
 	if q.gauge != nil {
 		// Nobody has stated the engine's capacity, so the pace may be that of a queue inside it. Such a
 		// server would look slow long after it had fallen idle, and quick while routers filled it.

@@ -96,6 +96,35 @@ func (q *Queue[T]) judgeTenant(now time.Time, client tenant, ran time.Duration, 
 	q.slow[client] = long
 }
 
+// noticeLong judges each named client whose request is long, without waiting for that to end. What it has waiting is then kept apart.
+func (q *Queue[T]) noticeLong(now time.Time) {
+	noticed := false
+	for _, it := range q.running {
+		if ran := now.Sub(it.started); it.Client != "" && ran > q.quickest.long() && !q.slow[it.tenant()] {
+			q.judgeTenant(now, it.tenant(), ran, false)
+			noticed = true
+		}
+	}
+	if !noticed {
+		return
+	}
+	for _, table := range q.waiting.Tables() {
+		for w := table.Oldest(); w != nil; w = w.Younger() {
+			if it := w.Value; !it.apart && q.keptApart(now, it) {
+				q.count(it, -1)
+				it.apart = true
+				q.count(it, 1)
+			}
+		}
+	}
+	for _, it := range q.running {
+		if !it.apart && q.keptApart(now, it) {
+			it.apart = true
+			q.runningApart++
+		}
+	}
+}
+
 // mayBeSlow is true of a new name too, whose first requests could otherwise take every worker.
 func (q *Queue[T]) mayBeSlow(client tenant) bool {
 	slow, judged := q.slow[client]
@@ -152,8 +181,9 @@ func (q *Queue[T]) mustLeaveRoom(now time.Time) bar[T] {
 
 // Evict returns a request that should be stopped and given to Requeue, or nil. There is one if long requests took more
 // than their share before they were known to be long, and another client's request now waits. It is the
-// youngest of the client that has most, so a server's oldest request always goes on.
+// youngest of the client that has most, so a server's oldest request always goes on. Call it now and then while any runs.
 func (q *Queue[T]) Evict(now time.Time) *Item[T] {
+	q.noticeLong(now)
 	forOne, forAll := q.shares()
 	if len(q.running) < max(q.Workers(), 2) || now.Sub(q.running[forOne].started) <= leastLong {
 		return nil

@@ -100,7 +100,7 @@ func TestEstimatesStayFiniteAndPositiveWhateverIsReported(t *testing.T) {
 				Wait: anyTime.Draw(t, "wait"),
 				Pace: anyFloat.Draw(t, "pace"), Busy: anyFloat.Draw(t, "busy"), Workers: rapid.Int().Draw(t, "workers"),
 			})
-			cost, o := table.Cost(0), server.Outlook(ms)
+			cost, o := table.Cost(0), server.Outlook(ms, false)
 			for _, x := range []float32{cost.Request, cost.Segment, cost.Usual, o.Pace, o.Wait + 1, float32(o.Workers) + 1} {
 				if sound := x > 0 && x < 1e20; !sound {
 					t.Fatalf("%+v, %+v", cost, o)
@@ -113,12 +113,12 @@ func TestEstimatesStayFiniteAndPositiveWhateverIsReported(t *testing.T) {
 func TestAReportedWaitAndPaceFade(t *testing.T) {
 	server := new(choice.Servers).Of(1000)
 	server.Heard(time.Hour, &choice.Load{Wait: 30 * ms, Pace: 3, Workers: 4})
-	near(t, "the wait after 100 ms", server.Outlook(time.Hour+100*ms).Wait, 30*ms, 0.01)
-	near(t, "the wait after 1 s", server.Outlook(time.Hour+time.Second).Wait, 22500*time.Microsecond, 0.01)
-	if pace := server.Outlook(time.Hour + time.Second).Pace; pace < 2.49 || pace > 2.51 {
+	near(t, "the wait after 100 ms", server.Outlook(time.Hour+100*ms, false).Wait, 30*ms, 0.01)
+	near(t, "the wait after 1 s", server.Outlook(time.Hour+time.Second, false).Wait, 22500*time.Microsecond, 0.01)
+	if pace := server.Outlook(time.Hour+time.Second, false).Pace; pace < 2.49 || pace > 2.51 {
 		t.Errorf("the pace after 1 s is %v", pace)
 	}
-	if o := server.Outlook(time.Hour + 2001*ms); o != (choice.Outlook{Pace: 1, Workers: 4}) {
+	if o := server.Outlook(time.Hour+2001*ms, false); o != (choice.Outlook{Pace: 1, Workers: 4}) {
 		t.Errorf("after 2 s: %+v", o)
 	}
 	if size := unsafe.Sizeof(*server); size != 64 {

@@ -29,7 +29,7 @@ type Server struct {
 	Link
 	heard, answered atomic.Int64 // Instants, or zero
 	wait            atomic.Int64
-	workers         atomic.Int32
+	counts          atomic.Uint32 // its workers, and above them its requests, in 16 bits each
 	pace            atomic.Uint32 // a float32; zero if it never said
 }
 
@@ -72,9 +72,11 @@ func (s *Server) Heard(now Instant, load *Load) {
 		return
 	}
 	s.wait.Store(int64(bounded(load.Wait)))
-	s.workers.Store(int32(min(max(load.Workers, 0), math.MaxUint16)))
+	s.counts.Store(boundedCount(load.Workers) | boundedCount(load.Requests)<<16)
 	s.pace.Store(math.Float32bits(boundedPace(load.Pace)))
 }
+
+func boundedCount(n int) uint32 { return uint32(min(max(n, 0), math.MaxUint16)) }
 
 // LastHeard returns when the server last showed life, or zero.
 func (s *Server) LastHeard() Instant { return Instant(s.heard.Load()) }
@@ -96,10 +98,10 @@ type Outlook struct {
 	Workers    int
 }
 
-// Outlook ages the server's last report.
-func (s *Server) Outlook(now Instant) Outlook {
-	age := max(now-s.LastHeard(), 0)
-	o := Outlook{Pace: 1, Workers: max(int(s.workers.Load()), 1)}
+// Outlook ages the server's last report. A flow that is not itself a flood passes the queue of one that is.
+func (s *Server) Outlook(now Instant, floods bool) Outlook {
+	age, counts := max(now-s.LastHeard(), 0), s.counts.Load()
+	o := Outlook{Pace: 1, Workers: max(int(counts&math.MaxUint16), 1)}
 	if !s.Reports() || age > forgotten {
 		return o
 	}
@@ -107,6 +109,11 @@ func (s *Server) Outlook(now Instant) Outlook {
 	trust := 1 - fading*fading
 	o.Pace += trust * (math.Float32frombits(s.pace.Load()) - 1)
 	// The queue that was reported may have drained, but whatever made it has probably made another.
-	o.Wait = trust*float32(s.wait.Load()) + float32(s.Lag(now))
+	wait := time.Duration(s.wait.Load())
+	if wait > FloodWait && !floods {
+		// It waits for one round of the workers, however many rounds are queued.
+		wait /= time.Duration(max(int(counts>>16)/o.Workers-1, 1))
+	}
+	o.Wait = trust*float32(wait) + float32(s.Lag(now))
 	return o
 }

@@ -32,6 +32,7 @@ type Tables struct {
 type Table struct {
 	Budget
 	failures
+	floods
 
 	all      *Tables
 	answered atomic.Int64 // an Instant

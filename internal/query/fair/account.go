@@ -79,8 +79,10 @@ func (a *Account[T, S]) charge(cost time.Duration) {
 
 // catchUp forgets the time that the account did not use. Of those that were all idle, the
 // one of higher priority is then slightly ahead.
-func (a *Account[T, S]) catchUp() {
-	a.used = max(a.used, a.parent.floor-a.credit*(1-a.price/32))
+func (a *Account[T, S]) catchUp() { a.used = a.caughtUp() }
+
+func (a *Account[T, S]) caughtUp() float64 {
+	return max(a.used, a.parent.floor-a.credit*(1-a.price/32))
 }
 
 // wake is called before a waiter joins.
@@ -97,6 +99,18 @@ func (a *Account[T, S]) leave(place *list.Element) {
 	if a.Len() == 0 {
 		a.unrank()
 	}
+}
+
+// Rivals returns the accounts at its level that have waiters, which may include itself, until the Queue next changes.
+func (a *Account[T, S]) Rivals() []*Account[T, S] { return a.parent.busy }
+
+// Lead is how much time a rival may have before a new waiter of this account goes first. It is negative if the rival has had more.
+func (a *Account[T, S]) Lead(rival *Account[T, S]) time.Duration {
+	used := a.used
+	if a.Len() == 0 {
+		used = a.caughtUp()
+	}
+	return time.Duration((used - rival.used) / rival.price * float64(time.Second))
 }
 
 // Rank counts the accounts beside it that have waiters and have used no more, and so go first.
