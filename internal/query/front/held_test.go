@@ -67,16 +67,51 @@ func TestARefusalThatABacklogHeldLeavesAsSoonAsTheLoopHasTime(t *testing.T) {
 	}
 }
 
-func TestAPoolsRefusalIsHeldOnlyBrieflyWhileOneTableFloods(t *testing.T) {
-	var h refusals
-	h.init()
-	began := time.Unix(1, 0)
-	h.shared.held = []heldRefusal{{to: &Exchange{gone: true}, since: began}}
-	if h.send(began.Add(time.Second), time.Time{}, true, false); len(h.shared.held) == 0 {
-		t.Error("with all tables too busy, it left before the loop had time")
+func TestAPoolsRefusalIsHeldLongOnlyIfAllTablesOfferMoreThanCanBeRefused(t *testing.T) {
+	for _, flooded := range []bool{false, true} {
+		var h refusals
+		h.init()
+		began := time.Unix(1, 0)
+		// A refusal comes each millisecond, so the line is never empty.
+		for after := time.Duration(0); after < 2*spareEvery; after += time.Millisecond {
+			now := began.Add(after)
+			h.shared.add(heldRefusal{to: &Exchange{gone: true}, since: now})
+			h.send(now, time.Time{}, true, flooded)
+			longest, phase := now.Sub(h.shared.held[0].since), after%spareEvery
+			if spared := flooded || phase > time.Second/2 && phase < spareFor; spared && longest > sharedHold {
+				t.Fatalf("flooded %v: after %v, one has been held for %v", flooded, after, longest)
+			}
+			if !flooded && phase > spareFor+time.Second && longest < time.Second {
+				t.Fatalf("after %v with all tables too busy, they leave in %v, before the loop has time", after, longest)
+			}
+		}
 	}
-	h.shared.held = []heldRefusal{{to: &Exchange{gone: true}, since: began}}
-	if h.send(began.Add(50*time.Millisecond), time.Time{}, true, true); len(h.shared.held) > 0 {
-		t.Error("in a flood, it is still held after 50 ms")
+}
+
+func TestABacklogHoldsNoConnectionThatOtherTablesShare(t *testing.T) {
+	w := &Worker{Loop: new(loop.Loop), Backlogged: true}
+	w.refusals.init()
+	// Each of a pool's connections has carried a quiet table's query, and then one that is refused.
+	for range pooledRefusals {
+		x := &Exchange{worker: w, gone: true}
+		x.Carries(1)
+		x.Carries(2)
+		x.Refuse()
+	}
+	if n := len(w.refusals.own.held); n > 0 {
+		t.Fatalf("%d connections were not taken for a pool's", n)
+	}
+	held := len(w.refusals.shared.held)
+	w.refusals.send(w.Loop.Now().Add(time.Second), time.Time{}, true, false)
+	if held == 0 || len(w.refusals.shared.held) == held {
+		t.Fatalf("%d were held, and none has left after a second", held)
+	}
+	// The loop turns as often as it is asked to.
+	now := w.Loop.Now().Add(sharedHold)
+	for range held / refusalsATurn {
+		w.refusals.send(now, time.Time{}, true, false)
+	}
+	if left := len(w.refusals.shared.held); left > 0 {
+		t.Errorf("%d of %d are held for over %v", left, held, sharedHold)
 	}
 }

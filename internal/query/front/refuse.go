@@ -25,9 +25,11 @@ const (
 	pooledRefusals = 6000
 	// On a loop with time to spare, a retry's refusal is held for one of the first two.
 	// On one without, any refusal is held until it has time, and for longestHold at most.
-	// While one table floods the loop, a pool's is not held over sharedHold, or the other tables'
-	// queries would back up behind it. With no such table, they are the overload themselves.
+	// A pool's is not held over sharedHold, or its other tables' queries would back up behind it.
 	ownHold, sharedHold, longestHold = 500 * time.Millisecond, 50 * time.Millisecond, 2 * time.Second
+	// But if a pool's refusals have not all left after spareFor, it offers more than the loop can even refuse, and backs up
+	// either way. Unless one table is the cause, they are then held like others, which frees time for answers. That is tried again each spareEvery.
+	spareFor, spareEvery = 1500 * time.Millisecond, 10 * time.Second
 	// refusalsATurn keeps those that fall due together from stalling the loop.
 	refusalsATurn = 8
 )
@@ -63,9 +65,10 @@ type refusals struct {
 
 // line is held refusals, oldest first.
 type line struct {
-	// least is for a retry on a loop with time to spare, and inFlood the most while one table floods it.
-	least, inFlood time.Duration
+	// least is for a retry on a loop with time to spare, and sparing the most while other tables are spared.
+	least, sparing time.Duration
 	held           []heldRefusal
+	since          time.Time // when it was last empty
 }
 
 type heldRefusal struct {
@@ -77,7 +80,7 @@ type heldRefusal struct {
 
 func (h *refusals) init() {
 	h.prompt, h.pooled = rate.NewLimiter(promptRefusals, promptRefusals/10), rate.NewLimiter(pooledRefusals, pooledRefusals/4)
-	h.own, h.shared = line{least: ownHold, inFlood: longestHold}, line{least: sharedHold, inFlood: sharedHold}
+	h.own, h.shared = line{least: ownHold, sparing: longestHold}, line{least: sharedHold, sparing: sharedHold}
 }
 
 // Refuse answers the request with a 429 and a JSON body, given in pieces, which it copies.
@@ -95,7 +98,14 @@ func (x *Exchange) Refuse(body ...[]byte) {
 	if !w.Backlogged {
 		held.least = l.least
 	}
-	l.held = append(l.held, held)
+	l.add(held)
+}
+
+func (l *line) add(r heldRefusal) {
+	if len(l.held) == 0 {
+		l.since = r.since
+	}
+	l.held = append(l.held, r)
 }
 
 // lineFor returns where a connection's refusal must wait, or nil if it may leave now.
@@ -129,8 +139,8 @@ func (h *refusals) send(now, wake time.Time, backlogged, flooded bool) time.Time
 		for sent := 0; len(l.held) > 0; sent++ {
 			first := l.held[0]
 			hold := longestHold
-			if flooded {
-				hold = l.inFlood
+			if flooded || now.Sub(l.since)%spareEvery < spareFor {
+				hold = l.sparing
 			}
 			// One leaves early in a turn. A busy loop has few turns, so clients come back
 			// no faster than it finds room for them, and an idle one has many.
