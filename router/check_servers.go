@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/protocol/datawire"
-	"github.com/tidemark/tidemark/internal/protocol/witness"
 	"github.com/tidemark/tidemark/internal/readiness"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -68,16 +67,16 @@ func (r *Router) checkServers() (found readiness.Findings) {
 		server, ok := snapshot.Server(id)
 		return ok && server.State() != placement.Down
 	}
-	found.Reached = witness.Gather(slices.Compact(ids), func(id placement.ServerID) []placement.ServerID {
-		if server, _ := snapshot.Server(id); listed(id) && r.reaches(server) {
-			return []placement.ServerID{id}
-		}
-		return nil
+	r.checksServers.Store(len(ids) > 0)
+	var reached readiness.Findings
+	reached.Reached, found.Reached = r.reach.round(r.running, slices.Compact(ids), func(ctx context.Context, id placement.ServerID) bool {
+		server, _ := snapshot.Server(id)
+		return listed(id) && r.reaches(ctx, server)
 	})
 
 	r.unreached = nil
 	for _, s := range own {
-		if slices.ContainsFunc(s.replicas, listed) && !found.Reaches(s.replicas) {
+		if slices.ContainsFunc(s.replicas, listed) && !reached.Reaches(s.replicas) {
 			r.unreached = append(r.unreached, s.Segment)
 			found.Unreached = append(found.Unreached, s.replicas)
 		}
@@ -95,37 +94,13 @@ func (r *Router) checkServers() (found readiness.Findings) {
 }
 
 // reaches opens a new connection, as a query would.
-func (r *Router) reaches(s placement.Server) bool {
-	return passesInTime(r.running, func(ctx context.Context) bool {
-		conn, err := r.network.Dial(ctx, netx.Servers, s.Address)
-		if err != nil {
-			return false
-		}
-		defer conn.Close()
-		return datawire.Upgrade(ctx, conn, s.Name, r.cfg.Identity) == nil
-	})
-}
-
-// passesInTime makes a second attempt beside one that hangs. A router goes out only if a neighbour passed before
-// that one began, so an attempt from before a shared fault ended is not held against a neighbour's from after.
-func passesInTime(ctx context.Context, attempt func(context.Context) bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	results := make(chan bool, 2)
-	try := func() { results <- attempt(ctx) }
-	go try()
-	select {
-	case passed := <-results:
-		return passed
-	case <-time.After(checkTimeout / 2):
-		go try()
+func (r *Router) reaches(ctx context.Context, s placement.Server) bool {
+	conn, err := r.network.Dial(ctx, netx.Servers, s.Address)
+	if err != nil {
+		return false
 	}
-	for range cap(results) {
-		if <-results {
-			return true
-		}
-	}
-	return false
+	defer conn.Close()
+	return datawire.Upgrade(ctx, conn, s.Name, r.cfg.Identity) == nil
 }
 
 func segmentOf(lack *scatter.Lack) readiness.Segment {

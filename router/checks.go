@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/readiness"
 )
 
@@ -24,7 +23,7 @@ func (r *Router) watch() {
 	var holds spell
 	var told readiness.Word
 	var toldAt time.Time
-	for out, slept := false, time.Now(); backoff.Sleep(r.running, checkGap); slept = time.Now() {
+	for out, slept := false, time.Now(); r.awaitRound(); slept = time.Now() {
 		found := readiness.Findings{Fault: "it gets too little CPU"}
 		if time.Since(slept) < checkGap+heldAfter { // Otherwise the checks themselves would take seconds.
 			found = r.check(certificate, &holds)
@@ -43,6 +42,16 @@ func (r *Router) watch() {
 		}
 		out = reason != ""
 	}
+}
+
+// awaitRound reports false once the router has stopped.
+func (r *Router) awaitRound() bool {
+	select {
+	case <-time.After(checkGap):
+	case <-r.checkNow:
+	case <-r.running.Done():
+	}
+	return r.running.Err() == nil
 }
 
 func (r *Router) check(certificate *certificateCheck, holds *spell) (found readiness.Findings) {

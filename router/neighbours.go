@@ -94,6 +94,13 @@ func setSegments(h http.Header, word readiness.Word) {
 func (r *Router) hear(word readiness.Word, h http.Header) {
 	_ = json.Unmarshal([]byte(h.Get(segmentsHeader)), &word.Segments) // An earlier release sends none.
 	r.panel.Hear(time.Now(), word)
+	// It takes two rounds to vouch for a server, so the first does not wait.
+	if len(word.Unreached) > 0 && !r.checksServers.Swap(true) {
+		select {
+		case r.checkNow <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // tellNeighbours waits for none of them.
