@@ -45,22 +45,34 @@ func (p *Picker) extrasOf(s *placement.Segment) []placement.ServerID {
 	return slices.DeleteFunc(slices.Clone(s.Online), func(id placement.ServerID) bool { return slices.Contains(own, id) })
 }
 
-// shardmates yields a few segments of a shard, one from each band in which it finds any. It looks near a partition.
+// shardmates yields a few segments of a shard, two from each band in which it finds any. It looks near a partition.
 func (p *Picker) shardmates(partition, shard int32) iter.Seq[*placement.Segment] {
 	size, bands := int32(p.targets.GroupSize), p.targets.Bands
 	return func(yield func(*placement.Segment) bool) {
 		// Partitions are mostly numbered from 0, or else one after another.
-		for _, near := range slices.Compact([]int32{partition, max(0, partition-1), 0}) {
+		for _, near := range slices.Compact([]int32{partition, max(0, partition-1), max(0, partition-size), partition % size, 0}) {
 			for band := range p.bandsOf(near) {
 				turn := (shard - int32(band%int64(size)) + size) % size
 				for _, other := range slices.Compact([]int32{near - near%size + turn, turn}) {
-					if s := newestBy(p.Segments, other, bands.Start(band+1)-1); s != nil && p.shard(s) == shard && !yield(s) {
+					newest := newestBy(p.Segments, other, bands.Start(band+1)-1)
+					if newest != nil && p.shard(newest) == shard && (!yield(newest) || !yield(p.oldestBeside(newest))) {
 						return
 					}
 				}
 			}
 		}
 	}
+}
+
+// oldestBeside returns the first of a partition's segments in the band of s. It is the last to get extra copies.
+func (p *Picker) oldestBeside(s *placement.Segment) *placement.Segment {
+	band := p.targets.Bands.Of(s.Start)
+	for older := range p.Segments.Select(placement.Filter{Partitions: []int32{s.Partition}, Start: p.targets.Bands.Start(band), End: s.Start}) {
+		if older.Partition == s.Partition && p.targets.Bands.Of(older.Start) == band {
+			return &older
+		}
+	}
+	return s
 }
 
 // bandsOf yields the bands in which a partition has segments, the newest first.

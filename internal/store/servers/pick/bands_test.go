@@ -111,3 +111,18 @@ func TestAStreamStaysOnItsServersWhileItsSealedSegmentsMoveOn(t *testing.T) {
 		t.Errorf("they go to %v and %v, and the shards are on %v", sealed, successor, ofShard)
 	}
 }
+
+func TestAShardThatOnlyAHotPartitionHasBeenInKeepsItsOwnServers(t *testing.T) {
+	for _, from := range []int64{0, 41} { // Before the bands, and in the first.
+		table := newBandedTable()
+		own, hot := []placement.ServerID{20, 21, 22}, []placement.ServerID{0, 1, 20, 21, 22}
+		put := []placement.Segment{
+			{ID: 1, Name: "cool", Partition: 1, Start: from * hour, End: (from + 1) * hour, Online: own},
+			{ID: 2, Name: "hot", Partition: 1, Start: (from + 1) * hour, End: (from + 2) * hour, Online: hot},
+		}
+		table.Segments = testkit.Must(table.head.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: put}}})).Table("t")
+		if ids := New(table.Table).For(&placement.Segment{Name: "new", Partition: 5, Start: from * hour}, nil, nil); !slices.Equal(ids, own) {
+			t.Errorf("from hour %d, another partition of the shard goes to %v, want %v", from, ids, own)
+		}
+	}
+}
