@@ -89,7 +89,10 @@ func (r reply) differs(want sqltest.Answer) error {
 	if r.Status != "complete" {
 		return fmt.Errorf("%s as %s: %s", r.Status, r.Reason, r.Error)
 	}
-	var got sqltest.Answer
+	return sqltest.Compare(r.answer(), want, false)
+}
+
+func (r reply) answer() (got sqltest.Answer) {
 	for i, name := range r.Columns {
 		got.Columns = append(got.Columns, duck.Column{Name: name, Type: r.Types[i]})
 	}
@@ -102,7 +105,7 @@ func (r reply) differs(want sqltest.Answer) error {
 		}
 		testkit.Check(got.Add(texts))
 	}
-	return sqltest.Compare(got, want, false)
+	return got
 }
 
 // scene is a lake and a cluster, with passes made by hand.
@@ -171,10 +174,6 @@ func (s *scene) lines(table string) (lines []client.Segment) {
 		lines = append(lines, testkit.Must(line, err))
 	}
 	return lines
-}
-
-func (s *scene) ask(q sqltest.Query) reply {
-	return testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": q.SQL, "time_zone": q.Zone, "min_version": s.head()}))
 }
 
 // check compares an answer with DuckDB's, and returns how many segments it read.

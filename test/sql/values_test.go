@@ -39,8 +39,11 @@ func send(t *testing.T, url string, cases []sent) {
 				values[len(values)-1] = nil
 			}
 		}
-		if result := conn.ExecParams(t.Context(), c.sql, values, oids, nil, nil).Read(); inText(result) != c.want {
-			t.Errorf("%s, with %.80s: got %s %v, want %s", c.sql, c.values, inText(result), result.Err, c.want)
+		for run, sql := range everyWay(c.sql) {
+			if result := conn.ExecParams(t.Context(), sql, values, oids, nil, nil).Read(); inText(result) != c.want {
+				t.Errorf("run %d of %s, with %.80s: got %s %v, want %s", run+1, c.sql, c.values, inText(result), result.Err, c.want)
+				break
+			}
 		}
 	}
 }
