@@ -128,53 +128,65 @@ func (a *attempt) inDialect(ctx context.Context, conn *duck.Conn, s split.Statem
 		}
 		return s
 	}
-	var described []duck.Column
+	a.rewritten = true
 	if a.numerics == dialect.InDoubles {
-		described, err = split.Columns(ctx, conn, a.functions, with(dialect.InDecimals))
+		a.described, err = split.Columns(ctx, conn, a.functions, with(dialect.InDecimals))
 	}
 	if err == nil {
 		err = do(a, ctx, conn, with(a.numerics))
 	}
 	if err == nil {
-		err = a.answer.keepNumerics(described)
+		a.answer.Rows, err = asNumerics(a.answer.Rows, a.answer.findNumerics(a.described))
 	}
-	if err != nil {
-		a.needsDoubles = dialect.NeedsDoubles(err.Error())
-		if message, raised := dialect.RefusalIn(err.Error()); raised {
-			return &Refusal{Reason: Unsupported, Message: message}
-		}
-	}
+	err = a.explain(err)
 	if separated := a.answer.Separated; separated != nil {
 		separated.SQL = dialect.Spelt + strings.TrimPrefix(separated.SQL, dialect.Spelt)
 	}
 	return err
 }
 
-// keepNumerics gives an answer in doubles the numeric columns that it was described with, since a client reads it by those.
-func (a *Answer) keepNumerics(described []duck.Column) error {
-	var changed []int
+// explain gives a failure in the dialect's terms, and notes whether doubles would have avoided it.
+func (a *attempt) explain(err error) error {
+	if err == nil || !a.rewritten {
+		return err
+	}
+	a.needsDoubles = dialect.NeedsDoubles(err.Error())
+	if message, raised := dialect.RefusalIn(err.Error()); raised {
+		return &Refusal{Reason: Unsupported, Message: message}
+	}
+	if a.needsDoubles && a.numerics == dialect.InDecimals { // Only a streamed answer cannot begin again.
+		return &Refusal{Reason: Unsupported, Message: "a numeric of over 38 digits is not supported after some of a streamed answer's rows have been sent: work in float8"}
+	}
+	return err
+}
+
+// findNumerics gives an answer in doubles the numeric columns that it was described with, since a client reads it by those. It returns their places.
+func (a *Answer) findNumerics(described []duck.Column) (changed []int) {
 	a.Columns = slices.Clone(a.Columns) // A kept plan has them too.
 	for i, column := range described[:min(len(described), len(a.Columns))] {
 		if strings.HasPrefix(column.Type, "DECIMAL") && strings.HasPrefix(a.Columns[i].Type, "DOUBLE") {
 			a.Columns[i].Type, changed = column.Type, append(changed, i)
 		}
 	}
+	return changed
+}
+
+// asNumerics writes the doubles of some columns as numerics are written.
+func asNumerics(doubles duck.Rows, changed []int) (rows duck.Rows, _ error) {
 	if changed == nil {
-		return nil
+		return doubles, nil
 	}
-	var rows duck.Rows
-	for row := range a.Rows.All() {
+	for row := range doubles.All() {
 		for _, i := range changed {
 			if number, err := strconv.ParseFloat(string(row[i]), 64); err == nil && !math.IsInf(number, 0) && !math.IsNaN(number) {
 				row[i] = strconv.AppendFloat(nil, number+0, 'f', -1, 64) // A numeric has no exponent, and no -0.
 			}
 		}
 		if err := rows.Add(row...); err != nil {
-			return err
+			return rows, err
 		}
 	}
-	a.Rows = rows
-	return nil
+	return rows, nil
 }
 
 // DialectSetting is the one among [Statement.Settings] by which a connection chooses for itself.

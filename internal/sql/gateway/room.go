@@ -23,13 +23,16 @@ func (r *room) hold(client string, a Answer) Answer {
 	if bytes <= httpx.SmallReply {
 		return a
 	}
-	refused := Answer{View: a.View, Refusal: &Refusal{Reason: Overloaded, Message: "too many large answers are waiting for their clients"}}
+	refuse := func() Answer {
+		a.Close()
+		return Answer{View: a.View, Named: a.Named, Refusal: &Refusal{Reason: Overloaded, Message: "too many large answers are waiting for their clients"}}
+	}
 	if !r.each.TakeMany(client, bytes) {
-		return refused
+		return refuse()
 	}
 	if !r.all.TakeMany(everyone, bytes) {
 		r.each.GiveMany(client, bytes)
-		return refused
+		return refuse()
 	}
 	a.release = sync.OnceFunc(func() {
 		r.each.GiveMany(client, bytes)

@@ -23,62 +23,97 @@ const batchesAhead = 4
 type stream struct {
 	grant   *tenant.Grant
 	cancel  context.CancelFunc
-	batches chan duck.Rows
+	batches chan batch
+	passed  bool // Some rows have gone into batches.
+	// numerics are the columns to write as such, and explain puts a failure in the terms of the statement's dialect.
+	numerics []int
+	explain  func(error) error
 	// These are set before batches is closed.
-	verdict  client.Answer
+	verdict client.Answer
+	err     error
+}
+
+// batch has either some of a result's rows, or the warnings that come before them.
+type batch struct {
+	rows     duck.Rows
 	warnings []string
-	err      error
 }
 
 // beginStream asks again for a plan whose servers write the answer, and waits for its first rows.
 func (a *attempt) beginStream(ctx context.Context, plan *split.Plan) error {
-	s := &stream{grant: a.Grant, batches: make(chan duck.Rows, batchesAhead)}
+	a.answer.Columns, a.answer.Parts = plan.Columns, 1
+	s := &stream{grant: a.Grant, batches: make(chan batch, batchesAhead), numerics: a.answer.findNumerics(a.described), explain: a.explain}
 	var streaming context.Context
 	streaming, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	a.answer.stream = s
 	go func() {
 		defer close(s.batches)
-		s.verdict, s.err = a.sendBy(streaming, plan.Parts[0], nil, func(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
+		s.verdict, s.err = a.sendBy(streaming, plan.Parts[0], nil, s.once(func(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
 			q.TimeoutMS = routerTimeout(a.cfg.Timeout)
 			return a.toRouter.StreamVersion(ctx, q, func(result io.Reader) error { return s.pass(ctx, result, len(plan.Columns)) })
-		})
+		}))
 	}()
-	a.answer.Columns, a.answer.Parts, a.answer.stream = plan.Columns, 1, s
 	return a.answer.next(ctx)
 }
 
+// once keeps [attempt.sendBy] from asking again once rows have left, since they would come twice.
+func (s *stream) once(ask asker) asker {
+	return func(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
+		if s.passed {
+			return client.Answer{}, &Refusal{Reason: Rejected, Message: order.HistoryHasTimeless + ", and other rows have been sent: run `tidemark table convert`, or leave out such rows"}
+		}
+		return ask(ctx, q)
+	}
+}
+
 func (s *stream) pass(ctx context.Context, result io.Reader, columns int) error {
-	warnings, err := order.ReadStreamed(result, func(exported []byte) error {
+	warn := func(warnings []string) error { return s.put(ctx, batch{warnings: warnings}) }
+	err := order.ReadStreamed(result, warn, func(exported []byte) (err error) {
 		var rows duck.Rows
 		if err := rows.Adopt(exported, columns); err != nil || rows.Len() == 0 {
 			return err
 		}
-		select {
-		case s.batches <- rows:
-			return nil
-		case <-time.After(httpx.StallTimeout):
-			return &Refusal{Reason: Timeout, Message: fmt.Sprintf("the client took none of the answer's rows for %v", httpx.StallTimeout)}
-		case <-ctx.Done():
-			return ctx.Err()
+		if rows, err = asNumerics(rows, s.numerics); err != nil {
+			return err
 		}
+		s.passed = true
+		return s.put(ctx, batch{rows: rows})
 	})
-	s.warnings = order.FewWarnings(append(s.warnings, warnings...))
 	if err != nil && !errors.Is(err, client.ErrBrokenOff) {
 		return refusalOf(err)
 	}
 	return err
 }
 
-// More reports whether the answer is streamed, and has yet to end. Until it has, it may still be refused, and has no counts, progress or Warnings.
+func (s *stream) put(ctx context.Context, next batch) error {
+	select {
+	case s.batches <- next:
+		return nil
+	case <-time.After(httpx.StallTimeout):
+		return &Refusal{Reason: Timeout, Message: fmt.Sprintf("the client took none of the answer's rows for %v", httpx.StallTimeout)}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// More reports whether the answer is streamed, and has yet to end. Until it has, it may still be refused, it has no counts or progress,
+// and its Warnings are those of the streams whose rows it has reached.
 func (a *Answer) More() bool { return a.stream != nil }
 
 // Next replaces the Rows by a streamed answer's next, or else ends it, with no rows and perhaps a Refusal.
 func (a *Answer) Next(ctx context.Context) { a.Refusal = refusalOf(a.next(ctx)) }
 
 func (a *Answer) next(ctx context.Context) error {
-	s, more := a.stream, false
-	select {
-	case a.Rows, more = <-s.batches:
-	case <-ctx.Done():
+	s, more := a.stream, true
+	for a.Rows = (duck.Rows{}); more && a.Rows.Len() == 0; {
+		var next batch
+		select {
+		case next, more = <-s.batches:
+		case <-ctx.Done():
+			more = false
+		}
+		a.Rows = next.rows
+		a.warn(next.warnings)
 	}
 	var err error
 	switch {
@@ -89,9 +124,8 @@ func (a *Answer) next(ctx context.Context) error {
 	case more:
 		return nil
 	default:
-		err = s.err
+		err = s.explain(s.err)
 		a.count(s.verdict)
-		a.warn(s.warnings)
 	}
 	a.Close()
 	return err

@@ -36,26 +36,29 @@ func (w *textWriter) Write(rows []byte) (int, error) {
 	return len(rows), err
 }
 
-// ReadStreamed gives each what each write was given, to keep. It returns the warnings of any [Frame] around them.
-func ReadStreamed(result io.Reader, each func(rows []byte) error) (warnings []string, err error) {
+// ReadStreamed gives each what each write was given, to keep. It first gives warn the warnings of any [Frame] around them.
+func ReadStreamed(result io.Reader, warn func([]string) error, each func(rows []byte) error) error {
 	in := bufio.NewReaderSize(result, 64<<10)
 	if first, _ := in.Peek(1); string(first) != "{" { // The next read meets any error again.
-		return nil, readTexts(in, "]", each)
+		return readTexts(in, "]", each)
 	}
 	var before []byte
 	for !bytes.HasSuffix(before, []byte(beforeRows)) { // A string in the list would have its quotes escaped.
 		piece, err := in.ReadBytes(':')
 		if before = append(before, piece...); errors.Is(err, io.EOF) || len(before) > mostFrameBytes {
-			return nil, ErrStreamed
+			return ErrStreamed
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 	}
 	var frame Result
 	if json.Unmarshal(append(before, "null}"...), &frame) != nil {
-		return nil, ErrStreamed
+		return ErrStreamed
 	}
-	return frame.Warnings, readTexts(in, "]}", each)
+	if err := warn(frame.Warnings); err != nil {
+		return err
+	}
+	return readTexts(in, "]}", each)
 }
 
 // mostFrameBytes is far more than the few warnings of a result take.

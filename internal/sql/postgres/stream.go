@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 // sendUpTo sends so many of a portal's rows, or all for 0, and returns how many there were.
@@ -37,4 +39,14 @@ func (s *session) stopUnwanted() {
 		}
 		return !p.answer.More()
 	})
+}
+
+// warn sends the warnings that a portal's client has not had. A streamed answer may gain some with any fetch.
+func (s *session) warn(p *portal) {
+	for _, warning := range p.answer.AllWarnings() {
+		if !slices.Contains(p.warned, warning) {
+			p.warned = append(p.warned, warning)
+			s.Send(&pgproto3.NoticeResponse{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: "01000", Message: oneField(warning)})
+		}
+	}
 }

@@ -50,7 +50,11 @@ func TestAStreamsUnreadFieldIsNotScannedAndIsReportedHoweverItIsAnswered(t *test
 	}
 	o := orderOf("count(x)", "BIGINT")
 	streamed := testkit.Must(r.result(o, dataserver.Request{IDs: []uint64{1}, Streamed: true}))
-	warnings, err := order.ReadStreamed(bytes.NewReader(streamed.Body()), func([]byte) error { return nil })
+	var warnings []string
+	err := order.ReadStreamed(bytes.NewReader(streamed.Body()), func(some []string) error {
+		warnings = some
+		return nil
+	}, func([]byte) error { return nil })
 	if err != nil || len(warnings) != 1 {
 		t.Errorf("a streamed result warns of %q, with %v", warnings, err)
 	}

@@ -45,3 +45,13 @@ func (g *Grant) HasAll(table string) bool {
 	filter, given := g.Filter(table)
 	return given && len(filter) == 0
 }
+
+// HidesRows reports whether it has a filter on any table.
+func (g *Grant) HidesRows() bool {
+	for _, filter := range g.Tables {
+		if len(filter) > 0 {
+			return true
+		}
+	}
+	return false
+}
