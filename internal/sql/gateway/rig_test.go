@@ -35,7 +35,7 @@ var servers = []string{"a", "b", "c"}
 // rig is a real store, with a gateway and three servers in this process. Each of six
 // segments of "events" is on two servers, and "tenants" is on all. The last has the rows with no time, so every range reads it.
 type rig struct {
-	t       *testing.T
+	t       testing.TB
 	cluster *cluster.Cluster
 	gateway *gateway.Gateway
 	whole   *duck.DB
@@ -51,7 +51,7 @@ func newRig(t *testing.T) *rig {
 }
 
 // newSerialRig is for a test that measures the whole process.
-func newSerialRig(t *testing.T) *rig {
+func newSerialRig(t testing.TB) *rig {
 	c := clustertest.Start(t, clustertest.Options{Stores: 1})
 	r := &rig{t: t, cluster: c, dir: t.TempDir(), stop: map[string]func(){}}
 	stores, quiet := cluster.URLs(c.Manifest().Stores), slog.New(slog.DiscardHandler)
