@@ -19,7 +19,7 @@ func TestEachWarningIsSentOnceWithTheFirstFetchThatKnowsIt(t *testing.T) {
 		p.answer.Warnings = []string{"at a standstill", "behind"}
 		s.warn(p)
 		s.warn(p)
-		testkit.Check(s.Flush())
+		testkit.Check(s.flush())
 	}()
 	if sent := string(testkit.Must(io.ReadAll(far))); strings.Count(sent, "behind") != 1 || strings.Count(sent, "at a standstill") != 1 {
 		t.Errorf("it sent %q", sent)
