@@ -157,6 +157,7 @@ func (s *stream) stop() {
 func (w *worker) endStream(j *job) {
 	s, x := j.stream, j.exchange
 	s.stop()
+	j.addListedRows()
 	if j.total.Overflowed() {
 		j.scatter.Refuse(tooLarge, "the answer's rows do not fit in 63 bits")
 	}

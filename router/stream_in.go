@@ -69,7 +69,7 @@ func (s *stream) Replied(token uint64, reply *datawire.Reply) {
 	case reply.Progress == 0 && j.scatter.NeedsProgress(c.ticket, reply.Missing):
 		j.fail(c, errNoProgress)
 	default:
-		r.sums = reply.Sums
+		r.sums = j.sumsOf(c, reply)
 		s.learn(reply)
 		j.scatter.Reported(arrival(now, reply.Progress), c.ticket, r.token, reply.Missing, &reply.Report)
 	}

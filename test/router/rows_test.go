@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"io"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -27,5 +28,8 @@ func TestRowsFollowTheVersionWhateverAReplicaWasToldOfAGrowingSegment(t *testing
 	lastResort(t, c, "b")
 	if got := ask(t, c, everything); got.err != nil || got.Segments != 5 || got.Rows != 1502 {
 		t.Fatalf("got %+v, %v; want 1502 rows", got.Answer, got.err)
+	}
+	if got, err := c.Router(0).Stream(t.Context(), streamedQuery, func(io.Reader) error { return nil }); err != nil || got.Segments != 5 || got.Rows != 1502 {
+		t.Fatalf("streamed, got %+v, %v; want 1502 rows", got, err)
 	}
 }
