@@ -23,7 +23,7 @@ func newGatewayCommand() *cobra.Command {
 	keys := flags.String("token-keys", "", tokenKeysHelp)
 	audience := flags.String("token-audience", tenant.DefaultAudience, "the aud claim that tokens must have")
 	flags.DurationVar(&cfg.Timeout, "statement-timeout", time.Minute, "longest that a statement may take")
-	flags.IntVar(&cfg.MaxStatements, "max-statements", 256, "most statements under way; more are refused")
+	flags.IntVar(&cfg.MaxStatements, "max-statements", 256, "most statements under way; more wait for up to a second, and are then refused")
 	connections := flags.Int("max-client-connections", 256, "most PostgreSQL connections for tokens that name one client")
 	flags.BoolVar(&cfg.NoScan, "no-scan", false, "leave every statement to DuckDB, even those that the scan answers faster")
 	addMemoryFlag(cmd, &cfg.Memory)
