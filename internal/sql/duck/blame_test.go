@@ -12,7 +12,7 @@ import (
 func TestNoStatementIsBlamedForAWorkerThatExitsAsItStarts(t *testing.T) {
 	r := remote{process: testkit.Must(startProcess(Config{Memory: 1 << 30}))}
 	defer r.process.kill(errRetired)
-	r.process.send("not a call")
+	_ = r.process.calls.Encode("not a call")
 	if fault, ok := errors.AsType[*Error](r.receive(new(reply))); !ok || fault.BlamesStatement() {
 		t.Errorf("got %v", fault)
 	}

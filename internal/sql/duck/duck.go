@@ -34,7 +34,8 @@ type Config struct {
 // DB is a database in memory. Each statement runs on the one thread that gave it.
 type DB struct {
 	db   c.Database
-	pool *pool // In place of db, under Config.Apart.
+	log  *readLog // under Config.LogReads
+	pool *pool    // In place of db, under Config.Apart.
 }
 
 // Open returns a database that loads no extension, and whose settings are locked but for a connection's time zone.
@@ -59,7 +60,11 @@ func Open(cfg Config) (*DB, error) {
 	if c.OpenExt("", &db.db, config, &message) == c.StateError {
 		return nil, errors.New(message)
 	}
-	if err := db.lock(cfg); err != nil {
+	err := db.lock(cfg)
+	if err == nil && cfg.LogReads {
+		db.log, err = openReadLog(db.db)
+	}
+	if err != nil {
 		db.Close()
 		return nil, err
 	}
@@ -103,6 +108,9 @@ func (db *DB) Close() {
 		db.pool.close()
 		return
 	}
+	if db.log != nil {
+		db.log.close()
+	}
 	c.Close(&db.db)
 }
 
@@ -117,11 +125,12 @@ type link interface {
 	Texts(ctx context.Context, sql string, args []string, each func(row []*string) error) error
 	// Export runs a SELECT, and writes its rows for Import as it finds them.
 	Export(ctx context.Context, sql string, w io.Writer) error
-	// Import adds what Export wrote to a temporary table of the same columns. After an error the table may have some of the rows.
-	Import(ctx context.Context, table string, rows []byte) error
+	// Import adds what some Exports wrote to a temporary table of the same columns. After an error the table may have some of the rows.
+	Import(ctx context.Context, table string, results ...[]byte) error
 	// ParameterTypes binds a statement, and returns by name the types that it implies for its parameters. One that
 	// could be of several, or of an unusual one, is "". A DECIMAL has no scale, and a list's type ends in [].
 	ParameterTypes(ctx context.Context, sql string) (map[string]string, error)
+	takeReads() ([]Read, error)
 	// Close ends the connection.
 	Close()
 }
@@ -131,7 +140,7 @@ func (db *DB) Connect() (*Conn, error) {
 	if db.pool != nil {
 		return &Conn{&remote{pool: db.pool}}, nil
 	}
-	conn := new(local)
+	conn := &local{log: db.log}
 	if c.Connect(db.db, &conn.conn) == c.StateError {
 		return nil, &Error{Message: "DuckDB takes no connection", kind: c.ErrorTypeFatal}
 	}

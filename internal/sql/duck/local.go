@@ -10,16 +10,25 @@ import (
 )
 
 // local is a link to a database in this process.
-type local struct{ conn c.Connection }
+type local struct {
+	conn c.Connection
+	log  *readLog // its database's
+}
 
 func (conn *local) Close() { c.Disconnect(&conn.conn) }
 
 func (conn *local) Exec(ctx context.Context, sql string, args ...string) error {
-	return conn.run(ctx, sql, args, func(c.DataChunk) error { return nil })
+	return conn.run(ctx, sql, args, dropRows)
 }
 
+func dropRows(c.DataChunk) error { return nil }
+
 func (conn *local) Texts(ctx context.Context, sql string, args []string, each func(row []*string) error) error {
-	return conn.run(ctx, sql, args, func(chunk c.DataChunk) error {
+	return conn.run(ctx, sql, args, asTexts(each))
+}
+
+func asTexts(each func(row []*string) error) func(c.DataChunk) error {
+	return func(chunk c.DataChunk) error {
 		columns := make([]vector, c.DataChunkGetColumnCount(chunk))
 		size := int(c.DataChunkGetSize(chunk))
 		for i := range columns {
@@ -40,7 +49,7 @@ func (conn *local) Texts(ctx context.Context, sql string, args []string, each fu
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // prepared binds a statement and uses it, within ctx.

@@ -2,7 +2,9 @@ package duck
 
 import (
 	"bufio"
+	"encoding/binary"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -20,12 +22,17 @@ type process struct {
 	replies *gob.Decoder
 	unread  *bufio.Reader // of output. Given such a reader, gob takes no byte past a message.
 	output  *os.File
+	stops   *os.File // for interrupts
+	sent    uint64   // the last call's number
 	exited  chan struct{}
 	killed  atomic.Pointer[Error] // why, if its parent did that
 
 	retirement *time.Timer // It runs while the worker is idle, and is guarded by the pool's lock
 	kept       int64       // Its memory when it last became idle, under that lock too
 }
+
+// workerEnv keeps glibc from giving back, after each call, the memory that the next one will want. See journal/duckdbs-calls.md.
+var workerEnv = []string{"GOMAXPROCS=2", "GLIBC_TUNABLES=glibc.malloc.trim_threshold=8388608:glibc.malloc.mmap_threshold=1048576:glibc.malloc.tcache_count=512"}
 
 func startProcess(cfg Config) (_ *process, err error) {
 	// On Linux this is the running program, even once an upgrade has replaced its file.
@@ -36,34 +43,46 @@ func startProcess(cfg Config) (_ *process, err error) {
 		}
 	}
 	// It gets none of the parent's environment, which may have credentials.
-	cmd := &exec.Cmd{Path: program, Args: []string{workerName}, Env: []string{"GOMAXPROCS=2"}, Stderr: os.Stderr}
+	cmd := &exec.Cmd{Path: program, Args: []string{workerName}, Env: workerEnv, Stderr: os.Stderr}
 	output, its, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer its.Close()
-	cmd.Stdout = its
+	interrupts, stops, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, output.Close())
+	}
+	defer interrupts.Close()
+	cmd.Stdout, cmd.ExtraFiles = its, []*os.File{interrupts}
 	input, err := cmd.StdinPipe()
 	if err == nil {
-		err = cmd.Start()
+		err = startDrowsy(cmd)
 	}
 	if err != nil {
-		_ = output.Close()
-		return nil, fmt.Errorf("start a worker for DuckDB: %w", err)
+		return nil, errors.Join(fmt.Errorf("start a worker for DuckDB: %w", err), output.Close(), stops.Close())
 	}
 	unread := bufio.NewReader(output)
-	p := &process{cmd: cmd, calls: gob.NewEncoder(input), replies: gob.NewDecoder(unread), unread: unread, output: output, exited: make(chan struct{})}
+	p := &process{cmd: cmd, calls: gob.NewEncoder(input), replies: gob.NewDecoder(unread), unread: unread, output: output, stops: stops, exited: make(chan struct{})}
 	go func() {
 		defer close(p.exited)
 		_ = cmd.Wait() // cause reads the state.
+		_ = stops.Close()
 	}()
 	cfg.Apart = false
-	p.send(cfg)
+	_ = p.calls.Encode(cfg) // as in send
 	return p, nil
 }
 
 // send fails only if the worker has gone, which the next read finds.
-func (p *process) send(message any) { _ = p.calls.Encode(message) }
+func (p *process) send(next *call) {
+	p.sent++
+	next.Number = p.sent
+	_ = p.calls.Encode(next)
+}
+
+// interrupt asks the worker to stop the last call that was sent.
+func (p *process) interrupt() { _ = binary.Write(p.stops, binary.LittleEndian, p.sent) }
 
 // receive overwrites got, and the memory of its rows.
 func (p *process) receive(got *reply) error {

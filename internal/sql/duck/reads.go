@@ -2,11 +2,15 @@ package duck
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
+
+	c "github.com/duckdb/duckdb-go-bindings"
 )
 
 // Read is some bytes that DuckDB took from a file.
@@ -20,23 +24,54 @@ var loggedRead = regexp.MustCompile(`^([^"]+)","op":"READ","bytes":"(\d{1,18})",
 
 // CheckReads has check judge what a database under [Config.LogReads] has read since the last call.
 // After an error a worker is ended, since it may have cached those bytes.
-func (conn *Conn) CheckReads(ctx context.Context, check func([]Read) error) error {
-	worker, apart := conn.link.(*remote)
-	if apart && worker.process == nil { // Its statement never began.
-		return nil
-	}
-	reads, err := conn.takeReads(ctx)
+func (conn *Conn) CheckReads(check func([]Read) error) error {
+	reads, err := conn.takeReads()
 	if err == nil {
 		err = check(reads)
 	}
-	if err != nil && apart {
+	if worker, apart := conn.link.(*remote); err != nil && apart && worker.process != nil {
 		worker.process.kill(errRetired)
 	}
 	return err
 }
 
-func (conn *Conn) takeReads(ctx context.Context) (reads []Read, _ error) {
-	err := conn.Texts(ctx, "SELECT message FROM duckdb_logs()", nil, func(row []*string) error {
+// takeReads needs no call, since a worker ends each reply with them.
+func (r *remote) takeReads() (reads []Read, _ error) {
+	reads, r.reads = r.reads, nil
+	return reads, r.readsLost
+}
+
+func (conn *local) takeReads() ([]Read, error) { return conn.log.take() }
+
+// readLog is a database's log of its files. Its statements stay prepared, since to bind them takes five times as long as to run them.
+type readLog struct {
+	mu          sync.Mutex
+	conn        c.Connection
+	list, clear c.PreparedStatement
+}
+
+func openReadLog(db c.Database) (*readLog, error) {
+	l := new(readLog)
+	if c.Connect(db, &l.conn) == c.StateError ||
+		c.Prepare(l.conn, "SELECT message FROM duckdb_logs()", &l.list) == c.StateError ||
+		c.Prepare(l.conn, "CALL truncate_duckdb_logs()", &l.clear) == c.StateError {
+		l.close()
+		return nil, errors.New("DuckDB's log cannot be read")
+	}
+	return l, nil
+}
+
+func (l *readLog) close() {
+	c.DestroyPrepare(&l.list)
+	c.DestroyPrepare(&l.clear)
+	c.Disconnect(&l.conn)
+}
+
+// take returns the reads since it was last called.
+func (l *readLog) take() (reads []Read, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	err := execute(context.Background(), l.list, nil, asTexts(func(row []*string) error {
 		entry := path.Base(*row[0])
 		if !strings.Contains(entry, `"op":"READ"`) {
 			return nil
@@ -49,9 +84,9 @@ func (conn *Conn) takeReads(ctx context.Context) (reads []Read, _ error) {
 		offset, _ := strconv.ParseInt(match[3], 10, 64)
 		reads = append(reads, Read{match[1], offset, length})
 		return nil
-	})
+	}))
 	if err != nil {
 		return nil, err
 	}
-	return reads, conn.Exec(ctx, "CALL truncate_duckdb_logs()")
+	return reads, execute(context.Background(), l.clear, nil, dropRows)
 }

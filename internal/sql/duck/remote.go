@@ -13,9 +13,15 @@ import (
 type remote struct {
 	pool    *pool
 	process *process
+	// holds is set once the connection may have tables. Otherwise its worker is not woken to close it.
+	holds bool
+	// reads are those since the last [Conn.CheckReads], unless readsLost is set.
+	reads     []Read
+	readsLost error
 }
 
 func (r *remote) Exec(ctx context.Context, sql string, args ...string) error {
+	r.holds = true
 	return r.call(ctx, &call{Method: callExec, Text: sql, Args: args}, func(*reply) error { return nil })
 }
 
@@ -41,8 +47,8 @@ func (r *remote) Export(ctx context.Context, sql string, w io.Writer) error {
 	})
 }
 
-func (r *remote) Import(ctx context.Context, table string, rows []byte) error {
-	return r.call(ctx, &call{Method: callImport, Text: table, Rows: rows}, func(*reply) error { return nil })
+func (r *remote) Import(ctx context.Context, table string, results ...[]byte) error {
+	return r.call(ctx, &call{Method: callImport, Text: table, Rows: results}, func(*reply) error { return nil })
 }
 
 func (r *remote) ParameterTypes(ctx context.Context, sql string) (types map[string]string, err error) {
@@ -55,7 +61,9 @@ func (r *remote) ParameterTypes(ctx context.Context, sql string) (types map[stri
 
 func (r *remote) Close() {
 	if r.process != nil {
-		r.process.send(&call{Method: callClose})
+		if r.holds {
+			r.process.send(&call{Method: callClose})
+		}
 		r.pool.put(r.process)
 		r.process = nil
 	}
@@ -66,7 +74,7 @@ func (r *remote) call(ctx context.Context, asked *call, take func(*reply) error)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if r.process == nil {
+	if asked.First = r.process == nil; asked.First {
 		if r.process, err = r.pool.get(ctx); err != nil {
 			return err
 		}
@@ -96,9 +104,15 @@ func (r *remote) call(ctx context.Context, asked *call, take func(*reply) error)
 }
 
 func (r *remote) receive(got *reply) error {
-	switch err := r.process.receive(got); {
-	case err != nil:
-		return r.process.cause(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
+	if err := r.process.receive(got); err != nil {
+		r.readsLost = r.process.cause(errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF))
+		return r.readsLost
+	}
+	r.reads = append(r.reads, got.Reads...)
+	if got.ReadsLost != "" {
+		r.readsLost = errors.New(got.ReadsLost)
+	}
+	switch {
 	case got.Damaged:
 		return ErrRows
 	case got.Failure == "":
@@ -117,7 +131,7 @@ const patience = 500 * time.Millisecond
 
 func (r *remote) interruptOn(ctx context.Context) (end func()) {
 	return whenEnded(ctx, func(over <-chan struct{}) {
-		r.process.send(&call{Method: callInterrupt})
+		r.process.interrupt()
 		select {
 		case <-over:
 		case <-time.After(patience):

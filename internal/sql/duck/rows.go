@@ -66,7 +66,7 @@ func appendVector(b []byte, v vector) (_ []byte, err error) {
 	}
 }
 
-func (conn *local) Import(ctx context.Context, table string, rows []byte) error {
+func (conn *local) Import(ctx context.Context, table string, results ...[]byte) error {
 	var appender c.Appender
 	state := c.AppenderCreateExt(conn.conn, "temp", "main", table, &appender)
 	defer c.AppenderDestroy(&appender)
@@ -78,24 +78,31 @@ func (conn *local) Import(ctx context.Context, table string, rows []byte) error 
 		kinds[i] = c.AppenderColumnType(appender, c.IdxT(i))
 		defer c.DestroyLogicalType(&kinds[i])
 	}
-	for in := varint.NewCursor(rows); in.Len() > 0 && ctx.Err() == nil; {
-		chunk := c.CreateDataChunk(kinds)
-		sound := readChunk(&in, chunk)
-		if sound {
-			state = c.AppendDataChunk(appender, chunk)
-		}
-		c.DestroyDataChunk(&chunk)
-		if !sound {
-			return ErrRows
-		}
-		if state == c.StateError {
-			return appenderFailure(ctx, appender)
+	for _, rows := range results {
+		if err := appendRows(ctx, appender, kinds, rows); err != nil {
+			return err
 		}
 	}
 	if c.AppenderClose(appender) == c.StateError {
 		return appenderFailure(ctx, appender)
 	}
 	return ctx.Err()
+}
+
+func appendRows(ctx context.Context, appender c.Appender, kinds []c.LogicalType, rows []byte) error {
+	for in := varint.NewCursor(rows); in.Len() > 0 && ctx.Err() == nil; {
+		chunk := c.CreateDataChunk(kinds)
+		sound := readChunk(&in, chunk)
+		refused := sound && c.AppendDataChunk(appender, chunk) == c.StateError
+		c.DestroyDataChunk(&chunk)
+		if !sound {
+			return ErrRows
+		}
+		if refused {
+			return appenderFailure(ctx, appender)
+		}
+	}
+	return nil
 }
 
 func appenderFailure(ctx context.Context, appender c.Appender) error {

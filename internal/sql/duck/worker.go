@@ -1,6 +1,7 @@
 package duck
 
-// This file is a worker process. It reads calls from its input, and writes replies to its output.
+// This file is a worker process. It reads calls from its input, and writes replies to its output. Interrupts come by a third
+// pipe, so that the thread which reads a call can also run it: to wake another costs as much as a small call does.
 
 import (
 	"bufio"
@@ -8,8 +9,10 @@ import (
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
+	"io"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 
 	c "github.com/duckdb/duckdb-go-bindings"
@@ -26,7 +29,7 @@ func init() {
 	}
 }
 
-// method is one of a link's, or the end of the call under way.
+// method is one of a link's.
 type method uint8
 
 const (
@@ -35,15 +38,16 @@ const (
 	callExport
 	callImport
 	callParameterTypes
-	callClose     // It has no reply.
-	callInterrupt // Nor has this.
+	callClose // It has no reply.
 )
 
 type call struct {
+	Number uint64 // It rises, and names the call in an interrupt.
+	First  bool   // of its connection, so any other is closed
 	Method method
 	Text   string // SQL, or a table's name
 	Args   []string
-	Rows   []byte
+	Rows   [][]byte
 }
 
 // reply is some rows, and perhaps a call's end.
@@ -57,12 +61,15 @@ type reply struct {
 	Failure string
 	Kind    c.ErrorType
 	Damaged bool
+	// Reads are the call's, under Config.LogReads, unless ReadsLost says why they are not known.
+	Reads     []Read
+	ReadsLost string
 }
 
 // A reply is sent once it has replyBytes. One that is over mostReplyBytes is refused, since the parent would have to hold it.
 const replyBytes, mostReplyBytes = 64 << 10, 256 << 20
 
-// serve returns when the parent has gone, whatever DuckDB is doing.
+// serve returns when the parent has gone.
 func serve() {
 	signal.Ignore(os.Interrupt, syscall.SIGTERM) // A parent that is told to stop first finishes its statements.
 	in, out := gob.NewDecoder(os.Stdin), bufio.NewWriter(os.Stdout)
@@ -70,27 +77,52 @@ func serve() {
 	if in.Decode(&w.cfg) != nil {
 		return
 	}
-	steps, interrupt := make(chan func(), 2), func() {}
-	go func() {
-		for step := range steps {
-			step()
-		}
-	}()
+	go w.heed(os.NewFile(interruptsFile, "interrupts"))
 	for {
 		var next call
 		if in.Decode(&next) != nil {
 			return
 		}
-		if next.Method == callInterrupt {
-			interrupt()
-			continue
-		}
 		ctx, cancel := context.WithCancel(context.Background())
-		interrupt = cancel
-		steps <- func() {
-			defer cancel()
-			w.answer(ctx, &next)
-		}
+		w.under.begin(next.Number, cancel)
+		w.answer(ctx, &next)
+		cancel()
+	}
+}
+
+// interruptsFile is the worker's descriptor of the pipe on which its parent writes the number of each call that is to stop.
+const interruptsFile = 3
+
+// heed ends the process when the parent has gone, whatever DuckDB is doing.
+func (w *worker) heed(interrupts io.Reader) {
+	for number := uint64(0); binary.Read(interrupts, binary.LittleEndian, &number) == nil; {
+		w.under.interrupt(number)
+	}
+	os.Exit(0)
+}
+
+// underWay is a worker's last call. An interrupt may come before its call does, or after that has ended.
+type underWay struct {
+	mu                  sync.Mutex
+	number, interrupted uint64
+	cancel              func()
+}
+
+func (u *underWay) begin(number uint64, cancel func()) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.number, u.cancel = number, cancel
+	if number == u.interrupted {
+		cancel()
+	}
+}
+
+func (u *underWay) interrupt(number uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.interrupted = number
+	if number == u.number {
+		u.cancel()
 	}
 }
 
@@ -98,17 +130,18 @@ type worker struct {
 	cfg     Config
 	out     *bufio.Writer
 	replies *gob.Encoder
+	under   underWay
 	db      *DB
 	conn    *Conn
 	reply   reply
 }
 
 func (w *worker) answer(ctx context.Context, asked *call) {
-	if asked.Method == callClose {
-		if w.conn != nil {
-			w.conn.Close()
-		}
+	if w.conn != nil && (asked.First || asked.Method == callClose) {
+		w.conn.Close()
 		w.conn = nil
+	}
+	if asked.Method == callClose {
 		return
 	}
 	w.reply = reply{}
@@ -118,6 +151,11 @@ func (w *worker) answer(ctx context.Context, asked *call) {
 	}
 	if fault, ok := errors.AsType[*Error](err); ok {
 		w.reply.Kind = fault.kind
+	}
+	if w.db != nil && w.db.log != nil {
+		if w.reply.Reads, err = w.db.log.take(); err != nil {
+			w.reply.ReadsLost = err.Error()
+		}
 	}
 	w.reply.Last = true
 	_ = w.send() // If the parent has gone, serve finds that too.
@@ -139,7 +177,7 @@ func (w *worker) run(ctx context.Context, asked *call) (err error) {
 	case asked.Method == callExport:
 		err = w.conn.Export(ctx, asked.Text, w)
 	case asked.Method == callImport:
-		err = w.conn.Import(ctx, asked.Text, asked.Rows)
+		err = w.conn.Import(ctx, asked.Text, asked.Rows...)
 	default:
 		w.reply.Types, err = w.conn.ParameterTypes(ctx, asked.Text)
 	}

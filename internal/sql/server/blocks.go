@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 )
@@ -43,9 +42,7 @@ func (b *blockSums) Write(bytes []byte) (int, error) {
 // checkReads outlasts a request that was cancelled, since its worker may answer later ones from what it has cached.
 func (e *engine) checkReads(ctx context.Context, conn *duck.Conn, replicas []*replica) error {
 	ctx = context.WithoutCancel(ctx)
-	asking, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	return conn.CheckReads(asking, func(reads []duck.Read) error {
+	return conn.CheckReads(func(reads []duck.Read) error {
 		if len(reads) == 0 {
 			return nil
 		}

@@ -5,6 +5,7 @@ package split
 // The part is still bound and pruned afresh, with its own values. No row is ever kept.
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
@@ -22,6 +23,7 @@ import (
 type Plans struct {
 	templates    *lru.Cache[[sha256.Size]byte, *template]
 	descriptions *lru.Cache[[sha256.Size]byte, description]
+	trees        *lru.Cache[string, syntax.Node] // by their SQL
 }
 
 // These bound its memory. A tree's JSON is about fifteen times as long as its SQL.
@@ -31,7 +33,23 @@ const mostTemplates, mostTreeBytes = 512, 64 << 10
 func NewPlans() *Plans {
 	templates, _ := lru.New[[sha256.Size]byte, *template](mostTemplates) // That is above zero.
 	descriptions, _ := lru.New[[sha256.Size]byte, description](mostTemplates)
-	return &Plans{templates, descriptions}
+	trees, _ := lru.New[string, syntax.Node](mostTemplates)
+	return &Plans{templates, descriptions, trees}
+}
+
+// parseOnce is parse, for a text that comes again, as it does with other parameters.
+func (p *planner) parseOnce(ctx context.Context, conn *duck.Conn, sql string) (syntax.Node, error) {
+	if p.statement.Plans == nil || len(sql) > mostDescribedBytes {
+		return parse(ctx, conn, sql)
+	}
+	if tree, known := p.statement.Plans.trees.Get(sql); known {
+		return tree, nil
+	}
+	tree, err := parse(ctx, conn, sql)
+	if err == nil && syntax.Size(tree) <= mostTreeBytes/2 {
+		p.statement.Plans.trees.Add(sql, tree)
+	}
+	return tree, err
 }
 
 // holeField numbers a literal that the next statement may have another value for. DuckDB does not read it.
@@ -51,7 +69,7 @@ type template struct {
 	tables  foundTables // all one
 	columns []duck.Column
 	part    Part
-	last    string
+	last    string // It is empty if servers write the answer.
 }
 
 // origin is what a part was made from.
@@ -153,7 +171,7 @@ func (s *shape) writer() *strings.Replacer {
 	return strings.NewReplacer(pairs...)
 }
 
-// remember keeps a plan, unless it could depend on a hole's value, or on rows.
+// remember keeps a plan, unless it could depend on a hole's value, or on rows. One whose servers write the answer has no last step.
 func (p *planner) remember(s *shape, plan *Plan, last syntax.Node) {
 	if s == nil || p.err != nil || p.tried != 1 || len(p.parts) != 1 || len(p.tables) != 1 || len(p.parts[0].Joined)+len(p.settled) > 0 {
 		return
@@ -163,10 +181,15 @@ func (p *planner) remember(s *shape, plan *Plan, last syntax.Node) {
 			return
 		}
 	}
-	t := &template{tables: p.found, columns: plan.Columns, part: *p.parts[0], last: p.print(s.marked(last))}
+	t := &template{tables: p.found, columns: plan.Columns, part: *p.parts[0]}
 	from := t.part.origin
 	t.part.SQL, t.part.origin = p.print(s.marked(from.query)), origin{alias: from.alias}
-	t.part.Keys, t.part.Where = nil, nil
+	if plan.IsWhole() {
+		t.part.SQL = AsText(t.part.SQL, plan.Columns)
+	} else {
+		t.last = p.print(s.marked(last))
+	}
+	t.part.Keys, t.part.Where, t.part.answers = nil, nil, nil
 	for _, condition := range from.conditions {
 		t.part.origin.conditions = append(t.part.origin.conditions, s.marked(condition))
 	}
@@ -200,8 +223,13 @@ func (p *planner) recall(s *shape) *Plan {
 		part.Table = table // This client's grant decides its Bounded.
 	}
 	write := s.writer().Replace
+	plan := &Plan{Columns: t.columns, Parts: []*Part{&part}, Last: write(t.last), Recalled: true}
+	binds := p.makeTable
+	if t.last == "" {
+		part.answers, binds = plan, p.binds
+	}
 	// If these values do not bind, the planner says why in the user's own terms.
-	if part.SQL = write(part.SQL); !p.makeTable(&part) {
+	if part.SQL = write(part.SQL); !binds(&part) {
 		return nil
 	}
 	var conditions []syntax.Node
@@ -209,6 +237,6 @@ func (p *planner) recall(s *shape) *Plan {
 		conditions = append(conditions, fill(condition, func(hole int) syntax.Node { return s.values[hole] }))
 	}
 	p.prune(&part, part.origin.alias, conditions)
-	p.parts = []*Part{&part}
-	return &Plan{Columns: t.columns, Parts: p.parts, Last: write(t.last), Recalled: true}
+	p.parts = plan.Parts
+	return plan
 }
