@@ -99,7 +99,7 @@ func TestAScannedAnswerSaysThatItsTableIsBehind(t *testing.T) {
 func TestAStreamedAnswerSaysThatItsTableIsBehind(t *testing.T) {
 	r := hoursRig(t)
 	r.mark("hours", synced.Behind)
-	a := r.gateway.Ask(t.Context(), r.statement(overHTTP, "SELECT repeat(ts::VARCHAR, 200_000) FROM (SELECT ts FROM hours)"))
+	a := r.gateway.Ask(t.Context(), r.statement(overHTTP, "SELECT repeat(ts::VARCHAR, 50), unnest(range(4000)) FROM (SELECT ts FROM hours)"))
 	defer a.Close()
 	if !a.More() || len(a.Sync) != 1 {
 		t.Errorf("streamed is %t, with %v and %v", a.More(), a.Sync, a.Refusal)
