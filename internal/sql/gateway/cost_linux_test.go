@@ -1,27 +1,53 @@
 package gateway_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/sql/duck"
-	"github.com/tidemark/tidemark/internal/sql/syntax"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/postgres"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // BenchmarkSmallStatement gives the processor time of a statement that DuckDB answers, in the gateway, its servers and all their workers.
 // Each has values of its own, and reads 24,000 rows in six segments on two or three servers. See journal/duckdbs-calls.md.
 func BenchmarkSmallStatement(b *testing.B) {
-	r := newSerialRig(b)
+	r := newSerialRig(b, func(cfg *gateway.Config) { cfg.NoScan = true })
 	r.exec(`CREATE TABLE views AS SELECT TIMESTAMP '2024-03-01' + to_seconds(20 * i) AS ts, (hash(i) % 20)::INTEGER AS tenant, (hash(i, 1) % 500)::BIGINT AS visitor,
 		'/' || hash(i, 2) % 7 || '/' || hash(i, 3) % 9 AS page, (hash(i, 4) % 900)::INTEGER AS ms, (hash(i, 5) % 9999 / 100)::DECIMAL(9, 2) AS price FROM range(24000) r(i)`)
 	for i := range 6 {
 		r.apply(r.put("views", fmt.Sprint(i), fmt.Sprint("FROM views WHERE day(ts) = ", i+1), servers[i%3], servers[(i+1)%3]))
 	}
 	r.apply(r.describe("views", ""))
+	front := testkit.Must(postgres.Listen(r.gateway, "127.0.0.1:0", 8))
+	r.start(front.Serve)
+	conn := testkit.Must(pgconn.Connect(b.Context(), fmt.Sprintf("postgresql://%s/?sslmode=disable&tidemark.dialect=postgresql&tidemark.min_version=%d", front.Addr(), r.version)))
+	defer conn.Close(b.Context())
+	ports := []struct {
+		name string
+		ask  func(sql string, values []any)
+	}{
+		{"http", func(sql string, values []any) {
+			body := testkit.Must(json.Marshal(map[string]any{"sql": sql, "parameters": values, "min_version": r.version}))
+			if status, reply := r.post(string(body)); status != http.StatusOK {
+				b.Fatal(reply)
+			}
+		}},
+		{"postgresql", func(sql string, values []any) { // It names no statement and no type, as many drivers do.
+			var texts [][]byte
+			for _, value := range values {
+				texts = append(texts, fmt.Append(nil, value))
+			}
+			testkit.Check(conn.ExecParams(b.Context(), sql, texts, nil, nil, nil).Read().Err)
+		}},
+	}
 	const scope = " FROM views WHERE tenant = $1 AND ts >= $2 "
 	for _, kind := range [][2]string{
 		{"distinct", "SELECT count(DISTINCT visitor % 97)" + scope},
@@ -30,37 +56,25 @@ func BenchmarkSmallStatement(b *testing.B) {
 		{"rows", "SELECT ts, upper(page)" + scope + "AND ms > 880"},
 		{"fraction", "SELECT var_pop(ms)" + scope + "AND price > $3"},
 	} {
-		for _, port := range []struct {
-			name     string
-			settings map[string]string
-		}{{"http", overHTTP}, {"postgresql", inPostgreSQL}} {
+		for _, port := range ports {
 			n := 0
-			ask := func(b *testing.B, literals bool) {
+			ask := func() {
 				n++
-				sql, time := kind[1], fmt.Sprintf("2024-03-01 00:%02d:%02d", n/60%60, n%60)
-				values := []syntax.Node{syntax.Integer(int64(n % 20)), syntax.String(time), syntax.Number(fmt.Sprint(n%50, ".25"))}[:strings.Count(sql, "$")]
-				if literals {
-					sql, values = strings.NewReplacer("$1", fmt.Sprint(n%20), "$2", duck.Text(time), "$3", fmt.Sprint(n%50, ".25")).Replace(sql), nil
-				}
-				if a := r.gateway.Ask(b.Context(), r.statement(port.settings, sql, values...)); a.Refusal != nil || a.Scanned {
-					b.Fatalf("scanned is %t, with %v", a.Scanned, a.Refusal)
-				}
+				values := []any{n % 20, fmt.Sprintf("2024-03-01 00:%02d:%02d", n/60%60, n%60), float64(n%50) + 0.25}
+				port.ask(kind[1], values[:strings.Count(kind[1], "$")])
 			}
-			for _, literals := range []bool{false, true} {
-				b.Run(fmt.Sprintf("%s/%s/literals=%t", kind[0], port.name, literals), func(b *testing.B) {
-					for range 20 {
-						ask(b, literals)
-					}
-					own, workers := cpuMillis()
-					for b.Loop() {
-						ask(b, literals)
-					}
-					ownAfter, workersAfter := cpuMillis()
-					b.ReportMetric((ownAfter-own)/float64(b.N), "go-ms/op")
-					b.ReportMetric((workersAfter-workers)/float64(b.N), "workers-ms/op")
-					b.ReportMetric((ownAfter-own+workersAfter-workers)/float64(b.N), "cpu-ms/op")
-				})
-			}
+			b.Run(kind[0]+"/"+port.name, func(b *testing.B) {
+				for range 20 {
+					ask()
+				}
+				own, workers := cpuMillis()
+				for b.Loop() {
+					ask()
+				}
+				ownAfter, workersAfter := cpuMillis()
+				b.ReportMetric((workersAfter-workers)/float64(b.N), "workers-ms/op")
+				b.ReportMetric((ownAfter-own+workersAfter-workers)/float64(b.N), "cpu-ms/op")
+			})
 		}
 	}
 }

@@ -28,6 +28,14 @@ func TestAKeywordOfTheSessionIsTheClientsWhereverItIsNoColumn(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", sql, got, want)
 		}
 	}
+	// Nothing that one client's statement leaves behind has its name.
+	for _, grant.Client = range []string{"t2", "t3"} {
+		for _, sql := range []string{"SELECT max(tenant) FROM events WHERE tenant = current_user", "SELECT user, count(*) FROM events", "SELECT user FROM events"} {
+			if got := r.valueFor(grant, sql); got != grant.Client {
+				t.Errorf("%s gave %s to %s", sql, got, grant.Client)
+			}
+		}
+	}
 	a := r.gateway.Infer(t.Context(), gateway.Statement{SQL: "SELECT current_user FROM events WHERE ms = $1 AND tenant = user", Grant: grant})
 	if !slices.Equal(a.Parameters, []string{"INTEGER"}) {
 		t.Errorf("the parameters are %q: %v", a.Parameters, a.Refusal)

@@ -51,7 +51,7 @@ func newRig(t *testing.T) *rig {
 }
 
 // newSerialRig is for a test that measures the whole process.
-func newSerialRig(t testing.TB) *rig {
+func newSerialRig(t testing.TB, changes ...func(*gateway.Config)) *rig {
 	c := clustertest.Start(t, clustertest.Options{Stores: 1})
 	r := &rig{t: t, cluster: c, dir: t.TempDir(), stop: map[string]func(){}}
 	stores, quiet := cluster.URLs(c.Manifest().Stores), slog.New(slog.DiscardHandler)
@@ -59,10 +59,14 @@ func newSerialRig(t testing.TB) *rig {
 		cfg := dataserver.Config{Name: name, Identity: c.Identity(), Stores: stores, Dir: filepath.Join(r.dir, name), Listen: "127.0.0.1:0", Workers: 4, Logger: quiet}
 		r.stop[name] = r.start(func(ctx context.Context) error { return server.Run(ctx, server.Config{Config: cfg, Memory: 1 << 30}) })
 	}
-	r.gateway = testkit.Must(gateway.New(t.Context(), gateway.Config{
+	cfg := gateway.Config{
 		Router: router.Config{Name: "gateway", Identity: c.Identity(), Stores: stores, Listen: "127.0.0.1:0", Loops: 1, DrainDelay: -1, Logger: quiet},
 		Listen: "127.0.0.1:0", Memory: 1 << 30, Timeout: time.Minute, MaxStatements: 8,
-	}))
+	}
+	for _, change := range changes {
+		change(&cfg)
+	}
+	r.gateway = testkit.Must(gateway.New(t.Context(), cfg))
 	r.start(func(ctx context.Context) error { return r.gateway.Run(ctx) })
 	clustertest.Eventually(t, clustertest.Patience, func() error {
 		state, err := c.Store().Cluster(t.Context())

@@ -16,6 +16,9 @@ const mostDescribedBytes = 16 << 10
 type description struct {
 	tables foundTables
 	result any
+	// If Adapt changed the statement, these are what it was given, and a hash of what it gave. That depends on the session.
+	unadapted syntax.Node
+	adapted   [sha256.Size]byte
 }
 
 // foundTables has tables by the names that found them.
@@ -43,15 +46,24 @@ func describeOnce[T any](p *planner, describe func() []T) ([]T, error) {
 		return result, p.err
 	}
 	key := sha256.Sum256(fmt.Appendf(nil, "%T %q %s %s", describe, s.SQL, s.reading(), parameters.Key()))
-	if known, ok := s.Plans.descriptions.Get(key); ok && known.tables.again(s.Find) != nil {
+	if known, ok := s.Plans.descriptions.Get(key); ok && known.tables.again(s.Find) != nil && known.isAdaptedAlike(s.Adapt) {
 		return slices.Clone(known.result.([]T)), nil
 	}
 	result := describe()
-	// What Adapt puts in depends on the session.
-	if p.err == nil && !p.wasAdapted() && len(fmt.Sprint(result)) <= mostDescribedBytes {
-		s.Plans.descriptions.Add(key, description{p.found, slices.Clone(result)})
+	kept := description{tables: p.found, result: slices.Clone(result)}
+	if adapted := p.adapted.Key(); adapted != p.unadapted.Key() {
+		kept.unadapted, kept.adapted = p.unadapted, sha256.Sum256([]byte(adapted))
+	}
+	if p.err == nil && !p.personal && len(fmt.Sprint(result)) <= mostDescribedBytes && syntax.Size(kept.unadapted) <= mostTreeBytes/2 {
+		s.Plans.descriptions.Add(key, kept)
 	}
 	return result, p.err
 }
 
-func (p *planner) wasAdapted() bool { return p.unadapted.Key() != p.adapted.Key() }
+func (d description) isAdaptedAlike(adapt func(syntax.Node) (syntax.Node, error)) bool {
+	if d.unadapted == nil || adapt == nil {
+		return d.unadapted == nil
+	}
+	adapted, err := adapt(d.unadapted)
+	return err == nil && sha256.Sum256([]byte(adapted.Key())) == d.adapted
+}

@@ -41,8 +41,8 @@ func (p *planner) castsOnce(written syntax.Node, find func(syntax.Node) ([]Cast,
 		return known.result.(keptCasts).with(texts), nil
 	}
 	casts, err := find(written)
-	if kept := (keptCasts{slices.Clone(casts), texts}); err == nil && kept.canTrace(forms) {
-		plans.descriptions.Add(key, description{p.found, kept})
+	if kept := (keptCasts{slices.Clone(casts), texts}); err == nil && !p.personal && kept.canTrace(forms) {
+		plans.descriptions.Add(key, description{tables: p.found, result: kept})
 	}
 	return casts, err
 }

@@ -46,6 +46,7 @@ func (p *planner) fillKeyword(query syntax.Node, name string, places int) syntax
 		p.fail(syntax.Refuse("%s with no brackets in over %d places", name, mostKeywords))
 		return query
 	}
+	p.personal = true
 	value := p.adapt(syntax.Select([]syntax.Node{syntax.Call(name)}, syntax.NoSource())).Children("select_list")[0]
 	var columns []int
 	for place := range places {

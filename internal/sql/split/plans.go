@@ -173,7 +173,7 @@ func (s *shape) writer() *strings.Replacer {
 
 // remember keeps a plan, unless it could depend on a hole's value, or on rows. One whose servers write the answer has no last step.
 func (p *planner) remember(s *shape, plan *Plan, last syntax.Node) {
-	if s == nil || p.err != nil || p.tried != 1 || len(p.parts) != 1 || len(p.tables) != 1 || len(p.parts[0].Joined)+len(p.settled) > 0 {
+	if s == nil || p.err != nil || p.personal || p.tried != 1 || len(p.parts) != 1 || len(p.tables) != 1 || len(p.parts[0].Joined)+len(p.settled) > 0 {
 		return
 	}
 	for _, found := range p.found {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/split"
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -109,9 +110,12 @@ func TestADescriptionIsKeptUntilItsTablesOrItsSessionCouldChangeIt(t *testing.T)
 			calls++
 			return query.With(syntax.Node{"select_list": syntax.List(query.Children("select_list")[0].As(user))}), nil
 		}
-		one, other := r.connect(r.last, ""), r.connect(r.last, "")
-		defer one.Close()
-		defer other.Close()
+		var one, other *duck.Conn
+		if r.last != nil {
+			one, other = r.connect(r.last, ""), r.connect(r.last, "")
+			defer one.Close()
+			defer other.Close()
+		}
 		columns, _ := split.Columns(t.Context(), one, r.functions, s)
 		types, err := split.ParameterTypes(t.Context(), other, r.functions, s)
 		return fmt.Sprintf("%v %v %v after %d", columns, types, err, calls)
@@ -124,11 +128,16 @@ func TestADescriptionIsKeptUntilItsTablesOrItsSessionCouldChangeIt(t *testing.T)
 	}
 	user = "ann"
 	expect("[{ann INTEGER}] [INTEGER] <nil> after 2")
-	user = ""
-	expect("[{n INTEGER}] [INTEGER] <nil> after 4")
-	expect("[{n INTEGER}] [INTEGER] <nil> after 4")
+	user = "bob" // Each asks whether it is adapted as it was, and is then described afresh.
+	expect("[{bob INTEGER}] [INTEGER] <nil> after 6")
+	last := r.last
+	r.last = nil // With no connection, it can only have been kept.
+	expect("[{bob INTEGER}] [INTEGER] <nil> after 8")
+	r.last, user = last, ""
+	expect("[{n INTEGER}] [INTEGER] <nil> after 12")
+	expect("[{n INTEGER}] [INTEGER] <nil> after 12")
 	r.tables = newRig(t, map[string]string{"t": "SELECT 5::BIGINT AS n"}).tables
-	expect("[{n BIGINT}] [BIGINT] <nil> after 6")
+	expect("[{n BIGINT}] [BIGINT] <nil> after 14")
 	r.tables = nil // As for a token that lacks it.
-	expect(`[] [] no table "t" after 8`)
+	expect(`[] [] no table "t" after 16`)
 }
