@@ -20,7 +20,7 @@ These are one thread's milliseconds in DuckDB 2.0.1, for each call of a grouped 
 | The last step | 2.3 | 0.6 to 1.0 | 1 | 1 |
 
 The calls that remain take 11 ms with two servers and 15 with three, in a loop that keeps the processor's caches warm. In a worker that takes turns with others, the server's part takes 5.5 ms and not 3.5.
-The Go side, with its router and four processes' pipes and sockets, adds about 4 ms, spread thin. So 12 ms cannot be had while DuckDB plans each server's part afresh.
+The Go side, with its router and the workers' pipes and sockets, adds about 4 ms, spread thin. So 12 ms cannot be had while DuckDB plans each server's part afresh.
 
 ## What was changed
 
@@ -28,7 +28,7 @@ The Go side, with its router and four processes' pipes and sockets, adds about 4
 | --- | --- |
 | A plan that servers run whole is kept too | Some fifteen calls: the row `rows` below, less what the other rows gained |
 | The casts of a statement are kept, by the forms of the values that it compares | Ten calls for any statement with a fraction, even one that the scan answers, and for an untyped value on PostgreSQL's port: the row `fraction` |
-| A description is kept though the dialect has rewritten its statement, if that gives the same tree again | Every call for an unnamed statement's types, in PostgreSQL's dialect. Before, it cost 7 to 23 ms more than HTTP. |
+| A description is kept though the dialect has rewritten its statement, if that gives the same tree again | Every call for an unnamed statement's types, in PostgreSQL's dialect. Before, that port cost 7 to 30 ms more than HTTP, and now 0 to 13. |
 | Parsed texts are kept, results are imported together, and reads come with the reply | 0.7, 0.65 for each further server, and 0.6 for each server, by the table above; and their round trips |
 | A worker's timers may be 1 ms late | Go's monitor thread woke every 20 µs while DuckDB ran. With 10 ms of slack, a part went from 6.7, 7.6 and 6.2 ms to 5.8, 6.7 and 5.8, and from about 37 switches to 12. We took 1 ms, since Go's scheduler also sleeps briefly while it holds a processor, and did not time that alone. |
 | glibc keeps up to 8 MiB that a worker has freed | From 5.8, 6.7 and 5.8 to 5.6, 5.5 and 5.4. Without the slack it was within the noise. |
@@ -36,7 +36,13 @@ The Go side, with its router and four processes' pipes and sockets, adds about 4
 
 `BenchmarkSmallStatement` asks 24,000 rows in six segments, with new parameters each time, on four cores. These are three runs of each build in turn, in ms.
 
-TABLE
+| Statement | HTTP, before | After | PostgreSQL's port and dialect, before | After |
+| --- | --- | --- | --- | --- |
+| `distinct` | 36, 34, 30 | 20, 18, 17 | 48, 48, 42 | 23, 19, 20 |
+| `spread` | 53, 44, 38 | 25, 27, 21 | 77, 60, 69 | 33, 39, 30 |
+| `window` | 34, 33, 33 | 18, 23, 17 | 41, 43, 59 | 20, 24, 20 |
+| `rows` | 48, 47, 38 | 18, 17, 14 | 65, 57, 68 | 20, 22, 18 |
+| `fraction` | 46, 51, 51 | 16, 17, 17 | 52, 59, 69 | 17, 17, 18 |
 
 ## What was left out
 

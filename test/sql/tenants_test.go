@@ -259,7 +259,9 @@ func (s *tenants) aTokenNamesTheClient(t *testing.T) {
 	version := clustertest.Apply(t, s.cluster, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "colours"}, Settings: map[string]string{"client_quota_qps": "0.001"}})
 	for _, name := range []string{"first", "second"} {
 		conn := connect(t, fmt.Sprint(s.url(s.token(name)), "&tidemark.min_version=", version))
-		expect(t, conn, "[[red]]", "FROM colours")
+		if got := show(conn, "FROM colours"); got != "[[red]]" { // The quota has room for one run.
+			t.Errorf("%s got %s", name, got)
+		}
 		expect(t, conn, "53000", "FROM colours")
 	}
 }
