@@ -13,8 +13,8 @@ The figures are in simulated time, from `places_test.go`: 10 s of even arrivals 
 
 | Load | Outcome |
 | --- | --- |
-| 4,500 a second, with a pause of 150 ms, which gathers 675 | None refused |
-| One tenant with 8 places, at 1,000 a second, with a pause of 100 ms | None refused |
+| 4,500 a second, with a pause of 150 ms, which gathers 675 | None refused. With no line, 420 are. |
+| One tenant with 8 places, at 1,000 a second, with a pause of 100 ms | None refused. With no line, 93 are. |
 | 7,500 a second | Over 49,000 of a possible 50,000 or so answered, each within 1.1 s |
 
 **Cost.** Under a lasting overload an answer may wait up to a second, where it used to be refused at once. The comparison with peers, which showed the refusals, was not run again.

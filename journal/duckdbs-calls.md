@@ -27,7 +27,7 @@ The Go side, with its router and the workers' pipes and sockets, adds about 4 ms
 | Change | What it saves alone |
 | --- | --- |
 | A plan that servers run whole is kept too | Some fifteen calls: the row `rows` below, less what the other rows gained |
-| The casts of a statement are kept, by the forms of the values that it compares | Ten calls for any statement with a fraction, even one that the scan answers, and for an untyped value on PostgreSQL's port: the row `fraction` |
+| The casts of a statement are kept, by the forms of the values that it compares | Ten calls for any statement with a fraction, even one that the scan answers, and for an untyped value on PostgreSQL's port: the row `fraction`. A scanned count now takes 1.4 ms with a fraction, and 0.9 without. |
 | A description is kept though the dialect has rewritten its statement, if that gives the same tree again | Every call for an unnamed statement's types, in PostgreSQL's dialect. Before, that port cost 7 to 30 ms more than HTTP, and now 0 to 13. |
 | Parsed texts are kept, results are imported together, and reads come with the reply | 0.7, 0.65 for each further server, and 0.6 for each server, by the table above; and their round trips |
 | A worker's timers may be 1 ms late | Go's monitor thread woke every 20 µs while DuckDB ran. With 10 ms of slack, a part went from 6.7, 7.6 and 6.2 ms to 5.8, 6.7 and 5.8, and from about 37 switches to 12. We took 1 ms, since Go's scheduler also sleeps briefly while it holds a processor, and did not time that alone. |

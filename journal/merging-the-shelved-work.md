@@ -13,6 +13,11 @@ Git marked conflicts in 59 files, and none of those below. We found them by foll
 | The scan read a stream's unnamed field as NULL, and gave no warnings. | `TestAStreamsUnreadFieldIsNotScannedAndIsReportedHoweverItIsAnswered` | The same, and every result is framed by `withWarnings`. |
 | Nothing refused `bounds` before the finish. That check had gone with the code for older releases. | Reading | Bounds and leases need format 7. |
 
+A second reading found more. Each has its own account: [a kept plan with another client's name](bugs/kept-plan-has-another-clients-name.md), [`scanned` and hidden rows](bugs/scanned-tells-of-hidden-rows.md),
+and a streamed answer's [doubled rows](bugs/streamed-answer-could-be-asked-for-twice.md), [dialect](bugs/streamed-answer-ignores-the-dialect.md), [warnings](bugs/streamed-warnings-come-late-or-twice.md) and [`rows`](bugs/streamed-rows-take-estimates.md).
+So the helpers of `test/sql` now ask each statement again, and again with enough spaces after it that the scan declines it. That needs no switch in the product, and no second gateway.
+It would not have found the first of these, since it asks with the same values and as the same client.
+
 ## The scan in PostgreSQL's dialect
 
 | Option | Verdict |

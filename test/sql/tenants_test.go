@@ -259,9 +259,7 @@ func (s *tenants) aTokenNamesTheClient(t *testing.T) {
 	version := clustertest.Apply(t, s.cluster, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "colours"}, Settings: map[string]string{"client_quota_qps": "0.001"}})
 	for _, name := range []string{"first", "second"} {
 		conn := connect(t, fmt.Sprint(s.url(s.token(name)), "&tidemark.min_version=", version))
-		if got := show(conn, "FROM colours"); got != "[[red]]" { // The quota has room for one run.
-			t.Errorf("%s got %s", name, got)
-		}
+		expectOnce(t, conn, "[[red]]", "FROM colours")
 		expect(t, conn, "53000", "FROM colours")
 	}
 }

@@ -30,7 +30,11 @@ func TestAKeywordOfTheSessionIsTheClientsWhereverItIsNoColumn(t *testing.T) {
 	}
 	// Nothing that one client's statement leaves behind has its name.
 	for _, grant.Client = range []string{"t2", "t3"} {
-		for _, sql := range []string{"SELECT max(tenant) FROM events WHERE tenant = current_user", "SELECT user, count(*) FROM events", "SELECT user FROM events"} {
+		for _, sql := range []string{
+			"SELECT max(tenant) FROM events WHERE tenant = current_user", "SELECT user, count(*) FROM events", "SELECT user FROM events",
+			"SELECT tenant, count(*) FROM events WHERE tenant = current_user() GROUP BY 1", "SELECT tenant, count(*) FROM events WHERE tenant = user GROUP BY 1",
+			"SELECT current_user(), count(*) FROM events", "SELECT tenant FROM events GROUP BY 1 HAVING tenant = session_user",
+		} {
 			if got := r.valueFor(grant, sql); got != grant.Client {
 				t.Errorf("%s gave %s to %s", sql, got, grant.Client)
 			}
