@@ -120,6 +120,12 @@ func (p *planner) span(t *schema.Table, test test) (start, end int64, ok bool) {
 			}
 		}
 	}
+	if slack > 1 && p.isInUTC() { // Its clocks never change.
+		slack = 1
+		if column.Type == "TIMESTAMP" && !slices.ContainsFunc(kinds, func(kind string) bool { return strings.HasSuffix(kind, "_NS") }) {
+			slack = 0
+		}
+	}
 	return start - slack, end + slack, true
 }
 

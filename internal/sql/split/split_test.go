@@ -141,6 +141,32 @@ func TestTheRangeAndKeysComeFromWhere(t *testing.T) {
 	}
 }
 
+func TestARangeOutsideASubqueryPrunesOnlyWhereItsRowsCannotCount(t *testing.T) {
+	r := eventsRig(t, 1)
+	const since = " WHERE ts >= '2024-03-08'"
+	for from, prunes := range map[string]bool{
+		"(SELECT * FROM events WHERE ms > 10 OR ok) v":                             true,
+		"(SELECT ms + 1 AS n, e.ts FROM events e) v, (SELECT 1 GROUP BY ()) other": true,
+		"(SELECT ts FROM events) v LEFT JOIN tenants ON true":                      true,
+		"(SELECT ts FROM events) v FULL JOIN (SELECT 1) other ON true":             false,
+		"(SELECT ts FROM events ORDER BY ts LIMIT 500) v":                          false,
+		"(SELECT ts, row_number() OVER (ORDER BY ts) AS n FROM events) v":          false,
+		"(SELECT ts + INTERVAL 2 DAY AS ts, * FROM events) v":                      false,
+		"(SELECT * REPLACE (ts + INTERVAL 2 DAY AS ts) FROM events) v":             false,
+		"(SELECT ts + INTERVAL 2 DAY AS later, ts FROM events) v(ts, own)":         false,
+		"(SELECT max(ts) AS ts FROM events) v":                                     false,
+	} {
+		q := sqltest.Query{SQL: "SELECT count(*), min(ts) FROM " + from + since}
+		if valid, _ := r.check(q, seeded()); !valid {
+			t.Fatalf("%s is not valid", from)
+		}
+		_, plan, _, err := r.run(q, seeded())
+		if err != nil || (plan.Parts[0].Start != placement.NoStart) != prunes {
+			t.Errorf("%s: got %s, %v", from, explain(plan), err)
+		}
+	}
+}
+
 func TestNoTypeOfTimeLosesARowToPruning(t *testing.T) {
 	testkit.Slow(t)
 	// Around the start of 1970, and the hour that New York's clocks skipped that year.
@@ -160,8 +186,12 @@ func TestNoTypeOfTimeLosesARowToPruning(t *testing.T) {
 			r.tables["t"].Time, r.tables["t"].Unit = "ts", schema.Nanoseconds
 			for _, value := range values {
 				for _, operator := range []string{"=", "<", "<=", ">", ">="} {
-					if valid, _ := r.check(sqltest.Query{SQL: "FROM t WHERE ts " + operator + " " + value, Zone: "America/New_York"}, seeded()); valid {
+					sql := "FROM t WHERE ts " + operator + " " + value
+					if valid, _ := r.check(sqltest.Query{SQL: sql, Zone: "America/New_York"}, seeded()); valid {
 						compared++
+					}
+					if strings.HasPrefix(value, "TIMESTAMPTZ") { // In UTC it prunes with no slack.
+						r.check(sqltest.Query{SQL: sql, Zone: "UTC"}, seeded())
 					}
 				}
 			}
