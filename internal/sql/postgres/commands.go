@@ -15,7 +15,7 @@ const idle, inTransaction, failed status = 'I', 'T', 'E'
 
 var (
 	enders     = []string{"commit", "end", "rollback", "abort"}
-	localVerbs = append([]string{"", "begin", "start", "set", "reset", "show", "discard", "deallocate", "savepoint", "release", "declare"}, enders...)
+	localVerbs = append([]string{"", "begin", "start", "set", "reset", "show", "discard", "deallocate", "savepoint", "release", "declare", "fetch", "move", "close", "unlisten"}, enders...)
 )
 
 // verb is "" for an empty statement.
@@ -26,7 +26,9 @@ func (c command) verb() string {
 	return c.words[0]
 }
 
-func (c command) isLocal() bool { return slices.Contains(localVerbs, c.verb()) }
+func (c command) isLocal() bool {
+	return slices.Contains(localVerbs, c.verb()) || c.sessionCall() != nil
+}
 
 // mayRun refuses all but the end of a transaction that has failed.
 func (s *session) mayRun(c command) error {
@@ -43,6 +45,18 @@ func (s *session) runLocal(ctx context.Context, c command) (tag string, _ error)
 		return "BEGIN", s.begin(ctx, words)
 	case cut(&words, "commit"), cut(&words, "end"):
 		return s.end(words, s.status != failed)
+	case cut(&words, "savepoint"):
+		return "SAVEPOINT", s.savepoint(words)
+	case cut(&words, "release"):
+		return "RELEASE", s.release(words)
+	case cut(&words, "rollback to"), cut(&words, "rollback work to"), cut(&words, "rollback transaction to"):
+		return "ROLLBACK", s.rollBackTo(words)
+	case cut(&words, "declare"):
+		return "DECLARE CURSOR", s.declare(ctx, c, words)
+	case cut(&words, "close"):
+		return s.closeCursor(words)
+	case cut(&words, "unlisten"): // LISTEN is refused, so there is nothing to end.
+		return "UNLISTEN", nil
 	case cut(&words, "rollback"), cut(&words, "abort"):
 		return s.end(words, false)
 	case cut(&words, "set"):
@@ -55,6 +69,7 @@ func (s *session) runLocal(ctx context.Context, c command) (tag string, _ error)
 	case cut(&words, "discard all"):
 		s.settings.reset()
 		clear(s.statements)
+		s.closeWhere(func(p *portal) bool { return p.hold })
 		return "DISCARD ALL", nil
 	case cut(&words, "deallocate all"), cut(&words, "deallocate prepare all"):
 		clear(s.statements)
@@ -79,7 +94,7 @@ func (s *session) begin(ctx context.Context, words []string) error {
 
 func (s *session) end(words []string, commit bool) (tag string, _ error) {
 	if _ = cut(&words, "work") || cut(&words, "transaction"); len(words) > 0 {
-		return "", fail(notSupported, "savepoints, and chained and prepared transactions, are not supported")
+		return "", fail(notSupported, "chained and prepared transactions are not supported")
 	}
 	tag = "COMMIT"
 	if !commit {

@@ -23,6 +23,8 @@ type transaction struct {
 	// version is that of its first statement, once that has been answered.
 	version uint64
 	began   time.Time
+
+	savepoints []savepoint
 }
 
 // named returns the [gateway.Statement.Version] of the next statement.

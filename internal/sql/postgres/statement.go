@@ -56,6 +56,9 @@ func (s *session) parse(ctx context.Context, message *pgproto3.Parse) error {
 	if err := s.mayRun(st.command); err != nil {
 		return err
 	}
+	if strings.HasPrefix(st.sql, asyncpgTypes) {
+		st.sql, st.stated = typesAndItems, []uint32{pgtype.OIDArrayOID}
+	}
 	// One with no name is about to run, which shows any error in it. If it has its values written in, it is new each time.
 	if message.Name != "" || len(message.ParameterOIDs) > 0 || strings.ContainsAny(st.sql, "$?") {
 		if err := s.findParameters(ctx, st); err != nil {
@@ -145,14 +148,6 @@ func (s *session) describe(ctx context.Context, message *pgproto3.Describe) erro
 	s.Send(&pgproto3.ParameterDescription{ParameterOIDs: oids})
 	s.Send(description(st.told, nil))
 	return nil
-}
-
-// shown returns the column of a SHOW, and nil for another local command.
-func (c command) shown() []duck.Column {
-	if c.verb() != "show" {
-		return nil
-	}
-	return []duck.Column{{Name: settingIn(c.words[1:]), Type: "VARCHAR"}}
 }
 
 func (s *session) forget(message *pgproto3.Close) {

@@ -34,7 +34,7 @@ func commandsIn(sql string) (commands []command) {
 		switch {
 		case word == ";":
 			end(at)
-		case len(words) == mostWords, strings.TrimSpace(word) == "", strings.HasPrefix(word, "--"), strings.HasPrefix(word, "/*"):
+		case len(words) == mostWords, isGap(word):
 		case strings.ContainsAny(word, `'"`):
 			words = append(words, word)
 		default:
@@ -44,6 +44,22 @@ func commandsIn(sql string) (commands []command) {
 	}
 	end(len(sql))
 	return commands
+}
+
+func isGap(token string) bool {
+	return strings.TrimSpace(token) == "" || strings.HasPrefix(token, "--") || strings.HasPrefix(token, "/*")
+}
+
+// after returns what follows its first few words.
+func (c command) after(count int) command {
+	rest := command{c.sql, c.words[count:]}
+	for count > 0 {
+		token := rest.sql[:syntax.TokenLength(rest.sql)]
+		if rest.sql = rest.sql[len(token):]; !isGap(token) {
+			count--
+		}
+	}
+	return rest
 }
 
 // cut removes a phrase from the start of words, if it is there.
