@@ -37,6 +37,9 @@ func (a *adapter) adapt(written syntax.Node) syntax.Node {
 	if a.err != nil {
 		return written
 	}
+	if namer := a.namerOf(written); namer != nil {
+		return a.expand(namer, []syntax.Node{a.adapt(written.Child("child")), syntax.Integer(-1)}).As(written.Text("alias"))
+	}
 	n := a.nameItems(written).Map(a.adapt)
 	if n.Type() == "BASE_TABLE" {
 		return a.table(n)
@@ -45,6 +48,14 @@ func (a *adapter) adapt(written syntax.Node) syntax.Node {
 		return value.As(n.Text("alias"))
 	}
 	return n
+}
+
+// namerOf returns the function that stands for a cast such as oid::regtype::text, or nil.
+func (a *adapter) namerOf(cast syntax.Node) syntax.Node {
+	if !isCastToText(cast) {
+		return nil
+	}
+	return a.functions[map[string]string{"regtype": "format_type", "regclass": "name of a regclass"}[castTo(cast.Child("child"))]]
 }
 
 // nameItems names a selected call for its function, as PostgreSQL does.
@@ -89,14 +100,24 @@ func (a *adapter) value(n syntax.Node) syntax.Node {
 	case a.readsPolicies && n.Type() == "COMPARE_EQUAL" && slices.Equal(n.Child("left").Names("column_names"), []string{"pol", "polroles"}):
 		// psql compares this list with '{0}', which DuckDB cannot read. There are no policies.
 		return syntax.Null()
+	case n.Class() == "COLUMN_REF":
+		return a.column(n)
 	case n.Class() != "FUNCTION":
 	case a.functions[name] != nil:
 		return a.expand(a.functions[name], n.Arguments())
 	case slices.Contains(syntax.SessionKeywords, name):
 		return text(cmp.Or(a.User, Name))
 	case name == "current_setting" && n.Len("arguments") == 1:
-		setting, _ := n.Arguments()[0].Literal("STRING")
+		argument := bareText(n.Arguments()[0])
+		setting, _ := argument.Literal("STRING")
 		if value, ok := a.Settings[duck.Fold(setting)]; ok {
+			return text(value)
+		} else if argument.Class() == "PARAMETER" { // It has no value yet, so only the types count.
+			return syntax.Cast(argument, "VARCHAR")
+		}
+	case name == "set_config" && n.Len("arguments") == 3: // asyncpg turns off what is off already.
+		setting, _ := n.Arguments()[0].Literal("STRING")
+		if value, _ := n.Arguments()[1].Literal("STRING"); setting == "jit" && value == "off" && a.Settings[setting] == value {
 			return text(value)
 		}
 	case n.Text("schema") == "pg_catalog":
@@ -106,8 +127,29 @@ func (a *adapter) value(n syntax.Node) syntax.Node {
 	return nil
 }
 
+// column drops the schema from one such as pg_catalog.pg_class.oid, since its table becomes a subquery. It returns nil for any other.
+func (a *adapter) column(n syntax.Node) syntax.Node {
+	path := n.Names("column_names")
+	if len(path) != 3 || path[0] != "pg_catalog" && path[0] != "information_schema" || a.views[strings.TrimPrefix(path[0]+"."+path[1], "pg_catalog.")] == nil {
+		return nil
+	}
+	return syntax.Column(path[1:]...)
+}
+
 func unqualified(n syntax.Node, name string) syntax.Node {
 	return n.With(syntax.Node{"schema": "", "qualified_name": syntax.Node{"path": syntax.List(name)}})
+}
+
+func castTo(n syntax.Node) string { return duck.Fold(n.Child("type_expr").Text("type_name")) }
+
+func isCastToText(n syntax.Node) bool { return castTo(n) == "text" || castTo(n) == "varchar" }
+
+// bareText takes away casts to text, which drivers put on their parameters.
+func bareText(n syntax.Node) syntax.Node {
+	for isCastToText(n) {
+		n = n.Child("child")
+	}
+	return n
 }
 
 func text(value string) syntax.Node { return syntax.Cast(syntax.String(value), "VARCHAR") }
@@ -116,9 +158,12 @@ func text(value string) syntax.Node { return syntax.Cast(syntax.String(value), "
 func (a *adapter) cast(whole syntax.Node) syntax.Node {
 	value, kind := whole.Child("child"), whole.Child("type_expr")
 	name := duck.Fold(kind.Text("type_name"))
-	switch _, named := value.Literal("STRING"); {
+	_, named := bareText(value).Literal("STRING")
+	switch named = named || bareText(value).Class() == "PARAMETER"; {
 	case name == "regclass" && named:
 		return a.expand(a.functions["to_regclass"], []syntax.Node{value})
+	case name == "regtype" && named:
+		return a.expand(a.functions["to_regtype"], []syntax.Node{value})
 	case name == "regclass", name == "regtype", name == "regnamespace":
 		return syntax.Cast(value, "BIGINT")
 	case name == "name", name == "regproc":

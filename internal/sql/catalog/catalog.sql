@@ -31,6 +31,8 @@ pg_tables AS (
     false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
   FROM pg_class),
 
+pg_stat_user_tables AS (SELECT oid AS relid, 'public' AS schemaname, relname, NULL::BIGINT AS n_live_tup FROM pg_class),
+
 "information_schema.schemata" AS (SELECT 'tidemark' AS catalog_name, nspname AS schema_name, 'tidemark' AS schema_owner FROM pg_namespace),
 "information_schema.tables" AS (
   SELECT 'tidemark' AS table_catalog, 'public' AS table_schema, relname AS table_name, 'BASE TABLE' AS table_type, 'NO' AS is_insertable_into
@@ -49,17 +51,23 @@ pg_am AS (SELECT 0 AS oid, '' AS amname LIMIT 0),
 pg_attrdef AS (SELECT 0 AS oid, 0 AS adrelid, 0 AS adnum, '' AS adbin LIMIT 0),
 pg_collation AS (SELECT 0 AS oid, '' AS collname, 0 AS collnamespace LIMIT 0),
 pg_constraint AS (
-  SELECT 0 AS oid, '' AS conname, 0 AS connamespace, '' AS contype, 0 AS conrelid, 0 AS confrelid, 0 AS conindid, [0] AS conkey, [0] AS confkey,
+  SELECT 0 AS oid, '' AS conname, 0 AS connamespace, '' AS contype, 0 AS conrelid, 0 AS contypid, 0 AS confrelid, 0 AS conindid, [0] AS conkey, [0] AS confkey,
     '' AS confupdtype, '' AS confdeltype, false AS condeferrable, false AS condeferred LIMIT 0),
 pg_description AS (SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description LIMIT 0),
 pg_enum AS (SELECT 0 AS oid, 0 AS enumtypid, 0 AS enumsortorder, '' AS enumlabel LIMIT 0),
-pg_index AS (SELECT 0 AS indexrelid, 0 AS indrelid, false AS indisunique, false AS indisprimary, [0] AS indkey LIMIT 0),
+pg_extension AS (SELECT 0 AS oid, '' AS extname, 0 AS extnamespace, '' AS extversion LIMIT 0),
+pg_index AS (
+  SELECT 0 AS indexrelid, 0 AS indrelid, 0 AS indnatts, 0 AS indnkeyatts, false AS indisunique, false AS indisprimary, false AS indisvalid,
+    false AS indnullsnotdistinct, [0] AS indkey, [0] AS indclass, [0] AS indcollation, [0] AS indoption, '' AS indexprs, '' AS indpred LIMIT 0),
 pg_inherits AS (SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending LIMIT 0),
 pg_matviews AS (SELECT '' AS schemaname, '' AS matviewname LIMIT 0),
+pg_opclass AS (SELECT 0 AS oid, '' AS opcname, false AS opcdefault LIMIT 0),
 pg_policy AS (SELECT '' AS polname, 0 AS polrelid, '' AS polcmd, false AS polpermissive, [0] AS polroles, '' AS polqual, '' AS polwithcheck LIMIT 0),
 pg_publication AS (SELECT 0 AS oid, '' AS pubname, false AS puballtables LIMIT 0),
 pg_publication_namespace AS (SELECT 0 AS pnpubid, 0 AS pnnspid LIMIT 0),
 pg_publication_rel AS (SELECT 0 AS prpubid, 0 AS prrelid, '' AS prqual, [0] AS prattrs LIMIT 0),
+pg_sequence AS (
+  SELECT 0 AS seqrelid, 0 AS seqtypid, 0 AS seqstart, 0 AS seqincrement, 0 AS seqmax, 0 AS seqmin, 0 AS seqcache, false AS seqcycle LIMIT 0),
 pg_statistic_ext AS (SELECT 0 AS oid, 0 AS stxrelid, '' AS stxname, 0 AS stxnamespace, 0 AS stxstattarget, [''] AS stxkind LIMIT 0),
 pg_tablespace AS (SELECT 0 AS oid, '' AS spcname LIMIT 0),
 pg_views AS (SELECT '' AS schemaname, '' AS viewname, '' AS viewowner, '' AS definition LIMIT 0),
@@ -81,6 +89,10 @@ SELECT
   'UTF8' AS pg_encoding_to_char,
   true AS pg_table_is_visible,
   true AS pg_type_is_visible,
+  true AS pg_collation_is_visible,
+  '' AS pg_advisory_unlock_all,
+  NULL::TEXT AS pg_get_indexdef,
+  NULL::TEXT AS pg_get_serial_sequence,
   false AS pg_relation_is_publishable,
   NULL::TEXT AS pg_get_expr,
   NULL::TEXT AS pg_get_constraintdef,
@@ -90,7 +102,22 @@ SELECT
   NULL::BIGINT AS pg_table_size,
   NULL::BIGINT AS pg_total_relation_size,
   len($1) AS array_upper,
+  CASE WHEN regexp_full_match($1, '[a-z_][a-z0-9_]*') AND NOT list_contains(regexp_split_to_array('
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case cast char character check coalesce
+    collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema current_time current_timestamp
+    current_user dec decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from full grant
+    greatest group grouping having ilike in initially inner inout int integer intersect interval into is isnull join lateral leading least left like
+    limit localtime localtimestamp national natural nchar none normalize not notnull null nullif numeric offset on only or order out outer overlaps
+    overlay placing position precision primary real references returning right row select session_user setof similar smallint some substring symmetric
+    table tablesample then time timestamp to trailing treat trim true union unique user using values varchar variadic verbose when where window with
+    xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable', '\s+'), $1)
+    THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END AS quote_ident,
+  CASE WHEN NOT regexp_full_match($1, '([A-Za-z_][\w$]*|("[^"]*")+)(\.([A-Za-z_][\w$]*|("[^"]*")+))*') THEN error('parse_ident takes only names with dots between them')
+    ELSE list_transform(regexp_extract_all($1, '[\w$]+|("[^"]*")+'), lambda part: if(part[1] = '"', replace(part[2:-2], '""', '"'), lower(part))) END AS parse_ident,
   (SELECT replace("its spelling", 'numeric', if($2 > 4, format('numeric({},{})', ($2 - 4) >> 16, ($2 - 4) & 65535), 'numeric'))
     FROM (SELECT oid AS "its oid", typspelling AS "its spelling" FROM pg_type) WHERE "its oid" = $1) AS format_type,
+  (SELECT "its oid" FROM (SELECT oid AS "its oid", typname AS "its name", typspelling AS "its spelling" FROM pg_type)
+    WHERE replace(replace(lower($1), '"', ''), 'pg_catalog.', '') IN ("its name", "its spelling", "its oid"::TEXT)) AS to_regtype,
+  (SELECT quote_ident("its name") FROM (SELECT oid AS "its oid", relname AS "its name" FROM pg_class) WHERE "its oid" = $1) AS "name of a regclass",
   (SELECT "its oid" FROM (SELECT oid AS "its oid", relname AS "its name" FROM pg_class)
-    WHERE replace($1, '"', '') IN ("its name", 'public.' || "its name")) AS to_regclass
+    WHERE replace($1, '"', '') IN ("its name", 'public.' || "its name", "its oid"::TEXT)) AS to_regclass

@@ -34,7 +34,7 @@ var types = withArrays([]*Type{
 	{pgtype.Int2OID, "int2", "smallint", 2, []string{"SMALLINT", "TINYINT", "UTINYINT"}, pgtype.Int2ArrayOID, nil},
 	{pgtype.Int4OID, "int4", "integer", 4, []string{"INTEGER", "USMALLINT"}, pgtype.Int4ArrayOID, nil},
 	{pgtype.Int8OID, "int8", "bigint", 8, []string{"BIGINT", "UINTEGER"}, pgtype.Int8ArrayOID, nil},
-	{pgtype.OIDOID, "oid", "oid", 4, []string{"BIGINT"}, 0, nil},
+	{pgtype.OIDOID, "oid", "oid", 4, []string{"BIGINT"}, pgtype.OIDArrayOID, nil},
 	{pgtype.NumericOID, "numeric", "numeric", -1, []string{"DECIMAL", "UBIGINT", "HUGEINT", "UHUGEINT", "BIGNUM"}, pgtype.NumericArrayOID, nil},
 	{pgtype.Float4OID, "float4", "real", 4, []string{"FLOAT"}, pgtype.Float4ArrayOID, nil},
 	{pgtype.Float8OID, "float8", "double precision", 8, []string{"DOUBLE"}, pgtype.Float8ArrayOID, nil},

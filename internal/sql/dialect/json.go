@@ -3,6 +3,7 @@ package dialect
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -15,6 +16,7 @@ var jsonRules = []rule{
 	{"->>", takes(json, text|int2|int4), func(c *call) value { return c.step(c.args[0], c.args[1], c.member(c.args[1]), false, true) }},
 	{"json_extract_path json_extract_path_text", takes(json, text, more), (*call).followPath},
 	{"json_array_length", takes(json), gives(integerKind)},
+	{"json_build_object", takes(more), (*call).buildObject},
 	{"json_object", takes(array, more), refused("give keys and values in turn")},
 	{"to_json array_to_json", takes(anything), func(c *call) value {
 		if c.args[0].is(json) {
@@ -27,6 +29,21 @@ var jsonRules = []rule{
 	}},
 	{"from_json from_json_strict json_transform json_transform_strict", takes(anything, anything), (*call).fromJSON},
 	{"row_to_json", takes(record, more), refused("use json_object, with keys and values in turn")},
+}
+
+// buildObject has PostgreSQL's spaces, since its text may be taken.
+func (c *call) buildObject() value {
+	if len(c.args)%2 != 0 || classOf(c.args...)&^(writtenAlike|json|untyped|null) != 0 {
+		return c.refuse("json_build_object of anything but pairs of integers, booleans, text and JSON", "cast the values to text")
+	}
+	var members []value
+	for pair := range slices.Chunk(c.args, 2) {
+		if !pair[1].is(json) {
+			pair[1] = c.call("to_json", pair[1])
+		}
+		members = append(members, c.sql("CAST(to_json(CAST($1 AS VARCHAR)) AS VARCHAR) || ' : ' || coalesce(CAST($2 AS VARCHAR), 'null')", pair...))
+	}
+	return c.sql("CAST('{' || $1 || '}' AS JSON)", c.call("concat_ws", slices.Concat([]value{quoted(", ")}, members, []value{typed(syntax.Null(), nullKind)})...))
 }
 
 var pointerEscapes = strings.NewReplacer("~", "~0", "/", "~1")

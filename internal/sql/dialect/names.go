@@ -138,7 +138,7 @@ func preferItems(query syntax.Node, names []string, s *scope) syntax.Node {
 		}
 		return n
 	}
-	return query.With(syntax.Node{"modifiers": query["modifiers"], "group_expressions": query["group_expressions"]}.Map(mend))
+	return query.With(syntax.Node{"modifiers": query["modifiers"], "group_expressions": syntax.List(query.Children("group_expressions")...)}.Map(mend))
 }
 
 // position returns that of a selected item, counting the columns of each * before it. It returns otherwise if those are not known.

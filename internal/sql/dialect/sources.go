@@ -14,6 +14,7 @@ import (
 // from also returns what * gives of it. Each source sees those before it, as under LATERAL.
 func (r *rewriter) from(n syntax.Node, s *scope) (syntax.Node, relation) {
 	var rel relation
+	n = r.asSubquery(n)
 	switch n.Type() {
 	case "JOIN":
 		return r.join(n, s)
@@ -41,6 +42,28 @@ func (r *rewriter) from(n syntax.Node, s *scope) (syntax.Node, relation) {
 	s.sources = append(s.sources, rel)
 	s.all = relation{columns: slices.Concat(s.all.columns, rel.columns), open: s.all.open || rel.open}
 	return n, rel
+}
+
+// asSubquery returns one in place of a call that DuckDB does not take as a source, but does select. It returns any other source as it is.
+func (r *rewriter) asSubquery(n syntax.Node) syntax.Node {
+	function := n.Child("function")
+	alias, args := cmp.Or(n.Text("alias"), function.Function()), function.Arguments()
+	var items []syntax.Node
+	switch ordinal := n.Text("with_ordinality") == "WITH_ORDINALITY"; {
+	case function.Function() == "string_to_array" && !ordinal:
+		items = append(items, function.As(alias))
+	case function.Function() == "unnest" && len(args) > 1 && !slices.ContainsFunc(function.Children("arguments"), isNamed):
+		var lengths []syntax.Node
+		for _, list := range args {
+			items, lengths = append(items, syntax.Call("unnest", list).As("unnest")), append(lengths, syntax.Call("len", list))
+		}
+		if ordinal {
+			items = append(items, fill(r.template("unnest(range(1, $1 + 1))"), []syntax.Node{syntax.Call("greatest", lengths...)}).As("ordinality"))
+		}
+	default:
+		return n
+	}
+	return syntax.Derived(syntax.Select(items, syntax.NoSource()), alias).With(syntax.Node{"column_name_alias": n["column_name_alias"]})
 }
 
 // settled is the kind of a column whose value was of some kind.

@@ -26,7 +26,10 @@ var timeRules = []rule{
 	{"timezone", takes(text|interval, clock|zonedClock), refused("convert a timestamp")},
 	{"to_timestamp", takes(integer), nil},
 	{"to_timestamp", takes(number), means("make_timestamptz((($1::DOUBLE - 946684800) * 1000000)::BIGINT + 946684800000000)")},
-	{"to_timestamp", takes(text, text), refused("use strptime")},
+	{"to_timestamp to_date", takes(text, text), (*call).fromFormat},
+	{"to_char", takes(moment, text), (*call).toChar},
+	{"to_char", takes(number|interval|clock, text), refused("use printf, or round and a cast to text")},
+	{"date_bin", takes(interval, moment, moment), (*call).bin},
 	{"make_date make_time", takes(integer, integer, number), (*call).makeTime},
 	{"make_timestamp make_timestamptz", takes(integer, integer, integer, integer, integer, number, more), (*call).makeTime},
 }
@@ -49,6 +52,18 @@ func (c *call) age() value {
 	}
 	both := c.times(k)
 	return c.unless(c.sql("isinf($1) OR isinf($2)", both...), "the age of an infinite time", "test it with isfinite", c.with("age", both...))
+}
+
+// bin counts strides of the clock from its origin, whatever the zone does.
+func (c *call) bin() value {
+	k, build := instantKind, "make_timestamptz"
+	if all := classOf(c.args[1:]...); all&timestamp != 0 && all&instant == 0 {
+		k, build = timestampKind, "make_timestamp"
+	}
+	stride, source, origin := c.to(intervalKind, c.args[0]), c.to(k, c.args[1]), c.to(k, c.args[2])
+	binned := c.sql(build+"(epoch_us($2) - ((epoch_us($2) - epoch_us($3)) % epoch_us($1) + epoch_us($1)) % epoch_us($1))", stride, source, origin).as(k)
+	return c.unless(c.sql(monthsSQL+" <> 0 OR epoch_us($1) <= 0 OR isinf($2) OR isinf($3)", stride, source, origin),
+		"date_bin of an infinite time, or by months or by nothing,", "use date_trunc", binned)
 }
 
 // makeTime counts years with no 0, and rounds half a microsecond to the even one.
