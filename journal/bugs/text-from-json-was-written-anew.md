@@ -8,5 +8,6 @@
 A search for `"key":` alone would be fooled by nested and repeated keys.
 
 **Cost.** `->>` extracts twice, unless it is only compared with literals that cannot be such a part, as in `j ->> 'k' = 'text'`.
+To make 300,000 short documents and take a member took about 80 ms of CPU for a string and 160 for a fraction, against 50 with DuckDB's own function. That is one run, on a busy machine.
 
 **Test.** The section "JSON as it was written" of `test/sql/testdata/postgres/statements.txt`.

@@ -111,14 +111,17 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 		},
 		"round it first": {
 			"sqrt(x) * sqrt(x) >= 1.1", "sqrt(x) * sqrt(x) BETWEEN 1 AND 1.1", "sqrt(x) * sqrt(x) IN (0, 1.1)", "sqrt(x) * sqrt(x) = ANY('{1.1}')", "sqrt(x) * sqrt(x) - x = 0",
-			"nullif(exp(ln(x)), x) IS NULL", "CASE exp(ln(x)) WHEN x THEN true END", "sign(exp(ln(x)) + -x) = 0", "floor(sqrt(x) * sqrt(x)) = 2", "ln(exp(ln(x)) / x) > 0",
+			"nullif(exp(ln(x)), x) IS NULL", "CASE exp(ln(x)) WHEN x THEN true END", "sign(exp(ln(x)) + -x) = 0", "ln(exp(ln(x)) / x) > 0",
 			"sqrt(x) >= 1.4142135623731", "sqrt(x * 2) < 2.00000000000000000001", "1.1 IN (SELECT sqrt(1.21))", "1.1 >= ALL (SELECT sqrt(1.21))", "(1.1, 1) IN (SELECT sqrt(1.21), 1)",
 			"ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
-			"x / 7 * 7 >= x", "floor(x / 3 * 3) = 2", "x / 3 = 0.66666666666666666667", "x / 3e12 >= 0 AND x / 3 * 3 >= x",
+			"x / 7 * 7 >= x", "x / 3 = 0.66666666666666666667", "x / 3e12 >= 0 AND x / 3 * 3 >= x",
 			"(SELECT sum(n) FROM (VALUES (sqrt(2.0)), (sqrt(8.0)), (-sqrt(18.0))) v(n)) = 0",
 			"true GROUP BY sqrt(x) + 1", "true GROUP BY x ORDER BY sqrt(x) + 1, 1", "true HAVING count(DISTINCT sqrt(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY sqrt(x) + 1)",
 			"EXISTS (SELECT DISTINCT sqrt(2.0) + 1)", "EXISTS (SELECT sqrt(2.0) + 1 INTERSECT SELECT 2)", "EXISTS (SELECT sqrt(2.0) + 1 AS n GROUP BY 1)",
 			"EXISTS (SELECT sqrt(2.0) + 1 AS x ORDER BY x, 1)",
+		},
+		"round to more places": {
+			"floor(sqrt(x) * sqrt(x)) = 2", "floor(x / 3 * 3) = 2", "round(sqrt(x) * sqrt(x) / 4) = 0", "round(x / 7 * 0.875, 1) = 0.2", "(sqrt(x) * sqrt(x) / 4)::int = 0",
 		},
 		"work in float8": {"true GROUP BY x ORDER BY sqrt(x + 100000000000000000)", "true HAVING stddev(x + 100000000000000000) > 0"},
 		"json_extract":   {"(repeat('[', 30) || repeat(']', 30))::json ->> 0 LIKE '[%'"},
@@ -132,7 +135,7 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 	for _, condition := range []string{
 		"round(coalesce(price, 0), 2)::text = '0.00'", "coalesce(price, 0.00)::text = '0.00'", "coalesce(price, 0)::numeric(9, 1) || '' = '0.0'",
 		"coalesce(price, 0) = 0", "round(x ^ 2, 6) = 1.21", "x ^ 2 > 2", "sqrt(x - 1.1) = 0", "x::float8 ^ 2 = 4", "x / 3e12 > 0 AND x / 4 = 0.5",
-		"j ->> 'v' = '1.10'", "(j ->> 'm')::numeric = 19.99", "j ->> 'm' LIKE '%.990'", "x ^ 2 <= 1.21", "x ^ 2 - 1.21 = 0", "sqrt(x * x) <= 1.1",
+		"j ->> 'v' = '1.10'", "(j ->> 'm')::numeric = 19.99", "j ->> 'm' LIKE '%.990'", "x ^ 2 <= 1.21", "floor(round(x / 3 * 3, 9)) = 2", "round(sqrt(x) * sqrt(x), 6) = 2", "round(x / 1.6 * 0.3, 2) = 0.38", "x ^ 2 - 1.21 = 0", "sqrt(x * x) <= 1.1",
 	} {
 		expect(t, conn, "[[1]]", rows+condition)
 	}

@@ -145,10 +145,24 @@ func (r *rewriter) unlessCancelled(a, b, result value) value {
 	return r.unless(r.tooNearToCall(a, b, mostCancelled), "sorting or testing a difference that cancels the digits of "+approximate, roundOrFloat, result)
 }
 
-// offTheStep returns a numeric that is about to be cut to some places, unless it is too near to a step to call.
-func (r *rewriter) offTheStep(v value, scale int) value {
-	step := r.sql("round($1, $2)", v, whole(scale)).as(v.kind().driftingIf(false))
-	return r.matchable(v, step)
+// offTheStep returns a numeric that some function is about to round to some places, unless it drifts and is too near to a step to call.
+func (r *rewriter) offTheStep(v value, how string, scale int) value {
+	if !v.kind().drifts || !v.is(numeric) {
+		return v
+	}
+	units := r.sql(fmt.Sprintf("abs($1::DOUBLE) * 1e%d", max(scale, -mostDigits)), v)
+	step := r.sql("round($1)", units)
+	if how == "round" {
+		step = r.sql("floor($1) + 0.5", units)
+	}
+	// Past a million steps, most values that seem to lie on one do so by chance.
+	near := r.sql("$1 BETWEEN 0.1 AND 1e6 AND abs($1 - $2) < 1e-9", units, step)
+	if v.is(exact) { // One that ends there has not been cut.
+		near = r.sql("$1 AND $2 <> round($2, $3)", near, v, whole(scale+1))
+	} else if how != "round" {
+		r.decides = true
+	}
+	return r.unless(near, "rounding that rests on the last digits of "+approximate, "round to more places first, or work in float8", v)
 }
 
 // mustTie is for keys whose ties decide an answer, as those of groups do.

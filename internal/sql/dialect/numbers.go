@@ -234,10 +234,7 @@ func (c *call) roundNumeric() value {
 	if scale > mostDigits {
 		return c.refuseLater("a numeric of over 38 places", "round to fewer", v)
 	}
-	if c.name != "round" && v.kind().drifts {
-		v = c.offTheStep(v, scale)
-	}
-	if v = v.toBeRounded(c.name, scale); v.is(inexact) {
+	if v = c.offTheStep(v, c.name, scale).toBeRounded(c.name, scale); v.is(inexact) {
 		v = c.to(decimalKind(mostDigits, max(scale, places)), c.digitsOf(v))
 	}
 	if v.is(integer) && scale == 0 { // Arithmetic would make this of a DECIMAL, slowly.
