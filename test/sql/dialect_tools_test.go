@@ -129,7 +129,9 @@ func outcome(conn *pgconn.PgConn, sql string) string {
 	results, err := conn.Exec(context.Background(), sql).ReadAll()
 	var seen []string
 	for _, result := range results {
-		seen = append(seen, fmt.Sprintf("%s %q", result.CommandTag, result.Rows))
+		if result.Err == nil { // PostgreSQL may describe one before it fails.
+			seen = append(seen, fmt.Sprintf("%s %q", result.CommandTag, result.Rows))
+		}
 	}
 	if fault, ok := errors.AsType[*pgconn.PgError](err); ok {
 		seen = append(seen, fault.Code)
