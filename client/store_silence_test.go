@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,7 @@ import (
 
 // unevenMembers take so long over a change. One whose name begins with "silent" answers nothing.
 type unevenMembers struct {
-	change           time.Duration
+	change, probe    time.Duration
 	missProbes       bool
 	sent, toTurnAway atomic.Int32
 }
@@ -27,6 +28,7 @@ func (m *unevenMembers) RoundTrip(r *http.Request) (*http.Response, error) {
 	case strings.HasPrefix(r.URL.Host, "silent"), m.missProbes && r.URL.Path == "/healthz":
 		<-r.Context().Done()
 	case r.Method != http.MethodPost:
+		backoff.Sleep(r.Context(), m.probe)
 	case m.toTurnAway.Add(-1) >= 0:
 		reply.WriteHeader(http.StatusServiceUnavailable)
 	default:
@@ -65,9 +67,16 @@ func TestASilentMemberIsSoonLeftAndThenAvoided(t *testing.T) {
 func TestTwoSilentMembersCostNoMoreThanOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		urls := []string{"http://silent-1", "http://silent-2", "http://c", "http://d", "http://e"}
-		store := &client.Store{Identity: "test", URLs: urls, HTTP: &http.Client{Transport: new(unevenMembers)}}
-		if took := timeChange(t, store); took > 1600*time.Millisecond {
-			t.Errorf("the change took %v", took)
+		store := &client.Store{Identity: "test", URLs: urls, HTTP: &http.Client{Transport: &unevenMembers{probe: 20 * time.Millisecond}}}
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for i := range 300 { // Some begin while the others are being probed.
+			calls.Go(func() {
+				if took := timeChange(t, store); took > 1600*time.Millisecond {
+					t.Errorf("change %d took %v", i, took)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
 		}
 	})
 }
