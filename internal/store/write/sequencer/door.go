@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,7 +20,8 @@ const (
 	doorPatience = time.Second
 )
 
-var errBacklog = refusal.New(refusal.Busy, "too many changes are waiting, so nothing was changed")
+// ErrBacklog turns away a change that would wait too long.
+var ErrBacklog = refusal.New(refusal.Busy, "too many changes are waiting, so nothing was changed")
 
 // door keeps a backlog of small changes where it costs nothing: before their loads are ordered.
 //
@@ -29,16 +31,36 @@ var errBacklog = refusal.New(refusal.Busy, "too many changes are waiting, so not
 type door struct {
 	turns *semaphore.Weighted
 	line  *semaphore.Weighted // Held by a change that waits for the builder.
+
+	waiting  atomic.Int64
+	lastWait atomic.Int64 // Of the last change to pass or give up.
 }
 
-func newDoor() door {
-	return door{semaphore.NewWeighted(doorTurns), semaphore.NewWeighted(lineLength)}
+func newDoor() *door {
+	return &door{turns: semaphore.NewWeighted(doorTurns), line: semaphore.NewWeighted(lineLength)}
+}
+
+// Backlogged reports whether a new small change should get [ErrBacklog] unread. To parse it and work it out,
+// only for the door to turn it away, would take the cores that clear the backlog.
+func (s *Sequencer) Backlogged() bool {
+	t := s.open.Load()
+	return t != nil && t.door.crowded()
+}
+
+func (d *door) crowded() bool {
+	return d.waiting.Load() >= 2*lineLength && time.Duration(d.lastWait.Load()) >= doorPatience/2
 }
 
 // enter waits until the builder's line has room. The caller then orders its loads, and calls passed.
-func (d door) enter(ctx context.Context) (passed func(), err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, doorPatience, errBacklog)
+func (d *door) enter(ctx context.Context) (passed func(), err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, doorPatience, ErrBacklog)
 	defer cancel()
+	began := time.Now()
+	d.waiting.Add(1)
+	defer func() {
+		d.waiting.Add(-1)
+		d.lastWait.Store(int64(time.Since(began)))
+	}()
 	if d.turns.Acquire(ctx, 1) != nil {
 		return nil, context.Cause(ctx)
 	}

@@ -28,6 +28,17 @@ func TestNewChangesWaitAtTheDoorWhileTheBuildersLineIsFull(t *testing.T) {
 		if _, err := term.door.enter(t.Context()); !refusal.Is(err, refusal.Busy) || time.Since(began) != doorPatience {
 			t.Fatalf("a change whose writer would wait for ever got %v after %v", err, time.Since(began))
 		}
+		if term.door.crowded() {
+			t.Fatal("the door is crowded with nobody there")
+		}
+		for range 2 * lineLength {
+			go func() { _, _ = term.door.enter(t.Context()) }()
+		}
+		if synctest.Wait(); !term.door.crowded() {
+			t.Fatal("new changes are still read")
+		}
+		time.Sleep(doorPatience)
+		synctest.Wait()
 		<-term.queues[smallQueue]
 		for range 2 * doorTurns {
 			testkit.Must(term.door.enter(t.Context()))()
