@@ -91,6 +91,8 @@ The last option was chosen on this scene, and no simulated run has yet reached t
 
 ## Not solved
 
+[Answering a rise](answering-a-rise.md) and [Correcting the model](correcting-the-model.md) take these further.
+
 - **The p99 in an outage is 1.7 to 1.9 times calm under drift or a surge,** and the aim was 1.5. A whole fleet at 68% has 20 ms, or 1.5 times, with three replicas to choose from. With 12% extra replicas, loaded beforehand, it has 16.
 - **A large step still refuses queries** until its copies have loaded. Of the 3,318, 1,897 were in the first two seconds, 963 in the third, and the rest fell off over six more.
   Only a placement that spreads a partition beforehand can end that.

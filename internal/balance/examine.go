@@ -79,6 +79,9 @@ func (p *Planner) urgencyOf(t *table, l listing) urgency {
 	return optional
 }
 
+// triedInARound is how many of the segments that await any server are tried again. A try may price every server.
+const triedInARound = 200
+
 // cleared says how many of the segments that wait for a cause may go on. A change to the
 // segment or to the servers wakes a segment anyway, so most causes need no test here.
 func (p *Planner) cleared(c cause) int {
@@ -87,6 +90,8 @@ func (p *Planner) cleared(c cause) int {
 		return max(0, p.fleet.room(c.server, short))
 	case awaitsTurn:
 		return max(0, p.fleet.room(c.server, optional))
+	case awaitsAny:
+		return triedInARound
 	case awaitsFirst:
 		return everyOne * ifSo(c.shard.online[c.server] < c.shard.count)
 	case notWhole:

@@ -17,6 +17,8 @@ const (
 	basePrice = 0.0002
 	// busyPrice weighs how busy a server is against how full, for data that is hot.
 	busyPrice = 10
+	// unread is the work, in workers, under which no copy begins at a stretch.
+	unread = 1e-4
 	// mostAtOnce bounds the segments of one copy.
 	mostAtOnce = 320
 	// mostOwnShares bounds one server's extra replicas, as a multiple of its share of the budget.
@@ -185,7 +187,7 @@ func (pt *partition) sites(f *fleet) (sites []site) {
 // bestCopyOn returns the worthiest copy to one server, if that beats the best so far.
 func (p *Planner) bestCopyOn(pt *partition, id serverID, best copying) copying {
 	for from := range pt.stretches {
-		if pt.readWithNewer(from) && !pt.stretches[from-1].isMostlyOn(id) {
+		if pt.stretches[from].read < unread || pt.readWithNewer(from) && !pt.stretches[from-1].isMostlyOn(id) {
 			continue
 		}
 		c, server, gain := copying{partition: pt, from: from, server: id}, p.fleet.servers[id], 0.0

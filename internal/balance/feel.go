@@ -47,6 +47,7 @@ func (p *Planner) Feel(second heat.Second) {
 
 	other := make([]float64, len(p.fleet.servers))
 	clear(p.reports)
+	deeds := make([]deed, 0, len(second.Reports)*heat.MaxSamples)
 	for _, report := range second.Reports {
 		id, known := p.keepReport(report)
 		if !known {
@@ -56,11 +57,13 @@ func (p *Planner) Feel(second heat.Second) {
 		for _, sample := range report.Samples {
 			if pt := p.warmFor(sample); pt != nil {
 				pt.stretches[pt.index(sample.Place)].seconds[slot] += float32(each)
+				deeds = append(deeds, deed{id, pt, each})
 			} else {
 				other[id] += each
 			}
 		}
 	}
+	p.correct(deeds)
 	for i := range p.fleet.servers {
 		s := &p.fleet.servers[i]
 		s.other += (other[i] - s.other) / float64(min(p.felt, heat.Kept))

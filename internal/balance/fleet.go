@@ -68,8 +68,8 @@ type server struct {
 	reported int
 	workers  float64
 	// work is the workers that it is predicted to use. other is the part of that which is
-	// for no warm partition, as measured.
-	work, other float64
+	// for no warm partition, as measured, and correction the part that makes up for the model's errors.
+	work, other, correction float64
 
 	down, stalled, suspectLeft time.Duration
 }
@@ -80,9 +80,9 @@ const (
 	suspectAfterHanging, suspectAfterFailing = time.Hour, time.Minute
 	// failingAfter is how long a server whose loads fail may finish none.
 	failingAfter = time.Second
-	// optionalLoads is how many optional loads a server is given beyond those that it
-	// finishes in two seconds. Repairs and copies of hot data would wait behind more.
-	optionalLoads = 8
+	// pacedLoads is how many paced loads a server is given beyond those that it
+	// finishes in a second or two. Repairs and copies of hot data would wait behind more.
+	pacedLoads = 8
 )
 
 // fleet is the servers, by id.
@@ -271,13 +271,24 @@ func (f *fleet) group() {
 	}
 }
 
+// paced reports whether loads of an urgency are given only as fast as a server finishes them.
+func (f *fleet) paced(u urgency) bool { return u == optional || u == emptying && !f.Once }
+
 // room is how many more loads of an urgency a server may be given now.
 func (f *fleet) room(id serverID, u urgency) int {
-	s, most := &f.servers[id], f.MaxLoading
-	if u == optional {
-		most = min(most, optionalLoads+int(2*s.pace))
+	switch s := &f.servers[id]; {
+	case !f.paced(u):
+		return f.MaxLoading - s.loading
+	case f.Once:
+		return f.roomWithin(s, 2*time.Second)
+	default:
+		return f.roomWithin(s, time.Second)
 	}
-	return most - s.loading
+}
+
+// roomWithin is how many more loads a server could start in about so long.
+func (f *fleet) roomWithin(s *server, wait time.Duration) int {
+	return min(f.MaxLoading, pacedLoads+int(wait.Seconds()*s.pace)) - s.loading
 }
 
 // inZone counts those of ids that are in a zone. Servers with no zone share one.

@@ -53,7 +53,7 @@ func (p *Planner) shareOut() {
 	for i := range f.servers {
 		s := &f.servers[i]
 		// One that claims very many workers must not draw every copy.
-		s.workers, s.work = float64(usual), s.other
+		s.workers, s.work = float64(usual), s.other+s.correction
 		if s.reported > 0 {
 			s.workers = float64(min(s.reported, 16*usual))
 		}
@@ -186,7 +186,7 @@ func (f *fleet) pour(h locality, s *stretch) {
 // weight makes relief count for more where servers are busier, as waits do. So a fleet with
 // no busy server copies next to nothing.
 func (s *stretch) weight() float64 {
-	level := min(s.level, 2)
+	level := min(max(0, s.level), 2)
 	return level * level * level * level
 }
 

@@ -256,7 +256,9 @@ func TestReplicaGroupsPutEachShardWholeOnItsOwnServers(t *testing.T) {
 }
 
 func TestADryRunForetellsWhatIsDone(t *testing.T) {
-	w, p := even(t, plain(4)...), newPlanner()
+	single := Defaults.Limits
+	single.Once = true
+	w, p := even(t, plain(4)...), NewPlanner(single)
 	w.join("", "")
 	w.edit(drain, 0)
 	p.Observe(w.head, 0)
@@ -265,7 +267,7 @@ func TestADryRunForetellsWhatIsDone(t *testing.T) {
 		add += len(step.Add)
 		remove += len(step.Remove)
 	}
-	w.settle()
+	w.settle(NewPlanner(single))
 	w.want(fmt.Sprintf("+%d -%d [0 25 24 25 23 23]", add, remove))
 }
 

@@ -3,6 +3,7 @@ package balance
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/heat"
 )
@@ -35,5 +36,44 @@ func TestARiseIsCopiedBeforeItsSecondHasEnded(t *testing.T) {
 		if w.endure(hot, 30, p); w.removed > 0 || w.extra() > 240 {
 			t.Errorf("the plans that followed removed %d, and left %d extra", w.removed, w.extra())
 		}
+	}
+}
+
+func TestHeatIsAnsweredWhileADrainKeepsEveryServerLoading(t *testing.T) {
+	w, p := grouped(t, "", plain(8)...), newPlanner()
+	w.endure(demand{}, 5, p)
+	w.edit(drain, 1, 2, 3)
+	// Each server loads ten segments in a second, in the order in which it got them.
+	queues := map[serverID][]string{}
+	second := func(d demand) {
+		for id, queue := range queues {
+			for _, name := range queue[:min(10, len(queue))] {
+				s, _ := w.head.Table("t").Lookup(name)
+				s.Online, s.Offline = append(slices.Clone(s.Online), id), without(s.Offline, []serverID{id})
+				slices.Sort(s.Online)
+				w.put("t", s)
+			}
+			queues[id] = queue[min(10, len(queue)):]
+		}
+		p.Observe(w.head, time.Second)
+		p.Feel(w.reports(d))
+		for _, step := range p.Next(500) {
+			s, _ := w.head.Table("t").Lookup(step.Segment)
+			w.apply(step, s)
+			p.Made(step)
+			for _, name := range step.Add {
+				server, _ := w.head.ServerByName(name)
+				queues[server.ID] = append(queues[server.ID], step.Segment)
+			}
+		}
+	}
+	for range 5 {
+		second(demand{})
+	}
+	for range 4 {
+		second(demand{workers: 16, newest: 4})
+	}
+	if w.fewest(4) < 4 || w.removed < 200 {
+		t.Errorf("a hot segment has %d replicas, and the drain has moved %d", w.fewest(4), w.removed)
 	}
 }

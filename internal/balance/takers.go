@@ -3,6 +3,7 @@ package balance
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // takers is the servers that may get a copy in this plan. Each gets at most one.
@@ -26,9 +27,9 @@ func compareTakers(a, b taker) int {
 func (f *fleet) takers() *takers {
 	t := &takers{fleet: f, may: make([]bool, len(f.servers)), bySite: map[site][]taker{}}
 	for i := range f.servers {
-		// A copy helps only once it is loaded, so it goes where it can start soon.
+		// A copy helps only once it is loaded, so it goes where it can start soon. Paced loads alone leave room for it.
 		s, id := &f.servers[i], serverID(i)
-		if s.role == open && !s.suspect && s.reported > 0 && f.room(id, optional) > 0 && s.fullness(0) < f.mostFullness() {
+		if s.role == open && !s.suspect && s.reported > 0 && f.roomWithin(s, 2*time.Second) > 0 && s.fullness(0) < f.mostFullness() {
 			t.may[id] = true
 			t.bySite[s.site] = append(t.bySite[s.site], taker{id, s.fullness(0) + busyPrice*s.busy()})
 		}

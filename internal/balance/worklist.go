@@ -28,7 +28,8 @@ const (
 	// These pass by themselves.
 	awaitsLoad
 	awaitsRoom
-	awaitsTurn // As awaitsRoom, for a move that is optional.
+	awaitsTurn // As awaitsRoom, for a move that is paced.
+	awaitsAny  // As awaitsTurn, but by then another server may be the best.
 	awaitsServer
 	awaitsReturn // It belongs on a server that is down, and may be back.
 	awaitsFirst  // The partition's first segment has yet to leave the server.
