@@ -2,44 +2,71 @@ package gateway
 
 import (
 	"context"
+	"hash/maphash"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/narrow"
+	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/split"
 )
 
-// lesson is what DuckDB showed of an outline, while its table had some description. It has no rows, and nothing of a grant.
+// lesson is what DuckDB showed of an outline, while its tables had some descriptions. It has no rows, and nothing of a grant.
 type lesson struct {
 	shape *narrow.Shape // nil if it is not narrow
-	from  string        // the table's name in the SQL
-	table *split.Table  // nil if it is not narrow with any table
+	// names are the tables' in the SQL. There are none if it is not narrow with any table.
+	names  []string
+	tables []*split.Table
 }
 
 type lessonKey struct {
-	outline, zone string
-	postgres      bool // Some of its literals mean other values.
+	outline, variant, zone string
+	postgres               bool // Some of its literals mean other values.
+	dialect                client.Dialect
 }
 
 type lessons struct {
 	known    *lru.Cache[lessonKey, lesson]
 	learning sync.Map // From a key to a channel that is closed when that ends.
+	// met has the hashes of variants that have come once.
+	met   *lru.Cache[uint64, struct{}]
+	zones narrow.Zones
 }
 
 // mostLessons bounds their memory, with [narrow.MostBytes].
 const mostLessons = 1024
 
+var variantSeed = maphash.MakeSeed()
+
 func newLessons() *lessons {
 	known, _ := lru.New[lessonKey, lesson](mostLessons) // That is above zero.
-	return &lessons{known: known}
+	met, _ := lru.New[uint64, struct{}](mostLessons)
+	return &lessons{known: known, met: met}
 }
 
-// lessonOf returns one whose table is as this attempt finds it, with its version and its client's grant.
+// lessonOf returns one whose tables are as this attempt finds them, with its version and its client's grant.
 // It leaves any error for DuckDB's way to meet and explain.
-func (a *attempt) lessonOf(ctx context.Context, outline *narrow.Outline) lesson {
-	key := lessonKey{outline.Text, a.Zone, a.Settings != nil}
+func (a *attempt) lessonOf(ctx context.Context, outline *narrow.Outline, dialect client.Dialect) lesson {
+	key := lessonKey{outline: outline.Text, zone: a.Zone, postgres: a.Settings != nil, dialect: dialect}
+	l := a.recallOrLearn(ctx, key, outline)
+	if l.shape != nil {
+		key.variant = l.shape.Variant(outline, a.Parameters)
+	}
+	if key.variant == "" {
+		return l
+	}
+	// A variant is learned when it comes again. One for each statement would cost more than DuckDB's way, and push out the rest.
+	if again, _ := a.lessons.met.ContainsOrAdd(maphash.Comparable(variantSeed, key), struct{}{}); !again && !a.lessons.known.Contains(key) {
+		return lesson{}
+	}
+	return a.recallOrLearn(ctx, key, outline)
+}
+
+func (a *attempt) recallOrLearn(ctx context.Context, key lessonKey, outline *narrow.Outline) lesson {
 	if l, ok := a.recall(key); ok {
 		return l
 	}
@@ -60,25 +87,40 @@ func (a *attempt) lessonOf(ctx context.Context, outline *narrow.Outline) lesson 
 	return a.learn(ctx, key, outline)
 }
 
-func (a *attempt) recall(key lessonKey) (l lesson, ok bool) {
-	if l, ok = a.lessons.known.Get(key); l.table == nil {
-		return l, ok
+func (a *attempt) recall(key lessonKey) (lesson, bool) {
+	l, ok := a.lessons.known.Get(key)
+	then := l.tables
+	l.tables = make([]*split.Table, len(then))
+	for i, name := range l.names {
+		var err error
+		if l.tables[i], err = a.findAlone(name); err != nil {
+			return lesson{}, true
+		}
+		ok = ok && l.tables[i].Equal(&then[i].Table)
 	}
-	table, err := a.findAlone(l.from)
-	if err != nil {
-		return lesson{}, true
-	}
-	return lesson{l.shape, l.from, table}, table.Equal(&l.table.Table)
+	return l, ok
 }
 
 func (a *attempt) learn(ctx context.Context, key lessonKey, outline *narrow.Outline) (l lesson) {
-	err := a.run(ctx, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
-		s.Find = func(name string) (_ *split.Table, err error) {
-			l.from = name
-			l.table, err = a.find(name)
-			return l.table, err
+	if a.checkZone() != nil {
+		return l
+	}
+	zone, err := a.lessons.zones.Of(ctx, a.db, a.Zone)
+	if err != nil {
+		return l
+	}
+	err = a.run(ctx, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) (err error) {
+		if s.Dialect == "" != (key.dialect == client.DuckDB) {
+			return scan.ErrDeclined // The cluster's has just changed.
 		}
-		l.shape, err = narrow.Learn(ctx, conn, a.functions, s, outline, a.Zone)
+		s.Find = func(name string) (*split.Table, error) {
+			table, err := a.find(name)
+			if err == nil && !slices.Contains(l.names, name) {
+				l.names, l.tables = append(l.names, name), append(l.tables, new(*table))
+			}
+			return table, err
+		}
+		l.shape, err = narrow.Learn(ctx, conn, a.functions, s, outline, zone)
 		return err
 	})
 	if err != nil {

@@ -1,6 +1,6 @@
 package gateway
 
-// This file answers narrow statements, with no DuckDB here or on servers.
+// This file answers narrow statements, whose rows servers read with no DuckDB.
 
 import (
 	"cmp"
@@ -8,12 +8,16 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/dialect"
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/split"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // groupMemory bounds the groups of all narrow statements together.
@@ -29,52 +33,146 @@ func (a *attempt) ask(ctx context.Context) error {
 
 // scan declines only before it has added anything to the answer that DuckDB's way would not.
 func (a *attempt) scan(ctx context.Context) error {
-	outline, ok := narrow.OutlineOf(a.SQL)
-	if !ok || a.cfg.NoScan {
-		return scan.ErrDeclined
-	}
-	// PostgreSQL's dialect rewrites a statement by its values too, so what one statement shows does not hold for its outline.
-	if dialect, err := a.dialectOf(ctx, a.Statement); err != nil || dialect != client.DuckDB {
+	query, tables, err := a.bind(ctx)
+	if query == nil {
 		return cmp.Or(err, scan.ErrDeclined)
 	}
-	l := a.lessonOf(ctx, &outline)
-	if l.shape == nil {
-		return scan.ErrDeclined
-	}
-	query := l.shape.Bind(&outline, a.Parameters, a.now())
-	if query == nil {
-		return scan.ErrDeclined
-	}
-	answer, err := a.sendOrder(ctx, a.partOf(query, l.table), &query.Plan)
+	answers, err := a.scanParts(ctx, query, tables)
 	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Reason == TooLarge || refusal.Reason == Rejected) {
 		return scan.ErrDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
 	} else if err != nil {
 		return err
 	}
-	results := make([][]byte, len(answer.Results))
+	results := make([][][]byte, len(answers))
 	var warnings []string
-	for i, body := range answer.Results {
-		result, err := order.ParseResult(body)
-		if err != nil || len(result.Rows) == 0 {
-			return scan.ErrDeclined
+	for i, answer := range answers {
+		for _, body := range answer.Results {
+			result, err := order.ParseResult(body)
+			if err != nil || len(result.Rows) == 0 {
+				return scan.ErrDeclined
+			}
+			results[i], warnings = append(results[i], result.Rows), append(warnings, result.Warnings...)
 		}
-		results[i], warnings = result.Rows, append(warnings, result.Warnings...)
 	}
-	bytes := query.Plan.BytesToMerge(results)
-	if bytes > a.cfg.groupMemory() {
-		return scan.ErrDeclined
+	rows, err := a.mergeGroups(ctx, query, results)
+	if err == nil && query.NeedsFinish() {
+		rows, err = a.finishScan(ctx, query, rows)
 	}
-	if err := a.groups.Acquire(ctx, bytes); err != nil {
+	if err != nil {
 		return err
 	}
-	defer a.groups.Release(bytes)
-	a.answer.Columns, a.answer.Parts, a.answer.Scanned = query.Columns(), 1, true
-	a.answer.count(answer)
+	a.answer.Columns, a.answer.Rows, a.answer.Parts, a.answer.Scanned = query.Columns(), rows, len(answers), true
+	for _, answer := range answers {
+		a.answer.count(answer)
+	}
 	a.answer.warn(warnings)
-	return query.Rows(ctx, results, &a.answer.Rows)
+	return nil
 }
 
-func (a *attempt) partOf(query *narrow.Query, table *split.Table) *split.Part {
+// bind returns no query for a statement that is not narrow. Otherwise it returns the table of each part too.
+func (a *attempt) bind(ctx context.Context) (*narrow.Query, []*split.Table, error) {
+	if a.cfg.NoScan || a.numerics != dialect.InDecimals || len(a.SQL) > narrow.MostBytes {
+		return nil, nil, nil
+	}
+	chosen, err := a.dialectOf(ctx, a.Statement)
+	if err != nil {
+		return nil, nil, err
+	}
+	sql, spelt := a.SQL, true
+	if chosen == client.PostgreSQL {
+		sql, err = dialect.Spell(sql)
+		spelt = err == nil
+	}
+	outline, ok := narrow.OutlineOf(sql)
+	if !ok || !spelt {
+		return nil, nil, nil
+	}
+	l := a.lessonOf(ctx, &outline, chosen)
+	if l.shape == nil {
+		return nil, nil, nil
+	}
+	query := l.shape.Bind(&outline, a.Parameters, a.now())
+	if query == nil {
+		return nil, nil, nil
+	}
+	tables := make([]*split.Table, len(query.Parts))
+	for i, part := range query.Parts {
+		tables[i] = l.tables[slices.Index(l.names, part.Table)]
+		// Servers would decline a formula beside a filter.
+		if filter, _ := a.filterOf(tables[i].Name); len(filter) > 0 && len(part.Plan.Formulas) > 0 || i > 0 && !a.isSmall(tables[i]) {
+			return nil, nil, nil
+		}
+	}
+	return query, tables, nil
+}
+
+// mostLookedUp bounds the rows of a joined table, all of which may come to the gateway for each statement.
+const mostLookedUp = 1 << 16
+
+// isSmall is false for a table whose size the snapshot does not give.
+func (a *attempt) isSmall(table *split.Table) bool {
+	t, rows := a.snapshot.Table(table.Name), int64(0)
+	if _, _, hybrid := plan.HalvesOf(t.Settings()); hybrid || t.HasGrowing() || t.Len() > mostJoinedSegments {
+		return false
+	}
+	for segment := range t.All() {
+		rows += segment.Rows
+	}
+	return rows <= mostLookedUp
+}
+
+// scanParts sends them at once.
+func (a *attempt) scanParts(ctx context.Context, query *narrow.Query, tables []*split.Table) ([]client.Answer, error) {
+	answers, errs := make([]client.Answer, len(tables)), make([]error, len(tables))
+	send := func(i int) {
+		answers[i], errs[i] = a.sendOrder(ctx, a.partOf(&query.Parts[i], tables[i]), &query.Parts[i].Plan)
+	}
+	var others sync.WaitGroup
+	for i := 1; i < len(tables); i++ {
+		others.Go(func() { send(i) })
+	}
+	send(0)
+	others.Wait()
+	if refusal, ok := errors.AsType[*Refusal](errs[len(errs)-1]); ok && len(errs) > 1 && refusal.Reason == Overloaded {
+		return nil, scan.ErrDeclined // One part may have been refused for the other's sake.
+	}
+	return answers, cmp.Or(errs...)
+}
+
+func (a *attempt) mergeGroups(ctx context.Context, query *narrow.Query, results [][][]byte) (duck.Rows, error) {
+	merger, err := query.Take(results)
+	bytes := merger.Bytes()
+	if err != nil || bytes > a.cfg.groupMemory() {
+		return duck.Rows{}, cmp.Or(err, scan.ErrDeclined)
+	}
+	if err := a.groups.Acquire(ctx, bytes); err != nil {
+		return duck.Rows{}, err
+	}
+	defer a.groups.Release(bytes)
+	rows, err := merger.Rows(ctx)
+	if errors.Is(err, duck.ErrTooLarge) && query.NeedsFinish() { // The answer may be far smaller than its groups.
+		err = scan.ErrDeclined
+	}
+	return rows, err
+}
+
+// finishScan declines after any error, so that DuckDB's way gives it in the dialect's words, or tries again in doubles.
+func (a *attempt) finishScan(ctx context.Context, query *narrow.Query, groups duck.Rows) (rows duck.Rows, _ error) {
+	conn, err := a.db.Connect()
+	if err != nil {
+		return rows, err
+	}
+	defer conn.Close()
+	if err = conn.SetZone(ctx, a.Zone); err == nil {
+		rows, err = query.Finish(ctx, conn, groups)
+	}
+	if err != nil {
+		return rows, cmp.Or(ctx.Err(), scan.ErrDeclined)
+	}
+	return rows, nil
+}
+
+func (a *attempt) partOf(query *narrow.Part, table *split.Table) *split.Part {
 	part := &split.Part{Table: &split.Table{Name: table.Name, Table: query.Read}, Keys: query.Keys(), Where: query.Where(table.Bounded)}
 	part.Start, part.End = query.Range()
 	// Servers apply the grant's filter, as they do to any part, and so must be told of its columns.

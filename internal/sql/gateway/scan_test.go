@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
 	"github.com/tidemark/tidemark/internal/sql/tenant"
@@ -17,8 +18,10 @@ func (r *rig) exec(sql string) { testkit.Check(r.conn.Exec(r.t.Context(), sql)) 
 func readingsRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.exec("CREATE TABLE readings AS " + sqltest.Readings(1, 3000))
+	r.exec("CREATE TABLE sites AS " + sqltest.Sites)
 	r.apply(r.put("readings", "first", "FROM readings WHERE id < 1100", "a", "b"), r.put("readings", "rest", "FROM readings WHERE id >= 1100", "c"),
-		r.put("readings", "empty", "FROM readings WHERE false", "c"), r.describe("readings", ""))
+		r.put("readings", "empty", "FROM readings WHERE false", "c"), r.describe("readings", ""),
+		r.put("sites", "all", "FROM sites", "a"), r.describe("sites", ""))
 	return r
 }
 
@@ -111,4 +114,55 @@ func TestDuckDBAnswersForAllServersIfOneDeclines(t *testing.T) {
 	r.exec("INSERT INTO readings (ts) VALUES ('infinity')")
 	r.apply(r.put("readings", "new", "FROM readings WHERE id IS NULL", "b"))
 	r.expect(false, tenant.Everything(), sql, sql)
+}
+
+func TestBothDialectsGetFromTheScanWhatTheyGetFromDuckDB(t *testing.T) {
+	r, random, scanned := readingsRig(t), rand.New(rand.NewPCG(8, 8)), 0
+	for family := range 40 {
+		settings := map[string]string{gateway.DialectSetting: []string{"postgresql", "postgresql", "duckdb"}[family%3]}
+		for _, q := range sqltest.NarrowFamily(random, 2) {
+			s := gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version, Grant: tenant.Everything(), Settings: settings}
+			a := r.gateway.Ask(t.Context(), s)
+			if !a.Scanned {
+				continue
+			}
+			scanned++
+			s.SQL += strings.Repeat(" ", narrow.MostBytes)
+			other := r.gateway.Ask(t.Context(), s)
+			want, err := answerOf(other)
+			if err == nil {
+				err = sqltest.Compare(testkit.Must(answerOf(a)), want, q.Ordered)
+			}
+			if err != nil || other.Scanned {
+				t.Errorf("%s\nin %v and zone %q: %v", q.SQL, settings, q.Zone, err)
+			}
+		}
+	}
+	if scanned < 30 {
+		t.Errorf("the scan took only %d", scanned)
+	}
+}
+
+func TestAJoinIsScannedWithEachTablesFilterAndAFormulaWithNone(t *testing.T) {
+	r := readingsRig(t)
+	const join = "SELECT region, count(DISTINCT name), median(id) FROM readings JOIN sites USING (site) WHERE true GROUP BY 1"
+	r.expect(true, tenant.Everything(), join, join)
+	grant := &tenant.Grant{Tables: map[string]order.Filter{"readings": {"ok": {"true"}}, "sites": {"path": {"/a", "3"}}}}
+	r.expect(true, grant, join, strings.Replace(join, "true", "ok AND path IN ('/a', '3')", 1))
+	if a := r.gateway.Ask(t.Context(), gateway.Statement{SQL: join, Grant: &tenant.Grant{Tables: map[string]order.Filter{"readings": nil}}}); a.Refusal == nil || a.Refusal.Reason != gateway.UnknownTable {
+		t.Errorf("a token that lacks the joined table got %+v", a)
+	}
+
+	const formula = "SELECT lower(page), count(*) FROM readings WHERE true GROUP BY 1"
+	r.expect(true, tenant.Everything(), formula, formula)
+	r.expect(false, grant, formula, strings.Replace(formula, "true", "ok", 1))
+}
+
+func TestAVariantIsScannedOnceItComesAgain(t *testing.T) {
+	r := readingsRig(t)
+	const first, second = "SELECT count(*) FROM readings WHERE id % 7 = 1", "SELECT count(*) FROM readings WHERE id % 5 = 1"
+	r.expect(true, tenant.Everything(), first, first)
+	r.expect(false, tenant.Everything(), second, second)
+	r.expect(true, tenant.Everything(), second, second)
+	r.expect(true, tenant.Everything(), first, first)
 }

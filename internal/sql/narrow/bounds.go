@@ -11,9 +11,9 @@ import (
 )
 
 // Where is as in a router's query, for a table whose segments have bounds on some columns.
-func (q *Query) Where(bounded []string) (found []client.Condition) {
+func (p *Part) Where(bounded []string) (found []client.Condition) {
 	for _, name := range bounded {
-		for test, kind := range q.testsOf(name) {
+		for test, kind := range p.testsOf(name) {
 			c := conditionOf(test, kind)
 			if c.Column = name; (c.Min != nil || c.Max != nil || c.In != nil) && len(found) < where.MaxConditions {
 				found = append(found, c)

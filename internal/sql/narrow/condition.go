@@ -2,7 +2,10 @@ package narrow
 
 import (
 	"math"
+	"slices"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -31,59 +34,47 @@ type condition struct {
 	op    scan.Op
 	parts []condition
 
-	column   int
-	not      bool     // for IsNull and Like
-	relation relation // for In, to the value, or to any of several
-	values   []syntax.Node
+	column    int
+	not       bool     // for IsNull and Like
+	relation  relation // for In, to the value, or to any of several
+	values    []syntax.Node
+	isFormula bool
+}
+
+// bothEqual is a condition's op for two constants.
+const bothEqual scan.Op = "both equal"
+
+func join(isAnd bool, parts ...condition) condition {
+	if isAnd {
+		return condition{op: scan.All, parts: parts}
+	}
+	return condition{op: scan.Any, parts: parts}
 }
 
 // condition moves each NOT down to a column, where NULL fails either way.
-func (c *compiler) condition(n syntax.Node, not bool) condition {
-	join := func(isAnd bool, parts ...condition) condition {
-		if isAnd == not {
-			return condition{op: scan.Any, parts: parts}
-		}
-		return condition{op: scan.All, parts: parts}
-	}
-	compare := func(column syntax.Node, r relation, values ...syntax.Node) condition {
-		if not {
-			r ^= anyRelation
-		}
-		at, _ := c.column(column)
-		return condition{op: scan.In, column: at, relation: r, values: values}
-	}
+func (c *compiler) condition(n syntax.Node, not bool) (whole condition) {
 	switch kind, children := n.Type(), n.Children("children"); {
-	case n == nil:
-		return condition{op: scan.All}
 	case kind == "CONJUNCTION_AND", kind == "CONJUNCTION_OR":
-		whole := join(kind == "CONJUNCTION_AND")
+		whole = join(kind == "CONJUNCTION_AND" != not)
 		for _, child := range children {
 			whole.parts = append(whole.parts, c.condition(child, not))
 		}
 		return whole
 	case kind == "OPERATOR_NOT":
 		return c.condition(children[0], !not)
-	case kind == "OPERATOR_IS_NULL", kind == "OPERATOR_IS_NOT_NULL":
+	case (kind == "OPERATOR_IS_NULL" || kind == "OPERATOR_IS_NOT_NULL") && c.isColumn(children[0]):
 		at, _ := c.column(children[0])
 		return condition{op: scan.IsNull, column: at, not: not == (kind == "OPERATOR_IS_NULL")}
-	case kind == "COMPARE_IN":
-		return compare(children[0], equal, children[1:]...)
-	case kind == "COMPARE_BETWEEN":
-		input, lower, upper := n.Child("input"), n.Child("lower"), n.Child("upper")
-		// Each bound takes the other along, since DuckDB finds one type for both.
-		return join(true, compare(input, greater|equal, lower, upper), compare(input, less|equal, upper, lower))
-	case relations[kind] != 0 && c.isColumn(n.Child("left")):
-		return compare(n.Child("left"), relations[kind], n.Child("right"))
-	case relations[kind] != 0:
-		return compare(n.Child("right"), relations[kind].mirrored(), n.Child("left"))
-	case (n.Function() == "~~" || n.Function() == "!~~") && n.Len("arguments") == 2:
-		at, t := c.column(n.Arguments()[0])
-		c.require(t.Class == scan.Text)
-		return condition{op: scan.Like, column: at, not: not == (n.Function() == "~~"), values: n.Arguments()[1:]}
+	case n.Class() == "CONSTANT":
+		text, isBoolean := n.Literal("BOOLEAN")
+		c.require(isBoolean)
+		return join(text == "true" != not)
+	case c.try(func() { whole = c.leaf(n, not) }):
+		return whole
 	}
-	_, t := c.column(n)
+	at, t := c.column(n)
 	c.require(t.Class == scan.Boolean)
-	return compare(n, equal, syntax.String("true"))
+	return condition{op: scan.In, column: at, relation: equal, values: []syntax.Node{syntax.String(strconv.FormatBool(!not))}}
 }
 
 // test works out a condition's constants. types are those of the columns.
@@ -104,9 +95,16 @@ func (v *values) test(c *condition, types []scan.Type) (t scan.Test, ok bool) {
 	if !ok || len(constants) == 0 {
 		return t, ok
 	}
-	if c.op == scan.Like {
-		t.Texts = []string{constants[0].text}
-		return t, constants[0].class == scan.Text && !strings.ContainsAny(constants[0].text, `_\`)
+	switch first := constants[0]; {
+	case c.op == bothEqual:
+		return scan.Test{Op: join(first.n == constants[1].n != c.not).op}, first.class == scan.Integer && constants[1].class == scan.Integer
+	case c.op == scan.Like, c.op == scan.ILike:
+		// A backslash differs by dialect. Go and DuckDB agree on which letters have an ASCII one for their lower case, and perhaps not on others.
+		t.Texts = []string{first.text}
+		isASCII := utf8.RuneCountInString(first.text) == len(first.text)
+		return t, first.class == scan.Text && !strings.Contains(first.text, `\`) && (c.op == scan.Like || isASCII)
+	case c.isFormula && v.inDialect && slices.ContainsFunc(constants, isQuotedFraction): // It may be refused beside a value from JSON.
+		return t, false
 	}
 	r := c.relation
 	if r == less|greater {
@@ -126,6 +124,10 @@ func (v *values) test(c *condition, types []scan.Type) (t scan.Test, ok bool) {
 		t.Ranges = append(t.Ranges, p.ordinals(r, types[c.column])...)
 	}
 	return t, true
+}
+
+func isQuotedFraction(c constant) bool {
+	return strings.ContainsAny(c.text, ".eE") && strings.Trim(c.text, "0123456789.eE+-") == ""
 }
 
 // alike works out constants that must be of one sort. DuckDB converts others to one type, which could change them.

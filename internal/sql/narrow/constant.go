@@ -17,7 +17,8 @@ type values struct {
 	literals   []literal
 	parameters []syntax.Node
 	now        time.Time
-	isUTC      bool
+	zone       *scan.Zone
+	inDialect  bool
 }
 
 // constant is a value that is not NULL. One of the class Text is a quoted literal, whose type comes from where it stands.
@@ -27,6 +28,8 @@ type constant struct {
 	n     int64
 	scale int
 	text  string
+	// isTyped is for text that is no quoted literal, and so stands only for text.
+	isTyped bool
 }
 
 func (v *values) constant(n syntax.Node) (constant, bool) {
@@ -40,6 +43,11 @@ func (v *values) constant(n syntax.Node) (constant, bool) {
 			return v.cast(value, castType(n))
 		}
 	case "COLUMN_REF", "FUNCTION":
+		if n.Function() == "||" && n.Len("arguments") == 2 {
+			a, isFirst := v.constant(n.Arguments()[0])
+			b, isSecond := v.constant(n.Arguments()[1])
+			return constant{class: scan.Text, text: a.text + b.text, isTyped: true}, isFirst && isSecond && a.class == scan.Text && b.class == scan.Text
+		}
 		return v.time(n)
 	}
 	return constant{}, false
@@ -97,7 +105,7 @@ func integer(text string) (constant, bool) {
 
 var castTypes = map[string]scan.Type{
 	"boolean": scan.TypeOf("BOOLEAN"), "smallint": scan.TypeOf("SMALLINT"), "integer": scan.TypeOf("INTEGER"), "bigint": bigint,
-	"date": date, "timestamp": timestamp, "timestamptz": instant, "timestamp with time zone": instant,
+	"varchar": scan.TypeOf("VARCHAR"), "text": scan.TypeOf("VARCHAR"), "date": date, "timestamp": timestamp, "timestamptz": instant, "timestamp with time zone": instant,
 }
 
 // castName returns the type that a cast gives, if that is just a name.
@@ -112,6 +120,11 @@ func castType(cast syntax.Node) scan.Type { return castTypes[castName(cast)] }
 
 func (v *values) cast(value constant, to scan.Type) (_ constant, ok bool) {
 	switch {
+	case to.Class == scan.Text:
+		value.isTyped = true
+		return value, value.class == scan.Text
+	case value.isTyped:
+		return value, false
 	case to.IsTime():
 		return v.castTime(value, to.Class)
 	case to.Class == scan.Boolean && value.class == scan.Text:
@@ -158,7 +171,17 @@ func (v *values) locate(value constant, t scan.Type) (_ point, ok bool) {
 		return point{cell{float: float64(value.n) / float64(tenTo(value.scale))}, true}, -1<<53 <= value.n && value.n <= 1<<53
 	case (t.Class == scan.Integer || t.Class == scan.Decimal) && isNumber:
 		times, over = tenTo(t.Scale-value.scale), tenTo(value.scale-t.Scale)
-	case t.IsTime() && value.isTime() && v.sameClock(value.class, t.Class):
+	case t.IsTime() && value.isTime():
+		if (value.class == scan.Instant) != (t.Class == scan.Instant) {
+			// DuckDB converts the one with no zone. If that is the column, to convert the constant instead is right only away from a change of clocks.
+			to, steady := scan.Instant, true
+			if value.class == scan.Instant {
+				to, steady = scan.Timestamp, v.zone.IsSteady(value.n)
+			}
+			if value, ok = v.castTime(value, to); !ok || !steady {
+				return point{}, false
+			}
+		}
 		if t == date {
 			over = scan.Day
 		}

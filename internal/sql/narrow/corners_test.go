@@ -37,17 +37,88 @@ func TestWhatTheScanCannotBeSureOfIsDeclined(t *testing.T) {
 	t.Parallel()
 	r := readingsRig(t, 3)
 	for _, rest := range []string{
-		"count(DISTINCT site) FROM readings", "sum(level ORDER BY id) FROM readings", "sum(count(*)) OVER () FROM readings", "max(id, 3) FROM readings",
-		"min(page) FROM readings", "sum(single) FROM readings", "sum(ok) FROM readings", "avg(ts) FROM readings", "count(*) + 1 FROM readings", "id FROM readings",
-		"DISTINCT count(*) FROM readings GROUP BY id", "level FROM readings GROUP BY 1", "site FROM readings GROUP BY ROLLUP (site)",
+		"sum(level ORDER BY id) FROM readings", "max(id, 3) FROM readings", "sum(DISTINCT id) FROM readings", "approx_count_distinct(id) FROM readings",
+		"sum(single) FROM readings", "sum(ok) FROM readings", "avg(ts) FROM readings", "id FROM readings", "site FROM readings GROUP BY ROLLUP (site)",
 		"site FROM readings GROUP BY GROUPING SETS (site, site)", "count(*) FROM readings r(site) WHERE site = 1", "count(*) FROM readings USING SAMPLE 5",
-		"count(*) FROM readings, readings b", "count(*) FROM other.readings", "count(*) FROM readings LIMIT 50%", "count(*) FROM readings LIMIT -1",
-		"count(*) FROM readings WHERE page = '/A' COLLATE nocase", "count(*) FROM readings WHERE page ILIKE '/a'", "count(*) FROM readings WHERE page LIKE '/a!%' ESCAPE '!'",
-		"count(*) FROM readings WHERE tiny = '128'", "count(*) FROM readings WHERE id = TRY_CAST('3' AS INTEGER)", "count(*) FROM readings WHERE id = $1",
+		"count(*) FROM readings, readings b", "count(*) FROM other.readings", "count(*) FROM readings LIMIT -1",
+		"count(*) FROM readings WHERE page = '/A' COLLATE nocase", "count(*) FROM readings WHERE page ILIKE '/é'",
+		"count(*) FROM readings WHERE tiny = '128'", "count(*) FROM readings WHERE id = $1",
 		"count(*) FROM readings WHERE ts < '2024-03-01 00:00:00.6'::TIMESTAMP(0)", "site AS current_date FROM readings WHERE due < current_date GROUP BY 1",
 		"page FROM readings GROUP BY 1 ORDER BY page COLLATE nocase", "site, sum(id) AS id FROM readings GROUP BY 1 HAVING sum(id) > 3",
+		"count(DISTINCT odd) FROM readings", "median(odd) FROM readings", "odd FROM readings GROUP BY 1", "level * -1 FROM readings GROUP BY 1",
+		"quantile_disc(id, -0.5) FROM readings", "percentile_disc(0.5) WITHIN GROUP (ORDER BY id DESC) FROM readings", "quantile_cont(price, 0.5) FROM readings",
+		"max(now() - ts) > INTERVAL 1 DAY FROM readings", "max(ts) < now() FROM readings", "max(ts + '03:00:00 PM'::TIME::VARCHAR::INTERVAL) FROM readings",
+		"max(id * random()) FROM readings", "max(big + 1) FROM readings", "DISTINCT ON (site) site, id FROM readings", "id FROM readings ORDER BY ts DESC LIMIT 3",
+		"id, row_number() OVER () FROM readings ORDER BY id LIMIT 3", "count(*) FROM readings WHERE id IN (SELECT rank FROM sites)",
+		"count(*) FROM readings FULL JOIN sites USING (site)", "count(*) FROM readings LEFT JOIN sites USING (site) WHERE region IS NULL", "sum(rank) FROM readings JOIN sites USING (site)",
+		"count(*) FROM readings JOIN sites ON id < rank", "count(*) FROM readings JOIN sites USING (site) WHERE id = rank", "count(*) FROM readings JOIN sites ON huge = rank",
+		"count(*) FROM readings UNION ALL SELECT count(*) FROM sites",
 	} {
 		r.expect(false, "SELECT "+rest)
+	}
+}
+
+func TestADashboardsPanelsAreScannedInBothDialects(t *testing.T) {
+	t.Parallel()
+	r := readingsRig(t, 3)
+	r.exact = true
+	const rows = " FROM readings WHERE site IN (1, 2) AND ts > now() - INTERVAL '3000 days' AND price < 100.5"
+	for range 2 {
+		// These need neither a formula, which a token with a filter does not get, nor a last step.
+		for _, panel := range []string{
+			"SELECT page, count(*) AS n, sum(id)" + rows + " AND name ILIKE '%7_' GROUP BY 1 HAVING sum(id) > 3 ORDER BY n DESC, 1 DESC LIMIT 5",
+			"SELECT batch, count(DISTINCT name), count(DISTINCT id), sum(CASE WHEN tiny > 9 THEN 1 ELSE 0 END), sum(CASE WHEN ok THEN tiny ELSE 0 END)" + rows + " GROUP BY 1 ORDER BY 1",
+			"SELECT ok, percentile_disc(0.95) WITHIN GROUP (ORDER BY id), percentile_cont(0.37) WITHIN GROUP (ORDER BY id), median(level)" + rows + " GROUP BY 1 ORDER BY 1",
+			"SELECT date_trunc('day', seen), date_trunc('hour', seen), extract(dow FROM seen), max(seen)" + rows + " GROUP BY 1, 2, 3 ORDER BY 2",
+			"SELECT region, count(*), count(DISTINCT name) FROM readings JOIN sites USING (site) WHERE rank > 0 AND ok GROUP BY 1 ORDER BY 1",
+			"SELECT ts, page, level" + rows + " ORDER BY ts DESC, id LIMIT 20",
+		} {
+			if !r.check(sqltest.Query{SQL: panel, Zone: "America/St_Johns", Ordered: true}) || r.last.NeedsFinish() || r.last.Parts[0].Plan.Formulas != nil {
+				t.Errorf("%s\nneeds DuckDB", panel)
+			}
+		}
+		r.expect(true,
+			"SELECT coalesce(page, 'none'), round(avg(id), 2), 100.0 * count(ok) / count(*)"+rows+" GROUP BY 1 HAVING count(*) * 9 > min(id) ORDER BY max(id) - min(id), 1",
+			"WITH n AS (SELECT name, count(*) AS n"+rows+" GROUP BY 1) SELECT n, count(*), rank() OVER (ORDER BY n) FROM n GROUP BY 1 ORDER BY 1",
+			"SELECT sum(CASE WHEN ok THEN 1 ELSE 0 END), count(DISTINCT name), median(id), sum(id) + 1 FROM readings WHERE id < 0",
+			"SELECT page, sum(id) + 1 FROM readings WHERE id < 0 GROUP BY 1")
+		r.inPostgreSQL()
+	}
+}
+
+func TestAValueThatWentIntoAShapeIsNotTakenForAnother(t *testing.T) {
+	t.Parallel()
+	r := readingsRig(t, 3)
+	const sql = "SELECT count(*) AS n FROM readings WHERE id % $1 = $2 AND site <> $2 AND batch < $3"
+	for range 2 {
+		for _, values := range [][]string{{"7", "1", "3"}, {"7", "1", "2"}, {"5", "1", "2"}, {"5", "2", "2"}} {
+			got, taken := r.scan(sqltest.Query{SQL: sql}, syntax.Number(values[0]), syntax.Number(values[1]), syntax.Number(values[2]))
+			if !taken {
+				t.Fatal("it was declined")
+			}
+			written := strings.NewReplacer("$1", values[0], "$2", values[1], "$3", values[2]).Replace(sql)
+			r.compare(got, sqltest.Query{SQL: written})
+			r.expect(true, written, "SELECT count(*) FILTER (WHERE id < "+values[0]+") FROM readings")
+		}
+		r.inPostgreSQL()
+	}
+}
+
+func TestLocalTimesAreRightOrDeclinedAroundEachChangeOfClocks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `SELECT i AS id, (i // 700)::INTEGER AS site, TIMESTAMP '2011-01-01' + to_minutes(i * 47) AS ts, ts::TIMESTAMPTZ AS seen FROM range(11300) r(i)`, "site < 8", "site >= 8")
+	scanned := 0
+	for _, zone := range []string{"Europe/Berlin", "America/Sao_Paulo", "America/Havana", "Australia/Lord_Howe", "Pacific/Apia", "America/St_Johns", "Asia/Kathmandu", "Africa/Casablanca"} {
+		for _, key := range []string{"date_trunc('hour', seen)", "date_trunc('day', seen)", "date_trunc('week', seen)", "date_trunc('month', seen)", "seen::DATE", "hour(seen)", "seen"} {
+			for _, rows := range []string{"true", "site = 4", "site = 13"} {
+				if r.check(sqltest.Query{SQL: "SELECT " + key + " AS k, count(*), min(id) FROM readings WHERE " + rows + " GROUP BY 1", Zone: zone}) {
+					scanned++
+				}
+			}
+		}
+	}
+	if scanned < 120 {
+		t.Errorf("the scan took only %d of 168", scanned)
 	}
 }
 
@@ -79,9 +150,10 @@ func TestParametersAreReadAsTheirLiteralsAre(t *testing.T) {
 
 func TestStatementsShareAnOutlineOnlyIfJustTheirPlainValuesDiffer(t *testing.T) {
 	for template, shared := range map[string]bool{
-		"SELECT a FROM t WHERE a = -@ AND b = 'it''s @' AND c < @.5 GROUP BY 1 HAVING count(*) > @ ORDER BY 1 LIMIT @ OFFSET @": true,
+		"SELECT a FROM t WHERE a = -@ AND b = 'it''s @' AND c < @.5 GROUP BY 1 HAVING count(*) > @ ORDER BY 1 LIMIT @ OFFSET @":     true,
+		"SELECT count(*) FILTER (WHERE a = @), CASE WHEN a ~ '@' THEN 1 END /* it's */ FROM (FROM t WHERE a = @) -- it's\n LIMIT @": true,
 
-		"SELECT a // @ FROM t": false, "SELECT count(*) FILTER (WHERE a = @) FROM t": false, "FROM t WHERE a GROUP BY @": false, "FROM t WHERE a ORDER BY @": false,
+		"SELECT a // @ FROM t": false, "SELECT count(*) FILTER (WHERE a) + @ FROM t": false, "FROM t WHERE a /* /* */ = @ */": false, "FROM t WHERE a GROUP BY @": false, "FROM t WHERE a ORDER BY @": false,
 		"FROM t WHERE a@": false, `FROM t WHERE "a @"`: false, "FROM t WHERE a = $@": false, "FROM t WHERE a = E'@'": false, "FROM t WHERE a = $$ @ $$": false,
 		"FROM t WHERE a = 1e-@": false, "FROM t WHERE a = .@": false, "FROM t WHERE a = 0@": false, "FROM t WHERE a = 1_@": false,
 		"FROM t WHERE a = 'x'\n'@'": false, "FROM t WHERE a /* '@' */": false, "FROM t WHERE a -- '@'": false, `FROM t WHERE a = '\@'`: false,

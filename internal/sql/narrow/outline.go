@@ -16,7 +16,7 @@ import (
 // MostBytes is the longest statement that is tried.
 const MostBytes = 8 << 10
 
-// Outline is a statement, less the plain literals of its WHERE, HAVING, LIMIT and OFFSET. Those cannot change its columns.
+// Outline is a statement, less the plain literals after each WHERE, WHEN, HAVING, LIMIT and OFFSET. Those are the ones that vary in a dashboard.
 type Outline struct {
 	// Text has a zero byte and a letter in each one's place.
 	Text string
@@ -53,7 +53,8 @@ func outlineOf(sql string, bare bool) (Outline, bool) {
 	if len(sql) > MostBytes || strings.ContainsRune(sql, 0) || !utf8.ValidString(sql) {
 		return Outline{}, false
 	}
-	o, depth, lifting := Outline{sql: sql}, 0, bare
+	o, lifting, inWhen := Outline{sql: sql}, bare, false
+	var outside [][2]bool // those two, before each bracket that is open
 	var text strings.Builder
 	text.Grow(len(sql) + 8)
 	for rest := sql; rest != ""; {
@@ -62,7 +63,7 @@ func outlineOf(sql string, bare bool) (Outline, bool) {
 		switch {
 		case token == "":
 			return Outline{Text: sql, sql: sql}, true
-		case kind != 0 && lifting:
+		case kind != 0 && (lifting || inWhen):
 			if kind == isString {
 				token = strings.ReplaceAll(token[1:len(token)-1], "''", "'")
 			}
@@ -72,15 +73,15 @@ func outlineOf(sql string, bare bool) (Outline, bool) {
 			continue
 		case bare:
 		case token == "(":
-			depth++
-		case token == ")":
-			depth--
-		case isOneOf(token, "join", "over", "distinct"), depth > 0 && isOneOf(token, "select"):
-			return Outline{}, false // Learn would find that too, at the cost of a call to DuckDB.
-		case depth > 0 || len(token) < len("where"):
+			outside = append(outside, [2]bool{lifting, inWhen})
+		case token == ")" && len(outside) > 0:
+			lifting, inWhen, outside = outside[len(outside)-1][0], outside[len(outside)-1][1], outside[:len(outside)-1]
+		case len(token) < len("when"):
+		case isOneOf(token, "when", "then"):
+			inWhen = isOneOf(token, "when")
 		case isOneOf(token, "where", "having", "limit", "offset"):
 			lifting = true
-		case isOneOf(token, "group", "order"):
+		case isOneOf(token, "select", "group", "order"):
 			lifting = false
 		}
 		text.WriteString(token)
@@ -115,7 +116,14 @@ func nextToken(sql string) (token string, kind byte) {
 		return quoted(sql), 0
 	case isWord(c), c == '.', c == '$' && len(sql) > 1 && isDigit(sql[1]):
 		return word(sql)
-	case strings.HasPrefix(sql, "--"), strings.HasPrefix(sql, "/*"), !strings.Contains(" \t\r\n(),;*/%+-<>=!:", sql[:1]):
+	case strings.HasPrefix(sql, "--"):
+		return sql[:strings.IndexAny(sql+"\n", "\r\n")], 0
+	case strings.HasPrefix(sql, "/*"):
+		if end := strings.Index(sql[2:], "*/"); end >= 0 && !strings.Contains(sql[2:end+3], "/*") { // Comments nest.
+			return sql[:end+4], 0
+		}
+		return "", 0
+	case !strings.Contains(" \t\r\n(),;*/%+-<>=!:~|", sql[:1]):
 		return "", 0
 	}
 	return sql[:1], 0
@@ -163,9 +171,9 @@ const holeField = "tidemark:hole"
 type hole struct {
 	number int
 	sign   string
+	// parameter is set for the place of one. Their numbers follow the literals'.
+	parameter int
 }
-
-func isHole(n syntax.Node) bool { return n[holeField] != nil || n.Class() == "PARAMETER" }
 
 // parse returns the statement's tree, with a hole on each literal that was taken out, or nil.
 //
@@ -173,7 +181,7 @@ func isHole(n syntax.Node) bool { return n[holeField] != nil || n.Class() == "PA
 // two trees must differ only there.
 func (o *Outline) parse(ctx context.Context, conn *duck.Conn) (syntax.Node, error) {
 	written, err := syntax.Parse(ctx, conn, o.sql)
-	if err != nil || !isPlain(written) {
+	if err != nil || coreOf(written) == nil {
 		return nil, err
 	}
 	return o.withHoles(ctx, conn, written)
@@ -216,7 +224,7 @@ func (o *Outline) marked() (sql string, marks map[string]hole) {
 		if l.kind == isNumeric {
 			mark += ".5"
 		}
-		marks[mark], marks["-"+mark] = hole{i, ""}, hole{i, "-"}
+		marks[mark], marks["-"+mark] = hole{number: i}, hole{number: i, sign: "-"}
 		if l.kind == isString {
 			mark = duck.Text(mark)
 		}

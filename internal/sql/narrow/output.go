@@ -4,70 +4,28 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"math/big"
-	"reflect"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/sql/scan"
-	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
 // output is a value of each group: a key, or an aggregate.
 type output struct {
 	kind scan.Type
-	// aggregate is its name in SQL, or "" for a key.
-	aggregate string
-	at        int // among the keys or the measures
-	// of is the type that an average is taken of.
-	of scan.Type
+	aggregate
+	at int // among the keys or the measures
+	// of is the type that is aggregated.
+	of       scan.Type
+	fraction constant // of a quantile
+	// zeros is for a sum with ELSE 0. It has the measures that count all of its rows, and those that give no such zero.
+	zeros *[2]int
+	// fitsBigint says that it is cast to one.
+	fitsBigint bool
 }
 
-var aggregates = map[string]scan.Function{
-	"count_star": scan.Rows, "count": scan.Count, "sum": scan.Sum, "avg": scan.Sum, "min": scan.Min, "max": scan.Max,
-}
-
-// sumDigits is the width of a sum of decimals.
-const sumDigits = 38
-
-func (c *compiler) output(n syntax.Node) (o output) {
-	c.require(!syntax.Has(n, isHole))
-	if aggregates[n.Function()] != "" {
-		o = c.aggregate(n)
-	} else {
-		var key scan.Key
-		key, o.kind = c.key(n)
-		o.at = slices.Index(c.keys, key)
-	}
-	c.require(o.at >= 0 && (o.kind != instant || c.isUTC))
-	return o
-}
-
-func (c *compiler) aggregate(call syntax.Node) output {
-	o, m := output{aggregate: call.Function()}, scan.Measure{Function: aggregates[call.Function()]}
-	if m.Function != scan.Rows {
-		m.Column, o.of = c.column(only(call))
-	}
-	if filter := call.Child("filter"); filter != nil {
-		condition := c.condition(filter, false)
-		test, ok := c.fixed().test(&condition, c.types)
-		c.require(ok)
-		m.Filter = &test
-	}
-	switch o.kind = o.of; {
-	case m.Function == scan.Rows, m.Function == scan.Count:
-		o.kind = bigint
-	case o.aggregate == "avg":
-		o.kind = double
-	case m.Function == scan.Sum && o.of.Class == scan.Decimal:
-		o.kind.Digits = sumDigits
-	}
-	if o.at = slices.IndexFunc(c.measures, func(other scan.Measure) bool { return reflect.DeepEqual(m, other) }); o.at < 0 {
-		o.at, c.measures = len(c.measures), append(c.measures, m)
-	}
-	return o
-}
+// isInexact reports whether PostgreSQL's dialect may refuse to compare it, by the other value.
+func (o *output) isInexact() bool { return o.aggregate == varies || o.aggregate == deviates }
 
 // is reports whether the output is written as values of one of DuckDB's types are.
 func (o *output) is(kind string) bool {
@@ -75,7 +33,8 @@ func (o *output) is(kind string) bool {
 	case scan.Integer:
 		return kind == "HUGEINT" || scan.TypeOf(kind).Class == scan.Integer
 	case scan.Decimal:
-		return kind == fmt.Sprintf("DECIMAL(%d,%d)", o.kind.Digits, o.kind.Scale)
+		digits, scale, ok := decimalOf(kind)
+		return ok && scale == o.kind.Scale && (digits == scale) == (o.kind.Digits == scale)
 	}
 	return scan.TypeOf(kind) == o.kind
 }
@@ -98,7 +57,7 @@ func (a *cell) compare(b *cell) int {
 
 // read fills in an empty cell. To return one would cost more than all the rest.
 func (o *output) read(to *cell, groups *scan.Groups, group int) {
-	if o.aggregate == "" {
+	if o.aggregate == isKey {
 		switch key := groups.Key(group, o.at); {
 		case key == nil:
 			to.isNull = true
@@ -110,14 +69,20 @@ func (o *output) read(to *cell, groups *scan.Groups, group int) {
 		return
 	}
 	switch total := &groups.Totals(group)[o.at]; {
-	case o.aggregate == "count_star", o.aggregate == "count":
+	case o.aggregate == counts:
 		to.n.Low = total.Count
+	case o.aggregate == countsDistinct:
+		to.n.Low = uint64(len(groups.Runs(total)))
 	case total.Count == 0:
-		to.isNull = true
-	case o.aggregate == "avg":
+		to.isNull = o.zeros == nil || groups.Totals(group)[o.zeros[0]].Count == groups.Totals(group)[o.zeros[1]].Count
+	case o.aggregate == countsAsSum:
+		to.n.Low = total.Count
+	case o.aggregate == averages:
 		to.float = average(*total, o.of)
-	case o.aggregate != "sum":
+	case o.aggregate == extreme:
 		to.set(total.Low, &o.kind)
+	case o.aggregate != sums:
+		o.readBag(to, groups, total)
 	case o.kind.Class == scan.Double:
 		to.float = math.Float64frombits(total.Low)
 	default:

@@ -16,14 +16,14 @@ import (
 func isList(t *scan.Test) bool { return t.Op == scan.In && !t.Not }
 
 // testsOf yields tests of some column that each row must pass.
-func (q *Query) testsOf(name string) iter.Seq2[*scan.Test, scan.Type] {
-	at, tests := q.Read.Place(name), q.Plan.Where.Tests
-	if q.Plan.Where.Op != scan.All {
-		tests = []scan.Test{q.Plan.Where}
+func (p *Part) testsOf(name string) iter.Seq2[*scan.Test, scan.Type] {
+	at, tests := p.Read.Place(name), p.Plan.Where.Tests
+	if p.Plan.Where.Op != scan.All {
+		tests = []scan.Test{p.Plan.Where}
 	}
 	return func(yield func(*scan.Test, scan.Type) bool) {
 		for i := range tests {
-			if t := &tests[i]; t.Op != scan.Any && t.Column == at && !yield(t, q.shape.types[at]) {
+			if t := &tests[i]; t.Op != scan.Any && t.Op != scan.All && t.Column == at && !yield(t, p.types[at]) {
 				return
 			}
 		}
@@ -31,9 +31,9 @@ func (q *Query) testsOf(name string) iter.Seq2[*scan.Test, scan.Type] {
 }
 
 // Range is as in a router's query.
-func (q *Query) Range() (start, end int64) {
+func (p *Part) Range() (start, end int64) {
 	start, end = placement.NoStart, placement.NoEnd
-	for test, kind := range q.testsOf(q.Read.Time) {
+	for test, kind := range p.testsOf(p.Read.Time) {
 		if !isList(test) {
 			continue
 		}
@@ -42,7 +42,7 @@ func (q *Query) Range() (start, end int64) {
 		}
 		all := schema.NoTimes
 		for _, r := range test.Ranges {
-			all = all.With(q.Read.TimeUnit().Range(cellOf(r[0], kind).n.Big(), cellOf(r[1], kind).n.Big()))
+			all = all.With(p.Read.TimeUnit().Range(cellOf(r[0], kind).n.Big(), cellOf(r[1], kind).n.Big()))
 			// A segment of infinite times lies beyond every count of the unit.
 			if r[0] == 0 {
 				all.Start = placement.NoStart
@@ -57,8 +57,8 @@ func (q *Query) Range() (start, end int64) {
 }
 
 // Keys is as in a router's query.
-func (q *Query) Keys() (keys []string) {
-	for test, kind := range q.testsOf(q.Read.Key) {
+func (p *Part) Keys() (keys []string) {
+	for test, kind := range p.testsOf(p.Read.Key) {
 		if !isList(test) || slices.ContainsFunc(test.Ranges, func(r scan.Range) bool { return r[0] != r[1] }) {
 			continue
 		}

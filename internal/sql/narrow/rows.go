@@ -19,10 +19,11 @@ type threshold struct {
 	value    syntax.Node
 }
 
-// Rows gives the answer, as [split.Plan.Rows] does, from what each server's [scan.Groups.Append] wrote.
-func (q *Query) Rows(ctx context.Context, results [][]byte, rows *duck.Rows) error {
+// Rows gives the answer, as [split.Plan.Rows] does, unless the query [Query.NeedsFinish]. It may decline.
+func (m Merger) Rows(ctx context.Context) (rows duck.Rows, _ error) {
+	q := m.Query
 	var shares []*share
-	err := q.Plan.Merge(ctx, q.shape.types, results, func() scan.Taker {
+	err := m.plan.Merge(ctx, m.types, m.results, func() scan.Taker {
 		s := q.newShare()
 		if shares = append(shares, s); len(q.shape.order) == 0 && q.offset == 0 && q.limit == noLimit {
 			return s.writeLot
@@ -35,12 +36,25 @@ func (q *Query) Rows(ctx context.Context, results [][]byte, rows *duck.Rows) err
 		err = cmp.Or(err, rows.Append(&s.rows))
 	}
 	if err != nil {
-		return err
+		return rows, err
 	}
 	all := slices.Concat(best...)
-	q.sort(all, nil)
+	if q.sort(all, nil); q.shape.first != nil {
+		all = repeated(all, q.offset+q.limit)
+	}
 	err = shares[0].writeAll(all[min(len(all), q.offset):min(len(all), q.offset+q.limit)])
-	return cmp.Or(err, rows.Append(&shares[0].rows))
+	err = cmp.Or(err, rows.Append(&shares[0].rows))
+	return rows, err
+}
+
+// repeated gives each group once for each row that it stands for, up to so many in all.
+func repeated(groups []ranked, most int) (rows []ranked) {
+	for _, r := range groups {
+		for left := r.lot.Totals(r.group)[0].Count; left > 0 && len(rows) < most; left-- {
+			rows = append(rows, r)
+		}
+	}
+	return rows
 }
 
 // share is what one goroutine has of the answer.
@@ -87,7 +101,10 @@ func (s *share) write(lot *scan.Groups, group int) error {
 	for i := range s.row {
 		var value cell
 		s.shape.items[i].read(&value, lot, group)
-		s.row[i] = value.format(s.room[i][:0], s.shape.items[i].kind)
+		var sure bool
+		if s.row[i], sure = s.shape.items[i].format(s.room[i][:0], &value, s.shape.zone); !sure {
+			return scan.ErrDeclined
+		}
 	}
 	return s.rows.Add(s.row...)
 }

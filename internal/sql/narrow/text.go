@@ -12,12 +12,29 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/scan"
 )
 
-// format appends to room, or returns nil for NULL.
-func (a *cell) format(room []byte, t scan.Type) []byte {
-	if a.isNull {
-		return nil
+const clock = "2006-01-02 15:04:05.999999"
+
+// format appends to room, or returns nil for NULL. It reports false for a value that only DuckDB can write, or refuse.
+func (o *output) format(room []byte, value *cell, zone *scan.Zone) (_ []byte, sure bool) {
+	n, fits := value.n.Int64()
+	switch {
+	case value.isNull:
+		return nil, true
+	case o.kind.Class != scan.Instant:
+		return value.format(room, o.kind), fits || !o.fitsBigint
 	}
-	const clock = "2006-01-02 15:04:05.999999"
+	local, known := zone.Local(n)
+	layout := clock + "-07"
+	if (local-n)%scan.Hour != 0 {
+		layout = clock + "-07:00"
+	}
+	if local == n {
+		return time.UnixMicro(n).UTC().AppendFormat(room, layout), known
+	}
+	return time.UnixMicro(n).In(time.FixedZone("", int((local-n)/scan.Second))).AppendFormat(room, layout), known
+}
+
+func (a *cell) format(room []byte, t scan.Type) []byte {
 	switch n := int64(a.n.Low); t.Class {
 	case scan.Text:
 		return append(room, a.text...)
@@ -29,8 +46,6 @@ func (a *cell) format(room []byte, t scan.Type) []byte {
 		return time.UnixMicro(n*scan.Day).UTC().AppendFormat(room, time.DateOnly)
 	case scan.Timestamp:
 		return time.UnixMicro(n).UTC().AppendFormat(room, clock)
-	case scan.Instant:
-		return time.UnixMicro(n).UTC().AppendFormat(room, clock+"-07")
 	}
 	if n, fits := a.n.Int64(); fits && t.Scale == 0 {
 		return duck.AppendInt(room, n)

@@ -1,6 +1,6 @@
 package narrow
 
-// This file works out constant times. It knows of no zone but UTC, since Go's rules for another could differ from DuckDB's.
+// This file works out constant times.
 
 import (
 	"regexp"
@@ -19,11 +19,6 @@ func timeAt(class scan.Class, micros int64) (constant, bool) {
 	return constant{class: class, n: micros}, scan.FirstDay*scan.Day <= micros && micros < scan.EndDay*scan.Day
 }
 
-// sameClock reports whether a time of one class is the same number in another.
-func (v *values) sameClock(a, b scan.Class) bool {
-	return v.isUTC || (a == scan.Instant) == (b == scan.Instant)
-}
-
 // time takes a reading of the clock, a time plus or minus an interval, or date_trunc.
 func (v *values) time(n syntax.Node) (constant, bool) {
 	name, arguments := n.Function(), n.Arguments()
@@ -34,6 +29,9 @@ func (v *values) time(n syntax.Node) (constant, bool) {
 		return v.castTime(constant{class: scan.Instant, n: v.now.UnixMicro()}, castTypes[duck.Fold(kind)].Class)
 	}
 	switch {
+	case name == "to_timestamp" && len(arguments) == 1:
+		seconds, ok := v.constant(arguments[0]) // It goes by way of a DOUBLE, which holds so many microseconds.
+		return constant{class: scan.Instant, n: seconds.n * scan.Second}, ok && seconds.class == scan.Integer && 0 <= seconds.n && seconds.n < 1<<32
 	case len(arguments) != 2:
 	case name == "+":
 		return v.shifted(arguments[0], arguments[1], 1)
@@ -45,37 +43,64 @@ func (v *values) time(n syntax.Node) (constant, bool) {
 	return constant{}, false
 }
 
-// withClock takes a time, and makes a timestamp of a date, as DuckDB's functions do.
-func (v *values) withClock(n syntax.Node) (constant, bool) {
+// withClock takes a time, and makes one of some class of a date.
+func (v *values) withClock(n syntax.Node, ofDate scan.Class) (constant, bool) {
 	value, ok := v.constant(n)
-	if value.class == scan.Date {
-		value.class = scan.Timestamp
+	if ok && value.class == scan.Date {
+		return v.castTime(value, ofDate)
 	}
-	return value, ok && value.isTime() && v.sameClock(value.class, scan.Timestamp)
+	return value, ok && value.isTime()
 }
 
 func (v *values) shifted(start, interval syntax.Node, sign int64) (constant, bool) {
-	from, isTime := v.withClock(start)
-	micros, isInterval := v.interval(interval)
-	value, ok := timeAt(from.class, from.n+sign*micros)
-	return value, ok && isTime && isInterval
+	from, isTime := v.withClock(start, scan.Timestamp)
+	by, isInterval := v.interval(interval)
+	if !isTime || !isInterval {
+		return constant{}, false
+	}
+	if by.unit < scan.Day && by.months == 0 || by.count == 0 {
+		return timeAt(from.class, from.n+sign*by.micros())
+	}
+	local, known := v.castTime(from, scan.Timestamp) // Days and months are those of the zone's calendar.
+	if t := time.UnixMicro(local.n).UTC(); by.months != 0 {
+		first := t.AddDate(0, 0, 1-t.Day()).AddDate(0, int(sign*by.count*by.months), 0)
+		local.n = first.AddDate(0, 0, min(t.Day(), first.AddDate(0, 1, -1).Day())-1).UnixMicro()
+	}
+	local.n += sign * by.micros()
+	value, ok := v.castTime(local, from.class)
+	return value, ok && known
 }
 
 func (v *values) truncated(unit, of syntax.Node) (constant, bool) {
 	name, _ := v.constant(unit)
-	key := truncations[duck.Fold(name.text)]
-	value, ok := v.withClock(of)
-	if !ok || key.Form != scan.Start {
+	key, ofDate, zone := truncations[duck.Fold(name.text)], scan.Timestamp, v.zone
+	if v.inDialect {
+		ofDate = scan.Instant
+	}
+	value, ok := v.withClock(of, ofDate)
+	if !ok || key.Width == 0 {
 		return constant{}, false
 	}
-	return timeAt(value.class, scan.FloorDiv(value.n-key.Origin, key.Width)*key.Width+key.Origin)
+	if value.class != scan.Instant {
+		zone = nil
+	}
+	start, sure := key.OfTime(value.n, zone)
+	value, ok = timeAt(value.class, start)
+	return value, ok && sure
 }
 
-// lengths lacks months and years, which vary.
-var lengths = map[string]int64{"second": scan.Second, "minute": scan.Minute, "hour": scan.Hour, "day": scan.Day, "week": 7 * scan.Day}
+// span is so many of a unit, which is some microseconds or some months.
+type span struct{ count, unit, months int64 }
 
-// interval returns one in microseconds. It takes INTERVAL '3 days', and INTERVAL 3 DAY, which is parsed as to_days(trunc(3::DOUBLE)::INTEGER).
-func (v *values) interval(n syntax.Node) (micros int64, ok bool) {
+func (s span) micros() int64 { return s.count * s.unit }
+
+var units = map[string]span{
+	"second": {unit: scan.Second}, "minute": {unit: scan.Minute}, "hour": {unit: scan.Hour}, "day": {unit: scan.Day}, "week": {unit: 7 * scan.Day},
+	"month": {months: 1}, "year": {months: 12},
+}
+
+// interval takes INTERVAL '3 days', and INTERVAL 3 DAY, which is parsed as to_days(trunc(3::DOUBLE)::INTEGER).
+func (v *values) interval(n syntax.Node) (_ span, ok bool) {
 	n = v.filled(n)
 	var count constant
 	unit, isCall := strings.CutPrefix(n.Function(), "to_")
@@ -90,8 +115,9 @@ func (v *values) interval(n syntax.Node) (micros int64, ok bool) {
 	if ok && count.class == scan.Text && isDigits(count.text) {
 		count, ok = integer(count.text)
 	}
-	length := lengths[strings.TrimSuffix(unit, "s")]
-	return count.n * length, ok && count.class == scan.Integer && length > 0 && 0 <= count.n && count.n <= 1_000_000
+	s, known := units[strings.TrimSuffix(unit, "s")]
+	s.count = count.n
+	return s, ok && known && count.class == scan.Integer && 0 <= count.n && count.n <= 1_000_000 && count.n*s.months <= 100_000
 }
 
 // only returns a call's one argument, or nil.
@@ -106,7 +132,13 @@ func (v *values) castTime(value constant, to scan.Class) (constant, bool) {
 	if value.class == scan.Text {
 		return v.parseTime(value.text, to)
 	}
-	if !value.isTime() || !v.sameClock(value.class, to) {
+	sure := value.isTime()
+	if sure && value.class == scan.Instant && to != scan.Instant {
+		value.n, sure = v.zone.Local(value.n)
+	} else if sure && value.class != scan.Instant && to == scan.Instant {
+		value.n, sure = v.zone.Instant(value.n)
+	}
+	if !sure {
 		return constant{}, false
 	}
 	if to == scan.Date {
@@ -123,7 +155,7 @@ func (v *values) parseTime(text string, to scan.Class) (constant, bool) {
 		return constant{}, false
 	}
 	day, clock, zone := found[1], found[2], found[3]
-	if to == scan.Date && clock != "" || to == scan.Instant && zone == "" && !v.isUTC {
+	if to == scan.Date && clock != "" {
 		return constant{}, false
 	}
 	if clock == "" {
@@ -132,6 +164,9 @@ func (v *values) parseTime(text string, to scan.Class) (constant, bool) {
 	t, err := time.Parse(time.DateTime, day+" "+clock)
 	if err != nil || len(clock) > len("15:04:05.000000") || to == scan.Timestamp && offsetOf(zone) != 0 {
 		return constant{}, false
+	}
+	if to == scan.Instant && zone == "" {
+		return v.castTime(constant{class: scan.Timestamp, n: t.UnixMicro()}, to)
 	}
 	return timeAt(to, t.UnixMicro()-offsetOf(zone))
 }

@@ -78,12 +78,44 @@ func (b *Builder) place(text []byte) uint64 {
 }
 
 // Column ends the builder, which must have had a value.
-func (b *Builder) Column() (*Column, error) {
+func (b *Builder) Column() (*Column, error) { return b.end(false) }
+
+// Labels is [Builder.Column] for one that serves only as a plain key. If it has few values, they are coded as texts are,
+// so that each has a slot however far apart they lie.
+func (b *Builder) Labels() (*Column, error) { return b.end(true) }
+
+// mostLabels bounds the memory that labels take beyond [BytesToBuild].
+const mostLabels = 1 << 14
+
+// label replaces codes with places among the codes that occur.
+func (b *Builder) label(c *Column) {
+	places := map[uint64]uint64{}
+	for i, code := range b.values {
+		if !b.isNull[i] {
+			if places[code] = 0; len(places) > mostLabels {
+				return
+			}
+		}
+	}
+	for i, code := range slices.Sorted(maps.Keys(places)) {
+		places[code] = uint64(i) + 1
+		c.texts = append(c.texts, string(binary.BigEndian.AppendUint64(nil, c.ordinal(code))))
+	}
+	for i, code := range b.values {
+		b.values[i] = places[code]
+	}
+	c.most = uint64(len(c.texts))
+	c.bytes += (8 + keptText) * int64(len(c.texts))
+}
+
+func (b *Builder) end(labels bool) (*Column, error) {
 	c := &Column{kind: b.kind}
 	if b.kind.Class == Text {
 		b.codeTexts(c)
 	} else if err := b.codeOrdinals(c); err != nil {
 		return nil, err
+	} else if labels && c.most > math.MaxUint8 {
+		b.label(c)
 	}
 	for i, isNull := range b.isNull {
 		if isNull {
@@ -131,6 +163,7 @@ func (b *Builder) codeOrdinals(c *Column) error {
 	if usual := b.kind.usual(); least < usual[0] || most > usual[1] || most-least >= math.MaxUint64-1 {
 		return fmt.Errorf("%w: a column has an unusual value", ErrDeclined)
 	}
+	c.hasTwins = b.kind.Class == Double && (most > OfFloat(math.Inf(1)) || slices.Contains(b.values, OfFloat(0)-1))
 	c.base, c.most = least-1, most-least+1
 	for i := range b.values {
 		b.values[i] -= c.base

@@ -22,10 +22,11 @@ var errFull = fmt.Errorf("%w: the memory for columns is full", ErrDeclined)
 type Cache[K comparable] struct {
 	limit int64
 
-	mu    sync.Mutex
-	files map[string]map[K]*entry
-	bytes int64
-	swept time.Time // when a search for room last failed
+	mu       sync.Mutex
+	files    map[string]map[K]*entry
+	bytes    int64
+	failures int
+	swept    time.Time // when a search for room last failed
 }
 
 type entry struct {
@@ -57,6 +58,7 @@ func (c *Cache[K]) Get(file string, key K, build Build) (*Column, error) {
 		c.bytes -= held
 		if e.used = time.Now(); e.err != nil {
 			e.failed = e.used
+			c.noteFailure(e.used)
 		} else if c.files[file][key] == e {
 			e.bytes = e.column.Bytes()
 			c.bytes += e.bytes
@@ -65,13 +67,57 @@ func (c *Cache[K]) Get(file string, key K, build Build) (*Column, error) {
 	return e.column, e.err
 }
 
+// noteFailure now and then forgets the failures that are due to be tried again, since statements can make up any number.
+func (c *Cache[K]) noteFailure(now time.Time) {
+	if c.failures++; c.failures%256 != 0 {
+		return
+	}
+	for file, entries := range c.files {
+		for key, e := range entries {
+			if e.isDue(now) {
+				c.drop(file, key)
+			}
+		}
+	}
+}
+
+// State is how far a column has got.
+type State uint8
+
+// A column that is Made may also have failed, too lately to be tried again.
+const (
+	Absent State = iota
+	Begun
+	Made
+)
+
+// Peek is [Cache.Get] that neither builds nor waits. The column is nil unless it was made with no error.
+func (c *Cache[K]) Peek(file string, key K) (*Column, State) {
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch e := c.files[file][key]; {
+	case e == nil, e.isDue(now):
+		return nil, Absent
+	case e.used.IsZero():
+		return nil, Begun
+	default:
+		e.used = now
+		return e.column, Made
+	}
+}
+
+func (e *entry) isDue(now time.Time) bool {
+	return !e.failed.IsZero() && now.Sub(e.failed) >= retryAfter
+}
+
 func (c *Cache[K]) find(file string, key K) *entry {
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.files[file][key]
 	switch {
-	case e == nil, !e.failed.IsZero() && now.Sub(e.failed) >= retryAfter:
+	case e == nil, e.isDue(now):
 		if c.files[file] == nil {
 			c.files[file] = map[K]*entry{}
 		}

@@ -14,6 +14,8 @@ type Column struct {
 	most  uint64   // the highest code
 	base  uint64   // the ordinal that code 0 would have
 	texts []string // in order, from code 1
+	// hasTwins says that it has -0 or NaN, each of which equals a DOUBLE with other bits.
+	hasTwins bool
 	// levels[0] has the bounds of each block. Each later level has those of fanOut in the one before, and the last has just one.
 	levels [][]bounds
 	bytes  int64

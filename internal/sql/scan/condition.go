@@ -3,7 +3,6 @@ package scan
 import (
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // Op is a kind of [Test].
@@ -16,7 +15,8 @@ const (
 	IsNull Op = "null" // or with Not, has a value
 	In     Op = "in"   // one of Ranges, or for text one of Texts
 	Before Op = "before"
-	Like   Op = "like" // a pattern whose only special character is %
+	Like   Op = "like" // a pattern whose only special characters are % and _
+	ILike  Op = "ilike"
 )
 
 // Test is a condition on a row. Only a test of one column can be negated, so none is ever "unknown".
@@ -26,7 +26,7 @@ type Test struct {
 	Column int     `json:"column,omitempty"`
 	Not    bool    `json:"not,omitempty"`
 	Ranges []Range `json:"ranges,omitempty"`
-	// Texts has just one for Before and Like.
+	// Texts has just one for Before, Like and ILike.
 	Texts []string `json:"texts,omitempty"`
 }
 
@@ -54,7 +54,7 @@ func (t *Test) suits(types []Type, depth int) bool {
 		return class != Unknown
 	case In:
 		return class == Text && t.Ranges == nil || class != Unknown && class != Text && t.Texts == nil
-	case Before, Like:
+	case Before, Like, ILike:
 		return class == Text && len(t.Texts) == 1
 	}
 	return false
@@ -67,8 +67,6 @@ func (t *Test) passing(c *Column) (codes []Range) {
 	case Before:
 		at, _ := slices.BinarySearch(c.texts, t.Texts[0])
 		codes = []Range{{1, uint64(at)}}
-	case Like:
-		codes = c.like(strings.Split(t.Texts[0], "%"))
 	default:
 		for _, text := range t.Texts {
 			if at, found := slices.BinarySearch(c.texts, text); found {
@@ -81,6 +79,11 @@ func (t *Test) passing(c *Column) (codes []Range) {
 			}
 		}
 	}
+	return t.orOthers(codes, c)
+}
+
+// orOthers takes the codes that would pass but for Not.
+func (t *Test) orOthers(codes []Range, c *Column) []Range {
 	if codes = joined(codes); t.Not {
 		return others(codes, c.most)
 	}
@@ -111,31 +114,4 @@ func others(ranges []Range, most uint64) (rest []Range) {
 		next = r[1] + 1
 	}
 	return joined(append(rest, Range{next, most}))
-}
-
-// like returns the codes of the texts that are some pieces in order, with anything between them.
-func (c *Column) like(pieces []string) (codes []Range) {
-	at, _ := slices.BinarySearch(c.texts, pieces[0])
-	for ; at < len(c.texts) && strings.HasPrefix(c.texts[at], pieces[0]); at++ {
-		switch code, last := uint64(at)+1, len(codes)-1; {
-		case !follows(c.texts[at][len(pieces[0]):], pieces[1:]):
-		case last >= 0 && codes[last][1] == code-1:
-			codes[last][1] = code
-		default:
-			codes = append(codes, Range{code, code})
-		}
-	}
-	return codes
-}
-
-func follows(rest string, pieces []string) (found bool) {
-	if len(pieces) == 0 {
-		return rest == ""
-	}
-	for _, piece := range pieces[:len(pieces)-1] {
-		if _, rest, found = strings.Cut(rest, piece); !found {
-			return false
-		}
-	}
-	return strings.HasSuffix(rest, pieces[len(pieces)-1])
 }

@@ -74,9 +74,10 @@ type filter struct {
 	isAny bool
 	parts []filter
 
-	column *Column // nil for one of parts
-	null   bool    // whether NULL passes
-	codes  []Range // of the values that pass
+	column  *Column // nil for one of parts
+	null    bool    // whether NULL passes
+	codes   []Range // of the values that pass, or with a pattern, that may
+	pattern *pattern
 }
 
 func (t *Test) on(columns []*Column) filter {
@@ -85,13 +86,32 @@ func (t *Test) on(columns []*Column) filter {
 		for i := range t.Tests {
 			f.parts[i] = t.Tests[i].on(columns)
 		}
+		// A pattern costs most, so it gets the rows that the rest leave.
+		slices.SortStableFunc(f.parts, func(a, b filter) int { return a.cost() - b.cost() })
 		return f
 	}
 	c := columns[t.Column]
 	if t.Op == IsNull && !t.Not {
 		return filter{column: c, null: true}
 	}
-	return filter{column: c, codes: t.passing(c)}
+	if t.Op != Like && t.Op != ILike {
+		return filter{column: c, codes: t.passing(c)}
+	}
+	p := t.patternOf(c)
+	if codes, quick := p.ranges(); quick {
+		return filter{column: c, codes: t.orOthers(codes, c)}
+	}
+	return filter{column: c, codes: []Range{{1, c.most}}, pattern: p}
+}
+
+func (f *filter) cost() (patterns int) {
+	if f.pattern != nil {
+		return 1
+	}
+	for i := range f.parts {
+		patterns += f.parts[i].cost()
+	}
+	return patterns
 }
 
 // judge takes the bounds at some place in one of the columns' levels.
@@ -121,7 +141,7 @@ func (f *filter) judgeBounds(b *bounds) verdict {
 		return some
 	case len(near) == 0 || near[0][0] > b.most:
 		return none
-	case near[0][0] <= b.least && b.most <= near[0][1] && !b.hasNull:
+	case near[0][0] <= b.least && b.most <= near[0][1] && !b.hasNull && f.pattern == nil:
 		return every
 	}
 	return some
@@ -180,6 +200,15 @@ var onlyNull = []Range{{null, null}}
 func (f *filter) match(block int, rows, passed *mask) {
 	if f.null {
 		*passed = f.column.codes.match(block, onlyNull)
+		return
+	}
+	if f.pattern != nil {
+		for word, set := range rows {
+			for ; set != 0; set &= set - 1 {
+				bit := bits.TrailingZeros64(set)
+				passed[word] |= f.pattern.passes(f.column.codes.at(block*blockRows+word*64+bit)) << bit
+			}
+		}
 		return
 	}
 	b := &f.column.levels[0][block]

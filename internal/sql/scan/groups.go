@@ -14,7 +14,7 @@ import (
 type Total struct {
 	// Count is the number of values. With none, the rest is zero.
 	Count uint64
-	// Int128 is a sum. Otherwise its Low is the bits of a sum of floats, or the least or highest ordinal.
+	// Int128 is a sum. Otherwise its Low is the bits of a sum of floats, the least or highest ordinal, or the number of a bag.
 	Int128
 }
 
@@ -27,6 +27,8 @@ const (
 	addsFloats
 	keepsLeast
 	keepsMost
+	keepsDistinct
+	keepsValues
 )
 
 func (m Measure) way(types []Type) way {
@@ -35,6 +37,10 @@ func (m Measure) way(types []Type) way {
 		return keepsLeast
 	case m.Function == Max:
 		return keepsMost
+	case m.Function == Distinct:
+		return keepsDistinct
+	case m.Function == Values:
+		return keepsValues
 	case m.Function != Sum:
 		return onlyCounts
 	case types[m.Column].Class == Double:
@@ -45,7 +51,7 @@ func (m Measure) way(types []Type) way {
 
 func (t *Total) add(w way, other Total) {
 	switch {
-	case other.Count == 0:
+	case other.Count == 0, w >= keepsDistinct:
 	case t.Count == 0:
 		t.Int128 = other.Int128
 	case w == addsIntegers:
@@ -74,6 +80,12 @@ type Groups struct {
 	// table is open-addressed by the top bits of a key's hash. An entry has the top half of that, and the group's number plus 1.
 	table []uint64
 
+	bags    bags
+	hasBags bool
+	// hasWords says that some bag is of texts.
+	hasWords bool
+	ranks    []uint64 // of the first rows so far, and in order if there are enough
+
 	rows        uint64 // that a server has added to those groups
 	spilt       []byte // the records of earlier ones
 	spiltGroups int
@@ -92,6 +104,8 @@ func NewGroups(plan *Plan, types []Type, limit int64) *Groups {
 	g := &Groups{plan: plan, limit: min(limit, MostBytes), ends: []uint32{0}}
 	for _, m := range plan.Measures {
 		g.ways = append(g.ways, m.way(types))
+		g.hasBags = g.hasBags || m.keepsValues()
+		g.hasWords = g.hasWords || m.keepsValues() && types[m.Column].Class == Text
 	}
 	if len(plan.Keys) == 0 { // That is one group, even of no rows.
 		g.reserve(1)
@@ -104,7 +118,9 @@ func NewGroups(plan *Plan, types []Type, limit int64) *Groups {
 func (g *Groups) Len() int { return len(g.ends) - 1 }
 
 // Bytes is about the most memory that the groups may have taken, with their room to grow.
-func (g *Groups) Bytes() int64 { return g.plan.bytesFor(g.Len(), len(g.keys)+len(g.spilt)) }
+func (g *Groups) Bytes() int64 {
+	return g.plan.bytesFor(g.Len(), len(g.keys)+len(g.spilt)) + g.bags.bytes
+}
 
 func (p *Plan) bytesFor(groups, keyBytes int) int64 {
 	const total, entry = 24, 4 + 2*8

@@ -15,6 +15,8 @@ type Key struct {
 	Width  int64 `json:"width,omitempty"`
 	Origin int64 `json:"origin,omitempty"`
 	Form   Form  `json:"form,omitempty"`
+	// Local puts an Instant's buckets on the clocks of the plan's zone. Their width is then a second, a minute, an hour or some days.
+	Local bool `json:"local,omitempty"`
 }
 
 // Form makes a key of the start of a bucket. Several buckets may have one key.
@@ -74,7 +76,7 @@ const MostWidth = 1 << 61
 
 func (k Key) suits(types []Type) bool {
 	switch class := classAt(types, k.Column); {
-	case class == Unknown, class == Double: // DuckDB makes one group of 0 and -0, and shows either.
+	case class == Unknown, k.Local && (class != Instant || k.Width == 0):
 		return false
 	case k.Width == 0:
 		return k.Form == "" && k.Origin == 0
@@ -94,10 +96,22 @@ type numbering struct {
 	last   uint64 // the highest number
 	first  int64  // the start of bucket 1
 	phase  uint64 // how far code 1 is into that
+
+	// A local key is numbered by narrower buckets in UTC, each of which lies within one of its own.
+	local Key
+	zone  *Zone
 }
 
-func (k Key) number(c *Column) (numbering, error) {
+var (
+	errTwins = fmt.Errorf("%w: a column has -0 or NaN", ErrDeclined) // DuckDB makes one value of 0 and -0, and shows either.
+	errClock = fmt.Errorf("%w: a local time is skipped, repeated, or in an unusual year", ErrDeclined)
+)
+
+func (k Key) number(c *Column, zone *Zone) (numbering, error) {
 	n := numbering{Key: k, column: c, last: c.most}
+	if c.hasTwins {
+		return n, errTwins
+	}
 	if k.Width == 0 || c.most == 0 {
 		return n, nil
 	}
@@ -105,13 +119,30 @@ func (k Key) number(c *Column) (numbering, error) {
 	if least < 0 && !c.kind.IsTime() {
 		return n, fmt.Errorf("%w: a number below zero is divided", ErrDeclined)
 	}
-	n.first = FloorDiv(least-k.Origin, k.Width)*k.Width + k.Origin
+	if k.Local && zone != nil {
+		n.local, n.zone = k, zone
+		n.Width, n.Origin = min(k.Width, zone.step(least, ToInt(c.ordinal(c.most)))), 0
+	}
+	n.first = n.start(least)
 	if OfInt(n.first) < c.kind.usual()[0] {
 		return n, fmt.Errorf("%w: a bucket starts at an unusual time", ErrDeclined)
 	}
 	n.phase = uint64(least - n.first)
 	n.last = n.of(c.most)
 	return n, nil
+}
+
+// start returns that of a value's bucket.
+func (k Key) start(value int64) int64 { return FloorDiv(value-k.Origin, k.Width)*k.Width + k.Origin }
+
+// OfTime returns the key of a time in microseconds, on some zone's clocks.
+func (k Key) OfTime(micros int64, zone *Zone) (value int64, sure bool) {
+	local, known := zone.Local(micros)
+	value = timeForms[k.Form](time.UnixMicro(k.start(local)).UTC())
+	if known && (k.Form == Start || k.Form == MonthStart || k.Form == QuarterStart || k.Form == YearStart) {
+		return zone.Instant(value)
+	}
+	return value, known
 }
 
 func (n *numbering) of(code uint64) uint64 {
@@ -139,19 +170,22 @@ func (n *numbering) apply(codes []uint64) {
 }
 
 // appendKey writes the value that has a number, as [Groups.Key] reads it.
-func (n *numbering) appendKey(b []byte, number uint64) []byte {
+func (n *numbering) appendKey(b []byte, number uint64) (_ []byte, sure bool) {
 	c := n.column
 	switch {
 	case number == null:
-		return append(b, 0)
-	case c.kind.Class == Text:
+		return append(b, 0), true
+	case c.texts != nil:
 		text := c.texts[number-1]
-		return append(binary.AppendUvarint(b, uint64(len(text))+1), text...)
+		return append(binary.AppendUvarint(b, uint64(len(text))+1), text...), true
 	case n.Width == 0:
-		return appendOrdinal(b, c.ordinal(number))
+		return appendOrdinal(b, c.ordinal(number)), true
 	}
 	value := n.first + int64(number-1)*n.Width
 	switch {
+	case n.zone != nil:
+		value, sure = n.local.OfTime(value, n.zone)
+		return appendOrdinal(b, OfInt(value)), sure
 	case n.Form == Quotient:
 		value /= n.Width
 	case c.kind.Class == Date:
@@ -159,7 +193,7 @@ func (n *numbering) appendKey(b []byte, number uint64) []byte {
 	case c.kind.IsTime():
 		value = timeForms[n.Form](time.UnixMicro(value).UTC())
 	}
-	return appendOrdinal(b, OfInt(value))
+	return appendOrdinal(b, OfInt(value)), true
 }
 
 func appendOrdinal(b []byte, ordinal uint64) []byte {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,8 +27,19 @@ const mostMergers = 4
 // BytesToMerge is about the most memory that [Plan.Merge] takes.
 func (p *Plan) BytesToMerge(results [][]byte) int64 {
 	records, size := measure(results)
-	return p.bytesFor(records+1, size)
+	bytes := p.bytesFor(records+1, size)
+	for _, m := range p.Measures {
+		if m.keepsValues() {
+			bytes += bagBytes * int64(records)
+		}
+	}
+	if p.keepsValues() { // A run takes at least a byte, and a text with its run three.
+		bytes += runBytes * int64(size)
+	}
+	return bytes
 }
+
+func (p *Plan) keepsValues() bool { return slices.ContainsFunc(p.Measures, Measure.keepsValues) }
 
 func measure(results [][]byte) (records, size int) {
 	for _, result := range results {
@@ -46,7 +58,7 @@ type Taker func(*Groups) (kept bool, _ error)
 // In one table of a million groups, every look-up would wait for memory. So records are first dealt into lots by their keys.
 func (p *Plan) Merge(ctx context.Context, types []Type, results [][]byte, newTaker func() Taker) error {
 	records, _ := measure(results)
-	if records <= 2*groupsInCache || len(p.Keys) == 0 {
+	if records <= 2*groupsInCache || len(p.Keys) == 0 || p.keepsValues() {
 		g := NewGroups(p, types, MostBytes)
 		for _, result := range results {
 			in := varint.NewCursor(result)
@@ -84,9 +96,7 @@ func (g *Groups) deal(result []byte, count int) ([][]byte, error) {
 	for range in.Count() {
 		record := in.Rest()
 		lot := &lots[maphash.Bytes(seed, in.Bytes())&lowHalf*uint64(count)>>32] // Tables use the other half.
-		for _, w := range g.ways {
-			readTotal(&in, w)
-		}
+		g.skipTotals(&in)
 		*lot = append(*lot, record[:len(record)-in.Len()]...)
 	}
 	if in.Err() != nil || in.Len() > 0 {
@@ -130,6 +140,8 @@ func (p *Plan) mergeLots(ctx context.Context, types []Type, dealt [][][]byte, ne
 
 // merge adds records to the end of the input, and counts them.
 func (g *Groups) merge(types []Type, in *varint.Cursor) (records int) {
+	words := []uint64{}
+	g.readWords(in, func(word []byte) { words = append(words, g.bags.numberOf(string(word))) })
 	for ; in.Len() > 0; records++ {
 		keys := in.Bytes()
 		if !g.plan.areKeys(types, keys) {
@@ -138,7 +150,14 @@ func (g *Groups) merge(types []Type, in *varint.Cursor) (records int) {
 		}
 		totals := g.Totals(g.find(keys))
 		for i, w := range g.ways {
-			totals[i].add(w, readTotal(in, w))
+			total := readTotal(in, w)
+			switch totals[i].add(w, total); {
+			case w < keepsDistinct || total.Count == 0:
+			case types[g.plan.Measures[i].Column].Class == Text:
+				g.readBag(in, &totals[i], w, total.Count, words)
+			default:
+				g.readBag(in, &totals[i], w, total.Count, nil)
+			}
 		}
 	}
 	return records

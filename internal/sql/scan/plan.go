@@ -20,6 +20,21 @@ type Plan struct {
 	Where    Test      `json:"where"`
 	Keys     []Key     `json:"keys,omitempty"`
 	Measures []Measure `json:"measures,omitempty"`
+	First    *First    `json:"first,omitempty"`
+	// Formulas say how some of the columns are made of others.
+	Formulas []Formula `json:"formulas,omitempty"`
+	// Zone is that of any local key. Each end finds it for itself.
+	Zone *Zone `json:"-"`
+}
+
+// Formula is a column that a server's DuckDB works out from others, once for each piece.
+type Formula struct {
+	Column int `json:"column"`
+	// SQL selects it from a table that has the columns in Reads.
+	SQL   string `json:"sql"`
+	Reads []int  `json:"reads,omitempty"`
+	// IsLabel says that it serves only as a key with no Width. See [Builder.Labels].
+	IsLabel bool `json:"label,omitempty"`
 }
 
 // Function is what a [Measure] works out.
@@ -32,6 +47,9 @@ const (
 	Sum   Function = "sum"
 	Min   Function = "min"
 	Max   Function = "max"
+	// Distinct keeps each value once, and Values also counts its rows. See [Groups.Runs].
+	Distinct Function = "distinct"
+	Values   Function = "values"
 )
 
 // Measure is an aggregate.
@@ -43,7 +61,7 @@ type Measure struct {
 }
 
 // These bound a plan, and so the work for one block of rows.
-const mostKeys, mostMeasures, mostDepth = 8, 64, 32
+const mostKeys, mostMeasures, mostDepth = 32, 64, 32
 
 var errPlan = errors.New("the scan's plan does not suit its columns")
 
@@ -54,8 +72,34 @@ func (p *Plan) Check(types []Type) error {
 		slices.ContainsFunc(p.Measures, func(m Measure) bool { return !m.suits(types) }) {
 		return errPlan
 	}
+	if f := p.First; f != nil && (f.Rows < 1 || f.Rows > MostFirst || classAt(types, f.Column) == Unknown) {
+		return errPlan
+	}
+	if len(p.Formulas) > mostMeasures || slices.ContainsFunc(p.Formulas, func(f Formula) bool { return !p.suits(f, types) }) {
+		return errPlan
+	}
 	return nil
 }
+
+func (p *Plan) suits(f Formula, types []Type) bool {
+	return classAt(types, f.Column) != Unknown && !slices.ContainsFunc(f.Reads, func(at int) bool { return at < 0 || at >= len(types) }) &&
+		(!f.IsLabel || !slices.Contains(p.valued(), f.Column))
+}
+
+// FormulaOf returns nil for a column of the table.
+func (p *Plan) FormulaOf(column int) *Formula {
+	if at := slices.IndexFunc(p.Formulas, func(f Formula) bool { return f.Column == column }); at >= 0 {
+		return &p.Formulas[at]
+	}
+	return nil
+}
+
+// IsLocal reports whether the plan needs its Zone.
+func (p *Plan) IsLocal() bool {
+	return slices.ContainsFunc(p.Keys, func(k Key) bool { return k.Local })
+}
+
+func (m Measure) keepsValues() bool { return m.Function == Distinct || m.Function == Values }
 
 func (m Measure) suits(types []Type) bool {
 	if m.Filter != nil && !m.Filter.suits(types, 0) {
@@ -64,7 +108,7 @@ func (m Measure) suits(types []Type) bool {
 	switch class := classAt(types, m.Column); m.Function {
 	case Rows:
 		return true
-	case Count:
+	case Count, Distinct, Values:
 		return class != Unknown
 	case Sum:
 		return class == Integer || class == Decimal || class == Double
@@ -83,9 +127,21 @@ func classAt(types []Type, column int) Class {
 
 // Columns lists those that the plan reads.
 func (p *Plan) Columns() []int {
-	read := p.Where.columns(make([]int, 0, 16))
+	read := p.valued()
 	for _, key := range p.Keys {
 		read = append(read, key.Column)
+	}
+	slices.Sort(read)
+	return slices.Compact(read)
+}
+
+// valued lists the columns that serve as more than plain keys.
+func (p *Plan) valued() []int {
+	read := p.Where.columns(make([]int, 0, 16))
+	for _, key := range p.Keys {
+		if key.Width != 0 {
+			read = append(read, key.Column)
+		}
 	}
 	for _, m := range p.Measures {
 		if m.Function != Rows {
@@ -95,6 +151,8 @@ func (p *Plan) Columns() []int {
 			read = m.Filter.columns(read)
 		}
 	}
-	slices.Sort(read)
-	return slices.Compact(read)
+	if p.First != nil {
+		read = append(read, p.First.Column)
+	}
+	return read
 }

@@ -26,6 +26,9 @@ type scanner struct {
 
 	counter
 	tallies []tally
+	// groupOf has the group that each slot was last moved to, and listed counts the rows since then. They are for bags.
+	groupOf []uint32
+	listed  int
 
 	blocks           []candidate
 	chosen, filtered selection
@@ -53,6 +56,15 @@ func (g *Groups) Scan(ctx context.Context, columns []*Column, rows int) error {
 		level++
 	}
 	s.findBlocks(level, 0, blocks)
+	if first := g.plan.First; first != nil && len(s.blocks) > 0 {
+		c := columns[first.Column]
+		if c.hasTwins {
+			return errTwins
+		}
+		early := first.from(c, s.lastRank(first, c))
+		s.where, s.blocks = filter{parts: []filter{early, s.where}}, s.blocks[:0]
+		s.findBlocks(level, 0, blocks)
+	}
 	if len(s.blocks) > 0 {
 		if err := s.run(ctx, columns); err != nil {
 			return err
@@ -68,7 +80,7 @@ func (s *scanner) forget() {
 	s.groups, s.where = nil, filter{}
 	clear(s.keys)
 	for i := range s.tallies {
-		s.tallies[i].column, s.tallies[i].filter = nil, nil
+		s.tallies[i].column, s.tallies[i].filter, s.tallies[i].words = nil, nil, nil
 	}
 }
 
@@ -102,18 +114,18 @@ func (s *scanner) run(ctx context.Context, columns []*Column) error {
 		if i%lookEvery == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
-		rows := firstRows(min(blockRows, s.rows-c.block*blockRows))
-		if c.verdict == some {
-			s.where.narrow(c.block, &rows)
-		}
-		if s.chosen.take(&rows); s.chosen.count == 0 {
+		if s.choose(c); s.chosen.count == 0 {
 			continue
 		}
-		s.total(c.block, &rows)
-		if !s.dense {
-			if err := s.move(s.chosen.count); err != nil {
-				return err
-			}
+		s.total(c.block, &s.chosen.mask)
+		var err error
+		if s.listed += s.chosen.count; !s.dense {
+			err = s.move(s.chosen.count)
+		} else if s.groups.hasBags && s.listed >= mostListed {
+			err = s.move(len(s.counts))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	if s.dense {
@@ -122,11 +134,23 @@ func (s *scanner) run(ctx context.Context, columns []*Column) error {
 	return nil
 }
 
+// mostListed bounds the values that a tally lists.
+const mostListed = 1 << 15
+
+// choose finds those of a block's rows that pass.
+func (s *scanner) choose(c candidate) {
+	rows := firstRows(min(blockRows, s.rows-c.block*blockRows))
+	if c.verdict == some {
+		s.where.narrow(c.block, &rows)
+	}
+	s.chosen.take(&rows)
+}
+
 func (s *scanner) prepare(columns []*Column) error {
 	plan, slots := s.groups.plan, uint64(1)
 	s.keys = s.keys[:0]
 	for _, key := range plan.Keys {
-		n, err := key.number(columns[key.Column])
+		n, err := key.number(columns[key.Column], plan.Zone)
 		if err != nil {
 			return err
 		}
@@ -140,7 +164,11 @@ func (s *scanner) prepare(columns []*Column) error {
 	}
 	s.counts = zeros(s.counts, int(slots))
 	s.tallies = slices.Grow(s.tallies[:0], len(plan.Measures))[:len(plan.Measures)]
+	s.groupOf = slices.Grow(s.groupOf[:0], int(slots))[:slots]
 	for i, m := range plan.Measures {
+		if m.keepsValues() && columns[m.Column].hasTwins {
+			return errTwins
+		}
 		s.tallies[i].prepare(m, columns, int(slots))
 	}
 	return nil
@@ -178,7 +206,7 @@ func (s *scanner) codesFor(t *tally, block int, rows *selection) []uint64 {
 	switch {
 	case t.function == Rows, t.function == Count:
 		return nil
-	case t.function != Sum && rows.count == blockRows:
+	case (t.function == Min || t.function == Max) && rows.count == blockRows:
 		b := &t.column.levels[0][block]
 		return append(s.codes[:0], min(b.least, b.most), b.most)
 	}
@@ -264,14 +292,27 @@ func (s *scanner) move(slots int) error {
 		}
 		s.key = s.key[:0]
 		for i := range s.keys {
-			s.key = s.keys[i].appendKey(s.key, numbers[i])
+			var sure bool
+			if s.key, sure = s.keys[i].appendKey(s.key, numbers[i]); !sure {
+				return errClock
+			}
 		}
-		totals := s.groups.Totals(s.groups.find(s.key))
+		s.groupOf[slot] = uint32(s.groups.find(s.key))
+		totals := s.groups.Totals(int(s.groupOf[slot]))
 		for i := range totals {
 			totals[i].add(s.groups.ways[i], s.tallies[i].take(uint64(slot), rows))
 		}
 		s.groups.rows += rows
 		if s.groups.spill(); s.groups.Bytes() > s.groups.limit {
+			return errTooMany
+		}
+	}
+	s.listed = 0
+	for i := range s.tallies {
+		if !s.tallies[i].keeps {
+			continue
+		}
+		if s.tallies[i].pour(s.groups, i, s.groupOf); s.groups.Bytes() > s.groups.limit {
 			return errTooMany
 		}
 	}

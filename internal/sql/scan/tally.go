@@ -15,10 +15,15 @@ type tally struct {
 	counts   []uint64
 	// low is a sum, the bits of a sum of floats, the highest code, or the least code negated. high counts a sum's carries.
 	low, high []uint64
+
+	// A measure that keeps values lists their slots and codes until the slots' groups are known.
+	keeps        bool
+	slots, codes []uint64
+	words        []uint64 // by code, a text's number plus 1, or 0 until it is looked up
 }
 
 func (t *tally) prepare(m Measure, columns []*Column, slots int) {
-	t.function, t.column, t.filter = m.Function, nil, nil
+	t.function, t.column, t.filter, t.keeps, t.words = m.Function, nil, nil, m.keepsValues(), nil
 	if m.Function != Rows {
 		t.column = columns[m.Column]
 	}
@@ -53,6 +58,8 @@ func (t *tally) add(slots, codes []uint64) {
 	}
 	switch low := t.low; {
 	case t.function == Count:
+	case t.keeps:
+		t.slots, t.codes = append(t.slots, slots...), append(t.codes, codes...)
 	case t.function == Max:
 		for i, slot := range slots {
 			low[slot] = max(low[slot], codes[i])
@@ -111,6 +118,11 @@ func (t *tally) addTo(slot uint64, known int, codes []uint64) {
 	low, high := t.low[slot], t.high[slot]
 	switch {
 	case t.function == Rows, t.function == Count:
+	case t.keeps:
+		for range codes {
+			t.slots = append(t.slots, slot)
+		}
+		t.codes = append(t.codes, codes...)
 	case t.function == Max:
 		for _, code := range codes {
 			low = max(low, code)
@@ -150,7 +162,7 @@ func (t *tally) take(slot, rows uint64) Total {
 		rows, t.counts[slot] = t.counts[slot], 0
 	}
 	total := Total{Count: rows}
-	if t.function == Rows || t.function == Count || rows == 0 {
+	if t.function == Rows || t.function == Count || t.keeps || rows == 0 {
 		return total
 	}
 	low, c := t.low[slot], t.column
@@ -169,4 +181,25 @@ func (t *tally) take(slot, rows uint64) Total {
 		t.high[slot] = 0
 	}
 	return total
+}
+
+// pour empties the listed values into the bags of the given measure. groupOf has each slot's group.
+func (t *tally) pour(g *Groups, measure int, groupOf []uint32) {
+	if t.words == nil && t.column.kind.Class == Text {
+		t.words = make([]uint64, len(t.column.texts)+1)
+	}
+	for i, code := range t.codes {
+		if code == null {
+			continue
+		}
+		value := t.column.ordinal(code)
+		if t.words != nil {
+			if t.words[code] == 0 {
+				t.words[code] = g.bags.numberOf(t.column.texts[code-1]) + 1
+			}
+			value = t.words[code] - 1
+		}
+		g.bags.add(g.bags.of(&g.totals[int(groupOf[t.slots[i]])*len(g.ways)+measure]), value)
+	}
+	t.slots, t.codes = t.slots[:0], t.codes[:0]
 }

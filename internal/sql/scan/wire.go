@@ -2,11 +2,13 @@ package scan
 
 // This file carries a server's groups to the gateway. One group may come several times.
 //
-//	groups = count, record*
+//	groups = count, if any bag is of texts: their count and each with its length, record*
 //	record = length, keys, total*
-//	total  = count of values, and unless that is all, or 0: a sum in two varints, or else 8 bytes
+//	total  = count of values, and unless that is all, or 0: a sum in two varints, a bag, or else 8 bytes
+//	bag    = length, and for each run: its distance from the last, and under Values its count
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -17,6 +19,12 @@ import (
 func (g *Groups) Append(b []byte) []byte {
 	b = slices.Grow(b, binary.MaxVarintLen64+len(g.spilt)+len(g.keys)+g.Len()+6*len(g.totals))
 	b = binary.AppendUvarint(b, uint64(g.spiltGroups+g.Len()))
+	if g.hasWords {
+		b = binary.AppendUvarint(b, uint64(len(g.bags.words)))
+		for _, word := range g.bags.words {
+			b = append(binary.AppendUvarint(b, uint64(len(word))), word...)
+		}
+	}
 	return g.appendRecords(append(b, g.spilt...))
 }
 
@@ -26,7 +34,7 @@ const mostSpilt = 8 << 20
 // spill writes the groups out and begins afresh, once they fill a core's cache and hardly any has had two rows.
 // To go on would cost a miss of the cache for each row, and save the gateway nothing.
 func (g *Groups) spill() {
-	if g.Len() != groupsInCache || g.rows > groupsInCache+groupsInCache/100 || len(g.spilt) > mostSpilt {
+	if g.Len() != groupsInCache || g.rows > groupsInCache+groupsInCache/100 || len(g.spilt) > mostSpilt || g.hasBags {
 		return
 	}
 	if cap(g.spilt)-len(g.spilt) < 2*len(g.keys) {
@@ -44,6 +52,8 @@ func (g *Groups) appendRecords(b []byte) []byte {
 		for i, t := range g.Totals(group) {
 			switch b = binary.AppendUvarint(b, t.Count); {
 			case t.Count == 0 || g.ways[i] == onlyCounts:
+			case g.ways[i] >= keepsDistinct:
+				b = g.appendBag(b, g.bags.of(&t), g.ways[i])
 			case g.ways[i] == addsIntegers:
 				low := int64(t.Low)
 				b = binary.AppendVarint(binary.AppendVarint(b, low), int64(t.Sub(Widen(low)).High))
@@ -55,9 +65,76 @@ func (g *Groups) appendRecords(b []byte) []byte {
 	return b
 }
 
+func (g *Groups) appendBag(b []byte, of *bag, w way) []byte {
+	g.bags.settle(of)
+	start, last := len(b), uint64(0)
+	b = append(slices.Grow(b, 4+2*len(of.runs)), 0, 0, 0, 0)
+	for _, run := range of.runs {
+		if b, last = binary.AppendUvarint(b, run.Value-last), run.Value; w == keepsValues {
+			b = binary.AppendUvarint(b, run.Count)
+		}
+	}
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start-4))
+	return b
+}
+
+func takeBag(in *varint.Cursor) []byte {
+	if length := in.Take(4); length != nil {
+		return in.Take(int(binary.LittleEndian.Uint32(length)))
+	}
+	return nil
+}
+
+// readBag adds so many values to a total's bag. For texts, words has what each number of the result is here.
+func (g *Groups) readBag(in *varint.Cursor, to *Total, w way, count uint64, words []uint64) {
+	runs, value, counted := g.bags.runs[:0], uint64(0), uint64(0)
+	own := varint.NewCursor(takeBag(in))
+	for own.Len() > 0 && own.Err() == nil {
+		value += own.Uint()
+		run := Run{value, 1}
+		if w == keepsValues {
+			run.Count = own.Uint()
+		}
+		if words != nil && value >= uint64(len(words)) {
+			own.Fail(ErrDamaged)
+		} else if words != nil {
+			run.Value = words[value]
+		}
+		runs, counted = append(runs, run), counted+run.Count
+	}
+	if own.Err() != nil || counted == 0 || w == keepsValues && counted != count {
+		in.Fail(ErrDamaged)
+	}
+	if words != nil {
+		slices.SortFunc(runs, func(a, b Run) int { return cmp.Compare(a.Value, b.Value) })
+	}
+	g.bags.runs = runs
+	g.bags.unite(g.bags.of(to), runs)
+}
+
+func (g *Groups) readWords(in *varint.Cursor, each func(word []byte)) {
+	if g.hasWords {
+		for range in.Count() {
+			each(in.Bytes())
+		}
+	}
+}
+
+// skipTotals returns those of one record, as they are written.
+func (g *Groups) skipTotals(in *varint.Cursor) []byte {
+	start := in.Rest()
+	for _, w := range g.ways {
+		if t := readTotal(in, w); w >= keepsDistinct && t.Count > 0 {
+			takeBag(in)
+		}
+	}
+	return start[:len(start)-in.Len()]
+}
+
+// readTotal stops before a bag.
 func readTotal(in *varint.Cursor, w way) (t Total) {
 	switch t.Count = in.Uint(); {
-	case t.Count == 0 || w == onlyCounts:
+	case t.Count == 0 || w == onlyCounts || w >= keepsDistinct:
 	case w == addsIntegers:
 		t.Int128 = Widen(in.Int())
 		t.High += uint64(in.Int())

@@ -112,7 +112,7 @@ func (e *engine) giveUp(r *replica, why error) {
 	}
 	e.logger.Error("a copy is damaged, and must be loaded again", "table", r.Table, "segment", r.Name, "error", why)
 	for _, p := range r.pieces {
-		e.columns.Forget(p.path) // They may be of the damaged bytes.
+		e.forgetColumns(p.path) // They may be of the damaged bytes.
 	}
 	e.lost(r.ID)
 }

@@ -7,34 +7,99 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
-	"runtime"
-	"sync"
+	"slices"
+	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/split"
 )
+
+// recipe says how a column is made: as one of the table's, or by a formula of some.
+type recipe struct {
+	as     duck.Column
+	unlike bool
+
+	formula, zone string
+	isLabel       bool
+	// reads has the formula's columns as a [reading] in JSON, so that recipes can be compared.
+	reads string
+}
 
 // decoding is all that a decoded column depends on.
 type decoding struct {
 	sha256 string
 	shape  [sha256.Size]byte
-	as     duck.Column
-	unlike bool
+	recipe
 }
 
-// column takes a piece that has rows.
-func (e *engine) column(r *replica, p piece, want duck.Column, unlike bool) (*scan.Column, error) {
-	return e.columns.Get(p.path, decoding{p.sha256, r.shape, want, unlike}, func(hold func(int64) error) (*scan.Column, error) {
+// reading is a recipe's columns.
+type reading struct {
+	Columns []duck.Column
+	Unlike  []string
+}
+
+// recipeOf also returns the columns of the table that it reads.
+func recipeOf(o *order.Order, at int) (recipe, []duck.Column) {
+	column, f := o.Share.Columns[at], o.Scan.FormulaOf(at)
+	if f == nil {
+		return recipe{as: column, unlike: slices.Contains(o.Share.Unlike, duck.Fold(column.Name))}, o.Share.Columns[at : at+1]
+	}
+	read := reading{Unlike: o.Share.Unlike}
+	for _, at := range f.Reads {
+		read.Columns = append(read.Columns, o.Share.Columns[at])
+	}
+	reads, _ := json.Marshal(read) // Strings cannot fail.
+	return recipe{as: duck.Column{Type: column.Type}, formula: f.SQL, zone: o.Zone, isLabel: f.IsLabel, reads: string(reads)}, read.Columns
+}
+
+// table returns one with just the columns that are read. Its Time would matter only where dependsOnZone.
+func (c *recipe) table() schema.Table {
+	read := reading{Columns: []duck.Column{c.as}}
+	if c.formula != "" {
+		read = reading{}
+		_ = json.Unmarshal([]byte(c.reads), &read) // recipeOf wrote it.
+	} else if c.unlike {
+		read.Unlike = []string{duck.Fold(c.as.Name)}
+	}
+	return schema.Table{Columns: read.Columns, Unlike: read.Unlike}
+}
+
+// wanted is a column of a piece that has rows.
+type wanted struct {
+	replica *replica
+	piece   piece
+	recipe
+}
+
+func (w *wanted) key() decoding { return decoding{w.piece.sha256, w.replica.shape, w.recipe} }
+
+// cacheOf keeps formulas apart, since statements can make up any number.
+func (e *engine) cacheOf(w *wanted) *scan.Cache[decoding] {
+	if w.formula != "" {
+		return e.formulas
+	}
+	return e.columns
+}
+
+func (e *engine) forgetColumns(path string) {
+	e.columns.Forget(path)
+	e.formulas.Forget(path)
+}
+
+// column waits for one to be decoded.
+func (e *engine) column(w *wanted) (*scan.Column, error) {
+	return e.cacheOf(w).Get(w.piece.path, w.key(), func(hold func(int64) error) (*scan.Column, error) {
 		// Other requests wait for this too, so it does not end with the one that began it.
-		column, err := e.decode(e.life, r, p, want, unlike, hold)
+		column, err := e.decode(e.life, w, hold)
 		if err != nil {
 			e.logDecline.Do(func() {
-				e.logger.Info("DuckDB answers in place of the scan", "table", r.Table, "segment", r.ID, "column", want.Name, "cause", err)
+				e.logger.Info("DuckDB answers in place of the scan", "table", w.replica.Table, "segment", w.replica.ID, "column", w.as.Name, "cause", err)
 			})
 			return nil, scan.ErrDeclined // If it is a fault, DuckDB will meet it too, and say whose.
 		}
@@ -42,9 +107,17 @@ func (e *engine) column(r *replica, p piece, want duck.Column, unlike bool) (*sc
 	})
 }
 
-func (e *engine) decode(ctx context.Context, r *replica, p piece, want duck.Column, unlike bool, hold func(int64) error) (*scan.Column, error) {
-	if _, have := r.file.Value(want.Name); dependsOnZone(have, want.Type) || p.rows > scan.MostRows {
-		return nil, fmt.Errorf("it has %d values of type %s, and is read as %s", p.rows, have, want.Type)
+// A formula is a client's SQL that no statement's timeout covers, so it has one of its own.
+const formulaTime, formulaTimeForRow = 5 * time.Second, 10 * time.Microsecond
+
+func (e *engine) decode(ctx context.Context, w *wanted, hold func(int64) error) (*scan.Column, error) {
+	r, p, table := w.replica, w.piece, w.table()
+	values := make([]string, len(table.Columns))
+	for i, want := range table.Columns {
+		if _, have := r.file.Value(want.Name); dependsOnZone(have, want.Type) || p.rows > scan.MostRows {
+			return nil, fmt.Errorf("it has %d values of type %s, and is read as %s", p.rows, have, want.Type)
+		}
+		values[i] = valueIn(&table, want, r.file) + " AS " + duck.Name(want.Name)
 	}
 	if err := hold(scan.BytesToBuild(p.rows)); err != nil {
 		return nil, err
@@ -54,12 +127,18 @@ func (e *engine) decode(ctx context.Context, r *replica, p piece, want duck.Colu
 		return nil, err
 	}
 	defer conn.Close()
-	b := scan.NewBuilder(scan.TypeOf(want.Type), p.rows)
-	var table schema.Table // Its Time would matter only where dependsOnZone.
-	if unlike {
-		table.Unlike = []string{duck.Fold(want.Name)}
+	sql := "SELECT " + strings.Join(values, ", ") + " " + fromPaths(p.path)
+	if w.formula != "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, formulaTime+time.Duration(p.rows)*formulaTimeForRow)
+		defer cancel()
+		if err := cmp.Or(e.vet(ctx, conn, &order.Order{SQL: w.formula, Share: table}), conn.SetZone(ctx, w.zone)); err != nil {
+			return nil, err
+		}
+		sql = "WITH " + defined(split.Share, sql) + " SELECT CAST(#1 AS " + w.as.Type + ") FROM (" + w.formula + "\n)"
 	}
-	err = conn.Values(ctx, "SELECT "+valueIn(&table, want, r.file)+" "+fromPaths(p.path), func(values [][]byte) error {
+	b := scan.NewBuilder(scan.TypeOf(w.as.Type), p.rows)
+	err = conn.Values(ctx, sql, func(values [][]byte) error {
 		for _, value := range values {
 			b.Add(value)
 		}
@@ -72,67 +151,13 @@ func (e *engine) decode(ctx context.Context, r *replica, p piece, want duck.Colu
 	if b.Len() != p.rows {
 		return nil, fmt.Errorf("it has %d values, for %d rows", b.Len(), p.rows)
 	}
+	if w.isLabel {
+		return b.Labels()
+	}
 	return b.Column()
 }
 
 // dependsOnZone reports whether a conversion could go by each statement's time zone.
 func dependsOnZone(have, want string) bool {
 	return have != "" && have != want && (schema.IsZoned(have) || schema.IsZoned(want) || scan.TypeOf(have).Class == scan.Unknown && want == "VARCHAR")
-}
-
-// habits notes which columns of each table scans have lately read.
-type habits struct {
-	mu   sync.Mutex
-	read map[habit]time.Time
-}
-
-type habit struct {
-	table  string
-	column duck.Column
-}
-
-const lately, mostHabits = 10 * time.Minute, 4096
-
-func (h *habits) note(table string, columns []duck.Column, which []int) {
-	now := time.Now()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.read == nil || len(h.read) > mostHabits {
-		h.read = map[habit]time.Time{}
-	}
-	for _, at := range which {
-		h.read[habit{table, columns[at]}] = now
-	}
-}
-
-func (h *habits) of(table string) (columns []duck.Column) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for habit, at := range h.read {
-		if habit.table == table && time.Since(at) < lately {
-			columns = append(columns, habit.column)
-		}
-	}
-	return columns
-}
-
-// A column of fewer rows is decoded in a few milliseconds, which a statement can wait for.
-const rowsToWarm = 1 << 16
-
-// warm decodes those columns of a replica that is being loaded, so that no statement waits when it takes another's place.
-func (e *engine) warm(ctx context.Context, r *replica) {
-	if r.Rows < rowsToWarm {
-		return
-	}
-	var decoders errgroup.Group
-	decoders.SetLimit(min(max(1, runtime.GOMAXPROCS(0)/4), 4)) // Statements need the other cores.
-	for _, column := range e.habits.of(r.Table) {
-		decoders.Go(func() (err error) {
-			if ctx.Err() == nil {
-				_, err = e.column(r, r.pieces[0], column, false)
-			}
-			return err
-		})
-	}
-	_ = decoders.Wait() // A statement that needs such a column will be left to DuckDB.
 }

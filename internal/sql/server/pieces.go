@@ -93,12 +93,24 @@ func (s *sweeper) enter() (leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.begun++
-	number := s.begun
-	s.running = append(s.running, number)
+	s.running = append(s.running, s.begun)
+	return s.leaver(s.begun)
+}
+
+// linger is for work that a running query leaves behind. It keeps every piece that any of them may have found.
+func (s *sweeper) linger() (leave func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running = slices.Insert(s.running, 0, s.running[0])
+	return s.leaver(s.running[0])
+}
+
+func (s *sweeper) leaver(number uint64) func() {
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.running = slices.DeleteFunc(s.running, func(n uint64) bool { return n == number })
+		at := slices.Index(s.running, number)
+		s.running = slices.Delete(s.running, at, at+1)
 		s.sweep()
 	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -8,7 +9,6 @@ import (
 	"strconv"
 
 	"github.com/tidemark/tidemark/dataserver"
-	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/schema"
@@ -58,33 +58,28 @@ func (e *engine) groupsOf(ctx context.Context, o *order.Order, request *dataserv
 		}
 		plan.Where = plan.Where.And(scan.Test{Op: scan.In, Column: time, Ranges: during(table, types[time], request)})
 	}
-	if plan.Check(types) != nil {
+	// A formula is worked out for hidden rows too, so whether it fails would tell of them.
+	if plan.Check(types) != nil || len(plan.Formulas) > 0 && len(o.Filter) > 0 {
 		return nil, scan.ErrDeclined
 	}
 
-	groups, columns, needed := scan.NewGroups(plan, types, e.groupMemory), make([]*scan.Column, len(types)), plan.Columns()
-	e.habits.note(request.Table, table.Columns, needed)
-	for _, r := range read {
-		if slices.ContainsFunc(needed, func(at int) bool { return r.whyBarred(table.Columns[at].Name, o.Terms) != "" }) {
-			return nil, scan.ErrDeclined // DuckDB's way says why.
+	if plan.IsLocal() {
+		var err error
+		if plan.Zone, err = e.zones.Of(ctx, e.db, o.Zone); err != nil {
+			return nil, cmp.Or(ctx.Err(), scan.ErrDeclined)
 		}
-		for _, p := range r.pieces {
-			if p.rows == 0 {
-				continue
-			}
-			for _, at := range needed {
-				var err error
-				unlike := slices.Contains(table.Unlike, duck.Fold(table.Columns[at].Name))
-				if columns[at], err = e.column(r, p, table.Columns[at], unlike); err != nil || ctx.Err() != nil {
-					return nil, errors.Join(err, ctx.Err())
-				}
-			}
-			if halved && columns[time].HasNull() { // See within.
-				return nil, scan.ErrDeclined
-			}
-			if err := groups.Scan(ctx, columns, p.rows); err != nil {
-				return nil, err
-			}
+	}
+	pieces, err := e.columnsOf(ctx, o, request.Table, read)
+	if err != nil {
+		return nil, err
+	}
+	groups := scan.NewGroups(plan, types, e.groupMemory)
+	for _, p := range pieces {
+		if halved && p.columns[time].HasNull() { // See within.
+			return nil, scan.ErrDeclined
+		}
+		if err := groups.Scan(ctx, p.columns, p.rows); err != nil {
+			return nil, err
 		}
 	}
 	return groups, nil

@@ -3,9 +3,11 @@ package server
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"testing"
 
 	"github.com/tidemark/tidemark/dataserver"
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/schema"
@@ -16,8 +18,8 @@ import (
 const declined = "declined"
 
 // countByScan sends the scan's count(x) in place of an order's SQL.
-func (r *rig) countByScan(o order.Order, request dataserver.Request) (count string) {
-	o.Scan = &scan.Plan{Measures: []scan.Measure{{Function: scan.Count}}}
+func (r *rig) countByScan(o order.Order, request dataserver.Request, formulas ...scan.Formula) (count string) {
+	o.Scan = &scan.Plan{Measures: []scan.Measure{{Function: scan.Count}}, Formulas: formulas}
 	request.Payload = testkit.Must(json.Marshal(o))
 	result := new(dataserver.Result)
 	testkit.Check(r.query(r.t.Context(), result, &request))
@@ -91,5 +93,53 @@ func TestALoadDecodesTheColumnsInUseAndAnUnloadFreesThem(t *testing.T) {
 	r.giveUp(r.replica(2), errChanged)
 	if unread != 0 || one == 0 || two != 2*one || r.columns.Bytes() != 0 {
 		t.Errorf("columns took %d, %d, %d and %d bytes", unread, one, two, r.columns.Bytes())
+	}
+}
+
+func TestALargeColumnIsLeftToDuckDBUntilItHasBeenDecoded(t *testing.T) {
+	r := newRig(t)
+	r.allowScans(1<<24, 1<<20)
+	const rows = valuesToWaitFor + 1
+	testkit.Check(r.loadFile(1, rows, r.parquet(fmt.Sprintf("SELECT range AS x FROM range(%d)", rows))))
+	count := func() string { return r.countByScan(orderOf("", "BIGINT"), dataserver.Request{IDs: []uint64{1}}) }
+	if got := count(); got != declined {
+		t.Fatalf("the first scan waited, and got %s", got)
+	}
+	for range cap(r.decoders.waiting) { // The last place is free once the decoding has ended.
+		r.decoders.waiting <- struct{}{}
+	}
+	if got := count(); got != fmt.Sprint(rows) {
+		t.Errorf("then it got %s", got)
+	}
+}
+
+func TestAFormulaReadsOnlyItsShareAndNoHiddenRow(t *testing.T) {
+	r := newRig(t)
+	r.allowScans(1<<24, 1<<20)
+	testkit.Check(r.loadFile(1, 40, r.parquet("SELECT range AS x FROM range(40)")))
+	const sound = `SELECT nullif(x, 3) FROM "tidemark:share"`
+	for _, c := range []struct {
+		sql, want string
+		filter    order.Filter
+	}{
+		{sound, "39", nil}, {sound, declined, order.Filter{"x": {"1"}}},
+		{"SELECT x FROM " + duck.Text(r.replica(1).pieces[0].path), declined, nil},
+		{`SELECT x + random() FROM "tidemark:share"`, declined, nil}, {sound + " WHERE x > 0", declined, nil}, {sound + ") FROM (" + sound, declined, nil},
+	} {
+		o := orderOf("", "BIGINT")
+		o.Share.Columns, o.Filter = append([]duck.Column{{Name: "formula", Type: "BIGINT"}}, o.Share.Columns...), c.filter
+		if got := r.countByScan(o, dataserver.Request{IDs: []uint64{1}}, scan.Formula{SQL: c.sql, Reads: []int{1}}); got != c.want {
+			t.Errorf("%s, with the filter %v: got %s", c.sql, c.filter, got)
+		}
+	}
+}
+
+func TestAScanOfALaterReleaseIsRejectedAndIsNotTheServersFault(t *testing.T) {
+	r := newRig(t)
+	o := orderOf("", "BIGINT")
+	o.SQL = `-- scan {"where":{},"later":true}`
+	want := dataserver.Reject(order.ErrUnknownScan.Error() + `: json: unknown field "later"`)
+	if _, _, err := r.send(o, dataserver.Request{}); !reflect.DeepEqual(err, want) {
+		t.Errorf("got %#v", err)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -92,6 +93,9 @@ type engine struct {
 	unloading sync.Mutex // Keeps an audit from describing a copy that has just gone.
 
 	columns     *scan.Cache[decoding]
+	formulas    *scan.Cache[decoding]
+	decoders    decoders
+	zones       narrow.Zones
 	groupMemory int64 // for one scan
 	habits      habits
 	logDecline  rate.Sometimes
@@ -142,8 +146,9 @@ func open(ctx context.Context, dir string, memory int64, logger *slog.Logger) (e
 
 // allowScans must come before any load or query.
 func (e *engine) allowScans(columnMemory, groupMemory int64) {
-	e.columns, e.groupMemory = scan.NewCache[decoding](columnMemory), groupMemory
-	e.sweeper.removed = e.columns.Forget
+	e.columns, e.formulas = scan.NewCache[decoding](columnMemory-columnMemory/4), scan.NewCache[decoding](columnMemory/4)
+	e.groupMemory, e.decoders = groupMemory, newDecoders()
+	e.sweeper.removed = e.forgetColumns
 }
 
 func (e *engine) close() {

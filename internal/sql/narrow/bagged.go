@@ -1,0 +1,73 @@
+package narrow
+
+// This file works out the aggregates that need every value of a group.
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/tidemark/tidemark/internal/sql/scan"
+)
+
+// readBag takes a total that has some values.
+func (o *output) readBag(to *cell, groups *scan.Groups, total *scan.Total) {
+	runs := groups.Runs(total)
+	switch o.aggregate {
+	case leastText, mostText:
+		best := groups.Word(runs[0].Value)
+		for _, run := range runs[1:] {
+			if word := groups.Word(run.Value); word < best == (o.aggregate == leastText) {
+				best = word
+			}
+		}
+		to.text = []byte(best)
+	case picksQuantile: // The first value with at least that fraction of them up to it.
+		high, low := bits.Mul64(total.Count, uint64(o.fraction.n))
+		place, rest := bits.Div64(high, low, uint64(tenTo(o.fraction.scale)))
+		to.set(valueAt(runs, max(1, place+min(rest, 1))-1), &o.kind)
+	case blendsQuantile:
+		place := float64(total.Count-1) * (float64(o.fraction.n) / float64(tenTo(o.fraction.scale)))
+		below, part := math.Modf(place)
+		if to.float = o.floatOf(valueAt(runs, uint64(below))); part > 0 {
+			// The conversions keep a machine from fusing the operations, which would round otherwise than DuckDB does.
+			to.float = float64(to.float*(1-part)) + float64(o.floatOf(valueAt(runs, uint64(below)+1))*part)
+		}
+	default:
+		to.float, to.isNull = o.variance(runs, total.Count), total.Count < 2
+		if o.aggregate == deviates {
+			to.float = math.Sqrt(to.float)
+		}
+	}
+}
+
+// valueAt counts from 0.
+func valueAt(runs []scan.Run, place uint64) uint64 {
+	for len(runs) > 1 && place >= runs[0].Count {
+		place, runs = place-runs[0].Count, runs[1:]
+	}
+	return runs[0].Value
+}
+
+func (o *output) floatOf(ordinal uint64) float64 {
+	switch {
+	case o.of.Class == scan.Double:
+		return scan.ToFloat(ordinal)
+	case o.of.Zero() == 0:
+		return float64(ordinal)
+	}
+	return float64(scan.ToInt(ordinal))
+}
+
+// variance is that of a sample of small integers.
+func (o *output) variance(runs []scan.Run, count uint64) float64 {
+	var mean, squares float64
+	for _, run := range runs {
+		mean += float64(run.Value-runs[0].Value) * float64(run.Count)
+	}
+	mean /= float64(count)
+	for _, run := range runs {
+		off := float64(run.Value-runs[0].Value) - mean
+		squares += off * off * float64(run.Count)
+	}
+	return squares / float64(max(count, 2)-1)
+}

@@ -1,0 +1,117 @@
+package scan
+
+import (
+	"slices"
+	"sort"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// pattern is a test by Like or ILike of one column's texts.
+type pattern struct {
+	pieces []string // between its % signs
+	// folds is for ILike, and blanks says that it has a _.
+	folds, blanks, not bool
+
+	texts []string
+	// verdicts has 0 for a code that has yet to be tried, and otherwise 1 if it fails or 2 if it passes.
+	verdicts []uint8
+}
+
+func (t *Test) patternOf(c *Column) *pattern {
+	p := &pattern{folds: t.Op == ILike, blanks: strings.Contains(t.Texts[0], "_"), not: t.Not, texts: c.texts}
+	p.pieces = strings.Split(p.fold(t.Texts[0]), "%")
+	return p
+}
+
+func (p *pattern) fold(text string) string {
+	if p.folds {
+		return strings.Map(unicode.ToLower, text)
+	}
+	return text
+}
+
+// fewTexts are tried at once, so that bounds can pass over blocks. Of more, only those are tried that some chosen row has.
+const fewTexts = 256
+
+// ranges returns the codes of the texts that match, if those are quick to find.
+func (p *pattern) ranges() (codes []Range, quick bool) {
+	first, end := 0, len(p.texts)
+	if start, _, _ := strings.Cut(p.pieces[0], "_"); !p.folds {
+		first, _ = slices.BinarySearch(p.texts, start)
+		end = first + sort.Search(end-first, func(i int) bool { return !strings.HasPrefix(p.texts[first+i], start) })
+		if !p.blanks && len(p.pieces) == 2 && p.pieces[1] == "" {
+			return []Range{{uint64(first) + 1, uint64(end)}}, true
+		}
+	}
+	for at := first; at < end && end-first <= fewTexts; at++ {
+		if p.matches(p.texts[at]) {
+			codes = append(codes, Range{uint64(at) + 1, uint64(at) + 1})
+		}
+	}
+	return codes, end-first <= fewTexts
+}
+
+// passes returns 1 or 0.
+func (p *pattern) passes(code uint64) uint64 {
+	if p.verdicts == nil {
+		p.verdicts = make([]uint8, len(p.texts)+1)
+	}
+	if p.verdicts[code] == 0 {
+		if p.verdicts[code] = 1; code != null && p.matches(p.texts[code-1]) != p.not {
+			p.verdicts[code] = 2
+		}
+	}
+	return uint64(p.verdicts[code] - 1)
+}
+
+func (p *pattern) matches(text string) bool {
+	rest, ok := p.cutStart(p.fold(text), p.pieces[0])
+	last := len(p.pieces) - 1
+	if !ok || last == 0 {
+		return ok && rest == ""
+	}
+	for i := 1; i < last && ok; i++ {
+		rest, ok = p.cutAfter(rest, p.pieces[i])
+	}
+	if !ok || !p.blanks {
+		return ok && strings.HasSuffix(rest, p.pieces[last])
+	}
+	start := len(rest)
+	for range p.pieces[last] {
+		_, size := utf8.DecodeLastRuneInString(rest[:start])
+		start -= size
+	}
+	_, ok = p.cutStart(rest[start:], p.pieces[last])
+	return ok
+}
+
+// cutStart is strings.CutPrefix, where a _ is any one character.
+func (p *pattern) cutStart(text, piece string) (rest string, ok bool) {
+	if !p.blanks {
+		return strings.CutPrefix(text, piece)
+	}
+	for _, want := range piece {
+		have, size := utf8.DecodeRuneInString(text)
+		if size == 0 || want != '_' && want != have {
+			return "", false
+		}
+		text = text[size:]
+	}
+	return text, true
+}
+
+// cutAfter returns what follows a piece's first place in a text.
+func (p *pattern) cutAfter(text, piece string) (rest string, ok bool) {
+	if !p.blanks || piece == "" {
+		_, rest, ok = strings.Cut(text, piece)
+		return rest, ok
+	}
+	for at := range text {
+		if rest, ok = p.cutStart(text[at:], piece); ok {
+			break
+		}
+	}
+	return rest, ok
+}

@@ -1,0 +1,170 @@
+package server
+
+// This file decides when the scan's columns are decoded. A statement waits only for a few small ones.
+// Otherwise DuckDB answers it, and they are decoded meanwhile.
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/scan"
+)
+
+// A statement waits for so many values to be decoded, which takes about as long as its answer by DuckDB would.
+// Each call to DuckDB counts as at least valuesInCall.
+const valuesToWaitFor, valuesInCall = 1 << 17, 1 << 12
+
+// decoded is a piece with the columns that a plan reads, by their places.
+type decoded struct {
+	rows    int
+	columns []*scan.Column
+}
+
+// columnsOf returns the pieces that have rows.
+func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, read []*replica) (pieces []decoded, _ error) {
+	needed := o.Scan.Columns()
+	recipes := make([]recipe, len(needed))
+	for i, at := range needed {
+		var reads []duck.Column
+		recipes[i], reads = recipeOf(o, at)
+		for _, column := range reads {
+			if slices.ContainsFunc(read, func(r *replica) bool { return r.whyBarred(column.Name, o.Terms) != "" }) {
+				return nil, scan.ErrDeclined // DuckDB's way says why.
+			}
+		}
+	}
+	var lacking []wanted
+	var places []**scan.Column
+	values := 0
+	for _, r := range read {
+		for _, p := range r.pieces {
+			if p.rows == 0 {
+				continue
+			}
+			columns := make([]*scan.Column, len(o.Share.Columns))
+			pieces = append(pieces, decoded{p.rows, columns})
+			for i, at := range needed {
+				w := wanted{r, p, recipes[i]}
+				var state scan.State
+				if columns[at], state = e.cacheOf(&w).Peek(p.path, w.key()); state != scan.Made {
+					lacking, places, values = append(lacking, w), append(places, &columns[at]), values+max(p.rows, valuesInCall)
+				} else if columns[at] == nil {
+					return nil, scan.ErrDeclined
+				}
+			}
+		}
+	}
+	e.habits.note(table, recipes)
+	if values > valuesToWaitFor {
+		e.decodeLater(lacking)
+		return nil, scan.ErrDeclined
+	}
+	for i := range lacking {
+		var err error
+		if *places[i], err = e.column(&lacking[i]); err != nil || ctx.Err() != nil {
+			return nil, errors.Join(err, ctx.Err())
+		}
+	}
+	return pieces, nil
+}
+
+// decoders bounds the decoding that no statement waits for. Each channel has an item for each place that is taken.
+type decoders struct{ waiting, working chan struct{} }
+
+// decodersAtOnce leaves the other cores to statements.
+func decodersAtOnce() int { return min(max(1, runtime.GOMAXPROCS(0)/4), 4) }
+
+func newDecoders() decoders {
+	return decoders{waiting: make(chan struct{}, 64), working: make(chan struct{}, decodersAtOnce())}
+}
+
+// decodeLater must be called by a query, whose files are then kept for it. If too many wait, a later statement will ask again.
+func (e *engine) decodeLater(columns []wanted) {
+	select {
+	case e.decoders.waiting <- struct{}{}:
+	default:
+		return
+	}
+	leave := e.sweeper.linger()
+	go func() {
+		defer func() { <-e.decoders.waiting }()
+		defer leave()
+		e.decoders.working <- struct{}{}
+		defer func() { <-e.decoders.working }()
+		for _, w := range columns {
+			if _, state := e.cacheOf(&w).Peek(w.piece.path, w.key()); state != scan.Absent || e.replica(w.replica.ID) == nil {
+				continue
+			}
+			if _, err := e.column(&w); err != nil {
+				return // The statement needs them all.
+			}
+		}
+	}()
+}
+
+// habits notes which columns of each table scans have lately read.
+type habits struct {
+	mu   sync.Mutex
+	read map[habit]time.Time
+}
+
+type habit struct {
+	table string
+	recipe
+}
+
+const lately, mostHabits = 10 * time.Minute, 4096
+
+func (h *habits) note(table string, recipes []recipe) {
+	now := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.read == nil || len(h.read) > mostHabits {
+		h.read = map[habit]time.Time{}
+	}
+	for _, recipe := range recipes {
+		if recipe.formula == "" { // A load must not wait for a client's SQL.
+			h.read[habit{table, recipe}] = now
+		}
+	}
+}
+
+func (h *habits) of(table string) (recipes []recipe) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for habit, at := range h.read {
+		if habit.table == table && time.Since(at) < lately {
+			recipes = append(recipes, habit.recipe)
+		}
+	}
+	return recipes
+}
+
+// A column of fewer rows is decoded in a few milliseconds.
+const rowsToWarm = 1 << 16
+
+// warm decodes those columns of a replica that is being loaded, so that the scan goes on when it takes another's place.
+func (e *engine) warm(ctx context.Context, r *replica) {
+	if r.Rows < rowsToWarm {
+		return
+	}
+	var decoders errgroup.Group
+	decoders.SetLimit(decodersAtOnce())
+	for _, recipe := range e.habits.of(r.Table) {
+		decoders.Go(func() (err error) {
+			if ctx.Err() == nil {
+				_, err = e.column(&wanted{r, r.pieces[0], recipe})
+			}
+			return err
+		})
+	}
+	_ = decoders.Wait() // A statement that needs such a column will be left to DuckDB.
+}
