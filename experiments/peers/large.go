@@ -23,9 +23,9 @@ func compareLarge() {
 		ways = append(ways, startChDB(lake, 1).system)
 	}
 	for _, build := range *builds {
-		t := startPinnedSQL(build, lake)
+		t := startPinnedSQL(build, lake, "events=time")
 		ways = append(ways, t.overPostgres, t.overHTTP)
-		spread := startPinnedSQL(build, lake)
+		spread := startPinnedSQL(build, lake, "events=time")
 		spread.balance()
 		ways = append(ways, spread.overHTTP)
 		prepared = append(prepared, t.overPostgres(func(n int) question { return panels(n).prepared() }))

@@ -26,8 +26,11 @@ var (
 	warmup     = pflag.Duration("warmup", 45*time.Second, "load that OpenSearch gets first, for Java's compiler")
 	hold       = pflag.Bool("hold", false, "at the end, keep the last system under load until interrupted, for a profile")
 
-	mixRows  = pflag.Int("rows", 100_000_000, "mixed: rows in the table")
+	mixRows  = pflag.Int("rows", 100_000_000, "mixed and blend: rows in the table")
 	mixRate  = pflag.Float64("rate", 10_000, "mixed: queries a second to try for")
+	only     = pflag.String("only", "", "blend: regular expression for the names of the kinds to run")
+	heldOut  = pflag.Bool("held-out", true, "blend: run the third of the kinds that was held out too")
+	eachKind = pflag.Bool("each", false, "blend: time each kind alone too")
 	shuffled = pflag.Bool("shuffled", false, "shuffle the rows of Tidemark's files and OpenSearch's index, which are otherwise sorted by tenant and time")
 )
 
@@ -36,6 +39,7 @@ var commands = map[string]func(){
 	"front":     compareFronts,
 	"large":     compareLarge,
 	"mixed":     runMixed,
+	"blend":     runBlend,
 	"kinds":     runKinds,
 	// These are the processes that front starts.
 	"adapter":  serveAdapter,
@@ -47,7 +51,7 @@ func main() {
 	pflag.Parse()
 	command := commands[pflag.Arg(0)]
 	if command == nil || len(*cores) != 8 || pflag.NArg() == 1 && len(*builds) == 0 {
-		fmt.Fprint(os.Stderr, "Usage: peers dashboard|front|large|mixed|kinds --bin FOLDER\n\n", pflag.CommandLine.FlagUsages())
+		fmt.Fprint(os.Stderr, "Usage: peers dashboard|front|large|mixed|kinds|blend --bin FOLDER\n\n", pflag.CommandLine.FlagUsages())
 		os.Exit(2)
 	}
 	go exitOnSignal()

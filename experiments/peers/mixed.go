@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -32,6 +33,36 @@ type mixRig struct {
 	data     *mix.Data
 	lake     string
 	editions int
+
+	mu    sync.Mutex
+	files [mix.Days]string // each day's, in the lake
+}
+
+// publish writes the manifest, by which a watcher knows that a change is whole.
+func (m *mixRig) publish() {
+	type file struct {
+		Path  string `json:"path"`
+		Bytes int64  `json:"bytes"`
+	}
+	var files []file
+	for _, path := range m.files {
+		files = append(files, file{filepath.Base(path), must(os.Stat(path)).Size()})
+	}
+	draft := filepath.Join(filepath.Dir(m.lake), "manifest")
+	check(os.WriteFile(draft, must(json.Marshal(map[string]any{"files": files})), 0o600))
+	check(os.Rename(draft, filepath.Join(filepath.Dir(m.files[0]), "_tidemark.json")))
+}
+
+// replace makes a file a day's, as a job should: a new name, then the manifest, and then the old file goes. It returns that name.
+func (m *mixRig) replace(day int, with string) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	old := m.files[day]
+	m.files[day] = filepath.Join(filepath.Dir(old), fmt.Sprintf("day%02d-%d.parquet", day, m.editions))
+	check(os.Rename(with, m.files[day]))
+	m.publish()
+	check(os.Remove(old))
+	return filepath.Base(m.files[day])
 }
 
 func mixOrder() mix.Order {
@@ -50,11 +81,12 @@ func startMix(build string, data *mix.Data) *mixRig {
 	m := &mixRig{data: data, lake: folder("lake")}
 	check(os.Mkdir(filepath.Dir(mix.File(m.lake, 0)), 0o755))
 	for d := range mix.Days {
-		check(os.Link(mix.File(kept, d), mix.File(m.lake, d)))
+		m.files[d] = mix.File(m.lake, d)
+		check(os.Link(mix.File(kept, d), m.files[d]))
 	}
+	m.publish()
 	start := time.Now()
-	// A file is replaced by one rename, so there is nothing to settle. Most queries read the last day, which two servers hold,
-	// so each may use half the cores. `up` would give it an eighth.
+	// Most queries read the last day, which two servers hold, so each may use half the cores. `up` would give it an eighth.
 	m.tidemark = startTidemark(build, "tidemark-sql", nil, "--data", m.lake, "--time", "events=ts", "--every", "500ms",
 		"--servers", fmt.Sprint(mixServers), "--gateways", fmt.Sprint(mixGateways), "--node-env", fmt.Sprint("server=GOMAXPROCS=", max(1, runtime.NumCPU()/2)))
 	fmt.Printf("\n%s loaded %d %s rows of seed %d in %.0f s, on %d cores\n", m.name, *mixRows, mixOrder(), *seed, time.Since(start).Seconds(), runtime.NumCPU())
@@ -160,7 +192,7 @@ func (m *mixRig) offer(title string, d deck) {
 func (m *mixRig) troubled(run int, s system, rate float64) (during, after *tally) {
 	m.editions++
 	ctx, next := context.Background(), folder("next")
-	days, contents := make([]int, troubledRun/replaceEvery), m.contents()
+	days := make([]int, troubledRun/replaceEvery)
 	inParallel(len(days), func(i int) {
 		days[i] = mix.Days - 1 - i
 		check(m.data.WriteDay(filepath.Join(next, fmt.Sprint(days[i])), days[i], mixOrder(), m.editions))
@@ -171,10 +203,9 @@ func (m *mixRig) troubled(run int, s system, rate float64) (during, after *tally
 	for i, d := range days {
 		troubles.Go(func() {
 			time.Sleep(time.Duration(i) * replaceEvery)
-			check(os.Rename(filepath.Join(next, fmt.Sprint(d)), mix.File(m.lake, d)))
-			name, start := filepath.Base(mix.File(m.lake, d)), time.Now()
+			name, start := m.replace(d, filepath.Join(next, fmt.Sprint(d))), time.Now()
 			until(func() error {
-				if m.contents()[name] == contents[name] {
+				if m.contents()[name] == "" {
 					return fmt.Errorf("the new %s is not in use", name)
 				}
 				return nil

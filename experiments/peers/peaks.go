@@ -36,7 +36,7 @@ func compareDashboard() {
 		systems = append(systems, startChDB(lake, len(systemCores())).system(plain))
 	}
 	for _, build := range *builds {
-		t := startPinnedSQL(build, lake)
+		t := startPinnedSQL(build, lake, "events=time")
 		systems = append(systems, t.overPostgres(func(n int) question { return panels(n).prepared() }), t.overHTTP(plain))
 	}
 	comparePeaks(systems)

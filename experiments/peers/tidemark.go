@@ -31,9 +31,9 @@ func startTidemark(build, program string, cores []int, flags ...string) *tidemar
 	return t
 }
 
-// startPinnedSQL serves the small table, with default settings.
-func startPinnedSQL(build, lake string) *tidemark {
-	flags := []string{"--data", lake, "--time", "events=time", "--cpus", "router=" + commas(routerCores())}
+// startPinnedSQL serves a lake on six cores, with default settings.
+func startPinnedSQL(build, lake, timeColumn string) *tidemark {
+	flags := []string{"--data", lake, "--time", timeColumn, "--cpus", "router=" + commas(routerCores())}
 	for i := range shards {
 		flags = append(flags, "--cpus", fmt.Sprintf("server:%d=%s", i, commas(serverCore(i))))
 	}

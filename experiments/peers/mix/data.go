@@ -168,3 +168,6 @@ func views(r *rand.Rand, d, tenant, n int) []row {
 	}
 	return rows
 }
+
+// Start is when the first day begins.
+func Start() time.Time { return epoch }
