@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -9,10 +10,12 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/catalog"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/split"
+	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
 // lesson is what DuckDB showed of an outline, while its tables had some descriptions. It has no rows, and nothing of a grant.
@@ -120,7 +123,16 @@ func (a *attempt) learn(ctx context.Context, key lessonKey, outline *narrow.Outl
 			}
 			return table, err
 		}
-		l.shape, err = narrow.Learn(ctx, conn, a.functions, s, outline, zone)
+		adapt := s.Adapt
+		s.Adapt = func(query syntax.Node) (syntax.Node, error) {
+			if a.readsSession(query) {
+				return nil, errOfSession
+			}
+			return adapt(query)
+		}
+		if l.shape, err = narrow.Learn(ctx, conn, a.functions, s, outline, zone); errors.Is(err, errOfSession) {
+			return nil
+		}
 		return err
 	})
 	if err != nil {
@@ -128,4 +140,14 @@ func (a *attempt) learn(ctx context.Context, key lessonKey, outline *narrow.Outl
 	}
 	a.lessons.known.Add(key, l)
 	return l
+}
+
+var errOfSession = errors.New("the statement reads its session")
+
+// readsSession reports whether a query would be another for a stranger, as one with current_user is. Every client shares a shape, so it can have none.
+func (a *attempt) readsSession(query syntax.Node) bool {
+	own, err := a.catalog.Adapt(query, catalog.Session{User: a.Grant.Client, Settings: a.Settings, Tables: a.tables})
+	stranger := catalog.Session{User: a.Grant.Client + "?", Tables: func(func(string, []duck.Column) bool) {}}
+	other, otherErr := a.catalog.Adapt(query, stranger)
+	return err != nil || otherErr != nil || own.Key() != other.Key()
 }

@@ -166,3 +166,20 @@ func TestAVariantIsScannedOnceItComesAgain(t *testing.T) {
 	r.expect(true, tenant.Everything(), second, second)
 	r.expect(true, tenant.Everything(), first, first)
 }
+
+func TestAShapeKeepsNothingOfTheSessionThatTaughtIt(t *testing.T) {
+	r := readingsRig(t)
+	for _, value := range []string{"current_user", "current_user()", "current_setting('application_name')"} {
+		for _, sql := range []string{"SELECT " + value + " AS v, count(*) FROM readings", "SELECT max(coalesce(nullif(name, name), " + value + ")) FROM readings"} {
+			for _, name := range []string{"ann", "bob"} {
+				grant := *tenant.Everything()
+				grant.Client = name
+				settings := map[string]string{gateway.DialectSetting: "duckdb", "application_name": name}
+				got, err := answerOf(r.gateway.Ask(t.Context(), gateway.Statement{SQL: sql, MinVersion: r.version, Grant: &grant, Settings: settings}))
+				if err != nil || got.Rows[0][0] != name {
+					t.Errorf("%s\ngave %s %v, %v", sql, name, got.Rows, err)
+				}
+			}
+		}
+	}
+}

@@ -3,7 +3,6 @@ package scan
 // This file keeps every value of a group, for exact distinct counts and percentiles.
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 )
@@ -28,8 +27,9 @@ type bags struct {
 	numbers map[string]uint64
 	bytes   int64
 
-	spare []uint64
-	runs  []Run
+	filling []uint64 // the bags that expect values
+	spare   []uint64
+	runs    []Run
 }
 
 // of returns a total's bag, which it makes if need be. The next call may move it.
@@ -69,26 +69,47 @@ func (g *Groups) Word(number uint64) string { return g.bags.words[number] }
 // leastLoose are worth sorting. A bag waits for more if it has many runs, since each time it copies them all.
 const leastLoose = 1 << 14
 
-func (b *bags) add(to *bag, value uint64) {
-	to.loose = append(to.loose, value)
-	if b.bytes += looseBytes; len(to.loose) >= leastLoose && len(to.loose) >= 2*len(to.runs) {
-		b.settle(to)
+// expect makes room for so many more values, and returns the bag's place.
+func (b *bags) expect(t *Total, values uint64) uint64 {
+	to := b.of(t)
+	to.loose = slices.Grow(to.loose, int(values))
+	b.bytes += looseBytes * int64(values)
+	b.filling = append(b.filling, t.Low-1)
+	return t.Low - 1
+}
+
+// filled follows the values that were expected.
+func (b *bags) filled() {
+	for _, at := range b.filling {
+		if of := &b.all[at]; len(of.loose) >= leastLoose && len(of.loose) >= 2*len(of.runs) {
+			b.settle(of)
+		}
 	}
+	b.filling = b.filling[:0]
+}
+
+// runsOf returns those of some values, until the next call. It has no branch that depends on a value, since that could not be predicted.
+func (b *bags) runsOf(values []uint64) []Run {
+	if len(values) == 0 {
+		return nil
+	}
+	b.runs = slices.Grow(b.runs[:0], len(values))
+	values = b.sort(values)
+	runs, at, last := b.runs[:len(values)], 0, Run{Value: values[0]}
+	for _, value := range values {
+		differs := min(value-last.Value, 1)
+		at += int(differs)
+		last = Run{value, last.Count&(differs-1) + 1}
+		runs[at] = last
+	}
+	return runs[:at+1]
 }
 
 // settle makes runs of a bag's loose values.
 func (b *bags) settle(of *bag) {
-	b.runs = b.runs[:0]
-	for _, value := range b.sort(of.loose) {
-		if last := len(b.runs) - 1; last >= 0 && b.runs[last].Value == value {
-			b.runs[last].Count++
-		} else {
-			b.runs = append(b.runs, Run{value, 1})
-		}
-	}
+	b.unite(of, b.runsOf(of.loose))
 	b.bytes -= looseBytes * int64(len(of.loose))
 	of.loose = nil
-	b.unite(of, b.runs)
 }
 
 // unite adds runs that are in order.
@@ -96,25 +117,23 @@ func (b *bags) unite(to *bag, more []Run) {
 	if len(more) == 0 {
 		return
 	}
-	old, all := to.runs, make([]Run, 0, len(to.runs)+len(more))
-	for len(old) > 0 && len(more) > 0 {
-		switch cmp.Compare(old[0].Value, more[0].Value) {
-		case -1:
-			all, old = append(all, old[0]), old[1:]
-		case 1:
-			all, more = append(all, more[0]), more[1:]
-		default:
-			all, old, more = append(all, Run{old[0].Value, old[0].Count + more[0].Count}), old[1:], more[1:]
-		}
+	old, all := to.runs, make([]Run, len(to.runs)+len(more))
+	i, j, at := 0, 0, 0
+	for ; i < len(old) && j < len(more); at++ { // As in runsOf, no branch depends on a value.
+		x, y := old[i], more[j]
+		_, below := bits.Sub64(x.Value, y.Value, 0)
+		_, above := bits.Sub64(y.Value, x.Value, 0)
+		all[at] = Run{min(x.Value, y.Value), x.Count&(above-1) + y.Count&(below-1)}
+		i, j = i+1-int(above), j+1-int(below)
 	}
-	all = append(append(all, old...), more...)
+	all = append(append(all[:at], old[i:]...), more[j:]...)
 	b.bytes += runBytes * int64(len(all)-len(to.runs))
 	to.runs = all
 }
 
 // sort goes by bytes, from the lowest up to the highest in which the values differ. That is several times as fast as to compare them.
 func (b *bags) sort(values []uint64) []uint64 {
-	if len(values) < 48 {
+	if len(values) < 24 {
 		slices.Sort(values)
 		return values
 	}
@@ -122,11 +141,11 @@ func (b *bags) sort(values []uint64) []uint64 {
 	b.spare = slices.Grow(b.spare[:0], len(values))
 	from, to := values, b.spare[:len(values)]
 	for shift, width := 0, bits.Len64(slices.Max(values)-least); shift < width; shift += 8 {
-		var places [256]int
+		var places [256]uint32
 		for _, value := range from {
 			places[uint8((value-least)>>shift)]++
 		}
-		next := 0
+		next := uint32(0)
 		for digit, count := range &places {
 			places[digit], next = next, next+count
 		}

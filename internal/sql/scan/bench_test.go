@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"testing"
 
@@ -58,5 +59,44 @@ func BenchmarkManyGroups(b *testing.B) {
 		groups := NewGroups(plan, types, MostBytes)
 		testkit.Check(groups.Scan(b.Context(), columns, rows))
 		groups.Append(nil)
+	}
+}
+
+// BenchmarkValues keeps the values of 50 uneven groups on two servers, and merges them.
+func BenchmarkValues(b *testing.B) {
+	const rows = 12_000
+	random, kind := rand.New(rand.NewPCG(1, 1)), TypeOf("INTEGER")
+	column := func(draw func() uint64) *Column {
+		builder := NewBuilder(kind, rows)
+		for range rows {
+			builder.Add(binary.LittleEndian.AppendUint32(nil, uint32(draw())))
+		}
+		c, _ := builder.Column()
+		return c
+	}
+	for function, values := range map[Function]uint64{Distinct: 50_000, Values: 1000} {
+		pieces := make([][]*Column, 2)
+		for i := range pieces {
+			pieces[i] = []*Column{column(rand.NewZipf(random, 1.05, 3, 49).Uint64), column(func() uint64 { return random.Uint64N(values) })}
+		}
+		plan, types, results := &Plan{Keys: []Key{{}}, Measures: []Measure{{Function: function, Column: 1}}}, []Type{kind, kind}, make([][]byte, len(pieces))
+		b.Run(string(function)+"/servers", func(b *testing.B) {
+			for b.Loop() {
+				for i, columns := range pieces {
+					g := NewGroups(plan, types, MostBytes)
+					if err := g.Scan(b.Context(), columns, rows); err != nil {
+						b.Fatal(err)
+					}
+					results[i] = g.Append(nil)
+				}
+			}
+		})
+		b.Run(string(function)+"/gateway", func(b *testing.B) {
+			for b.Loop() {
+				if err := plan.Merge(b.Context(), types, results, func() Taker { return func(*Groups) (bool, error) { return false, nil } }); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

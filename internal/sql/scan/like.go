@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 )
 
@@ -27,7 +26,7 @@ func (t *Test) patternOf(c *Column) *pattern {
 
 func (p *pattern) fold(text string) string {
 	if p.folds {
-		return strings.Map(unicode.ToLower, text)
+		return strings.ToLower(text)
 	}
 	return text
 }

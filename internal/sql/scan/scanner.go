@@ -26,9 +26,7 @@ type scanner struct {
 
 	counter
 	tallies []tally
-	// groupOf has the group that each slot was last moved to, and listed counts the rows since then. They are for bags.
-	groupOf []uint32
-	listed  int
+	listed  int // rows since the slots were last moved
 
 	blocks           []candidate
 	chosen, filtered selection
@@ -164,7 +162,6 @@ func (s *scanner) prepare(columns []*Column) error {
 	}
 	s.counts = zeros(s.counts, int(slots))
 	s.tallies = slices.Grow(s.tallies[:0], len(plan.Measures))[:len(plan.Measures)]
-	s.groupOf = slices.Grow(s.groupOf[:0], int(slots))[:slots]
 	for i, m := range plan.Measures {
 		if m.keepsValues() && columns[m.Column].hasTwins {
 			return errTwins
@@ -297,24 +294,27 @@ func (s *scanner) move(slots int) error {
 				return errClock
 			}
 		}
-		s.groupOf[slot] = uint32(s.groups.find(s.key))
-		totals := s.groups.Totals(int(s.groupOf[slot]))
+		totals := s.groups.Totals(s.groups.find(s.key))
 		for i := range totals {
-			totals[i].add(s.groups.ways[i], s.tallies[i].take(uint64(slot), rows))
+			t := &s.tallies[i]
+			own := t.take(uint64(slot), rows)
+			if totals[i].add(s.groups.ways[i], own); t.keeps && own.Count > 0 {
+				t.bagOf[slot] = s.groups.bags.expect(&totals[i], own.Count)
+			}
 		}
 		s.groups.rows += rows
 		if s.groups.spill(); s.groups.Bytes() > s.groups.limit {
 			return errTooMany
 		}
 	}
-	s.listed = 0
 	for i := range s.tallies {
-		if !s.tallies[i].keeps {
-			continue
+		if s.tallies[i].keeps {
+			s.tallies[i].pour(s.groups)
 		}
-		if s.tallies[i].pour(s.groups, i, s.groupOf); s.groups.Bytes() > s.groups.limit {
-			return errTooMany
-		}
+	}
+	s.listed = 0
+	if s.groups.bags.filled(); s.groups.Bytes() > s.groups.limit {
+		return errTooMany
 	}
 	return nil
 }

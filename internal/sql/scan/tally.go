@@ -3,6 +3,7 @@ package scan
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // tally is a [Measure] of one piece, by slot. It works on codes, so that NULL, which is 0, changes nothing.
@@ -19,6 +20,7 @@ type tally struct {
 	// A measure that keeps values lists their slots and codes until the slots' groups are known.
 	keeps        bool
 	slots, codes []uint64
+	bagOf        []uint64 // by slot
 	words        []uint64 // by code, a text's number plus 1, or 0 until it is looked up
 }
 
@@ -32,6 +34,9 @@ func (t *tally) prepare(m Measure, columns []*Column, slots int) {
 	}
 	t.counting = t.filter != nil || t.column != nil && t.column.HasNull()
 	t.counts, t.low, t.high = zeros(t.counts, slots), zeros(t.low, slots), zeros(t.high, slots)
+	if t.keeps {
+		t.bagOf = slices.Grow(t.bagOf[:0], slots)[:slots]
+	}
 }
 
 // zeros returns so many, given a slice that has only zeros.
@@ -183,8 +188,8 @@ func (t *tally) take(slot, rows uint64) Total {
 	return total
 }
 
-// pour empties the listed values into the bags of the given measure. groupOf has each slot's group.
-func (t *tally) pour(g *Groups, measure int, groupOf []uint32) {
+// pour empties the listed values into the bags of their slots.
+func (t *tally) pour(g *Groups) {
 	if t.words == nil && t.column.kind.Class == Text {
 		t.words = make([]uint64, len(t.column.texts)+1)
 	}
@@ -199,7 +204,8 @@ func (t *tally) pour(g *Groups, measure int, groupOf []uint32) {
 			}
 			value = t.words[code] - 1
 		}
-		g.bags.add(g.bags.of(&g.totals[int(groupOf[t.slots[i]])*len(g.ways)+measure]), value)
+		to := &g.bags.all[t.bagOf[t.slots[i]]]
+		to.loose = append(to.loose, value)
 	}
 	t.slots, t.codes = t.slots[:0], t.codes[:0]
 }

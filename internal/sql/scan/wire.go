@@ -66,10 +66,16 @@ func (g *Groups) appendRecords(b []byte) []byte {
 }
 
 func (g *Groups) appendBag(b []byte, of *bag, w way) []byte {
-	g.bags.settle(of)
+	var runs []Run
+	if len(of.runs) == 0 {
+		runs = g.bags.runsOf(of.loose)
+	} else {
+		g.bags.settle(of)
+		runs = of.runs
+	}
 	start, last := len(b), uint64(0)
-	b = append(slices.Grow(b, 4+2*len(of.runs)), 0, 0, 0, 0)
-	for _, run := range of.runs {
+	b = append(slices.Grow(b, 4+2*len(runs)), 0, 0, 0, 0)
+	for _, run := range runs {
 		if b, last = binary.AppendUvarint(b, run.Value-last), run.Value; w == keepsValues {
 			b = binary.AppendUvarint(b, run.Count)
 		}
@@ -87,9 +93,9 @@ func takeBag(in *varint.Cursor) []byte {
 
 // readBag adds so many values to a total's bag. For texts, words has what each number of the result is here.
 func (g *Groups) readBag(in *varint.Cursor, to *Total, w way, count uint64, words []uint64) {
-	runs, value, counted := g.bags.runs[:0], uint64(0), uint64(0)
-	own := varint.NewCursor(takeBag(in))
-	for own.Len() > 0 && own.Err() == nil {
+	own, value, counted := varint.NewCursor(takeBag(in)), uint64(0), uint64(0)
+	runs := slices.Grow(g.bags.runs[:0], own.Len())
+	for own.Len() > 0 {
 		value += own.Uint()
 		run := Run{value, 1}
 		if w == keepsValues {

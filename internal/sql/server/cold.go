@@ -69,7 +69,7 @@ func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, re
 	}
 	for i := range lacking {
 		var err error
-		if *places[i], err = e.column(&lacking[i]); err != nil || ctx.Err() != nil {
+		if *places[i], err = e.column(ctx, &lacking[i]); err != nil || ctx.Err() != nil {
 			return nil, errors.Join(err, ctx.Err())
 		}
 	}
@@ -103,7 +103,7 @@ func (e *engine) decodeLater(columns []wanted) {
 			if _, state := e.cacheOf(&w).Peek(w.piece.path, w.key()); state != scan.Absent || e.replica(w.replica.ID) == nil {
 				continue
 			}
-			if _, err := e.column(&w); err != nil {
+			if _, err := e.column(e.life, &w); err != nil {
 				return // The statement needs them all.
 			}
 		}
@@ -161,7 +161,7 @@ func (e *engine) warm(ctx context.Context, r *replica) {
 	for _, recipe := range e.habits.of(r.Table) {
 		decoders.Go(func() (err error) {
 			if ctx.Err() == nil {
-				_, err = e.column(&wanted{r, r.pieces[0], recipe})
+				_, err = e.column(ctx, &wanted{r, r.pieces[0], recipe})
 			}
 			return err
 		})

@@ -93,10 +93,12 @@ func (e *engine) forgetColumns(path string) {
 }
 
 // column waits for one to be decoded.
-func (e *engine) column(w *wanted) (*scan.Column, error) {
+func (e *engine) column(ctx context.Context, w *wanted) (*scan.Column, error) {
 	return e.cacheOf(w).Get(w.piece.path, w.key(), func(hold func(int64) error) (*scan.Column, error) {
-		// Other requests wait for this too, so it does not end with the one that began it.
-		column, err := e.decode(e.life, w, hold)
+		if w.formula == "" { // Other requests wait for this too, so it does not end with the one that began it. A formula may be too slow for that.
+			ctx = e.life
+		}
+		column, err := e.decode(ctx, w, hold)
 		if err != nil {
 			e.logDecline.Do(func() {
 				e.logger.Info("DuckDB answers in place of the scan", "table", w.replica.Table, "segment", w.replica.ID, "column", w.as.Name, "cause", err)
@@ -107,7 +109,7 @@ func (e *engine) column(w *wanted) (*scan.Column, error) {
 	})
 }
 
-// A formula is a client's SQL that no statement's timeout covers, so it has one of its own.
+// A formula is a client's SQL that may outlast its statement, so it has one of its own.
 const formulaTime, formulaTimeForRow = 5 * time.Second, 10 * time.Microsecond
 
 func (e *engine) decode(ctx context.Context, w *wanted, hold func(int64) error) (*scan.Column, error) {
