@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"flag"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -11,6 +12,11 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/sqltest"
 	"github.com/tidemark/tidemark/internal/sql/tenant"
 	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+var (
+	scanSeed     = flag.Uint64("scan-seed", 8, "of the statements that are asked of both the scan and DuckDB")
+	scanFamilies = flag.Int("scan-families", 40, "pairs of those")
 )
 
 func (r *rig) exec(sql string) { testkit.Check(r.conn.Exec(r.t.Context(), sql)) }
@@ -116,18 +122,23 @@ func TestDuckDBAnswersForAllServersIfOneDeclines(t *testing.T) {
 	r.expect(false, tenant.Everything(), sql, sql)
 }
 
+// One file lacks some columns and has others in narrower types, and every other family has a token's filter.
 func TestBothDialectsGetFromTheScanWhatTheyGetFromDuckDB(t *testing.T) {
-	r, random, scanned := readingsRig(t), rand.New(rand.NewPCG(8, 8)), 0
-	for family := range 40 {
+	r, random, scanned := readingsRig(t), rand.New(rand.NewPCG(*scanSeed, 8)), 0
+	r.apply(r.put("readings", "older", `SELECT * EXCLUDE (name, byte, seen, level) REPLACE (id::SMALLINT + 3000::SMALLINT AS id, site::TINYINT AS site, tiny AS big,
+		price::DECIMAL(5, 2) AS price, ts::DATE AS ts) FROM readings WHERE id < 300`, "b"))
+	filtered := &tenant.Grant{Tables: map[string]order.Filter{"readings": {"site": {"1", "4"}}, "sites": {"region": {"north", ""}}}}
+	for family := range *scanFamilies {
+		grant := []*tenant.Grant{tenant.Everything(), filtered}[family%2]
 		settings := map[string]string{gateway.DialectSetting: []string{"postgresql", "postgresql", "duckdb"}[family%3]}
 		for _, q := range sqltest.NarrowFamily(random, 2) {
-			s := gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version, Grant: tenant.Everything(), Settings: settings}
+			s := gateway.Statement{SQL: q.SQL, Zone: q.Zone, MinVersion: r.version, Grant: grant, Settings: settings}
 			a := r.gateway.Ask(t.Context(), s)
 			if !a.Scanned {
 				continue
 			}
 			scanned++
-			s.SQL += strings.Repeat(" ", narrow.MostBytes)
+			s.SQL += strings.Repeat(" ", narrow.MostBytes) // The scan tries none so long.
 			other := r.gateway.Ask(t.Context(), s)
 			want, err := answerOf(other)
 			if err == nil {
@@ -138,7 +149,7 @@ func TestBothDialectsGetFromTheScanWhatTheyGetFromDuckDB(t *testing.T) {
 			}
 		}
 	}
-	if scanned < 30 {
+	if t.Log(scanned); scanned < *scanFamilies/2 {
 		t.Errorf("the scan took only %d", scanned)
 	}
 }

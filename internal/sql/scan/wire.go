@@ -93,22 +93,22 @@ func takeBag(in *varint.Cursor) []byte {
 
 // readBag adds so many values to a total's bag. For texts, words has what each number of the result is here.
 func (g *Groups) readBag(in *varint.Cursor, to *Total, w way, count uint64, words []uint64) {
-	own, value, counted := varint.NewCursor(takeBag(in)), uint64(0), uint64(0)
-	runs := slices.Grow(g.bags.runs[:0], own.Len())
-	for own.Len() > 0 {
-		value += own.Uint()
+	own, value, counted := takeBag(in), uint64(0), uint64(0)
+	runs, whole := slices.Grow(g.bags.runs[:0], len(own)), len(own) > 0
+	for at := 0; at < len(own) && whole; { // A cursor would store a pointer for each number.
+		step, size := uvarint(own[at:])
+		value, at, whole = value+step, at+size, size > 0 && (words == nil || value+step < uint64(len(words)))
 		run := Run{value, 1}
-		if w == keepsValues {
-			run.Count = own.Uint()
-		}
-		if words != nil && value >= uint64(len(words)) {
-			own.Fail(ErrDamaged)
-		} else if words != nil {
+		if whole && words != nil {
 			run.Value = words[value]
+		}
+		if whole && w == keepsValues {
+			run.Count, size = uvarint(own[at:])
+			at, whole = at+size, size > 0
 		}
 		runs, counted = append(runs, run), counted+run.Count
 	}
-	if own.Err() != nil || counted == 0 || w == keepsValues && counted != count {
+	if !whole || w == keepsValues && counted != count {
 		in.Fail(ErrDamaged)
 	}
 	if words != nil {
@@ -116,6 +116,13 @@ func (g *Groups) readBag(in *varint.Cursor, to *Total, w way, count uint64, word
 	}
 	g.bags.runs = runs
 	g.bags.unite(g.bags.of(to), runs)
+}
+
+func uvarint(b []byte) (n uint64, size int) {
+	if len(b) > 0 && b[0] < 0x80 {
+		return uint64(b[0]), 1
+	}
+	return binary.Uvarint(b)
 }
 
 func (g *Groups) readWords(in *varint.Cursor, each func(word []byte)) {
