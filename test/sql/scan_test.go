@@ -1,0 +1,35 @@
+package sql
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/sql/sqltest"
+)
+
+func TestEachKindOfScanFollowsAStreamAsItGrowsAndIsCommitted(t *testing.T) {
+	f := newFeed(t)
+	for round := range 3 {
+		f.produce(30)
+		if round == 1 {
+			f.commit(0)
+			f.commit(1)
+		}
+		rows := rowsBetween(0, 0, len(f.entries(0))) + " UNION ALL " + rowsBetween(1, 0, len(f.entries(1)))
+		for _, sql := range []string{
+			"SELECT tenant, count(DISTINCT n), median(n), sum(CASE WHEN n > 20 THEN 1 ELSE 0 END) FROM live GROUP BY 1",
+			"SELECT n % 7, sum(n) / count(*) FROM live GROUP BY 1",
+			"SELECT ts, n, tenant FROM live WHERE ts > '1969-01-01' ORDER BY ts DESC, n, tenant LIMIT 25",
+		} {
+			want := f.plain(sqltest.Query{SQL: "WITH live AS (" + rows + ") " + sql})
+			clustertest.Eventually(t, clustertest.Patience, func() error { // Servers read the new rows within moments.
+				r := f.ask(sqltest.Query{SQL: sql})
+				if err := r.differs(want); err != nil || !r.Scanned {
+					return fmt.Errorf("%s\nscanned: %t, %w", sql, r.Scanned, err)
+				}
+				return nil
+			})
+		}
+	}
+}
