@@ -38,21 +38,12 @@ func (a *attempt) scan(ctx context.Context) error {
 		return cmp.Or(err, scan.ErrDeclined)
 	}
 	answers, err := a.scanParts(ctx, query, tables)
-	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Reason == TooLarge || refusal.Reason == Rejected) {
-		return scan.ErrDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	results := make([][][]byte, len(answers))
-	var warnings []string
 	for i, answer := range answers {
-		for _, body := range answer.Results {
-			result, err := order.ParseResult(body)
-			if err != nil || len(result.Rows) == 0 {
-				return scan.ErrDeclined
-			}
-			results[i], warnings = append(results[i], result.Rows), append(warnings, result.Warnings...)
-		}
+		results[i] = answer.groups
 	}
 	rows, err := a.mergeGroups(ctx, query, results)
 	if err == nil && query.NeedsFinish() {
@@ -63,9 +54,9 @@ func (a *attempt) scan(ctx context.Context) error {
 	}
 	a.answer.Columns, a.answer.Rows, a.answer.Parts, a.answer.Scanned = query.Columns(), rows, len(answers), true
 	for _, answer := range answers {
-		a.answer.count(answer)
+		a.answer.count(answer.Answer)
+		a.answer.warn(answer.warnings)
 	}
-	a.answer.warn(warnings)
 	return nil
 }
 
@@ -122,10 +113,10 @@ func (a *attempt) isSmall(table *split.Table) bool {
 }
 
 // scanParts sends them at once.
-func (a *attempt) scanParts(ctx context.Context, query *narrow.Query, tables []*split.Table) ([]client.Answer, error) {
-	answers, errs := make([]client.Answer, len(tables)), make([]error, len(tables))
+func (a *attempt) scanParts(ctx context.Context, query *narrow.Query, tables []*split.Table) ([]scanned, error) {
+	answers, errs := make([]scanned, len(tables)), make([]error, len(tables))
 	send := func(i int) {
-		answers[i], errs[i] = a.sendOrder(ctx, a.partOf(&query.Parts[i], tables[i]), &query.Parts[i].Plan)
+		answers[i], errs[i] = a.scanPart(ctx, a.partOf(&query.Parts[i], tables[i]), &query.Parts[i].Plan)
 	}
 	var others sync.WaitGroup
 	for i := 1; i < len(tables); i++ {
@@ -137,6 +128,48 @@ func (a *attempt) scanParts(ctx context.Context, query *narrow.Query, tables []*
 		return nil, scan.ErrDeclined // One part may have been refused for the other's sake.
 	}
 	return answers, cmp.Or(errs...)
+}
+
+// scanned is a part's answer, with each server's groups.
+type scanned struct {
+	client.Answer
+	groups   [][]byte
+	warnings []string
+}
+
+// scanPart asks once more without the servers that are cold. After a restart the other replicas are not, and cost far less than DuckDB.
+func (a *attempt) scanPart(ctx context.Context, part *split.Part, plan *scan.Plan) (scanned, error) {
+	s, cold, err := a.scanWithout(ctx, part, plan, nil)
+	if err != nil || cold == nil {
+		return s, err
+	}
+	if s, cold, err = a.scanWithout(ctx, part, plan, cold); err != nil || cold != nil {
+		return s, cmp.Or(ctx.Err(), scan.ErrDeclined)
+	}
+	return s, nil
+}
+
+func (a *attempt) scanWithout(ctx context.Context, part *split.Part, plan *scan.Plan, servers []string) (s scanned, cold []string, err error) {
+	s.Answer, err = a.sendBy(ctx, part, plan, func(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
+		q.ExcludeServers = servers
+		return a.query(ctx, q)
+	})
+	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Reason == TooLarge || refusal.Reason == Rejected) {
+		return s, nil, scan.ErrDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
+	} else if err != nil {
+		return s, nil, err
+	}
+	for _, body := range s.Results {
+		switch result, err := order.ParseResult(body); {
+		case result.Cold != "":
+			cold = append(cold, result.Cold)
+		case err != nil || len(result.Rows) == 0:
+			return s, nil, scan.ErrDeclined
+		default:
+			s.groups, s.warnings = append(s.groups, result.Rows), append(s.warnings, result.Warnings...)
+		}
+	}
+	return s, cold, nil
 }
 
 func (a *attempt) mergeGroups(ctx context.Context, query *narrow.Query, results [][][]byte) (duck.Rows, error) {

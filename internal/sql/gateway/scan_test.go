@@ -1,11 +1,13 @@
 package gateway_test
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/sql/gateway"
 	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/order"
@@ -192,5 +194,26 @@ func TestAShapeKeepsNothingOfTheSessionThatTaughtIt(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAColdServerLeavesAScanToAWarmReplicaOrElseToDuckDB(t *testing.T) {
+	r := newRig(t)
+	r.exec("CREATE TABLE large AS SELECT range % 9 AS n FROM range(140000)") // A statement does not wait for so many.
+	put := r.put("large", "all", "FROM large", "a")
+	r.apply(put, r.describe("large", ""))
+	const sql = "SELECT sum(n) FROM large"
+	r.expect(false, tenant.Everything(), sql, sql)
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if !r.gateway.Ask(t.Context(), gateway.Statement{SQL: sql, Grant: tenant.Everything()}).Scanned {
+			return errors.New("the column is not decoded")
+		}
+		return nil
+	})
+	// A load decodes only what its own server has been asked for, so the new replica is cold.
+	put.Replicas = servers[:2]
+	r.apply(put)
+	for range 30 {
+		r.expect(true, tenant.Everything(), sql, sql)
 	}
 }

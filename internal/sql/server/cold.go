@@ -1,7 +1,7 @@
 package server
 
 // This file decides when the scan's columns are decoded. A statement waits only for a few small ones.
-// Otherwise DuckDB answers it, and they are decoded meanwhile.
+// Otherwise another replica or DuckDB answers it, and they are decoded meanwhile.
 
 import (
 	"context"
@@ -21,6 +21,8 @@ import (
 // A statement waits for so many values to be decoded, which takes about as long as its answer by DuckDB would.
 // Each call to DuckDB counts as at least valuesInCall.
 const valuesToWaitFor, valuesInCall = 1 << 17, 1 << 12
+
+var errCold = errors.New("the columns are being decoded")
 
 // decoded is a piece with the columns that a plan reads, by their places.
 type decoded struct {
@@ -65,7 +67,7 @@ func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, re
 	e.habits.note(table, recipes)
 	if values > valuesToWaitFor {
 		e.decodeLater(lacking)
-		return nil, scan.ErrDeclined
+		return nil, errCold
 	}
 	for i := range lacking {
 		var err error

@@ -26,6 +26,8 @@ func (e *engine) scan(ctx context.Context, o *order.Order, result *dataserver.Re
 	result.SetProgress(leastProgress(read))
 	groups, err := e.groupsOf(ctx, o, request, read)
 	switch {
+	case errors.Is(err, errCold):
+		return order.WriteCold(result, e.name)
 	case errors.Is(err, scan.ErrDeclined):
 		return order.WriteResult(result, nil)
 	case err != nil:
