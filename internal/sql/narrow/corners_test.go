@@ -204,5 +204,5 @@ func TestEveryValueOfALargeGroupCounts(t *testing.T) {
 	r := newRig(t, "SELECT TIMESTAMP '2024-01-01' AS ts, range % 3 AS site, hash(range // 2) AS x, (hash(range) % 70000)::INTEGER AS y, y::VARCHAR AS z FROM range(300000)", "site = 0", "site = 1", "site = 2")
 	r.exact = true
 	const values = "count(DISTINCT x), count(DISTINCT z), quantile_disc(x, 0.3), quantile_cont(y, 0.77), max(z) FROM readings"
-	r.expect(true, "SELECT "+values, "SELECT y < 9000, "+values+" GROUP BY 1 ORDER BY 1", "SELECT y, x // 2 > 5, "+values+" WHERE y < 9000 GROUP BY 1, 2 ORDER BY 1, 2")
+	r.expect(true, "SELECT "+values, "SELECT "+values+" WHERE z NOT LIKE '%7_'", "SELECT y < 9000, "+values+" GROUP BY 1 ORDER BY 1", "SELECT y, x // 2 > 5, "+values+" WHERE y < 9000 GROUP BY 1, 2 ORDER BY 1, 2")
 }

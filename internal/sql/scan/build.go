@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"unsafe"
 )
 
@@ -19,7 +20,7 @@ type Builder struct {
 	textBytes int64
 }
 
-// A builder takes up to buildingRow bytes for a row, with its code, and buildingText beside each text's own. A column keeps keptText.
+// A builder takes up to buildingRow bytes for a row, with its code, and buildingText beside two copies of each text. A column keeps keptText.
 const buildingRow, buildingText, keptText = 18, 96, 24
 
 // BytesToBuild is the memory that a builder needs for so many rows, apart from [Builder.TextBytes].
@@ -34,7 +35,7 @@ func NewBuilder(kind Type, rows int) *Builder {
 func (b *Builder) Len() int { return len(b.values) }
 
 // TextBytes is about the memory that the different texts so far take.
-func (b *Builder) TextBytes() int64 { return b.textBytes + buildingText*int64(len(b.seen)) }
+func (b *Builder) TextBytes() int64 { return 2*b.textBytes + buildingText*int64(len(b.seen)) }
 
 // Add takes a value as DuckDB holds it: a text's bytes, a little-endian number of up to 8, or nil for NULL.
 func (b *Builder) Add(value []byte) {
@@ -142,8 +143,10 @@ func (b *Builder) codeTexts(c *Column) {
 	c.most = uint64(len(c.texts))
 	c.bytes += b.textBytes + keptText*int64(len(c.texts))
 	codes := make([]uint64, len(c.texts)+1)
+	all := strings.Join(c.texts, "") // A pattern then reads them in the order of memory.
 	for i, text := range c.texts {
 		codes[b.seen[text]] = uint64(i) + 1
+		c.texts[i], all = all[:len(text)], all[len(text):]
 	}
 	for i, place := range b.values {
 		b.values[i] = codes[place]

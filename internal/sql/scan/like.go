@@ -16,6 +16,7 @@ type pattern struct {
 	texts []string
 	// verdicts has 0 for a code that has yet to be tried, and otherwise 1 if it fails or 2 if it passes.
 	verdicts []uint8
+	tried    int
 }
 
 func (t *Test) patternOf(c *Column) *pattern {
@@ -58,11 +59,23 @@ func (p *pattern) passes(code uint64) uint64 {
 		p.verdicts = make([]uint8, len(p.texts)+1)
 	}
 	if p.verdicts[code] == 0 {
-		if p.verdicts[code] = 1; code != null && p.matches(p.texts[code-1]) != p.not {
-			p.verdicts[code] = 2
+		p.try(code)
+		if p.tried++; p.tried == max(textsInCache, len(p.texts)/16) {
+			for other := range p.verdicts {
+				p.try(uint64(other))
+			}
 		}
 	}
 	return uint64(p.verdicts[code] - 1)
+}
+
+// Past textsInCache, each text that is tried out of order waits for memory. Once a sixteenth have been, the rest are tried in order.
+const textsInCache = 1 << 15
+
+func (p *pattern) try(code uint64) {
+	if p.verdicts[code] = 1; code != null && p.matches(p.texts[code-1]) != p.not {
+		p.verdicts[code] = 2
+	}
 }
 
 func (p *pattern) matches(text string) bool {
