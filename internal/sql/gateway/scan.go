@@ -89,8 +89,11 @@ func (a *attempt) bind(ctx context.Context) (*narrow.Query, []*split.Table, erro
 	tables := make([]*split.Table, len(query.Parts))
 	for i, part := range query.Parts {
 		tables[i] = l.tables[slices.Index(l.names, part.Table)]
+		if part.ReadsTooMuch(tables[i].Bounded) || i > 0 && !a.isSmall(tables[i]) {
+			return nil, nil, nil
+		}
 		// Servers would decline a formula beside a filter.
-		if filter, _ := a.filterOf(tables[i].Name); len(filter) > 0 && len(part.Plan.Formulas) > 0 || i > 0 && !a.isSmall(tables[i]) {
+		if filter, _ := a.filterOf(tables[i].Name); len(filter) > 0 && len(part.Plan.Formulas) > 0 {
 			return nil, nil, nil
 		}
 	}

@@ -48,7 +48,7 @@ func TestWhatTheScanCannotBeSureOfIsDeclined(t *testing.T) {
 		"count(DISTINCT odd) FROM readings", "median(odd) FROM readings", "odd FROM readings GROUP BY 1", "level * -1 FROM readings GROUP BY 1",
 		"quantile_disc(id, -0.5) FROM readings", "percentile_disc(0.5) WITHIN GROUP (ORDER BY id DESC) FROM readings", "quantile_cont(price, 0.5) FROM readings",
 		"max(now() - ts) > INTERVAL 1 DAY FROM readings", "max(ts) < now() FROM readings", "max(ts + '03:00:00 PM'::TIME::VARCHAR::INTERVAL) FROM readings",
-		"max(id * random()) FROM readings", "max(big + 1) FROM readings", "DISTINCT ON (site) site, id FROM readings", "id FROM readings ORDER BY ts DESC LIMIT 3",
+		"max(id * random()) FROM readings", "max(big + 1) FROM readings", "DISTINCT ON (site) site, id FROM readings",
 		"id, row_number() OVER () FROM readings ORDER BY id LIMIT 3", "count(*) FROM readings WHERE id IN (SELECT rank FROM sites)",
 		"count(*) FROM readings FULL JOIN sites USING (site)", "count(*) FROM readings LEFT JOIN sites USING (site) WHERE region IS NULL", "sum(rank) FROM readings JOIN sites USING (site)",
 		"count(*) FROM readings JOIN sites ON id < rank", "count(*) FROM readings JOIN sites USING (site) WHERE id = rank", "count(*) FROM readings JOIN sites ON huge = rank",
@@ -205,4 +205,19 @@ func TestEveryValueOfALargeGroupCounts(t *testing.T) {
 	r.exact = true
 	const values = "count(DISTINCT x), count(DISTINCT z), quantile_disc(x, 0.3), quantile_cont(y, 0.77), max(z) FROM readings"
 	r.expect(true, "SELECT "+values, "SELECT "+values+" WHERE z NOT LIKE '%7_'", "SELECT y < 9000, "+values+" GROUP BY 1 ORDER BY 1", "SELECT y, x // 2 > 5, "+values+" WHERE y < 9000 GROUP BY 1, 2 ORDER BY 1, 2")
+}
+
+func TestAStatementIsLeftToDuckDBWhereThatMayReadFewerSegments(t *testing.T) {
+	t.Parallel()
+	r := readingsRig(t, 3)
+	const since = " AND ts > '2024-03-01'"
+	for rest, want := range map[string]bool{
+		"ts::DATE = '2024-03-02'": true, "ts::DATE = '2024-03-02'" + since: false, "site + 1 = 2": true, "site + 1 = 2 AND site = 1": false,
+		"single > 3": true, "id % 2 = 0": false, "true ORDER BY ts DESC LIMIT 3": true, "true" + since + " ORDER BY ts DESC LIMIT 3": false, "true" + since + " ORDER BY ts LIMIT 3": true,
+	} {
+		item := map[bool]string{true: "id", false: "max(single + 1::DOUBLE)"}[strings.Contains(rest, "LIMIT")]
+		if query := r.bind(sqltest.Query{SQL: "SELECT " + item + " FROM readings WHERE " + rest}); query.Parts[0].ReadsTooMuch([]string{"single"}) != want {
+			t.Errorf("%s: want %t", rest, want)
+		}
+	}
 }

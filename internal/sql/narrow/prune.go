@@ -72,3 +72,22 @@ func (p *Part) Keys() (keys []string) {
 	}
 	return keys
 }
+
+// ReadsTooMuch reports whether DuckDB's way might leave out segments that the scan would decode. That way stops at the newest or oldest rows,
+// and sees into some tests that are formulas here, such as ts::DATE = '2024-03-01'. bounded is as for [Part.Where].
+func (p *Part) ReadsTooMuch(bounded []string) bool {
+	if p.Plan.First == nil && p.Plan.Formulas == nil {
+		return false
+	}
+	start, end := p.Range()
+	if f := p.Plan.First; f != nil && f.Column == p.Read.Place(p.Read.Time) && (f.Descends && start == placement.NoStart || !f.Descends && end == placement.NoEnd) {
+		return true
+	}
+	tested := (&scan.Plan{Where: p.Plan.Where}).Columns()
+	isHidden := func(name string) bool {
+		return slices.ContainsFunc(p.Plan.Formulas, func(f scan.Formula) bool {
+			return slices.Contains(tested, f.Column) && slices.Contains(f.Reads, p.Read.Place(name))
+		})
+	}
+	return start == placement.NoStart && isHidden(p.Read.Time) || p.Keys() == nil && isHidden(p.Read.Key) || slices.ContainsFunc(bounded, isHidden)
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
-	"github.com/tidemark/tidemark/placement"
 )
 
 // Query is one statement of a shape.
@@ -85,17 +84,7 @@ func (q *Query) plan(v *values) bool {
 		main.Plan.First = new(*s.first)
 		main.Plan.First.Rows = q.offset + q.limit
 	}
-	return !main.readsAllHistory() && !slices.ContainsFunc(q.Parts, func(p Part) bool { return p.Plan.Check(p.types) != nil })
-}
-
-// readsAllHistory reports whether it seeks the newest or oldest rows with no bound on the far side.
-// DuckDB's way reads only the segments that can have those, where the scan would decode them all.
-func (p *Part) readsAllHistory() bool {
-	if first := p.Plan.First; first != nil && first.Column == p.Read.Place(p.Read.Time) {
-		start, end := p.Range()
-		return first.Descends && start == placement.NoStart || !first.Descends && end == placement.NoEnd
-	}
-	return false
+	return !slices.ContainsFunc(q.Parts, func(p Part) bool { return p.Plan.Check(p.types) != nil })
 }
 
 // Columns are the answer's, which the caller must not change.
