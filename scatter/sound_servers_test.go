@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
@@ -129,9 +128,7 @@ func TestQueriesAreNoLongerCutOnceTheirSegmentsCostNothing(t *testing.T) {
 			}
 			f.wantAll(3 * share)
 		}
-		if share > 6 {
-			testkit.KnownBug(t, "pieces of one segment stay apart once segments cost nothing", slow > 5)
-		} else if slow > 5 {
+		if slow > 5 {
 			t.Errorf("with shares of %d, %d queries of 100 were slowed by cutting", share, slow)
 		}
 	}

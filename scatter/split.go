@@ -46,6 +46,12 @@ func (r *Run[R]) assign(parent int, kind Kind, p *plan.Plan) int {
 			}
 			pieces = max((len(ids)-1)/r.c.cfg.MaxSegments+1, worth)
 		}
+		if size := len(ids) / pieces; pieces == worth && r.mayDouble(a.Server, size, pieces) {
+			r.double = double{call: len(r.tree.calls), sent: true}
+			r.cut(parent, kind, a.Server, ids[:2*size], 1, true)
+			r.cut(parent, kind, a.Server, ids[2*size:3*size], 1, true)
+			ids, pieces = ids[3*size:], pieces-3
+		}
 		r.cut(parent, kind, a.Server, ids, pieces, worth > 1)
 		if parent == none && pieces == 1 {
 			r.tree.calls[len(r.tree.calls)-1].misleads = r.prices.cost.Misleads(len(ids), most)
@@ -175,7 +181,7 @@ func (r *Run[R]) placeElsewhere(now time.Time, i int) bool {
 func (r *Run[R]) shortOfTime(piece *call[R]) bool {
 	p := &r.prices
 	round := p.finish(piece.server, len(piece.ids)) + float32(r.c.tables.Transit())
-	rounds := float32(len(r.held)) / float32(r.atOnce)
+	rounds := max(float32(len(r.held))/float32(r.atOnce), 1)
 	return 2*rounds*round > float32(r.c.instant(r.deadline)-p.now)
 }
 

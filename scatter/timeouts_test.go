@@ -57,11 +57,9 @@ func TestSegmentsOfUnlikeCostsAreNotKeptTogetherPastATimeout(t *testing.T) {
 		}
 		return 0
 	}
-	missed := f.learn(share).misses(200, share, 300*ms)
-	if missed > 1 {
+	if missed := f.learn(share).misses(200, share, 300*ms); missed > 0 {
 		t.Errorf("%d queries of 200 timed out", missed)
 	}
-	testkit.KnownBug(t, "a wrong verdict costs a query its answer", missed > 0)
 }
 
 func TestAKindThatHasNeverBeenCostlyIsCutOnceItIs(t *testing.T) {
@@ -94,10 +92,15 @@ func TestAKindThatTurnsCostlyIsCutThoughItsTimeoutIsFiveSegmentsLong(t *testing.
 	}
 }
 
-// A running request is cut only once it has taken four times as long as the probe, and a timeout teaches nothing.
+// A running request is cut only once it has taken four times as long as the probe, so here the timeout must teach.
 func TestAKindThatTurnsCostlyIsCutThoughItsTimeoutIsFourSegmentsLong(t *testing.T) {
-	const share = 12
-	testkit.KnownBug(t, "a kind that times out before it can be cut is never cut", turnedCostly(t, share).misses(100, share, 240*ms) > 5)
+	for _, share := range []int{8, 12, 30} {
+		for timeout := 160 * ms; timeout < 300*ms; timeout += 20 * ms {
+			if missed := turnedCostly(t, share).misses(100, share, timeout); missed > 2 {
+				t.Errorf("%d segments in %v: %d queries of 100 timed out", share, timeout, missed)
+			}
+		}
+	}
 }
 
 // A stalled request outlasts its probe as a costly one does, and the pieces then seem to bear that out.

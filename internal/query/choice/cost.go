@@ -48,9 +48,11 @@ type Cost struct {
 
 	witness witness
 	verdict verdict
+	costly  costly
 	slow    bool // by its last request; see slowKinds
 
 	untilProbe uint8   // requests that may still pass without a small one
+	slowRun    uint8   // requests in a row that took over mostFixed
 	at         Instant // of the last request
 	seen       int32
 	farRun     int32 // requests in a row that were far off
@@ -82,7 +84,7 @@ func (c *Cost) sawSmall() {
 // guess starts afresh from one request.
 func (c *Cost) guess(n, took float32) {
 	segment := took / (n + guessedRatio)
-	*c = Cost{Request: guessedRatio * segment, Segment: segment, Usual: n, Result: c.Result, verdict: c.verdict, witness: c.witness, at: c.at}
+	*c = Cost{Request: guessedRatio * segment, Segment: segment, Usual: n, Result: c.Result, verdict: c.verdict, costly: c.costly, witness: c.witness, at: c.at}
 }
 
 // probed takes in a request of one segment that corrects a guess. It turns the line about the usual size, for
@@ -107,6 +109,10 @@ func (c *Cost) learn(now Instant, segments int, took float32) {
 	c.at = now
 	if !c.Known() || unlike {
 		c.guess(n, took)
+	}
+	c.slowRun = min(c.slowRun+1, pairAfter)
+	if took <= float32(mostFixed) {
+		c.slowRun = 0
 	}
 	estimate := c.Request + n*c.Segment
 	// The first pieces are far slower than was hoped. What whole requests took is about to be forgotten, so compare them now.

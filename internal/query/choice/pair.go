@@ -8,6 +8,10 @@ const (
 	mostTogether = 32
 	// verdictLasts is the queries for which it holds, unless it is borne out again.
 	verdictLasts = 32
+	// pairAfter is how many requests in a row must be slow. Beside quick servers, a pair misleads more than it shows.
+	pairAfter = 8
+	// costlyLasts is how long it is remembered that a kind's time was due to its segments.
+	costlyLasts = time.Minute
 )
 
 // Timed is a request that has been answered. Its time includes Handling.
@@ -29,6 +33,40 @@ func (t *Table) Compare(kind uint64, small, large Timed) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.use(kind).verdict.compare(small, large)
+}
+
+// costly is what a segment took, when a piece of double the size last took about twice as long.
+type costly struct {
+	segment float32
+	at      Instant
+}
+
+// CompareDouble is Compare for a piece, and one of twice its segments.
+func (t *Table) CompareDouble(now Instant, kind uint64, piece Timed, double time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	own := t.use(kind)
+	if double <= mostFixed || 2*double < 3*piece.Took {
+		own.verdict.compare(piece, Timed{2 * piece.Segments, double})
+		return
+	}
+	own.costly = costly{float32(min(piece.Took, double/2)) / float32(piece.Segments), now}
+	// Every query makes such a pair, so chance alone would otherwise keep ever more together.
+	own.verdict.together = min(own.verdict.together, piece.Segments/2)
+}
+
+// Beware makes a query's copy of a Cost as costly as its kind has lately been, if n segments would then take over
+// half of the time left. Queries that differ only in their numbers are one kind, and a number may decide their cost.
+func (c *Cost) Beware(now Instant, n int, left time.Duration) {
+	segment := c.costly.segment
+	if 2*float32(n)*segment <= float32(left) || segment <= 2*c.Segment || now-c.costly.at > costlyLasts {
+		return
+	}
+	if 2*c.Of(c.Usual) < segment { // Whole requests are now far quicker than one segment was, so that was a trouble which has passed.
+		return
+	}
+	c.Request, c.Segment, c.Proven, c.verdict = segment/leastFixed, segment, true, verdict{}
+	c.witness.bearOut(segment)
 }
 
 func (v *verdict) compare(small, large Timed) {
@@ -55,6 +93,11 @@ func (v *verdict) age() {
 	if v.queriesLeft < 0 {
 		*v = verdict{}
 	}
+}
+
+// NeedsPairs reports whether pieces of n segments are too slow for the witness to judge, by the estimate and by what was last seen.
+func (c *Cost) NeedsPairs(n int) bool {
+	return c.slowRun >= pairAfter && c.Of(float32(n)) > float32(mostFixed)
 }
 
 // MostPieces bounds the pieces of n segments, since smaller ones would be no quicker.

@@ -108,12 +108,19 @@ func (t *Table) AssumeLinear(kind uint64, segments int, one, timeout time.Durati
 	defer t.mu.Unlock()
 	own := t.use(kind)
 	fixed := float32(one) / leastFixed
-	*own = Cost{Request: fixed, Segment: float32(one) - fixed, Usual: float32(segments), Result: own.Result, witness: own.witness}
+	*own = Cost{Request: fixed, Segment: float32(one) - fixed, Usual: float32(segments), Result: own.Result, costly: own.costly, witness: own.witness}
 	own.sawSmall()
 	// The witness hears only of requests that end. If it kept these whole, and they timed out, it would never learn.
 	if own.Of(own.Usual) > float32(timeout) {
 		own.witness.bearOut(own.Segment)
 	}
+}
+
+// WantProbe makes a kind's next large query send a probe at its start.
+func (t *Table) WantProbe(kind uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.use(kind).untilProbe = 0
 }
 
 // SawResult records the size of a result. The estimate rises at once and falls slowly,
