@@ -106,7 +106,7 @@ Hedges hide the servers' pauses at hundreds of servers, and begin to let them th
 | A change's p99 | 71 ms |
 
 Those two seconds were the zone's return. Its routers were stale, and so ready, and got queries at once. They held them for 0.35 to 0.41 s, as the third promise requires, until they had caught up.
-Their logs show that 0.31 to 0.37 s of that passed before they left the member of their own zone, which was as far behind. No fix has been tried.
+Their logs show that 0.31 to 0.37 s of that passed before they left the member of their own zone, which was as far behind. [That is fixed](bugs/a-returning-router-waited-for-its-own-member.md).
 
 ## The whole fleet on 110 machines
 

@@ -2,8 +2,12 @@
 
 **Found by** an independent, model-run check of the record under load.
 
-**How it shows.** A segment's only server is paused for 1.2 s at a time, and runs for 2 to 50 ms between. A router then says that it cannot reach servers that others reach. It did in one of two runs, and not in one run of 31564537.
+**How it showed.** A segment's only server was paused for 1.2 s at a time, and ran for 2 to 50 ms between. A router then said that it could not reach servers that others reach, and failed `/readyz`.
 
-**Likely cause,** not proved. One router's failed dial is held against a neighbour's, which fell in a moment when the server ran.
+**Cause.** A router tries a server for 500 ms, and rests for 150. A moment in which the server ran could fall in one router's rest and in a neighbour's try. That neighbour's word then stood until its next try had failed, which is longer than the other takes to go out.
 
-**Still open.** No fix was tried.
+**Fix.** A router vouches for a server only once that has taken two connections in a row, the second within 250 ms. The server has then run for longer than any rest.
+
+**Cost.** A neighbour needs one more round. To make up for it, an idle one begins the first as soon as it hears of the fault. One whose handshakes take over 250 ms vouches for nothing.
+
+**Test.** `TestAServerThatRunsOnlyForMomentsTakesNoRouterOut`, in simulated time. The run on real processes was not repeated.
