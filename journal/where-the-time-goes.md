@@ -1,8 +1,55 @@
 # Where the time goes
 
-## The question for separate machines
+## The questions for separate machines
 
-[The last run](five-times-the-fleet.md) failed 4.7% of 100,000 queries a second with no fault, and could not say why. One machine cannot answer that: it has no network, and the fleet needs about 150 cores.
+[An earlier run](five-times-the-fleet.md) failed 4.7% of 100,000 queries a second with no fault, and could not say why. One machine cannot answer that: it has no network, and the fleet needs about 150 cores.
 
-1. At the reference size, on 25 machines: where does a query's wait go, what do the machines do meanwhile, and at what rate does a machine of routers give out?
-2. With machines sized by that answer, does five times the fleet hold 100,000 a second, and through faults?
+1. At the reference size, on 25 machines: at what rate does a machine of routers give out? [Answered apart](choosing-a-router.md): when its host starves it, and it still gets an even share.
+2. With machines sized by that, where does the whole target's time go, when calm and through faults?
+
+## The method
+
+`lab fleet` with `experiments/fleet/target.json`: 3,000 servers, 60 routers, five members, 20 million segments in 5,000 tables, moving heat, the balancer and 1,000 changes a second.
+It took 151 virtual machines of four to eight cores. Their packets go through a tunnel of two threads, whose least round trip is about 2 ms. Hosts stole 8 to 13% of most roles' cores, and up to 59% of one machine's.
+So by the lab's own rule these waits also measure the hosts. Every answer, receipt and change was checked.
+
+Each answer brings its `timings`, which divide its wait along the path of its last result. Machines' figures are the kernel's, for each second. Packets in the report include the tunnel's own.
+
+**The limits.** A query needs two round trips and its longest request's work: 4 + 2 ms for the typical one. For the slowest 1%, a simulated router that knows every server's queue has a p99 of 10.3 ms, so about 14.
+A change needs three round trips (to the leader, to its servers, to a quorum) and two syncs of under 1 ms: about 8 ms. The limits of an import and a restart [were counted before](faster-imports-and-restarts.md), and that of a router's start is one unhindered fetch.
+
+## The first table
+
+At f4d2a665. One run of each.
+
+| Phase | Took | Limit | Half; 90%; the last | Up to the 90%, machines were | The last were last because |
+| --- | --- | --- | --- | --- | --- |
+| Import 20 million segments | 246 s | 36 s | One writer: 134; 211; 246 s | Not measured | 28 s went to reading the file before any was sent. It then went at an even 100,000 a second. |
+| 60 routers start at once | 36 s | 6 s | 22; 24; 36 s | Waiting 75% for a turn to fetch, and fetching 25% | Their own fetch from another router took 10 to 18 s, against 6 |
+| Queries, 100,000 a second for 20 s | p50 36 ms; p99 456; 0.018% refused | 6; 14 ms | Machines of routers by p99: 442; 513; 650 ms. Of servers: 167; 276; 710 | Routers': 18% computing, 31% sending, 12% stolen, 39% idle. Servers': 22, 35, 12 and 31, of which 1 awaited a disk | **More work:** a few hot servers' queues. The worst machine of servers had only 6% stolen. |
+| Queries, 60,000 a second, before any fault | p50 9.2 ms; p99 48 in the median second | 6; 14 ms | Routers: 38; 59; 107 ms. Servers: 45; 56; 193 | Routers': 13, 27, 8 and 52. Servers': 16, 30, 9 and 45 | **Slower machines:** 33% and 41% stolen |
+| Changes, 1,000 a second, beside 100,000 queries | p50 132 ms; p99 498 | 8 ms | One leader | It used 2.3 of 8 cores. Of a change's mean of 161 ms there, servers' confirmations took 31, and an append 8 | **Waiting for others,** inside the leader |
+| Changes of 20 ops, 1,000 a second for 60 s | 350 a second; p50 53 s; 28,941 never acknowledged | 8 ms | One leader | Members used 10 of 40 cores | The same. It began on a backlog from the outage. |
+| The store returns after losing power | 18 s to its first steady changes; the backlog was not gone 19 s later | 2 s | Members loaded the log in 9.6; 10; 10 s | Not measured | Two leaders in a row were busy enough to look slow, and were replaced |
+
+"Sending" is the time in use outside our processes, which is nearly all the tunnel's. Our own system calls count as computing.
+
+A complete answer's steps, as means in milliseconds:
+
+| | In all | Client's link | Router | Earlier requests | Server's link | Server's queue | Work |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 a second: typical | 35.7 | 8.9 | 1.7 | 3.1 | **18.6** | 0.5 | 2.8 |
+| The slowest 1% | 546 | 15.9 | 5.1 | 14.2 | 24.8 | **484** | 2.0 |
+| 60,000 a second, outside faults: typical | 9.0 | 2.7 | 0.3 | 0.1 | **4.0** | 0.0 | 2.0 |
+| The slowest 1% | 474 | 3.9 | 0.5 | 37.4 | 28.1 | **402** | 2.7 |
+| While a zone is lost: typical | 13.2 | 3.6 | 0.5 | 0.4 | **6.5** | 0.1 | 2.2 |
+| The slowest 1% | 296 | 16.5 | 17.2 | 42.8 | 36.9 | **177** | 5.9 |
+
+The faults ran at 60,000 a second, since at 100,000 one sampled tunnel was 60 to 70% busy with every zone there. All seven happened, with no violation in 26.7 million answers and 440,758 changes.
+6,565 queries were refused, each for a full server: 5 while the zone was lost, 2,845 as routers restarted, and 3,378 while the store worked off its outage's backlog.
+
+## What that says to do
+
+1. **The typical query waits for the network,** at 3 to 9 times its least round trip once tunnels are busy. Each query reached 8 servers with 10 requests. Send fewer packets.
+2. **The slowest wait in a hot server's queue,** in a fleet that is mostly idle. The balancer took 0.9 of a core, and its copies waited behind other changes.
+3. **Changes wait inside the leader,** which has cores to spare. Change how its steps coordinate.
