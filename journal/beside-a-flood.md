@@ -69,4 +69,6 @@ On real processes, `lab bench --scale 0.03 --routers 3 --rate 250 --changes 10 -
 
 **The tenant's target is missed,** at 1.5 to 1.8 beside a roofline of 1.42. What is left is wide queries on half the workers, and the first 100 ms of each slow request, in which it looks quick.
 Only a smaller share would gain much more, and [that starved the tenant](slow-tenants.md#what-a-tester-found). At this size the drill's target for the tenant's own answers is missed too, before and after.
-A flooded table was not run on real processes.
+
+A table was flooded once on real processes, on that host, with `choice run --seed 55 --scale 0.02 --routers 3 --rate 200 --flood 1600 --work reference,request=2500us,segment=250us --warmup 3s --duration 24s`.
+Others' p99 went from 49 to 88 ms with these rules taken out, and from 49 to 66 with them. None of theirs missed, and the flood had 86% of its answers either way.
