@@ -16,7 +16,7 @@ So by the lab's own rule these waits also measure the hosts. Every answer, recei
 Each answer brings its `timings`, which divide its wait along the path of its last result. Machines' figures are the kernel's, for each second. Packets in the report include the tunnel's own.
 
 **The limits.** A query needs two round trips and its longest request's work: 4 + 2 ms for the typical one. For the slowest 1%, a simulated router that knows every server's queue has a p99 of 10.3 ms, so about 14.
-A change needs three round trips (to the leader, to its servers, to a quorum) and two syncs of under 1 ms: about 8 ms. The limits of an import and a restart [were counted before](faster-imports-and-restarts.md), and that of a router's start is one unhindered fetch.
+A change needs three round trips (to the leader, to its servers, to a quorum) and two syncs of under 1 ms: about 8 ms. A router's start needs one unhindered fetch. The limits of an import and of a member's restart are earlier estimates, which we did not count again.
 
 ## The first table
 
