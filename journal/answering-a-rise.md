@@ -38,6 +38,24 @@ With bands, on another fleet of 600, at 82,700 a second and a calm p99 of 9.4 ms
 
 On 90 servers, `spikes`, `surge`, `newest`, `backfill` and `daily` refused none, and no second's p99 was over 1.25 times that of the run's first third. Drains and joins refused none, and were within 1.3 times.
 
+## Loading side by side
+
+That step stayed slow because a copy began at the newest segment, had up to 320, and a server loads 25 a second. We had [barred](following-load.md) copies of older stretches alone, since they leave a settled partition worse.
+They are now allowed during a rise only, and no copy then has over 40 segments unless one stretch does. The table above is from before this.
+
+| During a rise | 600 servers: refused; p99 of the third second, ms | 240 servers, half of all queries | 240 without bands, a quarter |
+| --- | --- | --- | --- |
+| As before | 1; 394 | 2,372; 165 | 4,555, and still refusing after 12 s |
+| Only short copies | 2; 550 | | |
+| Only any stretch | 2; 439 | | |
+| Both | 1; 105 | 2,629; 15 | 2,734, none after 4 s |
+| Both, but only stretches over 32 segments back | 513; 507 | 2,469; 221 | 1,111, none after 4 s |
+| **Both, and each stretch keeps its own work** | 0; 8.8 | 2,602; 17 | 2,314, none after 4 s |
+
+On 240 servers with bands every refusal was in the first two seconds. With both alone, a test's 16 hot segments got copies of only the older 8, since requests are credited to the oldest stretch that they read.
+The last row then failed the test of repeated spikes: a rise did not restart the three minutes for which needless copies stay. Now it does.
+Under the last row, `tip` on a fleet that had settled for only 10 s refused 24,658 in its first two seconds and none later. We have no run from before to set beside that.
+
 ## The balancer's own time
 
 `choice outage --scale 2 --servers 3000 --tables 5000 --largest 400000 --load 0.1 --heat drift --own-time` has 4.4 million segments and about 100,000 queries a second.

@@ -19,8 +19,8 @@ const (
 	busyPrice = 10
 	// unread is the work, in workers, under which no copy begins at a stretch.
 	unread = 1e-4
-	// mostAtOnce bounds the segments of one copy.
-	mostAtOnce = 320
+	// mostAtOnce bounds the segments of one copy, unless one stretch has more. mostInARise does so while the heat rises sharply.
+	mostAtOnce, mostInARise = 320, 40
 	// mostOwnShares bounds one server's extra replicas, as a multiple of its share of the budget.
 	mostOwnShares = 5
 )
@@ -186,15 +186,20 @@ func (pt *partition) sites(f *fleet) (sites []site) {
 
 // bestCopyOn returns the worthiest copy to one server, if that beats the best so far.
 func (p *Planner) bestCopyOn(pt *partition, id serverID, best copying) copying {
+	// A server loads one segment after another. So a rise gets short copies of any stretch, which load side by side.
+	most := mostAtOnce
+	if pt.rising {
+		most = mostInARise
+	}
 	for from := range pt.stretches {
-		if pt.stretches[from].read < unread || pt.readWithNewer(from) && !pt.stretches[from-1].isMostlyOn(id) {
+		if pt.stretches[from].read < unread || !pt.rising && pt.readWithNewer(from) && !pt.stretches[from-1].isMostlyOn(id) {
 			continue
 		}
 		c, server, gain := copying{partition: pt, from: from, server: id}, p.fleet.servers[id], 0.0
 		for c.to = from + 1; c.to <= len(pt.stretches); c.to++ {
 			s := &pt.stretches[c.to-1]
 			lacking := s.lacking(id)
-			if lacking <= 0 || c.size.count > 0 && c.size.count+lacking > mostAtOnce {
+			if lacking <= 0 || c.size.count > 0 && c.size.count+lacking > most {
 				break
 			}
 			more, takes := s.gain(server, lacking)

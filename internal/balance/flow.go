@@ -95,13 +95,13 @@ const longestRequest = 64
 
 // bindRequests credits each request to the oldest stretch that it reads, since only a server
 // that has that one can take it. Where two neighbours are both read so often, that is by
-// requests for both.
+// requests for both. In a rise each stretch keeps its own work, since it may be copied alone.
 func (pt *partition) bindRequests() {
 	newer, bound := 0, 0.0
 	for i := range pt.stretches {
 		s := &pt.stretches[i]
 		s.heat = s.read + bound
-		if newer += s.count; i+1 < len(pt.stretches) {
+		if newer += s.count; i+1 < len(pt.stretches) && !pt.rising {
 			bound = min(s.heat, min(s.density(), pt.stretches[i+1].density())*float64(min(newer, longestRequest)))
 			s.heat -= bound
 		}

@@ -33,7 +33,8 @@ func (p *Planner) giveBack(mostSegments int) {
 	for _, pt := range p.warm {
 		p.markUseful(pt, 2*needless)
 		pt.idle += time.Second
-		if !p.hasNeedless(pt, needless) {
+		// Copies that a spike has just used would otherwise go between spikes, and be made again.
+		if pt.rising || !p.hasNeedless(pt, needless) {
 			pt.idle = 0
 		}
 		if pt.loading > 0 {

@@ -77,3 +77,16 @@ func TestHeatIsAnsweredWhileADrainKeepsEveryServerLoading(t *testing.T) {
 		t.Errorf("a hot segment has %d replicas, and the drain has moved %d", w.fewest(4), w.removed)
 	}
 }
+
+func TestARiseOnManySegmentsIsLoadedSideBySide(t *testing.T) {
+	w, limits := grouped(t, "", plain(24)...), Defaults.Limits
+	limits.Extra = 0.5
+	p := NewPlanner(limits)
+	w.endure(demand{}, 5, p)
+	w.endure(demand{workers: 30, newest: 128}, 1, p)
+	most := slices.MaxFunc(p.fleet.servers, func(a, b server) int { return a.loading - b.loading }).loading
+	w.endure(demand{workers: 30, newest: 128}, 1, p)
+	if w.finishLoads(); most > 64 || w.fewest(128) < 3 {
+		t.Errorf("one server loads %d segments, and a hot one has %d replicas", most, w.fewest(128))
+	}
+}
