@@ -38,4 +38,4 @@ The members' CPU is level, at 1.5 to 2.0 cores in both builds, and so is the rou
 | Writes of `holder.json` in that run | 9 | 9 |
 
 Nothing grew with the table, from 1,000 to 100,000 segments, or with the number of tables, up to 2,000. No sync or round trip was added.
-One guess is left. `holder.json` now names every copy, so a save of 11,000 takes about 4 ms more. If 600 stubs on one machine save together, that is 2 s of CPU at once. It was not tested.
+One guess is left. `holder.json` now names every copy, so a save of 11,000 takes about 4 ms more. If 600 stubs on one machine save together, that is 2 s of CPU at once. [They do save together](members-cost.md#saves-of-holderjson).
