@@ -148,6 +148,7 @@ func TestASharpRiseIsCopiedAfterOneSecond(t *testing.T) {
 }
 
 func TestSpikesThatKeepComingAreNotCopiedOverAndOver(t *testing.T) {
+	t.Parallel()
 	// The spikes take turns on three partitions, and together want far more than the budget.
 	for _, steady := range []demand{{}, {workers: 6, newest: 60}, {workers: 20, newest: 60}} {
 		w, p := grouped(t, "", plain(12)...), newPlanner()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAFewHotSegmentsAmongOldOnesAreCopiedAlone(t *testing.T) {
+	t.Parallel()
 	// The budget is 160 replicas, and the segments are in stretches of 128 and 144.
 	for behind, d := range map[int]demand{200: {16, 1}, 399: {16, 1}, 300: {16, 6}, 254: {16, 4}} {
 		for _, settings := range []string{"", "group_size=4"} {
