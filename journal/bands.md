@@ -2,7 +2,7 @@
 
 **Problem.** In replica groups a partition lives on three servers, however hot it is. Extra replicas take seconds to arrive, and until then those three refuse queries beside idle ones.
 
-All figures are simulated, from one run each. Unless said, they are for 120 servers at 45% of the roofline without bands:
+All figures are from one run each, and simulated unless said. Down to [the full size](#at-the-full-size), and unless said, they are for 120 servers at 45% of the roofline without bands:
 
 ```sh
 go run -C experiments ./choice place --scale 0.2 --routers 8 --rate 21000 --settle 20s --warmup 2s --duration 12s --band 24 --heat step,period=24s tidemark
@@ -58,7 +58,7 @@ Each of these measures 9 s, but for the one at 150,000, which has 2 s after 40 s
 | 48 servers, seed 9, spikes of 40% at 8,500 | p99 16.0; worst second 47 | 9.1; 10.6 |
 | 120 servers, seed 11, `flat-cost`, a step at 25,000, which is a quarter of the roofline | p99 6.8 | **7.3, and 23% less roofline** |
 
-At 90,000 the step asks for more than the table's 48 servers can do, so it needs copies too. The loss at 150,000 is not explained: the balancer was still copying, and bands of 128 gave 108 ms.
+At 90,000 the step asks for more than the table's 48 servers can do, so it needs copies too. The loss at 150,000 is [of the cold start](#the-68-ms).
 Where only requests cost, bands are a loss until a partition overloads its servers. That is what `group_band=off` is for.
 
 ## Tables that exist already
@@ -108,3 +108,74 @@ The picker and every balancer must agree on a segment's shard from the segment a
 The store writes both defaults into the settings, so a later release can choose others and move nothing. They wait for the upgrade's finish, since an older balancer would move each banded segment back.
 
 The store accepts `strict_groups` on a table whose partitions are scattered. Default bands would have made that an outage for a table on which it used to be safe, so there it needs `force`.
+
+## At the full size
+
+These are for 600 servers, on seed 12, which chose nothing above. The balancer believes a sharp rise after one second, with bands or without.
+
+```sh
+go run -C experiments ./choice place --seed 12 --rate 30000 --settle 19s --warmup 1s --duration 11s --heat step,period=20s tidemark   # add --band -1 for none
+```
+
+| p99 in ms at 30,000 a second (refused of 330,000) | No bands | **24** | 96, over 8 s |
+| --- | --- | --- | --- |
+| `steady` | 11.9 | 8.2 | 8.1 |
+| `step` | 460 (1,441) | 7.9 | 8.1 |
+| `spikes` | 396 (814) | 8.3 | |
+| `tip` | 10.8 | 7.8 | |
+| `drift`, `daily`, `surge` | | 8.2, 8.5, 7.9 | |
+| `newest`, `backfill` | | 5.2, 7.9 | |
+| Servers a query, `steady` | 5.66 | 6.35 | 5.82 |
+| Requests a query, `steady` | 8.40 | 8.03 | 8.08 |
+
+With bands of 24 no second passed 9.3 ms. A query reaches 12% more servers, but makes fewer requests, since its long ones were cut into pieces anyway.
+When `tip` takes 60% of all queries, none is refused. Two seconds have a p99 of 107 and 121 ms, until the copies have loaded, and later ones 6.
+
+At 150,000 a second, after 60 s of settling, bands of 8, 24 and 96 gave 16.2, 15.2 and 15.0 ms. So four days would do as well as one on this data.
+A day stays the default: a table that exists already gains in a quarter of the time, and one that keeps a week is still on seven shards.
+
+**On real processes,** with 60 stubs and the work slowed twentyfold, at 500 queries a second. The host was overloaded, and the load was sent later in the runs without bands (21 to 36 ms at p99, against 5):
+
+```sh
+tidemark lab bench --scale 0.1 --routers 3 --seed 4242 --rate 500 --changes 6 --overload --unwatched 0.9 \
+  --server-flags --work=reference,request=10ms,segment=1ms --drill heat-step,heat-tip
+```
+
+| p99; worst second, in ms scaled back | No bands | 24 |
+| --- | --- | --- |
+| `heat-step` | 13.0; 24.9 | 8.8; 13.8 |
+| `heat-tip` | 13.1; 21.3 | 9.5; 18.2 |
+
+Every answer was complete and right in all four. So this small step shows the tail, and not the refusals.
+
+**What planning pays.** `BenchmarkPlan`, on a busy machine: 2 µs in place of 1 for 25 segments of a partition, 18 in place of 2.5 for 400, and 3 ms in place of 0.8 for all 400,000. With no groups those take 33 µs, 126 µs and 12 ms.
+
+## The 68 ms
+
+It was measured 40 s after a cold start at 150,000 a second. The balancer needs about 45 s to make its 270,000 copies, and was still making 6,000 a second.
+
+| Seed 5, p99 in ms | After 40 s | After 60 s |
+| --- | --- | --- |
+| No bands | 21.7 | 19.4 |
+| Bands of 24 | 68, 56; 27 on a later build | 15.5 |
+
+In the run with 27, 95% of the queries over 25 ms were of the largest table. In a sample of the slowest, each read every partition or over a hundred hours of one. Copies begin at the newest segments, so only the table's own
+96 servers could take those, and that table asks for about twice what they can do. Under bands such a query needs every shard, and waits for the fullest. Without them most need only one.
+So bands share an overload out, as they do any load: **a table that is past all of its own servers is slow for more of its queries,** until the copies reach far enough back.
+
+## What failed: copies across partitions
+
+A query of every partition asks 32 servers for a few segments each. So we gave some servers the newest 16 or 32 segments of all of a busy table's partitions ([patch](../experiments/choice/sections.patch), for 1e061590).
+
+| p99; requests a query; the median server's load | 150,000 a second | 180,000 |
+| --- | --- | --- |
+| As it was | 15.2; 8.4; 79% | 33.9; 8.2; 95% |
+| One such server for each 16 workers of the table's heat, 16 segments deep | 15.5; 7.3; 75% | 31.5; 7.2; 91% |
+| One for each 30, 32 deep | | 35.1; 7.5; 92% |
+
+They save 4% of the work, and double the copies of writers' new segments. But the tail hardly moves, and the busiest servers stay full. [Larger pieces](pieces-near-capacity.md) would do more.
+
+## Stories that fail with bands
+
+The seeded stories of trouble in `experiments/choice` keep the layout for which their limits were set. With `-story-band 24`, at 1e061590, five failed, and none was traced.
+Seeds 545, 1062, 1209 and 1982 of 2,000 had a p99 of 12 to 17 ms after false reports, where the calm one is 5.5 to 6. Seed 186 of the 200 on cutting missed one query.

@@ -51,3 +51,16 @@ The most that one server got, where an even share is 100 replicas. Old servers l
 
 `TestServersThatJoinGetMoreThanTheirShareOfNewSegmentsButUnderTwice` holds that, at four stages of filling.
 **Cost.** With no balancer, a new server catches up more slowly. Between 95% of its share and all of it, it can still get three times an even share.
+A pick among 600 servers also takes a fifth more CPU (`BenchmarkImport`). It took 2.2 times as much while each step copied its list of candidates.
+
+## A required zone that the store cannot hear
+
+**Not solved.** Under `require_zone=local`, a zone's servers may be cut off from the store while its routers are not. A new segment is then listed there, but cannot be ordered, and that zone refuses its queries.
+No pick helps, since every server that those routers may ask is cut off.
+
+| Option | Why not |
+| --- | --- |
+| Ask another zone | It breaks the requirement |
+| Answer on the version before | It breaks the promise of 2 s |
+| Refuse the add | One zone's fault would stop the table's writers in all of them |
+| Carry the server's link through a router of its zone | Not built. It is the only one that answers the query. Servers know no router's address, so routers would have to offer the tunnel. |
