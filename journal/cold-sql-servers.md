@@ -9,7 +9,7 @@ At 10,000 a second the calm p99 is 9 to 10 ms. The target is 25 ms with all answ
 | 2 | 33 ms | |
 | 3 | 1,170 ms | 75,611 of 150,000 got 429, and new files took up to 9 s to come into use |
 
-The 429 said "the gateway has as many statements under way as --max-statements allows". **This is not fixed.**
+The 429 said "the gateway has as many statements under way as --max-statements allows". A statement [no longer waits for large columns](wider-scan.md#cold-servers). The figures here are from before that.
 
 ## Smaller runs
 

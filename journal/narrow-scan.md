@@ -95,7 +95,7 @@ The scan also takes one of those seven kinds, `busy-hours`, so only 9% of the qu
 
 Eight faults were put into the scan on purpose, and the generated test failed for each. Only one statement caught the fault in time zones, so those are thinly covered.
 
-Not built: `count(DISTINCT)`, `TIMESTAMP_NS`, `FLOAT`, buckets in zones other than UTC, and decoding columns at a restart.
+Not built: `TIMESTAMP_NS`, `FLOAT`, and decoding columns at a restart. [The scan was widened later](wider-scan.md).
 
 ## An independent test
 
