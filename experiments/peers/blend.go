@@ -115,7 +115,7 @@ func isSameValue(got []byte, want string) bool {
 	}
 	if a, err := strconv.ParseFloat(string(got), 64); err == nil {
 		b, err := strconv.ParseFloat(want, 64)
-		return err == nil && strings.Contains(want, ".") && math.Abs(a-b) <= sqltest.Tolerance*math.Abs(b)
+		return err == nil && (a == b || strings.Contains(want, ".") && math.Abs(a-b) <= sqltest.Tolerance*math.Abs(b))
 	}
 	a, isTime := parseTime(string(got))
 	b, _ := parseTime(want)

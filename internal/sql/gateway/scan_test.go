@@ -210,10 +210,11 @@ func TestAColdServerLeavesAScanToAWarmReplicaOrElseToDuckDB(t *testing.T) {
 		}
 		return nil
 	})
-	// A load decodes only what its own server has been asked for, so the new replica is cold.
-	put.Replicas = servers[:2]
-	r.apply(put)
-	for range 30 {
+	// A load decodes only what its own server has been asked for, so b is cold. The router prefers it, since it alone has both segments.
+	put.Replicas = []string{"a", "b"}
+	r.exec("INSERT INTO large VALUES (100)")
+	r.apply(put, r.put("large", "small", "FROM large WHERE n = 100", "b", "c"))
+	for range 5 {
 		r.expect(true, tenant.Everything(), sql, sql)
 	}
 }
