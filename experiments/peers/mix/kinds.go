@@ -7,7 +7,7 @@ type Class string
 const (
 	Plain  Class = "plain"  // Filters with grouped counts, sums, minima and maxima.
 	Rare   Class = "rare"   // The same, with a filter that under one row in 100 passes. An index would suit it.
-	DuckDB Class = "duckdb" // Anything else. A fifth of the kinds, and a tenth of the queries.
+	DuckDB Class = "duckdb" // Anything else, which the scan at first left to DuckDB. A fifth of the kinds, and a tenth of the queries.
 )
 
 // Kind is a statement, and beside it the same question for Data.Answer.
