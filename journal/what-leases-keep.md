@@ -31,7 +31,10 @@ To end the oldest lease would refuse every table's readers for one table's impor
 ## The end of a long lease
 
 `BenchmarkTheEndOfALongLease` with 200,000 copies took 52 s of CPU, set-up included. A quarter went on sorting lists that then became one range. Without that it takes 26 s, in one run of each, side by side.
-The rest still grows faster than the copies, since each list that is a range meets every later entry. That runs beside the sequencer and without the roster's lock, so writes go on. But the next revision, and so a drain, can wait minutes.
+
+The rest still grew faster than the copies, since each list that is a range met every later entry: once to be weighed, and once to be revised. A range now looks up one entry of each version.
+That took 18.7 s against 27.5, again side by side, and 3.0 against 3.2 with 40,000 copies. In 1,200 random histories, all 660,742 verdicts stayed the same.
+Set-up is about 4 s of that. No step now has over a sixth but the collector: each of the four revisions decodes every entry up to three times. That runs beside the sequencer and without the roster's lock, so writes go on. The next revision waits four times as long as the last took.
 
 ## Telling the routers
 

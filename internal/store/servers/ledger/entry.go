@@ -45,7 +45,7 @@ func (r Ref) IsRange() bool { return r.Name == "" }
 func (r Ref) LastID() placement.SegmentID { return max(r.ID, r.Last) }
 
 func (r Ref) overlaps(other Ref) bool {
-	return r.Table == other.Table && r.ID <= other.LastID() && other.ID <= r.LastID()
+	return r.ID <= other.LastID() && other.ID <= r.LastID() && r.Table == other.Table
 }
 
 // spanning returns the range that has both. The zero Ref is empty.

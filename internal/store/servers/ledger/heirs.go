@@ -299,9 +299,9 @@ func (s *Scales) weighUnnamed(table string, h *heirs) Verdict {
 	}
 	isHeir := func(ref Ref) bool { return h.IDs.overlaps(ref) || h.Names.mayHave(ref) }
 	v := weakestOf(table, s.survey(table), isHeir, h.Waived)
-	for _, e := range s.ended(table) {
-		if isHeir(e.Ref) {
-			v = v.with(s.weighEnds(e.Ends))
+	for _, c := range s.ended(table) {
+		if slices.ContainsFunc(c, func(e Entry) bool { return isHeir(e.Ref) }) {
+			v = v.with(s.weighEnds(c[0].Ends))
 		}
 	}
 	return v

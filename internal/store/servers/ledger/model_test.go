@@ -84,7 +84,7 @@ func TestTheLedgerSaysWhatAPlainModelSays(t *testing.T) {
 // A range may have other segments, and a successor that is dropped and brought back may count again.
 func TestWithRangesAndRevertsTheLedgerFreesNoCopyThatTheModelKeeps(t *testing.T) {
 	defer func(was int) { maxNamed = was }(maxNamed)
-	for _, maxNamed = range []int{maxNamed, 1} {
+	for _, maxNamed = range []int{maxNamed, 2, 1} {
 		runModel(t, true, func(t *testing.T, c modelCopy, model, ledger bool) {
 			if ledger && !model {
 				t.Fatalf("the ledger lets %+v go", c)

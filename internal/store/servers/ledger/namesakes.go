@@ -88,10 +88,9 @@ func (e *Entry) laterSuccessors() (all []successor) {
 
 // laterEnds is [Scales.namesakeEnds] for a range, as far as those entries are still on record.
 func (s *Scales) laterEnds(e *Entry) (ends []placement.Version) {
-	ended := s.ended(e.Table)
-	for i := range ended {
-		if e.mayHaveBeen(&ended[i]) {
-			ends = append(ends, ended[i].Ends...)
+	for _, c := range s.ended(e.Table) {
+		if c[0].Version > e.Version && slices.ContainsFunc(c, func(later Entry) bool { return e.mayHaveBeen(&later) }) {
+			ends = append(ends, c[0].Ends...)
 		}
 	}
 	return ends

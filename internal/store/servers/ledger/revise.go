@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,14 +49,16 @@ func Revise(snapshot *placement.Snapshot, judge func(*Entry)) []Edit {
 	in.follow(spent)
 	r.readLists()
 	// The latest goes first, so that each list is complete before it is handed on.
-	slices.SortFunc(spent, func(a, b Entry) int { return cmp.Compare(b.Version, a.Version) })
+	cohorts := cohortsOf(spent)
 	for _, e := range spent {
 		r.handToEntries(e)
 	}
 	r.markLists()
-	for _, e := range spent {
-		r.handToLists(e)
-		r.handToRanges(e)
+	for _, c := range cohorts {
+		r.handToLists(c)
+		for _, e := range c {
+			r.handToRanges(e)
+		}
 	}
 	return append(in.edits(), r.edits(spent)...)
 }
@@ -157,20 +158,40 @@ func (r *revision) markLists() {
 	}
 }
 
-// handToLists puts a segment's successors in its place, in the earlier lists that have it.
-func (r *revision) handToLists(spent Entry) {
-	earlier := slices.Concat(r.naming[spent.Ref], r.naming[Ref{Table: spent.Table}])
-	if spent.IsRange() {
-		earlier = r.listsIn[spent.Table]
+// handToLists puts the successors of some segments in their place, in the earlier lists that have them.
+func (r *revision) handToLists(spent cohort) {
+	table := spent[0].Table
+	for _, e := range spent {
+		earlier := r.naming[e.Ref]
+		if e.IsRange() {
+			earlier = r.listsIn[table]
+		}
+		for _, l := range earlier {
+			r.handToList(e, l)
+		}
 	}
-	for _, l := range earlier {
-		if l.version < spent.Version {
-			r.handToList(spent, l)
+	if spent[0].IsRange() {
+		return
+	}
+	for _, l := range r.naming[Ref{Table: table}] {
+		for _, e := range spent.from(l.spanIn(table)) {
+			if !r.handToList(e, l) { // Nor will it take anything from the rest.
+				break
+			}
 		}
 	}
 }
 
-func (r *revision) handToList(spent Entry, l *list) {
+// spanIn returns the range of a list that has one in a table. That is then its only successor there; see [condensed].
+func (l *list) spanIn(table string) Ref {
+	return l.successors[slices.IndexFunc(l.successors, func(s successor) bool { return s.Table == table })].Ref
+}
+
+// handToList reports whether the list has taken in anything new.
+func (r *revision) handToList(spent Entry, l *list) (took bool) {
+	if l.version >= spent.Version {
+		return false
+	}
 	has, hasSealed := false, false
 	var readTo Reach
 	for i := range l.successors {
@@ -181,7 +202,7 @@ func (r *revision) handToList(spent Entry, l *list) {
 		}
 	}
 	if !has {
-		return
+		return false
 	}
 	l.touched = true
 	for _, end := range spent.Ends {
@@ -190,7 +211,7 @@ func (r *revision) handToList(spent Entry, l *list) {
 		if l.taken[h] {
 			continue
 		}
-		l.taken[h] = true
+		l.taken[h], took = true, true
 		for _, s := range r.lists[end].successors {
 			if !s.Growing || h.growing {
 				l.successors = append(l.successors, s.owing(readTo))
@@ -198,6 +219,7 @@ func (r *revision) handToList(spent Entry, l *list) {
 		}
 		l.successors = condensed(l.successors, maxNamed)
 	}
+	return took
 }
 
 // leadsNowhere reports whether a successor is neither listed nor the subject of an entry that stays.
