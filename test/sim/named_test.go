@@ -150,6 +150,26 @@ func TestADrainWaitsOnlyForALeasedVersionsLastReplica(t *testing.T) {
 	})
 }
 
+// A retirement gives up its server's copies, leased or not. If the name returns, it is another server.
+func TestALeaseKeepsNoCopyOfARetiredServerThatReturns(t *testing.T) {
+	world.Run(t, leasing, func(t *testing.T, w *world.World) {
+		writer, retired := traffic.NewWriter(w, "writer"), w.Server("a")
+		data := testkit.Must(writer.Add("events", "s1", "a", "b"))
+		version := leaseCurrent(t, w, "events")
+		testkit.Must(w.Routers[0].Pin(version, time.Now().Add(leasing.Lease/2)))
+		testkit.Must(writer.Apply(model.Intent{}, traffic.Move(data, "a", "c"), traffic.Move(data, "b", "d")))
+
+		retired.Kill()
+		w.Await("the server is retired", func() bool { return writer.Retire("a") == nil })
+		retired.Start()
+		time.Sleep(3 * leasing.Grace)
+		if len(retired.Holds()) > 0 || len(w.Server("b").Holds()) == 0 {
+			t.Errorf("the retired server holds %v, and the other %v", retired.Holds(), w.Server("b").Holds())
+		}
+		wantVersion(t, w, "events", version, "")
+	})
+}
+
 func TestARestoreEndsEveryLease(t *testing.T) {
 	world.Run(t, world.Config{Members: 1, Grace: 3 * time.Second, Lease: time.Hour}, func(t *testing.T, w *world.World) {
 		writer := traffic.NewWriter(w, "writer")

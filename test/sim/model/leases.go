@@ -33,6 +33,15 @@ func (m *Model) Mislay(c *Copy) {
 	c.mislaid = true
 }
 
+// Retired says that the store has forgotten a server, and so the copies that it had when that was asked for.
+func (m *Model) Retired(server string, since time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, c := range m.copies {
+		c.mislaid = c.mislaid || c.Server == server && c.loaded.Before(since)
+	}
+}
+
 // Restored says that a new epoch has begun, which ends every lease.
 func (m *Model) Restored(epoch uint64) {
 	m.mu.Lock()
