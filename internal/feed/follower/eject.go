@@ -9,13 +9,17 @@ import (
 // ErrEjected is why an ejected follower's sessions end.
 var ErrEjected = errors.New("ejected, for holding up writers")
 
-// Ejected begins again as after a restart, with the working copy for the one on disk. It has no proof then,
-// so it refuses until it has caught up, even if it is cut off meanwhile.
-func (m *Machine) Ejected(now bootclock.Instant) {
+func (m *Machine) stopServing(now bootclock.Instant) {
 	m.advance(now)
 	m.view = View{Position: m.view.Position, Refusal: ErrCatchingUp}
 	m.copy.admitted = false
 	m.copy.joinedAt = 0
+}
+
+// Ejected begins again as after a restart, with the working copy for the one on disk. It has no proof then,
+// so it refuses until it has caught up, even if it is cut off meanwhile.
+func (m *Machine) Ejected(now bootclock.Instant) {
+	m.stopServing(now)
 	if m.copy.snapshot != nil {
 		m.copy.replayUntil = m.counters.DeltaBytes + worthReplaying(m.copy.snapshot)
 	}
