@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -56,10 +58,14 @@ func (c *Cache[K]) Get(file string, key K, build Build) (*Column, error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.bytes -= held
-		if e.used = time.Now(); e.err != nil {
+		switch e.used = time.Now(); {
+		case c.files[file][key] != e:
+		case errors.Is(e.err, context.Canceled): // That says nothing of the column, so the next statement tries again.
+			c.drop(file, key)
+		case e.err != nil:
 			e.failed = e.used
 			c.noteFailure(e.used)
-		} else if c.files[file][key] == e {
+		default:
 			e.bytes = e.column.Bytes()
 			c.bytes += e.bytes
 		}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -49,5 +50,14 @@ func TestAColumnIsBuiltOnceAndNotKeptIfItsFileWentMeanwhile(t *testing.T) {
 	})
 	if builds != 1 || column == nil || c.Bytes() != 1 {
 		t.Errorf("got %v, after %d builds and with %d bytes", column, builds, c.Bytes())
+	}
+}
+
+func TestABuildThatWasCancelledIsTriedAgainAtOnce(t *testing.T) {
+	c := NewCache[int](100)
+	for _, want := range []error{context.Canceled, nil} {
+		if _, err := c.Get("a", 0, func(func(int64) error) (*Column, error) { return new(Column), want }); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -99,6 +100,9 @@ func (e *engine) column(ctx context.Context, w *wanted) (*scan.Column, error) {
 			ctx = e.life
 		}
 		column, err := e.decode(ctx, w, hold)
+		if err != nil && ctx.Err() != nil { // As when another replica has answered first.
+			return nil, errors.Join(scan.ErrDeclined, context.Canceled)
+		}
 		if err != nil {
 			e.logDecline.Do(func() {
 				e.logger.Info("DuckDB answers in place of the scan", "table", w.replica.Table, "segment", w.replica.ID, "column", w.as.Name, "cause", err)
