@@ -18,6 +18,9 @@ const VersionHeader = "Tidemark-Version"
 // WriterHeader carries a writer's name for itself, which the log records.
 const WriterHeader = "Tidemark-Writer"
 
+// BalancerPrefix starts that name for a balancer, whose changes do not wait behind other writers'.
+const BalancerPrefix = "balance:"
+
 // Stream is a reply in JSON Lines. Read it either with All or as raw bytes,
 // then close it. A reply that is cut short ends in an error.
 type Stream[T any] struct {

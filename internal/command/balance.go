@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/balance"
 	"github.com/tidemark/tidemark/internal/netx"
 )
@@ -51,7 +52,7 @@ func newBalanceCommand() *cobra.Command {
 			return errors.New("--max-loading and --load-timeout must be above zero, and --lost-after and --max-down not below")
 		}
 		o.Store = s.store
-		s.store.Writer = "balance:" + s.store.Writer
+		s.store.Writer = client.BalancerPrefix + s.store.Writer
 		result, err := balance.Run(ctx, o)
 		if err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -42,6 +44,30 @@ func TestNewChangesWaitAtTheDoorWhileTheBuildersLineIsFull(t *testing.T) {
 		<-term.queues[smallQueue]
 		for range 2 * doorTurns {
 			testkit.Must(term.door.enter(t.Context()))()
+		}
+	})
+}
+
+func TestTheBalancersChangesPassABacklogOfWriters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		seq := NewRig(t).Sequencer()
+		submit := func(writer, op string) error {
+			_, err := seq.Submit(t.Context(), sure(ops.Parse([]byte(`{"background":true,"ops":[`+op+`]}`))), Request{Writer: writer, Token: writer})
+			return err
+		}
+		if err := submit("first", `{"op":"add","table":"t","segment":"s","replicas":["a"]}`); err != nil {
+			t.Fatal(err)
+		}
+		if !seq.open.Load().door.line.TryAcquire(lineLength) {
+			t.Fatal("the line is not empty")
+		}
+		const copying = `{"op":"replicas","table":"t","segment":"s","replicas":["a","c"]}`
+		if err := submit("writer", copying); !refusal.Is(err, refusal.Busy) {
+			t.Fatalf("behind a full line, a writer got %v", err)
+		}
+		began := time.Now()
+		if err := submit(client.BalancerPrefix+"me", copying); err != nil || time.Since(began) > 0 {
+			t.Fatalf("the balancer got %v after %v", err, time.Since(began))
 		}
 	})
 }

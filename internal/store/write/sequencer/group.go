@@ -27,15 +27,17 @@ const (
 // maxScratch is room to encode one of an import's changes.
 const maxScratch = 1 << 20
 
-// A queue is one of three in which jobs wait. Small changes have their own, so that each
+// A queue is one of four in which jobs wait. Small changes have their own, so that each
 // waits for at most the large one ahead of it, and not for all of an import's that are ready.
 // So has the roster: however many writers wait, a server's death or return is in the next group.
+// And so has the balancer, since queries may be refused until its copies are listed.
 type queue int
 
 const (
 	smallQueue queue = iota
 	largeQueue
 	rosterQueue
+	balancerQueue
 	queueCount
 )
 
@@ -154,6 +156,7 @@ func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full
 		case j = <-queues[smallQueue]:
 		case j = <-queues[largeQueue]:
 		case j = <-queues[rosterQueue]:
+		case j = <-queues[balancerQueue]:
 		}
 		g.jobs = append(g.jobs, j)
 		j.version, j.err = t.addOnce(g, j)

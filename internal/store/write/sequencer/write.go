@@ -61,7 +61,7 @@ func (t *term) write(g *group) error {
 		return err
 	}
 	began := time.Now()
-	mebibytes := (g.bytes[smallQueue] + g.bytes[largeQueue] + g.bytes[rosterQueue]) >> 20
+	mebibytes := (g.bytes[smallQueue] + g.bytes[largeQueue] + g.bytes[rosterQueue] + g.bytes[balancerQueue]) >> 20
 	ctx, cancel := context.WithTimeout(t.ctx, etcdTimeout+time.Duration(mebibytes)*timePerMiB)
 	defer cancel()
 	// The entries may come back from the log before Append returns.
