@@ -18,14 +18,47 @@ type demand struct {
 	newest  int
 }
 
-func (w *world) newest(n int) []placement.Segment {
-	all := slices.Collect(w.head.Table("t").Select(placement.Filter{Partitions: []int32{w.hot}}))
-	all = all[:len(all)-w.behind]
-	return all[max(0, len(all)-n):]
+// demandOn is a demand, with where it falls.
+type demandOn struct {
+	demand
+	partition int32
+	behind    int
+}
+
+// newest decodes only the segments that it returns.
+func (w *world) newest(n int) (newest []placement.Segment) {
+	each := func(do func(*placement.Batch, int)) {
+		w.head.Table("t").Scan(placement.Filter{Partitions: []int32{w.hot}}, new(placement.Batch), func(b *placement.Batch) bool {
+			for i := range b.Len() {
+				do(b, i)
+			}
+			return true
+		})
+	}
+	newer := -w.behind
+	each(func(*placement.Batch, int) { newer++ })
+	each(func(b *placement.Batch, i int) {
+		if newer--; 0 <= newer && newer < n {
+			newest = append(newest, b.Segment(i))
+		}
+	})
+	return newest
 }
 
 // reports has each server, of four workers, report its part of a demand.
-func (w *world) reports(d demand) (second heat.Second) {
+func (w *world) reports(d demand) heat.Second {
+	at := demandOn{d, w.hot, w.behind}
+	if _, known := w.reported[at]; !known {
+		w.reported[at] = w.measure(d)
+	}
+	reports := slices.Clone(w.reported[at].Reports)
+	for i := range reports {
+		reports[i].Samples = slices.Clip(reports[i].Samples)
+	}
+	return heat.Second{Reports: reports}
+}
+
+func (w *world) measure(d demand) (second heat.Second) {
 	const samples = 60
 	newest := w.newest(d.newest)
 	for server := range w.head.Servers() {

@@ -3,7 +3,6 @@ package balance
 import (
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -30,13 +29,17 @@ type world struct {
 	// behind is how many of its newest segments the demand passes over.
 	behind int
 	// away are the servers of an outage. Their replicas count towards a target, beside two that run.
-	away   []serverID
-	lastID placement.SegmentID
+	away     []serverID
+	lastID   placement.SegmentID
+	unsealed map[string][]placement.Segment // By table.
+	// These save reading a table that has not changed. loadless has those with no replica offline.
+	loadless map[string]*placement.Table
+	reported map[demandOn]heat.Second
 }
 
 // newWorld has a server for each of sites, which are "zone" or "zone/tier".
 func newWorld(t testing.TB, sites ...string) *world {
-	w := &world{t: t, head: placement.Empty(0), broken: map[serverID]bool{}}
+	w := &world{t: t, head: placement.Empty(0), broken: map[serverID]bool{}, unsealed: map[string][]placement.Segment{}, loadless: map[string]*placement.Table{}, reported: map[demandOn]heat.Second{}}
 	w.join(sites...)
 	return w
 }
@@ -52,6 +55,7 @@ func (w *world) seal(d placement.Delta) {
 		w.t.Fatal(err)
 	}
 	w.head = next
+	clear(w.reported)
 }
 
 func (w *world) join(sites ...string) {
@@ -137,7 +141,7 @@ func (w *world) standing(ids []serverID) int {
 func (w *world) round(budget int, planners ...*Planner) (busy bool) {
 	w.t.Helper()
 	w.finishLoads()
-	base := w.head
+	base, written := w.head, map[ref]bool{}
 	for _, p := range planners {
 		p.Observe(base, time.Second)
 		if w.heat != nil {
@@ -153,18 +157,27 @@ func (w *world) round(budget int, planners ...*Planner) (busy bool) {
 			w.t.Fatalf("%d steps on a budget of %d", len(steps), budget)
 		}
 		for _, step := range steps {
-			was, _ := base.Table(step.Table).Lookup(step.Segment)
-			if is, _ := w.head.Table(step.Table).Lookup(step.Segment); reflect.DeepEqual(was, is) {
-				w.apply(step, is)
+			if !written[ref{step.Table, step.Segment}] {
+				written[ref{step.Table, step.Segment}] = true
+				s, _ := base.Table(step.Table).Lookup(step.Segment)
+				w.stage(step, s)
 				p.Made(step)
 			}
 		}
+		w.flush()
 		busy = busy || p.Status().Busy()
 	}
 	return busy
 }
 
 func (w *world) apply(step Step, s placement.Segment) {
+	w.t.Helper()
+	w.stage(step, s)
+	w.flush()
+}
+
+// stage checks a step, and leaves it to be sealed with others.
+func (w *world) stage(step Step, s placement.Segment) {
 	w.t.Helper()
 	if step.Drop {
 		w.dropped++
@@ -192,11 +205,19 @@ func (w *world) apply(step Step, s placement.Segment) {
 			}
 		}
 	}
-	whole := func() int { return w.standing(w.head.Table(step.Table).Holders(s.Partition, nil)) }
+	whole := func() int {
+		if !rules.strict {
+			return 0
+		}
+		return w.standing(w.head.Table(step.Table).Holders(s.Partition, nil))
+	}
 	hadWhole, had := whole(), w.standing(s.Online)
 	s.Online, s.Disabled = without(s.Online, removed), without(s.Disabled, removed)
 	s.Offline = append(without(s.Offline, removed), added...)
-	w.put(step.Table, s)
+	// Only the check of whole partitions needs a version for each step.
+	if w.unsealed[step.Table] = append(w.unsealed[step.Table], s); rules.strict {
+		w.flush()
+	}
 	if w.standing(s.Online) < min(had, rules.Replicas-len(s.Disabled)) || len(s.Online) == 0 && had > 0 {
 		w.t.Fatalf("%+v left %+v, which had %d usable replicas", step, s, had)
 	}
@@ -205,10 +226,25 @@ func (w *world) apply(step Step, s placement.Segment) {
 	}
 }
 
+// flush seals the steps that are staged.
+func (w *world) flush() {
+	for table, segments := range w.unsealed {
+		w.put(table, segments...)
+	}
+	clear(w.unsealed)
+}
+
 func (w *world) finishLoads() {
 	for table := range w.head.Tables() {
+		if w.loadless[table.Name()] == table {
+			continue
+		}
+		loading := loadingIn(table)
+		if len(loading) == 0 {
+			w.loadless[table.Name()] = table
+		}
 		var loaded []placement.Segment
-		for s := range table.All() {
+		for _, s := range loading {
 			done := slices.DeleteFunc(without(s.Offline, s.Disabled), func(id serverID) bool {
 				return w.broken[id] || w.head.ServerState(id) == placement.Down
 			})
@@ -221,6 +257,19 @@ func (w *world) finishLoads() {
 			w.put(table.Name(), loaded...)
 		}
 	}
+}
+
+// loadingIn decodes only the segments that have a replica offline.
+func loadingIn(table *placement.Table) (loading []placement.Segment) {
+	table.Scan(placement.Filter{}, new(placement.Batch), func(b *placement.Batch) bool {
+		for _, g := range b.Groups {
+			for i := g.From; i < g.To && len(b.Offline(g)) > 0; i++ {
+				loading = append(loading, b.Segment(int(i)))
+			}
+		}
+		return true
+	})
+	return loading
 }
 
 // settle runs rounds until no planner is busy, and returns the first one's problems.
