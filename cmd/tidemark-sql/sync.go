@@ -17,8 +17,8 @@ func newSyncCommand() *cobra.Command {
 		Short: "Make tables equal to folders of Parquet files",
 		Long: "Make tables equal to folders of Parquet files. Each table changes in one version, or not at all:\n" +
 			"a listing that fails, or a file that cannot be read, leaves that table as it was.\n\n" +
-			"One run is your word that no job is under way. --watch follows only a folder that has a\n" +
-			"manifest, _tidemark.json, or that is declared --append-only.\n\n" +
+			"One run is your word that no job is under way. --watch follows only an Iceberg or Delta table,\n" +
+			"and a folder that has a manifest, _tidemark.json, or is declared --append-only.\n\n" +
 			"It can be killed at any time, and several can run at once with the same flags.",
 		Example: "  tidemark-sql sync --dir trial --data lake --time events=ts\n" +
 			"  tidemark-sql sync --stores store-0:7400 --data s3://lake/events --table events --watch --append-only events",

@@ -21,8 +21,8 @@ func newUpCommand() *cobra.Command {
 		Use:   "up --dir DIR --data FOLDER_OR_S3_URL",
 		Short: "Answer SQL over Parquet files, from a whole cluster on this machine",
 		Long: "Run a whole cluster in the foreground, each node a process on a loopback port, and load a table\n" +
-			"from each subfolder of --data. It then follows those that have a manifest, _tidemark.json, or are\n" +
-			"declared --append-only. Any other changes when you run `tidemark-sql sync`.\n\n" +
+			"from each subfolder of --data. It then follows Iceberg and Delta tables, and those that have a manifest,\n" +
+			"_tidemark.json, or are declared --append-only. Any other changes when you run `tidemark-sql sync`.\n\n" +
 			"DIR/cluster.json appears once everything is loaded and ready. Ctrl-C stops every\n" +
 			"node, and the same DIR resumes the same nodes and URLs.",
 		Example: "  tidemark-sql up --dir trial --data lake --time events=ts",

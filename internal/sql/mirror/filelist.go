@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/source"
 	"github.com/tidemark/tidemark/internal/synced"
 )
@@ -20,6 +21,8 @@ type fileList struct {
 	// edition tells one of a writer's lists from the next, and written is when that wrote it. Only [byWriter] has them.
 	edition string
 	written time.Time
+	// commit takes the place of files, for [byLog].
+	commit lake.Commit
 }
 
 // word is who says that a list is whole.
@@ -34,6 +37,8 @@ const (
 	byPromise
 	// byWriter is a list that the files' writer made, such as a manifest.
 	byWriter
+	// byLog is a commit of an Iceberg or Delta table.
+	byLog
 )
 
 // occasion is what a pass is made for.
@@ -47,11 +52,8 @@ const (
 	watching
 )
 
-// chooseList lists the folder, and finds whose word there is for it.
+// chooseList finds whose word there is for the listing.
 func (p *pass) chooseList(ctx context.Context) (fileList, error) {
-	if err := p.look(ctx); err != nil {
-		return fileList{}, err
-	}
 	if entry, found := p.listing.find(source.Entry{Name: manifestName}); found {
 		return p.listByManifest(ctx, entry)
 	}

@@ -1,6 +1,6 @@
 package mirror
 
-// Some tables have a log that says which of their files count. No such log is read, so their folders are refused.
+// Some tables have a log that says which of their files count. So no part of one is taken for a plain folder.
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
@@ -49,6 +50,22 @@ func (o *outsideTables) check(ctx context.Context, inner source.Folder) error {
 		}
 		o.checked[folder.URI("")] = true
 	}
+	return nil
+}
+
+// checkData is check for --data, which may itself be the one table and have a log that is read.
+func (o *outsideTables) checkData(ctx context.Context, cfg *Config) error {
+	if cfg.hasCatalog() {
+		return nil
+	}
+	err := o.check(ctx, cfg.Data)
+	if cfg.Table == "" || !errors.As(err, new(formatError)) {
+		return err
+	}
+	if _, failure := lake.Head(ctx, cfg.Data); errors.Is(failure, lake.ErrNoLog) {
+		return err
+	}
+	o.checked[cfg.Data.URI("")] = true
 	return nil
 }
 
@@ -102,7 +119,7 @@ func checkFormat(folder source.Folder, entries []source.Entry) error {
 	for _, e := range entries {
 		if tableFormat.MatchString(e.Name) {
 			return formatError{fmt.Errorf("%q shows that it is a Delta, Hudi, Iceberg, Paimon, DuckLake or Spark streaming table, whose files are not all current; "+
-				"export its rows to a plain folder", folder.URI(e.Name))}
+				"give a whole Delta or Iceberg table as a subfolder of --data or with --table, and export the rows of any other to a plain folder", folder.URI(e.Name))}
 		}
 	}
 	return nil

@@ -208,7 +208,8 @@ func TestTheFoldersOfATableWithALogAreNotTables(t *testing.T) {
 		folder.write(marker, 1)
 		for _, cfg := range []Config{{Data: folder.Folder}, {Data: folder.Folder, Table: "t"}, {Data: folder.Sub("data"), Table: "t"}} {
 			err := cfg.Check(t.Context())
-			if refused := err != nil && strings.Contains(err.Error(), "Iceberg"); refused == strings.HasSuffix(marker, ".parquet") {
+			isRead := strings.HasPrefix(marker, "metadata/v1") && cfg.Table != "" && cfg.Data == folder.Folder // It is a whole Iceberg table.
+			if refused := err != nil && strings.Contains(err.Error(), "Iceberg"); refused == (isRead || strings.HasSuffix(marker, ".parquet")) {
 				t.Errorf("%s, with %s: got %v", cfg.Data.URI(""), marker, err)
 			}
 		}

@@ -48,7 +48,7 @@ func (n *notices) failure(ctx context.Context, err error) {
 	case err.Error() != n.failed || time.Since(n.failedAt) > remindEvery:
 		n.failed, n.failedAt = err.Error(), time.Now()
 		if errors.As(err, new(troubleError)) {
-			n.Warn("a table waits for a run of sync", "why", err)
+			n.Warn("a table is not current", "why", err)
 			return
 		}
 		n.Error("cannot sync, and will try again", "error", err)

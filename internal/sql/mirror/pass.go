@@ -44,6 +44,8 @@ type table struct {
 	// files and manifest are those that were read last.
 	files    map[string]*file
 	manifest *manifest
+	// followed takes their place, for a table with a log.
+	followed *followed
 	// unreadable has the time since which each new file has been.
 	unreadable map[string]time.Time
 	// recorded is the folder's identity at the last pass that succeeded.
@@ -137,14 +139,10 @@ func (p *pass) run(ctx context.Context) (_ Result, err error) {
 	if p.view.failure != nil {
 		return Result{}, p.view.failure
 	}
-	if p.exists() {
-		done := p.asking.take()
-		p.segments, err = p.segmentsOf(ctx, p.name, p.view.version)
-		if done(); err != nil {
-			return Result{}, err
-		}
+	if err := p.findSegments(ctx); err != nil {
+		return Result{}, err
 	}
-	if err := cmp.Or(p.checkNoStream(), p.checkOwner()); err != nil {
+	if err := p.checkOwner(); err != nil {
 		return Result{}, err
 	}
 	change, result, err := p.prepare(ctx)
@@ -169,8 +167,36 @@ func (p *pass) run(ctx context.Context) (_ Result, err error) {
 	return result, err
 }
 
+// findSegments gives the pass the table as it is at its view.
+func (p *pass) findSegments(ctx context.Context) (err error) {
+	defer p.asking.take()()
+	if p.exists() && p.catchUp(ctx) {
+		p.segments = p.followed.segments
+		return nil
+	}
+	if p.exists() {
+		if p.segments, err = p.segmentsOf(ctx, p.name, p.view.version); err != nil {
+			return err
+		}
+	}
+	if p.followed != nil {
+		p.followed.setAll(p.segments, p.view.version)
+	}
+	return p.checkNoStream()
+}
+
 // prepare finds what to publish, with no word to the store.
 func (p *pass) prepare(ctx context.Context) (c client.Change, r Result, err error) {
+	if p.hadLog() {
+		return p.prepareFromLog(ctx)
+	}
+	if err := p.look(ctx); err != nil {
+		return c, r, err
+	}
+	if p.listing.showsLog() {
+		return p.prepareFromLog(ctx)
+	}
+	p.followed = nil
 	if p.list, err = p.chooseList(ctx); err != nil {
 		return c, r, err
 	}

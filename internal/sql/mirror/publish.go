@@ -33,6 +33,9 @@ func (p *pass) publish(ctx context.Context, change client.Change) (version uint6
 		if !backoff.Sleep(ctx, retryBackoff.Pause(try)) {
 			return 0, errors.Join(err, ctx.Err())
 		}
+		if p.list.word == byLog {
+			continue
+		}
 		// Loads may take any time. But a dead server never says that a file is no longer the one named, so the folder must.
 		if err := p.look(ctx); err != nil {
 			return 0, err
@@ -45,6 +48,9 @@ func (p *pass) publish(ctx context.Context, change client.Change) (version uint6
 
 // confirm lists the folder again, since one walk may have met files as they moved.
 func (p *pass) confirm(ctx context.Context) error {
+	if p.list.word == byLog { // A commit does not change.
+		return nil
+	}
 	first := p.listing
 	if err := p.look(ctx); err != nil {
 		return err

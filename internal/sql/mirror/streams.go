@@ -99,11 +99,13 @@ func (p *pass) blameTime(err error) error {
 
 var errOwnTable = errors.New("give a stream a table of its own, and join the two as a hybrid table")
 
+var errGrowing = fmt.Errorf("it has a growing segment: %w", errOwnTable)
+
 // checkNoStream keeps a pass from dropping a growing segment, which no file stands for.
 func (p *pass) checkNoStream() error {
 	for _, line := range p.segments {
 		if line.Growing {
-			return fmt.Errorf("it has a growing segment: %w", errOwnTable)
+			return errGrowing
 		}
 	}
 	return nil

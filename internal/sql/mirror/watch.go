@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
+	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/source"
 	"github.com/tidemark/tidemark/internal/synced"
 	"github.com/tidemark/tidemark/placement"
@@ -64,6 +65,9 @@ func (m *Mirror) Watch(ctx context.Context) {
 func (m *Mirror) CheckWatch(ctx context.Context) error {
 	tables, v, err := m.survey(ctx)
 	mayFollow := func(t *table) bool {
+		if _, err := lake.Head(ctx, t.folder); !errors.Is(err, lake.ErrNoLog) || v.settings[t.name][settingCommit] != "" {
+			return true
+		}
 		children, err := t.folder.Children(ctx)
 		hasManifest := slices.ContainsFunc(children, func(e source.Entry) bool { return e.Name == manifestName })
 		return err != nil || hasManifest || m.cfg.AppendOnly.Has(t.name) || synced.MarkIn(v.settings[t.name]).Edition != ""

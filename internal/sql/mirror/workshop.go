@@ -8,10 +8,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/parquetfile"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 )
@@ -97,6 +99,24 @@ func (w *workshop) measure(ctx context.Context, f schema.File, rows io.Reader, c
 		return err
 	})
 	return times, err
+}
+
+// count reads how many of a file's rows no delete has taken.
+func (w *workshop) count(ctx context.Context, f *lake.File) (rows int64, err error) {
+	err = w.with(nil, func(conn *duck.Conn, _ string) error {
+		scratch := &lake.Scratch{Dir: w.dir}
+		defer scratch.Close()
+		live, _, err := f.Select(ctx, scratch)
+		if err != nil {
+			return err
+		}
+		found, err := conn.Row(ctx, "SELECT count(*)::VARCHAR FROM ("+live+")")
+		if err == nil {
+			rows, err = strconv.ParseInt(found[0], 10, 64)
+		}
+		return err
+	})
+	return rows, err
 }
 
 // widen returns the type that DuckDB gives a union of two.

@@ -18,6 +18,9 @@ func (e *engine) fetch(ctx context.Context, r *replica, own string) error {
 	if err != nil {
 		return err
 	}
+	if r.isOfLake() {
+		return e.fetchFromLake(ctx, r, content.Bytes, own)
+	}
 	file, err := source.Open(ctx, r.URI)
 	if err != nil {
 		return err
@@ -38,7 +41,7 @@ func (e *engine) fetch(ctx context.Context, r *replica, own string) error {
 	if err := parquetfile.CheckPages(ctx, fetched.Name()); err != nil {
 		return err
 	}
-	return e.rewrite(ctx, r, fetched.Name(), own)
+	return e.rewrite(ctx, r, fetched.Name(), fromPaths(fetched.Name()), own)
 }
 
 // advancing tells the holder of each write that a load is not hung.

@@ -14,14 +14,13 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/source"
 )
 
-// rewrite makes a replica's own file from the one at path. That decodes every value, so it also finds a file that was damaged before it was published.
-func (e *engine) rewrite(ctx context.Context, r *replica, path, own string) error {
+// rewrite makes a replica's own file from fetched, a SELECT of the one at path. That decodes every value, so it also finds a file that was damaged before it was published.
+func (e *engine) rewrite(ctx context.Context, r *replica, path, fetched, own string) error {
 	conn, err := e.checker.Connect()
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	fetched := fromPaths(path)
 	if err := checkDecimals(ctx, conn, path); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -87,6 +88,7 @@ type engine struct {
 	dir       string
 	db        *duck.DB
 	checker   *duck.DB // For loads. It believes no footer.
+	lakes     lake.Finder
 	functions *syntax.Functions
 	vetted    *lru.Cache[[32]byte, struct{}]
 	held      sync.Map   // From id to *replica.

@@ -1,0 +1,229 @@
+package lake
+
+// The rules are those of Delta's PROTOCOL.md.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+// deltaLog is what its commits up to one have left.
+type deltaLog struct {
+	time timeColumn
+
+	root string
+	// last is the commit that it is at.
+	last     source.Entry
+	protocol *deltaProtocol
+	metadata *deltaMetadata
+	table    *Columns
+	files    map[string]*deltaFile
+}
+
+// deltaAction is a line of a commit, or a row of a checkpoint.
+type deltaAction struct {
+	Add, Remove *deltaFile
+	MetaData    *deltaMetadata
+	Protocol    *deltaProtocol
+}
+
+type deltaFile struct {
+	Path            string
+	Size            int64
+	PartitionValues map[string]string
+	DeletionVector  *deltaVector
+	// A checkpoint may have ParsedStats alone.
+	Stats, ParsedStats string
+
+	// These take the place of the statistics, which are large. rows is -1 if they did not say.
+	rows  int64
+	times *schema.Range
+}
+
+type deltaProtocol struct {
+	MinReaderVersion int
+	ReaderFeatures   []string
+}
+
+// A variant column is refused for its type, so the feature alone is harmless.
+var deltaFeatures = []string{"columnMapping", "deletionVectors", "timestampNtz", "vacuumProtocolCheck", "variantType"}
+
+func (p *deltaProtocol) check() error {
+	if p.MinReaderVersion > 3 {
+		return unsupported("Delta's reader version %d", p.MinReaderVersion)
+	}
+	for _, feature := range p.ReaderFeatures {
+		if !slices.Contains(deltaFeatures, feature) {
+			return unsupported("Delta's feature %.100s", feature)
+		}
+	}
+	return nil
+}
+
+func (l *deltaLog) columns() *Columns       { return l.table }
+func (l *deltaLog) names() iter.Seq[string] { return maps.Keys(l.files) }
+
+func (l *deltaLog) read(ctx context.Context, c Commit, touch func(string)) error {
+	commits := map[int64]source.Entry{}
+	for _, e := range c.beside {
+		commits[numberOf(deltaCommit, e.Name)] = e
+	}
+	at, target := numberOf(deltaCommit, l.last.Name), numberOf(deltaCommit, c.name())
+	// Its last commit may have been cleaned up, or be that of a table which has since been made again.
+	if l.files == nil || at > target || commits[at].Stamp != l.last.Stamp {
+		for name := range l.files {
+			touch(name)
+		}
+		*l = deltaLog{time: l.time, root: strings.TrimSuffix(c.Folder(), deltaFolder+"/"), files: map[string]*deltaFile{}}
+		var err error
+		if at, err = l.readCheckpoint(ctx, c, target, touch); err != nil {
+			return err
+		}
+	}
+	for at++; at <= target; at++ {
+		name := fmt.Sprintf("%020d.json", at)
+		if _, listed := commits[at]; !listed {
+			return fmt.Errorf("its log lacks %s, and any checkpoint after that which Tidemark reads (v2Checkpoint is not read)", name)
+		}
+		actions, err := readCommit(ctx, c.Folder()+name)
+		if err == nil {
+			err = l.apply(actions, touch)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	l.last = commits[target]
+	if l.protocol == nil || l.metadata == nil {
+		return errors.New("its log has no protocol, or no metadata")
+	}
+	if err := l.protocol.check(); err != nil {
+		return err
+	}
+	var err error
+	l.table, err = l.metadata.columns(l.protocol)
+	return err
+}
+
+func readCommit(ctx context.Context, uri string) (actions []deltaAction, _ error) {
+	text, err := readAll(ctx, uri)
+	if err != nil {
+		return nil, err
+	}
+	for lines := json.NewDecoder(bytes.NewReader(text)); ; {
+		var a deltaAction
+		if err := lines.Decode(&a); errors.Is(err, io.EOF) && len(actions) > 0 {
+			return actions, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("it is not whole JSON: %w", err)
+		}
+		actions = append(actions, a)
+	}
+}
+
+// apply takes one commit, whose actions are in no order.
+func (l *deltaLog) apply(actions []deltaAction, touch func(string)) error {
+	for _, a := range actions {
+		if a.Protocol != nil {
+			l.protocol = a.Protocol
+		}
+		if a.MetaData != nil {
+			l.setMetadata(a.MetaData, touch)
+		}
+		if a.Remove == nil {
+			continue
+		}
+		name, err := url.PathUnescape(a.Remove.Path)
+		if err != nil {
+			return err
+		}
+		if had := l.files[name]; had != nil && had.DeletionVector.id() == a.Remove.DeletionVector.id() {
+			delete(l.files, name)
+			touch(name)
+		}
+	}
+	for _, a := range actions {
+		if a.Add == nil {
+			continue
+		}
+		if err := l.add(a.Add, touch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *deltaLog) add(f *deltaFile, touch func(string)) error {
+	name, err := url.PathUnescape(f.Path)
+	if err != nil {
+		return err
+	}
+	if had := l.files[name]; had != nil && had.DeletionVector.id() != f.DeletionVector.id() {
+		return fmt.Errorf("it has %q twice, with two deletion vectors", name)
+	}
+	l.takeStats(f)
+	l.files[name] = f
+	touch(name)
+	return nil
+}
+
+// setMetadata forgets files' times once they are another column's.
+func (l *deltaLog) setMetadata(next *deltaMetadata, touch func(string)) {
+	if table, err := next.columns(l.protocol); err == nil { // Only the last commit's must be readable.
+		next.time = l.time.in(table)
+	}
+	if was := l.metadata; was != nil && (was.time.Type != next.time.Type || !slices.Equal(was.time.Stored, next.time.Stored) || was.ID != next.ID) {
+		for name, f := range l.files {
+			f.times = nil
+			touch(name)
+		}
+	}
+	l.metadata = next
+}
+
+func (l *deltaLog) file(name string) (_ *File, err error) {
+	added := l.files[name]
+	if added == nil {
+		return nil, nil //nolint:nilnil // As the interface says.
+	}
+	f := &File{Table: l.metadata.ID, Path: name, Bytes: added.Size, Rows: added.rows, Columns: l.table, Times: added.times, Partition: map[string]Value{}}
+	if f.URI, err = l.uriOf(added.Path); err != nil {
+		return nil, err
+	}
+	for _, column := range l.table.Fields {
+		if l.metadata.isPartition(column) {
+			text := added.PartitionValues[column.Stored[0]]
+			f.Partition[column.Name] = Value{Text: text, Null: text == "", Unread: column.Type == "BLOB"}
+		}
+	}
+	if added.DeletionVector != nil {
+		vector, err := l.deleteOf(added.DeletionVector)
+		f.Deletes = []Delete{vector}
+		return f, err
+	}
+	return f, nil
+}
+
+// uriOf takes a path as the log has it, which is escaped.
+func (l *deltaLog) uriOf(escaped string) (string, error) {
+	path, err := url.PathUnescape(escaped)
+	if err != nil {
+		return "", err
+	}
+	if first, _, _ := strings.Cut(escaped, "/"); first == "" || strings.HasSuffix(first, ":") {
+		return uriOf(path)
+	}
+	return l.root + path, nil
+}

@@ -1,0 +1,160 @@
+package lake
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+const deltaFolder, icebergFolder = "_delta_log", "metadata"
+
+var (
+	deltaCommit = regexp.MustCompile(`^(\d{20})\.json$`)
+	// A table with no catalog has v3.metadata.json, and one with a catalog 00003-UUID.metadata.json.
+	icebergCommit = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[^/]+?)(?:\.gz)?\.metadata\.json(?:\.gz)?$`)
+)
+
+// ErrNoLog means that a folder is neither a Delta nor an Iceberg table.
+var ErrNoLog = errors.New("it has no commit of a Delta or an Iceberg table")
+
+// Commit is one state of a table.
+type Commit struct {
+	// URI is that of an Iceberg table's metadata file, or of a commit in a Delta log.
+	URI string
+	// stamp tells it from that of a table which was made again in the same place, unless it is fresh.
+	stamp string
+	fresh bool
+	// beside lists its folder, unless a catalog named it.
+	beside []source.Entry
+}
+
+// Folder is the URI of the log that it is in, with a slash at the end.
+func (c Commit) Folder() string { return c.URI[:strings.LastIndex(c.URI, "/")+1] }
+
+func (c Commit) name() string  { return c.URI[len(c.Folder()):] }
+func (c Commit) isDelta() bool { return deltaCommit.MatchString(c.name()) }
+
+// numberOf returns a commit's place in its log, or -1 for any other name.
+func numberOf(pattern *regexp.Regexp, name string) int64 {
+	if !strings.Contains(name, ".json") { // Most are manifests.
+		return -1
+	}
+	if parts := pattern.FindStringSubmatch(name); parts != nil {
+		if n, err := strconv.ParseInt(strings.Join(parts[1:], ""), 10, 64); err == nil {
+			return n
+		}
+	}
+	return -1
+}
+
+// ShowsLog reports whether a name in a table's folder is a part of a log.
+func ShowsLog(name string) bool {
+	folder, rest, _ := strings.Cut(name, "/")
+	return folder == deltaFolder || folder == icebergFolder && numberOf(icebergCommit, rest) >= 0
+}
+
+// Head returns a table's latest commit. A table that has both logs is Delta's, which writes the other only later.
+func Head(ctx context.Context, table source.Folder) (Commit, error) {
+	if listed, is := table.(*Catalog); is {
+		return listed.head(ctx)
+	}
+	c, err := newest(ctx, table.Sub(deltaFolder), deltaCommit)
+	if !errors.Is(err, ErrNoLog) {
+		return c, err
+	}
+	if c, err = newest(ctx, table.Sub(icebergFolder), icebergCommit); err != nil {
+		return c, err
+	}
+	number := numberOf(icebergCommit, c.name())
+	for _, e := range c.beside {
+		if e.Name != c.name() && numberOf(icebergCommit, e.Name) == number {
+			return c, fmt.Errorf("%q and %q have one number, and %w", c.URI, e.Name, errNeedsCatalog)
+		}
+	}
+	return c, nil
+}
+
+var errNeedsCatalog = errors.New("only its catalog knows which is current: give --catalog, or remove the one that is not")
+
+func newest(ctx context.Context, log source.Folder, pattern *regexp.Regexp) (Commit, error) {
+	entries, err := log.Walk(ctx)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		// A writer's temporary file may have gone under the walk, which is no sign that the log has.
+		if _, gone := log.Identity(); gone != nil {
+			return Commit{}, ErrNoLog
+		}
+	}
+	if err != nil {
+		return Commit{}, err
+	}
+	c, highest := Commit{beside: entries}, int64(-1)
+	for _, e := range entries {
+		if number := numberOf(pattern, e.Name); number > highest {
+			c.URI, c.stamp, c.fresh, highest = log.URI(e.Name), e.Stamp, e.Fresh, number
+		}
+	}
+	if highest < 0 {
+		return c, ErrNoLog
+	}
+	return c, nil
+}
+
+// witnesses names the commits that would be another table's, if one was dropped and made again in a folder: the last written, and the lowest.
+func (c Commit) witnesses() (names []string) {
+	commits := slices.DeleteFunc(slices.Clone(c.beside), func(e source.Entry) bool { return numberOf(icebergCommit, e.Name) < 0 })
+	if len(commits) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(commits, func(a, b source.Entry) int { return a.Written.Compare(b.Written) })
+	lowest := slices.MinFunc(commits, func(a, b source.Entry) int {
+		return cmp.Compare(numberOf(icebergCommit, a.Name), numberOf(icebergCommit, b.Name))
+	})
+	for _, e := range commits {
+		if e.Name != c.name() && (e.Name == last.Name || numberOf(icebergCommit, e.Name) == numberOf(icebergCommit, lowest.Name)) {
+			names = append(names, e.Name)
+		}
+	}
+	return names
+}
+
+// mostLogBytes bounds one file of a log, unzipped.
+const mostLogBytes = 1 << 30
+
+func readAll(ctx context.Context, uri string) ([]byte, error) {
+	opened, err := source.Open(ctx, uri)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read %q: %w", uri, err)
+	}
+	defer opened.Bytes.Close()
+	text, err := readBounded(opened.Bytes)
+	if err == nil && bytes.HasPrefix(text, []byte("\x1f\x8b")) {
+		var unzipped io.Reader
+		if unzipped, err = gzip.NewReader(bytes.NewReader(text)); err == nil {
+			text, err = readBounded(unzipped)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read %q: %w", uri, err)
+	}
+	return text, nil
+}
+
+func readBounded(r io.Reader) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(r, mostLogBytes+1))
+	if len(text) > mostLogBytes {
+		return nil, fmt.Errorf("it is over the limit of %d MiB", mostLogBytes>>20)
+	}
+	return text, err
+}

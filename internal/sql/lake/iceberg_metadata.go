@@ -1,0 +1,183 @@
+package lake
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/apache/iceberg-go"
+
+	"github.com/tidemark/tidemark/internal/sql/parquetfile"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+// icebergMetadata has what a reader needs of a metadata file. The library's own type is in a package that brings a query engine with it.
+type icebergMetadata struct {
+	Format     int               `json:"format-version"`
+	UUID       string            `json:"table-uuid"`
+	Location   string            `json:"location"`
+	Properties map[string]string `json:"properties"`
+	SchemaID   int               `json:"current-schema-id"`
+	Schemas    []*iceberg.Schema `json:"schemas"`
+	OnlySchema *iceberg.Schema   `json:"schema"`
+	Specs      []icebergSpec     `json:"partition-specs"`
+	SnapshotID *int64            `json:"current-snapshot-id"`
+	Snapshots  []struct {
+		ID      int64             `json:"snapshot-id"`
+		List    string            `json:"manifest-list"`
+		Key     string            `json:"key-id"`
+		Summary map[string]string `json:"summary"`
+	} `json:"snapshots"`
+
+	// root is where the files below Location are now.
+	root string
+}
+
+type icebergSpec struct {
+	ID     int `json:"spec-id"`
+	Fields []struct {
+		ID        int    `json:"field-id"`
+		Source    int    `json:"source-id"`
+		Transform string `json:"transform"`
+	} `json:"fields"`
+}
+
+func readMetadata(ctx context.Context, uri string) (*icebergMetadata, error) {
+	text, err := readAll(ctx, uri)
+	if err != nil {
+		return nil, err
+	}
+	m := new(icebergMetadata)
+	err = json.Unmarshal(text, m)
+	switch {
+	case errors.As(err, new(*json.SyntaxError)): // A writer with a catalog writes it in place.
+		return nil, fmt.Errorf("it is not whole JSON (%w), so perhaps %w", err, source.ErrChanged)
+	case m.Format > 3:
+		return nil, unsupported("Iceberg's format version %d", m.Format)
+	case err != nil:
+		return nil, err
+	case m.Format < 1 || m.Location == "":
+		return nil, errors.New("it lacks a format-version or a location")
+	}
+	m.Location = strings.TrimRight(m.Location, "/") + "/"
+	// A table that was copied or moved still has its first place in each path.
+	if root, inTable := strings.CutSuffix(Commit{URI: uri}.Folder(), "/"+icebergFolder+"/"); inTable && m.Properties["write.metadata.path"] == "" {
+		m.root = root + "/"
+	}
+	return m, nil
+}
+
+func (m *icebergMetadata) uriOf(path string) (string, error) {
+	if below, inTable := strings.CutPrefix(path, m.Location); inTable && m.root != "" {
+		return m.root + below, nil
+	}
+	return uriOf(path)
+}
+
+func (m *icebergMetadata) read(ctx context.Context, path string) ([]byte, error) {
+	uri, err := m.uriOf(path)
+	if err != nil {
+		return nil, err
+	}
+	return readAll(ctx, uri)
+}
+
+// manifestList is empty for a table that has no snapshot.
+func (m *icebergMetadata) manifestList() (string, error) {
+	if m.SnapshotID == nil || *m.SnapshotID == -1 {
+		return "", nil
+	}
+	for _, s := range m.Snapshots {
+		switch {
+		case s.ID != *m.SnapshotID:
+		case s.Key != "":
+			return "", unsupported("encryption")
+		case s.List == "":
+			return "", unsupported("a snapshot with no manifest list")
+		default:
+			return s.List, nil
+		}
+	}
+	return "", fmt.Errorf("it lacks its current snapshot, %d", *m.SnapshotID)
+}
+
+// checkTotals finds a manifest list that was cut after its header, which Avro does not show.
+func (m *icebergMetadata) checkTotals(manifests map[string][]*icebergEntry) error {
+	for _, s := range m.Snapshots {
+		if total := s.Summary["total-data-files"]; s.ID == *m.SnapshotID && len(manifests) == 0 && total != "" && total != "0" {
+			return fmt.Errorf("%q lists no manifest, and its snapshot has %s files", s.List, total)
+		}
+	}
+	return nil
+}
+
+func (m *icebergMetadata) spec(id int) (icebergSpec, error) {
+	i := slices.IndexFunc(m.Specs, func(s icebergSpec) bool { return s.ID == id })
+	if i < 0 {
+		return icebergSpec{}, fmt.Errorf("its partition-specs lack number %d", id)
+	}
+	return m.Specs[i], nil
+}
+
+func (m *icebergMetadata) columns() (*Columns, error) {
+	current := m.OnlySchema
+	for _, s := range m.Schemas {
+		if s != nil && s.ID == m.SchemaID {
+			current = s
+		}
+	}
+	if current == nil {
+		return nil, fmt.Errorf("it lacks its current schema, %d", m.SchemaID)
+	}
+	var mapping []iceberg.MappedField
+	if text := m.Properties["schema.name-mapping.default"]; text != "" {
+		if err := json.Unmarshal([]byte(text), &mapping); err != nil {
+			return nil, fmt.Errorf("its schema.name-mapping.default: %w", err)
+		}
+	}
+	fields, err := icebergFields(current.Fields(), mapping)
+	if err != nil {
+		return nil, err
+	}
+	return newColumns(Columns{Fields: fields, ByID: true})
+}
+
+var icebergTypes = map[string]string{
+	"boolean": "BOOLEAN", "int": "INTEGER", "long": "BIGINT", "float": "FLOAT", "double": "DOUBLE", "date": "DATE", "time": "TIME",
+	"timestamp": "TIMESTAMP", "timestamptz": schema.Instant, "string": "VARCHAR", "uuid": "UUID", "binary": "BLOB",
+}
+
+func icebergFields(given []iceberg.NestedField, mapping []iceberg.MappedField) (fields []Field, err error) {
+	for _, g := range given {
+		if g.InitialDefault != nil {
+			return nil, unsupported("an initial default (in %q)", g.Name)
+		}
+		var mapped iceberg.MappedField
+		if i := slices.IndexFunc(mapping, func(m iceberg.MappedField) bool { return m.FieldID != nil && *m.FieldID == g.ID }); i >= 0 {
+			mapped = mapping[i]
+		}
+		f := Field{ID: g.ID, Name: g.Name, Stored: mapped.Names}
+		switch kind := g.Type.(type) {
+		case iceberg.NestedType:
+			f.Nested = parquetfile.Nesting(kind.Type())
+			f.Fields, err = icebergFields(kind.Fields(), mapped.Fields)
+		case iceberg.FixedType:
+			f.Type = "BLOB"
+		case iceberg.DecimalType:
+			f.Type, _ = decimalType(kind.String())
+		default:
+			if f.Type = icebergTypes[fmt.Sprint(kind)]; f.Type == "" {
+				err = unsupported("the type %v (in %q)", kind, g.Name)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		fields = append(fields, f)
+	}
+	return fields, nil
+}

@@ -1,0 +1,278 @@
+package mirror
+
+// An Iceberg or Delta table's log says which files count, so a pass lists none. It compares only those that a commit,
+// or a change in the store, has touched since they were last found equal.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/lake"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/source"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
+	"github.com/tidemark/tidemark/internal/synced"
+	"github.com/tidemark/tidemark/partition"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// settingCommit is the commit that a table equals. One that has it is never taken for a plain folder, whose files would all count.
+const settingCommit = "x_sync_commit"
+
+// followed is what the passes of a table with a log hand on.
+type followed struct {
+	reader lake.Reader
+	// segments are the table's at version, and size is their sum.
+	segments map[string]client.Segment
+	version  uint64
+	size     tableSize
+	// touched has each name whose segment may differ from its file, under terms.
+	touched map[string]bool
+	terms   string
+	// columns are those of columnsSQL.
+	columns    []duck.Column
+	columnsSQL string
+	// counted has the live rows of touched files, by their hashes.
+	counted map[string]int64
+}
+
+func (f *followed) touch(name string) { f.touched[name] = true }
+
+// set takes a segment as the store has it, which is nil if it has gone.
+func (f *followed) set(name string, line *client.Segment) {
+	if was, had := f.segments[name]; had {
+		f.size.add(was, -1)
+		delete(f.segments, name)
+	}
+	if line != nil {
+		line.Replicas, line.Offline = nil, nil
+		f.segments[name] = *line
+		f.size.add(*line, 1)
+	}
+	f.touch(name)
+}
+
+func (f *followed) setAll(segments map[string]client.Segment, version uint64) {
+	for name := range f.segments {
+		f.set(name, nil)
+	}
+	for name, line := range segments {
+		f.set(name, &line)
+	}
+	f.version = version
+}
+
+// catchUp brings the segments to a pass's version, if the store can say what has changed since theirs.
+func (p *pass) catchUp(ctx context.Context) (done bool) {
+	f := p.followed
+	if f == nil || f.version == 0 || f.version > p.view.version {
+		return false
+	}
+	if f.version == p.view.version {
+		return true
+	}
+	stream, err := p.cfg.Store.Diff(ctx, f.version, &p.view.version)
+	if err != nil {
+		return false
+	}
+	defer stream.Close()
+	f.version = 0 // Until the stream has ended they are of no version.
+	for d, err := range stream.All() {
+		if err != nil {
+			return false
+		}
+		if d.Segment == nil {
+			continue
+		}
+		if line := cmp.Or(d.Segment.After, d.Segment.Before); line.Table == p.name {
+			f.set(line.Name, d.Segment.After)
+		}
+	}
+	f.version = p.view.version
+	return true
+}
+
+func (cfg *Config) hasCatalog() bool {
+	_, has := cfg.Data.(*lake.Catalog)
+	return has
+}
+
+// hadLog reports whether a table is known to have a log, with no look at its folder.
+func (p *pass) hadLog() bool {
+	return p.cfg.hasCatalog() || p.settings[settingCommit] != "" && p.settings[settingSource] == p.folder.URI("") || p.followed != nil && !p.exists()
+}
+
+func (l listing) showsLog() bool {
+	return slices.ContainsFunc(l.entries, func(e source.Entry) bool { return lake.ShowsLog(e.Name) })
+}
+
+// prepareFromLog is [pass.prepare] for the table's latest commit.
+func (p *pass) prepareFromLog(ctx context.Context) (c client.Change, r Result, err error) {
+	defer func() {
+		if errors.As(err, new(lake.UnsupportedError)) {
+			err = troubleError{State: synced.Behind, Why: err.Error()}
+		}
+	}()
+	done := p.asking.take()
+	commit, err := lake.Head(ctx, p.folder)
+	done()
+	switch {
+	case errors.Is(err, lake.ErrNoLog):
+		p.followed = nil
+		return c, r, cmp.Or(checkFormat(p.folder, p.listing.entries), fmt.Errorf("%q: %w; put its log back, or drop the table", p.folder.URI(""), err))
+	case err != nil:
+		return c, r, asChanging(err)
+	case p.view.format < upgrade.Format7:
+		return c, r, formatError{errors.New("it is an Iceberg or Delta table, which servers of the last release cannot load: finish the upgrade first")}
+	}
+	p.list, p.listing = fileList{word: byLog, commit: commit}, listing{}
+	if p.followed == nil {
+		p.followed = &followed{reader: lake.Reader{Time: p.bounds.Time, Unit: p.bounds.unit()}, segments: map[string]client.Segment{}, touched: map[string]bool{}}
+		p.followed.setAll(p.segments, p.view.version)
+	}
+	if err := p.followed.reader.Read(ctx, commit, p.followed.touch); err != nil {
+		return c, r, asChanging(err)
+	}
+	w := &workshop{turns: p.reading}
+	defer w.close()
+	if err := cmp.Or(p.checkMovedLog(), p.describeLog(ctx, w)); err != nil {
+		return c, r, err
+	}
+	if c, r, err = p.changeToLog(ctx, w); err != nil {
+		return c, r, err
+	}
+	return c, r, checkChangeFits(c, r)
+}
+
+// checkMovedLog is [pass.checkMoved], by names alone.
+func (p *pass) checkMovedLog() error {
+	if p.settings[settingSource] == p.folder.URI("") || len(p.segments) == 0 {
+		return nil
+	}
+	for name := range p.followed.reader.Names() {
+		if _, had := p.segments[name]; had {
+			return nil
+		}
+	}
+	return p.notOwn()
+}
+
+// describeLog has DuckDB spell the columns' types.
+func (p *pass) describeLog(ctx context.Context, w *workshop) error {
+	f := p.followed
+	if sql := f.reader.Columns().SQL(); sql != f.columnsSQL {
+		err := w.with(nil, func(conn *duck.Conn, _ string) (err error) {
+			f.columnsSQL = ""
+			f.columns, err = conn.Describe(ctx, sql+"\n")
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		f.columnsSQL = sql
+	}
+	p.columns = f.columns
+	return nil
+}
+
+func (p *pass) changeToLog(ctx context.Context, w *workshop) (c client.Change, r Result, _ error) {
+	f := p.followed
+	described, settings, scheme, err := p.terms()
+	if err != nil {
+		return c, r, err
+	}
+	if terms := fmt.Sprint(f.columnsSQL, scheme, p.list.commit.Folder()); terms != f.terms {
+		f.terms = terms
+		for name := range f.reader.Names() {
+			f.touch(name)
+		}
+	}
+	size, counted := f.size, map[string]int64{}
+	for _, name := range slices.Sorted(maps.Keys(f.touched)) {
+		was, had := f.segments[name]
+		if was.Growing {
+			return c, r, errGrowing
+		}
+		line, err := p.lineInLog(ctx, w, name, &described, scheme, counted)
+		switch {
+		case err != nil:
+			return c, r, err
+		case line == nil && !had, line != nil && reflect.DeepEqual(*line, was):
+			delete(f.touched, name)
+			continue
+		case line == nil:
+			c.Ops = append(c.Ops, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: p.name, Name: name}})
+			r.Dropped++
+		default:
+			c.Ops = append(c.Ops, client.Op{Op: client.OpPut, Segment: *line})
+			size.add(*line, 1)
+			r.Put++
+		}
+		if had {
+			size.add(was, -1)
+		}
+	}
+	// A map keeps the room that it once needed, and each look would walk that.
+	f.counted, f.touched = counted, maps.Collect(maps.All(f.touched))
+	if size.files == 0 && !p.exists() { // A table appears with its first segment.
+		p.columns = nil
+		return c, r, nil
+	}
+	r.Table, r.Version, r.Files, r.Rows = p.name, p.view.version, size.files, size.rows
+	settings[settingCommit] = p.list.commit.URI
+	return p.finish(c, settings, &described, size), r, nil
+}
+
+// lineInLog returns a file's segment, or nil if it has no live row.
+func (p *pass) lineInLog(ctx context.Context, w *workshop, name string, described *schema.Table, scheme partition.Scheme, counted map[string]int64) (*client.Segment, error) {
+	file, err := p.followed.reader.File(name)
+	if file == nil || err != nil {
+		return nil, err
+	}
+	content := schema.Content{Bytes: file.Hash()}
+	info := client.SegmentInfo{
+		Table: p.name, Name: name, URI: p.list.commit.URI,
+		Start: placement.NoStart, End: placement.NoEnd, Partition: placement.NoPartition,
+	}
+	var known bool
+	if was := p.followed.segments[name]; strings.HasPrefix(was.Content, content.Bytes) {
+		info.Rows, known = was.Rows, true
+		if strings.HasPrefix(was.URI, p.list.commit.Folder()) { // Any commit that has the file will do.
+			info.URI = was.URI
+		}
+	}
+	if stated, isStated := file.LiveRows(); isStated {
+		info.Rows = stated
+	} else if !known {
+		if info.Rows, known = p.followed.counted[content.Bytes]; !known {
+			if info.Rows, err = w.count(ctx, file); err != nil {
+				return nil, err
+			}
+		}
+		counted[content.Bytes] = info.Rows
+	}
+	if info.Rows == 0 {
+		return nil, nil //nolint:nilnil // See above.
+	}
+	if file.Times != nil {
+		info.Start, info.End = file.Times.Start, file.Times.End
+		content.Time, content.Unit = described.Time, described.Unit
+	}
+	column, _ := described.Column(described.Key)
+	if key, isShared := file.Partition[column.Name]; isShared && !key.Null && !key.Unread {
+		info.Partition, err = scheme.Function.Of(key.Text, scheme.Count)
+		content.Key, content.Scheme = described.Key, scheme.String()
+	}
+	info.Content = content.String()
+	line := info.Segment()
+	line.Bytes = file.Bytes
+	return &line, err
+}

@@ -1,0 +1,37 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/lake"
+	"github.com/tidemark/tidemark/internal/sql/source"
+)
+
+// isOfLake is true of a file of an Iceberg or Delta table. Its uri is a commit that has it, and its folders are not columns.
+func (r *replica) isOfLake() bool { return strings.HasPrefix(r.Content, lake.ContentPrefix) }
+
+// fetchFromLake gives the copy only the live rows, under the table's names and types. So nothing that reads it need know of the log.
+func (e *engine) fetchFromLake(ctx context.Context, r *replica, hash, own string) error {
+	file, err := e.lakes.Find(ctx, r.URI, r.Name, hash)
+	if err != nil {
+		return err
+	}
+	scratch := &lake.Scratch{Dir: e.dir, Progress: advancing{ctx}}
+	defer scratch.Close()
+	rows, path, err := file.Select(ctx, scratch)
+	if err != nil {
+		return err
+	}
+	fetched, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	r.Fetched, err = source.SHA256(fetched)
+	if err := errors.Join(err, fetched.Close()); err != nil {
+		return err
+	}
+	return e.rewrite(ctx, r, path, rows, own)
+}
