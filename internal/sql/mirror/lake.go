@@ -117,7 +117,11 @@ func (l listing) showsLog() bool {
 // prepareFromLog is [pass.prepare] for the table's latest commit.
 func (p *pass) prepareFromLog(ctx context.Context) (c client.Change, r Result, err error) {
 	defer func() {
-		if errors.As(err, new(lake.UnsupportedError)) {
+		switch {
+		case !errors.As(err, new(lake.UnsupportedError)):
+		case p.exists() && !p.mark.Vetted: // The last release may have published files that do not count.
+			err = formatError{err}
+		default:
 			err = troubleError{State: synced.Behind, Why: err.Error()}
 		}
 	}()

@@ -1,0 +1,46 @@
+# Iceberg and Delta tables
+
+A trial stopped because its tables could not get in. Such a table's log says which files count, which of their rows are deleted, and which stored column is which.
+The scan and column bounds read servers' copies, so all of that has to be applied when a copy is made.
+
+## How a server learns what to apply
+
+A segment has three strings of 1,024 bytes, and the store was to gain no new op. Only the last option was built; the sizes of the others are estimates.
+
+| Option | Why not, or why |
+| --- | --- |
+| Spell the columns and delete files in `content` and `uri` | Servers would need no log. But about 25 delete files or 100 mapped columns fill them, and ordinary tables have more. |
+| Have `sync` write a description beside the data | It may have no right to write there. |
+| Keep field ids in the table's schema, and in each copy | A rename would load nothing. But every reader of a copy would have to know of ids, and deletes would still need another way. |
+| **`content` is a hash, and `uri` a commit. A server finds the file in the log.** | No limit, and the hash shows that it found what `sync` did. Each server that loads holds the table's list of files, until ten minutes after its last load. |
+
+Commits expire while segments live on. So a server takes any commit at which the file has that hash: the one it read last, then the newest, then the one named.
+The hash is also why a server may take the newest metadata file with no catalog's word, and so needs no token.
+
+The hash takes in all the columns, so adding one loads the table again. To hash only those that a file has, `sync` would have to read every footer. It now opens a data file only if the log does not give its live rows.
+
+## Which commit is current
+
+Delta's log and Iceberg's `vN.metadata.json` are committed by making the file. With a catalog, a writer makes the file first and may then lose or die.
+To refuse all such folders would refuse everything that pyiceberg writes. So the highest number counts, and the doubts that a folder can show are refused: two files with that number, and two tables.
+A writer that died between the two steps does not show. `--catalog` is exact.
+
+## What a commit costs
+
+Manifests never change, so the reader keeps them and reads only new ones. Delta's commits are applied in turn. A pass compares only the names that a commit touched, or that the store's diff did.
+
+MEASURED
+
+What still grows: each look lists the log's folder, and an Iceberg commit has its whole metadata file and manifest list. A delete that names no file walks the list of files in memory.
+
+## Libraries
+
+iceberg-go reads manifests, schemas and deletion vectors, Delta's too. Its `table` and `catalog/rest` packages are not imported, for their size: the metadata file is a small struct, and the catalog three requests.
+DuckDB turns a Delta checkpoint's rows into JSON, so one piece of code applies commits and checkpoints.
+
+## What the tests rest on
+
+pyiceberg 0.11 and deltalake 1.5 make the changes and read the truth. Neither writes delete files, deletion vectors or mapped columns, so the tests' scripts do, and those readers check them.
+pyiceberg cannot read equality deletes, so those rows are worked out from the specification. No table from Spark, Flink or Trino was tried.
+
+One wrong guess: that a table with no snapshot could be published with only its columns. The store makes a table with its first segment.
