@@ -29,7 +29,15 @@ A writer that died between the two steps does not show. `--catalog` is exact.
 
 Manifests never change, so the reader keeps them and reads only new ones. Delta's commits are applied in turn. A pass compares only the names that a commit touched, or that the store's diff did.
 
-MEASURED
+| One file is added to a table of | 1,000 files | 100,000 files |
+| --- | --- | --- |
+| Reading an Iceberg commit | 1.9 ms, 4,642 allocations | 2.1 ms, 4,628 |
+| Reading a Delta commit | 0.18 ms, 324 allocations | 0.15 ms, 323 |
+| A watcher's whole CPU time for a Delta commit | 5.0 ms | 5.0 ms |
+| The longest of ten waits from that commit to the store's version | 1.03 s | 1.02 s |
+| The watcher's first pass, and its memory | 0.4 s, 122 MB | 7.9 s, 314 MB |
+
+The first two rows are `BenchmarkACommitOfOneFile`. The others are `sync --watch` against one store member and three stub servers, so they leave out the loading of files. The machine was busy.
 
 What still grows: each look lists the log's folder, and an Iceberg commit has its whole metadata file and manifest list. A delete that names no file walks the list of files in memory.
 
