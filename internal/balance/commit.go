@@ -20,7 +20,7 @@ import (
 const (
 	// stepsPerChange keeps a change small, since one writer's edit to any of its segments undoes it all.
 	stepsPerChange = 100
-	// maxChanges bounds the changes of one round, which are sent together.
+	// maxChanges bounds the changes of one round, which are sent together. Segments that are lately written get as many again.
 	maxChanges = 16
 )
 
@@ -33,28 +33,43 @@ func (r *runner) commit(ctx context.Context, steps []Step) error {
 	// whatever happened, and if_version stops it from landing on anything newer.
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
-	// Additions go apart, as background changes. A removal must be undone by any news of its segment.
-	adding := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return len(s.Add) == 0 })
-	removing := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return len(s.Add) > 0 })
-	// Copies for heat go apart too, so that the log says why they were made.
-	forHeat := slices.DeleteFunc(slices.Clone(adding), func(s Step) bool { return !r.planner.isForHeat(s) })
-	adding = slices.DeleteFunc(adding, r.planner.isForHeat)
 	var sending errgroup.Group
-	start := func(idPrefix string, alike []Step) {
-		for part := range slices.Chunk(alike, max(stepsPerChange, len(steps)/maxChanges+1)) {
-			sending.Go(func() error { return r.send(ctx, idPrefix, part) })
+	for _, some := range r.planner.Divide(steps) {
+		idPrefix := ""
+		if r.planner.isForHeat(some[0]) {
+			idPrefix = HeatIDPrefix
+		}
+		sending.Go(func() error { return r.send(ctx, idPrefix, some) })
+	}
+	return sending.Wait()
+}
+
+// Divide makes changes of a round's steps.
+func (p *Planner) Divide(steps []Step) (changes [][]Step) {
+	var adding, forHeat, forNewHeat, removing []Step
+	for _, s := range steps {
+		switch {
+		case len(s.Add) == 0: // It must be undone by any news of its segment, so it is no background change.
+			removing = append(removing, s)
+		case !p.isForHeat(s): // Those go apart, so that the log says why they were made.
+			adding = append(adding, s)
+		case p.written.has(ref{s.Table, s.Segment}):
+			forNewHeat = append(forNewHeat, s)
+		default:
+			forHeat = append(forHeat, s)
 		}
 	}
-	start("", adding)
-	start(HeatIDPrefix, forHeat)
-	start("", removing)
-	return sending.Wait()
+	changes = slices.Collect(slices.Chunk(forNewHeat, len(forNewHeat)/maxChanges+1))
+	for _, alike := range [][]Step{forHeat, adding, removing} {
+		changes = slices.AppendSeq(changes, slices.Chunk(alike, max(stepsPerChange, len(steps)/maxChanges+1)))
+	}
+	return changes
 }
 
 // isForHeat reports whether all that a step adds are extra replicas, ordered for the load.
 func (p *Planner) isForHeat(s Step) bool {
 	ordered := p.fleet.names(p.orders[ref{table: s.Table, name: s.Segment}].add)
-	return !slices.ContainsFunc(s.Add, func(server string) bool { return !slices.Contains(ordered, server) })
+	return len(s.Add) > 0 && !slices.ContainsFunc(s.Add, func(server string) bool { return !slices.Contains(ordered, server) })
 }
 
 // send makes one change of some steps. If the store refuses one, it goes on without that

@@ -40,7 +40,7 @@ func (p *Planner) examine(t *table, s *placement.Segment) {
 		p.worklist.push(r, p.urgencyOf(t, l))
 	}
 	if ordered {
-		p.worklist.hurry(r, hot)
+		p.worklist.hurry(r, p.heatUrgency(r))
 	}
 }
 

@@ -231,7 +231,7 @@ func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 	for _, r := range pt.segmentsOf(at, func(r run) bool { return !r.has(id) }) {
 		if o := p.orders[r]; !slices.Contains(o.add, id) {
 			p.orders[r] = order{append(o.add, id), o.remove}
-			p.worklist.hurry(r, hot)
+			p.worklist.hurry(r, p.heatUrgency(r))
 		}
 	}
 }

@@ -259,6 +259,7 @@ func (p *Planner) levelTable(t *table, pool *pool, rates []float64, credits []cr
 	f, given := &p.fleet, map[serverID]float64{}
 	meanSize := p.replicas.bytes / int64(max(1, p.replicas.count))
 	notOpen := func(id serverID) bool { return f.servers[id].role != open }
+	mayGive := func(id serverID) bool { return rates[id] > 0 && pool.over(id) > 0 }
 	for r := range t.runs(placement.Filter{}) {
 		if pool.outliers == 0 || len(p.shifts) >= mostShifts {
 			return
@@ -267,12 +268,16 @@ func (p *Planner) levelTable(t *table, pool *pool, rates []float64, credits []cr
 		if r.growing || r.shard != alone || len(r.offline) > 0 || len(r.online) != t.Replicas || slices.ContainsFunc(r.online, notOpen) {
 			continue
 		}
+		if !slices.ContainsFunc(r.online, mayGive) {
+			continue
+		}
 		// Taking every so many from a partition that is whole on its servers would make
 		// each of its queries need one more. So there a server gives its part in one piece.
 		var started []serverID
 		partitioned := r.partition != placement.NoPartition
+		whole := t.amountOf(r)
 		for _, id := range r.online {
-			credits[id].add(amount{r.to - r.from, r.bytes}, rates[id]*float64(ifSo(partitioned)))
+			credits[id].add(whole, rates[id]*float64(ifSo(partitioned)))
 		}
 		for i := r.from; i < r.to; i++ {
 			size, taken := t.size(r.batch.Size(i)), false

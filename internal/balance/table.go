@@ -84,9 +84,17 @@ type run struct {
 	listing
 	shard, partition int32
 	growing          bool
-	bytes            int64
 	batch            *placement.Batch
 	from, to         int
+}
+
+// amountOf reads each segment's size, which is most of the cost of a scan.
+func (t *table) amountOf(r run) amount {
+	a := amount{count: r.to - r.from}
+	for i := r.from; i < r.to; i++ {
+		a.bytes += t.size(r.batch.Size(i))
+	}
+	return a
 }
 
 // runsOf yields the segments of one partition that are in a range of time, and follow the heat.
@@ -121,10 +129,6 @@ func (t *table) runs(f placement.Filter) iter.Seq[run] {
 						r.cutAtGrowing()
 					}
 					r.shard = t.shardNumber(g.Partition, r.cutAtBand(t.Bands), name)
-					r.bytes = 0
-					for i := r.from; i < r.to; i++ {
-						r.bytes += t.size(b.Size(i))
-					}
 					if !yield(r) {
 						return false
 					}

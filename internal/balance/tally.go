@@ -80,7 +80,7 @@ func (p *Planner) countWarm(t *table, s *placement.Segment, sign int) {
 
 func (p *Planner) countTable(t *table, sign int) {
 	for r := range t.runs(placement.Filter{}) {
-		p.count(t, r.shard, r.listing, amount{r.to - r.from, r.bytes}.times(sign))
+		p.count(t, r.shard, r.listing, t.amountOf(r).times(sign))
 	}
 }
 
@@ -99,6 +99,7 @@ func (p *Planner) countEdits(t *table, now *placement.Table, edits []edit) []edi
 		if after != nil {
 			p.count(t, t.shardNumber(after.Partition, after.Start, after.Name), listingOf(after), amount{1, t.sizeOf(after)})
 			p.countWarm(t, after, +1)
+			p.noteWrite(t, before, after)
 			edits = append(edits, edit{t, after})
 		}
 		if before == nil {

@@ -11,6 +11,7 @@ type urgency uint8
 
 const (
 	endangered urgency = iota // Short, with one replica or none.
+	newlyHot                  // It is to have an extra replica, and is lately written, so it may have none.
 	short
 	hot      // It is to have an extra replica.
 	freeing  // Before optional, so that a long job never needs twice the disk.
@@ -59,6 +60,7 @@ type worklist struct {
 	queues      [urgencies][]ref
 	parked      map[cause]map[ref]struct{}
 	waiting     int // How many are queued.
+	heatFirst   bool
 	lastRefusal string
 }
 
@@ -99,7 +101,13 @@ func (w *worklist) hurry(r ref, u urgency) {
 }
 
 func (w *worklist) pop() (_ ref, _ urgency, found bool) {
-	for u := range urgencies {
+	// Neither repairs nor copies of hot data may starve the other, so they take turns to go first.
+	w.heatFirst = !w.heatFirst
+	order := [urgencies]urgency{endangered, newlyHot, short, hot, freeing, emptying, optional}
+	if w.heatFirst {
+		order[short], order[hot] = hot, short
+	}
+	for _, u := range order {
 		for len(w.queues[u]) > 0 {
 			r := w.queues[u][0]
 			w.queues[u] = w.queues[u][1:]

@@ -1,0 +1,48 @@
+package balance
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/placement"
+)
+
+func TestANewHotSegmentIsCopiedFirstAndInAChangeOfItsOwn(t *testing.T) {
+	limits := Defaults.Limits
+	limits.Extra = 0.2
+	w, p := grouped(t, "", plain(12)...), NewPlanner(limits)
+	steady := demand{workers: 16, newest: 16}
+	w.endure(steady, 30, p)
+	// A rise in another partition orders more than a round may send.
+	p.Observe(w.head, time.Second)
+	second := w.reports(steady)
+	w.hot = 1
+	second.Reports = append(second.Reports, w.reports(demand{workers: 30, newest: 60}).Reports...)
+	p.Feel(second)
+	p.Next(10)
+	w.put("t", placement.Segment{Name: "new", Start: 2000, End: 2001, Online: []serverID{0, 4}})
+	p.Observe(w.head, tick)
+	changes := p.Divide(p.Next(10))
+	if len(changes) != 2 || len(changes[0]) != 1 || changes[0][0].Segment != "new" || len(changes[1]) != 9 {
+		t.Errorf("the changes are %+v", changes)
+	}
+}
+
+func TestRepairsAndCopiesOfHotDataShareTheRate(t *testing.T) {
+	w := newWorklist()
+	for i := range 10 {
+		w.push(ref{"t", fmt.Sprint("short", i)}, short)
+		w.push(ref{"t", fmt.Sprint("hot", i)}, hot)
+	}
+	w.push(ref{"t", "last"}, endangered)
+	var got []urgency
+	for range 5 {
+		_, u, _ := w.pop()
+		got = append(got, u)
+	}
+	if !slices.Equal(got, []urgency{endangered, short, hot, short, hot}) {
+		t.Errorf("the order is %v", got)
+	}
+}
