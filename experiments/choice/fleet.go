@@ -30,6 +30,15 @@ func newFleet(spec gen.Spec, aged float64) (*fleet, error) {
 		ids[name] = placement.ServerID(i)
 		delta.Servers = append(delta.Servers, placement.Server{ID: ids[name], Name: name, Alive: true})
 	}
+	snapshot, err := placement.Empty(0).Seal(delta)
+	if err != nil {
+		return nil, err
+	}
+	// Each table is packed as soon as it is whole, or 20 million segments would take 10 GB.
+	sizes, ranks := map[string]int{}, map[string]uint64{}
+	for name, size := range generated.Tables() {
+		sizes[name], ranks[name] = size, uint64(len(ranks))
+	}
 	tables, next := map[string][]placement.Segment{}, placement.SegmentID(0)
 	for s := range generated.Segments() {
 		next++
@@ -40,14 +49,16 @@ func newFleet(spec gen.Spec, aged float64) (*fleet, error) {
 		for _, name := range s.Replicas {
 			segment.Online = append(segment.Online, ids[name])
 		}
-		tables[s.Table] = append(tables[s.Table], segment)
+		if tables[s.Table] = append(tables[s.Table], segment); len(tables[s.Table]) < sizes[s.Table] {
+			continue
+		}
+		age(tables[s.Table], aged, rand.New(rand.NewPCG(spec.Seed, ranks[s.Table])))
+		if snapshot, err = snapshot.Seal(&placement.Delta{Tables: []placement.TableDelta{{Name: s.Table, Put: tables[s.Table]}}}); err != nil {
+			return nil, err
+		}
+		delete(tables, s.Table)
 	}
-	for name := range generated.Tables() {
-		age(tables[name], aged, rand.New(rand.NewPCG(spec.Seed, uint64(len(delta.Tables)))))
-		delta.Tables = append(delta.Tables, placement.TableDelta{Name: name, Put: tables[name]})
-	}
-	snapshot, err := placement.Empty(0).Seal(delta)
-	return &fleet{Fleet: generated, snapshot: snapshot}, err
+	return &fleet{Fleet: generated, snapshot: snapshot}, nil
 }
 
 func age(segments []placement.Segment, share float64, random *rand.Rand) {

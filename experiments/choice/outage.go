@@ -34,10 +34,11 @@ func simulateOutage(_ context.Context, args []string) error {
 	heats := f.StringArray("heat", []string{"drift,period=20s"}, "how the popular data changes; may be repeated")
 	f.DurationVar(&s.settle, "settle", 40*time.Second, "time before the warm-up, in which servers report their work but no queue is simulated")
 	f.DurationVar(&s.loadTime, "load-each", 40*time.Millisecond, "time to copy a replica")
-	f.Float64Var(&s.load, "load", 0.45, "the rate, as a share of the whole fleet's roofline")
+	f.Float64Var(&s.load, "load", 0.45, "the rate, as a share of the whole fleet's roofline, or 0 for --rate")
 	f.BoolVar(&s.ownTime, "own-time", false, "let the rule's CPU time pass in the simulation")
 	f.StringToStringVar(&s.settings, "set", s.settings, "settings of every table")
 	f.StringVar(&s.choice, "choice", product, "the routers' rule, as for simulate")
+	s.lab.flags(f)
 	if err := f.Parse(args); err != nil {
 		return err
 	}
@@ -96,9 +97,11 @@ func (s *outage) try(own fleet, model, heat string, repeat int, rule string) err
 	if err != nil {
 		return err
 	}
-	t.rate = s.load * t.roofline() * float64(own.Spec.Servers) / float64(len(t.servers))
+	if t.rate = s.rates[0]; s.load > 0 {
+		t.rate = s.load * t.roofline() * float64(own.Spec.Servers) / float64(len(t.servers))
+	}
 	if s.ownTime {
-		t.placer = &thinker{rule: t.placer, fleet: t.fleet}
+		t.placer = &thinker{rule: t.placer, fleet: t.fleet, commit: s.lab.commit}
 	}
 	from, to := s.trouble()
 	if event := resizings[s.fault]; event != nil {
@@ -129,7 +132,7 @@ func (s *outage) try(own fleet, model, heat string, repeat int, rule string) err
 		part("before", s.warmup, from), part("during", from, to), part("after", to, end), t.store.copied)
 	line += fmt.Sprintf("; local %.1f%%", 100*float64(t.tally.local)/float64(max(t.tally.requests, 1)))
 	if slow, timed := t.placer.(*thinker); timed {
-		line += fmt.Sprintf("; thought %.2f cores", slow.spent.Seconds()/t.elapsed.Seconds())
+		line += fmt.Sprintf("; thought %.2f cores, and %.2f s at most", slow.spent.Seconds()/t.elapsed.Seconds(), slow.longest.Seconds())
 	}
 	if s.seconds {
 		line += "\n#" + t.tally.bySecond(s.warmup, end)

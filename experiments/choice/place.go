@@ -20,6 +20,7 @@ type placing struct {
 	settings                map[string]string
 	choice                  string
 	groups                  grouping
+	lab                     labScene
 }
 
 // place simulates every rule for placement in every scene, under the product's router.

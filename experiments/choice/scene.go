@@ -37,6 +37,7 @@ func (s *scene) flags(f *pflag.FlagSet) {
 	f.Float64Var(&s.scale, "scale", 1, "size of the fleet")
 	f.IntVar(&s.sizes.Servers, "servers", 0, "number of servers (default by scale)")
 	f.IntVar(&s.sizes.Tables, "tables", 0, "number of tables (default by scale)")
+	f.IntVar(&s.sizes.Segments, "segments", 0, "number of segments (default by scale)")
 	f.IntVar(&s.sizes.Largest, "largest", 0, "segments in the largest table (default by scale)")
 	f.IntVar(&s.sizes.Width, "width", 0, "most servers in a table's replica group (default 32)")
 	f.IntVar(&s.sizes.Bands.Hours, "band", 0, gen.BandUsage)
@@ -63,6 +64,7 @@ func (s *scene) spec(shape string) gen.Spec {
 	spec.Shape, spec.Seed = gen.Shape(shape), s.seed
 	spec.Servers, spec.Tables = cmp.Or(s.sizes.Servers, spec.Servers), cmp.Or(s.sizes.Tables, spec.Tables)
 	spec.Largest, spec.Width = cmp.Or(s.sizes.Largest, spec.Largest), s.sizes.Width
+	spec.Segments = cmp.Or(s.sizes.Segments, spec.Segments)
 	spec.Bands = s.sizes.Bands
 	return spec
 }

@@ -23,6 +23,8 @@ type simStore struct {
 	// assign, if set, chooses the servers of writers' segments in place of the writer.
 	assign func(table string, segment *placement.Segment) []placement.ServerID
 	copied copies
+	// counted has each table's replicas, as they were last counted.
+	counted map[*placement.Table]int
 	// unlisted has the replicas that have gone, and what it would be to load each again.
 	unlisted map[replica]occasion
 }
@@ -219,13 +221,21 @@ func (s *simStore) load(elapsed time.Duration) {
 
 // replicas counts all that are listed.
 func (s *simStore) replicas() (n int) {
+	counted := map[*placement.Table]int{}
+	var batch placement.Batch
 	for table := range s.fleet.snapshot.Tables() {
-		table.Scan(placement.Filter{}, &placement.Batch{}, func(b *placement.Batch) bool {
-			for _, g := range b.Groups {
-				n += int(g.To-g.From) * (len(b.Online(g)) + len(b.Offline(g)))
-			}
-			return true
-		})
+		own, known := s.counted[table]
+		if !known {
+			table.Scan(placement.Filter{}, &batch, func(b *placement.Batch) bool {
+				for _, g := range b.Groups {
+					own += int(g.To-g.From) * (len(b.Online(g)) + len(b.Offline(g)))
+				}
+				return true
+			})
+		}
+		counted[table] = own
+		n += own
 	}
+	s.counted = counted
 	return n
 }

@@ -18,14 +18,16 @@ import (
 type thinker struct {
 	rule  placer
 	fleet *fleet
+	// commit is how long each round's changes take.
+	commit time.Duration
 
 	unseen   time.Duration // Since it last observed.
 	unfelt   []heat.Second
 	strained []heat.Report // Since the last of those.
-	// steps were planned on base, and come when left has passed.
-	steps       []balance.Step
-	base        *placement.Snapshot
-	left, spent time.Duration
+	// changes were planned on base, and come when left has passed.
+	changes              [][]balance.Step
+	base                 *placement.Snapshot
+	left, spent, longest time.Duration
 }
 
 func (t *thinker) Observe(_ *placement.Snapshot, elapsed time.Duration) { t.unseen += elapsed }
@@ -41,16 +43,36 @@ func (t *thinker) Next(budget int) []balance.Step {
 	if t.left <= 0 {
 		t.left = cpuTime(func() { t.think(budget) })
 		t.spent += t.left
+		t.longest = max(t.longest, t.left)
+		if len(t.changes) > 0 {
+			t.left += t.commit
+		}
 	}
 	if t.left -= round; t.left > 0 {
 		return nil
 	}
-	// As under if_version, a step is refused if its segment has changed meanwhile.
-	return slices.DeleteFunc(t.steps, func(s balance.Step) bool {
-		was, _ := t.base.Table(s.Table).Lookup(s.Segment)
-		is, _ := t.fleet.snapshot.Table(s.Table).Lookup(s.Segment)
-		return !reflect.DeepEqual(was, is)
-	})
+	// As under if_version, a writer's edit to one segment undoes all of a change's steps in that table.
+	var made []balance.Step
+	for _, change := range t.changes {
+		undone := map[string]bool{}
+		for _, s := range change {
+			undone[s.Table] = undone[s.Table] || t.overtaken(s)
+		}
+		made = append(made, slices.DeleteFunc(change, func(s balance.Step) bool { return undone[s.Table] })...)
+	}
+	return made
+}
+
+// overtaken reports whether a step's segment has changed since it was planned. To an addition, a finished load is no change.
+func (t *thinker) overtaken(s balance.Step) bool {
+	was, _ := t.base.Table(s.Table).Lookup(s.Segment)
+	is, _ := t.fleet.snapshot.Table(s.Table).Lookup(s.Segment)
+	if len(s.Add) > 0 {
+		for _, segment := range []*placement.Segment{&was, &is} {
+			segment.Online, segment.Offline = slices.Sorted(slices.Values(slices.Concat(segment.Online, segment.Offline))), nil
+		}
+	}
+	return !reflect.DeepEqual(was, is)
 }
 
 // think is one round of `tidemark balance --watch`, which after a long round may send more.
@@ -63,7 +85,12 @@ func (t *thinker) think(budget int) {
 	if quick, can := t.rule.(glimpser); can {
 		quick.Glimpse(t.strained)
 	}
-	t.steps = t.rule.Next(budget * int(min(t.unseen, time.Second)/round))
+	steps := t.rule.Next(budget * int(min(t.unseen, time.Second)/round))
+	if own, is := t.rule.(*balance.Planner); is {
+		t.changes = own.Divide(steps)
+	} else {
+		t.changes = slices.Collect(slices.Chunk(steps, 1))
+	}
 	t.unseen, t.unfelt, t.strained = 0, nil, nil
 }
 

@@ -77,7 +77,11 @@ func newTrial(s *placing, own fleet, modelName, heatName string, rate float64, r
 	}
 	// Ops on servers are left out: each drain would have the balancer empty a server.
 	kinds := []client.OpKind{client.OpAdd, client.OpPut, client.OpMove, client.OpDrop, client.OpReplace, client.OpReplica}
-	t.changes = slices.Collect(own.Changes(own.Segments(), gen.Churn{Seed: t.seed, Rate: s.changes, Duration: s.settle + s.warmup + s.duration, Kinds: kinds}))
+	if s.lab.changes > 0 {
+		t.changes = s.lab.writes(own.Fleet, t.seed, s.settle+s.warmup+s.duration)
+	} else {
+		t.changes = slices.Collect(own.Changes(own.Segments(), gen.Churn{Seed: t.seed, Rate: s.changes, Duration: s.settle + s.warmup + s.duration, Kinds: kinds}))
+	}
 	t.placer, err = newPlacer(t, rule)
 	return t, err
 }
@@ -88,7 +92,7 @@ func (t *trial) run() string {
 	defer stop()
 	for query, _ := next(); t.elapsed < t.settle; t.tick() {
 		for ; query.At.Duration() < t.elapsed+round; query, _ = next() {
-			t.pretend(query.Query, max(1, t.rate/settlingRate), func(a plan.Assignment, work time.Duration) {
+			t.pretend(query.Query, t.lab.share(t.elapsed)*max(1, t.rate/settlingRate), func(a plan.Assignment, work time.Duration) {
 				t.servers[a.Server].meter.Worked(query.Table, "", a.IDs, work)
 			})
 		}
@@ -109,7 +113,9 @@ func (t *trial) run() string {
 		if query.At -= trace.ToMillis(t.settle); query.At.Duration() < end {
 			t.at(t.zero.Add(query.At.Duration()), func() {
 				arrive(n + 1)
-				t.send(&query, n%pricedEvery == 0)
+				if share := t.lab.share(t.elapsed); share == 1 || t.random.Float64() < share {
+					t.send(&query, n%pricedEvery == 0)
+				}
 			})
 		}
 	}
@@ -183,6 +189,14 @@ func (t *trial) roofline() float64 {
 // tick is a round of the store, the writers and the balancer.
 func (t *trial) tick() {
 	t.elapsed += round
+	if t.lab.storeIsAway(t.elapsed - t.settle) {
+		t.takeReports() // They are lost, and the writers wait.
+		t.reports = nil
+		for i := range t.changes {
+			t.changes[i].At += trace.ToMillis(round)
+		}
+		return
+	}
 	t.store.load(round)
 	for ; len(t.changes) > 0 && t.changes[0].At.Duration() <= t.elapsed; t.changes = t.changes[1:] {
 		before, table := t.fleet.snapshot, t.changes[0].Ops[0].Table

@@ -23,27 +23,33 @@ const (
 	backlogPatience = time.Minute
 )
 
-// lot is some segments of one table, which the writer adds together, and then changes together.
-type lot []client.Segment
+// Lot is some segments of one table, which the writer adds together, and then changes together.
+type Lot []client.Segment
 
-// changer makes changes to lots that no change is under way for, so none waits for another.
-type changer struct {
+// Changer makes changes to lots that no change is under way for, so none waits for another.
+type Changer struct {
 	fleet *gen.Fleet
 	r     *rand.Rand
 	keep  int // About how many lots of a size there are.
 
 	mu   sync.Mutex
-	idle map[int][]lot // By size.
+	idle map[int][]Lot // By size.
 }
 
-func (c *changer) put(l lot) {
+// NewChanger returns one for so many changes a second.
+func NewChanger(fleet *gen.Fleet, seed uint64, rate float64) *Changer {
+	return &Changer{fleet: fleet, r: rand.New(rand.NewPCG(seed, 'c')), keep: 1 + int(rate), idle: map[int][]Lot{}}
+}
+
+// Put frees a lot for other changes, once its last has been committed.
+func (c *Changer) Put(l Lot) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.idle[len(l)] = append(c.idle[len(l)], l)
 }
 
 // take returns nil the more often, the fewer lots there are.
-func (c *changer) take(size int) lot {
+func (c *Changer) take(size int) Lot {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	idle := c.idle[size]
@@ -57,9 +63,9 @@ func (c *changer) take(size int) lot {
 	return l
 }
 
-// next returns a change with so many ops, and the lot that it leaves, if any. In the long run
+// Next returns a change with so many ops, and the lot that it leaves, if any. In the long run
 // a fifth each add, reload, move, replace and drop.
-func (c *changer) next(label string, size int) ([]client.Op, lot) {
+func (c *Changer) Next(label string, size int) ([]client.Op, Lot) {
 	l := c.take(size)
 	if l == nil { // A burst is spread evenly, or it would multiply what popular queries read.
 		l = c.fleet.Fresh(c.r, size == 1 && c.r.IntN(2) == 0, label, size)
@@ -102,7 +108,7 @@ func opsOn(kind client.OpKind, segments []client.Segment) []client.Op {
 func (p *play) sendChanges(ctx context.Context) (writes []recording.Write) {
 	ctx, cancel := context.WithDeadline(ctx, p.zero.Add(p.Run.Length.Duration()+backlogPatience))
 	defer cancel()
-	c := &changer{fleet: p.fleet, r: rand.New(rand.NewPCG(p.seed(), 'c')), keep: 1 + int(p.Run.Changes), idle: map[int][]lot{}}
+	c := NewChanger(p.fleet, p.seed(), p.Run.Changes)
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(mostChangesInFlight)
@@ -115,7 +121,7 @@ func (p *play) sendChanges(ctx context.Context) (writes []recording.Write) {
 			size = scene.BurstOps
 		}
 		id := fmt.Sprint(p.ID, "-", n)
-		ops, left := c.next(id, size)
+		ops, left := c.Next(id, size)
 		w := recording.Write{ID: id, Ops: ops, Due: recording.ToMicros(due)}
 		group.Go(func() error {
 			w.Sent = p.now()
@@ -123,7 +129,7 @@ func (p *play) sendChanges(ctx context.Context) (writes []recording.Write) {
 			if w.Version, w.Done = version, p.now()+1; err != nil {
 				w.Error, w.Rejected = err.Error(), !errors.Is(err, client.ErrOutcomeUnknown)
 			} else if left != nil {
-				c.put(left)
+				c.Put(left)
 			}
 			mu.Lock()
 			defer mu.Unlock()
