@@ -86,7 +86,7 @@ func (c *cluster) injectBy(cause func(kind, target string, lasts time.Duration) 
 		nodes = []node{c.resolve(p.target)}
 		p.target = nodes[0].Name
 	}
-	return c.recordFault(p, nodes, r, func() error { return c.labFault(p.kind, p.target, p.lasts) })
+	return c.recordFault(p, nodes, r, func() error { return cause(p.kind, p.target, p.lasts) })
 }
 
 // recordFault has cause make a fault and undo it, and waits for its nodes.
