@@ -4,8 +4,9 @@
 
 **How it showed.** A server unloaded a copy before its lease had ended.
 
-**Cause.** The check was wrong. One caller retired a stopped server, and another, told that the name was unknown, started it again. A retirement gives up its server's copies, [leased or not](../../docs/versions.md#for-operators), so the name returned with copies that no entry had.
+**Cause.** The check was wrong. One caller retired a stopped server, and another, told that the name was unknown, started it again. It returns with a new id, which no earlier version lists, so no query on the leased version can be sent to it. The check went by its name.
 
-**Fix.** The model no longer holds a lease to the copies that a server had before a retirement that the store acknowledged. Every other check still judges them.
+**Fix.** The model notes each server's id, and when routers last saw it. A lease binds a server until its id has gone. Every other check still judges its copies.
+A first fix marked a server's copies when its retirement was acknowledged. That missed a retirement whose reply is lost, and copies with no rows, which one of the three seeds had.
 
-**Test.** `TestALeaseKeepsNoCopyOfARetiredServerThatReturns`, in which the version stays whole on another server.
+**Tests.** `TestALeaseKeepsNoCopyOfARetiredServerThatReturns`, and `TestALeasedVersionDoesWithoutARetiredServerThatReturns`.

@@ -155,6 +155,8 @@ func TestALeaseKeepsNoCopyOfARetiredServerThatReturns(t *testing.T) {
 	world.Run(t, leasing, func(t *testing.T, w *world.World) {
 		writer, retired := traffic.NewWriter(w, "writer"), w.Server("a")
 		data := testkit.Must(writer.Add("events", "s1", "a", "b"))
+		empty := traffic.Line(writer.NewData("events", "empty", 0), "a", "b")
+		testkit.Must(writer.Apply(model.Intent{}, client.Op{Op: client.OpAdd, Segment: empty}))
 		version := leaseCurrent(t, w, "events")
 		testkit.Must(w.Routers[0].Pin(version, time.Now().Add(leasing.Lease/2)))
 		testkit.Must(writer.Apply(model.Intent{}, traffic.Move(data, "a", "c"), traffic.Move(data, "b", "d")))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/scatter"
 	"github.com/tidemark/tidemark/test/sim/model"
 	"github.com/tidemark/tidemark/test/sim/traffic"
 	"github.com/tidemark/tidemark/test/sim/world"
@@ -35,5 +36,28 @@ func TestARetiredServerKeepsALastCopyOnAVolumeThatReturnsAfterIt(t *testing.T) {
 
 		target.FailsLoads.Store(false)
 		w.Await("the source has unloaded its copy", func() bool { return len(source.Holds()) == 0 })
+	})
+}
+
+func TestALeasedVersionDoesWithoutARetiredServerThatReturns(t *testing.T) {
+	world.Run(t, leasing, func(t *testing.T, w *world.World) {
+		writer, retired := traffic.NewWriter(w, "writer"), w.Server("a")
+		testkit.Must(writer.Add("events", "s1", "a", "b"))
+		version := leaseCurrent(t, w, "events")
+		testkit.Must(w.Routers[0].Pin(version, time.Now().Add(leasing.Lease/2), "events"))
+		retired.Kill()
+		w.Await("the server is retired", func() bool { return writer.Retire("a") == nil })
+		retired.Start()
+		time.Sleep(time.Second)
+
+		// It still has the copy, but the version does not list the server that it has become.
+		w.Server("b").Kill()
+		time.Sleep(time.Second)
+		if o := w.Routers[0].ReadVersion("events", version); o.Status == scatter.Complete || len(retired.Holds()) == 0 {
+			t.Errorf("got %+v, while the server holds %v", o, retired.Holds())
+		}
+		w.Server("b").Start()
+		w.Await("it has unloaded its old copy", func() bool { return len(retired.Holds()) == 0 })
+		wantVersion(t, w, "events", version, "")
 	})
 }

@@ -33,7 +33,13 @@ func (s story) readsNamed(named, version uint64, times int) {
 }
 
 func (s story) lease(lasts time.Duration) {
-	s.Leased(model.Lease{Version: 1, Until: time.Now().Add(lasts), Online: map[uint64][]string{7: {"a"}}})
+	s.Leased(model.Lease{Version: 1, Until: time.Now().Add(lasts), Online: map[uint64][]model.Registration{7: {{Name: "a", ID: 1}}}})
+}
+
+// registers has routers see "a" under an id for a second.
+func (s story) registers(id uint32) {
+	s.Registered(1, []model.Registration{{Name: "a", ID: id}})
+	time.Sleep(time.Second)
 }
 
 func TestEachViolationIsFoundAndItsLawfulTwinIsNot(t *testing.T) {
@@ -77,6 +83,20 @@ func TestEachViolationIsFoundAndItsLawfulTwinIsNot(t *testing.T) {
 		{"an unload under a lease", LeasedCopy, func(s story) { s.Load("b", 7, s.data); s.lease(time.Second); s.Unload(s.copy) }},
 		{"a lease after an unload", LeasedCopy, func(s story) { s.Load("b", 7, s.data); s.Unload(s.copy); s.lease(time.Second) }},
 		{"an unload after a lease", "", func(s story) { s.Load("b", 7, s.data); s.lease(0); s.Unload(s.copy) }},
+		{"an unload by a retired server that has returned", "", func(s story) {
+			s.Load("b", 7, s.data)
+			s.lease(time.Minute)
+			s.registers(1)
+			s.registers(2)
+			s.Unload(s.copy)
+		}},
+		{"an unload by a server that is retired later", LeasedCopy, func(s story) {
+			s.Load("b", 7, s.data)
+			s.lease(time.Minute)
+			s.Unload(s.copy)
+			s.registers(1)
+			s.registers(2)
+		}},
 		{"an earlier version that was named", "", func(s story) { s.reads(1, 1); s.readsNamed(2, 2, 1) }},
 		{"another version than was named", Unfixed, func(s story) { s.readsNamed(2, 3, 1) }},
 		{"a named version with a later deletion", Unread, func(s story) { s.Committed(s.delete(), 3); s.reads(1, 0); s.readsNamed(2, 2, 0) }},

@@ -31,7 +31,7 @@ type Copy struct {
 	listed bool // On its server, in the newest placement.
 	// entrusted says that the store answers for it: it has been listed.
 	entrusted bool
-	mislaid   bool // See [Model.Mislay] and [Model.Retired].
+	mislaid   bool // See [Model.Mislay].
 }
 
 // rows returns those that entered by a time and have been read.

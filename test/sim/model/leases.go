@@ -1,13 +1,36 @@
 package model
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // Lease is the store's word, direct or through a router, that it keeps a version's replicas.
 type Lease struct {
 	Version uint64
 	Until   time.Time
 	// Online has that version's servers of each sealed segment's id.
-	Online map[uint64][]string
+	Online map[uint64][]Registration
+}
+
+// Registration is a server as the store knows it. One that is retired, and returns under its name, gets another id.
+type Registration struct {
+	Name string
+	ID   uint32
+}
+
+// Registered takes in a version's servers.
+func (m *Model) Registered(version uint64, servers []Registration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if version < m.head {
+		return
+	}
+	maps.Copy(m.record.Retired, m.registered)
+	for _, server := range servers {
+		m.registered[server] = time.Now()
+		delete(m.record.Retired, server)
+	}
 }
 
 // Unloaded is a copy that the store had never lost sight of, and had deleted.
@@ -31,15 +54,6 @@ func (m *Model) Mislay(c *Copy) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	c.mislaid = true
-}
-
-// Retired says that the store has forgotten a server, and so the copies that it had when that was asked for.
-func (m *Model) Retired(server string, since time.Time) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, c := range m.copies {
-		c.mislaid = c.mislaid || c.Server == server && c.loaded.Before(since)
-	}
 }
 
 // Restored says that a new epoch has begun, which ends every lease.

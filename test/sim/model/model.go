@@ -20,6 +20,8 @@ type Model struct {
 	data   map[string]*Data     // By URI.
 	copies []*Copy              // All with rows that have ever been loaded.
 	listed map[uint64]time.Time // When each segment id was last seen in the newest placement.
+
+	registered map[Registration]time.Time // The same for each server.
 }
 
 // Record is all that validation reads.
@@ -30,11 +32,18 @@ type Record struct {
 	Partings []Parting
 	Leases   []Lease
 	Unloads  []Unloaded
+	// Retired has the servers that the newest placement lacks, each with the last time at which it was seen there.
+	Retired map[Registration]time.Time
 }
 
 // New returns a model with no rows.
 func New() *Model {
-	return &Model{data: map[string]*Data{}, listed: map[uint64]time.Time{}}
+	return &Model{
+		record:     Record{Retired: map[Registration]time.Time{}},
+		data:       map[string]*Data{},
+		listed:     map[uint64]time.Time{},
+		registered: map[Registration]time.Time{},
+	}
 }
 
 // Record returns what has happened. Nothing may be under way.

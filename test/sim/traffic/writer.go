@@ -104,12 +104,7 @@ func (w *Writer) Drain(server string) error { return w.dismiss("a drain", client
 
 // Retire is like [Writer.Drain], for a server that has been stopped. Its disk stays.
 func (w *Writer) Retire(server string) error {
-	sent := time.Now()
-	err := w.dismiss("a retirement", client.OpRetireServer, server)
-	if err == nil {
-		w.model.Retired(server, sent)
-	}
-	return err
+	return w.dismiss("a retirement", client.OpRetireServer, server)
 }
 
 func (w *Writer) dismiss(how string, kind client.OpKind, server string) error {

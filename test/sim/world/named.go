@@ -44,7 +44,7 @@ func (r *Router) Pin(version uint64, until time.Time, tables ...string) (*feed.V
 	if err != nil {
 		return nil, err
 	}
-	lease := model.Lease{Version: version, Until: time.Now().Add(max(0, time.Until(until))), Online: map[uint64][]string{}}
+	lease := model.Lease{Version: version, Until: time.Now().Add(max(0, time.Until(until))), Online: map[uint64][]model.Registration{}}
 	for table := range view.Snapshot.Tables() {
 		if len(tables) > 0 && !slices.Contains(tables, table.Name()) {
 			continue
@@ -52,7 +52,7 @@ func (r *Router) Pin(version uint64, until time.Time, tables ...string) (*feed.V
 		for segment := range table.All() {
 			for _, id := range segment.Online {
 				if server, _ := view.Snapshot.Server(id); !segment.Growing {
-					lease.Online[segment.ID] = append(lease.Online[segment.ID], server.Name)
+					lease.Online[segment.ID] = append(lease.Online[segment.ID], registration(server))
 				}
 			}
 		}
