@@ -65,6 +65,7 @@ type ClusterMember struct {
 type ClusterRouter struct {
 	Name string `json:"name"`
 	URL  string `json:"url,omitempty"`
+	Zone string `json:"zone,omitempty"`
 	Progress
 	Build     string `json:"build,omitempty"`
 	Connected bool   `json:"connected"`

@@ -10,7 +10,8 @@ import (
 )
 
 // RetireZone declares every server of a zone down, which tells the store that the zone's routers need
-// no replica, and retires each. It never forces: one that may have a last copy stays, and the others go.
+// no replica, and retires each, after the zone's disconnected routers.
+// It never forces: one that may have a last copy stays, and the others go.
 func RetireZone(ctx context.Context, store *client.Store, zone string) (Retired, error) {
 	view, err := store.Cluster(ctx)
 	if err != nil {
@@ -37,6 +38,15 @@ func RetireZone(ctx context.Context, store *client.Store, zone string) (Retired,
 	}
 	if _, err := store.Apply(ctx, declare); err != nil {
 		return Retired{}, err
+	}
+	// While a router is listed, its zone lacks every segment that requires the local one.
+	for _, router := range view.Routers {
+		if router.Zone != zone || router.Connected {
+			continue
+		}
+		if err := store.RetireRouter(ctx, router.Name); err != nil {
+			return Retired{}, fmt.Errorf("stopped at router %s; run this again to go on: %w", Name(router.Name), err)
+		}
 	}
 
 	var refusals []error

@@ -17,7 +17,7 @@ func newRetireCommand() *cobra.Command {
 		Use:   "retire SERVER",
 		Short: "Remove a server, a lost zone or a router from the cluster for good",
 		Long: "Forget a stopped server and its replicas, and say how many segments are then short of\n" +
-			"replicas. With --zone, do so for every server of a zone that is gone for good.\n" +
+			"replicas. With --zone, do so for every server and router of a zone that is gone for good.\n" +
 			"With --router, take a router that will not return off the list in `status`.",
 		Args: arguments("SERVER"),
 	}

@@ -6,8 +6,39 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
+
+func TestARetiredZoneLeavesNoRouterThatLacksSegments(t *testing.T) {
+	s := start(t, clustertest.Options{Stores: 1, Routers: 2, Servers: 2})
+	routers := s.Nodes(cluster.Router)
+	for i, zone := range []string{"lost", "kept"} {
+		s.must(routers[i].Terminate(t.Context()))
+		routers[i].Configure(func(o *cluster.NodeOptions) { o.Flags = append(o.Flags, "--zone="+zone) })
+		s.must(routers[i].Start())
+	}
+	clustertest.Settle(t, s.Cluster)
+	s.apply(`{"op":"server","server":"A","zone":"lost"}`, `{"op":"server","server":"B","zone":"kept"}`)
+	s.apply(`{"op":"add","table":"t","segment":"s","replicas":["A","B"]}`, `{"op":"table","table":"t","settings":{"require_zone":"local"}}`)
+
+	routers[0].Kill()
+	s.Node(a).Kill()
+	s.eventually(func() error {
+		view, err := s.Store().Cluster(t.Context())
+		if err != nil {
+			return err
+		}
+		return is(fmt.Sprint(view.Routers[0].Connected, view.Servers[0].Connected, " ", view.Servers[0].State), "false false down")
+	})
+	if out, err := s.command("retire", "--zone", "lost"); err != nil || !strings.Contains(out, " 0 unavailable") {
+		t.Fatalf("%v: %s", err, out)
+	}
+	view, err := s.Store().Cluster(t.Context())
+	if s.must(err); len(view.Routers) != 1 || view.Routers[0].Zone != "kept" {
+		t.Errorf("the store lists the routers %+v", view.Routers)
+	}
+}
 
 func TestALostZoneIsRetiredButForAServerWithALastCopy(t *testing.T) {
 	s := start(t, clustertest.Options{Stores: 1, Servers: 3})

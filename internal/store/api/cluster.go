@@ -131,7 +131,7 @@ func (a *API) cluster(c call) error {
 	}
 	for _, f := range mergeFollowers(reports) {
 		view.Routers = append(view.Routers, client.ClusterRouter{
-			Name: f.Name, URL: f.URL, Build: f.Build, Progress: progress(f.Version, Digest(f.Digest)),
+			Name: f.Name, URL: f.URL, Zone: f.Zone, Build: f.Build, Progress: progress(f.Version, Digest(f.Digest)),
 			Connected: f.Connected, Ready: f.Ready, Stale: f.Stale, LastSeen: f.LastSeen.UnixMilli(),
 		})
 	}
