@@ -176,7 +176,8 @@ func (h *Holder) Run(ctx context.Context) {
 func (h *Holder) Ready() <-chan struct{} { return h.ready }
 
 // Leave has the store mark this server down, and waits until connected routers
-// know. After an error, routers find out as they would from a crash.
+// know. That takes up to 5 s more while another server loads a new segment that only
+// this one has, so go on answering. After an error, routers find out as they would from a crash.
 func (h *Holder) Leave(ctx context.Context) error {
 	h.mu.Lock()
 	h.leaving = true

@@ -17,6 +17,8 @@ const (
 	BeatEvery = time.Second
 	// Silence is how long either end keeps a link on which it hears nothing.
 	Silence = 6 * time.Second
+	// LongestStay is how long the store may keep a server that asks to leave, while it has a last online replica.
+	LongestStay = 5 * time.Second
 
 	// A message is split to keep frames small. With names of the longest
 	// allowed length, one frame still stays well under maxFrame.

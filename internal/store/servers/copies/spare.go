@@ -12,10 +12,7 @@ func (f Fleet) Needs(t *placement.Table, s *placement.Segment, server placement.
 	if slices.Contains(s.Disabled, server) {
 		return false // No load puts it online.
 	}
-	holders := s.Online
-	if s.Partition != placement.NoPartition && NeedsWholePartitions(t.Settings()) {
-		holders = t.Holders(s.Partition, nil)
-	}
+	holders := answering(t, s)
 	for _, a := range f.Audiences(t.Settings(), []placement.ServerID{server}) {
 		f = f.SeenBy(a)
 	}
@@ -29,4 +26,20 @@ func (f Fleet) Needs(t *placement.Table, s *placement.Segment, server placement.
 		}
 	}
 	return others > 0 && usable < 2
+}
+
+// HasAlone reports whether a server can answer for a segment, and no other can that is not down.
+func (f Fleet) HasAlone(t *placement.Table, s *placement.Segment, server placement.ServerID) bool {
+	holders := answering(t, s)
+	return slices.Contains(holders, server) && !slices.ContainsFunc(holders, func(id placement.ServerID) bool {
+		return id != server && f.Server(id).State() != placement.Down
+	})
+}
+
+// answering returns the servers that can be asked for a segment while they run.
+func answering(t *placement.Table, s *placement.Segment) []placement.ServerID {
+	if s.Partition != placement.NoPartition && NeedsWholePartitions(t.Settings()) {
+		return t.Holders(s.Partition, nil)
+	}
+	return s.Online
 }

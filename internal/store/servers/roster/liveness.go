@@ -76,6 +76,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 			}
 			r.count(l, r.proven() && !l.paused())
 			r.inquire(l)
+			r.reviewPartings(l)
 			r.passOverdue(l)
 			r.admit(l)
 			r.weighGrowing(l)

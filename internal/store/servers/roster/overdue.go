@@ -62,7 +62,7 @@ func (w *waiter) passIfOverdue(l *lead) {
 	if shown {
 		w.server.overdueAt = time.Now()
 	}
-	if slow || w.server.quiet() {
+	if slow && !l.someoneStays || w.server.quiet() {
 		w.overdue = true
 		w.ticket.someOverdue.Store(true)
 		w.settle()
