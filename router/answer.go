@@ -89,6 +89,9 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 	r.metrics.answered(j.body.route, &o, took)
 	r.countByTable(j.query.Table, &o, code == http.StatusTooManyRequests, took)
 	j.trace.judged(j, &o, id)
+	if took >= r.cfg.SlowAfter && code != http.StatusTooManyRequests {
+		r.keepSlow(j, &o, took)
+	}
 	// Refusals for load would push out the records that someone may ask about.
 	if o.Status != scatter.Complete && code != http.StatusTooManyRequests {
 		r.remember(string(id), j, o, w.Buf)
@@ -96,14 +99,25 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 	return code
 }
 
-// requestID returns the client's X-Request-Id, or else a new id.
+// requestID returns the client's X-Request-Id, or else an id that is made when it is first needed.
 func (r *Router) requestID(j *job) []byte {
 	if j.exchange != nil && j.exchange.RequestID() != nil {
 		return j.exchange.RequestID()
 	}
+	if j.madeID[0] == 0 {
+		j.madeID = r.NewRequestID()
+	}
+	return j.madeID[:]
+}
+
+// NewRequestID returns an id such as the router gives a query.
+//
+// Internal use only.
+func (r *Router) NewRequestID() (id [16]byte) {
 	var raw [8]byte
 	binary.BigEndian.PutUint64(raw[:], uint64(r.boot)<<32+r.requests.Add(1))
-	return hex.AppendEncode(j.madeID[:0], raw[:])
+	hex.Encode(id[:], raw[:])
+	return id
 }
 
 // overloadedAnswer is for a request that is turned away before it reaches a loop.

@@ -15,6 +15,7 @@ type failure struct{ server, words string }
 
 func (j *job) noteFailure(c *call, err error) {
 	r := j.router
+	c.failed = true
 	r.metrics.failures.Inc()
 	server, _ := j.scatter.Snapshot().Server(c.server)
 	r.breakdown.failures.Get(server.Name).Add(1)

@@ -5,24 +5,14 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/netx/httpx"
 	"github.com/tidemark/tidemark/scatter"
 )
 
-const (
-	keptIncomplete   = 1024
-	listedIncomplete = 100
-)
-
-// incompletes is a ring of the latest answers that were partial or refused.
-type incompletes struct {
-	mu    sync.Mutex
-	ring  [keptIncomplete]*record
-	added int
-}
+// incompletes has the latest answers that were partial or refused.
+type incompletes struct{ ring[record] }
 
 // record is a client.Incomplete whose answer stays as it was sent.
 type record struct {
@@ -48,35 +38,17 @@ func (r *Router) remember(id string, j *job, o scatter.Outcome, answer []byte) {
 	})
 }
 
-func (l *incompletes) add(latest *record) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.ring[l.added%keptIncomplete] = latest
-	l.added++
-}
-
-// newest returns up to most records, newest first.
-func (l *incompletes) newest(most int) []*record {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	records := make([]*record, min(most, l.added))
-	for i := range records {
-		records[i] = l.ring[(l.added-1-i)%keptIncomplete]
-	}
-	return records
-}
-
 func (l *incompletes) serveList(w http.ResponseWriter, _ *http.Request) {
-	httpx.JSON(w, http.StatusOK, l.newest(listedIncomplete))
+	httpx.JSON(w, http.StatusOK, l.newest(listedRecords))
 }
 
 func (l *incompletes) serveOne(w http.ResponseWriter, r *http.Request) {
 	id := r.PathValue("id")
-	for _, record := range l.newest(keptIncomplete) {
+	for _, record := range l.newest(keptRecords) {
 		if record.id == id {
 			httpx.JSON(w, http.StatusOK, record)
 			return
 		}
 	}
-	httpx.Error(w, http.StatusNotFound, fmt.Errorf("request %q is not among this router's last %d incomplete answers", id, keptIncomplete))
+	httpx.Error(w, http.StatusNotFound, fmt.Errorf("request %q is not among this router's last %d incomplete answers", id, keptRecords))
 }

@@ -12,6 +12,7 @@ const (
 	overQuota  scatter.Reason = "over_quota"
 	tooLarge   scatter.Reason = "result_too_large"
 	badResult  scatter.Reason = "bad_result"
+	cancelled  scatter.Reason = "cancelled"
 )
 
 // shortage is what an overloaded router lacked for a query.
@@ -53,6 +54,7 @@ var refusals = map[scatter.Reason]refusal{
 	scatter.Invalid:      {http.StatusBadRequest, "segments or exclude_servers do not fit that version"},
 	scatter.Rejected:     {http.StatusUnprocessableEntity, "a server found fault with the query"},
 	tooLarge:             {http.StatusUnprocessableEntity, "the answer would be too large"},
+	cancelled:            {http.StatusUnprocessableEntity, "an operator cancelled the query"},
 	badResult:            {http.StatusBadGateway, "a result is not JSON"},
 	overloaded:           {http.StatusTooManyRequests, "the router is overloaded"},
 	overQuota:            {http.StatusTooManyRequests, "the table is over its quota_qps on this router"},

@@ -42,6 +42,7 @@ func AddRouterFlags(cmd *cobra.Command, cfg *router.Config, listen string) {
 	flags.IntVar(&cfg.MaxClientInFlight, "max-client-in-flight", router.DefaultMaxClientInFlight, "most queries under way that name one client; more are refused")
 	flags.Int64Var(&cfg.Memory, "query-memory", router.DefaultMemory, "most bytes for large queries' plans, payloads, results and replies together")
 	flags.DurationVar(&cfg.OverloadWait, "overload-wait", router.DefaultOverloadWait, "under overload, refuse queries that have waited this long for their turn")
+	flags.DurationVar(&cfg.SlowAfter, "slow-after", router.DefaultSlowAfter, "keep the timings of queries that take this long, for the why command")
 	flags.DurationVar(&cfg.DrainDelay, "drain-delay", router.DefaultDrainDelay, "after SIGTERM, how long to take queries with readiness failed")
 	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", router.DefaultDrainTimeout, "then, how long to wait for the queries under way")
 	for _, name := range []string{"name", "identity", "stores", "dir"} {
@@ -50,8 +51,8 @@ func AddRouterFlags(cmd *cobra.Command, cfg *router.Config, listen string) {
 
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if cfg.MaxInFlight <= 0 || cfg.MaxClientInFlight <= 0 || cfg.Scatter.Timeout <= 0 || cfg.Scatter.HedgeAfter <= 0 || cfg.OverloadWait <= 0 {
-			return errors.New("--max-in-flight, --max-client-in-flight, --query-timeout, --hedge-after and --overload-wait must be above zero")
+		if cfg.MaxInFlight <= 0 || cfg.MaxClientInFlight <= 0 || cfg.Scatter.Timeout <= 0 || cfg.Scatter.HedgeAfter <= 0 || cfg.OverloadWait <= 0 || cfg.SlowAfter <= 0 {
+			return errors.New("--max-in-flight, --max-client-in-flight, --query-timeout, --hedge-after, --slow-after and --overload-wait must be above zero")
 		}
 		// To the package, zero means the default.
 		cfg.DrainDelay, cfg.DrainTimeout = cmp.Or(cfg.DrainDelay, -1), cmp.Or(cfg.DrainTimeout, -1)

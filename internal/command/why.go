@@ -1,7 +1,9 @@
 package command
 
 import (
+	"cmp"
 	"context"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,35 +11,61 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/cli"
 	"github.com/tidemark/tidemark/internal/netx"
+	"github.com/tidemark/tidemark/scatter"
 )
 
 func init() { register("", newWhyCommand) }
 
+// madeID matches the request ids that routers and gateways make.
+var madeID = regexp.MustCompile(`^[0-9a-f]{16}$`)
+
 func newWhyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "why [TABLE]",
-		Short: "Explain why a query was, or would be, partial or refused",
-		Long: "Say, for each segment that an answer lacks, what state its replicas were in at that\n" +
-			"answer's version, and whether it is back.\n\n" +
-			"With TABLE, run that query now. Otherwise take the answer with --request, or else\n" +
-			"the latest partial or refused one, from the routers' short memory of them.",
-		Example: "  tidemark why --dir trial\n  tidemark why --dir trial --request 5f3a9c01-1c4\n  tidemark why --dir trial orders --last 1h",
+		Use:   "why [ID | TABLE]",
+		Short: "Explain why a query was slow, partial or refused",
+		Long: "Say where a slow or running query's time went. For each segment that an answer lacks, say\n" +
+			"what state its replicas were in at that answer's version, and whether it is back.\n\n" +
+			"With an answer's request id, use the routers' short memory of it. With TABLE, run that\n" +
+			"query now. With neither, take the latest partial or refused answer.",
+		Example: "  tidemark why --dir trial\n  tidemark why --dir trial 5d1f03aa00000412\n  tidemark why --dir trial orders --last 1h",
 	}
 	q := addQueryFlags(cmd)
-	id := cmd.Flags().String("request", "", "the request_id of an earlier answer")
+	id := cmd.Flags().String("request", "", "a request id of any form, such as one from X-Request-Id")
 	return clientCommand(cmd, netx.Read, 30*time.Second, func(ctx context.Context, s *session, args []string) (err error) {
+		explainRequest := func(id string) error {
+			if err := s.findAllRouters(ctx); err != nil {
+				return err
+			}
+			account, err := cli.FindAccount(ctx, s.http, s.routers, s.store, id)
+			if err != nil {
+				return err
+			}
+			return s.print(account, account.String())
+		}
+		if *id != "" {
+			return explainRequest(*id)
+		}
+		var forgotten error // A table could have such a name, so that is tried next.
+		if len(args) == 1 && madeID.MatchString(args[0]) {
+			if forgotten = explainRequest(args[0]); forgotten == nil {
+				return nil
+			}
+		}
 		var past client.Incomplete
-		if *id != "" || len(args) == 0 && q.Table == "" {
-			if err = s.findRouters(ctx); err == nil {
-				past, err = cli.FindIncomplete(ctx, s.http, s.routers, *id)
+		if len(args) == 0 && q.Table == "" {
+			if err = s.findAllRouters(ctx); err == nil {
+				past, err = cli.FindIncomplete(ctx, s.http, s.routers, "")
 			}
 		} else if err = q.parse(args); err == nil {
 			past.Query = q.Query
 			past.Query.AllowPartial = true
 			past.Answer, err = s.ask(ctx, past.Query, false)
 		}
+		if forgotten != nil && past.Answer.Reason == string(scatter.UnknownTable) {
+			return forgotten
+		}
 		if past.Answer.Status == "" {
-			return err
+			return cmp.Or(forgotten, err)
 		}
 		explanation := cli.Explain(ctx, s.store, past.Query.Table, past.Answer)
 		return s.print(explanation, explanation.String())
