@@ -27,6 +27,9 @@ type hopConn struct {
 
 // RoundTrip sends a request again if the router had closed an idle connection. None of them changes anything.
 func (h *hop) RoundTrip(r *http.Request) (_ *http.Response, err error) {
+	if w := watchIn(r.Context()); w != nil { // The router's records of a part, and its servers, then have the statement's id.
+		r.Header.Set("X-Request-Id", w.id)
+	}
 	if conn := h.takeIdle(); conn != nil {
 		response, err := h.exchange(conn, r)
 		if err == nil || r.Context().Err() != nil {

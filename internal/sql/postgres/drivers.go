@@ -16,12 +16,13 @@ var sessionCalls = regexp.MustCompile(`^select (?:pg_catalog ?\. ?)?(?:(pg_backe
 
 // sessionCall returns the function of such a SELECT and then its arguments, or nil.
 func (c command) sessionCall() []string {
-	if c.verb() != "select" || len(c.words) > 12 {
+	if c.verb() != "select" || len(c.words) > 13 {
 		return nil
 	}
-	match := sessionCalls.FindStringSubmatch(strings.Join(c.words, " "))
+	words := strings.Join(c.words, " ")
+	match := sessionCalls.FindStringSubmatch(words)
 	if match == nil {
-		return nil
+		return signalCall(words)
 	}
 	return append([]string{match[1] + match[2]}, match[3:]...)
 }
@@ -35,6 +36,8 @@ func (c command) shown() []duck.Column {
 		return nil
 	case call[0] == "pg_backend_pid":
 		return []duck.Column{{Name: call[0], Type: "INTEGER"}}
+	case isSignal(call[0]):
+		return []duck.Column{{Name: call[0], Type: "BOOLEAN"}}
 	default:
 		return []duck.Column{{Name: call[0], Type: "VARCHAR"}}
 	}
@@ -49,6 +52,8 @@ func (s *session) value(ctx context.Context, c command) (value, tag string, err 
 		return value, "SHOW", err
 	case call[0] == "pg_backend_pid":
 		return fmt.Sprint(int32(s.id)), "SELECT 1", nil
+	case isSignal(call[0]):
+		return fmt.Sprint(s.signal(call[0], call[1])), "SELECT 1", nil
 	}
 	name := strings.ToLower(unquote(call[1]))
 	err = s.set(ctx, name, unquote(call[2]), call[3] == "true")

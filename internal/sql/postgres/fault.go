@@ -44,7 +44,7 @@ const (
 var codes = map[string]code{
 	gateway.Unsupported: notSupported, gateway.Rejected: "42000", gateway.UnknownTable: "42P01", gateway.TooLarge: limitExceeded,
 	gateway.Timeout: queryCanceled, gateway.Overloaded: "53000", gateway.OverQuota: "53000", gateway.Unauthorized: unauthorized,
-	gateway.Growing: notSupported,
+	gateway.Growing: notSupported, gateway.Cancelled: queryCanceled,
 }
 
 // fault is an error for the client. Any other error means that the connection has broken.
@@ -66,10 +66,11 @@ func faultOf(a gateway.Answer) error {
 	}
 	version, _ := a.View.Version()
 	detail, _ := json.Marshal(struct { // Strings and integers cannot fail.
-		Reason  string          `json:"reason"`
-		Version uint64          `json:"version"`
-		Missing *client.Missing `json:"missing,omitempty"`
-	}{a.Refusal.Reason, version, a.Refusal.Missing})
+		Reason    string          `json:"reason"`
+		Version   uint64          `json:"version"`
+		Missing   *client.Missing `json:"missing,omitempty"`
+		RequestID string          `json:"request_id,omitempty"`
+	}{a.Refusal.Reason, version, a.Refusal.Missing, a.RequestID})
 	code := cmp.Or(codes[a.Refusal.Reason], systemError)
 	if a.Named && a.Refusal.Reason == gateway.VersionGone {
 		code = cannotSerialize // Drivers then begin the transaction again.

@@ -10,7 +10,6 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -28,7 +27,6 @@ type Server struct {
 	listener net.Listener
 	sessions sync.Map  // From id to *session, for requests to cancel.
 	clients  admit.Cap // of connections
-	lastID   atomic.Uint32
 }
 
 // Listen opens a host:port that has passed [gateway.Config.CheckListen].

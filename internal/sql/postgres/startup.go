@@ -83,9 +83,8 @@ func (s *session) open(ctx context.Context, startup *pgproto3.StartupMessage) er
 	if err := s.startSettings(ctx, startup.Parameters); err != nil {
 		return err
 	}
-	s.id = s.server.lastID.Add(1)
 	_, _ = rand.Read(s.secret[:]) // It never fails.
-	s.server.sessions.Store(s.id, s)
+	s.server.enrol(s)
 	s.Send(&pgproto3.BackendKeyData{ProcessID: s.id, SecretKey: s.secret[:]})
 	return s.ready()
 }
@@ -137,7 +136,5 @@ func (s *Server) cancel(request *pgproto3.CancelRequest) {
 	if !ok || subtle.ConstantTimeCompare(target.secret[:], request.SecretKey) != 1 {
 		return
 	}
-	if cancel := target.running.Load(); cancel != nil {
-		(*cancel)()
-	}
+	target.interrupt()
 }

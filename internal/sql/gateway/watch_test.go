@@ -1,0 +1,93 @@
+package gateway_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/sql/gateway"
+	"github.com/tidemark/tidemark/internal/sql/order"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
+	t.Parallel()
+	r := newSerialRig(t, func(cfg *gateway.Config) { cfg.Router.SlowAfter = time.Nanosecond })
+	router := client.Router{URL: testkit.Must(cli.ConnectedRouters(t.Context(), r.cluster.Store()))[0]}
+	ask := func(sql string, grant *tenant.Grant) gateway.Answer {
+		return r.gateway.Ask(t.Context(), gateway.Statement{SQL: sql, Grant: grant, MinVersion: r.version})
+	}
+	explain := func(sql string, grant *tenant.Grant) (text string) {
+		a := ask("/* a tool's note */ explain "+sql, grant)
+		if a.Refusal != nil {
+			return a.Refusal.Reason
+		}
+		for row := range a.Rows.All() {
+			text += string(row[0]) + "\n"
+		}
+		return text
+	}
+
+	const days = "SELECT count(*) FROM events WHERE ts >= '2024-03-08' AND ts < '2024-03-10'"
+	for sql, want := range map[string]string{
+		days:                `Part 1: reads 2 segments of "events" on `,
+		days + " ":          "pruned 4 by time or key and 0 by bounds",
+		join:                `servers join all of "tenants"`,
+		"SELECT 1":          "It reads no table",
+		"ANALYZE SELECT 1":  gateway.Unsupported,
+		"FROM none":         gateway.UnknownTable,
+		"EXPLAIN SELECT 1":  gateway.Unsupported,
+		"DROP TABLE events": gateway.Unsupported,
+	} {
+		if got := explain(sql, tenant.Everything()); !strings.Contains(got, want) {
+			t.Errorf("EXPLAIN %s gives %q, and should have %q", sql, got, want)
+		}
+	}
+	// What it says must be what a run reads, also where a subquery's value prunes.
+	const latest = "SELECT count(*) FROM events WHERE ts >= (SELECT max(ts) - INTERVAL 3 DAYS FROM events)"
+	said := 0
+	for _, match := range regexp.MustCompile(`reads (\d+)`).FindAllStringSubmatch(explain(latest, tenant.Everything()), -1) {
+		said += testkit.Must(strconv.Atoi(match[1]))
+	}
+	if a := ask(latest, tenant.Everything()); said != a.Segments+a.RuledOut || said >= 12 {
+		t.Errorf("EXPLAIN counts %d segments, and a run reads %d and rules out %d", said, a.Segments, a.RuledOut)
+	}
+	some := &tenant.Grant{Client: "acme", Tables: map[string]order.Filter{"events": {"page": {"/"}}}}
+	if got := explain(days, some); !strings.Contains(got, "reads 2") || strings.Contains(got, "pruned") || explain(join, some) != gateway.UnknownTable {
+		t.Errorf("a tenant that sees some rows of one table is told %q, and of a join %q", got, explain(join, some))
+	}
+
+	a := ask(days, some)
+	slow := testkit.Must(router.Queries(t.Context(), a.RequestID)).Slow
+	if len(slow) < 2 || slow[0].Statement == nil || slow[0].Statement.Servers == 0 || slow[0].Client != "acme" || slow[1].Timings.Server == "" {
+		t.Errorf("the records of a statement and its part are %+v", slow)
+	}
+	if _, reply := r.post(`{"sql":"SELECT 1","timings":true}`); !strings.Contains(reply, `"request_id":"`) || !strings.Contains(reply, `"timings":{"total_us":`) {
+		t.Errorf("the reply is %s", reply)
+	}
+
+	answered := make(chan gateway.Answer)
+	go func() { answered <- ask("SELECT sum(hash(range)) FROM range(99999999999999)", tenant.Everything()) }()
+	var running []client.QueryRecord
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		running = slices.DeleteFunc(testkit.Must(router.Queries(t.Context(), "")).Running, func(q client.QueryRecord) bool { return q.Statement == nil })
+		if len(running) != 1 {
+			return fmt.Errorf("running: %+v", running)
+		}
+		return nil
+	})
+	if !testkit.Must(router.Cancel(t.Context(), running[0].RequestID)) {
+		t.Error("the statement was not found")
+	}
+	if a := <-answered; a.Refusal == nil || a.Refusal.Reason != gateway.Cancelled || a.RequestID != running[0].RequestID {
+		t.Errorf("the cancelled statement %s got %+v", running[0].RequestID, a)
+	}
+}
