@@ -36,6 +36,8 @@ type Cluster struct {
 	Short       Short           `json:"short"`
 	Single      int             `json:"single"`  // Segments with exactly one usable replica.
 	Counted     uint64          `json:"counted"` // The version whose segments and replicas were counted.
+	// Behind has the tables that lag behind their sources, longest first.
+	Behind []Behind `json:"behind,omitempty"`
 	// Young has, by table, half-open ranges of ends. Retention keeps the segments that end in one,
 	// since they have not been listed for the table's period.
 	Young map[string][][2]int64 `json:"young,omitempty"`

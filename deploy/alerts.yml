@@ -25,6 +25,14 @@ groups:
           summary: "{{ $value }} segments have no online replica."
           action: Run `tidemark status`, then `tidemark where TABLE SEGMENT`.
 
+      - alert: TidemarkTableBehind
+        expr: time() - min by (cluster, namespace, table) (tidemark_store_table_behind_since_seconds) > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Table {{ $labels.table }} has been behind its folder or stream for over 5 minutes."
+          action: Run `tidemark status`, which says since when and why.
+
       - alert: TidemarkDateBehind
         expr: max by (cluster, namespace) (tidemark_store_date_behind_seconds) > 86400
         for: 15m
@@ -59,7 +67,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of queries take more than 250 ms.
-          action: Look for slow servers, and at the routers' CPU.
+          action: Run `tidemark queries`, then `tidemark why ID`.
 
       - alert: TidemarkSegmentsVanished
         expr: |

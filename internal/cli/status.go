@@ -86,6 +86,11 @@ func Status(c client.Cluster) string {
 	for _, report := range SyncReports(c) {
 		p.line("SYNC: %s", sentence(report.String()))
 	}
+	for _, t := range c.Behind {
+		if t.State == client.Stalled { // The others are above, also from a member of an earlier build.
+			p.line("BEHIND: table %q is stalled since %s: %s", t.Table, instant(t.Since), sentence(t.Why))
+		}
+	}
 	if c.Format < build.Format && c.Version > 0 {
 		p.line("UPGRADE NOT FINISHED: some changes are refused until it is. Run `tidemark upgrade check`.")
 	}

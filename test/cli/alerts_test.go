@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/netx"
 	"github.com/tidemark/tidemark/internal/store/consensus"
 	"github.com/tidemark/tidemark/internal/store/consensus/membertest"
+	"github.com/tidemark/tidemark/internal/synced"
 )
 
 // drill is a fault, and the alerts that it must fire.
@@ -64,6 +65,9 @@ var drills = map[string][]drill{
 				`{"ops":[{"op":"move","table":"orders","segment":"o0","from":"server-000","to":"server-003"}]}`)
 		}},
 		{alerts: []string{"SegmentsVanished"}, fault: commit(client.Op{Op: client.OpDropTable, Segment: client.Segment{Table: "orders"}})},
+		// This is what a watcher leaves behind when it dies: a lease that nobody renews.
+		{alerts: []string{"TableBehind"}, fault: commit(client.Op{Op: client.OpTable, Segment: client.Segment{Table: "events"},
+			Settings: map[string]string{synced.SettingMark: synced.Mark{Lease: synced.Lease{Watcher: "dead", From: 1000, Until: 2000}}.String()}})},
 		{alerts: []string{"DateBehind"}, fault: commit(client.Op{Op: client.OpDate, To: "2020-01-01T00:00:00Z"})},
 	},
 	"routers": {

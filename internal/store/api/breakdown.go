@@ -42,6 +42,8 @@ func (b breakdown) Collect(out chan<- prometheus.Metric) {
 		gauge("short_segments", "Segments that are short of replicas, by table.", t.Name, float64(t.Short))
 	}
 
+	b.collectBehind(head, out)
+
 	gauge = gauges("server")
 	for _, s := range worstServers(b.serverRows(head, count)) {
 		gauge("up", "1 unless the server is down, for the 1,000 servers that are most in trouble.", s.Name, usable(s))

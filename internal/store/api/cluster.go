@@ -32,6 +32,7 @@ type report struct {
 	Status    client.Status      `json:"status"`
 	Followers []routers.Sighting `json:"followers"`
 	Servers   []roster.Status    `json:"servers"`
+	Stalled   []client.Behind    `json:"stalled,omitempty"`
 	Reads     uint64             `json:"reads"` // The format of its build.
 	Date      time.Time          `json:"date"`  // By the clock that dates its Followers.
 	reached   bool
@@ -40,7 +41,7 @@ type report struct {
 func (a *API) ownReport() report {
 	r := report{Status: a.Status(), Followers: a.Routers.Sightings(), Reads: build.Format, Date: time.Now(), reached: true}
 	if r.Status.Leader {
-		r.Servers = a.Roster.Servers()
+		r.Servers, r.Stalled = a.Roster.Servers(), a.Roster.Stalled()
 	}
 	return r
 }
@@ -118,6 +119,7 @@ func (a *API) cluster(c call) error {
 		return p
 	}
 	sessions := map[string]roster.Status{}
+	var stalled []client.Behind
 	for _, r := range reports {
 		member := client.ClusterMember{Name: r.Status.Name, URL: a.Peers.URL(r.Status.Name), Reachable: r.reached, Ready: r.Status.Ready, Leader: r.Status.Leader, Reason: r.Status.Reason}
 		if r.reached {
@@ -125,6 +127,9 @@ func (a *API) cluster(c call) error {
 			member.Progress = progress(r.Status.Version, r.Status.Digest)
 		}
 		view.Members = append(view.Members, member)
+		if r.Status.Leader {
+			stalled = r.Stalled
+		}
 		for _, s := range r.Servers {
 			sessions[s.Name] = s
 		}
@@ -138,6 +143,7 @@ func (a *API) cluster(c call) error {
 	if head == nil {
 		return c.reply(view)
 	}
+	view.Behind = tablesBehind(head, time.UnixMilli(now), stalled)
 	count := a.count(head)
 	view.Counted, view.Tables = count.version, count.tablesOf(head)
 	view.Unavailable, view.Short, view.Single = count.unavailable, count.short, count.single

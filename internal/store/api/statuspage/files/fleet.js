@@ -3,7 +3,7 @@
 import { $, element, show, table, withAttributes } from "./dom.js";
 import { matches, place, serverLink, tableLink } from "./place.js";
 import { countedPager, fill, from, note, pageSize } from "./section.js";
-import { count, settings, span, visible } from "./text.js";
+import { count, moment, settings, span, visible } from "./text.js";
 import { refusedColumn } from "./work.js";
 
 // A server is slow if it takes twice as long as routers expect, or keeps requests waiting.
@@ -52,11 +52,12 @@ const loadColumns = [
 ];
 
 // list shows a page of the rows, worst first. While the reader looks for something, a list without it is left out.
-function list(id, title, rows, columns, badness, old) {
+// So is an empty list of troubles.
+function list(id, title, rows, columns, badness, old, ofTroubles = false) {
   const narrowed = Object.values(place()).some(Boolean);
   const worst = rows.toSorted((a, b) => badness(b) - badness(a));
   const pager = countedPager(id, rows.length);
-  fill(id, { title: `${title} (${count(rows.length)})`, old, hidden: narrowed && !rows.length },
+  fill(id, { title: `${title} (${count(rows.length)})`, old, hidden: (narrowed || ofTroubles) && !rows.length },
     rows.length ? table(columns, worst.slice(from(id), from(id) + pageSize())) : note("None yet."), pager);
 }
 
@@ -87,6 +88,12 @@ export function showLists(view, busiest, old) {
     problemColumn("Short of replicas", (t) => t.short),
     noteColumn("Settings", (t) => settings(t.settings)),
   ], (t) => (t.unavailable ? 1e9 + t.unavailable : t.short), old);
+  const behind = (view.behind ?? []).filter((t) => !segment && wanted(t.table, onlyTable));
+  list("behind", "Tables behind their source", behind, [
+    nameColumn((t) => tableLink(t.table)), { title: "State", cell: (t) => (live ? "" : "was ") + t.state, style: "warn" },
+    { title: "Since", cell: (t) => (t.since ? `${moment(t.since)} (${span(Math.max(0, view.time - t.since))})` : "unknown") },
+    noteColumn("Why", (t) => t.why),
+  ], () => 0, old, true);
   // Sound servers keep their order, so that the rows do not shuffle each second.
   const badness = (s) => 4 * trouble(serverState(s)) + (isSlow(s) ? 2 - 1 / slowness(s) : 0) + Math.sign(s.offline) / 2;
   const strained = (s) => onlyTable && !segment && s.work && serverState(s) !== "up";
@@ -121,5 +128,6 @@ export function showTiles(view, busiest, old) {
     tile("tables", "Segments", count(view.tables.reduce((sum, t) => sum + t.segments, 0))),
     problem("unavailable", `Unavailable${counted}`, view.unavailable.count, "bad"),
     problem("short", "Short of replicas", view.short.count, "warn"),
+    ...(view.behind ? [problem("behind", "Tables behind", view.behind.length, "warn")] : []),
     tile("routers", "Worst lag", span(lag), lag > PROMISE_MS ? "bad" : ""));
 }
