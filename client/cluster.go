@@ -90,6 +90,7 @@ type ClusterServer struct {
 	Offline   int    `json:"offline"`           // Listed, but not online.
 	// Load is nil if the server has not said lately how busy it is.
 	Load     *ServerLoad     `json:"load,omitempty"`
+	Disk     ServerDisk      `json:"disk,omitzero"`
 	Warnings []StreamWarning `json:"warnings,omitempty"`
 }
 

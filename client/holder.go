@@ -37,6 +37,8 @@ type HolderConfig struct {
 	// Usage, if set, is called for each heartbeat, and must be quick. The store
 	// shows what it returns to operators, and decides nothing by it.
 	Usage func() ServerLoad
+	// Disk, if set, is called for each heartbeat too, and must not wait for the disk. See [ServerDisk.Low].
+	Disk func() ServerDisk
 	// Heat, if set, is called each second, and tells the balancer where the server's
 	// work goes. Give it the Heat method of a dataserver.Handler.
 	Heat func(Storage) heat.Report

@@ -255,6 +255,7 @@ func (h *Holder) vouches() bool {
 
 func (h *Holder) beatMessage(l *holderLink) holdings.Message {
 	m := holdings.Message{Kind: holdings.Beat, Digest: h.ledger.kept, Orphans: uint64(len(h.ledger.orphans) + h.ledger.missingOrphans()), Usage: h.usage()}
+	m.Disk = h.disk()
 	m.Stamp = l.dated(l.Now())
 	l.unvouched = !h.vouches()
 	if l.unvouched {

@@ -36,7 +36,7 @@ type standing struct {
 	role role
 	// capacity is the size of its disk by its label, or zero.
 	capacity uint64
-	// suspect says that it has let loads stall. It is chosen only as a last resort.
+	// suspect says that it has let loads stall, or is low on disk. It is chosen only as a last resort.
 	suspect bool
 	// lingering says that it is draining, and still has data besides the tables that are everywhere.
 	lingering bool
@@ -47,6 +47,7 @@ type server struct {
 	name string
 	// outsider says that it is external whenever it is up.
 	outsider bool
+	lowDisk  bool
 
 	listed  amount // Replicas, in all tables.
 	managed int    // Those in tables that have a target.
@@ -88,7 +89,8 @@ const (
 // fleet is the servers, by id.
 type fleet struct {
 	Limits
-	servers []server
+	servers  []server
+	lowDisks map[string]bool // By name.
 	// sites has each site's servers that count as open, and tiers each tier's.
 	sites    map[site][]serverID
 	tiers    map[string][]serverID
@@ -128,6 +130,7 @@ func (f *fleet) update(snapshot *placement.Snapshot, elapsed time.Duration) (cha
 	for i := range f.servers {
 		before[i] = f.servers[i].standing
 		f.servers[i].follow(snapshot, serverID(i), elapsed)
+		f.servers[i].lowDisk = f.servers[i].role == open && f.lowDisks[f.servers[i].name]
 		f.servers[i].timeLoads(elapsed, f.LoadTimeout)
 	}
 	wasOutage := f.outage
@@ -207,7 +210,7 @@ func (s *server) timeLoads(elapsed, timeout time.Duration) {
 			s.suspectLeft = suspectAfterFailing
 		}
 	}
-	s.suspect = s.suspectLeft > 0
+	s.suspect = s.suspectLeft > 0 || s.lowDisk
 }
 
 // judgeAbsent gives up on the servers whose time is over, unless they make an outage.
@@ -288,6 +291,9 @@ func (f *fleet) room(id serverID, u urgency) int {
 
 // roomWithin is how many more loads a server could start in about so long.
 func (f *fleet) roomWithin(s *server, wait time.Duration) int {
+	if s.lowDisk {
+		return 0
+	}
 	return min(f.MaxLoading, pacedLoads+int(wait.Seconds()*s.pace)) - s.loading
 }
 

@@ -63,6 +63,7 @@ const (
 type runner struct {
 	Options
 	listener
+	diskListener
 	feed    *feed.Feed
 	planner *Planner
 	result  Result
@@ -160,6 +161,7 @@ func (r *runner) loop(ctx context.Context) error {
 
 // observe shows the planner a fresh snapshot that has this run's changes.
 func (r *runner) observe(ctx context.Context) error {
+	r.hearDisks(ctx)
 	view, err := r.freshView(ctx)
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/build"
 )
@@ -14,6 +16,7 @@ import (
 func Status(c client.Cluster) string {
 	var p page
 	var ready, fresh, up, segments int
+	var low []string
 	p.row("NODE", "STATE", "VERSION", "LAG", "DIGEST", "BUILD", "NOTE")
 	for _, m := range c.Members {
 		state := "ready"
@@ -63,6 +66,12 @@ func Status(c client.Cluster) string {
 		if s.External {
 			note += ", external"
 		}
+		if s.Disk.Size > 0 {
+			note += ", " + humanize.Bytes(s.Disk.Free) + " free"
+		}
+		if s.Disk.Low() {
+			low = append(low, s.Name)
+		}
 		up += one(s.State == client.Up)
 		p.node(s.Name, string(s.State), s.Progress, s.Build, note)
 	}
@@ -78,6 +87,9 @@ func Status(c client.Cluster) string {
 	p.line("%s short of replicas, %s on one copy.", Count(c.Short.Count, "segment"), number(c.Single))
 	p.line("%d of %d members ready, %d of %d routers fresh, %d of %d servers up.",
 		ready, len(c.Members), fresh, len(c.Routers), up, len(c.Servers))
+	if len(low) > 0 {
+		p.line("LOW ON DISK, and passed over for new replicas: %s.", names(low, 10))
+	}
 	p.streamWarnings(c.Servers)
 	// A member that is ready and still has something to say cannot take changes, or soon will not.
 	if i := slices.IndexFunc(c.Members, func(m client.ClusterMember) bool { return m.Ready && m.Reason != "" }); i >= 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
+	"github.com/tidemark/tidemark/internal/store/servers/roster"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -49,6 +50,10 @@ func (b breakdown) Collect(out chan<- prometheus.Metric) {
 		gauge("up", "1 unless the server is down, for the 1,000 servers that are most in trouble.", s.Name, usable(s))
 		gauge("replicas", "Replicas listed online, by server.", s.Name, float64(s.Replicas))
 		gauge("offline_replicas", "Replicas listed and not online, by server.", s.Name, float64(s.Offline))
+		if s.Disk.Size > 0 {
+			gauge("disk_free_bytes", "Room on the disk of the server's replicas, if it says.", s.Name, float64(s.Disk.Free))
+			gauge("disk_keep_free_bytes", "With less room than this, the server is passed over for new replicas.", s.Name, float64(s.Disk.KeepFree))
+		}
 		if s.Load == nil {
 			continue
 		}
@@ -59,12 +64,12 @@ func (b breakdown) Collect(out chan<- prometheus.Metric) {
 }
 
 func (b breakdown) serverRows(head *placement.Snapshot, count *count) (rows []client.ClusterServer) {
-	loads := map[string]*client.ServerLoad{}
+	sessions := map[string]roster.Status{}
 	for _, s := range b.Roster.Servers() {
-		loads[s.Name] = s.Load
+		sessions[s.Name] = s
 	}
 	for s := range head.Servers() {
-		row := client.ClusterServer{Server: lines.Server(s), Load: loads[s.Name]}
+		row := client.ClusterServer{Server: lines.Server(s), Load: sessions[s.Name].Load, Disk: sessions[s.Name].Disk}
 		if int(s.ID) < len(count.online) {
 			row.Replicas, row.Offline = count.online[s.ID], count.offline[s.ID]
 		}

@@ -151,7 +151,7 @@ func (a *API) cluster(c call) error {
 		session := sessions[s.Name]
 		row := client.ClusterServer{Server: lines.Server(s), Connected: session.InSession, Loading: session.Loading, Orphans: session.Orphans}
 		row.Failing, row.Load = session.Failing, session.Load
-		row.Build = session.Build
+		row.Build, row.Disk = session.Build, session.Disk
 		row.Lagging = session.Lagging
 		row.Warnings = session.Warnings
 		if session.Version > 0 {

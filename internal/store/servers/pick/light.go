@@ -31,6 +31,7 @@ type candidate struct {
 	hasTable   bool
 	failing    bool
 	overdue    bool
+	lowDisk    bool
 	replicas   int
 	capacity   float64
 }
@@ -60,10 +61,12 @@ func (p *Picker) enlist() {
 		if int(s.ID) < len(p.Fills) {
 			fill := p.Fills[s.ID]
 			c.replicas, c.failing, c.overdue = fill.Replicas, fill.Failing, fill.Overdue
+			c.lowDisk = fill.LowDisk
 		}
 		p.byID[s.ID] = c
 		if c.up {
 			p.open = append(p.open, c)
+			p.anyRoom = p.anyRoom || !c.away && !c.lowDisk
 		}
 	}
 }
@@ -71,6 +74,11 @@ func (p *Picker) enlist() {
 func (p *Picker) takes(id placement.ServerID) bool {
 	c := p.byID[id]
 	return c != nil && c.up && !c.away
+}
+
+// spares reports whether a server should not inherit a replica, for want of disk. Where queries need whole partitions it must.
+func (p *Picker) spares(id placement.ServerID) bool {
+	return p.byID[id].lowDisk && p.anyRoom && !p.strict
 }
 
 // survey keeps to the tiers that the table is in, since tiers keep tenants apart.
@@ -145,7 +153,7 @@ func (p *Picker) safest(candidates []*candidate, chosen []placement.ServerID) []
 		beside[i] = p.byID[id]
 	}
 	wantsPreferred := !slices.ContainsFunc(beside, func(c *candidate) bool { return c.preferred })
-	var bestRank [4]int
+	var bestRank [5]int
 	for _, c := range candidates {
 		if slices.Contains(beside, c) {
 			continue
@@ -154,7 +162,7 @@ func (p *Picker) safest(candidates []*candidate, chosen []placement.ServerID) []
 		for _, other := range beside {
 			inZone += oneIf(other.zone == c.zone)
 		}
-		rank := [...]int{oneIf(c.failing), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue)}
+		rank := [...]int{oneIf(c.failing), oneIf(c.lowDisk), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue)}
 		switch order := slices.Compare(rank[:], bestRank[:]); {
 		case len(best) == 0 || order < 0:
 			best, bestRank = append(best[:0], c), rank

@@ -34,6 +34,8 @@ type Fill struct {
 	Replicas int
 	// Failing says that it cannot load some of them.
 	Failing bool
+	// LowDisk says that it has less room than it wants left.
+	LowDisk bool
 	// Overdue says that it has lately been far slower to load than others, or has fallen quiet.
 	Overdue bool
 }
@@ -62,6 +64,7 @@ type Picker struct {
 	open     []*candidate
 	scratch  []*candidate // See lightest.
 	surveyed bool
+	anyRoom  bool                           // Some server that runs is not low on disk.
 	shards   map[int32][]placement.ServerID // As this change has placed them.
 	heirs    map[int32]int                  // By partition.
 	owners   map[int32][]placement.ServerID // See ownsPartition.
@@ -151,7 +154,7 @@ func (p *Picker) shard(s *placement.Segment) int32 {
 func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []placement.ServerID) {
 	add := func(more []placement.ServerID, most int) {
 		for _, id := range more {
-			if len(ids) < most && p.takes(id) && !slices.Contains(ids, id) {
+			if len(ids) < most && p.takes(id) && !p.spares(id) && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
 		}

@@ -16,6 +16,7 @@ func (r *Roster) Fills() []pick.Fill {
 			fills[id] = pick.Fill{
 				Replicas: int(r.listingOf(s).digest.Count) + len(s.pins),
 				Failing:  s.session != nil && len(s.session.problems) > 0,
+				LowDisk:  s.link != nil && s.link.disk().Low(),
 				Overdue:  time.Since(s.overdueAt) < shunFor || s.quiet(),
 			}
 		}

@@ -7,6 +7,20 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 )
 
+// usage is what a beat says of its server's load and disk.
+type usage struct {
+	holdings.Usage
+	disk client.ServerDisk
+}
+
+// disk returns what the server's last beat said, however old: a disk that was low has not been shown to have room.
+func (l *link) disk() client.ServerDisk {
+	if u := l.usage.Load(); u != nil {
+		return u.disk
+	}
+	return client.ServerDisk{}
+}
+
 // load returns what the server's last beat said of its load, or nil if it has said nothing lately.
 func (l *link) load() *client.ServerLoad {
 	u := l.usage.Load()

@@ -3,7 +3,7 @@
 import { $, element, show, table, withAttributes } from "./dom.js";
 import { matches, place, serverLink, tableLink } from "./place.js";
 import { countedPager, fill, from, note, pageSize } from "./section.js";
-import { count, moment, settings, span, visible } from "./text.js";
+import { count, moment, settings, size, span, visible } from "./text.js";
 import { refusedColumn } from "./work.js";
 
 // A server is slow if it takes twice as long as routers expect, or keeps requests waiting.
@@ -20,8 +20,8 @@ const memberState = (m) => (!m.reachable ? "unreachable" : !m.ready ? "not ready
 const routerState = (r) => (!r.connected ? "disconnected" : !r.ready ? "not ready" : r.stale ? "stale" : "fresh");
 const isFull = (s) => s.load?.busy >= FULL_BUSY || s.work?.refusals > 0;
 const isStrained = (s) => isSlow(s) || (s.state !== "down" && isFull(s));
-const serverState = (s) => (s.state !== "up" ? s.state : isSlow(s) ? "slow" : isFull(s) ? "full" : "up");
-const TONES = { leader: "good", ready: "good", fresh: "good", up: "good", slow: "warn", full: "warn", draining: "warn", stale: "warn", troubled: "warn" };
+const serverState = (s) => (s.state !== "up" ? s.state : s.disk?.free < s.disk?.keep_free ? "low on disk" : isSlow(s) ? "slow" : isFull(s) ? "full" : "up");
+const TONES = { leader: "good", ready: "good", fresh: "good", up: "good", slow: "warn", full: "warn", "low on disk": "warn", draining: "warn", stale: "warn", troubled: "warn" };
 const tone = (state) => TONES[state] ?? "bad";
 const trouble = (state) => ["good", "warn", "bad"].indexOf(tone(state));
 
@@ -102,7 +102,7 @@ export function showLists(view, busiest, old) {
     { title: "Replicas", number: true, cell: (s) => count(s.replicas) },
     problemColumn("Offline", (s) => s.offline), buildColumn,
     noteColumn("Note", (s) => [s.failing && `${count(s.failing)} cannot be loaded`, s.loading && `loading ${count(s.loading)}`,
-      s.lagging && `${count(s.lagging)} lagging`, s.address, s.zone, s.tier, s.unheard && "unheard", s.external && "external"].filter(Boolean).join(" · ")),
+      s.lagging && `${count(s.lagging)} lagging`, s.disk && `${size(s.disk.free)} free`, s.address, s.zone, s.tier, s.unheard && "unheard", s.external && "external"].filter(Boolean).join(" · ")),
   ], badness, old);
 }
 

@@ -1,0 +1,24 @@
+package dataserver
+
+import (
+	"os"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestADiskIsLowByItsLabelOrOnceItCannotBeMeasured(t *testing.T) {
+	dir := t.TempDir()
+	if got := testkit.Must(newDisk(dir, map[string]string{keepFreeLabel: "900PB"})).report(); !got.Low() || got.Free == 0 {
+		t.Errorf("a disk that should keep 900 PB free reports %+v", got)
+	}
+	if _, err := newDisk(dir, map[string]string{keepFreeLabel: "10%"}); err == nil {
+		t.Error("a label that is no size was taken")
+	}
+	d := testkit.Must(newDisk(dir, map[string]string{keepFreeLabel: "1"}))
+	before := d.last.Load()
+	testkit.Check(os.Remove(dir))
+	if d.read(); before.Low() || !d.last.Load().Low() {
+		t.Errorf("a disk reports %+v, and %+v once its folder has gone", before, d.last.Load())
+	}
+}

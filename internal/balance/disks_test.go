@@ -1,0 +1,22 @@
+package balance
+
+import (
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+func TestAServerThatIsLowOnDiskIsFilledOnlyOnceItHasRoom(t *testing.T) {
+	w, p := even(t, plain(4)...), newPlanner()
+	w.join("")
+	says := func(connected bool, disk client.ServerDisk) {
+		p.Disks([]client.ClusterServer{{Server: client.Server{Name: "s4"}, Connected: connected, Disk: disk}})
+	}
+	says(true, client.ServerDisk{Size: 100, Free: 9, KeepFree: 10})
+	says(false, client.ServerDisk{})
+	w.says(w.settle(p), `server "s4" is low on disk`)
+	w.want("+0 -0 [30 30 30 30 0]")
+	says(true, client.ServerDisk{Size: 100, Free: 50, KeepFree: 10})
+	w.says(w.settle(p), "")
+	w.want("+24 -24 [24 24 24 24 24]")
+}
