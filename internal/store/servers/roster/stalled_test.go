@@ -1,0 +1,28 @@
+package roster
+
+import (
+	"testing"
+	"time"
+)
+
+func TestATableIsBehindOnlyWhileEveryReplicaOfAStreamHasStalled(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put(growing, 0, 1)
+		g.servers[0].stall()
+		time.Sleep(2 * stalledAfter)
+		if got := g.leader.Load().Stalled(); len(got) > 0 {
+			t.Errorf("with one replica that reads on, it lists %+v", got)
+		}
+		since := time.Now().UnixMilli()
+		g.servers[1].stall()
+		time.Sleep(stalledAfter + time.Second)
+		if got := g.leader.Load().Stalled(); len(got) != 1 || got[0].Table != table || got[0].Since != since {
+			t.Errorf("with both stalled, the last since %d, it lists %+v", since, got)
+		}
+		g.servers[0].trail(0)
+		time.Sleep(5 * time.Second)
+		if got := g.leader.Load().Stalled(); len(got) > 0 {
+			t.Errorf("once one has caught up, it lists %+v", got)
+		}
+	})
+}

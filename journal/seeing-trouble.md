@@ -1,0 +1,50 @@
+# Seeing slow queries, frozen tables and full disks
+
+A trial by a model acting as a new user found three blind spots. A slow query could not be explained or stopped. A table that had
+stopped at 3.2 of 8.8 million rows looked healthy. Its cause, full disks, was only in logs.
+The options below were compared by reasoning, and only the chosen ones were built.
+
+## Running queries
+
+| Option | Cost to an ordinary query |
+| --- | --- |
+| One map for the router | A lock that all loops share, twice |
+| Walk each loop's heap of timers | None, but a job that is planned or merged beside its loop is in no heap, and those are the slow ones |
+| **A slice of live jobs for each loop, read on that loop** | An append and a swap |
+
+An id is still made only when something needs it: the answer, or a listing. A job that is beside its loop cannot be touched, so a cancel
+looks again every 5 ms. A flag for the step to read would have put cancelling into every step. So a long merge ends before its cancel is seen.
+
+A cancelled leader's joiners start again, as they do when any leader ends unanswered. `cancelled` is a 422, since proxies retry a 503.
+
+## Slow queries
+
+A record is made after the fact, from what a job has anyway, so a quick query pays one comparison. Slow queries have a ring of their own: in one ring with
+incomplete answers, a slow minute would push those out. A record has the eight slowest requests, since a query may make thousands.
+
+A statement's parts carry its id in `X-Request-Id`. So the gateway needs no timings in its router's answers, and `why` finds the parts' servers and missing segments
+with the code that it had. Statements pay for a map and a lock; they already take several, and a hop over HTTP.
+
+Records have no SQL, as those of incomplete answers have no payload. That costs operators something: they see tables and a client, and must get the text from that client.
+Tenants get no list. Two tokens with one `sub` may give different tables, so a list by `sub` would show one the other's table names.
+
+PostgreSQL's process ids counted from 1 on each gateway. Behind a balancer, `pg_cancel_backend(5)` would then stop a stranger's statement. They are now random.
+
+## EXPLAIN
+
+It asks the router for each part's route, so its counts come from the code that prunes. Planning with empty parts is not enough: in
+`ts > (SELECT max(ts) ...)` the subquery would be null, and the count wrong. The planner does not say which round of parts is its last, so EXPLAIN
+plans once to count the rounds, and again, running all but the last.
+
+## Tables that are behind
+
+`sync`'s marks already had a time and a cause, but only `status` and answers read them. The store now judges them too, for the page and a metric.
+For a stream the fact was also there: its furthest replica's progress. A warning is not that fact, since a stream that drops an unknown field warns and is current.
+
+## Free disk
+
+Three numbers end each beat, where an earlier member skips them. A server that says nothing is treated as before. Ranking it below those with room
+would send every new segment to the first server of a rolling upgrade. A reading that says low stands until another replaces it.
+
+The default limit is a tenth of the disk, up to 2 GiB. A share alone calls a shared 250 GB disk with 18 GB free low, and so would stop the balancer on many laptops.
+The limit does not know the size of what is on its way, so one large load can pass it. The balancer moves nothing off a low server.
