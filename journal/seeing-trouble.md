@@ -32,9 +32,9 @@ PostgreSQL's process ids counted from 1 on each gateway. Behind a balancer, `pg_
 
 ## EXPLAIN
 
-It asks the router for each part's route, so its counts come from the code that prunes. Planning with empty parts is not enough: in
-`ts > (SELECT max(ts) ...)` the subquery would be null, and the count wrong. The planner does not say which round of parts is its last, so EXPLAIN
-plans once to count the rounds, and again, running all but the last.
+It asks the router for each part's route, so its counts come from the code that prunes. A first version also ran subqueries, on the guess that
+`ts > (SELECT max(ts) ...)` is pruned by the subquery's value. It is not: such a statement read 12 of 12 segments. So EXPLAIN runs nothing, and a test compares
+its counts with a run's.
 
 ## Tables that are behind
 

@@ -96,7 +96,7 @@ func phasesOf(r client.QueryRecord) []phase {
 		{t.Earlier, fmt.Sprintf("waiting for other servers, before it asked %s (%s)", server, sentence(t.Request))},
 		{t.Queue, "in the queue of " + server},
 		{t.Work, "at work on " + server},
-		{t.Link, "on the way to " + server + " and back"},
+		{t.Link, "on the way to " + server + " and back, or not yet read there"},
 		{t.After, after},
 	}
 }

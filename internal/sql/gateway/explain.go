@@ -62,41 +62,29 @@ func hasOptions(sql string) bool {
 	return slices.Contains([]string{"analyze", "analyse", "verbose", "costs", "format", "buffers", "timing", "summary", "settings"}, strings.ToLower(word))
 }
 
-// explainPlan gives a line for each part. Planning asks for parts in rounds, and a later round's pruning may rest on an earlier
-// one's rows, as in `ts > (SELECT max(ts) ...)`. So all rounds but the last are run, and it plans again to learn which is the last.
+// explainPlan gives a line for each part, and runs none. Planning sees no rows of a subquery, whose values never prune.
 func (a *attempt) explainPlan(ctx context.Context) error {
 	if hasOptions(a.SQL) {
 		return syntax.Refuse("EXPLAIN with ANALYZE or another option")
 	}
 	var lines []string
-	for run, rounds := 0, 0; ; run = rounds - 1 {
-		lines, rounds = nil, 0
-		err := a.run(ctx, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) error {
-			s.Plans, s.Whole = nil, true // A plan that was made without its subqueries' rows must not be kept.
-			s.Gather = func(parts []*split.Part) error {
-				rounds++
-				for _, part := range parts {
-					line, err := a.explainPart(ctx, part)
-					if err != nil {
-						return err
-					}
-					lines = append(lines, fmt.Sprintf("Part %d: %s", len(lines)+1, line))
+	err := a.run(ctx, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) error {
+		s.Plans, s.Whole = nil, true // A plan that was made without its subqueries' rows must not be kept.
+		s.Gather = func(parts []*split.Part) error {
+			for _, part := range parts {
+				line, err := a.explainPart(ctx, part)
+				if err != nil {
+					return err
 				}
-				if rounds > run {
-					return nil
-				}
-				return a.fill(ctx, conn, parts)
+				lines = append(lines, fmt.Sprintf("Part %d: %s", len(lines)+1, line))
 			}
-			_, err := split.New(ctx, conn, a.functions, s)
-			return err
-		})
-		if rounds > run+1 && ctx.Err() == nil {
-			continue
+			return nil
 		}
-		if err != nil {
-			return err
-		}
-		break
+		_, err := split.New(ctx, conn, a.functions, s)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	if len(lines) == 0 {
 		lines = []string{"It reads no table"}

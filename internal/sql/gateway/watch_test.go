@@ -51,13 +51,13 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 			t.Errorf("EXPLAIN %s gives %q, and should have %q", sql, got, want)
 		}
 	}
-	// What it says must be what a run reads, also where a subquery's value prunes.
+	// What it says must be what a run reads, also where a subquery is answered first.
 	const latest = "SELECT count(*) FROM events WHERE ts >= (SELECT max(ts) - INTERVAL 3 DAYS FROM events)"
 	said := 0
 	for _, match := range regexp.MustCompile(`reads (\d+)`).FindAllStringSubmatch(explain(latest, tenant.Everything()), -1) {
 		said += testkit.Must(strconv.Atoi(match[1]))
 	}
-	if a := ask(latest, tenant.Everything()); said != a.Segments+a.RuledOut || said >= 12 {
+	if a := ask(latest, tenant.Everything()); a.Refusal != nil || said != a.Segments {
 		t.Errorf("EXPLAIN counts %d segments, and a run reads %d and rules out %d", said, a.Segments, a.RuledOut)
 	}
 	some := &tenant.Grant{Client: "acme", Tables: map[string]order.Filter{"events": {"page": {"/"}}}}
