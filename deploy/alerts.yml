@@ -26,11 +26,11 @@ groups:
           action: Run `tidemark status`, then `tidemark where TABLE SEGMENT`.
 
       - alert: TidemarkTableBehind
-        expr: time() - min by (cluster, namespace, table) (tidemark_store_table_behind_since_seconds) > 300
-        for: 1m
+        expr: time() - min by (cluster, namespace, table) (tidemark_store_table_behind_since_seconds) > 60
+        for: 4m
         labels: {severity: warning}
         annotations:
-          summary: "Table {{ $labels.table }} has been behind its folder or stream for over 5 minutes."
+          summary: "Table {{ $labels.table }} has been behind its folder or stream for some minutes."
           action: Run `tidemark status`, which says since when and why.
 
       - alert: TidemarkDateBehind

@@ -39,7 +39,8 @@ its counts with a run's.
 ## Tables that are behind
 
 `sync`'s marks already had a time and a cause, but only `status` and answers read them. The store now judges them too, for the page and a metric.
-For a stream the fact was also there: its furthest replica's progress. A warning is not that fact, since a stream that drops an unknown field warns and is current.
+For a stream the fact was also there: its furthest replica's progress. That alone missed a dead producer, as a trial on real processes showed: a SQL server tells the store
+how far it has read, and keeps the producer's time for answers. So a stream on which every replica warns is listed too, with its time only in the warning's words.
 
 ## Free disk
 

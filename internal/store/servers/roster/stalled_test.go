@@ -26,3 +26,19 @@ func TestATableIsBehindOnlyWhileEveryReplicaOfAStreamHasStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestATableIsBehindOnceEveryReplicaOfAStreamWarns(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put(growing, 0, 1)
+		time.Sleep(time.Second + 7*time.Millisecond) // Between two reports.
+		r, id := g.leader.Load(), g.segment(growing).ID
+		for i := range 2 {
+			r.mu.Lock()
+			r.byID[i].session.warnings = map[uint64]string{id: "its producer has died"}
+			r.mu.Unlock()
+			if got := r.Stalled(); len(got) != i || i == 1 && got[0].Why != `stream "growing": its producer has died` {
+				t.Errorf("with %d of 2 replicas warning, it lists %+v", i+1, got)
+			}
+		}
+	})
+}

@@ -91,7 +91,7 @@ export function showLists(view, busiest, old) {
   const behind = (view.behind ?? []).filter((t) => !segment && wanted(t.table, onlyTable));
   list("behind", "Tables behind their source", behind, [
     nameColumn((t) => tableLink(t.table)), { title: "State", cell: (t) => (live ? "" : "was ") + t.state, style: "warn" },
-    { title: "Since", cell: (t) => (t.since ? `${moment(t.since)} (${span(Math.max(0, view.time - t.since))})` : "unknown") },
+    { title: "Since", cell: (t) => (t.since ? `${moment(t.since)} (${span(Math.max(0, view.time - t.since))})` : "") },
     noteColumn("Why", (t) => t.why),
   ], () => 0, old, true);
   // Sound servers keep their order, so that the rows do not shuffle each second.
