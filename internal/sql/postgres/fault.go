@@ -49,8 +49,8 @@ var codes = map[string]code{
 
 // fault is an error for the client. Any other error means that the connection has broken.
 type fault struct {
-	code                     code
-	message, detail, routine string
+	code                           code
+	message, detail, hint, routine string
 }
 
 func (f *fault) Error() string { return f.message }
@@ -66,20 +66,23 @@ func faultOf(a gateway.Answer) error {
 	}
 	version, _ := a.View.Version()
 	detail, _ := json.Marshal(struct { // Strings and integers cannot fail.
-		Reason    string          `json:"reason"`
-		Version   uint64          `json:"version"`
-		Missing   *client.Missing `json:"missing,omitempty"`
-		RequestID string          `json:"request_id,omitempty"`
-	}{a.Refusal.Reason, version, a.Refusal.Missing, a.RequestID})
+		Reason  string          `json:"reason"`
+		Version uint64          `json:"version"`
+		Missing *client.Missing `json:"missing,omitempty"`
+	}{a.Refusal.Reason, version, a.Refusal.Missing})
 	code := cmp.Or(codes[a.Refusal.Reason], systemError)
 	if a.Named && a.Refusal.Reason == gateway.VersionGone {
 		code = cannotSerialize // Drivers then begin the transaction again.
 	}
-	return &fault{code: code, message: cmp.Or(a.Refusal.Message, "the answer is "+a.Refusal.Reason), detail: string(detail)}
+	f := &fault{code: code, message: cmp.Or(a.Refusal.Message, "the answer is "+a.Refusal.Reason), detail: string(detail)}
+	if a.RequestID != "" && (code == systemError || code == queryCanceled) { // The others' messages say all that there is.
+		f.hint = "Its request id is " + a.RequestID + "."
+	}
+	return f
 }
 
 func (f *fault) response(severity string) *pgproto3.ErrorResponse {
-	return &pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: string(f.code), Message: oneField(f.message), Detail: f.detail, Routine: f.routine}
+	return &pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: string(f.code), Message: oneField(f.message), Detail: f.detail, Hint: f.hint, Routine: f.routine}
 }
 
 // oneField keeps text from ending a message's field early.
