@@ -105,19 +105,11 @@ func (r *Router) requestID(j *job) []byte {
 		return j.exchange.RequestID()
 	}
 	if j.madeID[0] == 0 {
-		j.madeID = r.NewRequestID()
+		var raw [8]byte
+		binary.BigEndian.PutUint64(raw[:], uint64(r.boot)<<32+r.requests.Add(1))
+		hex.Encode(j.madeID[:], raw[:])
 	}
 	return j.madeID[:]
-}
-
-// NewRequestID returns an id such as the router gives a query.
-//
-// Internal use only.
-func (r *Router) NewRequestID() (id [16]byte) {
-	var raw [8]byte
-	binary.BigEndian.PutUint64(raw[:], uint64(r.boot)<<32+r.requests.Add(1))
-	hex.Encode(id[:], raw[:])
-	return id
 }
 
 // overloadedAnswer is for a request that is turned away before it reaches a loop.

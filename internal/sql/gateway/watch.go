@@ -5,6 +5,8 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -152,10 +154,11 @@ func (ws *watches) remove(w *watch) {
 	delete(ws.byID, w.id)
 }
 
-// watched gives an answer its id and timings. The id is never the client's choice, so that no tenant can pose as another's statement.
+// watched gives an answer its id and timings. The id is random: a count would tell a tenant
+// how busy the others are, and its own choice could be the id of another's statement.
 func (g *Gateway) watched(ctx context.Context, s Statement, answer func(context.Context, Statement) Answer) Answer {
-	id, now := g.router.NewRequestID(), time.Now()
-	w := &watch{id: string(id[:]), began: now, since: now}
+	now := time.Now()
+	w := &watch{id: fmt.Sprintf("%016x", rand.Uint64()), began: now, since: now}
 	if s.Grant != nil {
 		w.client = s.Grant.Client
 	}
