@@ -17,6 +17,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 	"github.com/tidemark/tidemark/internal/sql/duck"
@@ -152,4 +153,40 @@ func TestATableFollowsItsCatalogAndNotItsFolder(t *testing.T) {
 		}
 		commits.Store(step.Table, step.Commit)
 	})
+}
+
+// This one needs no Python.
+func TestAWatcherKeepsATableEqualToItsLogWhateverElseHappens(t *testing.T) {
+	s := newScene(t)
+	commit := func(version int, actions string, rows string) {
+		name := fmt.Sprintf("n=9/%d.parquet", version) // That folder is no column.
+		s.write("t/"+name, rows)
+		s.save("commit", fmt.Appendf(nil, `%s {"add": {"path": %q, "size": %d}}`, actions, name, len(s.bytes("t/"+name))))
+		testkit.Check(os.Rename(s.path("commit"), s.path(fmt.Sprintf("t/_delta_log/%020d.json", version))))
+	}
+	has := func(rows string) {
+		t.Helper()
+		s.exec("CREATE OR REPLACE TABLE t AS SELECT unnest(" + rows + ")::BIGINT AS n")
+		s.checkStep(writerStep{Table: "t"})
+	}
+	commit(0, `{"protocol": {"minReaderVersion": 1}} {"metaData": {"id": "t", "format": {"provider": "parquet"},
+		"schemaString": "{\"type\": \"struct\", \"fields\": [{\"name\": \"n\", \"type\": \"long\"}]}"}}`, "SELECT 1 AS N")
+	s.write("t/uncommitted.parquet", "SELECT 100 AS n")
+	s.flags = []string{"--data", s.path("t"), "--table=t"}
+	s.sync()
+	kill := s.watch()
+	commit(1, "", "SELECT 2 AS n")
+	has("[1, 2]")
+
+	t.Log("A segment that is dropped by hand comes back.")
+	drop := client.Op{Op: client.OpDrop, Segment: client.Segment{Table: "t", Name: "n=9/0.parquet"}}
+	testkit.Must(s.cluster.Store().Apply(t.Context(), client.Change{Ops: []client.Op{drop}}))
+	commit(2, "", "SELECT 3 AS n")
+	has("[1, 2, 3]")
+
+	t.Log("Without its log it is no plain folder.")
+	kill()
+	s.remove("t/_delta_log")
+	s.syncFails("put its log back")
+	s.check("FROM t")
 }

@@ -83,6 +83,7 @@ func Head(ctx context.Context, table source.Folder) (Commit, error) {
 			return c, fmt.Errorf("%q and %q have one number, and %w", c.URI, e.Name, errNeedsCatalog)
 		}
 	}
+	c.stamp += fmt.Sprint(c.witnesses()) // Another table may begin while the highest stays as it is.
 	return c, nil
 }
 

@@ -210,3 +210,14 @@ func TestALogThatLeavesADoubtIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatcherSeesThatATableWasMadeAgainBelowItsHighestCommit(t *testing.T) {
+	l := newLog(t)
+	l.save("metadata/00007-dropped.metadata.json", l.metadata(2, `"long"`, ""))
+	testkit.Must(l.read())
+	l.reader.at.fresh = false // As once it is some seconds old.
+	l.save("metadata/00000-new.metadata.json", strings.Replace(l.metadata(2, `"long"`, ""), `"one"`, `"two"`, 1))
+	if _, err := l.read(); !errors.Is(err, errNeedsCatalog) {
+		t.Errorf("got %v", err)
+	}
+}
