@@ -49,6 +49,7 @@ DuckDB turns a Delta checkpoint's rows into JSON, so one piece of code applies c
 ## What the tests rest on
 
 pyiceberg 0.11 and deltalake 1.5 make the changes and read the truth. Neither writes delete files, deletion vectors or mapped columns, so the tests' scripts do, and those readers check them.
-pyiceberg cannot read equality deletes, so those rows are worked out from the specification. No table from Spark, Flink or Trino was tried.
+pyiceberg cannot read equality deletes, and deltalake panics at the table that is mapped by id, so those rows are worked out from the specifications. Iceberg's format 3 is tested only as iceberg-go writes its manifests, and its vectors in a table of format 2.
+SeaweedFS's REST catalog served one table by hand; the tests' catalog is a mock. No table from Spark, Flink or Trino was tried.
 
 One wrong guess: that a table with no snapshot could be published with only its columns. The store makes a table with its first segment.

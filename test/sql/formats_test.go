@@ -166,7 +166,7 @@ func TestAWatcherKeepsATableEqualToItsLogWhateverElseHappens(t *testing.T) {
 	}
 	has := func(rows string) {
 		t.Helper()
-		s.exec("CREATE OR REPLACE TABLE t AS SELECT unnest(" + rows + ")::BIGINT AS n")
+		s.write("_truths/t.parquet", "SELECT unnest("+rows+")::BIGINT AS n")
 		s.checkStep(writerStep{Table: "t"})
 	}
 	commit(0, `{"protocol": {"minReaderVersion": 1}} {"metaData": {"id": "t", "format": {"provider": "parquet"},

@@ -40,7 +40,10 @@ func (l *logOnly) metadata(version int, kind, more string) string {
 		"schemas": [{"type": "struct", "fields": [{"id": 1, "name": "n", "required": false, "type": %s}]}] %s}`, version, l.dir, kind, more)
 }
 
-func (l *logOnly) appendIceberg(files int) {
+func (l *logOnly) appendIceberg(files int)  { l.appendInFormat(2, files) }
+func (l *logOnly) appendIceberg3(files int) { l.appendInFormat(3, files) }
+
+func (l *logOnly) appendInFormat(format, files int) {
 	l.commits++
 	id, spec := int64(l.commits), *iceberg.UnpartitionedSpec
 	entries := make([]iceberg.ManifestEntry, files)
@@ -51,12 +54,12 @@ func (l *logOnly) appendIceberg(files int) {
 	}
 	var manifest, list bytes.Buffer
 	name, columns := fmt.Sprintf("metadata/%d.avro", id), iceberg.NewSchema(0, iceberg.NestedField{ID: 1, Name: "n", Type: iceberg.PrimitiveTypes.Int64})
-	l.manifests = append(l.manifests, testkit.Must(iceberg.WriteManifest(l.dir+"/"+name, &manifest, 2, spec, columns, id, entries)))
+	l.manifests = append(l.manifests, testkit.Must(iceberg.WriteManifest(l.dir+"/"+name, &manifest, format, spec, columns, id, entries)))
 	l.save(name, manifest.String())
-	testkit.Check(iceberg.WriteManifestList(2, &list, id, nil, &id, 0, l.manifests))
+	testkit.Check(iceberg.WriteManifestList(format, &list, id, nil, &id, 0, l.manifests))
 	l.manifests = testkit.Must(iceberg.ReadManifestList(bytes.NewReader(list.Bytes())))
 	snapshot := fmt.Sprintf(`, "current-snapshot-id": %d, "snapshots": [{"snapshot-id": %[1]d, "manifest-list": %q}]`, id, l.save(fmt.Sprintf("metadata/snap-%d.avro", id), list.String()))
-	l.save(fmt.Sprintf("metadata/v%d.metadata.json", id), l.metadata(2, `"long"`, snapshot))
+	l.save(fmt.Sprintf("metadata/v%d.metadata.json", id), l.metadata(format, `"long"`, snapshot))
 }
 
 const deltaStart = `{"protocol": {"minReaderVersion": 1}} {"metaData": {"id": "one", "format": {"provider": "parquet"},
@@ -76,7 +79,7 @@ func (l *logOnly) appendDelta(files int) {
 	l.commits++
 }
 
-var appenders = map[string]func(*logOnly, int){"Iceberg": (*logOnly).appendIceberg, "Delta": (*logOnly).appendDelta}
+var appenders = map[string]func(*logOnly, int){"Iceberg": (*logOnly).appendIceberg, "Iceberg3": (*logOnly).appendIceberg3, "Delta": (*logOnly).appendDelta}
 
 func (l *logOnly) read() (touched []string, _ error) {
 	c, err := Head(l.tb.Context(), testkit.Must(source.At(l.dir)))

@@ -27,79 +27,6 @@ import (
 // settingCommit is the commit that a table equals. One that has it is never taken for a plain folder, whose files would all count.
 const settingCommit = "x_sync_commit"
 
-// followed is what the passes of a table with a log hand on.
-type followed struct {
-	reader lake.Reader
-	// segments are the table's at version, and size is their sum.
-	segments map[string]client.Segment
-	version  uint64
-	size     tableSize
-	// touched has each name whose segment may differ from its file, under terms.
-	touched map[string]bool
-	terms   string
-	// columns are those of columnsSQL.
-	columns    []duck.Column
-	columnsSQL string
-	// counted has the live rows of touched files, by their hashes.
-	counted map[string]int64
-}
-
-func (f *followed) touch(name string) { f.touched[name] = true }
-
-// set takes a segment as the store has it, which is nil if it has gone.
-func (f *followed) set(name string, line *client.Segment) {
-	if was, had := f.segments[name]; had {
-		f.size.add(was, -1)
-		delete(f.segments, name)
-	}
-	if line != nil {
-		line.Replicas, line.Offline = nil, nil
-		f.segments[name] = *line
-		f.size.add(*line, 1)
-	}
-	f.touch(name)
-}
-
-func (f *followed) setAll(segments map[string]client.Segment, version uint64) {
-	for name := range f.segments {
-		f.set(name, nil)
-	}
-	for name, line := range segments {
-		f.set(name, &line)
-	}
-	f.version = version
-}
-
-// catchUp brings the segments to a pass's version, if the store can say what has changed since theirs.
-func (p *pass) catchUp(ctx context.Context) (done bool) {
-	f := p.followed
-	if f == nil || f.version == 0 || f.version > p.view.version {
-		return false
-	}
-	if f.version == p.view.version {
-		return true
-	}
-	stream, err := p.cfg.Store.Diff(ctx, f.version, &p.view.version)
-	if err != nil {
-		return false
-	}
-	defer stream.Close()
-	f.version = 0 // Until the stream has ended they are of no version.
-	for d, err := range stream.All() {
-		if err != nil {
-			return false
-		}
-		if d.Segment == nil {
-			continue
-		}
-		if line := cmp.Or(d.Segment.After, d.Segment.Before); line.Table == p.name {
-			f.set(line.Name, d.Segment.After)
-		}
-	}
-	f.version = p.view.version
-	return true
-}
-
 func (cfg *Config) hasCatalog() bool {
 	_, has := cfg.Data.(*lake.Catalog)
 	return has
@@ -199,13 +126,16 @@ func (p *pass) changeToLog(ctx context.Context, w *workshop) (c client.Change, r
 			f.touch(name)
 		}
 	}
-	size, counted := f.size, map[string]int64{}
+	if err := f.countLive(ctx, w); err != nil {
+		return c, r, err
+	}
+	size := f.size
 	for _, name := range slices.Sorted(maps.Keys(f.touched)) {
 		was, had := f.segments[name]
 		if was.Growing {
 			return c, r, errGrowing
 		}
-		line, err := p.lineInLog(ctx, w, name, &described, scheme, counted)
+		line, err := p.lineInLog(name, &described, scheme)
 		switch {
 		case err != nil:
 			return c, r, err
@@ -225,7 +155,7 @@ func (p *pass) changeToLog(ctx context.Context, w *workshop) (c client.Change, r
 		}
 	}
 	// A map keeps the room that it once needed, and each look would walk that.
-	f.counted, f.touched = counted, maps.Collect(maps.All(f.touched))
+	f.touched = maps.Collect(maps.All(f.touched))
 	if size.files == 0 && !p.exists() { // A table appears with its first segment.
 		p.columns = nil
 		return c, r, nil
@@ -236,7 +166,7 @@ func (p *pass) changeToLog(ctx context.Context, w *workshop) (c client.Change, r
 }
 
 // lineInLog returns a file's segment, or nil if it has no live row.
-func (p *pass) lineInLog(ctx context.Context, w *workshop, name string, described *schema.Table, scheme partition.Scheme, counted map[string]int64) (*client.Segment, error) {
+func (p *pass) lineInLog(name string, described *schema.Table, scheme partition.Scheme) (*client.Segment, error) {
 	file, err := p.followed.reader.File(name)
 	if file == nil || err != nil {
 		return nil, err
@@ -246,23 +176,10 @@ func (p *pass) lineInLog(ctx context.Context, w *workshop, name string, describe
 		Table: p.name, Name: name, URI: p.list.commit.URI,
 		Start: placement.NoStart, End: placement.NoEnd, Partition: placement.NoPartition,
 	}
-	var known bool
-	if was := p.followed.segments[name]; strings.HasPrefix(was.Content, content.Bytes) {
-		info.Rows, known = was.Rows, true
-		if strings.HasPrefix(was.URI, p.list.commit.Folder()) { // Any commit that has the file will do.
-			info.URI = was.URI
-		}
+	if was := p.followed.segments[name]; strings.HasPrefix(was.Content, content.Bytes) && strings.HasPrefix(was.URI, p.list.commit.Folder()) {
+		info.URI = was.URI // Any commit that has the file will do.
 	}
-	if stated, isStated := file.LiveRows(); isStated {
-		info.Rows = stated
-	} else if !known {
-		if info.Rows, known = p.followed.counted[content.Bytes]; !known {
-			if info.Rows, err = w.count(ctx, file); err != nil {
-				return nil, err
-			}
-		}
-		counted[content.Bytes] = info.Rows
-	}
+	info.Rows, _ = p.followed.liveRows(name, file) // It has been counted.
 	if info.Rows == 0 {
 		return nil, nil //nolint:nilnil // See above.
 	}

@@ -62,8 +62,14 @@ table("events").create_checkpoint()
 version = table("events").version()
 for old in range(version):
     files.delete_file(place(f"{lake}/events/_delta_log/{old:020}.json"))
+checkpoint = f"{lake}/events/_delta_log/{version:020}.checkpoint"
+whole = pq.read_table(place(checkpoint + ".parquet"), filesystem=files)
+for part, actions in enumerate([whole[:5], whole[5:]], 1):
+    save(f"{checkpoint}.{part:010}.{2:010}.parquet", parquet(actions))
+for name in [checkpoint + ".parquet", f"{lake}/events/_delta_log/_last_checkpoint"]:
+    files.delete_file(place(name))
 write(rows(400, 6, 6), schema_mode="merge")
-did("a checkpoint in place of the first commits", where="ts >= '2024-03-06 00:00:00+00'", reads=3, restart=True)
+did("a checkpoint of two parts in place of the first commits", where="ts >= '2024-03-06 00:00:00+00'", reads=3, restart=True)
 
 typed = pa.table({"v": [1, 2], "on": [dt.date(2024, 3, 1), None], "at": [dt.datetime(2024, 3, 1, 1, 2, 3, 4, dt.timezone.utc), None], "yes": [True, None], "n": pa.array([-1, None], pa.int16())})
 write(typed, "typed", partition_by=["on", "at", "yes", "n"])
@@ -73,10 +79,10 @@ write(typed[:1], "typed")
 did("another table in the same place", "typed")
 
 
-def metadata(*fields):
+def metadata(*fields, mode="name"):
     fields = [{"name": name, "type": kind, "nullable": True, "metadata": {"delta.columnMapping.id": id, "delta.columnMapping.physicalName": f"col-{id}"}} for id, name, kind in fields]
     return {"metaData": {"id": "mapped", "format": {"provider": "parquet", "options": {}}, "schemaString": json.dumps({"type": "struct", "fields": fields}), "partitionColumns": [],
-                         "configuration": {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "9", "delta.enableDeletionVectors": "true"}}}
+                         "configuration": {"delta.columnMapping.mode": mode, "delta.columnMapping.maxColumnId": "9", "delta.enableDeletionVectors": "true"}}}
 
 
 def protocol(*more):
@@ -88,6 +94,12 @@ file = {"path": "a%20b.parquet", "partitionValues": {}, "modificationTime": 1, "
         "size": save(f"{lake}/mapped/a b.parquet", parquet(pa.table({"col-1": range(20), "col-2": [f"s{n}" for n in range(20)]}), row_group_size=6))}
 commit("mapped", 0, protocol(), metadata((1, "a", "long"), (2, "b", "string")), {"add": file})
 did("mapped columns", "mapped")
+numbered = pa.table([[1, 2], [dt.datetime(2024, 3, 1, 1, 2, 3, 4), None]], pa.schema(
+    pa.field(f"other-{id}", kind, metadata={"PARQUET:field_id": str(id)}) for id, kind in [(2, pa.int64()), (1, pa.timestamp("us"))]))
+size = save(f"{lake}/numbered/a.parquet", parquet(numbered, use_deprecated_int96_timestamps=True, store_schema=False))
+commit("numbered", 0, protocol(), metadata((1, "a", "timestamp"), (2, "b", "long"), mode="id"), {"add": {**file, "path": "a.parquet", "size": size, "stats": None}})
+# deltalake panics at this table, so its rows are the ones that were written.
+step("columns by id, with Spark's old timestamps and no statistics", "numbered", pa.table({"a": numbered[1].cast(pa.timestamp("us", "UTC")), "b": numbered[0]}))
 commit("mapped", 1, metadata((1, "b", "long"), (3, "a", "string")))
 did("columns that are renamed, dropped and added", "mapped")
 id, vector = uuid.uuid4(), bitmap([0, 7, 19])
@@ -95,10 +107,14 @@ save(f"{lake}/mapped/xy/deletion_vector_{id}.bin", b"\x01" + framed(bitmap([1]))
 in_file = {**file, "deletionVector": {"storageType": "u", "pathOrInlineDv": "xy" + z85(id.bytes), "offset": 1 + len(framed(bitmap([1]))), "sizeInBytes": len(vector), "cardinality": 3}}
 commit("mapped", 2, {"add": in_file}, {"remove": file})
 did("a deletion vector in a file", "mapped")
+by_path = {**file, "deletionVector": {"storageType": "p", "pathOrInlineDv": f"{'' if endpoint else 'file://'}{lake}/mapped/xy/deletion_vector_{id}.bin",
+                                      "offset": 1, "sizeInBytes": len(bitmap([1])), "cardinality": 1}}
+commit("mapped", 3, {"add": by_path}, {"remove": in_file})
+did("a deletion vector at an absolute path", "mapped")
 vector = bitmap([0, 7, 8, 12, 19])
 inline = {**file, "deletionVector": {"storageType": "i", "pathOrInlineDv": z85(vector), "sizeInBytes": len(vector), "cardinality": 5}}
-commit("mapped", 3, {"remove": in_file}, {"add": inline})
+commit("mapped", 4, {"remove": by_path}, {"add": inline})
 table("mapped").create_checkpoint()
 did("a deletion vector in a checkpoint", "mapped", restart=True)
-commit("mapped", 4, protocol("typeWidening"), {"remove": inline})
+commit("mapped", 5, protocol("typeWidening"), {"remove": inline})
 step("a feature that is not read", "mapped", refused="typeWidening")
