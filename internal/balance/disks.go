@@ -22,9 +22,8 @@ type diskListener struct {
 	disks      chan []client.ClusterServer // nil unless a reply is awaited
 }
 
-// hearDisks waits only for its first reply. The store is slow to give one while a member is down, which must not hold up a round.
+// hearDisks never waits. The store is slow to reply while a member is down, which must not hold up a round.
 func (r *runner) hearDisks(ctx context.Context) {
-	first := r.disksAsked.IsZero()
 	if r.disks == nil && time.Since(r.disksAsked) >= disksEvery {
 		reply := make(chan []client.ClusterServer, 1)
 		r.disks, r.disksAsked = reply, time.Now()
@@ -35,7 +34,7 @@ func (r *runner) hearDisks(ctx context.Context) {
 			reply <- cluster.Servers
 		}()
 	}
-	if first || len(r.disks) > 0 {
+	if len(r.disks) > 0 {
 		r.planner.Disks(<-r.disks)
 		r.disks = nil
 	}

@@ -94,6 +94,8 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 	}
 	opts.Once = !opts.Watch
 	r := &runner{Options: opts, planner: NewPlanner(opts.Limits), observed: time.Now(), reported: time.Now()}
+	r.planner.Disks(cluster.Servers)
+	r.disksAsked = time.Now()
 	r.feed, err = feed.New(feed.Config{
 		Name: "balance-" + strings.ToLower(rand.Text()[:6]), Transient: true, NoQueries: true,
 		Identity: cluster.Identity, Stores: opts.Store.URLs, HTTPClient: opts.Store.HTTP, RecentBytes: -1,
