@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -19,4 +20,16 @@ func TestAServerThatIsLowOnDiskIsFilledOnlyOnceItHasRoom(t *testing.T) {
 	says(true, client.ServerDisk{Size: 100, Free: 50, KeepFree: 10})
 	w.says(w.settle(p), "")
 	w.want("+24 -24 [24 24 24 24 24]")
+}
+
+func TestLostReplicasAreReplacedThoughEveryServerIsLowOnDisk(t *testing.T) {
+	w, p := even(t, plain(6)...), newPlanner()
+	for i := range 6 {
+		p.Disks([]client.ClusterServer{{Server: client.Server{Name: fmt.Sprint("s", i)}, Connected: true, Disk: client.ServerDisk{Size: 100, KeepFree: 10}}})
+	}
+	w.edit(kill, 0)
+	w.says(w.settle(p), "is low on disk")
+	if w.added != 20 || w.removed != 20 {
+		t.Errorf("for 20 lost replicas, %d were added and %d removed", w.added, w.removed)
+	}
 }

@@ -73,9 +73,9 @@ func (p *Planner) Status() (status Status) {
 		status.Problems = append(status.Problems, text)
 	}
 	for i := range f.servers {
-		if f.servers[i].lowDisk {
+		if f.servers[i].lowDisk && !f.Once { // A single run can meet its targets without it.
 			status.Problems = append(status.Problems, fmt.Sprintf("server %q is low on disk, and is passed over; make room, or drain it", f.servers[i].name))
-		} else if f.servers[i].suspect {
+		} else if f.servers[i].suspectLeft > 0 {
 			status.Problems = append(status.Problems, fmt.Sprintf("server %q does not load what it is given, and is passed over; see its log", f.servers[i].name))
 		}
 		// A single run is asked only for targets, and these replicas have none.
