@@ -48,4 +48,5 @@ Three numbers end each beat, where an earlier member skips them. A server that s
 would send every new segment to the first server of a rolling upgrade. A reading that says low stands until another replaces it.
 
 The default limit is a tenth of the disk, up to 2 GiB. A share alone calls a shared 250 GB disk with 18 GB free low, and so would stop the balancer on many laptops.
+The balancer first took a low server for a suspect one. But a load on a suspect server counts as hung, so a repair onto a low disk was reported as stuck while it loaded.
 The limit does not know the size of what is on its way, so one large load can pass it. The balancer moves nothing off a low server.

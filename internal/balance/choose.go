@@ -85,7 +85,7 @@ func (f *fleet) considerNewcomers(c choice, chosen []serverID, best *pick) {
 			if slices.Contains(chosen, id) || slices.ContainsFunc(c.holders, func(h holder) bool { return h.id == id }) {
 				continue
 			}
-			faults[suspected] = ifSo(f.servers[id].suspect)
+			faults[suspected] = ifSo(f.servers[id].lastResort())
 			best.consider(id, faults, c.price(id))
 		}
 	}

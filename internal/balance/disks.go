@@ -1,6 +1,6 @@
 package balance
 
-// This file learns which servers are low on disk. They count as suspect, so they get a replica only to repair what no other server can.
+// This file learns which servers are low on disk. They get a replica only to repair what no other server can.
 
 import (
 	"context"
@@ -15,6 +15,8 @@ const (
 	disksEvery    = 10 * time.Second
 	disksPatience = 2 * time.Second
 )
+
+func (s standing) lastResort() bool { return s.suspect || s.lowDisk }
 
 // diskListener is a run's state for that.
 type diskListener struct {

@@ -33,3 +33,19 @@ func TestLostReplicasAreReplacedThoughEveryServerIsLowOnDisk(t *testing.T) {
 		t.Errorf("for 20 lost replicas, %d were added and %d removed", w.added, w.removed)
 	}
 }
+
+func TestASlowLoadOnALowDiskIsWaitedFor(t *testing.T) {
+	w, p := even(t, plain(6)...), newPlanner()
+	for i := range 6 {
+		p.Disks([]client.ClusterServer{{Server: client.Server{Name: fmt.Sprint("s", i)}, Connected: true, Disk: client.ServerDisk{Size: 100, KeepFree: 10}}})
+		w.broken[serverID(i)] = true
+	}
+	w.edit(drain, 0)
+	w.edit(kill, 0)
+	for range 5 {
+		w.round(500, p)
+	}
+	if status := p.Status(); w.added != 20 || status.Pending != 20 {
+		t.Errorf("for 20 lost replicas, %d loads were begun, and the status is %+v", w.added, status)
+	}
+}

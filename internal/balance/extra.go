@@ -244,7 +244,7 @@ func (p *Planner) keepWhole(pt *partition, at int) {
 	from := at - ifSo(pt.readWithNewer(at) && pt.stretches[at-1].count < longestRequest)
 	for _, h := range pt.stretches[at].holds {
 		server := &p.fleet.servers[h.server]
-		if !h.useful || 2*int(h.listed) < pt.stretches[at].count || server.role != open || server.suspect || p.fleet.Once {
+		if !h.useful || 2*int(h.listed) < pt.stretches[at].count || server.role != open || server.lastResort() || p.fleet.Once {
 			continue
 		}
 		for i := from; i <= at; i++ {

@@ -36,8 +36,10 @@ type standing struct {
 	role role
 	// capacity is the size of its disk by its label, or zero.
 	capacity uint64
-	// suspect says that it has let loads stall, or is low on disk. It is chosen only as a last resort.
+	// suspect says that it has let loads stall. It is chosen only as a last resort.
 	suspect bool
+	// lowDisk makes it a last resort too, but what it is given is waited for.
+	lowDisk bool
 	// lingering says that it is draining, and still has data besides the tables that are everywhere.
 	lingering bool
 }
@@ -47,7 +49,6 @@ type server struct {
 	name string
 	// outsider says that it is external whenever it is up.
 	outsider bool
-	lowDisk  bool
 
 	listed  amount // Replicas, in all tables.
 	managed int    // Those in tables that have a target.
@@ -150,7 +151,7 @@ func (f *fleet) update(snapshot *placement.Snapshot, elapsed time.Duration) (cha
 		if is.standing == was {
 			continue
 		}
-		if is.managed > 0 && (is.site != was.site || is.suspect != was.suspect || is.role.leaving() != was.role.leaving()) {
+		if is.managed > 0 && (is.site != was.site || is.suspect != was.suspect || is.lowDisk != was.lowDisk || is.role.leaving() != was.role.leaving()) {
 			return reshaped
 		}
 		change = flickered
@@ -210,7 +211,7 @@ func (s *server) timeLoads(elapsed, timeout time.Duration) {
 			s.suspectLeft = suspectAfterFailing
 		}
 	}
-	s.suspect = s.suspectLeft > 0 || s.lowDisk
+	s.suspect = s.suspectLeft > 0
 }
 
 // judgeAbsent gives up on the servers whose time is over, unless they make an outage.

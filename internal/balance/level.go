@@ -46,7 +46,7 @@ func (f *fleet) eachUnevenPool(visit func(*pool)) {
 }
 
 func (f *fleet) newPool(ids []serverID) *pool {
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id serverID) bool { return f.servers[id].suspect })
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id serverID) bool { return f.servers[id].lastResort() })
 	p := &pool{fleet: f, due: make([]float64, len(f.servers)), outlier: make([]bool, len(f.servers))}
 	light := map[site][]taker{}
 	var weight, due float64

@@ -52,7 +52,7 @@ func (p *Planner) Status() (status Status) {
 		}
 		switch {
 		case f.outage && (c.reason == awaitsServer || c.reason == awaitsReturn):
-		case (c.reason == awaitsRoom || c.reason == awaitsTurn) && f.servers[c.server].suspect:
+		case (c.reason == awaitsRoom || c.reason == awaitsTurn) && f.servers[c.server].lastResort():
 			stuck[cannotLoad] += len(refs)
 		case c.reason == notWhole && p.filling(c.shard), problems[c.reason] == "":
 			status.Pending += len(refs)
@@ -75,7 +75,8 @@ func (p *Planner) Status() (status Status) {
 	for i := range f.servers {
 		if f.servers[i].lowDisk && !f.Once { // A single run can meet its targets without it.
 			status.Problems = append(status.Problems, fmt.Sprintf("server %q is low on disk, and is passed over; make room, or drain it", f.servers[i].name))
-		} else if f.servers[i].suspectLeft > 0 {
+		}
+		if f.servers[i].suspect {
 			status.Problems = append(status.Problems, fmt.Sprintf("server %q does not load what it is given, and is passed over; see its log", f.servers[i].name))
 		}
 		// A single run is asked only for targets, and these replicas have none.
