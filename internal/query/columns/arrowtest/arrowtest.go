@@ -22,7 +22,7 @@ func Stream(fields []arrow.Field, batches []string, options ...ipc.Option) []byt
 	schema := arrow.NewSchema(fields, nil)
 	w := ipc.NewWriter(&out, append(options, ipc.WithSchema(schema))...)
 	for _, rows := range batches {
-		batch, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(rows), array.WithUseNumber())
+		batch, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(rows))
 		testkit.Check(err)
 		testkit.Check(w.Write(batch))
 	}
