@@ -9,7 +9,7 @@
 
 ## The method
 
-`lab fleet` with `experiments/fleet/target.json`: 3,000 servers, 60 routers, five members, 20 million segments in 5,000 tables, moving heat, the balancer and 1,000 changes a second.
+`lab fleet` with `experiments/fleet/target.json`, as it was at each commit. The first table had 3,000 servers, 60 routers, five members, 20 million segments in 5,000 tables, moving heat, the balancer and 1,000 changes a second.
 It took 151 virtual machines of four to eight cores. Their packets go through a tunnel of two threads, whose least round trip is about 2 ms. Hosts stole 8 to 13% of most roles' cores, and up to 59% of one machine's.
 So by the lab's own rule these waits also measure the hosts. Every answer, receipt and change was checked.
 
@@ -53,3 +53,8 @@ The faults ran at 60,000 a second, since at 100,000 one sampled tunnel was 60 to
 1. **The typical query waits for the network,** at 3 to 9 times its least round trip once tunnels are busy. Each query reached 8 servers with 10 requests. Send fewer packets.
 2. **The slowest wait in a hot server's queue,** in a fleet that is mostly idle. The balancer took 0.9 of a core, and its copies waited behind other changes.
 3. **Changes wait inside the leader,** which has cores to spare. Change how its steps coordinate.
+
+## The question for a second run
+
+Do the fixes since then remove the hot servers' queues, and does the fleet hold 100,000 a second through the faults? A lost zone gives each tunnel half as much again, so this needs half as many machines again, of three cores.
+It also divides a change's wait by step, which the first run could not.
