@@ -31,6 +31,8 @@ type scene struct {
 	fault, flooder   string
 	flood, tenant    float64
 	seconds          bool
+	link             time.Duration
+	stalls           float64
 }
 
 func (s *scene) flags(f *pflag.FlagSet) {
@@ -56,6 +58,8 @@ func (s *scene) flags(f *pflag.FlagSet) {
 	f.Float64Var(&s.flood, "flood", 0, "more queries a second of the busiest table, for the middle third")
 	f.StringVar(&s.flooder, "flooder", "", "in a simulation, the client that sends the flood, so that its table's other queries count as others'")
 	f.Float64Var(&s.tenant, "tenant", 0, "in a simulation, one client's slow queries of whole tables a second, for the middle third")
+	f.DurationVar(&s.link, "link", 0, "in a simulation, the mean round trip to a server (default 200us)")
+	f.Float64Var(&s.stalls, "stalls", 0, "in a simulation, the share of packets that take ten times as long")
 	f.BoolVar(&s.seconds, "seconds", false, "also print each second's p99 and complete answers")
 }
 

@@ -48,7 +48,7 @@ type simServer struct {
 	inHand  []*simRequest
 	meter   *heat.Meter // nil while the placement is fixed
 
-	in, out      []time.Time // by router: when the last message arrives
+	in, out      []wire // by router
 	due          time.Time
 	beating      bool
 	slowdown     float64
@@ -69,7 +69,7 @@ func newSimServer(w *world, id placement.ServerID, name string) *simServer {
 		world: w, id: id, weather: w.model.Weather(name), slowdown: 1,
 		queue:   backlog.New[*simRequest](backlog.Config{Workers: w.model.Workers, MaxWait: dataserver.DefaultMaxWait, MostYield: mostYield}),
 		machine: work.NewMachine[*simRequest](w.model, name, w.random),
-		in:      make([]time.Time, len(w.routers)), out: make([]time.Time, len(w.routers)),
+		in:      make([]wire, len(w.routers)), out: make([]wire, len(w.routers)),
 	}
 }
 
@@ -90,20 +90,20 @@ func (s *simServer) step(do func()) {
 }
 
 func (s *simServer) deliver(router int, do func()) {
-	s.world.cross(&s.in[router], func() { s.step(do) })
+	s.world.cross(&s.in[router], &s.out[router], func() { s.step(do) })
 }
 
 func (s *simServer) send(r *simRequest, kind datawire.Kind, report choice.Report) {
 	if s.tamper != nil {
 		kind, report = s.tamper(kind, report)
 	}
-	s.world.cross(&s.out[r.query.router], func() { r.query.hear(r, kind, report) })
+	s.world.cross(&s.out[r.query.router], &s.in[r.query.router], func() { r.query.hear(r, kind, report) })
 }
 
 func (s *simServer) admit(r *simRequest) {
 	now := s.world.now
 	if s.killed {
-		s.world.cross(&s.out[r.query.router], func() { r.query.lose(r, (*scatter.Run[struct{}]).Fail) })
+		s.world.cross(&s.out[r.query.router], &s.in[r.query.router], func() { r.query.lose(r, (*scatter.Run[struct{}]).Fail) })
 		return
 	}
 	wait, accepted := s.queue.Add(now, &r.item)
@@ -200,7 +200,7 @@ func (s *simServer) suffer(fault string, until time.Time) {
 		for _, r := range s.inHand {
 			s.machine.Stop(w.now, r)
 			s.queue.Remove(w.now, &r.item, false)
-			w.cross(&s.out[r.query.router], func() { r.query.lose(r, (*scatter.Run[struct{}]).Broke) })
+			w.cross(&s.out[r.query.router], &s.in[r.query.router], func() { r.query.lose(r, (*scatter.Run[struct{}]).Broke) })
 		}
 		s.inHand = nil
 	}

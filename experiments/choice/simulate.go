@@ -47,7 +47,8 @@ func simulate(_ context.Context, args []string) error {
 						group.Go(func() error {
 							w, err := newWorld(&s, fleet, &model, rule, repeat)
 							if err == nil {
-								*line = s.line(rule, rate, w.run(queries, asked), "")
+								t := w.run(queries, asked)
+								*line = s.line(rule, rate, t, t.traffic())
 							}
 							return err
 						})

@@ -24,6 +24,7 @@ type tally struct {
 	// fewest servers would take, both at full speed.
 	work, needed                     float64
 	requests, hedges, moves, queries int
+	packets, acks                    int // between routers and servers, in a simulation: with data, and without
 	local                            int // the requests that stayed in their router's zone
 	servers                          int // whose replies made up the complete answers
 }
@@ -74,4 +75,10 @@ func (t *tally) bySecond(from, to time.Duration) (text string) {
 		text += fmt.Sprintf(" %.0fs:%.1f/%d/%d", second.Seconds(), quantile(t.seconds[second], 0.99), t.answered[second], t.misses[second])
 	}
 	return text
+}
+
+// traffic gives a simulated query's servers and packets.
+func (t *tally) traffic() string {
+	each := func(n int) float64 { return float64(n) / float64(max(t.queries, 1)) }
+	return fmt.Sprintf(" servers %.2f packets %.2f acks %.2f", each(t.servers), each(t.packets), each(t.acks))
 }
