@@ -55,3 +55,30 @@ func TestAnImpatientQueryOfASlowKindRestsNoServerForOthers(t *testing.T) {
 		t.Error("a server that was on time was avoided")
 	}
 }
+
+func TestADoubtedServerDoesNotHaveAllItsSlowRequestsHedgedPastTheBudget(t *testing.T) {
+	const queries, firstCredit = 1000, 200
+	f := newFleet(t, source(segment(1, 0, 1, 2)), scatter.Config{}).learn(1)
+	onOne := firstOf(1)
+	onOne.Affinity = "a key"
+	var slow []*fleet
+	for range queries {
+		other := f.beside()
+		other.ask(onOne).one()
+		slow = append(slow, other)
+	}
+	// One more request fails there. The server goes on beating, but has no reply to end the doubt with.
+	failed := f.ask(onOne).one()
+	f.Fail(f.now, failed.Ticket)
+
+	hedges := 0
+	for _, other := range slow {
+		other.now = f.now.Add(time.Second)
+		other.beat(failed.Server)
+		other.Tick(other.now)
+		hedges += len(other.requests())
+	}
+	if hedges == 0 || hedges > firstCredit+1 {
+		t.Errorf("%d hedges, want 1 to %d", hedges, firstCredit+1)
+	}
+}
