@@ -49,6 +49,8 @@ func (r *Run[R]) soonerElsewhere(now time.Time, i int) bool {
 	}
 	// A move takes a cancellation and a new request, and each further request is more work for someone.
 	price := 2*float32(choice.Handling) + float32(len(r.Scratch.Assignments)-1)*p.cost.Request
+	// The word of the wait had to come here, and the new request must go there. This one waits through both.
+	price += float32(r.c.tables.Trip())
 	return finish+price < float32(c.wait)+c.expected
 }
 

@@ -78,7 +78,8 @@ func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pi
 	tuning, cost, n := r.c.tuning, &r.prices.cost, len(ids)
 	request, segment := cost.ForCutting()
 	work := float32(n) * segment
-	piece := max(tuning.Piece*request, float32(tuning.LeastPiece))
+	// Each piece is another reply to wait for, and a held one waits for a whole round trip first.
+	piece := max(tuning.Piece*request, float32(tuning.LeastPiece), float32(r.c.tables.Trip()))
 	// A probe goes by the whole time. Too high a fixed cost would otherwise hide the probe that corrects it.
 	if cost.Request+work >= 1.5*float32(tuning.LeastPiece) && cost.WantsProbe() && r.mayProbe(n) {
 		r.sendProbe(server, ids, 0)

@@ -23,8 +23,8 @@ type Tables struct {
 		sync.Mutex
 		Cost
 	}
-	slow    slowKinds
-	transit atomic.Int64
+	slow slowKinds
+	network
 }
 
 // Table is the knowledge of one table. Each has a budget of its own, so one whose
@@ -151,23 +151,4 @@ func (t *Table) use(kind uint64) *Cost {
 	added := kindCost{kind, t.cost(kind)}
 	t.kinds = append(t.kinds[:min(len(t.kinds), keptKinds-1)], added)
 	return &t.kinds[len(t.kinds)-1].Cost
-}
-
-// firstTransit is generous, so that a router that knows nothing yet does not hedge everything.
-const firstTransit = 4 * time.Millisecond
-
-// Transit returns about the 95th percentile of the time that a request spends
-// outside its server's queue and workers: on the network, and waiting for either end's loop.
-func (t *Tables) Transit() time.Duration { return firstTransit + time.Duration(t.transit.Load()) }
-
-// SawTransit steps the estimate up 19 times as far as down, so that it settles where one
-// request in 20 is slower. Steps are relative, so the same rule suits any network.
-func (t *Tables) SawTransit(took time.Duration) {
-	const step = 256
-	switch usual := t.Transit(); {
-	case took > usual:
-		t.transit.Add(int64(19 * usual / step))
-	case usual > Handling:
-		t.transit.Add(-int64(usual / step))
-	}
 }

@@ -17,7 +17,7 @@ type Tuning struct {
 	LeastPiece time.Duration
 	// Pieces is the most that one server's part of a query is cut into, and Window the most on a server at once.
 	Pieces, Window int
-	// Patience is the least wait that a server is asked to report at once.
+	// Patience is the least wait that a server is asked to report at once, beyond a round trip.
 	Patience time.Duration
 	// Late is how many times its expected time a request may take before it is hedged.
 	Late float32
