@@ -152,6 +152,22 @@ func TestASlowRequestIsNotASilentServer(t *testing.T) {
 	}
 }
 
+func TestARequestThatHasJustComeGetsNoBeat(t *testing.T) {
+	r := start(t, dataserver.Config{Workers: 10}, newGate().query)
+	for range 5 {
+		c := r.connect()
+		time.Sleep(60 * time.Millisecond) // An idle server's next look is then overdue.
+		sent := time.Now()
+		c.send(1, request("", 1))
+		f := testkit.Must(c.read())
+		if waited := time.Since(sent); f.Kind != datawire.Beat || waited < 10*time.Millisecond {
+			t.Fatalf("got kind %d after %v, want a beat after 10 ms or more", f.Kind, waited)
+		}
+		c.cancel(1)
+		c.expect(1, datawire.Cancelled)
+	}
+}
+
 func TestEachWayToFailBlamesTheRightPartyAndFreesTheWorker(t *testing.T) {
 	c := start(t, dataserver.Config{Workers: 1}, func(_ context.Context, result *dataserver.Result, r *dataserver.Request) error {
 		switch string(r.Payload) {
