@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,7 +31,11 @@ type Detached struct {
 
 // Detach takes over a connection from this package's listeners or Dial, after
 // its TLS handshake and with no call on it under way. It closes conn if it fails.
-func Detach(conn net.Conn) (*Detached, error) {
+func Detach(conn net.Conn) (*Detached, error) { return DetachIdle(conn, 0) }
+
+// DetachIdle is Detach for one of thousands of connections that are mostly idle. The kernel
+// probes it only after it has been so for probeAfter. Zero leaves Go's default, which is 15 s.
+func DetachIdle(conn net.Conn, probeAfter time.Duration) (*Detached, error) {
 	d := new(Detached)
 	conn, d.Unread = httpx.Suspend(conn)
 	for layer := conn; ; {
@@ -51,6 +56,9 @@ func Detach(conn net.Conn) (*Detached, error) {
 			}
 			if d.under != nil {
 				d.under.detached = true
+			}
+			if probeAfter > 0 {
+				_ = c.SetKeepAlivePeriod(probeAfter) // If this fails, it is only probed more often.
 			}
 			return d, d.dup(c)
 		default:

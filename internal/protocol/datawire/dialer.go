@@ -103,5 +103,5 @@ func (d *Dialer) handshake(ctx context.Context, peer Peer) (*netx.Detached, erro
 		_ = conn.Close()
 		return nil, err
 	}
-	return netx.Detach(conn)
+	return netx.DetachIdle(conn, routerProbesAfter)
 }

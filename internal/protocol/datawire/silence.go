@@ -11,6 +11,14 @@ import (
 // another is dialled, and takes its place once it is open. The old one stays for the requests that still want it,
 // since its server may only have been paused, and may yet answer them.
 
+// Idle connections are left to TCP's probes. Most of a large fleet's are idle, so those are rare. A router's keep
+// firewalls from forgetting a connection. A server's only free the connections of a router that has vanished.
+const (
+	routerProbesAfter = time.Minute
+	// ServerProbesAfter is how long a connection is idle before its server probes it.
+	ServerProbesAfter = 5 * time.Minute
+)
+
 // lookEvery is how often connections that owe replies are looked at.
 const lookEvery = 250 * time.Millisecond
 

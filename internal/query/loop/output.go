@@ -3,11 +3,16 @@ package loop
 import (
 	"errors"
 	"syscall"
+	"time"
 )
 
 // stride is how much lent output a connection copies, encrypts and writes in one
 // turn. That takes about a quarter of a millisecond, which is all that others wait.
 const stride = 256 << 10
+
+// ackDelay is how long Linux keeps an acknowledgement back, for the next request to carry it. If none comes
+// by then, it acknowledges each later reply at once, in a packet of its own, until it is told to wait again.
+const ackDelay = 40 * time.Millisecond
 
 // Output returns the output that awaits a write, with room for n more bytes.
 // Append to it, and pass it to Send.
@@ -80,6 +85,9 @@ func (c *Conn) write() error {
 		return err
 	}
 	c.written += uint64(n)
+	if c.Asks && c.loop.now.Sub(c.readAt) >= ackDelay {
+		delayAcks(c.socket.FD)
+	}
 	switch {
 	case n == len(data):
 		c.unsent = nil

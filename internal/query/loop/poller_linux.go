@@ -211,6 +211,12 @@ func write(fd int, b []byte) (int, error) {
 	return result(n, errno)
 }
 
+// delayAcks has the kernel wait before it acknowledges the next input. A failure only costs a packet.
+func delayAcks(fd int) {
+	var off int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+}
+
 func result(n uintptr, errno syscall.Errno) (int, error) {
 	if errno != 0 {
 		return 0, errno

@@ -75,3 +75,6 @@ func write(fd int, b []byte) (int, error) {
 	n, err := unix.Write(fd, b)
 	return max(n, 0), err
 }
+
+// delayAcks does nothing, since only Linux has the option.
+func delayAcks(int) {}
