@@ -81,7 +81,7 @@ parks in the runtime's poller is now woken by moving its deadline into the past,
 ## Bare acknowledgements: no gain
 
 Two packets in five that a router sends to servers carry no data. They acknowledge replies: a connection is used about seven times a second,
-and the kernel waits 40 ms at most for a request to carry the acknowledgement. [Asking it to wait every time](../experiments/querypath/late-acks.patch)
+and the kernel waits 40 ms at most for a request to carry the acknowledgement. Asking it to wait every time
 costs a system call for each write. Two routers of each build, at 750 queries a second on 600 servers:
 
 | | Requests | Bare acknowledgements | µs a query |
@@ -90,7 +90,7 @@ costs a system call for each write. Two routers of each build, at 750 queries a 
 | Always waiting | 56,000 and 56,000 | 29,000 and 29,100 | 333 and 329 |
 
 A quarter of them went, and the time stayed within the noise. Sending them was about 1% of the profile: on loopback most are sent from
-the server's core or from a timer. With a real network card they would cost more, and that has not been measured.
+the server's core or from a timer. With a real network card they would cost more, and that has not been measured. It was [adopted later](counting-the-link.md#packets-that-carried-nothing).
 
 ## Past capacity, throughput halves
 
