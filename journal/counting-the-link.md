@@ -28,7 +28,7 @@ Each part alone, by `choice simulate --scale 0.25 --routers 20 --rate 16000 --wa
 - **Preferring a server that was just heard** saved 0.1 to 0.4 acknowledgements, and no wait.
 - **Hedges pay.** They are what saves a query from a stalled packet.
 - **Pieces of two round trips** raised the p99 by 11 to 13% over pieces of one, on `groups` at 2 and 5 ms with no stalls.
-- **Counting a trip under 1 ms** gained nothing, and three of 2,200 seeded troubles then missed their bars, which we did not trace. So it counts as none.
+- **Counting a trip under 1 ms** gained nothing, and three of 2,200 seeded troubles then missed their bars, which we did not trace. So it counts as none. Any change to routing reshuffles those troubles, so that may have been chance.
 
 The kept rules, on a seed that they were not chosen on (`--seed 9104 --rate 14000 --duration 5s`). Each range is over `groups` and `spread`, with `reference`, `heavy-tail` and `flat-cost`.
 
@@ -38,6 +38,13 @@ The kept rules, on a seed that they were not chosen on (`--seed 9104 --rate 1400
 | 2 ms | 11.4 to 11.0 | 19.8 to 17.6 | -3 to **+3%** | -2 to -11% |
 | 4 ms, 1% stalled | 28.6 to 26.9 | 21.2 to 17.1 | -1 to -8% | -3 to -19% |
 | 18 ms, 1% stalled | 172 to 140 | 21.9 to 16.5 | -8 to -22% | -8 to -33% |
+
+Busy servers gain most, since a move that loses also wastes work. With the balancer, at 72% of the roofline (`choice place --seed 9104 --scale 0.1 --routers 8 --settle 20s --rate 16000 --warmup 1s --duration 2s`):
+
+| Round trip | Median, ms | p99 | Requests | Work, over the least |
+| --- | --- | --- | --- | --- |
+| 2 ms | 6.4 to 5.5 | 29.8 to 23.9 | 8.2 to 7.0 | 1.22 to 1.14 |
+| 5 ms | 16.8 to 9.9 | 89.3 to 29.7 | 8.4 to 4.9 | 1.34 to 1.05 |
 
 Runs differ by about 3%, but four of the six p99s at 2 ms rose. The simulated link does not slow down as packets fill it, so it gives no credit for fewer. None of this has run on separate machines.
 
@@ -67,10 +74,10 @@ A server with one router's connection seldom did this, and gained nothing.
 
 **It is not the sender, and not hedges.** Most further hedges come from the default of `--hedge-after`, which went from 5 ms to 2. They are 0.3% of requests, and the p99 at 10,000 is the same without them. At 5 ms the simulated p99 on `spread` rose 6%, so it stays.
 
-**Routers and stubs each take about a sixth more time,** and at 30,000 the machine has none to spare. In the last run 7,547 requests were also retried, which we did not trace.
-`perf` at a tenth of the size shows level time in routers' kernel, and 37% more in their own code. No function of ours has over 0.5% of the whole. Admission, prices, deadlines and metrics each add a little.
+**Routers and stubs take more time,** by 3 to 43% and 17 to 30% at 10,000, and at 30,000 the machine has none to spare. In the last run 7,547 requests were also retried, which we did not trace.
+`perf` at a tenth of the size shows level time in routers' kernel, and 37% more in their own code. No function of ours has over 0.5% of the whole. Admission, prices and metrics each add a little.
 We found no one commit to undo, and did not bisect.
 
 **What stands in the way of 250 µs a query.** In that profile, at 250 queries a second on each router, writes are 25%, waiting for sockets 12%, and the runtime's monitor thread 18%. Planning is 5%.
 At 500 a second on timed stubs a router took 585 µs before these changes and 610 after, with two and three such fleets on the machine. So they gain no time on loopback.
-The monitor thread is the next thing to try. It polls quickly again whenever a loop has been idle for 10 ms.
+The monitor thread is the next thing to try. By its source, it polls quickly again whenever a loop has been idle for 10 ms.
