@@ -32,7 +32,9 @@ func (a *attempt) fillFirst(ctx context.Context, conn *duck.Conn, part *split.Pa
 	conditions, _ := json.Marshal(part.Where)
 	q.Where, _ = where.Parse(conditions)
 	scratch, before := new(plan.Plan), a.answer
+	filter, _ := a.filterOf(part.Table.Name)
 	narrow := func(n *plan.Narrowing) (plan.Query, int) {
+		n.Uncounted = len(filter) > 0
 		try, unread, _ := new(plan.Planner).Narrow(a.snapshot, q, n, scratch)
 		return try, unread
 	}
