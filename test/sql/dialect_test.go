@@ -18,11 +18,14 @@ import (
 func TestPostgreSQLsDialect(t *testing.T) {
 	s := newScene(t, "--time", "events=ts")
 	s.writeEvents()
-	s.sync("events")
+	s.write("pairs/a.parquet", "SELECT range // 2 / 100 AS x, 'Infinity'::DOUBLE AS y FROM range(600)")
+	s.sync("events", "pairs")
 	s.check("SELECT count(*) FROM events")
+	s.check("SELECT count(*) FROM pairs")
 	for name, test := range map[string]func(*testing.T, string){
 		"each expression alone": eachExpressionIsJudgedAlone, "parameters": parametersHavePostgreSQLsMeaning, "refusals": aRefusalSaysWhatToDo,
 		"setting": aConnectionChoosesItsDialect, "pruning": rewrittenConditionsStillPrune, "digits": noMatchRestsOnDigitsThatDiffer,
+		"percentiles": aPercentileOfEqualValuesIsThatValue, "known differences": tiesArePostgreSQLs,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })
 	}
@@ -113,7 +116,7 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 			"sqrt(x) * sqrt(x) >= 1.1", "sqrt(x) * sqrt(x) BETWEEN 1 AND 1.1", "sqrt(x) * sqrt(x) IN (0, 1.1)", "sqrt(x) * sqrt(x) = ANY('{1.1}')", "sqrt(x) * sqrt(x) - x = 0",
 			"nullif(exp(ln(x)), x) IS NULL", "CASE exp(ln(x)) WHEN x THEN true END", "sign(exp(ln(x)) + -x) = 0", "ln(exp(ln(x)) / x) > 0",
 			"sqrt(x) >= 1.4142135623731", "sqrt(x * 2) < 2.00000000000000000001", "1.1 IN (SELECT sqrt(1.21))", "1.1 >= ALL (SELECT sqrt(1.21))", "(1.1, 1) IN (SELECT sqrt(1.21), 1)",
-			"ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
+			"sqrt(x) * sqrt(x) IS DISTINCT FROM 1.1", "ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
 			"x / 7 * 7 >= x", "x / 3 = 0.66666666666666666667", "x / 3e12 >= 0 AND x / 3 * 3 >= x",
 			"(SELECT sum(n) FROM (VALUES (sqrt(2.0)), (sqrt(8.0)), (-sqrt(18.0))) v(n)) = 0",
 			"true GROUP BY sqrt(x) + 1", "true GROUP BY x ORDER BY sqrt(x) + 1, 1", "true HAVING count(DISTINCT sqrt(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY sqrt(x) + 1)",
@@ -122,6 +125,8 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 		},
 		"round to more places": {
 			"floor(sqrt(x) * sqrt(x)) = 2", "floor(x / 3 * 3) = 2", "round(sqrt(x) * sqrt(x) / 4) = 0", "round(x / 7 * 0.875, 1) = 0.2", "(sqrt(x) * sqrt(x) / 4)::int = 0",
+			"floor(x / 7 * 7 - x) = 0", "ceil(sqrt(x) * sqrt(x) * 1000000) > 0", "trunc(sqrt(x) * sqrt(x) * 1000000000, 2) > 0",
+			"floor(x * 1000000000 / 3 * 3) > 0", "round(x * 1000000003 / 7 * 0.875, 1) > 0",
 		},
 		"work in float8": {"true GROUP BY x ORDER BY sqrt(x + 100000000000000000)", "true HAVING stddev(x + 100000000000000000) > 0"},
 		"json_extract":   {"(repeat('[', 30) || repeat(']', 30))::json ->> 0 LIKE '[%'"},
@@ -136,6 +141,9 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 		"round(coalesce(price, 0), 2)::text = '0.00'", "coalesce(price, 0.00)::text = '0.00'", "coalesce(price, 0)::numeric(9, 1) || '' = '0.0'",
 		"coalesce(price, 0) = 0", "round(x ^ 2, 6) = 1.21", "x ^ 2 > 2", "sqrt(x - 1.1) = 0", "x::float8 ^ 2 = 4", "x / 3e12 > 0 AND x / 4 = 0.5",
 		"j ->> 'v' = '1.10'", "(j ->> 'm')::numeric = 19.99", "j ->> 'm' LIKE '%.990'", "x ^ 2 <= 1.21", "floor(round(x / 3 * 3, 9)) = 2", "round(sqrt(x) * sqrt(x), 6) = 2", "round(x / 1.6 * 0.3, 2) = 0.38", "x ^ 2 - 1.21 = 0", "sqrt(x * x) <= 1.1",
+		"x ^ 2 = 1.21", "1.21 <> power(x, 2)", "x ^ 2 IN (0, 1.21)", "x ^ 2 = ANY('{1.21}')", "x < 2 AND 1.21 IN (SELECT 1.1 ^ 2)", "nullif(x ^ 2, 1.21) IS NULL",
+		"CASE x ^ 2 WHEN 1.21 THEN true END", "x ^ 2 IS DISTINCT FROM 1.21", "x < 2 AND EXISTS (SELECT 1 FROM (SELECT 1.1 ^ 2 AS n) a JOIN (SELECT 1.21 AS n) b USING (n))",
+		"floor(x * 1000000000 / 7 * 3) = 857142857", "round(x * 1000000000 / 7 * 3, 4) = 857142857.1429", "floor(sqrt(x) * 1234567890) = 1745942653", "floor(x / 0.8 * 4 - 10) = 0",
 	} {
 		expect(t, conn, "[[1]]", rows+condition)
 	}
@@ -143,6 +151,35 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 	expect(t, conn, "[[1]]", rows+"coalesce(price, $1)::text = '0.25'", "0.25")
 	expect(t, conn, "[[true]]", "SELECT avg(price) / nullif(stddev(price), 0) > 0 FROM events")
 	expect(t, conn, "0A000 the text of a numeric", "SELECT count(*) FROM events WHERE coalesce(price, 0)::text = '0'")
+}
+
+// Otherwise a test against it loses all the rows that have that value.
+func aPercentileOfEqualValuesIsThatValue(t *testing.T, url string) {
+	conn := connect(t, url)
+	const prices = ` FROM (SELECT n / 100.0 AS price FROM generate_series(1, 300) a(n), generate_series(1, 2) b) p GROUP BY price HAVING `
+	for _, percentile := range []string{
+		"percentile_cont(0.3) WITHIN GROUP (ORDER BY price)", "percentile_cont(0.7) WITHIN GROUP (ORDER BY price::float8 DESC)",
+		"(percentile_cont(ARRAY[0.5, 0.3]) WITHIN GROUP (ORDER BY price))[2]",
+	} {
+		expect(t, conn, "[[300]]", "SELECT count(*) FROM (SELECT price"+prices+percentile+" = price) g")
+	}
+	// The scan takes this one.
+	expect(t, conn, "[[0]]", `SELECT count(*) FILTER (WHERE p <> x) FROM (SELECT x, percentile_cont(0.3) WITHIN GROUP (ORDER BY x) AS p FROM pairs GROUP BY x) g`)
+	expect(t, conn, "0A000 percentile_cont", "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY y) FROM pairs") // PostgreSQL gives NaN.
+}
+
+// PostgreSQL 15 counts one row for each condition. It gives 4 / 3.0 sixteen places, 16000 / 12000.0 twenty, and 100000 / 3.0 twelve.
+func tiesArePostgreSQLs(t *testing.T, url string) {
+	conn := connect(t, url)
+	for bug, condition := range map[string]string{
+		"equal quotients tie, though PostgreSQL cuts them at different places": "4 / 3.0 <> 16000 / 12000.0",
+		"they make one group":                                "(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
+		"the errors of two quotients cancel":                 "floor(100000 / 3.0 + 2 / 3.0) = 33333",
+		"a double of over six digits is rounded at its half": "(SELECT sum(round(sqrt(n + 4000000.0) * sqrt(n + 4000000.0) / 2)) FROM generate_series(1, 100) g(n)) = 200002531",
+	} {
+		got := show(conn, "SELECT count(*) WHERE "+condition)
+		testkit.KnownBug(t, bug, got == "[[0]]")
+	}
 }
 
 func aConnectionChoosesItsDialect(t *testing.T, url string) {

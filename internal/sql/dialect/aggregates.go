@@ -213,7 +213,33 @@ func (c *call) orderedSet() value {
 	c.node = c.node.With(syntax.Node{"order_bys": c.node.Child("order_bys").With(syntax.Node{"orders": syntax.List(order.With(syntax.Node{"expression": sorted.node}))})})
 	v := c.plain()
 	v.kind = c.call(c.name, append([]value{sorted}, c.args...)...).kind
+	if c.name == "quantile_cont" && sorted.is(float8) && len(c.args) == 1 {
+		v = c.keepsTies(v)
+	}
 	return v.as(v.kind().roundedIf(sorted.kind().rounded).driftingIf(sorted.kind().drifts))
+}
+
+// PercentileField marks the expression that stands for a percentile_cont, so that the scan can work it out. DuckDB does not read it.
+const PercentileField = "tidemark:percentile"
+
+// TieNoise is the share by which DuckDB's point between two equal doubles can differ from them.
+const TieNoise = 5e-16
+
+// keepsTies makes a percentile between two equal values that very value, as it is in PostgreSQL. DuckDB weighs the two, and can miss it.
+// The discrete percentile is always one of them.
+func (c *call) keepsTies(blended value) value {
+	const what, advice = "percentile_cont beside an infinite value", "use percentile_disc" // PostgreSQL has NaN for most of those.
+	nearest := func(blended, picked string) string {
+		return fmt.Sprintf("CASE WHEN abs(%s - %s) <= %g * abs(%[2]s) THEN %[2]s ELSE %[1]s END", blended, picked, TieNoise)
+	}
+	picked := c.with("quantile_disc", c.args...)
+	if blended.is(array) {
+		v := c.sql("list_transform(list_zip($1, $2), lambda pair: "+nearest("pair[1]", "pair[2]")+")", blended, picked)
+		return c.unless(c.sql("list_has_any($1, ['inf', '-inf']::DOUBLE[])", blended), what, advice, c.sql("CASE WHEN $1 IS NOT NULL THEN $2 END", blended, v)).as(blended.kind())
+	}
+	v := c.unless(c.sql("isinf($1)", blended), what, advice, c.sql(nearest("$1", "$2"), blended, picked)).as(blended.kind())
+	v.node = v.node.With(syntax.Node{PercentileField: true})
+	return v
 }
 
 // overshoots reports whether a percentile's fraction, as a double, can give a product just above a whole number, as 0.07 * 100 does.

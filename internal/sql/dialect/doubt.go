@@ -155,12 +155,18 @@ func (r *rewriter) offTheStep(v value, how string, scale int) value {
 	if how == "round" {
 		step = r.sql("floor($1) + 0.5", units)
 	}
-	// Past a million steps, most values that seem to lie on one do so by chance.
-	near := r.sql("$1 BETWEEN 0.1 AND 1e6 AND abs($1 - $2) < 1e-9", units, step)
-	if v.is(exact) { // One that ends there has not been cut.
-		near = r.sql("$1 AND $2 <> round($2, $3)", near, v, whole(scale+1))
-	} else if how != "round" {
-		r.decides = true
+	near := r.sql("abs($1 - $2) < greatest(1e-9, 1e-14 * $1)", units, step)
+	switch {
+	case v.is(exact): // It has the digits to tell, at any size. One that ends on the step has not been cut.
+		gap := r.sql(fmt.Sprintf("abs($1 - round($1, $2))::DOUBLE * 1e%d", max(scale, -mostDigits)), v, whole(scale+1))
+		near = r.sql("CASE WHEN $1 THEN $2 BETWEEN 5e-324 AND 1e-9 END", near, gap)
+		if how == "trunc" { // It has no step at zero.
+			near = r.sql("$1 > 0.1 AND $2", units, near)
+		}
+	case how == "round": // Past a million steps, most doubles that seem to lie on a half do so by chance.
+		near = r.sql("$1 <= 1e6 AND $2", units, near)
+	default: // A difference that is nearly zero is refused as it cancels.
+		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), true
 	}
 	return r.unless(near, "rounding that rests on the last digits of "+approximate, "round to more places first, or work in float8", v)
 }

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/sql/dialect"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -64,7 +65,23 @@ func (c *compiler) output(n syntax.Node) output {
 		o.fitsBigint = true
 		return o
 	}
+	if n.Is(dialect.PercentileField) {
+		o := c.aggregate(percentileIn(n))
+		o.keepsTies = true
+		return o
+	}
 	return c.aggregate(n)
+}
+
+// percentileIn returns the call for which PostgreSQL's dialect has written an expression.
+func percentileIn(expression syntax.Node) (call syntax.Node) {
+	syntax.Walk(expression, func(n syntax.Node) bool {
+		if n.Function() == "quantile_cont" {
+			call = n
+		}
+		return call == nil
+	})
+	return call
 }
 
 func (c *compiler) aggregate(call syntax.Node) (o output) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/tidemark/tidemark/internal/sql/dialect"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 )
 
@@ -21,10 +22,8 @@ func (o *output) readBag(to *cell, groups *scan.Groups, total *scan.Total) {
 			}
 		}
 		to.text = []byte(best)
-	case picksQuantile: // The first value with at least that fraction of them up to it.
-		high, low := bits.Mul64(total.Count, uint64(o.fraction.n))
-		place, rest := bits.Div64(high, low, uint64(tenTo(o.fraction.scale)))
-		to.set(valueAt(runs, max(1, place+min(rest, 1))-1), &o.kind)
+	case picksQuantile:
+		to.set(o.pick(runs, total.Count), &o.kind)
 	case blendsQuantile:
 		place := float64(total.Count-1) * (float64(o.fraction.n) / float64(tenTo(o.fraction.scale)))
 		below, part := math.Modf(place)
@@ -32,12 +31,24 @@ func (o *output) readBag(to *cell, groups *scan.Groups, total *scan.Total) {
 			// The conversions keep a machine from fusing the operations, which would round otherwise than DuckDB does.
 			to.float = float64(to.float*(1-part)) + float64(o.floatOf(valueAt(runs, uint64(below)+1))*part)
 		}
+		if o.keepsTies {
+			if picked := o.floatOf(o.pick(runs, total.Count)); math.Abs(to.float-picked) <= dialect.TieNoise*math.Abs(picked) {
+				to.float = picked
+			}
+		}
 	default:
 		to.float, to.isNull = o.variance(runs, total.Count), total.Count < 2
 		if o.aggregate == deviates {
 			to.float = math.Sqrt(to.float)
 		}
 	}
+}
+
+// pick returns the first value with at least the quantile's fraction of them up to it.
+func (o *output) pick(runs []scan.Run, count uint64) uint64 {
+	high, low := bits.Mul64(count, uint64(o.fraction.n))
+	place, rest := bits.Div64(high, low, uint64(tenTo(o.fraction.scale)))
+	return valueAt(runs, max(1, place+min(rest, 1))-1)
 }
 
 // valueAt counts from 0.

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/sql/dialect"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/split"
@@ -85,7 +86,7 @@ func (c *compiler) overGroups(n syntax.Node, isLate bool) syntax.Node {
 	case n.Class() == "COLUMN_REF" && !c.isColumn(n):
 		c.require(c.aliased(n) != nil)
 		return n
-	case n.Class() != "" && (c.isAggregate(n) || c.groupOf(n) != nil):
+	case n.Class() != "" && (c.isAggregate(n) || n.Is(dialect.PercentileField) || c.groupOf(n) != nil):
 		c.require(!isLate || !c.hasAlias(n))
 		return c.input(n).As(n.Text("alias"))
 	}

@@ -18,6 +18,8 @@ type output struct {
 	// of is the type that is aggregated.
 	of       scan.Type
 	fraction constant // of a quantile
+	// keepsTies is for PostgreSQL's percentile_cont.
+	keepsTies bool
 	// zeros is for a sum with ELSE 0. It has the measures that count all of its rows, and those that give no such zero.
 	zeros *[2]int
 	// fitsBigint says that it is cast to one.

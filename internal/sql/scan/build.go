@@ -167,6 +167,7 @@ func (b *Builder) codeOrdinals(c *Column) error {
 		return fmt.Errorf("%w: a column has an unusual value", ErrDeclined)
 	}
 	c.hasTwins = b.kind.Class == Double && (most > OfFloat(math.Inf(1)) || slices.Contains(b.values, OfFloat(0)-1))
+	c.hasInfinity = b.kind.Class == Double && (least == OfFloat(math.Inf(-1)) || most == OfFloat(math.Inf(1)))
 	c.base, c.most = least-1, most-least+1
 	for i := range b.values {
 		b.values[i] -= c.base

@@ -16,6 +16,8 @@ type Column struct {
 	texts []string // in order, from code 1
 	// hasTwins says that it has -0 or NaN, each of which equals a DOUBLE with other bits.
 	hasTwins bool
+	// hasInfinity says that it has such a DOUBLE. Dialects differ on a percentile beside one.
+	hasInfinity bool
 	// levels[0] has the bounds of each block. Each later level has those of fanOut in the one before, and the last has just one.
 	levels [][]bounds
 	bytes  int64

@@ -103,8 +103,9 @@ type numbering struct {
 }
 
 var (
-	errTwins = fmt.Errorf("%w: a column has -0 or NaN", ErrDeclined) // DuckDB makes one value of 0 and -0, and shows either.
-	errClock = fmt.Errorf("%w: a local time is skipped, repeated, or in an unusual year", ErrDeclined)
+	errTwins    = fmt.Errorf("%w: a column has -0 or NaN", ErrDeclined) // DuckDB makes one value of 0 and -0, and shows either.
+	errInfinity = fmt.Errorf("%w: a column has an infinity", ErrDeclined)
+	errClock    = fmt.Errorf("%w: a local time is skipped, repeated, or in an unusual year", ErrDeclined)
 )
 
 func (k Key) number(c *Column, zone *Zone) (numbering, error) {

@@ -166,6 +166,9 @@ func (s *scanner) prepare(columns []*Column) error {
 		if m.keepsValues() && columns[m.Column].hasTwins {
 			return errTwins
 		}
+		if m.Function == Values && columns[m.Column].hasInfinity {
+			return errInfinity
+		}
 		s.tallies[i].prepare(m, columns, int(slots))
 	}
 	return nil
