@@ -1,6 +1,7 @@
 package narrow_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -119,6 +120,29 @@ func TestLocalTimesAreRightOrDeclinedAroundEachChangeOfClocks(t *testing.T) {
 	}
 	if scanned < 120 {
 		t.Errorf("the scan took only %d of 168", scanned)
+	}
+}
+
+// Where clocks change within an hour, PostgreSQL starts a row's hour by the row's own offset. Each row is read alone, so that no other is declined.
+func TestAnHourInWhichClocksChangeIsRightOrDeclined(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, `SELECT i AS id, i::INTEGER AS site, TIMESTAMP '2024-04-06 13:05' + to_minutes(i * 15) AS ts, ts::TIMESTAMPTZ AS seen FROM range(16) r(i)`, "true")
+	for range 2 {
+		scanned := 0
+		for _, zone := range []string{"Australia/Lord_Howe", "Pacific/Chatham"} {
+			for id := range 16 {
+				row, hour := fmt.Sprint(" FROM readings WHERE id = ", id), fmt.Sprintf("date_trunc('hour', TIMESTAMPTZ '2024-04-06 %d:%02d:00Z')", 13+id/4, 5+id%4*15)
+				for _, sql := range []string{"SELECT date_trunc('hour', seen) AS k, count(*)" + row + " GROUP BY 1", "SELECT count(*) FROM readings WHERE seen >= " + hour} {
+					if r.check(sqltest.Query{SQL: sql, Zone: zone}) {
+						scanned++
+					}
+				}
+			}
+		}
+		if scanned < 32 {
+			t.Errorf("the scan took only %d of 64", scanned)
+		}
+		r.inPostgreSQL()
 	}
 }
 

@@ -141,7 +141,9 @@ func (k Key) OfTime(micros int64, zone *Zone) (value int64, sure bool) {
 	local, known := zone.Local(micros)
 	value = timeForms[k.Form](time.UnixMicro(k.start(local)).UTC())
 	if known && (k.Form == Start || k.Form == MonthStart || k.Form == QuarterStart || k.Form == YearStart) {
-		return zone.Instant(value)
+		// Dialects differ on the start of an hour in which clocks change: PostgreSQL keeps the time's own offset.
+		start, sure := zone.Instant(value)
+		return start, sure && (k.Width >= Day || value-start == local-micros)
 	}
 	return value, known
 }
