@@ -30,7 +30,7 @@ func TestQueriesSkipFilesByTheBoundsThatServersMeasure(t *testing.T) {
 		return nil
 	})
 	for where, segments := range map[string]int{
-		"n = 250": 1, "n IN (1, 1199)": 2, "n > 1099": 2, "n = 250 OR n = 1": days + 1, "added = 5": 1, "added IS NULL": days + 1,
+		"n = 250": 1, "n IN (1, 1199)": 2, "n > 1099": 2, "n = 250 OR n = 1": 2, "n = 250 OR n + 0 = 1": days + 1, "added = 5": 1, "added IS NULL": days + 1,
 		"f > 9999": 1, // The footer leaves NaN out.
 		"s = 'c'":  1, "s = 'C' COLLATE nocase": days + 1, "s = 'xxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxk'": 2,
 	} {

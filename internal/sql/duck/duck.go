@@ -29,9 +29,11 @@ type Config struct {
 	// Apart gives each connection a worker process, and so a database, of its own. It is for SQL that users
 	// write, which can crash DuckDB, ignore its interrupts, and take memory that it does not count.
 	Apart bool
+	// Cores is how many threads [Conn.OnAllCores] uses. It needs Apart, since they are a whole database's.
+	Cores int
 }
 
-// DB is a database in memory. Each statement runs on the one thread that gave it.
+// DB is a database in memory. Each statement runs on the one thread that gave it, but for [Conn.OnAllCores].
 type DB struct {
 	db   c.Database
 	log  *readLog // under Config.LogReads
@@ -80,7 +82,12 @@ func (db *DB) lock(cfg Config) error {
 	// The zone and the calendar would be each machine's own.
 	settings := []string{
 		"TimeZone = 'UTC'", "Calendar = 'gregorian'", "temp_directory = ''",
-		"autoinstall_known_extensions = false", "autoload_known_extensions = false", "allowed_configs = ['TimeZone']",
+		"autoinstall_known_extensions = false", "autoload_known_extensions = false",
+	}
+	if cfg.Cores > 1 {
+		settings = append(settings, "allowed_configs = ['TimeZone', 'threads']")
+	} else {
+		settings = append(settings, "allowed_configs = ['TimeZone']")
 	}
 	// A database that checks files reads each once, and would go on remembering those that are gone.
 	for _, cache := range []string{"parquet_metadata_cache", "enable_external_file_cache"} {
@@ -115,7 +122,10 @@ func (db *DB) Close() {
 }
 
 // Conn is a connection, for one goroutine at a time. Its temporary tables are its own, and end with it.
-type Conn struct{ link }
+type Conn struct {
+	link
+	cores int
+}
 
 // link reaches DuckDB, in this process or in a worker.
 type link interface {
@@ -138,13 +148,13 @@ type link interface {
 // Connect returns a new connection, in UTC.
 func (db *DB) Connect() (*Conn, error) {
 	if db.pool != nil {
-		return &Conn{&remote{pool: db.pool}}, nil
+		return &Conn{&remote{pool: db.pool}, db.pool.cfg.Cores}, nil
 	}
 	conn := &local{log: db.log}
 	if c.Connect(db.db, &conn.conn) == c.StateError {
 		return nil, &Error{Message: "DuckDB takes no connection", kind: c.ErrorTypeFatal}
 	}
-	return &Conn{conn}, nil
+	return &Conn{link: conn}, nil
 }
 
 // SetZone sets a new connection's time zone. For none, or UTC, it takes no worker.

@@ -62,7 +62,7 @@ func hasOptions(sql string) bool {
 	return slices.Contains([]string{"analyze", "analyse", "verbose", "costs", "format", "buffers", "timing", "summary", "settings"}, strings.ToLower(word))
 }
 
-// explainPlan gives a line for each part, and runs none. Planning sees no rows of a subquery, whose values never prune.
+// explainPlan gives a line for each part, and runs none. Planning sees no rows of a subquery, so it counts the segments that those might prune.
 func (a *attempt) explainPlan(ctx context.Context) error {
 	if hasOptions(a.SQL) {
 		return syntax.Refuse("EXPLAIN with ANALYZE or another option")
@@ -70,6 +70,7 @@ func (a *attempt) explainPlan(ctx context.Context) error {
 	var lines []string
 	err := a.run(ctx, func(a *attempt, ctx context.Context, conn *duck.Conn, s split.Statement) error {
 		s.Plans, s.Whole = nil, true // A plan that was made without its subqueries' rows must not be kept.
+		s.GathersNothing = true
 		s.Gather = func(parts []*split.Part) error {
 			for _, part := range parts {
 				line, err := a.explainPart(ctx, part)

@@ -9,6 +9,12 @@ import (
 // ToRouter returns the client by which parts are sent.
 func (g *Gateway) ToRouter() *http.Client { return g.toRouter.HTTP }
 
+// TakeAllAsLarge has it use rounds, sieves and all cores for a test's few rows.
+func (g *Gateway) TakeAllAsLarge() { g.sizes = sizes{manyRows: 1, leaders: 4, candidates: 64} }
+
+// SetMemory changes what it takes DuckDB's memory to be.
+func (g *Gateway) SetMemory(bytes int64) { g.cfg.Memory = bytes }
+
 // ServeSQL answers a request as it does once a token has given the grant.
 func (g *Gateway) ServeSQL(w http.ResponseWriter, r *http.Request, grant *tenant.Grant) {
 	g.serveSQL(w, r, grant)

@@ -23,7 +23,7 @@ func (a *attempt) fill(ctx context.Context, conn *duck.Conn, parts []*split.Part
 			return err
 		}
 	}
-	return a.gather(ctx, conn, whole)
+	return a.fillLarge(ctx, conn, whole)
 }
 
 func (a *attempt) fillFirst(ctx context.Context, conn *duck.Conn, part *split.Part) error {

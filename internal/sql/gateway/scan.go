@@ -37,6 +37,12 @@ func (a *attempt) scan(ctx context.Context) error {
 	if query == nil {
 		return cmp.Or(err, scan.ErrDeclined)
 	}
+	for i, table := range tables {
+		// A stream gets no rounds, and a token with a filter only after a plain part has been too large.
+		if a.hidesRows(table) || len(a.streamsOf(a.snapshot.Table(table.Name))) > 0 {
+			query.Parts[i].Plan.WantsFew = false
+		}
+	}
 	answers, err := a.scanParts(ctx, query, tables)
 	if err != nil {
 		return err

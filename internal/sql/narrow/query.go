@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/split"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -80,11 +81,25 @@ func (q *Query) plan(v *values) bool {
 	if len(q.Parts) == 2 {
 		q.Parts[1].Plan.Measures = []scan.Measure{{Function: scan.Rows}}
 	}
+	main.Plan.WantsFew = len(q.Parts) == 1 && q.wantsFew()
 	if s.first != nil {
 		main.Plan.First = new(*s.first)
 		main.Plan.First.Rows = q.offset + q.limit
 	}
 	return !slices.ContainsFunc(q.Parts, func(p Part) bool { return p.Plan.Check(p.types) != nil })
+}
+
+// wantsFew reports whether package split could find the wanted groups in rounds.
+func (q *Query) wantsFew() bool {
+	s := q.shape
+	if s.first != nil || q.offset+q.limit > split.MostBest {
+		return false
+	}
+	if len(s.order) == 0 {
+		return true
+	}
+	by := &s.order[0]
+	return by.descends && (by.aggregate == counts || by.aggregate == countsDistinct || by.aggregate == sums && by.kind.Class != scan.Double && !by.nullsFirst)
 }
 
 // Columns are the answer's, which the caller must not change.

@@ -122,6 +122,13 @@ func (g *Groups) Bytes() int64 {
 	return g.plan.bytesFor(g.Len(), len(g.keys)+len(g.spilt)) + g.bags.bytes
 }
 
+// fewGroups bounds a plan that wants few. See journal/large-statements.md.
+const fewGroups = 1 << 17
+
+func (g *Groups) areTooMany() bool {
+	return g.Bytes() > g.limit || g.plan.WantsFew && g.Len()+g.spiltGroups > fewGroups
+}
+
 func (p *Plan) bytesFor(groups, keyBytes int) int64 {
 	const total, entry = 24, 4 + 2*8
 	return 2 * (int64(keyBytes) + int64(groups)*int64(entry+total*len(p.Measures)))

@@ -110,3 +110,17 @@ func TestEachOfManyGroupsIsMergedOnceThoughServersSpillAndRepeatThem(t *testing.
 		t.Errorf("a result that was cut short got %v", err)
 	}
 }
+
+func TestAScanForAFewOfManyGroupsIsDeclinedEarly(t *testing.T) {
+	const many = 400_000
+	columns := someColumns(many)
+	for _, c := range []struct {
+		rows          int
+		few, declined bool
+	}{{many, true, true}, {many, false, false}, {many / 10, true, false}} {
+		plan := &Plan{Keys: []Key{{Column: 1}}, WantsFew: c.few}
+		if err := NewGroups(plan, someTypes, MostBytes).Scan(t.Context(), columns, c.rows); errors.Is(err, ErrDeclined) != c.declined {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

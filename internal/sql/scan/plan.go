@@ -21,6 +21,8 @@ type Plan struct {
 	Keys     []Key     `json:"keys,omitempty"`
 	Measures []Measure `json:"measures,omitempty"`
 	First    *First    `json:"first,omitempty"`
+	// WantsFew says that only the best few groups matter. Past [fewGroups] it is declined, since rounds then cost less.
+	WantsFew bool `json:"few,omitempty"`
 	// Formulas say how some of the columns are made of others.
 	Formulas []Formula `json:"formulas,omitempty"`
 	// Zone is that of any local key. Each end finds it for itself.

@@ -306,7 +306,7 @@ func (s *scanner) move(slots int) error {
 			}
 		}
 		s.groups.rows += rows
-		if s.groups.spill(); s.groups.Bytes() > s.groups.limit {
+		if s.groups.spill(); s.groups.areTooMany() {
 			return errTooMany
 		}
 	}
@@ -316,7 +316,7 @@ func (s *scanner) move(slots int) error {
 		}
 	}
 	s.listed = 0
-	if s.groups.bags.filled(); s.groups.Bytes() > s.groups.limit {
+	if s.groups.bags.filled(); s.groups.areTooMany() {
 		return errTooMany
 	}
 	return nil

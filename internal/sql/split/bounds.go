@@ -17,7 +17,7 @@ import (
 func (p *planner) whereOf(table *Table, alias string, conditions []syntax.Node) (found []client.Condition) {
 	for _, name := range table.Bounded {
 		column, _ := table.Column(name)
-		for _, test := range testsOf(conditions, alias, name) {
+		for _, test := range impliedTests(conditions, alias, name) {
 			c := p.valuesOf(column, test)
 			switch c.Column = name; test.operator[0] {
 			case '<':

@@ -41,7 +41,7 @@ func (r *rig) segmentsOf(table *split.Table) *placement.Snapshot {
 // inTries has gather stop early where it may. sent counts only each part's last try.
 func (r *rig) inTries(last *duck.Conn, gather func([]*split.Part) error, sent *int) func([]*split.Part) error {
 	return func(parts []*split.Part) error {
-		for _, part := range parts {
+		for i, part := range parts {
 			narrow := func(n *plan.Narrowing) (try plan.Query, unread int) {
 				try = plan.Query{Table: part.Table.Name, Start: part.Start, End: part.End}
 				if n.Rows > 0 {
@@ -52,7 +52,7 @@ func (r *rig) inTries(last *duck.Conn, gather func([]*split.Part) error, sent *i
 			before := *sent
 			unread, err := part.FillFirst(r.t.Context(), last, narrow, func(try *split.Part) error {
 				*sent = before
-				return gather([]*split.Part{try})
+				return r.inRounds(last, parts[i:], try, gather)
 			})
 			if err != nil {
 				return err

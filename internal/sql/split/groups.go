@@ -33,6 +33,12 @@ func (p *planner) sendGroups(s *pushed) bool {
 	}
 	collated := syntax.Has(s.server["select_list"], collates)
 	s.oneGroup = s.last.Len("group_expressions") == 0 && !groupsByAll(s.last)
+	from := s.last.Child("from_table")
+	// The table's own name would mean its row with the states in it.
+	s.oneView = !s.oneGroup && meaningOf(from).table != nil && !syntax.Has(clauses, func(n syntax.Node) bool {
+		path := n.Names("column_names")
+		return len(path) > 0 && path[len(path)-1] == duck.Fold(aliasOf(from)) || n.Class() == "STAR" && n.Text("relation_name") != ""
+	})
 	ok := true
 	var merge func(n syntax.Node) syntax.Node
 	merge = func(n syntax.Node) syntax.Node {
@@ -50,15 +56,18 @@ func (p *planner) sendGroups(s *pushed) bool {
 			ok = false
 		case takesValues(call):
 			lists := s.send(valuesOf(call))
+			s.hasLists = true
 			if call.Is("distinct") {
 				s.sets = append(s.sets, lists)
-				if s.oneGroup {
+				if s.unnestsSets() {
 					return onUnnested(call, lists).As(n.Text("alias"))
 				}
 			}
 			return onValues(call, lists).As(n.Text("alias"))
 		case n.Is("distinct"):
 			ok = false
+		case n.Function() == "sum": // DuckDB works out many such as sum(x + 1) from one sum(x), but not if their states are exported.
+			return syntax.Call("sum", syntax.Column(s.send(call))).As(n.Text("alias"))
 		default:
 			state := s.send(call.With(syntax.Node{"export_state": true}))
 			return syntax.Call("finalize", syntax.Call("combine_aggr", syntax.Column(state))).As(n.Text("alias"))
@@ -72,6 +81,25 @@ func (p *planner) sendGroups(s *pushed) bool {
 	s.last = s.last.With(afterWhere(named).Map(merge))
 	s.server = regroup(s.server)
 	return ok
+}
+
+// isKey reports whether a query of one table groups by a bare column. Servers can then send that, and keep no second copy for first.
+func (s *pushed) isKey(from source, column duck.Column) bool {
+	if !s.oneView || !survivesAsText(column.Type) {
+		return false
+	}
+	items, name := groupedItems{s.last.Children("select_list"), []source{from}}, duck.Fold(column.Name)
+	keys := s.last.Children("group_expressions")
+	if groupsByAll(s.last) {
+		keys = items.items
+	}
+	return slices.ContainsFunc(keys, func(key syntax.Node) bool {
+		if at := items.place(key, false); at >= 0 {
+			key = items.items[at]
+		}
+		path := key.Names("column_names")
+		return slices.Equal(path, []string{name}) || slices.Equal(path, []string{duck.Fold(from.alias), name})
+	})
 }
 
 // surelyGroups is for GROUP BY ALL, which does nothing if no selected item has an aggregate or a column.

@@ -70,7 +70,7 @@ func (p *planner) noteFirst(s *pushed, driver syntax.Node, conditions []syntax.N
 		return
 	}
 	digits, _ := modifiers[1].Child("limit").Literal("INTEGER")
-	part := p.parts[slices.IndexFunc(p.parts, func(part *Part) bool { return part.Into == into })]
+	part := p.partInto(into)
 	part.First.Rows, _ = strconv.ParseInt(digits, 10, 64) // thin wrote it.
 	part.First.Oldest, part.timeAs = !strings.HasPrefix(order.Text("type"), "DESC"), timeAs
 }

@@ -190,6 +190,7 @@ func (p *planner) remember(s *shape, plan *Plan, last syntax.Node) {
 		t.last = p.print(s.marked(last))
 	}
 	t.part.Keys, t.part.Where, t.part.answers = nil, nil, nil
+	t.part.top = t.part.top.withQuery(s.marked)
 	for _, condition := range from.conditions {
 		t.part.origin.conditions = append(t.part.origin.conditions, s.marked(condition))
 	}
@@ -232,9 +233,11 @@ func (p *planner) recall(s *shape) *Plan {
 	if part.SQL = write(part.SQL); !binds(&part) {
 		return nil
 	}
+	filled := func(n syntax.Node) syntax.Node { return fill(n, func(hole int) syntax.Node { return s.values[hole] }) }
+	part.top = part.top.withQuery(filled)
 	var conditions []syntax.Node
 	for _, condition := range part.origin.conditions {
-		conditions = append(conditions, fill(condition, func(hole int) syntax.Node { return s.values[hole] }))
+		conditions = append(conditions, filled(condition))
 	}
 	p.prune(&part, part.origin.alias, conditions)
 	p.parts = plan.Parts

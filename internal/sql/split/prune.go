@@ -52,13 +52,40 @@ func testsOf(conditions []syntax.Node, alias, column string) (tests []test) {
 	return tests
 }
 
+// impliedTests is testsOf, and also has one for each OR whose every branch needs the column to equal something.
+func impliedTests(conditions []syntax.Node, alias, column string) []test {
+	tests := testsOf(conditions, alias, column)
+	for _, c := range conditions {
+		if c.Type() != "CONJUNCTION_OR" {
+			continue
+		}
+		either := test{operator: "="}
+		lacksOne := slices.ContainsFunc(c.Children("children"), func(branch syntax.Node) bool {
+			own := impliedTests(syntax.Conditions(branch), alias, column)
+			at := slices.IndexFunc(own, func(t test) bool { return t.operator == "=" })
+			if at >= 0 {
+				either.values = append(either.values, own[at].values...)
+			}
+			return at < 0
+		})
+		if !lacksOne {
+			tests = append(tests, either)
+		}
+	}
+	return tests
+}
+
 // mostTimes bounds the values of one condition that are worked out, since each takes a statement.
 const mostTimes = 16
 
 func (p *planner) prune(part *Part, alias string, conditions []syntax.Node) {
 	t := &part.Table.Table
+	conditions = slices.Clone(conditions)
+	for i, condition := range conditions {
+		conditions[i] = p.withAnswers(condition)
+	}
 	part.Start, part.End = placement.NoStart, placement.NoEnd
-	for _, test := range testsOf(conditions, alias, t.Time) {
+	for _, test := range impliedTests(conditions, alias, t.Time) {
 		start, end, ok := p.span(t, test)
 		if ok && !strings.HasPrefix(test.operator, "<") {
 			part.Start = max(part.Start, start)
@@ -73,7 +100,7 @@ func (p *planner) prune(part *Part, alias string, conditions []syntax.Node) {
 	part.Where = p.whereOf(part.Table, alias, conditions)
 
 	key, _ := t.Column(t.Key)
-	for _, test := range testsOf(conditions, alias, t.Key) {
+	for _, test := range impliedTests(conditions, alias, t.Key) {
 		if keys := keysOf(key, test); keys != nil && (part.Keys == nil || len(keys) < len(part.Keys)) {
 			part.Keys = keys
 		}

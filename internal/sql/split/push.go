@@ -22,6 +22,10 @@ type pushed struct {
 	columns []duck.Column     // of the user's query
 	// oneGroup says that it aggregates, with nothing to group by.
 	oneGroup bool
+	// oneView says that the last step reads the states beside its one table's columns, which DuckDB can do on many threads.
+	oneView bool
+	// hasLists says that it sends all of some values of each group.
+	hasLists bool
 }
 
 // send adds an item to the server's query unless it is there, and returns its name.
@@ -33,6 +37,9 @@ func (s *pushed) send(value syntax.Node) string {
 	}
 	return s.names[key]
 }
+
+// unnestsSets reports whether the last step gets a row for each distinct value.
+func (s *pushed) unnestsSets() bool { return s.oneGroup || s.oneView }
 
 // sendFirst is send for a value of each group's first row.
 func (s *pushed) sendFirst(value syntax.Node) string { return s.send(syntax.Call("first", value)) }
@@ -67,23 +74,40 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	var outputs []syntax.Node
 	const states, values = own + "states", own + "values"
 	views := map[string][]syntax.Node{}
+	// Sets alone travel as rows, which the last step can share among threads.
+	asRows := s.oneGroup && !slices.ContainsFunc(s.sent, func(n syntax.Node) bool { return !slices.Contains(s.sets, n.Text("alias")) }) &&
+		!slices.ContainsFunc(sources, func(from source) bool { return len(from.columns) > 0 })
 	for _, state := range s.sent {
 		name := state.Text("alias")
-		outputs = append(outputs, syntax.Column(name))
-		if s.oneGroup && slices.Contains(s.sets, name) {
-			views[values] = append(views[values], syntax.Call("unnest", syntax.Column(name)).As(name))
-		} else {
-			views[states] = append(views[states], syntax.Column(name))
+		if asRows {
+			outputs = append(outputs, syntax.Call("unnest", syntax.Column(name)).As(name))
+			views[values] = append(views[values], syntax.Column(name))
+			continue
 		}
+		outputs = append(outputs, syntax.Column(name))
+		view, value := states, syntax.Column(name)
+		switch isSet := slices.Contains(s.sets, name); {
+		case isSet && s.unnestsSets():
+			view, value = values, syntax.Call("unnest", value).As(name)
+		case s.oneView && s.sets != nil: // Beside a group's distinct values, it must come only once.
+			value = syntax.Call("unnest", syntax.Call("list_value", value)).As(name)
+		}
+		if s.oneView {
+			view = sources[0].alias
+		}
+		views[view] = append(views[view], value)
 	}
 	for _, from := range sources {
 		for _, column := range from.columns {
 			value := syntax.Column(from.alias, column.Name)
 			var output syntax.Node
-			if grouped {
-				output = p.throughFirst(value, column.Type, s.sendFirst)
-			} else {
+			switch {
+			case !grouped:
 				output = p.sendColumn(s, value, column.Type)
+			case s.isKey(from, column):
+				output = syntax.Column(s.send(value))
+			default:
+				output = p.throughFirst(value, column.Type, s.sendFirst)
 			}
 			outputs = append(outputs, output)
 			views[from.alias] = append(views[from.alias], output.As(column.Name))
@@ -104,6 +128,9 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	}
 	if !grouped {
 		p.noteFirst(s, driver, conditions, into)
+	} else if part := p.partInto(into); !part.reused {
+		s.last = last
+		p.noteTop(part, query, s, sources)
 	}
 	return last
 }

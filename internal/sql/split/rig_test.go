@@ -31,6 +31,9 @@ type rig struct {
 	// These count the parts that left some row unread.
 	byBounds, byOrder int
 	recalled          int // plans
+	// These count the parts of which rounds left groups out, and those that had a sieve.
+	byRounds, sieved int
+	rounds           split.Rounds
 }
 
 func newRig(t *testing.T, tables map[string]string) *rig {
@@ -39,7 +42,7 @@ func newRig(t *testing.T, tables map[string]string) *rig {
 		t.Cleanup(db.Close)
 		return db
 	}
-	r := &rig{t: t, plans: split.NewPlans(), now: time.Now, whole: open(), last: open(), tables: map[string]*split.Table{}, measured: map[string][]bounds.Set{}}
+	r := &rig{t: t, plans: split.NewPlans(), now: time.Now, rounds: split.Rounds{Leaders: 3, Candidates: 20}, whole: open(), last: open(), tables: map[string]*split.Table{}, measured: map[string][]bounds.Set{}}
 	r.functions = testkit.Must(syntax.ListFunctions(t.Context(), r.last))
 	conn := testkit.Must(r.whole.Connect())
 	defer conn.Close()

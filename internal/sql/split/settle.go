@@ -67,27 +67,35 @@ func survivesAsText(kind string) bool {
 
 // writeOut runs a last step that has one column, and returns a query for its values, or nil if they cannot be written as SQL.
 func (p *planner) writeOut(last syntax.Node, kind string) syntax.Node {
-	// The text of an instant lacks the seconds of an old zone's offset, so each text is read back.
-	sql := "SELECT v::VARCHAR, (TRY_CAST(v::VARCHAR AS " + kind + ") IS NOT DISTINCT FROM v)::VARCHAR FROM (" + p.print(last) + ") t(v) LIMIT " + strconv.Itoa(mostSettledValues+1)
-	if p.gather(); p.err != nil {
-		return nil
-	}
-	var values []string
-	exact := true
-	err := p.conn.Texts(p.ctx, sql, nil, func(row []*string) error {
-		value := "NULL"
-		if row[0] != nil {
-			value = duck.Text(*row[0])
+	p.gather()
+	texts, ok := p.textsOf(last, kind)
+	values := make([]string, len(texts))
+	for i, text := range texts {
+		if values[i] = "NULL"; text != nil {
+			values[i] = duck.Text(*text)
 		}
-		values = append(values, value)
-		exact = exact && *row[1] == "true" && !strings.ContainsRune(value, 0)
-		return nil
-	})
+	}
 	list := strings.Join(values, ", ")
-	if !p.worked(err) || !exact || len(values) > mostSettledValues || len(list) > mostSettledBytes {
+	if !ok || len(list) > mostSettledBytes {
 		return nil
 	}
 	query, err := syntax.Parse(p.ctx, p.conn, "SELECT CAST(unnest(["+list+"]::VARCHAR[]) AS "+kind+")")
 	p.fail(err)
 	return query
+}
+
+// textsOf runs a query that has one column. It reports whether there are few enough values, each of which its text gives back.
+func (p *planner) textsOf(query syntax.Node, kind string) (texts []*string, ok bool) {
+	// The text of an instant lacks the seconds of an old zone's offset, so each text is read back.
+	sql := "SELECT v::VARCHAR, (TRY_CAST(v::VARCHAR AS " + kind + ") IS NOT DISTINCT FROM v)::VARCHAR FROM (" + p.print(query) + ") t(v) LIMIT " + strconv.Itoa(mostSettledValues+1)
+	if p.err != nil {
+		return nil, false
+	}
+	exact := true
+	err := p.conn.Texts(p.ctx, sql, nil, func(row []*string) error {
+		texts = append(texts, row[0])
+		exact = exact && *row[1] == "true" && (row[0] == nil || !strings.ContainsRune(*row[0], 0))
+		return nil
+	})
+	return texts, p.worked(err) && exact && len(texts) <= mostSettledValues
 }

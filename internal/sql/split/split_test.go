@@ -124,18 +124,26 @@ func TestTheRangeAndKeysComeFromWhere(t *testing.T) {
 		start, end int64
 		keys       []string
 	}{
-		"ts >= '2024-03-08' AND e.ts < DATE '2024-03-09'":       {day(8), day(9), nil},
-		"ts BETWEEN '2024-03-08' AND '2024-03-09'":              {day(8), day(9) + 1, nil},
-		"$1 <= ts AND tenant = $2":                              {day(7), placement.NoEnd, []string{"t1"}},
-		"ts < DATE '2024-03-09' + 1 AND tenant IN ('t1', 't2')": {placement.NoStart, day(10), []string{"t1", "t2"}},
-		"ts > '2024-03-08' OR tenant = 't1'":                    {placement.NoStart, placement.NoEnd, nil},
+		"ts >= '2024-03-08' AND e.ts < DATE '2024-03-09'":                       {day(8), day(9), nil},
+		"ts BETWEEN '2024-03-08' AND '2024-03-09'":                              {day(8), day(9) + 1, nil},
+		"$1 <= ts AND tenant = $2":                                              {day(7), placement.NoEnd, []string{"t1"}},
+		"ts < DATE '2024-03-09' + 1 AND tenant IN ('t1', 't2')":                 {placement.NoStart, day(10), []string{"t1", "t2"}},
+		"tenant = 't1' OR ms > 9 AND tenant IN ('t2', 't3')":                    {placement.NoStart, placement.NoEnd, []string{"t1", "t2", "t3"}},
+		"tenant = 't1' OR tenant > 't2'":                                        {placement.NoStart, placement.NoEnd, nil},
+		"ts >= (SELECT TIMESTAMP '2024-03-08')":                                 {day(8), placement.NoEnd, nil},
+		"ts IN (FROM (VALUES (DATE '2024-03-07'), (DATE '2024-03-08')))":        {day(7), day(8) + 1, nil},
+		"ts >= (SELECT min(ts)::DATE FROM events WHERE ts >= '2024-03-08') + 1": {day(9), placement.NoEnd, nil},
+		"tenant IN (SELECT min(tenant) FROM events WHERE tenant > 't0')":        {placement.NoStart, placement.NoEnd, []string{"t1"}},
+		"tenant NOT IN (SELECT 't1') AND tenant >= ANY (SELECT 't2')":           {placement.NoStart, placement.NoEnd, nil},
+		"ts >= (SELECT seen)":                                                   {placement.NoStart, placement.NoEnd, nil},
+		"ts > '2024-03-08' OR tenant = 't1'":                                    {placement.NoStart, placement.NoEnd, nil},
 	} {
 		q := sqltest.Query{SQL: "SELECT count(*) FROM events e WHERE " + where}
 		_, plan, _, err := r.run(q, seeded(), syntax.String("2024-03-07"), syntax.Cast(syntax.String("t1"), "VARCHAR"))
 		if err != nil {
 			t.Fatalf("%s: %v", where, err)
 		}
-		if part := plan.Parts[0]; part.Start != want.start || part.End != want.end || !slices.Equal(part.Keys, want.keys) {
+		if part := plan.Parts[len(plan.Parts)-1]; part.Start != want.start || part.End != want.end || !slices.Equal(part.Keys, want.keys) {
 			t.Errorf("%s: got %s, want %v", where, explain(plan), want)
 		}
 	}

@@ -37,7 +37,7 @@ func (p *planner) driverOf(query syntax.Node) (driver syntax.Node, conditions []
 	}
 	for _, table := range tables {
 		if holder := holderOf(query, meaningOf(table)); holder != nil {
-			return table, ownConditions(holder, table)
+			return table, p.conditionsOn(holder, table)
 		}
 	}
 	return nil, nil

@@ -37,9 +37,9 @@ func onValues(call syntax.Node, lists string) syntax.Node {
 	return syntax.Call("list_aggregate", append([]syntax.Node{values, syntax.String(call.Function())}, call.Arguments()[1:]...)...)
 }
 
-// onUnnested is onValues for DISTINCT in a query of one group, where the last step gets a row for each value.
+// onUnnested is onValues for DISTINCT where the last step gets a row for each value.
 // DuckDB's aggregate is over ten times as fast as list_distinct on a long list. The rows that this adds
-// are NULL in every other column, so no other aggregate takes notice of them.
+// have no states or lists, so no other aggregate takes notice of them.
 func onUnnested(call syntax.Node, values string) syntax.Node {
 	arguments := append([]syntax.Node{syntax.Column(values)}, call.Arguments()[1:]...)
 	return syntax.Call(call.Function(), arguments...).With(syntax.Node{"distinct": true})
