@@ -117,6 +117,9 @@ func (a *attempt) explainPart(ctx context.Context, part *split.Part) (string, er
 		byBounds := route.RuledOut.ByBounds
 		line += fmt.Sprintf("; pruned %d by time or key and %d by bounds", a.segmentsOf(part.Table.Name)-read-byBounds, byBounds)
 	}
+	if part.MayPruneMore {
+		line += "; a subquery's answer may prune more"
+	}
 	if part.First.Rows > 0 {
 		line += fmt.Sprintf("; stops once it has the first %s by time", english.Plural(int(part.First.Rows), "row", ""))
 	}

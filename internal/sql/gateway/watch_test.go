@@ -51,14 +51,16 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 			t.Errorf("EXPLAIN %s gives %q, and should have %q", sql, got, want)
 		}
 	}
-	// What it says must be what a run reads, also where a subquery is answered first.
-	const latest = "SELECT count(*) FROM events WHERE ts >= (SELECT max(ts) - INTERVAL 3 DAYS FROM events)"
-	said := 0
-	for _, match := range regexp.MustCompile(`reads (\d+)`).FindAllStringSubmatch(explain(latest, tenant.Everything()), -1) {
-		said += testkit.Must(strconv.Atoi(match[1]))
-	}
-	if a := ask(latest, tenant.Everything()); a.Refusal != nil || said != a.Segments {
-		t.Errorf("EXPLAIN counts %d segments, and a run reads %d and rules out %d", said, a.Segments, a.RuledOut)
+	// What it says must be what a run reads, also where a subquery is answered first, but for what only its answer prunes.
+	for where, prunes := range map[string]bool{"ms >= (SELECT max(ms) - 3 FROM events)": false, "ts >= (SELECT max(ts) - INTERVAL 3 DAYS FROM events)": true} {
+		sql, said := "SELECT count(*) FROM events WHERE "+where, 0
+		text := explain(sql, tenant.Everything())
+		for _, match := range regexp.MustCompile(`reads (\d+)`).FindAllStringSubmatch(text, -1) {
+			said += testkit.Must(strconv.Atoi(match[1]))
+		}
+		if a := ask(sql, tenant.Everything()); a.Refusal != nil || said != 12 || a.Segments > said || a.Segments < said != prunes || !strings.Contains(text, "may prune more") {
+			t.Errorf("EXPLAIN gives %q, and a run reads %d and rules out %d", text, a.Segments, a.RuledOut)
+		}
 	}
 	some := &tenant.Grant{Client: "acme", Tables: map[string]order.Filter{"events": {"page": {"/"}}}}
 	if got := explain(days, some); !strings.Contains(got, "reads 2") || strings.Contains(got, "pruned") || explain(join, some) != gateway.UnknownTable {

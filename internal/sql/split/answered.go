@@ -35,9 +35,6 @@ func (p *planner) withAnswers(n syntax.Node) syntax.Node {
 	if n.Class() != "SUBQUERY" {
 		return n.Map(p.withAnswers)
 	}
-	if p.statement.GathersNothing && len(p.settled) > 0 {
-		return n
-	}
 	columns := p.alone(n.Subquery())
 	if len(columns) != 1 || !survivesAsText(columns[0].Type) {
 		return n

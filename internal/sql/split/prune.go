@@ -81,8 +81,9 @@ const mostTimes = 16
 func (p *planner) prune(part *Part, alias string, conditions []syntax.Node) {
 	t := &part.Table.Table
 	conditions = slices.Clone(conditions)
-	for i, condition := range conditions {
-		conditions[i] = p.withAnswers(condition)
+	part.MayPruneMore = p.statement.GathersNothing && len(p.settled) > 0 && syntax.Has(syntax.List(conditions...), isClass("SUBQUERY"))
+	for i := 0; i < len(conditions) && !part.MayPruneMore; i++ {
+		conditions[i] = p.withAnswers(conditions[i])
 	}
 	part.Start, part.End = placement.NoStart, placement.NoEnd
 	for _, test := range impliedTests(conditions, alias, t.Time) {
