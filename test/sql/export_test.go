@@ -69,7 +69,9 @@ func TestRowsOverTheLimitAreStreamedWholeOrEndInAnError(t *testing.T) {
 
 	fetchInSteps(t, connect(t, s.postgres()), 1000).wantEachOnce(t)
 	conn := connect(t, s.postgres())
-	expect(t, conn, "54000", "SELECT id, pad FROM ("+export+") ORDER BY pad, id")
+	// A sorted answer is not streamed. Its part is, into the gateway, and the answer may then take 256 MiB.
+	s.check("SELECT count(*) FROM (SELECT id, row_number() OVER (ORDER BY pad, id) AS n FROM (" + export + ")) WHERE n = id + 1")
+	expectOnce(t, conn, "54000", "SELECT id, pad, pad, pad, pad FROM ("+export+") ORDER BY pad, id")
 
 	// Sockets and the gateway can hold about 100 MB between them, so most of these 320 MB are still on the servers.
 	const longer = "SELECT id, repeat('x', 2000) AS pad, unnest([1, 2, 3, 4]) AS copy FROM wide"
