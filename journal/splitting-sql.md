@@ -123,7 +123,7 @@ One huge distinct count [did become slower](#the-cost-of-lists).
 
 The data and queries are from `github.com/pingcap/go-tpc` v1.0.7, a port of dbgen. It takes only whole scale factors, so for 0.1 I divided its tables' base sizes by ten. MySQL's `date_add` and
 `date_sub` became `+` and `-`, and query 15's view a `WITH` query. `lineitem` and `orders` had a file for each half year, and the others one file.
-[The counts](../docs/sql-queries.md#tpc-h) were the same before and after these changes. Query 18 has no rows at 0.1, so it shows little there.
+The counts, 21 right at scale 0.1 and 11 at scale 1, were the same before and after these changes. Query 18 has no rows at 0.1, so it shows little there.
 
 Each refused query makes servers send a large table's rows. Right answers took 0.1 to 3 s, and plain DuckDB up to 0.2 s.
 In one run at scale 1, queries 17 and 18 were refused as `overloaded`, for the router's `--query-memory`. Run again, they were too large like the rest.
