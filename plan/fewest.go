@@ -81,6 +81,7 @@ func (w *workspace) openPicked() {
 	}
 	listed := w.search.Servers()
 	w.terms = slices.Grow(w.terms[:0], len(listed))[:len(listed)]
+	least, most := float32(Avoid), float32(0)
 	for i, id := range listed {
 		s := &w.servers[id]
 		if s.price == 0 {
@@ -88,10 +89,38 @@ func (w *workspace) openPicked() {
 		}
 		if w.terms[i] = (cover.Terms{Rank: uint32(s.price.rank() - rankUp), Cost: s.cost}); s.price >= unusable {
 			w.terms[i].Rank = cover.Unusable
+		} else if s.price.rank() == rankUp {
+			least, most = min(least, s.cost), max(most, s.cost)
 		}
+	}
+	if most/dearServer > least {
+		w.handicapDear(listed)
 	}
 	for _, id := range w.search.Pick(w.terms, uint64(w.random())) {
 		w.servers[id].charge(0)
+	}
+}
+
+// A server is dear if it costs over dearServer times the usual one. Another replica then takes
+// its segments, at the price of one more request, if that is cheaper by cheaperBy.
+const dearServer, cheaperBy = 4, 5
+
+// handicapDear keeps dear servers from becoming cheap once they are open. One may have to be asked for a
+// new segment that lacks its neighbours' extra replicas. It would then be given the neighbours too,
+// by every query, and fill up beside idle servers. See journal/hot-servers.md.
+func (w *workspace) handicapDear(ids []placement.ServerID) {
+	// The harmonic mean is high in a busy fleet, which cannot afford more requests, and a few full servers barely move it.
+	var count, inverses float32
+	for _, id := range ids {
+		if s := &w.servers[id]; s.price.rank() == rankUp {
+			count++
+			inverses += 1 / s.cost
+		}
+	}
+	for _, id := range ids {
+		if s := &w.servers[id]; s.cost*inverses > dearServer*count {
+			s.handicap = int32(w.spill / cheaperBy)
+		}
 	}
 }
 

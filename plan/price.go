@@ -67,6 +67,8 @@ type server struct {
 	next  int32 // where its next id goes
 	// stretches counts those of its ids, and later says where the next one goes.
 	stretches int32
+	// handicap counts as load in its price.
+	handicap int32
 	// dear is set if it is in the preferred zone, and has lost that rank by its cost.
 	dear bool
 }
@@ -161,5 +163,5 @@ func (w *workspace) cheapest(replicas []placement.ServerID) price {
 // new one until it spills, unless the policy is Balanced.
 func (s *server) charge(n int32) {
 	s.load += n
-	s.price = s.price.with(s.cost*float32(s.load+1)) | inUse
+	s.price = s.price.with(s.cost*float32(s.load+s.handicap+1)) | inUse
 }
