@@ -20,7 +20,7 @@ In simulation, most requests that queued for over 100 ms at a busy server had a 
 
 - The balancer copies lately written segments first, in up to 16 small changes a round. That loads three to five times as many replicas of the lab's short-lived segments.
 - The balancer's changes have their own queue on the leader, and pass the door. Only a test shows this: the simulator has no door.
-- A server that costs over four times the harmonic mean of a plan's candidates gets only the segments that no replica at a fifth of its cost has.
+- A server that costs over four times the harmonic mean of a plan's candidates gets only the segments that no replica at a fifth of its cost has. This *handicap* applies only where some segments have more replicas than others. Without that condition, one of 2,000 seeded stories on evenly copied data had 2.07 times its usual p99 after its trouble, where the limit is 2. We did not trace why.
 
 ## Figures
 
@@ -41,11 +41,12 @@ We tuned on that scene. The last column is `place --scale 0.1 --routers 9 --rate
 | And a price that is cubed past a wait of four times the work | 112; 105; 338 | 130 | |
 | The handicap alone, from 2.5 times the cheapest server | 80; 78; 157 | 80 | 29.1 |
 | New segments first, and that from 2.5 times the harmonic mean | 90; 90; 179 | 101 | 23.5 |
-| **And from 4 times the harmonic mean** | 99; 101; 196 | 116 | 20.3 |
+| And from 4 times the harmonic mean | 99; 101; 196 | 116 | 20.3 |
+| **That, only among unevenly copied segments** | 98; 100; 193 | 113 | Not run |
 
 Copying first gains nothing while changes take 700 ms, since the lab's writer has by then changed most segments again. With changes of 130 ms and 9,000 queries a second, it took the worst second from 98 ms to 86.
 
-On seeds that we did not tune on:
+On seeds that we did not tune on, before that last condition. With it, the killed zone gave 30.
 
 | Scene | Before | New segments first | Handicap | Both |
 | --- | --- | --- | --- | --- |

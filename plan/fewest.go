@@ -93,7 +93,7 @@ func (w *workspace) openPicked() {
 			least, most = min(least, s.cost), max(most, s.cost)
 		}
 	}
-	if most/dearServer > least {
+	if most/dearServer > least && unevenlyCopied(&w.batch) {
 		w.handicapDear(listed)
 	}
 	for _, id := range w.search.Pick(w.terms, uint64(w.random())) {
@@ -104,6 +104,31 @@ func (w *workspace) openPicked() {
 // A server is dear if it costs over dearServer times the usual one. Another replica then takes
 // its segments, at the price of one more request, if that is cheaper by cheaperBy.
 const dearServer, cheaperBy = 4, 5
+
+// unevenlyCopied reports whether some of a batch's segments have more replicas than others.
+func unevenlyCopied(b *placement.Batch) bool {
+	usual := 0
+	for _, g := range b.Groups {
+		width := usual
+		if g.Mixed() {
+			var replicas []placement.ServerID
+			replicas, width = b.EachOnline(g)
+			// A row with fewer is padded with its first.
+			for at := 0; at < len(replicas) && width > 1; at += width {
+				if replicas[at] == replicas[at+width-1] {
+					return true
+				}
+			}
+		} else if !g.Homed() {
+			width = len(b.Online(g))
+		}
+		if usual != 0 && width != usual {
+			return true
+		}
+		usual = width
+	}
+	return false
+}
 
 // handicapDear keeps dear servers from becoming cheap once they are open. One may have to be asked for a
 // new segment that lacks its neighbours' extra replicas. It would then be given the neighbours too,
