@@ -22,8 +22,8 @@ The hash takes in all the columns, so adding one loads the table again. To hash 
 ## Which commit is current
 
 Delta's log and Iceberg's `vN.metadata.json` are committed by making the file. With a catalog, a writer makes the file first and may then lose or die.
-To refuse all such folders would refuse everything that pyiceberg writes. So the highest number counts, and the doubts that a folder can show are refused: two files with that number, and two tables.
-A writer that died between the two steps does not show. `--catalog` is exact.
+The first design took the highest number anyway, since to refuse such folders refuses everything that pyiceberg writes. That [served a commit that never was](bugs/an-iceberg-commit-that-never-was.md).
+So a folder needs a catalog, a version hint, or the user's word in `--newest-metadata`. The doubts that a folder can show are refused even then: two files with that number, two tables, and two ways of numbering.
 
 ## What a commit costs
 

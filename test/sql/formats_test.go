@@ -100,13 +100,13 @@ func (s *scene) checkStep(step writerStep) {
 func TestATableEqualsWhatItsWritersOwnReaderReads(t *testing.T) {
 	for module, script := range map[string]string{"pyiceberg": "iceberg.py", "deltalake": "delta.py"} {
 		t.Run(module+" on a disk", func(t *testing.T) {
-			python, s := pythonWith(t, module), newScene(t)
+			python, s := pythonWith(t, module), newScene(t, "--newest-metadata=*")
 			s.followWriter(python, script, s.dir, func(writerStep) {})
 		})
 		t.Run(module+" in S3", func(t *testing.T) {
 			t.Parallel()
 			python, location := pythonWith(t, module), "s3://"+bucket+"/v1"
-			s := sceneOnS3(t, startS3(t).EndpointURL().String(), "--data", location)
+			s := sceneOnS3(t, startS3(t).EndpointURL().String(), "--data", location, "--newest-metadata=*")
 			s.followWriter(python, script, location, func(writerStep) {})
 		})
 	}

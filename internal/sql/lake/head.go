@@ -20,6 +20,9 @@ import (
 
 const deltaFolder, icebergFolder = "_delta_log", "metadata"
 
+// versionHint is kept by Iceberg's writers that have no catalog. They commit by making the next vN.metadata.json, so the hint itself may lag.
+const versionHint = "version-hint.text"
+
 var (
 	deltaCommit = regexp.MustCompile(`^(\d{20})\.json$`)
 	// A table with no catalog has v3.metadata.json, and one with a catalog 00003-UUID.metadata.json.
@@ -38,6 +41,8 @@ type Commit struct {
 	fresh bool
 	// beside lists its folder, unless a catalog named it.
 	beside []source.Entry
+	// Unproven says that it is only a folder's highest metadata file. A writer makes that first, and may die before its catalog takes it.
+	Unproven bool
 }
 
 // Folder is the URI of the log that it is in, with a slash at the end.
@@ -77,15 +82,23 @@ func Head(ctx context.Context, table source.Folder) (Commit, error) {
 	if c, err = newest(ctx, table.Sub(icebergFolder), icebergCommit); err != nil {
 		return c, err
 	}
-	number := numberOf(icebergCommit, c.name())
+	highest := numberOf(icebergCommit, c.name())
 	for _, e := range c.beside {
-		if e.Name != c.name() && numberOf(icebergCommit, e.Name) == number {
+		switch number := numberOf(icebergCommit, e.Name); {
+		case number < 0, e.Name == c.name():
+		case number == highest:
 			return c, fmt.Errorf("%q and %q have one number, and %w", c.URI, e.Name, errNeedsCatalog)
+		case isBare(e.Name) != isBare(c.name()): // A catalog that adopts a table counts from zero again.
+			return c, fmt.Errorf("%q and %q are numbered apart, and %w", c.URI, e.Name, errNeedsCatalog)
 		}
 	}
+	c.Unproven = !isBare(c.name()) || !slices.ContainsFunc(c.beside, func(e source.Entry) bool { return e.Name == versionHint })
 	c.stamp += fmt.Sprint(c.witnesses()) // Another table may begin while the highest stays as it is.
 	return c, nil
 }
+
+// isBare reports whether a metadata file is named as by a writer with no catalog.
+func isBare(name string) bool { return strings.HasPrefix(name, "v") }
 
 var errNeedsCatalog = errors.New("only its catalog knows which is current: give --catalog, or remove the one that is not")
 

@@ -224,3 +224,28 @@ func TestAWatcherSeesThatATableWasMadeAgainBelowItsHighestCommit(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyAWriterWithNoCatalogCommitsByMakingAFile(t *testing.T) {
+	for names, want := range map[string]string{
+		"00001-a.metadata.json":                                    "unproven",
+		"00001-a.metadata.json version-hint.text":                  "unproven",
+		"v1.metadata.json":                                         "unproven",
+		"v1.metadata.json v2.metadata.json version-hint.text":      "committed",
+		"v7.metadata.json 00000-a.metadata.json version-hint.text": "refused",
+	} {
+		l := newLog(t)
+		for name := range strings.FieldsSeq(names) {
+			l.save("metadata/"+name, "1")
+		}
+		c, err := Head(t.Context(), testkit.Must(source.At(l.dir)))
+		got := "committed"
+		if err != nil {
+			got = "refused"
+		} else if c.Unproven {
+			got = "unproven"
+		}
+		if got != want {
+			t.Errorf("%s: it is %s (%v), and should be %s", names, got, err, want)
+		}
+	}
+}

@@ -27,6 +27,8 @@ import (
 // settingCommit is the commit that a table equals. One that has it is never taken for a plain folder, whose files would all count.
 const settingCommit = "x_sync_commit"
 
+var errUnproven = errors.New("only its catalog knows this Iceberg table's current commit")
+
 func (cfg *Config) hasCatalog() bool {
 	_, has := cfg.Data.(*lake.Catalog)
 	return has
@@ -45,7 +47,7 @@ func (l listing) showsLog() bool {
 func (p *pass) prepareFromLog(ctx context.Context) (c client.Change, r Result, err error) {
 	defer func() {
 		switch {
-		case !errors.As(err, new(lake.UnsupportedError)):
+		case !errors.As(err, new(lake.UnsupportedError)) && !errors.Is(err, errUnproven):
 		case p.exists() && !p.mark.Vetted: // The last release may have published files that do not count.
 			err = formatError{err}
 		default:
@@ -63,6 +65,8 @@ func (p *pass) prepareFromLog(ctx context.Context) (c client.Change, r Result, e
 		return c, r, asChanging(err)
 	case p.view.format < upgrade.Format7:
 		return c, r, formatError{errors.New("it is an Iceberg or Delta table, which servers of the last release cannot load: finish the upgrade first")}
+	case commit.Unproven && !p.cfg.NewestMetadata.Has(p.name):
+		return c, r, fmt.Errorf("%w: give --catalog, or --newest-metadata %s if its newest metadata file is always committed", errUnproven, p.name)
 	}
 	p.list, p.listing = fileList{word: byLog, commit: commit}, listing{}
 	if p.followed == nil {
