@@ -33,6 +33,7 @@ ClickBench's table was generated by rule, with 20 million rows and only the 25 c
 | ClickBench | 43 of 43 | 1.9 | 2.3 | 5, 6, 9, 10, 11, 12, 30, 32, 40 |
 | TPC-H | 22 of 22 | 3.8 | 2.5 | 2, 3, 5, 7, 12, 13, 18, 20, 21 |
 
+Before, the same run of TPC-H answered 10.
 That run of ClickBench came before two changes: plain sums, and a limit on the scan's groups by their count. Twelve queries were then run again. Query 30 went from 43 times to 3.5, and 40 from 6.8 to 4.5.
 Queries 5, 6, 9, 10, 11 and 12 took 10, 11, 16, 18, 8.7 and 6.1 times, where the first run had 8.8, 11, 6.2, 8.1, 6.8 and 5.6.
 
