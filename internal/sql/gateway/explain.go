@@ -107,11 +107,13 @@ func (a *attempt) explainPart(ctx context.Context, part *split.Part) (string, er
 	if err != nil {
 		return "", err
 	}
-	read := 0
-	for _, segments := range route.Plan {
-		read += len(segments)
+	read, servers := 0, map[string]bool{}
+	for _, half := range append(route.Halves, client.Half{Plan: route.Plan}) {
+		for server, segments := range half.Plan {
+			read, servers[server] = read+len(segments), true
+		}
 	}
-	line := fmt.Sprintf("reads %s of %s on %s", english.Plural(read, "segment", ""), duck.Name(part.Table.Name), english.Plural(len(route.Plan), "server", ""))
+	line := fmt.Sprintf("reads %s of %s on %s", english.Plural(read, "segment", ""), duck.Name(part.Table.Name), english.Plural(len(servers), "server", ""))
 	// An answer counts the segments read too. The others hold only rows that such a client may not see, or did not ask for.
 	if filter, _ := a.filterOf(part.Table.Name); len(filter) == 0 {
 		byBounds := route.RuledOut.ByBounds

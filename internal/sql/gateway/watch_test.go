@@ -93,3 +93,13 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 		t.Errorf("the cancelled statement %s got %+v", running[0].RequestID, a)
 	}
 }
+
+func TestExplainCountsBothHalvesOfAHybridTable(t *testing.T) {
+	r := hybridRig(t)
+	const sql = "SELECT count(*) FROM visits"
+	read := r.gateway.Ask(t.Context(), r.statement(overHTTP, sql)).Segments
+	got := r.firstValue(r.statement(overHTTP, "EXPLAIN "+sql))
+	if read < 2 || !strings.Contains(got, fmt.Sprintf("reads %d segments", read)) || !strings.Contains(got, "pruned 0 by time") || strings.Contains(got, "0 servers") {
+		t.Errorf("it reads %d segments, and says: %s", read, got)
+	}
+}
