@@ -7,4 +7,4 @@ A doubt ends with a reply, and a server that has only slow requests gives none f
 
 **Fix.** Only the request that was sent as the trial is exempt.
 
-**What is not shown.** The failed run recorded no reason for its hedges, and six more runs on a loaded host passed. So this is a cause that fits, and may not be the only one.
+**Reproducing it.** Busy cores alone did not, in six runs. Pausing the test's servers at random for 30 to 300 ms did: 2 of 12 runs failed, with 38 and 124 such hedges. With the fix, none of 30 failed.
