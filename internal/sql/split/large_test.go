@@ -160,3 +160,13 @@ func TestAPlanThatGathersNothingDoesNotPruneByASubquerysEmptyAnswer(t *testing.T
 		}
 	}
 }
+
+func TestAGroupWithNoDistinctValueIsStillThere(t *testing.T) {
+	t.Parallel()
+	r := skewedRig(t)
+	for _, items := range []string{"count(DISTINCT who)", "avg(DISTINCT gain), count(DISTINCT id) FILTER (id < 0)", "count(DISTINCT who), count(*)"} {
+		if valid, _ := r.check(sqltest.Query{SQL: "SELECT who, gain, " + items + " FROM hits GROUP BY 1, 2"}, seeded()); !valid {
+			t.Errorf("%s is not valid", items)
+		}
+	}
+}

@@ -97,6 +97,9 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 		}
 		views[view] = append(views[view], value)
 	}
+	if s.oneView && s.sets != nil { // A group with no values must still have a row.
+		views[sources[0].alias] = append(views[sources[0].alias], syntax.Call("unnest", syntax.Call("list_value", syntax.Null())).As(own+"group"))
+	}
 	for _, from := range sources {
 		for _, column := range from.columns {
 			value := syntax.Column(from.alias, column.Name)
