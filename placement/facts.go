@@ -5,7 +5,7 @@ import (
 	"iter"
 	"strings"
 
-	iradix "github.com/hashicorp/go-immutable-radix/v2"
+	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 )
 
@@ -25,7 +25,7 @@ func (s *Snapshot) Fact(key string) string {
 	if s.facts.tree == nil {
 		return ""
 	}
-	value, _ := s.facts.tree.Get([]byte(key))
+	value, _ := s.facts.tree.Get(key)
 	return value
 }
 
@@ -35,15 +35,21 @@ func (s *Snapshot) Fact(key string) string {
 func (s *Snapshot) Facts(prefix string) iter.Seq2[string, string] {
 	return func(yield func(key, value string) bool) {
 		if s.facts.tree != nil {
-			s.facts.tree.Root().WalkPrefix([]byte(prefix), func(key []byte, value string) (stop bool) { return !yield(string(key), value) })
+			s.facts.tree.Ascend(prefix, func(key, value string) bool { return strings.HasPrefix(key, prefix) && yield(key, value) })
 		}
 	}
 }
 
+// factsDegree gives nodes of up to 31 facts. A version copies each node that it touches.
+const factsDegree = 16
+
 // facts is an immutable map. Its zero value is empty.
+//
+// A burst of changes leaves a million facts, which the collector marks in every cycle.
+// So each is one object with no pointers; a radix tree took about eight. See journal/burst.md.
 type facts struct {
-	tree *iradix.Tree[string] // nil when empty
-	sum  uint64               // of each fact's hash
+	tree *btree.Map[string, string] // nil when empty
+	sum  uint64                     // of each fact's hash
 }
 
 // with applies edits in order.
@@ -52,22 +58,25 @@ func (f facts) with(edits []Fact) (facts, error) {
 		return f, nil
 	}
 	if f.tree == nil {
-		f.tree = iradix.New[string]()
+		f.tree = btree.NewMap[string, string](factsDegree)
+	} else {
+		shared := *f.tree // Copy writes to its receiver, which others may be reading.
+		f.tree = shared.Copy()
 	}
-	txn := f.tree.Txn()
 	for _, edit := range edits {
 		if edit.Key == "" || len(edit.Key)+len(edit.Value) > MaxFactBytes {
 			return facts{}, fmt.Errorf("%w: the fact %.100q has no key, or is over %d bytes", ErrInvalid, edit.Key, MaxFactBytes)
 		}
 		var old string
 		if edit.Value == "" {
-			old, _ = txn.Delete([]byte(edit.Key))
+			old, _ = f.tree.Delete(edit.Key)
 		} else {
-			old, _ = txn.Insert([]byte(edit.Key), strings.Clone(edit.Value))
+			both := edit.Key + edit.Value // A copy, since they may be parts of something far larger.
+			old, _ = f.tree.Set(both[:len(edit.Key)], both[len(edit.Key):])
 		}
 		f.sum += edit.hash() - Fact{edit.Key, old}.hash()
 	}
-	if f.tree = txn.CommitOnly(); f.tree.Len() == 0 {
+	if f.tree.Len() == 0 {
 		f.tree = nil
 	}
 	return f, nil
