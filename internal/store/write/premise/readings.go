@@ -10,7 +10,7 @@ import (
 
 const (
 	// sharedFrom is the size of entry from which guards share what they have read.
-	sharedFrom = 16 << 10
+	sharedFrom = 1 << 10
 	// sharedSubjects bounds what is kept for them, at about 100 bytes each.
 	sharedSubjects = 1 << 18
 )
