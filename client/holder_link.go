@@ -168,12 +168,17 @@ func (h *Holder) useLink(ctx context.Context, url string) error {
 			if h.session == l {
 				h.followHint()
 			}
+			h.startLoaders(ctx)
 			h.drop(l)
 			h.choose()
 			h.mu.Unlock()
 			return err
 		}
 		h.receive(ctx, l, m)
+		// Orders that came together can share a batch, and so one confirmation.
+		if !l.HasNext() {
+			h.startLoaders(ctx)
+		}
 		h.mu.Unlock()
 		silence.Reset(holdings.Silence)
 	}

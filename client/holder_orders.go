@@ -13,7 +13,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 	case holdings.Load:
 		// A term begins with a version, so a store that forgets the term may have forgotten this order's commit.
 		h.noteVersion(max(m.Version, h.session.offer.Term))
-		h.load(ctx, replicasOf(m), m.Urgency)
+		h.queueLoads(ctx, replicasOf(m), m.Urgency) // The link's reader starts them.
 	case holdings.Had:
 		if sidecar, ok := h.cfg.Storage.(recognizer); ok {
 			sidecar.Recognize(replicasOf(m))

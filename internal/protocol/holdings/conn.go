@@ -20,6 +20,9 @@ const (
 	// LongestStay is how long the store may keep a server that asks to leave, while it has a last online replica.
 	LongestStay = 5 * time.Second
 
+	// Soon is the longest that [Conn.SendSoon] keeps a message back.
+	Soon = 200 * time.Millisecond
+
 	// A message is split to keep frames small. With names of the longest
 	// allowed length, one frame still stays well under maxFrame.
 	frameIDs      = 1 << 15
@@ -41,6 +44,8 @@ type Conn struct {
 	out     []byte
 	writing bool // A goroutine is emptying out.
 	closed  bool
+	soon    *time.Timer // Sends what [Conn.SendSoon] has queued.
+	due     bool        // It is set.
 }
 
 // NewConn speaks the protocol on an upgraded connection.
@@ -65,6 +70,33 @@ func (c *Conn) SendLater(m Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.queue(m)
+}
+
+// SendSoon is [Conn.SendLater] for a message that something waits for. It goes out within [Soon].
+func (c *Conn) SendSoon(m Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue(m)
+	if c.due {
+		return
+	}
+	c.due = true
+	if c.soon == nil {
+		c.soon = time.AfterFunc(Soon, c.sendDue)
+	} else {
+		c.soon.Reset(Soon)
+	}
+}
+
+func (c *Conn) sendDue() {
+	c.mu.Lock()
+	c.due = false
+	idle := !c.writing
+	c.writing = true
+	c.mu.Unlock()
+	if idle {
+		c.write()
+	}
 }
 
 // Reply is [Conn.Send] for the goroutine that receives. It makes the write itself, since to start another
@@ -156,6 +188,16 @@ func (c *Conn) Receive() (Message, error) {
 		return Message{}, err
 	}
 	return decode(body)
+}
+
+// HasNext reports whether [Conn.Receive] would return without waiting. It is for the goroutine that receives.
+func (c *Conn) HasNext() bool {
+	rest := c.in.Buffered() - len(c.header)
+	if rest < 0 {
+		return false
+	}
+	header, _ := c.in.Peek(len(c.header))
+	return int64(binary.LittleEndian.Uint32(header)) <= int64(rest)
 }
 
 // Close drops whatever is queued and makes Receive fail. It does not block,

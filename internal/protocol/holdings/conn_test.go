@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
@@ -97,4 +98,39 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("%+v came back as %+v, %v", m, again, err)
 		}
 	})
+}
+
+func TestMessagesThatAreSentSoonArriveTogetherInOrderAndInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		sender, receiver := NewConn(near), NewConn(far)
+		defer sender.Close()
+		for range 2 { // The timer is used again.
+			synctest.Wait() // A write that is still under way would take the next message along.
+			began := time.Now()
+			for term := range uint64(3) {
+				sender.SendSoon(Message{Kind: Load, Term: term})
+				time.Sleep(Soon / 4)
+			}
+			for term := range uint64(3) {
+				if m, err := receiver.Receive(); err != nil || m.Term != term || receiver.HasNext() != (term < 2) {
+					t.Fatalf("message %d is %+v, with more to come %v: %v", term, m, receiver.HasNext(), err)
+				}
+			}
+			if took := time.Since(began); took != Soon {
+				t.Errorf("they took %v", took)
+			}
+		}
+	})
+}
+
+func TestAFrameThatHasArrivedInPartIsNotNext(t *testing.T) {
+	near, far := net.Pipe()
+	sender, receiver := NewConn(near), NewConn(far)
+	defer sender.Close()
+	sender.SendLater(sample)
+	sender.Send(Message{Kind: Load, Text: strings.Repeat("x", 2*receiver.in.Size())})
+	if _, err := receiver.Receive(); err != nil || receiver.HasNext() {
+		t.Errorf("it would not wait for the rest, or: %v", err)
+	}
 }

@@ -37,9 +37,12 @@ func (t loadTime) perRow() float64 { return float64(t.took) / float64(max(t.rows
 func (w *waiter) noteLoaded() {
 	w.took = max(time.Since(w.ticket.began), 1)
 	for _, l := range w.loads {
+		if !l.Picked || l.Needed {
+			continue
+		}
 		// A small load is mostly overhead, and a slow one may have hung. Scaled up, either would excuse any wait.
 		last, this := w.ticket.roster.lead.lastLoad[l.Table], loadTime{w.took, l.Segment.Rows, time.Now()}
-		if l.Picked && !l.Needed && (this.perRow() < last.perRow() || time.Since(last.at) >= yardstickLife) {
+		if this.perRow() < last.perRow() || time.Since(last.at) >= yardstickLife {
 			w.ticket.roster.lead.lastLoad[l.Table] = this
 		}
 	}

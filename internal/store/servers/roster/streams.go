@@ -13,10 +13,14 @@ import (
 
 // sendLoad sends an order, with its terms if it has to do with a stream.
 func (r *Roster) sendLoad(ses *session, order holdings.Message, ended []holdings.Stream) {
+	ses.link.Send(r.withTerms(order, ended))
+}
+
+func (r *Roster) withTerms(order holdings.Message, ended []holdings.Stream) holdings.Message {
 	if ended != nil || slices.ContainsFunc(order.Segments, func(s holdings.Segment) bool { return s.Growing }) {
 		order.SetTerms(holdings.StreamTerms{Format: upgrade.Format(r.snapshot), Inherited: upgrade.InheritedStreams(r.snapshot), Ended: ended})
 	}
-	ses.link.Send(order)
+	return order
 }
 
 // ended returns the streams whose rows the waiter's sealed segments may have. All its loads are of one change.

@@ -16,6 +16,10 @@ const (
 	promptSeconds = 4
 )
 
+// promptLoads is how many orders to load are each written at once, in a second. Past that, a change's orders wait up to
+// [holdings.Soon] to share writes, and their confirmations then share some too. The allowance runs out for wide changes first.
+const promptLoads = 4000
+
 func newAllowance(perSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(perSecond), promptSeconds*perSecond)
 }

@@ -32,6 +32,8 @@ type breakingTicket struct {
 
 func (t breakingTicket) Interrupted() bool { return t.links.breaks.Load() >= 0 }
 
+func (t breakingTicket) Stands() bool { return !t.Interrupted() && t.ticket.Stands() }
+
 func (t breakingTicket) AllConfirmed() bool { return !t.Interrupted() && t.ticket.AllConfirmed() }
 
 func (t breakingTicket) Confirmed(server placement.ServerID, id placement.SegmentID) bool {
