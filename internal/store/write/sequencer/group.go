@@ -22,7 +22,17 @@ import (
 const (
 	maxGroupJobs  = 1024
 	maxQueueBytes = 256 << 10
+	// One append is under way at a time, and on a busy leader each takes about 50 ms whatever it holds.
+	// So this bounds the writers' rate: at maxQueueBytes it was 850 changes of 20 ops a second.
+	maxSmallBytes = 1 << 20
 )
+
+func (q queue) share() int {
+	if q == smallQueue {
+		return maxSmallBytes
+	}
+	return maxQueueBytes
+}
 
 // maxScratch is room to encode one of an import's changes.
 const maxScratch = 1 << 20
@@ -141,7 +151,7 @@ func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full
 			ready = nil
 		}
 		for l, bytes := range g.bytes {
-			if len(g.jobs) >= maxGroupJobs && queue(l) != rosterQueue || bytes >= maxQueueBytes {
+			if len(g.jobs) >= maxGroupJobs && queue(l) != rosterQueue || bytes >= queue(l).share() {
 				queues[l] = nil
 			}
 		}
