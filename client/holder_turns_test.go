@@ -63,6 +63,7 @@ func (h mounted) send(m holdings.Message) {
 	defer h.mu.Unlock()
 	h.session = &holderLink{} // Only to take the order: nobody listens for the outcome.
 	h.obey(h.t.Context(), m)
+	h.startLoaders(h.t.Context()) // As the link's reader does.
 	h.session = nil
 }
 
