@@ -14,6 +14,8 @@ type Word struct {
 	Trips map[string]time.Duration `json:"trips_ns"`
 	// Sync is how long its disk takes.
 	Sync time.Duration `json:"sync_ns"`
+	// TakingOver says that it has just begun to sequence, and is still comparing servers with their listings.
+	TakingOver bool `json:"taking_over,omitempty"`
 }
 
 // Scene is what a member knows of the store at one moment.

@@ -23,6 +23,8 @@ const (
 	TickEvery = 50 * time.Millisecond
 	// firstPatience outlasts any single stall that raft itself would sit out.
 	firstPatience = time.Second
+	// takeoverPatience is the least for a leader that is taking over. The next would have the same work to do.
+	takeoverPatience = 4 * time.Second
 	// turnGap parts the members that would take the lead, since two at once split the vote.
 	turnGap = 300 * time.Millisecond
 	// lasting is how long a leader must be slow for that to be more than a hiccup.
@@ -83,7 +85,7 @@ func (j *Judge) Tick(now time.Time, s Scene) Verdict {
 	}
 
 	verdict := Verdict{Outpaced: s.outpaced()}
-	if outpaced && j.outpacedFor >= j.patience()+time.Duration(s.turn())*turnGap {
+	if outpaced && j.outpacedFor >= j.patience(s.Words[s.Leader])+time.Duration(s.turn())*turnGap {
 		j.outpacedFor = lasting // If the election fails, the next try follows soon.
 		verdict.Take = fmt.Sprintf("it %s, and this member %s", describe(delay), describe(s.delay(s.Self)))
 	}
@@ -103,9 +105,12 @@ func (j *Judge) follow(leader string) {
 }
 
 // patience is how long the leader may be outpaced. There is nothing to lose by replacing one that does no work at all.
-func (j *Judge) patience() time.Duration {
+func (j *Judge) patience(leaders Word) time.Duration {
 	if !j.answers {
 		return firstPatience
+	}
+	if leaders.TakingOver {
+		return max(takeoverPatience, firstPatience<<j.moves)
 	}
 	return firstPatience << j.moves
 }

@@ -39,14 +39,15 @@ type try struct {
 
 type member struct {
 	ailment
-	name    string
-	phase   time.Duration
-	judge   Judge
-	judged  time.Time
-	verdict Verdict
-	sync    try
-	calls   map[string]*try
-	words   map[string]Word
+	takingOver bool
+	name       string
+	phase      time.Duration
+	judge      Judge
+	judged     time.Time
+	verdict    Verdict
+	sync       try
+	calls      map[string]*try
+	words      map[string]Word
 }
 
 // world runs members in simulated time. Whoever takes the lead has it at once.
@@ -136,7 +137,7 @@ func (w *world) measure(m *member) {
 }
 
 func (w *world) word(m *member) Word {
-	word := Word{Sync: m.sync.Read(w.now), Trips: map[string]time.Duration{}}
+	word := Word{TakingOver: m.takingOver, Sync: m.sync.Read(w.now), Trips: map[string]time.Duration{}}
 	for name, call := range m.calls {
 		word.Trips[name] = call.Read(w.now)
 	}
@@ -198,6 +199,14 @@ func TestASickLeaderIsReplacedSoonAndOnce(t *testing.T) {
 			sick.ailment = ailment{}
 			w.expect(0, 3*time.Second)
 		}
+	})
+}
+
+func TestALeaderThatIsTakingOverIsGivenLongerButNotForEver(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.leader.takingOver, w.leader.link = true, 300*time.Millisecond
+		w.expect(0, 3*time.Second)
+		w.expect(1, 3*time.Second)
 	})
 }
 

@@ -29,9 +29,10 @@ const (
 
 // Pulse is safe for concurrent use.
 type Pulse struct {
-	self   string
-	member *consensus.Member
-	peers  *peers.Peers
+	self       string
+	member     *consensus.Member
+	peers      *peers.Peers
+	takingOver func() bool
 
 	mu      sync.Mutex
 	calls   map[string]*fitness.Stopwatch // By the member that is being called.
@@ -39,9 +40,9 @@ type Pulse struct {
 	trouble string
 }
 
-// New returns a pulse that does nothing until [Pulse.Run].
-func New(self string, member *consensus.Member, others *peers.Peers) *Pulse {
-	return &Pulse{self: self, member: member, peers: others, calls: map[string]*fitness.Stopwatch{}, words: map[string]fitness.Word{}}
+// New returns a pulse that does nothing until [Pulse.Run]. takingOver gives [fitness.Word.TakingOver], and must not block.
+func New(self string, member *consensus.Member, others *peers.Peers, takingOver func() bool) *Pulse {
+	return &Pulse{self: self, member: member, peers: others, takingOver: takingOver, calls: map[string]*fitness.Stopwatch{}, words: map[string]fitness.Word{}}
 }
 
 // Trouble says that the store is slow, or is empty.
@@ -93,7 +94,7 @@ func (p *Pulse) show(judge *fitness.Judge, others []string) (_ fitness.Verdict, 
 }
 
 func (p *Pulse) word() fitness.Word {
-	word := fitness.Word{Sync: p.member.SyncTime(), Trips: map[string]time.Duration{}}
+	word := fitness.Word{TakingOver: p.takingOver(), Sync: p.member.SyncTime(), Trips: map[string]time.Duration{}}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for name, watch := range p.calls {

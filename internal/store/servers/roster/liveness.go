@@ -82,6 +82,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 			r.admit(l)
 			r.weighGrowing(l)
 			r.renewSummaries()
+			r.followTakeover(l)
 		}
 		l.ticked = time.Now()
 		r.mu.Unlock()

@@ -126,3 +126,19 @@ func TestAServerWhoseWrittenOffCopyReturnsJustBeforeTheUpgradeIsNotDrained(t *te
 		g.wantDrainRefused(keeper, "has not accounted")
 	})
 }
+
+func TestATakeoverEndsOnceEveryLinkedServerIsVerified(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.put("s", 0, 1)
+		former := g.leader.Load()
+		g.elect(1)
+		time.Sleep(tick / 2)
+		if former.TakingOver() || !g.leader.Load().TakingOver() {
+			t.Error("the new leader is not the one that is taking over")
+		}
+		time.Sleep(time.Second)
+		if g.leader.Load().TakingOver() {
+			t.Error("it is still taking over")
+		}
+	})
+}
