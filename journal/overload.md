@@ -83,6 +83,4 @@ If the round outlasted the new grace period, the server unloaded a leased copy. 
 
 With the cap, the calm p99 was 17 to 21 ms. So much of the miss above was the busy machine. The cap saves about a fifth of the memory, and one run of three fell behind with it. Neither row was repeated on separate machines.
 
-## The question for separate machines
-
-What does a leader with idle cores wait for in a burst? One busy machine cannot say, since there every step waits for a core.
+[Separate machines](burst.md) later showed what the leader waits for.

@@ -22,7 +22,7 @@ func TestAConfirmedTicketAnswersWhileTheLockIsHeld(t *testing.T) {
 		if !c.Stands() || !c.AllConfirmed() {
 			t.Fatal("the ticket is not confirmed")
 		}
-		if got := c.Ticket.Reports()(1, c.segment.ID).DataDigest; got != holdings.HashData("rows") {
+		if got := c.Reports()(1, c.segment.ID).DataDigest; got != holdings.HashData("rows") {
 			t.Errorf("the report has digest %x", got)
 		}
 	})
@@ -49,7 +49,7 @@ func TestAnOutcomeFallsWithAnyConfirmationInIt(t *testing.T) {
 				}
 				event(g, c)
 				synctest.Wait()
-				if c.Stands() || c.Ticket.Reports() != nil {
+				if c.Stands() || c.Reports() != nil {
 					t.Error("it still stands")
 				}
 			})

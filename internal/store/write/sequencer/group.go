@@ -22,8 +22,8 @@ import (
 const (
 	maxGroupJobs  = 1024
 	maxQueueBytes = 256 << 10
-	// One append is under way at a time, and on a busy leader each takes about 50 ms whatever it holds.
-	// So this bounds the writers' rate: at maxQueueBytes it was 850 changes of 20 ops a second.
+	// One append is under way at a time, and a full one takes three rounds of consensus. So this
+	// bounds how fast a backlog clears: maxQueueBytes held a busy leader to 850 changes of 20 ops a second.
 	maxSmallBytes = 1 << 20
 )
 

@@ -1,0 +1,55 @@
+# What a leader waits for in a burst
+
+**Problem.** On [151 machines](where-the-time-goes.md) the leader took 350 of 1,000 changes a second, of 20 ops each, with cores to spare.
+The target is that every change of a minute's burst is acknowledged, and that its backlog is gone 10 s later.
+
+**The question for separate machines:** what does that leader wait for? One busy machine cannot say, since there every step waits for a core.
+
+## Method
+
+`experiments/fleet/burst.json` with two million segments, five members, six routers and a burst of 60 s, on 22 virtual machines. Members had eight cores, and 12 machines had 250 stubs each.
+The leader gave CPU, block and mutex profiles of 8 s, *early* (from about 6 s into the burst) and *late* (from about 38 s, when grace periods are ending).
+
+Each row is one run, and has the fixes of the rows above. A rate is the versions in a window of 8 to 10 s, whose length we know only roughly.
+The leader's host stole a different share in each run, so **no row shows what its fixes gain alone**. The profiles are the better evidence.
+
+| Build | Stolen, % | Changes a second, early; late | A change's mean in the leader, s | What the leader waited for |
+| --- | --- | --- | --- | --- |
+| Before, with the stubs on disks | 19; 5 | About 350; 400 | 2.6; 2.2 | Confirmations, for 2 s. On average 300 to 500 links' readers waited for a turn. |
+| Before, with the stubs in memory, as in all rows below | 12; 6 | About 700; 450 | 1.2; 1.5 | The builder. It ran for 4.0 s of 8, and waited 1.4 s for the roster's lock. |
+| Outcomes, gathered loads, shared turns and shared readings | 6; 5 | About 950; 550 | 0.30; 1.7 | Late, the collector: 35% of the CPU, over half of it from goroutines that had other work |
+| Facts in a B-tree, and deltas made ahead | 16; 14 | About 850; 700 | 1.0; 1.5 | The append. Groups were full at 48 versions, and the builder was idle half the time. |
+| Groups of 1 MiB | 0; 2 | 1,000; 1,000 | 0.15; 0.18 | Nothing: the burst's median was 238 ms, and its p99 430. All 78,191 changes were acknowledged. |
+| The same, with eight million segments and another seed | 1; 2 | 994 over the burst | | Its median was 252 ms, and its p99 544. All 79,514 were acknowledged. |
+
+Neither of the last two had a violation. The last was meant to lose its leader first, but did not, since its other machines began late.
+
+## Causes
+
+There were four limits, one behind another.
+
+| Cause | Now |
+| --- | --- |
+| Each order to load had a write, and each confirmation a turn at the roster's lock. A change names about 50 servers, and waits for the slowest. | Past 4,000 a second, orders wait up to 0.2 s to share a write. A server loads those that came together in one batch, if its storage takes batches. Confirmations that came together share a turn. |
+| The one builder took the roster's lock at least twice for each change, behind the links' turns. | A ticket keeps its *outcome* as its last load is confirmed. That stands until anything may have taken a confirmation back, on any server, and then the builder takes the lock as before. A small change makes its delta on that before it queues. |
+| The ledger grows by 16,000 entries a second, and the radix tree took about eight objects for each. Also, each guarded change decoded every recent version again: a quarter of the garbage in the first run. | A B-tree, with one object for each fact. Guards share what they read of any version of 1 KiB or more. |
+| A group closed at 256 KiB. One of over 128 KiB is staged, in three rounds of consensus. So a leader that fell behind had slower appends, and no larger ones. | Small changes may fill 1 MiB. |
+
+## Wrong guesses
+
+- **A lock for each server** was the next thing to try in two earlier entries. It was not needed. A turn's wait was tens of milliseconds, and what mattered was that the builder stood in that line.
+- **The ledger's revision** was not the cost once grace periods end. Marking the ledger was.
+- **The first run also measured the lab.** 250 stubs synced one disk, which was busy for most of the burst. The last build was not run on those disks.
+
+## A leader that is taking over
+
+After an outage, two leaders in a row were replaced 1.4 and 3.1 s after they began to sequence. Each was busy with 3,000 new sessions, and its successor had the same work.
+That cost 5 of the 18 s; loading the log took 10. A leader now says that it is taking over until it has verified every server with a link, for 10 s at most. The others then wait 4 s, and not one.
+The price is that a leader which is sick from its start stays up to 3 s longer. One that does not answer at all gets no more time.
+
+## What is left
+
+- A wide change in a burst waits about 0.17 s for its confirmations, nearly all of it to share writes.
+- The leader used about 4 of its 8 cores late in the burst, and its builder 0.4. Answering requests to unload took 0.6, on one goroutine, for 36,000 a second.
+- A copy that no version recorded still has every segment weighed, with a hold of the lock for each. That took 0.9 s of 8 in the first run.
+- We do not know that the last build keeps up on a host that steals 15%.
