@@ -12,7 +12,7 @@ const module = "github.com/tidemark/tidemark"
 // unwanted are prefixes of what only the store, the command or a benchmark needs.
 var unwanted = []string{
 	"go.etcd.io/", "google.golang.org/grpc", "go.uber.org/zap", "go.opentelemetry.io/otel/sdk", "github.com/spf13/",
-	"github.com/HdrHistogram/", "github.com/valyala/fasthttp", "github.com/tidwall/btree", "github.com/benbjohnson/immutable",
+	"github.com/HdrHistogram/", "github.com/valyala/fasthttp", "github.com/hashicorp/go-immutable-radix", "github.com/benbjohnson/immutable",
 	module + "/internal/store", module + "/internal/lab", "testing",
 }
 
