@@ -21,8 +21,9 @@ The leader's host stole a different share in each run, so **no row shows what it
 | Facts in a B-tree, and deltas made ahead | 16; 14 | About 850; 700 | 1.0; 1.5 | The append. Groups were full at 48 versions, and the builder was idle half the time. |
 | Groups of 1 MiB | 0; 2 | 1,000; 1,000 | 0.15; 0.18 | Nothing: the burst's median was 238 ms, and its p99 430. All 78,191 changes were acknowledged. |
 | The same, with eight million segments and another seed | 1; 2 | 994 over the burst | | Its median was 252 ms, and its p99 544. All 79,514 were acknowledged. |
+| With the rule for a takeover below, and a third seed. The store had been without power until 6 s before. | 11 for members, when calm | 1,003 over the burst | | Its median was 405 ms, and its p99 2.4 s; 6.9 s in the worst second. The backlog was gone 1 s after it. All 105,002 were acknowledged. |
 
-Neither of the last two had a violation. The last was meant to lose its leader first, but did not, since its other machines began late.
+None of the last three had a violation. The one of eight million was meant to lose its leader first, but did not, since its other machines began late.
 
 ## Causes
 
@@ -39,17 +40,18 @@ There were four limits, one behind another.
 
 - **A lock for each server** was the next thing to try in two earlier entries. It was not needed. A turn's wait was tens of milliseconds, and what mattered was that the builder stood in that line.
 - **The ledger's revision** was not the cost once grace periods end. Marking the ledger was.
-- **The first run also measured the lab.** 250 stubs synced one disk, which was busy for most of the burst. The last build was not run on those disks.
+- **The first run also measured the lab.** 250 stubs synced one disk, which was busy for most of the burst. No later build was run on those disks.
 
 ## A leader that is taking over
 
 After an outage, two leaders in a row were replaced 1.4 and 3.1 s after they began to sequence. Each was busy with 3,000 new sessions, and its successor had the same work.
 That cost 5 of the 18 s; loading the log took 10. A leader now says that it is taking over until it has verified every server with a link, for 10 s at most. The others then wait 4 s, and not one.
 The price is that a leader which is sick from its start stays up to 3 s longer. One that does not answer at all gets no more time.
+In the last run above, one leader sequenced from 3 s after the members started, and had cleared 21 s of backlog 6 s later. We do not know whether it would have stayed without this rule.
 
 ## What is left
 
 - A wide change in a burst waits about 0.17 s for its confirmations, nearly all of it to share writes.
 - The leader used about 4 of its 8 cores late in the burst, and its builder 0.4. Answering requests to unload took 0.6, on one goroutine, for 36,000 a second.
 - A copy that no version recorded still has every segment weighed, with a hold of the lock for each. That took 0.9 s of 8 in the first run.
-- We do not know that the last build keeps up on a host that steals 15%.
+- There is little to spare on hosts that steal. In the last run the backlog grew to about 2 s once grace periods were ending. Twenty million segments were not tried.
