@@ -207,8 +207,10 @@ func TestNewsOfServersPassesABacklogOfWriters(t *testing.T) {
 		s.crowd(2*maxGroupJobs, `{"op":"add","table":"t","segment":"s%d","replicas":["b"]}`)
 		go s.stop("a")
 		s.settle()
-		appends := strings.Split(s.run("answer"), "\n")
-		if versions := 1 + strings.Count(appends[0], ";"); versions < maxGroupJobs || !strings.Contains(appends[0], "roster") {
+		// Changes that then pass the door may order their loads before that append, or after it.
+		_, next, _ := strings.Cut(s.run("answer"), "append ")
+		next, _, _ = strings.Cut(next, "\n")
+		if versions := 1 + strings.Count(next, ";"); versions < maxGroupJobs || !strings.Contains(next, "roster") {
 			t.Errorf("the next append has %d versions; want a full group, with the roster's", versions)
 		}
 	})
