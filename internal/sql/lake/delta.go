@@ -112,6 +112,10 @@ func (l *deltaLog) read(ctx context.Context, c Commit, touch func(string)) error
 	if err := l.protocol.check(); err != nil {
 		return err
 	}
+	// Under UniForm, Delta writes the other log. Otherwise the table may have been converted, either way.
+	if c.alsoIceberg && !strings.Contains(l.metadata.Configuration["delta.universalFormat.enabledFormats"], "iceberg") {
+		return unsupported("the logs of both Delta and Iceberg without UniForm (remove the one that is not written to, or give --catalog)")
+	}
 	var err error
 	l.table, err = l.metadata.columns(l.protocol)
 	return err

@@ -41,6 +41,8 @@ type Commit struct {
 	fresh bool
 	// beside lists its folder, unless a catalog named it.
 	beside []source.Entry
+	// alsoIceberg says that a Delta table's folder has Iceberg's log too.
+	alsoIceberg bool
 	// Unproven says that it is only a folder's highest metadata file. A writer makes that first, and may die before its catalog takes it.
 	Unproven bool
 }
@@ -70,16 +72,23 @@ func ShowsLog(name string) bool {
 	return folder == deltaFolder || folder == icebergFolder && numberOf(icebergCommit, rest) >= 0
 }
 
-// Head returns a table's latest commit. A table that has both logs is Delta's, which writes the other only later.
+// Head returns a table's latest commit.
 func Head(ctx context.Context, table source.Folder) (Commit, error) {
 	if listed, is := table.(*Catalog); is {
 		return listed.head(ctx)
 	}
-	c, err := newest(ctx, table.Sub(deltaFolder), deltaCommit)
-	if !errors.Is(err, ErrNoLog) {
-		return c, err
+	delta, err := newest(ctx, table.Sub(deltaFolder), deltaCommit)
+	if err != nil && !errors.Is(err, ErrNoLog) {
+		return delta, err
 	}
-	if c, err = newest(ctx, table.Sub(icebergFolder), icebergCommit); err != nil {
+	isDelta := err == nil
+	c, err := newest(ctx, table.Sub(icebergFolder), icebergCommit)
+	switch {
+	case isDelta && (err == nil || errors.Is(err, ErrNoLog)):
+		delta.alsoIceberg = err == nil
+		delta.stamp += fmt.Sprint(delta.alsoIceberg) // That log may come or go while this commit stays.
+		return delta, nil
+	case err != nil:
 		return c, err
 	}
 	highest := numberOf(icebergCommit, c.name())

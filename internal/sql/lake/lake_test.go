@@ -249,3 +249,18 @@ func TestOnlyAWriterWithNoCatalogCommitsByMakingAFile(t *testing.T) {
 		}
 	}
 }
+
+func TestATableWithBothLogsIsDeltasOnlyIfThatSaysSo(t *testing.T) {
+	l := newLog(t)
+	l.appendDelta(1)
+	testkit.Must(l.read())
+	l.reader.at.fresh = false // As once it is some seconds old.
+	l.appendIceberg(1)
+	if _, err := l.read(); !errors.As(err, new(UnsupportedError)) {
+		t.Errorf("after it was converted to Iceberg: got %v", err)
+	}
+	l.save(deltaName(1), strings.Replace(deltaStart, `"id"`, `"configuration": {"delta.universalFormat.enabledFormats": "hudi, iceberg"}, "id"`, 1))
+	if _, err := l.read(); err != nil {
+		t.Errorf("with UniForm: got %v", err)
+	}
+}
