@@ -14,7 +14,7 @@ A segment has three strings of 1,024 bytes, and the store was to gain no new op.
 | Keep field ids in the table's schema, and in each copy | A rename would load nothing. But every reader of a copy would have to know of ids, and deletes would still need another way. |
 | **`content` is a hash, and `uri` a commit. A server finds the file in the log.** | No limit, and the hash shows that it found what `sync` did. Each server that loads holds the table's list of files, until ten minutes after its last load. |
 
-Commits expire while segments live on. So a server takes any commit at which the file has that hash: the one it read last, then the newest, then the one named.
+Commits expire while segments live on. So a server takes any commit at which the file has that hash: the one it read last, then the newest, then the one named, and last [the one that the table equals](bugs/a-table-that-is-behind-cannot-be-loaded.md).
 The hash is also why a server may take the newest metadata file with no catalog's word, and so needs no token.
 
 The hash takes in all the columns, so adding one loads the table again. To hash only those that a file has, `sync` would have to read every footer. It now opens a data file only if the log does not give its live rows.

@@ -184,6 +184,24 @@ func TestAWatcherKeepsATableEqualToItsLogWhateverElseHappens(t *testing.T) {
 	commit(2, "", "SELECT 3 AS n")
 	has("[1, 2, 3]")
 
+	t.Log("New servers load its last good version, though the commits that added its files have expired and the newest is refused.")
+	kill()
+	s.save("t/_delta_log/00000000000000000003.json", []byte(`{"commitInfo": {}}`))
+	s.sync()
+	s.write("t/_delta_log/00000000000000000003.checkpoint.parquet", fmt.Sprintf(`SELECT {minReaderVersion: 1} AS protocol
+		UNION ALL BY NAME SELECT {id: 't', format: {provider: 'parquet'}, schemaString: '{"type": "struct", "fields": [{"name": "n", "type": "long"}]}'} AS metaData
+		UNION ALL BY NAME SELECT {path: 'n=9/' || parse_filename(filename), size: size} AS "add" FROM read_blob(%s)`, duck.Text(s.path("t/n=9/*.parquet"))))
+	for version := range 3 {
+		s.remove(fmt.Sprintf("t/_delta_log/%020d.json", version))
+	}
+	commit(4, `{"protocol": {"minReaderVersion": 4}}`, "SELECT 4 AS n")
+	kill = s.watch()
+	for _, n := range s.cluster.Nodes(cluster.Server) {
+		testkit.Check(n.Wipe())
+		testkit.Check(n.Start())
+	}
+	s.checkStep(writerStep{Table: "t", Refused: "reader version 4"})
+
 	t.Log("Without its log it is no plain folder.")
 	kill()
 	s.remove("t/_delta_log")

@@ -22,6 +22,9 @@ import (
 // ContentPrefix begins the content of a segment that is a [File].
 const ContentPrefix = "lake1:"
 
+// SettingCommit is the setting that has the URI of the commit which a table equals.
+const SettingCommit = "x_sync_commit"
+
 // File is all that decides the rows of one data file at a commit. Its JSON is hashed into stored segments,
 // so a new field must be left out while it is empty.
 type File struct {

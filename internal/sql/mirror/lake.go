@@ -25,7 +25,7 @@ import (
 )
 
 // settingCommit is the commit that a table equals. One that has it is never taken for a plain folder, whose files would all count.
-const settingCommit = "x_sync_commit"
+const settingCommit = lake.SettingCommit
 
 var errUnproven = errors.New("only its catalog knows this Iceberg table's current commit")
 

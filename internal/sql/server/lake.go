@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/source"
@@ -15,7 +16,7 @@ func (r *replica) isOfLake() bool { return strings.HasPrefix(r.Content, lake.Con
 
 // fetchFromLake gives the copy only the live rows, under the table's names and types. So nothing that reads it need know of the log.
 func (e *engine) fetchFromLake(ctx context.Context, r *replica, hash, own string) error {
-	file, err := e.lakes.Find(ctx, r.URI, r.Name, hash)
+	file, err := e.findInLake(ctx, r, hash)
 	if err != nil {
 		return err
 	}
@@ -34,4 +35,24 @@ func (e *engine) fetchFromLake(ctx context.Context, r *replica, hash, own string
 		return err
 	}
 	return e.rewrite(ctx, r, path, rows, own)
+}
+
+// storePatience bounds a load's wait for the store. The load is tried again.
+const storePatience = 10 * time.Second
+
+// findInLake falls back on the commit that the table equals, since the segment's own may have expired, and the log's newest be refused or uncommitted.
+func (e *engine) findInLake(ctx context.Context, r *replica, hash string) (*lake.File, error) {
+	file, err := e.lakes.Find(ctx, r.URI, r.Name, hash)
+	if err == nil || e.store == nil {
+		return file, err
+	}
+	asking, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	view, unasked := e.store.Cluster(asking)
+	for _, table := range view.Tables {
+		if commit := table.Settings[lake.SettingCommit]; table.Name == r.Table && commit != "" && commit != r.URI {
+			return e.lakes.Find(ctx, commit, r.Name, hash)
+		}
+	}
+	return nil, errors.Join(err, unasked)
 }

@@ -61,7 +61,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	e.lost, e.broke = server.Holder().Lost, stop
 	e.streams, e.stateOf = cfg.Streams, server.Holder().State
-	e.name, e.identity = cfg.Name, cfg.Identity
+	e.name, e.identity, e.store = cfg.Name, cfg.Identity, server.Store()
 	var watching sync.WaitGroup
 	watching.Go(func() { e.watchWorkers(ctx, server.Holder()) })
 	watching.Go(func() {
@@ -111,6 +111,7 @@ type engine struct {
 	sweeper        sweeper
 
 	logger  *slog.Logger
+	store   *client.Store
 	lost    func(ids ...uint64)
 	stateOf func(id uint64) client.HoldingState
 	broke   func(error)
