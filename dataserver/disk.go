@@ -18,16 +18,23 @@ const keepFreeLabel = "keep_free"
 // idle much of a large disk, and call low a disk that other programs use and that has ample room.
 const mostKeptFree = 2 << 30
 
+// storesNothing marks a Storage whose replicas take no room, such as the stub's. Only a label can make its server low.
+type storesNothing interface{ StoresNothing() }
+
 // disk measures the room in a server's folder.
 type disk struct {
 	dir      string
 	keepFree uint64 // 0 for the default
+	mostKept uint64 // bounds the default
 	reading  atomic.Bool
 	last     atomic.Pointer[client.ServerDisk]
 }
 
-func newDisk(dir string, labels map[string]string) (*disk, error) {
-	d := &disk{dir: dir}
+func newDisk(dir string, labels map[string]string, storage client.Storage) (*disk, error) {
+	d := &disk{dir: dir, mostKept: mostKeptFree}
+	if _, ok := storage.(storesNothing); ok {
+		d.mostKept = 0
+	}
 	if label, given := labels[keepFreeLabel]; given {
 		var err error
 		if d.keepFree, err = humanize.ParseBytes(label); err != nil || d.keepFree == 0 {
@@ -57,7 +64,7 @@ func (d *disk) read() {
 	var stat unix.Statfs_t
 	if unix.Statfs(d.dir, &stat) == nil {
 		next.Size, next.Free = stat.Blocks*uint64(stat.Bsize), stat.Bavail*uint64(stat.Bsize)
-		next.KeepFree = cmp.Or(d.keepFree, min(next.Size/10, mostKeptFree))
+		next.KeepFree = cmp.Or(d.keepFree, min(next.Size/10, d.mostKept))
 	}
 	d.last.Store(&next)
 }
