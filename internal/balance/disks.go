@@ -1,6 +1,6 @@
 package balance
 
-// This file learns which servers are low on disk. They get a replica only to repair what no other server can.
+// This file learns which servers are low on disk. They get a replica only if no other server can take it.
 
 import (
 	"context"

@@ -151,7 +151,10 @@ func (f *fleet) update(snapshot *placement.Snapshot, elapsed time.Duration) (cha
 		if is.standing == was {
 			continue
 		}
-		if is.managed > 0 && (is.site != was.site || is.suspect != was.suspect || is.lowDisk != was.lowDisk || is.role.leaving() != was.role.leaving()) {
+		if is.lowDisk != was.lowDisk { // Even an empty one may be the only server in its zone.
+			return reshaped
+		}
+		if is.managed > 0 && (is.site != was.site || is.suspect != was.suspect || is.role.leaving() != was.role.leaving()) {
 			return reshaped
 		}
 		change = flickered
@@ -292,9 +295,6 @@ func (f *fleet) room(id serverID, u urgency) int {
 
 // roomWithin is how many more loads a server could start in about so long.
 func (f *fleet) roomWithin(s *server, wait time.Duration) int {
-	if s.lowDisk {
-		return 0
-	}
 	return min(f.MaxLoading, pacedLoads+int(wait.Seconds()*s.pace)) - s.loading
 }
 

@@ -52,7 +52,7 @@ func (p *Planner) Status() (status Status) {
 		}
 		switch {
 		case f.outage && (c.reason == awaitsServer || c.reason == awaitsReturn):
-		case (c.reason == awaitsRoom || c.reason == awaitsTurn) && f.servers[c.server].lastResort():
+		case (c.reason == awaitsRoom || c.reason == awaitsTurn) && f.servers[c.server].suspect:
 			stuck[cannotLoad] += len(refs)
 		case c.reason == notWhole && p.filling(c.shard), problems[c.reason] == "":
 			status.Pending += len(refs)

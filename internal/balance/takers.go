@@ -29,7 +29,7 @@ func (f *fleet) takers() *takers {
 	for i := range f.servers {
 		// A copy helps only once it is loaded, so it goes where it can start soon. Paced loads alone leave room for it.
 		s, id := &f.servers[i], serverID(i)
-		if s.role == open && !s.suspect && s.reported > 0 && f.roomWithin(s, 2*time.Second) > 0 && s.fullness(0) < f.mostFullness() {
+		if s.role == open && !s.lastResort() && s.reported > 0 && f.roomWithin(s, 2*time.Second) > 0 && s.fullness(0) < f.mostFullness() {
 			t.may[id] = true
 			t.bySite[s.site] = append(t.bySite[s.site], taker{id, s.fullness(0) + busyPrice*s.busy()})
 		}
