@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/tidemark/tidemark/internal/sql/tenant"
@@ -18,4 +19,9 @@ func (g *Gateway) SetMemory(bytes int64) { g.cfg.Memory = bytes }
 // ServeSQL answers a request as it does once a token has given the grant.
 func (g *Gateway) ServeSQL(w http.ResponseWriter, r *http.Request, grant *tenant.Grant) {
 	g.serveSQL(w, r, grant)
+}
+
+// Watched follows an answer as [Gateway.Ask] does, and tells it its id.
+func (g *Gateway) Watched(ctx context.Context, answer func(id string) Answer) Answer {
+	return g.watched(ctx, Statement{}, func(ctx context.Context, _ Statement) Answer { return answer(watchIn(ctx).id) })
 }

@@ -134,8 +134,8 @@ func (ws *watches) Running() (records []client.QueryRecord) {
 // Cancel implements router.Statements.
 func (ws *watches) Cancel(id string) bool {
 	ws.mu.Lock()
+	defer ws.mu.Unlock() // So a statement that has left knows whether it was cancelled.
 	w := ws.byID[id]
-	ws.mu.Unlock()
 	if w != nil {
 		w.cancel(errCancelled)
 	}
@@ -165,11 +165,15 @@ func (g *Gateway) watched(ctx context.Context, s Statement, answer func(context.
 	ctx, w.cancel = context.WithCancelCause(context.WithValue(ctx, watchKey{}, w))
 	defer w.cancel(nil)
 	g.watches.add(w)
-	defer g.watches.remove(w)
-
-	a := answer(ctx, s)
-	if a.Refusal != nil && errors.Is(context.Cause(ctx), errCancelled) {
-		a.Refusal = errCancelled
+	a := func() Answer {
+		defer g.watches.remove(w)
+		return answer(ctx, s)
+	}()
+	// Its work may have ended first, but the operator has been told that it was cancelled.
+	if errors.Is(context.Cause(ctx), errCancelled) {
+		a.Close()
+		a.Release()
+		a = Answer{View: a.View, Named: a.Named, Refusal: errCancelled}
 	}
 	a.RequestID, a.Timings = w.id, w.timings()
 	// As in the router, refusals for load would push out the records that someone may ask about.
@@ -180,6 +184,9 @@ func (g *Gateway) watched(ctx context.Context, s Statement, answer func(context.
 	record.Doing, record.Status = "", client.Complete
 	if a.Refusal != nil {
 		record.Status, record.Reason = client.Refused, a.Refusal.Reason
+		if record.Reason == Timeout && errors.Is(ctx.Err(), context.Canceled) { // Its client gave it up.
+			record.Reason = Cancelled
+		}
 	} else if a.More() {
 		record.Status = "streamed"
 	}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -91,6 +92,25 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 	}
 	if a := <-answered; a.Refusal == nil || a.Refusal.Reason != gateway.Cancelled || a.RequestID != running[0].RequestID {
 		t.Errorf("the cancelled statement %s got %+v", running[0].RequestID, a)
+	}
+
+	// A cancel that comes as the work ends was reported as done, so the answer must not be complete.
+	late := r.gateway.Watched(t.Context(), func(id string) gateway.Answer {
+		a := ask(days, tenant.Everything())
+		if !testkit.Must(router.Cancel(t.Context(), id)) {
+			t.Error("the ending statement was not found")
+		}
+		return a
+	})
+	if late.Refusal == nil || late.Refusal.Reason != gateway.Cancelled || late.Rows.Len() > 0 {
+		t.Errorf("a statement that was cancelled as it ended got %+v", late)
+	}
+
+	ctx, giveUp := context.WithCancel(t.Context())
+	giveUp()
+	id := r.gateway.Ask(ctx, gateway.Statement{SQL: days, Grant: some}).RequestID
+	if slow := testkit.Must(router.Queries(t.Context(), id)).Slow; len(slow) == 0 || slow[0].Reason != gateway.Cancelled {
+		t.Errorf("the records of a statement that its client cancelled are %+v", slow)
 	}
 }
 
