@@ -78,20 +78,26 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 	}
 
 	answered := make(chan gateway.Answer)
-	go func() { answered <- ask("SELECT sum(hash(range)) FROM range(99999999999999)", tenant.Everything()) }()
-	var running []client.QueryRecord
-	clustertest.Eventually(t, clustertest.Patience, func() error {
-		running = slices.DeleteFunc(testkit.Must(router.Queries(t.Context(), "")).Running, func(q client.QueryRecord) bool { return q.Statement == nil })
-		if len(running) != 1 {
-			return fmt.Errorf("running: %+v", running)
-		}
-		return nil
-	})
-	if !testkit.Must(router.Cancel(t.Context(), running[0].RequestID)) {
+	runEndlessly := func(ctx context.Context) (id string) {
+		go func() {
+			answered <- r.gateway.Ask(ctx, gateway.Statement{SQL: "SELECT sum(hash(range)) FROM range(99999999999999)", Grant: tenant.Everything(), MinVersion: r.version})
+		}()
+		clustertest.Eventually(t, clustertest.Patience, func() error {
+			running := slices.DeleteFunc(testkit.Must(router.Queries(t.Context(), "")).Running, func(q client.QueryRecord) bool { return q.Statement == nil })
+			if len(running) != 1 || running[0].Doing != "planning" {
+				return fmt.Errorf("running: %+v", running)
+			}
+			id = running[0].RequestID
+			return nil
+		})
+		return id
+	}
+	id := runEndlessly(t.Context())
+	if !testkit.Must(router.Cancel(t.Context(), id)) {
 		t.Error("the statement was not found")
 	}
-	if a := <-answered; a.Refusal == nil || a.Refusal.Reason != gateway.Cancelled || a.RequestID != running[0].RequestID {
-		t.Errorf("the cancelled statement %s got %+v", running[0].RequestID, a)
+	if a := <-answered; a.Refusal == nil || a.Refusal.Reason != gateway.Cancelled || a.RequestID != id {
+		t.Errorf("the cancelled statement %s got %+v", id, a)
 	}
 
 	// A cancel that comes as the work ends was reported as done, so the answer must not be complete.
@@ -107,9 +113,10 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 	}
 
 	ctx, giveUp := context.WithCancel(t.Context())
+	id = runEndlessly(ctx)
 	giveUp()
-	id := r.gateway.Ask(ctx, gateway.Statement{SQL: days, Grant: some}).RequestID
-	if slow := testkit.Must(router.Queries(t.Context(), id)).Slow; len(slow) == 0 || slow[0].Reason != gateway.Cancelled {
+	<-answered
+	if slow := testkit.Must(router.Queries(t.Context(), id)).Slow; len(slow) != 1 || slow[0].Reason != gateway.Cancelled {
 		t.Errorf("the records of a statement that its client cancelled are %+v", slow)
 	}
 }
