@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/testkit"
@@ -53,6 +56,49 @@ func TestFactsMatchAPlainMapThroughDeltasAndCheckpoints(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The tree is three levels deep, so its nodes are split, merged and borrowed from.
+func TestFactsStayAsTheyWereWhileOthersBuildOnThem(t *testing.T) {
+	const keys = 4000
+	type version struct {
+		*Snapshot
+		model map[string]string
+	}
+	// Of every ten edits, so many delete.
+	edit := func(random *rand.Rand, from version, deletes int) version {
+		d, model := new(Delta), maps.Clone(from.model)
+		for range keys / 2 {
+			f := Fact{Key: strconv.Itoa(random.IntN(keys))}
+			if delete(model, f.Key); random.IntN(10) >= deletes {
+				f.Value = strconv.Itoa(random.Int())
+				model[f.Key] = f.Value
+			}
+			d.Facts = append(d.Facts, f)
+		}
+		return version{testkit.Must(from.Seal(d)), model}
+	}
+	shared := edit(rand.New(rand.NewPCG(0, 0)), version{Empty(0), map[string]string{}}, 0)
+	header := *shared.facts.tree
+	var builders sync.WaitGroup
+	for seed := range uint64(4) {
+		builders.Go(func() {
+			random, line := rand.New(rand.NewPCG(1, seed)), []version{shared}
+			for _, deletes := range []int{5, 0, 10, 10, 10, 10, 0} {
+				line = append(line, edit(random, line[len(line)-1], deletes))
+			}
+			for _, v := range line {
+				if err := v.Verify(); err != nil || !maps.Equal(maps.Collect(v.Facts("")), v.model) {
+					t.Errorf("builder %d finds other facts in version %d: %v", seed, v.Version(), err)
+				}
+			}
+		})
+	}
+	builders.Wait()
+	// The race detector can miss this write, since the tree's atomic counter orders the builders.
+	if *shared.facts.tree != header {
+		t.Error("a builder wrote to the shared tree")
+	}
 }
 
 func TestAMemberWithOtherFactsRefusesADeltaThatChangesFacts(t *testing.T) {
