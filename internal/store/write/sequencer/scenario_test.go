@@ -215,3 +215,24 @@ func TestNewsOfServersPassesABacklogOfWriters(t *testing.T) {
 		}
 	})
 }
+
+// A small change makes its delta before it is queued, as a large one does.
+func TestAServerThatRestartsWhileASmallChangeIsQueuedIsListedOffline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scenario{world: newWorld(), t: t, writers: map[string]*writer{}}
+		s.elect()
+		defer s.resign()
+		s.settle()
+		// Were the table made in the held append, the change would be worked out again anyway.
+		s.run(`send maker {"op":"add","table":"t","segment":"made","replicas":["c"]}`)
+		s.run("hold")
+		s.run(`send first {"op":"add","table":"t","segment":"first","replicas":["c"]}`)
+		s.crowd(maxGroupJobs, `{"op":"add","table":"t","segment":"s%d","replicas":["c"]}`)
+		s.run(`send w {"op":"add","table":"t","segment":"queued","replicas":["a","b"]}`)
+		s.run("restart a")
+		_, put, _ := strings.Cut(s.run("answer"), "put queued ")
+		if put, _, _ = strings.Cut(put, "\n"); !strings.HasSuffix(put, " on b offline a") {
+			t.Errorf("it is put as %q; want it on b, and offline on a", put)
+		}
+	})
+}
