@@ -46,8 +46,12 @@ func TestAServerThatRunsOnlyForMomentsTakesNoRouterOut(t *testing.T) {
 		for pause := 300 * ms; pause <= 2*time.Second; pause += 50 * ms {
 			for later := 7 * ms; later < checkGap+checkTimeout; later += 60 * ms {
 				after := wentOut(t, later, func(ctx context.Context, _ int, since time.Duration) bool {
+					stalled := pause - since%(pause+runs)
+					if stalled <= 0 { // A timer that is due at once can crash the race detector in a bubble.
+						return true
+					}
 					select {
-					case <-time.After(pause - since%(pause+runs)):
+					case <-time.After(stalled):
 						return true
 					case <-ctx.Done():
 						return false
