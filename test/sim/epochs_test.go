@@ -93,6 +93,10 @@ func giveUpUnseen(t *testing.T, w *world.World, ahead time.Duration) {
 	for _, s := range w.Servers() {
 		s.Kill()
 	}
+	// Nobody is left to hear the members, and their disks go next. Idle, they would cost most of the test's CPU.
+	for _, m := range w.Members {
+		m.Kill()
+	}
 	time.Sleep(5 * time.Minute)
 	if second := restore(0); second.Issued >= first.Epoch {
 		t.Fatalf("it knew of the first: %+v", second)
