@@ -40,7 +40,7 @@ func (w *textWriter) Write(rows []byte) (int, error) {
 func ReadStreamed(result io.Reader, warn func([]string) error, each func(rows []byte) error) error {
 	in := bufio.NewReaderSize(result, 64<<10)
 	if first, _ := in.Peek(1); string(first) != "{" { // The next read meets any error again.
-		return readTexts(in, "]", each)
+		return readTexts(in, "", each)
 	}
 	var before []byte
 	for !bytes.HasSuffix(before, []byte(beforeRows)) { // A string in the list would have its quotes escaped.
@@ -58,14 +58,19 @@ func ReadStreamed(result io.Reader, warn func([]string) error, each func(rows []
 	if err := warn(frame.Warnings); err != nil {
 		return err
 	}
-	return readTexts(in, "]}", each)
+	return readTexts(in, "}", each)
 }
 
 // mostFrameBytes is far more than the few warnings of a result take.
 const mostFrameBytes = 16 << 20
 
-func readTexts(in *bufio.Reader, end string, each func(rows []byte) error) error {
-	for want := `["`; ; want = `,"` {
+// readTexts also takes one text with no array, since a server of the last release answers every request so.
+func readTexts(in *bufio.Reader, after string, each func(rows []byte) error) error {
+	opening, between, end := `["`, `,"`, "]"+after
+	if first, _ := in.Peek(1); string(first) == `"` { // The next read meets any error again.
+		opening, between, end = `"`, "", after // No read of a second text gives "".
+	}
+	for want := opening; ; want = between {
 		before, err := in.ReadSlice('"')
 		switch {
 		case errors.Is(err, io.EOF) && string(before) == end:
