@@ -9,4 +9,6 @@ The call that takes a router off the store's list would not do: an operator can 
 
 **Test.** `TestAFollowerThatLeavesRefusesBeforeMembersCeaseToCountIt`.
 
+**Gain.** None was shown: in the next run, with more routers and load, that median was 284 ms. So it was not the only cause.
+
 **Cost.** A stop takes 20 ms more. A router that is killed still holds writers for 0.5 s.
