@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -180,6 +181,23 @@ func (s *Segment) setOrigin(packed []byte) bool {
 	return len(s.Content) <= MaxNameBytes && len(s.URI) <= MaxNameBytes
 }
 
+// plainLen returns how many bytes come before the first mark. Most stretches are short,
+// and a loop ends those soonest. A long one is searched for each mark, many bytes at a time.
+func plainLen(pattern []byte) int {
+	const short = 32
+	for i, c := range pattern[:min(len(pattern), short)] {
+		if c >= markLiteral {
+			return i
+		}
+	}
+	for mark := markEnd; mark >= markLiteral && len(pattern) > short; mark-- {
+		if i := bytes.IndexByte(pattern, byte(mark)); i >= 0 {
+			pattern = pattern[:i]
+		}
+	}
+	return len(pattern)
+}
+
 // cutPattern splits off a pattern, and counts its digits. The pattern is nil if
 // it has no end.
 func cutPattern(b []byte) (pattern, rest []byte, digits int) {
@@ -194,6 +212,8 @@ func cutPattern(b []byte) (pattern, rest []byte, digits int) {
 			i++
 		case markLiteral:
 			i++
+		default:
+			i += plainLen(b[i+1:])
 		}
 	}
 	return nil, nil, 0
@@ -224,7 +244,9 @@ func expandPattern(pattern, digits []byte, next int, name, content string) strin
 			i++
 			text = append(text, pattern[i])
 		default:
-			text = append(text, mark)
+			more := plainLen(pattern[i+1:])
+			text = append(text, pattern[i:i+1+more]...)
+			i += more
 		}
 	}
 	return string(text)

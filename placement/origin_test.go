@@ -28,6 +28,11 @@ func FuzzOriginSurvivesPacking(f *testing.F) {
 	f.Add("name", "ABCDEF01", "gs://b/2027/01/ABCDEF01/name/name-5f0c-face", uint64(9))
 	f.Add("\xff\xfe\xfd\xfc", "\xfa\xfb\xff", strings.Repeat("0", 1000), uint64(1<<63))
 	f.Add("abcd", "abcd", "abcde", uint64(0))
+	for _, after := range []string{"", "name", "12", "ABCD", "\xfa", "\xff", "cited"} {
+		for n := 31; n <= 35; n++ { // Around the length from which plainLen searches.
+			f.Add("name", "cited", strings.Repeat(strings.Repeat("u", n)+after, 2), uint64(0))
+		}
+	}
 	f.Fuzz(func(t *testing.T, name, content, uri string, digest uint64) {
 		(&Segment{Name: name}).setOrigin([]byte(uri)) // Nor may any bytes make it panic.
 		if max(len(content), len(uri)) > MaxNameBytes {
