@@ -98,7 +98,7 @@ func (a *API) diff(c call) error {
 	if err != nil {
 		return err
 	}
-	past, err := history.Sort(entries[:to-from], func(history.Ref) bool { return true }, a.Dir)
+	past, err := history.Sort(c.Context(), entries[:to-from], func(history.Ref) bool { return true }, a.Dir)
 	if err != nil {
 		return err
 	}

@@ -119,7 +119,7 @@ func (a *API) wayBack(c call) error {
 	if err != nil {
 		return err
 	}
-	past, err := rewinding(a, c, func() (*history.Sorted, error) { return history.SortTables(entries, tables, a.Dir) })
+	past, err := rewinding(a, c, func() (*history.Sorted, error) { return history.SortTables(c.Context(), entries, tables, a.Dir) })
 	if err != nil {
 		return fmt.Errorf("reading the log: %w", err)
 	}

@@ -41,7 +41,7 @@ func (a *API) after(c call, parameter string) ([]logentry.Entry, *placement.Snap
 }
 
 func (a *API) rewind(c call, head *placement.Snapshot, entries []logentry.Entry, wanted func(history.Ref) bool) (*history.Earlier, error) {
-	work := func() (*history.Earlier, error) { return history.Rewind(head, entries, wanted, a.Dir) }
+	work := func() (*history.Earlier, error) { return history.Rewind(c.Context(), head, entries, wanted, a.Dir) }
 	if len(entries) == 0 {
 		return work()
 	}

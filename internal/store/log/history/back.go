@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
@@ -9,7 +10,7 @@ import (
 
 // SortTables is [Sort] for the servers and some tables, or all. It opens no entry that is only about another table,
 // so a large import costs nothing here unless its table is wanted.
-func SortTables(entries []logentry.Entry, tables []string, scratchDir string) (*Sorted, error) {
+func SortTables(ctx context.Context, entries []logentry.Entry, tables []string, scratchDir string) (*Sorted, error) {
 	wanted := func(table string) bool { return len(tables) == 0 || slices.Contains(tables, table) }
 	var concerned []logentry.Entry
 	for _, e := range entries {
@@ -17,7 +18,7 @@ func SortTables(entries []logentry.Entry, tables []string, scratchDir string) (*
 			concerned = append(concerned, switchingOnly(e, wanted))
 		}
 	}
-	return Sort(concerned, func(ref Ref) bool { return wanted(ref.Table) }, scratchDir)
+	return Sort(ctx, concerned, func(ref Ref) bool { return wanted(ref.Table) }, scratchDir)
 }
 
 // FromFirstChange returns the entries from the first that changes a table.

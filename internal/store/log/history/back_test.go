@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"runtime"
@@ -21,7 +22,7 @@ import (
 func wayBack(h *history.History, version uint64, tables []string) *bytes.Buffer {
 	entries, head, err := h.Since(version)
 	testkit.Check(err)
-	past := testkit.Must(history.SortTables(entries, tables, ""))
+	past := testkit.Must(history.SortTables(context.Background(), entries, tables, ""))
 	defer past.Close()
 	sent := new(bytes.Buffer)
 	testkit.Check(past.Back(head, func(d *placement.Delta) error { return feedwire.WriteBack(sent, d.Only(tables)) }))
@@ -69,7 +70,7 @@ func TestTheWayBackCostsNothingForAnotherTablesImport(t *testing.T) {
 		entries, head = append(entries, history.WithSwitches(logentry.Entry{Delta: testkit.Must(d.AppendBinary(nil))}, head, d, next)), next
 	}
 	cost := func(table string) float64 {
-		return testing.AllocsPerRun(1, func() { testkit.Must(history.SortTables(entries, []string{table}, "")).Close() })
+		return testing.AllocsPerRun(1, func() { testkit.Must(history.SortTables(t.Context(), entries, []string{table}, "")).Close() })
 	}
 	if own, other := cost("large"), cost("t"); own < imported || other > imported/10 {
 		t.Errorf("it made %v allocations for the imported table, and %v for another", own, other)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"fmt"
 	"iter"
 	"strings"
@@ -21,8 +22,8 @@ type Earlier struct {
 }
 
 // Rewind undoes entries, which must end at head. Its cost grows with what they changed, not with the size of the tables.
-func Rewind(head *placement.Snapshot, entries []logentry.Entry, wanted func(Ref) bool, scratchDir string) (*Earlier, error) {
-	past, err := Sort(entries, wanted, scratchDir)
+func Rewind(ctx context.Context, head *placement.Snapshot, entries []logentry.Entry, wanted func(Ref) bool, scratchDir string) (*Earlier, error) {
+	past, err := Sort(ctx, entries, wanted, scratchDir)
 	if err != nil {
 		return nil, err
 	}

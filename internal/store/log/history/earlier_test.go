@@ -29,7 +29,7 @@ func TestReadingAVersionFromBeforeADropDoesNotHoldTheTable(t *testing.T) {
 	entries, head, err := h.Since(added.Version)
 	testkit.Check(err)
 	before, held, read := liveMB(), 0.0, 0
-	earlier := testkit.Must(history.Rewind(head, entries, func(history.Ref) bool { return true }, t.TempDir()))
+	earlier := testkit.Must(history.Rewind(t.Context(), head, entries, func(history.Ref) bool { return true }, t.TempDir()))
 	defer earlier.Close()
 	for _, err := range earlier.Segments("t") {
 		testkit.Check(err)
@@ -52,7 +52,7 @@ func TestARewindOfOneSegmentGivesItAsItWas(t *testing.T) {
 		entries, head, err := h.Since(then.Version())
 		testkit.Check(err)
 		for ref := range testkit.Must(history.Before(entries)).Segments {
-			at := testkit.Must(history.Rewind(head, entries, func(other history.Ref) bool { return other == ref }, ""))
+			at := testkit.Must(history.Rewind(t.Context(), head, entries, func(other history.Ref) bool { return other == ref }, ""))
 			got, _ := at.Snapshot.Table(ref.Table).Lookup(ref.Name)
 			want, _ := then.Table(ref.Table).Lookup(ref.Name)
 			if diff := cmp.Diff(want, got); diff != "" {

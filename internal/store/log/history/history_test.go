@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func snapshotAt(h *history.History, version uint64) (*placement.Snapshot, error)
 	if err != nil {
 		return nil, err
 	}
-	at, err := history.Rewind(head, entries, func(history.Ref) bool { return true }, "")
+	at, err := history.Rewind(context.Background(), head, entries, func(history.Ref) bool { return true }, "")
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,7 +23,7 @@ type Past struct {
 // Before works out the past of a run of entries.
 func Before(entries []logentry.Entry) (*Past, error) {
 	p := newPast()
-	return p, p.read(entries, func(ref Ref, old *placement.Segment) error {
+	return p, p.read(context.Background(), entries, func(ref Ref, old *placement.Segment) error {
 		p.keepSegment(ref, old)
 		return nil
 	})
@@ -32,14 +34,17 @@ func newPast() *Past {
 }
 
 // read keeps the servers and tables of entries, and hands on what [Step.Touched] yields.
-func (p *Past) read(entries []logentry.Entry, touched func(Ref, *placement.Segment) error) error {
+func (p *Past) read(ctx context.Context, entries []logentry.Entry, touched func(Ref, *placement.Segment) error) error {
 	for _, e := range entries {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		step, err := Scan(e)
 		if err != nil {
 			return err
 		}
 		for ref, old := range step.Touched() {
-			if err := touched(ref, old); err != nil {
+			if err := cmp.Or(touched(ref, old), ctx.Err()); err != nil {
 				return err
 			}
 		}

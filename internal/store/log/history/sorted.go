@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"iter"
 	"os"
 	"slices"
@@ -27,10 +28,11 @@ type Sorted struct {
 }
 
 // Sort works out the past of a run of entries, as far as the wanted segments go. It opens each entry once.
-func Sort(entries []logentry.Entry, wanted func(Ref) bool, scratchDir string) (*Sorted, error) {
+// It stops when ctx ends: a client that gave up has asked again, and needs the turn and the memory that this holds.
+func Sort(ctx context.Context, entries []logentry.Entry, wanted func(Ref) bool, scratchDir string) (*Sorted, error) {
 	held := newPast()
 	s := &Sorted{Servers: held.Servers, Tables: held.Tables, held: held}
-	err := held.read(entries, func(ref Ref, old *placement.Segment) error {
+	err := held.read(ctx, entries, func(ref Ref, old *placement.Segment) error {
 		if wanted(ref) {
 			held.keepSegment(ref, old)
 		}

@@ -1,6 +1,8 @@
 package history_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,7 +26,7 @@ func TestSortingGivesTheWholePastInOrder(t *testing.T) {
 			h, _ := randomHistory(t)
 			entries, _ := h.All()
 			entries = entries[rapid.IntRange(0, len(entries)).Draw(t, "from"):]
-			sorted := testkit.Must(history.Sort(entries, anySegment, dir))
+			sorted := testkit.Must(history.Sort(t.Context(), entries, anySegment, dir))
 			defer sorted.Close()
 			var order []history.Ref
 			got := map[history.Ref]*placement.Segment{}
@@ -50,7 +52,7 @@ func TestLookupsInOrderGiveEachSegmentAsItWas(t *testing.T) {
 		all, _ := h.All()
 		entries, head, err := h.Since(then.Version())
 		testkit.Check(err)
-		at := testkit.Must(history.Rewind(head, entries, anySegment, dir))
+		at := testkit.Must(history.Rewind(t.Context(), head, entries, anySegment, dir))
 		defer at.Close()
 		for _, ref := range slices.SortedFunc(maps.Keys(testkit.Must(history.Before(all)).Segments), history.Ref.Compare) {
 			if rapid.Bool().Draw(t, "skip") {
@@ -80,7 +82,7 @@ func TestALargeRewindOpensEachEntryOnceAndFailsWithoutItsScratchFile(t *testing.
 		opened++
 		return nil, nil
 	}
-	at := testkit.Must(history.Rewind(head, entries, anySegment, t.TempDir()))
+	at := testkit.Must(history.Rewind(t.Context(), head, entries, anySegment, t.TempDir()))
 	defer at.Close()
 	for s, err := range at.Segments("t") {
 		if read++; err != nil || s.ID > 100 {
@@ -90,7 +92,7 @@ func TestALargeRewindOpensEachEntryOnceAndFailsWithoutItsScratchFile(t *testing.
 	if read != 100 || opened != 1 {
 		t.Errorf("it read %d segments, and opened an entry %d times", read, opened)
 	}
-	if _, err := history.Rewind(head, entries, anySegment, t.TempDir()+"/absent"); err == nil {
+	if _, err := history.Rewind(t.Context(), head, entries, anySegment, t.TempDir()+"/absent"); err == nil {
 		t.Error("it did without a scratch file")
 	}
 }
@@ -100,4 +102,25 @@ func TestUndoingEntriesByWayOfTheDiskGivesEveryEarlierSnapshot(t *testing.T) {
 	TestUndoingEntriesGivesEveryEarlierSnapshot(t)
 	history.Shrink(t, 5)
 	TestUndoingEntriesGivesEveryEarlierSnapshot(t)
+}
+
+func TestARewindStopsWhenItsClientLeaves(t *testing.T) {
+	h := newHistory()
+	for id := range uint64(3) {
+		put := []placement.Segment{{ID: 2*id + 1, Name: fmt.Sprint("a", id), End: 1}, {ID: 2*id + 2, Name: fmt.Sprint("b", id), End: 1}}
+		commit(t, h, history.Meta{}, &placement.Delta{Tables: []placement.TableDelta{{Name: "t", Put: put}}})
+	}
+	entries, head, err := h.Since(h.Extent().Head - 3)
+	testkit.Check(err)
+	ctx, leave := context.WithCancel(t.Context())
+	defer leave()
+	read := 0
+	_, err = history.Rewind(ctx, head, entries, func(history.Ref) bool {
+		read++
+		leave()
+		return true
+	}, "")
+	if !errors.Is(err, context.Canceled) || read != 1 {
+		t.Errorf("it read %d segments, and ended with %v", read, err)
+	}
 }
