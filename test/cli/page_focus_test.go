@@ -10,11 +10,12 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
 )
 
-// focus puts the keyboard's focus on the first link or button with exactly this text.
+// focus puts the keyboard's focus on the first link or button with exactly this text. A hidden one has its
+// text too, but takes no focus, so this waits until the focus is there.
 func (b tab) focus(section, text string) {
 	b.t.Helper()
 	b.holds("the page offers "+text, fmt.Sprintf(
-		`(e => (e?.focus(), Boolean(e)))([...document.querySelectorAll("%s :is(a, button)")].find(e => e.innerText === %q))`, section, text))
+		`(e => (e?.focus(), e === document.activeElement))([...document.querySelectorAll("%s :is(a, button)")].find(e => e.innerText === %q))`, section, text))
 }
 
 func (b tab) enter() {
