@@ -1,27 +1,23 @@
-# Equal quotients tied, where PostgreSQL tells them apart
+# Equal quotients tie, where PostgreSQL tells them apart
 
 **Found by** a model that compared statements with PostgreSQL 15. There `4 / 3.0` has 16 places and `16000 / 12000.0` has 20, so they sort, group and compare as two values.
 
-**Cause.** Every quotient had 18 places here.
+**Cause.** Every quotient has 18 places here.
 
-**Fix.** A statement that sorts, groups or tests a quotient works out PostgreSQL's places from the operands, and divides in 128 bits. The value is then PostgreSQL's, so real ties need no refusal.
-A double that is rounded at a half is now refused at any size, and so is a root of over six digits. At a billion steps that refuses about one row in 50,000, by the width of the guard.
+**A fix that was taken back.** In 4bdfd689, a statement that sorted, grouped or tested a quotient worked out PostgreSQL's places from the operands, and kept the result in a `DECIMAL(38, 24)`.
+Of 56 generated statements on ties, 42 had differed from PostgreSQL, and then none did. It also refused any double that was rounded at a half.
 
-**Measured.** 56 statements sorted, ranked, grouped and joined on quotients of 3,000 generated rows, which were small fractions with both sides multiplied alike. 42 differed from PostgreSQL 15 before, and none does now.
-On four busy cores, `WHERE ms / 7.0 > 300` over a million rows took 0.53 s before (one run), and takes 0.6 to 0.95 s. A warm sort of 100,000 averages took 0.17 to 0.25 s, and takes 0.3 s. One of 50 averages took 9 ms, and takes 25.
-To read the operands' first digits at every row took 1.9 s, so a quotient's size now settles its places wherever it can.
+Another model then ran 106 statements on 4,000 rows, many of them chosen to strain it. 27 that had been right failed, two that had been refused were wrong, and one became right. Four wrong roundings became refusals, and are wrong again.
 
-**What is left.** These are still wrong by the dialect's rule. `TestPostgreSQLsDialect/known_differences` shows each.
-
-| Case | Why it is not exact |
+| What got worse | Cause |
 | --- | --- |
-| Equal deviations and roots | PostgreSQL cuts `stddev_pop` of 0, 1 and 3 at other places than that of 34 copies of them. A root to 20 places is that of a number of up to 41 digits, and a DECIMAL has 38. |
-| A statement that divides a quotient again | The second quotient keeps at least the first one's places. A DECIMAL does not record those, and its 38 digits leave no room to divide. All of the statement's quotients keep 18 places, so that the two sorts are never compared. |
-| A statement that runs in doubles | One scale cannot hold 17 digits of quotients of every size. 24 places cover 2.1e-8 to 9.9e13. |
-| A quotient that ends after 16 digits | It is a product here. It could be cut too, but `sum(bytes / 1e9)` would then divide at every row. That was not tried. |
+| `ORDER BY avg(microseconds)` and `round(amount / quantity * rate, 2)` were refused. | 24 places leave 14 whole digits, and a product has fewer. The statement then ran in doubles, whose guards refuse it. |
+| `ORDER BY sum(microseconds / 60.0)` failed. | The sum overflowed 128 bits. |
+| `bytes / 1024.0 = bytes / size`, where the size is 1024, lost 204 of 4,000 rows. It had been refused, or right. | A quotient that ends is a product, and kept places that the other side dropped. |
+| `round(stddev(ms), 2)` beside `round(variance(ms), 2)` was refused. | A variance of a few integers often lies on a half. |
+| A warm `ORDER BY avg(ms) LIMIT 10` took 16 ms of CPU, not 2. With three averages it took 38 ms, not 5. | It was not profiled. The rewritten quotient is a far larger expression. |
 
-**Why no refusal closes them.** A refusal goes by the statement or by the data. By the statement, it must refuse `ORDER BY stddev(x) DESC LIMIT 10` and `ORDER BY avg(ms) / 1000, name`, since some data make each of them differ.
-By the data, it must refuse two groups that tie here, unless it knows their places in PostgreSQL, and most such groups tie there too. Either way it refuses plain use.
-That does not show that the cases cannot be closed. PostgreSQL's arithmetic as a function of the gateway and the servers would close all four, once no server of the last release is left.
+**What is left.** The ties, and a double's half. PostgreSQL also gives a deviation of over eight whole digits fewer places than `round(stddev(bytes), 2)` shows here.
+To refuse every tie would refuse `ORDER BY avg(x), name`. One scale cannot hold PostgreSQL's digits at every size, so a fix needs its arithmetic as a function of the gateway and the servers.
 
-**Tests.** `TestPostgreSQLsDialect/known_differences`, and the section "last digits" of `test/sql/testdata/postgres/statements.txt`, which compares 24 places as text.
+**Tests.** `TestPostgreSQLsDialect/known_differences` shows the bug. `TestPostgreSQLsDialect/large_quotients` holds what the next fix must keep.

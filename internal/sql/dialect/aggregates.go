@@ -65,7 +65,6 @@ func (c *call) average() value {
 	if c.args[0].is(untyped | null) {
 		return c.plain()
 	}
-	c.unknownPlaces = c.unknownPlaces || !hasKnownPlaces(c.args[0])
 	v := c.quotient(c.with("sum", c.args...), c.with("count", c.args...))
 	return v.as(v.kind().driftingIf(v.kind().drifts || c.args[0].kind().isCut()))
 }
@@ -74,7 +73,6 @@ func (c *call) average() value {
 func (c *call) deviation() value {
 	item := c.args[0]
 	_, scale := item.kind().digits()
-	c.roots = c.roots || strings.HasPrefix(c.name, "stddev")
 	steady := item.is(integer|exact) && scale <= 6 && !c.node.Is("distinct")
 	if steady && c.careful {
 		return c.snapped(c.deviationBySums(scale))

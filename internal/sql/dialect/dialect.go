@@ -53,13 +53,8 @@ type rewriter struct {
 
 	// approximates says that some numeric so far is a double, and cuts that one is a quotient in a DECIMAL.
 	approximates, cuts bool
-	// roots says that some such double is a root, a power or a logarithm, whose digits seldom end.
-	roots bool
 	// decides says that the statement sorts, groups or tests such a double. It is then rewritten again, with careful set.
 	decides, careful bool
-	// decidesByCut says the same of a quotient in a DECIMAL, and unknownPlaces that some operand of a division fails [hasKnownPlaces].
-	// With the first and not the second, the statement is rewritten again with trueCuts set.
-	decidesByCut, unknownPlaces, trueCuts bool
 }
 
 // Rewrite takes a query whose text went through [Spell]. One with parameters that have no values is fit only for finding their types.
@@ -67,7 +62,8 @@ type rewriter struct {
 func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.Node, names Names, numerics Numerics) (syntax.Node, error) {
 	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics}
 	rewritten, _ := r.query(query, nil)
-	if r.careful, r.trueCuts = r.decides, r.decidesByCut && !r.unknownPlaces; r.careful || r.trueCuts {
+	if r.decides {
+		r.careful = true
 		rewritten, _ = r.query(query, nil)
 	}
 	if syntax.Size(rewritten) > syntax.MaxSize {

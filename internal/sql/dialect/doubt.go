@@ -2,7 +2,7 @@ package dialect
 
 // This file refuses to decide by last digits that may not be PostgreSQL's.
 //
-// A numeric root, power, logarithm or deviation is a double here, and a quotient has other places than there, unless places.go cuts it.
+// A numeric root, power, logarithm or deviation is a double here, and a quotient has other places than there.
 // One that comes straight from short, exact numbers is steady: equal values are equal here too. Further arithmetic makes it drift.
 // A comparison is refused at a row where its sides are too near to call, and a double that drifts is refused as a key whose ties count.
 
@@ -108,8 +108,6 @@ func (r *rewriter) matchable(left value, others ...value) value {
 	if !r.approximates && !r.cuts || left.isOpen() {
 		return left
 	}
-	r.restsOn(left)
-	r.restsOn(others...)
 	var doubts []value
 	for _, other := range others {
 		switch {
@@ -130,7 +128,6 @@ func (r *rewriter) matchable(left value, others ...value) value {
 // mustMatchUnseen is for a comparison with values that no expression can name, such as those of a subquery.
 func (r *rewriter) mustMatchUnseen(left value, items kind) {
 	item := typed(syntax.Column("item"), items)
-	r.restsOn(left, item)
 	if !r.approximates || left.isOpen() || classOf(left, item)&inexact == 0 || !isDoubtful(left, item) && !isDoubtful(item, left) {
 		return
 	}
@@ -150,11 +147,9 @@ func (r *rewriter) unlessCancelled(a, b, result value) value {
 
 // offTheStep returns a numeric that some function is about to round to some places, unless it drifts and is too near to a step to call.
 func (r *rewriter) offTheStep(v value, how string, scale int) value {
-	steadyHalf := r.roots && v.is(inexact) && !v.kind().drifts && how == "round" && v.forRounding == nil
-	if !v.is(numeric) || !v.kind().drifts && !steadyHalf {
+	if !v.kind().drifts || !v.is(numeric) {
 		return v
 	}
-	r.restsOn(v)
 	units := r.sql(fmt.Sprintf("abs($1::DOUBLE) * 1e%d", max(scale, -mostDigits)), v)
 	step := r.sql("round($1)", units)
 	if how == "round" {
@@ -168,9 +163,9 @@ func (r *rewriter) offTheStep(v value, how string, scale int) value {
 		if how == "trunc" { // It has no step at zero.
 			near = r.sql("$1 > 0.1 AND $2", units, near)
 		}
-	case steadyHalf: // One of few digits that seems to lie on a half does so, as sqrt(2.25) does.
-		near = r.sql("$1 > 1e6 AND $2", units, near)
-	case how != "round": // A difference that is nearly zero is refused as it cancels.
+	case how == "round": // Past a million steps, most doubles that seem to lie on a half do so by chance.
+		near = r.sql("$1 <= 1e6 AND $2", units, near)
+	default: // A difference that is nearly zero is refused as it cancels.
 		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), true
 	}
 	return r.unless(near, "rounding that rests on the last digits of "+approximate, "round to more places first, or work in float8", v)
@@ -195,7 +190,6 @@ func (r *rewriter) mustSort(keys ...value) {
 
 // sorts notes a key, and reports whether it is a numeric that is computed as a double.
 func (r *rewriter) sorts(key value) bool {
-	r.restsOn(key)
 	double := r.approximates && (key.is(inexact) || key.kind().item().is(inexact))
 	r.decides = r.decides || double
 	return double

@@ -140,7 +140,7 @@ func (c *call) ofNumerics(a, b value) value {
 		return v.as(v.kind().driftingIf(v.kind().drifts || drifts))
 	case aScale+bScale == 0:
 		return c.with(c.name, c.to(hugeintKind, a), c.to(hugeintKind, b)).as(hugeintKind.roundedIf(rounded))
-	case c.name == "*" && rounded && aScale+bScale > c.cutPlaces()+6: // Too few whole digits would be left.
+	case c.name == "*" && rounded && aScale+bScale > places+6: // Too few whole digits would be left.
 		return c.ofDoubles(a, b)
 	case c.name == "*":
 		v = c.product(a, b)
@@ -266,7 +266,6 @@ func (c *call) transcendental() value {
 	if v, ok := c.wholePower(); ok {
 		return v
 	}
-	c.roots = true
 	v := c.with(c.name, each(c.args, c.asDouble)...)
 	if strings.HasPrefix(c.name, "l") {
 		for _, arg := range c.args { // A logarithm is about the difference from 1.

@@ -52,7 +52,6 @@ func (r *rewriter) isSmall(float value) value {
 func (r *rewriter) quotient(a, b value) value {
 	_, aScale := a.kind().digits()
 	_, bScale := b.kind().digits()
-	r.unknownPlaces = r.unknownPlaces || !hasKnownPlaces(a) || !hasKnownPlaces(b)
 	room := mostDigits - places - bScale
 	if room < 1 || room+aScale > mostDigits {
 		return r.doubleQuotient(a, b)
@@ -64,8 +63,6 @@ func (r *rewriter) quotient(a, b value) value {
 		decimal = v
 	case r.numerics == InDoubles:
 		v = r.doubleQuotient(a, b)
-	case r.trueCuts:
-		v = r.trueQuotient(a, b)
 	default:
 		v = r.unlessSmall(r.isSmall(r.sql("$1 / $2", a, b)), decimal)
 	}
