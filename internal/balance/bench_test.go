@@ -47,3 +47,19 @@ func BenchmarkRound(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkTargetInAnOutage times one segment's decision while 1,000 of 3,000 servers are down.
+func BenchmarkTargetInAnOutage(b *testing.B) {
+	w, p := newWorld(b, plain(3000)...), newPlanner()
+	w.fill("t", 3000, ring(3000, 3))
+	w.set("t", "replicas=3")
+	var down []serverID
+	for id := serverID(0); id < 3000; id += 3 {
+		down = append(down, id)
+	}
+	w.edit(kill, down...)
+	p.Observe(w.head, tick)
+	for b.Loop() {
+		p.fleet.targetOf(p.tables["t"], listing{online: []serverID{0, 1, 2}}, 1, nil)
+	}
+}

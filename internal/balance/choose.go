@@ -94,12 +94,20 @@ func (f *fleet) considerNewcomers(c choice, chosen []serverID, best *pick) {
 // considerAbsent takes a server that may be back over one that would cost the segment its locality,
 // or take it to another tier. Both are read from the listing, so no later step would undo that.
 func (f *fleet) considerAbsent(c choice, chosen []serverID, best *pick) {
-	for _, id := range f.expected {
-		at := f.servers[id].site
+	// A site's servers are alike, so only its first is looked at: a lost zone may have thousands.
+	var absent pick
+	for at, ids := range f.expected {
 		faults := f.faultsAt(c, chosen, at)
-		if slices.Compare(faults[:suspected], best.faults[:suspected]) < 0 && c.table.locality.allows(at) && !slices.Contains(chosen, id) {
-			*best = pick{found: true, id: id, faults: faults}
+		if slices.Compare(faults[:suspected], best.faults[:suspected]) >= 0 || !c.table.locality.allows(at) {
+			continue
 		}
+		if i := slices.IndexFunc(ids, func(id serverID) bool { return !slices.Contains(chosen, id) }); i >= 0 {
+			clear(faults[suspected:])
+			absent.consider(ids[i], faults, 0)
+		}
+	}
+	if absent.found {
+		*best = absent
 	}
 }
 

@@ -93,10 +93,11 @@ type fleet struct {
 	servers  []server
 	lowDisks map[string]bool // By name.
 	// sites has each site's servers that count as open, and tiers each tier's.
-	sites    map[site][]serverID
-	tiers    map[string][]serverID
-	absent   []serverID // Of those that have replicas.
-	expected []serverID // The absent servers that will be open if they return, with replicas or not.
+	sites  map[site][]serverID
+	tiers  map[string][]serverID
+	absent []serverID // Of those that have replicas.
+	// expected has each site's absent servers that will be open if they return, with replicas or not.
+	expected map[site][]serverID
 	// outage says that more than MaxDown are absent. strainedFor is how long its budget has left.
 	outage       bool
 	strainedFor  time.Duration
@@ -246,12 +247,12 @@ func (f *fleet) judgeAbsent() {
 func (f *fleet) group() {
 	f.sites = map[site][]serverID{}
 	f.tiers = map[string][]serverID{}
-	f.expected = f.expected[:0]
+	f.expected = map[site][]serverID{}
 	weights := map[string]float64{}
 	for i := range f.servers {
 		s := &f.servers[i]
 		if s.role == absent && !s.outsider {
-			f.expected = append(f.expected, serverID(i))
+			f.expected[s.site] = append(f.expected[s.site], serverID(i))
 		}
 		if f.countsAsOpen(s) {
 			f.sites[s.site] = append(f.sites[s.site], serverID(i))

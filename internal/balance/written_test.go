@@ -46,3 +46,19 @@ func TestRepairsAndCopiesOfHotDataShareTheRate(t *testing.T) {
 		t.Errorf("the order is %v", got)
 	}
 }
+
+// A plan that the rate cannot carry out makes its round long, and so the next round's budget large.
+func TestAPlanAfterALongRoundIsStillForOneSecond(t *testing.T) {
+	planned := func(lastRound time.Duration, budget int) int {
+		limits := Defaults.Limits
+		limits.Extra = 1
+		w, p := grouped(t, "", plain(24)...), NewPlanner(limits)
+		p.Observe(w.head, lastRound)
+		p.Feel(w.reports(demand{workers: 60, newest: 400}))
+		p.Next(budget)
+		return len(p.orders)
+	}
+	if usual, long, most := planned(tick, 2), planned(time.Second, 20), planned(tick, 20); usual < 20 || long != usual || most <= usual {
+		t.Errorf("at 20 a second it plans for %d segments, and after a long round %d; at 200, for %d", usual, long, most)
+	}
+}
