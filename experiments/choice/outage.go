@@ -131,6 +131,7 @@ func (s *outage) try(own fleet, model, heat string, repeat int, rule string) err
 	line := fmt.Sprintf("%s %s %s %s %.0f/s: %s; %s; %s; copied %v", own.Spec.Shape, model, heat, rule, t.rate,
 		part("before", s.warmup, from), part("during", from, to), part("after", to, end), t.store.copied)
 	line += fmt.Sprintf("; local %.1f%%", 100*float64(t.tally.local)/float64(max(t.tally.requests, 1)))
+	line += fmt.Sprint("; refused for ", t.blame)
 	if slow, timed := t.placer.(*thinker); timed {
 		line += fmt.Sprintf("; thought %.2f cores, and %.2f s at most", slow.spent.Seconds()/t.elapsed.Seconds(), slow.longest.Seconds())
 	}

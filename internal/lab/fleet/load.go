@@ -180,6 +180,7 @@ func (p *play) tallyAnswer(x *recording.Exchange, overdue bool, troubles *troubl
 	second.Late.Add(x.Sent-x.Due, 1)
 	if a.Status != client.Complete {
 		trouble(tally.Missed, cmp.Or(a.Reason, string(a.Status), "failed"))
+		p.summary.Refusals.Add(x)
 		return
 	}
 	second.Waits.Add(x.Done-x.Due, 1)

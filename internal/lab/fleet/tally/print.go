@@ -27,6 +27,7 @@ func (w *Whole) Print(to io.Writer, eachSecond bool) error {
 	w.printUsage(out)
 	w.printMachines(out)
 	w.printStragglers(out)
+	w.printRefusals(out)
 	w.printFindings(out)
 	for _, v := range w.Verdicts() {
 		word := "MISSED"

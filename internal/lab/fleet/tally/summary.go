@@ -32,6 +32,8 @@ type Summary struct {
 	// Restarts run from each node's signal until it was ready again.
 	Restarts map[string]Span `json:"restarts,omitempty"`
 	Troubles []Trouble       `json:"troubles,omitempty"`
+	// Refusals counts the queries that were refused for a full server, whether or not a fault excuses them.
+	Refusals Refusals `json:"refusals,omitempty"`
 	// Shares is by the machine's index.
 	Shares map[int]*Share `json:"shares,omitempty"`
 	check.Found
