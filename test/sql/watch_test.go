@@ -6,11 +6,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +19,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -205,26 +206,36 @@ func TestAnIdleWatcherRenewsOneLeaseAndADeadOneShows(t *testing.T) {
 	// The second gateway does not follow the table that holds the lease.
 	s := sceneOn(t, cluster.Options{Routers: 2, Nodes: map[string]cluster.NodeOptions{"router:1": {Flags: []string{"--tables=b"}}}})
 	s.write("a/a.parquet", "SELECT 1 AS n")
-	s.write("b/a.parquet", "SELECT 1 AS n")
 	kill := s.watch("--append-only=*")
-	s.follows("b")
-	settings := func(table int) map[string]string {
-		return testkit.Must(s.cluster.Store().CurrentCluster(t.Context())).Tables[table].Settings
-	}
-	clustertest.Eventually(t, clustertest.Patience, func() error {
-		if len(testkit.Must(s.cluster.Store().Cluster(t.Context())).Tables) < 2 {
-			return errors.New("a table is missing")
+	settings := func(table string) map[string]string {
+		tables := testkit.Must(s.cluster.Store().CurrentCluster(t.Context())).Tables
+		if at := slices.IndexFunc(tables, func(t client.Table) bool { return t.Name == table }); at >= 0 {
+			return tables[at].Settings
 		}
 		return nil
-	})
-	idle := settings(1)
+	}
+	awaitKeeper := func(table string) {
+		clustertest.Eventually(t, clustertest.Patience, func() error {
+			got := settings(table)
+			if mark := synced.MarkIn(got); mark.Keeper != "a" || mark.State != "" || !mark.Vetted || got[synced.SettingPending] != "" {
+				return fmt.Errorf("%s has %v", table, got)
+			}
+			return nil
+		})
+	}
+	// Of two tables that come together, either may get the lease.
+	awaitKeeper("a")
+	s.write("b/a.parquet", "SELECT 1 AS n")
+	s.follows("b")
+	awaitKeeper("b")
+	idle := settings("b")
 	onVersion := func(version any) reply {
 		return testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": "FROM b", "version": version}))
 	}
 	named := onVersion("current").Version
-	lapses := max(synced.MarkIn(idle).Lease.Until, synced.LeaseIn(settings(0)).Until)
+	lapses := max(synced.MarkIn(idle).Lease.Until, synced.LeaseIn(settings("a")).Until)
 	clustertest.Eventually(t, 2*clustertest.Patience, func() error {
-		if kept := synced.LeaseIn(settings(0)); kept.From < lapses {
+		if kept := synced.LeaseIn(settings("a")); kept.From < lapses {
 			return fmt.Errorf("the lease is still %v", kept)
 		}
 		return nil
@@ -232,8 +243,8 @@ func TestAnIdleWatcherRenewsOneLeaseAndADeadOneShows(t *testing.T) {
 	if r := onVersion(named); r.Status != "complete" || len(r.Sync) > 0 {
 		t.Errorf("a version whose own leases have lapsed: %+v", r)
 	}
-	if s.says("b", "", ""); fmt.Sprint(settings(1)) != fmt.Sprint(idle) {
-		t.Errorf("an idle table went from %v to %v", idle, settings(1))
+	if s.says("b", "", ""); fmt.Sprint(settings("b")) != fmt.Sprint(idle) {
+		t.Errorf("an idle table went from %v to %v", idle, settings("b"))
 	}
 	kill()
 	s.says("b", synced.Unwatched, "--unwatch")
@@ -247,8 +258,8 @@ func TestAnIdleWatcherRenewsOneLeaseAndADeadOneShows(t *testing.T) {
 	s.says("b", synced.Unwatched, "--unwatch")
 	s.flags = append(s.flags, "--unwatch")
 	s.sync()
-	if s.says("b", "", ""); synced.InProgress(settings(1)) {
-		t.Errorf("it is left with %v", settings(1))
+	if s.says("b", "", ""); synced.InProgress(settings("b")) {
+		t.Errorf("it is left with %v", settings("b"))
 	}
 }
 
