@@ -13,6 +13,9 @@ const (
 	longest = 80
 )
 
+// Release is the number of the release that this source is, or will become. The changelog lists them.
+const Release = "0.7"
+
 // release is set by deploy/release, to match the archive's name.
 var release string
 

@@ -12,12 +12,12 @@ import (
 func init() { register("", newVersionCommand) }
 
 func newVersionCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "version", Short: "Print this build's version", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "version", Short: "Print this program's release and build", Args: cobra.NoArgs}
 	out := addOutputFlag(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		version, platform := build.Name(), runtime.GOOS+"/"+runtime.GOARCH
-		return out.print(map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
-			fmt.Sprintf("tidemark %s (%s, %s)\n", version, runtime.Version(), platform))
+		return out.print(map[string]string{"release": build.Release, "version": version, "go": runtime.Version(), "platform": platform},
+			fmt.Sprintf("tidemark %s (release %s, %s, %s)\n", version, build.Release, runtime.Version(), platform))
 	}
 	return cmd
 }
