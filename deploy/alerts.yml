@@ -1,4 +1,4 @@
-# docs/monitoring.md says what to do about each alert. The tests make every one
+# alerts.md says what to do about each alert. The tests make every one
 # fire on a real fault, so a new rule needs a new fault there.
 #
 # Rules over a whole cluster name the labels that they keep, so targets may have any

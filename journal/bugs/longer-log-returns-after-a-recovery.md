@@ -1,6 +1,6 @@
 # A longer log that returns after a recovery is set aside
 
-**Found by** the project's own earlier runs. **It cannot be fixed, and is [a stated limit](../../docs/guarantees.md#beyond-that).**
+**Found by** the project's own earlier runs. **It cannot be fixed, and is [a stated limit](../../internal/store/tolerated.md#beyond-that).**
 
 **How it shows.** A member with the only copy of an acknowledged change is silent during `recover`, and no router gives that change. The recovered store gets a quorum, and serves. The member returns, follows, and moves its log to `etcd.set-aside`.
 

@@ -203,10 +203,10 @@ func TestEveryAlertHasADrillAndAnEntryInTheManual(t *testing.T) {
 			drilled = append(drilled, d.alerts...)
 		}
 	}
-	manual := deployed(t, "../docs/monitoring.md")
+	manual := deployed(t, "alerts.md")
 	for _, rule := range regexp.MustCompile(`alert: Tidemark(\w+)`).FindAllStringSubmatch(deployed(t, "alerts.yml"), -1) {
 		if name := rule[1]; !slices.Contains(drilled, name) || !strings.Contains(manual, "`Tidemark"+name+"`") {
-			t.Errorf("%s lacks a drill here, or an entry in docs/monitoring.md", name)
+			t.Errorf("%s lacks a drill here, or an entry in deploy/alerts.md", name)
 		}
 	}
 }
