@@ -54,6 +54,9 @@ type BalancerStatus struct {
 	// do, in words. Only the first [MaxBalancerLines] of each are sent.
 	Copying  []Copying `json:"copying,omitempty"`
 	Problems []string  `json:"problems,omitempty"`
+	// Relieved has each table's partitions whose extra replicas are of use, with -1 for segments that have none.
+	// Writers' segments there inherit those replicas. [Top] leaves it out.
+	Relieved map[string][]int32 `json:"relieved,omitempty"`
 
 	// The store fills in who sent it, and how long ago.
 	Writer string `json:"writer,omitempty"`

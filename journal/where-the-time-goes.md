@@ -89,8 +89,8 @@ All seven events happened, with no violation in 44.8 million answers and 467,755
 ## What stands in the way
 
 1. **A few servers are full, in a fleet with room.** The worst seconds for refusals are mostly those in which changes took over half a second, or a zone was away.
-   That fits [the cause that we think it has](hot-servers.md): a new segment in a hot partition has three replicas until the balancer's change gets through. It is not proved, since no run names the segments that a full server was asked for.
-   The next run should. If it is so, a new segment should be born with its neighbours' replicas, also when its writer names servers.
+   That fits [the cause that we think it has](hot-servers.md): a new segment in a hot partition has three replicas until the balancer's change gets through. [Simulation bears that out](born-hot.md), and found the balancer slow too.
+   A new segment is now born with its neighbours' replicas, which no run of this size has tried.
 2. **We were wrong to give servers three cores.** A stub's work is a timer, and a late wake-up keeps its worker busy. The typical request's work took 3.5 ms, and 5 to 7 in faults, against 2.0 on four cores.
    So these servers had from a half to under a third of their capacity, which must have added to the refusals. Use four.
 3. **The network.** Links are 80% of the typical wait, and five times their least. The bare echo's median is 18 ms against our 26. Only fewer packets, or other machines, change that.

@@ -16,10 +16,12 @@ import (
 type labScene struct {
 	changes                       float64
 	ramp, commit, awayAt, awayFor time.Duration
+	noHeirs                       bool
 }
 
 func (l *labScene) flags(f *pflag.FlagSet) {
 	f.Float64Var(&l.changes, "lab-changes", 0, "have the writer of lab fleet make so many changes a second, in place of the usual one")
+	f.BoolVar(&l.noHeirs, "no-heirs", false, "let no writer's segment inherit extra replicas")
 	f.DurationVar(&l.ramp, "ramp", 0, "time in which the queries rise from a tenth of the rate, from the start of the settling")
 	f.DurationVar(&l.commit, "change-takes", 0, "with --own-time, the time that the rule's changes take")
 	f.DurationVar(&l.awayAt, "store-away-at", 0, "when the store goes, from the start of the warm-up")

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/balance"
 	"github.com/tidemark/tidemark/internal/store/ops"
+	"github.com/tidemark/tidemark/internal/store/servers/pick"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -22,7 +23,9 @@ type simStore struct {
 	loaders  []loader // by server
 	// assign, if set, chooses the servers of writers' segments in place of the writer.
 	assign func(table string, segment *placement.Segment) []placement.ServerID
-	copied copies
+	// allowance is nil if writers' segments inherit no extra replicas.
+	allowance *pick.Allowance
+	copied    copies
 	// counted has each table's replicas, as they were last counted.
 	counted map[*placement.Table]int
 	// unlisted has the replicas that have gone, and what it would be to load each again.
@@ -77,6 +80,7 @@ func (s *simStore) write(change client.Change) {
 	if err != nil {
 		panic(err)
 	}
+	parsed.Allowance = s.allowance
 	draft, err := parsed.Evaluate(s.fleet.snapshot, s.nextID)
 	s.nextID += placement.SegmentID(parsed.Lines)
 	if err != nil {
@@ -85,6 +89,10 @@ func (s *simStore) write(change client.Change) {
 	delta, err := draft.Delta(func(placement.ServerID, placement.SegmentID) bool { return true })
 	if err != nil {
 		return
+	}
+	for l := range draft.ExtraLoads() {
+		s.loaders[l.Server].queue = append(s.loaders[l.Server].queue, client.SegmentRef{Table: l.Table, Name: l.Segment.Name})
+		s.copied[newData]++
 	}
 	if s.assign != nil {
 		s.overrule(delta)

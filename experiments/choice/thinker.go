@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/balance"
 	"github.com/tidemark/tidemark/internal/heat"
 	"github.com/tidemark/tidemark/placement"
@@ -24,6 +25,7 @@ type thinker struct {
 	unseen   time.Duration // Since it last observed.
 	unfelt   []heat.Second
 	strained []heat.Report // Since the last of those.
+	status   client.BalancerStatus
 	// changes were planned on base, and come when left has passed.
 	changes              [][]balance.Step
 	base                 *placement.Snapshot
@@ -38,6 +40,9 @@ func (t *thinker) Feel(second heat.Second) {
 }
 
 func (t *thinker) Glimpse(reports []heat.Report) { t.strained = append(t.strained, reports...) }
+
+// Copies is what the rule said when it last took in a second of heat.
+func (t *thinker) Copies() client.BalancerStatus { return t.status }
 
 func (t *thinker) Next(budget int) []balance.Step {
 	if t.left <= 0 {
@@ -84,6 +89,9 @@ func (t *thinker) think(budget int) {
 	}
 	if quick, can := t.rule.(glimpser); can {
 		quick.Glimpse(t.strained)
+	}
+	if own, can := t.rule.(granter); can && len(t.unfelt) > 0 {
+		t.status = own.Copies()
 	}
 	steps := t.rule.Next(budget * int(min(t.unseen, time.Second)/round))
 	if own, is := t.rule.(*balance.Planner); is {

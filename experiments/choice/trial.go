@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/lab/stub/work"
 	"github.com/tidemark/tidemark/internal/lab/workload/gen"
 	"github.com/tidemark/tidemark/internal/lab/workload/trace"
+	"github.com/tidemark/tidemark/internal/store/servers/pick"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -30,6 +31,9 @@ const (
 	// Pieces, hedges and slow machines add about so much to the least work.
 	overhead = 1.2
 )
+
+// granter is a rule that lets writers' segments inherit its extra replicas.
+type granter interface{ Copies() client.BalancerStatus }
 
 // trial is one rule for placement in one scene. Its time starts with the settling, and its world's after that.
 type trial struct {
@@ -63,6 +67,9 @@ func newTrial(s *placing, own fleet, modelName, heatName string, rate float64, r
 		return nil, err
 	}
 	t.store = simStore{fleet: &own, nextID: placement.SegmentID(own.Spec.Segments + 1), loadTime: s.loadTime, loaders: make([]loader, len(t.servers)), unlisted: map[replica]occasion{}}
+	if !s.lab.noHeirs {
+		t.store.allowance = new(pick.Allowance)
+	}
 	t.starts, t.busy = make([]heat.Place, t.store.nextID), make([]time.Duration, len(t.servers))
 	var settings placement.Delta
 	for table := range own.snapshot.Tables() {
@@ -222,6 +229,9 @@ func (t *trial) tick() {
 	var steps []balance.Step
 	if t.elapsed >= balance.FirstHeat {
 		steps = t.placer.Next(int(balance.Defaults.Rate * round.Seconds()))
+	}
+	if own, can := t.placer.(granter); can && t.store.allowance != nil && t.elapsed%time.Second == 0 {
+		t.store.allowance.Grant(own.Copies(), nil)
 	}
 	t.thought += time.Since(began)
 	t.store.carryOut(steps)

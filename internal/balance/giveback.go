@@ -111,12 +111,15 @@ func (pt *partition) needs(at int, id serverID) bool {
 }
 
 func (p *Planner) markUseful(pt *partition, worth float64) {
+	pt.relieved = false
 	for i := range pt.stretches {
 		s := &pt.stretches[i]
 		for j := range s.holds {
 			h := &s.holds[j]
-			h.useful = 2*s.extra.count > s.count && h.spare > 0 && s.isMostlyOn(h.server) && !pt.isVacating(h.server) &&
-				(pt.needs(i, h.server) || p.worthOf(s, h) > worth)
+			copied := 2*s.extra.count > s.count && h.spare > 0 && s.isMostlyOn(h.server) && !pt.isVacating(h.server)
+			worthIt := copied && p.worthOf(s, h) > worth
+			h.useful = worthIt || copied && pt.needs(i, h.server)
+			pt.relieved = pt.relieved || worthIt
 		}
 	}
 }

@@ -109,7 +109,29 @@ func (p *Planner) Copies() client.BalancerStatus {
 		}
 		status.Copying = append(status.Copying, line)
 	}
+	status.Relieved = p.relieved()
 	return status
+}
+
+// relievedBytes keeps a status well within what the store takes.
+const relievedBytes = 128 << 10
+
+// relieved names the partitions whose extra replicas writers' segments should inherit, the hottest if there are too many.
+func (p *Planner) relieved() map[string][]int32 {
+	all := slices.DeleteFunc(slices.Clone(p.warm), func(pt *partition) bool { return !pt.relieved })
+	slices.SortStableFunc(all, func(a, b *partition) int { return cmp.Compare(b.heat, a.heat) })
+	tables, size := map[string][]int32{}, 0
+	for _, pt := range all {
+		name := pt.table.now.Name()
+		if tables[name] == nil {
+			size += len(`"":[],`) + len(name)*len(`\u0000`) // As JSON may have it.
+		}
+		if size += len("2147483647,"); size > relievedBytes {
+			break
+		}
+		tables[name] = append(tables[name], pt.number)
+	}
+	return tables
 }
 
 // filling reports whether a shard may yet become whole on its target.

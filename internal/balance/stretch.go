@@ -37,6 +37,8 @@ type partition struct {
 	// go without a sharp rise before one is believed again.
 	rising  bool
 	doubted time.Duration
+	// relieved says that some stretch's extra replicas are worth their space.
+	relieved bool
 	// cold is how long it has had next to no heat, and idle how long some copy has been needless.
 	cold, idle time.Duration
 }

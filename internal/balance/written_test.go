@@ -62,3 +62,16 @@ func TestAPlanAfterALongRoundIsStillForOneSecond(t *testing.T) {
 		t.Errorf("at 20 a second it plans for %d segments, and after a long round %d; at 200, for %d", usual, long, most)
 	}
 }
+
+// A writer that is quicker than the balancer would otherwise hand copies on for ever, from each segment to the next.
+func TestSegmentsMayInheritOnlyWhileTheCopiesAreOfUse(t *testing.T) {
+	w, p := grouped(t, "", plain(12)...), newPlanner()
+	w.endure(demand{}, 5, p)
+	before := p.Copies().Relieved
+	w.endure(demand{workers: 16, newest: 16}, 30, p)
+	hot := p.Copies().Relieved
+	w.endure(demand{}, 20, p)
+	if after := p.Copies().Relieved; len(before) > 0 || fmt.Sprint(hot) != "map[t:[0]]" || len(after) > 0 || w.extra() == 0 {
+		t.Errorf("it relieves %v, under heat %v, and then %v with %d extra replicas left", before, hot, after, w.extra())
+	}
+}

@@ -41,7 +41,7 @@ func (c *checker) adopt(entry logLine) {
 			if len(slices.Compact(l.listed())) < c.target(l.Table, c.head) || len(l.Replicas) == 0 || slices.ContainsFunc(l.listed(), external) {
 				c.fail("picked", "version %d picked too few servers, or an external one, or had none confirm: %s", c.head, brief(l))
 			}
-		case c.taskOf(entry) == nil:
+		case c.taskOf(entry) == nil && !c.inherited(s, l):
 			continue
 		}
 		relisted := s.line

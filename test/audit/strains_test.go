@@ -51,6 +51,26 @@ func move(r *record) {
 	balanced(r, logLine{Put: []line{held("b", 2, "y", "z")}})
 }
 
+// relieved has the balancer put b on z too, and then a writer's op lead to a listing.
+func relieved(r *record, o op, online []string, offline ...string) {
+	r.Extra = 1
+	aim(r)
+	balanced(r, logLine{Put: []line{held("b", 2, "x", "y", "z")}})
+	l := o.line
+	l.Replicas, l.Offline = online, offline
+	changed(r, logLine{Put: []line{l}}, o)
+}
+
+// born is a new segment that names x and y, and is listed offline on some others.
+func born(r *record, offline ...string) {
+	relieved(r, op{Op: "add", line: held("n", 1, "x", "y")}, []string{"x", "y"}, offline...)
+}
+
+// relisted has a writer name two servers for b, which is then online on some.
+func relisted(r *record, first, second string, online ...string) {
+	relieved(r, op{Op: "replicas", line: held("b", 2, first, second)}, online)
+}
+
 // copyOf gives a segment a lasting third replica, in a table of so many more segments of one row.
 func copyOf(r *record, rows int64, others int) {
 	r.Extra = 0.05
@@ -192,11 +212,20 @@ var strainCorruptions = map[string]func(r *record){
 	"heals: a target is never met":            func(r *record) { changed(r, logLine{}, setting("t", "replicas", "2")) },
 	"extra: too many":                         func(r *record) { copyOf(r, 0, 1) },
 	"extra: too large":                        func(r *record) { copyOf(r, 100, 50) },
-	"picked: one server of two":               func(r *record) { picked(r, "c", "x") },
-	"atomic: a put loses its servers":         func(r *record) { picked(r, "b", "y", "z") },
-	"retention: too young":                    func(r *record) { stitch(r); r.Date = 3 * day },
-	"retention: the history":                  func(r *record) { stitch(r); r.Log[len(r.Log)-1].Remove[0] = key{past, past + "0"} },
-	"seam: a day is in neither half":          func(r *record) { stitch(r).Answer.Halves[0].End = new(day / 2) },
+	"atomic: born on a stranger":              func(r *record) { born(r, "w") },
+	"atomic: born with no balancer for heat":  func(r *record) { born(r, "z"); r.Extra = 0 },
+	"atomic: born online on an extra":         func(r *record) { relieved(r, op{Op: "add", line: held("n", 1, "x", "y")}, []string{"x", "y", "z"}) },
+	"atomic: born without a named server":     func(r *record) { relieved(r, op{Op: "add", line: held("n", 1, "x", "y")}, []string{"x"}, "z") },
+	"atomic: born on more than its neighbour": func(r *record) {
+		relieved(r, op{Op: "add", line: held("n", 1, "w", "x")}, []string{"w", "x"}, "y", "z")
+	},
+	"atomic: a removal is undone":           func(r *record) { relisted(r, "x", "y", "x", "y", "z") },
+	"atomic: a move keeps more than it had": func(r *record) { relisted(r, "w", "x", "w", "x", "y", "z") },
+	"picked: one server of two":             func(r *record) { picked(r, "c", "x") },
+	"atomic: a put loses its servers":       func(r *record) { picked(r, "b", "y", "z") },
+	"retention: too young":                  func(r *record) { stitch(r); r.Date = 3 * day },
+	"retention: the history":                func(r *record) { stitch(r); r.Log[len(r.Log)-1].Remove[0] = key{past, past + "0"} },
+	"seam: a day is in neither half":        func(r *record) { stitch(r).Answer.Halves[0].End = new(day / 2) },
 	"seam: a day is in both": func(r *record) {
 		x := stitch(r)
 		putLine(r, days(present, 0, 1))
@@ -217,6 +246,7 @@ var strainCorruptions = map[string]func(r *record){
 func TestSoundStrainsPass(t *testing.T) {
 	for name, extend := range map[string]func(r *record){
 		"slow": slowed, "swap": func(r *record) { swapTwice(r) }, "move": move, "stitch": func(r *record) { stitch(r) }, "restore": restored,
+		"born": func(r *record) { born(r, "z") }, "kept": func(r *record) { relisted(r, "w", "x", "w", "x", "y") },
 		"extra": func(r *record) { copyOf(r, 1, 50) }, "picked": func(r *record) { picked(r, "c", "x", "z") }, "put": func(r *record) { picked(r, "b", "x", "y") },
 		"revert": func(r *record) { revertMoved(r, logLine{Remove: []key{{"t", "c"}}, Put: []line{held("a", 1, "y")}}, 0) },
 	} {

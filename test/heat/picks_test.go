@@ -157,6 +157,26 @@ func TestANewSegmentStartsWithTheCopiesOfItsHotPartition(t *testing.T) {
 	}
 }
 
+func TestANewSegmentThatNamesItsServersStartsWithThoseCopiesOnceABalancerAllowsIt(t *testing.T) {
+	f := startFleet(t, map[string]string{"replicas": "2"}, segment(0, 20, 0, 1, 2, 4), segment(1, 20, 2, 3))
+	f.apply(client.Op{Op: client.OpAdd, Segment: segment(0, 25, 0, 1)})
+	clustertest.Must(t, f.Store().PostBalancer(t.Context(), client.BalancerStatus{Budget: 100, Relieved: map[string][]int32{"t": {0, 1}}}))
+	f.apply(client.Op{Op: client.OpAdd, Segment: segment(0, 30, 0, 1)}, client.Op{Op: client.OpAdd, Segment: segment(1, 30, 0, 5)})
+	// The writer has not waited for the extra ones.
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		stream, err := f.Store().Placement(t.Context(), nil)
+		clustertest.Must(t, err)
+		defer stream.Close()
+		for s, err := range stream.All() {
+			if clustertest.Must(t, err); len(s.Offline) > 0 {
+				return fmt.Errorf("%s is offline on %s", s.Name, s.Offline)
+			}
+		}
+		return nil
+	})
+	f.has(map[string]string{"p0-25": "0 1", "p0-30": "0 1 2 4", "p1-30": "0 5"})
+}
+
 func TestANewSegmentJoinsItsShard(t *testing.T) {
 	f := startFleet(t, map[string]string{"replicas": "2", "group_size": "3"}, segment(0, 10, 0, 1), segment(1, 10, 2, 3), segment(1, 20, 2, 3, 4))
 	var ops []client.Op

@@ -22,6 +22,8 @@ type Apart struct {
 	// Tables is the placement at the version Base, when every server was up.
 	Tables []iter.Seq[client.Segment]
 	Base   uint64
+	// Settings are every table's at that version.
+	Settings map[string]string
 	// Log is a file of every later version.
 	Log string
 }
@@ -55,6 +57,11 @@ func (a Apart) open(modelled map[receipt.Name]bool, rest func([]client.Segment))
 	}
 	if err != nil {
 		return nil, nil, err
+	}
+	for name := range modelled {
+		if known, _ := c.model.Settings(name.Table, a.Base); known == nil && a.Settings != nil {
+			c.model.SetSettings(name.Table, a.Settings)
+		}
 	}
 	var mu sync.Mutex
 	err = onEveryCore(a.Tables, func(table iter.Seq[client.Segment]) error {

@@ -68,6 +68,7 @@ func (a Apart) Store(writes []recording.Write, final map[string]TableSum) (Found
 
 	logged := map[string]uint64{}
 	for _, line := range log {
+		c.noteDonors(line)
 		if line.ID != "" && len(line.Put)+len(line.Remove) > 0 {
 			if logged[line.ID] != 0 {
 				c.flag(Durable, "change %s is in the log twice", line.ID)
@@ -89,15 +90,15 @@ func (a Apart) Store(writes []recording.Write, final map[string]TableSum) (Found
 			c.flag(Durable, "change %s was acknowledged as version %d, and the log does not have it there", w.ID, w.Version)
 		case w.Version <= acks.before(w.Sent).version:
 			c.flag(Durable, "change %s got version %d after a later one was acknowledged", w.ID, w.Version)
-		case slices.ContainsFunc(w.Ops, func(op client.Op) bool { return !c.took(op, w.Version) }):
+		case slices.ContainsFunc(w.Ops, func(op client.Op) bool { return !c.took(op, w.Version, acks.before(w.Sent).version) }):
 			c.flag(Durable, "version %d does not do what change %s says", w.Version, w.ID)
 		}
 	}
 	return c.found(), nil
 }
 
-// took reports whether the version shows the op's effect.
-func (c *checker) took(op client.Op, version uint64) bool {
+// took reports whether the version shows the effect of an op that was sent after version since.
+func (c *checker) took(op client.Op, version, since uint64) bool {
 	at := func(name string) *model.State { return c.model.Segment(op.Table, name).At(version) }
 	gone, there := op.Drop, op.Add
 	switch op.Op {
@@ -112,7 +113,9 @@ func (c *checker) took(op client.Op, version uint64) bool {
 		if state == nil || op.Op != client.OpReplicas && state.Content != model.ContentOf(s) {
 			return false
 		}
-		if !slices.Equal(serverNames(slices.Concat(state.Replicas, state.Offline)), slices.Sorted(slices.Values(s.Replicas))) {
+		ref, want := client.SegmentRef{Table: op.Table, Name: s.Name}, listingOf(s)
+		want.Content = state.Content
+		if got := c.stateAt(ref, version); !sameListing(want, got) && !c.inherited(ref, want, got, since, version) {
 			return false
 		}
 	}

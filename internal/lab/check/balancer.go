@@ -15,9 +15,7 @@ func forHeat(line client.LogLine) bool { return strings.HasPrefix(line.ID, "heat
 
 // beyondTarget returns how many more replicas a listing has than its table asks for.
 func (c *checker) beyondTarget(l *listing, table string, version uint64) int {
-	values, _ := c.model.Settings(table, version)
-	target, _ := strconv.Atoi(values["replicas"])
-	return max(0, len(l.online)-target)
+	return max(0, len(l.online)-c.replicasOf(table, version))
 }
 
 // balanced reports whether a balancer may move a table's replicas.

@@ -50,6 +50,7 @@ type checker struct {
 	schedule  *schedule
 	stalls    map[string]spans // By server.
 	asked     requests
+	donors    donors
 	unlogged  []unlogged
 	balancing []touches             // The balancer's versions.
 	seen      map[string][]sighting // By router.

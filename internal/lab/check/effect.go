@@ -102,7 +102,7 @@ func (c *checker) checkEffect(w *recording.Write, line client.LogLine) {
 	}
 	for ref, want := range e.segments {
 		got := c.stateAt(ref, line.Version)
-		if !sameListing(want, got) {
+		if !sameListing(want, got) && !c.inherited(ref, want, got, c.acks.before(w.Sent).version, line.Version) {
 			complain("%s should be %+v, and the log has %+v", ref.Name, want, got)
 		} else if want != nil {
 			for server, online := range want.online {

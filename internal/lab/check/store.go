@@ -115,6 +115,7 @@ func (c *checker) askOffline(table, segment string, servers ...string) {
 
 // checkLine judges the line that has just become the model's head.
 func (c *checker) checkLine(line client.LogLine, w *recording.Write, logged map[string]uint64) {
+	defer c.noteDonors(line)
 	if line.ID == "" {
 		c.checkObservation(line)
 		return

@@ -112,7 +112,7 @@ func (p *play) fetch(ctx context.Context, path string, read func(io.Reader) erro
 // fetchLog returns a checker that knows every version so far.
 func (p *play) fetchLog(ctx context.Context) (check.Apart, error) {
 	p.cfg.Progress("checking")
-	apart := check.Apart{Tables: p.fleet.ByTable(), Base: p.Base, Log: p.path(logFile)}
+	apart := check.Apart{Tables: p.fleet.ByTable(), Base: p.Base, Settings: tableSettings, Log: p.path(logFile)}
 	return apart, p.fetch(ctx, logPath, func(r io.Reader) error {
 		packed, err := io.ReadAll(r)
 		return errors.Join(err, os.WriteFile(apart.Log, packed, 0o644))

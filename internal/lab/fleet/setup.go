@@ -40,6 +40,9 @@ func (m *Machine) setUp(ctx context.Context, group *errgroup.Group) error {
 	return writeNumber(m.scratch(baseFile), base)
 }
 
+// tableSettings are every table's.
+var tableSettings = map[string]string{"replicas": "3"}
+
 func (m *Machine) loadPlacement(ctx context.Context) error {
 	lines, pipe := io.Pipe()
 	defer lines.Close()
@@ -55,7 +58,7 @@ func (m *Machine) loadPlacement(ctx context.Context) error {
 	}
 	var settings client.Change
 	for table := range m.fleet.Tables() {
-		settings.Ops = append(settings.Ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{"replicas": "3"}})
+		settings.Ops = append(settings.Ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: tableSettings})
 	}
 	_, err := m.store.Apply(ctx, settings)
 	return err

@@ -142,6 +142,8 @@ func (a *API) forwardedBalancer(c call) error {
 }
 
 func (a *API) postBalancer(c call, status client.BalancerStatus) error {
+	a.Roster.Extras.Grant(status, a.Roster.Fills())
+	status.Relieved = nil
 	a.board.Post(time.Now(), status)
 	return c.reply(struct{}{})
 }

@@ -136,7 +136,7 @@ func (r *Recent) sparesServers(d *Draft) bool {
 		return !unchanged[id]
 	}
 	for _, s := range d.slots {
-		for _, servers := range [...][]placement.ServerID{s.before.Online, s.before.Offline, s.now.Online, s.now.Offline} {
+		for _, servers := range [...][]placement.ServerID{s.before.Online, s.before.Offline, s.now.Online, s.now.Offline, s.extras} {
 			if slices.ContainsFunc(servers, changed) {
 				return false
 			}

@@ -6,17 +6,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/go-faster/jx"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/labels"
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/internal/store/servers/pick"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -34,7 +37,9 @@ import (
 //	> gives a k v the server gives itself this label
 //	> start a     it is alive again
 //	> lose a      its replicas in table t are awaited, as after the loss of its disk
+//	> relieve N   a balancer has room for N extra replicas, and relieves partition 0 of table t
 type scenario struct {
+	extras  pick.Allowance
 	head    *placement.Snapshot
 	nextID  uint64
 	silent  []string
@@ -100,6 +105,10 @@ func (s *scenario) run(command string) string {
 		server.Alive = verb == "start"
 		s.setServer(server)
 		return ""
+	case "relieve":
+		room, _ := strconv.Atoi(rest)
+		s.extras.Grant(client.BalancerStatus{Extra: 10, Budget: 10 + room, Relieved: map[string][]int32{"t": {0}}}, nil)
+		return ""
 	case "body":
 		body = rest
 	}
@@ -117,7 +126,7 @@ func (s *scenario) commit(body []byte) (string, error) {
 		return "", err
 	}
 	name := lines.NamesIn(s.head)
-	change.Spares = s.spares
+	change.Spares, change.Allowance = s.spares, &s.extras
 	draft, err := change.Evaluate(s.head, s.nextID)
 	if err != nil {
 		return "", err

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/store/ops"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
@@ -42,6 +43,7 @@ import (
 //	> elect            a new sequencer takes over
 //	> trim             the history forgets all its entries
 //	> record           the store starts to record when each table's data changes
+//	> relieve          a balancer allows extra replicas in partition 0 of table t
 //	> room N           so many small changes fill the waiting room
 type scenario struct {
 	*world
@@ -162,6 +164,8 @@ func (s *scenario) run(command string) string {
 		}))
 	case "trim":
 		s.history.Trim(0, 0)
+	case "relieve":
+		s.allowance.Grant(client.BalancerStatus{Budget: 100, Relieved: map[string][]int32{"t": {0}}}, nil)
 	case "room":
 		s.seq.room.limit = int64(number) * RequestCost
 	default:
