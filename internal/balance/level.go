@@ -26,6 +26,9 @@ type pool struct {
 	// light has those that were under their due, by site and the emptiest first. They are sorted again after some moves.
 	light    [][]taker
 	unsorted int
+	// total is the sum of due, and shardsOf how many replicas of each table's shards the members have, once that is needed.
+	total    float64
+	shardsOf map[*table]int
 }
 
 // eachUnevenPool visits each tier that has an outlier, and then each such zone of a
@@ -47,7 +50,7 @@ func (f *fleet) eachUnevenPool(visit func(*pool)) {
 
 func (f *fleet) newPool(ids []serverID) *pool {
 	ids = slices.DeleteFunc(slices.Clone(ids), func(id serverID) bool { return f.servers[id].lastResort() })
-	p := &pool{fleet: f, due: make([]float64, len(f.servers)), outlier: make([]bool, len(f.servers))}
+	p := &pool{fleet: f, due: make([]float64, len(f.servers)), outlier: make([]bool, len(f.servers)), shardsOf: map[*table]int{}}
 	light := map[site][]taker{}
 	var weight, due float64
 	for _, id := range ids {
@@ -56,6 +59,7 @@ func (f *fleet) newPool(ids []serverID) *pool {
 	}
 	for _, id := range ids {
 		p.due[id] = weight * f.servers[id].due / max(1, due)
+		p.total += p.due[id]
 		if over := p.over(id); max(over, -over) > p.due[id]/10 {
 			p.outlier[id] = true
 			p.outliers++
@@ -102,8 +106,22 @@ func (s shift) gains(f *fleet, size int64) bool {
 	return over > 0 && under > 0 && over+under >= 1.5*float64(size)
 }
 
-// find looks for the cheapest server to take something that is on ids from one of them.
-func (p *pool) find(t *table, ids []serverID, from serverID, size int64) (_ shift, found bool) {
+// gathers reports whether moving a shard would put its table on fewer servers than need be. A server
+// with its part of the table's shards takes one more only from a server that has more still.
+func (p *pool) gathers(t *table, from, to serverID) bool {
+	if t.shardsOn[to] < t.shardsOn[from] {
+		return false
+	}
+	if _, counted := p.shardsOf[t]; !counted {
+		for id, n := range t.shardsOn {
+			p.shardsOf[t] += n * ifSo(p.due[id] > 0)
+		}
+	}
+	return float64(t.shardsOn[to]) >= float64(p.shardsOf[t])*p.due[to]/p.total
+}
+
+// find looks for the cheapest server to take a shard or a segment that is on ids from one of them.
+func (p *pool) find(t *table, ids []serverID, from serverID, size int64, isShard bool) (_ shift, found bool) {
 	f := p.fleet
 	if p.due[from] == 0 {
 		return shift{}, false
@@ -114,7 +132,7 @@ func (p *pool) find(t *table, ids []serverID, from serverID, size int64) (_ shif
 		if !p.outlier[from] && !p.outlier[to] || best.found && f.servers[to].fullness(size) > best.price {
 			return
 		}
-		if s.gains(f, size) && f.canSwap(t.locality, ids, from, to) {
+		if s.gains(f, size) && f.canSwap(t.locality, ids, from, to) && (!isShard || !p.gathers(t, from, to)) {
 			best.consider(to, faults{}, f.price(t, to, size))
 		}
 	}
@@ -166,7 +184,7 @@ func (p *Planner) levelShards(all []*shard) {
 				}
 				fullestFirst := slices.SortedFunc(slices.Values(sh.target), func(a, b serverID) int { return cmp.Compare(pool.over(b), pool.over(a)) })
 				for _, from := range fullestFirst {
-					if s, found := pool.find(sh.table, sh.target, from, sh.bytes); found {
+					if s, found := pool.find(sh.table, sh.target, from, sh.bytes, true); found {
 						p.aim(sh, slices.Sorted(slices.Values(append(without(sh.target, []serverID{from}), s.to))))
 						pool.moved(s)
 						gave[sh.table] = true
@@ -309,7 +327,7 @@ func (p *Planner) shiftFrom(from serverID, pool *pool, t *table, r run, i int) b
 	if pt := t.warm[r.partition]; pt != nil && pt.stretches[pt.index(r.place(i))].extra.count > 0 {
 		return false
 	}
-	s, found := pool.find(t, r.online, from, size)
+	s, found := pool.find(t, r.online, from, size, false)
 	if !found {
 		return false
 	}

@@ -3,8 +3,6 @@ package balance
 import (
 	"slices"
 	"testing"
-
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // Bands spread a hot partition only over the servers that its table has.
@@ -24,5 +22,7 @@ func TestLevellingKeepsASmallTablesShardsApart(t *testing.T) {
 		servers = append(servers, holders...)
 	}
 	slices.Sort(servers)
-	testkit.KnownBug(t, "levelling gathers a small table's shards on the server that a large one leaves light", len(slices.Compact(servers)) == 1)
+	if len(slices.Compact(slices.Clone(servers))) < 4 {
+		t.Errorf("the shards are on %v", servers)
+	}
 }
