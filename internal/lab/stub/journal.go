@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,8 @@ const (
 	secondMagic  = journalName + "2\n"
 	firstMagic   = journalName + "1\n"
 	recordHeader = 8
+
+	usualRecord, longestRecord = 256, 8192
 
 	recordLoad, recordUnload, recordGrowing = 1, 2, 3
 )
@@ -167,18 +170,40 @@ func (j *journal) write(records []byte) (int64, error) {
 
 // replica reads the load record at place.
 func (j *journal) replica(place int64) (replica, error) {
-	for _, size := range [...]int{512, 8192} { // Nearly every record, and then the longest.
-		data := make([]byte, size)
-		n, err := j.file.ReadAt(data, place)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return replica{}, err
-		}
-		if body := recordAt(data[:n]); body != nil {
-			c := varint.NewCursor(body[1:])
-			r := readReplica(&c)
-			r.Growing = body[0] == recordGrowing
-			return r, c.Err()
+	body, err := (&window{size: usualRecord}).body(j, place)
+	if err != nil {
+		return replica{}, err
+	}
+	c := varint.NewCursor(body[1:])
+	r := readReplica(&c)
+	r.Growing = body[0] == recordGrowing
+	return r, c.Err()
+}
+
+// window is a stretch of a journal. Neighbours are mostly loaded and asked for together, so one read serves many.
+type window struct {
+	size int // of a read
+	from int64
+	data []byte
+}
+
+// body returns the body of the record at place, which is valid until the next call.
+func (w *window) body(j *journal, place int64) ([]byte, error) {
+	if at := place - w.from; 0 <= at && at < int64(len(w.data)) {
+		if body := recordAt(w.data[at:]); body != nil {
+			return body, nil
 		}
 	}
-	return replica{}, fmt.Errorf("%s: the record at byte %d is damaged", journalFile, place)
+	for _, size := range [...]int{w.size, longestRecord} {
+		w.from, w.data = place, slices.Grow(w.data[:0], size)[:size]
+		n, err := j.file.ReadAt(w.data, place)
+		w.data = w.data[:n]
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		if body := recordAt(w.data); body != nil {
+			return body, nil
+		}
+	}
+	return nil, fmt.Errorf("%s: the record at byte %d is damaged", journalFile, place)
 }

@@ -14,8 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/protocol/varint"
 )
 
-// maxBacklog bounds the bytes of receipts that wait for one slow reader.
-const maxBacklog = 16 << 20
+const (
+	// maxBacklog bounds the bytes of receipts that wait for one slow reader.
+	maxBacklog = 16 << 20
+	// namingRead holds the records of a usual request.
+	namingRead = 2048
+)
 
 // recorder copies each request to whoever is reading receipts. A request only
 // appends to a buffer; naming and sending happen on a timer.
@@ -94,25 +98,63 @@ func (r *recorder) stream(stopped context.Context, w http.ResponseWriter, req *h
 type namer struct {
 	shelf *shelf
 	named map[uint64]struct{}
-	ids   []uint64
+
+	// These only keep their memory from one call to the next.
+	ids, fresh []uint64
+	places     []int64
+	read       []byte
+	names      []holdings.Segment
 }
 
-func (n *namer) unnamed(list []byte) (names []holdings.Segment) {
+// unnamed returns the ids in a list that are new to the stream, with only their tables and names. They last until the next call.
+func (n *namer) unnamed(list []byte) []holdings.Segment {
 	n.prune()
+	n.fresh = n.fresh[:0]
 	for c := varint.NewCursor(list); c.Len() > 0; {
 		c.Uint() // The version.
 		n.ids = c.IDs(n.ids[:0])
 		for _, id := range n.ids {
-			if _, done := n.named[id]; done {
-				continue
-			}
-			if seg, ok := n.shelf.recall(id); ok {
-				n.named[id] = struct{}{}
-				names = append(names, seg)
+			if _, done := n.named[id]; !done {
+				n.fresh = append(n.fresh, id)
 			}
 		}
 	}
-	return names
+	n.names = n.names[:0]
+	n.recall()
+	return n.names
+}
+
+// recall names the fresh ids in the journal's order, so that neighbours share a read.
+func (n *namer) recall() {
+	s := n.shelf
+	s.files.RLock()
+	defer s.files.RUnlock()
+	x := s.index.Load()
+	x.prefetch(n.fresh)
+	n.places = n.places[:0]
+	for _, id := range n.fresh {
+		if slot, found := x.probe(id); found {
+			place := slot.place.Load()
+			n.places = append(n.places, max(place, -place))
+		}
+	}
+	slices.Sort(n.places)
+
+	w, table := window{size: namingRead, data: n.read[:0]}, ""
+	for _, place := range slices.Compact(n.places) {
+		body, err := w.body(s.journal, place)
+		if !s.readable(err) {
+			continue
+		}
+		c := varint.NewCursor(body[1:])
+		id := c.Uint()
+		if text := c.Bytes(); string(text) != table {
+			table = string(text)
+		}
+		n.named[id] = struct{}{}
+		n.names = append(n.names, holdings.Segment{ID: id, Table: table, Name: c.Text()})
+	}
+	n.read = w.data
 }
 
 // prune forgets the ids that are no longer held, once they are sure to be many.

@@ -156,10 +156,15 @@ func (s *shelf) record(id uint64) (replica, bool) {
 	}
 	place := slot.place.Load()
 	r, err := s.journal.replica(max(place, -place))
+	return r, s.readable(err)
+}
+
+// readable reports whether a read of the journal succeeded, and logs why not.
+func (s *shelf) readable(err error) bool {
 	if err != nil && !errors.Is(err, os.ErrClosed) {
 		s.logger.Error("cannot read the journal", "error", err)
 	}
-	return r, err == nil
+	return err == nil
 }
 
 // Load implements [client.Storage].
