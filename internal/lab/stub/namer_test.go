@@ -1,6 +1,10 @@
 package stub
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/lab/stub/receipt"
@@ -25,5 +29,35 @@ func TestLongStreamNamesEveryIDButRemembersOnlyAFewTimesWhatIsHeld(t *testing.T)
 			t.Fatalf("round %d remembers %d ids, with %d held", round, len(names.named), 2*each)
 		}
 		testkit.Check(s.shelf.Unload(ids))
+	}
+}
+
+func TestEachIDGetsItsOwnNameWhereverAReadEnds(t *testing.T) {
+	s := open(t.TempDir())
+	defer s.shelf.close()
+	all, ids := segments(1, 600)
+	want := map[uint64]receipt.Name{}
+	for i := range all {
+		all[i].Table = fmt.Sprint("table-", i/7%3)
+		all[i].Name += strings.Repeat("x", i%200)
+		if i%50 == 0 { // Its record is longer than a read.
+			all[i].URI = "s3://" + strings.Repeat("y", namingRead)
+		}
+		want[all[i].ID] = receipt.Name{Table: all[i].Table, Segment: all[i].Name}
+	}
+	testkit.Check(s.shelf.Load(t.Context(), all))
+	slices.Reverse(ids)
+
+	names, got := namer{shelf: s.shelf, named: map[uint64]struct{}{}}, map[uint64]receipt.Name{}
+	for _, asked := range [][]uint64{ids[100:300], ids} {
+		for _, segment := range names.unnamed(receipt.Append(receipt.Append(nil, 1, asked), 2, asked)) {
+			if _, again := got[segment.ID]; again {
+				t.Errorf("id %d is named twice", segment.ID)
+			}
+			got[segment.ID] = receipt.Name{Table: segment.Table, Segment: segment.Name}
+		}
+	}
+	if !maps.Equal(got, want) {
+		t.Errorf("%d ids are named, and not as the %d that were loaded", len(got), len(want))
 	}
 }
