@@ -62,7 +62,7 @@ func Open(cfg Config) (*DB, error) {
 	if c.OpenExt("", &db.db, config, &message) == c.StateError {
 		return nil, errors.New(message)
 	}
-	err := db.lock(cfg)
+	err := errors.Join(addDivision(db.db), db.lock(cfg))
 	if err == nil && cfg.LogReads {
 		db.log, err = openReadLog(db.db)
 	}
