@@ -5,6 +5,7 @@ package split
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -79,8 +80,19 @@ func (p *planner) sendGroups(s *pushed) bool {
 		return false
 	}
 	s.last = s.last.With(afterWhere(named).Map(merge))
-	s.server = regroup(s.server)
+	s.server = regroup(s.server.With(afterWhere(s.server).Map(p.withoutDivisions)))
 	return ok
+}
+
+// withoutDivisions puts stand-ins in place of the functions of aggregates that the last release's servers lack. Servers only bind those.
+func (p *planner) withoutDivisions(n syntax.Node) syntax.Node {
+	if n.IsQuery() {
+		return n
+	}
+	if n = n.Map(p.withoutDivisions); !strings.HasPrefix(n.Function(), duck.FunctionPrefix) || !ownHas(n, p.does(syntax.Aggregates)) {
+		return n
+	}
+	return syntax.Cast(syntax.Call("sign", syntax.Call("hash", n.Arguments()...)), "DOUBLE").As(n.Text("alias"))
 }
 
 // isKey reports whether a query of one table groups by a bare column. Servers can then send that, and keep no second copy for first.
