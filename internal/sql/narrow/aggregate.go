@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/sql/dialect"
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -64,6 +65,9 @@ func (c *compiler) output(n syntax.Node) output {
 		c.require(o.aggregate == counts || o.aggregate == countsDistinct || o.aggregate == countsAsSum || o.aggregate == sums && o.of.Class == scan.Integer && o.of.Bits <= 32)
 		o.fitsBigint = true
 		return o
+	}
+	if n.Function() == duck.Quotient && n.SaysOnly("class", "type", "alias", "function_name", "qualified_name", "arguments", "order_bys") {
+		return c.quotient(n)
 	}
 	if n.Is(dialect.PercentileField) {
 		o := c.aggregate(percentileIn(n))

@@ -24,6 +24,8 @@ type output struct {
 	zeros *[2]int
 	// fitsBigint says that it is cast to one.
 	fitsBigint bool
+	// divides is set, with just the kind, for a quotient.
+	divides *quotient
 }
 
 // isInexact reports whether PostgreSQL's dialect may refuse to compare it, by the other value.
@@ -44,6 +46,7 @@ func (o *output) is(kind string) bool {
 // cell is one value. Only the field for its type is set.
 type cell struct {
 	isNull bool
+	fails  bool // DuckDB would raise an error, so it has no value.
 	n      scan.Int128
 	float  float64
 	text   []byte
@@ -59,6 +62,10 @@ func (a *cell) compare(b *cell) int {
 
 // read fills in an empty cell. To return one would cost more than all the rest.
 func (o *output) read(to *cell, groups *scan.Groups, group int) {
+	if o.divides != nil {
+		o.divides.read(to, groups, group)
+		return
+	}
 	if o.aggregate == isKey {
 		switch key := groups.Key(group, o.at); {
 		case key == nil:

@@ -26,9 +26,9 @@ func (m Merger) Rows(ctx context.Context) (rows duck.Rows, _ error) {
 	err := m.plan.Merge(ctx, m.types, m.results, func() scan.Taker {
 		s := q.newShare()
 		if shares = append(shares, s); len(q.shape.order) == 0 && q.offset == 0 && q.limit == noLimit {
-			return s.writeLot
+			return q.declineFailures(s.writeLot)
 		}
-		return s.choose
+		return q.declineFailures(s.choose)
 	})
 	best := make([][]ranked, len(shares))
 	for i, s := range shares {
@@ -141,7 +141,7 @@ func (q *Query) passes(groups *scan.Groups, group int) bool {
 		} else if order == 0 && p.exact {
 			stands = equal
 		}
-		if value.isNull || t.relation&stands == 0 {
+		if value.isNull || t.relation&stands == 0 && !value.fails {
 			return false
 		}
 	}

@@ -42,7 +42,9 @@ func (o *ordering) compare(first, second ranked) int {
 // rank is never lower for a group that comes later, and is the same for those that tie.
 func (o *ordering) rank(groups *scan.Groups, group int) (rank uint64) {
 	var value cell
-	o.read(&value, groups, group)
+	if o.read(&value, groups, group); o.divides != nil { // With all of its places, one over 9 would not fit.
+		value.n = scan.Int128{High: uint64(int64(value.n.High) >> 40), Low: value.n.High<<24 | value.n.Low>>40}
+	}
 	switch n, fits := value.n.Int64(); {
 	case value.isNull && o.nullsFirst:
 		return 0

@@ -18,8 +18,8 @@ const clock = "2006-01-02 15:04:05.999999"
 func (o *output) format(room []byte, value *cell, zone *scan.Zone) (_ []byte, sure bool) {
 	n, fits := value.n.Int64()
 	switch {
-	case value.isNull:
-		return nil, true
+	case value.isNull, value.fails:
+		return nil, value.isNull
 	case o.kind.Class != scan.Instant:
 		return value.format(room, o.kind), fits || !o.fitsBigint
 	}
