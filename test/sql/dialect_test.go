@@ -25,7 +25,7 @@ func TestPostgreSQLsDialect(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, string){
 		"each expression alone": eachExpressionIsJudgedAlone, "parameters": parametersHavePostgreSQLsMeaning, "refusals": aRefusalSaysWhatToDo,
 		"setting": aConnectionChoosesItsDialect, "pruning": rewrittenConditionsStillPrune, "digits": noMatchRestsOnDigitsThatDiffer,
-		"percentiles": aPercentileOfEqualValuesIsThatValue, "known differences": tiesArePostgreSQLs, "large quotients": largeQuotientsAreAnswered,
+		"percentiles": aPercentileOfEqualValuesIsThatValue, "ties": tiesArePostgreSQLs, "known differences": tiesPastThePlacesKept, "large quotients": largeQuotientsAreAnswered,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })
 	}
@@ -86,7 +86,8 @@ func aRefusalSaysWhatToDo(t *testing.T, url string) {
 		"SELECT '{}'::json ->> '$.a'":                                            "json_extract_string",
 		"SELECT count(*) FROM events WHERE ts AT TIME ZONE tenant > now()":       "Europe/Berlin", // A server finds this.
 		"SELECT a / 2 FROM (SELECT * REPLACE (7 AS a) FROM (SELECT 1 AS a))":     "add a cast",
-		"SELECT stddev(1700000000000000000 + id) FROM events":                    "subtract a constant",
+		"SELECT stddev(1700000000000000000.5 + id) FROM events":                  "subtract a constant",
+		"SELECT round(stddev(DISTINCT id % 7 * 1000000), 2) FROM events":         "in a subquery",
 		"SELECT '123456789012345678901'::text::numeric":                          "give a precision",
 		"SELECT round(1e30::float8::numeric)":                                    "float8",
 	} {
@@ -117,18 +118,19 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 			"nullif(exp(ln(x)), x) IS NULL", "CASE exp(ln(x)) WHEN x THEN true END", "sign(exp(ln(x)) + -x) = 0", "ln(exp(ln(x)) / x) > 0",
 			"sqrt(x) >= 1.4142135623731", "sqrt(x * 2) < 2.00000000000000000001", "1.1 IN (SELECT sqrt(1.21))", "1.1 >= ALL (SELECT sqrt(1.21))", "(1.1, 1) IN (SELECT sqrt(1.21), 1)",
 			"sqrt(x) * sqrt(x) IS DISTINCT FROM 1.1", "ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
-			"x / 7 * 7 >= x", "x / 3 = 0.66666666666666666667", "x / 3e12 >= 0 AND x / 3 * 3 >= x",
+			"abs(x / 7) * 7 >= x", "abs(x / 3) = 0.66666666666666666667", "x / 3e12 >= 0 AND abs(x / 3) * 3 >= x",
 			"(SELECT sum(n) FROM (VALUES (sqrt(2.0)), (sqrt(8.0)), (-sqrt(18.0))) v(n)) = 0",
 			"true GROUP BY sqrt(x) + 1", "true GROUP BY x ORDER BY sqrt(x) + 1, 1", "true HAVING count(DISTINCT sqrt(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY sqrt(x) + 1)",
 			"EXISTS (SELECT DISTINCT sqrt(2.0) + 1)", "EXISTS (SELECT sqrt(2.0) + 1 INTERSECT SELECT 2)", "EXISTS (SELECT sqrt(2.0) + 1 AS n GROUP BY 1)",
 			"EXISTS (SELECT sqrt(2.0) + 1 AS x ORDER BY x, 1)",
 		},
 		"round to more places": {
-			"floor(sqrt(x) * sqrt(x)) = 2", "floor(x / 3 * 3) = 2", "round(sqrt(x) * sqrt(x) / 4) = 0", "round(x / 7 * 0.875, 1) = 0.2", "(sqrt(x) * sqrt(x) / 4)::int = 0",
-			"floor(x / 7 * 7 - x) = 0", "ceil(sqrt(x) * sqrt(x) * 1000000) > 0", "trunc(sqrt(x) * sqrt(x) * 1000000000, 2) > 0",
-			"floor(x * 1000000000 / 3 * 3) > 0", "round(x * 1000000003 / 7 * 0.875, 1) > 0",
+			"floor(sqrt(x) * sqrt(x)) = 2", "floor(abs(x / 3) * 3) = 2", "round(sqrt(x) * sqrt(x) / 4) = 0", "round(abs(x / 7) * 0.875, 1) = 0.2", "(sqrt(x) * sqrt(x) / 4)::int = 0",
+			"floor(abs(x / 7) * 7 - x) = 0", "ceil(sqrt(x) * sqrt(x) * 1000000) > 0", "trunc(sqrt(x) * sqrt(x) * 1000000000, 2) > 0",
+			"floor(abs(x / 3) * 3000000000) > 0", "round(abs(x / 7) * 0.875 + 1000000000, 1) > 0", "floor(100000 / 3.0 + abs(x / 3)) > 0",
+			"round(sqrt(x + 4000001) * sqrt(x + 4000001) / 2) > 0", "round(sqrt(x), 20) > 0",
 		},
-		"work in float8": {"true GROUP BY x ORDER BY sqrt(x + 100000000000000000)", "true HAVING stddev(x + 100000000000000000) > 0"},
+		"work in float8": {"true GROUP BY x ORDER BY sqrt(x + 100000000000000000)", "true HAVING stddev(x + 10000000000000000000) > 0"},
 		"json_extract":   {"(repeat('[', 30) || repeat(']', 30))::json ->> 0 LIKE '[%'"},
 	} {
 		for _, condition := range conditions {
@@ -178,15 +180,26 @@ func largeQuotientsAreAnswered(t *testing.T, url string) {
 	expect(t, conn, "[[1]]", "SELECT count(*) WHERE 1000000000001 / 1024.0 = 1000000000001 / abs(1024.0)")
 }
 
-// PostgreSQL 15 counts one row for each condition. It gives 4 / 3.0 sixteen places, 16000 / 12000.0 twenty, and 100000 / 3.0 twelve.
+// PostgreSQL 15 counts one row for each condition. It gives 4 / 3.0 sixteen places, 16000 / 12000.0 twenty, and a large deviation none.
 func tiesArePostgreSQLs(t *testing.T, url string) {
 	conn := connect(t, url)
+	for _, condition := range []string{
+		"4 / 3.0 < 16000 / 12000.0", "5 / 3.0 > 19995 / 11997.0", "1700000000000000001 / 1e9 = 1700000000",
+		"floor(100000 / 3.0 + 2 / 3.0) = 33333", "4 / 3.0 / 1000 <> 16000 / 12000.0 / 1000", "1000000000.0 / 1000000001 < 1000000001.0 / 1000000002",
+		"(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
+		"(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000), (1.0, 30000)) v(a, b)) = 3", // It runs in doubles.
+		"(SELECT round(stddev(n), 2) FROM (VALUES (0), (100000000000)) v(n)) = 70710678119",
+		"(SELECT stddev(n + 100000000000000000) FROM (VALUES (1.0), (2.0), (3.0)) v(n)) = 1",
+	} {
+		expect(t, conn, "[[1]]", "SELECT count(*) WHERE "+condition)
+	}
+}
+
+// PostgreSQL 15 counts one row for each of these too.
+func tiesPastThePlacesKept(t *testing.T, url string) {
+	conn := connect(t, url)
 	for bug, condition := range map[string]string{
-		"equal quotients tie, though PostgreSQL cuts them at different places": "4 / 3.0 <> 16000 / 12000.0",
-		"they make one group":                                  "(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
-		"the errors of two quotients cancel":                   "floor(100000 / 3.0 + 2 / 3.0) = 33333",
-		"a double of over six digits is rounded at its half":   "(SELECT sum(round(sqrt(n + 4000000.0) * sqrt(n + 4000000.0) / 2)) FROM generate_series(1, 100) g(n)) = 200002531",
-		"a large deviation keeps places that PostgreSQL drops": "(SELECT round(stddev(n), 2) FROM (VALUES (0), (100000000000)) v(n)) = 70710678119",
+		"keys tie that differ only past 18 places": "(SELECT count(DISTINCT a / b / 1000) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
 	} {
 		got := show(conn, "SELECT count(*) WHERE "+condition)
 		testkit.KnownBug(t, bug, got == "[[0]]")

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -44,8 +45,10 @@ var aggregateRules = []rule{
 }
 
 // keepsRounding is for a call that gives its first argument's sort of numeric.
-func (c *call) keepsRounding() value {
-	v := c.plain()
+func (c *call) keepsRounding() value { return c.keepsRoundingAs(c.name) }
+
+func (c *call) keepsRoundingAs(name string) value {
+	v := c.with(name, c.args...)
 	return v.as(v.kind().roundedIf(c.args[0].kind().rounded).driftingIf(c.args[0].kind().drifts))
 }
 
@@ -65,7 +68,7 @@ func (c *call) average() value {
 	if c.args[0].is(untyped | null) {
 		return c.plain()
 	}
-	v := c.quotient(c.with("sum", c.args...), c.with("count", c.args...))
+	v := c.quotient(c.keepsRoundingAs("sum"), c.with("count", c.args...))
 	return v.as(v.kind().driftingIf(v.kind().drifts || c.args[0].kind().isCut()))
 }
 
@@ -74,32 +77,68 @@ func (c *call) deviation() value {
 	item := c.args[0]
 	_, scale := item.kind().digits()
 	steady := item.is(integer|exact) && scale <= 6 && !c.node.Is("distinct")
-	if steady && c.careful {
-		return c.snapped(c.deviationBySums(scale))
+	// PostgreSQL drops all the places of a large deviation of integers, which shows even in a double.
+	if steady && (c.careful || c.rounds || scale == 0) {
+		return c.deviationBySums()
 	}
-	return c.approximated(c.deviationInDoubles(), steady)
+	v := c.deviationInDoubles()
+	if c.node.Is("distinct") && item.is(integer|exact) && scale <= 6 && strings.HasPrefix(c.name, "stddev") {
+		large := "1e8"
+		if c.careful || c.rounds {
+			large = "1e4"
+		}
+		v = c.unless(c.sql("$1 >= "+large, v), "a large deviation of distinct numerics", "select the distinct ones in a subquery", v)
+	}
+	return c.approximated(v, steady)
 }
 
-// deviationBySums does not depend on the order of the rows, so groups with equal deviations tie. It is slower.
-func (c *call) deviationBySums(scale int) value {
+// deviationBySums has PostgreSQL's digits, as far as a double holds them.
+func (c *call) deviationBySums() value {
 	item := c.args[0]
+	before, scale := item.kind().digits()
+	count, sum := c.with("count", item), c.with("sum", item)
+	freedom, root := count, 0
+	if !strings.HasSuffix(c.name, "_pop") {
+		freedom = c.sql("nullif($1, 1) - 1", count).as(bigintKind)
+	}
+	if strings.HasPrefix(c.name, "stddev") {
+		root = 1
+	}
+	least := 2 * leastPlaces(item, whole(1))
+	high, low := c.sumOfSquares(item, before, scale)
+	spread := []value{count, c.divisible(sum), freedom, high, low, whole(least), whole(root)}
+	v := c.approximated(c.call(duck.DeviationAsDouble, spread...), true)
+	if before+scale > squaredDigits && !c.careful && !c.rounds {
+		largest := c.with("max", c.sql("abs($1::DOUBLE)", item))
+		return c.sql(fmt.Sprintf("CASE WHEN $1 < 9e%d THEN $2 ELSE $3 END", squaredDigits-1), largest, v, c.deviationInDoubles()).as(v.kind())
+	}
+	v.forRounding = func(string, int) value { return c.call(duck.Deviation, spread...).as(roundedKind) }
+	return v
+}
+
+// squaredDigits are the most whose square fits in a HUGEINT.
+const squaredDigits = 19
+
+// sumOfSquares adds up the high and the low 64 bits apart, where the whole could overflow. It refuses a longer number, or leaves it out.
+func (c *call) sumOfSquares(item value, before, scale int) (high, low value) {
+	switch {
+	case item.is(int2 | int4):
+		return whole(0), c.with("sum", c.sql("$1 * $1", c.to(bigintKind, item)))
+	case before+scale <= 13:
+		return whole(0), c.with("sum", c.product(item, item))
+	}
 	units := c.to(hugeintKind, item)
 	if scale > 0 {
 		units = c.sql(fmt.Sprintf("CAST(CAST($1 AS DECIMAL(38, %d)) * 1%s AS HUGEINT)", scale, strings.Repeat("0", scale)), item)
 	}
-	if whole, _ := item.kind().digits(); whole+scale > 14 {
-		units = c.unless(c.sql("abs($1) >= 100000000000000", units), "sorting or testing a deviation of numbers of over 14 digits", "subtract a constant from them, or work in float8", units)
+	if before+scale > squaredDigits {
+		long := c.sql(fmt.Sprintf("abs($1) >= 1%0*d", squaredDigits, 0), units)
+		if units = c.sql("CASE WHEN NOT $1 THEN $2 END", long, units); c.careful || c.rounds {
+			units = c.unless(long, "sorting, testing or rounding a deviation of numbers of over 19 digits", "subtract a constant from them, or work in float8", units)
+		}
 	}
-	pairs := "$1::DOUBLE * ($1 - 1)"
-	if strings.HasSuffix(c.name, "_pop") {
-		pairs = "$1::DOUBLE * $1"
-	}
-	exact := fmt.Sprintf("($1 * $3 - $2 * $2)::DOUBLE / nullif(%s * 1e%d, 0)", pairs, 2*scale)
-	if strings.HasPrefix(c.name, "stddev") {
-		exact = "sqrt(" + exact + ")"
-	}
-	return c.sql("CASE WHEN $1::DOUBLE * $3::DOUBLE < 1e38 THEN "+exact+" ELSE $4 END",
-		c.with("count", item), c.with("sum", units), c.with("sum", c.sql("$1 * $1", units)), c.deviationInDoubles())
+	square := c.sql("$1 * $1", units)
+	return c.with("sum", c.sql("$1 >> 64", square)), c.with("sum", c.sql("$1 & 18446744073709551615", square))
 }
 
 // deviationInDoubles loses the last digits of a long number. It refuses values that differ only in those.

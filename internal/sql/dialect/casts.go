@@ -57,7 +57,7 @@ func (r *rewriter) cast(n syntax.Node, v value) value {
 	}
 	k := r.plainCast(n, typed(syntax.Null(), nullKind)).kind()
 	if _, scale := k.digits(); k.is(integer | exact) {
-		v = r.offTheStep(v, "round", scale).toBeRounded("round", scale)
+		v = r.toBeRounded(v, "round", scale)
 	}
 	switch {
 	case to.name == "blob":

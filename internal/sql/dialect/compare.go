@@ -52,7 +52,13 @@ func (r *rewriter) compare(operator string, a, b value) value {
 	if operator == "COMPARE_EQUAL" || operator == "COMPARE_NOTEQUAL" {
 		a, b = sought(a, b), sought(b, a)
 	}
-	a = r.matchable(a, b)
+	if v, ok := r.compareByFormula(operator, a, b); ok {
+		return v
+	}
+	return r.comparison(operator, r.matchable(a, b), b)
+}
+
+func (r *rewriter) comparison(operator string, a, b value) value {
 	return r.build(func(sides []syntax.Node) syntax.Node {
 		return syntax.Node{"class": "COMPARISON", "type": operator, "left": sides[0], "right": sides[1]}
 	}, a, b).as(booleanKind)

@@ -3,7 +3,7 @@
 //	text ─Spell─▶ text ─parse─▶ tree ─Rewrite─▶ tree ─▶ planning
 //
 // Each expression is judged alone, by the types of its operands. If PostgreSQL has such a call, it gets PostgreSQL's
-// value and type, or a refusal. If not, it is left to DuckDB. The result uses only DuckDB's own functions, so servers need nothing new.
+// value and type, or a refusal. If not, it is left to DuckDB. Servers run the result as they do any SQL.
 package dialect
 
 import (
@@ -53,6 +53,11 @@ type rewriter struct {
 
 	// approximates says that some numeric so far is a double, and cuts that one is a quotient in a DECIMAL.
 	approximates, cuts bool
+	// cutsAgain says that such a quotient has a rounded operand, and so may have other places than in PostgreSQL.
+	cutsAgain bool
+	// roots says that some such double is a root, a power or a logarithm, and rounds that one of any sort is rounded.
+	// A statement that rounds one, or cuts again, is rewritten twice, so that all of its expressions know.
+	roots, rounds bool
 	// decides says that the statement sorts, groups or tests such a double. It is then rewritten again, with careful set.
 	decides, careful bool
 }
@@ -62,8 +67,7 @@ type rewriter struct {
 func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.Node, names Names, numerics Numerics) (syntax.Node, error) {
 	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics}
 	rewritten, _ := r.query(query, nil)
-	if r.decides {
-		r.careful = true
+	if r.careful = r.decides; r.decides || r.rounds || r.cutsAgain {
 		rewritten, _ = r.query(query, nil)
 	}
 	if syntax.Size(rewritten) > syntax.MaxSize {

@@ -52,8 +52,10 @@ func (r *rewriter) isLong(v value, digits int) value {
 }
 
 // asDouble converts an operand of a numeric that is computed as a double.
-func (r *rewriter) asDouble(v value) value {
-	double := r.to(doubleKind, v)
+func (r *rewriter) asDouble(v value) value { return r.unlessLong(v, r.to(doubleKind, v)) }
+
+// unlessLong returns a double that comes of v, unless it decides and cannot hold all of v's digits.
+func (r *rewriter) unlessLong(v, double value) value {
 	if whole, scale := v.kind().digits(); !r.careful || !v.is(integer|exact) || v.kind().isCut() || whole+scale <= doubleDigits {
 		return double
 	}
@@ -71,7 +73,8 @@ func keepsSteady(factor value) bool {
 }
 
 // isDoubtful reports whether a value's last digits may decide a comparison otherwise than in PostgreSQL.
-func isDoubtful(v, other value) bool {
+func (r *rewriter) isDoubtful(v, other value) bool {
+	_, own := v.kind().digits()
 	_, scale := other.kind().digits()
 	switch k := v.kind(); {
 	case !other.is(integer | numeric):
@@ -79,7 +82,7 @@ func isDoubtful(v, other value) bool {
 	case k.is(inexact):
 		return v.node.Class() != "CONSTANT" || k != other.kind()
 	case k.is(exact):
-		return k.drifts || k.isCut() && scale > doubleDigits && !other.kind().rounded
+		return k.drifts || k.isCut() && scale > doubleDigits && (!other.kind().rounded || r.cutsAgain || scale != own)
 	}
 	return false
 }
@@ -114,7 +117,7 @@ func (r *rewriter) matchable(left value, others ...value) value {
 		case other.isOpen():
 		case left.kind().item().is(inexact), other.kind().item().is(inexact):
 			return r.refuse("a comparison of arrays of "+approximate, roundOrFloat)
-		case isDoubtful(left, other), isDoubtful(other, left):
+		case r.isDoubtful(left, other), r.isDoubtful(other, left):
 			r.decides = r.decides || classOf(left, other)&inexact != 0
 			doubts = append(doubts, r.tooNearToCall(left, other, tooNear))
 		}
@@ -128,7 +131,7 @@ func (r *rewriter) matchable(left value, others ...value) value {
 // mustMatchUnseen is for a comparison with values that no expression can name, such as those of a subquery.
 func (r *rewriter) mustMatchUnseen(left value, items kind) {
 	item := typed(syntax.Column("item"), items)
-	if !r.approximates || left.isOpen() || classOf(left, item)&inexact == 0 || !isDoubtful(left, item) && !isDoubtful(item, left) {
+	if !r.approximates || left.isOpen() || classOf(left, item)&inexact == 0 || !r.isDoubtful(left, item) && !r.isDoubtful(item, left) {
 		return
 	}
 	// The first run has refused all but quotients.
@@ -147,7 +150,9 @@ func (r *rewriter) unlessCancelled(a, b, result value) value {
 
 // offTheStep returns a numeric that some function is about to round to some places, unless it drifts and is too near to a step to call.
 func (r *rewriter) offTheStep(v value, how string, scale int) value {
-	if !v.kind().drifts || !v.is(numeric) {
+	r.rounds = r.rounds || r.approximates && v.is(inexact)
+	endless := v.is(inexact) && how == "round" && (r.roots && v.forRounding == nil || scale > surePlaces)
+	if !v.is(numeric) || !v.kind().drifts && !endless {
 		return v
 	}
 	units := r.sql(fmt.Sprintf("abs($1::DOUBLE) * 1e%d", max(scale, -mostDigits)), v)
@@ -163,9 +168,9 @@ func (r *rewriter) offTheStep(v value, how string, scale int) value {
 		if how == "trunc" { // It has no step at zero.
 			near = r.sql("$1 > 0.1 AND $2", units, near)
 		}
-	case how == "round": // Past a million steps, most doubles that seem to lie on a half do so by chance.
-		near = r.sql("$1 <= 1e6 AND $2", units, near)
-	default: // A difference that is nearly zero is refused as it cancels.
+	case !v.kind().drifts: // One of few digits that seems to lie on a half does so, as sqrt(2.25) does.
+		near = r.sql("$1 > 1e6 AND $2", units, near)
+	case how != "round": // A difference that is nearly zero is refused as it cancels.
 		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), true
 	}
 	return r.unless(near, "rounding that rests on the last digits of "+approximate, "round to more places first, or work in float8", v)

@@ -32,7 +32,7 @@ func (r *rewriter) expression(n syntax.Node, s *scope) value {
 	}
 	v := r.bare(n, s)
 	if slices.Contains(r.grouped, sortOf(n)) {
-		v.forRounding, v.unscaled = nil, nil
+		v.forRounding, v.formula, v.unscaled = nil, nil, nil
 		if v.parsed != nil && v.is(text) {
 			v.parsed = nil
 		}

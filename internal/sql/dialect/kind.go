@@ -3,6 +3,8 @@ package dialect
 import (
 	"fmt"
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/division"
 )
 
 // kind is the type of an expression. Rewriting gives each the DuckDB type that stands for its PostgreSQL one, so one name serves for both.
@@ -40,8 +42,8 @@ var (
 	intervalKind  = kind{duck: "INTERVAL"}
 )
 
-// mostDigits is what a DECIMAL holds, and places how many of them a rounded one has after its point. That leaves room for any BIGINT.
-const mostDigits, places = 38, 18
+// mostDigits is what a DECIMAL holds, and places how many of them a rounded one has after its point.
+const mostDigits, places = division.MostDigits, division.Places
 
 func decimalKind(width, scale int) kind {
 	return kind{duck: fmt.Sprintf("DECIMAL(%d,%d)", width, scale)}

@@ -72,9 +72,9 @@ func (c *call) arithmetic() value {
 	case all&float != 0:
 		return c.ofFloats(doubleKind, a, b)
 	case all&inexact != 0:
-		return c.ofDoubles(a, b)
+		return c.extending(a, b, c.ofDoubles)
 	}
-	return c.ofNumerics(a, b)
+	return c.extending(a, b, c.ofNumerics)
 }
 
 // widen gives an integer at least the range of some type. Without that, DuckDB adds 1 to a SMALLINT as a SMALLINT, and fails on a negative UINTEGER.
@@ -234,7 +234,7 @@ func (c *call) roundNumeric() value {
 	if scale > mostDigits {
 		return c.refuseLater("a numeric of over 38 places", "round to fewer", v)
 	}
-	if v = c.offTheStep(v, c.name, scale).toBeRounded(c.name, scale); v.is(inexact) {
+	if v = c.toBeRounded(v, c.name, scale); v.is(inexact) {
 		v = c.to(decimalKind(mostDigits, max(scale, places)), c.digitsOf(v))
 	}
 	if v.is(integer) && scale == 0 { // Arithmetic would make this of a DECIMAL, slowly.
@@ -266,6 +266,7 @@ func (c *call) transcendental() value {
 	if v, ok := c.wholePower(); ok {
 		return v
 	}
+	c.roots = true
 	v := c.with(c.name, each(c.args, c.asDouble)...)
 	if strings.HasPrefix(c.name, "l") {
 		for _, arg := range c.args { // A logarithm is about the difference from 1.

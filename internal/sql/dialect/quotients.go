@@ -10,6 +10,8 @@ import (
 	"math/big"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/sql/division"
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -50,22 +52,17 @@ func (r *rewriter) isSmall(float value) value {
 
 // quotient divides integers or exact numerics.
 func (r *rewriter) quotient(a, b value) value {
-	_, aScale := a.kind().digits()
-	_, bScale := b.kind().digits()
-	room := mostDigits - places - bScale
-	if room < 1 || room+aScale > mostDigits {
-		return r.doubleQuotient(a, b)
-	}
-	decimal, divisor := r.decimalQuotient(a, b, room), positiveLiteral(b)
-	v, isExact := r.byReciprocal(a, divisor)
+	divisor := positiveLiteral(b)
+	v, ends := r.byReciprocal(a, b, divisor)
+	decimal := v
 	switch {
-	case isExact:
-		decimal = v
+	case ends:
 	case r.numerics == InDoubles:
-		v = r.doubleQuotient(a, b)
+		v, decimal = r.doubleQuotient(a, b), r.decimalQuotient(a, b, 0)
 	default:
-		v = r.unlessSmall(r.isSmall(r.sql("$1 / $2", a, b)), decimal)
+		v, decimal = r.decimalQuotient(a, b, division.SureDigits), r.decimalQuotient(a, b, 0)
 	}
+	v = r.withFormula(v, joined(a, division.Over, b))
 	v.forRounding = func(how string, _ int) value {
 		if how == "floor" && divisor != nil {
 			if floor, ok := r.floorQuotient(a, divisor); ok {
@@ -77,18 +74,31 @@ func (r *rewriter) quotient(a, b value) value {
 	return v
 }
 
-// decimalQuotient is exact to its last place, unless the dividend has more whole digits than there is room for.
-func (r *rewriter) decimalQuotient(a, b value, room int) value {
-	r.cuts = true
-	aWhole, aScale := a.kind().digits()
-	if !b.kind().isDecimal() {
-		b = r.to(decimalKind(mostDigits, 0), b)
+// decimalQuotient has PostgreSQL's digits, as far as its places hold them. It fails if it has fewer than some.
+func (r *rewriter) decimalQuotient(a, b value, fewest int) value {
+	r.cuts, r.cutsAgain = true, r.cutsAgain || anyRounded(a, b)
+	return r.call(duck.Quotient, r.divisible(a), r.divisible(b), whole(leastPlaces(a, b)), whole(fewest)).as(roundedKind)
+}
+
+// divisible gives an integer or an exact numeric a type that the functions of [duck] take.
+func (r *rewriter) divisible(v value) value {
+	switch k := v.kind(); {
+	case k.is(integer):
+		return r.to(widest(k.class()), v)
+	case k.isDecimal():
+		return v
 	}
-	divide := fmt.Sprintf("decimal_division(TRY_CAST($1 AS DECIMAL(%d, %d)), $2, %d)", room+aScale, aScale, places)
-	if aWhole > room {
-		divide = "coalesce(" + divide + ", CAST(printf('%.15g', $1 / $2) AS " + roundedKind.duck + "))"
+	return r.to(hugeintKind, v)
+}
+
+// leastPlaces are the most that PostgreSQL's operands have. Nothing tells those of one that is rounded, so none is dropped then.
+func leastPlaces(a, b value) int {
+	_, aScale := a.kind().digits()
+	_, bScale := b.kind().digits()
+	if anyRounded(a, b) {
+		return max(aScale, bScale, places)
 	}
-	return r.sql(divide, a, b).as(roundedKind)
+	return max(aScale, bScale)
 }
 
 // doubleQuotient divides whole numbers where it can. Doubles hold those exactly, so equal quotients are equal doubles, as are 0.3 / 3 and 0.1.
@@ -119,21 +129,30 @@ func positiveLiteral(v value) *big.Rat {
 }
 
 // byReciprocal makes a product of a quotient that always ends, such as ms / 1000.0.
-func (r *rewriter) byReciprocal(a value, divisor *big.Rat) (_ value, ok bool) {
+func (r *rewriter) byReciprocal(a, b value, divisor *big.Rat) (_ value, ok bool) {
 	if divisor == nil {
 		return a, false
 	}
 	reciprocal := new(big.Rat).Inv(divisor)
 	more, ends := reciprocal.FloatPrec()
-	if _, scale := a.kind().digits(); !ends || scale+more > places {
+	before, scale := a.kind().digits()
+	if scale += more; !ends || scale > places {
 		return a, false
 	}
+	decimal := a
 	if !a.kind().isDecimal() {
-		whole, _ := a.kind().digits()
-		a = r.to(decimalKind(whole, 0), a)
+		decimal = r.to(decimalKind(before, 0), a)
 	}
-	product := r.product(a, r.fraction(reciprocal.FloatString(more), places))
-	return product.as(product.kind().roundedIf(true)), true
+	product := r.product(decimal, r.fraction(reciprocal.FloatString(more), places))
+	k := product.kind().roundedIf(true)
+	// PostgreSQL may cut a large one before it ends.
+	size, _ := divisor.Float64()
+	uncut := size * division.Uncut(scale)
+	if scale <= leastPlaces(a, b) || math.Pow10(before) <= uncut {
+		return product.as(k), true
+	}
+	cut := r.workOut(&formula{division.Operand + division.Operand + division.Over, []value{a, b}}, scale, 0)
+	return r.sql(fmt.Sprintf("CASE WHEN abs($1::DOUBLE) < %e THEN $2 ELSE $3 END", 0.99*uncut), a, r.to(cut.kind(), product), cut).as(cut.kind()), true
 }
 
 // floorQuotient works in 64 bits, for the bins of a histogram and the steps of a time series.
@@ -188,14 +207,6 @@ func (r *rewriter) textAsNumeric(text value) value {
 	}
 	v.forRounding = func(string, int) value { return decimal }
 	return v
-}
-
-// toBeRounded returns a value that some function rounds to some places just as it does v.
-func (v value) toBeRounded(how string, scale int) value {
-	if v.forRounding == nil || scale > surePlaces {
-		return v
-	}
-	return v.forRounding(how, scale)
 }
 
 // sortOf names a call or a cast, whatever its operands are.

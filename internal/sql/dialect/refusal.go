@@ -3,6 +3,8 @@ package dialect
 import (
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/sql/division"
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -22,8 +24,12 @@ func (r *Refusal) Error() string {
 
 // RefusalIn returns the one that a running statement raised, if DuckDB's message is of that.
 func RefusalIn(message string) (string, bool) {
-	if strings.Contains(message, "Could not convert string") && strings.Contains(message, " to "+decimalKind(mostDigits, places).duck) {
+	unread := strings.Contains(message, "Could not convert string") && strings.Contains(message, " to "+decimalKind(mostDigits, places).duck)
+	if unread || strings.Contains(message, division.ErrLarge.Error()) {
 		return (&Refusal{"a quotient or a cast to numeric whose value is not a number below 1e20", "work in float8"}).Error(), true
+	}
+	if strings.Contains(message, "Function with name "+duck.FunctionPrefix) {
+		return (&Refusal{"a quotient of each row, on a server of an earlier release,", "upgrade the servers first"}).Error(), true
 	}
 	_, rest, _ := strings.Cut(message, refusalMark)
 	refusal, _, found := strings.Cut(rest, refusalMark)

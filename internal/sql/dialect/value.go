@@ -24,8 +24,10 @@ type value struct {
 	items []value
 	// size is about that of node, in the units of [syntax.Size].
 	size int
-	// forRounding, if set, gives [value.toBeRounded] a form that is faster, or that no small value fails.
+	// forRounding, if set, gives [rewriter.toBeRounded] a form that is faster, or that no small value fails.
 	forRounding func(how string, scale int) value
+	// formula, if set, is all of the arithmetic that gives it, which has a quotient.
+	formula *formula
 	// unscaled, if set, is a DECIMAL's digits as a BIGINT.
 	unscaled *value
 	// document, if set, is the whole text from which this JSON was taken.
@@ -151,6 +153,9 @@ func (r *rewriter) call(name string, operands ...value) value {
 
 // to has DuckDB convert to a number, text, a time or a list of those.
 func (r *rewriter) to(k kind, v value) value {
+	if v.formula != nil && v.kind() != k {
+		v.formula = nil
+	}
 	if v.kind().duck != k.duck {
 		v = r.sql("CAST($1 AS "+k.duck+")", v)
 	}
