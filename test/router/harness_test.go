@@ -135,6 +135,9 @@ type scriptedReply struct {
 	Missing  []uint64
 	Body     []byte
 	Progress int64
+	// Long writes the body beside the server's loop. A loop that is held up sends no beats, so
+	// after 3 s the router replaces its connection, and the results that are parked on that are lost.
+	Long func(io.Writer) error
 	// Silent holds the reply back until the router gives the request up.
 	Silent bool
 }
@@ -147,6 +150,10 @@ func (s *scripted) Start(_ time.Time, call *dataserver.Call) {
 		call.Result.SetSums(reply.Sums)
 		call.Result.SetProgress(reply.Progress)
 		call.Result.Lack(reply.Missing...)
+		if reply.Long != nil {
+			go func() { call.FinishAsync(reply.Long(&call.Result)) }()
+			return
+		}
 		_, err := call.Result.Write(reply.Body)
 		call.Finish(err)
 	}

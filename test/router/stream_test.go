@@ -24,11 +24,16 @@ import (
 func paddedRows(filler string, size func(id uint64) int) script {
 	return func(version uint64, ids []uint64, reply *scriptedReply) {
 		holdsAll(version, ids, reply)
-		reply.Body = []byte("[")
-		for _, id := range ids {
-			reply.Body = fmt.Appendf(reply.Body, "\n"+`{"id":%d,"pad":"%s"},`, id, bytes.Repeat([]byte(filler), size(id)))
+		reply.Long = func(w io.Writer) error {
+			body := bufio.NewWriter(w) // It keeps the first error for Flush.
+			lead := "["
+			for _, id := range ids {
+				fmt.Fprintf(body, "%s\n"+`{"id":%d,"pad":"%s"}`, lead, id, bytes.Repeat([]byte(filler), size(id)))
+				lead = ","
+			}
+			fmt.Fprint(body, "]")
+			return body.Flush()
 		}
-		reply.Body[len(reply.Body)-1] = ']'
 	}
 }
 
