@@ -36,6 +36,7 @@ func startS3(t *testing.T) *minio.Client {
 	clustertest.SQLBinary(t)
 	clustertest.Reserve(t)
 	cmd := exec.Command(weed, "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=32",
+		"-volume.minFreeSpace=200MiB", // By default it takes no write once 99% of the disk is used, however large that is.
 		"-filer.localSocket=filer.sock", "-s3", "-s3.ip.bind=127.0.0.1", "-s3.config=s3.json", "-s3.localSocket=s3.sock", "-s3.port.iceberg=0")
 	var pool ports.Pool
 	t.Cleanup(pool.Release)
