@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/pace"
 	"github.com/tidemark/tidemark/internal/protocol/datawire"
 	"github.com/tidemark/tidemark/internal/query/slab"
-	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/scatter"
 )
 
@@ -153,7 +152,7 @@ func (s *stream) stepped(data []byte, err error) {
 			s.lost = p
 		}
 		j.noteFailure(&j.calls[p.token], err)
-		s.loseAllOn(j.calls[p.token].server)
+		s.loseAllBeside(p.parked)
 	case s.lost != nil:
 		p.recycle(data)
 		s.compare()
@@ -162,12 +161,13 @@ func (s *stream) stepped(data []byte, err error) {
 	}
 }
 
-// loseAllOn asks again for every result that waits on a server. If that is silent, each would take seconds to find out.
-func (s *stream) loseAllOn(server placement.ServerID) {
+// loseAllBeside asks again for every result that came on a lost one's connection. If its server is silent, each would take
+// seconds to find out. Those on a newer connection are kept: they may have replaced lost ones, and a second loss is final.
+func (s *stream) loseAllBeside(lost *datawire.Parked) {
 	j := s.job
 	s.passing = nil
 	s.ready = slices.DeleteFunc(s.ready, func(r *streamed) bool {
-		if r.parked == nil || j.calls[r.token].server != server {
+		if r.parked == nil || !r.parked.IsBeside(lost) {
 			return false
 		}
 		j.scatter.Lost(j.worker.Loop.Now(), s.ticket(r))

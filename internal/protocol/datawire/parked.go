@@ -64,6 +64,9 @@ func (c *path) parked(tag uint32, key uint64) *Parked {
 	return &Parked{c, c.fetches, tag, key}
 }
 
+// IsBeside reports whether two results came on one connection. A server keeps them only while that lasts.
+func (p *Parked) IsBeside(other *Parked) bool { return p.path == other.path }
+
 // Drop has the server let the result go. Call it on the loop, whether or not the result was read.
 func (p *Parked) Drop() { p.path.withdraw(p.tag) }
 
