@@ -1,8 +1,10 @@
 package moved_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -42,5 +44,27 @@ func TestWaitingNodesCostAMemberNothingUntilTheMembersChange(t *testing.T) {
 		}
 		members.Store(&[]string{"new"})
 		waiting.Wait()
+	})
+}
+
+func TestAMemberKeepsNothingOfRequestsThatHaveEnded(t *testing.T) {
+	const requests = 50_000
+	synctest.Test(t, func(t *testing.T) {
+		handler := moved.Handler(t.Context(), "store", func() []string { return []string{"same"} })
+		heapAfter := func(requests int) int64 {
+			for range requests {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+				handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, moved.Path+"?known=same", nil))
+				cancel()
+			}
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&stats)
+			return int64(stats.HeapAlloc)
+		}
+		before := heapAfter(1)
+		if each := (heapAfter(requests) - before) / requests; each > 50 {
+			t.Errorf("each request left %d bytes", each)
+		}
 	})
 }
