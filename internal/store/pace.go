@@ -2,10 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 // Go lets a heap double between collections. A member's is mostly leaves and log entries with no
@@ -14,14 +17,27 @@ import (
 // and with a fixed allowance each change would pay for them all. See journal/overload.md.
 const (
 	leastGarbage               = 160 << 20
-	mostGarbage                = 384 << 20 // More can take a busy leader past the memory that the manual gives it.
 	garbagePerScanned          = 2
 	minGCPercent, maxGCPercent = 10, 200
 )
 
+// mostGarbage bounds it for a member that may use so much memory, or 0 if that is unknown. Over 384 MiB can take a busy
+// leader past the 4 GiB that the manual gives it. With no more, one of 20 million segments marks without a break in a burst.
+func mostGarbage(memory uint64) uint64 { return max(384<<20, memory/12) }
+
+// memoryLimit returns the least of the machine's memory, its container's limit and GOMEMLIMIT, or 0 if it cannot tell.
+func memoryLimit() uint64 {
+	machine, _ := memlimit.FromSystem()
+	container, err := memlimit.FromCgroup()
+	if errors.Is(err, memlimit.ErrNoLimit) || errors.Is(err, memlimit.ErrCgroupsNotSupported) || errors.Is(err, memlimit.ErrNoCgroup) {
+		container = machine
+	}
+	return min(machine, container, uint64(debug.SetMemoryLimit(-1)))
+}
+
 // gcPercent is the pace for a live heap, of which the collector scans a part, and for the stacks.
-func gcPercent(live, scanned, stacks uint64) int {
-	garbage := max(leastGarbage, min(garbagePerScanned*(scanned+stacks), live+stacks, mostGarbage))
+func gcPercent(live, scanned, stacks, memory uint64) int {
+	garbage := max(leastGarbage, min(garbagePerScanned*(scanned+stacks), live+stacks, mostGarbage(memory)))
 	return min(max(int(100*garbage/max(live+stacks, 1)), minGCPercent), maxGCPercent)
 }
 
@@ -30,7 +46,7 @@ func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	current, paced := 100, uint64(0)
+	current, paced, memory := 100, uint64(0), memoryLimit()
 	for tick := time.Tick(250 * time.Millisecond); ; {
 		select {
 		case <-ctx.Done():
@@ -43,7 +59,7 @@ func paceCollector(ctx context.Context) {
 			continue
 		}
 		paced = cycles
-		want := gcPercent(readMetric("/gc/heap/live:bytes"), readMetric("/gc/scan/heap:bytes"), readMetric("/gc/scan/stack:bytes"))
+		want := gcPercent(readMetric("/gc/heap/live:bytes"), readMetric("/gc/scan/heap:bytes"), readMetric("/gc/scan/stack:bytes"), memory)
 		if want*8 < current*7 || want*7 > current*8 { // Setting it stops the world.
 			debug.SetGCPercent(want)
 			current = want

@@ -4,15 +4,18 @@ import "testing"
 
 func TestTheGarbageAllowedFollowsWhatTheCollectorScans(t *testing.T) {
 	for name, c := range map[string]struct {
-		live, scanned, stacks uint64 // MiB.
-		want                  int
+		live, scanned, stacks, memory uint64 // MiB.
+		want                          int
 	}{
-		"a small store":            {20, 10, 1, maxGCPercent},
-		"many segments, at rest":   {1500, 50, 5, minGCPercent},
-		"a ledger and many links":  {1500, 110, 50, 20},
-		"nearly all with pointers": {1500, 1400, 100, 24},
+		"a small store":                 {20, 10, 1, 4096, maxGCPercent},
+		"many segments, at rest":        {1500, 50, 5, 4096, minGCPercent},
+		"the same on a large machine":   {1500, 50, 5, 32768, minGCPercent},
+		"a ledger and many links":       {1500, 110, 50, 4096, 20},
+		"nearly all with pointers":      {1500, 1400, 100, 4096, 24},
+		"the same in unknown memory":    {1500, 1400, 100, 0, 24},
+		"a burst, with memory to spare": {2400, 500, 100, 32768, 48},
 	} {
-		if got := gcPercent(c.live<<20, c.scanned<<20, c.stacks<<20); got != c.want {
+		if got := gcPercent(c.live<<20, c.scanned<<20, c.stacks<<20, c.memory<<20); got != c.want {
 			t.Errorf("%s: %d%%, want %d", name, got, c.want)
 		}
 	}
