@@ -56,6 +56,11 @@ func (h *Hub) noteRelease(from, to logentry.Position) {
 }
 
 func (h *Hub) newBatch(after logentry.Position, list []logentry.Entry) *batch {
+	// Followers keep no facts, and writers wait for the bytes that those would take.
+	list = slices.Clone(list)
+	for i := range list {
+		list[i].Delta = placement.WithoutFacts(list[i].Delta)
+	}
 	entries := &feedwire.Entries{List: list, Mark: h.markFor(list[len(list)-1].Version)}
 	return &batch{after: after, entries: entries, at: h.now}
 }
