@@ -36,3 +36,22 @@ func TestAGroupIsAcknowledgedOneRoundTripAfterItsCommit(t *testing.T) {
 		}
 	})
 }
+
+// The leader's own word comes at once, and is as old as the others' round trip by the time that a quorum serves the change.
+func TestMembersThatAreFarApartAreNotAskedTwice(t *testing.T) {
+	const roundTrip = 3 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		committed := time.Now().Add(1025 * time.Millisecond) // Between two regular looks.
+		o := &lateMembers{serveAt: committed.Add(roundTrip + time.Millisecond/2)}
+		p := peers.New(peers.Config{Self: "self", Members: []string{"self", "loading", "ready"}, Seats: o, HTTP: &http.Client{Transport: o}})
+		in := New(Config{Self: "self", Peers: p, QuorumHead: noQuorum, Rear: func(string, uint64) hub.Rear { return hub.Rear{} }})
+		ctx, stop := context.WithCancel(t.Context())
+		defer func() { stop(); time.Sleep(time.Second) }()
+		go p.Run(ctx)
+		go in.Run(ctx)
+		time.Sleep(time.Until(committed))
+		if err := in.awaitServed(ctx, othersHead+1); err != nil || time.Since(committed) >= 2*roundTrip {
+			t.Errorf("got %v after %v", err, time.Since(committed))
+		}
+	})
+}
