@@ -207,7 +207,7 @@ func readEntry(key, value string) Entry {
 		rest = rest[n:]
 		return text
 	}
-	e := decode[Entry](value)
+	e := decodeEntry(value)
 	e.Table, e.Name, e.ID, e.Last, e.Version = name(), name(), number(), number(), number()
 	e.reporter = rest
 	return e

@@ -196,15 +196,21 @@ func (all Heirs) keep(facts []placement.Fact) {
 // Edits returns what records them.
 func (all Heirs) Edits() (edits []Edit) {
 	for at, more := range all {
+		// A revision tries each edit before the sequencer does, which then need not hold up writers to repeat the work.
+		var was, is string
 		edits = append(edits, func(head *placement.Snapshot) placement.Fact {
-			fact := placement.Fact{Key: at.key()}
-			if _, exists := head.Server(at.server); exists {
-				h := decode[heirs](head.Fact(fact.Key))
+			key := at.key()
+			if _, exists := head.Server(at.server); !exists {
+				return placement.Fact{Key: key}
+			}
+			if is == "" || was != head.Fact(key) {
+				was = head.Fact(key)
+				h := decode[heirs](was)
 				h.add(more)
 				h.condense(at)
-				fact.Value = encode(h)
+				is = encode(h)
 			}
-			return fact
+			return placement.Fact{Key: key, Value: is}
 		})
 	}
 	return edits

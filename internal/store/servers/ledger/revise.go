@@ -107,7 +107,7 @@ func (r *revision) readLists() {
 	for key, value := range r.snapshot.Facts(successorsPrefix) {
 		version, err := strconv.ParseUint(strings.TrimPrefix(key, successorsPrefix), 10, 64)
 		must(err)
-		l := &list{version: version, successors: decode[[]successor](value), taken: map[handing]bool{}}
+		l := &list{version: version, successors: decodeSuccessors(value), taken: map[handing]bool{}}
 		r.lists[version] = l
 		for i, s := range l.successors {
 			if i == 0 || l.successors[i-1].Table != s.Table {

@@ -23,7 +23,7 @@ func runKey(server placement.ServerID) string {
 
 // RunOf returns a server's last recorded run, or the zero value.
 func RunOf(s *placement.Snapshot, server placement.ServerID) Run {
-	return decode[Run](s.Fact(runKey(server)))
+	return decodeRun(s.Fact(runKey(server)))
 }
 
 // BeginRun returns the edit that records a server's run.

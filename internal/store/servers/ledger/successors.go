@@ -52,7 +52,7 @@ func (s successor) owing(readTo Reach) successor {
 func successorsKey(v placement.Version) string { return successorsPrefix + strconv.FormatUint(v, 10) }
 
 func successorsOf(s *placement.Snapshot, v placement.Version) []successor {
-	return decode[[]successor](s.Fact(successorsKey(v)))
+	return decodeSuccessors(s.Fact(successorsKey(v)))
 }
 
 // condensed returns a list in order, with each segment once, and with one range for a table that is over the [fairLimit] or has a range already.
