@@ -37,7 +37,7 @@ func TestCompactionsDoNotPileUpBehindAFullLog(t *testing.T) {
 	}
 	r.keeper = keeper.New(keeper.Config{
 		Log: r.log, History: r.history, Dir: t.TempDir(), KeepVersions: 10, KeepBytes: 1 << 20, Registerer: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
-		Applied: func(*placement.Snapshot, keeper.Version) {}, Loaded: func(*placement.Snapshot) {},
+		Applied: func(*placement.Snapshot, []keeper.Version) {}, Loaded: func(*placement.Snapshot) {},
 	})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)

@@ -67,7 +67,7 @@ func newFilesRig(t *testing.T, patience time.Duration) *filesRig {
 	r.keeper = keeper.New(keeper.Config{
 		Log: r.log, History: r.history, Dir: dir, KeepVersions: 10, KeepBytes: 1 << 20, File: r.own, Peers: r.other, FilesPatience: patience,
 		Registerer: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
-		Applied: func(*placement.Snapshot, keeper.Version) {}, Loaded: func(*placement.Snapshot) {},
+		Applied: func(*placement.Snapshot, []keeper.Version) {}, Loaded: func(*placement.Snapshot) {},
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	var running sync.WaitGroup

@@ -36,8 +36,8 @@ type Config struct {
 	// KeepVersions and KeepBytes bound the log; whichever is met first applies.
 	KeepVersions uint64
 	KeepBytes    int64
-	// Applied is called for every version in order, before it is published.
-	Applied func(before *placement.Snapshot, v Version)
+	// Applied is given every version in order, before it is published, and the snapshot that the first follows.
+	Applied func(before *placement.Snapshot, versions []Version)
 	// Loaded is called instead when the history is replaced as a whole.
 	Loaded func(*placement.Snapshot)
 	// Loading, if set, is told whenever the history stops or starts being fit to serve.
@@ -180,7 +180,8 @@ func (k *Keeper) Apply(entries []logentry.Entry) error {
 		return nil
 	}
 	began := time.Now()
-	published := make([]logentry.Entry, len(entries))
+	before := snapshot
+	published, versions := make([]logentry.Entry, len(entries)), make([]Version, len(entries))
 	for i, e := range entries {
 		v, err := k.next(head, snapshot, e)
 		if err != nil {
@@ -189,11 +190,12 @@ func (k *Keeper) Apply(entries []logentry.Entry) error {
 			return err
 		}
 		published[i] = history.WithSwitches(e, snapshot, v.Delta, v.Snapshot)
-		k.cfg.Applied(snapshot, v)
+		versions[i] = v
 		k.growth.add(v)
 		k.unindexed.note(v, began)
 		head, snapshot = e.Position(), v.Snapshot
 	}
+	k.cfg.Applied(before, versions)
 	k.metrics.apply.Observe(time.Since(began).Seconds())
 	return k.cfg.History.Publish(published, snapshot)
 }

@@ -37,7 +37,7 @@ func newRig(t *testing.T) *rig {
 	r.log = changelog.Open(membertest.Single(t).Client(), membertest.Identity)
 	r.keeper = keeper.New(keeper.Config{
 		Log: r.log, History: r.history, Dir: t.TempDir(), KeepVersions: 10, KeepBytes: 1 << 20, Registerer: prometheus.NewRegistry(), Logger: slog.New(slog.DiscardHandler),
-		Applied: func(*placement.Snapshot, keeper.Version) {}, Loaded: func(*placement.Snapshot) {},
+		Applied: func(*placement.Snapshot, []keeper.Version) {}, Loaded: func(*placement.Snapshot) {},
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	var running sync.WaitGroup

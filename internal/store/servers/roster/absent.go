@@ -75,9 +75,9 @@ func (r *Roster) withhold(ses *session, w *waiter) bool {
 		return false
 	}
 	s := ses.server
-	var run ledger.Run
-	if !ses.beginsRun(r.snapshot, s.record.ID) {
-		run = ledger.RunOf(r.snapshot, s.record.ID)
+	run := ledger.RunOf(r.snapshot, s.record.ID)
+	if run.Incarnation != ses.link.peer.Incarnation {
+		run = ledger.Run{}
 	}
 	scales := ledger.NewScales(r.snapshot, nil)
 	for _, l := range w.loads {

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/protocol/holdings"
 	"github.com/tidemark/tidemark/placement"
@@ -28,16 +29,22 @@ func batches(waiters []*waiter) iter.Seq[[]*waiter] {
 	}
 }
 
-// Reports returns a function like [Roster.Report]. If the loads are few, it answers for them as of now, without the lock.
+// Reports returns a function like [Roster.Report]. It answers for the loads as of now, without the lock.
 func (r *Roster) Reports(loads []Load) func(placement.ServerID, placement.SegmentID) holdings.Report {
-	if len(loads) == 0 || len(loads) > loadsAHold {
+	if len(loads) == 0 {
 		return r.Report
 	}
 	known := make(map[replica]holdings.Report, len(loads))
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, l := range loads {
-		known[replica{l.Server, l.Segment.ID}] = r.reportOf(l.Server, l.Segment.ID)
+	reports := make([]holdings.Report, min(len(loads), loadsAHold))
+	for some := range slices.Chunk(loads, loadsAHold) {
+		r.mu.Lock()
+		for i, l := range some {
+			reports[i] = r.reportOf(l.Server, l.Segment.ID)
+		}
+		r.mu.Unlock()
+		for i, l := range some {
+			known[replica{l.Server, l.Segment.ID}] = reports[i]
+		}
 	}
 	return r.reportsFrom(known)
 }

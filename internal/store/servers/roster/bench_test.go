@@ -102,6 +102,6 @@ func BenchmarkApplied(b *testing.B) {
 		}
 	}
 	for b.Loop() {
-		r.Applied(before, before, moves[rand.IntN(len(moves))])
+		r.Applied(Step{before, before, moves[rand.IntN(len(moves))]})
 	}
 }

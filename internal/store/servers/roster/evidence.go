@@ -47,8 +47,10 @@ func (r *Roster) relyOn(s *server, now bootclock.Instant) bool {
 // Evidence is a [ledger.Evidence] of this moment. Whatever gives up a copy for good goes by it: an
 // unload, a drain, a retirement and a drop for retention. It takes the lock.
 func (r *Roster) Evidence(id placement.SegmentID, growing bool, replicas copies.Replicas) ledger.Reach {
-	return r.evidenceAmong(id, growing, replicas, func(placement.ServerID) bool { return true })
+	return r.evidenceAmong(id, growing, replicas, anyServer)
 }
+
+func anyServer(placement.ServerID) bool { return true }
 
 func (r *Roster) evidenceAmong(id placement.SegmentID, growing bool, replicas copies.Replicas, counts func(placement.ServerID) bool) ledger.Reach {
 	r.mu.Lock()
@@ -75,12 +77,10 @@ func (r *Roster) evidenceAmong(id placement.SegmentID, growing bool, replicas co
 
 // staying is the evidence for an unload. It leaves out draining servers, which may be stopped for good with no further check.
 func (r *Roster) staying(snapshot *placement.Snapshot) ledger.Evidence {
-	return func(id placement.SegmentID, growing bool, replicas copies.Replicas) ledger.Reach {
-		return r.evidenceAmong(id, growing, replicas, func(server placement.ServerID) bool {
-			record, _ := snapshot.Server(server)
-			return record.Declared != placement.Draining
-		})
-	}
+	return r.evidenceOfMany(func(server placement.ServerID) bool {
+		record, _ := snapshot.Server(server)
+		return record.Declared != placement.Draining
+	})
 }
 
 // doubt voids the evidence that has been gathered without the lock.

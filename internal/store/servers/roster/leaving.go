@@ -105,7 +105,7 @@ func (r *Roster) beginRevision(l *lead) *revision {
 	if r.lead != l {
 		return nil
 	}
-	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.Evidence), map[placement.ServerID]*statement{}, map[replica]bool{}}
+	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.evidenceOfMany(anyServer)), map[placement.ServerID]*statement{}, map[replica]bool{}}
 	for _, s := range r.byID {
 		if s != nil && s.session != nil && s.session.verified {
 			v.statements[s.record.ID] = s.session.statement()
@@ -145,12 +145,15 @@ func (v *revision) judge(e *ledger.Entry) {
 // unloaded reports whether a copy that its server lacks is gone for good. Within one run only an unload takes a copy away.
 // One from an earlier run counts if this term allowed its unload in this run. For a range, it must have allowed them all.
 func (v *revision) unloaded(e *ledger.Entry, st *statement) bool {
+	if st.run.Saw(e) { // That is nearly every entry, and needs no lock.
+		return true
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if e.IsRange() {
-		return st.run.Saw(e) || st.session.wasAllowedAll(e)
+		return st.session.wasAllowedAll(e)
 	}
-	return st.run.Saw(e) || v.lead.allowed(e, st.id, st.incarnation)
+	return v.lead.allowed(e, st.id, st.incarnation)
 }
 
 // setsGoal reports whether the stream's next commit needs the entry, to learn how far a copy that was never unloaded may have read.

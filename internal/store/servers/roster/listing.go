@@ -102,29 +102,6 @@ func (r *Roster) Reset(snapshot *placement.Snapshot) {
 	r.dismissStubs()
 }
 
-// Applied tells the roster of a committed version. Every member calls it for
-// every version, in order, before it releases the version's [Ticket].
-func (r *Roster) Applied(before, after *placement.Snapshot, d *placement.Delta) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.snapshot = after
-	for _, id := range d.Retire {
-		if s := r.numbered(id); s != nil {
-			r.byID[id] = nil
-			s.listed = false
-			r.hangUp(s) // If it still runs, it registers afresh.
-		}
-	}
-	for _, record := range d.Servers {
-		r.bind(record)
-	}
-	if slices.Contains(d.Facts, hadEngine) {
-		r.dismissStubs()
-	}
-	r.tablesChanged(before, after, d)
-	r.sendOrders()
-}
-
 func (r *Roster) bind(record placement.Server) {
 	s := r.named(record.Name)
 	s.listed = true

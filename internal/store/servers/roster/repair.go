@@ -51,7 +51,7 @@ func (r *Roster) follow(ses *session, table string, seg *placement.Segment, to s
 		r.distrust(ses, seg.ID, holdings.OtherData)
 	case confirmed && to == awaited:
 		// It confirmed too late for the change, so an amendment lists it online.
-		ses.setRepair(seg.ID, &repair{table: table, name: seg.Name, confirmed: true, awaited: true, wanted: seg.DataDigest, digest: digest})
+		r.setRepair(ses, seg.ID, &repair{table: table, name: seg.Name, confirmed: true, awaited: true, wanted: seg.DataDigest, digest: digest})
 		r.suspect(ses, seg.ID)
 	case confirmed:
 		ses.endRepair(seg.ID)
@@ -76,7 +76,7 @@ func (r *Roster) startRepair(ses *session, f finding) {
 	rep := ses.repairs[seg.ID]
 	if rep == nil {
 		rep = &repair{table: seg.Table, name: seg.Name}
-		ses.setRepair(seg.ID, rep)
+		r.setRepair(ses, seg.ID, rep)
 		if !r.withholdRepair(ses, seg) {
 			r.orderLoad(ses, seg)
 		}
@@ -89,7 +89,8 @@ func (r *Roster) startRepair(ses *session, f finding) {
 	}
 }
 
-func (ses *session) setRepair(id placement.SegmentID, rep *repair) {
+func (r *Roster) setRepair(ses *session, id placement.SegmentID, rep *repair) {
+	r.setbacks.Add(1)
 	if ses.repairs == nil {
 		ses.repairs = map[placement.SegmentID]*repair{}
 	}
