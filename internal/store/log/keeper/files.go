@@ -27,6 +27,9 @@ import (
 const (
 	// A file is due once the log has grown by this part of its size.
 	logPerFile = 8
+	// It then waits until the member has rested this many times as long as the last took. Otherwise a burst
+	// has a large store write one after another, which takes a core and the log's disk.
+	restPerFile = 2
 	// DefaultFilesPatience is longer than a member takes to restart.
 	DefaultFilesPatience = time.Minute
 	askTimeout           = 2 * time.Second
@@ -50,6 +53,7 @@ func (k *Keeper) keepFile(ctx context.Context) {
 type filer struct {
 	*Keeper
 	idle    time.Time // When a file was last written, or not due.
+	rested  time.Time // When it will have, after the last file.
 	audited time.Time
 	spread  float64 // From 0 to 1. It keeps the members from all writing at once.
 }
@@ -60,19 +64,22 @@ func (f *filer) tend(ctx context.Context) error {
 	if !due {
 		f.idle = time.Now()
 	}
-	// An import is not waited for once it has filled the log, or etcd would hold all of it.
-	if due && grown < f.cfg.KeepBytes && f.growth.importing() && time.Since(f.idle) < maxBulkDelay {
+	// Nothing is waited for once the log is full, or etcd would hold all of an import.
+	busy := f.growth.importing() || time.Now().Before(f.rested)
+	if due && grown < f.cfg.KeepBytes && busy && time.Since(f.idle) < maxBulkDelay {
 		due = false
 	}
 	if !due && !f.missing(ctx) {
 		return nil
 	}
+	began := time.Now()
 	head, size, err := f.checkpoint(ctx, f.cfg.File.Save)
 	if err != nil {
 		return err
 	}
 	f.growth.saved(head.Version, size, grown)
 	f.idle = time.Now()
+	f.rested = f.idle.Add(restPerFile * time.Since(began))
 	f.spread = rand.Float64()
 	return nil
 }

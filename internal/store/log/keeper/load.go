@@ -7,10 +7,11 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/changelog"
 	"github.com/tidemark/tidemark/internal/store/log/checkpointfile"
-	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -18,57 +19,46 @@ import (
 // before the checkpoint are kept too: they answer repeats and reads of the log.
 func (k *Keeper) load(ctx context.Context) error {
 	began, log := time.Now(), k.cfg.Log
-	start, err := ReadCheckpoint(ctx, log, k.cfg.File, k.cfg.Peers)
-	if err != nil {
+	// Neither needs the other, and each takes seconds in a large store.
+	var start checkpointfile.Checkpoint
+	var o opening
+	var reading errgroup.Group
+	reading.Go(func() (err error) {
+		start, err = ReadCheckpoint(ctx, log, k.cfg.File, k.cfg.Peers)
+		return err
+	})
+	reading.Go(func() (err error) {
+		o, err = readOpening(ctx, log, k.cfg.KeepBytes)
+		return err
+	})
+	if err := reading.Wait(); err != nil {
 		return err
 	}
-	at, snapshot := start.At, start.Snapshot
-	start.Snapshot = nil // It would keep alive whatever the log replaces.
-	base, err := log.Oldest(ctx)
-	if err != nil {
-		return err
-	}
-	if base.Version > at.Version {
+	at, read := start.At, time.Since(began)
+	if o.base.Version > at.Version {
 		return changelog.ErrTrimmed
 	}
-	var (
-		kept             []logentry.Entry
-		keptBytes, grown int64
-		deltas           []*placement.Delta
-	)
-	_, err = log.Read(ctx, base, func(entries []logentry.Entry) (err error) {
-		deltas = deltas[:0]
-		for _, e := range entries {
-			kept, keptBytes = append(kept, e), keptBytes+history.Weight(e)
-			if e.Version <= at.Version {
-				continue
-			}
-			d, err := placement.DecodeDelta(e.Delta)
-			if err != nil {
-				return fmt.Errorf("version %d: %w", e.Version, err)
-			}
-			deltas, grown = append(deltas, d), grown+int64(e.Size())
-		}
-		if snapshot, err = snapshot.Apply(deltas...); err != nil {
-			return err
-		}
-		for most := k.versionsKept(snapshot); uint64(len(kept)) > most || keptBytes > k.cfg.KeepBytes; {
-			base, keptBytes = kept[0].Position(), keptBytes-history.Weight(kept[0])
-			kept[0], kept = logentry.Entry{}, kept[1:]
-		}
-		return nil
-	})
-	if err != nil {
+	r := replay{Keeper: k, snapshot: start.Snapshot, base: o.base}
+	start.Snapshot = nil // It would keep alive whatever the log replaces.
+	if err := r.add(o.entries); err != nil {
 		return err
 	}
+	o.entries = nil
+	if _, err := log.Read(ctx, o.end, r.add); err != nil {
+		return err
+	}
+	if err := r.flush(); err != nil {
+		return err
+	}
+	replayed := time.Since(began) - read
 
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.expected = nil
-	k.growth.reset(at.Version, start.Size, grown)
-	k.cfg.Loaded(snapshot)
-	k.cfg.Logger.Info("loaded the log", "checkpoint", at.Version, "version", snapshot.Version(), "took", time.Since(began))
-	return k.cfg.History.Reset(base, kept, snapshot)
+	k.growth.reset(at.Version, start.Size, r.grown)
+	k.cfg.Loaded(r.snapshot)
+	k.cfg.Logger.Info("loaded the log", "checkpoint", at.Version, "version", r.snapshot.Version(), "took", time.Since(began), "reading", read, "replaying", replayed)
+	return k.cfg.History.Reset(r.base, r.kept, r.snapshot)
 }
 
 // ReadCheckpoint returns a placement from which the log can be read on. It takes the
