@@ -12,6 +12,9 @@ const (
 	doneForEach = 8
 	// quickPart bounds what the parts in flight cost a writer that arrives among them.
 	quickPart = 250 * time.Millisecond
+	// A job that has committed aloneAfter parts with no other writer at work, which is about a million segments, has wider
+	// bounds. With thousands of servers a part takes nearly quickPart by itself, and the leader would be mostly idle.
+	aloneAfter, mostAlone, quickAlone = 256, 24, time.Second
 )
 
 // window bounds a job's parts in flight. Each quick one makes room for one more, while no other writer is
@@ -19,19 +22,28 @@ const (
 type window struct {
 	othersIdle           func() bool
 	size, inFlight, done int
+	lastWriter           int                // What done was when another was last at work.
 	took                 chan time.Duration // By the parts that have left, and are still counted.
 }
 
 func newWindow(othersIdle func() bool) *window {
-	return &window{othersIdle: othersIdle, size: fewestInFlight, took: make(chan time.Duration, mostInFlight)}
+	return &window{othersIdle: othersIdle, size: fewestInFlight, took: make(chan time.Duration, mostAlone)}
 }
 
 // enter waits for room. Any goroutine may leave.
 func (w *window) enter() (leave func()) {
 	for ; w.inFlight >= w.size; w.inFlight-- {
 		w.done++
-		if <-w.took < quickPart && w.othersIdle() {
-			w.size = min(w.size+1, mostInFlight, max(w.done/doneForEach, fewestInFlight))
+		took, idle := <-w.took, w.othersIdle()
+		if !idle {
+			w.lastWriter = w.done
+		}
+		most, quick := mostInFlight, quickPart
+		if w.done-w.lastWriter >= aloneAfter {
+			most, quick = mostAlone, quickAlone
+		}
+		if took < quick && idle {
+			w.size = min(w.size+1, most, max(w.done/doneForEach, fewestInFlight))
 		} else {
 			w.size = max(w.size/2, fewestInFlight)
 		}

@@ -23,13 +23,20 @@ const (
 	maxGroupJobs  = 1024
 	maxQueueBytes = 256 << 10
 	// One append is under way at a time, and a full one takes three rounds of consensus. So this
-	// bounds how fast a backlog clears: maxQueueBytes held a busy leader to 850 changes of 20 ops a second.
-	maxSmallBytes = 1 << 20
+	// bounds how fast a backlog clears: 1 MiB is about 190 changes of 20 ops, and a busy leader's append can take 0.2 s.
+	maxSmallBytes = 4 << 20
+	// Large changes get maxAloneBytes once no small one has come for aloneAfter. The first that does then waits for one such append.
+	maxAloneBytes = 2 << 20
+	aloneAfter    = 10 * time.Second
 )
 
-func (q queue) share() int {
-	if q == smallQueue {
+// share takes the time since the last small change.
+func (q queue) share(quiet time.Duration) int {
+	switch {
+	case q == smallQueue:
 		return maxSmallBytes
+	case q == largeQueue && quiet > aloneAfter:
+		return maxAloneBytes
 	}
 	return maxQueueBytes
 }
@@ -142,7 +149,7 @@ func (g *group) finish(failed bool) {
 // Every tip descends from start by this term's own versions, so nothing built
 // here can commit on top of another member's.
 func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full chan<- *group) {
-	g := (&group{tip: start, snapshot: snapshot}).next()
+	g, lastSmall := (&group{tip: start, snapshot: snapshot}).next(), time.Now()
 	for {
 		// A nil channel is never selected. So an empty group is not offered to the
 		// writer, and a queue that has had its share waits for the next group.
@@ -150,8 +157,9 @@ func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full
 		if len(g.jobs) == 0 {
 			ready = nil
 		}
+		quiet := time.Since(lastSmall)
 		for l, bytes := range g.bytes {
-			if len(g.jobs) >= maxGroupJobs && queue(l) != rosterQueue || bytes >= queue(l).share() {
+			if len(g.jobs) >= maxGroupJobs && queue(l) != rosterQueue || bytes >= queue(l).share(quiet) {
 				queues[l] = nil
 			}
 		}
@@ -164,6 +172,7 @@ func (t *term) build(start logentry.Position, snapshot *placement.Snapshot, full
 			g = g.next()
 			continue
 		case j = <-queues[smallQueue]:
+			lastSmall = time.Now()
 		case j = <-queues[largeQueue]:
 		case j = <-queues[rosterQueue]:
 		case j = <-queues[balancerQueue]:
