@@ -2,7 +2,8 @@
 # Times changes under builds of tidemark, in turns: run.sh OLD NEW. The last build's lab makes the load for all.
 #
 #   median  lab bench, at 60 and 1,500 changes a second
-#   crowd   6,000 a second, spread over the members, beside 1,000 followers
+#   crowd   RATE (6,000) a second, spread over the members, beside 1,000 followers
+#   routers 1,000 a second to 200 followers of every table; not run by default
 #   large   60 a second beside one change of 60 MiB, with three followers at 5 MB/s
 #   idle    each member's cores with 3,000 stubs, on the ports from FIRST_PORT (11000), and no work; not run by default
 #   busy    large, in a table that the small changes touch; not run by default
@@ -45,8 +46,12 @@ crowd() {
 	sleep 2
 	local before
 	before=$(total process_cpu_seconds_total)
-	write -rate 6000 | tr -d '\n'
+	write -rate "${RATE:-6000}" | tr -d '\n'
 	echo "  members' CPU $(jq -n "$(total process_cpu_seconds_total) - $before | round") s"
+}
+routers() {
+	start "$1"
+	taskset -c "$cores" "$lab" lab follow --stores "$stores" --followers 200 --rate 1000 --for 6s --json 2>/dev/null | jq -c .
 }
 idle() {
 	GOMAXPROCS=8 "$1" up --dir "$work/cluster" --servers 0 --routers 1 >/dev/null 2>&1 &
