@@ -3,6 +3,7 @@ package balance
 import (
 	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -85,7 +86,7 @@ func (p *Planner) replan() (changed []*table) {
 		p.planShard(sh)
 	}
 	p.levelShards(all)
-	p.surprises = 0
+	p.surprises, p.patience = 0, rand.IntN(32)
 
 	for i, sh := range all {
 		if !slices.Equal(before[i], sh.target) {
