@@ -139,11 +139,7 @@ func readVector(in *varint.Cursor, v vector) (sound bool) {
 	case fixed:
 		copy(v.memory(), in.Take(v.size*v.width))
 	case text:
-		for at := range v.size {
-			if v.isValid(at) {
-				c.UnsafeVectorAssignStringElementLen(v.handle, c.IdxT(at), in.Bytes())
-			}
-		}
+		readTexts(in, v)
 	case list:
 		return readList(in, v)
 	case array:
@@ -158,6 +154,31 @@ func readVector(in *varint.Cursor, v vector) (sound bool) {
 		return false
 	}
 	return in.Err() == nil
+}
+
+// readTexts gives DuckDB all the long texts as one, and then points each value into that copy. A call for each would take most of an import's time.
+func readTexts(in *varint.Cursor, v vector) {
+	all, hasLong := in.Rest(), false
+	for at := range v.size {
+		if v.isValid(at) {
+			hasLong = len(in.Bytes()) > mostInline || hasLong
+		}
+	}
+	if in.Err() != nil {
+		return
+	}
+	if all = all[:len(all)-in.Len()]; hasLong {
+		c.UnsafeVectorAssignStringElementLen(v.handle, 0, all)
+		all = v.bytesAt(0)
+	}
+	texts := varint.NewCursor(all)
+	for at := range v.size {
+		if v.isValid(at) {
+			v.setBytesAt(at, texts.Bytes())
+		} else {
+			v.setBytesAt(at, nil)
+		}
+	}
 }
 
 func readList(in *varint.Cursor, v vector) (sound bool) {

@@ -1,6 +1,7 @@
 package duck
 
 import (
+	"encoding/binary"
 	"unsafe"
 
 	c "github.com/duckdb/duckdb-go-bindings"
@@ -80,11 +81,24 @@ type listEntry struct{ offset, length uint64 }
 
 func (v *vector) entries() []listEntry { return unsafe.Slice((*listEntry)(v.data), v.size) }
 
+// mostInline is the longest text that lies in its duckdb_string_t.
+const mostInline = 12
+
+// setBytesAt is the reverse of [vector.bytesAt]. A longer text is not copied, so it must be in the vector's own memory.
+func (v *vector) setBytesAt(at int, text []byte) {
+	value := (*[16]byte)(unsafe.Add(v.data, 16*at))
+	*value = [16]byte{}
+	binary.LittleEndian.PutUint32(value[:], uint32(len(text)))
+	if copy(value[4:], text); len(text) > mostInline {
+		binary.LittleEndian.PutUint64(value[8:], uint64(uintptr(unsafe.Pointer(&text[0]))))
+	}
+}
+
 // bytesAt reads a duckdb_string_t without a call into C: a length, then up to 12 bytes, or else 4 and a pointer.
 func (v *vector) bytesAt(at int) []byte {
 	value := unsafe.Add(v.data, 16*at)
 	length := *(*uint32)(value)
-	if length <= 12 {
+	if length <= mostInline {
 		return unsafe.Slice((*byte)(unsafe.Add(value, 4)), length)
 	}
 	return unsafe.Slice(*(**byte)(unsafe.Add(value, 8)), length)
