@@ -26,6 +26,7 @@ func newServerCommand() *cobra.Command {
 	cmd.Flags().IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default: one for each core)")
 	cmd.Flags().StringVar(&cfg.Streams, "streams", "", "folder of the JSON Lines files that growing segments follow")
 	addMemoryFlag(cmd, &cfg.Memory)
+	addThreadsFlag(cmd, &cfg.Threads)
 	cmd.Flags().Var((*size)(&cfg.ColumnMemory), "column-memory", "most memory, beside --memory, for the decoded columns that the scan reads (default: half of --memory)")
 	cmd.Flags().Lookup("column-memory").DefValue = ""
 	return cmd

@@ -45,8 +45,12 @@ func (s *scene) ask(q sqltest.Query) reply {
 	if first.Scanned {
 		others = append(others, q.SQL+pastTheScan, q.SQL+pastTheScan)
 	}
-	for i, sql := range others {
+	for i := 0; i < len(others); i++ {
+		sql := others[i]
 		r := s.askOnce(sqltest.Query{SQL: sql, Zone: q.Zone})
+		if r.Scanned && len(others) == 1 { // Selections have taken the place of the kept plan.
+			others = append(others, q.SQL+pastTheScan)
+		}
 		if r.Scanned && sql != q.SQL {
 			s.t.Fatal("the scan took a statement that was meant for DuckDB")
 		}

@@ -93,6 +93,20 @@ func (r *Rows) nextChunk(columns int) chunk {
 	return next
 }
 
+// ExportTexts returns rows that [Rows.Add] made, and none of which has been taken, as Export would write them.
+func (r *Rows) ExportTexts() []byte {
+	b := make([]byte, 0, r.bytes)
+	for _, chunk := range r.chunks {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(chunk.size)), uint64(len(chunk.columns)))
+		for _, col := range chunk.columns {
+			const width, hasNulls = 0, 1
+			b = append(binary.AppendUvarint(b, uint64(c.TypeVarchar)), width, hasNulls)
+			b = append(append(b, col.validity...), col.values...)
+		}
+	}
+	return b
+}
+
 // signs lists the integer types, and says which are signed.
 var signs = map[c.Type]bool{
 	c.TypeTinyInt: true, c.TypeSmallInt: true, c.TypeInteger: true, c.TypeBigInt: true,

@@ -24,6 +24,9 @@ type Config struct {
 	Dir string
 	// IgnoreStatistics makes min, max and count read a file's rows. Otherwise they may repeat what its footer says.
 	IgnoreStatistics bool
+	// ForParts keeps DuckDB from making joins of DISTINCT aggregates. It would then work out even those that nothing
+	// uses, as a split statement has, in two or three times the time. See journal/statements-in-duckdb.md.
+	ForParts bool
 	// LogReads is for [Conn.CheckReads], which must then follow each statement that reads a file.
 	LogReads bool
 	// Apart gives each connection a worker process, and so a database, of its own. It is for SQL that users
@@ -51,6 +54,8 @@ func Open(cfg Config) (*DB, error) {
 	options := map[string]string{"threads": "1", "async_threads": "0", "memory_limit": fmt.Sprint(cfg.Memory, "B")}
 	if cfg.IgnoreStatistics {
 		options["disabled_optimizers"] = "statistics_propagation"
+	} else if cfg.ForParts {
+		options["disabled_optimizers"] = "distinct_aggregate_rewrite"
 	}
 	for name, value := range options {
 		if c.SetConfig(config, name, value) == c.StateError {
@@ -155,6 +160,13 @@ func (db *DB) Connect() (*Conn, error) {
 		return nil, &Error{Message: "DuckDB takes no connection", kind: c.ErrorTypeFatal}
 	}
 	return &Conn{link: conn}, nil
+}
+
+// Release lets others have the connection's worker, if it has one. Its temporary tables and its zone may then be gone.
+func (conn *Conn) Release() {
+	if worker, apart := conn.link.(*remote); apart {
+		worker.Close()
+	}
 }
 
 // SetZone sets a new connection's time zone. For none, or UTC, it takes no worker.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/tenant"
 )
@@ -12,6 +13,9 @@ func (g *Gateway) ToRouter() *http.Client { return g.toRouter.HTTP }
 
 // TakeAllAsLarge has it use rounds, sieves and all cores for a test's few rows.
 func (g *Gateway) TakeAllAsLarge() { g.sizes = sizes{manyRows: 1, leaders: 4, candidates: 64} }
+
+// KeepDeclines has it remember them for longer than any test.
+func (g *Gateway) KeepDeclines() { g.sizes.declineLasts = time.Hour }
 
 // SetMemory changes what it takes DuckDB's memory to be.
 func (g *Gateway) SetMemory(bytes int64) { g.cfg.Memory = bytes }
@@ -25,3 +29,6 @@ func (g *Gateway) ServeSQL(w http.ResponseWriter, r *http.Request, grant *tenant
 func (g *Gateway) Watched(ctx context.Context, answer func(id string) Answer) Answer {
 	return g.watched(ctx, Statement{}, func(ctx context.Context, _ Statement) Answer { return answer(watchIn(ctx).id) })
 }
+
+// SelectAtMost sets how many rows a statement's selections may have.
+func (g *Gateway) SelectAtMost(rows int64) { g.sizes.fewRows = rows }

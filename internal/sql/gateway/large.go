@@ -28,12 +28,16 @@ import (
 type sizes struct {
 	// A part that reads manyRows is filled in rounds, or sieved, with no plain try first.
 	manyRows int64
+	// A statement whose selections have up to fewRows is answered from those, with no parts.
+	fewRows int64
 	// A statement whose parts have sent manyBytes is finished on all cores.
 	manyBytes           int
 	leaders, candidates int64
+	// A scan of manyRows that servers declined is not sent again for declineLasts. They may only have been short of memory.
+	declineLasts time.Duration
 }
 
-var defaultSizes = sizes{manyRows: 1 << 20, manyBytes: 8 << 20, leaders: 8 << 10, candidates: 8 << 10}
+var defaultSizes = sizes{manyRows: 1 << 20, fewRows: 1 << 17, manyBytes: 8 << 20, leaders: 8 << 10, candidates: 8 << 10, declineLasts: time.Minute}
 
 // sieveRoom leaves some of a request for the table's columns and the token's filter.
 const sieveRoom = datawire.MaxPayload * 5 / 8

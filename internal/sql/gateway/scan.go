@@ -35,6 +35,7 @@ func (a *attempt) ask(ctx context.Context) error {
 func (a *attempt) scan(ctx context.Context) error {
 	query, tables, err := a.bind(ctx)
 	if query == nil {
+		a.maySelect = !a.cfg.NoScan && len(a.SQL) <= narrow.MostBytes
 		return cmp.Or(err, scan.ErrDeclined)
 	}
 	for i, table := range tables {
@@ -125,7 +126,7 @@ func (a *attempt) isSmall(table *split.Table) bool {
 func (a *attempt) scanParts(ctx context.Context, query *narrow.Query, tables []*split.Table) ([]scanned, error) {
 	answers, errs := make([]scanned, len(tables)), make([]error, len(tables))
 	send := func(i int) {
-		answers[i], errs[i] = a.scanPart(ctx, a.partOf(&query.Parts[i], tables[i]), &query.Parts[i].Plan)
+		answers[i], errs[i] = a.scanUnlessDeclined(ctx, a.partOf(&query.Parts[i], tables[i]), &query.Parts[i].Plan)
 	}
 	var others sync.WaitGroup
 	for i := 1; i < len(tables); i++ {
@@ -164,7 +165,7 @@ func (a *attempt) scanWithout(ctx context.Context, part *split.Part, plan *scan.
 		return a.query(ctx, q)
 	})
 	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Reason == TooLarge || refusal.Reason == Rejected) {
-		return s, nil, scan.ErrDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
+		return s, nil, errServersDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
 	} else if err != nil {
 		return s, nil, err
 	}
@@ -173,7 +174,7 @@ func (a *attempt) scanWithout(ctx context.Context, part *split.Part, plan *scan.
 		case result.Cold != "":
 			cold = append(cold, result.Cold)
 		case err != nil || len(result.Rows) == 0:
-			return s, nil, scan.ErrDeclined
+			return s, nil, errServersDeclined
 		default:
 			s.groups, s.warnings = append(s.groups, result.Rows), append(s.warnings, result.Warnings...)
 		}

@@ -13,11 +13,19 @@ const termsMark = "-- terms "
 type Terms struct {
 	// TrueDoubles names those of the tables whose operator has accepted the doubles that no audit has cleared.
 	TrueDoubles []string `json:"true_doubles,omitempty"`
+	// Reads, unless it is nil, has the places of the only columns of the share that the SQL could mean.
+	// It saves binding the others, and a server that passes over it gives the same rows.
+	Reads []int `json:"reads,omitempty"`
 }
 
 // Accepts reports whether a table's unaudited doubles may be read. A gateway of format 5
 // cannot pass on an operator's word, so until it is upgraded, it is answered as it used to be.
 func (t *Terms) Accepts(table string) bool { return t == nil || slices.Contains(t.TrueDoubles, table) }
+
+// MayRead reports whether the SQL could mean the share's column at a place.
+func (t *Terms) MayRead(place int) bool {
+	return t == nil || t.Reads == nil || slices.Contains(t.Reads, place)
+}
 
 func (t *Terms) before(sql string) string {
 	if t == nil {

@@ -15,9 +15,9 @@ import (
 )
 
 // rowsOf returns SQL for those of some replicas' rows that a filter shows, with a table's columns.
-func (e *engine) rowsOf(table *schema.Table, filter order.Filter, terms *order.Terms, replicas []*replica) string {
+func (e *engine) rowsOf(table *schema.Table, columns []duck.Column, filter order.Filter, terms *order.Terms, replicas []*replica) string {
 	if len(replicas) == 0 {
-		return "SELECT " + valuesIn(table, new(replica), terms) + " LIMIT 0"
+		return "SELECT " + valuesIn(table, columns, new(replica), terms) + " LIMIT 0"
 	}
 	var alike [][]*replica
 	places := map[[sha256.Size]byte]int{}
@@ -36,9 +36,9 @@ func (e *engine) rowsOf(table *schema.Table, filter order.Filter, terms *order.T
 			column, _ := table.Column(name)
 			return replicas[0].value(table, column, terms)
 		})
-		selects[i] = "SELECT " + valuesIn(table, replicas[0], terms) + " " + fromFiles(replicas...) + where
+		selects[i] = "SELECT " + valuesIn(table, columns, replicas[0], terms) + " " + fromFiles(replicas...) + where
 	}
-	return filter.Fence(table.Columns, union(selects))
+	return filter.Fence(columns, union(selects))
 }
 
 // unskipped keeps a statement's conditions from the statistics of files that have instants in nanoseconds.
@@ -79,10 +79,10 @@ func fromPaths(paths ...string) string {
 	return "FROM read_parquet([" + strings.Join(texts, ", ") + "], hive_partitioning = false)"
 }
 
-// valuesIn selects a table's columns from a segment's.
-func valuesIn(table *schema.Table, r *replica, terms *order.Terms) string {
-	values := make([]string, len(table.Columns))
-	for i, want := range table.Columns {
+// valuesIn selects some of a table's columns from a segment's.
+func valuesIn(table *schema.Table, columns []duck.Column, r *replica, terms *order.Terms) string {
+	values := make([]string, len(columns))
+	for i, want := range columns {
 		values[i] = r.value(table, want, terms) + " AS " + duck.Name(want.Name)
 	}
 	return strings.Join(values, ", ")

@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnOrderReadsOnlyTheTablesThatItDefines(t *testing.T) {
-	e := testkit.Must(open(t.Context(), t.TempDir(), 256<<20, quiet))
+	e := testkit.Must(open(t.Context(), t.TempDir(), 256<<20, 0, quiet))
 	defer e.close()
 	conn, file := testkit.Must(e.db.Connect()), duck.Text(e.path(1, ".parquet"))
 	defer conn.Close()

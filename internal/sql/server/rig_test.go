@@ -45,7 +45,7 @@ func newRig(t *testing.T) *rig {
 
 func (r *rig) start(dir, streams string) {
 	ctx, stop := context.WithCancel(context.Background())
-	r.engine = testkit.Must(open(ctx, dir, 1<<30, quiet))
+	r.engine = testkit.Must(open(ctx, dir, 1<<30, 0, quiet))
 	r.streams, r.lost = streams, func(ids ...uint64) { r.losses <- ids[0] }
 	r.stateOf = func(uint64) client.HoldingState {
 		if r.released.Load() {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,6 +34,8 @@ type Config struct {
 	Memory int64
 	// ColumnMemory is the most that the scan's decoded columns may take besides. The default is half as much.
 	ColumnMemory int64
+	// Threads is the most that a large part may use, if it is alone. The default is one for each core.
+	Threads int
 	// Streams is the folder of the files that growing segments follow. Without it, the server takes none.
 	Streams string
 }
@@ -46,7 +49,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	e, err := open(ctx, filepath.Join(cfg.Dir, "segments"), cfg.Memory, cmp.Or(cfg.Logger, slog.Default()))
+	e, err := open(ctx, filepath.Join(cfg.Dir, "segments"), cfg.Memory, cfg.Threads, cmp.Or(cfg.Logger, slog.Default()))
 	if err := errors.Join(err, unlock()); err != nil { // dataserver.New takes the same lock.
 		return err
 	}
@@ -91,8 +94,9 @@ type engine struct {
 	lakes     lake.Finder
 	functions *syntax.Functions
 	vetted    *lru.Cache[[32]byte, struct{}]
-	held      sync.Map   // From id to *replica.
-	unloading sync.Mutex // Keeps an audit from describing a copy that has just gone.
+	running   atomic.Int64 // parts, in DuckDB
+	held      sync.Map     // From id to *replica.
+	unloading sync.Mutex   // Keeps an audit from describing a copy that has just gone.
 
 	columns     *scan.Cache[decoding]
 	formulas    *scan.Cache[decoding]
@@ -118,7 +122,7 @@ type engine struct {
 	doubts  chan struct{} // of its workers
 }
 
-func open(ctx context.Context, dir string, memory int64, logger *slog.Logger) (e *engine, err error) {
+func open(ctx context.Context, dir string, memory int64, threads int, logger *slog.Logger) (e *engine, err error) {
 	e = &engine{life: ctx, logger: logger, doubts: make(chan struct{}, 1), logDecline: rate.Sometimes{First: 10, Interval: time.Minute}}
 	e.allowScans(0, 0)
 	if e.dir, err = filepath.Abs(dir); err != nil {
@@ -130,7 +134,7 @@ func open(ctx context.Context, dir string, memory int64, logger *slog.Logger) (e
 	if e.vetted, err = lru.New[[32]byte, struct{}](4096); err != nil {
 		return nil, err
 	}
-	if e.db, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir, Apart: true, LogReads: true}); err != nil {
+	if e.db, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir, Apart: true, LogReads: true, ForParts: true, Cores: duck.Cores(threads)}); err != nil {
 		return nil, err
 	}
 	if e.checker, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir, IgnoreStatistics: true}); err != nil {

@@ -26,10 +26,10 @@ func isHalf(o *order.Order, request *dataserver.Request) bool {
 // runHalf runs a statement on the rows in a request's range, if that is narrower than its order's.
 func (e *engine) runHalf(ctx context.Context, o *order.Order, request *dataserver.Request, sql draft, result io.Writer) error {
 	if !isHalf(o, request) {
-		return e.run(ctx, o, sql, request.Streamed, result)
+		return e.runOnSpareCores(ctx, o, sql, request.Streamed, result)
 	}
 	run := func(timeless string, into io.Writer) error {
-		return e.run(ctx, o, draft{within(&o.Share, sql.share, request, timeless), sql.rest, sql.reads}, request.Streamed, into)
+		return e.run(ctx, o, draft{share: within(&o.Share, sql.share, request, timeless), rest: sql.rest, reads: sql.reads}, request.Streamed, into)
 	}
 	live, why := request.Start > o.Start, order.HistoryHasTimeless
 	if live != o.TimelessInHistory {

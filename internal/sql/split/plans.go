@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -22,6 +23,7 @@ import (
 // It is safe for concurrent use.
 type Plans struct {
 	templates    *lru.Cache[[sha256.Size]byte, *template]
+	selectives   *lru.Cache[[sha256.Size]byte, *selective] // nil until a shape has come twice
 	descriptions *lru.Cache[[sha256.Size]byte, description]
 	trees        *lru.Cache[string, syntax.Node] // by their SQL
 }
@@ -29,12 +31,16 @@ type Plans struct {
 // These bound its memory. A tree's JSON is about fifteen times as long as its SQL.
 const mostTemplates, mostTreeBytes = 512, 64 << 10
 
+// mostShapeBytes is larger, since most of a template is SQL.
+const mostShapeBytes = 4 * mostTreeBytes
+
 // NewPlans returns an empty one.
 func NewPlans() *Plans {
 	templates, _ := lru.New[[sha256.Size]byte, *template](mostTemplates) // That is above zero.
+	selectives, _ := lru.New[[sha256.Size]byte, *selective](mostTemplates)
 	descriptions, _ := lru.New[[sha256.Size]byte, description](mostTemplates)
 	trees, _ := lru.New[string, syntax.Node](mostTemplates)
-	return &Plans{templates, descriptions, trees}
+	return &Plans{templates, selectives, descriptions, trees}
 }
 
 // parseOnce is parse, for a text that comes again, as it does with other parameters.
@@ -94,7 +100,7 @@ func sqlOf(n syntax.Node) string {
 
 // findShape returns the query with its holes numbered, if its plan may be kept.
 func (p *planner) findShape(query syntax.Node) (syntax.Node, *shape) {
-	if p.statement.Plans == nil || p.err != nil || syntax.Size(query) > mostTreeBytes || p.mayReadTimes(query) {
+	if p.statement.Plans == nil || p.err != nil || syntax.Size(query) > mostShapeBytes || p.mayReadTimes(query) {
 		return query, nil
 	}
 	now := syntax.ClockText(p.statement.Now)
@@ -128,11 +134,13 @@ func (p *planner) mayReadTimes(query syntax.Node) bool {
 	})
 }
 
-// atHoles changes the plain literals of each WHERE. It passes over subqueries in expressions, whose text can name a column.
+// atHoles changes the plain literals of each WHERE. It passes over subqueries in other clauses, whose text can name a column.
 func atHoles(n syntax.Node, inWhere bool, change func(syntax.Node) syntax.Node) syntax.Node {
 	switch where := n.Child("where_clause"); {
-	case n.Class() == "SUBQUERY", n.Class() == "TYPE", n.Class() != "" && !inWhere:
+	case n.Class() == "TYPE", n.Class() != "" && !inWhere:
 		return n
+	case n.Class() == "SUBQUERY":
+		return n.Map(func(child syntax.Node) syntax.Node { return atHoles(child, child.Class() != "", change) })
 	case sqlOf(n) != "":
 		return change(n)
 	case where != nil:
@@ -173,13 +181,8 @@ func (s *shape) writer() *strings.Replacer {
 
 // remember keeps a plan, unless it could depend on a hole's value, or on rows. One whose servers write the answer has no last step.
 func (p *planner) remember(s *shape, plan *Plan, last syntax.Node) {
-	if s == nil || p.err != nil || p.personal || p.tried != 1 || len(p.parts) != 1 || len(p.tables) != 1 || len(p.parts[0].Joined)+len(p.settled) > 0 {
+	if s == nil || p.err != nil || p.personal || p.tried != 1 || len(p.parts) != 1 || len(p.tables) != 1 || len(p.parts[0].Joined)+len(p.settled) > 0 || p.narrowedTypes() {
 		return
-	}
-	for _, found := range p.found {
-		if !found.Equal(&p.tables[0].Table) { // The plan has narrowed its types.
-			return
-		}
 	}
 	t := &template{tables: p.found, columns: plan.Columns, part: *p.parts[0]}
 	from := t.part.origin
@@ -194,22 +197,49 @@ func (p *planner) remember(s *shape, plan *Plan, last syntax.Node) {
 	for _, condition := range from.conditions {
 		t.part.origin.conditions = append(t.part.origin.conditions, s.marked(condition))
 	}
-	// A pass that has made a new literal of a hole's value would leave that value in the plan for good.
-	for hole := 1; hole < len(s.values); hole++ {
-		if !strings.Contains(t.part.SQL+t.last, duck.Text(mark(hole))) {
-			return
-		}
+	if t.part.treeBytes() > mostTreeBytes {
+		return
 	}
-	// Outside the part, the clock could have decided a LIMIT or a name.
-	usesClock := strings.Contains(t.last, duck.Text(mark(0))) || strings.Contains(t.last+t.part.SQL, syntax.ClockText(p.statement.Now))
-	if write := s.writer().Replace; p.err == nil && !usesClock && write(t.part.SQL) == p.parts[0].SQL && write(t.last) == plan.Last {
+	write := s.writer().Replace
+	if p.err == nil && s.isKeptBy(t.part.SQL+t.last, t.last, p.statement.Now) && write(t.part.SQL) == p.parts[0].SQL && write(t.last) == plan.Last {
 		p.statement.Plans.templates.Add(s.key, t)
 	}
 }
 
+// treeBytes is the size of the trees that a template keeps.
+func (part *Part) treeBytes() int {
+	trees := syntax.Node{"conditions": syntax.List(part.origin.conditions...)}
+	if part.top != nil {
+		trees["top"] = syntax.List(part.top.query, part.top.winners)
+	}
+	return syntax.Size(trees)
+}
+
+// narrowedTypes reports whether the plan has done that to any table.
+func (p *planner) narrowedTypes() bool {
+	for _, found := range p.found {
+		if !slices.ContainsFunc(p.tables, func(t *Table) bool { return t.Name == found.Name && found.Equal(&t.Table) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// isKeptBy reports whether all of a plan's marked SQL, and its last step, are free of this statement's values.
+func (s *shape) isKeptBy(all, last string, now time.Time) bool {
+	// A pass that has made a new literal of a hole's value would leave that value in the plan for good.
+	for hole := 1; hole < len(s.values); hole++ {
+		if !strings.Contains(all, duck.Text(mark(hole))) {
+			return false
+		}
+	}
+	// In the last step, the clock could have decided a LIMIT or a name.
+	return !strings.Contains(last, duck.Text(mark(0))) && !strings.Contains(all, syntax.ClockText(now))
+}
+
 // recall returns nil unless it has a plan for the shape, and for the table as this statement finds it.
 func (p *planner) recall(s *shape) *Plan {
-	if s == nil {
+	if s == nil || p.err != nil {
 		return nil
 	}
 	t, known := p.statement.Plans.templates.Get(s.key)

@@ -77,10 +77,15 @@ func (p *planner) push(query syntax.Node) syntax.Node {
 	// Sets alone travel as rows, which the last step can share among threads.
 	asRows := s.oneGroup && !slices.ContainsFunc(s.sent, func(n syntax.Node) bool { return !slices.Contains(s.sets, n.Text("alias")) }) &&
 		!slices.ContainsFunc(sources, func(from source) bool { return len(from.columns) > 0 })
+	byValue := asRows && s.groupByValue()
 	for _, state := range s.sent {
 		name := state.Text("alias")
 		if asRows {
-			outputs = append(outputs, syntax.Call("unnest", syntax.Column(name)).As(name))
+			output := syntax.Column(name)
+			if !byValue {
+				output = syntax.Call("unnest", output).As(name)
+			}
+			outputs = append(outputs, output)
 			views[values] = append(views[values], syntax.Column(name))
 			continue
 		}

@@ -34,6 +34,9 @@ type rig struct {
 	// These count the parts of which rounds left groups out, and those that had a sieve.
 	byRounds, sieved int
 	rounds           split.Rounds
+	// selects lets a statement that comes again be answered from selections, and selected counts those that were.
+	selects  bool
+	selected int
 }
 
 func newRig(t *testing.T, tables map[string]string) *rig {
@@ -104,10 +107,13 @@ func (r *rig) run(q sqltest.Query, random *rand.Rand, parameters ...syntax.Node)
 	}
 	plan, err = split.New(ctx, last, r.functions, split.Statement{
 		SQL: q.SQL, Parameters: parameters, Now: r.now(), Find: r.find, Gather: r.inTries(last, gather, &sent), Whole: len(q.SQL)%2 == 0,
-		Plans: r.plans, Zone: q.Zone, Adapt: asDuckDBsUser,
+		Plans: r.plans, Zone: q.Zone, Adapt: asDuckDBsUser, Select: r.selector(server),
 	})
 	if err != nil {
 		return answer, plan, 0, err
+	}
+	if plan.Selections != nil {
+		r.selected++
 	}
 	rows, err := plan.Rows(ctx, last)
 	if plan.IsWhole() {

@@ -276,10 +276,11 @@ func (c *contest) fetch(s survey, entries []entry) error {
 	}
 	hashes := make([]string, len(entries))
 	for i, e := range entries {
-		hashes[i] = duck.Text(e.hash) // A number past 63 bits would make DuckDB compare in 128.
+		hashes[i] = e.hash
 	}
-	wanted := fmt.Sprintf("%s IN (%s)", hashName, strings.Join(hashes, ", "))
 	if s.hasRows && c.allKeys != "" {
+		// One text is bound far sooner than thousands, but only a list of constants is moved.
+		wanted := fmt.Sprintf("%s IN (SELECT unnest('[%s]'::UBIGINT[]))", hashName, strings.Join(hashes, ","))
 		row, err := c.conn.Row(c.ctx, fmt.Sprintf("SELECT bool_and(n = %d)::VARCHAR FROM (SELECT count(%s) AS n FROM %s WHERE %s GROUP BY %s)", s.cutShares, cutName, s.table, wanted, c.allKeys))
 		if err != nil {
 			return err
@@ -287,7 +288,9 @@ func (c *contest) fetch(s survey, entries []entry) error {
 			return c.adopt(s, wanted)
 		}
 	}
-	return c.Gather(c.part.with(fmt.Sprintf("SELECT %s FROM (%s) WHERE %s", c.columns, c.scored, wanted), c.part.Into))
+	// They are quoted, since a number past 63 bits would make DuckDB compare in 128.
+	sql := fmt.Sprintf("SELECT %s FROM (%s) WHERE %s IN ('%s')", c.columns, c.scored, hashName, strings.Join(hashes, "', '"))
+	return c.Gather(c.part.with(sql, c.part.Into))
 }
 
 // prove reports whether the part's table gives as many groups as are wanted, each of which beats a bound.

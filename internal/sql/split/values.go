@@ -27,6 +27,17 @@ func valuesOf(call syntax.Node) syntax.Node {
 	return syntax.Call("list", value).With(syntax.Node{"distinct": call.Is("distinct"), "filter": filter})
 }
 
+// groupByValue reports whether all that is sent is one set with no FILTER, and if so has servers group by its value. A list is made on one thread.
+func (s *pushed) groupByValue() bool {
+	if len(s.sent) != 1 || len(syntax.Conditions(s.sent[0].Child("filter"))) > 1 {
+		return false
+	}
+	name := s.sent[0].Text("alias")
+	s.sent[0] = s.sent[0].Arguments()[0].As(name)
+	s.server = s.server.With(syntax.Node{"group_expressions": syntax.List(syntax.Column(name)), "group_sets": []any{[]any{0}}})
+	return true
+}
+
 // onValues returns the call as the last step makes it, on a column of such lists.
 func onValues(call syntax.Node, lists string) syntax.Node {
 	// With no rows there is no list, and list_concat makes an empty one of that.
