@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -76,18 +77,22 @@ func (p *Planner) spacePrice() float64 {
 func (p *Planner) followLoad(mostSegments int) {
 	p.planDue = false
 	clear(p.orders)
-	p.shareOut()
+	due := p.takeTurns()
+	p.shareOut(due)
 	// A plan takes half of the room that is left, since another balancer may take as much at once.
 	p.ceiling = min(1, (1+p.shareOf(p.extra))/2)
-	p.giveBack(mostSegments)
-	for _, pt := range p.warm {
+	p.giveBack(due, mostSegments)
+	for _, pt := range due {
 		for i := range pt.stretches {
 			p.keepWhole(pt, i)
 		}
 	}
+	// Those that were due may have been cut again, and have just been seen to.
+	maps.DeleteFunc(p.edited, func(s stretchRef, _ struct{}) bool { return s.partition.turn.waited == 0 })
+	p.keepEditedWhole()
 	p.copying = slices.DeleteFunc(p.copying, func(c copying) bool { return c.partition.loading == 0 })
 	if !p.fleet.Once {
-		p.addCopies(p.warm, mostSegments)
+		p.addCopies(due, mostSegments)
 	}
 }
 
@@ -233,6 +238,12 @@ func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 			p.orders[r] = order{append(o.add, id), o.remove}
 			p.worklist.hurry(r, p.heatUrgency(r))
 		}
+	}
+}
+
+func (p *Planner) keepEditedWhole() {
+	for s := range p.edited {
+		p.keepWhole(s.partition, s.at)
 	}
 }
 

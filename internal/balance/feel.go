@@ -128,7 +128,8 @@ func (p *Planner) warmUp(reports []heat.Report) {
 		if len(p.warm) >= mostWarm || cut > mostCut {
 			break
 		}
-		pt := &partition{table: at.table, number: at.number}
+		pt := &partition{table: at.table, number: at.number, turn: turn{number: p.warmed}}
+		p.warmed++
 		pt.cut()
 		cut += pt.cutLength
 		at.table.warm[at.number] = pt

@@ -45,8 +45,8 @@ func (f *fleet) medianWorkers() int {
 	return reported[len(reported)/2]
 }
 
-// shareOut predicts every server's work, from the placement as it is listed.
-func (p *Planner) shareOut() {
+// shareOut predicts every server's work, from the placement as it is listed. It pours only what is due.
+func (p *Planner) shareOut(due []*partition) {
 	f := &p.fleet
 	usual := f.usualWorkers
 	f.workers = 0
@@ -62,10 +62,6 @@ func (p *Planner) shareOut() {
 
 	p.extra = amount{}
 	for _, pt := range p.warm {
-		if pt.outgrown() {
-			pt.cut()
-		}
-		pt.bindRequests()
 		for i := range pt.stretches {
 			s := &pt.stretches[i]
 			p.extra.add(s.extra)
@@ -78,8 +74,11 @@ func (p *Planner) shareOut() {
 			}
 		}
 	}
+	for _, pt := range due {
+		pt.bindRequests()
+	}
 	for sweep := range sweeps {
-		for _, pt := range p.warm {
+		for _, pt := range due {
 			for i := range pt.stretches {
 				// Most stretches are too little read to move any server's level, so once is enough for them.
 				if s := &pt.stretches[i]; sweep == 0 || s.heat > warmHeat {

@@ -21,7 +21,7 @@ const (
 
 // giveBack orders copies removed: those that have long been needless, those that stand in
 // the way of a far better one, and any that are over the budget.
-func (p *Planner) giveBack(mostSegments int) {
+func (p *Planner) giveBack(due []*partition, mostSegments int) {
 	// A removal may have to wait, so the room that it makes counts only from the next plan.
 	listed := p.extra
 	defer func() { p.extra = listed }()
@@ -30,9 +30,8 @@ func (p *Planner) giveBack(mostSegments int) {
 
 	needless := keepShare * p.leastPrice()
 	var settled []*partition
-	for _, pt := range p.warm {
+	for _, pt := range due {
 		p.markUseful(pt, 2*needless)
-		pt.idle += time.Second
 		// Copies that a spike has just used would otherwise go between spikes, and be made again.
 		if pt.rising || !p.hasNeedless(pt, needless) {
 			pt.idle = 0

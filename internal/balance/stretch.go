@@ -32,6 +32,8 @@ type partition struct {
 	loading                int    // Replicas.
 	spots                  []spot // The latest last.
 
+	turn turn
+
 	heat float64
 	// rising says that the heat rests on the last second alone. doubted is how long it must
 	// go without a sharp rise before one is believed again.
@@ -126,6 +128,7 @@ func (pt *partition) cut() {
 	}
 
 	old := pt.stretches
+	pt.turn.current = false
 	pt.stretches, pt.loading = make([]stretch, 0, len(ends)), 0
 	pt.tally(n, ends)
 	pt.inherit(old)
