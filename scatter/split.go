@@ -92,7 +92,7 @@ func (r *Run[R]) worth(server placement.ServerID, ids []placement.SegmentID) (pi
 		return 1
 	}
 	// Behind a long queue, short pieces save little time, and add work just where there is too much.
-	piece = min(max(piece, r.prices.outlook(server).Wait/queueRatio), mostGrowth*piece)
+	piece = min(max(piece+r.commonWait(server), r.prices.outlook(server).Wait/queueRatio), mostGrowth*piece)
 	return max(int(min(work/piece+0.5, float32(min(r.mostPieces(), cost.MostPieces(n))))), 1)
 }
 
