@@ -79,6 +79,9 @@ func (p *Planner) followLoad(mostSegments int) {
 	clear(p.orders)
 	due := p.takeTurns()
 	p.shareOut(due)
+	for _, pt := range due {
+		p.goOnCopying(pt)
+	}
 	// A plan takes half of the room that is left, since another balancer may take as much at once.
 	p.ceiling = min(1, (1+p.shareOf(p.extra))/2)
 	p.giveBack(due, mostSegments)
@@ -233,7 +236,12 @@ func (p *Planner) copyStretch(pt *partition, at int, id serverID) {
 	s := &pt.stretches[at]
 	p.extra.add(s.unlisted(id, s.lacking(id)))
 	s.holdOf(id).planned = int32(s.count)
-	for _, r := range pt.segmentsOf(at, func(r run) bool { return !r.has(id) }) {
+	lacking := pt.segmentsOf(at, func(r run) bool { return !r.has(id) })
+	if s.indivisible {
+		// Orders that the server has no room for before the next plan would only crowd out other copies.
+		lacking = lacking[:min(len(lacking), max(0, p.fleet.room(id, hot))+int(p.fleet.servers[id].pace)+pacedLoads)]
+	}
+	for _, r := range lacking {
 		if o := p.orders[r]; !slices.Contains(o.add, id) {
 			p.orders[r] = order{append(o.add, id), o.remove}
 			p.worklist.hurry(r, p.heatUrgency(r))

@@ -134,7 +134,9 @@ func (f *fleet) pour(h locality, s *stretch) {
 	anywhere := h.anywhere()
 	serves := func(hold *hold, inLocality bool) bool {
 		server := &f.servers[hold.server]
-		return hold.planned > 0 && server.role >= external && (anywhere || h.allows(server.site) && (!inLocality || h.has(server.site)))
+		// One that has most of an indivisible stretch is about to be given the rest.
+		hasEnough := hold.planned > 0 && (!s.indivisible || 2*int(hold.planned) > s.count)
+		return hasEnough && server.role >= external && (anywhere || h.allows(server.site) && (!inLocality || h.has(server.site)))
 	}
 	inLocality := !anywhere && slices.ContainsFunc(s.holds, func(hold hold) bool { return serves(&hold, true) })
 	low, high := math.Inf(1), 0.0

@@ -56,6 +56,8 @@ type stretch struct {
 	// rank is its number if spots are left out. inSpot says that it is in one.
 	rank   int
 	inSpot bool
+	// indivisible says that only a server with all of it can take any of its work.
+	indivisible bool
 	warmth
 	// heat is the work of the requests that reach back to it and no further.
 	heat float64
@@ -131,6 +133,7 @@ func (pt *partition) cut() {
 	pt.turn.current = false
 	pt.stretches, pt.loading = make([]stretch, 0, len(ends)), 0
 	pt.tally(n, ends)
+	pt.stretches[0].indivisible = t.strict
 	pt.inherit(old)
 }
 
