@@ -5,6 +5,7 @@ package narrow
 import (
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/dialect"
 	"github.com/tidemark/tidemark/internal/sql/duck"
@@ -49,7 +50,8 @@ var aggregates = map[string]meaning{
 	"min": {extreme, scan.Min}, "max": {extreme, scan.Max}, "bool_and": {extreme, scan.Min}, "bool_or": {extreme, scan.Max},
 	"quantile_disc": {picksQuantile, scan.Values}, "quantile": {picksQuantile, scan.Values},
 	"quantile_cont": {blendsQuantile, scan.Values}, "median": {blendsQuantile, scan.Values},
-	"variance": {varies, scan.Values}, "var_samp": {varies, scan.Values}, "stddev": {deviates, scan.Values}, "stddev_samp": {deviates, scan.Values},
+	"variance": {varies, scan.Sum}, "var_samp": {varies, scan.Sum}, "stddev": {deviates, scan.Sum}, "stddev_samp": {deviates, scan.Sum},
+	"var_pop": {varies, scan.Sum}, "stddev_pop": {deviates, scan.Sum},
 }
 
 // sumDigits is the width of a sum of decimals.
@@ -94,7 +96,7 @@ func (c *compiler) aggregate(call syntax.Node) (o output) {
 		call.SaysOnly("class", "type", "alias", "function_name", "qualified_name", "arguments", "filter", "distinct", "order_bys")) {
 		return o
 	}
-	o.aggregate = known.aggregate
+	o.aggregate, o.isOfAll = known.aggregate, strings.HasSuffix(call.Function(), "_pop")
 	m := measure{function: known.function}
 	if filter := call.Child("filter"); filter != nil {
 		m.filter = []condition{c.condition(filter, false)}
@@ -171,7 +173,7 @@ func (c *compiler) ofValue(o output, m measure, n syntax.Node) output {
 	case o.aggregate == averages:
 		o.kind = double
 	case o.aggregate == varies, o.aggregate == deviates:
-		o.kind = double
+		o.kind, o.squares = double, c.measure(measure{scan.Squares, m.column, m.filter})
 		c.require(isSmall)
 	case o.aggregate == blendsQuantile:
 		o.kind = double

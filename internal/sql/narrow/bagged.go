@@ -24,7 +24,7 @@ func (o *output) readBag(to *cell, groups *scan.Groups, total *scan.Total) {
 		to.text = []byte(best)
 	case picksQuantile:
 		to.set(o.pick(runs, total.Count), &o.kind)
-	case blendsQuantile:
+	default:
 		place := float64(total.Count-1) * (float64(o.fraction.n) / float64(tenTo(o.fraction.scale)))
 		below, part := math.Modf(place)
 		if to.float = o.floatOf(valueAt(runs, uint64(below))); part > 0 {
@@ -35,11 +35,6 @@ func (o *output) readBag(to *cell, groups *scan.Groups, total *scan.Total) {
 			if picked := o.floatOf(o.pick(runs, total.Count)); math.Abs(to.float-picked) <= dialect.TieNoise*math.Abs(picked) {
 				to.float = picked
 			}
-		}
-	default:
-		to.float, to.isNull = o.variance(runs, total.Count), total.Count < 2
-		if o.aggregate == deviates {
-			to.float = math.Sqrt(to.float)
 		}
 	}
 }
@@ -67,18 +62,4 @@ func (o *output) floatOf(ordinal uint64) float64 {
 		return float64(ordinal)
 	}
 	return float64(scan.ToInt(ordinal))
-}
-
-// variance is that of a sample of small integers.
-func (o *output) variance(runs []scan.Run, count uint64) float64 {
-	var mean, squares float64
-	for _, run := range runs {
-		mean += float64(run.Value-runs[0].Value) * float64(run.Count)
-	}
-	mean /= float64(count)
-	for _, run := range runs {
-		off := float64(run.Value-runs[0].Value) - mean
-		squares += off * off * float64(run.Count)
-	}
-	return squares / float64(max(count, 2)-1)
 }

@@ -18,6 +18,9 @@ type output struct {
 	// of is the type that is aggregated.
 	of       scan.Type
 	fraction constant // of a quantile
+	// squares is a variance's second measure, and isOfAll says that its rows are no sample.
+	squares int
+	isOfAll bool
 	// keepsTies is for PostgreSQL's percentile_cont.
 	keepsTies bool
 	// zeros is for a sum with ELSE 0. It has the measures that count all of its rows, and those that give no such zero.
@@ -88,6 +91,8 @@ func (o *output) read(to *cell, groups *scan.Groups, group int) {
 		to.n.Low = total.Count
 	case o.aggregate == averages:
 		to.float = average(*total, o.of)
+	case o.aggregate == varies, o.aggregate == deviates:
+		to.float, to.isNull = o.spread(total, &groups.Totals(group)[o.squares]), total.Count < 2 && !o.isOfAll
 	case o.aggregate == extreme:
 		to.set(total.Low, &o.kind)
 	case o.aggregate != sums:
@@ -110,6 +115,23 @@ func (a *cell) set(ordinal uint64, t *scan.Type) {
 func cellOf(ordinal uint64, t scan.Type) (value cell) {
 	value.set(ordinal, &t)
 	return value
+}
+
+// spread is a variance or a deviation. Its sums are exact, so no digits are lost where they cancel.
+func (o *output) spread(sum, squares *scan.Total) float64 {
+	count, total := float64(sum.Count), sum.Big()
+	scaled := new(big.Int).SetUint64(sum.Count)
+	scaled.Mul(scaled, squares.Big())
+	variance, _ := scaled.Sub(scaled, total.Mul(total, total)).Float64()
+	if o.isOfAll {
+		variance /= count * count
+	} else {
+		variance /= count * max(count-1, 1)
+	}
+	if o.aggregate == deviates {
+		return math.Sqrt(variance)
+	}
+	return variance
 }
 
 // average is the nearest DOUBLE to an exact sum's mean. DuckDB's own last digit depends on its plan.

@@ -3,6 +3,7 @@ package scan
 // This file keeps every value of a group, for exact distinct counts and percentiles.
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 )
@@ -110,6 +111,28 @@ func (b *bags) settle(of *bag) {
 	b.unite(of, b.runsOf(of.loose))
 	b.bytes -= looseBytes * int64(len(of.loose))
 	of.loose = nil
+}
+
+// addRuns takes runs that are in order. A bag with far more leaves them loose, since it would copy all its own for each few.
+func (b *bags) addRuns(to *bag, more []Run) {
+	var values uint64
+	for _, run := range more {
+		values += run.Count
+	}
+	if uint64(len(to.runs)) <= 8*values {
+		b.unite(to, more)
+		return
+	}
+	for _, run := range more {
+		for range run.Count {
+			to.loose = append(to.loose, run.Value)
+		}
+	}
+	b.bytes += looseBytes * int64(values)
+}
+
+func sortRuns(runs []Run) {
+	slices.SortFunc(runs, func(a, b Run) int { return cmp.Compare(a.Value, b.Value) })
 }
 
 // unite adds runs that are in order.

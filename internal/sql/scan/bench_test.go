@@ -45,6 +45,8 @@ func BenchmarkScan(b *testing.B) {
 	scan("sum", Plan{Measures: totals})
 	scan("hours", Plan{Keys: []Key{{Column: ts, Width: Hour, Form: Start}}, Measures: totals})
 	scan("days and devices", Plan{Keys: []Key{{Column: ts, Width: Day, Form: Start}, {Column: device}}, Measures: views})
+	scan("latencies", Plan{Keys: []Key{{Column: device}}, Measures: []Measure{{Function: Values, Column: ms}}})
+	scan("distinct", Plan{Measures: []Measure{{Function: Distinct, Column: ms}}})
 	scan("last", Plan{Measures: []Measure{{Function: Max, Column: ts}}})
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"unsafe"
 )
 
@@ -21,15 +22,23 @@ type Builder struct {
 }
 
 // A builder takes up to buildingRow bytes for a row, with its code, and buildingText beside two copies of each text. A column keeps keptText.
-const buildingRow, buildingText, keptText = 18, 96, 24
+const buildingRow, buildingText, keptText = 19, 96, 24
 
 // BytesToBuild is the memory that a builder needs for so many rows, apart from [Builder.TextBytes].
 func BytesToBuild(rows int) int64 { return int64(rows+blockRows) * buildingRow }
 
 // NewBuilder has room for so many rows.
 func NewBuilder(kind Type, rows int) *Builder {
-	return &Builder{kind: kind, values: make([]uint64, 0, rows), isNull: make([]bool, 0, rows), seen: map[string]uint64{}}
+	spare, _ := spareBuilders.Get().(*Builder)
+	if spare == nil || cap(spare.values) < rows || cap(spare.values) > rows+rows/8+blockRows {
+		// Files of one table differ a little in their rows.
+		spare = &Builder{values: make([]uint64, 0, rows+rows/16), isNull: make([]bool, 0, rows+rows/16)}
+	}
+	return &Builder{kind: kind, values: spare.values[:0], isNull: spare.isNull[:0], seen: map[string]uint64{}}
 }
+
+// spareBuilders have ended, and only their memory is used. To touch fresh memory takes longer than to fill it.
+var spareBuilders sync.Pool
 
 // Len counts the values so far.
 func (b *Builder) Len() int { return len(b.values) }
@@ -110,6 +119,7 @@ func (b *Builder) label(c *Column) {
 }
 
 func (b *Builder) end(labels bool) (*Column, error) {
+	defer func() { spareBuilders.Put(&Builder{values: b.values, isNull: b.isNull}) }()
 	c := &Column{kind: b.kind}
 	if b.kind.Class == Text {
 		b.codeTexts(c)

@@ -39,6 +39,12 @@ func (c *Column) HasNull() bool { return c.levels[len(c.levels)-1][0].hasNull }
 
 func (c *Column) ordinal(code uint64) uint64 { return c.base + code }
 
+// square is that of an integer of up to 32 bits, and 0 for NULL.
+func (c *Column) square(code uint64) uint64 {
+	value := (c.ordinal(code) - signBit) * min(code, 1)
+	return value * value
+}
+
 // codes is a column's, with zeros after them up to a multiple of 64.
 type codes interface {
 	at(row int) uint64

@@ -41,7 +41,7 @@ func (m Measure) way(types []Type) way {
 		return keepsDistinct
 	case m.Function == Values:
 		return keepsValues
-	case m.Function != Sum:
+	case m.Function != Sum && m.Function != Squares:
 		return onlyCounts
 	case types[m.Column].Class == Double:
 		return addsFloats

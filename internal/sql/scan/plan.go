@@ -49,6 +49,8 @@ const (
 	Sum   Function = "sum"
 	Min   Function = "min"
 	Max   Function = "max"
+	// Squares sums those of integers of up to 32 bits.
+	Squares Function = "squares"
 	// Distinct keeps each value once, and Values also counts its rows. See [Groups.Runs].
 	Distinct Function = "distinct"
 	Values   Function = "values"
@@ -114,6 +116,8 @@ func (m Measure) suits(types []Type) bool {
 		return class != Unknown
 	case Sum:
 		return class == Integer || class == Decimal || class == Double
+	case Squares:
+		return class == Integer && types[m.Column].Bits <= 32
 	case Min, Max:
 		return class != Unknown && class != Text
 	}

@@ -26,7 +26,6 @@ type scanner struct {
 
 	counter
 	tallies []tally
-	listed  int // rows since the slots were last moved
 
 	blocks           []candidate
 	chosen, filtered selection
@@ -112,14 +111,17 @@ func (s *scanner) run(ctx context.Context, columns []*Column) error {
 		if i%lookEvery == 0 && ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if i == sampleBlocks && s.dense && s.groups.hasBags {
+			s.beginCensuses()
+		}
 		if s.choose(c); s.chosen.count == 0 {
 			continue
 		}
 		s.total(c.block, &s.chosen.mask)
 		var err error
-		if s.listed += s.chosen.count; !s.dense {
+		if !s.dense {
 			err = s.move(s.chosen.count)
-		} else if s.groups.hasBags && s.listed >= mostListed {
+		} else if s.groups.hasBags && s.listed() >= mostListed {
 			err = s.move(len(s.counts))
 		}
 		if err != nil {
@@ -134,6 +136,28 @@ func (s *scanner) run(ctx context.Context, columns []*Column) error {
 
 // mostListed bounds the values that a tally lists.
 const mostListed = 1 << 15
+
+// listed is the most values that any tally has listed.
+func (s *scanner) listed() (most int) {
+	for i := range s.tallies {
+		most = max(most, len(s.tallies[i].codes))
+	}
+	return most
+}
+
+// sampleBlocks are read first, to tell how many rows will pass.
+const sampleBlocks = 4
+
+// beginCensuses leaves out the last block, which in a sorted file may have other tenants' values.
+func (s *scanner) beginCensuses() {
+	rest := s.blocks[sampleBlocks : len(s.blocks)-1]
+	room := uint64(s.groups.limit) / uint64(8*len(s.tallies))
+	for i := range s.tallies {
+		if t := &s.tallies[i]; t.keeps {
+			t.census.begin(t, rest, uint64(len(s.counts)), uint64(len(t.codes)*len(rest)/sampleBlocks), room)
+		}
+	}
+}
 
 // choose finds those of a block's rows that pass.
 func (s *scanner) choose(c candidate) {
@@ -302,7 +326,7 @@ func (s *scanner) move(slots int) error {
 			t := &s.tallies[i]
 			own := t.take(uint64(slot), rows)
 			if totals[i].add(s.groups.ways[i], own); t.keeps && own.Count > 0 {
-				t.bagOf[slot] = s.groups.bags.expect(&totals[i], own.Count)
+				t.expect(s.groups, uint64(slot), &totals[i], own.Count)
 			}
 		}
 		s.groups.rows += rows
@@ -315,7 +339,6 @@ func (s *scanner) move(slots int) error {
 			s.tallies[i].pour(s.groups)
 		}
 	}
-	s.listed = 0
 	if s.groups.bags.filled(); s.groups.areTooMany() {
 		return errTooMany
 	}

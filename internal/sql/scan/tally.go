@@ -22,10 +22,13 @@ type tally struct {
 	slots, codes []uint64
 	bagOf        []uint64 // by slot
 	words        []uint64 // by code, a text's number plus 1, or 0 until it is looked up
+	census       census
+	counted      []uint64 // the slots that have values, while the census is in use
 }
 
 func (t *tally) prepare(m Measure, columns []*Column, slots int) {
 	t.function, t.column, t.filter, t.keeps, t.words = m.Function, nil, nil, m.keepsValues(), nil
+	t.census.span = 0
 	if m.Function != Rows {
 		t.column = columns[m.Column]
 	}
@@ -64,7 +67,13 @@ func (t *tally) add(slots, codes []uint64) {
 	switch low := t.low; {
 	case t.function == Count:
 	case t.keeps:
-		t.slots, t.codes = append(t.slots, slots...), append(t.codes, codes...)
+		t.keep(slots, codes)
+	case t.function == Squares:
+		for i, slot := range slots {
+			var carry uint64
+			low[slot], carry = bits.Add64(low[slot], t.column.square(codes[i]), 0)
+			t.high[slot] += carry
+		}
 	case t.function == Max:
 		for i, slot := range slots {
 			low[slot] = max(low[slot], codes[i])
@@ -87,6 +96,14 @@ func (t *tally) add(slots, codes []uint64) {
 			low[slot], carry = bits.Add64(low[slot], codes[i], 0)
 			t.high[slot] += carry
 		}
+	}
+}
+
+func (t *tally) keep(slots, codes []uint64) {
+	if t.census.span > 0 {
+		t.census.add(t, slots, codes)
+	} else {
+		t.slots, t.codes = append(t.slots, slots...), append(t.codes, codes...)
 	}
 }
 
@@ -124,10 +141,17 @@ func (t *tally) addTo(slot uint64, known int, codes []uint64) {
 	switch {
 	case t.function == Rows, t.function == Count:
 	case t.keeps:
-		for range codes {
-			t.slots = append(t.slots, slot)
+		var slots [blockRows]uint64
+		for i := range codes {
+			slots[i] = slot
 		}
-		t.codes = append(t.codes, codes...)
+		t.keep(slots[:len(codes)], codes)
+	case t.function == Squares:
+		for _, code := range codes {
+			var carry uint64
+			low, carry = bits.Add64(low, t.column.square(code), 0)
+			high += carry
+		}
 	case t.function == Max:
 		for _, code := range codes {
 			low = max(low, code)
@@ -177,6 +201,8 @@ func (t *tally) take(slot, rows uint64) Total {
 		total.Low = c.ordinal(low)
 	case t.function == Min:
 		total.Low = c.ordinal(-low)
+	case t.function == Squares:
+		total.Int128, t.high[slot] = Int128{High: t.high[slot], Low: low}, 0
 	case c.kind.Class == Double:
 		total.Low = low
 	default:
@@ -188,24 +214,55 @@ func (t *tally) take(slot, rows uint64) Total {
 	return total
 }
 
-// pour empties the listed values into the bags of their slots.
+// expect notes the bag that is to have so many values of a slot.
+func (t *tally) expect(g *Groups, slot uint64, to *Total, values uint64) {
+	if t.census.span > 0 {
+		t.counted, values = append(t.counted, slot), 0
+	}
+	t.bagOf[slot] = g.bags.expect(to, values)
+}
+
+// pour empties the listed values and the census into the bags of their slots.
 func (t *tally) pour(g *Groups) {
 	if t.words == nil && t.column.kind.Class == Text {
 		t.words = make([]uint64, len(t.column.texts)+1)
 	}
+	var listed int64
 	for i, code := range t.codes {
-		if code == null {
-			continue
+		if code != null {
+			listed++
+			to := &g.bags.all[t.bagOf[t.slots[i]]]
+			to.loose = append(to.loose, t.valueOf(g, code))
 		}
-		value := t.column.ordinal(code)
-		if t.words != nil {
-			if t.words[code] == 0 {
-				t.words[code] = g.bags.numberOf(t.column.texts[code-1]) + 1
-			}
-			value = t.words[code] - 1
-		}
-		to := &g.bags.all[t.bagOf[t.slots[i]]]
-		to.loose = append(to.loose, value)
 	}
-	t.slots, t.codes = t.slots[:0], t.codes[:0]
+	if t.census.span > 0 { // Otherwise they were expected.
+		g.bags.bytes += looseBytes * listed
+	}
+	for _, slot := range t.counted {
+		runs := t.census.take(slot, g.bags.runs[:0])
+		for i := range runs {
+			runs[i].Value = t.valueOf(g, runs[i].Value)
+		}
+		if t.words != nil {
+			sortRuns(runs)
+		}
+		g.bags.runs = runs
+		g.bags.addRuns(&g.bags.all[t.bagOf[slot]], runs)
+	}
+	t.slots, t.codes, t.counted = t.slots[:0], t.codes[:0], t.counted[:0]
+}
+
+// valueOf returns what a bag has for a code.
+func (t *tally) valueOf(g *Groups, code uint64) uint64 {
+	if t.words == nil {
+		return t.column.ordinal(code)
+	}
+	return t.wordOf(g, code)
+}
+
+func (t *tally) wordOf(g *Groups, code uint64) uint64 {
+	if t.words[code] == 0 {
+		t.words[code] = g.bags.numberOf(t.column.texts[code-1]) + 1
+	}
+	return t.words[code] - 1
 }

@@ -8,7 +8,6 @@ package scan
 //	bag    = length, and for each run: its distance from the last, and under Values its count
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -112,7 +111,7 @@ func (g *Groups) readBag(in *varint.Cursor, to *Total, w way, count uint64, word
 		in.Fail(ErrDamaged)
 	}
 	if words != nil {
-		slices.SortFunc(runs, func(a, b Run) int { return cmp.Compare(a.Value, b.Value) })
+		sortRuns(runs)
 	}
 	g.bags.runs = runs
 	g.bags.unite(g.bags.of(to), runs)

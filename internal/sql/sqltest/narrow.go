@@ -85,7 +85,7 @@ var narrowGrammar = map[string][]string{
 		"count(*) FILTER (WHERE <test>)", "coalesce(sum(price), 0)", "max(id) - min(id)", "sum(tiny) / count(*)", "round(100.0 * count(ok) / count(*), 1)", "count(*) * {few}",
 	},
 	"call":   {"<steady>", "<steady>", "<steady>", "<steady>", "avg(<exact>)", "avg(<number>)", "sum(odd)", "<spread>"},
-	"spread": {"quantile_cont(<number>, <share>)", "percentile_cont(<share>) WITHIN GROUP (ORDER BY <number>)", "median(<column>)", "stddev(<integer>)", "var_samp(tiny)", "sum(count(*)) OVER ()"},
+	"spread": {"quantile_cont(<number>, <share>)", "percentile_cont(<share>) WITHIN GROUP (ORDER BY <number>)", "median(<column>)", "stddev(<integer>)", "var_samp(tiny)", "stddev_pop(<integer>)", "var_pop(<integer>)", "sum(count(*)) OVER ()"},
 	"share":  {"0.0", "0.07", "0.25", "0.5", "0.95", "0.999", "1.0"},
 	"source": {
 		"readings r", "readings r", "readings r", "readings r", "main.Readings AS r", "main.Readings AS r",
