@@ -147,39 +147,30 @@ type scanned struct {
 	warnings []string
 }
 
-// scanPart asks once more without the servers that are cold. After a restart the other replicas are not, and cost far less than DuckDB.
-func (a *attempt) scanPart(ctx context.Context, part *split.Part, plan *scan.Plan) (scanned, error) {
-	s, cold, err := a.scanWithout(ctx, part, plan, nil)
-	if err != nil || cold == nil {
+func (a *attempt) scanPart(ctx context.Context, part *split.Part, plan *scan.Plan) (s scanned, err error) {
+	s.Answer, err = a.sendBy(ctx, part, plan, a.query)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Reason == TooLarge || refusal.Reason == Rejected) {
+		return s, errServersDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
+	} else if mayBeCold(s.Answer) {
+		return s, scan.ErrDeclined
+	} else if err != nil {
 		return s, err
 	}
-	if s, cold, err = a.scanWithout(ctx, part, plan, cold); err != nil || cold != nil {
-		return s, cmp.Or(ctx.Err(), scan.ErrDeclined)
+	for _, body := range s.Results {
+		result, err := order.ParseResult(body)
+		if err != nil || len(result.Rows) == 0 {
+			return s, errServersDeclined
+		}
+		s.groups, s.warnings = append(s.groups, result.Rows), append(s.warnings, result.Warnings...)
 	}
 	return s, nil
 }
 
-func (a *attempt) scanWithout(ctx context.Context, part *split.Part, plan *scan.Plan, servers []string) (s scanned, cold []string, err error) {
-	s.Answer, err = a.sendBy(ctx, part, plan, func(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
-		q.ExcludeServers = servers
-		return a.query(ctx, q)
-	})
-	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Reason == TooLarge || refusal.Reason == Rejected) {
-		return s, nil, errServersDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
-	} else if err != nil {
-		return s, nil, err
-	}
-	for _, body := range s.Results {
-		switch result, err := order.ParseResult(body); {
-		case result.Cold != "":
-			cold = append(cold, result.Cold)
-		case err != nil || len(result.Rows) == 0:
-			return s, nil, errServersDeclined
-		default:
-			s.groups, s.warnings = append(s.groups, result.Rows), append(s.warnings, result.Warnings...)
-		}
-	}
-	return s, cold, nil
+// mayBeCold reports whether servers could answer in SQL what they did not scan. One that has yet to decode a column says
+// that it lacks the segments, and a refusal tells only of the last server that was asked for each.
+func mayBeCold(answer client.Answer) bool {
+	return answer.Reason == Incomplete && answer.Missing != nil &&
+		!slices.ContainsFunc(answer.Missing.Segments, func(s client.MissingSegment) bool { return s.Reason == string(plan.NoReplica) })
 }
 
 func (a *attempt) mergeGroups(ctx context.Context, query *narrow.Query, results [][][]byte) (duck.Rows, error) {

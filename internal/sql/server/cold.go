@@ -64,7 +64,7 @@ func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, re
 			}
 		}
 	}
-	e.habits.note(table, recipes)
+	e.habits.note(table, recipes, len(lacking) == 0)
 	if values > valuesToWaitFor {
 		e.decodeLater(lacking)
 		return nil, errCold
@@ -88,19 +88,27 @@ func newDecoders() decoders {
 	return decoders{waiting: make(chan struct{}, 64), working: make(chan struct{}, decodersAtOnce())}
 }
 
+// start runs some decoding in its turn, and reports false if too many wait.
+func (d decoders) start(decode func()) bool {
+	select {
+	case d.waiting <- struct{}{}:
+	default:
+		return false
+	}
+	go func() {
+		defer func() { <-d.waiting }()
+		d.working <- struct{}{}
+		defer func() { <-d.working }()
+		decode()
+	}()
+	return true
+}
+
 // decodeLater must be called by a query, whose files are then kept for it. If too many wait, a later statement will ask again.
 func (e *engine) decodeLater(columns []wanted) {
-	select {
-	case e.decoders.waiting <- struct{}{}:
-	default:
-		return
-	}
 	leave := e.sweeper.linger()
-	go func() {
-		defer func() { <-e.decoders.waiting }()
+	started := e.decoders.start(func() {
 		defer leave()
-		e.decoders.working <- struct{}{}
-		defer func() { <-e.decoders.working }()
 		for _, w := range columns {
 			if _, state := e.cacheOf(&w).Peek(w.piece.path, w.key()); state != scan.Absent || e.replica(w.replica.ID) == nil {
 				continue
@@ -109,7 +117,10 @@ func (e *engine) decodeLater(columns []wanted) {
 				return // The statement needs them all.
 			}
 		}
-	}()
+	})
+	if !started {
+		leave()
+	}
 }
 
 // habits notes which columns of each table scans have lately read.
@@ -125,7 +136,8 @@ type habit struct {
 
 const lately, mostHabits = 10 * time.Minute, 4096
 
-func (h *habits) note(table string, recipes []recipe) {
+// note takes a formula only once it has been found ready, so never one that fails, or that was used only once.
+func (h *habits) note(table string, recipes []recipe, wereReady bool) {
 	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -133,21 +145,30 @@ func (h *habits) note(table string, recipes []recipe) {
 		h.read = map[habit]time.Time{}
 	}
 	for _, recipe := range recipes {
-		if recipe.formula == "" { // A load must not wait for a client's SQL.
+		if recipe.formula == "" || wereReady {
 			h.read[habit{table, recipe}] = now
 		}
 	}
 }
 
-func (h *habits) of(table string) (recipes []recipe) {
+// mostFormulas bounds those that are worked out for a new file.
+const mostFormulas = 8
+
+// of returns a table's columns, and the formulas that were read last.
+func (h *habits) of(table string) (columns, formulas []recipe) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for habit, at := range h.read {
-		if habit.table == table && time.Since(at) < lately {
-			recipes = append(recipes, habit.recipe)
+		switch {
+		case habit.table != table || time.Since(at) >= lately:
+		case habit.formula == "":
+			columns = append(columns, habit.recipe)
+		default:
+			formulas = append(formulas, habit.recipe)
 		}
 	}
-	return recipes
+	slices.SortFunc(formulas, func(a, b recipe) int { return h.read[habit{table, b}].Compare(h.read[habit{table, a}]) })
+	return columns, formulas[:min(len(formulas), mostFormulas)]
 }
 
 // A column of fewer rows is decoded in a few milliseconds.
@@ -158,9 +179,13 @@ func (e *engine) warm(ctx context.Context, r *replica) {
 	if r.Rows < rowsToWarm {
 		return
 	}
+	columns, formulas := e.habits.of(r.Table)
+	for _, formula := range formulas { // A load must not wait for a client's SQL. But these are mostly ready before the columns are.
+		e.decoders.start(func() { _, _ = e.column(e.life, &wanted{r, r.pieces[0], formula}) })
+	}
 	var decoders errgroup.Group
 	decoders.SetLimit(decodersAtOnce())
-	for _, recipe := range e.habits.of(r.Table) {
+	for _, recipe := range columns {
 		decoders.Go(func() (err error) {
 			if ctx.Err() == nil {
 				_, err = e.column(ctx, &wanted{r, r.pieces[0], recipe})

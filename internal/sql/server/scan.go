@@ -27,7 +27,9 @@ func (e *engine) scan(ctx context.Context, o *order.Order, result *dataserver.Re
 	groups, err := e.groupsOf(ctx, o, request, read)
 	switch {
 	case errors.Is(err, errCold):
-		return order.WriteCold(result, e.name)
+		// The router then asks other replicas for this share alone, and for a while prefers them. If none answers, the gateway asks again in SQL.
+		result.Lack(request.IDs...)
+		return nil
 	case errors.Is(err, scan.ErrDeclined):
 		return order.WriteResult(result, nil)
 	case err != nil:

@@ -113,6 +113,26 @@ func TestALargeColumnIsLeftToDuckDBUntilItHasBeenDecoded(t *testing.T) {
 	}
 }
 
+func TestALoadWorksOutTheFormulasThatHaveBeenUsedAgain(t *testing.T) {
+	r := newRig(t)
+	r.allowScans(1<<25, 1<<20)
+	file := r.parquet(fmt.Sprintf("SELECT range AS x FROM range(%d)", rowsToWarm))
+	testkit.Check(r.loadFile(1, rowsToWarm, file))
+	o := orderOf("", "BIGINT")
+	o.Share.Columns = append([]duck.Column{{Name: "formula", Type: "BIGINT"}}, o.Share.Columns...)
+	for _, n := range []string{"3", "3", "4"} {
+		r.countByScan(o, dataserver.Request{IDs: []uint64{1}}, scan.Formula{SQL: "SELECT nullif(x, " + n + `) FROM "tidemark:share"`, Reads: []int{1}})
+	}
+	two := r.formulas.Bytes()
+	testkit.Check(r.loadFile(2, rowsToWarm, file))
+	for range cap(r.decoders.waiting) { // The last place is free once the work has ended.
+		r.decoders.waiting <- struct{}{}
+	}
+	if three := r.formulas.Bytes(); two == 0 || three != two/2*3 {
+		t.Errorf("two formulas took %d bytes, and then all took %d", two, three)
+	}
+}
+
 func TestAFormulaReadsOnlyItsShareAndNoHiddenRow(t *testing.T) {
 	r := newRig(t)
 	r.allowScans(1<<24, 1<<20)
