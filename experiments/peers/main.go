@@ -25,10 +25,12 @@ var (
 	span       = pflag.Duration("for", 3*time.Second, "length of a measurement")
 	warmup     = pflag.Duration("warmup", 45*time.Second, "load that OpenSearch gets first, for Java's compiler")
 	hold       = pflag.Bool("hold", false, "at the end, keep the last system under load until interrupted, for a profile")
+	// The default is below those that the kernel gives to connections, one of which could otherwise take a port before its server does.
+	nextPort = pflag.Int("first-port", 12000+os.Getpid()%100*50, "where the search for peers' loopback ports begins")
 
 	mixRows  = pflag.Int("rows", 100_000_000, "mixed and blend: rows in the table")
 	mixRate  = pflag.Float64("rate", 10_000, "mixed: queries a second to try for")
-	only     = pflag.String("only", "", "blend: regular expression for the names of the kinds to run")
+	only     = pflag.String("only", "", "blend and panels: regular expression for the names of the kinds to run")
 	heldOut  = pflag.Bool("held-out", true, "blend: run the third of the kinds that was held out too")
 	eachKind = pflag.Bool("each", false, "blend: time each kind alone too")
 	shuffled = pflag.Bool("shuffled", false, "shuffle the rows of Tidemark's files and OpenSearch's index, which are otherwise sorted by tenant and time")
@@ -36,6 +38,7 @@ var (
 
 var commands = map[string]func(){
 	"dashboard": compareDashboard,
+	"panels":    comparePanels,
 	"front":     compareFronts,
 	"large":     compareLarge,
 	"mixed":     runMixed,
@@ -51,7 +54,7 @@ func main() {
 	pflag.Parse()
 	command := commands[pflag.Arg(0)]
 	if command == nil || len(*cores) != 8 || pflag.NArg() == 1 && len(*builds) == 0 {
-		fmt.Fprint(os.Stderr, "Usage: peers dashboard|front|large|mixed|kinds|blend --bin FOLDER\n\n", pflag.CommandLine.FlagUsages())
+		fmt.Fprint(os.Stderr, "Usage: peers dashboard|panels|front|large|mixed|kinds|blend --bin FOLDER\n\n", pflag.CommandLine.FlagUsages())
 		os.Exit(2)
 	}
 	go exitOnSignal()

@@ -144,24 +144,23 @@ func runMixed() {
 	for _, build := range *builds {
 		m := startMix(build, data)
 		m.warm(whole)
-		m.offer("The whole mix", whole)
-		m.offer("Without the kinds that need DuckDB", whole.only(mix.Plain, mix.Rare))
+		m.offer(whole)
 		holdIfAsked(m.overHTTP(whole.question))
 		stopAll()
 	}
 }
 
-// warm goes twice through the queries that the scan takes, since a server decodes each column when it is first asked for it.
+// warm goes twice through the queries, since a server decodes each column when it is first asked for it.
 func (m *mixRig) warm(d deck) {
-	d, start := d.only(mix.Plain, mix.Rare), time.Now()
+	start := time.Now()
 	for end := queriesSent.Load() + 2*int64(len(d.queries)); queriesSent.Load() < end && time.Since(start) < 40*time.Second; {
 		closedLoop(m.overHTTP(d.question), 128, time.Second)
 	}
 	fmt.Printf("  It warmed up for %.0f s\n", time.Since(start).Seconds())
 }
 
-func (m *mixRig) offer(title string, d deck) {
-	fmt.Printf("%s, at a load average of %.0f\n", title, loadAverage())
+func (m *mixRig) offer(d deck) {
+	fmt.Printf("At a load average of %.0f\n", loadAverage())
 	closedLoop(m.overHTTP(d.question), 128, *span)
 	busy := closedLoop(m.overHTTP(d.question), 128, *span)
 	fmt.Printf("  128 clients     %6.0f/s  %v\n", busy.rate(), busy)
@@ -174,7 +173,7 @@ func (m *mixRig) offer(title string, d deck) {
 	for run := range *runs {
 		t, after := m.troubled(run, m.overHTTP(d.question), rate)
 		t.cpu = nil // The killed server's is lost.
-		fmt.Printf("  open, troubled  %6.0f/s  %v\n   ", rate, t)
+		fmt.Printf("  open, troubled  %6.0f/s  %v\n    each second's p99: %s\n   ", rate, t, t.bySecond(rate))
 		for _, class := range classes {
 			part := tally{right: slices.DeleteFunc(slices.Clone(t.right), func(s sample) bool { return d.queries[s.query%len(d.queries)].Kind.Class != class })}
 			if len(part.right) > 0 {
@@ -183,8 +182,19 @@ func (m *mixRig) offer(title string, d deck) {
 		}
 		fmt.Println(" target met:", rate == *mixRate && t.isWithin(mixLimit) && after.isWithin(mixLimit))
 		fmt.Printf("    and %.1f s more, until every new file was in use: %v\n", after.took.Seconds(), after)
-		m.warm(d) // The next run must not begin with a server that has only just started.
+		if run+1 < *runs {
+			m.warm(d) // The next run must not begin with a server that has only just started.
+		}
 	}
+}
+
+// bySecond gives the p99 in ms of each second's worth of right answers.
+func (t *tally) bySecond(rate float64) (text string) {
+	inTurn := slices.SortedFunc(slices.Values(t.right), func(a, b sample) int { return a.query - b.query })
+	for second := range slices.Chunk(inTurn, max(1, int(rate))) {
+		text += fmt.Sprintf(" %.0f", (&tally{right: second}).quantile(0.99).Seconds()*1e3)
+	}
+	return text
 }
 
 // troubled runs a load while the latest days, which most queries read, are replaced, and a server is killed.

@@ -15,8 +15,9 @@ import (
 	"github.com/go-faster/jx"
 )
 
-// searchCluster is OpenSearch: a manager, a coordinating node, which is its router, and four data nodes.
+// searchCluster is OpenSearch: a manager, a coordinating node, which is its router, and four data nodes. Or one node is all of those.
 type searchCluster struct {
+	shards          int
 	name            string
 	manager, router searchNode
 	servers         []searchNode
@@ -31,19 +32,27 @@ type searchNode struct {
 }
 
 func startOpenSearch(v *views) *searchCluster {
-	c, managerPort := new(searchCluster), freePort()
+	c, managerPort := &searchCluster{shards: shards}, freePort()
 	c.manager = startSearchNode("manager", `["cluster_manager"]`, loadCores(), managerPort, managerPort)
 	c.router = startSearchNode("router", `[]`, routerCores(), freePort(), managerPort)
 	for i := range shards {
 		c.servers = append(c.servers, startSearchNode(fmt.Sprint("n", i), `["data"]`, serverCore(i), freePort(), managerPort))
 	}
-	c.settle()
-	var about struct{ Version struct{ Number string } }
-	check(json.Unmarshal(call(http.MethodGet, c.router.url+"/", ""), &about))
-	c.name = "OpenSearch " + about.Version.Number
 	c.fill(v)
 	return c
 }
+
+// startSingleSearch gives one node the six cores, and every row in one shard. So it pays for no router, merge or replica.
+func startSingleSearch(v *views) *searchCluster {
+	port := freePort()
+	node := startSearchNode("manager", `["cluster_manager","data"]`, systemCores(), port, port)
+	c := &searchCluster{shards: 1, manager: node, router: node, servers: []searchNode{node}}
+	c.fill(v)
+	c.name += ", one node"
+	return c
+}
+
+func (c *searchCluster) isSingle() bool { return c.shards == 1 }
 
 // startSearchNode leaves the node free to use any core, until it is warm.
 func startSearchNode(name, nodeRoles string, cores []int, transportPort, managerPort int) searchNode {
@@ -75,18 +84,27 @@ path.logs: %[6]s
 }
 
 func (c *searchCluster) settle() {
-	waitFor(c.router.url + "/_cluster/health?wait_for_status=green&wait_for_nodes=6&wait_for_no_relocating_shards=true&timeout=5s")
+	nodes := 2 + len(c.servers)
+	if c.isSingle() {
+		nodes = 1
+	}
+	waitFor(fmt.Sprint(c.router.url, "/_cluster/health?wait_for_status=green&wait_for_no_relocating_shards=true&timeout=5s&wait_for_nodes=", nodes))
 }
 
 // fill gives each shard the rows of one of Tidemark's files, in one Lucene segment with the same order.
 func (c *searchCluster) fill(v *views) {
+	c.settle()
+	var about struct{ Version struct{ Number string } }
+	check(json.Unmarshal(call(http.MethodGet, c.router.url+"/", ""), &about))
+	c.name = "OpenSearch " + about.Version.Number
 	index, order := c.router.url+"/events", `,"sort.field":["tenant","time"]`
 	if *shuffled {
 		order = ""
 	}
-	call(http.MethodPut, index, `{"settings":{"number_of_shards":4,"number_of_replicas":0,"refresh_interval":-1,"requests.cache.enable":false,
-		"search.concurrent_segment_search.mode":"none"`+order+`},
-		"mappings":{"properties":{"tenant":{"type":"keyword"},"time":{"type":"long"},"page":{"type":"keyword"},"ms":{"type":"integer","index":false}}}}`)
+	call(http.MethodPut, index, `{"settings":{"number_of_shards":`+fmt.Sprint(c.shards)+`,"number_of_replicas":0,"refresh_interval":-1,"requests.cache.enable":false,
+		"queries.cache.enabled":false,"search.concurrent_segment_search.mode":"none"`+order+`},
+		"mappings":{"properties":{"tenant":{"type":"keyword"},"time":{"type":"long"},"page":{"type":"keyword"},"ms":{"type":"integer"},
+		"ts":{"type":"date"},"visitor":{"type":"integer","index":false},"url":{"type":"keyword"}}}}`)
 	routings := c.routings()
 	inParallel(shards, func(s int) {
 		for batch := range slices.Chunk(v.shards[s], 20_000) {
@@ -94,7 +112,7 @@ func (c *searchCluster) fill(v *views) {
 			for _, row := range batch {
 				fmt.Fprintf(&lines, "{\"index\":{}}\n%s\n", must(json.Marshal(row)))
 			}
-			if reply := call(http.MethodPost, index+"/_bulk?filter_path=errors&routing="+routings[s], lines.String()); string(reply) != `{"errors":false}` {
+			if reply := call(http.MethodPost, index+"/_bulk?filter_path=errors&routing="+routings[s%c.shards], lines.String()); string(reply) != `{"errors":false}` {
 				exit(fmt.Errorf("OpenSearch did not take some rows: %s", reply))
 			}
 		}
@@ -102,7 +120,9 @@ func (c *searchCluster) fill(v *views) {
 	for _, step := range []string{"_refresh", "_forcemerge?max_num_segments=1", "_refresh", "_flush"} {
 		call(http.MethodPost, index+"/"+step, "")
 	}
-	call(http.MethodPut, index+"/_settings", `{"number_of_replicas":1}`)
+	if !c.isSingle() {
+		call(http.MethodPut, index+"/_settings", `{"number_of_replicas":1}`)
+	}
 	c.settle()
 	// The placement that Tidemark is given must stay true.
 	call(http.MethodPut, c.router.url+"/_cluster/settings", `{"persistent":{"cluster.routing.rebalance.enable":"none","search.default_allow_partial_results":false,
@@ -121,7 +141,7 @@ func (c *searchCluster) fill(v *views) {
 // routings finds a key that leads to each shard.
 func (c *searchCluster) routings() map[int]string {
 	keys := map[int]string{}
-	for key := 0; len(keys) < shards; key++ {
+	for key := 0; len(keys) < c.shards; key++ {
 		var found struct{ Shards [][]struct{ Shard int } }
 		check(json.Unmarshal(call(http.MethodGet, fmt.Sprint(c.router.url, "/events/_search_shards?routing=", key), ""), &found))
 		keys[found.Shards[0][0].Shard] = fmt.Sprint(key)
@@ -142,27 +162,42 @@ func (c *searchCluster) serverPIDs() (pids []int) {
 	return pids
 }
 
+func (c *searchCluster) roles() roles {
+	if c.isSingle() {
+		return roles{"servers": c.serverPIDs()}
+	}
+	return roles{"store": {c.manager.pid}, "router": {c.router.pid}, "servers": c.serverPIDs()}
+}
+
 func (c *searchCluster) system(panels func(int) *panel) system {
-	r := roles{"store": {c.manager.pid}, "router": {c.router.pid}, "servers": c.serverPIDs()}
 	read := func(reply []byte) (got rows, _ error) {
-		err := readBuckets(reply, shards, func(page, views, total []byte) { got = append(got, [][]byte{page, views, total}) })
+		err := readBuckets(reply, c.shards, func(page, views, total []byte) { got = append(got, [][]byte{page, views, total}) })
 		return got, err
 	}
-	return system{c.name, r, func(n int) (func() error, error) {
+	return system{c.name, c.roles(), func(n int) (func() error, error) {
 		return askHTTP(c.router.url+"/events/_search", panels(n).search(10), read, panels(n).check)
 	}}
 }
 
 // search is exact, since each shard gives all of its pages.
 func (p *panel) search(size int) []byte {
-	return fmt.Appendf(nil, `{"size":0,"track_total_hits":false,"query":{"bool":{"filter":[{"term":{"tenant":"%d"}},{"range":{"time":{"gte":%d,"lt":%d}}}]}},`+
-		`"aggs":{"p":{"terms":{"field":"page","size":%d,"shard_size":100},"aggs":{"t":{"sum":{"field":"ms"}}}}}}`, p.tenant, p.start, p.end, size)
+	return fmt.Appendf(nil, `{"size":0,"track_total_hits":false,"query":%s,`+
+		`"aggs":{"p":{"terms":{"field":"page","size":%d,"shard_size":100},"aggs":{"t":{"sum":{"field":"ms"}}}}}}`, p.query(""), size)
+}
+
+// query takes any further filters, each after a comma.
+func (p *panel) query(filters string) string {
+	return fmt.Sprintf(`{"bool":{"filter":[{"term":{"tenant":"%d"}},{"range":{"time":{"gte":%d,"lt":%d}}}%s]}}`, p.tenant, p.start, p.end, filters)
 }
 
 var errPartial = errors.New("OpenSearch did not read every shard")
 
-// readBuckets reads the reply to a search of so many shards.
 func readBuckets(reply []byte, asked int, each func(page, views, total []byte)) error {
+	return readSearch(reply, asked, []string{"aggregations", "p", "buckets"}, func(d *jx.Decoder) error { return readBucket(d, each) })
+}
+
+// readSearch reads each item of a list in the reply to a search of so many shards.
+func readSearch(reply []byte, asked int, path []string, each func(*jx.Decoder) error) error {
 	read, timedOut, found := 0, true, false
 	err := jx.DecodeBytes(reply).ObjBytes(func(d *jx.Decoder, field []byte) (err error) {
 		switch string(field) {
@@ -174,11 +209,9 @@ func readBuckets(reply []byte, asked int, each func(page, views, total []byte)) 
 				read, err = d.Int()
 				return err
 			})
-		case "aggregations":
+		case path[0]:
 			found = true
-			return inside(d, []string{"p", "buckets"}, func(d *jx.Decoder) error {
-				return d.Arr(func(d *jx.Decoder) error { return readBucket(d, each) })
-			})
+			return inside(d, path[1:], func(d *jx.Decoder) error { return d.Arr(each) })
 		}
 		return d.Skip()
 	})
@@ -193,7 +226,7 @@ func readBucket(d *jx.Decoder, each func(page, views, total []byte)) error {
 	err := d.ObjBytes(func(d *jx.Decoder, field []byte) (err error) {
 		switch string(field) {
 		case "key":
-			page, err = d.StrBytes()
+			page, err = textOf(d)
 		case "doc_count":
 			views, err = d.Raw()
 		case "t":
@@ -209,9 +242,9 @@ func readBucket(d *jx.Decoder, each func(page, views, total []byte)) error {
 	if err != nil {
 		return err
 	}
-	// A sum is a float, such as 123.0 or 1.2345678E7.
+	// A sum is a float, such as 123.0 or 1.2345678E7. Percentiles are an object.
 	whole, plain := bytes.CutSuffix(total, []byte(".0"))
-	if !plain {
+	if !plain && !bytes.HasPrefix(total, []byte("{")) {
 		var sum float64
 		sum, err = jx.DecodeBytes(total).Float64()
 		whole = fmt.Appendf(nil, "%.0f", sum)

@@ -24,10 +24,11 @@ func compareDashboard() {
 	plain := func(n int) question { return panels(n).question() }
 	var systems []system
 	if *openSearch != "" {
-		search := startOpenSearch(v)
-		systems = append(systems, search.system(panels))
-		warm(systems, *warmup)
-		search.pin()
+		for _, search := range []*searchCluster{startOpenSearch(v), startSingleSearch(v)} {
+			systems = append(systems, search.system(panels))
+			warm(systems[len(systems)-1:], *warmup)
+			search.pin()
+		}
 	}
 	if *clickHouse != "" {
 		systems = append(systems, startClickHouse(v).system(plain))

@@ -114,15 +114,13 @@ func exitOnSignal() {
 	exit(errInterrupted)
 }
 
-// lastPort is below those that the kernel gives to connections, one of which could otherwise take a port before its server does.
-var lastPort = 12000 + os.Getpid()%100*50
-
 func freePort() int {
 	for {
-		lastPort++
-		if listener, err := net.Listen("tcp", loopback(lastPort)); err == nil {
+		port := *nextPort
+		*nextPort++
+		if listener, err := net.Listen("tcp", loopback(port)); err == nil {
 			check(listener.Close())
-			return lastPort
+			return port
 		}
 	}
 }

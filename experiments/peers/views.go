@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -22,6 +23,7 @@ const (
 	day   = 86400000
 
 	viewRows, viewDays, viewTenants, viewPages = 2_000_000, 28, 200, 50
+	viewVisitors, viewURLs                     = 50_000, 20_000
 	// Shard s is on servers s and s+1, where the system lets us choose.
 	shards = 4
 )
@@ -31,7 +33,11 @@ type view struct {
 	Time   int64  `parquet:"time" json:"time"`
 	Page   string `parquet:"page,dict" json:"page"`
 	MS     int32  `parquet:"ms" json:"ms"`
-	page   int32
+	// TS is Time again, as an instant.
+	TS      int64  `parquet:"ts,timestamp(millisecond)" json:"ts"`
+	Visitor int32  `parquet:"visitor" json:"visitor"`
+	URL     string `parquet:"url,dict" json:"url"`
+	page    int32
 }
 
 type views struct {
@@ -46,16 +52,21 @@ var pageNames = func() (names [viewPages]string) {
 	return names
 }()
 
+// A page's section is its number's remainder.
+var sectionNames = [...]string{"s0", "s1", "s2", "s3", "s4", "s5", "s6"}
+
 func zipfTenants(r *rand.Rand) *rand.Zipf { return rand.NewZipf(r, 1.1, 1, viewTenants-1) }
 
 // makeViews deals the rows to shards at random, so each query needs every shard.
 func makeViews() *views {
 	v, r := new(views), rand.New(rand.NewPCG(*seed, 0))
 	tenants, pages := zipfTenants(r), rand.NewZipf(r, 1.05, 3, viewPages-1)
+	others := rand.New(rand.NewPCG(*seed, 2))
 	for range viewRows {
 		tenant := tenants.Uint64()
 		page := (pages.Uint64() + tenant) % viewPages
-		v.byTenant[tenant] = append(v.byTenant[tenant], view{int32(tenant), epoch + r.Int64N(viewDays*day), pageNames[page], 1 + r.Int32N(999), int32(page)})
+		at, url := epoch+r.Int64N(viewDays*day), fmt.Sprint("/shop/item-", int(math.Pow(viewURLs, others.Float64())))
+		v.byTenant[tenant] = append(v.byTenant[tenant], view{int32(tenant), at, pageNames[page], 1 + r.Int32N(999), at, others.Int32N(viewVisitors), url, int32(page)})
 	}
 	for _, own := range v.byTenant {
 		slices.SortFunc(own, func(a, b view) int { return cmp.Compare(a.Time, b.Time) })
@@ -72,13 +83,23 @@ func makeViews() *views {
 	return v
 }
 
-// lake writes a Parquet file for each shard.
+// lake writes a Parquet file for each shard, and the table of pages.
 func (v *views) lake() string {
 	lake := folder("lake")
 	check(os.Mkdir(filepath.Join(lake, "events"), 0o755))
 	for s, shard := range v.shards {
 		check(parquet.WriteFile(filepath.Join(lake, "events", fmt.Sprint(s, ".parquet")), shard))
 	}
+	type page struct {
+		Page    string `parquet:"page"`
+		Section string `parquet:"section"`
+	}
+	var pages []page
+	for i, name := range pageNames {
+		pages = append(pages, page{name, sectionNames[i%len(sectionNames)]})
+	}
+	check(os.Mkdir(filepath.Join(lake, "pages"), 0o755))
+	check(parquet.WriteFile(filepath.Join(lake, "pages", "all.parquet"), pages))
 	return lake
 }
 
@@ -91,14 +112,20 @@ type panel struct {
 
 type pageTotal struct{ page, views, ms int32 }
 
-// panels makes so many that none is asked twice in ten seconds.
-func (v *views) panels() func(n int) *panel {
+// drawPanels leaves out their answers.
+func drawPanels(count int) []panel {
 	r := rand.New(rand.NewPCG(*seed, 1))
-	all, tenants := make([]panel, 1<<18), zipfTenants(r)
+	all, tenants := make([]panel, count), zipfTenants(r)
 	for i := range all {
 		start := epoch + r.Int64N((viewDays-7)*day)
 		all[i] = panel{tenant: int(tenants.Uint64()), start: start, end: start + day + r.Int64N(6*day)}
 	}
+	return all
+}
+
+// panels makes so many that none is asked twice in ten seconds.
+func (v *views) panels() func(n int) *panel {
+	all := drawPanels(1 << 18)
 	inParallel(len(all), func(i int) { v.answer(&all[i]) })
 	return func(n int) *panel { return &all[n%len(all)] }
 }
@@ -116,10 +143,20 @@ func inParallel(n int, do func(i int)) {
 	all.Wait()
 }
 
+// placeOf counts the rows before a time.
+func placeOf(rows []view, time int64) int {
+	return sort.Search(len(rows), func(i int) bool { return rows[i].Time >= time })
+}
+
+func (v *views) within(p *panel) []view {
+	own := v.byTenant[p.tenant]
+	return own[placeOf(own, p.start):placeOf(own, p.end)]
+}
+
 func (v *views) answer(p *panel) {
 	var totals [viewPages]pageTotal
-	own := v.byTenant[p.tenant]
-	for i := sort.Search(len(own), func(i int) bool { return own[i].Time >= p.start }); i < len(own) && own[i].Time < p.end; i++ {
+	own := v.within(p)
+	for i := range own {
 		total := &totals[own[i].page]
 		total.page = own[i].page
 		total.views++
