@@ -29,5 +29,8 @@ func newServerCommand() *cobra.Command {
 	addThreadsFlag(cmd, &cfg.Threads)
 	cmd.Flags().Var((*size)(&cfg.ColumnMemory), "column-memory", "most memory, beside --memory, for the decoded columns that the scan reads (default: half of --memory)")
 	cmd.Flags().Lookup("column-memory").DefValue = ""
+	cmd.Flags().Var((*size)(&cfg.PartialMemory), "partial-memory", "most memory, beside --memory, for sealed segments' partial results (default: a sixteenth of --memory)")
+	cmd.Flags().Lookup("partial-memory").DefValue = ""
+	cmd.Flags().BoolVar(&cfg.NoPartials, "no-partials", false, "keep no partial results, as for a comparison in which no system may cache results")
 	return cmd
 }

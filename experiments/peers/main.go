@@ -28,12 +28,15 @@ var (
 	// The default is below those that the kernel gives to connections, one of which could otherwise take a port before its server does.
 	nextPort = pflag.Int("first-port", 12000+os.Getpid()%100*50, "where the search for peers' loopback ports begins")
 
-	mixRows  = pflag.Int("rows", 100_000_000, "mixed and blend: rows in the table")
-	mixRate  = pflag.Float64("rate", 10_000, "mixed: queries a second to try for")
-	only     = pflag.String("only", "", "blend and panels: regular expression for the names of the kinds to run")
-	heldOut  = pflag.Bool("held-out", true, "blend: run the third of the kinds that was held out too")
-	eachKind = pflag.Bool("each", false, "blend: time each kind alone too")
-	shuffled = pflag.Bool("shuffled", false, "shuffle the rows of Tidemark's files and OpenSearch's index, which are otherwise sorted by tenant and time")
+	mixRows      = pflag.Int("rows", 100_000_000, "mixed, blend and viewers: rows in the table")
+	mixRate      = pflag.Float64("rate", 10_000, "mixed: queries a second to try for")
+	only         = pflag.String("only", "", "blend and panels: regular expression for the names of the kinds to run")
+	heldOut      = pflag.Bool("held-out", true, "blend: run the third of the kinds that was held out too")
+	eachKind     = pflag.Bool("each", false, "blend: time each kind alone too")
+	overPostgres = pflag.Bool("postgres", false, "panels: ask Tidemark in PostgreSQL's protocol and dialect, and not over HTTP")
+	viewers      = pflag.Int("viewers", 400, "viewers: how many there are in each part")
+	hourly       = pflag.Bool("hourly", false, "viewers: write a file for each hour, in order of time")
+	shuffled     = pflag.Bool("shuffled", false, "shuffle the rows of Tidemark's files and OpenSearch's index, which are otherwise sorted by tenant and time")
 )
 
 var commands = map[string]func(){
@@ -43,6 +46,7 @@ var commands = map[string]func(){
 	"large":     compareLarge,
 	"mixed":     runMixed,
 	"blend":     runBlend,
+	"viewers":   runViewers,
 	"kinds":     runKinds,
 	// These are the processes that front starts.
 	"adapter":  serveAdapter,
@@ -54,7 +58,7 @@ func main() {
 	pflag.Parse()
 	command := commands[pflag.Arg(0)]
 	if command == nil || len(*cores) != 8 || pflag.NArg() == 1 && len(*builds) == 0 {
-		fmt.Fprint(os.Stderr, "Usage: peers dashboard|panels|front|large|mixed|kinds|blend --bin FOLDER\n\n", pflag.CommandLine.FlagUsages())
+		fmt.Fprint(os.Stderr, "Usage: peers dashboard|panels|front|large|mixed|kinds|blend|viewers --bin FOLDER\n\n", pflag.CommandLine.FlagUsages())
 		os.Exit(2)
 	}
 	go exitOnSignal()

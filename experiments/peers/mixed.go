@@ -87,8 +87,8 @@ func startMix(build string, data *mix.Data) *mixRig {
 	m.publish()
 	start := time.Now()
 	// Most queries read the last day, which two servers hold, so each may use half the cores. `up` would give it an eighth.
-	m.tidemark = startTidemark(build, "tidemark-sql", nil, "--data", m.lake, "--time", "events=ts", "--every", "500ms",
-		"--servers", fmt.Sprint(mixServers), "--gateways", fmt.Sprint(mixGateways), "--node-env", fmt.Sprint("server=GOMAXPROCS=", max(1, runtime.NumCPU()/2)))
+	m.tidemark = startTidemark(build, "tidemark-sql", nil, append(noPartials(build), "--data", m.lake, "--time", "events=ts", "--every", "500ms",
+		"--servers", fmt.Sprint(mixServers), "--gateways", fmt.Sprint(mixGateways), "--node-env", fmt.Sprint("server=GOMAXPROCS=", max(1, runtime.NumCPU()/2)))...)
 	fmt.Printf("\n%s loaded %d %s rows of seed %d in %.0f s, on %d cores\n", m.name, *mixRows, mixOrder(), *seed, time.Since(start).Seconds(), runtime.NumCPU())
 	return m
 }

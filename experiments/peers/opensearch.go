@@ -96,7 +96,7 @@ func (c *searchCluster) fill(v *views) {
 	c.settle()
 	var about struct{ Version struct{ Number string } }
 	check(json.Unmarshal(call(http.MethodGet, c.router.url+"/", ""), &about))
-	c.name = "OpenSearch " + about.Version.Number
+	c.name = "OpenSearch " + strings.TrimSuffix(about.Version.Number, "-SNAPSHOT")
 	index, order := c.router.url+"/events", `,"sort.field":["tenant","time"]`
 	if *shuffled {
 		order = ""

@@ -156,16 +156,16 @@ func (d *panelDeck) question(n int) question {
 	}}
 }
 
-func (d *panelDeck) onTidemark(t *tidemark) []system {
+func (d *panelDeck) onTidemark(t *tidemark) system {
 	zone, read := cmp.Or(d.zone, "UTC"), rowsIn("rows")
-	postgres := connect(t.Gateways[0].Postgres + "&timezone=" + url.QueryEscape(zone))
-	return []system{
-		{t.name + ", HTTP", t.roles(), func(n int) (func() error, error) {
-			q := d.question(n)
-			return askHTTP(t.Gateways[0].URL+"/v1/sql", fmt.Appendf(nil, `{"sql":%q,"time_zone":%q}`, q.sql, zone), read, q.check)
-		}},
-		{t.name + ", Postgres", t.roles(), func(n int) (func() error, error) { return postgres.ask(d.question(n)) }},
+	if *overPostgres {
+		postgres := connect(t.Gateways[0].Postgres + "&timezone=" + url.QueryEscape(zone))
+		return system{t.name, t.roles(), func(n int) (func() error, error) { return postgres.ask(d.question(n)) }}
 	}
+	return system{t.name, t.roles(), func(n int) (func() error, error) {
+		q := d.question(n)
+		return askHTTP(t.Gateways[0].URL+"/v1/sql", fmt.Appendf(nil, `{"sql":%q,"time_zone":%q}`, q.sql, zone), read, q.check)
+	}}
 }
 
 func (d *panelDeck) onOpenSearch(c *searchCluster) system {
@@ -229,7 +229,7 @@ func comparePanels() {
 	}
 	var ours []*tidemark
 	for _, build := range *builds {
-		ours = append(ours, startPinnedSQL(build, lake, "events=time"))
+		ours = append(ours, startPinnedSQL(build, lake, "events=time"), startSingleSQL(build, lake, "events=time"))
 	}
 	warming.Wait()
 	keepOffSystems()
@@ -240,7 +240,7 @@ func comparePanels() {
 			systems = append(systems, d.onOpenSearch(searches[i]))
 		}
 		for _, t := range ours {
-			systems = append(systems, d.onTidemark(t)...)
+			systems = append(systems, d.onTidemark(t))
 		}
 		compareRates(d.name, systems)
 	}
@@ -248,7 +248,9 @@ func comparePanels() {
 
 // compareRates runs the systems in turn.
 func compareRates(title string, systems []system) {
-	warm(systems, time.Second)
+	for _, s := range systems {
+		closedLoop(s, 32, time.Second)
+	}
 	tallies := make([][]*tally, len(systems))
 	for range *runs {
 		for i, s := range systems {
@@ -258,7 +260,7 @@ func compareRates(title string, systems []system) {
 	fmt.Println(title)
 	for i, s := range systems {
 		slices.SortFunc(tallies[i], func(a, b *tally) int { return cmp.Compare(a.rate(), b.rate()) })
-		fmt.Printf("  %-28s", s.name)
+		fmt.Printf("  %-22s", s.name)
 		failed := 0
 		for _, t := range tallies[i] {
 			fmt.Printf(" %5.0f", t.rate())

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 
 	"github.com/go-faster/jx"
@@ -31,13 +33,31 @@ func startTidemark(build, program string, cores []int, flags ...string) *tidemar
 	return t
 }
 
-// startPinnedSQL serves a lake on six cores, with default settings.
+// noPartials returns the flags with which servers cache no results, as no peer may. An earlier build needs none.
+func noPartials(build string) []string {
+	help := must(exec.Command(filepath.Join(build, "tidemark-sql"), "server", "--help").Output())
+	if !bytes.Contains(help, []byte("--no-partials")) {
+		return nil
+	}
+	return []string{"--node-flag=server=--no-partials"}
+}
+
+// startPinnedSQL serves a lake on six cores, with default settings but for [noPartials].
 func startPinnedSQL(build, lake, timeColumn string) *tidemark {
-	flags := []string{"--data", lake, "--time", timeColumn, "--cpus", "router=" + commas(routerCores())}
+	flags := append(noPartials(build), "--data", lake, "--time", timeColumn, "--cpus", "router="+commas(routerCores()))
 	for i := range shards {
 		flags = append(flags, "--cpus", fmt.Sprintf("server:%d=%s", i, commas(serverCore(i))))
 	}
 	return startTidemark(build, "tidemark-sql", loadCores(), flags...)
+}
+
+// startSingleSQL is the like of [startSingleSearch]: one server and the gateway share the six cores.
+func startSingleSQL(build, lake, timeColumn string) *tidemark {
+	six := commas(systemCores())
+	t := startTidemark(build, "tidemark-sql", loadCores(), append(noPartials(build),
+		"--data", lake, "--time", timeColumn, "--servers", "1", "--cpus", "router="+six, "--cpus", "server="+six)...)
+	t.name += ", one server"
+	return t
 }
 
 // balance has a query use every server, as the peers' do. By default it uses as few as it can, which is two.

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/sync/errgroup"
@@ -20,6 +23,7 @@ type Order string
 const (
 	Sorted   Order = "sorted" // By tenant, and then by time.
 	Shuffled Order = "shuffled"
+	Hourly   Order = "hourly" // By time, and in a file for each hour.
 )
 
 // record is a row as the files have it.
@@ -76,6 +80,21 @@ func (data *Data) WriteDay(path string, d int, order Order, edition int) error {
 	if order == Shuffled {
 		rand.New(rand.NewPCG(0, uint64(d))).Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 	}
+	if order != Hourly {
+		return write(path, rows, edition)
+	}
+	slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.at, b.at) })
+	for h := 0; len(rows) > 0; h++ {
+		count := sort.Search(len(rows), func(i int) bool { return rows[i].at/hour > rows[0].at/hour })
+		if err := write(fmt.Sprintf("%s-%02d.parquet", strings.TrimSuffix(path, ".parquet"), h), rows[:count], edition); err != nil {
+			return err
+		}
+		rows = rows[count:]
+	}
+	return nil
+}
+
+func write(path string, rows []row, edition int) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err

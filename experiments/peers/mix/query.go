@@ -81,6 +81,12 @@ func (q *Query) write(variant int, show func(value any) string) string {
 	return sql
 }
 
+// Throughout returns the query on all the table's days.
+func (q Query) Throughout() Query {
+	q.start, q.end = 0, Days*day
+	return q
+}
+
 func timeAt(ms int64) time.Time { return epoch.Add(time.Duration(ms) * time.Millisecond) }
 
 // Days returns the first and the last whose rows could count.

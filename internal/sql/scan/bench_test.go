@@ -102,3 +102,30 @@ func BenchmarkValues(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkPartial gives the time for an hour's piece that is scanned, recorded or replayed, for 1 row in 200 by 50 pages.
+func BenchmarkPartial(b *testing.B) {
+	const rows = 70_000
+	random, kind := rand.New(rand.NewPCG(1, 1)), TypeOf("BIGINT")
+	types := []Type{kind, kind, kind}
+	var columns []*Column
+	for _, values := range []int{200, 50, 1000} {
+		columns = append(columns, columnOf(kind, rows, func(int) int { return random.IntN(values) }))
+	}
+	plan := &Plan{
+		Where: Test{Op: In, Ranges: []Range{{OfInt(1), OfInt(1)}}},
+		Keys:  []Key{{Column: 1}}, Measures: []Measure{{Function: Rows}, {Function: Sum, Column: 2}},
+	}
+	g := NewGroups(plan, types, MostBytes)
+	partial := testkit.Must(g.Record(b.Context(), columns, rows))
+	run := func(name string, add func()) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				add()
+			}
+		})
+	}
+	run("scan", func() { testkit.Check(g.Scan(b.Context(), columns, rows)) })
+	run("record", func() { testkit.Must(g.Record(b.Context(), columns, rows)) })
+	run("replay", func() { testkit.Check(g.Replay(partial)) })
+}

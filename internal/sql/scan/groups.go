@@ -71,6 +71,7 @@ func (t *Total) add(w way, other Total) {
 // It is not a Go map, which would take an allocation for each key, and be several times as slow for a million.
 type Groups struct {
 	plan  *Plan
+	types []Type
 	ways  []way
 	limit int64
 
@@ -101,7 +102,7 @@ var errTooMany = fmt.Errorf("%w: there are too many groups", ErrDeclined)
 
 // NewGroups takes a plan that has been checked. It declines to take over limit bytes.
 func NewGroups(plan *Plan, types []Type, limit int64) *Groups {
-	g := &Groups{plan: plan, limit: min(limit, MostBytes), ends: []uint32{0}}
+	g := &Groups{plan: plan, types: types, limit: min(limit, MostBytes), ends: []uint32{0}}
 	for _, m := range plan.Measures {
 		g.ways = append(g.ways, m.way(types))
 		g.hasBags = g.hasBags || m.keepsValues()
@@ -127,6 +128,23 @@ const fewGroups = 1 << 17
 
 func (g *Groups) areTooMany() bool {
 	return g.Bytes() > g.limit || g.plan.WantsFew && g.Len()+g.spiltGroups > fewGroups
+}
+
+// endGroup follows the totals of so many rows of one group.
+func (g *Groups) endGroup(rows uint64) error {
+	g.rows += rows
+	if g.spill(); g.areTooMany() {
+		return errTooMany
+	}
+	return nil
+}
+
+// endMove follows the values that some groups' bags expected.
+func (g *Groups) endMove() error {
+	if g.bags.filled(); g.areTooMany() {
+		return errTooMany
+	}
+	return nil
 }
 
 func (p *Plan) bytesFor(groups, keyBytes int) int64 {

@@ -27,6 +27,8 @@ type scanner struct {
 	counter
 	tallies []tally
 
+	recorder recorder
+
 	blocks           []candidate
 	chosen, filtered selection
 	numbers          [mostKeys][blockRows]uint64
@@ -46,6 +48,11 @@ var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 // Scan adds a piece's rows, of which there must be some. After an error the groups are of no use.
 func (g *Groups) Scan(ctx context.Context, columns []*Column, rows int) error {
+	_, err := g.scan(ctx, columns, rows, false)
+	return err
+}
+
+func (g *Groups) scan(ctx context.Context, columns []*Column, rows int, records bool) (Partial, error) {
 	s := scanners.Get().(*scanner)
 	s.groups, s.rows, s.where, s.blocks = g, rows, g.plan.Where.on(columns), s.blocks[:0]
 	level, blocks := 0, 1
@@ -56,20 +63,22 @@ func (g *Groups) Scan(ctx context.Context, columns []*Column, rows int) error {
 	if first := g.plan.First; first != nil && len(s.blocks) > 0 {
 		c := columns[first.Column]
 		if c.hasTwins {
-			return errTwins
+			return nil, errTwins
 		}
 		early := first.from(c, s.lastRank(first, c))
 		s.where, s.blocks = filter{parts: []filter{early, s.where}}, s.blocks[:0]
 		s.findBlocks(level, 0, blocks)
 	}
+	s.recorder.begin(records, len(s.blocks))
 	if len(s.blocks) > 0 {
 		if err := s.run(ctx, columns); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	partial := s.recorder.end()
 	s.forget()
 	scanners.Put(s)
-	return nil
+	return partial, nil
 }
 
 // forget lets go of the columns, which may then be freed.
@@ -155,6 +164,7 @@ func (s *scanner) beginCensuses() {
 	for i := range s.tallies {
 		if t := &s.tallies[i]; t.keeps {
 			t.census.begin(t, rest, uint64(len(s.counts)), uint64(len(t.codes)*len(rest)/sampleBlocks), room)
+			s.recorder.isOn = s.recorder.isOn && t.census.span == 0 // It records only listed values.
 		}
 	}
 }
@@ -322,16 +332,23 @@ func (s *scanner) move(slots int) error {
 			}
 		}
 		totals := s.groups.Totals(s.groups.find(s.key))
+		r := &s.recorder
+		r.group(s.key, rows)
 		for i := range totals {
 			t := &s.tallies[i]
 			own := t.take(uint64(slot), rows)
+			if r.isOn {
+				r.out = appendTotal(r.out, &own, s.groups.ways[i])
+			}
 			if totals[i].add(s.groups.ways[i], own); t.keeps && own.Count > 0 {
 				t.expect(s.groups, uint64(slot), &totals[i], own.Count)
+				if r.isOn {
+					r.owed = append(r.owed, owed{t.bagOf[slot], own.Count, t.column.kind.Class == Text})
+				}
 			}
 		}
-		s.groups.rows += rows
-		if s.groups.spill(); s.groups.areTooMany() {
-			return errTooMany
+		if err := s.groups.endGroup(rows); err != nil {
+			return err
 		}
 	}
 	for i := range s.tallies {
@@ -339,8 +356,8 @@ func (s *scanner) move(slots int) error {
 			s.tallies[i].pour(s.groups)
 		}
 	}
-	if s.groups.bags.filled(); s.groups.areTooMany() {
-		return errTooMany
+	if s.recorder.isOn {
+		s.recorder.endMove(&s.groups.bags)
 	}
-	return nil
+	return s.groups.endMove()
 }

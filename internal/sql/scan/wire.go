@@ -49,19 +49,24 @@ func (g *Groups) appendRecords(b []byte) []byte {
 		keys := g.keysOf(group)
 		b = append(binary.AppendUvarint(b, uint64(len(keys))), keys...)
 		for i, t := range g.Totals(group) {
-			switch b = binary.AppendUvarint(b, t.Count); {
-			case t.Count == 0 || g.ways[i] == onlyCounts:
-			case g.ways[i] >= keepsDistinct:
+			if b = appendTotal(b, &t, g.ways[i]); g.ways[i] >= keepsDistinct && t.Count > 0 {
 				b = g.appendBag(b, g.bags.of(&t), g.ways[i])
-			case g.ways[i] == addsIntegers:
-				low := int64(t.Low)
-				b = binary.AppendVarint(binary.AppendVarint(b, low), int64(t.Sub(Widen(low)).High))
-			default:
-				b = binary.LittleEndian.AppendUint64(b, t.Low)
 			}
 		}
 	}
 	return b
+}
+
+// appendTotal stops before a bag.
+func appendTotal(b []byte, t *Total, w way) []byte {
+	switch b = binary.AppendUvarint(b, t.Count); {
+	case t.Count == 0 || w == onlyCounts || w >= keepsDistinct:
+		return b
+	case w == addsIntegers:
+		low := int64(t.Low)
+		return binary.AppendVarint(binary.AppendVarint(b, low), int64(t.Sub(Widen(low)).High))
+	}
+	return binary.LittleEndian.AppendUint64(b, t.Low)
 }
 
 func (g *Groups) appendBag(b []byte, of *bag, w way) []byte {

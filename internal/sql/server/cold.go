@@ -24,21 +24,26 @@ const valuesToWaitFor, valuesInCall = 1 << 17, 1 << 12
 
 var errCold = errors.New("the columns are being decoded")
 
-// decoded is a piece with the columns that a plan reads, by their places.
+// decoded is a piece with the columns that a plan reads, by their places, or else with its partial result.
 type decoded struct {
+	replica *replica
+	content string // its checksum
 	rows    int
 	columns []*scan.Column
+	partial scan.Partial
 }
 
 // columnsOf returns the pieces that have rows.
-func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, read []*replica) (pieces []decoded, _ error) {
+func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, read []*replica, partials *partialsOf) (pieces []decoded, _ error) {
 	needed := o.Scan.Columns()
 	recipes := make([]recipe, len(needed))
+	// Sealed replicas of one shape bar the same columns.
+	unlike := slices.CompactFunc(slices.Clone(read), func(a, b *replica) bool { return !a.Growing && !b.Growing && a.shape == b.shape })
 	for i, at := range needed {
 		var reads []duck.Column
 		recipes[i], reads = recipeOf(o, at)
 		for _, column := range reads {
-			if slices.ContainsFunc(read, func(r *replica) bool { return r.whyBarred(column.Name, o.Terms) != "" }) {
+			if slices.ContainsFunc(unlike, func(r *replica) bool { return r.whyBarred(column.Name, o.Terms) != "" }) {
 				return nil, scan.ErrDeclined // DuckDB's way says why.
 			}
 		}
@@ -46,13 +51,19 @@ func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, re
 	var lacking []wanted
 	var places []**scan.Column
 	values := 0
+	pieces = make([]decoded, 0, len(read))
 	for _, r := range read {
 		for _, p := range r.pieces {
 			if p.rows == 0 {
 				continue
 			}
+			pieces = append(pieces, decoded{replica: r, content: p.sha256, rows: p.rows})
+			last := &pieces[len(pieces)-1]
+			if last.partial = partials.find(last); last.partial != nil {
+				continue
+			}
 			columns := make([]*scan.Column, len(o.Share.Columns))
-			pieces = append(pieces, decoded{p.rows, columns})
+			last.columns = columns
 			for i, at := range needed {
 				w := wanted{r, p, recipes[i]}
 				var state scan.State

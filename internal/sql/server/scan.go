@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -47,9 +48,8 @@ func (e *engine) groupsOf(ctx context.Context, o *order.Order, request *dataserv
 	if table.Check() != nil || slices.ContainsFunc(read, func(r *replica) bool { return r.suits(table) != nil }) {
 		return nil, scan.ErrDeclined
 	}
-	for name, texts := range o.Filter {
-		at := table.Place(name)
-		shown, ok := showing(texts, at, types)
+	for _, name := range slices.Sorted(maps.Keys(o.Filter)) { // The same order must give the same plan, to find its partials.
+		shown, ok := showing(o.Filter[name], table.Place(name), types)
 		if !ok {
 			return nil, scan.ErrDeclined
 		}
@@ -73,16 +73,18 @@ func (e *engine) groupsOf(ctx context.Context, o *order.Order, request *dataserv
 			return nil, cmp.Or(ctx.Err(), scan.ErrDeclined)
 		}
 	}
-	pieces, err := e.columnsOf(ctx, o, request.Table, read)
+	partials := e.partials.of(o, types)
+	pieces, err := e.columnsOf(ctx, o, request.Table, read, partials)
 	if err != nil {
 		return nil, err
 	}
 	groups := scan.NewGroups(plan, types, e.groupMemory)
-	for _, p := range pieces {
-		if halved && p.columns[time].HasNull() { // See within.
+	for i := range pieces {
+		p := &pieces[i]
+		if halved && p.partial == nil && p.columns[time].HasNull() { // See within. No window covers a row with no time.
 			return nil, scan.ErrDeclined
 		}
-		if err := groups.Scan(ctx, p.columns, p.rows); err != nil {
+		if err := partials.add(ctx, groups, p); err != nil {
 			return nil, err
 		}
 	}

@@ -36,6 +36,11 @@ type Config struct {
 	ColumnMemory int64
 	// Threads is the most that a large part may use, if it is alone. The default is one for each core.
 	Threads int
+	// PartialMemory is the most that sealed segments' partial results may take besides. The default is a sixteenth of Memory.
+	PartialMemory int64
+	// NoPartials keeps none, so every scan reads its rows. It is for comparisons in which no system may cache results.
+	// Panels that refresh then cost several times as much: see journal/partial-results.md.
+	NoPartials bool
 	// Streams is the folder of the files that growing segments follow. Without it, the server takes none.
 	Streams string
 }
@@ -61,6 +66,10 @@ func Run(ctx context.Context, cfg Config) error {
 	server, err := dataserver.New(cfg.Config)
 	if err != nil {
 		return err
+	}
+	if memory := cmp.Or(cfg.PartialMemory, cfg.Memory/16); memory > 0 && !cfg.NoPartials {
+		e.partials = newPartials(memory)
+		e.partials.register(server.Metrics())
 	}
 	e.lost, e.broke = server.Holder().Lost, stop
 	e.streams, e.stateOf = cfg.Streams, server.Holder().State
@@ -100,6 +109,7 @@ type engine struct {
 
 	columns     *scan.Cache[decoding]
 	formulas    *scan.Cache[decoding]
+	partials    *partials // nil if none are kept
 	decoders    decoders
 	zones       narrow.Zones
 	groupMemory int64 // for one scan
