@@ -34,6 +34,7 @@ var (
 	heldOut      = pflag.Bool("held-out", true, "blend: run the third of the kinds that was held out too")
 	eachKind     = pflag.Bool("each", false, "blend: time each kind alone too")
 	overPostgres = pflag.Bool("postgres", false, "panels: ask Tidemark in PostgreSQL's protocol and dialect, and not over HTTP")
+	nodeFlags    = pflag.StringArray("node-flag", nil, "NODES=FLAG to pass on to Tidemark's up")
 	viewers      = pflag.Int("viewers", 400, "viewers: how many there are in each part")
 	hourly       = pflag.Bool("hourly", false, "viewers: write a file for each hour, in order of time")
 	shuffled     = pflag.Bool("shuffled", false, "shuffle the rows of Tidemark's files and OpenSearch's index, which are otherwise sorted by tenant and time")

@@ -6,10 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -150,14 +153,29 @@ func runMixed() {
 	}
 }
 
-// warm goes twice through the queries, since a server decodes each column when it is first asked for it.
+// warm goes on until the scan has answered the queries twice through, since a server decodes each column when it is first asked for it.
 func (m *mixRig) warm(d deck) {
 	start := time.Now()
-	for end := queriesSent.Load() + 2*int64(len(d.queries)); queriesSent.Load() < end && time.Since(start) < 40*time.Second; {
-		closedLoop(m.overHTTP(d.question), 128, time.Second)
+	for since := queriesSent.Load(); queriesSent.Load() < since+2*int64(len(d.queries)) && time.Since(start) < 40*time.Second; {
+		if closedLoop(m.overHTTP(d.question), 32, time.Second); m.unscanned.Swap(0) > 0 {
+			since = queriesSent.Load()
+		}
 	}
 	fmt.Printf("  It warmed up for %.0f s\n", time.Since(start).Seconds())
 }
+
+// scans says how many answers DuckDB has given since the last call, and what each server's columns take.
+func (m *mixRig) scans() string {
+	text := fmt.Sprintf("%d by DuckDB; columns in MiB:", m.unscanned.Swap(0))
+	for _, server := range m.Servers {
+		if found := columnBytes.FindSubmatch(call(http.MethodGet, server.URL+"/metrics", "")); found != nil {
+			text += fmt.Sprintf(" %.0f", must(strconv.ParseFloat(string(found[1]), 64))/(1<<20))
+		}
+	}
+	return text
+}
+
+var columnBytes = regexp.MustCompile(`\ntidemark_server_column_bytes (\S+)`)
 
 func (m *mixRig) offer(d deck) {
 	fmt.Printf("At a load average of %.0f\n", loadAverage())
@@ -170,6 +188,7 @@ func (m *mixRig) offer(d deck) {
 		rate = busy.rate() / 2
 	}
 	fmt.Printf("  open, calm      %6.0f/s  %v\n", rate, openLoop(m.overHTTP(d.question), rate, *span))
+	fmt.Println("   ", m.scans())
 	for run := range *runs {
 		t, after := m.troubled(run, m.overHTTP(d.question), rate)
 		t.cpu = nil // The killed server's is lost.
@@ -182,6 +201,7 @@ func (m *mixRig) offer(d deck) {
 		}
 		fmt.Println(" target met:", rate == *mixRate && t.isWithin(mixLimit) && after.isWithin(mixLimit))
 		fmt.Printf("    and %.1f s more, until every new file was in use: %v\n", after.took.Seconds(), after)
+		fmt.Println("   ", m.scans())
 		if run+1 < *runs {
 			m.warm(d) // The next run must not begin with a server that has only just started.
 		}

@@ -4,7 +4,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -203,17 +202,22 @@ func readHits(reply []byte, shards int) (got rows, _ error) {
 }
 
 func comparePanels() {
-	if *openSearch == "" {
-		exit(errors.New("panels needs --opensearch"))
-	}
 	v, chosen := makeViews(), regexp.MustCompile(*only)
+	var searches []*searchCluster
+	var starting sync.WaitGroup
+	if *openSearch != "" {
+		searches = make([]*searchCluster, 2)
+		starting.Go(func() { searches[0] = startOpenSearch(v) })
+		starting.Go(func() { searches[1] = startSingleSearch(v) })
+	}
 	var decks []*panelDeck
 	for _, kind := range panelKinds {
 		if chosen.MatchString(kind.name) {
 			decks = append(decks, v.deck(kind))
 		}
 	}
-	searches, lake := []*searchCluster{startOpenSearch(v), startSingleSearch(v)}, v.lake()
+	lake := v.lake()
+	starting.Wait()
 	var warming sync.WaitGroup
 	for _, c := range searches {
 		var systems []system
@@ -244,12 +248,17 @@ func comparePanels() {
 		}
 		compareRates(d.name, systems)
 	}
+	var last []system
+	for _, d := range decks {
+		last = append(last, d.onTidemark(ours[len(ours)-1]))
+	}
+	holdIfAsked(system{"all", last[0].roles, func(n int) (func() error, error) { return last[n%len(last)].ask(n / len(last)) }})
 }
 
 // compareRates runs the systems in turn.
 func compareRates(title string, systems []system) {
 	for _, s := range systems {
-		closedLoop(s, 32, time.Second)
+		closedLoop(s, 32, time.Second/2)
 	}
 	tallies := make([][]*tally, len(systems))
 	for range *runs {

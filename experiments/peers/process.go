@@ -114,7 +114,11 @@ func exitOnSignal() {
 	exit(errInterrupted)
 }
 
+var choosingPort sync.Mutex
+
 func freePort() int {
+	choosingPort.Lock()
+	defer choosingPort.Unlock()
 	for {
 		port := *nextPort
 		*nextPort++

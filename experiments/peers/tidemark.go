@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/go-faster/jx"
 
@@ -17,6 +18,8 @@ import (
 type tidemark struct {
 	cluster.Manifest
 	name, dir string
+	// unscanned counts the answers over HTTP that DuckDB gave.
+	unscanned atomic.Int64
 }
 
 func startTidemark(build, program string, cores []int, flags ...string) *tidemark {
@@ -24,6 +27,9 @@ func startTidemark(build, program string, cores []int, flags ...string) *tidemar
 	t := &tidemark{name: "Tidemark", dir: filepath.Join(dir, "cluster")}
 	if len(*builds) > 1 {
 		t.name += " " + filepath.Base(build)
+	}
+	for _, flag := range *nodeFlags {
+		flags = append(flags, "--node-flag="+flag)
 	}
 	spawn(dir, cores, append([]string{filepath.Join(build, program), "up", "--dir", t.dir}, flags...)...)
 	until(func() (err error) {
@@ -55,7 +61,7 @@ func startPinnedSQL(build, lake, timeColumn string) *tidemark {
 func startSingleSQL(build, lake, timeColumn string) *tidemark {
 	six := commas(systemCores())
 	t := startTidemark(build, "tidemark-sql", loadCores(), append(noPartials(build),
-		"--data", lake, "--time", timeColumn, "--servers", "1", "--cpus", "router="+six, "--cpus", "server="+six)...)
+		"--data", lake, "--time", timeColumn, "--servers", "1", "--cpus", "router="+six, "--cpus", "server="+six, "--node-env", fmt.Sprint("server=GOMAXPROCS=", len(systemCores())))...)
 	t.name += ", one server"
 	return t
 }
@@ -83,7 +89,12 @@ func (t *tidemark) roles() roles {
 }
 
 func (t *tidemark) overHTTP(questions func(n int) question) system {
-	read := rowsIn("rows")
+	read := func(reply []byte) (rows, error) {
+		if !bytes.Contains(reply, []byte(`"scanned":true`)) {
+			t.unscanned.Add(1)
+		}
+		return rowsIn("rows")(reply)
+	}
 	return system{t.name + ", HTTP", t.roles(), func(n int) (func() error, error) {
 		q := questions(n)
 		var body jx.Encoder
