@@ -84,7 +84,7 @@ func (o *output) read(to *cell, groups *scan.Groups, group int) {
 	case o.aggregate == counts:
 		to.n.Low = total.Count
 	case o.aggregate == countsDistinct:
-		to.n.Low = uint64(len(groups.Runs(total)))
+		to.n.Low = groups.CountDistinct(total)
 	case total.Count == 0:
 		to.isNull = o.zeros == nil || groups.Totals(group)[o.zeros[0]].Count == groups.Totals(group)[o.zeros[1]].Count
 	case o.aggregate == countsAsSum:

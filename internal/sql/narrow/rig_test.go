@@ -224,9 +224,7 @@ func (r *rig) decode(zone, sql, kind string, isLabel bool) (column *scan.Column,
 	defer conn.Close()
 	b := scan.NewBuilder(scan.TypeOf(kind), 0)
 	err := conn.Values(r.t.Context(), sql, func(values [][]byte) error {
-		for _, value := range values {
-			b.Add(value)
-		}
+		b.Add(values...)
 		return nil
 	})
 	if err == nil && isLabel {

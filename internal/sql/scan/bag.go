@@ -15,10 +15,15 @@ type Run struct{ Value, Count uint64 }
 type bag struct {
 	runs  []Run    // in order, each value once
 	loose []uint64 // more values, in no order
+	way   way
+	// unread has more runs of numbers, as servers wrote them. A gateway reads only those of the groups that it shows or sorts.
+	unread [][]byte
+	// distinct is their count of different values, once that is known.
+	distinct uint64
 }
 
 // With their room to grow and to be merged, a bag's parts take so many bytes.
-const bagBytes, runBytes, looseBytes, wordBytes = 128, 48, 24, 96
+const bagBytes, runBytes, looseBytes, wordBytes = 256, 48, 40, 96
 
 // bags belongs to a [Groups].
 type bags struct {
@@ -30,13 +35,15 @@ type bags struct {
 
 	filling []uint64 // the bags that expect values
 	spare   []uint64
+	places  []uint64 // only zeros between calls
+	values  []uint64
 	runs    []Run
 }
 
 // of returns a total's bag, which it makes if need be. The next call may move it.
-func (b *bags) of(t *Total) *bag {
+func (b *bags) of(t *Total, w way) *bag {
 	if t.Low == 0 {
-		b.all = append(b.all, bag{})
+		b.all = append(b.all, bag{way: w})
 		b.bytes += bagBytes
 		t.Low = uint64(len(b.all))
 	}
@@ -61,7 +68,72 @@ func (g *Groups) Runs(t *Total) []Run {
 	if t.Low == 0 {
 		return nil
 	}
-	return g.bags.all[t.Low-1].runs
+	of := &g.bags.all[t.Low-1]
+	for _, written := range of.unread {
+		g.bags.runs = readRuns(g.bags.runs[:0], written, of.way)
+		g.bags.unite(of, g.bags.runs)
+	}
+	of.unread = nil
+	return of.runs
+}
+
+// CountDistinct is the length of [Groups.Runs] under Distinct, and mostly does not make them.
+func (g *Groups) CountDistinct(t *Total) uint64 {
+	if t.Low == 0 {
+		return 0
+	}
+	switch of := &g.bags.all[t.Low-1]; {
+	case len(of.unread) == 0:
+		return uint64(len(of.runs))
+	case of.distinct == 0:
+		of.distinct = g.bags.countWritten(of.unread)
+		fallthrough
+	default:
+		return of.distinct
+	}
+}
+
+// countWritten counts the different values in some bags that were written under Distinct.
+func (b *bags) countWritten(written [][]byte) (count uint64) {
+	if len(written) == 1 {
+		for _, c := range written[0] {
+			count += uint64(^c >> 7) // That byte ends a number.
+		}
+		return count
+	}
+	values := b.values[:0]
+	for _, one := range written {
+		values = readValues(values, one)
+	}
+	b.values = values
+	if least, span := spanOf(values); span/64 <= uint64(2*len(values)) {
+		places := b.mark(values, least, span)
+		for _, set := range places {
+			count += uint64(bits.OnesCount64(set))
+		}
+		clear(places)
+		return count
+	}
+	return uint64(len(b.runsOf(values, keepsDistinct)))
+}
+
+// spanOf returns the least of some values, and how far the greatest is from that.
+func spanOf(values []uint64) (least, span uint64) {
+	least, most := values[0], values[0]
+	for _, value := range values {
+		least, most = min(least, value), max(most, value)
+	}
+	return least, most - least
+}
+
+// mark returns a bit for each number of a span, which the caller must clear.
+func (b *bags) mark(values []uint64, least, span uint64) []uint64 {
+	b.places = zeros(b.places, int(span/64+1))
+	places := b.places
+	for _, value := range values {
+		places[(value-least)/64] |= 1 << ((value - least) % 64)
+	}
+	return places
 }
 
 // Word returns the text that a [Run] has the number of.
@@ -71,8 +143,8 @@ func (g *Groups) Word(number uint64) string { return g.bags.words[number] }
 const leastLoose = 1 << 14
 
 // expect makes room for so many more values, and returns the bag's place.
-func (b *bags) expect(t *Total, values uint64) uint64 {
-	to := b.of(t)
+func (b *bags) expect(t *Total, w way, values uint64) uint64 {
+	to := b.of(t, w)
 	to.loose = slices.Grow(to.loose, int(values))
 	b.bytes += looseBytes * int64(values)
 	b.filling = append(b.filling, t.Low-1)
@@ -89,15 +161,26 @@ func (b *bags) filled() {
 	b.filling = b.filling[:0]
 }
 
-// runsOf returns those of some values, until the next call. It has no branch that depends on a value, since that could not be predicted.
-func (b *bags) runsOf(values []uint64) []Run {
+// runsOf returns those of some values, until the next call. It sorts only those that lie far apart.
+func (b *bags) runsOf(values []uint64, w way) []Run {
 	if len(values) == 0 {
 		return nil
 	}
 	b.runs = slices.Grow(b.runs[:0], len(values))
-	values = b.sort(values)
+	least, span := spanOf(values)
+	switch room := 2 * uint64(len(values)); {
+	case w == keepsDistinct && span/64 <= room:
+		return takeBits(b.runs, b.mark(values, least, span), least)
+	case span <= room:
+		b.places = zeros(b.places, int(span+1))
+		for _, value := range values {
+			b.places[value-least]++
+		}
+		return takeCounts(b.runs, b.places, least)
+	}
+	values = b.sort(values, least, span)
 	runs, at, last := b.runs[:len(values)], 0, Run{Value: values[0]}
-	for _, value := range values {
+	for _, value := range values { // No branch depends on a value, since that could not be predicted.
 		differs := min(value-last.Value, 1)
 		at += int(differs)
 		last = Run{value, last.Count&(differs-1) + 1}
@@ -108,7 +191,7 @@ func (b *bags) runsOf(values []uint64) []Run {
 
 // settle makes runs of a bag's loose values.
 func (b *bags) settle(of *bag) {
-	b.unite(of, b.runsOf(of.loose))
+	b.unite(of, b.runsOf(of.loose, of.way))
 	b.bytes -= looseBytes * int64(len(of.loose))
 	of.loose = nil
 }
@@ -155,15 +238,14 @@ func (b *bags) unite(to *bag, more []Run) {
 }
 
 // sort goes by bytes, from the lowest up to the highest in which the values differ. That is several times as fast as to compare them.
-func (b *bags) sort(values []uint64) []uint64 {
+func (b *bags) sort(values []uint64, least, span uint64) []uint64 {
 	if len(values) < 24 {
 		slices.Sort(values)
 		return values
 	}
-	least := slices.Min(values)
 	b.spare = slices.Grow(b.spare[:0], len(values))
 	from, to := values, b.spare[:len(values)]
-	for shift, width := 0, bits.Len64(slices.Max(values)-least); shift < width; shift += 8 {
+	for shift, width := 0, bits.Len64(span); shift < width; shift += 8 {
 		var places [256]uint32
 		for _, value := range from {
 			places[uint8((value-least)>>shift)]++

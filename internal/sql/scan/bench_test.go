@@ -64,6 +64,17 @@ func BenchmarkManyGroups(b *testing.B) {
 	}
 }
 
+func readAll(g *Groups) (bool, error) {
+	for group := range g.Len() {
+		if total := &g.Totals(group)[0]; g.ways[0] == keepsDistinct {
+			g.CountDistinct(total)
+		} else {
+			g.Runs(total)
+		}
+	}
+	return false, nil
+}
+
 // BenchmarkValues keeps the values of 50 uneven groups on two servers, and merges them.
 func BenchmarkValues(b *testing.B) {
 	const rows = 12_000
@@ -95,7 +106,7 @@ func BenchmarkValues(b *testing.B) {
 		})
 		b.Run(string(function)+"/gateway", func(b *testing.B) {
 			for b.Loop() {
-				if err := plan.Merge(b.Context(), types, results, func() Taker { return func(*Groups) (bool, error) { return false, nil } }); err != nil {
+				if err := plan.Merge(b.Context(), types, results, func() Taker { return readAll }); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 	"unsafe"
 )
 
@@ -18,6 +20,7 @@ type Builder struct {
 	values    []uint64
 	isNull    []bool
 	seen      map[string]uint64
+	short     *[1 << shortBits]shortText
 	textBytes int64
 }
 
@@ -46,9 +49,7 @@ func (b *Builder) Len() int { return len(b.values) }
 // TextBytes is about the memory that the different texts so far take.
 func (b *Builder) TextBytes() int64 { return 2*b.textBytes + buildingText*int64(len(b.seen)) }
 
-// Add takes a value as DuckDB holds it: a text's bytes, a little-endian number of up to 8, or nil for NULL.
-func (b *Builder) Add(value []byte) {
-	var n uint64
+func (b *Builder) numberOf(value []byte) (n uint64) {
 	switch {
 	case value == nil:
 	case b.kind.Class == Text:
@@ -62,7 +63,25 @@ func (b *Builder) Add(value []byte) {
 		}
 		n += b.kind.Zero()
 	}
-	b.values, b.isNull = append(b.values, n), append(b.isNull, value == nil)
+	return n
+}
+
+// Add takes values as DuckDB holds them: a text's bytes, a little-endian number of up to 8, or nil for NULL.
+func (b *Builder) Add(values ...[]byte) {
+	first := len(b.values)
+	b.values, b.isNull = slices.Grow(b.values, len(values))[:first+len(values)], slices.Grow(b.isNull, len(values))[:first+len(values)]
+	to, isNull := b.values[first:], b.isNull[first:]
+	isSigned := !b.kind.Unsigned && b.kind.Class != Text && b.kind.Class != Double
+	for i, value := range values {
+		switch isNull[i] = value == nil; {
+		case isSigned && len(value) == 4:
+			to[i] = OfInt(int64(int32(binary.LittleEndian.Uint32(value))))
+		case isSigned && len(value) == 8:
+			to[i] = binary.LittleEndian.Uint64(value) ^ signBit
+		default:
+			to[i] = b.numberOf(value)
+		}
+	}
 }
 
 func littleEndian(value []byte) uint64 {
@@ -77,7 +96,40 @@ func littleEndian(value []byte) uint64 {
 	return uint64(value[0])
 }
 
+// shortText is one of 1 to 16 bytes, by its two ends, with its place.
+type shortText struct {
+	start, end uint64
+	length     int
+	place      uint64
+}
+
+// place finds most short texts in a small table, which is several times as fast as the map.
 func (b *Builder) place(text []byte) uint64 {
+	var start, end uint64
+	switch n := len(text); {
+	case n == 0 || n > 16:
+		return b.lookUp(text)
+	case n >= 8:
+		start, end = binary.LittleEndian.Uint64(text), binary.LittleEndian.Uint64(text[n-8:])
+	case n >= 4:
+		start, end = uint64(binary.LittleEndian.Uint32(text)), uint64(binary.LittleEndian.Uint32(text[n-4:]))
+	default:
+		start, end = uint64(text[0])<<8|uint64(text[n/2]), uint64(text[n-1])
+	}
+	if b.short == nil {
+		b.short = new([1 << shortBits]shortText)
+	}
+	const mixer = 0x9e3779b97f4a7c15
+	known := &b.short[(start*mixer+end)*mixer>>(64-shortBits)]
+	if known.start != start || known.end != end || known.length != len(text) {
+		*known = shortText{start, end, len(text), b.lookUp(text)}
+	}
+	return known.place
+}
+
+const shortBits = 11
+
+func (b *Builder) lookUp(text []byte) uint64 {
 	n, found := b.seen[string(text)]
 	if !found {
 		n = uint64(len(b.seen))
@@ -120,7 +172,7 @@ func (b *Builder) label(c *Column) {
 
 func (b *Builder) end(labels bool) (*Column, error) {
 	defer func() { spareBuilders.Put(&Builder{values: b.values, isNull: b.isNull}) }()
-	c := &Column{kind: b.kind}
+	c := &Column{kind: b.kind, step: 1}
 	if b.kind.Class == Text {
 		b.codeTexts(c)
 	} else if err := b.codeOrdinals(c); err != nil {
@@ -154,6 +206,7 @@ func (b *Builder) codeTexts(c *Column) {
 	c.bytes += b.textBytes + keptText*int64(len(c.texts))
 	codes := make([]uint64, len(c.texts)+1)
 	all := strings.Join(c.texts, "") // A pattern then reads them in the order of memory.
+	c.isLower = !strings.ContainsFunc(all, func(r rune) bool { return r >= utf8.RuneSelf || unicode.IsUpper(r) })
 	for i, text := range c.texts {
 		codes[b.seen[text]] = uint64(i) + 1
 		c.texts[i], all = all[:len(text)], all[len(text):]
@@ -178,11 +231,39 @@ func (b *Builder) codeOrdinals(c *Column) error {
 	}
 	c.hasTwins = b.kind.Class == Double && (most > OfFloat(math.Inf(1)) || slices.Contains(b.values, OfFloat(0)-1))
 	c.hasInfinity = b.kind.Class == Double && (least == OfFloat(math.Inf(-1)) || most == OfFloat(math.Inf(1)))
-	c.base, c.most = least-1, most-least+1
+	if b.kind.Class == Timestamp || b.kind.Class == Instant {
+		c.step = b.stepFrom(least)
+	}
+	c.base, c.most = least-c.step, (most-least)/c.step+1
 	for i := range b.values {
 		b.values[i] -= c.base
 	}
+	switch c.step { // To divide by a constant is only to multiply.
+	case 1000:
+		for i := range b.values {
+			b.values[i] /= 1000
+		}
+	case Second:
+		for i := range b.values {
+			b.values[i] /= Second
+		}
+	}
 	return nil
+}
+
+// stepFrom returns the longest of a second, a millisecond and a microsecond by whole numbers of which all times differ.
+func (b *Builder) stepFrom(least uint64) uint64 {
+	step := uint64(Second)
+	for i, ordinal := range b.values {
+		switch after := ordinal - least; {
+		case b.isNull[i]:
+		case after%1000 != 0:
+			return 1
+		case after%Second != 0:
+			step = 1000
+		}
+	}
+	return step
 }
 
 // usual returns the ordinals that the scan treats as DuckDB does.
@@ -209,17 +290,20 @@ func pack[T code](c *Column, codes []uint64) {
 
 func (c *Column) bound(codes []uint64) {
 	var level []bounds
+	isSummed := (c.kind.Class == Integer || c.kind.Class == Decimal) && c.most <= math.MaxUint32
 	for block := range slices.Chunk(codes, blockRows) {
-		b := bounds{least: math.MaxUint64}
+		// NULL less 1 is the highest number, so no branch depends on which rows have it.
+		below, most, sum, known := uint64(math.MaxUint64-1), uint64(0), uint64(0), uint64(0)
 		for _, code := range block {
-			if code == null {
-				b.hasNull = true
-			} else {
-				b.least, b.most = min(b.least, code), max(b.most, code)
-			}
+			below, most, sum, known = min(below, code-1), max(most, code), sum+code, known+min(code, 1)
 		}
-		level = append(level, b)
+		nulls := uint16(len(block) - int(known))
+		level = append(level, bounds{below + 1, most, nulls > 0, nulls})
+		if isSummed {
+			c.sums = append(c.sums, sum)
+		}
 	}
+	c.bytes += 8 * int64(cap(c.sums))
 	c.bytes += 2 * int64(len(level)) * int64(unsafe.Sizeof(bounds{}))
 	for c.levels = [][]bounds{level}; len(level) > 1; c.levels = append(c.levels, level) {
 		below := level
@@ -227,7 +311,7 @@ func (c *Column) bound(codes []uint64) {
 		for some := range slices.Chunk(below, fanOut) {
 			all := some[0]
 			for _, b := range some {
-				all = bounds{min(all.least, b.least), max(all.most, b.most), all.hasNull || b.hasNull}
+				all = bounds{least: min(all.least, b.least), most: max(all.most, b.most), hasNull: all.hasNull || b.hasNull}
 			}
 			level = append(level, all)
 		}

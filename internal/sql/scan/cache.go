@@ -22,9 +22,10 @@ var errFull = fmt.Errorf("%w: the memory for columns is full", ErrDeclined)
 
 // Cache keeps the decoded columns of files, within a limit that also covers their making. K tells a file's columns apart.
 type Cache[K comparable] struct {
-	limit int64
+	// limit may go by another cache, which then has the same lock.
+	limit func() int64
 
-	mu       sync.Mutex
+	mu       *sync.Mutex
 	files    map[string]map[K]*entry
 	bytes    int64
 	failures int
@@ -43,7 +44,16 @@ type entry struct {
 
 // NewCache returns one that takes at most so many bytes.
 func NewCache[K comparable](limit int64) *Cache[K] {
-	return &Cache[K]{limit: limit, files: map[string]map[K]*entry{}}
+	return &Cache[K]{limit: func() int64 { return limit }, mu: new(sync.Mutex), files: map[string]map[K]*entry{}}
+}
+
+// NewCaches returns two that take at most so many bytes together. The lesser may have a quarter of that, and is sure of a sixteenth.
+func NewCaches[K comparable](limit int64) (main, lesser *Cache[K]) {
+	main, lesser = NewCache[K](0), NewCache[K](0)
+	lesser.mu = main.mu
+	main.limit = func() int64 { return limit - max(lesser.bytes, limit/16) }
+	lesser.limit = func() int64 { return min(limit-main.bytes, limit/4) }
+	return main, lesser
 }
 
 // Build makes a column. Before it takes memory it calls hold with all that it will then have.
@@ -113,6 +123,20 @@ func (c *Cache[K]) Peek(file string, key K) (*Column, State) {
 	}
 }
 
+// Has reports whether a column has been begun, even if it failed. That does not count as its use.
+func (c *Cache[K]) Has(file string, key K) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.files[file][key] != nil
+}
+
+// IsRoomy reports whether over a quarter of the memory is free.
+func (c *Cache[K]) IsRoomy() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes < c.limit()/4*3
+}
+
 func (e *entry) isDue(now time.Time) bool {
 	return !e.failed.IsZero() && now.Sub(e.failed) >= retryAfter
 }
@@ -138,7 +162,7 @@ func (c *Cache[K]) find(file string, key K) *entry {
 func (c *Cache[K]) hold(held *int64, bytes int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if bytes > c.limit || !c.makeRoom(bytes-*held) {
+	if bytes > c.limit() || !c.makeRoom(bytes-*held) {
 		return errFull
 	}
 	c.bytes += bytes - *held
@@ -148,7 +172,8 @@ func (c *Cache[K]) hold(held *int64, bytes int64) error {
 
 // makeRoom drops the columns that have been idle longest.
 func (c *Cache[K]) makeRoom(bytes int64) bool {
-	fits := func() bool { return c.bytes+bytes <= c.limit }
+	limit := c.limit()
+	fits := func() bool { return c.bytes+bytes <= limit }
 	if fits() || time.Since(c.swept) < time.Second {
 		return fits()
 	}
@@ -167,7 +192,7 @@ func (c *Cache[K]) makeRoom(bytes int64) bool {
 	}
 	slices.SortFunc(idle, func(a, b place) int { return a.used.Compare(b.used) })
 	// Some more is freed, so that the search is not repeated for each column.
-	for ; len(idle) > 0 && c.bytes+bytes > c.limit-c.limit/16; idle = idle[1:] {
+	for ; len(idle) > 0 && c.bytes+bytes > limit-limit/16; idle = idle[1:] {
 		c.drop(idle[0].file, idle[0].key)
 	}
 	if !fits() {

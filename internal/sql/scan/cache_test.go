@@ -61,3 +61,23 @@ func TestABuildThatWasCancelledIsTriedAgainAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoCachesShareOneLimit(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		bytes []int64 // for the lesser cache, and then for each in turn
+		fits  []bool
+	}{
+		{"columns take what formulas leave", []int64{0, 150, 10, 1, 1}, []bool{true, true, true, false, false}},
+		{"formulas are sure of some", []int64{0, 151}, []bool{true, false}},
+		{"formulas take at most a quarter", []int64{40, 121, 1, 120}, []bool{true, false, false, true}},
+	} {
+		main, lesser := NewCaches[int](160)
+		for i, bytes := range c.bytes {
+			_, err := []*Cache[int]{lesser, main}[i%2].Get("a", i, func(hold func(int64) error) (*Column, error) { return &Column{bytes: bytes}, hold(bytes) })
+			if (err == nil) != c.fits[i] {
+				t.Errorf("%s: step %d got %v", c.name, i, err)
+			}
+		}
+	}
+}

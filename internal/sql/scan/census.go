@@ -56,22 +56,30 @@ func (c *census) add(t *tally, slots, codes []uint64) {
 
 // take empties a slot. The runs have codes as their values.
 func (c *census) take(slot uint64, runs []Run) []Run {
-	if !c.isOfBits {
-		own := c.words[slot*c.span:][:c.span]
-		for at, count := range own {
-			if count > 0 {
-				runs = append(runs, Run{c.least + uint64(at), count})
-			}
-		}
-		clear(own)
-		return runs
+	if c.isOfBits {
+		return takeBits(runs, c.words[slot*c.span/64:][:c.span/64], c.least)
 	}
-	own := c.words[slot*c.span/64:][:c.span/64]
-	for at, set := range own {
+	return takeCounts(runs, c.words[slot*c.span:][:c.span], c.least)
+}
+
+// takeCounts appends a run for each place that counts some, and clears them. The first is that of some value.
+func takeCounts(runs []Run, places []uint64, first uint64) []Run {
+	for at, count := range places {
+		if count > 0 {
+			runs = append(runs, Run{first + uint64(at), count})
+		}
+	}
+	clear(places)
+	return runs
+}
+
+// takeBits is [takeCounts] for places of one bit.
+func takeBits(runs []Run, places []uint64, first uint64) []Run {
+	for at, set := range places {
 		for ; set != 0; set &= set - 1 {
-			runs = append(runs, Run{c.least + uint64(at*64+bits.TrailingZeros64(set)), 1})
+			runs = append(runs, Run{first + uint64(at*64+bits.TrailingZeros64(set)), 1})
 		}
 	}
-	clear(own)
+	clear(places)
 	return runs
 }

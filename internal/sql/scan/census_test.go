@@ -13,14 +13,14 @@ import (
 func TestABagHasEveryValueHoweverItWasKept(t *testing.T) {
 	const tenant, key, value = 0, 1, 2
 	random, integer := rand.New(rand.NewPCG(1, 1)), TypeOf("BIGINT")
-	for range 60 {
+	for range 40 {
 		kind, function := []Type{integer, TypeOf("VARCHAR")}[random.IntN(2)], []Function{Distinct, Values}[random.IntN(2)]
 		types, keys := []Type{integer, integer, kind}, 1+random.IntN(3)
 		plan := &Plan{
 			Where: Test{Op: In, Column: tenant, Ranges: []Range{{OfInt(1), OfInt(1)}}},
 			Keys:  []Key{{Column: key}}, Measures: []Measure{{Function: function, Column: value}},
 		}
-		g, want := NewGroups(plan, types, MostBytes), map[string]uint64{}
+		servers, want := []*Groups{NewGroups(plan, types, MostBytes), NewGroups(plan, types, MostBytes)}, map[string]uint64{}
 		for range 3 {
 			rows, least, span := 7000+random.IntN(20_000), random.IntN(100), []int{1, 64, 300, 20_000}[random.IntN(4)]
 			tenants, groups, values := make([]int, rows), make([]int, rows), NewBuilder(kind, rows)
@@ -43,7 +43,7 @@ func TestABagHasEveryValueHoweverItWasKept(t *testing.T) {
 					want[pair]++
 				}
 			}
-			testkit.Check(g.Scan(t.Context(), []*Column{
+			testkit.Check(servers[random.IntN(3)/2].Scan(t.Context(), []*Column{
 				columnOf(integer, rows, func(row int) int { return tenants[row] }),
 				columnOf(integer, rows, func(row int) int { return groups[row] }), testkit.Must(values.Column()),
 			}, rows))
@@ -51,7 +51,11 @@ func TestABagHasEveryValueHoweverItWasKept(t *testing.T) {
 		got := map[string]uint64{}
 		take := func(g *Groups) (bool, error) {
 			for group := range g.Len() {
-				for _, run := range g.Runs(&g.Totals(group)[0]) {
+				total := &g.Totals(group)[0]
+				if function == Distinct && g.CountDistinct(total) != uint64(len(g.Runs(total))) {
+					t.Error("the distinct count is not that of the runs")
+				}
+				for _, run := range g.Runs(total) {
 					shown := fmt.Sprint(ToInt(run.Value))
 					if kind.Class == Text {
 						shown = g.Word(run.Value)
@@ -64,7 +68,7 @@ func TestABagHasEveryValueHoweverItWasKept(t *testing.T) {
 			}
 			return false, nil
 		}
-		testkit.Check(plan.Merge(t.Context(), types, [][]byte{g.Append(nil)}, inTurn(take)))
+		testkit.Check(plan.Merge(t.Context(), types, [][]byte{servers[0].Append(nil), servers[1].Append(nil)}, inTurn(take)))
 		if !maps.Equal(got, want) {
 			t.Fatalf("%s of %+v in %d groups: got %d values, and want %d, or other counts", function, kind, keys, len(got), len(want))
 		}

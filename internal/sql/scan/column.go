@@ -1,5 +1,7 @@
 package scan
 
+import "math/bits"
+
 // null is the code of NULL in every column.
 const null = 0
 
@@ -7,20 +9,26 @@ const null = 0
 const blockRows = 1024
 
 // Column is one column of a piece, which is some rows that never change. Each value is a code in the fewest bytes that
-// hold them all. Codes sort as values do: one is an ordinal less a base, or a text's place among the column's texts.
+// hold them all. Codes sort as values do: one counts the steps from a base to an ordinal, or is a text's place among the column's texts.
 type Column struct {
 	kind  Type
 	codes codes
-	most  uint64   // the highest code
-	base  uint64   // the ordinal that code 0 would have
+	most  uint64 // the highest code
+	base  uint64 // the ordinal that code 0 would have
+	// step is 1 but for times that are all of whole milliseconds or seconds. A day of those takes half the bytes.
+	step  uint64
 	texts []string // in order, from code 1
+	// isLower says that no text would change in lower case.
+	isLower bool
 	// hasTwins says that it has -0 or NaN, each of which equals a DOUBLE with other bits.
 	hasTwins bool
 	// hasInfinity says that it has such a DOUBLE. Dialects differ on a percentile beside one.
 	hasInfinity bool
 	// levels[0] has the bounds of each block. Each later level has those of fanOut in the one before, and the last has just one.
 	levels [][]bounds
-	bytes  int64
+	// sums has that of each block's codes, for numbers whose codes have up to 32 bits.
+	sums  []uint64
+	bytes int64
 }
 
 const fanOut = 16
@@ -29,6 +37,7 @@ const fanOut = 16
 type bounds struct {
 	least, most uint64
 	hasNull     bool
+	nulls       uint16 // of one block
 }
 
 // Bytes is about the memory that the column takes.
@@ -37,7 +46,7 @@ func (c *Column) Bytes() int64 { return c.bytes }
 // HasNull reports whether any row's value is NULL.
 func (c *Column) HasNull() bool { return c.levels[len(c.levels)-1][0].hasNull }
 
-func (c *Column) ordinal(code uint64) uint64 { return c.base + code }
+func (c *Column) ordinal(code uint64) uint64 { return c.base + code*c.step }
 
 // square is that of an integer of up to 32 bits, and 0 for NULL.
 func (c *Column) square(code uint64) uint64 {
@@ -50,6 +59,8 @@ type codes interface {
 	at(row int) uint64
 	// match returns those rows of a block whose codes are in some ranges.
 	match(block int, ranges []Range) mask
+	// lookUp returns those of a block's rows whose codes have a verdict of 2, and those whose codes have none.
+	lookUp(block int, rows *mask, verdicts []uint8) (passed, unknown mask)
 	// gather returns the codes of some rows of a block.
 	gather(block int, rows *selection, into *[blockRows]uint64) []uint64
 }
@@ -69,6 +80,20 @@ func (p packed[T]) match(block int, ranges []Range) (found mask) {
 		match(p.block(block), T(r[0]), T(r[1]-r[0]), &found)
 	}
 	return found
+}
+
+func (p packed[T]) lookUp(block int, rows *mask, verdicts []uint8) (passed, unknown mask) {
+	from := p.block(block)
+	for word, set := range rows {
+		var passes, fails uint64
+		for left := set; left != 0; left &= left - 1 {
+			bit := bits.TrailingZeros64(left) % 64
+			verdict := uint64(verdicts[from[word*64+bit]])
+			passes, fails = passes|verdict>>1<<bit, fails|verdict&1<<bit
+		}
+		passed[word], unknown[word] = passes, set&^(passes|fails)
+	}
+	return passed, unknown
 }
 
 func (p packed[T]) gather(block int, rows *selection, into *[blockRows]uint64) []uint64 {

@@ -75,7 +75,7 @@ func (t *Test) passing(c *Column) (codes []Range) {
 		}
 		for _, r := range t.Ranges {
 			if first, last := max(r[0], c.ordinal(1)), min(r[1], c.ordinal(c.most)); first <= last && c.most > 0 {
-				codes = append(codes, Range{first - c.base, last - c.base})
+				codes = append(codes, Range{(first-c.base-1)/c.step + 1, (last - c.base) / c.step})
 			}
 		}
 	}

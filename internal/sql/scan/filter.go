@@ -203,12 +203,7 @@ func (f *filter) match(block int, rows, passed *mask) {
 		return
 	}
 	if f.pattern != nil {
-		for word, set := range rows {
-			for ; set != 0; set &= set - 1 {
-				bit := bits.TrailingZeros64(set)
-				passed[word] |= f.pattern.passes(f.column.codes.at(block*blockRows+word*64+bit)) << bit
-			}
-		}
+		*passed = f.pattern.match(f.column, block, rows)
 		return
 	}
 	b := &f.column.levels[0][block]

@@ -97,7 +97,7 @@ type numbering struct {
 	first  int64  // the start of bucket 1
 	phase  uint64 // how far code 1 is into that
 
-	// A local key is numbered by narrower buckets in UTC, each of which lies within one of its own.
+	// A local key is numbered by buckets in UTC, each of which lies within one of its own.
 	local Key
 	zone  *Zone
 }
@@ -122,7 +122,12 @@ func (k Key) number(c *Column, zone *Zone) (numbering, error) {
 	}
 	if k.Local && zone != nil {
 		n.local, n.zone = k, zone
-		n.Width, n.Origin = min(k.Width, zone.step(least, ToInt(c.ordinal(c.most)))), 0
+		most := ToInt(c.ordinal(c.most))
+		if offset, steady := zone.offsetThroughout(least-k.Width, most); steady && k.Width >= Day {
+			n.Origin -= offset
+		} else {
+			n.Width, n.Origin = min(k.Width, zone.step(least, most)), 0
+		}
 	}
 	n.first = n.start(least)
 	if OfInt(n.first) < c.kind.usual()[0] {
@@ -152,7 +157,7 @@ func (n *numbering) of(code uint64) uint64 {
 	if n.Width == 0 || code == null {
 		return code
 	}
-	return (code-1+n.phase)/uint64(n.Width) + 1
+	return ((code-1)*n.column.step+n.phase)/uint64(n.Width) + 1
 }
 
 // apply turns codes into numbers. It multiplies, which is several times as fast as to divide.
@@ -160,14 +165,15 @@ func (n *numbering) apply(codes []uint64) {
 	if n.Width == 0 {
 		return
 	}
-	width := uint64(n.Width)
-	inverse, shift := math.MaxUint64/width, n.phase-1+width
+	width, step := uint64(n.Width), n.column.step
+	inverse, shift := math.MaxUint64/width, n.phase-step+width
 	for i, code := range codes {
 		if code == null {
 			continue
 		}
-		number, _ := bits.Mul64(code+shift, inverse) // That is right, or one too few.
-		_, exact := bits.Sub64(code+shift-number*width, width, 0)
+		at := code*step + shift
+		number, _ := bits.Mul64(at, inverse) // That is right, or one too few.
+		_, exact := bits.Sub64(at-number*width, width, 0)
 		codes[i] = number + 1 - exact
 	}
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 	"strings"
@@ -10,7 +11,7 @@ import (
 // pattern is a test by Like or ILike of one column's texts.
 type pattern struct {
 	pieces []string // between its % signs
-	// folds is for ILike, and blanks says that it has a _.
+	// folds is for ILike of texts that lower case would change, and blanks says that it has a _.
 	folds, blanks, not bool
 
 	texts []string
@@ -22,6 +23,7 @@ type pattern struct {
 func (t *Test) patternOf(c *Column) *pattern {
 	p := &pattern{folds: t.Op == ILike, blanks: strings.Contains(t.Texts[0], "_"), not: t.Not, texts: c.texts}
 	p.pieces = strings.Split(p.fold(t.Texts[0]), "%")
+	p.folds = p.folds && !c.isLower
 	return p
 }
 
@@ -53,11 +55,23 @@ func (p *pattern) ranges() (codes []Range, quick bool) {
 	return codes, end-first <= fewTexts
 }
 
-// passes returns 1 or 0.
-func (p *pattern) passes(code uint64) uint64 {
+// match returns those of some rows of a block that pass.
+func (p *pattern) match(c *Column, block int, rows *mask) mask {
 	if p.verdicts == nil {
 		p.verdicts = make([]uint8, len(p.texts)+1)
 	}
+	passed, unknown := c.codes.lookUp(block, rows, p.verdicts)
+	for word, set := range &unknown {
+		for ; set != 0; set &= set - 1 {
+			bit := bits.TrailingZeros64(set)
+			passed[word] |= p.passes(c.codes.at(block*blockRows+word*64+bit)) << bit
+		}
+	}
+	return passed
+}
+
+// passes returns 1 or 0.
+func (p *pattern) passes(code uint64) uint64 {
 	if p.verdicts[code] == 0 {
 		p.try(code)
 		if p.tried++; p.tried == max(textsInCache, len(p.texts)/16) {
@@ -79,6 +93,9 @@ func (p *pattern) try(code uint64) {
 }
 
 func (p *pattern) matches(text string) bool {
+	if len(p.pieces) == 3 && p.pieces[0] == "" && p.pieces[2] == "" && !p.blanks { // That is a search box.
+		return strings.Contains(p.fold(text), p.pieces[1])
+	}
 	rest, ok := p.cutStart(p.fold(text), p.pieces[0])
 	last := len(p.pieces) - 1
 	if !ok || last == 0 {

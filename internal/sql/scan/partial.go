@@ -111,7 +111,7 @@ func (g *Groups) Replay(p Partial) error {
 		for i, w := range g.ways {
 			own := readTotal(&in, w)
 			if totals[i].add(w, own); w >= keepsDistinct && own.Count > 0 {
-				owing = append(owing, owed{g.bags.expect(&totals[i], own.Count), own.Count, g.types[g.plan.Measures[i].Column].Class == Text})
+				owing = append(owing, owed{g.bags.expect(&totals[i], w, own.Count), own.Count, g.types[g.plan.Measures[i].Column].Class == Text})
 			}
 		}
 		if err := g.endGroup(rows); err != nil {

@@ -226,7 +226,7 @@ func (s *scanner) total(block int, rows *mask) {
 		}
 		switch {
 		case alike:
-			t.addTo(slot, t.known(block, &rows), s.codesFor(t, block, chosen))
+			t.addTo(slot, t.known(block, chosen), s.codesFor(t, block, chosen))
 		case t.readsCodes():
 			t.add(slots, t.column.codes.gather(block, chosen, &s.codes))
 		case t.counting:
@@ -240,6 +240,8 @@ func (s *scanner) codesFor(t *tally, block int, rows *selection) []uint64 {
 	switch {
 	case t.function == Rows, t.function == Count:
 		return nil
+	case t.function == Sum && rows.count == blockRows && t.column.sums != nil:
+		return append(s.codes[:0], t.column.sums[block])
 	case (t.function == Min || t.function == Max) && rows.count == blockRows:
 		b := &t.column.levels[0][block]
 		return append(s.codes[:0], min(b.least, b.most), b.most)
@@ -341,7 +343,7 @@ func (s *scanner) move(slots int) error {
 				r.out = appendTotal(r.out, &own, s.groups.ways[i])
 			}
 			if totals[i].add(s.groups.ways[i], own); t.keeps && own.Count > 0 {
-				t.expect(s.groups, uint64(slot), &totals[i], own.Count)
+				t.expect(s.groups, uint64(slot), &totals[i], s.groups.ways[i], own.Count)
 				if r.isOn {
 					r.owed = append(r.owed, owed{t.bagOf[slot], own.Count, t.column.kind.Class == Text})
 				}

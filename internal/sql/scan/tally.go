@@ -120,15 +120,18 @@ func sum(sums, slots, codes []uint64) {
 }
 
 // known counts those of a block's rows that the measure does not pass over, if it is counting.
-func (t *tally) known(block int, rows *mask) (known int) {
-	if !t.counting {
+func (t *tally) known(block int, rows *selection) (known int) {
+	switch {
+	case !t.counting:
 		return 0
+	case t.column != nil && rows.count == blockRows:
+		return blockRows - int(t.column.levels[0][block].nulls)
 	}
 	var nulls mask
 	if t.column != nil && t.column.levels[0][block].hasNull {
 		nulls = t.column.codes.match(block, onlyNull)
 	}
-	for word, set := range rows {
+	for word, set := range &rows.mask {
 		known += bits.OnesCount64(set &^ nulls[word])
 	}
 	return known
@@ -215,11 +218,11 @@ func (t *tally) take(slot, rows uint64) Total {
 }
 
 // expect notes the bag that is to have so many values of a slot.
-func (t *tally) expect(g *Groups, slot uint64, to *Total, values uint64) {
+func (t *tally) expect(g *Groups, slot uint64, to *Total, w way, values uint64) {
 	if t.census.span > 0 {
 		t.counted, values = append(t.counted, slot), 0
 	}
-	t.bagOf[slot] = g.bags.expect(to, values)
+	t.bagOf[slot] = g.bags.expect(to, w, values)
 }
 
 // pour empties the listed values and the census into the bags of their slots.

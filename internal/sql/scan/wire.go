@@ -50,7 +50,7 @@ func (g *Groups) appendRecords(b []byte) []byte {
 		b = append(binary.AppendUvarint(b, uint64(len(keys))), keys...)
 		for i, t := range g.Totals(group) {
 			if b = appendTotal(b, &t, g.ways[i]); g.ways[i] >= keepsDistinct && t.Count > 0 {
-				b = g.appendBag(b, g.bags.of(&t), g.ways[i])
+				b = g.appendBag(b, g.bags.of(&t, g.ways[i]), g.ways[i])
 			}
 		}
 	}
@@ -72,7 +72,7 @@ func appendTotal(b []byte, t *Total, w way) []byte {
 func (g *Groups) appendBag(b []byte, of *bag, w way) []byte {
 	var runs []Run
 	if len(of.runs) == 0 {
-		runs = g.bags.runsOf(of.loose)
+		runs = g.bags.runsOf(of.loose, w)
 	} else {
 		g.bags.settle(of)
 		runs = of.runs
@@ -97,36 +97,76 @@ func takeBag(in *varint.Cursor) []byte {
 
 // readBag adds so many values to a total's bag. For texts, words has what each number of the result is here.
 func (g *Groups) readBag(in *varint.Cursor, to *Total, w way, count uint64, words []uint64) {
-	own, value, counted := takeBag(in), uint64(0), uint64(0)
-	runs, whole := slices.Grow(g.bags.runs[:0], len(own)), len(own) > 0
-	for at := 0; at < len(own) && whole; { // A cursor would store a pointer for each number.
-		step, size := uvarint(own[at:])
-		value, at, whole = value+step, at+size, size > 0 && (words == nil || value+step < uint64(len(words)))
-		run := Run{value, 1}
-		if whole && words != nil {
-			run.Value = words[value]
-		}
-		if whole && w == keepsValues {
-			run.Count, size = uvarint(own[at:])
-			at, whole = at+size, size > 0
-		}
-		runs, counted = append(runs, run), counted+run.Count
-	}
-	if !whole || w == keepsValues && counted != count {
+	written, of := takeBag(in), g.bags.of(to, w)
+	if !isBag(written, w, count) {
 		in.Fail(ErrDamaged)
+		return
 	}
-	if words != nil {
-		sortRuns(runs)
+	if words == nil {
+		of.unread = append(of.unread, written)
+		return
 	}
+	runs := readRuns(g.bags.runs[:0], written, w)
+	for i, run := range runs {
+		if run.Value >= uint64(len(words)) {
+			in.Fail(ErrDamaged)
+			return
+		}
+		runs[i].Value = words[run.Value]
+	}
+	sortRuns(runs)
 	g.bags.runs = runs
-	g.bags.unite(g.bags.of(to), runs)
+	g.bags.unite(of, runs)
 }
 
-func uvarint(b []byte) (n uint64, size int) {
-	if len(b) > 0 && b[0] < 0x80 {
-		return uint64(b[0]), 1
+// isBag reports whether some bytes are whole runs. Under Values, they must be of so many values.
+func isBag(written []byte, w way, count uint64) bool {
+	if len(written) == 0 || written[len(written)-1] >= 0x80 {
+		return false
 	}
-	return binary.Uvarint(b)
+	for at := 0; w == keepsValues && at < len(written); {
+		if _, at = numberAt(written, at); at == len(written) {
+			return false
+		}
+		var rows uint64
+		rows, at = numberAt(written, at)
+		count -= rows
+	}
+	return w != keepsValues || count == 0
+}
+
+// readRuns takes bytes that [isBag] has passed.
+func readRuns(runs []Run, written []byte, w way) []Run {
+	runs = slices.Grow(runs, len(written))
+	for at, run := 0, (Run{Count: 1}); at < len(written); runs = append(runs, run) {
+		var step uint64
+		step, at = numberAt(written, at)
+		if run.Value += step; w == keepsValues {
+			run.Count, at = numberAt(written, at)
+		}
+	}
+	return runs
+}
+
+// readValues is [readRuns] under Distinct, with no counts.
+func readValues(values []uint64, written []byte) []uint64 {
+	values = slices.Grow(values, len(written))
+	for at, value := 0, uint64(0); at < len(written); values = append(values, value) {
+		var step uint64
+		step, at = numberAt(written, at)
+		value += step
+	}
+	return values
+}
+
+// numberAt reads a varint of bytes whose last ends one. A cursor would store a pointer for each number.
+func numberAt(b []byte, at int) (n uint64, next int) {
+	for shift := 0; ; shift += 7 {
+		n |= uint64(b[at]&0x7f) << shift
+		if at++; b[at-1] < 0x80 {
+			return n, at
+		}
+	}
 }
 
 func (g *Groups) readWords(in *varint.Cursor, each func(word []byte)) {

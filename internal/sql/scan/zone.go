@@ -58,6 +58,15 @@ func (z *Zone) IsSteady(instant int64) bool {
 	return known && first == last
 }
 
+// offsetThroughout reports false if clocks change between two instants.
+func (z *Zone) offsetThroughout(from, to int64) (offset int64, steady bool) {
+	first, known := z.period(from)
+	if last, _ := z.period(to); !known || first != last {
+		return 0, false
+	}
+	return z.Offsets[first], true
+}
+
 // step is the width of buckets that no local hour begins within, between two instants.
 func (z *Zone) step(from, to int64) int64 {
 	first, _ := z.period(from)

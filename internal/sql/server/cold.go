@@ -4,6 +4,7 @@ package server
 // Otherwise another replica or DuckDB answers it, and they are decoded meanwhile.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -78,6 +79,7 @@ func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, re
 	e.habits.note(table, recipes, len(lacking) == 0)
 	if values > valuesToWaitFor {
 		e.decodeLater(lacking)
+		e.decodeAhead(table)
 		return nil, errCold
 	}
 	for i := range lacking {
@@ -90,17 +92,28 @@ func (e *engine) columnsOf(ctx context.Context, o *order.Order, table string, re
 }
 
 // decoders bounds the decoding that no statement waits for. Each channel has an item for each place that is taken.
-type decoders struct{ waiting, working chan struct{} }
+type decoders struct{ waiting, working, ahead, loading chan struct{} }
 
-// decodersAtOnce leaves the other cores to statements.
-func decodersAtOnce() int { return min(max(1, runtime.GOMAXPROCS(0)/4), 4) }
-
+// newDecoders leaves most cores to statements. Each decoder keeps nearly two busy, with its DuckDB.
+// Loads have places of their own, so that none waits for a client's formula.
 func newDecoders() decoders {
-	return decoders{waiting: make(chan struct{}, 64), working: make(chan struct{}, decodersAtOnce())}
+	atOnce := min((runtime.GOMAXPROCS(0)+7)/8, 4)
+	return decoders{
+		waiting: make(chan struct{}, 64), working: make(chan struct{}, atOnce),
+		ahead: make(chan struct{}, 1), loading: make(chan struct{}, atOnce),
+	}
 }
 
 // start runs some decoding in its turn, and reports false if too many wait.
 func (d decoders) start(decode func()) bool {
+	return d.admit(func() {
+		d.working <- struct{}{}
+		defer func() { <-d.working }()
+		decode()
+	})
+}
+
+func (d decoders) admit(work func()) bool {
 	select {
 	case d.waiting <- struct{}{}:
 	default:
@@ -108,9 +121,7 @@ func (d decoders) start(decode func()) bool {
 	}
 	go func() {
 		defer func() { <-d.waiting }()
-		d.working <- struct{}{}
-		defer func() { <-d.working }()
-		decode()
+		work()
 	}()
 	return true
 }
@@ -132,6 +143,45 @@ func (e *engine) decodeLater(columns []wanted) {
 	if !started {
 		leave()
 	}
+}
+
+// decodeAhead decodes the columns and formulas in use for a table's other large replicas, newest first, while memory is plentiful.
+// Routers may hardly ask for a replica until its twin's server fails, and that is the worst time to find it cold.
+func (e *engine) decodeAhead(table string) {
+	select {
+	case e.decoders.ahead <- struct{}{}:
+	default:
+		return
+	}
+	admitted := e.decoders.admit(func() {
+		defer func() { <-e.decoders.ahead }()
+		for _, r := range e.largeReplicas(table) {
+			for _, recipe := range slices.Concat(e.habits.of(table)) {
+				w := wanted{r, r.pieces[0], recipe}
+				if e.life.Err() != nil || !e.cacheOf(&w).IsRoomy() {
+					return
+				}
+				e.decoders.working <- struct{}{}
+				if e.replica(r.ID) == r && !e.cacheOf(&w).Has(w.piece.path, w.key()) {
+					_, _ = e.column(e.life, &w) // A statement that needs it will be left to DuckDB.
+				}
+				<-e.decoders.working
+			}
+		}
+	})
+	if !admitted {
+		<-e.decoders.ahead
+	}
+}
+
+func (e *engine) largeReplicas(table string) (large []*replica) {
+	for _, held := range e.held.Range {
+		if r := held.(*replica); r.Table == table && !r.Growing && r.Rows >= rowsToWarm {
+			large = append(large, r)
+		}
+	}
+	slices.SortFunc(large, func(a, b *replica) int { return cmp.Compare(b.End, a.End) })
+	return large
 }
 
 // habits notes which columns of each table scans have lately read.
@@ -195,9 +245,11 @@ func (e *engine) warm(ctx context.Context, r *replica) {
 		e.decoders.start(func() { _, _ = e.column(e.life, &wanted{r, r.pieces[0], formula}) })
 	}
 	var decoders errgroup.Group
-	decoders.SetLimit(decodersAtOnce())
+	decoders.SetLimit(cap(e.decoders.loading))
 	for _, recipe := range columns {
 		decoders.Go(func() (err error) {
+			e.decoders.loading <- struct{}{}
+			defer func() { <-e.decoders.loading }()
 			if ctx.Err() == nil {
 				_, err = e.column(ctx, &wanted{r, r.pieces[0], recipe})
 			}

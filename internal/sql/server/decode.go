@@ -145,9 +145,7 @@ func (e *engine) decode(ctx context.Context, w *wanted, hold func(int64) error) 
 	}
 	b := scan.NewBuilder(scan.TypeOf(w.as.Type), p.rows)
 	err = conn.Values(ctx, sql, func(values [][]byte) error {
-		for _, value := range values {
-			b.Add(value)
-		}
+		b.Add(values...)
 		return hold(scan.BytesToBuild(max(p.rows, b.Len())) + b.TextBytes())
 	})
 	// The column outlasts this read, and the worker may have cached it.

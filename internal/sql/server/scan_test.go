@@ -113,6 +113,27 @@ func TestALargeColumnIsLeftToDuckDBUntilItHasBeenDecoded(t *testing.T) {
 	}
 }
 
+func TestAColdScanHasTheOtherReplicasDecodedWhileMemoryIsPlentiful(t *testing.T) {
+	const rows, replicas = valuesToWaitFor + 1, 9
+	for memory, isPlentiful := range map[int64]bool{1 << 25: true, 6 << 20: false} {
+		t.Run(fmt.Sprint(memory), func(t *testing.T) {
+			r := newRig(t)
+			r.allowScans(memory, 1<<20)
+			file := r.parquet(fmt.Sprintf("SELECT range AS x FROM range(%d)", rows))
+			for id := range uint64(replicas) {
+				testkit.Check(r.loadFile(id+1, rows, file))
+			}
+			r.countByScan(orderOf("", "BIGINT"), dataserver.Request{IDs: []uint64{1}})
+			for range cap(r.decoders.waiting) { // The last place is free once the decoding has ended.
+				r.decoders.waiting <- struct{}{}
+			}
+			if decoded := r.columns.Bytes() / (4 * rows); decoded == 0 || decoded == replicas != isPlentiful {
+				t.Errorf("with %d bytes, %d replicas were decoded", memory, decoded)
+			}
+		})
+	}
+}
+
 func TestALoadWorksOutTheFormulasThatHaveBeenUsedAgain(t *testing.T) {
 	r := newRig(t)
 	r.allowScans(1<<25, 1<<20)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/tidemark/tidemark/client"
@@ -71,6 +72,9 @@ func Run(ctx context.Context, cfg Config) error {
 		e.partials = newPartials(memory)
 		e.partials.register(server.Metrics())
 	}
+	server.Metrics().MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "tidemark_server_column_bytes", Help: "Memory that the scan's decoded columns take."},
+		func() float64 { return float64(e.columns.Bytes() + e.formulas.Bytes()) }))
 	e.lost, e.broke = server.Holder().Lost, stop
 	e.streams, e.stateOf = cfg.Streams, server.Holder().State
 	e.name, e.identity, e.store = cfg.Name, cfg.Identity, server.Store()
@@ -163,7 +167,7 @@ func open(ctx context.Context, dir string, memory int64, threads int, logger *sl
 
 // allowScans must come before any load or query.
 func (e *engine) allowScans(columnMemory, groupMemory int64) {
-	e.columns, e.formulas = scan.NewCache[decoding](columnMemory-columnMemory/4), scan.NewCache[decoding](columnMemory/4)
+	e.columns, e.formulas = scan.NewCaches[decoding](columnMemory)
 	e.groupMemory, e.decoders = groupMemory, newDecoders()
 	e.sweeper.removed = e.forgetColumns
 }
