@@ -72,6 +72,9 @@ type Lease struct {
 	Until int64 `json:"until"`
 }
 
+// Ingest is the watcher of a table that is made from a Kafka topic.
+const Ingest = "ingest"
+
 // mostSkew is how far a watcher's clock may be ahead of a reader's. Its lease would otherwise outlast it by any time.
 const mostSkew = 30 * time.Second
 
@@ -161,6 +164,9 @@ func (m Mark) unwatched(now time.Time, leaseIn func(table string) Lease) Trouble
 	}
 	if last.Holds(now) {
 		return Trouble{}
+	}
+	if last.Watcher == Ingest {
+		return Trouble{Unwatched, last.From, "its `ingest` has stopped, cannot reach the store, or has a wrong clock, so no rows are sealed, and no new partition or field is read"}
 	}
 	return Trouble{Unwatched, last.From, "its `sync --watch` has stopped, cannot reach the store, or has a wrong clock; if none is meant to run, run `sync --unwatch`"}
 }

@@ -5,7 +5,6 @@ package mirror
 import (
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/synced"
@@ -19,9 +18,6 @@ func (e troubleError) Error() string { return e.Why }
 
 // rewordEvery bounds how often a mark is written only for another cause. Each write makes any other pass begin again.
 const rewordEvery = 30 * time.Second
-
-// mostWhyBytes leaves room in a setting for the rest of a mark.
-const mostWhyBytes = 500
 
 // nextMark returns the mark that a table should have. It is the present one if they differ in nothing that matters.
 func (p *pass) nextMark(trouble synced.Trouble, edition string) synced.Mark {
@@ -40,10 +36,7 @@ func (p *pass) nextMark(trouble synced.Trouble, edition string) synced.Mark {
 	if next != p.mark && signs {
 		next.Lease = p.lease(now)
 	}
-	for len(next.String()) > 2*mostWhyBytes && next.Why != "" { // JSON may spell a byte in six.
-		next.Why = strings.ToValidUTF8(next.Why[:len(next.Why)/2], "")
-	}
-	return next
+	return next.Fitted()
 }
 
 // finalMark is that of a table which equals the pass's files.
@@ -67,16 +60,8 @@ func (p *pass) nextTrouble(found synced.Trouble, now time.Time) synced.Trouble {
 	case found.Since == 0:
 		found.Since = p.began.UnixMilli()
 	}
-	found.Why = shorten(found.Why)
+	found.Why = synced.Shorten(found.Why)
 	return found
-}
-
-// shorten keeps both ends of a cause, since what to do comes last.
-func shorten(why string) string {
-	if len(why) > mostWhyBytes {
-		why = why[:mostWhyBytes/2] + " ... " + why[len(why)-mostWhyBytes/2:]
-	}
-	return strings.NewReplacer("\n", "; ", "\ufffd", "?").Replace(strings.ToValidUTF8(why, "")) // The store refuses U+FFFD.
 }
 
 // record marks a table that a pass leaves as it was. The cause is nil if it is equal to its folder.
