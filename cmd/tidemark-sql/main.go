@@ -20,7 +20,7 @@ func main() {
 			root.RemoveCommand(cmd)
 		}
 	}
-	root.AddCommand(newServerCommand(), newGatewayCommand(), newSyncCommand(), newAppendCommand(), newColumnsCommand(), newUpCommand(), newTokenCommand())
+	root.AddCommand(newServerCommand(), newGatewayCommand(), newSyncCommand(), newIngestCommand(), newAppendCommand(), newColumnsCommand(), newUpCommand(), newTokenCommand())
 	root.AddCommand(command.NewDialectCommand())
 	command.Main(root)
 }

@@ -1,21 +1,31 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/command"
+	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/server"
 )
 
 func newServerCommand() *cobra.Command {
 	var cfg server.Config
+	var brokers string
 	cmd := &cobra.Command{
 		Use:   "server",
 		Short: "Run one data server, which holds Parquet files and runs its part of each statement",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if brokers != "" {
+				if cfg.Kafka, err = kafka.NewClient(brokers, os.Getenv); err != nil {
+					return fmt.Errorf("--kafka: %w", err)
+				}
+				defer cfg.Kafka.Close()
+			}
 			paceCollector(25) // Columns have no pointers in them, so a collection is cheap and headroom is not.
 			return server.Run(cmd.Context(), cfg)
 		},
@@ -25,6 +35,7 @@ func newServerCommand() *cobra.Command {
 	command.AddServerFlags(cmd, &cfg.Config)
 	cmd.Flags().IntVar(&cfg.Workers, "workers", 0, "requests to run at once (default: one for each core)")
 	cmd.Flags().StringVar(&cfg.Streams, "streams", "", "folder of the JSON Lines files that growing segments follow")
+	cmd.Flags().StringVar(&brokers, "kafka", "", "HOST:PORT,HOST:PORT of the Kafka cluster whose topics growing segments follow; the help of ingest says how to sign in")
 	addMemoryFlag(cmd, &cfg.Memory)
 	addThreadsFlag(cmd, &cfg.Threads)
 	cmd.Flags().Var((*size)(&cfg.ColumnMemory), "column-memory", "most memory, beside --memory, for the decoded columns that the scan reads (default: half of --memory)")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -25,13 +26,14 @@ func newSyncCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	data := addDataFlags(cmd)
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	watch := cmd.Flags().Bool("watch", false, "keep going until stopped")
 	unwatch := cmd.Flags().Bool("unwatch", false, "also record that no --watch is meant to follow these tables any more")
 	cmd.MarkFlagsMutuallyExclusive("watch", "unwatch")
 	return command.Writer(cmd, func(ctx context.Context, store *client.Store, show command.Print) error {
 		cfg, err := data.config()
-		if err != nil {
-			return err
+		if err != nil || cfg.Data == nil {
+			return cmp.Or(err, errNoData)
 		}
 		cfg.Store, cfg.Unwatch = store, *unwatch
 		store.Writer = "sync:" + store.Writer

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -22,13 +26,16 @@ func newUpCommand() *cobra.Command {
 		Short: "Answer SQL over Parquet files, from a whole cluster on this machine",
 		Long: "Run a whole cluster in the foreground, each node a process on a loopback port, and load a table\n" +
 			"from each subfolder of --data. It then follows Iceberg and Delta tables, and those that have a manifest,\n" +
-			"_tidemark.json, or are declared --append-only. Any other changes when you run `tidemark-sql sync`.\n\n" +
+			"_tidemark.json, or are declared --append-only. Any other changes when you run `tidemark-sql sync`.\n" +
+			"Each --kafka topic is a table too, as with `tidemark-sql ingest`.\n\n" +
 			"DIR/cluster.json appears once everything is loaded and ready. Ctrl-C stops every\n" +
 			"node, and the same DIR resumes the same nodes and URLs.",
-		Example: "  tidemark-sql up --dir trial --data lake --time events=ts",
+		Example: "  tidemark-sql up --dir trial --data lake --time events=ts\n  tidemark-sql up --dir trial --kafka localhost:9092/clicks",
 		Args:    cobra.NoArgs,
 	}
 	data, up := addDataFlags(cmd), command.AddUpFlags(cmd, &opts)
+	fromKafka := addTopicFlags(cmd, " (default DIR/sealed)")
+	cmd.MarkFlagsOneRequired("data", "kafka")
 	up.Count(&opts.Servers, "servers", 4, "data servers")
 	up.Count(&opts.Routers, "gateways", 1, "gateways")
 	keys := cmd.Flags().String("token-keys", "", tokenKeysHelp)
@@ -39,8 +46,22 @@ func newUpCommand() *cobra.Command {
 			return err
 		case opts.Servers < 1 || opts.Routers < 1:
 			return errors.New("--servers and --gateways must be at least 1")
-		case source.Lists(cfg.Data, opts.Dir):
+		case cfg.Data == nil && fromKafka.kafka == nil:
+			return errNoData
+		case cfg.Data != nil && source.Lists(cfg.Data, opts.Dir):
 			return errors.New("--dir is inside --data, so the servers' copies would be taken for more data: choose another")
+		}
+		fromKafka.sealTo = cmp.Or(fromKafka.sealTo, filepath.Join(opts.Dir, "sealed"))
+		topics, err := fromKafka.topics(cfg.Bounds)
+		if err != nil {
+			return err
+		}
+		defer topics.close()
+		if err := topics.checkBeside(cfg); err != nil {
+			return err
+		}
+		if topics.brokers != "" {
+			opts.ServerFlags = append(opts.ServerFlags, "--kafka="+topics.brokers)
 		}
 		if *keys != "" {
 			if _, err := tenant.NewVerifier(*keys, tenant.DefaultAudience); err != nil {
@@ -49,13 +70,18 @@ func newUpCommand() *cobra.Command {
 			opts.RouterFlags = append(opts.RouterFlags, "--token-keys="+*keys)
 		}
 		// A cluster that has tables can serve them while their folder is away.
-		if !cluster.Exists(opts.Dir) {
+		if cfg.Data != nil && !cluster.Exists(opts.Dir) {
 			if err := cfg.Check(cmd.Context()); err != nil {
 				return err
 			}
 		}
 		var m *mirror.Mirror
 		opts.Load = func(ctx context.Context, c *cluster.Cluster) error {
+			store := c.Store()
+			store.Writer = "ingest:up"
+			if err := topics.start(ctx, store); err != nil || cfg.Data == nil {
+				return err
+			}
 			cfg.Store, cfg.Moved = c.Store(), true
 			cfg.Store.Writer = "sync:up"
 			m = mirror.New(cfg)
@@ -63,10 +89,31 @@ func newUpCommand() *cobra.Command {
 		}
 		return up.Run(func(c *cluster.Cluster) {
 			greet(cmd, c.Manifest(), opts.Dir)
-			m.Watch(cmd.Context())
+			var watching sync.WaitGroup
+			if m != nil {
+				watching.Go(func() { m.Watch(cmd.Context()) })
+			}
+			topics.run(cmd.Context())
+			watching.Wait()
 		})
 	}
 	return cmd
+}
+
+// checkBeside refuses flags that do not go with the data's.
+func (all *topics) checkBeside(data mirror.Config) error {
+	if data.Data == nil {
+		for table := range data.Bounds {
+			return fmt.Errorf("a flag names the table %q, which no --kafka gives", table)
+		}
+		return nil
+	}
+	for _, cfg := range all.configs {
+		if sealed := cfg.Folder.URI(""); source.Lists(data.Data, sealed) || strings.HasPrefix(sealed, "s3://") && strings.HasPrefix(sealed, data.Data.URI("")) {
+			return errors.New("--seal-to is inside --data, so its files would be taken for more data: choose another")
+		}
+	}
+	return nil
 }
 
 // firstPass fails only for a mistake in the flags, or if there is no table to serve. A later pass may mend anything else.

@@ -48,7 +48,7 @@ func TestTidemarkItselfHasNoSQLAndNoCgo(t *testing.T) {
 	foreign := func(program string) []string {
 		withCgo := goList(t, "-deps", "-f", "{{if and .CgoFiles (not .Standard)}}{{.ImportPath}}{{end}}", program)
 		return append(withCgo, slices.DeleteFunc(goList(t, "-deps", program), func(path string) bool {
-			return !strings.HasPrefix(path, module+"/internal/sql") && !strings.Contains(path, "duckdb")
+			return !strings.HasPrefix(path, module+"/internal/sql") && !strings.Contains(path, "duckdb") && !strings.Contains(path, "franz-go")
 		})...)
 	}
 	if found := foreign(module + "/cmd/tidemark"); len(found) > 0 {

@@ -17,6 +17,9 @@ import (
 // loadPatience is longer than the store waits for loads by default, so that its reply says which one failed.
 const loadPatience = 15 * time.Second
 
+// AwaitLoads has a store's client return once loads have outlasted the store's wait, with the reply that says why.
+func AwaitLoads(store *client.Store) { store.Patience, store.GiveUp = loadPatience, isUnconfirmed }
+
 // view is every table's settings at a version.
 type view struct {
 	version  uint64
@@ -79,6 +82,12 @@ func (m *Mirror) apply(ctx context.Context, change client.Change) (uint64, error
 }
 
 func isUnconfirmed(reply *client.Error) bool { return refusalIn(reply).Code == refusal.Unconfirmed }
+
+// MayPassLater reports whether the store refused a change only for loads that are still under way, or has not said.
+func MayPassLater(err error) bool {
+	no := refusalIn(err)
+	return no.Code == refusal.Unconfirmed && no.Problem == "" || errors.Is(err, client.ErrOutcomeUnknown)
+}
 
 // refusalIn returns the zero value unless the store refused.
 func refusalIn(err error) (no refusal.Error) {

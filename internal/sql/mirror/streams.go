@@ -13,12 +13,13 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
 // Declare gives columns to a table that is not made from a folder.
 func Declare(ctx context.Context, store *client.Store, table string, columns []duck.Column, b Bounds) (version uint64, _ error) {
-	described, err := b.describeTable(columns)
+	described, err := b.Describe(columns)
 	if err != nil {
 		return 0, err
 	}
@@ -27,23 +28,40 @@ func Declare(ctx context.Context, store *client.Store, table string, columns []d
 	if err != nil {
 		return 0, err
 	}
-	if err := m.checkDeclared(ctx, v, table, &described); err != nil {
-		return 0, fmt.Errorf("table %q: %w", table, err)
+	if _, exists := v.settings[table]; !exists {
+		return 0, fmt.Errorf("table %q: it does not exist: add its growing segments first", table)
 	}
-	settings, err := described.Replacing(v.settings[table])
+	settings, err := m.declaration(ctx, v, table, &described)
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("table %q: %w", table, err)
 	}
 	op := client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
 	return store.Apply(ctx, client.Change{Ops: []client.Op{op}, IfVersion: &v.version})
 }
 
+// Declaration returns the settings that [Declare] would give a table, which need not exist yet.
+func Declaration(ctx context.Context, store *client.Store, table string, described *schema.Table) (placement.Attrs, error) {
+	m := &Mirror{cfg: Config{Store: store}}
+	v, err := m.view(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return m.declaration(ctx, v, table, described)
+}
+
+func (m *Mirror) declaration(ctx context.Context, v view, table string, described *schema.Table) (placement.Attrs, error) {
+	if _, exists := v.settings[table]; exists {
+		if err := m.checkDeclared(ctx, v, table, described); err != nil {
+			return nil, err
+		}
+	}
+	return described.Replacing(v.settings[table])
+}
+
 // checkDeclared refuses a description under which routers would skip the wrong segments.
 func (m *Mirror) checkDeclared(ctx context.Context, v view, table string, described *schema.Table) error {
-	settings, exists := v.settings[table]
+	settings := v.settings[table]
 	switch _, _, hybrid := plan.HalvesOf(settings); {
-	case !exists:
-		return errors.New("it does not exist: add its growing segments first")
 	case hybrid:
 		return errors.New("a hybrid table has the columns of its halves")
 	case settings[settingSource] != "":

@@ -23,14 +23,14 @@ func (b batchError) Error() string {
 
 // nameBadLine narrows a batchError to its first bad line, by halves. That is too slow for each poll of a stalled stream.
 func (e *engine) nameBadLine(ctx context.Context, r *replica, failure error) error {
-	store := func(rows []stream.Row) error {
+	store := func(rows stream.Rows) error {
 		trial := &replica{SegmentInfo: r.SegmentInfo, growth: r.growth}
 		err := e.addPiece(ctx, trial, rows)
 		e.sweeper.discard(trial.pieces, nil)
 		return err
 	}
 	bad, isBatch := errors.AsType[batchError](failure)
-	if !isBatch || store(nil) != nil { // Then it is no line's fault.
+	if !isBatch || store(stream.Rows{}) != nil { // Then it is no line's fault.
 		return failure
 	}
 	file, _, err := e.openStream(r.URI)
@@ -51,7 +51,7 @@ func (e *engine) nameBadLine(ctx context.Context, r *replica, failure error) err
 		}
 	}
 	// An operator skips the line that is named, so it must fail by itself.
-	if rows, _, err := bad.from.Next(file, bad.to); err != nil || store(rows) == nil || store(nil) != nil {
+	if rows, _, err := bad.from.Next(file, bad.to); err != nil || store(rows) == nil || store(stream.Rows{}) != nil {
 		return failure
 	}
 	return fmt.Errorf("the line at byte %d: %w", bad.from.Offset, bad.err)

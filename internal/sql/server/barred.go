@@ -17,6 +17,8 @@ func (r *replica) whyBarred(name string, terms *order.Terms) string {
 	case inPath:
 	case slices.Contains(r.Rounded, duck.Fold(stored.Name)):
 		return fmt.Sprintf("column %q has decimals of over 38 digits, which could only be read rounded: save it with fewer, or as text", name)
+	case r.cursor.Unread.Has(name) && r.topic != nil:
+		return fmt.Sprintf("column %q has values in a topic that are not read yet: see that `tidemark-sql ingest` is running", name)
 	case r.cursor.Unread.Has(name):
 		return fmt.Sprintf("column %q has values in a stream whose first line does not name it: commit that stream to a new file that does", name)
 	case r.awaitsAudit() && hasDouble(stored) && !terms.Accepts(r.Table):

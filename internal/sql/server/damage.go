@@ -103,7 +103,7 @@ func (e *engine) giveUp(r *replica, why error) {
 	for {
 		// A later poll's replica may have taken its place. One from a later load has other files.
 		held := e.replica(r.ID)
-		if held == nil || held != r && (!r.Growing || held.source != r.source) {
+		if held == nil || held != r && (!r.Growing || !held.isOfLoad(r)) {
 			return
 		}
 		if e.held.CompareAndDelete(r.ID, held) {

@@ -26,15 +26,21 @@ func pieceAt(path, sha256 string) piece {
 }
 
 // writePiece saves a SELECT's rows.
-func (e *engine) writePiece(ctx context.Context, rows int, sql string, args ...string) (piece, error) {
-	p := pieceAt(e.scratchPath(), "")
+func (e *engine) writePiece(ctx context.Context, rows int, sql string) (piece, error) {
+	return e.makePiece(rows, func(path string) error {
+		conn, err := e.checker.Connect()
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		return conn.Exec(ctx, "COPY ("+sql+") TO "+duck.Text(path))
+	})
+}
+
+func (e *engine) makePiece(rows int, write func(path string) error) (p piece, err error) {
+	p = pieceAt(e.scratchPath(), "")
 	p.rows = rows
-	conn, err := e.checker.Connect()
-	if err != nil {
-		return p, err
-	}
-	defer conn.Close()
-	if err = conn.Exec(ctx, "COPY ("+sql+") TO "+duck.Text(p.path), args...); err == nil {
+	if err = write(p.path); err == nil {
 		var at stamp
 		blocks := new(blockSums)
 		p.sha256, at, err = checksumOf(p.path, blocks)
@@ -47,15 +53,9 @@ func (e *engine) writePiece(ctx context.Context, rows int, sql string, args ...s
 	return p, nil
 }
 
-// merge makes one piece of a replica's last few, and returns those. Each piece then has over twice the rows of
-// the next, so their number, and the times that a row is copied, grow only with the logarithm of the rows.
+// merge makes one piece of a replica's last few, and returns those.
 func (e *engine) merge(ctx context.Context, r *replica) ([]piece, error) {
-	first := len(r.pieces) - 1
-	rows := r.pieces[first].rows
-	for first > 0 && r.pieces[first-1].rows <= 2*rows && r.pieces[first-1].rows < fullPiece {
-		first--
-		rows += r.pieces[first].rows
-	}
+	first, rows := toMerge(r.pieces)
 	last := *r
 	if last.pieces = r.pieces[first:]; len(last.pieces) == 1 {
 		return nil, nil
@@ -71,8 +71,22 @@ func (e *engine) merge(ctx context.Context, r *replica) ([]piece, error) {
 	return last.pieces, nil
 }
 
-// fullPiece is the number of rows from which a piece is left alone, since progress stands still during a merge.
-const fullPiece = 250_000
+// A piece with fullPiece rows is left alone, since progress stands still during a merge.
+const largePiece, fullPiece = 8192, 250_000
+
+// toMerge returns the first of the last pieces that should be one, and their rows. Each small piece then has over twice the rows
+// of the next, so their number grows only with the logarithm of the rows. Large ones wait to make a full one, so a busy stream's rows are copied once.
+func toMerge(pieces []piece) (first, rows int) {
+	reach := func(joins func(p piece) bool) {
+		for first, rows = len(pieces)-1, pieces[len(pieces)-1].rows; first > 0 && joins(pieces[first-1]); first-- {
+			rows += pieces[first-1].rows
+		}
+	}
+	if reach(func(p piece) bool { return p.rows < fullPiece }); rows < fullPiece {
+		reach(func(p piece) bool { return p.rows <= 2*rows && p.rows < largePiece })
+	}
+	return first, rows
+}
 
 // sweeper removes a discarded piece once every query that may have found it has ended.
 type sweeper struct {

@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/narrow"
 	"github.com/tidemark/tidemark/internal/sql/scan"
@@ -44,6 +45,8 @@ type Config struct {
 	NoPartials bool
 	// Streams is the folder of the files that growing segments follow. Without it, the server takes none.
 	Streams string
+	// Kafka has the topics that growing segments follow. Without it, the server takes none.
+	Kafka *kafka.Client
 }
 
 // Run serves until ctx ends, or until DuckDB has failed for good. A new process is then the only cure.
@@ -76,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 		prometheus.GaugeOpts{Name: "tidemark_server_column_bytes", Help: "Memory that the scan's decoded columns take."},
 		func() float64 { return float64(e.columns.Bytes() + e.formulas.Bytes()) }))
 	e.lost, e.broke = server.Holder().Lost, stop
-	e.streams, e.stateOf = cfg.Streams, server.Holder().State
+	e.streams, e.kafka, e.stateOf = cfg.Streams, cfg.Kafka, server.Holder().State
 	e.name, e.identity, e.store = cfg.Name, cfg.Identity, server.Store()
 	var watching sync.WaitGroup
 	watching.Go(func() { e.watchWorkers(ctx, server.Holder()) })
@@ -123,6 +126,7 @@ type engine struct {
 	name, identity string    // The server's, and its store's.
 	unshared       sync.Once // Warns that bookmarks are.
 	streams        string
+	kafka          *kafka.Client
 	growing        sync.Map        // The ids of growing replicas.
 	life           context.Context // Streams are followed until it ends.
 	following      sync.WaitGroup

@@ -25,6 +25,8 @@ func (r *replica) troubles() (all []trouble) {
 	switch {
 	case !r.Growing:
 		return nil
+	case r.topic != nil:
+		return r.topicTroubles()
 	case r.stall != nil:
 		all = append(all, trouble{"it has stalled, so later rows are not read", r.stall.Error()})
 	case time.Since(time.UnixMilli(r.readAt)) > longSilence:
@@ -70,7 +72,7 @@ func withWarnings(result *dataserver.Result, o *order.Order, read []*replica, wr
 // warningsFor tells a client who may see only some rows nothing that could come from another's.
 func warningsFor(o *order.Order, read []*replica) (warnings []string) {
 	for _, r := range read {
-		for _, t := range r.troubles() {
+		for _, t := range append(r.troubles(), r.notices()...) {
 			if len(o.Filter) > 0 {
 				warnings = append(warnings, "a stream of the table needs an operator: "+t.what)
 			} else {

@@ -66,15 +66,15 @@ func TestWhateverStopsAStreamShowsAndARestartedServerAnswersAsBefore(t *testing.
 		fmt.Fprintf(&many, `{"f%d":1}`+"\n", i)
 	}
 	for cause, text := range map[string]string{
-		"would change":        `{"x":0.4}` + "\n",
-		"Conversion Error":    `{"x":1e30}` + "\n",
-		"a key of partition":  one,
-		"not one JSON object": "[]\n",
-		`bare \r`:             `{"x":2}` + "\r" + `{"x":4}` + "\r",
-		"more follows":        `{"x":2}{"x":4}`,
-		"only the first line": header,
-		"over 100 fields":     many.String(),
-		"over the limit":      strings.Repeat("a", 4<<20),
+		"would change":              `{"x":0.4}` + "\n",
+		"outside that type's range": `{"x":1e30}` + "\n",
+		"a key of partition":        one,
+		"not one JSON object":       "[]\n",
+		`bare \r`:                   `{"x":2}` + "\r" + `{"x":4}` + "\r",
+		"more follows":              `{"x":2}{"x":4}`,
+		"only the first line":       header,
+		"over 100 fields":           many.String(),
+		"over the limit":            strings.Repeat("a", 4<<20),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			r, segment := newRig(t), growing(1, "s#0")

@@ -57,13 +57,14 @@ func (h Header) readRows(in io.Reader, unread func(string), send func(batch) err
 
 // addRows stops before a line that is no row.
 func (h Header) addRows(b *batch, text []byte, fields *Unread) error {
+	row := h.NewRow()
 	for line := range bytes.Lines(text) {
 		if b.lines == 0 {
 			line = bytes.TrimPrefix(line, byteOrderMark)
 		}
 		if len(bytes.TrimSpace(line)) > 0 {
 			with := *fields
-			if _, err := h.parseRow(line, &with); err != nil {
+			if err := h.ParseRow(row, line, &with); err != nil {
 				return err
 			}
 			*fields = with

@@ -27,23 +27,26 @@ type Header struct {
 	// ID is no other file's. It is empty in a file from before there were ids.
 	ID      string
 	Columns []duck.Column
-	readers []reader
-	places  map[string]int // By folded name.
+	kinds   []kind
+	places  map[string]int // By folded name, and by the name as it is written.
 }
 
-func parseHeader(line []byte) (Header, error) {
+// ParseHeader reads a JSON object with each column's type.
+func ParseHeader(line []byte) (Header, error) {
 	h := Header{places: map[string]int{}}
-	err := eachField(bytes.TrimPrefix(line, byteOrderMark), func(name string, d *jx.Decoder) error {
+	err := eachField(bytes.TrimPrefix(line, byteOrderMark), func(field []byte, d *jx.Decoder) error {
+		name := string(field)
 		if _, again := h.places[duck.Fold(name)]; again || name == "" {
 			return errors.New("each column needs a name of its own")
 		}
-		written, err := readText(d)
+		text, err := strictjson.Text(d)
 		if err != nil {
 			return err
 		}
-		kind, read := typeNamed(written)
+		written := string(text)
+		typeName, k := typeNamed(written)
 		switch {
-		case read != nil:
+		case k.read != nil:
 		case name != idField:
 			return fmt.Errorf("a stream cannot have the type %.40q", written)
 		case h.ID != "" || !validID.MatchString(written):
@@ -52,9 +55,9 @@ func parseHeader(line []byte) (Header, error) {
 			h.ID = written
 			return nil
 		}
-		h.places[duck.Fold(name)] = len(h.Columns)
-		h.Columns = append(h.Columns, duck.Column{Name: name, Type: kind})
-		h.readers = append(h.readers, read)
+		h.places[name], h.places[duck.Fold(name)] = len(h.Columns), len(h.Columns)
+		h.Columns = append(h.Columns, duck.Column{Name: name, Type: typeName})
+		h.kinds = append(h.kinds, k)
 		return nil
 	})
 	if err == nil && len(h.Columns) == 0 {
@@ -63,11 +66,13 @@ func parseHeader(line []byte) (Header, error) {
 	return h, err
 }
 
-// line returns what [parseHeader] reads.
-func (h Header) line() []byte {
+// Line returns what [ParseHeader] reads.
+func (h Header) Line() []byte {
 	var e jx.Encoder
 	e.Obj(func(e *jx.Encoder) {
-		e.Field(idField, func(e *jx.Encoder) { e.Str(h.ID) })
+		if h.ID != "" {
+			e.Field(idField, func(e *jx.Encoder) { e.Str(h.ID) })
+		}
 		for _, c := range h.Columns {
 			e.Field(c.Name, func(e *jx.Encoder) { e.Str(c.Type) })
 		}
@@ -75,35 +80,43 @@ func (h Header) line() []byte {
 	return append(e.Bytes(), '\n')
 }
 
-// parseRow adds to unread the fields that it passes over.
-func (h Header) parseRow(line []byte, unread *Unread) (Row, error) {
-	row := make(Row, len(h.Columns))
-	return row, eachField(line, func(name string, d *jx.Decoder) error {
-		i, known := h.places[duck.Fold(name)]
+// place finds a column as SQL would.
+func (h Header) place(name []byte) (i int, known bool) {
+	if i, known = h.places[string(name)]; !known {
+		i, known = h.places[duck.Fold(string(name))]
+	}
+	return i, known
+}
+
+// ParseRow overwrites a row, and adds to unread the fields that it passes over.
+func (h Header) ParseRow(row Row, line []byte, unread *Unread) error {
+	clear(row)
+	return eachField(line, func(name []byte, d *jx.Decoder) (err error) {
+		i, known := h.place(name)
 		switch {
 		case !known:
-			return unread.passOver(name, d)
-		case row[i] != nil:
+			return unread.passOver(string(name), d)
+		case row[i].set:
 			return errors.New("it is given twice")
 		case d.Next() == jx.Null:
 			return d.Null()
 		}
-		text, err := h.readers[i](d)
-		if err != nil {
+		if row[i], err = h.kinds[i].read(d); err != nil {
 			return fmt.Errorf("as %s: %w", h.Columns[i].Type, err)
 		}
-		row[i] = &text
 		return nil
 	})
 }
 
-func eachField(line []byte, each func(name string, d *jx.Decoder) error) error {
+func eachField(line []byte, each func(name []byte, d *jx.Decoder) error) error {
 	if !utf8.Valid(line) {
 		return errors.New("it is not UTF-8")
 	}
 	var cause error // jx would add words of its own.
-	d := jx.DecodeBytes(line)
-	err := d.Obj(func(d *jx.Decoder, name string) error {
+	d := jx.GetDecoder()
+	defer jx.PutDecoder(d)
+	d.ResetBytes(line)
+	err := d.ObjBytes(func(d *jx.Decoder, name []byte) error {
 		if err := each(name, d); err != nil {
 			cause = fmt.Errorf("column %.100q: %w", name, err)
 		}

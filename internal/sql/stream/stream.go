@@ -22,9 +22,6 @@ const batchBytes = 4 << 20
 // memoBytes is how much of what it has read a cursor compares, to notice a file that was rewritten.
 const memoBytes = 1024
 
-// Row has a text for each column, which DuckDB casts to its type without a change. NULL is nil.
-type Row []*string
-
 // Cursor is a place between two lines. It is a value, so a caller that fails to store rows can read them again.
 type Cursor struct {
 	Header
@@ -42,7 +39,7 @@ type Cursor struct {
 func At(file io.ReaderAt, offset int64) (c Cursor, _ error) {
 	line, err := bufio.NewReader(io.NewSectionReader(file, 0, batchBytes)).ReadBytes('\n')
 	if err == nil {
-		c.Header, err = parseHeader(line)
+		c.Header, err = ParseHeader(line)
 	} else if _, bad := awaitsNewline(line); bad != nil {
 		err = bad
 	}
@@ -59,44 +56,44 @@ func At(file io.ReaderAt, offset int64) (c Cursor, _ error) {
 }
 
 // Next reads some of the whole lines in a file's first size bytes. If there is none, the cursor does not move.
-func (c Cursor) Next(file io.ReaderAt, size int64) (rows []Row, _ Cursor, _ error) {
+func (c Cursor) Next(file io.ReaderAt, size int64) (rows Rows, _ Cursor, _ error) {
 	if size < c.Offset {
-		return nil, c, errRewritten
+		return Rows{}, c, errRewritten
 	}
 	text := make([]byte, int64(len(c.before))+min(size-c.Offset, batchBytes))
 	if _, err := file.ReadAt(text, c.Offset-int64(len(c.before))); err != nil {
-		return nil, c, err
+		return Rows{}, c, err
 	}
 	fresh, same := bytes.CutPrefix(text, c.before)
 	if !same {
-		return nil, c, errRewritten
+		return Rows{}, c, errRewritten
 	}
 	whole := fresh[:bytes.LastIndexByte(fresh, '\n')+1]
 	next := c
 	if len(whole) == 0 {
 		var err error
 		if next.Unended, err = awaitsNewline(fresh); err != nil {
-			return nil, c, fmt.Errorf("the line at byte %d: %w", c.Offset, err)
+			return Rows{}, c, fmt.Errorf("the line at byte %d: %w", c.Offset, err)
 		}
 		if len(fresh) == batchBytes {
-			return nil, c, fmt.Errorf("the line at byte %d is over the limit of %d MiB", c.Offset, batchBytes>>20)
+			return Rows{}, c, fmt.Errorf("the line at byte %d is over the limit of %d MiB", c.Offset, batchBytes>>20)
 		}
-		return nil, next, nil
+		return Rows{}, next, nil
 	}
 	next.Unended = false
+	row, lines := c.NewRow(), bytes.Count(whole, []byte("\n"))
 	for line := range bytes.Lines(whole) {
 		if len(bytes.TrimSpace(line)) > 0 {
-			row, err := c.parseRow(line, &next.Unread)
-			if err != nil {
-				return nil, c, fmt.Errorf("the line at byte %d: %w", next.Offset, err)
+			if err := c.ParseRow(row, line, &next.Unread); err != nil {
+				return Rows{}, c, fmt.Errorf("the line at byte %d: %w", next.Offset, err)
 			}
-			rows = append(rows, row)
+			c.Add(&rows, row, lines)
 			if next.First == "" {
 				next.First = fmt.Sprintf("%x", sha256.Sum256(line))
 			}
 		}
 		next.Offset += int64(len(line))
-		if len(rows)*len(c.Columns) > batchBytes { // Short lines can stand for many NULLs.
+		if rows.Len()*len(c.Columns) > batchBytes { // Short lines can stand for many NULLs.
 			break
 		}
 	}

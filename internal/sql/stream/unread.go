@@ -56,11 +56,11 @@ func (c Cursor) Skim(file io.ReaderAt, size int64) (Cursor, error) {
 		text = text[:end+1]
 	}
 	for line := range bytes.Lines(text) {
-		_ = eachField(line, func(name string, d *jx.Decoder) error { // A bad line has no values to lose.
-			if _, known := c.places[duck.Fold(name)]; known {
+		_ = eachField(line, func(name []byte, d *jx.Decoder) error { // A bad line has no values to lose.
+			if _, known := c.place(name); known {
 				return d.Skip()
 			}
-			return c.Unread.passOver(name, d)
+			return c.Unread.passOver(string(name), d)
 		})
 	}
 	c.Offset += int64(len(text))

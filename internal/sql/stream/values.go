@@ -1,10 +1,13 @@
 package stream
 
-// DuckDB's casts round 0.4 to an integer, and cut a time to a date. So each value is checked here first.
+// Each value is kept exactly, or refused. DuckDB's casts would round 0.4 to an integer, and cut a time to a date.
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/hex"
 	"errors"
+	"math"
 	"math/big"
 	"regexp"
 	"strconv"
@@ -13,106 +16,190 @@ import (
 
 	"github.com/go-faster/jx"
 
-	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/strictjson"
 )
 
-// reader returns a value's text for a [Row].
-type reader func(*jx.Decoder) (string, error)
+// value is as Parquet stores it: some bytes, which may be the line's own, or else the bits of a number. The zero value is NULL.
+type value struct {
+	bytes []byte
+	bits  int64
+	set   bool
+}
 
-const zoned = "TIMESTAMP WITH TIME ZONE"
+func number(bits int64) value { return value{bits: bits, set: true} }
+func binary(b []byte) value   { return value{bytes: b, set: true} }
+
+type reader func(*jx.Decoder) (value, error)
 
 var (
-	aliases = map[string]string{"INT": "INTEGER", "TEXT": "VARCHAR", "TIMESTAMPTZ": zoned}
-	readers = map[string]reader{
-		"VARCHAR": readText, "UUID": readText, "BOOLEAN": readBoolean, "DOUBLE": readDouble, "JSON": readJSON,
-		"DATE": timesOf(24 * time.Hour), "TIMESTAMP": timesOf(time.Microsecond), zoned: timesOf(time.Microsecond), "TIMESTAMP_NS": timesOf(time.Nanosecond),
-	}
-	decimalType = regexp.MustCompile(`^DECIMAL\([1-9]\d?,(0|[1-9]\d?)\)$`)
 	// The lengths bound the work of reading it exactly.
 	plainNumber = regexp.MustCompile(`^-?\d{1,99}(\.\d{1,99})?([eE][-+]?\d{1,3})?$`)
 	// Go drops such digits of a time.
 	belowNanosecond = regexp.MustCompile(`[.,]\d{9}0*[1-9]`)
+	// DuckDB keeps the very ends for infinity, and overflows within a day of the first.
+	firstNano, lastNano = time.Date(1677, 9, 22, 0, 0, 0, 0, time.UTC), time.Unix(0, math.MaxInt64-1)
 
 	errChanged = errors.New("that type would change its value")
+	errRange   = errors.New("it is outside that type's range")
 )
 
-// typeNamed returns a type as DuckDB writes it, and its reader. That is nil if no stream can have the type.
-func typeNamed(written string) (string, reader) {
-	kind := strings.ReplaceAll(strings.ToUpper(written), ", ", ",")
-	kind = cmp.Or(aliases[kind], kind)
-	if schema.IsInteger(kind) {
-		return kind, numbersOf(0)
-	}
-	if match := decimalType.FindStringSubmatch(kind); match != nil {
-		scale, _ := strconv.Atoi(match[1]) // It is one or two digits.
-		return kind, numbersOf(scale)
-	}
-	return kind, readers[kind]
-}
-
-func readText(d *jx.Decoder) (string, error) {
+func readText(d *jx.Decoder) (value, error) {
 	text, err := strictjson.Text(d)
-	return string(text), err
+	return binary(text), err
 }
 
-func readJSON(d *jx.Decoder) (string, error) {
+func readJSON(d *jx.Decoder) (value, error) {
 	text, err := strictjson.Raw(d)
-	return strings.TrimSpace(string(text)), err
+	if err == nil && bytes.Contains(text, []byte(`\u`)) {
+		err = checkEscapes(text)
+	}
+	return binary(text), err
 }
 
-func readBoolean(d *jx.Decoder) (string, error) {
-	value, err := strictjson.Bool(d)
-	return strconv.FormatBool(value), err
+// checkEscapes looks for half of a surrogate pair in the strings of a JSON value.
+func checkEscapes(text []byte) error {
+	for at := bytes.IndexByte(text, '"'); at >= 0; at = bytes.IndexByte(text, '"') {
+		quoted, err := jx.DecodeBytes(text[at:]).Raw()
+		if err == nil {
+			_, err = strictjson.Text(jx.DecodeBytes(quoted))
+		}
+		if err != nil {
+			return err
+		}
+		text = text[at+len(quoted):]
+	}
+	return nil
+}
+
+// readUUID takes hyphens anywhere, and braces, as DuckDB does.
+func readUUID(d *jx.Decoder) (value, error) {
+	text, err := strictjson.Text(d)
+	if n := len(text); n > 1 && text[0] == '{' && text[n-1] == '}' {
+		text = text[1 : n-1]
+	}
+	id, bad := hex.AppendDecode(nil, bytes.ReplaceAll(text, []byte("-"), nil))
+	if err == nil && (bad != nil || len(id) != wideBytes) {
+		err = errors.New("it must have 32 hexadecimal digits")
+	}
+	return binary(id), err
+}
+
+func readBoolean(d *jx.Decoder) (value, error) {
+	truth, err := strictjson.Bool(d)
+	if truth {
+		return number(1), err
+	}
+	return number(0), err
 }
 
 // readNumber also takes a string, which is how many producers keep every digit, or write NaN.
-func readNumber(d *jx.Decoder) (string, error) {
+func readNumber(d *jx.Decoder) ([]byte, error) {
 	if d.Next() == jx.String {
-		return readText(d)
+		return strictjson.Text(d)
 	}
-	text, err := strictjson.Number(d)
-	return string(text), err
+	return strictjson.Number(d)
 }
 
-func readDouble(d *jx.Decoder) (string, error) {
+func readDouble(d *jx.Decoder) (value, error) {
 	text, err := readNumber(d)
-	value, bad := strconv.ParseFloat(text, 64)
+	double, bad := strconv.ParseFloat(string(text), 64)
 	if bad != nil {
-		return "", cmp.Or(err, errChanged)
+		return value{}, cmp.Or(err, errChanged)
 	}
-	return strconv.FormatFloat(value, 'g', -1, 64), err
+	return number(int64(math.Float64bits(double))), err //nolint:gosec // They are only bits.
 }
 
-// numbersOf reads numbers of up to so many decimal places. DuckDB itself refuses one that is too large.
-func numbersOf(scale int) reader {
-	return func(d *jx.Decoder) (string, error) {
+func powerOfTen(n int) *big.Int { return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(n)), nil) }
+
+// scaled returns a number times a factor, if that is whole.
+func scaled(text []byte, factor *big.Rat) (*big.Int, error) {
+	if !plainNumber.Match(text) {
+		return nil, errChanged
+	}
+	exact, _ := new(big.Rat).SetString(string(text)) // It is a plain number.
+	if !exact.Mul(exact, factor).IsInt() {
+		return nil, errChanged
+	}
+	return exact.Num(), nil
+}
+
+func integersOf(bits int, signed bool) reader {
+	parse := func(text []byte) (value, bool) {
+		if signed {
+			n, err := strconv.ParseInt(string(text), 10, bits)
+			return number(n), err == nil && text[0] != '+'
+		}
+		n, err := strconv.ParseUint(string(text), 10, bits)
+		return number(int64(n)), err == nil //nolint:gosec // They are only bits.
+	}
+	return func(d *jx.Decoder) (value, error) {
 		text, err := readNumber(d)
-		if err != nil || !plainNumber.MatchString(text) {
-			return "", cmp.Or(err, errChanged)
+		if v, plain := parse(text); err != nil || plain {
+			return v, err
 		}
-		value, _ := new(big.Rat).SetString(text) // It is a plain number.
-		if places, _ := value.FloatPrec(); places > scale {
-			return "", errChanged
+		whole, err := scaled(text, big.NewRat(1, 1))
+		if err != nil {
+			return value{}, err
 		}
-		return value.FloatString(scale), nil
+		if v, held := parse(whole.Append(nil, 10)); held {
+			return v, nil
+		}
+		return value{}, errRange
 	}
 }
 
-// timesOf reads times that are whole steps. One with no zone is in UTC.
-func timesOf(step time.Duration) reader {
-	return func(d *jx.Decoder) (string, error) {
-		text, err := readText(d)
-		text = strings.Replace(strings.ToUpper(text), " ", "T", 1) // RFC 3339 allows t, z and a space, and Go does not.
-		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05Z0700", time.DateOnly} {
-			switch value, bad := time.Parse(layout, text); {
-			case bad != nil:
-			case !value.Truncate(step).Equal(value) || belowNanosecond.MatchString(text):
-				return "", errChanged
-			default:
-				return value.UTC().Format("2006-01-02 15:04:05.999999999"), err
-			}
+func decimalsOf(digits, scale int) reader {
+	factor, limit, wrap := new(big.Rat).SetInt(powerOfTen(scale)), powerOfTen(digits), new(big.Int).Lsh(big.NewInt(1), 8*wideBytes)
+	return func(d *jx.Decoder) (value, error) {
+		text, err := readNumber(d)
+		whole, bad := scaled(text, factor)
+		switch {
+		case err != nil || bad != nil:
+			return value{}, cmp.Or(err, bad)
+		case whole.CmpAbs(limit) >= 0:
+			return value{}, errRange
 		}
-		return "", errors.New(`it must be written like "2024-03-08T10:00:00Z" or "2024-03-08"`)
+		return binary(whole.Mod(whole, wrap).FillBytes(make([]byte, wideBytes))), nil // That is two's complement.
 	}
+}
+
+// timesOf counts whole steps since 1970.
+func timesOf(step time.Duration) reader {
+	return func(d *jx.Decoder) (value, error) {
+		text, err := strictjson.Text(d)
+		at, bad := parseTime(text)
+		switch {
+		case err != nil || bad != nil:
+			return value{}, cmp.Or(bad, err)
+		case step == day && (at.Unix()%daySeconds != 0 || at.Nanosecond() != 0), int64(at.Nanosecond())%int64(step) != 0:
+			return value{}, errChanged
+		case step == day:
+			return number(at.Unix() / daySeconds), nil
+		case step == time.Microsecond:
+			return number(at.UnixMicro()), nil
+		case at.Before(firstNano) || at.After(lastNano):
+			return value{}, errRange
+		}
+		return number(at.UnixNano()), nil
+	}
+}
+
+const day, daySeconds = 24 * time.Hour, 24 * 60 * 60
+
+// parseTime takes one with no zone to be in UTC.
+func parseTime(text []byte) (at time.Time, err error) {
+	const toNanoseconds = len("2024-03-08T1:00:00.000000001")
+	if len(text) > toNanoseconds && belowNanosecond.Match(text[len(time.DateTime)-1:]) {
+		return at, errChanged
+	}
+	if len(text) >= len(time.DateTime) && text[len(time.DateOnly)] == 'T' && at.UnmarshalText(text) == nil {
+		return at, nil
+	}
+	tidy := strings.Replace(strings.ToUpper(string(text)), " ", "T", 1) // RFC 3339 allows t, z and a space, and Go does not.
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05Z0700", time.DateOnly} {
+		if at, err = time.Parse(layout, tidy); err == nil {
+			return at, nil
+		}
+	}
+	return at, errors.New(`it must be written like "2024-03-08T10:00:00Z" or "2024-03-08"`)
 }

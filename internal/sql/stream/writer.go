@@ -34,7 +34,7 @@ func OpenWriter(path, types string) (*Writer, error) {
 	var wanted Header
 	if types != "" {
 		var err error
-		if wanted, err = parseHeader([]byte(types)); err != nil {
+		if wanted, err = ParseHeader([]byte(types)); err != nil {
 			return nil, fmt.Errorf(`the types must be like {"ts":"TIMESTAMP"}: %w`, err)
 		}
 		if wanted.ID != "" {
@@ -61,7 +61,7 @@ func (w *Writer) begin(wanted Header) error {
 	}
 	if size == 0 && wanted.Columns != nil {
 		wanted.ID = rand.Text()
-		if _, err := w.file.Write(wanted.line()); err != nil {
+		if _, err := w.file.Write(wanted.Line()); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,90 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/kafka"
+	"github.com/tidemark/tidemark/internal/sql/mirror"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/stream"
+)
+
+// columns returns those that the table should have: those on record, those that were given, and then any new fields.
+func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int64) (h stream.Header, described schema.Table, err error) {
+	recorded, isNew := schema.Table{Columns: slices.Clone(kafka.OwnColumns), Time: kafka.TimeColumn}, !in.table.isOf(in.Topic)
+	if !isNew {
+		if recorded, err = schema.Of(in.table.settings); err != nil {
+			return h, described, err
+		}
+	}
+	if err := in.giveTypes(ctx, &recorded); err != nil {
+		return h, described, err
+	}
+	var found []duck.Column
+	if isNew {
+		if found, err = in.sample(ctx, topic, starts); err != nil {
+			return h, described, err
+		}
+	}
+	reports := in.reports()
+	for partition := range topic.Partitions() {
+		found = append(found, reports[partition].fields...)
+	}
+	for _, c := range found {
+		if recorded.Place(c.Name) < 0 && len(recorded.Columns) < kafka.MostColumns {
+			recorded.Columns = append(recorded.Columns, c)
+		}
+	}
+
+	bounds := in.Time
+	if bounds.Time == "" {
+		bounds = mirror.Bounds{Time: recorded.Time, Unit: recorded.Unit}
+	} else if awaitsRows := isNew && found == nil || !isNew && recorded.Time == ""; awaitsRows && recorded.Place(bounds.Time) < 0 {
+		bounds = mirror.Bounds{} // The topic was empty. Segments have no range until the field comes.
+	}
+	if described, err = bounds.Describe(recorded.Columns); err == nil {
+		h, err = kafka.HeaderOf(recorded.Columns)
+	}
+	if err != nil {
+		err = mistake{err}
+	}
+	return h, described, err
+}
+
+// giveTypes lets a column's type widen, as it can among a folder's files. Servers then cast what is sealed.
+func (in *Ingester) giveTypes(ctx context.Context, t *schema.Table) error {
+	for _, given := range in.Types {
+		i := t.Place(given.Name)
+		if i < 0 {
+			t.Columns = append(t.Columns, given)
+			continue
+		}
+		if was := t.Columns[i].Type; was != given.Type && in.table.segments > len(in.table.growing) {
+			if wider, err := in.shop.widen(ctx, was, given.Type); err != nil || wider != given.Type {
+				return mistake{errors.Join(fmt.Errorf("column %q has been sealed as %s, which %s does not hold", given.Name, was, given.Type), err)}
+			}
+		}
+		t.Columns[i].Type = given.Type
+	}
+	return nil
+}
+
+// sampleRecords is about how many give a new table its types.
+const sampleRecords = 100_000
+
+// sample infers columns from the first records of each partition.
+func (in *Ingester) sample(ctx context.Context, topic kafka.Topic, starts []int64) ([]duck.Column, error) {
+	var values [][]byte
+	for partition := int32(0); partition < topic.Partitions() && len(values) < sampleRecords; partition++ {
+		fetched, err := in.Kafka.Fetch(ctx, kafka.Place{Rule: kafka.Rule{Topic: topic.Name, ID: topic.ID}, Partition: partition, Offset: starts[partition]})
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, fetched.Values()...)
+	}
+	return stream.Header{}.Infer(values), nil
+}

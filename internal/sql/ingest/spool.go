@@ -1,0 +1,200 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/kafka"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/sql/source"
+	"github.com/tidemark/tidemark/internal/sql/stream"
+)
+
+const (
+	// asideFolder has the bad records. Its name hides it from readers of the folder's Parquet.
+	asideFolder = "_set_aside"
+	// Rows wait in memory up to so many bytes of JSON, or so many fetches.
+	mostHeldBytes, mostHeldFetches = 1 << 20, 64
+)
+
+// spool holds a sealer's rows on its own disk. Nothing leaves it before a commit is due.
+type spool struct {
+	shop   *workshop
+	header stream.Header
+	// next is the first record that it lacks.
+	next kafka.Place
+	// setAside counts bad records, and asideBytes their lines.
+	setAside, asideBytes int
+
+	files []*file // These take no more rows.
+	last  *file
+	// held are the last file's rows that are in no piece.
+	held      []stream.Rows
+	heldBytes int64
+}
+
+// file is what will be one sealed segment.
+type file struct {
+	from, to    int64
+	rows, bytes int64
+	pieces      []string
+	// aside has a line for each bad record.
+	aside []byte
+	// saved says that it is durable, and segment is then set if it has rows.
+	saved   bool
+	segment *client.Segment
+}
+
+func newSpool(shop *workshop, header stream.Header, from kafka.Place) *spool {
+	return &spool{shop: shop, header: header, next: from, last: &file{from: from.Offset, to: from.Offset}}
+}
+
+// add takes a whole batch, or after an error none of it.
+func (s *spool) add(batch kafka.Batch, fileBytes int64) error {
+	held, heldBytes := s.held, s.heldBytes+batch.Bytes
+	if batch.Rows.Len() > 0 {
+		held = append(held, batch.Rows)
+	}
+	full := s.last.bytes+batch.Bytes >= fileBytes
+	if full || heldBytes >= mostHeldBytes || len(held) >= mostHeldFetches {
+		if err := s.writePiece(held); err != nil {
+			return err
+		}
+		held, heldBytes = nil, 0
+	}
+	s.held, s.heldBytes = held, heldBytes
+	for _, bad := range batch.SetAside {
+		line := lineFor(bad)
+		s.last.aside, s.asideBytes = append(s.last.aside, line...), s.asideBytes+len(line)
+	}
+	s.setAside += len(batch.SetAside)
+	s.last.rows += int64(batch.Rows.Len())
+	s.last.bytes += batch.Bytes
+	s.last.to, s.next.Offset = batch.Next, batch.Next
+	if full {
+		s.endFile()
+	}
+	return nil
+}
+
+func (s *spool) endFile() {
+	s.files, s.last = append(s.files, s.last), &file{from: s.last.to, to: s.last.to}
+}
+
+// lineFor keeps every byte of a bad record's value.
+func lineFor(bad *kafka.BadRecord) []byte {
+	fields := map[string]any{"partition": bad.Partition, "offset": bad.Offset, "why": bad.Why.Error()}
+	if utf8.Valid(bad.Value) {
+		fields["value"] = string(bad.Value)
+	} else {
+		fields["value_base64"] = bad.Value
+	}
+	line, _ := json.Marshal(fields) // Strings and integers cannot fail.
+	return append(line, '\n')
+}
+
+func (s *spool) writePiece(rows []stream.Rows) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	path := s.shop.newPath()
+	if err := s.header.Save(path, rows...); err != nil {
+		return fmt.Errorf("storing the rows before %s: %w", s.next.Where(), err)
+	}
+	s.last.pieces = append(s.last.pieces, path)
+	return nil
+}
+
+// save makes all that it holds durable in a folder, and returns the segments. After an error it can be called again.
+func (s *spool) save(ctx context.Context, folder source.Folder) (segments []client.Segment, _ error) {
+	if err := s.writePiece(s.held); err != nil {
+		return nil, err
+	}
+	if s.held, s.heldBytes = nil, 0; s.last.to > s.last.from {
+		s.endFile()
+	}
+	for _, f := range s.files {
+		if !f.saved {
+			if err := s.saveFile(ctx, f, folder); err != nil {
+				return nil, err
+			}
+			f.saved = true
+		}
+		if f.segment != nil {
+			segments = append(segments, *f.segment)
+		}
+	}
+	return segments, nil
+}
+
+// saveFile puts a checksum in each name, so that no sealer overwrites another's file with other bytes.
+func (s *spool) saveFile(ctx context.Context, f *file, folder source.Folder) error {
+	stem := fmt.Sprintf("%d-%d-to-%d", s.next.Partition, f.from, f.to)
+	if f.aside != nil {
+		sum, _ := source.SHA256(bytes.NewReader(f.aside)) // Memory cannot fail.
+		if err := source.Save(ctx, folder.Sub(asideFolder).URI(stem+"-"+sum[:16]+".jsonl"), bytes.NewReader(f.aside), int64(len(f.aside))); err != nil {
+			return err
+		}
+	}
+	if f.rows == 0 {
+		return nil
+	}
+	path := s.shop.newPath()
+	defer os.Remove(path)
+	times, err := s.join(ctx, f, path)
+	if err != nil {
+		return err
+	}
+	joined, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer joined.Close()
+	sum, err := source.SHA256(joined)
+	size, unknown := joined.Seek(0, io.SeekCurrent)
+	if err := errors.Join(err, unknown); err != nil {
+		return err
+	}
+	segment, content := client.Segment{Name: stem + "-" + sum[:16] + ".parquet", Rows: f.rows, Bytes: size}, schema.Content{Bytes: sum}
+	if times != schema.NoTimes {
+		ranged := client.SegmentInfo{Start: times.Start, End: times.End}.Segment()
+		segment.Start, segment.End = ranged.Start, ranged.End
+		content.Time, content.Unit = s.next.Time, schema.Unit(s.next.Unit)
+	}
+	segment.URI, segment.Content = folder.URI(segment.Name), content.String()
+	f.segment = &segment
+	return source.Save(ctx, segment.URI, io.NewSectionReader(joined, 0, size), size)
+}
+
+// join writes a file's pieces as one, and returns the range of its times.
+func (s *spool) join(ctx context.Context, f *file, path string) (times schema.Range, err error) {
+	pieces := make([]string, len(f.pieces))
+	for i, piece := range f.pieces {
+		pieces[i] = duck.Text(piece)
+	}
+	from := "FROM read_parquet([" + strings.Join(pieces, ", ") + "], hive_partitioning = false)"
+	err = s.shop.with(ctx, func(conn *duck.Conn) error {
+		if times, err = (schema.File{Stored: s.header.Columns}).Measure(ctx, conn, from, s.next.Time, schema.Unit(s.next.Unit)); err != nil {
+			return err
+		}
+		return conn.Exec(ctx, "COPY ("+from+") TO "+duck.Text(path)+" (FORMAT parquet, COMPRESSION zstd)")
+	})
+	return times, err
+}
+
+func (s *spool) discard() {
+	for _, f := range append(s.files, s.last) {
+		for _, piece := range f.pieces {
+			_ = os.Remove(piece) // The workshop's folder goes in the end.
+		}
+	}
+}

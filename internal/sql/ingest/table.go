@@ -1,0 +1,76 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/kafka"
+	"github.com/tidemark/tidemark/placement"
+)
+
+// The settings of a topic's table.
+const (
+	settingTopic = "x_kafka_topic"
+	// settingPartitions is how many have had a growing segment. So none is ever begun twice.
+	settingPartitions = "x_kafka_partitions"
+	// settingBase is the version that the last arrangement began from. Each sets it, so of two that overlap, if_version refuses one.
+	settingBase = "x_kafka_base"
+
+	// settingBad is an operator's. With the value setAside, a bad record goes to a file, and no longer stops its partition.
+	// It is off by default, since a producer's mistake then costs rows: turn it on where fresh answers matter more. See journal/kafka.md.
+	settingBad, setAside = "x_kafka_bad_records", "set_aside"
+	// settingSkipLost is "true" on an operator's word to go on without what Kafka has deleted. It counts once.
+	settingSkipLost = "x_kafka_skip_lost"
+)
+
+// table is what the store has.
+type table struct {
+	version  uint64
+	settings placement.Attrs
+	segments int
+	// growing is as of the version listed.
+	growing []growing
+	listed  uint64
+}
+
+type growing struct {
+	name string
+	kafka.Place
+}
+
+func (t *table) isOf(topic string) bool { return t.settings[settingTopic] == topic }
+
+// list reads the growing segments that are a topic's.
+func (t *table) list(ctx context.Context, store *client.Store, name string) error {
+	t.growing, t.listed = nil, t.version
+	if t.segments == 0 {
+		return nil
+	}
+	lines, err := store.TablePlacement(ctx, name, &t.version)
+	if err != nil {
+		return err
+	}
+	defer lines.Close()
+	for line, err := range lines.All() {
+		if err != nil {
+			return err
+		}
+		if line.Growing && kafka.IsPlace(line.URI) {
+			place, err := kafka.ParsePlace(line.URI)
+			if err != nil {
+				return fmt.Errorf("segment %q: %w", line.Name, err)
+			}
+			t.growing = append(t.growing, growing{line.Name, place})
+		}
+	}
+	return nil
+}
+
+// segmentAt returns the growing segment of a place. Two with one name have the same rows.
+func segmentAt(p kafka.Place) client.Segment {
+	uri := p.String()
+	return client.Segment{Name: fmt.Sprintf("%d-from-%d-%012x", p.Partition, p.Offset, xxh3.HashString(uri)>>16), Growing: true, URI: uri}
+}

@@ -1,0 +1,66 @@
+package ingest
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
+)
+
+// memoryEach is for each statement that may run at once.
+const memoryEach, mostAtOnce = 512 << 20, 8
+
+// workshop is the DuckDB and the folder that a table's sealers share.
+type workshop struct {
+	dir   string
+	db    *duck.DB
+	turns *semaphore.Weighted
+}
+
+func openWorkshop() (w *workshop, err error) {
+	atOnce := int64(min(runtime.GOMAXPROCS(0), mostAtOnce))
+	w = &workshop{turns: semaphore.NewWeighted(atOnce)}
+	if w.dir, err = os.MkdirTemp("", "tidemark-ingest-"); err != nil {
+		return nil, err
+	}
+	if w.db, err = duck.Open(duck.Config{Memory: atOnce * memoryEach, Dir: w.dir, IgnoreStatistics: true}); err != nil {
+		return nil, errors.Join(err, os.Remove(w.dir))
+	}
+	return w, nil
+}
+
+func (w *workshop) close() {
+	w.db.Close()
+	_ = os.RemoveAll(w.dir) // Each sealer has removed its files.
+}
+
+// newPath is never the same, since DuckDB remembers footers by path.
+func (w *workshop) newPath() string { return filepath.Join(w.dir, rand.Text()) }
+
+func (w *workshop) with(ctx context.Context, use func(*duck.Conn) error) error {
+	if err := w.turns.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.turns.Release(1)
+	conn, err := w.db.Connect()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return use(conn)
+}
+
+func (w *workshop) widen(ctx context.Context, a, b string) (kind string, err error) {
+	err = w.with(ctx, func(conn *duck.Conn) error {
+		kind, err = schema.Widen(ctx, conn, a, b)
+		return err
+	})
+	return kind, err
+}

@@ -1,0 +1,75 @@
+package kafka
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/google/uuid"
+)
+
+// Place is a growing segment's uri: the segment has every record of a partition from an offset on.
+// It names no broker, so no writer to the store can lead a server, and its password, to another host.
+//
+//	kafka:clicks/3/5000?columns=s3%3A%2F%2Flake%2F…&id=6f1c0e52-…&partitions=8&time=ts
+type Place struct {
+	Rule
+	Partition int32
+	Offset    int64
+}
+
+// Rule says how a topic's records become rows. Readers of one place thus agree on its rows, whenever they read it.
+type Rule struct {
+	Topic string
+	ID    uuid.UUID
+	// Partitions is how many the table reads. If the topic has more, the table's progress stops.
+	Partitions int32
+	// Columns is the uri of a file with their types. Its name has its checksum.
+	Columns string
+	// SetAside says to go on past a record that is no row.
+	SetAside bool
+	// Time and Unit are what the range of a sealed segment is to be of.
+	Time, Unit string
+}
+
+const scheme = "kafka:"
+
+// IsPlace tells a topic's uri from a file's, which has a #.
+func IsPlace(uri string) bool { return strings.HasPrefix(uri, scheme) && !strings.Contains(uri, "#") }
+
+func (p Place) String() string {
+	query := url.Values{"id": {p.ID.String()}, "partitions": {fmt.Sprint(p.Partitions)}, "columns": {p.Columns}}
+	for name, value := range map[string]string{"time": p.Time, "unit": p.Unit} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	if p.SetAside {
+		query.Set("bad", "set_aside")
+	}
+	return fmt.Sprintf("%s%s/%d/%d?%s", scheme, p.Topic, p.Partition, p.Offset, query.Encode())
+}
+
+// Where names it for a person.
+func (p Place) Where() string {
+	return fmt.Sprintf("topic %q, partition %d, offset %d", p.Topic, p.Partition, p.Offset)
+}
+
+// ParsePlace reads what [Place.String] wrote, and nothing else.
+func ParsePlace(uri string) (p Place, _ error) {
+	path, rest, _ := strings.Cut(strings.TrimPrefix(uri, scheme), "?")
+	p.Topic, path, _ = strings.Cut(path, "/")
+	// Whatever is misread is written otherwise.
+	query, _ := url.ParseQuery(rest)
+	_, _ = fmt.Sscanf(path, "%d/%d", &p.Partition, &p.Offset)
+	count, _ := strconv.ParseInt(query.Get("partitions"), 10, 32)
+	p.ID, _ = uuid.Parse(query.Get("id"))
+	p.Partitions, p.Columns, p.SetAside = int32(count), query.Get("columns"), query.Has("bad")
+	p.Time, p.Unit = query.Get("time"), query.Get("unit")
+	if p.String() != uri || p.Offset < 0 || p.Partition < 0 || p.Partition >= p.Partitions {
+		return Place{}, errors.New("it is not a uri that `tidemark-sql ingest` writes")
+	}
+	return p, nil
+}

@@ -1,0 +1,100 @@
+package kafka
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/tidemark/tidemark/internal/sql/stream"
+)
+
+// Batch is the rows of some records.
+type Batch struct {
+	Rows stream.Rows
+	// Bytes is the size of their JSON.
+	Bytes int64
+	// Unread are fields of the rows that are no columns.
+	Unread stream.Unread
+	// SetAside are the bad records that were passed, under a rule that says so. Under any other, Stopped is the one at Next.
+	SetAside []*BadRecord
+	Stopped  *BadRecord
+	// Next is where to go on.
+	Next int64
+}
+
+// BadRecord is one that is no row.
+type BadRecord struct {
+	*kgo.Record
+	Why error
+}
+
+func (b *BadRecord) Error() string {
+	return fmt.Sprintf("the record at offset %d of partition %d is no row: %v", b.Offset, b.Partition, b.Why)
+}
+
+// A batch ends early at these, since a fetch may have been compressed, and short records can stand for many NULLs.
+const mostBatchBytes, mostBatchValues = 16 << 20, 4 << 20
+
+// Rows reads the fetched records. Unread has the fields that earlier rows had.
+func (f Fetched) Rows(h stream.Header, unread stream.Unread, setAside bool) Batch {
+	b, row := Batch{Unread: unread, Next: f.Next}, h.NewRow()
+	for _, record := range f.Records {
+		if b.Bytes >= mostBatchBytes || b.Rows.Len()*len(h.Columns) >= mostBatchValues {
+			b.Next = record.Offset
+			break
+		}
+		switch err := parse(h, row, record, &b.Unread); {
+		case err == nil:
+			h.Add(&b.Rows, row, len(f.Records))
+		case setAside:
+			b.SetAside = append(b.SetAside, &BadRecord{record, err})
+		default:
+			b.Stopped, b.Next = &BadRecord{record, err}, record.Offset
+			return b
+		}
+		b.Bytes += int64(len(record.Value))
+	}
+	return b
+}
+
+// Values returns the records' JSON.
+func (f Fetched) Values() [][]byte {
+	values := make([][]byte, len(f.Records))
+	for i, record := range f.Records {
+		values[i] = record.Value
+	}
+	return values
+}
+
+// The places of [OwnColumns].
+const partitionAt, offsetAt, timeAt = 0, 1, 2
+
+// endOfTime is the year 10000, in milliseconds.
+const endOfTime = 253_402_300_800_000
+
+func parse(h stream.Header, row stream.Row, record *kgo.Record, unread *stream.Unread) error {
+	if len(record.Value) == 0 {
+		return errors.New("it has no value")
+	}
+	with := *unread
+	err := h.ParseRow(row, record.Value, &with)
+	switch fresh := with[len(*unread):]; {
+	case err != nil:
+		return err
+	case row.Has(partitionAt) || row.Has(offsetAt) || row.Has(timeAt):
+		return errors.New("it has a field with the name of one of the _kafka_ columns")
+	case len(fresh) > 0 && len(h.Columns) >= MostColumns:
+		return fmt.Errorf("it has the new field %q, and a table is limited to %d columns", fresh[0], MostColumns)
+	case slices.ContainsFunc(fresh, func(name string) bool { return !stream.CanName(name) }):
+		return errors.New("a field's name has a control character, or is not Unicode")
+	}
+	*unread = with
+	row.Set(partitionAt, int64(record.Partition))
+	row.Set(offsetAt, record.Offset)
+	if millis := record.Timestamp.UnixMilli(); millis >= 0 && millis < endOfTime { // Kafka has -1 for none.
+		row.Set(timeAt, record.Timestamp.UnixMicro())
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// Topic is what a broker has said of one.
+type Topic struct {
+	Name string
+	// ID is another once the topic has been deleted and made again.
+	ID uuid.UUID
+	// Asked is a time before the broker answered.
+	Asked   time.Time
+	leaders []int32
+}
+
+// Partitions counts them.
+func (t Topic) Partitions() int32 { return int32(len(t.leaders)) } //nolint:gosec // Kafka counts them in 32 bits.
+
+// describeEvery lets all readers of a topic share one request.
+const describeEvery = 100 * time.Millisecond
+
+// described is the last answer about a topic.
+type described struct {
+	mu    sync.Mutex
+	at    time.Time
+	topic Topic
+	err   error
+}
+
+var errOldKafka = errors.New("the brokers do not know topics by id, so one that was made again could not be told from the old: they need Kafka 3.1 or later")
+
+// Topic describes one.
+func (c *Client) Topic(ctx context.Context, name string) (Topic, error) {
+	entry, _ := c.topics.LoadOrStore(name, new(described))
+	last := entry.(*described)
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	if time.Since(last.at) >= describeEvery {
+		topic, err := c.describe(ctx, name)
+		if ctx.Err() != nil {
+			return Topic{}, ctx.Err() // That is no answer for other callers.
+		}
+		if err != nil {
+			err = fmt.Errorf("topic %q: %w", name, err)
+		}
+		last.at, last.topic, last.err = time.Now(), topic, err
+	}
+	return last.topic, last.err
+}
+
+func (c *Client) describe(ctx context.Context, name string) (Topic, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	topic, request := Topic{Name: name, Asked: time.Now()}, kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &name}}
+	reply, err := request.RequestWith(ctx, c.kgo)
+	switch {
+	case err != nil:
+		return topic, err
+	case len(reply.Topics) != 1:
+		return topic, errOddReply
+	case reply.Topics[0].ErrorCode != 0:
+		return topic, kerr.ErrorForCode(reply.Topics[0].ErrorCode)
+	case reply.Topics[0].TopicID == uuid.Nil:
+		return topic, errOldKafka
+	}
+	topic.ID, topic.leaders = reply.Topics[0].TopicID, make([]int32, len(reply.Topics[0].Partitions))
+	for _, p := range reply.Topics[0].Partitions {
+		if p.Partition < 0 || p.Partition >= topic.Partitions() {
+			return topic, errOddReply
+		}
+		topic.leaders[p.Partition] = p.Leader
+	}
+	return topic, nil
+}
+
+var errOddReply = errors.New("a broker's reply is not about what was asked")
+
+// Starts returns the first offset that each partition still has.
+func (c *Client) Starts(ctx context.Context, t Topic) ([]int64, error) {
+	const earliest = -2
+	return c.offsets(ctx, t, earliest)
+}
+
+// Ends returns the offset of each partition's next record.
+func (c *Client) Ends(ctx context.Context, t Topic) ([]int64, error) {
+	const latest = -1
+	return c.offsets(ctx, t, latest)
+}
+
+func (c *Client) offsets(ctx context.Context, t Topic, which int64) ([]int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request, asked := kmsg.NewPtrListOffsetsRequest(), kmsg.ListOffsetsRequestTopic{Topic: t.Name}
+	for i := range t.Partitions() {
+		p := kmsg.NewListOffsetsRequestTopicPartition()
+		p.Partition, p.Timestamp = i, which
+		asked.Partitions = append(asked.Partitions, p)
+	}
+	request.Topics = append(request.Topics, asked)
+	reply, err := request.RequestWith(ctx, c.kgo)
+	if err != nil {
+		return nil, fmt.Errorf("topic %q: %w", t.Name, err)
+	}
+	offsets, found := make([]int64, t.Partitions()), 0
+	for _, topic := range reply.Topics {
+		for _, p := range topic.Partitions {
+			if err := kerr.ErrorForCode(p.ErrorCode); err != nil {
+				return nil, fmt.Errorf("partition %d of topic %q: %w", p.Partition, t.Name, err)
+			}
+			if p.Partition >= 0 && p.Partition < t.Partitions() {
+				offsets[p.Partition] = p.Offset
+				found++
+			}
+		}
+	}
+	if found != len(offsets) {
+		return nil, errOddReply
+	}
+	return offsets, nil
+}

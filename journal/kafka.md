@@ -1,0 +1,67 @@
+# A Kafka topic as a table
+
+## The problem
+
+A trial as a new user needed four programs of the user's own to read Kafka: a consumer for each partition, a file system that all servers share,
+a committer that wrote Parquet, and a job that moved a boundary. None recovered from a crash. Growing segments and `replace` already had the hard
+part, a commit that loses no row and counts none twice. What was lacking was a source with offsets, and something to commit.
+
+## Who reads the topic
+
+| Option | Why it lost or won |
+| --- | --- |
+| One consumer appends to stream files | It needs a shared file system, and makes a second record of offsets, which a kill can leave apart from the first. |
+| One consumer commits a small file each second | A version and an object for each partition and second, and then a compactor. The rows wait for a bucket, a load and a commit. |
+| A replica seals its own rows | It saves one reading. But servers would write to the store and the bucket, and must choose who does. |
+| **Each replica reads the partition, and `ingest` reads it once more to seal it** | Rows do not wait for `ingest`, which has no state. It costs one more consumer. |
+
+A growing segment's `uri` has the topic's id, the offset, the number of partitions, the file of its columns, and what to do with a bad record. So its rows follow
+from the `uri` and the log alone. Its name has a hash of all that. Any change of these *restarts* every growing segment at its own offset, in the version that changes
+the table's columns. One rule thus serves for a new field, a new partition, a wider type and a new policy. The sealer never reads past a field that is no column.
+
+The `uri` names no broker, or any writer to the store could send a server's password to a host of its choice. The price is one Kafka cluster for each Tidemark cluster.
+
+## Fetches, and not a consumer
+
+franz-go's consumer hands over records. A replica needs to know that it has reached the end, and a partition that ends in a marker or an aborted batch has no record to show that.
+So each poll is one fetch, which the library decodes. The reply has the next offset, the last stable one and the high watermark, and the request names the topic by id.
+
+The first sketch took progress from the last stable offset. That is wrong: a plain record that is acknowledged behind an open transaction cannot be read yet, and the progress would pass it.
+Answers' progress goes by the high watermark. The store's, which only compares replicas, goes by the stable offset. Progress also stops while the topic has a partition that the table lacks.
+
+## Bad records
+
+Skipping by default turns a producer's mistake into missing rows. So a partition stops, and says so, until an operator widens the type or has bad records set aside.
+A stopped replica tells the store that it is current. Otherwise the successor that cures it could not be shown to be as far along.
+Widening `BIGINT` to `DOUBLE` by itself was rejected: one stray `1.5` would round a column of ids from then on.
+
+Every reader must find the same records bad. DuckDB used to refuse some values, such as 128 for a `TINYINT`, and its failure cannot be told for sure from a lack of memory. All checks are now in Go.
+
+## Speed
+
+`go test ./internal/sql/server ./internal/sql/ingest -run '^$' -bench ATopic -cpu 1`: a million records of 160 bytes and 8 fields, in CPU time, with the fake broker in the same process.
+The machine was very busy. The parts are from profiles of a replica, in µs a row.
+
+| | Parse | Write a piece | Merge | Rows a CPU-second |
+| --- | --- | --- | --- | --- |
+| The path of stream files: texts, cast by DuckDB | 3.4 | 8.4 | 2.8 | 64,000 |
+| Typed columns, written by Arrow's Parquet writer; large pieces merged once | 1.8 | 0.5 | 0.7 | 286,000 to 305,000 |
+
+The changes were measured together, but each has its own column. I had guessed that parsing would be the most. It was DuckDB's reading of text that Go had just checked.
+Stream files take the same path now. A sealer does 276,000 to 300,000, with its final file in zstd. What is left is mostly JSON, at about 0.2 µs a field.
+
+A record was in an answer 62 ms after `kcat` had sent it, at the median of 200, and 144 ms at most, on a local cluster that sealed to S3.
+
+## What failed
+
+**A backlog never became a table.** With a million records in a partition, loads outlasted the store's wait. Each retry was a new change, with other ids, so servers began again every 5 s for ever.
+No test of small topics showed it. A change now keeps its ops and id until it is refused for good, and sealers hold back the commits that would refuse it.
+
+**Committing a backlog file by file** would be quadratic, since each successor must read to the end before its commit counts. A sealer commits when it reaches the end, with up to 64 files.
+For a like reason, a replica that a commit has ended stops reading after 3 s, and not when its grace period ends.
+
+## What is left
+
+- No real broker was tried. An unclean election could be noticed by leader epochs, but that was not written with nothing real to test it on.
+- A new table's servers read the whole backlog before it appears, and again if a field first comes late in it.
+- Rows are not pruned by Kafka's key, and files that no segment names are not deleted.
