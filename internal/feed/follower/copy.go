@@ -35,7 +35,7 @@ func worthReplaying(s *placement.Snapshot) uint64 {
 // How much log is left is unknown, so fetching now takes at most twice as long as the better choice.
 // A fetched copy is never given up in this way, or a busy store could keep a follower fetching.
 func (m *Machine) replayedTooMuch() bool {
-	return m.copy.replayUntil != 0 && m.counters.DeltaBytes > m.copy.replayUntil && m.view.Snapshot == nil && m.copy.joinedAt == 0
+	return m.copy.replayUntil != 0 && m.counters.DeltaBytes > m.copy.replayUntil && m.view.Snapshot == nil && !m.copy.nearsService()
 }
 
 // discard gives up the working copy, so that a checkpoint is fetched.
@@ -79,8 +79,7 @@ func (m *Machine) repair(version uint64, cause error) {
 		return
 	}
 	m.copy.failedAt = version
-	m.copy.admitted = false
-	m.copy.joinedAt = 0
+	m.copy.unjoin()
 	other := m.pick(m.source.home, m.copy.position.Version) // the damage may be in the source's memory
 	m.unsubscribe()
 	m.subscribe(other)

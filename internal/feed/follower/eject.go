@@ -12,8 +12,7 @@ var ErrEjected = errors.New("ejected, for holding up writers")
 func (m *Machine) stopServing(now bootclock.Instant) {
 	m.advance(now)
 	m.view = View{Position: m.view.Position, Refusal: ErrCatchingUp}
-	m.copy.admitted = false
-	m.copy.joinedAt = 0
+	m.copy.unjoin()
 }
 
 // Ejected begins again as after a restart, with the working copy for the one on disk. It has no proof then,
