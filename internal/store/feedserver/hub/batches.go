@@ -56,7 +56,7 @@ func (h *Hub) noteRelease(from, to logentry.Position) {
 }
 
 func (h *Hub) newBatch(after logentry.Position, list []logentry.Entry) *batch {
-	// Followers keep no facts, and writers wait for the bytes that those would take.
+	// Followers keep no facts, and writers wait for the bytes that those would take. See journal/the-slowest-router.md.
 	list = slices.Clone(list)
 	for i := range list {
 		list[i].Delta = placement.WithoutFacts(list[i].Delta)

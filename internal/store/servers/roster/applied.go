@@ -8,7 +8,7 @@ import (
 
 // editsAHold is about how many segments' edits are applied in one hold of the lock, which is then about 8 ms.
 // While links and changes take turns, each hold must first wait a millisecond, until the lock goes by order of arrival.
-// With a hold for each version, a busy leader could not publish 1,000 a second. See journal/burst.md.
+// With a hold for each version, a busy leader could not publish 1,000 a second. See journal/twenty-million.md.
 const editsAHold = 1024
 
 // Step is a committed version: a delta, and the snapshots on either side of it.

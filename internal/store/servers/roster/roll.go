@@ -20,7 +20,7 @@ const (
 )
 
 // roll lists the servers that vouch for every sealed copy that is listed on them. With it, one pass can weigh millions
-// of segments with no hold of the lock for each, which under load would take it minutes. See journal/burst.md.
+// of segments with no hold of the lock for each, which under load would take it minutes. See journal/twenty-million.md.
 type roll struct {
 	vouches []bool // By id.
 	taken   bootclock.Instant
