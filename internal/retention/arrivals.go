@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/plan"
 )
 
-// arrivals keeps the record of listed.go through one delta. Its work goes by what that delta changes,
+// arrivals keeps the record of listed.go through one table of a delta. Its work goes by what that delta changes,
 // but for a table's drop, which reads one page for each 64 hours of data.
 type arrivals struct {
 	tip   *placement.Snapshot
@@ -28,24 +28,30 @@ type pageID struct {
 
 // noteArrivals returns the facts that record the segments that d, which is to follow tip, brings at an age.
 func noteArrivals(tip *placement.Snapshot, d *placement.Delta, now age) (facts []placement.Fact) {
-	a := arrivals{tip: tip, delta: d, now: now, before: map[pageID]*page{}, after: map[pageID]*page{}}
-	for i := range d.Tables {
-		td := &d.Tables[i]
-		if placement.IsStaged(td.Name) { // Nothing of a next generation is listed before the switch.
-			continue
-		}
-		if td.Drop {
-			a.forget(td.Name)
-		}
-		if td.Take || len(td.Put) > 0 {
-			a.note(td)
-		}
+	written := map[pageID]*page{}
+	for _, own := range placement.MapTables(d, func(td *placement.TableDelta) map[pageID]*page { return pagesAfter(tip, d, td, now) }) {
+		maps.Copy(written, own)
 	}
 	byTableAndTime := func(x, y pageID) int { return cmp.Or(cmp.Compare(x.table, y.table), cmp.Compare(x.start, y.start)) }
-	for _, id := range slices.SortedFunc(maps.Keys(a.after), byTableAndTime) {
-		facts = append(facts, placement.Fact{Key: pageKey(id.table, id.start), Value: a.after[id].encode()})
+	for _, id := range slices.SortedFunc(maps.Keys(written), byTableAndTime) {
+		facts = append(facts, placement.Fact{Key: pageKey(id.table, id.start), Value: written[id].encode()})
 	}
 	return facts
+}
+
+// pagesAfter returns the pages of one of d's tables that it writes.
+func pagesAfter(tip *placement.Snapshot, d *placement.Delta, td *placement.TableDelta, now age) map[pageID]*page {
+	if placement.IsStaged(td.Name) { // Nothing of a next generation is listed before the switch.
+		return nil
+	}
+	a := arrivals{tip: tip, delta: d, now: now, before: map[pageID]*page{}, after: map[pageID]*page{}}
+	if td.Drop {
+		a.forget(td.Name)
+	}
+	if td.Take || len(td.Put) > 0 {
+		a.note(td)
+	}
+	return a.after
 }
 
 // note gives each segment that td brings its age.
