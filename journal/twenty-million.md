@@ -21,7 +21,7 @@ The machine had a load average of 110 to 230 on 32 cores, and gave the leader 3 
 
 Both builds slow down 30 s in, when grace periods end and servers begin to ask about 36,000 copies a second. In the last two steps of the second row the leader had only 2.7 to 3.0 cores.
 
-QUIET
+So the collapse is gone, but **these runs do not show that the target is met.** At 4 to 6 ms a change, 1,000 a second need 4 to 6 such cores.
 
 The fixes were not measured one by one. These were the causes:
 
@@ -51,7 +51,7 @@ The fixes were not measured one by one. These were the causes:
 | --- | --- | --- |
 | Reading and checking the file | 47; 51 s | One goroutine that takes lines in order, at about 1.6 µs each: 32 s. The lab's generator needs over a core to keep up with it. Nothing may be sent before the last line has been checked. |
 | The parts | About 220; 195 s | The leader's CPU, at about 25 µs a segment with no peak: 62 s on eight cores. The builder has 2.5 µs of that. |
-| The switch | About 17 s in both | The builder reads every new segment twice, for the ledger and for retention's ages. Every writer waits meanwhile. |
+| The switch | About 17 s in both | The builder reads every new segment twice, for the ledger and for retention's ages. Every writer waits meanwhile. It has since come to read tables on half of the cores, which we did not time. |
 
 So eight cores allow about 110 s. On the cluster the parts took 217 s, with five cores idle. A part took 180 ms there, close to the 250 that halve the number in flight.
 A job that has committed 256 parts with no other writer at work may now have 24 in flight, of up to 1 s. After 10 s with no small change, a group takes 2 MiB of them, where it took two.
