@@ -66,7 +66,7 @@ A part's reports are also read in a dozen holds of the lock, where they took ove
 | Before: 6,400 after a burst; 29,000 within one | 5.8; 11.2 | |
 | Now: 5,900 on a new fleet; 5,800 after a burst; 23,000 within one | 3.2; 4.8; 6.5 | 0.1; 0.1; 1.1 |
 
-What is left is the one goroutine that reads the file: 1.2 s for the tables, behind a single zstd frame that takes about as long, and 1.5 s for the facts of a burst's ledger. Counting each server's replicas then takes 0.5 s.
+A further restart, just after a collapse of the earlier build, took 7.1 s. What is left is the one goroutine that reads the file: 1.2 s for the tables, behind a single zstd frame that takes about as long, and 1.5 s for the facts of a burst's ledger. Counting each server's replicas then takes 0.5 s.
 Frames that give their lengths in skippable frames could be unpacked on several cores, and earlier builds could still read them. Not built.
 
 ## Routers that start together
