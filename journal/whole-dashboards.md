@@ -1,0 +1,82 @@
+# Whole dashboards, at scale and beside OpenSearch
+
+**Problem.** [The wider scan](wider-scan.md) had never met 100 million rows under faults, nor OpenSearch as one node.
+The targets were 10,000 statements a second of the 35 kinds at a p99 of 25 ms, while five files are replaced and a server is dead for 5 s, and twice OpenSearch on eight panels.
+Rates here are of an idle machine with 32 cores, which the load shares. Partial results were off. No answer was wrong.
+
+## The mix
+
+| Build, seed 1 | Peak a second | CPU in ms: gateways; servers | Calm p99 | Under faults |
+| --- | --- | --- | --- | --- |
+| With changes 1 to 4 | 4,250 | 1.4; 5.3 | 59 ms at 2,130 | 45% of 2,130 refused |
+| With 5 to 8 too | 12,570 | 0.65; 1.34 | 24 ms at 10,000 | 136 ms at 10,000, and a tenth refused just after. In the next run, 30% refused. |
+
+They were not timed one by one at this size, since a run takes two minutes of an idle machine. **Changes 9 and 10 have not been run at this size,** nor has the part of change 6 that is for formulas.
+
+| | Change | Why |
+| --- | --- | --- |
+| 1 | A *census* counts many values in place | Sorting them for distinct counts and percentiles was 30% of a server's profile. |
+| 2 | A variance comes of exact sums | `stddev_pop`, one statement in 100, went to DuckDB at some 60 ms. The others kept every value. |
+| 3 | A cold server says that it lacks its share | The gateway asked the whole statement again, and the router went on preferring that idle server. Now it rests, and only its share is asked again. |
+| 4 | A load starts on the formulas in use | A new file's were cold on both replicas. |
+| 5 | Columns and formulas share one limit, and times have a step | [The columns did not fit](bugs/formulas-took-the-columns-memory.md). A row fell from 26 bytes to 22. |
+| 6 | A cold server decodes its other files too | A replica may hardly be asked until its twin dies. |
+| 7 | Close values are counted and not sorted, and a gateway reads only the bags that it shows | See the panels. |
+| 8 | `ILIKE` skips folding and calls, and local days have one slot each | See the panels. |
+| 9 | Blocks have sums | Adding up whole blocks was 6% of the profile, beside reading them. |
+| 10 | Decoding takes a core in eight, and not in four for each load. Short texts have a small table. | The p99 rose from 20 to over 100 ms in each second with a load or a restart. |
+
+**The roofline.** A statement's tenant and range have 430,000 rows on average, 18,000 at the median and 9.2 million at the p99. At about 2.5 bytes read for a row, 10,000 a second is 11 GB/s.
+At 0.5 ns a row that is two cores, and the statement at the p99 takes 5 ms of one. So the rows are not the limit. After change 8, a statement took 2.0 ms in all, or 20 of the 32 cores:
+
+| Where | Share |
+| --- | --- |
+| Servers: gathering codes and adding them to slots | 28% |
+| Servers: bags | about 12% |
+| Servers: reading the order's JSON | 5% |
+| Servers: filters, groups, the collector and the network | about 22% |
+| Gateways, where no function has over a fifth | 33% |
+
+That leaves little for the faults. Each new file is checked and decoded on two to four servers, and a restarted server decodes 550 million values.
+In the first troubled run DuckDB answered nothing, and the p99 was worst in the seconds of the first loads and after the server's return. In the second it answered 3,423, and we did not find which.
+
+**Untried: hedges.** The router expects every request of a table to take alike, so it probably hedges just the largest scans, which have most of the rows. `--node-flag router=--hedge-after=50ms` would show what that costs.
+
+## Eight panels
+
+`peers panels`, in answers a second with 64 clients, on six cores.
+
+| Panel | OpenSearch 3.5: cluster | One node | Tidemark: cluster | One server | Better against better |
+| --- | --- | --- | --- | --- | --- |
+| Plain | 2,146 | 3,902 | 5,751; 4,061 | 8,615 | 2.2x |
+| Distinct counts | 561 | 1,542 | 1,928; 2,654 | 3,456 | 2.2x |
+| A percentile | 690 | 1,579 | 2,227; 2,530 | 3,262 | 2.1x |
+| `CASE` | 2,084 | 4,002 | 5,473; 5,296 | 9,625 | 2.4x |
+| `ILIKE` | 712 | 3,194 | 3,428; 4,341 | 4,957 | **1.6x** |
+| Local days | 1,762 | 3,927 | 5,766; 5,324 | 11,351 | 2.9x |
+| A lookup join | None | None | 4,158 | 8,749 | |
+| The latest rows | Not timed | Not timed | 5,893 | 10,982 | |
+
+Each is one run of 1.5 s on seed 1, over HTTP. OpenSearch and the cluster's first figure are of one sitting, before changes 5 to 8, which ran out of time at the last two panels.
+The others are of a second sitting, on a like machine whose other cores ran the sixty kinds. So the last column is rough. OpenSearch had 40 s of load first, and only estimates distinct counts and percentiles.
+**Tidemark's cluster is not twice OpenSearch's single node on any panel:** its gateway has two cores, and a statement costs it about 0.35 ms.
+
+Changes 7 and 8 took a panel's CPU, on one server, from 1.92 to 1.68 ms for distinct counts, 1.81 to 1.79 for percentiles, 1.72 to 1.19 for `ILIKE`, and 0.87 to 0.49 for local days. The first figures had two threads and the second six.
+
+## Sixty kinds
+
+`peers blend --rows 6000000 --seed 4`, one run of each build at the same time, on separate cores, after change 8.
+
+| Over HTTP, a second | f8c79249 | This build | |
+| --- | --- | --- | --- |
+| The 40 kinds that were tuned for | 46 | 1,357 | 29 times |
+| The 20 that were not | 47 | 393 | **8.4 times** |
+| All 60, worked out from those | 46 | 747 | 16 times |
+
+`IN (SELECT …)` takes 118 ms, which is 72% of the second part, and `ROLLUP` 27. Neither is scanned. Nothing was done for them.
+
+## Wrong guesses
+
+- **The first miss was the sorting.** That was the largest cost in a profile, but a profile of the scan cannot show that statements have left it. The run now counts DuckDB's answers.
+- **`up` gives a pinned server all its cores.** It does not, so the first run of one server used two of six.
+- **The gateway should remember which servers are cold.** Not built: the router already rests a server that lacks all that it was asked.
