@@ -20,6 +20,7 @@ const AllReplicas = "all"
 
 // Targets is what a table's settings ask of its placement. Zero means not set.
 type Targets struct {
+	// Replicas is that of the first stage, if the table has [Stages].
 	Replicas  int
 	GroupSize int
 	Retention time.Duration
@@ -35,6 +36,10 @@ func ReadTargets(settings placement.Attrs) (Targets, error) {
 	groupSize, badGroupSize := readCount(settings, SettingGroupSize, maxGroupSize)
 	retention, badRetention := readPeriod(settings, SettingRetention)
 	bands, badBands := readBands(settings)
+	stages, badStages := ReadStages(settings)
+	if len(stages) > 0 {
+		replicas = stages[0].Replicas
+	}
 	everywhere := settings[SettingReplicas] == AllReplicas
 	if everywhere {
 		replicas, badReplicas = placement.MaxReplicas, nil
@@ -42,7 +47,7 @@ func ReadTargets(settings placement.Attrs) (Targets, error) {
 	if everywhere && (groupSize > 0 || IsStrict(settings)) {
 		badReplicas = fmt.Errorf("%s=%s goes with neither %s nor %s", SettingReplicas, AllReplicas, SettingGroupSize, StrictGroups)
 	}
-	if err := cmp.Or(badReplicas, badGroupSize, badRetention, badBands); err != nil {
+	if err := cmp.Or(badReplicas, badGroupSize, badRetention, badBands, badStages); err != nil {
 		return Targets{}, err
 	}
 	return Targets{replicas, groupSize, retention, everywhere, bands}, nil

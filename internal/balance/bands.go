@@ -26,7 +26,7 @@ func (r *run) cutAtBand(bands plan.Bands) int64 {
 
 // noteMove remembers what a segment of a table with bands leaves behind, if these additions are for its shard.
 func (t *table) noteMove(s *placement.Segment, sh *shard, v projection) {
-	if t.Bands.Length == 0 || sh == nil || len(without(v.add, sh.target)) == len(v.add) || t.vacated[s.Name] != nil {
+	if t.Bands.Length == 0 || t.stage > 0 || sh == nil || len(without(v.add, sh.target)) == len(v.add) || t.vacated[s.Name] != nil {
 		return
 	}
 	listed := listingOf(s).all()

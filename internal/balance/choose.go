@@ -7,7 +7,8 @@ import "slices"
 type faults [faultKinds]int
 
 const (
-	outsideLocality = iota // The table's locality is owed a replica, and it is not there.
+	offTier         = iota // It is not in the tier for the data's age, or cannot take it there.
+	outsideLocality        // The table's locality is owed a replica, and it is not there.
 	otherTier              // It has no replica in this tier.
 	suspected
 	zoneMates // How many of those chosen so far share its zone.
@@ -47,6 +48,7 @@ func (f *fleet) choose(c choice) (chosen []serverID) {
 			}
 			faults := f.faultsAt(c, chosen, s.site)
 			faults[suspected], faults[idle], faults[unwanted] = ifSo(h.stalled), h.idle, h.unwanted
+			faults[offTier] = ifSo(c.table.tier != "" && (h.stalled || s.tier != c.table.tier))
 			faults[tierMates] = f.inTier(c.listed, s.tier)
 			best.consider(h.id, faults, s.fullness(0))
 		}
@@ -67,8 +69,9 @@ func (f *fleet) choose(c choice) (chosen []serverID) {
 
 func (f *fleet) faultsAt(c choice, chosen []serverID, at site) faults {
 	return faults{
+		offTier:         ifSo(!c.table.inStageTier(at)),
 		outsideLocality: ifSo(f.neglectsLocality(c, chosen, at)),
-		otherTier:       ifSo(f.inTier(c.listed, at.tier) == 0),
+		otherTier:       ifSo(f.inTier(c.listed, at.tier) == 0 && !c.table.namesTier(at.tier)),
 		zoneMates:       f.inZone(chosen, at.zone),
 	}
 }
@@ -86,6 +89,7 @@ func (f *fleet) considerNewcomers(c choice, chosen []serverID, best *pick) {
 				continue
 			}
 			faults[suspected] = ifSo(f.servers[id].lastResort())
+			faults[offTier] = ifSo(c.table.tier != "" && (f.servers[id].lastResort() || at.tier != c.table.tier))
 			best.consider(id, faults, c.price(id))
 		}
 	}

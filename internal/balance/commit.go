@@ -153,6 +153,9 @@ func changeOf(snapshot *placement.Snapshot, steps []Step) client.Change {
 		} else if len(step.Add) == 0 {
 			restOn(step.Table, plan.SettingReplicas)
 			restOn(step.Table, plan.SettingPolicy)
+			if snapshot.Table(step.Table).Settings()[plan.SettingAgeTiers] != "" {
+				restOn(step.Table, plan.SettingAgeTiers)
+			}
 		}
 		change.Ops = append(change.Ops, op)
 	}

@@ -13,15 +13,15 @@ import (
 // survey examines every segment of some tables.
 func (p *Planner) survey(tables []*table) {
 	slices.SortFunc(tables, func(a, b *table) int { return cmp.Compare(a.now.Name(), b.now.Name()) })
-	for _, t := range slices.Compact(tables) {
+	for _, t := range slices.CompactFunc(tables, func(a, b *table) bool { return a.contents == b.contents }) {
 		if t.Replicas == 0 {
 			continue
 		}
 		for r := range t.runs(placement.Filter{}) {
-			if p.settled(t, r.shard, t.warmOf(r.partition, r.growing), r.listing) {
+			if p.settled(r.table, r.shard, r.table.warmOf(r.partition, r.growing), r.listing) {
 				continue
 			}
-			u := p.urgencyOf(t, r.listing)
+			u := p.urgencyOf(r.table, r.listing)
 			for i := r.from; i < r.to; i++ {
 				p.worklist.push(ref{t.now.Name(), r.batch.Name(i)}, u)
 			}
@@ -30,6 +30,7 @@ func (p *Planner) survey(tables []*table) {
 }
 
 func (p *Planner) examine(t *table, s *placement.Segment) {
+	t = t.viewOf(s.End)
 	r, l := ref{t.now.Name(), s.Name}, listingOf(s)
 	_, shifting := p.shifts[r]
 	_, ordered := p.orders[r]
@@ -57,7 +58,7 @@ func (p *Planner) settled(t *table, number int32, warm *partition, l listing) bo
 	misplaced := func(id serverID) bool {
 		return p.fleet.servers[id].role.leaving() || !t.locality.allows(p.fleet.servers[id].site)
 	}
-	return !slices.ContainsFunc(l.online, misplaced) && (number != alone || !p.fleet.crowded(l.online))
+	return !slices.ContainsFunc(l.online, misplaced) && p.fleet.allInTier(t, l.online) && (number != alone || !p.fleet.crowded(l.online))
 }
 
 func (p *Planner) urgencyOf(t *table, l listing) urgency {
@@ -71,7 +72,7 @@ func (p *Planner) urgencyOf(t *table, l listing) urgency {
 		return endangered
 	case left < t.Replicas:
 		return short
-	case len(all) > t.Replicas:
+	case len(all) > t.Replicas && (t.tier == "" || p.fleet.inTier(all, t.tier) >= t.Replicas): // A move to its tier is paced.
 		return freeing
 	case slices.ContainsFunc(all, func(id serverID) bool { return p.fleet.servers[id].role.leaving() }):
 		return emptying

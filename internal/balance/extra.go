@@ -185,7 +185,7 @@ func (pt *partition) sites(f *fleet) (sites []site) {
 	locality := pt.table.locality
 	anyInLocality := f.inLocality(locality, ids) > 0
 	for at := range f.sites {
-		if f.inTier(ids, at.tier) > 0 && locality.allows(at) && (locality.has(at) || !anyInLocality) && (!locality.eachZone || f.inZone(ids, at.zone) > 0) {
+		if f.inTier(ids, at.tier) > 0 && pt.table.inStageTier(at) && locality.allows(at) && (locality.has(at) || !anyInLocality) && (!locality.eachZone || f.inZone(ids, at.zone) > 0) {
 			sites = append(sites, at)
 		}
 	}

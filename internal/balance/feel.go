@@ -55,7 +55,7 @@ func (p *Planner) Feel(second heat.Second) {
 		}
 		each := eachOf(report)
 		for _, sample := range report.Samples {
-			if pt := p.warmFor(sample); pt != nil {
+			if pt := p.warmFor(report.Server, sample); pt != nil {
 				pt.stretches[pt.index(sample.Place)].seconds[slot] += float32(each)
 				deeds = append(deeds, deed{id, pt, each})
 			} else {
@@ -89,8 +89,8 @@ func (p *Planner) keepReport(report heat.Report) (_ serverID, known bool) {
 }
 
 // warmFor returns the warm partition that a sample counts for, or nil.
-func (p *Planner) warmFor(sample heat.Sample) *partition {
-	if t := p.tables[sample.Table]; t != nil && t.canRelieve(sample) {
+func (p *Planner) warmFor(server string, sample heat.Sample) *partition {
+	if t := p.tables[sample.Table]; t != nil && t.canRelieve(sample) && p.servesFirstStage(t, server) {
 		return t.warm[sample.Partition]
 	}
 	return nil
@@ -116,7 +116,7 @@ func (p *Planner) warmUp(reports []heat.Report) {
 	found := map[partitionRef]seen{}
 	for _, report := range reports {
 		for _, sample := range report.Samples {
-			if t := p.tables[sample.Table]; t != nil && t.Replicas > 0 && !t.Everywhere && t.canRelieve(sample) && t.warm[sample.Partition] == nil {
+			if t := p.tables[sample.Table]; t != nil && t.Replicas > 0 && !t.Everywhere && t.canRelieve(sample) && t.warm[sample.Partition] == nil && p.servesFirstStage(t, report.Server) {
 				at := partitionRef{t, sample.Partition}
 				found[at] = seen{found[at].samples + 1, found[at].heat + eachOf(report)}
 			}

@@ -283,7 +283,7 @@ func (p *Planner) levelTable(t *table, pool *pool, rates []float64, credits []cr
 			return
 		}
 		// A growing segment is left to finish: the store gives its successor to light servers.
-		if r.growing || r.shard != alone || len(r.offline) > 0 || len(r.online) != t.Replicas || slices.ContainsFunc(r.online, notOpen) {
+		if r.growing || r.shard != alone || len(r.offline) > 0 || len(r.online) != r.table.Replicas || !f.allInTier(r.table, r.online) || slices.ContainsFunc(r.online, notOpen) {
 			continue
 		}
 		if !slices.ContainsFunc(r.online, mayGive) {
@@ -324,7 +324,7 @@ func (p *Planner) shiftFrom(from serverID, pool *pool, t *table, r run, i int) b
 		return false
 	}
 	// A stretch that has extra replicas is placed by its heat.
-	if pt := t.warm[r.partition]; pt != nil && pt.stretches[pt.index(r.place(i))].extra.count > 0 {
+	if pt := r.table.warmOf(r.partition, r.growing); pt != nil && pt.stretches[pt.index(r.place(i))].extra.count > 0 {
 		return false
 	}
 	s, found := pool.find(t, r.online, from, size, false)

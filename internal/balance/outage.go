@@ -90,7 +90,7 @@ func (p *Planner) dispensable(t *table, sh *shard, l listing, surplus []serverID
 	}
 	stays := func(id serverID) bool {
 		s := &f.servers[id]
-		return !s.role.leaving() && t.locality.allows(s.site) && (sh == nil || !t.strict || sh.online[id] == sh.count)
+		return !s.role.leaving() && t.locality.allows(s.site) && t.inStageTier(s.site) && (sh == nil || !t.strict || sh.online[id] == sh.count)
 	}
 	runs := func(id serverID) bool { return stays(id) && f.servers[id].role == open }
 	target := t.Replicas

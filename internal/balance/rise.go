@@ -59,7 +59,7 @@ func (p *Planner) Glimpse(reports []heat.Report) {
 		}
 		work := map[*partition]float64{}
 		for _, sample := range report.Samples {
-			if pt := p.warmFor(sample); pt != nil {
+			if pt := p.warmFor(report.Server, sample); pt != nil {
 				if work[pt] += eachOf(report); work[pt] > p.fleet.muchWork() && !slices.Contains(straining, pt) {
 					straining = append(straining, pt)
 				}
@@ -92,7 +92,7 @@ func (p *Planner) lastSamples(pt *partition) iter.Seq2[heat.Place, float64] {
 		for _, id := range ids {
 			report := p.reports[id]
 			for _, sample := range report.Samples {
-				if sample.Partition == pt.number && p.warmFor(sample) == pt && !yield(sample.Place, eachOf(report)) {
+				if sample.Partition == pt.number && p.warmFor(report.Server, sample) == pt && !yield(sample.Place, eachOf(report)) {
 					return
 				}
 			}

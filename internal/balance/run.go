@@ -73,8 +73,11 @@ type runner struct {
 	// dropRefused says that the store refused a drop in the last round, so a late segment may have come.
 	dropRefused bool
 
-	observed, upkept, reported time.Time
-	youngNotice, dateWarning   sync.Once
+	// storeAhead is how far a member's clock was ahead of this machine's.
+	storeAhead time.Duration
+
+	observed, upkept, reported, dated time.Time
+	youngNotice, dateWarning          sync.Once
 }
 
 // Run brings every table to its targets. What could not be done is in the result's
@@ -168,6 +171,9 @@ func (r *runner) observe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.tellDates(ctx, view.Snapshot); err != nil {
+		return err
+	}
 	// Time for which this process was paused says nothing about the servers.
 	r.planner.Observe(view.Snapshot, min(time.Since(r.observed), feed.StaleAfter))
 	r.observed = time.Now()
@@ -232,9 +238,12 @@ func (r *runner) date(ctx context.Context) (_ time.Time, young map[string][][2]i
 	ctx, cancel := context.WithTimeout(ctx, feed.StaleAfter)
 	defer cancel()
 	cluster, err := r.Store.Cluster(ctx)
+	if err == nil {
+		r.storeAhead = time.Until(time.UnixMilli(cluster.Time))
+	}
 	if err == nil && cluster.Time-cluster.Date > (24*time.Hour).Milliseconds() {
 		r.dateWarning.Do(func() {
-			slog.Warn("balance: retention is over a day behind; unless the store is idle, run `tidemark date set`", "date", time.UnixMilli(cluster.Date).UTC())
+			slog.Warn("balance: the date for retention and age_tiers is over a day behind; unless the store is idle, run `tidemark date set`", "date", time.UnixMilli(cluster.Date).UTC())
 		})
 	}
 	return time.UnixMilli(min(cluster.Date, time.Now().UnixMilli())), cluster.Young, err

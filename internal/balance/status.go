@@ -28,6 +28,7 @@ func (s Status) Busy() bool { return s.Pending > 0 || len(s.Down) > 0 }
 var problems = map[reason]string{
 	notWhole:      "old replicas stay, because a new server does not have the whole partition online",
 	tooFewServers: "too few servers are up to hold the table's replicas, in the zone or tier that it requires if any",
+	tierLacksRoom: "they stay outside the tier that age_tiers gives them, because too few of its servers are up, have free disk and load what they are given",
 	lastInZone:    "a server that is leaving keeps them, because routers in its zone may read no other",
 	keptOutside:   "a replica stays outside the required zone or tier, because one inside is switched off",
 	cannotLoad:    "servers do not load them; see `tidemark where`",

@@ -3,17 +3,27 @@ package balance
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
-// table is what the planner keeps of one table.
+// table is what the planner keeps of one table, under the rules for one stage of its segments' life. See stages.go.
 type table struct {
 	rules
+	*contents
+}
+
+// contents is what all of a table's stages share.
+type contents struct {
 	sizer
-	now *placement.Table
+	// views has the table once for each of stages, or just once. Its segments are counted as of date.
+	views  []*table
+	stages plan.Stages
+	date   time.Time
+	now    *placement.Table
 	// replicasOn counts its replicas by server, and shardsOn the shards that are meant for each.
 	replicasOn, shardsOn map[serverID]int
 	shards               map[int32]*shard
@@ -28,11 +38,19 @@ type rules struct {
 	plan.Targets
 	strict   bool
 	locality locality
+	// ageTiers is that setting. stage is one of its stages, and tier is empty without it.
+	ageTiers, tier string
+	stage          int
 }
 
 func rulesOf(t *placement.Table) rules {
 	targets, _ := plan.ReadTargets(t.Settings()) // With an error there are none, and the table is left alone.
-	return rules{targets, copies.NeedsWholePartitions(t.Settings()), localityOf(t.Settings())}
+	r := rules{Targets: targets, strict: copies.NeedsWholePartitions(t.Settings()), locality: localityOf(t.Settings())}
+	if stages, _ := plan.ReadStages(t.Settings()); stages != nil && targets.Replicas > 0 {
+		r.ageTiers, r.tier = t.Settings()[plan.SettingAgeTiers], stages[0].Tier
+		r.locality.preferred.Tiers = "" // Age alone says which tier.
+	}
+	return r
 }
 
 // listing is the replicas of a segment.
@@ -59,7 +77,7 @@ func (r rules) shardNumber(partition int32, start int64, name string) int32 {
 	if r.Replicas == 0 {
 		return alone
 	}
-	return copies.Shard(r.Targets, r.strict, partition, start, name)
+	return copies.Shard(r.Targets, r.strict, partition, start, name) + int32(r.stage*r.GroupSize)
 }
 
 func (r rules) shardsByName(partition int32) bool {
@@ -67,8 +85,8 @@ func (r rules) shardsByName(partition int32) bool {
 }
 
 // followsHeat reports whether a segment may get extra replicas. A growing one may not, as each
-// would read the stream again for a short life, unless a copy is of no use without it.
-func (r rules) followsHeat(growing bool) bool { return !growing || r.strict }
+// would read the stream again for a short life, unless a copy is of no use without it. Nor may one past its first stage.
+func (r rules) followsHeat(growing bool) bool { return r.stage == 0 && (!growing || r.strict) }
 
 // warmOf returns the warm partition in which a segment is tallied, or nil.
 func (t *table) warmOf(partition int32, growing bool) *partition {
@@ -78,10 +96,11 @@ func (t *table) warmOf(partition int32, growing bool) *partition {
 	return t.warm[partition]
 }
 
-// run is some neighbouring segments that have the same replicas and the same shard, or one that is growing.
+// run is some neighbouring segments that have the same replicas, stage and shard, or one that is growing.
 // It lasts only until the next is yielded.
 type run struct {
 	listing
+	table            *table // The view of their stage.
 	shard, partition int32
 	growing          bool
 	batch            *placement.Batch
@@ -103,7 +122,7 @@ func (t *table) runsOf(partition int32, within placement.Filter) iter.Seq[run] {
 	within.Partitions = []int32{max(0, partition)}
 	return func(yield func(run) bool) {
 		for r := range t.runs(within) {
-			if r.partition == partition && t.followsHeat(r.growing) && !yield(r) {
+			if r.partition == partition && r.table.followsHeat(r.growing) && !yield(r) {
 				return
 			}
 		}
@@ -128,7 +147,8 @@ func (t *table) runs(f placement.Filter) iter.Seq[run] {
 					if t.now.HasGrowing() {
 						r.cutAtGrowing()
 					}
-					r.shard = t.shardNumber(g.Partition, r.cutAtBand(t.Bands), name)
+					r.table = r.cutAtStage(t)
+					r.shard = r.table.shardNumber(g.Partition, r.cutAtBand(t.Bands), name)
 					if !yield(r) {
 						return false
 					}

@@ -42,7 +42,7 @@ func (p *Planner) countChanges() (edits []edit, fresh []*table) {
 	for now := range p.snapshot.Tables() {
 		t := p.tables[now.Name()]
 		if t == nil {
-			t = &table{rules: rulesOf(now), sizer: sizerOf(now), now: now, replicasOn: map[serverID]int{}, shardsOn: map[serverID]int{}, shards: map[int32]*shard{}, warm: map[int32]*partition{}}
+			t = newTable(now, p.dates.safe)
 			p.tables[now.Name()] = t
 			p.countTable(t, +1)
 			fresh = append(fresh, t)
@@ -52,6 +52,7 @@ func (p *Planner) countChanges() (edits []edit, fresh []*table) {
 		} else if t.now != now {
 			edits = p.countEdits(t, now, edits)
 		}
+		edits = p.age(t, edits)
 	}
 	for _, was := range recounted {
 		was.warm = nil
@@ -69,8 +70,10 @@ func (t *table) keepWarm(was *table) {
 	}
 }
 
-// countWarm adds a segment to its stretch, if it has one, or takes it off.
-func (p *Planner) countWarm(t *table, s *placement.Segment, sign int) {
+// countSegment adds a segment to the counts, and to its stretch if it has one, or takes it off.
+func (p *Planner) countSegment(t *table, s *placement.Segment, sign int) {
+	t = t.viewOf(s.End)
+	p.count(t, t.shardNumber(s.Partition, s.Start, s.Name), listingOf(s), amount{1, t.sizeOf(s)}.times(sign))
 	if pt := t.warmOf(s.Partition, s.Growing); pt != nil {
 		at := pt.index(placeOf(s))
 		pt.count(&pt.stretches[at], listingOf(s), amount{1, t.sizeOf(s)}.times(sign))
@@ -80,7 +83,7 @@ func (p *Planner) countWarm(t *table, s *placement.Segment, sign int) {
 
 func (p *Planner) countTable(t *table, sign int) {
 	for r := range t.runs(placement.Filter{}) {
-		p.count(t, r.shard, r.listing, t.amountOf(r).times(sign))
+		p.count(r.table, r.shard, r.listing, t.amountOf(r).times(sign))
 	}
 }
 
@@ -97,16 +100,14 @@ func (p *Planner) countEdits(t *table, now *placement.Table, edits []edit) []edi
 		p.churn++
 		// Adding comes first, so that a shard of one segment does not vanish in between.
 		if after != nil {
-			p.count(t, t.shardNumber(after.Partition, after.Start, after.Name), listingOf(after), amount{1, t.sizeOf(after)})
-			p.countWarm(t, after, +1)
-			p.noteWrite(t, before, after)
+			p.countSegment(t, after, +1)
+			p.noteWrite(t.viewOf(after.End), before, after)
 			edits = append(edits, edit{t, after})
 		}
 		if before == nil {
 			continue
 		}
-		p.count(t, t.shardNumber(before.Partition, before.Start, before.Name), listingOf(before), amount{-1, -t.sizeOf(before)})
-		p.countWarm(t, before, -1)
+		p.countSegment(t, before, -1)
 		r := ref{now.Name(), before.Name}
 		p.worklist.forget(r)
 		delete(p.strikes, r)
@@ -114,7 +115,7 @@ func (p *Planner) countEdits(t *table, now *placement.Table, edits []edit) []edi
 		if after == nil {
 			delete(p.shifts, r)
 		} else {
-			p.noteEdit(t, before, after)
+			p.noteEdit(t.viewOf(after.End), before, after)
 		}
 	}
 	t.now = now

@@ -38,6 +38,7 @@ const (
 	// These may need an operator.
 	notWhole
 	tooFewServers
+	tierLacksRoom
 	lastInZone
 	keptOutside
 	cannotLoad

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/heat"
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/placement"
+	"github.com/tidemark/tidemark/plan"
 )
 
 // world stands in for the store and its servers. A round takes a second, and a
@@ -30,6 +32,7 @@ type world struct {
 	behind int
 	// away are the servers of an outage. Their replicas count towards a target, beside two that run.
 	away     []serverID
+	date     time.Time // By which segments are aged.
 	lastID   placement.SegmentID
 	unsealed map[string][]placement.Segment // By table.
 	// These save reading a table that has not changed. loadless has those with no replica offline.
@@ -195,6 +198,12 @@ func (w *world) stage(step Step, s placement.Segment) {
 	w.removed += len(removed)
 
 	rules := rulesOf(w.head.Table(step.Table))
+	if stages, _ := plan.ReadStages(w.head.Table(step.Table).Settings()); stages != nil {
+		// A planner's date may be behind, so the floor is the least of the segment's stage and those before it.
+		for _, stage := range stages[:retention.StageOf(stages, s.End, w.date)+1] {
+			rules.Replicas = min(rules.Replicas, stage.Replicas)
+		}
+	}
 	if rules.Everywhere {
 		rules.Replicas = 0
 		for server := range w.head.Servers() {

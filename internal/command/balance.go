@@ -19,7 +19,7 @@ func newBalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "balance",
 		Short: "Bring tables to their replica targets",
-		Long: "Bring every table that has the setting `replicas` to its target: replace the replicas of\n" +
+		Long: "Bring every table that has `replicas` or `age_tiers` to its target: replace the replicas of\n" +
 			"lost and draining servers, spread them over zones, fill new servers, and form replica groups\n" +
 			"(`group_size`). Drop segments that are past their table's `retention`. With --watch, also\n" +
 			"give busy data extra replicas, and take them back when it cools.\n\n" +

@@ -31,7 +31,7 @@ func newUpCommand() *cobra.Command {
 	up.Count(&opts.Servers, "servers", 12, "stub servers besides those that --placement names, with which the default is 0")
 	f.StringVar(&opts.Placement, "placement", "", "file to load, in JSON Lines or as Pinot's ExternalView")
 	addPinotFlags(cmd, &opts.Pinot)
-	f.BoolVar(&opts.Balancer, "balancer", false, "also run a balancer, which acts on tables that have a replicas or retention setting")
+	f.BoolVar(&opts.Balancer, "balancer", false, "also run a balancer, which acts on tables that have a replicas, age_tiers or retention setting")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if opts.Placement != "" && !f.Changed("servers") {
 			opts.Servers = 0

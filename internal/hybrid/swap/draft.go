@@ -175,7 +175,7 @@ func (d *Draft) drop(segments []client.Segment) {
 }
 
 // sideSettings are those that say where a half's segments lie and how they are read. Its engine's own go with them.
-var sideSettings = []string{plan.SettingReplicas, plan.SettingPolicy, plan.SettingRequireZone, plan.SettingRequireTier, plan.SettingPreferZone, plan.SettingPreferTier}
+var sideSettings = []string{plan.SettingReplicas, plan.SettingAgeTiers, plan.SettingPolicy, plan.SettingRequireZone, plan.SettingRequireTier, plan.SettingPreferZone, plan.SettingPreferTier}
 
 // setAside lists some of a half's segments in a new side table, on the same servers.
 func (d *Draft) setAside(half table, segments []client.Segment) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/api/standing"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/placement"
@@ -29,6 +30,8 @@ type census struct {
 	digest uint64
 	routed standing.Routed
 	until  time.Time
+	// date is the store's, which the digest leaves out.
+	date time.Time
 }
 
 // count is not modified once it has been returned.
@@ -39,6 +42,7 @@ type count struct {
 	unavailable     client.Unavailable
 	short           client.Short
 	single          int
+	byAge           bool // Some table has stages.
 }
 
 func (a *API) count(head *placement.Snapshot) *count {
@@ -49,14 +53,16 @@ func (c *census) of(head *placement.Snapshot, routed standing.Routed) *count {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	began := time.Now()
+	date, _ := retention.Date(head)
 	switch {
-	case c.last != nil && c.digest == head.Digest() && c.routed.Equal(routed):
+	case c.last != nil && c.digest == head.Digest() && c.routed.Equal(routed) && (!c.last.byAge || c.date.Equal(date)):
 		// The same content under another version has the same counts.
 		same := *c.last
 		same.version = head.Version()
 		c.last = &same
 	case c.last == nil || began.After(c.until):
 		c.last, c.digest, c.routed = countReplicas(head, routed), head.Digest(), routed
+		c.date = date
 		c.until = began.Add(censusRest * (time.Since(began) - censusFree))
 	}
 	return c.last
@@ -99,8 +105,9 @@ func countReplicas(head *placement.Snapshot, routed standing.Routed) *count {
 	for t := range head.Tables() {
 		row := client.Table{Name: t.Name(), Segments: t.Len()}
 		c.table = standing.Of(head, t, routed)
+		c.byAge = c.byAge || t.Settings()[plan.SettingAgeTiers] != ""
 		t.Scan(placement.Filter{}, &batch, func(b *placement.Batch) bool {
-			for _, g := range b.Groups {
+			for g := range c.table.Groups(b) {
 				c.addGroup(&row, b, g)
 			}
 			return true

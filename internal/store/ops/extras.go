@@ -70,7 +70,7 @@ func (d *Draft) heirsTarget(s *slot) int {
 	}
 	targets, _ := plan.ReadTargets(t.settings) // The draft has checked them.
 	// Under strict_groups a writer that names servers decides which have the whole partition.
-	if targets.Everywhere || copies.NeedsWholePartitions(t.settings) || len(s.now.Online) != targets.Replicas {
+	if targets.Everywhere || copies.NeedsWholePartitions(t.settings) || len(s.now.Online) != targets.Replicas || d.hasAged(s) {
 		return 0
 	}
 	return targets.Replicas

@@ -179,7 +179,7 @@ func (o *tableOp) apply(d *Draft) error {
 	if !t.exists {
 		return fmt.Errorf("unknown table %q", o.name)
 	}
-	if err := cmp.Or(o.checkStatesChecked(d, t), o.checkSettled(d.head), o.checkBounds(d.head), o.checkBands(d.head)); err != nil {
+	if err := cmp.Or(o.checkStatesChecked(d, t), o.checkSettled(d.head), o.checkBounds(d.head), o.checkBands(d.head), o.checkStages(d.head)); err != nil {
 		return err
 	}
 	t.settings = merged(t.settings, o.settings)

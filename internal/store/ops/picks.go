@@ -3,7 +3,9 @@ package ops
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/servers/pick"
 	"github.com/tidemark/tidemark/placement"
@@ -15,7 +17,7 @@ func (l *Line) LeavesServers() bool { return len(l.Replicas)+len(l.Offline) == 0
 
 // CheckPickable refuses a new segment that names no server, if its table does not say how many it needs.
 func (l *Line) CheckPickable(settings placement.Attrs) error {
-	if l.LeavesServers() && settings[plan.SettingReplicas] == "" {
+	if l.LeavesServers() && settings[plan.SettingReplicas]+settings[plan.SettingAgeTiers] == "" {
 		return fmt.Errorf("segment %q lists no replicas; name its servers, or give table %q a %s setting and Tidemark will pick them", l.Name, l.Table, plan.SettingReplicas)
 	}
 	return nil
@@ -108,7 +110,7 @@ func (d *Draft) finalServers() (servers []placement.Server) {
 
 func (d *Draft) newPicker(t *table, settings placement.Attrs) *pick.Picker {
 	// Ids are never used twice, so each change draws differently, and the same on every head.
-	from := pick.Table{Settings: settings, Servers: d.finalServers(), Seed: d.nextID}
+	from := pick.Table{Settings: settings, Servers: d.finalServers(), Seed: d.nextID, Now: retention.Now(d.head, time.Now())}
 	if !t.dropped {
 		from.Segments = t.base
 	}

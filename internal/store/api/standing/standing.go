@@ -2,9 +2,12 @@
 package standing
 
 import (
+	"iter"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/retention"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
@@ -14,6 +17,8 @@ import (
 type Table struct {
 	head     *placement.Snapshot
 	replicas int // The setting, or zero.
+	stages   plan.Stages
+	date     time.Time
 	required plan.Requirement
 	askable  copies.Askable
 	// zones has what each zone's routers may ask, if the table requires the local zone.
@@ -33,7 +38,9 @@ func Of(head *placement.Snapshot, table *placement.Table, routed Routed) Table {
 			}
 		}
 	}
+	stages, _ := plan.ReadStages(settings) // With an error there are none.
 	return Table{
+		stages: stages, date: retention.Now(head, time.Now()),
 		head: head, replicas: replicas, required: required,
 		askable: copies.FleetOf(head).Askable(settings, head.NextServerID()),
 		zones:   zonesOf(head, table, routed),
@@ -90,6 +97,31 @@ func zonesOf(head *placement.Snapshot, table *placement.Table, routed Routed) []
 	return zones
 }
 
+// Groups yields a batch's groups, cut wherever the stage changes. The other methods take only these.
+func (t *Table) Groups(b *placement.Batch) iter.Seq[placement.Group] {
+	return func(yield func(placement.Group) bool) {
+		for _, g := range b.Groups {
+			for i := g.From + 1; t.stages != nil && i < g.To; i++ {
+				if t.stageOf(b, int(i)) != t.stageOf(b, int(g.From)) {
+					part := g
+					part.To, g.From = i, i
+					if !yield(part) {
+						return
+					}
+				}
+			}
+			if !yield(g) {
+				return
+			}
+		}
+	}
+}
+
+func (t *Table) stageOf(b *placement.Batch, i int) int {
+	_, end := b.Span(i)
+	return retention.StageOf(t.stages, end, t.date)
+}
+
 // Unavailable reports whether some routers may ask no replica of a group's segments.
 func (t *Table) Unavailable(b *placement.Batch, g placement.Group) bool {
 	return t.Usable(b, g) == 0 || t.zoneLacks(b, g)
@@ -111,6 +143,9 @@ func (t *Table) Usable(b *placement.Batch, g placement.Group) int {
 
 // wanted is the table's setting. Without one, it is every listed replica that no writer has set offline.
 func (t *Table) wanted(b *placement.Batch, g placement.Group) int {
+	if t.stages != nil {
+		return t.stages[t.stageOf(b, int(g.From))].Replicas
+	}
 	if t.replicas > 0 {
 		return t.replicas
 	}

@@ -59,7 +59,7 @@ func findSegments(ctx context.Context, s *search) (any, error) {
 			scan.standing = standing.Of(s.head, t, s.routed)
 		}
 		t.Scan(placement.Filter{}, &batch, func(b *placement.Batch) bool {
-			for _, g := range b.Groups {
+			for g := range scan.standing.Groups(b) {
 				scan.addGroup(t.Name(), b, g, anyName)
 			}
 			return ctx.Err() == nil

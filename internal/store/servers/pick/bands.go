@@ -54,7 +54,7 @@ func (p *Picker) shardmates(partition, shard int32) iter.Seq[*placement.Segment]
 			for band := range p.bandsOf(near) {
 				turn := (shard - int32(band%int64(size)) + size) % size
 				for _, other := range slices.Compact([]int32{near - near%size + turn, turn}) {
-					newest := newestBy(p.Segments, other, bands.Start(band+1)-1)
+					newest := newestBy(p.Segments, other, min(bands.Start(band+1)-1, p.latestStart()))
 					if newest != nil && p.shard(newest) == shard && (!yield(newest) || !yield(p.oldestBeside(newest))) {
 						return
 					}
@@ -68,7 +68,7 @@ func (p *Picker) shardmates(partition, shard int32) iter.Seq[*placement.Segment]
 func (p *Picker) oldestBeside(s *placement.Segment) *placement.Segment {
 	band := p.targets.Bands.Of(s.Start)
 	for older := range p.Segments.Select(placement.Filter{Partitions: []int32{s.Partition}, Start: p.targets.Bands.Start(band), End: s.Start}) {
-		if older.Partition == s.Partition && p.targets.Bands.Of(older.Start) == band {
+		if older.Partition == s.Partition && p.stageOf(&older) == p.stage && p.targets.Bands.Of(older.Start) == band {
 			return &older
 		}
 	}
@@ -79,7 +79,7 @@ func (p *Picker) oldestBeside(s *placement.Segment) *placement.Segment {
 func (p *Picker) bandsOf(partition int32) iter.Seq[int64] {
 	bands := p.targets.Bands
 	return func(yield func(int64) bool) {
-		by := int64(placement.NoEnd)
+		by := p.latestStart()
 		for range mostBands {
 			s := newestBy(p.Segments, partition, by)
 			if s == nil || !yield(bands.Of(s.Start)) || bands.Of(s.Start) == 0 {

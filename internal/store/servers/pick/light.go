@@ -28,6 +28,7 @@ type candidate struct {
 	away       bool // Stopped or unheard.
 	unheard    bool
 	preferred  bool
+	offTier    bool // It is outside the tier of the picker's stage.
 	hasTable   bool
 	failing    bool
 	overdue    bool
@@ -45,6 +46,9 @@ func (c *candidate) heavy(usual float64) bool {
 func (p *Picker) enlist() {
 	required := plan.RequirementOf(p.Settings)
 	tier, _, _ := strings.Cut(p.Settings[plan.SettingPreferTier], ",")
+	if p.stages != nil {
+		tier = "" // Age alone says which tier.
+	}
 	preferred := plan.Requirement{Zone: p.Settings[plan.SettingPreferZone], Tiers: tier}
 	p.eachZone = required.Zone == plan.LocalZone
 	for _, s := range p.Servers {
@@ -54,6 +58,7 @@ func (p *Picker) enlist() {
 		}
 		c := &candidate{id: s.ID, zone: s.Attrs["zone"], tier: s.Attrs["tier"], up: s.Declared == placement.Up, away: !s.Heard(), unheard: s.Unheard()}
 		c.preferred = preferred != plan.Requirement{} && preferred.AllowsSome(s.Attrs)
+		c.offTier = p.stages != nil && c.tier != p.stages[p.stage].Tier
 		if label := s.Attrs["capacity"]; label != "" {
 			bytes, _ := humanize.ParseBytes(label) // With an error it is zero, as with no label.
 			c.capacity = float64(bytes)
@@ -93,8 +98,11 @@ func (p *Picker) survey() {
 			}
 		}
 	}
+	for _, stage := range p.stages {
+		tiers[stage.Tier] = true
+	}
 	if len(tiers) > 0 && p.Settings[plan.SettingRequireTier] == "" {
-		prefersTier := p.Settings[plan.SettingPreferTier] != ""
+		prefersTier := p.Settings[plan.SettingPreferTier] != "" && p.stages == nil
 		p.open = slices.DeleteFunc(p.open, func(c *candidate) bool { return !tiers[c.tier] && (!prefersTier || !c.preferred) })
 	}
 	// A server with no capacity counts as the mean of those that have one.
@@ -153,7 +161,7 @@ func (p *Picker) safest(candidates []*candidate, chosen []placement.ServerID) []
 		beside[i] = p.byID[id]
 	}
 	wantsPreferred := !slices.ContainsFunc(beside, func(c *candidate) bool { return c.preferred })
-	var bestRank [5]int
+	var bestRank [6]int
 	for _, c := range candidates {
 		if slices.Contains(beside, c) {
 			continue
@@ -162,7 +170,7 @@ func (p *Picker) safest(candidates []*candidate, chosen []placement.ServerID) []
 		for _, other := range beside {
 			inZone += oneIf(other.zone == c.zone)
 		}
-		rank := [...]int{oneIf(c.failing), oneIf(c.lowDisk), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue)}
+		rank := [...]int{oneIf(c.failing), oneIf(c.lowDisk), oneIf(c.offTier), oneIf(wantsPreferred && !c.preferred), inZone, oneIf(c.overdue)}
 		switch order := slices.Compare(rank[:], bestRank[:]); {
 		case len(best) == 0 || order < 0:
 			best, bestRank = append(best[:0], c), rank

@@ -11,6 +11,7 @@ package pick
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
@@ -50,6 +51,8 @@ type Table struct {
 	Fills   []Fill
 	// Seed makes the choices among equals.
 	Seed uint64
+	// Now is the date by which segments are aged.
+	Now time.Time
 }
 
 // Picker chooses for the new segments that one change gives one table.
@@ -68,13 +71,19 @@ type Picker struct {
 	shards   map[int32][]placement.ServerID // As this change has placed them.
 	heirs    map[int32]int                  // By partition.
 	owners   map[int32][]placement.ServerID // See ownsPartition.
+	// stages is nil without age_tiers. The picker is for one of them, and the first has those of the later ones.
+	stages plan.Stages
+	stage  int
+	later  []*Picker
 
 	// Blind says that a choice holds only while no segment of the table changes.
 	Blind bool
 }
 
 // New returns nil if the table has no replicas setting.
-func New(t Table) *Picker {
+func New(t Table) *Picker { return newOfStage(t, 0) }
+
+func newOfStage(t Table, stage int) *Picker {
 	targets, _ := plan.ReadTargets(t.Settings) // The store has checked them.
 	if targets.Replicas == 0 {
 		return nil
@@ -84,7 +93,11 @@ func New(t Table) *Picker {
 		byID: map[placement.ServerID]*candidate{}, shards: map[int32][]placement.ServerID{}, heirs: map[int32]int{},
 		owners: map[int32][]placement.ServerID{},
 	}
+	if p.stages, _ = plan.ReadStages(t.Settings); p.stages != nil {
+		p.stage, p.targets.Replicas = stage, p.stages[stage].Replicas
+	}
 	p.enlist()
+	p.keepToTier()
 	return p
 }
 
@@ -94,6 +107,12 @@ func New(t Table) *Picker {
 func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerID) []placement.ServerID {
 	if p.targets.Everywhere {
 		return p.allOpen(s)
+	}
+	if stage := p.stageOf(s); stage != p.stage {
+		later := p.ofStage(stage)
+		ids := later.For(s, replaced, earlier)
+		p.Blind = p.Blind || later.Blind
+		return ids
 	}
 	shard := p.shard(s)
 	ids := p.inherit(s, replaced, shard)
@@ -147,6 +166,9 @@ func (p *Picker) allOpen(s *placement.Segment) (ids []placement.ServerID) {
 }
 
 func (p *Picker) shard(s *placement.Segment) int32 {
+	if p.stageOf(s) != p.stage {
+		return otherStage
+	}
 	return copies.Shard(p.targets, p.strict, s.Partition, s.Start, s.Name)
 }
 
@@ -154,7 +176,7 @@ func (p *Picker) shard(s *placement.Segment) int32 {
 func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []placement.ServerID) {
 	add := func(more []placement.ServerID, most int) {
 		for _, id := range more {
-			if len(ids) < most && p.takes(id) && !p.spares(id) && !slices.Contains(ids, id) {
+			if len(ids) < most && p.takes(id) && !p.spares(id) && !p.byID[id].offTier && !slices.Contains(ids, id) {
 				ids = append(ids, id)
 			}
 		}
@@ -168,7 +190,7 @@ func (p *Picker) inherit(s, replaced *placement.Segment, shard int32) (ids []pla
 	if model == nil || p.shard(model) != shard || model.Growing && model.Name != s.Name {
 		model = p.before(s.Partition, s.Start, shard)
 	}
-	extra := model != nil && !s.Growing && len(model.Online)+len(model.Offline)-len(model.Disabled) > p.targets.Replicas
+	extra := model != nil && p.stage == 0 && p.stageOf(model) == 0 && !s.Growing && len(model.Online)+len(model.Offline)-len(model.Disabled) > p.targets.Replicas
 	// A segment that replaces another gives back as many copies as it takes.
 	if extra && model != replaced {
 		p.heirs[s.Partition]++
@@ -229,6 +251,7 @@ func (p *Picker) before(partition int32, start int64, shard int32) *placement.Se
 	if start == placement.NoStart {
 		start = placement.NoEnd
 	}
+	start = min(start, p.latestStart())
 	left := lookBack * max(1, p.targets.GroupSize)
 	for s := range p.Segments.Backward(partition, start) {
 		if p.shard(&s) == shard || p.banded(partition) {
