@@ -54,4 +54,4 @@ The Go side, with its router and the workers' pipes and sockets, adds about 4 ms
 | Parse by a text's outline, for statements with literals | Not built. It would save one call of 0.7 ms. |
 | No log of reads | 0.3 ms on average, within the noise. It is what finds a damaged block. |
 
-The way below 12 ms is for the scan to take more statements, at about 1 ms each.
+The way below 12 ms is for the scan to take more statements, at about 1 ms each. [Selections](statements-in-duckdb.md) went that way.

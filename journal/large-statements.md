@@ -1,7 +1,7 @@
 # Large statements: rounds, sieves and poured parts
 
 **Problem.** Servers could send about 48 MiB for one part. That refused 14 of ClickBench's 43 queries, most of them for a top 10, and 15 of TPC-H's 22 at scale 5.
-The aim was all 43 within 1.5 times one DuckDB's time, with none over 5 times, and 16 of the 22. **All are now answered. The aims for time are missed.**
+The aim was all 43 within 1.5 times one DuckDB's time, with none over 5 times, and 16 of the 22. **All are now answered. The aims for time are missed.** [A later entry](statements-in-duckdb.md#large-statements) has profiles by function.
 
 ## What was done
 
