@@ -118,7 +118,8 @@ func (p *Planner) markUseful(pt *partition, worth float64) {
 			copied := 2*s.extra.count > s.count && h.spare > 0 && s.isMostlyOn(h.server) && !pt.isVacating(h.server)
 			worthIt := copied && p.worthOf(s, h) > worth
 			h.useful = worthIt || copied && pt.needs(i, h.server)
-			pt.relieved = pt.relieved || worthIt
+			// Among very many copies no one is worth much, though a segment with none would fill its servers.
+			pt.relieved = pt.relieved || worthIt || copied && pt.heat > p.fleet.muchWork()
 		}
 	}
 }

@@ -75,3 +75,19 @@ func TestSegmentsMayInheritOnlyWhileTheCopiesAreOfUse(t *testing.T) {
 		t.Errorf("it relieves %v, under heat %v, and then %v with %d extra replicas left", before, hot, after, w.extra())
 	}
 }
+
+func TestAHotPartitionIsRelievedThoughNoOneOfItsManyCopiesIsNeeded(t *testing.T) {
+	limits := Defaults.Limits
+	limits.Extra = 100
+	w, p := newWorld(t, plain(40)...), NewPlanner(limits)
+	w.fill("t", 64, ring(40, 40))
+	w.set("t", "replicas=2")
+	p.Observe(w.head, time.Second)
+	for range 10 {
+		p.Feel(w.reports(demand{workers: 3, newest: 16}))
+		p.Next(0)
+	}
+	if got := fmt.Sprint(p.Copies().Relieved); got != "map[t:[0]]" {
+		t.Errorf("it relieves %s", got)
+	}
+}

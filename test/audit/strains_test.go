@@ -214,7 +214,7 @@ var strainCorruptions = map[string]func(r *record){
 	"extra: too large":                        func(r *record) { copyOf(r, 100, 50) },
 	"atomic: born on a stranger":              func(r *record) { born(r, "w") },
 	"atomic: born with no balancer for heat":  func(r *record) { born(r, "z"); r.Extra = 0 },
-	"atomic: born online on an extra":         func(r *record) { relieved(r, op{Op: "add", line: held("n", 1, "x", "y")}, []string{"x", "y", "z"}) },
+	"atomic: born online on an extra alone":   func(r *record) { relieved(r, op{Op: "add", line: held("n", 1, "x", "y")}, []string{"z"}, "x", "y") },
 	"atomic: born without a named server":     func(r *record) { relieved(r, op{Op: "add", line: held("n", 1, "x", "y")}, []string{"x"}, "z") },
 	"atomic: born on more than its neighbour": func(r *record) {
 		relieved(r, op{Op: "add", line: held("n", 1, "w", "x")}, []string{"w", "x"}, "y", "z")

@@ -70,10 +70,12 @@ func (c *checker) inherited(ref client.SegmentRef, want, got *listing, since, ve
 	if was := c.stateAt(ref, version-1); sameData(was, want) {
 		return keeps(was, want, got, extras)
 	}
-	return !slices.Contains(slices.Collect(maps.Values(extras)), true) && c.hasDonor(ref, got, extras, since, version)
+	// No extra replica may stand in for the writer's.
+	ownOnline := slices.ContainsFunc(slices.Collect(maps.Keys(want.online)), func(server string) bool { return got.online[server] })
+	return ownOnline && c.hasDonor(ref, got, extras, since, version)
 }
 
-// keeps reports whether a segment that is named a new server stays online on some of its old ones, and on no more than before.
+// keeps reports whether a segment stays online on some of its old servers, and on no more than before. It may not if it was only to lose one.
 func keeps(was, want, got *listing, extras map[string]bool) bool {
 	moved := false
 	for server := range want.online {
@@ -91,7 +93,7 @@ func keeps(was, want, got *listing, extras map[string]bool) bool {
 			room++
 		}
 	}
-	return moved && len(got.online) <= room
+	return (moved || room > len(want.online)+1) && len(got.online) <= room
 }
 
 // hasDonor reports whether one segment had all the extras, and as many replicas, while the change was on its way.

@@ -53,16 +53,17 @@ func TestNewDataMayInheritOnlyAnEarlierSegmentsServers(t *testing.T) {
 		start              int64
 		sound              bool
 	}{
-		"a neighbour's":              {"1", "z", "z/x y", 30, true},
-		"online at once":             {"1", "z", "x z", 30, false},
-		"the neighbour has no extra": {"3", "p q z", "p q z/x", 30, false},
-		"the table has no target":    {"", "z", "z/x", 30, false},
-		"more than the target named": {"1", "w z", "w z/x", 30, false},
-		"more than it has":           {"1", "z", "z/v x y", 30, false},
-		"a stranger":                 {"1", "z", "z/w", 30, false},
-		"two neighbours' together":   {"1", "z", "z/u x", 30, false},
-		"a later segment's":          {"1", "z", "z/x", 0, false},
-		"without the writer's":       {"1", "z", "x/y", 30, false},
+		"a neighbour's":                {"1", "z", "z/x y", 30, true},
+		"online at once":               {"1", "z", "x z", 30, true},
+		"online in the writer's place": {"1", "z", "x/z", 30, false},
+		"the neighbour has no extra":   {"3", "p q z", "p q z/x", 30, false},
+		"the table has no target":      {"", "z", "z/x", 30, false},
+		"more than the target named":   {"1", "w z", "w z/x", 30, false},
+		"more than it has":             {"1", "z", "z/v x y", 30, false},
+		"a stranger":                   {"1", "z", "z/w", 30, false},
+		"two neighbours' together":     {"1", "z", "z/u x", 30, false},
+		"a later segment's":            {"1", "z", "z/x", 0, false},
+		"without the writer's":         {"1", "z", "x/y", 30, false},
 	} {
 		n := segment("n", test.start, 1)
 		if flagged := flagsLast(t, test.target, []client.Op{{Op: client.OpAdd, Segment: listed(n, test.named)}}, listed(n, test.got)); flagged == test.sound {
@@ -88,12 +89,19 @@ func TestAMovedSegmentMayKeepOnlyItsOwnServers(t *testing.T) {
 		"more than it had":     {"z", "v x y z", false},
 		"a neighbour's":        {"z", "u z", false},
 		"offline":              {"z", "z/x", false},
-		"a removal is undone":  {"x", "x y", false},
+		"a few of its many":    {"x", "x y", true},
 		"without the writer's": {"z", "x y", false},
 	} {
 		a := segment("a", 10, 1)
 		if flagged := flagsLast(t, "1", []client.Op{{Op: client.OpReplicas, Segment: listed(a, test.named)}}, listed(a, test.got)); flagged == test.sound {
 			t.Errorf("%s: flagged is %v", name, flagged)
 		}
+	}
+}
+
+func TestTheRemovalOfOneServerMayNotBeUndone(t *testing.T) {
+	b := segment("b", 20, 1, "y")
+	if !flagsLast(t, "1", []client.Op{{Op: client.OpReplicas, Segment: b}}, listed(b, "u y")) {
+		t.Error("it is not flagged")
 	}
 }

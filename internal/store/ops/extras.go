@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidemark/tidemark/bounds"
 	"github.com/tidemark/tidemark/internal/store/log/history"
 	"github.com/tidemark/tidemark/internal/store/servers/copies"
 	"github.com/tidemark/tidemark/placement"
@@ -62,9 +63,9 @@ func (d *Draft) heirsTarget(s *slot) int {
 		return 0
 	}
 	if s.sameContent() {
-		// A listing that only removes servers is meant exactly. So is one from a writer who has seen the last, as a balancer has.
+		// A listing that only removes one server is meant exactly. So is one from a writer who has seen the last, as a balancer has.
 		moves := slices.ContainsFunc(s.now.Online, func(id placement.ServerID) bool { return !lists(&s.before, id) })
-		if !moves || d.change.IfVersion != nil {
+		if !moves && len(s.before.Online) <= len(s.now.Online)+1 || d.change.IfVersion != nil {
 			return 0
 		}
 	}
@@ -156,7 +157,7 @@ func (d *Draft) fitExtras(s *slot, from []placement.ServerID, most int) (ids []p
 	return ids[:min(len(ids), room)]
 }
 
-// ExtraLoads yields the inherited replicas. They are listed offline, so it only saves time to order them early.
+// ExtraLoads yields the inherited replicas. Nothing waits for them, so it only saves time to order them early.
 func (d *Draft) ExtraLoads() iter.Seq[Load] {
 	return func(yield func(Load) bool) {
 		handover := sync.OnceValue(d.handover)
@@ -170,13 +171,19 @@ func (d *Draft) ExtraLoads() iter.Seq[Load] {
 	}
 }
 
-// addExtras lists a slot's extra replicas in its outcome. The roster puts a new one online, once it has checked its data.
-func (s *slot) addExtras(next *placement.Segment) {
-	list := &next.Offline
-	if s.sameContent() {
-		list = &next.Online
-	}
+// addExtras lists a slot's extra replicas in its outcome. A new one is online only if it plainly has the
+// same data as the writer's. The roster puts any other online, once it has loaded and been checked.
+func (d *Draft) addExtras(s *slot, next *placement.Segment) {
 	for _, id := range s.extras {
-		*list = with(*list, id)
+		online := s.sameContent()
+		if !online && d.ExtraReports != nil && s.table.settings[bounds.Setting] == "" {
+			report, loaded := d.ExtraReports(id, next.ID)
+			online = loaded && report.DataDigest == next.DataDigest
+		}
+		if online {
+			next.Online = with(next.Online, id)
+		} else {
+			next.Offline = with(next.Offline, id)
+		}
 	}
 }
