@@ -94,9 +94,16 @@ The machine had five to seven times as many threads as cores, so only runs that 
 | Again | 172; 1,074 | 12; 848 |
 | In turn, three runs each | 12, 72 and 4,114 | 0, 4 and 601 |
 
+The final code ran once beside the code from before, on seed 107, at 1,500 queries and 150 changes a second. Without the last section's changes it had missed 3,555 and 4,207 in that scene.
+
+| Missed after the warm-up, of 105,000 | No fault | A zone is lost | The leader dies | A burst of writes |
+| --- | --- | --- | --- | --- |
+| Before | 620 | 150 | 0 | 1,856 |
+| After | 1 | 79 | 0 | 0 |
+
 ## What is left
 
 - **The loads.** A writer that rewrites hot segments every second now has each loaded on all their servers: about 1,100 more loads a second here.
 - **A late replica's report is a change to its segment,** so it refuses a later change whose `if_version` is older. The balancer's copy did that too, a moment later.
 - **A new leader allows nothing** until the balancer's next status, about a second later.
-- **A burst of writes on a small fleet still has queries refused:** thousands in 10 s, before and after, with 3,000 ops a second on six tables. The host was full then too, and we did not trace it.
+- **That real run still refused 79 queries,** all for two servers, and within 3 s of the loss of the zone. We did not trace which segments they asked for.
