@@ -64,13 +64,19 @@ func (in *Ingester) giveTypes(ctx context.Context, t *schema.Table) error {
 			continue
 		}
 		if was := t.Columns[i].Type; was != given.Type && in.table.segments > len(in.table.growing) {
-			if wider, err := in.shop.widen(ctx, was, given.Type); err != nil || wider != given.Type {
-				return mistake{errors.Join(fmt.Errorf("column %q has been sealed as %s, which %s does not hold", given.Name, was, given.Type), err)}
+			if wider, err := in.shop.widen(ctx, was, given.Type); err != nil || wider != given.Type || misreads(was, given.Type) {
+				return mistake{errors.Join(fmt.Errorf("column %q has been sealed as %s, which %s does not hold: VARCHAR holds any value", given.Name, was, given.Type), err)}
 			}
 		}
 		t.Columns[i].Type = given.Type
 	}
 	return nil
+}
+
+// misreads reports whether DuckDB's cast to a wider type gives a sealed value another meaning than its record had.
+// It parses text to make JSON, and takes a time with no zone to be in each query's, where a record's is in UTC.
+func misreads(was, wider string) bool {
+	return was == "VARCHAR" && wider == "JSON" || schema.IsZoned(wider) && !schema.IsZoned(was)
 }
 
 // sampleRecords is about how many give a new table its types.

@@ -37,7 +37,7 @@ func parseHeader(line []byte) (stream.Header, error) {
 	if err == nil && !slices.Equal(h.Columns[:min(len(h.Columns), len(OwnColumns))], OwnColumns) {
 		err = fmt.Errorf("the columns of a topic's table must begin with %v", OwnColumns)
 	}
-	return h, err
+	return h.WithAnyText(), err
 }
 
 // ColumnsName is that of the file for a header.

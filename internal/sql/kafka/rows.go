@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,10 +64,13 @@ func (f Fetched) Rows(h stream.Header, unread stream.Unread, setAside bool) Batc
 func (f Fetched) Values() [][]byte {
 	values := make([][]byte, len(f.Records))
 	for i, record := range f.Records {
-		values[i] = record.Value
+		values[i] = jsonOf(record)
 	}
 	return values
 }
+
+// jsonOf drops a byte order mark, which .NET's writers of streams put first.
+func jsonOf(record *kgo.Record) []byte { return bytes.TrimPrefix(record.Value, []byte("\uFEFF")) }
 
 // The places of [OwnColumns].
 const partitionAt, offsetAt, timeAt = 0, 1, 2
@@ -79,7 +83,7 @@ func parse(h stream.Header, row stream.Row, record *kgo.Record, unread *stream.U
 		return errors.New("it has no value")
 	}
 	with := *unread
-	err := h.ParseRow(row, record.Value, &with)
+	err := h.ParseRow(row, jsonOf(record), &with)
 	switch fresh := with[len(*unread):]; {
 	case err != nil:
 		return err

@@ -15,7 +15,7 @@ import (
 var guesses = map[jx.Type][]string{
 	jx.Bool:   {"BOOLEAN"},
 	jx.Number: {"BIGINT", "UBIGINT", "DECIMAL(38,0)", "DOUBLE"},
-	jx.String: {"DATE", zoned, "TIMESTAMP_NS", "VARCHAR"},
+	jx.String: {"DATE", zoned, zonedNanos, "VARCHAR"},
 }
 
 // CanName reports whether a field can become a column.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
@@ -64,6 +65,17 @@ func ParseHeader(line []byte) (Header, error) {
 		err = errors.New("it names no column")
 	}
 	return h, err
+}
+
+// WithAnyText has a column of text take any other value as its JSON. That is for rows whose producer never declared a type.
+func (h Header) WithAnyText() Header {
+	h.kinds = slices.Clone(h.kinds)
+	for i, c := range h.Columns {
+		if c.Type == "VARCHAR" {
+			h.kinds[i].read = readAnyText
+		}
+	}
+	return h
 }
 
 // Line returns what [ParseHeader] reads.

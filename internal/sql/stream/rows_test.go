@@ -23,6 +23,7 @@ func TestSavedRowsHaveTheTypesAndValuesThatDuckDBGivesTheirText(t *testing.T) {
 		"DECIMAL(4,2)": "-99.99|0.1", "DECIMAL(9,9)": "-0.000000001", "DECIMAL(18,0)": "-999999999999999999", "DECIMAL(38,1)": "-" + strings.Repeat("9", 37) + ".9|1",
 		"DATE": "0001-01-01|1969-12-31|9999-12-31", "TIMESTAMP": "1969-12-31 23:59:59.999999|9999-12-31T23:59:59", zoned: "1901-01-01T00:00:00+05:30",
 		"TIMESTAMP_NS": "1677-09-22 00:00:00|2262-04-11 23:47:16.854775806|1969-12-31T23:59:59.999999999",
+		zonedNanos:     "1969-12-31T23:59:59.999999999Z|2024-03-08T10:00:00.000000001+05:30",
 		"UUID":         "ffffffff-0000-0000-0000-00000000000a|{0A000000000000000000000000000001}", "VARCHAR": "|ü",
 	} {
 		h := testkit.Must(ParseHeader(fmt.Appendf(nil, `{%q:%q}`, name, kind)))
@@ -52,7 +53,7 @@ func TestSavedRowsHaveTheTypesAndValuesThatDuckDBGivesTheirText(t *testing.T) {
 func TestAFieldGetsTheFirstTypeThatHoldsAllItsValues(t *testing.T) {
 	for values, want := range map[string]string{
 		`1|null|-2`: "BIGINT", `1|2.0`: "DOUBLE", `1|1e3`: "DOUBLE", `18446744073709551615`: "UBIGINT", `-1|18446744073709551615`: "DECIMAL(38,0)", `true`: "BOOLEAN",
-		`"1"`: "VARCHAR", `"2024-03-08"`: "DATE", `"2024-03-08T00:00:00Z"`: zoned, `"2024-03-08T10:00:00.123456789Z"`: "TIMESTAMP_NS", `"2024-03-08"|"soon"`: "VARCHAR",
+		`"1"`: "VARCHAR", `"2024-03-08"`: "DATE", `"2024-03-08T00:00:00Z"`: zoned, `"2024-03-08T10:00:00.123456789Z"`: zonedNanos, `"2024-03-08"|"soon"`: "VARCHAR",
 		`1|"1"`: "JSON", `[1]`: "JSON", `{"a":1}`: "JSON", `null`: "", `1}{`: "",
 	} {
 		var rows [][]byte

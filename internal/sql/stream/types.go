@@ -23,7 +23,7 @@ type kind struct {
 // wideBytes is the size of a UUID or a decimal, which holds mostDigits.
 const wideBytes, mostDigits = 16, 38
 
-const zoned = schema.Instant
+const zoned, zonedNanos = schema.Instant, schema.NanoInstant
 
 var (
 	aliases = map[string]string{"INT": "INTEGER", "TEXT": "VARCHAR", "TIMESTAMPTZ": zoned}
@@ -37,6 +37,7 @@ var (
 		"TIMESTAMP":    {timesOf(time.Microsecond), parquet.Types.Int64, pq.NewTimestampLogicalType(false, pq.TimeUnitMicros)},
 		zoned:          {timesOf(time.Microsecond), parquet.Types.Int64, pq.NewTimestampLogicalType(true, pq.TimeUnitMicros)},
 		"TIMESTAMP_NS": {timesOf(time.Nanosecond), parquet.Types.Int64, pq.NewTimestampLogicalType(false, pq.TimeUnitNanos)},
+		zonedNanos:     {timesOf(time.Nanosecond), parquet.Types.Int64, pq.NewTimestampLogicalType(true, pq.TimeUnitNanos)},
 	}
 	integerBits = map[string]int8{"TINYINT": 8, "SMALLINT": 16, "INTEGER": 32, "BIGINT": 64}
 	decimalType = regexp.MustCompile(`^DECIMAL\(([1-9]\d?),(0|[1-9]\d?)\)$`)

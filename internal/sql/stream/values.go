@@ -56,6 +56,13 @@ func readJSON(d *jx.Decoder) (value, error) {
 	return binary(text), err
 }
 
+func readAnyText(d *jx.Decoder) (value, error) {
+	if d.Next() == jx.String {
+		return readText(d)
+	}
+	return readJSON(d)
+}
+
 // checkEscapes looks for half of a surrogate pair in the strings of a JSON value.
 func checkEscapes(text []byte) error {
 	for at := bytes.IndexByte(text, '"'); at >= 0; at = bytes.IndexByte(text, '"') {
