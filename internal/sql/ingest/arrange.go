@@ -28,6 +28,8 @@ func (in *Ingester) arrange(ctx context.Context) (err error) {
 	if err != nil || change == nil {
 		return err
 	}
+	// Kafka may delete a backlog's first records while servers read the rest, so its sealers cannot wait for them.
+	_ = in.employSealers(ctx) // Run marks their troubles.
 	version, err := send(ctx, in.Store, change)
 	if mirror.MayPassLater(err) {
 		return fmt.Errorf("servers are still reading the topic: %w", err)
@@ -57,7 +59,9 @@ func (in *Ingester) propose(ctx context.Context) error {
 		return err
 	}
 	offsets, rescued, err := in.offsets(ctx, topic, starts)
-	if err != nil {
+	if errors.Is(err, errSealing) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	header, described, err := in.columns(ctx, topic, starts)
@@ -68,7 +72,8 @@ func (in *Ingester) propose(ctx context.Context) error {
 		Topic: topic.Name, ID: topic.ID, Partitions: topic.Partitions(), Columns: in.Folder.URI(kafka.ColumnsName(header)),
 		SetAside: in.table.settings[settingBad] == setAside, Time: described.Time, Unit: string(described.Unit),
 	}
-	ops := append(in.table.opsFor(in.Table, rule, offsets), rescued...)
+	ops, added := in.table.opsFor(in.Table, rule, offsets)
+	ops = append(ops, rescued...)
 	switch {
 	case len(ops) == 0 && in.table.settings[settingSkipLost] == "":
 		return nil
@@ -95,11 +100,12 @@ func (in *Ingester) propose(ctx context.Context) error {
 	}
 	ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: in.Table}, Settings: settings})
 	in.pending.Store(&client.Change{Ops: ops, IfVersion: new(in.table.version)})
+	in.proposed = added
 	return nil
 }
 
 // opsFor returns what would give each partition one growing segment, under a rule.
-func (t *table) opsFor(name string, rule kafka.Rule, offsets []int64) (ops []client.Op) {
+func (t *table) opsFor(name string, rule kafka.Rule, offsets []int64) (ops []client.Op, added []growing) {
 	unwanted := slices.Clone(t.growing)
 	for partition := range rule.Partitions {
 		place := kafka.Place{Rule: rule, Partition: partition, Offset: offsets[partition]}
@@ -110,9 +116,10 @@ func (t *table) opsFor(name string, rule kafka.Rule, offsets []int64) (ops []cli
 		segment := segmentAt(place)
 		segment.Table = name
 		ops = append(ops, client.Op{Op: client.OpAdd, Segment: segment})
+		added = append(added, growing{segment.Name, place})
 	}
 	for _, g := range unwanted {
 		ops = append(ops, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: name, Name: g.name}})
 	}
-	return ops
+	return ops, added
 }

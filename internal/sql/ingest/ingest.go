@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,8 @@ type Ingester struct {
 	marker   marker
 	// pending is the arrangement that servers are loading. Sealers hold back their commits, each of which would refuse it.
 	pending atomic.Pointer[client.Change]
+	// proposed are the growing segments that it adds, until a look has shown what came of it.
+	proposed []growing
 }
 
 // New returns an ingester, which must be closed.
@@ -139,13 +142,16 @@ func (in *Ingester) look(ctx context.Context) error {
 		in.listedAt = time.Now()
 	}
 	in.table = next
+	if in.pending.Load() == nil {
+		in.proposed = nil
+	}
 	return nil
 }
 
-// employSealers keeps one for each growing segment, and returns what holds up the first that is held up.
+// employSealers keeps one for each growing segment, listed or proposed, and returns what holds up the first that is held up.
 func (in *Ingester) employSealers(ctx context.Context) (trouble error) {
 	listed := map[string]bool{}
-	for _, g := range in.table.growing {
+	for _, g := range slices.Concat(in.table.growing, in.proposed) {
 		if g.Topic != in.Topic {
 			continue
 		}

@@ -111,6 +111,19 @@ func TestDeletedOffsetsArePassedOnlyOnAnOperatorsWordAndWhatWasReadIsKept(t *tes
 	}
 }
 
+func TestRecordsThatASealerHasReadAreNeitherCalledLostNorSkipped(t *testing.T) {
+	r := newRig(t, day)
+	r.topic.Produce(0, first, second)
+	r.read()
+	testkit.Check(r.topic.DeleteRecords(r.Topic, 0, 2))
+	for _, skip := range []string{"", "true"} {
+		r.table.settings[settingSkipLost] = skip
+		if offsets, _, err := r.plan(); !errors.Is(err, errSealing) {
+			t.Errorf("with %s=%s it goes on from %v, %v", settingSkipLost, skip, offsets, err)
+		}
+	}
+}
+
 func TestANewPartitionBeginsAtZeroAndNoneBeginsTwice(t *testing.T) {
 	r := newRig(t, day)
 	r.table.growing[0].Offset = 7

@@ -25,6 +25,9 @@ func (t *table) recordedOffsets() ([]int64, error) {
 	return offsets, nil
 }
 
+// errSealing means that Kafka has deleted a growing segment's first records, and its sealer has them. No change is possible before that commits.
+var errSealing = errors.New("a sealer has the only copy of some records")
+
 // offsets returns where each partition's growing segment should start. Starts has the first offsets that Kafka has.
 // It passes over none, unless an operator has said so. Rescued then adds the rows that sealers had read before the loss.
 func (in *Ingester) offsets(ctx context.Context, topic kafka.Topic, starts []int64) (offsets []int64, rescued []client.Op, err error) {
@@ -43,13 +46,16 @@ func (in *Ingester) offsets(ctx context.Context, topic kafka.Topic, starts []int
 	}
 	offsets = append(offsets, make([]int64, max(0, len(starts)-len(offsets)))...) // A new partition begins at 0.
 	reports := in.reports()
-	if !skip {
-		for partition := range topic.Partitions() {
-			if from, start := offsets[partition], starts[partition]; from < start {
-				from = max(from, min(reports[partition].rescuedTo, start-1))
-				return nil, nil, fmt.Errorf("%w: offsets %d to %d of partition %d were deleted before they were sealed", kafka.ErrLost, from, start-1, partition)
-			}
+	for partition := range topic.Partitions() {
+		switch from, start, r := offsets[partition], starts[partition], reports[partition]; {
+		case remade != nil || from >= start:
+		case r.readTo >= start, r.rescuedTo >= start && !skip:
+			return nil, nil, errSealing
+		case !skip:
+			return nil, nil, fmt.Errorf("%w: offsets %d to %d of partition %d were deleted before they were sealed", kafka.ErrLost, max(from, r.rescuedTo), start-1, partition)
 		}
+	}
+	if !skip {
 		return offsets, nil, nil
 	}
 

@@ -42,6 +42,8 @@ type report struct {
 	trouble error
 	// fields must become columns before it can read on.
 	fields []duck.Column
+	// readTo is where the records end that it holds, and has yet to save.
+	readTo int64
 	// rescued are rows that it has saved and cannot commit. If Kafka has lost what follows them, no successor can ever be loaded.
 	rescued   []client.Segment
 	rescuedTo int64
@@ -52,7 +54,7 @@ type report struct {
 var errUnread = errors.New("it has yet to read the topic")
 
 func (in *Ingester) startSealer(ctx context.Context, segment growing) *sealer {
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx)) // One that Start begins goes on in Run. Close ends it.
 	s := &sealer{Config: &in.Config, pending: &in.pending, segment: segment, stop: stop}
 	s.told.Store(new(report))
 	if was := synced.MarkIn(in.table.settings); was.State != "" { // The mark stays until it has looked for itself.
@@ -112,7 +114,7 @@ func (s *sealer) run(ctx context.Context, shop *workshop, wake func()) {
 		}
 	}
 	var sealed []client.Segment
-	if !s.persist(ctx, report{}, func() (err error) {
+	if !s.persist(ctx, report{readTo: s.spool.next.Offset}, func() (err error) {
 		sealed, err = s.spool.save(ctx, s.Folder)
 		return err
 	}) {
@@ -133,9 +135,10 @@ func (s *sealer) run(ctx context.Context, shop *workshop, wake func()) {
 func (s *sealer) read(ctx context.Context) (pause time.Duration, due bool) {
 	from := s.spool.next
 	fetched, err := s.Kafka.Fetch(ctx, from)
-	said := report{trouble: err}
+	said := report{trouble: err, readTo: from.Offset}
 	if err == nil {
 		said = s.take(fetched)
+		said.readTo = s.spool.next.Offset
 	} else if errors.Is(err, kafka.ErrLost) && from.Offset > s.segment.Offset {
 		said = s.rescue(ctx, err)
 	}
