@@ -54,7 +54,7 @@ The hourly files are compared with `--no-partials`, and the others with the buil
 The 79 ms had a p99 of 2 s and over twice the gateway's CPU, as when a replica is still cold and DuckDB answers. That cause was not confirmed, but in the second run the earlier build was the dearer.
 
 **First views on hourly files cost 5 to 9% more**, on either machine, than with `--no-partials`. In `BenchmarkPartial` an hour's piece takes 19 µs to scan, 22 to record and 3.2 to replay, at best.
-Barred columns are now checked once for a run of like segments, which took about a tenth of the scan's time on hourly files. Whether that makes up for it was not measured.
+Barred columns are now checked once for a run of like segments, which took about a tenth of the scan's time on hourly files. It does not make up for it: against the build before, on 20 million rows and a crowded machine, first views cost 21 and 33% more in one run, and the third pass 4.2 and 5.1 times less.
 
 ## What stands in the way
 

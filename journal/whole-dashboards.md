@@ -2,16 +2,19 @@
 
 **Problem.** [The wider scan](wider-scan.md) had never met 100 million rows under faults, nor OpenSearch as one node.
 The targets were 10,000 statements a second of the 35 kinds at a p99 of 25 ms, while five files are replaced and a server is dead for 5 s, and twice OpenSearch on eight panels.
-Rates here are of an idle machine with 32 cores, which the load shares. Partial results were off. No answer was wrong.
+Warming up under load took 22 to 38 s. Rates here are of an idle machine with 32 cores, which the load shares. Partial results were off. No answer was wrong.
 
 ## The mix
 
-| Build, seed 1 | Peak a second | CPU in ms: gateways; servers | Calm p99 | Under faults |
+| Build | Peak a second | CPU in ms: gateways; servers | Calm p99 | Under faults |
 | --- | --- | --- | --- | --- |
-| With changes 1 to 4 | 4,250 | 1.4; 5.3 | 59 ms at 2,130 | 45% of 2,130 refused |
+| With changes 1 to 4, seed 1 | 4,250 | 1.4; 5.3 | 59 ms at 2,130 | 45% of 2,130 refused |
 | With 5 to 8 too | 12,570 | 0.65; 1.34 | 24 ms at 10,000 | 136 ms at 10,000, and a tenth refused just after. In the next run, 30% refused. |
+| All ten, seed 6 | **208,861 of 228,758 failed** in the 3 s with 128 clients | | Not reached | Not reached |
+| The same with `--hedge-after 50ms` | 14,790 | 0.58; 1.08 | 14 ms at 10,000 | 22.6 ms at 10,000, all answered, and 20.9 ms just after. A second run was cut short by a time limit. |
 
-They were not timed one by one at this size, since a run takes two minutes of an idle machine. **Changes 9 and 10 have not been run at this size,** nor has the part of change 6 that is for formulas.
+They were not timed one by one at this size, since a run takes two minutes of an idle machine.
+**Why those statements failed is not known:** the error was filtered out of that run's output. They failed at once, some 70,000 a second. So the target is met once with that flag, and never with the defaults.
 
 | | Change | Why |
 | --- | --- | --- |
@@ -40,26 +43,26 @@ At 0.5 ns a row that is two cores, and the statement at the p99 takes 5 ms of on
 That leaves little for the faults. Each new file is checked and decoded on two to four servers, and a restarted server decodes 550 million values.
 In the first troubled run DuckDB answered nothing, and the p99 was worst in the seconds of the first loads and after the server's return. In the second it answered 3,423, and we did not find which.
 
-**Untried: hedges.** The router expects every request of a table to take alike, so it probably hedges just the largest scans, which have most of the rows. `--node-flag router=--hedge-after=50ms` would show what that costs.
+**Hedges.** The router expects every request of a table to take alike, so it probably hedges just the largest scans, which have most of the rows. The last two rows were to show what that costs, and do not. The default is unchanged.
 
 ## Eight panels
 
 `peers panels`, in answers a second with 64 clients, on six cores.
 
-| Panel | OpenSearch 3.5: cluster | One node | Tidemark: cluster | One server | Better against better |
+| Panel | OpenSearch 3.5: cluster | One node | Tidemark: cluster | One server | Against the one node: cluster; one server |
 | --- | --- | --- | --- | --- | --- |
-| Plain | 2,146 | 3,902 | 5,751; 4,061 | 8,615 | 2.2x |
-| Distinct counts | 561 | 1,542 | 1,928; 2,654 | 3,456 | 2.2x |
-| A percentile | 690 | 1,579 | 2,227; 2,530 | 3,262 | 2.1x |
-| `CASE` | 2,084 | 4,002 | 5,473; 5,296 | 9,625 | 2.4x |
-| `ILIKE` | 712 | 3,194 | 3,428; 4,341 | 4,957 | **1.6x** |
-| Local days | 1,762 | 3,927 | 5,766; 5,324 | 11,351 | 2.9x |
-| A lookup join | None | None | 4,158 | 8,749 | |
-| The latest rows | Not timed | Not timed | 5,893 | 10,982 | |
+| Plain | 1,840 to 2,089 | 3,017 to 3,883 | 4,815 to 6,116 | 9,723 to 11,938 | **1.5x**; 3.0x |
+| Distinct counts | 516 to 597 | 1,348 to 1,447 | 3,232 to 3,560 | 4,054 to 4,322 | 2.5x; 3.0x |
+| A percentile | 660 to 709 | 1,378 to 1,667 | 2,459 to 2,806 | 3,547 to 3,699 | **1.8x**; 2.5x |
+| `CASE` | 1,645 to 2,002 | 3,417 to 3,808 | 4,882 to 5,283 | 8,827 to 9,004 | **1.5x**; 2.5x |
+| `ILIKE` | 689 to 725 | 2,205 to 3,075 | 3,404 to 4,704 | 4,444 to 5,378 | **1.5x**; **1.7x** |
+| Local days | 1,407 to 1,982 | 3,105 to 3,843 | 5,048 to 6,183 | 8,937 to 11,950 | **1.7x**; 3.5x |
+| A lookup join | None | None | 3,774 to 4,097 | 6,940 to 8,113 | |
+| The latest rows | 436 to 531 | 1,375 to 1,582 | 4,647 to 5,346 | 8,272 to 9,666 | 3.7x; 6.6x |
 
-Each is one run of 1.5 s on seed 1, over HTTP. OpenSearch and the cluster's first figure are of one sitting, before changes 5 to 8, which ran out of time at the last two panels.
-The others are of a second sitting, on a like machine whose other cores ran the sixty kinds. So the last column is rough. OpenSearch had 40 s of load first, and only estimates distinct counts and percentiles.
-**Tidemark's cluster is not twice OpenSearch's single node on any panel:** its gateway has two cores, and a statement costs it about 0.35 ms.
+These are three runs of only 0.8 s each, in turn, on seed 6 and over HTTP. Ratios are of medians. OpenSearch had 50 s of load first, beside another job, and only estimates distinct counts and percentiles.
+In an earlier run on seed 1, its one node reached up to a fifth more: 3,902, 1,542, 1,579, 4,002, 3,194 and 3,927 on the first six.
+**Tidemark's cluster is under twice OpenSearch's one node on five panels:** its gateway has two cores, and a statement costs it about 0.35 ms. By reading, `ILIKE` is limited by trying each file's texts afresh.
 
 Changes 7 and 8 took a panel's CPU, on one server, from 1.92 to 1.68 ms for distinct counts, 1.81 to 1.79 for percentiles, 1.72 to 1.19 for `ILIKE`, and 0.87 to 0.49 for local days. The first figures had two threads and the second six.
 
