@@ -136,7 +136,8 @@ func (p *planner) resolveName(source syntax.Node, scope map[string]bool) syntax.
 	if t == nil {
 		return source
 	}
-	table := syntax.Table(t.Name, alias).With(syntax.Node{meaningField: &meaning{table: t}})
+	// TABLESAMPLE and AT stay, for vetting to refuse.
+	table := syntax.Table(t.Name, alias).With(syntax.Node{meaningField: &meaning{table: t}, "sample": source["sample"], "at_clause": source["at_clause"]})
 	if _, hidden := scope[duck.Fold(t.Name)]; hidden {
 		p.fail(syntax.Refuse("%s beside a WITH query of that name", strings.Join(path, ".")))
 	}
