@@ -75,7 +75,7 @@ func (in *Ingester) propose(ctx context.Context) error {
 	ops, added := in.table.opsFor(in.Table, rule, offsets)
 	ops = append(ops, rescued...)
 	switch {
-	case len(ops) == 0 && in.table.settings[settingSkipLost] == "":
+	case len(ops) == 0 && in.table.settings[settingSkipLost] == "" && in.table.isDescribed():
 		return nil
 	case in.table.listed != in.table.version: // The guard covers only what happens after that version.
 		in.listedAt = time.Time{}
@@ -89,7 +89,7 @@ func (in *Ingester) propose(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	settings[settingTopic], settings[settingPartitions] = in.Topic, fmt.Sprint(rule.Partitions)
+	settings[settingTopic] = in.Topic
 	settings[settingBase], settings[settingSkipLost] = fmt.Sprint(in.table.version), ""
 	if !in.table.isOf(in.Topic) {
 		settings[plan.SettingReplicas] = cmp.Or(in.table.settings[plan.SettingReplicas], defaultReplicas)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
@@ -17,7 +18,7 @@ import (
 func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int64) (h stream.Header, described schema.Table, err error) {
 	recorded, isNew := schema.Table{Columns: slices.Clone(kafka.OwnColumns), Time: kafka.TimeColumn}, !in.table.isOf(in.Topic)
 	if !isNew {
-		if recorded, err = schema.Of(in.table.settings); err != nil {
+		if recorded, err = in.table.recorded(ctx); err != nil {
 			return h, described, err
 		}
 	}
@@ -53,6 +54,25 @@ func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int
 		err = mistake{err}
 	}
 	return h, described, err
+}
+
+// recorded returns the table's columns and time. Its growing segments have the last word, since a revert can
+// take back the settings that came with them and keep what has been sealed since.
+func (t *table) recorded(ctx context.Context) (schema.Table, error) {
+	if t.isDescribed() {
+		return schema.Of(t.settings)
+	}
+	rule := t.growing[0].Rule
+	h, err := rule.ReadColumns(ctx)
+	return schema.Table{Columns: h.Columns, Time: rule.Time, Unit: schema.Unit(rule.Unit)}, err
+}
+
+// isDescribed reports whether its settings agree with its growing segments, of which it must have one.
+func (t *table) isDescribed() bool {
+	described, err := schema.Of(t.settings)
+	rule := t.growing[0].Rule
+	return err == nil && strings.HasSuffix(rule.Columns, kafka.ColumnsName(stream.Header{Columns: described.Columns})) &&
+		rule.Time == described.Time && rule.Unit == string(described.Unit)
 }
 
 // giveTypes lets a column's type widen, as it can among a folder's files. Servers then cast what is sealed.

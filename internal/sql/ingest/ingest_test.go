@@ -37,7 +37,7 @@ func newRig(t testing.TB, columns ...duck.Column) *rig {
 	t.Cleanup(r.Close)
 	segment := growing{"first", r.topic.Start(columns...)}
 	segment.Time = columns[0].Name
-	r.table = table{settings: placement.Attrs{settingTopic: kafkatest.Topic, settingPartitions: "1"}, growing: []growing{segment}}
+	r.table = table{settings: placement.Attrs{settingTopic: kafkatest.Topic}, growing: []growing{segment}}
 	r.restartSealer()
 	return r
 }
@@ -136,7 +136,7 @@ func TestANewPartitionBeginsAtZeroAndNoneBeginsTwice(t *testing.T) {
 	if _, _, err := r.plan(); !errors.Is(err, kafka.ErrLost) {
 		t.Errorf("with the new one's first record deleted: %v", err)
 	}
-	r.table.settings[settingPartitions], r.table.settings[settingSkipLost] = "2", "true"
+	r.table.growing[0].Partitions, r.table.settings[settingSkipLost] = 2, "true"
 	if offsets, _, err := r.plan(); err == nil {
 		t.Errorf("a partition whose growing segment was dropped begins again, at %v", offsets)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
@@ -12,9 +11,9 @@ import (
 
 // recordedOffsets returns where the growing segment of each partition starts.
 func (t *table) recordedOffsets() ([]int64, error) {
-	begun, _ := strconv.Atoi(t.settings[settingPartitions]) // With an error no count matches.
-	offsets, seen := make([]int64, len(t.growing)), map[int32]bool{}
+	offsets, seen, begun := make([]int64, len(t.growing)), map[int32]bool{}, 0
 	for _, g := range t.growing {
+		begun = max(begun, int(g.Partitions)) // So many have had a growing segment, and none may begin twice.
 		if int(g.Partition) < len(offsets) {
 			offsets[g.Partition], seen[g.Partition] = g.Offset, true
 		}

@@ -14,8 +14,6 @@ import (
 // The settings of a topic's table.
 const (
 	settingTopic = "x_kafka_topic"
-	// settingPartitions is how many have had a growing segment. So none is ever begun twice.
-	settingPartitions = "x_kafka_partitions"
 	// settingBase is the version that the last arrangement began from. Each sets it, so of two that overlap, if_version refuses one.
 	settingBase = "x_kafka_base"
 
