@@ -73,7 +73,9 @@ func (e *engine) followTopic(ctx context.Context, r *replica) error {
 	r.readAt, r.progress = noProgress, noProgress
 	for err = e.addPiece(ctx, r, stream.Rows{}); err == nil && r.readAt == noProgress; {
 		old := r
-		r, err = e.pollTopic(ctx, old)
+		if r, err = e.pollTopic(ctx, old); err != nil && old.topic.next != place {
+			r, err = e.pollAgain(ctx, old, err)
+		}
 		e.sweeper.discard(old.pieces, r.pieces)
 		client.LoadAdvanced(ctx)
 	}
@@ -85,6 +87,14 @@ func (e *engine) followTopic(ctx context.Context, r *replica) error {
 	e.held.Store(r.ID, r)
 	e.following.Go(func() { e.keepUpWithTopic(r) })
 	return nil
+}
+
+// pollAgain keeps what a load has read through a short failure, as while a partition's leader moves.
+func (e *engine) pollAgain(ctx context.Context, r *replica, err error) (*replica, error) {
+	for failed := time.Now(); err != nil && !errors.Is(err, kafka.ErrLost) && time.Since(failed) < longSilence && backoff.Sleep(ctx, pollEvery); {
+		r, err = e.pollTopic(ctx, r)
+	}
+	return r, err
 }
 
 func (e *engine) keepUpWithTopic(r *replica) {

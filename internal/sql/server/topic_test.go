@@ -3,10 +3,13 @@ package server
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/dataserver"
@@ -118,6 +121,28 @@ func TestATopicsReplicaReadsPastCompactedOffsets(t *testing.T) {
 	testkit.Check(r.loadSegment(segmentAt(1, r.start)))
 	if got, _ := r.look(1); got != "[2, 3, 4]" {
 		t.Errorf("it has %s", got)
+	}
+}
+
+func TestALoadOfABacklogOutlastsAMoveOfItsLeader(t *testing.T) {
+	r := newTopicRig(t)
+	producer, large := r.topic.Producer(kgo.ProducerBatchCompression(kgo.NoCompression())), strings.Repeat(" ", 700<<10)
+	for i := range 3 { // Each takes a fetch.
+		r.topic.ProduceBy(producer, 0, fmt.Sprintf(`{"x":%d}%s`, i, large))
+	}
+	var moved atomic.Bool
+	r.topic.ControlKey(int16(kmsg.Fetch), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		if request.(*kmsg.FetchRequest).Topics[0].Partitions[0].FetchOffset == 0 {
+			return nil, nil, false
+		}
+		moved.Store(true)
+		reply := request.ResponseKind().(*kmsg.FetchResponse)
+		reply.ErrorCode = kerr.NotLeaderForPartition.Code
+		return reply, nil, true
+	})
+	clustertest.Must(t, r.loadSegment(segmentAt(1, r.start)))
+	if got, _ := r.look(1); got != "[0, 1, 2]" || !moved.Load() {
+		t.Errorf("it has %s, and a fetch was refused: %t", got, moved.Load())
 	}
 }
 
