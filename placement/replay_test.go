@@ -2,7 +2,9 @@ package placement
 
 import (
 	"errors"
+	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -45,6 +47,43 @@ func TestAReplayRefusesALogThatDoesNotLeadToItsDigests(t *testing.T) {
 		testkit.Must(start.Replay(2, deltas))
 		if _, err := start.Replay(2, spoil(deltas)); !errors.Is(err, ErrDigest) && !errors.Is(err, ErrVersion) {
 			t.Errorf("with %s wrong: %v", name, err)
+		}
+	}
+}
+
+func TestAReplayGoesThroughSwitchesAndDrops(t *testing.T) {
+	id := SegmentID(0)
+	put := func(table string) TableDelta {
+		id++
+		return TableDelta{Name: table, Put: []Segment{{ID: id, Name: fmt.Sprint("s", id%3), End: 1, URI: fmt.Sprint("uri", id)}}}
+	}
+	// A table and its next generation share their leaves, and are then edited on different cores.
+	next := StagedName("a")
+	steps := [][]TableDelta{
+		{put("a"), put("b")}, {put("a")},
+		{{Name: next, Take: true}}, {put(next)}, {put("a"), put(next)}, {put("b")},
+		{{Name: "a", Take: true}, {Name: next, Drop: true}}, {put("a")},
+		{{Name: "b", Drop: true}}, {put("b")}, {put("a")},
+		{{Name: next, Take: true}}, {put(next)}, {{Name: next, Drop: true}}, {put("a")},
+	}
+	after := []*Snapshot{withServers(0)}
+	var deltas []*Delta
+	for i, tables := range steps {
+		d := &Delta{Tables: tables}
+		after = append(after, testkit.Must(after[i].Seal(d)))
+		deltas = append(deltas, testkit.Must(DecodeDelta(testkit.Must(d.AppendBinary(nil)))))
+	}
+	for from := range deltas {
+		for to := from + 1; to <= len(deltas); to++ {
+			got, err := after[from].Replay(4, deltas[from:to])
+			if err != nil {
+				t.Fatalf("from %d to %d: %v", from, to, err)
+			}
+			for _, name := range []string{"a", "b", next} {
+				if got, want := slices.Collect(got.Stored(name).All()), slices.Collect(after[to].Stored(name).All()); !reflect.DeepEqual(got, want) {
+					t.Errorf("from %d to %d, table %q has %v; want %v", from, to, name, got, want)
+				}
+			}
 		}
 	}
 }
