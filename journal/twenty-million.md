@@ -34,6 +34,9 @@ The fixes were not measured one by one. These were the causes:
 | A group closed at 1 MiB, which is about 190 such changes. At the cluster's 186 ms for an append, that alone allows 1,020 a second. | Arithmetic | 4 MiB |
 | Checkpoints came back to back: one is due every 70 MB of log, and takes 10 s. | 10% of the leader | A member rests twice as long as the last took, unless its log is full. |
 
+A pass looks at the clock once in 256 segments, so after a pause it may use a roll that has run out. That allows no unload: each server on a roll is watched, and the round is void once any of their words ends.
+A revision judges servers' statements from before its roll, so it comes to what it would have without the pause. Drains and retirements use no roll.
+
 ### Wrong guesses, and what is left
 
 - **We expected allocation and pointers.** They cost CPU, but the limit was the lock. The heap's largest parts have no pointers.
@@ -55,7 +58,7 @@ The fixes were not measured one by one. These were the causes:
 
 So eight cores allow about 110 s. On the cluster the parts took 217 s, with five cores idle. A part took 180 ms there, close to the 250 that halve the number in flight.
 A job that has committed 256 parts with no other writer at work may now have 24 in flight, of up to 1 s. After 10 s with no small change, a group takes 2 MiB of them, where it took two.
-A part's reports are also read in a dozen holds of the lock, where they took over 20,000. The first writer to arrive among such parts waits longer, once; we did not time that.
+A part's reports are also read in a dozen holds of the lock, where they took over 20,000. The first writer to arrive among such parts waits longer, once. With 12 stubs and 2.4 million segments, twelve such changes took 64 to 234 ms each, against 48 to 146 with no import.
 
 ## A member's restart
 

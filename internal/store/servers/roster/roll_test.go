@@ -69,3 +69,27 @@ func TestALongPassLosesAServersWordAsAnyOtherDoes(t *testing.T) {
 		})
 	}
 }
+
+// A pass that is paused may go on with a roll that has run out. Only the doubt then keeps its verdicts from allowing an unload.
+func TestAWordThatOnlyARollHasReliedOnVoidsTheRoundAsItEnds(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		g.put("a", 0)
+		time.Sleep(3 * holdings.BeatEvery / 2)
+		r := g.members[0].Roster
+		doubts := func() uint64 {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.expireEvidence()
+			return r.lead.doubts
+		}
+		before := doubts()
+		if !r.takeRoll(anyServer).vouches[0] {
+			t.Fatal("the server is not on the roll")
+		}
+		g.servers[0].gate.set(true)
+		time.Sleep(evidenceLife)
+		if doubts() == before {
+			t.Error("verdicts still stand on a word that has run out")
+		}
+	})
+}
