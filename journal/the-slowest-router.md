@@ -42,6 +42,22 @@ The first link gives each session a turn for each write, however short, so it is
 **Neither build meets 2 s when a link drops to 3 or 4 KB a second in the midst of a backlog.** The follower takes its source for slow and subscribes to a second, whose copy of the backlog takes half of the link or more.
 Its lease then holds its queries, so no answer lacks the change. To stay with a source that trickles would mend that, and would lose the way round a member whose own link is slow.
 
+### What queries saw
+
+A second tester, a model, sampled the follower's view every 10 ms while 150 drops crossed the first link. These are the mean seconds for which queries were held, in 3 to 10 simulated runs each.
+
+| Bytes a second | 1,000 | 2,000 | 3,000 | 4,000 | 5,000 | 6,000 | 8,000 | 12,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A drop each 1 ms: before | 17 | 17 | 16 | 8.3 | 6.0 | 2.7 | 2.0 | 0 |
+| Now | **20** | 12 | 13 | 7.4 | 2.3 | 0.3 | 0 | 0 |
+| A drop each 16 ms: before | 21 | 20 | 13 | 11 | 1.4 | 0.2 | 0 | 0 |
+| Now | 21 | 15 | 3.3 | 0 | 0 | 0 | 0 | 0 |
+
+So a change may come later than it did, but queries are held for less, since the whole backlog is shorter. The exception is a burst at 1,000 bytes a second. `TestALinkThatNarrowsToATrickleHoldsNoQuery` shows the holds.
+
+No fresh answer lacked a change that was due. At 1,000 bytes a second **a stale one did,** for up to 0.3 s in 4 runs of 19 before, and 0.03 s in 2 of 20 now.
+One packet takes 1.4 s there, so we take it that the follower counted as cut off.
+
 ## Many followers
 
 `experiments/changes/run.sh`, with everything on 16 cores of an idle machine. Three runs each in turn, without the change to a starting router. Its servers are external, so its deltas have few facts to lose.
