@@ -14,14 +14,17 @@ func (c *checker) inherited(named *segment, l line) bool {
 	among := func(servers []string) func(string) bool {
 		return func(server string) bool { return slices.Contains(servers, server) }
 	}
+	// No extra replica may stand in for the writer's.
+	if allOf(named.Replicas, among(l.Offline)) {
+		return false
+	}
 	if before := c.logged[l.key].at(c.head - 1); before != nil && sameData(*before, l) {
 		// A segment stays online on some of its old servers, unless it was only to lose one.
 		removesOne := allOf(named.Replicas, among(before.listed())) && len(before.Replicas) <= len(named.Replicas)+1
 		return w.Change.IfVersion == 0 && !removesOne &&
 			allOf(extras, among(before.Replicas)) && allOf(extras, among(l.Replicas)) && len(l.listed()) <= len(before.Replicas)
 	}
-	// No extra replica may stand in for the writer's.
-	return !allOf(named.Replicas, among(l.Offline)) && c.hadSince(c.acknowledgedBefore(w), l.Table, func(donor *line) bool {
+	return c.hadSince(c.acknowledgedBefore(w), l.Table, func(donor *line) bool {
 		now := c.logged[donor.key].at(c.head)
 		replaced := now == nil || !sameData(*now, *donor)
 		earlier := l.Start == nil || donor.Start == nil || *donor.Start <= *l.Start

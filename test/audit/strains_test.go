@@ -221,11 +221,18 @@ var strainCorruptions = map[string]func(r *record){
 	},
 	"atomic: a removal is undone":           func(r *record) { relisted(r, "x", "y", "x", "y", "z") },
 	"atomic: a move keeps more than it had": func(r *record) { relisted(r, "w", "x", "w", "x", "y", "z") },
-	"picked: one server of two":             func(r *record) { picked(r, "c", "x") },
-	"atomic: a put loses its servers":       func(r *record) { picked(r, "b", "y", "z") },
-	"retention: too young":                  func(r *record) { stitch(r); r.Date = 3 * day },
-	"retention: the history":                func(r *record) { stitch(r); r.Log[len(r.Log)-1].Remove[0] = key{past, past + "0"} },
-	"seam: a day is in neither half":        func(r *record) { stitch(r).Answer.Halves[0].End = new(day / 2) },
+	"atomic: a move is online on an extra alone": func(r *record) {
+		relieved(r, op{Op: "replicas", line: held("b", 2, "v", "w")}, []string{"z"}, "v", "w")
+	},
+	"atomic: a guarded move keeps an extra": func(r *record) {
+		relisted(r, "w", "x", "w", "x", "z")
+		r.Writes[len(r.Writes)-1].Change.IfVersion = r.Log[len(r.Log)-2].Version
+	},
+	"picked: one server of two":       func(r *record) { picked(r, "c", "x") },
+	"atomic: a put loses its servers": func(r *record) { picked(r, "b", "y", "z") },
+	"retention: too young":            func(r *record) { stitch(r); r.Date = 3 * day },
+	"retention: the history":          func(r *record) { stitch(r); r.Log[len(r.Log)-1].Remove[0] = key{past, past + "0"} },
+	"seam: a day is in neither half":  func(r *record) { stitch(r).Answer.Halves[0].End = new(day / 2) },
 	"seam: a day is in both": func(r *record) {
 		x := stitch(r)
 		putLine(r, days(present, 0, 1))

@@ -67,12 +67,14 @@ func (c *checker) inherited(ref client.SegmentRef, want, got *listing, since, ve
 		}
 		delete(extras, server)
 	}
+	// No extra replica may stand in for the writer's.
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(want.online)), func(server string) bool { return got.online[server] }) {
+		return false
+	}
 	if was := c.stateAt(ref, version-1); sameData(was, want) {
 		return keeps(was, want, got, extras)
 	}
-	// No extra replica may stand in for the writer's.
-	ownOnline := slices.ContainsFunc(slices.Collect(maps.Keys(want.online)), func(server string) bool { return got.online[server] })
-	return ownOnline && c.hasDonor(ref, got, extras, since, version)
+	return c.hasDonor(ref, got, extras, since, version)
 }
 
 // keeps reports whether a segment stays online on some of its old servers, and on no more than before. It may not if it was only to lose one.

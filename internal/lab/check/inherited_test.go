@@ -85,12 +85,13 @@ func TestAMovedSegmentMayKeepOnlyItsOwnServers(t *testing.T) {
 		named, got string
 		sound      bool
 	}{
-		"its own":              {"z", "x y z", true},
-		"more than it had":     {"z", "v x y z", false},
-		"a neighbour's":        {"z", "u z", false},
-		"offline":              {"z", "z/x", false},
-		"a few of its many":    {"x", "x y", true},
-		"without the writer's": {"z", "x y", false},
+		"its own":                      {"z", "x y z", true},
+		"more than it had":             {"z", "v x y z", false},
+		"a neighbour's":                {"z", "u z", false},
+		"offline":                      {"z", "z/x", false},
+		"online in the writer's place": {"z", "x/z", false},
+		"a few of its many":            {"x", "x y", true},
+		"without the writer's":         {"z", "x y", false},
 	} {
 		a := segment("a", 10, 1)
 		if flagged := flagsLast(t, "1", []client.Op{{Op: client.OpReplicas, Segment: listed(a, test.named)}}, listed(a, test.got)); flagged == test.sound {
