@@ -20,4 +20,12 @@ The options below were weighed by reading the code, and not measured.
 **Checked.** In the simulated world, two balancers reach three stages on 60 seeds while servers, layouts and the date change, and no step goes under the lesser count.
 On real processes, 13 segments move from three hot servers to two cold ones while every query gets all the rows.
 
+**Cost.** `BenchmarkRoundByAge` has 400,000 segments on 600 servers. These are two runs on a busy machine.
+
+| A round, ms | `replicas=3` | `age_tiers` |
+| --- | --- | --- |
+| The first, from nothing | 258, 268 | 414, 461 |
+| With nothing to do | 0.8, 1.0 | 0.6, 0.6 |
+| When the date moves by a minute | 0.6, 0.7 | 1.0, 1.0 |
+
 **Limits.** Old data that becomes busy gets no extra replicas. Disk is known only as low or not, every 10 s, so a tier can pass its `keep_free` by the loads of that time.

@@ -3,8 +3,11 @@ package balance
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/placement"
 )
 
 // BenchmarkRound times the planner on 2.2 million scattered segments and 600 servers.
@@ -61,5 +64,53 @@ func BenchmarkTargetInAnOutage(b *testing.B) {
 	p.Observe(w.head, tick)
 	for b.Loop() {
 		p.fleet.targetOf(p.tables["t"], listing{online: []serverID{0, 1, 2}}, 1, nil)
+	}
+}
+
+// BenchmarkRoundByAge has 400,000 settled segments of 400 days, of which 7 are on 60 hot servers, and the rest on 540 cold ones.
+func BenchmarkRoundByAge(b *testing.B) {
+	const size, perDay = 400_000, 1000
+	for _, settings := range []string{"replicas=3", "age_tiers=hot:3:7d,cold:3"} {
+		w := newWorld(b, slices.Concat(slices.Repeat([]string{"/hot"}, 60), slices.Repeat([]string{"/cold"}, 540))...)
+		segment := func(i int) placement.Segment {
+			end := today.UnixMilli() - int64(i)*day.Milliseconds()/perDay
+			s := placement.Segment{Name: fmt.Sprint("s", i), Start: end - 1000, End: end, Partition: int32(i % 8), Online: ring(60, 3)(i)}
+			if end <= ago(7) {
+				s.Online = ring(540, 3)(i)
+				for j := range s.Online {
+					s.Online[j] += 60
+				}
+			}
+			return s
+		}
+		segments := make([]placement.Segment, size)
+		for i := range segments {
+			segments[i] = segment(i)
+		}
+		w.put("t", segments...)
+		w.set("t", settings)
+		round := func(p *Planner, date time.Time) {
+			p.SetDates(date, date)
+			p.Observe(w.head, tick)
+			p.Next(100)
+		}
+		p := newPlanner()
+		round(p, today)
+
+		b.Run(settings+"/from nothing", func(b *testing.B) {
+			for b.Loop() {
+				round(newPlanner(), today)
+			}
+		})
+		b.Run(settings+"/idle", func(b *testing.B) {
+			for b.Loop() {
+				round(p, today)
+			}
+		})
+		b.Run(settings+"/the date moves", func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				round(p, today.Add(time.Duration(i%2)*time.Minute))
+			}
+		})
 	}
 }

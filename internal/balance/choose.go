@@ -175,8 +175,11 @@ func (f *fleet) targetOf(t *table, l listing, size int64, unwanted []serverID) [
 			c.holders = append(c.holders, holder{id, s.suspect && l.awaits(id), idle, ifSo(slices.Contains(unwanted, id))})
 		}
 	}
+	// A move to another tier is paced, so a server whose loads hang would stay the lightest, and hold up every one.
+	changesTier := !f.allInTier(t, c.listed)
 	c.price = func(id serverID) float64 {
-		return f.price(t, id, size) + queuePrice*float64(ifSo(f.room(id, short) <= 0))
+		queued := f.room(id, short) <= 0 || changesTier && f.servers[id].stalled > failingAfter && f.room(id, optional) <= 0
+		return f.price(t, id, size) + queuePrice*float64(ifSo(queued))
 	}
 	return f.choose(c)
 }

@@ -142,6 +142,27 @@ func TestAMoveToServersThatLoadNothingCostsNoCopy(t *testing.T) {
 	w.wantTiers("hot hot hot", ago(7), "cold cold")
 }
 
+func TestAMoveToATierUsesAllOfItsServersAndGoesOnIfOneHangs(t *testing.T) {
+	const cold, segments, rounds = 20, 800, 20 // They take 80 segments in a round.
+	for _, hangs := range []bool{false, true} {
+		w, p := newWorld(t, slices.Concat(slices.Repeat([]string{"/hot"}, 4), slices.Repeat([]string{"/cold"}, cold))...), newPlanner()
+		w.addDays(10, 10+segments/4, ring(4, 3))
+		w.set("t", hotThenCold)
+		w.setDate(today, p)
+		w.broken[4] = hangs
+		for range rounds {
+			w.round(5000, p)
+		}
+		left := 0
+		for s := range w.head.Table("t").All() {
+			left += ifSo(w.tiersOf(s) != "cold cold")
+		}
+		if want := pacedLoads * ifSo(hangs); left > want {
+			t.Errorf("if a server's hanging is %v, %d segments have not moved, want at most %d", hangs, left, want)
+		}
+	}
+}
+
 func TestALostReplicaIsReplacedInAnotherOfTheTablesTiersUntilItsOwnHasAServer(t *testing.T) {
 	for _, layout := range stageLayouts {
 		w, p := aging(t, hotThenCold+" "+layout, "/cold", "/cold", "/other")
