@@ -36,7 +36,7 @@ const (
 	OpDrop     OpKind = "drop"     // Table, Name.
 	OpReplace  OpKind = "replace"  // Table, Drop, Add.
 	OpReplica  OpKind = "replica"  // Table, Name, Server, State.
-	OpReplicas OpKind = "replicas" // Table, Name, Replicas: its servers, and nothing else.
+	OpReplicas OpKind = "replicas" // Table, Name, Replicas: its servers. Without IfVersion a busy segment may keep others.
 	OpServer   OpKind = "server"   // Server, and any of State, Address, Zone, Tier.
 )
 
