@@ -31,6 +31,21 @@ func (h *Holder) reportHeat(ctx context.Context) {
 	}
 }
 
+func (h *Holder) reportEarlyHeat(ctx context.Context) {
+	for {
+		report, err := h.cfg.EarlyHeat(ctx, h.cfg.Storage)
+		if err != nil {
+			return
+		}
+		message := holdings.Message{Kind: holdings.EarlyHeat, Text: string(report.Encode())}
+		h.mu.Lock()
+		if h.session != nil && h.session.offer.Invites(message.Kind) {
+			h.session.Send(message)
+		}
+		h.mu.Unlock()
+	}
+}
+
 // Heat returns servers' samples of their work for each second numbered above after, oldest
 // first. A number that the store does not know, such as 0, gets the few seconds that it keeps.
 // It is for the balancer. [Store.Top] has the sums.

@@ -42,6 +42,9 @@ type HolderConfig struct {
 	// Heat, if set, is called each second, and tells the balancer where the server's
 	// work goes. Give it the Heat method of a dataserver.Handler.
 	Heat func(Storage) heat.Report
+	// EarlyHeat, if set, waits until a long queue has something to report before the second
+	// ends, and fails when the context does. Give it the Handler's method of that name.
+	EarlyHeat func(context.Context, Storage) (heat.Report, error)
 	// HTTP must speak HTTP/1.1 and have no Timeout. Nil means http.DefaultClient.
 	HTTP   *http.Client
 	Logger *slog.Logger
@@ -155,6 +158,9 @@ func (h *Holder) Run(ctx context.Context) {
 	h.tasks.Go(func() { h.keepLink(ctx, h.hintedStore) })
 	if h.cfg.Heat != nil {
 		h.tasks.Go(func() { h.reportHeat(ctx) })
+	}
+	if h.cfg.EarlyHeat != nil {
+		h.tasks.Go(func() { h.reportEarlyHeat(ctx) })
 	}
 	h.tasks.Go(func() { h.reportProgress(ctx) })
 	h.tasks.Go(func() { h.keepWritten(ctx) })

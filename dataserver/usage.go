@@ -43,6 +43,7 @@ func (h *Handler) measure(now time.Time) {
 	// The running mean moves only when a request starts or ends.
 	load.Busy = max(load.Busy, min(float32(long)/float32(load.Workers), 1))
 	load.Pace = h.queue.Pace()
+	h.meter.look(now, load)
 	h.usage.sample(now, h.askedAt, load)
 }
 

@@ -10,7 +10,7 @@ Heat on one old segment was worse. It lies in a stretch of hundreds, which was c
 ## The design
 
 - **Strained reports come early.** The store shows the report of a server that is 90% busy, or refuses, before its second ends. The balancer asks in each round, and plans only for the partitions that have risen, from each server's last report.
-  Servers are unchanged. Having them report early too would gain under a second, and needs a new field for the time that a report covers. We did not build it.
+  We left servers unchanged, and guessed that having them report early too would gain little. [That was wrong](early-reports.md).
 - **A spot is cut out of its stretch** when nearly all the samples fall in half of the segments or fewer. It keeps its place while the other stretches move.
 
 ## On real processes

@@ -6,7 +6,7 @@ Figures are simulated, one run each, on seeds that nothing was tuned on. They ar
 | Case | Target | Result |
 | --- | --- | --- |
 | A step, a tip or one hot segment, with 40 to 50% of the queries (`--duration 9s`) | None refused; each second within 2 times | Met |
-| The same on 600 servers, where it passes what its holders can do | The same from 2 s on | Met. [The first two seconds](#the-first-two-seconds-of-a-step) are not. |
+| The same on 600 servers, where it passes what its holders can do | The same from 2 s on | Met. With [early reports](early-reports.md), few or none are refused before that. |
 | Heat on a writer's newest segments | The same | [Met at the full size](born-hot.md), but not always where changes take a second |
 | Heat under `strict_groups` | The same | [Missed](#whole-partitions) |
 | A zone is killed; falls silent | None refused; p99 within 1.5 times, and each second within 2.5 | None refused. [Missed](#a-lost-zones-p99) at 1.85; 2.0 times. The worst seconds are 2.2; 2.5 times. |
@@ -15,7 +15,7 @@ Figures are simulated, one run each, on seeds that nothing was tuned on. They ar
 | Extra replicas | 5%; 15% while a zone is away | Met: 4.1%; 5.8% |
 | 30,000; 150,000 a second | 10; 15 ms | [Met](pieces-near-capacity.md): 8.0; 14.4 |
 | The highest rate within 25 ms | 180,000 | Met, at 22.3 ms |
-| The balancer at 3,000 servers | Half a core, and a rise answered in 1 s | [0.43 of a core](born-hot.md#the-changes), without decoding or the feed. A rise waits for its server's report, and then for a round of up to 0.5 s, or 0.9 s as a zone goes or returns. So the second is missed. |
+| The balancer at 3,000 servers | Half a core, and a rise answered in 1 s | [0.43 of a core](born-hot.md#the-changes), without decoding or the feed. A rise waits for an [early report](early-reports.md), and then for a round of up to 0.5 s, or 0.9 s as a zone goes or returns. The second was missed without early reports, and was not measured again. |
 
 ## A lost zone's p99
 
@@ -29,21 +29,6 @@ Figures are simulated, one run each, on seeds that nothing was tuned on. They ar
 
 So free and instant copies would gain 1.3 ms, and knowing every queue 2.9. Neither alone reaches the target. The two zones that are left are asked for 68% of their roofline, and the wait is that of their queues.
 The first second of the loss is no worse than the fourth. At the full size, where the fleet is less busy, the ratio is 1.23 killed and 1.58 silent. The refusals that a lost zone had there were for [writers' segments](born-hot.md).
-
-## The first two seconds of a step
-
-These have 600 servers and 82,000 queries a second (`--seed 73 --settle 50s --warmup 1s --duration 6s --heat single,period=52s,share=0.5`). Three servers can take about half of what that segment is asked.
-A server reports once a second, so the balancer hears of a step up to a second late, and at first only as part of a calm second. In [a patch to the simulator](../experiments/choice/early-reports.patch), a server with a queue of 20 ms reports every tenth of a second.
-
-| Heat | Refused; worst second, ms | With early reports |
-| --- | --- | --- |
-| `single`, half of the queries | 15,140; missed | 0; 198 |
-| `tip`, half | 5,556; missed | 0; 34 |
-| `step`, a fifth | 0; 359 | 0; 65 |
-| Drift and a killed zone, on the smaller fleet | 0; 19.9 | 0; 19.3, with no more copies |
-
-**So the wait for a report is the whole cause of those refusals, and this is the next thing to build.** [We had thought](answering-a-rise.md#the-design) that it would gain little.
-It needs a mark on such a report, so that a member does not add it to the second's, and a way for a server's loop to wake its link. An older member would count one twice. Slow engines, whose tenth of a second has few requests, were not tried.
 
 ## Whole partitions
 

@@ -47,6 +47,9 @@ type simServer struct {
 	machine *work.Machine[*simRequest]
 	inHand  []*simRequest
 	meter   *heat.Meter // nil while the placement is fixed
+	// early has the meter's early reports of this round, whose samples locate places.
+	early  []heat.Report
+	locate heat.Locator
 
 	in, out      []wire // by router
 	due          time.Time
@@ -177,6 +180,11 @@ func (s *simServer) beat() {
 	if item := s.queue.Evict(s.world.now); item != nil {
 		s.machine.Stop(s.world.now, item.Value)
 		s.queue.Requeue(s.world.now, item)
+	}
+	if s.meter != nil {
+		if report, due := s.meter.Look(s.world.now, s.queue.Load(s.world.now).Wait, s.queue.Workers(), s.locate); due {
+			s.early = append(s.early, report)
+		}
 	}
 	told := make([]bool, len(s.out))
 	for _, r := range s.inHand {

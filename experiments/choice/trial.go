@@ -80,7 +80,7 @@ func newTrial(s *placing, own fleet, modelName, heatName string, rate float64, r
 	}
 	t.store.seal(&settings)
 	for _, server := range t.servers {
-		server.meter = heat.NewMeter(t.random.Uint64())
+		server.meter, server.locate = heat.NewMeter(t.random.Uint64()), t.locate
 	}
 	// Ops on servers are left out: each drain would have the balancer empty a server.
 	kinds := []client.OpKind{client.OpAdd, client.OpPut, client.OpMove, client.OpDrop, client.OpReplace, client.OpReplica}
@@ -250,11 +250,17 @@ func (t *trial) locate(_ string, id placement.SegmentID) (heat.Place, bool) {
 	return t.starts[id], true
 }
 
-// takeReports has the servers report whose turn it is. Each does so once a second, at a moment of its own.
+// takeReports has the servers report whose turn it is. Each does so once a second, at a moment of its own,
+// and any may have reported early.
 func (t *trial) takeReports() (strained []heat.Report) {
 	const rounds = uint64(time.Second / round)
 	for _, server := range t.servers {
 		name := t.fleet.Servers()[server.id]
+		for _, report := range server.early {
+			report.Server = name
+			strained = append(strained, report)
+		}
+		server.early = nil
 		if xxh3.HashStringSeed(name, t.seed)%rounds != uint64(t.elapsed/round)%rounds {
 			continue
 		}

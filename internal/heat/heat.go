@@ -54,7 +54,7 @@ func (r Report) Strained() bool {
 	return r.Refusals > 0 || r.Each.Seconds()*float64(len(r.Samples)) >= 0.9*float64(r.Workers)
 }
 
-// Open is the number of a [Second] that has yet to end, and has only the strained reports so far.
+// Open is the number of a [Second] that has yet to end, and has only the strained and the early reports so far.
 const Open = 0
 
 // Second is the reports that reached the store in one second.

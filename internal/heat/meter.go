@@ -3,6 +3,8 @@ package heat
 import (
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // finest is the least work that a sample stands for.
@@ -19,27 +21,42 @@ type Meter struct {
 	// spent over read is the recent work for a segment, which prices a refused request.
 	spent time.Duration
 	read  int
+
+	spell  *spell // nil while the queue is short
+	spells uint64 // so far, which seeds the next
+	early  *rate.Limiter
 }
 
 // NewMeter returns a meter that has seen nothing.
 func NewMeter(seed uint64) *Meter {
-	return &Meter{random: rand.New(rand.NewPCG(seed, 0)), each: finest}
+	return &Meter{random: rand.New(rand.NewPCG(seed, 0)), each: finest, early: newEarlyAllowance()}
 }
 
 // Worked records a request that held a worker for some time, whether or not it finished.
 func (m *Meter) Worked(table, client string, ids []uint64, work time.Duration) {
 	m.read += len(ids)
+	if s := m.spell; s != nil {
+		s.requests++
+		s.read += len(ids)
+	}
 	m.Working(table, client, ids, work)
 }
 
 // Working records some of the time of a request that goes on. Worked takes the rest.
 func (m *Meter) Working(table, client string, ids []uint64, work time.Duration) {
+	if s := m.spell; s != nil {
+		s.Working(table, client, ids, s.within(work))
+	}
 	m.spent += work
 	m.sample(Sample{Table: table, Client: client}, ids, work)
 }
 
 // Refused records a request that the server was too full for.
 func (m *Meter) Refused(table, client string, ids []uint64) {
+	if s := m.spell; s != nil {
+		s.requests++
+		s.Refused(table, client, ids)
+	}
 	m.refusals++
 	work := m.spent / time.Duration(max(1, m.read)) * time.Duration(len(ids))
 	m.sample(Sample{Table: table, Client: client, Refused: true}, ids, work)
@@ -69,9 +86,12 @@ func (m *Meter) coarsen() {
 	m.each *= 2
 }
 
+// Locator finds a segment's place.
+type Locator func(table string, id uint64) (Place, bool)
+
 // Take returns the report, and starts the next. A sample has only the ID of its place so
 // far: locate gives the rest, or false for a segment that the server no longer has.
-func (m *Meter) Take(workers int, locate func(table string, id uint64) (Place, bool)) Report {
+func (m *Meter) Take(workers int, locate Locator) Report {
 	report := Report{Workers: workers, Each: m.each, Refusals: m.refusals}
 	for _, s := range m.samples {
 		var found bool

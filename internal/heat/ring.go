@@ -16,6 +16,8 @@ const (
 	maxSecondBytes = 8 << 20
 	// maxStrainedBytes has room for about 300. They are read several times a second.
 	maxStrainedBytes = 512 << 10
+	// Early reports have a share of their own, so that they never crowd those out.
+	maxEarlyBytes, earlyInASecond = 256 << 10, int(time.Second / leastSpell)
 )
 
 // Ring keeps the last [Kept] seconds of reports, as they were encoded. So it holds few
@@ -32,6 +34,9 @@ type Ring struct {
 	// strained has those of the open second again that tell of strain.
 	strained []byte
 	reports  map[string]int // in the open second, by server
+	// early counts the early reports among the strained, by server, and earlyBytes their size.
+	early      map[string]int
+	earlyBytes int
 }
 
 type closedSecond struct {
@@ -53,11 +58,35 @@ func (r *Ring) Add(now time.Time, server string, report []byte) bool {
 	}
 	r.reports[server]++
 	before := len(r.open)
-	r.open = append(binary.AppendUvarint(varint.AppendText(r.open, server), uint64(len(report))), report...)
-	if decoded.Strained() && len(r.strained) < maxStrainedBytes {
+	r.open = appendReport(r.open, server, report)
+	if decoded.Strained() && len(r.strained)-r.earlyBytes < maxStrainedBytes {
 		r.strained = append(r.strained, r.open[before:]...)
 	}
 	return true
+}
+
+// AddEarly is [Ring.Add] for what [Meter.Look] returned. It is shown only in the [Open] second,
+// and is forgotten when that ends, since the server's next report has the same work.
+func (r *Ring) AddEarly(now time.Time, server string, report []byte) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.advance(now)
+	// The bounds come first, so that a whole fleet in overload costs no decoding.
+	if r.earlyBytes >= maxEarlyBytes || r.early[server] == earlyInASecond {
+		return false
+	}
+	if _, err := DecodeReport(report); err != nil {
+		return false
+	}
+	before := len(r.strained)
+	r.strained = appendReport(r.strained, server, report)
+	r.early[server]++
+	r.earlyBytes += len(r.strained) - before
+	return true
+}
+
+func appendReport(dst []byte, server string, report []byte) []byte {
+	return append(binary.AppendUvarint(varint.AppendText(dst, server), uint64(len(report))), report...)
 }
 
 // After returns the closed seconds that follow a number, oldest first, each encoded for
@@ -96,7 +125,7 @@ func (r *Ring) after(now time.Time, number int64) (encoded [][]byte) {
 
 func (r *Ring) advance(now time.Time) {
 	if r.origin.IsZero() {
-		r.origin, r.reports = now, map[string]int{}
+		r.origin, r.reports, r.early = now, map[string]int{}, map[string]int{}
 	}
 	number := r.origin.Add(now.Sub(r.origin)).Unix()
 	if number <= r.number {
@@ -107,5 +136,7 @@ func (r *Ring) advance(now time.Time) {
 	}
 	r.number, r.open, r.strained = number, r.open[:0], r.strained[:0]
 	clear(r.reports)
+	clear(r.early)
+	r.earlyBytes = 0
 	r.closed = slices.DeleteFunc(r.closed, func(s closedSecond) bool { return s.number < number-Kept })
 }
