@@ -33,3 +33,25 @@ func TestEachKindOfScanFollowsAStreamAsItGrowsAndIsCommitted(t *testing.T) {
 		}
 	}
 }
+
+// Every server has the segment and is cold, so the router comes to the paused one in any order. If that is marked down sooner, the answer is the same.
+func TestAScanThatColdServersLeftToAHungOneIsAnswered(t *testing.T) {
+	s := newScene(t)
+	s.write("large/all.parquet", "SELECT range % 9 AS n FROM range(140000)") // A statement does not wait for so many.
+	s.sync("large")
+	var replicas []string
+	clustertest.Eventually(t, clustertest.Patience, func() error {
+		if replicas = s.lines("large")[0].Replicas; len(replicas) < 3 {
+			return fmt.Errorf("it is only on %v", replicas)
+		}
+		return nil
+	})
+	s.check("SELECT 1") // The gateway now has that version.
+	hung := s.cluster.Node(replicas[0])
+	hung.Pause()
+	defer hung.Resume()
+	q := sqltest.Query{SQL: "SELECT sum(n) FROM large"}
+	if err := s.askOnce(q).differs(s.plain(q)); err != nil {
+		t.Error(err)
+	}
+}

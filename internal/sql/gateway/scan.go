@@ -148,7 +148,7 @@ type scanned struct {
 }
 
 func (a *attempt) scanPart(ctx context.Context, part *split.Part, plan *scan.Plan) (s scanned, err error) {
-	s.Answer, err = a.sendBy(ctx, part, plan, a.query)
+	s.Answer, err = a.sendBy(ctx, part, plan, a.queryPastFallen)
 	if refusal, ok := errors.AsType[*Refusal](err); ok && (refusal.Reason == TooLarge || refusal.Reason == Rejected) {
 		return s, errServersDeclined // DuckDB's rows may take less room, and a server of an earlier release has no scan.
 	} else if mayBeCold(s.Answer) {
