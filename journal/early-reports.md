@@ -24,6 +24,8 @@ These are six runs each, in turn, on a machine with six times as many threads as
 | --- | --- | --- |
 | Before | 0.75 to 1.51 | 281, 343, 456, 582, 684, 825 |
 | **Early reports** | 0.29 to 0.40 | 0, 0, 45, 165, 217, 300 |
+| The same, in a second series | 0.25 to 0.39 | 0, 0, 0, 0, 3, 427 |
+| In turn with that, where a queue's growth counts as work | 0.28 to 0.78 | 0, 0, 0, 111, 298, 428 |
 
 ## Simulated
 
@@ -54,12 +56,13 @@ On the seeds that we tuned on, slow engines copied up to 7% more, and spikes 10%
 | Spells, with no regard to draining or age | 79 (seed 73) | Slow engines copied 7% more |
 | A queue's growth counts as work, up to 4 times | 87 (seed 73) | Spikes copied 10% more |
 | That, with ten reports in a row | 115 (seed 73) | |
+| Growth counts up to 2 times | 2,818 (seed 131) | Spikes copied 7.2% more |
 | Spells of 50 ms | 5,018 (seed 131) | Spikes copied 6.6% more |
 
-We had guessed that shorter spells would refuse fewer. They probably spend the five reports before the server refuses, and so before it shows how much is wanted.
+We had guessed that shorter spells would refuse fewer. So too for counting a queue's growth. Neither did, and we did not trace why. These are single runs, which small changes move by thousands.
 
 ## Not solved
 
-- **A step of twice the capacity still misses some.** The first copy is online after 0.3 to 0.4 s, when the queue is nearly full. Up to 50 ms of that is the beat, 100 the spell, up to 100 the balancer's round, and 40 the load.
+- **A step of twice the capacity still misses some.** The first copy is online after 0.3 to 0.4 s, when the queue is nearly full. Up to 50 ms of that is the beat, 100 the spell, up to 100 the balancer's round, and 40 the load. Real runs with equally early copies missed from 0 to 427, and that spread was not traced.
 - **A spike of 200 ms looks like the start of a step,** so it may get copies that it never uses. They take only free room.
 - **The balancer's round still takes up to 0.5 s at 3,000 servers.** That size was not run again.
