@@ -27,7 +27,7 @@ func newGatewayCommand() *cobra.Command {
 	connections := flags.Int("max-client-connections", 256, "most PostgreSQL connections for tokens that name one client")
 	flags.BoolVar(&cfg.NoScan, "no-scan", false, "leave every statement to DuckDB, even those that the scan answers faster")
 	addMemoryFlag(cmd, &cfg.Memory)
-	addThreadsFlag(cmd, &cfg.Threads)
+	cmd.Flags().IntVar(&cfg.Threads, "threads", 0, "most threads for one large statement (default: one for each core)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Timeout <= 0 || cfg.MaxStatements <= 0 || *connections <= 0 {
 			return errors.New("--statement-timeout, --max-statements and --max-client-connections must be above zero")

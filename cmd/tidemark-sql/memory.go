@@ -15,10 +15,6 @@ func addMemoryFlag(cmd *cobra.Command, bytes *int64) {
 	cmd.Flags().Var((*size)(bytes), "memory", "most memory for DuckDB, for all statements together")
 }
 
-func addThreadsFlag(cmd *cobra.Command, threads *int) {
-	cmd.Flags().IntVar(threads, "threads", 0, "most threads for one large statement (default: one for each core)")
-}
-
 // size is a flag's number of bytes.
 type size int64
 

@@ -37,7 +37,7 @@ func newServerCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.Streams, "streams", "", "folder of the JSON Lines files that growing segments follow")
 	cmd.Flags().StringVar(&brokers, "kafka", "", "HOST:PORT,HOST:PORT of the Kafka cluster whose topics growing segments follow; the help of ingest says how to sign in")
 	addMemoryFlag(cmd, &cfg.Memory)
-	addThreadsFlag(cmd, &cfg.Threads)
+	cmd.Flags().IntVar(&cfg.Threads, "threads", 1, "most threads for one large statement; more speed up large aggregates, and delay dashboards beside them")
 	cmd.Flags().Var((*size)(&cfg.ColumnMemory), "column-memory", "most memory, beside --memory, for the decoded columns that the scan reads (default: half of --memory)")
 	cmd.Flags().Lookup("column-memory").DefValue = ""
 	cmd.Flags().Var((*size)(&cfg.PartialMemory), "partial-memory", "most memory, beside --memory, for sealed segments' partial results (default: a sixteenth of --memory)")

@@ -1,7 +1,7 @@
 package server
 
 // A part runs on one thread, which is what serves the most statements. But a large one that is alone would leave the other
-// cores idle, so it takes them. See journal/statements-in-duckdb.md.
+// cores idle, so it takes as many as [Config.Threads] allows. See journal/statements-in-duckdb.md.
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const manyRows = 1 << 20
 // runOnSpareCores is run, for a part whose result need not be the same bytes each time.
 func (e *engine) runOnSpareCores(ctx context.Context, o *order.Order, sql draft, streamed bool, result io.Writer) error {
 	// How a statement runs must not depend on rows that its client may not see.
-	if e.running.Load() > 1 || hidesRows(o) || rowsIn(sql.reads) < manyRows {
+	if e.threads <= 1 || e.running.Load() > 1 || hidesRows(o) || rowsIn(sql.reads) < manyRows {
 		return e.run(ctx, o, sql, streamed, result)
 	}
 	wide, written := sql, &notingWriter{to: result}

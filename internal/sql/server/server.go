@@ -36,7 +36,9 @@ type Config struct {
 	Memory int64
 	// ColumnMemory is the most that the scan's decoded columns may take besides. The default is half as much.
 	ColumnMemory int64
-	// Threads is the most that a large part may use, if it is alone. The default is one for each core.
+	// Threads is the most that a large part may use, if it is alone. The default is one, since with every core the p99 of
+	// dashboards beside such a part rose up to eightfold. Raise it on servers that answer only large aggregates, which then take
+	// about a fifth less time: see journal/statements-in-duckdb.md.
 	Threads int
 	// PartialMemory is the most that sealed segments' partial results may take besides. The default is a sixteenth of Memory.
 	PartialMemory int64
@@ -58,7 +60,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	e, err := open(ctx, filepath.Join(cfg.Dir, "segments"), cfg.Memory, cfg.Threads, cmp.Or(cfg.Logger, slog.Default()))
+	e, err := open(ctx, filepath.Join(cfg.Dir, "segments"), cfg.Memory, cmp.Or(cfg.Threads, 1), cmp.Or(cfg.Logger, slog.Default()))
 	if err := errors.Join(err, unlock()); err != nil { // dataserver.New takes the same lock.
 		return err
 	}
@@ -110,6 +112,7 @@ type engine struct {
 	lakes     lake.Finder
 	functions *syntax.Functions
 	vetted    *lru.Cache[[32]byte, struct{}]
+	threads   int          // for a large part that is alone
 	running   atomic.Int64 // parts, in DuckDB
 	held      sync.Map     // From id to *replica.
 	unloading sync.Mutex   // Keeps an audit from describing a copy that has just gone.
@@ -142,6 +145,7 @@ type engine struct {
 
 func open(ctx context.Context, dir string, memory int64, threads int, logger *slog.Logger) (e *engine, err error) {
 	e = &engine{life: ctx, logger: logger, doubts: make(chan struct{}, 1), logDecline: rate.Sometimes{First: 10, Interval: time.Minute}}
+	e.threads = duck.Cores(threads)
 	e.allowScans(0, 0)
 	if e.dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
@@ -152,7 +156,7 @@ func open(ctx context.Context, dir string, memory int64, threads int, logger *sl
 	if e.vetted, err = lru.New[[32]byte, struct{}](4096); err != nil {
 		return nil, err
 	}
-	if e.db, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir, Apart: true, LogReads: true, ForParts: true, Cores: duck.Cores(threads)}); err != nil {
+	if e.db, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir, Apart: true, LogReads: true, ForParts: true, Cores: e.threads}); err != nil {
 		return nil, err
 	}
 	if e.checker, err = duck.Open(duck.Config{Memory: memory, Dir: e.dir, IgnoreStatistics: true}); err != nil {
