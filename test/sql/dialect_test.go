@@ -188,6 +188,7 @@ func tiesArePostgreSQLs(t *testing.T, url string) {
 		"floor(100000 / 3.0 + 2 / 3.0) = 33333", "4 / 3.0 / 1000 <> 16000 / 12000.0 / 1000", "1000000000.0 / 1000000001 < 1000000001.0 / 1000000002",
 		"(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
 		"(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000), (1.0, 30000)) v(a, b)) = 3", // It runs in doubles.
+		"(SELECT count(DISTINCT a / b / 1000) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
 		"(SELECT round(stddev(n), 2) FROM (VALUES (0), (100000000000)) v(n)) = 70710678119",
 		"(SELECT stddev(n + 100000000000000000) FROM (VALUES (1.0), (2.0), (3.0)) v(n)) = 1",
 	} {
@@ -198,12 +199,16 @@ func tiesArePostgreSQLs(t *testing.T, url string) {
 // PostgreSQL 15 counts one row for each of these too.
 func tiesPastThePlacesKept(t *testing.T, url string) {
 	conn := connect(t, url)
+	const pairs = " FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)"
 	for bug, condition := range map[string]string{
-		"keys tie that differ only past 18 places": "(SELECT count(DISTINCT a / b / 1000) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
+		"a subquery's columns tie that differ only past 18 places": "(SELECT count(DISTINCT q) FROM (SELECT a / b / 1000 AS q" + pairs + ") s) = 2",
+		"a function's results tie that differ only past 18 places": "(SELECT count(DISTINCT abs(a / b / 1000))" + pairs + ") = 2",
 	} {
 		got := show(conn, "SELECT count(*) WHERE "+condition)
 		testkit.KnownBug(t, bug, got == "[[0]]")
 	}
+	got := show(conn, "SELECT round(3 / mean, 2) FROM (SELECT avg(n) AS mean FROM (VALUES (2), (3), (3)) v(n)) s")
+	testkit.KnownBug(t, "a ratio to a subquery's average is refused where it is rounded at a half", strings.HasPrefix(got, "0A000"))
 }
 
 func aConnectionChoosesItsDialect(t *testing.T, url string) {

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/sql/division"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -56,19 +57,31 @@ func (c *call) keepsRoundingAs(name string) value {
 func (c *call) total() value {
 	v, item := c.keepsRounding(), c.args[0]
 	v = v.as(v.kind().driftingIf(item.is(inexact) || item.kind().isCut()))
-	if !item.is(inexact) || !c.careful {
-		return v
+	if item.is(inexact) && c.careful {
+		gains := c.with("sum", c.sql("greatest($1, 0)", item)).as(inexactKind)
+		losses := c.sql("-$1", c.with("sum", c.sql("least($1, 0)", item))).as(inexactKind)
+		v = c.unlessCancelled(gains, losses, v)
 	}
-	gains := c.with("sum", c.sql("greatest($1, 0)", item)).as(inexactKind)
-	losses := c.sql("-$1", c.with("sum", c.sql("least($1, 0)", item))).as(inexactKind)
-	return c.unlessCancelled(gains, losses, v)
+	if v.formula = c.formulaOfSum(); v.formula != nil && c.name == "avg" {
+		v.formula = joined(v, division.Over, c.countOfValues())
+	}
+	return v
+}
+
+// countOfValues counts by the argument's parts, which DuckDB works out once for all the aggregates.
+func (c *call) countOfValues() value {
+	return c.with("count", c.partsOf(c.callOn(duck.FormulaInParts, c.args[0].formula, 0, 0))[0]).as(bigintKind)
 }
 
 func (c *call) average() value {
 	if c.args[0].is(untyped | null) {
 		return c.plain()
 	}
-	v := c.quotient(c.keepsRoundingAs("sum"), c.with("count", c.args...))
+	sum := c.keepsRoundingAs("sum")
+	v := c.quotient(sum, c.with("count", c.args...))
+	if sum.formula = c.formulaOfSum(); sum.formula != nil {
+		v.formula = joined(sum, division.Over, c.countOfValues())
+	}
 	return v.as(v.kind().driftingIf(v.kind().drifts || c.args[0].kind().isCut()))
 }
 
@@ -309,4 +322,26 @@ func (c *call) byPosition(sorted value, descending bool) value {
 		return c.sql("CASE WHEN $2 > 0 THEN list_select($1, "+positions+") END", all, count, c.args[0]).as(sorted.kind().list())
 	}
 	return c.sql("$1[ceil($3::DOUBLE * $2)::BIGINT]", all, count, c.args[0]).as(sorted.kind())
+}
+
+// dividingOnlyFiltered makes each divisor NULL in the rows that an aggregate's FILTER leaves out. DuckDB works out the arguments of those too.
+func (r *rewriter) dividingOnlyFiltered(aggregate syntax.Node) syntax.Node {
+	filter := aggregate.Child("filter")
+	if filter == nil || !r.isRepeatable(value{node: filter}) {
+		return aggregate
+	}
+	var mend func(syntax.Node) syntax.Node
+	mend = func(n syntax.Node) syntax.Node {
+		if n.IsQuery() || n.Class() == "LAMBDA" {
+			return n
+		}
+		n = n.Map(mend)
+		operands := n.Children("arguments")
+		if n.Function() != "/" || len(operands) != 2 || !syntax.Has(operands[1], func(n syntax.Node) bool { return n.Class() == "COLUMN_REF" }) {
+			return n
+		}
+		divisor := fill(r.template("CASE WHEN $1 THEN $2 END"), []syntax.Node{filter, operands[1].Child("expression")})
+		return n.With(syntax.Node{"arguments": syntax.List(operands[0], operands[1].With(syntax.Node{"expression": divisor}))})
+	}
+	return aggregate.With(syntax.Node{"arguments": aggregate["arguments"]}.Map(mend))
 }

@@ -96,7 +96,7 @@ func (r *rewriter) conjoin(word string, conditions []value) value {
 
 func (r *rewriter) between(n syntax.Node, operands []value) value {
 	input, lower, upper := operands[0], operands[1], operands[2]
-	if areRows(operands...) || classOf(operands...)&(float4|inexact) != 0 || mixesTimes(operands) {
+	if areRows(operands...) || classOf(operands...)&(float4|inexact) != 0 || input.lacksDigits() && input.kind().drifts || mixesTimes(operands) {
 		return r.conjoin("AND", []value{r.compare("COMPARE_GREATERTHANOREQUALTO", input, lower), r.compare("COMPARE_LESSTHANOREQUALTO", input, upper)})
 	}
 	input, lower = r.comparable(input, lower)

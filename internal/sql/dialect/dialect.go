@@ -50,6 +50,8 @@ type rewriter struct {
 	numerics Numerics
 	// grouped is as [groupedSorts] gives it, for the queries around an expression.
 	grouped []string
+	// groupsByAll is set in a query that leaves it to DuckDB to find its groups.
+	groupsByAll bool
 
 	// approximates says that some numeric so far is a double, and cuts that one is a quotient in a DECIMAL.
 	approximates, cuts bool

@@ -9,11 +9,7 @@ package dialect
 import (
 	"fmt"
 	"math/big"
-	"slices"
-	"strconv"
-	"strings"
 
-	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -198,60 +194,4 @@ func (r *rewriter) sorts(key value) bool {
 	double := r.approximates && (key.is(inexact) || key.kind().item().is(inexact))
 	r.decides = r.decides || double
 	return double
-}
-
-// keys returns the columns of a query's result in place of those keys that give their positions or names.
-func (rel relation) keys(keys []value) []value {
-	return each(keys, func(key value) value {
-		digits, _ := key.node.Literal("INTEGER")
-		at, err := strconv.Atoi(digits)
-		if at--; err != nil {
-			at = rel.find(duck.Fold(strings.Join(key.node.Names("column_names"), ".")))
-		}
-		if at < 0 || at >= len(rel.columns) || err != nil && key.node.Class() != "COLUMN_REF" {
-			return key
-		}
-		return value{kind: rel.columns[at].kind}
-	})
-}
-
-func (rel relation) values() []value {
-	values := make([]value, len(rel.columns))
-	for i, c := range rel.columns {
-		values[i] = value{kind: c.kind}
-	}
-	return values
-}
-
-// modifiers rewrites a query's ORDER BY, DISTINCT and LIMIT. rel is its result.
-func (r *rewriter) modifiers(query syntax.Node, s *scope, rel relation) syntax.Node {
-	modifiers := query.Children("modifiers")
-	for i, modifier := range modifiers {
-		rewritten, keys := r.keyed(syntax.Node{"modifier": modifier}, s, "modifier")
-		switch modifiers[i] = rewritten.Child("modifier"); {
-		case modifier.Type() == "ORDER_MODIFIER":
-			r.mustSort(rel.keys(keys)...)
-		case modifier.Type() != "DISTINCT_MODIFIER":
-		case len(keys) == 0:
-			r.mustTie(rel.values()...)
-		default:
-			r.mustTie(rel.keys(keys)...)
-		}
-	}
-	return query.With(syntax.Node{"modifiers": syntax.List(modifiers...)})
-}
-
-// byRow has the window functions that tell tied rows apart.
-var byRow = []string{"row_number", "lag", "lead", "ntile"}
-
-// window rewrites a call's PARTITION BY and the ORDER BY beside it.
-func (c *call) window() {
-	var partitions, orders []value
-	c.node, partitions = c.keyed(c.node, c.scope, "partitions")
-	c.node, orders = c.keyed(c.node, c.scope, "orders")
-	if c.mustTie(partitions...); slices.Contains(byRow, c.name) {
-		c.mustSort(orders...)
-	} else {
-		c.mustTie(orders...)
-	}
 }

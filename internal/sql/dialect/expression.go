@@ -31,8 +31,9 @@ func (r *rewriter) expression(n syntax.Node, s *scope) value {
 		return v
 	}
 	v := r.bare(n, s)
-	if slices.Contains(r.grouped, sortOf(n)) {
-		v.forRounding, v.formula, v.unscaled = nil, nil, nil
+	hasOtherForms := v.forRounding != nil || v.formula != nil || v.unscaled != nil || v.parsed != nil
+	if hasOtherForms && len(r.grouped) > 0 && slices.Contains(r.grouped, sortOf(n)) {
+		v.ofGroup, v.forRounding, v.formula, v.unscaled = v.formula, nil, nil, nil
 		if v.parsed != nil && v.is(text) {
 			v.parsed = nil
 		}

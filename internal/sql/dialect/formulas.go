@@ -1,7 +1,7 @@
 package dialect
 
 // This file keeps arithmetic on a quotient whole, so that it is worked out with all of PostgreSQL's places. Only its result is cut to a DECIMAL's.
-// A formula ends at any other call, and at a subquery's column. Arithmetic after that drifts, and is guarded as doubt.go says.
+// A formula goes on through sum, avg and nullif. It ends at any other call, and at a subquery's column. Arithmetic after that drifts, and is guarded as doubt.go says.
 
 import (
 	"fmt"
@@ -19,6 +19,8 @@ type formula struct {
 	steps    division.Steps
 	operands []value
 }
+
+const oneQuotient = division.Operand + division.Operand + division.Over
 
 var steps = map[string]division.Steps{"+": division.Plus, "-": division.Minus, "*": division.Times, "/": division.Over}
 
@@ -49,8 +51,65 @@ func (r *rewriter) workOut(f *formula, scale, fewest int) value {
 
 func (r *rewriter) callOn(function string, f *formula, scale, fewest int) value {
 	steps, _ := strconv.ParseInt(string(f.steps), 10, 64)
-	first := []value{whole(scale), whole(fewest), typed(syntax.Integer(steps), bigintKind)}
-	return r.call(function, append(first, each(f.operands, r.divisible)...)...)
+	arguments := []value{whole(scale), whole(fewest), typed(syntax.Integer(steps), bigintKind)}
+	for _, operand := range f.operands {
+		if operand.items != nil {
+			arguments = append(arguments, operand.items...)
+		} else {
+			arguments = append(arguments, r.divisible(operand))
+		}
+	}
+	return r.call(function, arguments...)
+}
+
+// inParts returns the formula of a value whose every digit is in some [division.Parts].
+func inParts(parts []value) *formula {
+	operand := value{items: parts}.as(roundedKind)
+	return &formula{division.InParts, []value{operand}}
+}
+
+// partsOf takes them out of the result of [duck.FormulaInParts].
+func (r *rewriter) partsOf(all value) (parts []value) {
+	for _, name := range duck.PartNames {
+		parts = append(parts, r.call("struct_extract", all, quoted(name)).as(hugeintKind))
+	}
+	return parts
+}
+
+// fitsParts reports whether v has more digits in its formula, and [division.Parts] hold them unless a quotient is below 1e-12.
+func (r *rewriter) fitsParts(v value) bool {
+	if !v.lacksDigits() {
+		return false
+	}
+	const ofQuotient = 28
+	var stack []int
+	operands := v.formula.operands
+	for i := range len(v.formula.steps) {
+		switch step, top := v.formula.steps[i:i+1], len(stack)-1; step {
+		case division.Operand:
+			_, scale := operands[0].kind().digits()
+			stack, operands = append(stack, scale), operands[1:]
+		case division.InParts:
+			stack, operands = append(stack, ofQuotient), operands[1:]
+		case division.Times:
+			stack = append(stack[:top-1], stack[top-1]+stack[top])
+		default:
+			stack = append(stack[:top-1], max(stack[top-1], stack[top], ofQuotient))
+		}
+	}
+	return stack[0] <= division.PartsPlaces && r.isRepeatable(v)
+}
+
+// formulaOfSum returns that of the sum of the call's argument, or nil.
+func (c *call) formulaOfSum() *formula {
+	if c.node.Is("distinct") || !c.fitsParts(c.args[0]) {
+		return nil
+	}
+	parts := c.partsOf(c.callOn(duck.FormulaInParts, c.args[0].formula, 0, 0))
+	for i, aggregate := range []string{"sum", "sum", "sum", "max"} {
+		parts[i] = c.with(aggregate, parts[i]).as(hugeintKind)
+	}
+	return inParts(parts)
 }
 
 // withFormula notes a value's formula. A steady double that decides is worked out by that, so that it ties as in PostgreSQL.
@@ -85,7 +144,7 @@ func (v value) lacksDigits() bool { return v.formula != nil && (v.is(inexact) ||
 
 // toBeRounded returns a value that some function rounds to some places just as PostgreSQL does v, or refuses at a row where that is not known.
 func (r *rewriter) toBeRounded(v value, how string, scale int) value {
-	if v.lacksDigits() && (scale > surePlaces || len(v.formula.operands) > 2) {
+	if v.lacksDigits() && (scale > surePlaces || v.formula.steps != oneQuotient) {
 		return r.workOut(v.formula, min(max(scale, 0)+places-surePlaces, mostDigits-1), 0)
 	}
 	if v = r.offTheStep(v, how, scale); v.forRounding == nil || scale > surePlaces {

@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/sql/division"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -334,6 +335,12 @@ func (c *call) nullIf() value {
 		b = c.to(doubleKind, b)
 	}
 	v := c.with(c.name, c.matchable(a, b), b)
+	if equal, ok := c.compareByFormula("COMPARE_EQUAL", a, b); ok && c.isRepeatable(a) {
+		v = c.sql("CASE WHEN $1 THEN NULL ELSE $2 END", equal, a)
+	}
+	if a.formula != nil && c.isRepeatable(v) { // A product with 1 keeps the places.
+		v.formula = joined(a, division.Times, c.sql("CASE WHEN $1 IS NOT NULL THEN 1 END", v).as(integerKind))
+	}
 	if a.is(number) {
 		return v.as(a.kind())
 	}

@@ -151,7 +151,7 @@ func (r *rewriter) byReciprocal(a, b value, divisor *big.Rat) (_ value, ok bool)
 	if scale <= leastPlaces(a, b) || math.Pow10(before) <= uncut {
 		return product.as(k), true
 	}
-	cut := r.workOut(&formula{division.Operand + division.Operand + division.Over, []value{a, b}}, scale, 0)
+	cut := r.workOut(&formula{oneQuotient, []value{a, b}}, scale, 0)
 	return r.sql(fmt.Sprintf("CASE WHEN abs($1::DOUBLE) < %e THEN $2 ELSE $3 END", 0.99*uncut), a, r.to(cut.kind(), product), cut).as(cut.kind()), true
 }
 
@@ -207,22 +207,4 @@ func (r *rewriter) textAsNumeric(text value) value {
 	}
 	v.forRounding = func(string, int) value { return decimal }
 	return v
-}
-
-// sortOf names a call or a cast, whatever its operands are.
-func sortOf(n syntax.Node) string { return n.Function() + n.Child("type_expr").Text("type_name") }
-
-// groupedSorts has those of a query's groups. DuckDB finds a group in an expression only if it is written alike, so these may have no other form.
-func groupedSorts(query syntax.Node) (sorts []string) {
-	items, names := query.Children("select_list"), itemNames(query)
-	for _, group := range query.Children("group_expressions") {
-		sorts = append(sorts, sortOf(group))
-		position, _ := group.Literal("INTEGER")
-		for i, item := range items {
-			if position == fmt.Sprint(i+1) || names[i] != "" && strings.EqualFold(names[i], strings.Join(group.Names("column_names"), ".")) {
-				sorts = append(sorts, sortOf(item))
-			}
-		}
-	}
-	return sorts
 }

@@ -56,6 +56,7 @@ var dashboards = map[string]string{
 	"SELECT (ts AT TIME ZONE 'UTC+2')::date, 100.0 * count(*) FILTER (WHERE n > 0) / count(*), corr(ms, n), var_pop(ms)" + recent + " GROUP BY 1":       "EXPORT_STATE",
 	"SELECT page, percentile_cont(0.95) WITHIN GROUP (ORDER BY price DESC), avg(DISTINCT n), count(DISTINCT id)" + recent + " GROUP BY page ORDER BY 2": "list(",
 	"SELECT floor(extract(epoch FROM ts) / 60) * 60, stddev(id)" + recent + " GROUP BY 1":                                                               "// 60000000",
+	"SELECT page, round(avg(price / n), 2)" + recent + " GROUP BY page ORDER BY sum(price / n), page":                                                   "EXPORT_STATE",
 	"SELECT ts::date, n / 2, ms::text" + recent + " AND (n, id) > (1, 2) ORDER BY ts DESC LIMIT 10":                                                     "LIMIT 10",
 }
 

@@ -20,7 +20,7 @@ type value struct {
 	node syntax.Node
 	// kind may have to ask DuckDB, so it is called only where the meaning depends on it.
 	kind func() kind
-	// items are those of a row or an array that is written out.
+	// items are those of a row or an array that is written out, or the [division.Parts] of a formula's operand.
 	items []value
 	// size is about that of node, in the units of [syntax.Size].
 	size int
@@ -28,6 +28,8 @@ type value struct {
 	forRounding func(how string, scale int) value
 	// formula, if set, is all of the arithmetic that gives it, which has a quotient.
 	formula *formula
+	// ofGroup has that instead for one that may be a group, where only [rewriter.keyOf] can use it.
+	ofGroup *formula
 	// unscaled, if set, is a DECIMAL's digits as a BIGINT.
 	unscaled *value
 	// document, if set, is the whole text from which this JSON was taken.
@@ -153,8 +155,8 @@ func (r *rewriter) call(name string, operands ...value) value {
 
 // to has DuckDB convert to a number, text, a time or a list of those.
 func (r *rewriter) to(k kind, v value) value {
-	if v.formula != nil && v.kind() != k {
-		v.formula = nil
+	if (v.formula != nil || v.ofGroup != nil) && v.kind() != k {
+		v.formula, v.ofGroup = nil, nil
 	}
 	if v.kind().duck != k.duck {
 		v = r.sql("CAST($1 AS "+k.duck+")", v)

@@ -10,13 +10,15 @@ import (
 // Steps are a formula in postfix order, with a digit for each step: 11514 is a / b * c. They are a number, so that SQL can carry them.
 type Steps string
 
-// These are the steps. Each of the last four replaces the last two values by their result.
+// These are the steps. Plus, Minus, Times and Over each replace the last two values by their result.
 const (
 	Operand Steps = "1"
 	Plus    Steps = "2"
 	Minus   Steps = "3"
 	Times   Steps = "4"
 	Over    Steps = "5"
+	// InParts makes one value of four operands, which are its [Parts].
+	InParts Steps = "6"
 )
 
 // MostSteps fit in a BIGINT.
@@ -81,10 +83,13 @@ func (d *Divider) run(steps Steps, operands []Number, fewest int, usual bool) (*
 		switch step := steps[i : i+1]; {
 		case step == Operand && len(operands) > 0 && depth < len(d.terms):
 			t := &d.terms[depth]
-			if t.scale = operands[0].Scale; operands[0].size(&t.digits) {
-				t.digits.Neg(&t.digits)
+			operands[0].signed(&t.digits)
+			t.scale, operands, depth = operands[0].Scale, operands[1:], depth+1
+		case step == InParts && len(operands) >= len(Parts{}) && depth < len(d.terms):
+			if err := d.join(&d.terms[depth], Parts(operands)); err != nil {
+				return nil, err
 			}
-			operands, depth = operands[1:], depth+1
+			operands, depth = operands[len(Parts{}):], depth+1
 		case step < Plus || step > Over || depth < 2 || i >= MostSteps:
 			return nil, ErrSteps
 		case step == Over:

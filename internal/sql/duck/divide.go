@@ -6,6 +6,8 @@ package duck
 void tidemarkQuotient(void *info, void *input, void *output);
 void tidemarkFormula(void *info, void *input, void *output);
 void tidemarkFormulaAsDouble(void *info, void *input, void *output);
+void tidemarkFormulaAsKey(void *info, void *input, void *output);
+void tidemarkFormulaInParts(void *info, void *input, void *output);
 void tidemarkDeviation(void *info, void *input, void *output);
 void tidemarkDeviationAsDouble(void *info, void *input, void *output);
 */
@@ -34,10 +36,17 @@ const (
 	Formula = FunctionPrefix + "formula"
 	// FormulaAsDouble takes the same, and uses neither option.
 	FormulaAsDouble = FunctionPrefix + "formula_as_double"
+	// FormulaAsKey does too, and gives [division.Divider.AppendKey] as text.
+	FormulaAsKey = FunctionPrefix + "formula_as_key"
+	// FormulaInParts does too, and gives [division.Divider.Split] as a struct of HUGEINTs, with the [PartNames].
+	FormulaInParts = FunctionPrefix + "formula_in_parts"
 	// Deviation and DeviationAsDouble take the fields of a [division.Spread], with 1 for true.
 	Deviation         = FunctionPrefix + "deviation"
 	DeviationAsDouble = FunctionPrefix + "deviation_as_double"
 )
+
+// PartNames are those of [division.Parts].
+var PartNames = []string{"whole", "high", "low", "places"}
 
 const options = 2
 
@@ -50,10 +59,14 @@ func addDivision(db c.Database) error {
 	}
 	defer c.Disconnect(&conn)
 	decimal := func(scale uint8) c.LogicalType { return c.CreateDecimalType(division.MostDigits, scale) }
+	part := c.CreateLogicalType(c.TypeHugeInt)
+	defer c.DestroyLogicalType(&part)
 	return errors.Join(
 		addFunction(conn, Quotient, 2, decimal(division.Places), C.tidemarkQuotient),
 		addFunction(conn, Formula, 0, decimal(0), C.tidemarkFormula),
 		addFunction(conn, FormulaAsDouble, 0, c.CreateLogicalType(c.TypeDouble), C.tidemarkFormulaAsDouble),
+		addFunction(conn, FormulaAsKey, 0, c.CreateLogicalType(c.TypeVarchar), C.tidemarkFormulaAsKey),
+		addFunction(conn, FormulaInParts, 0, c.CreateStructType([]c.LogicalType{part, part, part, part}, PartNames), C.tidemarkFormulaInParts),
 		addFunction(conn, Deviation, 5, decimal(division.Places), C.tidemarkDeviation),
 		addFunction(conn, DeviationAsDouble, 5, c.CreateLogicalType(c.TypeDouble), C.tidemarkDeviationAsDouble))
 }
@@ -107,6 +120,37 @@ func tidemarkFormulaAsDouble(info, input, output unsafe.Pointer) {
 	})
 }
 
+//export tidemarkFormulaAsKey
+func tidemarkFormulaAsKey(info, input, output unsafe.Pointer) {
+	var f formula
+	var key []byte
+	out := c.Vector{Ptr: output}
+	fill(info, input, 0, []c.Vector{out}, func(d *division.Divider, row []division.Number, at int) (err error) {
+		steps, operands := f.of(row)
+		key, err = d.AppendKey(key[:0], steps, operands)
+		c.UnsafeVectorAssignStringElementLen(out, c.IdxT(at), key) // It only spares the check for UTF-8.
+		return err
+	})
+}
+
+//export tidemarkFormulaInParts
+func tidemarkFormulaInParts(info, input, output unsafe.Pointer) {
+	var f formula
+	var fields [len(division.Parts{})][][2]uint64
+	outs := []c.Vector{{Ptr: output}}
+	for i := range fields {
+		outs = append(outs, c.StructVectorGetChild(outs[0], c.IdxT(i)))
+		fields[i] = dataOf[[2]uint64](outs[i+1], input)
+	}
+	fill(info, input, 0, outs, func(d *division.Divider, row []division.Number, at int) error {
+		parts, err := d.Split(f.of(row))
+		for i, part := range parts {
+			fields[i][at] = [2]uint64{part.Low, part.High}
+		}
+		return err
+	})
+}
+
 // formula keeps its steps from one row to the next.
 type formula struct {
 	number uint64
@@ -143,23 +187,41 @@ func spreadOf(row []division.Number) division.Spread {
 
 func asDecimal(n division.Number, err error) ([2]uint64, error) { return [2]uint64{n.Low, n.High}, err }
 
-// eachRow fills in a result, which is NULL where any argument is. DuckDB has made each vector flat.
+func dataOf[T any](vector c.Vector, input unsafe.Pointer) []T {
+	return unsafe.Slice((*T)(c.VectorGetData(vector)), c.DataChunkGetSize(c.DataChunk{Ptr: input}))
+}
+
 func eachRow[T [2]uint64 | float64](info, input, output unsafe.Pointer, operands int, compute func(*division.Divider, []division.Number) (T, error)) {
-	chunk, out := c.DataChunk{Ptr: input}, c.Vector{Ptr: output}
+	out := c.Vector{Ptr: output}
+	results := dataOf[T](out, input)
+	fill(info, input, operands, []c.Vector{out}, func(d *division.Divider, row []division.Number, at int) (err error) {
+		results[at], err = compute(d, row)
+		return err
+	})
+}
+
+// fill has each row's result written, or makes it NULL in all of outs if any argument is. DuckDB has made each vector flat.
+func fill(info, input unsafe.Pointer, operands int, outs []c.Vector, write func(d *division.Divider, row []division.Number, at int) error) {
+	chunk := c.DataChunk{Ptr: input}
 	arguments := make([]numbers, c.DataChunkGetColumnCount(chunk))
 	for i := range arguments {
 		arguments[i] = numbersOf(c.DataChunkGetVector(chunk, c.IdxT(i)))
 	}
-	c.VectorEnsureValidityWritable(out)
 	size, row := int(c.DataChunkGetSize(chunk)), make([]division.Number, len(arguments))
-	results, valid := unsafe.Slice((*T)(c.VectorGetData(out)), size), unsafe.Slice((*uint64)(c.VectorGetValidity(out)), (size+63)/64)
+	masks := make([][]uint64, len(outs))
+	for i, out := range outs {
+		c.VectorEnsureValidityWritable(out)
+		masks[i] = unsafe.Slice((*uint64)(c.VectorGetValidity(out)), (size+63)/64)
+	}
 	var d division.Divider
-	for at := range results {
+	for at := range size {
 		isNull, err := readRow(row, arguments, operands, at)
 		if isNull {
-			valid[at/64] &^= 1 << (at % 64)
+			for _, valid := range masks {
+				valid[at/64] &^= 1 << (at % 64)
+			}
 		} else if err == nil {
-			results[at], err = compute(&d, row)
+			err = write(&d, row, at)
 		}
 		if err != nil {
 			c.ScalarFunctionSetError(c.FunctionInfo{Ptr: info}, err.Error())

@@ -19,6 +19,13 @@ func TestDivisionTakesEveryWidthAndChecksItsArguments(t *testing.T) {
 		"count(tidemark_quotient(nullif(range % 3, 0), nullif(range % 5, 0), 0, 0)) FROM range(6000)": "3200",
 		// A filter that is slow, and that few rows fail, must still come before the division that it guards.
 		"count(*) FROM range(300000) WHERE md5((range % 1000)::TEXT) <> md5('0') AND tidemark_quotient(1, range % 1000, 0, 0) = 1": "300",
+		"count(p.low) FROM (SELECT tidemark_formula_in_parts(0, 0, 115, nullif(range % 3, 0) * -5, 3) AS p FROM range(6000))":      "4000",
+		"sum(tidemark_formula_in_parts(0, 0, 115, nullif(range % 3, 0) * -5, 3).whole) FROM range(6000)":                           "-8000",
+		"count(DISTINCT tidemark_formula_as_key(0, 0, 115, nullif(range % 30, 0), 7)) FROM range(6000)":                            "29",
+
+		"tidemark_formula_as_key(0, 0, 115, 1, 0)":   "division by zero",
+		"tidemark_formula(3, 0, 6, 1, 0, 0, 55)":     "do not match",
+		"tidemark_formula(3, 0, 6, 1, 0, 0)":         "do not match",
 		"tidemark_quotient(1, 0, 0, 0)":              "division by zero",
 		"tidemark_quotient('a', [1], 0, 0)":          "other types",
 		"tidemark_formula(3, 0, 11514, 1, 3.0, -3)":  "-999",

@@ -89,6 +89,9 @@ func (p *planner) withoutDivisions(n syntax.Node) syntax.Node {
 	if n.IsQuery() {
 		return n
 	}
+	if arguments := n.Arguments(); n.Function() == "struct_extract" && len(arguments) > 0 && arguments[0].Function() == duck.FormulaInParts && ownHas(n, p.does(syntax.Aggregates)) {
+		n = arguments[0].As(n.Text("alias")) // The stand-in has no fields.
+	}
 	if n = n.Map(p.withoutDivisions); !strings.HasPrefix(n.Function(), duck.FunctionPrefix) || !ownHas(n, p.does(syntax.Aggregates)) {
 		return n
 	}

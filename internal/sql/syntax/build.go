@@ -1,6 +1,8 @@
 package syntax
 
 import (
+	"encoding/json"
+	"fmt"
 	"strconv"
 	"strings"
 )
@@ -121,3 +123,31 @@ func Select(items []Node, from Node) Node {
 
 // NoSource is the FROM of a query that has none.
 func NoSource() Node { return Node{"type": "EMPTY", "sample": nil} }
+
+// WithGroupsBeside returns a query with more groups. Each is in the sets that have the group at its place in more, where nil adds none.
+func (n Node) WithGroupsBeside(more []Node) Node {
+	groups, added := n.Children("group_expressions"), map[string]int{}
+	for at, group := range more {
+		if group != nil {
+			added[strconv.Itoa(at)], groups = len(groups), append(groups, group)
+		}
+	}
+	if len(added) == 0 {
+		return n
+	}
+	var sets []any
+	for _, set := range items[[]any](n["group_sets"]) {
+		var own, beside []json.Number
+		for _, member := range set {
+			own = append(own, json.Number(fmt.Sprint(member)))
+			if at, ok := added[fmt.Sprint(member)]; ok {
+				beside = append(beside, json.Number(strconv.Itoa(at)))
+			}
+		}
+		sets = append(sets, List(append(own, beside...)...))
+	}
+	if n = n.With(Node{"group_expressions": List(groups...), "group_sets": sets}); len(sets) > 1 {
+		return groupsInOrderOfUse(n)
+	}
+	return n
+}
