@@ -189,6 +189,8 @@ func tiesArePostgreSQLs(t *testing.T, url string) {
 		"(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
 		"(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000), (1.0, 30000)) v(a, b)) = 3", // It runs in doubles.
 		"(SELECT count(DISTINCT a / b / 1000) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
+		"(SELECT count(DISTINCT q) FROM (SELECT a / b / 1000 AS q FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) s) = 2",
+		"(SELECT round(3 / mean, 2) FROM (SELECT avg(n) AS mean FROM (VALUES (2), (3), (3)) v(n)) s) = 1.13",
 		"(SELECT round(stddev(n), 2) FROM (VALUES (0), (100000000000)) v(n)) = 70710678119",
 		"(SELECT stddev(n + 100000000000000000) FROM (VALUES (1.0), (2.0), (3.0)) v(n)) = 1",
 	} {
@@ -201,14 +203,12 @@ func tiesPastThePlacesKept(t *testing.T, url string) {
 	conn := connect(t, url)
 	const pairs = " FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)"
 	for bug, condition := range map[string]string{
-		"a subquery's columns tie that differ only past 18 places": "(SELECT count(DISTINCT q) FROM (SELECT a / b / 1000 AS q" + pairs + ") s) = 2",
+		"a union's rows tie that differ only past 18 places":       "(SELECT count(*) FROM (SELECT a / b / 1000" + pairs + " UNION SELECT 0) s) = 3",
 		"a function's results tie that differ only past 18 places": "(SELECT count(DISTINCT abs(a / b / 1000))" + pairs + ") = 2",
 	} {
 		got := show(conn, "SELECT count(*) WHERE "+condition)
 		testkit.KnownBug(t, bug, got == "[[0]]")
 	}
-	got := show(conn, "SELECT round(3 / mean, 2) FROM (SELECT avg(n) AS mean FROM (VALUES (2), (3), (3)) v(n)) s")
-	testkit.KnownBug(t, "a ratio to a subquery's average is refused where it is rounded at a half", strings.HasPrefix(got, "0A000"))
 }
 
 func aConnectionChoosesItsDialect(t *testing.T, url string) {

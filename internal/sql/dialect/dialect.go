@@ -52,6 +52,9 @@ type rewriter struct {
 	grouped []string
 	// groupsByAll is set in a query that leaves it to DuckDB to find its groups.
 	groupsByAll bool
+	// carries says that subqueries may have hidden columns, and hidden counts those.
+	carries bool
+	hidden  int
 
 	// approximates says that some numeric so far is a double, and cuts that one is a quotient in a DECIMAL.
 	approximates, cuts bool
@@ -67,10 +70,17 @@ type rewriter struct {
 // Rewrite takes a query whose text went through [Spell]. One with parameters that have no values is fit only for finding their types.
 // Its error is the context's, or a *syntax.Unsupported or *duck.Error.
 func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.Node, names Names, numerics Numerics) (syntax.Node, error) {
-	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics}
+	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics, carries: !seesAllColumns(query)}
 	rewritten, _ := r.query(query, nil)
+	if !r.carries && r.hidden > 0 { // It has found a whole row.
+		r.hidden = 0
+		rewritten, _ = r.query(query, nil)
+	}
 	if r.careful = r.decides; r.decides || r.rounds || r.cutsAgain {
 		rewritten, _ = r.query(query, nil)
+	}
+	if r.hidden > 0 {
+		rewritten = withoutUnread(rewritten)
 	}
 	if syntax.Size(rewritten) > syntax.MaxSize {
 		r.fail(syntax.ErrSize)

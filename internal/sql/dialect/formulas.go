@@ -1,7 +1,7 @@
 package dialect
 
 // This file keeps arithmetic on a quotient whole, so that it is worked out with all of PostgreSQL's places. Only its result is cut to a DECIMAL's.
-// A formula goes on through sum, avg and nullif. It ends at any other call, and at a subquery's column. Arithmetic after that drifts, and is guarded as doubt.go says.
+// A formula goes on through sum, avg and nullif. It ends at any other call, and at a column that carried.go cannot carry. Arithmetic after that drifts, and is guarded as doubt.go says.
 
 import (
 	"fmt"
@@ -18,7 +18,11 @@ import (
 type formula struct {
 	steps    division.Steps
 	operands []value
+	// ofOneQuotient marks the parts of one.
+	ofOneQuotient bool
 }
+
+func (f *formula) isOneQuotient() bool { return f.steps == oneQuotient || f.ofOneQuotient }
 
 const oneQuotient = division.Operand + division.Operand + division.Over
 
@@ -65,7 +69,7 @@ func (r *rewriter) callOn(function string, f *formula, scale, fewest int) value 
 // inParts returns the formula of a value whose every digit is in some [division.Parts].
 func inParts(parts []value) *formula {
 	operand := value{items: parts}.as(roundedKind)
-	return &formula{division.InParts, []value{operand}}
+	return &formula{steps: division.InParts, operands: []value{operand}}
 }
 
 // partsOf takes them out of the result of [duck.FormulaInParts].
@@ -144,7 +148,7 @@ func (v value) lacksDigits() bool { return v.formula != nil && (v.is(inexact) ||
 
 // toBeRounded returns a value that some function rounds to some places just as PostgreSQL does v, or refuses at a row where that is not known.
 func (r *rewriter) toBeRounded(v value, how string, scale int) value {
-	if v.lacksDigits() && (scale > surePlaces || v.formula.steps != oneQuotient) {
+	if v.lacksDigits() && (scale > surePlaces || !v.formula.isOneQuotient()) {
 		return r.workOut(v.formula, min(max(scale, 0)+places-surePlaces, mostDigits-1), 0)
 	}
 	if v = r.offTheStep(v, how, scale); v.forRounding == nil || scale > surePlaces {

@@ -16,7 +16,7 @@ import (
 // One quotient in a DECIMAL needs none, and so stays on the scan: its last places tell it from an equal one that is cut elsewhere.
 func (r *rewriter) keyOf(v value) (_ value, isText bool) {
 	keyed := value{kind: v.kind, formula: cmp.Or(v.formula, v.ofGroup)}
-	if r.groupsByAll || !keyed.lacksDigits() || keyed.formula.steps == oneQuotient && !v.is(inexact) || !r.isRepeatable(v) {
+	if r.groupsByAll || !keyed.lacksDigits() || keyed.formula.isOneQuotient() && !v.is(inexact) || !r.isRepeatable(v) {
 		return v, false
 	}
 	return r.callOn(duck.FormulaAsKey, keyed.formula, 0, 0).as(textKind), true

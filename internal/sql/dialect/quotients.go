@@ -151,7 +151,7 @@ func (r *rewriter) byReciprocal(a, b value, divisor *big.Rat) (_ value, ok bool)
 	if scale <= leastPlaces(a, b) || math.Pow10(before) <= uncut {
 		return product.as(k), true
 	}
-	cut := r.workOut(&formula{oneQuotient, []value{a, b}}, scale, 0)
+	cut := r.workOut(&formula{steps: oneQuotient, operands: []value{a, b}}, scale, 0)
 	return r.sql(fmt.Sprintf("CASE WHEN abs($1::DOUBLE) < %e THEN $2 ELSE $3 END", 0.99*uncut), a, r.to(cut.kind(), product), cut).as(cut.kind()), true
 }
 

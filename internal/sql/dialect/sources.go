@@ -37,7 +37,7 @@ func (r *rewriter) from(n syntax.Node, s *scope) (syntax.Node, relation) {
 	rel = rel.renamed(spelling(n, "column_name_alias"))
 	rel.reordered = false
 	for i, c := range rel.columns {
-		rel.columns[i] = column{name: c.name, kind: func() kind { return settled(c.kind()) }, source: rel.alias}
+		rel.columns[i] = column{name: c.name, kind: func() kind { return settled(c.kind()) }, source: rel.alias, carried: c.carried}
 	}
 	s.sources = append(s.sources, rel)
 	s.all = relation{columns: slices.Concat(s.all.columns, rel.columns), open: s.all.open || rel.open}
