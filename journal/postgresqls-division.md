@@ -43,6 +43,5 @@ A deviation now needs a formula on the scan, so for a token with a filter DuckDB
 **Wrong guesses.** A part was taken to hold only aggregates. It also keeps the selected items, to bind them, so old servers failed every average until those got stand-ins.
 To move a double's last bit after the division did not survive `* 100`. So the whole formula gives the double.
 
-**What stands in the way of the rest.** A key, or a subquery's column, is one `DECIMAL` or one double. PostgreSQL gives a quotient below 1 at least 20 places, and 20 places leave too few whole digits for a `BIGINT`.
-So keys that differ only there tie, and so can a sum of such quotients with a whole number. No row can tell whether another will tie with it, and to refuse all that might would refuse `ORDER BY avg(ms) / 1000, name`.
-To close it takes a numeric type of any length that DuckDB can sort, hash and add up.
+**What this left.** A key, or a subquery's column, is one `DECIMAL` or one double. PostgreSQL gives a quotient below 1 at least 20 places, and 20 places leave too few whole digits for a `BIGINT`.
+To refuse all that might tie would refuse `ORDER BY avg(ms) / 1000, name`. So [keys, sums and subqueries have other forms](all-of-a-quotients-digits.md).
