@@ -6,12 +6,14 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/command"
+	"github.com/tidemark/tidemark/internal/sql/duck"
 )
 
 // withStubs are the commands that run stand-ins for data servers.
 var withStubs = []string{"server", "up", "demo", "lab"}
 
 func main() {
+	duck.WorkFromMain()
 	root := command.NewRoot()
 	root.Use, root.Short = "tidemark-sql", "SQL on Parquet files, right or refused"
 	root.Long = root.Short + ".\n\n" + command.EnvironmentHelp

@@ -1,12 +1,36 @@
 package duck_test
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
+
+func TestMain(m *testing.M) {
+	duck.WorkFromMain()
+	m.Run()
+}
+
+func TestAWorkerDividesOnDuckDBsOwnThreads(t *testing.T) {
+	db := testkit.Must(duck.Open(duck.Config{Memory: 1 << 30, Apart: true, Cores: 4}))
+	defer db.Close()
+	conn := testkit.Must(db.Connect())
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute) // The fault is a wait with no end.
+	defer cancel()
+	testkit.Check(conn.Exec(ctx, "CREATE TEMP TABLE numbers AS FROM range(500000)"))
+	testkit.Check(conn.OnAllCores(ctx, func() error {
+		row, err := conn.Row(ctx, "SELECT sum(tidemark_quotient(range, 2, 0, 0))::BIGINT::VARCHAR FROM numbers")
+		if err == nil && row[0] != "62499875000" {
+			t.Errorf("the sum is %s", row[0])
+		}
+		return err
+	}))
+}
 
 func TestDivisionTakesEveryWidthAndChecksItsArguments(t *testing.T) {
 	db := testkit.Must(duck.Open(duck.Config{Memory: 1 << 28}))

@@ -21,8 +21,24 @@ import (
 // workerName is the name under which a program runs itself as a worker.
 const workerName = "tidemark-sql-worker"
 
+// fromMain is set in the environment of a worker whose program calls [WorkFromMain].
+const fromMain = "TIDEMARK_WORK_FROM_MAIN"
+
 // Any program that can open a database, tests included, can so be its own worker.
 func init() {
+	if os.Getenv(fromMain) == "" {
+		workIfWorker()
+	}
+}
+
+// WorkFromMain must come first in the main of a program whose workers divide on several cores. In a worker it does not return.
+// Go holds back a call from one of DuckDB's own threads until every package is initialized, which never happens to a worker that serves from init.
+func WorkFromMain() {
+	workIfWorker()
+	workerEnv = append(workerEnv, fromMain+"=1")
+}
+
+func workIfWorker() {
 	if os.Args[0] == workerName {
 		serve()
 		os.Exit(0)
