@@ -1,8 +1,12 @@
 package duck
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -41,5 +45,28 @@ func BenchmarkCall(b *testing.B) {
 				testkit.Must(conn.Row(b.Context(), "SELECT 'a'"))
 			}
 		})
+	}
+}
+
+// fullWriter pauses a worker for longer than it has to heed an interrupt, and takes nothing.
+type fullWriter struct{ worker *os.Process }
+
+var errFull = errors.New("full")
+
+func (w fullWriter) Write([]byte) (int, error) {
+	testkit.Check(w.worker.Signal(syscall.SIGSTOP))
+	time.AfterFunc(3*patience, func() { _ = w.worker.Signal(syscall.SIGCONT) })
+	return 0, errFull
+}
+
+// A statement whose rows are too many for one plan goes on to another, on the same connection.
+func TestAWorkerThatIsSlowToDropUnwantedRowsServesItsStatementOn(t *testing.T) {
+	r := remote{process: testkit.Must(startProcess(Config{Memory: 1 << 30}))}
+	defer r.process.kill(errRetired)
+	if err := r.Export(t.Context(), "FROM range(100000000000)", fullWriter{r.process.cmd.Process}); !errors.Is(err, errFull) {
+		t.Fatalf("got %v", err)
+	}
+	if err := r.Exec(t.Context(), "SELECT 1"); err != nil {
+		t.Error(err)
 	}
 }

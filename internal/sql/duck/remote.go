@@ -80,9 +80,7 @@ func (r *remote) call(ctx context.Context, asked *call, take func(*reply) error)
 		}
 	}
 	r.process.send(asked)
-	wanted, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	defer r.interruptOn(wanted)()
+	defer r.interruptOn(ctx)()
 	var got reply
 	for last := false; !last; {
 		failure := r.receive(&got)
@@ -94,7 +92,7 @@ func (r *remote) call(ctx context.Context, asked *call, take func(*reply) error)
 			err = take(&got)
 		}
 		if err != nil && !last {
-			giveUp()
+			r.process.interrupt() // Only the end of ctx may kill it, since the statement may go on by another plan.
 		}
 	}
 	if ctx.Err() != nil {
