@@ -68,14 +68,14 @@ The table has all 105 columns and 10 million generated rows. Four servers and on
 | TPC-H, scale 1, before | 22 of 22 | 3.8 | 2.4 | Nine |
 | TPC-H, after; two runs | 22 of 22 | 4.6; 4.4 | 3.6; 3.2 | Ten; eleven |
 
-Under that noise the mean does not establish 1.5, and **none over 5 is missed.** The scan's quick answers flatter it, as the other 14 show. They are every seventh of another version of that file in the same repository.
-**Processor time rose, and TPC-H shows no gain.** Six of its queries took 330, 290, 320, 520, 190 and 1,560 ms on servers with `--threads 1`, and 490, 610, 510, 580, 330 and 1,320 without.
-Threads stay, since a part takes them only when it is alone, but their gain on idle cores has yet to be measured. TPC-H's own losses are [as they were](large-statements.md#the-cases-that-lose).
+These runs found the causes below, but their times settle nothing: [the quiet runs](#threads-on-quiet-cores) do. "After" gave a large part every core.
+The scan's quick answers flatter ClickBench's mean, as the other 14 show. They are every seventh of another version of that file in the same repository.
+TPC-H's own losses are [as they were](large-statements.md#the-cases-that-lose).
 All runs here came before the scan's partial results, and its later changes to cold servers and distinct values.
 
 | Cause, by profile | Change | Gain alone |
 | --- | --- | --- |
-| A part ran on one thread, and a statement on two servers | A large part that is alone takes every core | Not shown in time, since few cores were idle. It costs up to twice the processor time: query 13's servers took 350 ms, and then 780. |
+| A part ran on one thread, and a statement on two servers | With `--threads`, a large part that is alone takes more cores | [Below](#threads-on-quiet-cores) |
 | A hash join had a tenth of the samples of `count(DISTINCT)`. DuckDB makes joins of such aggregates before it drops the unused ones, and a part keeps the user's items for their names. | That rewrite is off | One share of query 9, 510 to 230 ms; of 14, 780 to 350 |
 | One set was listed, on one thread, and then unnested | Servers group by its value | One share of query 5, 240 to 190 ms |
 | The scan gathered groups for 0.1 to 1 s, and then declined | The gateway remembers that for a minute | That time, from the second asking on |
@@ -93,6 +93,40 @@ All runs here came before the scan's partial results, and its later changes to c
 | The worst of the other 14: `URL IN (SELECT …)` | 3.3; 41 | The subquery's answer is too long to write into a part, and gives no sieve, so every row travels. |
 | Three more: distinct counts beside other aggregates | 0.9 to 3.5; 12 to 25 | In the one that was traced, the lists were too long for one answer, and were made three times. |
 
+## Threads on quiet cores
+
+Should a large part that is alone take every core by default? **No: servers use one thread, unless `--threads` allows more.**
+
+Each suite had six cores of its own, on an AMD EPYC of 32 that ran only these suites, side by side. `up` ran four servers, with no partial results, in turn with one DuckDB, and ratios are as above.
+ClickBench had 20 million generated rows of 105 columns, and TPC-H was at scale 2. Each setting was run **once**, so a difference of a tenth may be noise: DuckDB's own total for ClickBench ranged from 12 to 15 s.
+
+| | 62c10581 | One thread | Every core |
+| --- | --- | --- | --- |
+| ClickBench, 36 queries: time over DuckDB's | 1.85 | 1.46 | 1.26 |
+| The 23 of them that the scan did not answer | 3.6 | 3.2 | 2.7 |
+| Queries over 5 times as slow; the worst | Seven; 19 | Six; 24 | Four; 23 |
+| TPC-H: time over DuckDB's | 4.5 | 4.2 | 4.7 |
+| TPC-H: processor time over DuckDB's | 2.3 | 2.4 | 3.0 |
+| A panel alone: median; p99, ms | 2.0; 5 | 1.8; 8 | 1.8; 21 |
+| Beside a top 10 of millions of groups | 47; 307 | 156; 628 | 306; 663 |
+| That statement's own median, s | 1.17 | 0.86 | 0.77 |
+| Beside a hash of three text columns | 66; 288 | 51; 187 | 737; 1,559 |
+| That statement's own median, s | 0.72 | 0.71 | 0.61 |
+
+The panel is one tenant's top 10 pages on 2 million rows. It came 500 times a second in an open loop, for 15 s, on at most 64 connections. One client repeated the large statement on ClickBench's table.
+Every answer was compared with DuckDB's. None was wrong or refused.
+
+So every core saves large aggregates about a sixth of their time, and TPC-H nothing, for up to eight times the dashboard's p99. The p99 is the main job.
+
+**ClickBench's target is not met.** Queries 5, 6, 9 and 10, which count distinct values, take 6 to 24 times DuckDB's time with either setting.
+Only 36 of the 43 finished with every setting, since a run was cut at 210 s. The odd ones from 31 on are left out. Two runs, one of them of 62c10581, were cut while query 33's ties were being checked.
+
+What remains:
+
+- **Even one thread delays panels by hundreds of ms.** On six cores `up` gives each server one worker, so a panel probably waits for the whole part. Servers with several workers were not measured.
+- **Beside many groups, the p99 is twice that of 62c10581.** In both later columns `up` gave the gateway six threads, where it had three. It has three again, but that was not timed, and may cost ClickBench some of its gain.
+- **Query 29 got slower,** from 9.5 s to 13.6 on one thread, with 75 s of servers' processor time. DuckDB's own time for it ranged from 3.5 to 6.2 s. Servers work out its formula in the background meanwhile, and only its result can show that the scan must decline.
+
 ## Cold servers
 
 Both builds were started on the same 6 and 3 million rows, and asked in turn at a load average of 200. These are the first six times in ms, and a star marks those that were scanned.
@@ -109,7 +143,8 @@ With 16 clients on servers of one core, cold `ROLLUP`s ran at 27 a second, where
 
 ## Wrong guesses
 
-- **Servers had all the cores.** `up` gives each a share, which was one of six, so the first runs with threads had none. It now sets `--threads` too.
+- **Servers had all the cores.** `up` gives each a share, which was one of six, so the first runs with threads had none. The later ones set `--threads`.
+- **A part that is alone takes only idle cores.** It is alone when it starts. Panels that come later wait for it.
 - **Page faults were the cost of threads.** They and the rest of the kernel have up to a third of the samples, but neither huge pages nor glibc's defaults changed the time.
 - **A cast from text hides a column's bounds.** DuckDB folds any expression of a column that has one value. A statement that failed on servers then passed on selections, which a test of tenants took for a leak. Only the client's own rows were involved.
 - **An outer query's columns can be listed first.** Its subquery's conditions then seemed to mention them, and the time travelled after all.
