@@ -70,6 +70,7 @@ func measure(s system, drive func(ask func(due time.Time))) *tally {
 			t.right = append(t.right, sample{n, wait})
 		}
 	})
+	waitIfExiting()
 	t.took, t.cpu = time.Since(start), s.roles.cpu()
 	for role := range t.cpu {
 		t.cpu[role] -= before[role]

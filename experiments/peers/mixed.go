@@ -164,7 +164,7 @@ func (m *mixRig) warm(d deck) {
 	fmt.Printf("  It warmed up for %.0f s\n", time.Since(start).Seconds())
 }
 
-// scans says how many answers DuckDB has given since the last call, and what each server's columns take.
+// scans says how many answers DuckDB has given since the last call, what each server's columns take, and each gateway's hedges.
 func (m *mixRig) scans() string {
 	text := fmt.Sprintf("%d by DuckDB; columns in MiB:", m.unscanned.Swap(0))
 	for _, server := range m.Servers {
@@ -172,10 +172,19 @@ func (m *mixRig) scans() string {
 			text += fmt.Sprintf(" %.0f", must(strconv.ParseFloat(string(found[1]), 64))/(1<<20))
 		}
 	}
+	text += "; hedges so far:"
+	for _, router := range m.Routers {
+		if found := hedgesSent.FindSubmatch(call(http.MethodGet, router.URL+"/metrics", "")); found != nil {
+			text += " " + string(found[1])
+		}
+	}
 	return text
 }
 
-var columnBytes = regexp.MustCompile(`\ntidemark_server_column_bytes (\S+)`)
+var (
+	columnBytes = regexp.MustCompile(`\ntidemark_server_column_bytes (\S+)`)
+	hedgesSent  = regexp.MustCompile(`\ntidemark_router_\w+\{kind="hedge"\} (\S+)`)
+)
 
 func (m *mixRig) offer(d deck) {
 	fmt.Printf("At a load average of %.0f\n", loadAverage())

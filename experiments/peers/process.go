@@ -107,6 +107,12 @@ func exit(err error) {
 	os.Exit(0)
 }
 
+// waitIfExiting never returns once [exit] has begun. A load fails at once on systems that are being stopped, and that is no result.
+func waitIfExiting() {
+	started.Lock()
+	defer started.Unlock()
+}
+
 func exitOnSignal() {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
