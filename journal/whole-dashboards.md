@@ -10,11 +10,24 @@ Warming up under load took 22 to 38 s. Rates here are of an idle machine with 32
 | --- | --- | --- | --- | --- |
 | With changes 1 to 4, seed 1 | 4,250 | 1.4; 5.3 | 59 ms at 2,130 | 45% of 2,130 refused |
 | With 5 to 8 too | 12,570 | 0.65; 1.34 | 24 ms at 10,000 | 136 ms at 10,000, and a tenth refused just after. In the next run, 30% refused. |
-| All ten, seed 6 | **208,861 of 228,758 failed** in the 3 s with 128 clients | | Not reached | Not reached |
+| All ten, seed 6 | 208,861 of 228,758 failed in the 3 s with 128 clients, [probably as the run was being stopped](bugs/a-stopped-run-looked-like-a-collapse.md) | | Not reached | Not reached |
 | The same with `--hedge-after 50ms` | 14,790 | 0.58; 1.08 | 14 ms at 10,000 | 22.6 ms at 10,000, all answered, and 20.9 ms just after. A second run was cut short by a time limit. |
 
 They were not timed one by one at this size, since a run takes two minutes of an idle machine.
-**Why those statements failed is not known:** the error was filtered out of that run's output. They failed at once, some 70,000 a second. So the target is met once with that flag, and never with the defaults.
+
+These later runs are all that were made of 5fb778b5 at this size. Each offered 10,000 a second. Waits are p99s in ms.
+
+| Settings | Seed | Peak a second | Servers' CPU in ms, calm | Calm | Under faults | Until the last file was in use | Hedges |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Defaults † | 6 | 12,870 | 1.31 | 21 | 86 | 170, and **400 of 92,167 refused** at `--max-statements` | 28,900 |
+| Defaults † | 8 | 12,660 | 1.26 | 18 | 69 | 62 | 25,100 |
+| `--hedge-after 50ms` | 8 | 14,100 | 1.10 | 15 | 28 | 32 | 2,800 |
+| The patch below | 6 | 13,390 | 1.26 | 20 | 52 | 54 | 30,100 |
+| The patch below | 7 | 13,640 | 1.28 | 21 | 38 | 68 | 23,800 |
+
+† The machine's cores waited 21 to 23 s for their host in these, and 3 to 9 s in the others. So the differences overstate the gains.
+
+Nothing else was refused, and DuckDB answered nothing after the warm-up. **The target is met when calm, and missed under faults.** New files took 4 to 18 s to come into use.
 
 | | Change | Why |
 | --- | --- | --- |
@@ -43,7 +56,12 @@ At 0.5 ns a row that is two cores, and the statement at the p99 takes 5 ms of on
 That leaves little for the faults. Each new file is checked and decoded on two to four servers, and a restarted server decodes 550 million values.
 In the first troubled run DuckDB answered nothing, and the p99 was worst in the seconds of the first loads and after the server's return. In the second it answered 3,423, and we did not find which.
 
-**Hedges.** The router expects every request of a table to take alike, so it probably hedges just the largest scans, which have most of the rows. The last two rows were to show what that costs, and do not. The default is unchanged.
+**Hedges.** The router takes statements that differ only in their numbers to cost alike, so it probably hedges just the largest tenants' scans. Its budget counts requests, and not their work.
+With a tenth of the hedges, servers used 13% less CPU in one pair of runs. The default is unchanged: 50 ms missed the target too, and would leave a paused server's requests waiting that long.
+
+`experiments/lost-hedges.patch` charges a hedge that loses for its time, and then spares requests whose server answers others and has no queue. In its simulated test, that cuts the waste from 44% of the work to under 8%.
+**It was not adopted:** on the real mix it sent as many hedges as before. The cause was not found. On `choice simulate --shapes spread --work mixed`, seeds 11 to 15, it took the p99s from 6.6, 6.5, 7.1, 91 and 14 ms to 7.1, 6.5, 7.2, 60 and 23.
+Without the condition on the queue they were 7.1, 6.6, 7.2, 168 and 14. What is left to try is to tell the router a scan's size, which servers know from their blocks' bounds.
 
 ## Eight panels
 
