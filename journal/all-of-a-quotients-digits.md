@@ -25,6 +25,9 @@ So `ORDER BY avg(qty / 7.0), name` had another order than in PostgreSQL. `round(
 The wrong one was a sum of doubles, off in its fourteenth digit. Its path has not changed, and the later check allows a double that much.
 Of 159 others, many of them aimed at ties, 4 are wrong and 4 are refused.
 
+Another model then asked 309 statements of a cluster with four servers, three times each. 189 of them were new.
+Those that matched PostgreSQL in rows, names and types rose from 268 to 278, and no value was wrong. Two that had matched were refused, [by one fault](bugs/hidden-columns-were-ambiguous.md) that is now fixed.
+
 **Cost.** This is CPU time for a million rows in one DuckDB, as the mean of three runs on a busy machine.
 
 | Work | Cut | Exact |

@@ -62,6 +62,9 @@ func (r *rewriter) withCarried(v value, c column) value {
 		return v
 	}
 	path := spelling(v.node, "column_names")
+	if len(path) == 1 && c.source != "" { // Each use of a WITH query has the same hidden names, even if it renames the others.
+		path = []string{c.source, path[0]}
+	}
 	var parts []value
 	for _, name := range c.carried.names {
 		path[len(path)-1] = name
