@@ -53,8 +53,7 @@ func (l *raftLog) isVouchedFor(dataDir string) bool {
 	case "":
 		return false
 	case stoppedMark(length):
-		// A later entry shows a run since that stop. A snapshot from the leader is not in the record.
-		return l.LastIndex == max(length, l.snapshot)
+		return l.LastIndex == length // A longer log shows a run since that stop.
 	case runningMark():
 		return true
 	}

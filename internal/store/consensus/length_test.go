@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 
 	"github.com/tidemark/tidemark/internal/testkit"
 )
@@ -92,8 +94,8 @@ func TestALogIsVouchedForOnlyIfNoLossOfPowerCanHideItsEnd(t *testing.T) {
 	testkit.Check(log.Close())
 	expect("stopped", 6, true)
 	expect("stopped, and then run by the last release until the power went", 7, false)
-	if filled := (&raftLog{logEnd: logEnd{LastIndex: 90}, snapshot: 90}); !filled.isVouchedFor(dir) {
-		t.Error("a log that ends in the leader's snapshot is doubted")
+	if filled := (&raftLog{logEnd: logEnd{LastIndex: 90}, snapshot: 90}); filled.isVouchedFor(dir) {
+		t.Error("a log that the last release has refilled since the stop is vouched for")
 	}
 	if record := testkit.Must(os.ReadFile(dir + "/" + lengthFile)); len(record) != 8 {
 		t.Errorf("the last release cannot read the record %q", record)
@@ -106,4 +108,34 @@ func TestALogIsVouchedForOnlyIfNoLossOfPowerCanHideItsEnd(t *testing.T) {
 	}
 	testkit.Check(writeMark(dir, "boot of yesterday"))
 	expect("after a loss of power", 7, false)
+}
+
+func TestALogThatEndsInTheLeadersSnapshotIsMeasured(t *testing.T) {
+	term, index := new(uint64(2)), new(uint64(90))
+	for name, before := range map[string][]*raftpb.Entry{"wiped": nil, "behind": {{Term: term, Index: new(uint64(1))}}} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			testkit.Check(createRaftLog(dir, 1, 1))
+			log := testkit.Must(openMeasuredLog(dir, false))
+			log.Storage = storage.NewStorage(zap.NewNop(), testkit.Must(openRaftLog(dir)).wal, snap.New(zap.NewNop(), t.TempDir()))
+			testkit.Check(log.Save(&raftpb.HardState{Term: term}, before))
+			short := &raftLog{logEnd: testkit.Must(peekRaftLog(dir))}
+
+			filled := &raftpb.SnapshotMetadata{Term: term, Index: index, ConfState: &raftpb.ConfState{Voters: []uint64{1}}}
+			testkit.Check(log.SaveSnap(&raftpb.Snapshot{Metadata: filled}))
+			testkit.Check(log.Save(&raftpb.HardState{Term: term, Commit: index}, nil))
+			testkit.Check(log.vouch())
+			expect := func(when string) {
+				if whole := (&raftLog{logEnd: testkit.Must(peekRaftLog(dir))}); !whole.isVouchedFor(dir) {
+					t.Errorf("%s, the log that ends at %d is doubted", when, whole.LastIndex)
+				}
+				if short.isVouchedFor(dir) {
+					t.Errorf("%s, a log that has lost the snapshot is vouched for", when)
+				}
+			}
+			expect("killed")
+			testkit.Check(log.Close())
+			expect("stopped")
+		})
+	}
 }
