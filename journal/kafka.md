@@ -33,9 +33,24 @@ Answers' progress goes by the high watermark. The store's, which only compares r
 
 Skipping by default turns a producer's mistake into missing rows. So a partition stops, and says so, until an operator widens the type or has bad records set aside.
 A stopped replica tells the store that it is current. Otherwise the successor that cures it could not be shown to be as far along.
-Widening `BIGINT` to `DOUBLE` by itself was rejected: one stray `1.5` would round a column of ids from then on.
 
 Every reader must find the same records bad. DuckDB used to refuse some values, such as 128 for a `TINYINT`, and its failure cannot be told for sure from a lack of memory. All checks are now in Go.
+
+## Widening
+
+At first no type widened by itself, since one stray `1.5` would round a column of ids. But JavaScript and Go write the price 10.0 as `10`, so tables stopped in plain use.
+A `BIGINT` can become a `DOUBLE` only if none of its values, in any partition or sealed file, is past 2^53.
+
+| Option | Why it lost or won |
+| --- | --- |
+| Read the sealed files | It costs as much as the table, and races with seals. |
+| Widen to a `DECIMAL` | No scale holds both 19 whole digits and every double, and products overflow. |
+| **The rule records that the column is *small*, and its readers refuse a larger integer** | The first such integer changes the rule, as a new field does. The column is then a `BIGINT` that takes no fraction. |
+
+The `uri` says of each column whether it was declared, inferred or small, so a restart without `--types` and a revert both keep that. An inferred `DOUBLE` refuses an integer that it would round.
+
+Nothing widens to `VARCHAR` by itself. One stray string would break every `sum` of the column, and a sealed time would have DuckDB's text and not its record's.
+That holds for a `DATE` too, which takes a time of midnight.
 
 ## Speed
 

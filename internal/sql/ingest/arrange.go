@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -50,6 +51,9 @@ func (in *Ingester) propose(ctx context.Context) error {
 	if bad := in.table.settings[settingBad]; bad != "" && bad != setAside {
 		return fmt.Errorf("its setting %s must be %s, or empty", settingBad, setAside)
 	}
+	if err := in.checkFolder(); err != nil {
+		return err
+	}
 	topic, err := in.Kafka.Topic(ctx, in.Topic)
 	if err != nil {
 		return err
@@ -64,13 +68,13 @@ func (in *Ingester) propose(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	header, described, err := in.columns(ctx, topic, starts)
+	header, origins, described, err := in.columns(ctx, topic, starts)
 	if err != nil {
 		return err
 	}
 	rule := kafka.Rule{
 		Topic: topic.Name, ID: topic.ID, Partitions: topic.Partitions(), Columns: in.Folder.URI(kafka.ColumnsName(header)),
-		SetAside: in.table.settings[settingBad] == setAside, Time: described.Time, Unit: string(described.Unit),
+		Origins: origins, SetAside: in.table.settings[settingBad] == setAside, Time: described.Time, Unit: string(described.Unit),
 	}
 	ops, added := in.table.opsFor(in.Table, rule, offsets)
 	ops = append(ops, rescued...)
@@ -101,6 +105,18 @@ func (in *Ingester) propose(ctx context.Context) error {
 	ops = append(ops, client.Op{Op: client.OpTable, Segment: client.Segment{Table: in.Table}, Settings: settings})
 	in.pending.Store(&client.Change{Ops: ops, IfVersion: new(in.table.version)})
 	in.proposed = added
+	return nil
+}
+
+// checkFolder refuses to move a table's sealing unasked. Two ingesters with different folders would undo each other's rules, and neither would seal.
+func (in *Ingester) checkFolder() error {
+	own, asked := in.Folder.URI(kafka.ColumnsFolder), in.table.settings[settingFolder]
+	for _, g := range in.table.growing {
+		if folder := strings.TrimSuffix(own, "/"+kafka.ColumnsFolder); !strings.HasPrefix(g.Columns, own+"/") && asked != folder {
+			was := g.Columns[:max(0, strings.LastIndex(g.Columns, "/"+kafka.ColumnsFolder))]
+			return mistake{fmt.Errorf("it is sealed to %q: give the same --seal-to, or stop any other ingest and run `tidemark-sql table set %s %s=%s`", was, in.Table, settingFolder, folder)}
+		}
+	}
 	return nil
 }
 

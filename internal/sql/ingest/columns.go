@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,32 +15,29 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/stream"
 )
 
-// columns returns those that the table should have: those on record, those that were given, and then any new fields.
-func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int64) (h stream.Header, described schema.Table, err error) {
+// columns returns those that the table should have: those on record, those that were given, and then any new or wider fields.
+func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int64) (h stream.Header, origins string, described schema.Table, err error) {
 	recorded, isNew := schema.Table{Columns: slices.Clone(kafka.OwnColumns), Time: kafka.TimeColumn}, !in.table.isOf(in.Topic)
 	if !isNew {
 		if recorded, err = in.table.recorded(ctx); err != nil {
-			return h, described, err
+			return h, "", described, err
 		}
+		origins = in.table.growing[0].Origins
 	}
 	if err := in.giveTypes(ctx, &recorded); err != nil {
-		return h, described, err
+		return h, "", described, err
 	}
-	var found []duck.Column
+	var found []stream.Field
 	if isNew {
 		if found, err = in.sample(ctx, topic, starts); err != nil {
-			return h, described, err
+			return h, "", described, err
 		}
 	}
 	reports := in.reports()
 	for partition := range topic.Partitions() {
 		found = append(found, reports[partition].fields...)
 	}
-	for _, c := range found {
-		if recorded.Place(c.Name) < 0 && len(recorded.Columns) < kafka.MostColumns {
-			recorded.Columns = append(recorded.Columns, c)
-		}
-	}
+	recorded.Columns, origins = stream.Split(in.adopt(stream.Fields(recorded.Columns, origins), found, cmp.Or(in.Time.Time, recorded.Time)))
 
 	bounds := in.Time
 	if bounds.Time == "" {
@@ -53,7 +51,34 @@ func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int
 	if err != nil {
 		err = mistake{err}
 	}
-	return h, described, err
+	return h, origins, described, err
+}
+
+// adopt adds the fields that were found, or widens their columns. Of two partitions that ask for different types, the first wins.
+// A column counts as declared once --types has named it. So does that of the time, since sealed segments have ranges of it.
+func (in *Ingester) adopt(fields, found []stream.Field, time string) []stream.Field {
+	place := func(name string) int {
+		return slices.IndexFunc(fields, func(f stream.Field) bool { return duck.Fold(f.Name) == duck.Fold(name) })
+	}
+	declare := func(name string) {
+		if i := place(name); i >= 0 {
+			fields[i].Origin = stream.Declared
+		}
+	}
+	for _, given := range in.Types {
+		declare(given.Name)
+	}
+	declare(time)
+	for _, f := range found {
+		switch i := place(f.Name); {
+		case i < 0 && len(fields) < kafka.MostColumns:
+			fields = append(fields, f)
+			declare(time)
+		case i >= 0 && slices.Contains(fields[i].Wider(), f):
+			fields[i] = f
+		}
+	}
+	return fields
 }
 
 // recorded returns the table's columns and time. Its growing segments have the last word, since a revert can
@@ -103,7 +128,7 @@ func misreads(was, wider string) bool {
 const sampleRecords = 100_000
 
 // sample infers columns from the first records of each partition.
-func (in *Ingester) sample(ctx context.Context, topic kafka.Topic, starts []int64) ([]duck.Column, error) {
+func (in *Ingester) sample(ctx context.Context, topic kafka.Topic, starts []int64) ([]stream.Field, error) {
 	var values [][]byte
 	for partition := int32(0); partition < topic.Partitions() && len(values) < sampleRecords; partition++ {
 		fetched, err := in.Kafka.Fetch(ctx, kafka.Place{Rule: kafka.Rule{Topic: topic.Name, ID: topic.ID}, Partition: partition, Offset: starts[partition]})

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/kafka/kafkatest"
 	"github.com/tidemark/tidemark/internal/sql/source"
+	"github.com/tidemark/tidemark/internal/sql/stream"
 	"github.com/tidemark/tidemark/internal/synced"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -83,7 +84,7 @@ func TestASealerCommitsByAgeBySizeOrOnceItHasTheOnlyCopyAndNeverPastANewField(t 
 		}
 		r.topic.Produce(0, `{"page":"/a"}`)
 		r.read()
-		if fields := r.sealer.report().fields; !slices.Equal(fields, []duck.Column{{Name: "page", Type: "VARCHAR"}}) {
+		if fields := r.sealer.report().fields; !slices.Equal(fields, stream.Fields([]duck.Column{{Name: "page", Type: "VARCHAR"}}, string(stream.Inferred))) {
 			t.Errorf("the new fields are %v", fields)
 		}
 		sealed := testkit.Must(r.sealer.spool.save(r.ctx, r.Folder))

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
+	"github.com/tidemark/tidemark/internal/sql/stream"
 	"github.com/tidemark/tidemark/internal/synced"
 )
 
@@ -40,8 +41,8 @@ type sealer struct {
 // report is all that a sealer shares.
 type report struct {
 	trouble error
-	// fields must become columns before it can read on.
-	fields []duck.Column
+	// fields must become columns, or replace narrower ones, before it can read on.
+	fields []stream.Field
 	// readTo is where the records end that it holds, and has yet to save.
 	readTo int64
 	// rescued are rows that it has saved and cannot commit. If Kafka has lost what follows them, no successor can ever be loaded.
@@ -101,6 +102,7 @@ func (s *sealer) run(ctx context.Context, shop *workshop, wake func()) {
 		return
 	}
 	defer s.spool.discard()
+	defer s.logUncommitted()
 	for {
 		pause, due := s.read(ctx)
 		if due {
@@ -164,12 +166,16 @@ func (s *sealer) rescue(ctx context.Context, loss error) report {
 	return report{trouble: loss, rescued: rescued, rescuedTo: s.spool.next.Offset}
 }
 
-// take spools records, unless they have fields that are no columns.
+// take spools records, unless they have fields that are no columns, or that need wider ones.
 func (s *sealer) take(fetched kafka.Fetched) (said report) {
 	batch := fetched.Rows(s.spool.header, nil, s.segment.SetAside)
 	// A record may be bad only for having so many new fields.
 	if batch.Unread != nil || batch.Stopped != nil || batch.SetAside != nil {
-		if fields := s.spool.header.Infer(fetched.Values()); fields != nil && len(s.spool.header.Columns) < kafka.MostColumns {
+		columns := s.spool.header.Columns
+		fields := slices.DeleteFunc(s.spool.header.Infer(fetched.Values()), func(f stream.Field) bool {
+			return len(columns) >= kafka.MostColumns && !slices.ContainsFunc(columns, func(c duck.Column) bool { return c.Name == f.Name })
+		})
+		if len(fields) > 0 {
 			return report{fields: fields}
 		}
 	}
@@ -186,6 +192,18 @@ func (s *sealer) take(fetched kafka.Fetched) (said report) {
 		said.trouble = batch.Stopped
 	}
 	return said
+}
+
+// logUncommitted names the files that it leaves. A segment may yet have one: another sealer can save the same bytes, and a reply can be lost.
+func (s *sealer) logUncommitted() {
+	if s.report().committed != 0 {
+		return
+	}
+	for _, f := range s.spool.files {
+		if f.segment != nil {
+			s.Logger.Warn("a sealed file's commit was not confirmed, so it may be in no segment", "table", s.Table, "file", f.segment.URI)
+		}
+	}
 }
 
 func (s *sealer) commit(ctx context.Context, change *client.Change) error {

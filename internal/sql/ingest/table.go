@@ -22,6 +22,8 @@ const (
 	settingBad, setAside = "x_kafka_bad_records", "set_aside"
 	// settingSkipLost is "true" on an operator's word to go on without what Kafka has deleted. It counts once.
 	settingSkipLost = "x_kafka_skip_lost"
+	// settingFolder is an operator's word that the table may be sealed to another folder from now on.
+	settingFolder = "x_kafka_seal_to"
 )
 
 // table is what the store has.

@@ -40,10 +40,13 @@ func parseHeader(line []byte) (stream.Header, error) {
 	return h.WithAnyText(), err
 }
 
+// ColumnsFolder has those files.
+const ColumnsFolder = "_columns"
+
 // ColumnsName is that of the file for a header.
 func ColumnsName(h stream.Header) string {
 	sum := sha256.Sum256(h.Line())
-	return fmt.Sprintf("_columns/%x.json", sum[:16])
+	return fmt.Sprintf("%s/%x.json", ColumnsFolder, sum[:16])
 }
 
 // SaveColumns writes the file that a rule names.
@@ -64,5 +67,5 @@ func (r Rule) ReadColumns(ctx context.Context) (stream.Header, error) {
 	if err != nil || bad != nil || !strings.HasSuffix(r.Columns, ColumnsName(h)) {
 		return stream.Header{}, errors.Join(fmt.Errorf("%q does not have the columns that its name stands for", r.Columns), err)
 	}
-	return h, nil
+	return h.WithOrigins(r.Origins), nil
 }

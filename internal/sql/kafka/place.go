@@ -3,6 +3,7 @@ package kafka
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"net/url"
 	"strconv"
 	"strings"
@@ -28,6 +29,8 @@ type Rule struct {
 	Partitions int32
 	// Columns is the uri of a file with their types. Its name has its checksum.
 	Columns string
+	// Origins has a digit for each column, which says whether its type was inferred. See [stream.Header.WithOrigins].
+	Origins string
 	// SetAside says to go on past a record that is no row.
 	SetAside bool
 	// Time and Unit are what the range of a sealed segment is to be of.
@@ -41,7 +44,7 @@ func IsPlace(uri string) bool { return strings.HasPrefix(uri, scheme) && !string
 
 func (p Place) String() string {
 	query := url.Values{"id": {p.ID.String()}, "partitions": {fmt.Sprint(p.Partitions)}, "columns": {p.Columns}}
-	for name, value := range map[string]string{"time": p.Time, "unit": p.Unit} {
+	for name, value := range map[string]string{"time": p.Time, "unit": p.Unit, "origins": pack(p.Origins)} {
 		if value != "" {
 			query.Set(name, value)
 		}
@@ -50,6 +53,22 @@ func (p Place) String() string {
 		query.Set("bad", "set_aside")
 	}
 	return fmt.Sprintf("%s%s/%d/%d?%s", scheme, p.Topic, p.Partition, p.Offset, query.Encode())
+}
+
+// pack writes the origins of [MostColumns] in 134 bytes, since a uri may have only 1,024. The 1 keeps their leading zeros.
+func pack(origins string) string {
+	n, valid := new(big.Int).SetString("1"+origins, 3)
+	if !valid || origins == "" {
+		return ""
+	}
+	return n.Text(big.MaxBase)
+}
+
+func unpack(packed string) string {
+	if n, valid := new(big.Int).SetString(packed, big.MaxBase); valid {
+		return n.Text(3)[1:]
+	}
+	return ""
 }
 
 // Where names it for a person.
@@ -67,7 +86,7 @@ func ParsePlace(uri string) (p Place, _ error) {
 	count, _ := strconv.ParseInt(query.Get("partitions"), 10, 32)
 	p.ID, _ = uuid.Parse(query.Get("id"))
 	p.Partitions, p.Columns, p.SetAside = int32(count), query.Get("columns"), query.Has("bad")
-	p.Time, p.Unit = query.Get("time"), query.Get("unit")
+	p.Time, p.Unit, p.Origins = query.Get("time"), query.Get("unit"), unpack(query.Get("origins"))
 	if p.String() != uri || p.Offset < 0 || p.Partition < 0 || p.Partition >= p.Partitions {
 		return Place{}, errors.New("it is not a uri that `tidemark-sql ingest` writes")
 	}

@@ -19,7 +19,8 @@ func queryRecords(t *testing.T, expression string, values ...string) string {
 	for i, value := range values {
 		fetched.Records = append(fetched.Records, &kgo.Record{Offset: int64(i), Value: []byte(value)})
 	}
-	h := testkit.Must(HeaderOf(slices.Concat(OwnColumns, stream.Header{}.Infer(fetched.Values()[:1]))))
+	columns, origins := stream.Split(slices.Concat(stream.Fields(OwnColumns, ""), stream.Header{}.Infer(fetched.Values()[:1])))
+	h := testkit.Must(HeaderOf(columns)).WithOrigins(origins)
 	batch := fetched.Rows(h, nil, false)
 	if batch.Stopped != nil {
 		t.Fatal(batch.Stopped)

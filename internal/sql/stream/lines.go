@@ -29,6 +29,7 @@ type Header struct {
 	ID      string
 	Columns []duck.Column
 	kinds   []kind
+	origins string
 	places  map[string]int // By folded name, and by the name as it is written.
 }
 

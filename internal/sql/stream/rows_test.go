@@ -54,7 +54,7 @@ func TestAFieldGetsTheFirstTypeThatHoldsAllItsValues(t *testing.T) {
 	for values, want := range map[string]string{
 		`1|null|-2`: "BIGINT", `1|2.0`: "DOUBLE", `1|1e3`: "DOUBLE", `18446744073709551615`: "UBIGINT", `-1|18446744073709551615`: "DECIMAL(38,0)", `true`: "BOOLEAN",
 		`"1"`: "VARCHAR", `"2024-03-08"`: "DATE", `"2024-03-08T00:00:00Z"`: zoned, `"2024-03-08T10:00:00.123456789Z"`: zonedNanos, `"2024-03-08"|"soon"`: "VARCHAR",
-		`1|"1"`: "JSON", `[1]`: "JSON", `{"a":1}`: "JSON", `null`: "", `1}{`: "",
+		`0.5|9007199254740993`: "JSON", `1|"1"`: "JSON", `[1]`: "JSON", `{"a":1}`: "JSON", `null`: "", `1}{`: "",
 	} {
 		var rows [][]byte
 		for value := range strings.SplitSeq(values, "|") {

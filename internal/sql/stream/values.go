@@ -41,6 +41,7 @@ var (
 
 	errChanged = errors.New("that type would change its value")
 	errRange   = errors.New("it is outside that type's range")
+	errLarge   = errors.New("it is the column's first integer past 2^53, and waits for `ingest` to record that")
 )
 
 func readText(d *jx.Decoder) (value, error) {
@@ -107,8 +108,9 @@ func readNumber(d *jx.Decoder) ([]byte, error) {
 	return strictjson.Number(d)
 }
 
-func readDouble(d *jx.Decoder) (value, error) {
-	text, err := readNumber(d)
+func readDouble(d *jx.Decoder) (value, error) { return parseDouble(readNumber(d)) }
+
+func parseDouble(text []byte, err error) (value, error) {
 	double, bad := strconv.ParseFloat(string(text), 64)
 	if bad != nil {
 		return value{}, cmp.Or(err, errChanged)

@@ -104,7 +104,8 @@ func Clicks(n int) (values []string, columns []duck.Column) {
 	for _, value := range values[:min(n, 1000)] {
 		sample = append(sample, []byte(value))
 	}
-	return values, stream.Header{}.Infer(sample)
+	columns, _ = stream.Split(stream.Header{}.Infer(sample))
+	return values, columns
 }
 
 // CPU returns the time that this process has had, on all cores.
