@@ -33,13 +33,17 @@ func (r *runner) commit(ctx context.Context, steps []Step) error {
 	// whatever happened, and if_version stops it from landing on anything newer.
 	ctx, cancel := context.WithTimeout(ctx, outageTimeout)
 	defer cancel()
-	var sending errgroup.Group
-	for _, some := range r.planner.Divide(steps) {
-		idPrefix := ""
+	// All are named before any is sent, since one that is made edits the planner's orders.
+	changes := r.planner.Divide(steps)
+	idPrefixes := make([]string, len(changes))
+	for i, some := range changes {
 		if r.planner.isForHeat(some[0]) {
-			idPrefix = HeatIDPrefix
+			idPrefixes[i] = HeatIDPrefix
 		}
-		sending.Go(func() error { return r.send(ctx, idPrefix, some) })
+	}
+	var sending errgroup.Group
+	for i, some := range changes {
+		sending.Go(func() error { return r.send(ctx, idPrefixes[i], some) })
 	}
 	return sending.Wait()
 }
