@@ -143,6 +143,19 @@ func TestDemandThatTheBudgetCannotMeetStillSettles(t *testing.T) {
 	}
 }
 
+func TestBalancersThatTakeOverRemoveNoCopyUnderTheSameDemand(t *testing.T) {
+	// The last two want more than the budget.
+	for _, d := range []demand{{16, 16}, {35, 60}, {35, 200}} {
+		w := grouped(t, "", plain(12)...)
+		w.endure(d, 60, newPlanner())
+		extra, removed := w.extra(), w.removed
+		w.endure(d, 30, newPlanner(), newPlanner())
+		if extra == 0 || w.removed > removed {
+			t.Errorf("under %+v they removed %d of %d extra replicas", d, w.removed-removed, extra)
+		}
+	}
+}
+
 func TestCopiesThatHaveCooledMakeRoomForHotOnesAtOnce(t *testing.T) {
 	w, p := grouped(t, "", plain(12)...), newPlanner()
 	w.endure(demand{workers: 35, newest: 200}, 60, p)

@@ -187,12 +187,21 @@ func (s hotScene) staysWithinBudget() {
 	}
 }
 
-// keeps fails if the newest hot segment has been on fewer than so many servers in a version after one.
-func (s hotScene) keeps(servers int, after uint64) {
+// watchWithRoom starts a balancer whose budget is over twice what the hot partition could take on every server.
+// One that is short of room rightly gives up a copy for a far better one, whoever made it.
+func (s hotScene) watchWithRoom() (kill func()) { return s.watch("--extra", "0.5") }
+
+// keepsEveryHotReplica fails if any version after one takes a segment of the hot partition off a server.
+func (s hotScene) keepsEveryHotReplica(after uint64) {
 	s.t.Helper()
+	was := map[string][]string{}
 	for version, all := range s.history(after) {
-		if on := all[hourly(0, hours-1).Name].Replicas; len(on) < servers {
-			s.t.Fatalf("version %d has the newest hot segment on %s, and it was on %d servers", version, on, servers)
+		for hour := range int64(hours) {
+			segment := all[hourly(0, hour).Name]
+			if slices.ContainsFunc(was[segment.Name], func(name string) bool { return !slices.Contains(segment.Replicas, name) }) {
+				s.t.Fatalf("version %d has %s on %s, and it was on %s", version, segment.Name, segment.Replicas, was[segment.Name])
+			}
+			was[segment.Name] = segment.Replicas
 		}
 	}
 }
@@ -237,22 +246,22 @@ func TestWithNoExtraAllowedAHotPartitionGetsNoCopies(t *testing.T) {
 
 func TestBalancersThatTakeOverKeepTheCopiesInUse(t *testing.T) {
 	s := startHot(t, 1)
-	kill := s.watch()
+	kill := s.watchWithRoom()
 	s.relieved()
 	kill()
-	servers, killedAt := s.relieved(), s.view().Version
-	s.watch()
-	s.watch()
+	s.relieved()
+	s.watchWithRoom()
+	s.watchWithRoom()
 	s.awaitSweep()
 	s.awaitSweep()
-	s.keeps(len(servers), killedAt)
+	s.keepsEveryHotReplica(s.since)
 }
 
 func TestCopiesMadeByHandStayWhileTheyAreUseful(t *testing.T) {
 	s := startHot(t, 1)
 	s.give(0, hours/2, hours, server(5))
 	given := s.view().Version
-	s.watch()
+	s.watchWithRoom()
 	s.awaitSweep()
 	s.awaitSweep()
 	for version, all := range s.history(given) {
