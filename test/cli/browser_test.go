@@ -83,22 +83,6 @@ func (b tab) holds(what, script string) {
 	until(b.t, what, func() bool { return evaluate[bool](b, script) })
 }
 
-// click uses the mouse, on the element with exactly this text.
-func (b tab) click(section, text string) {
-	b.t.Helper()
-	target := fmt.Sprintf(`[...document.querySelectorAll("%s :is(a, button, h2)")].find(e => e.innerText === %q)`, section, text)
-	b.holds("the page offers "+text, target+" !== undefined")
-	at := evaluate[[2]float64](b, `(e => { e.scrollIntoView({block: "center"}); const r = e.getClientRects()[0]; return [r.x + r.width/2, r.y + r.height/2] })(`+target+")")
-	must(b.t, chromedp.Do(b.ctx, chromedp.MouseClickXY(at[0], at[1])))
-}
-
-// point moves the mouse onto an element.
-func (b tab) point(selector string) {
-	b.t.Helper()
-	at := evaluate[[2]float64](b, fmt.Sprintf(`(r => [r.x + 5, r.y + 5])(document.querySelector(%q).getBoundingClientRect())`, selector))
-	must(b.t, chromedp.Do(b.ctx, chromedp.MouseEvent("mouseMoved", at[0], at[1])))
-}
-
 // search types over what is in the search box.
 func (b tab) search(text string) {
 	b.t.Helper()

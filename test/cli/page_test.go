@@ -84,7 +84,7 @@ func TestTheStatusPageLooksUpASegmentAndWhatChanged(t *testing.T) {
 	page.shows("#changes tbody tr", "orders / o40 removed")
 
 	// The rows keep still under the mouse, and say so.
-	page.point("#changes tbody tr")
+	page.point("#changes tbody")
 	page.shows("#changes summary", "held under the mouse")
 	clustertest.Apply(t, c, client.Op{Op: client.OpDrop, Segment: client.Segment{Table: "orders", Name: "o41"}})
 	page.shows("#changes summary", "not live")

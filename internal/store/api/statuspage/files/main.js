@@ -4,6 +4,7 @@ import { $, linksIn, show } from "./dom.js";
 import { showLists, showTiles } from "./fleet.js";
 import { address, link, place, recall, remember, serverLink, tableLink } from "./place.js";
 import * as plot from "./plot.js";
+import { isPressed } from "./press.js";
 import { keepsFocus, showSearch, urls } from "./searches.js";
 import { isHeld, phone, rewind, turn } from "./section.js";
 import { Source } from "./source.js";
@@ -64,6 +65,7 @@ function showScope(view) {
 
 // render keeps the focus on the page if what had it is hidden.
 function render() {
+  if (isPressed()) return;
   const focused = document.activeElement;
   draw();
   if (focused?.closest("[hidden]")) $("main").focus({ preventScroll: true });
