@@ -13,3 +13,6 @@ A stop before that entry left the record empty, and an empty record vouches for 
 **Fix.** The record rises with a snapshot too, once that is on disk. So the exception for snapshots in the mark of a stop is gone.
 
 **Test.** `TestALogThatEndsInTheLeadersSnapshotIsMeasured`.
+
+**A second way to the same wait.** One goroutine marked the log after a quorum read, and another let calls in after its own. So a refilled member could answer, stop cleanly, and have no mark.
+With the first goroutine delayed, `TestARefilledMemberThatHasAnsweredCountsInAComparison` failed in 4 runs of 4. Now whichever is first marks the log, and with the same delay it passed in 30 of 30.

@@ -50,7 +50,8 @@ func (m *Member) serveStamp(w http.ResponseWriter, r *http.Request) {
 }
 
 // crossCheck keeps the engine's trust up to date until it stops, or the database is found to have forked.
-func (m *Member) crossCheck(e *engine) error {
+// It calls caughtUp before any finding can let the member take calls.
+func (m *Member) crossCheck(e *engine, caughtUp func()) error {
 	defer m.setTrouble(diverged, "")
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -108,6 +109,9 @@ func (m *Member) crossCheck(e *engine) error {
 			}
 			if verdict == unchecked && errors.Is(o.err, errNoSuchCall) { // It never will be checked, and so never serves.
 				m.explain(o.name + " runs a release from before the last: upgrade the cluster to the last release first, or stop every node and start them all on this build")
+			}
+			if o.found != unanswered { // That took a quorum read.
+				caughtUp()
 			}
 			delete(busy, o.name)
 			known.note(o.name, o.found)

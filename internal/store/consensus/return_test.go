@@ -83,6 +83,20 @@ func TestMemberReturnsToALiveQuorumWithNoOperator(t *testing.T) {
 	}
 }
 
+func TestARefilledMemberThatHasAnsweredCountsInAComparison(t *testing.T) {
+	t.Parallel()
+	s := newStore(t, 3)
+	s.write(0)
+	s.stop(2)
+	s.wipe(2)
+	s.start(2)
+	s.hasEverything(2) // It may answer before it says that it is ready.
+	s.stop(2, 1, 0)
+	s.wipe(0)
+	s.start(s.all()...)
+	s.hasEverything(s.all()...)
+}
+
 func TestWholeStoreRestartsWithOneDiskWiped(t *testing.T) {
 	t.Parallel()
 	s, _, _ := oldDiskScene(t, 3)

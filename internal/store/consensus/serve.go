@@ -27,6 +27,11 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 	m.setEngine(e)
 	m.explain("catching up with the other members")
 
+	vouch := sync.OnceFunc(func() {
+		if err := e.measured.vouch(); err != nil {
+			m.log.Warn("cannot mark the log as whole", "error", err) // A comparison is only the stricter for that.
+		}
+	})
 	var helpers sync.WaitGroup
 	var ready atomic.Bool
 	helpers.Go(func() {
@@ -38,15 +43,13 @@ func (m *Member) serve(ctx context.Context, p pass) error {
 		}
 		// It now has whatever it forgot, so it may hear every member again.
 		e.hears.Store(nil)
-		if err := e.measured.vouch(); err != nil {
-			m.log.Warn("cannot mark the log as whole", "error", err) // A comparison is only the stricter for that.
-		}
+		vouch()
 		ready.Store(m.becomeReady(e.ctx))
 		m.watchStall(e)
 	})
 	var fork error
 	helpers.Go(func() {
-		if fork = m.crossCheck(e); fork != nil {
+		if fork = m.crossCheck(e, vouch); fork != nil {
 			e.cancel()
 		}
 	})
