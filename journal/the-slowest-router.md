@@ -56,7 +56,7 @@ A second tester, a model, sampled the follower's view every 10 ms while 150 drop
 So a change may come later than it did, but queries are held for less, since the whole backlog is shorter. The exception is a burst at 1,000 bytes a second. `TestALinkThatNarrowsToATrickleHoldsNoQuery` shows the holds.
 
 No fresh answer lacked a change that was due. At 1,000 bytes a second **a stale one did,** for up to 0.3 s in 4 runs of 19 before, and 0.03 s in 2 of 20 now.
-One packet takes 1.4 s there, so we take it that the follower counted as cut off.
+One packet takes 1.4 s there, and the follower [counted as cut off](bugs/a-trickle-passed-for-a-cut.md).
 
 ## Many followers
 

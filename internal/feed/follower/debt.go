@@ -50,6 +50,19 @@ func (m *Machine) noteDebt(answered *question) {
 	m.nameBacklogs(answered)
 }
 
+// oweSurveyed follows a part of the log, behind which later answers may be queued. It is weaker evidence
+// than an answer, since it may be past a cut, so it makes a debt only of what is known to be acknowledged.
+func (m *Machine) oweSurveyed(i int) {
+	if !m.inContact() || m.now.Sub(m.contact.since) < owedAfter || m.contact.with[i].strandedAt != 0 {
+		return
+	}
+	for _, q := range m.proofs.asks {
+		if q.surveyed && m.now.Sub(q.at) >= owedAfter {
+			m.owe(&q)
+		}
+	}
+}
+
 // owe makes a debt of what a question's answer named, unless a later one's is owed already.
 func (m *Machine) owe(q *question) {
 	if q.at >= m.debt.askedAt {

@@ -33,13 +33,29 @@ func (m *Machine) anyFar() bool {
 	return slices.ContainsFunc(m.members, func(mem member) bool { return mem.far })
 }
 
+// arrivals is a time in which bytes kept coming, with no gap that counts as a cut.
+type arrivals struct{ first, last bootclock.Instant }
+
+func (a *arrivals) note(now bootclock.Instant) {
+	if now.Sub(a.last) >= cutOffAfter {
+		a.first = now
+	}
+	a.last = now
+}
+
+// lasting reports whether it has been long enough for a change to come due.
+func (a *arrivals) lasting() bool { return a.last.Sub(a.first) >= owedAfter }
+
+// noteArrival follows a frame of a member's session, or a part of one.
+func (m *Machine) noteArrival(i int) {
+	m.contact.with[i].arrivals.note(m.now)
+	m.contact.arrivals.note(m.now)
+}
+
 // noteFrame follows each whole frame of a member's session.
 func (m *Machine) noteFrame(i int, msg feedwire.Message) {
+	m.noteArrival(i)
 	t := &m.contact.with[i]
-	if m.now.Sub(t.frameAt) >= cutOffAfter {
-		t.framesSince = m.now
-	}
-	t.frameAt = m.now
 	if h, ok := msg.(*feedwire.Head); ok {
 		// Only a second session repeats a proof, and writers wait for a follower that opens one.
 		repeats := h.Proves != 0 && h.Proves <= t.proved
@@ -48,9 +64,18 @@ func (m *Machine) noteFrame(i int, msg feedwire.Message) {
 			return
 		}
 	}
-	late := m.now.Sub(t.datedAt) >= lateAfter
+	m.noteIfLate(i)
+}
+
+// noteIfLate makes a backlog of what has just arrived from a member, if that may have kept a due change waiting.
+func (m *Machine) noteIfLate(i int) {
+	t := &m.contact.with[i]
+	timely := func(t touch) bool { return m.now.Sub(t.datedAt) < lateAfter }
+	// Sessions take turns on a slow link, so each may be silent for long while the link is not.
+	// If any member is timely, the link is not the cause.
+	takingTurns := m.contact.arrivals.lasting() && !slices.ContainsFunc(m.contact.with, timely)
 	awaited := m.contact.answeredAt >= m.contact.awaitedFrom
-	if !late || awaited || m.now.Sub(t.framesSince) < owedAfter {
+	if timely(*t) || awaited || !t.arrivals.lasting() && !takingTurns {
 		return
 	}
 	if t.backlog.from == 0 {
