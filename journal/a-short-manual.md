@@ -10,7 +10,7 @@ The README had 2,700 words, most of them known issues, and docs/ had 46,600. A p
 - **Delete what tests already hold.** A test says that a rule exists, but an operator in the middle of a restore does not read tests.
 - **Keep each task and its commonest trap, and move the rest.** We chose this. A moved passage keeps its words, and the sentence that replaces it links to it.
 
-The project's pages are no shorter in all: only what a newcomer must read is. Two passages went, since the router's page had them already.
+docs/ fell to about 27,700 words, with Kafka, tiers and 2,300 of known issues. The aim was 25,000. The project's pages are no shorter in all: only what a newcomer must read is. Two passages went, since the router's page had them already.
 
 ## What stayed
 

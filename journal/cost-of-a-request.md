@@ -96,3 +96,13 @@ The whole machine, with instant stubs and bands at 20,000 a second, before the s
 
 The machine was full once its processes had about 25 cores, which at 30,000 a second is 830 µs a query. The kernel's part of routers and stubs, the store and the sender take 800.
 **So a median of 1.2 ms at that rate needs fewer requests, or more cores.** Code that took no time would barely fit.
+
+## A comparison that showed nothing
+
+We ran `lab bench --scale 1 --seed 9107 --rate 10000,20000 --duration 8s --warmup 3s --overload` on f8c79249 and 61379a45, three times each in turn. The machine ran nothing else, but its host kept its cores waiting for 170 to 880 s in each run.
+Every answer was complete and right. The waits measure the host.
+
+| Median; p99, ms | f8c79249 | 61379a45 |
+| --- | --- | --- |
+| 10,000 a second | 3.4, 1.0, 3.1; 92, 5.6, 112 | 1.4, 43, 5.0; 34, 438, 81 |
+| 20,000 | 138, 691, 18; 584, 2,015, 367 | 33, 141, 6.3; 644, 836, 106 |

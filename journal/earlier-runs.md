@@ -58,3 +58,44 @@ In the slow runs of the first and the last two rows, the host kept the machine's
 
 **All of the headroom at once** has **not been shown**. [The one attempt](whole-headroom.md) gave no wrong answer and lost no change, but refused 0.8% of 300,000 queries
 a second and took 3,800 changes a second.
+
+## Comparisons between earlier releases
+
+"This build" is the one that was then in work: a98e576 or a little later.
+
+`tidemark lab bench --binary BUILD --scale 1 --rate 5000,15000,30000 --duration 8s --warmup 3s --unwatched 0.9 --overload` runs the reference fleet on stubs that answer at once.
+The builds took turns on three new seeds, and every answer was complete and right. A star marks a run in which the host stole over half a core. At 30,000 the machine is nearly full.
+
+| p99, ms, at so many a second | [The baseline](baseline.md), which is the first design | 97b36fe6 | This build |
+| --- | --- | --- | --- |
+| 5,000 | 6.4\*, 10.9\*, 4.0 | 2.9, 2.8, 2.7 | 3.1, 2.8, 2.8 |
+| 15,000 | 57\*, 282\*, 37 | 3.7, 4.9\*, 3.5 | 3.7, 4.4\*, 5.2\* |
+| 30,000 | 3,282, 2,363, 2,621 | 16, 82\*, 17 | **19, 96\*, 73\*** |
+
+At 5,000 a second, routers use **9% more CPU** than 97b36fe6's. [The journal](small-queries.md) says where it goes.
+
+With `tidemark lab bench --scale 0.1 --routers 4 --rate 10000 --changes 60,1500 --duration 10s`, three runs each in turn, a query's p99 is **2.6 to 2.8 ms** against 97b36fe6's 2.1 to 2.6.
+At 1,500 changes a second it is **3.3 to 3.7** against 2.9 to 3.2. That leaves out runs in which the host stole whole cores.
+[The journal](cost-of-recording.md) has each run.
+
+`experiments/changes/run.sh OLD NEW` times changes. These are three runs each, in turns, on an idle machine. That build also had convoys, which this one lacks. [The journal](path-of-a-change.md) explains them, and the misses.
+
+| Measure | 97b36fe6 | This build | Target |
+| --- | --- | --- | --- |
+| The median at 60 a second; at 1,500 | 6.0 to 6.4 ms; 7.7 to 7.8 | **4.3 to 5.1 ms; 4.7 to 5.7** | Half |
+| The p99 at 6,000 a second with 1,000 followers, all on six cores | 0.7 to 2.1 s | **330 to 460 ms** | A fifth, and 250 ms |
+
+With 20 million segments, by `experiments/import-restart`, an import takes **117 s**, against 224 with two parts in flight. Beside other writers it keeps to two.
+A member restarts in **2.7 to 3.5 s**, and a router in 1.3 to **2.8**. [The journal](faster-imports-and-restarts.md) has the targets.
+
+Real processes on one machine, taking turns with abcc96d, three runs each. `experiments/follow-load` slows the work and lowers the rate fourfold, which gives servers the same load; its figures are scaled back.
+
+| | a98e576 | abcc96d |
+| --- | --- | --- |
+| p99 at 30,000 a second, balanced | 12.2 to 13.5 ms; 7 to 99 of 427,000 missed, counting the cold start | |
+| The same, as placed | 42 to 78 ms; **39 to 196** of 113,000 missed, on a noisier host | 53 to 150 ms; 2 to 105 missed |
+| One core, instant servers, 5,000 a second: CPU a query; p99 | 180 µs; 6.8 to 9.1 ms | 178 to 188 µs; 6.9 to 8.5 ms |
+| The same at 2,500, with payloads and `merge` | 276 to 280 µs; **6.0 to 7.6 ms** | 260 to 276 µs; 4.6 to 5.2 ms |
+
+With instant servers at 30,000 a second, that release's p99 was 16 to 69 ms.
+With 10,000 growing segments (`--growing 10000`) it is **45 to 191 ms**, where the target was 1.1 times, and a row can be queried within 0.43 s. [The runs](third-release.md).
