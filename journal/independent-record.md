@@ -31,6 +31,9 @@ It read the product only to trace alarms. The runs that count were on 7dde3fff, 
 
 ## Method
 
+[experiments/record.patch](../experiments/record.patch) adds the loads and checkers. Then `OUT=NEW_FOLDER experiments/record/run` repeats the record, and exits with 1 while the alarms below stand.
+Three of its runs were first made by hand, and the script has not been run whole since they were added.
+
 **Rows.** Three members, three routers, and six sidecars with an engine in Python. A segment's `uri` says what its rows are, and the engines note each load, unload and query.
 The checker replays the store's log, holds it to what writers were told, and works out each answer from it. The grace was 3 s, or 12 s in the rolling restart, and a lease 10 s.
 
