@@ -98,3 +98,8 @@ All seven events happened, with no violation in 44.8 million answers and 467,755
    A median under 100 ms needs routers that are never starved, or smaller deltas.
 5. **The burst** [keeps up at 8 million segments on 22 machines](burst.md), and not here. Two things differ that we could see: a backlog at its start, and a checkpoint of 20 million segments in its midst.
 6. **Restarting routers still slow changes,** to a median of 284 ms, of which 168 in the mean is for routers. [Our fix](bugs/a-stopping-router-held-writers.md) showed no gain here. Those that start are the next suspect.
+
+## The question for a third run
+
+New segments are now born with their neighbours' replicas, the balancer is quicker, and a writer no longer waits for the slowest router so soon. Does that end the refusals at the whole size, on servers of four cores?
+[One machine](slowed-target.md) could not say, since its routers ran out of cores first. And does a rolling restart of the servers halve the store's pace on separate machines too? The members are profiled in each phase.
