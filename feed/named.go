@@ -37,6 +37,8 @@ type named struct {
 	// Both are replaced when the follower's copy is in doubt, so work under way then goes to waste.
 	leases *leases
 	shelf  *shelf
+
+	owed map[renewal]bool // nil unless a task is renewing them
 }
 
 // Named returns a view of one version, whose replicas the store keeps under a lease. Each call prolongs that.
@@ -71,6 +73,7 @@ func (f *Feed) leased(version placement.Version, leased, tables []string) (*View
 		return nil, err
 	}
 	if version == current.Snapshot.Version() {
+		n.noteRead(now, version, leased, current.lacks)
 		return current, nil
 	}
 	if n.leases.rechecking(now) && !current.Stale() {
@@ -86,17 +89,23 @@ func (f *Feed) leased(version placement.Version, leased, tables []string) (*View
 	}
 	state := current.state
 	state.Position, state.Snapshot, state.HoldFrom = logentry.Position{Version: version}, kept.readable(current.Snapshot), 0
-	return &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: current.replaced}, nil
+	view := &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: current.replaced}
+	n.noteRead(now, version, leased, view.lacks)
+	return view, nil
 }
+
+func (v *View) lacks(table string) bool { return v.Snapshot.Table(table) == nil }
 
 // Prolong keeps up the lease on what [Feed.Named] has given, for a caller that goes on reading it. It never blocks.
 // It returns [ErrGone] once the store has said that the lease has ended. Servers also say which segments they lack.
 func (f *Feed) Prolong(version placement.Version, tables ...string) error {
-	f.named.mu.Lock()
-	defer f.named.mu.Unlock()
-	if err := f.named.checkLease(bootclock.Now(), version, tables); errors.Is(err, ErrGone) {
+	n, now := &f.named, bootclock.Now()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := n.checkLease(now, version, tables); errors.Is(err, ErrGone) {
 		return err
 	}
+	n.noteRead(now, version, tables, func(string) bool { return false }) // The caller is reading them.
 	return nil
 }
 
