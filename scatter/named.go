@@ -80,13 +80,14 @@ func withHalves(table string, at func(tables ...string) (View, error)) (View, er
 	return view, nil
 }
 
-// readsGrowing reports whether the first plan has a growing segment. Servers read those as they are, so no version fixes their rows.
+// readsGrowing reports whether the query matches a growing segment, whether or not any server is asked for it.
+// Servers read those as they are, so no version fixes their rows.
 func (r *Run[R]) readsGrowing() bool {
-	for i := range r.tree.calls {
-		c := &r.tree.calls[i]
-		if table := r.parts[c.part].table; table.HasGrowing() && slices.ContainsFunc(r.kept.Unpack(c.ids), table.IsGrowing) {
-			return true
+	return slices.ContainsFunc(r.parts, func(p part) bool {
+		if !p.table.HasGrowing() {
+			return false
 		}
-	}
-	return false
+		assigned := r.kept.Unpack(r.kept.Add(p.Plan))
+		return slices.ContainsFunc(assigned, p.table.IsGrowing) || slices.ContainsFunc(p.unplaced, func(m plan.Missing) bool { return p.table.IsGrowing(m.ID) })
+	})
 }

@@ -226,6 +226,32 @@ func TestANamedVersionRefusesGrowingSegments(t *testing.T) {
 	})
 }
 
+func TestANamedVersionRefusesGrowingSegmentsWhateverElseIsMissing(t *testing.T) {
+	for name, down := range map[string]string{"the growing one": "a", "a sealed one": "b"} {
+		t.Run(name, func(t *testing.T) {
+			world.Run(t, leasing, func(t *testing.T, w *world.World) {
+				writer, router := traffic.NewWriter(w, "writer"), w.Routers[0]
+				testkit.Must(writer.Add("live", "sealed", "b"))
+				testkit.Must(writer.Apply(model.Intent{}, client.Op{Op: client.OpAdd, Segment: traffic.Line(writer.NewStream("live", "s1"), "a")}))
+				time.Sleep(3 * time.Second)
+				w.Server(down).Kill()
+				time.Sleep(10 * time.Second)
+				version := leaseCurrent(t, w, testkit.Must(writer.Add("events", "s1", "c")).Table)
+				for _, q := range []scatter.Query{{}, {AllowPartial: true}} {
+					q.Table, q.Version = "live", version
+					run := scatter.NewRun[int](router.Coordinator())
+					testkit.Check(run.Start(time.Now(), q))
+					if !run.Done() {
+						t.Errorf("%+v goes ahead", q)
+					} else if o := run.Outcome(); o.Reason != scatter.Growing {
+						t.Errorf("%+v got %+v", q, o)
+					}
+				}
+			})
+		})
+	}
+}
+
 // The ledger makes do without a dead server's entries once it has over 512.
 func TestALeaseKeepsManyCopiesThroughTheirServersRestart(t *testing.T) {
 	world.Run(t, leasing, func(t *testing.T, w *world.World) {
