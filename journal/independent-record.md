@@ -2,7 +2,7 @@
 
 **Problem.** The suite's checkers were written beside the product. This release adds named versions, bounds, bands, inherited replicas, tiers by age, the scan's cache, lakes and Kafka, and nobody else had checked them all under faults.
 
-**Result.** In 257,526 answers under 559 faults, **no answer was wrong, and no acknowledged change or last copy was lost.** Named versions fall short of the manual in two safe ways, [below](#alarms).
+**Result.** In 257,526 answers under 559 faults, **no answer was wrong, and no acknowledged change or last copy was lost.** Named versions fell short of the manual in two safe ways, [below](#alarms). Both [are mended](bugs/a-renewal-was-dropped.md).
 
 The tester was a model that wrote none of the product. It listed the promises from the manual, extended an earlier tester's load and checker, and wrote a second pair for SQL. Neither checker uses the product's code.
 It read the product only to trace alarms. The runs that count were on 7dde3fff, with real processes on eight cores of a busy machine, so they say nothing of speed.
@@ -31,7 +31,7 @@ It read the product only to trace alarms. The runs that count were on 7dde3fff, 
 
 ## Method
 
-[experiments/record.patch](../experiments/record.patch) adds the loads and checkers. Then `OUT=NEW_FOLDER experiments/record/run` repeats the record, and exits with 1 while the alarms below stand.
+[experiments/record.patch](../experiments/record.patch) adds the loads and checkers. Then `OUT=NEW_FOLDER experiments/record/run` repeats the record, and exits with 1 on any alarm.
 Three of its runs were first made by hand, and the script has not been run whole since they were added.
 
 **Rows.** Three members, three routers, and six sidecars with an engine in Python. A segment's `uri` says what its rows are, and the engines note each load, unload and query.
@@ -69,7 +69,7 @@ Answers include refusals. A third of the row queries had 40 or 150 ms, on purpos
 | C | Three queries on old versions got `not_held` beside a server that seemed sound. | The checker's | Those servers were wiped, rewound or retired after that version. It looks back only 8 s. |
 | D | A lagging replica was read. | The checker's | Its engine had come back 20 ms before, and it went offline 0.2 s later. The manual allows that, and `progress` was true. |
 
-All four checks were left as they were. In trials, two errors of the checker were corrected: a lease keeps only sealed replicas, and a named version's server also counts as down if it is down now.
+The tester left all four checks as they were. [Three have since changed](bugs/a-renewal-was-dropped.md#the-records-checks). In trials, two errors of the checker were corrected: a lease keeps only sealed replicas, and a named version's server also counts as down if it is down now.
 The earlier checker took a replica outside the required tier for a spare, and excused timeouts in a rolling restart. This one does neither.
 
 Two alarms came only in trials. Five statements with 1.5 s timed out in a SQL cluster's first 6 s, at a load average of over 150.

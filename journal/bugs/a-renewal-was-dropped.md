@@ -1,0 +1,51 @@
+# A named version ended early, and a growing segment was not refused
+
+**Found by** [an independent record](../independent-record.md#alarms), which a model made on real processes. No answer was wrong.
+
+## The renewal
+
+**How it showed.** After 35 queries on a named version, its replicas were unloaded sooner than promised, and two later queries got `version_gone`.
+
+**Cause.** Only a query started a renewal, and only if no other request was under way. The query did not wait, since its lease still served. If it was the last on its version, nobody asked again.
+
+**Fix.** The follower owes a renewal for each version and table that it has served on a lease that was due. One task asks for those until the store grants or refuses them. The oldest version goes first, since its lease may serve the rest.
+
+| Option, weighed but not built | Against |
+| --- | --- |
+| The query waits for its renewal | An outage would refuse queries that a lease still serves. |
+| Renewals queue with the requests that queries wait for | Those queries would wait behind them. |
+| The task's replies update the follower's record of leases | Two replies can cross, and the older would hide a new lease. |
+
+**What remains.** A router that stops, or cannot reach the store until the lease has ended, renews nothing. The store cannot know of its last queries.
+Our first reading took the record's own case of a cut for a failed request. But that cut outlasts the lease, and it ends the version after the fix too. `named_limits.py` now also has a cut that outlasts only the request.
+
+**Cost.** A renewal is often asked for twice, and the store writes nothing for the second.
+
+## The growing segment
+
+**Cause.** The test went through the requests that were about to be sent. A segment with no usable replica is in none. And a query that is bound to be refused sends nothing, so one missing *sealed* segment hid every growing one too, which the record had not shown.
+
+**Fix.** It goes through the plan: what is assigned, and what is missing.
+
+## Tests
+
+`TestAVersionLastsFromItsLastQueryThoughItsRenewalCannotBeMadeAtOnce` and `TestANamedVersionRefusesGrowingSegmentsWhateverElseIsMissing` have two cases each, in simulated time. All four fail without the fixes.
+
+| `named_limits.py`, on real processes | Before | After |
+| --- | --- | --- |
+| Another request is under way | `version_gone` | Complete |
+| A cut of 11 s, within a lease of 30 s | `version_gone` | Complete |
+| A cut until the lease has ended | `version_gone` | `version_gone` |
+| The growing segment's server is down | Partial | `growing` |
+
+## The record's checks
+
+The fixes' author changed three, and nobody else has read those changes.
+
+| Check | It now excuses | Evidence |
+| --- | --- | --- |
+| A sound replica is asked | For a named version, a server that lost its disk or was retired since that version | 5 alarms became none. A new plant raises 199. |
+| A laggard is not read | An engine that came back in the last second, if its replica is offline or has caught up within 2 s | That alarm did not recur, so the excuse is untried on a true case. A new plant raises 1,198. |
+| A version lasts for its lease | A query whose router was under a fault, or whose store had no quorum, within 0.6 s of it | With the fix, the run with routers cut off had 19 alarms, down from 105, and none with this. The old plant raises 147. |
+
+The last is a true loosening, for what remains above. The run with no fault went from 8 alarms to none by the fix alone.
