@@ -27,16 +27,18 @@ func (r *Roster) admit(l *lead) {
 	if len(l.waiting) == 0 {
 		return
 	}
+	l.comparing = slices.DeleteFunc(l.comparing, func(ses *session) bool { return ses.server.session != ses || ses.audit == nil })
 	comparing, repairing := 0, 0
-	for _, s := range r.servers {
-		if s.session == nil {
-			continue
-		}
-		repairing += len(s.session.repairs)
-		if a := s.session.audit; a != nil && a.asked {
-			comparing += max(a.expected, a.held)
-			repairing += a.deficit() // These will be repairs once the audit ends.
-		}
+	for _, ses := range l.comparing {
+		comparing += max(ses.audit.expected, ses.audit.held)
+		repairing += ses.audit.deficit() // These will be repairs once the audit ends.
+	}
+	if comparing >= auditBudget {
+		return
+	}
+	// Every session's start comes here, so the whole fleet is read only if the count matters.
+	if slices.ContainsFunc(l.waiting, func(ses *session) bool { return ses.audit.deficit() > smallDeficit }) {
+		repairing += r.countRepairs()
 	}
 	// Reloads end a few at a time. Were each gap filled at once, there would be
 	// a scan for every server.
@@ -58,7 +60,17 @@ func (r *Roster) admit(l *lead) {
 		comparing += max(a.expected, a.held)
 		repairing += a.deficit()
 		a.asked = true
+		l.comparing = append(l.comparing, ses)
 		ses.link.Send(holdings.Message{Kind: holdings.List})
 		return true
 	})
+}
+
+func (r *Roster) countRepairs() (n int) {
+	for _, s := range r.servers {
+		if s.session != nil {
+			n += len(s.session.repairs)
+		}
+	}
+	return n
 }

@@ -46,10 +46,6 @@ func (r *Roster) Reports(loads []Load) func(placement.ServerID, placement.Segmen
 			known[replica{l.Server, l.Segment.ID}] = reports[i]
 		}
 	}
-	return r.reportsFrom(known)
-}
-
-func (r *Roster) reportsFrom(known map[replica]holdings.Report) func(placement.ServerID, placement.SegmentID) holdings.Report {
 	return func(server placement.ServerID, id placement.SegmentID) holdings.Report {
 		if report, ok := known[replica{server, id}]; ok {
 			return report

@@ -92,6 +92,7 @@ func (r *Roster) Reset(snapshot *placement.Snapshot) {
 	// A session has missed the versions in between, so each server starts another.
 	for _, s := range r.servers {
 		s.listed = false
+		r.retract(s)
 		if s.session != nil {
 			r.hangUp(s)
 		}

@@ -45,7 +45,7 @@ func (s *server) expected() bool {
 
 // reconsider follows any change in whether a server is there.
 func (r *Roster) reconsider(s *server) {
-	r.retractions.Add(1)
+	r.retract(s)
 	r.wakeWaiters(s)
 	if r.lead != nil {
 		r.lead.review(s)

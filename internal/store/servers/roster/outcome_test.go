@@ -19,12 +19,68 @@ func TestAConfirmedTicketAnswersWhileTheLockIsHeld(t *testing.T) {
 		defer c.Release()
 		c.member.mu.Lock()
 		defer c.member.mu.Unlock()
-		if !c.Stands() || !c.AllConfirmed() {
-			t.Fatal("the ticket is not confirmed")
+		if c.Standing() == nil {
+			t.Fatal("its outcome does not stand")
 		}
-		if got := c.Reports()(1, c.segment.ID).DataDigest; got != holdings.HashData("rows") {
-			t.Errorf("the report has digest %x", got)
+		if got, _ := c.Outcome().Of(1, c.segment.ID); !got.Confirmed || got.DataDigest != holdings.HashData("rows") {
+			t.Errorf("the answer is %+v", got)
 		}
+	})
+}
+
+func (c *change) wantConfirmed(o Outcome, want ...bool) {
+	c.rig.t.Helper()
+	if o == nil {
+		c.rig.t.Fatal("there is no outcome")
+	}
+	for i, id := range c.segment.Online {
+		if got, known := o.Of(id, c.segment.ID); !known || got.Confirmed != want[i] {
+			c.rig.t.Errorf("of server %d it says %+v, and knows: %v", id, got, known)
+		}
+	}
+}
+
+func TestAnOutcomeOutlastsOtherServersRestarts(t *testing.T) {
+	run(t, 3, func(t *testing.T, g *rig) {
+		c := g.begin("s", 0, 1).wait()
+		defer c.Release()
+		g.servers[2].restartWith(nil)
+		time.Sleep(time.Second)
+		c.wantConfirmed(c.Standing(), true, true)
+	})
+}
+
+func TestAnOutcomeStandsWhileAServerIsAwayAndFallsAsItReturns(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		g.servers[1].kill()
+		time.Sleep(deadAfter)
+		c := g.begin("s", 0, 1).wait()
+		defer c.Release()
+		first := c.Standing()
+		c.wantConfirmed(first, true, false)
+
+		g.servers[1].start()
+		time.Sleep(time.Second)
+		c.wantConfirmed(c.Outcome(), true, true)
+		if first.Stands() {
+			t.Error("the first still stands")
+		}
+	})
+}
+
+func TestNoOutcomeStandsWhileAServerMayYetConfirm(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		r := g.leader.Load()
+		r.loadOrders.ReserveN(time.Now(), promptLoads) // The order then waits to share a write.
+		c := g.begin("s", 0)
+		defer c.Release()
+		early := c.Outcome()
+		c.wantConfirmed(early, false)
+		if early.Stands() {
+			t.Error("it stands")
+		}
+		c.wait()
+		c.wantConfirmed(c.Standing(), true)
 	})
 }
 
@@ -44,12 +100,13 @@ func TestAnOutcomeFallsWithAnyConfirmationInIt(t *testing.T) {
 			run(t, 2, func(t *testing.T, g *rig) {
 				c := g.begin("s", 0, 1).wait()
 				defer c.Release()
-				if !c.Stands() {
+				outcome := c.Standing()
+				if outcome == nil {
 					t.Fatal("it never stood")
 				}
 				event(g, c)
 				synctest.Wait()
-				if c.Stands() || c.Reports() != nil {
+				if outcome.Stands() || c.Standing() != nil {
 					t.Error("it still stands")
 				}
 			})

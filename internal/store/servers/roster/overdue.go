@@ -64,6 +64,7 @@ func (w *waiter) passIfOverdue(l *lead) {
 	slow, shown := w.isSlow(l)
 	if shown {
 		w.server.overdueAt = time.Now()
+		w.ticket.roster.overdueAt = w.server.overdueAt
 	}
 	if slow && !l.someoneStays || w.server.quiet() {
 		w.overdue = true

@@ -42,6 +42,9 @@ func (r *Roster) letLeave(ses *session) {
 
 // coversForOverdue reports whether a server alone can answer for a segment that an overdue server is loading.
 func (r *Roster) coversForOverdue(s *server) bool {
+	if time.Since(r.overdueAt) >= shunFor { // That is usual, and spares each server that leaves a pass over the fleet.
+		return false
+	}
 	fleet := copies.FleetOf(r.snapshot)
 	for _, other := range r.servers {
 		if time.Since(other.overdueAt) >= shunFor || !other.serving() || !other.session.askedToLeave.IsZero() {

@@ -32,7 +32,9 @@ type breakingTicket struct {
 
 func (t breakingTicket) Interrupted() bool { return t.links.breaks.Load() >= 0 }
 
-func (t breakingTicket) Stands() bool { return !t.Interrupted() && t.ticket.Stands() }
+func (breakingTicket) Standing() roster.Outcome { return nil }
+
+func (breakingTicket) Outcome() roster.Outcome { return nil }
 
 func (t breakingTicket) AllConfirmed() bool { return !t.Interrupted() && t.ticket.AllConfirmed() }
 
