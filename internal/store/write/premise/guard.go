@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"sync"
 
 	"github.com/tidemark/tidemark/internal/protocol/logentry"
 	"github.com/tidemark/tidemark/internal/store/log/history"
@@ -108,10 +107,14 @@ func (g *Guard) checkEach(entries []logentry.Entry) error {
 		if err != nil {
 			return err
 		}
-		digested := sync.OnceValue(func() map[Subject]bool { return onlyDigested(e) })
+		var digested map[Subject]bool
 		for _, subjects := range [...][]Subject{switched, changed.dropped.under(g.change, g.watch), changed.listed} {
 			for _, subject := range subjects {
-				if op, rests := g.opOn(subject); rests && !digested()[subject] {
+				op, rests := g.opOn(subject)
+				if rests && digested == nil {
+					digested = onlyDigested(e)
+				}
+				if rests && !digested[subject] {
 					return g.change.Blame(op, refusal.Changed, fmt.Errorf("%v changed in version %d, after if_version %d", subject, e.Version, g.since))
 				}
 			}
@@ -131,10 +134,11 @@ func (g *Guard) heeds(e logentry.Entry) bool {
 
 // switched asks an entry's switches only about the segments that the change names:
 // they may have millions of others.
-func (g *Guard) switched(e logentry.Entry) (changed []Subject, _ error) {
+func (g *Guard) switched(e logentry.Entry) ([]Subject, error) {
 	if e.Switches == nil {
 		return nil, nil
 	}
+	var changed []Subject
 	switches, err := e.Switches()
 	meta, _ := history.DecodeMeta(e.Meta) // Whoever decodes the whole entry meets the error.
 	for _, w := range switches {

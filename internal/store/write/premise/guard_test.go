@@ -68,3 +68,32 @@ func TestReadingsStayWithinTheirBound(t *testing.T) {
 		t.Errorf("%d readings of %d subjects are kept", len(r.byKey), r.subjects)
 	}
 }
+
+func smallVersions() (small []logentry.Entry) {
+	for i := range 1000 {
+		small = append(small, adding(fmt.Sprint("t", i), 1)...)
+	}
+	return small
+}
+
+// A balancer has dozens of changes in flight, and each looks at every version since its snapshot.
+func TestASmallVersionIsDecodedOnceForAllGuards(t *testing.T) {
+	var r Readings
+	small := smallVersions()
+	allocations := testing.AllocsPerRun(10, func() {
+		if err := r.NewGuard(restsOn(Segment("b", "s0")), new(uint64(0)), "").checkEach(small); err != nil {
+			t.Error(err)
+		}
+	})
+	if allocations > 2*float64(len(small)) { // Decoding one takes about 30.
+		t.Errorf("each further guard makes %v allocations", allocations)
+	}
+}
+
+func BenchmarkAGuardReadsAThousandSmallVersions(b *testing.B) {
+	var r Readings
+	small := smallVersions()
+	for b.Loop() {
+		testkit.Check(r.NewGuard(restsOn(Segment("b", "s0")), new(uint64(0)), "").checkEach(small))
+	}
+}

@@ -8,15 +8,11 @@ import (
 	"github.com/tidemark/tidemark/internal/store/log/history"
 )
 
-const (
-	// sharedFrom is the size of entry from which guards share what they have read.
-	sharedFrom = 1 << 10
-	// sharedSubjects bounds what is kept for them, at about 100 bytes each.
-	sharedSubjects = 1 << 18
-)
+// sharedSubjects bounds what is kept for guards, at about 100 bytes each.
+const sharedSubjects = 1 << 18
 
-// Readings remembers what the latest large versions changed. Every guarded change in
-// flight has to look at such a version, most of them in the sequencer's queue. Were each
+// Readings remembers what the latest versions changed. Every guarded change in
+// flight has to look at each version, most of them in the sequencer's queue. Were each
 // to decode it, the queue would stand for seconds, with the news of servers in it.
 //
 // The zero value is ready, and it is safe for concurrent use.
@@ -33,15 +29,19 @@ type reading struct {
 	dropped *dropped
 }
 
-// subjectBytes is about what a listed subject takes.
-const subjectBytes = 64
+const (
+	// subjectBytes is about what a listed subject takes.
+	subjectBytes = 64
+	// emptyWeight is what a reading takes besides.
+	emptyWeight = 5
+)
 
 // weight is how much the reading of e keeps in memory, counted in subjects.
 func (r reading) weight(e logentry.Entry) int {
 	if r.dropped != nil {
-		return 1 + len(r.listed) + e.Size()/subjectBytes
+		return emptyWeight + len(r.listed) + e.Size()/subjectBytes
 	}
-	return 1 + len(r.listed)
+	return emptyWeight + len(r.listed)
 }
 
 // readingKey has the hash too, since a version that failed to commit gives up its number.
@@ -57,18 +57,11 @@ type keptReading struct {
 
 // changed returns an entry's reading. The caller must not modify it.
 func (r *Readings) changed(e logentry.Entry, job Job) (reading, error) {
-	if e.Size() < sharedFrom {
-		return readChanged(e, job)
-	}
 	key := readingKey{e.Position(), job != ""}
 	r.mu.Lock()
 	read := r.byKey[key]
 	if read == nil {
-		read = sync.OnceValues(func() (reading, error) {
-			changed, err := readChanged(e, job)
-			r.keep(keptReading{key, changed.weight(e)})
-			return changed, err
-		})
+		read = r.reader(key, e, job)
 		if r.byKey == nil {
 			r.byKey = map[readingKey]func() (reading, error){}
 		}
@@ -76,6 +69,15 @@ func (r *Readings) changed(e logentry.Entry, job Job) (reading, error) {
 	}
 	r.mu.Unlock()
 	return read()
+}
+
+// reader is apart from changed, so that only a new reading moves its entry to the heap.
+func (r *Readings) reader(key readingKey, e logentry.Entry, job Job) func() (reading, error) {
+	return sync.OnceValues(func() (reading, error) {
+		changed, err := readChanged(e, job)
+		r.keep(keptReading{key, changed.weight(e)})
+		return changed, err
+	})
 }
 
 // keep counts a finished reading, and forgets older ones to make room.
