@@ -68,6 +68,7 @@ type runner struct {
 	planner *Planner
 	result  Result
 	logged  Result // As it was when the log last told of it.
+	rounds  rounds
 	// sent guards the result and the planner while a round's changes are being sent.
 	sent sync.Mutex
 	// dropRefused says that the store refused a drop in the last round, so a late segment may have come.
@@ -136,6 +137,7 @@ func (r *runner) loop(ctx context.Context) error {
 	// Each round sends what the rate allows in the time that the last one took.
 	for allowance := tick; ctx.Err() == nil; {
 		began := time.Now()
+		r.rounds.begin()
 		if err := r.observe(ctx); err != nil {
 			return err
 		}
@@ -152,9 +154,11 @@ func (r *runner) loop(ctx context.Context) error {
 		if !r.Watch && !r.result.Busy() {
 			return nil
 		}
+		r.rounds.end(planning)
 		if err := r.commit(ctx, steps); err != nil {
 			return err
 		}
+		r.rounds.end(committing)
 		allowance = min(max(tick, time.Since(began)), time.Second)
 		owed := time.Duration(float64(len(steps)) / r.Rate * float64(time.Second))
 		if !backoff.Sleep(ctx, max(tick, owed)-time.Since(began)) {
@@ -174,10 +178,13 @@ func (r *runner) observe(ctx context.Context) error {
 	if err := r.tellDates(ctx, view.Snapshot); err != nil {
 		return err
 	}
+	r.rounds.end(following)
 	// Time for which this process was paused says nothing about the servers.
 	r.planner.Observe(view.Snapshot, min(time.Since(r.observed), feed.StaleAfter))
 	r.observed = time.Now()
+	r.rounds.end(planning)
 	r.listen(ctx)
+	r.rounds.end(hearing)
 	r.result.Version = view.Snapshot.Version()
 	if r.dropRefused {
 		r.dropRefused = false
@@ -276,8 +283,9 @@ func (r *runner) report(status Status) {
 	was, is := r.logged, r.result
 	r.logged = is
 	r.reported = time.Now()
+	slowest := r.rounds.takeSlowest()
 	if is.Added != was.Added || is.Removed != was.Removed || is.Dropped != was.Dropped || is.Pending != was.Pending {
-		slog.Info("balance: progress", "added", is.Added, "removed", is.Removed, "dropped", is.Dropped, "pending", is.Pending)
+		slog.Info("balance: progress", "added", is.Added, "removed", is.Removed, "dropped", is.Dropped, "pending", is.Pending, "slowest_round", slowest)
 	}
 	for _, problem := range is.Problems {
 		if r.Watch && !slices.Contains(was.Problems, problem) {
