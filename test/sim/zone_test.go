@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/testkit"
+	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/test/sim/model"
 	"github.com/tidemark/tidemark/test/sim/traffic"
 	"github.com/tidemark/tidemark/test/sim/world"
@@ -67,6 +68,31 @@ func TestAForcedChangeWaitsForAQuietServer(t *testing.T) {
 		testkit.Must(writer.Change(model.Intent{Brings: data.Rows}, client.Change{Force: true, Ops: []client.Op{add}})())
 		if took := time.Since(began); took < away {
 			t.Errorf("it went on without the server after %v", took)
+		}
+	})
+}
+
+func TestANewLeaderGivesHotSegmentsTheirExtraReplicasBeforeItHearsTheBalancer(t *testing.T) {
+	world.Run(t, world.Config{}, func(t *testing.T, w *world.World) {
+		writer := traffic.NewWriter(w, "writer")
+		hot := testkit.Must(writer.Add("events", "hot", "a", "b", "c"))
+		testkit.Must(writer.Apply(model.Intent{}, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "events"}, Settings: map[string]string{"replicas": "1"}}))
+		relieved := map[string][]int32{"events": {placement.NoPartition}}
+		testkit.Check(writer.Store.PostBalancer(t.Context(), client.BalancerStatus{Budget: 100, Relieved: relieved}))
+		time.Sleep(time.Second)
+		defer w.Net.Isolate(w.Leader().Name)()
+
+		move := client.Op{Op: client.OpReplicas, Segment: client.Segment{Table: "events", Name: hot.Name, Replicas: []string{"d"}}}
+		testkit.Must(writer.Apply(model.Intent{}, move))
+		stream := testkit.Must(writer.Store.Placement(t.Context(), nil))
+		defer stream.Close()
+		var servers []string
+		for s, err := range stream.All() {
+			testkit.Check(err)
+			servers = append(servers, s.Replicas...)
+		}
+		if len(servers) != 3 {
+			t.Errorf("the hot segment had three servers, and now has %v", servers)
 		}
 	})
 }

@@ -142,7 +142,7 @@ func (a *API) forwardedBalancer(c call) error {
 }
 
 func (a *API) postBalancer(c call, status client.BalancerStatus) error {
-	a.Roster.Extras.Grant(status, a.Roster.Fills())
+	a.allow(c.Context(), status)
 	status.Relieved = nil
 	a.board.Post(time.Now(), status)
 	return c.reply(struct{}{})
