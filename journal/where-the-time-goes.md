@@ -103,3 +103,8 @@ All seven events happened, with no violation in 44.8 million answers and 467,755
 
 New segments are now born with their neighbours' replicas, the balancer is quicker, and a writer no longer waits for the slowest router so soon. Does that end the refusals at the whole size, on servers of four cores?
 [One machine](slowed-target.md) could not say, since its routers ran out of cores first. And does a rolling restart of the servers halve the store's pace on separate machines too? The members are profiled in each phase.
+
+## The question for 50 machines
+
+Nearly all of the third run's refusals came in the 6 s after a zone went with the leader. Was that the new leader's lack of the balancer's word, or the balancer's own wait? And what does a leader wait for in the burst now?
+Our one machine was too busy to time either. `experiments/fleet/zones.json` has the whole placement and rate of changes, a fifth of the queries and five times the work.
