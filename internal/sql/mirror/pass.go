@@ -24,6 +24,9 @@ import (
 // mostTries bounds how often work begins again because files or the table changed under it.
 const mostTries = 10
 
+// mostRaces takes its place for a single run that other passes overtake. A watcher has its next look, but that run has no other chance.
+const mostRaces = 100
+
 var retryBackoff = backoff.Policy{First: 20 * time.Millisecond, Longest: time.Second}
 
 // table is what one table's passes hand on.
@@ -70,25 +73,29 @@ func (t *table) update(ctx context.Context, v view, o occasion) (Result, error) 
 	began := time.Now()
 	t.owedSince.CompareAndSwap(nil, &began)
 	t.forgetOldestFooter(ctx, began)
-	for try := 1; ; try++ {
+	tries := tries{occasion: o}
+	for {
 		p := t.newPass(v, o, began)
 		result, failure := p.run(ctx)
 		failure = p.judgeFlags(failure)
-		again := (errors.Is(failure, errChanging) || isOvertaken(failure)) && try < mostTries
+		pause, again := tries.after(failure)
 		var unmarked error
 		// A run with mistaken flags says nothing of the files.
 		if failure != nil && !again && (o == watching || !errors.As(failure, new(FlagsError))) {
 			unmarked = p.record(ctx, failure)
-			again = isOvertaken(unmarked) && try < mostTries
+			pause, again = tries.after(unmarked)
 		}
 		if again {
-			if v, unmarked = t.nextView(ctx, v, try); unmarked == nil {
+			if v, unmarked = t.nextView(ctx, v, pause); unmarked == nil {
 				continue
 			}
 		}
 		if unmarked == nil {
 			t.checked.Store(true)
 			t.owedSince.Store(nil)
+		}
+		if isOvertaken(failure) && o != watching {
+			failure = fmt.Errorf("other writers changed it under each of %d passes; stop its watcher, and run this again: %w", mostRaces, failure)
 		}
 		if err := errors.Join(failure, unmarked); err != nil {
 			return Result{}, fmt.Errorf("table %q: %w", t.name, err)
@@ -97,8 +104,28 @@ func (t *table) update(ctx context.Context, v view, o occasion) (Result, error) 
 	}
 }
 
-func (t *table) nextView(ctx context.Context, last view, try int) (view, error) {
-	if !backoff.Sleep(ctx, retryBackoff.Pause(try)) {
+// tries counts the attempts of one update that have had to begin again.
+type tries struct {
+	occasion      occasion
+	paused, raced int
+}
+
+// after says whether a failure calls for another attempt, and how long to wait first.
+func (t *tries) after(failure error) (pause time.Duration, again bool) {
+	switch {
+	case isOvertaken(failure) && t.occasion != watching:
+		// A pause would give a busy watcher a head start each time.
+		t.raced++
+		return 0, t.raced < mostRaces
+	case isOvertaken(failure) || errors.Is(failure, errChanging):
+		t.paused++
+		return retryBackoff.Pause(t.paused), t.paused < mostTries
+	}
+	return 0, false
+}
+
+func (t *table) nextView(ctx context.Context, last view, pause time.Duration) (view, error) {
+	if pause > 0 && !backoff.Sleep(ctx, pause) {
 		return last, ctx.Err()
 	}
 	defer t.asking.take()()
