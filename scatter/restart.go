@@ -64,7 +64,20 @@ func (r *Run[R]) restartIfHung(now time.Time) {
 	}
 	r.lookedAt = now
 	r.wakeBy(now.Add(hungAfter))
+	if r.query.Retry != nil {
+		r.restAwaited(now)
+	}
 	r.restart(now, withSlack(needed))
+}
+
+// restAwaited is for a hung query that is bound to its version. Only its caller can send it again, and learns from
+// [Coordinator.RestedSince] which servers to leave out. One whose request was hedged has had no rest for its silence.
+func (r *Run[R]) restAwaited(now time.Time) {
+	for i := range r.tree.calls {
+		if c := &r.tree.calls[i]; c.state == sent && !c.probe {
+			r.c.servers.Of(c.server).Failed(r.c.instant(now))
+		}
+	}
 }
 
 // mayHelp reports whether a newer version has a replica to try for more of the missing segments than the

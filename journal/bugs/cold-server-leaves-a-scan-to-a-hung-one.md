@@ -11,4 +11,21 @@ A part is bound to its statement's version, and cannot.
 
 **Test.** `TestAScanThatColdServersLeftToAHungOneIsAnswered`. Without the fix it failed in one run of two.
 
-**Limit.** While the store is out of reach, or still hears the server, the statement waits as before.
+## With no word from the store
+
+That fix left a wait of about 4 s. With the store down, a test then showed the statement refused at its timeout, after a minute.
+
+**Second fix.** The scan also leaves out any server that the gateway's own router has rested since the scan began. If it then lacks a segment, DuckDB's way asks every replica, so a pause of the only one costs no answer.
+
+| Rule | Outcome |
+| --- | --- |
+| Leave any scan of over a second to DuckDB, or race it with a second send | Not built. Under overload every scan is slow, and either would multiply the work. |
+| Leave out each server that the router doubts | Not run. A doubt lasts until that server replies, so one that nobody asks again would restart every slow scan. |
+| Leave out those that have rested since the scan began | Mostly answered in 1.03 s. But one run waited for the store's word, and one with no store for nearly a minute. |
+| **The same, and a hung query that is bound to its version rests the servers that it awaits** | Answered in 1.0 to 1.3 s in 16 runs of 16, half of them with the store down. |
+
+We had assumed that a silent server always rests. It does not if its request was hedged first, since a request that has been spread is no longer watched. Queries that can begin again by themselves are left as they were.
+
+**Tests.** The test above now also runs with the store down. `TestTheCallerOfAHungRetryCanLearnWhichServerItWaitsFor` shows the missing rest in simulated time, and `TestAScanWaitsForAPausedServerThatHasASegmentsOnlyReplica` guards the new rule's cost.
+
+**Cost.** A scan of over a second begins again, once for each server that falls silent while it runs, even if it was not waiting for that one.

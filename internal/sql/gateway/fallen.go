@@ -10,24 +10,27 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/placement"
 )
 
-// scanPatience is how long a scan waits before the store's word on servers is looked at. Nearly all have ended by then.
+// scanPatience is how long a scan waits before what is known of servers is looked at. Nearly all have ended by then.
 const scanPatience = time.Second
 
-var errServerFell = errors.New("a server has been marked down")
+// lookEvery is how often that is looked at again.
+const lookEvery = 250 * time.Millisecond
 
-// queryPastFallen is [attempt.query] for a scan. One that waits while servers are marked down is sent again without them, on the same version.
+var errServerFell = errors.New("a server is silent, or has been marked down")
+
+// queryPastFallen is [attempt.query] for a scan. One that waits while servers are silent or marked down is sent again without them, on the same version.
+// If it then lacks a segment, DuckDB's way asks every replica, so a pause of the only one costs no answer.
 func (a *attempt) queryPastFallen(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
-	for {
+	for began := time.Now(); ; {
 		sending, cancel := context.WithCancelCause(ctx)
 		excluded := q.ExcludeServers
 		timer := time.AfterFunc(scanPatience, func() {
-			for view := a.router.Feed().View(); a.fallenBy(view.Snapshot, excluded) == nil; view = a.router.Feed().View() {
-				select {
-				case <-view.Replaced():
-				case <-sending.Done():
+			for a.fallenSince(began, excluded) == nil {
+				if !backoff.Sleep(sending, lookEvery) {
 					return
 				}
 			}
@@ -39,14 +42,16 @@ func (a *attempt) queryPastFallen(ctx context.Context, q client.RouteQuery) (cli
 		if err == nil || !errors.Is(context.Cause(sending), errServerFell) {
 			return answer, err
 		}
-		q.ExcludeServers = slices.Concat(excluded, a.fallenBy(a.router.Feed().View().Snapshot, excluded))
+		q.ExcludeServers = slices.Concat(excluded, a.fallenSince(began, excluded))
 	}
 }
 
-// fallenBy names the servers that are down in a later snapshot, if there is one, and not in the attempt's, but for some.
-func (a *attempt) fallenBy(later *placement.Snapshot, but []string) (names []string) {
+// fallenSince names, but for some, the servers that are up in the attempt's version, and that the router has since found silent or the store has marked down.
+func (a *attempt) fallenSince(began time.Time, but []string) (names []string) {
+	latest := a.router.Feed().View().Snapshot
 	for server := range a.snapshot.Servers() {
-		if later != nil && server.State() != placement.Down && later.ServerState(server.ID) == placement.Down && !slices.Contains(but, server.Name) {
+		fell := a.router.RestedSince(server.ID, began) || latest != nil && latest.ServerState(server.ID) == placement.Down
+		if fell && server.State() != placement.Down && !slices.Contains(but, server.Name) {
 			names = append(names, server.Name)
 		}
 	}
