@@ -22,4 +22,4 @@ On one real member, the drop's peak fell from 1.3 GiB to 771 MiB with 2.2 millio
 **Cost.** The table is scanned several times for its record, and a reader decodes that at each pass. The time was not measured.
 
 **Still open**, known from reading. These keep something for each dropped segment: an import into that table with a base before the drop, a revert that is running as it commits,
-and the revert of a drop that also puts or drops single segments. No test measures them.
+and the revert of a drop that also puts or drops single segments. `TestNoJobKeepsARecordOfEachSegmentOfADroppedTable` counts the records of the first and the last, and is expected to fail.

@@ -35,10 +35,10 @@ func carry(from, to *Host, in, out net.Conn) {
 		for buf := make([]byte, 8<<10); ; {
 			n, err := in.Read(buf)
 			if err != nil || from.life.Err() != nil {
-				packets <- packet{nil, time.Now().Add(latency)}
+				packets <- packet{nil, from.net.arrival(from.name, to.name)}
 				return
 			}
-			packets <- packet{bytes.Clone(buf[:n]), time.Now().Add(latency)}
+			packets <- packet{bytes.Clone(buf[:n]), from.net.arrival(from.name, to.name)}
 		}
 	}()
 	defer out.Close()

@@ -17,6 +17,24 @@ type Net struct {
 	mu        sync.Mutex
 	listeners map[string]*listener
 	cuts      map[*cut]struct{}
+	delays    map[string]time.Duration
+}
+
+// Delay makes whatever a host sends or is sent from now on travel so much longer.
+func (n *Net) Delay(name string, by time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.delays == nil {
+		n.delays = map[string]time.Duration{}
+	}
+	n.delays[name] = by
+}
+
+// arrival is when bytes that are sent now get there.
+func (n *Net) arrival(from, to string) time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return time.Now().Add(latency + n.delays[from] + n.delays[to])
 }
 
 type cut struct {
