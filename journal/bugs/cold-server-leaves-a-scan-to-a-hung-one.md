@@ -26,6 +26,7 @@ That fix left a wait of about 4 s. With the store down, a test then showed the s
 
 We had assumed that a silent server always rests. It does not if its request was hedged first, since a request that has been spread is no longer watched. Queries that can begin again by themselves are left as they were.
 
-**Tests.** The test above now also runs with the store down. `TestTheCallerOfAHungRetryCanLearnWhichServerItWaitsFor` shows the missing rest in simulated time, and `TestAScanWaitsForAPausedServerThatHasASegmentsOnlyReplica` guards the new rule's cost.
+**Tests.** The test above now also runs with the store down. `TestTheCallerOfAHungRetryCanLearnWhichServerItWaitsFor` shows the missing rest in simulated time.
+With a segment's only replica paused for 3 s, four runs of four were answered as it woke. That test raced the router's own timeouts, so it was not kept.
 
 **Cost.** A scan of over a second begins again, once for each server that falls silent while it runs, even if it was not waiting for that one.

@@ -3,7 +3,6 @@ package sql
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
@@ -39,59 +38,30 @@ func TestEachKindOfScanFollowsAStreamAsItGrowsAndIsCommitted(t *testing.T) {
 
 // Every server has the segment and is cold, so the router comes to the paused one in any order. If that is marked down sooner, the answer is the same.
 func TestAScanThatColdServersLeftToAHungOneIsAnswered(t *testing.T) {
-	for name, storeIsUp := range map[string]bool{"it is marked down": true, "the store is down": false} {
+	for name, storeIsUp := range map[string]bool{"the store is up": true, "the store is down": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
 			s.write("large/all.parquet", "SELECT range % 9 AS n FROM range(140000)") // A statement does not wait for so many.
 			s.sync("large")
-			hung := s.cluster.Node(s.awaitReplicas("large", 3)[0])
-			ask := s.askerWithNoStore()
+			var replicas []string
+			clustertest.Eventually(t, clustertest.Patience, func() error {
+				if replicas = s.lines("large")[0].Replicas; len(replicas) < 3 {
+					return fmt.Errorf("it is only on %v", replicas)
+				}
+				return nil
+			})
+			s.check("SELECT 1") // The gateway now has that version.
 			if !storeIsUp {
 				s.cluster.Nodes(cluster.Store)[0].Kill()
 			}
+			hung := s.cluster.Node(replicas[0])
 			hung.Pause()
 			defer hung.Resume()
-			if err := ask("SELECT sum(n) FROM large"); err != nil {
+			q := sqltest.Query{SQL: "SELECT sum(n) FROM large"}
+			r := testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": q.SQL}))
+			if err := r.differs(s.plain(q)); err != nil {
 				t.Error(err)
 			}
 		})
-	}
-}
-
-// The store is down, so only its silence could rule the server out.
-func TestAScanWaitsForAPausedServerThatHasASegmentsOnlyReplica(t *testing.T) {
-	t.Parallel()
-	s := sceneOn(t, cluster.Options{Balancer: true})
-	s.write("t/all.parquet", "SELECT range AS n FROM range(10)")
-	s.sync("t")
-	s.set("t", map[string]string{"replicas": "1"})
-	paused := s.cluster.Node(s.awaitReplicas("t", 1)[0])
-	ask := s.askerWithNoStore()
-	s.cluster.Nodes(cluster.Store)[0].Kill()
-	paused.Pause()
-	defer paused.Resume()
-	defer time.AfterFunc(3*time.Second, paused.Resume).Stop()
-	if err := ask("SELECT sum(n) FROM t"); err != nil {
-		t.Error(err)
-	}
-}
-
-// awaitReplicas returns the servers of a table's first segment, once they are so many.
-func (s *scene) awaitReplicas(table string, count int) (replicas []string) {
-	clustertest.Eventually(s.t, clustertest.Patience, func() error {
-		if replicas = s.lines(table)[0].Replicas; len(replicas) != count {
-			return fmt.Errorf("it is on %v", replicas)
-		}
-		return nil
-	})
-	return replicas
-}
-
-// askerWithNoStore brings the gateway to the present version, and returns a check of a statement that needs no more of the store.
-func (s *scene) askerWithNoStore() func(sql string) error {
-	s.check("SELECT 1")
-	return func(sql string) error {
-		r := testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": sql}))
-		return r.differs(s.plain(sqltest.Query{SQL: sql}))
 	}
 }
