@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
@@ -21,21 +20,25 @@ func TestASingleRunOutlastsAWatcherThatOvertakesItsPasses(t *testing.T) {
 	folder.write("first.parquet", 1)
 	testkit.Must(m.Once(t.Context()))
 
-	runOvertaken := func(times int) ([]Result, error) {
-		folder.write(fmt.Sprint(times, ".parquet"), 1)
-		folder.after = func(walk int, seen []source.Entry) []source.Entry {
-			if times--; times >= 0 {
-				settings := placement.Attrs{settingBase: fmt.Sprint("rival-", walk)}
-				clustertest.Apply(t, c, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "t"}, Settings: settings})
-			}
-			return seen
+	folder.write("second.parquet", 1)
+	races := mostTries + 2
+	folder.after = func(walk int, seen []source.Entry) []source.Entry {
+		if races--; races >= 0 {
+			settings := placement.Attrs{settingBase: fmt.Sprint("rival-", walk)}
+			clustertest.Apply(t, c, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "t"}, Settings: settings})
 		}
-		return m.Once(t.Context())
+		return seen
 	}
-	if results, err := runOvertaken(3 * mostTries); err != nil || results[0].Files != 2 {
+	if results, err := m.Once(t.Context()); err != nil || results[0].Files != 2 {
 		t.Errorf("got %v and %v", results, err)
 	}
-	if _, err := runOvertaken(10 * mostRaces); !strings.Contains(fmt.Sprint(err), "stop its watcher") {
-		t.Errorf("a run that never wins got %v", err)
+}
+
+func TestASingleRunThatIsOvertakenNeverPausesAndEndsAllTheSame(t *testing.T) {
+	run := tries{occasion: explicit}
+	for race := 1; race <= mostRaces; race++ {
+		if pause, again := run.after(errAnnounced); pause != 0 || again != (race < mostRaces) {
+			t.Fatalf("after race %d it pauses for %v, and again is %t", race, pause, again)
+		}
 	}
 }
