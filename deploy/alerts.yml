@@ -49,6 +49,14 @@ groups:
           summary: "{{ $value }} segments have fewer usable replicas than they should."
           action: Run `tidemark status`. Bring the server back, or give them other servers.
 
+      - alert: TidemarkServerDiskLow
+        expr: max by (cluster, namespace, server) (tidemark_store_server_disk_free_bytes < tidemark_store_server_disk_keep_free_bytes)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Server {{ $labels.server }} has only {{ $value | humanize1024 }}B free, and is passed over for new replicas."
+          action: Make room on its disk, or add a server and drain this one.
+
       - alert: TidemarkQueriesShed
         expr: sum without (endpoint, exported_endpoint) (increase(tidemark_router_answers_total{reason=~"overloaded|over_quota"}[2m])) > 0
         for: 5m

@@ -71,6 +71,7 @@ var drills = map[string][]drill{
 		{alerts: []string{"DateBehind"}, fault: commit(client.Op{Op: client.OpDate, To: "2020-01-01T00:00:00Z"})},
 	},
 	"routers": {
+		{alerts: []string{"ServerDiskLow"}, fault: func(t *testing.T, c *cluster.Cluster) { restartKeepingFree(t, c.Node(server(0)), overAnyDisk) }},
 		{alerts: []string{"RouterLagging", "RouterStale"}, fault: func(t *testing.T, c *cluster.Cluster) { must(t, c.Node("router:0").Cut("stores")) }},
 		{alerts: []string{"NodeDown"}, fault: func(t *testing.T, c *cluster.Cluster) { must(t, c.Node("router:0").Terminate(t.Context())) }},
 		{alerts: []string{"RouterNotReady", "CopyCorrupt"}, fault: func(t *testing.T, c *cluster.Cluster) {

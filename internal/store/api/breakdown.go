@@ -85,6 +85,13 @@ func usable(s client.ClusterServer) float64 {
 	return 1
 }
 
+func roomy(s client.ClusterServer) int {
+	if s.Disk.Low() {
+		return 0
+	}
+	return 1
+}
+
 func worstTables(tables []client.Table) []client.Table {
 	worst := slices.SortedStableFunc(slices.Values(tables), func(a, b client.Table) int {
 		return cmp.Or(b.Unavailable-a.Unavailable, b.Short-a.Short, b.Segments-a.Segments)
@@ -95,7 +102,7 @@ func worstTables(tables []client.Table) []client.Table {
 // worstServers does not go by load, which would change the set of series at every scrape.
 func worstServers(servers []client.ClusterServer) []client.ClusterServer {
 	slices.SortStableFunc(servers, func(a, b client.ClusterServer) int {
-		return cmp.Or(cmp.Compare(usable(a), usable(b)), b.Offline-a.Offline)
+		return cmp.Or(cmp.Compare(usable(a), usable(b)), cmp.Compare(roomy(a), roomy(b)), b.Offline-a.Offline)
 	})
 	return servers[:min(len(servers), mostServerSeries)]
 }
