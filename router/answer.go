@@ -68,6 +68,7 @@ func (r *Router) judge(w *jx.Writer, j *job) int {
 	}
 	if o.Status != scatter.Refused {
 		writeRuledOut(w, o.RuledOut, j.query.First)
+		j.writeBehind(w, o.Named)
 	}
 	if j.taken != nil {
 		w.RawStr(`,"shared":true`)

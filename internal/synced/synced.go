@@ -128,6 +128,11 @@ func InProgress(settings map[string]string) bool {
 	return mark.Lease.Watcher != "" || mark.State != "" || settings[SettingPending] != ""
 }
 
+// Unmarked reports whether neither `sync` nor `ingest` has said anything of a table, so that it has no trouble.
+func Unmarked(settings map[string]string) bool {
+	return settings[SettingMark] == "" && settings[SettingPending] == ""
+}
+
 // pendingGrace is how long a pass may load files before its table counts as behind.
 const pendingGrace = 2 * time.Second
 
@@ -138,10 +143,14 @@ func Judge(settings map[string]string, now time.Time, leaseIn func(table string)
 
 // JudgeEarlier is [Judge] for an earlier version of a table. Every lease in that lapses in time, so the watcher is judged by the latest settings.
 func JudgeEarlier(earlier, latest map[string]string, now time.Time, leaseIn func(table string) Lease) Trouble {
-	mark := MarkIn(earlier)
+	return judge(earlier, latest, now, MarkIn, leaseIn)
+}
+
+func judge(earlier, latest map[string]string, now time.Time, markIn func(settings map[string]string) Mark, leaseIn func(table string) Lease) Trouble {
+	mark := markIn(earlier)
 	trouble := mark.Trouble
 	if latest[SettingMark] != earlier[SettingMark] {
-		mark = MarkIn(latest)
+		mark = markIn(latest)
 	}
 	return cmp.Or(trouble, mark.unwatched(now, leaseIn), pending(earlier[SettingPending], now))
 }
@@ -172,8 +181,11 @@ func (m Mark) unwatched(now time.Time, leaseIn func(table string) Lease) Trouble
 }
 
 func pending(value string, now time.Time) Trouble {
+	if value == "" {
+		return Trouble{}
+	}
 	since, _ := strconv.ParseInt(value, 10, 64) // The last release gives no time.
-	if value == "" || now.Sub(time.UnixMilli(since)).Abs() < pendingGrace {
+	if now.Sub(time.UnixMilli(since)).Abs() < pendingGrace {
 		return Trouble{}
 	}
 	return Trouble{Behind, since, "a sync has found changes, and is still loading them or has died"}

@@ -1,0 +1,33 @@
+package router_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/synced"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestAnAnswerSaysSinceWhenAndWhyItsTableIsBehind(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: 1, Routers: 1})
+	declare(t, c, "only", holdsAll)
+	add(t, c, segments("s", 2, "only"))
+	stuck := synced.Mark{Trouble: synced.Trouble{State: synced.Stuck, Since: 1000, Why: `"a.parquet" cannot be read`}}
+	watched := synced.Mark{Lease: synced.Lease{Watcher: "w", From: 1000, Until: time.Now().Add(time.Hour).UnixMilli()}}
+	for _, step := range []struct {
+		mark synced.Mark
+		want []client.Behind
+	}{{stuck, []client.Behind{{Table: table, State: "stuck", Since: 1000, Why: stuck.Why}}}, {watched, nil}} {
+		version := clustertest.Apply(t, c, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{synced.SettingMark: step.mark.String()}})
+		q := client.Query{Table: table, MinVersion: version, TimeoutMS: clustertest.Patience.Milliseconds()}
+		for _, got := range []client.Answer{testkit.Must(c.Router(0).Query(t.Context(), q)), testkit.Must(c.Router(0).Route(t.Context(), client.RouteQuery{Query: q}))} {
+			if got.Status != client.Complete || !slices.Equal(got.Behind, step.want) {
+				t.Errorf("under the mark %s the answer is %+v", step.mark, got)
+			}
+		}
+	}
+}
