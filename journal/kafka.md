@@ -52,6 +52,27 @@ The `uri` says of each column whether it was declared, inferred or small, so a r
 Nothing widens to `VARCHAR` by itself. One stray string would break every `sum` of the column, and a sealed time would have DuckDB's text and not its record's.
 That holds for a `DATE` too, which takes a time of midnight.
 
+### A second tester
+
+Another model tried to break it on real processes, and did not. Three partitions took 1,320 records with 24 columns, each of which widened at a random record, with values at the edges: ±2^53, 2^64-1, 38 nines, `1e20`, `5.0` and quoted numbers.
+Two `ingest`s ran at once. About every 2 s one of them, a server, the store or the gateway was killed. In two of three runs bad records were set aside, and a fraction raced with a large integer in three columns.
+
+| Run | Kills | Answers compared value by value | Filtered counts compared | Wrong |
+| --- | --- | --- | --- | --- |
+| 1 | 35 | 54 | 48 | 0 |
+| 2 | 39 | 64 | 61 | 0 |
+| 3 | 33 | 137 | 133 | 0 |
+
+Every record outside those races was there at the end. Three filtered counts were refused with DuckDB's conversion error, on 38 nines in a `DECIMAL(38,0)`.
+A revert of a widening, with `ingest` dead, rounded nothing. Before the fraction was sealed, the partition stopped at it and said so. Afterwards, statements on that column were refused until `ingest` ran again.
+
+## Stops and files that are left
+
+A tombstone stops its partition on purpose: passing it would keep a row that its producer meant to delete. Its message used to advise `--types`, which cannot help. Only a value that its column refuses now gets that advice.
+
+A kill between a file's upload and its commit leaves a file in no segment. Deleting such files was rejected, since a second `ingest` may be about to commit one, and a restore may list one again.
+So each is named in the log before it is saved. A test on SeaweedFS kills `ingest` during an upload, and again between a stored upload and its reply. It then deletes Kafka's records and every server's disk.
+
 ## Speed
 
 `go test ./internal/sql/server ./internal/sql/ingest -run '^$' -bench ATopic -cpu 1`: a million records of 160 bytes and 8 fields, in CPU time, with the fake broker in the same process.

@@ -1,13 +1,13 @@
 package sql
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +29,9 @@ type ingested struct {
 	topic   *kafkatest.Cluster
 	cluster *cluster.Cluster
 	sealed  string
+	env     []string
+	// log reads that of the latest ingest.
+	log func() string
 
 	mu         sync.Mutex
 	partitions int32
@@ -37,15 +40,19 @@ type ingested struct {
 }
 
 // ingest runs that command until kill.
-func (in *ingested) ingest() (kill func()) {
-	var log bytes.Buffer
+func (in *ingested) ingest(flags ...string) (kill func()) {
+	log := testkit.Must(os.Create(filepath.Join(in.t.TempDir(), "log")))
+	defer log.Close()
+	in.log = func() string { return string(testkit.Must(os.ReadFile(log.Name()))) }
 	cmd := exec.Command(in.cluster.Binary(), "ingest", "--dir", in.cluster.Dir(), "--kafka", in.topic.Brokers()+"/clicks", "--seal-to", in.sealed, "--seal-age=700ms", "--seal-size=2KiB")
-	cmd.Stderr, cmd.Env = &log, append(os.Environ(), "TMPDIR="+in.t.TempDir())
+	cmd.Args = append(cmd.Args, flags...)
+	cmd.Stderr, cmd.Env = log, slices.Concat(os.Environ(), in.env, []string{"TMPDIR=" + in.t.TempDir()})
 	testkit.Check(cmd.Start())
 	kill = sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() }) // Being killed is how it ends.
+	read := in.log
 	in.t.Cleanup(func() {
 		if kill(); in.t.Failed() {
-			in.t.Logf("an ingest's log:\n%s", &log)
+			in.t.Logf("an ingest's log:\n%s", read())
 		}
 	})
 	return kill

@@ -234,8 +234,12 @@ func TestAnOverwriteThatKeepsItsFooterTooShowsByItsDateOrWhenItIsReadWhole(t *te
 	overwrite(5, 4)
 }
 
+func envForS3(url string) []string {
+	return []string{"AWS_ENDPOINT_URL_S3=" + url, "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_SESSION_TOKEN=", "AWS_REGION=" + region}
+}
+
 func sceneOnS3(t *testing.T, url string, flags ...string) *scene {
-	env := []string{"AWS_ENDPOINT_URL_S3=" + url, "AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_SESSION_TOKEN=", "AWS_REGION=" + region}
+	env := envForS3(url)
 	s := sceneOn(t, cluster.Options{Nodes: map[string]cluster.NodeOptions{"server": {Env: env}}})
 	s.env, s.flags = env, flags
 	return s

@@ -45,7 +45,7 @@ func newRig(t testing.TB, columns ...duck.Column) *rig {
 
 func (r *rig) restartSealer() {
 	segment := r.table.growing[0]
-	r.sealer = &sealer{Config: &r.Config, segment: segment, stop: func() {}, spool: newSpool(r.shop, testkit.Must(segment.ReadColumns(r.ctx)), segment.Place)}
+	r.sealer = &sealer{Config: &r.Config, segment: segment, stop: func() {}, spool: newSpool(r.shop, r.Logger, testkit.Must(segment.ReadColumns(r.ctx)), segment.Place)}
 	r.sealer.told.Store(new(report))
 	r.sealers[segment.name] = r.sealer
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
+	"github.com/tidemark/tidemark/internal/sql/stream"
 	"github.com/tidemark/tidemark/internal/synced"
 )
 
@@ -78,13 +79,17 @@ func (in *Ingester) mark(ctx context.Context, failure error) {
 
 // explain says what an operator can do.
 func (in *Ingester) explain(failure error) string {
+	bad, isBad := errors.AsType[*kafka.BadRecord](failure)
+	pass := fmt.Sprintf("`tidemark-sql table set %s %s=%s`", in.Table, settingBad, setAside)
 	switch {
 	case failure == nil:
 		return ""
 	case errors.Is(failure, kafka.ErrLost):
 		failure = fmt.Errorf("%w; to go on without them, run `tidemark-sql table set %s %s=true`", failure, in.Table, settingSkipLost)
-	case errors.As(failure, new(*kafka.BadRecord)):
-		failure = fmt.Errorf("%w; give --types a type that holds it, or run `tidemark-sql table set %s %s=%s`", failure, in.Table, settingBad, setAside)
+	case isBad && errors.As(bad.Why, new(stream.Misfit)):
+		failure = fmt.Errorf("%w; give --types a type that holds it, or run %s", failure, pass)
+	case isBad:
+		failure = fmt.Errorf("%w; to go on without such records, run %s", failure, pass)
 	}
 	return synced.Shorten(failure.Error())
 }

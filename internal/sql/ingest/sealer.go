@@ -96,7 +96,7 @@ func (s *sealer) persist(ctx context.Context, meanwhile report, step func() erro
 func (s *sealer) run(ctx context.Context, shop *workshop, wake func()) {
 	if !s.persist(ctx, report{}, func() error {
 		header, err := s.segment.ReadColumns(ctx)
-		s.spool = newSpool(shop, header, s.segment.Place)
+		s.spool = newSpool(shop, s.Logger.With("table", s.Table), header, s.segment.Place)
 		return err
 	}) {
 		return

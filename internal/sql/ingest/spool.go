@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"strings"
 	"unicode/utf8"
@@ -29,6 +30,7 @@ const (
 // spool holds a sealer's rows on its own disk. Nothing leaves it before a commit is due.
 type spool struct {
 	shop   *workshop
+	log    *slog.Logger
 	header stream.Header
 	// next is the first record that it lacks.
 	next kafka.Place
@@ -54,8 +56,8 @@ type file struct {
 	segment *client.Segment
 }
 
-func newSpool(shop *workshop, header stream.Header, from kafka.Place) *spool {
-	return &spool{shop: shop, header: header, next: from, last: &file{from: from.Offset, to: from.Offset}}
+func newSpool(shop *workshop, log *slog.Logger, header stream.Header, from kafka.Place) *spool {
+	return &spool{shop: shop, log: log, header: header, next: from, last: &file{from: from.Offset, to: from.Offset}}
 }
 
 // add takes a whole batch, or after an error none of it.
@@ -172,6 +174,8 @@ func (s *spool) saveFile(ctx context.Context, f *file, folder source.Folder) err
 	}
 	segment.URI, segment.Content = folder.URI(segment.Name), content.String()
 	f.segment = &segment
+	// A kill before the commit leaves the file in no segment, so it is named before it exists.
+	s.log.Info("saving a file to seal", "file", segment.URI)
 	return source.Save(ctx, segment.URI, io.NewSectionReader(joined, 0, size), size)
 }
 

@@ -161,7 +161,7 @@ func TestASealerNamesEachFileThatItCouldNotCommit(t *testing.T) {
 	defer stop()
 	r.sealer.pending = &r.pending
 	r.sealer.run(ctx, r.shop, stop) // It wakes the ingester after its first attempt at a commit.
-	if !strings.Contains(log.String(), r.Folder.URI("0-0-to-2-")) {
+	if _, warning, _ := strings.Cut(log.String(), "level=WARN"); !strings.Contains(warning, r.Folder.URI("0-0-to-2-")) {
 		t.Errorf("its log is %q", &log)
 	}
 }

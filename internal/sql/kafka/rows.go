@@ -80,7 +80,7 @@ const endOfTime = 253_402_300_800_000
 
 func parse(h stream.Header, row stream.Row, record *kgo.Record, unread *stream.Unread) error {
 	if len(record.Value) == 0 {
-		return errors.New("it has no value")
+		return errors.New("it has no value, as a tombstone has none, and a table deletes no row by key")
 	}
 	with := *unread
 	err := h.ParseRow(row, jsonOf(record), &with)

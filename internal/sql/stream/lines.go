@@ -115,11 +115,16 @@ func (h Header) ParseRow(row Row, line []byte, unread *Unread) error {
 			return d.Null()
 		}
 		if row[i], err = h.kinds[i].read(d); err != nil {
-			return fmt.Errorf("as %s: %w", h.Columns[i].Type, err)
+			return Misfit{fmt.Errorf("as %s: %w", h.Columns[i].Type, err)}
 		}
 		return nil
 	})
 }
+
+// Misfit is the error of a value that its column's type refuses. Another type may take it.
+type Misfit struct{ error }
+
+func (m Misfit) Unwrap() error { return m.error }
 
 func eachField(line []byte, each func(name []byte, d *jx.Decoder) error) error {
 	if !utf8.Valid(line) {
