@@ -76,6 +76,9 @@ type phase struct {
 
 func phasesOf(r client.QueryRecord) []phase {
 	if s := r.Statement; s != nil {
+		if s.Wait+s.Plan+s.Servers+s.Finish == 0 {
+			return nil
+		}
 		return []phase{
 			{s.Wait, "waiting for a place in the gateway, or for its version"},
 			{s.Plan, "in the gateway, planning or working with no server"},
@@ -122,6 +125,8 @@ func (p *page) whereTimeWent(what string, r client.QueryRecord) {
 				p.row("  "+micros(phase.us), fmt.Sprintf("%3.0f%%", 100*float64(phase.us)/float64(r.Timings.Total)), phase.words)
 			}
 		}
+	case r.Statement != nil:
+		p.line("A token that hides rows is not told its phases. An operator is.")
 	case r.Doing != "":
 	case r.Shared:
 		p.line("It waited for an identical query, and shared that one's answer.")

@@ -29,6 +29,7 @@ func newQueriesCommand() *cobra.Command {
 		Annotations: map[string]string{usesRouters: "yes"},
 	}
 	lines := cmd.Flags().Int("lines", 20, "the most lines of each kind")
+	addTokenFlag(cmd)
 	return clientCommand(cmd, netx.Read, 30*time.Second, func(ctx context.Context, s *session, _ []string) error {
 		if *lines < 1 {
 			return errors.New("--lines must be at least 1")
@@ -53,6 +54,7 @@ func newCancelCommand() *cobra.Command {
 		Args:        cobra.ExactArgs(1),
 		Annotations: map[string]string{usesRouters: "yes"},
 	}
+	addTokenFlag(cmd)
 	return clientCommand(cmd, netx.Write, 30*time.Second, func(ctx context.Context, s *session, args []string) error {
 		if err := s.findAllRouters(ctx); err != nil {
 			return err
@@ -66,6 +68,9 @@ func newCancelCommand() *cobra.Command {
 
 // findAllRouters is for a command that must ask every router. A folder's list lacks gateways, and routers that were started by hand.
 func (s *session) findAllRouters(ctx context.Context) error {
+	if token := s.token(); token != "" {
+		return s.askAsTenant(token)
+	}
 	if len(s.routers) == 0 || len(s.store.URLs) == 0 || s.cmd.Flags().Changed("routers") {
 		return s.findRouters(ctx)
 	}

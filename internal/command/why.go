@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"context"
+	"errors"
 	"regexp"
 	"time"
 
@@ -31,6 +32,7 @@ func newWhyCommand() *cobra.Command {
 	}
 	q := addQueryFlags(cmd)
 	id := cmd.Flags().String("request", "", "a request id of any form, such as one from X-Request-Id")
+	addTokenFlag(cmd)
 	return clientCommand(cmd, netx.Read, 30*time.Second, func(ctx context.Context, s *session, args []string) (err error) {
 		explainRequest := func(id string) error {
 			if err := s.findAllRouters(ctx); err != nil {
@@ -44,6 +46,12 @@ func newWhyCommand() *cobra.Command {
 		}
 		if *id != "" {
 			return explainRequest(*id)
+		}
+		if s.token() != "" {
+			if len(args) != 1 {
+				return errors.New("with --token, give a statement's request id")
+			}
+			return explainRequest(args[0])
 		}
 		var forgotten error // A table could have such a name, so that is tried next.
 		if len(args) == 1 && madeID.MatchString(args[0]) {

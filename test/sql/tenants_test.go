@@ -50,10 +50,14 @@ func (s *tenants) url(token string) string {
 }
 
 func (s *tenants) post(url, token, body string, certificates ...tls.Certificate) string {
+	return s.request(http.MethodPost, url, token, body, certificates...)
+}
+
+func (s *tenants) request(method, url, token, body string, certificates ...tls.Certificate) string {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(testkit.Must(os.ReadFile(s.reader.CA)))
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: certificates}, DisableKeepAlives: true}}
-	request := testkit.Must(http.NewRequestWithContext(s.t.Context(), http.MethodPost, url, strings.NewReader(body)))
+	request := testkit.Must(http.NewRequestWithContext(s.t.Context(), method, url, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+token)
 	response := testkit.Must(client.Do(request))
 	defer response.Body.Close()

@@ -46,8 +46,10 @@ func (a *attempt) beginStream(ctx context.Context, plan *split.Plan) error {
 	var streaming context.Context
 	streaming, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	a.answer.stream = s
+	end := a.watches.stream(watchIn(ctx))
 	go func() {
 		defer close(s.batches)
+		defer end()
 		s.verdict, s.err = a.sendBy(streaming, plan.Parts[0], nil, s.once(func(ctx context.Context, q client.RouteQuery) (client.Answer, error) {
 			q.TimeoutMS = routerTimeout(a.cfg.Timeout)
 			return a.toRouter.StreamVersion(ctx, q, func(result io.Reader) error { return s.pass(ctx, result, len(plan.Columns)) })

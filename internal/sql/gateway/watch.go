@@ -13,12 +13,13 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/sql/tenant"
 )
 
-// Cancelled is the reason of a statement that an operator has cancelled.
+// Cancelled is the reason of a statement that an operator or its own tenant has cancelled.
 const Cancelled = "cancelled"
 
-var errCancelled = &Refusal{Reason: Cancelled, Message: "an operator cancelled the statement"}
+var errCancelled = &Refusal{Reason: Cancelled, Message: "the statement was cancelled by its request id"}
 
 // phase is what a statement's time counts toward.
 type phase int
@@ -35,9 +36,10 @@ var doing = [phases]string{"waiting for a place or its version", "planning", "wa
 
 // watch follows one statement. It travels in the statement's context, and its methods do nothing if there is none.
 type watch struct {
-	id, client string
-	began      time.Time
-	cancel     context.CancelCauseFunc
+	id     string
+	grant  *tenant.Grant // nil if it will be refused for that
+	began  time.Time
+	cancel context.CancelCauseFunc
 
 	mu     sync.Mutex
 	tables []string
@@ -109,16 +111,22 @@ func (w *watch) record() client.QueryRecord {
 	t := w.timings()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return client.QueryRecord{
-		RequestID: w.id, At: w.began, Client: w.client, Tables: append([]string{}, w.tables...),
+	record := client.QueryRecord{
+		RequestID: w.id, At: w.began, Tables: append([]string{}, w.tables...),
 		Doing: doing[w.phase], Timings: client.Timings{Total: t.Total}, Statement: &t,
 	}
+	if w.grant != nil {
+		record.Client = w.grant.Client
+	}
+	return record
 }
 
 // watches has the statements under way, by id. A streamed one leaves with its first rows, and the router has its part from then on.
 type watches struct {
 	mu   sync.Mutex
 	byID map[string]*watch
+	// streamed has each until its last rows, since the router cannot tell whose a part is.
+	streamed map[string]*watch
 }
 
 // Running implements router.Statements.
@@ -154,14 +162,26 @@ func (ws *watches) remove(w *watch) {
 	delete(ws.byID, w.id)
 }
 
+// stream notes that a statement's rows are on their way, until end is called.
+func (ws *watches) stream(w *watch) (end func()) {
+	if w == nil {
+		return func() {}
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.streamed[w.id] = w
+	return func() {
+		ws.mu.Lock()
+		defer ws.mu.Unlock()
+		delete(ws.streamed, w.id)
+	}
+}
+
 // watched gives an answer its id and timings. The id is random: a count would tell a tenant
 // how busy the others are, and its own choice could be the id of another's statement.
 func (g *Gateway) watched(ctx context.Context, s Statement, answer func(context.Context, Statement) Answer) Answer {
 	now := time.Now()
-	w := &watch{id: fmt.Sprintf("%016x", rand.Uint64()), began: now, since: now}
-	if s.Grant != nil {
-		w.client = s.Grant.Client
-	}
+	w := &watch{id: fmt.Sprintf("%016x", rand.Uint64()), grant: s.Grant, began: now, since: now}
 	ctx, w.cancel = context.WithCancelCause(context.WithValue(ctx, watchKey{}, w))
 	defer w.cancel(nil)
 	g.watches.add(w)
@@ -191,5 +211,6 @@ func (g *Gateway) watched(ctx context.Context, s Statement, answer func(context.
 		record.Status = "streamed"
 	}
 	g.router.KeepSlow(record)
+	g.keepOwn(s.Grant, record)
 	return a
 }

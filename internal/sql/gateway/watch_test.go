@@ -93,6 +93,9 @@ func TestStatementsCanBeExplainedTimedAndCancelled(t *testing.T) {
 		return id
 	}
 	id := runEndlessly(t.Context())
+	if _, err := (&client.Router{URL: r.gateway.URL()}).Cancel(t.Context(), id); err == nil || !strings.Contains(err.Error(), "takes no tokens") {
+		t.Errorf("a cancel on the SQL port of a gateway with no tokens got %v", err)
+	}
 	if !testkit.Must(router.Cancel(t.Context(), id)) {
 		t.Error("the statement was not found")
 	}

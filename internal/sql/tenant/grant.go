@@ -2,6 +2,8 @@
 package tenant
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -30,6 +32,16 @@ func Everything() *Grant { return &Grant{Tables: map[string]order.Filter{AnyTabl
 // Ended reports whether the token has expired, or its key is no longer among the gateway's.
 func (g *Grant) Ended() bool {
 	return !g.Expiry.IsZero() && !time.Now().Before(g.Expiry) || g.keyIsGone != nil && g.keyIsGone()
+}
+
+// Owner is the same for tokens that have one client and give the same rows. So a renewed token keeps
+// its statements, and one that gives less is not shown those of a token that gives more.
+type Owner [sha256.Size]byte
+
+// Owner returns whose its statements are.
+func (g *Grant) Owner() Owner {
+	text, _ := json.Marshal([]any{g.Client, g.Tables}) // Strings cannot fail, and maps are written in order.
+	return sha256.Sum256(text)
 }
 
 // Filter returns the rows of a table that may be read, if any may.
