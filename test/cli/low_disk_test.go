@@ -29,10 +29,13 @@ func TestStatusNamesAServerThatIsLowOnDiskAndTheBalancerGivesItNothing(t *testin
 		out := sh.run("status")
 		return strings.Contains(out, "LOW ON DISK, and passed over for new replicas: "+low+".") && strings.Contains(out, "4 of 4 servers up")
 	})
+	row := func() client.ClusterServer {
+		servers := ask[client.Cluster](sh, "status").Servers
+		return servers[slices.IndexFunc(servers, func(s client.ClusterServer) bool { return s.Name == low })]
+	}
 	balanced := func() (replicas int) {
 		sh.run("balance")
-		servers := ask[client.Cluster](sh, "status").Servers
-		s := servers[slices.IndexFunc(servers, func(s client.ClusterServer) bool { return s.Name == low })]
+		s := row()
 		return s.Replicas + s.Offline
 	}
 	if n := balanced(); n > 1 {
@@ -40,10 +43,7 @@ func TestStatusNamesAServerThatIsLowOnDiskAndTheBalancerGivesItNothing(t *testin
 	}
 
 	restartKeepingFree(t, c.Node(low), "1B")
-	until(t, "it has room", func() bool {
-		out := sh.run("status")
-		return !strings.Contains(out, "LOW ON DISK") && strings.Contains(out, "4 of 4 servers up")
-	})
+	until(t, "it has room", func() bool { s := row(); return s.State == client.Up && s.Disk.KeepFree == 1 && !s.Disk.Low() })
 	if n := balanced(); n < 10 {
 		t.Errorf("with room, it has only %d replicas", n)
 	}
