@@ -81,6 +81,7 @@ func TestATopicIsSealedToABucketThroughKillsAndServersNeedNothingElse(t *testing
 		trap := &trap{stores: i == 1, caught: make(chan string, 1)}
 		set.Store(trap)
 		produce(price)
+		expectAll() // An upload can begin before a widening is committed, and the rows must show with no ingest.
 		var key string
 		select {
 		case key = <-trap.caught:
