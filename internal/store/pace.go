@@ -21,6 +21,13 @@ const (
 	minGCPercent, maxGCPercent = 10, 200
 )
 
+// A member that makes garbage fast may have more, until collections are leastInterval apart. While one marks, whoever allocates
+// must help it, and that includes the sequencer's builder and the holder of the roster's lock. See journal/burst.md.
+const (
+	leastInterval         = 5 * time.Second
+	busyGarbagePerScanned = 6
+)
+
 // mostGarbage bounds it for a member that may use so much memory, or 0 if that is unknown. Over 384 MiB can take a busy
 // leader past the 4 GiB that the manual gives it. With no more, one of 20 million segments marks without a break in a burst.
 func mostGarbage(memory uint64) uint64 { return max(384<<20, memory/12) }
@@ -35,9 +42,10 @@ func memoryLimit() uint64 {
 	return min(machine, container, uint64(debug.SetMemoryLimit(-1)))
 }
 
-// gcPercent is the pace for a live heap, of which the collector scans a part, and for the stacks.
-func gcPercent(live, scanned, stacks, memory uint64) int {
-	garbage := max(leastGarbage, min(garbagePerScanned*(scanned+stacks), live+stacks, mostGarbage(memory)))
+// gcPercent is the pace for a live heap, of which the collector scans a part, and for the stacks. The member allocates so many bytes a second.
+func gcPercent(live, scanned, stacks, memory uint64, perSecond float64) int {
+	busy := min(uint64(perSecond*leastInterval.Seconds()), busyGarbagePerScanned*(scanned+stacks), memory/12)
+	garbage := max(leastGarbage, min(max(garbagePerScanned*(scanned+stacks), busy), live+stacks, mostGarbage(memory)))
 	return min(max(int(100*garbage/max(live+stacks, 1)), minGCPercent), maxGCPercent)
 }
 
@@ -47,6 +55,7 @@ func paceCollector(ctx context.Context) {
 		return
 	}
 	current, paced, memory := 100, uint64(0), memoryLimit()
+	allocated, pacedAt := readMetric("/gc/heap/allocs:bytes"), time.Now()
 	for tick := time.Tick(250 * time.Millisecond); ; {
 		select {
 		case <-ctx.Done():
@@ -58,8 +67,10 @@ func paceCollector(ctx context.Context) {
 		if cycles == paced {
 			continue
 		}
-		paced = cycles
-		want := gcPercent(readMetric("/gc/heap/live:bytes"), readMetric("/gc/scan/heap:bytes"), readMetric("/gc/scan/stack:bytes"), memory)
+		total := readMetric("/gc/heap/allocs:bytes")
+		perSecond := float64(total-allocated) / time.Since(pacedAt).Seconds()
+		paced, allocated, pacedAt = cycles, total, time.Now()
+		want := gcPercent(readMetric("/gc/heap/live:bytes"), readMetric("/gc/scan/heap:bytes"), readMetric("/gc/scan/stack:bytes"), memory, perSecond)
 		if want*8 < current*7 || want*7 > current*8 { // Setting it stops the world.
 			debug.SetGCPercent(want)
 			current = want

@@ -15,7 +15,25 @@ func TestTheGarbageAllowedFollowsWhatTheCollectorScans(t *testing.T) {
 		"the same in unknown memory":    {1500, 1400, 100, 0, 24},
 		"a burst, with memory to spare": {2400, 500, 100, 32768, 48},
 	} {
-		if got := gcPercent(c.live<<20, c.scanned<<20, c.stacks<<20, c.memory<<20); got != c.want {
+		if got := gcPercent(c.live<<20, c.scanned<<20, c.stacks<<20, c.memory<<20, 0); got != c.want {
+			t.Errorf("%s: %d%%, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAMemberThatMakesGarbageFastMayHaveMoreIfThereIsRoom(t *testing.T) {
+	const live, scanned, stacks = 2400 << 20, 200 << 20, 100 << 20
+	for name, c := range map[string]struct {
+		memory, perSecond uint64 // MiB.
+		want              int
+	}{
+		"steady changes":             {32768, 100, 24},
+		"a burst":                    {32768, 300, 60},
+		"one that is heavier":        {32768, 1000, 72},
+		"a burst on a small machine": {4096, 300, 15},
+		"a burst in unknown memory":  {0, 300, 15},
+	} {
+		if got := gcPercent(live, scanned, stacks, c.memory<<20, float64(c.perSecond<<20)); got != c.want {
 			t.Errorf("%s: %d%%, want %d", name, got, c.want)
 		}
 	}
