@@ -147,7 +147,7 @@ func All(s *placement.Snapshot) iter.Seq[Entry] { return entries(s, entryPrefix)
 
 // Named yields the entries of every segment that has had a name. For "" they are the table's ranges.
 func Named(s *placement.Snapshot, table, name string) iter.Seq[Entry] {
-	return entries(s, entryPrefix+field(table)+field(name))
+	return entries(s, namedPrefix(table, name))
 }
 
 // On yields the entries that have a server. It reads them all.
@@ -172,14 +172,34 @@ func entries(s *placement.Snapshot, prefix string) iter.Seq[Entry] {
 }
 
 // field is a name as part of a key. Its length comes first, so that no name is the start of another.
-func field(name string) string { return strconv.Itoa(len(name)) + ":" + name }
+func field(name string) string { return string(appendField(make([]byte, 0, keyRoom), name)) }
+
+func appendField(b []byte, name string) []byte {
+	return append(append(strconv.AppendInt(b, int64(len(name)), 10), ':'), name...)
+}
 
 func (e *Entry) key() string {
-	return fmt.Sprintf("%s%s%s%d:%d:%d:%s", entryPrefix, field(e.Table), field(e.Name), e.ID, e.Last, e.Version, e.reporter)
+	b := appendNamed(make([]byte, 0, keyRoom), e.Table, e.Name)
+	for _, n := range [...]uint64{e.ID, e.Last, e.Version} {
+		b = append(strconv.AppendUint(b, n, 10), ':')
+	}
+	return string(append(b, e.reporter...))
+}
+
+// keyRoom fits most keys, which are then made on the stack.
+const keyRoom = 192
+
+// namedPrefix starts the keys of a name's entries.
+func namedPrefix(table, name string) string {
+	return string(appendNamed(make([]byte, 0, keyRoom), table, name))
+}
+
+func appendNamed(b []byte, table, name string) []byte {
+	return appendField(appendField(append(b, entryPrefix...), table), name)
 }
 
 // Fact returns what records the entry.
-func (e *Entry) Fact() placement.Fact { return placement.Fact{Key: e.key(), Value: encode(e)} }
+func (e *Entry) Fact() placement.Fact { return placement.Fact{Key: e.key(), Value: encodeEntry(e)} }
 
 // Reported returns what records a copy that a server has named, and that no version did.
 // Other servers may name theirs of the same segment, so each has a key of its own.

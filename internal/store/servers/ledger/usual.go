@@ -13,7 +13,29 @@ import (
 //	[{"table":"t","name":"s","id":7}, ...]    a list of successors
 //	{"incarnation":"x","since":9}             a run
 //
-// Those are read here, in a tenth of the time. Anything else is left to encoding/json.
+// Those are read here, in a tenth of the time, and the sequencer's builder writes entries here too. Anything else is left to encoding/json.
+
+func encodeEntry(e *Entry) string {
+	rare := len(e.Digests) + len(e.NameEnds) + len(e.Later) + len(e.Passed) + len(e.Orphans)
+	if len(e.Servers) == 0 || rare > 0 || e.LaterReadTo != 0 || e.ReadTo != 0 || e.Waived || e.Growing {
+		return encode(*e)
+	}
+	b := appendNumbers(append(make([]byte, 0, 64), `{"on":`...), e.Servers)
+	if len(e.Ends) > 0 {
+		b = appendNumbers(append(b, `,"ends":`...), e.Ends)
+	}
+	return string(append(b, '}'))
+}
+
+// appendNumbers needs at least one.
+func appendNumbers[T ~uint32 | ~uint64](b []byte, list []T) []byte {
+	before := byte('[')
+	for _, n := range list {
+		b = strconv.AppendUint(append(b, before), uint64(n), 10)
+		before = ','
+	}
+	return append(b, ']')
+}
 
 func decodeEntry(text string) Entry {
 	r := reader{rest: text}

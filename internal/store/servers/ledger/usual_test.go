@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"math"
+	"math/rand"
 	"reflect"
 	"testing"
+	"testing/quick"
 
 	"pgregory.net/rapid"
 
@@ -40,5 +42,33 @@ func TestUsualFactsAreReadWithAnAllocationForEachList(t *testing.T) {
 	list := encode([]successor{{Ref: Ref{Table: "t", Name: "a", ID: 6}}, {Ref: Ref{Table: "t", Name: "b", ID: 7}}})
 	if n := testing.AllocsPerRun(100, func() { decodeEntry(entry); decodeSuccessors(list); decodeRun(run) }); n > 3 {
 		t.Errorf("%v allocations", n)
+	}
+}
+
+// It goes by the type's fields, so that one which is added cannot be left out of the record.
+func TestEntriesAreWrittenAsEncodingJSONWritesThem(t *testing.T) {
+	random := rand.New(rand.NewSource(1))
+	for _, usual := range []Entry{{}, {Servers: []placement.ServerID{3}}, {Servers: []placement.ServerID{0, 5}, Ends: []placement.Version{4, math.MaxUint64}}} {
+		for _, field := range reflect.VisibleFields(reflect.TypeFor[Entry]()) {
+			for i := 0; i < 10 && field.IsExported(); i++ {
+				e := usual
+				value, _ := quick.Value(field.Type, random)
+				reflect.ValueOf(&e).Elem().FieldByIndex(field.Index).Set(value)
+				if got, want := encodeEntry(&e), encode(e); got != want {
+					t.Fatalf("with %s it is written as %s, want %s", field.Name, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAUsualEntryIsWrittenWithAnAllocationForItsKeyAndItsValue(t *testing.T) {
+	e := Entry{Ref: Ref{Table: "events", Name: "s", ID: 1000}, Version: 2000, Servers: []placement.ServerID{1, 2, 3}, Ends: []placement.Version{2000}}
+	var fact placement.Fact
+	if n := testing.AllocsPerRun(100, func() { fact = e.Fact() }); n > 2 {
+		t.Errorf("%v allocations", n)
+	}
+	if want := "leaving/copy/6:events1:s1000:0:2000:"; fact.Key != want {
+		t.Errorf("its key is %q, want %q", fact.Key, want)
 	}
 }
