@@ -18,6 +18,16 @@ func (ses *session) beginsRun(snapshot *placement.Snapshot, id placement.ServerI
 	return ledger.RunOf(snapshot, id).Incarnation != ses.link.peer.Incarnation
 }
 
+// recordedRun returns the session's run, or the zero value until the ledger has it. It then stays for as long as the session.
+func (ses *session) recordedRun(snapshot *placement.Snapshot) ledger.Run {
+	if ses.run == (ledger.Run{}) {
+		if run := ledger.RunOf(snapshot, ses.server.record.ID); run.Incarnation == ses.link.peer.Incarnation {
+			ses.run = run
+		}
+	}
+	return ses.run
+}
+
 // findAbsent gathers the heirs of the listed copies that a new run lacks.
 func (a *audit) findAbsent(server placement.ServerID) {
 	a.absent = ledger.Heirs{}
@@ -75,14 +85,13 @@ func (r *Roster) withhold(ses *session, w *waiter) bool {
 		return false
 	}
 	s := ses.server
-	run := ledger.RunOf(r.snapshot, s.record.ID)
-	if run.Incarnation != ses.link.peer.Incarnation {
-		run = ledger.Run{}
+	run := ses.recordedRun(r.snapshot)
+	if r.finder == nil {
+		r.finder = ledger.NewScales(r.snapshot, nil)
 	}
-	scales := ledger.NewScales(r.snapshot, nil)
 	for _, l := range w.loads {
 		ref := ledger.RefOf(l.Table, l.Segment)
-		if e, named := scales.Find(s.record.ID, ref); (named || e.IsRecorded()) && !run.Saw(&e) || r.mayMiss(ses, ref) {
+		if e, named := r.finder.Find(s.record.ID, ref); (named || e.IsRecorded()) && !run.Saw(&e) || r.mayMiss(ses, ref) {
 			r.presumeAbsent(s, ref, l.Segment.Growing)
 			w.withheld = true
 		}

@@ -94,3 +94,25 @@ func TestACopyThatTheLastReleaseWroteOffIsKeptWhileAnySegmentIsLost(t *testing.T
 		g.servers[0].wantHolds("")
 	})
 }
+
+// Until a revision has shown that a server's run saw all its entries, each order is looked up in the ledger, under the lock.
+func TestAChangesOrdersShareOneReadingOfTheLedger(t *testing.T) {
+	r := New(Config{})
+	seg := &placement.Segment{ID: 1, Name: "s"}
+	withhold := func(servers int) float64 {
+		sessions, waiters := make([]session, servers), make([]waiter, servers)
+		for i := range sessions {
+			sessions[i] = session{server: new(server), link: new(link), run: ledger.Run{Incarnation: "x", Since: 1}}
+			waiters[i].loads = []*Load{{Table: table, Segment: seg}}
+		}
+		return testing.AllocsPerRun(10, func() {
+			r.apply(r.snapshot, r.snapshot, new(placement.Delta))
+			for i := range sessions {
+				r.withhold(&sessions[i], &waiters[i])
+			}
+		})
+	}
+	if each := (withhold(101) - withhold(1)) / 100; each > 2 {
+		t.Errorf("each further replica takes %v allocations", each)
+	}
+}

@@ -48,6 +48,7 @@ func stepsInAHold(steps []Step) (n int) {
 
 func (r *Roster) apply(before, after *placement.Snapshot, d *placement.Delta) {
 	r.snapshot = after
+	r.finder = nil
 	for _, id := range d.Retire {
 		if s := r.numbered(id); s != nil {
 			r.byID[id] = nil

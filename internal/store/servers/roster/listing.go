@@ -85,6 +85,7 @@ func (r *Roster) Reset(snapshot *placement.Snapshot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.snapshot = snapshot
+	r.finder = nil
 	r.listings = listings
 	r.growing = growing
 	clear(r.sweeps)

@@ -51,6 +51,9 @@ func (w *waiter) noteLoaded() {
 // passOverdue takes one tick.
 func (r *Roster) passOverdue(l *lead) {
 	for _, s := range r.servers {
+		if s.timed == 0 && !s.quiet() {
+			continue
+		}
 		for _, w := range s.waiters {
 			w.passIfOverdue(l)
 		}

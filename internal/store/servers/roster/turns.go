@@ -28,11 +28,16 @@ func (r *Roster) inTurn(do func()) {
 		do()
 		return
 	}
+	<-r.joinTurns(do).done
+}
+
+// joinTurns returns the batch that will run do.
+func (r *Roster) joinTurns(do func()) *batchOfTurns {
 	b, first := r.turns.join(do)
 	if first {
 		go r.takeTurns(b) // An HTTP handler would survive a panic in another's turn, and skip the rest.
 	}
-	<-b.done
+	return b
 }
 
 func (r *Roster) takeTurns(b *batchOfTurns) {
