@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // staysHeld lets time go by with nothing arriving, and watches every tick.
@@ -68,15 +70,97 @@ func TestSessionsThatTakeTurnsOnASlowLinkHoldQueriesThroughTheCut(t *testing.T) 
 }
 
 // Its inputs are the same in both cases, and an outage must hold no query. So it answers, and its age says what it may lack.
+// It marks its answers stale in time, and holds queries from the first byte that shows the link to be alive.
 func TestALinkThatBringsNothingCannotBeToldFromAnOutage(t *testing.T) {
-	s := newScript(t)
-	written := s.now
-	s.write() // Whether this is acknowledged, or the store stops first, nothing reaches the follower.
-	for range StaleAfter / TickEvery {
-		s.outage("cut off", TickEvery)
-		if s.queriesGet() == "held" || s.view.ProvenAt > written {
-			t.Fatalf("%v into the silence queries are %s, as of %v", s.now.Sub(written), s.queriesGet(), s.view.ProvenAt.Sub(written))
+	for _, silence := range []time.Duration{3 * time.Second, StaleAfter + time.Second} {
+		stopped, slowed := newScript(t), newScript(t)
+		written, change := slowed.now, slowed.write()
+		for range silence / TickEvery {
+			stopped.outage("cut off", TickEvery)
+			slowed.outage("cut off", TickEvery)
+			into, want := slowed.now.Sub(written), "fresh"
+			if slowed.now.Sub(slowed.view.ProvenAt) >= StaleAfter {
+				want = "stale"
+			}
+			if slowed.queriesGet() != want || stopped.queriesGet() != want || slowed.view.ProvenAt > written {
+				t.Fatalf("%v into the silence queries are %s, as of %v, and in an outage %s", into, slowed.queriesGet(), slowed.view.ProvenAt.Sub(written), stopped.queriesGet())
+			}
 		}
+		slowed.Connected(slowed.now, 0, "store-0") // It has hung up on them all.
+		slowed.packet(0)
+		slowed.staysHeld(t, packetTakes)
+		slowed.pass(TickEvery, nil)
+		slowed.Receive(slowed.now, slowed.source.member, change)
+		slowed.pass(askEvery, nil)
+		if got := slowed.queriesGet(); got != "fresh" || slowed.view.Position != slowed.log.Position {
+			t.Errorf("once the change has come, queries are %s on %v", got, slowed.view.Position)
+		}
+	}
+}
+
+// leaveSlowSource has member 0 bring a part of a backlog, so that it is still draining as member 1 becomes the source.
+// At each tick member 2 then answers, and member 0 brings some bytes, until member 1 has had more than its patience.
+func (s *script) leaveSlowSource(t *testing.T, answer func() feedwire.Message) {
+	t.Helper()
+	first := s.write()
+	s.write()
+	for s.source.member == 0 {
+		s.pass(TickEvery, func(now bootclock.Instant) { s.Receive(now, 0, first) })
+	}
+	if s.source.member != 1 {
+		t.Fatalf("the source is %d", s.source.member)
+	}
+	s.Receive(s.now, 0, first)
+	for range (hangupAfter - askEvery) / TickEvery {
+		s.Tick(s.now.Add(TickEvery))
+		s.Receive(s.now, 0, first)
+		s.Receive(s.now, 2, answer())
+	}
+}
+
+func TestASilentSourceKeepsItsSessionUnlessAnotherMemberShowsTheLinkToBeClear(t *testing.T) {
+	slow := newScript(t)
+	old := &feedwire.Head{Proves: slow.proofs.asks[0].id, Quorum: slow.log.Position}
+	slow.leaveSlowSource(t, func() feedwire.Message {
+		old.Served = slow.log.Position
+		return old
+	})
+	if slow.hangups != 0 {
+		t.Errorf("on a slow link it hung up %d times, which throws away any packet that is on its way", slow.hangups)
+	}
+
+	quick := newScript(t)
+	quick.leaveSlowSource(t, func() feedwire.Message {
+		return &feedwire.Head{Proves: quick.lastAsk, Quorum: quick.log.Position, Served: quick.log.Position}
+	})
+	if quick.source.member != 2 {
+		t.Errorf("on a clear link it stays with a silent source: %+v", quick.Status())
+	}
+}
+
+// In each case the link is never idle for as long as counts as a cut.
+func TestALinkThatBringsSomethingNeverPassesForACut(t *testing.T) {
+	for name, bring := range map[string]func(*script){
+		"a frame that is neither a proof nor the log": func(s *script) {
+			s.outage("cut off", 900*time.Millisecond)
+			s.Receive(s.now, 0, &feedwire.Notify{Version: s.log.Position.Version})
+		},
+		"a packet for a session that it has closed": func(s *script) {
+			s.outage("cut off", 700*time.Millisecond)
+			s.packet(0)
+			s.outage("cut off", packetTakes)
+			s.packet(1)
+		},
+	} {
+		s := newScript(t)
+		written := s.now
+		s.write()
+		bring(s)
+		s.outage("cut off", packetTakes-TickEvery)
+		if s.now.Sub(written) < DueWithin {
+			t.Fatalf("%s: the change is not due yet", name)
+		}
+		testkit.KnownBug(t, "after "+name+", queries are "+s.queriesGet()+" and lack a change that is due", s.queriesGet() != "held")
 	}
 }
 
