@@ -2,7 +2,7 @@
 
 **Found by** a model-run tester of [the slack](../the-slowest-router.md#what-queries-saw), in simulated time.
 
-**How it showed.** A link dropped to 1,000 bytes a second during a backlog. In 2 runs of 20, answers that were marked stale briefly lacked a change that was due. **That is still seen,** though three gaps beside it are closed.
+**How it showed.** A link dropped to 1,000 bytes a second during a backlog. In 2 runs of 20, answers that were marked stale briefly lacked a change that was due. That is [no longer seen](#the-follower-hung-up-on-its-own-packet) in those runs, but [a part stays open](#a-second-reading).
 
 **Cause.** We traced one such run. Times are from the acknowledgement of version 219, which the follower lacks throughout.
 
@@ -29,13 +29,31 @@ The log makes no debt of what only a proof named. That may be a large change who
 **Cost.** A backlog that is already past a cut looks the same. So an outage holds a router that knows that it lacks an acknowledged change, if the log goes on arriving for 1.2 s without it.
 A sound router asks for no survey, and gets no bytes from a store that is down, so an outage holds it no more than before.
 
-## What is still open
+## The follower hung up on its own packet
 
 We first took those gaps for the cause, and were wrong. At 1,000 bytes a second, with a drop each 16 ms, 3 runs of 24 lacked a due change before, and 4 of 28 with them closed. Two other batches after had 2 of 3 and 5 of 16, for 40 ms at most. One of those answers was not marked stale, which we did not trace.
 We read three traces. In each the last frame came 0.95 s after the acknowledgement, and the next one 1.55 s later. Between them came a packet that had no effect, from a source that the follower had left.
 By reading, it had hung up on that source, as it does before it tries a third. The simulated link still hands over such a packet and a real socket would not, so to count it would only have fooled the test.
 
-So the follower hears nothing for over 1.5 s, but partly by its own doing. To keep a silent source's session until 2 s have passed might close this at 1,000 bytes a second. We have not tried it.
+A second reader, a model that wrote none of the above, logged each packet and each close, on a link that hands nothing to a closed session. In the four failing traces that it read, the follower hung up on its source 0.5 to 0.6 s into a silence. The link was busy with that source's packet, which came about 0.8 s later and was lost.
+
+**Fix.** A silent source keeps its session for the usual 2 s, unless the next member has answered a question of the last second. That shows that the link is clear.
+An outage brings no bytes on the session that is kept, so it holds no query for longer.
+
+| Bytes a second, and time between drops | Runs that lacked a due change, before | After | Mean seconds held, before | After |
+| --- | --- | --- | --- | --- |
+| 1,000, 16 ms | 8 of 30 | 0 of 30 | 10.9 | 5.7 |
+| 950, 16 ms | 5 of 12 | 0 of 12 | 11.9 | 6.0 |
+| 1,000, 50 ms | 2 of 9 | 0 of 9 | 14.8 | 14.9 |
+| 1,000, 1 ms | 0 of 9 | 0 of 9 | 11.1 | 10.5 |
+| 1,500, 16 ms | 0 of 9 | 0 of 9 | 9.1 | **10.7** |
+| 3,000, 16 ms | 0 of 9 | 0 of 9 | 3.4 | 2.9 |
+| 10,000, 16 ms | 0 of 9 | 0 of 9 | 0 | 0 |
+
+[The sweep](../../experiments/trickle-sweep.patch) runs the real follower and store in simulated time. Three more settings had none in 36 runs after. To keep every silent source for 2 s did as well, in 66 runs. But a follower would then stay with a dead source while a third member was sound.
+`feedsim` has no bandwidth, so it shows only that nothing else got worse. In 4,000 schedules each, neither build broke a promise, and both held 36,630 samples.
+
+**The answer that was not stale** came once in those 30 runs, at the very instant of the packet that ended the silence. A hold began then, so the view was not marked. But `View.Held` was zero in a hold's first instant, and the view was served. That needs a clock that stands still, as a simulated one does. The first instant now counts.
 
 ## What no router can tell
 
@@ -46,5 +64,25 @@ A longer wait than 1.5 s only moves that limit, and would hold queries in every 
 Bursts at 200 and 300 bytes a second show this in every run, for seconds. Each of six traces had over 1.5 s with no byte at all. At 200 the answers were at first not marked stale. Under TLS the router sees only whole records, which we did not simulate.
 
 Answers with no proof are not contact, since a member with no quorum sends them too. Nor are surveys and requests for a report. They hold queries only once they are late.
+
+## A second reading
+
+**The argument is sound, for less than the code allows.** It needs a premise that it does not state: a router that is cut off answers at some point. The fourth promise implies that, and any such point leaves a slower link that passes for a cut.
+That the point comes before 2 s follows from our own choice, that an outage holds no sound router's queries.
+
+So it covers **a link that brings no byte at all, while the router has had no word of the change.** `TestALinkThatBringsNothingCannotBeToldFromAnOutage` holds what the router does then. Its age is true, it is stale from 10 s, and the first packet of the log holds its queries until it has the change.
+
+It does not cover these. Each could be closed, but we found no simple way that holds no more queries in some outage.
+
+| The router answers without a due change, though | Marked stale | Test |
+| --- | --- | --- |
+| A frame came within 1.5 s, but was neither a proof nor the log | Not always | `TestALinkThatBringsSomethingNeverPassesForACut`, as a known bug |
+| A packet came for a session that it had closed, after 2 s of silence there | Not always | The same. A source that is arriving can be closed too, when a second sends the same backlog. |
+| A survey had named the change, under 1.2 s before the silence | Yes | `TestAnOutageGivesNoFreshAnswerWithoutAChangeThatIsKnownToBeAcknowledged`. This is [by choice](../held-through-an-outage.md). |
+
+The first two were made by script, and did not show in the sweep.
+
+**The three earlier fixes** read as sound: each only adds contact, a debt or a backlog. With each taken out in turn, a script fails, but for the first packet's contact only the new one does.
+No script fails without the test for lasting contact in `oweSurveyed`. And a session reports its bytes only each 200 ms, so a first packet that soon after another is not contact. The silence that passes for a cut can thus be 1.3 s. That is by reading.
 
 **Tests.** Four scripts in `internal/feed/follower/trickle_test.go` fail without the fix, and two more hold the other side. `TestOnePacketOfALongFrameKeepsTheLeaseBinding` runs the real session against a simulated store.
