@@ -49,3 +49,17 @@ The fixes' author changed three, and nobody else has read those changes.
 | A version lasts for its lease | A query whose router was under a fault, or whose store had no quorum, within 0.6 s of it | With the fix, the run with routers cut off had 19 alarms, down from 105, and none with this. The old plant raises 147. |
 
 The last is a true loosening, for what remains above. The run with no fault went from 8 alarms to none by the fix alone.
+
+## Runs after the fix
+
+The script was not run whole, and no SQL run was repeated. Five runs of rows end with no alarm: those with no fault, two faults, three, lost disks, and routers cut off.
+Two more ran at a load average of about 230, and each had a few `no_lease` refusals that a check does not allow: 6 with faults between members, and 3 with writers that compete.
+So we ran the old and new builds side by side at that load, twice, for 75 s with no fault.
+
+| | Old | New |
+| --- | --- | --- |
+| Leased replicas that were unloaded early | 55, 60 | 0, 0 |
+| `no_lease` after 600 ms or more | 5, 9 | 27, 1 |
+| Median wait for the store's refusal of a lease, in ms | 113, 153 | 227, 125 |
+
+The first pair suggested that renewals slow other requests, and the second did not. We take those alarms for the load's doing. In the second pair both builds also had one alarm for a pick by age, which we did not trace.
