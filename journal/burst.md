@@ -55,3 +55,29 @@ In the last run above, one leader sequenced from 3 s after the members started, 
 - The leader used about 4 of its 8 cores late in the burst, and its builder 0.4. Answering requests to unload took 0.6, on one goroutine, for 36,000 a second.
 - A copy that no version recorded still has every segment weighed, with a hold of the lock for each. That took 0.9 s of 8 in the first run.
 - There is little to spare on hosts that steal. In the last run the backlog grew to about 2 s once grace periods were ending. Twenty million segments were not tried.
+
+## Twenty million segments
+
+On 220 machines, at c1d96494, the burst ran at 592 changes a second. The leader gave two profiles of 10 s, in each of which it made about 8,000 versions with 4.3 to 4.6 of its 8 cores.
+**The roster's lock was held for about 6.7 s of the 10, and the builder ran for 5.** One goroutine dump had 1,370 goroutines waiting for a turn, and the builder idle. The other had the builder's line full.
+
+| Cost | Seconds in 10 | Now | That change alone, in a benchmark |
+| --- | --- | --- | --- |
+| Under the lock, each replica's order looked up its server's run and its segment's entries. That goes on after a restart or an election, until a revision shows that it need not. | 1.3 to 1.5 | A session remembers its run, and orders on one version share what they read. | Ordering 60 replicas: 1.2 to 1.4 ms, then 0.3 to 0.7; 2,229 allocations, then 828 |
+| Each tick read every waiter twice under the lock, so a backlog slowed its own clearing. | 0.6 | It reads only those of a server that is quiet, or has a growing or picked load. | A tick with 1,000 changes waiting: 95 to 207 ms, then 0.3 to 0.5. On the real leader it had been about 16 ms. |
+| A change waited for one more turn, to release its ticket, before it could be acknowledged. 590 stood there in one dump. | | If its orders were gathered, it does not wait. | Not measured |
+| The builder made each entry's key with `fmt` and its value by reflection. | 0.3 | Both are appended by hand, to the same bytes. | 2.4 to 4.6 µs, then 0.6 to 0.7; 9 allocations, then 2 |
+| The collector ran every 1 to 2 s, with 28 GiB of the machine unused. | 6 to 8, over all cores | A member that makes garbage fast aims at 5 s between collections, within a twelfth of its memory. | Not measured. By the rule, that leader would collect less than half as often. |
+
+The first two are from `BenchmarkBurst` in the roster. Each range is of three runs in turn, on a machine so busy that only the allocations are exact.
+
+**The burst is not shown to keep up.** One machine could not say: its leader got under three cores, and took 647 changes a second at one million segments, with no violation.
+By the profiles, the lock should now be held for about 5 s in 10.
+
+What those profiles show that is unchanged:
+
+- Applying a version takes 0.2 ms of the lock, and comes between one append and the next.
+- Writers give an attempt up after 3 s. Once the backlog nears that, a quarter of the attempts that the leader works on are abandoned or are repeats.
+- The lead changed three times, because the busy leader was slow to answer the others.
+- A checkpoint took 15% of the leader's CPU while it ran. Half of that is system calls, since it is written to a scratch file and then copied.
+- One request to unload a copy with no entry has every segment weighed, for 1.2 s.

@@ -38,5 +38,40 @@ There was no violation in 3.8 million answers and 400,672 acknowledged changes. 
 **Every target on waits and refusals was missed.** What it says for a run on many machines:
 
 - **Full servers are no longer the cause of refusals.** 17,646 queries were refused as overloaded, or 0.5%, and about 60 of those for a full server. The rest are put down to the six routers, on a machine with no cores to spare. The scene differs from the 220 machines', so this is no measure of one change.
-- **Restarting servers halve the store's pace.** Their backlog lasted to the end, and 147 changes were never acknowledged, since their base had left the log. Each restart here is of 50 stubs, against 14 there. It was not profiled, and is the next thing to trace.
+- **Restarting servers halve the store's pace.** Their backlog lasted to the end, and 147 changes were never acknowledged, since their base had left the log. Each restart here is of 50 stubs, against 14 there. [The cause](#why-restarting-servers-slowed-the-store) is below.
 - **The burst ran at 1,160 changes a second,** against 580 on 220 machines. Some of those were the backlog's, with one op each, so it is not shown to keep up.
+
+## Why restarting servers slowed the store
+
+`experiments/fleet/restarts.json` has only that event, with three members and almost no queries. With ten million segments it gave 331 changes a second and a p50 of 32 s.
+
+A change took 1.7 to 1.8 s to commit, of which 0.08 was for servers and 0.007 for the append. The rest was the line for the sequencer's one builder, which ran for under 1 s in 8.
+In four of six goroutine dumps it stood at the roster's lock.
+
+| Cause | Now |
+| --- | --- |
+| A ticket's [outcome](burst.md#causes) fell when any server came or went. At 75 restarts a second, almost none lasted until its change was built. | It rests on the ticket's own servers. |
+| A ticket that named a server which was away had no outcome at all. Up to a quarter of the servers were away. | An outcome has an answer for each load, and falls when such a server returns. |
+| With no outcome, the builder took the lock for each question about each replica. | It takes a new outcome, in one hold. |
+| Each new session read all 3,000 servers under the lock, to add up the audits' budgets. So did each request to leave. Together they were most of the turns' CPU. | The roster lists the audits under way, and notes when a server was last overdue. |
+
+These went in together, so none has a figure of its own. The runs below have one million segments, and are in the order in which they were made. The leader had four cores, which other work shared.
+The later build also has [the fixes for a burst](burst.md#twenty-million-segments).
+
+| Build | The machine's load average | Changes a second | Their p50; p99 | p50 before the restarts |
+| --- | --- | --- | --- | --- |
+| Before | 290 | 772 | 7.6 s; 15.8 s | 483 ms |
+| After | 195 | 994 | 38 ms; 393 ms | 35 ms |
+| Before | 210 | 997 | 47 ms; 577 ms | 44 ms |
+| After | 125 | 994 | 30 ms; 631 ms | 33 ms |
+
+**The table does not show the gain,** since the load differed more than the builds. The old build collapses only on a starved leader, where each wait for the lock also waits for a core.
+On 220 machines it held 999 changes a second through the same event. The better evidence is the count of holds, which a test now keeps at one or none for a small change.
+In a trace of 3 s after the fix, at ten million segments, the builder waited 0.3 s for the lock and 1.6 s for work.
+
+### Wrong guesses
+
+- **Audits.** Each scans the whole placement, and they ran back to back. But that was an eighth of the leader's CPU, and holds no lock.
+- **Heirs and runs in the ledger** did not show in the profiles.
+- **Three runs after the fix were no faster,** at 190 to 300 changes a second. In one the leader was starved and then replaced. In two it was idle, and the lab's writer had too little CPU to send: 0.17 of a core, where we measured it.
+- **A backlog need not drain at 1,000 a second.** On 220 machines, one after an outage drained at 2,400 to 5,000 between stalls. We put the earlier pace down to this machine's want of cores, and did not trace it.
