@@ -106,3 +106,27 @@ Every answer was complete and right. The waits measure the host.
 | --- | --- | --- |
 | 10,000 a second | 3.4, 1.0, 3.1; 92, 5.6, 112 | 1.4, 43, 5.0; 34, 438, 81 |
 | 20,000 | 138, 691, 18; 584, 2,015, 367 | 33, 141, 6.3; 644, 836, 106 |
+
+## Three builds afresh
+
+Each build ran its own `lab bench --scale 1 --seed 8203 --rate 10000,30000 --duration 5s --overload`, on 32 cores that ran nothing else. c1d96494 took turns with each older build, three runs each, so it has six.
+It carried [a patch](../experiments/tiles.patch) that was switched off. Every answer was complete and right, and none was refused.
+
+| | 00c2b0e | f8c79249 | c1d96494 |
+| --- | --- | --- | --- |
+| Servers a query | 5.9 | 5.9 | 8.0 |
+| At 10,000 a second: median, ms | 0.83 to 0.89 | 0.94, 0.97 | 1.15 to 1.19 |
+| p99 | 3.5 to 4.6 | 4.0, 4.2 | 3.7 to 4.1 |
+| Hedges | 67 to 115 | 844, 952 | 368 to 438 |
+| A change's median | 4.3 to 5.0 | 5.9, 6.5 | 5.3 to 5.6 |
+| At 30,000: median | 1.4 to 1.9 | 4.9 to 6.8 | **12.6 to 16.4** |
+| p99 | 7.2 to 10.8 | 68 to 106 | **62 to 84** |
+| Hedges | 240 to 287 | 1,117 to 1,356 | 184 to 584 |
+| A change's median | 5.5 to 6.2 | 11.4 to 13.0 | 11.4 to 13.3 |
+
+One of f8c79249's runs at 10,000 is left out, since the host stole a core: it gave 1.09 and 5.4 ms. From no other did it steal over 0.34.
+Hedges are under 0.3% of requests in each.
+
+An earlier three turns met more theft, which voided two of f8c79249's runs at 30,000 (13 and 25 ms at the median). The third gave 5.9 and 123 ms. c1d96494 gave 15 to 26, and 74 to 144.
+With `--band -1` it gave 5.3 to 11.6, and 31 to 77. So **bands are only part of the loss:** without them the machine is still full, as it is under f8c79249.
+A layout in [tiles](tiles.md) gave 1.0 to 1.2 ms, and 3.2 to 6.6, but the product cannot yet place segments so.
