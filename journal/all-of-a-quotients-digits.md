@@ -38,5 +38,5 @@ Those that matched PostgreSQL in rows, names and types rose from 268 to 278, and
 
 A sum of quotients that has a further sort key no longer finds its top groups in rounds.
 
-**What stands in the way of the rest.** [These cases](../internal/sql/dialect/differences.md#last-digits) still go by 18 places. `CASE`, `coalesce` and `abs` could choose among parts, and a `UNION` or a `*` needs its columns written out.
+**What stood in the way of the rest.** Other cases still went by 18 places, until [a later change](numerics-in-full.md). `CASE`, `coalesce` and `abs` could choose among parts, and a `UNION` or a `*` needs its columns written out.
 `avg(ms / 1000.0)` needs the places of each quotient, which the scan does not work out.

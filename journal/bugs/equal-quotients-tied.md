@@ -6,6 +6,6 @@
 
 **Fix.** [PostgreSQL's own division](../postgresqls-division.md), as functions of every DuckDB and of the scan. A double that is rounded at a half is refused at any size.
 
-**What is left.** Numbers that differ in PostgreSQL only past 18 places, or past a double's digits, can still tie after a function such as `abs`, or in a `UNION`. [Keys, sums and subqueries](../all-of-a-quotients-digits.md) keep them apart.
+**What was left.** Numbers that differ in PostgreSQL only past 18 places, or past a double's digits, could still tie after a function such as `abs`, or in a `UNION`. [Deciding only by full forms](../numerics-in-full.md) closed that.
 
-**Tests.** `TestPostgreSQLsDialect/ties`, and the section on last digits of quotients in `statements.txt`. `known_differences` shows what is left.
+**Tests.** `TestPostgreSQLsDialect/ties`, and the section on last digits of quotients in `statements.txt`. `TestNearTiesAreDecidedAsInPostgreSQL` has the rest.

@@ -146,7 +146,7 @@ func (both twins) judge(f form) (verdict, error) {
 	}
 	result := alike
 	got, refusal := query(both.ours, sql)
-	if fault, ok := errors.AsType[*pgconn.PgError](refusal); refusal != nil && (!ok || !slices.Contains([]string{"0A000", "42000", "22023"}, fault.Code)) {
+	if fault, ok := errors.AsType[*pgconn.PgError](refusal); refusal != nil && (!ok || !slices.Contains([]string{"0A000", "42000", "22012", "22023"}, fault.Code)) {
 		return differs, refusal
 	} else if refusal != nil {
 		// DuckDB's TRY finds the rows that it does not refuse.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/lab/cluster"
 	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/sql/sqltest"
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
@@ -25,10 +26,17 @@ func TestPostgreSQLsDialect(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, string){
 		"each expression alone": eachExpressionIsJudgedAlone, "parameters": parametersHavePostgreSQLsMeaning, "refusals": aRefusalSaysWhatToDo,
 		"setting": aConnectionChoosesItsDialect, "pruning": rewrittenConditionsStillPrune, "digits": noMatchRestsOnDigitsThatDiffer,
-		"percentiles": aPercentileOfEqualValuesIsThatValue, "ties": tiesArePostgreSQLs, "known differences": tiesPastThePlacesKept, "large quotients": largeQuotientsAreAnswered,
+		"percentiles": aPercentileOfEqualValuesIsThatValue, "ties": tiesArePostgreSQLs, "large quotients": largeQuotientsAreAnswered,
+		"zeros": onlyADivisionByZeroFails, "series": aSeriesHasItsOperandsType,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s.postgres()) })
 	}
+	t.Run("known differences", func(t *testing.T) {
+		q := sqltest.Query{SQL: "SELECT count(*) FROM events WHERE id < 0 HAVING min(ts) = 0.5"}
+		s.plain(q) // One DuckDB answers it.
+		refusal := testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": q.SQL})).Error
+		testkit.IntermittentBug(t, "a cast that no row reaches fails a statement's first use", strings.Contains(refusal, "Conversion Error"))
+	})
 	if got := fmt.Sprint(testkit.Must(post(s.cluster.Manifest().Gateways[0].URL, map[string]any{"sql": "SELECT 7 / 2"})).Rows); got != "[[3.5]]" {
 		t.Errorf("over HTTP, 7 / 2 is %s", got)
 	}
@@ -114,23 +122,23 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 			"(SELECT max(n)::text FROM (SELECT 1.5 AS n UNION ALL SELECT 2) u) = '2'", "array_to_string(ARRAY[1.5, 2], ' ') = '1.5 2'",
 		},
 		"round it first": {
-			"sqrt(x) * sqrt(x) >= 1.1", "sqrt(x) * sqrt(x) BETWEEN 1 AND 1.1", "sqrt(x) * sqrt(x) IN (0, 1.1)", "sqrt(x) * sqrt(x) = ANY('{1.1}')", "sqrt(x) * sqrt(x) - x = 0",
+			"exp(ln(x)) >= 1.1", "exp(ln(x)) BETWEEN 1 AND 1.1", "exp(ln(x)) IN (0, 1.1)", "sqrt(x) * sqrt(x) = ANY('{1.1}')", "exp(ln(x)) - x = 0",
 			"nullif(exp(ln(x)), x) IS NULL", "CASE exp(ln(x)) WHEN x THEN true END", "sign(exp(ln(x)) + -x) = 0", "ln(exp(ln(x)) / x) > 0",
-			"sqrt(x) >= 1.4142135623731", "sqrt(x * 2) < 2.00000000000000000001", "1.1 IN (SELECT sqrt(1.21))", "1.1 >= ALL (SELECT sqrt(1.21))", "(1.1, 1) IN (SELECT sqrt(1.21), 1)",
-			"sqrt(x) * sqrt(x) IS DISTINCT FROM 1.1", "ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
-			"abs(x / 7) * 7 >= x", "abs(x / 3) = 0.66666666666666666667", "x / 3e12 >= 0 AND abs(x / 3) * 3 >= x",
+			"x ^ 0.5 >= 1.4142135623731", "(x * 2) ^ 0.5 < 2.00000000000000000001", "1.1 IN (SELECT 1.21 ^ 0.5)", "1.1 >= ALL (SELECT 1.21 ^ 0.5)", "(1.1, 1) IN (SELECT sqrt(1.21), 1)",
+			"exp(ln(x)) IS DISTINCT FROM 1.1", "ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
+			"(ARRAY[x / 7])[1] * 7 >= x", "(ARRAY[x / 3])[1] = 0.66666666666666666667", "x / 3e12 >= 0 AND (ARRAY[x / 3])[1] * 3 >= x",
 			"(SELECT sum(n) FROM (VALUES (sqrt(2.0)), (sqrt(8.0)), (-sqrt(18.0))) v(n)) = 0",
-			"true GROUP BY sqrt(x) + 1", "true GROUP BY x ORDER BY sqrt(x) + 1, 1", "true HAVING count(DISTINCT sqrt(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY sqrt(x) + 1)",
-			"EXISTS (SELECT DISTINCT sqrt(2.0) + 1)", "EXISTS (SELECT sqrt(2.0) + 1 INTERSECT SELECT 2)", "EXISTS (SELECT sqrt(2.0) + 1 AS n GROUP BY 1)",
-			"EXISTS (SELECT sqrt(2.0) + 1 AS x ORDER BY x, 1)",
+			"true GROUP BY ln(x) + 1", "true GROUP BY x ORDER BY ln(x) + 1", "true HAVING count(DISTINCT ln(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY ln(x) + 1)",
+			"EXISTS (SELECT DISTINCT ln(2.0) + 1)", "EXISTS (SELECT ln(2.0) + 1 INTERSECT SELECT 2)", "EXISTS (SELECT ln(2.0) + 1 AS n GROUP BY 1)",
+			"EXISTS (SELECT ln(2.0) + 1 AS x ORDER BY x, 1)",
 		},
 		"round to more places": {
-			"floor(sqrt(x) * sqrt(x)) = 2", "floor(abs(x / 3) * 3) = 2", "round(sqrt(x) * sqrt(x) / 4) = 0", "round(abs(x / 7) * 0.875, 1) = 0.2", "(sqrt(x) * sqrt(x) / 4)::int = 0",
-			"floor(abs(x / 7) * 7 - x) = 0", "ceil(sqrt(x) * sqrt(x) * 1000000) > 0", "trunc(sqrt(x) * sqrt(x) * 1000000000, 2) > 0",
-			"floor(abs(x / 3) * 3000000000) > 0", "round(abs(x / 7) * 0.875 + 1000000000, 1) > 0", "floor(100000 / 3.0 + abs(x / 3)) > 0",
-			"round(sqrt(x + 4000001) * sqrt(x + 4000001) / 2) > 0", "round(sqrt(x), 20) > 0",
+			"floor(exp(ln(x))) = 2", "floor((ARRAY[x / 3])[1] * 3) = 2", "round(exp(ln(x)) / 4) = 0", "round((ARRAY[x / 7])[1] * 0.875, 1) = 0.2", "(exp(ln(x)) / 4)::int = 0",
+			"floor((ARRAY[x / 7])[1] * 7 - x) = 0", "ceil(exp(ln(x)) * 1000000) > 0", "trunc(exp(ln(x)) * 1000000000, 2) > 0",
+			"floor((ARRAY[x / 3])[1] * 3000000000) > 0", "round((ARRAY[x / 7])[1] * 0.875 + 1000000000, 1) > 0", "floor(100000 / 3.0 + (ARRAY[x / 3])[1]) > 0",
+			"round(exp(ln(x + 4000001)) / 2) > 0", "round(ln(x), 20) > 0",
 		},
-		"work in float8": {"true GROUP BY x ORDER BY sqrt(x + 100000000000000000)", "true HAVING stddev(x + 10000000000000000000) > 0"},
+		"work in float8": {"ln(x + 100000000000000000) > 0", "true HAVING ln(stddev(x + 10000000000000000000)) > 0"},
 		"json_extract":   {"(repeat('[', 30) || repeat(']', 30))::json ->> 0 LIKE '[%'"},
 	} {
 		for _, condition := range conditions {
@@ -150,6 +158,7 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 		expect(t, conn, "[[1]]", rows+condition)
 	}
 	expect(t, conn, "[[1]]", rows+"sqrt(x - 1.1) = $1", 0)
+	expect(t, conn, "0A000 sorting", rows+"true GROUP BY x ORDER BY ln(x * $1)", 2)
 	expect(t, conn, "[[1]]", rows+"coalesce(price, $1)::text = '0.25'", "0.25")
 	expect(t, conn, "[[true]]", "SELECT avg(price) / nullif(stddev(price), 0) > 0 FROM events")
 	expect(t, conn, "0A000 the text of a numeric", "SELECT count(*) FROM events WHERE coalesce(price, 0)::text = '0'")
@@ -190,6 +199,9 @@ func tiesArePostgreSQLs(t *testing.T, url string) {
 		"(SELECT count(DISTINCT a / b) FROM (VALUES (4.0, 3), (16000.0, 12000), (1.0, 30000)) v(a, b)) = 3", // It runs in doubles.
 		"(SELECT count(DISTINCT a / b / 1000) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
 		"(SELECT count(DISTINCT q) FROM (SELECT a / b / 1000 AS q FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) s) = 2",
+		"(SELECT count(*) FROM (SELECT a / b / 1000 FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b) UNION SELECT 0) s) = 3",
+		"(SELECT count(DISTINCT abs(a / b / 1000)) FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)) = 2",
+		"floor(abs(4 / 3.0 / 1000) - abs(16000 / 12000.0 / 1000)) = -1",
 		"(SELECT round(3 / mean, 2) FROM (SELECT avg(n) AS mean FROM (VALUES (2), (3), (3)) v(n)) s) = 1.13",
 		"(SELECT round(stddev(n), 2) FROM (VALUES (0), (100000000000)) v(n)) = 70710678119",
 		"(SELECT stddev(n + 100000000000000000) FROM (VALUES (1.0), (2.0), (3.0)) v(n)) = 1",
@@ -198,16 +210,38 @@ func tiesArePostgreSQLs(t *testing.T, url string) {
 	}
 }
 
-// PostgreSQL 15 counts one row for each of these too.
-func tiesPastThePlacesKept(t *testing.T, url string) {
+func onlyADivisionByZeroFails(t *testing.T, url string) {
 	conn := connect(t, url)
-	const pairs = " FROM (VALUES (4.0, 3), (16000.0, 12000)) v(a, b)"
-	for bug, condition := range map[string]string{
-		"a union's rows tie that differ only past 18 places":       "(SELECT count(*) FROM (SELECT a / b / 1000" + pairs + " UNION SELECT 0) s) = 3",
-		"a function's results tie that differ only past 18 places": "(SELECT count(DISTINCT abs(a / b / 1000))" + pairs + ") = 2",
+	for _, sql := range []string{
+		"SELECT 1 / 0", "SELECT 1 % 0", "SELECT 1.5 / 0", "SELECT 1.5::float8 / 0", "SELECT sum(price / (id - id)) FROM events", "SELECT max(id / (id % 2)) FROM events",
+		"SELECT sum(price) / (count(*) - count(*)) FROM events",
 	} {
-		got := show(conn, "SELECT count(*) WHERE "+condition)
-		testkit.KnownBug(t, bug, got == "[[0]]")
+		expect(t, conn, "22012", sql)
+	}
+	expect(t, conn, "42000", "SELECT 'Error: division by zero'::int")
+	const rows = " FROM (VALUES (1, 6, 0), (2, 6, 3), (3, 6, 4)) v(id, a, n)"
+	expect(t, conn, "[[3] [3] [3]]", "SELECT sum(a / n) FILTER (WHERE n > 0) OVER ()"+rows)
+	expect(t, conn, "[[<nil>] [2] [3.5]]", "SELECT (sum(a * 1.0 / n) FILTER (WHERE n > 0) OVER w)::float8"+rows+" WINDOW w AS (ORDER BY id) ORDER BY id")
+	expect(t, conn, "[[3] [3] [3]]", "SELECT (sum(sum(a) / sum(n)) FILTER (WHERE sum(n) > 0) OVER ())::int"+rows+" GROUP BY id")
+	expect(t, conn, "[[7] [7] [7]]", "SELECT (sum(sum(a / id)) FILTER (WHERE sum(n) <> 4 AND sum(n) <> 3) OVER () + 1)::int"+rows+" GROUP BY id")
+}
+
+func aSeriesHasItsOperandsType(t *testing.T, url string) {
+	conn := connect(t, url).PgConn()
+	for sql, want := range map[string]string{
+		"SELECT * FROM generate_series(1, 2)":                                            "generate_series 23 ",
+		"SELECT * FROM generate_series(1, 2::int8) g":                                    "g 20 ",
+		"SELECT g, g.g FROM generate_series(1, 2) g":                                     "g 23 g 23 ",
+		"SELECT * FROM generate_series(1, 2) WITH ORDINALITY g(n)":                       "n 23 ordinality 20 ",
+		"SELECT b FROM generate_series(1, 2) a, generate_series(1, a) b WHERE b * 2 > a": "b 23 ",
+	} {
+		got := ""
+		for _, field := range testkit.Must(query(conn, sql)).fields {
+			got += fmt.Sprintln(field.Name, field.DataTypeOID)
+		}
+		if got = strings.ReplaceAll(got, "\n", " "); got != want {
+			t.Errorf("%s\nhas the columns %q, want %q", sql, got, want)
+		}
 	}
 }
 

@@ -18,10 +18,10 @@ var aggregateRules = []rule{
 	{"sum", takes(numeric), (*call).total},
 	{"avg", takes(integer | exact), (*call).average},
 	{"avg", takes(inexact), (*call).total},
-	{"min max first_value last_value", takes(numeric), (*call).keepsRounding},
-	{"nth_value", takes(numeric, integer), (*call).keepsRounding},
+	{"min max first_value last_value", takes(numeric), (*call).picks},
+	{"nth_value", takes(numeric, integer), (*call).picks},
 	{"lag lead", takes(anything, integer, anything), (*call).neighbour},
-	{"lag lead", takes(numeric, more), (*call).keepsRounding},
+	{"lag lead", takes(numeric, more), (*call).picks},
 	{"sum avg", takes(interval), (*call).ofIntervals},
 	{"ntile", takes(integer), func(c *call) value {
 		if !c.isConstant(c.args[0].node) {
@@ -50,7 +50,12 @@ func (c *call) keepsRounding() value { return c.keepsRoundingAs(c.name) }
 
 func (c *call) keepsRoundingAs(name string) value {
 	v := c.with(name, c.args...)
-	return v.as(v.kind().roundedIf(c.args[0].kind().rounded).driftingIf(c.args[0].kind().drifts))
+	return v.as(v.kind().roundedLike(c.args[0].kind()))
+}
+
+// picks is for a call that gives one of its first argument's values.
+func (c *call) picks() value {
+	return c.chosen(c.keepsRounding(), c.args[:1], c.sortable, func(texts []value) value { return c.with(c.name, append(texts, c.args[1:]...)...) })
 }
 
 // total is a sum of numerics, or an average of those that are doubles.
@@ -62,31 +67,58 @@ func (c *call) total() value {
 		losses := c.sql("-$1", c.with("sum", c.sql("least($1, 0)", item))).as(inexactKind)
 		v = c.unlessCancelled(gains, losses, v)
 	}
-	if v.formula = c.formulaOfSum(); v.formula != nil && c.name == "avg" {
-		v.formula = joined(v, division.Over, c.countOfValues())
-	}
-	return v
-}
-
-// countOfValues counts by the argument's parts, which DuckDB works out once for all the aggregates.
-func (c *call) countOfValues() value {
-	return c.with("count", c.partsOf(c.callOn(duck.FormulaInParts, c.args[0].formula, 0, 0))[0]).as(bigintKind)
+	return c.summed(v)
 }
 
 func (c *call) average() value {
 	if c.args[0].is(untyped | null) {
 		return c.plain()
 	}
-	sum := c.keepsRoundingAs("sum")
-	v := c.quotient(sum, c.with("count", c.args...))
-	if sum.formula = c.formulaOfSum(); sum.formula != nil {
-		v.formula = joined(sum, division.Over, c.countOfValues())
-	}
+	v := c.summed(c.quotient(c.keepsRoundingAs("sum"), c.with("count", c.args...)))
 	return v.as(v.kind().driftingIf(v.kind().drifts || c.args[0].kind().isCut()))
 }
 
-// deviation is steady, unless it is of values that are rounded themselves.
-func (c *call) deviation() value {
+func (c *call) deviation() value { return c.deviationValue().inFull(c.deviationInFull) }
+
+// freedom returns the count, or one less for a sample, and 1 for a deviation or 0 for a variance.
+func (c *call) freedom(count value) (freedom, root value) {
+	freedom, root = count, whole(0)
+	if !strings.HasSuffix(c.name, "_pop") {
+		freedom = c.sql("nullif($1, 1) - 1", count).as(bigintKind)
+	}
+	if strings.HasPrefix(c.name, "stddev") {
+		root = whole(1)
+	}
+	return freedom, root
+}
+
+// deviationInFull takes PostgreSQL's own steps.
+func (c *call) deviationInFull() *formula {
+	item := c.args[0]
+	f := c.fullOf(item)
+	if f == nil || c.node.Is("distinct") {
+		return nil
+	}
+	sumOf := func(f *formula) *formula { return c.sumOfParts(c.partsOf(c.callOn(duck.FormulaInParts, f, 0, 0))) }
+	var sum, squares *formula
+	if before, scale := item.kind().digits(); item.kind().rounded || item.kind().padded || before+scale > squaredDigits || scale > 6 {
+		sum, squares = sumOf(f), sumOf(c.apply(division.Times, f, f))
+	} else if sum = operand(c.with("sum", item)); before+scale <= shortDigits {
+		_, low := c.sumOfSquares(item, before, scale)
+		squares = operand(low)
+	} else {
+		high, low := c.sumOfSquares(item, before, scale)
+		units := c.apply(division.Plus, c.apply(division.Times, operand(high), operand(c.fraction("18446744073709551616", places))), operand(low))
+		squares = c.apply(division.Times, units, operand(c.fraction(fmt.Sprint("1e-", 2*scale), places)))
+	}
+	count := c.with("count", item).as(bigintKind)
+	freedom, root := c.freedom(count)
+	spread := c.apply(division.Minus, c.apply(division.Times, operand(count), squares), c.apply(division.Times, sum, sum))
+	return c.apply(division.Variance, c.apply(division.Over, spread, c.apply(division.Times, operand(count), operand(freedom))), operand(root))
+}
+
+// deviationValue is steady, unless it is of values that are rounded themselves.
+func (c *call) deviationValue() value {
 	item := c.args[0]
 	_, scale := item.kind().digits()
 	steady := item.is(integer|exact) && scale <= 6 && !c.node.Is("distinct")
@@ -110,16 +142,10 @@ func (c *call) deviationBySums() value {
 	item := c.args[0]
 	before, scale := item.kind().digits()
 	count, sum := c.with("count", item), c.with("sum", item)
-	freedom, root := count, 0
-	if !strings.HasSuffix(c.name, "_pop") {
-		freedom = c.sql("nullif($1, 1) - 1", count).as(bigintKind)
-	}
-	if strings.HasPrefix(c.name, "stddev") {
-		root = 1
-	}
+	freedom, root := c.freedom(count)
 	least := 2 * leastPlaces(item, whole(1))
 	high, low := c.sumOfSquares(item, before, scale)
-	spread := []value{count, c.divisible(sum), freedom, high, low, whole(least), whole(root)}
+	spread := []value{count, c.divisible(sum), freedom, high, low, whole(least), root}
 	v := c.approximated(c.call(duck.DeviationAsDouble, spread...), true)
 	if before+scale > squaredDigits && !c.careful && !c.rounds {
 		largest := c.with("max", c.sql("abs($1::DOUBLE)", item))
@@ -129,15 +155,15 @@ func (c *call) deviationBySums() value {
 	return v
 }
 
-// squaredDigits are the most whose square fits in a HUGEINT.
-const squaredDigits = 19
+// squaredDigits are the most whose square fits in a HUGEINT, and shortDigits those whose squares can be added up there.
+const squaredDigits, shortDigits = 19, 13
 
 // sumOfSquares adds up the high and the low 64 bits apart, where the whole could overflow. It refuses a longer number, or leaves it out.
 func (c *call) sumOfSquares(item value, before, scale int) (high, low value) {
 	switch {
 	case item.is(int2 | int4):
 		return whole(0), c.with("sum", c.sql("$1 * $1", c.to(bigintKind, item)))
-	case before+scale <= 13:
+	case before+scale <= shortDigits:
 		return whole(0), c.with("sum", c.product(item, item))
 	}
 	units := c.to(hugeintKind, item)
@@ -202,7 +228,8 @@ func (c *call) ofFinite(statistic value) value {
 func (c *call) neighbour() value {
 	both, common := c.unify([]value{c.args[0], c.args[2]})
 	if k := common(); k.is(number | moment) {
-		return c.with(c.name, c.to(k, both[0]), c.args[1], both[1]).as(k)
+		v := c.with(c.name, c.to(k, both[0]), c.args[1], both[1]).as(k)
+		return c.chosen(v, []value{c.args[0], c.args[2]}, c.fullText, func(texts []value) value { return c.with(c.name, texts[0], c.args[1], texts[1]) })
 	}
 	return c.with(c.name, both[0], c.args[1], both[1])
 }
@@ -245,8 +272,19 @@ func (c *call) orderedSet() value {
 	order := c.node.Child("order_bys").Children("orders")[0]
 	sorted := c.expression(order.Child("expression"), c.scope)
 	if c.name == "mode" {
-		c.mustTie(sorted)
+		if key, isText := c.keyOf(sorted); isText {
+			return c.fromKey(c.within(order, key), sorted.kind())
+		}
 	}
+	v := c.within(order, sorted)
+	if c.name != "quantile_disc" || !v.is(numeric) {
+		return v
+	}
+	return c.chosen(v, []value{sorted}, c.sortable, func(texts []value) value { return c.within(order, texts[0]) })
+}
+
+// within has a copy of the call, whose clauses it changes.
+func (c call) within(order syntax.Node, sorted value) value {
 	if c.name == "quantile_cont" && sorted.is(number) {
 		sorted = c.to(doubleKind, sorted)
 	}
@@ -268,7 +306,7 @@ func (c *call) orderedSet() value {
 	if c.name == "quantile_cont" && sorted.is(float8) && len(c.args) == 1 {
 		v = c.keepsTies(v)
 	}
-	return v.as(v.kind().roundedIf(sorted.kind().rounded).driftingIf(sorted.kind().drifts))
+	return v.as(v.kind().roundedLike(sorted.kind()))
 }
 
 // PercentileField marks the expression that stands for a percentile_cont, so that the scan can work it out. DuckDB does not read it.
@@ -327,12 +365,15 @@ func (c *call) byPosition(sorted value, descending bool) value {
 // dividingOnlyFiltered makes each divisor NULL in the rows that an aggregate's FILTER leaves out. DuckDB works out the arguments of those too.
 func (r *rewriter) dividingOnlyFiltered(aggregate syntax.Node) syntax.Node {
 	filter := aggregate.Child("filter")
+	if filter == nil {
+		filter = aggregate.Child("filter_expr")
+	}
 	if filter == nil || !r.isRepeatable(value{node: filter}) {
 		return aggregate
 	}
 	var mend func(syntax.Node) syntax.Node
 	mend = func(n syntax.Node) syntax.Node {
-		if n.IsQuery() || n.Class() == "LAMBDA" {
+		if n.IsQuery() || n.Class() == "LAMBDA" || r.functions.Of(n)&syntax.Aggregates != 0 { // A window's filter is of the groups.
 			return n
 		}
 		n = n.Map(mend)

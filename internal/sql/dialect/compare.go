@@ -3,6 +3,7 @@ package dialect
 // This file rewrites comparisons. It leaves a column bare wherever it can, since only such a condition prunes.
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/syntax"
@@ -52,7 +53,7 @@ func (r *rewriter) compare(operator string, a, b value) value {
 	if operator == "COMPARE_EQUAL" || operator == "COMPARE_NOTEQUAL" {
 		a, b = sought(a, b), sought(b, a)
 	}
-	if v, ok := r.compareByFormula(operator, a, b); ok {
+	if v, ok := r.compareInFull(operator, a, b); ok {
 		return v
 	}
 	return r.comparison(operator, r.matchable(a, b), b)
@@ -94,9 +95,16 @@ func (r *rewriter) conjoin(word string, conditions []value) value {
 	return r.operator(syntax.Node{"class": "CONJUNCTION", "type": "CONJUNCTION_" + word}, conditions).as(booleanKind)
 }
 
+// isInDoubt reports whether a value must be compared with some others one at a time.
+func (r *rewriter) isInDoubt(v value, others ...value) bool {
+	return slices.ContainsFunc(others, func(other value) bool {
+		return (r.isApproximate(v) || r.isApproximate(other)) && r.areDoubtful(r.comparable(v, other))
+	})
+}
+
 func (r *rewriter) between(n syntax.Node, operands []value) value {
 	input, lower, upper := operands[0], operands[1], operands[2]
-	if areRows(operands...) || classOf(operands...)&(float4|inexact) != 0 || input.lacksDigits() && input.kind().drifts || mixesTimes(operands) {
+	if areRows(operands...) || classOf(operands...)&(float4|inexact) != 0 || r.isInDoubt(input, lower, upper) || mixesTimes(operands) {
 		return r.conjoin("AND", []value{r.compare("COMPARE_GREATERTHANOREQUALTO", input, lower), r.compare("COMPARE_LESSTHANOREQUALTO", input, upper)})
 	}
 	input, lower = r.comparable(input, lower)
@@ -110,7 +118,7 @@ func (r *rewriter) between(n syntax.Node, operands []value) value {
 func (r *rewriter) in(n syntax.Node, operands []value) value {
 	left, list := operands[0], operands[1:]
 	switch {
-	case areRows(operands...):
+	case areRows(operands...), r.isInDoubt(left, list...):
 		found := r.conjoin("OR", each(list, func(row value) value { return r.compare("COMPARE_EQUAL", left, row) }))
 		if n.Type() == "COMPARE_NOT_IN" {
 			return r.sql("NOT $1", found).as(booleanKind)

@@ -50,34 +50,41 @@ type rewriter struct {
 	numerics Numerics
 	// grouped is as [groupedSorts] gives it, for the queries around an expression.
 	grouped []string
-	// groupsByAll is set in a query that leaves it to DuckDB to find its groups.
-	groupsByAll bool
+	// groupsByAll is set in a query that leaves it to DuckDB to find its groups, and groupsByColumns where each of its groups is a bare column.
+	groupsByAll, groupsByColumns bool
 	// carries says that subqueries may have hidden columns, and hidden counts those.
 	carries bool
 	hidden  int
 
-	// approximates says that some numeric so far is a double, and cuts that one is a quotient in a DECIMAL.
+	// widens says that a * is written out, and a set operation given more columns, to carry those further.
+	widens bool
+	// lacksForm says that some decision lacked a value's full form, and doubt is the refusal if nothing else could make it.
+	lacksForm bool
+	doubt     error
+
+	// approximates says that some numeric so far is a double, and cuts that one is rounded in a DECIMAL.
 	approximates, cuts bool
-	// cutsAgain says that such a quotient has a rounded operand, and so may have other places than in PostgreSQL.
-	cutsAgain bool
 	// roots says that some such double is a root, a power or a logarithm, and rounds that one of any sort is rounded.
-	// A statement that rounds one, or cuts again, is rewritten twice, so that all of its expressions know.
+	// A statement that rounds one is rewritten twice, so that all of its expressions know.
 	roots, rounds bool
-	// decides says that the statement sorts, groups or tests such a double. It is then rewritten again, with careful set.
+	// decides says that the statement tests such a double by its own digits. It is then rewritten again, with careful set.
 	decides, careful bool
 }
 
 // Rewrite takes a query whose text went through [Spell]. One with parameters that have no values is fit only for finding their types.
 // Its error is the context's, or a *syntax.Unsupported or *duck.Error.
 func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.Node, names Names, numerics Numerics) (syntax.Node, error) {
-	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics, carries: !seesAllColumns(query)}
-	rewritten, _ := r.query(query, nil)
-	if !r.carries && r.hidden > 0 { // It has found a whole row.
-		r.hidden = 0
-		rewritten, _ = r.query(query, nil)
+	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics, carries: !goesByPlaces(query) && !hasStar(query)}
+	rewritten := r.pass(query)
+	if r.lacksForm {
+		r.widens, r.carries, r.decides = true, !goesByPlaces(query), false
+		rewritten = r.pass(query)
 	}
-	if r.careful = r.decides; r.decides || r.rounds || r.cutsAgain {
-		rewritten, _ = r.query(query, nil)
+	if r.careful = r.decides; r.decides || r.rounds {
+		rewritten = r.pass(query)
+	}
+	if r.doubt != nil && !syntax.Has(query, func(n syntax.Node) bool { return n.Class() == "PARAMETER" }) {
+		r.fail(r.doubt)
 	}
 	if r.hidden > 0 {
 		rewritten = withoutUnread(rewritten)
@@ -86,6 +93,16 @@ func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.
 		r.fail(syntax.ErrSize)
 	}
 	return rewritten, r.err
+}
+
+// pass rewrites the whole statement, and begins again if that finds something that would show a hidden column.
+func (r *rewriter) pass(query syntax.Node) syntax.Node {
+	r.hidden, r.doubt = 0, nil
+	rewritten, _ := r.query(query, nil)
+	if !r.carries && r.hidden > 0 {
+		return r.pass(query)
+	}
+	return rewritten
 }
 
 func (r *rewriter) fail(err error) {

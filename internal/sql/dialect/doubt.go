@@ -1,14 +1,14 @@
 package dialect
 
-// This file refuses to decide by last digits that may not be PostgreSQL's.
+// This file is for approximate numerics that are rounded, or that are compared with no full form.
 //
-// A numeric root, power, logarithm or deviation is a double here, and a quotient has other places than there.
-// One that comes straight from short, exact numbers is steady: equal values are equal here too. Further arithmetic makes it drift.
-// A comparison is refused at a row where its sides are too near to call, and a double that drifts is refused as a key whose ties count.
+// One that comes straight from short, exact numbers is steady, and further arithmetic makes it drift.
+// A comparison is refused at a row where its sides are too near to call, and rounding at one that is too near to a step.
 
 import (
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -68,38 +68,25 @@ func keepsSteady(factor value) bool {
 	return ends
 }
 
-// isDoubtful reports whether a value's last digits may decide a comparison otherwise than in PostgreSQL.
-func (r *rewriter) isDoubtful(v, other value) bool {
-	_, own := v.kind().digits()
-	_, scale := other.kind().digits()
-	switch k := v.kind(); {
-	case !other.is(integer | numeric):
+// areDoubtful reports whether last digits may decide a comparison otherwise than in PostgreSQL.
+func (r *rewriter) areDoubtful(a, b value) bool {
+	if !r.isApproximate(a) && !r.isApproximate(b) || !a.is(integer|numeric) || !b.is(integer|numeric) {
 		return false
-	case k.is(inexact):
-		return v.node.Class() != "CONSTANT" || k != other.kind()
-	case k.is(exact):
-		return k.drifts || k.isCut() && scale > doubleDigits && (!other.kind().rounded || r.cutsAgain || scale != own)
 	}
-	return false
+	if !r.isApproximate(a) {
+		a, b = b, a
+	}
+	_, scale := b.kind().digits()
+	return !a.kind().isOnlyCut() || r.isApproximate(b) || scale > surePlaces
 }
 
-// tooNearToCall is true where two numerics agree to some share of their size, and are not surely equal.
+// tooNearToCall is true where two numerics agree to some share of their size. Two zeros are equal, unless a difference may have cancelled to one.
 func (r *rewriter) tooNearToCall(a, b value, share string) value {
 	x, y := r.to(doubleKind, a), r.to(doubleKind, b)
-	if classOf(a, b)&inexact == 0 { // A quotient's places do not shrink with a difference.
-		return r.sql("$1 <> $2 AND abs($3 - $4) < 1e-14 * greatest(abs($3), 1)", a, b, x, y)
+	if slices.ContainsFunc([]value{a, b}, func(v value) bool { return v.is(exact) && v.kind().drifts }) { // A quotient's places do not shrink with a difference.
+		return r.sql("abs($1 - $2) < greatest("+share+" * abs($1), 1e-14)", x, y)
 	}
-	near := r.sql("abs($1 - $2) < "+share+" * abs($1)", x, y)
-	if a.kind().drifts || b.kind().drifts {
-		return near
-	}
-	unsure := r.sql("$1 <> $2", x, y)
-	for _, v := range []value{a, b} {
-		if !v.is(inexact) { // A long number may be only the first digits of the other.
-			unsure = r.sql("$1 OR $2", unsure, r.isLong(v, steadyDigits))
-		}
-	}
-	return r.sql("CASE WHEN $1 THEN $2 END", near, unsure)
+	return r.sql("abs($1 - $2) < "+share+" * abs($1)", x, y)
 }
 
 // matchable returns the left side of a comparison with some others.
@@ -111,9 +98,9 @@ func (r *rewriter) matchable(left value, others ...value) value {
 	for _, other := range others {
 		switch {
 		case other.isOpen():
-		case left.kind().item().is(inexact), other.kind().item().is(inexact):
+		case left.is(array|record) && r.isApproximate(left), other.is(array|record) && r.isApproximate(other):
 			return r.refuse("a comparison of arrays of "+approximate, roundOrFloat)
-		case r.isDoubtful(left, other), r.isDoubtful(other, left):
+		case r.areDoubtful(left, other):
 			r.decides = r.decides || classOf(left, other)&inexact != 0
 			doubts = append(doubts, r.tooNearToCall(left, other, tooNear))
 		}
@@ -126,13 +113,8 @@ func (r *rewriter) matchable(left value, others ...value) value {
 
 // mustMatchUnseen is for a comparison with values that no expression can name, such as those of a subquery.
 func (r *rewriter) mustMatchUnseen(left value, items kind) {
-	item := typed(syntax.Column("item"), items)
-	if !r.approximates || left.isOpen() || classOf(left, item)&inexact == 0 || !r.isDoubtful(left, item) && !r.isDoubtful(item, left) {
-		return
-	}
-	// The first run has refused all but quotients.
-	if r.decides = true; r.numerics == InDecimals || left.kind().drifts || items.drifts {
-		r.refuse("a search among values of "+approximate, roundOrFloat)
+	if r.areDoubtful(left, typed(syntax.Column("item"), items)) {
+		r.undecided("a search among values of")
 	}
 }
 
@@ -144,54 +126,39 @@ func (r *rewriter) unlessCancelled(a, b, result value) value {
 	return r.unless(r.tooNearToCall(a, b, mostCancelled), "sorting or testing a difference that cancels the digits of "+approximate, roundOrFloat, result)
 }
 
-// offTheStep returns a numeric that some function is about to round to some places, unless it drifts and is too near to a step to call.
+// toStep returns a numeric's size in units of the last place that some function keeps, and how far that is from where the result changes.
+func (r *rewriter) toStep(v value, how string, scale int) (units, gap value) {
+	units = r.sql(fmt.Sprintf("abs($1::DOUBLE) * 1e%d", max(scale, -mostDigits)), v)
+	if how == "round" {
+		return units, r.sql("abs($1 % 1 - 0.5)", units)
+	}
+	return units, r.sql("0.5 - abs($1 % 1 - 0.5)", units)
+}
+
+// offTheStep returns a numeric that some function is about to round to some places, unless it is too near to a step to call.
 func (r *rewriter) offTheStep(v value, how string, scale int) value {
-	r.rounds = r.rounds || r.approximates && v.is(inexact)
-	endless := v.is(inexact) && how == "round" && (r.roots && v.forRounding == nil || scale > surePlaces)
-	if !v.is(numeric) || !v.kind().drifts && !endless {
+	steady := v.is(inexact) && !v.kind().drifts && r.roots
+	if steady && how != "round" && scale <= surePlaces {
 		return v
 	}
-	units := r.sql(fmt.Sprintf("abs($1::DOUBLE) * 1e%d", max(scale, -mostDigits)), v)
-	step := r.sql("round($1)", units)
-	if how == "round" {
-		step = r.sql("floor($1) + 0.5", units)
-	}
-	near := r.sql("abs($1 - $2) < greatest(1e-9, 1e-14 * $1)", units, step)
+	units, gap := r.toStep(v, how, scale)
+	near := r.sql("$2 < greatest(1e-9, 1e-14 * $1)", units, gap)
 	switch {
-	case v.is(exact): // It has the digits to tell, at any size. One that ends on the step has not been cut.
-		gap := r.sql(fmt.Sprintf("abs($1 - round($1, $2))::DOUBLE * 1e%d", max(scale, -mostDigits)), v, whole(scale+1))
-		near = r.sql("CASE WHEN $1 THEN $2 BETWEEN 5e-324 AND 1e-9 END", near, gap)
-		if how == "trunc" { // It has no step at zero.
-			near = r.sql("$1 > 0.1 AND $2", units, near)
-		}
-	case !v.kind().drifts: // One of few digits that seems to lie on a half does so, as sqrt(2.25) does.
+	case scale > surePlaces:
+		near = r.sql("$1 IS NOT NULL", v)
+	case steady: // One of few digits that seems to lie on a half does so, as 2.25 ^ 0.5 does.
 		near = r.sql("$1 > 1e6 AND $2", units, near)
-	case how != "round": // A difference that is nearly zero is refused as it cancels.
+	case how == "trunc": // It has no step at zero.
+		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), r.decides || v.is(inexact)
+	case how != "round" && v.is(inexact): // A difference that is nearly zero is refused as it cancels.
 		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), true
 	}
 	return r.unless(near, "rounding that rests on the last digits of "+approximate, "round to more places first, or work in float8", v)
 }
 
-// mustTie is for keys whose ties decide an answer, as those of groups do.
-func (r *rewriter) mustTie(keys ...value) {
-	for _, key := range keys {
-		if r.sorts(key) && key.kind().drifts {
-			r.refuse("grouping, ranking or a further sort key after arithmetic on "+approximate, roundOrFloat)
-		}
+// mustTie is for values that are sorted or matched where no key can stand for them.
+func (r *rewriter) mustTie(values ...value) {
+	if !r.groupsByAll && slices.ContainsFunc(values, r.isApproximate) {
+		r.undecided("sorting, grouping or matching by")
 	}
-}
-
-// mustSort lets the last key drift, since its ties may come in any order.
-func (r *rewriter) mustSort(keys ...value) {
-	if len(keys) > 0 {
-		r.mustTie(keys[:len(keys)-1]...)
-		r.sorts(keys[len(keys)-1])
-	}
-}
-
-// sorts notes a key, and reports whether it is a numeric that is computed as a double.
-func (r *rewriter) sorts(key value) bool {
-	double := r.approximates && (key.is(inexact) || key.kind().item().is(inexact))
-	r.decides = r.decides || double
-	return double
 }

@@ -31,12 +31,9 @@ func (r *rewriter) expression(n syntax.Node, s *scope) value {
 		return v
 	}
 	v := r.bare(n, s)
-	hasOtherForms := v.forRounding != nil || v.formula != nil || v.unscaled != nil || v.parsed != nil
+	hasOtherForms := v.forRounding != nil || v.formula != nil || v.full != nil || v.unscaled != nil || v.parsed != nil
 	if hasOtherForms && len(r.grouped) > 0 && slices.Contains(r.grouped, sortOf(n)) {
-		v.ofGroup, v.forRounding, v.formula, v.unscaled = v.formula, nil, nil, nil
-		if v.parsed != nil && v.is(text) {
-			v.parsed = nil
-		}
+		return r.asGroup(v)
 	}
 	return v
 }
@@ -81,6 +78,9 @@ func (r *rewriter) bare(n syntax.Node, s *scope) value {
 		}
 		return v
 	case "STAR":
+		if all := s.star(n); all.hasCarried() || all.open && s.all.hasCarried() {
+			r.carries = false
+		}
 		return typed(r.clauses(n, s, "replace_list"), foreignKind)
 	}
 	return typed(n, unknownKind)
@@ -100,10 +100,10 @@ func (r *rewriter) operation(n syntax.Node, children []value) value {
 	case "OPERATOR_NOT":
 		return r.operator(n, children).as(booleanKind)
 	case "OPERATOR_COALESCE":
-		children, common := r.unify(children)
-		v := r.operator(n, children)
+		unified, common := r.unify(children)
+		v := r.operator(n, unified)
 		v.kind = common
-		return v
+		return r.chosen(v, children, r.fullText, func(texts []value) value { return r.operator(n, texts) })
 	case "OPERATOR_TRY":
 		v := r.operator(n, children)
 		v.kind = children[0].kind
@@ -127,13 +127,20 @@ func (r *rewriter) choice(n syntax.Node, s *scope) value {
 		checks[i], size = check.With(syntax.Node{"when_expr": when.node}), size+when.size
 		results = append(results, r.expression(check.Child("then_expr"), s))
 	}
-	results, common := r.unify(append(results, r.expression(n.Child("else_expr"), s)))
-	for i, result := range results {
-		if size += result.size; i < len(checks) {
-			checks[i] = checks[i].With(syntax.Node{"then_expr": result.node})
+	results = append(results, r.expression(n.Child("else_expr"), s))
+	choose := func(results []value) value {
+		checks, size := slices.Clone(checks), size
+		for i, result := range results {
+			if size += result.size; i < len(checks) {
+				checks[i] = checks[i].With(syntax.Node{"then_expr": result.node})
+			}
 		}
+		return value{node: n.With(syntax.Node{"case_checks": syntax.List(checks...), "else_expr": results[len(checks)].node}), size: size}
 	}
-	return value{node: n.With(syntax.Node{"case_checks": syntax.List(checks...), "else_expr": results[len(checks)].node}), kind: common, size: size}
+	unified, common := r.unify(results)
+	v := choose(unified)
+	v.kind = common
+	return r.chosen(v, results, r.fullText, choose)
 }
 
 func (r *rewriter) subquery(n syntax.Node, s *scope) value {
@@ -141,14 +148,19 @@ func (r *rewriter) subquery(n syntax.Node, s *scope) value {
 		return r.anyOf(n, r.expression(n.Child("child"), s), r.expression(list, s))
 	}
 	query, rel := r.query(n.Subquery(), s)
-	v := typed(withQuery(n, query), booleanKind)
-	first := func() kind { return unknownKind }
-	if len(rel.columns) == 1 && !rel.open {
+	v := typed(withQuery(n, withoutHidden(query)), booleanKind)
+	first, single := func() kind { return unknownKind }, len(rel.columns) == 1 && !rel.open
+	if single {
 		first = func() kind { return settled(rel.columns[0].kind()) }
 	}
 	switch n.Text("subquery_type") {
 	case "SCALAR":
-		v.kind = first
+		if v.kind = first; single && rel.hasCarried() {
+			v = v.inFull(func() *formula {
+				source, _ := r.overQuery(query, rel.columns)
+				return operand(sized(withQuery(n, syntax.Select([]syntax.Node{syntax.Column(rel.columns[0].carried.name)}, source)), textKind))
+			})
+		}
 	case "ANY":
 		left, _ := r.comparable(r.expression(n.Child("child"), s), value{node: syntax.Column("item"), kind: first})
 		if left.isRow() && n.Text("comparison_type") != "COMPARE_EQUAL" {
@@ -156,6 +168,11 @@ func (r *rewriter) subquery(n syntax.Node, s *scope) value {
 		}
 		if first().is(float4) && left.is(integer|numeric) {
 			left = r.to(doubleKind, left)
+		}
+		if single {
+			if found, ok := r.search(n, query, left, rel.columns[0]); ok {
+				return found
+			}
 		}
 		r.mustMatchUnseen(left, first())
 		for i, item := range left.items {
@@ -204,6 +221,10 @@ func (r *rewriter) constantValue(n syntax.Node) value {
 	return r.build(func([]syntax.Node) syntax.Node { return n })
 }
 
+func (r *rewriter) longNumber(digits string) value {
+	return r.approximated(typed(syntax.Number(digits), doubleKind), false).inFull(func() *formula { return operand(quoted(digits).as(textKind)) })
+}
+
 // fraction reads a numeric literal. DuckDB takes one with an exponent for a DOUBLE, which stays so only if it needs over so many digits.
 func (r *rewriter) fraction(digits string, most int) value {
 	digits = strings.ReplaceAll(digits, "_", "")
@@ -211,7 +232,7 @@ func (r *rewriter) fraction(digits string, most int) value {
 		power, err := strconv.Atoi(exponent)
 		before, after, _ := strings.Cut(mantissa, ".")
 		if err != nil || power > most-len(before) || power < len(after)-most {
-			return typed(syntax.Number(digits), inexactKind)
+			return r.longNumber(digits)
 		}
 		exact, _ := new(big.Rat).SetString(digits) // It was parsed as a number.
 		digits = exact.FloatString(max(0, len(after)-power))
@@ -221,7 +242,7 @@ func (r *rewriter) fraction(digits string, most int) value {
 	}
 	before, after, _ := strings.Cut(strings.TrimLeft(digits, "+-"), ".")
 	if len(before)+len(after) > mostDigits {
-		return typed(syntax.Number(digits), inexactKind)
+		return r.longNumber(digits)
 	}
 	return typed(syntax.Number(digits), decimalKind(len(before)+len(after), len(after)))
 }

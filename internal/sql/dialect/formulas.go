@@ -1,7 +1,7 @@
 package dialect
 
 // This file keeps arithmetic on a quotient whole, so that it is worked out with all of PostgreSQL's places. Only its result is cut to a DECIMAL's.
-// A formula goes on through sum, avg and nullif. It ends at any other call, and at a column that carried.go cannot carry. Arithmetic after that drifts, and is guarded as doubt.go says.
+// A value's own formula goes on through sum, avg, nullif and a subquery's column, and is used to round it. Past those it has only the form that full.go gives it.
 
 import (
 	"fmt"
@@ -18,13 +18,13 @@ import (
 type formula struct {
 	steps    division.Steps
 	operands []value
-	// ofOneQuotient marks the parts of one.
+	// ofOneQuotient marks the text of one.
 	ofOneQuotient bool
+	// key, if set, is how its key must be written.
+	key *value
 }
 
-func (f *formula) isOneQuotient() bool { return f.steps == oneQuotient || f.ofOneQuotient }
-
-const oneQuotient = division.Operand + division.Operand + division.Over
+func (f *formula) isOneQuotient() bool { return f.steps == division.OneQuotient || f.ofOneQuotient }
 
 var steps = map[string]division.Steps{"+": division.Plus, "-": division.Minus, "*": division.Times, "/": division.Over}
 
@@ -50,6 +50,7 @@ func joined(a value, step division.Steps, b value) *formula {
 // workOut fails if a quotient in the formula would keep fewer than some digits.
 func (r *rewriter) workOut(f *formula, scale, fewest int) value {
 	digits := r.callOn(duck.Formula, f, scale, fewest)
+	r.cuts = true
 	return r.sql(fmt.Sprintf("$1 * .%0*d", scale, 1), digits).as(decimalKind(mostDigits, scale).roundedIf(true))
 }
 
@@ -57,9 +58,12 @@ func (r *rewriter) callOn(function string, f *formula, scale, fewest int) value 
 	steps, _ := strconv.ParseInt(string(f.steps), 10, 64)
 	arguments := []value{whole(scale), whole(fewest), typed(syntax.Integer(steps), bigintKind)}
 	for _, operand := range f.operands {
-		if operand.items != nil {
+		switch {
+		case operand.items != nil:
 			arguments = append(arguments, operand.items...)
-		} else {
+		case operand.is(text):
+			arguments = append(arguments, operand)
+		default:
 			arguments = append(arguments, r.divisible(operand))
 		}
 	}
@@ -80,46 +84,62 @@ func (r *rewriter) partsOf(all value) (parts []value) {
 	return parts
 }
 
-// fitsParts reports whether v has more digits in its formula, and [division.Parts] hold them unless a quotient is below 1e-12.
-func (r *rewriter) fitsParts(v value) bool {
-	if !v.lacksDigits() {
-		return false
-	}
+// fitsParts reports whether [division.Parts] hold a value's own formula, unless a quotient is below 1e-12.
+func fitsParts(f *formula) bool {
 	const ofQuotient = 28
 	var stack []int
-	operands := v.formula.operands
-	for i := range len(v.formula.steps) {
-		switch step, top := v.formula.steps[i:i+1], len(stack)-1; step {
-		case division.Operand:
+	operands := f.operands
+	for i := range len(f.steps) {
+		switch step, top := f.steps[i:i+1], len(stack)-1; step {
+		case division.Operand, division.InParts:
 			_, scale := operands[0].kind().digits()
+			if step == division.InParts || operands[0].is(text) {
+				scale = ofQuotient
+			}
 			stack, operands = append(stack, scale), operands[1:]
-		case division.InParts:
-			stack, operands = append(stack, ofQuotient), operands[1:]
 		case division.Times:
 			stack = append(stack[:top-1], stack[top-1]+stack[top])
 		default:
 			stack = append(stack[:top-1], max(stack[top-1], stack[top], ofQuotient))
 		}
 	}
-	return stack[0] <= division.PartsPlaces && r.isRepeatable(v)
+	return stack[0] <= division.PartsPlaces
 }
 
-// formulaOfSum returns that of the sum of the call's argument, or nil.
-func (c *call) formulaOfSum() *formula {
-	if c.node.Is("distinct") || !c.fitsParts(c.args[0]) {
-		return nil
+// summed gives v, which is the sum or the average of the call's argument, its formula or its full form.
+func (c *call) summed(v value) value {
+	item := c.args[0]
+	if c.node.Is("distinct") || !item.kind().rounded || !c.isRepeatable(item) {
+		return v
 	}
-	parts := c.partsOf(c.callOn(duck.FormulaInParts, c.args[0].formula, 0, 0))
+	v = v.inFull(func() *formula {
+		f := c.fullOf(item)
+		if f == nil {
+			return nil
+		}
+		parts := c.partsOf(c.callOn(duck.FormulaInParts, f, 0, 0))
+		if c.name != "avg" {
+			return c.sumOfParts(parts)
+		}
+		count := c.with("count", parts[0]).as(bigintKind) // DuckDB works out the parts once for all the aggregates.
+		return c.apply(division.Over, c.sumOfParts(parts), operand(count))
+	})
+	if v.formula = nil; item.lacksDigits() && fitsParts(item.formula) {
+		v.formula = v.full()
+	}
+	return v
+}
+
+func (c *call) sumOfParts(parts []value) *formula {
 	for i, aggregate := range []string{"sum", "sum", "sum", "max"} {
 		parts[i] = c.with(aggregate, parts[i]).as(hugeintKind)
 	}
 	return inParts(parts)
 }
 
-// withFormula notes a value's formula. A steady double that decides is worked out by that, so that it ties as in PostgreSQL.
-// So is one with a sum or a difference, which could cancel its digits.
+// withFormula notes a value's formula. A double is worked out by that if it has a sum or a difference, which could cancel its digits.
 func (r *rewriter) withFormula(v value, f *formula) value {
-	if f != nil && v.is(inexact) && (r.careful && !v.kind().drifts || strings.ContainsAny(string(f.steps), string(division.Plus+division.Minus))) {
+	if f != nil && v.is(inexact) && strings.ContainsAny(string(f.steps), string(division.Plus+division.Minus)) {
 		v = r.callOn(duck.FormulaAsDouble, f, 0, 0).as(v.kind())
 		for _, operand := range f.operands {
 			v = r.unlessLong(operand, v)
@@ -131,14 +151,16 @@ func (r *rewriter) withFormula(v value, f *formula) value {
 
 // extending returns the result of some arithmetic, which has the type that stepwise gives it.
 func (c *call) extending(a, b value, stepwise func(a, b value) value) value {
-	cutsAgain := c.cutsAgain
 	v := stepwise(a, b)
+	if step := steps[c.name]; step != "" && v.kind().rounded {
+		v = v.inFull(func() *formula { return c.apply(step, c.fullOf(a), c.fullOf(b)) })
+	}
 	if a.formula == nil && b.formula == nil {
 		return v
 	}
 	f := joined(a, steps[c.name], b)
 	if _, scale := v.kind().digits(); f != nil && v.kind().isCut() {
-		v, c.cutsAgain = c.workOut(f, scale, division.SureDigits), cutsAgain
+		v = c.workOut(f, scale, division.SureDigits)
 	}
 	return c.withFormula(v, f)
 }
@@ -148,27 +170,33 @@ func (v value) lacksDigits() bool { return v.formula != nil && (v.is(inexact) ||
 
 // toBeRounded returns a value that some function rounds to some places just as PostgreSQL does v, or refuses at a row where that is not known.
 func (r *rewriter) toBeRounded(v value, how string, scale int) value {
+	kept := min(max(scale, 0)+places-surePlaces, mostDigits-1)
 	if v.lacksDigits() && (scale > surePlaces || !v.formula.isOneQuotient()) {
-		return r.workOut(v.formula, min(max(scale, 0)+places-surePlaces, mostDigits-1), 0)
+		return r.workOut(v.formula, kept, 0)
 	}
-	if v = r.offTheStep(v, how, scale); v.forRounding == nil || scale > surePlaces {
-		return v
+	r.rounds = r.rounds || r.approximates && v.is(inexact)
+	own := v
+	if v.forRounding != nil && scale <= surePlaces {
+		own = v.forRounding(how, scale)
 	}
-	return v.forRounding(how, scale)
-}
-
-// compareByFormula goes by the sign of the difference, where the sides' own digits may be too few.
-func (r *rewriter) compareByFormula(operator string, a, b value) (_ value, ok bool) {
-	if !a.lacksDigits() && !b.lacksDigits() || operator == "COMPARE_DISTINCT_FROM" || operator == "COMPARE_NOT_DISTINCT_FROM" {
-		return value{}, false
+	if !r.isApproximate(own) || !own.is(numeric) || own.kind().isOnlyCut() && scale <= surePlaces {
+		return own
 	}
-	f, doubtful := joined(a, division.Minus, b), r.isDoubtful(a, b) || r.isDoubtful(b, a)
-	if f == nil || !doubtful && (!a.lacksDigits() || !b.lacksDigits()) {
-		return value{}, false
+	if own.is(exact) && !v.kind().drifts && scale <= surePlaces && r.numerics == InDecimals {
+		// Its full form could take an average off the scan. The run in doubles has that, for the rare row that needs it.
+		units, gap := r.toStep(own, how, scale)
+		return r.unlessSmall(r.sql("$1 >= 1e13 OR CASE WHEN $2 < 1e-14 * $1 THEN $3 <> round($3, $4) END", units, gap, own, whole(scale+1)), own)
 	}
-	v := r.comparison(operator, r.workOut(f, places-surePlaces, 0), whole(0))
-	if operator == "COMPARE_EQUAL" && !doubtful { // A join needs the sides apart.
-		v = r.conjoin("AND", []value{r.comparison(operator, a, b), v})
+	f := r.decidingForm(v)
+	switch {
+	case f == nil:
+		return r.offTheStep(v, how, scale)
+	case scale > surePlaces:
+		return r.workOut(f, kept, 0)
 	}
-	return v, true
+	units, gap := r.toStep(own, how, scale)
+	own = r.exactly(own)
+	_, has := own.kind().digits()
+	inFull := r.workOut(f, has, 0)
+	return r.sql("CASE WHEN $2 < 1e-4 + 1e-9 * $1 THEN $3 ELSE $4 END", units, gap, inFull, own).as(inFull.kind())
 }

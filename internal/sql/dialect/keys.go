@@ -1,9 +1,8 @@
 package dialect
 
-// This file sorts and groups by all of a formula's digits. Its value is cut to a DECIMAL or a double, where some that differ in PostgreSQL are equal.
+// This file sorts and groups by a numeric's full form. Its value is cut to a DECIMAL or a double, where some that differ in PostgreSQL are equal.
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,63 +11,53 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
-// keyOf returns text that sorts and ties as v does in PostgreSQL, or v.
-// One quotient in a DECIMAL needs none, and so stays on the scan: its last places tell it from an equal one that is cut elsewhere.
+// keyOf returns text that sorts and ties as an approximate numeric does in PostgreSQL. Any other value is its own key.
 func (r *rewriter) keyOf(v value) (_ value, isText bool) {
-	keyed := value{kind: v.kind, formula: cmp.Or(v.formula, v.ofGroup)}
-	if r.groupsByAll || !keyed.lacksDigits() || keyed.formula.isOneQuotient() && !v.is(inexact) || !r.isRepeatable(v) {
+	if r.groupsByAll || !r.isApproximate(v) {
 		return v, false
 	}
-	return r.callOn(duck.FormulaAsKey, keyed.formula, 0, 0).as(textKind), true
+	f := r.decidingForm(v)
+	if f == nil {
+		r.mustTie(v)
+		return v, false
+	}
+	return r.key(f), true
 }
 
-// isRepeatable reports whether v has the same value if it is written again.
+// isRepeatable reports whether v has the same value if it is written again. The clock stands still for a statement.
 func (r *rewriter) isRepeatable(v value) bool {
-	return !syntax.Has(v.node, func(n syntax.Node) bool { return r.functions.Of(n)&(syntax.Unstable|syntax.Unnests) != 0 })
+	return !syntax.Has(v.node, func(n syntax.Node) bool {
+		return r.functions.Of(n)&(syntax.Unstable|syntax.Unnests) != 0 && syntax.ClockType(n.Function()) == ""
+	})
 }
 
-// byKeys puts keys in place of the first few of some values. A field of n lists those, or orders by them.
-func (r *rewriter) byKeys(n syntax.Node, field string, values []value, few int) (syntax.Node, []value) {
-	nodes, values := n.Children(field), slices.Clone(values)
-	for i, node := range nodes[:max(0, min(few, len(nodes), len(values)))] {
+// byKeys puts keys in place of some values. A field of n lists those, or orders by them.
+func (r *rewriter) byKeys(n syntax.Node, field string, values []value) syntax.Node {
+	nodes := n.Children(field)
+	for i, node := range nodes[:min(len(nodes), len(values))] {
 		key, isText := r.keyOf(values[i])
 		if !isText {
 			continue
 		}
-		if values[i], nodes[i] = key, key.node; node.Class() == "" {
+		if nodes[i] = key.node; node.Class() == "" {
 			nodes[i] = node.With(syntax.Node{"expression": key.node})
 		}
 		n = n.With(syntax.Node{field: syntax.List(nodes...)})
 	}
-	return n, values
-}
-
-// sortedByKeys leaves the last value as it is, since its ties may come in any order.
-func (r *rewriter) sortedByKeys(n syntax.Node, values []value) syntax.Node {
-	n, values = r.byKeys(n, "orders", values, len(values)-1)
-	r.mustSort(values...)
-	return n
-}
-
-// tiedByKeys is for values whose ties all count.
-func (r *rewriter) tiedByKeys(n syntax.Node, field string, values []value) syntax.Node {
-	n, values = r.byKeys(n, field, values, len(values))
-	r.mustTie(values...)
 	return n
 }
 
 // distinctByKeys makes a DISTINCT ON of a DISTINCT, if an item has a key.
 func (r *rewriter) distinctByKeys(modifier syntax.Node, items []value) syntax.Node {
 	const field = "distinct_on_targets"
-	if !slices.ContainsFunc(items, func(v value) bool { _, isText := r.keyOf(v); return isText }) {
-		r.mustTie(items...)
+	if !slices.ContainsFunc(items, r.isApproximate) {
 		return modifier
 	}
 	positions := make([]syntax.Node, len(items))
 	for i := range items {
 		positions[i] = syntax.Integer(int64(i + 1))
 	}
-	return r.tiedByKeys(modifier.With(syntax.Node{field: syntax.List(positions...)}), field, items)
+	return r.byKeys(modifier.With(syntax.Node{field: syntax.List(positions...)}), field, items)
 }
 
 // groupedByKeys adds each group's key to the sets that have the group.
@@ -113,39 +102,38 @@ func (rel relation) values() []value {
 func (r *rewriter) modifiers(query syntax.Node, s *scope, rel relation) syntax.Node {
 	modifiers := query.Children("modifiers")
 	for i, modifier := range modifiers {
-		rewritten, keys := r.keyed(syntax.Node{"modifier": modifier}, s, "modifier")
+		rewritten, keys := keyedBy(syntax.Node{"modifier": modifier}, func(n syntax.Node) value {
+			if path := n.Names("column_names"); len(path) == 1 && rel.find(path[0]) >= 0 && modifier.Type() != "LIMIT_MODIFIER" {
+				return r.column(n, s) // It names an item, and not the group of that name.
+			}
+			return r.expression(n, s)
+		}, "modifier")
 		switch modifiers[i] = rewritten.Child("modifier"); {
 		case modifier.Type() == "ORDER_MODIFIER":
-			modifiers[i] = r.sortedByKeys(modifiers[i], rel.keys(keys, relation{}))
+			modifiers[i] = r.byKeys(modifiers[i], "orders", rel.keys(keys, relation{}))
 		case modifier.Type() != "DISTINCT_MODIFIER":
 		case len(keys) == 0:
 			modifiers[i] = r.distinctByKeys(modifiers[i], rel.values())
 		default:
-			modifiers[i] = r.tiedByKeys(modifiers[i], "distinct_on_targets", rel.keys(keys, relation{}))
+			modifiers[i] = r.byKeys(modifiers[i], "distinct_on_targets", rel.keys(keys, relation{}))
 		}
 	}
 	return query.With(syntax.Node{"modifiers": syntax.List(modifiers...)})
 }
-
-// byRow has the window functions that tell tied rows apart.
-var byRow = []string{"row_number", "lag", "lead", "ntile"}
 
 // window rewrites a call's PARTITION BY and the ORDER BY beside it.
 func (c *call) window() {
 	var partitions, orders []value
 	c.node, partitions = c.keyed(c.node, c.scope, "partitions")
 	c.node, orders = c.keyed(c.node, c.scope, "orders")
-	c.node = c.tiedByKeys(c.node, "partitions", partitions)
+	c.node = c.byKeys(c.node, "partitions", partitions)
 	subtracts := func(bound string) bool {
 		return strings.HasPrefix(c.node.Text(bound), "EXPR_") && strings.HasSuffix(c.node.Text(bound), "_RANGE")
 	}
-	switch {
-	case slices.Contains(byRow, c.name):
-		c.node = c.sortedByKeys(c.node, orders)
-	case subtracts("start") || subtracts("end"):
+	if subtracts("start") || subtracts("end") {
 		c.mustTie(orders...)
-	default:
-		c.node = c.tiedByKeys(c.node, "orders", orders)
+	} else {
+		c.node = c.byKeys(c.node, "orders", orders)
 	}
 }
 
@@ -162,17 +150,29 @@ func sortOf(n syntax.Node) string {
 	return n.Function() + n.Child("type_expr").Text("type_name") + " of " + strings.Join(within, " ")
 }
 
-// groupedSorts has those of a query's groups. DuckDB finds a group in an expression only if it is written alike, so these may have no other form.
-func groupedSorts(query syntax.Node) (sorts []string) {
+// groupsOf returns a query's groups, and the items that they may name.
+func groupsOf(query syntax.Node) (groups []syntax.Node) {
 	items, names := query.Children("select_list"), itemNames(query)
 	for _, group := range query.Children("group_expressions") {
-		sorts = append(sorts, sortOf(group))
+		groups = append(groups, group)
 		position, _ := group.Literal("INTEGER")
 		for i, item := range items {
 			if position == strconv.Itoa(i+1) || names[i] != "" && strings.EqualFold(names[i], strings.Join(group.Names("column_names"), ".")) {
-				sorts = append(sorts, sortOf(item))
+				groups = append(groups, item)
 			}
 		}
 	}
+	return groups
+}
+
+// groupedSorts has those of a query's groups. DuckDB finds a group in an expression only if it is written alike, so these may have no other form.
+func groupedSorts(query syntax.Node) (sorts []string) {
+	for _, group := range groupsOf(query) {
+		sorts = append(sorts, sortOf(group))
+	}
 	return sorts
+}
+
+func groupsByColumns(query syntax.Node) bool {
+	return !slices.ContainsFunc(groupsOf(query), func(n syntax.Node) bool { return n.Class() != "COLUMN_REF" && n.Class() != "CONSTANT" })
 }

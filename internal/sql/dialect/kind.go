@@ -16,6 +16,8 @@ type kind struct {
 	padded bool
 	// drifts marks a rounded one whose error may have grown by arithmetic, so that equal values differ.
 	drifts bool
+	// recut marks a rounded DECIMAL that is not just PostgreSQL's value cut to its places, since an operand was cut or padded.
+	recut bool
 }
 
 var (
@@ -49,9 +51,31 @@ func decimalKind(width, scale int) kind {
 	return kind{duck: fmt.Sprintf("DECIMAL(%d,%d)", width, scale)}
 }
 
-func (k kind) roundedIf(rounded bool) kind { return kind{k.duck, rounded, k.padded, k.drifts} }
+func (k kind) roundedIf(rounded bool) kind {
+	k.rounded = rounded
+	return k
+}
 
-func (k kind) driftingIf(drifts bool) kind { return kind{k.duck, k.rounded, k.padded, drifts} }
+func (k kind) driftingIf(drifts bool) kind {
+	k.drifts = drifts
+	return k
+}
+
+// recutIf leaves a mark that it has.
+func (k kind) recutIf(recut bool) kind {
+	k.recut = k.recut || recut && k.isCut()
+	return k
+}
+
+// roundedLike gives it the marks of another's rounding.
+func (k kind) roundedLike(other kind) kind {
+	k.rounded, k.drifts, k.recut = other.rounded, other.drifts, other.recut
+	return k
+}
+
+// isOnlyCut reports whether it is PostgreSQL's value, cut as [division.Divider.Divide] cuts one.
+// Equal values are then equal here, and it lies on the right side of any short number.
+func (k kind) isOnlyCut() bool { return k.isCut() && !k.drifts && !k.recut }
 
 // isCut reports whether it is a DECIMAL that may hold only the first places of a quotient.
 func (k kind) isCut() bool {
@@ -134,10 +158,14 @@ func (k kind) item() kind {
 	if !k.is(array) {
 		return unknownKind
 	}
-	return kind{k.duck[:strings.LastIndex(k.duck, "[")], k.rounded, k.padded, k.drifts}
+	k.duck = k.duck[:strings.LastIndex(k.duck, "[")]
+	return k
 }
 
-func (k kind) list() kind { return kind{k.duck + "[]", k.rounded, k.padded, k.drifts} }
+func (k kind) list() kind {
+	k.duck += "[]"
+	return k
+}
 
 // digits returns how many an integer or an exact numeric may have on each side of its point.
 func (k kind) digits() (whole, scale int) {

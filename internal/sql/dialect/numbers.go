@@ -1,6 +1,7 @@
 package dialect
 
 import (
+	"fmt"
 	"math/big"
 	"strings"
 
@@ -20,7 +21,11 @@ var numberRules = []rule{
 	{"round trunc", takes(integer|numeric, int2|int4), (*call).roundNumeric},
 	{"sign", takes(integer | float), gives(doubleKind)},
 	{"sign", takes(numeric), func(c *call) value {
-		return c.to(decimalKind(1, 0), c.with(c.name, c.matchable(c.args[0], whole(0))))
+		v := c.args[0]
+		if c.areDoubtful(v, whole(0)) && c.decidingForm(v) != nil {
+			v = c.roughly(c.fullOf(v))
+		}
+		return c.to(decimalKind(1, 0), c.with(c.name, c.matchable(v, whole(0))))
 	}},
 	{"sqrt exp ln log log10", takes(number), (*call).transcendental},
 	{"^ pow power", takes(number, number), (*call).transcendental},
@@ -72,6 +77,8 @@ func (c *call) arithmetic() value {
 		return c.ofFloats(realKind, a, b)
 	case all&float != 0:
 		return c.ofFloats(doubleKind, a, b)
+	case c.name == "%" || c.name == "mod":
+		return c.remainder(a, b)
 	case all&inexact != 0:
 		return c.extending(a, b, c.ofDoubles)
 	}
@@ -86,12 +93,23 @@ func (r *rewriter) widen(k kind, v value) value {
 	return r.to(k, v)
 }
 
+// remainder jumps at each multiple of b, so a must lie on the right side of those.
+func (c *call) remainder(a, b value) value {
+	if c.isApproximate(b) {
+		c.undecided("a remainder by")
+	}
+	if c.isApproximate(a) && !a.kind().isOnlyCut() {
+		if f := c.decidingForm(a); f != nil {
+			a = c.workOut(f, places, 0)
+		} else {
+			c.undecided("a remainder of")
+		}
+	}
+	return c.ofNumerics(c.exactly(a), c.exactly(b))
+}
+
 // ofDoubles is for numerics that only a double can hold.
 func (c *call) ofDoubles(a, b value) value {
-	if c.name == "%" || c.name == "mod" {
-		c.mustTie(a, b)
-		return c.ofNumerics(c.exactly(a), c.exactly(b))
-	}
 	v := c.ofFloats(doubleKind, c.asDouble(a), c.asDouble(b))
 	switch {
 	case c.name == "-":
@@ -153,7 +171,7 @@ func (c *call) ofNumerics(a, b value) value {
 	default:
 		v = c.with(c.name, a, b)
 	}
-	return v.as(v.kind().roundedIf(rounded).paddedIf(anyPadded(a, b)).driftingIf(drifts))
+	return v.as(v.kind().roundedIf(rounded).paddedIf(anyPadded(a, b)).driftingIf(drifts).recutIf(true))
 }
 
 func (r *rewriter) product(a, b value) value {
@@ -195,7 +213,20 @@ func (c *call) signed() value {
 	case k.is(exact) && !k.isDecimal():
 		v = c.to(hugeintKind.roundedIf(k.rounded), v)
 	}
-	return c.with(c.name, v).as(v.kind())
+	result := c.with(c.name, v).as(v.kind())
+	if !v.kind().rounded {
+		return result
+	}
+	return result.inFull(func() *formula {
+		switch f := c.fullOf(c.args[0]); c.name {
+		case "+":
+			return f
+		case "-":
+			return c.apply(division.Minus, operand(whole(0)), f)
+		default:
+			return c.apply(division.Size, f)
+		}
+	})
 }
 
 // shift leaves it to DuckDB to fail where bits would be lost on the left.
@@ -264,14 +295,27 @@ func (c *call) transcendental() value {
 	if (all&numeric == 0 || all&float != 0) && (c.name != "log" || len(c.args) == 1) {
 		return c.with(c.name, each(c.args, func(v value) value { return c.to(doubleKind, v) })...).as(doubleKind)
 	}
-	if v, ok := c.wholePower(); ok {
-		return v
+	power, ok := c.wholePower()
+	if ok && c.numerics == InDecimals {
+		return power
 	}
+	v := c.inDoubles()
+	if c.name == "sqrt" {
+		return v.inFull(func() *formula { return c.apply(division.Root, c.fullOf(c.args[0])) })
+	}
+	v.full = power.full
+	return v
+}
+
+func (c *call) inDoubles() value {
 	c.roots = true
 	v := c.with(c.name, each(c.args, c.asDouble)...)
 	if strings.HasPrefix(c.name, "l") {
 		for _, arg := range c.args { // A logarithm is about the difference from 1.
 			if _, scale := arg.kind().digits(); arg.is(inexact) || scale > 6 {
+				if arg.is(exact) && !arg.kind().drifts && !arg.kind().recut { // Its 1 is PostgreSQL's.
+					arg = c.sql("nullif($1, 1)", arg).as(arg.kind())
+				}
 				v = c.unlessCancelled(c.to(inexactKind.driftingIf(arg.kind().drifts), arg), whole(1), v)
 			}
 		}
@@ -296,7 +340,7 @@ func (c *call) transcendental() value {
 
 // wholePower multiplies out a square, a cube or a fourth power. PostgreSQL keeps 16 places of those.
 func (c *call) wholePower() (_ value, ok bool) {
-	if len(c.args) != 2 || c.name == "log" || c.numerics == InDoubles || !c.args[0].is(integer|exact) {
+	if len(c.args) != 2 || c.name == "log" || !c.args[0].is(integer|exact) {
 		return value{}, false
 	}
 	base, exponent := c.args[0], positiveLiteral(c.args[1])
@@ -305,8 +349,15 @@ func (c *call) wholePower() (_ value, ok bool) {
 		return value{}, false
 	}
 	times := int(exponent.Num().Int64())
+	c.cuts = true
 	v := c.sql("$1"+strings.Repeat(" * $1", times-1), c.to(decimalKind(mostDigits, scale), base))
-	return v.as(decimalKind(mostDigits, times*scale).roundedIf(true)), true
+	return v.as(decimalKind(mostDigits, times*scale).roundedIf(true)).inFull(func() *formula {
+		f := operand(c.fraction("1."+strings.Repeat("0", 16-times*scale), places))
+		for range times {
+			f = c.apply(division.Times, f, operand(base))
+		}
+		return f
+	}), true
 }
 
 func (c *call) extreme() value {
@@ -316,7 +367,16 @@ func (c *call) extreme() value {
 		v = c.call(map[string]string{"greatest": "list_max", "least": "list_min"}[c.name], c.call("list_value", args...))
 	}
 	v.kind = common
-	return v
+	return c.chosen(v, c.args, c.sortable, func(texts []value) value {
+		for i, text := range texts { // PostgreSQL takes the first of equal values.
+			rank := i
+			if c.name == "greatest" {
+				rank = len(texts) - i
+			}
+			texts[i] = c.sql("replace($1, ' ', $2)", text, quoted(fmt.Sprintf(" %06d:", rank)))
+		}
+		return c.with(c.name, texts...)
+	})
 }
 
 // nullIf has the type that its first argument is compared as.
@@ -334,10 +394,14 @@ func (c *call) nullIf() value {
 	case a.is(float4) && b.is(integer|numeric):
 		b = c.to(doubleKind, b)
 	}
-	v := c.with(c.name, c.matchable(a, b), b)
-	if equal, ok := c.compareByFormula("COMPARE_EQUAL", a, b); ok && c.isRepeatable(a) {
+	var v value
+	if equal, ok := c.compareInFull("COMPARE_EQUAL", a, b); ok {
 		v = c.sql("CASE WHEN $1 THEN NULL ELSE $2 END", equal, a)
+	} else {
+		v = c.with(c.name, c.matchable(a, b), b)
 	}
+	result := v
+	v = c.chosen(v, []value{a}, c.fullText, func(texts []value) value { return c.sql("CASE WHEN $1 IS NOT NULL THEN $2 END", result, texts[0]) })
 	if a.formula != nil && c.isRepeatable(v) { // A product with 1 keeps the places.
 		v.formula = joined(a, division.Times, c.sql("CASE WHEN $1 IS NOT NULL THEN 1 END", v).as(integerKind))
 	}

@@ -62,7 +62,7 @@ func (r *rewriter) quotient(a, b value) value {
 	default:
 		v, decimal = r.decimalQuotient(a, b, division.SureDigits), r.decimalQuotient(a, b, 0)
 	}
-	v = r.withFormula(v, joined(a, division.Over, b))
+	v = r.withFormula(v, joined(a, division.Over, b)).inFull(func() *formula { return r.apply(division.Over, r.fullOf(a), r.fullOf(b)) })
 	v.forRounding = func(how string, _ int) value {
 		if how == "floor" && divisor != nil {
 			if floor, ok := r.floorQuotient(a, divisor); ok {
@@ -76,8 +76,8 @@ func (r *rewriter) quotient(a, b value) value {
 
 // decimalQuotient has PostgreSQL's digits, as far as its places hold them. It fails if it has fewer than some.
 func (r *rewriter) decimalQuotient(a, b value, fewest int) value {
-	r.cuts, r.cutsAgain = true, r.cutsAgain || anyRounded(a, b)
-	return r.call(duck.Quotient, r.divisible(a), r.divisible(b), whole(leastPlaces(a, b)), whole(fewest)).as(roundedKind)
+	r.cuts = true
+	return r.call(duck.Quotient, r.divisible(a), r.divisible(b), whole(leastPlaces(a, b)), whole(fewest)).as(roundedKind.recutIf(anyRounded(a, b) || anyPadded(a, b)))
 }
 
 // divisible gives an integer or an exact numeric a type that the functions of [duck] take.
@@ -145,13 +145,14 @@ func (r *rewriter) byReciprocal(a, b value, divisor *big.Rat) (_ value, ok bool)
 	}
 	product := r.product(decimal, r.fraction(reciprocal.FloatString(more), places))
 	k := product.kind().roundedIf(true)
+	r.cuts = true
 	// PostgreSQL may cut a large one before it ends.
 	size, _ := divisor.Float64()
 	uncut := size * division.Uncut(scale)
 	if scale <= leastPlaces(a, b) || math.Pow10(before) <= uncut {
 		return product.as(k), true
 	}
-	cut := r.workOut(&formula{steps: oneQuotient, operands: []value{a, b}}, scale, 0)
+	cut := r.workOut(&formula{steps: division.OneQuotient, operands: []value{a, b}}, scale, 0)
 	return r.sql(fmt.Sprintf("CASE WHEN abs($1::DOUBLE) < %e THEN $2 ELSE $3 END", 0.99*uncut), a, r.to(cut.kind(), product), cut).as(cut.kind()), true
 }
 
@@ -181,7 +182,10 @@ func (r *rewriter) floatAsNumeric(float value) value {
 	if r.numerics == InDoubles {
 		v = r.approximated(r.to(doubleKind, r.digitsOf(float)), true)
 	}
+	r.cuts = true
+	v = v.inFull(func() *formula { return operand(r.digitsOf(float)) })
 	v.forRounding = func(how string, scale int) value {
+		decimal := r.castForRounding(decimal, r.digitsOf(float), r.sql("abs($1) BETWEEN 5e-324 AND 1e-4", float))
 		if how != "round" || scale < 0 || !float.is(float8) {
 			return decimal
 		}
@@ -196,15 +200,27 @@ func (r *rewriter) floatAsNumeric(float value) value {
 // textAsNumeric is a cast to numeric. A long number there may be an id, of which every digit counts.
 func (r *rewriter) textAsNumeric(text value) value {
 	decimal := r.to(roundedKind, text)
-	v := r.unlessSmall(r.sql(`$1 AND regexp_matches($2, '[eE]-|\.\d{19}')`, r.isSmall(r.sql("TRY_CAST($1 AS DOUBLE)", text)), text), decimal)
+	digits := r.to(textKind, text)
+	small := r.isSmall(r.sql("TRY_CAST($1 AS DOUBLE)", text))
+	losesPlaces := r.sql(`(strlen($2) > 19 OR $1) AND regexp_matches($2, '[eE]-|\.\d{18}0*[1-9]')`, small, digits)
+	v := r.unlessSmall(losesPlaces, decimal)
 	if r.numerics == InDoubles {
 		v = r.approximated(r.to(doubleKind, text), true)
 		long := r.sql("abs($1) >= 1e15", v)
 		if r.careful {
-			long = r.sql(`$1 OR regexp_matches(replace($2, '.', ''), '[1-9]\d{14,}[1-9]')`, long, r.to(textKind, text))
+			long = r.sql(`$1 OR regexp_matches(replace($2, '.', ''), '[1-9]\d{14,}[1-9]')`, long, digits)
 		}
 		v = r.unless(long, "a cast to numeric of text with so many digits", "give a precision and a scale", v)
 	}
-	v.forRounding = func(string, int) value { return decimal }
-	return v
+	r.cuts = true
+	v.forRounding = func(string, int) value { return r.castForRounding(decimal, digits, losesPlaces) }
+	return v.inFull(func() *formula { return operand(digits) })
+}
+
+// castForRounding returns a DECIMAL that is rounded as some digits are. DuckDB's cast will do, unless it loses places and lands on a short number.
+func (r *rewriter) castForRounding(decimal, digits, losesPlaces value) value {
+	if r.numerics == InDoubles {
+		return r.workOut(operand(digits), places, 0)
+	}
+	return r.unlessSmall(r.sql("CASE WHEN $1 THEN $2 = round($2, $3) END", losesPlaces, decimal, whole(surePlaces+1)), decimal)
 }

@@ -28,6 +28,9 @@ func RefusalIn(message string) (string, bool) {
 	if unread || strings.Contains(message, division.ErrLarge.Error()) {
 		return (&Refusal{"a quotient or a cast to numeric whose value is not a number below 1e20", "work in float8"}).Error(), true
 	}
+	if strings.Contains(message, division.ErrPlaces.Error()) {
+		return (&Refusal{"sorting or testing a quotient or a root of a numeric whose places are not known", roundOrFloat}).Error(), true
+	}
 	if strings.Contains(message, "Function with name "+duck.FunctionPrefix) {
 		return (&Refusal{"a quotient of each row, on a server of an earlier release,", "upgrade the servers first"}).Error(), true
 	}

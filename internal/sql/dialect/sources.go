@@ -190,5 +190,13 @@ func (r *rewriter) generator(n syntax.Node, s *scope) (syntax.Node, relation) {
 	default:
 		n = n.With(syntax.Node{"column_name_alias": syntax.List(alias)})
 	}
+	if c.name == "generate_series" && item() == integerKind { // DuckDB's gives a BIGINT.
+		var items []syntax.Node
+		for _, column := range rel.columns {
+			items = append(items, syntax.Cast(syntax.Column(column.name), column.kind().duck).As(column.name))
+		}
+		series := syntax.Select(items, n.With(syntax.Node{"alias": "", "column_name_alias": []any{}}))
+		n = syntax.Derived(series, cmp.Or(n.Text("alias"), c.name)).With(syntax.Node{"column_name_alias": n["column_name_alias"]})
+	}
 	return n, rel
 }

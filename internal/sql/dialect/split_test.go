@@ -57,7 +57,13 @@ var dashboards = map[string]string{
 	"SELECT page, percentile_cont(0.95) WITHIN GROUP (ORDER BY price DESC), avg(DISTINCT n), count(DISTINCT id)" + recent + " GROUP BY page ORDER BY 2": "list(",
 	"SELECT floor(extract(epoch FROM ts) / 60) * 60, stddev(id)" + recent + " GROUP BY 1":                                                               "// 60000000",
 	"SELECT page, round(avg(price / n), 2)" + recent + " GROUP BY page ORDER BY sum(price / n), page":                                                   "EXPORT_STATE",
-	"SELECT ts::date, n / 2, ms::text" + recent + " AND (n, id) > (1, 2) ORDER BY ts DESC LIMIT 10":                                                     "LIMIT 10",
+	"SELECT page" + recent + " GROUP BY page ORDER BY coalesce(sum(id) / nullif(sum(n), 0), 0) DESC, max(price / n), stddev(n) / avg(n)":                "EXPORT_STATE",
+	"SELECT * FROM (SELECT page, avg(n) AS mean" + recent + " GROUP BY page) s ORDER BY mean":                                                           "EXPORT_STATE",
+	"SELECT page, avg(n)" + recent + " GROUP BY page UNION ALL SELECT 'goal', 1 ORDER BY 2":                                                             "EXPORT_STATE",
+	"SELECT price / n, count(*)" + recent + " GROUP BY 1":                                                                                               "GROUP BY",
+	"SELECT DISTINCT price / n" + recent:                                                            "DISTINCT",
+	"SELECT id, price / n AS each" + recent + " ORDER BY each DESC LIMIT 10":                        "LIMIT 10",
+	"SELECT ts::date, n / 2, ms::text" + recent + " AND (n, id) > (1, 2) ORDER BY ts DESC LIMIT 10": "LIMIT 10",
 }
 
 func TestADashboardIsStillPrunedAndSplit(t *testing.T) {

@@ -84,7 +84,12 @@ func (r *rewriter) commonType(values []value) kind {
 		w, s := k.digits()
 		whole, scale = max(whole, w), max(scale, s)
 	}
-	return decimalKind(min(whole+scale, mostDigits), scale).roundedIf(anyRounded(values...)).driftingIf(slices.ContainsFunc(kinds, func(k kind) bool { return k.drifts }))
+	shared := decimalKind(min(whole+scale, mostDigits), scale).roundedIf(anyRounded(values...))
+	for _, k := range kinds {
+		_, own := k.digits()
+		shared = shared.driftingIf(shared.drifts || k.drifts).recutIf(k.recut || k.isCut() && own != scale)
+	}
+	return shared
 }
 
 var numberText = regexp.MustCompile(`^[+-]?(\d{1,100}\.?\d{0,100}|\.\d{1,100})([eE][+-]?\d{1,3})?$`)

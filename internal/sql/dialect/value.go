@@ -28,8 +28,8 @@ type value struct {
 	forRounding func(how string, scale int) value
 	// formula, if set, is all of the arithmetic that gives it, which has a quotient.
 	formula *formula
-	// ofGroup has that instead for one that may be a group, where only [rewriter.keyOf] can use it.
-	ofGroup *formula
+	// full, if set, builds a formula with all of its digits, or gives nil. It is slower than the value, so only a decision uses it.
+	full func() *formula
 	// unscaled, if set, is a DECIMAL's digits as a BIGINT.
 	unscaled *value
 	// document, if set, is the whole text from which this JSON was taken.
@@ -43,6 +43,13 @@ const nodeSize = 200
 
 func typed(node syntax.Node, k kind) value {
 	return value{node: node, kind: func() kind { return k }, size: nodeSize + len(node.Child("literal").Text("text"))}
+}
+
+// sized is typed for a node that may be large.
+func sized(node syntax.Node, k kind) value {
+	v := typed(node, k)
+	v.size = syntax.Size(node)
+	return v
 }
 
 func quoted(text string) value { return typed(syntax.String(text), untypedKind) }
@@ -155,8 +162,8 @@ func (r *rewriter) call(name string, operands ...value) value {
 
 // to has DuckDB convert to a number, text, a time or a list of those.
 func (r *rewriter) to(k kind, v value) value {
-	if (v.formula != nil || v.ofGroup != nil) && v.kind() != k {
-		v.formula, v.ofGroup = nil, nil
+	if (v.formula != nil || v.full != nil) && v.kind() != k {
+		v.formula, v.full = nil, nil
 	}
 	if v.kind().duck != k.duck {
 		v = r.sql("CAST($1 AS "+k.duck+")", v)
@@ -209,7 +216,11 @@ func (r *rewriter) kindOf(shape func([]syntax.Node) syntax.Node, operands []valu
 			r.types.Add(key, name)
 		}
 	}
-	return kind{duck: name}.paddedIf(anyPadded(operands...))
+	k := kind{duck: name}.paddedIf(anyPadded(operands...))
+	if k.item().is(exact|float8) && anyRounded(operands...) || (k.is(record) || k.item().is(record)) && slices.ContainsFunc(operands, r.isApproximate) {
+		k.rounded, k.drifts = true, true
+	}
+	return k
 }
 
 // describe returns the columns of a query that reads no table, or nil. More SQL may follow it.

@@ -15,16 +15,20 @@ type Spread struct {
 
 // Deviation is as [Divider.Divide], to [Places].
 func (d *Divider) Deviation(s Spread) (Number, error) {
-	t, err := d.deviation(s, false)
+	t, err := d.deviation(s)
 	if err != nil {
 		return Number{}, err
 	}
 	return d.keep(&t.digits, t.scale, Cut{Places: Places})
 }
 
-// DeviationAsDouble is as [Divider.asDouble] says.
+// DeviationAsDouble gives the nearest to PostgreSQL's value.
 func (d *Divider) DeviationAsDouble(s Spread) (float64, error) {
-	return d.asDouble(func(usual bool) (*term, error) { return d.deviation(s, usual) })
+	t, err := d.deviation(s)
+	if err != nil {
+		return 0, err
+	}
+	return t.double(), nil
 }
 
 // takeSpread makes the operands those of the variance.
@@ -43,16 +47,12 @@ func (d *Divider) takeSpread(s Spread) error {
 	return nil
 }
 
-func (d *Divider) deviation(s Spread, usual bool) (*term, error) {
+func (d *Divider) deviation(s Spread) (*term, error) {
 	t := &d.terms[0]
 	if err := d.takeSpread(s); err != nil || d.a.Sign() <= 0 {
 		return new(term), err
 	}
-	t.scale = max(d.places(2*s.Sum.Scale, 0, usual), s.Least)
+	t.scale, t.padded = max(d.places(2*s.Sum.Scale, 0), s.Least), false
 	t.digits.Set(d.rounded(t.scale))
-	if s.Root { // It is taken of a variance that is already rounded.
-		twice := t.digits.Sqrt(d.scaled.Lsh(d.scaled.Mul(&t.digits, powers[t.scale]), 2))
-		t.digits.Rsh(twice.Add(twice, powers[0]), 1)
-	}
-	return t, nil
+	return t, d.variance(t, s.Root)
 }

@@ -25,6 +25,8 @@ const (
 type Number struct {
 	High, Low uint64
 	Scale     int
+	// Text, if set, has a formula's operand instead, as a numeral or as [Divider.AppendText] writes it.
+	Text *string
 }
 
 // These reach users as DuckDB's messages.
@@ -60,8 +62,6 @@ type Divider struct {
 	// a and b are the operands' sizes, and shift is how many more places b has.
 	a, b  big.Int
 	shift int
-	// unusual is set by a quotient that may not have the usual places.
-	unusual bool
 
 	scaled, quotient, rest, kept big.Int
 	terms                        [MostSteps/2 + 1]term
@@ -74,7 +74,7 @@ func (d *Divider) Divide(a, b Number, cut Cut) (Number, error) {
 	if err != nil || d.a.Sign() == 0 {
 		return Number{Scale: cut.Places}, err
 	}
-	places := max(d.places(a.Scale, b.Scale, false), cut.Least)
+	places := max(d.places(a.Scale, b.Scale), cut.Least)
 	q, err := d.keep(d.rounded(places), places, cut)
 	if negative {
 		q = q.negated()
@@ -110,14 +110,12 @@ func (d *Divider) take(a, b Number) (negative bool, _ error) {
 	return negative, nil
 }
 
-// places are those that PostgreSQL wants, which may be below zero. Where the first groups are equal it may want four more than
-// the usual ones, which it would give an equal quotient of other operands.
-func (d *Divider) places(aScale, bScale int, usual bool) int {
+// places are those that PostgreSQL wants, which may be below zero.
+func (d *Divider) places(aScale, bScale int) int {
 	aWeight, aFirst := d.firstGroup(&d.a, aScale)
 	bWeight, bFirst := d.firstGroup(&d.b, bScale)
 	places := 16 - 4*(aWeight-bWeight)
-	d.unusual = d.unusual || aFirst == bFirst
-	if aFirst < bFirst || aFirst == bFirst && (!usual || d.rounded(places+4).Cmp(powers[20]) < 0) {
+	if aFirst <= bFirst {
 		places += 4
 	}
 	return places
@@ -146,12 +144,16 @@ func (d *Divider) firstGroup(size *big.Int, scale int) (weight int, group uint64
 
 // rounded returns the digits of the quotient's size, to some places.
 func (d *Divider) rounded(places int) *big.Int {
-	if places += d.shift; places < 0 {
-		d.nearest(&d.quotient, &d.a, d.scaled.Mul(&d.b, powers[-places]))
-	} else {
-		d.nearest(&d.quotient, d.scaled.Mul(&d.a, powers[places]), &d.b)
-	}
+	d.ends(places)
 	return &d.quotient
+}
+
+// ends works those out, and reports whether none is left over.
+func (d *Divider) ends(places int) bool {
+	if places += d.shift; places < 0 {
+		return d.nearest(&d.quotient, &d.a, d.scaled.Mul(&d.b, powers[-places])) == 0
+	}
+	return d.nearest(&d.quotient, d.scaled.Mul(&d.a, powers[places]), &d.b) == 0
 }
 
 // nearest sets z to x/y, with a half rounded up. It returns the side of z on which x/y lies.

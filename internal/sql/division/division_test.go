@@ -82,13 +82,18 @@ var number = rapid.Custom(func(t *rapid.T) Number {
 	return n
 })
 
+var text = rapid.Custom(func(t *rapid.T) Number {
+	text := rapid.StringMatching(`-?\d{0,400}\.?\d{0,400}(e-?\d{1,5})?|[<=>][-45]\d{0,450}~?( (\d:)?\??-?\d{0,4})?|.{0,8}`).Draw(t, "text")
+	return Number{Text: &text}
+})
+
 // A panic in one of DuckDB's threads would end the process.
 func TestAnyArgumentsGiveAValueOrAnError(t *testing.T) {
 	var d Divider
 	rapid.Check(t, func(t *rapid.T) {
 		for range 30 {
 			steps := Steps(rapid.StringMatching(`1(1[2-5]){0,9}|1{9}[45]{8}|1(14){3}11(41){3}45|[0-9]{0,20}`).Draw(t, "steps"))
-			n := rapid.SliceOfN(rapid.OneOf(number, rapid.Just(Number{}), rapid.Just(Number{High: 1 << 63})), 10, 10).Draw(t, "operands")
+			n := rapid.SliceOfN(rapid.OneOf(number, rapid.Just(Number{}), rapid.Just(Number{High: 1 << 63}), text), 10, 10).Draw(t, "operands")
 			cut := Cut{Places: n[0].Scale, Digits: n[1].Scale}
 			if _, err := d.Evaluate(steps, n, cut); err == nil {
 				if _, err = d.EvaluateAsDouble(steps, n); err != nil {

@@ -2,6 +2,7 @@ package division
 
 import (
 	"bytes"
+	"errors"
 	"math/big"
 	"testing"
 
@@ -23,8 +24,10 @@ func drawOperands(t *rapid.T) []Number {
 }
 
 func exactly(steps Steps, operands []Number) *term {
-	return testkit.Must(new(Divider).run(steps, operands, 0, false))
+	return testkit.Must(new(Divider).run(steps, operands, 0))
 }
+
+func (t *term) fraction() *big.Rat { return new(big.Rat).SetFrac(&t.digits, powers[t.scale]) }
 
 func TestKeysSortAndTieAsTheirValuesDo(t *testing.T) {
 	var d Divider
@@ -58,4 +61,24 @@ func TestPartsAddUpToTheSumWithItsPlaces(t *testing.T) {
 			t.Fatalf("got %v to %d places, want %v to %d", got.fraction(), got.scale, want, places)
 		}
 	})
+}
+
+func TestTextIsReadBackWithItsPlaces(t *testing.T) {
+	var d Divider
+	rapid.Check(t, func(t *rapid.T) {
+		operands := drawOperands(t)
+		want, text := exactly(ratioTimes, operands), string(testkit.Must(d.AppendText(nil, ratioTimes, operands)))
+		if got := exactly(Operand, []Number{{Text: &text}}); got.digits.Cmp(&want.digits) != 0 || got.scale != want.scale || got.padded {
+			t.Fatalf("%q is read as %+v, want %+v", text, got, want)
+		}
+	})
+}
+
+func TestAQuotientFailsWhereUnknownPlacesWouldCutIt(t *testing.T) {
+	const steps = Operand + Padded + Operand + Over
+	for dividend, want := range map[string]error{"1.00": nil, "100000000000000000000.00": ErrPlaces, "300000000000000000000.00": nil, ">50011": ErrPlaces, ">50013": nil} {
+		if _, err := new(Divider).AppendKey(nil, steps, []Number{{Text: &dividend}, {Low: 3}}); !errors.Is(err, want) {
+			t.Errorf("%s / 3 gives %v, want %v", dividend, err, want)
+		}
+	}
 }

@@ -7,6 +7,7 @@ void tidemarkQuotient(void *info, void *input, void *output);
 void tidemarkFormula(void *info, void *input, void *output);
 void tidemarkFormulaAsDouble(void *info, void *input, void *output);
 void tidemarkFormulaAsKey(void *info, void *input, void *output);
+void tidemarkFormulaAsText(void *info, void *input, void *output);
 void tidemarkFormulaInParts(void *info, void *input, void *output);
 void tidemarkDeviation(void *info, void *input, void *output);
 void tidemarkDeviationAsDouble(void *info, void *input, void *output);
@@ -31,13 +32,15 @@ const FunctionPrefix = "tidemark_"
 const (
 	// Quotient takes two, and a [division.Cut]'s Least and Digits. It gives [division.Divider.Divide] as a DECIMAL of [division.Places].
 	Quotient = FunctionPrefix + "quotient"
-	// Formula has its options first, which are a Cut's Places and Digits. It then takes [division.Steps] as an integer, and their operands.
+	// Formula has its options first, which are a Cut's Places and Digits. It then takes [division.Steps] as an integer, and their operands, which may be text.
 	// It gives [division.Divider.Evaluate] with no point, as a DECIMAL(38, 0).
 	Formula = FunctionPrefix + "formula"
 	// FormulaAsDouble takes the same, and uses neither option.
 	FormulaAsDouble = FunctionPrefix + "formula_as_double"
 	// FormulaAsKey does too, and gives [division.Divider.AppendKey] as text.
 	FormulaAsKey = FunctionPrefix + "formula_as_key"
+	// FormulaAsText does too, and gives [division.Divider.AppendText].
+	FormulaAsText = FunctionPrefix + "formula_as_text"
 	// FormulaInParts does too, and gives [division.Divider.Split] as a struct of HUGEINTs, with the [PartNames].
 	FormulaInParts = FunctionPrefix + "formula_in_parts"
 	// Deviation and DeviationAsDouble take the fields of a [division.Spread], with 1 for true.
@@ -66,6 +69,7 @@ func addDivision(db c.Database) error {
 		addFunction(conn, Formula, 0, decimal(0), C.tidemarkFormula),
 		addFunction(conn, FormulaAsDouble, 0, c.CreateLogicalType(c.TypeDouble), C.tidemarkFormulaAsDouble),
 		addFunction(conn, FormulaAsKey, 0, c.CreateLogicalType(c.TypeVarchar), C.tidemarkFormulaAsKey),
+		addFunction(conn, FormulaAsText, 0, c.CreateLogicalType(c.TypeVarchar), C.tidemarkFormulaAsText),
 		addFunction(conn, FormulaInParts, 0, c.CreateStructType([]c.LogicalType{part, part, part, part}, PartNames), C.tidemarkFormulaInParts),
 		addFunction(conn, Deviation, 5, decimal(division.Places), C.tidemarkDeviation),
 		addFunction(conn, DeviationAsDouble, 5, c.CreateLogicalType(c.TypeDouble), C.tidemarkDeviationAsDouble))
@@ -122,12 +126,21 @@ func tidemarkFormulaAsDouble(info, input, output unsafe.Pointer) {
 
 //export tidemarkFormulaAsKey
 func tidemarkFormulaAsKey(info, input, output unsafe.Pointer) {
+	eachText(info, input, output, (*division.Divider).AppendKey)
+}
+
+//export tidemarkFormulaAsText
+func tidemarkFormulaAsText(info, input, output unsafe.Pointer) {
+	eachText(info, input, output, (*division.Divider).AppendText)
+}
+
+func eachText(info, input, output unsafe.Pointer, add func(*division.Divider, []byte, division.Steps, []division.Number) ([]byte, error)) {
 	var f formula
 	var key []byte
 	out := c.Vector{Ptr: output}
 	fill(info, input, 0, []c.Vector{out}, func(d *division.Divider, row []division.Number, at int) (err error) {
 		steps, operands := f.of(row)
-		key, err = d.AppendKey(key[:0], steps, operands)
+		key, err = add(d, key[:0], steps, operands)
 		c.UnsafeVectorAssignStringElementLen(out, c.IdxT(at), key) // It only spares the check for UTF-8.
 		return err
 	})
@@ -238,7 +251,7 @@ func readRow(row []division.Number, arguments []numbers, operands, at int) (isNu
 			return true, nil
 		}
 		var ok bool
-		if row[i], ok = v.read(at); !ok || operands <= i && i < operands+options && row[i].Low > division.MostDigits {
+		if row[i], ok = v.read(at); !ok || operands > 0 && row[i].Text != nil || operands <= i && i < operands+options && row[i].Low > division.MostDigits {
 			return false, errArguments
 		}
 	}
@@ -250,6 +263,8 @@ type numbers struct {
 	data, validity unsafe.Pointer
 	stored         c.Type
 	scale          int
+	// text is that of the row that was last read.
+	text string
 }
 
 func numbersOf(vector c.Vector) numbers {
@@ -270,6 +285,9 @@ func (v *numbers) read(at int) (_ division.Number, ok bool) {
 		return widened(int64(*(*int32)(unsafe.Add(v.data, 4*at))), v.scale), true
 	case c.TypeBigInt:
 		return widened(*(*int64)(unsafe.Add(v.data, 8*at)), v.scale), true
+	case c.TypeVarchar:
+		v.text = c.StringTData((*c.StringT)(unsafe.Add(v.data, 16*at)))
+		return division.Number{Text: &v.text}, true
 	case c.TypeHugeInt:
 		words := (*[2]uint64)(unsafe.Add(v.data, 16*at))
 		return division.Number{High: words[1], Low: words[0], Scale: v.scale}, true

@@ -48,7 +48,7 @@ func TestDivisionTakesEveryWidthAndChecksItsArguments(t *testing.T) {
 		"count(DISTINCT tidemark_formula_as_key(0, 0, 115, nullif(range % 30, 0), 7)) FROM range(6000)":                            "29",
 
 		"tidemark_formula_as_key(0, 0, 115, 1, 0)":   "division by zero",
-		"tidemark_formula(3, 0, 6, 1, 0, 0, 55)":     "do not match",
+		"tidemark_formula(3, 0, 6, 1, 0, 0, 110)":    "do not match",
 		"tidemark_formula(3, 0, 6, 1, 0, 0)":         "do not match",
 		"tidemark_quotient(1, 0, 0, 0)":              "division by zero",
 		"tidemark_quotient('a', [1], 0, 0)":          "other types",

@@ -237,7 +237,9 @@ func (c *compiler) modify(modifiers []syntax.Node) {
 			order := orders[min(i, len(orders)-1)]
 			c.require(slices.Contains([]string{"ORDER_DEFAULT", "ASCENDING", "DESCENDING"}, order.Type()))
 			c.require(slices.Contains([]string{"ORDER_DEFAULT", "NULLS FIRST", "NULLS LAST"}, order.Text("null_order")))
-			c.order = append(c.order, ordering{output: c.output(n), descends: order.Type() == "DESCENDING", nullsFirst: order.Text("null_order") == "NULLS FIRST"})
+			by := c.ordering(n)
+			by.descends, by.nullsFirst = order.Type() == "DESCENDING", order.Text("null_order") == "NULLS FIRST"
+			c.order = append(c.order, by)
 		}
 		modifiers = modifiers[1:]
 	}

@@ -90,19 +90,21 @@ func TestADashboardsPanelsAreScannedInBothDialects(t *testing.T) {
 func TestPostgreSQLsQuotientsOfAggregatesNeedNoLastStep(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, `SELECT i AS id, (i % 7)::INTEGER AS site, (i * 7919 % 1000 - 400)::INTEGER AS ms, (i % 13 * 1.25)::DECIMAL(9, 2) AS price,
-		i * 1000000000000 AS big FROM range(3000) r(i)`, "site < 3", "site >= 3").inPostgreSQL()
+		i * 1000000000000 AS big, 3000000000 + i * 7 % 50 AS near, near + 1 AS next FROM range(3000) r(i)`, "site < 3", "site >= 3").inPostgreSQL()
 	r.exact = true
 	for _, sql := range []string{
 		"SELECT id // 9 AS k, avg(ms), avg(price), avg(big) FROM readings GROUP BY 1 ORDER BY avg(ms) DESC, k LIMIT 300",
 		"SELECT id // 9 AS k, avg(ms) FILTER (WHERE ms > 500) AS a FROM readings GROUP BY 1 HAVING avg(price) > 7.5 ORDER BY avg(big) DESC",
 		"SELECT site, sum(price) / sum(site) AS a FROM readings GROUP BY 1 HAVING sum(site) > 0 ORDER BY a, 1",
+		"SELECT site FROM readings GROUP BY 1 ORDER BY sum(price) / sum(big)",
+		"SELECT id FROM readings WHERE id < 200 GROUP BY 1 ORDER BY sum(near) / sum(next) DESC, id", // These differ only past 18 places.
 	} {
 		if !r.check(sqltest.Query{SQL: sql, Ordered: true}) || r.last.NeedsFinish() {
 			t.Errorf("%s\nneeds DuckDB", sql)
 		}
 	}
 	// DuckDB must fail these, for a zero or for too few digits.
-	for _, rest := range []string{"ORDER BY sum(price) / sum(site)", "HAVING sum(price) / sum(site) < 0", "ORDER BY sum(price) / sum(big)"} {
+	for _, rest := range []string{"ORDER BY sum(price) / sum(site)", "HAVING sum(price) / sum(site) < 0", "HAVING sum(price) / sum(big) > 0"} {
 		if _, taken := r.scan(sqltest.Query{SQL: "SELECT site FROM readings GROUP BY 1 " + rest}); taken {
 			t.Errorf("the scan took %s", rest)
 		}

@@ -3,11 +3,13 @@ package narrow
 // This file divides one aggregate by another, as PostgreSQL's dialect does for an average or a ratio.
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/sql/division"
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/scan"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
@@ -23,20 +25,58 @@ func (c *compiler) quotient(call syntax.Node) (o output) {
 	if !c.require(len(arguments) == 4) {
 		return o
 	}
-	operand := func(n syntax.Node) output {
-		o := c.output(n)
-		c.require(o.aggregate != isKey && o.divides == nil && (o.kind.Class == scan.Integer || o.kind.Class == scan.Decimal))
-		return o
-	}
 	option := func(n syntax.Node) int {
 		text, _ := n.Literal("INTEGER")
 		number, err := strconv.Atoi(text)
 		c.require(err == nil && 0 <= number && number <= division.MostDigits && len(holesIn(n)) == 0)
 		return number
 	}
-	o.kind = scan.Type{Class: scan.Decimal, Digits: division.MostDigits, Scale: division.Places}
-	o.divides = &quotient{operand(arguments[0]), operand(arguments[1]), division.Cut{Least: option(arguments[2]), Places: division.Places, Digits: option(arguments[3])}}
+	return c.divided(arguments[0], arguments[1], option(arguments[2]), option(arguments[3]))
+}
+
+func (c *compiler) divided(dividend, divisor syntax.Node, least, digits int) output {
+	operand := func(n syntax.Node) output {
+		o := c.output(n)
+		c.require(o.aggregate != isKey && o.divides == nil && (o.kind.Class == scan.Integer || o.kind.Class == scan.Decimal))
+		return o
+	}
+	return output{
+		kind:    scan.Type{Class: scan.Decimal, Digits: division.MostDigits, Scale: division.Places},
+		divides: &quotient{operand(dividend), operand(divisor), division.Cut{Least: least, Places: division.Places, Digits: digits}},
+	}
+}
+
+// ordering takes the key of one quotient as that quotient, whose ties the key then breaks.
+func (c *compiler) ordering(n syntax.Node) ordering {
+	arguments := n.Arguments()
+	if n.Function() != duck.FormulaAsKey || len(arguments) != 5 {
+		return ordering{output: c.output(n)}
+	}
+	steps, _ := arguments[2].Literal("INTEGER")
+	c.require(division.Steps(steps) == division.OneQuotient && len(holesIn(arguments[2])) == 0)
+	o := ordering{output: c.divided(arguments[3], arguments[4], 0, 0), byKey: true}
+	o.divides.cut.Least = max(o.divides.dividend.kind.Scale, o.divides.divisor.kind.Scale)
 	return o
+}
+
+// compareKeys takes two groups whose quotients have the same value.
+func (q *quotient) compareKeys(first, second ranked) int {
+	var operands [2][2]division.Number
+	for i, r := range [...]ranked{first, second} {
+		var a, b cell
+		q.dividend.read(&a, r.lot, r.group)
+		q.divisor.read(&b, r.lot, r.group)
+		operands[i] = [2]division.Number{q.dividend.number(&a), q.divisor.number(&b)}
+	}
+	if operands[0] == operands[1] {
+		return 0
+	}
+	d := dividers.Get().(*division.Divider)
+	defer dividers.Put(d)
+	// A quotient that fails has had the statement declined.
+	a, _ := d.AppendKey(nil, division.OneQuotient, operands[0][:])
+	b, _ := d.AppendKey(nil, division.OneQuotient, operands[1][:])
+	return bytes.Compare(a, b)
 }
 
 var dividers = sync.Pool{New: func() any { return new(division.Divider) }}

@@ -13,6 +13,8 @@ import (
 type ordering struct {
 	output
 	descends, nullsFirst bool
+	// byKey says that equal quotients are told apart by all of their digits.
+	byKey bool
 }
 
 // ranked is a group, with a number that settles most comparisons of it without a look at its values.
@@ -33,10 +35,15 @@ func (o *ordering) compare(first, second ranked) int {
 		return -1
 	case a.isNull, b.isNull:
 		return 1
-	case o.descends:
-		return b.compare(&a)
 	}
-	return a.compare(&b)
+	order := a.compare(&b)
+	if order == 0 && o.byKey {
+		order = o.divides.compareKeys(first, second)
+	}
+	if o.descends {
+		return -order
+	}
+	return order
 }
 
 // rank is never lower for a group that comes later, and is the same for those that tie.

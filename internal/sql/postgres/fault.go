@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -18,6 +19,7 @@ type code string
 const (
 	protocolViolation  code = "08P01"
 	notSupported       code = "0A000"
+	divisionByZero     code = "22012"
 	invalidValue       code = "22023"
 	invalidText        code = "22P02"
 	activeTransaction  code = "25001"
@@ -47,6 +49,9 @@ var codes = map[string]code{
 	gateway.Growing: notSupported, gateway.Cancelled: queryCanceled,
 }
 
+// dividesByZero matches DuckDB's message and that of PostgreSQL's division, and no text that either quotes.
+var dividesByZero = regexp.MustCompile(`^[^'"]*Error: [Dd]ivision by zero`)
+
 // fault is an error for the client. Any other error means that the connection has broken.
 type fault struct {
 	code                           code
@@ -73,6 +78,9 @@ func faultOf(a gateway.Answer) error {
 	code := cmp.Or(codes[a.Refusal.Reason], systemError)
 	if a.Named && a.Refusal.Reason == gateway.VersionGone {
 		code = cannotSerialize // Drivers then begin the transaction again.
+	}
+	if a.Refusal.Reason == gateway.Rejected && dividesByZero.MatchString(a.Refusal.Message) {
+		code = divisionByZero
 	}
 	f := &fault{code: code, message: cmp.Or(a.Refusal.Message, "the answer is "+a.Refusal.Reason), detail: string(detail)}
 	if a.RequestID != "" && (code == systemError || code == queryCanceled) { // The others' messages say all that there is.

@@ -95,7 +95,11 @@ func (p *planner) withoutDivisions(n syntax.Node) syntax.Node {
 	if n = n.Map(p.withoutDivisions); !strings.HasPrefix(n.Function(), duck.FunctionPrefix) || !ownHas(n, p.does(syntax.Aggregates)) {
 		return n
 	}
-	return syntax.Cast(syntax.Call("sign", syntax.Call("hash", n.Arguments()...)), "DOUBLE").As(n.Text("alias"))
+	kind := "DOUBLE"
+	if n.Function() == duck.FormulaAsKey || n.Function() == duck.FormulaAsText {
+		kind = "VARCHAR"
+	}
+	return syntax.Cast(syntax.Call("sign", syntax.Call("hash", n.Arguments()...)), kind).As(n.Text("alias"))
 }
 
 // isKey reports whether a query of one table groups by a bare column. Servers can then send that, and keep no second copy for first.
