@@ -10,8 +10,13 @@ import (
 
 // glimpse has a planner hear of a demand from only its strained servers, between two seconds.
 func (w *world) glimpse(d demand, p *Planner) {
+	w.hear(slices.DeleteFunc(w.reports(d).Reports, func(r heat.Report) bool { return !r.Strained() }), p)
+}
+
+// hear runs a round between two seconds, with some reports of the open one.
+func (w *world) hear(reports []heat.Report, p *Planner) {
 	p.Observe(w.head, tick)
-	p.Glimpse(slices.DeleteFunc(w.reports(d).Reports, func(r heat.Report) bool { return !r.Strained() }))
+	p.Glimpse(reports)
 	for _, step := range p.Next(500) {
 		s, _ := w.head.Table(step.Table).Lookup(step.Segment)
 		w.apply(step, s)

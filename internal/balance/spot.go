@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/heat"
-	"github.com/tidemark/tidemark/placement"
 )
 
 // Old stretches are long, so a few hot segments in one would be copied with hundreds that nobody
@@ -20,14 +19,14 @@ const (
 	longStretch, spotSamples = 16, 16
 	// mostSpots bounds those of a partition. The oldest makes way.
 	mostSpots = 8
-	// One sample in strays, at each end, may lie outside a spot.
-	strays = 32
+	// A spot has at least such a share of its stretch's work, and each of its segments so many times the others'.
+	spotShare, spotContrast = 2.0 / 3, 15
 )
 
 // spot is the places from one up to, but not with, another.
 type spot struct{ from, to heat.Place }
 
-// findSpots cuts a spot out of each busy stretch that has nearly all its work in half of its segments or fewer.
+// findSpots cuts a spot out of a busy stretch that has most of its work in a few neighbouring segments.
 func (p *Planner) findSpots(pt *partition) {
 	// The first stretch is short, or is a partition that must stay whole.
 	for at := 1; at < len(pt.stretches); at++ {
@@ -35,23 +34,45 @@ func (p *Planner) findSpots(pt *partition) {
 		if s.count < longStretch || s.read < p.fleet.muchWork() || pt.readWithNewer(at) && !pt.stretches[at-1].inSpot {
 			continue
 		}
-		var places []heat.Place
-		for place := range p.lastSamples(pt) {
+		places := pt.placesOf(at)
+		// Samples count by their work. A calm server's report has as many as a strained one's.
+		work, samples := make([]float64, len(places)), 0
+		for place, each := range p.lastSamples(pt) {
 			if pt.index(place) == at {
-				places = append(places, place)
+				i, _ := slices.BinarySearchFunc(places, place, comparePlaces)
+				work[min(i, len(work)-1)] += each
+				samples++
 			}
 		}
-		if len(places) < spotSamples {
-			continue
-		}
-		slices.SortFunc(places, comparePlaces)
-		found := spot{places[len(places)/strays], places[len(places)-1-len(places)/strays]}
-		found.to.ID++
-		if n := pt.countIn(found); n > 0 && 2*n <= s.count {
+		if first, last, isSpot := densest(work); isSpot && samples >= spotSamples {
+			found := spot{places[first], places[last]}
+			found.to.ID++
 			p.cutOut(pt, at, found)
 			return // The stretches have moved. Any other spot is found in the next second.
 		}
 	}
+}
+
+// densest finds the neighbours whose work is furthest above the mean, in sum, and says whether they make a spot.
+// A stray sample joins them only if it outweighs the idle segments on the way to it.
+func densest(work []float64) (first, last int, isSpot bool) {
+	total := 0.0
+	for _, w := range work {
+		total += w
+	}
+	mean := total / float64(len(work))
+	most, excess, from := 0.0, 0.0, 0
+	for i, w := range work {
+		if excess <= 0 {
+			excess, from = 0, i
+		}
+		if excess += w - mean; excess > most {
+			most, first, last = excess, from, i
+		}
+	}
+	inside, outside := float64(last+1-first), float64(len(work)-(last+1-first))
+	own := most + mean*inside
+	return first, last, most > 0 && inside <= outside && own >= spotShare*total && own/inside >= spotContrast*(total-own)/outside
 }
 
 func (s spot) has(at heat.Place) bool {
@@ -60,15 +81,6 @@ func (s spot) has(at heat.Place) bool {
 
 func (pt *partition) inSpot(at heat.Place) bool {
 	return slices.ContainsFunc(pt.spots, func(s spot) bool { return s.has(at) })
-}
-
-func (pt *partition) countIn(s spot) (n int) {
-	for r := range pt.table.runsOf(pt.number, placement.Filter{Start: s.from.Start, End: min(s.to.Start, placement.NoEnd-1) + 1}) {
-		for i := r.from; i < r.to; i++ {
-			n += ifSo(s.has(r.place(i)))
-		}
-	}
-	return n
 }
 
 // cutOut makes a spot of part of a stretch, and gives it all of the stretch's heat.

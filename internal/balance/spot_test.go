@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/heat"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -60,5 +62,61 @@ func TestStretchesHaveEachSegmentOnceWhateverTheSpots(t *testing.T) {
 				t.Fatalf("with %v, stretch %d counts %d segments and has %d", pt.spots, i, s.count, counts[i])
 			}
 		}
+	}
+}
+
+// One server reports a spell on one old segment, while the last reports of its peers are calm. Those
+// have as many samples, but each stands for far less work.
+func TestAnEarlyReportOfOneSegmentCopiesItAloneBesideCalmReports(t *testing.T) {
+	t.Parallel()
+	for _, calm := range []float64{0.4, 1} { // Each server's work before, in workers.
+		for seed := range uint64(10) {
+			w, p := grouped(t, "", plain(12)...), newPlanner()
+			all, random := w.newest(400), rand.New(rand.NewPCG(seed, 0))
+			hot := all[200]
+			// report has so much work, of which so many samples are of any segment, and the rest of the hot one.
+			report := func(id serverID, work float64, strays int) heat.Report {
+				const samples = 100
+				r := heat.Report{Server: fmt.Sprint("s", id), Workers: 4, Each: time.Duration(work / samples * float64(time.Second))}
+				for i := range samples {
+					s := &hot
+					if i < strays {
+						s = &all[random.IntN(len(all))]
+					}
+					r.Samples = append(r.Samples, heat.Sample{Table: "t", Place: placeOf(s)})
+				}
+				return r
+			}
+			w.heat = func() heat.Second {
+				second := w.reports(demand{})
+				for _, id := range hot.Online {
+					second.Reports[id] = report(id, calm, 100)
+				}
+				return second
+			}
+			for range 10 {
+				w.round(500, p)
+			}
+			before := w.extra()
+			w.hear([]heat.Report{report(hot.Online[0], 4, 10)}, p)
+			if s, _ := w.head.Table("t").Lookup(hot.Name); len(s.Online) < 4 || w.extra()-before > 40 {
+				t.Errorf("after %v workers on seed %d, the hot segment has %d replicas, and %d were copied", calm, seed, len(s.Online), w.extra()-before)
+			}
+		}
+	}
+}
+
+func TestWorkThatIsSpreadOverAStretchMakesNoSpot(t *testing.T) {
+	random, found := rand.New(rand.NewPCG(1, 2)), 0
+	for range 1000 {
+		work := make([]float64, 128)
+		for range spotSamples {
+			work[random.IntN(len(work))]++
+		}
+		_, _, isSpot := densest(work)
+		found += ifSo(isSpot)
+	}
+	if found > 30 {
+		t.Errorf("chance made %d spots in 1,000 stretches", found)
 	}
 }

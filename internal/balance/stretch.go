@@ -2,6 +2,7 @@ package balance
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -261,13 +262,30 @@ func (s *stretch) isMostlyOn(id serverID) bool { return 2*s.lacking(id) < s.coun
 // part returns so many of its segments, at their mean size.
 func (s *stretch) part(n int) amount { return amount{n, s.bytes / int64(max(1, s.count)) * int64(n)} }
 
-// segmentsOf returns the names of the segments of a stretch that pass a test, the newest first.
-func (pt *partition) segmentsOf(at int, wanted func(run) bool) (refs []ref) {
+// runsOver yields the runs that may have segments of a stretch, the oldest first.
+func (pt *partition) runsOver(at int) iter.Seq[run] {
 	within := placement.Filter{Start: pt.stretches[at].from.Start, End: placement.NoEnd}
 	if at > 0 && pt.stretches[at-1].from.Start < placement.NoEnd {
 		within.End = pt.stretches[at-1].from.Start + 1
 	}
-	for r := range pt.table.runsOf(pt.number, within) {
+	return pt.table.runsOf(pt.number, within)
+}
+
+// placesOf returns the places of a stretch's segments, in order.
+func (pt *partition) placesOf(at int) (places []heat.Place) {
+	for r := range pt.runsOver(at) {
+		for i := r.from; i < r.to; i++ {
+			if place := r.place(i); pt.index(place) == at {
+				places = append(places, place)
+			}
+		}
+	}
+	return places
+}
+
+// segmentsOf returns the names of the segments of a stretch that pass a test, the newest first.
+func (pt *partition) segmentsOf(at int, wanted func(run) bool) (refs []ref) {
+	for r := range pt.runsOver(at) {
 		if !wanted(r) {
 			continue
 		}
