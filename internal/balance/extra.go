@@ -175,23 +175,6 @@ func (pt *partition) holders() (ids []serverID) {
 	return ids
 }
 
-// sites returns where a partition's copies may go: to its tiers, where its queries go, and
-// where routers would not come to depend on them.
-func (pt *partition) sites(f *fleet) (sites []site) {
-	var ids []serverID
-	for _, h := range pt.stretches[0].holds {
-		ids = append(ids, h.server)
-	}
-	locality := pt.table.locality
-	anyInLocality := f.inLocality(locality, ids) > 0
-	for at := range f.sites {
-		if f.inTier(ids, at.tier) > 0 && pt.table.inStageTier(at) && locality.allows(at) && (locality.has(at) || !anyInLocality) && (!locality.eachZone || f.inZone(ids, at.zone) > 0) {
-			sites = append(sites, at)
-		}
-	}
-	return sites
-}
-
 // bestCopyOn returns the worthiest copy to one server, if that beats the best so far.
 func (p *Planner) bestCopyOn(pt *partition, id serverID, best copying) copying {
 	// A server loads one segment after another. So a rise gets short copies of any stretch, which load side by side.
@@ -268,7 +251,8 @@ func (p *Planner) keepWhole(pt *partition, at int) {
 		}
 		for i := from; i <= at; i++ {
 			s := &pt.stretches[i]
-			if lacking := s.count - int(s.holdOf(h.server).listed); lacking > 0 && p.fits(s.unlisted(h.server, lacking)) {
+			lacking := s.count - int(s.holdOf(h.server).listed)
+			if lacking > 0 && p.fits(s.unlisted(h.server, lacking)) && slices.Contains(pt.tiers(&p.fleet), server.tier) {
 				p.copyStretch(pt, i, h.server)
 			}
 		}

@@ -3,6 +3,8 @@ package balance
 import (
 	"slices"
 	"testing"
+
+	"github.com/tidemark/tidemark/placement"
 )
 
 func TestASegmentWaitsForAServerOfItsTierUntilThatIsLost(t *testing.T) {
@@ -62,4 +64,32 @@ func TestAPreferenceHoldsBesideARequirement(t *testing.T) {
 	w.fill("t", 4, on(0, 1))
 	w.says(w.settle(), "")
 	w.want("+0 -4 [24 0]")
+}
+
+func TestOneSegmentOnAnotherTierDrawsNoCopyOfItsNeighbours(t *testing.T) {
+	// The newest stretch has one segment of 40, and eight of 400.
+	for _, length := range []int{40, 400} {
+		for behind := range 4 {
+			w, p := newWorld(t, append(slices.Repeat([]string{"/hot"}, 10), slices.Repeat([]string{"/cold"}, 4)...)...), newPlanner()
+			w.set("t", "replicas=2")
+			w.fill("t", 4*length, func(i int) []serverID {
+				if i == 4*(length-1-behind) {
+					return []serverID{10, 11}
+				}
+				return []serverID{serverID(i % 4), serverID(4 + i%4)}
+			})
+			for id := 8; id < 14; id++ {
+				w.fill("other", length, on(serverID(id)))
+			}
+			w.fill("other", 2000, ring(14, 2)) // For the budget.
+			w.endure(demand{workers: 16, newest: 6}, 30, p)
+			onCold := 0
+			for _, n := range w.sum("t", func(*placement.Segment) int64 { return 1 })[10:] {
+				onCold += int(n)
+			}
+			if onCold != 2 || w.fewest(6) < 4 {
+				t.Errorf("%d behind the newest of %d: the cold tier has %d replicas, and a hot segment %d", behind, length, onCold, w.fewest(6))
+			}
+		}
+	}
 }
