@@ -57,7 +57,7 @@ func (p *Planner) giveBack(due []*partition, mostSegments int) {
 		settled = p.awayFromRises(settled)
 		p.releaseBelow(settled, keepShare*wanted.worth, func() bool { return busy() || p.shareOf(p.extra) <= goal })
 		for _, pt := range settled {
-			if slices.ContainsFunc(pt.stretches, func(s stretch) bool { return s.freed > 0 }) {
+			if pt.unproved > 0 && slices.ContainsFunc(pt.stretches, func(s stretch) bool { return s.freed > 0 }) {
 				pt.doubted = keepFor
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 // This file believes a sharp rise in heat as soon as a server reports it. The median would wait five seconds, while
 // queries are refused. A spike looks the same, so until the median agrees, a rise takes only room
-// that is free. If its copies then have to make room themselves, the next rise is not believed.
+// that is free. If the median never agrees, and its copies then have to make room themselves, the next rise is not believed.
 
 // A rise is sharp if it is to so many times the heat, and by such a share of one server's workers.
 const sharpRise, leastRise = 1.5, 0.5
@@ -21,18 +21,25 @@ func (p *Planner) believeRise(pt *partition, workOn func(stretch int) float64) (
 	for i := range pt.stretches {
 		total += workOn(i)
 	}
-	if total <= sharpRise*pt.heat || total <= pt.heat+p.fleet.muchWork() {
+	if !p.fleet.isSharpRise(pt.heat, total) {
 		return false
 	}
 	if pt.doubted > 0 {
 		pt.doubted = keepFor
 		return false
 	}
-	pt.heat, pt.rising = total, true
+	if pt.unproved == 0 {
+		pt.calm = pt.heat
+	}
+	pt.heat, pt.rising, pt.unproved = total, true, keepFor
 	for i := range pt.stretches {
 		pt.stretches[i].read = workOn(i)
 	}
 	return true
+}
+
+func (f *fleet) isSharpRise(from, to float64) bool {
+	return to > sharpRise*from && to > from+f.muchWork()
 }
 
 // muchWork is the least that makes a rise, in workers.
@@ -41,6 +48,10 @@ func (f *fleet) muchWork() float64 { return leastRise * float64(f.usualWorkers) 
 // weighSecond looks for a rise in a second that has just been counted.
 func (p *Planner) weighSecond(pt *partition, slot int) {
 	pt.doubted = max(0, pt.doubted-time.Second)
+	pt.unproved = max(0, pt.unproved-time.Second)
+	if p.fleet.isSharpRise(pt.calm, pt.heat) { // The heat is the median's by now.
+		pt.unproved = 0
+	}
 	pt.rising = false
 	p.believeRise(pt, func(i int) float64 { return float64(pt.stretches[i].seconds[slot]) })
 }

@@ -95,3 +95,20 @@ func TestARiseOnManySegmentsIsLoadedSideBySide(t *testing.T) {
 		t.Errorf("one server loads %d segments, and a hot one has %d replicas", most, w.fewest(128))
 	}
 }
+
+func TestARiseIsBelievedAfterCopiesForLastingHeatHaveMadeRoom(t *testing.T) {
+	t.Parallel()
+	w, p := grouped(t, "", plain(12)...), newPlanner()
+	w.endure(demand{}, 10, p)
+	w.endure(demand{workers: 35, newest: 200}, 30, p)
+	w.hot = 1
+	w.endure(demand{workers: 30, newest: 8}, 30, p)
+	if w.removed == 0 || !p.fits(amount{count: 8}) {
+		t.Fatalf("%d copies made room, and %d are extra", w.removed, w.extra())
+	}
+	w.hot, w.behind = 0, 399
+	w.glimpse(demand{workers: 16, newest: 1}, p)
+	if w.fewest(1) < 4 {
+		t.Errorf("the hot segment has %d replicas", w.fewest(1))
+	}
+}

@@ -40,6 +40,9 @@ type partition struct {
 	// go without a sharp rise before one is believed again.
 	rising  bool
 	doubted time.Duration
+	// unproved is for how much longer its copies may be those of a spike: a rise from calm that the median has not followed.
+	unproved time.Duration
+	calm     float64
 	// relieved says that some stretch's extra replicas are worth their space.
 	relieved bool
 	// cold is how long it has had next to no heat, and idle how long some copy has been needless.
