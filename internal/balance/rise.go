@@ -10,7 +10,8 @@ import (
 
 // This file believes a sharp rise in heat as soon as a server reports it. The median would wait five seconds, while
 // queries are refused. A spike looks the same, so until the median agrees, a rise takes only room
-// that is free. If the median never agrees, and its copies then have to make room themselves, the next rise is not believed.
+// that is free. If the median never agrees, and its copies then have to make room themselves, the next rise is believed
+// only once a query is refused.
 
 // A rise is sharp if it is to so many times the heat, and by such a share of one server's workers.
 const sharpRise, leastRise = 1.5, 0.5
@@ -24,7 +25,7 @@ func (p *Planner) believeRise(pt *partition, workOn func(stretch int) float64) (
 	if !p.fleet.isSharpRise(pt.heat, total) {
 		return false
 	}
-	if pt.doubted > 0 {
+	if pt.doubted > 0 && !p.isRefused(pt) {
 		pt.doubted = keepFor
 		return false
 	}
@@ -79,8 +80,8 @@ func (p *Planner) Glimpse(reports []heat.Report) {
 	}
 	for _, pt := range straining {
 		work := make([]float64, len(pt.stretches))
-		for at, each := range p.lastSamples(pt) {
-			work[pt.index(at)] += each
+		for sample, each := range p.lastSamples(pt) {
+			work[pt.index(sample.Place)] += each
 		}
 		if p.believeRise(pt, func(i int) float64 { return work[i] }) {
 			p.findSpots(pt)
@@ -89,8 +90,18 @@ func (p *Planner) Glimpse(reports []heat.Report) {
 	}
 }
 
+// isRefused reports whether some server has just been too full for a request of a partition.
+func (p *Planner) isRefused(pt *partition) bool {
+	for sample := range p.lastSamples(pt) {
+		if sample.Refused {
+			return true
+		}
+	}
+	return false
+}
+
 // lastSamples yields a partition's samples in the last report of each of its servers, with the work of each.
-func (p *Planner) lastSamples(pt *partition) iter.Seq2[heat.Place, float64] {
+func (p *Planner) lastSamples(pt *partition) iter.Seq2[heat.Sample, float64] {
 	var ids []serverID
 	for i := range pt.stretches {
 		for _, h := range pt.stretches[i].holds {
@@ -99,11 +110,11 @@ func (p *Planner) lastSamples(pt *partition) iter.Seq2[heat.Place, float64] {
 	}
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
-	return func(yield func(heat.Place, float64) bool) {
+	return func(yield func(heat.Sample, float64) bool) {
 		for _, id := range ids {
 			report := p.reports[id]
 			for _, sample := range report.Samples {
-				if sample.Partition == pt.number && p.warmFor(report.Server, sample) == pt && !yield(sample.Place, eachOf(report)) {
+				if sample.Partition == pt.number && p.warmFor(report.Server, sample) == pt && !yield(sample, eachOf(report)) {
 					return
 				}
 			}

@@ -112,3 +112,22 @@ func TestARiseIsBelievedAfterCopiesForLastingHeatHaveMadeRoom(t *testing.T) {
 		t.Errorf("the hot segment has %d replicas", w.fewest(1))
 	}
 }
+
+func TestARiseThatIsDoubtedIsBelievedOnceQueriesAreRefused(t *testing.T) {
+	t.Parallel()
+	w, p := grouped(t, "", plain(12)...), newPlanner()
+	w.endure(demand{}, 10, p)
+	w.endure(demand{workers: 35, newest: 200}, 3, p) // A spike, whose copies then make room.
+	w.hot = 1
+	w.endure(demand{workers: 30, newest: 200}, 20, p)
+	w.hot, w.behind = 0, 399
+	rise := demand{workers: 16, newest: 1}
+	if w.glimpse(rise, p); w.fewest(1) != 2 {
+		t.Fatalf("a second spike got %d replicas", w.fewest(1))
+	}
+	reports := slices.DeleteFunc(w.reports(rise).Reports, func(r heat.Report) bool { return !r.Strained() })
+	reports[0].Samples = append(reports[0].Samples, heat.Sample{Table: "t", Place: reports[0].Samples[0].Place, Refused: true})
+	if w.hear(reports, p); w.fewest(1) < 4 {
+		t.Errorf("a segment that is refused has %d replicas", w.fewest(1))
+	}
+}

@@ -37,9 +37,9 @@ func (p *Planner) findSpots(pt *partition) {
 		places := pt.placesOf(at)
 		// Samples count by their work. A calm server's report has as many as a strained one's.
 		work, samples := make([]float64, len(places)), 0
-		for place, each := range p.lastSamples(pt) {
-			if pt.index(place) == at {
-				i, _ := slices.BinarySearchFunc(places, place, comparePlaces)
+		for sample, each := range p.lastSamples(pt) {
+			if pt.index(sample.Place) == at {
+				i, _ := slices.BinarySearchFunc(places, sample.Place, comparePlaces)
 				work[min(i, len(work)-1)] += each
 				samples++
 			}
