@@ -16,6 +16,9 @@ import (
 // A rise is sharp if it is to so many times the heat, and by such a share of one server's workers.
 const sharpRise, leastRise = 1.5, 0.5
 
+// reportLag is how long after an early report a whole second must show the rise. Its server's second has to end, and then the store's.
+const reportLag = 3 * time.Second
+
 // believeRise takes some work on each stretch for the heat, if that is a sharp rise.
 func (p *Planner) believeRise(pt *partition, workOn func(stretch int) float64) (believed bool) {
 	total := 0.0
@@ -25,6 +28,7 @@ func (p *Planner) believeRise(pt *partition, workOn func(stretch int) float64) (
 	if !p.fleet.isSharpRise(pt.heat, total) {
 		return false
 	}
+	pt.risen = reportLag
 	if pt.doubted > 0 && !p.isRefused(pt) {
 		pt.doubted = keepFor
 		return false
@@ -49,6 +53,7 @@ func (f *fleet) muchWork() float64 { return leastRise * float64(f.usualWorkers) 
 // weighSecond looks for a rise in a second that has just been counted.
 func (p *Planner) weighSecond(pt *partition, slot int) {
 	pt.doubted = max(0, pt.doubted-time.Second)
+	pt.risen = max(0, pt.risen-time.Second)
 	pt.unproved = max(0, pt.unproved-time.Second)
 	if p.fleet.isSharpRise(pt.calm, pt.heat) { // The heat is the median's by now.
 		pt.unproved = 0
@@ -140,12 +145,12 @@ func (p *Planner) followGlimpses(mostSegments int) {
 	p.addCopies(p.glimpsed, len(p.orders)+mostSegments)
 }
 
-// awayFromRises drops the partitions that share a server with one that is rising.
+// awayFromRises drops the partitions that share a server with one that has just risen.
 // Their copies there look useless, but perhaps only for a moment.
 func (p *Planner) awayFromRises(all []*partition) []*partition {
 	strained := make([]bool, len(p.fleet.servers))
 	for _, pt := range p.warm {
-		if !pt.rising {
+		if pt.risen == 0 {
 			continue
 		}
 		for _, id := range pt.holders() {

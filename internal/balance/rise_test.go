@@ -131,3 +131,21 @@ func TestARiseThatIsDoubtedIsBelievedOnceQueriesAreRefused(t *testing.T) {
 		t.Errorf("a segment that is refused has %d replicas", w.fewest(1))
 	}
 }
+
+// A step comes late in a second, so the next two that the store closes may have nothing of it.
+func TestTheCopiesOfARiseMakeNoRoomBeforeItsSecondsAreIn(t *testing.T) {
+	t.Parallel()
+	w, p := grouped(t, "", plain(12)...), newPlanner()
+	w.endure(demand{}, 10, p)
+	w.hot, w.behind = 1, 399
+	w.glimpse(demand{workers: 16, newest: 1}, p)
+	copies := w.fewest(1)
+	for range 2 {
+		// Another partition's copy is too large for the room that is left.
+		p.turnedDown = copying{worth: 1, size: amount{count: 240}}
+		w.endure(demand{}, 1, p)
+	}
+	if copies < 4 || w.fewest(1) < copies {
+		t.Errorf("the hot segment had %d replicas, and has %d", copies, w.fewest(1))
+	}
+}

@@ -40,6 +40,8 @@ type partition struct {
 	// go without a sharp rise before one is believed again.
 	rising  bool
 	doubted time.Duration
+	// risen is for how much longer its last sharp rise, believed or not, may still be going on.
+	risen time.Duration
 	// unproved is for how much longer its copies may be those of a spike: a rise from calm that the median has not followed.
 	unproved time.Duration
 	calm     float64
