@@ -63,6 +63,6 @@ We had guessed that shorter spells would refuse fewer. So too for counting a que
 
 ## Not solved
 
-- **A step of twice the capacity still misses some.** The first copy is online after 0.3 to 0.4 s, when the queue is nearly full. Up to 50 ms of that is the beat, 100 the spell, up to 100 the balancer's round, and 40 the load. Real runs with equally early copies missed from 0 to 427, and that spread was not traced.
+- **A step of twice the capacity still misses some.** The first copy is online after 0.3 to 0.4 s, when the queue is nearly full. Up to 50 ms of that is the beat, 100 the spell, up to 100 the balancer's round, and 40 the load. Real runs with equally early copies missed from 0 to 427, and [that spread had causes of its own](one-hot-segment.md).
 - **A spike of 200 ms looks like the start of a step,** so it may get copies that it never uses. They take only free room.
 - **The balancer's round still takes up to 0.5 s at 3,000 servers.** That size was not run again.

@@ -7,11 +7,12 @@ Figures are simulated, one run each, on seeds that nothing was tuned on. They ar
 | --- | --- | --- |
 | A step, a tip or one hot segment, with 40 to 50% of the queries (`--duration 9s`) | None refused; each second within 2 times | Met |
 | The same on 600 servers, where it passes what its holders can do | The same from 2 s on | Met. With [early reports](early-reports.md), few or none are refused before that. |
+| One hot segment on real processes, at twice what its holders can do | The same | [Met for refusals](one-hot-segment.md) in 20 of 24 runs at 45%, on a busy machine. About 60 queries are refused in the first second, and at 10% none. |
 | Heat on a writer's newest segments | The same | [Met at the full size](born-hot.md), but not always where changes take a second |
 | Heat under `strict_groups` | The same | [Missed](#whole-partitions) |
 | A zone is killed; falls silent | None refused; p99 within 1.5 times, and each second within 2.5 | None refused. [Missed](#a-lost-zones-p99) at 1.85; 2.0 times. The worst seconds are 2.2; 2.5 times. |
 | Servers join; drain | The same | Met: 1.07; 1.18 times |
-| One table floods | Others within 1.5 times | [1.3 to 1.6](beside-a-flood.md#results), not measured again |
+| One table floods | Others within 1.5 times | None of theirs refused. [Missed](#a-flood) in half of the runs: 1.4 to 1.7, and 0.9 to 2.1 on real processes |
 | Extra replicas | 5%; 15% while a zone is away | Met: 4.1%; 5.8% |
 | 30,000; 150,000 a second | 10; 15 ms | [Met](pieces-near-capacity.md): 8.0; 14.4 |
 | The highest rate within 25 ms | 180,000 | Met, at 22.3 ms |
@@ -41,3 +42,14 @@ With `--set replicas=3,policy=strict_groups --band -1`, a step of a fifth of the
 
 The balancer had begun copies on eight servers within 3 s. But a copy is of use only when it is whole, which takes 735 loads, or 29 s. That is the roofline, and only more `replicas` beforehand can help.
 The calm p99 of about 50 ms is that of an idle fleet too, since such requests are never cut. Tracing this found that [a long partition was never copied at all](bugs/a-long-strict-partition-was-never-copied-whole.md).
+
+## A flood
+
+| `choice` | Seeds | Others' p99 over the calm one | The flood's own answers |
+| --- | --- | --- | --- |
+| `simulate --warmup 2s --duration 9s --scale 0.05 --routers 6 --rate 1500 --flood 12000` | 4501, 4502 | **1.71**, 1.47 | 92%, 94% |
+| The same with `--scale 0.02 --routers 3 --rate 1000 --flood 8000` | 4501, 4502 | **1.54**, 1.41 | 85%, 88% |
+| `run --scale 0.02 --routers 3 --rate 200 --flood 1600 --work reference,request=2500us,segment=250us --warmup 3s --duration 24s` | 4501 to 4503 | 0.86, **2.06**, **1.52** | 89%, 87%, 86% |
+
+No query of the others missed. The real runs had a load average of 145 to 220 on 32 cores, and their calm p99 varied from 49 to 74 ms, so they say little about the ratio. In the worst, the sender itself ran eight times as late as in the others.
+A flood keeps every worker busy, so another's request waits for one to end, which it seldom does when calm. [That wait](beside-a-flood.md) remains unless workers are kept idle or work is stopped. We did not measure its share of the ratio.
