@@ -12,6 +12,7 @@ Figures are simulated, one run each, on seeds that nothing was tuned on. They ar
 | Heat under `strict_groups` | The same | [Missed](#whole-partitions) |
 | A zone is killed; falls silent | None refused; p99 within 1.5 times, and each second within 2.5 | None refused. [Missed](#a-lost-zones-p99) at 1.85; 2.0 times. The worst seconds are 2.2; 2.5 times. |
 | Servers join; drain | The same | Met: 1.07; 1.18 times |
+| Routers and servers restart in turn, on real processes | The same | The p99 is met, at 0.9 to 1.15 times. [Missed](#rolling-restarts) on one seed of two: 4 and 8 of about 21,500 queries were refused. |
 | One table floods | Others within 1.5 times | None of theirs refused. [Missed](#a-flood) in half of the runs: 1.4 to 1.7, and 0.9 to 2.1 on real processes |
 | Extra replicas | 5%; 15% while a zone is away | Met: 4.1%; 5.8% |
 | 30,000; 150,000 a second | 10; 15 ms | [Met](pieces-near-capacity.md): 8.0; 14.4 |
@@ -53,3 +54,17 @@ The calm p99 of about 50 ms is that of an idle fleet too, since such requests ar
 
 No query of the others missed. The real runs had a load average of 145 to 220 on 32 cores, and their calm p99 varied from 49 to 74 ms, so they say little about the ratio. In the worst, the sender itself ran eight times as late as in the others.
 A flood keeps every worker busy, so another's request waits for one to end, which it seldom does when calm. [That wait](beside-a-flood.md) remains unless workers are kept idle or work is stopped. We did not measure its share of the ratio.
+
+## Rolling restarts
+
+`tidemark lab fleet local experiments/fleet/rolling.json FOLDER whole` has 36 stubs at 45% of their roofline, with the work slowed and the heat drifting. They restart two at a time, and members do not.
+**The machine was busy,** at a load average of 80 to 250 on 32 cores. No answer was wrong.
+
+| Seed | p99 when calm; as routers restart; as servers do, ms | Refused as routers restart; as servers do |
+| --- | --- | --- |
+| 4101, at 282 a second, with only the first of [four changes](one-hot-segment.md) | 218; 231; 245 | 0; 0 |
+| 4102 | 245; 218; 238 | 0; **4** |
+| 4102 again | 238; 260; 224 | 0; **8** |
+
+Both times the refusals came in seconds 127 and 128, for full servers. The same traffic with no restart refused none, but had a p99 of 498 and 417 ms in those two seconds, and a server refuses at a wait of 500.
+So we infer a burst of large queries, which met two servers fewer. Its queries were not traced. A copy cannot answer a burst that is over in a second, and only a longer `--max-wait` or more replicas would have held it.
