@@ -108,3 +108,7 @@ New segments are now born with their neighbours' replicas, the balancer is quick
 
 Nearly all of the third run's refusals came in the 6 s after a zone went with the leader. Was that the new leader's lack of the balancer's word, or the balancer's own wait? And what does a leader wait for in the burst now?
 Our one machine was too busy to time either. `experiments/fleet/zones.json` has the whole placement and rate of changes, a fifth of the queries and five times the work.
+
+## The question for a fourth run
+
+On 50 machines no server was full when a zone went with the leader, and the burst ran faster. But there the routers ran short of cores, and each disk had 125 stubs. Do those gains hold at the whole size? And how far past 100,000 queries a second does this fleet go?
