@@ -114,6 +114,20 @@ func TestAnOutcomeFallsWithAnyConfirmationInIt(t *testing.T) {
 	}
 }
 
+func TestAnOutcomeFallsWithItsTermBeforeTheRosterHasNoticed(t *testing.T) {
+	run(t, 1, func(t *testing.T, g *rig) {
+		c := g.begin("s", 0).wait()
+		defer c.Release()
+		c.wantConfirmed(c.Standing(), true)
+		c.member.mu.Lock()
+		defer c.member.mu.Unlock()
+		c.member.depose()
+		if c.Standing() != nil {
+			t.Error("it still stands")
+		}
+	})
+}
+
 func TestOrdersPastTheAllowanceShareABatchAndAreNotLate(t *testing.T) {
 	run(t, 1, func(t *testing.T, g *rig) {
 		const changes = 10

@@ -18,6 +18,7 @@ func (*fakeTicket) Overdue() []placement.ServerID { return nil }
 type breakingLinks struct {
 	servers
 	breaks atomic.Int32
+	large  bool // Its tickets have no outcome.
 }
 
 func (b *breakingLinks) Load(loads []roster.Load, bulk bool) ticket {
@@ -32,9 +33,30 @@ type breakingTicket struct {
 
 func (t breakingTicket) Interrupted() bool { return t.links.breaks.Load() >= 0 }
 
-func (breakingTicket) Standing() roster.Outcome { return nil }
+func (t breakingTicket) Standing() roster.Outcome {
+	if t.links.large || t.Interrupted() {
+		return nil
+	}
+	return t.ticket.Standing()
+}
 
-func (breakingTicket) Outcome() roster.Outcome { return nil }
+func (t breakingTicket) Outcome() roster.Outcome {
+	switch {
+	case t.links.large:
+		return nil
+	case t.Interrupted():
+		return noneConfirmed{}
+	}
+	return t.ticket.Outcome()
+}
+
+type noneConfirmed struct{}
+
+func (noneConfirmed) Stands() bool { return true }
+
+func (noneConfirmed) Of(placement.ServerID, placement.SegmentID) (roster.Answer, bool) {
+	return roster.Answer{}, true
+}
 
 func (t breakingTicket) AllConfirmed() bool { return !t.Interrupted() && t.ticket.AllConfirmed() }
 
@@ -43,18 +65,20 @@ func (t breakingTicket) Confirmed(server placement.ServerID, id placement.Segmen
 }
 
 func TestAChangeWaitsOnceForAServerWhoseLinkClosedAfterItConfirmed(t *testing.T) {
-	for breaks, want := range map[int32]string{1: "w: version", 2: "w: unconfirmed"} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &scenario{world: newWorld(), t: t, writers: map[string]*writer{}}
-			s.elect()
-			defer s.resign()
-			s.settle()
-			links := &breakingLinks{servers: s.world}
-			links.breaks.Store(breaks)
-			s.seq.servers = links
-			if out := s.run(`send w {"op":"add","table":"t","segment":"s","replicas":["a"]}`); !strings.Contains(out, want) {
-				t.Errorf("after %d breaks, want %q:\n%s", breaks, want, out)
-			}
-		})
+	for _, large := range []bool{false, true} {
+		for breaks, want := range map[int32]string{1: "w: version", 2: "w: unconfirmed"} {
+			synctest.Test(t, func(t *testing.T) {
+				s := &scenario{world: newWorld(), t: t, writers: map[string]*writer{}}
+				s.elect()
+				defer s.resign()
+				s.settle()
+				links := &breakingLinks{servers: s.world, large: large}
+				links.breaks.Store(breaks)
+				s.seq.servers = links
+				if out := s.run(`send w {"op":"add","table":"t","segment":"s","replicas":["a"]}`); !strings.Contains(out, want) {
+					t.Errorf("after %d breaks (large: %v), want %q:\n%s", breaks, large, want, out)
+				}
+			})
+		}
 	}
 }
