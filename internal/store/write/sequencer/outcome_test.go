@@ -67,3 +67,51 @@ func TestASmallChangeTakesTheRostersLockOnceAtMostToBeBuilt(t *testing.T) {
 		})
 	}
 }
+
+// cAway has server c go away unannounced. As in the roster, outcomes then stand without its confirmations.
+type cAway struct{ servers }
+
+func (a cAway) Load(loads []roster.Load, bulk bool) ticket {
+	return ticketWithoutC{a.servers.Load(loads, bulk)}
+}
+
+type ticketWithoutC struct{ ticket }
+
+func (t ticketWithoutC) Outcome() roster.Outcome { return outcomeWithoutC{t.ticket.Outcome()} }
+
+func (t ticketWithoutC) Standing() roster.Outcome {
+	if o := t.ticket.Standing(); o != nil {
+		return outcomeWithoutC{o}
+	}
+	return nil
+}
+
+type outcomeWithoutC struct{ roster.Outcome }
+
+func (o outcomeWithoutC) Of(server placement.ServerID, id placement.SegmentID) (roster.Answer, bool) {
+	answer, known := o.Outcome.Of(server, id)
+	answer.Confirmed = answer.Confirmed && serverNames[server] != 'c'
+	return answer, known
+}
+
+func TestAnOutcomeThatStandsListsNoReplicaOnlineOnAServerThatIsAway(t *testing.T) {
+	for name, c := range map[string]struct{ replicas, want string }{
+		"the writer's": {`["a","c"]`, "put new #2 on a offline c\n"},
+		"an extra one": {`["a"]`, "put new #2 on ab offline c\n"},
+		"the only one": {`["c"]`, "w: unconfirmed"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &scenario{world: newWorld(), t: t, writers: map[string]*writer{}}
+			s.elect()
+			defer s.resign()
+			s.settle()
+			s.run(`send w {"op":"add","table":"t","segment":"hot","partition":0,"start":0,"end":1,"replicas":["a","b","c"]},{"op":"table","table":"t","settings":{"replicas":"1"}}`)
+			s.run("relieve")
+			s.seq.servers = cAway{s.world}
+			out := s.run(`send w {"op":"add","table":"t","segment":"new","partition":0,"start":1,"end":2,"replicas":` + c.replicas + `}`)
+			if !strings.Contains(out, c.want) {
+				t.Errorf("%s: want %q:\n%s", name, c.want, out)
+			}
+		})
+	}
+}
