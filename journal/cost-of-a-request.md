@@ -130,3 +130,14 @@ Hedges are under 0.3% of requests in each.
 An earlier three turns met more theft, which voided two of f8c79249's runs at 30,000 (13 and 25 ms at the median). The third gave 5.9 and 123 ms. c1d96494 gave 15 to 26, and 74 to 144.
 With `--band -1` it gave 5.3 to 11.6, and 31 to 77. So **bands are only part of the loss:** without them the machine is still full, as it is under f8c79249.
 A layout in [tiles](tiles.md) gave 1.0 to 1.2 ms, and 3.2 to 6.6, but the product cannot yet place segments so.
+
+Then f8c79249 and d24cee1d took three turns with each role on its own cores (`--split server=14,router=12,load=4,store=2`). Every answer was again complete and right, and the host stole at most 0.8 of a core.
+
+| | f8c79249 | d24cee1d |
+| --- | --- | --- |
+| At 10,000 a second: median; p99 | 0.74 to 0.81; 4.3 to 5.1 | 0.94 to 0.98; 3.5 to 4.0 |
+| Hedges; a change's median | 2,053 to 3,431; 8.3 to 9.3 | 392 to 1,120; 6.9 to 7.4 |
+| At 30,000: median; p99 | 1.7 to 4.7; 14 to 151 | **3.7 to 7.7; 30 to 63** |
+| Hedges; a change's median | 11,505 to 15,047; 12 to 23 | 5,042 to 8,571; 11 to 16 |
+
+On shared cores in the same turns, d24cee1d gave 1.17 to 1.30 and 3.9 to 4.5 ms at 10,000. At 30,000 it gave **16 and 80, and 33 and 179** with 0.64 of a core stolen. The third run lost three cores, and is void: 50 and 334.
