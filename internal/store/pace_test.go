@@ -38,3 +38,9 @@ func TestAMemberThatMakesGarbageFastMayHaveMoreIfThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallMemberThatMakesGarbageFastKeepsToATwelfthOfItsMemory(t *testing.T) {
+	if got := gcPercent(1000<<20, 50<<20, 0, 2400<<20, 1<<30); got != 20 {
+		t.Errorf("%d%%, want 20", got)
+	}
+}

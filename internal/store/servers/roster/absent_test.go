@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/store/servers/ledger"
+	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -114,5 +115,26 @@ func TestAChangesOrdersShareOneReadingOfTheLedger(t *testing.T) {
 	}
 	if each := (withhold(101) - withhold(1)) / 100; each > 2 {
 		t.Errorf("each further replica takes %v allocations", each)
+	}
+}
+
+func TestAnOrderIsLookedUpInTheLatestLedger(t *testing.T) {
+	seg := &placement.Segment{ID: 1, Name: "s"}
+	for name, advance := range map[string]func(*Roster, *placement.Snapshot, *placement.Delta){
+		"a version": func(r *Roster, next *placement.Snapshot, d *placement.Delta) { r.Applied(Step{r.snapshot, next, d}) },
+		"a reset":   func(r *Roster, next *placement.Snapshot, _ *placement.Delta) { r.Reset(next) },
+	} {
+		r := New(Config{})
+		r.lead = &lead{unsure: map[*server]struct{}{}}
+		ses, w := &session{server: new(server), link: new(link)}, &waiter{loads: []*Load{{Table: table, Segment: seg}}}
+		if r.withhold(ses, w) {
+			t.Fatal("an order is withheld though the ledger is empty")
+		}
+		entry := ledger.Entry{Ref: ledger.RefOf(table, seg), Version: 1, Servers: []placement.ServerID{0}}
+		d := &placement.Delta{Version: 1, Facts: []placement.Fact{entry.Fact()}}
+		advance(r, testkit.Must(r.snapshot.Seal(d)), d)
+		if !r.withhold(ses, w) {
+			t.Errorf("after %s, an order goes out that could end an earlier run's entry", name)
+		}
 	}
 }

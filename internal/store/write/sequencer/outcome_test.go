@@ -68,37 +68,56 @@ func TestASmallChangeTakesTheRostersLockOnceAtMostToBeBuilt(t *testing.T) {
 	}
 }
 
-// cAway has server c go away unannounced. As in the roster, outcomes then stand without its confirmations.
-type cAway struct{ servers }
-
-func (a cAway) Load(loads []roster.Load, bulk bool) ticket {
-	return ticketWithoutC{a.servers.Load(loads, bulk)}
+// alteredServers alters what outcomes say of server c. As in the roster, they then stand all the same.
+type alteredServers struct {
+	servers
+	ofC roster.Answer
 }
 
-type ticketWithoutC struct{ ticket }
+func (a alteredServers) Load(loads []roster.Load, bulk bool) ticket {
+	return alteredTicket{a.servers.Load(loads, bulk), a.ofC}
+}
 
-func (t ticketWithoutC) Outcome() roster.Outcome { return outcomeWithoutC{t.ticket.Outcome()} }
+type alteredTicket struct {
+	ticket
+	ofC roster.Answer
+}
 
-func (t ticketWithoutC) Standing() roster.Outcome {
+func (t alteredTicket) Outcome() roster.Outcome { return alteredOutcome{t.ticket.Outcome(), t.ofC} }
+
+func (t alteredTicket) Standing() roster.Outcome {
 	if o := t.ticket.Standing(); o != nil {
-		return outcomeWithoutC{o}
+		return alteredOutcome{o, t.ofC}
 	}
 	return nil
 }
 
-type outcomeWithoutC struct{ roster.Outcome }
+type alteredOutcome struct {
+	roster.Outcome
+	ofC roster.Answer
+}
 
-func (o outcomeWithoutC) Of(server placement.ServerID, id placement.SegmentID) (roster.Answer, bool) {
+func (o alteredOutcome) Of(server placement.ServerID, id placement.SegmentID) (roster.Answer, bool) {
 	answer, known := o.Outcome.Of(server, id)
-	answer.Confirmed = answer.Confirmed && serverNames[server] != 'c'
+	answer.DataDigest = 1
+	if serverNames[server] == 'c' {
+		answer = o.ofC
+	}
 	return answer, known
 }
 
-func TestAnOutcomeThatStandsListsNoReplicaOnlineOnAServerThatIsAway(t *testing.T) {
-	for name, c := range map[string]struct{ replicas, want string }{
-		"the writer's": {`["a","c"]`, "put new #2 on a offline c\n"},
-		"an extra one": {`["a"]`, "put new #2 on ab offline c\n"},
-		"the only one": {`["c"]`, "w: unconfirmed"},
+func TestAnOutcomeThatStandsListsNoReplicaOnlineThatIsAwayOrHasOtherData(t *testing.T) {
+	away := roster.Answer{Report: holdings.Report{DataDigest: 1}}
+	otherData := roster.Answer{Confirmed: true, Report: holdings.Report{DataDigest: 2}}
+	for _, c := range []struct {
+		ofC            roster.Answer
+		replicas, want string
+	}{
+		{away, `["a","c"]`, "put new #2 on a offline c"},
+		{away, `["a"]`, "put new #2 on ab offline c"}, // The others are extra replicas.
+		{away, `["c"]`, "w: unconfirmed"},
+		{otherData, `["a","c"]`, "put new #2 on a offline c"},
+		{otherData, `["a"]`, "put new #2 on ab offline c"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := &scenario{world: newWorld(), t: t, writers: map[string]*writer{}}
@@ -107,10 +126,10 @@ func TestAnOutcomeThatStandsListsNoReplicaOnlineOnAServerThatIsAway(t *testing.T
 			s.settle()
 			s.run(`send w {"op":"add","table":"t","segment":"hot","partition":0,"start":0,"end":1,"replicas":["a","b","c"]},{"op":"table","table":"t","settings":{"replicas":"1"}}`)
 			s.run("relieve")
-			s.seq.servers = cAway{s.world}
+			s.seq.servers = alteredServers{s.world, c.ofC}
 			out := s.run(`send w {"op":"add","table":"t","segment":"new","partition":0,"start":1,"end":2,"replicas":` + c.replicas + `}`)
 			if !strings.Contains(out, c.want) {
-				t.Errorf("%s: want %q:\n%s", name, c.want, out)
+				t.Errorf("on %s, where c says %+v, want %q:\n%s", c.replicas, c.ofC, c.want, out)
 			}
 		})
 	}
