@@ -81,3 +81,21 @@ What those profiles show that is unchanged:
 - The lead changed three times, because the busy leader was slow to answer the others.
 - A checkpoint took 15% of the leader's CPU while it ran. Half of that is system calls, since it is written to a scratch file and then copied.
 - One request to unload a copy with no entry has every segment weighed, for 1.2 s.
+
+### A second reading of those changes
+
+A model that had not written them read each for a loss, a wrong listing, a leak or a race.
+
+**It found one race.** A ticket that was released without waiting emptied its list of waiters outside the lock. If its change had given up before a server answered, a tick or a broken link could read that list at the same moment.
+The race detector showed it. A torn read would have ended the leader, though none was seen. Now only a ticket that is done skips the wait, since the roster no longer reads its list.
+No test had seen it because orders are gathered only past 4,000 a second, which neither the simulation nor a small lab run reaches. A test of the roster now gathers every order under random faults.
+
+| Change | Checked by | Found |
+| --- | --- | --- |
+| Orders share a reading of the ledger | Reading, and deleting each line that discards it | It is right, but no test failed without those lines. One does now. |
+| A session remembers its run | Reading | Only a retirement erases a run, and that ends the session. |
+| A tick passes over waiters | After each random fault, checking every waiter again | None had been missed, and no pin or waiter was left. No test needs the tick to wake a growing load; its server's next report does that too. |
+| Entries are written by hand | 131,560 fuzzed entries against the old code | The same keys and values |
+| The collector's pace | Deleting each term | No test held a small member to its twelfth. One does now. |
+| Guards share their reading of small versions | Reading, and deleting each part of its key | The key has the version's hash, so a version that failed to commit misleads nobody. No test kept a writer's reading apart from a job's. One does now. |
+| Every member has the balancer's allowance | Reading only | It only adds replicas, which are listed online once confirmed. A new leader may spend again what the old one spent since the balancer's last word. |

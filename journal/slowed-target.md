@@ -69,6 +69,26 @@ The later build also has [the fixes for a burst](burst.md#twenty-million-segment
 On 220 machines it held 999 changes a second through the same event. The better evidence is the count of holds, which a test now keeps at one or none for a small change.
 In a trace of 3 s after the fix, at ten million segments, the builder waited 0.3 s for the lock and 1.6 s for work.
 
+### A second reading
+
+A model that had not written the change looked for a loss or a wrong listing in it, and found none.
+
+- **The main doubt** was a delta that is made ahead, and now outlasts the death of a server outside its ticket. But a version that changes any server of the draft has it worked out again. So does every drain or retirement, and the parts of a large one order no loads.
+- **Outcomes are now compared with the answers under the lock,** while servers are wiped and leaders change at random.
+- **The tests had gaps.** That of a closed link had stopped taking a small change's path. The sequencer's fake outcomes never stood without a confirmation, and had no digests. Nothing ended a term before the roster noticed. Each now has a test that fails without its rule.
+
+The lab's combined run had 12 servers and a balancer, on six cores of a machine with a load average of 170 to 310. The last three had only kills, wipes, pauses and stalls, on one seed.
+
+| Build | Faults | Violations | Checked again with `--recovery 20s` |
+| --- | --- | --- | --- |
+| After, with invariants and every order gathered | 71, of every kind | 0 | |
+| After, with invariants | 82 | 1,278 `unexplained` | 0 |
+| Before | 82 | 1,273 `unexplained`, 1 `durable` | 1 `unexplained` |
+| After | 82 | 421 `unexplained` | 1 `unexplained`, a refusal for load |
+
+**Those three runs failed, on both builds.** In the cases that we traced, a wiped or killed server took over 5 s of a working store to be listed rightly. The `durable` one was a server that stayed down after a writer declared it up.
+No answer was wrong and no copy was lost. We put the delay down to the starved machine, and did not repeat the runs on a quiet one.
+
 ### Wrong guesses
 
 - **Audits.** Each scans the whole placement, and they ran back to back. But that was an eighth of the leader's CPU, and holds no lock.
