@@ -19,9 +19,9 @@ import (
 func (j *job) writeBehind(w *jx.Writer, named bool) {
 	snapshot := j.scatter.Snapshot()
 	if j.taken != nil {
-		snapshot = j.takenView.Snapshot
+		snapshot = j.taken.snapshot
 	}
-	if snapshot == nil || j.router.cfg.Front.Kind != "" { // A gateway judges its statements' tables itself.
+	if snapshot == nil {
 		return
 	}
 	latest := snapshot

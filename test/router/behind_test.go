@@ -31,3 +31,23 @@ func TestAnAnswerSaysSinceWhenAndWhyItsTableIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestQueriesThatShareARunAreToldOfTheirOwnVersionsTrouble(t *testing.T) {
+	s := newTurnstile(t, false)
+	mark := func(m synced.Mark) {
+		commit(t, s.Cluster, client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: map[string]string{synced.SettingMark: m.String()}})
+	}
+	mark(synced.Mark{Trouble: synced.Trouble{State: synced.Stuck, Since: 1000, Why: "a bad file"}})
+	version := nameCurrent(t, s.Cluster)
+	mark(synced.Mark{})
+	first := s.send(t.Context(), 1, at(version, panel))
+	s.await(1)
+	joiner := s.send(t.Context(), 1, at(version, panel))
+	s.inFlight(2)
+	s.pass(1)
+	for _, answers := range []<-chan result{first, joiner} {
+		if r := s.from(1, answers); !slices.Equal(r.Behind, []client.Behind{{Table: table, State: "stuck", Since: 1000, Why: "a bad file"}}) {
+			t.Errorf("version %d was stuck, and its answer is %+v", version, r.Answer)
+		}
+	}
+}

@@ -108,6 +108,13 @@ func TestAWatcherPublishesOnlyOnAWritersWordAndSaysWhatItHasNot(t *testing.T) {
 	s.write("listed/merged.parquet", "FROM listed")
 	s.write("plain/merged.parquet", "FROM plain")
 	s.says("plain", synced.Behind, "merged.parquet")
+	clustertest.Eventually(t, clustertest.Patience, func() error { // The only router is the gateway's own.
+		route, err := s.cluster.Router(0).Route(t.Context(), client.RouteQuery{Query: client.Query{Table: "plain"}})
+		if len(route.Behind) != 1 {
+			return fmt.Errorf("the route %+v does not say that it is behind: %w", route, err)
+		}
+		return nil
+	})
 	s.check("FROM plain")
 	s.check("FROM listed")
 	for _, name := range []string{"listed/a", "listed/b", "plain/a", "plain/b"} {
