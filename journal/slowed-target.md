@@ -77,7 +77,7 @@ A model that had not written the change looked for a loss or a wrong listing in 
 - **Outcomes are now compared with the answers under the lock,** while servers are wiped and leaders change at random.
 - **The tests had gaps.** That of a closed link had stopped taking a small change's path. The sequencer's fake outcomes never stood without a confirmation, and had no digests. Nothing ended a term before the roster noticed. Each now has a test that fails without its rule.
 
-The lab's combined run had 12 servers and a balancer, on six cores of a machine with a load average of 170 to 310. The last three had only kills, wipes, pauses and stalls, on one seed.
+The lab's combined run had 12 servers and a balancer, on six cores of a machine with a load average of 120 to 310. The last four had only kills, wipes, pauses and stalls, on one seed.
 
 | Build | Faults | Violations | Checked again with `--recovery 20s` |
 | --- | --- | --- | --- |
@@ -85,9 +85,11 @@ The lab's combined run had 12 servers and a balancer, on six cores of a machine 
 | After, with invariants | 82 | 1,278 `unexplained` | 0 |
 | Before | 82 | 1,273 `unexplained`, 1 `durable` | 1 `unexplained` |
 | After | 82 | 421 `unexplained` | 1 `unexplained`, a refusal for load |
+| After, at the lowest load | 82 | 188 `unexplained` | 0 |
 
-**Those three runs failed, on both builds.** In the cases that we traced, a wiped or killed server took over 5 s of a working store to be listed rightly. The `durable` one was a server that stayed down after a writer declared it up.
-No answer was wrong and no copy was lost. We put the delay down to the starved machine, and did not repeat the runs on a quiet one.
+**Those four runs failed, on both builds.** In the cases that we traced, a wiped or killed server took over 5 s of a working store to be listed rightly. The `durable` one was a server that stayed down after a writer declared it up.
+No answer was wrong and no copy was lost. We put the delay down to the starved machine, and had no quiet one to repeat the runs on.
+The simulation passed 300 generated seeds, and 8 more runs with the race detector and every order gathered.
 
 ### Wrong guesses
 
