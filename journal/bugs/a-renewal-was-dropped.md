@@ -40,7 +40,7 @@ Our first reading took the record's own case of a cut for a failed request. But 
 
 ## The record's checks
 
-The fixes' author changed three, and nobody else has read those changes.
+The fixes' author changed three, and [a second reader tightened each](#a-second-reading).
 
 | Check | It now excuses | Evidence |
 | --- | --- | --- |
@@ -62,4 +62,20 @@ So we ran the old and new builds side by side at that load, twice, for 75 s with
 | `no_lease` after 600 ms or more | 5, 9 | 27, 1 |
 | Median wait for the store's refusal of a lease, in ms | 113, 153 | 227, 125 |
 
-The first pair suggested that renewals slow other requests, and the second did not. We take those alarms for the load's doing. In the second pair both builds also had one alarm for a pick by age, which we did not trace.
+The first pair suggested that renewals slow other requests, and the second did not. We take those alarms for the load's doing. In the second pair both builds also had one alarm for a pick by age, which [a second reader traced](#a-second-reading).
+
+## A second reading
+
+A model that wrote none of this read both fixes, and found no fault. Each of the three checks excused more than the manual does.
+
+| Check | It had excused | It now excuses only |
+| --- | --- | --- |
+| A version lasts for its lease | Any fault within 0.6 s of the query, however brief or mild | A router that stops, or a fault that is not over 2 s before the soonest that the lease can end. A link with a delay of 80 ms or less is no fault. |
+| A sound replica is asked | Any lost disk since that version | A retirement, or a lost disk whose engine does not have the copy |
+| A laggard is not read | An engine that was paused | One that restarted. A pause sets no replica back, so the store has time to see its lag. |
+
+Four new records raise no alarm: one fault at a time, three, lost disks, and routers cut off. In them 100 more named queries under a fault are judged, and 307 stay excused. The three plants raise 70, 42 and 1,020 alarms.
+The other two changes altered no verdict there, so they rest on reading. A query under a fault is still excused if no earlier one shows how long its lease had left.
+
+**The pick by age** is the product's, by reading and a unit test. The record itself was not kept. A change that waits for its loads keeps its earlier picks when it is worked out again, in whatever tier.
+If `age_tiers` changes meanwhile and makes the segment hot, it keeps its two cold servers and gets one hot one, which is what the alarm showed. No answer is wrong, and a balancer moves it.

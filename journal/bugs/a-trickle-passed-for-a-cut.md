@@ -2,7 +2,7 @@
 
 **Found by** a model-run tester of [the slack](../the-slowest-router.md#what-queries-saw), in simulated time.
 
-**How it showed.** A link dropped to 1,000 bytes a second during a backlog. In 2 runs of 20, answers that were marked stale briefly lacked a change that was due. That is [no longer seen](#the-follower-hung-up-on-its-own-packet) in those runs, but [a part stays open](#a-second-reading).
+**How it showed.** A link dropped to 1,000 bytes a second during a backlog. In 2 runs of 20, answers that were marked stale briefly lacked a change that was due. That is [no longer seen](#the-follower-hung-up-on-its-own-packet) in those runs, and [a part cannot be closed](#a-third-reading).
 
 **Cause.** We traced one such run. Times are from the acknowledgement of version 219, which the follower lacks throughout.
 
@@ -76,7 +76,7 @@ It does not cover these. Each could be closed, but we found no simple way that h
 
 | The router answers without a due change, though | Marked stale | Test |
 | --- | --- | --- |
-| A frame came within 1.5 s, but was neither a proof nor the log | Not always | `TestALinkThatBringsSomethingNeverPassesForACut`, as a known bug |
+| A frame came within 1.5 s, but was neither a proof nor the log | Not always | It was a known bug until [the third reading](#a-third-reading). |
 | A packet came for a session that it had closed, after 2 s of silence there | Not always | The same. A source that is arriving can be closed too, when a second sends the same backlog. |
 | A survey had named the change, under 1.2 s before the silence | Yes | `TestAnOutageGivesNoFreshAnswerWithoutAChangeThatIsKnownToBeAcknowledged`. This is [by choice](../held-through-an-outage.md). |
 
@@ -86,3 +86,45 @@ The first two were made by script, and did not show in the sweep.
 No script fails without the test for lasting contact in `oweSurveyed`. And a session reports its bytes only each 200 ms, so a first packet that soon after another is not contact. The silence that passes for a cut can thus be 1.3 s. That is by reading.
 
 **Tests.** Four scripts in `internal/feed/follower/trickle_test.go` fail without the fix, and two more hold the other side. `TestOnePacketOfALongFrameKeepsTheLeaseBinding` runs the real session against a simulated store.
+
+## A third reading
+
+A third model took up the first two rows above. For each input it looked for an outage that brings the same one, at the same time.
+The premise is what [the rules](../../internal/store/tolerated.md#what-is-tolerated) promise: a router that has every change, on a sound link, answers through an outage.
+
+### Frames that are neither proofs nor the log
+
+The last proof comes at 0 s, one other frame at 0.9 s, and then nothing until 3 s. In one run a change is acknowledged just after 0 s, and the frame is delayed by a link that has slowed.
+In the other the quorum is lost at 0 s, and a member sends that frame at 0.9 s and dies. The router must answer at 2.2 s in the second run, so it does in the first.
+
+| Frame | How an outage brings it |
+| --- | --- |
+| An answer with no proof | A member sends one for each question while its reads hang. |
+| Word that the member is stranded | Only a member with no quorum sends it. |
+| A request for a report, a grant of a checkpoint, or word that the log is trimmed | Each comes from the member's own state, and needs no quorum. |
+| A survey | It needs only that all members can reach each other, as in an election. One that names a change which the router lacks makes it stale. |
+
+**The argument failed for one sequence, which was a bug.** With no quorum, a member is stranded within 1.5 s. So answers that go on for longer, with no proof and without that word, come only from a working store.
+A new session gets just those while quorum reads are slow. With reads of 2.8 s, the real member's logic sent 15 of them before the first proof. If that member also lagged, no log came either. A router whose cut had healed then went on answering, on a sound link.
+
+**Fix.** Such a member is contact, once it has answered a question that was asked 1.5 s after its first such answer came. Until then the inputs are those of a quorum that was lost just before that first answer.
+`TestASlowQuorumHoldsQueriesBeforeItsFirstProof` fails without it. It holds a router only under a slow store, whose first proof would hold it a second later. We did not make the case on real processes.
+`feedsim` counted the same before and after in 4,000 schedules, with 36,630 samples held. It has no reads that slow, so that shows only that its outages hold no more.
+
+### Packets for a closed session
+
+They never reach the process, so its inputs are those of a silent link, and the first argument applies. What is left is the choice to close.
+Every router closes a silent session at some time, or its kernel does. Let a member pause for longer than that, and then send into the old session as the link slows. So no router is free of this case.
+
+That does not show that 2 s is the best time. **A router that kept its sessions for longer would be right on some links where this one is not.** Three sessions that take turns can each be silent for 2 s under about 2 KB a second (computed). The sweep above saw no such answer from 950 bytes a second up.
+
+### Options, weighed but not built
+
+| Option | Against |
+| --- | --- |
+| Any frame is contact | Every loss of the quorum whose last member then falls silent would hold queries, for up to 1.5 s. A slower link gives the same wrong answer after that. |
+| Keep silent sessions while no member is prompt | While one member trickles, a sound one whose cut has healed would wait for TCP's retries. The router would be held meanwhile. |
+| Go on reading a closed session | It needs a second life for each socket, and a time at which that ends. |
+| Mark every answer with no lease `stale` | It keeps no promise: the third asks for the change, marked or not. Each outage of 2 s would warn every SQL client, and refuse at once the named queries that now wait for a lease. `age_ms` is over 2,000 in all those answers, and `max_age_ms` refuses them. |
+
+`TestWhatAnOutageAlsoBringsCannotBeToldFromOne` replaces the known bug's test. It runs both sides of each case, and holds the age to be true.

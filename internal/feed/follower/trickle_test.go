@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
-	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // staysHeld lets time go by with nothing arriving, and watches every tick.
@@ -138,30 +137,75 @@ func TestASilentSourceKeepsItsSessionUnlessAnotherMemberShowsTheLinkToBeClear(t 
 	}
 }
 
-// In each case the link is never idle for as long as counts as a cut.
-func TestALinkThatBringsSomethingNeverPassesForACut(t *testing.T) {
-	for name, bring := range map[string]func(*script){
-		"a frame that is neither a proof nor the log": func(s *script) {
+// Each case is an outage in one run, and in the other a link that slows as a change is acknowledged. The inputs are the same,
+// so it answers in both. Its age then says that a change may be due.
+func TestWhatAnOutageAlsoBringsCannotBeToldFromOne(t *testing.T) {
+	frame := func(msg func(*script) feedwire.Message) func(*script) {
+		return func(s *script) {
+			underWay := msg(s)
 			s.outage("cut off", 900*time.Millisecond)
-			s.Receive(s.now, 0, &feedwire.Notify{Version: s.log.Position.Version})
-		},
-		"a packet for a session that it has closed": func(s *script) {
+			s.Receive(s.now, 0, underWay)
+		}
+	}
+	for name, bring := range map[string]func(*script){
+		"an answer with no proof": frame(func(s *script) feedwire.Message { return &feedwire.Head{Latest: s.lastAsk} }),
+		"word of no quorum":       frame(noQuorum),
+		"a survey":                frame(writersWait),
+		"a request for a report":  frame(func(*script) feedwire.Message { return &feedwire.Notify{Version: 1} }),
+		"a packet, and then only some for sessions that it has closed": func(s *script) {
 			s.outage("cut off", 700*time.Millisecond)
 			s.packet(0)
-			s.outage("cut off", packetTakes)
-			s.packet(1)
+			if s.outage("cut off", packetTakes); s.hangups != 2 {
+				t.Fatalf("it has closed %d sessions", s.hangups)
+			}
 		},
 	} {
-		s := newScript(t)
-		written := s.now
-		s.write()
-		bring(s)
-		s.outage("cut off", packetTakes-TickEvery)
-		if s.now.Sub(written) < DueWithin {
-			t.Fatalf("%s: the change is not due yet", name)
+		stopped, slowed := newScript(t), newScript(t)
+		slowed.write()
+		for _, s := range []*script{stopped, slowed} {
+			began := s.now
+			bring(s)
+			s.outage("cut off", packetTakes-TickEvery)
+			if got := s.queriesGet(); got != "fresh" || s.view.ProvenAt > began || s.now.Sub(began) < DueWithin {
+				t.Errorf("%v on, after %s, queries are %s, as of %v", s.now.Sub(began), name, got, s.view.ProvenAt.Sub(began))
+			}
 		}
-		testkit.KnownBug(t, "after "+name+", queries are "+s.queriesGet()+" and lack a change that is due", s.queriesGet() != "held")
 	}
+}
+
+// heal ends a long cut with a new session, in which member 0 answers each question with no proof.
+// It says that it is stranded once its quorum has been lost for long enough. each follows every answer.
+func (s *script) heal(quorumLasts time.Duration, each func(into time.Duration)) {
+	s.outage("cut off", 2*DueWithin)
+	s.Connected(s.now, 0, "store-0")
+	for into := TickEvery; into <= 3*time.Second; into += TickEvery { // A quorum read may take that long.
+		s.Tick(s.now.Add(TickEvery))
+		if into-cutOffAfter < quorumLasts {
+			s.Receive(s.now, 0, &feedwire.Head{Latest: s.lastAsk})
+		} else {
+			s.Receive(s.now, 0, noQuorum(s))
+		}
+		each(into)
+	}
+}
+
+func TestASlowQuorumHoldsQueriesBeforeItsFirstProof(t *testing.T) {
+	s := newScript(t)
+	s.write()
+	s.heal(time.Hour, func(into time.Duration) {
+		if got := s.queriesGet(); into >= cutOffAfter+askEvery+TickEvery && got != "held" {
+			t.Fatalf("it has been in reach of a quorum for %v without a change, and queries are %s", into, got)
+		}
+	})
+}
+
+func TestACutThatHealsAsTheQuorumIsLostHoldsNoQuery(t *testing.T) {
+	s := newScript(t)
+	s.heal(0, func(into time.Duration) {
+		if s.queriesGet() == "held" {
+			t.Fatalf("queries are held %v into the outage", into)
+		}
+	})
 }
 
 func TestAMemberThatWakesInAnOutageHoldsNoQuery(t *testing.T) {
