@@ -11,13 +11,17 @@ import (
 // This file believes a sharp rise in heat as soon as a server reports it. The median would wait five seconds, while
 // queries are refused. A spike looks the same, so until the median agrees, a rise takes only room
 // that is free. If the median never agrees, and its copies then have to make room themselves, the next rise is believed
-// only once a query is refused.
+// only once a query is refused, and that once in keepFor.
 
 // A rise is sharp if it is to so many times the heat, and by such a share of one server's workers.
 const sharpRise, leastRise = 1.5, 0.5
 
 // reportLag is how long after an early report a whole second must show the rise. Its server's second has to end, and then the store's.
 const reportLag = 3 * time.Second
+
+// leastLull is how long after one rise that has not lasted the next may keep its copies for reportLag.
+// Otherwise quick pulses would keep theirs, and those of their servers' other partitions, for ever.
+const leastLull = 10 * time.Second
 
 // believeRise takes some work on each stretch for the heat, if that is a sharp rise.
 func (p *Planner) believeRise(pt *partition, workOn func(stretch int) float64) (believed bool) {
@@ -28,10 +32,15 @@ func (p *Planner) believeRise(pt *partition, workOn func(stretch int) float64) (
 	if !p.fleet.isSharpRise(pt.heat, total) {
 		return false
 	}
-	pt.risen = reportLag
-	if pt.doubted > 0 && !p.isRefused(pt) {
-		pt.doubted = keepFor
-		return false
+	if pt.doubted > 0 {
+		if pt.excused > 0 || !p.isRefused(pt) {
+			pt.doubted = keepFor
+			return false
+		}
+		pt.doubted, pt.excused = 0, keepFor
+	}
+	if keepFor-pt.unproved >= leastLull {
+		pt.risen = reportLag
 	}
 	if pt.unproved == 0 {
 		pt.calm = pt.heat
@@ -53,6 +62,7 @@ func (f *fleet) muchWork() float64 { return leastRise * float64(f.usualWorkers) 
 // weighSecond looks for a rise in a second that has just been counted.
 func (p *Planner) weighSecond(pt *partition, slot int) {
 	pt.doubted = max(0, pt.doubted-time.Second)
+	pt.excused = max(0, pt.excused-time.Second)
 	pt.risen = max(0, pt.risen-time.Second)
 	pt.unproved = max(0, pt.unproved-time.Second)
 	if p.fleet.isSharpRise(pt.calm, pt.heat) { // The heat is the median's by now.
@@ -150,7 +160,7 @@ func (p *Planner) followGlimpses(mostSegments int) {
 func (p *Planner) awayFromRises(all []*partition) []*partition {
 	strained := make([]bool, len(p.fleet.servers))
 	for _, pt := range p.warm {
-		if pt.risen == 0 {
+		if !pt.rising && pt.risen == 0 {
 			continue
 		}
 		for _, id := range pt.holders() {

@@ -149,3 +149,34 @@ func TestTheCopiesOfARiseMakeNoRoomBeforeItsSecondsAreIn(t *testing.T) {
 		t.Errorf("the hot segment had %d replicas, and has %d", copies, w.fewest(1))
 	}
 }
+
+func TestPulsesNeitherKeepRoomFromLastingHeatNorAreCopiedOverAndOver(t *testing.T) {
+	t.Parallel()
+	for _, period := range []int{3, 4, 6, 12} {
+		for _, refused := range []bool{false, true} {
+			w, p := grouped(t, "", plain(12)...), newPlanner()
+			w.endure(demand{}, 10, p)
+			beside := func(lasting demand, seconds int) {
+				for i := range seconds {
+					w.hot = 1
+					pulse := w.reports(demand{workers: 40, newest: 200 * ifSo(i%period == 0)})
+					for j, r := range pulse.Reports {
+						if refused && len(r.Samples) > 0 {
+							pulse.Reports[j].Samples = append(r.Samples, heat.Sample{Table: "t", Place: r.Samples[0].Place, Refused: true})
+						}
+					}
+					w.hot = 0
+					w.heat = func() heat.Second { return heat.Second{Reports: append(w.reports(lasting).Reports, pulse.Reports...)} }
+					w.round(500, p)
+				}
+			}
+			lasting := demand{workers: 20, newest: 60}
+			beside(demand{}, 24) // The pulses take the budget.
+			beside(lasting, 48)
+			before := w.added
+			if beside(lasting, 48); w.fewest(60) < 4 || w.added > before {
+				t.Errorf("each %d s, refused %v: a hot segment has %d replicas, and %d were copied late", period, refused, w.fewest(60), w.added-before)
+			}
+		}
+	}
+}

@@ -40,7 +40,9 @@ type partition struct {
 	// go without a sharp rise before one is believed again.
 	rising  bool
 	doubted time.Duration
-	// risen is for how much longer its last sharp rise, believed or not, may still be going on.
+	// excused is for how much longer a refusal ends no doubt, since one has.
+	excused time.Duration
+	// risen is for how much longer the seconds may lack a rise that has been believed.
 	risen time.Duration
 	// unproved is for how much longer its copies may be those of a spike: a rise from calm that the median has not followed.
 	unproved time.Duration
