@@ -15,27 +15,31 @@ func (pt *partition) sites(f *fleet) (sites []site) {
 	return sites
 }
 
-// tiers returns the tier that has the most replicas of the newest segments, or all that tie for that.
+// tiers returns the tiers that have over half of the newest segments, or else those that have the most.
 // So a segment that a writer has sent to another tier draws no copies of its neighbours there.
 func (pt *partition) tiers(f *fleet) (tiers []string) {
 	suits := pt.table.suitsCopies(f, pt.stretches[0].servers())
-	replicas, most := map[string]int32{}, int32(0)
 	// A short partition's first stretch may be that one segment, so more are counted.
-	for at, segments := 0, 0; at < len(pt.stretches) && segments < firstStretch; at++ {
-		segments += pt.stretches[at].count
-		for _, h := range pt.stretches[at].holds {
-			if server := &f.servers[h.server]; h.listed > 0 && suits(server.site) {
-				replicas[server.tier] += h.listed
-				most = max(most, replicas[server.tier])
+	stretches, segments := 0, 0
+	for ; stretches < len(pt.stretches) && segments < firstStretch; stretches++ {
+		segments += pt.stretches[stretches].count
+		for _, h := range pt.stretches[stretches].holds {
+			if at := f.servers[h.server].site; h.listed > 0 && !slices.Contains(tiers, at.tier) && suits(at) {
+				tiers = append(tiers, at.tier)
 			}
 		}
 	}
-	for tier, n := range replicas {
-		if n == most {
-			tiers = append(tiers, tier)
-		}
+	if len(tiers) < 2 {
+		return tiers
 	}
-	return tiers
+	has, most := map[string]int{}, 0
+	for _, tier := range tiers {
+		for at := range stretches {
+			has[tier] += len(pt.segmentsOf(at, func(r run) bool { return f.inTier(r.all(), tier) > 0 }))
+		}
+		most = max(most, has[tier])
+	}
+	return slices.DeleteFunc(tiers, func(tier string) bool { return has[tier] < most && 2*has[tier] <= segments })
 }
 
 // suitsCopies returns the test of a site by the table's settings, for data that is on some servers.

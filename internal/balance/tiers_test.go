@@ -93,3 +93,18 @@ func TestOneSegmentOnAnotherTierDrawsNoCopyOfItsNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesGoToEachTierThatHasAReplicaOfEverySegment(t *testing.T) {
+	for _, settings := range []string{"", "require_tier=x,y", "require_zone=local"} {
+		w, p := newWorld(t, append([]string{"a/x", "a/x"}, slices.Repeat([]string{"b/y"}, 10)...)...), newPlanner()
+		w.set("t", "replicas=3 "+settings)
+		w.fill("t", 160, on(0, 1, 2))
+		w.fill("other", 3000, ring(12, 2)) // For the budget.
+		for id := serverID(3); id < 12; id++ {
+			w.fill("other", 160, on(id))
+		}
+		if w.endure(demand{workers: 30, newest: 6}, 30, p); w.fewest(6) < 8 {
+			t.Errorf("with %q a hot segment has %d replicas", settings, w.fewest(6))
+		}
+	}
+}
