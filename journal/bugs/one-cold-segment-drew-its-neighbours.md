@@ -10,4 +10,4 @@ A model-run tester found this on real processes.
 
 **Test.** `TestOneSegmentOnAnotherTierDrawsNoCopyOfItsNeighbours`.
 
-**Cost.** If each segment has two replicas on one tier and one on another, its copies now go only to the first. The cold segment itself still gets copies beside its neighbours, since their queries read it too.
+**Cost.** If each segment has two replicas on one tier and one on another, its copies then went only to the first, [which was a fault](pulses-kept-their-room.md). The cold segment itself still gets copies beside its neighbours, since their queries read it too.
