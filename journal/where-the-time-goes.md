@@ -99,16 +99,4 @@ All seven events happened, with no violation in 44.8 million answers and 467,755
 5. **The burst** [keeps up at 8 million segments on 22 machines](burst.md), and not here. Two things differ that we could see: a backlog at its start, and a checkpoint of 20 million segments in its midst.
 6. **Restarting routers still slow changes,** to a median of 284 ms, of which 168 in the mean is for routers. [Our fix](bugs/a-stopping-router-held-writers.md) showed no gain here. Those that start are the next suspect.
 
-## The question for a third run
-
-New segments are now born with their neighbours' replicas, the balancer is quicker, and a writer no longer waits for the slowest router so soon. Does that end the refusals at the whole size, on servers of four cores?
-[One machine](slowed-target.md) could not say, since its routers ran out of cores first. And does a rolling restart of the servers halve the store's pace on separate machines too? The members are profiled in each phase.
-
-## The question for 50 machines
-
-Nearly all of the third run's refusals came in the 6 s after a zone went with the leader. Was that the new leader's lack of the balancer's word, or the balancer's own wait? And what does a leader wait for in the burst now?
-Our one machine was too busy to time either. `experiments/fleet/zones.json` has the whole placement and rate of changes, a fifth of the queries and five times the work.
-
-## The question for a fourth run
-
-On 50 machines no server was full when a zone went with the leader, and the burst ran faster. But there the routers ran short of cores, and each disk had 125 stubs. Do those gains hold at the whole size? And how far past 100,000 queries a second does this fleet go?
+[Later runs](the-whole-target.md) refused no query.
