@@ -78,4 +78,4 @@ Four new records raise no alarm: one fault at a time, three, lost disks, and rou
 The other two changes altered no verdict there, so they rest on reading. A query under a fault is still excused if no earlier one shows how long its lease had left.
 
 **The pick by age** is the product's, by reading and a unit test. The record itself was not kept. A change that waits for its loads keeps its earlier picks when it is worked out again, in whatever tier.
-If `age_tiers` changes meanwhile and makes the segment hot, it keeps its two cold servers and gets one hot one, which is what the alarm showed. No answer is wrong, and a balancer moves it.
+If `age_tiers` changes meanwhile and makes the segment hot, it keeps its two cold servers and gets one hot one, which is what the alarm showed. No answer is wrong, and a balancer moves it. It now keeps them only if the tier cannot take every replica.

@@ -120,7 +120,7 @@ func (p *Picker) For(s, replaced *placement.Segment, earlier []placement.ServerI
 	// Another change may be giving the same shard its first segment, or moving it.
 	p.Blind = p.Blind || fresh || p.strict
 	for _, id := range earlier {
-		if len(ids) < p.targets.Replicas && p.takes(id) && !slices.Contains(ids, id) {
+		if len(ids) < p.targets.Replicas && p.takes(id) && p.tierAllows(id) && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}

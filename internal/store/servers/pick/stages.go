@@ -44,3 +44,9 @@ func (p *Picker) keepToTier() {
 		p.open = slices.DeleteFunc(p.open, func(c *candidate) bool { return c.offTier })
 	}
 }
+
+// tierAllows reports whether [Picker.keepToTier] has left a server in.
+func (p *Picker) tierAllows(id placement.ServerID) bool {
+	c := p.byID[id]
+	return !c.offTier || slices.Contains(p.open, c)
+}

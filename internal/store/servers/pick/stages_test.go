@@ -75,3 +75,17 @@ func TestEachStageKeepsItsOwnShards(t *testing.T) {
 		}
 	}
 }
+
+// A change that waits for its loads is worked out again if age_tiers changes meanwhile.
+func TestAnEarlierPickOutsideTheTierIsKeptOnlyIfTheTierCannotTakeEveryReplica(t *testing.T) {
+	table, cold := tiered(placement.Attrs{}), []placement.ServerID{6, 7}
+	if got := New(table).For(endedAgo(6, 0), nil, cold); len(got) != 3 || slices.Max(got) > 5 {
+		t.Errorf("a hot segment goes to %v", got)
+	}
+	for id := range 5 {
+		table.Servers[id].Alive = false
+	}
+	if got := New(table).For(endedAgo(6, 0), nil, cold); !slices.Equal(got, []placement.ServerID{5, 6, 7}) {
+		t.Errorf("with one hot server up it goes to %v", got)
+	}
+}
