@@ -24,7 +24,7 @@ import (
 func newEmptyRig(t *testing.T) *rig {
 	r := newRig(t, day)
 	r.Store, r.table, r.sealers = loadingStore(t), table{settings: placement.Attrs{}}, map[string]*sealer{}
-	r.Folder = testkit.Must(source.At(r.shop.dir)) // Its DuckDB reads no other.
+	r.Folder = testkit.Must(source.At(r.shop.dir.Path)) // Its DuckDB reads no other.
 	return r
 }
 
@@ -133,7 +133,7 @@ func TestEachColumnOfTheWidestTableCanWiden(t *testing.T) {
 		r.topic.Produce(0, strings.ReplaceAll(record, ":1", value))
 		r.settle()
 	}
-	if uri := r.table.growing[0].String(); r.sealer.spool.next.Offset != 2 || len(uri)-len(url.QueryEscape(r.shop.dir)) > placement.MaxNameBytes/2 {
+	if uri := r.table.growing[0].String(); r.sealer.spool.next.Offset != 2 || len(uri)-len(url.QueryEscape(r.shop.dir.Path)) > placement.MaxNameBytes/2 {
 		t.Errorf("the sealer of %s says %+v", uri, r.sealer.report())
 	}
 }

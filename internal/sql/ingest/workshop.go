@@ -3,8 +3,6 @@ package ingest
 import (
 	"context"
 	"crypto/rand"
-	"errors"
-	"os"
 	"path/filepath"
 	"runtime"
 
@@ -12,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/workdir"
 )
 
 // memoryEach is for each statement that may run at once.
@@ -19,7 +18,7 @@ const memoryEach, mostAtOnce = 512 << 20, 8
 
 // workshop is the DuckDB and the folder that a table's sealers share.
 type workshop struct {
-	dir   string
+	dir   *workdir.Dir
 	db    *duck.DB
 	turns *semaphore.Weighted
 }
@@ -27,22 +26,23 @@ type workshop struct {
 func openWorkshop() (w *workshop, err error) {
 	atOnce := int64(min(runtime.GOMAXPROCS(0), mostAtOnce))
 	w = &workshop{turns: semaphore.NewWeighted(atOnce)}
-	if w.dir, err = os.MkdirTemp("", "tidemark-ingest-"); err != nil {
+	if w.dir, err = workdir.New(); err != nil {
 		return nil, err
 	}
-	if w.db, err = duck.Open(duck.Config{Memory: atOnce * memoryEach, Dir: w.dir, IgnoreStatistics: true}); err != nil {
-		return nil, errors.Join(err, os.Remove(w.dir))
+	if w.db, err = duck.Open(duck.Config{Memory: atOnce * memoryEach, Dir: w.dir.Path, IgnoreStatistics: true}); err != nil {
+		w.dir.Remove()
+		return nil, err
 	}
 	return w, nil
 }
 
 func (w *workshop) close() {
 	w.db.Close()
-	_ = os.RemoveAll(w.dir) // Each sealer has removed its files.
+	w.dir.Remove()
 }
 
 // newPath is never the same, since DuckDB remembers footers by path.
-func (w *workshop) newPath() string { return filepath.Join(w.dir, rand.Text()) }
+func (w *workshop) newPath() string { return filepath.Join(w.dir.Path, rand.Text()) }
 
 func (w *workshop) with(ctx context.Context, use func(*duck.Conn) error) error {
 	if err := w.turns.Acquire(ctx, 1); err != nil {

@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
 	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/workdir"
 )
 
 var checkpointName = regexp.MustCompile(`^(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10}))?\.parquet$`)
@@ -42,12 +42,12 @@ func (l *deltaLog) readCheckpoint(ctx context.Context, c Commit, upTo int64, tou
 	if parts == nil {
 		return version, nil
 	}
-	dir, err := os.MkdirTemp("", "tidemark-checkpoint-")
+	dir, err := workdir.New()
 	if err != nil {
 		return 0, err
 	}
-	defer os.RemoveAll(dir)
-	db, err := duck.Open(duck.Config{Memory: checkpointMemory, Dir: dir, IgnoreStatistics: true})
+	defer dir.Remove()
+	db, err := duck.Open(duck.Config{Memory: checkpointMemory, Dir: dir.Path, IgnoreStatistics: true})
 	if err != nil {
 		return 0, err
 	}
@@ -57,7 +57,7 @@ func (l *deltaLog) readCheckpoint(ctx context.Context, c Commit, upTo int64, tou
 		return 0, err
 	}
 	defer conn.Close()
-	scratch := &Scratch{Dir: dir}
+	scratch := &Scratch{Dir: dir.Path}
 	for i, uri := range parts {
 		if parts[i], err = scratch.fetch(ctx, uri, -1); err != nil {
 			return 0, err

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/parquetfile"
 	"github.com/tidemark/tidemark/internal/sql/schema"
+	"github.com/tidemark/tidemark/internal/workdir"
 )
 
 const (
@@ -31,7 +32,7 @@ type workshop struct {
 	entered sync.Once
 	leave   func()
 	once    sync.Once
-	dir     string
+	dir     *workdir.Dir
 	db      *duck.DB
 	err     error
 }
@@ -41,8 +42,8 @@ func (w *workshop) enter() { w.entered.Do(func() { w.leave = w.turns.take() }) }
 func (w *workshop) connect() (*duck.Conn, error) {
 	w.once.Do(func() {
 		w.enter()
-		if w.dir, w.err = os.MkdirTemp("", "tidemark-sync-"); w.err == nil {
-			w.db, w.err = duck.Open(duck.Config{Memory: workshopMemory, Dir: w.dir, IgnoreStatistics: true})
+		if w.dir, w.err = workdir.New(); w.err == nil {
+			w.db, w.err = duck.Open(duck.Config{Memory: workshopMemory, Dir: w.dir.Path, IgnoreStatistics: true})
 		}
 	})
 	if w.err != nil {
@@ -55,7 +56,9 @@ func (w *workshop) close() {
 	if w.db != nil {
 		w.db.Close()
 	}
-	_ = os.RemoveAll(w.dir) // Each file was removed after its use.
+	if w.dir != nil {
+		w.dir.Remove()
+	}
 	if w.leave != nil {
 		w.leave()
 	}
@@ -71,7 +74,7 @@ func (w *workshop) with(parquet io.Reader, use func(conn *duck.Conn, from string
 	if parquet == nil {
 		return use(conn, "")
 	}
-	path := filepath.Join(w.dir, rand.Text()) // DuckDB remembers footers by path.
+	path := filepath.Join(w.dir.Path, rand.Text()) // DuckDB remembers footers by path.
 	scratch, err := os.Create(path)
 	if err != nil {
 		return err
@@ -104,7 +107,7 @@ func (w *workshop) measure(ctx context.Context, f schema.File, rows io.Reader, c
 // count reads how many of a file's rows no delete has taken.
 func (w *workshop) count(ctx context.Context, f *lake.File) (rows int64, err error) {
 	err = w.with(nil, func(conn *duck.Conn, _ string) error {
-		scratch := &lake.Scratch{Dir: w.dir}
+		scratch := &lake.Scratch{Dir: w.dir.Path}
 		defer scratch.Close()
 		live, _, err := f.Select(ctx, scratch)
 		if err != nil {
