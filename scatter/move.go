@@ -62,7 +62,8 @@ func (r *Run[R]) move(i int, kind Kind) {
 }
 
 // Full reports that a server refused a request because it would have waited too long. Other
-// replicas are tried, and if there are none the query is refused as Overloaded. A stream that has begun waits first.
+// replicas are tried, and if there are none the query is refused as Overloaded. A stream that has begun waits first,
+// and so does a query that has filled the server itself.
 func (r *Run[R]) Full(now time.Time, t Ticket) {
 	i, ok := r.awaited(t)
 	if !ok || r.endsProbe(i) {
@@ -81,6 +82,7 @@ func (r *Run[R]) Full(now time.Time, t Ticket) {
 		i = raced
 		r.callOff(now, i)
 	case r.stream.began && r.pause(now, i):
+	case r.waitBehindOwn(i):
 	default:
 		server, _ := r.snapshot.Server(c.server)
 		r.Refuse(Overloaded, "server "+server.Name+" is full, and no other replica could take its part of the query")

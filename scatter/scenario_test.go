@@ -18,10 +18,10 @@ import (
 // output. Requests are numbered within a query. Every server has every segment, and since
 // chance picks among equals, they are named A, B and C as a table's queries first meet them.
 //
-//	> table 40 2 [OPTION]    a new router, with 40 segments on 2 replicas; strict, no-hedges or mute
+//	> table 40 2 [OPTION]    a new router, with 40 segments on 2 replicas; strict, no-hedges, mute or one-worker
 //	> learn                  run queries until the costs are known: 0.5 ms, and 0.2 ms a segment
 //	> overdraw               have 500 requests retried after lost connections
-//	> query [partial]        ask for every segment, with a timeout of 3 s
+//	> query [partial [30ms]] ask for every segment, with this timeout or 3 s
 //	> reply 1 2              these requests are answered in full
 //	> lacks 1 7 8            request 1 is answered without segments 7 and 8
 //	> fail 1, err 1, full 1  its connection is lost, its engine fails, or its server is full
@@ -71,6 +71,9 @@ func (s *scenario) do(t *testing.T, words []string) {
 	case "query":
 		q := all
 		q.Timeout, q.AllowPartial = 3*time.Second, len(words) > 1
+		if len(words) > 2 {
+			q.Timeout = duration(2)
+		}
 		s.sent, s.open, s.began = nil, nil, s.now
 		s.ask(q)
 	case "reply":
@@ -114,6 +117,9 @@ func (s *scenario) newTable(t *testing.T, segments, replicas int, options []stri
 		cfg = noHedges
 	}
 	s.fleet, s.segments, s.servers = newFleet(t, new(memory).commit(table), cfg), segments, nil
+	if slices.Contains(options, "one-worker") {
+		s.load.Workers = 1
+	}
 	s.mute = slices.Contains(options, "mute")
 }
 

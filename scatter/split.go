@@ -111,6 +111,7 @@ func (r *Run[R]) mostPieces() int {
 
 // release sends the held pieces that there is room for, to their own servers or to other replicas.
 func (r *Run[R]) release(now time.Time) {
+	r.releaseCrowded(now)
 	if len(r.held) == 0 {
 		return
 	}
