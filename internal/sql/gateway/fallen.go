@@ -20,7 +20,11 @@ const scanPatience = time.Second
 // lookEvery is how often that is looked at again.
 const lookEvery = 250 * time.Millisecond
 
-var errServerFell = errors.New("a server is silent, or has been marked down")
+// fallenError names the servers that a scan was stopped for. They may have replied by the time that it has stopped,
+// and are left out all the same, so that it begins again at most once for each.
+type fallenError struct{ names []string }
+
+func (fallenError) Error() string { return "a server is silent, or has been marked down" }
 
 // queryPastFallen is [attempt.query] for a scan. One that waits while servers are silent or marked down is sent again without them, on the same version.
 // If it then lacks a segment, DuckDB's way asks every replica, so a pause of the only one costs no answer.
@@ -29,20 +33,22 @@ func (a *attempt) queryPastFallen(ctx context.Context, q client.RouteQuery) (cli
 		sending, cancel := context.WithCancelCause(ctx)
 		excluded := q.ExcludeServers
 		timer := time.AfterFunc(scanPatience, func() {
-			for a.fallenSince(began, excluded) == nil {
+			names := a.fallenSince(began, excluded)
+			for ; names == nil; names = a.fallenSince(began, excluded) {
 				if !backoff.Sleep(sending, lookEvery) {
 					return
 				}
 			}
-			cancel(errServerFell)
+			cancel(fallenError{names})
 		})
 		answer, err := a.query(sending, q)
 		timer.Stop()
 		cancel(nil)
-		if err == nil || !errors.Is(context.Cause(sending), errServerFell) {
+		fallen, stopped := errors.AsType[fallenError](context.Cause(sending))
+		if err == nil || !stopped {
 			return answer, err
 		}
-		q.ExcludeServers = slices.Concat(excluded, a.fallenSince(began, excluded))
+		q.ExcludeServers = slices.Concat(excluded, fallen.names)
 	}
 }
 
