@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -58,9 +59,17 @@ func (s Step) checkNotReverted() error {
 	}
 	gone, _ := s.history().exchange()
 	for _, segment := range gone {
-		if segment.Start < plan.Boundary(s.settings()) {
-			return fmt.Errorf("segment %q of %q would go, and the live half is not read for its time: replace it instead", segment.Name, s.history().name)
+		if err := CheckTakenBack(s.settings(), &segment); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// CheckTakenBack says why a revert may not take a segment from the history of an unconverted table that has these settings.
+func CheckTakenBack(settings placement.Attrs, segment *placement.Segment) error {
+	if segment.Start < plan.Boundary(settings) {
+		return fmt.Errorf("segment %q of %q would go, and the live half is not read for its time: replace it instead", segment.Name, settings[plan.SettingHistoryTable])
 	}
 	return nil
 }

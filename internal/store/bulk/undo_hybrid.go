@@ -24,7 +24,7 @@ func (u *undoer) undoHybrids() error {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if why := cmp.Or(u.undoHybrid(name), u.undoLiveAdds(name)); why != "" {
+		if why := cmp.Or(u.undoHybrid(name), u.undoLiveAdds(name), u.undoPushes(name)); why != "" {
 			return refusal.New(refusal.NeedsForce, "hybrid table %q: %s; or set force if that is meant", name, why)
 		}
 	}

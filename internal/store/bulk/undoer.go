@@ -37,6 +37,7 @@ type undoer struct {
 	kept       int
 	keptNames  []string
 	returning  segmentsByTable // All whose data comes back.
+	dropped    []history.Ref   // All whose names go.
 	// settled has the names whose data the run changed, and that need no op. A writer who changes one blocks others.
 	settled []history.Ref
 	// keptData and undone are what the run did to the segments that the revert keeps, and to the others.
@@ -148,6 +149,8 @@ func (u *undoer) undoSegments() {
 			together = append(together, step.op)
 			if old := u.run.before.Segments[step.ref]; old != nil && !step.op.moves {
 				u.returning.addOne(step.ref.Table, old)
+			} else if old == nil {
+				u.dropped = append(u.dropped, step.ref)
 			}
 			u.sizes[step.ref.Table] += step.growth
 			if step.op.renumbers {
