@@ -11,9 +11,10 @@ What no test can show is listed apart. A model sorted 18 of the rows with no tes
 | Had been fixed, and was still listed | A guarded add on either side of a prune |
 | Got a test | [A far router's one-way cut](bugs/far-router-is-held-through-a-one-way-cut.md); [the memory of jobs beside a large drop](bugs/large-drop-and-revert-pass-a-members-memory.md); slow queries after a trouble |
 | Limits that had no test | Planning a strict partition; the p99 as a zone is lost; switching off a last replica; the last server's 429s; an engine's first measuring; 0.5's segment of another time; a slow tenant's half; an inherited replica's 409 |
-| Limits whose tests stay | Listings of over 11 s; an engine that checks unloads late; an `id` with no `base`; three of the ledger's coarse rules; a table with no ranges beside a compactor; a floor with no hash; a whole double beside text; a second replacement after an earlier release's |
+| Limits whose tests stay | Listings of over 11 s; an engine that checks unloads late; three of the ledger's coarse rules; a table with no ranges beside a compactor; a floor with no hash; a whole double beside text; a second replacement after an earlier release's |
 
 An import whose base has left the log is refused safely, and says what to do. It stays a bug, since any long backfill of a table with retention meets it.
+An `id` with no `base` was first sorted as a limit. A second model put it back: it is not rare, since every such writer passes its tests and then fails for good.
 
 **What surprised us.** Both rows that were known only from reading were real. The `sync` that had failed once failed five times in ten, once files came quickly.
 

@@ -3,7 +3,7 @@
 **Problem.** Testers, which are models, left a script for each of 197 bugs of 0.5. At 0.6, 194 passed. This release changed many of the interfaces that they use, and nobody had run them since.
 
 **Result.** **No loss or wrong answer has come back.** On c1d96494, 74 scripts pass as they are, 120 pass once adapted, and 3 failed once on a starved machine and pass when run again. For one of those three no cause was found.
-One safe refusal [has become more common](#a-slow-query-fills-its-own-server).
+One safe refusal [had become more common](#a-slow-query-fills-its-own-server).
 
 | Class | Scripts | Pass as they are | Did not set up | Reported their bug |
 | --- | --- | --- | --- | --- |
@@ -54,7 +54,7 @@ It should get the pieces that have arrived. It often gets 429, since its own pie
 By the engine's record, the double piece runs first, for about half a second. The requests behind it have then waited long enough for the server to refuse the next.
 With a timeout of a minute, all tries on both builds were complete. With `--max-wait 30s` the script passes, so the old bug, which threw replies away, has not come back.
 
-It was not mended. To hold a refused piece and send it again would change how an overloaded fleet sheds load, and that needs the drills. A simulation of one worker with a queue did not show it, so it has no test.
+It has since been [mended](bugs/a-query-filled-its-own-server.md).
 
 **A wrong guess.** One run said that the engine had answered 125 segments and the answer had none, which is the old bug's sign. The script's engine notes a piece after it replies, so the last piece of the query before can be counted.
 Later runs showed such pieces on both builds. That this explains the one run is inferred.

@@ -30,3 +30,13 @@ We had assumed that a silent server always rests. It does not if its request was
 With a segment's only replica paused for 3 s, four runs of four were answered as it woke. That test raced the router's own timeouts, so it was not kept.
 
 **Cost.** A scan of over a second begins again, once for each server that falls silent while it runs, even if it was not waiting for that one.
+
+## A second tester
+
+A model that had written none of this ran real processes on three busy cores. It slowed the servers by stopping them for most of each 64 ms, and paused one, or about half, for 0.2 to 2.5 s at a time.
+With one server or four, and with the store paused too, 179 answers of 179 had the right count and sum. No statement beside such pauses took over 9 s.
+
+A build that logged each new beginning then ran beside servers that all stalled at once. One beginning in 41 left out no further server: the names were looked up again after the scan had stopped, and that server had replied.
+So only the timeout bounded them. The scan now leaves out the servers that it was stopped for. No test shows that race.
+
+Where every server is starved, a scan leaves them out one by one, and ends DuckDB's way. With two clients, that build refused 6 statements of 14 as `overloaded`, and the final one none of 31. The one before these fixes refused 48 of 59. Each ran once.

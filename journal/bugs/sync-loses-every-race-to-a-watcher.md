@@ -14,3 +14,6 @@ We kept a bound because a watcher with other flags can find the table equal to i
 To accept a watcher's later pass as the run's own would be wrong: only the run has its caller's word that no job is under way.
 
 **Test.** `TestASingleRunOutlastsAWatcherThatOvertakesItsPasses`.
+
+**A second tester,** a model, ran two loops of `sync` beside a watcher for two minutes. One table was rewritten 294 times under a manifest, and another gained 1,277 files.
+All 27 runs succeeded, the longest in 17 s. None of 1,640 answers had half of a job, a row twice or older data than the last, and none lacked what was there when a run that had ended began.
