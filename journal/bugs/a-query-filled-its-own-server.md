@@ -19,12 +19,16 @@ To wait whenever one other request is there was not built: under real overload m
 | Scene | Missed | Time to a refusal: p99, ms | Longest, ms | Pieces that waited |
 | --- | --- | --- | --- | --- |
 | 30,000 a second | 17,348; 18,195 | 0.93; 0.89 | 115; 1 | 4 |
-| The same, seed 78 | 18,939; 18,260 | 0.89; 0.90 | 1; 1 | 3 |
+| Seed 78 | 18,939; 18,260 | 0.89; 0.90 | 1; 1 | 3 |
+| Seed 79 | 16,615; 16,271 | 0.94; 1.08 | 114; 115 | 1 |
+| Seed 80 | 17,585; 16,175 | 62; 0.89 | 115; 1 | 1 |
 | 9,000 a second, one worker | 7,034; 7,473 | 0.90; 0.92 | 543; 661 | 93 |
-| The same, seed 78 | 8,129; 7,794 | 0.91; 0.90 | 628; **2,237** | 106 |
+| Seed 78 | 8,129; 7,794 | 0.91; 0.90 | 628; **2,237** | 106 |
+| Seed 79 | 7,463; **8,436** | 0.89; 0.91 | 653; 1,433 | 110 |
+| Seed 80 | 8,166; 8,016 | 47; 42 | 897; 940 | 82 |
 | A flood of 40,000 | 16,608; 16,654 | 0.91; 0.91 | 1; 1 | 2 |
 | A flood of 10,000, one worker | 4,690; 4,657 | 0.90; 0.89 | 574; 587 | 21 |
 
-The misses differ by up to 6% either way, even where only three pieces waited. In the floods, other tables missed nothing.
+Over the four seeds, misses fell by 2% with four workers, and rose by 3% with one. That is within the noise: a single piece that waited moved them by 8%. In the floods, other tables missed nothing.
 
 **Test.** The scenarios in `scatter/testdata/crowded.txt`.
