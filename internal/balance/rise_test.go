@@ -1,11 +1,13 @@
 package balance
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/heat"
+	"github.com/tidemark/tidemark/internal/testkit"
 )
 
 // glimpse has a planner hear of a demand from only its strained servers, between two seconds.
@@ -179,4 +181,22 @@ func TestPulsesNeitherKeepRoomFromLastingHeatNorAreCopiedOverAndOver(t *testing.
 			}
 		}
 	}
+}
+
+func TestHeatInEveryOtherSecondIsCopiedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	w, p := grouped(t, "", plain(12)...), newPlanner()
+	w.endure(demand{}, 10, p)
+	pulse := func(seconds int) {
+		for i := range seconds {
+			w.heat = func() heat.Second { return w.reports(demand{workers: 40, newest: 200 * ifSo(i%2 == 0)}) }
+			w.round(500, p)
+		}
+	}
+	if pulse(30); w.added == 0 {
+		t.Fatal("nothing was copied")
+	}
+	before := w.added
+	pulse(30)
+	testkit.KnownBug(t, fmt.Sprintf("%d replicas were copied late, after %d", w.added-before, before), w.added > before)
 }

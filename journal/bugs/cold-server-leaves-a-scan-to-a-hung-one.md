@@ -40,3 +40,8 @@ A build that logged each new beginning then ran beside servers that all stalled 
 So only the timeout bounded them. The scan now leaves out the servers that it was stopped for. No test shows that race.
 
 Where every server is starved, a scan leaves them out one by one, and ends DuckDB's way. With two clients, that build refused 6 statements of 14 as `overloaded`, and the final one none of 31. The one before these fixes refused 48 of 59. Each ran once.
+
+## A second was too short
+
+Two of the gateway's tests then failed together, in a whole run of the suite at a load average near 300. One scan was sent twice and its decline was forgotten, and another went to DuckDB.
+Both are what this rule does if a sound server stalls for a second. We did not reproduce them. A stall should not cost a scan its work, so the first look now comes after 4 s, when the store too would have given up on that server. The times above are from before that.

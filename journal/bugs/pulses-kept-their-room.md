@@ -19,7 +19,7 @@ The figures are from the planner's test world: 12 servers and a budget of 240. P
 
 ## Not fixed
 
-Heat that is on in every other second, and wants more than the budget, is copied over and over: about 1,600 replicas in the first minute, before those changes too. We take the cause to be the median of nine seconds, which then swings between all and nothing. It was not traced.
+Heat that is on in every other second, and wants more than the budget, is copied over and over: about 1,600 replicas in the first minute, before those changes too. We take the cause to be the median of nine seconds, which then swings between all and nothing. It was not traced. `TestHeatInEveryOtherSecondIsCopiedOnlyOnce` shows it.
 
 ## Spots where there are none
 

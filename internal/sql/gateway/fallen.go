@@ -14,8 +14,9 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-// scanPatience is how long a scan waits before what is known of servers is looked at. Nearly all have ended by then.
-const scanPatience = time.Second
+// scanPatience is how long a scan waits before what is known of servers is looked at. A server that
+// only stalls is back by then, and to leave it out would cost the work so far, or send the statement to DuckDB.
+const scanPatience = 4 * time.Second
 
 // lookEvery is how often that is looked at again.
 const lookEvery = 250 * time.Millisecond
