@@ -55,3 +55,4 @@ These were found by reading. Rounding now takes the full form near a step.
 `now()` was taken as a value that cannot be written twice, which refused a sort by `avg(extract(epoch FROM now() - ts) / 60)`.
 
 **What it refuses that was answered.** A sort by `ln`, `exp` or a fractional power of a `numeric`, even as the last key, and [a few rare places](../internal/sql/dialect/differences.md#last-digits).
+[A second tester](bugs/small-errors-magnified.md) found that too much, and found more wrong answers.

@@ -128,9 +128,9 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 			"exp(ln(x)) IS DISTINCT FROM 1.1", "ARRAY[sqrt(x)] = ARRAY[1.0]", "ARRAY[sqrt(x)] @> ARRAY[1.0]", "EXISTS (SELECT 1 FROM (SELECT sqrt(1.21) AS n) a JOIN (SELECT 1.1 AS n) b USING (n))",
 			"(ARRAY[x / 7])[1] * 7 >= x", "(ARRAY[x / 3])[1] = 0.66666666666666666667", "x / 3e12 >= 0 AND (ARRAY[x / 3])[1] * 3 >= x",
 			"(SELECT sum(n) FROM (VALUES (sqrt(2.0)), (sqrt(8.0)), (-sqrt(18.0))) v(n)) = 0",
-			"true GROUP BY ln(x) + 1", "true GROUP BY x ORDER BY ln(x) + 1", "true HAVING count(DISTINCT ln(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY ln(x) + 1)",
+			"true GROUP BY ln(x) + 1", "true GROUP BY x ORDER BY ln(x) - ln(x * 2)", "true HAVING count(DISTINCT ln(x) + 1) > 0", "true GROUP BY x ORDER BY rank() OVER (ORDER BY ln(x) + 1)",
 			"EXISTS (SELECT DISTINCT ln(2.0) + 1)", "EXISTS (SELECT ln(2.0) + 1 INTERSECT SELECT 2)", "EXISTS (SELECT ln(2.0) + 1 AS n GROUP BY 1)",
-			"EXISTS (SELECT ln(2.0) + 1 AS x ORDER BY x, 1)",
+			"(SELECT ln(n) + 1 AS x FROM (VALUES (2.0), (2.0)) v(n) ORDER BY x, 1 LIMIT 1) > 0",
 		},
 		"round to more places": {
 			"floor(exp(ln(x))) = 2", "floor((ARRAY[x / 3])[1] * 3) = 2", "round(exp(ln(x)) / 4) = 0", "round((ARRAY[x / 7])[1] * 0.875, 1) = 0.2", "(exp(ln(x)) / 4)::int = 0",
@@ -158,7 +158,7 @@ func noMatchRestsOnDigitsThatDiffer(t *testing.T, url string) {
 		expect(t, conn, "[[1]]", rows+condition)
 	}
 	expect(t, conn, "[[1]]", rows+"sqrt(x - 1.1) = $1", 0)
-	expect(t, conn, "0A000 sorting", rows+"true GROUP BY x ORDER BY ln(x * $1)", 2)
+	expect(t, conn, "0A000 sorting", rows+"true GROUP BY ln(x * $1)", 2)
 	expect(t, conn, "[[1]]", rows+"coalesce(price, $1)::text = '0.25'", "0.25")
 	expect(t, conn, "[[true]]", "SELECT avg(price) / nullif(stddev(price), 0) > 0 FROM events")
 	expect(t, conn, "0A000 the text of a numeric", "SELECT count(*) FROM events WHERE coalesce(price, 0)::text = '0'")

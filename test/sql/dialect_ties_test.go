@@ -77,6 +77,29 @@ var deciders = []string{
 	"?SELECT k FROM s ORDER BY round(v, 22), k",
 }
 
+// magnified make much of a small error. One with a ? may be refused.
+var magnified = []string{
+	"SELECT id, round((sqrt(id * 1000000 + 1.0) - sqrt(id * 1000000.0)) * 1e9, 4) FROM ties ORDER BY 1",
+	"SELECT id, round((abs(a::numeric / b) - 2 / 3.0) * 1e12, 7) FROM ties WHERE a::numeric / b BETWEEN 0.6 AND 0.7 ORDER BY 1",
+	"SELECT id, round(d * 1e9, 4) FROM (SELECT id, sqrt(id * 1000000 + 1.0) - sqrt(id * 1000000.0) AS d FROM ties) s ORDER BY 1",
+	"?SELECT round(exp(25.015) - exp(25.014999), 4)",
+	"?SELECT round(abs(exp(25.015) - exp(25.014999)), 4)",
+	"?SELECT abs(exp(25.015) - exp(25.01499)) - 730920 > 7.48568",
+	"?SELECT round(abs(abs(exp(25.015) - exp(25.01499)) - 730920), 5)",
+	"?SELECT round(((ARRAY[2 / 3.0])[1] - 0.666666666666) * 1e17, 2)",
+	"?SELECT round(abs((ARRAY[2 / 3.0])[1] - 0.666666666666) * 1e17, 2)",
+	"?SELECT round(power(1.00000000015, 100000000), 9)",
+	"?SELECT exp(-800.0) > 0", "?SELECT ceil(exp(-50.0))", "?SELECT floor(-2 * exp(-50.0))", "?SELECT power(1 / 3.0, 50) > 0",
+	"SELECT id, power(0.5, id) > 0, power(0.1, id) = 0, ln(id * 1.0) > 0 FROM ties ORDER BY 1", "SELECT round(power(0.3, 30) * 1e17)",
+	"SELECT id, floor((1700000000999999936 + id) / 1e9), floor((-1700000001000000064 + id) / 1e9) FROM ties ORDER BY 1",
+	"SELECT g, round(avg(a / 1000.0), 16), round(avg(id % 3 * 20000 / 8.0), 25), round(avg(id % 3 * 0.00001 / 4), 30), round(sum(id / 4.0) / 7, 22) FROM ties GROUP BY g ORDER BY 1",
+	"SELECT g, round(avg(abs(id % 4 / 6.0))), round(avg(coalesce(a::numeric / b, 0)), 1) FROM ties GROUP BY g ORDER BY 1",
+	"SELECT id FROM ties ORDER BY ln(g + 0.5) DESC, id", "SELECT g FROM ties GROUP BY g ORDER BY exp(avg(ln(id * 1.0)))",
+	"?SELECT * FROM (SELECT g, exp(g * 0.1) AS v FROM ties GROUP BY g) s ORDER BY v LIMIT 0", "SELECT round(ln(g + 1.5) - 1, 2), count(*) FROM ties GROUP BY round(ln(g + 1.5) - 1, 2) ORDER BY sum(ln(id * 1.0))",
+	"?SELECT id FROM ties ORDER BY exp(a::numeric / b), id",
+	"SELECT id, extract(epoch FROM interval '1 hour' * (id / 4.0))::int FROM ties ORDER BY 1",
+}
+
 func tieStatement(value, pass, decider string) (sql string, mayBeRefused bool) {
 	value, rareValue := strings.CutPrefix(value, "?")
 	decider, rareDecider := strings.CutPrefix(decider, "?")
@@ -108,26 +131,31 @@ func TestNearTiesAreDecidedAsInPostgreSQL(t *testing.T) {
 		testkit.Must(query(both.theirs, "INSERT INTO ties VALUES ($1, $2, $3, $4, $5, $6, $7)", row...))
 	}
 	var alike, refused int
+	try := func(sql string, mayBeRefused bool) {
+		want, err := query(both.theirs, sql)
+		if err != nil && strings.Contains(err.Error(), "out of range") {
+			return
+		}
+		testkit.Check(err)
+		switch got, err := query(both.ours, sql); {
+		case err != nil && mayBeRefused && strings.Contains(err.Error(), "0A000"):
+			refused++
+		case err != nil:
+			t.Errorf("%s\nis refused: %.300v", sql, err)
+		case fmt.Sprintf("%s", got.rows) != fmt.Sprintf("%s", want.rows):
+			t.Errorf("%s\ndiffers: %.300v", sql, both.compare(got, want))
+		default:
+			alike++
+		}
+	}
+	for _, sql := range magnified {
+		try(strings.CutPrefix(sql, "?"))
+	}
 	random := rand.New(rand.NewPCG(*tieSeed, 0))
 	for _, decider := range deciders {
 		values := random.Perm(len(nearTies))
 		for i := range *tieValues {
-			sql, mayBeRefused := tieStatement(nearTies[values[i%len(values)]], passes[random.IntN(len(passes))], decider)
-			want, err := query(both.theirs, sql)
-			if err != nil && strings.Contains(err.Error(), "out of range") {
-				continue
-			}
-			testkit.Check(err)
-			switch got, err := query(both.ours, sql); {
-			case err != nil && mayBeRefused && strings.Contains(err.Error(), "0A000"):
-				refused++
-			case err != nil:
-				t.Errorf("%s\nis refused: %.300v", sql, err)
-			case fmt.Sprintf("%s", got.rows) != fmt.Sprintf("%s", want.rows):
-				t.Errorf("%s\ndiffers: %.300v", sql, both.compare(got, want))
-			default:
-				alike++
-			}
+			try(tieStatement(nearTies[values[i%len(values)]], passes[random.IntN(len(passes))], decider))
 		}
 	}
 	t.Logf("%d are alike, and %d are refused that may be", alike, refused)

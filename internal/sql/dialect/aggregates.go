@@ -67,7 +67,11 @@ func (c *call) total() value {
 		losses := c.sql("-$1", c.with("sum", c.sql("least($1, 0)", item))).as(inexactKind)
 		v = c.unlessCancelled(gains, losses, v)
 	}
-	return c.summed(v)
+	if v = c.summed(v); v.formula == nil && c.isApproximate(item) {
+		size := c.takeReach(item)
+		v = c.reaching(v, func() value { return c.with(c.name, size()) }, item)
+	}
+	return v
 }
 
 func (c *call) average() value {
@@ -75,6 +79,18 @@ func (c *call) average() value {
 		return c.plain()
 	}
 	v := c.summed(c.quotient(c.keepsRoundingAs("sum"), c.with("count", c.args...)))
+	if decimal := v.forRounding; c.args[0].kind().isOnlyCut() && c.numerics == InDecimals {
+		// It is within 1e-18 of PostgreSQL's sum over the count. Its full form needs each item's places, so that is left to the run in doubles.
+		v.forRounding = func(how string, scale int) value {
+			own := decimal(how, scale)
+			if how != "round" {
+				return own
+			}
+			units, gap := c.toStep(own, how, scale)
+			near := c.sql(fmt.Sprintf("$2 < 1e-14 * $1 + 1e%d", max(scale, 0)-places+1), units, gap)
+			return c.unlessSmall(near, own).as(decimalKind(mostDigits, places))
+		}
+	}
 	return v.as(v.kind().driftingIf(v.kind().drifts || c.args[0].kind().isCut()))
 }
 
@@ -127,6 +143,7 @@ func (c *call) deviationValue() value {
 		return c.deviationBySums()
 	}
 	v := c.deviationInDoubles()
+	c.loseReach(item) // It is of differences.
 	if c.node.Is("distinct") && item.is(integer|exact) && scale <= 6 && strings.HasPrefix(c.name, "stddev") {
 		large := "1e8"
 		if c.careful || c.rounds {

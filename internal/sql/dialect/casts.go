@@ -59,6 +59,9 @@ func (r *rewriter) cast(n syntax.Node, v value) value {
 	if _, scale := k.digits(); k.is(integer | exact) {
 		v = r.toBeRounded(v, "round", scale)
 	}
+	if k.is(float) { // A float's last digits may differ.
+		r.takeReach(v)
+	}
 	switch {
 	case to.name == "blob":
 	case k.is(json) && v.is(text):

@@ -67,6 +67,12 @@ type rewriter struct {
 	// roots says that some such double is a root, a power or a logarithm, and rounds that one of any sort is rounded.
 	// A statement that rounds one is rewritten twice, so that all of its expressions know.
 	roots, rounds bool
+	// powers says that one is a power, which multiplies its base's error by its exponent.
+	powers bool
+	// reaches are those of the values so far. goesByReach says that a decision rests on those, and lostReach that an earlier pass lost one.
+	// lostTwice says that it may have lost one within another.
+	reaches                           []*reach
+	goesByReach, lostReach, lostTwice bool
 	// decides says that the statement tests such a double by its own digits. It is then rewritten again, with careful set.
 	decides, careful bool
 }
@@ -78,6 +84,9 @@ func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.
 	rewritten := r.pass(query)
 	if r.lacksForm {
 		r.widens, r.carries, r.decides = true, !goesByPlaces(query), false
+		rewritten = r.pass(query)
+	}
+	if r.findLostReaches(); r.lostReach {
 		rewritten = r.pass(query)
 	}
 	if r.careful = r.decides; r.decides || r.rounds {
@@ -97,7 +106,7 @@ func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.
 
 // pass rewrites the whole statement, and begins again if that finds something that would show a hidden column.
 func (r *rewriter) pass(query syntax.Node) syntax.Node {
-	r.hidden, r.doubt = 0, nil
+	r.hidden, r.doubt, r.reaches = 0, nil, nil
 	rewritten, _ := r.query(query, nil)
 	if !r.carries && r.hidden > 0 {
 		return r.pass(query)

@@ -21,6 +21,8 @@ const (
 	doubleDigits, steadyDigits = 15, 12
 	// A difference may cancel six of a double's digits. Eight can still be compared, which is all that PostgreSQL keeps of a large deviation.
 	mostCancelled, tooNear = "1e-6", "1e-8"
+	// mostExponent bounds the error of a power.
+	mostExponent = "1000"
 )
 
 // approximated notes that the statement has a numeric which is a double.
@@ -103,6 +105,14 @@ func (r *rewriter) matchable(left value, others ...value) value {
 		case r.areDoubtful(left, other):
 			r.decides = r.decides || classOf(left, other)&inexact != 0
 			doubts = append(doubts, r.tooNearToCall(left, other, tooNear))
+			for _, side := range []value{left, other} {
+				if !r.isApproximate(side) {
+					continue
+				}
+				if share := r.shareOfError(side); side.reach != nil {
+					doubts = append(doubts, r.sql("abs($1::DOUBLE - $2::DOUBLE) < "+share+" * $3", left, other, r.takeReach(side)()))
+				}
+			}
 		}
 	}
 	if doubts == nil {
@@ -123,12 +133,17 @@ func (r *rewriter) unlessCancelled(a, b, result value) value {
 	if !r.careful {
 		return result
 	}
-	return r.unless(r.tooNearToCall(a, b, mostCancelled), "sorting or testing a difference that cancels the digits of "+approximate, roundOrFloat, result)
+	return r.unless(r.tooNearToCall(a, b, r.leastLeft()), "sorting or testing a difference that cancels the digits of "+approximate, roundOrFloat, result)
+}
+
+// inUnits returns a numeric's size in units of some place.
+func (r *rewriter) inUnits(v value, scale int) value {
+	return r.sql(fmt.Sprintf("abs($1::DOUBLE) * 1e%d", max(scale, -mostDigits)), v)
 }
 
 // toStep returns a numeric's size in units of the last place that some function keeps, and how far that is from where the result changes.
 func (r *rewriter) toStep(v value, how string, scale int) (units, gap value) {
-	units = r.sql(fmt.Sprintf("abs($1::DOUBLE) * 1e%d", max(scale, -mostDigits)), v)
+	units = r.inUnits(v, scale)
 	if how == "round" {
 		return units, r.sql("abs($1 % 1 - 0.5)", units)
 	}
@@ -136,22 +151,28 @@ func (r *rewriter) toStep(v value, how string, scale int) (units, gap value) {
 }
 
 // offTheStep returns a numeric that some function is about to round to some places, unless it is too near to a step to call.
-func (r *rewriter) offTheStep(v value, how string, scale int) value {
+func (r *rewriter) offTheStep(v, reach value, how string, scale int) value {
 	steady := v.is(inexact) && !v.kind().drifts && r.roots
-	if steady && how != "round" && scale <= surePlaces {
+	if steady && how != "round" && scale <= surePlaces && !r.powers {
 		return v
 	}
+	share := r.shareOfError(v)
 	units, gap := r.toStep(v, how, scale)
-	near := r.sql("$2 < greatest(1e-9, 1e-14 * $1)", units, gap)
+	near := r.sql("$2 < greatest(1e-9, "+share+" * $1)", r.inUnits(reach, scale), gap)
 	switch {
 	case scale > surePlaces:
 		near = r.sql("$1 IS NOT NULL", v)
+	case steady && how != "round": // Only its first 15 digits are read.
+		near, r.decides = r.sql("$1 > 1e6 AND $3 > 0 AND $2", units, near, gap), true
 	case steady: // One of few digits that seems to lie on a half does so, as 2.25 ^ 0.5 does.
 		near = r.sql("$1 > 1e6 AND $2", units, near)
 	case how == "trunc": // It has no step at zero.
 		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), r.decides || v.is(inexact)
 	case how != "round" && v.is(inexact): // A difference that is nearly zero is refused as it cancels.
 		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), true
+	}
+	if how != "round" && how != "trunc" && v.is(inexact) { // A DECIMAL would make zero of it.
+		near = r.sql("$1 OR abs($2) BETWEEN 5e-324 AND 1e-17", near, v)
 	}
 	return r.unless(near, "rounding that rests on the last digits of "+approximate, "round to more places first, or work in float8", v)
 }

@@ -117,6 +117,11 @@ func (c *call) summed(v value) value {
 		if f == nil {
 			return nil
 		}
+		if sum := c.sumByOneDivisor(item); sum != nil && c.name == "avg" {
+			return c.apply(division.Over, sum, operand(c.with("count", item).as(bigintKind)))
+		} else if sum != nil {
+			return sum
+		}
 		parts := c.partsOf(c.callOn(duck.FormulaInParts, f, 0, 0))
 		if c.name != "avg" {
 			return c.sumOfParts(parts)
@@ -128,6 +133,24 @@ func (c *call) summed(v value) value {
 		v.formula = v.full()
 	}
 	return v
+}
+
+// sumByOneDivisor is for items such as ms / 1000.0, and gives nil for others. Those have all of their digits, so their sum lacks only its places.
+// It has the places of the quotient of the smallest dividend, where a zero counts as a 1.
+func (c *call) sumByOneDivisor(item value) *formula {
+	f := item.formula
+	if f == nil || f.steps != division.OneQuotient || c.isApproximate(item) || positiveLiteral(f.operands[1]) == nil || f.operands[0].is(text) {
+		return nil
+	}
+	dividend := c.divisible(f.operands[0])
+	if dividend.is(int8) { // The least BIGINT has no absolute value.
+		dividend = c.to(hugeintKind, dividend)
+	} else if dividend.is(integer) {
+		dividend = c.to(bigintKind, dividend)
+	}
+	smallest := c.with("min", c.sql("CASE WHEN $1 = 0 THEN 1 ELSE abs($1) END", dividend))
+	zero := c.apply(division.Times, c.apply(division.Over, operand(smallest), operand(f.operands[1])), operand(whole(0)))
+	return c.apply(division.Plus, c.apply(division.Padded, operand(c.with("sum", item))), zero)
 }
 
 func (c *call) sumOfParts(parts []value) *formula {
@@ -155,11 +178,14 @@ func (c *call) extending(a, b value, stepwise func(a, b value) value) value {
 	if step := steps[c.name]; step != "" && v.kind().rounded {
 		v = v.inFull(func() *formula { return c.apply(step, c.fullOf(a), c.fullOf(b)) })
 	}
-	if a.formula == nil && b.formula == nil {
-		return v
-	}
 	f := joined(a, steps[c.name], b)
-	if _, scale := v.kind().digits(); f != nil && v.kind().isCut() {
+	if f == nil || a.formula == nil && b.formula == nil {
+		if a.formula != nil || b.formula != nil {
+			v.formula = nil
+		}
+		return c.withReach(v, a, b)
+	}
+	if _, scale := v.kind().digits(); v.kind().isCut() {
 		v = c.workOut(f, scale, division.SureDigits)
 	}
 	return c.withFormula(v, f)
@@ -170,6 +196,7 @@ func (v value) lacksDigits() bool { return v.formula != nil && (v.is(inexact) ||
 
 // toBeRounded returns a value that some function rounds to some places just as PostgreSQL does v, or refuses at a row where that is not known.
 func (r *rewriter) toBeRounded(v value, how string, scale int) value {
+	size := r.takeReach(v)
 	kept := min(max(scale, 0)+places-surePlaces, mostDigits-1)
 	if v.lacksDigits() && (scale > surePlaces || !v.formula.isOneQuotient()) {
 		return r.workOut(v.formula, kept, 0)
@@ -190,13 +217,13 @@ func (r *rewriter) toBeRounded(v value, how string, scale int) value {
 	f := r.decidingForm(v)
 	switch {
 	case f == nil:
-		return r.offTheStep(v, how, scale)
-	case scale > surePlaces:
+		return r.offTheStep(v, size(), how, scale)
+	case scale > surePlaces, r.hasLostReach():
 		return r.workOut(f, kept, 0)
 	}
-	units, gap := r.toStep(own, how, scale)
+	_, gap := r.toStep(own, how, scale)
 	own = r.exactly(own)
 	_, has := own.kind().digits()
 	inFull := r.workOut(f, has, 0)
-	return r.sql("CASE WHEN $2 < 1e-4 + 1e-9 * $1 THEN $3 ELSE $4 END", units, gap, inFull, own).as(inFull.kind())
+	return r.sql("CASE WHEN $2 < 1e-4 + 1e-9 * $1 THEN $3 ELSE $4 END", r.inUnits(size(), scale), gap, inFull, own).as(inFull.kind())
 }

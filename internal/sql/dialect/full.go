@@ -56,6 +56,7 @@ func (r *rewriter) fullOf(v value) *formula {
 // decidingForm is fullOf for a value that will be written again in that form.
 func (r *rewriter) decidingForm(v value) *formula {
 	if f := r.fullOf(v); f != nil && r.isRepeatable(v) {
+		r.takeReach(v)
 		return f
 	}
 	r.lacksForm = true

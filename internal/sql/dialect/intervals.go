@@ -78,12 +78,13 @@ func (c *call) move(v, span value) value {
 }
 
 // scaleSQL is PostgreSQL's interval_mul and interval_div: what is left of the months passes to the days, and that of the days to the clock.
+// DuckDB takes a.b for a column's field before a lambda's, so these have unlikely names.
 const scaleSQL = `list_transform(list_transform(list_transform(list_transform([{'span': $1, 'by': $2}],
-	lambda s: {'months': %[2]s %[1]s s.by, 'days': %[3]s %[1]s s.by, 'micros': %[4]s %[1]s s.by}),
-	lambda a: {'a': a, 'spill': ((a.months - trunc(a.months)) * 30 * 1000000)::BIGINT / 1000000}),
-	lambda b: {'a': b.a, 'spill': b.spill, 'seconds': ((b.a.days - trunc(b.a.days) + b.spill - trunc(b.spill)) * 86400 * 1000000)::BIGINT / 1000000}),
-	lambda c: to_months(trunc(c.a.months)::INTEGER) + to_days((trunc(c.a.days) + trunc(c.spill) + trunc(c.seconds / 86400))::INTEGER)
-		+ to_microseconds((c.a.micros + c.seconds %% 86400 * 1000000)::BIGINT))[1]`
+	lambda given_: {'months': %[2]s %[1]s given_.by, 'days': %[3]s %[1]s given_.by, 'micros': %[4]s %[1]s given_.by}),
+	lambda scaled_: {'a': scaled_, 'spill': ((scaled_.months - trunc(scaled_.months)) * 30 * 1000000)::BIGINT / 1000000}),
+	lambda spilt_: {'a': spilt_.a, 'spill': spilt_.spill, 'seconds': ((spilt_.a.days - trunc(spilt_.a.days) + spilt_.spill - trunc(spilt_.spill)) * 86400 * 1000000)::BIGINT / 1000000}),
+	lambda settled_: to_months(trunc(settled_.a.months)::INTEGER) + to_days((trunc(settled_.a.days) + trunc(settled_.spill) + trunc(settled_.seconds / 86400))::INTEGER)
+		+ to_microseconds((settled_.a.micros + settled_.seconds %% 86400 * 1000000)::BIGINT))[1]`
 
 // scale multiplies or divides an interval.
 func (r *rewriter) scale(operator string, span, by value) value {
@@ -94,7 +95,7 @@ func (r *rewriter) scale(operator string, span, by value) value {
 	if operator == "*" && by.is(integer) {
 		return r.sql("$1 * $2", span, by).as(intervalKind)
 	}
-	of := strings.NewReplacer("$1", "s.span").Replace
+	of := strings.NewReplacer("$1", "given_.span").Replace
 	scaled := r.sql(fmt.Sprintf(scaleSQL, operator, of(monthsSQL), of(daysSQL), of(microsSQL)), span, r.to(doubleKind, by)).as(intervalKind)
 	if r.isConstant(span.node) && r.isConstant(by.node) { // A condition with a lambda would not prune.
 		if f, ok := r.fieldsOf(scaled); ok {

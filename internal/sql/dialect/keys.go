@@ -24,6 +24,20 @@ func (r *rewriter) keyOf(v value) (_ value, isText bool) {
 	return r.key(f), true
 }
 
+// sortKeyOf is keyOf for a SELECT's own order. A value with no full form sorts by its own digits there, and is refused if its neighbour is too near to call.
+func (r *rewriter) sortKeyOf(v value) (_ value, differs bool) {
+	if r.groupsByAll || !r.isApproximate(v) || !v.is(numeric) || !r.isRepeatable(v) || r.decidingForm(v) != nil {
+		return r.keyOf(v)
+	}
+	if v.sortsAs != nil {
+		return *v.sortsAs, true
+	}
+	if v.node == nil || syntax.Has(v.node, func(n syntax.Node) bool { return n.Class() == "WINDOW" }) { // A column of a * has no node.
+		return r.keyOf(v)
+	}
+	return r.matchable(v, r.sql("lag($1) OVER (ORDER BY $1)", v).as(v.kind()), r.sql("lead($1) OVER (ORDER BY $1)", v).as(v.kind())), true
+}
+
 // isRepeatable reports whether v has the same value if it is written again. The clock stands still for a statement.
 func (r *rewriter) isRepeatable(v value) bool {
 	return !syntax.Has(v.node, func(n syntax.Node) bool {
@@ -33,10 +47,14 @@ func (r *rewriter) isRepeatable(v value) bool {
 
 // byKeys puts keys in place of some values. A field of n lists those, or orders by them.
 func (r *rewriter) byKeys(n syntax.Node, field string, values []value) syntax.Node {
+	return withKeys(n, field, values, r.keyOf)
+}
+
+func withKeys(n syntax.Node, field string, values []value, keyOf func(value) (value, bool)) syntax.Node {
 	nodes := n.Children(field)
 	for i, node := range nodes[:min(len(nodes), len(values))] {
-		key, isText := r.keyOf(values[i])
-		if !isText {
+		key, differs := keyOf(values[i])
+		if !differs {
 			continue
 		}
 		if nodes[i] = key.node; node.Class() == "" {
@@ -110,7 +128,11 @@ func (r *rewriter) modifiers(query syntax.Node, s *scope, rel relation) syntax.N
 		}, "modifier")
 		switch modifiers[i] = rewritten.Child("modifier"); {
 		case modifier.Type() == "ORDER_MODIFIER":
-			modifiers[i] = r.byKeys(modifiers[i], "orders", rel.keys(keys, relation{}))
+			keyOf := r.keyOf
+			if query.Type() == "SELECT_NODE" && !slices.ContainsFunc(modifiers, func(n syntax.Node) bool { return n.Type() == "DISTINCT_MODIFIER" }) {
+				keyOf = r.sortKeyOf
+			}
+			modifiers[i] = withKeys(modifiers[i], "orders", rel.keys(keys, relation{}), keyOf)
 		case modifier.Type() != "DISTINCT_MODIFIER":
 		case len(keys) == 0:
 			modifiers[i] = r.distinctByKeys(modifiers[i], rel.values())

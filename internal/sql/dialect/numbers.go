@@ -300,10 +300,23 @@ func (c *call) transcendental() value {
 		return power
 	}
 	v := c.inDoubles()
+	if len(c.args) == 1 && c.args[0].reach != nil {
+		v = c.passReach(v, c.args[0])
+	}
 	if c.name == "sqrt" {
 		return v.inFull(func() *formula { return c.apply(division.Root, c.fullOf(c.args[0])) })
 	}
 	v.full = power.full
+	// A logarithm's error is its operand's share of error, and PostgreSQL may cut a power after 16 places.
+	isLogarithm := strings.HasPrefix(c.name, "l")
+	if isLogarithm || c.name != "exp" && c.args[0].kind().rounded {
+		own := c.takeReach(v)
+		v = c.reaching(v, func() value { return c.sql("$1 + 0.1::DOUBLE * sign($1)", own()) }, c.args...)
+		v.reach.taken = !anyRounded(c.args...)
+	}
+	if _, scale := c.args[0].kind().digits(); isLogarithm && len(c.args) == 1 && !anyRounded(c.args...) && scale <= steadyDigits {
+		v.sortsAs = new(c.unless(c.isLong(c.args[0], steadyDigits+1), "sorting by the logarithm of so long a number", "sort by that number", c.args[0]))
+	}
 	return v
 }
 
@@ -320,8 +333,7 @@ func (c *call) inDoubles() value {
 			}
 		}
 	} else if c.name != "sqrt" {
-		lost := c.sql("isinf($1) OR abs($2) > 9007199254740992", v, c.to(doubleKind, c.args[len(c.args)-1]))
-		v = c.unless(lost, "a numeric of over 308 digits, or with so large an exponent,", "use its logarithm", v)
+		v = c.power(v)
 	}
 	varying := 0
 	for _, arg := range c.args {
@@ -338,6 +350,30 @@ func (c *call) inDoubles() value {
 	return c.snapped(v)
 }
 
+// power takes DuckDB's result of exp or power. PostgreSQL keeps a whole power only to 16 places, or its base's, and any other down to 1e-1000.
+func (c *call) power(v value) value {
+	c.powers = true
+	base, exponent := c.args[0], c.to(doubleKind, c.args[len(c.args)-1])
+	lost := c.sql("isinf($1) OR abs($2) > 9007199254740992", v, exponent)
+	isWhole, isZero := c.sql("false"), c.sql("false")
+	if c.name != "exp" {
+		isWhole, isZero = c.sql("$1 % 1 = 0", exponent), c.sql("$1 = 0", base)
+	}
+	doubt := c.sql("abs($1) < 1e-300 AND NOT $2 AND NOT $3", v, isWhole, isZero)
+	if _, scale := base.kind().digits(); c.name != "exp" && (base.kind().rounded || base.kind().padded && scale > 16) {
+		doubt = c.sql("$1 OR abs($2) < "+tooNear+" AND $3 AND NOT $4", doubt, v, isWhole, isZero)
+	} else if c.name != "exp" {
+		v = c.sql("CASE WHEN $2 AND abs($1) < 0.01 THEN round($1, $3) ELSE $1 END", v, isWhole, whole(max(16, scale)))
+	}
+	if c.careful {
+		v = c.unless(doubt, "sorting or testing so small a numeric power", "work in float8", v)
+	}
+	if c.name != "exp" && (c.careful || c.rounds) {
+		v = c.unless(c.sql("abs($1) > "+mostExponent, exponent), "sorting, testing or rounding a numeric power with an exponent over "+mostExponent, "work in float8", v)
+	}
+	return c.unless(lost, "a numeric of over 308 digits, or with so large an exponent,", "use its logarithm", v)
+}
+
 // wholePower multiplies out a square, a cube or a fourth power. PostgreSQL keeps 16 places of those.
 func (c *call) wholePower() (_ value, ok bool) {
 	if len(c.args) != 2 || c.name == "log" || !c.args[0].is(integer|exact) {
@@ -352,6 +388,9 @@ func (c *call) wholePower() (_ value, ok bool) {
 	c.cuts = true
 	v := c.sql("$1"+strings.Repeat(" * $1", times-1), c.to(decimalKind(mostDigits, scale), base))
 	return v.as(decimalKind(mostDigits, times*scale).roundedIf(true)).inFull(func() *formula {
+		if base.kind().rounded { // It may have more places than 16.
+			return nil
+		}
 		f := operand(c.fraction("1."+strings.Repeat("0", 16-times*scale), places))
 		for range times {
 			f = c.apply(division.Times, f, operand(base))
@@ -399,6 +438,9 @@ func (c *call) nullIf() value {
 		v = c.sql("CASE WHEN $1 THEN NULL ELSE $2 END", equal, a)
 	} else {
 		v = c.with(c.name, c.matchable(a, b), b)
+	}
+	if a.reach != nil {
+		c.loseReach(a)
 	}
 	result := v
 	v = c.chosen(v, []value{a}, c.fullText, func(texts []value) value { return c.sql("CASE WHEN $1 IS NOT NULL THEN $2 END", result, texts[0]) })

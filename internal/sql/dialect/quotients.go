@@ -65,7 +65,7 @@ func (r *rewriter) quotient(a, b value) value {
 	v = r.withFormula(v, joined(a, division.Over, b)).inFull(func() *formula { return r.apply(division.Over, r.fullOf(a), r.fullOf(b)) })
 	v.forRounding = func(how string, _ int) value {
 		if how == "floor" && divisor != nil {
-			if floor, ok := r.floorQuotient(a, divisor); ok {
+			if floor, ok := r.floorQuotient(a, divisor, decimal); ok {
 				return floor
 			}
 		}
@@ -157,7 +157,7 @@ func (r *rewriter) byReciprocal(a, b value, divisor *big.Rat) (_ value, ok bool)
 }
 
 // floorQuotient works in 64 bits, for the bins of a histogram and the steps of a time series.
-func (r *rewriter) floorQuotient(a value, divisor *big.Rat) (_ value, ok bool) {
+func (r *rewriter) floorQuotient(a value, divisor *big.Rat, quotient value) (_ value, ok bool) {
 	whole, scale := a.kind().digits()
 	step := new(big.Rat).Mul(divisor, new(big.Rat).SetFloat64(math.Pow10(min(scale, narrowDigits))))
 	switch {
@@ -172,7 +172,13 @@ func (r *rewriter) floorQuotient(a value, divisor *big.Rat) (_ value, ok bool) {
 		return a, false
 	}
 	by := typed(syntax.Integer(step.Num().Int64()), bigintKind)
-	return r.sql("$1 // $2 - ($1 % $2 < 0)::BIGINT", r.sql("CAST($1 AS BIGINT)", a), by).as(bigintKind), true
+	a = r.sql("CAST($1 AS BIGINT)", a)
+	floor := r.sql("$1 // $2 - ($1 % $2 < 0)::BIGINT", a, by)
+	// PostgreSQL keeps 16 digits or so, and rounds 1700000000999999999 / 1e9 up to a whole number.
+	if whole+scale > division.SureDigits {
+		floor = r.sql("CASE WHEN $1 BETWEEN -9999999999999999 AND 9999999999999999 THEN $2 ELSE CAST(floor($3) AS BIGINT) END", a, floor, quotient)
+	}
+	return floor.as(bigintKind), true
 }
 
 // floatAsNumeric is a cast to numeric.

@@ -30,6 +30,10 @@ type value struct {
 	formula *formula
 	// full, if set, builds a formula with all of its digits, or gives nil. It is slower than the value, so only a decision uses it.
 	full func() *formula
+	// reach, if set, is the size that its error goes by.
+	reach *reach
+	// sortsAs, if set, is an exact number that is in the same order.
+	sortsAs *value
 	// unscaled, if set, is a DECIMAL's digits as a BIGINT.
 	unscaled *value
 	// document, if set, is the whole text from which this JSON was taken.
