@@ -96,6 +96,15 @@ Changes 7 and 8 took a panel's CPU, on one server, from 1.92 to 1.68 ms for dist
 
 `IN (SELECT …)` takes 118 ms, which is 72% of the second part, and `ROLLUP` 27. Neither is scanned. Nothing was done for them.
 
+At 98b68503 we ran it again on a new seed, 9, with three runs of each build in turn on an idle machine. Selections had been built meanwhile, with those two statements known, so **the second part is no longer held out**.
+
+| Over HTTP, a second | f8c79249 | 98b68503 | Pair by pair |
+| --- | --- | --- | --- |
+| The 40 | 50, 50, 53 | 1,431, 1,568, 1,253 | 24 to 31 times |
+| The 20 | 42, 48, 46 | 709, 634, 589 | 13 to 17 times |
+
+PostgreSQL's port was within 16% of that. Every answer of the new build was right. The old one had one rounding wrong on that port, in each run.
+
 ## Wrong guesses
 
 - **The first miss was the sorting.** That was the largest cost in a profile, but a profile of the scan cannot show that statements have left it. The run now counts DuckDB's answers.
