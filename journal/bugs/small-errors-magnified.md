@@ -36,3 +36,22 @@ A rounded average of other quotients is taken as it is unless it is near a half.
 **Also.** `interval '1 hour' * x` failed on a table with a column named `a`, which hid a lambda's parameter.
 
 **Test.** The `magnified` statements of `TestNearTiesAreDecidedAsInPostgreSQL`.
+
+## A second reading
+
+Another model read that fix and wrote 118 statements against its margins. 39 were wrong, and six more statements found two further cases. Most need ten digits or more, or values that no report has.
+
+| Kind | Statement | Gave | PostgreSQL | Now |
+| --- | --- | --- | --- | --- |
+| A value that seemed to lie on a step was trusted | `floor(exp(34.0))` | …455 | …454 | It is trusted only where it is known to end, as a whole logarithm or a short whole power does. |
+| A logarithm near 1, or to a base near 1 | `round(log(1.0000000001, 2.0))` | 6931471232 | 6931471806 | Its reach has the operand's error, even at zero, and the base's. |
+| A product or a deviation left a double's range | `exp(-400.0) * exp(-400.0) > 0` | false | true | A step outside 1e-290 to 1e290 is refused, under a rounding too. |
+| A power of a value with an error | `round(power(power(1.0000001, 1000), 1000), 11)` | …261 | …255 | The power magnifies each operand's reach. |
+| An exponent that only seemed whole | `power(0.5, 100 / 3.0 * 3) > 0` | false | true | So small a power is refused. |
+| A long sum | `round(sum(ln(qty + 1.0)), 6)`, of 1.4 million rows | …748 | …709 | Its reach grows with its count. |
+
+None of the 124 is wrong now, but nearly all are refused. The 140 reports lose nothing: the same 10 are refused. Of 21 new reports with logarithms and powers, all are answered.
+The first draft refused four of those. A logarithm from a subquery had lost the mark that it ends, and the range checks made a logistic curve too large, since each check writes its operands again.
+
+The margins are still reasoned, not proved. Chains of five or so such functions can take seconds to plan, before this change and after it.
+24 statements with near ties among the top of 40 or 50,021 groups, each asked twice and then twice with its text padded, gave 22 right answers and two refusals. No counter was read to confirm that they used rounds or kept partial results.

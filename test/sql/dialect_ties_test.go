@@ -97,6 +97,23 @@ var magnified = []string{
 	"SELECT id FROM ties ORDER BY ln(g + 0.5) DESC, id", "SELECT g FROM ties GROUP BY g ORDER BY exp(avg(ln(id * 1.0)))",
 	"?SELECT * FROM (SELECT g, exp(g * 0.1) AS v FROM ties GROUP BY g) s ORDER BY v LIMIT 0", "SELECT round(ln(g + 1.5) - 1, 2), count(*) FROM ties GROUP BY round(ln(g + 1.5) - 1, 2) ORDER BY sum(ln(id * 1.0))",
 	"?SELECT id FROM ties ORDER BY exp(a::numeric / b), id",
+	// Values that only seem to lie on a step, and then some that do.
+	"?SELECT floor(exp(34.0))", "?SELECT floor(v * 1e14) FROM (SELECT ln(3.0) AS v) s", "?SELECT floor(power(0.999999, 0.0000000001))",
+	"?SELECT round(power(0.999999, 0.0000000001) / 2)", "?SELECT ceil(log(1.001, 1.002001))",
+	"SELECT id, floor(log(id::numeric(5, 1)) * 10), ceil(log(2, id::int)), floor(power(2.0, id::int % 20)), round(power(2.25, 0.5)) FROM ties ORDER BY 1",
+	"SELECT id, floor(v) FROM (SELECT id, log(id::numeric(5, 1)) AS v FROM ties) s ORDER BY 1",
+	// Logarithms near 1.
+	"?SELECT round(ln(1.000001) * 1e12)", "?SELECT round(ln(1 + 1 / 3e17) * 1e18)", "?SELECT round(log(1.000001, 2.0), 5)",
+	// The ends of a double's range.
+	"?SELECT exp(-400.0) * exp(-400.0) > 0", "?SELECT exp(400.0) * exp(400.0) > exp(400.0) * exp(399.0)", "?SELECT round(ln(exp(-740.0)), 4)",
+	"?SELECT stddev(exp(-400.0 - id)) > 0 FROM ties",
+	// Powers of values that have an error.
+	"?SELECT round(power(power(1.0000001, 1000), 1000), 11)", "?SELECT round(exp(power(1.005, 1000)) / exp(146.0), 11)",
+	"?SELECT power(0.5, 100 / 3.0 * 3) > 0", "?SELECT round(exp(ln(2.0) * 100 + 1e19 - 1e19 - 60), 2)",
+	"SELECT id, round(1 / (1 + exp(-(0.3 * ln(id * 1.0) - g * 0.2))), 4) FROM ties ORDER BY 1",
+	// Long sums.
+	"?SELECT round(sum(ln(sign(n)::int + 1.0)), 7) FROM generate_series(1, 200000) s(n)",
+	"?SELECT round(abs(sum(ln(sign(n)::int + 1.0)) - 138629), 7) FROM generate_series(1, 200000) s(n)",
 	"SELECT id, extract(epoch FROM interval '1 hour' * (id / 4.0))::int FROM ties ORDER BY 1",
 }
 

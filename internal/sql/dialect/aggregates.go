@@ -68,8 +68,7 @@ func (c *call) total() value {
 		v = c.unlessCancelled(gains, losses, v)
 	}
 	if v = c.summed(v); v.formula == nil && c.isApproximate(item) {
-		size := c.takeReach(item)
-		v = c.reaching(v, func() value { return c.with(c.name, size()) }, item)
+		v = c.withReachOfSum(v, item)
 	}
 	return v
 }
@@ -204,6 +203,10 @@ func (c *call) deviationInDoubles() value {
 		return v
 	}
 	least, most := c.with("min", c.args...), c.with("max", c.args...)
+	if c.args[0].is(inexact) { // It adds up their squares.
+		largest := c.sql("greatest(abs($1), abs($2))", least, most)
+		v = c.unlessOutOfRange(v, c.sql("$1 * $1 * 1e-20::DOUBLE", largest), c.sql("$1 = 0", largest))
+	}
 	share, digits := "1e-10", "ten"
 	if c.careful {
 		share, digits = mostCancelled, "six"

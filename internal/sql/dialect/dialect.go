@@ -69,6 +69,8 @@ type rewriter struct {
 	roots, rounds bool
 	// powers says that one is a power, which multiplies its base's error by its exponent.
 	powers bool
+	// seemsWhole says that another may seem to be a whole number and not be, as a root or a logarithm to a whole base cannot until it is scaled.
+	seemsWhole bool
 	// reaches are those of the values so far. goesByReach says that a decision rests on those, and lostReach that an earlier pass lost one.
 	// lostTwice says that it may have lost one within another.
 	reaches                           []*reach

@@ -15,6 +15,7 @@ import (
 
 const (
 	approximate  = "a numeric root, power, logarithm, deviation or quotient"
+	cancelled    = "sorting or testing a difference that cancels the digits of " + approximate
 	roundOrFloat = "round it first, as in round(x, 6), or work in float8"
 
 	// doubleDigits are those that a double keeps, and steadyDigits those of a number whose root or logarithm still tells it from the next.
@@ -23,6 +24,8 @@ const (
 	mostCancelled, tooNear = "1e-6", "1e-8"
 	// mostExponent bounds the error of a power.
 	mostExponent = "1000"
+	// inRange follows the size of a double that has all of its digits, and room for a sum.
+	inRange = "BETWEEN 1e-290 AND 1e290"
 )
 
 // approximated notes that the statement has a numeric which is a double.
@@ -133,7 +136,18 @@ func (r *rewriter) unlessCancelled(a, b, result value) value {
 	if !r.careful {
 		return result
 	}
-	return r.unless(r.tooNearToCall(a, b, r.leastLeft()), "sorting or testing a difference that cancels the digits of "+approximate, roundOrFloat, result)
+	return r.unless(r.tooNearToCall(a, b, r.leastLeft()), cancelled, roundOrFloat, result)
+}
+
+// checksRange reports whether a decision may rest on a double that overflows or dwindles to zero.
+func (r *rewriter) checksRange() bool { return r.powers && (r.careful || r.rounds) }
+
+// unlessOutOfRange returns v, unless it decides and a double cannot hold some step on the way to it. A true zero is in range.
+func (r *rewriter) unlessOutOfRange(v, step, isZero value) value {
+	if !r.checksRange() {
+		return v
+	}
+	return r.unless(r.sql("abs($1) NOT "+inRange+" AND NOT $2", step, isZero), "sorting, testing or rounding so small or so large a numeric", "work in float8", v)
 }
 
 // inUnits returns a numeric's size in units of some place.
@@ -152,20 +166,16 @@ func (r *rewriter) toStep(v value, how string, scale int) (units, gap value) {
 
 // offTheStep returns a numeric that some function is about to round to some places, unless it is too near to a step to call.
 func (r *rewriter) offTheStep(v, reach value, how string, scale int) value {
-	steady := v.is(inexact) && !v.kind().drifts && r.roots
-	if steady && how != "round" && scale <= surePlaces && !r.powers {
-		return v
-	}
 	share := r.shareOfError(v)
 	units, gap := r.toStep(v, how, scale)
 	near := r.sql("$2 < greatest(1e-9, "+share+" * $1)", r.inUnits(reach, scale), gap)
 	switch {
 	case scale > surePlaces:
 		near = r.sql("$1 IS NOT NULL", v)
-	case steady && how != "round": // Only its first 15 digits are read.
-		near, r.decides = r.sql("$1 > 1e6 AND $3 > 0 AND $2", units, near, gap), true
-	case steady: // One of few digits that seems to lie on a half does so, as 2.25 ^ 0.5 does.
-		near = r.sql("$1 > 1e6 AND $2", units, near)
+	case v.ends != nil:
+		near = r.unlessOnTheStep(near, *v.ends, units, v)
+	case v.is(inexact) && !v.kind().drifts && r.roots && !r.powers && !r.seemsWhole: // It has come through a subquery, say.
+		near = r.unlessOnTheStep(near, r.isWhole(v), units, v)
 	case how == "trunc": // It has no step at zero.
 		near, r.decides = r.sql("$1 > 0.1 AND $2", units, near), r.decides || v.is(inexact)
 	case how != "round" && v.is(inexact): // A difference that is nearly zero is refused as it cancels.
@@ -176,6 +186,14 @@ func (r *rewriter) offTheStep(v, reach value, how string, scale int) value {
 	}
 	return r.unless(near, "rounding that rests on the last digits of "+approximate, "round to more places first, or work in float8", v)
 }
+
+// unlessOnTheStep narrows a doubt to where a double may not be just what its first 15 digits say. Only those are read.
+func (r *rewriter) unlessOnTheStep(near, ends, units, v value) value {
+	return r.sql("CASE WHEN $1 THEN NOT ($2 AND $3 < 1e12 AND printf('%.15g', $4) = printf('%.12g', $4)) END", near, ends, units, v)
+}
+
+// isWhole is true where a double is a whole number, but for its last bits.
+func (r *rewriter) isWhole(v value) value { return r.sql("abs($1 - round($1)) <= 1e-15 * abs($1)", v) }
 
 // mustTie is for values that are sorted or matched where no key can stand for them.
 func (r *rewriter) mustTie(values ...value) {

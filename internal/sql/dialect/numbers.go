@@ -1,6 +1,7 @@
 package dialect
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"strings"
@@ -111,15 +112,33 @@ func (c *call) remainder(a, b value) value {
 // ofDoubles is for numerics that only a double can hold.
 func (c *call) ofDoubles(a, b value) value {
 	v := c.ofFloats(doubleKind, c.asDouble(a), c.asDouble(b))
-	switch {
-	case c.name == "-":
+	switch c.name {
+	case "-":
 		v = c.unlessCancelled(a, b, v)
-	case c.name == "+":
+	case "+":
 		v = c.unlessCancelled(c.sql("-$1", c.to(doubleKind, a)).as(inexactKind.driftingIf(a.kind().drifts)), b, v)
-	case c.onlyScales(a, b):
-		return c.snapped(v)
+	default:
+		v = c.keptInRange(v, a, b)
+		if c.onlyScales(a, b) {
+			c.seemsWhole = true
+			v = c.snapped(v)
+			v.ends = cmp.Or(a.ends, b.ends)
+			return v
+		}
 	}
 	return c.approximated(v, false)
+}
+
+// keptInRange checks a product or a quotient, unless it cannot leave a double's range. Each check writes its operands again.
+func (c *call) keptInRange(v, a, b value) value {
+	isModest := func(operand value) bool { return operand.isLogarithm || !operand.is(inexact) }
+	switch dividend := positiveLiteral(a); {
+	case isModest(a) && isModest(b), c.name == "/" && dividend != nil && dividend.Cmp(big.NewRat(1, 1)) == 0:
+		return v
+	case c.name == "/":
+		return c.unlessOutOfRange(v, v, c.sql("$1 = 0", a))
+	}
+	return c.unlessOutOfRange(v, v, c.sql("$1 = 0 OR $2 = 0", a, b))
 }
 
 // onlyScales reports whether a product or a quotient is as steady as its other operand was.
@@ -300,18 +319,21 @@ func (c *call) transcendental() value {
 		return power
 	}
 	v := c.inDoubles()
-	if len(c.args) == 1 && c.args[0].reach != nil {
-		v = c.passReach(v, c.args[0])
-	}
+	v = c.passReach(v)
 	if c.name == "sqrt" {
 		return v.inFull(func() *formula { return c.apply(division.Root, c.fullOf(c.args[0])) })
 	}
-	v.full = power.full
-	// A logarithm's error is its operand's share of error, and PostgreSQL may cut a power after 16 places.
 	isLogarithm := strings.HasPrefix(c.name, "l")
-	if isLogarithm || c.name != "exp" && c.args[0].kind().rounded {
-		own := c.takeReach(v)
-		v = c.reaching(v, func() value { return c.sql("$1 + 0.1::DOUBLE * sign($1)", own()) }, c.args...)
+	v.full, v.isLogarithm = power.full, isLogarithm
+	// A logarithm's error is its operand's share of error, and PostgreSQL may cut a power after 16 places.
+	if isLogarithm || c.name != "exp" && anyRounded(c.args...) {
+		own, result := c.takeReach(v), v
+		v = c.reaching(v, func() value {
+			if isLogarithm {
+				return c.reachOfLogarithm(result)
+			}
+			return c.sql("$1 + 0.1::DOUBLE * sign($1)", own())
+		}, c.args...)
 		v.reach.taken = !anyRounded(c.args...)
 	}
 	if _, scale := c.args[0].kind().digits(); isLogarithm && len(c.args) == 1 && !anyRounded(c.args...) && scale <= steadyDigits {
@@ -347,26 +369,58 @@ func (c *call) inDoubles() value {
 	if varying > 1 {
 		return c.approximated(v, false)
 	}
-	return c.snapped(v)
+	ends := c.endsSoon(v)
+	v = c.snapped(v)
+	v.ends = &ends
+	return v
+}
+
+// endsSoon is true where v, a function of short, exact numbers, is known to have no more than steadyDigits.
+// That it seems to is not enough: the exponential of some short number agrees with 1.5 in all of a double's digits.
+func (c *call) endsSoon(v value) value {
+	first, last := c.args[0], c.args[len(c.args)-1]
+	_, scale := first.kind().digits()
+	isShortRoot := c.sql("printf('%.15g', $1) = printf('%.6g', $1)", v)
+	switch {
+	case c.name == "sqrt":
+		return isShortRoot
+	case c.name == "exp":
+		return c.sql("$1 = 0", last)
+	case !strings.HasPrefix(c.name, "l"):
+		return c.sql(fmt.Sprintf("$1 IN (0, 1) OR $2 = 0.5 AND $4 OR $2 %% 1 = 0 AND ($1 = 10 OR $2 >= 0 AND abs($3) * pow(10, %d * ($1 %% 1 <> 0)::INTEGER * $2::DOUBLE) < 1e%d)", scale, steadyDigits), first, last, v, isShortRoot)
+	case c.name == "ln":
+		c.seemsWhole = true
+		return c.sql("$1 = 1", last)
+	case len(c.args) == 2 && scale > 0:
+		c.seemsWhole = true
+		return c.sql("$1 % 1 = 0 AND $2", first, c.isWhole(v))
+	}
+	return c.isWhole(v)
 }
 
 // power takes DuckDB's result of exp or power. PostgreSQL keeps a whole power only to 16 places, or its base's, and any other down to 1e-1000.
 func (c *call) power(v value) value {
 	c.powers = true
 	base, exponent := c.args[0], c.to(doubleKind, c.args[len(c.args)-1])
-	lost := c.sql("isinf($1) OR abs($2) > 9007199254740992", v, exponent)
+	raw, lost := v, c.sql("abs($1) > 9007199254740992", exponent)
+	if !c.checksRange() {
+		lost = c.sql("isinf($1) OR $2", v, lost)
+	}
 	isWhole, isZero := c.sql("false"), c.sql("false")
 	if c.name != "exp" {
 		isWhole, isZero = c.sql("$1 % 1 = 0", exponent), c.sql("$1 = 0", base)
 	}
-	doubt := c.sql("abs($1) < 1e-300 AND NOT $2 AND NOT $3", v, isWhole, isZero)
-	if _, scale := base.kind().digits(); c.name != "exp" && (base.kind().rounded || base.kind().padded && scale > 16) {
-		doubt = c.sql("$1 OR abs($2) < "+tooNear+" AND $3 AND NOT $4", doubt, v, isWhole, isZero)
-	} else if c.name != "exp" {
+	switch _, scale := base.kind().digits(); {
+	case c.name == "exp":
+		v = c.unlessOutOfRange(v, raw, isZero)
+	case anyRounded(c.args...) || base.kind().padded && scale > 16: // Its places are not known, nor whether its exponent is whole.
+		doubt := c.sql("abs($1) < "+tooNear+" AND $2 AND NOT $3", v, isWhole, isZero)
+		if v = c.unlessOutOfRange(v, raw, isZero); c.careful {
+			v = c.unless(doubt, "sorting or testing so small a numeric power", "work in float8", v)
+		}
+	default:
 		v = c.sql("CASE WHEN $2 AND abs($1) < 0.01 THEN round($1, $3) ELSE $1 END", v, isWhole, whole(max(16, scale)))
-	}
-	if c.careful {
-		v = c.unless(doubt, "sorting or testing so small a numeric power", "work in float8", v)
+		v = c.unlessOutOfRange(v, raw, c.sql("$1 OR $2 AND abs($3) < 1", isZero, isWhole, raw))
 	}
 	if c.name != "exp" && (c.careful || c.rounds) {
 		v = c.unless(c.sql("abs($1) > "+mostExponent, exponent), "sorting, testing or rounding a numeric power with an exponent over "+mostExponent, "work in float8", v)

@@ -32,6 +32,10 @@ type value struct {
 	full func() *formula
 	// reach, if set, is the size that its error goes by.
 	reach *reach
+	// isLogarithm says that it is far from either end of a double's range.
+	isLogarithm bool
+	// ends, if set, is true where a power or a logarithm is known to have no more than steadyDigits, so that it can lie on a step.
+	ends *value
 	// sortsAs, if set, is an exact number that is in the same order.
 	sortsAs *value
 	// unscaled, if set, is a DECIMAL's digits as a BIGINT.
