@@ -53,5 +53,6 @@ Another model read that fix and wrote 118 statements against its margins. 39 wer
 None of the 124 is wrong now, but nearly all are refused. The 140 reports lose nothing: the same 10 are refused. Of 21 new reports with logarithms and powers, all are answered.
 The first draft refused four of those. A logarithm from a subquery had lost the mark that it ends, and the range checks made a logistic curve too large, since each check writes its operands again.
 
-The margins are still reasoned, not proved. Chains of five or so such functions can take seconds to plan, before this change and after it.
+Generated chains then found one more, `floor((SELECT ln(1.0001)) * 1e16)`: a logarithm's reach was let go unnoticed. Now that is so only for an operand of two places or fewer.
+The margins are still reasoned, not proved. A few nested functions can take seconds, even on constants, and the new checks made some statements take three times as long, in one run on a very busy machine.
 24 statements with near ties among the top of 40 or 50,021 groups, each asked twice and then twice with its text padded, gave 22 right answers and two refusals. No counter was read to confirm that they used rounds or kept partial results.

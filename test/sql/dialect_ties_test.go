@@ -104,6 +104,7 @@ var magnified = []string{
 	"SELECT id, floor(v) FROM (SELECT id, log(id::numeric(5, 1)) AS v FROM ties) s ORDER BY 1",
 	// Logarithms near 1.
 	"?SELECT round(ln(1.000001) * 1e12)", "?SELECT round(ln(1 + 1 / 3e17) * 1e18)", "?SELECT round(log(1.000001, 2.0), 5)",
+	"?SELECT floor((SELECT ln(1.0001)) * 1e16)",
 	// The ends of a double's range.
 	"?SELECT exp(-400.0) * exp(-400.0) > 0", "?SELECT exp(400.0) * exp(400.0) > exp(400.0) * exp(399.0)", "?SELECT round(ln(exp(-740.0)), 4)",
 	"?SELECT stddev(exp(-400.0 - id)) > 0 FROM ties",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/division"
@@ -334,7 +335,11 @@ func (c *call) transcendental() value {
 			}
 			return c.sql("$1 + 0.1::DOUBLE * sign($1)", own())
 		}, c.args...)
-		v.reach.taken = !anyRounded(c.args...)
+		// A number of two places is far enough from 1 that its logarithm's own size will do.
+		v.reach.taken = !anyRounded(c.args...) && !slices.ContainsFunc(c.args, func(arg value) bool {
+			_, scale := arg.kind().digits()
+			return scale > 2
+		})
 	}
 	if _, scale := c.args[0].kind().digits(); isLogarithm && len(c.args) == 1 && !anyRounded(c.args...) && scale <= steadyDigits {
 		v.sortsAs = new(c.unless(c.isLong(c.args[0], steadyDigits+1), "sorting by the logarithm of so long a number", "sort by that number", c.args[0]))
