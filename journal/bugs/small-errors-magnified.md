@@ -56,3 +56,8 @@ The first draft refused four of those. A logarithm from a subquery had lost the 
 Generated chains then found one more, `floor((SELECT ln(1.0001)) * 1e16)`: a logarithm's reach was let go unnoticed. Now that is so only for an operand of two places or fewer.
 The margins are still reasoned, not proved. A few nested functions can take seconds, even on constants, and the new checks made some statements take three times as long, in one run on a very busy machine.
 24 statements with near ties among the top of 40 or 50,021 groups, each asked twice and then twice with its text padded, gave 22 right answers and two refusals. No counter was read to confirm that they used rounds or kept partial results.
+
+## The fix broke Grafana's steps during an upgrade
+
+The whole suite then failed `TestAnUpgradeKeepsDuckDBsDialectUntilItsOperatorHasChosen`. The floor of a very large quotient had gained a branch that works the quotient out, with a function that 0.6's servers lack.
+Grafana's `floor(extract(epoch FROM t) / 300)` had that branch too, though no time within 300 years of 1970 takes it. For a time, that branch is now a refusal, and only within a part in 10^14 of the next step.

@@ -102,6 +102,9 @@ var magnified = []string{
 	"?SELECT round(power(0.999999, 0.0000000001) / 2)", "?SELECT ceil(log(1.001, 1.002001))",
 	"SELECT id, floor(log(id::numeric(5, 1)) * 10), ceil(log(2, id::int)), floor(power(2.0, id::int % 20)), round(power(2.25, 0.5)) FROM ties ORDER BY 1",
 	"SELECT id, floor(v) FROM (SELECT id, log(id::numeric(5, 1)) AS v FROM ties) s ORDER BY 1",
+	// Steps of times that have more digits than PostgreSQL keeps of a quotient.
+	"SELECT floor(extract(epoch FROM TIMESTAMP '9999-12-31 23:59:59') / 300), floor(extract(epoch FROM TIMESTAMP '1000-01-01') / 86400)",
+	"?SELECT floor(extract(epoch FROM TIMESTAMP '9999-12-31 23:59:59.999999') / 86400)", "?SELECT floor(extract(epoch FROM TIMESTAMP '0999-12-31 23:59:59.999999') / 86400)",
 	// Logarithms near 1.
 	"?SELECT round(ln(1.000001) * 1e12)", "?SELECT round(ln(1 + 1 / 3e17) * 1e18)", "?SELECT round(log(1.000001, 2.0), 5)",
 	"?SELECT floor((SELECT ln(1.0001)) * 1e16)",

@@ -160,10 +160,11 @@ func (r *rewriter) byReciprocal(a, b value, divisor *big.Rat) (_ value, ok bool)
 func (r *rewriter) floorQuotient(a value, divisor *big.Rat, quotient value) (_ value, ok bool) {
 	whole, scale := a.kind().digits()
 	step := new(big.Rat).Mul(divisor, new(big.Rat).SetFloat64(math.Pow10(min(scale, narrowDigits))))
+	ofTime := a.unscaled != nil
 	switch {
 	case !step.IsInt() || !step.Num().IsInt64():
 		return a, false
-	case a.unscaled != nil:
+	case ofTime:
 		a = *a.unscaled
 	case a.is(integer):
 	case a.kind().isDecimal() && whole+2*scale < narrowDigits:
@@ -175,8 +176,14 @@ func (r *rewriter) floorQuotient(a value, divisor *big.Rat, quotient value) (_ v
 	a = r.sql("CAST($1 AS BIGINT)", a)
 	floor := r.sql("$1 // $2 - ($1 % $2 < 0)::BIGINT", a, by)
 	// PostgreSQL keeps 16 digits or so, and rounds 1700000000999999999 / 1e9 up to a whole number.
-	if whole+scale > division.SureDigits {
-		floor = r.sql("CASE WHEN $1 BETWEEN -9999999999999999 AND 9999999999999999 THEN $2 ELSE CAST(floor($3) AS BIGINT) END", a, floor, quotient)
+	const isShort = "$1 BETWEEN -9999999999999999 AND 9999999999999999"
+	switch {
+	case whole+scale <= division.SureDigits:
+	case ofTime: // Few times are so far off, and the last release's servers cannot work out the quotient.
+		near := r.sql("NOT ("+isShort+") AND CASE WHEN $1 % $2 < 0 THEN -($1 % $2) ELSE $2 - $1 % $2 END <= abs($1 // 100000000000000)", a, by)
+		floor = r.unless(near, "the step of a time that is centuries away, and in its last instants,", "use date_bin", floor)
+	default:
+		floor = r.sql("CASE WHEN "+isShort+" THEN $2 ELSE CAST(floor($3) AS BIGINT) END", a, floor, quotient)
 	}
 	return floor.as(bigintKind), true
 }
