@@ -91,6 +91,15 @@ The lab's combined run had 12 servers and a balancer, on six cores of a machine 
 No answer was wrong and no copy was lost. We put the delay down to the starved machine, and had no quiet one to repeat the runs on.
 The simulation passed 300 generated seeds, and 8 more runs with the race detector and every order gathered.
 
+We then ran that seed on an idle machine, three times for each build in turn:
+
+```sh
+tidemark lab bench --scale 0.005 --servers 12 --rate 200 --changes 30 --faults 70 --fault-kinds kill,wipe,pause --duration 100s --seed 8 --store-flags --grace=11s
+```
+
+98b68503 had no violation in any. c1d96494 had none in two, and 216 `unexplained` in the third. The four that we saw named one segment as missing (`not_held`), though its replica's server had no fault then.
+That run's history was not kept, so it is not traced, and we know of no change that would have fixed it.
+
 ### Wrong guesses
 
 - **Audits.** Each scans the whole placement, and they ran back to back. But that was an eighth of the leader's CPU, and holds no lock.

@@ -63,6 +63,8 @@ The slowest 1% outside faults waited 0.4 ms in a server's queue, against 350 in 
 
 **Past the target.** The same fleet then took 150,000 queries a second for 20 s, after a ramp of 40. None was refused, and the p99 was 98 ms against the echo's 90. Routers' machines were 61% busy, and a query took a router 330 µs. We did not go higher.
 
+The balancer's [fixes for pulses](bugs/pulses-kept-their-room.md), a [race in the roster](burst.md), and [a query's wait behind its own pieces](bugs/a-query-filled-its-own-server.md) were changed after this run.
+
 ## What stands in the way
 
 1. **The network is three quarters of the typical wait.** That wait is 1.7 times its limit, and the p99 is 4.4 times. Only fewer packets or other machines change it. [Tiles](tiles.md) would ask under half as many servers.
