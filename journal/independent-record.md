@@ -4,6 +4,8 @@
 
 **Result.** In 257,526 answers under 559 faults, **no answer was wrong, and no acknowledged change or last copy was lost.** Named versions fell short of the manual in two safe ways, [below](#alarms). Both [are mended](bugs/a-renewal-was-dropped.md).
 
+A second tester [repeated it on the last commit](#the-last-commit), 922564fa, and again found no wrong answer and no loss. It found three safe faults, which are open.
+
 The tester was a model that wrote none of the product. It listed the promises from the manual, extended an earlier tester's load and checker, and wrote a second pair for SQL. Neither checker uses the product's code.
 It read the product only to trace alarms. The runs that count were on 7dde3fff, with real processes on eight cores of a busy machine, so they say nothing of speed.
 
@@ -32,7 +34,6 @@ It read the product only to trace alarms. The runs that count were on 7dde3fff, 
 ## Method
 
 [experiments/record.patch](../experiments/record.patch) adds the loads and checkers. Then `OUT=NEW_FOLDER experiments/record/run` repeats the record, and exits with 1 on any alarm.
-Three of its runs were first made by hand, and the script has not been run whole since they were added.
 
 **Rows.** Three members, three routers, and six sidecars with an engine in Python. A segment's `uri` says what its rows are, and the engines note each load, unload and query.
 The checker replays the store's log, holds it to what writers were told, and works out each answer from it. The grace was 3 s, or 12 s in the rolling restart, and a lease 10 s.
@@ -83,3 +84,52 @@ A paused router died of SIGHUP, after the shell that had started the run ended. 
 - A segment that ages while it is watched: the setting changed instead. The budget for extra replicas, and what they and bands gain.
 - Leases across a restore, their cap, and `end-leases`. Promise 5 on SQL servers, which keep no record of requests.
 - Checks of waits, of availability and of copies excuse a node for some seconds around a fault. Checks of rows do not, but skip merged answers on segments whose `uri` a restore withheld.
+
+## The last commit
+
+Another model that wrote none of the product compared the list with the manual as it stands, added checks, and ran the script with new seeds.
+It had eight cores of a machine whose load average was up to 195. The last commit that changes code moved once, in the SQL dialect alone, so there are three records.
+
+| Commit | `SEED` | Runs | Answers | Versions | Attempts at changes | Faults | Wrong or lost | Alarms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 98b68503 | 52000 | All 13 | 265,344 | 57,823 | 54,728 | 534 | 0 | 1 E, 1 F, 1 H, 4 I |
+| 98b68503 | 53000 | 9, stopped when the commit moved | 147,193 | 32,068 | 29,399 | 321 | 0 | 7 F, 1 G, 1 H |
+| **922564fa** | 54000 | All 13 | 251,368 | 56,984 | 53,140 | 505 | 0 | 1 E, 3 F, 2 H |
+
+So the script exits with 1 on both commits. The last record also has 1,082 imports, 1,210 reverts, 10 retirements and 2 restores. Alarms A to D did not recur.
+
+### New checks
+
+| Promise | Times, on 922564fa |
+| --- | --- |
+| A router's answer has `behind` just when its version marks the table, or a half of it. A writer sets the marks, as `sync` does. | 197,528 answers. About 20,000 had it, of which 443 shared a run and 1,166 named a version. |
+| A plain folder that gains a file stays as it was under a real `sync --watch`. SQL and the gateway's router both say so, and not before. | 1,487 answers |
+| A tenant gets just its own rows, while others send the same statements. | 2,635 answers, against numpy |
+| A tenant is shown its own statements and no others, nor any server. | 973 lists |
+| Its cancel stops its statement, another's does not, and nothing else is cancelled. | 113 of its own, and 230 by others |
+
+The three tenants use a third gateway, which takes faults too. Two have the same rows, and two the same name.
+The script now has 52 plants, and on 922564fa each was caught. The first check also raised 1,842 alarms on a build from before `behind` existed.
+
+### Its alarms
+
+| | What | Whose | Evidence |
+| --- | --- | --- | --- |
+| E | In each of two rolling restarts, one query of about 13,000 with 600 ms timed out. The manual says that none fails. | **The product's,** on a busy machine | Its router had started 1 s before, or 4.5 s. It sent one segment a request, 30 or 55 times, where 3 requests are usual. This engine takes 70 ms for any request, and a crowd's queries were being cut up alike. |
+| F | 11 queries with 600 ms got `no_lease`, with no fault of a router or a member. The manual's causes do not include this one. | **The product's,** on a busy machine | A router asks for one lease at a time, and queries that wait keep no order. In the case that was traced through the store's log, each request took about 100 ms, and later queries were served first. Its version had ended, so the right reply was another refusal. The rest have the same error and named earlier versions too, but were not traced so far. |
+| G | A query with 40 ms was refused for `timeout` after 18 ms. | **The product's,** on a busy machine. The cause is from reading alone. | No engine was asked. A router counts a timeout from the start of its loop's turn, so a stall within a turn is charged to a query that arrives during it. |
+| H | Four SQL statements with 1.5 s timed out, with no fault of a node that they use. | The machine's | Three were sent in the load's first 0.4 s, on cold workers, when others took 1.3 to 4 s. The fourth's kind had a median of 144 ms, which rose to 1,032 ms over the next 30 s, at a load average of about 170. A quick kind's rose fourfold. |
+| I | A router with `--tables` gave `no_lease` to four named queries on other tables, and not `table_not_followed`. | The checker's | The version is sought first, and the manual gives reasons no order. The check already allowed `version_gone`. It now allows `no_lease` for a named version, and has a plant. |
+
+The checks for E to H are unchanged. One old plant made the checker crash on the first record, by giving a move's id to another version. It now takes the id of a change of settings.
+
+**More on E.** In the first 2 s after a router's start, 11 to 13% of the crowds' queries took over 18 requests. After 10 s, 2 to 3% did, and with no restart under 0.5%.
+We first suspected the new wait behind a query's own pieces, but that needs 32 at one server, and the first query had about 10. Side by side for 90 s, at a load average of about 50, 98b68503 and the build from before these fixes had 4% and 2%, and neither failed a query.
+That one pair is too few to compare them. The [known issue](../docs/known-issues.md) of kinds that stay cut is close, but does not name a restart.
+
+### The changed checks, read again
+
+The excuses for a lost disk and for an engine that has just restarted fit the manual. The one for a lease is still wider than it: a named query under a fault is excused unless an earlier one shows that the fault ended in time.
+On 922564fa, 1,019 were excused and 325 judged. The manual's sentence that allows this was added after the first record.
+
+Of [what was not checked](#not-checked), only tokens over HTTP now are. Nor does the record check an operator's `cancel`, the state `unwatched`, or the dialect's numerics and times, which are all that changed after 98b68503.
