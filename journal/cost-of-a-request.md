@@ -141,3 +141,5 @@ Then f8c79249 and d24cee1d took three turns with each role on its own cores (`--
 | Hedges; a change's median | 11,505 to 15,047; 12 to 23 | 5,042 to 8,571; 11 to 16 |
 
 On shared cores in the same turns, d24cee1d gave 1.17 to 1.30 and 3.9 to 4.5 ms at 10,000. At 30,000 it gave **16 and 80, and 33 and 179** with 0.64 of a core stolen. The third run lost three cores, and is void: 50 and 334.
+
+At 922564fa, one run of `lab bench --scale 1` with its defaults, on another idle machine, had a median of 7.8 ms and a p99 of 41. All 659,976 answers were complete, with no violation.
