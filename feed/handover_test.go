@@ -28,7 +28,7 @@ func TestAFollowerHandsNobodyAPlacementThatTheyMightMisread(t *testing.T) {
 	store.Put("clicks", "a")
 	f := follow(t, store, feed.Config{})
 	f.reach(store)
-	for format, want := range map[string]int{"": http.StatusConflict, "5": http.StatusConflict, "6": http.StatusConflict, "7": http.StatusOK} {
+	for format, want := range map[string]int{"": http.StatusConflict, "5": http.StatusConflict, "6": http.StatusConflict, "7": http.StatusConflict, "8": http.StatusOK} {
 		if got := askFor(f.Feed, feedwire.CheckpointPath, "test", format).Code; got != want {
 			t.Errorf("a caller of format %q got %d, want %d", format, got, want)
 		}
@@ -42,10 +42,10 @@ func TestAFollowerThatWaitsForTheStoreHandsOverWhatItSaved(t *testing.T) {
 	testkit.Check(feedwire.WriteCheckpoint(file, feedwire.Label{Identity: "test", Position: at}, placement.Empty(7)))
 	testkit.Check(file.Close())
 	f := testkit.Must(feed.New(feed.Config{Identity: "test", Name: "r", Stores: []string{"http://127.0.0.1:1"}, Dir: dir})) // It is never run.
-	if got, _, err := feedwire.ReadCheckpoint(askFor(f, feedwire.SavedPath, "test", "7").Body, "test", nil); err != nil || got != at {
+	if got, _, err := feedwire.ReadCheckpoint(askFor(f, feedwire.SavedPath, "test", "8").Body, "test", nil); err != nil || got != at {
 		t.Errorf("got %v, %v", got, err)
 	}
-	if got := askFor(f, feedwire.SavedPath, "other", "7").Code; got != http.StatusConflict {
+	if got := askFor(f, feedwire.SavedPath, "other", "8").Code; got != http.StatusConflict {
 		t.Errorf("a caller of another store got %d", got)
 	}
 }

@@ -14,7 +14,7 @@ const (
 )
 
 // Release is the number of the release that this source is, or will become. The changelog lists them.
-const Release = "0.7"
+const Release = "0.8"
 
 // release is set by deploy/release, to match the archive's name.
 var release string

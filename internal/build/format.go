@@ -4,7 +4,7 @@ package build
 // Each node tells the store the format of its build.
 const (
 	// Format is this build's. A new store has it, and an earlier one gets it when its upgrade is finished.
-	Format = 7
-	// PreviousFormat is that of the last release, which is the only one that this build can run beside.
+	Format = 8
+	// PreviousFormat is the oldest that this build can run in, and beside.
 	PreviousFormat = 5
 )

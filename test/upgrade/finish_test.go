@@ -15,7 +15,7 @@ import (
 )
 
 // What the last release's nodes say when they are turned away.
-const logTooNew, storeTooNew = "the log has format 7, but this build reads", "the store has been upgraded to format 7"
+const logTooNew, storeTooNew = "the log has format 8, but this build reads", "the store has been upgraded to format 8"
 
 func TestAnUpgradeWaitsForMembersAndRunningNodesAndThenTurnsOldBuildsAway(t *testing.T) {
 	t.Parallel()

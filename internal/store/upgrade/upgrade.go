@@ -25,6 +25,8 @@ const (
 	Format6 = 6
 	// Format7 brought the bounds of columns, which an earlier build cannot read, and leases on versions, which it would ignore.
 	Format7 = 7
+	// Format8 records more of what rows a segment has, and where they were read.
+	Format8 = 8
 )
 
 const (

@@ -14,6 +14,9 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
+// toFormat8 has the steps that follow those of [toFormat7].
+var toFormat8 = []step{}
+
 // toFormat7 has the steps that follow those of [toFormat6]. One finish may run both lists.
 var toFormat7 = []step{
 	leasesStep,
@@ -57,7 +60,7 @@ type State struct {
 
 // due returns the steps that bring a store to some format.
 func due(head *placement.Snapshot, format uint64) (list []step) {
-	for i, steps := range [][]step{toFormat5, toFormat6, toFormat7} {
+	for i, steps := range [][]step{toFormat5, toFormat6, toFormat7, toFormat8} {
 		if to := upgrade.Format5 + uint64(i); to <= format && !upgrade.Has(head, to) {
 			list = append(list, steps...)
 		}

@@ -81,7 +81,7 @@ func Restored(s *placement.Snapshot, epoch placement.Version, now time.Time) (*p
 	if format := upgrade.Format(s); format > build.Format {
 		return nil, fmt.Errorf("the placement has format %d, but this build reads up to %d", format, build.Format)
 	}
-	migrated, err := s.Seal((&Migration{Head: s, Version: epoch, Restoring: true, Now: now}).run(build.Format, slices.Concat(toFormat5, toFormat6, toFormat7)))
+	migrated, err := s.Seal((&Migration{Head: s, Version: epoch, Restoring: true, Now: now}).run(build.Format, slices.Concat(toFormat5, toFormat6, toFormat7, toFormat8)))
 	if err != nil {
 		return nil, fmt.Errorf("bringing the placement to format %d: %w", build.Format, err)
 	}
