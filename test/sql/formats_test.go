@@ -64,7 +64,7 @@ func (s *scene) followWriter(python, script, location string, each func(writerSt
 			s.restartServers()
 		}
 		if kill == nil || step.Restart {
-			kill = s.watch("--time=events=ts", "--key=events=tenant")
+			kill = s.watch("--time=events=ts", "--key=events=tenant", "--allow-folder=*="+location+"/_elsewhere", "--allow-folder=*="+location+"/_plain")
 		}
 		s.checkStep(step)
 		testkit.Must(next.Write([]byte("\n")))

@@ -29,6 +29,8 @@ type Delete struct {
 	Inline []byte `json:",omitempty"`
 	// Equal has the ids of the columns by which it finds rows.
 	Equal []int `json:",omitempty"`
+
+	origin origin
 }
 
 type deleteKind string

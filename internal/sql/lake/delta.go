@@ -21,9 +21,9 @@ import (
 
 // deltaLog is what its commits up to one have left.
 type deltaLog struct {
-	time timeColumn
+	time  timeColumn
+	reach reach
 
-	root string
 	// last is the commit that it is at.
 	last     source.Entry
 	protocol *deltaProtocol
@@ -40,10 +40,10 @@ type deltaAction struct {
 }
 
 type deltaFile struct {
-	Path            string
-	Size            int64
-	PartitionValues map[string]string
-	DeletionVector  *deltaVector
+	Path                   string
+	Size, ModificationTime int64
+	PartitionValues        map[string]string
+	DeletionVector         *deltaVector
 	// A checkpoint may have ParsedStats alone.
 	Stats, ParsedStats string
 
@@ -86,7 +86,7 @@ func (l *deltaLog) read(ctx context.Context, c Commit, touch func(string)) error
 		for name := range l.files {
 			touch(name)
 		}
-		*l = deltaLog{time: l.time, root: strings.TrimSuffix(c.Folder(), deltaFolder+"/"), files: map[string]*deltaFile{}}
+		*l = deltaLog{time: l.time, reach: l.reach, files: map[string]*deltaFile{}}
 		var err error
 		if at, err = l.readCheckpoint(ctx, c, target, touch); err != nil {
 			return err
@@ -206,6 +206,7 @@ func (l *deltaLog) file(name string) (_ *File, err error) {
 	if f.URI, err = l.uriOf(added.Path); err != nil {
 		return nil, err
 	}
+	f.origin = origin{l.reach.place(f.URI), added.ModificationTime}
 	for _, column := range l.table.Fields {
 		if l.metadata.isPartition(column) {
 			text := added.PartitionValues[column.Stored[0]]
@@ -214,20 +215,24 @@ func (l *deltaLog) file(name string) (_ *File, err error) {
 	}
 	if added.DeletionVector != nil {
 		vector, err := l.deleteOf(added.DeletionVector)
+		vector.origin.Place = l.reach.place(vector.URI)
 		f.Deletes = []Delete{vector}
 		return f, err
 	}
 	return f, nil
 }
 
-// uriOf takes a path as the log has it, which is escaped.
+// uriOf returns where a path leads, if the log may reach that. The path is as the log has it, which is escaped.
 func (l *deltaLog) uriOf(escaped string) (string, error) {
 	path, err := url.PathUnescape(escaped)
 	if err != nil {
 		return "", err
 	}
+	uri := l.reach.home + path
 	if first, _, _ := strings.Cut(escaped, "/"); first == "" || strings.HasSuffix(first, ":") {
-		return uriOf(path)
+		if uri, err = uriOf(path); err != nil {
+			return "", err
+		}
 	}
-	return l.root + path, nil
+	return uri, l.reach.check(uri)
 }

@@ -1,6 +1,7 @@
 package lake
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -52,8 +53,8 @@ func (l *deltaLog) deleteOf(v *deltaVector) (d Delete, err error) {
 			return d, err
 		}
 		id, err := uuid.FromBytes(raw)
-		d.URI = l.root + path.Join(v.PathOrInlineDv[:cut], "deletion_vector_"+id.String()+".bin")
-		return d, err
+		d.URI = l.reach.home + path.Join(v.PathOrInlineDv[:cut], "deletion_vector_"+id.String()+".bin")
+		return d, cmp.Or(err, l.reach.check(d.URI))
 	}
 	return d, unsupported("a deletion vector that is stored as %.20q", v.StorageType)
 }

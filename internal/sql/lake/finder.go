@@ -13,6 +13,9 @@ import (
 // keepLog is how long a [Finder] remembers a table that it is not asked about.
 const keepLog = 10 * time.Minute
 
+// anywhere is what a [Finder] allows. A hash says where its files are, and `sync` has checked that.
+var anywhere = []string{"/", inBucket}
+
 // Finder finds the files that segments stand for. Its zero value is ready, and its methods may overlap.
 type Finder struct {
 	mu   sync.Mutex
@@ -32,7 +35,7 @@ func (f *Finder) logIn(folder string) *keptLog {
 		f.logs = map[string]*keptLog{}
 	}
 	if f.logs[folder] == nil {
-		f.logs[folder] = &keptLog{idle: time.AfterFunc(keepLog, func() {
+		f.logs[folder] = &keptLog{Reader: Reader{Allowed: anywhere}, idle: time.AfterFunc(keepLog, func() {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			delete(f.logs, folder)
@@ -83,7 +86,7 @@ func (k *keptLog) find(name, hash string) *File {
 	if k.log == nil {
 		return nil
 	}
-	if file, err := k.File(name); err == nil && file != nil && file.Hash() == hash {
+	if file, err := k.File(name); err == nil && file != nil && (file.Hash() == hash || file.FormerHash() == hash) {
 		return file
 	}
 	return nil

@@ -18,7 +18,8 @@ import (
 
 // icebergLog keeps each manifest of its snapshot. They never change, so another snapshot costs only those that differ.
 type icebergLog struct {
-	time timeColumn
+	time  timeColumn
+	reach reach
 
 	metadata  *icebergMetadata
 	table     *Columns
@@ -65,6 +66,26 @@ func (l *icebergLog) read(ctx context.Context, c Commit, touch func(string)) err
 	return l.moveTo(next, touch)
 }
 
+// uriOf returns where one of the log's paths leads, if the log may reach that.
+func (l *icebergLog) uriOf(path string) (uri string, err error) {
+	if below, inTable := strings.CutPrefix(path, l.metadata.Location); inTable && l.metadata.root != "" {
+		uri = l.metadata.root + below
+	} else if uri, err = uriOf(path); err != nil {
+		return "", err
+	}
+	return uri, l.reach.check(uri)
+}
+
+func (l *icebergLog) readFile(ctx context.Context, path string) ([]byte, error) {
+	uri, err := l.uriOf(path)
+	if err != nil {
+		return nil, err
+	}
+	return readAll(ctx, uri)
+}
+
+func (l *icebergLog) originOf(e *icebergEntry) origin { return origin{l.reach.place(e.uri), e.added} }
+
 // checkAlone refuses a folder that has the commits of two tables, since the highest may be that of one which was dropped.
 func (l *icebergLog) checkAlone(ctx context.Context, c Commit) error {
 	for _, name := range c.witnesses() {
@@ -91,7 +112,7 @@ func (l *icebergLog) readManifests(ctx context.Context) (map[string][]*icebergEn
 	if err != nil || path == "" {
 		return next, err
 	}
-	text, err := l.metadata.read(ctx, path)
+	text, err := l.readFile(ctx, path)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +213,7 @@ func (l *icebergLog) file(name string) (*File, error) {
 		return nil, nil //nolint:nilnil // As the interface says.
 	}
 	f := &File{Table: l.metadata.UUID, Path: e.path, URI: e.uri, Bytes: e.bytes, Rows: e.rows, Columns: l.table, Deletes: l.deletesOf(e)}
-	f.Times = e.times(l.time.in(l.table), l.time.unit)
+	f.origin, f.Times = l.originOf(e), e.times(l.time.in(l.table), l.time.unit)
 	for _, column := range l.table.Fields {
 		if value, has := e.identities[column.ID]; has {
 			if f.Partition == nil {
@@ -215,7 +236,9 @@ func (l *icebergLog) deletesOf(data *icebergEntry) (deletes []Delete) {
 		for e := range l.deletes[s] {
 			// A commit may delete its own rows by position, but not by value.
 			if e.sequence > data.sequence || e.sequence == data.sequence && e.delete.Kind != byValue {
-				deletes = append(deletes, *e.delete)
+				d := *e.delete
+				d.origin = l.originOf(e)
+				deletes = append(deletes, d)
 			}
 		}
 	}

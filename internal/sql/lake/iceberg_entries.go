@@ -19,6 +19,8 @@ import (
 type icebergEntry struct {
 	path, uri             string
 	bytes, rows, sequence int64
+	// added is the id of the snapshot that added it, which a rewritten manifest keeps.
+	added int64
 	// partition is the same for files with one spec and the same values. It is never empty.
 	partition string
 	scope     scope
@@ -40,7 +42,7 @@ func (l *icebergLog) readManifest(ctx context.Context, manifest iceberg.Manifest
 	if err != nil {
 		return nil, err
 	}
-	text, err := l.metadata.read(ctx, manifest.FilePath())
+	text, err := l.readFile(ctx, manifest.FilePath())
 	if err != nil {
 		return nil, err
 	}
@@ -82,8 +84,8 @@ func (l *icebergLog) entryOf(line iceberg.ManifestEntry, spec icebergSpec, timeI
 	case line.SequenceNum() < 0 && l.metadata.Format > 1:
 		return nil, fmt.Errorf("%q has no sequence number", file.FilePath())
 	}
-	e := &icebergEntry{path: file.FilePath(), bytes: file.FileSizeBytes(), rows: file.Count(), sequence: line.SequenceNum()}
-	if e.uri, err = l.metadata.uriOf(e.path); err != nil {
+	e := &icebergEntry{path: file.FilePath(), bytes: file.FileSizeBytes(), rows: file.Count(), sequence: line.SequenceNum(), added: line.SnapshotID()}
+	if e.uri, err = l.uriOf(e.path); err != nil {
 		return nil, err
 	}
 	isPartitioned := e.setPartition(spec, file.Partition())

@@ -65,25 +65,10 @@ func readMetadata(ctx context.Context, uri string) (*icebergMetadata, error) {
 	}
 	m.Location = strings.TrimRight(m.Location, "/") + "/"
 	// A table that was copied or moved still has its first place in each path.
-	if root, inTable := strings.CutSuffix(Commit{URI: uri}.Folder(), "/"+icebergFolder+"/"); inTable && m.Properties["write.metadata.path"] == "" {
-		m.root = root + "/"
+	if c := (Commit{URI: uri}); c.home() != c.Folder() && m.Properties["write.metadata.path"] == "" {
+		m.root = c.home()
 	}
 	return m, nil
-}
-
-func (m *icebergMetadata) uriOf(path string) (string, error) {
-	if below, inTable := strings.CutPrefix(path, m.Location); inTable && m.root != "" {
-		return m.root + below, nil
-	}
-	return uriOf(path)
-}
-
-func (m *icebergMetadata) read(ctx context.Context, path string) ([]byte, error) {
-	uri, err := m.uriOf(path)
-	if err != nil {
-		return nil, err
-	}
-	return readAll(ctx, uri)
 }
 
 // manifestList is empty for a table that has no snapshot.

@@ -8,19 +8,13 @@ package lake
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 )
-
-// ContentPrefix begins the content of a segment that is a [File].
-const ContentPrefix = "lake1:"
 
 // SettingCommit is the setting that has the URI of the commit which a table equals.
 const SettingCommit = "x_sync_commit"
@@ -40,6 +34,10 @@ type File struct {
 	Columns *Columns `json:"-"`
 	// Times holds the reader's time column, if the log says so.
 	Times *schema.Range `json:"-"`
+
+	origin origin
+	// members is as Partition, for the fields of structs, by their ids.
+	members map[int]Value
 }
 
 // Value is a partition's.
@@ -48,15 +46,6 @@ type Value struct {
 	Null bool   `json:",omitempty"`
 	// Unread says that the log has it in a form that is not read.
 	Unread bool `json:",omitempty"`
-}
-
-// Hash changes whenever the file's live rows or their columns may.
-func (f *File) Hash() string { return ContentPrefix + hashOf([]any{f, f.Columns.hash}) }
-
-func hashOf(v any) string {
-	text, _ := json.Marshal(v) // It has only strings and integers.
-	sum := sha256.Sum256(text)
-	return fmt.Sprintf("%x", sum[:16])
 }
 
 // UnsupportedError names a feature that a table uses, and that is not read.
@@ -85,6 +74,8 @@ type Reader struct {
 	// Time names the column that [File.Times] is of, and Unit is what it counts if it is an integer.
 	Time string
 	Unit schema.Unit
+	// Allowed are the folders, beside the table's own, in which its log may name files. Each is a URI that ends in a slash.
+	Allowed []string
 
 	at  Commit
 	log log
@@ -100,12 +91,12 @@ func (r *Reader) Read(ctx context.Context, c Commit, touch func(name string)) er
 	if c.Folder() != r.at.Folder() {
 		r.forget(touch)
 	}
-	switch {
+	switch within := (reach{c.home(), r.Allowed}); {
 	case r.log != nil:
 	case c.isDelta():
-		r.log = &deltaLog{time: timeColumn{r.Time, r.Unit}}
+		r.log = &deltaLog{time: timeColumn{r.Time, r.Unit}, reach: within}
 	default:
-		r.log = &icebergLog{time: timeColumn{r.Time, r.Unit}}
+		r.log = &icebergLog{time: timeColumn{r.Time, r.Unit}, reach: within}
 	}
 	r.at, r.refusal = c, nil
 	err := r.log.read(ctx, c, touch)
@@ -113,7 +104,7 @@ func (r *Reader) Read(ctx context.Context, c Commit, touch func(name string)) er
 		return nil
 	}
 	r.forget(touch)
-	if err = fmt.Errorf("%q: %w", c.URI, err); errors.As(err, new(UnsupportedError)) {
+	if err = fmt.Errorf("%q: %w", c.URI, err); errors.As(err, new(UnsupportedError)) || errors.As(err, new(OutsideError)) {
 		r.refusal = err
 	}
 	return err
@@ -150,20 +141,4 @@ func (t timeColumn) in(c *Columns) Field {
 		}
 	}
 	return Field{}
-}
-
-// uriOf respells a log's absolute path for [source.Open].
-func uriOf(path string) (string, error) {
-	scheme, rest, _ := strings.Cut(path, ":")
-	switch {
-	case strings.HasPrefix(path, "/"):
-		return path, nil
-	case scheme == "s3", scheme == "s3a", scheme == "s3n":
-		return "s3:" + rest, nil
-	case scheme == "file" && strings.HasPrefix(rest, "///"):
-		return rest[len("//"):], nil
-	case scheme == "file" && strings.HasPrefix(rest, "/") && !strings.HasPrefix(rest, "//"):
-		return rest, nil
-	}
-	return "", unsupported("a path that is neither absolute nor in S3 (%.200q)", path)
 }

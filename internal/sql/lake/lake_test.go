@@ -44,11 +44,18 @@ func (l *logOnly) appendIceberg(files int)  { l.appendInFormat(2, files) }
 func (l *logOnly) appendIceberg3(files int) { l.appendInFormat(3, files) }
 
 func (l *logOnly) appendInFormat(format, files int) {
+	paths := make([]string, files)
+	for i := range paths {
+		paths[i] = fmt.Sprintf("%s/data/%d-%d", l.dir, l.commits+1, i)
+	}
+	l.appendPaths(format, paths...)
+}
+
+func (l *logOnly) appendPaths(format int, paths ...string) {
 	l.commits++
 	id, spec := int64(l.commits), *iceberg.UnpartitionedSpec
-	entries := make([]iceberg.ManifestEntry, files)
-	for i := range entries {
-		path := fmt.Sprintf("%s/data/%d-%d", l.dir, id, i)
+	entries := make([]iceberg.ManifestEntry, len(paths))
+	for i, path := range paths {
 		file := testkit.Must(iceberg.NewDataFileBuilder(spec, iceberg.EntryContentData, path, iceberg.ParquetFile, nil, nil, nil, 1, 1)).Build()
 		entries[i] = iceberg.NewManifestEntry(iceberg.EntryStatusADDED, &id, nil, nil, file)
 	}
@@ -150,7 +157,11 @@ func TestAServerFindsAFileThoughTheTableHasMovedOn(t *testing.T) {
 func TestHashesStayAsTheyAreStored(t *testing.T) {
 	f := File{Table: "t", Path: "p", Bytes: 1, Rows: 2, Partition: map[string]Value{"n": {Text: "1"}}, Deletes: []Delete{{Kind: byValue, Path: "d", Equal: []int{1}}}}
 	f.Columns = testkit.Must(newColumns(Columns{ByID: true, Fields: []Field{{ID: 1, Name: "n", Type: "BIGINT"}}}))
-	if got := f.Hash(); got != "lake1:90b5c99ff07a6f4cc8f9cfb3bb562ef9" {
+	if got := f.FormerHash(); got != "lake1:90b5c99ff07a6f4cc8f9cfb3bb562ef9" {
+		t.Error(got)
+	}
+	f.origin, f.Deletes[0].origin, f.members = origin{"./p", 3}, origin{"./d", 4}, map[int]Value{2: {Text: "5"}}
+	if got := f.Hash(); got != "lake2:a2819352b4b15fa3eb89e7d86a8dac90" {
 		t.Error(got)
 	}
 }

@@ -31,6 +31,15 @@ type followed struct {
 	columnsSQL string
 	// counted has the live rows of touched files, by their hashes.
 	counted map[string]int64
+	// former says that the upgrade is not finished, so that some servers may find a file only by its former hash.
+	former bool
+}
+
+func (f *followed) hash(file *lake.File) string {
+	if f.former {
+		return file.FormerHash()
+	}
+	return file.Hash()
 }
 
 func (f *followed) touch(name string) { f.touched[name] = true }
@@ -94,11 +103,10 @@ func (f *followed) liveRows(name string, file *lake.File) (rows int64, known boo
 	if rows, known = file.LiveRows(); known {
 		return rows, true
 	}
-	hash := file.Hash()
-	if was := f.segments[name]; strings.HasPrefix(was.Content, hash) {
+	if was := f.segments[name]; strings.HasPrefix(was.Content, f.hash(file)) {
 		return was.Rows, true
 	}
-	rows, known = f.counted[hash]
+	rows, known = f.counted[file.Hash()]
 	return rows, known
 }
 

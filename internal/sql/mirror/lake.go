@@ -34,6 +34,13 @@ func (cfg *Config) hasCatalog() bool {
 	return has
 }
 
+func (cfg *Config) allowedTo(table string) (uris []string) {
+	for _, folder := range slices.Concat(cfg.Allowed[table], cfg.Allowed[AllTables]) {
+		uris = append(uris, strings.TrimSuffix(folder.URI(""), "/")+"/")
+	}
+	return uris
+}
+
 // hadLog reports whether a table is known to have a log, with no look at its folder.
 func (p *pass) hadLog() bool {
 	return p.cfg.hasCatalog() || p.settings[settingCommit] != "" && p.settings[settingSource] == p.folder.URI("") || p.followed != nil && !p.exists()
@@ -46,8 +53,12 @@ func (l listing) showsLog() bool {
 // prepareFromLog is [pass.prepare] for the table's latest commit.
 func (p *pass) prepareFromLog(ctx context.Context) (c client.Change, r Result, err error) {
 	defer func() {
+		isOutside := errors.As(err, new(lake.OutsideError))
+		if isOutside {
+			err = fmt.Errorf("%w; if the table's readers may see all that is in such a folder, give --allow-folder %s=FOLDER", err, p.name)
+		}
 		switch {
-		case !errors.As(err, new(lake.UnsupportedError)) && !errors.Is(err, errUnproven):
+		case !isOutside && !errors.As(err, new(lake.UnsupportedError)) && !errors.Is(err, errUnproven):
 		case p.exists() && !p.mark.Vetted: // The last release may have published files that do not count.
 			err = formatError{err}
 		default:
@@ -70,7 +81,7 @@ func (p *pass) prepareFromLog(ctx context.Context) (c client.Change, r Result, e
 	}
 	p.list, p.listing = fileList{word: byLog, commit: commit}, listing{}
 	if p.followed == nil {
-		p.followed = &followed{reader: lake.Reader{Time: p.bounds.Time, Unit: p.bounds.unit()}, segments: map[string]client.Segment{}, touched: map[string]bool{}}
+		p.followed = &followed{reader: lake.Reader{Time: p.bounds.Time, Unit: p.bounds.unit(), Allowed: p.cfg.allowedTo(p.name)}, segments: map[string]client.Segment{}, touched: map[string]bool{}}
 		p.followed.setAll(p.segments, p.view.version)
 	}
 	if err := p.followed.reader.Read(ctx, commit, p.followed.touch); err != nil {
@@ -124,7 +135,8 @@ func (p *pass) changeToLog(ctx context.Context, w *workshop) (c client.Change, r
 	if err != nil {
 		return c, r, err
 	}
-	if terms := fmt.Sprint(f.columnsSQL, scheme, p.list.commit.Folder()); terms != f.terms {
+	f.former = p.view.format < upgrade.Format8
+	if terms := fmt.Sprint(f.columnsSQL, scheme, p.list.commit.Folder(), f.former); terms != f.terms {
 		f.terms = terms
 		for name := range f.reader.Names() {
 			f.touch(name)
@@ -133,13 +145,22 @@ func (p *pass) changeToLog(ctx context.Context, w *workshop) (c client.Change, r
 	if err := f.countLive(ctx, w); err != nil {
 		return c, r, err
 	}
-	size := f.size
+	size, renamed := f.size, 0
 	for _, name := range slices.Sorted(maps.Keys(f.touched)) {
 		was, had := f.segments[name]
 		if was.Growing {
 			return c, r, errGrowing
 		}
-		line, err := p.lineInLog(name, &described, scheme)
+		file, err := f.reader.File(name)
+		if err != nil {
+			return c, r, err
+		}
+		line, err := p.lineInLog(name, file, &described, scheme)
+		if line != nil && p.onlyRenames(was, *line, file) {
+			if renamed++; renamed > mostRenamed { // It stays touched, for a later pass.
+				continue
+			}
+		}
 		switch {
 		case err != nil:
 			return c, r, err
@@ -169,18 +190,26 @@ func (p *pass) changeToLog(ctx context.Context, w *workshop) (c client.Change, r
 	return p.finish(c, settings, &described, size), r, nil
 }
 
-// lineInLog returns a file's segment, or nil if it has no live row.
-func (p *pass) lineInLog(name string, described *schema.Table, scheme partition.Scheme) (*client.Segment, error) {
-	file, err := p.followed.reader.File(name)
-	if file == nil || err != nil {
-		return nil, err
+// onlyRenames reports whether a line only gives a file's segment its new hash for its former one.
+// Servers then load it again, which mends any copy that the last release misread.
+func (p *pass) onlyRenames(was, line client.Segment, file *lake.File) bool {
+	return !p.followed.former && was.Content != "" && strings.HasPrefix(was.URI, p.list.commit.Folder()) &&
+		was.Content == strings.Replace(line.Content, file.Hash(), file.FormerHash(), 1)
+}
+
+// lineInLog returns a file's segment, or nil if there is no file or it has no live row.
+func (p *pass) lineInLog(name string, file *lake.File, described *schema.Table, scheme partition.Scheme) (_ *client.Segment, err error) {
+	if file == nil {
+		return nil, nil //nolint:nilnil // See above.
 	}
-	content := schema.Content{Bytes: file.Hash()}
+	was := p.followed.segments[name]
+	published, _ := schema.ParseContent(was.Content) // An error is in what follows the bytes.
+	content := schema.Content{Bytes: p.followed.hash(file)}
 	info := client.SegmentInfo{
 		Table: p.name, Name: name, URI: p.list.commit.URI,
 		Start: placement.NoStart, End: placement.NoEnd, Partition: placement.NoPartition,
 	}
-	if was := p.followed.segments[name]; strings.HasPrefix(was.Content, content.Bytes) && strings.HasPrefix(was.URI, p.list.commit.Folder()) {
+	if published.Bytes == content.Bytes && strings.HasPrefix(was.URI, p.list.commit.Folder()) {
 		info.URI = was.URI // Any commit that has the file will do.
 	}
 	info.Rows, _ = p.followed.liveRows(name, file) // It has been counted.
@@ -190,6 +219,10 @@ func (p *pass) lineInLog(name string, described *schema.Table, scheme partition.
 	if file.Times != nil {
 		info.Start, info.End = file.Times.Start, file.Times.End
 		content.Time, content.Unit = described.Time, described.Unit
+	} else if published.Bytes == content.Bytes && published.Time != "" && published.Suits(described, true, false) {
+		// A checkpoint may lack the statistics that a commit had. Two watchers that began from each would never agree.
+		info.Start, info.End = *cmp.Or(was.Start, &info.Start), *cmp.Or(was.End, &info.End)
+		content.Time, content.Unit = published.Time, published.Unit
 	}
 	column, _ := described.Column(described.Key)
 	if key, isShared := file.Partition[column.Name]; isShared && !key.Null && !key.Unread {

@@ -16,7 +16,7 @@ import (
 // settingWritten is the time of the newest object that is named by its ETag alone, in milliseconds.
 const settingWritten = "x_sync_written"
 
-// mostRenamed bounds the objects that one pass loads again only for their new names, so that a table of any size gets them.
+// mostRenamed bounds the files that one pass loads again only for their new names, so that a table of any size gets them.
 const mostRenamed = 10_000
 
 // outlivesETag reports whether an object was written again under the ETag that alone names its segment.

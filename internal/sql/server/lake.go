@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/lake"
@@ -12,7 +11,7 @@ import (
 )
 
 // isOfLake is true of a file of an Iceberg or Delta table. Its uri is a commit that has it, and its folders are not columns.
-func (r *replica) isOfLake() bool { return strings.HasPrefix(r.Content, lake.ContentPrefix) }
+func (r *replica) isOfLake() bool { return lake.IsContent(r.Content) }
 
 // fetchFromLake gives the copy only the live rows, under the table's names and types. So nothing that reads it need know of the log.
 func (e *engine) fetchFromLake(ctx context.Context, r *replica, hash, own string) error {
