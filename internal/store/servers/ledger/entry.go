@@ -72,6 +72,8 @@ type Entry struct {
 	unexplained bool
 	// writtenOff is set by [Entry.WriteOff].
 	writtenOff []placement.ServerID
+	// Leasable is set by the judge of a revision if a version that lists the copies may yet be given a lease.
+	Leasable bool `json:"-"`
 	// Servers may still keep one. An entry with none only leads earlier ones to their successors, until [Revise] folds it into them.
 	Servers []placement.ServerID `json:"on,omitempty"`
 	// Digests has, for a range, 32 bits of a digest of each server's ids. An earlier release left it out.

@@ -48,7 +48,8 @@ func newInheritance(snapshot *placement.Snapshot) *inheritance {
 func (in *inheritance) trim(all []*revised) {
 	ended, leases := map[placement.ServerID][]*revised{}, LeasesOf(in.snapshot)
 	for _, e := range all {
-		if leases.keep(&e.Entry) { // Its server may only be restarting, and would unload a copy that has no entry.
+		// Its server may only be restarting, and no lease keeps a copy that has no entry.
+		if leases.keep(&e.Entry) || e.Leasable && !e.Growing {
 			continue
 		}
 		for _, id := range e.Servers {

@@ -22,7 +22,7 @@ type statement struct {
 	id          placement.ServerID
 	incarnation string
 	run         ledger.Run     // On record, if it is the session's.
-	inventory   *inventory     // Nil until it has given one.
+	inventory   *inventory     // Nil unless it has given one that is still of use.
 	kept        []ledger.Entry // That it may not unload, and that the ledger did not name.
 	orphans     []ledger.Entry // Some of those that it has named.
 	// count is of its orphans, and counted says that it knows of no others.
@@ -92,7 +92,7 @@ func (st *statement) read(e *ledger.Entry, scales *ledger.Scales) (lacks bool) {
 	}
 	// A range also spans ids of other segments and tables, which steady moves would never leave empty.
 	its := func(id placement.SegmentID) bool { return !e.IsRange() || !scales.Names(st.id, id) }
-	return e.Version <= st.inventory.version && !slices.ContainsFunc(spare, its) && !slices.ContainsFunc(within(st.inventory.pinned, e.Ref), its)
+	return st.inventory.speaksOf(e) && !slices.ContainsFunc(spare, its) && !slices.ContainsFunc(within(st.inventory.pinned, e.Ref), its)
 }
 
 // account returns the facts that bring the ledger up to the statement, once every entry has been read.

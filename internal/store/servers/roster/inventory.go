@@ -11,8 +11,8 @@ import (
 
 // inventory is what a server keeps beyond its listing. Nothing in it changes once it is complete.
 type inventory struct {
-	// version is the last whose releases the server had been sent when it was asked.
-	version placement.Version
+	// asked is the last version whose orders the server had been sent when it was asked. The answer says nothing of any other.
+	asked *placement.Snapshot
 	// spare is the server's answer, and pinned what changes in flight then wanted there. Both ascend.
 	spare, pinned []placement.SegmentID
 }
@@ -23,7 +23,7 @@ func (r *Roster) askInventory(s *server) {
 	if ses == nil || !ses.verified || ses.gathering != nil || len(r.sweeps) > 0 {
 		return
 	}
-	ses.gathering = &inventory{version: r.snapshot.Version(), pinned: slices.Sorted(maps.Keys(s.pins))}
+	ses.gathering = &inventory{asked: r.snapshot, pinned: slices.Sorted(maps.Keys(s.pins))}
 	ses.link.sendUnhurried(r.lead.routine, holdings.Message{Kind: holdings.List, Text: holdings.SpareOnly})
 }
 
@@ -40,6 +40,17 @@ func (r *Roster) gather(ses *session, m holdings.Message) {
 		ses.inventory = ses.gathering
 		ses.gathering = nil
 	}
+}
+
+// speaksOf reports whether the server would have named an entry's copy, had it kept one that no change wanted.
+// It counts a staged copy as listed, though the stage may come to nothing.
+func (inv *inventory) speaksOf(e *ledger.Entry) bool {
+	if e.Version > inv.asked.Version() {
+		return false
+	}
+	staged := inv.asked.Staged(e.Table)
+	next, _ := staged.Lookup(e.Name)
+	return staged == nil || !e.IsRange() && next.ID != e.ID
 }
 
 // within returns the part of some ascending ids that a ref stands for.

@@ -63,6 +63,8 @@ type revision struct {
 	scales     *ledger.Scales
 	statements map[placement.ServerID]*statement // Of the servers that are verified.
 	met        map[replica]bool
+	// aged is a version that is a grace period old, so no new lease can keep what it or an earlier one unlisted.
+	aged placement.Version
 }
 
 func (r *Roster) revise(l *lead) []ledger.Edit {
@@ -94,6 +96,8 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 		}
 		if st.leaving || !ledger.Accounted(v.snapshot, id) {
 			r.askInventory(st.server)
+		} else {
+			st.session.inventory = nil // It would keep an old snapshot in memory.
 		}
 	}
 	return edits
@@ -105,7 +109,7 @@ func (r *Roster) beginRevision(l *lead) *revision {
 	if r.lead != l {
 		return nil
 	}
-	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.evidenceOfMany(anyServer)), map[placement.ServerID]*statement{}, map[replica]bool{}}
+	v := &revision{r, l, r.snapshot, ledger.NewScales(r.snapshot, r.evidenceOfMany(anyServer)), map[placement.ServerID]*statement{}, map[replica]bool{}, l.heads.meet(r.snapshot.Version(), r.cfg.Grace)}
 	for _, s := range r.byID {
 		if s != nil && s.session != nil && s.session.verified {
 			v.statements[s.record.ID] = s.session.statement()
@@ -117,6 +121,7 @@ func (r *Roster) beginRevision(l *lead) *revision {
 // judge ends a copy's record once its server lacks it and its successors are confirmed. Neither is
 // enough alone: a successor may be wiped while the copy is still there, and an empty disk may be a volume that is away.
 func (v *revision) judge(e *ledger.Entry) {
+	e.Leasable = e.Version > v.aged
 	weakest := sync.OnceValue(func() ledger.Verdict { return v.scales.Weakest(*e) })
 	for _, id := range e.Servers {
 		if _, exists := v.snapshot.Server(id); !exists {
@@ -125,7 +130,7 @@ func (v *revision) judge(e *ledger.Entry) {
 		}
 		v.met[replica{id, e.ID}] = true
 		st := v.statements[id]
-		lacks := st != nil && st.read(e, v.scales) && !v.staged(e)
+		lacks := st != nil && st.read(e, v.scales)
 		unloaded := lacks && v.unloaded(e, st)
 		if e.Growing && (st != nil || e.MayBeAhead(id) || e.ReadTo == 0) { // A dead server's may be many, and stay passed.
 			v.judgeGrowing(e, id, lacks, weakest())
@@ -164,13 +169,6 @@ func (v *revision) setsGoal(e *ledger.Entry, st *statement, weakest ledger.Verdi
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return !v.hasFreed(e, st.id)
-}
-
-// staged reports whether a next generation may have the segment. A server then counts its copy as listed, though that may come to nothing.
-func (v *revision) staged(e *ledger.Entry) bool {
-	staged := v.snapshot.Staged(e.Table)
-	next, _ := staged.Lookup(e.Name)
-	return staged != nil && (e.IsRange() || next.ID == e.ID)
 }
 
 // lists reports whether the copy is listed again. A large switch does that without naming it.
