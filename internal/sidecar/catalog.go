@@ -39,6 +39,11 @@ var strayBucket, strayKey = []byte("tidemark-sidecar/strays/1"), []byte("ids")
 // spareBucket has a line for each segment of which a spare copy has been ordered, under the segment's own id.
 var spareBucket = []byte("tidemark-sidecar/spares/1")
 
+type spareLine struct {
+	line
+	Loaded bool `json:"loaded,omitempty"` // See [spare.loaded].
+}
+
 // markBucket has a [mark] for each id that is not simply loaded.
 var markBucket = []byte("tidemark-sidecar/marks/1")
 
@@ -59,8 +64,12 @@ const (
 	unmarked  mark = ""
 	ordered   mark = "ordered"   // No load of it has been seen to succeed.
 	absent    mark = "absent"    // It was loaded, and a listing has lacked it since.
+	reordered mark = "reordered" // It was loaded once, but the last load of it has not been seen to succeed.
 	unloading mark = "unloading" // An unload was sent, and the engine may be at work on it.
 )
+
+// awaitsLoad reports whether a load that did not succeed may be why the engine lists the id.
+func (m mark) awaitsLoad() bool { return m == ordered || m == reordered }
 
 type markLine struct {
 	ID   uint64 `json:"id,string"`
@@ -245,27 +254,27 @@ func (c *catalog) eachAlias(visit func(aliasLine)) error {
 }
 
 // spared returns the segments that may have a spare copy.
-func (c *catalog) spared() (map[uint64]client.SegmentInfo, error) {
-	spared := map[uint64]client.SegmentInfo{}
+func (c *catalog) spared() (map[uint64]spare, error) {
+	spared := map[uint64]spare{}
 	return spared, c.db.View(func(tx *bbolt.Tx) error {
 		return tx.Bucket(spareBucket).ForEach(func(_, text []byte) error {
-			var l line
+			var l spareLine
 			err := json.Unmarshal(text, &l)
-			spared[l.ID] = l.info()
+			spared[l.ID] = spare{info: l.info(), loaded: l.Loaded}
 			return err
 		})
 	})
 }
 
 // writeSpared records those of ids that describe finds as having a spare copy, and the others as having none.
-func (c *catalog) writeSpared(ids []uint64, describe func(id uint64) (client.SegmentInfo, bool)) error {
+func (c *catalog) writeSpared(ids []uint64, describe func(id uint64) (spare, bool)) error {
 	if len(ids) == 0 {
 		return nil
 	}
 	return c.update(func(tx *bbolt.Tx) (err error) {
 		for _, id := range ids {
-			if r, ok := describe(id); ok {
-				err = cmp.Or(err, putEntry(tx.Bucket(spareBucket), id, lineOf(r)))
+			if c, ok := describe(id); ok {
+				err = cmp.Or(err, putEntry(tx.Bucket(spareBucket), id, spareLine{lineOf(c.info), c.loaded}))
 			} else {
 				err = cmp.Or(err, tx.Bucket(spareBucket).Delete(key(id)))
 			}

@@ -47,7 +47,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 		if has {
 			recorded++
 		}
-		if has && r.info.Growing && r.mark != ordered && r.since <= asked {
+		if has && r.info.Growing && !r.mark.awaitsLoad() && r.since <= asked {
 			growing.add(id)
 		}
 		if has != r.present || r.unseen || has && r.mark == absent {
@@ -89,6 +89,7 @@ func (s *storage) compare(ctx context.Context) (d difference, err error) {
 	s.followSpares(&d, listed)
 	maps.DeleteFunc(s.found, func(id uint64, _ struct{}) bool { return !s.replicas[id].present && !s.spares.of[id].shown })
 	d.found = slices.Collect(maps.Keys(s.found))
+	s.omitUnloaded(asked, times, strayTimes)
 	s.addStrays(times, strayTimes)
 	s.keepNewer(times, asked)
 	s.listed, s.listsMadeUp = listed, madeUp

@@ -9,20 +9,26 @@ import (
 	"github.com/tidemark/tidemark/internal/backoff"
 )
 
-// fetchUnlessReturned is [storage.fetch], but gives up on a load once a copy that had gone missing is listed again.
+// fetchUnlessReturned is [storage.fetch], but starts again once a copy that had gone missing is listed.
 // A load has no time limit, and whatever took the copy away may have taken its source too.
+//
+// The load itself may have listed the copy, so only the engine's reply to another shows that it is stored.
+// That one is never cut short, or an engine that lists early and stores slowly would never finish.
 func (s *storage) fetchUnlessReturned(ctx context.Context, replicas []client.SegmentInfo) error {
-	ctx, cancel := context.WithCancel(ctx)
+	first, cancel := context.WithCancel(ctx)
 	var returned []client.SegmentInfo
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		defer cancel()
-		returned = s.awaitReturn(ctx, replicas)
+		returned = s.awaitReturn(first, replicas)
 	})
-	err := s.fetch(ctx, replicas)
+	err := s.fetch(first, replicas)
 	cancel()
 	watching.Wait()
 	if err == nil || len(returned) == 0 {
+		return err
+	}
+	if err := s.fetch(ctx, returned); err != nil || len(returned) == len(replicas) {
 		return err
 	}
 
@@ -30,16 +36,8 @@ func (s *storage) fetchUnlessReturned(ctx context.Context, replicas []client.Seg
 	for _, r := range replicas {
 		failed[r.ID] = err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, r := range returned {
-		if s.hasReturned(r) {
-			s.loaded[r.ID] = r
-			delete(failed, r.ID)
-		}
-	}
-	if len(failed) == 0 {
-		return nil
+		delete(failed, r.ID)
 	}
 	return failed
 }
@@ -49,7 +47,7 @@ func (s *storage) fetchUnlessReturned(ctx context.Context, replicas []client.Seg
 func (s *storage) awaitReturn(ctx context.Context, replicas []client.SegmentInfo) []client.SegmentInfo {
 	for sighted := false; backoff.Sleep(ctx, engineSilence); {
 		s.mu.RLock()
-		listed := slices.DeleteFunc(slices.Clone(replicas), func(r client.SegmentInfo) bool { return !s.hasReturned(r) })
+		listed := slices.DeleteFunc(slices.Clone(replicas), func(r client.SegmentInfo) bool { return !s.mayHaveReturned(r) })
 		s.mu.RUnlock()
 		if sighted && len(listed) > 0 {
 			return listed
@@ -59,7 +57,7 @@ func (s *storage) awaitReturn(ctx context.Context, replicas []client.SegmentInfo
 	return nil
 }
 
-func (s *storage) hasReturned(r client.SegmentInfo) bool {
+func (s *storage) mayHaveReturned(r client.SegmentInfo) bool {
 	known := s.replicas[r.ID]
-	return known.mark == absent && sameSegment(known.info, r) && s.listed.has(r.ID) && s.unloads[r.ID] == nil
+	return known.mark == reordered && sameSegment(known.info, r) && s.listed.has(r.ID) && s.unloads[r.ID] == nil
 }

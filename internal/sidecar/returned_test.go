@@ -24,10 +24,10 @@ func TestACopyThatIsListedAgainDoesNotWaitForItsReload(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	hung, loaded := make(chan struct{}), make(chan error)
-	r.intercept(t, e, "/load", func(http.ResponseWriter, *http.Request) {
+	r.interceptIf(t, e, func(http.ResponseWriter, *http.Request) {
 		close(hung)
 		<-ctx.Done()
-	})
+	}, func(req *http.Request) bool { return req.URL.Path == "/load" && len(e.Held()) == 0 })
 	go func() { loaded <- r.load(ctx, 1, "a") }()
 	<-hung
 	e.Gain("1", "a")

@@ -41,7 +41,9 @@ func idsOf(replicas []client.SegmentInfo) []uint64 {
 //
 //	      Load           Record             a listing lacks it
 //	none ─────▶ ordered ───────▶ unmarked ◀───────────────────▶ absent
-//	                                        a listing has it
+//	                                ▲       a listing has it       │
+//	                                └────────── reordered ◀────────┘
+//	                                  Record                 Load
 //
 // Only an unload, or a sign of another store's disk, ends a record.
 type replica struct {
@@ -80,7 +82,7 @@ type storage struct {
 	clock    uint64
 	// loading ids are in a call of Load, which no sign of another store's disk has made void.
 	loading idSet
-	// loaded has the copies, spares too, whose load has succeeded and that are not yet vouched for.
+	// loaded has the replicas whose load has succeeded and that are not yet vouched for.
 	loaded  map[uint64]client.SegmentInfo
 	unloads map[uint64]*unload
 	// found replicas were listed with no load under way, so the holder may not know of them.
@@ -98,6 +100,8 @@ type storage struct {
 	progress    map[uint64]int64
 	badProgress error
 	progressAt  bootclock.Instant // When it was asked for.
+	// unloadedAt has the clock at which ids were unloaded, until a later listing has come.
+	unloadedAt map[uint64]uint64
 }
 
 // newStorage takes all that was ever loaded as present, until the first listing says otherwise.
@@ -106,6 +110,7 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 		engine: e, catalog: c, identity: identity, stopping: stopping, lister: lister{engine: e, stopping: stopping},
 		replicas: map[uint64]replica{}, loading: idSet{}, loaded: map[uint64]client.SegmentInfo{}, unloads: map[uint64]*unload{},
 		found: idSet{}, recognized: map[uint64]client.SegmentInfo{}, spares: spares{owners: map[uint64]uint64{}, of: map[uint64]spare{}},
+		unloadedAt: map[uint64]uint64{},
 	}
 	marks, err := c.marks()
 	if err != nil {
@@ -115,12 +120,12 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 		if m == unloading {
 			s.unloads[id] = &unload{marked: true, open: true}
 		}
-		if m != absent {
+		if m != absent && m != reordered {
 			marks[id] = ordered
 		}
 	}
 	err = c.each(func(r client.SegmentInfo) {
-		s.replicas[r.ID] = replica{info: r, mark: marks[r.ID], present: marks[r.ID] != ordered}
+		s.replicas[r.ID] = replica{info: r, mark: marks[r.ID], present: !marks[r.ID].awaitsLoad()}
 	})
 	if err != nil {
 		return nil, err
@@ -138,8 +143,8 @@ func newStorage(stopping context.Context, e *engine, c *catalog, identity string
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range spared {
-		s.spares.add(s.spareID(r), r)
+	for _, c := range spared {
+		s.spares.put(s.spareID(c.info), c.info, c.loaded)
 	}
 	s.listed, err = c.strays()
 	return s, err
@@ -193,7 +198,7 @@ func (s *storage) NeedsLoad(id uint64) bool {
 }
 
 func (s *storage) isSound(r replica) bool {
-	return r.present && !r.unseen && r.mark != ordered && s.unloads[r.info.ID] == nil
+	return r.present && !r.unseen && !r.mark.awaitsLoad() && s.unloads[r.info.ID] == nil
 }
 
 // Load implements [client.Storage]. The replicas are not held until [storage.Record].
@@ -249,7 +254,9 @@ func (s *storage) order(replicas []client.SegmentInfo) (ids []uint64) {
 		switch known, ok := s.replicas[r.ID]; {
 		case !s.loading.has(r.ID):
 		case ok && known.mark != ordered && sameSegment(known.info, r):
-			// After an engine has lost its disk, every record is there. Its reloads need wait for no sync.
+			known.mark = reordered
+			s.replicas[r.ID] = known
+			ids = append(ids, r.ID)
 		case !ok && s.hasSpare(r):
 			// A stray is an id that nobody knows already, and stays one until its spare can go.
 		default:
@@ -266,6 +273,21 @@ func (s *storage) fetch(ctx context.Context, copies []client.SegmentInfo) error 
 	s.mu.RLock()
 	copies = slices.DeleteFunc(slices.Clone(copies), func(r client.SegmentInfo) bool { return r.Growing && s.isLoaded(r) })
 	s.mu.RUnlock()
+	err := s.sendLoads(ctx, copies)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range copies {
+		if s.loading.has(r.ID) {
+			s.loaded[r.ID] = r
+		}
+	}
+	return nil
+}
+
+func (s *storage) sendLoads(ctx context.Context, copies []client.SegmentInfo) error {
 	// There are more only if the engine has just lost copies that were recognized.
 	for some := range slices.Chunk(copies, mostPerLoad) {
 		err := s.checkBound(ctx)
@@ -277,13 +299,6 @@ func (s *storage) fetch(ctx context.Context, copies []client.SegmentInfo) error 
 		s.pace.note(len(some), time.Since(began), err)
 		if err != nil {
 			return err
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, r := range copies {
-		if s.loading.has(r.ID) || s.spares.has(r.ID) {
-			s.loaded[r.ID] = r
 		}
 	}
 	return nil
@@ -344,7 +359,7 @@ func (s *storage) hold(replicas []client.SegmentInfo, seen *listing) error {
 		}
 		r = lineOf(r).info()
 		known := s.replicas[r.ID]
-		if known.mark == ordered || known.info != r {
+		if known.mark.awaitsLoad() || known.info != r {
 			known.mark = unmarked
 			changed = append(changed, r.ID)
 		}

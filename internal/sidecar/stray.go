@@ -120,16 +120,14 @@ func (s *storage) clearStrays(ctx context.Context, replicas []client.SegmentInfo
 
 // makeSpares returns once a spare copy can stand in for each stray.
 func (s *storage) makeSpares(ctx context.Context, strays []client.SegmentInfo, listed idSet) error {
-	var spares []client.SegmentInfo
 	var pairs []handover
 	var doomed []uint64
 	s.mu.RLock()
 	for _, r := range strays {
-		pairs = append(pairs, handover{from: r.ID, to: s.spareID(r), growing: r.Growing})
-		r.ID = s.spareID(r)
-		spares = append(spares, r)
-		if s.unloads[r.ID] != nil {
-			doomed = append(doomed, r.ID)
+		id := s.spareID(r)
+		pairs = append(pairs, handover{from: r.ID, to: id, growing: r.Growing})
+		if s.unloads[id] != nil {
+			doomed = append(doomed, id)
 		}
 	}
 	s.mu.RUnlock()
@@ -138,20 +136,14 @@ func (s *storage) makeSpares(ctx context.Context, strays []client.SegmentInfo, l
 		return err
 	}
 
-	// They are noted first, since a load that fails may leave some of them behind.
-	s.mu.Lock()
-	for i, spare := range spares {
-		s.spares.add(spare.ID, strays[i])
-		if spare.Growing && listed.has(spare.ID) && !slices.Contains(doomed, spare.ID) {
-			s.loaded[spare.ID] = spare // It is from before a restart, and may be the furthest copy.
-		}
-	}
-	s.mu.Unlock()
-	err = s.saveSpares(idsOf(strays))
-	if err != nil {
-		return err
-	}
-	err = s.fetch(ctx, spares)
+	// A growing one that is catching up is left to go on, since an engine may start it again from nothing.
+	s.mu.RLock()
+	wanting := slices.DeleteFunc(slices.Clone(strays), func(r client.SegmentInfo) bool {
+		id := s.spareID(r)
+		return r.Growing && s.spares.has(id) && s.spares.of[r.ID].loaded && listed.has(id) && !slices.Contains(doomed, id)
+	})
+	s.mu.RUnlock()
+	err = s.loadSpares(ctx, wanting)
 	if err != nil {
 		return err
 	}
@@ -160,6 +152,32 @@ func (s *storage) makeSpares(ctx context.Context, strays []client.SegmentInfo, l
 		return cause // Its id is a spare's, which would mean nothing to the holder.
 	}
 	return err
+}
+
+// loadSpares notes each spare first, since a load that fails may leave some of them behind.
+func (s *storage) loadSpares(ctx context.Context, owners []client.SegmentInfo) error {
+	err := s.noteSpares(owners, false)
+	if err != nil {
+		return err
+	}
+	spares := slices.Clone(owners)
+	for i, r := range owners {
+		spares[i].ID = s.spareID(r)
+	}
+	err = s.sendLoads(ctx, spares)
+	if err != nil {
+		return err
+	}
+	return s.noteSpares(owners, true)
+}
+
+func (s *storage) noteSpares(owners []client.SegmentInfo, loaded bool) error {
+	s.mu.Lock()
+	for _, r := range owners {
+		s.spares.put(s.spareID(r), r, loaded)
+	}
+	s.mu.Unlock()
+	return s.saveSpares(idsOf(owners))
 }
 
 // A handover is a copy that has been loaded, and the one that it is to replace, if the engine has that.

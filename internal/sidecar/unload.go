@@ -85,6 +85,9 @@ func (s *storage) unloadIf(ctx context.Context, ids []uint64, allowed leave) err
 			s.replicas[id] = r
 		}
 	}
+	if err == nil {
+		s.dropProgress(ids)
+	}
 	s.mu.Unlock()
 	return errors.Join(err, s.save(ids), s.saveSpares(unspared))
 }

@@ -135,7 +135,7 @@ func (e *Engine) Stall(id string, at int64) { e.with(func() { e.stalled[id] = at
 // Gain has the Engine hold an id that it was not told to load.
 func (e *Engine) Gain(id, name string) { e.with(func() { e.held[id] = name }) }
 
-// FailLoads makes loads fail, or work again.
+// FailLoads makes the loads of ids that it lacks fail, or work again.
 func (e *Engine) FailLoads(fail bool) { e.with(func() { e.failLoads = fail }) }
 
 // BeforeReply has do called after each request's work, and before its reply. It leaves out unloads of no ids.
@@ -207,10 +207,10 @@ func (e *Engine) handle(path string, r request) (status int, reply map[string]an
 		}
 		return http.StatusOK, map[string]any{"server": e.name, "store_identity": e.store, "ids": slices.Collect(maps.Keys(e.held)), "progress": progress}
 	case "/load":
-		if e.failLoads {
-			return http.StatusInternalServerError, map[string]any{"error": "the archive is gone"}
-		}
 		for _, s := range r.Segments {
+			if e.failLoads && e.held[s.ID] == "" {
+				return http.StatusInternalServerError, map[string]any{"error": "the archive is gone"}
+			}
 			if e.held[s.ID] == "" {
 				e.held[s.ID] = s.Segment
 				e.growing[s.ID] = s.Growing
