@@ -95,11 +95,17 @@ func convertAt48(t *testing.T, c *cluster.Cluster, sh shell) {
 		}
 	}
 
+	unconverted := testkit.Must(c.Store().CurrentCluster(t.Context())).Version
 	report := ask[struct {
 		Aside []struct{ Table, Of string }
 	}](sh, "table", "convert", "sales", "--committed-since", since)
 	if len(report.Aside) != 2 {
 		t.Fatalf("got %+v", report)
+	}
+	// The history may have read a file that was written before, and that the boundary would have hidden.
+	late := client.Change{IfVersion: &unconverted, Ops: []client.Op{{Op: client.OpAdd, Segment: hours("live", 2, 3)}}}
+	if _, err := c.Store().Apply(t.Context(), late); !strings.Contains(fmt.Sprint(err), "rebuilt that time") {
+		t.Errorf("a late file got %v", err)
 	}
 	for table, want := range map[string]string{
 		"sales": "[0-24 24-48 48-60 60-80 g1]", report.Aside[0].Table: "[48-50 50-72 72-73]", report.Aside[1].Table: "[24-40 30-31 40-48]",

@@ -137,7 +137,7 @@ func (c *checker) checkNotRebuilt(table string) error {
 	case base == 0:
 		return c.needsBase(table)
 	case name == "":
-		return refusal.New(refusal.Changed, "the file's base, %d, is older than the log, and table %q may have been rebuilt since at a time in which the import adds rows, "+
+		return refusal.New(refusal.Changed, "since the file's base, %d, table %q may have been rebuilt at a time in which the import adds rows, "+
 			"so it may have those already. %s", base, table, c.advice())
 	default:
 		return refusal.New(refusal.Changed, "the time of %v was rebuilt after the file's base, %d, so it may already have rows that the import adds. %s",

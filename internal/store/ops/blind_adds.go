@@ -56,10 +56,10 @@ func (d *Draft) checkLateAdds(tip *placement.Snapshot) error {
 	if d.change.IfVersion != nil || d.change.Lines == 0 || !upgrade.Has(tip, upgrade.Format6) {
 		return nil
 	}
-	rebuilt := make([]premise.Rebuilt, len(d.tables))
+	rebuilt, handedOver := make([]premise.Rebuilt, len(d.tables)), make([]hybrid.Times, len(d.tables))
 	for i, t := range d.tables {
 		if !t.dropped {
-			rebuilt[i] = premise.RebuiltIn(tip, t.name)
+			rebuilt[i], handedOver[i] = premise.RebuiltIn(tip, t.name), d.handedOver(t.name)
 		}
 	}
 	for i, o := range d.change.ops {
@@ -69,7 +69,7 @@ func (d *Draft) checkLateAdds(tip *placement.Snapshot) error {
 		for _, l := range linesOf(o) {
 			t := d.byName[l.Table]
 			version := rebuilt[t.index].Last(l.Start, l.End)
-			if s := t.slots[l.Name]; version != 0 && !s.existed && s.bringsSealed() {
+			if s := t.slots[l.Name]; version != 0 && !s.existed && s.bringsSealed() && !handedOver[t.index].Meet(&s.now) {
 				return d.blame(i, refusal.Changed, fmt.Errorf("version %d rebuilt table %q at or around the time of segment %q, and may have read its rows already; "+
 					"if no rebuild has, send this again with if_version %d; or, if no file that one may have read is still to be added, give the table the setting %s=%[1]d",
 					version, l.Table, l.Name, tip.Version(), premise.SettingRebuildsSettled))

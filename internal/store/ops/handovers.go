@@ -41,8 +41,12 @@ func (d *Draft) checkHandover(head *placement.Snapshot, name string) error {
 		Declares: c.declares(name), Imports: c.OfJob && !restores, Restores: restores, Force: c.Force,
 		SetsAside: d.setsAside(after.Table(name).Settings()[plan.SettingLiveTable]),
 	}
-	if err := step.Check(); err != nil || !step.Converts() {
+	if err := step.Check(); err != nil {
 		return err
+	}
+	d.noteJoin(step)
+	if !step.Converts() {
+		return nil
 	}
 	return d.claimConversion(step)
 }
@@ -61,7 +65,7 @@ func (d *Draft) setsAside(live string) func(*placement.Segment) bool {
 // AddRecords adds to the draft's delta what its caller states, and what the store records of
 // its effects. That rests on whole tables, so it is as of the head that the draft was last checked on.
 func (d *Draft) AddRecords(delta *placement.Delta) {
-	delta.Facts = slices.Concat(delta.Facts, d.records, d.keptAgain, d.stated())
+	delta.Facts = slices.Concat(delta.Facts, d.rebuilt.Facts(), d.records, d.keptAgain, d.stated())
 }
 
 // restores reports whether the change brings back earlier segments, as a revert does.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/store/refusal"
+	"github.com/tidemark/tidemark/internal/store/write/premise"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -51,7 +52,7 @@ func (d *Draft) returningStreams() (keys []string) {
 	return keys
 }
 
-// readEndedRecords reads, once, which of those records the reverted versions ended.
+// readEndedRecords reads, once, which records of kept names and of rebuilds the reverted versions ended.
 func (p *Premises) readEndedRecords() error {
 	if p.endedRecords != nil {
 		return nil
@@ -69,7 +70,7 @@ func (p *Premises) readEndedRecords() error {
 		}
 		for _, fact := range delta.Facts {
 			// Only the first word on each says how it was before the range.
-			if _, seen := ended[fact.Key]; !seen && strings.HasPrefix(fact.Key, keptNamePrefix) {
+			if _, seen := ended[fact.Key]; !seen && (strings.HasPrefix(fact.Key, keptNamePrefix) || strings.HasPrefix(fact.Key, premise.RebuiltKey(""))) {
 				ended[fact.Key] = fact.Value == ""
 			}
 		}

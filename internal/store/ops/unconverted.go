@@ -59,6 +59,7 @@ func (d *Draft) claimConversion(step hybrid.Step) error {
 	gainedNone(history, placement.NoEnd)
 	if end, found := step.After.Table(history).LatestEnd(); found {
 		gainedNone(live, end)
+		d.rebuilt.Add(placement.NoStart, end, history, live) // The boundary hid a late file that the history has too.
 	}
 	return nil
 }

@@ -16,6 +16,8 @@ type Claim struct {
 	Table      string
 	Start, End int64
 	Since      uint64
+	// OfRebuild says that Since is an unchanged_since, and not an if_version.
+	OfRebuild bool
 	// Growing names the growing segments that count. No other does: they have no range, and each commit of a stream changes two.
 	Growing []string
 	// Resembles is for [NotReloaded]. It reports whether a segment may have rows that the change brings back.
@@ -83,7 +85,7 @@ func (c *Claim) check(step history.Step) error {
 
 // since names the claim's version as the writer gave it.
 func (c *Claim) since() string {
-	if c.Need == Unchanged {
+	if c.OfRebuild {
 		return fmt.Sprint("unchanged_since ", c.Since)
 	}
 	return fmt.Sprint("if_version ", c.Since)

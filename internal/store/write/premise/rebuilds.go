@@ -15,26 +15,56 @@ import (
 
 // The log has effects and not ops, so a guarded rebuild leaves a fact: its version, and the ranges that it took.
 
-func factRebuilt(table string) string { return "rebuilt/" + table }
+// RebuiltKey is that of a table's fact.
+func RebuiltKey(table string) string { return "rebuilt/" + table }
 
-// RebuildFacts returns the record of the [Unchanged] claims of a version.
-func RebuildFacts(version uint64, claims iter.Seq2[int, Claim]) (facts []placement.Fact) {
-	values := map[string][]byte{}
-	for _, c := range claims {
-		if values[c.Table] == nil {
-			values[c.Table] = binary.AppendUvarint(nil, version)
-		}
-		values[c.Table] = binary.AppendVarint(binary.AppendVarint(values[c.Table], c.Start), c.End)
+// Rebuilds gathers the times that one version records as rebuilt.
+type Rebuilds struct {
+	Version uint64
+	ranges  map[string][]timeRange // By table.
+}
+
+// Add records a range in some tables.
+func (r *Rebuilds) Add(start, end int64, tables ...string) {
+	if r.ranges == nil {
+		r.ranges = map[string][]timeRange{}
 	}
-	for _, table := range slices.Sorted(maps.Keys(values)) {
-		facts = append(facts, placement.Fact{Key: factRebuilt(table), Value: string(values[table])})
+	for _, table := range tables {
+		// A claim on each half gives each range twice running.
+		if ranges := r.ranges[table]; len(ranges) == 0 || ranges[len(ranges)-1] != (timeRange{start, end}) {
+			r.ranges[table] = append(ranges, timeRange{start, end})
+		}
+	}
+}
+
+// Share records in each of two tables what the other has, in this version or unsettled in head.
+func (r *Rebuilds) Share(head *placement.Snapshot, a, b string) {
+	own := maps.Clone(r.ranges)
+	for from, to := range map[string]string{a: b, b: a} {
+		for _, listed := range RebuiltIn(head, from).list {
+			r.Add(listed.start, listed.end, to)
+		}
+		for _, added := range own[from] {
+			r.Add(added.start, added.end, to)
+		}
+	}
+}
+
+// Facts returns the record.
+func (r *Rebuilds) Facts() (facts []placement.Fact) {
+	for _, table := range slices.Sorted(maps.Keys(r.ranges)) {
+		value := binary.AppendUvarint(nil, r.Version)
+		for _, each := range r.ranges[table] {
+			value = binary.AppendVarint(binary.AppendVarint(value, each.start), each.end)
+		}
+		facts = append(facts, placement.Fact{Key: RebuiltKey(table), Value: string(value)})
 	}
 	return facts
 }
 
 // forgetRebuilds returns the facts that end the record of a table that is dropped, if it has one.
 func forgetRebuilds(head *placement.Snapshot, table string) (facts []placement.Fact) {
-	for _, key := range [...]string{factRebuilt(table), factRebuildList(table), factPruned(table)} {
+	for _, key := range [...]string{RebuiltKey(table), factRebuildList(table), factPruned(table)} {
 		if head.Fact(key) != "" {
 			facts = append(facts, placement.Fact{Key: key})
 		}
@@ -56,12 +86,12 @@ func pruneFact(table string, version uint64) placement.Fact {
 
 // LastRebuild returns the last version that had a guarded rebuild of a table, or 0.
 func LastRebuild(s *placement.Snapshot, table string) uint64 {
-	in := varint.NewCursor([]byte(s.Fact(factRebuilt(table))))
+	in := varint.NewCursor([]byte(s.Fact(RebuiltKey(table))))
 	return in.Uint()
 }
 
 func isRebuild(d *placement.Delta) bool {
-	return slices.ContainsFunc(d.Facts, func(f placement.Fact) bool { return f.Value != "" && strings.HasPrefix(f.Key, factRebuilt("")) })
+	return slices.ContainsFunc(d.Facts, func(f placement.Fact) bool { return f.Value != "" && strings.HasPrefix(f.Key, RebuiltKey("")) })
 }
 
 // RebuiltAway yields, with their tables, the sealed segments that a version took, if it has a guarded rebuild.
@@ -97,7 +127,7 @@ func (r timeRange) orAllTime() timeRange {
 func claimedRanges(d *placement.Delta) map[string][]timeRange {
 	ranges := map[string][]timeRange{}
 	for _, fact := range d.Facts {
-		table, is := strings.CutPrefix(fact.Key, factRebuilt(""))
+		table, is := strings.CutPrefix(fact.Key, RebuiltKey(""))
 		if !is {
 			continue
 		}
@@ -127,7 +157,7 @@ func rebuiltRanges(step history.Step) map[string][]timeRange {
 // A guarded rebuild does that within its range, and so does a prune in each table from which it takes data.
 //
 // A range that got nothing in its own table, such as a live half's beside a backfill, was rebuilt into another.
-// What any table got at that time then counts for both.
+// What any table got at that time then counts for both. If none got any, as in a join, one with no name stands for the range.
 func RebuiltInto(step history.Step) iter.Seq2[string, *placement.Segment] {
 	return func(yield func(string, *placement.Segment) bool) {
 		ranges := rebuiltRanges(step)
@@ -135,10 +165,12 @@ func RebuiltInto(step history.Step) iter.Seq2[string, *placement.Segment] {
 			return
 		}
 		inPlace, elsewhere := sortRebuilt(step, ranges)
+		var given hybrid.Spans
 		for edit := range Edits(step) {
 			if !edit.givesSealed() {
 				continue
 			}
+			given = given.With(edit.After)
 			counts := inPlace[edit.Table].Meet(edit.After)
 			for source, times := range elsewhere {
 				if !times.Meet(edit.After) {
@@ -153,6 +185,14 @@ func RebuiltInto(step history.Step) iter.Seq2[string, *placement.Segment] {
 			}
 			if counts && !yield(edit.Table, edit.After) {
 				return
+			}
+		}
+		filled := given.Times()
+		for table, claimed := range claimedRanges(step.Delta) {
+			for _, r := range claimed {
+				if whole := r.segment(); r.start < r.end && !filled.Meet(&whole) && !yield(table, &whole) {
+					return
+				}
 			}
 		}
 	}

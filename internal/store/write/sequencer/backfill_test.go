@@ -22,7 +22,7 @@ func TestARebuildWithABackfillIsGuardedAgainstTheLiveHalfToo(t *testing.T) {
 		"before one of another day":   {rebuilt, importOf(client.ImportOptions{}, line("new", "next", 3)), ""},
 		"before one":                  {rebuilt, late, "rebuilt that time"},
 		"after a file of another day": {change(add("new", "next", 3)), rebuilt, ""},
-		"a compaction":                {late, change(rebuild("again", `"day"`)), ""},
+		"a compaction":                {late, change(with(`"compaction":true`, rebuild("again", `"day"`))), ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -48,7 +48,8 @@ func TestAGuardedAddWithABackfillIsGuardedAgainstTheLiveHalf(t *testing.T) {
 		"before an import":            {filled, importOf(client.ImportOptions{}, line("new", "late", 1)), "was rebuilt"},
 		"after a file of another day": {change(add("new", "next", 3)), filled, ""},
 		"before one of another day":   {filled, guarded(add("new", "next", 3)), ""},
-		"after another backfill":      {guarded(add("old", "other", 1), backfill), filled, ""},
+		"after another backfill":      {guarded(add("old", "other", 1), backfill), filled, "rebuilt that time"},
+		"after one of another day":    {guarded(add("old", "other", 3), backfill), filled, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
