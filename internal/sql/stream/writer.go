@@ -25,6 +25,8 @@ const (
 type Writer struct {
 	Header
 	file *os.File
+	// sync is the file's, which a test can slow.
+	sync func() error
 }
 
 // OpenWriter opens a stream. If there is none it begins one, with a new id and a line of types.
@@ -46,7 +48,7 @@ func OpenWriter(path, types string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file}
+	w := &Writer{file: file, sync: file.Sync}
 	if err := w.locked(func() error { return w.begin(wanted) }); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -91,63 +93,79 @@ func (w *Writer) Close() error { return w.file.Close() }
 
 // Copy appends the rows of in, until it or ctx ends. While none comes, it keeps the stream's progress moving.
 // It stops before a line that is no row, and calls unread once for each field that the first line does not name.
-func (w *Writer) Copy(ctx context.Context, in io.Reader, unread func(field string)) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	// A read cannot be interrupted, so the reader may outlast this call.
-	batches, ended := make(chan batch), make(chan error, 1)
-	go func() {
-		ended <- w.readRows(in, unread, func(b batch) error {
-			select {
-			case batches <- b:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
-	}()
+//
+// Each write and touch dates the file, and so says that it has every row up to then. So neither may happen while a row waits
+// in the input: whatever can be slow comes before the last look at that, or runs beside it.
+func (w *Writer) Copy(ctx context.Context, from io.Reader, unread func(field string)) error {
+	in := newInput(w.Header, from, unread)
+	ready := in.ready()
 	ticks := time.NewTicker(touchEvery)
 	defer ticks.Stop()
 	var written batch
+	var syncing <-chan error // It is nil while no sync runs.
+	lastSync := func() (err error) {
+		if syncing != nil {
+			err = <-syncing
+		}
+		return errors.Join(err, w.file.Sync())
+	}
 	for unsynced := false; ; {
-		var err error
+		var err, ended error
 		select {
-		case b := <-batches:
-			if err = w.write(b.rows); err == nil {
+		case <-ready:
+			b := batch{lines: written.lines}
+			if ended, err = w.write(in, &b); err == nil {
 				written, unsynced = b, true
 			}
+			if err == nil && ended == nil {
+				ready = in.ready()
+			}
+		case err = <-syncing:
+			syncing = nil
 		case <-ticks.C:
-			if unsynced {
-				err, unsynced = w.file.Sync(), false
+			if unsynced && syncing == nil {
+				syncing, unsynced = inBackground(w.sync), false
 			}
-			if err == nil && !written.unended {
-				err = w.touch()
+			if !written.unended {
+				err = w.touch(in)
 			}
-		case err := <-ended:
-			return errors.Join(err, w.file.Sync())
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
-		if err != nil {
-			return errors.Join(fmt.Errorf("it may lack the rows from line %d of the input on: %w", written.lines+1, err), w.file.Sync())
+		switch {
+		case err != nil:
+			return errors.Join(fmt.Errorf("it may lack the rows from line %d of the input on: %w", written.lines+1, err), lastSync())
+		case ended == io.EOF: //nolint:errorlint // Any other wraps a failure.
+			return lastSync()
+		case ended != nil:
+			return errors.Join(ended, lastSync())
 		}
 	}
 }
 
-func (w *Writer) write(rows []byte) error {
-	if len(rows) == 0 {
-		return nil
-	}
-	return w.locked(func() error {
-		if err := w.checkName(); err != nil {
-			return err
+func inBackground(do func() error) <-chan error {
+	done := make(chan error, 1)
+	go func() { done <- do() }()
+	return done
+}
+
+// write appends all that the input has. Ended is why that has no more, if so.
+func (w *Writer) write(in *input, b *batch) (ended, _ error) {
+	err := w.locked(func() error {
+		unfit := w.checkName()
+		if unfit == nil {
+			unfit = w.checkEnd()
 		}
-		if err := w.checkEnd(); err != nil {
-			return err
+		if ended = in.drain(b); len(b.rows) == 0 {
+			return nil
 		}
-		_, err := w.file.Write(rows)
+		if unfit != nil {
+			return unfit
+		}
+		_, err := w.file.Write(b.rows)
 		return err
 	})
+	return ended, err
 }
 
 // checkEnd keeps a row from being joined to part of a line, as a writer leaves if it is killed or its disk fills.
@@ -183,8 +201,11 @@ func (w *Writer) explainEnd(size int64) error {
 }
 
 // touch dates the file by its file system's clock, as a write does.
-func (w *Writer) touch() error {
-	return errors.Join(w.checkName(), unix.Futimes(int(w.file.Fd()), nil))
+func (w *Writer) touch(in *input) error {
+	if err := w.checkName(); err != nil || in.waiting() {
+		return err
+	}
+	return unix.Futimes(int(w.file.Fd()), nil)
 }
 
 // checkName keeps rows out of a file in which no server would look for them.
