@@ -32,6 +32,9 @@ func Declare(ctx context.Context, store *client.Store, table string, columns []d
 		return 0, fmt.Errorf("table %q: it does not exist: add its growing segments first", table)
 	}
 	settings, err := m.declaration(ctx, v, table, &described)
+	if err == nil {
+		err = m.checkSealed(ctx, v, table, &described)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("table %q: %w", table, err)
 	}
@@ -56,6 +59,26 @@ func (m *Mirror) declaration(ctx context.Context, v view, table string, describe
 		}
 	}
 	return described.Replacing(v.settings[table])
+}
+
+// checkSealed refuses a new type in which a stream's committed values would mean something else than its later rows do.
+func (m *Mirror) checkSealed(ctx context.Context, v view, table string, described *schema.Table) error {
+	was, _ := schema.Of(v.settings[table]) // With an error it has no columns yet.
+	i := slices.IndexFunc(was.Columns, func(old duck.Column) bool {
+		now, _ := described.Column(old.Name)
+		// A cast parses text to make JSON, and writes an instant in each query's zone.
+		return old.Type == "VARCHAR" && now.Type == "JSON" || schema.IsZoned(old.Type) && (now.Type == "VARCHAR" || now.Type == "JSON")
+	})
+	if i < 0 {
+		return nil
+	}
+	segments, err := m.segmentsOf(ctx, table, v.version)
+	for _, line := range segments {
+		if !line.Growing {
+			return fmt.Errorf("column %q has been committed as %s, whose values its new type would change: give the field a new name", was.Columns[i].Name, was.Columns[i].Type)
+		}
+	}
+	return err
 }
 
 // checkDeclared refuses a description under which routers would skip the wrong segments.

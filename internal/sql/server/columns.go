@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/order"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 )
@@ -112,10 +113,27 @@ func valueIn(table *schema.Table, want duck.Column, file schema.File) string {
 		return constant.As(want.Type) // The folder's own text says more than its type does, such as a zone.
 	case have == "":
 		return "CAST(NULL AS " + want.Type + ")"
+	case have == "JSON" && want.Type == "VARCHAR": // A cast would keep a string's quotes, which a row of text never had.
+		return fmt.Sprintf("CASE WHEN json_type(%s) = 'VARCHAR' THEN json_extract_string(%[1]s, '$') ELSE %[1]s::VARCHAR END", value)
+	case schema.IsZoned(have) && (want.Type == "VARCHAR" || want.Type == "JSON") && file.StoredAs(kafka.TimeColumn).Name != "":
+		return instantAsText(value, have, want.Type)
 	case have != want.Type:
 		return converted(value, have, want)
 	}
 	return value
+}
+
+// instantAsText writes a topic's sealed time in RFC 3339, as its record did, and in UTC. A cast would go by the query's zone.
+func instantAsText(value, have, want string) string {
+	plain := "make_timestamp(epoch_us(" + value + "))"
+	if have == schema.NanoInstant {
+		plain = "make_timestamp_ns(epoch_ns(" + value + "))"
+	}
+	text := "(replace(" + plain + "::VARCHAR, ' ', 'T') || 'Z')"
+	if want == "JSON" {
+		return "to_json" + text
+	}
+	return text
 }
 
 // converted tries each cast, since one that failed would quote a value, perhaps of a row that the client may not see.
