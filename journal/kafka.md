@@ -98,6 +98,6 @@ For a like reason, a replica that a commit has ended stops reading after 3 s, an
 
 ## What is left
 
-- No real broker was tried. An unclean election could be noticed by leader epochs, but that was not written with nothing real to test it on.
+- No real broker was tried. [A later entry](kafka-tape.md) adds leader epochs, from Kafka's source.
 - A new table's servers read the whole backlog before it appears, and again if a field first comes late in it.
 - Rows are not pruned by Kafka's key, and files that no segment names are not deleted.

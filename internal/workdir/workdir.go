@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/gofrs/flock"
 )
@@ -18,6 +19,8 @@ const prefix = "tidemark-work-"
 // Dir is a work folder.
 type Dir struct {
 	Path string
+
+	mu   sync.Mutex
 	lock *flock.Flock
 }
 
@@ -37,6 +40,22 @@ func New() (*Dir, error) {
 		}
 		_ = d.lock.Unlock() // Another's sweep took it before it was locked.
 	}
+}
+
+// Restore makes the folder again, empty, if a cleaner of TMPDIR has removed it. It takes no folder that another has made in its place.
+func (d *Dir) Restore() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	named, err := os.Lstat(d.Path)
+	if own, unknown := d.lock.Stat(); err == nil && (unknown != nil || os.SameFile(named, own)) {
+		return nil
+	}
+	if err := os.Mkdir(d.Path, 0o700); err != nil {
+		return err
+	}
+	_ = d.lock.Unlock()
+	_, _ = d.lock.TryLock() // If a sweep takes it first, the next call makes it again.
+	return nil
 }
 
 // Remove deletes the folder. What it cannot delete is left to the next sweep.

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/mirror"
+	"github.com/tidemark/tidemark/internal/sql/stream"
 	"github.com/tidemark/tidemark/plan"
 )
 
@@ -32,7 +33,7 @@ func (in *Ingester) arrange(ctx context.Context) (err error) {
 	// Kafka may delete a backlog's first records while servers read the rest, so its sealers cannot wait for them.
 	_ = in.employSealers(ctx) // Run marks their troubles.
 	version, err := send(ctx, in.Store, change)
-	if mirror.MayPassLater(err) {
+	if worthRepeating(err) {
 		return fmt.Errorf("servers are still reading the topic: %w", err)
 	}
 	in.pending.Store(nil)
@@ -54,30 +55,48 @@ func (in *Ingester) propose(ctx context.Context) error {
 	if err := in.checkFolder(); err != nil {
 		return err
 	}
-	topic, err := in.Kafka.Topic(ctx, in.Topic)
+	s, err := in.survey(ctx)
 	if err != nil {
 		return err
 	}
-	starts, err := in.Kafka.Starts(ctx, topic)
+	recorded, found, err := in.known(ctx, s)
 	if err != nil {
 		return err
 	}
-	offsets, rescued, err := in.offsets(ctx, topic, starts)
-	if errors.Is(err, errSealing) {
-		return nil
-	} else if err != nil {
-		return err
+	return in.proposeFor(ctx, s, recorded, found, "")
+}
+
+// known returns the table's places, and the fields that its sealers ask for. A new table has no places, and a sample's fields.
+func (in *Ingester) known(ctx context.Context, s survey) (recorded []kafka.Place, found []stream.Field, err error) {
+	if !in.table.isOf(in.Topic) {
+		if err = in.checkKept(ctx); err == nil {
+			found, err = in.sample(ctx, s.topic, s.starts)
+		}
+		return nil, found, err
 	}
-	header, origins, described, err := in.columns(ctx, topic, starts)
+	recorded, err = in.table.recordedPlaces()
+	reports := in.reports()
+	for _, p := range recorded {
+		found = append(found, reports[p.Partition].fields...)
+	}
+	return recorded, found, err
+}
+
+// proposeFor does that with some fields as columns. Tried stands for the columns that a rescue has just found too few.
+func (in *Ingester) proposeFor(ctx context.Context, s survey, recorded []kafka.Place, found []stream.Field, tried string) error {
+	header, origins, described, err := in.columns(ctx, found)
 	if err != nil {
 		return err
 	}
 	rule := kafka.Rule{
-		Topic: topic.Name, ID: topic.ID, Partitions: topic.Partitions(), Columns: in.Folder.URI(kafka.ColumnsName(header)),
+		Topic: in.Topic, Columns: in.Folder.URI(kafka.ColumnsName(header)),
 		Origins: origins, SetAside: in.table.settings[settingBad] == setAside, Time: described.Time, Unit: string(described.Unit),
 	}
-	ops, added := in.table.opsFor(in.Table, rule, offsets)
-	ops = append(ops, rescued...)
+	l, err := in.layOut(ctx, s, rule, recorded)
+	if err != nil {
+		return err
+	}
+	ops, added := in.table.opsFor(in.Table, l.places)
 	switch {
 	case len(ops) == 0 && in.table.settings[settingSkipLost] == "" && in.table.isDescribed():
 		return nil
@@ -88,6 +107,16 @@ func (in *Ingester) propose(ctx context.Context) error {
 		}
 		return in.propose(ctx)
 	}
+	rescued, more, err := in.rescue(ctx, l.rescues, rule, header.WithOrigins(origins))
+	switch {
+	case err != nil:
+		return err
+	case more != nil && tried == rule.Columns+origins:
+		return fmt.Errorf("the field %q cannot become a column", more[0].Name)
+	case more != nil:
+		return in.proposeFor(ctx, s, recorded, slices.Concat(found, more), rule.Columns+origins)
+	}
+	ops = append(ops, rescued...)
 
 	settings, err := mirror.Declaration(ctx, in.Store, in.Table, &described)
 	if err != nil {
@@ -120,11 +149,10 @@ func (in *Ingester) checkFolder() error {
 	return nil
 }
 
-// opsFor returns what would give each partition one growing segment, under a rule.
-func (t *table) opsFor(name string, rule kafka.Rule, offsets []int64) (ops []client.Op, added []growing) {
+// opsFor returns what would give it the growing segments of some places, and no others.
+func (t *table) opsFor(name string, places []kafka.Place) (ops []client.Op, added []growing) {
 	unwanted := slices.Clone(t.growing)
-	for partition := range rule.Partitions {
-		place := kafka.Place{Rule: rule, Partition: partition, Offset: offsets[partition]}
+	for _, place := range places {
 		if i := slices.IndexFunc(unwanted, func(g growing) bool { return g.Place == place }); i >= 0 {
 			unwanted = slices.Delete(unwanted, i, i+1)
 			continue

@@ -27,7 +27,7 @@ func loadingStore(t *testing.T) *client.Store {
 			return
 		}
 		w.Header().Set(client.VersionHeader, "1")
-		fmt.Fprintf(w, `{"version":1,"ready":true,"quorum":true,"format":%d,"digest":"0"}`, upgrade.Format7)
+		fmt.Fprintf(w, `{"version":1,"ready":true,"quorum":true,"format":%d,"digest":"0"}`, upgrade.Format8)
 	}))
 	t.Cleanup(member.Close)
 	store := &client.Store{URLs: []string{member.URL}}

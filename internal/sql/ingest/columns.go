@@ -16,7 +16,7 @@ import (
 )
 
 // columns returns those that the table should have: those on record, those that were given, and then any new or wider fields.
-func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int64) (h stream.Header, origins string, described schema.Table, err error) {
+func (in *Ingester) columns(ctx context.Context, found []stream.Field) (h stream.Header, origins string, described schema.Table, err error) {
 	recorded, isNew := schema.Table{Columns: slices.Clone(kafka.OwnColumns), Time: kafka.TimeColumn}, !in.table.isOf(in.Topic)
 	if !isNew {
 		if recorded, err = in.table.recorded(ctx); err != nil {
@@ -26,16 +26,6 @@ func (in *Ingester) columns(ctx context.Context, topic kafka.Topic, starts []int
 	}
 	if err := in.giveTypes(ctx, &recorded); err != nil {
 		return h, "", described, err
-	}
-	var found []stream.Field
-	if isNew {
-		if found, err = in.sample(ctx, topic, starts); err != nil {
-			return h, "", described, err
-		}
-	}
-	reports := in.reports()
-	for partition := range topic.Partitions() {
-		found = append(found, reports[partition].fields...)
 	}
 	recorded.Columns, origins = stream.Split(in.adopt(stream.Fields(recorded.Columns, origins), found, cmp.Or(in.Time.Time, recorded.Time)))
 
@@ -131,7 +121,7 @@ const sampleRecords = 100_000
 func (in *Ingester) sample(ctx context.Context, topic kafka.Topic, starts []int64) ([]stream.Field, error) {
 	var values [][]byte
 	for partition := int32(0); partition < topic.Partitions() && len(values) < sampleRecords; partition++ {
-		fetched, err := in.Kafka.Fetch(ctx, kafka.Place{Rule: kafka.Rule{Topic: topic.Name, ID: topic.ID}, Partition: partition, Offset: starts[partition]})
+		fetched, err := in.Kafka.Fetch(ctx, kafka.Place{Rule: kafka.Rule{Topic: topic.Name, ID: topic.ID}, Partition: partition, Position: kafka.Position{Offset: starts[partition]}})
 		if err != nil {
 			return nil, err
 		}

@@ -1,8 +1,8 @@
-// Package ingest keeps a table equal to a Kafka topic. It keeps no state of its own, so it can be killed at any time.
+// Package ingest keeps a table equal to a Kafka topic. It keeps no state that outlasts it, so it can be killed at any time.
 //
 //	            ┌─▶ servers: each replica of a growing segment reads the partition, and answers
 //	partition ──┤
-//	            └─▶ sealer: reads it too, saves Parquet, and has the store replace the growing segment
+//	            └─▶ tape ──▶ sealer: saves Parquet, and has the store replace the growing segment
 //
 // Each partition has one growing segment, whose uri is the only record of its offset. Every change drops that segment by its
 // name, which says what rows it has, and adds the same rows again. So of two writers that began from one state, one is refused.
@@ -60,10 +60,13 @@ type Ingester struct {
 	wake    chan struct{}
 	sealers map[string]*sealer // By their segments' names.
 	running sync.WaitGroup
+	tapes   map[int32]*tape
 
 	table    table
 	listedAt time.Time
 	marker   marker
+	// keptAt is when the topic was last found not to be compacted.
+	keptAt time.Time
 	// pending is the arrangement that servers are loading. Sealers hold back their commits, each of which would refuse it.
 	pending atomic.Pointer[client.Change]
 	// proposed are the growing segments that it adds, until a look has shown what came of it.
@@ -73,7 +76,7 @@ type Ingester struct {
 // New returns an ingester, which must be closed.
 func New(cfg Config) (*Ingester, error) {
 	shop, err := openWorkshop()
-	return &Ingester{Config: cfg, shop: shop, wake: make(chan struct{}, 1), sealers: map[string]*sealer{}}, err
+	return &Ingester{Config: cfg, shop: shop, wake: make(chan struct{}, 1), sealers: map[string]*sealer{}, tapes: map[int32]*tape{}}, err
 }
 
 // Close removes its unsealed work, which the next reads from Kafka again.
@@ -82,6 +85,9 @@ func (in *Ingester) Close() {
 		s.stop()
 	}
 	in.running.Wait()
+	for _, t := range in.tapes {
+		t.keep(nil)
+	}
 	in.shop.close()
 }
 
@@ -106,7 +112,10 @@ func (in *Ingester) Start(ctx context.Context) error {
 func (in *Ingester) Run(ctx context.Context) {
 	for ticks := time.Tick(lookEvery); ctx.Err() == nil; {
 		err := in.arrange(ctx)
-		in.mark(ctx, cmp.Or(err, in.employSealers(ctx)))
+		if err = cmp.Or(err, in.employSealers(ctx)); err == nil {
+			err = in.checkKept(ctx)
+		}
+		in.mark(ctx, err)
 		select {
 		case <-in.wake:
 			in.listedAt = time.Time{}
@@ -127,7 +136,7 @@ func (in *Ingester) look(ctx context.Context) error {
 	if cluster.Format < uint64(upgrade.Format7) {
 		return mistake{errors.New("a topic must wait until the upgrade has finished: run `tidemark upgrade finish`")}
 	}
-	next := table{version: cluster.Version, settings: placement.Attrs{}}
+	next := table{version: cluster.Version, format: cluster.Format, settings: placement.Attrs{}}
 	for _, t := range cluster.Tables {
 		if t.Name == in.Table {
 			next.settings, next.segments = t.Settings, t.Segments
@@ -145,7 +154,18 @@ func (in *Ingester) look(ctx context.Context) error {
 	if in.pending.Load() == nil {
 		in.proposed = nil
 	}
+	in.trimTapes()
 	return nil
+}
+
+// checkKept refuses a compacted topic. A table that has one already is marked, and still sealed, since that keeps the most rows.
+func (in *Ingester) checkKept(ctx context.Context) (err error) {
+	if time.Since(in.keptAt) >= listEvery {
+		if err = in.Kafka.CheckKept(ctx, in.Topic); err == nil {
+			in.keptAt = time.Now()
+		}
+	}
+	return err
 }
 
 // employSealers keeps one for each growing segment, listed or proposed, and returns what holds up the first that is held up.

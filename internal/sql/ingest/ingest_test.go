@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/kafka/kafkatest"
 	"github.com/tidemark/tidemark/internal/sql/source"
 	"github.com/tidemark/tidemark/internal/sql/stream"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/synced"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
@@ -26,11 +27,17 @@ type rig struct {
 	*Ingester
 	topic  *kafkatest.Cluster
 	sealer *sealer
-	ctx    context.Context //nolint:containedctx // It is the test's.
+	// added are the sealed segments that arrangements have brought.
+	added []client.Op
+	ctx   context.Context //nolint:containedctx // It is the test's.
 }
 
 func newRig(t testing.TB, columns ...duck.Column) *rig {
-	r := &rig{topic: kafkatest.Start(t, 1), ctx: t.Context()}
+	return newRigOf(t, kafkatest.Start(t, 1), columns...)
+}
+
+func newRigOf(t testing.TB, topic *kafkatest.Cluster, columns ...duck.Column) *rig {
+	r := &rig{topic: topic, ctx: t.Context()}
 	r.Ingester = testkit.Must(New(Config{
 		Kafka: r.topic.Client, Topic: kafkatest.Topic, Table: "t", Folder: testkit.Must(source.At(t.TempDir())),
 		SealBytes: 128 << 20, SealAge: time.Hour, Logger: slog.New(slog.DiscardHandler),
@@ -38,29 +45,45 @@ func newRig(t testing.TB, columns ...duck.Column) *rig {
 	t.Cleanup(r.Close)
 	segment := growing{"first", r.topic.Start(columns...)}
 	segment.Time = columns[0].Name
-	r.table = table{settings: placement.Attrs{settingTopic: kafkatest.Topic}, growing: []growing{segment}}
+	r.table = table{format: upgrade.Format8, settings: placement.Attrs{settingTopic: kafkatest.Topic}, growing: []growing{segment}}
 	r.restartSealer()
 	return r
 }
 
 func (r *rig) restartSealer() {
 	segment := r.table.growing[0]
-	r.sealer = &sealer{Config: &r.Config, segment: segment, stop: func() {}, spool: newSpool(r.shop, r.Logger, testkit.Must(segment.ReadColumns(r.ctx)), segment.Place)}
+	r.sealer = &sealer{Config: &r.Config, segment: segment, tape: r.tapeOf(0), format: r.table.format, stop: func() {}}
+	r.sealer.spool = newSpool(r.shop, r.Logger, testkit.Must(segment.ReadColumns(r.ctx)), segment.Log(), segment.Place)
 	r.sealer.told.Store(new(report))
 	r.sealers[segment.name] = r.sealer
 }
 
+// read goes on for as long as the sealer would make no pause.
 func (r *rig) read() (due bool) {
-	_, due = r.sealer.read(r.ctx)
+	for pause := time.Duration(0); pause < time.Millisecond && !due; {
+		pause, due = r.sealer.read(r.ctx)
+	}
 	return due
 }
 
-// plan asks Kafka afresh, since a client keeps a topic's description for a moment.
-func (r *rig) plan() ([]int64, []client.Op, error) {
-	fresh := testkit.Must(kafka.NewClient(r.topic.Brokers(), func(string) string { return "" }))
-	defer fresh.Close()
-	topic := testkit.Must(fresh.Topic(r.ctx, r.Topic))
-	return r.offsets(r.ctx, topic, testkit.Must(fresh.Starts(r.ctx, topic)))
+// askAfresh follows a change to the topic, since a client keeps a topic's description for a moment.
+func (r *rig) askAfresh() {
+	r.Kafka = r.topic.NewClient()
+	r.tapeOf(0).kafka = r.Kafka
+}
+
+// plan returns where the growing segments would start under their own rule, and what would be sealed at once.
+func (r *rig) plan() (offsets []int64, _ []rescue, _ error) {
+	r.askAfresh()
+	recorded, err := r.table.recordedPlaces()
+	if err != nil {
+		return nil, nil, err
+	}
+	l, err := r.layOut(r.ctx, testkit.Must(r.survey(r.ctx)), recorded[0].Rule, recorded)
+	for _, p := range l.places {
+		offsets = append(offsets, p.Offset)
+	}
+	return offsets, l.rescues, err
 }
 
 var day = duck.Column{Name: "day", Type: "DATE"}
@@ -107,7 +130,7 @@ func TestDeletedOffsetsArePassedOnlyOnAnOperatorsWordAndWhatWasReadIsKept(t *tes
 		t.Errorf("with no word: %v", err)
 	}
 	r.table.settings[settingSkipLost] = "true"
-	if offsets, rescued, err := r.plan(); fmt.Sprint(offsets) != "[4]" || len(rescued) != 1 || rescued[0].Rows != 2 || err != nil {
+	if offsets, rescued, err := r.plan(); fmt.Sprint(offsets) != "[4]" || len(rescued) != 1 || rescued[0].From.Offset != 0 || rescued[0].To != 2 || err != nil {
 		t.Errorf("it goes on from %v, with %+v, %v", offsets, rescued, err)
 	}
 }
@@ -119,7 +142,7 @@ func TestRecordsThatASealerHasReadAreNeitherCalledLostNorSkipped(t *testing.T) {
 	testkit.Check(r.topic.DeleteRecords(r.Topic, 0, 2))
 	for _, skip := range []string{"", "true"} {
 		r.table.settings[settingSkipLost] = skip
-		if offsets, _, err := r.plan(); !errors.Is(err, errSealing) {
+		if offsets, rescued, err := r.plan(); fmt.Sprint(offsets) != "[0]" || rescued != nil || err != nil || !r.read() {
 			t.Errorf("with %s=%s it goes on from %v, %v", settingSkipLost, skip, offsets, err)
 		}
 	}
@@ -169,6 +192,7 @@ func BenchmarkASealerSavesATopic(b *testing.B) {
 	r.topic.Produce(0, values...)
 	began := kafkatest.CPU()
 	for b.Loop() {
+		r.tapeOf(0).keep(nil)
 		for r.restartSealer(); r.sealer.spool.next.Offset < rows; r.read() {
 			testkit.Check(r.sealer.report().trouble)
 		}

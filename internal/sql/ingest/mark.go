@@ -86,6 +86,8 @@ func (in *Ingester) explain(failure error) string {
 		return ""
 	case errors.Is(failure, kafka.ErrLost):
 		failure = fmt.Errorf("%w; to go on without them, run `tidemark-sql table set %s %s=true`", failure, in.Table, settingSkipLost)
+	case errors.Is(failure, kafka.ErrNoTopic) && !in.table.isClosed():
+		failure = fmt.Errorf("%w; if it has been deleted, run `tidemark-sql table set %s %s=true` to seal what has been read", failure, in.Table, settingSkipLost)
 	case isBad && errors.As(bad.Why, new(stream.Misfit)):
 		failure = fmt.Errorf("%w; give --types a type that holds it, or run %s", failure, pass)
 	case isBad:

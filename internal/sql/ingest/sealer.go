@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/backoff"
-	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/stream"
 	"github.com/tidemark/tidemark/internal/synced"
@@ -25,11 +24,13 @@ const (
 	mostFiles, mostAsideBytes = 64, 64 << 20
 )
 
-// sealer reads one growing segment's records as its servers do, and commits them once.
+// sealer reads one growing segment's records as its servers do, and commits them once. It reads through the tape, so it can be ended at any time.
 type sealer struct {
 	*Config
 	pending *atomic.Pointer[client.Change]
 	segment growing
+	tape    *tape
+	format  uint64
 	stop    context.CancelFunc
 	told    atomic.Pointer[report]
 
@@ -43,11 +44,6 @@ type report struct {
 	trouble error
 	// fields must become columns, or replace narrower ones, before it can read on.
 	fields []stream.Field
-	// readTo is where the records end that it holds, and has yet to save.
-	readTo int64
-	// rescued are rows that it has saved and cannot commit. If Kafka has lost what follows them, no successor can ever be loaded.
-	rescued   []client.Segment
-	rescuedTo int64
 	// committed is the version that has ended its segment.
 	committed uint64
 }
@@ -56,7 +52,7 @@ var errUnread = errors.New("it has yet to read the topic")
 
 func (in *Ingester) startSealer(ctx context.Context, segment growing) *sealer {
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx)) // One that Start begins goes on in Run. Close ends it.
-	s := &sealer{Config: &in.Config, pending: &in.pending, segment: segment, stop: stop}
+	s := &sealer{Config: &in.Config, pending: &in.pending, segment: segment, tape: in.tapeOf(segment.Partition), format: in.table.format, stop: stop}
 	s.told.Store(new(report))
 	if was := synced.MarkIn(in.table.settings); was.State != "" { // The mark stays until it has looked for itself.
 		s.told.Store(&report{trouble: errUnread})
@@ -69,7 +65,10 @@ func (in *Ingester) startSealer(ctx context.Context, segment growing) *sealer {
 	}
 	in.running.Go(func() {
 		defer stop()
-		s.run(ctx, in.shop, wake)
+		for s.run(ctx, in.shop, wake); errors.Is(s.report().trouble, errDamaged) && backoff.Sleep(ctx, retryEvery); {
+			s.Logger.Warn("a partition's rows are read again", "table", s.Table, "partition", segment.Partition, "why", s.report().trouble)
+			s.run(ctx, in.shop, wake)
+		}
 	})
 	return s
 }
@@ -82,11 +81,11 @@ func (s *sealer) endedBy(version uint64) bool {
 	return committed != 0 && committed <= version
 }
 
-// persist repeats a step until it succeeds, and reports whether it has.
-func (s *sealer) persist(ctx context.Context, meanwhile report, step func() error) bool {
-	for meanwhile.trouble = step(); meanwhile.trouble != nil; meanwhile.trouble = step() {
-		s.told.Store(new(meanwhile))
-		if !backoff.Sleep(ctx, retryEvery) {
+// persist repeats a step until it succeeds, and reports whether it has. No repeat mends damage to the spool.
+func (s *sealer) persist(ctx context.Context, step func() error) bool {
+	for err := step(); err != nil; err = step() {
+		s.told.Store(&report{trouble: err})
+		if errors.Is(err, errDamaged) || !backoff.Sleep(ctx, retryEvery) {
 			return false
 		}
 	}
@@ -94,9 +93,9 @@ func (s *sealer) persist(ctx context.Context, meanwhile report, step func() erro
 }
 
 func (s *sealer) run(ctx context.Context, shop *workshop, wake func()) {
-	if !s.persist(ctx, report{}, func() error {
+	if !s.persist(ctx, func() error {
 		header, err := s.segment.ReadColumns(ctx)
-		s.spool = newSpool(shop, s.Logger.With("table", s.Table), header, s.segment.Place)
+		s.spool = newSpool(shop, s.Logger.With("table", s.Table), header, s.segment.Log(), s.segment.Place)
 		return err
 	}) {
 		return
@@ -116,16 +115,19 @@ func (s *sealer) run(ctx context.Context, shop *workshop, wake func()) {
 		}
 	}
 	var sealed []client.Segment
-	if !s.persist(ctx, report{readTo: s.spool.next.Offset}, func() (err error) {
-		sealed, err = s.spool.save(ctx, s.Folder)
+	var successor kafka.Place
+	if !s.persist(ctx, func() (err error) {
+		if successor, err = writable(s.spool.next, s.format); err == nil {
+			sealed, err = s.spool.save(ctx, s.Folder)
+		}
 		return err
 	}) {
 		return
 	}
 	// It needs no guard: it is refused once the segment has gone.
-	replace := client.Op{Op: client.OpReplace, Segment: client.Segment{Table: s.Table}, Drop: []string{s.segment.name}, Add: append(slices.Clip(sealed), segmentAt(s.spool.next))}
+	replace := client.Op{Op: client.OpReplace, Segment: client.Segment{Table: s.Table}, Drop: []string{s.segment.name}, Add: append(slices.Clip(sealed), segmentAt(successor))}
 	change := client.Change{Ops: []client.Op{replace}}
-	s.persist(ctx, report{rescued: sealed, rescuedTo: s.spool.next.Offset}, func() error {
+	s.persist(ctx, func() error {
 		for s.pending.Load() != nil && backoff.Sleep(ctx, readEvery) {
 		}
 		defer wake() // After a refusal, the segment may have gone.
@@ -136,62 +138,34 @@ func (s *sealer) run(ctx context.Context, shop *workshop, wake func()) {
 // read spools one fetch, and reports whether it is time to commit.
 func (s *sealer) read(ctx context.Context) (pause time.Duration, due bool) {
 	from := s.spool.next
-	fetched, err := s.Kafka.Fetch(ctx, from)
-	said := report{trouble: err, readTo: from.Offset}
+	fetched, replayed, err := s.tape.fetch(ctx, from)
+	said := report{trouble: err}
 	if err == nil {
-		said = s.take(fetched)
-		said.readTo = s.spool.next.Offset
-	} else if errors.Is(err, kafka.ErrLost) && from.Offset > s.segment.Offset {
-		said = s.rescue(ctx, err)
+		said.fields, said.trouble = s.spool.take(fetched, s.SealBytes)
+	} else if errors.Is(err, kafka.ErrLost) || errors.Is(err, kafka.ErrNoTopic) {
+		// The tape ends with this process. The file is in no segment yet, but an operator can find it in the log.
+		_, unsaved := s.spool.save(ctx, s.Folder)
+		said.trouble = errors.Join(err, unsaved)
 	}
 	s.told.Store(&said)
-	if said.trouble == nil && from.Offset < s.spool.next.Offset && s.spool.next.Offset < fetched.Stable {
+	next := s.spool.next.Offset
+	if s.first.IsZero() && next > s.segment.Offset {
+		s.first = time.Now()
+	}
+	if said.trouble == nil && from.Offset < next && (replayed || next < fetched.Stable) {
 		// A successor must read to the end before its commit counts. A commit for each file of a backlog would have it read many times.
-		return time.Microsecond, len(s.spool.files) >= mostFiles || s.spool.asideBytes >= mostAsideBytes
+		return time.Microsecond, next >= fetched.Start && (len(s.spool.files) >= mostFiles || s.spool.asideBytes >= mostAsideBytes)
 	}
 	if pause = readEvery; said.trouble != nil {
 		pause = retryEvery
 	}
+	// No successor could be loaded while fetches fail, or from an offset that only the tape has.
+	if err != nil || next == s.segment.Offset || next < fetched.Start {
+		return pause, false
+	}
 	// Servers could not load the segment again once Kafka has deleted its start.
 	onlyCopy := fetched.Start > s.segment.Offset
-	// No successor could be loaded while fetches fail.
-	return pause, err == nil && s.spool.next.Offset > s.segment.Offset && (onlyCopy || len(s.spool.files) > 0 || time.Since(s.first) >= s.SealAge)
-}
-
-func (s *sealer) rescue(ctx context.Context, loss error) report {
-	rescued, err := s.spool.save(ctx, s.Folder)
-	if err != nil {
-		return report{trouble: errors.Join(loss, err)}
-	}
-	return report{trouble: loss, rescued: rescued, rescuedTo: s.spool.next.Offset}
-}
-
-// take spools records, unless they have fields that are no columns, or that need wider ones.
-func (s *sealer) take(fetched kafka.Fetched) (said report) {
-	batch := fetched.Rows(s.spool.header, nil, s.segment.SetAside)
-	// A record may be bad only for having so many new fields.
-	if batch.Unread != nil || batch.Stopped != nil || batch.SetAside != nil {
-		columns := s.spool.header.Columns
-		fields := slices.DeleteFunc(s.spool.header.Infer(fetched.Values()), func(f stream.Field) bool {
-			return len(columns) >= kafka.MostColumns && !slices.ContainsFunc(columns, func(c duck.Column) bool { return c.Name == f.Name })
-		})
-		if len(fields) > 0 {
-			return report{fields: fields}
-		}
-	}
-	if batch.Unread != nil {
-		return report{trouble: fmt.Errorf("the fields %q cannot become columns", batch.Unread)}
-	}
-	if s.first.IsZero() && batch.Next > s.segment.Offset {
-		s.first = time.Now()
-	}
-	if err := s.spool.add(batch, s.SealBytes); err != nil {
-		return report{trouble: err}
-	}
-	if batch.Stopped != nil {
-		said.trouble = batch.Stopped
-	}
-	return said
+	return pause, onlyCopy || len(s.spool.files) > 0 || time.Since(s.first) >= s.SealAge
 }
 
 // logUncommitted names the files that it leaves. A segment may yet have one: another sealer can save the same bytes, and a reply can be lost.

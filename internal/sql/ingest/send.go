@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -26,8 +27,13 @@ func send(ctx context.Context, store *client.Store, change *client.Change) (uint
 	}
 	// Apply would hide the store's reply, since an earlier attempt may yet commit. If one does, the next listing shows it.
 	version, err := store.ApplyNew(ctx, *change)
-	if !mirror.MayPassLater(err) {
+	if !worthRepeating(err) {
 		change.ID = ""
 	}
 	return version, err
+}
+
+// worthRepeating reports whether the same id may yet pass. A new id is always safe, since a change drops its growing segments by name.
+func worthRepeating(err error) bool {
+	return mirror.MayPassLater(err) && !errors.Is(err, client.ErrUnknownBase)
 }

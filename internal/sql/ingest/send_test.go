@@ -41,3 +41,15 @@ func TestAChangeKeepsItsIDWhileServersLoadAndNoLonger(t *testing.T) {
 		t.Errorf("the attempts had the ids %v", ids)
 	}
 }
+
+func TestAChangeWhoseBaseHasGoneGetsAnother(t *testing.T) {
+	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusGone)
+		fmt.Fprint(w, `{"error":"the log no longer reaches back to it","code":"unknown_base"}`)
+	}))
+	defer member.Close()
+	change := &client.Change{ID: "before the restore", Base: new(uint64(7))}
+	if _, err := send(t.Context(), &client.Store{URLs: []string{member.URL}}, change); worthRepeating(err) || change.ID != "" {
+		t.Errorf("it would be sent again as %q: %v", change.ID, err)
+	}
+}

@@ -12,7 +12,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/protocol/records"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
 	"github.com/tidemark/tidemark/internal/sql/schema"
@@ -32,6 +35,7 @@ type spool struct {
 	shop   *workshop
 	log    *slog.Logger
 	header stream.Header
+	source records.Log
 	// next is the first record that it lacks.
 	next kafka.Place
 	// setAside counts bad records, and asideBytes their lines.
@@ -48,7 +52,7 @@ type spool struct {
 type file struct {
 	from, to    int64
 	rows, bytes int64
-	pieces      []string
+	pieces      []piece
 	// aside has a line for each bad record.
 	aside []byte
 	// saved says that it is durable, and segment is then set if it has rows.
@@ -56,8 +60,43 @@ type file struct {
 	segment *client.Segment
 }
 
-func newSpool(shop *workshop, log *slog.Logger, header stream.Header, from kafka.Place) *spool {
-	return &spool{shop: shop, log: log, header: header, next: from, last: &file{from: from.Offset, to: from.Offset}}
+// piece is a file in the workshop, which may wait there for minutes.
+type piece struct {
+	path string
+	sum  uint64
+}
+
+func sumOf(path string) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	hash := xxh3.New()
+	_, err = io.Copy(hash, file)
+	return hash.Sum64(), err
+}
+
+func newSpool(shop *workshop, log *slog.Logger, header stream.Header, source records.Log, from kafka.Place) *spool {
+	return &spool{shop: shop, log: log, header: header, source: source, next: from, last: &file{from: from.Offset, to: from.Offset}}
+}
+
+// take adds records, unless they have fields that are no columns, or that need wider ones. It then returns those.
+// If it stops before a bad record, that is the error.
+func (s *spool) take(fetched kafka.Fetched, fileBytes int64) ([]stream.Field, error) {
+	batch := fetched.Rows(s.header, nil, s.next.SetAside)
+	if batch.Unread != nil || batch.Stopped != nil {
+		if fields := kafka.Needs(s.header, fetched.Values()); len(fields) > 0 {
+			return fields, nil
+		}
+	}
+	if batch.Unread != nil {
+		return nil, fmt.Errorf("the fields %q cannot become columns", batch.Unread)
+	}
+	if err := s.add(batch, fileBytes); err != nil || batch.Stopped == nil {
+		return nil, err
+	}
+	return nil, batch.Stopped
 }
 
 // add takes a whole batch, or after an error none of it.
@@ -81,7 +120,7 @@ func (s *spool) add(batch kafka.Batch, fileBytes int64) error {
 	s.setAside += len(batch.SetAside)
 	s.last.rows += int64(batch.Rows.Len())
 	s.last.bytes += batch.Bytes
-	s.last.to, s.next.Offset = batch.Next, batch.Next
+	s.last.to, s.next.Position = batch.Next.Offset, batch.Next
 	if full {
 		s.endFile()
 	}
@@ -108,15 +147,22 @@ func (s *spool) writePiece(rows []stream.Rows) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	path := s.shop.newPath()
-	if err := s.header.Save(path, rows...); err != nil {
+	var p piece
+	var err error
+	if p.path, err = s.shop.newPath(); err == nil {
+		err = s.header.Save(p.path, rows...)
+	}
+	if err == nil {
+		p.sum, err = sumOf(p.path)
+	}
+	if err != nil {
 		return fmt.Errorf("storing the rows before %s: %w", s.next.Where(), err)
 	}
-	s.last.pieces = append(s.last.pieces, path)
+	s.last.pieces = append(s.last.pieces, p)
 	return nil
 }
 
-// save makes all that it holds durable in a folder, and returns the segments. After an error it can be called again.
+// save makes all that it holds durable in a folder, and returns the segments. After an error it can be called again, but errDamaged would stay.
 func (s *spool) save(ctx context.Context, folder source.Folder) (segments []client.Segment, _ error) {
 	if err := s.writePiece(s.held); err != nil {
 		return nil, err
@@ -140,7 +186,7 @@ func (s *spool) save(ctx context.Context, folder source.Folder) (segments []clie
 
 // saveFile puts a checksum in each name, so that no sealer overwrites another's file with other bytes.
 func (s *spool) saveFile(ctx context.Context, f *file, folder source.Folder) error {
-	stem := fmt.Sprintf("%d-%d-to-%d", s.next.Partition, f.from, f.to)
+	stem := records.Range{Log: s.source, Partition: s.next.Partition, From: f.from, To: f.to}.Stem()
 	if f.aside != nil {
 		sum, _ := source.SHA256(bytes.NewReader(f.aside)) // Memory cannot fail.
 		if err := source.Save(ctx, folder.Sub(asideFolder).URI(stem+"-"+sum[:16]+".jsonl"), bytes.NewReader(f.aside), int64(len(f.aside))); err != nil {
@@ -150,9 +196,18 @@ func (s *spool) saveFile(ctx context.Context, f *file, folder source.Folder) err
 	if f.rows == 0 {
 		return nil
 	}
-	path := s.shop.newPath()
+	path, err := s.shop.newPath()
+	if err != nil {
+		return err
+	}
 	defer os.Remove(path)
 	times, err := s.join(ctx, f, path)
+	// The check comes last, so that it covers what the join has read. Damage may also be why that failed.
+	for _, p := range f.pieces {
+		if sum, unread := sumOf(p.path); unread != nil || sum != p.sum {
+			return errors.Join(errDamaged, unread)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -183,7 +238,7 @@ func (s *spool) saveFile(ctx context.Context, f *file, folder source.Folder) err
 func (s *spool) join(ctx context.Context, f *file, path string) (times schema.Range, err error) {
 	pieces := make([]string, len(f.pieces))
 	for i, piece := range f.pieces {
-		pieces[i] = duck.Text(piece)
+		pieces[i] = duck.Text(piece.path)
 	}
 	from := "FROM read_parquet([" + strings.Join(pieces, ", ") + "], hive_partitioning = false)"
 	err = s.shop.with(ctx, func(conn *duck.Conn) error {
@@ -198,7 +253,7 @@ func (s *spool) join(ctx context.Context, f *file, path string) (times schema.Ra
 func (s *spool) discard() {
 	for _, f := range append(s.files, s.last) {
 		for _, piece := range f.pieces {
-			_ = os.Remove(piece) // The workshop's folder goes in the end.
+			_ = os.Remove(piece.path) // The workshop's folder goes in the end.
 		}
 	}
 }

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -29,6 +30,7 @@ const (
 // table is what the store has.
 type table struct {
 	version  uint64
+	format   uint64
 	settings placement.Attrs
 	segments int
 	// growing is as of the version listed.
@@ -42,6 +44,15 @@ type growing struct {
 }
 
 func (t *table) isOf(topic string) bool { return t.settings[settingTopic] == topic }
+
+func (t *table) skips() bool { return t.settings[settingSkipLost] == "true" }
+
+// isClosed reports whether it has gone on without its topic.
+func (t *table) isClosed() bool { return len(t.growing) > 0 && t.growing[0].Closed }
+
+func (t *table) lists(p kafka.Place) bool {
+	return slices.ContainsFunc(t.growing, func(g growing) bool { return g.Place == p })
+}
 
 // list reads the growing segments that are a topic's.
 func (t *table) list(ctx context.Context, store *client.Store, name string) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/url"
 	"strings"
 	"testing"
@@ -13,17 +14,23 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
+	"github.com/tidemark/tidemark/internal/sql/kafka/kafkatest"
 	"github.com/tidemark/tidemark/internal/sql/mirror"
 	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/source"
+	"github.com/tidemark/tidemark/internal/store/upgrade"
 	"github.com/tidemark/tidemark/internal/testkit"
 	"github.com/tidemark/tidemark/placement"
 )
 
 // newEmptyRig has no table yet.
 func newEmptyRig(t *testing.T) *rig {
-	r := newRig(t, day)
-	r.Store, r.table, r.sealers = loadingStore(t), table{settings: placement.Attrs{}}, map[string]*sealer{}
+	return newEmptyRigOf(t, kafkatest.Start(t, 1))
+}
+
+func newEmptyRigOf(t *testing.T, topic *kafkatest.Cluster) *rig {
+	r := newRigOf(t, topic, day)
+	r.Store, r.table, r.sealers = loadingStore(t), table{format: upgrade.Format8, settings: placement.Attrs{}}, map[string]*sealer{}
 	r.Folder = testkit.Must(source.At(r.shop.dir.Path)) // Its DuckDB reads no other.
 	return r
 }
@@ -39,17 +46,24 @@ func (r *rig) settle() {
 		if change == nil {
 			return
 		}
-		for _, op := range change.Ops {
-			if op.Op == client.OpAdd {
-				r.table.growing = []growing{{op.Name, testkit.Must(kafka.ParsePlace(op.URI))}}
-			}
-			for name, value := range op.Settings {
-				r.table.settings[name] = value
-			}
-		}
-		r.restartSealer()
+		r.play(change)
 	}
 	panic("the table keeps changing")
+}
+
+// play does with a change what the store would.
+func (r *rig) play(change *client.Change) {
+	for _, op := range change.Ops {
+		if op.Op == client.OpAdd && op.Growing {
+			r.table.growing = []growing{{op.Name, testkit.Must(kafka.ParsePlace(op.URI))}}
+		} else if op.Op == client.OpAdd {
+			r.added = append(r.added, op)
+		}
+		maps.Copy(r.table.settings, op.Settings)
+	}
+	r.proposed = nil
+	r.trimTapes()
+	r.restartSealer()
 }
 
 // seal does so for all that the sealer has read, and returns the files as SQL.
@@ -59,6 +73,7 @@ func (r *rig) seal() (files []string) {
 	}
 	next := r.sealer.spool.next
 	r.table.growing = []growing{{segmentAt(next).Name, next}}
+	r.trimTapes()
 	r.restartSealer()
 	return files
 }

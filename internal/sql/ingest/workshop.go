@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"crypto/rand"
+	"os"
 	"path/filepath"
 	"runtime"
 
@@ -42,7 +43,22 @@ func (w *workshop) close() {
 }
 
 // newPath is never the same, since DuckDB remembers footers by path.
-func (w *workshop) newPath() string { return filepath.Join(w.dir.Path, rand.Text()) }
+func (w *workshop) newPath() (string, error) {
+	return filepath.Join(w.dir.Path, rand.Text()), w.dir.Restore()
+}
+
+// newUnnamed returns a file that goes when it is closed.
+func (w *workshop) newUnnamed() (*os.File, error) {
+	path, err := w.newPath()
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		_ = os.Remove(path) // Or it goes with the folder.
+	}
+	return file, err
+}
 
 func (w *workshop) with(ctx context.Context, use func(*duck.Conn) error) error {
 	if err := w.turns.Acquire(ctx, 1); err != nil {

@@ -33,6 +33,7 @@ type Client struct {
 	kgo          *kgo.Client
 	decompressor kgo.Decompressor
 	topics       sync.Map // From a name to its *described.
+	caughtUp     sync.Map // From a partitionOf to the leader that was last found to have every record.
 }
 
 // NewClient takes HOST:PORT, or several with commas between. It connects at its first use.

@@ -58,7 +58,9 @@ func TestAClientSignsInOverTLSAndNeverQuotesItsPassword(t *testing.T) {
 }
 
 func TestOnlyAPlaceAsItWasWrittenIsRead(t *testing.T) {
-	place := kafka.Place{Rule: kafka.Rule{Topic: "a.b", ID: uuid.New(), Partitions: 8, Columns: "/a b/#?&", SetAside: true, Time: "t", Unit: "s"}, Partition: 3, Offset: 1 << 40}
+	place := kafka.Place{Rule: kafka.Rule{Topic: "a.b", ID: uuid.New(), Partitions: 8, Columns: "/a b/#?&", SetAside: true, Time: "t", Unit: "s"}, Partition: 3}
+	place.Position, place.Rewinds, place.Closed = kafka.Position{Offset: 1 << 40, Epoch: 1}, 2, true
+	place.Gap = kafka.Gap{Log: place.Log(), From: kafka.Position{Offset: 5, Epoch: 7}, To: 9}
 	uri := place.String()
 	if got, err := kafka.ParsePlace(uri); got != place || err != nil || !kafka.IsPlace(uri) {
 		t.Errorf("%s was read as %+v, %v", uri, got, err)

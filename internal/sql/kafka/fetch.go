@@ -9,6 +9,8 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"github.com/tidemark/tidemark/internal/backoff"
 )
 
 const (
@@ -19,20 +21,30 @@ const (
 	readCommitted = 1
 )
 
-// Fetched is a partition's committed records from some offset on.
+// Fetched is a partition's committed records from some position on.
 type Fetched struct {
+	Span
 	Records []*kgo.Record
-	// Next is where to go on. It is past any transactions' markers, aborted records and compacted ones.
-	Next int64
 	// Start is the first offset that the partition still has. Stable is where its first open transaction begins, or else End.
 	Start, Stable, End int64
 	// Asked is a time before the broker answered.
 	Asked time.Time
 	Topic Topic
+
+	reply *kmsg.FetchResponse
 }
 
-// ErrLost means that Kafka no longer has the offset that was asked for.
+// ErrLost means that Kafka no longer has the position that was asked for.
 var ErrLost = errors.New("Kafka no longer has its records") //nolint:staticcheck // It is a name.
+
+// Parted is an [ErrLost] for which the partition has other records from an earlier offset on, or will have.
+type Parted struct{ Offset int64 }
+
+func (p Parted) Error() string {
+	return fmt.Sprintf("%v: an unclean election has replaced those from offset %d on", ErrLost, p.Offset)
+}
+
+func (Parted) Unwrap() error { return ErrLost }
 
 // CheckID refuses a place in an earlier topic of the same name.
 func (t Topic) CheckID(p Place) error {
@@ -42,53 +54,100 @@ func (t Topic) CheckID(p Place) error {
 	return nil
 }
 
-// Fetch does not wait for records to come.
+// Fetch does not wait for records to come. It does wait for as long as a quota holds it back.
 func (c *Client) Fetch(ctx context.Context, p Place) (f Fetched, err error) {
-	if f.Topic, err = c.Topic(ctx, p.Topic); err != nil {
-		return f, err
+	for {
+		if f.Topic, err = c.Topic(ctx, p.Topic); err != nil {
+			return f, err
+		}
+		if err := f.Topic.CheckID(p); err != nil {
+			return f, err
+		}
+		if err := c.ask(ctx, p, &f); err != nil {
+			return f, fmt.Errorf("%s: %w", p.Where(), err)
+		}
+		if throttled := len(f.reply.Topics) == 0 && f.reply.ThrottleMillis > 0; !throttled {
+			break
+		}
+		if !backoff.Sleep(ctx, time.Duration(f.reply.ThrottleMillis)*time.Millisecond) {
+			return f, ctx.Err()
+		}
 	}
-	if err := f.Topic.CheckID(p); err != nil {
-		return f, err
-	}
-	if err := c.fetch(ctx, p, &f); err != nil {
+	if err := c.decode(p.Partition, p.Position, &f); err != nil {
 		return f, fmt.Errorf("%s: %w", p.Where(), err)
 	}
 	return f, nil
 }
 
-func (c *Client) fetch(ctx context.Context, p Place, f *Fetched) error {
-	if p.Partition >= f.Topic.Partitions() || f.Topic.leaders[p.Partition] < 0 {
-		return kerr.LeaderNotAvailable
+// ask sets the reply, and when it was asked for.
+func (c *Client) ask(ctx context.Context, p Place, f *Fetched) (err error) {
+	leader, err := f.Topic.leaderOf(p.Partition)
+	if err != nil {
+		return err
+	}
+	if leader.epoch != 0 && leader.epoch < p.Epoch {
+		return kerr.FencedLeaderEpoch // A later leader has written the record before.
+	}
+	if err := c.awaitLeader(ctx, f.Topic, p.Partition); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	request, partition := kmsg.NewPtrFetchRequest(), kmsg.NewFetchRequestTopicPartition()
 	partition.Partition, partition.FetchOffset, partition.PartitionMaxBytes = p.Partition, p.Offset, fetchBytes
+	partition.CurrentLeaderEpoch, partition.LastFetchedEpoch = leader.epoch.kafkas(), p.Epoch.kafkas()
 	request.MaxBytes, request.IsolationLevel = fetchBytes, readCommitted
 	request.Topics = []kmsg.FetchRequestTopic{{Topic: p.Topic, TopicID: p.ID, Partitions: []kmsg.FetchRequestTopicPartition{partition}}}
 	f.Asked = time.Now()
-	reply, err := request.RequestWith(ctx, c.kgo.Broker(int(f.Topic.leaders[p.Partition])))
+	f.reply, err = request.RequestWith(ctx, c.kgo.Broker(int(leader.node)))
 	switch {
 	case err != nil:
 		return err
-	case reply.ErrorCode != 0:
-		return kerr.ErrorForCode(reply.ErrorCode)
-	case reply.Version < fetchByID:
+	case f.reply.Version < fetchByID:
 		return errOldKafka
-	case len(reply.Topics) != 1 || len(reply.Topics[0].Partitions) != 1:
+	}
+	return kerr.ErrorForCode(f.reply.ErrorCode)
+}
+
+// decode reads the reply from a position on.
+func (c *Client) decode(partition int32, from Position, f *Fetched) error {
+	if len(f.reply.Topics) != 1 || len(f.reply.Topics[0].Partitions) != 1 {
 		return errOddReply
 	}
-	options := kgo.ProcessFetchPartitionOpts{Offset: p.Offset, IsolationLevel: kgo.ReadCommitted(), Topic: p.Topic, Partition: p.Partition}
-	got, next := kgo.ProcessFetchPartition(options, &reply.Topics[0].Partitions[0], c.decompressor, nil)
+	reply := &f.reply.Topics[0].Partitions[0]
+	options := kgo.ProcessFetchPartitionOpts{Offset: from.Offset, IsolationLevel: kgo.ReadCommitted(), Partition: partition}
+	got, next := kgo.ProcessFetchPartition(options, reply, c.decompressor, nil)
 	switch {
 	case errors.Is(got.Err, kerr.OffsetOutOfRange):
 		return ErrLost
 	case got.Err != nil:
 		return got.Err
+	case reply.DivergingEpoch.EndOffset >= 0:
+		return Parted{min(reply.DivergingEpoch.EndOffset, from.Offset)}
 	case got.LastStableOffset < 0: // Or the reader would take itself to be at the end.
 		return kerr.OffsetNotAvailable
 	}
-	f.Records, f.Next = got.Records, next
+	f.Span, f.Records = Span{From: from, To: next}, got.Records
 	f.Start, f.Stable, f.End = got.LogStartOffset, got.LastStableOffset, got.HighWatermark
-	return nil
+	return c.readBatches(reply.RecordBatches, f)
+}
+
+// Bytes returns the broker's reply, for [Client.Replay].
+func (f Fetched) Bytes() []byte {
+	reply := *f.reply
+	reply.Version = fetchByID
+	return reply.AppendTo(nil)
+}
+
+// Replay reads an earlier reply again, from one position of its span up to an offset. It gives only the span and the records.
+func (c *Client) Replay(reply []byte, partition int32, from Position, to int64) (Fetched, error) {
+	f := Fetched{reply: &kmsg.FetchResponse{Version: fetchByID}}
+	if err := f.reply.ReadFrom(reply); err != nil {
+		return Fetched{}, err
+	}
+	if err := c.decode(partition, from, &f); err != nil {
+		return Fetched{}, err
+	}
+	f.To = min(f.To, to)
+	return Fetched{Span: f.Span, Records: f.Records[:f.before(to)]}, nil
 }

@@ -9,17 +9,28 @@ import (
 	"strings"
 
 	"github.com/google/uuid"
+
+	"github.com/tidemark/tidemark/internal/protocol/records"
 )
 
 // Place is a growing segment's uri: the segment has every record of a partition from an offset on.
 // It names no broker, so no writer to the store can lead a server, and its password, to another host.
 //
-//	kafka:clicks/3/5000?columns=s3%3A%2F%2Flake%2F…&id=6f1c0e52-…&partitions=8&time=ts
+//	kafka:clicks/3/5000?columns=s3%3A%2F%2Flake%2F…&epoch=4&id=6f1c0e52-…&partitions=8&time=ts
 type Place struct {
 	Rule
 	Partition int32
-	Offset    int64
+	Position
+	// Rewinds counts the times that the table has gone back to an earlier offset of the partition, which then names another record.
+	Rewinds int
+	// Gap is what the table last went on without. An `ingest` that turns out to have those records can still add them.
+	Gap Gap
+	// Closed says that the topic has been deleted. The segment has no records, so servers can load it without Kafka.
+	Closed bool
 }
+
+// Log is what its offset is of.
+func (p Place) Log() records.Log { return records.LogOf(p.ID.String(), p.Rewinds) }
 
 // Rule says how a topic's records become rows. Readers of one place thus agree on its rows, whenever they read it.
 type Rule struct {
@@ -44,10 +55,19 @@ func IsPlace(uri string) bool { return strings.HasPrefix(uri, scheme) && !string
 
 func (p Place) String() string {
 	query := url.Values{"id": {p.ID.String()}, "partitions": {fmt.Sprint(p.Partitions)}, "columns": {p.Columns}}
-	for name, value := range map[string]string{"time": p.Time, "unit": p.Unit, "origins": pack(p.Origins)} {
+	for name, value := range map[string]string{"time": p.Time, "unit": p.Unit, "origins": pack(p.Origins), "gap": p.Gap.String()} {
 		if value != "" {
 			query.Set(name, value)
 		}
+	}
+	if p.Epoch > 0 {
+		query.Set("epoch", fmt.Sprint(p.Epoch.kafkas()))
+	}
+	if p.Closed {
+		query.Set("closed", "true")
+	}
+	if p.Rewinds > 0 {
+		query.Set("rewinds", fmt.Sprint(p.Rewinds))
 	}
 	if p.SetAside {
 		query.Set("bad", "set_aside")
@@ -84,6 +104,11 @@ func ParsePlace(uri string) (p Place, _ error) {
 	query, _ := url.ParseQuery(rest)
 	_, _ = fmt.Sscanf(path, "%d/%d", &p.Partition, &p.Offset)
 	count, _ := strconv.ParseInt(query.Get("partitions"), 10, 32)
+	p.Rewinds, _ = strconv.Atoi(query.Get("rewinds"))
+	if epoch, err := strconv.ParseInt(query.Get("epoch"), 10, 32); err == nil {
+		p.Epoch = epochOf(int32(epoch))
+	}
+	p.Gap, p.Closed = parseGap(query.Get("gap")), query.Has("closed")
 	p.ID, _ = uuid.Parse(query.Get("id"))
 	p.Partitions, p.Columns, p.SetAside = int32(count), query.Get("columns"), query.Has("bad")
 	p.Time, p.Unit, p.Origins = query.Get("time"), query.Get("unit"), unpack(query.Get("origins"))

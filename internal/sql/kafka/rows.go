@@ -8,6 +8,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/stream"
 )
 
@@ -19,10 +20,11 @@ type Batch struct {
 	// Unread are fields of the rows that are no columns.
 	Unread stream.Unread
 	// SetAside are the bad records that were passed, under a rule that says so. Under any other, Stopped is the one at Next.
+	// A record that asks for other columns is Stopped under every rule, since it may be a row once the table has them.
 	SetAside []*BadRecord
 	Stopped  *BadRecord
 	// Next is where to go on.
-	Next int64
+	Next Position
 }
 
 // BadRecord is one that is no row.
@@ -40,24 +42,31 @@ const mostBatchBytes, mostBatchValues = 16 << 20, 4 << 20
 
 // Rows reads the fetched records. Unread has the fields that earlier rows had.
 func (f Fetched) Rows(h stream.Header, unread stream.Unread, setAside bool) Batch {
-	b, row := Batch{Unread: unread, Next: f.Next}, h.NewRow()
+	b, row := Batch{Unread: unread, Next: f.At(f.To)}, h.NewRow()
 	for _, record := range f.Records {
 		if b.Bytes >= mostBatchBytes || b.Rows.Len()*len(h.Columns) >= mostBatchValues {
-			b.Next = record.Offset
+			b.Next = f.At(record.Offset)
 			break
 		}
 		switch err := parse(h, row, record, &b.Unread); {
 		case err == nil:
 			h.Add(&b.Rows, row, len(f.Records))
-		case setAside:
+		case setAside && len(Needs(h, [][]byte{jsonOf(record)})) == 0:
 			b.SetAside = append(b.SetAside, &BadRecord{record, err})
 		default:
-			b.Stopped, b.Next = &BadRecord{record, err}, record.Offset
+			b.Stopped, b.Next = &BadRecord{record, err}, f.At(record.Offset)
 			return b
 		}
 		b.Bytes += int64(len(record.Value))
 	}
 	return b
+}
+
+// Needs returns the fields that some records' JSON would add to a table's columns, or widen.
+func Needs(h stream.Header, values [][]byte) []stream.Field {
+	return slices.DeleteFunc(h.Infer(values), func(f stream.Field) bool {
+		return len(h.Columns) >= MostColumns && !slices.ContainsFunc(h.Columns, func(c duck.Column) bool { return c.Name == f.Name })
+	})
 }
 
 // Values returns the records' JSON.

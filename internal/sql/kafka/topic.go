@@ -19,7 +19,7 @@ type Topic struct {
 	ID uuid.UUID
 	// Asked is a time before the broker answered.
 	Asked   time.Time
-	leaders []int32
+	leaders []leader
 }
 
 // Partitions counts them.
@@ -28,7 +28,7 @@ func (t Topic) Partitions() int32 { return int32(len(t.leaders)) } //nolint:gose
 // describeEvery lets all readers of a topic share one request.
 const describeEvery = 100 * time.Millisecond
 
-// described is the last answer about a topic.
+// described is the last answer about a topic, and the last failure if that came later.
 type described struct {
 	mu    sync.Mutex
 	at    time.Time
@@ -37,6 +37,9 @@ type described struct {
 }
 
 var errOldKafka = errors.New("the brokers do not know topics by id, so one that was made again could not be told from the old: they need Kafka 3.1 or later")
+
+// ErrNoTopic means that a broker knows none of that name. One that is starting can be wrong.
+var ErrNoTopic error = kerr.UnknownTopicOrPartition
 
 // Topic describes one.
 func (c *Client) Topic(ctx context.Context, name string) (Topic, error) {
@@ -49,10 +52,11 @@ func (c *Client) Topic(ctx context.Context, name string) (Topic, error) {
 		if ctx.Err() != nil {
 			return Topic{}, ctx.Err() // That is no answer for other callers.
 		}
-		if err != nil {
-			err = fmt.Errorf("topic %q: %w", name, err)
+		if last.at, last.err = time.Now(), nil; err != nil {
+			last.err = fmt.Errorf("topic %q: %w", name, err)
+		} else {
+			last.topic = topic.noOlderThan(last.topic)
 		}
-		last.at, last.topic, last.err = time.Now(), topic, err
 	}
 	return last.topic, last.err
 }
@@ -73,12 +77,12 @@ func (c *Client) describe(ctx context.Context, name string) (Topic, error) {
 	case reply.Topics[0].TopicID == uuid.Nil:
 		return topic, errOldKafka
 	}
-	topic.ID, topic.leaders = reply.Topics[0].TopicID, make([]int32, len(reply.Topics[0].Partitions))
+	topic.ID, topic.leaders = reply.Topics[0].TopicID, make([]leader, len(reply.Topics[0].Partitions))
 	for _, p := range reply.Topics[0].Partitions {
 		if p.Partition < 0 || p.Partition >= topic.Partitions() {
 			return topic, errOddReply
 		}
-		topic.leaders[p.Partition] = p.Leader
+		topic.leaders[p.Partition] = leader{p.Leader, epochOf(p.LeaderEpoch)}
 	}
 	return topic, nil
 }
@@ -88,22 +92,12 @@ var errOddReply = errors.New("a broker's reply is not about what was asked")
 // Starts returns the first offset that each partition still has.
 func (c *Client) Starts(ctx context.Context, t Topic) ([]int64, error) {
 	const earliest = -2
-	return c.offsets(ctx, t, earliest)
-}
-
-// Ends returns the offset of each partition's next record.
-func (c *Client) Ends(ctx context.Context, t Topic) ([]int64, error) {
-	const latest = -1
-	return c.offsets(ctx, t, latest)
-}
-
-func (c *Client) offsets(ctx context.Context, t Topic, which int64) ([]int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	request, asked := kmsg.NewPtrListOffsetsRequest(), kmsg.ListOffsetsRequestTopic{Topic: t.Name}
 	for i := range t.Partitions() {
 		p := kmsg.NewListOffsetsRequestTopicPartition()
-		p.Partition, p.Timestamp = i, which
+		p.Partition, p.Timestamp = i, earliest
 		asked.Partitions = append(asked.Partitions, p)
 	}
 	request.Topics = append(request.Topics, asked)

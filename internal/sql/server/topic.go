@@ -143,8 +143,15 @@ func (e *engine) pollOrStall(old *replica) *replica {
 	return &r
 }
 
+var errClosed = errors.New("its topic has been deleted")
+
 // pollTopic returns a replica with the rows of one more fetch, or after an error the old one.
 func (e *engine) pollTopic(ctx context.Context, old *replica) (*replica, error) {
+	if old.topic.next.Closed { // As at a bad record, it has all that any replica can have. Its progress promises no row.
+		r, t := *old, *old.topic
+		r.topic, r.readAt, t.stopped = &t, time.Now().UnixMilli(), errClosed
+		return &r, nil
+	}
 	fetched, err := e.kafka.Fetch(ctx, old.topic.next)
 	if err != nil {
 		return old, err
@@ -171,18 +178,18 @@ func (e *engine) pollTopic(ctx context.Context, old *replica) (*replica, error) 
 // advanceInTopic follows the storing of a batch.
 func (r *replica) advanceInTopic(fetched kafka.Fetched, batch kafka.Batch) {
 	t, asked := r.topic, fetched.Asked.UnixMilli()-1 // More records can come within that millisecond.
-	t.atEnd = batch.Next >= fetched.Stable || batch.Next == t.next.Offset
-	t.next.Offset, t.partitions, t.stopped = batch.Next, fetched.Topic.Partitions(), nil
+	t.atEnd = batch.Next.Offset >= fetched.Stable || batch.Next.Offset == t.next.Offset
+	t.next.Position, t.partitions, t.stopped = batch.Next, fetched.Topic.Partitions(), nil
 	if n := len(batch.SetAside); n > 0 {
 		t.setAside, t.lastAside = t.setAside+n, batch.SetAside[n-1].Error()
 	}
-	r.readAt = max(r.readAt, t.stable.pursue(goal{fetched.Stable, asked}, batch.Next))
+	r.readAt = max(r.readAt, t.stable.pursue(goal{fetched.Stable, asked}, batch.Next.Offset))
 	if batch.Stopped != nil {
 		// It has all that any replica can have. If it said less, no move or commit could pass the store, nor could the cure.
 		t.stopped, r.readAt = errors.New(batch.Stopped.Error()), asked
 	}
 	// No segment has the rows of a new partition yet, so the progress stays where there was last known to be none.
-	if reached := t.end.pursue(goal{fetched.End, asked}, batch.Next); t.partitions <= t.next.Partitions {
+	if reached := t.end.pursue(goal{fetched.End, asked}, batch.Next.Offset); t.partitions <= t.next.Partitions {
 		r.progress = max(r.progress, min(reached, fetched.Topic.Asked.UnixMilli()-1))
 	}
 }

@@ -34,10 +34,16 @@ type Cluster struct {
 func Start(t testing.TB, partitions int32) *Cluster {
 	c := &Cluster{Cluster: kfake.MustCluster(kfake.NumBrokers(2), kfake.SeedTopics(partitions, Topic)), t: t}
 	t.Cleanup(c.Close)
-	c.Client = testkit.Must(kafka.NewClient(c.Brokers(), func(string) string { return "" }))
-	t.Cleanup(c.Client.Close)
+	c.Client = c.NewClient()
 	c.producer = c.Producer()
 	return c
+}
+
+// NewClient returns one that has heard nothing yet.
+func (c *Cluster) NewClient() *kafka.Client {
+	client := testkit.Must(kafka.NewClient(c.Brokers(), func(string) string { return "" }))
+	c.t.Cleanup(client.Close)
+	return client
 }
 
 // Brokers is as a flag has them.

@@ -1,0 +1,37 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/lab/cluster"
+	"github.com/tidemark/tidemark/internal/lab/cluster/clustertest"
+	"github.com/tidemark/tidemark/internal/sql/kafka/kafkatest"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestADeletedTopicsRowsAreSealedAndOutlastARestartOfTheirServer(t *testing.T) {
+	t.Parallel()
+	in := &ingested{t: t, topic: kafkatest.Start(t, 1), partitions: 1, sealed: t.TempDir()}
+	in.cluster = start(t, cluster.Options{Stores: 1, Routers: 1, Servers: 2, ServerFlags: []string{"--kafka", in.topic.Brokers()}})
+	in.produce("")
+	in.ingest("--seal-age=1h")
+	in.expect("SELECT count(*)::VARCHAR FROM clicks", "1")
+	in.produce(`,"page":"/new"`) // Its column shows that `ingest` has read it.
+	in.expect("SELECT count(page)::VARCHAR FROM clicks", "1")
+
+	testkit.Check(in.topic.DeleteTopic(kafkatest.Topic))
+	in.awaitMark("x_kafka_skip_lost")
+	in.set("x_kafka_skip_lost", "true")
+	clustertest.Eventually(t, clustertest.Patience, func() error { return in.checkSealed(2) })
+	for _, name := range []string{"server:0", "server:1"} {
+		in.cluster.Node(name).Kill()
+	}
+	testkit.Check(in.cluster.Node("server:0").Start())
+	in.expect("SELECT [count(*), count(page)]::VARCHAR FROM clicks", "[2, 1]")
+
+	testkit.Check(in.cluster.Node("server:1").Start())
+	testkit.Check(in.topic.CreateTopic(kafkatest.Topic, 1, nil))
+	in.topic.ProduceBy(in.topic.Producer(), 0, `{"n":2}`)
+	in.expect("SELECT list(n ORDER BY n)::VARCHAR FROM clicks", "[0, 1, 2]")
+	in.awaitMark("")
+}
