@@ -202,16 +202,13 @@ func (l *deltaLog) file(name string) (_ *File, err error) {
 	if added == nil {
 		return nil, nil //nolint:nilnil // As the interface says.
 	}
-	f := &File{Table: l.metadata.ID, Path: name, Bytes: added.Size, Rows: added.rows, Columns: l.table, Times: added.times, Partition: map[string]Value{}}
+	f := &File{Table: l.metadata.ID, Path: name, Bytes: added.Size, Rows: added.rows, Columns: l.table, Times: added.times}
 	if f.URI, err = l.uriOf(added.Path); err != nil {
 		return nil, err
 	}
 	f.origin = origin{l.reach.place(f.URI), added.ModificationTime}
-	for _, column := range l.table.Fields {
-		if l.metadata.isPartition(column) {
-			text := added.PartitionValues[column.Stored[0]]
-			f.Partition[column.Name] = Value{Text: text, Null: text == "", Unread: column.Type == "BLOB"}
-		}
+	if f.Partition, err = l.partitionOf(added); err != nil {
+		return nil, fmt.Errorf("%q: %w", name, err)
 	}
 	if added.DeletionVector != nil {
 		vector, err := l.deleteOf(added.DeletionVector)
@@ -220,6 +217,38 @@ func (l *deltaLog) file(name string) (_ *File, err error) {
 		return f, err
 	}
 	return f, nil
+}
+
+// partitionOf takes a column with no entry for NULL, as some writers mean it, unless another entry could have been meant for it.
+func (l *deltaLog) partitionOf(f *deltaFile) (map[string]Value, error) {
+	values, entries := map[string]Value{}, 0
+	for _, column := range l.table.Fields {
+		if !l.metadata.isPartition(column) {
+			continue
+		}
+		text, has := f.partitionValue(column)
+		if has {
+			entries++
+		}
+		values[column.Name] = Value{Text: text, Null: text == "", Unread: column.Type == "BLOB"}
+	}
+	if entries < len(values) && entries < len(f.PartitionValues) {
+		return nil, fmt.Errorf("its partitionValues are not for the columns %q", l.metadata.PartitionColumns)
+	}
+	return values, nil
+}
+
+// partitionValue matches a name in any case, as Delta does.
+func (f *deltaFile) partitionValue(column Field) (text string, has bool) {
+	if text, has = f.PartitionValues[column.Stored[0]]; has {
+		return text, true
+	}
+	for _, name := range slices.Sorted(maps.Keys(f.PartitionValues)) {
+		if strings.EqualFold(name, column.Stored[0]) {
+			return f.PartitionValues[name], true
+		}
+	}
+	return "", false
 }
 
 // uriOf returns where a path leads, if the log may reach that. The path is as the log has it, which is escaped.

@@ -129,7 +129,8 @@ func (l *deltaLog) takeStats(f *deltaFile) {
 	column := l.metadata.time
 	least, most := strings.Trim(string(stats.MinValues[column.Stored[0]]), `"`), strings.Trim(string(stats.MaxValues[column.Stored[0]]), `"`)
 	if l.metadata.isPartition(column) {
-		least, most = f.PartitionValues[column.Stored[0]], f.PartitionValues[column.Stored[0]]
+		least, _ = f.partitionValue(column)
+		most = least
 	}
 	// Writers cut times down to the millisecond, which is all that a range has.
 	parse, unit := millisOf, schema.Milliseconds

@@ -222,6 +222,12 @@ func (l *icebergLog) file(name string) (*File, error) {
 			f.Partition[column.Name] = value
 		}
 	}
+	if len(e.identities) > len(f.Partition) { // The others are of fields in structs, or of columns that were dropped.
+		f.members = maps.Clone(e.identities)
+		for _, column := range l.table.Fields {
+			delete(f.members, column.ID)
+		}
+	}
 	for _, d := range f.Deletes {
 		if _, err := l.table.withIDs(d.Equal); err != nil {
 			return nil, err

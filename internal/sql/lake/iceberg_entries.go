@@ -117,9 +117,7 @@ func (e *icebergEntry) setPartition(spec icebergSpec, values map[int]any) (isPar
 		}
 		given, has := values[field.ID]
 		value := icebergValue(given)
-		if day, isDate := given.(iceberg.Date); isDate { // Writers differ in whether a day is a date or an integer.
-			given = int32(day)
-		}
+		given = widest(given, field.Transform == "identity")
 		e.partition += fmt.Sprintf(" %t%q", value.Null, fmt.Sprint(given))
 		isPartitioned = isPartitioned || field.Transform != "void"
 		if field.Transform != "identity" {
@@ -134,6 +132,22 @@ func (e *icebergEntry) setPartition(spec icebergSpec, values map[int]any) (isPar
 		e.identities[field.Source] = value
 	}
 	return isPartitioned
+}
+
+// widest returns a partition's value in a form that is the same before and after its column is promoted.
+func widest(v any, isIdentity bool) any {
+	switch v := v.(type) {
+	case float32:
+		return float64(v)
+	case []byte:
+		return string(v)
+	case iceberg.Date:
+		if isIdentity {
+			return v.ToTime().UnixMicro()
+		}
+		return int32(v) // Writers differ in whether a day is a date or an integer.
+	}
+	return v
 }
 
 func icebergValue(v any) Value {

@@ -38,12 +38,14 @@ type icebergMetadata struct {
 }
 
 type icebergSpec struct {
-	ID     int `json:"spec-id"`
-	Fields []struct {
-		ID        int    `json:"field-id"`
-		Source    int    `json:"source-id"`
-		Transform string `json:"transform"`
-	} `json:"fields"`
+	ID     int              `json:"spec-id"`
+	Fields []partitionField `json:"fields"`
+}
+
+type partitionField struct {
+	ID        int    `json:"field-id"`
+	Source    int    `json:"source-id"`
+	Transform string `json:"transform"`
 }
 
 func readMetadata(ctx context.Context, uri string) (*icebergMetadata, error) {

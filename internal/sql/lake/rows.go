@@ -88,6 +88,7 @@ func (f *File) selectFrom(ctx context.Context, s *Scratch, path string) (string,
 	if f.Rows >= 0 && stored.rows != f.Rows {
 		return "", fmt.Errorf("it has %d rows, and its table's log states %d", stored.rows, f.Rows)
 	}
+	stored.members = f.members
 	named, values := make([]string, len(f.Columns.Fields)), map[int]string{}
 	for i, column := range f.Columns.Fields {
 		if values[column.ID], err = f.value(stored, column); err != nil {
@@ -101,16 +102,10 @@ func (f *File) selectFrom(ctx context.Context, s *Scratch, path string) (string,
 
 func (f *File) value(stored *storedFile, column Field) (string, error) {
 	sql, found, err := stored.column(column)
-	switch shared, isShared := f.Partition[column.Name]; {
-	case !isShared, found && !f.Columns.PartitionFirst:
-		return sql, err
-	case shared.Null:
-		return column.null(), nil
-	case shared.Unread:
-		return "", unsupported("a partition's value of the type %s that its file lacks (in %q)", column.Type, column.Name)
-	default:
-		return "CAST(" + duck.Text(shared.Text) + " AS " + column.sqlType() + ")", nil
+	if shared, isShared := f.Partition[column.Name]; isShared && (f.Columns.PartitionFirst || !found && err == nil) {
+		return shared.sql(column)
 	}
+	return sql, err
 }
 
 // LiveRows is their number, if the log says it. Otherwise those of [File.Select] must be counted.

@@ -16,6 +16,10 @@ type storedFile struct {
 	fields []parquetfile.Field
 	rows   int64
 	byID   bool
+	// anyCase says that names are Delta's, which match in any case.
+	anyCase bool
+	// members are its partition's values for the fields of structs, by their ids.
+	members map[int]Value
 	// from names its columns c0, c1 and so on, and each row's position, all under the alias.
 	from, alias string
 }
@@ -24,8 +28,9 @@ func fromParquet(path string) string {
 	return "FROM read_parquet(" + duck.Text(path) + ", hive_partitioning = false)"
 }
 
+// openStored takes a fetched copy, which it may change.
 func openStored(path, alias string, table *Columns) (*storedFile, error) {
-	file, err := os.Open(path)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +43,10 @@ func openStored(path, alias string, table *Columns) (*storedFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &storedFile{rows: foot.Rows(), alias: alias}
+	if err := foot.HideGeoNote(file, info.Size()); err != nil {
+		return nil, err
+	}
+	s := &storedFile{rows: foot.Rows(), alias: alias, anyCase: !table.ByID}
 	if s.fields, err = foot.Fields(); err != nil {
 		return nil, err
 	}
@@ -57,33 +65,64 @@ func openStored(path, alias string, table *Columns) (*storedFile, error) {
 }
 
 // place returns where a field is among some of the file's, or -1.
-func (s *storedFile) place(want Field, among []parquetfile.Field) int {
+func (s *storedFile) place(want Field, among []parquetfile.Field) (int, error) {
 	if s.byID {
-		return slices.IndexFunc(among, func(f parquetfile.Field) bool { return f.ID == want.ID })
+		return onlyMatch(want, among, func(f parquetfile.Field) bool { return f.ID == want.ID })
 	}
-	if i := slices.IndexFunc(among, func(f parquetfile.Field) bool { return slices.Contains(want.Stored, f.Name) }); i >= 0 || want.ID != 0 {
-		return i
+	// A rename adds its name at the end. So a file that has two of them is from when the later one was another field's.
+	for _, name := range want.Stored {
+		if i, err := onlyMatch(want, among, func(f parquetfile.Field) bool { return f.Name == name }); i >= 0 {
+			return i, err
+		}
 	}
-	// Delta's own names, unlike mapped ones, are of any case.
-	return slices.IndexFunc(among, func(f parquetfile.Field) bool { return strings.EqualFold(f.Name, want.Name) })
+	return onlyMatch(want, among, func(f parquetfile.Field) bool {
+		return s.anyCase && slices.ContainsFunc(want.Stored, func(name string) bool { return strings.EqualFold(f.Name, name) })
+	})
 }
 
-// column returns SQL for one of the table's columns, in its type. One that the file lacks is NULL.
-func (s *storedFile) column(want Field) (sql string, found bool, err error) {
-	i := s.place(want, s.fields)
-	if i < 0 {
-		return want.null(), false, nil
+func onlyMatch(want Field, among []parquetfile.Field, matches func(parquetfile.Field) bool) (int, error) {
+	i := slices.IndexFunc(among, matches)
+	if i >= 0 && slices.ContainsFunc(among[i+1:], matches) {
+		return i, fmt.Errorf("two of its fields could be the table's %q", want.Name)
 	}
-	sql, err = s.convert(fmt.Sprintf("%s.c%d", s.alias, i), s.fields[i], want, 0)
-	return sql, true, err
+	return i, nil
+}
+
+// column returns SQL for one of the table's columns, in its type.
+func (s *storedFile) column(want Field) (sql string, found bool, err error) {
+	i, err := s.place(want, s.fields)
+	switch {
+	case err != nil:
+	case i < 0:
+		sql, err = s.absent(want)
+	default:
+		sql, err = s.convert(fmt.Sprintf("%s.c%d", s.alias, i), s.fields[i], want, 0)
+	}
+	return sql, i >= 0, err
+}
+
+// absent returns SQL for a field that the file lacks. That is NULL, unless its partition has a value for it, or for a field in it.
+func (s *storedFile) absent(want Field) (string, error) {
+	if shared, isShared := s.members[want.ID]; isShared {
+		return shared.sql(want)
+	}
+	if want.Nested == parquetfile.Struct && s.sharesWithin(want) {
+		return s.structOf("", parquetfile.Field{}, want, 0)
+	}
+	return want.null(), nil
+}
+
+func (s *storedFile) sharesWithin(f Field) bool {
+	shared, isShared := s.members[f.ID]
+	return isShared && !shared.Null || slices.ContainsFunc(f.Fields, s.sharesWithin)
 }
 
 func (s *storedFile) convert(value string, have parquetfile.Field, want Field, depth int) (string, error) {
-	if have.Nested != want.Nested {
+	if have.Nested != want.Nested && have.Kind != parquetfile.Null {
 		return "", fmt.Errorf("its field %q is not nested as the table's %q is", have.Name, want.Name)
 	}
 	each := fmt.Sprint("each", depth)
-	switch want.Nested {
+	switch have.Nested {
 	case parquetfile.List:
 		element, err := s.convert(each, have.Fields[0], want.Fields[0], depth+1)
 		return fmt.Sprintf("list_transform(%s, lambda %s: %s)", value, each, element), err
@@ -92,24 +131,29 @@ func (s *storedFile) convert(value string, have parquetfile.Field, want Field, d
 		held, badValue := s.convert("struct_extract("+each+", 'value')", have.Fields[1], want.Fields[1], depth+1)
 		return fmt.Sprintf("map_from_entries(list_transform(map_entries(%s), lambda %s: {'key': %s, 'value': %s}))", value, each, key, held), errors.Join(badKey, badValue)
 	case parquetfile.Struct:
-		return s.convertStruct(value, have, want, depth)
+		members, err := s.structOf(value, have, want, depth)
+		return fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN %s END", value, members), err
 	}
-	if have.Bytes && want.Type == "VARCHAR" { // A cast would write escapes.
-		return "decode(" + value + ")", nil
-	}
-	return "CAST(" + value + " AS " + want.Type + ")", nil
+	return convertValue(value, have, want)
 }
 
-func (s *storedFile) convertStruct(value string, have parquetfile.Field, want Field, depth int) (_ string, err error) {
+func (s *storedFile) structOf(value string, have parquetfile.Field, want Field, depth int) (string, error) {
 	members := make([]string, len(want.Fields))
 	for i, member := range want.Fields {
-		sql := member.null()
-		if at := s.place(member, have.Fields); at >= 0 {
-			if sql, err = s.convert(fmt.Sprintf("struct_extract_at(%s, %d)", value, at+1), have.Fields[at], member, depth); err != nil {
-				return "", err
-			}
+		at, err := s.place(member, have.Fields)
+		if err != nil {
+			return "", err
+		}
+		var sql string
+		if at < 0 {
+			sql, err = s.absent(member)
+		} else {
+			sql, err = s.convert(fmt.Sprintf("struct_extract_at(%s, %d)", value, at+1), have.Fields[at], member, depth)
+		}
+		if err != nil {
+			return "", err
 		}
 		members[i] = duck.Text(member.Name) + ": " + sql
 	}
-	return fmt.Sprintf("CASE WHEN %s IS NOT NULL THEN {%s} END", value, strings.Join(members, ", ")), nil
+	return "{" + strings.Join(members, ", ") + "}", nil
 }

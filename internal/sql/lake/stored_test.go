@@ -22,11 +22,11 @@ func TestBareRepeatedFieldsAreListsAndUnmarkedBytesAreText(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "old.parquet")
 	testkit.Check(parquet.WriteFile(path, []row{{[]int32{1, 2}, []pair{{3, 4}}, []byte("é")}}))
-	second := Field{Nested: parquetfile.Struct, Fields: []Field{{Name: "B", Type: "BIGINT"}}}
+	second := Field{Nested: parquetfile.Struct, Fields: []Field{{Name: "B", Stored: []string{"B"}, Type: "BIGINT"}}}
 	f := File{URI: path, Bytes: testkit.Must(os.Stat(path)).Size(), Rows: 1, Columns: &Columns{Fields: []Field{
-		{Name: "Numbers", Nested: parquetfile.List, Fields: []Field{{Type: "BIGINT"}}},
-		{Name: "Pairs", Nested: parquetfile.List, Fields: []Field{second}},
-		{Name: "Text", Type: "VARCHAR"},
+		{Name: "Numbers", Stored: []string{"Numbers"}, Nested: parquetfile.List, Fields: []Field{{Type: "BIGINT"}}},
+		{Name: "Pairs", Stored: []string{"Pairs"}, Nested: parquetfile.List, Fields: []Field{second}},
+		{Name: "Text", Stored: []string{"Text"}, Type: "VARCHAR"},
 	}}}
 	sql, _, err := f.Select(t.Context(), &Scratch{Dir: dir})
 	testkit.Check(err)

@@ -25,8 +25,8 @@ type Field struct {
 	Nested Nesting
 	// Fields are a struct's, a list's element, or a map's key and value.
 	Fields []Field
-	// Bytes says that it is bytes which are not marked as text, or as anything else.
-	Bytes bool
+	// Kind is empty for a field with others in it.
+	Kind Kind
 }
 
 var errSchema = errors.New("its schema is damaged, or nested too deeply")
@@ -44,7 +44,6 @@ func fieldAt(elements []format.SchemaElement, depth int) (_ Field, rest []format
 	}
 	e, rest := &elements[0], elements[1:]
 	f := Field{Name: e.Name, ID: max(0, int(e.FieldID))}
-	f.Bytes = e.Type.Valid && e.Type.V == format.ByteArray && !e.ConvertedType.Valid && e.LogicalType.Value == nil
 	nested := nestingOf(e)
 	for range e.NumChildren.V {
 		member, after, err := fieldAt(rest, depth+1)
@@ -57,6 +56,7 @@ func fieldAt(elements []format.SchemaElement, depth int) (_ Field, rest []format
 		f.Fields, rest = append(f.Fields, member), after
 	}
 	if len(f.Fields) == 0 {
+		f.Kind = kindOf(e)
 		return f, rest, nil
 	}
 	f.Nested = nested
