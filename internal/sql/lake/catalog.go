@@ -87,12 +87,13 @@ func (c *Catalog) Children(ctx context.Context) (tables []source.Entry, _ error)
 func (c *Catalog) head(ctx context.Context) (Commit, error) {
 	var loaded struct {
 		Location string `json:"metadata-location"`
+		Metadata icebergState
 	}
 	if err := c.ask(ctx, "/"+url.PathEscape(c.table)+"?snapshots=refs", &loaded); err != nil {
 		return Commit{}, err
 	}
 	uri, err := uriOf(loaded.Location)
-	return Commit{URI: uri}, err
+	return Commit{URI: uri, stamp: loaded.Metadata.stamp()}, err
 }
 
 // ask gets what is below the namespace's tables.

@@ -143,7 +143,8 @@ func (f *File) savePositions(ctx context.Context, s *Scratch, d Delete) (path st
 	return path, os.WriteFile(path, text, 0o600)
 }
 
-func (d Delete) vector(ctx context.Context) (*dv.RoaringPositionBitmap, error) {
+func (d Delete) vector(ctx context.Context) (_ *dv.RoaringPositionBitmap, err error) {
+	defer survive(&err)
 	if d.URI == "" {
 		bitmap, isPortable := strings.CutPrefix(string(d.Inline), string(binary.LittleEndian.AppendUint32(nil, dv.DVMagicNumber)))
 		if !isPortable {

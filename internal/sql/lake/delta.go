@@ -29,7 +29,8 @@ type deltaLog struct {
 	protocol *deltaProtocol
 	metadata *deltaMetadata
 	table    *Columns
-	files    map[string]*deltaFile
+	// files are by [deltaLog.keyOf].
+	files map[string]*deltaFile
 }
 
 // deltaAction is a line of a commit, or a row of a checkpoint.
@@ -47,6 +48,8 @@ type deltaFile struct {
 	// A checkpoint may have ParsedStats alone.
 	Stats, ParsedStats string
 
+	// name is its path, unescaped.
+	name string
 	// These take the place of the statistics, which are large. rows is -1 if they did not say.
 	rows  int64
 	times *schema.Range
@@ -72,8 +75,29 @@ func (p *deltaProtocol) check() error {
 	return nil
 }
 
-func (l *deltaLog) columns() *Columns       { return l.table }
-func (l *deltaLog) names() iter.Seq[string] { return maps.Keys(l.files) }
+func (l *deltaLog) columns() *Columns { return l.table }
+
+func (l *deltaLog) names() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, f := range l.files {
+			if !yield(f.name) {
+				return
+			}
+		}
+	}
+}
+
+// keyOf is the same for each spelling of a file's name, such as x, /table/x and file:/table/x.
+func (l *deltaLog) keyOf(name string) string {
+	if !strings.HasPrefix(name, "/") && !strings.Contains(name, ":/") {
+		return name
+	}
+	uri, err := uriOf(name)
+	if err != nil { // It is refused if it is still there at the last commit.
+		return name
+	}
+	return strings.TrimPrefix(uri, l.reach.home)
+}
 
 func (l *deltaLog) read(ctx context.Context, c Commit, touch func(string)) error {
 	commits := map[int64]source.Entry{}
@@ -83,7 +107,7 @@ func (l *deltaLog) read(ctx context.Context, c Commit, touch func(string)) error
 	at, target := numberOf(deltaCommit, l.last.Name), numberOf(deltaCommit, c.name())
 	// Its last commit may have been cleaned up, or be that of a table which has since been made again.
 	if l.files == nil || at > target || commits[at].Stamp != l.last.Stamp {
-		for name := range l.files {
+		for name := range l.names() {
 			touch(name)
 		}
 		*l = deltaLog{time: l.time, reach: l.reach, files: map[string]*deltaFile{}}
@@ -153,9 +177,9 @@ func (l *deltaLog) apply(actions []deltaAction, touch func(string)) error {
 		if err != nil {
 			return err
 		}
-		if had := l.files[name]; had != nil && had.DeletionVector.id() == a.Remove.DeletionVector.id() {
-			delete(l.files, name)
-			touch(name)
+		if had := l.files[l.keyOf(name)]; had != nil && had.DeletionVector.id() == a.Remove.DeletionVector.id() {
+			delete(l.files, l.keyOf(name))
+			touch(had.name)
 		}
 	}
 	for _, a := range actions {
@@ -174,11 +198,15 @@ func (l *deltaLog) add(f *deltaFile, touch func(string)) error {
 	if err != nil {
 		return err
 	}
-	if had := l.files[name]; had != nil && had.DeletionVector.id() != f.DeletionVector.id() {
-		return fmt.Errorf("it has %q twice, with two deletion vectors", name)
+	if had := l.files[l.keyOf(name)]; had != nil {
+		if had.DeletionVector.id() != f.DeletionVector.id() {
+			return fmt.Errorf("it has %q twice, with two deletion vectors", name)
+		}
+		touch(had.name)
 	}
 	l.takeStats(f)
-	l.files[name] = f
+	f.name = name
+	l.files[l.keyOf(name)] = f
 	touch(name)
 	return nil
 }
@@ -189,17 +217,17 @@ func (l *deltaLog) setMetadata(next *deltaMetadata, touch func(string)) {
 		next.time = l.time.in(table)
 	}
 	if was := l.metadata; was != nil && (was.time.Type != next.time.Type || !slices.Equal(was.time.Stored, next.time.Stored) || was.ID != next.ID) {
-		for name, f := range l.files {
+		for _, f := range l.files {
 			f.times = nil
-			touch(name)
+			touch(f.name)
 		}
 	}
 	l.metadata = next
 }
 
 func (l *deltaLog) file(name string) (_ *File, err error) {
-	added := l.files[name]
-	if added == nil {
+	added := l.files[l.keyOf(name)]
+	if added == nil || added.name != name {
 		return nil, nil //nolint:nilnil // As the interface says.
 	}
 	f := &File{Table: l.metadata.ID, Path: name, Bytes: added.Size, Rows: added.rows, Columns: l.table, Times: added.times}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -79,6 +80,10 @@ func (l *deltaLog) readCheckpoint(ctx context.Context, c Commit, upTo int64, tou
 }
 
 func (l *deltaLog) readActions(ctx context.Context, conn *duck.Conn, path, kind string, touch func(string)) error {
+	kinds, err := conn.Describe(ctx, fromParquet(path))
+	if err != nil || !slices.ContainsFunc(kinds, func(c duck.Column) bool { return duck.Fold(c.Name) == duck.Fold(kind) }) {
+		return err // A part need not have a column for actions that it lacks.
+	}
 	rows := fmt.Sprintf("(SELECT %s.* %s WHERE %[1]s IS NOT NULL)", duck.Name(kind), fromParquet(path))
 	columns, err := conn.Describe(ctx, "FROM "+rows)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,11 +60,7 @@ func (f *Finder) Find(ctx context.Context, commit, name, hash string) (*File, er
 	if err != nil {
 		return nil, err
 	}
-	pattern := icebergCommit
-	if named.isDelta() {
-		pattern = deltaCommit
-	}
-	last, unlisted := newest(ctx, folder, pattern)
+	last, unlisted := newest(ctx, folder, named.pattern())
 	if named.isDelta() {
 		named.beside = last.beside
 	} else {
@@ -88,6 +85,10 @@ func (k *keptLog) find(name, hash string) *File {
 	}
 	if file, err := k.File(name); err == nil && file != nil && (file.Hash() == hash || file.FormerHash() == hash) {
 		return file
+	}
+	// A swap puts @VERSION after a name that is taken. The hash shows whether this is its file.
+	if at := strings.LastIndex(name, "@"); at >= 0 {
+		return k.find(name[:at], hash)
 	}
 	return nil
 }

@@ -1,13 +1,10 @@
 package lake
 
 import (
-	"bytes"
 	"cmp"
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"regexp"
 	"slices"
@@ -27,6 +24,8 @@ var (
 	deltaCommit = regexp.MustCompile(`^(\d{20})\.json$`)
 	// A table with no catalog has v3.metadata.json, and one with a catalog 00003-UUID.metadata.json.
 	icebergCommit = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[^/]+?)(?:\.gz)?\.metadata\.json(?:\.gz)?$`)
+	// A writer with no catalog first names it UUID.metadata.json, which may begin with decimal digits.
+	uncommitted = regexp.MustCompile(`^\d{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}\.`)
 )
 
 // ErrNoLog means that a folder is neither a Delta nor an Iceberg table.
@@ -36,7 +35,7 @@ var ErrNoLog = errors.New("it has no commit of a Delta or an Iceberg table")
 type Commit struct {
 	// URI is that of an Iceberg table's metadata file, or of a commit in a Delta log.
 	URI string
-	// stamp tells it from that of a table which was made again in the same place, unless it is fresh.
+	// stamp tells it from that of a table which was made again in the same place, unless it is fresh or has none.
 	stamp string
 	fresh bool
 	// beside lists its folder, unless a catalog named it.
@@ -53,9 +52,22 @@ func (c Commit) Folder() string { return c.URI[:strings.LastIndex(c.URI, "/")+1]
 func (c Commit) name() string  { return c.URI[len(c.Folder()):] }
 func (c Commit) isDelta() bool { return deltaCommit.MatchString(c.name()) }
 
+// IsListedBefore reports whether it is the highest in a listing that should have had a higher one, of which the URI is given.
+func (c Commit) IsListedBefore(uri string) bool {
+	other := Commit{URI: uri}
+	return c.beside != nil && other.Folder() == c.Folder() && numberOf(c.pattern(), other.name()) > numberOf(c.pattern(), c.name())
+}
+
+func (c Commit) pattern() *regexp.Regexp {
+	if c.isDelta() {
+		return deltaCommit
+	}
+	return icebergCommit
+}
+
 // numberOf returns a commit's place in its log, or -1 for any other name.
 func numberOf(pattern *regexp.Regexp, name string) int64 {
-	if !strings.Contains(name, ".json") { // Most are manifests.
+	if !strings.Contains(name, ".json") || uncommitted.MatchString(name) { // Most are manifests.
 		return -1
 	}
 	if parts := pattern.FindStringSubmatch(name); parts != nil {
@@ -113,7 +125,10 @@ var errNeedsCatalog = errors.New("only its catalog knows which is current: give 
 
 func newest(ctx context.Context, log source.Folder, pattern *regexp.Regexp) (Commit, error) {
 	entries, err := log.Walk(ctx)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+	if errors.Is(err, syscall.ENOTDIR) { // A plain file has its name.
+		return Commit{}, ErrNoLog
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		// A writer's temporary file may have gone under the walk, which is no sign that the log has.
 		if _, gone := log.Identity(); gone != nil {
 			return Commit{}, ErrNoLog
@@ -150,34 +165,4 @@ func (c Commit) witnesses() (names []string) {
 		}
 	}
 	return names
-}
-
-// mostLogBytes bounds one file of a log, unzipped.
-const mostLogBytes = 1 << 30
-
-func readAll(ctx context.Context, uri string) ([]byte, error) {
-	opened, err := source.Open(ctx, uri)
-	if err != nil {
-		return nil, fmt.Errorf("cannot read %q: %w", uri, err)
-	}
-	defer opened.Bytes.Close()
-	text, err := readBounded(opened.Bytes)
-	if err == nil && bytes.HasPrefix(text, []byte("\x1f\x8b")) {
-		var unzipped io.Reader
-		if unzipped, err = gzip.NewReader(bytes.NewReader(text)); err == nil {
-			text, err = readBounded(unzipped)
-		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot read %q: %w", uri, err)
-	}
-	return text, nil
-}
-
-func readBounded(r io.Reader) ([]byte, error) {
-	text, err := io.ReadAll(io.LimitReader(r, mostLogBytes+1))
-	if len(text) > mostLogBytes {
-		return nil, fmt.Errorf("it is over the limit of %d MiB", mostLogBytes>>20)
-	}
-	return text, err
 }

@@ -86,7 +86,7 @@ func (l *icebergLog) readFile(ctx context.Context, path string) ([]byte, error) 
 
 func (l *icebergLog) originOf(e *icebergEntry) origin { return origin{l.reach.place(e.uri), e.added} }
 
-// checkAlone refuses a folder that has the commits of two tables, since the highest may be that of one which was dropped.
+// checkAlone refuses a folder that has the commits of two tables, or two lines of commits, since the highest may have been abandoned.
 func (l *icebergLog) checkAlone(ctx context.Context, c Commit) error {
 	for _, name := range c.witnesses() {
 		if l.witnessed[name] {
@@ -99,6 +99,8 @@ func (l *icebergLog) checkAlone(ctx context.Context, c Commit) error {
 			return fmt.Errorf("%q: %w", name, err)
 		case other.UUID != l.metadata.UUID:
 			return fmt.Errorf("%q is of another table, and %w", name, errNeedsCatalog)
+		case other.Updated > l.metadata.Updated && !l.metadata.descendsFrom(name): // It was registered again at an older file.
+			return fmt.Errorf("%q is a later commit with a lower number, and %w", name, errNeedsCatalog)
 		}
 		l.witnessed[name] = true
 	}

@@ -34,7 +34,8 @@ type icebergEntry struct {
 // The ids of the columns in a file of position deletes.
 const deletedPathID, deletedPositionID = 2147483546, 2147483545
 
-func (l *icebergLog) readManifest(ctx context.Context, manifest iceberg.ManifestFile) (entries []*icebergEntry, _ error) {
+func (l *icebergLog) readManifest(ctx context.Context, manifest iceberg.ManifestFile) (entries []*icebergEntry, err error) {
+	defer survive(&err)
 	if len(manifest.KeyMetadata()) > 0 {
 		return nil, unsupported("encryption")
 	}
@@ -48,6 +49,9 @@ func (l *icebergLog) readManifest(ctx context.Context, manifest iceberg.Manifest
 	}
 	if int64(len(text)) != manifest.Length() { // Avro that is cut between two blocks passes for a shorter list.
 		return nil, fmt.Errorf("it has %d bytes, and should have %d", len(text), manifest.Length())
+	}
+	if text, err = withStrictNames(text); err != nil {
+		return nil, err
 	}
 	reader, err := iceberg.NewManifestReader(manifest, bytes.NewReader(text))
 	if err != nil {

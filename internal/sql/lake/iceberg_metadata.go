@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/apache/iceberg-go"
@@ -17,16 +18,18 @@ import (
 
 // icebergMetadata has what a reader needs of a metadata file. The library's own type is in a package that brings a query engine with it.
 type icebergMetadata struct {
+	icebergState
 	Format     int               `json:"format-version"`
-	UUID       string            `json:"table-uuid"`
 	Location   string            `json:"location"`
 	Properties map[string]string `json:"properties"`
 	SchemaID   int               `json:"current-schema-id"`
 	Schemas    []*iceberg.Schema `json:"schemas"`
 	OnlySchema *iceberg.Schema   `json:"schema"`
 	Specs      []icebergSpec     `json:"partition-specs"`
-	SnapshotID *int64            `json:"current-snapshot-id"`
-	Snapshots  []struct {
+	Ancestors  []struct {
+		Path string `json:"metadata-file"`
+	} `json:"metadata-log"`
+	Snapshots []struct {
 		ID      int64             `json:"snapshot-id"`
 		List    string            `json:"manifest-list"`
 		Key     string            `json:"key-id"`
@@ -35,6 +38,36 @@ type icebergMetadata struct {
 
 	// root is where the files below Location are now.
 	root string
+}
+
+// icebergState tells one commit from another. Its file's name does not: a table that is made again may have the same.
+type icebergState struct {
+	UUID       string `json:"table-uuid"`
+	SnapshotID *int64 `json:"current-snapshot-id"`
+	Updated    int64  `json:"last-updated-ms"`
+}
+
+// stamp is empty if the table's id is not known.
+func (s icebergState) stamp() string {
+	if s.UUID == "" {
+		return ""
+	}
+	if s.SnapshotID == nil {
+		s.SnapshotID = new(int64(noSnapshot))
+	}
+	return hashOf(s)
+}
+
+const noSnapshot = -1
+
+// descendsFrom reports whether a metadata file is among those that it remembers having come from.
+func (m *icebergMetadata) descendsFrom(name string) bool {
+	for _, ancestor := range m.Ancestors {
+		if strings.HasSuffix(ancestor.Path, "/"+name) {
+			return true
+		}
+	}
+	return false
 }
 
 type icebergSpec struct {
@@ -75,7 +108,7 @@ func readMetadata(ctx context.Context, uri string) (*icebergMetadata, error) {
 
 // manifestList is empty for a table that has no snapshot.
 func (m *icebergMetadata) manifestList() (string, error) {
-	if m.SnapshotID == nil || *m.SnapshotID == -1 {
+	if m.SnapshotID == nil || *m.SnapshotID == noSnapshot {
 		return "", nil
 	}
 	for _, s := range m.Snapshots {
@@ -92,11 +125,22 @@ func (m *icebergMetadata) manifestList() (string, error) {
 	return "", fmt.Errorf("it lacks its current snapshot, %d", *m.SnapshotID)
 }
 
-// checkTotals finds a manifest list that was cut after its header, which Avro does not show.
+// checkTotals finds a manifest list that was cut between two blocks, which Avro does not show.
+// A cut only takes files away, so a summary that counts too few is no sign of one.
 func (m *icebergMetadata) checkTotals(manifests map[string][]*icebergEntry) error {
+	listed := map[string]int{}
+	for _, entries := range manifests {
+		if len(entries) > 0 && entries[0].delete != nil { // A manifest has only one kind.
+			listed["total-delete-files"] += len(entries)
+		} else {
+			listed["total-data-files"] += len(entries)
+		}
+	}
 	for _, s := range m.Snapshots {
-		if total := s.Summary["total-data-files"]; s.ID == *m.SnapshotID && len(manifests) == 0 && total != "" && total != "0" {
-			return fmt.Errorf("%q lists no manifest, and its snapshot has %s files", s.List, total)
+		for _, total := range []string{"total-data-files", "total-delete-files"} {
+			if stated, err := strconv.Atoi(s.Summary[total]); s.ID == *m.SnapshotID && err == nil && stated > listed[total] {
+				return fmt.Errorf("%q may be cut short: it leads to %d files, and its snapshot's %s is %d", s.List, listed[total], total, stated)
+			}
 		}
 	}
 	return nil

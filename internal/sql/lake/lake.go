@@ -85,7 +85,7 @@ type Reader struct {
 
 // Read moves to a commit. It calls touch with the name of each file that may have come, gone or changed, apart from its columns.
 func (r *Reader) Read(ctx context.Context, c Commit, touch func(name string)) error {
-	if (r.log != nil || r.refusal != nil) && c.URI == r.at.URI && c.stamp == r.at.stamp && !r.at.fresh {
+	if (r.log != nil || r.refusal != nil) && c.URI == r.at.URI && c.stamp != "" && c.stamp == r.at.stamp && !r.at.fresh {
 		return r.refusal
 	}
 	if c.Folder() != r.at.Folder() {
@@ -99,7 +99,13 @@ func (r *Reader) Read(ctx context.Context, c Commit, touch func(name string)) er
 		r.log = &icebergLog{time: timeColumn{r.Time, r.Unit}, reach: within}
 	}
 	r.at, r.refusal = c, nil
-	err := r.log.read(ctx, c, touch)
+	err := func() (err error) {
+		defer survive(&err)
+		return r.log.read(ctx, c, touch)
+	}()
+	if read, is := r.log.(*icebergLog); is && c.beside == nil && read.metadata != nil {
+		r.at.stamp = read.metadata.stamp() // The file may not be the one that the catalog meant, if its name was used again.
+	}
 	if err == nil {
 		return nil
 	}

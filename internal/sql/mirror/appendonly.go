@@ -10,6 +10,9 @@ import (
 	"github.com/tidemark/tidemark/internal/synced"
 )
 
+// onlyGains reports whether this run's flags, or a watcher's, declare the table append-only.
+func (p *pass) onlyGains() bool { return p.cfg.AppendOnly.Has(p.name) || p.mark.AppendOnly }
+
 // checkOnlyAppended finds a broken promise. A file of the same size that could not be read does not show one: its server may have failed.
 func (p *pass) checkOnlyAppended(failures failures) error {
 	undecided := map[string]bool{}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,13 +28,21 @@ func jobsIn(entries []source.Entry) (jobs []job) {
 	return slices.Compact(jobs)
 }
 
-// checkJobs refuses to take away a file that an unfinished job may be replacing.
+// checkJobs refuses to add, change or drop a file where a job has not finished. Only an append-only table takes each file as it comes.
 func (p *pass) checkJobs(jobs []job) error {
+	if len(jobs) == 0 {
+		return nil
+	}
+	names := slices.Collect(maps.Keys(p.segments))
+	if !p.onlyGains() {
+		for _, f := range p.data {
+			names = append(names, f.Name)
+		}
+	}
+	changed := slices.DeleteFunc(names, func(name string) bool { return !p.removes(name) })
 	for _, j := range jobs {
-		for name := range p.segments {
-			if strings.HasPrefix(name, j.folder) && p.removes(name) {
-				return fmt.Errorf("files have gone or changed, and %q shows that their job has not finished; if it has died, mend the files and remove that", p.folder.URI(j.marker))
-			}
+		if slices.ContainsFunc(changed, func(name string) bool { return strings.HasPrefix(name, j.folder) }) {
+			return fmt.Errorf("files have come, gone or changed, and %q shows that their job has not finished; if it has died, mend the files and remove that", p.folder.URI(j.marker))
 		}
 	}
 	return nil

@@ -15,3 +15,18 @@ func TestNothingIsRemovedBesideAJobsMarker(t *testing.T) {
 		p.want(t, 0)
 	}
 }
+
+func TestNothingIsAddedBesideAJobsMarkerUnlessFilesOnlyCome(t *testing.T) {
+	p, folder := newPass(t)
+	folder.write("dt=1/a.parquet", 1)
+	folder.write("_temporary/0/b.parquet", 10)
+	p.wantHeld(t, "_temporary")
+	folder.move("_temporary", "_ended")
+	p.want(t, 1)
+	folder.move("_ended", "_temporary")
+	p.want(t, 1)
+	folder.move("_temporary/0/b.parquet", "dt=1/b.parquet")
+	p.wantHeld(t, "_temporary")
+	p.cfg.AppendOnly = Tables{"t"}
+	p.want(t, 11)
+}

@@ -43,7 +43,7 @@ func (cfg *Config) allowedTo(table string) (uris []string) {
 
 // hadLog reports whether a table is known to have a log, with no look at its folder.
 func (p *pass) hadLog() bool {
-	return p.cfg.hasCatalog() || p.settings[settingCommit] != "" && p.settings[settingSource] == p.folder.URI("") || p.followed != nil && !p.exists()
+	return p.cfg.hasCatalog() || p.settings[settingCommit] != "" && p.settings[settingSource] != "" || p.followed != nil && !p.exists()
 }
 
 func (l listing) showsLog() bool {
@@ -78,6 +78,11 @@ func (p *pass) prepareFromLog(ctx context.Context) (c client.Change, r Result, e
 		return c, r, formatError{errors.New("it is an Iceberg or Delta table, which servers of the last release cannot load: finish the upgrade first")}
 	case commit.Unproven && !p.cfg.NewestMetadata.Has(p.name):
 		return c, r, fmt.Errorf("%w: give --catalog, or --newest-metadata %s if its newest metadata file is always committed", errUnproven, p.name)
+	}
+	if last := p.settings[settingCommit]; commit.IsListedBefore(last) { // The table was made again, or else the listing is short.
+		if err := checkGone(ctx, last); err != nil {
+			return c, r, err
+		}
 	}
 	p.list, p.listing = fileList{word: byLog, commit: commit}, listing{}
 	if p.followed == nil {

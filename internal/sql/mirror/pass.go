@@ -291,7 +291,7 @@ func (p *pass) examine(ctx context.Context) error {
 	}
 	w := &workshop{turns: p.reading}
 	defer w.close()
-	if err := cmp.Or(p.checkNoLog(ctx), p.checkListingFits(p.list.files)); err != nil {
+	if err := cmp.Or(p.checkNoLog(ctx), p.checkListingFits(p.list.files), p.checkUnlisted(ctx)); err != nil {
 		return err
 	}
 	files, failures := p.read(ctx, w, p.list.files)

@@ -59,7 +59,7 @@ func (p *pass) confirm(ctx context.Context) error {
 		return p.changing(name)
 	}
 	// Files may come at any time to an append-only folder. Any other has a job under way.
-	if name, found := p.listing.gainedSince(first); found && p.list.word == byRun && !p.cfg.AppendOnly.Has(p.name) && !p.mark.AppendOnly {
+	if name, found := p.listing.gainedSince(first); found && p.list.word == byRun && !p.onlyGains() {
 		return p.changing(name)
 	}
 	return p.checkIntact(ctx)

@@ -61,11 +61,8 @@ func (p prefix) list(ctx context.Context, recursive bool) (entries []Entry, _ er
 	}
 	seen := map[string]bool{}
 	for object := range client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key, Recursive: recursive}) {
-		if minio.ToErrorResponse(object.Err).Code == minio.AccessDenied {
-			object.Err = fmt.Errorf("%w: %w", fs.ErrPermission, object.Err)
-		}
 		if object.Err != nil {
-			return nil, fmt.Errorf("listing %s: %w", p.URI(""), object.Err)
+			return nil, fmt.Errorf("listing %s: %w", p.URI(""), denied(object.Err))
 		}
 		below, asked := strings.CutPrefix(object.Key, p.key)
 		name, folder := strings.CutSuffix(below, "/")
@@ -82,6 +79,14 @@ func (p prefix) list(ctx context.Context, recursive bool) (entries []Entry, _ er
 		return nil, ctx.Err()
 	}
 	return entries, nil
+}
+
+// denied marks a refusal for lack of rights.
+func denied(err error) error {
+	if minio.ToErrorResponse(err).Code == minio.AccessDenied {
+		return fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	}
+	return err
 }
 
 func entryOf(name string, folder bool, object *minio.ObjectInfo) Entry {
@@ -104,7 +109,7 @@ func openObject(ctx context.Context, bucket, key string) (File, error) {
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return File{}, fs.ErrNotExist
 	} else if err != nil {
-		return File{}, err
+		return File{}, denied(err)
 	}
 	var same minio.GetObjectOptions
 	_ = same.SetMatchETag(info.ETag) // It fails only if the server gives none. Such an object is named by its checksum.

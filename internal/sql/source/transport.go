@@ -20,6 +20,9 @@ const (
 
 var errSilent = fmt.Errorf("a reply from S3 stalled for %v", longestSilence)
 
+// unreadHeaders are of no use here, and minio-go fails a whole reply if it cannot parse one. An uploader may have given any text.
+var unreadHeaders = []string{"Expires", "X-Amz-Tagging", "X-Amz-Tagging-Count", "X-Amz-Restore"}
+
 // wary makes the checks of a reply that minio-go does not. That would wait for a body for ever,
 // take any XML or HTML for a listing of no objects, and ask for one page without end.
 type wary struct{ http.RoundTripper }
@@ -30,6 +33,9 @@ func (w wary) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		cancel(nil)
 		return nil, err
+	}
+	for _, name := range unreadHeaders {
+		reply.Header.Del(name)
 	}
 	reply.Body = timedBody{reply.Body, cancel}
 	if query := request.URL.Query(); query.Has("list-type") && reply.StatusCode == http.StatusOK {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -71,9 +72,22 @@ func (w *walk) follow(link string) (name, target string, _ error) {
 			return "", "", err
 		}
 		link = filepath.Join(folder, base)
-		name = cmp.Or(w.names[link], name)
+		name = cmp.Or(w.nameOf(link), name)
 	}
 	return "", "", unix.ELOOP
+}
+
+// nameOf returns the name that a path has in the table, if any. It has one even if it came after the walk had read its folder.
+func (w *walk) nameOf(target string) string {
+	for above := target; ; above = filepath.Dir(above) {
+		name, reached := w.names[above]
+		switch below := strings.TrimPrefix(target[len(above):], "/"); {
+		case reached && (below == "" || !Hidden(below) || !Hidden(below+"/") && !isFile(target)):
+			return path.Join(name, below)
+		case reached, above == filepath.Dir(above):
+			return ""
+		}
+	}
 }
 
 // add lists a name and all below it. A link to a folder has no parent.
@@ -82,7 +96,11 @@ func (w *walk) add(ctx context.Context, name, target string, parent *unix.Stat_t
 	if err != nil {
 		return err
 	}
-	first, reached := w.names[target]
+	first := w.names[target]
+	if parent == nil {
+		first = w.nameOf(target)
+	}
+	reached := first != ""
 	if !reached {
 		w.names[target] = name
 	} else if first == "." && parent != nil {
@@ -120,12 +138,21 @@ func (w *walk) addChildren(ctx context.Context, folder, target string, stat *uni
 			if isLink {
 				w.fileLinks[len(w.entries)] = own
 			}
-			if err := w.add(ctx, name, own, stat); err != nil {
+			err := w.add(ctx, name, own, stat)
+			// A writer has renamed its temporary file. That is as if the walk had come a moment later.
+			hasGone := errors.Is(err, fs.ErrNotExist) && child.Type().IsRegular() && w.isStill(folder, stat)
+			if err != nil && !hasGone {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isStill reports whether a folder is the one that was read.
+func (w *walk) isStill(folder string, was *unix.Stat_t) bool {
+	now, err := w.stat(folder)
+	return err == nil && now.Dev == was.Dev && now.Ino == was.Ino
 }
 
 // addHidden lists nothing below a name. It may go at any time, and that is no error.
