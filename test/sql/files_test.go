@@ -154,7 +154,7 @@ func TestOnlyParquetFilesAreDataAndTheOthersAreNamed(t *testing.T) {
 	s.write("t/a.parquet", "SELECT 1 AS n")
 	s.write("t/none.parquet", "SELECT 1 AS n LIMIT 0")
 	s.save("t/void.parquet", written([]struct{}{}))
-	for _, name := range []string{"000000_0", "B.PARQUET", "c.parquet.gzip", "_temporary/0/a.parquet", ".a.parquet.crc", "a.parquet.tmp", "../loose.parquet"} {
+	for _, name := range []string{"000000_0", "B.PARQUET", "c.parquet.gzip", "_old/0/a.parquet", ".a.parquet.crc", "a.parquet.tmp", "../loose.parquet"} {
 		s.save("t/"+name, s.bytes("t/a.parquet"))
 	}
 	for name, text := range map[string]string{"_SUCCESS": "", "new.parquet": "", "README": "About this table"} {
