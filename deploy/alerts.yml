@@ -89,7 +89,7 @@ groups:
   - name: tidemark-routers
     rules:
       - alert: TidemarkRouterLagging
-        expr: tidemark_feed_age_seconds > 2 unless tidemark_feed_stale == 1
+        expr: tidemark_feed_age_seconds > 2 unless (tidemark_feed_stale == 1 and tidemark_feed_age_seconds >= 10)
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -97,7 +97,7 @@ groups:
           action: Check its CPU and its network to the store.
 
       - alert: TidemarkRouterStale
-        expr: tidemark_feed_stale == 1 and tidemark_feed_ready == 1
+        expr: tidemark_feed_stale == 1 and tidemark_feed_ready == 1 and tidemark_feed_age_seconds >= 10
         for: 10s
         labels: {severity: critical}
         annotations:

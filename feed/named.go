@@ -67,7 +67,7 @@ func (f *Feed) leased(version placement.Version, leased, tables []string) (*View
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch err := n.checkLease(now, version, leased); {
-	case errors.Is(err, ErrPending) && current.Stale(): // Queries would only pile up.
+	case errors.Is(err, ErrPending) && current.old(): // Queries would only pile up.
 		return nil, errCutOff
 	case err != nil:
 		return nil, err
@@ -76,7 +76,7 @@ func (f *Feed) leased(version placement.Version, leased, tables []string) (*View
 		n.noteRead(now, version, leased, current.lacks)
 		return current, nil
 	}
-	if n.leases.rechecking(now) && !current.Stale() {
+	if n.leases.rechecking(now) && !current.old() {
 		return nil, ErrPending
 	}
 	kept := n.shelf.find(now, version, tables)
@@ -89,7 +89,7 @@ func (f *Feed) leased(version placement.Version, leased, tables []string) (*View
 	}
 	state := current.state
 	state.Position, state.Snapshot, state.HoldFrom = logentry.Position{Version: version}, kept.readable(current.Snapshot), 0
-	view := &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: current.replaced}
+	view := &View{Snapshot: state.Snapshot, state: state, feed: f, replaced: current.replaced, status: current.status, unleased: current.unleased}
 	n.noteRead(now, version, leased, view.lacks)
 	return view, nil
 }

@@ -60,7 +60,7 @@ func (r *recent) setBudget(bytes int) {
 
 // At returns a view of the given version, so that a retry can be planned on the
 // version of its first attempt, whichever follower planned that. The view has that
-// version's age. With tables, it may hold only those, which costs far less.
+// version's age, and is stale while the current one has no lease. With tables, it may hold only those, which costs far less.
 //
 // It has every version since this follower caught up, for 20 s after the next one
 // came, within Config.RecentBytes. Any other gets [ErrGone]. One that is still to
@@ -91,6 +91,9 @@ func (f *Feed) AtWithin(work int, version placement.Version, tables ...string) (
 	view, err := f.rebuild(work, version, tables)
 	if err != nil {
 		return nil, fmt.Errorf("version %d: %w", version, err)
+	}
+	if f.View().unleased {
+		return cmp.Or(view.marked, view), nil // A view that was kept may be marked already.
 	}
 	return view, nil
 }

@@ -90,8 +90,11 @@ var corruptions = map[string]func(r *record){
 	"age: a pause is not counted": func(r *record) {
 		r.Faults[0].Kind, r.Answers[3].span, r.Answers[3].Answer = "pause", seconds(21, 35.1), r.Answers[2].Answer
 	},
-	"stale: old but unmarked":           func(r *record) { r.Answers[2].Answer.Age = 10_001 },
-	"stale: cut off but unmarked":       func(r *record) { r.Answers[3].Answer.Stale, r.Answers[3].Answer.Age = false, 9950 },
+	"stale: old but unmarked":     func(r *record) { r.Answers[2].Answer.Age = 10_001 },
+	"stale: cut off but unmarked": func(r *record) { r.Answers[3].Answer.Stale, r.Answers[3].Answer.Age = false, 9950 },
+	"stale: a due change is hidden by a cut": func(r *record) {
+		r.Answers[3].span, r.Answers[3].Answer.Stale, r.Answers[3].Answer.Age = seconds(25, 25.01), false, 5100
+	},
 	"barrier: old after a restart":      func(r *record) { r.Answers[4].Answer = r.Answers[3].Answer },
 	"barrier: ready while cut off":      func(r *record) { r.Faults[1].span, r.Writes[1].Attempts[0].span = seconds(24, 26.1), seconds(40, 41) },
 	"bounds: below min_version":         func(r *record) { r.Answers[2].Query.MinVersion = 3 },

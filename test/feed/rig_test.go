@@ -150,7 +150,7 @@ func (r *rig) checkAnswers() {
 		for _, c := range r.versions {
 			if c.version <= *a.Version {
 				want = c
-			} else if behind := a.sent.Sub(c.ackedAt); behind > time.Duration(a.AgeMS+1)*time.Millisecond || behind > feed.StaleAfter && !a.Stale {
+			} else if behind := a.sent.Sub(c.ackedAt); behind > time.Duration(a.AgeMS+1)*time.Millisecond || behind > promise && !a.Stale {
 				r.t.Fatalf("router %d lacks version %d after %v, and says %+v", a.router, c.version, behind, a.Answer)
 			}
 		}

@@ -1,7 +1,6 @@
 package follower
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
@@ -9,7 +8,7 @@ import (
 
 // An outage frees a follower from its lease, but not from what it has been told. If the store went on answering
 // for long after it named a version that the follower lacks, that version may have come due: it is a debt, and
-// the lease binds until it is paid. If the outage came sooner, the follower answers, but as stale if a survey named the version.
+// the lease binds until it is paid. If the outage came sooner, the follower answers as stale.
 //
 // See journal/held-through-an-outage.md.
 
@@ -84,20 +83,4 @@ func (m *Machine) payDebt(v *View) {
 	if v.Position.Version >= m.debt.version || m.leasedAt(v) >= m.debt.askedAt || v.Superseded {
 		m.debt = debt{}
 	}
-}
-
-// lacksAcknowledged reports whether the newest survey named a version that the view lacks.
-func (m *Machine) lacksAcknowledged(v *View) bool {
-	for _, q := range slices.Backward(m.proofs.asks) {
-		if q.surveyed {
-			return q.bound() > v.Position.Version
-		}
-	}
-	return false
-}
-
-// lapsedInContact reports whether queries have been held while the follower heard the store, and no lease
-// has covered that time since. A change may have come due then, though nothing named it.
-func (m *Machine) lapsedInContact(v *View) bool {
-	return m.contact.heldAt >= m.leasedAt(v).Add(DueWithin)
 }

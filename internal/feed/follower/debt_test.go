@@ -60,8 +60,8 @@ func TestAnOutageGivesNoFreshAnswerWithoutAChangeThatIsKnownToBeAcknowledged(t *
 		"it has just come due":           {DueWithin - askEvery, answers{proofOfHead, headAcknowledged}, "held"},
 		"no survey says that it is not":  {2 * DueWithin, answers{proofOfHead}, "held"},
 		"it was acknowledged just now":   {askEvery, answers{proofOfHead, headAcknowledged}, "stale"},
-		"it was only committed just now": {askEvery, answers{proofOfHead}, "fresh"},
-		"its writer still waits":         {2 * DueWithin, answers{proofOfHead, writersWait}, "fresh"},
+		"it was only committed just now": {askEvery, answers{proofOfHead}, "stale"},
+		"its writer still waits":         {2 * DueWithin, answers{proofOfHead, writersWait}, "stale"},
 	} {
 		for kind, tick := range outages {
 			t.Run(name+"/"+kind, func(t *testing.T) {
@@ -69,12 +69,8 @@ func TestAnOutageGivesNoFreshAnswerWithoutAChangeThatIsKnownToBeAcknowledged(t *
 				s.write()
 				s.crawl(c.lacked, c.answers...)
 				for began := s.now; s.now.Sub(began) < 2*StaleAfter; tick(s) {
-					want := c.want
-					if want == "fresh" && s.now.Sub(s.view.ProvenAt) >= StaleAfter {
-						want = "stale"
-					}
-					if got := s.queriesGet(); got != want && (s.now.Sub(began) >= DueWithin || got == "held") {
-						t.Fatalf("%v into the outage queries are %s, want %s", s.now.Sub(began), got, want)
+					if got := s.queriesGet(); got != c.want && (s.now.Sub(began) >= DueWithin || got == "held") {
+						t.Fatalf("%v into the outage queries are %s, want %s", s.now.Sub(began), got, c.want)
 					}
 				}
 			})

@@ -100,3 +100,16 @@ func TestQuickFramesWithNoGapBetweenThemAreABacklog(t *testing.T) {
 		t.Errorf("more may have been on its way, and queries are %s", got)
 	}
 }
+
+// The numbers in a survey are of the store's history, which may have given the follower's to other changes.
+func TestASurveyOfAnotherHistoryLeavesNoAnswerUnmarked(t *testing.T) {
+	s := newScript(t)
+	s.floor.Lost = true
+	for range 2 * DueWithin / TickEvery {
+		s.outage("cut off", TickEvery)
+		s.ReceiveAside(s.now, 0, writersWait(s))
+	}
+	if got := s.queriesGet(); got != "stale" {
+		t.Errorf("queries are %s", got)
+	}
+}

@@ -53,7 +53,7 @@ func TestALinkThatStretchesSmallChangesAndIsThenCutHoldsQueriesUntilTheStoreIsBa
 	s.answer(1)
 	s.Receive(s.now, 1, last)
 	s.outage("cut off", 2*DueWithin)
-	if got := s.queriesGet(); got != "fresh" {
+	if got := s.queriesGet(); got != "stale" {
 		t.Errorf("it has every change, and in the next outage queries are %s", got)
 	}
 }

@@ -68,8 +68,8 @@ func TestSessionsThatTakeTurnsOnASlowLinkHoldQueriesThroughTheCut(t *testing.T) 
 	s.staysHeld(t, 2*StaleAfter)
 }
 
-// Its inputs are the same in both cases, and an outage must hold no query. So it answers, and its age says what it may lack.
-// It marks its answers stale in time, and holds queries from the first byte that shows the link to be alive.
+// Its inputs are the same in both cases, and an outage must hold no query. So it answers, as stale once a change may be due.
+// It holds queries from the first byte that shows the link to be alive.
 func TestALinkThatBringsNothingCannotBeToldFromAnOutage(t *testing.T) {
 	for _, silence := range []time.Duration{3 * time.Second, StaleAfter + time.Second} {
 		stopped, slowed := newScript(t), newScript(t)
@@ -78,7 +78,7 @@ func TestALinkThatBringsNothingCannotBeToldFromAnOutage(t *testing.T) {
 			stopped.outage("cut off", TickEvery)
 			slowed.outage("cut off", TickEvery)
 			into, want := slowed.now.Sub(written), "fresh"
-			if slowed.now.Sub(slowed.view.ProvenAt) >= StaleAfter {
+			if slowed.now.Sub(slowed.view.ProvenAt) >= DueWithin {
 				want = "stale"
 			}
 			if slowed.queriesGet() != want || stopped.queriesGet() != want || slowed.view.ProvenAt > written {
@@ -138,8 +138,8 @@ func TestASilentSourceKeepsItsSessionUnlessAnotherMemberShowsTheLinkToBeClear(t 
 }
 
 // Each case is an outage in one run, and in the other a link that slows as a change is acknowledged. The inputs are the same,
-// so it answers in both. Its age then says that a change may be due.
-func TestWhatAnOutageAlsoBringsCannotBeToldFromOne(t *testing.T) {
+// so it answers in both, and must mark both.
+func TestWhatAnOutageAlsoBringsLeavesNoAnswerUnmarked(t *testing.T) {
 	frame := func(msg func(*script) feedwire.Message) func(*script) {
 		return func(s *script) {
 			underWay := msg(s)
@@ -166,7 +166,7 @@ func TestWhatAnOutageAlsoBringsCannotBeToldFromOne(t *testing.T) {
 			began := s.now
 			bring(s)
 			s.outage("cut off", packetTakes-TickEvery)
-			if got := s.queriesGet(); got != "fresh" || s.view.ProvenAt > began || s.now.Sub(began) < DueWithin {
+			if got := s.queriesGet(); got != "stale" || s.view.ProvenAt > began || s.now.Sub(began) < DueWithin {
 				t.Errorf("%v on, after %s, queries are %s, as of %v", s.now.Sub(began), name, got, s.view.ProvenAt.Sub(began))
 			}
 		}

@@ -150,6 +150,8 @@ func (j *shareJudge) judge(x *recording.Exchange) (Rule, error) {
 		return Covers, fmt.Errorf("the log has only versions %d to %d", j.model.Base, j.model.Head)
 	case *a.Version < j.acks.before(x.Sent-micros(a.AgeMS+1)*recording.Millisecond).version:
 		return Freshness, errors.New("it lacks a change acknowledged before the time as of which it claims to be fresh")
+	case !a.Stale && *a.Version < j.acks.before(x.Sent-maxLag).version:
+		return Freshness, errors.New("it lacks a change acknowledged over 2 s before, and is not marked stale")
 	case !a.Stale && micros(a.AgeMS)*recording.Millisecond > maxFresh:
 		return Freshness, errors.New("it is not marked stale")
 	}

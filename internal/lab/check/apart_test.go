@@ -80,7 +80,8 @@ func TestAShareOfAnswersIsHeldToThePromises(t *testing.T) {
 		"backwards":            {exchanges: all{merged(0.5, 11, kept, coming), merged(0.6, 10, kept, going)}, rule: check.Forward},
 		"a false age":          {exchanges: all{merged(2, 10, kept, going)}, rule: check.Freshness},
 		"old and unmarked":     {exchanges: all{with(right, func(a *client.Answer) { a.AgeMS = 10_001 })}, rule: check.Freshness},
-		"late":                 {exchanges: all{with(merged(3.1, 10, kept, going), func(a *client.Answer) { a.AgeMS = 3000 })}, overdue: true},
+		"late":                 {exchanges: all{with(merged(3.1, 10, kept, going), func(a *client.Answer) { a.AgeMS, a.Stale = 3000, true })}, overdue: true},
+		"late and unmarked":    {exchanges: all{with(merged(3.1, 10, kept, going), func(a *client.Answer) { a.AgeMS = 3000 })}, overdue: true, rule: check.Freshness},
 	} {
 		t.Run(name, func(t *testing.T) {
 			anyOverdue := false

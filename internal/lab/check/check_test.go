@@ -77,6 +77,18 @@ var broken = []edit{
 		s.fault(trace.Pause, 2, 15, "m0", "m2")
 		s.ask(answer(13, 11, "a", "b", "c"))
 	}},
+	{"a router that is cut off lacks a due change, with no mark", check.Freshness, func(s *story) {
+		s.fault(trace.Cut, 19, 24, "r")
+		s.ask(aged(answer(23, 11, "a", "b", "c"), 4, false))
+	}},
+	{"an outage hides a due change, with no mark", check.Freshness, func(s *story) {
+		s.fault(trace.Kill, 20.01, 24, "m0", "m1")
+		s.ask(aged(answer(23, 11, "a", "b", "c"), 4, false))
+	}},
+	{"a router is stale for 11 s with one member down", check.Unexplained, func(s *story) {
+		s.fault(trace.Kill, 2, 18, "m0")
+		s.ask(aged(answer(14, 11, "a", "b", "c"), 11, true))
+	}},
 	{"a paused router wakes and claims to be fresh", check.Freshness, func(s *story) {
 		s.fault(trace.Pause, 12, 24, "r")
 		s.ask(answer(24.1, 11, "a", "b", "c"))
@@ -170,7 +182,11 @@ var excused = []edit{
 	}},
 	{name: "the quorum is lost just after an acknowledgement", do: func(s *story) {
 		s.fault(trace.Kill, 20.01, 24, "m0", "m1")
-		s.ask(aged(answer(23, 11, "a", "b", "c"), 4, false))
+		s.ask(aged(answer(23, 11, "a", "b", "c"), 4, true))
+	}},
+	{name: "an election outlasts a lease", do: func(s *story) {
+		s.fault(trace.Kill, 12, 18, "m0")
+		s.ask(aged(answer(14.1, 11, "a", "b", "c"), 2.2, true))
 	}},
 	{name: "a restarted router refuses until the store is back", do: func(s *story) {
 		s.fault(trace.Kill, 2, 3, "r")

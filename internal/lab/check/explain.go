@@ -16,7 +16,9 @@ func (j *judge) explain() {
 	cutOff := func() bool {
 		return router.troubled.meets(s.due, s.done) || j.schedule.outages.meets(s.due-j.schedule.recovery, s.done)
 	}
-	if s.stale && s.versioned && !cutOff() {
+	// An election can outlast a lease, though a quorum is up throughout.
+	electing := func() bool { return s.age >= maxLag && s.age < maxFresh && j.schedule.elections.meets(s.due, s.done) }
+	if s.stale && s.versioned && !cutOff() && !electing() {
 		j.complain(Unexplained, "the answer is stale (%d ms old), yet the router could reach a quorum", x.Answer.AgeMS)
 	}
 	switch missing := x.Answer.Missing; {
@@ -29,7 +31,7 @@ func (j *judge) explain() {
 	case missing == nil || missing.Count == 0:
 		j.complain(Unexplained, "no fault explains HTTP %d after %.0f ms: %s%s", x.HTTP, s.wait.Millis(), x.Answer.Reason, x.Error)
 	case j.sourced(): // Its data changes behind the store's back, which rightly keeps replicas offline.
-	case s.stale: // Servers may by now have unloaded what its version lists.
+	case s.stale && s.age >= maxFresh: // Servers may by now have unloaded what its version lists.
 	default:
 		j.explainMissing(missing)
 	}

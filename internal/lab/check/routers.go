@@ -94,7 +94,7 @@ func (c *checker) checkCurrent(router string, seen []sighting) {
 			return behind(rule, m, m.at, why)
 		}
 		owed := due.before(s.sent)
-		behind(Lag, owed, owed.at-maxLag, "and it was connected for the next 2 s")
+		late := behind(Lag, owed, owed.at-maxLag, "and it was connected for the next 2 s")
 		if s.outcome < partial {
 			continue
 		}
@@ -104,6 +104,7 @@ func (c *checker) checkCurrent(router string, seen []sighting) {
 		switch {
 		case acked(Freshness, s.sent-s.age-recording.Millisecond, "before the time as of which it claims to be fresh"):
 		case s.stale:
+		case !late && acked(Freshness, s.sent-maxLag, "over 2 s before, and the answer is not stale"):
 		case s.age > maxFresh || severed.covers(s.sent-maxFresh, s.done):
 			c.flag(Freshness, "%s had gone over 10 s without the store at %.3f s, yet its answer is not stale", router, seconds(s.sent))
 		}

@@ -16,6 +16,8 @@ type schedule struct {
 	// outages is when the store may have had no quorum, and blackouts when it
 	// surely had none.
 	outages, blackouts spans
+	// elections is when the members may have had no leader.
+	elections spans
 }
 
 type node struct {
@@ -101,6 +103,7 @@ func (s *schedule) findOutages(byNode map[string][]recording.Fault, members []st
 	tooMany := (len(members) + 1) / 2
 	s.blackouts = atLeast(tooMany, severed)
 	fewFaulted, fewOut, anyOut := atLeast(tooMany, faulted), atLeast(tooMany, out), atLeast(1, out)
+	s.elections = anyOut
 	for _, f := range faults {
 		if !fewOut.meets(f.Began, f.Began) {
 			continue

@@ -15,7 +15,7 @@ const (
 	Covers      Rule = "covers"      // 1: an answer accounts for exactly the segments of its version.
 	Forward     Rule = "forward"     // 2: a router's versions never go back.
 	Lag         Rule = "lag"         // 3: a connected router has a change within 2 s.
-	Freshness   Rule = "freshness"   // 4: an old view is marked stale, and age_ms is true.
+	Freshness   Rule = "freshness"   // 4: a view that is old or lacks a due change is marked stale, and age_ms is true.
 	Barrier     Rule = "barrier"     // 4: a restarted router catches up before it answers.
 	Replica     Rule = "replica"     // 5: queries go only to replicas listed as online.
 	Durable     Rule = "durable"     // The log is dense, and holds exactly what was acknowledged.

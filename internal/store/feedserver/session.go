@@ -38,7 +38,7 @@ func (s *Server) serveSession(w http.ResponseWriter, r *http.Request) {
 		s.cfg.Logger.Warn("cannot limit a feed session's unsent bytes", "from", r.RemoteAddr, "error", err)
 	}
 	defer context.AfterFunc(s.stopped, func() { conn.Close() })()
-	if err := s.converse(conn, bufio.NewReader(conn), feedwire.IsOnlooker(r.Header)); errors.Is(err, feedwire.ErrCorrupt) {
+	if err := s.converse(netx.InPackets(conn), bufio.NewReader(conn), feedwire.IsOnlooker(r.Header)); errors.Is(err, feedwire.ErrCorrupt) {
 		s.cfg.Logger.Warn("closed a feed session", "from", r.RemoteAddr, "error", err)
 	}
 }
