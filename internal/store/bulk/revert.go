@@ -128,7 +128,7 @@ func (r *reversion) attempt(ctx context.Context) error {
 	r.heedOverlaps()
 	u := &undoer{
 		head: head, run: r.run, from: r.request.From, later: r.job.later, name: r.name, partial: r.request.Partial, otherRows: r.request.OtherRows,
-		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{},
+		sizes: map[string]int{}, declared: map[string]bool{}, renumbered: map[string]bool{}, keptNew: map[string]bool{}, described: map[string]bool{},
 		early: map[string]undoOp{}, late: map[string]undoOp{}, returning: segmentsByTable{},
 	}
 	u.undoServers()

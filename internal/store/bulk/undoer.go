@@ -33,6 +33,8 @@ type undoer struct {
 	declared   map[string]bool // Servers brought back.
 	sizes      map[string]int  // The change in each table's.
 	renumbered map[string]bool // Tables that get back segments with partitions.
+	keptNew    map[string]bool // Tables that keep data which the run gave them.
+	described  map[string]bool // Tables that get back a setting which describes their data.
 	parted     error           // Why the revert needs force for a hybrid table, if it does.
 	kept       int
 	keptNames  []string
@@ -143,6 +145,7 @@ func (u *undoer) undoSegments() {
 			if step.blocked || step.moved || (broken && !u.partial) {
 				u.keep(step.ref.Table + "/" + step.ref.Name)
 				u.keptData.add(u.keptTrade(step.ref))
+				u.keptNew[step.ref.Table] = u.keptNew[step.ref.Table] || u.run.filled[step.ref]
 				continue
 			}
 			u.undone.add(u.run.tradeOf(step.ref))

@@ -1,0 +1,72 @@
+package bulk
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/synced"
+	"github.com/tidemark/tidemark/internal/testkit"
+)
+
+func TestARevertKeepsTheSettingsThatLaterDataIsReadBy(t *testing.T) {
+	type settings = map[string]string
+	set := func(s settings) client.Op { return setting("t", s) }
+	first, second, third := putOn("x", "t", "day-1", "1"), putOn("x", "t", "day-2", "2"), putOn("x", "t", "day-3", "3")
+	for name, c := range map[string]struct {
+		before, reverted, later []client.Op
+		want                    settings
+		kept                    bool
+	}{
+		"columns, with no later load": {
+			before:   []client.Op{first, set(settings{"x_sql1_00": "old"})},
+			reverted: []client.Op{second, set(settings{"x_sql1_00": "new"})},
+			want:     settings{"x_sql1_00": "old"},
+		},
+		"columns, with a later load": {
+			before:   []client.Op{first, set(settings{"x_sql1_00": "old", "x_owner": "old"})},
+			reverted: []client.Op{second, set(settings{"x_sql1_00": "new", "x_owner": "new"})},
+			later:    []client.Op{third},
+			want:     settings{"x_sql1_00": "new", "x_owner": "old"}, kept: true,
+		},
+		"columns, of which one piece was set since": {
+			before:   []client.Op{first, set(settings{"x_sql1_00": "old", "x_sql1_01": "old"})},
+			reverted: []client.Op{set(settings{"x_sql1_00": "new", "x_sql1_01": "new"})},
+			later:    []client.Op{set(settings{"x_sql1_01": "newer"})},
+			want:     settings{"x_sql1_00": "new", "x_sql1_01": "newer"}, kept: true,
+		},
+		"the end of a folder's ownership": {
+			before:   []client.Op{first, set(settings{synced.SettingSource: "folder"})},
+			reverted: []client.Op{set(settings{synced.SettingSource: ""})},
+			later:    []client.Op{second},
+			want:     settings{}, kept: true,
+		},
+		"a topic's first version": {
+			before:   []client.Op{putOn("x", "other", "a", "0")},
+			reverted: []client.Op{first, set(settings{"x_kafka_topic": "clicks", "x_sql1_00": "new"})},
+			later:    []client.Op{second},
+			want:     settings{"x_kafka_topic": "clicks", "x_sql1_00": "new"}, kept: true,
+		},
+		"the end of a pass": {
+			before:   []client.Op{first, set(settings{synced.SettingSource: "folder", synced.SettingPending: "loading"})},
+			reverted: []client.Op{second, set(settings{synced.SettingPending: ""})},
+			want:     settings{synced.SettingSource: "folder"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newRowModel(t.TempDir())
+			m.apply(c.before...)
+			m.apply(c.reverted...)
+			version := m.History.Extent().Head
+			if c.later != nil {
+				m.apply(c.later...)
+			}
+			result := testkit.Must(m.Revert(t.Context(), client.Revert{From: version, To: version, Force: true}))
+			_, head := m.History.Head()
+			if got := head.Table("t").Settings(); !maps.Equal(got, c.want) || slices.Contains(result.KeptNames, "table t") != c.kept {
+				t.Errorf("the settings are %v, and it kept %q", got, result.KeptNames)
+			}
+		})
+	}
+}
