@@ -30,12 +30,27 @@ func (r *Router) remember(id string, j *job, o scatter.Outcome, answer []byte) {
 		},
 		Answer: slices.Concat(answer, closing), id: id,
 	}
+	if r.cfg.Secret != "" {
+		latest.Answer = withoutServersWords(latest.Answer, o.Reason)
+	}
 	r.incompletes.add(latest)
 	r.noteOutdated(&o)
 	r.logIncomplete.Do(func() {
 		r.cfg.Logger.Warn("incomplete answer", "request_id", latest.id, "table", latest.Query.Table,
 			"status", o.Status, "reason", o.Reason, "version", o.Version, "missing", o.Missing.Count)
 	})
+}
+
+// withoutServersWords makes an answer fit for a reader who may see no rows. A server's error can quote one.
+func withoutServersWords(sent json.RawMessage, reason scatter.Reason) json.RawMessage {
+	var a client.Answer
+	_ = json.Unmarshal(sent, &a) // The router wrote it.
+	a.Error = refusals[reason].text
+	if a.Missing != nil {
+		a.Missing.Errors = nil
+	}
+	kept, _ := json.Marshal(a) // It was JSON.
+	return kept
 }
 
 func (l *incompletes) serveList(w http.ResponseWriter, _ *http.Request) {

@@ -51,7 +51,32 @@ func (a *attempt) filterOf(table string) (filter order.Filter, given bool) {
 				"the token filters table %.100q, which does not exist: a table that only * gives may share its rows, so the token must name that one", whole)}
 		}
 	}
+	// Nor does anything mark a former half, or a table that is to be swapped in.
+	for whole, ofWhole := range a.Grant.Tables {
+		if whole != tenant.AnyTable && len(ofWhole) > 0 && a.showsMore(table, filter, ofWhole) && a.isHybridOrHalf(whole) {
+			return nil, false
+		}
+	}
 	return filter, a.rightsErr == nil
+}
+
+func (a *attempt) isHybridOrHalf(table string) bool {
+	isIn := func(whole string, halves []string) bool {
+		return len(halves) > 0 && whole == table || slices.Contains(halves, table)
+	}
+	for t := range a.snapshot.Tables() {
+		if halves, _ := a.halvesOf(t.Name()); isIn(t.Name(), halves) {
+			return true
+		}
+	}
+	if len(a.cfg.Router.Tables) > 0 {
+		for whole, halves := range a.otherHalves() {
+			if isIn(whole, halves) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // showsMore reports whether, in some column of a table, a filter lets a value pass that another does not.
