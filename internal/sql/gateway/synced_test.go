@@ -18,7 +18,7 @@ func (r *rig) mark(table string, state synced.State) {
 func TestATablesTroubleShowsHoweverItIsReadAndNamesNoFileToATenant(t *testing.T) {
 	r := hybridRig(t)
 	filtered := tenant.Everything()
-	filtered.Tables = map[string]order.Filter{"events": {"tenant": {"t1"}}, "*": {}}
+	filtered.Tables = map[string]order.Filter{"events": {"tenant": {"t1"}}, "tenants": {}, "*": {}}
 	statements := []string{
 		"SELECT count(*) FROM events", "SELECT count(*) FROM visits", "SELECT count(*) FROM events WHERE ts < '1900-01-01'",
 		"SELECT count(*) FROM tenants JOIN events USING (tenant)", "SELECT (SELECT count(*) FROM events), (SELECT max(ts) FROM EVENTS)",
