@@ -2,6 +2,7 @@ package netx_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -33,7 +34,7 @@ func TestNoTLSRecordIsLongerThanAPacket(t *testing.T) {
 	for { // A read gives at most one record.
 		n, err := peer.Read(got[len(got):cap(got)])
 		got, longest = got[:len(got)+n], max(longest, n)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			break
 		}
 		testkit.Check(err)

@@ -17,4 +17,4 @@ A large revert checks again for such data before its switch.
 
 **Test.** `TestARevertKeepsTheSettingsThatLaterDataIsReadBy`.
 
-**Cost.** A wrong load's column stays until the next `sync`. A mistaken `x_kafka_` setting must be set back by hand once the topic has been sealed again.
+**Cost.** A wrong load's column stays until the next `sync`, and [answers say so](rollback-keeps-a-bad-loads-types.md). A mistaken `x_kafka_` setting must be set back by hand once the topic has been sealed again.

@@ -167,6 +167,13 @@ func suited(head *placement.Snapshot, settings placement.Attrs) placement.Attrs 
 // settingOps returns the ops that go with an import's segments in some tables. A table that the import makes takes
 // the file's settings. One that exists keeps its own, and learns of the file's partition schemes.
 func (im *Import) settingOps(head *placement.Snapshot, tables map[string]bool) (edits [][]byte) {
+	for _, name := range sortedKeys(tables) {
+		if e := im.effects[name]; e != nil && e.taken != nowhere {
+			if mark := doubtColumns(head.Table(name).Settings()); mark != nil {
+				edits = append(edits, encode(setting(name, mark)))
+			}
+		}
+	}
 	for _, name := range sortedKeys(im.settings) {
 		if !tables[name] || im.job.later.Has(premise.Table(name)) {
 			continue

@@ -39,3 +39,14 @@ func (u *undoer) misdescribes(head *placement.Snapshot) bool {
 	}
 	return false
 }
+
+// doubtColumns returns the edit that marks a synced table which loses files and keeps its columns, or nil if none is needed.
+// A file that has gone may have widened a column, as from numbers to text. Only a pass can tell.
+func doubtColumns(settings placement.Attrs) map[string]string {
+	mark := synced.MarkIn(settings)
+	if settings[synced.SettingSource] == "" || mark.State != "" {
+		return nil
+	}
+	mark.Trouble = synced.Trouble{State: synced.Behind, Why: "an import or a revert has taken files away, and the columns may still have their types: run `tidemark-sql sync`"}
+	return map[string]string{synced.SettingMark: mark.String()}
+}

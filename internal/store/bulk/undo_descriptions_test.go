@@ -70,3 +70,30 @@ func TestARevertKeepsTheSettingsThatLaterDataIsReadBy(t *testing.T) {
 		})
 	}
 }
+
+func TestASyncedTableThatLosesAFileAndKeepsItsColumnsIsMarked(t *testing.T) {
+	for name, undo := range map[string]func(*rowModel, uint64) error{
+		"a revert": func(m *rowModel, bad uint64) error {
+			_, err := m.Revert(t.Context(), client.Revert{From: bad, To: bad})
+			return err
+		},
+		"an import": func(m *rowModel, _ uint64) error {
+			const file = `{"table":"t","segment":"day-1","content":"1","replicas":["x"]}
+{"table":"t","segment":"day-3","content":"3","replicas":["x"]}`
+			return m.run(t, file, client.ImportOptions{Prune: true, Base: m.History.Extent().Head})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newRowModel(t.TempDir())
+			m.apply(putOn("x", "t", "day-1", "1"), setting("t", map[string]string{synced.SettingSource: "folder", "x_sql1_00": "numbers"}))
+			m.apply(putOn("x", "t", "day-2", "2"), setting("t", map[string]string{"x_sql1_00": "text"}))
+			bad := m.History.Extent().Head
+			m.apply(putOn("x", "t", "day-3", "3"))
+			testkit.Check(undo(m, bad))
+			m.expectRows(t, "1", "3")
+			if _, head := m.History.Head(); synced.MarkIn(head.Table("t").Settings()).State != synced.Behind {
+				t.Errorf("the settings are %v", head.Table("t").Settings())
+			}
+		})
+	}
+}
