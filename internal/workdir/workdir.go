@@ -46,16 +46,21 @@ func New() (*Dir, error) {
 func (d *Dir) Restore() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	named, err := os.Lstat(d.Path)
-	if own, unknown := d.lock.Stat(); err == nil && (unknown != nil || os.SameFile(named, own)) {
-		return nil
+	for !d.isInPlace() { // Another's sweep can take it before it is locked.
+		if err := os.Mkdir(d.Path, 0o700); err != nil {
+			return err
+		}
+		_ = d.lock.Unlock()
+		_ = d.lock.Lock() // It fails if the folder has gone again, or there are no such locks.
 	}
-	if err := os.Mkdir(d.Path, 0o700); err != nil {
-		return err
-	}
-	_ = d.lock.Unlock()
-	_, _ = d.lock.TryLock() // If a sweep takes it first, the next call makes it again.
 	return nil
+}
+
+// isInPlace reports whether its path still names the folder that it has locked.
+func (d *Dir) isInPlace() bool {
+	named, gone := os.Lstat(d.Path)
+	own, err := d.lock.Stat()
+	return gone == nil && err == nil && os.SameFile(named, own)
 }
 
 // Remove deletes the folder. What it cannot delete is left to the next sweep.
@@ -76,8 +81,9 @@ func sweep() {
 			continue
 		}
 		d := at(filepath.Join(os.TempDir(), entry.Name()))
-		if locked, _ := d.lock.TryLock(); locked {
+		if locked, _ := d.lock.TryLock(); locked && d.isInPlace() {
 			d.Remove()
 		}
+		_ = d.lock.Unlock()
 	}
 }

@@ -188,9 +188,10 @@ func TestSealingOutlastsTheRemovalOfItsWorkFolderAndEmptiesTheTape(t *testing.T)
 	testkit.Check(os.Remove(r.shop.dir.Path))
 	r.topic.Produce(0, first)
 	r.read()
+	testkit.Check(r.sealer.report().trouble)
 	reel := r.tapeOf(0).reel
 	if files := r.seal(); len(files) != 1 {
-		t.Fatalf("it has sealed %v: %v", files, r.sealer.report().trouble)
+		t.Fatalf("it has sealed %v", files)
 	}
 	if _, err := reel.Stat(); len(r.tapeOf(0).takes) != 0 || !errors.Is(err, os.ErrClosed) {
 		t.Errorf("the tape still has %v, %v", r.tapeOf(0).takes, err)
