@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tidemark/tidemark/internal/protocol/records"
 	"github.com/tidemark/tidemark/placement"
 )
 
@@ -82,4 +83,11 @@ func overlaps(table *placement.Table, extent placement.Segment, counts func(b *p
 		return !found
 	})
 	return found
+}
+
+// isOfTopic reports whether s has records of a topic. `ingest` reads again whatever the restored placement lacks of those.
+func (s *stray) isOfTopic() bool {
+	_, sealed := records.OfSealed(s.Name)
+	_, growing := records.OfGrowing(s.URI)
+	return sealed || growing
 }

@@ -197,7 +197,7 @@ func (t *tally) holdings(issued uint64) (h Holdings) {
 		current := slices.ContainsFunc(s.keptBy, isCurrent)
 		s.safe = current && !unproven.mayMeet(s, t.snapshot.Table(s.Table))
 		_, timed := s.extent()
-		ofStream := ended[s.Table] && (s.Growing || !timed)
+		ofStream := ended[s.Table] && (s.Growing || !timed) || s.isOfTopic()
 		s.rivalled = unlisted[id] != nil && (err != nil || rivals.has(id, s, current) || ofStream || givenUp.meet(s)) // A server that describes no valid segment leaves all in doubt.
 		t.nameStray(&h, id, s)
 	}
