@@ -12,4 +12,4 @@
 
 **Cost.** A fact of 896 bytes for each such table, until it is checked.
 
-**Limit.** It tries 32 keys of each change, and none of a staged import. For other schemes, the samples must hold for the earlier segments too.
+**Limit.** It tries 32 keys of each change, and [of each part of a staged import](staged-import-escapes-guards.md). For other schemes, the samples must hold for the earlier segments too.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/bounds"
 	"github.com/tidemark/tidemark/internal/store/refusal"
 	"github.com/tidemark/tidemark/internal/store/write/premise"
+	"github.com/tidemark/tidemark/partition"
 	"github.com/tidemark/tidemark/placement"
 	"github.com/tidemark/tidemark/plan"
 )
@@ -26,6 +27,8 @@ type effect struct {
 	// addedExtent and sharesAdded are the same for the sealed segments that have new names.
 	addedExtent premise.Extent
 	sharesAdded func(*placement.Segment) bool
+	// keysHeldTo is the table's scheme when its lines' keys were checked, if any has one.
+	keysHeldTo *partition.Scheme
 	// exported is the version of this store's that its lines have, or 0. A request's base does not override it.
 	exported  uint64
 	rollsBack bool // The request's base is later than that.
@@ -151,6 +154,9 @@ func (r *importRun) checkRivals(head *placement.Snapshot) error {
 		if subject := premise.Imported(table); r.isAccount && r.job.later.Has(subject) { // See [checker.spares].
 			return r.outOfDate(subject)
 		}
+		if r.isStaged() && r.hasOtherScheme(head, table) { // The sequencer checks the keys of any other import.
+			return r.outOfDate(premise.Setting(table, partition.SettingFunction))
+		}
 		if name, found := r.effects[table].holder(r.job.later.RebuiltInto(table)); found {
 			return r.outOfDate(premise.Segment(table, name))
 		}
@@ -159,6 +165,13 @@ func (r *importRun) checkRivals(head *placement.Snapshot) error {
 		}
 	}
 	return cmp.Or(r.checkBackfills(head), r.checkSettings(head), r.checkHalves(head))
+}
+
+// hasOtherScheme reports whether a writer has given a table a scheme that the file's keys were not held to.
+func (im *Import) hasOtherScheme(head *placement.Snapshot, table string) bool {
+	heldTo, later := im.effects[table].keysHeldTo, im.job.later
+	set := later.Has(premise.Setting(table, partition.SettingFunction)) || later.Has(premise.Setting(table, partition.SettingCount))
+	return heldTo != nil && set && layoutOf(head.Table(table).Settings()).Scheme != *heldTo
 }
 
 // checkHalves asks for force if the import would leave a hybrid table's halves at odds, in a way that only its file and options show.

@@ -46,6 +46,9 @@ func (c *checker) checkKey(line *ops.Line) error {
 	if line.Key == "" {
 		return nil
 	}
+	if e := c.effects[line.Table]; e.keysHeldTo == nil {
+		e.keysHeldTo = new(layoutOf(c.head.Table(line.Table).Settings()).Scheme)
+	}
 	layout := layoutOf(c.settings[line.Table])
 	if table := c.head.Table(line.Table); table != nil {
 		file := layout

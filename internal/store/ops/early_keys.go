@@ -61,6 +61,34 @@ func (d *Draft) checkEarlyKeys(head *placement.Snapshot) error {
 	return nil
 }
 
+// collectStagedKeys takes the keys of a part that fills a stage. Its switch has no lines, so none can be tried then.
+func (d *Draft) collectStagedKeys() {
+	for _, o := range d.change.ops {
+		for _, l := range linesOf(o) {
+			if t := d.byName[l.Table]; l.Key != "" && l.Partition != placement.NoPartition && len(t.earlyKeys) < maxEarlyKeys {
+				t.earlyKeys = append(t.earlyKeys, l)
+			}
+		}
+	}
+}
+
+// stagedRefutations adds those keys to the record of each table that has no scheme. The import holds them to any other's.
+func (d *Draft) stagedRefutations(head *placement.Snapshot) (facts []placement.Fact) {
+	for _, t := range d.tables {
+		layout, _ := partition.ParseLayout(head.Table(t.name).Settings()) // They were checked when they were set.
+		if len(t.earlyKeys) == 0 || layout.Places() {
+			continue
+		}
+		key := factRefuted(t.name)
+		refuted := new(big.Int).SetBytes([]byte(head.Fact(key)))
+		t.refuteSchemes(refuted)
+		if value := string(refuted.Bytes()); value != head.Fact(key) {
+			facts = append(facts, placement.Fact{Key: key, Value: value})
+		}
+	}
+	return facts
+}
+
 func (t *table) refuteSchemes(refuted *big.Int) {
 	for i, scheme := range usualSchemes() {
 		disagrees := func(l *Line) bool {
