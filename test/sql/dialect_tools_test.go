@@ -67,7 +67,7 @@ func TestDashboardToolsGetPostgreSQLsAnswers(t *testing.T) {
 	driversLearnOfTypesAndTheirConnection(t, ours)
 
 	// The failure drops the cursor's rows. It must not then seem to have none.
-	outcome(both.ours, "BEGIN; DECLARE c CURSOR FOR SELECT id FROM events; SAVEPOINT a; SELECT nothing")
+	outcome(both.ours, "BEGIN; SAVEPOINT a; DECLARE c CURSOR FOR SELECT id FROM events; SELECT nothing")
 	if got := outcome(both.ours, "ROLLBACK TO a; FETCH c"); !strings.Contains(got, "34000") {
 		t.Errorf("a cursor that has lost its rows gives %s", got)
 	}

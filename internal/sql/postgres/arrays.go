@@ -4,10 +4,13 @@ package postgres
 // it keeps the spaces in {a, b}, and knows neither `null` nor a backslash outside quotes.
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/sql/catalog"
 )
 
 // mostItems is about what syntax.MaxSize allows.
@@ -52,4 +55,27 @@ func itemsOf(text string) (items []*string, _ error) {
 func mayBeArray(text string) bool {
 	_, err := itemsOf(text)
 	return !errors.Is(err, errNotArray) || strings.HasPrefix(text, "{{") && strings.HasSuffix(text, "}}")
+}
+
+var lowerBound = regexp.MustCompile(`^[[:space:]]*\[([+-]?\d+):[+-]?\d+\][[:space:]]*=[[:space:]]*\{`)
+
+// isShifted reports whether a value is an array whose first index is not 1. A list has no other, so it would lose that.
+func isShifted(t *catalog.Type, format int16, value []byte) bool {
+	const boundAt = 16 // It follows the dimensions, the flags, the type and the length.
+	switch {
+	case t != nil && t.Item == nil:
+		return false
+	case format == asBinary:
+		return len(value) > boundAt+4 && binary.BigEndian.Uint32(value[boundAt:]) != 1
+	}
+	match := lowerBound.FindSubmatch(value)
+	return match != nil && string(match[1]) != "1"
+}
+
+// takesOnlyItems reports whether each use of a parameter is one in which an array's indexes cannot show.
+func takesOnlyItems(sql string, number int) bool {
+	uses := func(before string) int {
+		return len(regexp.MustCompile(fmt.Sprintf(`(?i)%s\$%d\b`, before, number)).FindAllStringIndex(sql, -1))
+	}
+	return uses("") == uses(`\b(any|some|all|unnest)[\s(]+(cast[\s(]+)?`)
 }

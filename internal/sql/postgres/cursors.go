@@ -38,7 +38,7 @@ func (s *session) declare(ctx context.Context, c command, words []string) error 
 	if err := s.run(ctx, p); err != nil {
 		return err
 	}
-	s.portals[name] = p
+	s.keepPortal(name, p)
 	return nil
 }
 

@@ -35,9 +35,9 @@ func (t *transaction) named() uint64 {
 	return cmp.Or(t.version, client.CurrentVersion)
 }
 
-// now returns the [gateway.Statement.Now] of the next statement. Reads of a range such as the last hour repeat only if that stands still.
+// now returns the [gateway.Statement.Now] of the next statement. As in PostgreSQL, it stands still at every level.
 func (t *transaction) now() time.Time {
-	if t.named() != 0 && t.began.IsZero() {
+	if t.began.IsZero() {
 		t.began = time.Now()
 	}
 	return t.began

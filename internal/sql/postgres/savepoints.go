@@ -1,6 +1,6 @@
 package postgres
 
-// Nothing writes, so a savepoint keeps only the settings, and lets a failed transaction go on.
+// Nothing writes, so a savepoint keeps only the settings and which portals are open, and lets a failed transaction go on.
 
 import (
 	"maps"
@@ -12,6 +12,8 @@ const mostSavepoints = 1024
 type savepoint struct {
 	name          string
 	now, onCommit map[string]string
+	// opened is the [session.opened] of its time.
+	opened int
 }
 
 // nameIn returns the one name that is left of a command. It is cut to PostgreSQL's length.
@@ -34,7 +36,7 @@ func (s *session) savepoint(words []string) error {
 	case len(t.savepoints) == mostSavepoints:
 		return fail(limitExceeded, "a transaction may have %d savepoints: release some", mostSavepoints)
 	}
-	t.savepoints = append(t.savepoints, savepoint{name, maps.Clone(s.settings.now), maps.Clone(s.settings.onCommit)})
+	t.savepoints = append(t.savepoints, savepoint{name, maps.Clone(s.settings.now), maps.Clone(s.settings.onCommit), s.opened})
 	return nil
 }
 
@@ -76,9 +78,7 @@ func (s *session) rollBackTo(words []string) error {
 	t.savepoints = t.savepoints[:at+1]
 	s.settings.now, s.settings.onCommit = maps.Clone(t.savepoints[at].now), maps.Clone(t.savepoints[at].onCommit)
 	s.settings.now[isolation] = t.isolation
-	if s.status == failed {
-		s.closeResults() // The failure dropped their rows, so they must not seem to have ended.
-	}
+	s.closeWhere(func(p *portal) bool { return p.ran && p.serial > t.savepoints[at].opened })
 	s.status = inTransaction
 	return nil
 }
