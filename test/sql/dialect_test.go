@@ -88,16 +88,16 @@ func parametersHavePostgreSQLsMeaning(t *testing.T, url string) {
 func aRefusalSaysWhatToDo(t *testing.T, url string) {
 	conn := connect(t, url)
 	for sql, advice := range map[string]string{
-		"SELECT note::char(3) FROM events":                                       "rpad",
-		`SELECT (SELECT "ID" FROM (SELECT 1 AS id) i) FROM (SELECT 2 AS "ID") o`: "rename one",
-		"SELECT format('{}', note) FROM events":                                  "%s",
-		"SELECT '{}'::json ->> '$.a'":                                            "json_extract_string",
-		"SELECT count(*) FROM events WHERE ts AT TIME ZONE tenant > now()":       "Europe/Berlin", // A server finds this.
-		"SELECT a / 2 FROM (SELECT * REPLACE (7 AS a) FROM (SELECT 1 AS a))":     "add a cast",
-		"SELECT stddev(1700000000000000000.5 + id) FROM events":                  "subtract a constant",
-		"SELECT round(stddev(DISTINCT id % 7 * 1000000), 2) FROM events":         "in a subquery",
-		"SELECT '123456789012345678901'::text::numeric":                          "give a precision",
-		"SELECT round(1e30::float8::numeric)":                                    "float8",
+		"SELECT note::char(3) FROM events":                                   "rpad",
+		`SELECT "ID" FROM (SELECT 1 AS id, 2 AS "ID") o`:                     "rename one",
+		"SELECT format('{}', note) FROM events":                              "%s",
+		"SELECT '{}'::json ->> '$.a'":                                        "json_extract_string",
+		"SELECT count(*) FROM events WHERE ts AT TIME ZONE tenant > now()":   "Europe/Berlin", // A server finds this.
+		"SELECT a / 2 FROM (SELECT * REPLACE (7 AS a) FROM (SELECT 1 AS a))": "add a cast",
+		"SELECT stddev(1700000000000000000.5 + id) FROM events":              "subtract a constant",
+		"SELECT round(stddev(DISTINCT id % 7 * 1000000), 2) FROM events":     "in a subquery",
+		"SELECT '123456789012345678901'::text::numeric":                      "give a precision",
+		"SELECT round(1e30::float8::numeric)":                                "float8",
 	} {
 		if got := show(conn, sql); !strings.HasPrefix(got, "0A000") || !strings.Contains(got, advice) || !strings.Contains(got, "SET tidemark.dialect = duckdb") {
 			t.Errorf("%s\ngot %s, want a refusal with %q", sql, got, advice)

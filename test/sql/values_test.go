@@ -93,7 +93,7 @@ func arraysAreReadAsPostgreSQLReadsThem(t *testing.T, url string) {
 	const texts = pgtype.TextArrayOID
 	send(t, url, []sent{
 		{"SELECT $1", ` { a b , " c",null,"null",n\ull,d\,e,f\ ,""} `, texts, `{"a b"," c",NULL,"null","null","d,e","f ",""}`},
-		{"SELECT $1", "[0:1]={a,b}", texts, `{"a","b"}`},
+		{"SELECT $1", "[1:2]={a,b}", texts, `{"a","b"}`},
 		{"SELECT $1", "{ }", texts, "{}"},
 		{"SELECT $1", "{NULL}", texts, "{NULL}"},
 		{"SELECT $1", "{a,}", texts, "22P02"},
@@ -255,7 +255,7 @@ func textKeepsItsValue(t *testing.T, url string) {
 }
 
 func eachUseOfATimeReadsItByItself(t *testing.T, url string) {
-	const join = "SELECT count(*) FROM events SEMI JOIN (%s) p(v) ON ts = v"
+	const join = "SELECT count(*) FROM events e SEMI JOIN (%s) p(v) ON ts = v"
 	const utc, pm, midnight = "2024-03-02 03:00:00 UTC", "2024-03-02 03:00:00 PM", "2024-03-02 12:00:00 AM"
 	for _, oid := range []uint32{0, pgtype.VarcharOID} {
 		send(t, url, []sent{

@@ -272,6 +272,9 @@ func (c *call) collect() value {
 		order := syntax.Node{"type": "ASCENDING", "null_order": "ORDER_DEFAULT", "expression": c.args[0].node}
 		c.node = c.node.With(syntax.Node{"order_bys": syntax.Node{"type": "ORDER_MODIFIER", "orders": syntax.List(order)}})
 	}
+	if c.name == "array_agg" && c.isObject(c.args[0]) {
+		return c.plain().as(c.args[0].kind().list())
+	}
 	if c.name == "array_agg" {
 		return c.keepsRounding()
 	}
@@ -376,7 +379,7 @@ func (c *call) byPosition(sorted value, descending bool) value {
 	}
 	all, count := c.sql("list_sort($1, $2, 'NULLS LAST')", c.with("list", sorted), quoted(direction)), c.with("count", sorted)
 	if c.args[0].is(array) {
-		const positions = "list_transform($3::DOUBLE[], lambda fraction: greatest(ceil(fraction * $2), 1)::BIGINT)"
+		const positions = `list_transform($3::DOUBLE[], lambda "its fraction": greatest(ceil("its fraction" * $2), 1)::BIGINT)`
 		return c.sql("CASE WHEN $2 > 0 THEN list_select($1, "+positions+") END", all, count, c.args[0]).as(sorted.kind().list())
 	}
 	return c.sql("$1[ceil($3::DOUBLE * $2)::BIGINT]", all, count, c.args[0]).as(sorted.kind())

@@ -99,6 +99,9 @@ func (c *call) series() ([]value, func() kind) {
 			args[i] = c.to(k, args[i])
 		}
 	}
+	if k == instantKind && c.name == "generate_series" && len(args) == 3 {
+		args[2] = c.checkedStep(args[0], args[1], args[2])
+	}
 	return args, func() kind { return k }
 }
 

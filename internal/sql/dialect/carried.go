@@ -70,17 +70,12 @@ func (r *rewriter) carrying(query syntax.Node, rel relation) syntax.Node {
 	return query.With(syntax.Node{"select_list": syntax.List(items...)})
 }
 
-// withCarried gives a reference to a source's column the full form that its hidden one has.
-func (r *rewriter) withCarried(v value, c column) value {
-	if c.carried == nil || r.groupsByAll {
+// withCarried gives a reference to a source's column the full form that its hidden one has. beside names another column of that source.
+func (r *rewriter) withCarried(v value, c column, beside func(name string) syntax.Node) value {
+	if r.groupsByAll {
 		return v
 	}
-	path := spelling(v.node, "column_names")
-	if len(path) == 1 && c.source != "" { // Each use of a WITH query has the same hidden names, even if it renames the others.
-		path = []string{c.source, path[0]}
-	}
-	path[len(path)-1] = c.carried.name
-	return c.carried.readBy(v, typed(syntax.Column(path...), textKind))
+	return c.carried.readBy(v, typed(beside(c.carried.name), textKind))
 }
 
 func (c *carried) readBy(v, hidden value) value {

@@ -42,6 +42,12 @@ func (r *rewriter) cast(n syntax.Node, v value) value {
 		return r.castToTime(n, v)
 	case n.Is("try_cast") && to.name != roundedName, v.kind() == foreignKind: // PostgreSQL has neither.
 		return r.plainCast(n, v)
+	case to.name == "regclass", to.name == "regtype":
+		return r.asObject(r.plainCast(n, v), to.name)
+	case (to.name == "decimal" || to.name == "numeric") && to.size > mostDigits: // A value that needs more fails as it is converted.
+		sizes := written.Children("children")
+		sizes[0] = syntax.Integer(mostDigits)
+		return r.cast(n.With(syntax.Node{"type_expr": written.With(syntax.Node{"children": syntax.List(sizes...)})}), v)
 	case to.name == "list":
 		return r.castToArray(n, v)
 	case slices.Contains([]string{"text", "varchar", "char", paddedName}, to.name):
@@ -134,6 +140,8 @@ func (r *rewriter) castToText(to castTo, v value) value {
 // asText returns a value whose cast to text in DuckDB is that of v in PostgreSQL.
 func (r *rewriter) asText(v value) value {
 	switch k := v.kind(); {
+	case r.isObject(v):
+		return r.objectName(v)
 	case k.is(numeric) && k.rounded:
 		return r.refuse("the text of a numeric whose places are not fixed, such as a quotient or an average", "round it first")
 	case k.padded: // Its scale may depend on a parameter.
@@ -150,7 +158,7 @@ func (r *rewriter) asText(v value) value {
 		// Only exactly 1 is singular, and a positive field has a sign after a negative one.
 		return r.sql(`regexp_replace(regexp_replace(replace(CAST($1 AS VARCHAR), 'month', 'mon'), '(-1 (year|mon|day))\b', '\1s', 'g'),
 			'(-\d+ [a-z]+ )(\d)', '\1+\2', 'g')`, v).as(textKind)
-	case k.is(array) && k.item().is(integer|exact) && !k.rounded:
+	case k.is(array) && k.item().is(integer|exact) && !k.rounded && k.object == "":
 		return r.sql(`translate(CAST($1 AS VARCHAR), '[] ', '{}')`, v).as(textKind)
 	case k.is(array) && !k.item().is(array|record|other):
 		return r.refuse("the text of an array", "use array_to_string")
@@ -202,4 +210,12 @@ func (r *rewriter) bytesLiteral(literal string) value {
 		return quoted(literal)
 	}
 	return r.sql("unhex($1)", quoted(hex.EncodeToString(bytes))).as(bytesKind)
+}
+
+// dateOf is date(v). PostgreSQL takes a parameter there for an instant.
+func (r *rewriter) dateOf(v value) value {
+	if v.isOpen() {
+		v = r.to(instantKind, v)
+	}
+	return r.cast(syntax.Cast(nil, "DATE"), v)
 }

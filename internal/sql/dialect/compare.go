@@ -56,7 +56,7 @@ func (r *rewriter) compare(operator string, a, b value) value {
 	if v, ok := r.compareInFull(operator, a, b); ok {
 		return v
 	}
-	return r.comparison(operator, r.matchable(a, b), b)
+	return r.comparison(operator, r.keptWhole(r.matchable(a, b)), r.keptWhole(b))
 }
 
 func (r *rewriter) comparison(operator string, a, b value) value {
@@ -112,7 +112,7 @@ func (r *rewriter) between(n syntax.Node, operands []value) value {
 	input = r.matchable(input, lower, upper)
 	return r.build(func(nodes []syntax.Node) syntax.Node {
 		return n.With(syntax.Node{"input": nodes[0], "lower": nodes[1], "upper": nodes[2]})
-	}, input, lower, upper).as(booleanKind)
+	}, r.keptWhole(input), lower, upper).as(booleanKind)
 }
 
 func (r *rewriter) in(n syntax.Node, operands []value) value {
@@ -130,7 +130,7 @@ func (r *rewriter) in(n syntax.Node, operands []value) value {
 	default:
 		operands = each(operands, func(v value) value { return r.adopt(v, left.kind()) })
 	}
-	operands[0] = r.matchable(sought(operands[0], operands[1:]...), operands[1:]...)
+	operands[0] = r.keptWhole(r.matchable(sought(operands[0], operands[1:]...), operands[1:]...))
 	return r.operator(n, operands).as(booleanKind)
 }
 

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -22,13 +23,15 @@ type PostgreSQL struct {
 	functions *syntax.Functions
 	templates *lru.Cache[string, syntax.Node] // of the expressions in this package, by their text
 	types     *lru.Cache[[sha256.Size]byte, string]
+	midnights *lru.Cache[string, bool] // whether a zone has a day with two
 }
 
 // New returns one for the functions of this build's DuckDB.
 func New(functions *syntax.Functions) *PostgreSQL {
 	types, _ := lru.New[[sha256.Size]byte, string](8192) // Only a size below one is an error.
 	templates, _ := lru.New[string, syntax.Node](1024)
-	return &PostgreSQL{functions: functions, templates: templates, types: types}
+	midnights, _ := lru.New[string, bool](1024)
+	return &PostgreSQL{functions: functions, templates: templates, types: types, midnights: midnights}
 }
 
 // Names says what the names in a statement mean.
@@ -47,8 +50,17 @@ type rewriter struct {
 	conn *duck.Conn
 	err  error
 
+	// hasParameters says that some have no values yet.
+	hasParameters bool
+	// hasObjects says that some value so far is a [kind.object].
+	hasObjects bool
+	// renames says that each source is sent under a made-up name, since DuckDB would mistake some of their own.
+	renames bool
+	// columns counts those of the sources and results so far.
+	columns int
+
 	numerics Numerics
-	// grouped is as [groupedSorts] gives it, for the queries around an expression.
+	// grouped has the [sortOf] each group, in the queries around an expression. DuckDB finds a group only if it is written alike, so these may have no other form.
 	grouped []string
 	// groupsByAll is set in a query that leaves it to DuckDB to find its groups, and groupsByColumns where each of its groups is a bare column.
 	groupsByAll, groupsByColumns bool
@@ -83,6 +95,7 @@ type rewriter struct {
 // Its error is the context's, or a *syntax.Unsupported or *duck.Error.
 func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.Node, names Names, numerics Numerics) (syntax.Node, error) {
 	r := &rewriter{PostgreSQL: p, Names: names, ctx: ctx, conn: conn, numerics: numerics, carries: !goesByPlaces(query) && !hasStar(query)}
+	r.hasParameters = awaitsValue(value{node: query})
 	rewritten := r.pass(query)
 	if r.lacksForm {
 		r.widens, r.carries, r.decides = true, !goesByPlaces(query), false
@@ -94,7 +107,7 @@ func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.
 	if r.careful = r.decides; r.decides || r.rounds {
 		rewritten = r.pass(query)
 	}
-	if r.doubt != nil && !syntax.Has(query, func(n syntax.Node) bool { return n.Class() == "PARAMETER" }) {
+	if r.doubt != nil && !r.hasParameters {
 		r.fail(r.doubt)
 	}
 	if r.hidden > 0 {
@@ -106,11 +119,15 @@ func (p *PostgreSQL) Rewrite(ctx context.Context, conn *duck.Conn, query syntax.
 	return rewritten, r.err
 }
 
-// pass rewrites the whole statement, and begins again if that finds something that would show a hidden column.
+// pass rewrites the whole statement, and begins again if that finds something that would show a hidden column, or a source to rename.
 func (r *rewriter) pass(query syntax.Node) syntax.Node {
-	r.hidden, r.doubt, r.reaches = 0, nil, nil
-	rewritten, _ := r.query(query, nil)
-	if !r.carries && r.hidden > 0 {
+	r.hidden, r.doubt, r.reaches, r.columns = 0, nil, nil, 0
+	renamed := r.renames
+	rewritten, rel := r.query(query, nil)
+	if r.hasObjects && slices.ContainsFunc(rel.columns, func(c column) bool { return c.kind().object != "" }) {
+		r.refuse("a regclass or a regtype in this part of an answer", "add ::text or ::oid")
+	}
+	if r.err == nil && (!r.carries && r.hidden > 0 || r.renames != renamed) {
 		return r.pass(query)
 	}
 	return rewritten

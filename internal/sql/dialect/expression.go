@@ -3,6 +3,7 @@ package dialect
 // This file takes an expression apart, and passes each sort to the file that knows its meaning.
 
 import (
+	"fmt"
 	"math/big"
 	"slices"
 	"strconv"
@@ -73,15 +74,16 @@ func (r *rewriter) bare(n syntax.Node, s *scope) value {
 		return value{node: n.With(syntax.Node{"child": v.node}), kind: func() kind { return settled(v.kind()) }, size: v.size}
 	case "POSITIONAL_REFERENCE":
 		v := typed(n, unknownKind)
-		if len(s.all.columns) == 1 && !s.all.open {
-			v.kind = s.all.columns[0].kind // DuckDB parses ARRAY(SELECT …) as an aggregate of #1.
+		// DuckDB parses ARRAY(SELECT …) as an aggregate of #1.
+		if fmt.Sprint(n["index"]) == "1" && len(s.sources) == 1 && len(s.all.columns) > 0 && !s.all.open {
+			v.kind = s.all.columns[0].kind
 		}
 		return v
 	case "STAR":
-		if all := s.star(n); all.hasCarried() || all.open && s.all.hasCarried() {
-			r.carries = false
+		if isWholeRow(n) {
+			return r.refuse("a table's .* inside an expression", "name its columns")
 		}
-		return typed(r.clauses(n, s, "replace_list"), foreignKind)
+		return r.star(n, s)
 	}
 	return typed(n, unknownKind)
 }

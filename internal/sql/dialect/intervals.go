@@ -47,13 +47,15 @@ func (c *call) move(v, span value) value {
 	if v.is(untyped) && span.is(interval) {
 		v = c.to(intervalKind, v)
 	}
-	if v.kind() != instantKind || !span.is(interval) {
+	if !v.is(instant) || !span.is(interval) {
 		return c.with(c.name, v, span)
 	}
-	byClock := func(v, by value) value { return c.with(c.name, v, by).as(instantKind) }
-	byCalendar := func(v, by value) value {
-		return c.to(instantKind, c.with(c.name, c.to(timestampKind, v), by).as(timestampKind))
+	own, local := v.kind(), timestampKind
+	if own != instantKind {
+		local = kind{duck: "TIMESTAMP_NS"}
 	}
+	byClock := func(v, by value) value { return c.with(c.name, v, by).as(own) }
+	byCalendar := func(v, by value) value { return c.to(own, c.with(c.name, c.to(local, v), by).as(local)) }
 	written, _ := span.node.Child("child").Literal("STRING")
 	if match := oneField.FindStringSubmatch(written); match != nil && match[1] == "" {
 		return byClock(v, span)
@@ -72,7 +74,7 @@ func (c *call) move(v, span value) value {
 	}
 	for i, field := range []string{monthsSQL, daysSQL} {
 		count := c.sql(field+"::INTEGER", span)
-		v = c.sql("CASE WHEN $1 = 0 THEN $2 ELSE $3 END", count, v, byCalendar(v, c.call(makeField[i], count))).as(instantKind)
+		v = c.sql("CASE WHEN $1 = 0 THEN $2 ELSE $3 END", count, v, byCalendar(v, c.call(makeField[i], count))).as(own)
 	}
 	return byClock(v, c.sql("to_microseconds("+microsSQL+")", span))
 }

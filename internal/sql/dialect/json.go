@@ -23,12 +23,27 @@ var jsonRules = []rule{
 			return c.args[0]
 		}
 		if k := c.args[0].kind(); k.is(writtenAlike|untyped|null|other) || k.item().is(writtenAlike) || k.is(record) && !c.args[0].isRecord() {
-			return c.plain()
+			return c.unlessEscaped(c.plain())
 		}
 		return c.refuse("the JSON of anything but integers, booleans, text and their arrays", "cast the value to text")
 	}},
 	{"from_json from_json_strict json_transform json_transform_strict", takes(anything, anything), (*call).fromJSON},
+	{"json_strip_nulls", takes(json), func(c *call) value {
+		respelt := c.sql(`regexp_matches(regexp_replace(CAST($1 AS VARCHAR), $2, '', 'g'), $3)`, c.args[0], quoted(jsonString), quoted(respeltNumber))
+		return c.unless(respelt, "json_strip_nulls beside a number such as 1.50 or 1e3", "take the members that you need with ->", c.unlessEscaped(c.plain()))
+	}},
 	{"row_to_json", takes(record, more), refused("use json_object, with keys and values in turn")},
+}
+
+// respeltNumber matches part of any that DuckDB may write another way.
+const respeltNumber = `\d[eE]|\.\d*0\b|[\d.]{16}|-0\b|\.0000`
+
+// unlessEscaped takes JSON that DuckDB has written. Its escapes have capitals, where PostgreSQL's have none.
+func (c *call) unlessEscaped(v value) value {
+	if classOf(c.args...)&(text|untyped|array|json) == 0 {
+		return v
+	}
+	return c.unless(c.sql(`regexp_matches(CAST($1 AS VARCHAR), '\\u00[01][A-F]')`, v), "the JSON of text with such a control character", "replace it first", v)
 }
 
 // buildObject has PostgreSQL's spaces, since its text may be taken.
@@ -39,7 +54,7 @@ func (c *call) buildObject() value {
 	var members []value
 	for pair := range slices.Chunk(c.args, 2) {
 		if !pair[1].is(json) {
-			pair[1] = c.call("to_json", pair[1])
+			pair[1] = c.unlessEscaped(c.call("to_json", pair[1]))
 		}
 		members = append(members, c.sql("CAST(to_json(CAST($1 AS VARCHAR)) AS VARCHAR) || ' : ' || coalesce(CAST($2 AS VARCHAR), 'null')", pair...))
 	}

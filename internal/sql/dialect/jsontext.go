@@ -14,14 +14,15 @@ import (
 // mostNesting bounds the brackets that a regular expression can pair.
 const mostNesting = 24
 
+const jsonString = `"(?:[^"\\]|\\.)*"`
+
 // jsonValue matches one, in valid JSON.
 var jsonValue = sync.OnceValue(func() string {
-	const text = `"(?:[^"\\]|\\.)*"`
 	nested := ""
 	for range mostNesting {
-		nested = `|[\[{](?:[^"\[\]{}]|` + text + nested + `)*[\]}]`
+		nested = `|[\[{](?:[^"\[\]{}]|` + jsonString + nested + `)*[\]}]`
 	}
-	return `[^\s"\[\]{},:]+|` + text + nested
+	return `[^\s"\[\]{},:]+|` + jsonString + nested
 })
 
 // writtenSQL lists an array's items, or an object's keys and values in turn, and takes that of the key $2 or the index $3.

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/sql/duck"
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
@@ -26,6 +25,9 @@ func (r *rewriter) keyOf(v value) (_ value, isText bool) {
 
 // sortKeyOf is keyOf for a SELECT's own order. A value with no full form sorts by its own digits there, and is refused if its neighbour is too near to call.
 func (r *rewriter) sortKeyOf(v value) (_ value, differs bool) {
+	if v.node != nil && r.isObject(v) { // The item may have become its name.
+		return v, true
+	}
 	if r.groupsByAll || !r.isApproximate(v) || !v.is(numeric) || !r.isRepeatable(v) || r.decidingForm(v) != nil {
 		return r.keyOf(v)
 	}
@@ -95,8 +97,8 @@ func (rel relation) keys(keys []value, inputs relation) []value {
 	return each(keys, func(key value) value {
 		digits, _ := key.node.Literal("INTEGER")
 		at, err := strconv.Atoi(digits)
-		if name := duck.Fold(strings.Join(key.node.Names("column_names"), ".")); err != nil && inputs.find(name) < 0 {
-			at = rel.find(name) + 1
+		if name, isBare := bareName(key.node); isBare && inputs.best(name) < 0 {
+			at = rel.best(name) + 1
 		}
 		if at < 1 || at > len(columns) || err != nil && key.node.Class() != "COLUMN_REF" {
 			return key
@@ -108,10 +110,10 @@ func (rel relation) keys(keys []value, inputs relation) []value {
 func (rel relation) values() []value {
 	values := make([]value, len(rel.columns))
 	for i, c := range rel.columns {
+		values[i].kind = c.kind
 		if item, ok := rel.items[i]; ok && !rel.open {
 			values[i] = item
 		}
-		values[i].kind = c.kind
 	}
 	return values
 }
@@ -119,13 +121,15 @@ func (rel relation) values() []value {
 // modifiers rewrites a query's ORDER BY, DISTINCT and LIMIT. rel is its result.
 func (r *rewriter) modifiers(query syntax.Node, s *scope, rel relation) syntax.Node {
 	modifiers := query.Children("modifiers")
+	var sorted []value
 	for i, modifier := range modifiers {
 		rewritten, keys := keyedBy(syntax.Node{"modifier": modifier}, func(n syntax.Node) value {
-			if path := n.Names("column_names"); len(path) == 1 && rel.find(path[0]) >= 0 && modifier.Type() != "LIMIT_MODIFIER" {
+			if name, isBare := bareName(n); isBare && rel.best(name) >= 0 && modifier.Type() != "LIMIT_MODIFIER" {
 				return r.column(n, s) // It names an item, and not the group of that name.
 			}
 			return r.expression(n, s)
 		}, "modifier")
+		sorted = append(sorted, rel.keys(keys, relation{})...)
 		switch modifiers[i] = rewritten.Child("modifier"); {
 		case modifier.Type() == "ORDER_MODIFIER":
 			keyOf := r.keyOf
@@ -140,7 +144,21 @@ func (r *rewriter) modifiers(query syntax.Node, s *scope, rel relation) syntax.N
 			modifiers[i] = r.byKeys(modifiers[i], "distinct_on_targets", rel.keys(keys, relation{}))
 		}
 	}
+	// Unless it sorts by such a call, PostgreSQL chooses its rows before it makes many of each, and DuckDB after.
+	choosesRows := slices.ContainsFunc(query.Children("modifiers"), func(n syntax.Node) bool { return n.Len("distinct_on_targets") > 0 })
+	if choosesRows && r.unnests(query.Children("select_list")) && !r.unnests(nodesOf(sorted)) {
+		r.refuse("DISTINCT ON beside a selected call that gives rows, such as unnest,", "choose the rows in a subquery")
+	}
 	return query.With(syntax.Node{"modifiers": syntax.List(modifiers...)})
+}
+
+// unnests reports whether any of some expressions gives many rows for one.
+func (r *rewriter) unnests(expressions []syntax.Node) (found bool) {
+	syntax.Walk(syntax.List(expressions...), func(n syntax.Node) bool {
+		found = found || r.functions.Of(n)&syntax.Unnests != 0
+		return !n.IsQuery()
+	})
+	return found
 }
 
 // window rewrites a call's PARTITION BY and the ORDER BY beside it.
@@ -153,6 +171,9 @@ func (c *call) window() {
 		return strings.HasPrefix(c.node.Text(bound), "EXPR_") && strings.HasSuffix(c.node.Text(bound), "_RANGE")
 	}
 	if subtracts("start") || subtracts("end") {
+		if len(orders) == 1 && orders[0].is(float4) { // PostgreSQL works out the bounds in doubles.
+			c.node = withKeys(c.node, "orders", orders, func(v value) (value, bool) { return c.to(doubleKind, v), true })
+		}
 		c.mustTie(orders...)
 	} else {
 		c.node = c.byKeys(c.node, "orders", orders)
@@ -172,29 +193,13 @@ func sortOf(n syntax.Node) string {
 	return n.Function() + n.Child("type_expr").Text("type_name") + " of " + strings.Join(within, " ")
 }
 
-// groupsOf returns a query's groups, and the items that they may name.
-func groupsOf(query syntax.Node) (groups []syntax.Node) {
-	items, names := query.Children("select_list"), itemNames(query)
-	for _, group := range query.Children("group_expressions") {
-		groups = append(groups, group)
-		position, _ := group.Literal("INTEGER")
-		for i, item := range items {
-			if position == strconv.Itoa(i+1) || names[i] != "" && strings.EqualFold(names[i], strings.Join(group.Names("column_names"), ".")) {
-				groups = append(groups, item)
-			}
-		}
-	}
-	return groups
-}
-
-// groupedSorts has those of a query's groups. DuckDB finds a group in an expression only if it is written alike, so these may have no other form.
-func groupedSorts(query syntax.Node) (sorts []string) {
-	for _, group := range groupsOf(query) {
+func sortsOf(groups []syntax.Node) (sorts []string) {
+	for _, group := range groups {
 		sorts = append(sorts, sortOf(group))
 	}
 	return sorts
 }
 
-func groupsByColumns(query syntax.Node) bool {
-	return !slices.ContainsFunc(groupsOf(query), func(n syntax.Node) bool { return n.Class() != "COLUMN_REF" && n.Class() != "CONSTANT" })
+func areColumns(groups []syntax.Node) bool {
+	return !slices.ContainsFunc(groups, func(n syntax.Node) bool { return n.Class() != "COLUMN_REF" && n.Class() != "CONSTANT" })
 }

@@ -13,33 +13,14 @@ import (
 
 const unnamed = "?column?"
 
-// itemNames returns an alias for each item, or "" for a column or a star, which keep their own names.
-func itemNames(query syntax.Node) []string {
-	items := query.Children("select_list")
-	names, taken := make([]string, len(items)), map[string]bool{}
-	for i, item := range items {
-		names[i] = item.Text("alias")
-		if path := item.Names("column_names"); names[i] == "" && len(path) > 0 {
-			taken[path[len(path)-1]] = true
-		}
-		taken[duck.Fold(names[i])] = true
+// itemName is for one that has no * of its own.
+func itemName(item syntax.Node) string {
+	name, _ := nameOf(item)
+	if path := spelling(item, "column_names"); len(path) > 0 {
+		name = path[len(path)-1]
 	}
-	sorted := map[string]bool{}
-	syntax.Walk(query["modifiers"], func(n syntax.Node) bool {
-		sorted[strings.Join(n.Names("column_names"), ".")] = true
-		return true
-	})
-	for i, item := range items {
-		if names[i] != "" || item.Class() == "COLUMN_REF" || expands(item) {
-			continue
-		}
-		names[i], _ = nameOf(item)
-		// PostgreSQL rejects such an ORDER BY, and DuckDB would take the last item of that name.
-		if folded := duck.Fold(names[i]); taken[folded] && sorted[folded] {
-			names[i] = unnamed
-		}
-	}
-	return names
+	name, _ = bareKeyword(cmp.Or(item.Text("alias"), name))
+	return name
 }
 
 // writtenNames has what was written for a call that is parsed as another's. Those of operators are "".
@@ -84,10 +65,21 @@ func nameOf(n syntax.Node) (name string, weak bool) {
 		return nameOf(n.Child("child"))
 	case n.Type() == "ARRAY_EXTRACT", n.Type() == "ARRAY_SLICE":
 		return nameOf(children[0])
-	case n.Text("subquery_type") == "SCALAR" && n.Subquery().Len("select_list") == 1:
-		item := n.Subquery().Children("select_list")[0]
-		name, _ := nameOf(item)
-		return cmp.Or(item.Text("alias"), name), false
+	case isArrayOfQuery(n):
+		return "array", false
+	case n.Type() == "STRUCT_EXTRACT":
+		name, _ := children[1].Literal("STRING")
+		return name, false
+	case n.Text("subquery_type") == "SCALAR":
+		query := n.Subquery()
+		for query.Type() == "SET_OPERATION_NODE" {
+			query = query.Children("children")[0]
+		}
+		if query.Len("select_list") == 1 {
+			item := query.Children("select_list")[0]
+			name, _ := nameOf(item)
+			return cmp.Or(item.Text("alias"), name), false
+		}
 	}
 	name = map[string]string{"OPERATOR_COALESCE": "coalesce", "ARRAY_CONSTRUCTOR": "array", "GROUPING_FUNCTION": "grouping"}[n.Type()]
 	if n.Text("subquery_type") == "EXISTS" {
@@ -96,63 +88,11 @@ func nameOf(n syntax.Node) (name string, weak bool) {
 	return cmp.Or(name, unnamed), name == ""
 }
 
-// sortByInputs returns a query's modifiers. In `SELECT -a AS "A" … ORDER BY a` it names the source of a, since DuckDB would take the alias.
-func sortByInputs(query syntax.Node, names []string, s *scope) any {
-	var mend func(syntax.Node) syntax.Node
-	mend = func(n syntax.Node) syntax.Node {
-		path := spelling(n, "column_names")
-		switch {
-		case n.Class() == "":
-			return n.Map(mend)
-		case len(path) != 1:
-			return n
-		}
-		alike := slices.ContainsFunc(names, func(name string) bool { return name != path[0] && duck.Fold(name) == duck.Fold(path[0]) })
-		switch at := slices.Index(names, path[0]); {
-		case !alike:
-		case at >= 0 && !slices.ContainsFunc(query.Children("select_list"), expands):
-			return syntax.Integer(int64(at + 1))
-		case slices.ContainsFunc(s.all.columns, func(c column) bool { return c.name == path[0] }):
-			return s.qualified(n, path)
-		}
-		return n
+// isArrayOfQuery reports whether n is ARRAY(SELECT …), which DuckDB parses as an aggregate of the query's first column.
+func isArrayOfQuery(n syntax.Node) bool {
+	items := n.Subquery().Children("select_list")
+	if len(items) != 1 || items[0].Child("else_expr").Function() != "array_agg" {
+		return false
 	}
-	return syntax.Node{"modifiers": syntax.List(query.Children("modifiers")...)}.Map(mend)["modifiers"]
-}
-
-// preferItems puts an item's position in place of its name in GROUP BY and ORDER BY, where an outer query has a column of that name too.
-func preferItems(query syntax.Node, names []string, s *scope) syntax.Node {
-	var mend func(syntax.Node) syntax.Node
-	mend = func(n syntax.Node) syntax.Node {
-		path := spelling(n, "column_names")
-		if n.Class() == "" && n.Type() != "LIMIT_MODIFIER" {
-			return n.Map(mend)
-		}
-		if len(path) != 1 || !slices.Contains(names, path[0]) || s.all.find(duck.Fold(path[0])) >= 0 {
-			return n
-		}
-		for outer := s.outer; outer != nil; outer = outer.outer {
-			if outer.all.find(duck.Fold(path[0])) >= 0 {
-				return s.position(slices.Index(names, path[0]), query, n)
-			}
-		}
-		return n
-	}
-	return query.With(syntax.Node{"modifiers": query["modifiers"], "group_expressions": syntax.List(query.Children("group_expressions")...)}.Map(mend))
-}
-
-// position returns that of a selected item, counting the columns of each * before it. It returns otherwise if those are not known.
-func (s *scope) position(item int, query, otherwise syntax.Node) syntax.Node {
-	at := item + 1
-	for _, before := range query.Children("select_list")[:item] {
-		if !expands(before) {
-			continue
-		}
-		all := s.star(before)
-		if before.Class() != "STAR" || all.open {
-			return otherwise
-		}
-		at += len(all.columns) - 1
-	}
-	return syntax.Integer(int64(at))
+	return slices.ContainsFunc(items[0].Child("else_expr").Arguments(), func(n syntax.Node) bool { return n.Class() == "POSITIONAL_REFERENCE" || n.Is("columns") })
 }

@@ -50,6 +50,10 @@ func (c *call) pattern(flags string, purpose purpose, use func(pattern value, gr
 			plain = `^([^\\\[({*+?|^$]|\\[^\pL\pN])+$`
 		}
 		used := use(c.sql("$1 || $2", quoted("(?s"+flags+")"), c.args[1]), 0)
+		if flags != "" {
+			third := c.sql("regexp_matches($1 || $2, $3)", c.args[0], c.args[1], quoted(thirdCases()))
+			used = c.unless(third, "a regular expression that varies and ignores the case of a letter such as ς", "give a constant", used)
+		}
 		return c.unless(c.sql("NOT regexp_matches($1, $2)", c.args[1], quoted(plain)), "a regular expression that varies and is not plain", "give a constant", used)
 	}
 	translated, groups, problem := translate(written, flags, purpose)

@@ -46,7 +46,7 @@ func translate(pattern, flags string, use purpose) (_ string, groups int, proble
 		pattern = strings.NewReplacer("[:upper:]", "[:alpha:]", "[:lower:]", "[:alpha:]").Replace(pattern)
 	}
 	var out strings.Builder
-	out.WriteString("(?s" + flags + ")")
+	out.WriteString("(?s)")
 	for pattern != "" {
 		token := patternToken.FindString(pattern)
 		pattern = pattern[len(token):]
@@ -62,12 +62,15 @@ func translate(pattern, flags string, use purpose) (_ string, groups int, proble
 		case token[0] == '\\':
 			token, problem = escaped(token)
 		case token[0] == '[' && len(token) > 1:
-			token, problem = translateSet(token)
+			token, problem = translateSet(token, flags != "")
 		case strings.HasPrefix(token, "(?") && token != "(?:":
 			problem = "a lookahead, a lookbehind or an option"
 		}
 		if problem != "" {
 			return "", 0, problem
+		}
+		if flags != "" {
+			token = inEitherCase(token)
 		}
 		out.WriteString(token)
 	}
@@ -91,12 +94,13 @@ func escaped(token string) (_, problem string) {
 	return "", "the escape " + token
 }
 
-func translateSet(set string) (_, problem string) {
+func translateSet(set string, ignoresCase bool) (_, problem string) {
 	inner, negated := strings.CutPrefix(set[1:len(set)-1], "^")
 	out := "["
 	if negated {
 		out = "[^"
 	}
+	var members []string
 	for _, token := range setToken.FindAllString(inner, -1) {
 		switch {
 		case sets[token] != "":
@@ -111,9 +115,15 @@ func translateSet(set string) (_, problem string) {
 				return "", problem
 			}
 		}
-		out += token
+		members = append(members, token)
 	}
-	return out + "]", ""
+	if ignoresCase && len(members) > 0 {
+		if members[0] == "-" { // It must not make a range with what comes before it.
+			members[0] = `\-`
+		}
+		out += casesOfSet(members)
+	}
+	return out + strings.Join(members, "") + "]", ""
 }
 
 // fromSimilar returns the regular expression for a pattern of SIMILAR TO.

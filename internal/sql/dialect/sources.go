@@ -4,6 +4,7 @@ package dialect
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -11,10 +12,13 @@ import (
 	"github.com/tidemark/tidemark/internal/sql/syntax"
 )
 
-// from also returns what * gives of it. Each source sees those before it, as under LATERAL.
+// from also returns what * gives of it.
 func (r *rewriter) from(n syntax.Node, s *scope) (syntax.Node, relation) {
 	var rel relation
-	n = r.asSubquery(n)
+	if r.stopped() {
+		return n, relation{open: true}
+	}
+	n, isLateral := r.asSubquery(n)
 	switch n.Type() {
 	case "JOIN":
 		return r.join(n, s)
@@ -24,7 +28,9 @@ func (r *rewriter) from(n syntax.Node, s *scope) (syntax.Node, relation) {
 		rel = r.table(n, s)
 	case "SUBQUERY":
 		var query syntax.Node
-		query, rel = r.query(n.Subquery(), s)
+		around := *s
+		around.isUnseen = !isLateral
+		query, rel = r.query(n.Subquery(), &around)
 		n = n.With(syntax.Node{"subquery": n.Child("subquery").With(syntax.Node{"node": query})})
 	case "EXPRESSION_LIST":
 		n, rel = r.values(n, s)
@@ -35,17 +41,30 @@ func (r *rewriter) from(n syntax.Node, s *scope) (syntax.Node, relation) {
 	}
 	rel.alias = cmp.Or(n.Text("alias"), n.Text("table_name"), n.Child("function").Function())
 	rel = rel.renamed(spelling(n, "column_name_alias"))
-	rel.reordered = false
+	if !r.hasRoomFor(len(rel.columns), len(s.all.columns)) {
+		return n, relation{open: true}
+	}
+	rel = relation{alias: rel.alias, sent: rel.alias, columns: rel.columns, open: rel.open}
+	if r.renames && n.Type() != "EXPRESSION_LIST" {
+		rel.sent = fmt.Sprintf("%s %d.%d", cmp.Or(rel.alias, "source"), s.depth(), len(s.sources))
+		if n = n.As(rel.sent); n.Type() == "TABLE_FUNCTION" && n.Len("column_name_alias") == 0 && len(rel.columns) > 0 {
+			n = n.With(syntax.Node{"column_name_alias": syntax.List(rel.columns[0].name)})
+		}
+	}
 	for i, c := range rel.columns {
-		rel.columns[i] = column{name: c.name, kind: func() kind { return settled(c.kind()) }, source: rel.alias, carried: c.carried}
+		rel.columns[i] = column{name: c.name, kind: func() kind { return settled(c.kind()) }, source: rel.sent, carried: c.carried}
 	}
 	s.sources = append(s.sources, rel)
 	s.all = relation{columns: slices.Concat(s.all.columns, rel.columns), open: s.all.open || rel.open}
 	return n, rel
 }
 
-// asSubquery returns one in place of a call that DuckDB does not take as a source, but does select. It returns any other source as it is.
-func (r *rewriter) asSubquery(n syntax.Node) syntax.Node {
+// asSubquery returns one in place of a call that DuckDB does not take as a source, but does select, or of what [Spell] makes of LATERAL.
+// It returns any other source as it is.
+func (r *rewriter) asSubquery(n syntax.Node) (_ syntax.Node, isLateral bool) {
+	if inner := n.Subquery().Child("from_table"); inner.Text("alias") == lateralName {
+		return n.With(syntax.Node{"subquery": inner["subquery"]}), true
+	}
 	function := n.Child("function")
 	alias, args := cmp.Or(n.Text("alias"), function.Function()), function.Arguments()
 	var items []syntax.Node
@@ -61,9 +80,9 @@ func (r *rewriter) asSubquery(n syntax.Node) syntax.Node {
 			items = append(items, fill(r.template("unnest(range(1, $1 + 1))"), []syntax.Node{syntax.Call("greatest", lengths...)}).As("ordinality"))
 		}
 	default:
-		return n
+		return n, false
 	}
-	return syntax.Derived(syntax.Select(items, syntax.NoSource()), alias).With(syntax.Node{"column_name_alias": n["column_name_alias"]})
+	return syntax.Derived(syntax.Select(items, syntax.NoSource()), alias).With(syntax.Node{"column_name_alias": n["column_name_alias"]}), true
 }
 
 // settled is the kind of a column whose value was of some kind.
@@ -81,6 +100,9 @@ func (r *rewriter) table(n syntax.Node, in *scope) relation {
 	path := n.Child("qualified_name").Names("path")
 	for s := in; s != nil && len(path) == 1; s = s.outer {
 		if rel, ok := s.with[path[0]]; ok {
+			if name := n.Text("table_name"); rel.alias != name && (s.outer.hasWith(name) || r.Columns(name) != nil) {
+				r.refuse("a use of "+name+" beside a WITH query whose name differs only in case", "rename that query")
+			}
 			return rel
 		}
 	}
@@ -91,36 +113,48 @@ func (r *rewriter) table(n syntax.Node, in *scope) relation {
 	return relationOf(r.Columns(n.Text("table_name")))
 }
 
+func (s *scope) hasWith(name string) bool {
+	return s != nil && (s.with[duck.Fold(name)].alias == name || s.outer.hasWith(name))
+}
+
 func (r *rewriter) join(n syntax.Node, s *scope) (syntax.Node, relation) {
-	before := s.all
+	before, first := s.all, len(s.sources)
 	leftNode, left := r.from(n.Child("left"), s)
+	leftSources := len(s.sources) - first
 	rightNode, right := r.from(n.Child("right"), s)
 	fields := syntax.Node{"left": leftNode, "right": rightNode}
-	// The condition cannot see the sources before this join, so their columns hide none of its own.
-	joined := r.merge(n, left, right)
+	// The condition sees only the join's own sides.
+	earlier := &scope{outer: s.outer, with: s.with, sources: s.sources[:first], all: before, isUnseen: true}
+	sides := &scope{outer: earlier, sources: s.sources[first:], all: relation{columns: slices.Concat(left.columns, right.columns), open: left.open || right.open}}
 	if condition := n.Child("condition"); condition != nil {
-		s.all = relation{columns: slices.Concat(left.columns, right.columns, before.columns), open: s.all.open}
-		fields["condition"] = r.expression(condition, s).node
+		fields["condition"] = r.expression(condition, sides).node
 	}
+	joined := r.merge(n, left, right, sides)
+	sides.noteOptional(n, leftSources)
 	s.all = relation{columns: slices.Concat(before.columns, joined.columns), open: before.open || joined.open, reordered: joined.reordered}
 	return n.With(fields), joined
 }
 
 // merge returns a join's columns. Those that it merges come first, where DuckDB leaves them among the left side's.
-func (r *rewriter) merge(n syntax.Node, left, right relation) relation {
+func (r *rewriter) merge(n syntax.Node, left, right relation, s *scope) relation {
 	if kind := n.Text("join_type"); kind == "SEMI" || kind == "ANTI" {
 		return left
 	}
-	names := n.Names("using_columns")
+	names := spelling(n, "using_columns")
 	for _, c := range left.columns {
-		if name := duck.Fold(c.name); n.Text("ref_type") == "NATURAL" && right.find(name) >= 0 {
-			names = append(names, name)
+		if n.Text("ref_type") != "NATURAL" || r.stopped() || right.best(c.name) < 0 {
+			continue
 		}
+		if right.index(c.name, exactly) < 0 {
+			r.refuse("a NATURAL join of columns whose names differ only in case", "write USING")
+		}
+		names = append(names, c.name)
 	}
 	joined := relation{open: left.open || right.open, reordered: left.reordered || right.reordered}
+	taken := map[*column]bool{}
 	for at, name := range names {
-		l, rt := left.find(name), right.find(name)
-		if l < 0 || rt < 0 {
+		l, rt := left.best(name), right.best(name)
+		if l < 0 || rt < 0 || r.stopped() {
 			return relation{open: true}
 		}
 		sides := []value{{node: syntax.Column("l"), kind: left.columns[l].kind}, {node: syntax.Column("r"), kind: right.columns[rt].kind}}
@@ -129,12 +163,25 @@ func (r *rewriter) merge(n syntax.Node, left, right relation) relation {
 		}
 		r.mustMatchUnseen(sides[0], sides[1].kind())
 		common := r.common(sides)
-		joined.columns = append(joined.columns, column{name: left.columns[l].name, kind: func() kind { return common }})
+		both := []column{left.columns[l], right.columns[rt]}
+		r.checkReachable(both[0], s)
+		r.checkReachable(both[1], s)
+		switch n.Text("join_type") {
+		case "FULL":
+		case "RIGHT":
+			both = both[1:]
+		default:
+			both = both[:1]
+		}
+		joined.columns = append(joined.columns, column{name: left.columns[l].name, kind: func() kind { return common }, sides: both})
+		taken[&left.columns[l]], taken[&right.columns[rt]] = true, true
 		joined.reordered = joined.reordered || l != at
 	}
-	for _, c := range slices.Concat(left.columns, right.columns) {
-		if !slices.Contains(names, duck.Fold(c.name)) {
-			joined.columns = append(joined.columns, c)
+	for _, side := range []relation{left, right} {
+		for i, c := range side.columns {
+			if !taken[&side.columns[i]] {
+				joined.columns = append(joined.columns, c)
+			}
 		}
 	}
 	return joined

@@ -24,22 +24,40 @@ const (
 	paddedName    = "bpchar"
 	roundedName   = "tidemark_timestamp"
 	ownUnnestName = "pg_catalog.unnest"
+	// lateralName is the alias of a LATERAL subquery, inside another that only selects it. The parser drops that word.
+	lateralName = "tidemark_lateral"
 )
 
 // speller holds a statement's tokens, without the spaces and comments between them.
 type speller struct {
 	words, gaps []string
-	// openers has the word before each bracket that is open.
-	openers []string
-	err     error
+	// levels has the statement's own, and then one for each bracket that is open.
+	levels []level
+	// closed is the place of the bracket that was last closed.
+	closed int
+	// uses counts each word, and each beginning of a path with its dot, once that is needed.
+	uses map[string]int
+	err  error
 }
+
+type level struct {
+	// at is the place of its bracket, and opener the word before that.
+	at     int
+	opener string
+	// clause is the last of the clauseWords in it.
+	clause string
+}
+
+var clauseWords = []string{"select", "from", "where", "group", "having", "window", "order", "limit", "offset", "union", "intersect", "except"}
+
+func (s *speller) level() *level { return &s.levels[len(s.levels)-1] }
 
 // Spell returns the text that must be parsed for [PostgreSQL.Rewrite].
 func Spell(sql string) (string, error) {
 	if strings.HasPrefix(sql, Spelt) || len(sql) > syntax.MaxBytes {
 		return sql, nil
 	}
-	s := &speller{gaps: []string{""}}
+	s := &speller{gaps: []string{""}, levels: []level{{}}}
 	for sql != "" {
 		token := sql[:syntax.TokenLength(sql)]
 		if strings.HasPrefix(sql, "::") {
@@ -57,8 +75,9 @@ func Spell(sql string) (string, error) {
 	}
 	var spelt strings.Builder
 	for i := range s.words {
+		more := s.follow(i)
 		s.spell(i)
-		spelt.WriteString(s.gaps[i] + s.words[i])
+		spelt.WriteString(s.gaps[i] + s.words[i] + more)
 	}
 	return spelt.String() + s.gaps[len(s.words)], s.err
 }
@@ -90,6 +109,99 @@ func (s *speller) refuse(what, advice string) {
 	}
 }
 
+// follow keeps track of brackets and clauses. It returns what must be written after the word.
+func (s *speller) follow(i int) (more string) {
+	switch word := s.at(i); {
+	case word == "(":
+		if s.levels = append(s.levels, level{at: i, opener: s.at(i - 1)}); s.level().opener == "lateral" {
+			return "from ("
+		}
+	case word == ")" && len(s.levels) > 1:
+		ended := *s.level()
+		if s.closed, s.levels = ended.at, s.levels[:len(s.levels)-1]; ended.opener == "lateral" {
+			return " " + lateralName + ")"
+		}
+	case slices.Contains(clauseWords, word) && s.at(i-1) != "as" && (word != "from" || s.at(i-1) != "distinct") && s.at(i-1) != "within":
+		s.level().clause = word
+	}
+	return ""
+}
+
+// These words begin a join only in DuckDB, and those follow them then.
+var (
+	joinWords = []string{"anti", "semi", "asof", "positional"}
+	beginJoin = []string{"join", "inner", "left", "right", "full"}
+)
+
+// endsSource reports whether a word could be the last of a table's name, a call or a bracket in a FROM.
+func (s *speller) endsSource(i int) bool {
+	begins := func(i int) bool {
+		return slices.Contains([]string{"from", "join", ",", "(", "lateral", "only"}, s.at(i-1))
+	}
+	if s.at(i) == ")" {
+		if i = s.closed; begins(i) {
+			return true
+		}
+		i--
+	}
+	for i > 0 && (s.at(i-1) == "." || s.at(i) == "." || strings.HasSuffix(s.at(i-1), ".")) {
+		i--
+	}
+	return begins(i) || s.at(i) == "ordinality"
+}
+
+// keepsItsName reports whether a table that is read once is also named before a column. PostgreSQL would reject that if it had an alias.
+func (s *speller) keepsItsName(table int) bool {
+	if s.uses == nil {
+		s.uses = map[string]int{}
+		for i := range s.words {
+			name, _, isPath := strings.Cut(s.at(i), ".")
+			if isPath {
+				s.uses[name+"."]++
+			}
+			if !isPath || slices.Contains(schemas, name) {
+				s.uses[strings.TrimPrefix(s.at(i), name+".")]++
+			}
+		}
+	}
+	return s.uses[s.at(table)] == 1 && s.uses[s.at(table)+"."] > 0
+}
+
+func (s *speller) isAmongGroups() bool {
+	for _, l := range slices.Backward(s.levels) {
+		if l.clause != "" {
+			return l.clause == "group"
+		}
+	}
+	return false
+}
+
+// listsColumns reports whether a name before a bracket is that of a source or a WITH query, and so no call.
+func (s *speller) listsColumns(i int) bool {
+	return s.at(i-1) == "as" || s.at(i-1) == "with" || s.at(i-1) == ")" && s.level().clause == "from" || s.at(i+4) == "as" && s.at(i+5) == "("
+}
+
+// endsItem reports whether a word is the last of a selected item.
+func (s *speller) endsItem(i int) bool {
+	return s.level().clause == "select" && (slices.Contains([]string{"", ",", ")", ";"}, s.at(i+1)) || slices.Contains(clauseWords, s.at(i+1)))
+}
+
+// otherUnit matches those that only DuckDB takes after an interval.
+var otherUnit = regexp.MustCompile(`^((year|month|day|hour|minute|second)s|(week|quarter|decade|millisecond|microsecond)s?|century|centuries|millennium|millennia)$`)
+
+// asBareKeyword marks one such as user, which is the session's if it has no quotes. The tree keeps a name's case, and DuckDB ignores that.
+func asBareKeyword(word string) string {
+	return word[:len(word)-1] + strings.ToUpper(word[len(word)-1:])
+}
+
+// bareKeyword takes that mark away. It returns any other name as it is.
+func bareKeyword(name string) (_ string, isMarked bool) {
+	if word := duck.Fold(name); slices.Contains(syntax.SessionKeywords, word) && name == asBareKeyword(word) {
+		return word, true
+	}
+	return name, false
+}
+
 func (s *speller) spell(i int) {
 	word, isCall := s.at(i), s.at(i+1) == "("
 	name := strings.Trim(strings.TrimPrefix(word, "pg_catalog."), `"`)
@@ -98,10 +210,16 @@ func (s *speller) spell(i int) {
 		s.words[i] = word
 	}
 	switch {
-	case word == "(":
-		s.openers = append(s.openers, s.at(i-1))
-	case word == ")" && len(s.openers) > 0:
-		s.openers = s.openers[:len(s.openers)-1]
+	case slices.Contains(syntax.SessionKeywords, word) && !isCall && s.at(i-1) != "as" && s.at(i-1) != "." && s.at(i+1) != ":":
+		s.words[i] = asBareKeyword(word)
+	case word == "*" && strings.HasSuffix(s.at(i-1), ".") && !numberText.MatchString(s.at(i-1)) && s.isAmongGroups():
+		s.refuse("a table's .* among the groups", "name its columns") // It is parsed as GROUP BY ALL.
+	case slices.Contains(joinWords, word) && slices.Contains(beginJoin, s.at(i+1)) && s.endsSource(i-1) && !s.keepsItsName(i-1):
+		s.refuse(strings.ToUpper(word)+" after a source that has no alias", "give the source one") // PostgreSQL takes the word for that.
+	case otherUnit.MatchString(word) && s.at(i-2) == "interval" && s.isQuoted(i-1) && s.endsItem(i):
+		s.refuse(strings.ToUpper(word)+" after a selected interval", "write the unit inside the quotes") // PostgreSQL takes the word for an alias.
+	case isCall && name == "date" && !s.listsColumns(i):
+		s.words[i] = calledPrefix + name // It is parsed as a cast, which has another name.
 	case strings.HasPrefix(word, "e'"):
 		s.words[i] = unicodeEscape.ReplaceAllStringFunc(s.words[i], s.character)
 	case word == "u" && s.at(i+1) == "&" && s.gaps[i+1] == "" && s.gaps[i+2] == "" && strings.IndexAny(s.at(i+2), `'"`) == 0:
@@ -125,7 +243,7 @@ func (s *speller) spell(i int) {
 var intervalFields = []string{"year", "month", "day", "hour", "minute", "second"}
 
 func (s *speller) spellType(i int) {
-	inCast := len(s.openers) > 0 && strings.HasSuffix(s.openers[len(s.openers)-1], "cast") && s.at(i-1) == "as"
+	inCast := strings.HasSuffix(s.level().opener, "cast") && s.at(i-1) == "as"
 	sized := s.at(i+1) == "(" && s.at(i+3) == ")"
 	afterCast := inCast || s.at(i-1) == "::"
 	if !afterCast && !s.isQuoted(i+1) && (!sized || !s.isQuoted(i+4) && s.at(i+4) != "with" && s.at(i+4) != "without") {

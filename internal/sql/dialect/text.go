@@ -43,6 +43,7 @@ var textRules = []rule{
 	{"bit_count", takes(bytea), refused("use an integer")},
 	{"get_bit", takes(bytea, integer), refused("use an integer")},
 	{"set_bit", takes(bytea, integer, integer), refused("use an integer")},
+	{"to_regclass to_regtype", takes(text), func(c *call) value { return c.asObject(c.plain(), strings.TrimPrefix(c.name, "to_")) }},
 	{"pg_typeof", takes(anything), refused("use typeof, which gives DuckDB's name")},
 }
 

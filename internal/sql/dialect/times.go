@@ -195,7 +195,10 @@ func (c *call) truncate() value {
 		}
 		return c.unless(c.sql("regexp_matches($1, $2, 'i')", c.args[0], quoted(mended)), "this unit of date_trunc, if it varies,", giveUnit, truncated)
 	case v.is(interval):
-	case unit == "hour" && v.kind() == instantKind: // DuckDB would make one hour of the two that begin alike when clocks go back.
+	case unit == "hour" && v.is(instant): // DuckDB would make one hour of the two that begin alike when clocks go back.
+		if v.kind() != instantKind { // A cast of nanoseconds could round up into the next hour.
+			v = c.sql("date_trunc('second', timezone('UTC', $1)) AT TIME ZONE 'UTC'", v).as(instantKind)
+		}
 		return c.sql("coalesce($1 - to_microseconds(minute($1) * 60000000 + microsecond($1)), $1)", v).as(instantKind)
 	case unit == "century" || unit == "millennium":
 		shifted := c.sql("date_trunc($1, $2 - INTERVAL '1 year') + INTERVAL '1 year'", quoted(unit), v)

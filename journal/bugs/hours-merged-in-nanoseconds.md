@@ -1,0 +1,13 @@
+# Two hours were one in a column of nanoseconds
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** When clocks went back, `date_trunc('hour', ts)` gave one hour of 120 events for two of 60, and `ts + INTERVAL '1 day'` was an hour early.
+
+**Cause.** Two rules tested for one type, where they meant its class.
+
+**Fix.** Both take any instant. A sum keeps its nanoseconds, and a truncation drops them without rounding.
+
+**Test.** `TestNoNameOrCallIsLeftToDuckDB`.
+
+**Cost.** Such a truncation is no longer one of the scan's own keys, but a formula.
