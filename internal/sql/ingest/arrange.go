@@ -69,7 +69,7 @@ func (in *Ingester) propose(ctx context.Context) error {
 // known returns the table's places, and the fields that its sealers ask for. A new table has no places, and a sample's fields.
 func (in *Ingester) known(ctx context.Context, s survey) (recorded []kafka.Place, found []stream.Field, err error) {
 	if !in.table.isOf(in.Topic) {
-		if err = in.checkKept(ctx); err == nil {
+		if err = in.Kafka.CheckKept(ctx, in.Topic); err == nil {
 			found, err = in.sample(ctx, s.topic, s.starts)
 		}
 		return nil, found, err

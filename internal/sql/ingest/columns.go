@@ -24,7 +24,7 @@ func (in *Ingester) columns(ctx context.Context, found []stream.Field) (h stream
 		}
 		origins = in.table.growing[0].Origins
 	}
-	if err := in.giveTypes(ctx, &recorded); err != nil {
+	if err := in.giveTypes(ctx, &recorded, origins); err != nil {
 		return h, "", described, err
 	}
 	recorded.Columns, origins = stream.Split(in.adopt(stream.Fields(recorded.Columns, origins), found, cmp.Or(in.Time.Time, recorded.Time)))
@@ -61,10 +61,12 @@ func (in *Ingester) adopt(fields, found []stream.Field, time string) []stream.Fi
 	declare(time)
 	for _, f := range found {
 		switch i := place(f.Name); {
-		case i < 0 && len(fields) < kafka.MostColumns:
-			fields = append(fields, f)
-			declare(time)
-		case i >= 0 && slices.Contains(fields[i].Wider(), f):
+		case i < 0:
+			if columns, _ := stream.Split(fields); !kafka.IsFull(columns) {
+				fields = append(fields, f)
+				declare(time)
+			}
+		case slices.Contains(fields[i].Wider(), f):
 			fields[i] = f
 		}
 	}
@@ -90,8 +92,27 @@ func (t *table) isDescribed() bool {
 		rule.Time == described.Time && rule.Unit == string(described.Unit)
 }
 
+// keepColumnsFile saves the file of the table's columns again if it has gone, as when a bucket's rule expires old objects.
+func (in *Ingester) keepColumnsFile(ctx context.Context) error {
+	if len(in.table.growing) == 0 || !in.table.isDescribed() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, listEvery)
+	defer cancel()
+	rule := in.table.growing[0].Rule
+	described, _ := schema.Of(in.table.settings) // It is described.
+	header := stream.Header{Columns: described.Columns}
+	if rule.Columns != in.Folder.URI(kafka.ColumnsName(header)) {
+		return nil // A writer to the store must not choose where it writes.
+	}
+	if _, err := rule.ReadColumns(ctx); err == nil {
+		return nil
+	}
+	return rule.SaveColumns(ctx, header)
+}
+
 // giveTypes lets a column's type widen, as it can among a folder's files. Servers then cast what is sealed.
-func (in *Ingester) giveTypes(ctx context.Context, t *schema.Table) error {
+func (in *Ingester) giveTypes(ctx context.Context, t *schema.Table, origins string) error {
 	for _, given := range in.Types {
 		i := t.Place(given.Name)
 		if i < 0 {
@@ -99,6 +120,9 @@ func (in *Ingester) giveTypes(ctx context.Context, t *schema.Table) error {
 			continue
 		}
 		if was := t.Columns[i].Type; was != given.Type && in.table.segments > len(in.table.growing) {
+			if given.Type == "DOUBLE" && stream.Fields(t.Columns, origins)[i].HasHadLarge() {
+				return mistake{fmt.Errorf("column %q has had an integer past 2^53, which DOUBLE does not hold: give it a DECIMAL", given.Name)}
+			}
 			if wider, err := in.shop.widen(ctx, was, given.Type); err != nil || wider != given.Type || misreads(was, given.Type) {
 				return mistake{errors.Join(fmt.Errorf("column %q has been sealed as %s, which %s does not hold: VARCHAR holds any value", given.Name, was, given.Type), err)}
 			}

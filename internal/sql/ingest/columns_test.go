@@ -21,7 +21,7 @@ func TestASealedColumnTakesOnlyATypeInWhichItsValuesMeanTheSame(t *testing.T) {
 		r.Types = []duck.Column{{Name: "x", Type: c.to}}
 		for sealed := range 2 {
 			r.table.segments = len(r.table.growing) + sealed
-			err := r.giveTypes(r.ctx, &schema.Table{Columns: []duck.Column{{Name: "x", Type: c.from}}})
+			err := r.giveTypes(r.ctx, &schema.Table{Columns: []duck.Column{{Name: "x", Type: c.from}}}, "")
 			if refused := errors.As(err, new(mistake)); refused != (sealed > 0 && !c.allowed) {
 				t.Errorf("from %s to %s, with %d sealed segments: %v", c.from, c.to, sealed, err)
 			}

@@ -65,8 +65,8 @@ type Ingester struct {
 	table    table
 	listedAt time.Time
 	marker   marker
-	// keptAt is when the topic was last found not to be compacted.
-	keptAt time.Time
+	// inspectedAt is when an inspection last found nothing amiss.
+	inspectedAt time.Time
 	// pending is the arrangement that servers are loading. Sealers hold back their commits, each of which would refuse it.
 	pending atomic.Pointer[client.Change]
 	// proposed are the growing segments that it adds, until a look has shown what came of it.
@@ -112,8 +112,9 @@ func (in *Ingester) Start(ctx context.Context) error {
 func (in *Ingester) Run(ctx context.Context) {
 	for ticks := time.Tick(lookEvery); ctx.Err() == nil; {
 		err := in.arrange(ctx)
-		if err = cmp.Or(err, in.employSealers(ctx)); err == nil {
-			err = in.checkKept(ctx)
+		trouble := in.employSealers(ctx)
+		if err == nil {
+			err = cmp.Or(trouble, in.inspect(ctx))
 		}
 		in.mark(ctx, err)
 		select {
@@ -158,12 +159,15 @@ func (in *Ingester) look(ctx context.Context) error {
 	return nil
 }
 
-// checkKept refuses a compacted topic. A table that has one already is marked, and still sealed, since that keeps the most rows.
-func (in *Ingester) checkKept(ctx context.Context) (err error) {
-	if time.Since(in.keptAt) >= listEvery {
-		if err = in.Kafka.CheckKept(ctx, in.Topic); err == nil {
-			in.keptAt = time.Now()
-		}
+// inspect looks now and then for what changes with no word to the store. After a failure it looks again at once.
+func (in *Ingester) inspect(ctx context.Context) error {
+	if time.Since(in.inspectedAt) < listEvery {
+		return nil
+	}
+	// A table whose topic has become compacted is marked, and still sealed, since that keeps the most rows.
+	err := cmp.Or(in.keepColumnsFile(ctx), in.Kafka.CheckKept(ctx, in.Topic))
+	if err == nil {
+		in.inspectedAt = time.Now()
 	}
 	return err
 }

@@ -245,7 +245,7 @@ func (s *spool) join(ctx context.Context, f *file, path string) (times schema.Ra
 		if times, err = (schema.File{Stored: s.header.Columns}).Measure(ctx, conn, from, s.next.Time, schema.Unit(s.next.Unit)); err != nil {
 			return err
 		}
-		return conn.Exec(ctx, "COPY ("+from+") TO "+duck.Text(path)+" (FORMAT parquet, COMPRESSION zstd)")
+		return conn.Exec(ctx, fmt.Sprintf("COPY (%s) TO %s (FORMAT parquet, COMPRESSION zstd, ROW_GROUP_SIZE %d)", from, duck.Text(path), schema.GroupRows(s.header.Columns)))
 	})
 	return times, err
 }

@@ -27,6 +27,9 @@ var OwnColumns = []duck.Column{{Name: "_kafka_partition", Type: "INTEGER"}, {Nam
 // MostColumns bounds what a producer that puts data in its fields' names can do to a table.
 const MostColumns = 500
 
+// IsFull reports whether a table can gain no column, for their number or for the length of their names.
+func IsFull(columns []duck.Column) bool { return len(columns) >= MostColumns || schema.IsFull(columns) }
+
 // HeaderOf refuses columns that no topic's table can have.
 func HeaderOf(columns []duck.Column) (stream.Header, error) {
 	return parseHeader(stream.Header{Columns: columns}.Line())

@@ -9,6 +9,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
 	"github.com/tidemark/tidemark/internal/sql/stream"
 )
 
@@ -65,7 +66,7 @@ func (f Fetched) Rows(h stream.Header, unread stream.Unread, setAside bool) Batc
 // Needs returns the fields that some records' JSON would add to a table's columns, or widen.
 func Needs(h stream.Header, values [][]byte) []stream.Field {
 	return slices.DeleteFunc(h.Infer(values), func(f stream.Field) bool {
-		return len(h.Columns) >= MostColumns && !slices.ContainsFunc(h.Columns, func(c duck.Column) bool { return c.Name == f.Name })
+		return !slices.ContainsFunc(h.Columns, func(c duck.Column) bool { return c.Name == f.Name }) && IsFull(h.Columns)
 	})
 }
 
@@ -98,10 +99,10 @@ func parse(h stream.Header, row stream.Row, record *kgo.Record, unread *stream.U
 		return err
 	case row.Has(partitionAt) || row.Has(offsetAt) || row.Has(timeAt):
 		return errors.New("it has a field with the name of one of the _kafka_ columns")
-	case len(fresh) > 0 && len(h.Columns) >= MostColumns:
-		return fmt.Errorf("it has the new field %q, and a table is limited to %d columns", fresh[0], MostColumns)
+	case len(fresh) > 0 && IsFull(h.Columns):
+		return fmt.Errorf("it has the new field %q, and the table is full: it may have %d columns, or fewer with long names", fresh[0], MostColumns)
 	case slices.ContainsFunc(fresh, func(name string) bool { return !stream.CanName(name) }):
-		return errors.New("a field's name has a control character, or is not Unicode")
+		return fmt.Errorf("a field's name has a control character, is not Unicode, or begins with %q", schema.OwnPrefix)
 	}
 	*unread = with
 	row.Set(partitionAt, int64(record.Partition))

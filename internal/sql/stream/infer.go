@@ -9,6 +9,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"github.com/tidemark/tidemark/internal/sql/duck"
+	"github.com/tidemark/tidemark/internal/sql/schema"
 )
 
 // guesses are the types that a kind of JSON value may get, best first.
@@ -21,7 +22,7 @@ var guesses = map[jx.Type][]string{
 // CanName reports whether a field can become a column.
 func CanName(field string) bool {
 	odd := func(r rune) bool { return unicode.IsControl(r) || r == unicode.ReplacementChar }
-	return field != "" && field != idField && len(field) <= longestUnread && !strings.ContainsFunc(field, odd)
+	return field != "" && field != idField && !schema.IsOwn(field) && len(field) <= longestUnread && !strings.ContainsFunc(field, odd)
 }
 
 // Infer returns the fields that some rows need. One that the header does not name gets the first type that holds all its values,

@@ -46,6 +46,11 @@ func (f Field) Wider() []Field {
 	return nil
 }
 
+// HasHadLarge reports whether it is a column of integers that was inferred, and is no longer [Small].
+func (f Field) HasHadLarge() bool {
+	return f.Origin == Inferred && f.Type != "DOUBLE" && slices.Contains(guesses[jx.Number], f.Type)
+}
+
 func (f Field) as(typeName string) Field {
 	return Field{duck.Column{Name: f.Name, Type: typeName}, Inferred}
 }
