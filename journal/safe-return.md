@@ -52,7 +52,7 @@ The rule that was built needs no agreement, because each member guards only agai
 
 1. **A member whose log is not among the best hears only those that are**, until a quorum read shows
    that it has caught up. It can then help elect nobody whom its true log would have refused. If no
-   leader comes in 3 s, it goes back to waiting. An empty member takes no part, and joins by barrier.
+   leader comes [in time](held-members.md), it goes back to waiting. An empty member takes no part, and joins by barrier.
 2. **The logs must all have been stopped at one instant.** Otherwise one member could report, run and
    commit before the next is asked. Each spell of waiting has a random name, and a member counts only
    if two surveys in a row show the same one. Whoever starts first publishes the comparison for those

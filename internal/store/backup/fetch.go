@@ -9,14 +9,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/backoff"
 	"github.com/tidemark/tidemark/internal/protocol/feedwire"
 )
 
 // silenceLimit is how long a node may send nothing. There is no limit on a whole
 // transfer, which can be hundreds of megabytes.
 const silenceLimit = 10 * time.Second
-
-var errSilent = fmt.Errorf("no reply for %v: %w", silenceLimit, context.DeadlineExceeded)
 
 // errOtherStore means that the node which was meant is no longer at its address.
 var errOtherStore = errors.New("it belongs to store")
@@ -37,7 +36,7 @@ func refusedWith(err error, status int) bool {
 
 // get returns the body of a 200 reply.
 func get(ctx context.Context, c *http.Client, url, identity string) (*watchedBody, error) {
-	ctx, alive, stop := watchdog(ctx)
+	ctx, alive, stop := backoff.Watchdog(ctx, silenceLimit)
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		stop()
@@ -61,13 +60,6 @@ func get(ctx context.Context, c *http.Client, url, identity string) (*watchedBod
 		return nil, errors.Join(&refusedError{resp.StatusCode, req.URL.Host + ": " + refusal.Error, own != ""}, body.Close())
 	}
 	return body, nil
-}
-
-// watchdog returns a context that ends unless alive is called often enough.
-func watchdog(ctx context.Context) (_ context.Context, alive, stop func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
-	return ctx, func() { timer.Reset(silenceLimit) }, func() { timer.Stop(); cancel(nil) }
 }
 
 type watchedBody struct {

@@ -92,7 +92,7 @@ func Remove(ctx context.Context, c *http.Client, base, name string) error {
 func (m *Member) list(ctx context.Context) (all []Info) {
 	addresses := m.directory()
 	for _, r := range m.survey(ctx) {
-		all = append(all, Info{r.Name, addresses[r.Name], string(r.State), r.Leader == r.Name, r.Epoch, r.Waiting})
+		all = append(all, Info{r.Name, addresses[r.Name], string(r.State), r.leads(), r.Epoch, r.Waiting})
 	}
 	return all
 }

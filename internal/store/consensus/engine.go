@@ -48,6 +48,7 @@ type engine struct {
 	*etcdserver.EtcdServer
 	epoch     uint64
 	raft      raft.Node
+	loop      *ticking            // What etcd has in place of raft.
 	entries   *raft.MemoryStorage // Has each entry before the member acknowledges it.
 	measured  *measuredLog
 	transport *rafthttp.Transport
@@ -114,6 +115,7 @@ func (m *Member) newEngine(ctx context.Context, p pass) (_ *engine, err error) {
 	e, err := newEngine(ctx, cfg, epoch, p.found || p.vouched)
 	if err == nil {
 		e.dialOn(m.cfg.Network)
+		limitSilence(field[http.RoundTripper](e.transport, "pipelineRt").(*http.Transport))
 	}
 	return e, err
 }
@@ -134,6 +136,8 @@ func newEngine(ctx context.Context, cfg config.ServerConfig, epoch uint64, vouch
 	measured.Storage = internal[storage.Storage](srv, "storage")
 	reach(srv, "r", "storage").Set(reflect.ValueOf(measured))
 	e := &engine{EtcdServer: srv, epoch: epoch, measured: measured, raft: internal[raft.Node](srv, "Node"), transport: internal[*rafthttp.Transport](srv, "transport")}
+	e.loop = newTicking(e.raft)
+	reach(srv, "r", "Node").Set(reflect.ValueOf(e.loop))
 	e.entries = internal[*raft.MemoryStorage](srv, "raftStorage")
 	e.database, e.loaded = field[cindex.ConsistentIndexer](srv, "consistIndex"), time.Now()
 	e.sender = &sparing{Transport: e.transport, mayRefill: e.mayRefill, unanswered: map[uint64]appendAt{}}

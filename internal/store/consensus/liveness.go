@@ -16,9 +16,9 @@ const (
 	// yieldAfter is how long a member is without a leader before it asks whether
 	// waiting would serve the store better than running.
 	yieldAfter = electionTimeout
-	// behindLimit is how long a member that hears only the best logs gives them
-	// to elect one of themselves.
-	behindLimit = 3 * time.Second
+	// electionLimit is how long a member gives the others to elect a leader, before it stops counting on the best logs
+	// and on members that are held. It doubles with each run that it ends, so the slowest member has time enough in the end.
+	electionLimit = 3 * time.Second
 )
 
 // hurry campaigns often while there is no leader, so that the store is back
@@ -73,9 +73,14 @@ func (e *engine) unstick() {
 
 // yieldIfStuck stops the engine when only a comparison of logs can bring a leader.
 func (m *Member) yieldIfStuck(e *engine, ready *atomic.Bool) {
-	for led := time.Now(); e.ctx.Err() == nil; backoff.Sleep(e.ctx, heartbeat) {
+	led := time.Now()
+	began := led // The wait that electionLimit bounds.
+	for ; e.ctx.Err() == nil; backoff.Sleep(e.ctx, heartbeat) {
 		if e.Lead() != raft.None {
-			if led = time.Now(); ready.Load() {
+			led = time.Now()
+			began = led
+			m.fruitless = 0
+			if ready.Load() {
 				m.explain("")
 			}
 		}
@@ -88,12 +93,21 @@ func (m *Member) yieldIfStuck(e *engine, ready *atomic.Bool) {
 			all = m.askElsewhere(e.ctx, all, func(r report) bool { return r.State == unreachable })
 		}
 		leaderless = leaderless && e.Lead() == raft.None
-		stranded := leaderless && e.hears.Load() != nil && time.Since(led) > behindLimit
-		if stranded || mustYield(m.report(), leaderless, all) {
-			m.log.Info("no leader can be elected; stopping etcd to compare logs")
-			e.cancel()
-		} else if leaderless {
-			m.explain(m.advise("there is no quorum", all))
+		if needsHeld(e.epoch, all) {
+			began = time.Now() // The next comparison would wait for that member too, and have it load again.
 		}
+		self, overdue := m.report(), leaderless && time.Since(began) > electionLimit<<m.fruitless
+		switch {
+		case mustYield(self, leaderless, all):
+		case overdue && (e.hears.Load() != nil || mustYield(self, leaderless, heldAsAbsent(all))):
+			m.fruitless++
+		case leaderless:
+			m.explain(m.advise("there is no quorum", all))
+			continue
+		default:
+			continue
+		}
+		m.log.Info("no leader can be elected; stopping etcd to compare logs")
+		e.cancel()
 	}
 }

@@ -47,6 +47,8 @@ type Member struct {
 	ready   chan struct{}
 	isReady func()
 	knocked atomic.Bool // A waiting member has asked for a report.
+	// fruitless counts the runs of etcd in a row that ended for want of a leader. Only [Member.yieldIfStuck] uses it.
+	fruitless int
 	// externalReads times the reads of the claim in an external etcd.
 	externalReads fitness.Stopwatch
 

@@ -113,7 +113,7 @@ func (m *Member) askElsewhere(ctx context.Context, all []report, missing func(re
 
 // findLeader returns the report of a member that says that it leads the epoch.
 func (m *Member) findLeader(ctx context.Context, epoch uint64, all []report) (_ report, found bool) {
-	leads := func(r report) bool { return r.Epoch == epoch && r.Leader == r.Name }
+	leads := func(r report) bool { return r.Epoch == epoch && r.leads() }
 	if !slices.ContainsFunc(all, leads) {
 		following := inState(all, epoch, running)
 		all = m.askElsewhere(ctx, all, func(r report) bool {

@@ -98,8 +98,12 @@ func (k *Keeper) Run(ctx context.Context) {
 	chores.Go(func() { k.trimHistory(ctx) })
 	chores.Go(func() { k.scrub(ctx) })
 	reload := backoff.Policy{First: 10 * time.Millisecond, Longest: time.Second}
+	var peers Peers
+	if k.cfg.Peers != nil {
+		peers = &impatient{Peers: k.cfg.Peers, logger: k.cfg.Logger}
+	}
 	for failures := 1; ctx.Err() == nil; failures++ {
-		err := k.load(ctx)
+		err := k.load(ctx, peers)
 		if err == nil {
 			failures = 1
 			err = k.follow(ctx)

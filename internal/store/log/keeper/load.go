@@ -17,14 +17,14 @@ import (
 
 // load replaces the history with the checkpoint and the log. Entries from
 // before the checkpoint are kept too: they answer repeats and reads of the log.
-func (k *Keeper) load(ctx context.Context) error {
+func (k *Keeper) load(ctx context.Context, peers Peers) error {
 	began, log := time.Now(), k.cfg.Log
 	// Neither needs the other, and each takes seconds in a large store.
 	var start checkpointfile.Checkpoint
 	var o opening
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
-		start, err = ReadCheckpoint(ctx, log, k.cfg.File, k.cfg.Peers)
+		start, err = ReadCheckpoint(ctx, log, k.cfg.File, peers)
 		return err
 	})
 	reading.Go(func() (err error) {
