@@ -31,6 +31,10 @@ type fates struct {
 	term    string // The Text of the last that was obeyed.
 	unknown map[uint64]fate
 	unsaved bool
+	// saves counts the states that have been made for the file.
+	saves uint64
+	// unloaded has the copies that the file may still name as known, each with the first state that does not.
+	unloaded map[uint64]uint64
 }
 
 type fate struct {
@@ -38,6 +42,8 @@ type fate struct {
 	until   time.Time // Zero until it is first set aside.
 	// first says that it was not known to be here when it was ordered. Otherwise a version that listed it may be from before that order.
 	first bool
+	// savedIn is the state that must be on disk before the copy is confirmed, if any. See [Holder.awaitFates].
+	savedIn uint64
 }
 
 // beginTerm takes the Text of a session's term.
@@ -54,7 +60,25 @@ func (f *fates) beginTerm(term string) {
 
 // await takes an order for a copy that is not kept. The failure of this change would say nothing of an earlier one.
 func (f *fates) await(id uint64, held bool) {
-	f.unknown[id] = fate{inDoubt: f.unknown[id].inDoubt, first: !held}
+	was := f.unknown[id]
+	is := fate{inDoubt: was.inDoubt, savedIn: was.savedIn}
+	if _, unloaded := f.unloaded[id]; held || unloaded {
+		is.savedIn = f.saves + 1
+	}
+	is.first = is.savedIn == 0
+	f.unknown[id] = is
+}
+
+// unload takes a copy that is about to go.
+func (f *fates) unload(id uint64) {
+	delete(f.unknown, id)
+	f.unloaded[id] = f.saves + 1
+	f.unsaved = true
+}
+
+// noteWritten takes the number of a state that is on disk.
+func (f *fates) noteWritten(number uint64) {
+	maps.DeleteFunc(f.unloaded, func(_, savedIn uint64) bool { return savedIn <= number })
 }
 
 // settle reports whether a copy's fate was unknown until now.
@@ -131,10 +155,12 @@ func (l *ledger) releaseDoubted(due time.Time) {
 	}
 }
 
-// savedFates names the copies whose fate is known, and not the others. So no confirmation
-// waits for a sync, and a file that is behind can only keep a copy for longer.
+// savedFates names the copies whose fate is known, and not the others. So a new copy's confirmation waits for no sync,
+// and a file that is behind can only keep it for longer. That is not so for one that was given up and is ordered again.
 type savedFates struct {
 	Known idList `json:"known"`
+	// Again has those of the others that are not [fate.first].
+	Again idList `json:"again,omitempty"`
 	// Term ordered any copy that the file does not name, or a later one did.
 	Term string `json:"term"`
 	// InDoubt has how long each such copy is still to be kept, in nanoseconds.
@@ -153,15 +179,21 @@ func (l *ledger) fatesToSave(now time.Time) *savedFates {
 			saved.InDoubt[id] = keepInDoubt
 		case f.inDoubt:
 			saved.InDoubt[id] = max(f.until.Sub(now), 0)
+		case !f.first:
+			saved.Again = append(saved.Again, id)
 		}
 	}
 	saved.Known = slices.AppendSeq(make(idList, 0, len(l.held)+len(l.unloading)), maps.Keys(l.held))
 	saved.Known = slices.AppendSeq(saved.Known, maps.Keys(l.unloading))
+	for id := range l.unloading {
+		l.fates.unloaded[id] = l.fates.saves + 2 // This state still names it.
+	}
 	saved.Known = slices.DeleteFunc(saved.Known, func(id uint64) bool {
 		_, unknown := l.fates.unknown[id]
 		return unknown
 	})
 	l.fates.unsaved = false
+	l.fates.saves++
 	return saved
 }
 
@@ -176,6 +208,9 @@ func (l *ledger) readFates(saved *savedFates, now time.Time) {
 		if _, found := slices.BinarySearch(known, id); !found && l.state(id) == Kept {
 			l.fates.unknown[id] = fate{first: true}
 		}
+	}
+	for _, id := range saved.Again {
+		l.fates.unknown[id] = fate{}
 	}
 	for id, left := range saved.InDoubt {
 		f := fate{inDoubt: true}

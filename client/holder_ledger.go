@@ -79,7 +79,7 @@ func newLedger(held iter.Seq[uint64], orphans []uint64) *ledger {
 		released: map[uint64]release{}, orphans: map[uint64]struct{}{},
 		revised: map[uint64]SegmentInfo{}, unloading: map[uint64]*SegmentInfo{}, claimed: map[uint64]struct{}{},
 		lost: map[uint64]time.Time{}, growing: map[uint64]struct{}{}, unfinished: map[uint64]*SegmentInfo{},
-		parting: map[uint64]SegmentInfo{}, leaves: map[uint64]leave{}, fates: fates{unknown: map[uint64]fate{}},
+		parting: map[uint64]SegmentInfo{}, leaves: map[uint64]leave{}, fates: fates{unknown: map[uint64]fate{}, unloaded: map[uint64]uint64{}},
 	}
 	for id := range held {
 		l.keep(id)
@@ -267,7 +267,7 @@ func (l *ledger) startUnload(ids []uint64) {
 	l.forget(ids)
 	for _, id := range ids {
 		l.unloading[id] = l.unfinished[id]
-		l.fates.settle(id)
+		l.fates.unload(id)
 	}
 }
 

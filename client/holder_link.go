@@ -261,7 +261,11 @@ func (h *Holder) vouches() bool {
 func (h *Holder) beatMessage(l *holderLink) holdings.Message {
 	m := holdings.Message{Kind: holdings.Beat, Digest: h.ledger.kept, Orphans: uint64(len(h.ledger.orphans) + h.ledger.missingOrphans()), Usage: h.usage()}
 	m.Disk = h.disk()
-	m.Stamp = l.dated(l.Now())
+	at := l.Now()
+	if storage, ok := h.cfg.Storage.(looker); ok {
+		at = at.Add(-storage.LookedAgo())
+	}
+	m.Stamp = l.dated(at)
 	l.unvouched = !h.vouches()
 	if l.unvouched {
 		m.Stamp = holdings.LongAgo

@@ -122,6 +122,17 @@ func (h *Holder) withdrawProgress(gone []uint64) {
 	}
 }
 
+// restartProgress comes before a new copy's confirmation, under the lock. Whatever has been
+// reported for its id may be of an earlier copy, so it counts as not yet started until the storage is asked again.
+func (h *Holder) restartProgress(id uint64) {
+	h.ledger.justGone = append(h.ledger.justGone, id)
+	if l := h.session; l != nil && l.reported.times[id] > 0 {
+		l.reported.times[id] = 0
+		l.sendProgress(l.reported)
+	}
+	h.hurryProgress()
+}
+
 // noteGrowing tells the ledger which of some replicas are growing, where no order has said so.
 func (h *Holder) noteGrowing(ids []uint64) {
 	for _, id := range ids {

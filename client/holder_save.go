@@ -76,6 +76,7 @@ func (h *Holder) writeState() (ok bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.file.written = number
+	h.ledger.fates.noteWritten(number)
 	return true
 }
 

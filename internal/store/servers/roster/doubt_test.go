@@ -94,3 +94,35 @@ func TestACopyThatWasOrderedAgainAsItLeftIsInDoubtThoughTheLedgerNamesIt(t *test
 		g.servers[0].wantHolds("a")
 	})
 }
+
+func TestACopyThatWasOrderedAgainIsInDoubtAfterACrash(t *testing.T) {
+	for name, test := range map[string]struct{ listed, dropped time.Duration }{
+		"its file had it":     {2 * time.Minute, time.Second},
+		"its file lacked it":  {time.Second, time.Second},
+		"it was unloaded too": {2 * time.Minute, 2 * grace},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, g *rig) {
+				s := g.servers[0]
+				g.put("a", s.id)
+				id := g.segment("a").ID
+				time.Sleep(test.listed)
+				g.drop("a")
+				time.Sleep(test.dropped)
+
+				g.nextID.Store(id - 1) // A revert uses the same id.
+				if c := g.begin("a", s.id).wait(); !c.Confirmed(s.id, id) {
+					t.Fatal("the copy was not confirmed")
+				}
+				path := filepath.Join(s.dir, "holder.json")
+				atCrash := testkit.Must(os.ReadFile(path))
+				s.kill()
+				testkit.Check(os.WriteFile(path, atCrash, 0o600))
+				g.elect(1)
+				s.start()
+				time.Sleep(2 * ample)
+				s.wantHolds("a")
+			})
+		})
+	}
+}
