@@ -2,7 +2,7 @@ package server
 
 // DuckDB checks nothing that it reads from Parquet, and most damage decodes. So a file is compared with its
 // checksum at a start, after a statement has failed on it, after anything has written to it, and by turns in the background.
-// blocks.go checks what each statement has read.
+// blocks.go checks what each statement has read, and look.go that the files are there.
 
 import (
 	"context"

@@ -95,6 +95,12 @@ func Run(ctx context.Context, cfg Config) error {
 			e.scrub(ctx)
 		}
 	})
+	watching.Go(func() {
+		// A server that is stopping still stands in for others.
+		for serving := server.Serving(); serving.Err() == nil; backoff.Sleep(serving, lookPause) {
+			e.look(serving)
+		}
+	})
 	err = server.Run(ctx)
 	stop(nil)
 	watching.Wait()
@@ -115,7 +121,8 @@ type engine struct {
 	threads   int          // for a large part that is alone
 	running   atomic.Int64 // parts, in DuckDB
 	held      sync.Map     // From id to *replica.
-	unloading sync.Mutex   // Keeps an audit from describing a copy that has just gone.
+	unloading sync.Mutex   // Keeps an audit or a look from describing a copy that has just gone.
+	lookedAt  atomic.Int64 // A bootclock.Instant: see [engine.look].
 
 	columns     *scan.Cache[decoding]
 	formulas    *scan.Cache[decoding]
