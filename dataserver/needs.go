@@ -13,6 +13,7 @@ func (b *blocking) answerWhole(ctx context.Context, request Request, empty conte
 		if err != nil || b.holdsAll(request.Needs) {
 			return result, err
 		}
+		result.file.discard()
 	}
 	return contents{missing: slices.Clone(request.IDs), hasSums: true}, nil
 }
