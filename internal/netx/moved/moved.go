@@ -35,8 +35,11 @@ func Follow(ctx context.Context, c *http.Client, identity string, stores []strin
 }
 
 // FollowOnceLinked is [Follow], but asks nothing until the client has upgraded a connection.
-// Many nodes that start during an outage then add no requests to their dials.
+// Many nodes that start during an outage then add no requests to their dials. A client that already follows is returned as it is.
 func FollowOnceLinked(ctx context.Context, c *http.Client, identity string, stores []string, log *slog.Logger) *http.Client {
+	if _, follows := c.Transport.(*follower); follows {
+		return c
+	}
 	return newFollower(ctx, c, identity, stores, log).client()
 }
 
