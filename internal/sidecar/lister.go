@@ -11,8 +11,8 @@ import (
 // A lister gets the listings that loads wait for. Those that wait share one, and
 // it rests between two, so that a backlog of loads does not keep the engine listing.
 type lister struct {
-	engine   *engine
-	stopping context.Context
+	engine *engine
+	life   context.Context
 
 	mu       sync.Mutex
 	upcoming *listing // It takes waiters until it is asked for.
@@ -75,7 +75,7 @@ func (l *listing) await(ctx context.Context) (*listing, error) {
 // rest waits out the rest after the last listing, which must have ended.
 func (l *lister) rest() {
 	if last := l.latest(); last != nil {
-		backoff.Sleep(l.stopping, time.Until(last.restUntil))
+		backoff.Sleep(l.life, time.Until(last.restUntil))
 	}
 }
 
@@ -88,7 +88,7 @@ func (l *lister) ask(next *listing) {
 	l.upcoming, l.last = nil, next
 	l.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(l.stopping, listTimeout)
+	ctx, cancel := context.WithTimeout(l.life, listTimeout)
 	defer cancel()
 	began := time.Now()
 	found, err := l.engine.segments(ctx)

@@ -107,7 +107,7 @@ type storage struct {
 // newStorage takes all that was ever loaded as present, until the first listing says otherwise.
 func newStorage(stopping context.Context, e *engine, c *catalog, identity string) (*storage, error) {
 	s := &storage{
-		engine: e, catalog: c, identity: identity, stopping: stopping, lister: lister{engine: e, stopping: stopping},
+		engine: e, catalog: c, identity: identity, stopping: stopping, lister: lister{engine: e, life: stopping},
 		replicas: map[uint64]replica{}, loading: idSet{}, loaded: map[uint64]client.SegmentInfo{}, unloads: map[uint64]*unload{},
 		found: idSet{}, recognized: map[uint64]client.SegmentInfo{}, spares: spares{owners: map[uint64]uint64{}, of: map[uint64]spare{}},
 		unloadedAt: map[uint64]uint64{},
