@@ -88,6 +88,8 @@ type ClusterServer struct {
 	Lagging   int    `json:"lagging,omitempty"` // Growing replicas that are offline for being behind. They count as loading too.
 	Replicas  int    `json:"replicas"`          // Listed online.
 	Offline   int    `json:"offline"`           // Listed, but not online.
+	// InDoubt counts the copies that it keeps in case the store has forgotten their commit, and whose data is not listed.
+	InDoubt int `json:"in_doubt,omitempty"`
 	// Load is nil if the server has not said lately how busy it is.
 	Load     *ServerLoad     `json:"load,omitempty"`
 	Disk     ServerDisk      `json:"disk,omitzero"`

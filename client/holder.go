@@ -79,6 +79,7 @@ type Holder struct {
 	cuts       cuts
 	pace       pace
 	asking     bool             // An Ask is being put together.
+	reporting  bool             // So is a report of the copies in doubt.
 	seen       sighting         // Ahead of the one in state, which is saved only now and then.
 	summary    holdings.Summary // Likewise.
 	savedAt    time.Time

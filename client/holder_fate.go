@@ -2,7 +2,7 @@ package client
 
 // A server confirms a copy, and hears a moment later that its change has committed. If the term ends in between, a later
 // term that does not list the copy cannot say why: the change failed, or most members have gone back to old disks.
-// So when the store allows such a copy's unload, it is only set aside. To the store it has gone, and so bars no drain.
+// So when the store allows such a copy's unload, it is only set aside. It is then none of the server's spare copies: see [Holder.reportDoubts].
 //
 //	         another term             leave to unload              a day, and leave again
 //	pending ─────────────▶ in doubt ─────────────────▶ set aside ────────────────────────▶ unloaded
@@ -42,6 +42,8 @@ type fate struct {
 	until   time.Time // Zero until it is first set aside.
 	// first says that it was not known to be here when it was ordered. Otherwise a version that listed it may be from before that order.
 	first bool
+	// matched says that the store has since listed the same data, so that the copy bars no drain.
+	matched bool
 	// savedIn is the state that must be on disk before the copy is confirmed, if any. See [Holder.awaitFates].
 	savedIn uint64
 }
@@ -165,6 +167,8 @@ type savedFates struct {
 	Term string `json:"term"`
 	// InDoubt has how long each such copy is still to be kept, in nanoseconds.
 	InDoubt map[uint64]time.Duration `json:"in_doubt,omitempty"`
+	// Matched has those of them that are [fate.matched].
+	Matched idList `json:"matched,omitempty"`
 }
 
 // fatesToSave also forgets the fates of copies that have gone.
@@ -181,6 +185,9 @@ func (l *ledger) fatesToSave(now time.Time) *savedFates {
 			saved.InDoubt[id] = max(f.until.Sub(now), 0)
 		case !f.first:
 			saved.Again = append(saved.Again, id)
+		}
+		if f.matched {
+			saved.Matched = append(saved.Matched, id)
 		}
 	}
 	saved.Known = slices.AppendSeq(make(idList, 0, len(l.held)+len(l.unloading)), maps.Keys(l.held))
@@ -218,6 +225,9 @@ func (l *ledger) readFates(saved *savedFates, now time.Time) {
 			f.until = now.Add(left)
 		}
 		l.fates.unknown[id] = f
+	}
+	for _, id := range saved.Matched {
+		l.fates.hearMatched(id)
 	}
 }
 

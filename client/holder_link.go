@@ -37,6 +37,7 @@ type holderLink struct {
 	stamp, stampRead holdings.Stamp
 	reported         progressReport
 	warned           map[uint64]string // In the session on this link.
+	doubts           *holdings.Digest  // Likewise: see [Holder.reportDoubts].
 	// unvouched says that the last beat did not vouch for the copies.
 	unvouched bool
 }
@@ -242,6 +243,7 @@ func (h *Holder) choose() {
 	h.problem = nil
 	best.verified = false
 	best.warned = nil
+	best.doubts = nil
 	h.ledger.fates.beginTerm(best.offer.Text)
 	h.ledger.extend(h.graceEnd())
 	h.settleEpoch()
@@ -288,4 +290,5 @@ func (h *Holder) beat() {
 	if h.session != nil && h.settleEpoch() {
 		h.askToUnload()
 	}
+	h.reportDoubts()
 }

@@ -79,6 +79,7 @@ func (h *Holder) ReleaseOrphans() int {
 	n := len(h.ledger.orphans) + h.ledger.missingOrphans()
 	h.ledger.releaseOrphans(h.graceEnd())
 	h.ledger.releaseDoubted(h.graceEnd())
+	h.reportDoubts()
 	h.trustRecord(false)
 	if n > 0 && h.session != nil {
 		h.drop(h.session) // The store forgets them with the session.

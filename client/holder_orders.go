@@ -34,6 +34,10 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 		for _, id := range m.IDs {
 			h.ledger.fates.hearUnlisted(id)
 		}
+	case holdings.Matched:
+		for _, id := range m.IDs {
+			h.ledger.fates.hearMatched(id)
+		}
 	case holdings.Unload:
 		h.unload(ctx, m)
 	case holdings.List:
@@ -48,6 +52,7 @@ func (h *Holder) obey(ctx context.Context, m holdings.Message) {
 		h.compareRecords(m)
 		h.session.Send(h.beatMessage(h.session)) // The store must know of orphans before this server can leave.
 		h.offerOrphans(h.ledger.unadopted())
+		h.reportDoubts()
 		if !closed(h.ready) {
 			h.cfg.Logger.Info("the store counts this server as up", "replicas", h.ledger.kept.Count)
 			close(h.ready)

@@ -60,6 +60,9 @@ func Status(c client.Cluster) string {
 		if s.Orphans > 0 {
 			note += ", " + number(s.Orphans) + " kept from before a restore"
 		}
+		if s.InDoubt > 0 {
+			note += ", " + number(s.InDoubt) + " in doubt (a change failed in an election, or was forgotten)"
+		}
 		if s.Unheard {
 			note += ", unheard (it cannot reach the store's leader)"
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/feedserver"
 	"github.com/tidemark/tidemark/internal/store/log/lines"
 	"github.com/tidemark/tidemark/internal/store/routers"
+	"github.com/tidemark/tidemark/internal/store/servers/ledger"
 	"github.com/tidemark/tidemark/internal/store/servers/roster"
 	"github.com/tidemark/tidemark/internal/store/upgrade"
 )
@@ -153,6 +154,8 @@ func (a *API) cluster(c call) error {
 		row.Failing, row.Load = session.Failing, session.Load
 		row.Build, row.Disk = session.Build, session.Disk
 		row.Lagging = session.Lagging
+		account, _ := ledger.AccountOf(head, s.ID)
+		row.InDoubt = account.InDoubt.Count
 		row.Warnings = session.Warnings
 		if session.Version > 0 {
 			row.Progress = progress(session.Version, session.Digest)

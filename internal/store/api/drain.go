@@ -58,7 +58,8 @@ func (a *API) awaitAccount(ctx context.Context, name string) {
 	defer cancel()
 	for _, head := a.History.Head(); head != nil; _, head = a.History.Head() {
 		server, _ := head.ServerByName(name)
-		if !server.Heard() || ledger.WithoutOrphans(head, server.ID) || !backoff.Sleep(ctx, 20*time.Millisecond) {
+		account, given := ledger.AccountOf(head, server.ID)
+		if !server.Heard() || given && !account.Orphans && account.InDoubt.Count == 0 || !backoff.Sleep(ctx, 20*time.Millisecond) {
 			return
 		}
 	}

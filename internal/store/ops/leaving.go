@@ -67,7 +67,11 @@ func (d *Draft) checkLeaving(snapshot *placement.Snapshot, server placement.Serv
 	if v := scales.WeakestHeir(server.ID); !v.Safe() {
 		return errUnconfirmed(snapshot, server, fmt.Sprintf("copies out of the store's sight, as on a volume that is away, with the rows of segment %q in table %q", v.Name, v.Table), v)
 	}
-	if !ledger.Accounted(snapshot, server.ID) {
+	account, accounted := ledger.AccountOf(snapshot, server.ID)
+	if account.InDoubt.Count > 0 {
+		return errInDoubt(server, account.InDoubt)
+	}
+	if !accounted {
 		return fmt.Errorf("server %q may keep orphans or any other copy, since it has not accounted for its copies after the store was restored or upgraded; "+
 			"try again once it has run for a grace period, or release orphans that it cannot list with %s", server.Name, releaseOrphans)
 	}
@@ -80,6 +84,15 @@ func (d *Draft) checkLeaving(snapshot *placement.Snapshot, server placement.Serv
 		return fmt.Errorf("a volume may have been away at the roll call, so %w", errLastCopy(snapshot, server, ledger.Entry{Ref: v.Ref}, v))
 	}
 	return nil
+}
+
+func errInDoubt(server placement.Server, d ledger.InDoubt) error {
+	example := ""
+	if d.First != (ledger.Ref{}) {
+		example = fmt.Sprintf(", such as segment %q in table %q", d.First.Name, d.First.Table)
+	}
+	return fmt.Errorf("server %q keeps copies in doubt that no table lists (%d%s): their change failed in an election, or the store has forgotten it; "+
+		"add them again if it was acknowledged; or release them with %s", server.Name, d.Count, example, releaseOrphans)
 }
 
 // errLastCopy names a copy, and the segment that cannot stand in for it.

@@ -14,7 +14,15 @@ type Account struct {
 	// Epoch is the one in which the server reported. A restore may undo any entry, so it voids the account.
 	Epoch uint64 `json:"epoch"`
 	// Orphans says that some of the server's entries are orphans.
-	Orphans bool `json:"orphans,omitempty"`
+	Orphans bool    `json:"orphans,omitempty"`
+	InDoubt InDoubt `json:"in_doubt,omitzero"`
+}
+
+// InDoubt sums up the copies that a server keeps in case the store has forgotten their commit, and whose data is not listed.
+// They have no entries, since nothing is known of what came of them.
+type InDoubt struct {
+	Count int `json:"count"`
+	First Ref `json:"first,omitzero"` // Zero if the server could describe none.
 }
 
 func accountKey(server placement.ServerID) string {

@@ -28,11 +28,13 @@ type statement struct {
 	// count is of its orphans, and counted says that it knows of no others.
 	count   int
 	counted bool
+	doubts  *doubts
 
 	leaving   bool                         // It has an entry.
 	sawAll    bool                         // Its run is on record, and began before each of them.
 	explained idset.Set                    // The ids in its inventory that have one.
 	recorded  map[placement.SegmentID]bool // Its orphans that have one.
+	findings  findings                     // Of its doubts.
 }
 
 // noteKept takes a copy that may not be unloaded.
@@ -59,6 +61,7 @@ func (st *statement) readRun(snapshot *placement.Snapshot) {
 func (ses *session) statement() *statement {
 	st := &statement{server: ses.server, session: ses, id: ses.server.record.ID, inventory: ses.inventory, explained: idset.Set{}, recorded: map[placement.SegmentID]bool{}}
 	st.incarnation = ses.link.peer.Incarnation
+	st.doubts = ses.doubts
 	// A server learns which copies are orphans only as it is told that it is verified.
 	st.counted = ses.link.verifiedIn.Load() == ses.term
 	st.count = max(int(ses.link.orphans.Load()), len(ses.orphans.byID)) // Those that a change has ordered are not in its beats.
@@ -108,7 +111,10 @@ func (st *statement) account(snapshot *placement.Snapshot, epoch uint64) (facts 
 		facts = append(facts, e.Reported(st.id))
 	}
 	was, accounted := ledger.AccountOf(snapshot, st.id)
-	is := ledger.Account{Epoch: epoch, Orphans: len(st.recorded) > 0}
+	is := ledger.Account{Epoch: epoch, Orphans: len(st.recorded) > 0, InDoubt: was.InDoubt}
+	if st.doubts != nil {
+		is.InDoubt = st.findings.rest
+	}
 	unexplained := func(id placement.SegmentID) bool { return !st.explained.Has(id) }
 	switch {
 	case st.count > len(st.recorded):

@@ -1,8 +1,10 @@
 package roster
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +30,9 @@ func (g *rig) releaseDoubted() {
 	time.Sleep(ample)
 }
 
-func TestACopyInDoubtBarsNoDrainOrRetirement(t *testing.T) {
+const drainFirst = `{"op":"drain","server":"server-0"}`
+
+func TestACopyInDoubtBarsADrainAndARetirementUntilItIsReleased(t *testing.T) {
 	for _, name := range []string{"sealed", "growing"} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 2, func(t *testing.T, g *rig) {
@@ -38,16 +42,64 @@ func TestACopyInDoubtBarsNoDrainOrRetirement(t *testing.T) {
 					return &placement.Delta{Facts: []placement.Fact{ledger.Doubt(s.id)}}
 				})
 				time.Sleep(ample)
-				if err := g.operate(`{"op":"drain","server":"server-0"}`); err != nil {
-					t.Errorf("the drain gave %v", err)
+				g.elect(2)
+				time.Sleep(ample)
+				for _, err := range []error{g.operate(drainFirst), s.stopAndRetire()} {
+					if err == nil || !strings.Contains(err.Error(), `in doubt that no table lists (1, such as segment "`+name) {
+						t.Errorf("it gave %v", err)
+					}
 				}
-				if err := s.stopAndRetire(); err != nil {
-					t.Errorf("the retirement gave %v", err)
+				s.start()
+				time.Sleep(ample)
+				g.releaseDoubted()
+				if err := cmp.Or(g.operate(drainFirst), s.stopAndRetire()); err != nil {
+					t.Errorf("once it is released, it gave %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestACopyInDoubtBarsNothingOnceItsDataHasBeenListed(t *testing.T) {
+	for _, name := range []string{"sealed", "growing"} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, func(t *testing.T, g *rig) {
+				s := g.servers[0]
+				g.cutOff(name, s.id)
+				g.put(name, 1)
+				time.Sleep(ample)
+				g.drop(name)
+				s.restartWith(s.copyDisk())
+				g.elect(2)
+				g.write(func(*placement.Snapshot) *placement.Delta { // As the finish of an upgrade does.
+					return &placement.Delta{Facts: []placement.Fact{ledger.Doubt(s.id)}}
+				})
+				time.Sleep(ample)
+				if err := cmp.Or(g.operate(drainFirst), s.stopAndRetire()); err != nil {
+					t.Errorf("it gave %v", err)
 				}
 				s.wantHolds(name)
 			})
 		})
 	}
+}
+
+func TestACopyThatTheLedgerNamesBarsNoDrainAfterACrash(t *testing.T) {
+	run(t, 2, func(t *testing.T, g *rig) {
+		s := g.servers[0]
+		path := filepath.Join(s.dir, "holder.json")
+		before := testkit.Must(os.ReadFile(path))
+		g.put("dropped", s.id)
+		s.kill()
+		testkit.Check(os.WriteFile(path, before, 0o600))
+		g.elect(1)
+		g.drop("dropped")
+		s.start()
+		time.Sleep(grace / 2)
+		if err := g.operate(drainFirst); err != nil {
+			t.Errorf("the drain gave %v", err)
+		}
+	})
 }
 
 func TestACopyInDoubtOutlastsACrashBeforeItsServerSavedAnything(t *testing.T) {

@@ -80,6 +80,9 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 		if st.run == (ledger.Run{}) { // It was verified before the upgrade finished.
 			edits = append(edits, ledger.BeginRun(st.id, st.incarnation))
 		}
+		if st.doubts != nil {
+			st.findings = v.weighDoubts(st.id, st.doubts)
+		}
 		for _, f := range st.account(v.snapshot, l.offer.Epoch) {
 			edits = append(edits, ledger.Fixed(f))
 		}
@@ -90,6 +93,9 @@ func (r *Roster) revise(l *lead) []ledger.Edit {
 	maps.DeleteFunc(l.committedAt, func(key replica, _ int64) bool { return !v.met[key] })
 	maps.DeleteFunc(l.freed, func(key replica, given leave) bool { return !v.met[key] && given.version <= v.snapshot.Version() })
 	for id, st := range v.statements {
+		if st.session == st.server.session {
+			st.findings.send(st.session.link)
+		}
 		st.session.sawAll = st.sawAll
 		if st.sawAll {
 			st.session.tallies = nil
