@@ -27,8 +27,8 @@ type HolderConfig struct {
 	// Attrs label the server for replica policies, under keys such as "zone" and "tier".
 	Attrs   map[string]string
 	Storage Storage
-	// Dir is a folder on the same disk as the replicas. The holder keeps one
-	// small file there, holder.json.
+	// Dir is a folder on the same disk as the replicas. The holder keeps holder.json
+	// there, and a small reserve of room in which to write that.
 	Dir string
 	// Batch is the most replicas in one call of Load, by default 1, and Parallel
 	// the most calls at once, by default 16, not counting any whose context has

@@ -17,6 +17,8 @@ import (
 const (
 	holderFile   = "holder.json"
 	holderFormat = 1
+	// Unloads wait for holder.json, so a full disk would stay full without reserveFile.
+	reserveFile, reserveSize = "holder.reserve", 256 << 10
 	// saveSeenEvery is the most between the syncs that only guard against a rewound store.
 	saveSeenEvery = time.Minute
 )
@@ -94,10 +96,16 @@ func (s *holderState) save(dir string) error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(filepath.Join(dir, holderFile), 0o600, func(w io.Writer) error {
-		_, err := w.Write(append(text, '\n'))
-		return err
-	})
+	write := func() error {
+		return durable.Replace(filepath.Join(dir, holderFile), 0o600, func(w io.Writer) error {
+			_, err := w.Write(append(text, '\n'))
+			return err
+		})
+	}
+	if !s.Engine { // A stub's unloads free nothing.
+		return write()
+	}
+	return durable.Reserve{Path: filepath.Join(dir, reserveFile), Size: max(reserveSize, 2*int64(len(text)))}.Spend(write)
 }
 
 // forgetful reports whether the session's store may have forgotten changes. A

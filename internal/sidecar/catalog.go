@@ -22,7 +22,11 @@ import (
 	"github.com/tidemark/tidemark/placement"
 )
 
-const catalogFile = "sidecar.db"
+const (
+	catalogFile = "sidecar.db"
+	// An unload is written down before it is sent, so a full disk would stay full without reserveFile.
+	reserveFile, reserveSize = "sidecar.reserve", 1 << 20
+)
 
 // A bucket's name is its format's. Its keys are big-endian ids, and its values lines in JSON, each with a checksum.
 // Format 2 adds "growing", and has only the lines that need it, so a build
@@ -111,6 +115,8 @@ func (l line) info() client.SegmentInfo {
 // only ids, so this is the one record of what they stand for, and that they are this store's.
 type catalog struct {
 	db *bbolt.DB
+	// reserve is only for a start and for unloads. The file keeps whatever room it takes.
+	reserve durable.Reserve
 
 	mu   sync.Mutex
 	next *group // It takes edits until its transaction begins.
@@ -133,7 +139,7 @@ func openCatalog(dir string) (*catalog, error) {
 		return nil, fmt.Errorf("%s is damaged (%w): delete it and start again; the engine keeps its data until each segment has been loaded afresh", path, err)
 	}
 
-	err = db.Update(func(tx *bbolt.Tx) error {
+	prepare := func(tx *bbolt.Tx) error {
 		if name, _ := tx.Cursor().First(); name != nil && tx.Bucket(catalogBucket) == nil {
 			return fmt.Errorf("%s has format %q, and this build reads %q", path, name, buckets)
 		}
@@ -142,12 +148,14 @@ func openCatalog(dir string) (*catalog, error) {
 			err = cmp.Or(err, putRecord(tx, r))
 		}
 		return err
-	})
+	}
+	reserve := durable.Reserve{Path: filepath.Join(dir, reserveFile), Size: reserveSize}
+	err = reserve.Spend(func() error { return db.Update(prepare) })
 	err = cmp.Or(err, durable.SyncDir(dir))
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &catalog{db: db}, nil
+	return &catalog{db: db, reserve: reserve}, nil
 }
 
 // openWhole opens a database and reads every record. bbolt trusts its file, which it maps: a bad

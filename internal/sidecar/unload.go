@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/durable"
 	"github.com/tidemark/tidemark/internal/feed/bootclock"
 )
 
@@ -29,8 +30,27 @@ type leave = func() (until bootclock.Instant, _ error)
 
 func always() (bootclock.Instant, error) { return bootclock.Now().Add(unloadTimeout), nil }
 
-// UnloadWithin is how the holder unloads the copies that the store gives up. It takes along any spare copies of them.
+// mostPerUnload leaves an engine about 60 ms for each id, of the minute that an unload has.
+const mostPerUnload = 1024
+
+// UnloadWithin is how the holder unloads the copies that the store gives up. It sends
+// fewer at a time if the disk has no room to write them all down.
 func (s *storage) UnloadWithin(ids []uint64, allowed leave) error {
+	for most := mostPerUnload; len(ids) > 0; {
+		n := min(most, len(ids))
+		switch err := s.unloadWithSpares(ids[:n], allowed); {
+		case err == nil:
+			ids = ids[n:]
+		case durable.IsFull(err) && n > 1:
+			most = n / 2
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *storage) unloadWithSpares(ids []uint64, allowed leave) error {
 	var replicas []client.SegmentInfo
 	for _, id := range ids {
 		if r, ok := s.Lookup(id); ok {
@@ -47,7 +67,8 @@ func (s *storage) unload(ctx context.Context, ids []uint64) error {
 
 func (s *storage) unloadIf(ctx context.Context, ids []uint64, allowed leave) error {
 	first := s.beginUnload(ids)
-	err := s.save(ids)
+	save := func() error { return s.save(ids) }
+	err := s.catalog.reserve.Spend(save)
 	failure := unsent
 	if err == nil {
 		failure, err = s.engine.unload(ctx, ids, allowed)
@@ -89,7 +110,7 @@ func (s *storage) unloadIf(ctx context.Context, ids []uint64, allowed leave) err
 		s.dropProgress(ids)
 	}
 	s.mu.Unlock()
-	return errors.Join(err, s.save(ids), s.saveSpares(unspared))
+	return errors.Join(err, s.catalog.reserve.Spend(save), s.saveSpares(unspared))
 }
 
 // beginUnload returns those of ids that have no earlier unload to their name.
