@@ -262,6 +262,7 @@ func TestACopyStaysWhenItsServerReturnsAfterItsEntriesWereSummedUp(t *testing.T)
 		time.Sleep(3 * time.Second)
 		compact(w, writer, old[:260], "first half", "b")
 		compact(w, writer, old[260:], "second half", "c")
+		time.Sleep(shortGrace.Grace) // Until then a lease could begin, so the entries stay.
 		time.Sleep(4 * time.Second)
 
 		loseForGood(w.Server("b"))
