@@ -67,30 +67,27 @@ func (c *catalog) has(r client.SegmentInfo) (found bool) {
 	return c.each(func(known client.SegmentInfo) { found = found || known == r }) == nil && found
 }
 
-func TestAReloadWritesNoRecordAgain(t *testing.T) {
+func TestAReloadIsOnDiskBeforeItIsSentAndItsRecordAfterwards(t *testing.T) {
 	e := enginetest.Start(t, "s1")
 	r := start(t, e, t.TempDir())
+	must(t, r.load(t.Context(), 1, "a"))
+	e.Wipe()
+	r.check(t)
+	wantMark := func(want mark) {
+		if marks, err := r.catalog.marks(); err != nil || marks[1] != want {
+			t.Errorf("its mark is %q, want %q: %v", marks[1], want, err)
+		}
+	}
+	e.BeforeReply(func(path string) {
+		if path == "/load" {
+			wantMark(reordered)
+		}
+	})
 	replicas := []client.SegmentInfo{segment(1, "a")}
-	commits := func() int {
-		tx, err := r.catalog.db.Begin(false)
-		must(t, err)
-		defer func() { must(t, tx.Rollback()) }()
-		return tx.ID()
-	}
-	reloadWrites := func() bool {
-		e.Wipe()
-		r.check(t)
-		before := commits()
-		must(t, r.Load(t.Context(), replicas))
-		must(t, r.Record(replicas))
-		return commits() != before
-	}
-	reloadWrites()
-	if reloadWrites() {
-		t.Error("the same record was written again")
-	}
 	replicas[0].URI = "s3://mended"
-	if !reloadWrites() || !r.catalog.has(replicas[0]) {
+	must(t, r.Load(t.Context(), replicas))
+	must(t, r.Record(replicas))
+	if wantMark(unmarked); !r.catalog.has(replicas[0]) {
 		t.Error("a changed record was not written")
 	}
 }

@@ -87,6 +87,7 @@ func TestACopyWhoseUnloadMayBeRunningIsNeverConfirmed(t *testing.T) {
 
 		// The engine takes unloads again. The copy is kept until another has been loaded.
 		r.engine.http = engineAt(t, e.URL).http
+		e.Lose(fmt.Sprint(r.spareID(segment(1, "a"))))
 		e.FailLoads(true)
 		if err := r.load(t.Context(), 1, "a"); err == nil || e.Held()["1"] != "a" {
 			t.Fatalf("a load with no source gave %v, and left %v", err, e.Held())
