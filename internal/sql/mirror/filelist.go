@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/sql/lake"
 	"github.com/tidemark/tidemark/internal/sql/source"
@@ -18,9 +17,8 @@ import (
 type fileList struct {
 	word  word
 	files []source.Entry
-	// edition tells one of a writer's lists from the next, and written is when that wrote it. Only [byWriter] has them.
+	// edition tells one of a writer's lists from the next. Only [byWriter] has it.
 	edition string
-	written time.Time
 	// commit takes the place of files, for [byLog].
 	commit lake.Commit
 }

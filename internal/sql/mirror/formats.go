@@ -19,9 +19,9 @@ import (
 
 var (
 	logFolders = []string{"_delta_log", ".hoodie", "_spark_metadata", "metadata", "manifest"}
-	// DuckLake's log is in a database, so only the names of its files show it.
+	// DuckLake's log is in a database, so only the names of its files show it. A deletion vector shows a Delta table that has lost its log.
 	tableFormat = regexp.MustCompile(`(^|/)(_delta_log|\.hoodie|_spark_metadata|metadata/[^/]*\.metadata\.json(\.gz)?|` +
-		`manifest/manifest-list-[-0-9a-f]+|ducklake-[-0-9a-f]{36}(-delete)?\.parquet)(/|$)`)
+		`manifest/manifest-list-[-0-9a-f]+|ducklake-[-0-9a-f]{36}(-delete)?\.parquet|deletion_vector_[-0-9a-f]{36}\.bin)(/|$)`)
 )
 
 // formatError is a sign of such a table.

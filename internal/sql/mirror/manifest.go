@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -32,12 +33,19 @@ type manifest struct {
 type listedFile struct {
 	Path  string `json:"path"`
 	Bytes *int64 `json:"bytes"`
+	// ETag, if it is given, names an object's bytes, so that its date does not matter.
+	ETag string `json:"etag,omitempty"`
 }
 
 // listByManifest finds the manifest's files in the folder.
 func (p *pass) listByManifest(ctx context.Context, entry source.Entry) (fileList, error) {
 	if m := p.manifest; m == nil || m.entry.Fresh || m.entry.Stamp != entry.Stamp || time.Since(m.readAt) > rereadAfter {
 		next, err := readManifest(ctx, p.folder, entry)
+		for try := 1; errors.Is(err, source.ErrChanged) && try < mostTries; try++ { // Jobs may end more often than a walk does.
+			if entry, err = source.Stat(ctx, p.folder, manifestName); err == nil {
+				next, err = readManifest(ctx, p.folder, entry)
+			}
+		}
 		if err != nil {
 			return fileList{}, fmt.Errorf("cannot read %q: %w", p.folder.URI(manifestName), asChanging(err))
 		}
@@ -46,11 +54,27 @@ func (p *pass) listByManifest(ctx context.Context, entry source.Entry) (fileList
 		if err := p.look(ctx); err != nil {
 			return fileList{}, err
 		}
-		if now, _ := p.listing.find(entry); now.Stamp != entry.Stamp {
-			return fileList{}, p.changing(manifestName)
-		}
 	}
-	list := fileList{word: byWriter, edition: p.manifest.edition, written: p.manifest.entry.Written}
+	list, err := p.findListed()
+	return list, p.unlessSuperseded(err)
+}
+
+// isSuperseded reports whether the listing has a later manifest than the one that was read. That one is still a whole job's.
+func (p *pass) isSuperseded() bool {
+	now, _ := p.listing.find(p.manifest.entry)
+	return now.Stamp != p.manifest.entry.Stamp
+}
+
+// unlessSuperseded has the pass begin again if a later job may be why the files are not as listed.
+func (p *pass) unlessSuperseded(err error) error {
+	if err != nil && p.isSuperseded() {
+		return p.changing(manifestName)
+	}
+	return err
+}
+
+func (p *pass) findListed() (fileList, error) {
+	list := fileList{word: byWriter, edition: p.manifest.edition}
 	names := map[string]bool{}
 	for _, listed := range p.manifest.files {
 		e, found := p.listing.find(source.Entry{Name: listed.Path})
@@ -125,24 +149,50 @@ func parseManifest(text []byte) ([]listedFile, error) {
 
 // checkAsListed refuses a file that is not the one which its writer listed. The next job may have begun to overwrite them.
 func (p *pass) checkAsListed(files []*file) error {
-	isNew := p.list.edition != p.mark.Edition
+	etags := map[string]string{}
+	for _, listed := range p.manifest.files {
+		if listed.ETag != "" {
+			etags[listed.Path] = strings.Trim(listed.ETag, `"`)
+		}
+	}
 	for _, f := range files {
-		_, had := p.segments[f.Name]
-		sameList, later := had && !isNew && !p.cfg.ReadWhole, f.Written.After(p.list.written)
-		switch {
+		var doubt string
+		switch etag, isNamed := etags[f.Name]; {
 		case f.blank:
-			return fmt.Errorf("%q is listed, and is not Parquet", p.folder.URI(f.Name))
-		case isNew && later, p.differs(f) && (sameList || later): // A new list may mean other bytes than the table has.
-			return fmt.Errorf("%q was written after %s: write that again once the job has ended", p.folder.URI(f.Name), manifestName)
-		case p.occasion != explicit && p.mayBeNextJobs(f):
-			return fmt.Errorf("%q was overwritten with its size unchanged in the same second as %s, so perhaps after it: write that again a second after its files, or give new files new names",
-				p.folder.URI(f.Name), manifestName)
+			doubt = "is listed, and is not Parquet"
+		case !isNamed || f.object.ETag == "": // A folder may have been copied to a disk.
+			doubt = p.doubtOfDate(f)
+		case etag != f.object.ETag:
+			doubt = fmt.Sprintf("has the ETag %q, and %s gives it %.100q", f.object.ETag, manifestName, etag)
+		}
+		if doubt != "" {
+			return fmt.Errorf("%q %s", p.folder.URI(f.Name), doubt)
 		}
 	}
 	return nil
 }
 
-// mayBeNextJobs reports whether neither a file's size nor its date, if that is in whole seconds as S3's are, shows which job wrote it.
-func (p *pass) mayBeNextJobs(f *file) bool {
-	return p.segments[f.Name].Bytes == f.Size && p.removes(f.Name) && f.Written.Equal(p.list.written) && f.Written.Nanosecond() == 0
+// doubtOfDate says why a file may be a later job's, or is empty.
+func (p *pass) doubtOfDate(f *file) string {
+	list := p.manifest.entry
+	was, had := p.segments[f.Name]
+	isNew, later, overwritten := p.list.edition != p.mark.Edition, f.Written.After(list.Written), had && p.removes(f.Name)
+	sameList := had && !isNew && !p.cfg.ReadWhole
+	// An explicit run is its caller's word that the manifest's job was the last.
+	mayBeNextJobs := overwritten && was.Bytes == f.Size && (p.occasion != explicit || p.isSuperseded())
+	switch {
+	case isNew && later, p.differs(f) && (sameList || later), // A new list may mean other bytes than the table has.
+		overwritten && f.Placed.After(list.Placed): // A rename keeps the date of a file that was staged earlier.
+		return "was written after " + manifestName + ": write that again once the job has ended"
+	case mayBeNextJobs && f.Written.Equal(list.Written) && f.Written.Nanosecond() == 0: // S3's dates are whole seconds.
+		return "was overwritten with its size unchanged in the same second as " + manifestName +
+			", so perhaps after it: give its etag there, or write that again a second after its files, or give new files new names"
+	case mayBeNextJobs && multipartETag.MatchString(f.object.ETag):
+		return "was overwritten with its size unchanged by an upload in parts, whose date does not show when it ended: give its etag in " + manifestName +
+			", or give new files new names, or run `tidemark-sql sync` once its job has ended"
+	}
+	return ""
 }
+
+// multipartETag ends in the number of parts.
+var multipartETag = regexp.MustCompile(`^[0-9a-f]{32}-\d+$`)

@@ -316,7 +316,7 @@ func (p *pass) examine(ctx context.Context) error {
 // checkWhole looks for signs that the word on the list is not true.
 func (p *pass) checkWhole(files []*file) error {
 	if p.list.word == byWriter {
-		return p.checkAsListed(files)
+		return p.unlessSuperseded(p.checkAsListed(files))
 	}
 	entries := p.listing.entries
 	return cmp.Or(p.checkLinks(entries), p.checkJobs(jobsIn(entries)), p.checkLeftOut(entries), p.checkUnderscored())

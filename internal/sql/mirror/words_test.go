@@ -28,7 +28,7 @@ func (r *raced) save(name, text string) {
 func (r *raced) list(names ...string) {
 	files := []listedFile{}
 	for _, name := range names {
-		files = append(files, listedFile{name, new(testkit.Must(os.Stat(r.URI(name))).Size())})
+		files = append(files, listedFile{Path: name, Bytes: new(testkit.Must(os.Stat(r.URI(name))).Size())})
 	}
 	r.save(manifestName, string(testkit.Must(json.Marshal(map[string]any{"files": files}))))
 }
@@ -314,9 +314,10 @@ func TestAnOverwriteOfTheSameSizeInTheManifestsSecondWaitsForALaterOne(t *testin
 	p, folder := newWatcher(t)
 	listAt := func(second int64) {
 		folder.list(part(0), part(1))
-		for name, at := range map[string]int64{part(0): 5, part(1): 5, manifestName: second} {
-			testkit.Check(os.Chtimes(folder.URI(name), time.Time{}, time.Unix(at, 0)))
+		for _, name := range []string{part(0), part(1)} {
+			testkit.Check(os.Chtimes(folder.URI(name), time.Time{}, time.Unix(5, 0)))
 		}
+		testkit.Check(os.Chtimes(folder.URI(manifestName), time.Time{}, time.Unix(second, 0)))
 	}
 	testkit.Check(parquet.WriteFile(folder.URI(part(0)), make([]struct{ M int }, 10)))
 	listAt(5)

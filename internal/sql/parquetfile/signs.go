@@ -17,6 +17,8 @@ func (f *Footer) SignOfTableFormat() string {
 	switch {
 	case slices.ContainsFunc(columns, func(e *format.SchemaElement) bool { return e.Name == "_hoodie_commit_time" }):
 		return "the column _hoodie_commit_time, as a Hudi table's files do"
+	case strings.HasPrefix(f.CreatedBy, "delta-rs "):
+		return "the name of delta-rs as its writer, as a Delta table's files may"
 	// Some writers give 0 or -1 for no id.
 	case slices.ContainsFunc(columns, func(e *format.SchemaElement) bool { return e.FieldID > 0 }) && !numbersAnyway:
 		return "field ids, as the files of an Iceberg, Paimon, DuckLake or Delta table do"

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -51,16 +52,26 @@ func (p prefix) Parents() (parents []Folder) {
 	return parents
 }
 
-func (p prefix) Children(ctx context.Context) ([]Entry, error) { return p.list(ctx, false) }
-func (p prefix) Walk(ctx context.Context) ([]Entry, error)     { return p.list(ctx, true) }
+func (p prefix) Children(ctx context.Context) ([]Entry, error) { return p.list(ctx, "", false) }
+func (p prefix) Walk(ctx context.Context) ([]Entry, error)     { return p.list(ctx, "", true) }
 
-func (p prefix) list(ctx context.Context, recursive bool) (entries []Entry, _ error) {
+// stat lists, since a header has a coarser date.
+func (p prefix) stat(ctx context.Context, name string) (Entry, error) {
+	entries, err := p.list(ctx, name, false)
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Name == name && !e.Folder }); i >= 0 {
+		return entries[i], nil
+	}
+	return Entry{}, cmp.Or(err, fs.ErrNotExist)
+}
+
+// list returns the names that begin with start.
+func (p prefix) list(ctx context.Context, start string, recursive bool) (entries []Entry, _ error) {
 	client, err := s3()
 	if err != nil {
 		return nil, err
 	}
 	seen := map[string]bool{}
-	for object := range client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key, Recursive: recursive}) {
+	for object := range client.ListObjectsIter(ctx, p.bucket, minio.ListObjectsOptions{Prefix: p.key + start, Recursive: recursive}) {
 		if object.Err != nil {
 			return nil, fmt.Errorf("listing %s: %w", p.URI(""), denied(object.Err))
 		}

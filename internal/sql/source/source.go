@@ -43,7 +43,10 @@ type Entry struct {
 	// Behind, for a link, is the path of the folder that it leads to, or of that which has its file.
 	Behind string
 	// Written is by its server's clock. The writer of a file on disk may have set it.
+	// S3 dates an upload of several parts by its start.
 	Written time.Time
+	// Placed, on a disk, is no earlier than when the file got its name and its bytes. No writer can set it.
+	Placed time.Time
 	// Fresh says that a file is so new that another write may leave its stamp as it is.
 	Fresh bool
 }
@@ -99,6 +102,19 @@ func Open(ctx context.Context, uri string) (File, error) {
 		return File{}, errors.New("it has no uri")
 	}
 	return openPath(strings.TrimPrefix(uri, fileScheme))
+}
+
+// Stat returns a file's entry, as a walk of its folder would have it now, without that walk.
+func Stat(ctx context.Context, folder Folder, name string) (Entry, error) {
+	if rest, ok := strings.CutPrefix(folder.URI(""), s3Scheme); ok {
+		bucket, key, _ := strings.Cut(rest, "/")
+		return prefix{bucket, key}.stat(ctx, name)
+	}
+	stat, err := directory(folder.URI("")).stat(name)
+	if err != nil {
+		return Entry{}, err
+	}
+	return fileEntry(name, "", stat), nil
 }
 
 // Hidden reports whether a name is, or is below, what Hadoop's tools take for no data, such as _SUCCESS and _temporary.

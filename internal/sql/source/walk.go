@@ -165,8 +165,9 @@ func (w *walk) addHidden(name string, child fs.DirEntry) {
 }
 
 func fileEntry(name, sameAs string, stat *unix.Stat_t) Entry {
-	fresh := time.Since(time.Unix(stat.Ctim.Unix())).Abs() < coarsestClock
-	return Entry{Name: name, SameAs: sameAs, Size: stat.Size, Stamp: stampOf(stat), Written: time.Unix(stat.Mtim.Unix()), Fresh: fresh}
+	placed := time.Unix(stat.Ctim.Unix())
+	fresh := time.Since(placed).Abs() < coarsestClock
+	return Entry{Name: name, SameAs: sameAs, Size: stat.Size, Stamp: stampOf(stat), Written: time.Unix(stat.Mtim.Unix()), Placed: placed, Fresh: fresh}
 }
 
 func isFile(path string) bool {
