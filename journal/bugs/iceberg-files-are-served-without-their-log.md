@@ -18,4 +18,8 @@ A wrong guess: an Arrow issue says that old releases add ids to a table that the
 So a pass that succeeds records that in the mark. A sign in a table with no such record makes it refuse queries, and the upgrade lists each table that lacks one.
 `TestATableThatTheLastReleaseMadeOfATableFormatsFilesIsRefusedUntilTheyAreDeclaredPlain` starts from the last release's program.
 
-**Cost.** A copy of such a table's rows that keeps its ids needs `--plain`. Files that a format adopted as they were, and Delta's files away from their log, still show nothing.
+**Cost.** A copy of such a table's rows that keeps its ids needs `--plain`. Files that a format adopted as they were still show nothing.
+
+**Delta's files away from their log.** Two more signs were added later: a deletion vector's file in the folder, and delta-rs as a file's writer, which its newer source sets. A table that once had a log is never taken for a plain folder, wherever it moves.
+deltalake 1.5 names only parquet-rs or DataFusion, as plain files do, and an adopted file has the very bytes that it had as a plain one. No reader of such a folder can tell.
+The same holds for a log that moves under `--newest-metadata`: the commit that moves it is written in the new place, and the old folder stays as it was. `TestADeltaTablesFilesAreRefusedWithoutItsLogIfTheyShowASign` shows the signs, and what is left.
