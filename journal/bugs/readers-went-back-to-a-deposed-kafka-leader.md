@@ -6,6 +6,6 @@
 
 **Cause.** The client believed whichever broker's metadata came last.
 
-**Fix.** It keeps each partition's highest leader epoch, and sends that with each fetch. Until it has heard of the new leader from some broker, it still cannot know.
+**Fix.** It keeps each partition's highest leader epoch, and sends that with each fetch. It also [asks every broker](progress-passed-a-partition-that-one-broker-lacked.md), so progress waits until the new leader has been heard.
 
 **Test.** `TestNoReaderGoesBackToADeposedLeader`.

@@ -12,14 +12,16 @@ import (
 	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
-// Topic is what a broker has said of one.
+// Topic is what the brokers have said of one.
 type Topic struct {
 	Name string
 	// ID is another once the topic has been deleted and made again.
 	ID uuid.UUID
-	// Asked is a time before the broker answered.
+	// Asked is a time before each broker last answered, and Unheard names the one whose answer is the oldest.
 	Asked   time.Time
+	Unheard string
 	leaders []leader
+	brokers []int32
 }
 
 // Partitions counts them.
@@ -30,10 +32,11 @@ const describeEvery = 100 * time.Millisecond
 
 // described is the last answer about a topic, and the last failure if that came later.
 type described struct {
-	mu    sync.Mutex
-	at    time.Time
-	topic Topic
-	err   error
+	mu     sync.Mutex
+	at     time.Time
+	topic  Topic
+	err    error
+	census census
 }
 
 var errOldKafka = errors.New("the brokers do not know topics by id, so one that was made again could not be told from the old: they need Kafka 3.1 or later")
@@ -43,30 +46,30 @@ var ErrNoTopic error = kerr.UnknownTopicOrPartition
 
 // Topic describes one.
 func (c *Client) Topic(ctx context.Context, name string) (Topic, error) {
-	entry, _ := c.topics.LoadOrStore(name, new(described))
+	entry, _ := c.topics.LoadOrStore(name, &described{census: census{brokers: map[int32]*witness{}}})
 	last := entry.(*described)
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if time.Since(last.at) >= describeEvery {
-		topic, err := c.describe(ctx, name)
+		topic, err := describe(ctx, c.kgo, name)
 		if ctx.Err() != nil {
 			return Topic{}, ctx.Err() // That is no answer for other callers.
 		}
 		if last.at, last.err = time.Now(), nil; err != nil {
 			last.err = fmt.Errorf("topic %q: %w", name, err)
 		} else {
-			last.topic = topic.noOlderThan(last.topic)
+			last.topic = last.census.complete(c, topic.noOlderThan(last.topic))
 		}
 	}
 	return last.topic, last.err
 }
 
-func (c *Client) describe(ctx context.Context, name string) (Topic, error) {
+func describe(ctx context.Context, broker kmsg.Requestor, name string) (Topic, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	topic, request := Topic{Name: name, Asked: time.Now()}, kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &name}}
-	reply, err := request.RequestWith(ctx, c.kgo)
+	reply, err := request.RequestWith(ctx, broker)
 	switch {
 	case err != nil:
 		return topic, err
@@ -76,6 +79,9 @@ func (c *Client) describe(ctx context.Context, name string) (Topic, error) {
 		return topic, kerr.ErrorForCode(reply.Topics[0].ErrorCode)
 	case reply.Topics[0].TopicID == uuid.Nil:
 		return topic, errOldKafka
+	}
+	for _, b := range reply.Brokers {
+		topic.brokers = append(topic.brokers, b.NodeID)
 	}
 	topic.ID, topic.leaders = reply.Topics[0].TopicID, make([]leader, len(reply.Topics[0].Partitions))
 	for _, p := range reply.Topics[0].Partitions {

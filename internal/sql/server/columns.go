@@ -117,6 +117,9 @@ func valueIn(table *schema.Table, want duck.Column, file schema.File) string {
 		return fmt.Sprintf("CASE WHEN json_type(%s) = 'VARCHAR' THEN json_extract_string(%[1]s, '$') ELSE %[1]s::VARCHAR END", value)
 	case schema.IsZoned(have) && (want.Type == "VARCHAR" || want.Type == "JSON") && file.StoredAs(kafka.TimeColumn).Name != "":
 		return instantAsText(value, have, want.Type)
+	case have == "DOUBLE" && want.Type == "VARCHAR" && file.StoredAs(kafka.TimeColumn).Name != "":
+		// A column of integers widens by itself, and a whole number must have one text in the files from before that and after.
+		return `regexp_replace(` + value + `::VARCHAR, '\.0$', '')`
 	case have != want.Type:
 		return converted(value, have, want)
 	}

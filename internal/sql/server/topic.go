@@ -33,11 +33,11 @@ type topicGrowth struct {
 	stable, end goal
 	// atEnd says that the last poll left nothing that it could read.
 	atEnd bool
-	// partitions is how many the topic has.
-	partitions int32
-	stopped    error
-	setAside   int
-	lastAside  string
+	// described is the topic as the brokers last gave it.
+	described kafka.Topic
+	stopped   error
+	setAside  int
+	lastAside string
 }
 
 // goal is where a partition ended at a time. The zero value has been reached.
@@ -179,7 +179,7 @@ func (e *engine) pollTopic(ctx context.Context, old *replica) (*replica, error) 
 func (r *replica) advanceInTopic(fetched kafka.Fetched, batch kafka.Batch) {
 	t, asked := r.topic, fetched.Asked.UnixMilli()-1 // More records can come within that millisecond.
 	t.atEnd = batch.Next.Offset >= fetched.Stable || batch.Next.Offset == t.next.Offset
-	t.next.Position, t.partitions, t.stopped = batch.Next, fetched.Topic.Partitions(), nil
+	t.next.Position, t.described, t.stopped = batch.Next, fetched.Topic, nil
 	if n := len(batch.SetAside); n > 0 {
 		t.setAside, t.lastAside = t.setAside+n, batch.SetAside[n-1].Error()
 	}
@@ -189,7 +189,7 @@ func (r *replica) advanceInTopic(fetched kafka.Fetched, batch kafka.Batch) {
 		t.stopped, r.readAt = errors.New(batch.Stopped.Error()), asked
 	}
 	// No segment has the rows of a new partition yet, so the progress stays where there was last known to be none.
-	if reached := t.end.pursue(goal{fetched.End, asked}, batch.Next.Offset); t.partitions <= t.next.Partitions {
+	if reached := t.end.pursue(goal{fetched.End, asked}, batch.Next.Offset); t.described.Partitions() <= t.next.Partitions {
 		r.progress = max(r.progress, min(reached, fetched.Topic.Asked.UnixMilli()-1))
 	}
 }
@@ -203,8 +203,10 @@ func (r *replica) topicTroubles() (all []trouble) {
 		all = append(all, trouble{"it has stalled, so later rows are not read", t.stopped.Error()})
 	case unread > longSilence:
 		all = append(all, trouble{"a server has fallen behind", "it has not reached the end of its partition since " + dated(r.readAt)})
-	case t.partitions > t.next.Partitions:
+	case t.described.Partitions() > t.next.Partitions:
 		all = append(all, trouble{"its topic has new partitions that are not read yet", seeIngest})
+	case min(time.Since(t.described.Asked), time.Since(t.loaded)) > longSilence:
+		all = append(all, trouble{"its progress has stopped", t.described.Unheard + " does not answer, and may lead a new partition"})
 	case r.readAt-max(r.progress, t.loaded.UnixMilli()) > longSilence.Milliseconds():
 		all = append(all, trouble{"its progress has stopped", fmt.Sprintf("a producer's transaction is open at offset %d, and holds back the records after it", t.next.Offset)})
 	}

@@ -14,6 +14,8 @@ func TestASealedValueReadsAsTextAsALaterRowWouldInEveryZone(t *testing.T) {
 		{"TIMESTAMPTZ '2024-03-08 20:00:00.25Z'", "JSON", `"2024-03-08T20:00:00.25Z"`},
 		{"'2024-03-08 20:00:00.000000001Z'::TIMESTAMPTZ_NS", "VARCHAR", "2024-03-08T20:00:00.000000001Z"},
 		{"NULL::TIMESTAMPTZ", "JSON", "none"},
+		{"70::DOUBLE", "VARCHAR", "70"},
+		{"7.05::DOUBLE", "VARCHAR", "7.05"},
 		{`'"123"'::JSON`, "VARCHAR", "123"},
 		{`'{"a":"b"}'::JSON`, "VARCHAR", `{"a":"b"}`},
 	} {
