@@ -28,8 +28,8 @@ func (o *output) readBag(to *cell, groups *scan.Groups, total *scan.Total) {
 		place := float64(total.Count-1) * (float64(o.fraction.n) / float64(tenTo(o.fraction.scale)))
 		below, part := math.Modf(place)
 		if to.float = o.floatOf(valueAt(runs, uint64(below))); part > 0 {
-			// The conversions keep a machine from fusing the operations, which would round otherwise than DuckDB does.
-			to.float = float64(to.float*(1-part)) + float64(o.floatOf(valueAt(runs, uint64(below)+1))*part)
+			// DuckDB fuses just these two operations, and so rounds once for both.
+			to.float = math.FMA(to.float, 1-part, o.floatOf(valueAt(runs, uint64(below)+1))*part)
 		}
 		if o.keepsTies {
 			if picked := o.floatOf(o.pick(runs, total.Count)); math.Abs(to.float-picked) <= dialect.TieNoise*math.Abs(picked) {

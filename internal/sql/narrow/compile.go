@@ -99,6 +99,8 @@ func (c *compiler) compile() {
 	case c.isGrouped(c.query):
 		c.group()
 	case isDistinct(c.query):
+		// A window sees the rows that DISTINCT has yet to merge, and a last step has only the merged ones.
+		c.require(!syntax.Has(c.query, func(n syntax.Node) bool { return n.Class() == "WINDOW" }))
 		modifiers = modifiers[1:]
 		for _, item := range c.selected {
 			c.groupBy(item)
@@ -271,14 +273,17 @@ func isAll(n syntax.Node) bool {
 	return n.Class() == "STAR" && n.Is("columns") && n.SaysOnly("class", "type", "columns")
 }
 
-// sortedItem returns the item that a whole expression of ORDER BY numbers or names, or nil. There an alias hides a column, unless that is selected too.
+// sortedItem returns the item that a whole expression of ORDER BY numbers or names by its alias, or nil.
+// There any item's name hides a column. One with no alias has its column's name, and must be just what the name would mean without it.
 func (c *compiler) sortedItem(n syntax.Node) syntax.Node {
-	if c.aliased(n) == nil {
+	path, aliased := n.Names("column_names"), c.aliased(n)
+	for _, item := range c.selected {
+		if column, _, ok := c.named(item); ok && item.Text("alias") == "" && slices.Equal(path, []string{duck.Fold(column.Name)}) {
+			c.require(aliased == nil && c.identity(item) == c.identity(n))
+		}
+	}
+	if aliased == nil {
 		return c.numbered(n)
 	}
-	c.require(!slices.ContainsFunc(c.selected, func(item syntax.Node) bool {
-		column, _, ok := c.named(item)
-		return ok && item.Text("alias") == "" && duck.Fold(column.Name) == n.Names("column_names")[0]
-	}))
-	return c.aliased(n)
+	return aliased
 }

@@ -90,8 +90,9 @@ func (c *compiler) overGroups(n syntax.Node, isLate bool) syntax.Node {
 		c.require(!isLate || !c.hasAlias(n))
 		return c.input(n).As(n.Text("alias"))
 	}
-	c.require(n.Class() != "COLUMN_REF" && n.Class() != "STAR" && n.Type() != "GROUPING_FUNCTION")
-	return n.Map(func(child syntax.Node) syntax.Node { return c.overGroups(child, isLate) })
+	n = n.Map(func(child syntax.Node) syntax.Node { return c.overGroups(child, isLate) })
+	c.require(isListed(n))
+	return n
 }
 
 func (c *compiler) input(n syntax.Node) syntax.Node {
