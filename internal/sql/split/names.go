@@ -114,7 +114,23 @@ func (p *planner) resolve(query syntax.Node) syntax.Node {
 		}
 		return n
 	}
-	return p.fillKeywords(resolve(query, map[string]bool{}))
+	resolved := resolve(query, map[string]bool{})
+	p.refuseLostQualifiers(resolved, unnamed > 0)
+	return p.fillKeywords(resolved)
+}
+
+// refuseLostQualifiers is for the two qualifiers that resolve takes from sources: a table's schema, and DuckDB's name for a subquery with no alias.
+// A name that begins with one then fails to bind, unless a column is called the same. It would become a field of that.
+func (p *planner) refuseLostQualifiers(query syntax.Node, hasUnnamed bool) {
+	syntax.Walk(query, func(n syntax.Node) bool {
+		path := n.Names("column_names")
+		ofSchema := len(path) > 2 && (path[0] == "main" || path[0] == "public") && p.isTaken(query, path[1])
+		ofUnnamed := len(path) > 1 && hasUnnamed && strings.HasPrefix(path[0], "unnamed_subquery")
+		if (ofSchema || ofUnnamed) && p.isTaken(query, path[0]) {
+			p.fail(syntax.Refuse("the name %s, which could be a source's column or a field of %q,", strings.Join(path, "."), path[0]))
+		}
+		return p.err == nil
+	})
 }
 
 func (p *planner) resolveName(source syntax.Node, scope map[string]bool) syntax.Node {
