@@ -20,6 +20,11 @@ Only the last was built. The others lost on paper.
 
 A tape is a file with no name, and an index in memory. It forgets a reply once no growing segment, listed or proposed, and no gap has its offsets.
 
+## What failed
+
+The first tape lost rows. It had the client library read a stored reply from the offset that was wanted. The library then skipped the marker that ended an aborted transaction, and dropped the same producer's next, committed one.
+Every test passed, and so did the testers' cases. A run with random faults and transactions lacked 51 rows of 16,537. A reply is now always read from where it was fetched, and then cut (`TestATapeReadFromAnyOffsetGivesWhatKafkaWould`).
+
 ## An offset needs its epoch
 
 A position has the leader epoch of the record before it. That comes from the batch's header, since a marker or an aborted record gives the client library no record. The tape compares epochs too, or it could serve the old log to a reader of the new.

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/tidemark/tidemark/internal/protocol/records"
 	"github.com/tidemark/tidemark/internal/sql/kafka"
@@ -195,5 +198,29 @@ func TestSealingOutlastsTheRemovalOfItsWorkFolderAndEmptiesTheTape(t *testing.T)
 	}
 	if _, err := reel.Stat(); len(r.tapeOf(0).takes) != 0 || !errors.Is(err, os.ErrClosed) {
 		t.Errorf("the tape still has %v, %v", r.tapeOf(0).takes, err)
+	}
+}
+
+// A reply names its aborted transactions by producer, and only their markers say where each ends.
+func TestATapeReadFromAnyOffsetGivesWhatKafkaWould(t *testing.T) {
+	r := newRig(t, day)
+	producer := r.topic.Producer(kgo.TransactionalID("one"))
+	for _, end := range []kgo.TransactionEndTry{kgo.TryAbort, kgo.TryCommit, kgo.TryAbort, kgo.TryCommit} {
+		testkit.Check(producer.BeginTransaction())
+		r.topic.ProduceBy(producer, 0, first, second)
+		testkit.Check(producer.EndTransaction(r.ctx, end))
+	}
+	r.read()
+	offsets := func(f kafka.Fetched) (all []int64) {
+		for _, record := range f.Records {
+			all = append(all, record.Offset)
+		}
+		return all
+	}
+	for place := r.table.growing[0].Place; place.Offset < 12; place.Offset++ {
+		got, replayed, err := r.tapeOf(0).fetch(r.ctx, place)
+		if want := testkit.Must(r.Kafka.Fetch(r.ctx, place)); !replayed || !slices.Equal(offsets(got), offsets(want)) || got.At(got.To) != want.At(want.To) {
+			t.Errorf("from %d it has %v, want %v: %v", place.Offset, offsets(got), offsets(want), err)
+		}
 	}
 }

@@ -102,7 +102,7 @@ func (t *tape) replay(log records.Log, from kafka.Position, to int64) (_ kafka.F
 		k := t.takes[i]
 		reply := make([]byte, k.length)
 		if _, err := k.reel.ReadAt(reply, k.at); err == nil && xxh3.Hash(reply) == k.sum {
-			if fetched, err := t.kafka.Replay(reply, t.partition, from, to); err == nil && fetched.To > from.Offset {
+			if fetched, err := t.kafka.Replay(reply, t.partition, k.Span, from.Offset, to); err == nil && fetched.To > from.Offset {
 				fetched.Start = t.start
 				return fetched, true
 			}

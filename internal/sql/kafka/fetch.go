@@ -139,15 +139,16 @@ func (f Fetched) Bytes() []byte {
 	return reply.AppendTo(nil)
 }
 
-// Replay reads an earlier reply again, from one position of its span up to an offset. It gives only the span and the records.
-func (c *Client) Replay(reply []byte, partition int32, from Position, to int64) (Fetched, error) {
+// Replay reads the reply to an earlier fetch again, and returns a part of its span with the records of that.
+func (c *Client) Replay(reply []byte, partition int32, whole Span, from, to int64) (Fetched, error) {
 	f := Fetched{reply: &kmsg.FetchResponse{Version: fetchByID}}
 	if err := f.reply.ReadFrom(reply); err != nil {
 		return Fetched{}, err
 	}
-	if err := c.decode(partition, from, &f); err != nil {
+	// A reader that began later would miss the marker that ends an aborted transaction, and take the producer's next for more of it.
+	if err := c.decode(partition, whole.From, &f); err != nil {
 		return Fetched{}, err
 	}
-	f.To = min(f.To, to)
-	return Fetched{Span: f.Span, Records: f.Records[:f.before(to)]}, nil
+	part := Span{From: f.At(from), To: min(f.To, to), terms: f.terms}
+	return Fetched{Span: part, Records: f.Records[f.before(from):f.before(to)]}, nil
 }
