@@ -49,7 +49,7 @@ func TestARefusedChangeIsNotCommittedByAnEarlierRun(t *testing.T) {
 }
 
 func TestARefusedChangeIsNotCommittedByAnEarlierRunUnderThePreviousRelease(t *testing.T) {
-	refuseAfterAnEarlierRun(t, start(t, clustertest.Options{Stores: 1, Binary: clustertest.Release(t, clustertest.LastRelease)}))
+	refuseAfterAnEarlierRun(t, start(t, clustertest.Options{Stores: 1, Binary: clustertest.Release(t, clustertest.Release06)}))
 }
 
 func refuseAfterAnEarlierRun(t *testing.T, f fleet) {

@@ -13,7 +13,7 @@ import (
 
 // The last release's leader tells its own writers the base to try afresh with in a field of its own.
 func TestTheLastReleasesWriterTriesARefusedIDAfreshThroughAnUpgradedMember(t *testing.T) {
-	old := clustertest.Release(t, clustertest.LastRelease)
+	old := clustertest.Release(t, clustertest.Release06)
 	f := start(t, clustertest.Options{Binary: old})
 	f.apply(declare("x"), add(segment("t", "a", 1, "x")))
 	leader := testkit.Must(f.Leader(f.ctx))

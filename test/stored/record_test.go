@@ -42,6 +42,7 @@ func variety(t *testing.T, tag string) [][]client.Op {
 		op.Start, op.End, op.Partition, op.Rows = new(int64(i)*1000), new(int64(i)*1000+1500), new(int32(i%4)), int64(i*i)
 		orders = append(orders, op)
 	}
+	scheme := map[string]string{"partition_function": "murmur2", "partition_count": "4"}
 	growing, outside := add("events", "growing é "+tag, "server-000"), "outside-"+tag
 	growing.Op, growing.Start = client.OpPut, new(int64(-5))
 	sourced, file := add("events", "sourced-"+tag, "server-000", "server-001"), filepath.Join(t.TempDir(), "data")
@@ -49,7 +50,7 @@ func variety(t *testing.T, tag string) [][]client.Op {
 	sourced.Content, sourced.URI = tag, "file://"+file // The stubs give it a digest.
 	at := func(op client.Op) client.Segment { return client.Segment{Table: op.Table, Name: op.Name} }
 	return [][]client.Op{
-		orders,
+		append(orders, client.Op{Op: client.OpTable, Segment: client.Segment{Table: "orders"}, Settings: scheme, FromRows: true}),
 		{sourced},
 		{growing, add("gone", tag, "server-000"), add("emptied", tag, "server-001")},
 		{{Op: client.OpServer, Server: "retired-" + tag, State: client.Down}},
@@ -57,11 +58,29 @@ func variety(t *testing.T, tag string) [][]client.Op {
 		{add("far", tag, outside), add("far", "offline-"+tag, outside)},
 		{{Op: client.OpReplica, Segment: client.Segment{Table: "far", Name: "offline-" + tag}, Server: outside, State: client.Offline}},
 		{{Op: client.OpRetireServer, Server: "retired-" + tag}},
-		{{Op: client.OpTable, Segment: client.Segment{Table: "orders"}, Settings: map[string]string{"x_" + tag: "kept", "partition_function": "murmur2", "partition_count": "4", "replicas": "2"}}},
+		{{Op: client.OpTable, Segment: client.Segment{Table: "orders"}, FromRows: true, Settings: map[string]string{"x_" + tag: "kept", "partition_function": "murmur2", "partition_count": "4", "replicas": "2"}}},
 		{{Op: client.OpMove, Segment: at(growing), From: "server-000", To: "server-001"}},
 		{{Op: client.OpReplace, Segment: client.Segment{Table: "orders"}, Drop: []string{orders[1].Name, orders[2].Name}, Add: []client.Segment{add("", "merged-"+tag, "server-000").Segment}}},
 		{{Op: client.OpDrop, Segment: client.Segment{Table: "emptied", Name: tag}}},
 		{{Op: client.OpDropTable, Segment: client.Segment{Table: "gone"}}},
+	}
+}
+
+// specialTables makes a hybrid table, and a keyed stream.
+func specialTables() [][]client.Op {
+	day := func(table string, n int64) client.Op {
+		op := add(table, fmt.Sprint("day-", n), "server-000", "server-001")
+		op.Start, op.End = new(n*1000), new(n*1000+1000)
+		return op
+	}
+	set := func(table string, settings map[string]string) client.Op {
+		return client.Op{Op: client.OpTable, Segment: client.Segment{Table: table}, Settings: settings}
+	}
+	released := clustertest.ReleasedTables("server-000", "server-001")
+	return [][]client.Op{
+		{day("visits_history", 1), day("visits_history", 2), day("visits_live", 3)},
+		{set("visits", map[string]string{"history_table": "visits_history", "live_table": "visits_live", "handover": "segments"})},
+		released[len(released)-1],
 	}
 }
 
@@ -75,7 +94,7 @@ func TestRecord(t *testing.T) {
 	opts.StoreFlags, opts.RouterFlags = []string{"--log-keep=5", "--grace=1s"}, []string{"--checkpoint-every=100ms"}
 	c := clustertest.Start(t, opts)
 	member, router := c.Node("store:0"), c.Node("router:0")
-	for _, ops := range append(variety(t, "first"), clustertest.ReleasedTables("server-000", "server-001")...) {
+	for _, ops := range append(variety(t, "first"), specialTables()...) {
 		clustertest.Apply(t, c, ops...)
 	}
 	clustertest.Eventually(t, clustertest.Patience, func() error {

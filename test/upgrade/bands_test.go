@@ -15,7 +15,7 @@ import (
 
 func TestAGroupedTableGetsBandsAtTheFinishAndNoOldSegmentMoves(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, lastRelease), Stores: 1, Routers: 1, Servers: 4, Balancer: true})
+	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, release06), Stores: 1, Routers: 1, Servers: 4, Balancer: true})
 	shards := [][]string{{"server-000", "server-001"}, {"server-002", "server-003"}}
 	want := map[string]string{}
 	// add lists a day of a partition on the named servers, or lets the store pick. It belongs in that shard.

@@ -15,7 +15,7 @@ const unfinished = "must wait until the upgrade has finished"
 // The last release cannot read a version that has bounds, even in a table that is only being staged.
 func TestNoBoundsAreStoredBeforeTheFinish(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, lastRelease), Stores: 1, Routers: 1, Servers: 1})
+	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, release06), Stores: 1, Routers: 1, Servers: 1})
 	commit(t, c, "before", c.Node("store:0"))
 	upgradeStore(t, c)
 	restart(t, c.Node("server-000"), clustertest.Binary(t))

@@ -14,7 +14,7 @@ func TestAnEngineThatLearnsToKeepAnIdentityDuringTheUpgradeNeedsNoAdoption(t *te
 	const name = "server-000"
 	engine := enginetest.Start(t, name)
 	engine.SetFlaws(enginetest.Flaws{NoClock: true, NoDeadline: true, NoIdentity: true})
-	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, lastRelease), Routers: 1, Servers: 1, ServerFlags: []string{"--engine=" + engine.URL}})
+	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, release06), Routers: 1, Servers: 1, ServerFlags: []string{"--engine=" + engine.URL}})
 	serves := func(segments int) {
 		t.Helper()
 		version := clustertest.Apply(t, c, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "t", Name: fmt.Sprint(segments), Replicas: []string{name}}})

@@ -13,7 +13,7 @@ import (
 
 func TestNamingAVersionWaitsForTheFinish(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, lastRelease), Stores: 1, Routers: 1, Servers: 1})
+	c := clustertest.Start(t, clustertest.Options{Binary: clustertest.Release(t, release06), Stores: 1, Routers: 1, Servers: 1})
 	clustertest.Apply(t, c, client.Op{Op: client.OpAdd, Segment: client.Segment{Table: "t", Name: "s", Replicas: []string{"server-000"}}})
 	await := func(reason, saying string) {
 		t.Helper()

@@ -15,7 +15,7 @@ import (
 func TestAnOlderStoreIsMigratedOnlyOnceEveryMemberHasStopped(t *testing.T) {
 	t.Parallel()
 	current := clustertest.Binary(t)
-	for name, running := range map[string]string{"under its own release": formatFour, "under the last": lastRelease} {
+	for name, running := range map[string]string{"under its own release": formatFour, "under the last": release06} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			old := clustertest.Release(t, running)

@@ -16,7 +16,7 @@ import (
 func TestAFinishUnderTLSMayRaceAnImportAndReturningOldNodes(t *testing.T) {
 	t.Parallel()
 	const size = 30_000 // An import stages so many, and then switches.
-	old, current := clustertest.Release(t, lastRelease), clustertest.Binary(t)
+	old, current := clustertest.Release(t, release06), clustertest.Binary(t)
 	c := clustertest.Start(t, clustertest.Options{Binary: old, Routers: 1, Servers: 1, TLS: true})
 	load := func(rows int, base uint64) (client.ImportProgress, error) {
 		var file bytes.Buffer

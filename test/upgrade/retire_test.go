@@ -166,7 +166,7 @@ func retireOn(t *testing.T, program string, c *cluster.Cluster, n *cluster.Node)
 // A store of one member changes its build, so that no election decides which build leads.
 func TestALastCopyIsKeptThoughTheLastReleaseLeadsAgain(t *testing.T) {
 	t.Parallel()
-	old := clustertest.Release(t, lastRelease)
+	old := clustertest.Release(t, release06)
 	c := clustertest.Start(t, clustertest.Options{Binary: old, Stores: 1})
 	member := c.Node("store:0")
 	restart(t, member, clustertest.Binary(t))

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	lastRelease = clustertest.LastRelease
+	lastRelease, release06 = clustertest.LastRelease, clustertest.Release06
 	// This build only opens what these have stored.
 	formatFour, firstOfFormatFive = "97b36fe6", "31564537"
 )

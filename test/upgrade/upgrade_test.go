@@ -22,7 +22,7 @@ const engines = 2
 
 func TestAnUpgradeFailsNoQueryAndNoChange(t *testing.T) {
 	t.Parallel()
-	old := clustertest.Release(t, lastRelease)
+	old := clustertest.Release(t, release06)
 	for name, order := range map[string][]cluster.Role{
 		"by the steps": {cluster.Store, cluster.Router, cluster.Server},
 		"members last": {cluster.Server, cluster.Router, cluster.Store}, // Helm keeps no order.

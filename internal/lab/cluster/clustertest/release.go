@@ -12,8 +12,12 @@ import (
 	"github.com/tidemark/tidemark/internal/testkit"
 )
 
-// LastRelease is the only release that this build runs beside.
-const LastRelease = "f8c79249"
+const (
+	// LastRelease is the one that a running cluster upgrades from.
+	LastRelease = "3d45d55e"
+	// Release06 made the stores of format 5, whose upgrade needs an operator's choices.
+	Release06 = "f8c79249"
+)
 
 // Release builds a released commit's program from the repository's history, for a package in test/.
 func Release(t *testing.T, commit string) string { return release(t, commit, "tidemark") }
@@ -40,7 +44,7 @@ func release(t *testing.T, commit, name string) string {
 	return program
 }
 
-// ReleasedTables returns changes, as the last release takes them, that make the hybrid table "sales", whose boundary is
+// ReleasedTables returns changes, as [Release06] takes them, that make the hybrid table "sales", whose boundary is
 // day 5, and the table "stream", which is partitioned by key and has a growing segment in each partition.
 func ReleasedTables(replicas ...string) [][]client.Op {
 	add := func(table, name string) client.Op {
