@@ -38,9 +38,9 @@ func eachArchive(t *testing.T, folder string, test func(t *testing.T, archive st
 	}
 }
 
-// same leaves out of a comparison what no build stores: which replica answers, and whether a server has heard of a commit.
+// same leaves out of a comparison what no build stores: which replica answers, and whether a server has heard of a commit, or doubts one after a crash.
 func same(want facts) cmp.Option {
-	return cmp.Options{fromAnyReplica(want.Holdings), cmpopts.IgnoreFields(client.Holding{}, "Committed")}
+	return cmp.Options{fromAnyReplica(want.Holdings), cmpopts.IgnoreFields(client.Holding{}, "Committed", "InDoubt")}
 }
 
 // derived is what builds work out from the facts, and earlier ones did not.
