@@ -129,13 +129,18 @@ func (p *passage) check(data []byte) error {
 		if err := p.scanner.Check(part, false); err != nil {
 			return err
 		}
-		for at := bytes.IndexByte(part, '\n'); at >= 0; at = bytes.IndexByte(part, '\n') {
-			part[at] = ' '
-			part = part[at:]
-		}
+		blank(part, '\n')
+		blank(part, '\r') // Many readers end a line there too.
 		pace.Yield()
 	}
 	return p.scanner.Check(nil, p.offset == p.size && p.size > 0)
+}
+
+func blank(text []byte, b byte) {
+	for at := bytes.IndexByte(text, b); at >= 0; at = bytes.IndexByte(text, b) {
+		text[at] = ' '
+		text = text[at:]
+	}
 }
 
 // stepped follows a step, on the loop.

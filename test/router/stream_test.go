@@ -132,14 +132,14 @@ func TestALongResultGoesOnFromAnotherReplicaOnlyIfThatBeginsTheSame(t *testing.T
 	}
 }
 
-// rawStream posts a streamed query on a connection of its own.
+// rawStream posts a streamed query on a connection of its own. The protocol follows the path, with any query string.
 func rawStream(t *testing.T, c *cluster.Cluster, protocol string) *http.Response {
 	t.Helper()
 	_, address, _ := strings.Cut(c.Node("router:0").URL, "//")
 	conn := testkit.Must(c.Network().Dial(t.Context(), netx.Routers, address))
 	context.AfterFunc(t.Context(), func() { _ = conn.Close() })
 	const body = `{"table":"events","payload":{},"stream":true,"timeout_ms":300000}`
-	testkit.Must(fmt.Fprintf(conn, "POST /v1/query %s\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", protocol, len(body), body))
+	testkit.Must(fmt.Fprintf(conn, "POST /v1/query%s\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", protocol, len(body), body))
 	return testkit.Must(http.ReadResponse(bufio.NewReader(conn), nil))
 }
 
@@ -150,7 +150,7 @@ func TestAStreamThatIsNotCompleteIsAnErrorToACarelessClient(t *testing.T) {
 		rows := paddedRows("a", func(uint64) int { return int(size.Load()) })
 		a := declare(t, c, "a", rows)
 		add(t, c, segments("s", 200, "a"))
-		protocols := []string{"HTTP/1.1", "HTTP/1.0"}
+		protocols := []string{" HTTP/1.1", " HTTP/1.0", "?read-by=net-http HTTP/1.0"}
 		breaks := func(response *http.Response) (text []byte) {
 			t.Helper()
 			defer response.Body.Close()
@@ -165,14 +165,19 @@ func TestAStreamThatIsNotCompleteIsAnErrorToACarelessClient(t *testing.T) {
 		for _, protocol := range protocols {
 			var whole result
 			response := rawStream(t, c, protocol)
+			if inChunks := len(response.TransferEncoding) > 0; inChunks == strings.HasSuffix(protocol, "1.0") {
+				t.Errorf("in %q, the encoding is %q", protocol, response.TransferEncoding)
+			}
 			whole.err = errors.Join(json.Unmarshal(testkit.Must(io.ReadAll(response.Body)), &whole.Answer), response.Body.Close())
 			whole.counts(t, 200)
 		}
 
 		size.Store(1 << 20)
 		chunked, old := rawStream(t, c, protocols[0]), rawStream(t, c, protocols[1]) //nolint:bodyclose // breaks does.
+		adopted := rawStream(t, c, protocols[2]) //nolint:bodyclose // breaks does.
 		a.stop()
 		breaks(old)
+		breaks(adopted)
 		text := breaks(chunked)
 		if _, verdict, _ := bytes.Cut(text, []byte("\n!")); !bytes.Contains(verdict, []byte(`"server_failed"`)) {
 			t.Fatalf("the stream ends with the verdict %.300q", verdict)

@@ -29,6 +29,7 @@ func (f *Front) adopter(endpoint int) http.HandlerFunc {
 	limit := f.cfg.Endpoints[endpoint].Limit
 	return func(w http.ResponseWriter, r *http.Request) {
 		x := &Exchange{last: r.Close || w.Header().Get("Connection") == "close"} // as httpx.Serve decided
+		x.old = !r.ProtoAtLeast(1, 1)
 		x.setIDs([]byte(r.Header.Get("X-Request-Id")), []byte(r.Header.Get("Traceparent")))
 		body, err := f.readBody(w, r, limit, x)
 		_, over := errors.AsType[*http.MaxBytesError](err)
