@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
@@ -99,7 +100,7 @@ func keeps(was, want, got *listing, extras map[string]bool) bool {
 }
 
 // hasDonor reports whether one segment had all the extras, and as many replicas, while the change was on its way.
-// It starts no later than the new one, or its data is gone by the change.
+// It starts no later than the new one, or its data is gone by the change. A segment with no start comes after all others.
 func (c *checker) hasDonor(ref client.SegmentRef, got *listing, extras map[string]bool, since, version uint64) bool {
 	if c.donors.atBase == nil {
 		c.donors.atBase = map[partitionRef][]donor{}
@@ -111,7 +112,7 @@ func (c *checker) hasDonor(ref client.SegmentRef, got *listing, extras map[strin
 		s, from := d.At(d.version), client.SegmentRef{Table: d.Table, Name: d.Name}
 		now := d.At(version)
 		replaced := now == nil || now.Content != s.Content
-		if d.At(max(d.version, since)) != s || s.Start > got.Start && !replaced || len(s.Replicas)+len(s.Offline) < len(got.online) {
+		if d.At(max(d.version, since)) != s || s.Start > got.Start && got.Start != math.MinInt64 && !replaced || len(s.Replicas)+len(s.Offline) < len(got.online) {
 			return false
 		}
 		on := c.stateAt(from, d.version).online

@@ -106,3 +106,11 @@ func TestTheRemovalOfOneServerMayNotBeUndone(t *testing.T) {
 		t.Error("it is not flagged")
 	}
 }
+
+func TestNewDataWithNoRangeMayInheritAnySegmentsServers(t *testing.T) {
+	n := segment("n", 0, 1)
+	n.Start, n.End = nil, nil
+	if flagsLast(t, "1", []client.Op{{Op: client.OpAdd, Segment: listed(n, "z")}}, listed(n, "z/u")) {
+		t.Error("it is flagged")
+	}
+}
