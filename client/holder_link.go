@@ -50,6 +50,15 @@ func (l *holderLink) dated(at holdings.Stamp) holdings.Stamp {
 	return l.stamp.Add(at.Sub(l.stampRead))
 }
 
+// date returns the Version of a Beat or an Accept.
+func (l *holderLink) date() uint64 {
+	if l.stamp == 0 {
+		return 0
+	}
+	member := l.dated(l.Now()) // Read first, so that a pause can only make the present seem later.
+	return uint64(time.Now().UnixNano()) - uint64(member)
+}
+
 // keepLink keeps a link to whichever member store names, if it names one.
 func (h *Holder) keepLink(ctx context.Context, store func() string) {
 	// Every server dials every member that is down, and each failed dial wakes
@@ -247,7 +256,7 @@ func (h *Holder) choose() {
 	h.ledger.fates.beginTerm(best.offer.Text)
 	h.ledger.extend(h.graceEnd())
 	h.settleEpoch()
-	best.Send(holdings.Message{Kind: holdings.Accept, Term: h.term, Digest: h.ledger.kept})
+	best.Send(holdings.Message{Kind: holdings.Accept, Term: h.term, Digest: h.ledger.kept, Version: best.date()})
 	h.hurryProgress()
 	if h.leaving {
 		best.Send(holdings.Message{Kind: holdings.Leave})
@@ -263,6 +272,7 @@ func (h *Holder) vouches() bool {
 func (h *Holder) beatMessage(l *holderLink) holdings.Message {
 	m := holdings.Message{Kind: holdings.Beat, Digest: h.ledger.kept, Orphans: uint64(len(h.ledger.orphans) + h.ledger.missingOrphans()), Usage: h.usage()}
 	m.Disk = h.disk()
+	m.Version = l.date()
 	at := l.Now()
 	if storage, ok := h.cfg.Storage.(looker); ok {
 		at = at.Add(-storage.LookedAgo())

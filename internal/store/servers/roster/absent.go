@@ -29,11 +29,11 @@ func (ses *session) recordedRun(snapshot *placement.Snapshot) ledger.Run {
 }
 
 // findAbsent gathers the heirs of the listed copies that a new run lacks.
-func (a *audit) findAbsent(server placement.ServerID) {
+func (a *audit) findAbsent(server placement.ServerID, date time.Time) {
 	a.absent = ledger.Heirs{}
 	for i := range a.findings {
 		if seg := &a.findings[i].segment; a.newRun && a.misses(seg.ID) {
-			a.absent.AddAbsent(server, refOf(seg), mayHaveRead(seg.Growing))
+			a.absent.AddAbsent(server, refOf(seg), mayHaveRead(seg.Growing, date))
 		}
 	}
 }
@@ -58,9 +58,9 @@ func (a *audit) misses(id placement.SegmentID) bool {
 }
 
 // mayHaveRead returns how far along a copy may be, if it has just been missed.
-func mayHaveRead(growing bool) ledger.Reach {
+func mayHaveRead(growing bool, date time.Time) ledger.Reach {
 	if growing {
-		return time.Now().UnixMilli()
+		return date.UnixMilli()
 	}
 	return 0
 }
@@ -124,7 +124,7 @@ func (r *Roster) presumeAbsent(s *server, ref ledger.Ref, growing bool) {
 	if s.absent == nil {
 		s.absent = ledger.Heirs{}
 	}
-	s.absent.AddAbsent(s.record.ID, ref, mayHaveRead(growing))
+	s.absent.AddAbsent(s.record.ID, ref, mayHaveRead(growing, r.Date()))
 	r.lead.review(s)
 }
 

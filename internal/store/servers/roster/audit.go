@@ -83,7 +83,7 @@ func (r *Roster) auditLoop(ctx context.Context, l *lead) {
 		}
 		for id, a := range byID {
 			if a != nil {
-				a.findAbsent(placement.ServerID(id))
+				a.findAbsent(placement.ServerID(id), r.Date())
 			}
 		}
 		for _, ses := range sessions {

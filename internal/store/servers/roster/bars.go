@@ -46,23 +46,23 @@ func (r *Roster) isPassed(s *server, replica *holdings.Segment, reach ledger.Rea
 		ses.bars[replica.ID] = t
 	}
 	t.asked = ses.link.Now()
-	t.note(s, replica.ID, r.barLife())
+	t.note(s, replica.ID, r.barLife(), r.Date())
 	return slices.ContainsFunc(t.bars, func(b bar) bool { return reach >= b.progress })
 }
 
 // note adds where a copy may be now, and forgets the bars that are older than life.
-func (t *trail) note(s *server, id placement.SegmentID, life time.Duration) {
+func (t *trail) note(s *server, id placement.SegmentID, life time.Duration, date time.Time) {
 	now := s.session.link.Now()
 	t.noted = now
 	latest := bar{s.progress[id], now} // Dated by a slow engine's report, it would lapse before the next one came.
 	if grows := t.growing || latest.progress > 0; grows && (latest.progress == 0 || !s.heardWithin(life)) {
-		latest.progress = time.Now().UnixMilli() // It may be up to date, with an engine that has yet to say so.
+		latest.progress = date.UnixMilli() // It may be up to date, with an engine that has yet to say so.
 	}
 	t.bars = append(slices.DeleteFunc(t.bars, func(b bar) bool { return now.Sub(b.at) > life }), latest)
 }
 
 // extendTrails takes one tick.
-func (ses *session) extendTrails(life time.Duration) {
+func (ses *session) extendTrails(life time.Duration, date time.Time) {
 	if ses == nil || len(ses.bars) == 0 {
 		return
 	}
@@ -72,7 +72,7 @@ func (ses *session) extendTrails(life time.Duration) {
 		if idle := now.Sub(t.asked); idle > life+trailLife || idle > life && !reported {
 			delete(ses.bars, id)
 		} else if reported && now.Sub(t.noted) >= progressLife {
-			t.note(ses.server, id, life)
+			t.note(ses.server, id, life, date)
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (r *Roster) beginChases(w *waiter) {
 // furthestCopy returns how far along any copy of a goal's segments may be: online, offline or no
 // longer listed. One whose progress is not known may have read on, so it counts as up to date.
 func (r *Roster) furthestCopy(aim *goal) (furthest int64) {
-	now := aim.began.UnixMilli()
+	now := r.dateOf(aim.began)
 	count := func(server placement.ServerID, id placement.SegmentID, mayBeAhead bool) {
 		switch s := r.numbered(server); {
 		case s == nil || s.record.External:

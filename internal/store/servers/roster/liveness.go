@@ -76,6 +76,7 @@ func (r *Roster) watch(ctx context.Context, l *lead) {
 				l.woke = time.Now()
 			}
 			r.count(l, r.proven() && !l.paused())
+			r.agreeOnDate()
 			r.inquire(l)
 			r.reviewPartings(l)
 			r.passOverdue(l)
@@ -99,7 +100,7 @@ func (r *Roster) count(l *lead, unbroken bool) {
 	for _, s := range r.servers {
 		r.noteCurrent(s)
 		s.session.reviewAwaited(r.snapshot)
-		s.session.extendTrails(r.barLife())
+		s.session.extendTrails(r.barLife(), r.Date())
 		wasVouched := s.vouched > 0
 		s.pass(s.link != nil && s.link.heard.Swap(false), unbroken)
 		switch {

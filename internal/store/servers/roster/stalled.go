@@ -51,7 +51,7 @@ func (r *Roster) behindOn(g *growth) (_ client.Behind, behind bool) {
 		}
 	}
 	why := fmt.Sprintf("stream %q: %s", g.name, cmp.Or(warning, "no replica has read on, and none says why; see its servers' logs"))
-	if furthest > 0 && time.Since(time.UnixMilli(furthest)) > stalledAfter {
+	if furthest > 0 && r.Date().Sub(time.UnixMilli(furthest)) > stalledAfter {
 		return client.Behind{Table: g.table, State: client.Stalled, Since: furthest, Why: why}, true
 	}
 	// Progress says how far servers have read. Only they know that a producer has died, or that rows lose fields.
