@@ -37,5 +37,19 @@ We found a second gap here. A server learnt that a copy was committed up to a se
 **Cost.** Each election leaves the loads that it cut off on disk for a day. An import that was being staged can leave all of its copies, if it is then abandoned. An operator can let them go early.
 With one writer that paused 50 ms between adds, ten kills of the leader left 6 copies in doubt on each server, beside 169 listed.
 
-**What remains.** The change itself is lost, and a drain may give up its copy. To wait for more nodes before an acknowledgement would only raise the number of disks that must go back.
+## A drain
+
+At first a copy in doubt barred no drain, and a tester then [retired the server](bugs/drain-gave-up-a-copy-in-doubt.md) that had the only copy of a forgotten change.
+
+| Option | Verdict |
+| --- | --- |
+| Only show it in `status` | A script that drains and retires reads no status. |
+| Bar the drain for every copy in doubt | That is the orphans' fault again: nearly every election would bar some. |
+| Give each an entry in the ledger | An abandoned import leaves millions, and an entry ends when its server stops naming the copy. |
+| Doubt nothing if the new leader has run since before the order | It may be the one member that lacked the commit. |
+| **Bar it unless the same data has been online under that name** | Chosen. Writers send a change again, so what is left is abandoned or forgotten. The account has only a count and one name. |
+
+The store tells the server of each match, and the server saves it. Otherwise the bar would return once the segment was compacted. The copy still stays for its day.
+
+**What remains.** The change itself is lost. To wait for more nodes before an acknowledgement would only raise the number of disks that must go back.
 `TestRecoverFindsACopyWhoseCommitOnlyTheMembersLostDisksKnew` plays the whole case.
